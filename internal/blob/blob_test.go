@@ -1,0 +1,338 @@
+package blob
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5" //nolint:gosec // CouchDB's attachment digest.
+	"crypto/sha256"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireErrorIs(t *testing.T, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("error = %v, expected %v", err, expected)
+	}
+}
+
+func openStore(t *testing.T, fs vfs.FS) *Store {
+	t.Helper()
+	store, err := Open(fs, "/blobs/1")
+	requireNoError(t, err)
+	return store
+}
+
+func generateContent(seed byte, length int) ([]byte, [32]byte) {
+	content := make([]byte, length)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(content)
+	return content, sha256.Sum256(content)
+}
+
+func putContent(t *testing.T, store *Store, content []byte) (release func()) {
+	t.Helper()
+	_, release, err := store.Put(bytes.NewReader(content))
+	requireNoError(t, err)
+	return release
+}
+
+func readContent(store *Store, sha [32]byte) ([]byte, error) {
+	reader, err := store.Open(sha)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = reader.Close() }()
+	return io.ReadAll(reader)
+}
+
+func requireContent(t *testing.T, store *Store, expected []byte) {
+	t.Helper()
+	actual, err := readContent(store, sha256.Sum256(expected))
+	if err != nil || !bytes.Equal(actual, expected) {
+		t.Fatalf("read %d bytes with error %v, expected the %d bytes stored", len(actual), err, len(expected))
+	}
+}
+
+// uploadContent resumes an upload and completes it in small writes.
+func uploadContent(store *Store, content []byte) error {
+	upload, err := store.Resume(sha256.Sum256(content), int64(len(content)))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = upload.Close() }()
+	if _, err := io.Copy(upload, iotest.HalfReader(bytes.NewReader(content[upload.Offset():]))); err != nil {
+		return err
+	}
+	_, err = upload.Commit()
+	return err
+}
+
+func listNoReferences(func([32]byte)) error { return nil }
+
+func TestPutRoundTripsAtChunkBoundaries(t *testing.T) {
+	store, err := Open(vfs.Default, t.TempDir()+"/blobs/1")
+	requireNoError(t, err)
+	for _, length := range []int{0, 1, chunkBytes - 1, chunkBytes, chunkBytes + 1, 2*chunkBytes + 17} {
+		content, sha := generateContent(1, length)
+		info, _, err := store.Put(bytes.NewReader(content))
+		requireNoError(t, err)
+		if expected := (Info{sha, md5.Sum(content), int64(length)}); info != expected { //nolint:gosec // See the import.
+			t.Fatalf("Put() = %v, expected %v", info, expected)
+		}
+		reader, err := store.Open(sha)
+		requireNoError(t, err)
+		requireNoError(t, iotest.TestReader(reader, content))
+		requireNoError(t, reader.Close())
+		requireNoError(t, uploadContent(store, content))
+		_, err = store.Verify(sha)
+		requireNoError(t, err)
+	}
+	_, err = store.Open([32]byte{1})
+	requireErrorIs(t, err, ErrNotFound)
+}
+
+func TestCorruptBytesAreNeverReturnedAndPutRepairs(t *testing.T) {
+	content, sha := generateContent(2, 2*chunkBytes+100)
+	trailerOffset := int(computeTrailerOffset(int64(len(content))))
+	for _, offset := range []int{0, chunkBytes, storedChunkBytes + 5, trailerOffset - 1, trailerOffset + 7, trailerOffset + 20} {
+		fs := vfs.NewMem()
+		store := openStore(t, fs)
+		putContent(t, store, content)
+		stored, err := fs.UnsafeGetFileDataBuffer(store.getBlobPath(sha))
+		requireNoError(t, err)
+		stored[offset] ^= 1
+
+		_, err = store.Verify(sha)
+		requireErrorIs(t, err, ErrCorruption)
+		for range 2 { // before and after the quarantine
+			prefix, err := readContent(store, sha)
+			requireErrorIs(t, err, ErrCorruption)
+			if !bytes.HasPrefix(content, prefix) {
+				t.Fatalf("offset %d: a read returned damaged bytes", offset)
+			}
+		}
+		if _, _, ok := store.Pin(sha); ok {
+			t.Fatalf("offset %d: Pin() reports a quarantined blob as present", offset)
+		}
+		putContent(t, store, content)
+		requireContent(t, store, content)
+	}
+}
+
+func TestUploadResumesAtExactOffsetAfterPowerLoss(t *testing.T) {
+	content, sha := generateContent(3, 3*chunkBytes+9)
+	fs := vfs.NewCrashableMem()
+	for offset := 0; offset < len(content); offset += 30_000 {
+		store := openStore(t, fs)
+		upload, err := store.Resume(sha, int64(len(content)))
+		requireNoError(t, err)
+		if upload.Offset() != int64(offset) {
+			t.Fatalf("Offset() = %d, expected %d", upload.Offset(), offset)
+		}
+		_, err = store.Resume(sha, int64(len(content)))
+		requireErrorIs(t, err, ErrBusy)
+		_, err = upload.Write(content[offset:min(len(content), offset+30_000)])
+		requireNoError(t, err)
+		requireNoError(t, upload.Close())
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	}
+	store := openStore(t, fs)
+	requireNoError(t, uploadContent(store, content))
+	requireContent(t, store, content)
+}
+
+func TestUploadRefusesWrongContent(t *testing.T) {
+	content, sha := generateContent(4, 1000)
+	store := openStore(t, vfs.NewMem())
+	_, err := store.Resume(sha, MaxLength+1)
+	requireErrorIs(t, err, ErrTooLarge)
+	upload, err := store.Resume(sha, 1000)
+	requireNoError(t, err)
+	_, err = upload.Write(make([]byte, 1001))
+	requireErrorIs(t, err, ErrTooLarge)
+	_, err = upload.Write(make([]byte, 1000))
+	requireNoError(t, err)
+	_, err = upload.Commit()
+	requireErrorIs(t, err, ErrDigestMismatch)
+	_, err = store.Open(sha)
+	requireErrorIs(t, err, ErrNotFound)
+	requireNoError(t, uploadContent(store, content))
+	requireContent(t, store, content)
+}
+
+var writeMethods = map[string]func(*Store, []byte) error{
+	"Upload": uploadContent,
+	"Put": func(store *Store, content []byte) error {
+		_, _, err := store.Put(bytes.NewReader(content))
+		return err
+	},
+}
+
+func TestPowerLossAtEveryOperation(t *testing.T) {
+	content, sha := generateContent(5, 2*chunkBytes+500)
+	for name, write := range writeMethods {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewCrashableMem()
+			random := rand.New(rand.NewPCG(1, 2))
+			var clones []*vfs.MemFS
+			recordClones := errorfs.InjectorFunc(func(errorfs.Op) error {
+				for _, percent := range []int{0, 50, 90, 100} {
+					clones = append(clones, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
+				}
+				return nil
+			})
+			requireNoError(t, write(openStore(t, errorfs.Wrap(fs, recordClones)), content))
+			requireContent(t, openStore(t, fs.CrashClone(vfs.CrashCloneCfg{})), content)
+			for _, clone := range clones {
+				store := openStore(t, clone)
+				if _, _, ok := store.Pin(sha); !ok {
+					requireNoError(t, write(store, content))
+				}
+				requireContent(t, openStore(t, clone.CrashClone(vfs.CrashCloneCfg{})), content)
+			}
+		})
+	}
+}
+
+func TestFullDiskAtEveryOperation(t *testing.T) {
+	content, sha := generateContent(6, chunkBytes+500)
+	for name, write := range writeMethods {
+		t.Run(name, func(t *testing.T) {
+			for failingIndex := 0; ; failingIndex++ {
+				fs, operationCount := vfs.NewCrashableMem(), 0
+				store := openStore(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
+					if operationCount++; operationCount-1 == failingIndex {
+						return syscall.ENOSPC
+					}
+					return nil
+				})))
+				if err := write(store, content); err != nil {
+					requireErrorIs(t, err, syscall.ENOSPC)
+					if _, _, ok := store.Pin(sha); !ok {
+						requireNoError(t, write(store, content))
+					}
+				}
+				requireContent(t, openStore(t, fs.CrashClone(vfs.CrashCloneCfg{})), content)
+				if operationCount <= failingIndex {
+					return
+				}
+			}
+		})
+	}
+}
+
+func TestCollectRemovesOnlyUnreferencedUnpinnedBlobs(t *testing.T) {
+	store := openStore(t, vfs.NewMem())
+	referenced, referencedSHA := generateContent(1, 100)
+	pinned, _ := generateContent(2, 100)
+	pinnedDuringScan, pinnedDuringScanSHA := generateContent(3, 100)
+	garbage, garbageSHA := generateContent(4, 100)
+	putContent(t, store, referenced)()
+	putContent(t, store, pinnedDuringScan)()
+	putContent(t, store, garbage)()
+	releasePinned := putContent(t, store, pinned)
+
+	freedBytes, err := store.Collect(t.Context(), func(add func([32]byte)) error {
+		add(referencedSHA)
+		releasePinned() // Both documents commit after the snapshot.
+		_, release, _ := store.Pin(pinnedDuringScanSHA)
+		release()
+		return nil
+	})
+	requireNoError(t, err)
+	if expected := int64(100 + checksumBytes + trailerBytes); freedBytes != expected {
+		t.Errorf("Collect() freed %d bytes, expected %d", freedBytes, expected)
+	}
+	_, err = store.Open(garbageSHA)
+	requireErrorIs(t, err, ErrNotFound)
+
+	_, err = store.Collect(t.Context(), func(func([32]byte)) error { return io.ErrUnexpectedEOF })
+	requireErrorIs(t, err, io.ErrUnexpectedEOF)
+	for _, content := range [][]byte{referenced, pinned, pinnedDuringScan} {
+		requireContent(t, store, content)
+	}
+}
+
+func TestCollectUnderConcurrentWrites(t *testing.T) {
+	store := openStore(t, vfs.NewMem())
+	var mutex sync.Mutex
+	references := map[byte][32]byte{} // by writer
+	ctx, cancel := context.WithCancel(t.Context())
+	var collector, writers sync.WaitGroup
+	collector.Go(func() {
+		for ctx.Err() == nil {
+			_, err := store.Collect(t.Context(), func(add func([32]byte)) error {
+				mutex.Lock()
+				defer mutex.Unlock()
+				for _, sha := range references {
+					add(sha)
+				}
+				return nil
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	for writer := range byte(4) {
+		writers.Go(func() {
+			for round := range 2000 {
+				content, sha := generateContent(byte(round%11)+writer, 50)
+				_, release, ok := store.Pin(sha)
+				var err error
+				if !ok {
+					if _, release, err = store.Put(bytes.NewReader(content)); err != nil {
+						t.Error(err)
+						return
+					}
+				}
+				mutex.Lock()
+				references[writer] = sha
+				mutex.Unlock()
+				release()
+				if _, err := store.Verify(sha); err != nil {
+					t.Errorf("referenced blob: %v", err)
+					return
+				}
+			}
+		})
+	}
+	writers.Wait()
+	cancel()
+	collector.Wait()
+}
+
+func TestCollectExpiresPartialUploads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openStore(t, vfs.NewMem())
+		upload, err := store.Resume([32]byte{1}, 1000)
+		requireNoError(t, err)
+		_, err = upload.Write(make([]byte, 10))
+		requireNoError(t, err)
+		requireNoError(t, upload.Close())
+		for _, expected := range []int64{0, 10 + checksumBytes} {
+			time.Sleep(partialLifetime * 2 / 3)
+			freedBytes, err := store.Collect(t.Context(), listNoReferences)
+			if err != nil || freedBytes != expected {
+				t.Fatalf("Collect() = %d, %v, expected %d", freedBytes, err, expected)
+			}
+		}
+	})
+}
