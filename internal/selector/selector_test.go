@@ -1,0 +1,87 @@
+package selector
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+var testDocuments = []string{
+	`{"n":1,"s":"apple","list":[1,2,3],"o":{"x":1,"y":"a"}}`,
+	`{"n":4.0,"s":"Banana","list":[],"o":{"x":2},"a.b":true}`,
+	`{"n":7,"s":"cherry","list":[{"k":1},{"k":5}],"o":{}}`,
+	`{"n":null,"o":5,"list":2}`,
+	`{}`,
+}
+
+// The expected document indexes are the answers of CouchDB 3.3.1 to _changes?filter=_selector.
+var matchCases = []struct{ selector, expected string }{
+	{`{}`, "01234"},
+	{`{"n":4}`, "1"},
+	{`{"n":null}`, "3"},
+	{`{"n":{"$ne":1}}`, "123"},
+	{`{"n":{"$gt":1,"$lte":7}}`, "12"},
+	{`{"n":{"$lt":2}}`, "03"},
+	{`{"s":{"$gte":"b"}}`, "12"},
+	{`{"s":{"$regex":"^[a-c]"}}`, "02"},
+	{`{"o.x":1}`, "0"},
+	{`{"o":{"x":1}}`, "0"},
+	{`{"o":{"$eq":{"y":"a","x":1}}}`, ""},
+	{`{"o":{}}`, "2"},
+	{`{"a\\.b":true}`, "1"},
+	{`{"list.1":2}`, "0"},
+	{`{"o.x":{"$exists":false}}`, "24"},
+	{`{"$not":{"s":{"$exists":true}}}`, "34"},
+	{`{"$not":{"n":1}}`, "123"},
+	{`{"$not":{"n":1,"s":"apple"}}`, "123"},
+	{`{"n":{"$not":{"$type":"number"}}}`, "3"},
+	{`{"$or":[{"n":1},{"s":"cherry"}]}`, "02"},
+	{`{"$nor":[{"n":1},{"s":"cherry"}]}`, "1"},
+	{`{"n":{"$or":[1,7]}}`, "02"},
+	{`{"$and":[]}`, "01234"},
+	{`{"$or":[]}`, "01234"},
+	{`{"list":{"$in":[2,9]}}`, "03"},
+	{`{"list":{"$nin":[2]}}`, "12"},
+	{`{"list":{"$all":[3,1]}}`, "0"},
+	{`{"list":{"$all":[[1,2,3]]}}`, "0"},
+	{`{"list":{"$all":[]}}`, ""},
+	{`{"list":{"$size":0}}`, "1"},
+	{`{"list":{"$elemMatch":{"k":{"$gt":4}}}}`, "2"},
+	{`{"list":{"$elemMatch":{"$eq":3}}}`, "0"},
+	{`{"list":{"$allMatch":{"$lt":4}}}`, "0"},
+	{`{"o":{"$keyMapMatch":{"$eq":"y"}}}`, "0"},
+	{`{"n":{"$mod":[3,1]}}`, "02"},
+}
+
+func TestMatches(t *testing.T) {
+	for _, testCase := range matchCases {
+		compiled, err := Parse([]byte(testCase.selector))
+		if err != nil {
+			t.Errorf("Parse(%s) = %v, expected nil", testCase.selector, err)
+			continue
+		}
+		actual := ""
+		for index, document := range testDocuments {
+			if compiled.Matches([]byte(document)) {
+				actual += strconv.Itoa(index)
+			}
+		}
+		if actual != testCase.expected {
+			t.Errorf("%s matches documents %q, expected %q", testCase.selector, actual, testCase.expected)
+		}
+	}
+}
+
+func TestParseRejectsInvalidSelectors(t *testing.T) {
+	for _, text := range []string{
+		``, `[]`, `{"a":`, `{"$eq":1}`, `{"a":{"$foo":1}}`, `{"$and":{}}`, `{"$not":1}`, `{"a":{"$in":1}}`, `{"a..b":1}`,
+		`{"a":{"$exists":1}}`, `{"a":{"$mod":[0,1]}}`, `{"a":{"$size":-1}}`, `{"a":{"$regex":"(?=a)"}}`, `{"a":{"$elemMatch":1}}`,
+		strings.Repeat(`{"a":`, MaxDepth+1) + "1" + strings.Repeat("}", MaxDepth+1),
+		`{"a":"` + strings.Repeat("x", MaxBytes) + `"}`,
+	} {
+		if _, err := Parse([]byte(text)); !errors.Is(err, ErrInvalid) {
+			t.Errorf("Parse(%.60s) = %v, expected ErrInvalid", text, err)
+		}
+	}
+}
