@@ -1,0 +1,39 @@
+package revtree
+
+// Digest identifies a state's leaves, dots, summary and channel history, but not
+// its paths. It is 0 only for the empty state.
+type Digest uint64
+
+// Attachment refers to a content-addressed blob.
+type Attachment struct {
+	Name             string
+	ContentType      string
+	Length           int64
+	SHA256           [32]byte
+	MD5              [16]byte
+	RevisionPosition uint64 // the generation that last changed the attachment
+}
+
+// Leaf is a revision that no write has extended. A leaf returned by a State,
+// and the slices of a leaf given to one, must not be modified.
+type Leaf struct {
+	ID          RevisionID
+	Deleted     bool
+	Dots        []Dot        // sorted by Writer, one per writer; assigned by State
+	Channels    []string     // sorted, distinct; derived from Body
+	Attachments []Attachment // sorted by Name, distinct
+	Body        []byte       // compact JSON object; nil if not loaded or not sent
+}
+
+// CompareLeaves orders leaves winner first: live before deleted, then by
+// descending generation, then by descending hash.
+func CompareLeaves(left, right *Leaf) int {
+	switch {
+	case left.Deleted == right.Deleted:
+		return right.ID.Compare(left.ID)
+	case left.Deleted:
+		return 1
+	default:
+		return -1
+	}
+}

@@ -1,0 +1,50 @@
+package revtree
+
+import "errors"
+
+// Limits on one revision.
+const (
+	// MaxGeneration is the largest integer that JavaScript clients represent exactly.
+	MaxGeneration = 1<<53 - 1
+	// MaxHashLength is the length limit of a revision hash, in bytes.
+	MaxHashLength = 128
+	// MaxPathLength limits revs_limit and the number of ids in a supplied path.
+	MaxPathLength = 100_000
+	// MaxLeafChannels limits the channels of one revision.
+	MaxLeafChannels = 1024
+	// MaxAttachments limits the attachments of one revision.
+	MaxAttachments = 10_000
+	// MaxTextLength limits a channel name, attachment name or content type, in bytes.
+	MaxTextLength = 4096
+
+	maxCounter = 1 << 62
+)
+
+// Limits on one document. A local write is refused if it increases a count
+// beyond its limit. A merge is refused only beyond MergeLimitFactor times the
+// limit, so that replicas which accepted writes independently still converge.
+const (
+	MaxLeaves         = 50_000
+	MaxSummaryEntries = 100_000
+	MaxChannelHistory = 4096
+	MergeLimitFactor  = 4
+)
+
+// DefaultRevsLimit is the number of path ids that a leaf keeps by default.
+const DefaultRevsLimit = 1000
+
+var (
+	// ErrInvalidRevision reports a malformed revision id, path or leaf.
+	ErrInvalidRevision = errors.New("invalid revision")
+	// ErrConflict reports an edit whose parent is not a current leaf.
+	ErrConflict = errors.New("document update conflict")
+	// ErrLimitExceeded reports a write or merge beyond one of this package's limits.
+	ErrLimitExceeded = errors.New("limit exceeded")
+	// ErrInvalidEncoding reports bytes that are not a valid state, basis or transfer.
+	ErrInvalidEncoding = errors.New("invalid encoding")
+	// ErrMissingBody reports a new leaf without a body.
+	ErrMissingBody = errors.New("missing revision body")
+	// ErrStaleBasis reports a transfer that cannot be applied to the receiver's
+	// current state. The receiver requests the document again with a new basis.
+	ErrStaleBasis = errors.New("stale basis")
+)
