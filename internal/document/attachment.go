@@ -1,0 +1,75 @@
+package document
+
+import (
+	"encoding/base64"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+)
+
+// DefaultContentType is the content type of an attachment that names none.
+const DefaultContentType = "application/octet-stream"
+
+// AttachmentInput is one member of _attachments. If neither Stub nor Follows is set, Data holds
+// the decoded inline bytes and Length is len(Data).
+type AttachmentInput struct {
+	Name             string `json:"-"`
+	ContentType      string `json:"content_type"`
+	Digest           string `json:"digest"`
+	Encoding         string `json:"encoding"`
+	Length           int64  `json:"length"`
+	EncodedLength    int64  `json:"encoded_length"`
+	RevisionPosition uint64 `json:"revpos"`
+	Stub             bool   `json:"stub"`
+	Follows          bool   `json:"follows"`
+	Data             []byte `json:"data"`
+}
+
+// ParseDigest decodes "md5-<base64>". ok is false for any other text.
+func ParseDigest(digest string) (md5 [16]byte, ok bool) {
+	encoded, found := strings.CutPrefix(digest, "md5-")
+	decoded, err := base64.StdEncoding.DecodeString(encoded)
+	if !found || err != nil || len(decoded) != len(md5) {
+		return md5, false
+	}
+	return [16]byte(decoded), true
+}
+
+// AppendDigest appends "md5-<base64>".
+func AppendDigest(dst []byte, md5 [16]byte) []byte {
+	return base64.StdEncoding.AppendEncode(append(dst, "md5-"...), md5[:])
+}
+
+func decodeAttachments(data []byte) ([]AttachmentInput, error) {
+	var attachments []AttachmentInput
+	err := visitMembers(data, "_attachments", func(quotedName, value []byte) error {
+		if len(attachments) == MaxAttachmentCount {
+			return newError(KindBadRequest, "_attachments has more than %d members", MaxAttachmentCount)
+		}
+		attachment, err := decodeAttachment(string(unquoteString(quotedName)), value)
+		attachments = append(attachments, attachment)
+		return err
+	})
+	return attachments, err
+}
+
+func decodeAttachment(name string, value []byte) (AttachmentInput, error) {
+	attachment := AttachmentInput{Name: name}
+	if value[0] != '{' || json.Unmarshal(value, &attachment) != nil {
+		return attachment, newError(KindBadRequest, "Invalid attachment data for %.200s: expected an object with base64 `data`, a string `content_type` and an integer `length`", name)
+	}
+	if attachment.ContentType == "" {
+		attachment.ContentType = DefaultContentType
+	}
+	switch {
+	case attachment.Stub:
+		attachment.Follows, attachment.Data = false, nil
+	case attachment.Follows:
+		attachment.Data = nil
+	case attachment.Data == nil:
+		return attachment, newError(KindBadRequest, "Invalid attachment data for %.200s: expected `data`, `stub` or `follows`", name)
+	default:
+		attachment.Length = int64(len(attachment.Data))
+	}
+	return attachment, ValidateAttachment(name, attachment.ContentType, attachment.Length)
+}

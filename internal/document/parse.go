@@ -1,0 +1,306 @@
+package document
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// Parsed is a document split into its special members and its body. It does not alias the input.
+type Parsed struct {
+	ID           string               // "" if _id is absent; otherwise validated, and possibly a local id
+	Revision     revtree.RevisionID   // Path[0] if _revisions is present, else _rev
+	LocalVersion uint64               // N of "_rev":"0-N", for a local document only
+	Deleted      bool                 // from _deleted
+	Path         []revtree.RevisionID // from _revisions, newest first; nil if absent
+	Body         []byte               // compact JSON object without special members
+	Channels     []string             // sorted and distinct
+	Attachments  []AttachmentInput    // in JSON key order
+}
+
+// Parse validates one JSON document. Every error is an *Error.
+func Parse(data []byte) (Parsed, error) { return parseDocument(data, false) }
+
+// ParseLocal is Parse for a document that is local whatever its _id.
+func ParseLocal(data []byte) (Parsed, error) { return parseDocument(data, true) }
+
+// ValidateBody checks that body is in stored form and returns its channels.
+func ValidateBody(body []byte) (channels []string, err error) {
+	parsed, err := Parse(body)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(parsed.Body, body) {
+		return nil, newError(KindValidation, "Body must be compact JSON without special members")
+	}
+	return parsed.Channels, nil
+}
+
+// ParseRevision is revtree.ParseRevisionID with CouchDB's error.
+func ParseRevision(text string) (revtree.RevisionID, error) {
+	revision, err := revtree.ParseRevisionID(text)
+	if err != nil {
+		return revtree.RevisionID{}, newError(KindBadRequest, "Invalid rev format")
+	}
+	return revision, nil
+}
+
+// ParseLocalVersion returns N of the local revision "0-N".
+func ParseLocalVersion(text string) (uint64, error) {
+	digits, found := strings.CutPrefix(text, "0-")
+	version, err := strconv.ParseUint(digits, 10, 63)
+	if !found || err != nil {
+		return 0, newError(KindBadRequest, "Invalid rev format")
+	}
+	return version, nil
+}
+
+// rawMembers holds the undecoded values of the members that have a meaning; nil = absent.
+type rawMembers struct {
+	id, revision, deleted, revisions, attachments, channels []byte
+}
+
+type pooledDecoder struct {
+	input   bytes.Buffer // jsontext reads a *bytes.Buffer in place, so values alias the input
+	decoder jsontext.Decoder
+}
+
+var decoderPool = sync.Pool{New: func() any { return new(pooledDecoder) }}
+
+func acquireDecoder(data []byte) *pooledDecoder {
+	pooled := decoderPool.Get().(*pooledDecoder)
+	pooled.input = *bytes.NewBuffer(data)
+	pooled.decoder.Reset(&pooled.input)
+	return pooled
+}
+
+func (p *pooledDecoder) release() {
+	p.input = bytes.Buffer{}
+	p.decoder.Reset(&p.input)
+	decoderPool.Put(p)
+}
+
+// readValue returns the next value as a subslice of data, which stays valid after later reads.
+func (p *pooledDecoder) readValue(data []byte) ([]byte, error) {
+	value, err := p.decoder.ReadValue()
+	if err != nil {
+		return nil, newSyntaxError(err)
+	}
+	end := int(p.decoder.InputOffset())
+	return data[end-len(value) : end], nil
+}
+
+func newSyntaxError(err error) *Error {
+	var syntaxError *jsontext.SyntacticError
+	if errors.As(err, &syntaxError) {
+		return newError(KindBadRequest, "invalid UTF-8 JSON: %v at byte offset %d", syntaxError.Err, syntaxError.ByteOffset)
+	}
+	return newError(KindBadRequest, "invalid UTF-8 JSON: %v", err)
+}
+
+// visitMembers validates the JSON object in data and calls visit with each quoted name and value.
+func visitMembers(data []byte, description string, visit func(quotedName, value []byte) error) error {
+	pooled := acquireDecoder(data)
+	defer pooled.release()
+	token, err := pooled.decoder.ReadToken()
+	if err != nil {
+		return newSyntaxError(err)
+	}
+	if token.Kind() != '{' {
+		return newError(KindBadRequest, "%s must be a JSON object", description)
+	}
+	for pooled.decoder.PeekKind() != '}' {
+		quotedName, err := pooled.readValue(data)
+		if err != nil {
+			return err
+		}
+		value, err := pooled.readValue(data)
+		if err != nil {
+			return err
+		}
+		if err := visit(quotedName, value); err != nil {
+			return err
+		}
+	}
+	if _, err := pooled.decoder.ReadToken(); err != nil {
+		return newSyntaxError(err)
+	}
+	if _, err := pooled.decoder.ReadToken(); !errors.Is(err, io.EOF) {
+		return newError(KindBadRequest, "invalid UTF-8 JSON: unexpected data after the closing brace")
+	}
+	return nil
+}
+
+func parseDocument(data []byte, local bool) (Parsed, error) {
+	var members rawMembers
+	body := append(make([]byte, 0, min(len(data), 16<<10)), '{')
+	err := visitMembers(data, "Document", func(quotedName, value []byte) error {
+		inBody, err := members.capture(unquoteString(quotedName), value)
+		if err != nil || !inBody {
+			return err
+		}
+		if len(body) > 1 {
+			body = append(body, ',')
+		}
+		body = append(append(body, quotedName...), ':')
+		body, err = appendCompact(body, value)
+		return err
+	})
+	if err != nil {
+		return Parsed{}, err
+	}
+	parsed := Parsed{Body: append(body, '}')}
+	if err := members.decode(&parsed, local); err != nil {
+		return Parsed{}, err
+	}
+	return parsed, nil
+}
+
+// capture records a meaningful member and reports whether the member belongs in the body.
+func (m *rawMembers) capture(name, value []byte) (inBody bool, err error) {
+	switch string(name) {
+	case "channels":
+		m.channels = value
+		return true, nil
+	case "_id":
+		m.id = value
+	case "_rev":
+		m.revision = value
+	case "_deleted":
+		m.deleted = value
+	case "_revisions":
+		m.revisions = value
+	case "_attachments":
+		m.attachments = value
+	case "_conflicts", "_deleted_conflicts", "_revs_info", "_local_seq":
+	case "_replication_id", "_replication_state", "_replication_state_time", "_replication_state_reason", "_replication_stats":
+		return true, nil // CouchDB stores these as ordinary members.
+	default:
+		if len(name) > 0 && name[0] == '_' {
+			return false, newError(KindValidation, "Bad special document member: %.200s", name)
+		}
+		return true, nil
+	}
+	return false, nil
+}
+
+func (m *rawMembers) decode(parsed *Parsed, local bool) (err error) {
+	if m.id != nil {
+		if parsed.ID, err = decodeID(m.id); err != nil {
+			return err
+		}
+		local = local || IsLocalID(parsed.ID)
+	}
+	if m.deleted != nil {
+		if parsed.Deleted = m.deleted[0] == 't'; !parsed.Deleted && m.deleted[0] != 'f' {
+			return newError(KindValidation, "Bad special document member: _deleted")
+		}
+	}
+	if m.revision != nil {
+		if m.revision[0] != '"' {
+			return newError(KindBadRequest, "Invalid rev format")
+		}
+		if text := string(unquoteString(m.revision)); local {
+			parsed.LocalVersion, err = ParseLocalVersion(text)
+		} else {
+			parsed.Revision, err = ParseRevision(text)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if m.attachments != nil {
+		if parsed.Attachments, err = decodeAttachments(m.attachments); err != nil {
+			return err
+		}
+	}
+	if local {
+		return nil
+	}
+	if m.revisions != nil {
+		if parsed.Path, err = decodePath(m.revisions); err != nil {
+			return err
+		}
+		parsed.Revision = parsed.Path[0]
+	}
+	if m.channels != nil {
+		parsed.Channels, err = decodeChannels(m.channels)
+	}
+	return err
+}
+
+func decodeID(value []byte) (string, error) {
+	if value[0] != '"' {
+		return "", newError(KindIllegalID, "Document id must be a string")
+	}
+	id := string(unquoteString(value))
+	if IsLocalID(id) {
+		return id, ValidateLocalID(id)
+	}
+	return id, ValidateID(id)
+}
+
+func decodePath(value []byte) ([]revtree.RevisionID, error) {
+	var revisions struct {
+		Start uint64   `json:"start"`
+		IDs   []string `json:"ids"`
+	}
+	if len(value) > MaxBodyBytes {
+		return nil, newError(KindTooLarge, "_revisions is %d bytes, the limit is %d", len(value), MaxBodyBytes)
+	}
+	if err := json.Unmarshal(value, &revisions); err != nil {
+		return nil, newError(KindValidation, "_revisions must be an object with an integer `start` and an array of strings `ids`")
+	}
+	if len(revisions.IDs) == 0 || uint64(len(revisions.IDs)) > revisions.Start {
+		return nil, newError(KindValidation, "_revisions has %d ids, expected 1 to start=%d", len(revisions.IDs), revisions.Start)
+	}
+	path := make([]revtree.RevisionID, len(revisions.IDs))
+	for index, hash := range revisions.IDs {
+		revision, err := revtree.NewRevisionID(revisions.Start-uint64(index), hash)
+		if err != nil {
+			return nil, newError(KindBadRequest, "Invalid rev format in _revisions.ids[%d]", index)
+		}
+		path[index] = revision
+	}
+	return path, nil
+}
+
+// decodeChannels decodes a validated JSON value. null means no channels.
+func decodeChannels(value []byte) ([]string, error) {
+	if value[0] == 'n' {
+		return nil, nil
+	}
+	if value[0] != '[' {
+		return nil, newError(KindValidation, "channels must be an array of strings")
+	}
+	var channels []string
+	for offset := 1; offset < len(value)-1; {
+		switch value[offset] {
+		case ',', ' ', '\t', '\r', '\n':
+			offset++
+		case '"':
+			end := findStringEnd(value, offset)
+			name := string(unquoteString(value[offset:end]))
+			if err := ValidateChannel(name); err != nil {
+				return nil, err
+			}
+			if len(channels) == MaxChannelCount {
+				return nil, newError(KindValidation, "channels has more than %d elements", MaxChannelCount)
+			}
+			channels, offset = append(channels, name), end
+		default:
+			return nil, newError(KindValidation, "channels must be an array of strings")
+		}
+	}
+	slices.Sort(channels)
+	return slices.Compact(channels), nil
+}
