@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/config"
+)
+
+// Exit codes are part of the documented interface.
+const (
+	exitSuccess      = 0
+	exitFailure      = 1
+	exitUsage        = 2 // invalid arguments, configuration or input
+	exitNotFound     = 3
+	exitConflict     = 4
+	exitUnauthorized = 5
+	exitUnavailable  = 6 // unreachable or not ready; a retry may succeed
+	exitCorruption   = 7
+	exitInterrupted  = 130
+)
+
+// exitError selects the exit code of the error that it wraps.
+type exitError struct {
+	code int
+	error
+}
+
+func (e *exitError) Unwrap() error { return e.error }
+
+func newExitError(code int, format string, arguments ...any) error {
+	return &exitError{code, fmt.Errorf(format, arguments...)}
+}
+
+func getExitCode(err error) int {
+	if explicit, ok := errors.AsType[*exitError](err); ok {
+		return explicit.code
+	}
+	if errors.Is(err, context.Canceled) {
+		return exitInterrupted
+	}
+	if errors.As(err, new(*config.Error)) {
+		return exitUsage
+	}
+	if errors.As(err, new(*url.Error)) {
+		return exitUnavailable
+	}
+	switch client.GetStatusCode(err) {
+	case http.StatusBadRequest, http.StatusRequestEntityTooLarge:
+		return exitUsage
+	case http.StatusNotFound:
+		return exitNotFound
+	case http.StatusConflict, http.StatusPreconditionFailed:
+		return exitConflict
+	case http.StatusUnauthorized, http.StatusForbidden:
+		return exitUnauthorized
+	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		return exitUnavailable
+	}
+	return exitFailure
+}
+
+// describeError adds the usual remedy to errors that have one.
+func describeError(err error) string {
+	switch {
+	case errors.Is(err, context.Canceled):
+		return "interrupted"
+	case client.GetStatusCode(err) == http.StatusUnauthorized:
+		return err.Error() + "\nPass the node's --config or --data, or set COPPICE_ADMIN_PASSWORD or COPPICE_TOKEN."
+	}
+	return err.Error()
+}

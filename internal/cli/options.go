@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/spf13/cobra"
+
+	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/config"
+)
+
+// globalOptions is the state that all commands share.
+type globalOptions struct {
+	json    bool
+	command *cobra.Command // the running command; nil until its command line is accepted
+}
+
+// addClientFlags declares, on command and its subcommands, the flags that newClient reads.
+func addClientFlags(command *cobra.Command) *cobra.Command {
+	flags := command.PersistentFlags()
+	flags.String("url", "", "server `URL` (default: the node running on --config or --data)")
+	flags.String("token-file", "", "`file` that holds a bearer credential, instead of the administrator's password")
+	config.AddFlags(flags, "data", "admin.user", "admin.password_file", "tls.ca_file")
+	return command
+}
+
+func (g *globalOptions) loadConfig() (config.Config, error) {
+	return config.Load(g.command.Flags(), os.Getenv)
+}
+
+// newClient returns a client of the server at --url, or else of the node that
+// runs on the configured data directory.
+func (g *globalOptions) newClient() (*client.Client, error) {
+	settings, err := g.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	flags := g.command.Flags()
+	options := client.Options{
+		URL:   cmp.Or(flags.Lookup("url").Value.String(), os.Getenv("COPPICE_URL")),
+		User:  settings.Admin.User,
+		Token: os.Getenv("COPPICE_TOKEN"),
+	}
+	// The password in the default data directory is not sent to a server that the user named.
+	hasPasswordSource := options.URL == "" || flags.Changed("data") || settings.Data != config.Default().Data ||
+		settings.Admin.Password != "" || settings.Admin.PasswordFile != ""
+	if options.URL == "" {
+		if options.URL, err = readServerURL(settings); err != nil {
+			return nil, err
+		}
+	}
+	if path := flags.Lookup("token-file").Value.String(); path != "" {
+		options.Token, err = config.ReadSecretFile("--token-file", path)
+	} else if hasPasswordSource {
+		options.Password, err = settings.ReadAdminPassword()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if options.TLS, err = settings.TLS.LoadClientConfig(); err != nil {
+		return nil, err
+	}
+	c, err := client.New(options)
+	if err != nil {
+		return nil, newExitError(exitUsage, "--url: %w", err)
+	}
+	return c, nil
+}
+
+func readServerURL(settings config.Config) (string, error) {
+	content, err := os.ReadFile(settings.ServerURLPath())
+	if errors.Is(err, os.ErrNotExist) {
+		return "", newExitError(exitUnavailable,
+			"no node is running on data directory %s: start `coppice serve`, or pass --config, --data or --url", settings.Data)
+	}
+	return strings.TrimSpace(string(content)), err
+}
+
+// printResult prints value as one line of JSON with --json, and otherwise calls printText.
+func (g *globalOptions) printResult(command *cobra.Command, value any, printText func(io.Writer)) error {
+	output := command.OutOrStdout()
+	if !g.json {
+		printText(output)
+		return nil
+	}
+	encoded, err := json.Marshal(value, json.Deterministic(true))
+	if err != nil {
+		return err
+	}
+	_, err = output.Write(append(encoded, '\n'))
+	return err
+}

@@ -1,0 +1,83 @@
+// Package cli implements the coppice command. docs/cli.md is its manual.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Command groups, in the order of the help text.
+const (
+	groupRun       = "run"
+	groupDocuments = "documents"
+	groupOperate   = "operate"
+	groupSecurity  = "security"
+)
+
+// Main runs the process's command line and returns its exit code. The first SIGINT
+// or SIGTERM cancels the command; the second ends the process.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return runCommand(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
+}
+
+func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	g := &globalOptions{}
+	root := newRootCommand(g)
+	root.SetArgs(arguments)
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	fmt.Fprintf(stderr, "coppice: %s\n", describeError(err))
+	if g.command == nil {
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+		return exitUsage
+	}
+	return getExitCode(err)
+}
+
+func newRootCommand(g *globalOptions) *cobra.Command {
+	root := &cobra.Command{
+		Use:   "coppice",
+		Short: "A multi-master JSON document store for devices and sites that work offline",
+		Example: `  coppice demo
+  coppice serve --data ./hub
+  coppice put orders order-1 '{"status":"open"}' --data ./hub`,
+		Version:       getVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			if err := command.ValidateRequiredFlags(); err != nil {
+				return err
+			}
+			if err := command.ValidateFlagGroups(); err != nil {
+				return err
+			}
+			g.command = command
+			return nil
+		},
+	}
+	root.PersistentFlags().BoolVar(&g.json, "json", false, "print the result as JSON")
+	root.AddGroup(
+		&cobra.Group{ID: groupRun, Title: "Run nodes:"},
+		&cobra.Group{ID: groupDocuments, Title: "Work with documents:"},
+		&cobra.Group{ID: groupOperate, Title: "Operate a node:"},
+		&cobra.Group{ID: groupSecurity, Title: "Secure a fleet:"},
+	)
+	root.AddCommand(
+		newVersionCommand(g),
+	)
+	return root
+}

@@ -1,0 +1,146 @@
+// Package client is a small client of a node's HTTP API, for the CLI, tests and benchmarks.
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+)
+
+// Options say where a node is and how to authenticate.
+type Options struct {
+	URL            string // server base URL; its userinfo overrides User and Password
+	User, Password string
+	Token          string // bearer credential; overrides the password
+	TLS            *tls.Config
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	options    Options
+	httpClient *http.Client
+}
+
+// New validates options.URL. It opens no connection.
+func New(options Options) (*Client, error) {
+	parsed, err := url.Parse(options.URL)
+	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return nil, errors.New("invalid server URL: expected a URL such as https://hub-1.example.com:5984")
+	}
+	if parsed.User != nil {
+		options.User = parsed.User.Username()
+		if password, ok := parsed.User.Password(); ok {
+			options.Password = password
+		}
+		parsed.User = nil
+	}
+	options.URL = strings.TrimRight(parsed.String(), "/")
+	return &Client{options: options, httpClient: &http.Client{Transport: &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         (&net.Dialer{Timeout: 30 * time.Second}).DialContext,
+		TLSClientConfig:     options.TLS,
+		TLSHandshakeTimeout: 30 * time.Second,
+		MaxIdleConnsPerHost: 64,
+		IdleConnTimeout:     time.Minute,
+		DisableCompression:  true,
+	}}}, nil
+}
+
+// URL returns the server's base URL, without credentials.
+func (c *Client) URL() string { return c.options.URL }
+
+// CloseIdleConnections releases pooled connections. The client remains usable.
+func (c *Client) CloseIdleConnections() { c.httpClient.CloseIdleConnections() }
+
+// StatusError is a response with a status of 400 or above.
+type StatusError struct {
+	StatusCode int    `json:"-"`
+	Kind       string `json:"error"`
+	Reason     string `json:"reason"`
+}
+
+func (e *StatusError) Error() string {
+	return fmt.Sprintf("%s: %s (HTTP %d)", e.Kind, e.Reason, e.StatusCode)
+}
+
+// GetStatusCode returns the HTTP status of a *StatusError in err's chain, or 0.
+func GetStatusCode(err error) int {
+	if statusError, ok := errors.AsType[*StatusError](err); ok {
+		return statusError.StatusCode
+	}
+	return 0
+}
+
+// JoinPath escapes each segment and joins them into an absolute URL path.
+func JoinPath(segments ...string) string {
+	var path strings.Builder
+	for _, segment := range segments {
+		path.WriteByte('/')
+		path.WriteString(url.PathEscape(segment))
+	}
+	return path.String()
+}
+
+// Do sends a request for path, which is escaped and may have a query. body may be nil.
+// A status of 400 or above is a *StatusError; otherwise the caller closes the response body.
+func (c *Client) Do(ctx context.Context, method, path, contentType string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.options.URL+path, body)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Accept", "application/json")
+	if contentType != "" {
+		request.Header.Set("Content-Type", contentType)
+	}
+	if c.options.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.options.Token)
+	} else if c.options.Password != "" {
+		request.SetBasicAuth(c.options.User, c.options.Password)
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil || response.StatusCode < http.StatusBadRequest {
+		return response, err
+	}
+	defer response.Body.Close()
+	statusError := &StatusError{StatusCode: response.StatusCode}
+	if json.UnmarshalRead(io.LimitReader(response.Body, 1<<20), statusError) != nil || statusError.Kind == "" {
+		statusError.Kind, statusError.Reason = http.StatusText(response.StatusCode), "the response has no JSON error"
+	}
+	return nil, statusError
+}
+
+// DoJSON sends requestBody as JSON and decodes the response into responseBody.
+// Either may be nil. A []byte requestBody is sent unchanged.
+func (c *Client) DoJSON(ctx context.Context, method, path string, requestBody, responseBody any) error {
+	encoded, isRaw := requestBody.([]byte)
+	if !isRaw && requestBody != nil {
+		var err error
+		if encoded, err = json.Marshal(requestBody); err != nil {
+			return err
+		}
+	}
+	response, err := c.Do(ctx, method, path, "application/json", bytes.NewReader(encoded))
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if responseBody == nil {
+		_, err = io.Copy(io.Discard, response.Body)
+	} else {
+		err = json.UnmarshalRead(response.Body, responseBody)
+	}
+	if err != nil {
+		return fmt.Errorf("read the response to %s %s: %w", method, path, err)
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/spf13/pflag"
+)
+
+func loadConfig(t *testing.T, content string, environment map[string]string, arguments ...string) (Config, string, error) {
+	t.Helper()
+	directory := t.TempDir()
+	path := filepath.Join(directory, "node.toml")
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	flags := pflag.NewFlagSet("test", pflag.ContinueOnError)
+	AddFlags(flags)
+	if err := flags.Parse(append(arguments, "--config", path)); err != nil {
+		t.Fatal(err)
+	}
+	c, err := Load(flags, func(name string) string { return environment[name] })
+	if err == nil {
+		err = c.Validate()
+	}
+	return c, directory, err
+}
+
+func TestPrecedenceIsFileThenEnvironmentThenFlags(t *testing.T) {
+	c, directory, err := loadConfig(t, "\ufeff"+`data = "state"
+name = "file"
+role = "depot"
+listen = "127.0.0.1:1"
+[admin]
+password = "from-file"
+[[link]]
+database = "orders"
+upstreams = ["https://a.example"]
+channels = ["a"]
+token = "from-file"
+`, map[string]string{"COPPICE_NAME": "environment", "COPPICE_LISTEN": "127.0.0.1:2", "COPPICE_LINK_CHANNELS": "b, c"},
+		"--listen", "127.0.0.1:3", "--link-token-file", "token", "--admin-password-file", "password")
+	if err != nil {
+		t.Fatal(err)
+	}
+	expected := Default()
+	expected.Data, expected.Name, expected.Role, expected.Listen = filepath.Join(directory, "state"), "environment", "depot", "127.0.0.1:3"
+	expected.Admin.PasswordFile = "password"
+	expected.Links = []Link{{Database: "orders", Upstreams: []string{"https://a.example"}, Channels: []string{"b", "c"}, TokenFile: "token"}}
+	if !reflect.DeepEqual(c, expected) {
+		t.Errorf("Load() = %+v, expected %+v", c, expected)
+	}
+}
+
+func TestErrorsNameTheKeyAndNoSecret(t *testing.T) {
+	const link = "[[link]]\ndatabase = \"orders\"\n"
+	for _, test := range []struct {
+		content, expected string
+		environment       map[string]string
+	}{
+		{content: "\nlisen = \"x\"", expected: "node.toml:2:1: lisen: unknown key"},
+		{content: "[admin]\npasword = \"hunter2\"", expected: "admin.pasword: unknown key"},
+		{content: "[admin]\npassword = \"hunter2", expected: "node.toml:2:"},
+		{content: "[http]\nmax_connections = \"many\"", expected: "http.max_connections"},
+		{content: link + `channels = "a"`, expected: "link.channels"},
+		{content: link + `channels = []`, expected: "link[0].channels"},
+		{content: link + `upstreams = ["admin:hunter2@hub"]`, expected: "link[0].upstreams[0]"},
+		{content: link + link, expected: "link[1].database"},
+		{content: `role = "leader"`, expected: "role: "},
+		{content: `listen = "5984"`, expected: "listen: "},
+		{content: `listen = ":5984"`, expected: "TLS is required"},
+		{content: `listen = "192.0.2.1:5984"`, expected: "TLS is required"},
+		{content: "[tls]\ncertificate = \"a\"", expected: "tls.key"},
+		{environment: map[string]string{"COPPICE_HTTP_MAX_CONNECTIONS": "x"}, expected: "COPPICE_HTTP_MAX_CONNECTIONS"},
+		{environment: map[string]string{"COPPICE_LINK_UPSTREAMS": "https://a.example"}, expected: "link.database"},
+	} {
+		_, _, err := loadConfig(t, test.content, test.environment)
+		if err == nil || !strings.Contains(err.Error(), test.expected) || strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("Load(%q, %v) error = %v, expected %q and no secret", test.content, test.environment, err, test.expected)
+		}
+	}
+}
+
+func TestProxyTerminationAllowsPlainHTTP(t *testing.T) {
+	if _, _, err := loadConfig(t, `listen = ":5984"`, nil, "--tls-proxy-terminated"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestWriteFileRoundTrip(t *testing.T) {
+	expected, actual := Default(), Default()
+	expected.Data = t.TempDir()
+	expected.Links = []Link{{Database: "orders", Peers: []string{"https://b.example"}, RevsLimit: 100}}
+	path := filepath.Join(expected.Data, "node.toml")
+	if err := expected.WriteFile(path); err != nil {
+		t.Fatal(err)
+	}
+	if err := actual.readFile(path); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("readFile() = %+v, %v, expected %+v", actual, err, expected)
+	}
+}

@@ -1,0 +1,84 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const maxTextFileBytes = 1 << 20
+
+// NewTextReader returns reader's content as UTF-8: it removes a byte order mark,
+// and transcodes UTF-16 if the mark says so.
+func NewTextReader(reader io.Reader) io.Reader {
+	return transform.NewReader(reader, unicode.BOMOverride(transform.Nop))
+}
+
+func readTextFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(NewTextReader(file), maxTextFileBytes+1))
+	if len(content) > maxTextFileBytes {
+		return nil, fmt.Errorf("file %s exceeds %d bytes", path, maxTextFileBytes)
+	}
+	return content, err
+}
+
+// readFile overlays c with the TOML file at path. Relative paths resolve
+// against the file's directory.
+func (c *Config) readFile(path string) error {
+	content, err := readTextFile(path)
+	if err != nil {
+		return newError("config", "%v", err)
+	}
+	if err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(c); err != nil {
+		return describeDecodeError(path, err)
+	}
+	paths := []*string{&c.Data, &c.Admin.PasswordFile, &c.TLS.Certificate, &c.TLS.Key, &c.TLS.CAFile}
+	for index := range c.Links {
+		paths = append(paths, &c.Links[index].TokenFile)
+	}
+	for _, value := range paths {
+		if *value != "" && !filepath.IsAbs(*value) {
+			*value = filepath.Join(filepath.Dir(path), *value)
+		}
+	}
+	return nil
+}
+
+// describeDecodeError names the line and key. It omits the source text, which may hold a secret.
+func describeDecodeError(path string, err error) error {
+	reason := strings.TrimPrefix(err.Error(), "toml: ")
+	var decodeError *toml.DecodeError
+	if strictError, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		decodeError, reason = &strictError.Errors[0], "unknown key"
+	} else if !errors.As(err, &decodeError) {
+		return newError(path, "%s", reason)
+	}
+	line, column := decodeError.Position()
+	location := fmt.Sprintf("%s:%d:%d", path, line, column)
+	if key := decodeError.Key(); len(key) > 0 {
+		location += ": " + strings.Join(key, ".")
+	}
+	return newError(location, "%s", reason)
+}
+
+// WriteFile stores c as TOML, readable only by the current user.
+func (c *Config) WriteFile(path string) error {
+	content, err := toml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o600)
+}

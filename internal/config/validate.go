@@ -1,0 +1,102 @@
+package config
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Validate returns an *Error for the first setting that a node cannot run with.
+func (c *Config) Validate() error {
+	for _, choice := range []struct {
+		key, value string
+		allowed    []string
+	}{
+		{"role", c.Role, []string{"hub", "depot", "tablet"}},
+		{"log.level", c.Log.Level, []string{"debug", "info", "warn", "error"}},
+		{"log.format", c.Log.Format, []string{"text", "json"}},
+	} {
+		if !slices.Contains(choice.allowed, choice.value) {
+			return newError(choice.key, "%q is not one of %s", choice.value, strings.Join(choice.allowed, ", "))
+		}
+	}
+	switch {
+	case c.Data == "":
+		return newError("data", "must not be empty")
+	case c.Admin.User == "" || strings.Contains(c.Admin.User, ":"):
+		return newError("admin.user", "must be non-empty and contain no colon")
+	case c.HTTP.MaxConnections < 1:
+		return newError("http.max_connections", "%d is not positive", c.HTTP.MaxConnections)
+	case c.Storage.CacheMiB < 0:
+		return newError("storage.cache_mib", "%d is negative", c.Storage.CacheMiB)
+	case c.TLS.Certificate != "" && c.TLS.Key == "":
+		return newError("tls.key", "required with tls.certificate")
+	case c.TLS.Certificate == "" && c.TLS.Key != "":
+		return newError("tls.certificate", "required with tls.key")
+	}
+	if err := c.validateListen(); err != nil {
+		return err
+	}
+	for index, link := range c.Links {
+		key := fmt.Sprintf("link[%d]", index)
+		if slices.ContainsFunc(c.Links[:index], func(other Link) bool { return other.Database == link.Database }) {
+			return newError(key+".database", "%q has more than one link", link.Database)
+		}
+		if err := link.validate(key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Config) validateListen() error {
+	host, port, err := net.SplitHostPort(c.Listen)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil {
+		return newError("listen", "%q is not host:port with a port from 0 to 65535", c.Listen)
+	}
+	if !isLoopbackHost(host) && c.TLS.Certificate == "" && !c.TLS.ProxyTerminated {
+		return newError("listen", "%q is not a loopback address, so TLS is required: set tls.certificate and tls.key, "+
+			"or tls.proxy_terminated if a proxy terminates TLS", c.Listen)
+	}
+	return nil
+}
+
+func isLoopbackHost(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && address.IsLoopback()
+}
+
+func (l *Link) validate(key string) error {
+	switch {
+	case l.Database == "":
+		return newError(key+".database", "required")
+	case l.RevsLimit < 0:
+		return newError(key+".revs_limit", "%d is negative", l.RevsLimit)
+	case l.Channels != nil && len(l.Channels) == 0:
+		return newError(key+".channels", "must not be empty; omit the key to hold all documents")
+	case slices.Contains(l.Channels, ""):
+		return newError(key+".channels", "contains an empty name")
+	}
+	if err := validateURLs(key+".upstreams", l.Upstreams); err != nil {
+		return err
+	}
+	return validateURLs(key+".peers", l.Peers)
+}
+
+// validateURLs does not quote the values, because they may hold passwords.
+func validateURLs(key string, values []string) error {
+	for index, value := range values {
+		parsed, err := url.Parse(value)
+		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+			return newError(fmt.Sprintf("%s[%d]", key, index), "expected a server URL such as https://hub-1.example.com:5984")
+		}
+	}
+	return nil
+}
