@@ -1,0 +1,177 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// MaxMessageBytes limits a message, both as sent and after decompression.
+const MaxMessageBytes = 128 << 20
+
+// A frame is a header followed by the encoded message:
+//
+//	0  type, with flagCompressed
+//	1  payload length          uint32
+//	5  decompressed length     uint32
+//	9  CRC-32C of the payload  uint32
+//	13 CRC-32C of bytes 0-12   uint32
+//
+// The header has its own checksum, so that a damaged length is refused instead of awaited.
+const (
+	headerBytes    = 17
+	flagCompressed = 0x80
+
+	minCompressedBytes = 512
+	maxPooledBytes     = 1 << 20
+	compressionWindow  = 512 << 10
+)
+
+func computeChecksum(data []byte) uint32 {
+	return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
+}
+
+// Framer converts between messages and frames. Every frame is compressed independently, so a
+// session holds no compression state. The zero value is ready and safe for concurrent use.
+type Framer struct {
+	encoders, decoders, buffers sync.Pool
+}
+
+// Buffer is a pooled byte slice.
+type Buffer struct {
+	Data []byte
+}
+
+// GetBuffer returns an empty buffer.
+func (f *Framer) GetBuffer() *Buffer {
+	if buffer, ok := f.buffers.Get().(*Buffer); ok {
+		buffer.Data = buffer.Data[:0]
+		return buffer
+	}
+	return new(Buffer)
+}
+
+// PutBuffer recycles a buffer that the caller no longer uses.
+func (f *Framer) PutBuffer(buffer *Buffer) {
+	if cap(buffer.Data) <= maxPooledBytes {
+		f.buffers.Put(buffer)
+	}
+}
+
+// AppendFrame appends the frame of message to dst.
+func (f *Framer) AppendFrame(dst []byte, message Message, compress bool) ([]byte, error) {
+	start := len(dst)
+	dst = append(dst, make([]byte, headerBytes)...)
+	buffer := f.GetBuffer()
+	defer f.PutBuffer(buffer)
+	c := codec{data: buffer.Data}
+	message.transcode(&c)
+	buffer.Data = c.data
+	if len(c.data) > MaxMessageBytes {
+		return nil, fmt.Errorf("message of %d bytes exceeds the limit of %d", len(c.data), MaxMessageBytes)
+	}
+
+	kind := byte(message.messageType())
+	if compress && len(c.data) >= minCompressedBytes {
+		encoder, err := f.getEncoder()
+		if err != nil {
+			return nil, err
+		}
+		dst = encoder.EncodeAll(c.data, dst)
+		f.encoders.Put(encoder)
+		kind |= flagCompressed
+	} else {
+		dst = append(dst, c.data...)
+	}
+
+	header, payload := dst[start:start+headerBytes], dst[start+headerBytes:]
+	header[0] = kind
+	binary.LittleEndian.PutUint32(header[1:], uint32(len(payload)))
+	binary.LittleEndian.PutUint32(header[5:], uint32(len(c.data)))
+	binary.LittleEndian.PutUint32(header[9:], computeChecksum(payload))
+	binary.LittleEndian.PutUint32(header[13:], computeChecksum(header[:13]))
+	return dst, nil
+}
+
+func (f *Framer) getEncoder() (*zstd.Encoder, error) {
+	if encoder, ok := f.encoders.Get().(*zstd.Encoder); ok {
+		return encoder, nil
+	}
+	return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithWindowSize(compressionWindow), zstd.WithEncoderCRC(false))
+}
+
+func (f *Framer) getDecoder() (*zstd.Decoder, error) {
+	if decoder, ok := f.decoders.Get().(*zstd.Decoder); ok {
+		return decoder, nil
+	}
+	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
+		zstd.WithDecoderMaxMemory(MaxMessageBytes))
+}
+
+// Header describes a frame whose payload has not been read yet.
+type Header struct {
+	kind                               byte
+	payloadBytes, messageBytes, digest uint32
+}
+
+// MemoryBytes is the size of the buffers that ReadMessage allocates for the frame.
+func (h Header) MemoryBytes() int64 { return int64(h.payloadBytes) + int64(h.messageBytes) }
+
+// ReadHeader reads and checks the next frame header. It returns io.EOF between frames.
+func ReadHeader(r io.Reader) (Header, error) {
+	var data [headerBytes]byte
+	if _, err := io.ReadFull(r, data[:]); errors.Is(err, io.ErrUnexpectedEOF) {
+		return Header{}, fmt.Errorf("%w: truncated frame header", ErrMalformed)
+	} else if err != nil {
+		return Header{}, err
+	}
+	if actual, expected := computeChecksum(data[:13]), binary.LittleEndian.Uint32(data[13:]); actual != expected {
+		return Header{}, fmt.Errorf("%w: frame header checksum %08x, expected %08x", ErrMalformed, actual, expected)
+	}
+	header := Header{
+		kind:         data[0],
+		payloadBytes: binary.LittleEndian.Uint32(data[1:]),
+		messageBytes: binary.LittleEndian.Uint32(data[5:]),
+		digest:       binary.LittleEndian.Uint32(data[9:]),
+	}
+	if size := max(header.payloadBytes, header.messageBytes); size > MaxMessageBytes {
+		return Header{}, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", ErrMalformed, size, MaxMessageBytes)
+	}
+	return header, nil
+}
+
+// ReadMessage reads and decodes the payload that follows header. The message owns its memory.
+func (f *Framer) ReadMessage(r io.Reader, header Header) (Message, error) {
+	message, err := newMessage(messageType(header.kind &^ flagCompressed))
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, header.payloadBytes)
+	if _, err := io.ReadFull(r, data); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, fmt.Errorf("%w: truncated frame of %d bytes", ErrMalformed, header.payloadBytes)
+	} else if err != nil {
+		return nil, err
+	}
+	if actual := computeChecksum(data); actual != header.digest {
+		return nil, fmt.Errorf("%w: frame checksum %08x, expected %08x", ErrMalformed, actual, header.digest)
+	}
+	if header.kind&flagCompressed != 0 {
+		decoder, err := f.getDecoder()
+		if err != nil {
+			return nil, err
+		}
+		// The capacity bounds the output. The decoder's fast path needs 16 spare bytes.
+		data, err = decoder.DecodeAll(data, make([]byte, 0, header.messageBytes+16))
+		f.decoders.Put(decoder)
+		if err != nil {
+			return nil, fmt.Errorf("%w: decompress a frame of %d bytes: %w", ErrMalformed, header.messageBytes, err)
+		}
+	}
+	return message, decode(data, message.transcode)
+}

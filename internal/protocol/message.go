@@ -1,0 +1,198 @@
+// Package protocol defines the messages of native sync and their encoding.
+// It performs no storage access and holds no session state; docs/protocol.md
+// describes the order in which messages are exchanged.
+package protocol
+
+import "github.com/portmere/coppice/internal/revtree"
+
+// Version is the wire format version. Both sides of a session must use the same one.
+const Version = 1
+
+// Message is one of the pointer types declared in this file.
+type Message interface {
+	messageType() messageType
+	// transcode visits every field in wire order, to encode or to decode it.
+	transcode(c *codec)
+}
+
+// Epoch is one entry of a database's epoch log.
+type Epoch struct {
+	ID            uint64
+	FirstSequence uint64
+}
+
+// Hello opens a session. The client sends it first and the server replies with its own.
+// In every channel list, nil means all channels and an empty list means none.
+type Hello struct {
+	Name string
+	Role string
+	// ReplicaID identifies the database for rollback detection only; 0 disables the detection.
+	ReplicaID uint64
+	// Epochs lists the newest epochs, oldest first. The last one is current.
+	Epochs        []Epoch
+	DocumentCount uint64
+
+	// Sends and Receives tell which directions the sender of the message takes part in.
+	Sends, Receives bool
+	Continuous      bool
+	// Peer marks a session between two hubs.
+	Peer bool
+	// Subscribed tells that the client drops documents that leave RequestedChannels.
+	Subscribed bool
+	// RolledBack tells the client that the server has seen a later state of its database.
+	RolledBack bool
+
+	// RequestedChannels is what the client pulls.
+	RequestedChannels []string
+	// SentChannels is the scope of the feed that the sender of the message offers.
+	SentChannels []string
+	// HeldChannels is what the sender of the message holds completely.
+	HeldChannels []string
+}
+
+// Cursor is a position in the feed of one channel. The empty channel is the whole feed.
+type Cursor struct {
+	Channel string
+	After   uint64
+}
+
+// Subscribe starts the flow of offers toward its sender.
+type Subscribe struct {
+	Cursors []Cursor
+	// Buckets holds the receiver's range digests, if it has no checkpoint and many documents.
+	Buckets []uint64
+}
+
+// Offer announces the state of one document. Digest 0 means that the document has left the
+// subscribed channels.
+type Offer struct {
+	ID     string
+	Digest uint64
+}
+
+// Offers is one page of the feed. Every page is answered by exactly one Request.
+type Offers struct {
+	Offers []Offer
+	// Through is the sequence number up to which the feed has been offered.
+	Through uint64
+	// Horizon is the highest sequence number that the scan could have observed.
+	Horizon uint64
+	// Complete tells that Through was the end of the feed.
+	Complete bool
+}
+
+// RequestItem names a document by its index in a page of offers, or else by its ID.
+type RequestItem struct {
+	Index uint64
+	ID    string
+	Basis []byte
+}
+
+// Request asks for document states. Replies keep the order of requests and of their items.
+type Request struct {
+	// ForPage tells that the items index the oldest unanswered page.
+	ForPage bool
+	Items   []RequestItem
+}
+
+// DocumentKind tells what a Document holds.
+type DocumentKind = uint64
+
+// The kinds of Document.
+const (
+	// KindTransfer: Data is a revtree transfer.
+	KindTransfer DocumentKind = iota
+	// KindRemoval: the document has left the receiver's channels.
+	KindRemoval
+	// KindAbsent: the sender has nothing that the receiver may read.
+	KindAbsent
+	// KindFailure: the sender cannot read the document, and Data is the reason.
+	KindFailure
+)
+
+// Document is the reply to one RequestItem.
+type Document struct {
+	// ID is set only in an unsolicited message.
+	ID   string
+	Kind DocumentKind
+	Data []byte
+
+	// The remaining fields belong to KindRemoval.
+	Summary   revtree.Summary
+	Channels  []string
+	Confirmed bool
+}
+
+// Documents carries replies, or offline edits that the client sends before any offer.
+type Documents struct {
+	Unsolicited bool
+	Documents   []Document
+}
+
+// SetAside names a document that the receiver has not merged, although its checkpoint is past it.
+type SetAside struct {
+	ID     string
+	Reason string
+}
+
+// Acknowledgement reports what is durable on the receiver. It supersedes earlier ones.
+type Acknowledgement struct {
+	PageCount uint64
+	Through   uint64
+	// Settled tells that the last page was complete and that no transfer is in progress.
+	Settled bool
+	// SetAside lists at most MaxReportedSetAside of SetAsideCount documents.
+	SetAside      []SetAside
+	SetAsideCount uint64
+}
+
+// Fetch asks for the bodies of Revisions or, if there are none, for the attachment with the
+// given SHA256 from Offset on. Replies keep the order of fetches.
+type Fetch struct {
+	ID        string
+	Revisions []revtree.RevisionID
+	SHA256    [32]byte
+	Offset    uint64
+}
+
+// Chunk is part of the reply to a Fetch: attachment bytes, or the bodies of the next
+// revisions, where an empty body means that the revision is no longer a leaf.
+type Chunk struct {
+	Data   []byte
+	Bodies [][]byte
+	Last   bool
+	// Failure, if not empty, ends the reply early.
+	Failure string
+}
+
+// Heartbeat shows that the connection is alive. With Idle, the client tells that it has caught
+// up and expects heartbeats only at the long interval.
+type Heartbeat struct {
+	Idle bool
+}
+
+// CloseCode tells why a session ends.
+type CloseCode = uint64
+
+// The codes of Close.
+const (
+	CloseNormal CloseCode = iota
+	CloseFailure
+	CloseNotReady
+)
+
+// Close ends a session. As an error, it is the reason that the peer gave.
+type Close struct {
+	Code   CloseCode
+	Reason string
+}
+
+func (m *Close) Error() string { return "peer ended the session: " + m.Reason }
+
+// Checkpoint is a receiver's stored position in the feed of one source epoch. It is never
+// sent; it shares the encoding of messages.
+type Checkpoint struct {
+	Horizon  uint64
+	Cursors  []Cursor
+	SetAside []SetAside
+}
