@@ -19,6 +19,7 @@ const (
 	streamOfflineEdits
 	streamTablet
 	streamAttachment
+	streamRevisionID
 )
 
 var (

@@ -1,0 +1,234 @@
+package workload
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+const (
+	hotDocumentCount      = 10
+	hotBaseGeneration     = 60
+	changedPercent        = 30
+	offlineDocumentCount  = 30
+	offlineHotBranchDepth = 5
+	// InteractiveDocumentCount documents of each crew are reserved for each hub's interactive writes.
+	InteractiveDocumentCount = 8
+	partitionDocumentCount   = 4
+	partitionBranchDepth     = 3
+	reservedDocumentCount    = MaximumHubCount*InteractiveDocumentCount + partitionDocumentCount
+)
+
+// AuthorKind says where and when a revision is written.
+type AuthorKind uint8
+
+// The kinds of author.
+const (
+	// AuthorLoad writes the revisions that every replica holds before the tablets go offline.
+	AuthorLoad AuthorKind = iota
+	// AuthorServer edits at the crew's depot or hub while the tablets are offline.
+	AuthorServer
+	// AuthorTablet edits offline. Author.Index is the tablet's.
+	AuthorTablet
+	// AuthorInteractive edits at a hub during a storm, any number of times. Author.Index is the hub's.
+	AuthorInteractive
+	// AuthorPartition edits at a hub while the hubs are partitioned. Author.Index is the hub's.
+	AuthorPartition
+)
+
+// Author identifies the writer of a branch.
+type Author struct {
+	Kind  AuthorKind
+	Index int
+}
+
+// Branch is a chain of edits by one author that starts at the document's base revision.
+type Branch struct {
+	Author Author
+	// Generation is that of the branch's last revision. It is zero for AuthorInteractive.
+	Generation int
+}
+
+// Document is the true, unpruned edit graph of one document: a chain of BaseGeneration revisions,
+// and the branches that fork from the last of them.
+type Document struct {
+	ID string
+	// BaseGeneration is zero for a photo document, which a tablet creates offline.
+	BaseGeneration int
+	Branches       []Branch
+
+	index uint64
+}
+
+// IsPhoto reports whether the document's only revision has a photo attached.
+func (d *Document) IsPhoto() bool { return d.BaseGeneration == 0 }
+
+// GetBranch returns the author's branch. The base chain is the branch of AuthorLoad.
+func (d *Document) GetBranch(author Author) (branch Branch, ok bool) {
+	if author.Kind == AuthorLoad {
+		return Branch{Generation: d.BaseGeneration}, !d.IsPhoto()
+	}
+	for _, branch := range d.Branches {
+		if branch.Author == author {
+			return branch, true
+		}
+	}
+	return Branch{}, false
+}
+
+// Crew is the edit graph of every document in one crew channel. It is not safe for concurrent use.
+type Crew struct {
+	Index int
+	// Channels are those of every document: the crew's, then the depot's.
+	Channels []string
+	// Documents are in descending order of edit frequency, followed by the photo documents.
+	Documents []Document
+
+	seed        uint64
+	loadedCount int
+	hashes      map[revisionKey]uint64
+}
+
+// BuildCrew computes the crew's edit graph, in about a millisecond.
+func (f Fleet) BuildCrew(index int) *Crew {
+	crew := &Crew{
+		Index:       index,
+		Channels:    []string{FormatCrewChannel(index), FormatDepotChannel(f.GetDepot(index))},
+		seed:        f.Seed,
+		loadedCount: f.CountDocuments(index),
+	}
+	random := newStream(f.Seed, streamCrew, uint64(index))
+	for rank := range crew.loadedCount {
+		generation := random.drawBetween(1, 4)
+		if rank < hotDocumentCount {
+			generation = hotBaseGeneration
+		}
+		crew.addDocument(generation)
+	}
+	for hub := range f.HubCount {
+		for slot := range InteractiveDocumentCount {
+			document := crew.GetInteractiveDocument(hub, slot)
+			document.Branches = []Branch{{Author: Author{AuthorInteractive, hub}}}
+		}
+		for slot := range partitionDocumentCount {
+			crew.addBranch(crew.loadedCount-reservedDocumentCount+slot, Author{AuthorPartition, hub}, partitionBranchDepth)
+		}
+	}
+	if f.Unchanged {
+		return crew
+	}
+	crew.addServerEdits()
+	for slot := range TabletsPerCrew {
+		if tablet := f.GetTablet(index*TabletsPerCrew + slot); !tablet.IsNew {
+			crew.addOfflineEdits(tablet)
+		}
+	}
+	return crew
+}
+
+// GetInteractiveDocument returns one of the documents that only the hub's interactive writer edits.
+func (c *Crew) GetInteractiveDocument(hub, slot int) *Document {
+	return &c.Documents[c.loadedCount-1-hub*InteractiveDocumentCount-slot]
+}
+
+func (c *Crew) addDocument(baseGeneration int) {
+	index := uint64(c.Index)<<20 | uint64(len(c.Documents))
+	c.Documents = append(c.Documents, Document{ID: FormatDocumentID(c.seed, index), BaseGeneration: baseGeneration, index: index})
+}
+
+func (c *Crew) addBranch(rank int, author Author, editCount int) {
+	document := &c.Documents[rank]
+	document.Branches = append(document.Branches, Branch{author, document.BaseGeneration + editCount})
+}
+
+// addServerEdits takes the hottest document from generation 60 to 900, and every hot document
+// past RevsLimit. The edit counts of the other changed documents fall with 1/rank.
+func (c *Crew) addServerEdits() {
+	for rank := range c.loadedCount * changedPercent / 100 {
+		editCount := 1 + 600/(rank+1)
+		if rank < hotDocumentCount {
+			editCount = 840 - 60*rank
+		}
+		c.addBranch(rank, Author{Kind: AuthorServer}, editCount)
+	}
+}
+
+// addOfflineEdits edits 30 documents: a hot one five times, nine drawn with Zipf frequency, and
+// twenty drawn uniformly, which stand for the tablet's own jobs.
+func (c *Crew) addOfflineEdits(tablet Tablet) {
+	author := Author{AuthorTablet, tablet.Index}
+	random := newStream(c.seed, streamOfflineEdits, uint64(tablet.Index))
+	editableCount := c.loadedCount - reservedDocumentCount
+	ranks := []int{random.drawInt(hotDocumentCount)}
+	c.addBranch(ranks[0], author, offlineHotBranchDepth)
+	for len(ranks) < offlineDocumentCount {
+		rank := random.drawInt(editableCount)
+		if len(ranks) < offlineDocumentCount/3 {
+			rank = int(math.Pow(float64(editableCount), random.drawFloat())) - 1
+		}
+		if !slices.Contains(ranks, rank) {
+			ranks = append(ranks, rank)
+			c.addBranch(rank, author, 1)
+		}
+	}
+	if tablet.HasPhotos {
+		for range PhotoCount {
+			c.addDocument(0)
+			c.addBranch(len(c.Documents)-1, author, 1)
+		}
+	}
+}
+
+// Edit is one author's whole branch of one document.
+type Edit struct {
+	Document *Document
+	Branch
+}
+
+// ListEdits returns the author's branches in the order of writing, which is unrelated to edit frequency.
+func (c *Crew) ListEdits(author Author) []Edit {
+	var edits []Edit
+	random := newStream(c.seed, streamServerEdits, uint64(c.Index), uint64(author.Kind))
+	for rank := range c.Documents {
+		if branch, ok := c.Documents[rank].GetBranch(author); ok {
+			edits = append(edits, Edit{&c.Documents[rank], branch})
+			last, other := len(edits)-1, random.drawInt(len(edits))
+			edits[last], edits[other] = edits[other], edits[last]
+		}
+	}
+	return edits
+}
+
+// revisionKey identifies one revision of the edit graph.
+type revisionKey struct{ documentIndex, version uint64 }
+
+func newRevisionKey(document *Document, author Author, generation int) revisionKey {
+	if generation <= document.BaseGeneration {
+		author = Author{}
+	}
+	return revisionKey{document.index, uint64(author.Kind)<<56 | uint64(author.Index)<<32 | uint64(generation)}
+}
+
+// AppendBody appends the body of the revision at the given generation on the path to the author's branch.
+func (c *Crew) AppendBody(dst []byte, document *Document, author Author, generation int) []byte {
+	key := newRevisionKey(document, author, generation)
+	return AppendBody(dst, c.seed, key.documentIndex, key.version, c.Channels)
+}
+
+// AppendRevisionHash appends the 32-digit hash that the revision has when it is written as a
+// replicated revision. A revision written as an ordinary edit gets its hash from the server.
+func (c *Crew) AppendRevisionHash(dst []byte, document *Document, author Author, generation int) []byte {
+	key := newRevisionKey(document, author, generation)
+	random := newStream(c.seed, streamRevisionID, key.documentIndex, key.version)
+	return appendHex(appendHex(dst, random.next(), 16), random.next(), 16)
+}
+
+// GeneratePhoto returns the incompressible attachment of a photo document.
+func (c *Crew) GeneratePhoto(document *Document) []byte {
+	random := newStream(c.seed, streamAttachment, document.index)
+	photo := make([]byte, 0, PhotoBytes)
+	for len(photo) < PhotoBytes {
+		photo = binary.LittleEndian.AppendUint64(photo, random.next())
+	}
+	return photo
+}
