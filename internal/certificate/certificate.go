@@ -1,0 +1,111 @@
+// Package certificate creates the certificate authority and the server
+// certificates of a private fleet.
+package certificate
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+)
+
+const (
+	authorityLifetime = 10 * 365 * 24 * time.Hour
+	// serverLifetime is the longest validity that Apple's platforms accept from a private authority.
+	serverLifetime = 824 * 24 * time.Hour
+	// clockTolerance backdates certificates for clients whose clock is behind.
+	clockTolerance = 24 * time.Hour
+)
+
+// Pair is a certificate and its private key.
+type Pair struct{ CertificatePEM, KeyPEM []byte }
+
+// Authority signs server certificates. Clients trust its CertificatePEM.
+type Authority struct {
+	Pair
+	parsed tls.Certificate
+}
+
+// NewAuthority creates a self-signed authority with the given common name.
+func NewAuthority(name string) (*Authority, error) {
+	pair, err := createPair(&x509.Certificate{
+		Subject:               pkix.Name{CommonName: name},
+		KeyUsage:              x509.KeyUsageCertSign,
+		IsCA:                  true,
+		MaxPathLenZero:        true,
+		BasicConstraintsValid: true,
+	}, authorityLifetime, nil)
+	if err != nil {
+		return nil, fmt.Errorf("create certificate authority %q: %w", name, err)
+	}
+	return LoadAuthority(pair)
+}
+
+// LoadAuthority parses the pair of an existing authority.
+func LoadAuthority(pair Pair) (*Authority, error) {
+	parsed, err := tls.X509KeyPair(pair.CertificatePEM, pair.KeyPEM)
+	if err != nil {
+		return nil, fmt.Errorf("load certificate authority: %w", err)
+	}
+	if !parsed.Leaf.IsCA {
+		return nil, fmt.Errorf("load certificate authority: %q is not a CA certificate", parsed.Leaf.Subject)
+	}
+	return &Authority{Pair: pair, parsed: parsed}, nil
+}
+
+// Issue creates a server certificate for hosts, which are DNS names or IP addresses.
+func (a *Authority) Issue(hosts []string) (Pair, error) {
+	if len(hosts) == 0 {
+		return Pair{}, errors.New("issue certificate: hosts is empty")
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: hosts[0]},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	for _, host := range hosts {
+		if address := net.ParseIP(host); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	pair, err := createPair(template, serverLifetime, a)
+	if err != nil {
+		return Pair{}, fmt.Errorf("issue certificate for %q: %w", hosts, err)
+	}
+	return pair, nil
+}
+
+// createPair signs template for a new P-256 key; a nil issuer self-signs.
+func createPair(template *x509.Certificate, lifetime time.Duration, issuer *Authority) (Pair, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return Pair{}, err
+	}
+	template.NotBefore = time.Now().Add(-clockTolerance)
+	template.NotAfter = template.NotBefore.Add(lifetime)
+	parent, signer := template, any(key)
+	if issuer != nil {
+		parent, signer = issuer.parsed.Leaf, issuer.parsed.PrivateKey
+	}
+	certificateDER, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)
+	if err != nil {
+		return Pair{}, err
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return Pair{}, err
+	}
+	return Pair{
+		CertificatePEM: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}),
+		KeyPEM:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}),
+	}, nil
+}
