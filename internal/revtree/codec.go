@@ -1,0 +1,251 @@
+package revtree
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// The encoding of a state, on disk and inside a transfer. Integers are uvarints.
+//
+//	state:       summary, channel history, leaf count, leaves by descending id
+//	leaf:        id, flags, [dots], [channels], [attachments], ancestors, body
+//	ancestors:   count, byte length, encoded hashes
+//	attachments: byte length, count, attachments
+//	body:        0 if absent, else length + 1 and the bytes
+const (
+	flagDeleted = 1 << iota
+	flagHasAttachments
+	// The last two flags omit a list. Only the sole leaf of a state may use them,
+	// so that decoding never expands its input.
+	flagDotsAreSummary
+	flagChannelsAreHistory
+
+	standaloneLeafFlags = flagDeleted | flagHasAttachments
+	soleLeafFlags       = standaloneLeafFlags | flagDotsAreSummary | flagChannelsAreHistory
+
+	minLeafBytes       = 7
+	minAttachmentBytes = 52
+)
+
+// AppendState appends the encoding of s, with the bodies that are loaded.
+func AppendState(dst []byte, s *State) []byte {
+	branches := s.getSortedBranches()
+	dst = appendStateHeader(dst, s.summary, s.channelHistory, len(branches))
+	for _, b := range branches {
+		dst = appendLeafHeader(dst, &b.Leaf, s.getOmissionFlags(b))
+		dst = appendLeafPayload(dst, b.ancestors, b.Body)
+	}
+	return dst
+}
+
+// DecodeState decodes the output of AppendState. The state aliases data.
+func DecodeState(data []byte) (*State, error) {
+	d := decoder{data: data}
+	var content Transfer
+	d.readContent(&content)
+	if err := d.checkEnd(); err != nil {
+		return nil, err
+	}
+	return newState(content.branches, content.summary, content.channelHistory), nil
+}
+
+func (s *State) getOmissionFlags(b *branch) (flags byte) {
+	if len(s.branches) == 1 && slices.Equal(b.Dots, s.summary) {
+		flags |= flagDotsAreSummary
+	}
+	if len(s.branches) == 1 && slices.Equal(b.Channels, s.channelHistory) {
+		flags |= flagChannelsAreHistory
+	}
+	return flags
+}
+
+func appendStateHeader(dst []byte, summary Summary, channelHistory []string, leafCount int) []byte {
+	return binary.AppendUvarint(appendChannels(AppendSummary(dst, summary), channelHistory), uint64(leafCount))
+}
+
+func appendText(dst []byte, text string) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(text))), text...)
+}
+
+func appendChannels(dst []byte, channels []string) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(channels)))
+	for _, channel := range channels {
+		dst = appendText(dst, channel)
+	}
+	return dst
+}
+
+// appendLeafHeader appends the part of a leaf that a transfer never omits.
+func appendLeafHeader(dst []byte, leaf *Leaf, flags byte) []byte {
+	if leaf.Deleted {
+		flags |= flagDeleted
+	}
+	if len(leaf.Attachments) > 0 {
+		flags |= flagHasAttachments
+	}
+	dst = append(AppendRevisionID(dst, leaf.ID), flags)
+	if flags&flagDotsAreSummary == 0 {
+		dst = AppendSummary(dst, leaf.Dots)
+	}
+	if flags&flagChannelsAreHistory == 0 {
+		dst = appendChannels(dst, leaf.Channels)
+	}
+	if len(leaf.Attachments) == 0 {
+		return dst
+	}
+	encoded := binary.AppendUvarint(nil, uint64(len(leaf.Attachments)))
+	for _, attachment := range leaf.Attachments {
+		encoded = appendText(appendText(encoded, attachment.Name), attachment.ContentType)
+		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(attachment.Length)), attachment.RevisionPosition)
+		encoded = append(append(encoded, attachment.SHA256[:]...), attachment.MD5[:]...)
+	}
+	return append(binary.AppendUvarint(dst, uint64(len(encoded))), encoded...)
+}
+
+func appendLeafPayload(dst []byte, ancestors ancestorList, body []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(ancestors.count)), uint64(len(ancestors.data)))
+	dst = append(dst, ancestors.data...)
+	if body == nil {
+		return append(dst, 0)
+	}
+	return append(binary.AppendUvarint(dst, uint64(len(body))+1), body...)
+}
+
+// readContent reads a state's encoding into content and checks the invariants
+// that need no path search. content.kind must be set.
+func (d *decoder) readContent(content *Transfer) {
+	content.summary = d.readDots(nil)
+	content.channelHistory = d.readChannels(MergeLimitFactor * MaxChannelHistory)
+	leafCount := d.readCount("leaf", MergeLimitFactor*MaxLeaves, minLeafBytes)
+	isWhole := content.kind == transferWhole
+	if isWhole && leafCount == 0 && len(content.summary)+len(content.channelHistory) > 0 {
+		d.reportInvalid("a summary or channel history without a leaf")
+	}
+	allowedFlags := byte(standaloneLeafFlags)
+	if isWhole && leafCount == 1 {
+		allowedFlags = soleLeafFlags
+	}
+	content.branches = make([]branch, leafCount)
+	for index := 0; index < leafCount && d.err == nil; index++ {
+		b := &content.branches[index]
+		d.readBranch(b, allowedFlags, content)
+		switch {
+		case index > 0 && compareBranchIDs(&content.branches[index-1], b) >= 0:
+			d.reportInvalid("leaves are not in descending order")
+		case isWhole && !content.summary.Dominates(b.Dots):
+			d.reportInvalid("the summary does not cover the dots of a leaf")
+		case len(subtractChannels(b.Channels, content.channelHistory)) > 0:
+			d.reportInvalid("the channel history lacks a channel of a leaf")
+		}
+	}
+}
+
+// readBranch uses content only for the omission flags in allowedFlags.
+func (d *decoder) readBranch(b *branch, allowedFlags byte, content *Transfer) {
+	b.ID = d.readRevisionID()
+	flags := d.readByte()
+	if flags&^allowedFlags != 0 {
+		d.reportInvalid("unknown leaf flag")
+		return
+	}
+	b.Deleted = flags&flagDeleted != 0
+	if flags&flagDotsAreSummary != 0 {
+		b.Dots = slices.Clone(content.summary)
+	} else {
+		b.Dots = d.readDots(nil)
+	}
+	if flags&flagChannelsAreHistory != 0 {
+		b.Channels = content.channelHistory
+	} else {
+		b.Channels = d.readChannels(MaxLeafChannels)
+	}
+	if len(b.Dots) == 0 || len(b.Channels) > MaxLeafChannels {
+		d.reportInvalid("a leaf has no dot or too many channels")
+	}
+	if flags&flagHasAttachments != 0 {
+		section := decoder{data: d.readBytes(d.readUvarint())}
+		b.Attachments = section.readAttachments()
+		if err := section.checkEnd(); err != nil {
+			d.setError(err)
+		}
+	}
+	b.ancestors = d.readAncestors(b.ID.generation)
+	b.Body = d.readBody()
+}
+
+func (d *decoder) readChannels(limit int) []string {
+	count := d.readCount("channel", limit, 1)
+	if count == 0 {
+		return nil
+	}
+	channels := make([]string, count)
+	for index := range channels {
+		channels[index] = string(d.readText())
+	}
+	if !isStrictlySorted(channels) {
+		d.reportInvalid("channels are not sorted and distinct")
+	}
+	return channels
+}
+
+func (d *decoder) readAttachments() []Attachment {
+	attachments := make([]Attachment, d.readCount("attachment", MaxAttachments, minAttachmentBytes))
+	for index := range attachments {
+		attachment := &attachments[index]
+		attachment.Name, attachment.ContentType = string(d.readText()), string(d.readText())
+		length := d.readUvarint()
+		attachment.Length, attachment.RevisionPosition = int64(length), d.readUvarint()
+		copy(attachment.SHA256[:], d.readBytes(uint64(len(attachment.SHA256))))
+		copy(attachment.MD5[:], d.readBytes(uint64(len(attachment.MD5))))
+		if length > math.MaxInt64 || index > 0 && attachments[index-1].Name >= attachment.Name {
+			d.reportInvalid("attachments are unsorted or a length is out of range")
+		}
+	}
+	return attachments
+}
+
+func (d *decoder) readAncestors(generation uint64) ancestorList {
+	count := d.readCount("ancestor", MaxPathLength-1, 2)
+	data := d.readBytes(d.readUvarint())
+	section := decoder{data: data}
+	for range count {
+		if len(section.data) > binaryHashLength && section.data[0] == 0 {
+			section.data = section.data[1+binaryHashLength:]
+		} else if section.readEncodedHash() == nil {
+			break
+		}
+	}
+	if section.checkEnd() != nil || uint64(count) >= generation {
+		d.reportInvalid("malformed path")
+		return ancestorList{}
+	}
+	return ancestorList{data, count}
+}
+
+func (d *decoder) readBody() []byte {
+	if length := d.readUvarint(); length > 0 {
+		return d.readBytes(length - 1)
+	}
+	return nil
+}
+
+// Validate checks every invariant of s, including those that DecodeState skips.
+// It does not require bodies to be loaded.
+func (s *State) Validate() error {
+	decoded, err := DecodeState(AppendState(nil, s))
+	if err != nil {
+		return err
+	}
+	if decoded.Digest() != s.Digest() || decoded.liveLeafCount != s.liveLeafCount || decoded.maxGeneration != s.maxGeneration ||
+		!slices.Equal(decoded.Audience(), s.Audience()) || len(s.branches) > 0 && decoded.Winner().ID != s.Winner().ID {
+		return fmt.Errorf("%w: derived fields disagree with the leaves", ErrInvalidEncoding)
+	}
+	for _, b := range s.branches {
+		if descendant := decoded.findDescendant(b.ID); descendant != nil {
+			return fmt.Errorf("%w: leaf %s is an ancestor of leaf %s", ErrInvalidEncoding, b.ID, descendant.ID)
+		}
+	}
+	return nil
+}

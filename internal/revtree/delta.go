@@ -1,0 +1,127 @@
+package revtree
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// delta is the difference between a sender's state and a receiver's sketch.
+type delta struct {
+	leaves      []outgoingLeaf // elements that only the sender has
+	summary     Summary
+	removedKeys []uint64 // elements that only the receiver has
+}
+
+// computeDelta fails if the difference cannot be listed or does not add up to the element sum.
+func (s *State) computeDelta(receiver *basis) (result delta, ok bool) {
+	index := s.index
+	if index == nil {
+		index = newWideIndex(s)
+	}
+	keys, ok := index.sketch.listDifference(receiver.sketch)
+	if !ok {
+		return delta{}, false
+	}
+	slices.Sort(keys)
+	elementSum := receiver.elementSum
+	receiverLeafIDs := make(map[uint64]bool) // masked by leafIDMask
+	for _, key := range slices.Compact(keys) {
+		switch held, found := index.elements[key]; {
+		case !found:
+			result.removedKeys = append(result.removedKeys, key)
+			receiverLeafIDs[key&leafIDMask] = true
+			elementSum -= key
+			continue
+		case held.branch != nil:
+			result.leaves = append(result.leaves, outgoingLeaf{branch: held.branch})
+		default:
+			result.summary = append(result.summary, Dot{held.writer, s.summary.Counter(held.writer)})
+		}
+		elementSum += key
+	}
+	slices.SortFunc(result.summary, func(left, right Dot) int { return cmp.Compare(left.Writer, right.Writer) })
+	slices.SortFunc(result.leaves, func(left, right outgoingLeaf) int { return compareBranchIDs(left.branch, right.branch) })
+	for leafIndex := range result.leaves {
+		leaf := &result.leaves[leafIndex]
+		b := leaf.branch
+		if receiverLeafIDs[b.key&leafIDMask] {
+			continue // only the dots differ
+		}
+		ancestorCount := b.ancestors.count
+		for generation, fingerprint := range b.getPath().iterateFingerprints() {
+			if receiverLeafIDs[fingerprint&leafIDMask] {
+				ancestorCount = int(b.ID.generation - generation)
+			}
+		}
+		leaf.ancestors, leaf.needsBody = b.ancestors.takeNewest(ancestorCount), !receiver.staged.CoversAny(b.Dots)
+	}
+	return result, elementSum == s.elementSum
+}
+
+// deltaView describes the rest of a sender's state: the elements that the receiver
+// had when it produced its sketch (the base), less the removed keys. The receiver
+// may have changed since; its undo log restores the base.
+type deltaView struct {
+	state        *State
+	removedKeys  map[uint64]bool
+	baseCounters map[WriterID]uint64 // of the entries changed since the base
+	// unsharedBranches are the local leaves that the sender does not hold with the dots of the base.
+	unsharedBranches []*branch
+}
+
+func (s *State) newDeltaView(transfer *Transfer) (*deltaView, error) {
+	if transfer.kind == transferRefused {
+		return nil, fmt.Errorf("%w: the states differ by more than a sketch can list", ErrStaleBasis)
+	}
+	if s.index == nil {
+		return nil, fmt.Errorf("%w: the transfer answers a sketch of another state", ErrStaleBasis)
+	}
+	view := &deltaView{state: s, removedKeys: make(map[uint64]bool), baseCounters: make(map[WriterID]uint64)}
+	baseLeafKeys := make(map[RevisionID]uint64)
+	undoLog := s.index.undoLog
+	for elementSum := s.elementSum; elementSum != transfer.baseSum; {
+		if len(undoLog) == 0 {
+			return nil, fmt.Errorf("%w: the state changed after its sketch was sent", ErrStaleBasis)
+		}
+		record := undoLog[len(undoLog)-1]
+		undoLog, elementSum = undoLog[:len(undoLog)-1], record.elementSum
+		if record.leaf.IsZero() {
+			view.baseCounters[record.entry.Writer] = record.entry.Counter
+		} else {
+			baseLeafKeys[record.leaf] = record.leafKey
+		}
+	}
+	for _, key := range transfer.removedKeys {
+		view.removedKeys[key] = true
+		if b := s.index.elements[key].branch; b != nil {
+			view.unsharedBranches = append(view.unsharedBranches, b)
+		}
+	}
+	for id, key := range baseLeafKeys {
+		if b := s.findBranch(id); b != nil && (key == 0 || view.removedKeys[key]) {
+			view.unsharedBranches = append(view.unsharedBranches, b)
+		}
+	}
+	slices.SortFunc(view.unsharedBranches, compareBranchIDs)
+	for index := range transfer.branches {
+		for _, dot := range transfer.branches[index].Dots {
+			if !transfer.summary.Covers(dot) && !s.summary.Covers(dot) {
+				return nil, fmt.Errorf("%w: no summary covers a dot of leaf %s", ErrInvalidEncoding, transfer.branches[index].ID)
+			}
+		}
+	}
+	return view, nil
+}
+
+// getSharedCounter returns the sender's counter for a writer that the transfer does not list.
+func (v *deltaView) getSharedCounter(writer WriterID) uint64 {
+	counter, changed := v.baseCounters[writer]
+	if !changed {
+		counter = v.state.summary.Counter(writer)
+	}
+	if v.removedKeys[computeSummaryKey(Dot{writer, counter})] {
+		return 0
+	}
+	return counter
+}

@@ -1,0 +1,150 @@
+package revtree
+
+import (
+	"fmt"
+	"slices"
+	"unicode/utf8"
+)
+
+// Options supplies what a mutation needs from the node.
+type Options struct {
+	// Writer is the node's current writer id.
+	Writer WriterID
+	// RevsLimit is the number of path ids that a leaf keeps, its own included. 0 means DefaultRevsLimit.
+	RevsLimit int
+	// ReplaceWriter, if set, draws the node's next writer id. A merge calls it
+	// when the sender shows a counter of Writer that this state never issued.
+	ReplaceWriter func() WriterID
+	// Admit, if set, is called before the state changes, with the leaves and the
+	// history channels that would be new; both may be empty. It may set a leaf's
+	// Body. Its error cancels the mutation and is returned unwrapped.
+	Admit func(added []*Leaf, newChannels []string) error
+	// WasPruned, if set, reports whether id is known to have had a descendant. It
+	// is called only for a revision that would otherwise become a conflict.
+	WasPruned func(id RevisionID) bool
+	// OnPrune, if set, receives the fingerprint of each superseded id that leaves
+	// a path. Another path may still hold that id.
+	OnPrune func(fingerprint uint64)
+}
+
+func (o *Options) getMaxAncestors() int {
+	if o.RevsLimit <= 0 {
+		return DefaultRevsLimit - 1
+	}
+	return min(o.RevsLimit, MaxPathLength) - 1
+}
+
+// Result describes a successful mutation.
+type Result struct {
+	// Changed is set if the digest changed, so the document belongs in the change feed.
+	Changed bool
+	// PathsExtended is set if an existing leaf learned older ancestors.
+	PathsExtended bool
+	// RescuedLeaves counts the leaves that a summary covered without a possible
+	// descendant, and that were kept under a new dot. Nonzero deserves an alarm.
+	RescuedLeaves int
+	// WriterReused is set if the sender showed a counter of Options.Writer that
+	// this state never issued. It deserves an alarm.
+	WriterReused bool
+}
+
+// ResolveParent returns the leaf that a write naming parent extends. A write
+// that names none creates the document (nil) or extends its winning tombstone.
+func (s *State) ResolveParent(parent RevisionID) (*Leaf, error) {
+	if parent.IsZero() && s.liveLeafCount == 0 {
+		return s.Winner(), nil
+	}
+	if leaf := s.Leaf(parent); leaf != nil {
+		return leaf, nil
+	}
+	return nil, ErrConflict
+}
+
+// Edit replaces the leaf parent, as ResolveParent interprets it, by its child leaf.
+func (s *State) Edit(parent RevisionID, leaf Leaf, options Options) error {
+	parentLeaf, err := s.ResolveParent(parent)
+	if err != nil {
+		return err
+	}
+	revisions := append(make([]RevisionID, 0, 2), leaf.ID)
+	if parentLeaf != nil {
+		revisions = append(revisions, parentLeaf.ID)
+	} else if leaf.ID.generation != 1 {
+		return fmt.Errorf("%w: %q has no parent and is not of generation 1", ErrInvalidRevision, leaf.ID)
+	}
+	options.WasPruned = nil
+	_, err = s.AddPath(leaf, revisions, options)
+	return err
+}
+
+// AddPath merges a revision that arrived without dots. revisions lists leaf.ID and
+// its ancestors, newest first. If the revision becomes a leaf, it gets a new dot.
+func (s *State) AddPath(leaf Leaf, revisions []RevisionID, options Options) (Result, error) {
+	ancestors, err := newAncestorList(leaf.ID, revisions)
+	if err != nil {
+		return Result{}, err
+	}
+	if err := validateLeafContent(&leaf); err != nil {
+		return Result{}, err
+	}
+	leaf.Dots = nil
+	m := merger{state: s, options: options, isWrite: true, incoming: []branch{{Leaf: leaf, ancestors: ancestors}}}
+	return m.run()
+}
+
+// Prune shortens every path to options.RevsLimit, and reports whether one changed.
+func (s *State) Prune(options Options) (pruned bool) {
+	maxAncestors := options.getMaxAncestors()
+	for _, b := range s.branches {
+		if b.ancestors.count > maxAncestors {
+			options.reportPruned(b.getPath(), b.ID.generation-uint64(maxAncestors))
+			s.setAncestors(b, b.ancestors.takeNewest(maxAncestors))
+			pruned = true
+		}
+	}
+	return pruned
+}
+
+// reportPruned calls OnPrune for the ids of p below retainedGeneration.
+func (o *Options) reportPruned(p path, retainedGeneration uint64) {
+	if o.OnPrune == nil || p.getRootGeneration() >= retainedGeneration {
+		return
+	}
+	if p.tip.generation < retainedGeneration {
+		o.OnPrune(p.tip.Fingerprint())
+	}
+	for generation, encodedHash := range p.iterateAncestors() {
+		if generation < retainedGeneration {
+			o.OnPrune(computeFingerprint(generation, encodedHash))
+		}
+	}
+}
+
+// validateLeafContent rejects a leaf that the decoder would reject after it was stored.
+func validateLeafContent(leaf *Leaf) error {
+	if leaf.ID.generation > MaxGeneration || len(leaf.Channels) > MaxLeafChannels || len(leaf.Attachments) > MaxAttachments {
+		return fmt.Errorf("%w: revision %q has %d channels and %d attachments; the limits are %d, %d and generation %d", ErrLimitExceeded,
+			leaf.ID, len(leaf.Channels), len(leaf.Attachments), MaxLeafChannels, MaxAttachments, uint64(MaxGeneration))
+	}
+	isInvalidText := func(text string) bool { return len(text) > MaxTextLength || !utf8.ValidString(text) }
+	if !isStrictlySorted(leaf.Channels) || slices.ContainsFunc(leaf.Channels, isInvalidText) {
+		return fmt.Errorf("%w: the channels of %q are not sorted, distinct UTF-8 of at most %d bytes", ErrInvalidRevision, leaf.ID, MaxTextLength)
+	}
+	for index, attachment := range leaf.Attachments {
+		if index > 0 && leaf.Attachments[index-1].Name >= attachment.Name || attachment.Length < 0 ||
+			isInvalidText(attachment.Name) || isInvalidText(attachment.ContentType) {
+			return fmt.Errorf("%w: attachment %.64q of %q is out of order, has a negative length, or its name or content type is not UTF-8 of at most %d bytes",
+				ErrInvalidRevision, attachment.Name, leaf.ID, MaxTextLength)
+		}
+	}
+	return nil
+}
+
+func isStrictlySorted(channels []string) bool {
+	for index := 1; index < len(channels); index++ {
+		if channels[index-1] >= channels[index] {
+			return false
+		}
+	}
+	return true
+}

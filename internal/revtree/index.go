@@ -1,0 +1,207 @@
+package revtree
+
+import (
+	"maps"
+	"slices"
+	"sync"
+)
+
+// wideIndex makes the cost of one change independent of the number of leaves.
+type wideIndex struct {
+	branchesByID map[RevisionID]*branch
+	elements     map[uint64]element // by key
+	sketch       sketch
+	roots        map[uint64]rootUsage // by fingerprint of the oldest retained id
+	channels     channelCounts
+	ancestors    ancestorIndex
+	undoLog      []undoRecord // the most recent element changes, oldest first
+}
+
+// element is a leaf if branch is set, otherwise the summary entry of writer.
+type element struct {
+	branch *branch
+	writer WriterID
+}
+
+// rootUsage describes the paths that end at one id.
+type rootUsage struct {
+	pathCount    int
+	minAncestors int // a lower bound
+}
+
+// undoRecord holds the previous value of one element: a leaf (leafKey 0 if it was
+// absent), or a summary entry (Counter 0 if it was absent) when leaf is zero.
+type undoRecord struct {
+	elementSum uint64 // of the state before the change
+	leaf       RevisionID
+	leafKey    uint64
+	entry      Dot
+}
+
+// minUndoRecords is the number of element changes that a state can undergo
+// between producing a sketch and merging the reply. An edit makes three.
+const minUndoRecords = 1024
+
+func newWideIndex(s *State) *wideIndex {
+	index := &wideIndex{
+		branchesByID: make(map[RevisionID]*branch, len(s.branches)),
+		elements:     make(map[uint64]element, len(s.branches)+len(s.summary)),
+		roots:        make(map[uint64]rootUsage),
+		channels:     channelCounts{live: make(map[string]int), deleted: make(map[string]int)},
+	}
+	for _, b := range s.branches {
+		index.addBranch(b)
+	}
+	for _, entry := range s.summary {
+		index.replaceSummaryEntry(Dot{}, entry)
+	}
+	return index
+}
+
+func (w *wideIndex) addBranch(b *branch) {
+	w.branchesByID[b.ID] = b
+	w.elements[b.key] = element{branch: b}
+	w.sketch.toggleKey(b.key)
+	w.channels.adjustCounts(b, 1)
+	w.ancestors.addBranch(b)
+
+	root := b.getPath().getRoot().Fingerprint()
+	usage, found := w.roots[root]
+	if !found || b.ancestors.count < usage.minAncestors {
+		usage.minAncestors = b.ancestors.count
+	}
+	usage.pathCount++
+	w.roots[root] = usage
+}
+
+func (w *wideIndex) removeBranch(b *branch) {
+	delete(w.branchesByID, b.ID)
+	delete(w.elements, b.key)
+	w.sketch.toggleKey(b.key)
+	w.channels.adjustCounts(b, -1)
+	w.ancestors.removeBranch(b)
+
+	root := b.getPath().getRoot().Fingerprint()
+	if usage := w.roots[root]; usage.pathCount > 1 {
+		usage.pathCount--
+		w.roots[root] = usage
+	} else {
+		delete(w.roots, root)
+	}
+}
+
+func (w *wideIndex) replaceSummaryEntry(previous, entry Dot) {
+	if previous.Counter > 0 {
+		key := computeSummaryKey(previous)
+		delete(w.elements, key)
+		w.sketch.toggleKey(key)
+	}
+	key := computeSummaryKey(entry)
+	w.elements[key] = element{writer: entry.Writer}
+	w.sketch.toggleKey(key)
+}
+
+func (w *wideIndex) recordUndo(record undoRecord) {
+	if len(w.undoLog) == 2*minUndoRecords {
+		w.undoLog = slices.Delete(w.undoLog, 0, minUndoRecords)
+	}
+	w.undoLog = append(w.undoLog, record)
+}
+
+// channelCounts counts the leaves in each channel.
+type channelCounts struct {
+	live, deleted            map[string]int
+	tombstonesWithoutChannel int
+}
+
+func (c *channelCounts) adjustCounts(b *branch, delta int) {
+	counts := c.live
+	if b.Deleted {
+		counts = c.deleted
+		if len(b.Channels) == 0 {
+			c.tombstonesWithoutChannel += delta
+		}
+	}
+	for _, channel := range b.Channels {
+		if counts[channel] += delta; counts[channel] == 0 {
+			delete(counts, channel)
+		}
+	}
+}
+
+func (c *channelCounts) getAudience(s *State) []string {
+	switch {
+	case s.liveLeafCount > 0:
+		return slices.Sorted(maps.Keys(c.live))
+	case c.tombstonesWithoutChannel > 0:
+		return s.channelHistory
+	default:
+		return slices.Sorted(maps.Keys(c.deleted))
+	}
+}
+
+// maxStaleHints is the number of linear scans after which rebuilding the ancestor index is cheaper.
+const maxStaleHints = 64
+
+// ancestorIndex finds a descendant of an id. It is built on first use, by a
+// reader or a writer. Entries are never deleted: an absent id is certainly not an
+// ancestor, and a present one names a slot that is verified before use. The map
+// holds no pointers, so the garbage collector skips its millions of entries.
+type ancestorIndex struct {
+	mutex         sync.Mutex       // serializes readers; a mutation excludes them
+	hints         map[uint64]int32 // fingerprint to slot; nil if not built
+	slots         []*branch
+	freeSlots     []int32
+	ancestorCount int // over all paths, built or not
+	staleHints    int
+}
+
+func (a *ancestorIndex) addBranch(b *branch) {
+	a.ancestorCount += b.ancestors.count
+	if len(a.hints) > 2*a.ancestorCount+1024 {
+		a.hints, a.slots = nil, nil
+	}
+	if a.hints != nil {
+		a.insertHints(b)
+	}
+}
+
+func (a *ancestorIndex) removeBranch(b *branch) {
+	a.ancestorCount -= b.ancestors.count
+	if a.hints != nil {
+		a.slots[b.slot] = nil
+		a.freeSlots = append(a.freeSlots, b.slot)
+	}
+}
+
+func (a *ancestorIndex) insertHints(b *branch) {
+	if last := len(a.freeSlots) - 1; last >= 0 {
+		b.slot, a.freeSlots = a.freeSlots[last], a.freeSlots[:last]
+		a.slots[b.slot] = b
+	} else {
+		b.slot, a.slots = int32(len(a.slots)), append(a.slots, b)
+	}
+	for generation, encodedHash := range b.getPath().iterateAncestors() {
+		a.hints[computeFingerprint(generation, encodedHash)] = b.slot
+	}
+}
+
+func (a *ancestorIndex) findDescendant(branches []*branch, id RevisionID) *branch {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.hints == nil || a.staleHints > maxStaleHints {
+		a.hints, a.slots, a.freeSlots, a.staleHints = make(map[uint64]int32), nil, nil, 0
+		for _, b := range branches {
+			a.insertHints(b)
+		}
+	}
+	slot, found := a.hints[id.Fingerprint()]
+	if !found {
+		return nil
+	}
+	if b := a.slots[slot]; b != nil && b.getPath().hasAncestor(id) {
+		return b
+	}
+	a.staleHints++
+	return scanForDescendant(branches, id)
+}

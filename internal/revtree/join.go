@@ -1,0 +1,96 @@
+package revtree
+
+// joinPaths gives each side the older ancestors that the other retains, prunes
+// the incoming paths, and reports the pruned ids. It runs before any leaf is removed.
+func (m *merger) joinPaths() {
+	s := m.state
+	maxAncestors := m.options.getMaxAncestors()
+	for index := range m.incoming {
+		b := &m.incoming[index]
+		if p := b.getPath(); b.isAdded() && p.canGrow(maxAncestors) {
+			if holder := s.findHolder(p.getRoot()); holder != nil {
+				b.ancestors = p.joinAncestors(holder.getPath(), maxAncestors)
+			}
+		}
+	}
+	if len(s.branches) > maxNarrowLeaves {
+		m.extendWidePaths(maxAncestors)
+	} else {
+		for _, local := range s.branches {
+			for index := range m.incoming {
+				m.extendLocalPath(local, m.incoming[index].getPath(), maxAncestors)
+			}
+		}
+	}
+	for index := range m.incoming {
+		b := &m.incoming[index]
+		if b.isAdded() && b.ancestors.count > maxAncestors {
+			m.options.reportPruned(b.getPath(), b.ID.generation-uint64(maxAncestors))
+			b.ancestors = b.ancestors.takeNewest(maxAncestors)
+		}
+	}
+	if m.options.OnPrune != nil {
+		m.reportRemovedPaths()
+	}
+}
+
+// extendLocalPath extends local if source continues below its root.
+func (m *merger) extendLocalPath(local *branch, source path, maxAncestors int) {
+	p := local.getPath()
+	if local.isRemoved() || !p.canGrow(maxAncestors) || source.getRootGeneration() >= p.getRootGeneration() {
+		return
+	}
+	if root := p.getRoot(); root == source.tip || source.hasAncestor(root) {
+		m.state.setAncestors(local, p.joinAncestors(source, maxAncestors))
+		m.result.PathsExtended = true
+	}
+}
+
+// extendWidePaths scans the leaves at most once, and only if a path will grow.
+func (m *merger) extendWidePaths(maxAncestors int) {
+	roots := m.state.index.roots
+	sources := make(map[uint64]path) // by the fingerprint of the root that each continues
+	for index := range m.incoming {
+		source := m.incoming[index].getPath()
+		for generation, fingerprint := range source.iterateFingerprints() {
+			if usage, found := roots[fingerprint]; found && usage.minAncestors < maxAncestors && generation > source.getRootGeneration() {
+				if previous, found := sources[fingerprint]; !found || source.getRootGeneration() < previous.getRootGeneration() {
+					sources[fingerprint] = source
+				}
+			}
+		}
+	}
+	if len(sources) == 0 {
+		return
+	}
+	for _, local := range m.state.branches {
+		if p := local.getPath(); p.canGrow(maxAncestors) {
+			if source, found := sources[p.getRoot().Fingerprint()]; found {
+				m.extendLocalPath(local, source, maxAncestors)
+			}
+		}
+	}
+	for fingerprint := range sources {
+		if usage, found := roots[fingerprint]; found {
+			usage.minAncestors = maxAncestors // the paths that still end here are full or about to be removed
+			roots[fingerprint] = usage
+		}
+	}
+}
+
+// reportRemovedPaths reports the ids of each removed local branch, except those
+// that its successor retains. It looks for a successor only in a small merge.
+func (m *merger) reportRemovedPaths() {
+	for _, local := range m.decided {
+		if !local.isRemoved() {
+			continue
+		}
+		retainedGeneration := local.ID.generation + 1
+		for index := range min(len(m.incoming), maxNarrowLeaves) {
+			if b := &m.incoming[index]; b.isAdded() && b.getPath().hasAncestor(local.ID) {
+				retainedGeneration = min(retainedGeneration, b.getPath().getRootGeneration())
+			}
+		}
+		m.options.reportPruned(local.getPath(), retainedGeneration)
+	}
+}

@@ -1,0 +1,400 @@
+package revtree
+
+import (
+	"fmt"
+	"slices"
+)
+
+// fate is a merge's decision about one local or incoming leaf.
+type fate uint8
+
+const (
+	fateUndecided  fate = iota // a local leaf stays
+	fateAdded                  // an incoming leaf is new
+	fateShared                 // both sides hold the leaf
+	fateSuperseded             // a path proves that it has a child
+	fateCovered                // the other side's summary covers it
+	fateRescued                // covered, but kept by a guard under a new dot
+)
+
+// Merge joins remote into s. remote is not modified, and afterwards shares its
+// bodies and paths with s.
+func (s *State) Merge(remote *State, options Options) (Result, error) {
+	transfer := Transfer{summary: remote.summary, channelHistory: remote.channelHistory}
+	for _, b := range remote.getSortedBranches() {
+		transfer.branches = append(transfer.branches, branch{Leaf: b.Leaf, ancestors: b.ancestors})
+	}
+	return s.MergeTransfer(&transfer, options)
+}
+
+// MergeTransfer joins the sender's state into s. s then aliases the bytes of transfer.
+// A new leaf whose body neither the transfer nor Options.Admit supplies is ErrMissingBody.
+func (s *State) MergeTransfer(transfer *Transfer, options Options) (Result, error) {
+	m := merger{state: s, options: options, summary: transfer.summary, channelHistory: transfer.channelHistory}
+	m.incoming = slices.Clone(transfer.branches)
+	if transfer.kind != transferWhole {
+		var err error
+		if m.delta, err = s.newDeltaView(transfer); err != nil {
+			s.needsLeafBasis = true
+			return Result{}, err
+		}
+	}
+	result, err := m.run()
+	if err == nil && transfer.kind == transferWhole {
+		s.needsLeafBasis = false
+	}
+	return result, err
+}
+
+// merger decides the fate of every affected leaf, and only then changes the state.
+type merger struct {
+	state   *State
+	options Options
+
+	incoming       []branch // in encoding order; owned by the merger
+	summary        Summary  // the sender's entries; with delta, only those that differ
+	channelHistory []string
+	delta          *deltaView // nil if incoming lists every leaf of the sender
+	isWrite        bool       // incoming is one revision without dots
+
+	decided []*branch // the local branches whose fate is not fateUndecided
+	result  Result
+}
+
+func (m *merger) run() (Result, error) {
+	defer func() {
+		for _, b := range m.decided {
+			b.fate = fateUndecided
+		}
+	}()
+	s := m.state
+	m.result.WriterReused = m.summary.Counter(m.options.Writer) > s.summary.Counter(m.options.Writer)
+	m.markSuperseded()
+	m.decideIncoming()
+	m.decideLocal()
+	m.rescueCovered()
+	newChannels, err := m.admitChanges()
+	if err != nil {
+		return Result{}, err
+	}
+	previousSum := s.elementSum
+	m.applyChanges()
+	s.channelHistory = unionChannels(s.channelHistory, newChannels)
+	m.result.Changed = s.elementSum != previousSum || len(newChannels) > 0
+	return m.result, nil
+}
+
+func (m *merger) setLocalFate(b *branch, decision fate) {
+	if b.fate == fateUndecided {
+		b.fate = decision
+		m.decided = append(m.decided, b)
+	}
+}
+
+func (m *merger) findIncoming(id RevisionID) *branch {
+	low, high := 0, len(m.incoming)
+	for low < high {
+		middle := (low + high) / 2
+		switch order := m.incoming[middle].ID.Compare(id); {
+		case order == 0:
+			return &m.incoming[middle]
+		case order > 0:
+			low = middle + 1
+		default:
+			high = middle
+		}
+	}
+	return nil
+}
+
+// markSuperseded applies every incoming path, whole, to the leaves of both sides.
+func (m *merger) markSuperseded() {
+	s := m.state
+	if len(m.incoming) == 0 {
+		return
+	}
+	minIncomingGeneration := m.incoming[len(m.incoming)-1].ID.generation
+	minGeneration := minIncomingGeneration
+	if s.index != nil {
+		minGeneration = 1
+	} else {
+		for _, b := range s.branches {
+			minGeneration = min(minGeneration, b.ID.generation)
+		}
+	}
+	// Only a malformed sender has a leaf on its own paths. The filter avoids a search per id.
+	var incomingFingerprints map[uint64]struct{}
+	if len(m.incoming) > maxNarrowLeaves {
+		incomingFingerprints = make(map[uint64]struct{}, len(m.incoming))
+		for index := range m.incoming {
+			incomingFingerprints[m.incoming[index].ID.Fingerprint()] = struct{}{}
+		}
+	}
+	for index := range m.incoming {
+		for generation, encodedHash := range m.incoming[index].getPath().iterateAncestors() {
+			if generation < minGeneration {
+				break
+			}
+			if generation <= s.maxGeneration {
+				if b := s.findBranch(newDecodedRevisionID(generation, encodedHash)); b != nil {
+					m.setLocalFate(b, fateSuperseded)
+				}
+			}
+			if generation < minIncomingGeneration {
+				continue
+			}
+			if incomingFingerprints != nil {
+				if _, found := incomingFingerprints[computeFingerprint(generation, encodedHash)]; !found {
+					continue
+				}
+			}
+			if b := m.findIncoming(newDecodedRevisionID(generation, encodedHash)); b != nil {
+				b.fate = fateSuperseded
+			}
+		}
+	}
+}
+
+// decideByCoverage returns the fate of a leaf that only one side holds, or
+// fateUndecided. After a writer id was reused, its counters prove nothing.
+func (m *merger) decideByCoverage(dots []Dot, isLocal bool) fate {
+	decision := fateUndecided
+	for _, dot := range dots {
+		counter := m.state.summary.Counter(dot.Writer)
+		if isLocal {
+			counter = m.getSenderCounter(dot.Writer)
+		}
+		if counter < dot.Counter {
+			continue
+		}
+		if !m.result.WriterReused || dot.Writer != m.options.Writer {
+			return fateCovered
+		}
+		decision = fateRescued
+	}
+	return decision
+}
+
+func (m *merger) getSenderCounter(writer WriterID) uint64 {
+	counter := m.summary.Counter(writer)
+	if counter == 0 && m.delta != nil {
+		return m.delta.getSharedCounter(writer)
+	}
+	return counter
+}
+
+func (m *merger) decideIncoming() {
+	s := m.state
+	for index := range m.incoming {
+		b := &m.incoming[index]
+		if b.fate == fateSuperseded {
+			continue
+		}
+		if local := s.findBranch(b.ID); local != nil {
+			b.fate = fateShared
+			m.setLocalFate(local, fateShared)
+			continue
+		}
+		b.fate = m.decideByCoverage(b.Dots, false)
+		mayHaveDescendant := b.ID.generation < s.maxGeneration
+		switch {
+		case b.fate == fateCovered:
+		case mayHaveDescendant && (s.findDescendant(b.ID) != nil || m.wasPruned(b)):
+			b.fate = fateSuperseded
+		case b.fate == fateUndecided:
+			b.fate = fateAdded
+		}
+	}
+}
+
+// wasPruned skips the lookup for a child of a local leaf: that replaces a leaf and adds no conflict.
+func (m *merger) wasPruned(b *branch) bool {
+	if m.options.WasPruned == nil {
+		return false
+	}
+	if b.ancestors.count > 0 && m.state.findBranch(path{b.ID, b.ancestors.takeNewest(1)}.getRoot()) != nil {
+		return false
+	}
+	return m.options.WasPruned(b.ID)
+}
+
+// decideLocal drops the local leaves that the sender has seen and does not hold.
+func (m *merger) decideLocal() {
+	if m.isWrite {
+		return
+	}
+	candidates := []*branch(m.state.branches)
+	if m.delta != nil {
+		candidates = m.delta.unsharedBranches
+	}
+	for _, b := range candidates {
+		if b.fate == fateUndecided {
+			if decision := m.decideByCoverage(b.Dots, true); decision != fateUndecided {
+				m.setLocalFate(b, decision)
+			}
+		}
+	}
+}
+
+// rescueCovered keeps a covered leaf if no leaf of a higher generation would
+// remain: then no descendant exists, and the summary that covers it is wrong.
+func (m *merger) rescueCovered() {
+	var maxSurviving, maxCovered, maxRemovedLocal uint64
+	for index := range m.incoming {
+		switch b := &m.incoming[index]; b.fate {
+		case fateCovered:
+			maxCovered = max(maxCovered, b.ID.generation)
+		case fateAdded, fateShared, fateRescued:
+			maxSurviving = max(maxSurviving, b.ID.generation)
+		default:
+		}
+	}
+	for _, b := range m.decided {
+		if b.fate == fateCovered {
+			maxCovered = max(maxCovered, b.ID.generation)
+		}
+		if b.isRemoved() {
+			maxRemovedLocal = max(maxRemovedLocal, b.ID.generation)
+		}
+	}
+	if maxRemovedLocal < m.state.maxGeneration {
+		maxSurviving = max(maxSurviving, m.state.maxGeneration)
+	}
+	if maxCovered == 0 || maxCovered < maxSurviving {
+		return
+	}
+	for _, b := range m.state.branches {
+		if !b.isRemoved() {
+			maxSurviving = max(maxSurviving, b.ID.generation)
+		}
+	}
+	rescueBranch := func(b *branch) {
+		if b.fate == fateCovered && b.ID.generation >= maxSurviving {
+			b.fate = fateRescued
+		}
+	}
+	for index := range m.incoming {
+		rescueBranch(&m.incoming[index])
+	}
+	for _, b := range m.decided {
+		rescueBranch(b)
+	}
+}
+
+func (b *branch) isRemoved() bool { return b.fate == fateSuperseded || b.fate == fateCovered }
+
+// isAdded applies to incoming branches.
+func (b *branch) isAdded() bool { return b.fate == fateAdded || b.fate == fateRescued }
+
+// admitChanges makes every check that can refuse the merge.
+func (m *merger) admitChanges() (newChannels []string, err error) {
+	s := m.state
+	var added []*Leaf
+	for index := range m.incoming {
+		if b := &m.incoming[index]; b.isAdded() {
+			added = append(added, &b.Leaf)
+		}
+	}
+	if m.isWrite && len(added) > 0 {
+		m.channelHistory = added[0].Channels
+	}
+	newChannels = subtractChannels(m.channelHistory, s.channelHistory)
+	if err := m.checkLimits(len(added), len(newChannels)); err != nil {
+		return nil, err
+	}
+	if m.options.Admit != nil {
+		if err := m.options.Admit(added, newChannels); err != nil {
+			return nil, err
+		}
+	}
+	for _, leaf := range added {
+		if leaf.Body == nil {
+			return nil, fmt.Errorf("%w: %s", ErrMissingBody, leaf.ID)
+		}
+	}
+	return newChannels, nil
+}
+
+func (m *merger) checkLimits(addedLeaves, newChannels int) error {
+	s := m.state
+	factor, newWriters, needsDot := MergeLimitFactor, 0, m.isWrite && addedLeaves > 0
+	if m.isWrite {
+		factor = 1
+	}
+	for index := range m.incoming {
+		needsDot = needsDot || m.incoming[index].fate == fateRescued
+	}
+	for _, b := range m.decided {
+		needsDot = needsDot || b.fate == fateRescued
+		if b.isRemoved() {
+			addedLeaves--
+		}
+	}
+	for _, entry := range m.summary {
+		if s.summary.Counter(entry.Writer) == 0 {
+			newWriters++
+		}
+	}
+	if needsDot && (m.result.WriterReused || s.summary.Counter(m.options.Writer) == 0) {
+		newWriters++
+	}
+	for _, count := range [...]struct {
+		name                     string
+		current, increase, limit int
+	}{
+		{"leaves", len(s.branches), addedLeaves, factor * MaxLeaves},
+		{"summary entries", len(s.summary), newWriters, factor * MaxSummaryEntries},
+		{"channels in its history", len(s.channelHistory), newChannels, factor * MaxChannelHistory},
+	} {
+		if total := count.current + count.increase; count.increase > 0 && total > count.limit {
+			return fmt.Errorf("%w: the document would have %d %s; the limit is %d", ErrLimitExceeded, total, count.name, count.limit)
+		}
+	}
+	return nil
+}
+
+// applyChanges cannot fail.
+func (m *merger) applyChanges() {
+	s := m.state
+	writer := m.options.Writer
+	if m.result.WriterReused && m.options.ReplaceWriter != nil {
+		writer = m.options.ReplaceWriter()
+	}
+	m.joinPaths()
+	s.raiseSummary(m.summary)
+	for _, b := range m.decided {
+		if b.isRemoved() {
+			s.removeBranch(b)
+		} else if b.fate == fateRescued {
+			m.result.RescuedLeaves++
+			s.setDots(b, s.issueDot(writer))
+		}
+	}
+	for index := range m.incoming {
+		b := &m.incoming[index]
+		switch {
+		case b.fate == fateShared:
+			// Covering the lower counter of a writer is implied by covering the higher.
+			local := s.findBranch(b.ID)
+			if len(b.Dots) > 0 && !slices.Equal(local.Dots, b.Dots) {
+				s.setDots(local, mergeDots(local.Dots, b.Dots, func(left, right uint64) uint64 { return min(left, right) }))
+			}
+		case b.isAdded():
+			if b.fate == fateRescued {
+				m.result.RescuedLeaves++
+			}
+			if m.isWrite || b.fate == fateRescued {
+				b.Dots = s.issueDot(writer)
+			}
+			if len(m.incoming) > 1 {
+				b = new(*b) // a copy does not retain the other incoming branches
+			}
+			s.addBranch(b)
+			s.buildIndexIfWide()
+		}
+	}
+	s.buildIndexIfWide()
+	if len(s.branches) <= maxNarrowLeaves {
+		s.Prune(m.options)
+	}
+}

@@ -1,0 +1,134 @@
+package revtree
+
+import (
+	"container/heap"
+	"slices"
+)
+
+// This file holds the only functions that modify a State. They keep the digest,
+// the counts and the index consistent, and leave the merge rules to merge.go.
+
+// branchHeap orders branches by CompareLeaves, with the winner at index 0.
+type branchHeap []*branch
+
+func (h *branchHeap) Len() int { return len(*h) }
+
+func (h *branchHeap) Less(i, j int) bool { return CompareLeaves(&(*h)[i].Leaf, &(*h)[j].Leaf) < 0 }
+
+func (h *branchHeap) Swap(i, j int) {
+	branches := *h
+	branches[i], branches[j] = branches[j], branches[i]
+	branches[i].heapIndex, branches[j].heapIndex = i, j
+}
+
+func (h *branchHeap) Push(value any) {
+	b := value.(*branch)
+	b.heapIndex = len(*h)
+	*h = append(*h, b)
+}
+
+func (h *branchHeap) Pop() any {
+	last := len(*h) - 1
+	b := (*h)[last]
+	(*h)[last] = nil
+	*h = (*h)[:last]
+	return b
+}
+
+// newState takes ownership of its arguments.
+func newState(branches []branch, summary Summary, channelHistory []string) *State {
+	s := &State{branches: make(branchHeap, 0, len(branches)), summary: summary, channelHistory: channelHistory}
+	for _, entry := range summary {
+		s.elementSum += computeSummaryKey(entry)
+	}
+	for index := range branches {
+		s.addBranch(&branches[index])
+	}
+	s.buildIndexIfWide()
+	return s
+}
+
+func (s *State) buildIndexIfWide() {
+	if s.index == nil && s.IsWide() {
+		s.index = newWideIndex(s)
+	}
+}
+
+func (s *State) addBranch(b *branch) {
+	b.key, b.fate = computeLeafKey(b.ID, b.Dots), fateUndecided
+	if s.index != nil {
+		s.index.recordUndo(undoRecord{elementSum: s.elementSum, leaf: b.ID})
+		s.index.addBranch(b)
+	}
+	heap.Push(&s.branches, b)
+	s.elementSum += b.key
+	s.maxGeneration = max(s.maxGeneration, b.ID.generation)
+	if !b.Deleted {
+		s.liveLeafCount++
+	}
+}
+
+func (s *State) removeBranch(b *branch) {
+	if s.index != nil {
+		s.index.recordUndo(undoRecord{elementSum: s.elementSum, leaf: b.ID, leafKey: b.key})
+		s.index.removeBranch(b)
+	}
+	heap.Remove(&s.branches, b.heapIndex)
+	s.elementSum -= b.key
+	if !b.Deleted {
+		s.liveLeafCount--
+	}
+}
+
+func (s *State) setDots(b *branch, dots []Dot) {
+	s.removeBranch(b)
+	b.Dots = dots
+	s.addBranch(b)
+}
+
+func (s *State) setAncestors(b *branch, ancestors ancestorList) {
+	if s.index != nil {
+		s.index.removeBranch(b)
+		defer s.index.addBranch(b)
+	}
+	b.ancestors = ancestors
+}
+
+// raiseSummary sets the summary to its pointwise maximum with entries.
+func (s *State) raiseSummary(entries Summary) {
+	var newEntries Summary
+	for _, entry := range entries {
+		previous := Dot{Writer: entry.Writer}
+		index, found := s.summary.findWriter(entry.Writer)
+		if found {
+			previous = s.summary[index]
+		}
+		if previous.Counter >= entry.Counter {
+			continue
+		}
+		if s.index != nil {
+			s.index.recordUndo(undoRecord{elementSum: s.elementSum, entry: previous})
+			s.index.replaceSummaryEntry(previous, entry)
+		}
+		s.elementSum += computeSummaryKey(entry)
+		if found {
+			s.elementSum -= computeSummaryKey(previous)
+			s.summary[index] = entry
+		} else {
+			newEntries = append(newEntries, entry)
+		}
+	}
+	if len(newEntries) == 1 {
+		index, _ := s.summary.findWriter(newEntries[0].Writer)
+		s.summary = slices.Insert(s.summary, index, newEntries[0])
+	} else if len(newEntries) > 1 {
+		s.summary = s.summary.Union(newEntries)
+	}
+}
+
+// issueDot increments the counter of writer.
+func (s *State) issueDot(writer WriterID) []Dot {
+	dots := []Dot{{writer, s.summary.Counter(writer) + 1}}
+	s.raiseSummary(dots)
+	return dots
+}

@@ -1,0 +1,268 @@
+package revtree
+
+import (
+	"iter"
+	"slices"
+)
+
+// A state above either threshold is wide: it keeps an index, and its basis is a sketch.
+const (
+	maxNarrowLeaves         = 16
+	maxNarrowSummaryEntries = 128
+)
+
+// State is the replicated state of one document. Its zero value is empty. A
+// mutation that returns an error leaves it unchanged. Readers may run
+// concurrently with each other, but not with a mutation. Returned slices and
+// leaves must not be modified, and are valid until the next mutation.
+//
+// Each leaf stores its own path, so there are no parent pointers to repair.
+// Invariants: no leaf is on another leaf's path; the summary covers every dot;
+// the channel history includes every leaf's channels.
+type State struct {
+	branches       branchHeap
+	summary        Summary
+	channelHistory []string // sorted; replaced, never modified
+
+	elementSum    uint64 // sum of the keys of all leaves and summary entries
+	liveLeafCount int
+	maxGeneration uint64 // never decreases: a leaf is removed only in favour of a higher one
+
+	index *wideIndex // nil until the state is first wide
+	// needsLeafBasis is set when a sketch was insufficient; see AppendBasis.
+	needsLeafBasis bool
+}
+
+// branch is a leaf with its path.
+type branch struct {
+	Leaf
+	ancestors ancestorList
+	key       uint64 // computeLeafKey
+
+	heapIndex int
+	slot      int32 // index into ancestorIndex.slots
+	fate      fate  // scratch space of one merge; fateUndecided between merges
+}
+
+func (b *branch) getPath() path { return path{b.ID, b.ancestors} }
+
+// IsWide reports whether the state is large enough that it should be stored and
+// transferred in parts.
+func (s *State) IsWide() bool {
+	return len(s.branches) > maxNarrowLeaves || len(s.summary) > maxNarrowSummaryEntries
+}
+
+// Winner returns the first leaf in CompareLeaves order, or nil for the empty state.
+func (s *State) Winner() *Leaf {
+	if len(s.branches) == 0 {
+		return nil
+	}
+	return &s.branches[0].Leaf
+}
+
+// Leaf returns the leaf named id, or nil.
+func (s *State) Leaf(id RevisionID) *Leaf {
+	if b := s.findBranch(id); b != nil {
+		return &b.Leaf
+	}
+	return nil
+}
+
+// Leaves returns a new slice of all leaves in CompareLeaves order.
+func (s *State) Leaves() []*Leaf {
+	leaves := make([]*Leaf, len(s.branches))
+	for index, b := range s.branches {
+		leaves[index] = &b.Leaf
+	}
+	slices.SortFunc(leaves, CompareLeaves)
+	return leaves
+}
+
+// LeafCount returns the number of leaves, tombstones included.
+func (s *State) LeafCount() int { return len(s.branches) }
+
+// LiveLeafCount returns the number of leaves that are not tombstones.
+func (s *State) LiveLeafCount() int { return s.liveLeafCount }
+
+// MaxGeneration returns the highest generation of any leaf, or 0.
+func (s *State) MaxGeneration() uint64 { return s.maxGeneration }
+
+// Summary returns the history summary.
+func (s *State) Summary() Summary { return s.summary }
+
+// ChannelHistory returns every channel that the document has had, sorted.
+func (s *State) ChannelHistory() []string { return s.channelHistory }
+
+// Digest returns the digest of the state.
+func (s *State) Digest() Digest {
+	if len(s.branches) == 0 {
+		return 0
+	}
+	return computeDigest(s.elementSum, s.channelHistory)
+}
+
+// Contains reports whether id is a leaf or a retained ancestor.
+func (s *State) Contains(id RevisionID) bool { return s.findHolder(id) != nil }
+
+// Path returns id and its retained ancestors, newest first, or nil if the state does not contain id.
+func (s *State) Path(id RevisionID) []RevisionID {
+	holder := s.findHolder(id)
+	if holder == nil {
+		return nil
+	}
+	p := path{id, holder.ancestors.skipNewest(int(holder.ID.generation - id.generation))}
+	ids := append(make([]RevisionID, 0, 1+p.ancestors.count), id)
+	for generation, encodedHash := range p.iterateAncestors() {
+		ids = append(ids, newDecodedRevisionID(generation, encodedHash))
+	}
+	return ids
+}
+
+// DescendantLeaves returns the leaves whose retained path includes id, in CompareLeaves order.
+func (s *State) DescendantLeaves(id RevisionID) []*Leaf {
+	holder := s.findHolder(id)
+	if holder == nil {
+		return nil
+	}
+	if holder.ID == id {
+		return []*Leaf{&holder.Leaf}
+	}
+	var leaves []*Leaf
+	for _, b := range s.branches {
+		if b.getPath().hasAncestor(id) {
+			leaves = append(leaves, &b.Leaf)
+		}
+	}
+	slices.SortFunc(leaves, CompareLeaves)
+	return leaves
+}
+
+// Revisions yields every retained id once, with its parent, or the zero id for a root.
+func (s *State) Revisions() iter.Seq2[RevisionID, RevisionID] {
+	return func(yield func(id, parent RevisionID) bool) {
+		hasParent := make(map[RevisionID]bool)
+		var roots []RevisionID
+		for _, b := range s.getSortedBranches() {
+			id := b.ID
+			for generation, encodedHash := range b.getPath().iterateAncestors() {
+				parent := newDecodedRevisionID(generation, encodedHash)
+				if !hasParent[id] && !yield(id, parent) {
+					return
+				}
+				hasParent[id], id = true, parent
+			}
+			roots = append(roots, id)
+		}
+		for _, root := range roots {
+			if !hasParent[root] && !yield(root, RevisionID{}) {
+				return
+			}
+			hasParent[root] = true
+		}
+	}
+}
+
+// Audience returns the sorted channels whose subscribers hold the document: those
+// of the live leaves. With no live leaf it is those of the tombstones, or the
+// channel history if a tombstone has none.
+func (s *State) Audience() []string {
+	if s.index != nil {
+		return s.index.channels.getAudience(s)
+	}
+	var audience []string
+	for _, b := range s.branches {
+		switch {
+		case b.Deleted && s.liveLeafCount > 0:
+		case b.Deleted && len(b.Channels) == 0:
+			return s.channelHistory
+		default:
+			audience = unionChannels(audience, b.Channels)
+		}
+	}
+	return audience
+}
+
+// Clone returns an independent copy. It shares the immutable bodies and paths.
+func (s *State) Clone() *State {
+	branches := make([]branch, len(s.branches))
+	for index, b := range s.branches {
+		branches[index] = branch{Leaf: b.Leaf, ancestors: b.ancestors}
+	}
+	return newState(branches, slices.Clone(s.summary), s.channelHistory)
+}
+
+func (s *State) findBranch(id RevisionID) *branch {
+	if s.index != nil {
+		return s.index.branchesByID[id]
+	}
+	for _, b := range s.branches {
+		if b.ID == id {
+			return b
+		}
+	}
+	return nil
+}
+
+// findDescendant returns a branch that has id as a retained ancestor, or nil.
+func (s *State) findDescendant(id RevisionID) *branch {
+	switch {
+	case id.generation >= s.maxGeneration:
+		return nil
+	case len(s.branches) > maxNarrowLeaves:
+		return s.index.ancestors.findDescendant(s.branches, id)
+	default:
+		return scanForDescendant(s.branches, id)
+	}
+}
+
+func scanForDescendant(branches []*branch, id RevisionID) *branch {
+	for _, b := range branches {
+		if b.getPath().hasAncestor(id) {
+			return b
+		}
+	}
+	return nil
+}
+
+// findHolder returns a branch whose path includes id, or nil.
+func (s *State) findHolder(id RevisionID) *branch {
+	if b := s.findBranch(id); b != nil {
+		return b
+	}
+	return s.findDescendant(id)
+}
+
+// getSortedBranches returns the branches in encoding order. The result must not be modified.
+func (s *State) getSortedBranches() []*branch {
+	if len(s.branches) < 2 {
+		return s.branches
+	}
+	return slices.SortedFunc(slices.Values(s.branches), compareBranchIDs)
+}
+
+// compareBranchIDs defines the encoding order: descending id.
+func compareBranchIDs(left, right *branch) int { return right.ID.Compare(left.ID) }
+
+// subtractChannels returns the members of channels that are not in the sorted list excluded.
+func subtractChannels(channels, excluded []string) (difference []string) {
+	for _, channel := range channels {
+		if _, found := slices.BinarySearch(excluded, channel); !found {
+			difference = append(difference, channel)
+		}
+	}
+	return difference
+}
+
+// unionChannels returns the union of two sorted lists, which may be one of them.
+func unionChannels(left, right []string) []string {
+	if len(left) == 0 {
+		return right
+	}
+	added := subtractChannels(right, left)
+	if len(added) == 0 {
+		return left
+	}
+	union := append(added, left...)
+	slices.Sort(union)
+	return union
+}

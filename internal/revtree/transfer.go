@@ -1,0 +1,189 @@
+package revtree
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// A transfer answers a basis. It is a kind byte and:
+//
+//	transferWhole:   a state, without the bodies and ancestors that the receiver holds
+//	transferDelta:   the receiver's element sum, the keys of the elements that only
+//	                 the receiver has, and a state of those that only the sender has
+//	transferRefused: nothing; the states differ by more than a sketch can list
+const (
+	transferWhole = iota
+	transferDelta
+	transferRefused
+)
+
+// DefaultMaxPathBytes holds 20,000 disjoint paths of 100 ids.
+const DefaultMaxPathBytes = 36 << 20
+
+// TransferOptions bounds a transfer.
+type TransferOptions struct {
+	// MaxBodyBytes, if positive, omits all bodies when several are needed and their total is larger.
+	MaxBodyBytes int
+	// MaxPathBytes shortens the paths when their total is larger, which never
+	// affects the leaves of a merge between summaries. 0 means DefaultMaxPathBytes.
+	MaxPathBytes int
+	// LoadBody returns the body of a leaf whose Body is nil.
+	LoadBody func(leaf *Leaf) ([]byte, error)
+}
+
+// Transfer is a decoded transfer. Merging does not modify it.
+type Transfer struct {
+	kind           byte
+	summary        Summary
+	channelHistory []string
+	branches       []branch
+
+	baseSum     uint64 // transferDelta only
+	removedKeys []uint64
+}
+
+// outgoingLeaf is a leaf with the payload that the receiver needs.
+type outgoingLeaf struct {
+	branch    *branch
+	ancestors ancestorList
+	needsBody bool
+	body      []byte
+}
+
+// AppendTransfer appends what a receiver with encodedBasis needs in order to merge s.
+func AppendTransfer(dst []byte, s *State, encodedBasis []byte, options TransferOptions) ([]byte, error) {
+	receiver, err := decodeBasis(encodedBasis, nil, nil)
+	if err != nil {
+		return dst, err
+	}
+	if receiver.sketch != nil && len(s.branches) > 0 {
+		if delta, ok := s.computeDelta(&receiver); ok {
+			encoded := binary.LittleEndian.AppendUint64(append(dst, transferDelta), receiver.elementSum)
+			encoded = binary.AppendUvarint(encoded, uint64(len(delta.removedKeys)))
+			for _, key := range delta.removedKeys {
+				encoded = binary.LittleEndian.AppendUint64(encoded, key)
+			}
+			return s.appendContent(encoded, delta.summary, delta.leaves, false, options)
+		}
+		if len(s.branches) > maxNarrowLeaves {
+			return append(dst, transferRefused), nil
+		}
+	}
+	leaves := make([]outgoingLeaf, len(s.branches))
+	for index, b := range s.getSortedBranches() {
+		leaves[index].branch = b
+		leaves[index].ancestors, leaves[index].needsBody = receiver.selectPayload(b.getPath(), b.Dots)
+	}
+	return s.appendContent(append(dst, transferWhole), s.summary, leaves, true, options)
+}
+
+func (s *State) appendContent(dst []byte, summary Summary, leaves []outgoingLeaf, isWhole bool, options TransferOptions) ([]byte, error) {
+	if err := loadBodies(leaves, options); err != nil {
+		return dst, err
+	}
+	limitPaths(leaves, options.MaxPathBytes)
+	dst = appendStateHeader(dst, summary, s.channelHistory, len(leaves))
+	for _, leaf := range leaves {
+		var flags byte
+		if isWhole {
+			flags = s.getOmissionFlags(leaf.branch)
+		}
+		dst = appendLeafPayload(appendLeafHeader(dst, &leaf.branch.Leaf, flags), leaf.ancestors, leaf.body)
+	}
+	return dst, nil
+}
+
+func loadBodies(leaves []outgoingLeaf, options TransferOptions) (err error) {
+	bodyCount, totalBytes := 0, 0
+	for index := range leaves {
+		leaf := &leaves[index]
+		if !leaf.needsBody {
+			continue
+		}
+		if leaf.body = leaf.branch.Body; leaf.body == nil && options.LoadBody != nil {
+			if leaf.body, err = options.LoadBody(&leaf.branch.Leaf); err != nil {
+				return err
+			}
+		}
+		if leaf.body == nil {
+			return fmt.Errorf("%w: %s", ErrMissingBody, leaf.branch.ID)
+		}
+		bodyCount, totalBytes = bodyCount+1, totalBytes+len(leaf.body)
+		if options.MaxBodyBytes > 0 && bodyCount > 1 && totalBytes > options.MaxBodyBytes {
+			for loaded := range leaves[:index+1] {
+				leaves[loaded].body = nil
+			}
+			break
+		}
+	}
+	return nil
+}
+
+// limitPaths gives each leaf an equal share of maxBytes, if the paths exceed it.
+func limitPaths(leaves []outgoingLeaf, maxBytes int) {
+	if maxBytes <= 0 {
+		maxBytes = DefaultMaxPathBytes
+	}
+	totalBytes := 0
+	for _, leaf := range leaves {
+		totalBytes += len(leaf.ancestors.data)
+	}
+	if totalBytes <= maxBytes {
+		return
+	}
+	share := maxBytes / len(leaves)
+	for index := range leaves {
+		for ancestors := &leaves[index].ancestors; len(ancestors.data) > share; {
+			*ancestors = ancestors.takeNewest(int(int64(ancestors.count) * int64(share) / int64(len(ancestors.data))))
+		}
+	}
+}
+
+// DecodeTransfer decodes untrusted bytes. The result aliases data.
+func DecodeTransfer(data []byte) (*Transfer, error) {
+	d := decoder{data: data}
+	transfer := &Transfer{kind: d.readByte()}
+	switch transfer.kind {
+	case transferDelta:
+		transfer.baseSum = d.readUint64()
+		transfer.removedKeys = make([]uint64, d.readCount("removed key", 2*sketchCellCount, 8))
+		for index := range transfer.removedKeys {
+			transfer.removedKeys[index] = d.readUint64()
+		}
+		d.readContent(transfer)
+	case transferWhole:
+		d.readContent(transfer)
+	case transferRefused:
+	default:
+		d.reportInvalid("unknown transfer kind")
+	}
+	if err := d.checkEnd(); err != nil {
+		return nil, err
+	}
+	return transfer, nil
+}
+
+// Digest returns the digest of the sender's state, or 0 if the transfer has none.
+func (t *Transfer) Digest() Digest {
+	if t.kind != transferDelta && len(t.branches) == 0 {
+		return 0
+	}
+	elementSum := t.baseSum
+	for _, key := range t.removedKeys {
+		elementSum -= key
+	}
+	for _, entry := range t.summary {
+		elementSum += computeSummaryKey(entry)
+	}
+	for index := range t.branches {
+		elementSum += computeLeafKey(t.branches[index].ID, t.branches[index].Dots)
+	}
+	return computeDigest(elementSum, t.channelHistory)
+}
+
+// Summary returns the sender's summary. The reply to a sketch has only the entries
+// that differ from the receiver's, which cover every leaf that is new to the receiver.
+func (t *Transfer) Summary() Summary { return t.summary }
+
+// ChannelHistory returns the sender's channel history.
+func (t *Transfer) ChannelHistory() []string { return t.channelHistory }
