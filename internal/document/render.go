@@ -68,7 +68,10 @@ func AppendString(dst []byte, text string) []byte {
 
 // AppendRevision appends revision as a JSON string.
 func AppendRevision(dst []byte, revision revtree.RevisionID) []byte {
-	return AppendString(dst, revision.String())
+	if revision.IsOpaque() {
+		return AppendString(dst, revision.String())
+	}
+	return append(revision.AppendString(append(dst, '"')), '"')
 }
 
 // AppendRevisions appends revisions as a JSON array.
@@ -98,7 +101,11 @@ func appendPath(dst []byte, path []revtree.RevisionID) []byte {
 	dst = strconv.AppendUint(append(dst, `,"_revisions":{"start":`...), path[0].Generation(), 10)
 	dst = append(dst, `,"ids":[`...)
 	for index, revision := range path {
-		dst = AppendString(appendSeparator(dst, index), revision.Hash())
+		if dst = appendSeparator(dst, index); revision.IsOpaque() {
+			dst = AppendString(dst, revision.Hash())
+		} else {
+			dst = append(revision.AppendHash(append(dst, '"')), '"')
+		}
 	}
 	return append(dst, "]}"...)
 }
