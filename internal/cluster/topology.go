@@ -22,6 +22,15 @@ type Fleet struct {
 	Hubs, Depots, Tablets []*Node
 }
 
+// Validate checks the node counts.
+func (t Topology) Validate() error {
+	if t.HubCount < 1 || t.DepotCount < 0 || t.TabletCount < 0 {
+		return fmt.Errorf("invalid topology of %d hubs, %d depots and %d tablets: expected at least one hub and no negative count",
+			t.HubCount, t.DepotCount, t.TabletCount)
+	}
+	return nil
+}
+
 // CrewCount returns the number of crews. A fleet without depots has one.
 func (t Topology) CrewCount() int { return max(1, t.DepotCount) }
 
@@ -32,9 +41,8 @@ func FormatChannels(crewIndex int) (depotChannel, crewChannel string) {
 
 // AddFleet adds the topology's nodes without starting them.
 func (c *Cluster) AddFleet(topology Topology) (Fleet, error) {
-	if topology.HubCount < 1 || topology.DepotCount < 0 || topology.TabletCount < 0 {
-		return Fleet{}, fmt.Errorf("invalid topology of %d hubs, %d depots and %d tablets: expected at least one hub and no negative count",
-			topology.HubCount, topology.DepotCount, topology.TabletCount)
+	if err := topology.Validate(); err != nil {
+		return Fleet{}, err
 	}
 	var fleet Fleet
 	var err error

@@ -81,6 +81,10 @@ func (l *Link) validate(key string) error {
 		return newError(key+".revs_limit", "%d is negative", l.RevsLimit)
 	case l.Channels != nil && len(l.Channels) == 0:
 		return newError(key+".channels", "must not be empty; omit the key to hold all documents")
+	case l.Channels != nil && len(l.Upstreams) == 0:
+		return newError(key+".upstreams", "required with channels")
+	case l.Channels != nil && len(l.Peers) > 0:
+		return newError(key+".channels", "not allowed with peers: a hub holds all documents")
 	case slices.Contains(l.Channels, ""):
 		return newError(key+".channels", "contains an empty name")
 	}
