@@ -99,7 +99,8 @@ func (b *basis) selectPayload(p path, dots []Dot) (ancestors ancestorList, needs
 	if b.holdsLeaf(p.tip) {
 		return ancestorList{}, false
 	}
-	isCovered := b.summary.CoversAny(dots)
+	// Without a higher generation the receiver has no descendant, whatever its summary says.
+	isCovered := len(b.leafIDs) > 0 && b.leafIDs[0].generation > p.tip.generation && b.summary.CoversAny(dots)
 	if !isCovered {
 		ancestors = p.ancestors
 	}

@@ -7,7 +7,8 @@ func (m *merger) joinPaths() {
 	maxAncestors := m.options.getMaxAncestors()
 	for index := range m.incoming {
 		b := &m.incoming[index]
-		if p := b.getPath(); b.isAdded() && p.canGrow(maxAncestors) {
+		// A path whose tip is not added can still bridge two local roots.
+		if p := b.getPath(); (b.isAdded() || b.ancestors.count > 0) && p.canGrow(maxAncestors) {
 			if holder := s.findHolder(p.getRoot()); holder != nil {
 				b.ancestors = p.joinAncestors(holder.getPath(), maxAncestors)
 			}

@@ -1,0 +1,161 @@
+package revtree
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+)
+
+func TestAudience(t *testing.T) {
+	for _, padding := range []int{0, maxNarrowLeaves} {
+		s := new(State)
+		addLeaf := func(label string, deleted bool, channels ...string) RevisionID {
+			leaf := newTestLeaf(newTestID(1, label), deleted, channels...)
+			if _, err := s.AddPath(leaf, []RevisionID{leaf.ID}, Options{}); err != nil {
+				t.Fatal(err)
+			}
+			return leaf.ID
+		}
+		deleteLeaf := func(parent RevisionID, channels ...string) {
+			if err := s.Edit(parent, newTestLeaf(newTestID(parent.generation+1, parent.Hash()), true, channels...), Options{}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		checkAudience := func(expected ...string) {
+			t.Helper()
+			if !slices.Equal(s.Audience(), expected) {
+				t.Errorf("with %d more tombstones, Audience() = %v, expected %v", padding, s.Audience(), expected)
+			}
+		}
+		for index := range 1 + padding {
+			addLeaf(fmt.Sprint(index), true, "t")
+		}
+		first, second := addLeaf("first", false, "a", "b"), addLeaf("second", false, "b", "c")
+		checkAudience("a", "b", "c")
+		deleteLeaf(first, "d")
+		checkAudience("b", "c")
+		deleteLeaf(second, "c")
+		checkAudience("c", "d", "t")
+		deleteLeaf(s.Winner().ID)
+		checkAudience("a", "b", "c", "d", "t")
+	}
+}
+
+func TestDescendantLeaves(t *testing.T) {
+	s := buildWideState(t, 30, branchShapes[1].getPath)
+	if leaves := s.DescendantLeaves(newTestID(100, "trunk")); len(leaves) != 6 || !slices.IsSortedFunc(leaves, CompareLeaves) {
+		t.Errorf("generation 100 has %d descendant leaves, expected the 6 whose paths retain it, in order", len(leaves))
+	}
+	if leaves := s.DescendantLeaves(s.Winner().ID); len(leaves) != 1 || s.DescendantLeaves(newTestID(100, "other")) != nil {
+		t.Errorf("the winner has %d descendant leaves, expected itself; or an unknown id has some", len(leaves))
+	}
+}
+
+func TestRefusedMutationChangesNothing(t *testing.T) {
+	s := buildWideState(t, 3, branchShapes[0].getPath)
+	original, parent := AppendState(nil, s), s.Winner().ID
+	child := newTestID(902, "child")
+	errDenied := errors.New("denied")
+	for name, test := range map[string]struct {
+		leaf     Leaf
+		admit    func([]*Leaf, []string) error
+		expected error
+	}{
+		"generation gap":    {leaf: newTestLeaf(newTestID(903, "child"), false), expected: ErrInvalidRevision},
+		"unsorted channels": {leaf: newTestLeaf(child, false, "b", "a"), expected: ErrInvalidRevision},
+		"too many channels": {leaf: newTestLeaf(child, false, make([]string, MaxLeafChannels+1)...), expected: ErrLimitExceeded},
+		"no body":           {leaf: Leaf{ID: child}, expected: ErrMissingBody},
+		"not admitted":      {newTestLeaf(child, false, "a"), func([]*Leaf, []string) error { return errDenied }, errDenied},
+	} {
+		if err := s.Edit(parent, test.leaf, Options{Admit: test.admit}); !errors.Is(err, test.expected) || !slices.Equal(AppendState(nil, s), original) {
+			t.Errorf("%s: Edit = %v, expected %v and no change", name, err, test.expected)
+		}
+	}
+	// A refused edit must leave no mark on its parent for the next merge.
+	addTestPath(t, s, branchShapes[0].getPath(3), Options{})
+	if s.LeafCount() != 4 {
+		t.Errorf("LeafCount() = %d, expected 4", s.LeafCount())
+	}
+}
+
+// Two replicas that each reached the limit alone still converge, and can still edit and delete.
+func TestLeafLimitRefusesWritesButNotMerges(t *testing.T) {
+	t.Parallel()
+	var states [2]State
+	for writer := range states {
+		options := Options{Writer: WriterID(writer)}
+		for index := range MaxLeaves + 1 {
+			id := RevisionID{generation: 1, text: fmt.Sprint(writer, "-", index)}
+			_, err := states[writer].AddPath(Leaf{ID: id, Body: []byte("{}")}, []RevisionID{id}, options)
+			if isLast := index == MaxLeaves; isLast != errors.Is(err, ErrLimitExceeded) || !isLast && err != nil {
+				t.Fatalf("AddPath of leaf %d: %v", index+1, err)
+			}
+		}
+	}
+	if _, err := states[0].Merge(&states[1], Options{}); err != nil || states[0].LeafCount() != 2*MaxLeaves {
+		t.Fatalf("Merge = %v with %d leaves, expected %d", err, states[0].LeafCount(), 2*MaxLeaves)
+	}
+	extendLeaf(t, &states[0], states[0].Winner().ID, "edit", Options{})
+}
+
+func TestSummaryLimit(t *testing.T) {
+	t.Parallel()
+	buildState := func(firstWriter, writerCount int) *State {
+		summary := make(Summary, writerCount)
+		for index := range summary {
+			summary[index] = Dot{WriterID(firstWriter + index), 1}
+		}
+		leaf := newTestLeaf(newTestID(1, fmt.Sprint(firstWriter)), false)
+		leaf.Dots = slices.Clone(summary[:1])
+		return newState([]branch{{Leaf: leaf}}, summary, nil)
+	}
+	s := buildState(1, MaxSummaryEntries)
+	child := newTestLeaf(newTestID(2, "child"), false)
+	if err := s.Edit(s.Winner().ID, child, Options{Writer: 0}); !errors.Is(err, ErrLimitExceeded) {
+		t.Errorf("Edit by a new writer = %v, expected ErrLimitExceeded", err)
+	}
+	if err := s.Edit(s.Winner().ID, child, Options{Writer: 1}); err != nil {
+		t.Errorf("Edit by a known writer: %v", err)
+	}
+	if _, err := s.Merge(buildState(1e6, (MergeLimitFactor-1)*MaxSummaryEntries+1), Options{}); !errors.Is(err, ErrLimitExceeded) || s.LeafCount() != 1 {
+		t.Errorf("Merge = %v with %d leaves, expected ErrLimitExceeded and no change", err, s.LeafCount())
+	}
+}
+
+func TestMetadataDoesNotGrowWithEdits(t *testing.T) {
+	t.Parallel()
+	s, sizes := new(State), make(map[uint64]int)
+	for parent := (RevisionID{}); parent.generation < 100_000; {
+		leaf := Leaf{ID: newTestID(parent.generation+1, "trunk"), Body: []byte{}}
+		if err := s.Edit(parent, leaf, Options{Writer: WriterID(parent.generation % 3), RevsLimit: 100}); err != nil {
+			t.Fatal(err)
+		}
+		if parent = leaf.ID; parent.generation%1000 == 0 {
+			sizes[parent.generation] = len(AppendState(nil, s))
+		}
+	}
+	t.Logf("metadata: %d bytes after 1,000 edits, %d after 100,000", sizes[1000], sizes[100_000])
+	if sizes[100_000]*100 > sizes[1000]*105 {
+		t.Error("metadata grew by more than 5%")
+	}
+}
+
+func BenchmarkWideState(b *testing.B) {
+	options := Options{Writer: 1, RevsLimit: 100}
+	for _, shape := range branchShapes {
+		for _, branchCount := range []int{1, 2000, 20_000} {
+			s := buildWideState(b, branchCount, shape.getPath)
+			b.Run(fmt.Sprintf("%s/branches=%d/edit", shape.name, branchCount), func(b *testing.B) {
+				for b.Loop() {
+					extendLeaf(b, s, s.Winner().ID, "edit", options)
+				}
+			})
+			b.Run(fmt.Sprintf("%s/branches=%d/replicate", shape.name, branchCount), func(b *testing.B) {
+				for b.Loop() {
+					pullState(b, new(State), s, options)
+				}
+			})
+		}
+	}
+}
