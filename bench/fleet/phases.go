@@ -1,0 +1,165 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/portmere/coppice/bench/harness"
+	"github.com/portmere/coppice/internal/workload"
+)
+
+func declareLoad(*flag.FlagSet) phase {
+	return func(ctx context.Context, s *share) (harness.Report, error) {
+		return harness.Report{}, s.deployment.WriteAtServers(ctx, workload.AuthorLoad)
+	}
+}
+
+func declareFirstSync(*flag.FlagSet) phase {
+	return func(ctx context.Context, s *share) (harness.Report, error) {
+		return harness.Report{}, s.deployment.SyncFirst(ctx, func(tablet workload.Tablet) bool {
+			return tablet.Index%cohortCount == s.Topology.DepotCohort
+		})
+	}
+}
+
+func declareEdit(*flag.FlagSet) phase {
+	return func(ctx context.Context, s *share) (harness.Report, error) {
+		return harness.Report{}, s.deployment.EditOffline(ctx)
+	}
+}
+
+func declareWait(*flag.FlagSet) phase {
+	return func(ctx context.Context, s *share) (harness.Report, error) {
+		return harness.Report{}, s.deployment.WaitUntilServersConverge(ctx)
+	}
+}
+
+// declarePartitionEdit runs on a hub's machine and covers every crew, since no site reaches every hub.
+func declarePartitionEdit(*flag.FlagSet) phase {
+	return func(ctx context.Context, s *share) (harness.Report, error) {
+		if s.Hub == notSelected {
+			return harness.Report{}, nil
+		}
+		for site := range s.Topology.SiteCount {
+			s.deployment.Crews = append(s.deployment.Crews, s.Topology.listCrews(site)...)
+		}
+		return harness.Report{}, s.deployment.WritePartitionEdits(ctx, s.Hub)
+	}
+}
+
+func declareStorm(flags *flag.FlagSet) phase {
+	var options harness.StormOptions
+	var hubLoad harness.HubLoadOptions
+	cohort := flags.Int("cohort", 0, "the cohort that reconnects, 0 to 4; use them in ascending order")
+	startSeconds := flags.Int64("at", 0, "Unix `time` of the storm's start, the same on every machine")
+	flags.DurationVar(&options.Duration, "duration", 120*time.Second, "interval within which the cohort reconnects")
+	flags.DurationVar(&options.Timeout, "stall", 5*time.Minute, "latency after which a tablet counts as stalled")
+	flags.DurationVar(&options.Link.RoundTrip, "round-trip", 0, "round-trip time added to each tablet's link")
+	flags.Float64Var(&options.Link.MegabitsPerSecond, "mbit", 0, "bandwidth of each tablet's link in Mbit/s (default unlimited)")
+	tail := flags.Duration("tail", 3*time.Second, "how long hubs continue to work and measure after the last arrival")
+	flags.Float64Var(&hubLoad.WritesPerSecond, "writes", 50, "interactive writes per second on each hub")
+	flags.BoolVar(&hubLoad.IsCompacting, "compact", true, "compact the hubs throughout")
+	profileDirectory := flags.String("profile", "", "save the hub's CPU profile in this `directory`")
+	return func(ctx context.Context, s *share) (harness.Report, error) {
+		start := time.Unix(*startSeconds, 0)
+		if s.Hub != notSelected {
+			return s.runHubLoad(ctx, hubLoad, start, options.Duration+*tail, *profileDirectory)
+		}
+		options.IsThroughDepot = *cohort == s.Topology.DepotCohort
+		options.Tablets = slices.DeleteFunc(s.deployment.ListTablets(s.deployment.Crews...), func(tablet workload.Tablet) bool {
+			return tablet.Index%cohortCount != *cohort
+		})
+		if len(options.Tablets) == 0 {
+			return harness.Report{}, fmt.Errorf("-cohort is %d, expected 0 to %d", *cohort, cohortCount-1)
+		}
+		storm, err := s.deployment.PrepareStorm(ctx, options)
+		if err == nil {
+			err = waitUntilStart(ctx, start)
+		}
+		if err != nil {
+			return harness.Report{}, err
+		}
+		return storm.Run(ctx, start, func() {}), nil
+	}
+}
+
+func waitUntilStart(ctx context.Context, start time.Time) error {
+	if delay := time.Since(start); delay > 0 {
+		return fmt.Errorf("preparation ended %v after the time given by -at", delay)
+	}
+	return harness.Sleep(ctx, time.Until(start))
+}
+
+func (s *share) runHubLoad(ctx context.Context, options harness.HubLoadOptions, start time.Time, duration time.Duration, profileDirectory string) (harness.Report, error) {
+	load, err := s.deployment.PrepareHubLoad(ctx, s.Hub, options)
+	if err == nil {
+		err = waitUntilStart(ctx, start)
+	}
+	if err != nil {
+		return harness.Report{}, err
+	}
+	var profiling errgroup.Group
+	if profileDirectory != "" {
+		profiling.Go(func() error { return s.deployment.Hubs[s.Hub].SaveCPUProfile(ctx, duration, profileDirectory) })
+	}
+	period, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	report := load.Run(ctx, period)
+	report.Findings, err = load.Verify(ctx)
+	return report, errors.Join(err, profiling.Wait())
+}
+
+func declarePartitionFlag(flags *flag.FlagSet) (getPresence func() workload.Presence) {
+	wasPartitioned := flags.Bool("partitioned", false, "partition-edit has run on every hub")
+	return func() workload.Presence {
+		if *wasPartitioned {
+			return workload.Required
+		}
+		return workload.Absent
+	}
+}
+
+func declareVerify(flags *flag.FlagSet) phase {
+	cohort := flags.Int("cohort", 0, "the cohort whose storm has just ended")
+	readsServers := flags.Bool("servers", true, "also wait until the depots and hubs converge, and check them")
+	getPartitionPresence := declarePartitionFlag(flags)
+	return func(ctx context.Context, s *share) (report harness.Report, err error) {
+		if *readsServers {
+			if err := s.deployment.WaitUntilServersConverge(ctx); err != nil {
+				return report, err
+			}
+		}
+		report.Findings, err = s.deployment.Verify(ctx, harness.Verification{
+			HasReturned:    func(index int) bool { return index%cohortCount <= *cohort },
+			IsChecked:      func(index int) bool { return index%cohortCount == *cohort },
+			SkipsServers:   !*readsServers,
+			PartitionEdits: getPartitionPresence(),
+		})
+		return report, err
+	}
+}
+
+func declareConverge(flags *flag.FlagSet) phase {
+	getPartitionPresence := declarePartitionFlag(flags)
+	return func(ctx context.Context, s *share) (report harness.Report, err error) {
+		start := time.Now()
+		// The first pass delivers any remaining offline edits, and the second distributes them.
+		for range 2 {
+			if err := s.deployment.SyncAll(ctx); err != nil {
+				return report, err
+			}
+		}
+		fmt.Printf("synced after %.1f s\n", time.Since(start).Seconds())
+		selectAll := func(int) bool { return true }
+		report.Findings, err = s.deployment.Verify(ctx, harness.Verification{
+			HasReturned: selectAll, IsChecked: selectAll, IsConverged: true, PartitionEdits: getPartitionPresence(),
+		})
+		return report, err
+	}
+}

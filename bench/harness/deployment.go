@@ -1,0 +1,281 @@
+package harness
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/portmere/coppice/internal/workload"
+)
+
+// Deployment is the part of a running fleet that one program drives: some crews, their tablets
+// and depots, and all hubs.
+type Deployment struct {
+	Fleet workload.Fleet
+	Crews []int
+	Hubs  []*Node
+	// Depots and Tablets are keyed by their index in Fleet.
+	Depots  map[int]*Node
+	Tablets map[int]Tablet
+}
+
+// RunParallel calls visit for every item, a bounded number at a time, and stops at the first error.
+func RunParallel[T any](ctx context.Context, items []T, visit func(context.Context, T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(2 * runtime.GOMAXPROCS(0))
+	for _, item := range items {
+		group.Go(func() error { return visit(ctx, item) })
+	}
+	return group.Wait()
+}
+
+func (d *Deployment) visitCrews(ctx context.Context, visit func(context.Context, *workload.Crew) error) error {
+	return RunParallel(ctx, d.Crews, func(ctx context.Context, index int) error { return visit(ctx, d.Fleet.BuildCrew(index)) })
+}
+
+// ListTablets returns the tablets of the given crews.
+func (d *Deployment) ListTablets(crews ...int) []workload.Tablet {
+	var tablets []workload.Tablet
+	for _, crew := range crews {
+		for slot := range workload.TabletsPerCrew {
+			tablets = append(tablets, d.Fleet.GetTablet(crew*workload.TabletsPerCrew+slot))
+		}
+	}
+	return tablets
+}
+
+// listServers returns the servers that hold the crew, nearest first: its depot if it has one, the
+// hub of its region, then the other hubs.
+func (d *Deployment) listServers(crew int) []*Node {
+	hub := d.Fleet.GetCrewHub(crew)
+	servers := slices.Concat(d.Hubs[hub:], d.Hubs[:hub])
+	if depot := d.Depots[d.Fleet.GetDepot(crew)]; depot != nil {
+		return append([]*Node{depot}, servers...)
+	}
+	return servers
+}
+
+// listUpstreams returns the servers that a tablet tries in a storm, in order.
+func (d *Deployment) listUpstreams(crew int, isThroughDepot bool) []*Node {
+	servers := d.listServers(crew)
+	if isThroughDepot {
+		return servers
+	}
+	return servers[len(servers)-len(d.Hubs):]
+}
+
+// WriteAtServers writes the revisions of AuthorLoad or AuthorServer at each crew's nearest server,
+// and waits until every server holds them. CouchDB hubs are each written directly, which is faster
+// than their replication.
+func (d *Deployment) WriteAtServers(ctx context.Context, kind workload.AuthorKind) error {
+	err := d.visitCrews(ctx, func(ctx context.Context, crew *workload.Crew) error {
+		edits := crew.ListEdits(workload.Author{Kind: kind})
+		for index, server := range d.listServers(crew.Index) {
+			if index == 0 || server.HasDatabasePerCrew {
+				if err := server.WriteReplicated(ctx, crew, edits); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return d.WaitUntilServersConverge(ctx)
+}
+
+// WritePartitionEdits edits the same documents of each crew at one hub. Two hubs that do so while
+// they cannot reach each other create true conflicts.
+func (d *Deployment) WritePartitionEdits(ctx context.Context, hub int) error {
+	return d.visitCrews(ctx, func(ctx context.Context, crew *workload.Crew) error {
+		return d.Hubs[hub].WriteEdits(ctx, crew, crew.ListEdits(workload.Author{Kind: workload.AuthorPartition, Index: hub}))
+	})
+}
+
+// WaitUntilServersConverge returns when all servers of each crew list the same leaves.
+func (d *Deployment) WaitUntilServersConverge(ctx context.Context) error {
+	return RunParallel(ctx, d.Crews, func(ctx context.Context, crew int) error {
+		servers := d.listServers(crew)
+		for index := 1; index < len(servers); index++ {
+			hasWaited, err := waitForDifference(ctx, crew, servers[0], servers[index])
+			if err != nil {
+				return fmt.Errorf("wait until %s and %s converge on crew %d: %w", servers[0].Name, servers[index].Name, crew, err)
+			}
+			if hasWaited {
+				index = 0
+			}
+		}
+		return nil
+	})
+}
+
+// waitForDifference compares two servers. If a document differs, it polls that document alone
+// until it is equal, which costs the servers far less than repeated listings.
+func waitForDifference(ctx context.Context, crew int, first, second *Node) (hasWaited bool, err error) {
+	firstReplica, err := first.ListRevisions(ctx, crew)
+	if err != nil {
+		return false, err
+	}
+	secondReplica, err := second.ListRevisions(ctx, crew)
+	id := findDifference(firstReplica, secondReplica)
+	if err != nil || id == "" {
+		return false, err
+	}
+	for delay := 20 * time.Millisecond; ; delay = min(2*delay, time.Second) {
+		if err := Sleep(ctx, delay); err != nil {
+			return true, fmt.Errorf("document %s still differs: %w", id, err)
+		}
+		firstRevisions, err := first.readRevisions(ctx, crew, id)
+		if err != nil {
+			return true, err
+		}
+		if secondRevisions, err := second.readRevisions(ctx, crew, id); err != nil || slices.Equal(firstRevisions, secondRevisions) {
+			return true, err
+		}
+	}
+}
+
+// SyncFirst gives each tablet that is not new the loaded documents from its nearest server and,
+// unless it is meant to have none, a checkpoint with the server that it reaches in the storm.
+func (d *Deployment) SyncFirst(ctx context.Context, isThroughDepot func(workload.Tablet) bool) error {
+	return d.visitCrews(ctx, func(ctx context.Context, crew *workload.Crew) error {
+		for _, tablet := range d.ListTablets(crew.Index) {
+			if tablet.IsNew {
+				continue
+			}
+			servers, target := d.listServers(crew.Index), d.listUpstreams(crew.Index, isThroughDepot(tablet))[0]
+			sources := slices.Compact([]*Node{servers[0], target})
+			if tablet.HasNoCheckpoint {
+				sources = slices.DeleteFunc(servers, func(server *Node) bool { return server == target })
+				if len(sources) == 0 {
+					return fmt.Errorf("tablet %d must have no checkpoint with %s, which is the only server", tablet.Index, target.Name)
+				}
+				sources = sources[:1]
+			}
+			for _, source := range sources {
+				if err := d.Tablets[tablet.Index].SetUpstreams(ctx, []string{source.URL()}); err != nil {
+					return err
+				}
+				if err := d.Tablets[tablet.Index].SyncFirst(ctx, crew); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// EditOffline makes the edits of the period during which the tablets are offline, on both sides.
+func (d *Deployment) EditOffline(ctx context.Context) error {
+	err := d.visitCrews(ctx, func(ctx context.Context, crew *workload.Crew) error {
+		for _, tablet := range d.ListTablets(crew.Index) {
+			edits := crew.ListEdits(workload.Author{Kind: workload.AuthorTablet, Index: tablet.Index})
+			if err := d.Tablets[tablet.Index].WriteEdits(ctx, crew, edits); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return d.WriteAtServers(ctx, workload.AuthorServer)
+}
+
+// SyncAll catches up every tablet with its nearest server, then waits until the servers converge.
+func (d *Deployment) SyncAll(ctx context.Context) error {
+	err := RunParallel(ctx, d.ListTablets(d.Crews...), func(ctx context.Context, tablet workload.Tablet) error {
+		if err := d.Tablets[tablet.Index].SetUpstreams(ctx, []string{d.listServers(tablet.Crew)[0].URL()}); err != nil {
+			return err
+		}
+		_, err := d.Tablets[tablet.Index].CatchUp(ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return d.WaitUntilServersConverge(ctx)
+}
+
+// Verification selects the replicas that Verify reads and what they must hold.
+type Verification struct {
+	// HasReturned selects the tablets that have caught up. The servers must hold their edits.
+	HasReturned func(tabletIndex int) bool
+	// IsChecked selects the tablets to read. Each must hold the server's edits and its own.
+	IsChecked func(tabletIndex int) bool
+	// SkipsServers leaves out depots and hubs, for example while they are partitioned.
+	SkipsServers bool
+	// IsConverged requires every replica to hold the same revisions as the servers.
+	IsConverged bool
+	// PartitionEdits says whether WritePartitionEdits has run on every hub.
+	PartitionEdits workload.Presence
+}
+
+// Verify checks every leaf and body of the selected replicas against the edit graph.
+func (d *Deployment) Verify(ctx context.Context, verification Verification) (workload.Findings, error) {
+	var total workload.Findings
+	var mutex sync.Mutex
+	err := d.visitCrews(ctx, func(ctx context.Context, crew *workload.Crew) error {
+		findings, err := d.verifyCrew(ctx, crew, verification)
+		mutex.Lock()
+		defer mutex.Unlock()
+		total.Add(findings)
+		return err
+	})
+	return total, err
+}
+
+func (d *Deployment) verifyCrew(ctx context.Context, crew *workload.Crew, verification Verification) (findings workload.Findings, err error) {
+	const server = -1
+	var reference workload.Replica
+	check := func(name string, tabletIndex int, read func(context.Context, int) (workload.Replica, error)) error {
+		replica, err := read(ctx, crew.Index)
+		if err != nil {
+			return err
+		}
+		isComplete := tabletIndex == server || verification.IsConverged
+		findings.Add(crew.Check(name, replica, func(author workload.Author) workload.Presence {
+			switch {
+			case author.Kind == workload.AuthorServer:
+				return workload.Required
+			case author.Kind == workload.AuthorTablet && !verification.HasReturned(author.Index):
+				return workload.Absent
+			case author.Kind == workload.AuthorTablet && (isComplete || author.Index == tabletIndex):
+				return workload.Required
+			case author.Kind == workload.AuthorPartition && (isComplete || verification.PartitionEdits == workload.Absent):
+				return verification.PartitionEdits
+			}
+			return workload.Optional
+		}))
+		if reference == nil {
+			reference = replica
+		} else if id := findDifference(reference, replica); isComplete && id != "" {
+			findings.Record(workload.Diverged, fmt.Sprintf("%s holds %v of %s, expected %v", name, replica[id], id, reference[id]))
+		}
+		return nil
+	}
+	if !verification.SkipsServers {
+		for _, node := range d.listServers(crew.Index) {
+			if err := check(node.Name, server, node.ReadReplica); err != nil {
+				return findings, err
+			}
+		}
+	}
+	for _, tablet := range d.ListTablets(crew.Index) {
+		if verification.IsChecked(tablet.Index) {
+			if err := check(FormatTabletName(tablet.Index), tablet.Index, d.Tablets[tablet.Index].ReadReplica); err != nil {
+				return findings, err
+			}
+		}
+	}
+	return findings, nil
+}
+
+// FormatTabletName returns the node and credential name of a tablet.
+func FormatTabletName(index int) string { return fmt.Sprintf("tablet-%05d", index) }

@@ -1,0 +1,171 @@
+package harness
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/portmere/coppice/internal/workload"
+)
+
+const (
+	// Of the large crew's tablets, the first largeSyncCount sync normally, and the links of the others stall.
+	largeSyncCount  = 4
+	stallAfterBytes = 64 << 10
+)
+
+// Class separates the tablets whose latencies are reported apart.
+type Class string
+
+// The classes. The headline latency covers the first three.
+const (
+	ClassCheckpoint   Class = "checkpoint"
+	ClassNoCheckpoint Class = "no checkpoint"
+	ClassNew          Class = "new"
+	ClassPhotos       Class = "photos"
+	ClassLarge        Class = "large"
+	ClassStalled      Class = "stalled link"
+)
+
+// CatchUp is the record of one tablet's reconnect.
+type CatchUp struct {
+	Tablet int   `json:"tablet"`
+	Class  Class `json:"class"`
+	// ScheduledSeconds runs from the start of the storm, and LatencySeconds from the scheduled reconnect.
+	ScheduledSeconds float64 `json:"scheduled_s"`
+	LatencySeconds   float64 `json:"latency_s"`
+	Traffic
+	Error string `json:"error,omitempty"`
+}
+
+// StormOptions describes one storm.
+type StormOptions struct {
+	Tablets []workload.Tablet
+	// Duration is the interval within which all tablets reconnect.
+	Duration       time.Duration
+	IsThroughDepot bool
+	// Link is each tablet's link. The zero value connects directly.
+	Link LinkProfile
+	// Timeout is the latency after which a tablet counts as stalled.
+	Timeout time.Duration
+}
+
+// Storm is a prepared storm, whose tablets know their upstreams.
+type Storm struct {
+	deployment *Deployment
+	options    StormOptions
+	proxies    map[proxyKey]*Proxy
+	resume     chan struct{}
+}
+
+type proxyKey struct {
+	server    *Node
+	isStalled bool
+}
+
+// PrepareStorm configures the tablets. Its proxies run until ctx ends.
+func (d *Deployment) PrepareStorm(ctx context.Context, options StormOptions) (*Storm, error) {
+	storm := &Storm{deployment: d, options: options, proxies: map[proxyKey]*Proxy{}, resume: make(chan struct{})}
+	upstreams := map[int][]string{}
+	for _, tablet := range options.Tablets {
+		for _, server := range d.listUpstreams(tablet.Crew, options.IsThroughDepot) {
+			url, err := storm.getURL(ctx, proxyKey{server, storm.classify(tablet) == ClassStalled})
+			if err != nil {
+				return nil, err
+			}
+			upstreams[tablet.Index] = append(upstreams[tablet.Index], url)
+		}
+	}
+	return storm, RunParallel(ctx, options.Tablets, func(ctx context.Context, tablet workload.Tablet) error {
+		return d.Tablets[tablet.Index].SetUpstreams(ctx, upstreams[tablet.Index])
+	})
+}
+
+func (s *Storm) getURL(ctx context.Context, key proxyKey) (string, error) {
+	profile := s.options.Link
+	if key.isStalled {
+		profile.StallAfterBytes, profile.Resume = stallAfterBytes, s.resume
+	}
+	if profile == (LinkProfile{}) {
+		return key.server.URL(), nil
+	}
+	if s.proxies[key] == nil {
+		proxy, err := StartProxy(ctx, key.server.URL(), profile)
+		if err != nil {
+			return "", err
+		}
+		s.proxies[key] = proxy
+	}
+	return s.proxies[key].URL, nil
+}
+
+func (s *Storm) classify(tablet workload.Tablet) Class {
+	isLarge := s.deployment.Fleet.IsLargeCrew(tablet.Crew)
+	switch {
+	case isLarge && tablet.Index%workload.TabletsPerCrew < largeSyncCount:
+		return ClassLarge
+	case isLarge:
+		return ClassStalled
+	case tablet.HasPhotos:
+		return ClassPhotos
+	case tablet.IsNew:
+		return ClassNew
+	case tablet.HasNoCheckpoint:
+		return ClassNoCheckpoint
+	}
+	return ClassCheckpoint
+}
+
+// Run reconnects each tablet at its scheduled time, whatever the state of the others (open loop).
+// Stalled links resume when all other tablets have finished, just after onFinished has run.
+func (s *Storm) Run(ctx context.Context, start time.Time, onFinished func()) Report {
+	var depotIDs, tabletIDs []int
+	for _, depot := range s.deployment.Depots {
+		depotIDs = append(depotIDs, depot.ProcessID)
+	}
+	for _, tablet := range s.options.Tablets {
+		if process, ok := s.deployment.Tablets[tablet.Index].(*CoppiceTablet); ok {
+			tabletIDs = append(tabletIDs, process.ProcessID)
+		}
+	}
+	initialDepots, initialTablets := ReadUsage(depotIDs...), ReadUsage(tabletIDs...)
+	report := Report{CatchUps: s.reconnectTablets(ctx, start, onFinished), Depots: ReadUsage(depotIDs...), Tablets: ReadUsage(tabletIDs...)}
+	report.Depots.CPUSeconds -= initialDepots.CPUSeconds
+	report.Tablets.CPUSeconds -= initialTablets.CPUSeconds
+	for _, proxy := range s.proxies {
+		report.LinkBytes += proxy.ByteCount.Load()
+	}
+	return report
+}
+
+func (s *Storm) reconnectTablets(ctx context.Context, start time.Time, onFinished func()) []CatchUp {
+	catchUps := make([]CatchUp, len(s.options.Tablets))
+	var running, stalled sync.WaitGroup
+	for index, tablet := range s.options.Tablets {
+		offset := time.Duration(tablet.Arrival * float64(s.options.Duration))
+		record := &catchUps[index]
+		*record = CatchUp{Tablet: tablet.Index, Class: s.classify(tablet), ScheduledSeconds: offset.Seconds()}
+		group, timeout := &running, s.options.Timeout
+		if record.Class == ClassStalled {
+			group, timeout = &stalled, s.options.Duration+2*timeout
+		}
+		group.Go(func() {
+			scheduled := start.Add(offset)
+			ctx, cancel := context.WithDeadline(ctx, scheduled.Add(timeout))
+			defer cancel()
+			err := Sleep(ctx, time.Until(scheduled))
+			if err == nil {
+				record.Traffic, err = s.deployment.Tablets[tablet.Index].CatchUp(ctx)
+			}
+			record.LatencySeconds = time.Since(scheduled).Seconds()
+			if err != nil {
+				record.Error = err.Error()
+			}
+		})
+	}
+	running.Wait()
+	onFinished()
+	close(s.resume)
+	stalled.Wait()
+	return catchUps
+}

@@ -1,0 +1,82 @@
+package harness
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/portmere/coppice/internal/workload"
+)
+
+// Tablet is a replica of one crew's documents that syncs on request.
+type Tablet interface {
+	// SetUpstreams gives the base URLs of the servers that CatchUp tries, in order.
+	SetUpstreams(ctx context.Context, urls []string) error
+	// SyncFirst leaves the tablet with the loaded documents and a checkpoint with its first upstream.
+	SyncFirst(ctx context.Context, crew *workload.Crew) error
+	WriteEdits(ctx context.Context, crew *workload.Crew, edits []workload.Edit) error
+	// CatchUp returns when both directions are durable.
+	CatchUp(ctx context.Context) (Traffic, error)
+	ReadReplica(ctx context.Context, crew int) (workload.Replica, error)
+}
+
+// Traffic is what one catch-up moved. Bytes exclude TLS, WebSocket and HTTP framing.
+type Traffic struct {
+	BytesReceived int64 `json:"bytes_received"`
+	BytesSent     int64 `json:"bytes_sent"`
+	PulledCount   int64 `json:"pulled"`
+	PushedCount   int64 `json:"pushed"`
+	// AttachmentSeconds is the time spent after every document without attachments had been merged.
+	AttachmentSeconds float64 `json:"attachment_s,omitzero"`
+	// RequestCount is the number of sequential HTTP requests, for CouchDB's protocol.
+	RequestCount int `json:"requests,omitzero"`
+}
+
+// CoppiceTablet is a Coppice process with a manual link.
+type CoppiceTablet struct {
+	*Node
+	Crew int
+	// Token is the tablet's device credential.
+	Token string
+}
+
+// SetUpstreams implements Tablet.
+func (t *CoppiceTablet) SetUpstreams(ctx context.Context, urls []string) error {
+	link := map[string]any{"upstreams": urls, "channels": []string{workload.FormatCrewChannel(t.Crew)}, "token": t.Token, "manual": true}
+	return t.Call(ctx, http.MethodPut, "/"+DatabaseName+"/_link", link, nil)
+}
+
+// SyncFirst implements Tablet.
+func (t *CoppiceTablet) SyncFirst(ctx context.Context, _ *workload.Crew) error {
+	_, err := t.CatchUp(ctx)
+	return err
+}
+
+// CatchUp implements Tablet.
+func (t *CoppiceTablet) CatchUp(ctx context.Context) (Traffic, error) {
+	type direction struct {
+		Done int64 `json:"done"`
+	}
+	var result struct {
+		Pull          direction `json:"pull"`
+		Push          direction `json:"push"`
+		BytesReceived int64     `json:"bytes_received"`
+		BytesSent     int64     `json:"bytes_sent"`
+		Seconds       float64   `json:"seconds"`
+		FeedSeconds   float64   `json:"feed_seconds"`
+		IsCaughtUp    bool      `json:"caught_up"`
+	}
+	err := t.Call(ctx, http.MethodPost, "/"+DatabaseName+"/_sync", struct{}{}, &result)
+	if err == nil && !result.IsCaughtUp {
+		err = fmt.Errorf("sync on %s returned before it caught up: %+v", t.Name, result)
+	}
+	return Traffic{
+		BytesReceived: result.BytesReceived, BytesSent: result.BytesSent, PulledCount: result.Pull.Done, PushedCount: result.Push.Done,
+		AttachmentSeconds: result.Seconds - result.FeedSeconds,
+	}, err
+}
+
+// ReadReplica implements Tablet. It reads the whole feed, so another crew's document is noticed.
+func (t *CoppiceTablet) ReadReplica(ctx context.Context, crew int) (workload.Replica, error) {
+	return t.readReplica(ctx, crew, false)
+}

@@ -1,0 +1,192 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/portmere/coppice/bench/harness"
+	"github.com/portmere/coppice/internal/workload"
+)
+
+// system is a running Coppice or CouchDB fleet.
+type system interface {
+	// start may leave processes behind when it fails; stop ends them.
+	start(ctx context.Context) (*harness.Deployment, error)
+	// connectHubs runs after set-up and leaves the hubs syncing with each other.
+	connectHubs(ctx context.Context) error
+	stop() error
+}
+
+// run is the state of one storm from set-up to verification.
+type run struct {
+	settings
+	cores      coreAssignment
+	system     system
+	deployment *harness.Deployment
+	hubLoads   []*harness.HubLoad
+	report     harness.Report
+}
+
+func runStorm(ctx context.Context, s settings) (_ harness.Report, err error) {
+	r := &run{settings: s}
+	if r.cores, err = assignCores(s.fleet.HubCount, s.hubCoreCount); err != nil {
+		return r.report, err
+	}
+	if r.siteDirectory == "" {
+		r.siteDirectory = r.directory
+	}
+	for _, directory := range []*string{&r.directory, &r.siteDirectory} {
+		if *directory, err = os.MkdirTemp(*directory, "storm-"); err != nil {
+			return r.report, err
+		}
+		defer os.RemoveAll(*directory)
+	}
+	if s.couchDB != "" {
+		r.system = &couchDBSystem{settings: r.settings, cores: r.cores}
+	} else {
+		r.system = &coppiceSystem{settings: r.settings, cores: r.cores}
+	}
+	defer func() { err = errors.Join(err, r.system.stop()) }()
+	err = r.runPhases(ctx)
+	return r.report, err
+}
+
+func (r *run) runPhases(ctx context.Context) error {
+	var timings []string
+	defer func() { fmt.Printf("%-19s %s\n", "phases", strings.Join(timings, ", ")) }()
+	for _, phase := range []struct {
+		name string
+		run  func(context.Context) error
+	}{
+		{"start", func(ctx context.Context) (err error) { r.deployment, err = r.system.start(ctx); return err }},
+		{"load", func(ctx context.Context) error { return r.deployment.WriteAtServers(ctx, workload.AuthorLoad) }},
+		{"first sync", func(ctx context.Context) error {
+			return r.deployment.SyncFirst(ctx, func(workload.Tablet) bool { return r.storm.IsThroughDepot })
+		}},
+		{"edit", func(ctx context.Context) error { return r.deployment.EditOffline(ctx) }},
+		{"settle", r.settle},
+		{"storm", r.measure},
+		{"converge", r.converge},
+		{"verify", r.verify},
+	} {
+		start := time.Now()
+		phaseContext, cancel := context.WithTimeout(ctx, r.storm.Duration+2*r.storm.Timeout)
+		err := phase.run(phaseContext)
+		cancel()
+		timings = append(timings, fmt.Sprintf("%s %.1f s", phase.name, time.Since(start).Seconds()))
+		if err != nil {
+			return fmt.Errorf("%s: %w", phase.name, err)
+		}
+	}
+	return nil
+}
+
+// settle waits, for at most 20 s, until the background work that set-up caused has ended.
+func (r *run) settle(ctx context.Context) error {
+	if err := r.system.connectHubs(ctx); err != nil {
+		return err
+	}
+	const interval, idleCoreCount = 250 * time.Millisecond, 0.2
+	var processIDs []int
+	for index, hub := range r.deployment.Hubs {
+		load, err := r.deployment.PrepareHubLoad(ctx, index, r.hubLoad)
+		if err != nil {
+			return err
+		}
+		r.hubLoads, processIDs = append(r.hubLoads, load), append(processIDs, hub.ProcessID)
+	}
+	for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); {
+		initial := harness.ReadUsage(processIDs...)
+		if err := harness.Sleep(ctx, interval); err != nil {
+			return err
+		}
+		if harness.ReadUsage(processIDs...).CPUSeconds-initial.CPUSeconds < idleCoreCount*interval.Seconds() {
+			break
+		}
+	}
+	return nil
+}
+
+func (r *run) measure(ctx context.Context) (err error) {
+	r.storm.Tablets = r.deployment.ListTablets(r.deployment.Crews...)
+	storm, err := r.deployment.PrepareStorm(ctx, r.storm)
+	if err != nil {
+		return err
+	}
+	// Set-up and verification may use the hubs' cores, but the storm may not.
+	processIDs := []int{os.Getpid()}
+	profiled := r.deployment.Hubs[:len(r.deployment.Hubs):len(r.deployment.Hubs)]
+	for _, depot := range r.deployment.Depots {
+		processIDs = append(processIDs, depot.ProcessID)
+	}
+	for _, tablet := range r.deployment.Tablets {
+		if process, ok := tablet.(*harness.CoppiceTablet); ok {
+			processIDs = append(processIDs, process.ProcessID)
+			if len(profiled) < len(r.deployment.Hubs)+r.profiledTabletCount {
+				profiled = append(profiled, process.Node)
+			}
+		}
+	}
+	if err := pinProcesses(processIDs, r.cores.others); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, pinProcesses(processIDs, r.cores.all)) }()
+
+	var tasks errgroup.Group
+	period, endPeriod := context.WithCancel(ctx)
+	defer endPeriod()
+	start := time.Now().Add(200 * time.Millisecond)
+	hubReports := make([]harness.Report, len(r.hubLoads))
+	for index, load := range r.hubLoads {
+		tasks.Go(func() error { hubReports[index] = load.Run(ctx, period); return nil })
+	}
+	if r.profileDirectory != "" {
+		for _, node := range profiled {
+			tasks.Go(func() error { return node.SaveCPUProfile(ctx, r.storm.Duration+time.Second, r.profileDirectory) })
+		}
+	}
+	if r.killsHub {
+		tasks.Go(func() error {
+			return errors.Join(harness.Sleep(ctx, time.Until(start.Add(r.storm.Duration/2))), r.system.(*coppiceSystem).hubs[0].Kill())
+		})
+	}
+	r.report = storm.Run(ctx, start, endPeriod)
+	err = tasks.Wait()
+	for index, report := range hubReports {
+		if writes := report.Interactive; writes.FailureCount > 0 && (!r.killsHub || index > 0) {
+			err = errors.Join(err, fmt.Errorf("%d interactive writes failed; the first: %s", writes.FailureCount, writes.FirstFailure))
+		}
+		r.report.Add(report)
+	}
+	return err
+}
+
+func (r *run) converge(ctx context.Context) error {
+	if r.killsHub {
+		if err := r.system.(*coppiceSystem).hubs[0].Start(ctx); err != nil {
+			return err
+		}
+	}
+	return r.deployment.WaitUntilServersConverge(ctx)
+}
+
+// verify reads each tablet as the storm left it, with no further sync.
+func (r *run) verify(ctx context.Context) error {
+	selectAll := func(int) bool { return true }
+	findings, err := r.deployment.Verify(ctx, harness.Verification{HasReturned: selectAll, IsChecked: selectAll})
+	r.report.Findings.Add(findings)
+	for _, load := range r.hubLoads {
+		findings, loadErr := load.Verify(ctx)
+		r.report.Findings.Add(findings)
+		err = errors.Join(err, loadErr)
+	}
+	return err
+}
