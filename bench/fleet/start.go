@@ -96,11 +96,14 @@ func (s *share) startHub(ctx context.Context, nodes *cluster.Cluster) error {
 	if err != nil {
 		return err
 	}
-	_, port, err := net.SplitHostPort(s.Topology.HubAddresses[s.Hub])
+	host, port, err := net.SplitHostPort(s.Topology.HubAddresses[s.Hub])
 	if err != nil {
 		return err
 	}
-	hub.Config.Listen = net.JoinHostPort("0.0.0.0", port)
+	if !net.ParseIP(host).IsLoopback() {
+		host = "0.0.0.0"
+	}
+	hub.Config.Listen = net.JoinHostPort(host, port)
 	if err := harness.ConfigureHub(hub, s.Hub, s.Manifest.Hubs, s.Secrets); err != nil {
 		return err
 	}
