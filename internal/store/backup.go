@@ -1,0 +1,246 @@
+package store
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// A backup is backupMagic followed by one checksummed zstd stream of items, each led by its type.
+const backupMagic = "coppice backup 1\n"
+
+const (
+	itemKey  = 'k' // key and value, each with a uvarint length
+	itemBlob = 'b' // uvarint keyspace, SHA-256, uvarint length, content
+	itemEnd  = 'e'
+)
+
+const maxBackupFieldBytes = 1 << 31
+
+// Backup writes one consistent, durable snapshot of all databases and their blobs to destination.
+// The store stays online. A document or blob that fails verification fails the backup.
+func (s *Store) Backup(ctx context.Context, destination io.Writer) error {
+	g, err := s.getGeneration()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := g.engine.closing.bindContext(ctx)
+	defer cancel()
+	if _, err := io.WriteString(destination, backupMagic); err != nil {
+		return err
+	}
+	// The snapshot feeds a pipe, so that closing the store never waits for a blocked destination.
+	source, sink := io.Pipe()
+	defer context.AfterFunc(ctx, func() { sink.CloseWithError(context.Cause(ctx)) })()
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		sink.CloseWithError(s.writeBackup(ctx, g.engine, sink))
+	}()
+	_, err = io.Copy(destination, source)
+	source.CloseWithError(err)
+	cancel()
+	<-finished
+	return err
+}
+
+func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer) error {
+	// Holding blobCollection shared keeps every blob of the snapshot on disk.
+	if err := s.blobCollection.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.blobCollection.Release(1)
+	return s.readSnapshot(e, func(snapshot *reader, databases []*Database) error {
+		encoder, err := zstd.NewWriter(sink, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+		if err != nil {
+			return err
+		}
+		var item []byte
+		if err := snapshot.scan(keyRange{}, func(key, value []byte) error {
+			if key[keyPrefixLength-1] == kindRecord {
+				if _, err := decodeRecord(value); err != nil {
+					return fmt.Errorf("record at sequence %d: %w", decodeKeySequence(key), err)
+				}
+			}
+			item = appendField(appendField(append(item[:0], itemKey), key), value)
+			_, err := encoder.Write(item)
+			return err
+		}); err != nil {
+			return err
+		}
+		for _, d := range databases {
+			if err := snapshot.forDatabase(d).writeBlobs(ctx, encoder); err != nil {
+				return fmt.Errorf("database %q: %w", d.name, err)
+			}
+		}
+		if _, err := encoder.Write([]byte{itemEnd}); err != nil {
+			return err
+		}
+		return encoder.Close()
+	})
+}
+
+// readSnapshot runs use on a durable snapshot of e and the databases in it, sorted by name.
+func (s *Store) readSnapshot(e *engine, use func(snapshot *reader, databases []*Database) error) error {
+	s.catalogSemaphore <- struct{}{}
+	g := s.current.Load()
+	snapshot, err := e.openReader(nil)
+	<-s.catalogSemaphore
+	if err != nil {
+		return err
+	}
+	defer e.closeReader(snapshot)
+	if err := e.pipeline.waitForAll(); err != nil {
+		return err
+	}
+	var databases []*Database
+	for _, name := range slices.Sorted(maps.Keys(g.databases)) {
+		databases = append(databases, g.databases[name])
+	}
+	return use(snapshot, databases)
+}
+
+// forDatabase points a reader of a whole snapshot at d.
+func (r *reader) forDatabase(d *Database) *reader {
+	r.database = d
+	return r
+}
+
+func (r *reader) writeBlobs(ctx context.Context, destination io.Writer) error {
+	lengths := make(map[[32]byte]int64)
+	if err := r.visitAttachments(ctx, func(a *revtree.Attachment) { lengths[a.SHA256] = a.Length }); err != nil {
+		return err
+	}
+	for _, sha := range slices.SortedFunc(maps.Keys(lengths), func(a, b [32]byte) int { return bytes.Compare(a[:], b[:]) }) {
+		item := append(binary.AppendUvarint([]byte{itemBlob}, uint64(r.database.space)), sha[:]...)
+		if _, err := destination.Write(binary.AppendUvarint(item, uint64(lengths[sha]))); err != nil {
+			return err
+		}
+		if _, err := r.database.blobs.CopyTo(destination, sha); err != nil {
+			return fmt.Errorf("attachment %x: %w", sha, err)
+		}
+	}
+	return nil
+}
+
+// Restore creates a data directory from the output of Backup, and sets NeedsRecovery on each
+// database. The directory must hold no store. After an error it holds none either.
+func Restore(source io.Reader, options Options) error {
+	s, err := newStore(options)
+	if err != nil {
+		return err
+	}
+	if _, err := s.options.FS.Stat(s.joinPath(engineDirectoryName)); err == nil {
+		return fmt.Errorf("%w: %s already holds a store; restore into an empty directory", ErrInvalidArgument, options.Directory)
+	}
+	magic := make([]byte, len(backupMagic))
+	if _, err := io.ReadFull(source, magic); err != nil || string(magic) != backupMagic {
+		return errors.Join(fmt.Errorf("%w: the input does not start with %q", ErrUnsupportedFormat, backupMagic), err)
+	}
+	decompressor, err := zstd.NewReader(source, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(64<<20))
+	if err != nil {
+		return err
+	}
+	defer decompressor.Close()
+	if err := s.buildReplacement(func(loader *keyLoader) error {
+		return s.restoreItems(bufio.NewReader(decompressor), loader)
+	}); err != nil {
+		return errors.Join(fmt.Errorf("restore backup: %w", err), s.options.FS.RemoveAll(s.joinPath(blobDirectoryName)))
+	}
+	return s.renameDirectory(replacementDirectoryName, engineDirectoryName)
+}
+
+func (s *Store) restoreItems(source *bufio.Reader, loader *keyLoader) error {
+	var key, value bytes.Buffer
+	for {
+		itemType, err := source.ReadByte()
+		switch {
+		case err != nil:
+		case itemType == itemKey:
+			if err = errors.Join(readBackupField(source, &key), readBackupField(source, &value)); err == nil {
+				err = restoreKey(loader, key.Bytes(), value.Bytes())
+			}
+		case itemType == itemBlob:
+			err = s.restoreBlob(source)
+		case itemType == itemEnd:
+			// Only reading to the end verifies the stream's checksum.
+			if _, err = source.ReadByte(); errors.Is(err, io.EOF) {
+				return nil
+			}
+			err = errors.Join(errors.New("data follows the last item"), err)
+		default:
+			err = fmt.Errorf("unknown item type %#x", itemType)
+		}
+		if errors.Is(err, ErrDiskFull) || errors.Is(err, ErrUnavailable) {
+			return err
+		} else if err != nil {
+			return fmt.Errorf("%w: the backup is truncated or damaged: %w", ErrCorruption, err)
+		}
+	}
+}
+
+// readBackupField grows field only as data arrives, so a damaged length allocates nothing.
+func readBackupField(source *bufio.Reader, field *bytes.Buffer) error {
+	field.Reset()
+	length, err := binary.ReadUvarint(source)
+	if err != nil {
+		return err
+	}
+	if length >= maxBackupFieldBytes {
+		return fmt.Errorf("field of %d bytes", length)
+	}
+	_, err = io.CopyN(field, source, int64(length))
+	return err
+}
+
+func restoreKey(loader *keyLoader, key, value []byte) error {
+	if len(key) < keyPrefixLength {
+		return fmt.Errorf("key of %d bytes", len(key))
+	}
+	if key[keyPrefixLength-1] == kindSettings {
+		stored, err := decodeSettings(value)
+		if err != nil {
+			return err
+		}
+		stored.NeedsRecovery = true
+		value = stored.encode()
+	}
+	loader.batch.set(key, value)
+	return loader.flushIfFull()
+}
+
+func (s *Store) restoreBlob(source *bufio.Reader) error {
+	var sha [32]byte
+	space, spaceError := binary.ReadUvarint(source)
+	_, shaError := io.ReadFull(source, sha[:])
+	length, lengthError := binary.ReadUvarint(source)
+	if err := errors.Join(spaceError, shaError, lengthError); err != nil {
+		return err
+	}
+	blobs, err := s.openBlobs(keyspace(space))
+	if err != nil {
+		return err
+	}
+	info, release, err := blobs.Put(io.LimitReader(source, int64(min(length, blob.MaxLength))))
+	if errors.Is(err, errnoDiskFull) {
+		return classifyError(err)
+	} else if err != nil {
+		return err
+	}
+	release()
+	if info.SHA256 != sha {
+		return fmt.Errorf("attachment has SHA-256 %x, expected %x", info.SHA256, sha)
+	}
+	return nil
+}

@@ -1,0 +1,187 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// maxProblemCount bounds Report.Problems.
+const maxProblemCount = 1000
+
+// Check verifies a data directory that no process has open, and changes nothing in it. Damage is
+// listed in the Report. An error means that the directory could not be checked.
+func Check(options Options) (Report, error) {
+	s, err := newStore(options)
+	if err != nil {
+		return Report{}, err
+	}
+	g, err := s.loadGeneration(errors.New("the store is open for checking"))
+	if errors.Is(err, ErrCorruption) {
+		return Report{Problems: []string{err.Error()}}, nil
+	} else if err != nil {
+		return Report{}, err
+	}
+	s.current.Store(g)
+	report, err := s.CheckInvariants()
+	return report, errors.Join(err, g.engine.close(ErrClosed))
+}
+
+// CheckInvariants is Check on a snapshot of an open Store.
+func (s *Store) CheckInvariants() (Report, error) {
+	g, err := s.getGeneration()
+	if err != nil {
+		return Report{}, err
+	}
+	report := Report{Problems: []string{}}
+	err = s.readSnapshot(g.engine, func(snapshot *reader, databases []*Database) error {
+		for _, d := range databases {
+			c := checker{reader: snapshot.forDatabase(d), report: &report, blobs: make(map[[32]byte]struct{})}
+			c.checkDatabase()
+			report.DatabaseCount++
+		}
+		return nil
+	})
+	return report, err
+}
+
+// A checker verifies that every key that a pointer implies exists with the right value.
+// It then compares key counts, which proves that there are no other keys.
+type checker struct {
+	*reader
+	report   *Report
+	blobs    map[[32]byte]struct{}
+	counters counters
+	// expectedKeyCounts is indexed by kind.
+	expectedKeyCounts [256]int
+}
+
+func (c *checker) addProblem(subject string, err error) {
+	if err != nil && len(c.report.Problems) < maxProblemCount {
+		c.report.Problems = append(c.report.Problems, fmt.Sprintf("database %q: %s: %v", c.database.name, subject, err))
+	}
+}
+
+func (c *checker) checkDatabase() {
+	space := c.database.space
+	c.addProblem("pointers", c.scan(newPrefixRange(space.appendPrefix(nil, kindPointer)), func(key, value []byte) error {
+		id := string(key[keyPrefixLength:])
+		c.addProblem(fmt.Sprintf("document %q", id), c.checkDocument(id, value))
+		return nil
+	}))
+
+	var keyCounts [256]int
+	var stored counters
+	lower, upper := space.getBounds()
+	err := c.scan(keyRange{lower: lower, upper: upper}, func(key, value []byte) (err error) {
+		kind := key[keyPrefixLength-1]
+		if keyCounts[kind]++; kind == kindCounters {
+			stored, err = decodeCounters(value)
+		}
+		return err
+	})
+	if c.addProblem("keys", err); err != nil {
+		return
+	}
+	for _, kind := range []byte{kindChannel, kindRecord, kindConflict} {
+		if keyCounts[kind] != c.expectedKeyCounts[kind] {
+			c.addProblem("indexes", fmt.Errorf("%d keys of kind %q, expected %d", keyCounts[kind], kind, c.expectedKeyCounts[kind]))
+		}
+	}
+	if stored != c.counters {
+		c.addProblem("counters", fmt.Errorf("stored %+v, expected %+v", stored, c.counters))
+	}
+	epochs := c.database.Epochs()
+	if len(epochs) == 0 || epochs[len(epochs)-1].FirstSequence > stored.sequence+1 {
+		c.addProblem("epochs", fmt.Errorf("log %v does not match the last sequence %d", epochs, stored.sequence))
+	}
+}
+
+func (c *checker) checkDocument(id string, pointerValue []byte) error {
+	h, err := decodePointer(pointerValue)
+	if err != nil {
+		return err
+	}
+	c.counters.add(&h, 1)
+	c.counters.sequence = max(c.counters.sequence, h.sequence)
+	c.expectedKeyCounts[kindRecord]++
+	visitChannels(&h, func(channel []byte, inAudience bool) {
+		err = errors.Join(err, c.checkChannel(id, &h, channel, inAudience))
+	})
+	if h.isStub() {
+		_, witnessError := c.loadWitness(id, &h)
+		return errors.Join(err, witnessError)
+	}
+	c.report.DocumentCount++
+	return errors.Join(err, c.checkState(id, &h))
+}
+
+func (c *checker) checkChannel(id string, h *header, channel []byte, inAudience bool) error {
+	c.expectedKeyCounts[kindChannel]++
+	if inAudience && h.flags&flagConflicted != 0 {
+		c.expectedKeyCounts[kindConflict]++
+		if !c.pointers.SeekPrefixGE(c.database.space.appendScopedKey(nil, kindConflict, string(channel), id)) {
+			return errors.Join(fmt.Errorf("conflict entry of channel %q is missing", channel), c.pointers.Error())
+		}
+	}
+	key := c.database.space.appendChannelKey(nil, channel, h.sequence)
+	value, err := c.readValue(key)
+	if err != nil {
+		return err
+	}
+	if _, _, origin, err := decodeEntry(key, value); err != nil || !bytes.Equal(value, h.appendEntry(nil, id, origin, inAudience)) {
+		return fmt.Errorf("entry of channel %q at sequence %d is missing or differs from the pointer", channel, h.sequence)
+	}
+	return nil
+}
+
+func (c *checker) checkState(id string, h *header) error {
+	state, err := c.loadPrivateState(id, h)
+	if err != nil {
+		return err
+	}
+	if err := state.Validate(); err != nil {
+		return err
+	}
+	expected := buildHeader(state, unionChannels(state.ChannelHistory(), h.channels.getHistory()))
+	expected.sequence = h.sequence
+	expected.flags |= h.flags & flagRewritten
+	if !bytes.Equal(expected.appendPointer(nil), h.appendPointer(nil)) {
+		return errors.New("pointer differs from the state")
+	}
+	for _, leaf := range state.Leaves() {
+		if err := c.checkLeaf(id, leaf); err != nil {
+			return fmt.Errorf("revision %s: %w", leaf.ID, err)
+		}
+	}
+	return nil
+}
+
+func (c *checker) checkLeaf(id string, leaf *revtree.Leaf) error {
+	body, err := c.loadBody(id, leaf)
+	if err != nil {
+		return err
+	}
+	channels, err := document.ValidateBody(body)
+	if err != nil {
+		return err
+	}
+	if !slices.Equal(channels, leaf.Channels) {
+		return fmt.Errorf("body has the channels %q, expected %q", channels, leaf.Channels)
+	}
+	for _, attachment := range leaf.Attachments {
+		if _, isVerified := c.blobs[attachment.SHA256]; isVerified {
+			continue
+		}
+		if _, err := c.database.blobs.Verify(attachment.SHA256); err != nil {
+			return fmt.Errorf("attachment %q: %w", attachment.Name, err)
+		}
+		c.blobs[attachment.SHA256] = struct{}{}
+		c.report.BlobCount++
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package store
+
+import "slices"
+
+// commit encodes the changed documents, then assigns their sequences and applies them in one batch.
+func (t *transaction) commit(point *durabilityPoint) error {
+	d := t.database
+	buffer := recordBuffers.Get().(*[]byte)
+	defer recordBuffers.Put(buffer)
+	*buffer = (*buffer)[:0]
+	hasWork := !t.batch.Empty()
+	for index := range t.changes {
+		c := &t.changes[index]
+		if c.isModified || c.isRewritten {
+			var err error
+			if *buffer, err = t.encode(*buffer, c); err != nil {
+				return err
+			}
+		}
+		hasWork = hasWork || c.record != nil || c.recheck != recheckKeep && d.rechecks.contains(c.id) != (c.recheck == recheckMark)
+	}
+	if !hasWork {
+		return nil
+	}
+	if err := d.engine.checkWritable(); err != nil {
+		return err
+	}
+
+	p := &d.engine.pipeline
+	p.applyMutex.Lock()
+	defer p.applyMutex.Unlock()
+	if err := d.closed.get(); err != nil {
+		return err
+	}
+	effect := publication{counters: d.applied}
+	subscription := *d.subscription.Load()
+	w := indexWriter{batch: t.batch, space: d.space}
+	for index := range t.changes {
+		c := &t.changes[index]
+		switch {
+		case c.isModified:
+			effect.counters.sequence++
+			c.next.sequence = effect.counters.sequence
+			effect.counters.add(&c.previous, -1)
+			effect.counters.add(&c.next, 1)
+			effect.database, effect.channels = d, append(effect.channels, c.next.channels)
+			w.deleteDocument(c.id, &c.previous)
+			w.addDocument(c.id, &c.next, c.origin, c.record)
+		case c.isRewritten:
+			c.next.sequence, c.next.flags = c.previous.sequence, c.next.flags|flagRewritten
+			w.setRecord(c.id, &c.next, c.record)
+		default:
+			c.next = c.previous
+		}
+		isOutside := c.next.isHeld() && !subscription.meetsAudience(c.next.channels)
+		if c.isModified && isOutside || c.recheck != recheckKeep {
+			d.setRecheck(t.batch, c.id, isOutside || c.recheck == recheckMark)
+		}
+	}
+	if effect.database != nil {
+		t.batch.set(d.space.appendPrefix(w.key[:0], kindCounters), effect.counters.appendTo(w.value[:0]))
+	}
+	if t.batch.Empty() {
+		return nil
+	}
+	d.startedSequence.Store(effect.counters.sequence)
+	ticket, err := p.apply(t.batch.Batch, effect)
+	if err != nil {
+		return err
+	}
+	d.applied = effect.counters
+	d.appliedSequence.Store(effect.counters.sequence)
+	point.ticket = ticket
+	return nil
+}
+
+// An indexWriter adds the keys of documents to a batch.
+type indexWriter struct {
+	batch      writeBatch
+	space      keyspace
+	key, value []byte
+}
+
+// visitChannels visits the index channels of h: the whole feed, then its history.
+func visitChannels(h *header, visit func(channel []byte, inAudience bool)) {
+	visit(nil, true)
+	for channel, inAudience := range h.channels.all() {
+		visit(channel, inAudience)
+	}
+}
+
+// deleteDocument deletes every key of h except its pointer.
+func (w *indexWriter) deleteDocument(id string, h *header) {
+	if !h.exists() {
+		return
+	}
+	if w.key = w.space.appendRecordKey(w.key[:0], h.partition, h.sequence); h.flags&flagRewritten != 0 {
+		w.batch.delete(w.key)
+	} else {
+		w.batch.singleDelete(w.key)
+	}
+	visitChannels(h, func(channel []byte, inAudience bool) {
+		w.key = w.space.appendChannelKey(w.key[:0], channel, h.sequence)
+		w.batch.singleDelete(w.key)
+		if inAudience && h.flags&flagConflicted != 0 {
+			w.key = w.space.appendScopedKey(w.key[:0], kindConflict, string(channel), id)
+			w.batch.delete(w.key)
+		}
+	})
+}
+
+func (w *indexWriter) addDocument(id string, h *header, origin uint64, record []byte) {
+	w.setRecord(id, h, record)
+	visitChannels(h, func(channel []byte, inAudience bool) {
+		w.key = w.space.appendChannelKey(w.key[:0], channel, h.sequence)
+		w.value = h.appendEntry(w.value[:0], id, origin, inAudience)
+		w.batch.set(w.key, w.value)
+		if inAudience && h.flags&flagConflicted != 0 {
+			w.key = w.space.appendScopedKey(w.key[:0], kindConflict, string(channel), id)
+			w.batch.set(w.key, nil)
+		}
+	})
+}
+
+func (w *indexWriter) setRecord(id string, h *header, record []byte) {
+	w.key = w.space.appendRecordKey(slices.Grow(w.key[:0], 64), h.partition, h.sequence)
+	w.batch.set(w.key, record)
+	w.key, w.value = w.space.appendKey(w.key[:0], kindPointer, id), h.appendPointer(slices.Grow(w.value[:0], 128))
+	w.batch.set(w.key, w.value)
+}

@@ -1,0 +1,284 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+const (
+	// DefaultRevsLimit is the number of revision ids kept per leaf in a new database.
+	DefaultRevsLimit = revtree.DefaultRevsLimit
+	// MaxRevsLimit is the largest value that SetRevsLimit accepts.
+	MaxRevsLimit = revtree.MaxPathLength
+
+	maxEpochCount = 64
+)
+
+// A Database is one database during one epoch. All methods are safe for concurrent use.
+type Database struct {
+	name   string
+	space  keyspace
+	engine *engine
+	blobs  *blob.Store
+	closed *latch
+
+	// writer tags local edits. It is never stored, and must be read under the document's lock.
+	writer atomic.Uint64
+	locks  lockTable
+
+	// applied is guarded by pipeline.applyMutex.
+	applied counters
+	// appliedSequence is visible to every new iterator, and no iterator has seen more than startedSequence.
+	appliedSequence, startedSequence atomic.Uint64
+	durable                          atomic.Pointer[counters]
+
+	// settingsSemaphore serializes updates of settings.
+	settingsSemaphore chan struct{}
+	settings          atomic.Pointer[settings]
+	// subscription is the set form of settings.Subscription. It is replaced under applyMutex.
+	subscription atomic.Pointer[channelSet]
+	rechecks     recheckSet
+	watchers     watcherRegistry
+
+	compactionSemaphore chan struct{}
+}
+
+// settings is stored as JSON. A published value is immutable.
+type settings struct {
+	RevsLimit     int  `json:"revs_limit"`
+	NeedsPruning  bool `json:"needs_pruning,omitzero"`
+	NeedsRecovery bool `json:"needs_recovery,omitzero"`
+	// Subscription is nil on a node that holds everything.
+	Subscription []string `json:"subscription,omitzero"`
+	Epochs       []Epoch  `json:"epochs"`
+}
+
+func (s *Store) loadDatabase(e *engine, name string, space keyspace) (*Database, error) {
+	d := &Database{
+		name: name, space: space, engine: e, closed: newLatch(),
+		settingsSemaphore: make(chan struct{}, 1), compactionSemaphore: make(chan struct{}, 1),
+	}
+	d.replaceWriter()
+	stored, err := e.loadSettings(space)
+	if err != nil {
+		return nil, err
+	}
+	d.settings.Store(stored)
+	d.subscription.Store(new(newChannelSet(stored.Subscription, stored.Subscription == nil)))
+
+	value, err := e.getValue(space.appendPrefix(nil, kindCounters))
+	if err == nil && value != nil {
+		d.applied, err = decodeCounters(value)
+	}
+	if err != nil {
+		return nil, err
+	}
+	d.appliedSequence.Store(d.applied.sequence)
+	d.startedSequence.Store(d.applied.sequence)
+	d.durable.Store(new(d.applied))
+
+	if d.blobs, err = s.openBlobs(space); err != nil {
+		return nil, err
+	}
+	return d, d.loadRechecks()
+}
+
+func (s *Store) openBlobs(space keyspace) (*blob.Store, error) {
+	if s.blobStores[space] == nil {
+		blobs, err := blob.Open(s.options.FS, s.joinPath(blobDirectoryName, space.String()))
+		if err != nil {
+			return nil, classifyError(err)
+		}
+		s.blobStores[space] = blobs
+	}
+	return s.blobStores[space], nil
+}
+
+func (e *engine) loadSettings(space keyspace) (*settings, error) {
+	value, err := e.getValue(space.appendPrefix(nil, kindSettings))
+	if err != nil {
+		return nil, err
+	}
+	return decodeSettings(value)
+}
+
+// decodeSettings returns the defaults if value is nil.
+func decodeSettings(value []byte) (*settings, error) {
+	stored := &settings{RevsLimit: DefaultRevsLimit}
+	if value != nil {
+		if err := json.Unmarshal(value, stored); err != nil {
+			return nil, fmt.Errorf("%w: database settings: %w", ErrCorruption, err)
+		}
+	}
+	return stored, nil
+}
+
+func (s *settings) encode() []byte {
+	value, err := json.Marshal(s)
+	if err != nil {
+		panic(fmt.Sprintf("encode validated database settings: %v", err))
+	}
+	return value
+}
+
+// startEpoch adds a new epoch to batch, which must be durable before d is used.
+func (d *Database) startEpoch(batch writeBatch) {
+	next := *d.settings.Load()
+	kept := next.Epochs[max(0, len(next.Epochs)-maxEpochCount+1):]
+	next.Epochs = append(slices.Clone(kept), Epoch{ID: d.engine.store.drawID(), FirstSequence: d.applied.sequence + 1})
+	batch.set(d.space.appendPrefix(nil, kindSettings), next.encode())
+	d.settings.Store(&next)
+}
+
+// updateSettings durably stores the settings as modified by update.
+func (d *Database) updateSettings(update func(*settings) error) error {
+	d.settingsSemaphore <- struct{}{}
+	defer func() { <-d.settingsSemaphore }()
+	next := *d.settings.Load()
+	if err := update(&next); err != nil {
+		return err
+	}
+	value := next.encode()
+	if slices.Equal(value, d.settings.Load().encode()) {
+		return d.closed.get()
+	}
+	if err := d.commitDurably(func(batch writeBatch) { batch.set(d.space.appendPrefix(nil, kindSettings), value) }); err != nil {
+		return err
+	}
+	d.settings.Store(&next)
+	return nil
+}
+
+// acquire keeps the engine open until engine.release.
+func (d *Database) acquire() error {
+	if err := d.closed.get(); err != nil {
+		return err
+	}
+	return d.engine.acquire()
+}
+
+// commitKeys applies keys that are not part of a document. fill runs under applyMutex.
+func (d *Database) commitKeys(fill func(writeBatch)) error {
+	if err := d.acquire(); err != nil {
+		return err
+	}
+	defer d.engine.release()
+	if err := d.engine.checkWritable(); err != nil {
+		return err
+	}
+	batch := newWriteBatch(d.engine)
+	defer batch.close()
+	p := &d.engine.pipeline
+	p.applyMutex.Lock()
+	defer p.applyMutex.Unlock()
+	if err := d.closed.get(); err != nil {
+		return err
+	}
+	if fill(batch); batch.Empty() {
+		return nil
+	}
+	_, err := p.apply(batch.Batch, publication{})
+	return err
+}
+
+func (d *Database) commitDurably(fill func(writeBatch)) error {
+	if err := d.commitKeys(fill); err != nil {
+		return err
+	}
+	return d.WaitUntilDurable()
+}
+
+// WaitUntilDurable waits until everything applied so far is durable.
+// After any loss of applied commits, it fails for the remaining life of d.
+func (d *Database) WaitUntilDurable() error {
+	if err := d.engine.pipeline.waitForAll(); err != nil {
+		return err
+	}
+	return d.closed.get()
+}
+
+// waitForSequence waits until a read that saw changes up to sequence may be shown.
+// It also fails if the database was deleted during the read.
+func (d *Database) waitForSequence(sequence uint64) error {
+	if sequence > d.DurableSequence() {
+		return d.WaitUntilDurable()
+	}
+	return d.closed.get()
+}
+
+func (d *Database) getWriter() revtree.WriterID { return revtree.WriterID(d.writer.Load()) }
+func (d *Database) replaceWriter()              { d.writer.Store(d.engine.store.drawID()) }
+
+// raiseAlarm reports a condition that only a bug, a hostile peer or a memory snapshot can cause.
+func (d *Database) raiseAlarm(message, id string) {
+	d.engine.store.metrics.alarmCount.Add(1)
+	d.engine.store.options.Logger.Error(message, "database", d.name, "document", id)
+}
+
+// Name returns the name of the database.
+func (d *Database) Name() string { return d.name }
+
+// Blobs returns the attachment store of the database.
+func (d *Database) Blobs() *blob.Store { return d.blobs }
+
+// Closed is closed when d becomes unusable: the database was deleted, the Store was closed,
+// or the Store reopened its engine after an I/O failure.
+func (d *Database) Closed() <-chan struct{} { return d.closed.done }
+
+// DurableSequence returns the end of the change feed.
+func (d *Database) DurableSequence() uint64 { return d.durable.Load().sequence }
+
+// Epochs returns the newest 64 epochs, oldest first. The last one is the current epoch.
+func (d *Database) Epochs() []Epoch { return slices.Clone(d.settings.Load().Epochs) }
+
+// Info returns the durable counters.
+func (d *Database) Info() Info {
+	c := d.durable.Load()
+	return Info{
+		DocumentCount: c.live, DeletedCount: c.deleted, ConflictCount: c.conflicted,
+		UpdateSequence: c.sequence, CompactRunning: len(d.compactionSemaphore) > 0,
+	}
+}
+
+// EstimateDiskBytes returns the approximate size of the database's tables, without blobs and
+// without changes that are only in the log. It returns 0 once d is closed.
+func (d *Database) EstimateDiskBytes() uint64 {
+	if d.acquire() != nil {
+		return 0
+	}
+	defer d.engine.release()
+	size, _ := d.engine.db.EstimateDiskUsage(d.space.getBounds()) // fails only for inverted bounds
+	return size
+}
+
+// RevsLimit returns the number of revision ids kept per leaf.
+func (d *Database) RevsLimit() int { return d.settings.Load().RevsLimit }
+
+// SetRevsLimit changes the limit. A document is pruned at its next change, or by Compact.
+func (d *Database) SetRevsLimit(limit int) error {
+	if limit < 1 || limit > MaxRevsLimit {
+		return fmt.Errorf("%w: revs_limit is %d, expected 1 to %d", ErrInvalidArgument, limit, MaxRevsLimit)
+	}
+	return d.updateSettings(func(s *settings) error {
+		s.NeedsPruning = s.NeedsPruning || limit < s.RevsLimit && d.startedSequence.Load() > 0
+		s.RevsLimit = limit
+		return nil
+	})
+}
+
+// NeedsRecovery reports whether the database is known to lack changes that it once had.
+func (d *Database) NeedsRecovery() bool { return d.settings.Load().NeedsRecovery }
+
+// SetNeedsRecovery durably sets the flag that NeedsRecovery reports.
+func (d *Database) SetNeedsRecovery(needsRecovery bool) error {
+	return d.updateSettings(func(s *settings) error {
+		s.NeedsRecovery = needsRecovery
+		return nil
+	})
+}

@@ -1,0 +1,188 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	engineDirectoryName = "documents"
+	blobDirectoryName   = "blobs"
+
+	// freeSpaceInterval is the longest time for which a free space reading is reused.
+	freeSpaceInterval = 100 * time.Millisecond
+)
+
+// An engine is one open Pebble instance. An I/O failure ends it; the Store then opens another.
+type engine struct {
+	store *Store
+	db    *pebble.DB
+	// readOnlyCause is the reason why writes are refused, or nil.
+	readOnlyCause error
+	// failure is set by the first write error. Commits after the last fsync may then be lost.
+	failure *latch
+	// closing is set when close begins, and drained when the last reference is released.
+	closing, drained *latch
+	referenceCount   atomic.Int64
+	// freeSpaceExpiry is the Unix time in nanoseconds until which the disk counts as not full.
+	freeSpaceExpiry atomic.Int64
+	scheduler       *compactionScheduler
+	pipeline        pipeline
+}
+
+// openEngine opens the Pebble instance in directoryName, read-only if readOnlyCause is not nil.
+func (s *Store) openEngine(directoryName string, readOnlyCause error) (*engine, error) {
+	e := &engine{
+		store: s, readOnlyCause: readOnlyCause, scheduler: newCompactionScheduler(),
+		failure: newLatch(), closing: newLatch(), drained: newLatch(),
+	}
+	e.referenceCount.Store(1)
+	options := s.tuning.buildPebbleOptions(s.options.Logger)
+	options.FS = newFailStopFS(s.options.FS, e.failure)
+	options.ReadOnly = readOnlyCause != nil
+	options.Experimental.CompactionScheduler = e.scheduler
+	options.EventListener = &pebble.EventListener{
+		BackgroundError: func(err error) {
+			// Pebble retries failed background work without any backoff.
+			e.failure.set(classifyError(err))
+		},
+		DataCorruption:  func(info pebble.DataCorruptionInfo) { e.reportCorruptFile(info) },
+		WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.metrics.writeStallCount.Add(1) },
+	}
+	db, err := pebble.Open(s.joinPath(directoryName), options)
+	if failure := e.failure.get(); failure != nil {
+		if err == nil {
+			_ = db.Close() // failure is the cause of any error here
+		}
+		err = failure
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", s.joinPath(directoryName), classifyError(err))
+	}
+	e.db = db
+	e.pipeline.start(e)
+	return e, nil
+}
+
+func (e *engine) reportCorruptFile(info pebble.DataCorruptionInfo) {
+	e.store.metrics.corruptionCount.Add(1)
+	e.store.options.Logger.Error("corrupt storage file", "path", info.Path, "error", info.Details.Error())
+}
+
+// acquire keeps Pebble open until release.
+func (e *engine) acquire() error {
+	e.referenceCount.Add(1)
+	if err := e.closing.get(); err != nil {
+		e.release()
+		return err
+	}
+	return nil
+}
+
+func (e *engine) release() {
+	if e.referenceCount.Add(-1) == 0 {
+		e.drained.set(ErrClosed)
+	}
+}
+
+// close waits for running operations and closes Pebble. Later operations fail with cause.
+func (e *engine) close(cause error) error {
+	e.closing.set(cause)
+	e.release()
+	<-e.drained.done
+	syncError := e.pipeline.waitForAll()
+	e.pipeline.stop()
+	return errors.Join(syncError, classifyError(e.db.Close()))
+}
+
+// checkWritable refuses a write before the disk is really full, which leaves room for flushes
+// and compactions and keeps the engine open.
+func (e *engine) checkWritable() error {
+	if e.readOnlyCause != nil {
+		return e.readOnlyCause
+	}
+	now := time.Now().UnixNano()
+	if remaining := e.freeSpaceExpiry.Load() - now; remaining > 0 && remaining <= int64(freeSpaceInterval) {
+		return nil
+	}
+	if err := e.store.checkFreeSpace(); err != nil {
+		return err
+	}
+	e.freeSpaceExpiry.Store(now + int64(freeSpaceInterval))
+	return nil
+}
+
+// getValue returns a copy of the value of key, or nil if key is absent.
+func (e *engine) getValue(key []byte) ([]byte, error) {
+	value, closer, err := e.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	return append([]byte{}, value...), closer.Close()
+}
+
+// A keyRange is the half-open range [lower, upper) with an iteration order.
+type keyRange struct {
+	lower, upper []byte
+	descending   bool
+}
+
+func newPrefixRange(prefix []byte) keyRange {
+	return keyRange{lower: prefix, upper: computePrefixEnd(prefix)}
+}
+
+// errStopIteration ends scanRange without an error.
+var errStopIteration = errors.New("stop iteration")
+
+func ignoreStop(err error) error {
+	if errors.Is(err, errStopIteration) {
+		return nil
+	}
+	return err
+}
+
+// scanRange visits the keys in bounds. key and value are valid only during visit.
+func scanRange(source pebble.Reader, bounds keyRange, visit func(key, value []byte) error) error {
+	iterator, err := source.NewIter(nil)
+	if err != nil {
+		return classifyError(err)
+	}
+	defer closeIterator(iterator)
+	return scanIterator(iterator, bounds, visit)
+}
+
+// scanIterator is scanRange on an open iterator, whose bounds it replaces.
+func scanIterator(iterator *pebble.Iterator, bounds keyRange, visit func(key, value []byte) error) error {
+	if bounds.upper != nil && string(bounds.lower) >= string(bounds.upper) {
+		return nil
+	}
+	iterator.SetBounds(bounds.lower, bounds.upper)
+	first, next := (*pebble.Iterator).First, (*pebble.Iterator).Next
+	if bounds.descending {
+		first, next = (*pebble.Iterator).Last, (*pebble.Iterator).Prev
+	}
+	for valid := first(iterator); valid; valid = next(iterator) {
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			return classifyError(err)
+		}
+		if err := visit(iterator.Key(), value); err != nil {
+			return ignoreStop(err)
+		}
+	}
+	return classifyError(iterator.Error())
+}
+
+// closeIterator discards the result of Close, which only repeats the error of the last seek.
+func closeIterator(iterator *pebble.Iterator) {
+	if iterator != nil {
+		_ = iterator.Close()
+	}
+}

@@ -1,0 +1,10 @@
+//go:build !windows
+
+package store
+
+import "syscall"
+
+const (
+	errnoDiskFull      = syscall.ENOSPC
+	errnoQuotaExceeded = syscall.EDQUOT
+)

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// Errors returned by the store. They may be wrapped; test with errors.Is.
+var (
+	// ErrNotFound reports a document that is absent, dropped or outside the read grants.
+	ErrNotFound = errors.New("document not found")
+	// ErrConflict reports a write whose parent is not a current leaf.
+	ErrConflict = revtree.ErrConflict
+	// ErrForbidden reports an operation outside the grants of the Handle.
+	ErrForbidden = errors.New("forbidden")
+	// ErrDatabaseNotFound reports a database that does not exist or was deleted.
+	ErrDatabaseNotFound = errors.New("database does not exist")
+	// ErrDatabaseExists reports a database name that is already in use.
+	ErrDatabaseExists = errors.New("database already exists")
+	// ErrIllegalDatabaseName reports a name that breaks CouchDB's naming rules.
+	ErrIllegalDatabaseName = errors.New("illegal database name")
+	// ErrInvalidArgument reports a malformed id, channel, path or setting.
+	ErrInvalidArgument = errors.New("invalid argument")
+	// ErrClosed reports use of a closed Store.
+	ErrClosed = errors.New("store is closed")
+	// ErrDiskFull reports a write refused for lack of disk space.
+	ErrDiskFull = errors.New("disk is full")
+	// ErrUnavailable reports an I/O failure. A write that returns it may or may not have been stored.
+	// The store reopens in the background; retry with a new Database from Store.Database.
+	ErrUnavailable = errors.New("storage is unavailable")
+	// ErrCorruption reports stored data that fails a checksum or cannot be decoded.
+	ErrCorruption = errors.New("stored data is corrupt")
+	// ErrLimitExceeded reports input beyond a documented limit.
+	ErrLimitExceeded = revtree.ErrLimitExceeded
+	// ErrMissingAttachment reports an attachment stub or digest with no stored content.
+	ErrMissingAttachment = errors.New("attachment is missing")
+	// ErrUnsupportedFormat reports a data directory or backup with an unknown format version.
+	ErrUnsupportedFormat = errors.New("unsupported storage format")
+)
+
+// classifyError wraps an error from Pebble or the file system in the matching sentinel.
+func classifyError(err error) error {
+	switch {
+	case err == nil, errors.Is(err, ErrCorruption), errors.Is(err, ErrDiskFull), errors.Is(err, ErrUnavailable):
+		return err
+	case pebble.IsCorruptionError(err):
+		return fmt.Errorf("%w: %w", ErrCorruption, err)
+	case errors.Is(err, errnoDiskFull), errors.Is(err, errnoQuotaExceeded):
+		return fmt.Errorf("%w: %w", ErrDiskFull, err)
+	default:
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+}

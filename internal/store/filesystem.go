@@ -1,0 +1,166 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	directoryMode = 0o700
+	fileMode      = 0o600
+)
+
+// privateFS is the operating system's file system with owner-only permissions on new files.
+type privateFS struct{ vfs.FS }
+
+func (fs privateFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	return restrictMode(name, file, err)
+}
+
+func (fs privateFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(name, category, options...)
+	return restrictMode(name, file, err)
+}
+
+func (fs privateFS) Lock(name string) (io.Closer, error) {
+	lock, err := fs.FS.Lock(name)
+	return restrictMode(name, lock, err)
+}
+
+func (fs privateFS) MkdirAll(directory string, _ os.FileMode) error {
+	return fs.FS.MkdirAll(directory, directoryMode)
+}
+
+func (fs privateFS) Unwrap() vfs.FS { return fs.FS }
+
+func restrictMode[File io.Closer](name string, file File, err error) (File, error) {
+	if err != nil {
+		return file, err
+	}
+	if err := os.Chmod(name, fileMode); err != nil {
+		var none File
+		return none, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// failStopFS hides write errors from Pebble, which answers an error on its log or manifest by
+// panicking with locks held. The first write error is recorded in failure. From then on the
+// directory is frozen, exactly as if the process had crashed at that call: mutations report
+// success and do nothing, and new files live in memory, so that Pebble can be closed normally.
+//
+// A successful fsync therefore proves nothing unless failure is still unset afterwards.
+type failStopFS struct {
+	vfs.FS
+	failure *latch
+	overlay *vfs.MemFS
+}
+
+func newFailStopFS(fs vfs.FS, failure *latch) *failStopFS {
+	return &failStopFS{FS: fs, failure: failure, overlay: vfs.NewMem()}
+}
+
+// mutate runs operation unless the directory is frozen, and reports whether it ran and succeeded.
+func (fs *failStopFS) mutate(operation func() error) bool {
+	if fs.failure.get() != nil {
+		return false
+	}
+	err := operation()
+	if err != nil {
+		fs.failure.set(classifyError(err))
+	}
+	return err == nil
+}
+
+func (fs *failStopFS) createFile(name string, category vfs.DiskWriteCategory, create func() (vfs.File, error)) (vfs.File, error) {
+	var file vfs.File
+	if !fs.mutate(func() (err error) { file, err = create(); return err }) {
+		return fs.overlay.Create(fs.PathBase(name), category)
+	}
+	// Pebble reads a table back after writing it, so a table must not silently lose bytes.
+	// It handles errors on tables by retrying, and the retry goes to the overlay.
+	isTable := category == "pebble-memtable-flush" || category == "pebble-compaction"
+	return &failStopFile{File: file, fs: fs, reportsErrors: isTable}, nil
+}
+
+func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.createFile(name, category, func() (vfs.File, error) { return fs.FS.Create(name, category) })
+}
+
+func (fs *failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.createFile(newName, category, func() (vfs.File, error) { return fs.FS.ReuseForWrite(oldName, newName, category) })
+}
+
+func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if fs.failure.get() != nil {
+		if file, err := fs.overlay.Open(fs.PathBase(name)); err == nil {
+			return file, nil
+		}
+	}
+	return fs.FS.Open(name, options...)
+}
+
+func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {
+	directory, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return &failStopFile{File: directory, fs: fs}, nil
+}
+
+func (fs *failStopFS) Rename(oldName, newName string) error {
+	fs.mutate(func() error { return fs.FS.Rename(oldName, newName) })
+	return nil
+}
+
+// Remove passes errors through: an obsolete file that stays behind is harmless.
+func (fs *failStopFS) Remove(name string) error {
+	if fs.failure.get() != nil {
+		return nil
+	}
+	return fs.FS.Remove(name)
+}
+
+func (fs *failStopFS) Unwrap() vfs.FS { return fs.FS }
+
+type failStopFile struct {
+	vfs.File
+	fs            *failStopFS
+	reportsErrors bool
+}
+
+func (f *failStopFile) mutate(operation func() error) error {
+	if !f.fs.mutate(operation) && f.reportsErrors {
+		return f.fs.failure.get()
+	}
+	return nil
+}
+
+func (f *failStopFile) Write(data []byte) (int, error) {
+	if err := f.mutate(func() error { _, err := f.File.Write(data); return err }); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+func (f *failStopFile) Sync() error     { return f.mutate(f.File.Sync) }
+func (f *failStopFile) SyncData() error { return f.mutate(f.File.SyncData) }
+
+func (f *failStopFile) SyncTo(length int64) (fullSync bool, err error) {
+	err = f.mutate(func() (err error) { fullSync, err = f.File.SyncTo(length); return err })
+	return fullSync, err
+}
+
+// Preallocate does nothing: Pebble would reserve a whole memtable's size for every log file.
+func (f *failStopFile) Preallocate(_, _ int64) error { return nil }
+
+func (f *failStopFile) Close() error {
+	if err := f.File.Close(); err != nil {
+		f.fs.failure.set(classifyError(err))
+	}
+	return nil
+}

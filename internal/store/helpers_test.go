@@ -1,0 +1,248 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+const fixtureDirectory = "/data"
+
+// A fixture is a store with one database. Its invariants are checked when the test ends.
+type fixture struct {
+	*Handle
+	t       testing.TB
+	options Options
+	store   *Store
+	db      *Database
+	// isDamaged skips the final check.
+	isDamaged bool
+}
+
+func newFixture(t testing.TB) *fixture { return openFixture(t, Options{FS: vfs.NewCrashableMem()}) }
+
+func openFixture(t testing.TB, options Options) *fixture {
+	t.Helper()
+	if options.Directory == "" {
+		options.Directory, options.Profile = fixtureDirectory, ProfileTablet
+	}
+	f := &fixture{t: t, options: options}
+	f.open()
+	t.Cleanup(func() {
+		if !f.isDamaged && !t.Failed() {
+			f.checkInvariants()
+		}
+		_ = f.store.Close() // fault tests end with a failed engine
+	})
+	return f
+}
+
+func (f *fixture) open() {
+	f.t.Helper()
+	var err error
+	f.store, err = Open(f.options)
+	requireNoError(f.t, err)
+	if _, err := f.store.Database("orders"); errors.Is(err, ErrDatabaseNotFound) {
+		_, err = f.store.CreateDatabase("orders")
+		requireNoError(f.t, err)
+	}
+	f.bindDatabase()
+}
+
+func (f *fixture) bindDatabase() {
+	f.t.Helper()
+	var err error
+	f.db, err = f.store.Database("orders")
+	requireNoError(f.t, err)
+	f.Handle = f.db.WithAccess(FullAccess)
+}
+
+func (f *fixture) reopen() {
+	f.t.Helper()
+	requireNoError(f.t, f.store.Close())
+	f.open()
+}
+
+// crash restarts the store on the synced data and the part of the rest that config selects.
+func (f *fixture) crash(config vfs.CrashCloneCfg) {
+	f.t.Helper()
+	f.options.FS = f.options.FS.(*vfs.MemFS).CrashClone(config)
+	f.reopen()
+}
+
+func (f *fixture) checkInvariants() {
+	f.t.Helper()
+	if report, err := f.store.CheckInvariants(); err != nil || len(report.Problems) > 0 {
+		f.t.Errorf("CheckInvariants() = %q, %v, expected no problems", report.Problems, err)
+	}
+}
+
+func newEdit(id string, parent revtree.RevisionID, text string, channels ...string) Edit {
+	slices.Sort(channels)
+	body := fmt.Sprintf(`{"text":%q}`, text)
+	if len(channels) > 0 {
+		body = fmt.Sprintf(`{"channels":["%s"],"text":%q}`, strings.Join(channels, `","`), text)
+	}
+	return Edit{ID: id, Parent: parent, Body: []byte(body), Channels: channels}
+}
+
+func writeEdit(h *Handle, edit Edit) (revtree.RevisionID, error) {
+	results, err := h.Write([]Edit{edit})
+	if err != nil {
+		return revtree.RevisionID{}, err
+	}
+	return results[0].Revision, results[0].Err
+}
+
+func (f *fixture) apply(edit Edit) revtree.RevisionID {
+	f.t.Helper()
+	revision, err := writeEdit(f.Handle, edit)
+	requireNoError(f.t, err)
+	return revision
+}
+
+// put extends the winner of id, or creates the document.
+func (f *fixture) put(id, text string, channels ...string) revtree.RevisionID {
+	f.t.Helper()
+	var parent revtree.RevisionID
+	if leaves := f.getLeaves(id); len(leaves) > 0 {
+		parent = leaves[0]
+	}
+	return f.apply(newEdit(id, parent, text, channels...))
+}
+
+// getLeaves returns nil for a missing document.
+func (f *fixture) getLeaves(id string) []revtree.RevisionID {
+	f.t.Helper()
+	var leaves []revtree.RevisionID
+	err := f.View(id, func(d *Document) error {
+		for _, leaf := range d.State.Leaves() {
+			leaves = append(leaves, leaf.ID)
+		}
+		return nil
+	})
+	if !errors.Is(err, ErrNotFound) {
+		requireNoError(f.t, err)
+	}
+	return leaves
+}
+
+func (f *fixture) getSummary(id string) (summary revtree.Summary) {
+	f.t.Helper()
+	requireNoError(f.t, f.View(id, func(d *Document) error {
+		summary = slices.Clone(d.State.Summary())
+		return nil
+	}))
+	return summary
+}
+
+// putBlob returns an attachment whose blob is stored and not pinned.
+func (f *fixture) putBlob(name, content string) revtree.Attachment {
+	f.t.Helper()
+	info, release, err := f.db.Blobs().Put(strings.NewReader(content))
+	requireNoError(f.t, err)
+	release()
+	return revtree.Attachment{Name: name, ContentType: document.DefaultContentType, Length: info.Length, SHA256: info.SHA256, MD5: info.MD5}
+}
+
+func scanAll(t testing.TB, h *Handle, channels ...string) []Entry {
+	t.Helper()
+	var options ScanOptions
+	for _, channel := range channels {
+		options.Cursors = append(options.Cursors, Cursor{Channel: channel})
+	}
+	page, err := h.Scan(options)
+	requireNoError(t, err)
+	return page.Entries
+}
+
+func getIDs(entries []Entry) []string {
+	var ids []string
+	for _, entry := range entries {
+		ids = append(ids, entry.ID)
+	}
+	return ids
+}
+
+func readTransfer(t testing.TB, source *Handle, request TransferRequest, scope []string) (result Transfer) {
+	t.Helper()
+	requireNoError(t, source.ReadTransfers([]TransferRequest{request}, scope, func(_ int, transfer Transfer) bool {
+		result = transfer
+		result.Data = slices.Clone(transfer.Data)
+		return true
+	}))
+	return result
+}
+
+func getBasis(t testing.TB, h *Handle, id string) []byte {
+	t.Helper()
+	holdings, err := h.CompareOffers([]Offer{{ID: id}})
+	requireNoError(t, err)
+	return holdings[0].Basis
+}
+
+func mergeIncoming(t testing.TB, target *Handle, incoming Incoming, fromUpstream bool) MergeResult {
+	t.Helper()
+	results, err := target.Merge(MergeBatch{Origin: 7, FromUpstream: fromUpstream, Documents: []Incoming{incoming}})
+	requireNoError(t, err)
+	requireNoError(t, target.Database().WaitUntilDurable())
+	return results[0]
+}
+
+// copyDocument transfers id from source to target, as the sync layer does.
+func copyDocument(t testing.TB, source, target *Handle, id string, fromUpstream bool) MergeResult {
+	t.Helper()
+	transfer := readTransfer(t, source, TransferRequest{ID: id, Basis: getBasis(t, target, id)}, nil)
+	requireNoError(t, transfer.Err)
+	return mergeIncoming(t, target, Incoming{ID: id, Transfer: transfer.Data, Removal: transfer.Removal}, fromUpstream)
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatalf("unexpected error: %v", err)
+	}
+}
+
+func requireError(t testing.TB, actual, expected error) {
+	t.Helper()
+	if !errors.Is(actual, expected) {
+		t.Fatalf("error = %v, expected %v", actual, expected)
+	}
+}
+
+// requireEqual compares the printed forms, so nil and empty slices are equal.
+func requireEqual[T any](t testing.TB, subject string, actual, expected T) {
+	t.Helper()
+	if fmt.Sprintf("%+v", actual) != fmt.Sprintf("%+v", expected) {
+		t.Fatalf("%s = %+v, expected %+v", subject, actual, expected)
+	}
+}
+
+func waitUntil(t testing.TB, subject string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout waiting until %s", subject)
+		}
+	}
+}
+
+func isSignalled(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+var noParent revtree.RevisionID

@@ -1,0 +1,248 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// errIncomplete aborts a merge whose MergeResult lists missing bodies or blobs.
+var errIncomplete = errors.New("bodies or blobs are missing")
+
+// Merge merges each document whole or not at all. The result is applied but not yet durable:
+// follow it with Database.PutMetadata or Database.WaitUntilDurable.
+//
+// Without WriteAll, transfers are untrusted, and their bodies and channels are validated.
+func (h *Handle) Merge(batch MergeBatch) ([]MergeResult, error) {
+	results := make([]MergeResult, len(batch.Documents))
+	err := h.database.updateInBatches(len(results), new(durabilityPoint),
+		func(index int) (string, int) { return batch.Documents[index].ID, len(batch.Documents[index].Transfer) },
+		func(t *transaction, index int) error {
+			incoming, result := &batch.Documents[index], &results[index]
+			c := t.byID[incoming.ID]
+			if result.Err = document.ValidateID(c.id); result.Err == nil {
+				result.Err = h.checkWrite(c)
+			}
+			if result.Err != nil {
+				return nil
+			}
+			if err := t.load(c); err != nil {
+				return err
+			}
+			switch {
+			case incoming.Removal == nil:
+				result.Err = h.mergeTransfer(t, c, incoming.Transfer, &batch, result)
+			case batch.FromUpstream:
+				result.Err = t.applyRemoval(c, incoming.Removal, result)
+			default:
+				result.Err = fmt.Errorf("%w: only an upstream may remove a document", ErrForbidden)
+			}
+			return nil
+		})
+	if err != nil {
+		return nil, err
+	}
+	return results, nil
+}
+
+func (h *Handle) mergeTransfer(t *transaction, c *change, data []byte, batch *MergeBatch, result *MergeResult) error {
+	transfer, err := revtree.DecodeTransfer(data)
+	if err != nil {
+		return err
+	}
+	var stagedKeys [][]byte
+	isMarked := t.database.rechecks.contains(c.id)
+	merged, err := c.state.MergeTransfer(transfer, t.buildOptions(c, func(added []*revtree.Leaf, newChannels []string) error {
+		if err := validateChannels(newChannels); err != nil {
+			return err
+		}
+		if err := h.checkAddedChannels(c, newChannels); err != nil {
+			return err
+		}
+		for _, leaf := range added {
+			stagedKey, err := h.admitLeaf(t, c.id, leaf, result)
+			if err != nil {
+				return err
+			}
+			if stagedKey != nil {
+				stagedKeys = append(stagedKeys, stagedKey)
+			}
+		}
+		if isMarked && batch.FromUpstream && transfer.Digest() == c.state.Digest() {
+			// The marker may stand for a damaged blob, which this sender holds.
+			for _, leaf := range c.state.Leaves() {
+				result.MissingBlobs = t.pinBlobs(result.MissingBlobs, leaf.Attachments)
+			}
+		}
+		if len(result.MissingBodies) > 0 || len(result.MissingBlobs) > 0 {
+			return errIncomplete
+		}
+		return nil
+	}))
+	if errors.Is(err, errIncomplete) {
+		slices.SortFunc(result.MissingBlobs, func(a, b revtree.Attachment) int { return bytes.Compare(a.SHA256[:], b.SHA256[:]) })
+		result.MissingBlobs = slices.CompactFunc(result.MissingBlobs, func(a, b revtree.Attachment) bool { return a.SHA256 == b.SHA256 })
+		result.Summary = transfer.Summary()
+		return nil
+	}
+	if err != nil {
+		*result = MergeResult{}
+		return err
+	}
+	for _, key := range stagedKeys {
+		t.batch.delete(key)
+	}
+	t.noteResult(c, merged)
+	if result.Changed = merged.Changed; merged.Changed && c.state.Digest() == transfer.Digest() {
+		c.origin = batch.Origin
+	}
+	isRestored := c.loadError != nil && c.state.Digest() == c.previous.digest
+	if c.state.LeafCount() > 0 && (batch.FromUpstream || isRestored) {
+		c.recheck = recheckClear
+	}
+	return nil
+}
+
+// admitLeaf completes and checks a leaf that a transfer adds, and lists what it lacks in result.
+// If the body came from staging, it returns the key of that body.
+func (h *Handle) admitLeaf(t *transaction, id string, leaf *revtree.Leaf, result *MergeResult) (stagedKey []byte, err error) {
+	if leaf.Body == nil {
+		stagedKey = h.buildStagedKey(id, leaf.ID)
+		value, err := t.reader.readValue(stagedKey)
+		if err != nil {
+			return nil, err
+		}
+		// A damaged body counts as missing, so that it is fetched again.
+		if _, body, err := decodeStaged(value); err == nil && len(body) > 0 {
+			leaf.Body = bytes.Clone(body)
+		} else {
+			result.MissingBodies = append(result.MissingBodies, leaf.ID)
+		}
+	}
+	if !h.access.WriteAll {
+		if err := validateLeaf(leaf); err != nil {
+			if stagedKey != nil {
+				t.batch.delete(stagedKey)
+			}
+			return nil, fmt.Errorf("revision %s: %w", leaf.ID, err)
+		}
+	}
+	result.MissingBlobs = t.pinBlobs(result.MissingBlobs, leaf.Attachments)
+	return stagedKey, nil
+}
+
+// validateLeaf checks a leaf from an untrusted peer. The body is checked only if it is present.
+func validateLeaf(leaf *revtree.Leaf) error {
+	if len(leaf.Attachments) > document.MaxAttachmentCount {
+		return fmt.Errorf("%w: %d attachments, the limit is %d", ErrLimitExceeded, len(leaf.Attachments), document.MaxAttachmentCount)
+	}
+	for _, attachment := range leaf.Attachments {
+		if err := document.ValidateAttachment(attachment.Name, attachment.ContentType, attachment.Length); err != nil {
+			return err
+		}
+	}
+	if leaf.Body == nil {
+		return nil
+	}
+	channels, err := document.ValidateBody(leaf.Body)
+	if err == nil && !slices.Equal(channels, leaf.Channels) {
+		err = fmt.Errorf("%w: the declared channels differ from those in the body", ErrInvalidArgument)
+	}
+	return err
+}
+
+// applyRemoval drops c if that is safe, and otherwise marks it for recheck.
+func (t *transaction) applyRemoval(c *change, removal *Removal, result *MergeResult) error {
+	subscription := *t.database.subscription.Load()
+	if subscription == nil {
+		return nil
+	}
+	if err := validateChannels(removal.Channels); err != nil {
+		return err
+	}
+	history := c.getHistory()
+	extended := unionChannels(history, removal.Channels)
+	if limit := revtree.MaxChannelHistory * revtree.MergeLimitFactor; len(extended) > limit {
+		return fmt.Errorf("%w: removal has %d channels, the limit is %d", ErrLimitExceeded, len(extended), limit)
+	}
+
+	isHeld := c.state.LeafCount() > 0
+	switch {
+	case isHeld && isHeldOutsideRemoval(c.state, subscription, removal):
+		return nil
+	case !isHeld && c.loadError == nil && len(extended) == len(history) && (len(history) == 0 || c.witness.Dominates(removal.Summary)):
+		// The stub already says as much, or there is no channel to announce the removal in.
+		c.recheck = recheckClear
+		return nil
+	case !removal.Confirmed || isHeld && !removal.Summary.Dominates(c.state.Summary()):
+		c.recheck = recheckMark
+		return nil
+	}
+	if isHeld {
+		// The dropped summary holds this writer's counter, so the writer must never edit again.
+		t.database.replaceWriter()
+		c.state, c.isReplaced, result.Dropped = new(revtree.State), true, true
+	}
+	c.witness, c.stubChannels = c.witness.Union(removal.Summary), extended
+	c.isModified, c.origin, c.recheck, result.Changed = true, 0, recheckClear, true
+	return nil
+}
+
+// isHeldOutsideRemoval reports whether state is in a subscribed channel that removal does not
+// cover, because its sender serves only a part of the subscription. A removal without
+// channels follows a lost grant, and covers every channel.
+func isHeldOutsideRemoval(state *revtree.State, subscription channelSet, removal *Removal) bool {
+	return len(removal.Channels) > 0 && removal.Summary.Dominates(state.Summary()) &&
+		slices.ContainsFunc(state.Audience(), func(channel string) bool {
+			return subscription.contains([]byte(channel)) && !slices.Contains(removal.Channels, channel)
+		})
+}
+
+func (h *Handle) buildStagedKey(id string, revision revtree.RevisionID) []byte {
+	key := h.database.space.appendScopedKey(nil, kindStaged, h.getNamespace(), "")
+	return revtree.AppendRevisionID(appendField(key, id), revision)
+}
+
+func decodeStaged(value []byte) (stagedAt time.Time, body []byte, err error) {
+	content, err := verifyChecksum(value)
+	if err != nil {
+		return time.Time{}, nil, err
+	}
+	d := decoder{data: content}
+	stagedAt = time.Unix(int64(d.readUvarint()), 0)
+	return stagedAt, d.data, d.getError("staged body")
+}
+
+// StageBodies durably keeps bodies for a later Merge of id by a Handle with the same Access.Name.
+// Merge deletes the bodies that it uses, and Compact expires the others.
+func (h *Handle) StageBodies(id string, bodies []StagedBody) error {
+	if err := document.ValidateID(id); err != nil {
+		return err
+	}
+	var point durabilityPoint
+	if err := h.database.update([]string{id}, &point, func(t *transaction) error {
+		if err := h.checkWrite(t.byID[id]); err != nil {
+			return err
+		}
+		var value []byte
+		for _, staged := range bodies {
+			if len(staged.Body) > document.MaxBodyBytes {
+				return fmt.Errorf("%w: body of revision %s has %d bytes, the limit is %d",
+					ErrLimitExceeded, staged.Revision, len(staged.Body), document.MaxBodyBytes)
+			}
+			value = append(binary.AppendUvarint(append(value[:0], 0, 0, 0, 0), uint64(time.Now().Unix())), staged.Body...)
+			sealChecksum(value)
+			t.batch.set(h.buildStagedKey(id, staged.Revision), value)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	return h.database.waitForPoint(point)
+}

@@ -1,0 +1,171 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/portmere/coppice/internal/document"
+)
+
+// Bounds of one page of scanPaged.
+const (
+	scanPageCount = 512
+	scanPageBytes = 1 << 20
+)
+
+// readDurableValue returns the durable value of key, or nil.
+func (d *Database) readDurableValue(key []byte) ([]byte, error) {
+	if err := d.acquire(); err != nil {
+		return nil, err
+	}
+	defer d.engine.release()
+	value, err := d.engine.getValue(key)
+	if err == nil {
+		err = d.WaitUntilDurable()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return value, nil
+}
+
+// scanPaged visits the durable keys in bounds. It holds no iterator during visit, which may block
+// or call the store, so the result is not a snapshot. visit may keep key and value.
+func (d *Database) scanPaged(bounds keyRange, visit func(key, value []byte) error) error {
+	for isLast := false; !isLast; {
+		if err := d.acquire(); err != nil {
+			return err
+		}
+		var page [][2][]byte
+		size := 0
+		isLast = true
+		err := scanRange(d.engine.db, bounds, func(key, value []byte) error {
+			if len(page) == scanPageCount || size >= scanPageBytes {
+				isLast = false
+				return errStopIteration
+			}
+			pair := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
+			page = append(page, [2][]byte{pair[:len(key):len(key)], pair[len(key):]})
+			size += len(pair)
+			return nil
+		})
+		d.engine.release()
+		if err == nil {
+			err = d.WaitUntilDurable()
+		}
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		if last := page[len(page)-1][0]; bounds.descending {
+			bounds.upper = bytes.Clone(last)
+		} else {
+			bounds.lower = computeSuccessor(last)
+		}
+		for _, pair := range page {
+			if err := visit(pair[0], pair[1]); err != nil {
+				return ignoreStop(err)
+			}
+		}
+	}
+	return nil
+}
+
+// GetMetadata returns the value of key, or nil if it is absent.
+func (d *Database) GetMetadata(key string) ([]byte, error) {
+	return d.readDurableValue(d.space.appendKey(nil, kindMetadata, key))
+}
+
+// PutMetadata stores entries atomically. On success they are durable, and so is every earlier Merge.
+func (d *Database) PutMetadata(entries ...MetadataEntry) error {
+	return d.commitDurably(func(batch writeBatch) {
+		for _, entry := range entries {
+			if key := d.space.appendKey(nil, kindMetadata, entry.Key); entry.Value == nil {
+				batch.delete(key)
+			} else {
+				batch.set(key, entry.Value)
+			}
+		}
+	})
+}
+
+// ScanMetadata visits the keys that start with prefix, in order, until visit returns an error.
+func (d *Database) ScanMetadata(prefix string, visit func(key string, value []byte) error) error {
+	return d.scanPaged(newPrefixRange(d.space.appendKey(nil, kindMetadata, prefix)), func(key, value []byte) error {
+		return visit(string(key[keyPrefixLength:]), value)
+	})
+}
+
+func (h *Handle) buildLocalKey(id string) []byte {
+	return h.database.space.appendScopedKey(nil, kindLocal, h.getNamespace(), id)
+}
+
+func decodeLocal(id string, value []byte) (LocalDocument, error) {
+	d := decoder{data: value}
+	version := d.readUvarint()
+	return LocalDocument{ID: id, Body: d.data, Version: version}, d.getError("local document")
+}
+
+// GetLocal returns a local document of this Handle's namespace, or ErrNotFound.
+func (h *Handle) GetLocal(id string) (body []byte, version uint64, err error) {
+	value, err := h.database.readDurableValue(h.buildLocalKey(id))
+	if err != nil {
+		return nil, 0, err
+	}
+	if value == nil {
+		return nil, 0, ErrNotFound
+	}
+	local, err := decodeLocal(id, value)
+	return local.Body, local.Version, err
+}
+
+// PutLocal durably stores body under the given version. Like CouchDB, it checks for no conflict.
+func (h *Handle) PutLocal(id string, body []byte, version uint64) error {
+	if len(id) > document.MaxIDBytes || len(body) > document.MaxBodyBytes {
+		return fmt.Errorf("%w: local document has an id of %d bytes and a body of %d bytes, the limits are %d and %d",
+			ErrLimitExceeded, len(id), len(body), document.MaxIDBytes, document.MaxBodyBytes)
+	}
+	value := append(binary.AppendUvarint(nil, version), body...)
+	return h.database.commitDurably(func(batch writeBatch) { batch.set(h.buildLocalKey(id), value) })
+}
+
+// DeleteLocal durably deletes a local document, or returns ErrNotFound.
+func (h *Handle) DeleteLocal(id string) error {
+	if _, _, err := h.GetLocal(id); err != nil {
+		return err
+	}
+	return h.database.commitDurably(func(batch writeBatch) { batch.delete(h.buildLocalKey(id)) })
+}
+
+// ListLocal visits the local documents of this Handle's namespace in id order, until visit returns false.
+func (h *Handle) ListLocal(ids IDRange, visit func(LocalDocument) bool) error {
+	prefix := h.buildLocalKey("")
+	return h.database.scanPaged(ids.toKeyRange(prefix), func(key, value []byte) error {
+		local, err := decodeLocal(string(key[len(prefix):]), value)
+		if err == nil && !visit(local) {
+			return errStopIteration
+		}
+		return err
+	})
+}
+
+// toKeyRange returns the keys that consist of prefix and an id in r.
+func (r IDRange) toKeyRange(prefix []byte) keyRange {
+	bounds := newPrefixRange(prefix)
+	bounds.descending = r.Descending
+	low, high, excludeLow, excludeHigh := r.Start, r.End, false, r.ExclusiveEnd
+	if r.Descending {
+		low, high, excludeLow, excludeHigh = r.End, r.Start, r.ExclusiveEnd, false
+	}
+	if low != nil {
+		if bounds.lower = append(bytes.Clone(prefix), *low...); excludeLow {
+			bounds.lower = computeSuccessor(bounds.lower)
+		}
+	}
+	if high != nil {
+		if bounds.upper = append(bytes.Clone(prefix), *high...); !excludeHigh {
+			bounds.upper = computeSuccessor(bounds.upper)
+		}
+	}
+	return bounds
+}

@@ -1,0 +1,67 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// This file is the only code that converts between a State and the payload of its record.
+//
+// A State of a document with flagWide is used only under that document's lock, with a reader that
+// was opened after locking. Any other State belongs to the caller of loadState, and the payload
+// of its record is the output of revtree.AppendState.
+
+// loadState returns the state of the held document h. Damage gives ErrCorruption.
+func (r *reader) loadState(id string, h *header) (*revtree.State, error) {
+	return r.loadPrivateState(id, h)
+}
+
+// loadPrivateState is loadState without the need for a lock: it decodes the reader's snapshot.
+func (r *reader) loadPrivateState(id string, h *header) (*revtree.State, error) {
+	stored, err := r.readRecord(id, h)
+	if err != nil {
+		return nil, err
+	}
+	state, err := revtree.DecodeState(bytes.Clone(stored.payload))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
+	}
+	if state.Digest() != h.digest {
+		return nil, fmt.Errorf("%w: digest %016x, expected %016x", ErrCorruption, state.Digest(), h.digest)
+	}
+	return state, nil
+}
+
+// loadBody returns the body of a leaf of the state that loadState returned for id.
+func (r *reader) loadBody(_ string, leaf *revtree.Leaf) ([]byte, error) { return leaf.Body, nil }
+
+// appendPayload appends the payload for c.state, and may add further keys to t.batch.
+// c.next is complete except for its sequence.
+func (t *transaction) appendPayload(dst []byte, c *change) ([]byte, error) {
+	return revtree.AppendState(dst, c.state), nil
+}
+
+// deletePayload deletes the keys that appendPayload added for earlier states of c. It is called
+// before appendPayload if the stored state was dropped or is corrupt.
+func (t *transaction) deletePayload(*change) {}
+
+// finishPayload ends the use of c.state under the document's lock. If isStored is false,
+// c.state may differ from the stored state.
+func (t *transaction) finishPayload(_ *change, _ bool) {}
+
+// buildOptions returns the options for a mutation of c.state.
+func (t *transaction) buildOptions(_ *change, admit func(added []*revtree.Leaf, newChannels []string) error) revtree.Options {
+	d := t.database
+	return revtree.Options{
+		Writer: d.getWriter(), RevsLimit: d.RevsLimit(), Admit: admit,
+		ReplaceWriter: func() revtree.WriterID {
+			d.replaceWriter()
+			return d.getWriter()
+		},
+	}
+}
+
+// knowsRevision reports whether revision is a leaf of the document or an ancestor of one.
+func (d *Document) knowsRevision(revision revtree.RevisionID) bool { return d.State.Contains(revision) }

@@ -1,0 +1,66 @@
+package store
+
+import "errors"
+
+// replacementDirectoryName holds an engine that Restore or a repair is still building.
+const replacementDirectoryName = "documents.new"
+
+// A keyLoader fills a new engine with batches of bounded size.
+type keyLoader struct {
+	*engine
+	batch writeBatch
+}
+
+func (l *keyLoader) flushIfFull() error {
+	if l.batch.Len() < l.store.tuning.maxBatchBytes {
+		return nil
+	}
+	return l.flush()
+}
+
+func (l *keyLoader) flush() error {
+	defer func() {
+		l.batch.close()
+		l.batch = newWriteBatch(l.engine)
+	}()
+	l.pipeline.applyMutex.Lock()
+	defer l.pipeline.applyMutex.Unlock()
+	_, err := l.pipeline.apply(l.batch.Batch, publication{})
+	return err
+}
+
+// buildReplacement creates a durable engine in replacementDirectoryName, or leaves nothing there.
+func (s *Store) buildReplacement(fill func(*keyLoader) error) error {
+	path := s.joinPath(replacementDirectoryName)
+	if err := s.options.FS.RemoveAll(path); err != nil {
+		return classifyError(err)
+	}
+	e, err := s.openEngine(replacementDirectoryName, nil)
+	if err == nil {
+		loader := &keyLoader{engine: e, batch: newWriteBatch(e)}
+		if err = fill(loader); err == nil {
+			err = loader.flush()
+		}
+		if err == nil {
+			err = e.checkFormat()
+		}
+		loader.batch.close()
+		err = errors.Join(err, e.close(ErrClosed), e.failure.get())
+	}
+	if err != nil {
+		return errors.Join(err, s.options.FS.RemoveAll(path))
+	}
+	return nil
+}
+
+// renameDirectory durably renames an entry of the data directory.
+func (s *Store) renameDirectory(oldName, newName string) error {
+	if err := s.options.FS.Rename(s.joinPath(oldName), s.joinPath(newName)); err != nil {
+		return classifyError(err)
+	}
+	directory, err := s.options.FS.OpenDir(s.options.Directory)
+	if err != nil {
+		return classifyError(err)
+	}
+	return classifyError(errors.Join(directory.Sync(), directory.Close()))
+}

@@ -1,0 +1,267 @@
+package store
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Scan returns the latest change of each document that changed after the cursors, in sequence
+// order, from one durable snapshot. It holds nothing between calls.
+func (h *Handle) Scan(options ScanOptions) (Page, error) {
+	s := feedScan{space: h.database.space, options: options, channels: make(channelSet)}
+	var cursors []Cursor
+	for _, cursor := range options.Cursors {
+		channels, err := h.expandChannel(cursor.Channel)
+		if err != nil {
+			return Page{}, err
+		}
+		for _, channel := range channels {
+			cursors = append(cursors, Cursor{Channel: channel, After: cursor.After})
+			s.channels[channel] = struct{}{}
+		}
+	}
+	if s.channels.contains(nil) {
+		s.channels = nil
+	}
+
+	d := h.database
+	if err := d.acquire(); err != nil {
+		return Page{}, err
+	}
+	defer d.engine.release()
+	iterator, horizon, err := d.openFeedIterator()
+	if err != nil {
+		return Page{}, err
+	}
+	for index := 0; index < len(cursors) && err == nil; index++ {
+		err = s.addCursor(iterator, cursors[index])
+	}
+	closeIterator(iterator)
+	if err == nil {
+		// Wait for the horizon, not just for the returned entries: an update that is not yet durable
+		// hides the document's previous entry, which the caller would skip for good after a power loss.
+		err = d.waitForSequence(horizon)
+	}
+	if err != nil {
+		return Page{}, err
+	}
+
+	page := Page{Entries: s.entries, Horizon: horizon, Complete: !s.isFull()}
+	if !page.Complete {
+		page.Entries = page.Entries[:options.Limit]
+		page.Through = page.Entries[options.Limit-1].Sequence
+	} else if !options.Descending {
+		page.Through = horizon
+	}
+	return page, nil
+}
+
+// openFeedIterator returns a snapshot and the last sequence in it.
+func (d *Database) openFeedIterator() (*pebble.Iterator, uint64, error) {
+	horizon := d.appliedSequence.Load()
+	iterator, err := d.engine.db.NewIter(nil)
+	if err != nil {
+		return nil, 0, classifyError(err)
+	}
+	if d.startedSequence.Load() == horizon {
+		return iterator, horizon, nil
+	}
+	// A commit ran concurrently, and only the snapshot can tell whether it is included.
+	value, err := seekValue(iterator, d.space.appendPrefix(nil, kindCounters))
+	var stored counters
+	if err == nil && value != nil {
+		stored, err = decodeCounters(value)
+	}
+	if err != nil {
+		closeIterator(iterator)
+		return nil, 0, err
+	}
+	return iterator, stored.sequence, nil
+}
+
+// A feedScan merges channels one at a time. It keeps the first Limit+1 entries, and
+// reads each further channel only as far as the last of them.
+type feedScan struct {
+	space    keyspace
+	options  ScanOptions
+	channels channelSet
+	entries  []Entry
+	ids      stringArena
+}
+
+func (s *feedScan) isFull() bool { return s.options.Limit > 0 && len(s.entries) > s.options.Limit }
+
+func (s *feedScan) addCursor(iterator *pebble.Iterator, cursor Cursor) error {
+	after, before := min(cursor.After, math.MaxUint64-1), uint64(math.MaxUint64)
+	if s.options.Descending && s.options.Before != 0 {
+		before = s.options.Before
+	}
+	if s.isFull() {
+		if last := s.entries[len(s.entries)-1].Sequence; s.options.Descending {
+			after = max(after, last)
+		} else {
+			before = last
+		}
+	}
+	bounds := keyRange{
+		lower:      s.space.appendChannelKey(nil, []byte(cursor.Channel), after+1),
+		upper:      s.space.appendChannelKey(nil, []byte(cursor.Channel), before),
+		descending: s.options.Descending,
+	}
+	var found []Entry
+	err := scanIterator(iterator, bounds, func(key, value []byte) error {
+		h, id, origin, err := decodeEntry(key, value)
+		if err != nil {
+			return err
+		}
+		if h.flags&flagDeparted != 0 && s.channels.meetsAudience(h.channels) {
+			h.flags &^= flagDeparted
+		}
+		if len(found) == cap(found) {
+			found = slices.Grow(found, max(16, 3*len(found)))
+		}
+		found = append(found, Entry{ID: s.ids.add(id), Origin: origin})
+		if err := h.fillEntry(&found[len(found)-1], !s.options.SyncOnly); err != nil {
+			return err
+		}
+		if s.options.Limit > 0 && len(found) > s.options.Limit {
+			return errStopIteration
+		}
+		return nil
+	})
+	if s.entries = mergeEntries(s.entries, found, s.options.Descending); s.isFull() {
+		s.entries = s.entries[:s.options.Limit+1]
+	}
+	return err
+}
+
+// mergeEntries merges two ordered lists. Entries with equal sequences are the same change.
+func mergeEntries(first, second []Entry, descending bool) []Entry {
+	if len(first) == 0 {
+		return second
+	}
+	if len(second) == 0 {
+		return first
+	}
+	merged := make([]Entry, 0, len(first)+len(second))
+	for len(first) > 0 && len(second) > 0 {
+		switch {
+		case first[0].Sequence == second[0].Sequence:
+			second = second[1:]
+		case (first[0].Sequence < second[0].Sequence) != descending:
+			merged, first = append(merged, first[0]), first[1:]
+		default:
+			merged, second = append(merged, second[0]), second[1:]
+		}
+	}
+	return append(append(merged, first...), second...)
+}
+
+// A stringArena copies many short strings into few allocations.
+type stringArena struct{ block strings.Builder }
+
+func (a *stringArena) add(text []byte) string {
+	if a.block.Cap()-a.block.Len() < len(text) {
+		size := max(len(text), min(4096, 128+2*a.block.Cap()))
+		a.block.Reset()
+		a.block.Grow(size)
+	}
+	start := a.block.Len()
+	a.block.Write(text)
+	return a.block.String()[start:]
+}
+
+// ListDocuments visits the readable live documents in id order, until visit returns false.
+// The listing is not a snapshot, and Entry.Origin is not set.
+func (h *Handle) ListDocuments(ids IDRange, visit func(Entry) bool) error {
+	if h.read != nil {
+		return h.listGrantedDocuments(ids, visit)
+	}
+	d := h.database
+	return d.scanPaged(ids.toKeyRange(d.space.appendPrefix(nil, kindPointer)), func(key, value []byte) error {
+		pointer, err := decodePointer(value)
+		if err != nil || pointer.flags&(flagDeleted|flagStub) != 0 {
+			return err
+		}
+		entry := Entry{ID: string(key[keyPrefixLength:])}
+		if err = pointer.fillEntry(&entry, true); err == nil && !visit(entry) {
+			return errStopIteration
+		}
+		return err
+	})
+}
+
+// listGrantedDocuments reads the channel index, so its cost does not depend on the database's size.
+func (h *Handle) listGrantedDocuments(ids IDRange, visit func(Entry) bool) error {
+	page, err := h.Scan(ScanOptions{Cursors: []Cursor{{}}})
+	if err != nil {
+		return err
+	}
+	prefix := string(h.database.space.appendPrefix(nil, kindPointer))
+	bounds := ids.toKeyRange([]byte(prefix))
+	entries := slices.DeleteFunc(page.Entries, func(entry Entry) bool {
+		return entry.Deleted || entry.Departed || prefix+entry.ID < string(bounds.lower) || prefix+entry.ID >= string(bounds.upper)
+	})
+	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.ID, b.ID) })
+	if ids.Descending {
+		slices.Reverse(entries)
+	}
+	for _, entry := range entries {
+		if entry.Origin = 0; !visit(entry) {
+			break
+		}
+	}
+	return nil
+}
+
+// ListConflicts returns up to limit documents above afterID, in id order, that have several live
+// leaves and channel in their audience. The empty channel is everything readable, and a limit of zero is unlimited.
+func (h *Handle) ListConflicts(channel, afterID string, limit int) ([]Entry, error) {
+	channels, err := h.expandChannel(channel)
+	if err != nil {
+		return nil, err
+	}
+	var ids []string
+	var entries []Entry
+	d := h.database
+	err = d.read(func(r *reader) error {
+		// The scan and the pointers share a snapshot, so a page is short only at the end.
+		for _, name := range channels {
+			prefix := d.space.appendScopedKey(nil, kindConflict, name, "")
+			bounds := newPrefixRange(prefix)
+			bounds.lower = computeSuccessor(d.space.appendScopedKey(nil, kindConflict, name, afterID))
+			end := len(ids) + limit
+			if err := r.scan(bounds, func(key, _ []byte) error {
+				if ids = append(ids, string(key[len(prefix):])); len(ids) == end {
+					return errStopIteration
+				}
+				return nil
+			}); err != nil {
+				return err
+			}
+			slices.Sort(ids)
+			if ids = slices.Compact(ids); limit > 0 {
+				ids = ids[:min(limit, len(ids))]
+			}
+		}
+		entries = make([]Entry, len(ids))
+		for index, id := range ids {
+			pointer, err := r.readHeader(id)
+			if err == nil {
+				entries[index].ID = id
+				err = pointer.fillEntry(&entries[index], true)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return d.WaitUntilDurable()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return entries, nil
+}

@@ -1,0 +1,90 @@
+package store
+
+import (
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// compactionScheduler limits the number of concurrent compactions. Unlike Pebble's default
+// scheduler it has no ticker, so an idle store never wakes up.
+type compactionScheduler struct {
+	db           pebble.DBForCompaction
+	runningCount atomic.Int64
+	wake         chan struct{}
+	stop         chan struct{}
+	stopped      chan struct{}
+}
+
+func newCompactionScheduler() *compactionScheduler {
+	return &compactionScheduler{wake: make(chan struct{}, 1), stop: make(chan struct{}), stopped: make(chan struct{})}
+}
+
+func (s *compactionScheduler) Register(_ int, db pebble.DBForCompaction) {
+	s.db = db
+	go s.grantWaiting()
+}
+
+func (s *compactionScheduler) Unregister() {
+	close(s.stop)
+	<-s.stopped
+}
+
+func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() { signal(s.wake) }
+
+func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	if s.reserveSlot() {
+		return true, &compactionGrant{scheduler: s}
+	}
+	// grantWaiting may hold the slot only briefly, so it must look again.
+	signal(s.wake)
+	return false, nil
+}
+
+func (s *compactionScheduler) reserveSlot() bool {
+	select {
+	case <-s.stop:
+		return false
+	default:
+	}
+	count := s.runningCount.Load()
+	return count < int64(s.db.GetAllowedWithoutPermission()) && s.runningCount.CompareAndSwap(count, count+1)
+}
+
+func (s *compactionScheduler) grantWaiting() {
+	defer close(s.stopped)
+	for {
+		select {
+		case <-s.stop:
+			return
+		case <-s.wake:
+		}
+		for s.reserveSlot() {
+			if isWaiting, _ := s.db.GetWaitingCompaction(); !isWaiting || !s.db.Schedule(&compactionGrant{scheduler: s}) {
+				s.runningCount.Add(-1)
+				break
+			}
+		}
+	}
+}
+
+type compactionGrant struct {
+	scheduler *compactionScheduler
+}
+
+func (g *compactionGrant) Started()                                          {}
+func (g *compactionGrant) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (g *compactionGrant) CumulativeStats(pebble.CompactionGrantHandleStats) {}
+
+func (g *compactionGrant) Done() {
+	g.scheduler.runningCount.Add(-1)
+	signal(g.scheduler.wake)
+}
+
+// signal sends on a channel with a buffer of one, unless a signal is already pending.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

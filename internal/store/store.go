@@ -1,0 +1,162 @@
+// Package store keeps databases of revision trees in one Pebble instance.
+//
+// A Store owns the directory, a Database owns a change feed, and a Handle performs document
+// operations under an Access. Nothing is acknowledged or shown before it is durable.
+// docs/storage.md describes the format and the behaviour under failures.
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/portmere/coppice/internal/blob"
+)
+
+// A Store is an open data directory. All methods are safe for concurrent use.
+type Store struct {
+	options Options
+	tuning  tuning
+	metrics metrics
+
+	randomMutex sync.Mutex
+	random      *rand.ChaCha8
+
+	// catalogSemaphore serializes changes to the set of databases and replacement of the engine.
+	catalogSemaphore chan struct{}
+	// blobStores outlive engines, because they hold the pins of running uploads.
+	blobStores map[keyspace]*blob.Store
+	// blobCollection is a read-write lock: backups take one unit each, and blob collection takes all.
+	blobCollection *semaphore.Weighted
+	current        atomic.Pointer[generation]
+
+	closing    *latch
+	closed     chan struct{}
+	closeError error
+}
+
+// A generation is an immutable view of the open engine and its databases.
+type generation struct {
+	// engine is nil if the store is closed or could not reopen; err then holds the reason.
+	engine    *engine
+	err       error
+	uuid      string
+	databases map[string]*Database
+}
+
+type metrics struct {
+	fsyncCount, fsyncNanoseconds, commitCount, writeStallCount atomic.Uint64
+	corruptionCount, alarmCount, reopenCount                   atomic.Uint64
+}
+
+func newStore(options Options) (*Store, error) {
+	if options.Directory == "" {
+		return nil, fmt.Errorf("%w: Options.Directory is empty", ErrInvalidArgument)
+	}
+	options = options.withDefaults()
+	var seed [32]byte
+	if _, err := io.ReadFull(options.Random, seed[:]); err != nil {
+		return nil, fmt.Errorf("read Options.Random: %w", err)
+	}
+	return &Store{
+		options: options, tuning: options.getTuning(), random: rand.NewChaCha8(seed),
+		catalogSemaphore: make(chan struct{}, 1), blobStores: make(map[keyspace]*blob.Store),
+		blobCollection: semaphore.NewWeighted(math.MaxInt32), closing: newLatch(), closed: make(chan struct{}),
+	}, nil
+}
+
+// Open opens or creates the data directory. On a full disk it opens an existing directory
+// read-only, and becomes writable when space returns.
+func Open(options Options) (*Store, error) {
+	s, err := newStore(options)
+	if err != nil {
+		return nil, err
+	}
+	g, err := s.openGeneration()
+	if err != nil {
+		return nil, err
+	}
+	s.current.Store(g)
+	go s.superviseEngine()
+	return s, nil
+}
+
+// Close waits for running operations, makes all commits durable and releases the directory.
+func (s *Store) Close() error {
+	s.closing.set(ErrClosed)
+	<-s.closed
+	return s.closeError
+}
+
+// UUID returns the identifier drawn when the directory was created. Copies of the directory share it.
+func (s *Store) UUID() string { return s.current.Load().uuid }
+
+// Statistics returns the current counters.
+func (s *Store) Statistics() Statistics {
+	g := s.current.Load()
+	statistics := Statistics{
+		FsyncCount: s.metrics.fsyncCount.Load(), FsyncTime: time.Duration(s.metrics.fsyncNanoseconds.Load()),
+		CommitCount: s.metrics.commitCount.Load(), WriteStallCount: s.metrics.writeStallCount.Load(),
+		CorruptionCount: s.metrics.corruptionCount.Load(), AlarmCount: s.metrics.alarmCount.Load(),
+		ReopenCount: s.metrics.reopenCount.Load(), Failure: g.err,
+	}
+	if e := g.engine; e != nil {
+		if statistics.Failure = e.acquire(); statistics.Failure == nil {
+			defer e.release()
+			statistics.Failure = errors.Join(e.failure.get(), e.checkWritable())
+			m := e.db.Metrics()
+			total := m.Total()
+			statistics.CompactionCount, statistics.CompactionDebtBytes = uint64(m.Compact.Count), m.Compact.EstimatedDebt
+			statistics.CompactedBytes, statistics.DiskBytes = total.TableBytesCompacted, m.DiskSpaceUsage()
+			statistics.CacheBytes = uint64(m.BlockCache.Size)
+			statistics.CacheHits, statistics.CacheMisses = uint64(m.BlockCache.Hits), uint64(m.BlockCache.Misses)
+		}
+	}
+	statistics.DiskFull = errors.Is(statistics.Failure, ErrDiskFull)
+	return statistics
+}
+
+func (s *Store) recordFsync(duration time.Duration) {
+	s.metrics.fsyncCount.Add(1)
+	s.metrics.fsyncNanoseconds.Add(uint64(duration))
+	if s.options.ObserveFsync != nil {
+		s.options.ObserveFsync(duration)
+	}
+}
+
+// drawID returns 64 random bits, never all zero.
+func (s *Store) drawID() uint64 {
+	s.randomMutex.Lock()
+	defer s.randomMutex.Unlock()
+	for {
+		if id := s.random.Uint64(); id != 0 {
+			return id
+		}
+	}
+}
+
+func (s *Store) drawUUID() string {
+	return fmt.Sprintf("%x", binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.drawID()), s.drawID()))
+}
+
+func (s *Store) joinPath(elements ...string) string {
+	return s.options.FS.PathJoin(append([]string{s.options.Directory}, elements...)...)
+}
+
+// checkFreeSpace returns ErrDiskFull if less than the reserve is available.
+func (s *Store) checkFreeSpace() error {
+	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
+	// Without a reading, the write itself reports a full disk.
+	if reserve := min(s.tuning.reserveDiskBytes, usage.TotalBytes/10); err == nil && usage.AvailBytes < reserve {
+		return fmt.Errorf("%w: %d bytes are available, and writes need %d", ErrDiskFull, usage.AvailBytes, reserve)
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Bounds of the delay between attempts to reopen the engine for writing.
+const (
+	minReopenDelay = 100 * time.Millisecond
+	maxReopenDelay = 5 * time.Second
+)
+
+// superviseEngine replaces a failed, read-only or missing engine until the Store is closed.
+// Reopening is crash recovery: it draws new writer ids and epochs, and closes every Database.
+func (s *Store) superviseEngine() {
+	defer close(s.closed)
+	delay, lastReopen := minReopenDelay, time.Time{}
+	for {
+		g := s.current.Load()
+		var failed <-chan struct{}
+		var retry <-chan time.Time
+		if g.engine != nil {
+			failed = g.engine.failure.done
+		}
+		if g.engine == nil || g.engine.readOnlyCause != nil {
+			retry = time.After(delay)
+		}
+		var cause error
+		select {
+		case <-s.closing.done:
+			s.closeError = s.replaceEngine(ErrClosed, 0)
+			return
+		case <-failed:
+			cause = g.engine.failure.err
+			s.options.Logger.Error("storage failed; reopening", "error", cause.Error())
+		case <-retry:
+			if g.engine != nil && s.checkFreeSpace() != nil {
+				continue
+			}
+			cause = errors.New("reopening for writes")
+		}
+		// An engine that fails right after it opened must not be reopened in a tight loop.
+		var pause time.Duration
+		if time.Since(lastReopen) > 2*maxReopenDelay {
+			delay = minReopenDelay
+		} else if delay = min(2*delay, maxReopenDelay); retry == nil {
+			pause = minReopenDelay
+		}
+		if !errors.Is(cause, ErrUnavailable) {
+			cause = fmt.Errorf("%w: %w", ErrUnavailable, cause)
+		}
+		_ = s.replaceEngine(cause, pause) // closing a failed engine only repeats cause
+		lastReopen = time.Now()
+	}
+}
+
+// replaceEngine closes the engine and, unless cause is ErrClosed, opens another after pause.
+// It returns the error from closing.
+func (s *Store) replaceEngine(cause error, pause time.Duration) error {
+	s.catalogSemaphore <- struct{}{}
+	defer func() { <-s.catalogSemaphore }()
+
+	old := s.current.Load()
+	var closeError error
+	if old.engine != nil {
+		old.engine.closing.set(cause)
+		for _, d := range old.databases {
+			d.closed.set(cause)
+		}
+		closeError = old.engine.close(cause)
+	}
+	next := &generation{err: cause, uuid: old.uuid, databases: old.databases}
+	if !errors.Is(cause, ErrClosed) {
+		time.Sleep(pause)
+		s.metrics.reopenCount.Add(1)
+		if opened, err := s.openGeneration(); err == nil {
+			next = opened
+		} else {
+			s.options.Logger.Error("reopening storage failed", "error", err.Error())
+			next.err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+	}
+	s.current.Store(next)
+	return closeError
+}
+
+// openGeneration opens the engine for writing or, if the disk is full, for reading.
+func (s *Store) openGeneration() (*generation, error) {
+	g, err := s.loadGeneration(nil)
+	if !errors.Is(err, ErrDiskFull) {
+		return g, err
+	}
+	s.options.Logger.Error("disk is full; opening storage read-only", "error", err.Error())
+	if syncError := s.syncLogs(); syncError != nil {
+		return nil, errors.Join(err, syncError)
+	}
+	g, readError := s.loadGeneration(err)
+	if readError != nil {
+		return nil, errors.Join(err, readError)
+	}
+	return g, nil
+}
+
+// syncLogs makes Pebble's logs durable. A read-only engine replays them without writing
+// anything, and must not show commits that a power loss would undo.
+func (s *Store) syncLogs() error {
+	names, err := s.options.FS.List(s.joinPath(engineDirectoryName))
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !strings.HasSuffix(name, ".log") {
+			continue
+		}
+		file, err := s.options.FS.OpenReadWrite(s.joinPath(engineDirectoryName, name), "pebble-wal")
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getGeneration returns the current generation. While the engine is being replaced, it waits.
+func (s *Store) getGeneration() (*generation, error) {
+	g := s.current.Load()
+	if g.engine != nil && g.engine.closing.get() != nil {
+		s.catalogSemaphore <- struct{}{}
+		g = s.current.Load()
+		<-s.catalogSemaphore
+	}
+	return g, g.err
+}

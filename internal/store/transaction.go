@@ -1,0 +1,262 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// maxBatchDocuments bounds how long one commit holds its locks and applyMutex.
+const maxBatchDocuments = 256
+
+// A transaction changes a set of locked documents in one atomic commit.
+type transaction struct {
+	database *Database
+	reader   *reader
+	// batch receives additional keys that commit with the documents.
+	batch   writeBatch
+	changes []change
+	byID    map[string]*change
+	// unpins release the blobs that new leaves refer to.
+	unpins []func()
+}
+
+type recheckAction uint8
+
+const (
+	recheckKeep recheckAction = iota
+	recheckMark
+	recheckClear // unless the document is outside the subscription
+)
+
+// A change is the working copy of one document.
+type change struct {
+	id             string
+	previous, next header
+	// loadError is set if the stored record is corrupt. state is then empty.
+	loadError error
+	// state is nil until transaction.load. It is empty for an absent document and for a stub.
+	state *revtree.State
+	// witness is the summary of a stub, and stubChannels extends its history.
+	witness      revtree.Summary
+	stubChannels []string
+
+	// isModified gives the document a new sequence. isRewritten only replaces its record,
+	// for a change of paths that leaves the digest as it was.
+	isModified, isRewritten bool
+	// isReplaced is set if the stored state is discarded instead of extended.
+	isReplaced bool
+	origin     uint64
+	recheck    recheckAction
+	record     []byte
+}
+
+// getHistory returns the stored channel history together with that of the working copy.
+func (c *change) getHistory() []string {
+	return unionChannels(unionChannels(c.state.ChannelHistory(), c.previous.channels.getHistory()), c.stubChannels)
+}
+
+// A durabilityPoint is what a caller must wait for before it reveals the result of a transaction.
+type durabilityPoint struct{ ticket, seenSequence uint64 }
+
+func (d *Database) waitForPoint(point durabilityPoint) error {
+	if err := d.engine.pipeline.waitForTicket(point.ticket); err != nil {
+		return err
+	}
+	if point.seenSequence > d.DurableSequence() {
+		return d.WaitUntilDurable()
+	}
+	return nil
+}
+
+// update locks ids, runs mutate and applies its changes without waiting for an fsync.
+// If mutate fails, nothing is stored. update raises point to cover what it saw and wrote.
+func (d *Database) update(ids []string, point *durabilityPoint, mutate func(*transaction) error) error {
+	keys := d.locks.lock(ids)
+	defer d.locks.unlock(keys)
+	return d.read(func(r *reader) (err error) {
+		t := &transaction{database: d, reader: r, batch: newWriteBatch(d.engine)}
+		defer func() { t.finish(err == nil) }()
+		if err := t.readHeaders(ids, point); err != nil {
+			return err
+		}
+		if err := mutate(t); err != nil {
+			return err
+		}
+		return t.commit(point)
+	})
+}
+
+// updateInBatches calls mutate for each index below count, in transactions of bounded size.
+// describe returns the id and the approximate size of an item.
+func (d *Database) updateInBatches(
+	count int, point *durabilityPoint, describe func(index int) (id string, size int), mutate func(t *transaction, index int) error,
+) error {
+	ids := make([]string, 0, min(count, maxBatchDocuments))
+	for start := 0; start < count; start += len(ids) {
+		ids = ids[:0]
+		for total := 0; start+len(ids) < count && len(ids) < maxBatchDocuments && total < d.engine.store.tuning.maxBatchBytes; {
+			id, size := describe(start + len(ids))
+			ids, total = append(ids, id), total+size
+		}
+		if err := d.update(ids, point, func(t *transaction) error {
+			for offset := range ids {
+				if err := mutate(t, start+offset); err != nil {
+					return err
+				}
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return d.closed.get()
+}
+
+// readHeaders creates one change per distinct id, and reads the pointers in key order.
+func (t *transaction) readHeaders(ids []string, point *durabilityPoint) error {
+	t.changes, t.byID = make([]change, 0, len(ids)), make(map[string]*change, len(ids))
+	for _, id := range ids {
+		if t.byID[id] == nil {
+			t.changes = append(t.changes, change{id: id})
+			t.byID[id] = &t.changes[len(t.changes)-1]
+		}
+	}
+	for _, c := range t.sortChanges(func(a, b *change) int { return strings.Compare(a.id, b.id) }) {
+		var err error
+		if c.previous, err = t.reader.readHeader(c.id); err != nil {
+			return fmt.Errorf("read document %q: %w", c.id, err)
+		}
+		point.seenSequence = max(point.seenSequence, c.previous.sequence)
+	}
+	return nil
+}
+
+func (t *transaction) sortChanges(compare func(a, b *change) int) []*change {
+	sorted := make([]*change, len(t.changes))
+	for index := range t.changes {
+		sorted[index] = &t.changes[index]
+	}
+	slices.SortFunc(sorted, compare)
+	return sorted
+}
+
+// load reads the state of c once. Corruption is not an error here: it sets c.loadError.
+func (t *transaction) load(c *change) error {
+	if c.state != nil {
+		return nil
+	}
+	var err error
+	switch {
+	case c.previous.isHeld():
+		c.state, err = t.reader.loadState(c.id, &c.previous)
+	case c.previous.isStub():
+		c.witness, err = t.reader.loadWitness(c.id, &c.previous)
+	}
+	if errors.Is(err, ErrCorruption) {
+		// The lost state may have held counters of the current writer.
+		t.database.replaceWriter()
+		c.loadError, c.isReplaced, err = t.database.reportCorruptDocument(c.id, err), true, nil
+	}
+	if err == nil && c.state == nil {
+		c.state = new(revtree.State)
+	}
+	return err
+}
+
+// loadWitness returns the summary of the stub h.
+func (r *reader) loadWitness(id string, h *header) (revtree.Summary, error) {
+	stored, err := r.readRecord(id, h)
+	if err != nil {
+		return nil, err
+	}
+	witness, _, err := revtree.DecodeSummary(stored.payload)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
+	}
+	return witness, nil
+}
+
+// noteResult records the outcome of a successful mutation of c.state.
+func (t *transaction) noteResult(c *change, result revtree.Result) {
+	if result.WriterReused {
+		t.database.raiseAlarm("a peer showed a counter that this writer never issued", c.id)
+	}
+	if result.RescuedLeaves > 0 {
+		t.database.raiseAlarm("a merge covered a leaf without superseding it; the leaf was kept", c.id)
+	}
+	c.isRewritten = c.isRewritten || result.PathsExtended
+	if result.Changed {
+		c.isModified, c.origin = true, 0
+		if c.previous.isStub() || c.isReplaced {
+			c.recheck = recheckMark
+		}
+	}
+}
+
+func (t *transaction) finish(isStored bool) {
+	for index := range t.changes {
+		if c := &t.changes[index]; c.state != nil {
+			t.finishPayload(c, isStored)
+		}
+	}
+	for _, unpin := range t.unpins {
+		unpin()
+	}
+	t.batch.close()
+}
+
+// recordBuffers holds the scratch space in which a transaction encodes its records.
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// encode computes c.next and appends the record of c to buffer.
+func (t *transaction) encode(buffer []byte, c *change) ([]byte, error) {
+	if winner := c.state.Winner(); winner == nil {
+		c.next = header{flags: flagStub, channels: encodeChannelList(c.getHistory(), nil)}
+	} else {
+		c.next = buildHeader(c.state, c.getHistory())
+	}
+	if c.isReplaced {
+		t.deletePayload(c)
+	}
+	start := len(buffer)
+	buffer = beginRecord(buffer, c.id, c.next.flags, c.next.channels)
+	var err error
+	if c.next.isStub() {
+		buffer = revtree.AppendSummary(buffer, c.witness)
+	} else if buffer, err = t.appendPayload(buffer, c); err != nil {
+		return nil, err
+	}
+	c.record = buffer[start:]
+	sealChecksum(c.record)
+	return buffer, nil
+}
+
+// buildHeader returns the header of a non-empty state, without a sequence.
+func buildHeader(state *revtree.State, history []string) header {
+	winner := state.Winner()
+	h := header{
+		digest: state.Digest(), leafCount: uint64(state.LeafCount()),
+		winner:   revtree.AppendRevisionID(make([]byte, 0, 24), winner.ID),
+		channels: encodeChannelList(history, state.Audience()),
+	}
+	h.partition = h.channels.computePartition()
+	if winner.Deleted {
+		h.flags |= flagDeleted
+	}
+	if state.LiveLeafCount() > 1 {
+		h.flags |= flagConflicted
+	}
+	if state.IsWide() {
+		h.flags |= flagWide | flagAttachments
+	} else if len(winner.Attachments) > 0 || h.leafCount > 1 && slices.ContainsFunc(state.Leaves(), hasAttachments) {
+		h.flags |= flagAttachments
+	}
+	return h
+}
+
+func hasAttachments(leaf *revtree.Leaf) bool { return len(leaf.Attachments) > 0 }

@@ -1,0 +1,239 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// MaxTransferBodyBytes is the most body data in a transfer with several bodies. A transfer
+// that needs more carries none, and the receiver stages them.
+const MaxTransferBodyBytes = 4 << 20
+
+// CompareOffers returns what this node holds of each offered document. A zero Digest always returns
+// the basis. A corrupt document counts as not held, so that the peer sends it whole.
+func (h *Handle) CompareOffers(offers []Offer) ([]Holding, error) {
+	d := h.database
+	holdings := make([]Holding, len(offers))
+	var wideIndexes []int
+	err := d.readHeaders(len(offers), func(index int) string { return offers[index].ID }, func(r *reader, index int, pointer *header) error {
+		if pointer.flags&flagWide != 0 && !d.matchesOffer(offers[index], pointer) {
+			wideIndexes = append(wideIndexes, index)
+			return nil
+		}
+		return h.compareOffer(r, offers[index], pointer, &holdings[index])
+	})
+	for _, index := range wideIndexes {
+		if err == nil {
+			err = d.readLocked(offers[index].ID, func(r *reader, pointer *header) error {
+				return h.compareOffer(r, offers[index], pointer, &holdings[index])
+			})
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return holdings, nil
+}
+
+// matchesOffer reports whether the pointer alone proves that offer brings nothing.
+// The record of a document that is marked for recheck may be corrupt.
+func (d *Database) matchesOffer(offer Offer, pointer *header) bool {
+	return offer.Digest == pointer.digest && !d.rechecks.contains(offer.ID)
+}
+
+func (h *Handle) compareOffer(r *reader, offer Offer, pointer *header, holding *Holding) error {
+	if !pointer.exists() || !h.read.meetsHistory(pointer.channels) && !h.write.meetsHistory(pointer.channels) {
+		return nil
+	}
+	if pointer.isStub() {
+		holding.Dropped = true
+		return nil
+	}
+	if h.database.matchesOffer(offer, pointer) {
+		*holding = Holding{Equal: true, Held: true}
+		return nil
+	}
+	basis, err := r.loadBasis(offer.ID, pointer)
+	switch {
+	case errors.Is(err, ErrCorruption):
+		_ = h.database.reportCorruptDocument(offer.ID, err) // logged; the peer's copy repairs it
+	case err != nil:
+		return err
+	case offer.Digest == pointer.digest:
+		*holding = Holding{Equal: true, Held: true}
+	default:
+		*holding = Holding{Held: true, Basis: basis}
+	}
+	return nil
+}
+
+func (r *reader) loadBasis(id string, pointer *header) ([]byte, error) {
+	if pointer.flags&flagWide != 0 {
+		state, err := r.loadState(id, pointer)
+		if err != nil {
+			return nil, err
+		}
+		return revtree.AppendBasis(nil, state), nil
+	}
+	stored, err := r.readRecord(id, pointer)
+	if err != nil {
+		return nil, err
+	}
+	basis, err := revtree.AppendEncodedBasis(make([]byte, 0, 64), stored.payload)
+	if err != nil {
+		return nil, errors.Join(ErrCorruption, err)
+	}
+	return basis, nil
+}
+
+// ReadTransfers answers requests in order from durable states, until visit returns false.
+// A nil scope is everything readable. visit runs with an iterator open, and must not block.
+// Requests that are sorted by Partition, then by Sequence, are the fastest to read.
+func (h *Handle) ReadTransfers(requests []TransferRequest, scope []string, visit func(index int, t Transfer) (more bool)) error {
+	d := h.database
+	source := transferSource{
+		handle: h, scope: newChannelSet(scope, scope == nil).intersect(h.read), subscription: *d.subscription.Load(),
+	}
+	err := d.read(func(r *reader) error {
+		for index := range requests {
+			transfer, err := source.readTransfer(r, &requests[index])
+			if err != nil {
+				return err
+			}
+			if !visit(index, transfer) {
+				break
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return d.closed.get()
+}
+
+type transferSource struct {
+	handle *Handle
+	// scope is already limited to the read grants.
+	scope, subscription channelSet
+	buffer              []byte
+}
+
+func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (transfer Transfer, err error) {
+	d := s.handle.database
+	if request.Sequence != 0 && request.Sequence <= d.DurableSequence() {
+		stored, found := r.findAdjacentRecord(request.ID, uint32(request.Partition), request.Sequence)
+		if found && stored.flags&(flagStub|flagWide) == 0 && s.scope.meetsAudience(stored.channels) {
+			transfer = Transfer{Sequence: request.Sequence, Retained: s.subscription.meetsAudience(stored.channels)}
+			transfer.Data, transfer.Err = s.encodeRecord(&stored, request.Basis)
+			return transfer, nil
+		}
+	}
+
+	pointer, err := r.readHeader(request.ID)
+	if err == nil {
+		err = d.waitForSequence(pointer.sequence)
+	}
+	if err == nil && pointer.flags&flagWide == 0 {
+		transfer, err = s.buildTransfer(r, request, &pointer)
+	} else if err == nil {
+		err = d.readLocked(request.ID, func(r *reader, pointer *header) (err error) {
+			transfer, err = s.buildTransfer(r, request, pointer)
+			return err
+		})
+	}
+	if errors.Is(err, ErrCorruption) {
+		if err = d.reportCorruptDocument(request.ID, err); s.handle.read.meetsHistory(pointer.channels) {
+			return Transfer{Err: err}, nil
+		}
+		return Transfer{}, nil
+	}
+	return transfer, err
+}
+
+func (s *transferSource) encodeRecord(stored *record, basis []byte) ([]byte, error) {
+	data, err := revtree.AppendEncodedTransfer(s.buffer[:0], stored.payload, basis, revtree.TransferOptions{MaxBodyBytes: MaxTransferBodyBytes})
+	if err != nil {
+		return nil, err
+	}
+	s.buffer = data
+	return data, nil
+}
+
+// buildTransfer returns a malformed basis in Transfer.Err, and a failed read as its error.
+func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, pointer *header) (Transfer, error) {
+	if !pointer.exists() {
+		return Transfer{}, nil
+	}
+	transfer := Transfer{Sequence: pointer.sequence, Retained: pointer.isHeld() && s.subscription.meetsAudience(pointer.channels)}
+	if pointer.isStub() || !s.scope.meetsAudience(pointer.channels) {
+		var err error
+		if transfer.Removal, err = s.buildRemoval(r, request, pointer); transfer.Removal == nil {
+			return Transfer{}, err
+		}
+		return transfer, nil
+	}
+	if pointer.flags&flagWide == 0 {
+		stored, err := r.readRecord(request.ID, pointer)
+		if err == nil {
+			transfer.Data, transfer.Err = s.encodeRecord(&stored, request.Basis)
+		}
+		return transfer, err
+	}
+	state, err := r.loadState(request.ID, pointer)
+	if err != nil {
+		return Transfer{}, err
+	}
+	data, encodeError := revtree.AppendTransfer(s.buffer[:0], state, request.Basis, revtree.TransferOptions{
+		MaxBodyBytes: MaxTransferBodyBytes,
+		LoadBody: func(leaf *revtree.Leaf) (body []byte, _ error) {
+			body, err = r.loadBody(request.ID, leaf)
+			return body, err
+		},
+	})
+	if transfer.Err = encodeError; encodeError == nil {
+		transfer.Data, s.buffer = data, data
+	}
+	return transfer, err
+}
+
+// buildRemoval returns nil if the requester may not learn that the document exists.
+func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, pointer *header) (*Removal, error) {
+	isKnown := s.handle.read.meetsHistory(pointer.channels)
+	// A malformed basis has no summary, and so proves nothing.
+	claimed, _ := revtree.DecodeBasisSummary(request.Basis)
+	if !isKnown && len(claimed) == 0 {
+		return nil, nil
+	}
+	summary, err := r.loadSummary(request.ID, pointer)
+	if err != nil {
+		return nil, err
+	}
+	removal := &Removal{Summary: summary, Confirmed: pointer.isStub()}
+	if !isKnown {
+		// Echoing the requester's own summary reveals nothing, and lets a device that lost a grant drop its copy.
+		if !summary.Dominates(claimed) {
+			return nil, nil
+		}
+		removal.Summary = claimed
+	}
+	for channel := range pointer.channels.all() {
+		if s.scope.contains(channel) {
+			removal.Channels = append(removal.Channels, string(channel))
+		}
+	}
+	return removal, nil
+}
+
+// loadSummary returns a copy of the summary of a state, or the witness of a stub.
+func (r *reader) loadSummary(id string, pointer *header) (revtree.Summary, error) {
+	if pointer.isStub() {
+		return r.loadWitness(id, pointer)
+	}
+	state, err := r.loadState(id, pointer)
+	if err != nil {
+		return nil, err
+	}
+	return append(revtree.Summary(nil), state.Summary()...), nil
+}

@@ -1,0 +1,234 @@
+package store
+
+import (
+	"time"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// Epoch is one uninterrupted run of a database. It owns the sequence numbers from FirstSequence
+// up to, and excluding, the FirstSequence of the next epoch.
+type Epoch struct{ ID, FirstSequence uint64 }
+
+// Info holds the counters of a database.
+type Info struct {
+	DocumentCount, DeletedCount, ConflictCount uint64
+	UpdateSequence                             uint64
+	CompactRunning                             bool
+}
+
+// Statistics holds the counters of a Store since Open.
+type Statistics struct {
+	FsyncCount, CommitCount                  uint64
+	FsyncTime                                time.Duration
+	CompactionCount, CompactionDebtBytes     uint64
+	CompactedBytes, WriteStallCount          uint64
+	DiskBytes, CacheBytes                    uint64
+	CacheHits, CacheMisses                   uint64
+	CorruptionCount, AlarmCount, ReopenCount uint64
+	// DiskFull is set while writes are refused for lack of space.
+	DiskFull bool
+	// Failure is the I/O error that currently prevents writes, or nil.
+	Failure error
+}
+
+// Report is the result of Check. The directory is intact if Problems is empty.
+type Report struct {
+	DatabaseCount int      `json:"database_count"`
+	DocumentCount int      `json:"document_count"`
+	BlobCount     int      `json:"blob_count"`
+	Problems      []string `json:"problems"`
+}
+
+// MetadataEntry is an opaque key and value, local to one database. A nil Value deletes the key.
+type MetadataEntry struct {
+	Key   string
+	Value []byte
+}
+
+// Access holds the grants that a Handle enforces.
+type Access struct {
+	// Name namespaces local documents and staged bodies.
+	Name              string
+	ReadAll, WriteAll bool
+	Read, Write       []string
+}
+
+// FullAccess grants everything.
+var FullAccess = Access{ReadAll: true, WriteAll: true}
+
+// Edit is one write to a document.
+type Edit struct {
+	ID       string
+	Parent   revtree.RevisionID
+	Deleted  bool
+	Body     []byte
+	Channels []string
+	// Attachments lists blobs that the caller has stored and pinned.
+	// A zero RevisionPosition stands for the new generation.
+	Attachments []revtree.Attachment
+	// AttachmentStubs lists attachments kept from the parent or, with Path, from a matching leaf.
+	AttachmentStubs []AttachmentStub
+	// Path, if not nil, makes this a replicated edit (new_edits=false): Path[0] is the revision,
+	// its ancestors follow, and Parent is ignored.
+	Path []revtree.RevisionID
+}
+
+// AttachmentStub names an attachment that is already stored. MD5 is optional.
+type AttachmentStub struct {
+	Name string
+	MD5  [16]byte
+}
+
+// WriteResult is the outcome of one Edit.
+type WriteResult struct {
+	Revision revtree.RevisionID
+	Err      error
+}
+
+// RevisionsRequest asks which revisions of a document are missing.
+type RevisionsRequest struct {
+	ID        string
+	Revisions []revtree.RevisionID
+}
+
+// RevisionsDiff answers one RevisionsRequest.
+type RevisionsDiff struct{ Missing, PossibleAncestors []revtree.RevisionID }
+
+// IDRange selects documents by id. Start and End are in iteration order, and nil is unbounded.
+type IDRange struct {
+	Start, End               *string
+	ExclusiveEnd, Descending bool
+}
+
+// Entry describes the latest change of a document.
+type Entry struct {
+	ID        string
+	Sequence  uint64
+	Digest    revtree.Digest
+	Partition uint64
+	// Winner is zero for a stub, and may be zero with ScanOptions.SyncOnly.
+	Winner    revtree.RevisionID
+	LeafCount int
+	// Origin is the epoch of the peer whose transfer had exactly this digest,
+	// or 0 after a local edit or a merge that differs from the transfer.
+	Origin  uint64
+	Deleted bool
+	// Departed is set if no scanned channel is in the audience any more. It is always set for a stub.
+	Departed bool
+	// Dropped marks a stub: this node dropped the document, or only heard of its removal.
+	Dropped bool
+}
+
+// Cursor selects the changes of Channel with a sequence above After.
+// The empty channel is the whole feed or, without ReadAll, all Read channels.
+type Cursor struct {
+	Channel string
+	After   uint64
+}
+
+// ScanOptions configures Handle.Scan.
+type ScanOptions struct {
+	Cursors []Cursor
+	// Limit caps the number of entries. Zero is unlimited.
+	Limit int
+	// Descending returns the newest entries first. Before, if not zero, is then an exclusive upper bound.
+	Descending bool
+	Before     uint64
+	// SyncOnly skips decoding Entry.Winner.
+	SyncOnly bool
+}
+
+// Page is the result of Handle.Scan.
+type Page struct {
+	Entries []Entry
+	// Through is the next cursor: every entry up to it was returned. In a descending scan,
+	// every entry down to it was returned, and it is the next value of Before.
+	Through uint64
+	// Horizon is the durable end of the feed.
+	Horizon uint64
+	// Complete is set if no entries remain.
+	Complete bool
+}
+
+// Offer is the digest of a peer's state of a document.
+type Offer struct {
+	ID     string
+	Digest revtree.Digest
+}
+
+// Holding answers an Offer. Basis is set if the document is Held and not Equal.
+type Holding struct {
+	Equal, Held, Dropped bool
+	Basis                []byte
+}
+
+// TransferRequest asks for the state of a document, relative to Basis.
+type TransferRequest struct {
+	ID string
+	// Partition and Sequence are a hint from an Entry. A zero Sequence looks the document up by id.
+	Partition, Sequence uint64
+	Basis               []byte
+}
+
+// Transfer answers a TransferRequest.
+type Transfer struct {
+	// Data is nil if the document is absent or departed. It is valid only during the callback.
+	Data []byte
+	// Removal replaces Data for a stub, and for a document whose audience misses the scope or the read grants.
+	Removal  *Removal
+	Sequence uint64
+	// Retained is set if the document is inside this node's own subscription.
+	Retained bool
+	// Err concerns this document only.
+	Err error
+}
+
+// Removal tells a subscriber that a document has left its channels.
+type Removal struct {
+	Summary revtree.Summary
+	// Channels is the channel history within the scope and the read grants.
+	Channels []string
+	// Confirmed is set if enough nodes hold Summary durably. The store sets it only for stubs.
+	Confirmed bool
+}
+
+// Incoming is a transfer or a removal received from a peer.
+type Incoming struct {
+	ID       string
+	Transfer []byte
+	Removal  *Removal
+}
+
+// MergeResult is the outcome of one Incoming.
+type MergeResult struct {
+	Changed, Dropped bool
+	// If MissingBodies or MissingBlobs is not empty, nothing was stored.
+	MissingBodies []revtree.RevisionID
+	MissingBlobs  []revtree.Attachment
+	// Summary is the sender's summary. It is set together with MissingBodies.
+	Summary revtree.Summary
+	// Err concerns this document only.
+	Err error
+}
+
+// MergeBatch is the input of Handle.Merge.
+type MergeBatch struct {
+	// Origin is the sender's current epoch id.
+	Origin       uint64
+	FromUpstream bool
+	Documents    []Incoming
+}
+
+// StagedBody is a body received ahead of the transfer that needs it.
+type StagedBody struct {
+	Revision revtree.RevisionID
+	Body     []byte
+}
+
+// LocalDocument is a document that is never replicated.
+type LocalDocument struct {
+	ID      string
+	Body    []byte
+	Version uint64
+}

@@ -1,0 +1,241 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// viewBatchCount bounds the documents that ViewMany reads from one snapshot.
+const viewBatchCount = 64
+
+// A Document is a durable state. It is valid only during the callback that receives it, and must
+// not be modified. For a wide document, the callback holds the document's lock: it must not
+// write or view that document, and should not block.
+type Document struct {
+	ID       string
+	Sequence uint64
+	State    *revtree.State
+
+	// reader is set only for a wide document.
+	reader *reader
+}
+
+// LoadLeaf returns leaf with its Body.
+func (d *Document) LoadLeaf(leaf *revtree.Leaf) (*revtree.Leaf, error) {
+	if leaf == nil || leaf.Body != nil {
+		return leaf, nil
+	}
+	loaded := *leaf
+	var err error
+	if loaded.Body, err = d.loadBody(leaf); err != nil {
+		return nil, err
+	}
+	return &loaded, nil
+}
+
+func (d *Document) loadBody(leaf *revtree.Leaf) ([]byte, error) {
+	body, err := d.reader.loadBody(d.ID, leaf)
+	return body, d.reader.database.noteReadError(d.ID, err)
+}
+
+// readLocked runs use on the current, durable header of id, under the document's lock.
+func (d *Database) readLocked(id string, use func(*reader, *header) error) error {
+	keys := d.locks.lock([]string{id})
+	defer d.locks.unlock(keys)
+	return d.read(func(r *reader) error {
+		h, err := r.readHeader(id)
+		if err == nil {
+			err = d.waitForSequence(h.sequence)
+		}
+		if err != nil {
+			return err
+		}
+		return use(r, &h)
+	})
+}
+
+// View calls visit with the document id, or returns ErrNotFound. A deleted document is found.
+func (h *Handle) View(id string, visit func(*Document) error) error {
+	return h.ViewMany([]string{id}, func(_ int, d *Document) error {
+		if d == nil {
+			return ErrNotFound
+		}
+		return visit(d)
+	})
+}
+
+// ViewMany calls visit for each id in order, with nil for a missing document, until visit fails.
+func (h *Handle) ViewMany(ids []string, visit func(index int, d *Document) error) error {
+	for start := 0; start < len(ids); {
+		// No iterator is open during visit, which may block on a slow client.
+		documents, err := h.readDocuments(ids[start:min(len(ids), start+viewBatchCount)])
+		if err != nil {
+			return err
+		}
+		for offset := range documents {
+			switch d := &documents[offset]; {
+			case d.Sequence == 0:
+				err = visit(start+offset, nil)
+			case d.State == nil:
+				err = h.viewWide(d.ID, func(d *Document) error { return visit(start+offset, d) })
+			default:
+				err = visit(start+offset, d)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		start += len(documents)
+	}
+	return h.database.closed.get()
+}
+
+// readDocuments reads a prefix of ids that fits the batch size. A missing document has no
+// Sequence, and a wide one has no State.
+func (h *Handle) readDocuments(ids []string) ([]Document, error) {
+	d := h.database
+	documents := make([]Document, 0, len(ids))
+	var seenSequence uint64
+	err := d.read(func(r *reader) error {
+		for _, id := range ids {
+			if r.loadedBytes >= d.engine.store.tuning.maxBatchBytes {
+				break
+			}
+			pointer, err := r.readHeader(id)
+			if err != nil {
+				return err
+			}
+			seenSequence = max(seenSequence, pointer.sequence)
+			document := Document{ID: id}
+			if h.canRead(&pointer) {
+				document.Sequence = pointer.sequence
+				if pointer.flags&flagWide == 0 {
+					if document.State, err = r.loadState(id, &pointer); err != nil {
+						return d.noteReadError(id, err)
+					}
+				}
+			}
+			documents = append(documents, document)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return documents, d.waitForSequence(seenSequence)
+}
+
+func (h *Handle) viewWide(id string, visit func(*Document) error) error {
+	return h.database.readLocked(id, func(r *reader, pointer *header) error {
+		if !h.canRead(pointer) {
+			return visit(nil)
+		}
+		state, err := r.loadState(id, pointer)
+		if err != nil {
+			return h.database.noteReadError(id, err)
+		}
+		return visit(&Document{ID: id, Sequence: pointer.sequence, State: state, reader: r})
+	})
+}
+
+// DiffRevisions answers CouchDB's _revs_diff, with one result per request.
+func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, error) {
+	diffs := make([]RevisionsDiff, len(requests))
+	// The pointer alone answers for an absent document, and for a request that names only the winner.
+	var pendingIndexes []int
+	var pendingIDs []string
+	var encoded []byte
+	err := h.database.readHeaders(len(requests), func(index int) string { return requests[index].ID },
+		func(_ *reader, index int, pointer *header) error {
+			request := &requests[index]
+			if !h.canRead(pointer) {
+				diffs[index].Missing = slices.Clone(request.Revisions)
+				return nil
+			}
+			if len(request.Revisions) == 1 {
+				if encoded = revtree.AppendRevisionID(encoded[:0], request.Revisions[0]); slices.Equal(encoded, pointer.winner) {
+					return nil
+				}
+			}
+			pendingIndexes, pendingIDs = append(pendingIndexes, index), append(pendingIDs, request.ID)
+			return nil
+		})
+	if err != nil {
+		return nil, err
+	}
+	return diffs, h.ViewMany(pendingIDs, func(pendingIndex int, d *Document) error {
+		index := pendingIndexes[pendingIndex]
+		diffs[index] = diffRevisions(d, requests[index].Revisions)
+		return nil
+	})
+}
+
+func diffRevisions(d *Document, revisions []revtree.RevisionID) RevisionsDiff {
+	var diff RevisionsDiff
+	var maxGeneration uint64
+	for _, revision := range revisions {
+		if d == nil || !d.knowsRevision(revision) {
+			diff.Missing = append(diff.Missing, revision)
+			maxGeneration = max(maxGeneration, revision.Generation())
+		}
+	}
+	if d != nil && maxGeneration > 0 {
+		for _, leaf := range d.State.Leaves() {
+			if leaf.ID.Generation() < maxGeneration {
+				diff.PossibleAncestors = append(diff.PossibleAncestors, leaf.ID)
+			}
+		}
+	}
+	return diff
+}
+
+// ReadBodies visits the bodies of revisions in order, until visit returns false. The body is nil
+// for a revision that is no longer a leaf, and for every revision of a missing document.
+func (h *Handle) ReadBodies(id string, revisions []revtree.RevisionID, visit func(revtree.RevisionID, []byte) (more bool)) error {
+	return h.ViewMany([]string{id}, func(_ int, d *Document) error {
+		for _, revision := range revisions {
+			var body []byte
+			if d != nil {
+				leaf, err := d.LoadLeaf(d.State.Leaf(revision))
+				if err != nil {
+					return err
+				}
+				if leaf != nil {
+					body = leaf.Body
+				}
+			}
+			if !visit(revision, body) {
+				break
+			}
+		}
+		return nil
+	})
+}
+
+// OpenAttachment opens a blob that a leaf of the readable document id refers to, or returns ErrNotFound.
+func (h *Handle) OpenAttachment(id string, sha [32]byte) (*blob.Reader, error) {
+	checkReference := func(d *Document) error {
+		for _, leaf := range d.State.Leaves() {
+			if slices.ContainsFunc(leaf.Attachments, func(a revtree.Attachment) bool { return a.SHA256 == sha }) {
+				return nil
+			}
+		}
+		return ErrNotFound
+	}
+	if err := h.View(id, checkReference); err != nil {
+		return nil, err
+	}
+	content, err := h.database.blobs.Open(sha)
+	if !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, blob.ErrCorruption) {
+		return content, classifyError(err)
+	}
+	// A concurrent edit and compaction may have removed the blob legitimately.
+	if err := h.View(id, checkReference); err != nil {
+		return nil, err
+	}
+	return nil, h.database.reportCorruptDocument(id, fmt.Errorf("%w: attachment %x: %w", ErrCorruption, sha, err))
+}

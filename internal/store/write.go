@@ -1,0 +1,232 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// Write applies edits in order, and returns once they are durable. Ids may repeat.
+// Each edit succeeds or fails alone. After an overall error, any prefix of the edits may be stored.
+func (h *Handle) Write(edits []Edit) ([]WriteResult, error) {
+	results := make([]WriteResult, len(edits))
+	var point durabilityPoint
+	err := h.database.updateInBatches(len(edits), &point,
+		func(index int) (string, int) { return edits[index].ID, len(edits[index].Body) },
+		func(t *transaction, index int) error {
+			c, result := t.byID[edits[index].ID], &results[index]
+			if result.Err = h.checkWrite(c); result.Err != nil {
+				return nil
+			}
+			if err := t.load(c); err != nil {
+				return err
+			}
+			result.Revision, result.Err = h.applyEdit(t, c, &edits[index])
+			return nil
+		})
+	if err == nil {
+		err = h.database.waitForPoint(point)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return results, nil
+}
+
+// Resolve atomically extends edit.Parent with edit and deletes every other live leaf of id.
+// It returns ErrConflict unless the live leaves are exactly expectedLiveLeaves.
+func (h *Handle) Resolve(id string, expectedLiveLeaves []revtree.RevisionID, edit Edit) (revtree.RevisionID, error) {
+	if edit.Path != nil {
+		return revtree.RevisionID{}, fmt.Errorf("%w: Resolve does not accept Edit.Path", ErrInvalidArgument)
+	}
+	expected := slices.Compact(slices.SortedFunc(slices.Values(expectedLiveLeaves), revtree.RevisionID.Compare))
+	var revision revtree.RevisionID
+	var point durabilityPoint
+	err := h.database.update([]string{id}, &point, func(t *transaction) error {
+		c := t.byID[id]
+		if !h.canRead(&c.previous) {
+			return ErrNotFound
+		}
+		if err := h.checkWrite(c); err != nil {
+			return err
+		}
+		if err := t.load(c); err != nil {
+			return err
+		}
+		if c.loadError != nil {
+			return c.loadError
+		}
+		if !slices.Contains(expected, edit.Parent) || !hasLiveLeaves(c.state, expected) {
+			return ErrConflict
+		}
+		var err error
+		revision, err = h.applyEdit(t, c, &edit)
+		for index := 0; index < len(expected) && err == nil; index++ {
+			if expected[index] != edit.Parent {
+				_, err = h.applyEdit(t, c, &Edit{Parent: expected[index], Deleted: true})
+			}
+		}
+		return err
+	})
+	if waitError := h.database.waitForPoint(point); waitError != nil {
+		err = waitError
+	}
+	if err != nil {
+		return revtree.RevisionID{}, err
+	}
+	return revision, nil
+}
+
+func hasLiveLeaves(state *revtree.State, distinctRevisions []revtree.RevisionID) bool {
+	return state.LiveLeafCount() == len(distinctRevisions) && !slices.ContainsFunc(distinctRevisions, func(id revtree.RevisionID) bool {
+		leaf := state.Leaf(id)
+		return leaf == nil || leaf.Deleted
+	})
+}
+
+// applyEdit applies edit to the loaded document c. An error leaves c unchanged.
+func (h *Handle) applyEdit(t *transaction, c *change, edit *Edit) (revtree.RevisionID, error) {
+	var none revtree.RevisionID
+	if c.loadError != nil {
+		return none, c.loadError
+	}
+	if err := validateEdit(c.id, edit); err != nil {
+		return none, err
+	}
+	leaf := revtree.Leaf{Deleted: edit.Deleted, Body: edit.Body, Channels: edit.Channels}
+	if len(leaf.Body) == 0 {
+		leaf.Body = []byte("{}")
+	}
+	options := t.buildOptions(c, func(added []*revtree.Leaf, newChannels []string) error {
+		if err := h.checkAddedChannels(c, newChannels); err != nil || len(added) == 0 {
+			return err
+		}
+		if missing := t.pinBlobs(nil, edit.Attachments); len(missing) > 0 {
+			return fmt.Errorf("%w: content of %q is not stored", ErrMissingAttachment, missing[0].Name)
+		}
+		return nil
+	})
+	if edit.Path != nil {
+		return edit.Path[0], t.addPath(c, edit, leaf, options)
+	}
+
+	parent, err := c.state.ResolveParent(edit.Parent)
+	if err != nil {
+		return none, err
+	}
+	var parentID revtree.RevisionID
+	var stubSources []*revtree.Leaf
+	if parent != nil {
+		parentID, stubSources = parent.ID, []*revtree.Leaf{parent}
+	}
+	if leaf.Attachments, err = buildAttachments(edit, parentID.Generation()+1, stubSources, nil); err != nil {
+		return none, err
+	}
+	leaf.ID = document.ComputeRevisionID(parentID, leaf.Deleted, leaf.Body, leaf.Attachments)
+	if err := c.state.Edit(parentID, leaf, options); err != nil {
+		return none, err
+	}
+	t.noteResult(c, revtree.Result{Changed: true})
+	return leaf.ID, nil
+}
+
+// addPath applies a replicated edit.
+func (t *transaction) addPath(c *change, edit *Edit, leaf revtree.Leaf, options revtree.Options) error {
+	var ancestors, leaves []*revtree.Leaf
+	if len(edit.AttachmentStubs) > 0 {
+		leaves = c.state.Leaves()
+		for _, id := range edit.Path {
+			if ancestor := c.state.Leaf(id); ancestor != nil {
+				ancestors = append(ancestors, ancestor)
+			}
+		}
+	}
+	leaf.ID = edit.Path[0]
+	var err error
+	// A known revision adds no leaf, so its stubs need no source.
+	if leaf.Attachments, err = buildAttachments(edit, leaf.ID.Generation(), ancestors, leaves); err != nil && !c.state.Contains(leaf.ID) {
+		return err
+	}
+	result, err := c.state.AddPath(leaf, edit.Path, options)
+	if err == nil {
+		t.noteResult(c, result)
+	}
+	return err
+}
+
+func validateEdit(id string, edit *Edit) error {
+	if err := document.ValidateID(id); err != nil {
+		return err
+	}
+	if len(edit.Body) > document.MaxBodyBytes {
+		return fmt.Errorf("%w: body has %d bytes, the limit is %d", ErrLimitExceeded, len(edit.Body), document.MaxBodyBytes)
+	}
+	if edit.Path != nil && len(edit.Path) == 0 {
+		return fmt.Errorf("%w: Edit.Path is empty", ErrInvalidArgument)
+	}
+	if count := len(edit.Attachments) + len(edit.AttachmentStubs); count > document.MaxAttachmentCount {
+		return fmt.Errorf("%w: %d attachments, the limit is %d", ErrLimitExceeded, count, document.MaxAttachmentCount)
+	}
+	return validateChannels(edit.Channels)
+}
+
+func validateChannels(channels []string) error {
+	for _, channel := range channels {
+		if err := document.ValidateChannel(channel); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// buildAttachments returns the sorted attachments of a new leaf. A stub is taken from one of
+// ancestors or, if it has a digest, from any of leaves.
+func buildAttachments(edit *Edit, generation uint64, ancestors, leaves []*revtree.Leaf) ([]revtree.Attachment, error) {
+	attachments := slices.Clone(edit.Attachments)
+	for index := range attachments {
+		if attachments[index].RevisionPosition == 0 {
+			attachments[index].RevisionPosition = generation
+		}
+	}
+	for _, stub := range edit.AttachmentStubs {
+		attachment, found := findStub(stub, ancestors)
+		if !found && stub.MD5 != [16]byte{} {
+			attachment, found = findStub(stub, leaves)
+		}
+		if !found {
+			return nil, fmt.Errorf("%w: no stored attachment matches the stub %q", ErrMissingAttachment, stub.Name)
+		}
+		attachments = append(attachments, attachment)
+	}
+	slices.SortFunc(attachments, func(a, b revtree.Attachment) int { return strings.Compare(a.Name, b.Name) })
+	return attachments, nil
+}
+
+func findStub(stub AttachmentStub, leaves []*revtree.Leaf) (revtree.Attachment, bool) {
+	for _, leaf := range leaves {
+		index, found := slices.BinarySearchFunc(leaf.Attachments, stub.Name, func(a revtree.Attachment, name string) int {
+			return strings.Compare(a.Name, name)
+		})
+		if found && (stub.MD5 == [16]byte{} || stub.MD5 == leaf.Attachments[index].MD5) {
+			return leaf.Attachments[index], true
+		}
+	}
+	return revtree.Attachment{}, false
+}
+
+// pinBlobs pins attachments until the transaction ends, and appends the absent ones to missing.
+func (t *transaction) pinBlobs(missing, attachments []revtree.Attachment) []revtree.Attachment {
+	for _, attachment := range attachments {
+		info, unpin, isPresent := t.database.blobs.Pin(attachment.SHA256)
+		if isPresent {
+			t.unpins = append(t.unpins, unpin)
+		}
+		if !isPresent || info.Length != attachment.Length {
+			missing = append(missing, attachment)
+		}
+	}
+	return missing
+}
