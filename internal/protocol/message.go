@@ -181,13 +181,11 @@ const (
 	CloseNotReady
 )
 
-// Close ends a session. As an error, it is the reason that the peer gave.
+// Close ends a session.
 type Close struct {
 	Code   CloseCode
 	Reason string
 }
-
-func (m *Close) Error() string { return "peer ended the session: " + m.Reason }
 
 // Checkpoint is a receiver's stored position in the feed of one source epoch. It is never
 // sent; it shares the encoding of messages.

@@ -1,0 +1,152 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/portmere/coppice/internal/protocol"
+)
+
+// ErrStalled tells that the peer sent nothing, not even a heartbeat, within the timeout.
+var ErrStalled = errors.New("connection stalled")
+
+const (
+	// A server sends heartbeats at the short interval until the client has caught up, so
+	// that the client can fail over quickly.
+	shortHeartbeatInterval = time.Second
+	longHeartbeatInterval  = 20 * time.Second
+	idleTimeout            = 50 * time.Second
+
+	// The peer must accept writeChunkBytes within writeTimeout.
+	writeChunkBytes = 256 << 10
+	writeTimeout    = 2 * time.Minute
+	closeTimeout    = time.Second
+)
+
+// connection reads and writes messages. One goroutine may read while any number write.
+type connection struct {
+	conn     net.Conn
+	engine   *Engine
+	compress bool
+
+	writeLock         chan struct{}
+	readTimeout       atomic.Int64
+	heartbeatInterval atomic.Int64
+	lastWrite         atomic.Int64 // Unix nanoseconds
+
+	bytesRead, bytesWritten atomic.Int64
+}
+
+func newConnection(engine *Engine, conn net.Conn, compress bool) *connection {
+	c := &connection{conn: conn, engine: engine, compress: compress, writeLock: make(chan struct{}, 1)}
+	c.setIdle()
+	return c
+}
+
+// setIdle selects the long timeout and heartbeat interval. It does not affect a pending read.
+func (c *connection) setIdle() {
+	c.readTimeout.Store(int64(idleTimeout))
+	c.heartbeatInterval.Store(int64(longHeartbeatInterval))
+}
+
+// Read implements io.Reader. The timeout counts only time spent waiting for the peer.
+func (c *connection) Read(buffer []byte) (int, error) {
+	timeout := time.Duration(c.readTimeout.Load())
+	deadline := time.Now().Add(timeout)
+	// A closed connection may refuse the deadline; Read then reports the actual cause.
+	_ = c.conn.SetReadDeadline(deadline)
+	count, err := c.conn.Read(buffer)
+	c.bytesRead.Add(int64(count))
+	if err != nil && !time.Now().Before(deadline) {
+		err = fmt.Errorf("%w: nothing received for %v", ErrStalled, timeout)
+	}
+	return count, err
+}
+
+func (c *connection) readMessage(ctx context.Context) (protocol.Message, error) {
+	header, err := protocol.ReadHeader(c)
+	if err != nil {
+		return nil, err
+	}
+	if size := header.MemoryBytes(); size > largeFrameBytes {
+		if err := c.engine.largeFrames.Acquire(ctx, size); err != nil {
+			return nil, err
+		}
+		defer c.engine.largeFrames.Release(size)
+	}
+	return c.engine.framer.ReadMessage(c, header)
+}
+
+// encodeFrame returns a pooled buffer, which writeFrame recycles.
+func (c *connection) encodeFrame(message protocol.Message) (*protocol.Buffer, error) {
+	// Attachments are mostly compressed already.
+	chunk, isChunk := message.(*protocol.Chunk)
+	compress := c.compress && (!isChunk || len(chunk.Bodies) > 0)
+	frame := c.engine.framer.GetBuffer()
+	var err error
+	frame.Data, err = c.engine.framer.AppendFrame(frame.Data, message, compress)
+	return frame, err
+}
+
+func (c *connection) writeFrame(frame *protocol.Buffer) error {
+	defer c.engine.framer.PutBuffer(frame)
+	c.writeLock <- struct{}{}
+	defer func() { <-c.writeLock }()
+	for chunk := range slices.Chunk(frame.Data, writeChunkBytes) {
+		now := time.Now()
+		c.lastWrite.Store(now.UnixNano())
+		_ = c.conn.SetWriteDeadline(now.Add(writeTimeout))
+		count, err := c.conn.Write(chunk)
+		c.bytesWritten.Add(int64(count))
+		if err != nil {
+			return fmt.Errorf("write sync frame: %w", err)
+		}
+	}
+	return nil
+}
+
+func (c *connection) writeMessage(message protocol.Message) error {
+	frame, err := c.encodeFrame(message)
+	if err != nil {
+		return err
+	}
+	return c.writeFrame(frame)
+}
+
+// sendHeartbeats runs until ctx ends or a write fails, which the reader then reports.
+func (c *connection) sendHeartbeats(ctx context.Context) {
+	timer := time.NewTimer(time.Duration(c.heartbeatInterval.Load()))
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		}
+		interval := time.Duration(c.heartbeatInterval.Load())
+		elapsed := time.Since(time.Unix(0, c.lastWrite.Load()))
+		if elapsed < 0 || elapsed >= interval {
+			if c.writeMessage(&protocol.Heartbeat{}) != nil {
+				return
+			}
+			elapsed = 0
+		}
+		timer.Reset(interval - elapsed)
+	}
+}
+
+// close sends reason, unless it is nil or the peer does not accept it within closeTimeout,
+// and closes the connection.
+func (c *connection) close(reason *protocol.Close) {
+	if reason != nil {
+		timer := time.AfterFunc(closeTimeout, func() { _ = c.conn.Close() })
+		defer timer.Stop()
+		_ = c.writeMessage(reason)
+	}
+	_ = c.conn.Close()
+}

@@ -1,0 +1,67 @@
+// Package replicate runs native sync sessions over a net.Conn.
+//
+// A session has two independent directions. In each, a sender offers pages of its feed, and a
+// receiver requests the states that it lacks, merges them, and stores a checkpoint. Both nodes
+// run the same sender and receiver; docs/protocol.md describes the exchange.
+package replicate
+
+import (
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/portmere/coppice/internal/protocol"
+)
+
+const (
+	// Frames above largeFrameBytes share largeFrameBudget across all sessions.
+	largeFrameBytes  = 2 << 20
+	largeFrameBudget = 4 * protocol.MaxMessageBytes
+
+	defaultReconcileThreshold = 8192
+)
+
+// Tuning overrides sizes that affect speed but never results. Tests lower them to reach
+// multi-page and reconciliation paths with few documents. A zero field selects the default.
+type Tuning struct {
+	// PageOffers is the number of feed entries in a page.
+	PageOffers int
+	// FrameBytes is the uncompressed size at which a frame of documents is sent.
+	FrameBytes int
+	// ReconcileThreshold is the document count from which range digests are exchanged.
+	ReconcileThreshold int
+}
+
+// Engine holds what the sessions of one node share.
+type Engine struct {
+	tuning      Tuning
+	framer      protocol.Framer
+	scheduler   *scheduler
+	largeFrames *semaphore.Weighted
+
+	mutex  sync.Mutex
+	leases map[leaseKey]*lease
+}
+
+// NewEngine returns an engine that runs at most one unit of sync work per processor.
+func NewEngine(tuning Tuning) *Engine {
+	if tuning.PageOffers <= 0 || tuning.PageOffers > protocol.MaxPageOffers {
+		tuning.PageOffers = protocol.MaxPageOffers
+	}
+	if tuning.FrameBytes <= 0 {
+		tuning.FrameBytes = 256 << 10
+	}
+	if tuning.ReconcileThreshold <= 0 {
+		tuning.ReconcileThreshold = defaultReconcileThreshold
+	}
+	return &Engine{
+		tuning:      tuning,
+		scheduler:   &scheduler{freeSlots: runtime.GOMAXPROCS(0)},
+		largeFrames: semaphore.NewWeighted(largeFrameBudget),
+		leases:      make(map[leaseKey]*lease),
+	}
+}
+
+// QueueDepth returns the number of units of sync work that wait for a processor.
+func (e *Engine) QueueDepth() int { return e.scheduler.countWaiters() }

@@ -1,0 +1,250 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/portmere/coppice/internal/store"
+)
+
+// ErrIncomplete tells that a sync moved all that it could, but has not caught up.
+var ErrIncomplete = errors.New("sync is incomplete")
+
+var errMissingChannels = errors.New("the server does not hold every requested channel")
+
+const (
+	// With another server to turn to, silence is noticed early. The timeout doubles each time
+	// it expires, so that a slow link or an overloaded server is still usable.
+	failoverTimeout = 3 * time.Second
+	singleTimeout   = 12 * time.Second
+
+	minBackoff = 200 * time.Millisecond
+
+	// A one-shot sync gives up after maxFailedRounds passes over its servers without progress.
+	maxFailedRounds = 4
+	maxRounds       = 1000
+	// progressBytes is the traffic from which an interrupted session counts as progress.
+	progressBytes = 64 << 10
+
+	// A server that lacks some channels is used this long before the others are tried again.
+	fallbackDuration = 5 * time.Minute
+)
+
+// Server is one candidate of a Client.
+type Server struct {
+	// Name appears in errors and must hold no secret.
+	Name string
+	Dial func(ctx context.Context) (net.Conn, error)
+}
+
+// Client runs sessions against the first of its servers that works. It is not safe for
+// concurrent use.
+type Client struct {
+	Engine  *Engine
+	Servers []Server
+	// Prepare returns the options of the next session. An error is final.
+	Prepare func(server Server) (ClientOptions, error)
+	// MaxBackoff bounds the delay between passes over the servers.
+	MaxBackoff time.Duration
+	// Random provides the jitter.
+	Random *rand.Rand
+	// OnFailure, if set, reports each failed session.
+	OnFailure func(error)
+	// OnRoundEnd, if set, reports that every server was tried and none was complete. It tells
+	// whether one of them delivered the channels that it holds.
+	OnRoundEnd func(partial bool)
+
+	timeoutCount int
+}
+
+// RunOnce returns when both directions are durable. It resumes interrupted sessions.
+func (c *Client) RunOnce(ctx context.Context) (Result, error) {
+	startTime := time.Now()
+	var total Result
+	for round, failedRounds := 0, 0; ; round++ {
+		var failures []error
+		var partial *Result
+		progressed, retryable := false, false
+		for _, server := range c.Servers {
+			options, err := c.Prepare(server)
+			if err != nil {
+				return total, err
+			}
+			result, err := c.runSession(ctx, server, options)
+			total = accumulate(total, result, startTime)
+			switch {
+			case ctx.Err() != nil:
+				return total, context.Cause(ctx)
+			case err == nil && len(result.MissingChannels) == 0:
+				return total, checkComplete(total)
+			case err == nil:
+				partial = new(total)
+			default:
+				failures = append(failures, err)
+				retryable = retryable || !IsRefusal(err)
+				progressed = progressed || hasProgressed(result, err)
+			}
+		}
+		c.reportRoundEnd(partial != nil)
+		if failedRounds++; progressed {
+			failedRounds = 0
+		}
+		if partial != nil && !progressed {
+			return *partial, errors.Join(append(failures, checkComplete(*partial))...)
+		}
+		if !retryable || failedRounds >= maxFailedRounds || round >= maxRounds {
+			return total, errors.Join(failures...)
+		}
+		if err := c.backOff(ctx, failedRounds); err != nil {
+			return total, err
+		}
+	}
+}
+
+// RunContinuously returns only when ctx ends or Prepare fails.
+func (c *Client) RunContinuously(ctx context.Context) error {
+	for failedRounds := 0; ; failedRounds++ {
+		var fallback *Server
+		for i, server := range c.Servers {
+			options, err := c.Prepare(server)
+			if err != nil {
+				return err
+			}
+			result, err := c.runUntilIncomplete(ctx, server, options)
+			switch {
+			case ctx.Err() != nil:
+				return context.Cause(ctx)
+			case errors.Is(err, errMissingChannels):
+				if fallback == nil {
+					fallback = &c.Servers[i]
+				}
+			case result.Pull.Settled && result.Push.Settled || hasProgressed(result, err):
+				failedRounds = 0
+			}
+		}
+		c.reportRoundEnd(fallback != nil)
+		if fallback != nil {
+			options, err := c.Prepare(*fallback)
+			if err != nil {
+				return err
+			}
+			fallbackContext, cancel := context.WithTimeout(ctx, fallbackDuration)
+			_, _ = c.runSession(fallbackContext, *fallback, options)
+			cancel()
+		}
+		if err := c.backOff(ctx, failedRounds); err != nil {
+			return err
+		}
+	}
+}
+
+// runUntilIncomplete ends a session that has settled with channels missing, if there are other
+// servers to try.
+func (c *Client) runUntilIncomplete(ctx context.Context, server Server, options ClientOptions) (Result, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	onProgress := options.OnProgress
+	options.OnProgress = func(p Progress) {
+		if onProgress != nil {
+			onProgress(p)
+		}
+		if p.Pull.Settled && p.Push.Settled && len(p.MissingChannels) > 0 {
+			if len(c.Servers) > 1 {
+				cancel(errMissingChannels)
+			} else {
+				c.reportRoundEnd(true)
+			}
+		}
+	}
+	return c.runSession(ctx, server, options)
+}
+
+func (c *Client) runSession(ctx context.Context, server Server, options ClientOptions) (result Result, err error) {
+	timeout := singleTimeout
+	if len(c.Servers) > 1 {
+		timeout = failoverTimeout
+	}
+	options.StallTimeout = min(timeout<<min(c.timeoutCount, 5), idleTimeout)
+	dialContext, cancel := context.WithTimeout(ctx, options.StallTimeout)
+	conn, err := server.Dial(dialContext)
+	timedOut := err != nil && dialContext.Err() != nil
+	cancel()
+	if err == nil {
+		result, err = c.Engine.RunClient(ctx, conn, options)
+	}
+	if result.Pull.Settled && result.Push.Settled {
+		c.timeoutCount = 0
+	} else if timedOut || errors.Is(err, ErrStalled) {
+		c.timeoutCount++
+	}
+	if err != nil {
+		err = fmt.Errorf("sync with %s: %w", server.Name, err)
+		if c.OnFailure != nil && ctx.Err() == nil {
+			c.OnFailure(err)
+		}
+	}
+	return result, err
+}
+
+func (c *Client) reportRoundEnd(partial bool) {
+	if c.OnRoundEnd != nil {
+		c.OnRoundEnd(partial)
+	}
+}
+
+func (c *Client) backOff(ctx context.Context, failedRounds int) error {
+	limit := min(minBackoff<<min(failedRounds, 16), c.MaxBackoff)
+	select {
+	case <-time.After(limit/4 + time.Duration(c.Random.Int64N(int64(limit-limit/4)))):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// IsRefusal tells whether a server rejected the request itself, so that repeating it is futile.
+func IsRefusal(err error) bool {
+	var status *StatusError
+	return errors.As(err, &status) && status.StatusCode < http.StatusInternalServerError &&
+		status.StatusCode != http.StatusTooManyRequests && status.StatusCode != http.StatusRequestTimeout
+}
+
+// hasProgressed tells whether a session was cut off while it was moving data.
+func hasProgressed(result Result, err error) bool {
+	var reason *peerCloseError
+	if errors.As(err, &reason) || errors.Is(err, store.ErrDiskFull) {
+		return false
+	}
+	return result.Pull.Changed > 0 || result.BytesReceived+result.BytesSent >= progressBytes
+}
+
+// accumulate returns the state of the latest session with the counts of all sessions.
+func accumulate(total, latest Result, startTime time.Time) Result {
+	latest.Pull.Total, latest.Pull.Done = latest.Pull.Total+total.Pull.Done, latest.Pull.Done+total.Pull.Done
+	latest.Push.Total, latest.Push.Done = latest.Push.Total+total.Push.Done, latest.Push.Done+total.Push.Done
+	latest.Pull.Changed += total.Pull.Changed
+	latest.BytesReceived += total.BytesReceived
+	latest.BytesSent += total.BytesSent
+	elapsed := time.Since(startTime).Seconds()
+	latest.Seconds, latest.FeedSeconds = elapsed, elapsed-latest.Seconds+latest.FeedSeconds
+	return latest
+}
+
+func checkComplete(result Result) error {
+	if len(result.MissingChannels) > 0 {
+		return fmt.Errorf("%w: no server holds and grants channels %q", ErrIncomplete, result.MissingChannels)
+	}
+	for _, direction := range []Direction{result.Push, result.Pull} {
+		if len(direction.SetAside) > 0 {
+			first := direction.SetAside[0]
+			return fmt.Errorf("%w: %d documents are set aside, such as %q: %s",
+				ErrIncomplete, result.Push.SetAsideCount+result.Pull.SetAsideCount, first.ID, first.Reason)
+		}
+	}
+	return nil
+}

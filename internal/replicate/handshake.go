@@ -1,0 +1,145 @@
+package replicate
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// RunClient runs the opening side of a session and closes conn. A one-shot session returns nil
+// once both directions are settled, which Result.CaughtUp distinguishes from complete success.
+// A continuous session returns only with an error.
+func (e *Engine) RunClient(ctx context.Context, conn net.Conn, options ClientOptions) (Result, error) {
+	s := newSession(e, conn, options)
+	s.isClient = true
+	if options.StallTimeout > 0 {
+		s.connection.readTimeout.Store(int64(options.StallTimeout))
+	}
+	s.local.Sends, s.local.Receives = options.Push, options.Pull
+	s.local.Continuous, s.local.Peer = options.Continuous, options.Peer
+	s.local.Subscribed = options.Linked && options.PullChannels != nil
+	s.local.RequestedChannels = normalizeChannels(options.PullChannels)
+	s.local.SentChannels = restrictChannels(normalizeChannels(options.PushChannels), options.Handle.Access())
+	return s.run(ctx)
+}
+
+// RunServer runs the accepting side of a session and closes conn. It returns nil when the
+// client ends the session normally.
+func (e *Engine) RunServer(ctx context.Context, conn net.Conn, options Options) (Result, error) {
+	s := newSession(e, conn, ClientOptions{Options: options})
+	s.connection.heartbeatInterval.Store(int64(shortHeartbeatInterval))
+	return s.run(ctx)
+}
+
+func buildHello(options *Options) *protocol.Hello {
+	database, access := options.Handle.Database(), options.Handle.Access()
+	hello := &protocol.Hello{Name: options.Name, Role: options.Role, ReplicaID: options.ReplicaID}
+	epochs := database.Epochs()
+	for _, epoch := range epochs[max(0, len(epochs)-protocol.MaxEpochs):] {
+		hello.Epochs = append(hello.Epochs, protocol.Epoch(epoch))
+	}
+	info := database.Info()
+	hello.DocumentCount = info.DocumentCount + info.DeletedCount
+	if subscription := database.Subscription(); subscription != nil {
+		hello.HeldChannels = restrictChannels(normalizeChannels(subscription), access)
+	}
+	return hello
+}
+
+// acceptHello validates the peer's Hello and, on a server, answers it.
+func (s *session) acceptHello(message protocol.Message) error {
+	if reason, ok := message.(*protocol.Close); ok {
+		return (*peerCloseError)(reason)
+	}
+	peer, ok := message.(*protocol.Hello)
+	if !ok || len(peer.Epochs) == 0 || getCurrentEpoch(peer) == 0 {
+		return fmt.Errorf("%w: the first message must be a Hello with an epoch", protocol.ErrMalformed)
+	}
+	if getCurrentEpoch(peer) == getCurrentEpoch(s.local) {
+		return fmt.Errorf("database %q cannot sync with itself", s.database.Name())
+	}
+	peer.RequestedChannels = normalizeChannels(peer.RequestedChannels)
+	peer.SentChannels = normalizeChannels(peer.SentChannels)
+	peer.HeldChannels = normalizeChannels(peer.HeldChannels)
+	// Only a node with full access is treated as a hub.
+	peer.Peer = peer.Peer && hasFullAccess(s.options.Handle.Access())
+	if s.options.OnHello != nil {
+		if err := s.options.OnHello(peer); err != nil {
+			return err
+		}
+	}
+	s.peer = peer
+	if !s.isClient {
+		if err := s.answerHello(); err != nil {
+			return err
+		}
+	}
+	s.updateProgress(func(p *Progress) {
+		p.Pull.Settled, p.Push.Settled = !s.local.Receives, !s.local.Sends
+		if s.isClient && s.local.Receives {
+			p.MissingChannels = findMissingChannels(s.local.RequestedChannels, peer)
+		}
+	})
+	return nil
+}
+
+func (s *session) answerHello() error {
+	local, peer := s.local, s.peer
+	local.Sends, local.Receives = peer.Receives, peer.Sends
+	local.Continuous, local.Peer = peer.Continuous, peer.Peer
+	local.SentChannels = restrictChannels(peer.RequestedChannels, s.options.Handle.Access())
+	var err error
+	if local.RolledBack, err = s.detectRollback(); err != nil {
+		return err
+	}
+	return s.connection.writeMessage(local)
+}
+
+func getCurrentEpoch(hello *protocol.Hello) uint64 { return hello.Epochs[len(hello.Epochs)-1].ID }
+
+func hasFullAccess(access store.Access) bool { return access.ReadAll && access.WriteAll }
+
+// normalizeChannels returns a sorted copy without duplicates or the empty name. It keeps nil.
+func normalizeChannels(channels []string) []string {
+	channels = slices.DeleteFunc(slices.Clone(channels), func(channel string) bool { return channel == "" })
+	slices.Sort(channels)
+	return slices.Compact(channels)
+}
+
+// restrictChannels returns the normalized channels that access may read. A checkpoint is kept
+// per returned channel, so a later grant backfills instead of being skipped.
+func restrictChannels(channels []string, access store.Access) []string {
+	if access.ReadAll {
+		return channels
+	}
+	readable := normalizeChannels(append([]string{}, access.Read...))
+	return slices.DeleteFunc(readable, func(channel string) bool { return !includesChannel(channels, channel) })
+}
+
+// includesChannel tests a normalized list, in which nil stands for every channel.
+func includesChannel(channels []string, channel string) bool {
+	_, found := slices.BinarySearch(channels, channel)
+	return found || channels == nil
+}
+
+// findMissingChannels returns the requested channels for which the server cannot vouch.
+// A request for everything means everything that the credential may read.
+func findMissingChannels(requested []string, server *protocol.Hello) []string {
+	if requested == nil {
+		requested = server.SentChannels
+	}
+	if requested == nil && server.HeldChannels != nil {
+		return []string{AllChannels}
+	}
+	var missing []string
+	for _, channel := range requested {
+		if !includesChannel(server.SentChannels, channel) || !includesChannel(server.HeldChannels, channel) {
+			missing = append(missing, channel)
+		}
+	}
+	return missing
+}

@@ -1,0 +1,117 @@
+package replicate
+
+import (
+	"time"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// Options configures either side of a session. The callbacks are optional, run on the
+// session's goroutines, and must not call into the session.
+type Options struct {
+	// Handle bounds what the peer may read and write.
+	Handle *store.Handle
+	// Name and Role describe this node to the peer.
+	Name, Role string
+	// ReplicaID lets the peer detect that this database was rolled back; 0 disables that.
+	ReplicaID uint64
+	// Uncompressed saves processor time on a connection inside one process.
+	Uncompressed bool
+
+	// OnHello runs before anything is merged. An error refuses the session; see RefusalError.
+	OnHello func(peer *protocol.Hello) error
+	// OnAcknowledgement reports what is durable on the peer.
+	OnAcknowledgement func(*protocol.Acknowledgement)
+	// OnProgress reports every change of progress. Calls are serialized.
+	OnProgress func(Progress)
+	// IsReplicated tells whether a second node durably holds the document as of sequence,
+	// which permits the peer to drop it.
+	IsReplicated func(documentID string, sequence uint64) bool
+}
+
+// ClientOptions configures the side that opened the connection.
+type ClientOptions struct {
+	Options
+	Push, Pull, Continuous bool
+	// PushChannels and PullChannels filter a direction; nil selects everything.
+	PushChannels, PullChannels []string
+	// Linked tells that the server is a configured upstream or peer of the database, whose
+	// subscription must equal PullChannels. Only such a server can make this node drop documents.
+	Linked bool
+	// Peer tells that the server is another hub.
+	Peer bool
+	// UploadedSequence is the sequence number up to which an upstream has acknowledged the
+	// feed. A linked session sends later local edits without waiting for a round trip.
+	UploadedSequence uint64
+	// StallTimeout bounds silence from the server until the session has caught up.
+	// Zero selects the long timeout of an idle session.
+	StallTimeout time.Duration
+}
+
+// SetAside names a document that was offered but not merged.
+type SetAside struct {
+	ID     string `json:"id"`
+	Reason string `json:"reason"`
+}
+
+// Direction is the progress of one direction of a session.
+type Direction struct {
+	// Total counts the documents requested so far, and Done those that were answered.
+	Total int64 `json:"total"`
+	Done  int64 `json:"done"`
+	// Changed counts the documents whose state changed. Only the receiving side knows it.
+	Changed int64 `json:"changed"`
+	// Settled tells that the direction has reached the end of the feed, durably.
+	Settled bool `json:"settled"`
+	// SetAside lists some of the SetAsideCount documents that the receiver has not merged.
+	SetAside      []SetAside `json:"set_aside"`
+	SetAsideCount int        `json:"set_aside_count"`
+}
+
+// Progress is the state of a session. Pull is what this node receives, on either side.
+type Progress struct {
+	Pull Direction `json:"pull"`
+	Push Direction `json:"push"`
+	// MissingChannels lists the requested channels that the server does not hold completely
+	// or does not let this node read. AllChannels stands for a request for everything.
+	MissingChannels []string `json:"missing_channels"`
+	BytesReceived   int64    `json:"bytes_received"`
+	BytesSent       int64    `json:"bytes_sent"`
+	// CaughtUp tells that both directions are settled, with nothing set aside or missing.
+	CaughtUp bool `json:"caught_up"`
+}
+
+// AllChannels appears in Progress.MissingChannels.
+const AllChannels = "*"
+
+// Percent estimates completion. It is 100 exactly when the session has caught up.
+func (p Progress) Percent() int {
+	if p.CaughtUp {
+		return 100
+	}
+	return int(99 * (p.Pull.Done + p.Push.Done) / max(1, p.Pull.Total+p.Push.Total))
+}
+
+// Result describes a session that has ended or caught up.
+type Result struct {
+	Progress
+	// Peer is the name that the other node gave.
+	Peer    string  `json:"peer"`
+	Seconds float64 `json:"seconds"`
+	// FeedSeconds is the time until both feeds were exchanged durably, apart from documents
+	// that still waited for attachments.
+	FeedSeconds float64 `json:"feed_seconds"`
+}
+
+// Duration returns Seconds as a duration.
+func (r Result) Duration() time.Duration { return time.Duration(r.Seconds * float64(time.Second)) }
+
+// ConvertSetAside converts the wire form of the list.
+func ConvertSetAside(entries []protocol.SetAside) []SetAside {
+	var converted []SetAside
+	for _, entry := range entries {
+		converted = append(converted, SetAside(entry))
+	}
+	return converted
+}

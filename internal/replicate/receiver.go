@@ -1,0 +1,288 @@
+package replicate
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const (
+	// maxSetAside bounds the memory of a session whose documents are all refused.
+	maxSetAside = 1 << 17
+	// maxKnownDigests bounds session.peerDigests.
+	maxKnownDigests = 1 << 15
+)
+
+// receiver requests what the peer offers, merges it, and keeps the checkpoint.
+type receiver struct {
+	*session
+	checkpoint *checkpoint
+	cursors    []store.Cursor
+	lease      *lease
+	// fromUpstream tells that the peer may answer rechecks and confirm removals.
+	fromUpstream bool
+	// trustsRemovals is false if the peer lacks a subscribed channel, into which a document
+	// that it reports as removed may have moved.
+	trustsRemovals bool
+	recordsDigests bool
+
+	// requests holds the unanswered requests in the order of their replies.
+	requests          []*pendingRequest
+	receivedPageCount uint64
+	// position describes the last page that is merged together with all before it.
+	position protocol.Acknowledgement
+	// feedComplete tells that the page at position reached the end of the peer's feed.
+	feedComplete, feedAcknowledged bool
+	// sent is the last acknowledgement, and dirty tells that the checkpoint changed since.
+	sent  protocol.Acknowledgement
+	dirty bool
+
+	retries
+	downloads
+}
+
+type pendingRequest struct {
+	// page is nil for a request by ID. Its offers are released.
+	page *protocol.Offers
+	// ids lists the documents that are not answered yet.
+	ids []string
+}
+
+func newReceiver(s *session) *receiver { return &receiver{session: s} }
+
+func (r *receiver) run(ctx context.Context) error {
+	if err := r.waitUntilEstablished(ctx); err != nil {
+		return err
+	}
+	defer r.releaseDownloads()
+	if r.local.Receives && r.local.Peer {
+		key := leaseKey{r.database, getCurrentEpoch(r.peer)}
+		if err := r.waitForLease(ctx, key); err != nil {
+			return err
+		}
+		defer r.engine.releaseLease(key)
+	}
+	if r.local.Receives {
+		if err := r.subscribe(ctx); err != nil {
+			return err
+		}
+	}
+	for {
+		if err := r.waitForEvent(ctx); err != nil {
+			return err
+		}
+		if err := r.advance(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForLease also ends when the peer does: before Subscribe it sends the receiver nothing.
+func (r *receiver) waitForLease(ctx context.Context, key leaseKey) (err error) {
+	r.lease, err = r.engine.acquireLease(ctx, key, r.receiverMailbox, func() {
+		r.updateProgress(func(p *Progress) { p.Pull.Settled = true })
+		signal(r.senderWake)
+	})
+	return err
+}
+
+func (r *receiver) subscribe(ctx context.Context) (err error) {
+	if r.checkpoint, err = r.loadCheckpoint(); err != nil {
+		return err
+	}
+	r.fromUpstream = r.options.Linked || r.local.Peer
+	r.trustsRemovals = len(r.getProgress().MissingChannels) == 0
+	r.cursors = buildCursors(r.peer.SentChannels, r.checkpoint.positions)
+	message := new(protocol.Subscribe)
+	for _, cursor := range r.cursors {
+		message.Cursors = append(message.Cursors, protocol.Cursor(cursor))
+	}
+	if !hasPosition(r.cursors) {
+		if message.Buckets, err = r.buildReceiverBuckets(ctx); err != nil {
+			return err
+		}
+		if r.recordsDigests = r.isClient && r.local.Sends && !r.local.Peer && r.local.DocumentCount > 0; r.recordsDigests {
+			r.peerDigests = make(map[string]uint64)
+		}
+	}
+	if err := post(r.outbox, message); err != nil {
+		return err
+	}
+	r.startRetryRound()
+	return r.advance(ctx)
+}
+
+func (r *receiver) waitForEvent(ctx context.Context) error {
+	select {
+	case message, open := <-r.receiverMailbox:
+		if !open {
+			return r.peerEnd
+		}
+		return r.handleMessage(ctx, message)
+	case <-r.receiverWake:
+		r.retrySoon()
+	case <-r.retryTimer:
+		r.startRetryRound()
+	case <-r.busyTimer:
+		r.busyTimer = nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+func (r *receiver) handleMessage(ctx context.Context, message protocol.Message) error {
+	switch m := message.(type) {
+	case *protocol.Offers:
+		return r.handleOffers(ctx, m)
+	case *protocol.Documents:
+		return r.handleDocuments(ctx, m)
+	case *protocol.Chunk:
+		return r.handleChunk(m)
+	}
+	return newUnexpectedError(message)
+}
+
+func (r *receiver) compareOffers(ctx context.Context, offers []store.Offer) (holdings []store.Holding, err error) {
+	if len(offers) == 0 {
+		return nil, nil
+	}
+	err = r.schedule(ctx, func() error {
+		holdings, err = r.options.Handle.CompareOffers(offers)
+		return err
+	})
+	return holdings, err
+}
+
+func (r *receiver) handleOffers(ctx context.Context, page *protocol.Offers) error {
+	if r.receivedPageCount++; r.receivedPageCount-r.sent.PageCount > pageWindow {
+		return errWindow
+	}
+	offers := make([]store.Offer, len(page.Offers))
+	for i, offer := range page.Offers {
+		offers[i] = store.Offer{ID: offer.ID, Digest: revtree.Digest(offer.Digest)}
+		if r.recordsDigests && len(r.peerDigests) < maxKnownDigests {
+			r.peerDigests[offer.ID] = offer.Digest
+		}
+	}
+	holdings, err := r.compareOffers(ctx, offers)
+	if err != nil {
+		return err
+	}
+	page.Offers = nil
+	request, message := &pendingRequest{page: page}, &protocol.Request{ForPage: true}
+	for i, holding := range holdings {
+		if holding.Equal || holding.Dropped && offers[i].Digest == 0 {
+			r.clearSetAside(offers[i].ID)
+			continue
+		}
+		request.ids = append(request.ids, offers[i].ID)
+		message.Items = append(message.Items, protocol.RequestItem{Index: uint64(i), Basis: holding.Basis})
+	}
+	return r.sendRequest(request, message)
+}
+
+func (r *receiver) sendRequest(request *pendingRequest, message *protocol.Request) error {
+	r.requests = append(r.requests, request)
+	if len(request.ids) > 0 {
+		r.updateProgress(func(p *Progress) { p.Pull.Total += int64(len(request.ids)) })
+	}
+	return post(r.outbox, message)
+}
+
+// advance does whatever the last event made possible.
+func (r *receiver) advance(ctx context.Context) error {
+	if r.checkpoint == nil {
+		return nil
+	}
+	r.completeRequests()
+	if err := r.startFetches(); err != nil {
+		return err
+	}
+	if err := r.requestRetries(ctx); err != nil {
+		return err
+	}
+	if len(r.checkpoint.setAside) > maxSetAside {
+		return fmt.Errorf("%w: more than %d documents are set aside", store.ErrLimitExceeded, maxSetAside)
+	}
+	return r.acknowledge()
+}
+
+// completeRequests moves the checkpoint past the leading pages that are fully answered.
+func (r *receiver) completeRequests() {
+	for len(r.requests) > 0 && len(r.requests[0].ids) == 0 {
+		page := r.requests[0].page
+		r.requests[0], r.requests = nil, r.requests[1:]
+		if page == nil {
+			r.retryRequestCount--
+			continue
+		}
+		advanceCursors(r.cursors, page.Through)
+		for _, cursor := range r.cursors {
+			r.checkpoint.positions[cursor.Channel] = cursor.After
+		}
+		r.checkpoint.horizon = max(r.checkpoint.horizon, page.Horizon)
+		r.position.PageCount++
+		r.position.Through, r.feedComplete = page.Through, page.Complete
+	}
+	if r.feedComplete && !isClosed(r.feedPulled) {
+		r.recordsDigests = false
+		close(r.feedPulled)
+		signal(r.senderWake)
+	}
+}
+
+// acknowledge stores the checkpoint and reports it, if a page was completed or the direction
+// has settled. It withholds the acknowledgement, and so further offers, while downloads pile up.
+func (r *receiver) acknowledge() error {
+	settled := r.feedComplete && len(r.requests) == 0 && len(r.downloadsByID) == 0 && !r.hasQueuedRetries()
+	if settled {
+		r.scheduleRetryRound()
+	}
+	newlySettled := settled && (r.dirty || !r.sent.Settled)
+	if r.position.PageCount == r.sent.PageCount && !newlySettled || len(r.downloadsByID) > maxQueuedDownloads {
+		return nil
+	}
+	if err := r.saveCheckpoint(r.checkpoint); err != nil {
+		return err
+	}
+	if r.feedComplete && !r.feedAcknowledged {
+		r.feedAcknowledged = true
+		r.recordFeedEnd()
+	}
+	message := r.position
+	message.Settled = settled
+	message.SetAside = r.checkpoint.listSetAside(protocol.MaxReportedSetAside)
+	message.SetAsideCount = uint64(len(r.checkpoint.setAside))
+	r.sent, r.dirty = message, false
+	// The acknowledgement is queued first, because a settled pull lets the sender end the session.
+	if err := post(r.outbox, &message); err != nil {
+		return err
+	}
+	r.updateProgress(func(p *Progress) {
+		p.Pull.Settled = settled
+		p.Pull.SetAside, p.Pull.SetAsideCount = ConvertSetAside(message.SetAside), len(r.checkpoint.setAside)
+	})
+	if settled && r.lease != nil {
+		r.lease.markCaughtUp()
+	}
+	signal(r.senderWake)
+	return nil
+}
+
+func (r *receiver) setAside(id, reason string) {
+	const maxReasonBytes = 512
+	if reason = reason[:min(len(reason), maxReasonBytes)]; r.checkpoint.setAside[id] != reason {
+		r.checkpoint.setAside[id], r.dirty = reason, true
+	}
+}
+
+func (r *receiver) clearSetAside(id string) {
+	if _, found := r.checkpoint.setAside[id]; found {
+		delete(r.checkpoint.setAside, id)
+		r.dirty = true
+	}
+}

@@ -1,0 +1,201 @@
+package replicate
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const (
+	// pageWindow bounds the pages that are offered but not acknowledged.
+	pageWindow = 8
+	// requestWindow bounds the requests by ID, and fetchWindow the fetches, that are unanswered.
+	requestWindow = 4
+	fetchWindow   = 8
+
+	// In a continuous session, a page without offers is delayed by this much, so that a stream
+	// of pulled changes does not cost a checkpoint write for each change.
+	emptyPageDelay = time.Second
+)
+
+// sender offers the local feed and answers requests and fetches.
+type sender struct {
+	*session
+	// cursors is nil until the peer subscribes.
+	cursors []store.Cursor
+	watcher *store.Watcher
+	// scanNeeded tells that the feed may hold entries after cursors.
+	scanNeeded bool
+	// awaitsPull postpones offers until the peer's offers have shown what it holds.
+	awaitsPull bool
+	// peerBuckets is replaced by filter before the first page.
+	peerBuckets []uint64
+	filter      *bucketFilter
+	// knownDigests holds states that the peer offered in this session.
+	knownDigests map[string]uint64
+
+	unansweredPages   [][]store.Entry
+	sentPageCount     uint64
+	lastOfferingPage  uint64 // the number of the last page that had offers
+	firstCompletePage uint64 // the number of the first page that reached the end of the feed
+	acknowledgement   protocol.Acknowledgement
+	repliedSinceOffer bool
+	delayedPage       *protocol.Offers
+	delayTimer        <-chan time.Time
+
+	requests [][]store.TransferRequest
+	fetches  []*protocol.Fetch
+	// attachment is the open file of fetches[0], if any.
+	attachment io.ReadSeekCloser
+
+	// closing is set once a client has seen both directions settled.
+	closing bool
+}
+
+func newSender(s *session) *sender { return &sender{session: s} }
+
+func (s *sender) run(ctx context.Context) error {
+	defer s.releaseResources()
+	if s.isClient {
+		if err := s.connection.writeMessage(s.local); err != nil {
+			return err
+		}
+		if err := s.sendOfflineEdits(ctx); err != nil {
+			return err
+		}
+	}
+	if err := s.waitUntilEstablished(ctx); err != nil {
+		return err
+	}
+	for {
+		if err := s.runStep(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *sender) releaseResources() {
+	if s.watcher != nil {
+		s.watcher.Close()
+	}
+	s.closeAttachment()
+}
+
+// runStep does one unit of work. Control messages go before documents, and documents before
+// attachments.
+func (s *sender) runStep(ctx context.Context) error {
+	select {
+	case message := <-s.outbox:
+		return s.connection.writeMessage(message)
+	case message := <-s.senderMailbox:
+		return s.handleMessage(message)
+	case <-s.getChanges():
+		s.scanNeeded = true
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	default:
+	}
+	if s.awaitsPull && isClosed(s.feedPulled) {
+		s.awaitsPull, s.knownDigests = false, s.peerDigests
+	}
+	switch {
+	case s.canOffer():
+		return s.offerPage(ctx)
+	case len(s.requests) > 0:
+		return s.sendDocuments(ctx)
+	case len(s.fetches) > 0:
+		return s.sendChunk(ctx)
+	}
+	if advanced, err := s.advanceClient(); advanced || err != nil {
+		return err
+	}
+	select {
+	case message := <-s.outbox:
+		return s.connection.writeMessage(message)
+	case message := <-s.senderMailbox:
+		return s.handleMessage(message)
+	case <-s.getChanges():
+		s.scanNeeded = true
+	case <-s.delayTimer:
+		return s.sendDelayedPage()
+	case <-s.senderWake:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+func (s *sender) getChanges() <-chan struct{} {
+	if s.watcher == nil {
+		return nil
+	}
+	return s.watcher.C
+}
+
+// advanceClient runs when the sender has nothing to do. Once both directions are settled, a
+// continuous client goes idle. A one-shot client scans once more, to move the server's
+// checkpoint past what it pulled, and waits for an acknowledgement only if that scan had offers.
+func (s *sender) advanceClient() (advanced bool, err error) {
+	if !s.isClient {
+		return false, nil
+	}
+	if s.closing {
+		acknowledged := s.lastOfferingPage <= s.acknowledgement.PageCount && s.acknowledgement.Settled
+		if !s.local.Continuous && (!s.local.Sends || acknowledged && !s.scanNeeded) {
+			s.updateProgress(func(p *Progress) { p.Pull.Settled, p.Push.Settled = true, true })
+			return true, errFinished
+		}
+		return false, nil
+	}
+	// A hub may receive through its own session, and never subscribe to this one.
+	if progress := s.getProgress(); !progress.Pull.Settled || !progress.Push.Settled && !s.local.Peer {
+		return false, nil
+	}
+	if len(s.outbox) > 0 {
+		return true, nil
+	}
+	s.closing = true
+	if s.local.Continuous {
+		return true, s.connection.writeMessage(&protocol.Heartbeat{Idle: true})
+	}
+	s.scanNeeded = s.local.Sends && s.local.Receives
+	return true, nil
+}
+
+func (s *sender) handleMessage(message protocol.Message) error {
+	switch m := message.(type) {
+	case *protocol.Subscribe:
+		return s.handleSubscribe(m)
+	case *protocol.Request:
+		return s.handleRequest(m)
+	case *protocol.Acknowledgement:
+		return s.handleAcknowledgement(m)
+	case *protocol.Fetch:
+		if len(s.fetches) >= fetchWindow {
+			return errWindow
+		}
+		s.fetches = append(s.fetches, m)
+		return nil
+	}
+	return newUnexpectedError(message)
+}
+
+func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
+	if m.PageCount < s.acknowledgement.PageCount || m.PageCount > s.sentPageCount-uint64(len(s.unansweredPages)) {
+		return newUnexpectedError(m)
+	}
+	if s.acknowledgement.PageCount < s.firstCompletePage && s.firstCompletePage <= m.PageCount {
+		s.recordFeedEnd()
+	}
+	s.acknowledgement = *m
+	s.updateProgress(func(p *Progress) {
+		p.Push.Settled = m.Settled && m.PageCount >= s.lastOfferingPage
+		p.Push.SetAside, p.Push.SetAsideCount = ConvertSetAside(m.SetAside), int(min(m.SetAsideCount, maxSetAside))
+	})
+	// What the peer now holds may allow this node to drop documents.
+	signal(s.receiverWake)
+	return nil
+}

@@ -1,0 +1,286 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const (
+	// mailboxCapacity exceeds what a peer that respects the windows can have in flight.
+	mailboxCapacity = 64
+
+	// A session is scheduled by its start time until it has moved or waited this much. After
+	// that each unit of work queues anew, so large transfers yield to small ones.
+	priorityBytes    = 4 << 20
+	priorityDuration = time.Minute
+)
+
+var (
+	errFinished = errors.New("session finished")
+	errWindow   = fmt.Errorf("%w: the peer exceeded its window", protocol.ErrMalformed)
+)
+
+// session runs four goroutines: a reader, the receiver, the sender, which also writes the
+// receiver's messages, and heartbeats. The reader waits only for the receiver, and the
+// receiver never waits for the network, so two nodes cannot block each other's writes.
+type session struct {
+	engine     *Engine
+	connection *connection
+	database   *store.Database
+	options    ClientOptions
+	isClient   bool
+	startTime  time.Time
+
+	// local and peer are immutable once established is closed.
+	local, peer *protocol.Hello
+	established chan struct{}
+
+	receiverMailbox chan protocol.Message // closed by the reader when the peer has ended
+	senderMailbox   chan protocol.Message
+	outbox          chan protocol.Message // from the receiver to the peer
+	senderWake      chan struct{}
+	receiverWake    chan struct{}
+	peerEnd         error // written before receiverMailbox is closed
+
+	// offeredThrough bounds what the peer may acknowledge.
+	offeredThrough atomic.Uint64
+	// feedPulled is closed once the peer's feed has been merged to its end. From then on
+	// peerDigests, the digests offered by a peer without a checkpoint, belongs to the sender.
+	feedPulled  chan struct{}
+	peerDigests map[string]uint64
+
+	mutex    sync.Mutex
+	progress Progress
+	// feedDuration is the time until the later of the two feeds first reached its end.
+	feedDuration time.Duration
+}
+
+func newSession(engine *Engine, conn net.Conn, options ClientOptions) *session {
+	return &session{
+		engine:          engine,
+		connection:      newConnection(engine, conn, !options.Uncompressed),
+		database:        options.Handle.Database(),
+		options:         options,
+		startTime:       time.Now(),
+		local:           buildHello(&options.Options),
+		established:     make(chan struct{}),
+		receiverMailbox: make(chan protocol.Message, 1),
+		senderMailbox:   make(chan protocol.Message, mailboxCapacity),
+		outbox:          make(chan protocol.Message, mailboxCapacity),
+		senderWake:      make(chan struct{}, 1),
+		receiverWake:    make(chan struct{}, 1),
+		feedPulled:      make(chan struct{}),
+	}
+}
+
+func (s *session) run(parent context.Context) (Result, error) {
+	ctx, cancel := context.WithCancelCause(parent)
+	var group sync.WaitGroup
+	for _, task := range []func(context.Context) error{s.readMessages, newSender(s).run, newReceiver(s).run} {
+		group.Go(func() {
+			if err := task(ctx); err != nil {
+				cancel(err)
+			}
+		})
+	}
+	group.Go(func() {
+		if s.waitUntilEstablished(ctx) == nil {
+			s.connection.sendHeartbeats(ctx)
+		}
+	})
+	select {
+	case <-ctx.Done():
+	case <-s.database.Closed():
+	}
+	cancel(store.ErrClosed)
+	err := context.Cause(ctx)
+	s.connection.close(s.describeEnd(parent, err))
+	group.Wait()
+
+	result := Result{Progress: s.getProgress(), Seconds: time.Since(s.startTime).Seconds(), FeedSeconds: s.feedDuration.Seconds()}
+	if s.peer != nil {
+		result.Peer = s.peer.Name
+	}
+	var reason *peerCloseError
+	endedByClient := errors.Is(err, io.EOF) || errors.As(err, &reason) && reason.Code == protocol.CloseNormal
+	if errors.Is(err, errFinished) || !s.isClient && endedByClient {
+		err = nil
+	}
+	return result, err
+}
+
+// describeEnd returns what to tell the peer, or nil if the peer knows or cannot hear it.
+func (s *session) describeEnd(parent context.Context, err error) *protocol.Close {
+	var refusal *RefusalError
+	var reason *peerCloseError
+	switch {
+	case errors.As(err, &refusal):
+		return (*protocol.Close)(refusal)
+	case errors.As(err, &reason), errors.Is(err, io.EOF), errors.Is(err, ErrStalled):
+		return nil
+	case errors.Is(err, errFinished), s.isClient && parent.Err() != nil:
+		return &protocol.Close{Code: protocol.CloseNormal}
+	}
+	return &protocol.Close{Code: protocol.CloseFailure, Reason: err.Error()}
+}
+
+// RefusalError is an error with which Options.OnHello chooses the code that the peer receives.
+type RefusalError protocol.Close
+
+func (r *RefusalError) Error() string { return r.Reason }
+
+// peerCloseError is the reason that the peer gave for ending the session.
+type peerCloseError protocol.Close
+
+func (e *peerCloseError) Error() string { return "peer ended the session: " + e.Reason }
+
+func (s *session) waitUntilEstablished(ctx context.Context) error {
+	select {
+	case <-s.established:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// readMessages dispatches messages until the peer ends the session. The receiver reports that
+// end, after it has handled the messages that came before.
+func (s *session) readMessages(ctx context.Context) error {
+	message, err := s.connection.readMessage(ctx)
+	if err == nil {
+		err = s.acceptHello(message)
+	}
+	if err != nil {
+		return fmt.Errorf("sync handshake: %w", err)
+	}
+	close(s.established)
+	for err == nil {
+		if message, err = s.connection.readMessage(ctx); err == nil {
+			err = s.dispatch(ctx, message)
+		}
+	}
+	s.peerEnd = err
+	close(s.receiverMailbox)
+	return nil
+}
+
+func (s *session) dispatch(ctx context.Context, message protocol.Message) error {
+	switch m := message.(type) {
+	case *protocol.Close:
+		return (*peerCloseError)(m)
+	case *protocol.Heartbeat:
+		if m.Idle {
+			s.connection.setIdle()
+			if !s.isClient {
+				// The reply ends the client's pending read, which has the short timeout.
+				return post(s.outbox, m)
+			}
+		}
+		return nil
+	case *protocol.Offers, *protocol.Documents, *protocol.Chunk:
+		if s.local.Receives {
+			select {
+			case s.receiverMailbox <- message:
+				return nil
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+	case *protocol.Acknowledgement:
+		if s.local.Sends && m.Through <= s.offeredThrough.Load() {
+			if s.options.OnAcknowledgement != nil {
+				s.options.OnAcknowledgement(m)
+			}
+			return post(s.senderMailbox, message)
+		}
+	case *protocol.Subscribe, *protocol.Request, *protocol.Fetch:
+		if s.local.Sends {
+			return post(s.senderMailbox, message)
+		}
+	}
+	return newUnexpectedError(message)
+}
+
+func newUnexpectedError(message protocol.Message) error {
+	return fmt.Errorf("%w: unexpected %T", protocol.ErrMalformed, message)
+}
+
+// post never blocks: a full mailbox means that the peer ignores the windows.
+func post(mailbox chan<- protocol.Message, message protocol.Message) error {
+	select {
+	case mailbox <- message:
+		return nil
+	default:
+		return errWindow
+	}
+}
+
+func signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+// schedule runs work, which must not wait for the network, in a scheduler slot.
+// Sessions between hubs bypass the queue, because every other node depends on them.
+func (s *session) schedule(ctx context.Context, work func() error) error {
+	if s.local.Peer {
+		return work()
+	}
+	priority := time.Now()
+	movedBytes := s.connection.bytesRead.Load() + s.connection.bytesWritten.Load()
+	if movedBytes < priorityBytes && priority.Sub(s.startTime) < priorityDuration {
+		priority = s.startTime
+	}
+	if err := s.engine.scheduler.acquire(ctx, priority); err != nil {
+		return err
+	}
+	defer s.engine.scheduler.release()
+	return work()
+}
+
+func (s *session) updateProgress(update func(*Progress)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	p := &s.progress
+	update(p)
+	p.BytesReceived, p.BytesSent = s.connection.bytesRead.Load(), s.connection.bytesWritten.Load()
+	p.CaughtUp = p.Pull.Settled && p.Push.Settled &&
+		p.Pull.SetAsideCount+p.Push.SetAsideCount+len(p.MissingChannels) == 0
+	if s.options.OnProgress != nil {
+		s.options.OnProgress(*p)
+	}
+}
+
+func (s *session) getProgress() Progress {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	progress := s.progress
+	progress.BytesReceived, progress.BytesSent = s.connection.bytesRead.Load(), s.connection.bytesWritten.Load()
+	return progress
+}
+
+func (s *session) recordFeedEnd() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.feedDuration = time.Since(s.startTime)
+}
