@@ -1,0 +1,244 @@
+// Package auth authenticates requests and manages device credentials and users.
+//
+// A credential is a JWT signed with Ed25519 by a hub. Public keys, revocations
+// and users are documents in the system database DatabaseName, which replicates
+// to every hub and depot, so a server authenticates without contacting another.
+// docs/security.md gives the trust model.
+package auth
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/portmere/coppice/internal/store"
+)
+
+// DatabaseName is the system database of public keys, credentials, revocations and users.
+const DatabaseName = "_auth"
+
+var (
+	// ErrUnauthorized marks every failure to authenticate. The message never contains a secret.
+	ErrUnauthorized = errors.New("authentication failed")
+	// ErrNoCredentials reports a request without credentials. It wraps ErrUnauthorized.
+	ErrNoCredentials = fmt.Errorf("%w: the request has no credentials", ErrUnauthorized)
+	// ErrWrongPassword reports an unknown user or a wrong password. It wraps ErrUnauthorized.
+	ErrWrongPassword = fmt.Errorf("%w: name or password is incorrect", ErrUnauthorized)
+	// ErrTooManyAttempts reports that the failed-login limit is in effect.
+	ErrTooManyAttempts = errors.New("too many failed logins; retry later")
+	// ErrInvalidRequest reports a malformed credential, grant, name or password.
+	ErrInvalidRequest = errors.New("invalid request")
+	// ErrNotFound reports an unknown credential, user or key.
+	ErrNotFound = errors.New("not found")
+	// ErrNameInUse reports a name that another credential or user has.
+	ErrNameInUse = errors.New("name is in use")
+	// ErrNotHub reports an operation that only a hub performs.
+	ErrNotHub = errors.New("credentials, keys and users are managed on a hub")
+	// ErrRenewalUnavailable reports that a depot could not obtain a renewal from a hub.
+	ErrRenewalUnavailable = errors.New("no hub renewed the token")
+)
+
+// Options configures an Authenticator.
+type Options struct {
+	Store    *store.Store
+	Role     Role   // of this node; the default is RoleHub
+	NodeName string // recorded with the signing keys that this node publishes
+	// Directory holds the secrets file. If empty, the secrets last until Close.
+	Directory string
+	// AdminUser and AdminPassword define this node's own administrator. Both or neither must be set.
+	AdminUser, AdminPassword string
+	// TrustProxy takes the client's address from the last X-Forwarded-For entry
+	// and treats every request as received over TLS.
+	TrustProxy bool
+	// ForwardRenewal obtains a renewed token from a hub, for a node that is not one.
+	ForwardRenewal func(ctx context.Context, token string) (string, error)
+	Logger         *slog.Logger
+}
+
+// Authenticator is safe for concurrent use.
+type Authenticator struct {
+	options       Options
+	sessionSecret []byte
+	admin         *account // nil if not configured
+	unknownUser   *account // absorbs the failed logins of names that do not exist
+	replica       *replica
+	tokens        *lru.Cache[[32]byte, *Principal] // verified tokens by SHA-256
+	logins        *loginLimiter
+	hashSlots     *semaphore.Weighted
+
+	passwordHashCount atomic.Uint64
+	forwardedNames    sync.Map // credentials whose renewal is being forwarded
+
+	writeMutex  sync.Mutex // serializes management operations and guards signingKeys
+	signingKeys []signingKey
+
+	bindingMutex sync.Mutex
+	bindings     map[*binding]struct{}
+
+	stop      context.CancelFunc
+	waitGroup sync.WaitGroup
+}
+
+// binding is a context that ends when its principal is no longer valid.
+type binding struct {
+	principal *Principal
+	cancel    context.CancelCauseFunc
+}
+
+// tokenCacheSize exceeds the number of devices in a fleet of 40,000.
+const tokenCacheSize = 1 << 16
+
+// New loads the node's secrets and the system database. On a hub it publishes
+// the signing keys, so that depots know them before any token does.
+func New(options Options) (*Authenticator, error) {
+	options.Role = cmp.Or(options.Role, RoleHub)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if (options.AdminUser == "") != (options.AdminPassword == "") {
+		return nil, errors.New("the admin user and the admin password must be set together")
+	}
+	a := &Authenticator{
+		options:     options,
+		unknownUser: newAccount("", userRecord{}),
+		logins:      newLoginLimiter(),
+		tokens:      newCache[[32]byte, *Principal](tokenCacheSize),
+		hashSlots:   semaphore.NewWeighted(int64(max(1, min(runtime.GOMAXPROCS(0)/4, 4)))),
+		bindings:    map[*binding]struct{}{},
+	}
+	if err := a.loadSecrets(); err != nil {
+		return nil, err
+	}
+	if options.AdminUser != "" {
+		a.admin = a.newAdminAccount()
+	}
+	var ctx context.Context
+	ctx, a.stop = context.WithCancel(context.Background())
+	a.replica = newReplica(options.Logger, a.cancelInvalidBindings)
+	if options.Role == RoleTablet {
+		return a, nil
+	}
+	if err := a.replica.open(options.Store); err != nil {
+		a.stop()
+		return nil, fmt.Errorf("load database %s: %w", DatabaseName, err)
+	}
+	if options.Role == RoleHub {
+		// A node with a full disk must still start; Issue tries again.
+		if err := a.prepareSigningKeys(); err != nil {
+			options.Logger.Error("signing keys are not published", "error", err)
+		}
+	}
+	a.waitGroup.Go(func() { a.replica.followChanges(ctx) })
+	return a, nil
+}
+
+// Close stops the background work. Call it before closing the store.
+func (a *Authenticator) Close() {
+	a.stop()
+	a.waitGroup.Wait()
+}
+
+// Authenticate identifies the caller by the Authorization header (Bearer, or
+// Basic with a password or a token) or, without one, by the session cookie.
+func (a *Authenticator) Authenticate(request *http.Request) (*Principal, error) {
+	header := request.Header.Get("Authorization")
+	if header == "" {
+		cookie, err := request.Cookie(SessionCookieName)
+		if err != nil || cookie.Value == "" {
+			return nil, ErrNoCredentials
+		}
+		return a.verifySession(cookie.Value)
+	}
+	if scheme, token, _ := strings.Cut(header, " "); strings.EqualFold(scheme, "Bearer") {
+		return a.VerifyToken(strings.TrimSpace(token))
+	}
+	name, password, ok := request.BasicAuth()
+	if !ok {
+		return nil, fmt.Errorf("%w: the Authorization header is neither Basic nor Bearer", ErrUnauthorized)
+	}
+	return a.verifyLogin(request, name, password)
+}
+
+// verifyLogin accepts a user's password, or a token under any name.
+func (a *Authenticator) verifyLogin(request *http.Request, name, password string) (*Principal, error) {
+	if isToken(password) {
+		return a.VerifyToken(password)
+	}
+	return a.verifyPassword(request, name, password)
+}
+
+// Bind returns a context that is cancelled, with the reason as its cause, when
+// the principal's token expires or is revoked, or its user is changed or
+// removed. The caller must call cancel.
+func (a *Authenticator) Bind(parent context.Context, principal *Principal) (ctx context.Context, cancel context.CancelFunc) {
+	cancelDeadline := func() {}
+	if principal.claims != nil {
+		parent, cancelDeadline = context.WithDeadlineCause(parent, principal.claims.ExpiresAt.Time, errTokenExpired)
+	}
+	bound := &binding{principal: principal}
+	ctx, bound.cancel = context.WithCancelCause(parent)
+	a.bindingMutex.Lock()
+	a.bindings[bound] = struct{}{}
+	a.bindingMutex.Unlock()
+	// Checked after the registration, so that no revocation falls between the two.
+	if err := a.checkPrincipal(principal); err != nil {
+		bound.cancel(err)
+	}
+	return ctx, func() {
+		a.bindingMutex.Lock()
+		delete(a.bindings, bound)
+		a.bindingMutex.Unlock()
+		bound.cancel(nil)
+		cancelDeadline()
+	}
+}
+
+func (a *Authenticator) cancelInvalidBindings() {
+	a.bindingMutex.Lock()
+	defer a.bindingMutex.Unlock()
+	for bound := range a.bindings {
+		if err := a.checkPrincipal(bound.principal); err != nil {
+			bound.cancel(err)
+		}
+	}
+}
+
+// checkPrincipal reports why a principal that was once authenticated no longer is.
+func (a *Authenticator) checkPrincipal(principal *Principal) error {
+	if principal.claims != nil {
+		return a.checkClaims(principal.claims)
+	}
+	if principal.account != a.admin && principal.account != a.replica.getAccount(principal.Name) {
+		return fmt.Errorf("%w: user %q was changed or removed", ErrUnauthorized, principal.Name)
+	}
+	return nil
+}
+
+// beginManagement locks out other management operations and brings the replica up to date.
+func (a *Authenticator) beginManagement() (unlock func(), err error) {
+	if a.options.Role != RoleHub {
+		return nil, fmt.Errorf("%w; this node is a %s", ErrNotHub, a.options.Role)
+	}
+	a.writeMutex.Lock()
+	if err := a.replica.refresh(); err != nil {
+		a.writeMutex.Unlock()
+		return nil, err
+	}
+	return a.writeMutex.Unlock, nil
+}
+
+func newCache[K comparable, V any](size int) *lru.Cache[K, V] {
+	cache, err := lru.New[K, V](size)
+	if err != nil {
+		panic(err) // size is a positive constant
+	}
+	return cache
+}

@@ -1,0 +1,192 @@
+package auth
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// MaxBatchSize is the number of credentials that one Issue call accepts.
+const MaxBatchSize = 50_000
+
+// Credential describes the holder of a token.
+type Credential struct {
+	Name   string `json:"name"`
+	Role   Role   `json:"role,omitempty"` // the default is RoleTablet
+	Grants Grants `json:"grants,omitempty"`
+}
+
+// Validate checks the name, the role and the grants.
+func (c Credential) Validate() error {
+	if err := ValidateName(c.Name); err != nil {
+		return err
+	}
+	switch c.Role {
+	case RoleHub:
+		if len(c.Grants) > 0 {
+			return errors.New("a hub has full access and takes no grants")
+		}
+	case RoleDepot, RoleTablet, "":
+		if len(c.Grants) == 0 {
+			return errors.New("a tablet or a depot needs at least one grant")
+		}
+	default:
+		return fmt.Errorf("role %q is not tablet, depot or hub", c.Role)
+	}
+	return c.Grants.validate()
+}
+
+// IssueRequest asks for one token per credential.
+type IssueRequest struct {
+	Credentials []Credential
+	Lifetime    time.Duration // the default is DefaultLifetime
+	// Replace revokes the existing credential of a name. Without it, such a name is refused.
+	Replace bool
+}
+
+// IssuedCredential holds a token. No server stores it.
+type IssuedCredential struct {
+	Name      string    `json:"name"`
+	Token     string    `json:"token"`
+	ExpiresAt time.Time `json:"expires_at"`
+}
+
+// Issue signs and records the credentials, in order. If one is invalid, it issues none.
+func (a *Authenticator) Issue(request IssueRequest) ([]IssuedCredential, error) {
+	lifetime := cmp.Or(request.Lifetime, DefaultLifetime)
+	if lifetime < time.Second || lifetime > MaxLifetime {
+		return nil, fmt.Errorf("%w: lifetime %s is outside 1s to %d days", ErrInvalidRequest, lifetime, MaxLifetime/(24*time.Hour))
+	}
+	if count := len(request.Credentials); count == 0 || count > MaxBatchSize {
+		return nil, fmt.Errorf("%w: %d credentials, expected 1 to %d", ErrInvalidRequest, count, MaxBatchSize)
+	}
+	unlock, err := a.beginManagement()
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	if err := a.prepareSigningKeys(); err != nil {
+		return nil, err
+	}
+	var batch recordBatch
+	issued := make([]IssuedCredential, len(request.Credentials))
+	names := make(map[string]bool, len(request.Credentials))
+	for index, credential := range request.Credentials {
+		if err := credential.Validate(); err != nil {
+			return nil, fmt.Errorf("%w: credential %d: %w", ErrInvalidRequest, index+1, err)
+		}
+		if names[credential.Name] {
+			return nil, fmt.Errorf("%w: name %q appears twice", ErrInvalidRequest, credential.Name)
+		}
+		names[credential.Name] = true
+		credential.Role = cmp.Or(credential.Role, RoleTablet)
+		enrolledAt, err := a.addEnrolment(&batch, credential, request.Replace)
+		if err != nil {
+			return nil, err
+		}
+		if issued[index], err = signToken(a.signingKeys[0], credential, enrolledAt, lifetime); err != nil {
+			return nil, err
+		}
+	}
+	if err := a.replica.commit(&batch); err != nil {
+		return nil, err
+	}
+	a.options.Logger.Info("issued credentials", "count", len(issued), "first_name", issued[0].Name, "key", a.signingKeys[0].id)
+	return issued, nil
+}
+
+// enrolment is the stored history of one name.
+type enrolment struct {
+	credential versioned[credentialRecord]
+	revocation versioned[revocationRecord]
+}
+
+func (a *Authenticator) readEnrolment(name string) (enrolment, error) {
+	credential, credentialErr := readRecord[credentialRecord](a.replica.handle.Load(), credentialPrefix+name)
+	revocation, revocationErr := readRecord[revocationRecord](a.replica.handle.Load(), revocationPrefix+name)
+	return enrolment{credential, revocation}, errors.Join(credentialErr, revocationErr)
+}
+
+func (e enrolment) isActive() bool {
+	return e.credential.exists() && e.credential.value.EnrolledAt >= e.revocation.value.EnrolledBefore
+}
+
+// addRevocation revokes everything enrolled so far and returns the cut-off time.
+// The recorded times take precedence over the clock, so a revocation covers every
+// credential that this hub knows of even if the clocks of the hubs disagree.
+func (e enrolment) addRevocation(batch *recordBatch) int64 {
+	cutoff := max(time.Now().UnixMilli()+1, e.credential.value.EnrolledAt+1, e.revocation.value.EnrolledBefore)
+	addUpdate(batch, e.revocation, revocationRecord{cutoff})
+	return cutoff
+}
+
+func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, replace bool) (enrolledAt int64, err error) {
+	if a.findAccount(credential.Name) != nil {
+		return 0, fmt.Errorf("%w: %q is a user", ErrNameInUse, credential.Name)
+	}
+	previous, err := a.readEnrolment(credential.Name)
+	if err != nil {
+		return 0, err
+	}
+	enrolledAt = max(time.Now().UnixMilli(), previous.revocation.value.EnrolledBefore)
+	if previous.isActive() {
+		if !replace {
+			return 0, fmt.Errorf("%w: %q already has a credential; replace or revoke it", ErrNameInUse, credential.Name)
+		}
+		enrolledAt = previous.addRevocation(batch)
+	}
+	addUpdate(batch, previous.credential, credentialRecord{Role: credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt})
+	return enrolledAt, nil
+}
+
+// Revoke invalidates every token issued or renewed under name so far and ends
+// its sessions. An unknown name is refused, as a likely typing mistake, unless
+// force is set for a credential whose record has not reached this hub.
+func (a *Authenticator) Revoke(name string, force bool) error {
+	if err := ValidateName(name); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	unlock, err := a.beginManagement()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	previous, err := a.readEnrolment(name)
+	if err != nil {
+		return err
+	}
+	if !previous.credential.exists() && !force {
+		return fmt.Errorf("credential %q: %w; if another hub issued it recently, force the revocation", name, ErrNotFound)
+	}
+	var batch recordBatch
+	previous.addRevocation(&batch)
+	if err := a.replica.commit(&batch); err != nil {
+		return err
+	}
+	a.options.Logger.Info("revoked credential", "name", name)
+	return nil
+}
+
+// CredentialInfo describes the latest credential of a name.
+type CredentialInfo struct {
+	Credential
+	EnrolledAt time.Time `json:"enrolled_at"`
+	Revoked    bool      `json:"revoked"`
+}
+
+// ListCredentials returns the credentials of all hubs, by name.
+func (a *Authenticator) ListCredentials() ([]CredentialInfo, error) {
+	if err := a.replica.refresh(); err != nil {
+		return nil, err
+	}
+	credentials := []CredentialInfo{}
+	err := listRecords(a.replica.handle.Load(), credentialPrefix, func(name string, stored credentialRecord) {
+		credentials = append(credentials, CredentialInfo{
+			Credential: Credential{Name: name, Role: stored.Role, Grants: stored.Grants},
+			EnrolledAt: time.UnixMilli(stored.EnrolledAt).UTC(),
+			Revoked:    a.replica.isRevoked(name, stored.EnrolledAt),
+		})
+	})
+	return credentials, err
+}

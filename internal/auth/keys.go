@@ -1,0 +1,201 @@
+package auth
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/portmere/coppice/internal/privatefile"
+)
+
+// SecretsFileName is the file in Options.Directory that holds the private keys.
+// It is outside the store, so neither replication nor a backup copies it.
+const SecretsFileName = "auth-secrets.json" //nolint:gosec // A file name.
+
+// signingKeyCount covers the current key and the next one. The next key is
+// published in advance, so a depot that is cut off during a rotation already knows it.
+const signingKeyCount = 2
+
+type secretsFile struct {
+	SessionSecret []byte   `json:"session_secret"`
+	SigningSeeds  [][]byte `json:"signing_seeds"`
+}
+
+type signingKey struct {
+	id         string
+	privateKey ed25519.PrivateKey
+}
+
+func newSigningKey(seed []byte) signingKey {
+	privateKey := ed25519.NewKeyFromSeed(seed)
+	digest := sha256.Sum256(privateKey[ed25519.SeedSize:])
+	return signingKey{id: hex.EncodeToString(digest[:8]), privateKey: privateKey}
+}
+
+func generateSecret() []byte {
+	secret := make([]byte, 32)
+	_, _ = rand.Read(secret) // never fails
+	return secret
+}
+
+// getSecretsPath returns "" if the secrets are not persistent. A tablet has no
+// signing key and no replicated users, so it saves the write.
+func (a *Authenticator) getSecretsPath() string {
+	if a.options.Directory == "" || a.options.Role == RoleTablet {
+		return ""
+	}
+	return filepath.Join(a.options.Directory, SecretsFileName)
+}
+
+func (a *Authenticator) loadSecrets() error {
+	path := a.getSecretsPath()
+	data, err := os.ReadFile(path) //nolint:gosec // The operator chooses the directory.
+	if path == "" || errors.Is(err, fs.ErrNotExist) {
+		a.sessionSecret = generateSecret()
+		return a.saveSecrets(nil)
+	}
+	if err != nil {
+		return fmt.Errorf("read secrets: %w", err)
+	}
+	var secrets secretsFile
+	hasWrongSize := func(secret []byte) bool { return len(secret) != ed25519.SeedSize }
+	// The decoder's error is omitted because it can quote the file.
+	if json.Unmarshal(data, &secrets) != nil || hasWrongSize(secrets.SessionSecret) || slices.ContainsFunc(secrets.SigningSeeds, hasWrongSize) {
+		return fmt.Errorf("%s is damaged; delete it to generate new keys (issued tokens stay valid)", path)
+	}
+	a.sessionSecret = secrets.SessionSecret
+	for _, seed := range secrets.SigningSeeds {
+		a.signingKeys = append(a.signingKeys, newSigningKey(seed))
+	}
+	return nil
+}
+
+// saveSecrets makes keys the node's signing keys, durably.
+func (a *Authenticator) saveSecrets(keys []signingKey) error {
+	if path := a.getSecretsPath(); path != "" {
+		secrets := secretsFile{SessionSecret: a.sessionSecret}
+		for _, key := range keys {
+			secrets.SigningSeeds = append(secrets.SigningSeeds, key.privateKey.Seed())
+		}
+		data, err := json.Marshal(secrets)
+		if err != nil {
+			return err
+		}
+		if err := privatefile.Write(path, data); err != nil {
+			return err
+		}
+	}
+	a.signingKeys = keys
+	return nil
+}
+
+// prepareSigningKeys discards retired and revoked private keys, generates their
+// replacements and publishes the public keys. It requires writeMutex.
+func (a *Authenticator) prepareSigningKeys() error {
+	keys := slices.DeleteFunc(slices.Clone(a.signingKeys), func(key signingKey) bool {
+		published, _ := a.replica.getKey(key.id)
+		return published.Revoked || !published.RetiredAt.IsZero()
+	})
+	if len(keys) < signingKeyCount {
+		for len(keys) < signingKeyCount {
+			keys = append(keys, newSigningKey(generateSecret()))
+		}
+		if err := a.saveSecrets(keys); err != nil {
+			return err
+		}
+	}
+	var batch recordBatch
+	for _, key := range keys {
+		if _, ok := a.replica.getKey(key.id); !ok {
+			addUpdate(&batch, versioned[keyRecord]{id: keyPrefix + key.id}, keyRecord{
+				PublicKey: key.privateKey[ed25519.SeedSize:], Issuer: a.options.NodeName, CreatedAt: getCurrentSecond(),
+			})
+		}
+	}
+	return a.replica.commit(&batch)
+}
+
+func getCurrentSecond() time.Time { return time.Now().UTC().Truncate(time.Second) }
+
+// RotateKey retires this hub's signing key and returns the id of its successor.
+// Tokens signed by the retired key stay valid until they expire.
+func (a *Authenticator) RotateKey() (keyID string, err error) {
+	unlock, err := a.beginManagement()
+	if err != nil {
+		return "", err
+	}
+	defer unlock()
+	if err := a.prepareSigningKeys(); err != nil {
+		return "", err
+	}
+	if err := a.updateKey(a.signingKeys[0].id, func(key *keyRecord) { key.RetiredAt = getCurrentSecond() }); err != nil {
+		return "", err
+	}
+	return a.signingKeys[0].id, nil
+}
+
+// RevokeKey invalidates every token signed by a key of any hub.
+func (a *Authenticator) RevokeKey(keyID string) error {
+	unlock, err := a.beginManagement()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return a.updateKey(keyID, func(key *keyRecord) { key.Revoked = true })
+}
+
+func (a *Authenticator) updateKey(keyID string, update func(*keyRecord)) error {
+	key, err := readRecord[keyRecord](a.replica.handle.Load(), keyPrefix+keyID)
+	if err != nil {
+		return err
+	}
+	if !key.exists() {
+		return fmt.Errorf("signing key %q: %w", keyID, ErrNotFound)
+	}
+	update(&key.value)
+	var batch recordBatch
+	addUpdate(&batch, key, key.value)
+	if err := a.replica.commit(&batch); err != nil {
+		return err
+	}
+	return a.prepareSigningKeys()
+}
+
+// KeyInfo describes a published signing key.
+type KeyInfo struct {
+	ID        string    `json:"id"`
+	Issuer    string    `json:"issuer"`
+	CreatedAt time.Time `json:"created_at"`
+	// Status is "current" (this node signs with it), "active", "retired" or "revoked".
+	Status string `json:"status"`
+}
+
+// ListKeys returns the published keys of all hubs, by id.
+func (a *Authenticator) ListKeys() ([]KeyInfo, error) {
+	a.writeMutex.Lock()
+	defer a.writeMutex.Unlock()
+	keys := []KeyInfo{}
+	err := listRecords(a.replica.handle.Load(), keyPrefix, func(id string, key keyRecord) {
+		info := KeyInfo{ID: id, Issuer: key.Issuer, CreatedAt: key.CreatedAt, Status: "active"}
+		switch {
+		case key.Revoked:
+			info.Status = "revoked"
+		case !key.RetiredAt.IsZero():
+			info.Status = "retired"
+		case len(a.signingKeys) > 0 && a.signingKeys[0].id == id:
+			info.Status = "current"
+		}
+		keys = append(keys, info)
+	})
+	return keys, err
+}

@@ -1,0 +1,110 @@
+package auth
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// Role is the kind of node that holds a credential or runs an Authenticator.
+type Role string
+
+const (
+	// RoleHub has full access to every database, including DatabaseName.
+	RoleHub Role = "hub"
+	// RoleDepot has its grants and read access to DatabaseName.
+	RoleDepot Role = "depot"
+	// RoleTablet has its grants only.
+	RoleTablet Role = "tablet"
+)
+
+// AllChannels in a Grant matches every document, including those without channels.
+const AllChannels = "*"
+
+// MaxNameBytes is the length limit of a credential's or a user's name.
+const MaxNameBytes = 128
+
+// Grant lists the channels of one database that a principal may read and write.
+type Grant struct {
+	Read  []string `json:"read,omitempty"`
+	Write []string `json:"write,omitempty"`
+}
+
+// Grants maps database names to grants.
+type Grants map[string]Grant
+
+// Principal is an authenticated caller. It is immutable.
+type Principal struct {
+	Name  string
+	Admin bool
+	Role  Role // empty for a user
+
+	grants  Grants
+	claims  *claims  // set for a token
+	account *account // set for a user
+	// sessionExpiry is the expiry of the session cookie that authenticated the request, if any.
+	sessionExpiry time.Time
+}
+
+// Access returns the principal's rights in database; ok is false if it has none.
+func (p *Principal) Access(database string) (access store.Access, ok bool) {
+	switch {
+	case p.Admin || p.Role == RoleHub:
+		return store.Access{Name: p.Name, ReadAll: true, WriteAll: true}, true
+	case isSystemDatabase(database):
+		ok = p.Role == RoleDepot && database == DatabaseName
+		return store.Access{Name: p.Name, ReadAll: ok}, ok
+	}
+	grant, ok := p.grants[database]
+	access = store.Access{
+		Name:     p.Name,
+		ReadAll:  slices.Contains(grant.Read, AllChannels),
+		WriteAll: slices.Contains(grant.Write, AllChannels),
+	}
+	if !access.ReadAll {
+		access.Read = slices.Clone(grant.Read)
+	}
+	if !access.WriteAll {
+		access.Write = slices.Clone(grant.Write)
+	}
+	return access, ok
+}
+
+func isSystemDatabase(name string) bool { return strings.HasPrefix(name, "_") }
+
+// validate rejects grants that could never match, which are input mistakes.
+func (g Grants) validate() error {
+	for database, grant := range g {
+		if isSystemDatabase(database) || database == "" {
+			return fmt.Errorf("%q is not the name of a user database", database)
+		}
+		if len(grant.Read)+len(grant.Write) == 0 {
+			return fmt.Errorf("the grant for database %q has no read or write channel", database)
+		}
+		for _, channel := range slices.Concat(grant.Read, grant.Write) {
+			if err := document.ValidateChannel(channel); err != nil {
+				return fmt.Errorf("the grant for database %q: %w", database, err)
+			}
+		}
+	}
+	return nil
+}
+
+// ValidateName checks the name of a credential or a user.
+func ValidateName(name string) error {
+	if name == "" || len(name) > MaxNameBytes {
+		return fmt.Errorf("name has %d bytes, expected 1 to %d", len(name), MaxNameBytes)
+	}
+	isIllegal := func(r rune) bool { return !unicode.IsPrint(r) || strings.ContainsRune(` :/\`, r) }
+	first, _ := utf8.DecodeRuneInString(name)
+	if !unicode.IsLetter(first) && !unicode.IsDigit(first) || !utf8.ValidString(name) || strings.ContainsFunc(name, isIllegal) {
+		return fmt.Errorf("name %q must start with a letter or a digit and be printable UTF-8 without a space, a colon or a slash", name)
+	}
+	return nil
+}

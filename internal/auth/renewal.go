@@ -1,0 +1,116 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// RenewalPath is the endpoint that exchanges a valid token for a later one.
+const RenewalPath = "/_renew"
+
+// Renew returns a token with the same name, grants and lifetime as the
+// principal's, valid from now. The old token stays valid until it expires, so a
+// lost reply costs nothing. A depot forwards the request to a hub.
+func (a *Authenticator) Renew(ctx context.Context, principal *Principal) (IssuedCredential, error) {
+	current := principal.claims
+	if current == nil {
+		return IssuedCredential{}, fmt.Errorf("%w: only a token can be renewed", ErrInvalidRequest)
+	}
+	if a.options.Role != RoleHub && a.options.ForwardRenewal != nil {
+		return a.forwardRenewal(ctx, current)
+	}
+	unlock, err := a.beginManagement()
+	if err != nil {
+		return IssuedCredential{}, err
+	}
+	defer unlock()
+	if err := errors.Join(a.checkClaims(current), a.prepareSigningKeys()); err != nil {
+		return IssuedCredential{}, err
+	}
+	credential := Credential{Name: current.Subject, Role: current.Role, Grants: current.Grants}
+	return signToken(a.signingKeys[0], credential, current.EnrolledAt, current.getLifetime())
+}
+
+func (a *Authenticator) forwardRenewal(ctx context.Context, current *claims) (IssuedCredential, error) {
+	// Depots may be each other's upstreams; a request that comes back is not forwarded again.
+	if _, isForwarding := a.forwardedNames.LoadOrStore(current.Subject, true); isForwarding {
+		return IssuedCredential{}, ErrRenewalUnavailable
+	}
+	defer a.forwardedNames.Delete(current.Subject)
+	token, err := a.options.ForwardRenewal(ctx, current.token)
+	if err != nil {
+		// The cause can name the upstream's address, which the device need not know.
+		a.options.Logger.Warn("token renewal was not forwarded", "name", current.Subject, "error", err)
+		return IssuedCredential{}, ErrRenewalUnavailable
+	}
+	renewed, ok := parseUnverified(token)
+	if !ok {
+		return IssuedCredential{}, ErrRenewalUnavailable
+	}
+	return IssuedCredential{Name: renewed.Subject, Token: token, ExpiresAt: renewed.ExpiresAt.UTC()}, nil
+}
+
+// parseUnverified reads a token on behalf of its holder, who has no public key.
+func parseUnverified(token string) (*claims, bool) {
+	parsed := &claims{}
+	_, _, err := jwt.NewParser().ParseUnverified(token, parsed)
+	return parsed, err == nil && parsed.isComplete()
+}
+
+// GetRenewalTime returns when the holder should renew token: after a third of
+// its lifetime. ok is false if token is not a token.
+func GetRenewalTime(token string) (renewalTime time.Time, ok bool) {
+	parsed, ok := parseUnverified(token)
+	if !ok {
+		return time.Time{}, false
+	}
+	return parsed.IssuedAt.Add(parsed.getLifetime() / 3), true
+}
+
+// IsRenewalOf reports whether candidate is a later token of the same credential as token.
+func IsRenewalOf(candidate, token string) bool {
+	later, isLaterValid := parseUnverified(candidate)
+	earlier, isEarlierValid := parseUnverified(token)
+	return isLaterValid && isEarlierValid && later.Subject == earlier.Subject &&
+		later.EnrolledAt == earlier.EnrolledAt && later.ExpiresAt.After(earlier.ExpiresAt.Time)
+}
+
+// RequestRenewal asks the server at serverURL to renew token.
+func RequestRenewal(ctx context.Context, client *http.Client, serverURL, token string) (string, error) {
+	endpoint, err := url.Parse(serverURL)
+	if err != nil {
+		return "", errors.New("renew token: the server URL is malformed")
+	}
+	endpoint.User = nil
+	endpoint = endpoint.JoinPath(RenewalPath)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, endpoint.String(), http.NoBody)
+	if err != nil {
+		return "", fmt.Errorf("renew token: %w", err)
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := client.Do(request)
+	if err != nil {
+		return "", fmt.Errorf("renew token: %w", err)
+	}
+	defer func() { _ = response.Body.Close() }()
+	var reply struct {
+		Token  string `json:"token"`
+		Reason string `json:"reason"`
+	}
+	err = json.UnmarshalRead(io.LimitReader(response.Body, 2*MaxTokenBytes), &reply)
+	if response.StatusCode != http.StatusOK {
+		return "", fmt.Errorf("renew token at %s: status %d: %s", endpoint.Host, response.StatusCode, reply.Reason)
+	}
+	if err != nil || !IsRenewalOf(reply.Token, token) {
+		return "", fmt.Errorf("renew token at %s: the reply is not a later token of the same credential", endpoint.Host)
+	}
+	return reply.Token, nil
+}

@@ -1,0 +1,130 @@
+package auth
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+const (
+	// DefaultLifetime leaves a device at least 60 days offline, because renewal is due after a third of it.
+	DefaultLifetime = 90 * 24 * time.Hour
+	// MaxLifetime also bounds how long a retired key verifies.
+	MaxLifetime = 730 * 24 * time.Hour
+	// MaxTokenBytes is the size limit of an encoded token.
+	MaxTokenBytes = 16 << 10
+)
+
+// tokenPrefix is the base64 of `{"alg":"EdDSA",`, with which every token starts.
+const tokenPrefix = "eyJhbGciOiJFZERTQSIs" //nolint:gosec // Not a secret.
+
+var (
+	errTokenExpired = fmt.Errorf("%w: the token has expired", ErrUnauthorized)
+	errTokenInvalid = fmt.Errorf("%w: the token is malformed or its signature is invalid", ErrUnauthorized)
+	errKeyUnknown   = fmt.Errorf("%w: the token's signing key is not known to this server", ErrUnauthorized)
+)
+
+type claims struct {
+	jwt.RegisteredClaims
+	Role   Role   `json:"role"`
+	Grants Grants `json:"grants,omitempty"`
+	// EnrolledAt, in Unix milliseconds, identifies the credential. Renewal keeps
+	// it, so a token renewed by a hub that has not yet received a revocation is still revoked.
+	EnrolledAt int64 `json:"enrolled_at_ms"`
+
+	keyID string
+	token string
+}
+
+func isToken(text string) bool { return strings.HasPrefix(text, tokenPrefix) }
+
+// signToken returns a token that is valid from now for lifetime.
+func signToken(key signingKey, credential Credential, enrolledAt int64, lifetime time.Duration) (IssuedCredential, error) {
+	now := getCurrentSecond()
+	expiresAt := now.Add(lifetime).Truncate(time.Second)
+	token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, &claims{
+		RegisteredClaims: jwt.RegisteredClaims{Subject: credential.Name, IssuedAt: jwt.NewNumericDate(now), ExpiresAt: jwt.NewNumericDate(expiresAt)},
+		Role:             credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt,
+	})
+	token.Header["kid"] = key.id
+	signed, err := token.SignedString(key.privateKey)
+	if err != nil {
+		return IssuedCredential{}, fmt.Errorf("sign the token of %q: %w", credential.Name, err)
+	}
+	if len(signed) > MaxTokenBytes {
+		return IssuedCredential{}, fmt.Errorf("%w: the grants of %q make a token of %d bytes, above the limit of %d",
+			ErrInvalidRequest, credential.Name, len(signed), MaxTokenBytes)
+	}
+	return IssuedCredential{Name: credential.Name, Token: signed, ExpiresAt: expiresAt}, nil
+}
+
+// VerifyToken returns the principal of a valid token. The signature is verified
+// once per process; expiry and revocation are checked on every call.
+func (a *Authenticator) VerifyToken(token string) (*Principal, error) {
+	if len(token) > MaxTokenBytes {
+		return nil, errTokenInvalid
+	}
+	if err := a.replica.refresh(); err != nil {
+		return nil, err
+	}
+	digest := sha256.Sum256([]byte(token))
+	principal, ok := a.tokens.Get(digest)
+	if !ok {
+		parsed, err := a.verifySignature(token)
+		if err != nil {
+			return nil, err
+		}
+		principal = &Principal{Name: parsed.Subject, Role: parsed.Role, grants: parsed.Grants, claims: parsed}
+		a.tokens.Add(digest, principal)
+	}
+	if err := a.checkClaims(principal.claims); err != nil {
+		return nil, err
+	}
+	return principal, nil
+}
+
+func (a *Authenticator) verifySignature(token string) (*claims, error) {
+	parsed := &claims{token: token}
+	_, err := jwt.ParseWithClaims(token, parsed, func(unverified *jwt.Token) (any, error) {
+		parsed.keyID, _ = unverified.Header["kid"].(string)
+		key, ok := a.replica.getKey(parsed.keyID)
+		if !ok || len(key.PublicKey) != ed25519.PublicKeySize {
+			return nil, errKeyUnknown
+		}
+		return ed25519.PublicKey(key.PublicKey), nil
+	}, jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation())
+	switch {
+	case errors.Is(err, errKeyUnknown):
+		return nil, errKeyUnknown
+	case err != nil || !parsed.isComplete():
+		return nil, errTokenInvalid // The parser's error can quote the token.
+	}
+	return parsed, nil
+}
+
+func (c *claims) isComplete() bool { return c.Subject != "" && c.IssuedAt != nil && c.ExpiresAt != nil }
+
+func (c *claims) getLifetime() time.Duration { return c.ExpiresAt.Sub(c.IssuedAt.Time) }
+
+// checkClaims checks what can change after the signature was verified. It accepts
+// an issue time in the future, because a depot's clock may be behind the hub's.
+func (a *Authenticator) checkClaims(token *claims) error {
+	key, ok := a.replica.getKey(token.keyID)
+	now := time.Now()
+	switch {
+	case !ok:
+		return errKeyUnknown
+	case key.Revoked:
+		return fmt.Errorf("%w: signing key %s was revoked", ErrUnauthorized, token.keyID)
+	case a.replica.isRevoked(token.Subject, token.EnrolledAt):
+		return fmt.Errorf("%w: credential %q was revoked", ErrUnauthorized, token.Subject)
+	case !now.Before(token.ExpiresAt.Time), !key.RetiredAt.IsZero() && now.Sub(key.RetiredAt) > MaxLifetime:
+		return errTokenExpired
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package auth
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// Length limits of a user's password, in bytes.
+const (
+	MinPasswordBytes = 8
+	MaxPasswordBytes = 1024
+)
+
+// User is a named account with a password. It is valid on every hub and depot.
+type User struct {
+	Name   string `json:"name"`
+	Admin  bool   `json:"admin"`
+	Grants Grants `json:"grants,omitempty"`
+}
+
+// PutUser creates or replaces a user and ends its open feeds. An empty password
+// keeps that of an existing user; a new one also invalidates the user's cookies.
+func (a *Authenticator) PutUser(ctx context.Context, user User, password string) error {
+	if err := validateUser(user, password); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	updated := userRecord{Admin: user.Admin, Grants: user.Grants}
+	if password != "" {
+		var err error
+		updated.Salt = generateSecret()
+		if updated.PasswordHash, err = a.computePasswordHash(ctx, password, updated.Salt); err != nil {
+			return err
+		}
+	}
+	return a.updateUser(user.Name, func(previous userRecord, exists bool) (userRecord, error) {
+		enrolled, err := a.readEnrolment(user.Name)
+		switch {
+		case err != nil:
+			return updated, err
+		case user.Name == a.options.AdminUser:
+			return updated, fmt.Errorf("%w: %q is this node's configured admin", ErrNameInUse, user.Name)
+		case !exists && enrolled.isActive():
+			return updated, fmt.Errorf("%w: %q has a device credential", ErrNameInUse, user.Name)
+		case !exists && password == "":
+			return updated, fmt.Errorf("%w: the new user %q needs a password", ErrInvalidRequest, user.Name)
+		case password == "":
+			updated.Salt, updated.PasswordHash = previous.Salt, previous.PasswordHash
+		}
+		return updated, nil
+	})
+}
+
+func validateUser(user User, password string) error {
+	if err := ValidateName(user.Name); err != nil {
+		return err
+	}
+	if password != "" && (len(password) < MinPasswordBytes || len(password) > MaxPasswordBytes || isToken(password)) {
+		return fmt.Errorf("the password must have %d to %d bytes and must not be a token", MinPasswordBytes, MaxPasswordBytes)
+	}
+	if user.Admin && len(user.Grants) > 0 {
+		return fmt.Errorf("admin %q has full access and takes no grants", user.Name)
+	}
+	return user.Grants.validate()
+}
+
+// RemoveUser deletes a user, invalidates its cookies and ends its open feeds.
+func (a *Authenticator) RemoveUser(name string) error {
+	if err := ValidateName(name); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	return a.updateUser(name, func(_ userRecord, exists bool) (userRecord, error) {
+		if !exists {
+			return userRecord{}, fmt.Errorf("user %q: %w", name, ErrNotFound)
+		}
+		return userRecord{Removed: true}, nil
+	})
+}
+
+func (a *Authenticator) updateUser(name string, update func(previous userRecord, exists bool) (userRecord, error)) error {
+	unlock, err := a.beginManagement()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	previous, err := readRecord[userRecord](a.replica.handle.Load(), userPrefix+name)
+	if err != nil {
+		return err
+	}
+	updated, err := update(previous.value, previous.exists() && !previous.value.Removed)
+	if err != nil {
+		return err
+	}
+	updated.UpdatedAt = max(time.Now().UnixMilli(), previous.value.UpdatedAt+1)
+	var batch recordBatch
+	addUpdate(&batch, previous, updated)
+	if err := a.replica.commit(&batch); err != nil {
+		return err
+	}
+	a.options.Logger.Info("updated user", "name", name, "admin", updated.Admin, "removed", updated.Removed)
+	return nil
+}
+
+// ListUsers returns the replicated users, by name.
+func (a *Authenticator) ListUsers() ([]User, error) {
+	users := []User{}
+	err := listRecords(a.replica.handle.Load(), userPrefix, func(name string, stored userRecord) {
+		if !stored.Removed {
+			users = append(users, User{Name: name, Admin: stored.Admin, Grants: stored.Grants})
+		}
+	})
+	return users, err
+}
