@@ -77,6 +77,10 @@ func newRootCommand(g *globalOptions) *cobra.Command {
 		&cobra.Group{ID: groupSecurity, Title: "Secure a fleet:"},
 	)
 	root.AddCommand(
+		newFleetCommand(g),
+		newCredentialCommand(g),
+		newKeyCommand(g),
+		newUserCommand(g),
 		newVersionCommand(g),
 	)
 	return root

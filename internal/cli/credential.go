@@ -1,0 +1,209 @@
+package cli
+
+import (
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/client"
+)
+
+const day = 24 * time.Hour
+
+func newCredentialCommand(g *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "credential", Short: "Issue, list and revoke device credentials", GroupID: groupSecurity}
+	command.AddCommand(newCredentialIssueCommand(g), newCredentialListCommand(g), newCredentialRevokeCommand(g))
+	return addClientFlags(command)
+}
+
+// callServer sends one JSON request to the server that the flags name.
+func (g *globalOptions) callServer(ctx context.Context, method, path string, request, response any) error {
+	server, err := g.newClient()
+	if err != nil {
+		return err
+	}
+	return server.DoJSON(ctx, method, path, request, response)
+}
+
+// printConfirmation prints {"ok":true,"name":name} with --json, and otherwise the sentence.
+func (g *globalOptions) printConfirmation(command *cobra.Command, name, sentenceFormat string) error {
+	return g.printResult(command, map[string]any{"ok": true, "name": name}, func(output io.Writer) {
+		fmt.Fprintf(output, sentenceFormat+"\n", name)
+	})
+}
+
+// printRows prints a listing as JSON with --json, and otherwise as aligned columns.
+func printRows[T any](g *globalOptions, command *cobra.Command, path, member, header string, formatRow func(T) string) error {
+	var response map[string][]T
+	if err := g.callServer(command.Context(), http.MethodGet, path, nil, &response); err != nil {
+		return err
+	}
+	return g.printResult(command, response, func(output io.Writer) {
+		table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, header)
+		for _, row := range response[member] {
+			fmt.Fprintln(table, formatRow(row))
+		}
+		_ = table.Flush()
+	})
+}
+
+type issuedCredentials struct {
+	Credentials []auth.IssuedCredential `json:"credentials"`
+}
+
+func (g *globalOptions) requestCredentials(ctx context.Context, request auth.IssueRequest) ([]auth.IssuedCredential, error) {
+	var response issuedCredentials
+	err := g.callServer(ctx, http.MethodPost, "/_credentials", map[string]any{
+		"credentials": request.Credentials, "lifetime_seconds": int64(request.Lifetime / time.Second), "replace": request.Replace,
+	}, &response)
+	if err == nil && len(response.Credentials) != len(request.Credentials) {
+		err = fmt.Errorf("the server issued %d credentials, expected %d", len(response.Credentials), len(request.Credentials))
+	}
+	return response.Credentials, err
+}
+
+func addLifetimeFlag(command *cobra.Command) *uint16 {
+	return command.Flags().Uint16("days", uint16(auth.DefaultLifetime/day), "lifetime of each token in `days`; a node that syncs renews its token")
+}
+
+func convertLifetime(dayCount uint16) (time.Duration, error) {
+	if lifetime := time.Duration(dayCount) * day; lifetime > 0 && lifetime <= auth.MaxLifetime {
+		return lifetime, nil
+	}
+	return 0, newExitError(exitUsage, "--days: %d is outside 1 to %d", dayCount, auth.MaxLifetime/day)
+}
+
+func newCredentialIssueCommand(g *globalOptions) *cobra.Command {
+	var listPath, outputPath, role, database string
+	var read, write []string
+	var request auth.IssueRequest
+	command := &cobra.Command{
+		Use:   "issue (NAME | --list FILE)",
+		Short: "Issue a token for one device, or for every device of a list",
+		Long:  "Issue signed tokens on a hub. One name prints its token; a list prints CSV with the\ncolumns name, token and expires_at.\n\n" + deviceListHelp,
+		Example: `  coppice credential issue tablet-17 --database orders --read crew-3 --write crew-3,depot-1 --output token
+  coppice credential issue depot-1 --role depot --database orders --read depot-1,crew-3 --write '*'
+  coppice credential issue --list tablets.csv --database orders --output tokens.csv`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	dayCount := addLifetimeFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if request.Lifetime, err = convertLifetime(*dayCount); err != nil {
+			return err
+		}
+		switch {
+		case (len(arguments) == 1) == (listPath != ""):
+			return newExitError(exitUsage, "expected either NAME or --list FILE")
+		case listPath != "":
+			nodes, err := loadDeviceList(command, listPath, auth.Role(role), database)
+			if err != nil {
+				return err
+			}
+			request.Credentials = listCredentials(nodes)
+		default:
+			credential, err := newCredential(arguments[0], auth.Role(role), database, read, write)
+			if err != nil {
+				return newExitError(exitUsage, "%w", err)
+			}
+			request.Credentials = []auth.Credential{credential}
+		}
+		return writeSecretOutput(command, outputPath, func() error { return g.issueAndPrint(command, request, listPath != "") })
+	}
+	flags := command.Flags()
+	flags.StringVar(&listPath, "list", "", "CSV `file` of devices; - is standard input")
+	flags.StringVarP(&outputPath, "output", "o", "", "write to this new `file`, with mode 0600")
+	flags.StringVar(&role, "role", string(auth.RoleTablet), "tablet, depot or hub")
+	flags.StringVar(&database, "database", "", "the database of the grants")
+	flags.StringSliceVar(&read, "read", nil, "`channels` that the device may read; * is all")
+	flags.StringSliceVar(&write, "write", nil, "`channels` that the device may write; * is all")
+	flags.BoolVar(&request.Replace, "replace", false, "revoke the existing credential of each name")
+	command.MarkFlagsMutuallyExclusive("list", "read")
+	command.MarkFlagsMutuallyExclusive("list", "write")
+	return command
+}
+
+// writeSecretOutput redirects the command's output to a new private file, if path is set. The
+// file is created before run, so that no token is issued that cannot be saved.
+func writeSecretOutput(command *cobra.Command, path string, run func() error) error {
+	if path == "" {
+		return run()
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600) //nolint:gosec // The user names the file.
+	if err != nil {
+		return newExitError(exitUsage, "--output: %w", err)
+	}
+	command.SetOut(file)
+	if err := run(); err != nil {
+		return errors.Join(err, file.Close(), os.Remove(path))
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func (g *globalOptions) issueAndPrint(command *cobra.Command, request auth.IssueRequest, isList bool) error {
+	issued, err := g.requestCredentials(command.Context(), request)
+	if err != nil {
+		return err
+	}
+	rows := [][]string{{issued[0].Token}}
+	if isList {
+		rows = [][]string{{"name", "token", "expires_at"}}
+		for _, credential := range issued {
+			rows = append(rows, []string{credential.Name, credential.Token, credential.ExpiresAt.Format(time.RFC3339)})
+		}
+	}
+	var writeErr error
+	err = g.printResult(command, issuedCredentials{issued}, func(output io.Writer) { writeErr = csv.NewWriter(output).WriteAll(rows) })
+	if err = errors.Join(err, writeErr); err != nil {
+		return fmt.Errorf("the tokens were issued but not saved; issue them again with --replace: %w", err)
+	}
+	return nil
+}
+
+func newCredentialListCommand(g *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use: "list", Short: "List the credentials of the fleet, without their tokens", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return printRows(g, command, "/_credentials", "credentials", "NAME\tROLE\tENROLLED\tREVOKED\tGRANTS", func(row auth.CredentialInfo) string {
+				return fmt.Sprintf("%s\t%s\t%s\t%t\t%s", row.Name, row.Role, row.EnrolledAt.Format(time.DateOnly), row.Revoked, formatGrants(row.Grants))
+			})
+		},
+	}
+}
+
+func formatGrants(grants auth.Grants) string {
+	var parts []string
+	for _, database := range slices.Sorted(maps.Keys(grants)) {
+		parts = append(parts, fmt.Sprintf("%s: read %q write %q", database, grants[database].Read, grants[database].Write))
+	}
+	return strings.Join(parts, "; ")
+}
+
+func newCredentialRevokeCommand(g *globalOptions) *cobra.Command {
+	var force bool
+	command := &cobra.Command{
+		Use: "revoke NAME", Short: "Revoke a credential on every server and end its sessions", Args: cobra.ExactArgs(1),
+		Example: "  coppice credential revoke tablet-17",
+		RunE: func(command *cobra.Command, arguments []string) error {
+			path := fmt.Sprintf("%s?force=%t", client.JoinPath("_credentials", arguments[0]), force)
+			if err := g.callServer(command.Context(), http.MethodDelete, path, nil, nil); err != nil {
+				return err
+			}
+			return g.printConfirmation(command, arguments[0], "Revoked %s.")
+		},
+	}
+	command.Flags().BoolVar(&force, "force", false, "revoke a name whose credential has not yet replicated to this hub")
+	return command
+}

@@ -1,0 +1,185 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/config"
+)
+
+const (
+	maxDeviceListBytes = 16 << 20
+	// maxHeaderLine bounds the search for the header below a spreadsheet's title rows.
+	maxHeaderLine = 20
+)
+
+const deviceListHelp = `The list is a CSV file (comma, semicolon or tab) with a header row. The columns
+name, read and write are required; role and database are optional, and others are
+ignored. Separate several channels by spaces; "*" is every channel. Repeat a name
+on another row to grant another database.`
+
+// listedNode is one device of a list. Only `coppice fleet` reads address and upstreams.
+type listedNode struct {
+	auth.Credential
+	address   string
+	upstreams []string
+}
+
+// loadDeviceList reads the list at path, or standard input for "-".
+func loadDeviceList(command *cobra.Command, path string, defaultRole auth.Role, defaultDatabase string) ([]listedNode, error) {
+	input := command.InOrStdin()
+	if path != "-" {
+		file, err := os.Open(path) //nolint:gosec // The user names the file.
+		if err != nil {
+			return nil, newExitError(exitUsage, "%w", err)
+		}
+		defer file.Close()
+		input = file
+	}
+	nodes, err := parseDeviceList(input, defaultRole, defaultDatabase)
+	if err != nil {
+		return nil, newExitError(exitUsage, "%s: %w", path, err)
+	}
+	return nodes, nil
+}
+
+func parseDeviceList(input io.Reader, defaultRole auth.Role, defaultDatabase string) ([]listedNode, error) {
+	content, err := io.ReadAll(io.LimitReader(config.NewTextReader(input), maxDeviceListBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(content) > maxDeviceListBytes {
+		return nil, fmt.Errorf("the list exceeds %d bytes", maxDeviceListBytes)
+	}
+	reader, header, err := findHeader(content)
+	if err != nil {
+		return nil, err
+	}
+	var nodes []listedNode
+	indexByName := map[string]int{}
+	for {
+		cells, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		if strings.TrimSpace(strings.Join(cells, "")) == "" || slices.Equal(normalizeHeader(cells), header) {
+			continue
+		}
+		node, err := parseDeviceRow(header, cells, defaultRole, defaultDatabase)
+		if index, isRepeated := indexByName[node.Name]; err == nil && isRepeated {
+			err = nodes[index].addGrants(node)
+		} else if err == nil {
+			indexByName[node.Name], nodes = len(nodes), append(nodes, node)
+		}
+		if err != nil {
+			line, _ := reader.FieldPos(0)
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
+	}
+	if len(nodes) == 0 || len(nodes) > auth.MaxBatchSize {
+		return nil, fmt.Errorf("the list has %d devices, expected 1 to %d", len(nodes), auth.MaxBatchSize)
+	}
+	return nodes, nil
+}
+
+// findHeader returns a reader positioned after the header row. The delimiter is the one that yields the required columns.
+func findHeader(content []byte) (*csv.Reader, []string, error) {
+	for _, delimiter := range ",;\t" {
+		reader := csv.NewReader(bytes.NewReader(content))
+		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
+		for range maxHeaderLine {
+			cells, _ := reader.Read() // A row that does not parse is not the header.
+			header := normalizeHeader(cells)
+			if !slices.Contains(header, "name") || !slices.Contains(header, "read") || !slices.Contains(header, "write") {
+				continue
+			}
+			for index, column := range header {
+				if column != "" && slices.Index(header, column) != index {
+					return nil, nil, fmt.Errorf("the header has two columns named %q", column)
+				}
+			}
+			return reader, header, nil
+		}
+	}
+	return nil, nil, fmt.Errorf("no header row with the columns name, read and write in the first %d rows", maxHeaderLine)
+}
+
+func normalizeHeader(cells []string) []string {
+	header := make([]string, len(cells))
+	for index, cell := range cells {
+		header[index] = strings.ToLower(strings.TrimSpace(cell))
+	}
+	return header
+}
+
+func parseDeviceRow(header, cells []string, defaultRole auth.Role, defaultDatabase string) (listedNode, error) {
+	row := map[string]string{}
+	for index, cell := range cells {
+		cell = strings.TrimSpace(cell)
+		switch {
+		case !utf8.ValidString(cell):
+			return listedNode{}, errors.New("the text is not UTF-8; save the list as CSV UTF-8")
+		case index < len(header):
+			row[header[index]] = cell
+		case cell != "":
+			return listedNode{}, fmt.Errorf("the value %q is beyond the header's %d columns; separate channels by spaces", cell, len(header))
+		}
+	}
+	node := listedNode{address: row["address"], upstreams: splitNames(row["upstream"])}
+	var err error
+	node.Credential, err = newCredential(row["name"], cmp.Or(auth.Role(strings.ToLower(row["role"])), defaultRole),
+		cmp.Or(row["database"], defaultDatabase), splitNames(row["read"]), splitNames(row["write"]))
+	return node, err
+}
+
+// splitNames splits a cell at white space, commas and semicolons.
+func splitNames(cell string) []string {
+	return strings.FieldsFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || r == ',' || r == ';' })
+}
+
+func newCredential(name string, role auth.Role, database string, read, write []string) (auth.Credential, error) {
+	credential := auth.Credential{Name: name, Role: role}
+	if len(read)+len(write) > 0 {
+		if database == "" {
+			return credential, errors.New("the channels have no database; pass --database")
+		}
+		credential.Grants = auth.Grants{database: {Read: read, Write: write}}
+	}
+	return credential, credential.Validate()
+}
+
+// addGrants merges a further row of the same name.
+func (n *listedNode) addGrants(row listedNode) error {
+	if row.Role != n.Role || len(row.Grants) == 0 || row.address != "" && row.address != n.address {
+		return fmt.Errorf("%q is repeated, but not with the same role and address and another database", n.Name)
+	}
+	for database, grant := range row.Grants {
+		if _, isRepeated := n.Grants[database]; isRepeated {
+			return fmt.Errorf("%q is listed twice for database %q", n.Name, database)
+		}
+		n.Grants[database] = grant
+	}
+	return nil
+}
+
+func listCredentials(nodes []listedNode) []auth.Credential {
+	credentials := make([]auth.Credential, len(nodes))
+	for index, node := range nodes {
+		credentials[index] = node.Credential
+	}
+	return credentials
+}

@@ -1,0 +1,181 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const fleetListHelp = deviceListHelp + `
+
+A hub or a depot also needs the column address (HOST:PORT). The column upstream
+names the servers that a node tries before the hubs. A node subscribes to the
+channels that it may read.`
+
+func newFleetCommand(g *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "fleet", Short: "Set up a private fleet with TLS and credentials", GroupID: groupSecurity}
+	command.AddCommand(newFleetInitCommand(g), newFleetAddCommand(g), &cobra.Command{
+		Use: "renew-certificates DIRECTORY", Short: "Write a new certificate for every hub and depot", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			fleet, err := loadFleetDirectory(arguments[0])
+			if err != nil {
+				return err
+			}
+			for _, server := range fleet.Servers {
+				if err := fleet.writeCertificate(server); err != nil {
+					return err
+				}
+			}
+			return g.printConfirmation(command, arguments[0], "Renewed the certificates in %s. Copy each to its server and restart it.")
+		},
+	})
+	return command
+}
+
+func newFleetInitCommand(g *globalOptions) *cobra.Command {
+	var hubAddresses []string
+	var listPath, database string
+	command := &cobra.Command{
+		Use:   "init DIRECTORY",
+		Short: "Create a certificate authority, and a ready-to-run directory for every node",
+		Long:  "Create a certificate authority and, for every node, a directory with its config file,\ncertificate and credential. No server has to be running.\n\n" + fleetListHelp,
+		Example: `  coppice fleet init fleet --database orders --hub hub-1.example.com:5984 --hub hub-2.example.com:5984 --list nodes.csv
+  coppice serve --config fleet/hub-1/coppice.toml`,
+		Args: cobra.ExactArgs(1),
+	}
+	dayCount := addLifetimeFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		var request auth.IssueRequest
+		if request.Lifetime, err = convertLifetime(*dayCount); err != nil {
+			return err
+		}
+		var nodes []listedNode
+		for index, address := range hubAddresses {
+			nodes = append(nodes, listedNode{Credential: auth.Credential{Name: fmt.Sprintf("hub-%d", index+1), Role: auth.RoleHub}, address: address})
+		}
+		if listPath != "" {
+			listed, err := loadDeviceList(command, listPath, auth.RoleTablet, database)
+			if err != nil {
+				return err
+			}
+			nodes = append(nodes, listed...)
+		}
+		if err := initializeFleet(arguments[0], database, nodes, request); err != nil {
+			return err
+		}
+		return g.printFleetNodes(command, arguments[0], nodes)
+	}
+	command.Flags().StringArrayVar(&hubAddresses, "hub", nil, "`HOST:PORT` of a hub; repeat it for hub-1, hub-2, ...")
+	command.Flags().StringVar(&listPath, "list", "", "CSV `file` of depots and tablets; - is standard input")
+	command.Flags().StringVar(&database, "database", "", "the database that the fleet syncs")
+	_ = command.MarkFlagRequired("database")
+	return command
+}
+
+// initializeFleet creates the fleet's directory, or leaves nothing behind.
+func initializeFleet(path, database string, nodes []listedNode, request auth.IssueRequest) (err error) {
+	if _, err := newCredential("fleet", auth.RoleTablet, database, []string{auth.AllChannels}, nil); err != nil {
+		return newExitError(exitUsage, "--database: %w", err)
+	}
+	fleet := &fleetDirectory{path: path, Databases: []string{database}}
+	if err := fleet.addNodes(nodes); err != nil {
+		return newExitError(exitUsage, "%w", err)
+	}
+	issuerIndex := slices.IndexFunc(nodes, func(node listedNode) bool { return node.Role == auth.RoleHub })
+	if issuerIndex < 0 {
+		return newExitError(exitUsage, "the fleet has no hub; pass --hub HOST:PORT")
+	}
+	if err := os.Mkdir(path, 0o700); err != nil {
+		return newExitError(exitUsage, "DIRECTORY must be new: %w", err)
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}()
+	if err := fleet.createAuthority(); err != nil {
+		return err
+	}
+	request.Credentials = listCredentials(nodes)
+	issuerName := nodes[issuerIndex].Name
+	issued, err := issueOffline(filepath.Join(path, issuerName, nodeDataDirectory), issuerName, request)
+	if err != nil {
+		return err
+	}
+	return fleet.writeNodes(nodes, issued)
+}
+
+// issueOffline issues the first credentials in the data directory of a hub that has not yet run.
+func issueOffline(dataDirectory, hubName string, request auth.IssueRequest) (issued []auth.IssuedCredential, err error) {
+	hubStore, err := store.Open(store.Options{Directory: dataDirectory})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, hubStore.Close()) }()
+	authenticator, err := auth.New(auth.Options{Store: hubStore, NodeName: hubName, Directory: dataDirectory})
+	if err != nil {
+		return nil, err
+	}
+	defer authenticator.Close()
+	return authenticator.Issue(request)
+}
+
+func newFleetAddCommand(g *globalOptions) *cobra.Command {
+	var listPath string
+	command := &cobra.Command{
+		Use:     "add DIRECTORY --list FILE",
+		Short:   "Add nodes to a running fleet",
+		Long:    "Issue credentials on a running hub and write a directory for every new node.\n\n" + fleetListHelp,
+		Example: "  coppice fleet add fleet --list new-nodes.csv --config fleet/hub-1/coppice.toml",
+		Args:    cobra.ExactArgs(1),
+	}
+	dayCount := addLifetimeFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		lifetime, err := convertLifetime(*dayCount)
+		if err != nil {
+			return err
+		}
+		fleet, err := loadFleetDirectory(arguments[0])
+		if err != nil {
+			return err
+		}
+		nodes, err := loadDeviceList(command, listPath, auth.RoleTablet, fleet.Databases[0])
+		if err != nil {
+			return err
+		}
+		if err := fleet.addNodes(nodes); err != nil {
+			return newExitError(exitUsage, "%w", err)
+		}
+		issued, err := g.requestCredentials(command.Context(), auth.IssueRequest{Credentials: listCredentials(nodes), Lifetime: lifetime})
+		if err != nil {
+			return err
+		}
+		if err := fleet.writeNodes(nodes, issued); err != nil {
+			return err
+		}
+		return g.printFleetNodes(command, arguments[0], nodes)
+	}
+	command.Flags().StringVar(&listPath, "list", "", "CSV `file` of new nodes; - is standard input")
+	_ = command.MarkFlagRequired("list")
+	return addClientFlags(command)
+}
+
+func (g *globalOptions) printFleetNodes(command *cobra.Command, path string, nodes []listedNode) error {
+	configPaths := map[string]string{}
+	for _, node := range nodes {
+		configPaths[node.Name] = filepath.Join(path, node.Name, nodeConfigFile)
+	}
+	return g.printResult(command, map[string]any{"config_files": configPaths}, func(output io.Writer) {
+		fmt.Fprintf(output, "Wrote %d node directories in %s. Move each to its machine and start it, hubs first:\n  coppice serve --config %s\n",
+			len(nodes), path, configPaths[nodes[0].Name])
+		fmt.Fprintf(output, "Keep %s off the servers: it signs their certificates.\n", filepath.Join(path, authorityKeyFile))
+	})
+}

@@ -1,0 +1,203 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/certificate"
+	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/privatefile"
+)
+
+// The files of a fleet directory and of each node's subdirectory.
+const (
+	fleetManifestFile        = "fleet.json"
+	authorityCertificateFile = "ca.pem"
+	authorityKeyFile         = "ca-key.pem"
+	nodeConfigFile           = "coppice.toml"
+	nodeCertificateFile      = "certificate.pem"
+	nodeKeyFile              = "key.pem"
+	nodeTokenFile            = "token"
+	nodeDataDirectory        = "data"
+)
+
+// fleetDirectory holds a fleet's certificate authority, its manifest (the exported fields) and a subdirectory per node.
+type fleetDirectory struct {
+	Databases []string      `json:"databases"`
+	Servers   []fleetServer `json:"servers"`
+
+	path      string
+	authority *certificate.Authority
+}
+
+type fleetServer struct {
+	Name    string    `json:"name"`
+	Role    auth.Role `json:"role"`
+	Address string    `json:"address"`
+}
+
+func (s fleetServer) getURL() *url.URL { return &url.URL{Scheme: "https", Host: s.Address} }
+
+func loadFleetDirectory(path string) (*fleetDirectory, error) {
+	fleet := &fleetDirectory{path: path}
+	contents := map[string][]byte{}
+	var err error
+	for _, name := range []string{fleetManifestFile, authorityCertificateFile, authorityKeyFile} {
+		if contents[name], err = os.ReadFile(filepath.Join(path, name)); err != nil { //nolint:gosec // The user names the directory.
+			return nil, newExitError(exitUsage, "%s was not made by `coppice fleet init`: %w", path, err)
+		}
+	}
+	if json.Unmarshal(contents[fleetManifestFile], fleet) != nil || len(fleet.Databases) == 0 {
+		return nil, newExitError(exitUsage, "%s is damaged", filepath.Join(path, fleetManifestFile))
+	}
+	fleet.authority, err = certificate.LoadAuthority(certificate.Pair{CertificatePEM: contents[authorityCertificateFile], KeyPEM: contents[authorityKeyFile]})
+	return fleet, err
+}
+
+func (f *fleetDirectory) createAuthority() (err error) {
+	if f.authority, err = certificate.NewAuthority("Coppice fleet CA"); err != nil {
+		return err
+	}
+	return errors.Join(
+		privatefile.Write(filepath.Join(f.path, authorityCertificateFile), f.authority.CertificatePEM),
+		privatefile.Write(filepath.Join(f.path, authorityKeyFile), f.authority.KeyPEM))
+}
+
+// addNodes validates new nodes and adds their servers and databases to the manifest, in memory.
+func (f *fleetDirectory) addNodes(nodes []listedNode) error {
+	// Names are compared without case, as some file systems do.
+	usedNames := map[string]bool{fleetManifestFile: true, authorityCertificateFile: true, authorityKeyFile: true}
+	for _, node := range nodes {
+		_, err := os.Lstat(filepath.Join(f.path, node.Name))
+		if err == nil || usedNames[strings.ToLower(node.Name)] || f.findServer(node.Name) != nil {
+			return fmt.Errorf("the name %q is already in use in %s", node.Name, f.path)
+		}
+		usedNames[strings.ToLower(node.Name)] = true
+		for database, grant := range node.Grants {
+			if len(grant.Read) == 0 {
+				return fmt.Errorf("%s %q reads no channel of %q, so it has no subscription", node.Role, node.Name, database)
+			}
+			if !slices.Contains(f.Databases, database) {
+				f.Databases = append(f.Databases, database)
+			}
+		}
+		if node.Role == auth.RoleTablet {
+			continue
+		}
+		host, port, err := net.SplitHostPort(node.address)
+		if portNumber, _ := strconv.ParseUint(port, 10, 32); err != nil || host == "" || portNumber < 1 || portNumber > 65535 {
+			return fmt.Errorf("%s %q has the address %q, expected HOST:PORT", node.Role, node.Name, node.address)
+		}
+		if slices.ContainsFunc(f.Servers, func(server fleetServer) bool { return server.Address == node.address }) {
+			return fmt.Errorf("%s %q has the address %q of another server", node.Role, node.Name, node.address)
+		}
+		f.Servers = append(f.Servers, fleetServer{node.Name, node.Role, node.address})
+	}
+	for _, node := range nodes {
+		for _, name := range node.upstreams {
+			if name == node.Name || node.Role == auth.RoleHub || f.findServer(name) == nil {
+				return fmt.Errorf("%s %q cannot have the upstream %q: a depot or a tablet names another hub or depot", node.Role, node.Name, name)
+			}
+		}
+	}
+	return nil
+}
+
+func (f *fleetDirectory) findServer(name string) *fleetServer {
+	if index := slices.IndexFunc(f.Servers, func(server fleetServer) bool { return server.Name == name }); index >= 0 {
+		return &f.Servers[index]
+	}
+	return nil
+}
+
+// writeNodes writes the directory of each node, whose token is at the same index of issued, and the manifest.
+func (f *fleetDirectory) writeNodes(nodes []listedNode, issued []auth.IssuedCredential) error {
+	for index, node := range nodes {
+		directory := filepath.Join(f.path, node.Name)
+		if err := os.MkdirAll(directory, 0o700); err != nil {
+			return err
+		}
+		settings := f.buildConfig(node, index)
+		err := errors.Join(
+			settings.WriteFile(filepath.Join(directory, nodeConfigFile)),
+			os.WriteFile(filepath.Join(directory, authorityCertificateFile), f.authority.CertificatePEM, 0o600),
+			os.WriteFile(filepath.Join(directory, nodeTokenFile), []byte(issued[index].Token+"\n"), 0o600))
+		if err == nil && node.Role != auth.RoleTablet {
+			err = f.writeCertificate(*f.findServer(node.Name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	manifest, err := json.Marshal(f, jsontext.Multiline(true))
+	if err != nil {
+		return err
+	}
+	return privatefile.Write(filepath.Join(f.path, fleetManifestFile), append(manifest, '\n'))
+}
+
+func (f *fleetDirectory) writeCertificate(server fleetServer) error {
+	// The loopback names let the CLI on the server's machine verify the certificate.
+	pair, err := f.authority.Issue([]string{server.getURL().Hostname(), "localhost", "127.0.0.1", "::1"})
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		privatefile.Write(filepath.Join(f.path, server.Name, nodeCertificateFile), pair.CertificatePEM),
+		privatefile.Write(filepath.Join(f.path, server.Name, nodeKeyFile), pair.KeyPEM))
+}
+
+func (f *fleetDirectory) buildConfig(node listedNode, index int) config.Config {
+	settings := config.Default()
+	settings.Name, settings.Role, settings.Data = node.Name, string(node.Role), nodeDataDirectory
+	settings.TLS.CAFile = authorityCertificateFile
+	settings.Listen = "127.0.0.1:0" // A tablet publishes its port in its data directory.
+	if node.Role != auth.RoleTablet {
+		settings.TLS.Certificate, settings.TLS.Key = nodeCertificateFile, nodeKeyFile
+		settings.Listen = node.address
+		if host, port, _ := net.SplitHostPort(node.address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			settings.Listen = ":" + port
+		}
+	}
+	serverURLs := f.listServerURLs(node, index)
+	if node.Role == auth.RoleHub {
+		for _, database := range f.Databases {
+			settings.Links = append(settings.Links, config.Link{Database: database, Peers: serverURLs, TokenFile: nodeTokenFile})
+		}
+	}
+	for _, database := range slices.Sorted(maps.Keys(node.Grants)) {
+		link := config.Link{Database: database, Upstreams: serverURLs, TokenFile: nodeTokenFile}
+		if read := node.Grants[database].Read; !slices.Contains(read, auth.AllChannels) {
+			link.Channels = read
+		}
+		settings.Links = append(settings.Links, link)
+	}
+	return settings
+}
+
+// listServerURLs returns the node's own upstreams, then the other hubs, rotated by index to spread first choices.
+func (f *fleetDirectory) listServerURLs(node listedNode, index int) []string {
+	var urls, hubURLs []string
+	for _, name := range node.upstreams {
+		urls = append(urls, f.findServer(name).getURL().String())
+	}
+	for _, server := range f.Servers {
+		if server.Role == auth.RoleHub && server.Name != node.Name && !slices.Contains(node.upstreams, server.Name) {
+			hubURLs = append(hubURLs, server.getURL().String())
+		}
+	}
+	offset := index % max(1, len(hubURLs))
+	return slices.Concat(urls, hubURLs[offset:], hubURLs[:offset])
+}

@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/config"
+)
+
+func newUserCommand(g *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "user", Short: "Manage named users with passwords", GroupID: groupSecurity}
+	command.AddCommand(newUserSetCommand(g), &cobra.Command{
+		Use: "list", Short: "List the users of the fleet", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return printRows(g, command, "/_users", "users", "NAME\tADMIN\tGRANTS", func(row auth.User) string {
+				return fmt.Sprintf("%s\t%t\t%s", row.Name, row.Admin, formatGrants(row.Grants))
+			})
+		},
+	}, &cobra.Command{
+		Use: "remove NAME", Short: "Remove a user on every server and end its sessions", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := g.callServer(command.Context(), http.MethodDelete, client.JoinPath("_users", arguments[0]), nil, nil); err != nil {
+				return err
+			}
+			return g.printConfirmation(command, arguments[0], "Removed user %s.")
+		},
+	})
+	return addClientFlags(command)
+}
+
+func newUserSetCommand(g *globalOptions) *cobra.Command {
+	var database string
+	var read, write []string
+	var isAdmin, keepsPassword bool
+	command := &cobra.Command{
+		Use:   "set NAME",
+		Short: "Create a user, or replace its password and grants",
+		Long:  "Create or replace a user on a hub. The password is read from the terminal or from standard input.",
+		Example: `  coppice user set dispatcher --database orders --read '*' --write '*'
+  coppice user set operator --admin < password.txt`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			request := map[string]any{"admin": isAdmin}
+			if !isAdmin {
+				request["grants"] = auth.Grants{database: {Read: read, Write: write}}
+			}
+			if !keepsPassword {
+				if request["password"], err = readNewPassword(command); err != nil {
+					return err
+				}
+			}
+			if err := g.callServer(command.Context(), http.MethodPut, client.JoinPath("_users", arguments[0]), request, nil); err != nil {
+				return err
+			}
+			return g.printConfirmation(command, arguments[0], "Saved user %s.")
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&database, "database", "", "the database of the grants")
+	flags.StringSliceVar(&read, "read", nil, "`channels` that the user may read; * is all")
+	flags.StringSliceVar(&write, "write", nil, "`channels` that the user may write; * is all")
+	flags.BoolVar(&isAdmin, "admin", false, "make the user an administrator of every hub and depot")
+	flags.BoolVar(&keepsPassword, "keep-password", false, "change only the grants of an existing user")
+	command.MarkFlagsOneRequired("admin", "database")
+	for _, name := range []string{"database", "read", "write"} {
+		command.MarkFlagsMutuallyExclusive("admin", name)
+	}
+	return command
+}
+
+func readNewPassword(command *cobra.Command) (string, error) {
+	var content []byte
+	var err error
+	if file, ok := command.InOrStdin().(*os.File); ok && term.IsTerminal(int(file.Fd())) {
+		command.PrintErr("New password: ")
+		content, err = term.ReadPassword(int(file.Fd()))
+		command.PrintErrln()
+	} else {
+		content, err = io.ReadAll(io.LimitReader(config.NewTextReader(command.InOrStdin()), 2*auth.MaxPasswordBytes))
+	}
+	if err != nil {
+		return "", fmt.Errorf("read the password: %w", err)
+	}
+	password := strings.TrimRight(string(content), "\r\n")
+	if password == "" {
+		return "", newExitError(exitUsage, "the password is empty; type it, pipe it in, or pass --keep-password")
+	}
+	return password, nil
+}
