@@ -3,9 +3,121 @@ package couchclient
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/portmere/coppice/internal/store"
 )
 
-// Replicate is declared so that dependent packages compile. The next commit implements it.
-func Replicate(context.Context, Options) (Statistics, error) {
-	return Statistics{}, errors.ErrUnsupported
+const (
+	// maxAttemptCount bounds the consecutive sessions of a one-shot replication that make no progress.
+	maxAttemptCount = 5
+	minRetryDelay   = 200 * time.Millisecond
+	maxRetryDelay   = 30 * time.Second
+	// maxTransferCount bounds the revisions whose attachments are in transit at once.
+	maxTransferCount = 8
+)
+
+// replication holds the state that outlives a session.
+type replication struct {
+	Options
+	remote       *remoteDatabase
+	direction    direction
+	checkpointID string
+	statistics   Statistics
+}
+
+// Replicate copies every leaf revision that the target lacks. A one-shot replication returns once
+// they are durable on the target; revisions that were refused are listed in the Statistics and are
+// no error. A continuous one returns only when ctx ends or the local database closes.
+func Replicate(ctx context.Context, options Options) (Statistics, error) {
+	if options.Client == nil {
+		options.Client = &http.Client{Transport: &http.Transport{
+			Proxy:               http.ProxyFromEnvironment,
+			MaxIdleConnsPerHost: pipelineDepth + maxTransferCount + 2,
+		}}
+		defer options.Client.CloseIdleConnections()
+	}
+	r, err := newReplication(options)
+	if err != nil {
+		return Statistics{}, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		select {
+		case <-options.Local.Database().Closed():
+			cancel(fmt.Errorf("local database %q: %w", options.Local.Database().Name(), store.ErrClosed))
+		case <-ctx.Done():
+		}
+	}()
+	err = r.runSessions(ctx)
+	return r.statistics, err
+}
+
+func newReplication(options Options) (*replication, error) {
+	remote, err := newRemoteDatabase(options.RemoteURL, options.Headers, options.Client)
+	if err != nil {
+		return nil, err
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	options.Logger = options.Logger.With("database", options.Local.Database().Name(), "remote", remote.url, "push", options.Push)
+	r := &replication{Options: options, remote: remote}
+	if r.checkpointID, err = computeCheckpointID(&options, remote.url); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+	}
+	if options.Push {
+		r.direction, err = newPusher(&options, remote)
+	} else {
+		r.direction, err = newPuller(&options, remote)
+	}
+	return r, err
+}
+
+func (r *replication) runSessions(ctx context.Context) error {
+	for attemptCount := 1; ; attemptCount++ {
+		writtenBefore, started := r.statistics.DocumentsWritten, time.Now()
+		err := r.runSession(ctx)
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if r.statistics.DocumentsWritten > writtenBefore || (r.Continuous && time.Since(started) > maxRetryDelay) {
+			attemptCount = 1
+		}
+		if !r.Continuous && (attemptCount == maxAttemptCount || !isTransient(err)) {
+			return err
+		}
+		r.statistics.LastError = err.Error()
+		r.reportProgress()
+		delay := min(minRetryDelay<<min(attemptCount-1, 10), maxRetryDelay)
+		delay = delay/2 + rand.N(delay/2)
+		r.Logger.Warn("replication session failed", "error", err, "retry_delay", delay)
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func isTransient(err error) bool {
+	if status := getStatusCode(err); status != 0 {
+		return status >= http.StatusInternalServerError || status == http.StatusRequestTimeout ||
+			status == http.StatusConflict || status == http.StatusTooManyRequests
+	}
+	return !errors.Is(err, ErrInvalidOptions) && !errors.Is(err, store.ErrForbidden) && !errors.Is(err, store.ErrDiskFull)
+}
+
+func (r *replication) reportProgress() {
+	if r.OnProgress != nil {
+		r.OnProgress(r.statistics)
+	}
 }

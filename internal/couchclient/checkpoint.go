@@ -1,0 +1,150 @@
+package couchclient
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/portmere/coppice/internal/store"
+)
+
+const (
+	maxHistoryLength = 50
+	startSequence    = "0"
+)
+
+var errCheckpointChanged = errors.New("the remote checkpoint changed during the session: the database was restored or recreated, or the same replication runs twice")
+
+// position is the latest checkpoint of one session. Counter orders the checkpoints of a session,
+// because CouchDB's sequences cannot be compared.
+type position struct {
+	SessionID string `json:"session_id"`
+	Counter   uint64 `json:"counter"`
+	Sequence  string `json:"recorded_seq"`
+}
+
+// checkpoint is the _local document of a replication.
+type checkpoint struct {
+	Revision string `json:"_rev,omitempty"`
+	// History has one position per session, newest first.
+	History []position `json:"history"`
+	// Failures is kept on the local side only.
+	Failures []Failure `json:"failures,omitempty"`
+}
+
+// findSharedHistory returns the positions that both sides have reached, newest first. A side that
+// was rolled back holds an earlier position of a session, and that one counts.
+func findSharedHistory(local, remote []position) []position {
+	var shared []position
+	for _, candidate := range local {
+		index := slices.IndexFunc(remote, func(p position) bool { return p.SessionID == candidate.SessionID })
+		if index < 0 {
+			continue
+		}
+		if remote[index].Counter < candidate.Counter {
+			candidate = remote[index]
+		}
+		shared = append(shared, candidate)
+	}
+	return shared
+}
+
+// computeCheckpointID covers everything that determines which revisions are copied.
+func computeCheckpointID(options *Options, remoteURL string) (string, error) {
+	identity, err := json.Marshal([]any{
+		options.LocalID, options.Local.Database().Name(), options.Local.Access(), remoteURL, options.Push,
+		slices.Sorted(slices.Values(options.Channels)), slices.Sorted(slices.Values(options.DocumentIDs)), options.Selector,
+	})
+	digest := sha256.Sum256(identity)
+	return "coppice-" + hex.EncodeToString(digest[:16]), err
+}
+
+// checkpointer reads and writes the checkpoints of one session.
+type checkpointer struct {
+	*replication
+	sessionID string
+	counter   uint64
+	// previous is the shared history at the start of the session.
+	previous []position
+	// remoteHistory is what the remote side held after the last read or write.
+	remoteHistory []position
+	// disabled is set once the remote side has refused a checkpoint.
+	disabled bool
+}
+
+// loadCheckpoints starts a session. It returns the sequence to resume from and the revisions to retry.
+func (r *replication) loadCheckpoints(ctx context.Context) (c *checkpointer, sequence string, failures []Failure, err error) {
+	var local checkpoint
+	body, _, err := r.Local.GetLocal(r.checkpointID)
+	if err != nil && !errors.Is(err, store.ErrNotFound) {
+		return nil, "", nil, err
+	}
+	if json.Unmarshal(body, &local) != nil {
+		local = checkpoint{} // absent or overwritten by a client: starting over is always safe
+	}
+	remote, err := r.readRemoteCheckpoint(ctx)
+	if err != nil {
+		return nil, "", nil, err
+	}
+	c = &checkpointer{replication: r, sessionID: rand.Text(), remoteHistory: remote.History}
+	c.previous = findSharedHistory(local.History, remote.History)
+	if len(c.previous) == 0 {
+		return c, startSequence, nil, nil
+	}
+	return c, c.previous[0].Sequence, local.Failures, nil
+}
+
+func (r *replication) readRemoteCheckpoint(ctx context.Context) (checkpoint, error) {
+	var remote checkpoint
+	err := r.remote.exchangeJSON(ctx, request{method: http.MethodGet, path: "/_local/" + r.checkpointID}, nil, &remote)
+	if getStatusCode(err) == http.StatusNotFound {
+		err = nil
+	}
+	return remote, err
+}
+
+// verifyRemote detects a rollback that broke no connection. It returns the checkpoint's _rev.
+func (c *checkpointer) verifyRemote(ctx context.Context) (revision string, err error) {
+	remote, err := c.readRemoteCheckpoint(ctx)
+	if err == nil && !slices.Equal(remote.History, c.remoteHistory) {
+		err = errCheckpointChanged
+	}
+	return remote.Revision, err
+}
+
+// saveCheckpoints records that every change up to sequence is durable on the target, except failures.
+func (c *checkpointer) saveCheckpoints(ctx context.Context, sequence string, failures []Failure) error {
+	if c.disabled {
+		return nil
+	}
+	revision, err := c.verifyRemote(ctx)
+	if err != nil {
+		return err
+	}
+	c.counter++
+	history := append([]position{{c.sessionID, c.counter, sequence}}, c.previous...)
+	history = history[:min(len(history), maxHistoryLength)]
+	err = c.remote.exchangeJSON(ctx, request{method: http.MethodPut, path: "/_local/" + c.checkpointID},
+		checkpoint{Revision: revision, History: history}, &struct{}{})
+	if status := getStatusCode(err); !c.Push && (status == http.StatusUnauthorized || status == http.StatusForbidden) {
+		// A local checkpoint alone could not reveal a rollback of the source.
+		c.Logger.Warn("the source refuses checkpoints, so every session reads its whole feed", "error", err)
+		c.disabled = true
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	c.remoteHistory = history
+	body, err := json.Marshal(checkpoint{History: history, Failures: failures})
+	if err != nil {
+		return err
+	}
+	return c.Local.PutLocal(c.checkpointID, body, c.counter)
+}

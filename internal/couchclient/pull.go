@@ -1,0 +1,229 @@
+package couchclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// puller copies from the remote database to the local one.
+type puller struct {
+	local  *store.Handle
+	remote *remoteDatabase
+	// filterName and filterBody select the changes on the server. The name is empty without a filter.
+	filterName string
+	filterBody map[string]any
+	transfers  *semaphore.Weighted
+}
+
+func newPuller(options *Options, remote *remoteDatabase) (*puller, error) {
+	type object = map[string]any
+	p := &puller{local: options.Local, remote: remote, transfers: semaphore.NewWeighted(maxTransferCount)}
+	var conditions []any
+	if len(options.Selector) > 0 {
+		selector := jsontext.Value(options.Selector)
+		if !selector.IsValid() || selector.Kind() != '{' {
+			return nil, fmt.Errorf("%w: the selector must be a JSON object", ErrInvalidOptions)
+		}
+		conditions = append(conditions, selector)
+	}
+	if len(options.Channels) > 0 {
+		// A tombstone has no channels and CouchDB keeps no channel history, so all tombstones pass.
+		conditions = append(conditions, object{"$or": []object{
+			{"channels": object{"$elemMatch": object{"$in": options.Channels}}},
+			{"_deleted": true},
+		}})
+	}
+	switch {
+	case len(conditions) > 0:
+		if len(options.DocumentIDs) > 0 {
+			conditions = append(conditions, object{"_id": object{"$in": options.DocumentIDs}})
+		}
+		p.filterName, p.filterBody = "_selector", object{"selector": object{"$and": conditions}}
+	case len(options.DocumentIDs) > 0:
+		p.filterName, p.filterBody = "_doc_ids", object{"doc_ids": options.DocumentIDs}
+	}
+	return p, nil
+}
+
+func (p *puller) readPage(ctx context.Context, sequence string, wait bool) (page, error) {
+	specification := request{method: http.MethodGet, path: "/_changes", query: url.Values{
+		"style": {"all_docs"}, "since": {sequence}, "heartbeat": {"10000"},
+		"limit": {strconv.Itoa(pageLength)}, "seq_interval": {strconv.Itoa(pageLength)},
+	}}
+	if wait {
+		specification.query.Set("feed", "longpoll")
+	}
+	var input any
+	if p.filterName != "" {
+		specification.method, input = http.MethodPost, p.filterBody
+		specification.query.Set("filter", p.filterName)
+	}
+	var response struct {
+		Results []struct {
+			ID      string `json:"id"`
+			Changes []struct {
+				Revision string `json:"rev"`
+			} `json:"changes"`
+		} `json:"results"`
+		LastSequence jsontext.Value `json:"last_seq"`
+	}
+	if err := p.remote.exchangeJSON(ctx, specification, input, &response); err != nil {
+		return page{}, err
+	}
+	result := page{last: len(response.Results) < pageLength}
+	switch response.LastSequence.Kind() {
+	case '"':
+		if err := json.Unmarshal(response.LastSequence, &result.sequence); err != nil {
+			return page{}, err
+		}
+	case '0', '[':
+		result.sequence = string(response.LastSequence)
+	default:
+		return page{}, fmt.Errorf("the _changes response of %s has no last_seq", p.remote.url)
+	}
+	for _, row := range response.Results {
+		entry := change{id: row.ID}
+		for _, leaf := range row.Changes {
+			entry.revisions = append(entry.revisions, leaf.Revision)
+		}
+		result.changes = append(result.changes, entry)
+	}
+	return result, nil
+}
+
+// revisionReference is one entry of a _bulk_get request.
+type revisionReference struct {
+	ID       string `json:"id"`
+	Revision string `json:"rev"`
+}
+
+func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) error {
+	missing, err := p.findMissingRevisions(source.changes, result)
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	var batch []document.Parsed
+	batchBytes := 0
+	err = p.fetchRevisions(ctx, missing, func(reference revisionReference, data jsontext.Value, reason string) error {
+		if data == nil {
+			// A revision that is still absent in a later session was purged, or superseded by a later change.
+			if !source.retry {
+				result.addFailure(reference.ID, reference.Revision, "the source cannot supply the revision: "+reason)
+			}
+			return nil
+		}
+		parsed, err := document.Parse(data)
+		if err == nil && (parsed.ID != reference.ID || len(parsed.Path) == 0) {
+			return fmt.Errorf("_bulk_get of %s answered document %q with %q and %d ids in _revisions", p.remote.url, reference.ID, parsed.ID, len(parsed.Path))
+		}
+		if err != nil {
+			result.addFailure(reference.ID, reference.Revision, err.Error())
+			return nil
+		}
+		batch = append(batch, parsed)
+		if batchBytes += len(data); batchBytes < maxBatchBytes {
+			return nil
+		}
+		err = p.storeRevisions(ctx, batch, result)
+		batch, batchBytes = nil, 0
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return p.storeRevisions(ctx, batch, result)
+}
+
+func (p *puller) findMissingRevisions(changes []change, result *pageResult) ([]revisionReference, error) {
+	requests := make([]store.RevisionsRequest, 0, len(changes))
+	for _, entry := range changes {
+		diffRequest := store.RevisionsRequest{ID: entry.id}
+		for _, text := range entry.revisions {
+			revision, err := revtree.ParseRevisionID(text)
+			if err = errors.Join(err, document.ValidateID(entry.id)); err != nil {
+				result.addFailure(entry.id, text, err.Error())
+				continue
+			}
+			diffRequest.Revisions = append(diffRequest.Revisions, revision)
+		}
+		if len(diffRequest.Revisions) > 0 {
+			requests = append(requests, diffRequest)
+		}
+	}
+	differences, err := p.local.DiffRevisions(requests)
+	var missing []revisionReference
+	for index, difference := range differences {
+		for _, revision := range difference.Missing {
+			missing = append(missing, revisionReference{requests[index].ID, revision.String()})
+		}
+	}
+	return missing, err
+}
+
+// fetchRevisions streams _bulk_get. It calls visit for each leaf that is or extends a reference,
+// or once with nil data and a reason if there is none.
+func (p *puller) fetchRevisions(ctx context.Context, references []revisionReference, visit func(reference revisionReference, data jsontext.Value, reason string) error) error {
+	input, err := json.Marshal(map[string]any{"docs": references})
+	if err != nil {
+		return err
+	}
+	query := url.Values{"revs": {"true"}, "latest": {"true"}}
+	response, err := p.remote.sendRequest(ctx, request{method: http.MethodPost, path: "/_bulk_get", query: query}.withJSON(input))
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body := &boundedReader{response.Body, maxResponseBytes}
+	// CouchDB stores duplicate names. document.Parse refuses that one document, not the response.
+	decoder := jsontext.NewDecoder(body, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	for _, expected := range []string{"{", "results", "["} {
+		if token, err := decoder.ReadToken(); err != nil || token.String() != expected {
+			return errors.Join(fmt.Errorf("_bulk_get of %s: expected %q", p.remote.url, expected), err)
+		}
+	}
+	// The response has one result per reference, in order.
+	for _, reference := range references {
+		var entry struct {
+			Documents []struct {
+				Data  jsontext.Value `json:"ok"`
+				Error StatusError    `json:"error"`
+			} `json:"docs"`
+		}
+		body.remaining = maxResponseBytes
+		if err := json.UnmarshalDecode(decoder, &entry); err != nil {
+			return fmt.Errorf("_bulk_get of %s: read document %q: %w", p.remote.url, reference.ID, err)
+		}
+		if len(entry.Documents) == 0 {
+			err = visit(reference, nil, "missing")
+		}
+		for _, item := range entry.Documents {
+			if item.Data == nil && item.Error.Kind != "not_found" {
+				result := item.Error
+				result.Request, result.StatusCode = fmt.Sprintf("_bulk_get of document %q from %s", reference.ID, p.remote.url), http.StatusBadGateway
+				return &result
+			}
+			if err = visit(reference, item.Data, item.Error.Reason); err != nil {
+				break
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	// Reading to the end lets the connection be reused.
+	_, err = io.Copy(io.Discard, body)
+	return err
+}

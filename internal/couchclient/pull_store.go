@@ -1,0 +1,140 @@
+package couchclient
+
+import (
+	"compress/gzip"
+	"context"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// storeRevisions writes the revisions without attachments in one batch, and then each of the others
+// as soon as its attachments have arrived.
+func (p *puller) storeRevisions(ctx context.Context, revisions []document.Parsed, result *pageResult) error {
+	var edits []store.Edit
+	var withAttachments []*document.Parsed
+	for index := range revisions {
+		if revision := &revisions[index]; len(revision.Attachments) > 0 {
+			withAttachments = append(withAttachments, revision)
+		} else {
+			edits = append(edits, newEdit(revision))
+		}
+	}
+	if err := p.writeEdits(edits, result); err != nil {
+		return err
+	}
+	return runTransfers(ctx, p.transfers, withAttachments, func(ctx context.Context, revision *document.Parsed) error {
+		return result.recordRefusal(revision.ID, revision.Path[0].String(), p.storeWithAttachments(ctx, revision, result))
+	})
+}
+
+func newEdit(revision *document.Parsed) store.Edit {
+	return store.Edit{ID: revision.ID, Deleted: revision.Deleted, Body: revision.Body, Channels: revision.Channels, Path: revision.Path}
+}
+
+func (p *puller) writeEdits(edits []store.Edit, result *pageResult) error {
+	if len(edits) == 0 {
+		return nil
+	}
+	outcomes, err := p.local.Write(edits)
+	if err != nil {
+		return err
+	}
+	for index, outcome := range outcomes {
+		if outcome.Err != nil {
+			result.addFailure(edits[index].ID, edits[index].Path[0].String(), outcome.Err.Error())
+		} else {
+			result.addWritten(1)
+		}
+	}
+	return nil
+}
+
+func (p *puller) storeWithAttachments(ctx context.Context, revision *document.Parsed, result *pageResult) error {
+	held := map[[16]byte][32]byte{}
+	err := p.local.View(revision.ID, func(stored *store.Document) error {
+		for _, leaf := range stored.State.Leaves() {
+			for _, attachment := range leaf.Attachments {
+				held[attachment.MD5] = attachment.SHA256
+			}
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrCorruption) {
+		return err
+	}
+	edit := newEdit(revision)
+	for _, input := range revision.Attachments {
+		info, release, found := p.pinHeldAttachment(held, &input)
+		if !found {
+			if info, release, err = p.downloadAttachment(ctx, revision, &input); err != nil {
+				return err
+			}
+		}
+		defer release()
+		edit.Attachments = append(edit.Attachments, revtree.Attachment{
+			Name: input.Name, ContentType: input.ContentType, RevisionPosition: input.RevisionPosition,
+			Length: info.Length, SHA256: info.SHA256, MD5: info.MD5,
+		})
+	}
+	slices.SortFunc(edit.Attachments, func(a, b revtree.Attachment) int { return strings.Compare(a.Name, b.Name) })
+	return p.writeEdits([]store.Edit{edit}, result)
+}
+
+// pinHeldAttachment finds the content of input among the attachments of the local leaves.
+func (p *puller) pinHeldAttachment(held map[[16]byte][32]byte, input *document.AttachmentInput) (info blob.Info, release func(), found bool) {
+	digest, valid := document.ParseDigest(input.Digest)
+	sha, found := held[digest]
+	if !valid || !found {
+		return info, nil, false
+	}
+	info, release, found = p.local.Database().Blobs().Pin(sha)
+	info.MD5 = digest
+	return info, release, found
+}
+
+func (p *puller) downloadAttachment(ctx context.Context, revision *document.Parsed, input *document.AttachmentInput) (blob.Info, func(), error) {
+	response, err := p.remote.sendRequest(ctx, request{
+		method: http.MethodGet, path: formatDocumentPath(revision.ID) + "/" + escapeSegment(input.Name),
+		query:   url.Values{"rev": {revision.Path[0].String()}},
+		headers: http.Header{"Accept": {"*/*"}, "Accept-Encoding": {"gzip"}},
+	})
+	if getStatusCode(err) == http.StatusNotFound {
+		err = refusalError{err}
+	}
+	if err != nil {
+		return blob.Info{}, nil, err
+	}
+	defer response.Body.Close()
+
+	// CouchDB stores text gzipped, and its digest then covers the compressed bytes.
+	content, encodedHash := io.Reader(response.Body), md5.New()
+	if response.Header.Get("Content-Encoding") == "gzip" {
+		if content, err = gzip.NewReader(io.TeeReader(content, encodedHash)); err != nil {
+			return blob.Info{}, nil, fmt.Errorf("decompress attachment %q of document %q: %w", input.Name, revision.ID, err)
+		}
+	}
+	info, release, err := p.local.Database().Blobs().Put(io.LimitReader(content, document.MaxAttachmentBytes+1))
+	if err != nil {
+		return info, nil, fmt.Errorf("download attachment %q of document %q: %w", input.Name, revision.ID, err)
+	}
+	err = document.ValidateAttachment(input.Name, input.ContentType, info.Length)
+	if expected, ok := document.ParseDigest(input.Digest); ok && err == nil && expected != info.MD5 && expected != [16]byte(encodedHash.Sum(nil)) {
+		err = fmt.Errorf("attachment %q has digest %s, expected %s", input.Name, document.AppendDigest(nil, info.MD5), input.Digest)
+	}
+	if err != nil {
+		release()
+		return info, nil, refusalError{err}
+	}
+	return info, release, nil
+}

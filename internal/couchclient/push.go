@@ -1,0 +1,227 @@
+package couchclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/selector"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// pusher copies from the local database to the remote one.
+type pusher struct {
+	local  *store.Handle
+	remote *remoteDatabase
+	// channels, documentIDs and selector are nil if unused.
+	channels    []string
+	documentIDs map[string]bool
+	selector    *selector.Selector
+	transfers   *semaphore.Weighted
+}
+
+func newPusher(options *Options, remote *remoteDatabase) (*pusher, error) {
+	p := &pusher{local: options.Local, remote: remote, transfers: semaphore.NewWeighted(maxTransferCount)}
+	if len(options.Channels) > 0 {
+		p.channels = options.Channels
+	}
+	if len(options.DocumentIDs) > 0 {
+		p.documentIDs = make(map[string]bool, len(options.DocumentIDs))
+		for _, id := range options.DocumentIDs {
+			p.documentIDs[id] = true
+		}
+	}
+	if len(options.Selector) > 0 {
+		var err error
+		if p.selector, err = selector.Parse(options.Selector); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+		}
+	}
+	return p, nil
+}
+
+func (p *pusher) readPage(ctx context.Context, sequence string, wait bool) (page, error) {
+	after, err := strconv.ParseUint(sequence, 10, 64)
+	if err != nil {
+		return page{}, fmt.Errorf("checkpoint has an invalid local sequence: %w", err)
+	}
+	options := store.ScanOptions{Limit: pageLength, Cursors: []store.Cursor{{After: after}}}
+	if p.channels != nil {
+		options.Cursors = nil
+		for _, channel := range p.channels {
+			options.Cursors = append(options.Cursors, store.Cursor{Channel: channel, After: after})
+		}
+	}
+	watcher := p.local.Database().Watch(p.channels)
+	defer watcher.Close()
+	for {
+		scanned, err := p.local.Scan(options)
+		if err != nil {
+			return page{}, err
+		}
+		if !wait || len(scanned.Entries) > 0 || !scanned.Complete {
+			result := page{sequence: strconv.FormatUint(scanned.Through, 10), last: scanned.Complete}
+			for _, entry := range scanned.Entries {
+				if entry.Departed || (p.documentIDs != nil && !p.documentIDs[entry.ID]) {
+					continue
+				}
+				result.changes = append(result.changes, change{id: entry.ID})
+				if entry.LeafCount == 1 {
+					result.changes[len(result.changes)-1].revisions = []string{entry.Winner.String()}
+				}
+			}
+			return result, nil
+		}
+		select {
+		case <-watcher.C:
+		case <-ctx.Done():
+			return page{}, ctx.Err()
+		}
+	}
+}
+
+// revisionsDifference is the answer of _revs_diff for one document.
+type revisionsDifference struct {
+	Missing           []string `json:"missing"`
+	PossibleAncestors []string `json:"possible_ancestors"`
+}
+
+// outgoingRevision is a leaf, with its body, that the target lacks.
+type outgoingRevision struct {
+	id   string
+	leaf revtree.Leaf
+	path []revtree.RevisionID
+	// sharedGeneration is the generation of an ancestor that is a leaf on the target, or 0.
+	sharedGeneration uint64
+}
+
+func (p *pusher) copyPage(ctx context.Context, source page, result *pageResult) error {
+	offered, err := p.listLeaves(source, result)
+	if err != nil || len(offered) == 0 {
+		return err
+	}
+	var differences map[string]revisionsDifference
+	if err := p.remote.exchangeJSON(ctx, request{method: http.MethodPost, path: "/_revs_diff"}, offered, &differences); err != nil {
+		return err
+	}
+	var batch []*outgoingRevision
+	batchBytes := 0
+	for id, difference := range differences {
+		if offered[id] == nil {
+			return fmt.Errorf("_revs_diff of %s names document %q, which was not offered", p.remote.url, id)
+		}
+		present := make(map[string]bool, len(offered[id]))
+		for _, revision := range offered[id] {
+			present[revision] = true
+		}
+		for _, revision := range difference.Missing {
+			delete(present, revision)
+		}
+		// A wide document can span several batches.
+		for complete := false; !complete; {
+			complete, err = p.readRevisions(id, present, difference.PossibleAncestors, func(revision *outgoingRevision) bool {
+				batch = append(batch, revision)
+				batchBytes += len(revision.leaf.Body) + len(revision.path)*bytesPerPathEntry
+				return batchBytes < maxBatchBytes
+			})
+			if err = result.recordRefusal(id, "", err); err != nil {
+				return err
+			}
+			if batchBytes >= maxBatchBytes {
+				if err := p.sendRevisions(ctx, batch, result); err != nil {
+					return err
+				}
+				batch, batchBytes = nil, 0
+			}
+		}
+	}
+	return p.sendRevisions(ctx, batch, result)
+}
+
+// bytesPerPathEntry is the size of one hash in _revisions.
+const bytesPerPathEntry = 35
+
+// listLeaves returns the _revs_diff request for a page. It reads only the documents whose leaves
+// the feed does not name.
+func (p *pusher) listLeaves(source page, result *pageResult) (map[string][]string, error) {
+	offered := make(map[string][]string, len(source.changes))
+	for _, entry := range source.changes {
+		if entry.revisions != nil && !source.retry {
+			offered[entry.id] = entry.revisions
+			continue
+		}
+		err := p.viewDocument(entry.id, func(stored *store.Document) error {
+			offered[entry.id] = nil
+			for _, leaf := range stored.State.Leaves() {
+				offered[entry.id] = append(offered[entry.id], leaf.ID.String())
+			}
+			return nil
+		})
+		if err = result.recordRefusal(entry.id, "", err); err != nil {
+			return nil, err
+		}
+	}
+	return offered, nil
+}
+
+// readRevisions visits each current leaf that is not in present and passes the selector, and adds
+// it to present. A leaf that replaced an offered one is thus sent in its stead. complete is false
+// if visit stopped the iteration.
+func (p *pusher) readRevisions(id string, present map[string]bool, targetLeaves []string, visit func(*outgoingRevision) (more bool)) (complete bool, err error) {
+	complete = true
+	err = p.viewDocument(id, func(stored *store.Document) error {
+		for _, leaf := range stored.State.Leaves() {
+			name := leaf.ID.String()
+			if present[name] {
+				continue
+			}
+			present[name] = true
+			leaf, err := stored.LoadLeaf(leaf)
+			if err != nil {
+				return err
+			}
+			if p.selector != nil && !p.selector.Matches(document.AppendJSON(nil, id, leaf, document.RenderOptions{})) {
+				continue
+			}
+			revision := &outgoingRevision{id: id, path: stored.State.Path(leaf.ID), leaf: revtree.Leaf{
+				ID: leaf.ID, Deleted: leaf.Deleted, Body: slices.Clone(leaf.Body), Attachments: slices.Clone(leaf.Attachments),
+			}}
+			if len(leaf.Attachments) > 0 {
+				revision.sharedGeneration = findSharedGeneration(revision.path, targetLeaves)
+			}
+			if complete = visit(revision); !complete {
+				break
+			}
+		}
+		return nil
+	})
+	return complete, err
+}
+
+func findSharedGeneration(path []revtree.RevisionID, targetLeaves []string) uint64 {
+	for _, text := range targetLeaves {
+		if revision, err := revtree.ParseRevisionID(text); err == nil && slices.Contains(path, revision) {
+			return revision.Generation()
+		}
+	}
+	return 0
+}
+
+// viewDocument skips a document that was dropped, and turns corruption into a refusal.
+func (p *pusher) viewDocument(id string, visit func(*store.Document) error) error {
+	err := p.local.View(id, visit)
+	switch {
+	case errors.Is(err, store.ErrNotFound):
+		return nil
+	case errors.Is(err, store.ErrCorruption):
+		return refusalError{err}
+	}
+	return err
+}

@@ -1,0 +1,131 @@
+package couchclient
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// sendRevisions sends the revisions without attachments in one request, and then each of the others.
+func (p *pusher) sendRevisions(ctx context.Context, revisions []*outgoingRevision, result *pageResult) error {
+	var plain, withAttachments []*outgoingRevision
+	for _, revision := range revisions {
+		if len(revision.leaf.Attachments) > 0 {
+			withAttachments = append(withAttachments, revision)
+		} else {
+			plain = append(plain, revision)
+		}
+	}
+	if err := p.sendBulk(ctx, plain, result); err != nil {
+		return err
+	}
+	return runTransfers(ctx, p.transfers, withAttachments, func(ctx context.Context, revision *outgoingRevision) error {
+		err := p.sendWithAttachments(ctx, revision, revision.sharedGeneration)
+		if status := getStatusCode(err); revision.sharedGeneration > 0 && (status == http.StatusPreconditionFailed || status == http.StatusInternalServerError) {
+			// The target could not resolve a stub.
+			err = p.sendWithAttachments(ctx, revision, 0)
+		}
+		switch {
+		case err == nil:
+			result.addWritten(1)
+		case isContentRefusal(err), getStatusCode(err) == http.StatusForbidden, getStatusCode(err) == http.StatusUnauthorized,
+			errors.Is(err, store.ErrNotFound), errors.Is(err, store.ErrCorruption), errors.Is(err, blob.ErrCorruption):
+			result.addFailure(revision.id, revision.leaf.ID.String(), err.Error())
+		default:
+			return err
+		}
+		return nil
+	})
+}
+
+// isContentRefusal reports whether the server refused a request because of a document in it.
+func isContentRefusal(err error) bool {
+	status := getStatusCode(err)
+	return status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge
+}
+
+// sendBulk posts to _bulk_docs. If one revision makes the request fail, bisection isolates it.
+func (p *pusher) sendBulk(ctx context.Context, revisions []*outgoingRevision, result *pageResult) error {
+	if len(revisions) == 0 {
+		return nil
+	}
+	body := []byte(`{"new_edits":false,"docs":[`)
+	for _, revision := range revisions {
+		body = append(document.AppendJSON(body, revision.id, &revision.leaf, document.RenderOptions{Path: revision.path}), ',')
+	}
+	body = append(body[:len(body)-1], "]}"...)
+	var rows []struct {
+		Failure
+		Kind string `json:"error"`
+	}
+	err := p.remote.exchangeJSON(ctx, request{method: http.MethodPost, path: "/_bulk_docs"}.withJSON(body), nil, &rows)
+	switch {
+	case isContentRefusal(err) && len(revisions) == 1:
+		result.addFailure(revisions[0].id, revisions[0].leaf.ID.String(), err.Error())
+		return nil
+	case isContentRefusal(err):
+		if err := p.sendBulk(ctx, revisions[:len(revisions)/2], result); err != nil {
+			return err
+		}
+		return p.sendBulk(ctx, revisions[len(revisions)/2:], result)
+	case err != nil:
+		return err
+	}
+	writtenCount := len(revisions)
+	for _, row := range rows {
+		if row.Kind != "" {
+			writtenCount--
+			result.addFailure(row.ID, row.Revision, row.Kind+": "+row.Reason)
+		}
+	}
+	result.addWritten(writtenCount)
+	return nil
+}
+
+// sendWithAttachments streams one revision as multipart/related. Attachments that have not changed
+// since sharedGeneration are sent as stubs. CouchDB needs a Content-Length, and matches parts to
+// attachments by order.
+func (p *pusher) sendWithAttachments(ctx context.Context, revision *outgoingRevision, sharedGeneration uint64) error {
+	isChanged := func(attachment revtree.Attachment) bool {
+		return sharedGeneration == 0 || attachment.RevisionPosition > sharedGeneration
+	}
+	encoded := document.AppendJSON(nil, revision.id, &revision.leaf, document.RenderOptions{Path: revision.path, IncludeData: isChanged})
+	specification := request{method: http.MethodPut, path: formatDocumentPath(revision.id), query: url.Values{"new_edits": {"false"}}}
+
+	boundary := rand.Text()
+	var parts []io.Reader
+	var length int64
+	addBytes := func(data []byte) {
+		parts, length = append(parts, bytes.NewReader(data)), length+int64(len(data))
+	}
+	addBytes(fmt.Appendf(nil, "--%s\r\nContent-Type: application/json\r\n\r\n%s", boundary, encoded))
+	for _, attachment := range revision.leaf.Attachments {
+		if !isChanged(attachment) {
+			continue
+		}
+		content, err := p.local.OpenAttachment(revision.id, attachment.SHA256)
+		if err != nil {
+			return fmt.Errorf("open attachment %q: %w", attachment.Name, err)
+		}
+		defer content.Close()
+		addBytes(fmt.Appendf(nil, "\r\n--%s\r\n\r\n", boundary))
+		parts, length = append(parts, content), length+attachment.Length
+	}
+	if len(parts) == 1 {
+		return p.remote.exchangeJSON(ctx, specification.withJSON(encoded), nil, &struct{}{})
+	}
+	addBytes(fmt.Appendf(nil, "\r\n--%s--", boundary))
+	specification.headers = http.Header{"Content-Type": {`multipart/related; boundary="` + boundary + `"`}}
+	specification.body, specification.length = io.MultiReader(parts...), length
+	return p.remote.exchangeJSON(ctx, specification, nil, &struct{}{})
+}

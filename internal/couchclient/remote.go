@@ -1,0 +1,224 @@
+package couchclient
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/portmere/coppice/internal/document"
+)
+
+const (
+	// stallTimeout ends a request that transfers no byte for this long. Feeds send heartbeats.
+	stallTimeout = 2 * time.Minute
+	// maxResponseBytes bounds a JSON response, or one revision of a streamed response.
+	maxResponseBytes = 64 << 20
+	maxErrorBytes    = 4 << 10
+)
+
+var (
+	errStalled          = fmt.Errorf("no bytes transferred for %v", stallTimeout)
+	errResponseTooLarge = fmt.Errorf("response exceeds %d bytes", maxResponseBytes)
+)
+
+// remoteDatabase sends requests to one database of a CouchDB-compatible server.
+type remoteDatabase struct {
+	// url has no credentials and no trailing slash, so it is safe to log.
+	url     string
+	headers http.Header
+	client  http.Client
+}
+
+func newRemoteDatabase(rawURL string, headers http.Header, client *http.Client) (*remoteDatabase, error) {
+	parsed, err := url.Parse(rawURL)
+	// The error of url.Parse quotes the URL, password included.
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" ||
+		strings.Trim(parsed.Path, "/") == "" || parsed.RawQuery != "" || parsed.Fragment != "" {
+		return nil, fmt.Errorf("%w: the remote URL must have the form http[s]://[user:password@]host[:port]/database", ErrInvalidOptions)
+	}
+	template := http.Request{Header: http.Header{"Accept": {"application/json"}}}
+	if password, _ := parsed.User.Password(); parsed.User != nil {
+		template.SetBasicAuth(parsed.User.Username(), password)
+	}
+	for name, values := range headers {
+		template.Header[http.CanonicalHeaderKey(name)] = values
+	}
+	parsed.User = nil
+	remote := &remoteDatabase{url: strings.TrimRight(parsed.String(), "/"), headers: template.Header, client: *client}
+	remote.client.Timeout = 0 // it would cut off large attachments; stallTimeout applies instead
+	remote.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return remote, nil
+}
+
+type request struct {
+	method string
+	// path is escaped and relative to the database, with a leading slash.
+	path    string
+	query   url.Values
+	headers http.Header
+	body    io.Reader
+	length  int64
+}
+
+// sendRequest returns a response with status 2xx, whose body the caller closes, or an error.
+func (r *remoteDatabase) sendRequest(ctx context.Context, specification request) (*http.Response, error) {
+	target := r.url + specification.path
+	description := specification.method + " " + target
+	if len(specification.query) > 0 {
+		target += "?" + specification.query.Encode()
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
+	release := func() { timer.Stop(); cancel(nil) }
+
+	var body io.Reader
+	if specification.body != nil {
+		body = &uploadBody{Reader: specification.body, timer: timer}
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, specification.method, target, body)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	httpRequest.ContentLength = specification.length
+	httpRequest.Header = r.headers.Clone()
+	maps.Copy(httpRequest.Header, specification.headers)
+	response, err := r.client.Do(httpRequest)
+	if err != nil {
+		release()
+		return nil, fmt.Errorf("%s: %w", description, errors.Unwrap(err))
+	}
+	response.Body = &downloadBody{ReadCloser: response.Body, timer: timer, release: release}
+	if response.StatusCode/100 == 2 {
+		return response, nil
+	}
+	defer response.Body.Close()
+	statusError := &StatusError{Request: description, StatusCode: response.StatusCode}
+	if json.UnmarshalRead(io.LimitReader(response.Body, maxErrorBytes), statusError) != nil {
+		statusError.Kind, statusError.Reason = "unknown_error", http.StatusText(response.StatusCode)
+	}
+	return nil, statusError
+}
+
+// withJSON sets the body of a request to encoded JSON.
+func (r request) withJSON(body []byte) request {
+	r.headers = http.Header{"Content-Type": {"application/json"}}
+	r.body, r.length = bytes.NewReader(body), int64(len(body))
+	return r
+}
+
+// exchangeJSON sends input, unless it is nil, and decodes the response into output.
+func (r *remoteDatabase) exchangeJSON(ctx context.Context, specification request, input, output any) error {
+	if input != nil {
+		body, err := json.Marshal(input)
+		if err != nil {
+			return err
+		}
+		specification = specification.withJSON(body)
+	}
+	response, err := r.sendRequest(ctx, specification)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if err := json.UnmarshalRead(&boundedReader{response.Body, maxResponseBytes}, output); err != nil {
+		return fmt.Errorf("%s %s%s: read response: %w", specification.method, r.url, specification.path, err)
+	}
+	return nil
+}
+
+// verifyExists checks that the URL names a database, creating it first if create is set.
+func (r *remoteDatabase) verifyExists(ctx context.Context, create bool) error {
+	var info struct {
+		Name string `json:"db_name"`
+	}
+	err := r.exchangeJSON(ctx, request{method: http.MethodGet}, nil, &info)
+	if create && getStatusCode(err) == http.StatusNotFound {
+		err = r.exchangeJSON(ctx, request{method: http.MethodPut}, nil, &struct{}{})
+		if getStatusCode(err) == http.StatusPreconditionFailed {
+			return nil
+		}
+		return err
+	}
+	if err == nil && info.Name == "" {
+		return fmt.Errorf("%w: %s is not a database: the response has no db_name", ErrInvalidOptions, r.url)
+	}
+	return err
+}
+
+// formatDocumentPath escapes a document id. CouchDB redirects "_design%2Fname", so that slash stays.
+func formatDocumentPath(id string) string {
+	if name, found := strings.CutPrefix(id, document.DesignPrefix); found {
+		return "/" + document.DesignPrefix + escapeSegment(name)
+	}
+	return "/" + escapeSegment(id)
+}
+
+// escapeSegment also escapes "+", which CouchDB decodes as a space, and ".", which proxies resolve.
+func escapeSegment(text string) string {
+	if text == "." || text == ".." {
+		return strings.Repeat("%2E", len(text))
+	}
+	return strings.ReplaceAll(url.QueryEscape(text), "+", "%20")
+}
+
+// getStatusCode returns the HTTP status in err, or 0.
+func getStatusCode(err error) int {
+	if statusError, ok := errors.AsType[*StatusError](err); ok {
+		return statusError.StatusCode
+	}
+	return 0
+}
+
+// uploadBody restarts the stall timer whenever the transport asks for more bytes.
+type uploadBody struct {
+	io.Reader
+	timer *time.Timer
+}
+
+func (b *uploadBody) Read(buffer []byte) (int, error) {
+	b.timer.Reset(stallTimeout)
+	return b.Reader.Read(buffer)
+}
+
+// downloadBody runs the stall timer only while a Read waits for the server.
+type downloadBody struct {
+	io.ReadCloser
+	timer   *time.Timer
+	release func()
+}
+
+func (b *downloadBody) Read(buffer []byte) (int, error) {
+	b.timer.Reset(stallTimeout)
+	defer b.timer.Stop()
+	return b.ReadCloser.Read(buffer)
+}
+
+func (b *downloadBody) Close() error {
+	defer b.release()
+	return b.ReadCloser.Close()
+}
+
+// boundedReader fails with errResponseTooLarge after about remaining bytes.
+type boundedReader struct {
+	reader    io.Reader
+	remaining int
+}
+
+func (r *boundedReader) Read(buffer []byte) (int, error) {
+	if r.remaining <= 0 {
+		return 0, errResponseTooLarge
+	}
+	count, err := r.reader.Read(buffer)
+	r.remaining -= count
+	return count, err
+}

@@ -1,0 +1,249 @@
+package couchclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	pageLength    = 500
+	pipelineDepth = 8
+	// maxBatchBytes is the size at which the bodies collected for one write are flushed.
+	maxBatchBytes      = 4 << 20
+	checkpointInterval = time.Second
+	// idleVerifyInterval is how often an idle session checks the remote side for a rollback.
+	idleVerifyInterval = 30 * time.Second
+	maxFailureCount    = 1000
+	maxReasonBytes     = 500
+)
+
+// change names leaf revisions of one document.
+type change struct {
+	id        string
+	revisions []string
+}
+
+// page is a section of the source's feed.
+type page struct {
+	changes []change
+	// sequence is the feed position after the page.
+	sequence string
+	// last is set if the page reached the end of the feed.
+	last bool
+	// retry marks the page made of the failures of earlier sessions.
+	retry bool
+}
+
+// direction is the half of the protocol that differs between push and pull.
+type direction interface {
+	// readPage returns the changes after sequence. With wait, it blocks until there are some.
+	readPage(ctx context.Context, sequence string, wait bool) (page, error)
+	// copyPage makes each missing revision durable on the target or records its failure.
+	copyPage(ctx context.Context, p page, result *pageResult) error
+}
+
+// pageResult accumulates the outcome of one page. Its methods are safe for concurrent use.
+type pageResult struct {
+	sequence string
+	last     bool
+	// done is closed once the page was copied without error.
+	done chan struct{}
+
+	mutex        sync.Mutex
+	writtenCount int
+	failures     []Failure
+}
+
+func (r *pageResult) addWritten(count int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.writtenCount += count
+}
+
+func (r *pageResult) addFailure(id, revision, reason string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	reason = strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "")
+	r.failures = append(r.failures, Failure{ID: id, Revision: revision, Reason: reason})
+}
+
+// runSession replicates from the shared checkpoint until the feed ends or an error occurs.
+func (r *replication) runSession(ctx context.Context) error {
+	if err := r.remote.verifyExists(ctx, r.Push && r.CreateTarget); err != nil {
+		return err
+	}
+	checkpoints, sequence, failures, err := r.loadCheckpoints(ctx)
+	if err != nil {
+		return err
+	}
+	r.statistics.LastSequence, r.statistics.Failures = sequence, nil
+
+	// The results are queued in feed order, and the queue's capacity bounds the pages in flight.
+	results := make(chan *pageResult, pipelineDepth-1)
+	group, groupContext := errgroup.WithContext(ctx)
+	startPage := func(p page) error {
+		result := &pageResult{sequence: p.sequence, last: p.last, done: make(chan struct{})}
+		select {
+		case results <- result:
+		case <-groupContext.Done():
+			return groupContext.Err()
+		}
+		group.Go(func() error {
+			if len(p.changes) > 0 {
+				if err := r.direction.copyPage(groupContext, p, result); err != nil {
+					return err
+				}
+			}
+			close(result.done)
+			return nil
+		})
+		return nil
+	}
+	group.Go(func() error {
+		current := newRetryPage(sequence, failures)
+		for {
+			if err := startPage(current); err != nil {
+				return err
+			}
+			if current.last && !r.Continuous {
+				close(results)
+				return nil
+			}
+			var err error
+			if current, err = r.direction.readPage(groupContext, current.sequence, current.last); err != nil {
+				return err
+			}
+		}
+	})
+	recorder := &recorder{checkpointer: checkpoints, dirty: len(failures) > 0}
+	group.Go(func() error { return recorder.recordResults(groupContext, results) })
+	return group.Wait()
+}
+
+func newRetryPage(sequence string, failures []Failure) page {
+	p := page{sequence: sequence, retry: true}
+	for _, failure := range failures {
+		if count := len(p.changes); count == 0 || p.changes[count-1].id != failure.ID {
+			p.changes = append(p.changes, change{id: failure.ID})
+		}
+		last := &p.changes[len(p.changes)-1]
+		last.revisions = append(last.revisions, failure.Revision)
+	}
+	return p
+}
+
+// recorder turns page results into statistics and checkpoints.
+type recorder struct {
+	*checkpointer
+	// dirty is set while the statistics are ahead of the stored checkpoint.
+	dirty bool
+	// overflowed is set once Failures is incomplete. LastSequence then stays, so that the next
+	// session meets the unlisted failures in the feed.
+	overflowed bool
+}
+
+func (r *recorder) recordResults(ctx context.Context, results <-chan *pageResult) error {
+	timer := time.NewTimer(idleVerifyInterval)
+	defer timer.Stop()
+	var (
+		current *pageResult
+		done    chan struct{}
+		queue   = results
+		// started is set once the retry page is complete: only then is Failures up to date.
+		started, scheduled bool
+	)
+	for {
+		select {
+		case current = <-queue:
+			if current == nil {
+				return r.flushCheckpoint(ctx)
+			}
+			queue, done = nil, current.done
+		case <-done:
+			queue, done, started = results, nil, true
+			r.addResult(current)
+			if r.dirty && !scheduled {
+				scheduled = true
+				timer.Reset(checkpointInterval)
+			}
+		case <-timer.C:
+			var err error
+			if started && r.dirty {
+				err = r.flushCheckpoint(ctx)
+			} else {
+				_, err = r.verifyRemote(ctx)
+			}
+			if err != nil {
+				return err
+			}
+			scheduled = false
+			timer.Reset(idleVerifyInterval)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (r *recorder) addResult(result *pageResult) {
+	statistics := &r.statistics
+	statistics.DocumentsRead += int64(result.writtenCount + len(result.failures))
+	statistics.DocumentsWritten += int64(result.writtenCount)
+	statistics.WriteFailures += int64(len(result.failures))
+	for _, failure := range result.failures {
+		r.Logger.Warn("revision was not replicated", "id", failure.ID, "revision", failure.Revision, "reason", failure.Reason)
+	}
+	r.overflowed = r.overflowed || len(statistics.Failures)+len(result.failures) > maxFailureCount
+	if !r.overflowed {
+		statistics.Failures = append(statistics.Failures, result.failures...)
+		r.dirty = r.dirty || statistics.LastSequence != result.sequence
+		statistics.LastSequence = result.sequence
+	}
+	if r.dirty || result.last {
+		statistics.LastError = ""
+	}
+	r.reportProgress()
+}
+
+func (r *recorder) flushCheckpoint(ctx context.Context) error {
+	if !r.dirty {
+		return nil
+	}
+	r.dirty = false
+	return r.saveCheckpoints(ctx, r.statistics.LastSequence, r.statistics.Failures)
+}
+
+// refusalError marks an error that concerns one revision only, and that repeating the request cannot cure.
+type refusalError struct{ error }
+
+func (r refusalError) Unwrap() error { return r.error }
+
+// recordRefusal records err and returns nil if it is a refusal. Otherwise it returns err.
+func (r *pageResult) recordRefusal(id, revision string, err error) error {
+	if _, ok := errors.AsType[refusalError](err); !ok {
+		return err
+	}
+	r.addFailure(id, revision, err.Error())
+	return nil
+}
+
+// runTransfers calls transfer for each item, concurrently within the limit that all pages share.
+func runTransfers[T any](ctx context.Context, limit *semaphore.Weighted, items []T, transfer func(context.Context, T) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, item := range items {
+		if err := limit.Acquire(groupContext, 1); err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
+		group.Go(func() error {
+			defer limit.Release(1)
+			return transfer(groupContext, item)
+		})
+	}
+	return group.Wait()
+}
