@@ -1,0 +1,246 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const databaseName = "orders"
+
+// fleet connects nodes of one process through pipes. Tests run it inside synctest.
+type fleet struct {
+	t      *testing.T
+	tuning replicate.Tuning
+
+	mutex   sync.Mutex
+	members map[string]*member
+	// grants maps a token to its access; the empty token has full access.
+	grants map[string]store.Access
+	// byteLimit, if positive, cuts each connection after the client has moved that many bytes.
+	byteLimit atomic.Int64
+	// silent names a server that accepts connections and never answers.
+	silent string
+}
+
+type member struct {
+	*node.Node
+	fleet *fleet
+	name  string
+	role  node.Role
+	disk  *vfs.MemFS
+}
+
+func newFleet(t *testing.T) *fleet {
+	t.Helper()
+	f := &fleet{t: t, members: map[string]*member{}, grants: map[string]store.Access{"": store.FullAccess}}
+	t.Cleanup(func() {
+		for _, m := range f.members {
+			m.stop()
+		}
+	})
+	return f
+}
+
+func buildURLs(names ...string) []string {
+	var urls []string
+	for _, name := range names {
+		urls = append(urls, "http://"+name)
+	}
+	return urls
+}
+
+func (f *fleet) dial(_ context.Context, serverURL, database, token string) (net.Conn, error) {
+	address, _ := url.Parse(serverURL)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	client, server := net.Pipe()
+	m := f.members[address.Host]
+	if address.Host == f.silent {
+		return client, nil
+	}
+	if m == nil || m.Node == nil {
+		return nil, errors.New("connection refused")
+	}
+	d, err := m.Store().Database(database)
+	if err != nil {
+		return nil, err
+	}
+	target, access := m.Node, f.grants[token]
+	go func() { _ = target.ServeSync(context.Background(), server, d.WithAccess(access)) }()
+	return &limitedConn{Conn: client, limit: f.byteLimit.Load()}, nil
+}
+
+type limitedConn struct {
+	net.Conn
+	limit int64
+	moved atomic.Int64
+}
+
+func (c *limitedConn) count(n int, err error) (int, error) {
+	if c.limit > 0 && c.moved.Add(int64(n)) > c.limit {
+		_ = c.Close()
+	}
+	return n, err
+}
+
+func (c *limitedConn) Read(b []byte) (int, error)  { return c.count(c.Conn.Read(b[:min(len(b), 4096)])) }
+func (c *limitedConn) Write(b []byte) (int, error) { return c.count(c.Conn.Write(b)) }
+
+// add starts a node. A link with neither upstreams nor peers is left out.
+func (f *fleet) add(name string, role node.Role, link node.Link) *member {
+	f.t.Helper()
+	m := &member{fleet: f, name: name, role: role, disk: vfs.NewCrashableMem()}
+	link.Database = databaseName
+	if len(link.Upstreams)+len(link.Peers) > 0 {
+		m.start(link)
+	} else {
+		m.start()
+		_, err := m.Store().CreateDatabase(databaseName)
+		requireNoError(f.t, err)
+	}
+	requireNoError(f.t, m.getDatabase().SetRevsLimit(10))
+	return m
+}
+
+func (f *fleet) addTablet(name, channel string, upstreams ...string) *member {
+	f.t.Helper()
+	return f.add(name, node.RoleTablet, node.Link{Upstreams: buildURLs(upstreams...), Channels: []string{channel}, Manual: true})
+}
+
+func (m *member) start(links ...node.Link) {
+	m.fleet.t.Helper()
+	n, err := node.Open(node.Options{
+		Store: store.Options{Directory: "data", FS: m.disk}, Name: m.name, Role: m.role, Links: links,
+		Dial: m.fleet.dial, Tuning: m.fleet.tuning,
+	})
+	requireNoError(m.fleet.t, err)
+	m.fleet.mutex.Lock()
+	defer m.fleet.mutex.Unlock()
+	m.Node, m.fleet.members[m.name] = n, m
+}
+
+func (m *member) stop() {
+	m.fleet.mutex.Lock()
+	n := m.Node
+	m.Node = nil
+	m.fleet.mutex.Unlock()
+	if n != nil {
+		requireNoError(m.fleet.t, n.Close())
+	}
+}
+
+func (m *member) copyDisk() *vfs.MemFS { return m.disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+func (m *member) restartFrom(disk *vfs.MemFS, links ...node.Link) {
+	m.stop()
+	m.disk = disk
+	m.start(links...)
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (m *member) getDatabase() *store.Database {
+	database, err := m.Store().Database(databaseName)
+	requireNoError(m.fleet.t, err)
+	return database
+}
+
+func (m *member) getHandle() *store.Handle { return m.getDatabase().WithAccess(store.FullAccess) }
+
+var bodyCounter atomic.Int64
+
+// edit extends the winner of a document, or creates it.
+func (m *member) edit(id, channel string, attachments ...revtree.Attachment) {
+	m.fleet.t.Helper()
+	edit := store.Edit{ID: id, Channels: []string{channel}, Attachments: attachments}
+	edit.Body = fmt.Appendf(nil, `{"channels":[%q],"n":%d}`, channel, bodyCounter.Add(1))
+	if leaves := m.listLeaves(id); len(leaves) > 0 {
+		edit.Parent = leaves[0]
+	}
+	results, err := m.getHandle().Write([]store.Edit{edit})
+	requireNoError(m.fleet.t, err)
+	requireNoError(m.fleet.t, results[0].Err)
+}
+
+func (m *member) editRepeatedly(id, channel string, count int) {
+	for range count {
+		m.edit(id, channel)
+	}
+}
+
+func (m *member) editMany(channel string, count int) {
+	for i := range count {
+		m.edit(fmt.Sprintf("%s-%04d", channel, i), channel)
+	}
+}
+
+// listLeaves returns the leaves, winner first, or nil if the document is not held.
+func (m *member) listLeaves(id string) (leaves []revtree.RevisionID) {
+	err := m.getHandle().View(id, func(document *store.Document) error {
+		for _, leaf := range document.State.Leaves() {
+			leaves = append(leaves, leaf.ID)
+		}
+		return nil
+	})
+	if !errors.Is(err, store.ErrNotFound) {
+		requireNoError(m.fleet.t, err)
+	}
+	return leaves
+}
+
+func (m *member) requireGenerations(id string, expected ...uint64) {
+	m.fleet.t.Helper()
+	var actual []uint64
+	for _, leaf := range m.listLeaves(id) {
+		actual = append(actual, leaf.Generation())
+	}
+	if !slices.Equal(actual, expected) {
+		m.fleet.t.Fatalf("%s holds generations %v of %q, expected %v", m.name, actual, id, expected)
+	}
+}
+
+func (m *member) requireDocumentCount(expected uint64) {
+	m.fleet.t.Helper()
+	if actual := m.getDatabase().Info().DocumentCount; actual != expected {
+		m.fleet.t.Fatalf("%s holds %d documents, expected %d", m.name, actual, expected)
+	}
+}
+
+func (m *member) sync() replicate.Result {
+	m.fleet.t.Helper()
+	result, err := m.Sync(m.fleet.t.Context(), databaseName, nil)
+	requireNoError(m.fleet.t, err)
+	if !result.CaughtUp {
+		m.fleet.t.Fatalf("%s is not caught up: %+v", m.name, result)
+	}
+	return result
+}
+
+func (m *member) getStatus() node.SyncStatus {
+	status, err := m.SyncStatus(databaseName)
+	requireNoError(m.fleet.t, err)
+	return status
+}
+
+// waitUntilQuiescent lets simulated time pass beyond every retry and backoff interval.
+func waitUntilQuiescent() { time.Sleep(3 * time.Minute) }

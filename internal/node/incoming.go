@@ -1,0 +1,148 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/store"
+)
+
+var errSuperseded = errors.New("the same link opened a newer session")
+
+// incomingKey identifies the link of a client. A link has one session of each kind at a time,
+// so a newer one proves that the older one is half-open.
+type incomingKey struct {
+	database   *store.Database
+	principal  string
+	epoch      uint64
+	continuous bool
+	peer       bool
+}
+
+// incomingSession connects the callbacks of one accepted session to the node.
+type incomingSession struct {
+	node      *Node
+	handle    *store.Handle
+	link      *link // nil if the database has none
+	cancel    context.CancelCauseFunc
+	startTime time.Time
+
+	// The remaining fields are set by handleHello.
+	key      incomingKey
+	peerName string
+	device   *deviceConnection
+	observed bool
+}
+
+// AcceptSync upgrades an authenticated request to a WebSocket and serves a session on it.
+// It has written a response whenever it returns.
+func (n *Node) AcceptSync(ctx context.Context, w http.ResponseWriter, r *http.Request, handle *store.Handle) error {
+	conn, err := replicate.AcceptWebSocket(w, r)
+	if err != nil {
+		return err
+	}
+	return n.ServeSync(ctx, conn, handle)
+}
+
+// ServeSync runs the accepting side of a session and closes conn. Cancelling ctx ends it.
+func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handle) error {
+	if err := n.beginTask(); err != nil {
+		return errors.Join(err, conn.Close())
+	}
+	defer n.tasks.Done()
+	ctx, cancel := bindContext(ctx, n.lifetime)
+	defer cancel(nil)
+
+	name := handle.Database().Name()
+	s := &incomingSession{node: n, handle: handle, link: n.getLink(name), cancel: cancel, startTime: time.Now()}
+	options := n.buildSessionOptions(handle)
+	options.OnHello, options.OnAcknowledgement, options.OnProgress = s.handleHello, s.handleAcknowledgement, s.handleProgress
+	options.IsReplicated = func(documentID string, sequence uint64) bool {
+		// A node that holds everything and has no link is the single hub.
+		if l := n.getLink(name); l != nil {
+			return l.isReplicated(documentID, sequence)
+		}
+		return handle.Database().Subscription() == nil && !n.isReconfiguring()
+	}
+	if s.link != nil {
+		s.link.mutex.Lock()
+		options.ReplicaID = s.link.stored.ReplicaID
+		s.link.mutex.Unlock()
+	}
+
+	n.counters.activeSessions.Add(1)
+	result, err := n.engine.RunServer(ctx, conn, options)
+	n.counters.activeSessions.Add(-1)
+	n.counters.addSession(result, err)
+	s.finish()
+	return err
+}
+
+// isReconfiguring tells that a link may be absent only because it is being replaced.
+func (n *Node) isReconfiguring() bool { return len(n.configurationMutex) > 0 }
+
+func (s *incomingSession) handleHello(peer *protocol.Hello) error {
+	n, database, access := s.node, s.handle.Database(), s.handle.Access()
+	trusted := access.ReadAll && access.WriteAll
+	// Hubs are served during recovery, or two empty ones would wait for each other.
+	if err := n.CheckReady(database.Name()); err != nil && (!trusted || !peer.Peer && (peer.ReplicaID == 0 || peer.Role != string(RoleHub))) {
+		return &replicate.RefusalError{Code: protocol.CloseNotReady, Reason: err.Error()}
+	}
+	if peer.Peer && s.link != nil {
+		peer.RolledBack = false
+		if err := s.link.checkForRollback(database, peer); err != nil {
+			return err
+		}
+		s.link.recordUpstreamEpoch(peer)
+	}
+	s.key = incomingKey{database, access.Name, peer.Epochs[len(peer.Epochs)-1].ID, peer.Continuous, peer.Peer}
+	if s.peerName = access.Name; trusted {
+		s.peerName = peer.Name
+	}
+	s.device = n.connectDevice(database, s.peerName, peer.Role)
+	if peer.ReplicaID != 0 {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		if previous := n.incoming[s.key]; previous != nil {
+			previous.cancel(errSuperseded)
+		}
+		n.incoming[s.key] = s
+	}
+	return nil
+}
+
+func (s *incomingSession) handleAcknowledgement(m *protocol.Acknowledgement) {
+	if l := s.node.getLink(s.handle.Database().Name()); s.key.peer && l != nil {
+		l.recordAcknowledgement(m)
+	}
+	s.device.update(func(device *Device) { device.AcknowledgedSequence = m.Through })
+}
+
+func (s *incomingSession) handleProgress(progress replicate.Progress) {
+	settled := progress.Pull.Settled && progress.Push.Settled
+	s.device.recordProgress(progress)
+	if settled && !s.observed {
+		s.observed = true
+		result := replicate.Result{Progress: progress, Peer: s.peerName, Seconds: time.Since(s.startTime).Seconds()}
+		s.node.counters.recordCatchUp(result.Duration())
+		if observe := s.node.options.ObserveSession; observe != nil {
+			observe(result)
+		}
+	}
+}
+
+func (s *incomingSession) finish() {
+	if s.device != nil {
+		s.device.disconnect()
+	}
+	s.node.mutex.Lock()
+	defer s.node.mutex.Unlock()
+	if s.node.incoming[s.key] == s {
+		delete(s.node.incoming, s.key)
+	}
+}

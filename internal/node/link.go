@@ -1,0 +1,278 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const (
+	// Tablets are many, so they retry an unreachable server less often.
+	maxTabletBackoff = 30 * time.Second
+	maxServerBackoff = 4 * time.Second
+
+	idleConnectionTimeout = 30 * time.Second
+	restartDelay          = 250 * time.Millisecond
+)
+
+// link runs the sessions of one database with its configured servers.
+type link struct {
+	node     *Node
+	database *store.Database
+	settings Link
+	// groups holds the upstreams, if any, as one group, and each peer as a group of its own.
+	groups []*serverGroup
+
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+	sessions sync.WaitGroup
+	// syncMutex serializes one-shot syncs.
+	syncMutex chan struct{}
+	// recoveryMutex serializes changes of the stored recovery marker.
+	recoveryMutex chan struct{}
+
+	mutex    sync.Mutex
+	stored   storedStatus
+	dirty    bool
+	recovery recoveryState
+}
+
+// serverGroup is a list of interchangeable servers. link.mutex guards the mutable fields.
+type serverGroup struct {
+	urls   []string
+	isPeer bool
+
+	contact   contactState
+	connected bool
+	server    string
+	progress  replicate.Progress
+	lastError string
+}
+
+var errLinkChanged = errors.New("the link was changed or removed")
+
+func (l *link) isManual() bool { return l.settings.Manual || l.node.options.ManualOnly }
+
+func (n *Node) getLink(name string) *link {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.links[name]
+}
+
+func (n *Node) startLink(database *store.Database, settings Link) error {
+	if err := applySubscription(database, settings.Channels); err != nil {
+		return err
+	}
+	l := &link{node: n, database: database, settings: settings, syncMutex: make(chan struct{}, 1), recoveryMutex: make(chan struct{}, 1)}
+	if len(settings.Upstreams) > 0 {
+		l.groups = append(l.groups, &serverGroup{urls: settings.Upstreams})
+	}
+	for _, peer := range settings.Peers {
+		l.groups = append(l.groups, &serverGroup{urls: []string{peer}, isPeer: true})
+	}
+	if err := l.loadStatus(database); err != nil {
+		return err
+	}
+	if err := n.beginTask(); err != nil {
+		return err
+	}
+	l.lifetime, l.stop = context.WithCancelCause(n.lifetime)
+	n.mutex.Lock()
+	n.links[settings.Database] = l
+	n.mutex.Unlock()
+	l.beginRecoveryCheck(database)
+	if !l.isManual() {
+		for _, group := range l.groups {
+			l.sessions.Go(func() { l.runContinuously(group) })
+		}
+	}
+	go l.supervise()
+	return nil
+}
+
+// supervise holds Node.Close until the link's sessions have ended. If the database closes, it
+// was either deleted, which ends the link, or reopened after an I/O failure, which restarts it.
+func (l *link) supervise() {
+	defer l.node.tasks.Done()
+	select {
+	case <-l.lifetime.Done():
+	case <-l.database.Closed():
+		l.stop(store.ErrUnavailable)
+	}
+	l.sessions.Wait()
+	for errors.Is(context.Cause(l.lifetime), store.ErrUnavailable) && l.restart() != nil {
+		select {
+		case <-time.After(restartDelay):
+		case <-l.node.lifetime.Done():
+			return
+		}
+	}
+}
+
+func (l *link) restart() error {
+	n, name := l.node, l.settings.Database
+	defer n.lockConfiguration()()
+	if n.getLink(name) != l {
+		return nil
+	}
+	database, err := n.store.Database(name)
+	var stored []byte
+	if err == nil {
+		stored, err = database.GetMetadata(linkKey)
+	}
+	if errors.Is(err, store.ErrDatabaseNotFound) || err == nil && stored == nil && name != authDatabase {
+		n.forgetLink(l)
+		return n.updateAuthLink()
+	}
+	if err != nil {
+		return err
+	}
+	return n.startLink(database, l.settings)
+}
+
+func (n *Node) forgetLink(l *link) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.links[l.settings.Database] == l {
+		delete(n.links, l.settings.Database)
+		n.setNotReadyLocked(l.settings.Database, "")
+	}
+}
+
+// stopLink returns when the link's sessions have ended.
+func (n *Node) stopLink(name string) {
+	l := n.getLink(name)
+	if l == nil {
+		return
+	}
+	l.stop(errLinkChanged)
+	l.sessions.Wait()
+	l.syncMutex <- struct{}{}
+	l.flushStatus()
+	n.forgetLink(l)
+}
+
+func (l *link) runContinuously(group *serverGroup) {
+	client := l.newClient(group, true, nil)
+	err := l.node.runWheneverOnline(l.lifetime, client.RunContinuously, func() { l.recordDisconnection(group) })
+	if l.lifetime.Err() == nil {
+		l.node.logger.Error("link stopped", "database", l.settings.Database, "error", err)
+	}
+}
+
+func (l *link) newClient(group *serverGroup, continuous bool, onProgress func(replicate.Progress)) *replicate.Client {
+	n := l.node
+	client := n.newClient(l.database, func(server replicate.Server) (replicate.ClientOptions, error) {
+		return l.prepareSession(group, server, continuous, onProgress), nil
+	})
+	for _, serverURL := range group.urls {
+		client.Servers = append(client.Servers, replicate.Server{
+			Name: replicate.RedactURL(serverURL),
+			Dial: func(ctx context.Context) (net.Conn, error) {
+				return n.dial(ctx, serverURL, l.settings.Database, l.settings.Token)
+			},
+		})
+	}
+	client.OnFailure = func(err error) { l.recordFailure(group, err) }
+	client.OnRoundEnd = func(partial bool) {
+		if partial {
+			l.recordContact(group, contactCaughtUp)
+		} else {
+			l.recordContact(group, contactUnreachable)
+		}
+	}
+	if n.options.Role == RoleTablet {
+		client.MaxBackoff = maxTabletBackoff
+	}
+	return client
+}
+
+// newClient seeds the jitter with the database's epoch, which comes from the injected randomness.
+func (n *Node) newClient(database *store.Database, prepare func(replicate.Server) (replicate.ClientOptions, error)) *replicate.Client {
+	return &replicate.Client{
+		Engine: n.engine, Prepare: prepare, MaxBackoff: maxServerBackoff,
+		Random: rand.New(rand.NewPCG(getCurrentEpoch(database), 0)),
+	}
+}
+
+func (l *link) prepareSession(group *serverGroup, server replicate.Server, continuous bool, onProgress func(replicate.Progress)) replicate.ClientOptions {
+	database := l.database
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	options := replicate.ClientOptions{
+		Options:    l.node.buildSessionOptions(database.WithAccess(store.FullAccess)),
+		Push:       l.settings.Database != authDatabase || l.node.options.Role == RoleHub,
+		Pull:       true,
+		Continuous: continuous, Linked: true,
+		// A one-shot session must not wait for the lease that a continuous one holds.
+		Peer:             group.isPeer && continuous,
+		PullChannels:     l.settings.Channels,
+		UploadedSequence: l.stored.UploadedSequence,
+	}
+	options.ReplicaID = l.stored.ReplicaID
+	options.OnHello = func(peer *protocol.Hello) error {
+		if err := l.checkForRollback(database, peer); err != nil {
+			return err
+		}
+		l.recordConnection(group, server.Name, peer)
+		return nil
+	}
+	options.OnAcknowledgement = l.recordAcknowledgement
+	options.OnProgress = func(progress replicate.Progress) {
+		l.recordProgress(group, progress)
+		if onProgress != nil {
+			onProgress(progress)
+		}
+	}
+	return options
+}
+
+// Sync runs one catch-up of a database with its upstream and each of its peers. It returns nil
+// when both directions are durable and nothing is outstanding. onProgress may be nil.
+func (n *Node) Sync(ctx context.Context, database string, onProgress func(replicate.Progress)) (replicate.Result, error) {
+	if _, err := n.store.Database(database); err != nil {
+		return replicate.Result{}, err
+	}
+	l := n.getLink(database)
+	if l == nil {
+		return replicate.Result{}, fmt.Errorf("%w: %q", ErrNoLink, database)
+	}
+	if auth := n.getLink(authDatabase); auth != nil && auth.isManual() && auth != l {
+		// The link records a failure, which must not keep documents from syncing.
+		_, _ = auth.syncOnce(ctx, nil)
+	}
+	return l.syncOnce(ctx, onProgress)
+}
+
+func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)) (result replicate.Result, err error) {
+	ctx, cancel := bindContext(ctx, l.lifetime)
+	defer cancel(nil)
+	select {
+	case l.syncMutex <- struct{}{}:
+		defer func() { <-l.syncMutex }()
+	case <-ctx.Done():
+		return result, context.Cause(ctx)
+	}
+	err = l.node.runOnline(ctx, func(ctx context.Context) error {
+		var failures []error
+		for _, group := range l.groups {
+			var err error
+			result, err = l.newClient(group, false, onProgress).RunOnce(ctx)
+			failures = append(failures, err)
+			if l.isManual() {
+				l.recordDisconnection(group)
+			}
+		}
+		return errors.Join(failures...)
+	})
+	result.CaughtUp = result.CaughtUp && err == nil
+	return result, err
+}

@@ -1,0 +1,224 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const (
+	linkKey = "sync/link"
+	// authDatabase holds signing keys, revocations and users. Hubs exchange it and depots pull it.
+	authDatabase = "_auth"
+)
+
+// Link tells a database whom to sync with. It is stored in the database.
+type Link struct {
+	Database string `json:"database"`
+	// Upstreams are server URLs, of which the first that works is used.
+	Upstreams []string `json:"upstreams"`
+	// Peers are the URLs of other hubs, all of which are used.
+	Peers []string `json:"peers"`
+	// Channels is the subscription. Empty means everything.
+	Channels []string `json:"channels"`
+	// Token is the credential. Without one, each URL carries its own.
+	Token string `json:"token,omitempty"`
+	// Manual restricts syncing to calls of Node.Sync.
+	Manual bool `json:"manual"`
+}
+
+// Redact returns the link without its credentials.
+func (l Link) Redact() Link {
+	l.Token = ""
+	l.Upstreams, l.Peers = slices.Clone(l.Upstreams), slices.Clone(l.Peers)
+	for _, urls := range [][]string{l.Upstreams, l.Peers} {
+		for i, serverURL := range urls {
+			urls[i] = replicate.RedactURL(serverURL)
+		}
+	}
+	return l
+}
+
+// normalize validates the link and returns a copy in which empty lists are nil.
+func (l Link) normalize() (Link, error) {
+	l.Upstreams, l.Peers = append([]string(nil), l.Upstreams...), append([]string(nil), l.Peers...)
+	l.Channels = slices.Compact(slices.Sorted(slices.Values(l.Channels)))
+	var problem error
+	for _, serverURL := range slices.Concat(l.Upstreams, l.Peers) {
+		if _, err := replicate.ParseServerURL(serverURL); err != nil {
+			problem = err
+		}
+	}
+	switch {
+	case strings.HasPrefix(l.Database, "_"):
+		problem = errors.New("system databases are linked automatically")
+	case len(l.Upstreams)+len(l.Peers) == 0:
+		problem = errors.New("it needs an upstream or a peer")
+	case len(l.Peers) > 0 && l.Channels != nil:
+		problem = errors.New("a hub with peers holds everything and cannot have channels")
+	case slices.Contains(l.Channels, ""):
+		problem = errors.New("a channel name is empty")
+	}
+	if problem != nil {
+		return l, fmt.Errorf("%w: link of database %q: %w", ErrInvalidRequest, l.Database, problem)
+	}
+	return l, nil
+}
+
+func readJSON(database *store.Database, key string, value any) (found bool, err error) {
+	data, err := database.GetMetadata(key)
+	if err != nil || data == nil {
+		return false, err
+	}
+	if err := json.Unmarshal(data, value); err != nil {
+		return false, fmt.Errorf("read %s of database %q: %w: %w", key, database.Name(), store.ErrCorruption, err)
+	}
+	return true, nil
+}
+
+func (n *Node) lockConfiguration() (unlock func()) {
+	n.configurationMutex <- struct{}{}
+	return func() { <-n.configurationMutex }
+}
+
+func (n *Node) startLinks() error {
+	for _, settings := range n.options.Links {
+		if err := n.SetLink(settings); err != nil {
+			return err
+		}
+	}
+	defer n.lockConfiguration()()
+	for _, name := range n.store.DatabaseNames() {
+		database, err := n.store.Database(name)
+		if err != nil {
+			return err
+		}
+		var settings Link
+		found, err := readJSON(database, linkKey, &settings)
+		if err == nil && found && n.getLink(name) == nil {
+			if settings, err = settings.normalize(); err == nil {
+				err = n.startLink(database, settings)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := n.updateAuthLink(); err != nil {
+		return err
+	}
+	for _, name := range n.store.DatabaseNames() {
+		if n.getLink(name) == nil {
+			if err := n.OverrideRecovery(name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// SetLink creates the database if necessary, stores the link and starts it. Documents outside
+// a narrowed subscription are dropped once upstreams confirm that they keep them.
+func (n *Node) SetLink(settings Link) error {
+	settings, err := settings.normalize()
+	if err != nil {
+		return err
+	}
+	defer n.lockConfiguration()()
+	database, err := n.openOrCreateDatabase(settings.Database)
+	if err != nil {
+		return err
+	}
+	if current := n.getLink(settings.Database); current != nil && current.database == database && reflect.DeepEqual(current.settings, settings) {
+		return nil
+	}
+	encoded, err := json.Marshal(settings)
+	if err != nil {
+		return fmt.Errorf("%w: link of database %q is not valid UTF-8", ErrInvalidRequest, settings.Database)
+	}
+	n.stopLink(settings.Database)
+	if err := database.PutMetadata(store.MetadataEntry{Key: linkKey, Value: encoded}); err != nil {
+		return err
+	}
+	if err := n.startLink(database, settings); err != nil {
+		return err
+	}
+	return n.updateAuthLink()
+}
+
+// applySubscription is repeated at every start, so a crash between its steps is harmless.
+func applySubscription(database *store.Database, channels []string) error {
+	previous := database.Subscription()
+	if slices.Equal(previous, channels) {
+		return nil
+	}
+	isRemoved := func(channel string) bool { return !slices.Contains(channels, channel) }
+	if previous == nil || channels == nil || slices.ContainsFunc(previous, isRemoved) {
+		if err := replicate.DeleteSubscriptionCheckpoints(database); err != nil {
+			return err
+		}
+	}
+	return database.SetSubscription(channels)
+}
+
+// RemoveLink stops and forgets the link of a database. The documents and the subscription stay,
+// because the database still holds only those channels.
+func (n *Node) RemoveLink(name string) error {
+	defer n.lockConfiguration()()
+	database, err := n.store.Database(name)
+	if err != nil {
+		return err
+	}
+	if n.getLink(name) == nil || name == authDatabase {
+		return fmt.Errorf("%w: %q", ErrNoLink, name)
+	}
+	n.stopLink(name)
+	if err := database.PutMetadata(store.MetadataEntry{Key: linkKey}); err != nil {
+		return err
+	}
+	return errors.Join(n.OverrideRecovery(name), n.updateAuthLink())
+}
+
+// Links returns the links, with their credentials, in order of database name.
+func (n *Node) Links() []Link {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	var links []Link
+	for _, name := range slices.Sorted(maps.Keys(n.links)) {
+		if name != authDatabase {
+			links = append(links, n.links[name].settings)
+		}
+	}
+	return links
+}
+
+// updateAuthLink makes a hub or depot sync authDatabase with the servers of its first link.
+func (n *Node) updateAuthLink() error {
+	if n.options.Role == RoleTablet {
+		return nil
+	}
+	links := n.Links()
+	if len(links) == 0 {
+		n.stopLink(authDatabase)
+		return nil
+	}
+	settings := links[0]
+	settings.Database, settings.Channels = authDatabase, nil
+	if current := n.getLink(authDatabase); current != nil && reflect.DeepEqual(current.settings, settings) {
+		return nil
+	}
+	n.stopLink(authDatabase)
+	database, err := n.openOrCreateDatabase(authDatabase)
+	if err != nil {
+		return err
+	}
+	return n.startLink(database, settings)
+}

@@ -1,0 +1,282 @@
+// Package node combines a store with its sync activity: configured links, incoming sessions,
+// ad hoc replications and recovery. The embedded API and the server are both built on it.
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// Expected outcomes of node operations.
+var (
+	ErrNotReady            = errors.New("node is not ready")
+	ErrOffline             = errors.New("node is offline")
+	ErrNoLink              = errors.New("database has no upstream or peer")
+	ErrInvalidRequest      = errors.New("invalid sync request")
+	ErrReplicationNotFound = errors.New("replication not found")
+	ErrIncomplete          = replicate.ErrIncomplete
+)
+
+// Role is a node's position in the fleet. It selects the memory profile and the start-up check.
+type Role string
+
+// The roles. The empty role is RoleHub.
+const (
+	RoleHub    Role = "hub"
+	RoleDepot  Role = "depot"
+	RoleTablet Role = "tablet"
+)
+
+// Options configures a node.
+type Options struct {
+	// Store.Profile is derived from Role, and Store.Logger defaults to Logger.
+	Store store.Options
+	// Name identifies the node to operators. It defaults to the store's UUID.
+	Name string
+	Role Role
+	// Links replace the stored links of their databases. Other stored links stay.
+	Links []Link
+	// ManualOnly treats every link as Manual, without storing that.
+	ManualOnly bool
+	// TLS configures outgoing connections.
+	TLS *tls.Config
+	// Dial replaces the WebSocket dialer of links.
+	Dial   replicate.DialFunc
+	Tuning replicate.Tuning
+	Logger *slog.Logger
+	// ObserveSession reports each incoming session when it first settles in both directions.
+	ObserveSession func(replicate.Result)
+}
+
+// Node is safe for concurrent use.
+type Node struct {
+	options    Options
+	store      *store.Store
+	engine     *replicate.Engine
+	httpClient *http.Client
+	logger     *slog.Logger
+	instanceID string
+
+	// lifetime ends at Close, which then waits for tasks.
+	lifetime context.Context
+	shutDown context.CancelCauseFunc
+	tasks    sync.WaitGroup
+
+	// configurationMutex serializes changes of links. It is a channel because it is held while
+	// sessions end.
+	configurationMutex chan struct{}
+
+	mutex sync.Mutex
+	// online ends when the node goes offline; onlineAgain is closed when it comes back.
+	online       context.Context
+	goOffline    context.CancelCauseFunc
+	onlineAgain  chan struct{}
+	links        map[string]*link
+	replications map[string]*replication
+	incoming     map[incomingKey]*incomingSession
+	// notReady maps a database to the reason why it refuses clients; notReadyCount is its length.
+	notReady         map[string]string
+	notReadyCount    atomic.Int32
+	readinessChanged chan struct{}
+
+	devices  deviceRegistry
+	flush    chan struct{}
+	counters counters
+}
+
+// Open opens the store and starts the stored and the given links.
+func Open(options Options) (*Node, error) {
+	if options.Role == "" {
+		options.Role = RoleHub
+	}
+	profile, known := map[Role]store.Profile{
+		RoleHub: store.ProfileServer, RoleDepot: store.ProfileDepot, RoleTablet: store.ProfileTablet,
+	}[options.Role]
+	if !known {
+		return nil, fmt.Errorf("role is %q, expected hub, depot or tablet", options.Role)
+	}
+	options.Store.Profile = profile
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.Store.Logger == nil {
+		options.Store.Logger = options.Logger
+	}
+	s, err := store.Open(options.Store)
+	if err != nil {
+		return nil, err
+	}
+	if options.Name == "" {
+		options.Name = s.UUID()
+	}
+	n := &Node{
+		options: options, store: s, logger: options.Logger, instanceID: rand.Text(),
+		engine:             replicate.NewEngine(options.Tuning),
+		httpClient:         newHTTPClient(options.TLS),
+		configurationMutex: make(chan struct{}, 1),
+		links:              make(map[string]*link),
+		replications:       make(map[string]*replication),
+		incoming:           make(map[incomingKey]*incomingSession),
+		notReady:           make(map[string]string),
+		readinessChanged:   make(chan struct{}),
+		flush:              make(chan struct{}, 1),
+	}
+	n.lifetime, n.shutDown = context.WithCancelCause(context.Background())
+	n.online, n.goOffline = context.WithCancelCause(n.lifetime)
+	n.tasks.Go(n.runFlushes)
+	if err := errors.Join(n.deleteRelayDatabases(), n.startLinks()); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	return n, nil
+}
+
+// newHTTPClient follows no redirect, which could carry credentials to another server.
+func newHTTPClient(tlsConfig *tls.Config) *http.Client {
+	return &http.Client{
+		Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: 16, IdleConnTimeout: idleConnectionTimeout},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+// Close ends all sessions and closes the store.
+func (n *Node) Close() error {
+	n.mutex.Lock()
+	n.shutDown(store.ErrClosed)
+	n.mutex.Unlock()
+	n.tasks.Wait()
+	n.flushStatus()
+	n.httpClient.CloseIdleConnections()
+	return n.store.Close()
+}
+
+// Store returns the node's store.
+func (n *Node) Store() *store.Store { return n.store }
+
+// Name returns the name that the node gives its peers.
+func (n *Node) Name() string { return n.options.Name }
+
+// Role returns the node's role.
+func (n *Node) Role() Role { return n.options.Role }
+
+// InstanceID identifies this run of the node. Unlike the store's UUID, no copy of the disk shares it.
+func (n *Node) InstanceID() string { return n.instanceID }
+
+// SetOnline ends all outgoing sessions and prevents new ones, or allows them again.
+func (n *Node) SetOnline(online bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	switch isOnline := n.onlineAgain == nil; {
+	case online && !isOnline:
+		n.online, n.goOffline = context.WithCancelCause(n.lifetime)
+		close(n.onlineAgain)
+		n.onlineAgain = nil
+	case !online && isOnline:
+		n.goOffline(ErrOffline)
+		n.onlineAgain = make(chan struct{})
+	}
+}
+
+// IsOnline tells whether outgoing sessions are allowed.
+func (n *Node) IsOnline() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.onlineAgain == nil
+}
+
+// bindContext returns a context that also ends, with the same cause, when owner does.
+func bindContext(ctx, owner context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	if owner.Err() != nil {
+		cancel(context.Cause(owner))
+	}
+	stop := context.AfterFunc(owner, func() { cancel(context.Cause(owner)) })
+	return ctx, func(cause error) {
+		stop()
+		cancel(cause)
+	}
+}
+
+// beginTask registers work that Close must wait for. The caller must call n.tasks.Done.
+func (n *Node) beginTask() error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.lifetime.Err() != nil {
+		return store.ErrClosed
+	}
+	n.tasks.Add(1)
+	return nil
+}
+
+// runOnline runs work until it returns, the node goes offline, or the node closes.
+func (n *Node) runOnline(ctx context.Context, work func(context.Context) error) error {
+	if err := n.beginTask(); err != nil {
+		return err
+	}
+	defer n.tasks.Done()
+	n.mutex.Lock()
+	online := n.online
+	n.mutex.Unlock()
+	ctx, cancel := bindContext(ctx, online)
+	defer cancel(nil)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return work(ctx)
+}
+
+// runWheneverOnline restarts work each time that the node comes back online.
+func (n *Node) runWheneverOnline(ctx context.Context, work func(context.Context) error, onOffline func()) error {
+	for {
+		if err := n.runOnline(ctx, work); !errors.Is(err, ErrOffline) {
+			return err
+		}
+		onOffline()
+		n.mutex.Lock()
+		onlineAgain := n.onlineAgain
+		n.mutex.Unlock()
+		if onlineAgain != nil {
+			select {
+			case <-onlineAgain:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+	}
+}
+
+func (n *Node) dial(ctx context.Context, serverURL, database, token string) (net.Conn, error) {
+	if n.options.Dial != nil {
+		return n.options.Dial(ctx, serverURL, database, token)
+	}
+	return replicate.DialWebSocket(ctx, n.httpClient, serverURL, database, buildTokenHeader(token))
+}
+
+func buildTokenHeader(token string) http.Header {
+	if token == "" {
+		return nil
+	}
+	return http.Header{"Authorization": {"Bearer " + token}}
+}
+
+func (n *Node) buildSessionOptions(handle *store.Handle) replicate.Options {
+	return replicate.Options{Handle: handle, Name: n.options.Name, Role: string(n.options.Role)}
+}
+
+func (n *Node) openOrCreateDatabase(name string) (*store.Database, error) {
+	database, err := n.store.CreateDatabase(name)
+	if errors.Is(err, store.ErrDatabaseExists) {
+		return n.store.Database(name)
+	}
+	return database, err
+}

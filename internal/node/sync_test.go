@@ -1,0 +1,372 @@
+package node_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// runFleetTest runs test with the default sizes and with sizes that force many pages and frames.
+func runFleetTest(t *testing.T, test func(t *testing.T, f *fleet)) {
+	t.Helper()
+	for name, tuning := range map[string]replicate.Tuning{
+		"default": {},
+		"small":   {PageOffers: 7, FrameBytes: 2048, ReconcileThreshold: 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := newFleet(t)
+				f.tuning = tuning
+				test(t, f)
+			})
+		})
+	}
+}
+
+func (f *fleet) addHubPair() (a, b *member) {
+	a = f.add("hub-a", node.RoleHub, node.Link{Peers: buildURLs("hub-b")})
+	b = f.add("hub-b", node.RoleHub, node.Link{Peers: buildURLs("hub-a")})
+	waitUntilQuiescent()
+	return a, b
+}
+
+func TestCatchUpAcrossPrunedHistory(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		tablet := f.addTablet("tablet", "crew", "hub")
+		for _, id := range []string{"unedited", "both", "tablet-only"} {
+			hub.editRepeatedly(id, "crew", 6)
+		}
+		hub.edit("elsewhere", "other")
+		tablet.sync()
+		hub.editRepeatedly("unedited", "crew", 84)
+		hub.editRepeatedly("both", "crew", 84)
+		tablet.editRepeatedly("both", "crew", 5)
+		tablet.editRepeatedly("tablet-only", "crew", 20)
+		if status := tablet.getStatus(); status.PendingEdits != 2 || status.CaughtUp {
+			t.Fatalf("status %+v, expected 2 pending edits", status)
+		}
+		tablet.sync()
+		for _, m := range []*member{hub, tablet} {
+			m.requireGenerations("unedited", 90)
+			m.requireGenerations("both", 90, 11)
+			m.requireGenerations("tablet-only", 26)
+		}
+		tablet.requireGenerations("elsewhere")
+		if status := tablet.getStatus(); status.PendingEdits != 0 || status.Percent != 100 || status.LastComplete.IsZero() {
+			t.Fatalf("status %+v, expected a complete sync", status)
+		}
+		if result := tablet.sync(); result.Pull.Total+result.Push.Total != 0 {
+			t.Fatalf("a second sync moved documents: %+v", result)
+		}
+	})
+}
+
+func TestUpstreamWithoutCheckpointMovesOnlyTheDifference(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		a, _ := f.addHubPair()
+		tablet := f.addTablet("tablet", "crew", "hub-a", "hub-b")
+		a.editMany("crew", 200)
+		tablet.sync()
+		a.editMany("crew", 30)
+		waitUntilQuiescent()
+		a.stop()
+		tablet.edit("crew-0100", "crew")
+		if result := tablet.sync(); result.Peer != "hub-b" || result.Pull.Total != 30 || result.Push.Total != 1 {
+			t.Fatalf("result %+v, expected 30 pulled and 1 pushed through hub-b", result)
+		}
+	})
+}
+
+func TestSilentUpstreamFailsOverInSeconds(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.add("hub", node.RoleHub, node.Link{}).edit("a", "crew")
+		f.silent = "dead"
+		if result := f.addTablet("tablet", "crew", "dead", "hub").sync(); result.Duration() > 4*time.Second {
+			t.Fatalf("sync took %v of simulated time, expected at most 4 s", result.Duration())
+		}
+	})
+}
+
+func (m *member) storeAttachment(content []byte) revtree.Attachment {
+	info, release, err := m.getDatabase().Blobs().Put(bytes.NewReader(content))
+	requireNoError(m.fleet.t, err)
+	m.fleet.t.Cleanup(release)
+	return revtree.Attachment{Name: "photo", ContentType: "image/jpeg", Length: info.Length, SHA256: info.SHA256, MD5: info.MD5}
+}
+
+func TestLinkThatKeepsDroppingFinishes(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		tablet := f.addTablet("tablet", "crew", "hub")
+		photo := make([]byte, 2<<20)
+		_, _ = rand.Read(photo)
+		attachment := hub.storeAttachment(photo)
+		hub.edit("photo-1", "crew", attachment)
+		hub.edit("photo-2", "crew", attachment)
+		hub.editMany("crew", 300)
+		f.byteLimit.Store(300 << 10)
+		if result := tablet.sync(); result.BytesReceived > int64(len(photo))*3/2 {
+			t.Fatalf("received %d bytes for one attachment of %d, expected it to resume", result.BytesReceived, len(photo))
+		}
+		tablet.requireDocumentCount(302)
+		reader, err := tablet.getHandle().OpenAttachment("photo-2", attachment.SHA256)
+		requireNoError(t, err)
+		defer reader.Close()
+		if content, err := io.ReadAll(reader); err != nil || !bytes.Equal(content, photo) {
+			t.Fatalf("read %d bytes, %v; expected the photo", len(content), err)
+		}
+	})
+}
+
+func TestLargeDocumentIsStagedAcrossSessions(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		const branchCount = 300
+		var edits []store.Edit
+		for range branchCount {
+			var text strings.Builder
+			for range 600 {
+				text.WriteString(rand.Text())
+			}
+			revision, err := revtree.NewRevisionID(1, rand.Text())
+			requireNoError(t, err)
+			body := fmt.Appendf(nil, `{"channels":["crew"],"text":%q}`, text.String())
+			edits = append(edits, store.Edit{ID: "wide", Body: body, Channels: []string{"crew"}, Path: []revtree.RevisionID{revision}})
+		}
+		_, err := hub.getHandle().Write(edits)
+		requireNoError(t, err)
+		f.byteLimit.Store(1 << 20)
+		tablet := f.addTablet("tablet", "crew", "hub")
+		tablet.sync()
+		if leaves := tablet.listLeaves("wide"); len(leaves) != branchCount || !slices.Equal(leaves, hub.listLeaves("wide")) {
+			t.Fatalf("tablet holds %d leaves, expected the hub's %d", len(leaves), branchCount)
+		}
+	})
+}
+
+func TestRefusedDocumentIsNamedAndRetried(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		f.grants["token"] = store.Access{Name: "tablet", Read: []string{"crew"}, Write: []string{"crew"}}
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}, Token: "token", Manual: true})
+		tablet.edit("refused", "other")
+		tablet.edit("accepted", "crew")
+		for range 2 {
+			_, err := tablet.Sync(t.Context(), databaseName, nil)
+			status := tablet.getStatus()
+			if !errors.Is(err, node.ErrIncomplete) || status.PendingEdits != 1 || len(status.Refused) != 1 || status.Refused[0].ID != "refused" {
+				t.Fatalf("error %v, status %+v; expected one refused document", err, status)
+			}
+		}
+		hub.requireDocumentCount(1)
+		tablet.requireDocumentCount(2)
+		f.grants["token"] = store.Access{Name: "tablet", Read: []string{"crew"}, Write: []string{"crew", "other"}}
+		tablet.sync()
+		hub.requireDocumentCount(2)
+	})
+}
+
+func TestReassignmentDropsOnlyWhenTwoHubsKeepTheDocument(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		a, b := f.addHubPair()
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub-a"), Channels: []string{"crew"}})
+		tablet := f.addTablet("tablet", "crew", "depot")
+		a.edit("moved", "crew")
+		a.edit("edited", "crew")
+		waitUntilQuiescent()
+		tablet.sync()
+
+		b.stop()
+		a.edit("moved", "other")
+		a.edit("edited", "other")
+		waitUntilQuiescent()
+		tablet.sync()
+		depot.requireGenerations("moved", 1)
+		tablet.requireGenerations("moved", 1)
+
+		b.start()
+		waitUntilQuiescent()
+		depot.requireDocumentCount(0)
+		tablet.edit("edited", "crew")
+		tablet.sync()
+		waitUntilQuiescent()
+		tablet.sync()
+		tablet.requireGenerations("moved")
+		for _, m := range []*member{a, b, depot, tablet} {
+			m.requireGenerations("edited", 2, 2)
+		}
+
+		a.edit("moved", "crew")
+		waitUntilQuiescent()
+		tablet.sync()
+		tablet.requireGenerations("moved", 3)
+	})
+}
+
+func TestChangedSubscriptionBackfillsAndDrops(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		hub.editMany("first", 30)
+		hub.editMany("second", 40)
+		tablet := f.addTablet("tablet", "first", "hub")
+		for _, step := range []struct {
+			channels []string
+			count    uint64
+		}{{[]string{"first"}, 30}, {[]string{"first", "second"}, 70}, {[]string{"second"}, 40}, {[]string{"first"}, 30}, {nil, 70}} {
+			requireNoError(t, tablet.SetLink(node.Link{Database: databaseName, Upstreams: buildURLs("hub"), Channels: step.channels, Manual: true}))
+			tablet.sync()
+			tablet.requireDocumentCount(step.count)
+		}
+	})
+}
+
+func TestUpstreamThatLacksAChannelIsNotEnough(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.add("hub", node.RoleHub, node.Link{}).editMany("crew", 5)
+		f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"other"}})
+		waitUntilQuiescent()
+		if _, err := f.addTablet("limited", "crew", "depot").Sync(t.Context(), databaseName, nil); !errors.Is(err, node.ErrIncomplete) {
+			t.Fatalf("error %v, expected ErrIncomplete", err)
+		}
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("depot", "hub"), Channels: []string{"crew"}})
+		waitUntilQuiescent()
+		tablet.requireDocumentCount(5)
+	})
+}
+
+func TestPeersTransferEachDocumentOnce(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		a, b := f.addHubPair()
+		a.editMany("crew", 100)
+		waitUntilQuiescent()
+		b.requireDocumentCount(100)
+		if sent := a.getStatus().Progress.Push.Done + b.getStatus().Progress.Pull.Done; sent != 100 {
+			t.Fatalf("the two sessions moved %d documents, expected 100", sent)
+		}
+		if status := a.getStatus(); !status.CaughtUp {
+			t.Fatalf("status %+v, expected it to be caught up", status)
+		}
+	})
+}
+
+func TestRestoredHubGetsItsWritesBackAndSkipsNothing(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		tablet := f.addTablet("tablet", "crew", "hub")
+		hub.editMany("crew", 40)
+		tablet.sync()
+		backup := hub.copyDisk()
+		hub.editMany("crew", 10)
+		tablet.edit("from-tablet", "crew")
+		tablet.sync()
+
+		hub.restartFrom(backup)
+		hub.edit("after-restore", "crew")
+		tablet.sync()
+		for _, m := range []*member{hub, tablet} {
+			m.requireDocumentCount(42)
+			m.requireGenerations("crew-0003", 2)
+		}
+	})
+}
+
+func TestOldDiskRefusesClientsUntilCaughtUp(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub")})
+		depot.edit("a", "crew")
+		waitUntilQuiescent()
+		oldDisk := depot.copyDisk()
+		depot.editMany("crew", 300)
+		waitUntilQuiescent()
+
+		// The handshake gets through, but no document does.
+		f.byteLimit.Store(400)
+		depot.restartFrom(oldDisk)
+		waitUntilQuiescent()
+		hub.stop()
+		depot.restartFrom(depot.copyDisk())
+		waitUntilQuiescent()
+		if err := depot.CheckReady(databaseName); !errors.Is(err, node.ErrNotReady) {
+			t.Fatalf("CheckReady() = %v, expected ErrNotReady", err)
+		}
+		f.byteLimit.Store(0)
+		hub.start()
+		requireNoError(t, depot.WaitUntilReady(t.Context(), ""))
+		depot.requireDocumentCount(301)
+	})
+}
+
+func TestNodeThatReachesNobodyServes(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.silent = "hub"
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub")})
+		if err := depot.CheckReady(databaseName); !errors.Is(err, node.ErrNotReady) {
+			t.Fatalf("CheckReady() = %v before the first attempt ended, expected ErrNotReady", err)
+		}
+		waitUntilQuiescent()
+		requireNoError(t, depot.CheckReady(""))
+	})
+}
+
+func TestOfflineNodeResumesAndIsListed(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}})
+		waitUntilQuiescent()
+		tablet.SetOnline(false)
+		hub.edit("a", "crew")
+		time.Sleep(time.Hour)
+		tablet.requireDocumentCount(0)
+		hub.restartFrom(hub.disk)
+		devices, err := hub.Devices(databaseName)
+		if err != nil || len(devices) != 1 || devices[0].Name != "tablet" || devices[0].Connected || devices[0].LagSeconds != 3600 {
+			t.Fatalf("devices %+v, %v; expected one tablet that lags by an hour", devices, err)
+		}
+		tablet.SetOnline(true)
+		waitUntilQuiescent()
+		tablet.requireDocumentCount(1)
+	})
+}
+
+func TestLocalReplicationFiltersAndCancels(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		hub.editMany("crew", 20)
+		hub.editMany("other", 20)
+		request := node.ReplicationRequest{
+			Source: node.Endpoint{URL: databaseName}, Target: node.Endpoint{URL: "copy"}, CreateTarget: true, Channels: []string{"crew"},
+		}
+		result, err := hub.Replicate(t.Context(), request)
+		if err != nil || result.DocumentsWritten != 20 {
+			t.Fatalf("result %+v, %v; expected 20 documents written", result, err)
+		}
+		request.Continuous = true
+		_, err = hub.Replicate(t.Context(), request)
+		requireNoError(t, err)
+		hub.edit("before", "crew")
+		waitUntilQuiescent()
+		requireNoError(t, hub.CancelReplication(request.ID()))
+		hub.edit("after", "crew")
+		waitUntilQuiescent()
+		copied, err := hub.Store().Database("copy")
+		requireNoError(t, err)
+		if count := copied.Info().DocumentCount; count != 21 || len(hub.Tasks()) != 0 {
+			t.Fatalf("copy holds %d documents with tasks %v, expected 21 and none", count, hub.Tasks())
+		}
+	})
+}
