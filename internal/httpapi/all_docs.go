@@ -1,0 +1,238 @@
+package httpapi
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// afterEveryID sorts after every valid UTF-8 string.
+const afterEveryID = "\xff"
+
+// listing is one _all_docs response.
+type listing struct {
+	*exchange
+	idRange          store.IDRange
+	keys             boundedList[jsontext.Value] // nil unless the request names its keys
+	skip, limit      int
+	includeDocuments bool
+	read             readOptions
+	rowCount         int
+}
+
+func (e *exchange) listAllDocuments() error { return e.listDocuments("", afterEveryID) }
+
+func (e *exchange) listDesignDocuments() error {
+	return e.listDocuments(document.DesignPrefix, document.DesignPrefix+afterEveryID)
+}
+
+// listDocuments lists the live documents with ids from lowest to highest, narrowed by the request.
+func (e *exchange) listDocuments(lowest, highest string) error {
+	l, err := e.parseListing()
+	if err != nil {
+		return err
+	}
+	// The offset of a start key would need a scan from the first id.
+	offset := "null"
+	total := e.handle.Database().Info().DocumentCount
+	if l.keys == nil && l.idRange.Start == nil {
+		offset = strconv.FormatUint(min(uint64(l.skip), total), 10)
+	}
+	e.appendText(`{"total_rows":` + strconv.FormatUint(total, 10) + `,"offset":` + offset)
+	if e.getBooleanParameter("update_seq", false) {
+		e.appendText(`,"update_seq":"` + e.formatUpdateSequence() + `"`)
+	}
+	if e.queryError != nil {
+		return e.queryError
+	}
+	e.appendText(`,"rows":[`)
+	if l.keys != nil {
+		err = l.appendKeyRows()
+	} else {
+		l.restrictRange(lowest, highest)
+		err = l.appendRangeRows()
+	}
+	if err != nil {
+		return err
+	}
+	return e.sendText(http.StatusOK, "\n]}\n")
+}
+
+func (e *exchange) parseListing() (*listing, error) {
+	var body struct {
+		Keys       boundedList[jsontext.Value] `json:"keys"`
+		Parameters map[string]jsontext.Value   `json:",embed"`
+	}
+	if err := e.decodeOptionalJSON(&body); err != nil {
+		return nil, err
+	}
+	if e.query == nil {
+		e.query = url.Values{}
+	}
+	for name, value := range body.Parameters {
+		if !e.query.Has(name) {
+			e.query.Set(name, string(value))
+		}
+	}
+	start, end := e.getRangeParameters()
+	l := &listing{
+		exchange: e, keys: body.Keys,
+		skip: e.getIntegerParameter("skip", 0), limit: e.getIntegerParameter("limit", math.MaxInt),
+		includeDocuments: e.getBooleanParameter("include_docs", false),
+		read:             readOptions{conflicts: e.getBooleanParameter("conflicts", false), attachments: e.getBooleanParameter("attachments", false)},
+		idRange: store.IDRange{
+			Start: start, End: end,
+			ExclusiveEnd: !e.getBooleanParameter("inclusive_end", true),
+			Descending:   e.getBooleanParameter("descending", false),
+		},
+	}
+	e.decodeParameter("keys", &l.keys, "a JSON array")
+	switch {
+	case e.queryError != nil:
+		return nil, e.queryError
+	case l.keys != nil && (start != nil || end != nil):
+		return nil, newError(http.StatusBadRequest, "query_parse_error", "`keys` is incompatible with `key`, `start_key` and `end_key`")
+	}
+	return l, nil
+}
+
+func (e *exchange) getRangeParameters() (start, end *string) {
+	key := e.getKeyParameter("key")
+	return cmp.Or(e.getKeyParameter("startkey"), e.getKeyParameter("start_key"), key),
+		cmp.Or(e.getKeyParameter("endkey"), e.getKeyParameter("end_key"), key)
+}
+
+// getKeyParameter returns a bound of the id range, or nil. As in CouchDB's _all_docs, a key that is
+// not a string sorts before every id.
+func (e *exchange) getKeyParameter(name string) *string {
+	var key any
+	if !e.decodeParameter(name, &key, "a JSON value") {
+		return nil
+	}
+	text, _ := key.(string)
+	return &text
+}
+
+func (l *listing) restrictRange(lowest, highest string) {
+	lower, upper := &l.idRange.Start, &l.idRange.End
+	if l.idRange.Descending {
+		lower, upper = upper, lower
+	}
+	if lowest != "" && (*lower == nil || **lower < lowest) {
+		*lower = &lowest
+	}
+	if highest != afterEveryID && (*upper == nil || **upper > highest) {
+		*upper = &highest
+	}
+}
+
+// appendRangeRows reads the range in pages, so no iterator is open while the response is written.
+func (l *listing) appendRangeRows() error {
+	var entries []store.Entry
+	lastID := ""
+	for l.rowCount < l.limit {
+		entries = entries[:0]
+		pageLength := min(scanPageLength, l.limit-l.rowCount)
+		err := l.handle.ListDocuments(l.idRange, func(entry store.Entry) bool {
+			switch {
+			case entry.ID == lastID:
+			case l.skip > 0:
+				l.skip--
+			default:
+				entries = append(entries, entry)
+			}
+			return len(entries) < pageLength
+		})
+		if err != nil {
+			return err
+		}
+		if err := l.appendPage(entries); err != nil || len(entries) < pageLength {
+			return err
+		}
+		lastID = entries[len(entries)-1].ID
+		l.idRange.Start = new(lastID)
+	}
+	return nil
+}
+
+func (l *listing) appendPage(entries []store.Entry) error {
+	if !l.includeDocuments {
+		for _, entry := range entries {
+			l.beginRow(entry.ID, entry.Winner)
+			l.appendText("}}")
+		}
+		return l.flushIfFull()
+	}
+	return l.viewDocuments(listEntryIDs(entries), func(_ int, d *store.Document) error {
+		if d == nil || d.State.Winner().Deleted {
+			return nil // deleted since the page was read
+		}
+		return l.appendDocumentRow(d)
+	})
+}
+
+func listEntryIDs(entries []store.Entry) []string {
+	ids := make([]string, len(entries))
+	for index, entry := range entries {
+		ids[index] = entry.ID
+	}
+	return ids
+}
+
+func (l *listing) appendKeyRows() error {
+	if l.idRange.Descending {
+		slices.Reverse(l.keys)
+	}
+	keys := l.keys[min(l.skip, len(l.keys)):]
+	keys = keys[:min(l.limit, len(keys))]
+	ids := make([]string, len(keys))
+	for index, key := range keys {
+		_ = json.Unmarshal(key, &ids[index]) // a key that is not a string leaves the empty id, which is missing
+	}
+	return l.viewDocuments(ids, func(index int, d *store.Document) error {
+		if d != nil {
+			return l.appendDocumentRow(d)
+		}
+		l.appendSeparator(l.rowCount)
+		l.rowCount++
+		l.buffer = append(append(append(l.buffer, "\n{\"key\":"...), keys[index]...), `,"error":"not_found"}`...)
+		return nil
+	})
+}
+
+// beginRow appends a row up to the last member of its value.
+func (l *listing) beginRow(id string, revision revtree.RevisionID) {
+	l.appendSeparator(l.rowCount)
+	l.rowCount++
+	l.buffer = document.AppendString(append(l.buffer, "\n{\"id\":"...), id)
+	l.buffer = document.AppendString(append(l.buffer, `,"key":`...), id)
+	l.buffer = document.AppendRevision(append(l.buffer, `,"value":{"rev":`...), revision)
+}
+
+func (l *listing) appendDocumentRow(d *store.Document) (err error) {
+	winner := d.State.Winner()
+	l.beginRow(d.ID, winner.ID)
+	if winner.Deleted {
+		l.appendText(`,"deleted":true`)
+	}
+	l.appendText("}")
+	switch {
+	case l.includeDocuments && winner.Deleted:
+		l.appendText(`,"doc":null`)
+	case l.includeDocuments:
+		l.appendText(`,"doc":`)
+		err = l.appendDocument(d, winner, &l.read)
+	}
+	l.appendText("}")
+	return err
+}

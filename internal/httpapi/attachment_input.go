@@ -1,0 +1,98 @@
+package httpapi
+
+import (
+	"bytes"
+	"crypto/md5" //nolint:gosec // CouchDB's attachment digest; blobs are addressed by SHA-256
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// storeAttachments stores the content of inputs and adds them to edit. The blobs stay pinned until
+// the response is sent. nextPart is nil unless the request is multipart.
+func (e *exchange) storeAttachments(edit *store.Edit, inputs []document.AttachmentInput, nextPart partSource) error {
+	for index := range inputs {
+		input := &inputs[index]
+		if input.Stub {
+			digest, _ := document.ParseDigest(input.Digest)
+			edit.AttachmentStubs = append(edit.AttachmentStubs, store.AttachmentStub{Name: input.Name, MD5: digest})
+			continue
+		}
+		var attachment revtree.Attachment
+		var err error
+		if input.Follows {
+			attachment, err = e.storePart(input, nextPart)
+		} else {
+			attachment, err = e.storeBlob(input, bytes.NewReader(input.Data))
+		}
+		if err != nil {
+			return err
+		}
+		edit.Attachments = append(edit.Attachments, attachment)
+	}
+	return nil
+}
+
+func (e *exchange) storeBlob(input *document.AttachmentInput, content io.Reader) (revtree.Attachment, error) {
+	if !e.access.WriteAll && len(e.access.Write) == 0 {
+		return revtree.Attachment{}, fmt.Errorf("%w: the credential has no write grant", store.ErrForbidden)
+	}
+	info, unpin, err := e.handle.Database().Blobs().Put(content)
+	if err != nil {
+		return revtree.Attachment{}, err
+	}
+	e.cleanups = append(e.cleanups, unpin)
+	return revtree.Attachment{
+		Name: input.Name, ContentType: input.ContentType, RevisionPosition: input.RevisionPosition,
+		Length: info.Length, SHA256: info.SHA256, MD5: info.MD5,
+	}, nil
+}
+
+// storePart stores the next multipart part, decoded, and checks it against the declared length and digest.
+func (e *exchange) storePart(input *document.AttachmentInput, nextPart partSource) (attachment revtree.Attachment, err error) {
+	if nextPart == nil {
+		return attachment, newBadRequestError("Attachment %q is marked `follows`, but the request is not multipart/related.", input.Name)
+	}
+	content, err := nextPart(input.Name)
+	if err != nil {
+		return attachment, err
+	}
+	description := "Attachment " + strconv.Quote(input.Name)
+	encodedDigest := md5.New() //nolint:gosec // see the import
+	switch input.Encoding {
+	case "", "identity":
+	case "gzip":
+		if content, err = gzip.NewReader(io.TeeReader(content, encodedDigest)); err != nil {
+			return attachment, describeInputError(description, err)
+		}
+	default:
+		return attachment, newBadRequestError("%s has encoding %.40q; use gzip or identity.", description, input.Encoding)
+	}
+	attachment, err = e.storeBlob(input, &limitedReader{source: content, limit: document.MaxAttachmentBytes, description: description})
+	if err != nil {
+		return attachment, err
+	}
+	if input.Encoding == "gzip" {
+		// CouchDB's digest covers the encoded bytes, and its length may be either one.
+		return attachment, verifyDigest(input.Name, input.Digest, [16]byte(encodedDigest.Sum(nil)))
+	}
+	if input.Length != 0 && input.Length != attachment.Length {
+		return attachment, newBadRequestError("%s has %d bytes, but its `length` is %d.", description, attachment.Length, input.Length)
+	}
+	return attachment, verifyDigest(input.Name, input.Digest, attachment.MD5)
+}
+
+// verifyDigest compares actual with declared, if that is an MD5 digest.
+func verifyDigest(name, declared string, actual [16]byte) error {
+	if expected, ok := document.ParseDigest(declared); ok && expected != actual {
+		return newError(http.StatusBadRequest, "content_md5_mismatch", "Attachment %q has digest %s, expected %s.", name, document.AppendDigest(nil, actual), declared)
+	}
+	return nil
+}

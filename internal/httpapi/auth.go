@@ -1,0 +1,115 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/node"
+)
+
+// listAuthRoutes returns the endpoints of sessions, credentials, signing keys and users.
+func listAuthRoutes() []Route {
+	const get, put, post, remove = http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete
+	var routes []Route
+	add := func(method, pattern string, permission Permission, serve func(*exchange) error) {
+		routes = append(routes, Route{
+			Method: method, Pattern: pattern, Permission: permission, requirement: requireNothing,
+			serve: func(e *exchange) error {
+				e.writer.Header().Set("Cache-Control", "no-store")
+				return e.translateAuthError(serve(e))
+			},
+		})
+	}
+	add(get, "/_session", PermissionPublic, (*exchange).getSession)
+	add(post, "/_session", PermissionPublic, (*exchange).postSession)
+	add(remove, "/_session", PermissionPublic, (*exchange).deleteSession)
+	add(post, auth.RenewalPath, PermissionAuthenticated, (*exchange).renewToken)
+	add(get, "/_credentials", PermissionAdmin, (*exchange).listCredentials)
+	add(post, "/_credentials", PermissionAdmin, (*exchange).issueCredentials)
+	add(remove, "/_credentials/{id}", PermissionAdmin, (*exchange).revokeCredential)
+	add(get, "/_keys", PermissionAdmin, (*exchange).listKeys)
+	add(post, "/_keys", PermissionAdmin, (*exchange).rotateKey)
+	add(remove, "/_keys/{id}", PermissionAdmin, (*exchange).revokeKey)
+	add(get, "/_users", PermissionAdmin, (*exchange).listUsers)
+	add(put, "/_users/{id}", PermissionAdmin, (*exchange).putUser)
+	add(remove, "/_users/{id}", PermissionAdmin, (*exchange).removeUser)
+	return routes
+}
+
+// authorize authenticates the request and checks the route's permission. It sets principal and access.
+func (e *exchange) authorize(route *Route) error {
+	authenticator := e.server.options.Authenticator
+	principal, err := authenticator.Authenticate(e.request)
+	err = e.checkRecordsAreCurrent(principal, err)
+	if err != nil {
+		// As in CouchDB, a wrong Authorization header is an error even where none is needed.
+		isIgnored := route.Pattern == "/_up" || e.request.Header.Get("Authorization") == "" || !isAuthFailure(err)
+		if route.Permission == PermissionPublic && isIgnored {
+			return nil
+		}
+		return e.translateAuthError(err)
+	}
+	e.principal = principal
+	authenticator.RefreshSession(e.writer, e.request, principal)
+	if route.Permission == PermissionAdmin && !principal.Admin {
+		return newError(http.StatusForbidden, "forbidden", "You are not a server admin.")
+	}
+	var hasGrant bool
+	// The answer is the same whether or not the database exists.
+	if e.access, hasGrant = principal.Access(e.databaseName); !hasGrant && route.Permission == PermissionDatabase {
+		return newError(http.StatusForbidden, "forbidden", "You are not allowed to access this db.")
+	}
+	return nil
+}
+
+func isAuthFailure(err error) bool {
+	return errors.Is(err, auth.ErrUnauthorized) || errors.Is(err, auth.ErrTooManyAttempts)
+}
+
+// checkRecordsAreCurrent replaces the outcome of an authentication with 503 while the system database is
+// catching up, because an old disk lacks revocations and an empty one lacks keys. The node's own admin needs
+// neither, and a hub is let in so that two hubs can catch up from each other.
+func (e *exchange) checkRecordsAreCurrent(principal *auth.Principal, err error) error {
+	if errors.Is(err, auth.ErrNoCredentials) || err == nil && (principal.Role == auth.RoleHub || e.server.options.Authenticator.IsNodeAdmin(principal)) {
+		return err
+	}
+	if notReady := e.server.node.CheckReady(auth.DatabaseName); errors.Is(notReady, node.ErrNotReady) {
+		return newError(http.StatusServiceUnavailable, "service_unavailable", "The server is catching up on credentials and revocations.")
+	}
+	return err
+}
+
+// bindContext returns the context of a long request, which ends when the caller's access does.
+func (e *exchange) bindContext() (context.Context, context.CancelFunc) {
+	return e.server.options.Authenticator.Bind(e.request.Context(), e.principal)
+}
+
+// translateAuthError converts an error of package auth to a response and returns any other unchanged.
+func (e *exchange) translateAuthError(err error) error {
+	switch {
+	case errors.Is(err, auth.ErrNoCredentials):
+		return newError(http.StatusUnauthorized, "unauthorized", "Authentication required.")
+	case errors.Is(err, auth.ErrWrongPassword):
+		return newError(http.StatusUnauthorized, "unauthorized", "Name or password is incorrect.")
+	case errors.Is(err, auth.ErrUnauthorized):
+		return newError(http.StatusUnauthorized, "unauthorized", "%v", err)
+	case errors.Is(err, auth.ErrTooManyAttempts):
+		e.writer.Header().Set("Retry-After", strconv.Itoa(int(auth.FailedLoginInterval/time.Second)))
+		return newError(http.StatusTooManyRequests, "too_many_requests", "%v", err)
+	case errors.Is(err, auth.ErrInvalidRequest):
+		return newBadRequestError("%v", err)
+	case errors.Is(err, auth.ErrNotFound):
+		return newError(http.StatusNotFound, "not_found", "%v", err)
+	case errors.Is(err, auth.ErrNameInUse):
+		return newError(http.StatusConflict, "conflict", "%v", err)
+	case errors.Is(err, auth.ErrNotHub):
+		return newError(http.StatusBadRequest, "not_a_hub", "%v", err)
+	case errors.Is(err, auth.ErrRenewalUnavailable):
+		return newError(http.StatusServiceUnavailable, "service_unavailable", "%v", err)
+	}
+	return err
+}

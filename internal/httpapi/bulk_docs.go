@@ -1,0 +1,243 @@
+package httpapi
+
+import (
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// retainedBytesPerItem is the memory charged for each path id and attachment of a pending edit.
+const retainedBytesPerItem = 64
+
+// bulkEntry is one document of _bulk_docs.
+type bulkEntry struct {
+	edit         store.Edit
+	path         []revtree.RevisionID
+	local        *document.Parsed // set for a local document
+	result       store.WriteResult
+	localVersion uint64
+}
+
+// bulkRequest decodes _bulk_docs one document at a time. Inline attachments go to disk at once, so
+// PouchDB can push a batch of photos that is much larger than the memory that a request may hold.
+type bulkRequest struct {
+	exchange      *exchange
+	input         *limitedReader
+	decoder       *jsontext.Decoder
+	entries       []bulkEntry
+	newEdits      bool
+	retainedBytes int
+}
+
+func (e *exchange) postBulkDocuments() error {
+	if err := e.requireJSON(); err != nil {
+		return err
+	}
+	body, err := e.openBody(MaxStreamedRequestBytes)
+	if err != nil {
+		return err
+	}
+	request := bulkRequest{exchange: e, newEdits: e.getBooleanParameter("new_edits", true)}
+	if e.queryError != nil {
+		return e.queryError
+	}
+	request.input = &limitedReader{source: body, limit: MaxDocumentRequestBytes, description: "A document with its inline attachments"}
+	// document.Parse checks names and UTF-8.
+	request.decoder = jsontext.NewDecoder(request.input, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	if err := request.decode(); err != nil {
+		return err
+	}
+	if err := request.write(); err != nil {
+		return err
+	}
+	return request.sendResults()
+}
+
+func newBulkSyntaxError(err error) error {
+	if syntaxError, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return newBadRequestError("invalid UTF-8 JSON: %v at byte offset %d", syntaxError.Err, syntaxError.ByteOffset)
+	}
+	return describeInputError("The request body", err)
+}
+
+// expectToken reads one token, which must be of the given kind.
+func (b *bulkRequest) expectToken(kind jsontext.Kind, reason string) (jsontext.Token, error) {
+	token, err := b.decoder.ReadToken()
+	if err != nil {
+		return token, newBulkSyntaxError(err)
+	}
+	if token.Kind() != kind {
+		return token, newBadRequestError("%s", reason)
+	}
+	return token, nil
+}
+
+func (b *bulkRequest) decode() error {
+	const notAnObject = "Request body must be a JSON object"
+	if _, err := b.expectToken('{', notAnObject); err != nil {
+		return err
+	}
+	seen := map[string]bool{}
+	for b.decoder.PeekKind() != '}' {
+		token, err := b.expectToken('"', notAnObject)
+		if err != nil {
+			return err
+		}
+		name := token.String()
+		if seen[name] || len(seen) > 100 {
+			return newBadRequestError("The request body has a duplicate member, or more than 100 members.")
+		}
+		seen[name] = true
+		if err := b.decodeMember(name); err != nil {
+			return err
+		}
+	}
+	if _, err := b.expectToken('}', notAnObject); err != nil {
+		return err
+	}
+	if _, err := b.decoder.ReadToken(); err == nil {
+		return newBadRequestError("invalid UTF-8 JSON: unexpected data after the closing brace")
+	} else if !errors.Is(err, io.EOF) {
+		return newBulkSyntaxError(err)
+	}
+	if !seen["docs"] {
+		return newBadRequestError("POST body must include `docs` parameter.")
+	}
+	return nil
+}
+
+func (b *bulkRequest) decodeMember(name string) error {
+	if name == "docs" {
+		return b.decodeDocuments()
+	}
+	value, err := b.decoder.ReadValue()
+	switch {
+	case err != nil:
+		return newBulkSyntaxError(err)
+	case name == "new_edits":
+		if b.newEdits = value.Kind() == 't'; !b.newEdits && value.Kind() != 'f' {
+			return newBadRequestError("`new_edits` parameter must be a boolean.")
+		}
+	case name == "all_or_nothing" && value.Kind() == 't':
+		return newUnimplementedError("Transactions (all_or_nothing)")
+	}
+	return nil
+}
+
+func (b *bulkRequest) decodeDocuments() error {
+	const notAnArray = "`docs` parameter must be an array."
+	if _, err := b.expectToken('[', notAnArray); err != nil {
+		return err
+	}
+	for b.decoder.PeekKind() != ']' {
+		value, err := b.decoder.ReadValue()
+		if err != nil {
+			return newBulkSyntaxError(err)
+		}
+		if err := b.addDocument(value); err != nil {
+			return err
+		}
+		b.input.count = int64(len(b.decoder.UnreadBuffer()))
+	}
+	_, err := b.expectToken(']', notAnArray)
+	return err
+}
+
+func (b *bulkRequest) addDocument(data []byte) error {
+	parsed, err := document.Parse(data)
+	if err != nil {
+		return err
+	}
+	b.retainedBytes += cap(parsed.Body) + len(parsed.ID) + retainedBytesPerItem*(len(parsed.Path)+len(parsed.Attachments))
+	if b.retainedBytes > MaxDocumentRequestBytes {
+		return newTooLargeError("The documents exceed the limit of %d bytes per request.", MaxDocumentRequestBytes)
+	}
+	if err := checkBatchLength("docs", len(b.entries)+1); err != nil {
+		return err
+	}
+	if parsed.ID == "" {
+		parsed.ID = generateUUID()
+	}
+	entry := bulkEntry{edit: newEdit(&parsed), path: parsed.Path}
+	if document.IsLocalID(parsed.ID) {
+		if len(parsed.Attachments) > 0 {
+			return errLocalAttachments
+		}
+		entry.local = new(parsed)
+	} else if err := b.exchange.storeAttachments(&entry.edit, parsed.Attachments, nil); errors.Is(err, store.ErrForbidden) {
+		entry.result.Err = err
+	} else if err != nil {
+		return err
+	}
+	b.entries = append(b.entries, entry)
+	return nil
+}
+
+func (b *bulkRequest) write() error {
+	edits, written := make([]store.Edit, 0, len(b.entries)), make([]*bulkEntry, 0, len(b.entries))
+	for index := range b.entries {
+		entry := &b.entries[index]
+		if entry.local != nil || entry.result.Err != nil {
+			continue
+		}
+		if err := applyEditMode(&entry.edit, entry.path, b.newEdits); err != nil {
+			return err
+		}
+		edits, written = append(edits, entry.edit), append(written, entry)
+	}
+	results, err := b.exchange.handle.Write(edits)
+	if err != nil {
+		return err
+	}
+	for index, result := range results {
+		written[index].result = result
+	}
+	// Local documents go last: a checkpoint must not be stored before its data.
+	for index := range b.entries {
+		if entry := &b.entries[index]; entry.local != nil {
+			entry.localVersion, entry.result.Err = b.exchange.writeLocalDocument(entry.local)
+		}
+	}
+	return nil
+}
+
+// sendResults lists every document or, with new_edits=false, only the failures.
+func (b *bulkRequest) sendResults() error {
+	e, rowCount := b.exchange, 0
+	e.appendText("[")
+	for index := range b.entries {
+		entry := &b.entries[index]
+		if entry.result.Err == nil && !b.newEdits {
+			continue
+		}
+		e.appendSeparator(rowCount)
+		rowCount++
+		switch {
+		case entry.result.Err != nil:
+			failure := classifyError(entry.result.Err)
+			if failure.status >= http.StatusInternalServerError {
+				// A replicator would skip a failure row for good, but retries a failed request.
+				if !b.newEdits {
+					return entry.result.Err
+				}
+				e.server.options.Logger.Error("write failed", "database", e.databaseName, "id", entry.edit.ID, "error", entry.result.Err)
+			}
+			e.buffer = document.AppendString(append(e.buffer, `{"id":`...), entry.edit.ID)
+			if !b.newEdits {
+				e.buffer = document.AppendRevision(append(e.buffer, `,"rev":`...), entry.edit.Parent)
+			}
+			e.buffer = append(appendErrorMembers(append(e.buffer, ','), failure), '}')
+		case entry.local != nil:
+			e.buffer = appendLocalWriteResult(e.buffer, entry.edit.ID, entry.localVersion)
+		default:
+			e.buffer = appendWriteResult(e.buffer, entry.edit.ID, entry.result.Revision)
+		}
+	}
+	return e.sendText(http.StatusCreated, "]\n")
+}

@@ -1,0 +1,154 @@
+package httpapi
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+type bulkGetEntry struct {
+	ID               string               `json:"id"`
+	Revision         string               `json:"rev"`
+	AttachmentsSince []revtree.RevisionID `json:"atts_since"`
+}
+
+// postBulkGet returns exactly one result per entry, in order; replicators depend on both.
+func (e *exchange) postBulkGet() error {
+	options, latest := e.getReadOptions(), e.getBooleanParameter("latest", false)
+	if e.queryError != nil {
+		return e.queryError
+	}
+	var request struct {
+		Entries *boundedList[bulkGetEntry] `json:"docs"`
+	}
+	if err := e.decodeJSON(&request); err != nil {
+		return err
+	}
+	if request.Entries == nil {
+		return newBadRequestError("Missing JSON list of 'docs'.")
+	}
+	entries := *request.Entries
+	ids := make([]string, len(entries))
+	for index := range entries {
+		ids[index] = entries[index].ID
+	}
+	options.conflicts, options.deletedConflicts = false, false
+	isAttachmentsExplicit := e.query.Has("attachments")
+	encoder := &jsonRevisionsEncoder{exchange: e, options: &options}
+	appendLeaf := encoder.appendLeaf
+	e.appendText(`{"results":[`)
+	err := e.viewDocuments(ids, func(index int, d *store.Document) error {
+		entry := &entries[index]
+		e.appendSeparator(index)
+		e.buffer = append(document.AppendString(append(e.buffer, `{"id":`...), entry.ID), `,"docs":[`...)
+		leaves, err := selectBulkGetLeaves(d, entry, latest)
+		if err != nil {
+			e.buffer = append(appendBulkGetError(e.buffer, entry, classifyError(err)), "]}"...)
+			return nil
+		}
+		if options.attachmentsSince = entry.AttachmentsSince; !isAttachmentsExplicit {
+			options.attachments = entry.AttachmentsSince != nil
+		}
+		encoder.count = 0
+		return e.appendLeaves(d, leaves, appendLeaf, "]}")
+	})
+	if err != nil {
+		return err
+	}
+	return e.sendText(http.StatusOK, "]}\n")
+}
+
+func selectBulkGetLeaves(d *store.Document, entry *bulkGetEntry, latest bool) ([]*revtree.Leaf, error) {
+	var revision revtree.RevisionID
+	err := document.ValidateID(entry.ID)
+	if err == nil && entry.Revision != "" {
+		revision, err = document.ParseRevision(entry.Revision)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case d == nil:
+		return nil, errMissing
+	case revision.IsZero():
+		return d.State.Leaves(), nil
+	}
+	leaves := resolveRevision(d.State, revision, latest)
+	if len(leaves) == 0 {
+		return nil, errMissing
+	}
+	return leaves, nil
+}
+
+func appendBulkGetError(dst []byte, entry *bulkGetEntry, failure apiError) []byte {
+	revision := entry.Revision
+	if revision == "" {
+		revision = "undefined" // CouchDB's text
+	}
+	dst = document.AppendString(append(dst, `{"error":{"id":`...), entry.ID)
+	dst = document.AppendString(append(dst, `,"rev":`...), revision)
+	return append(appendErrorMembers(append(dst, ','), failure), "}}"...)
+}
+
+// diffRevisions answers a body of the form {id: [revisions]}, in id order.
+func (e *exchange) diffRevisions() ([]store.RevisionsRequest, []store.RevisionsDiff, error) {
+	var revisionsByID map[string][]revtree.RevisionID
+	if err := e.decodeJSON(&revisionsByID); err != nil {
+		return nil, nil, err
+	}
+	if err := checkBatchLength("the request body", len(revisionsByID)); err != nil {
+		return nil, nil, err
+	}
+	requests := make([]store.RevisionsRequest, len(revisionsByID))
+	for index, id := range slices.Sorted(maps.Keys(revisionsByID)) {
+		if slices.ContainsFunc(revisionsByID[id], revtree.RevisionID.IsZero) {
+			return nil, nil, newBadRequestError("Invalid rev format")
+		}
+		requests[index] = store.RevisionsRequest{ID: id, Revisions: revisionsByID[id]}
+	}
+	diffs, err := e.handle.DiffRevisions(requests)
+	return requests, diffs, err
+}
+
+func (e *exchange) postRevisionsDiff() error {
+	requests, diffs, err := e.diffRevisions()
+	if err != nil {
+		return err
+	}
+	e.appendText("{")
+	rowCount := 0
+	for index, diff := range diffs {
+		if len(diff.Missing) == 0 {
+			continue
+		}
+		e.appendSeparator(rowCount)
+		rowCount++
+		e.buffer = append(document.AppendString(e.buffer, requests[index].ID), `:{"missing":`...)
+		e.buffer = document.AppendRevisions(e.buffer, diff.Missing)
+		if len(diff.PossibleAncestors) > 0 {
+			e.buffer = document.AppendRevisions(append(e.buffer, `,"possible_ancestors":`...), diff.PossibleAncestors)
+		}
+		e.appendText("}")
+		if err := e.flushIfFull(); err != nil {
+			return err
+		}
+	}
+	return e.sendText(http.StatusOK, "}\n")
+}
+
+func (e *exchange) postMissingRevisions() error {
+	requests, diffs, err := e.diffRevisions()
+	if err != nil {
+		return err
+	}
+	missing := map[string][]revtree.RevisionID{}
+	for index, diff := range diffs {
+		if len(diff.Missing) > 0 {
+			missing[requests[index].ID] = diff.Missing
+		}
+	}
+	return e.sendJSON(http.StatusOK, map[string]any{"missing_revs": missing})
+}

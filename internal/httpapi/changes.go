@@ -1,0 +1,177 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/portmere/coppice/internal/store"
+)
+
+// changesFeed is one _changes response. Between pages it holds only its position.
+type changesFeed struct {
+	*exchange
+	options changesOptions
+	codec   sequenceCodec
+
+	position uint64 // the feed has been read through this sequence (down to it, if descending)
+	horizon  uint64
+	suffix   string // of the tokens for horizon
+	complete bool   // position was the end of the feed
+	rowCount int
+	scratch  []byte // the document that a selector is evaluated on
+}
+
+func (e *exchange) getChanges() error {
+	options, err := e.parseChangesOptions()
+	if err != nil {
+		return err
+	}
+	feed := &changesFeed{exchange: e, options: options, codec: newSequenceCodec(e.handle)}
+	if feed.position, err = feed.codec.parseToken(options.since); err != nil {
+		return err
+	}
+	if options.descending {
+		feed.position = 0 // as in CouchDB, a descending feed starts at the end
+	}
+	ctx, cancel := e.bindContext()
+	defer cancel()
+	switch options.mode {
+	case feedEventSource:
+		e.writer.Header().Set("Content-Type", "text/event-stream")
+	case feedNormal, feedLongPoll:
+		e.appendText("{\"results\":[\n")
+	case feedContinuous:
+	}
+	if options.mode == feedNormal || options.descending || e.request.Method == http.MethodHead {
+		err = feed.appendAvailableRows(ctx)
+	} else {
+		err = feed.followChanges(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	feed.appendEnd()
+	return e.finish(http.StatusOK)
+}
+
+// followChanges appends rows as they become durable. It ends at the limit, at the timeout, when
+// ctx is cancelled, or, for a long poll, once there are rows.
+func (f *changesFeed) followChanges(ctx context.Context) error {
+	channels := f.options.channels
+	if channels == nil && !f.access.ReadAll {
+		channels = append([]string{}, f.access.Read...)
+	}
+	// The watcher precedes the first scan, so no change falls between them.
+	watcher := f.handle.Database().Watch(channels)
+	defer watcher.Close()
+	interval := f.options.timeout
+	if f.options.heartbeat > 0 {
+		interval = f.options.heartbeat
+	}
+	timer := time.NewTimer(interval)
+	defer timer.Stop()
+	for {
+		previousCount := f.rowCount
+		if err := f.appendAvailableRows(ctx); err != nil {
+			return err
+		}
+		if f.rowCount == f.options.limit || f.options.mode == feedLongPoll && f.rowCount > 0 {
+			return nil
+		}
+		if f.rowCount > previousCount {
+			timer.Reset(interval)
+		}
+		if changed, err := f.waitForChange(ctx, watcher, timer); !changed {
+			return err
+		}
+	}
+}
+
+func (f *changesFeed) waitForChange(ctx context.Context, watcher *store.Watcher, timer *time.Timer) (changed bool, err error) {
+	for {
+		if err := f.flushToClient(); err != nil {
+			return false, err
+		}
+		f.releaseBuffer()
+		f.scratch = nil
+		select {
+		case <-watcher.C:
+			return ctx.Err() == nil, nil
+		case <-ctx.Done():
+			return false, nil
+		case <-f.handle.Database().Closed():
+			return false, nil
+		case <-timer.C:
+		}
+		if f.options.heartbeat == 0 {
+			return false, nil
+		}
+		timer.Reset(f.options.heartbeat)
+		if f.options.mode == feedEventSource {
+			f.appendText("event: heartbeat\ndata: \n")
+		}
+		f.appendText("\n")
+	}
+}
+
+// beginRow appends a row up to and including its id member's name.
+func (f *changesFeed) beginRow(sequence uint64) {
+	switch {
+	case f.options.mode == feedEventSource:
+		f.appendText("data: ")
+	case f.options.mode != feedContinuous && f.rowCount > 0:
+		f.appendText(",\n")
+	}
+	f.appendText(`{"seq":"`)
+	f.appendToken(sequence)
+	f.appendText(`","id":`)
+}
+
+func (f *changesFeed) endRow(sequence uint64) {
+	f.rowCount++
+	f.appendText("}")
+	switch f.options.mode {
+	case feedEventSource:
+		f.appendText("\nid: ")
+		f.appendToken(sequence)
+		f.appendText("\n\n")
+	case feedContinuous:
+		f.appendText("\n")
+	case feedNormal, feedLongPoll:
+	}
+}
+
+func (f *changesFeed) appendToken(sequence uint64) {
+	f.buffer = append(strconv.AppendUint(f.buffer, sequence, 10), f.suffix...)
+}
+
+func (f *changesFeed) appendEnd() {
+	switch f.options.mode {
+	case feedEventSource:
+		return
+	case feedContinuous:
+		f.appendText("{")
+	case feedNormal, feedLongPoll:
+		f.appendText("\n],\n")
+	}
+	f.appendText(`"last_seq":"`)
+	f.appendToken(f.position)
+	f.buffer = strconv.AppendUint(append(f.buffer, `","pending":`...), f.estimatePending(), 10)
+	f.appendText("}\n")
+}
+
+// estimatePending returns an upper bound of the remaining rows; an exact count would need a scan.
+func (f *changesFeed) estimatePending() uint64 {
+	if f.complete {
+		return 0
+	}
+	remaining := f.horizon - min(f.position, f.horizon)
+	if f.options.descending && f.position > 0 {
+		remaining = f.position - 1
+	}
+	info := f.handle.Database().Info()
+	total := info.DocumentCount + info.DeletedCount
+	return min(remaining, total-min(total, uint64(f.rowCount)))
+}

@@ -1,0 +1,206 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const (
+	scanPageLength = 1024
+	// entriesPerLookup is the number of feed entries that cost as much to scan as one read by id.
+	entriesPerLookup = 16
+)
+
+// appendAvailableRows appends rows until the end of the feed or the limit. The limit counts rows
+// after filtering, because a short page ends a one-shot replication.
+func (f *changesFeed) appendAvailableRows(ctx context.Context) error {
+	for {
+		page, err := f.readPage()
+		if err != nil {
+			return err
+		}
+		if f.suffix == "" || page.Horizon != f.horizon {
+			f.horizon, f.suffix = page.Horizon, f.codec.formatSuffix(page.Horizon)
+		}
+		consumedCount, err := f.appendEntries(page.Entries)
+		if err != nil {
+			return err
+		}
+		if consumedCount > 0 {
+			f.position = page.Entries[consumedCount-1].Sequence
+		}
+		if f.complete = false; consumedCount < len(page.Entries) {
+			return nil
+		}
+		if f.complete = page.Complete; !f.options.descending {
+			f.position = max(f.position, page.Through)
+		} else if !page.Complete {
+			f.position = page.Through
+		}
+		if page.Complete || f.rowCount == f.options.limit {
+			return nil
+		}
+		if err := cmp.Or(ctx.Err(), f.flushIfFull()); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *changesFeed) readPage() (store.Page, error) {
+	options := &f.options
+	if options.documentIDs != nil && !options.descending && !options.removals &&
+		f.handle.Database().DurableSequence()-f.position > entriesPerLookup*uint64(len(options.documentIDs)) {
+		return f.lookUpDocumentIDs()
+	}
+	scan := store.ScanOptions{Limit: scanPageLength, Descending: options.descending}
+	if options.documentIDs == nil && options.selector == nil && !options.designOnly {
+		// One extra entry tells whether the limit is also the end of the feed.
+		scan.Limit = min(scanPageLength-1, options.limit-f.rowCount) + 1
+	}
+	after := f.position
+	if options.descending {
+		scan.Before, after = f.position, 0
+	}
+	if options.channels == nil {
+		scan.Cursors = []store.Cursor{{After: after}}
+	}
+	for _, channel := range options.channels {
+		scan.Cursors = append(scan.Cursors, store.Cursor{Channel: channel, After: after})
+	}
+	return f.handle.Scan(scan)
+}
+
+// lookUpDocumentIDs builds the rest of a _doc_ids feed without a scan. A document that changes during
+// the lookup is reported at the sequence where the lookup began, and again by the next page.
+func (f *changesFeed) lookUpDocumentIDs() (store.Page, error) {
+	page := store.Page{Through: f.handle.Database().DurableSequence(), Complete: true}
+	ids := slices.Sorted(maps.Keys(f.options.documentIDs))
+	err := f.viewDocuments(ids, func(index int, d *store.Document) error {
+		if d != nil && d.Sequence > f.position {
+			winner := d.State.Winner()
+			page.Entries = append(page.Entries, store.Entry{
+				ID: ids[index], Sequence: d.Sequence, Winner: winner.ID, Deleted: winner.Deleted, LeafCount: d.State.LeafCount(),
+			})
+		}
+		return nil
+	})
+	slices.SortFunc(page.Entries, func(a, b store.Entry) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	for index := range page.Entries {
+		page.Entries[index].Sequence = min(page.Entries[index].Sequence, page.Through)
+	}
+	page.Horizon = f.handle.Database().DurableSequence()
+	return page, err
+}
+
+func (f *changesFeed) isSelected(entry *store.Entry) bool {
+	return (f.options.documentIDs == nil || f.options.documentIDs[entry.ID]) &&
+		(!f.options.designOnly || strings.HasPrefix(entry.ID, document.DesignPrefix))
+}
+
+func (f *changesFeed) needsDocument(entry *store.Entry) bool {
+	return !entry.Departed && f.isSelected(entry) &&
+		(f.options.includeDocuments || f.options.selector != nil || f.options.allLeaves && entry.LeafCount > 1)
+}
+
+// appendEntries appends the rows of entries up to the limit, and returns the number of entries consumed.
+func (f *changesFeed) appendEntries(entries []store.Entry) (consumedCount int, err error) {
+	for consumedCount < len(entries) && f.rowCount < f.options.limit {
+		remaining := entries[consumedCount:]
+		var ids []string
+		for len(ids) < min(len(remaining), f.options.limit-f.rowCount) && f.needsDocument(&remaining[len(ids)]) {
+			ids = append(ids, remaining[len(ids)].ID)
+		}
+		if len(ids) == 0 {
+			f.appendEntryRow(&remaining[0])
+			consumedCount++
+			continue
+		}
+		err := f.viewDocuments(ids, func(index int, d *store.Document) error {
+			return f.appendDocumentRow(remaining[index].Sequence, d)
+		})
+		if err != nil {
+			return 0, err
+		}
+		consumedCount += len(ids)
+	}
+	return consumedCount, nil
+}
+
+// appendEntryRow appends a row from the index alone. A document that has left the reader's channels
+// has no row by default: a stock replicator would request it and abort on the miss.
+func (f *changesFeed) appendEntryRow(entry *store.Entry) {
+	if !f.isSelected(entry) || entry.Departed && !f.options.removals {
+		return
+	}
+	f.beginRow(entry.Sequence)
+	f.buffer = document.AppendString(f.buffer, entry.ID)
+	if entry.Departed {
+		f.appendText(`,"changes":[],"removed":true`)
+	} else {
+		f.appendRevisions([]revtree.RevisionID{entry.Winner}, entry.Deleted)
+	}
+	f.endRow(entry.Sequence)
+}
+
+func (f *changesFeed) appendRevisions(revisions []revtree.RevisionID, deleted bool) {
+	f.appendText(`,"changes":[`)
+	for index, revision := range revisions {
+		f.appendSeparator(index)
+		f.buffer = append(document.AppendRevision(append(f.buffer, `{"rev":`...), revision), '}')
+	}
+	f.appendText("]")
+	if deleted {
+		f.appendText(`,"deleted":true`)
+	}
+}
+
+// appendDocumentRow appends a row from the current state, which may be newer than sequence.
+func (f *changesFeed) appendDocumentRow(sequence uint64, d *store.Document) error {
+	if d == nil {
+		return nil
+	}
+	winner := d.State.Winner()
+	leaves := []*revtree.Leaf{winner}
+	if f.options.allLeaves {
+		leaves = d.State.Leaves()
+	}
+	if matches, err := f.matchesSelector(d, leaves); !matches {
+		return err
+	}
+	f.beginRow(sequence)
+	f.buffer = document.AppendString(f.buffer, d.ID)
+	f.appendRevisions(listRevisions(leaves), winner.Deleted)
+	if f.options.includeDocuments {
+		f.appendText(`,"doc":`)
+		if err := f.appendDocument(d, winner, &f.options.read); err != nil {
+			return err
+		}
+	}
+	f.endRow(sequence)
+	return nil
+}
+
+// matchesSelector reports whether any of leaves matches. A filter selects whole documents, so that
+// the target sees the same winner and conflicts as the source.
+func (f *changesFeed) matchesSelector(d *store.Document, leaves []*revtree.Leaf) (bool, error) {
+	if f.options.selector == nil {
+		return true, nil
+	}
+	for _, leaf := range leaves {
+		leaf, err := d.LoadLeaf(leaf)
+		if err != nil {
+			return false, err
+		}
+		if f.scratch = document.AppendJSON(f.scratch[:0], d.ID, leaf, document.RenderOptions{}); f.options.selector.Matches(f.scratch) {
+			return true, nil
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,185 @@
+package httpapi
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const (
+	defaultConflictPageLength = 100
+	maxConflictPageLength     = 10_000
+)
+
+// listConflicts sends {"rows":[{"id","rev","conflicts"}],"next"}; next is the following page's `after`, or null.
+func (e *exchange) listConflicts() error {
+	limit := e.getIntegerParameter("limit", defaultConflictPageLength)
+	if limit == 0 || limit > maxConflictPageLength {
+		e.rejectParameter("limit", "1 to "+strconv.Itoa(maxConflictPageLength))
+	}
+	includeDocuments := e.getBooleanParameter("include_docs", false)
+	if e.queryError != nil {
+		return e.queryError
+	}
+	entries, err := e.handle.ListConflicts(e.query.Get("channel"), e.query.Get("after"), limit+1)
+	if err != nil {
+		return err
+	}
+	ids, rowCount := listEntryIDs(entries[:min(limit, len(entries))]), 0
+	e.appendText(`{"rows":[`)
+	err = e.viewDocuments(ids, func(_ int, d *store.Document) (err error) {
+		if d == nil || d.State.LiveLeafCount() < 2 {
+			return nil // resolved since the index was read
+		}
+		winner := d.State.Winner()
+		e.appendSeparator(rowCount)
+		rowCount++
+		e.buffer = document.AppendString(append(e.buffer, "\n{\"id\":"...), d.ID)
+		e.buffer = document.AppendRevision(append(e.buffer, `,"rev":`...), winner.ID)
+		e.buffer = document.AppendRevisions(append(e.buffer, `,"conflicts":`...), listOtherLeaves(d.State, winner.ID, false))
+		if includeDocuments {
+			e.appendText(`,"doc":`)
+			err = e.appendDocument(d, winner, &readOptions{})
+		}
+		e.appendText("}")
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if len(entries) <= limit {
+		return e.sendText(http.StatusOK, "\n],\"next\":null}\n")
+	}
+	e.buffer = document.AppendString(append(e.buffer, "\n],\"next\":"...), ids[limit-1])
+	return e.sendText(http.StatusOK, "}\n")
+}
+
+// resolveRequest is the body of POST /{db}/_resolve/{id}.
+type resolveRequest struct {
+	// Leaves is the set of live leaves that the client has seen.
+	Leaves boundedList[revtree.RevisionID] `json:"leaves"`
+	// Keep is the leaf that the resolution extends. It defaults to Document's _rev, then to the winner.
+	Keep revtree.RevisionID `json:"keep"`
+	// Document is the merged content. Without it, the content of Keep is written again.
+	Document jsontext.Value `json:"doc"`
+}
+
+func (e *exchange) resolveConflict() error {
+	if err := document.ValidateID(e.documentID); err != nil {
+		return err
+	}
+	var request resolveRequest
+	if err := e.decodeJSON(&request, rejectUnknownMembers); err != nil {
+		return err
+	}
+	edit, err := e.buildResolution(&request)
+	if err != nil {
+		return err
+	}
+	revision, err := e.handle.Resolve(e.documentID, request.Leaves, edit)
+	if err != nil {
+		return err
+	}
+	return e.sendRevision(http.StatusCreated, e.documentID, revision)
+}
+
+func (e *exchange) buildResolution(request *resolveRequest) (edit store.Edit, err error) {
+	if len(request.Leaves) == 0 || slices.ContainsFunc(request.Leaves, revtree.RevisionID.IsZero) {
+		return edit, newBadRequestError("`leaves` must list the revision of every live leaf.")
+	}
+	var parsed document.Parsed
+	if request.Document != nil {
+		if parsed, err = document.Parse(request.Document); err != nil {
+			return edit, err
+		}
+	}
+	parent := request.Keep
+	if parent.IsZero() {
+		parent = parsed.Revision
+	}
+	if parent.IsZero() {
+		parent = slices.MaxFunc(request.Leaves, revtree.RevisionID.Compare)
+	}
+	if !slices.Contains(request.Leaves, parent) {
+		return edit, newBadRequestError("The kept revision %s is not in `leaves`.", parent)
+	}
+	if request.Document != nil {
+		edit = newEdit(&parsed)
+		err = e.storeAttachments(&edit, parsed.Attachments, nil)
+	} else {
+		err = e.handle.View(e.documentID, func(d *store.Document) (err error) {
+			leaf := d.State.Leaf(parent)
+			if leaf == nil {
+				return store.ErrConflict
+			}
+			edit, err = copyLeaf(d, leaf)
+			return err
+		})
+	}
+	if edit.ID, edit.Parent = e.documentID, parent; err != nil || request.Document == nil {
+		return edit, err
+	}
+	return edit, applyEditMode(&edit, nil, true)
+}
+
+type treeDot struct {
+	Writer  string `json:"writer"` // hexadecimal, because JavaScript rounds 64-bit numbers
+	Counter uint64 `json:"counter"`
+}
+
+type treeLeaf struct {
+	Revision revtree.RevisionID `json:"rev"`
+	Deleted  bool               `json:"deleted"`
+	Channels []string           `json:"channels"`
+	Dots     []treeDot          `json:"dots"`
+}
+
+type treeRevision struct {
+	Revision revtree.RevisionID `json:"rev"`
+	Parent   revtree.RevisionID `json:"parent,omitzero"` // absent for a root; above generation 1 the parent was pruned
+}
+
+type treeResponse struct {
+	ID             string             `json:"id"`
+	Winner         revtree.RevisionID `json:"winner"`
+	Leaves         []treeLeaf         `json:"leaves"` // winner first
+	Revisions      []treeRevision     `json:"revisions"`
+	Summary        []treeDot          `json:"summary"`
+	ChannelHistory []string           `json:"channel_history,omitempty"`
+}
+
+func convertDots(dots []revtree.Dot) []treeDot {
+	converted := make([]treeDot, len(dots))
+	for index, dot := range dots {
+		converted[index] = treeDot{fmt.Sprintf("%016x", uint64(dot.Writer)), dot.Counter}
+	}
+	return converted
+}
+
+func (e *exchange) getTree() error {
+	err := e.handle.View(e.documentID, func(d *store.Document) error {
+		tree := treeResponse{ID: d.ID, Winner: d.State.Winner().ID, Summary: convertDots(d.State.Summary())}
+		if e.access.ReadAll {
+			tree.ChannelHistory = d.State.ChannelHistory()
+		}
+		for _, leaf := range d.State.Leaves() {
+			tree.Leaves = append(tree.Leaves, treeLeaf{leaf.ID, leaf.Deleted, leaf.Channels, convertDots(leaf.Dots)})
+		}
+		for revision, parent := range d.State.Revisions() {
+			tree.Revisions = append(tree.Revisions, treeRevision{revision, parent})
+		}
+		slices.SortFunc(tree.Revisions, func(a, b treeRevision) int { return a.Revision.Compare(b.Revision) })
+		return e.appendJSON(tree)
+	})
+	if err != nil {
+		return err
+	}
+	return e.finish(http.StatusOK)
+}

@@ -1,0 +1,32 @@
+package httpapi
+
+import "testing"
+
+func TestListAndResolveConflicts(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	for id, channel := range map[string]string{"a": "x", "b": "y", "c": "x"} {
+		s.putPath(id, `"n":1,"channels":["`+channel+`"],"_attachments":{"f":{"data":"aGk="}},`, "l", "r")
+		s.putPath(id, `"n":2,"channels":["`+channel+`"],`, "w", "r")
+	}
+	s.putPath("clean", "", "r")
+	s.get("/db/_conflicts?limit=2").check("rows.*.id", "a b").check("rows.0", `{"conflicts":["2-l"],"id":"a","rev":"2-w"}`).check("next", "b")
+	s.get("/db/_conflicts?limit=2&after=b&include_docs=true").check("rows.*.doc._id", "c").check("next", "null")
+	s.get("/db/_conflicts?channel=x").check("rows.*.id", "a c")
+	s.withChannels("crew", "y").get("/db/_conflicts").check("rows.*.id", "b")
+	s.get("/db/_tree/a").check("winner", "2-w").check("leaves.*.rev", "2-w 2-l").
+		check("revisions.*.rev", "1-r 2-l 2-w").check("revisions.*.parent", "- 1-r 1-r").check("summary.*.counter", "2")
+
+	s.expect(409, "POST", "/db/_resolve/a", `{"leaves":["2-w"]}`)
+	s.expect(409, "POST", "/db/_resolve/a", `{"leaves":["2-w","2-l","2-z"]}`)
+	s.expect(400, "POST", "/db/_resolve/a", `{"leaves":["2-w","2-l"],"keep":"1-r"}`)
+	s.expect(400, "POST", "/db/_resolve/a", `{"leaves":["2-w","2-l"],"document":{}}`)
+	s.get("/db").check("conflict_count", "3")
+
+	revision := s.expect(201, "POST", "/db/_resolve/a", `{"leaves":["2-w","2-l"],"keep":"2-l"}`).query("rev")
+	s.get("/db/a?conflicts=true").check("_rev", revision).check("n", "1").check("_conflicts", "-")
+	expectEqual(t, "attachment of the kept leaf", s.get("/db/a/f").body, "hi")
+	s.expect(201, "POST", "/db/_resolve/b", `{"leaves":["2-l","2-w"],"doc":{"n":3,"channels":["y"]}}`)
+	s.get("/db/b?revs=true").check("n", "3").check("_revisions.ids.1", "w")
+	s.get("/db/_conflicts").check("rows.*.id", "c")
+}

@@ -1,0 +1,91 @@
+package httpapi
+
+import (
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// exchange is the state of one request and its response.
+type exchange struct {
+	pathParameters
+	response
+
+	server  *server
+	request *http.Request
+	query   url.Values
+	route   *Route // nil until the path has matched
+
+	principal *auth.Principal // nil on a public route without valid credentials
+	access    store.Access    // the grants of principal in the database named by {db}
+	handle    *store.Handle   // nil if the route's requirement is requireNothing
+
+	queryError   error        // the first invalid query parameter
+	continuation func() error // renders the rest of a document after a flush; see appendLeaves
+	cleanups     []func()     // run after the response, such as the release of blob pins
+}
+
+func newExchange(s *server, writer http.ResponseWriter, request *http.Request) *exchange {
+	e := &exchange{server: s, request: request}
+	e.initialize(writer, s.options.StallTimeout)
+	if request.ContentLength != 0 {
+		// Bounds the time that net/http spends discarding a body that the route does not read.
+		e.setReadDeadline()
+	}
+	return e
+}
+
+func (e *exchange) dispatch() (err error) {
+	if err := e.findRoute(); err != nil {
+		return err
+	}
+	if err := e.authorize(e.route); err != nil {
+		return err
+	}
+	if rawQuery := e.request.URL.RawQuery; rawQuery != "" {
+		// A semicolon is data, as in CouchDB; url.ParseQuery would refuse it.
+		if e.query, err = url.ParseQuery(strings.ReplaceAll(rawQuery, ";", "%3B")); err != nil {
+			return newBadRequestError("Invalid query string: %v", err)
+		}
+	}
+	if e.route.requirement != requireNothing && strings.HasPrefix(e.route.Pattern, "/{db}") {
+		if err := e.openDatabase(); err != nil {
+			return err
+		}
+	}
+	return e.route.serve(e)
+}
+
+func (e *exchange) openDatabase() error {
+	// System databases hold credentials. Only native sync reaches them, under the grants from auth.
+	if isSystemDatabase(e.databaseName) && !e.isSyncSession() {
+		return store.ErrDatabaseNotFound
+	}
+	database, err := e.server.store.Database(e.databaseName)
+	if err != nil {
+		return err
+	}
+	if e.route.requirement == requireReady {
+		if err := e.server.node.CheckReady(e.databaseName); err != nil {
+			return err
+		}
+	}
+	e.handle = database.WithAccess(e.access)
+	return nil
+}
+
+func (e *exchange) isSyncSession() bool {
+	return e.route.Method == http.MethodGet && e.route.Pattern == "/{db}/_sync"
+}
+
+func isSystemDatabase(name string) bool { return strings.HasPrefix(name, "_") }
+
+func (e *exchange) release() {
+	for _, cleanup := range e.cleanups {
+		cleanup()
+	}
+	e.releaseBuffer()
+}

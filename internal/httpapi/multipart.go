@@ -1,0 +1,118 @@
+package httpapi
+
+import (
+	"io"
+	"mime"
+	"mime/multipart"
+	"strconv"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// Responses are not written with mime/multipart: CouchDB's replicator fails on the CRLF that it
+// appends to the closing delimiter, and attachment content is inserted after the store callback.
+
+const (
+	multipartRelated = "multipart/related"
+	multipartMixed   = "multipart/mixed"
+)
+
+func formatMultipartType(mediaType, boundary string) string {
+	return mediaType + `; boundary="` + boundary + `"`
+}
+
+// appendRelatedParts appends a multipart/related body: the document, then each included attachment in key order.
+func (e *exchange) appendRelatedParts(d *store.Document, leaf *revtree.Leaf, options *readOptions, boundary string) error {
+	leaf, err := d.LoadLeaf(leaf)
+	if err != nil {
+		return err
+	}
+	render := buildRenderOptions(d, leaf, options)
+	e.appendText("--" + boundary + "\r\nContent-Type: application/json\r\n\r\n")
+	e.buffer = document.AppendJSON(e.buffer, d.ID, leaf, render)
+	for _, attachment := range leaf.Attachments {
+		if !render.IncludeData(attachment) {
+			continue
+		}
+		e.appendText("\r\n--" + boundary + "\r\nContent-Disposition: " + formatDisposition(attachment.Name))
+		e.appendText("\r\nContent-Type: " + getSafeContentType(attachment))
+		e.appendText("\r\nContent-Length: " + strconv.FormatInt(attachment.Length, 10) + "\r\n\r\n")
+		e.insertBlob(len(e.buffer), e.handle.Database().Blobs(), attachment, false)
+	}
+	e.appendText("\r\n--" + boundary + "--")
+	return nil
+}
+
+func formatDisposition(name string) string {
+	return mime.FormatMediaType("attachment", map[string]string{"filename": name})
+}
+
+// getSafeContentType returns a content type that can stand in a header, whichever peer supplied it.
+func getSafeContentType(attachment revtree.Attachment) string {
+	if attachment.ContentType == "" || document.ValidateAttachment("name", attachment.ContentType, 0) != nil {
+		return document.DefaultContentType
+	}
+	return attachment.ContentType
+}
+
+// multipartRevisionsEncoder writes a multipart/mixed body with one part per revision.
+type multipartRevisionsEncoder struct {
+	*exchange
+	options  *readOptions
+	boundary string
+}
+
+func newMultipartRevisionsEncoder(e *exchange, options *readOptions) *multipartRevisionsEncoder {
+	boundary := generateUUID()
+	e.writer.Header().Set("Content-Type", formatMultipartType(multipartMixed, boundary))
+	e.appendText("--" + boundary)
+	return &multipartRevisionsEncoder{e, options, boundary}
+}
+
+func (m *multipartRevisionsEncoder) appendLeaf(d *store.Document, leaf *revtree.Leaf) (err error) {
+	if sendsAttachments(d, leaf, m.options) {
+		innerBoundary := generateUUID()
+		m.appendText("\r\nContent-Type: " + formatMultipartType(multipartRelated, innerBoundary) + "\r\n\r\n")
+		err = m.appendRelatedParts(d, leaf, m.options, innerBoundary)
+	} else {
+		m.appendText("\r\nContent-Type: application/json\r\n\r\n")
+		err = m.appendDocument(d, leaf, m.options)
+	}
+	m.appendText("\r\n--" + m.boundary)
+	return err
+}
+
+func (m *multipartRevisionsEncoder) appendMissing(revision revtree.RevisionID) {
+	m.appendText("\r\nContent-Type: application/json; error=\"true\"\r\n\r\n")
+	m.buffer = appendMissingRevision(m.buffer, revision)
+	m.appendText("\r\n--" + m.boundary)
+}
+
+func (m *multipartRevisionsEncoder) appendEnd() { m.appendText("--") }
+
+// partSource returns the content of the next attachment that is marked "follows".
+type partSource func(attachmentName string) (io.Reader, error)
+
+// readRelatedDocument reads the first part of a multipart/related request. The other parts
+// correspond to the attachments by JSON key order, as in CouchDB, not by file name.
+func (e *exchange) readRelatedDocument(boundary string) ([]byte, partSource, error) {
+	body, err := e.openBody(MaxStreamedRequestBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	parts := multipart.NewReader(body, boundary)
+	first, err := parts.NextRawPart()
+	if err != nil {
+		return nil, nil, describeInputError("The multipart body", err)
+	}
+	data, err := io.ReadAll(&limitedReader{source: first, limit: MaxDocumentRequestBytes, description: "The document part"})
+	return data, func(attachmentName string) (io.Reader, error) {
+		part, err := parts.NextRawPart()
+		if err != nil {
+			return nil, describeInputError("The part of attachment "+strconv.Quote(attachmentName), err)
+		}
+		return part, nil
+	}, err
+}

@@ -1,0 +1,157 @@
+package httpapi
+
+import (
+	"math"
+	"net/http"
+	"net/http/pprof"
+	"slices"
+	"strconv"
+
+	"github.com/portmere/coppice/internal/node"
+)
+
+const (
+	// couchDBVersion is the version whose API is implemented. Clients select features by it.
+	couchDBVersion = "3.3.1"
+	maxUUIDCount   = 1000
+)
+
+func (e *exchange) getWelcome() error {
+	s := e.server
+	return e.sendJSON(http.StatusOK, map[string]any{
+		"couchdb":  "Welcome",
+		"version":  couchDBVersion,
+		"uuid":     s.store.UUID(),
+		"instance": s.node.InstanceID(),
+		"features": []string{"channels", "sync"},
+		"vendor":   map[string]string{"name": "Coppice", "version": s.options.Version},
+	})
+}
+
+func (e *exchange) getHealth() error {
+	if err := e.server.node.CheckReady(""); err != nil {
+		return err
+	}
+	return e.sendText(http.StatusOK, "{\"status\":\"ok\"}\n")
+}
+
+func (e *exchange) getUUIDs() error {
+	count := e.getIntegerParameter("count", 1)
+	if count > maxUUIDCount {
+		e.rejectParameter("count", "at most "+strconv.Itoa(maxUUIDCount))
+	}
+	if e.queryError != nil {
+		return e.queryError
+	}
+	uuids := make([]string, count)
+	for index := range uuids {
+		uuids[index] = generateUUID()
+	}
+	return e.sendJSON(http.StatusOK, map[string]any{"uuids": uuids})
+}
+
+// listDatabases lists the databases in which the caller has a grant.
+func (e *exchange) listDatabases() error {
+	start, end := e.getRangeParameters()
+	skip, limit := e.getIntegerParameter("skip", 0), e.getIntegerParameter("limit", math.MaxInt)
+	descending := e.getBooleanParameter("descending", false)
+	if e.queryError != nil {
+		return e.queryError
+	}
+	names := slices.Sorted(slices.Values(e.server.store.DatabaseNames()))
+	if descending {
+		slices.Reverse(names)
+		start, end = end, start
+	}
+	names = slices.DeleteFunc(names, func(name string) bool {
+		_, isGranted := e.principal.Access(name)
+		return !isGranted || isSystemDatabase(name) || start != nil && name < *start || end != nil && name > *end
+	})
+	names = names[min(skip, len(names)):]
+	return e.sendJSON(http.StatusOK, names[:min(limit, len(names))])
+}
+
+func (e *exchange) listActiveTasks() error {
+	tasks := []any{}
+	for _, task := range e.server.node.Tasks() {
+		tasks = append(tasks, task)
+	}
+	for _, name := range e.server.store.DatabaseNames() {
+		if database, err := e.server.store.Database(name); err == nil && e.server.isCompacting(database) {
+			tasks = append(tasks, map[string]string{"type": "database_compaction", "database": name})
+		}
+	}
+	return e.sendJSON(http.StatusOK, tasks)
+}
+
+// nodeStatus is the body of GET /_status.
+type nodeStatus struct {
+	Name         string          `json:"name"`
+	Role         node.Role       `json:"role"`
+	Version      string          `json:"version"`
+	Online       bool            `json:"online"`
+	NotReady     string          `json:"not_ready,omitempty"`
+	DiskBytes    uint64          `json:"disk_bytes"`
+	DiskFull     bool            `json:"disk_full"`
+	StorageError string          `json:"storage_error,omitempty"`
+	Alarms       uint64          `json:"alarms"`
+	Corruptions  uint64          `json:"corruptions"`
+	Sync         node.Statistics `json:"sync"`
+}
+
+func (e *exchange) getStatus() error {
+	n, storage := e.server.node, e.server.store.Statistics()
+	status := nodeStatus{
+		Name: n.Name(), Role: n.Role(), Version: e.server.options.Version, Online: n.IsOnline(), Sync: n.Statistics(),
+		DiskBytes: storage.DiskBytes, DiskFull: storage.DiskFull, Alarms: storage.AlarmCount, Corruptions: storage.CorruptionCount,
+	}
+	if err := n.CheckReady(""); err != nil {
+		status.NotReady = err.Error()
+	}
+	if storage.Failure != nil {
+		status.StorageError = storage.Failure.Error()
+	}
+	return e.sendJSON(http.StatusOK, status)
+}
+
+func (e *exchange) putOnline() error {
+	var online *bool
+	if err := e.decodeJSON(&online); err != nil {
+		return err
+	}
+	if online == nil {
+		return newBadRequestError("The request body must be true or false.")
+	}
+	e.server.node.SetOnline(*online)
+	return e.sendOK(http.StatusOK)
+}
+
+func (e *exchange) getBackup() error {
+	e.writer.Header().Set("Content-Type", "application/octet-stream")
+	if e.request.Method == http.MethodHead {
+		return nil
+	}
+	ctx, cancel := e.bindContext()
+	defer cancel()
+	return e.server.store.Backup(ctx, &e.response)
+}
+
+func (e *exchange) getMetrics() error {
+	e.server.metrics.ServeHTTP(&e.response, e.request)
+	return nil
+}
+
+// getProfile serves net/http/pprof, except the command line, which may hold a secret.
+func (e *exchange) getProfile() error {
+	switch e.remainder {
+	case "":
+		pprof.Index(e.writer, e.request)
+	case "profile":
+		pprof.Profile(e.writer, e.request)
+	case "trace":
+		pprof.Trace(e.writer, e.request)
+	default:
+		pprof.Handler(e.remainder).ServeHTTP(e.writer, e.request)
+	}
+	return nil
+}

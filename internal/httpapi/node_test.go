@@ -1,0 +1,108 @@
+package httpapi
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/portmere/coppice/internal/store"
+)
+
+func TestServerEndpoints(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	s.get("/").check("couchdb", "Welcome").check("vendor.name", "Coppice").check("uuid", s.node.Store().UUID())
+	s.expect(200, "HEAD", "/_up", "")
+	s.get("/_status").check("role", "hub").check("online", "true")
+	expectEqual(t, "length of two UUIDs", len(s.get("/_uuids?count=2").query("uuids.*")), 65)
+	s.expect(201, "PUT", "/a%2Fb", "")
+	s.get("/_all_dbs").check("*", "a/b db")
+	s.get("/_all_dbs?descending=true&limit=1").check("*", "db")
+	s.withChannels("crew", "x").get("/_all_dbs").check("*", "db")
+	s.expect(200, "PUT", "/db/_revs_limit", "2")
+	expectEqual(t, "revs_limit", s.get("/db/_revs_limit").body, "2\n")
+	s.putPath("d", "", "c", "b", "a")
+	s.get("/db/d?revs=true").check("_revisions.ids.*", "c b")
+	s.expect(201, "POST", "/db/_ensure_full_commit", "").check("instance_start_time", s.get("/db").query("instance_start_time"))
+	s.expect(202, "POST", "/db/_compact", "")
+	waitUntil(t, "the compaction has ended", func() bool { return s.get("/db").query("compact_running") == "false" })
+	s.get("/_active_tasks").check("*", "")
+	s.get("/_debug/pprof/")
+	s.get("/_debug/pprof/goroutine")
+	s.expect(404, "GET", "/_debug/pprof/cmdline", "")
+
+	metrics := s.get("/metrics").body
+	for _, expected := range []string{
+		`coppice_documents{database="db"} 1`, "coppice_ready 1", "coppice_fsync_duration_seconds_count",
+		`coppice_http_request_duration_seconds_count{method="PUT",route="/{db}",status="201"} 2`,
+	} {
+		if !strings.Contains(metrics, expected) {
+			t.Errorf("/metrics lacks %s", expected)
+		}
+	}
+}
+
+func TestRoutesAreDistinctAndReachable(t *testing.T) {
+	routes := ListRoutes()
+	router := newRouter(routes)
+	replacer := strings.NewReplacer("{db}", "db", "{id}", "id", "{attachment}", "a/b", "{path}", "a/b")
+	for index, route := range routes {
+		segments, err := splitRequestPath(replacer.Replace(route.Pattern))
+		requireNoError(t, err)
+		if router.matchPath(segments, new(pathParameters))[route.Method] != &routes[index] {
+			t.Errorf("%s %s does not reach its own route", route.Method, route.Pattern)
+		}
+	}
+}
+
+func TestBackupRestores(t *testing.T) {
+	t.Parallel()
+	s, directory := startTestServer(t), t.TempDir()
+	s.put("/db/d/photo", "content")
+	requireNoError(t, store.Restore(strings.NewReader(s.get("/_backup").body), store.Options{Directory: directory}))
+	expectEqual(t, "restored attachment", openTestServer(t, directory, Options{}).get("/db/d/photo").body, "content")
+}
+
+func TestReplicate(t *testing.T) {
+	t.Parallel()
+	source, target := startTestServer(t), startTestServer(t)
+	source.put("/db/a", `{"channels":["x"],"_attachments":{"f":{"data":"aGk="}}}`)
+	source.put("/db/b", `{"channels":["y"]}`)
+	endpoints := fmt.Sprintf(`"source":"%s/db","target":"copy"`, source.getAdminURL())
+	target.expect(404, "POST", "/_replicate", "{"+endpoints+"}")
+	target.expect(200, "POST", "/_replicate", "{"+endpoints+`,"create_target":true,"channels":["x"]}`).check("ok", "true").check("history.0.doc_write_failures", "0")
+	target.get("/copy/_all_docs").check("rows.*.id", "a")
+	expectEqual(t, "attachment", target.get("/copy/a/f").body, "hi")
+
+	target.expect(202, "POST", "/_replicate", "{"+endpoints+`,"continuous":true}`)
+	source.put("/db/c", `{}`)
+	waitUntil(t, "the continuous replication has caught up", func() bool { return target.get("/copy/_all_docs").query("rows.*.id") == "a b c" })
+	target.get("/_active_tasks").check("*.type", "replication").check("*.source", source.url+"/db")
+	target.expect(200, "POST", "/_replicate", "{"+endpoints+`,"continuous":true,"cancel":true}`)
+	target.expect(404, "POST", "/_replicate", "{"+endpoints+`,"continuous":true,"cancel":true}`)
+
+	const push = `{"source":"db","target":{"url":"%s/db","auth":{"basic":{"username":"admin","password":"%s"}}}}`
+	source.expect(401, "POST", "/_replicate", fmt.Sprintf(push, target.url, "incorrect"))
+	source.expect(200, "POST", "/_replicate", fmt.Sprintf(push, target.url, testAdminPassword))
+	target.get("/db/_all_docs").check("rows.*.id", "a b c")
+}
+
+func TestLinkAndSyncStatus(t *testing.T) {
+	t.Parallel()
+	hub, depot := startTestServer(t), startTestServer(t)
+	depot.expect(404, "GET", "/db/_link", "")
+	depot.put("/db/offline", `{"channels":["x"]}`)
+	depot.expect(200, "PUT", "/db/_link", fmt.Sprintf(`{"upstreams":[%q],"manual":true}`, hub.getAdminURL()))
+	depot.get("/db/_link").check("upstreams.*", hub.url)
+	depot.get("/db/_sync_status").check("pending_edits", "1").check("caught_up", "false")
+	depot.expect(200, "PUT", "/_online", "false")
+	depot.expect(503, "POST", "/db/_sync", "").check("error", "offline")
+	depot.expect(200, "PUT", "/_online", "true")
+	depot.expect(200, "POST", "/db/_sync", "").check("ok", "true").check("caught_up", "true").check("push.done", "1")
+	depot.get("/db/_sync_status").check("pending_edits", "0").check("percent", "100")
+	hub.get("/db/offline")
+	hub.get("/db/_devices").check("total", "1").check("devices.*.name", depot.node.Name())
+	hub.get("/db/_devices?older_than=86400").check("total", "0").check("devices", "[]")
+	depot.expect(200, "DELETE", "/db/_link", "")
+	depot.expect(404, "GET", "/db/_sync_status", "")
+}

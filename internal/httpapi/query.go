@@ -1,0 +1,98 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// The parameter getters record the first failure in exchange.queryError, which a handler checks
+// once after reading all of its parameters.
+
+func (e *exchange) recordQueryError(err error) {
+	if e.queryError == nil {
+		e.queryError = err
+	}
+}
+
+func (e *exchange) rejectParameter(name, expected string) {
+	e.recordQueryError(newError(http.StatusBadRequest, "query_parse_error",
+		"Invalid value for `%s`: %.100q, expected %s", name, e.query.Get(name), expected))
+}
+
+func (e *exchange) getBooleanParameter(name string, defaultValue bool) bool {
+	if !e.query.Has(name) {
+		return defaultValue
+	}
+	text := strings.ToLower(e.query.Get(name))
+	if text != "true" && text != "false" {
+		e.rejectParameter(name, "true or false")
+	}
+	return text == "true"
+}
+
+func (e *exchange) getIntegerParameter(name string, defaultValue int) int {
+	if !e.query.Has(name) {
+		return defaultValue
+	}
+	value, err := strconv.Atoi(e.query.Get(name))
+	if err != nil || value < 0 {
+		e.rejectParameter(name, "a non-negative integer")
+		return defaultValue
+	}
+	return value
+}
+
+// decodeParameter decodes a JSON-valued parameter into target, and reports whether it is present.
+func (e *exchange) decodeParameter(name string, target any, expected string) bool {
+	if e.query.Has(name) && json.Unmarshal([]byte(e.query.Get(name)), target) != nil {
+		e.recordQueryError(newBadRequestError("Invalid value for `%s`: %.100q, expected %s", name, e.query.Get(name), expected))
+	}
+	return e.query.Has(name)
+}
+
+func (e *exchange) getRevisionParameter(name string) revtree.RevisionID {
+	if !e.query.Has(name) {
+		return revtree.RevisionID{}
+	}
+	revision, err := document.ParseRevision(e.query.Get(name))
+	e.recordQueryError(err)
+	return revision
+}
+
+func (e *exchange) getRevisionsParameter(name string) []revtree.RevisionID {
+	var revisions []revtree.RevisionID
+	e.decodeParameter(name, &revisions, "a JSON array of revisions")
+	if slices.ContainsFunc(revisions, revtree.RevisionID.IsZero) {
+		e.recordQueryError(newBadRequestError("Invalid rev format"))
+	}
+	return revisions
+}
+
+// getParentRevision returns the revision named by the body, ?rev= and If-Match, which must agree.
+func (e *exchange) getParentRevision(bodyRevision revtree.RevisionID) (revtree.RevisionID, error) {
+	parent := e.getRevisionParameter("rev")
+	if e.queryError != nil {
+		return parent, e.queryError
+	}
+	if parent.IsZero() {
+		parent = bodyRevision
+	} else if !bodyRevision.IsZero() && parent != bodyRevision {
+		return parent, newBadRequestError("Document rev from request body and query string have different values")
+	}
+	tag := e.request.Header.Get("If-Match")
+	if tag == "" {
+		return parent, nil
+	}
+	tagRevision, err := document.ParseRevision(strings.Trim(tag, `"`))
+	if err == nil && !parent.IsZero() && parent != tagRevision {
+		err = newBadRequestError("Document rev and etag have different values")
+	}
+	return tagRevision, err
+}

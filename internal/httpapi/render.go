@@ -1,0 +1,200 @@
+package httpapi
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const (
+	// viewBatchLength is the number of ids in one call of Handle.ViewMany.
+	viewBatchLength = 128
+	// maxBufferedLeafBytes is the buffer size past which the leaves of one document are rendered in several views.
+	maxBufferedLeafBytes = 16 << 20
+)
+
+var errViewPaused = errors.New("the response buffer is full")
+
+// readOptions selects what a rendered document includes.
+type readOptions struct {
+	revisions, revisionsInfo    bool
+	conflicts, deletedConflicts bool
+	localSequence               bool
+	attachments                 bool
+	// attachmentsSince lists revisions that the client holds. Their attachments stay stubs.
+	attachmentsSince []revtree.RevisionID
+}
+
+// viewDocuments calls visit for each id in order, with a nil document for a missing one. It flushes
+// the response between store calls, so different ids may be read at different times.
+func (e *exchange) viewDocuments(ids []string, visit func(index int, d *store.Document) error) error {
+	for next := 0; next < len(ids); {
+		start := next
+		err := e.handle.ViewMany(ids[start:min(start+viewBatchLength, len(ids))], func(index int, d *store.Document) error {
+			next = start + index + 1
+			if err := visit(start+index, d); err != nil || !e.isFull() {
+				return err
+			}
+			return errViewPaused
+		})
+		if err != nil && !errors.Is(err, errViewPaused) {
+			return err
+		}
+		if err := e.flushAndContinue(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// flushAndContinue flushes a full buffer and runs the continuations that appendLeaves left.
+func (e *exchange) flushAndContinue() error {
+	for {
+		if err := e.flushIfFull(); err != nil || e.continuation == nil {
+			return err
+		}
+		continuation := e.continuation
+		e.continuation = nil
+		if err := continuation(); err != nil {
+			return err
+		}
+	}
+}
+
+// appendLeaves calls appendLeaf for each leaf and then appends suffix. Past maxBufferedLeafBytes it
+// leaves the rest to a continuation, which omits the leaves that were superseded in the meantime.
+func (e *exchange) appendLeaves(d *store.Document, leaves []*revtree.Leaf, appendLeaf func(*store.Document, *revtree.Leaf) error, suffix string) error {
+	for index, leaf := range leaves {
+		if index > 0 && len(e.buffer) >= maxBufferedLeafBytes {
+			id, remaining := d.ID, listRevisions(leaves[index:])
+			e.continuation = func() error {
+				return e.handle.View(id, func(current *store.Document) error {
+					found, _ := findLeaves(current.State, remaining, false)
+					return e.appendLeaves(current, found, appendLeaf, suffix)
+				})
+			}
+			return nil
+		}
+		if err := appendLeaf(d, leaf); err != nil {
+			return err
+		}
+	}
+	e.appendText(suffix)
+	return nil
+}
+
+func listRevisions(leaves []*revtree.Leaf) []revtree.RevisionID {
+	revisions := make([]revtree.RevisionID, len(leaves))
+	for index, leaf := range leaves {
+		revisions[index] = leaf.ID
+	}
+	return revisions
+}
+
+// resolveRevision returns the leaf named by revision or, with latest, the leaves that descend from it.
+func resolveRevision(state *revtree.State, revision revtree.RevisionID, latest bool) []*revtree.Leaf {
+	if leaf := state.Leaf(revision); leaf != nil {
+		return []*revtree.Leaf{leaf}
+	}
+	if latest {
+		return state.DescendantLeaves(revision)
+	}
+	return nil
+}
+
+// findLeaves resolves each of revisions. It returns every leaf once.
+func findLeaves(state *revtree.State, revisions []revtree.RevisionID, latest bool) (found []*revtree.Leaf, missing []revtree.RevisionID) {
+	requested, returned := map[revtree.RevisionID]bool{}, map[revtree.RevisionID]bool{}
+	for _, revision := range revisions {
+		if requested[revision] {
+			continue
+		}
+		requested[revision] = true
+		leaves := resolveRevision(state, revision, latest)
+		if len(leaves) == 0 {
+			missing = append(missing, revision)
+		}
+		for _, leaf := range leaves {
+			if !returned[leaf.ID] {
+				returned[leaf.ID], found = true, append(found, leaf)
+			}
+		}
+	}
+	return found, missing
+}
+
+// listOtherLeaves returns the live or deleted leaves except one, in winner order.
+func listOtherLeaves(state *revtree.State, except revtree.RevisionID, deleted bool) []revtree.RevisionID {
+	if state.LeafCount() == 1 {
+		return nil
+	}
+	var revisions []revtree.RevisionID
+	for _, leaf := range state.Leaves() {
+		if leaf.Deleted == deleted && leaf.ID != except {
+			revisions = append(revisions, leaf.ID)
+		}
+	}
+	return revisions
+}
+
+func buildRenderOptions(d *store.Document, leaf *revtree.Leaf, options *readOptions) document.RenderOptions {
+	var render document.RenderOptions
+	if options.revisions {
+		render.Path = d.State.Path(leaf.ID)
+	}
+	if options.revisionsInfo {
+		render.RevisionsInfo = d.State.Path(leaf.ID)
+	}
+	if options.conflicts {
+		render.Conflicts = listOtherLeaves(d.State, leaf.ID, false)
+	}
+	if options.deletedConflicts {
+		render.DeletedConflicts = listOtherLeaves(d.State, leaf.ID, true)
+	}
+	if options.localSequence {
+		render.LocalSequence = d.Sequence
+	}
+	if options.attachments && len(leaf.Attachments) > 0 {
+		heldGeneration := findHeldGeneration(d.State.Path(leaf.ID), options.attachmentsSince)
+		render.IncludeData = func(attachment revtree.Attachment) bool {
+			return heldGeneration == 0 || attachment.RevisionPosition > heldGeneration
+		}
+	}
+	return render
+}
+
+// findHeldGeneration returns the highest generation of a revision in held that is on path, or 0.
+func findHeldGeneration(path, held []revtree.RevisionID) (generation uint64) {
+	for _, revision := range held {
+		if index := path[0].Generation() - revision.Generation(); index < uint64(len(path)) && path[index] == revision {
+			generation = max(generation, revision.Generation())
+		}
+	}
+	return generation
+}
+
+// appendDocument appends a leaf as JSON, with requested attachments inline.
+func (e *exchange) appendDocument(d *store.Document, leaf *revtree.Leaf, options *readOptions) error {
+	leaf, err := d.LoadLeaf(leaf)
+	if err != nil {
+		return err
+	}
+	render := buildRenderOptions(d, leaf, options)
+	if render.IncludeData != nil {
+		render.AppendData = func(dst []byte, attachment revtree.Attachment) []byte {
+			e.insertBlob(len(dst), e.handle.Database().Blobs(), attachment, true)
+			return dst
+		}
+	}
+	e.buffer = document.AppendJSON(e.buffer, d.ID, leaf, render)
+	return nil
+}
+
+// sendsAttachments reports whether the rendered leaf would include the bytes of an attachment.
+func sendsAttachments(d *store.Document, leaf *revtree.Leaf, options *readOptions) bool {
+	include := buildRenderOptions(d, leaf, &readOptions{attachments: options.attachments, attachmentsSince: options.attachmentsSince}).IncludeData
+	return include != nil && slices.ContainsFunc(leaf.Attachments, include)
+}

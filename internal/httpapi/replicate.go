@@ -1,0 +1,127 @@
+package httpapi
+
+import (
+	"cmp"
+	"encoding/base64"
+	"net/http"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/selector"
+)
+
+// replicationBody is the body of POST /_replicate. CouchDB's tuning options are ignored.
+type replicationBody struct {
+	Source          replicationEndpoint `json:"source"`
+	Target          replicationEndpoint `json:"target"`
+	Continuous      bool                `json:"continuous"`
+	CreateTarget    bool                `json:"create_target"`
+	Cancel          bool                `json:"cancel"`
+	ReplicationID   string              `json:"replication_id"`
+	LocalID         string              `json:"_local_id"`
+	Channels        []string            `json:"channels"`
+	DocumentIDs     []string            `json:"doc_ids"`
+	Selector        jsontext.Value      `json:"selector"`
+	Filter          string              `json:"filter"`
+	WinningRevsOnly bool                `json:"winning_revs_only"`
+	SinceSequence   any                 `json:"since_seq"`
+	Proxy           string              `json:"proxy"`
+	SourceProxy     string              `json:"source_proxy"`
+	TargetProxy     string              `json:"target_proxy"`
+}
+
+// replicationEndpoint is a database name, a URL, or {"url","headers","auth":{"basic"}}.
+type replicationEndpoint node.Endpoint
+
+func (r *replicationEndpoint) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	if decoder.PeekKind() != '{' {
+		return json.UnmarshalDecode(decoder, &r.URL)
+	}
+	var object struct {
+		URL     string            `json:"url"`
+		Headers map[string]string `json:"headers"`
+		Auth    struct {
+			Basic *struct {
+				Username string `json:"username"`
+				Password string `json:"password"`
+			} `json:"basic"`
+		} `json:"auth"`
+	}
+	if err := json.UnmarshalDecode(decoder, &object); err != nil {
+		return err
+	}
+	r.URL, r.Headers = object.URL, http.Header{}
+	for name, value := range object.Headers {
+		r.Headers.Set(name, value)
+	}
+	if basic := object.Auth.Basic; basic != nil {
+		r.Headers.Set("Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(basic.Username+":"+basic.Password)))
+	}
+	return nil
+}
+
+func (b *replicationBody) convertToRequest() (node.ReplicationRequest, error) {
+	request := node.ReplicationRequest{
+		Source: node.Endpoint(b.Source), Target: node.Endpoint(b.Target), Continuous: b.Continuous, CreateTarget: b.CreateTarget,
+		Channels: b.Channels, DocumentIDs: b.DocumentIDs,
+	}
+	switch {
+	case b.Source.URL == "" || b.Target.URL == "":
+		return request, newBadRequestError("`source` and `target` are required.")
+	case b.Filter != "":
+		return request, newUnimplementedError("JavaScript filters (use channels, selector or doc_ids)")
+	case b.WinningRevsOnly, b.SinceSequence != nil:
+		return request, newUnimplementedError("The options winning_revs_only and since_seq")
+	case b.Proxy != "" || b.SourceProxy != "" || b.TargetProxy != "":
+		return request, newUnimplementedError("Per-replication proxies (set HTTPS_PROXY for the server)")
+	}
+	if b.Selector != nil && b.Selector.Kind() != 'n' {
+		if _, err := selector.Parse(b.Selector); err != nil {
+			return request, err
+		}
+		request.Selector = b.Selector
+	}
+	return request, nil
+}
+
+func (e *exchange) postReplication() error {
+	var body replicationBody
+	if err := e.decodeJSON(&body); err != nil {
+		return err
+	}
+	if id := cmp.Or(body.ReplicationID, body.LocalID); body.Cancel && id != "" {
+		id, _, _ = strings.Cut(id, "+") // CouchDB's ids end in "+continuous"
+		return e.cancelReplication(id)
+	}
+	request, err := body.convertToRequest()
+	if err != nil {
+		return err
+	}
+	if body.Cancel {
+		return e.cancelReplication(request.ID())
+	}
+	ctx, cancel := e.bindContext()
+	defer cancel()
+	result, err := e.server.node.Replicate(ctx, request)
+	if err != nil {
+		return classifySyncError(err)
+	}
+	if request.Continuous {
+		return e.sendJSON(http.StatusAccepted, map[string]any{"ok": true, "_local_id": result.ID})
+	}
+	return e.sendJSON(http.StatusOK, struct {
+		OK      bool                     `json:"ok"`
+		Result  node.ReplicationResult   `json:",embed"`
+		History []node.ReplicationResult `json:"history"` // where CouchDB reports the counts
+	}{true, result, []node.ReplicationResult{result}})
+}
+
+func (e *exchange) cancelReplication(id string) error {
+	if err := e.server.node.CancelReplication(id); err != nil {
+		return err
+	}
+	return e.sendJSON(http.StatusOK, map[string]any{"ok": true, "_local_id": id})
+}

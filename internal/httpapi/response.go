@@ -1,0 +1,236 @@
+package httpapi
+
+import (
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+const (
+	// flushThresholdBytes is the buffer size at which a long response is written out.
+	flushThresholdBytes  = 256 << 10
+	maxPooledBufferBytes = 4 * flushThresholdBytes
+	// stallWindowBytes is the amount that must move within each Options.StallTimeout.
+	stallWindowBytes = 64 << 10
+)
+
+var (
+	bufferPool      = sync.Pool{New: func() any { return new([]byte) }}
+	jsonContentType = []string{"application/json"}
+	noSniff         = []string{"nosniff"}
+	// Responses depend on the caller's grants, so no shared cache may keep them.
+	privateCacheControl = []string{"private, no-cache"}
+)
+
+// response buffers a response body. Handlers append to buffer, also inside store callbacks, and
+// flush only outside them, so a slow client never holds a lock or an iterator.
+type response struct {
+	writer       http.ResponseWriter
+	controller   *http.ResponseController
+	stallTimeout time.Duration
+
+	status       int
+	started      bool // the header has been sent
+	buffer       []byte
+	pooledBuffer *[]byte
+	insertions   []blobInsertion // ascending by offset
+}
+
+// blobInsertion is attachment content that flush streams at an offset of the buffer.
+type blobInsertion struct {
+	offset     int
+	blobs      *blob.Store
+	attachment revtree.Attachment
+	asBase64   bool
+	unpin      func() // nil if the blob is absent, which flush then reports
+}
+
+// insertBlob schedules an attachment at offset, and pins it so that compaction cannot free it first.
+func (r *response) insertBlob(offset int, blobs *blob.Store, attachment revtree.Attachment, asBase64 bool) {
+	_, unpin, _ := blobs.Pin(attachment.SHA256)
+	r.insertions = append(r.insertions, blobInsertion{offset, blobs, attachment, asBase64, unpin})
+}
+
+func (r *response) resetBuffer() {
+	for _, insertion := range r.insertions {
+		if insertion.unpin != nil {
+			insertion.unpin()
+		}
+	}
+	r.buffer, r.insertions = r.buffer[:0], r.insertions[:0]
+}
+
+func (r *response) initialize(writer http.ResponseWriter, stallTimeout time.Duration) {
+	r.writer, r.controller, r.stallTimeout = writer, http.NewResponseController(writer), stallTimeout
+	r.status = http.StatusOK
+	r.pooledBuffer = bufferPool.Get().(*[]byte)
+	r.buffer = (*r.pooledBuffer)[:0]
+	header := writer.Header()
+	header["Content-Type"], header["X-Content-Type-Options"], header["Cache-Control"] = jsonContentType, noSniff, privateCacheControl
+}
+
+// releaseBuffer may be called before the response ends, by a request that is about to wait.
+func (r *response) releaseBuffer() {
+	r.resetBuffer()
+	if r.pooledBuffer != nil && cap(r.buffer) <= maxPooledBufferBytes {
+		*r.pooledBuffer = r.buffer
+		bufferPool.Put(r.pooledBuffer)
+	}
+	r.buffer, r.pooledBuffer = nil, nil
+}
+
+func (r *response) appendText(text string) { r.buffer = append(r.buffer, text...) }
+
+// appendSeparator appends a comma before every element but the one with index 0.
+func (r *response) appendSeparator(index int) {
+	if index > 0 {
+		r.buffer = append(r.buffer, ',')
+	}
+}
+
+func (r *response) isFull() bool { return len(r.buffer) >= flushThresholdBytes }
+
+func (r *response) flushIfFull() error {
+	if !r.isFull() {
+		return nil
+	}
+	return r.flush()
+}
+
+// flush hands the buffer to net/http, with the blobs inserted.
+func (r *response) flush() error {
+	written := 0
+	for _, insertion := range r.insertions {
+		reader, err := insertion.blobs.Open(insertion.attachment.SHA256)
+		if err != nil {
+			return fmt.Errorf("open attachment %q: %w", insertion.attachment.Name, err)
+		}
+		if _, err = r.Write(r.buffer[written:insertion.offset]); err == nil {
+			err = r.copyBlob(reader, insertion.asBase64)
+		}
+		_ = reader.Close()
+		if err != nil {
+			return err
+		}
+		written = insertion.offset
+	}
+	_, err := r.Write(r.buffer[written:])
+	r.resetBuffer()
+	return err
+}
+
+func (r *response) copyBlob(reader io.Reader, asBase64 bool) error {
+	// A multiple of 3 bytes encodes without padding.
+	chunk := make([]byte, stallWindowBytes/4*3)
+	var encoded []byte
+	for {
+		length, readError := io.ReadFull(reader, chunk)
+		data := chunk[:length]
+		if asBase64 {
+			encoded = base64.StdEncoding.AppendEncode(encoded[:0], data)
+			data = encoded
+		}
+		if _, err := r.Write(data); err != nil {
+			return err
+		}
+		if readError == io.EOF || readError == io.ErrUnexpectedEOF { //nolint:errorlint // ReadFull returns both unwrapped
+			return nil
+		} else if readError != nil {
+			return readError
+		}
+	}
+}
+
+// flushToClient also empties net/http's buffer, and clears the write deadline for the wait that follows.
+func (r *response) flushToClient() error {
+	if err := r.flush(); err != nil {
+		return err
+	}
+	if err := r.controller.Flush(); err != nil {
+		return errClientGone
+	}
+	_ = r.controller.SetWriteDeadline(time.Time{})
+	return nil
+}
+
+// Header, WriteHeader and Write make response an http.ResponseWriter with write deadlines.
+func (r *response) Header() http.Header { return r.writer.Header() }
+
+func (r *response) WriteHeader(status int) {
+	if !r.started {
+		r.status, r.started = status, true
+		r.setWriteDeadline()
+		r.writer.WriteHeader(status)
+	}
+}
+
+func (r *response) Write(data []byte) (int, error) {
+	r.WriteHeader(r.status)
+	for chunk := range slices.Chunk(data, stallWindowBytes) {
+		r.setWriteDeadline()
+		if _, err := r.writer.Write(chunk); err != nil {
+			return 0, errClientGone
+		}
+	}
+	return len(data), nil
+}
+
+// The deadline setters fail only on a closed connection, which the next read or write reports.
+func (r *response) setWriteDeadline() {
+	_ = r.controller.SetWriteDeadline(time.Now().Add(r.stallTimeout))
+}
+
+func (r *response) setReadDeadline() {
+	_ = r.controller.SetReadDeadline(time.Now().Add(r.stallTimeout))
+}
+
+// finish sends the rest of the response. status applies if nothing has been flushed yet.
+func (r *response) finish(status int) error {
+	if !r.started {
+		length := int64(len(r.buffer))
+		for _, insertion := range r.insertions {
+			if insertion.asBase64 {
+				length += (insertion.attachment.Length + 2) / 3 * 4
+			} else {
+				length += insertion.attachment.Length
+			}
+		}
+		r.status = status
+		r.writer.Header()["Content-Length"] = []string{strconv.FormatInt(length, 10)}
+	}
+	return r.flush()
+}
+
+func (r *response) sendText(status int, text string) error {
+	r.appendText(text)
+	return r.finish(status)
+}
+
+func (r *response) sendOK(status int) error { return r.sendText(status, "{\"ok\":true}\n") }
+
+func (r *response) appendJSON(value any) error {
+	encoded, err := json.Marshal(value, json.Deterministic(true), jsontext.AllowInvalidUTF8(true))
+	if err != nil {
+		return fmt.Errorf("encode %T: %w", value, err)
+	}
+	r.buffer = append(append(r.buffer, encoded...), '\n')
+	return nil
+}
+
+func (r *response) sendJSON(status int, value any) error {
+	if err := r.appendJSON(value); err != nil {
+		return err
+	}
+	return r.finish(status)
+}

@@ -1,0 +1,86 @@
+// Package httpapi serves CouchDB's HTTP API and Coppice's additions to it.
+//
+// Every endpoint is a row of one route table (ListRoutes) that declares its permission. A database
+// endpoint reaches documents only through a store.Handle that is bound to the caller's grants.
+package httpapi
+
+import (
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// DefaultStallTimeout is the default of Options.StallTimeout.
+const DefaultStallTimeout = 60 * time.Second
+
+// Options configures New. Node and Authenticator are required.
+type Options struct {
+	Node          *node.Node
+	Authenticator *auth.Authenticator
+	// Logger receives server errors and, at debug level, every request. Nil discards them.
+	Logger *slog.Logger
+	// CORSOrigins lists the browser origins that may call the API. Empty disables CORS.
+	CORSOrigins []string
+	// Version is Coppice's version, reported by GET /.
+	Version string
+	// Metrics is served at /metrics. Nil creates one without fsync and session histograms.
+	Metrics *Metrics
+	// StallTimeout is the time that a client has to send or receive each 64 KiB of a body.
+	StallTimeout time.Duration
+}
+
+type server struct {
+	options Options
+	node    *node.Node
+	store   *store.Store
+	router  *router
+	metrics http.Handler
+
+	compactions sync.Map // the *store.Database of each compaction that a request started
+}
+
+// New returns the handler of the whole API. Change feeds and sync sessions end when their request's
+// context is cancelled, so http.Server.BaseContext should be cancelled on shutdown.
+func New(options Options) http.Handler {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.Metrics == nil {
+		options.Metrics = NewMetrics()
+	}
+	if options.StallTimeout == 0 {
+		options.StallTimeout = DefaultStallTimeout
+	}
+	return wrapCORS(&server{
+		options: options,
+		node:    options.Node,
+		store:   options.Node.Store(),
+		router:  newRouter(ListRoutes()),
+		metrics: options.Metrics.newHandler(options.Node),
+	}, options.CORSOrigins)
+}
+
+func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	start := time.Now()
+	e := newExchange(s, writer, request)
+	defer func() {
+		e.release()
+		s.recordRequest(e, time.Since(start))
+	}()
+	if err := e.dispatch(); err != nil {
+		e.sendError(err)
+	}
+}
+
+func (s *server) recordRequest(e *exchange, duration time.Duration) {
+	s.options.Metrics.observeRequest(e.route, e.status, duration)
+	if ctx := e.request.Context(); s.options.Logger.Enabled(ctx, slog.LevelDebug) {
+		s.options.Logger.DebugContext(ctx, "request", "method", e.request.Method, "path", e.request.URL.EscapedPath(),
+			"status", e.status, "duration", duration)
+	}
+}

@@ -1,0 +1,135 @@
+package httpapi
+
+import (
+	"errors"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/replicate"
+)
+
+func (e *exchange) acceptSync() error {
+	if e.request.Header.Get("Upgrade") == "" {
+		return newError(http.StatusUpgradeRequired, "upgrade_required", "GET _sync opens a WebSocket; use POST to run a sync over the link.")
+	}
+	ctx, cancel := e.bindContext()
+	defer cancel()
+	// The session outlives every buffer and deadline of an ordinary response.
+	e.releaseBuffer()
+	e.writer.Header().Del("Content-Type")
+	e.status, e.started = http.StatusSwitchingProtocols, true
+	if err := e.server.node.AcceptSync(ctx, e.writer, e.request, e.handle); err != nil {
+		e.server.options.Logger.Debug("sync session failed", "database", e.databaseName, "name", e.access.Name, "error", err)
+	}
+	return nil
+}
+
+type syncResponse struct {
+	OK     bool             `json:"ok"`
+	Result replicate.Result `json:",embed"`
+	Error  string           `json:"error,omitempty"`
+	Reason string           `json:"reason,omitempty"`
+}
+
+// postSync runs one sync over the database's link. A failure also reports the progress that was made.
+func (e *exchange) postSync() error {
+	if _, err := e.readBody(MaxQueryRequestBytes); err != nil {
+		return err
+	}
+	ctx, cancel := e.bindContext()
+	defer cancel()
+	result, err := e.server.node.Sync(ctx, e.databaseName, nil)
+	if err != nil {
+		failure := classifySyncError(err)
+		return e.sendJSON(failure.status, syncResponse{Result: result, Error: failure.kind, Reason: failure.reason})
+	}
+	return e.sendJSON(http.StatusOK, syncResponse{OK: true, Result: result})
+}
+
+// classifySyncError also covers the failures of a remote server, whose text only admins see.
+func classifySyncError(err error) *apiError {
+	failure := classifyError(err)
+	if failure.kind != kindInternalError {
+		failure.reason = err.Error()
+		return &failure
+	}
+	if errors.Is(err, node.ErrIncomplete) {
+		return &apiError{http.StatusBadGateway, "incomplete", err.Error()}
+	}
+	if remote, ok := errors.AsType[*replicate.StatusError](err); ok {
+		switch remote.StatusCode {
+		case http.StatusNotFound:
+			return &apiError{remote.StatusCode, "not_found", err.Error()}
+		case http.StatusUnauthorized:
+			return &apiError{remote.StatusCode, "unauthorized", err.Error()}
+		case http.StatusForbidden:
+			return &apiError{remote.StatusCode, "forbidden", err.Error()}
+		}
+	}
+	return &apiError{http.StatusBadGateway, "replication_failed", err.Error()}
+}
+
+func (e *exchange) getSyncStatus() error {
+	status, err := e.server.node.SyncStatus(e.databaseName)
+	if err != nil {
+		return err
+	}
+	return e.sendJSON(http.StatusOK, status)
+}
+
+// listDevices sends {"total","devices"}, least recently seen first. total counts after the filters.
+func (e *exchange) listDevices() error {
+	skip, limit := e.getIntegerParameter("skip", 0), e.getIntegerParameter("limit", math.MaxInt)
+	minAgeSeconds, prefix := float64(e.getIntegerParameter("older_than", 0)), e.query.Get("prefix")
+	if e.queryError != nil {
+		return e.queryError
+	}
+	devices, err := e.server.node.Devices(e.databaseName)
+	if err != nil {
+		return err
+	}
+	devices = slices.DeleteFunc(devices, func(device node.Device) bool {
+		return minAgeSeconds > 0 && time.Since(device.LastContact).Seconds() < minAgeSeconds || !strings.HasPrefix(device.Name, prefix)
+	})
+	page := devices[min(skip, len(devices)):]
+	return e.sendJSON(http.StatusOK, map[string]any{"total": len(devices), "devices": page[:min(limit, len(page))]})
+}
+
+func (e *exchange) getLink() error {
+	for _, link := range e.server.node.Links() {
+		if link.Database == e.databaseName {
+			return e.sendJSON(http.StatusOK, link.Redact())
+		}
+	}
+	return node.ErrNoLink
+}
+
+func (e *exchange) putLink() error {
+	var link node.Link
+	if err := e.decodeJSON(&link, rejectUnknownMembers); err != nil {
+		return err
+	}
+	link.Database = e.databaseName
+	if err := e.server.node.SetLink(link); err != nil {
+		return err
+	}
+	return e.sendOK(http.StatusOK)
+}
+
+func (e *exchange) deleteLink() error {
+	if err := e.server.node.RemoveLink(e.databaseName); err != nil {
+		return err
+	}
+	return e.sendOK(http.StatusOK)
+}
+
+func (e *exchange) overrideRecovery() error {
+	if err := e.server.node.OverrideRecovery(e.databaseName); err != nil {
+		return err
+	}
+	return e.sendOK(http.StatusOK)
+}
