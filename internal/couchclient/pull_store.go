@@ -124,17 +124,16 @@ func (p *puller) downloadAttachment(ctx context.Context, revision *document.Pars
 			return blob.Info{}, nil, fmt.Errorf("decompress attachment %q of document %q: %w", input.Name, revision.ID, err)
 		}
 	}
-	info, release, err := p.local.Database().Blobs().Put(io.LimitReader(content, document.MaxAttachmentBytes+1))
+	info, release, err := p.local.Database().Blobs().Put(content)
+	if errors.Is(err, blob.ErrTooLarge) {
+		err = refusalError{err}
+	}
 	if err != nil {
 		return info, nil, fmt.Errorf("download attachment %q of document %q: %w", input.Name, revision.ID, err)
 	}
-	err = document.ValidateAttachment(input.Name, input.ContentType, info.Length)
-	if expected, ok := document.ParseDigest(input.Digest); ok && err == nil && expected != info.MD5 && expected != [16]byte(encodedHash.Sum(nil)) {
-		err = fmt.Errorf("attachment %q has digest %s, expected %s", input.Name, document.AppendDigest(nil, info.MD5), input.Digest)
-	}
-	if err != nil {
+	if expected, ok := document.ParseDigest(input.Digest); ok && expected != info.MD5 && expected != [16]byte(encodedHash.Sum(nil)) {
 		release()
-		return info, nil, refusalError{err}
+		return info, nil, refusalError{fmt.Errorf("attachment %q has digest %s, expected %s", input.Name, document.AppendDigest(nil, info.MD5), input.Digest)}
 	}
 	return info, release, nil
 }

@@ -1,0 +1,47 @@
+// The whole state of the console is in the URL fragment: #page?name=value.
+
+/** @typedef {{page: string, parameters: Record<string, string | undefined>}} Route */
+
+/** @returns {Route} */
+export function readRoute() {
+  const [page, query] = location.hash.slice(1).split("?");
+  return { page: page || "overview", parameters: Object.fromEntries(new URLSearchParams(query)) };
+}
+
+/**
+ * @param {Record<string, string | number | boolean | undefined>} parameters empty values are left out
+ * @returns {string}
+ */
+export function formatQuery(parameters) {
+  return new URLSearchParams(Object.entries(parameters).filter(([, value]) => value).map(([name, value]) => [name, String(value)])).toString();
+}
+
+/**
+ * Links to a page of the current database, unless parameters name another.
+ * @param {string} page
+ * @param {Record<string, string | number | undefined>} [parameters]
+ * @returns {string}
+ */
+export function formatLink(page, parameters = {}) {
+  return `#${page}?${formatQuery({ database: readRoute().parameters.database, ...parameters })}`;
+}
+
+/**
+ * Links to the current page with some parameters changed.
+ * @param {Record<string, string | number | undefined>} changes
+ * @returns {string}
+ */
+export function formatChangedLink(changes) {
+  const { page, parameters } = readRoute();
+  return formatLink(page, { ...parameters, ...changes });
+}
+
+/**
+ * Opens a link, or loads the current page again.
+ * @param {string} [link]
+ * @returns {void}
+ */
+export function openLink(link = location.hash) {
+  if (link === location.hash) dispatchEvent(new HashChangeEvent("hashchange"));
+  else location.hash = link;
+}
