@@ -167,6 +167,7 @@ func TestAppendJSON(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(`{"b" : [ {"y":"\\\"","x":{}} , [] ], "\u0061\n":-1.0e+2, "\ud83d\ude00":1, "\uffff":"\u007f\u2028\/<"}`))
 	f.Add([]byte(`{"_id":"a","_rev":"1-a","channels":["a"],"_attachments":{"a":{"data":"aGk="}}}`))
+	f.Add([]byte(`{"b":[[],[[{}]],{"b":{"b":[],"a":{}},"a":[{"d":1,"c":"{\"\u0041"}]},"]"],"a":[],"":{},"\ue000":1,"\ud800\udc00":2}`))
 	f.Add(workload.AppendBody(nil, 1, 1, 1, []string{"a"}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parsed, err := Parse(data)
@@ -181,8 +182,9 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("Body = %q, expected %q (error %v)", parsed.Body, compact, err)
 		}
 		expected, _ := jsontext.AppendFormat(nil, parsed.Body, jsontext.ReorderRawObjects(true))
-		if actual := appendCanonical(nil, parsed.Body); !bytes.Equal(actual, expected) {
-			t.Fatalf("appendCanonical = %q, expected %q", actual, expected)
+		var c canonicalizer
+		if c.appendCanonical(parsed.Body); !bytes.Equal(c.output, expected) {
+			t.Fatalf("appendCanonical = %q, expected %q", c.output, expected)
 		}
 	})
 }

@@ -5,14 +5,12 @@ import (
 	"encoding/binary"
 	"sync"
 
-	"github.com/go-json-experiment/json/jsontext"
-
 	"github.com/portmere/coppice/internal/revtree"
 )
 
 const maxPooledBufferBytes = 1 << 20
 
-var hashInputPool = sync.Pool{New: func() any { return new([]byte) }}
+var canonicalizerPool = sync.Pool{New: func() any { return new(canonicalizer) }}
 
 // ComputeRevisionID returns the id of the edit that extends parent (zero for a new document).
 // body must be a Parsed.Body or have passed ValidateBody; attachments must be sorted by name.
@@ -21,8 +19,8 @@ var hashInputPool = sync.Pool{New: func() any { return new([]byte) }}
 // name, content type and SHA-256, and the canonical body. The canonical form is RFC 8785 except
 // that numbers keep their text, so member order and escapes do not matter and 1.0 differs from 1.
 func ComputeRevisionID(parent revtree.RevisionID, deleted bool, body []byte, attachments []revtree.Attachment) revtree.RevisionID {
-	buffer := hashInputPool.Get().(*[]byte)
-	input := (*buffer)[:0]
+	c := canonicalizerPool.Get().(*canonicalizer)
+	input := c.output[:0]
 	parentText := ""
 	if !parent.IsZero() {
 		parentText = parent.String()
@@ -39,21 +37,15 @@ func ComputeRevisionID(parent revtree.RevisionID, deleted bool, body []byte, att
 		input = appendLengthPrefixed(input, attachment.ContentType)
 		input = append(input, attachment.SHA256[:]...)
 	}
-	input = appendCanonical(input, body)
-	sum := sha256.Sum256(input)
-	if cap(input) <= maxPooledBufferBytes {
-		*buffer = input
-		hashInputPool.Put(buffer)
+	c.output = input
+	c.appendCanonical(body)
+	sum := sha256.Sum256(c.output)
+	if cap(c.output) <= maxPooledBufferBytes {
+		canonicalizerPool.Put(c)
 	}
 	return revtree.NewHashedRevisionID(parent.Generation()+1, [16]byte(sum[:16]))
 }
 
 func appendLengthPrefixed(dst []byte, text string) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(text))), text...)
-}
-
-func appendCanonical(dst, body []byte) []byte {
-	// On invalid input AppendFormat appends body unchanged, which is still deterministic.
-	dst, _ = jsontext.AppendFormat(dst, body, jsontext.ReorderRawObjects(true), jsontext.AllowDuplicateNames(true))
-	return dst
 }
