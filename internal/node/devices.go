@@ -91,7 +91,9 @@ func (n *Node) connectDevice(database *store.Database, name, role string) *devic
 			})
 		})
 	}
-	c.device.Role = truncateText(role)
+	if _, known := profiles[Role(role)]; known {
+		c.device.Role = role
+	}
 	c.markDirtyLocked()
 	return c
 }
@@ -115,6 +117,11 @@ func (c *deviceConnection) update(change func(*Device)) {
 	c.node.devices.mutex.Lock()
 	defer c.node.devices.mutex.Unlock()
 	change(&c.device)
+}
+
+func (c *deviceConnection) countSessions() (count int) {
+	c.update(func(*Device) { count = c.sessionCount })
+	return count
 }
 
 func (c *deviceConnection) recordProgress(progress replicate.Progress) {

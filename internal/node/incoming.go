@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"time"
@@ -11,6 +12,9 @@ import (
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
+
+// maxCredentialSessions bounds the memory that one restricted credential can hold in a database.
+const maxCredentialSessions = 32
 
 var errSuperseded = errors.New("the same link opened a newer session")
 
@@ -104,7 +108,9 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 	if s.peerName = access.Name; trusted {
 		s.peerName = peer.Name
 	}
-	s.device = n.connectDevice(database, s.peerName, peer.Role)
+	if s.device = n.connectDevice(database, s.peerName, peer.Role); !trusted && s.device.countSessions() > maxCredentialSessions {
+		return fmt.Errorf("%w: credential %q has more than %d sync sessions", store.ErrLimitExceeded, access.Name, maxCredentialSessions)
+	}
 	if peer.ReplicaID != 0 {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()

@@ -38,6 +38,10 @@ const (
 	RoleTablet Role = "tablet"
 )
 
+var profiles = map[Role]store.Profile{
+	RoleHub: store.ProfileServer, RoleDepot: store.ProfileDepot, RoleTablet: store.ProfileTablet,
+}
+
 // Options configures a node.
 type Options struct {
 	// Store.Profile is derived from Role, and Store.Logger defaults to Logger.
@@ -100,9 +104,7 @@ func Open(options Options) (*Node, error) {
 	if options.Role == "" {
 		options.Role = RoleHub
 	}
-	profile, known := map[Role]store.Profile{
-		RoleHub: store.ProfileServer, RoleDepot: store.ProfileDepot, RoleTablet: store.ProfileTablet,
-	}[options.Role]
+	profile, known := profiles[options.Role]
 	if !known {
 		return nil, fmt.Errorf("role is %q, expected hub, depot or tablet", options.Role)
 	}
@@ -144,7 +146,7 @@ func Open(options Options) (*Node, error) {
 // newHTTPClient follows no redirect, which could carry credentials to another server.
 func newHTTPClient(tlsConfig *tls.Config) *http.Client {
 	return &http.Client{
-		Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: 16, IdleConnTimeout: idleConnectionTimeout},
+		Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: 32, IdleConnTimeout: idleConnectionTimeout},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }

@@ -215,5 +215,5 @@ func (n *Node) Tasks() []Task {
 func (t *Task) recordDirection(direction replicate.Direction) {
 	t.DocumentsRead, t.ChangesPending = direction.Done, direction.Total-direction.Done
 	t.WriteFailures, t.SetAside = int64(direction.SetAsideCount), direction.SetAside
-	t.DocumentsWritten = max(0, direction.Done-t.WriteFailures)
+	t.DocumentsWritten = direction.Changed
 }

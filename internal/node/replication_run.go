@@ -189,6 +189,10 @@ func (n *Node) transfer(ctx context.Context, source, target resolvedEndpoint, re
 	record := func(statistics couchclient.Statistics) {
 		update(func(task *Task) {
 			task.DocumentsRead, task.DocumentsWritten, task.WriteFailures = statistics.DocumentsRead, statistics.DocumentsWritten, statistics.WriteFailures
+			task.Error, task.SetAside = statistics.LastError, nil
+			for _, failure := range statistics.Failures {
+				task.SetAside = append(task.SetAside, replicate.SetAside{ID: failure.ID, Reason: failure.Reason})
+			}
 		})
 	}
 	statistics, err := couchclient.Replicate(ctx, couchclient.Options{

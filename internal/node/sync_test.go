@@ -295,14 +295,14 @@ func TestOldDiskRefusesClientsUntilCaughtUp(t *testing.T) {
 		waitUntilQuiescent()
 
 		// The handshake gets through, but no document does.
-		f.byteLimit.Store(400)
+		f.byteLimit.Store(200)
 		depot.restartFrom(oldDisk)
 		waitUntilQuiescent()
 		hub.stop()
 		depot.restartFrom(depot.copyDisk())
 		waitUntilQuiescent()
 		if err := depot.CheckReady(databaseName); !errors.Is(err, node.ErrNotReady) {
-			t.Fatalf("CheckReady() = %v, expected ErrNotReady", err)
+			t.Fatalf("CheckReady() = %v with %d documents, expected ErrNotReady", err, depot.getDatabase().Info().DocumentCount)
 		}
 		f.byteLimit.Store(0)
 		hub.start()

@@ -12,7 +12,7 @@ const (
 	MaxChannels         = 16384
 	MaxEpochs           = 64
 	MaxBuckets          = 1 << 20
-	MaxFetchRevisions   = 1 << 17
+	MaxFetchRevisions   = 1 << 14
 	MaxReportedSetAside = 256
 	MaxStoredSetAside   = 4096
 
@@ -153,6 +153,7 @@ func transcodeSetAside(c *codec, entry *SetAside) {
 func (m *Acknowledgement) transcode(c *codec) {
 	c.varint(&m.PageCount)
 	c.varint(&m.Through)
+	c.varint(&m.ChangedCount)
 	c.flags(&m.Settled)
 	transcodeList(c, &m.SetAside, MaxReportedSetAside, transcodeSetAside)
 	c.varint(&m.SetAsideCount)

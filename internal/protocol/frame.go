@@ -11,8 +11,19 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// MaxMessageBytes limits a message, both as sent and after decompression.
-const MaxMessageBytes = 128 << 20
+// MaxMessageBytes limits Documents and Chunk, both as sent and after decompression.
+// MaxControlBytes limits every other message.
+const (
+	MaxMessageBytes = 128 << 20
+	MaxControlBytes = 12 << 20
+)
+
+func getSizeLimit(t messageType) int {
+	if t == typeDocuments || t == typeChunk {
+		return MaxMessageBytes
+	}
+	return MaxControlBytes
+}
 
 // A frame is a header followed by the encoded message:
 //
@@ -72,8 +83,8 @@ func (f *Framer) AppendFrame(dst []byte, message Message, compress bool) ([]byte
 	c := codec{data: buffer.Data}
 	message.transcode(&c)
 	buffer.Data = c.data
-	if len(c.data) > MaxMessageBytes {
-		return nil, fmt.Errorf("message of %d bytes exceeds the limit of %d", len(c.data), MaxMessageBytes)
+	if limit := getSizeLimit(message.messageType()); len(c.data) > limit {
+		return nil, fmt.Errorf("message of %d bytes exceeds the limit of %d", len(c.data), limit)
 	}
 
 	kind := byte(message.messageType())
@@ -120,6 +131,9 @@ type Header struct {
 	payloadBytes, messageBytes, digest uint32
 }
 
+// PayloadBytes is the length of the payload on the wire.
+func (h Header) PayloadBytes() int64 { return int64(h.payloadBytes) }
+
 // MemoryBytes is the size of the buffers that ReadMessage allocates for the frame.
 func (h Header) MemoryBytes() int64 { return int64(h.payloadBytes) + int64(h.messageBytes) }
 
@@ -140,8 +154,9 @@ func ReadHeader(r io.Reader) (Header, error) {
 		messageBytes: binary.LittleEndian.Uint32(data[5:]),
 		digest:       binary.LittleEndian.Uint32(data[9:]),
 	}
-	if size := max(header.payloadBytes, header.messageBytes); size > MaxMessageBytes {
-		return Header{}, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", ErrMalformed, size, MaxMessageBytes)
+	limit := getSizeLimit(messageType(header.kind &^ flagCompressed))
+	if size := max(header.payloadBytes, header.messageBytes); int64(size) > int64(limit) {
+		return Header{}, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", ErrMalformed, size, limit)
 	}
 	return header, nil
 }

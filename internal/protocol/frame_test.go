@@ -30,7 +30,7 @@ func buildSampleMessages() []Message {
 			{Kind: KindFailure, Data: []byte("corrupt")},
 		}},
 		&Documents{Unsolicited: true, Documents: []Document{{ID: "a", Data: body}}},
-		&Acknowledgement{PageCount: 2, Through: 10, Settled: true, SetAside: []SetAside{{"a", "forbidden"}}, SetAsideCount: 1},
+		&Acknowledgement{PageCount: 2, Through: 10, ChangedCount: 3, Settled: true, SetAside: []SetAside{{"a", "forbidden"}}, SetAsideCount: 1},
 		&Fetch{ID: "a", Revisions: []revtree.RevisionID{revtree.NewHashedRevisionID(3, [16]byte{9})}, SHA256: [32]byte{1}, Offset: 5},
 		&Chunk{Data: body, Bodies: [][]byte{body, nil}, Last: true, Failure: "gone"},
 		&Heartbeat{Idle: true},

@@ -139,6 +139,8 @@ type SetAside struct {
 type Acknowledgement struct {
 	PageCount uint64
 	Through   uint64
+	// ChangedCount counts the merges of the session that changed a document.
+	ChangedCount uint64
 	// Settled tells that the last page was complete and that no transfer is in progress.
 	Settled bool
 	// SetAside lists at most MaxReportedSetAside of SetAsideCount documents.

@@ -1,9 +1,11 @@
 package replicate
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -68,18 +70,31 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (c *connection) readMessage(ctx context.Context) (protocol.Message, error) {
+// readMessage passes the next message to handle. A large frame is charged to the engine's budget
+// from when its last byte has arrived until handle returns, so a slow peer never holds the budget.
+func (c *connection) readMessage(ctx context.Context, handle func(message protocol.Message, isLarge bool) error) error {
 	header, err := protocol.ReadHeader(c)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if size := header.MemoryBytes(); size > largeFrameBytes {
-		if err := c.engine.largeFrames.Acquire(ctx, size); err != nil {
-			return nil, err
+	var payload io.Reader = c
+	isLarge := header.MemoryBytes() > largeFrameBytes
+	if isLarge {
+		received, err := io.ReadAll(io.LimitReader(c, header.PayloadBytes()))
+		if err != nil {
+			return err
 		}
-		defer c.engine.largeFrames.Release(size)
+		payload = bytes.NewReader(received)
+		if err := c.engine.largeFrames.Acquire(ctx, header.MemoryBytes()); err != nil {
+			return err
+		}
+		defer c.engine.largeFrames.Release(header.MemoryBytes())
 	}
-	return c.engine.framer.ReadMessage(c, header)
+	message, err := c.engine.framer.ReadMessage(payload, header)
+	if err != nil {
+		return err
+	}
+	return handle(message, isLarge)
 }
 
 // encodeFrame returns a pooled buffer, which writeFrame recycles.

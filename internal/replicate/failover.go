@@ -228,6 +228,7 @@ func accumulate(total, latest Result, startTime time.Time) Result {
 	latest.Pull.Total, latest.Pull.Done = latest.Pull.Total+total.Pull.Done, latest.Pull.Done+total.Pull.Done
 	latest.Push.Total, latest.Push.Done = latest.Push.Total+total.Push.Done, latest.Push.Done+total.Push.Done
 	latest.Pull.Changed += total.Pull.Changed
+	latest.Push.Changed += total.Push.Changed
 	latest.BytesReceived += total.BytesReceived
 	latest.BytesSent += total.BytesSent
 	elapsed := time.Since(startTime).Seconds()

@@ -60,7 +60,7 @@ type Direction struct {
 	// Total counts the documents requested so far, and Done those that were answered.
 	Total int64 `json:"total"`
 	Done  int64 `json:"done"`
-	// Changed counts the documents whose state changed. Only the receiving side knows it.
+	// Changed counts the documents whose state changed.
 	Changed int64 `json:"changed"`
 	// Settled tells that the direction has reached the end of the feed, durably.
 	Settled bool `json:"settled"`

@@ -136,6 +136,8 @@ func (r *receiver) waitForEvent(ctx context.Context) error {
 
 func (r *receiver) handleMessage(ctx context.Context, message protocol.Message) error {
 	switch m := message.(type) {
+	case nil:
+		return nil
 	case *protocol.Offers:
 		return r.handleOffers(ctx, m)
 	case *protocol.Documents:
@@ -186,6 +188,15 @@ func (r *receiver) handleOffers(ctx context.Context, page *protocol.Offers) erro
 }
 
 func (r *receiver) sendRequest(request *pendingRequest, message *protocol.Request) error {
+	// An empty basis is always correct; it only makes the reply larger.
+	basisBytes := 0
+	for i := range message.Items {
+		if size := len(message.Items[i].Basis); basisBytes+size > maxBasisBytes {
+			message.Items[i].Basis = nil
+		} else {
+			basisBytes += size
+		}
+	}
 	r.requests = append(r.requests, request)
 	if len(request.ids) > 0 {
 		r.updateProgress(func(p *Progress) { p.Pull.Total += int64(len(request.ids)) })

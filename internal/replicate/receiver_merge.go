@@ -67,6 +67,7 @@ func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Docume
 		}
 	}
 	if changedCount > 0 {
+		r.position.ChangedCount += uint64(changedCount)
 		r.dirty = true
 	}
 	r.updateProgress(func(p *Progress) {

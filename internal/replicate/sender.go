@@ -98,6 +98,11 @@ func (s *sender) runStep(ctx context.Context) error {
 		return context.Cause(ctx)
 	default:
 	}
+	if acknowledgement := s.latestAcknowledgement.Swap(nil); acknowledgement != nil {
+		if err := s.handleAcknowledgement(acknowledgement); err != nil {
+			return err
+		}
+	}
 	if s.awaitsPull && isClosed(s.feedPulled) {
 		s.awaitsPull, s.knownDigests = false, s.peerDigests
 	}
@@ -168,11 +173,10 @@ func (s *sender) advanceClient() (advanced bool, err error) {
 func (s *sender) handleMessage(message protocol.Message) error {
 	switch m := message.(type) {
 	case *protocol.Subscribe:
-		return s.handleSubscribe(m)
+		s.handleSubscribe(m)
+		return nil
 	case *protocol.Request:
 		return s.handleRequest(m)
-	case *protocol.Acknowledgement:
-		return s.handleAcknowledgement(m)
 	case *protocol.Fetch:
 		if len(s.fetches) >= fetchWindow {
 			return errWindow
@@ -184,7 +188,7 @@ func (s *sender) handleMessage(message protocol.Message) error {
 }
 
 func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
-	if m.PageCount < s.acknowledgement.PageCount || m.PageCount > s.sentPageCount-uint64(len(s.unansweredPages)) {
+	if m.PageCount < s.acknowledgement.PageCount || m.PageCount > s.sentPageCount {
 		return newUnexpectedError(m)
 	}
 	if s.acknowledgement.PageCount < s.firstCompletePage && s.firstCompletePage <= m.PageCount {
@@ -192,6 +196,7 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 	}
 	s.acknowledgement = *m
 	s.updateProgress(func(p *Progress) {
+		p.Push.Changed = int64(m.ChangedCount)
 		p.Push.Settled = m.Settled && m.PageCount >= s.lastOfferingPage
 		p.Push.SetAside, p.Push.SetAsideCount = ConvertSetAside(m.SetAside), int(min(m.SetAsideCount, maxSetAside))
 	})

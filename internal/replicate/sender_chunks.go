@@ -21,6 +21,7 @@ func (s *sender) sendChunk(ctx context.Context) error {
 		if len(s.fetches[0].Revisions) > 0 {
 			read = s.readBodyChunk
 		}
+		revisionCount := len(s.fetches[0].Revisions)
 		chunk, err := read(s.fetches[0], buffer)
 		if err != nil {
 			chunk = &protocol.Chunk{Last: true, Failure: err.Error()}
@@ -28,7 +29,10 @@ func (s *sender) sendChunk(ctx context.Context) error {
 		if chunk.Last {
 			s.closeAttachment()
 			s.fetches[0], s.fetches = nil, s.fetches[1:]
+		} else {
+			revisionCount = len(chunk.Bodies)
 		}
+		s.queuedBytes.Add(-int64(revisionCount) * revisionBytes)
 		frame, err = s.connection.encodeFrame(chunk)
 		return err
 	})

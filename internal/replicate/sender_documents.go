@@ -62,6 +62,9 @@ func (s *sender) sendDocuments(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for _, request := range s.requests[0][:count] {
+		s.queuedBytes.Add(-int64(len(request.Basis)))
+	}
 	if s.requests[0] = s.requests[0][count:]; len(s.requests[0]) == 0 {
 		s.requests[0], s.requests = nil, s.requests[1:]
 	}

@@ -8,10 +8,7 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-func (s *sender) handleSubscribe(m *protocol.Subscribe) error {
-	if s.cursors != nil {
-		return newUnexpectedError(m)
-	}
+func (s *sender) handleSubscribe(m *protocol.Subscribe) {
 	positions := make(map[string]uint64, len(m.Cursors))
 	for _, cursor := range m.Cursors {
 		positions[cursor.Channel] = cursor.After
@@ -22,13 +19,12 @@ func (s *sender) handleSubscribe(m *protocol.Subscribe) error {
 	}
 	s.scanNeeded, s.peerBuckets = true, m.Buckets
 	s.awaitsPull = s.isClient && s.local.Receives && !s.local.Peer && !hasPosition(s.cursors) && s.local.DocumentCount > 0
-	return nil
 }
 
 // canOffer keeps few pages ahead of the documents until the first acknowledgement, so that a
 // slow link that drops often spends its time on documents.
 func (s *sender) canOffer() bool {
-	if !s.scanNeeded || s.awaitsPull || s.sentPageCount-s.acknowledgement.PageCount >= pageWindow {
+	if !s.scanNeeded || s.awaitsPull || s.sentPageCount-s.acknowledgement.PageCount >= pageWindow || len(s.unansweredPages) >= pageWindow {
 		return false
 	}
 	return s.acknowledgement.PageCount > 0 || len(s.unansweredPages) == 0 && (len(s.requests) == 0 || s.repliedSinceOffer)

@@ -51,6 +51,11 @@ type session struct {
 	receiverWake    chan struct{}
 	peerEnd         error // written before receiverMailbox is closed
 
+	// subscribed belongs to the reader. queuedBytes measures the requests and fetches that the
+	// sender has not answered, and latestAcknowledgement holds what it has not yet seen.
+	subscribed            bool
+	queuedBytes           atomic.Int64
+	latestAcknowledgement atomic.Pointer[protocol.Acknowledgement]
 	// offeredThrough bounds what the peer may acknowledge.
 	offeredThrough atomic.Uint64
 	// feedPulled is closed once the peer's feed has been merged to its end. From then on
@@ -73,7 +78,7 @@ func newSession(engine *Engine, conn net.Conn, options ClientOptions) *session {
 		startTime:       time.Now(),
 		local:           buildHello(&options.Options),
 		established:     make(chan struct{}),
-		receiverMailbox: make(chan protocol.Message, 1),
+		receiverMailbox: make(chan protocol.Message),
 		senderMailbox:   make(chan protocol.Message, mailboxCapacity),
 		outbox:          make(chan protocol.Message, mailboxCapacity),
 		senderWake:      make(chan struct{}, 1),
@@ -150,64 +155,6 @@ func (s *session) waitUntilEstablished(ctx context.Context) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-}
-
-// readMessages dispatches messages until the peer ends the session. The receiver reports that
-// end, after it has handled the messages that came before.
-func (s *session) readMessages(ctx context.Context) error {
-	message, err := s.connection.readMessage(ctx)
-	if err == nil {
-		err = s.acceptHello(message)
-	}
-	if err != nil {
-		return fmt.Errorf("sync handshake: %w", err)
-	}
-	close(s.established)
-	for err == nil {
-		if message, err = s.connection.readMessage(ctx); err == nil {
-			err = s.dispatch(ctx, message)
-		}
-	}
-	s.peerEnd = err
-	close(s.receiverMailbox)
-	return nil
-}
-
-func (s *session) dispatch(ctx context.Context, message protocol.Message) error {
-	switch m := message.(type) {
-	case *protocol.Close:
-		return (*peerCloseError)(m)
-	case *protocol.Heartbeat:
-		if m.Idle {
-			s.connection.setIdle()
-			if !s.isClient {
-				// The reply ends the client's pending read, which has the short timeout.
-				return post(s.outbox, m)
-			}
-		}
-		return nil
-	case *protocol.Offers, *protocol.Documents, *protocol.Chunk:
-		if s.local.Receives {
-			select {
-			case s.receiverMailbox <- message:
-				return nil
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
-		}
-	case *protocol.Acknowledgement:
-		if s.local.Sends && m.Through <= s.offeredThrough.Load() {
-			if s.options.OnAcknowledgement != nil {
-				s.options.OnAcknowledgement(m)
-			}
-			return post(s.senderMailbox, message)
-		}
-	case *protocol.Subscribe, *protocol.Request, *protocol.Fetch:
-		if s.local.Sends {
-			return post(s.senderMailbox, message)
-		}
-	}
-	return newUnexpectedError(message)
 }
 
 func newUnexpectedError(message protocol.Message) error {

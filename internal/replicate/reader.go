@@ -1,0 +1,113 @@
+package replicate
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/portmere/coppice/internal/protocol"
+)
+
+const (
+	// maxBasisBytes bounds the bases of one request. With the windows, it keeps a correct peer
+	// below maxQueuedBytes.
+	maxBasisBytes  = 2560 << 10
+	maxQueuedBytes = 64 << 20
+	// revisionBytes is an upper bound of the memory of a decoded revision ID.
+	revisionBytes = 192
+)
+
+// readMessages dispatches messages until the peer ends the session. The receiver reports that
+// end, after it has handled the messages that came before.
+func (s *session) readMessages(ctx context.Context) error {
+	err := s.connection.readMessage(ctx, func(message protocol.Message, _ bool) error { return s.acceptHello(message) })
+	if err != nil {
+		return fmt.Errorf("sync handshake: %w", err)
+	}
+	close(s.established)
+	dispatch := func(message protocol.Message, isLarge bool) error { return s.dispatch(ctx, message, isLarge) }
+	for err == nil {
+		err = s.connection.readMessage(ctx, dispatch)
+	}
+	s.peerEnd = err
+	close(s.receiverMailbox)
+	return nil
+}
+
+func (s *session) dispatch(ctx context.Context, message protocol.Message, isLarge bool) error {
+	switch m := message.(type) {
+	case *protocol.Close:
+		return (*peerCloseError)(m)
+	case *protocol.Heartbeat:
+		if m.Idle {
+			s.connection.setIdle()
+			if !s.isClient {
+				// The reply ends the client's pending read, which has the short timeout.
+				return post(s.outbox, m)
+			}
+		}
+		return nil
+	case *protocol.Offers, *protocol.Documents, *protocol.Chunk:
+		if s.local.Receives {
+			if err := s.passToReceiver(ctx, message); err != nil || !isLarge {
+				return err
+			}
+			return s.waitForReceiver(ctx)
+		}
+	default:
+		if s.local.Sends {
+			return s.passToSender(ctx, message)
+		}
+	}
+	return newUnexpectedError(message)
+}
+
+func (s *session) passToReceiver(ctx context.Context, message protocol.Message) error {
+	select {
+	case s.receiverMailbox <- message:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// waitForReceiver returns once the receiver has handled everything passed to it. Its mailbox is
+// unbuffered, and it ignores a nil message.
+func (s *session) waitForReceiver(ctx context.Context) error { return s.passToReceiver(ctx, nil) }
+
+func (s *session) passToSender(ctx context.Context, message protocol.Message) error {
+	switch m := message.(type) {
+	case *protocol.Acknowledgement:
+		if m.Through > s.offeredThrough.Load() {
+			return newUnexpectedError(m)
+		}
+		if s.options.OnAcknowledgement != nil {
+			s.options.OnAcknowledgement(m)
+		}
+		s.latestAcknowledgement.Store(m)
+		signal(s.senderWake)
+		return nil
+	case *protocol.Subscribe:
+		if s.subscribed {
+			return newUnexpectedError(m)
+		}
+		s.subscribed = true
+		// The client's offline edits are merged first, so that the offers include the results.
+		if !s.isClient && !s.local.Peer {
+			if err := s.waitForReceiver(ctx); err != nil {
+				return err
+			}
+		}
+	case *protocol.Request:
+		for _, item := range m.Items {
+			s.queuedBytes.Add(int64(len(item.Basis)))
+		}
+	case *protocol.Fetch:
+		s.queuedBytes.Add(int64(len(m.Revisions)) * revisionBytes)
+	default:
+		return newUnexpectedError(message)
+	}
+	if s.queuedBytes.Load() > maxQueuedBytes {
+		return errWindow
+	}
+	return post(s.senderMailbox, message)
+}
