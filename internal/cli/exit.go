@@ -49,7 +49,11 @@ func getExitCode(err error) int {
 	if errors.As(err, new(*url.Error)) {
 		return exitUnavailable
 	}
-	switch client.GetStatusCode(err) {
+	return convertStatusCode(client.GetStatusCode(err))
+}
+
+func convertStatusCode(statusCode int) int {
+	switch statusCode {
 	case http.StatusBadRequest, http.StatusRequestEntityTooLarge:
 		return exitUsage
 	case http.StatusNotFound:

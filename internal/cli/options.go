@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -20,17 +21,38 @@ type globalOptions struct {
 	command *cobra.Command // the running command; nil until its command line is accepted
 }
 
-// addClientFlags declares, on command and its subcommands, the flags that newClient reads.
-func addClientFlags(command *cobra.Command) *cobra.Command {
+// addClientFlags declares, on command and its subcommands, the flags that newClient reads,
+// and those of extraKeys in the configuration.
+func addClientFlags(command *cobra.Command, extraKeys ...string) *cobra.Command {
 	flags := command.PersistentFlags()
 	flags.String("url", "", "server `URL` (default: the node running on --config or --data)")
 	flags.String("token-file", "", "`file` that holds a bearer credential, instead of the administrator's password")
-	config.AddFlags(flags, "data", "admin.user", "admin.password_file", "tls.ca_file")
+	config.AddFlags(flags, append(extraKeys, "data", "admin.user", "admin.password_file", "tls.ca_file")...)
 	return command
 }
 
 func (g *globalOptions) loadConfig() (config.Config, error) {
 	return config.Load(g.command.Flags(), os.Getenv)
+}
+
+func (g *globalOptions) getExplicitURL() string {
+	return cmp.Or(g.command.Flags().Lookup("url").Value.String(), os.Getenv("COPPICE_URL"))
+}
+
+// clientRunner is the body of a command that talks to a server.
+type clientRunner func(ctx context.Context, c *client.Client, arguments []string) error
+
+// newClientCommand completes command with the client flags and a RunE that calls run.
+func (g *globalOptions) newClientCommand(command *cobra.Command, run clientRunner) *cobra.Command {
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		c, err := g.newClient()
+		if err != nil {
+			return err
+		}
+		defer c.CloseIdleConnections()
+		return run(command.Context(), c, arguments)
+	}
+	return addClientFlags(command)
 }
 
 // newClient returns a client of the server at --url, or else of the node that
@@ -42,7 +64,7 @@ func (g *globalOptions) newClient() (*client.Client, error) {
 	}
 	flags := g.command.Flags()
 	options := client.Options{
-		URL:   cmp.Or(flags.Lookup("url").Value.String(), os.Getenv("COPPICE_URL")),
+		URL:   g.getExplicitURL(),
 		User:  settings.Admin.User,
 		Token: os.Getenv("COPPICE_TOKEN"),
 	}
@@ -72,11 +94,13 @@ func (g *globalOptions) newClient() (*client.Client, error) {
 	return c, nil
 }
 
+var errNotRunning = errors.New("no node is running")
+
 func readServerURL(settings config.Config) (string, error) {
 	content, err := os.ReadFile(settings.ServerURLPath())
 	if errors.Is(err, os.ErrNotExist) {
 		return "", newExitError(exitUnavailable,
-			"no node is running on data directory %s: start `coppice serve`, or pass --config, --data or --url", settings.Data)
+			"%w on data directory %s: start `coppice serve`, or pass --config, --data or --url", errNotRunning, settings.Data)
 	}
 	return strings.TrimSpace(string(content)), err
 }

@@ -15,7 +15,7 @@ type Leaf struct {
 	Revision string         `json:"_rev"`
 	Deleted  bool           `json:"_deleted,omitzero"`
 	ID       string         `json:"_id"`
-	Body     jsontext.Value `json:",inline"` // the other members, as an object; nil if there are none
+	Body     jsontext.Value `json:",embed"` // the other members, as an object; nil if there are none
 }
 
 // WriteResult is one row of a write's response.

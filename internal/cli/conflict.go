@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/spf13/cobra"
+
+	"github.com/portmere/coppice/internal/client"
+)
+
+type conflictRow struct {
+	ID        string   `json:"id"`
+	Winner    string   `json:"rev"`
+	Conflicts []string `json:"conflicts"`
+}
+
+func newConflictsCommand(g *globalOptions) *cobra.Command {
+	var channel string
+	command := g.newClientCommand(&cobra.Command{
+		Use:     "conflicts DATABASE",
+		GroupID: groupDocuments,
+		Short:   "List the documents that have conflicts",
+		Long:    "Print one line for each document with conflicts: its id, its winner and its other live leaves.",
+		Example: "  coppice conflicts orders --channel crew-1",
+		Args:    validateDatabaseArguments(1, 1),
+	}, func(ctx context.Context, c *client.Client, arguments []string) error {
+		query := url.Values{"limit": {"1000"}, "channel": {channel}}
+		for {
+			var page struct {
+				Rows []conflictRow `json:"rows"`
+				Next string        `json:"next"`
+			}
+			if err := c.DoJSON(ctx, http.MethodGet, client.JoinPath(arguments[0], "_conflicts")+"?"+query.Encode(), nil, &page); err != nil {
+				return err
+			}
+			for _, row := range page.Rows {
+				err := g.printResult(g.command, row, func(w io.Writer) {
+					fmt.Fprintf(w, "%s\t%s\t%s\n", quoteIfNeeded(row.ID), quoteIfNeeded(row.Winner), quoteIfNeeded(strings.Join(row.Conflicts, ",")))
+				})
+				if err != nil {
+					return err
+				}
+			}
+			if page.Next == "" {
+				return nil
+			}
+			query.Set("after", page.Next)
+		}
+	})
+	command.Flags().StringVar(&channel, "channel", "", "list only the documents of this channel")
+	return command
+}
+
+func newResolveCommand(g *globalOptions) *cobra.Command {
+	var keep string
+	var discard []string
+	var discardAll bool
+	command := g.newClientCommand(&cobra.Command{
+		Use:     "resolve DATABASE ID [JSON|-] --keep REVISION --discard REVISIONS",
+		GroupID: groupDocuments,
+		Short:   "End a conflict: extend one leaf and delete the others, atomically",
+		Long: `Extend the --keep leaf with the merged JSON, or else with its own content, and delete the --discard leaves.
+If the document has any other live leaf, nothing is written and the exit code is 4.`,
+		Example: `  coppice resolve orders order-1 --keep 65-c2f0... --discard 900-a71b...
+  coppice resolve orders order-1 - --keep 900-a71b... --discard-all < merged.json`,
+		Args: validateDocumentArguments(3),
+	}, func(ctx context.Context, c *client.Client, arguments []string) (err error) {
+		database, id := arguments[0], arguments[1]
+		request := struct {
+			Leaves   []string       `json:"leaves"`
+			Keep     string         `json:"keep"`
+			Document jsontext.Value `json:"doc,omitzero"`
+		}{Leaves: append(discard, keep), Keep: keep}
+		if len(arguments) > 2 {
+			if request.Document, err = readBodyArgument(g.command, arguments[2]); err != nil {
+				return err
+			}
+			if err := request.Document.Format(); err != nil {
+				return newExitError(exitUsage, "merged document: %w", err)
+			}
+		}
+		if discardAll {
+			var current struct {
+				Winner    string   `json:"_rev"`
+				Conflicts []string `json:"_conflicts"`
+			}
+			if err := c.DoJSON(ctx, http.MethodGet, client.JoinPath(database, id)+"?conflicts=true", nil, &current); err != nil {
+				return err
+			}
+			request.Leaves = append(current.Conflicts, current.Winner)
+		}
+		var result client.WriteResult
+		err = c.DoJSON(ctx, http.MethodPost, client.JoinPath(database, "_resolve", id), request, &result)
+		return g.printRevision(id, result.Revision, err)
+	})
+	command.Flags().StringVar(&keep, "keep", "", "leaf `revision` to extend")
+	command.Flags().StringSliceVar(&discard, "discard", nil, "every other live leaf `revision`")
+	command.Flags().BoolVar(&discardAll, "discard-all", false, "discard all other live leaves, including any that you have not seen")
+	_ = command.MarkFlagRequired("keep") // fails only for an undeclared flag
+	command.MarkFlagsOneRequired("discard", "discard-all")
+	command.MarkFlagsMutuallyExclusive("discard", "discard-all")
+	return command
+}

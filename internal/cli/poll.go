@@ -1,0 +1,5 @@
+package cli
+
+import "time"
+
+const pollInterval = 100 * time.Millisecond

@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/server"
+)
+
+func newServeCommand(g *globalOptions) *cobra.Command {
+	var exitOnStdinClose bool
+	command := &cobra.Command{
+		Use:     "serve",
+		GroupID: groupRun,
+		Short:   "Run a hub, depot or tablet",
+		Long: `Run one node and its HTTP API until SIGINT or SIGTERM.
+
+The administrator's password comes from COPPICE_ADMIN_PASSWORD or the configuration.
+Without one, the first start generates it into DATA/admin-password.
+The node writes its URL to DATA/server-url, and is ready when GET /_up returns 200.`,
+		Example: `  coppice serve --data ./hub --database orders
+  coppice serve --config /etc/coppice/coppice.toml
+  coppice serve --data ./tablet --role tablet --listen 127.0.0.1:0 --database orders \
+      --upstream https://depot-1:5984 --channels crew-1 --link-token-file tablet.token`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings, err := g.loadConfig()
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithCancel(command.Context())
+			defer cancel()
+			if exitOnStdinClose {
+				go func() {
+					_, _ = io.Copy(io.Discard, command.InOrStdin()) // an error also means that the parent is gone
+					cancel()
+				}()
+			}
+			return server.Run(ctx, settings, getVersion(), command.ErrOrStderr())
+		},
+	}
+	config.AddFlags(command.Flags())
+	command.Flags().BoolVar(&exitOnStdinClose, "exit-on-stdin-close", false, "shut down when standard input closes, to end with a parent process")
+	return command
+}

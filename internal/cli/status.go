@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/node"
+)
+
+type databaseInfo struct {
+	DocumentCount  int64 `json:"doc_count"`
+	ConflictCount  int64 `json:"conflict_count"`
+	CompactRunning bool  `json:"compact_running"`
+	Sizes          struct {
+		File int64 `json:"file"`
+	} `json:"sizes"`
+}
+
+func getDatabaseInfo(ctx context.Context, c *client.Client, database string) (info databaseInfo, err error) {
+	err = c.DoJSON(ctx, http.MethodGet, client.JoinPath(database), nil, &info)
+	return info, err
+}
+
+func getSyncStatus(ctx context.Context, c *client.Client, database string) (status node.SyncStatus, err error) {
+	err = c.DoJSON(ctx, http.MethodGet, client.JoinPath(database, "_sync_status"), nil, &status)
+	return status, err
+}
+
+type databaseStatus struct {
+	Database string `json:"database"`
+	// The counts are absent while the database is not ready.
+	Documents *int64           `json:"documents,omitzero"`
+	Conflicts *int64           `json:"conflicts,omitzero"`
+	DiskBytes *int64           `json:"disk_bytes,omitzero"`
+	Sync      *node.SyncStatus `json:"sync,omitzero"` // absent without a link
+}
+
+func newStatusCommand(g *globalOptions) *cobra.Command {
+	return g.newClientCommand(&cobra.Command{
+		Use:     "status [DATABASE]",
+		GroupID: groupOperate,
+		Short:   "Show each database's size, pending edits and sync state",
+		Example: "  coppice status\n  coppice status orders --json | jq '.databases[0].sync.pending_edits'",
+		Args:    validateDatabaseArguments(0, 1),
+	}, func(ctx context.Context, c *client.Client, databases []string) error {
+		if len(databases) == 0 {
+			if err := c.DoJSON(ctx, http.MethodGet, "/_all_dbs", nil, &databases); err != nil {
+				return err
+			}
+		}
+		var statuses []databaseStatus
+		for _, database := range databases {
+			status, err := getDatabaseStatus(ctx, c, database)
+			if err != nil {
+				return fmt.Errorf("database %q: %w", database, err)
+			}
+			statuses = append(statuses, status)
+		}
+		return g.printResult(g.command, map[string]any{"url": c.URL(), "databases": statuses}, func(w io.Writer) {
+			fmt.Fprintf(w, "Server %s\n", c.URL())
+			for _, status := range statuses {
+				fmt.Fprintf(w, "\nDatabase %s\n", status.Database)
+				printTable(w, status.listRows())
+			}
+		})
+	})
+}
+
+func getDatabaseStatus(ctx context.Context, c *client.Client, database string) (databaseStatus, error) {
+	status := databaseStatus{Database: database}
+	if info, err := getDatabaseInfo(ctx, c, database); err == nil {
+		status.Documents, status.Conflicts, status.DiskBytes = &info.DocumentCount, &info.ConflictCount, &info.Sizes.File
+	} else if client.GetStatusCode(err) != http.StatusServiceUnavailable {
+		return status, err
+	}
+	err := c.DoJSON(ctx, http.MethodGet, client.JoinPath(database, "_link"), nil, nil)
+	if client.GetStatusCode(err) == http.StatusNotFound {
+		return status, nil
+	} else if err != nil {
+		return status, err
+	}
+	syncStatus, err := getSyncStatus(ctx, c, database)
+	status.Sync = &syncStatus
+	return status, err
+}
+
+func (d databaseStatus) listRows() (rows [][]any) {
+	addRow := func(name string, value any) {
+		if value != "" {
+			rows = append(rows, []any{"  " + name, value})
+		}
+	}
+	if d.Documents != nil {
+		addRow("documents", *d.Documents)
+		addRow("conflicts", *d.Conflicts)
+		addRow("disk", formatBytes(*d.DiskBytes))
+	}
+	s := d.Sync
+	if s == nil {
+		addRow("sync", "no upstream or peer")
+		return rows
+	}
+	state := "disconnected"
+	switch {
+	case !s.Online:
+		state = "offline"
+	case s.Connected && s.CaughtUp:
+		state = "caught up"
+	case s.Connected:
+		state = fmt.Sprintf("%d%%", s.Percent)
+	}
+	addRow("not ready", s.NotReady)
+	addRow("sync", state)
+	addRow("server", cmp.Or(s.Server, "none reached yet"))
+	addRow("pending edits", s.PendingEdits)
+	addRow("last complete sync", formatTime(s.LastComplete))
+	addRow("last error", s.LastError)
+	addRow("missing channels", strings.Join(s.Progress.MissingChannels, ", "))
+	for _, entry := range s.Refused {
+		addRow("refused by the server", entry.ID+": "+entry.Reason)
+	}
+	for _, entry := range s.SetAside {
+		addRow("set aside here", entry.ID+": "+entry.Reason)
+	}
+	return rows
+}
+
+func newDevicesCommand(g *globalOptions) *cobra.Command {
+	var staleDays uint
+	command := g.newClientCommand(&cobra.Command{
+		Use:     "devices DATABASE",
+		GroupID: groupOperate,
+		Short:   "List the nodes that have synced with this one, least recently seen first",
+		Example: "  coppice devices orders --stale-days 21",
+		Args:    validateDatabaseArguments(1, 1),
+	}, func(ctx context.Context, c *client.Client, arguments []string) error {
+		var response struct {
+			Devices []node.Device `json:"devices"`
+		}
+		path := fmt.Sprintf("%s?older_than=%d", client.JoinPath(arguments[0], "_devices"), staleDays*24*60*60)
+		if err := c.DoJSON(ctx, http.MethodGet, path, nil, &response); err != nil {
+			return err
+		}
+		return g.printResult(g.command, response, func(w io.Writer) {
+			rows := [][]any{{"NAME", "ROLE", "CONNECTED", "LAST CONTACT", "LAG", "SET ASIDE"}}
+			for _, d := range response.Devices {
+				rows = append(rows, []any{d.Name, d.Role, d.Connected, formatTime(d.LastContact), time.Duration(d.LagSeconds) * time.Second, d.SetAsideCount})
+			}
+			printTable(w, rows)
+		})
+	})
+	command.Flags().UintVar(&staleDays, "stale-days", 0, "list only devices not seen for this many days")
+	return command
+}

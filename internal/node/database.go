@@ -1,0 +1,13 @@
+package node
+
+import "github.com/portmere/coppice/internal/store"
+
+// EnsureDatabase creates the named database unless it exists, and sets its revs_limit
+// unless revsLimit is zero.
+func (n *Node) EnsureDatabase(name string, revsLimit int) (*store.Database, error) {
+	database, err := n.openOrCreateDatabase(name)
+	if err == nil && revsLimit != 0 && revsLimit != database.RevsLimit() {
+		err = database.SetRevsLimit(revsLimit)
+	}
+	return database, err
+}

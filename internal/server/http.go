@@ -1,0 +1,92 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	// headerTimeout bounds a TLS handshake and a request header. No timeout bounds a whole
+	// request, so feeds and uploads may last; httpapi ends bodies that stall.
+	headerTimeout = 30 * time.Second
+	idleTimeout   = 2 * time.Minute
+	// At shutdown, requests get drainTimeout to finish before their contexts are
+	// cancelled, which ends feeds, and shutdownTimeout before their connections close.
+	drainTimeout    = time.Second
+	shutdownTimeout = 10 * time.Second
+	maxHeaderBytes  = 256 << 10
+)
+
+type httpOptions struct {
+	handler        http.Handler
+	tlsConfig      *tls.Config // nil for plain HTTP
+	maxConnections int
+	logger         *slog.Logger
+}
+
+type overLimitKey struct{}
+
+// serveHTTP serves HTTP/1.1 on listener until ctx ends, then shuts down gracefully.
+func serveHTTP(ctx context.Context, listener net.Listener, options httpOptions) error {
+	listener = &limitedListener{Listener: listener, maxConnections: int64(options.maxConnections)}
+	if options.tlsConfig != nil {
+		listener = tls.NewListener(listener, options.tlsConfig)
+	}
+	requestContext, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelRequests()
+	server := &http.Server{
+		Handler:           http.HandlerFunc(options.serveRequest),
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(options.logger.Handler(), slog.LevelWarn),
+		BaseContext:       func(net.Listener) context.Context { return requestContext },
+		ConnContext:       markOverLimit,
+	}
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	select {
+	case err := <-served:
+		return errors.Join(fmt.Errorf("accept connections: %w", err), server.Close())
+	case <-ctx.Done():
+	}
+	options.logger.Info("shutting down")
+	defer time.AfterFunc(drainTimeout, cancelRequests).Stop()
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if err := server.Shutdown(shutdownContext); err != nil {
+		options.logger.Warn("closing connections with unfinished requests", "timeout", shutdownTimeout)
+		return server.Close()
+	}
+	return nil
+}
+
+func markOverLimit(ctx context.Context, c net.Conn) context.Context {
+	if tlsConnection, ok := c.(*tls.Conn); ok {
+		c = tlsConnection.NetConn()
+	}
+	if c.(*connection).isOverLimit {
+		return context.WithValue(ctx, overLimitKey{}, true)
+	}
+	return ctx
+}
+
+func (o *httpOptions) serveRequest(w http.ResponseWriter, r *http.Request) {
+	if r.Context().Value(overLimitKey{}) != nil {
+		// net/http drains the request body; the deadline bounds that.
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(time.Second))
+		w.Header().Set("Content-Type", "application/json")
+		w.Header().Set("Connection", "close")
+		w.Header().Set("Retry-After", "5")
+		w.WriteHeader(http.StatusServiceUnavailable)
+		fmt.Fprintf(w, `{"error":"too_many_connections","reason":"The server is at its limit of %d connections."}`+"\n", o.maxConnections)
+		return
+	}
+	o.handler.ServeHTTP(w, r)
+}

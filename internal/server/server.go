@@ -1,0 +1,160 @@
+// Package server runs one node behind its HTTP API.
+package server
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"strconv"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/httpapi"
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/privatefile"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// Run validates settings and serves until ctx ends. It logs to logOutput.
+func Run(ctx context.Context, settings config.Config, version string, logOutput io.Writer) (err error) {
+	if err := settings.Validate(); err != nil {
+		return err
+	}
+	logger := NewLogger(settings.Log, logOutput)
+	options := httpOptions{logger: logger}
+	if options.tlsConfig, err = settings.TLS.LoadServerConfig(); err != nil {
+		return err
+	}
+	if options.maxConnections, err = limitConnections(settings.HTTP.MaxConnections, logger); err != nil {
+		return err
+	}
+	password, err := settings.ReadAdminPassword()
+	if err != nil {
+		return err
+	}
+	nodeOptions, err := BuildNodeOptions(settings, logger)
+	if err != nil {
+		return err
+	}
+	// Listening first fails fast on an address in use, and queues peers that start at the same time.
+	listener, err := net.Listen("tcp", settings.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	metrics := httpapi.NewMetrics()
+	nodeOptions.Store.ObserveFsync, nodeOptions.ObserveSession = metrics.ObserveFsync, metrics.ObserveSession
+	n, err := node.Open(nodeOptions)
+	if err != nil {
+		return fmt.Errorf("open data directory %s: %w", settings.Data, err)
+	}
+	defer func() { err = errors.Join(err, n.Close()) }()
+	if err := EnsureDatabases(n, settings); err != nil {
+		return err
+	}
+	// The store's lock now guards the files in the data directory.
+	if password == "" {
+		password = rand.Text()
+		if err := privatefile.Write(settings.GeneratedPasswordPath(), []byte(password+"\n")); err != nil {
+			return err
+		}
+		logger.Info("generated the administrator's password", "user", settings.Admin.User, "file", settings.GeneratedPasswordPath())
+	}
+	authenticator, err := auth.New(auth.Options{
+		Store: n.Store(), Role: auth.Role(n.Role()), NodeName: n.Name(), Directory: settings.Data,
+		AdminUser: settings.Admin.User, AdminPassword: password, TrustProxy: settings.TLS.ProxyTerminated, Logger: logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer authenticator.Close()
+	options.handler = httpapi.New(httpapi.Options{
+		Node: n, Authenticator: authenticator, Logger: logger, Metrics: metrics, Version: version, CORSOrigins: settings.HTTP.CORSOrigins,
+	})
+
+	serverURL := formatServerURL(settings, listener.Addr().(*net.TCPAddr))
+	if err := privatefile.Write(settings.ServerURLPath(), []byte(serverURL+"\n")); err != nil {
+		// A node on a full disk still serves reads.
+		logger.Warn("cannot publish the server URL", "error", err)
+	}
+	defer os.Remove(settings.ServerURLPath())
+	logger.Info("listening", "url", serverURL, "name", n.Name(), "role", settings.Role, "data", settings.Data, "version", version)
+	return serveHTTP(ctx, listener, options)
+}
+
+// NewLogger returns a logger for validated settings.
+func NewLogger(settings config.Log, output io.Writer) *slog.Logger {
+	var level slog.Level
+	_ = level.UnmarshalText([]byte(settings.Level)) // Validate has checked the name
+	options := &slog.HandlerOptions{Level: level}
+	if settings.Format == "json" {
+		return slog.New(slog.NewJSONHandler(output, options))
+	}
+	return slog.New(slog.NewTextHandler(output, options))
+}
+
+// BuildNodeOptions converts validated settings and reads the files that they name.
+func BuildNodeOptions(settings config.Config, logger *slog.Logger) (options node.Options, err error) {
+	options = node.Options{
+		Store: store.Options{Directory: settings.Data, CacheBytes: int64(settings.Storage.CacheMiB) << 20},
+		Name:  settings.Name, Role: node.Role(settings.Role), Logger: logger,
+	}
+	for _, link := range settings.Links {
+		token, err := link.ReadToken()
+		if err != nil {
+			return options, err
+		}
+		if len(link.Upstreams)+len(link.Peers) > 0 {
+			options.Links = append(options.Links, node.Link{
+				Database: link.Database, Upstreams: link.Upstreams, Peers: link.Peers, Channels: link.Channels, Token: token, Manual: link.Manual,
+			})
+		}
+	}
+	options.TLS, err = settings.TLS.LoadClientConfig()
+	return options, err
+}
+
+// EnsureDatabases creates the databases that settings name and applies their revs_limit.
+func EnsureDatabases(n *node.Node, settings config.Config) error {
+	for _, link := range settings.Links {
+		if _, err := n.EnsureDatabase(link.Database, link.RevsLimit); err != nil {
+			return fmt.Errorf("link.database %q: %w", link.Database, err)
+		}
+	}
+	return nil
+}
+
+// limitConnections lowers configured if connections could otherwise use the
+// file descriptors that storage needs.
+func limitConnections(configured int, logger *slog.Logger) (int, error) {
+	fileLimit, err := getOpenFileLimit()
+	if err != nil {
+		return 0, fmt.Errorf("read the open file limit: %w", err)
+	}
+	available := fileLimit - min(fileLimit/2, 4096)
+	if available < configured {
+		logger.Info("the open file limit lowers http.max_connections", "open_file_limit", fileLimit, "max_connections", available)
+	}
+	return min(configured, available), nil
+}
+
+// formatServerURL returns the URL at which a local client reaches the listener.
+func formatServerURL(settings config.Config, bound *net.TCPAddr) string {
+	host, _, _ := net.SplitHostPort(settings.Listen)
+	if bound.IP.IsUnspecified() {
+		host = "localhost"
+	}
+	serverURL := url.URL{Scheme: "http", Host: net.JoinHostPort(host, strconv.Itoa(bound.Port))}
+	if settings.TLS.Certificate != "" {
+		serverURL.Scheme = "https"
+	}
+	return serverURL.String()
+}
+
