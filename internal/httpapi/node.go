@@ -136,8 +136,16 @@ func (e *exchange) getBackup() error {
 	return e.server.store.Backup(ctx, &e.response)
 }
 
-func (e *exchange) getMetrics() error {
-	e.server.metrics.ServeHTTP(&e.response, e.request)
+func (e *exchange) getMetrics() error { return e.delegateRequest(e.server.metrics) }
+
+// getConsoleAsset is public: the assets are a login page and scripts, and hold no data.
+func (e *exchange) getConsoleAsset() error { return e.delegateRequest(e.server.consoleAssets) }
+
+func (e *exchange) getConsoleData() error { return e.delegateRequest(e.server.consoleAPI) }
+
+func (e *exchange) delegateRequest(handler http.Handler) error {
+	e.writer.Header().Del("Content-Type")
+	handler.ServeHTTP(&e.response, e.request)
 	return nil
 }
 

@@ -27,6 +27,7 @@ func TestServerEndpoints(t *testing.T) {
 	s.expect(202, "POST", "/db/_compact", "")
 	waitUntil(t, "the compaction has ended", func() bool { return s.get("/db").query("compact_running") == "false" })
 	s.get("/_active_tasks").check("*", "")
+	expectEqual(t, "console content type", s.get("/_utils/").header.Get("Content-Type"), "text/html; charset=utf-8")
 	s.get("/_debug/pprof/")
 	s.get("/_debug/pprof/goroutine")
 	s.expect(404, "GET", "/_debug/pprof/cmdline", "")

@@ -58,6 +58,8 @@ func ListRoutes() []Route {
 		{get, "/_backup", admin, (*exchange).getBackup, requireNothing},
 		{get, "/metrics", admin, (*exchange).getMetrics, requireNothing},
 		{get, "/_debug/pprof/{path}", admin, (*exchange).getProfile, requireNothing},
+		{get, "/_utils/{path}", public, (*exchange).getConsoleAsset, requireNothing},
+		{get, "/_utils/api/{path}", admin, (*exchange).getConsoleData, requireNothing},
 
 		{get, "/{db}", database, (*exchange).getDatabase, requireReady},
 		{put, "/{db}", admin, (*exchange).createDatabase, requireNothing},

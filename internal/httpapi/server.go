@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/console"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -39,7 +40,8 @@ type server struct {
 	node    *node.Node
 	store   *store.Store
 	router  *router
-	metrics http.Handler
+
+	metrics, consoleAssets, consoleAPI http.Handler
 
 	compactions sync.Map // the *store.Database of each compaction that a request started
 }
@@ -62,6 +64,9 @@ func New(options Options) http.Handler {
 		store:   options.Node.Store(),
 		router:  newRouter(ListRoutes()),
 		metrics: options.Metrics.newHandler(options.Node),
+
+		consoleAssets: console.NewAssetHandler(),
+		consoleAPI:    console.NewAPIHandler(options.Node),
 	}, options.CORSOrigins)
 }
 

@@ -1,0 +1,119 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/url"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/cluster"
+)
+
+// server is the process under test.
+type server struct {
+	name          string
+	url           *url.URL // with the administrator's credentials
+	client        *client.Client
+	processID     int
+	dataDirectory string
+	stop          func() error
+}
+
+func startServer(ctx context.Context, s settings) (target *server, err error) {
+	var prefix []string
+	if s.serverCores != "" {
+		prefix = []string{"taskset", "-c", s.serverCores}
+	}
+	if s.couchDB != "" {
+		target, err = startCouchDB(ctx, s, prefix)
+	} else {
+		target, err = startCoppice(ctx, s, prefix)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if target.client, err = client.New(client.Options{URL: target.url.String()}); err == nil {
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		err = cluster.WaitUntil(ctx, func() error { return target.client.DoJSON(ctx, http.MethodGet, "/_up", nil, nil) })
+	}
+	if err != nil {
+		return nil, errors.Join(err, target.stop())
+	}
+	return target, nil
+}
+
+func startCoppice(ctx context.Context, s settings, prefix []string) (_ *server, err error) {
+	if s.binary == "" {
+		if s.binary, err = cluster.BuildBinary(ctx, s.directory); err != nil {
+			return nil, err
+		}
+	}
+	directory := filepath.Join(s.directory, "data")
+	nodes, err := cluster.New(cluster.Options{Binary: s.binary, Directory: directory})
+	if err != nil {
+		return nil, err
+	}
+	node, err := nodes.AddNode("hub", "hub")
+	if err == nil {
+		node.CommandPrefix = prefix
+		err = node.Start(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, nodes.Close())
+	}
+	adminURL, err := url.Parse(node.AdminURL())
+	return &server{name: "Coppice", url: adminURL, processID: node.PID(), dataDirectory: directory, stop: nodes.Close}, err
+}
+
+func startCouchDB(ctx context.Context, s settings, prefix []string) (*server, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	address := listener.Addr().(*net.TCPAddr)
+	if err := listener.Close(); err != nil {
+		return nil, err
+	}
+	directory := filepath.Join(s.directory, "data")
+	prefix = append(prefix, s.couchDB, strconv.Itoa(address.Port), directory)
+	command := exec.CommandContext(context.WithoutCancel(ctx), prefix[0], prefix[1:]...)
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if err := command.Start(); err != nil {
+		return nil, err
+	}
+	return &server{
+		name: "CouchDB", url: &url.URL{Scheme: "http", Host: address.String(), User: url.UserPassword(s.user, s.password)},
+		processID: command.Process.Pid, dataDirectory: directory,
+		stop: func() error {
+			err := syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
+			_ = command.Wait() // reports the signal
+			return err
+		},
+	}, nil
+}
+
+// measureDiskBytes returns the size of the server's files by file name extension.
+func (s *server) measureDiskBytes() (map[string]int64, error) {
+	sizes := map[string]int64{}
+	err := filepath.WalkDir(s.dataDirectory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		if info, err := entry.Info(); err == nil { // a compaction may have removed the file
+			sizes[filepath.Ext(path)] += info.Size()
+		}
+		return nil
+	})
+	return sizes, err
+}
