@@ -4,6 +4,7 @@ package privatefile
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -13,13 +14,21 @@ import (
 // Write atomically and durably replaces path with data, with mode 0600. It
 // creates missing directories with mode 0700.
 func Write(path string, data []byte) error {
-	if err := replaceFile(path, data); err != nil {
+	return WriteStream(path, func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// WriteStream is Write for the content that write produces. If write fails, path is unchanged.
+func WriteStream(path string, write func(io.Writer) error) error {
+	if err := replaceFile(path, write); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return nil
 }
 
-func replaceFile(path string, data []byte) error {
+func replaceFile(path string, write func(io.Writer) error) error {
 	directoryPath := filepath.Dir(path)
 	if err := os.MkdirAll(directoryPath, 0o700); err != nil {
 		return err
@@ -28,8 +37,7 @@ func replaceFile(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(write(file), file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {

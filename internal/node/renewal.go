@@ -1,0 +1,103 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// A renewed token is stored beside the link, not in it. The configured token still identifies
+// the credential, so a config file needs no update, and a new credential takes effect at once.
+const renewedTokenKey = "sync/renewed-token" //nolint:gosec // A metadata key.
+
+const (
+	renewalTimeout = 10 * time.Second
+	// maxRenewalInterval also bounds the delay after a suspension, during which timers stop.
+	maxRenewalInterval = time.Hour
+	minRenewalInterval = time.Second
+)
+
+// getToken returns the latest token of the link's credential.
+func (l *link) getToken() string {
+	owner := l
+	if links := l.node.Links(); l.settings.Database == authDatabase && len(links) > 0 {
+		owner = l.node.getLink(links[0].Database) // the source of this link's settings
+	}
+	if owner != nil && l.settings.Token != "" {
+		if stored, err := owner.database.GetMetadata(renewedTokenKey); err == nil && stored != nil && auth.IsRenewalOf(string(stored), l.settings.Token) {
+			return string(stored)
+		}
+	}
+	return l.settings.Token
+}
+
+// runRenewals keeps the token of a continuous link fresh. It checks on every connection, because
+// a device may be online only briefly, and periodically, because a session may last for months.
+func (l *link) runRenewals(connections <-chan struct{}) {
+	for {
+		renewalTime, isToken := auth.GetRenewalTime(l.getToken())
+		if !isToken || l.settings.Database == authDatabase {
+			return
+		}
+		// Once the renewal is overdue, the interval doubles with each failure.
+		interval := min(max(time.Until(renewalTime).Abs(), minRenewalInterval), maxRenewalInterval)
+		select {
+		case <-time.After(interval):
+		case <-connections:
+		case <-l.lifetime.Done():
+			return
+		}
+		l.renewTokenIfDue(l.lifetime)
+	}
+}
+
+// renewTokenIfDue logs a failure and changes nothing: the old token is valid until it expires.
+func (l *link) renewTokenIfDue(ctx context.Context) {
+	token := l.getToken()
+	renewalTime, isToken := auth.GetRenewalTime(token)
+	if !isToken || time.Now().Before(renewalTime) || l.settings.Database == authDatabase {
+		return
+	}
+	renewed, err := l.requestRenewal(ctx, token)
+	if err == nil {
+		err = l.database.PutMetadata(store.MetadataEntry{Key: renewedTokenKey, Value: []byte(renewed)})
+	}
+	if err == nil {
+		l.node.logger.Info("renewed the token", "database", l.settings.Database)
+	} else if ctx.Err() == nil && !errors.Is(err, ErrOffline) {
+		l.node.logger.Warn("the token is due for renewal, which failed", "database", l.settings.Database, "error", err)
+	}
+}
+
+// requestRenewal asks the link's servers in order.
+func (l *link) requestRenewal(ctx context.Context, token string) (renewed string, err error) {
+	err = l.node.runOnline(ctx, func(ctx context.Context) error {
+		var failures []error
+		for _, serverURL := range slices.Concat(l.settings.Upstreams, l.settings.Peers) {
+			attempt, cancel := context.WithTimeout(ctx, renewalTimeout)
+			var failure error
+			renewed, failure = auth.RequestRenewal(attempt, l.node.httpClient, serverURL, token)
+			cancel()
+			if failure == nil {
+				return nil
+			}
+			failures = append(failures, failure)
+		}
+		return errors.Join(failures...)
+	})
+	return renewed, err
+}
+
+// ForwardRenewal has the servers from which this node gets its revocations renew the token of
+// one of its clients. It is the ForwardRenewal of auth.Options.
+func (n *Node) ForwardRenewal(ctx context.Context, token string) (string, error) {
+	l := n.getLink(authDatabase)
+	if l == nil {
+		return "", ErrNoLink
+	}
+	return l.requestRenewal(ctx, token)
+}
