@@ -33,7 +33,7 @@ func AppendBasis(dst []byte, s *State) []byte {
 	if len(s.branches) == 0 {
 		return dst
 	}
-	if s.IsWide() && !s.needsLeafBasis {
+	if s.exceedsNarrowLimits() && !s.needsLeafBasis {
 		return s.index.sketch.appendEncoding(binary.LittleEndian.AppendUint64(append(dst, basisSketch), s.elementSum))
 	}
 	dst = binary.AppendUvarint(AppendSummary(append(dst, basisLeaves), s.summary), uint64(len(s.branches)))

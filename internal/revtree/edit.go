@@ -22,9 +22,9 @@ type Options struct {
 	// WasPruned, if set, reports whether id is known to have had a descendant. It
 	// is called only for a revision that would otherwise become a conflict.
 	WasPruned func(id RevisionID) bool
-	// OnPrune, if set, receives the fingerprint of each superseded id that leaves
-	// a path. Another path may still hold that id.
-	OnPrune func(fingerprint uint64)
+	// OnPrune, if set, receives the generation and fingerprint of each superseded
+	// id that leaves a path. Another path may still hold that id.
+	OnPrune func(generation, fingerprint uint64)
 }
 
 func (o *Options) getMaxAncestors() int {
@@ -111,11 +111,11 @@ func (o *Options) reportPruned(p path, retainedGeneration uint64) {
 		return
 	}
 	if p.tip.generation < retainedGeneration {
-		o.OnPrune(p.tip.Fingerprint())
+		o.OnPrune(p.tip.generation, p.tip.Fingerprint())
 	}
 	for generation, encodedHash := range p.iterateAncestors() {
 		if generation < retainedGeneration {
-			o.OnPrune(computeFingerprint(generation, encodedHash))
+			o.OnPrune(generation, computeFingerprint(generation, encodedHash))
 		}
 	}
 }

@@ -15,6 +15,11 @@ type wideIndex struct {
 	channels     channelCounts
 	ancestors    ancestorIndex
 	undoLog      []undoRecord // the most recent element changes, oldest first
+	pathBytes    int
+
+	// The elements changed since the last FlushParts. Both are nil if no part is stored yet.
+	dirtyLeaves  map[RevisionID]struct{}
+	dirtyWriters map[WriterID]struct{}
 }
 
 // element is a leaf if branch is set, otherwise the summary entry of writer.
@@ -64,6 +69,8 @@ func (w *wideIndex) addBranch(b *branch) {
 	w.sketch.toggleKey(b.key)
 	w.channels.adjustCounts(b, 1)
 	w.ancestors.addBranch(b)
+	w.pathBytes += len(b.ancestors.data)
+	w.markLeafDirty(b.ID)
 
 	root := b.getPath().getRoot().Fingerprint()
 	usage, found := w.roots[root]
@@ -80,6 +87,8 @@ func (w *wideIndex) removeBranch(b *branch) {
 	w.sketch.toggleKey(b.key)
 	w.channels.adjustCounts(b, -1)
 	w.ancestors.removeBranch(b)
+	w.pathBytes -= len(b.ancestors.data)
+	w.markLeafDirty(b.ID)
 
 	root := b.getPath().getRoot().Fingerprint()
 	if usage := w.roots[root]; usage.pathCount > 1 {
@@ -99,6 +108,15 @@ func (w *wideIndex) replaceSummaryEntry(previous, entry Dot) {
 	key := computeSummaryKey(entry)
 	w.elements[key] = element{writer: entry.Writer}
 	w.sketch.toggleKey(key)
+	if w.dirtyWriters != nil {
+		w.dirtyWriters[entry.Writer] = struct{}{}
+	}
+}
+
+func (w *wideIndex) markLeafDirty(id RevisionID) {
+	if w.dirtyLeaves != nil {
+		w.dirtyLeaves[id] = struct{}{}
+	}
 }
 
 func (w *wideIndex) recordUndo(record undoRecord) {

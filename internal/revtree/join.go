@@ -80,17 +80,15 @@ func (m *merger) extendWidePaths(maxAncestors int) {
 }
 
 // reportRemovedPaths reports the ids of each removed local branch, except those
-// that its successor retains. It looks for a successor only in a small merge.
+// that its successor retains.
 func (m *merger) reportRemovedPaths() {
 	for _, local := range m.decided {
 		if !local.isRemoved() {
 			continue
 		}
 		retainedGeneration := local.ID.generation + 1
-		for index := range min(len(m.incoming), maxNarrowLeaves) {
-			if b := &m.incoming[index]; b.isAdded() && b.getPath().hasAncestor(local.ID) {
-				retainedGeneration = min(retainedGeneration, b.getPath().getRootGeneration())
-			}
+		if local.successor != nil && local.successor.isAdded() {
+			retainedGeneration = local.successor.getPath().getRootGeneration()
 		}
 		m.options.reportPruned(local.getPath(), retainedGeneration)
 	}

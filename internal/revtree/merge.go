@@ -64,7 +64,7 @@ type merger struct {
 func (m *merger) run() (Result, error) {
 	defer func() {
 		for _, b := range m.decided {
-			b.fate = fateUndecided
+			b.fate, b.successor = fateUndecided, nil
 		}
 	}()
 	s := m.state
@@ -138,6 +138,7 @@ func (m *merger) markSuperseded() {
 			if generation <= s.maxGeneration {
 				if b := s.findBranch(newDecodedRevisionID(generation, encodedHash)); b != nil {
 					m.setLocalFate(b, fateSuperseded)
+					b.successor = &m.incoming[index]
 				}
 			}
 			if generation < minIncomingGeneration {
@@ -274,7 +275,9 @@ func (m *merger) rescueCovered() {
 		}
 	}
 	for index := range m.incoming {
-		rescueBranch(&m.incoming[index])
+		if b := &m.incoming[index]; b.fate == fateCovered && m.state.findDescendant(b.ID) == nil {
+			rescueBranch(b)
+		}
 	}
 	for _, b := range m.decided {
 		rescueBranch(b)
@@ -377,7 +380,9 @@ func (m *merger) applyChanges() {
 			// Covering the lower counter of a writer is implied by covering the higher.
 			local := s.findBranch(b.ID)
 			if len(b.Dots) > 0 && !slices.Equal(local.Dots, b.Dots) {
-				s.setDots(local, mergeDots(local.Dots, b.Dots, func(left, right uint64) uint64 { return min(left, right) }))
+				if dots := mergeDots(local.Dots, b.Dots, func(left, right uint64) uint64 { return min(left, right) }); !slices.Equal(dots, local.Dots) {
+					s.setDots(local, dots)
+				}
 			}
 		case b.isAdded():
 			if b.fate == fateRescued {

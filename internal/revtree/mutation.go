@@ -49,7 +49,7 @@ func newState(branches []branch, summary Summary, channelHistory []string) *Stat
 }
 
 func (s *State) buildIndexIfWide() {
-	if s.index == nil && s.IsWide() {
+	if s.index == nil && s.exceedsNarrowLimits() {
 		s.index = newWideIndex(s)
 	}
 }

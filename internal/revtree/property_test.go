@@ -168,7 +168,7 @@ func TestRepeatedEditsLoseNothing(t *testing.T) {
 				// The fingerprints belong to one state, and go with it on a restore.
 				pruned := make(map[*State]map[uint64]bool)
 				r.options.WasPruned = func(id RevisionID) bool { return pruned[r.state][id.Fingerprint()] }
-				r.options.OnPrune = func(fingerprint uint64) {
+				r.options.OnPrune = func(_, fingerprint uint64) {
 					if pruned[r.state] == nil {
 						pruned[r.state] = make(map[uint64]bool)
 					}

@@ -41,14 +41,19 @@ type branch struct {
 
 	heapIndex int
 	slot      int32 // index into ancestorIndex.slots
-	fate      fate  // scratch space of one merge; fateUndecided between merges
+
+	// Scratch space of one merge; zero between merges.
+	fate      fate
+	successor *branch // an incoming branch whose path includes this leaf
 }
 
 func (b *branch) getPath() path { return path{b.ID, b.ancestors} }
 
-// IsWide reports whether the state is large enough that it should be stored and
-// transferred in parts.
-func (s *State) IsWide() bool {
+// IsWide reports whether the state is, or once was, large enough that it should
+// be stored in parts; see FlushParts.
+func (s *State) IsWide() bool { return s.index != nil }
+
+func (s *State) exceedsNarrowLimits() bool {
 	return len(s.branches) > maxNarrowLeaves || len(s.summary) > maxNarrowSummaryEntries
 }
 
@@ -262,7 +267,7 @@ func unionChannels(left, right []string) []string {
 	if len(added) == 0 {
 		return left
 	}
-	union := append(added, left...)
+	union := slices.Concat(left, added)
 	slices.Sort(union)
 	return union
 }

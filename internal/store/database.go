@@ -45,6 +45,7 @@ type Database struct {
 	subscription atomic.Pointer[channelSet]
 	rechecks     recheckSet
 	watchers     watcherRegistry
+	fingerprints fingerprintUsage
 
 	compactionSemaphore chan struct{}
 }

@@ -9,12 +9,15 @@ import (
 
 // This file is the only code that converts between a State and the payload of its record.
 //
-// A State of a document with flagWide is used only under that document's lock, with a reader that
-// was opened after locking. Any other State belongs to the caller of loadState, and the payload
-// of its record is the output of revtree.AppendState.
+// A State of a document with flagWide is cached and shared. It is used only under that document's
+// lock, with a reader that was opened after locking; see wide.go. Any other State belongs to the
+// caller of loadState, and the payload of its record is the output of revtree.AppendState.
 
 // loadState returns the state of the held document h. Damage gives ErrCorruption.
 func (r *reader) loadState(id string, h *header) (*revtree.State, error) {
+	if h.flags&flagWide != 0 {
+		return r.loadCachedState(id, h)
+	}
 	return r.loadPrivateState(id, h)
 }
 
@@ -24,8 +27,12 @@ func (r *reader) loadPrivateState(id string, h *header) (*revtree.State, error) 
 	if err != nil {
 		return nil, err
 	}
-	state, err := revtree.DecodeState(bytes.Clone(stored.payload))
-	if err != nil {
+	var state *revtree.State
+	if h.flags&flagWide != 0 {
+		if state, err = r.assembleState(id, stored.payload); err != nil {
+			return nil, err
+		}
+	} else if state, err = revtree.DecodeState(bytes.Clone(stored.payload)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
 	}
 	if state.Digest() != h.digest {
@@ -35,33 +42,66 @@ func (r *reader) loadPrivateState(id string, h *header) (*revtree.State, error) 
 }
 
 // loadBody returns the body of a leaf of the state that loadState returned for id.
-func (r *reader) loadBody(_ string, leaf *revtree.Leaf) ([]byte, error) { return leaf.Body, nil }
+func (r *reader) loadBody(id string, leaf *revtree.Leaf) ([]byte, error) {
+	if leaf.Body != nil {
+		return leaf.Body, nil
+	}
+	body, err := r.readWideBody(id, leaf.ID)
+	if err != nil {
+		r.database.evictWideState(id)
+	}
+	return bytes.Clone(body), err
+}
 
 // appendPayload appends the payload for c.state, and may add further keys to t.batch.
 // c.next is complete except for its sequence.
 func (t *transaction) appendPayload(dst []byte, c *change) ([]byte, error) {
+	t.writeFingerprints(c)
+	if c.state.IsWide() {
+		return c.state.FlushParts(dst, newPartWriter(t, c.id)), nil
+	}
 	return revtree.AppendState(dst, c.state), nil
 }
 
 // deletePayload deletes the keys that appendPayload added for earlier states of c. It is called
 // before appendPayload if the stored state was dropped or is corrupt.
-func (t *transaction) deletePayload(*change) {}
+func (t *transaction) deletePayload(c *change) {
+	if c.previous.flags&flagWide != 0 {
+		bounds := newPrefixRange(t.database.space.appendWidePrefix(nil, c.id))
+		t.batch.deleteRange(bounds.lower, bounds.upper)
+	}
+	t.deleteFingerprints(c.id)
+}
 
 // finishPayload ends the use of c.state under the document's lock. If isStored is false,
 // c.state may differ from the stored state.
-func (t *transaction) finishPayload(_ *change, _ bool) {}
+func (t *transaction) finishPayload(c *change, isStored bool) {
+	if isStored && c.state.IsWide() {
+		t.database.cacheWideState(c.id, c.state)
+	} else if c.previous.flags&flagWide != 0 && (c.isModified || c.isRewritten) {
+		t.database.evictWideState(c.id)
+	}
+}
 
 // buildOptions returns the options for a mutation of c.state.
-func (t *transaction) buildOptions(_ *change, admit func(added []*revtree.Leaf, newChannels []string) error) revtree.Options {
+func (t *transaction) buildOptions(c *change, admit func(added []*revtree.Leaf, newChannels []string) error) revtree.Options {
 	d := t.database
-	return revtree.Options{
+	options := revtree.Options{
 		Writer: d.getWriter(), RevsLimit: d.RevsLimit(), Admit: admit,
 		ReplaceWriter: func() revtree.WriterID {
 			d.replaceWriter()
 			return d.getWriter()
 		},
 	}
+	if d.getFingerprintBudget() > 0 {
+		options.OnPrune = c.addFingerprint
+		options.WasPruned = func(revision revtree.RevisionID) bool { return t.wasPruned(c, revision) }
+	}
+	return options
 }
 
 // knowsRevision reports whether revision is a leaf of the document or an ancestor of one.
-func (d *Document) knowsRevision(revision revtree.RevisionID) bool { return d.State.Contains(revision) }
+func (d *Document) knowsRevision(revision revtree.RevisionID) bool {
+	return d.State.Contains(revision) ||
+		revision.Generation() < d.State.MaxGeneration() && d.database.hasDurableFingerprint(d.ID, revision)
+}

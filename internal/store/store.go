@@ -27,6 +27,8 @@ type Store struct {
 	tuning  tuning
 	metrics metrics
 
+	wideCache wideCache
+
 	randomMutex sync.Mutex
 	random      *rand.ChaCha8
 

@@ -53,6 +53,7 @@ type change struct {
 	origin     uint64
 	recheck    recheckAction
 	record     []byte
+	pruned     prunedRevisions
 }
 
 // getHistory returns the stored channel history together with that of the working copy.

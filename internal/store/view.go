@@ -20,6 +20,7 @@ type Document struct {
 	Sequence uint64
 	State    *revtree.State
 
+	database *Database
 	// reader is set only for a wide document.
 	reader *reader
 }
@@ -110,7 +111,7 @@ func (h *Handle) readDocuments(ids []string) ([]Document, error) {
 				return err
 			}
 			seenSequence = max(seenSequence, pointer.sequence)
-			document := Document{ID: id}
+			document := Document{ID: id, database: d}
 			if h.canRead(&pointer) {
 				document.Sequence = pointer.sequence
 				if pointer.flags&flagWide == 0 {
@@ -138,7 +139,7 @@ func (h *Handle) viewWide(id string, visit func(*Document) error) error {
 		if err != nil {
 			return h.database.noteReadError(id, err)
 		}
-		return visit(&Document{ID: id, Sequence: pointer.sequence, State: state, reader: r})
+		return visit(&Document{ID: id, Sequence: pointer.sequence, State: state, database: h.database, reader: r})
 	})
 }
 

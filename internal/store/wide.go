@@ -1,0 +1,139 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// A wide document (revtree.State.IsWide) keeps only its head in its record. Every leaf, body and
+// summary entry has a key of its own, so a change writes what it changed, in the record's batch.
+// See journal/wide-documents.md.
+const (
+	kindWide = 'W' // id, part, suffix -> checksummed value
+
+	partBody    = 'b' // revision -> body
+	partLeaf    = 'l' // revision -> leaf with its path
+	partSummary = 's' // writer -> counter
+)
+
+func (k keyspace) appendWidePrefix(dst []byte, id string) []byte {
+	return k.appendScopedKey(dst, kindWide, id, "")
+}
+
+// appendPartRevision sorts by descending revision, the order in which a transfer reads bodies.
+func appendPartRevision(dst []byte, part byte, revision revtree.RevisionID) []byte {
+	dst = append(dst, part)
+	start := len(dst)
+	dst = revtree.AppendRevisionID(binary.BigEndian.AppendUint64(dst, revision.Generation()), revision)
+	for index := start; index < len(dst); index++ {
+		dst[index] = ^dst[index]
+	}
+	return dst
+}
+
+// partWriter implements revtree.PartWriter on a batch.
+type partWriter struct {
+	batch writeBatch
+	// prefix has spare capacity, in which each key is built.
+	prefix, value []byte
+}
+
+func newPartWriter(t *transaction, id string) *partWriter {
+	return &partWriter{batch: t.batch, prefix: t.database.space.appendWidePrefix(make([]byte, 0, len(id)+64), id)}
+}
+
+func (w *partWriter) setPart(key, content []byte) {
+	w.value = append(append(w.value[:0], 0, 0, 0, 0), content...)
+	sealChecksum(w.value)
+	w.batch.set(key, w.value)
+}
+
+func (w *partWriter) SetLeaf(revision revtree.RevisionID, encoded []byte) {
+	w.setPart(appendPartRevision(w.prefix, partLeaf, revision), encoded)
+}
+
+func (w *partWriter) SetBody(revision revtree.RevisionID, body []byte) {
+	w.setPart(appendPartRevision(w.prefix, partBody, revision), body)
+}
+
+func (w *partWriter) DeleteLeaf(revision revtree.RevisionID) {
+	w.batch.delete(appendPartRevision(w.prefix, partLeaf, revision))
+	w.batch.delete(appendPartRevision(w.prefix, partBody, revision))
+}
+
+// SetSummaryEntry needs no checksum: the digest covers the writer and the counter.
+func (w *partWriter) SetSummaryEntry(entry revtree.Dot) {
+	w.value = binary.AppendUvarint(w.value[:0], entry.Counter)
+	w.batch.set(binary.BigEndian.AppendUint64(append(w.prefix, partSummary), uint64(entry.Writer)), w.value)
+}
+
+// assembleState reads every part of id except the bodies.
+func (r *reader) assembleState(id string, head []byte) (*revtree.State, error) {
+	prefix := r.database.space.appendWidePrefix(nil, id)
+	bounds := keyRange{upper: computePrefixEnd(prefix), lower: append(r.database.space.appendWidePrefix(nil, id), partLeaf)}
+	var assembler revtree.Assembler
+	err := r.scan(bounds, func(key, value []byte) error {
+		if suffix := key[len(prefix):]; len(suffix) == 9 && suffix[0] == partSummary {
+			counter, _ := binary.Uvarint(value)
+			assembler.AddSummaryEntry(revtree.Dot{Writer: revtree.WriterID(binary.BigEndian.Uint64(suffix[1:])), Counter: counter})
+			return nil
+		}
+		content, err := verifyChecksum(value)
+		if err != nil {
+			return err
+		}
+		if err := assembler.AddLeaf(content); err != nil {
+			return fmt.Errorf("%w: %w", ErrCorruption, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	state, err := assembler.BuildState(head)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
+	}
+	return state, nil
+}
+
+// readWideBody returns a verified body that is valid until the next record or body is read.
+func (r *reader) readWideBody(id string, revision revtree.RevisionID) ([]byte, error) {
+	if err := r.openRecords(); err != nil {
+		return nil, err
+	}
+	r.key = appendPartRevision(r.database.space.appendWidePrefix(r.key[:0], id), partBody, revision)
+	value, err := seekValue(r.records, r.key)
+	if err != nil {
+		return nil, err
+	}
+	if value == nil {
+		return nil, fmt.Errorf("%w: body of revision %s is missing", ErrCorruption, revision)
+	}
+	return verifyChecksum(value)
+}
+
+// loadCachedState requires the document's lock.
+func (r *reader) loadCachedState(id string, h *header) (*revtree.State, error) {
+	d := r.database
+	if state := d.findWideState(id); state != nil && state.Digest() == h.digest {
+		return state, nil
+	}
+	state, err := r.loadPrivateState(id, h)
+	if err != nil {
+		return nil, err
+	}
+	// A damaged body evicts the state and marks the document. Failing here then makes the whole
+	// document count as corrupt, so that a peer's copy replaces it.
+	if d.rechecks.contains(id) {
+		for _, leaf := range state.Leaves() {
+			if _, err := r.readWideBody(id, leaf.ID); err != nil {
+				return nil, err
+			}
+		}
+	}
+	d.cacheWideState(id, state)
+	return state, nil
+}
