@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"net"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/bench/harness"
+	"github.com/portmere/coppice/internal/cluster"
+)
+
+func findFreeAddress(t *testing.T) string {
+	t.Helper()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+// TestAllPhasesOnLoopback runs two hubs and two sites as if they were four machines.
+func TestAllPhasesOnLoopback(t *testing.T) {
+	root := t.TempDir()
+	binary, err := cluster.BuildBinary(t.Context(), root)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	var machines sync.WaitGroup
+	defer machines.Wait()
+	defer cancel()
+	run := func(arguments ...string) {
+		if err := runCommand(ctx, arguments); err != nil {
+			t.Errorf("%v: %v", arguments, err)
+			cancel()
+		}
+	}
+	plan := filepath.Join(root, "plan")
+	run("plan", "-plan", plan, "-hubs", findFreeAddress(t)+","+findFreeAddress(t), "-sites", "2", "-depots", "2", "-tablets", "20", "-documents", "300")
+	var directories []string
+	for _, role := range []string{"hub", "site"} {
+		for _, index := range []string{"0", "1"} {
+			directory := filepath.Join(root, role+index)
+			directories = append(directories, directory)
+			machines.Go(func() { run("start", "-plan", plan, "-binary", binary, "-directory", directory, "-"+role, index) })
+		}
+		for _, directory := range directories {
+			if err := cluster.WaitUntil(ctx, func() error { _, err := loadShare(directory); return err }); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	var resultPaths []string
+	for _, line := range []string{
+		"load", "first-sync", "edit", "storm -cohort 0", "verify -cohort 0", "storm -cohort 1", "verify -cohort 1",
+		"partition-edit", "wait", "converge -partitioned",
+	} {
+		arguments := strings.Fields(line)
+		if arguments[0] == "storm" {
+			arguments = append(arguments, "-duration", "1s", "-tail", "0s", "-at", strconv.FormatInt(time.Now().Unix()+6, 10))
+		}
+		var group sync.WaitGroup
+		for _, directory := range directories {
+			path := filepath.Join(directory, line+".json")
+			resultPaths = append(resultPaths, path)
+			group.Go(func() { run(append([]string{arguments[0], "-directory", directory, "-output", path}, arguments[1:]...)...) })
+		}
+		if group.Wait(); t.Failed() {
+			return
+		}
+	}
+	mergedPath := filepath.Join(root, "merged.json")
+	run(append([]string{"merge", "-output", mergedPath}, resultPaths...)...)
+	var merged harness.Report
+	if err := harness.LoadJSON(mergedPath, &merged); err != nil {
+		t.Fatal(err)
+	}
+	// Each verify reads 4 tablets and converge 20, and each of the three reads 3 servers for 2 crews.
+	if len(merged.CatchUps) != 8 || merged.Findings.ReplicaCount != 4+4+20+3*3*2 {
+		t.Errorf("%d catch-ups and %d verified replicas, expected 8 and 46", len(merged.CatchUps), merged.Findings.ReplicaCount)
+	}
+}
