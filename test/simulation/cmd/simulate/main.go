@@ -1,0 +1,97 @@
+// Command simulate runs seeds of the fleet simulation in parallel, each as a function of its seed alone.
+//
+//	go run ./test/simulation/cmd/simulate -count 2000    # run seeds 1 to 2000
+//	go run ./test/simulation/cmd/simulate -replay 417    # print the trace of one seed
+//
+// It compiles the simulation against a patched copy of a few standard library files; see overlay.go.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"time"
+)
+
+const simulationPackage = "github.com/portmere/coppice/test/simulation"
+
+type options struct {
+	firstSeed, seedCount, replaySeed uint64
+	workerCount, maximumFailures     int
+	seedTimeout                      time.Duration
+	traceDirectory                   string
+	usesUnmodifiedRuntime, repeats   bool
+}
+
+func main() {
+	var o options
+	flag.Uint64Var(&o.firstSeed, "first", 1, "first seed")
+	flag.Uint64Var(&o.seedCount, "count", 1000, "number of seeds")
+	flag.Uint64Var(&o.replaySeed, "replay", 0, "run this seed only, and print its trace")
+	flag.IntVar(&o.workerCount, "workers", runtime.NumCPU(), "number of worker processes")
+	flag.IntVar(&o.maximumFailures, "max-failures", 10, "stop after this many failed seeds")
+	flag.DurationVar(&o.seedTimeout, "seed-timeout", 5*time.Minute, "real time after which a seed counts as hung")
+	flag.StringVar(&o.traceDirectory, "traces", "", "write the trace of each failed seed to this directory, instead of printing the first")
+	flag.BoolVar(&o.usesUnmodifiedRuntime, "unmodified-runtime", false, "do not patch the runtime; a seed then does not fix the interleaving")
+	flag.BoolVar(&o.repeats, "repeat", false, "run each seed again in a process of its own, and fail if its trace differs")
+	flag.Parse()
+	if err := run(o); err != nil {
+		fmt.Fprintln(os.Stderr, "simulate:", err)
+		os.Exit(1)
+	}
+}
+
+func run(o options) (err error) {
+	buildDirectory, err := os.MkdirTemp("", "simulate")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(buildDirectory)) }()
+	binaryPath, err := buildSimulation(buildDirectory, o.usesUnmodifiedRuntime)
+	if err != nil {
+		return err
+	}
+	r := runner{options: o, binaryPath: binaryPath}
+	if o.replaySeed != 0 {
+		command := r.buildCommand(o.replaySeed, 1, "-print-trace")
+		command.Stdout, command.Stderr = os.Stdout, os.Stderr
+		return command.Run()
+	}
+
+	const seedsPerProcess = 25
+	first := newSummary(o)
+	if err := r.runSeeds(seedsPerProcess, first); err != nil {
+		return err
+	}
+	if err := first.printReport(); err != nil || !o.repeats {
+		return err
+	}
+	second := newSummary(o)
+	if err := r.runSeeds(1, second); err != nil {
+		return err
+	}
+	return first.compareTraces(second)
+}
+
+func buildSimulation(outputDirectory string, usesUnmodifiedRuntime bool) (binaryPath string, err error) {
+	binaryPath = filepath.Join(outputDirectory, "simulation.test")
+	arguments := []string{"test", "-c", "-vet=off", "-o", binaryPath}
+	if !usesUnmodifiedRuntime {
+		overlayPath, err := writeOverlay(outputDirectory)
+		if err != nil {
+			return "", err
+		}
+		arguments = append(arguments, "-tags=deterministic", "-overlay="+overlayPath)
+	}
+	command := exec.Command("go", append(arguments, simulationPackage)...)
+	command.Env = append(os.Environ(), "CGO_ENABLED=0")
+	command.Stdout, command.Stderr = os.Stdout, os.Stderr
+	if err := command.Run(); err != nil {
+		return "", fmt.Errorf("build %s: %w", simulationPackage, err)
+	}
+	return binaryPath, nil
+}

@@ -1,0 +1,129 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/test/simulation/simnet"
+)
+
+// hubTopology is how the hubs are linked to each other.
+type hubTopology string
+
+const (
+	peerMesh     hubTopology = "peer mesh"
+	peerRing     hubTopology = "peer ring"
+	upstreamRing hubTopology = "upstream ring"
+)
+
+var allChannels = []string{"a", "b", "c"}
+
+// configuration holds what a seed varies besides the order of events. Each feature and each action is
+// absent from many seeds, because a bug that needs one fault is often masked by another.
+type configuration struct {
+	HubCount, DepotCount, TabletCount int
+	HubTopology                       hubTopology
+	DocumentCount, StepCount          int
+	MeanStepInterval                  time.Duration
+	MeanFaultDuration                 time.Duration
+
+	HasSubscriptions, HasRestrictedAccess bool
+	HasAttachments, HasLargeBodies        bool
+	// HasWatchers checks a node after each change, instead of only when a client reads.
+	HasWatchers      bool
+	MaximumRevsLimit int
+	FingerprintBytes int64
+
+	Network             simnet.Options
+	MaximumFsyncLatency time.Duration
+	PreemptRate         int
+	Tuning              replicate.Tuning
+
+	// ActionWeights maps the name of each enabled action to its relative frequency.
+	ActionWeights map[string]int
+}
+
+func drawConfiguration(random *rand.Rand) configuration {
+	c := configuration{
+		HubCount:          pickOne(random, 1, 2, 2, 2, 3),
+		DepotCount:        pickOne(random, 0, 0, 1, 1, 2),
+		TabletCount:       pickOne(random, 1, 2, 2, 3),
+		HubTopology:       pickOne(random, peerMesh, peerMesh, peerRing, upstreamRing),
+		DocumentCount:     pickOne(random, 1, 2, 3, 5, 8, 20),
+		StepCount:         pickOne(random, 20, 40, 60, 120),
+		MeanStepInterval:  pickOne(random, 3*time.Millisecond, 30*time.Millisecond, 200*time.Millisecond, time.Second),
+		MeanFaultDuration: pickOne(random, 20*time.Millisecond, 500*time.Millisecond, 5*time.Second, 40*time.Second),
+
+		HasSubscriptions: drawPercent(random, 65),
+		HasAttachments:   drawPercent(random, 30),
+		HasLargeBodies:   drawPercent(random, 3),
+		HasWatchers:      drawPercent(random, 50),
+		MaximumRevsLimit: pickOne(random, 1, 2, 4, 8, 100),
+		FingerprintBytes: pickOne[int64](random, -1, -1, 256, 1<<20),
+
+		Network: simnet.Options{
+			Seed:           random.Uint64(),
+			MaximumLatency: pickOne(random, 0, time.Millisecond, 10*time.Millisecond, 200*time.Millisecond),
+			BytesPerSecond: pickOne(random, 0, 0, 1<<20, 64<<10),
+			WindowBytes:    pickOne(random, 512, 64<<10, 1<<20),
+		},
+		MaximumFsyncLatency: pickOne(random, 0, time.Millisecond, 10*time.Millisecond, 50*time.Millisecond),
+		PreemptRate:         pickOne(random, 0, 10, 50, 200),
+		Tuning: replicate.Tuning{
+			PageOffers:         pickOne(random, 0, 0, 1, 2, 5),
+			FrameBytes:         pickOne(random, 0, 0, 1, 300),
+			ReconcileThreshold: pickOne(random, 0, 1),
+		},
+	}
+	c.HasRestrictedAccess = c.HasSubscriptions && drawPercent(random, 40)
+	if c.HasAttachments || c.HasLargeBodies {
+		// A 512-byte window or 1-byte frames would not move them within the convergence timeout.
+		c.Network.WindowBytes = max(c.Network.WindowBytes, 64<<10)
+		c.Tuning.FrameBytes = pickOne(random, 0, 16<<10)
+	}
+	if c.HasLargeBodies {
+		c.Network.BytesPerSecond = 0
+	}
+	c.ActionWeights = map[string]int{}
+	for _, action := range actions {
+		if drawPercent(random, action.seedPercent) {
+			c.ActionWeights[action.name] = action.weight * pickOne(random, 1, 2, 4)
+		}
+	}
+	return c
+}
+
+func (f *fleet) isActionEnabled(name string) bool { return f.configuration.ActionWeights[name] > 0 }
+
+func forkRandom(parent *rand.Rand) *rand.Rand {
+	return rand.New(rand.NewPCG(parent.Uint64(), parent.Uint64()))
+}
+
+func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func drawPercent(random *rand.Rand, percent int) bool { return random.IntN(100) < percent }
+
+func drawDuration(random *rand.Rand, mean time.Duration) time.Duration {
+	return time.Duration(random.ExpFloat64() * float64(mean))
+}
+
+// drawChannels returns one or two of candidates, sorted.
+func drawChannels(random *rand.Rand, candidates []string) []string {
+	channels := []string{pickOne(random, candidates...)}
+	if drawPercent(random, 30) {
+		channels = append(channels, pickOne(random, candidates...))
+	}
+	return unionChannels(channels, nil)
+}
+
+func unionChannels(first, second []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
+}
+
+func shuffle[T any](random *rand.Rand, elements []T) []T {
+	elements = slices.Clone(elements)
+	random.Shuffle(len(elements), func(i, j int) { elements[i], elements[j] = elements[j], elements[i] })
+	return elements
+}

@@ -1,0 +1,221 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/simulation/model"
+)
+
+const (
+	// convergenceTimeout bounds the simulated time from the removal of the faults to convergence. A half-open
+	// connection takes 50 s to time out, a tablet backs off for up to 30 s, and changes cross up to five links.
+	convergenceTimeout = 10 * time.Minute
+	// stableDuration is how long no node may store a change once the fleet has converged.
+	stableDuration = 3 * time.Second
+)
+
+// fleetState holds the observations of each running process, indexed like fleet.documents.
+type fleetState map[*replica][]*observation
+
+// waitUntilConverged restarts nothing and reconnects nothing, except that it calls Sync on manual links.
+// It returns the simulated time that convergence took.
+func (f *fleet) waitUntilConverged() time.Duration {
+	startTime := time.Now()
+	var previous fleetState
+	for interval := time.Second; !f.hasFailed(); interval = min(interval*3/2, 30*time.Second) {
+		for _, p := range f.listProcesses() {
+			p.disk.ClearFaults()
+			isManual := false
+			f.withLock(func() { isManual = p.link.Manual })
+			if isManual && p.isSyncing.CompareAndSwap(false, true) {
+				p.startTask(func() {
+					defer p.isSyncing.Store(false)
+					p.syncOnce(nil)
+				})
+			}
+		}
+		time.Sleep(interval)
+		elapsed := time.Since(startTime)
+		current, err := f.observeFleet()
+		if err == nil {
+			f.withLock(func() { err = f.checkAgreement(current) })
+		}
+		if err == nil {
+			time.Sleep(stableDuration)
+			if previous = current; !f.hasFailed() {
+				if current, err = f.observeFleet(); err == nil {
+					err = f.checkUnchanged(previous, current)
+				}
+			}
+		}
+		if err == nil {
+			f.checkFinalState(current)
+			return elapsed
+		}
+		if elapsed > convergenceTimeout {
+			f.logFleetState(current)
+			f.reportFailure("fleet", "no convergence after %v: %v", convergenceTimeout, err)
+		}
+	}
+	return 0
+}
+
+// observeFleet fails unless every node is up, ready and done with its clients' writes.
+func (f *fleet) observeFleet() (fleetState, error) {
+	state := fleetState{}
+	var problems []error
+	for _, r := range f.replicas {
+		p := r.getProcess()
+		if p == nil || !p.beginTask() {
+			problems = append(problems, fmt.Errorf("%s is down", r.name))
+			continue
+		}
+		if err := errors.Join(p.node.CheckReady(""), p.node.Store().Statistics().Failure); err != nil {
+			problems = append(problems, fmt.Errorf("%s: %w", r.name, err))
+		}
+		if count := p.clientCount.Load(); count > 0 {
+			problems = append(problems, fmt.Errorf("%s has not answered %d clients", r.name, count))
+		}
+		p.readFeed(nil)
+		for _, d := range f.documents {
+			o := p.observeDocument(d)
+			if state[r] = append(state[r], o); o == nil {
+				problems = append(problems, fmt.Errorf("%s cannot read %s", r.name, d.ID))
+			}
+		}
+		p.tasks.Done()
+	}
+	if len(problems) > 0 {
+		return state, problems[0]
+	}
+	return state, nil
+}
+
+// checkAgreement requires the first hub's state on every node that subscribes to it, and nothing on the others.
+func (f *fleet) checkAgreement(state fleetState) error {
+	for _, d := range f.documents {
+		expected := state[f.replicas[0]][d.index]
+		isRefused := slices.ContainsFunc(f.replicas, func(r *replica) bool { return isPushForbidden(r.getAccess(), state[r][d.index], expected) })
+		for _, r := range f.replicas[1:] {
+			switch actual := state[r][d.index]; {
+			case isRefused && r.role != node.RoleHub:
+			case r.link.Channels != nil && !model.Intersects(r.link.Channels, computeAudience(expected)):
+				if actual.leaves != nil {
+					return fmt.Errorf("%s: %s subscribes to %v but keeps %v; hub0 has %v in %v", d.ID, r.name, r.link.Channels, actual.leaves, expected.leaves, expected.audience)
+				}
+			case !slices.Equal(actual.leaves, expected.leaves) || actual.digest != expected.digest:
+				return fmt.Errorf("%s: %s has %v (digest %x), but hub0 has %v (digest %x)", d.ID, r.name, actual.leaves, actual.digest, expected.leaves, expected.digest)
+			}
+		}
+	}
+	return nil
+}
+
+// computeAudience derives the channels of a live document from the model. A deleted one follows its history.
+func computeAudience(o *observation) []string {
+	live := o.listLiveLeaves()
+	if len(live) == 0 {
+		return o.audience
+	}
+	var audience []string
+	for _, leaf := range live {
+		audience = unionChannels(audience, leaf.Channels)
+	}
+	return audience
+}
+
+// isPushForbidden reports whether the grants rightly keep the client's state from reaching the hub.
+func isPushForbidden(access store.Access, client, hub *observation) bool {
+	if access.ReadAll || client.leaves == nil || client.digest == hub.digest {
+		return false
+	}
+	if hub.leaves != nil && !model.Intersects(hub.history, access.Read) {
+		return true
+	}
+	return !access.WriteAll && slices.ContainsFunc(client.history, func(channel string) bool {
+		return !slices.Contains(hub.history, channel) && !slices.Contains(access.Write, channel)
+	})
+}
+
+func (f *fleet) checkUnchanged(previous, current fleetState) error {
+	for _, r := range f.replicas {
+		for _, d := range f.documents {
+			if before, after := previous[r][d.index].sequence, current[r][d.index].sequence; before != after {
+				return fmt.Errorf("%s: still changing on %s, from sequence %d to %d", d.ID, r.name, before, after)
+			}
+		}
+	}
+	return nil
+}
+
+// checkFinalState runs the checks that need a fleet at rest.
+func (f *fleet) checkFinalState(state fleetState) {
+	for _, p := range f.listProcesses() {
+		handle, err := p.getHandle()
+		if !p.checkError("open database", err) {
+			continue
+		}
+		var expected store.Info
+		for _, d := range f.documents {
+			o := state[p.replica][d.index]
+			p.checkAttachments(handle, d, o, o.leaves)
+			f.withLock(func() { err = p.history.feed.checkDocument(d.ID, o) })
+			if err != nil {
+				p.reportFailure("%s: %v", d.ID, err)
+			}
+			addToCounts(&expected, o)
+		}
+		if info := handle.Database().Info(); info.DocumentCount != expected.DocumentCount || info.DeletedCount != expected.DeletedCount || info.ConflictCount != expected.ConflictCount {
+			p.reportFailure("wrong counts: %+v, expected %+v", info, expected)
+		}
+	}
+	f.withLock(func() {
+		for _, d := range f.documents {
+			var held model.Frontier
+			for _, r := range f.replicas {
+				held = held.Union(state[r][d.index].leaves)
+			}
+			if lost := held.ListUncovered(d.dropped); len(lost) > 0 && f.lostServerDiskCount < f.getRequiredCopyCount() {
+				f.reportFailure("fleet", "%s: lost edit: %v was dropped, and no node holds it after the loss of %d server disks", d.ID, lost, f.lostServerDiskCount)
+			}
+		}
+	})
+}
+
+func addToCounts(info *store.Info, o *observation) {
+	liveCount := len(o.listLiveLeaves())
+	if liveCount > 1 {
+		info.ConflictCount++
+	}
+	if liveCount > 0 {
+		info.DocumentCount++
+	} else if o.leaves != nil {
+		info.DeletedCount++
+	}
+}
+
+// checkDiskOffline runs `coppice check` on the disk of a replica that has shut down.
+func (f *fleet) checkDiskOffline(r *replica) {
+	report, err := store.Check(r.buildStoreOptions(r.image, rand.New(rand.NewPCG(0, 0))))
+	if err != nil || len(report.Problems) > 0 {
+		f.reportFailure(r.name, "offline check: problems %q, error %v", report.Problems, err)
+	}
+}
+
+func (f *fleet) logFleetState(state fleetState) {
+	for _, p := range f.listProcesses() {
+		status, err := p.node.SyncStatus(databaseName)
+		p.logEvent("final status: %+v, error %v", status, err)
+		for index, o := range state[p.replica] {
+			if o != nil && o.leaves != nil {
+				p.logEvent("final %s: %v at sequence %d, history %v, digest %x", f.documents[index].ID, o.leaves, o.sequence, o.history, o.digest)
+			}
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package simulation
+
+import (
+	"slices"
+
+	productdocument "github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/simulation/model"
+)
+
+// document is the edit graph of one document, with what the checks know about its travels.
+type document struct {
+	*model.Document
+	index   int
+	authors map[*model.Revision][]*replica
+	// creations holds the writes without a parent whose revision is not known yet: the node chooses
+	// between a new root and a child of its winning tombstone.
+	creations []creation
+	// dropped holds the revisions that some node has dropped.
+	dropped model.Frontier
+}
+
+type creation struct {
+	content model.Content
+	author  *replica
+}
+
+func parseRevisionID(revision *model.Revision) revtree.RevisionID {
+	if revision == nil {
+		return revtree.RevisionID{}
+	}
+	id, err := revtree.ParseRevisionID(revision.ID)
+	if err != nil {
+		panic(err)
+	}
+	return id
+}
+
+func computeRevisionID(parent *model.Revision, content model.Content) string {
+	var attachments []revtree.Attachment
+	for _, attachment := range content.Attachments {
+		attachments = append(attachments, revtree.Attachment{Name: attachment.Name, ContentType: attachmentContentType, SHA256: attachment.SHA256})
+	}
+	return productdocument.ComputeRevisionID(parseRevisionID(parent), content.Deleted, []byte(content.Body), attachments).String()
+}
+
+// addEdit records that author is about to extend parent.
+func (d *document) addEdit(author *replica, parent *model.Revision, content model.Content) *model.Revision {
+	revision := d.AddAttempt(computeRevisionID(parent, content), parent, content)
+	d.authors[revision] = append(d.authors[revision], author)
+	return revision
+}
+
+// identifyRevision returns the revision named revisionID, or nil if no write explains it.
+func (d *document) identifyRevision(revisionID string) *model.Revision {
+	if revision := d.GetRevision(revisionID); revision != nil {
+		return revision
+	}
+	tombstones := slices.DeleteFunc(slices.Clone(d.Revisions), func(r *model.Revision) bool { return !r.Deleted })
+	for index, c := range d.creations {
+		for _, parent := range append(tombstones, nil) {
+			if computeRevisionID(parent, c.content) == revisionID {
+				d.creations = slices.Delete(d.creations, index, index+1)
+				return d.addEdit(c.author, parent, c.content)
+			}
+		}
+	}
+	return nil
+}
+
+// CanLeave extends model.Document.CanLeave to the creations.
+func (d *document) CanLeave(subscription []string) bool {
+	return d.Document.CanLeave(subscription) || d.hasCreationOutside(subscription)
+}
+
+func (d *document) hasCreationOutside(subscription []string) bool {
+	return subscription != nil && slices.ContainsFunc(d.creations, func(c creation) bool { return !model.Intersects(c.content.Channels, subscription) })
+}
+
+// canDrop reports whether one of the replica's subscriptions permits it to drop a state that holds revision.
+func (r *replica) canDrop(d *document, revision *model.Revision) bool {
+	return slices.ContainsFunc(r.subscriptions, func(subscription []string) bool {
+		return d.CanLeave(subscription) && (d.hasCreationOutside(subscription) || d.HasDescendantOutside(revision, subscription))
+	})
+}

@@ -1,0 +1,192 @@
+package simulation
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/simulation/model"
+)
+
+// snapshot is an earlier state of a disk: an image, or else an online backup.
+type snapshot struct {
+	image  *vfs.MemFS
+	backup []byte
+	// shown is what the disk had shown before the snapshot began.
+	shown []model.Frontier
+}
+
+// crashSoon crashes now, or at one of the next disk operations while a client writes.
+func (p *process) crashSoon(kind stopKind, random *rand.Rand) {
+	if drawPercent(random, 30) {
+		p.stop(kind, "now")
+		return
+	}
+	p.armCrash(kind, 1+random.IntN(pickOne(random, 2, 4, 30)))
+	if drawPercent(random, 50) {
+		p.editDocument(random)
+	}
+}
+
+func (p *process) losePower(random *rand.Rand) { p.crashSoon(stopByPower, random) }
+
+func (p *process) killProcess(random *rand.Rand) { p.crashSoon(stopByKill, random) }
+
+func (p *process) restartCleanly(*rand.Rand) { p.stop(stopCleanly, "restart") }
+
+func (p *process) drawStallDuration(random *rand.Rand) time.Duration {
+	return min(drawDuration(random, p.fleet.configuration.MeanFaultDuration), time.Minute)
+}
+
+// pauseProcess is SIGSTOP as other nodes see it: no byte moves and no fsync ends. Local timers still fire.
+func (p *process) pauseProcess(random *rand.Rand) {
+	duration := p.drawStallDuration(random)
+	p.logEvent("pause for %v", duration)
+	p.disk.StallSyncs(duration)
+	defer p.fleet.blockRoutes([]*replica{p.replica}, p.fleet.replicas, false)()
+	p.sleep(duration)
+}
+
+// stallFsync opens the window in which a write is applied but not durable, and often ends it with a power loss.
+func (p *process) stallFsync(random *rand.Rand) {
+	duration := p.drawStallDuration(random)
+	p.logEvent("fsync stalls for %v", duration)
+	p.disk.StallSyncs(duration)
+	for _, client := range []func(*rand.Rand){p.editDocument, p.readFeed, p.syncOnce} {
+		if clientRandom := forkRandom(random); drawPercent(random, 60) {
+			p.startClient(func() { client(clientRandom) })
+		}
+	}
+	if p.fleet.isActionEnabled(powerLossAction) && drawPercent(random, 50) && p.sleep(duration*9/10) {
+		p.stop(stopByPower, "during a stalled fsync")
+	}
+}
+
+// sleep returns false, early, if the process stops or the faults are removed.
+func (p *process) sleep(duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-p.stopping:
+	case <-p.fleet.healed:
+	}
+	return false
+}
+
+func (p *process) failFsync(random *rand.Rand) {
+	count := pickOne(random, 1, 1, 2, 5)
+	p.logEvent("next %d fsyncs fail", count)
+	p.hasDiskFault.Store(true)
+	p.disk.FailSyncs(count)
+}
+
+func (p *process) fillDisk(random *rand.Rand) {
+	p.hasDiskFault.Store(true)
+	if drawPercent(random, 30) {
+		p.logEvent("disk reports no free space")
+		p.disk.SetReportedFull()
+	} else {
+		p.logEvent("disk is full")
+		p.disk.SetFull(true)
+	}
+	p.sleep(p.drawStallDuration(random))
+	p.logEvent("disk has space again")
+	p.disk.SetFull(false)
+}
+
+// getShown returns a copy of what the process's disk has shown so far.
+func (p *process) getShown() (shown []model.Frontier) {
+	p.fleet.withLock(func() { shown = slices.Clone(p.history.shown) })
+	return shown
+}
+
+// captureSnapshot copies the running disk, as a volume snapshot does.
+func (p *process) captureSnapshot() (s snapshot, isValid bool) {
+	s.shown = p.getShown()
+	s.image = p.disk.CaptureAfterPowerLoss(p.unsyncedPercent)
+	return s, !p.isCrashed.Load()
+}
+
+func (p *process) addSnapshot(s snapshot) {
+	p.withLiveLock(func() {
+		p.logEvent("snapshot %d (backup: %v)", len(p.snapshots), s.image == nil)
+		p.snapshots = append(p.snapshots, s)
+	})
+}
+
+func (p *process) takeSnapshot(*rand.Rand) {
+	if s, isValid := p.captureSnapshot(); isValid {
+		p.addSnapshot(s)
+	}
+}
+
+func (p *process) takeBackup(*rand.Rand) {
+	shown := p.getShown()
+	var backup bytes.Buffer
+	if p.checkError("Backup", p.node.Store().Backup(p.lifetime, &backup)) {
+		p.addSnapshot(snapshot{backup: backup.Bytes(), shown: shown})
+	}
+}
+
+// replaceDisk destroys the disk, and with it the obligation to keep what only it had shown.
+func (p *process) replaceDisk(cause string, replacement snapshot, random *rand.Rand) {
+	p.stopThen(stopByPower, cause, func() {
+		image := vfs.NewCrashableMem()
+		if replacement.image != nil {
+			image = replacement.image.CrashClone(vfs.CrashCloneCfg{})
+		} else if replacement.backup != nil {
+			if err := store.Restore(bytes.NewReader(replacement.backup), p.buildStoreOptions(image, random)); err != nil {
+				p.fleet.reportFailure(p.name, "unexpected error: Restore: %v", err)
+			}
+		}
+		p.fleet.withLock(func() {
+			p.image, p.replica.history, p.hasLostDisk = image, newDiskHistory(replacement.shown), true
+			if p.role != node.RoleTablet {
+				p.fleet.lostServerDiskCount++
+			}
+		})
+	})
+}
+
+func (p *process) useEmptyDisk(random *rand.Rand) {
+	p.replaceDisk("restart with an empty disk", snapshot{shown: make([]model.Frontier, len(p.fleet.documents))}, random)
+}
+
+func (p *process) useOldDisk(random *rand.Rand) {
+	var snapshots []snapshot
+	p.fleet.withLock(func() { snapshots = p.snapshots })
+	if len(snapshots) > 0 {
+		index := random.IntN(len(snapshots))
+		p.logEvent("selects snapshot %d", index)
+		p.replaceDisk("restart with an old disk", snapshots[index], random)
+	}
+}
+
+// useClonedDisk restarts with a copy of another node's disk, while that node keeps running.
+func (p *process) useClonedDisk(random *rand.Rand) {
+	source := pickOne(random, p.fleet.listReplicas(p.role)...).getProcess()
+	if source == nil || source == p {
+		return
+	}
+	if s, isValid := source.captureSnapshot(); isValid {
+		p.fleet.withLock(func() {
+			p.subscriptions = slices.Concat(p.subscriptions, source.subscriptions)
+			p.fleet.hasAdHocSessions = true
+		})
+		p.replaceDisk("restart with a clone of "+source.name, s, random)
+	}
+}
+
+// removeFaults lets every fault end, and waits for the clients that are still writing.
+func (f *fleet) removeFaults() {
+	f.logEvent("fleet", "remove faults")
+	close(f.healed)
+	f.tasks.Wait()
+}

@@ -1,0 +1,173 @@
+// Package model is the simulation's reference: the unpruned graph of every edit that a client attempted,
+// and the rules that a node's state must satisfy against it. It imports no product code, and knows nothing
+// of dots, summaries or pruning. It is not safe for concurrent use.
+package model
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Attachment identifies an attachment by name and content.
+type Attachment struct {
+	Name   string
+	SHA256 [32]byte
+}
+
+// Content is what an edit stores.
+type Content struct {
+	Deleted     bool
+	Body        string
+	Channels    []string
+	Attachments []Attachment // sorted by Name
+}
+
+// Revision is a vertex of the edit graph.
+type Revision struct {
+	Content
+	ID         string
+	Generation int
+	Parent     *Revision // nil for a root
+
+	// AttemptCount is the number of writes of this revision that were not refused.
+	AttemptCount int
+	// IsImported is set once the revision has been written as a stock CouchDB peer would (new_edits=false).
+	IsImported bool
+	// IsShown is set once a node has acknowledged or returned the revision.
+	IsShown bool
+}
+
+// String abbreviates the revision id and marks a tombstone with †.
+func (r *Revision) String() string {
+	if r == nil {
+		return "none"
+	}
+	text := r.ID[:min(len(r.ID), strings.IndexByte(r.ID, '-')+7)]
+	if r.Deleted {
+		text += "†"
+	}
+	return text
+}
+
+// DescendsFrom reports whether ancestor is r or one of its ancestors.
+func (r *Revision) DescendsFrom(ancestor *Revision) bool {
+	for r != nil && r.Generation > ancestor.Generation {
+		r = r.Parent
+	}
+	return r == ancestor
+}
+
+// HasSeveralOrigins reports whether r may have entered the fleet more than once.
+func (r *Revision) HasSeveralOrigins() bool {
+	return r.AttemptCount > 1
+}
+
+// MustSupersede reports whether a node that holds r must not show ancestor as a leaf, whatever was pruned.
+// The two exceptions are the limits in docs/guarantees.md: ancestor entered the fleet more than once,
+// or the chain from it to r passed through a stock peer.
+func (r *Revision) MustSupersede(ancestor *Revision) bool {
+	if r == ancestor || ancestor.HasSeveralOrigins() {
+		return false
+	}
+	for ; r != nil && r.Generation > ancestor.Generation; r = r.Parent {
+		if r.IsImported {
+			return false
+		}
+	}
+	return r == ancestor
+}
+
+// IsInChannels reports whether r names one of channels.
+func (r *Revision) IsInChannels(channels []string) bool { return Intersects(r.Channels, channels) }
+
+// Intersects reports whether first and second share an element.
+func Intersects(first, second []string) bool {
+	return slices.ContainsFunc(first, func(element string) bool { return slices.Contains(second, element) })
+}
+
+// Document is the edit graph of one document.
+type Document struct {
+	ID        string
+	Revisions []*Revision // in order of first attempt
+	byID      map[string]*Revision
+}
+
+// NewDocument returns an empty graph.
+func NewDocument(id string) *Document { return &Document{ID: id, byID: map[string]*Revision{}} }
+
+// GetRevision returns nil for an unknown revisionID.
+func (d *Document) GetRevision(revisionID string) *Revision { return d.byID[revisionID] }
+
+// AddAttempt records that a client is about to write revisionID.
+func (d *Document) AddAttempt(revisionID string, parent *Revision, content Content) *Revision {
+	revision := d.byID[revisionID]
+	if revision == nil {
+		revision = &Revision{Content: content, ID: revisionID, Generation: 1, Parent: parent}
+		if parent != nil {
+			revision.Generation = parent.Generation + 1
+		}
+		d.byID[revisionID] = revision
+		d.Revisions = append(d.Revisions, revision)
+	}
+	revision.AttemptCount++
+	return revision
+}
+
+// CanLeave reports whether any edit routes the document to none of the channels of subscription.
+func (d *Document) CanLeave(subscription []string) bool {
+	return subscription != nil && slices.ContainsFunc(d.Revisions, func(r *Revision) bool {
+		return r.AttemptCount > 0 && len(r.Channels) > 0 && !r.IsInChannels(subscription)
+	})
+}
+
+// HasDescendantOutside reports whether revision or a descendant is a tombstone or outside subscription.
+func (d *Document) HasDescendantOutside(revision *Revision, subscription []string) bool {
+	return slices.ContainsFunc(d.Revisions, func(r *Revision) bool {
+		return r.AttemptCount > 0 && (r.Deleted || !r.IsInChannels(subscription)) && r.DescendsFrom(revision)
+	})
+}
+
+// CheckVisibility returns an error if no state with leaf routes to channels, so that its body must not
+// reach a node that may read only those.
+func (d *Document) CheckVisibility(leaf *Revision, channels []string) error {
+	if slices.ContainsFunc(d.Revisions, func(r *Revision) bool {
+		return r.AttemptCount > 0 && r.IsInChannels(channels) && (leaf.Deleted || !leaf.MustSupersede(r))
+	}) {
+		return nil
+	}
+	return fmt.Errorf("leak: received %v of channels %v, but may read only %v", leaf, leaf.Channels, channels)
+}
+
+// Frontier is a set of revisions that stands for them and all their ancestors. It is immutable.
+type Frontier []*Revision
+
+// Covers reports whether f holds revision or a descendant of it.
+func (f Frontier) Covers(revision *Revision) bool {
+	return slices.Contains(f, revision) || slices.ContainsFunc(f, func(r *Revision) bool { return r.DescendsFrom(revision) })
+}
+
+// ListUncovered returns the elements of required that f does not cover.
+func (f Frontier) ListUncovered(required Frontier) Frontier {
+	return slices.DeleteFunc(slices.Clone(required), f.Covers)
+}
+
+// Union returns the smallest frontier that covers f and other.
+func (f Frontier) Union(other Frontier) Frontier {
+	for _, revision := range other {
+		if !f.Covers(revision) {
+			f = append(slices.DeleteFunc(slices.Clone(f), revision.DescendsFrom), revision)
+		}
+	}
+	return f
+}
+
+// FindSuperseding returns an element of f that must supersede revision, or nil.
+func (f Frontier) FindSuperseding(revision *Revision) *Revision {
+	for _, r := range f {
+		if r.MustSupersede(revision) {
+			return r
+		}
+	}
+	return nil
+}

@@ -1,0 +1,176 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/simulation/model"
+)
+
+// observation is one node's state of one document. Its zero value is a missing document.
+type observation struct {
+	leaves            model.Frontier // winner first
+	sequence          uint64
+	digest            revtree.Digest
+	history, audience []string
+}
+
+func (o *observation) listLiveLeaves() model.Frontier {
+	return slices.DeleteFunc(slices.Clone(o.leaves), func(r *model.Revision) bool { return r.Deleted })
+}
+
+func readState(handle *store.Handle, id string) (o observation, leaves []model.Leaf, err error) {
+	err = handle.View(id, func(stored *store.Document) error {
+		state := stored.State
+		o = observation{sequence: stored.Sequence, digest: state.Digest(), history: cloneStrings(state.ChannelHistory()), audience: cloneStrings(state.Audience())}
+		leaves = nil
+		for _, leaf := range state.Leaves() {
+			loaded, err := stored.LoadLeaf(leaf)
+			if err != nil {
+				return err
+			}
+			converted := model.Leaf{Content: model.Content{Deleted: loaded.Deleted, Body: string(loaded.Body), Channels: cloneStrings(loaded.Channels)}}
+			for _, attachment := range loaded.Attachments {
+				converted.Attachments = append(converted.Attachments, model.Attachment{Name: string([]byte(attachment.Name)), SHA256: attachment.SHA256})
+			}
+			for _, revisionID := range state.Path(leaf.ID) {
+				converted.Path = append(converted.Path, revisionID.String())
+			}
+			leaves = append(leaves, converted)
+		}
+		if winner := state.Winner(); winner == nil || winner.ID.String() != leaves[0].Path[0] {
+			return fmt.Errorf("winner %v is not the first of %d leaves", winner, len(leaves))
+		}
+		return nil
+	})
+	if errors.Is(err, store.ErrNotFound) {
+		err = nil
+	}
+	return o, leaves, err
+}
+
+// cloneStrings copies strings that may alias the store's buffers.
+func cloneStrings(texts []string) []string {
+	var clones []string
+	for _, text := range texts {
+		clones = append(clones, string([]byte(text)))
+	}
+	return clones
+}
+
+// observeDocument reads d and runs every safety check on the answer. It returns nil if there is no answer.
+// It bypasses the readiness check: a recovering node must not lose or invent anything either.
+func (p *process) observeDocument(d *document) *observation {
+	f := p.fleet
+	var required model.Frontier
+	f.withLock(func() { required = p.history.shown[d.index] })
+	handle, err := p.getHandle()
+	if !p.checkError("open database", err) {
+		return nil
+	}
+	o, leaves, err := readState(handle, d.ID)
+	if !p.checkError("read "+d.ID, err) {
+		return nil
+	}
+	var missing, added model.Frontier
+	if !p.withLiveLock(func() {
+		f.counters["checked read"]++
+		for _, leaf := range leaves {
+			d.identifyRevision(leaf.Path[0])
+		}
+		if o.leaves, err = d.CheckLeaves(leaves); err != nil {
+			return
+		}
+		shown := &p.history.shown[d.index]
+		missing, added = o.leaves.ListUncovered(required), shown.ListUncovered(o.leaves)
+		if len(missing)+len(added) > 0 {
+			p.logEvent("%s has leaves %v at sequence %d", d.ID, o.leaves, o.sequence)
+		}
+		remaining := slices.DeleteFunc(slices.Clone(*shown), func(r *model.Revision) bool { return slices.Contains(missing, r) })
+		*shown, p.everHeld[d.index] = remaining.Union(o.leaves), p.everHeld[d.index].Union(o.leaves)
+		err = errors.Join(p.checkMissingLeaves(d, missing, o.leaves), p.checkVisibility(d, added))
+	}) {
+		return nil
+	}
+	if err != nil {
+		p.reportFailure("%s: %v", d.ID, err)
+		return nil
+	}
+	if len(missing) > 0 {
+		p.checkDrop(d, missing)
+	}
+	p.checkAttachments(handle, d, &o, added)
+	return &o
+}
+
+// checkMissingLeaves requires a reason for each revision that the disk had shown and no longer covers.
+func (p *process) checkMissingLeaves(d *document, missing, leaves model.Frontier) error {
+	for _, revision := range missing {
+		if !p.canDrop(d, revision) {
+			return fmt.Errorf("lost edit: %v was durable here, but the leaves are now %v", revision, leaves)
+		}
+	}
+	return nil
+}
+
+// checkVisibility requires that a tablet receives no body from outside its channels. A depot may: its
+// tablets push to it unfiltered.
+func (p *process) checkVisibility(d *document, added model.Frontier) error {
+	channels := p.listSubscribedChannels()
+	if p.role != node.RoleTablet || channels == nil || p.fleet.hasAdHocSessions {
+		return nil
+	}
+	for _, leaf := range added {
+		// A local edit may extend a leaf that arrived unobserved, so only foreign leaves count.
+		if !slices.Contains(d.authors[leaf], p.replica) && len(d.creations) == 0 {
+			if err := d.CheckVisibility(leaf, channels); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// getRequiredCopyCount returns the number of other nodes that must hold a document before one drops it.
+func (f *fleet) getRequiredCopyCount() int { return min(2, f.configuration.HubCount) }
+
+// checkDrop requires that enough servers hold what the process has dropped. A server that cannot be read,
+// or whose disk was replaced, counts as holding it.
+func (p *process) checkDrop(d *document, dropped model.Frontier) {
+	f := p.fleet
+	var holders []string
+	for _, server := range f.replicas {
+		if server == p.replica || server.role == node.RoleTablet {
+			continue
+		}
+		isObserved := false
+		if serverProcess := server.getProcess(); serverProcess != nil && serverProcess.beginTask() {
+			isObserved = serverProcess.observeDocument(d) != nil
+			serverProcess.tasks.Done()
+		}
+		f.withLock(func() {
+			if !isObserved || server.hasLostDisk || len(server.everHeld[d.index].ListUncovered(dropped)) == 0 {
+				holders = append(holders, server.name)
+			}
+		})
+	}
+	f.withLock(func() {
+		f.counters["drop"]++
+		d.dropped = d.dropped.Union(dropped)
+	})
+	if len(holders) < f.getRequiredCopyCount() {
+		f.reportFailure(p.name, "%s: unsafe drop: %v is held only by %v, expected %d servers", d.ID, dropped, holders, f.getRequiredCopyCount())
+	}
+}
+
+func (p *process) readDocuments(*rand.Rand) {
+	for _, d := range p.fleet.documents {
+		p.observeDocument(d)
+	}
+}
+

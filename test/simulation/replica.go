@@ -1,0 +1,173 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/simulation/model"
+)
+
+// urlPrefix makes a replica's name a server URL. Only the simulated network ever resolves it.
+const urlPrefix = "http://"
+
+// replica is one machine. It outlives its processes and its disks.
+type replica struct {
+	fleet *fleet
+	name  string
+	role  node.Role
+	// isRestricted tells that the replica's credential has channel grants, for writes too if isWriteRestricted.
+	isRestricted, isWriteRestricted bool
+	// losesGrants tells that a channel's grant ends with the subscription to it.
+	losesGrants bool
+
+	link node.Link
+	// subscriptions holds every subscription that the replica, or the source of a cloned disk, has had.
+	subscriptions [][]string
+	process       *process // nil while the replica is down or starting
+	// image is the disk from which the next process starts.
+	image   *vfs.MemFS
+	history *diskHistory
+	// everHeld holds, per document, what any of the replica's disks has shown.
+	everHeld    []model.Frontier
+	hasLostDisk bool
+	snapshots   []snapshot
+}
+
+// diskHistory is what one disk has shown to clients, and so must keep. Replacing the disk replaces it.
+type diskHistory struct {
+	// shown holds one frontier per document.
+	shown []model.Frontier
+	// extended holds the parents of acknowledged local edits.
+	extended map[*model.Revision]bool
+	feed     feedConsumer
+}
+
+func newDiskHistory(shown []model.Frontier) *diskHistory {
+	return &diskHistory{
+		shown:    slices.Clone(shown),
+		extended: map[*model.Revision]bool{},
+		feed:     feedConsumer{entries: map[string]store.Entry{}},
+	}
+}
+
+func newReplica(f *fleet, role node.Role, name string, random *rand.Rand) *replica {
+	empty := make([]model.Frontier, len(f.documents))
+	return &replica{
+		fleet: f, name: name, role: role, image: vfs.NewCrashableMem(),
+		history: newDiskHistory(empty), everHeld: empty,
+		isWriteRestricted: drawPercent(random, 60), losesGrants: drawPercent(random, 30),
+	}
+}
+
+func listURLs(replicas []*replica) []string {
+	var urls []string
+	for _, r := range replicas {
+		urls = append(urls, urlPrefix+r.name)
+	}
+	return urls
+}
+
+func (r *replica) drawInitialLink(random *rand.Rand) {
+	c := &r.fleet.configuration
+	r.link = node.Link{Database: databaseName}
+	if r.role != node.RoleHub {
+		r.drawUpstreams(random)
+		r.link.Manual = r.role == node.RoleTablet && drawPercent(random, 35)
+		if c.HasSubscriptions && drawPercent(random, 85) {
+			r.isRestricted = c.HasRestrictedAccess && drawPercent(random, 70)
+			r.drawSubscription(random)
+		}
+		return
+	}
+	hubs := r.fleet.listReplicas(node.RoleHub)
+	index := slices.Index(hubs, r)
+	otherHubs := listURLs(slices.Concat(hubs[index+1:], hubs[:index]))
+	nextHub := otherHubs[:min(1, len(otherHubs))]
+	switch c.HubTopology {
+	case peerMesh:
+		r.link.Peers = otherHubs
+	case peerRing:
+		r.link.Peers = nextHub
+	case upstreamRing:
+		r.link.Upstreams = nextHub
+	}
+}
+
+// drawUpstreams always includes a hub, because a depot may lack the replica's channels.
+func (r *replica) drawUpstreams(random *rand.Rand) {
+	hubs := shuffle(random, r.fleet.listReplicas(node.RoleHub))
+	upstreams := hubs[:1+random.IntN(len(hubs))]
+	if depots := shuffle(random, r.fleet.listReplicas(node.RoleDepot)); r.role == node.RoleTablet && len(depots) > 0 && drawPercent(random, 75) {
+		upstreams = slices.Concat(depots[:1+random.IntN(len(depots))], upstreams)
+	}
+	r.link.Upstreams = listURLs(upstreams)
+}
+
+func (r *replica) drawSubscription(random *rand.Rand) {
+	r.link.Channels = drawChannels(random, allChannels)
+	if r.role == node.RoleDepot {
+		r.link.Channels = unionChannels(r.link.Channels, drawChannels(random, allChannels))
+	}
+	if !r.isRestricted && drawPercent(random, 10) {
+		r.link.Channels = nil
+	}
+	r.subscriptions = append(r.subscriptions, r.link.Channels)
+}
+
+// listSubscribedChannels returns every channel that the replica has subscribed to, or nil for all.
+func (r *replica) listSubscribedChannels() []string {
+	if slices.ContainsFunc(r.subscriptions, func(channels []string) bool { return channels == nil }) {
+		return nil
+	}
+	return unionChannels(slices.Concat(r.subscriptions...), nil)
+}
+
+// getAccess returns what the replica's credential grants on a server.
+func (r *replica) getAccess() store.Access {
+	if !r.isRestricted {
+		return store.FullAccess
+	}
+	channels := r.listSubscribedChannels()
+	if r.losesGrants || channels == nil {
+		channels = r.link.Channels
+	}
+	return store.Access{Name: r.name, Read: channels, Write: channels, WriteAll: !r.isWriteRestricted}
+}
+
+// mayHaveDropped reports whether any of the replica's subscriptions has excluded a revision of d.
+func (r *replica) mayHaveDropped(d *document) bool {
+	return slices.ContainsFunc(r.subscriptions, d.CanLeave)
+}
+
+// getProcess returns nil while the replica is down.
+func (r *replica) getProcess() *process {
+	r.fleet.mutex.Lock()
+	defer r.fleet.mutex.Unlock()
+	return r.process
+}
+
+// runProcesses restarts the replica whenever it stops, until the run ends.
+func (r *replica) runProcesses(random *rand.Rand) {
+	for {
+		p := startProcess(r, forkRandom(random))
+		select {
+		case <-p.stopping:
+		case <-r.fleet.finished:
+			p.stop(stopCleanly, "end of run")
+		}
+		p.shutDown()
+		if !isClosed(r.fleet.finished) && (p.isStartFailed || drawPercent(random, 70)) {
+			r.fleet.waitForFaultEnd(random)
+		}
+		if isClosed(r.fleet.finished) || r.fleet.hasFailed() {
+			return
+		}
+		if p.beforeRestart != nil {
+			p.beforeRestart()
+		}
+	}
+}

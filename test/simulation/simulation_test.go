@@ -1,0 +1,48 @@
+package simulation
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/portmere/coppice/test/simulation/outcome"
+)
+
+var (
+	firstSeed   = flag.Uint64("first", 1, "first seed")
+	seedCount   = flag.Uint64("count-seeds", 30, "number of seeds")
+	printsTrace = flag.Bool("print-trace", false, "print each event as it happens")
+	isWorker    = flag.Bool("worker", false, "report each result as JSON, for cmd/simulate")
+)
+
+// TestSeeds runs a fixed set of seeds. Under plain `go test` the runtime is unmodified, so the race detector
+// works and goroutines run in parallel, but a seed does not fix the interleaving. See cmd/simulate.
+func TestSeeds(t *testing.T) {
+	var traceOutput io.Writer
+	if *printsTrace {
+		traceOutput = os.Stdout
+	}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		RunSeed(t, seed, traceOutput, func(result outcome.Result) {
+			if *isWorker {
+				if result.Failure == "" {
+					result.Trace = nil
+				}
+				line, err := json.Marshal(result)
+				if err != nil {
+					panic(err)
+				}
+				fmt.Printf("%s%s\n", outcome.LinePrefix, line)
+			} else if result.Failure != "" {
+				fmt.Printf("%s\nseed %d failed: %s\n", strings.Join(result.Trace, "\n"), seed, result.Failure)
+			}
+			if result.Failure != "" {
+				os.Exit(1) // A fleet that has failed may never shut down.
+			}
+		})
+	}
+}

@@ -1,0 +1,88 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// trace records the events of one run with their simulated time.
+type trace struct {
+	mutex     sync.Mutex
+	startTime time.Time
+	output    io.Writer // optional
+	lines     []string
+	failure   string
+}
+
+func (t *trace) logEvent(source, format string, arguments ...any) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.appendLine(source, fmt.Sprintf(format, arguments...))
+}
+
+func (t *trace) appendLine(source, text string) {
+	if t.failure != "" {
+		return
+	}
+	line := fmt.Sprintf("%11.6f %-8s %s", time.Since(t.startTime).Seconds(), source, text)
+	if t.lines = append(t.lines, line); t.output != nil {
+		_, _ = fmt.Fprintln(t.output, line)
+	}
+}
+
+// reportFailure keeps the first failure only: later ones are usually its consequences.
+func (t *trace) reportFailure(source, format string, arguments ...any) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.failure == "" {
+		text := fmt.Sprintf(format, arguments...)
+		t.appendLine(source, "FAILURE: "+text)
+		t.failure = source + ": " + text
+	}
+}
+
+func (t *trace) hasFailed() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.failure != ""
+}
+
+func (t *trace) shiftStartTime(offset time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.startTime = t.startTime.Add(offset)
+}
+
+// logHandler copies a live process's warnings and errors to the trace.
+type logHandler struct {
+	process    *process
+	attributes []slog.Attr
+}
+
+func (h logHandler) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelWarn }
+
+func (h logHandler) Handle(_ context.Context, record slog.Record) error {
+	if h.process.isCrashed.Load() {
+		return nil
+	}
+	record.AddAttrs(h.attributes...)
+	var text strings.Builder
+	record.Attrs(func(attribute slog.Attr) bool {
+		text.WriteString(" " + attribute.String())
+		return true
+	})
+	h.process.logEvent("log: %s%.300s", record.Message, strings.ReplaceAll(text.String(), "\n", " "))
+	return nil
+}
+
+func (h logHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
+	return logHandler{h.process, slices.Concat(h.attributes, attributes)}
+}
+
+func (h logHandler) WithGroup(string) slog.Handler { return h }
