@@ -87,7 +87,7 @@ func readParts(t *testing.T, contentType, body string) (types, contents []string
 		t.Errorf("multipart body ends with %q, expected the closing delimiter", body[len(body)-10:])
 	}
 	reader := multipart.NewReader(strings.NewReader(body), parameters["boundary"])
-	for part, err := reader.NextPart(); err != io.EOF; part, err = reader.NextPart() { //nolint:errorlint // a wrapped io.EOF is a truncation
+	for part, err := reader.NextPart(); err != io.EOF; part, err = reader.NextPart() {
 		requireNoError(t, err)
 		content, err := io.ReadAll(part)
 		requireNoError(t, err)

@@ -144,7 +144,7 @@ func (r *response) copyBlob(reader io.Reader, asBase64 bool) error {
 		if _, err := r.Write(data); err != nil {
 			return err
 		}
-		if readError == io.EOF || readError == io.ErrUnexpectedEOF { //nolint:errorlint // ReadFull returns both unwrapped
+		if readError == io.EOF || readError == io.ErrUnexpectedEOF {
 			return nil
 		} else if readError != nil {
 			return readError

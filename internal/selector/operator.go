@@ -99,7 +99,9 @@ func compileStringTest(operator string, argument value) (predicate, error) {
 	case "$type":
 		return func(field value) bool { return kindNames[field.kind] == argument.text }, nil
 	case "$beginsWith":
-		return func(field value) bool { return field.kind == kindString && strings.HasPrefix(field.text, argument.text) }, nil
+		return func(field value) bool {
+			return field.kind == kindString && strings.HasPrefix(field.text, argument.text)
+		}, nil
 	}
 	pattern, err := regexp.Compile(argument.text)
 	if err != nil {
