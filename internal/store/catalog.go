@@ -17,7 +17,8 @@ const maxDatabaseNameLength = 238
 // databaseNamePattern is CouchDB's rule, with an optional underscore for system databases.
 var databaseNamePattern = regexp.MustCompile(`^_?[a-z][a-z0-9_$()+/-]*$`)
 
-func validateDatabaseName(name string) error {
+// ValidateDatabaseName returns ErrIllegalDatabaseName unless CreateDatabase accepts name.
+func ValidateDatabaseName(name string) error {
 	if len(name) > maxDatabaseNameLength || !databaseNamePattern.MatchString(name) {
 		return fmt.Errorf("%w %.250q: expected a lowercase letter, then at most %d of a-z, 0-9 and _$()+-/",
 			ErrIllegalDatabaseName, name, maxDatabaseNameLength-1)
@@ -147,7 +148,7 @@ func (g *generation) findDatabase(name string) (*Database, error) {
 	if d := g.databases[name]; d != nil {
 		return d, nil
 	}
-	if err := validateDatabaseName(name); err != nil {
+	if err := ValidateDatabaseName(name); err != nil {
 		return nil, err
 	}
 	return nil, fmt.Errorf("%w: %q", ErrDatabaseNotFound, name)

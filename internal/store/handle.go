@@ -30,9 +30,11 @@ func (h *Handle) Database() *Database { return h.database }
 // Access returns the grants of h.
 func (h *Handle) Access() Access { return h.access }
 
+func (h *Handle) isTrusted() bool { return h.access.ReadAll && h.access.WriteAll }
+
 // getNamespace returns the scope of the local documents and staged bodies of h.
 func (h *Handle) getNamespace() string {
-	if h.access.WriteAll {
+	if h.isTrusted() {
 		return ""
 	}
 	return "@" + h.access.Name
@@ -43,20 +45,28 @@ func (h *Handle) canRead(document *header) bool {
 }
 
 // checkWrite requires the history of an existing document to meet both Read and Write.
+// WriteAll may write any document, because a depot forwards edits from any tablet.
 func (h *Handle) checkWrite(c *change) error {
-	if h.write != nil && len(h.write) == 0 {
+	switch {
+	case h.access.WriteAll:
+		return nil
+	case len(h.write) == 0:
 		return fmt.Errorf("%w: the credential has no write grant", ErrForbidden)
-	}
-	if c.previous.exists() && (!h.read.meetsHistory(c.previous.channels) || !h.write.meetsHistory(c.previous.channels)) {
+	case c.previous.exists() && (!h.read.meetsHistory(c.previous.channels) || !h.write.meetsHistory(c.previous.channels)):
 		return fmt.Errorf("%w: document %q is outside the granted channels", ErrForbidden, c.id)
+	default:
+		return nil
 	}
-	return nil
 }
 
-// checkAddedChannels requires every channel that a write adds to the history to be in Write,
-// and a new document to have a channel.
+// checkAddedChannels requires every channel that a write adds to the history to be in Write, and a new
+// document to have a channel. Not even WriteAll may make a document readable that never was.
 func (h *Handle) checkAddedChannels(c *change, channels []string) error {
-	if h.write == nil {
+	if c.previous.exists() && !h.read.meetsHistory(c.previous.channels) &&
+		slices.ContainsFunc(channels, func(channel string) bool { return h.read.contains([]byte(channel)) }) {
+		return fmt.Errorf("%w: document %q is outside the granted channels", ErrForbidden, c.id)
+	}
+	if h.access.WriteAll {
 		return nil
 	}
 	history := c.getHistory()

@@ -18,7 +18,7 @@ var errIncomplete = errors.New("bodies or blobs are missing")
 // Merge merges each document whole or not at all. The result is applied but not yet durable:
 // follow it with Database.PutMetadata or Database.WaitUntilDurable.
 //
-// Without WriteAll, transfers are untrusted, and their bodies and channels are validated.
+// Without full access, transfers are untrusted, and their bodies and channels are validated.
 func (h *Handle) Merge(batch MergeBatch) ([]MergeResult, error) {
 	results := make([]MergeResult, len(batch.Documents))
 	err := h.database.updateInBatches(len(results), new(durabilityPoint),
@@ -125,7 +125,7 @@ func (h *Handle) admitLeaf(t *transaction, id string, leaf *revtree.Leaf, result
 			result.MissingBodies = append(result.MissingBodies, leaf.ID)
 		}
 	}
-	if !h.access.WriteAll {
+	if !h.isTrusted() {
 		if err := validateLeaf(leaf); err != nil {
 			if stagedKey != nil {
 				t.batch.delete(stagedKey)

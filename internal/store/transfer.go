@@ -54,6 +54,9 @@ func (h *Handle) compareOffer(r *reader, offer Offer, pointer *header, holding *
 		*holding = Holding{Equal: true, Held: true}
 		return nil
 	}
+	if !h.read.meetsHistory(pointer.channels) {
+		return nil // a basis would reveal the revisions
+	}
 	basis, err := r.loadBasis(offer.ID, pointer)
 	switch {
 	case errors.Is(err, ErrCorruption):
