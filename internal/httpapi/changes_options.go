@@ -116,15 +116,15 @@ func (e *exchange) parseChangesFilter(options *changesOptions) (err error) {
 			return newBadRequestError("Selector must be specified in POST payload")
 		}
 		options.selector, err = selector.Parse(body.Selector)
-	case "_channel", "coppice/channel": // CouchDB's replicator accepts only filter names with a slash
+	case "_channel", "coppice/channel": // PouchDB and CouchDB's replicator need a filter name with a slash
 		options.channels, err = e.parseChannelFilter(body.Channels)
 	case "_view":
 		return newUnimplementedError("JavaScript views")
 	default:
 		if !strings.Contains(filter, "/") {
-			return newError(http.StatusBadRequest, "bad_request", "`filter` must be _doc_ids, _selector, _design or _channel.")
+			return newError(http.StatusBadRequest, "bad_request", "`filter` must be _doc_ids, _selector, _design, _channel or coppice/channel.")
 		}
-		return newUnimplementedError("JavaScript filters (use _selector, _doc_ids or _channel)")
+		return newUnimplementedError("JavaScript filters (use _selector, _doc_ids or coppice/channel)")
 	}
 	return err
 }
