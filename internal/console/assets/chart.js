@@ -51,12 +51,12 @@ export function createLatencyChart(intervals, now) {
       createShape("title", {}, summary)));
   }
   for (const series of /** @type {const} */ (["p99", "p50"])) {
-    // A zero-length segment with round caps draws an isolated point as a dot.
-    const commands = points.map((point, index) => {
-      const position = `${scaleTime(point.time).toFixed(1)} ${scaleSeconds(point[`${series}_seconds`]).toFixed(1)}`;
-      return index > 0 && point.time - points[index - 1].time <= intervalMilliseconds ? `L${position}` : `M${position}h0`;
-    });
-    chart.append(createShape("path", { class: `series ${series}`, d: commands.join("") }));
+    const positions = points.map((point) => `${scaleTime(point.time).toFixed(1)} ${scaleSeconds(point[`${series}_seconds`]).toFixed(1)}`);
+    const isJoined = (/** @type {number} */ index) => points[index]?.time - points[index - 1]?.time <= intervalMilliseconds;
+    const line = positions.map((position, index) => (isJoined(index) ? "L" : "M") + position);
+    // A zero-length segment with round caps is a dot. One marks the end of each line.
+    const dots = positions.filter((_, index) => !isJoined(index + 1)).map((position) => `M${position}h0`);
+    chart.append(createShape("path", { class: `series ${series}`, d: line.join("") }), createShape("path", { class: `dots ${series}`, d: dots.join("") }));
   }
   return chart;
 }

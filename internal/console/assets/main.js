@@ -27,12 +27,14 @@ const pages = new Map([
 // A response that arrives after a later navigation is discarded.
 let navigationCount = 0;
 let refreshTimer = 0;
+let shownSubject = "";
 
 /** @returns {Promise<void>} */
 async function showRoute() {
   const navigation = ++navigationCount;
   clearTimeout(refreshTimer);
   const route = readRoute();
+  const subject = `${route.page}/${route.parameters.id}`;
   /** @type {Overview | undefined} */
   let overview;
   /** @type {Node[]} */
@@ -55,6 +57,8 @@ async function showRoute() {
   }
   if (navigation !== navigationCount) return;
   showShell(overview, content);
+  if (subject !== shownSubject) scrollTo(0, 0);
+  shownSubject = subject;
   if (route.page === "overview") refreshTimer = window.setTimeout(refreshIfVisible, refreshMilliseconds);
 }
 
