@@ -64,7 +64,15 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 
 	name := handle.Database().Name()
 	s := &incomingSession{node: n, handle: handle, link: n.getLink(name), cancel: cancel, startTime: time.Now()}
+	n.mutex.Lock()
+	n.sessions[s] = struct{}{}
+	n.mutex.Unlock()
+	defer s.finish()
 	options := n.buildSessionOptions(handle)
+	var err error
+	if options.CompleteChannels, err = readCompleteChannels(handle.Database()); err != nil {
+		return errors.Join(err, conn.Close())
+	}
 	options.OnHello, options.OnAcknowledgement, options.OnProgress = s.handleHello, s.handleAcknowledgement, s.handleProgress
 	options.IsReplicated = func(documentID string, sequence uint64) bool {
 		// A node that holds everything and has no link is the single hub.
@@ -83,7 +91,6 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 	result, err := n.engine.RunServer(ctx, conn, options)
 	n.counters.activeSessions.Add(-1)
 	n.counters.addSession(result, err)
-	s.finish()
 	return err
 }
 
@@ -148,6 +155,7 @@ func (s *incomingSession) finish() {
 	}
 	s.node.mutex.Lock()
 	defer s.node.mutex.Unlock()
+	delete(s.node.sessions, s)
 	if s.node.incoming[s.key] == s {
 		delete(s.node.incoming, s.key)
 	}

@@ -38,6 +38,8 @@ type link struct {
 	syncMutex chan struct{}
 	// recoveryMutex serializes changes of the stored recovery marker.
 	recoveryMutex chan struct{}
+	// connections tells runRenewals that a server has answered.
+	connections chan struct{}
 
 	mutex    sync.Mutex
 	stored   storedStatus
@@ -68,10 +70,11 @@ func (n *Node) getLink(name string) *link {
 }
 
 func (n *Node) startLink(database *store.Database, settings Link) error {
-	if err := applySubscription(database, settings.Channels); err != nil {
+	if err := n.applySubscription(database, settings.Channels); err != nil {
 		return err
 	}
 	l := &link{node: n, database: database, settings: settings, syncMutex: make(chan struct{}, 1), recoveryMutex: make(chan struct{}, 1)}
+	l.connections = make(chan struct{}, 1)
 	if len(settings.Upstreams) > 0 {
 		l.groups = append(l.groups, &serverGroup{urls: settings.Upstreams})
 	}
@@ -93,6 +96,7 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 		for _, group := range l.groups {
 			l.sessions.Go(func() { l.runContinuously(group) })
 		}
+		l.sessions.Go(func() { l.runRenewals(l.connections) })
 	}
 	go l.supervise()
 	return nil
@@ -177,7 +181,7 @@ func (l *link) newClient(group *serverGroup, continuous bool, onProgress func(re
 		client.Servers = append(client.Servers, replicate.Server{
 			Name: replicate.RedactURL(serverURL),
 			Dial: func(ctx context.Context) (net.Conn, error) {
-				return n.dial(ctx, serverURL, l.settings.Database, l.settings.Token)
+				return n.dial(ctx, serverURL, l.settings.Database, l.getToken())
 			},
 		})
 	}
@@ -223,6 +227,10 @@ func (l *link) prepareSession(group *serverGroup, server replicate.Server, conti
 			return err
 		}
 		l.recordConnection(group, server.Name, peer)
+		select {
+		case l.connections <- struct{}{}:
+		default:
+		}
 		return nil
 	}
 	options.OnAcknowledgement = l.recordAcknowledgement
@@ -273,6 +281,9 @@ func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)
 		}
 		return errors.Join(failures...)
 	})
+	if result.Peer != "" {
+		l.renewTokenIfDue(ctx)
+	}
 	result.CaughtUp = result.CaughtUp && err == nil
 	return result, err
 }

@@ -154,21 +154,6 @@ func (n *Node) SetLink(settings Link) error {
 	return n.updateAuthLink()
 }
 
-// applySubscription is repeated at every start, so a crash between its steps is harmless.
-func applySubscription(database *store.Database, channels []string) error {
-	previous := database.Subscription()
-	if slices.Equal(previous, channels) {
-		return nil
-	}
-	isRemoved := func(channel string) bool { return !slices.Contains(channels, channel) }
-	if previous == nil || channels == nil || slices.ContainsFunc(previous, isRemoved) {
-		if err := replicate.DeleteSubscriptionCheckpoints(database); err != nil {
-			return err
-		}
-	}
-	return database.SetSubscription(channels)
-}
-
 // RemoveLink stops and forgets the link of a database. The documents and the subscription stay,
 // because the database still holds only those channels.
 func (n *Node) RemoveLink(name string) error {

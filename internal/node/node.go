@@ -88,7 +88,9 @@ type Node struct {
 	onlineAgain  chan struct{}
 	links        map[string]*link
 	replications map[string]*replication
-	incoming     map[incomingKey]*incomingSession
+	// sessions holds all incoming sessions, and incoming the latest one of each client's link.
+	sessions map[*incomingSession]struct{}
+	incoming map[incomingKey]*incomingSession
 	// notReady maps a database to the reason why it refuses clients; notReadyCount is its length.
 	notReady         map[string]string
 	notReadyCount    atomic.Int32
@@ -130,6 +132,7 @@ func Open(options Options) (*Node, error) {
 		links:              make(map[string]*link),
 		replications:       make(map[string]*replication),
 		incoming:           make(map[incomingKey]*incomingSession),
+		sessions:           make(map[*incomingSession]struct{}),
 		notReady:           make(map[string]string),
 		readinessChanged:   make(chan struct{}),
 		flush:              make(chan struct{}, 1),

@@ -182,6 +182,9 @@ func (l *link) recordProgress(group *serverGroup, progress replicate.Progress) {
 	}
 	l.mutex.Unlock()
 	if pulled {
+		if err := l.completeBackfill(); err != nil {
+			l.node.logger.Warn("cannot store the end of the backfill", "database", l.settings.Database, "error", err)
+		}
 		l.recordContact(group, contactCaughtUp)
 	}
 }

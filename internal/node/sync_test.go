@@ -370,3 +370,35 @@ func TestLocalReplicationFiltersAndCancels(t *testing.T) {
 		}
 	})
 }
+
+func TestDepotVouchesOnlyForBackfilledChannels(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		hub.editMany("crew", 5)
+		link := node.Link{Database: databaseName, Upstreams: buildURLs("hub"), Channels: []string{"crew", "other"}}
+		depot := f.add("depot", node.RoleDepot, link)
+		waitUntilQuiescent()
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew"}})
+		waitUntilQuiescent()
+
+		narrowed := link
+		narrowed.Channels = []string{"other"}
+		requireNoError(t, depot.SetLink(narrowed))
+		waitUntilQuiescent()
+		depot.requireDocumentCount(0)
+		tablet.requireDocumentCount(5)
+
+		hub.stop()
+		requireNoError(t, depot.SetLink(link))
+		waitUntilQuiescent()
+		tablet.requireDocumentCount(5)
+		if status := tablet.getStatus(); status.CaughtUp {
+			t.Fatalf("status %+v, expected a missing channel", status)
+		}
+		hub.start()
+		waitUntilQuiescent()
+		if status := tablet.getStatus(); !status.CaughtUp {
+			t.Fatalf("status %+v, expected it to be caught up", status)
+		}
+	})
+}

@@ -44,8 +44,12 @@ func buildHello(options *Options) *protocol.Hello {
 	}
 	info := database.Info()
 	hello.DocumentCount = info.DocumentCount + info.DeletedCount
-	if subscription := database.Subscription(); subscription != nil {
-		hello.HeldChannels = restrictChannels(normalizeChannels(subscription), access)
+	held := options.CompleteChannels
+	if held == nil {
+		held = database.Subscription()
+	}
+	if held != nil {
+		hello.HeldChannels = restrictChannels(normalizeChannels(held), access)
 	}
 	return hello
 }
@@ -80,7 +84,7 @@ func (s *session) acceptHello(message protocol.Message) error {
 	}
 	s.updateProgress(func(p *Progress) {
 		p.Pull.Settled, p.Push.Settled = !s.local.Receives, !s.local.Sends
-		if s.isClient && s.local.Receives {
+		if s.isClient && s.local.Receives && (s.options.Linked || s.local.RequestedChannels != nil) {
 			p.MissingChannels = findMissingChannels(s.local.RequestedChannels, peer)
 		}
 	})

@@ -16,6 +16,8 @@ type Options struct {
 	Name, Role string
 	// ReplicaID lets the peer detect that this database was rolled back; 0 disables that.
 	ReplicaID uint64
+	// CompleteChannels, if not nil, is the part of the subscription that has been backfilled.
+	CompleteChannels []string
 	// Uncompressed saves processor time on a connection inside one process.
 	Uncompressed bool
 

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -91,7 +92,9 @@ func (s *sender) sendTransfers(ctx context.Context, requests []store.TransferReq
 		frame, err = s.connection.encodeFrame(message)
 		return err
 	})
-	if err != nil {
+	// A session is cancelled before the subscription changes. What was read after that could be
+	// the removal of a channel that the Hello still vouched for.
+	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 		return 0, err
 	}
 	return count, s.connection.writeFrame(frame)

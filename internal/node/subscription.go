@@ -1,0 +1,77 @@
+package node
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// completeKey lists the channels that a database holds completely, while others of its
+// subscription are being backfilled. A client believes removals only from a server that holds
+// its channels completely, so this list shrinks before the subscription does, and grows after
+// the backfill. Either change ends the incoming sessions, which announced the previous list.
+const completeKey = "sync/complete"
+
+var errHoldingsChanged = errors.New("the channels that the server holds have changed")
+
+// readCompleteChannels returns nil if the whole subscription is complete.
+func readCompleteChannels(database *store.Database) (channels []string, err error) {
+	_, err = readJSON(database, completeKey, &channels)
+	return channels, err
+}
+
+// applySubscription is repeated at every start, so a crash between its steps is harmless.
+func (n *Node) applySubscription(database *store.Database, channels []string) error {
+	previous := database.Subscription()
+	if slices.Equal(previous, channels) {
+		return nil
+	}
+	complete, err := readCompleteChannels(database)
+	if err != nil {
+		return err
+	}
+	switch {
+	case complete != nil:
+	case previous != nil:
+		complete = previous
+	case database.DurableSequence() > 0:
+		complete = channels
+	}
+	isRemoved := func(channel string) bool { return channels != nil && !slices.Contains(channels, channel) }
+	complete = slices.DeleteFunc(append([]string{}, complete...), isRemoved)
+	if err := database.PutMetadata(encodeMetadata(completeKey, complete)); err != nil {
+		return err
+	}
+	n.endIncomingSessions(database)
+	if previous == nil || channels == nil || slices.ContainsFunc(previous, isRemoved) {
+		if err := replicate.DeleteSubscriptionCheckpoints(database); err != nil {
+			return err
+		}
+	}
+	return database.SetSubscription(channels)
+}
+
+// completeBackfill follows a pull of the whole subscription from a server that vouched for it.
+func (l *link) completeBackfill() error {
+	complete, err := readCompleteChannels(l.database)
+	if err != nil || complete == nil {
+		return err
+	}
+	if err := l.database.PutMetadata(store.MetadataEntry{Key: completeKey}); err != nil {
+		return err
+	}
+	l.node.endIncomingSessions(l.database)
+	return nil
+}
+
+func (n *Node) endIncomingSessions(database *store.Database) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for s := range n.sessions {
+		if s.handle.Database() == database {
+			s.cancel(errHoldingsChanged)
+		}
+	}
+}
