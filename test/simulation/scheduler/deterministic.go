@@ -3,6 +3,7 @@
 package scheduler
 
 import (
+	"crypto/rand"
 	"runtime"
 	"runtime/debug"
 	"time"
@@ -13,6 +14,7 @@ const productPackagePrefix = "github.com/portmere/coppice/internal/"
 // Start seeds the scheduler until stop is called. It must be called outside the synctest bubble.
 // Product code is preempted at preemptRate of 1,000 lock acquisitions.
 func Start(seed uint64, preemptRate int) (stop func()) {
+	_ = rand.Text() // The first use in a process starts a timer, which would make the first seed differ.
 	// A collection preempts goroutines at times that depend on earlier runs, so it happens between runs.
 	debug.SetGCPercent(-1)
 	runtime.GC()

@@ -44,6 +44,14 @@ var runtimePatches = []patch{
 	{"math/rand/rand.go", "//go:linkname runtime_rand runtime.rand", "//go:linkname runtime_rand runtime.simulationLibraryRand"},
 	{"math/rand/v2/rand.go", "//go:linkname runtime_rand runtime.rand", "//go:linkname runtime_rand runtime.simulationLibraryRand"},
 
+	// A context cancels its children in creation order, not in an order that depends on their addresses.
+	insertAfter("context/context.go", "import (", "\"cmp\"\n\"maps\"\n\"slices\""),
+	{"context/context.go", "children map[canceler]struct{}", "childCount int\nchildren map[canceler]int"},
+	{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"},
+	{"context/context.go", "p.children[child] = struct{}{}", "p.childCount++\np.children[child] = p.childCount"},
+	{"context/context.go", "for child := range c.children {",
+		"for _, child := range slices.SortedFunc(maps.Keys(c.children), func(a, b canceler) int { return cmp.Compare(c.children[a], c.children[b]) }) {"},
+
 	// Simulated time passes while a goroutine waits for a mutex, so an fsync under a lock may take time.
 	insertAfter("runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{",
 		"waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,"),
