@@ -61,7 +61,7 @@ func drawConfiguration(random *rand.Rand) configuration {
 		HasLargeBodies:   drawPercent(random, 3),
 		HasWatchers:      drawPercent(random, 50),
 		MaximumRevsLimit: pickOne(random, 1, 2, 4, 8, 100),
-		FingerprintBytes: pickOne[int64](random, -1, -1, 256, 1<<20),
+		FingerprintBytes: pickOne[int64](random, -1, -1, 2048, 1<<20),
 
 		Network: simnet.Options{
 			Seed:           random.Uint64(),
