@@ -1,7 +1,8 @@
 GO ?= go
 TEST_FLAGS ?=
+SEED_COUNT ?= 2000
 
-.PHONY: build test interop lint clean
+.PHONY: build test simulate interop lint release clean
 
 # Builds the static binary ./coppice.
 build:
@@ -10,6 +11,11 @@ build:
 # Needs only Go and make. Example: make test TEST_FLAGS=-race
 test:
 	$(GO) test -timeout 14m $(TEST_FLAGS) ./...
+	$(GO) test -C examples/inspector $(TEST_FLAGS) ./...
+
+# Runs whole fleets under simulated faults, one per seed; see docs/guarantees.md.
+simulate:
+	$(GO) run ./test/simulation/cmd/simulate -count $(SEED_COUNT)
 
 # Runs real CouchDB clients and a real CouchDB; see docs/compatibility.md.
 interop:
@@ -21,6 +27,10 @@ lint:
 		echo "lint $$module"; \
 		(cd $$module && $(GO) vet ./... && golangci-lint run --allow-parallel-runners --config $(CURDIR)/.golangci.yml ./...); \
 	done
+
+# Writes an archive for each supported platform to dist/.
+release:
+	packaging/release
 
 clean:
 	rm -rf coppice bin dist

@@ -45,7 +45,7 @@ the directory itself, as a tablet unless configured otherwise; --upstream then r
 				return fmt.Errorf("sync %q: %w", arguments[0], err)
 			}
 			return g.printResult(command, result, func(w io.Writer) {
-				fmt.Fprintf(w, "Caught up with %s: uploaded %d and downloaded %d documents (%s sent, %s received).\n", quoteIfNeeded(result.Peer),
+				fmt.Fprintf(w, "Caught up with %s: uploaded %d and downloaded %d changes (%s sent, %s received).\n", quoteIfNeeded(result.Peer),
 					result.Push.Done, result.Pull.Done, formatBytes(result.BytesSent), formatBytes(result.BytesReceived))
 			})
 		},

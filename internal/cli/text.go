@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/portmere/coppice/internal/privatefile"
 )
 
 // quoteIfNeeded keeps control characters in stored text from reaching the terminal.
@@ -66,4 +69,16 @@ func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
 		return nil, &exitError{exitUsage, err}
 	}
 	return file, nil
+}
+
+// writeOutput streams write to standard output for "-". Any other path must not exist, and
+// appears with mode 0600 only once it is complete and on disk.
+func writeOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
+	if path == "-" {
+		return write(command.OutOrStdout())
+	}
+	if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
+		return newExitError(exitUsage, "output file %s already exists or cannot be examined", path)
+	}
+	return privatefile.WriteStream(path, write)
 }

@@ -69,7 +69,8 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 	}
 	authenticator, err := auth.New(auth.Options{
 		Store: n.Store(), Role: auth.Role(n.Role()), NodeName: n.Name(), Directory: settings.Data,
-		AdminUser: settings.Admin.User, AdminPassword: password, TrustProxy: settings.TLS.ProxyTerminated, Logger: logger,
+		AdminUser: settings.Admin.User, AdminPassword: password, TrustProxy: settings.TLS.ProxyTerminated,
+		ForwardRenewal: n.ForwardRenewal, Logger: logger,
 	})
 	if err != nil {
 		return err

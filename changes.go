@@ -1,0 +1,91 @@
+package coppice
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+
+	"github.com/portmere/coppice/internal/store"
+)
+
+// Change is the latest change of one document, made locally or by a sync.
+type Change struct {
+	// Sequence orders the changes of this database. It means nothing on another node.
+	Sequence uint64
+	ID       string
+	// Revision is the winner, or "" if Removed is set.
+	Revision string
+	// Deleted tells that every leaf is a tombstone.
+	Deleted bool
+	// Removed tells that the document left this device's channels and was dropped here.
+	// It still exists on the servers.
+	Removed bool
+}
+
+// Changes iterates over the documents changed after the sequence number since, oldest
+// first, and ends at the present. Zero starts at the beginning. An error ends the iteration.
+func (db *DB) Changes(since uint64) iter.Seq2[Change, error] {
+	return func(yield func(Change, error) bool) {
+		cursor := since
+		iteratePages(yield, func() ([]Change, bool, error) { return db.readChanges(&cursor) })
+	}
+}
+
+// Watch is like [DB.Changes], but waits for further changes, and while the database is not
+// ready. It ends with an error, such as that of ctx or [ErrClosed].
+func (db *DB) Watch(ctx context.Context, since uint64) iter.Seq2[Change, error] {
+	return func(yield func(Change, error) bool) {
+		cursor := since
+		iteratePages(yield, func() (changes []Change, _ bool, err error) {
+			changes, err = db.waitForChanges(ctx, &cursor)
+			return changes, false, err
+		})
+	}
+}
+
+// waitForChanges reads one page. If that is empty, it waits for a reason to read again.
+func (db *DB) waitForChanges(ctx context.Context, cursor *uint64) ([]Change, error) {
+	if err := cmp.Or(ctx.Err(), db.WaitUntilReady(ctx)); err != nil {
+		return nil, err
+	}
+	database, err := db.node.Store().Database(db.name)
+	if err != nil {
+		return nil, err
+	}
+	watcher := database.Watch(nil) // before the read, so that no later change is missed
+	defer watcher.Close()
+	changes, isAtEnd, err := db.readChanges(cursor)
+	if errors.Is(err, ErrNotReady) {
+		return nil, nil
+	}
+	if err == nil && isAtEnd && len(changes) == 0 {
+		select {
+		case <-watcher.C:
+		case <-ctx.Done():
+		case <-database.Closed():
+		}
+	}
+	return changes, err
+}
+
+// readChanges reads one page and advances cursor past it.
+func (db *DB) readChanges(cursor *uint64) (changes []Change, isAtEnd bool, err error) {
+	handle, err := db.getHandle()
+	if err != nil {
+		return nil, true, err
+	}
+	page, err := handle.Scan(store.ScanOptions{Cursors: []store.Cursor{{After: *cursor}}, Limit: pageSize})
+	if err != nil {
+		return nil, true, err
+	}
+	*cursor = page.Through
+	changes = make([]Change, len(page.Entries))
+	for index, entry := range page.Entries {
+		changes[index] = Change{Sequence: entry.Sequence, ID: entry.ID, Removed: entry.Dropped}
+		if !entry.Dropped {
+			changes[index].Revision, changes[index].Deleted = entry.Winner.String(), entry.Deleted
+		}
+	}
+	return changes, page.Complete, nil
+}

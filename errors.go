@@ -1,0 +1,46 @@
+package coppice
+
+import (
+	"fmt"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// Errors that callers can test for with [errors.Is].
+var (
+	// ErrNotFound reports a document, revision or attachment that is absent or deleted.
+	ErrNotFound = store.ErrNotFound
+	// ErrConflict reports a write based on a revision that is not current. Read again and retry.
+	ErrConflict = store.ErrConflict
+	// ErrInvalid reports a malformed id, revision, body or link, or one past a size limit.
+	ErrInvalid = store.ErrInvalidArgument
+	// ErrNotReady reports a linked database that is old or empty and has not caught up yet.
+	// See [DB.WaitUntilReady].
+	ErrNotReady = node.ErrNotReady
+	// ErrNoLink reports a sync before any [DB.SetLink].
+	ErrNoLink = node.ErrNoLink
+	// ErrOffline reports a sync while [DB.SetOnline] is false.
+	ErrOffline = node.ErrOffline
+	// ErrIncomplete reports a sync that left documents or channels outstanding. [DB.Status] names them.
+	ErrIncomplete = node.ErrIncomplete
+	// ErrDiskFull reports a write refused for lack of space. Reads still work.
+	ErrDiskFull = store.ErrDiskFull
+	// ErrUnavailable reports an I/O failure. The write may or may not be stored. The database
+	// recovers by itself, so the operation can be retried.
+	ErrUnavailable = store.ErrUnavailable
+	// ErrCorruption reports stored data that fails its checksum. A sync repairs it from a server.
+	ErrCorruption = store.ErrCorruption
+	// ErrClosed reports use of a closed [DB].
+	ErrClosed = store.ErrClosed
+)
+
+func wrapInvalid(cause error) error { return fmt.Errorf("%w: %w", ErrInvalid, cause) }
+
+// wrapDocumentError returns nil if err is nil.
+func wrapDocumentError(operation, id string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s document %q: %w", operation, id, err)
+}

@@ -1,0 +1,3 @@
+module example.com/inspector
+
+go 1.26.8

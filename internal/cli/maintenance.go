@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const pollInterval = 100 * time.Millisecond
+
+func newBackupCommand(g *globalOptions) *cobra.Command {
+	return g.newClientCommand(&cobra.Command{
+		Use:     "backup FILE",
+		GroupID: groupOperate,
+		Short:   "Save a consistent copy of a running node",
+		Long: `Save every database of a running node, with attachments, links and users, as of one instant.
+FILE must not exist, and appears only when it is complete. "-" is standard output.`,
+		Example: "  coppice backup hub-1.backup --config /etc/coppice/coppice.toml\n  coppice backup - | zstd > hub-1.backup.zst",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, c *client.Client, arguments []string) error {
+		var byteCount int64
+		err := writeOutput(g.command, arguments[0], func(w io.Writer) (err error) {
+			byteCount, err = download(ctx, c, "/_backup", w)
+			return err
+		})
+		if err != nil || arguments[0] == "-" {
+			return err
+		}
+		return g.printResult(g.command, map[string]any{"file": arguments[0], "bytes": byteCount}, func(w io.Writer) {
+			fmt.Fprintf(w, "Wrote %s to %s.\n", formatBytes(byteCount), arguments[0])
+		})
+	})
+}
+
+// newOfflineCommand completes command with the flags that select a data directory and a RunE that calls run.
+func (g *globalOptions) newOfflineCommand(command *cobra.Command, run func(options store.Options, arguments []string) error) *cobra.Command {
+	config.AddFlags(command.Flags(), "data")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		settings, err := g.loadConfig()
+		if err != nil {
+			return err
+		}
+		err = run(store.Options{Directory: settings.Data, Profile: store.ProfileDepot}, arguments)
+		if errors.Is(err, store.ErrCorruption) {
+			return &exitError{exitCorruption, err}
+		}
+		return err
+	}
+	return command
+}
+
+func newRestoreCommand(g *globalOptions) *cobra.Command {
+	return g.newOfflineCommand(&cobra.Command{
+		Use:     "restore FILE",
+		GroupID: groupOperate,
+		Short:   "Create a data directory from a backup",
+		Long: `Restore a backup into a data directory that is absent or empty. "-" is standard input.
+A restored node with upstreams or peers answers 503 until it has caught up from them.`,
+		Example: "  coppice restore hub-1.backup --data /var/lib/coppice",
+		Args:    cobra.ExactArgs(1),
+	}, func(options store.Options, arguments []string) error {
+		input, err := openInput(g.command, arguments[0])
+		if err != nil {
+			return err
+		}
+		defer input.Close()
+		defer context.AfterFunc(g.command.Context(), func() { input.Close() })()
+		if err := store.Restore(input, options); err != nil {
+			return fmt.Errorf("restore into %s: %w", options.Directory, err)
+		}
+		return g.printResult(g.command, map[string]string{"data": options.Directory}, func(w io.Writer) {
+			fmt.Fprintf(w, "Restored into %s.\n", options.Directory)
+		})
+	})
+}
+
+func newCheckCommand(g *globalOptions) *cobra.Command {
+	return g.newOfflineCommand(&cobra.Command{
+		Use:     "check",
+		GroupID: groupOperate,
+		Short:   "Verify the data directory of a stopped node",
+		Long:    "Verify the checksums, indexes and attachments of a stopped node. The exit code is 7 if any is damaged.",
+		Example: "  coppice check --data /var/lib/coppice",
+		Args:    cobra.NoArgs,
+	}, func(options store.Options, _ []string) error {
+		report, err := store.Check(options)
+		if err != nil {
+			return fmt.Errorf("check %s: %w", options.Directory, err)
+		}
+		err = g.printResult(g.command, report, func(w io.Writer) {
+			for _, problem := range report.Problems {
+				fmt.Fprintln(w, quoteIfNeeded(problem))
+			}
+			fmt.Fprintf(w, "Checked %d databases, %d documents and %d attachments: %d problems.\n",
+				report.DatabaseCount, report.DocumentCount, report.BlobCount, len(report.Problems))
+		})
+		if err == nil && len(report.Problems) > 0 {
+			return fmt.Errorf("check %s: %w", options.Directory, store.ErrCorruption)
+		}
+		return err
+	})
+}
+
+func newCompactCommand(g *globalOptions) *cobra.Command {
+	return g.newClientCommand(&cobra.Command{
+		Use:     "compact DATABASE",
+		GroupID: groupOperate,
+		Short:   "Reclaim disk space on a running node, and wait for it",
+		Example: "  coppice compact orders",
+		Args:    validateDatabaseArguments(1, 1),
+	}, func(ctx context.Context, c *client.Client, arguments []string) error {
+		if err := c.DoJSON(ctx, http.MethodPost, client.JoinPath(arguments[0], "_compact"), nil, nil); err != nil {
+			return err
+		}
+		for {
+			info, err := getDatabaseInfo(ctx, c, arguments[0])
+			if err != nil {
+				return err
+			}
+			if !info.CompactRunning {
+				return g.printResult(g.command, map[string]any{"database": arguments[0], "disk_bytes": info.Sizes.File}, func(w io.Writer) {
+					fmt.Fprintf(w, "Compacted %s; it uses %s.\n", arguments[0], formatBytes(info.Sizes.File))
+				})
+			}
+			time.Sleep(pollInterval)
+		}
+	})
+}
+
+func newOverrideRecoveryCommand(g *globalOptions) *cobra.Command {
+	return g.newClientCommand(&cobra.Command{
+		Use:     "override-recovery DATABASE",
+		GroupID: groupOperate,
+		Short:   "Make a restored or empty node serve before it has caught up",
+		Long: `Make a database answer clients although it has not caught up from its upstreams or peers.
+Clients may read stale documents, and their edits to those become explicit conflicts.`,
+		Example: "  coppice override-recovery orders",
+		Args:    validateDatabaseArguments(1, 1),
+	}, func(ctx context.Context, c *client.Client, arguments []string) error {
+		if err := c.DoJSON(ctx, http.MethodPost, client.JoinPath(arguments[0], "_override_recovery"), nil, nil); err != nil {
+			return err
+		}
+		return g.printResult(g.command, map[string]string{"database": arguments[0]}, func(io.Writer) {})
+	})
+}

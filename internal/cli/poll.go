@@ -1,5 +1,0 @@
-package cli
-
-import "time"
-
-const pollInterval = 100 * time.Millisecond

@@ -1,0 +1,134 @@
+package coppice
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/replicate"
+)
+
+// Link says with which servers a database syncs.
+type Link struct {
+	// Upstreams are base URLs of depots or hubs, in failover order.
+	Upstreams []string
+	// Channels selects the documents that this device holds. Empty selects all.
+	// Every local edit is uploaded, whatever its channels.
+	Channels []string
+	// Token is the device's credential. Without one, each URL carries a user and password.
+	Token string
+	// Manual restricts syncing to calls of [DB.Sync]. Otherwise the database syncs
+	// continuously in the background, and reconnects by itself.
+	Manual bool
+}
+
+// SetLink stores link in the database, so that it survives restarts, and starts it. It needs no
+// network. A new token or upstream loses no pending edit. Changed channels are fetched or dropped.
+func (db *DB) SetLink(link Link) error {
+	err := db.node.SetLink(node.Link{Database: db.name, Upstreams: link.Upstreams, Channels: link.Channels, Token: link.Token, Manual: link.Manual})
+	if errors.Is(err, node.ErrInvalidRequest) {
+		return wrapInvalid(err)
+	}
+	return err
+}
+
+// RemoveLink stops syncing and forgets the link. The documents stay.
+func (db *DB) RemoveLink() error { return db.node.RemoveLink(db.name) }
+
+// SetOnline(false) ends all connections and opens none until SetOnline(true), for example on a
+// metered network. A database starts online.
+func (db *DB) SetOnline(online bool) { db.node.SetOnline(online) }
+
+// Progress describes one sync.
+type Progress struct {
+	// Percent is an estimate that is 100 exactly when both directions have caught up.
+	Percent int
+	// Each direction counts document transfers; a document that changes during the sync
+	// may count twice. A total grows as changes are discovered.
+	Uploaded, UploadTotal     int64
+	Downloaded, DownloadTotal int64
+	BytesSent, BytesReceived  int64
+}
+
+func convertProgress(p replicate.Progress) Progress {
+	return Progress{
+		Percent: p.Percent(), Uploaded: p.Push.Done, UploadTotal: p.Push.Total, Downloaded: p.Pull.Done, DownloadTotal: p.Pull.Total,
+		BytesSent: p.BytesSent, BytesReceived: p.BytesReceived,
+	}
+}
+
+// Sync uploads local edits and downloads missed ones. It returns nil once both are on disk on
+// both sides. An interrupted sync keeps its progress. onProgress may be nil; it runs on
+// another goroutine, one call at a time, and must return quickly.
+func (db *DB) Sync(ctx context.Context, onProgress func(Progress)) (Progress, error) {
+	var report func(replicate.Progress)
+	if onProgress != nil {
+		report = func(p replicate.Progress) { onProgress(convertProgress(p)) }
+	}
+	result, err := db.node.Sync(ctx, db.name, report)
+	return convertProgress(result.Progress), err
+}
+
+// SetAside names a document that one side could not accept. It is retried in every sync.
+type SetAside struct {
+	ID     string
+	Reason string
+}
+
+// Status answers "is my work uploaded?".
+type Status struct {
+	// PendingEdits counts the documents with changes that no server has acknowledged.
+	PendingEdits int
+	// CaughtUp tells that the latest sync completed and that no edit is pending.
+	CaughtUp bool
+	// LastComplete is when both directions last caught up, or zero.
+	LastComplete time.Time
+	// Server is the URL of the current or latest upstream, without credentials.
+	Server    string
+	Connected bool
+	Progress  Progress
+	// Refused lists documents that the server did not accept, and SetAside those that this device did not.
+	Refused, SetAside []SetAside
+	// MissingChannels lists subscribed channels that the server does not hold or grant.
+	MissingChannels []string
+	// LastError says why the latest connection failed, or is "".
+	LastError string
+}
+
+// Status returns the state of syncing. It needs no network. Without a link, every document is pending.
+func (db *DB) Status() (Status, error) {
+	s, err := db.node.SyncStatus(db.name)
+	if errors.Is(err, ErrNoLink) {
+		handle, err := db.getHandle()
+		if err != nil {
+			return Status{}, err
+		}
+		info := handle.Database().Info()
+		return Status{PendingEdits: int(info.DocumentCount + info.DeletedCount)}, nil
+	}
+	status := Status{
+		PendingEdits: s.PendingEdits, CaughtUp: s.CaughtUp, LastComplete: s.LastComplete, Server: s.Server, Connected: s.Connected,
+		Progress: convertProgress(s.Progress), Refused: convertSetAside(s.Refused), SetAside: convertSetAside(s.SetAside),
+		MissingChannels: s.Progress.MissingChannels, LastError: s.LastError,
+	}
+	status.Progress.Percent = s.Percent
+	return status, err
+}
+
+func convertSetAside(entries []replicate.SetAside) []SetAside {
+	var converted []SetAside
+	for _, entry := range entries {
+		converted = append(converted, SetAside(entry))
+	}
+	return converted
+}
+
+// WaitUntilReady blocks while reads and writes return [ErrNotReady]. An empty database is not
+// ready from [DB.SetLink] until it has caught up or has found no server reachable. One that a server has
+// shown to be old or empty stays so until it has caught up; with a manual link, call [DB.Sync].
+func (db *DB) WaitUntilReady(ctx context.Context) error { return db.node.WaitUntilReady(ctx, db.name) }
+
+// OverrideRecovery makes the database ready although it has not caught up. Edits made on
+// stale documents then become explicit conflicts.
+func (db *DB) OverrideRecovery() error { return db.node.OverrideRecovery(db.name) }
