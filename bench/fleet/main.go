@@ -27,7 +27,7 @@ type command struct {
 var commands = []command{
 	{"plan", "write the topology and secrets that every machine needs", declarePlan},
 	{"start", "run this machine's hub, or its depots and tablets, until interrupted", declareStart},
-	{"load", "write the documents at the depots and wait until the hubs hold them", declarePhase(declareLoad)},
+	{"load", "write each region's documents at its hub and wait until the other hubs hold them", declarePhase(declareLoad)},
 	{"first-sync", "give the tablets their documents and checkpoints", declarePhase(declareFirstSync)},
 	{"edit", "make the offline edits on tablets and the concurrent ones at depots", declarePhase(declareEdit)},
 	{"storm", "reconnect one cohort of tablets; on a hub, write, compact and measure", declarePhase(declareStorm)},

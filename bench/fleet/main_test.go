@@ -58,7 +58,7 @@ func TestAllPhasesOnLoopback(t *testing.T) {
 	}
 	var resultPaths []string
 	for _, line := range []string{
-		"load", "first-sync", "edit", "storm -cohort 0", "verify -cohort 0", "storm -cohort 1", "verify -cohort 1",
+		"load", "wait", "first-sync", "edit", "storm -cohort 0", "verify -cohort 0", "storm -cohort 1", "verify -cohort 1",
 		"partition-edit", "wait", "converge -partitioned",
 	} {
 		arguments := strings.Fields(line)

@@ -14,8 +14,17 @@ import (
 	"github.com/portmere/coppice/internal/workload"
 )
 
+// declareLoad writes on the hubs' machines, so that the sites need not run, or exist, until it has ended.
 func declareLoad(*flag.FlagSet) phase {
 	return func(ctx context.Context, s *share) (harness.Report, error) {
+		if s.Hub == notSelected {
+			return harness.Report{}, s.deployment.WaitUntilServersConverge(ctx)
+		}
+		for crew := range s.Topology.Fleet.CrewCount {
+			if s.Topology.Fleet.GetCrewHub(crew) == s.Hub {
+				s.deployment.Crews = append(s.deployment.Crews, crew)
+			}
+		}
 		return harness.Report{}, s.deployment.WriteAtServers(ctx, workload.AuthorLoad)
 	}
 }
