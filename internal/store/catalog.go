@@ -63,16 +63,21 @@ func (s *Store) loadCatalog(e *engine) (*generation, error) {
 		return nil, err
 	}
 	g := &generation{engine: e, uuid: string(uuid), databases: make(map[string]*Database)}
-	return g, scanRange(e.db, newPrefixRange(catalog.appendPrefix(nil, kindDatabaseName)), func(key, value []byte) error {
-		name := string(key[keyPrefixLength:])
-		space, err := parseKeyspace(value)
-		if err == nil {
-			g.databases[name], err = s.loadDatabase(e, name, space)
-		}
-		if err != nil {
+	return g, e.scanCatalog(func(name string, space keyspace) (err error) {
+		if g.databases[name], err = s.loadDatabase(e, name, space); err != nil {
 			return fmt.Errorf("load database %q: %w", name, err)
 		}
 		return nil
+	})
+}
+
+func (e *engine) scanCatalog(visit func(name string, space keyspace) error) error {
+	return scanRange(e.db, newPrefixRange(catalog.appendPrefix(nil, kindDatabaseName)), func(key, value []byte) error {
+		space, err := parseKeyspace(value)
+		if err != nil {
+			return err
+		}
+		return visit(string(key[keyPrefixLength:]), space)
 	})
 }
 

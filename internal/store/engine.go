@@ -71,6 +71,11 @@ func (s *Store) openEngine(directoryName string, readOnlyCause error) (*engine, 
 func (e *engine) reportCorruptFile(info pebble.DataCorruptionInfo) {
 	e.store.metrics.corruptionCount.Add(1)
 	e.store.options.Logger.Error("corrupt storage file", "path", info.Path, "error", info.Details.Error())
+	// A read-only engine is the last resort after a failed repair, and keeps serving the intact blocks.
+	if e.readOnlyCause == nil {
+		e.store.needsRepair.Store(true)
+		e.failure.set(fmt.Errorf("%w: %w", ErrCorruption, info.Details))
+	}
 }
 
 // acquire keeps Pebble open until release.

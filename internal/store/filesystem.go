@@ -125,6 +125,15 @@ func (fs *failStopFS) Remove(name string) error {
 	return fs.FS.Remove(name)
 }
 
+// GetDiskUsage keeps a failed reading from being reported as a background error.
+func (fs *failStopFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := fs.FS.GetDiskUsage(path)
+	if err != nil {
+		return vfs.DiskUsage{}, vfs.ErrUnsupported
+	}
+	return usage, nil
+}
+
 func (fs *failStopFS) Unwrap() vfs.FS { return fs.FS }
 
 type failStopFile struct {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
 
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
@@ -246,3 +247,18 @@ func isSignalled(channel <-chan struct{}) bool {
 }
 
 var noParent revtree.RevisionID
+
+// propertyT reports failures to a rapid.T, so that rapid can shrink them.
+type propertyT struct {
+	testing.TB
+	property *rapid.T
+}
+
+func (p propertyT) Fatalf(format string, arguments ...any) { p.property.Fatalf(format, arguments...) }
+func (p propertyT) Errorf(format string, arguments ...any) { p.property.Errorf(format, arguments...) }
+func (p propertyT) Failed() bool                           { return p.property.Failed() }
+func (p propertyT) Cleanup(cleanup func())                 { p.property.Cleanup(cleanup) }
+
+func newPropertyFixture(t *testing.T, property *rapid.T) *fixture {
+	return newFixture(propertyT{TB: t, property: property})
+}

@@ -65,6 +65,8 @@ func (k keyspace) getBounds() (lower, upper []byte) {
 	return k.appendPrefix(nil, 0), k.appendPrefix(nil, 0xff)
 }
 
+func decodeKeyspace(key []byte) keyspace { return keyspace(binary.BigEndian.Uint32(key)) }
+
 // decodeKeySequence returns the sequence that ends a channel key or a record key.
 func decodeKeySequence(key []byte) uint64 {
 	return binary.BigEndian.Uint64(key[len(key)-8:])

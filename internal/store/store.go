@@ -40,6 +40,9 @@ type Store struct {
 	blobCollection *semaphore.Weighted
 	current        atomic.Pointer[generation]
 
+	// needsRepair is set when Pebble finds a damaged table.
+	needsRepair atomic.Bool
+
 	closing    *latch
 	closed     chan struct{}
 	closeError error
@@ -56,7 +59,7 @@ type generation struct {
 
 type metrics struct {
 	fsyncCount, fsyncNanoseconds, commitCount, writeStallCount atomic.Uint64
-	corruptionCount, alarmCount, reopenCount                   atomic.Uint64
+	corruptionCount, alarmCount, reopenCount, repairCount      atomic.Uint64
 }
 
 func newStore(options Options) (*Store, error) {
@@ -108,7 +111,7 @@ func (s *Store) Statistics() Statistics {
 		FsyncCount: s.metrics.fsyncCount.Load(), FsyncTime: time.Duration(s.metrics.fsyncNanoseconds.Load()),
 		CommitCount: s.metrics.commitCount.Load(), WriteStallCount: s.metrics.writeStallCount.Load(),
 		CorruptionCount: s.metrics.corruptionCount.Load(), AlarmCount: s.metrics.alarmCount.Load(),
-		ReopenCount: s.metrics.reopenCount.Load(), Failure: g.err,
+		ReopenCount: s.metrics.reopenCount.Load(), RepairCount: s.metrics.repairCount.Load(), Failure: g.err,
 	}
 	if e := g.engine; e != nil {
 		if statistics.Failure = e.acquire(); statistics.Failure == nil {

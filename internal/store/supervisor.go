@@ -13,6 +13,9 @@ const (
 	maxReopenDelay = 5 * time.Second
 )
 
+// repairRetryDelay is long because a repair copies the whole store and interrupts reads.
+const repairRetryDelay = 10 * time.Minute
+
 // superviseEngine replaces a failed, read-only or missing engine until the Store is closed.
 // Reopening is crash recovery: it draws new writer ids and epochs, and closes every Database.
 func (s *Store) superviseEngine() {
@@ -27,6 +30,9 @@ func (s *Store) superviseEngine() {
 		}
 		if g.engine == nil || g.engine.readOnlyCause != nil {
 			retry = time.After(delay)
+			if g.engine != nil && s.needsRepair.Load() {
+				retry = time.After(repairRetryDelay)
+			}
 		}
 		var cause error
 		select {
@@ -87,13 +93,27 @@ func (s *Store) replaceEngine(cause error, pause time.Duration) error {
 	return closeError
 }
 
-// openGeneration opens the engine for writing or, if the disk is full, for reading.
+// openGeneration opens the engine for writing, after a repair if one is needed.
+// If the disk is full or the repair fails, it opens the engine for reading.
 func (s *Store) openGeneration() (*generation, error) {
-	g, err := s.loadGeneration(nil)
-	if !errors.Is(err, ErrDiskFull) {
+	var g *generation
+	err := s.finishRepair()
+	if err == nil && !s.needsRepair.Load() {
+		g, err = s.loadGeneration(nil)
+	}
+	// Loading reads tables, so it may be what finds the damage.
+	if g == nil && s.needsRepair.Load() {
+		if err = s.repairEngine(); err == nil {
+			s.needsRepair.Store(false)
+			g, err = s.loadGeneration(nil)
+		} else {
+			err = fmt.Errorf("%w: repair failed: %w", ErrCorruption, err)
+		}
+	}
+	if err == nil || !errors.Is(err, ErrDiskFull) && !s.needsRepair.Load() {
 		return g, err
 	}
-	s.options.Logger.Error("disk is full; opening storage read-only", "error", err.Error())
+	s.options.Logger.Error("opening storage read-only", "error", err.Error())
 	if syncError := s.syncLogs(); syncError != nil {
 		return nil, errors.Join(err, syncError)
 	}

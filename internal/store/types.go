@@ -26,6 +26,8 @@ type Statistics struct {
 	DiskBytes, CacheBytes                    uint64
 	CacheHits, CacheMisses                   uint64
 	CorruptionCount, AlarmCount, ReopenCount uint64
+	// RepairCount is the number of rebuilds after table corruption.
+	RepairCount uint64
 	// DiskFull is set while writes are refused for lack of space.
 	DiskFull bool
 	// Failure is the I/O error that currently prevents writes, or nil.

@@ -1,0 +1,126 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+var crewAccess = Access{Name: "tablet", Read: []string{"crew"}, Write: []string{"crew", "depot"}}
+
+func TestUnreadableDocumentLooksMissing(t *testing.T) {
+	f := newFixture(t)
+	edit := newEdit("secret", noParent, "1", "depot")
+	edit.Attachments = []revtree.Attachment{f.putBlob("photo", "pixels")}
+	revisions := []revtree.RevisionID{f.apply(edit)}
+	entry := scanAll(t, f.Handle, "")[0]
+	h := f.db.WithAccess(crewAccess)
+
+	requireError(t, h.View("secret", nil), ErrNotFound)
+	_, err := h.OpenAttachment("secret", edit.Attachments[0].SHA256)
+	requireError(t, err, ErrNotFound)
+	_, err = h.Resolve("secret", revisions, Edit{Parent: revisions[0]})
+	requireError(t, err, ErrNotFound)
+	_, err = h.Scan(ScanOptions{Cursors: []Cursor{{Channel: "depot"}}})
+	requireError(t, err, ErrForbidden)
+	_, err = h.ListConflicts("depot", "", 1)
+	requireError(t, err, ErrForbidden)
+	requireEqual(t, "feed", scanAll(t, h, ""), nil)
+	requireEqual(t, "feed with an empty grant", scanAll(t, f.db.WithAccess(Access{Read: []string{""}}), ""), nil)
+
+	diffs, err := h.DiffRevisions([]RevisionsRequest{{ID: "secret", Revisions: revisions}})
+	requireNoError(t, err)
+	requireEqual(t, "diff", diffs[0], RevisionsDiff{Missing: revisions})
+	holdings, err := h.CompareOffers([]Offer{{ID: "secret"}})
+	requireNoError(t, err)
+	requireEqual(t, "holding", holdings[0], Holding{})
+	requireNoError(t, h.ReadBodies("secret", revisions, func(_ revtree.RevisionID, body []byte) bool {
+		requireEqual(t, "body", body, nil)
+		return true
+	}))
+
+	f.put("own", "1", "crew")
+	for _, id := range []string{"secret", "absent"} {
+		for _, scope := range [][]string{nil, {"depot"}} {
+			request := TransferRequest{ID: id, Partition: entry.Partition, Sequence: entry.Sequence}
+			requireEqual(t, "transfer", readTransfer(t, h, request, scope), Transfer{})
+		}
+	}
+	_, err = h.OpenAttachment("own", edit.Attachments[0].SHA256)
+	requireError(t, err, ErrNotFound)
+}
+
+func TestWriteRulesApplyToEditsAndMerges(t *testing.T) {
+	depotAccess := Access{Name: "depot", Read: []string{"crew"}, WriteAll: true}
+	for _, test := range []struct {
+		name     string
+		access   Access
+		history  []string // one stored edit per channel
+		channels []string
+		expected error
+	}{
+		{"create in granted channels", crewAccess, nil, []string{"crew", "depot"}, nil},
+		{"create without a channel", crewAccess, nil, nil, ErrForbidden},
+		{"create in a foreign channel", crewAccess, nil, []string{"crew", "other"}, ErrForbidden},
+		{"edit after reassignment", crewAccess, []string{"crew", "other"}, []string{"other"}, nil},
+		{"reassign to a foreign channel", crewAccess, []string{"crew"}, []string{"other"}, ErrForbidden},
+		{"pull in a foreign document", crewAccess, []string{"depot"}, []string{"crew"}, ErrForbidden},
+		{"edit with a read grant only", Access{Read: []string{"crew"}}, []string{"crew"}, []string{"crew"}, ErrForbidden},
+		{"forward a foreign document", depotAccess, []string{"other"}, []string{"other"}, nil},
+		{"forward into own channel", depotAccess, []string{"other"}, []string{"crew"}, ErrForbidden},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			hub, device := newFixture(t), newFixture(t)
+			var parent revtree.RevisionID
+			for _, channel := range test.history {
+				parent = hub.put("a", channel, channel)
+				copyDocument(t, hub.Handle, device.Handle, "a", true)
+			}
+			edit := newEdit("a", parent, "edit", test.channels...)
+			device.apply(edit)
+			h := hub.db.WithAccess(test.access)
+			requireError(t, copyDocument(t, device.Handle, h, "a", false).Err, test.expected)
+			if test.expected == nil {
+				edit.Parent = hub.getLeaves("a")[0]
+			}
+			_, err := writeEdit(h, edit)
+			requireError(t, err, test.expected)
+			if test.expected != nil {
+				requireEqual(t, "UpdateSequence", int(hub.db.Info().UpdateSequence), len(test.history))
+			}
+		})
+	}
+}
+
+func TestUntrustedTransferIsValidated(t *testing.T) {
+	hub, device := newFixture(t), newFixture(t)
+	device.isDamaged = true
+	for id, body := range map[string]string{"malformed": `{"channels":["crew"]`, "mislabelled": `{"channels":["other"]}`} {
+		device.apply(Edit{ID: id, Body: []byte(body), Channels: []string{"crew"}})
+		for _, access := range []Access{crewAccess, {Read: []string{"crew"}, WriteAll: true}} {
+			requireEqual(t, id+" is refused", copyDocument(t, device.Handle, hub.db.WithAccess(access), id, false).Err != nil, true)
+		}
+	}
+	requireError(t, mergeIncoming(t, hub.Handle, Incoming{ID: "a", Transfer: []byte{1, 2, 3}}, false).Err, revtree.ErrInvalidEncoding)
+	requireError(t, mergeIncoming(t, hub.Handle, Incoming{ID: "a", Removal: &Removal{Confirmed: true}}, false).Err, ErrForbidden)
+	requireEqual(t, "Info", hub.db.Info(), Info{})
+}
+
+func TestLocalDocumentsAreNamespaced(t *testing.T) {
+	f := newFixture(t)
+	handles := []*Handle{f.Handle, f.db.WithAccess(Access{}), f.db.WithAccess(Access{Name: "a"}), f.db.WithAccess(Access{Name: "ab"})}
+	for index, h := range handles {
+		requireNoError(t, h.PutLocal("id", []byte("{}"), uint64(index)))
+	}
+	for index, h := range handles {
+		var listed []LocalDocument
+		requireNoError(t, h.ListLocal(IDRange{}, func(local LocalDocument) bool {
+			listed = append(listed, local)
+			return true
+		}))
+		requireEqual(t, "local documents", listed, []LocalDocument{{ID: "id", Body: []byte("{}"), Version: uint64(index)}})
+		requireNoError(t, h.DeleteLocal("id"))
+		requireError(t, h.DeleteLocal("id"), ErrNotFound)
+	}
+	requireEqual(t, "Info", f.db.Info(), Info{})
+}

@@ -1,0 +1,228 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// modifyFile flips bits of the byte at the given fraction of the file's length.
+func modifyFile(t *testing.T, fs vfs.FS, path string, fraction float64) {
+	t.Helper()
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	requireNoError(t, err)
+	info, err := file.Stat()
+	requireNoError(t, err)
+	offset, data := int64(fraction*float64(info.Size()-1)), []byte{0}
+	_, err = file.ReadAt(data, offset)
+	requireNoError(t, err)
+	_, err = file.WriteAt([]byte{data[0] ^ 0x10}, offset)
+	requireNoError(t, errors.Join(err, file.Sync(), file.Close()))
+}
+
+func (f *fixture) getPointer(id string) header {
+	f.t.Helper()
+	h, err := f.db.engine.getHeader(f.db.space, id)
+	requireNoError(f.t, err)
+	return h
+}
+
+// damageRecord changes a byte of the record of id without damaging Pebble's own checksums.
+func (f *fixture) damageRecord(id string) {
+	f.t.Helper()
+	h := f.getPointer(id)
+	key := f.db.space.appendRecordKey(nil, h.partition, h.sequence)
+	value, err := f.db.readDurableValue(key)
+	requireNoError(f.t, err)
+	value[len(value)-3]++
+	requireNoError(f.t, f.db.commitDurably(func(batch writeBatch) {
+		batch.delete(key)
+		batch.set(key, value)
+	}))
+}
+
+func (f *fixture) requireProblem(text string) {
+	f.t.Helper()
+	requireNoError(f.t, f.store.Close())
+	report, err := Check(f.options)
+	requireNoError(f.t, err)
+	if !strings.Contains(strings.Join(report.Problems, "\n"), text) {
+		f.t.Fatalf("Check() found %q, expected a problem with %q", report.Problems, text)
+	}
+	f.open()
+}
+
+func TestCorruptRecordIsNeverServedAndIsRepairedByPeer(t *testing.T) {
+	f, peer := newFixture(t), newFixture(t)
+	revision := f.put("a", "1", "crew")
+	copyDocument(t, f.Handle, peer.Handle, "a", false)
+	entry := scanAll(t, f.Handle, "")[0]
+	f.damageRecord("a")
+	f.requireProblem(`document "a": stored data is corrupt: checksum`)
+
+	transfer := readTransfer(t, f.Handle, TransferRequest{ID: "a", Partition: entry.Partition, Sequence: entry.Sequence}, nil)
+	requireError(t, transfer.Err, ErrCorruption)
+	requireEqual(t, "Data", transfer.Data, nil)
+	requireError(t, f.View("a", nil), ErrCorruption)
+	requireError(t, f.store.Backup(t.Context(), io.Discard), ErrCorruption)
+	_, err := writeEdit(f.Handle, newEdit("a", noParent, "overwrite"))
+	requireError(t, err, ErrCorruption)
+	requireEqual(t, "CorruptionCount", f.store.Statistics().CorruptionCount, 1)
+	f.requireRechecks("a")
+
+	holdings, err := f.CompareOffers([]Offer{{ID: "a", Digest: entry.Digest}})
+	requireNoError(t, err)
+	requireEqual(t, "holding", holdings[0], Holding{})
+	writer := f.db.getWriter()
+	copyDocument(t, peer.Handle, f.Handle, "a", false)
+	requireEqual(t, "writer was replaced", f.db.getWriter() != writer, true)
+	requireEqual(t, "leaves", f.getLeaves("a"), []revtree.RevisionID{revision})
+	f.requireRechecks()
+}
+
+func TestLostBlobIsRepairedByPeer(t *testing.T) {
+	f, peer := newFixture(t), newFixture(t)
+	photo := peer.putBlob("photo", "pixels")
+	peer.apply(Edit{ID: "a", Attachments: []revtree.Attachment{photo}})
+	f.putBlob("photo", "pixels")
+	copyDocument(t, peer.Handle, f.Handle, "a", true)
+	requireNoError(t, f.options.FS.RemoveAll(f.store.joinPath(blobDirectoryName)))
+	f.requireProblem(`attachment "photo"`)
+
+	_, err := f.OpenAttachment("a", photo.SHA256)
+	requireError(t, err, ErrCorruption)
+	requireEqual(t, "missing blob count", len(copyDocument(t, peer.Handle, f.Handle, "a", true).MissingBlobs), 1)
+	f.requireRechecks("a")
+	f.putBlob("photo", "pixels")
+	copyDocument(t, peer.Handle, f.Handle, "a", true)
+	f.requireRechecks()
+}
+
+func TestCheckFindsInconsistentIndexes(t *testing.T) {
+	for problem, damage := range map[string]func(keyspace, writeBatch){
+		`entry of channel "crew"`: func(k keyspace, b writeBatch) { b.delete(k.appendChannelKey(nil, []byte("crew"), 2)) },
+		`conflict entry`:          func(k keyspace, b writeBatch) { b.delete(k.appendScopedKey(nil, kindConflict, "", "a")) },
+		`2 keys of kind 'r'`:      func(k keyspace, b writeBatch) { b.set(k.appendRecordKey(nil, 0, 1), nil) },
+		`counters`:                func(k keyspace, b writeBatch) { b.set(k.appendPrefix(nil, kindCounters), []byte{2, 1, 0, 0}) },
+	} {
+		f := newFixture(t)
+		f.isDamaged = true
+		f.addBranch("a", []string{"crew"}, "1-a")
+		f.addBranch("a", []string{"crew"}, "1-b")
+		requireNoError(t, f.db.commitDurably(func(batch writeBatch) { damage(f.db.space, batch) }))
+		f.requireProblem(problem)
+	}
+	if _, err := Check(Options{Directory: "/absent", FS: vfs.NewMem()}); err == nil {
+		t.Error("Check() of an absent directory succeeded")
+	}
+}
+
+func TestDamagedTableIsRebuiltAndRefilledByPeer(t *testing.T) {
+	const documentCount = 150
+	for _, test := range []struct {
+		name             string
+		fraction         float64
+		minSurvivorCount int
+	}{{"catalog", 0, 0}, {"records", 0.5, documentCount - 20}, {"footer", 1, 0}} {
+		t.Run(test.name, func(t *testing.T) {
+			f, peer := newFixture(t), newFixture(t)
+			recorded, random := newHistory(), rand.New(rand.NewPCG(1, 1))
+			for index := range documentCount {
+				requireNoError(t, recorded.extend(t, f.store, fmt.Sprint(index), random))
+				copyDocument(t, f.Handle, peer.Handle, fmt.Sprint(index), false)
+			}
+			requireNoError(t, f.db.PutMetadata(MetadataEntry{Key: SyncMetadataPrefix + "peer", Value: []byte("150")}))
+			requireNoError(t, f.db.Compact(t.Context()))
+			levels, err := f.db.engine.db.SSTables()
+			requireNoError(t, err)
+			path := f.store.joinPath(engineDirectoryName, levels[len(levels)-1][0].BackingSSTNum.String()+".sst")
+			// This edit exists nowhere else, and lies in the key range of the damaged table.
+			unsynced, epoch := f.put("75", "unsynced", "1"), f.db.Epochs()[0]
+			requireNoError(t, f.store.Close())
+
+			modifyFile(t, f.options.FS, path, test.fraction)
+			report, err := Check(f.options)
+			requireNoError(t, err)
+			requireEqual(t, "Check found a problem", len(report.Problems) > 0, true)
+
+			f.store, err = Open(f.options)
+			requireNoError(t, err)
+			waitUntil(t, "the store is repaired", func() bool {
+				_, _ = f.store.CheckInvariants() // reads every block
+				return f.store.Statistics().RepairCount == 1
+			})
+			name := "orders"
+			if _, err := f.store.Database(name); err != nil {
+				requireEqual(t, "the catalog was damaged", test.minSurvivorCount, 0)
+				name = "recovered-1"
+			}
+			f.db, err = f.store.Database(name)
+			requireNoError(t, err)
+			f.Handle = f.db.WithAccess(FullAccess)
+			f.checkInvariants()
+
+			checkpoint, err := f.db.GetMetadata(SyncMetadataPrefix + "peer")
+			requireNoError(t, err)
+			requireEqual(t, "checkpoint", checkpoint, nil)
+			requireEqual(t, "NeedsRecovery", f.db.NeedsRecovery(), true)
+			requireEqual(t, "the old epoch is listed", slices.Contains(f.db.Epochs(), epoch), false)
+			requireEqual(t, "enough documents survived", int(f.db.Info().DocumentCount) >= test.minSurvivorCount, true)
+			requireEqual(t, "UpdateSequence", f.db.Info().UpdateSequence, documentCount+1)
+			for index := range documentCount {
+				requireNoError(t, copyDocument(t, peer.Handle, f.Handle, fmt.Sprint(index), true).Err)
+			}
+			recorded.verify(f)
+			requireEqual(t, "leaves", f.getLeaves("75"), []revtree.RevisionID{unsynced})
+		})
+	}
+}
+
+func TestOpenFinishesInterruptedRepair(t *testing.T) {
+	f := newFixture(t)
+	revision := f.put("a", "1")
+	requireNoError(t, f.store.Close())
+	requireNoError(t, f.store.renameDirectory(engineDirectoryName, replacementDirectoryName))
+	requireNoError(t, f.options.FS.MkdirAll(f.store.joinPath(damagedDirectoryName), directoryMode))
+	f.open()
+	requireEqual(t, "leaves", f.getLeaves("a"), []revtree.RevisionID{revision})
+}
+
+// FuzzStoredValues decodes arbitrary bytes as each kind of stored value.
+func FuzzStoredValues(f *testing.F) {
+	h := header{sequence: 9, digest: 1, leafCount: 1, channels: encodeChannelList([]string{"a", "b"}, []string{"b"})}
+	f.Add(h.appendPointer(nil))
+	f.Add(h.appendEntry(nil, "id", 7, false))
+	f.Add(append(beginRecord(nil, "id", 0, h.channels), "payload"...))
+	f.Fuzz(func(t *testing.T, value []byte) {
+		if pointer, err := decodePointer(value); err == nil {
+			again, err := decodePointer(pointer.appendPointer(nil))
+			requireNoError(t, err)
+			requireEqual(t, "pointer", again, pointer)
+			requireEqual(t, "history fits its encoding", len(pointer.channels.getHistory()) <= len(value), true)
+			if err := pointer.fillEntry(new(Entry), true); err != nil {
+				requireError(t, err, ErrCorruption)
+			}
+		}
+		_, _, _, entryError := decodeEntry(make([]byte, 8), value)
+		_, countersError := decodeCounters(value)
+		_, _, stagedError := decodeStaged(value)
+		sealed := append(make([]byte, checksumLength), value...)
+		sealChecksum(sealed)
+		stored, recordError := decodeRecord(sealed)
+		requireEqual(t, "the payload ends the record", bytes.HasSuffix(value, stored.payload), true)
+		for _, err := range []error{entryError, countersError, stagedError, recordError} {
+			if err != nil {
+				requireError(t, err, ErrCorruption)
+			}
+		}
+	})
+}

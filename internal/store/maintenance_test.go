@@ -1,0 +1,179 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// replaceAttachment gives id a new revision whose only attachment has content.
+func (f *fixture) replaceAttachment(id, content string) revtree.Attachment {
+	f.t.Helper()
+	info, release, err := f.db.Blobs().Put(bytes.NewReader([]byte(content)))
+	requireNoError(f.t, err)
+	defer release()
+	edit := Edit{ID: id, Attachments: []revtree.Attachment{{Name: "photo", ContentType: "image/jpeg", Length: info.Length, SHA256: info.SHA256, MD5: info.MD5}}}
+	if leaves := f.getLeaves(id); len(leaves) > 0 {
+		edit.Parent = leaves[0]
+	}
+	f.apply(edit)
+	return edit.Attachments[0]
+}
+
+func TestBackupUnderWritesAndCompactionIsConsistent(t *testing.T) {
+	f := newFixture(t)
+	requireNoError(t, f.db.SetRevsLimit(500))
+	requireNoError(t, f.PutLocal("settings", []byte("{}"), 3))
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		for step := range 200 {
+			if f.replaceAttachment(fmt.Sprint(step%5), fmt.Sprint("pixels", step)); step%10 == 0 {
+				if err := f.db.Compact(t.Context()); err != nil {
+					t.Errorf("Compact() = %v", err)
+				}
+			}
+		}
+	}()
+	defer func() { <-finished }()
+	for isLast := false; !isLast; {
+		isLast = isSignalled(finished)
+		sequence := f.db.DurableSequence()
+		var archive bytes.Buffer
+		requireNoError(t, f.store.Backup(t.Context(), &archive))
+		disk := vfs.NewCrashableMem()
+		requireNoError(t, Restore(&archive, Options{Directory: fixtureDirectory, FS: disk, Profile: ProfileTablet}))
+		t.Run("restored", func(t *testing.T) {
+			restored := openFixture(t, Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})})
+			requireEqual(t, "the backup has all earlier writes", restored.db.DurableSequence() >= sequence, true)
+			requireEqual(t, "NeedsRecovery", restored.db.NeedsRecovery(), true)
+			requireEqual(t, "RevsLimit", restored.db.RevsLimit(), 500)
+			requireEqual(t, "first epoch", restored.db.Epochs()[0], f.db.Epochs()[0])
+			_, version, err := restored.GetLocal("settings")
+			requireNoError(t, err)
+			requireEqual(t, "local version", version, 3)
+		})
+	}
+}
+
+func TestRestoreRefusesDamagedBackupAndLeavesNoStore(t *testing.T) {
+	f := newFixture(t)
+	f.replaceAttachment("a", "pixels")
+	var archive bytes.Buffer
+	requireNoError(t, f.store.Backup(t.Context(), &archive))
+	intact := archive.Bytes()
+	requireError(t, Restore(bytes.NewReader(intact), f.options), ErrInvalidArgument)
+
+	options := Options{Directory: fixtureDirectory, FS: vfs.NewMem(), Profile: ProfileTablet}
+	for offset := len(intact) - 1; offset >= 0; offset -= 13 {
+		modified := bytes.Clone(intact)
+		modified[offset] ^= 0xff
+		for _, damaged := range [][]byte{intact[:offset], modified} {
+			if err := Restore(bytes.NewReader(damaged), options); !errors.Is(err, ErrCorruption) && !errors.Is(err, ErrUnsupportedFormat) {
+				t.Fatalf("Restore() with damage at offset %d = %v, expected ErrCorruption or ErrUnsupportedFormat", offset, err)
+			}
+			names, _ := options.FS.List(fixtureDirectory) // the directory may not exist
+			requireEqual(t, "directory entries", names, nil)
+		}
+	}
+	requireNoError(t, Restore(bytes.NewReader(intact), options))
+}
+
+func TestCloseDoesNotWaitForBlockedBackup(t *testing.T) {
+	f := newFixture(t)
+	recorded, random := newHistory(), rand.New(rand.NewPCG(1, 1))
+	for index := range 100 {
+		requireNoError(t, recorded.extend(t, f.store, fmt.Sprint(index), random))
+	}
+	source, destination := io.Pipe()
+	result := make(chan error)
+	go func() { result <- f.store.Backup(t.Context(), destination) }()
+	_, err := io.CopyN(io.Discard, source, 100)
+	requireNoError(t, err)
+	f.reopen()
+	go func() { _, _ = io.Copy(io.Discard, source) }()
+	requireError(t, <-result, ErrClosed)
+	requireNoError(t, destination.Close())
+}
+
+func TestCompactReclaimsSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		replaced, kept := f.replaceAttachment("a", "old"), f.replaceAttachment("a", "new")
+		recorded, random := newHistory(), rand.New(rand.NewPCG(1, 1))
+		for step := range 400 {
+			requireNoError(t, recorded.extend(t, f.store, fmt.Sprint(step%10), random))
+		}
+		staged := parsePath(t, "1-expired", "1-recent")
+		requireNoError(t, f.StageBodies("b", []StagedBody{{Revision: staged[0], Body: []byte("{}")}}))
+		time.Sleep(stagedBodyLifetime)
+		requireNoError(t, f.StageBodies("b", []StagedBody{{Revision: staged[1], Body: []byte("{}")}}))
+		requireNoError(t, f.db.SetRevsLimit(3))
+		before := f.db.Info()
+
+		cancelled, cancel := context.WithCancel(t.Context())
+		cancel()
+		requireError(t, f.db.Compact(cancelled), context.Canceled)
+		requireNoError(t, f.db.Compact(t.Context()))
+
+		requireEqual(t, "Info", f.db.Info(), before)
+		requireEqual(t, "tables hold only the 10 current bodies", f.db.EstimateDiskBytes() < 10*8000+10000, true)
+		requireNoError(t, f.View("0", func(d *Document) error {
+			requireEqual(t, "path length", len(d.State.Path(d.State.Winner().ID)), 3)
+			return nil
+		}))
+		_, err := f.db.Blobs().Verify(replaced.SHA256)
+		requireError(t, err, blob.ErrNotFound)
+		content, err := f.OpenAttachment("a", kept.SHA256)
+		requireNoError(t, err)
+		requireNoError(t, content.Close())
+		for index, revision := range staged {
+			value, err := f.db.readDurableValue(f.buildStagedKey("b", revision))
+			requireNoError(t, err)
+			requireEqual(t, "presence of "+revision.String(), value != nil, index == 1)
+		}
+	})
+}
+
+func TestCompactKeepsBlobsOfCorruptDocument(t *testing.T) {
+	f := newFixture(t)
+	f.isDamaged = true
+	photo := f.replaceAttachment("a", "pixels")
+	f.damageRecord("a")
+	requireError(t, f.db.Compact(t.Context()), ErrCorruption)
+	_, err := f.db.Blobs().Verify(photo.SHA256)
+	requireNoError(t, err)
+}
+
+func TestDataFilesArePrivate(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows has no permission bits")
+	}
+	f := openFixture(t, Options{Directory: filepath.Join(t.TempDir(), "data")})
+	f.replaceAttachment("a", "pixels")
+	requireNoError(t, f.db.Compact(t.Context()))
+	f.reopen()
+	requireNoError(t, f.store.Close())
+	requireNoError(t, filepath.WalkDir(f.options.Directory, func(path string, entry fs.DirEntry, err error) error {
+		requireNoError(t, err)
+		info, err := entry.Info()
+		requireNoError(t, err)
+		requireEqual(t, "group and other permissions of "+path, info.Mode().Perm()&0o077, 0)
+		return nil
+	}))
+	f.open()
+}

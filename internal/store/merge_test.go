@@ -1,0 +1,188 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+func (f *fixture) requireRechecks(expected ...string) {
+	f.t.Helper()
+	ids, err := f.db.ListRechecks("", 0)
+	requireNoError(f.t, err)
+	requireEqual(f.t, "rechecks", ids, expected)
+}
+
+// newSubscriber returns a node that subscribes to channels and holds the hub's copy of "a".
+func newSubscriber(t *testing.T, hub *fixture, channels ...string) *fixture {
+	f := newFixture(t)
+	requireNoError(t, f.db.SetSubscription(channels))
+	copyDocument(t, hub.Handle, f.Handle, "a", true)
+	return f
+}
+
+// sendRemoval delivers the source's removal of "a" from the channel "crew".
+func sendRemoval(t *testing.T, source *Handle, target *fixture, isConfirmed bool) MergeResult {
+	t.Helper()
+	removal := readTransfer(t, source, TransferRequest{ID: "a", Basis: getBasis(t, target.Handle, "a")}, []string{"crew"}).Removal
+	removal.Confirmed = removal.Confirmed || isConfirmed
+	result := mergeIncoming(t, target.Handle, Incoming{ID: "a", Removal: removal}, true)
+	requireNoError(t, result.Err)
+	return result
+}
+
+func TestOriginIsSetOnlyForAnExactCopy(t *testing.T) {
+	hub, tablet := newFixture(t), newFixture(t)
+	hub.put("a", "1")
+	copyDocument(t, hub.Handle, tablet.Handle, "a", true)
+	entry := scanAll(t, tablet.Handle, "")[0]
+	requireEqual(t, "Origin of a copy", entry.Origin, 7)
+	requireEqual(t, "repeated merge", copyDocument(t, hub.Handle, tablet.Handle, "a", true), MergeResult{})
+	holdings, err := hub.CompareOffers([]Offer{{ID: "b", Digest: 1}, {ID: "a", Digest: entry.Digest}})
+	requireNoError(t, err)
+	requireEqual(t, "holdings", holdings, []Holding{{}, {Equal: true, Held: true}})
+
+	tablet.put("a", "offline")
+	requireEqual(t, "Origin of an edit", scanAll(t, tablet.Handle, "")[0].Origin, 0)
+	hub.put("a", "2")
+	copyDocument(t, hub.Handle, tablet.Handle, "a", true)
+	requireEqual(t, "Origin of a merge", scanAll(t, tablet.Handle, "")[0].Origin, 0)
+}
+
+func TestStaleHintReturnsCurrentState(t *testing.T) {
+	f := newFixture(t)
+	f.put("a", "1", "crew")
+	entry := scanAll(t, f.Handle, "")[0]
+	request := TransferRequest{ID: "a", Partition: entry.Partition, Sequence: entry.Sequence}
+	requireEqual(t, "transfer", readTransfer(t, f.Handle, request, nil), readTransfer(t, f.Handle, TransferRequest{ID: "a"}, nil))
+	f.put("a", "2", "crew")
+	requireEqual(t, "Sequence", readTransfer(t, f.Handle, request, nil).Sequence, 2)
+}
+
+func TestMergeWaitsForBodiesAndBlobs(t *testing.T) {
+	source, target := newFixture(t), newFixture(t)
+	for index := range 3 {
+		edit := newEdit("a", noParent, strings.Repeat("x", MaxTransferBodyBytes/2))
+		edit.Path, edit.Attachments = parsePath(t, fmt.Sprint("1-", index)), []revtree.Attachment{source.putBlob("photo", "pixels")}
+		source.apply(edit)
+	}
+	result := copyDocument(t, source.Handle, target.Handle, "a", true)
+	requireEqual(t, "missing bodies and blobs", []int{len(result.MissingBodies), len(result.MissingBlobs)}, []int{3, 1})
+	requireEqual(t, "Summary", result.Summary, source.getSummary("a"))
+
+	var bodies []StagedBody
+	requireNoError(t, source.ReadBodies("a", result.MissingBodies, func(revision revtree.RevisionID, body []byte) bool {
+		bodies = append(bodies, StagedBody{Revision: revision, Body: []byte(string(body))})
+		return true
+	}))
+	requireNoError(t, target.db.WithAccess(crewAccess).StageBodies("a", bodies))
+	requireNoError(t, target.StageBodies("a", bodies[:2]))
+	target.reopen()
+	requireEqual(t, "MissingBodies", copyDocument(t, source.Handle, target.Handle, "a", true).MissingBodies, []revtree.RevisionID{bodies[2].Revision})
+	requireNoError(t, target.StageBodies("a", bodies[2:]))
+	requireEqual(t, "missing blob count", len(copyDocument(t, source.Handle, target.Handle, "a", true).MissingBlobs), 1)
+	requireEqual(t, "Info", target.db.Info(), Info{})
+
+	target.putBlob("photo", "pixels")
+	requireEqual(t, "result", copyDocument(t, source.Handle, target.Handle, "a", true), MergeResult{Changed: true})
+	requireEqual(t, "leaves", target.getLeaves("a"), source.getLeaves("a"))
+	staged, err := target.db.readDurableValue(target.buildStagedKey("a", bodies[0].Revision))
+	requireNoError(t, err)
+	requireEqual(t, "staged body length", len(staged), 0)
+}
+
+func TestDropNeedsConfirmedRemovalThatCoversLocalEdits(t *testing.T) {
+	hub := newFixture(t)
+	hub.put("a", "1", "crew")
+	tablet := newSubscriber(t, hub, "crew")
+	hub.put("a", "2", "other")
+	requireEqual(t, "unconfirmed removal", sendRemoval(t, hub.Handle, tablet, false), MergeResult{})
+	tablet.requireRechecks("a")
+
+	offline := tablet.put("a", "offline", "crew")
+	requireEqual(t, "removal that misses an edit", sendRemoval(t, hub.Handle, tablet, true), MergeResult{})
+	tablet.reopen()
+	tablet.requireRechecks("a")
+
+	copyDocument(t, tablet.Handle, hub.Handle, "a", false)
+	hub.apply(Edit{ID: "a", Parent: offline, Deleted: true})
+	writer := tablet.db.getWriter()
+	requireEqual(t, "covering removal", sendRemoval(t, hub.Handle, tablet, true), MergeResult{Changed: true, Dropped: true})
+	requireEqual(t, "writer was replaced", tablet.db.getWriter() != writer, true)
+	requireEqual(t, "repeated removal", sendRemoval(t, hub.Handle, tablet, true), MergeResult{})
+	tablet.requireRechecks()
+	requireEqual(t, "leaves", tablet.getLeaves("a"), nil)
+	requireEqual(t, "Info", tablet.db.Info(), Info{UpdateSequence: 3})
+	requireEqual(t, "feed", scanAll(t, tablet.Handle, "crew"), []Entry{{ID: "a", Sequence: 3, Departed: true, Dropped: true}})
+
+	hub.put("a", "returned", "crew")
+	copyDocument(t, hub.Handle, tablet.Handle, "a", true)
+	requireEqual(t, "leaves", tablet.getLeaves("a"), hub.getLeaves("a"))
+	tablet.requireRechecks()
+}
+
+func TestDepotForwardsRemovalAndRechecksStaleState(t *testing.T) {
+	hub := newFixture(t)
+	hub.put("a", "1", "crew")
+	depot, tablet := newSubscriber(t, hub, "crew"), newSubscriber(t, hub, "crew")
+	stale := newSubscriber(t, hub, "crew")
+	hub.put("a", "2", "other")
+	sendRemoval(t, hub.Handle, depot, true)
+	requireEqual(t, "Dropped", sendRemoval(t, depot.Handle, tablet, false).Dropped, true)
+
+	copyDocument(t, stale.Handle, depot.Handle, "a", false)
+	depot.requireRechecks("a")
+	requireEqual(t, "Dropped", sendRemoval(t, hub.Handle, depot, true).Dropped, true)
+}
+
+func TestRemovalIsIgnoredOutsideItsScope(t *testing.T) {
+	hub := newFixture(t)
+	hub.put("a", "1", "crew", "second")
+	hub.put("a", "2", "second")
+	for _, subscription := range [][]string{nil, {"crew", "second"}} {
+		f := newSubscriber(t, hub, subscription...)
+		requireEqual(t, "result", sendRemoval(t, hub.Handle, f, true), MergeResult{})
+		requireEqual(t, "leaves", f.getLeaves("a"), hub.getLeaves("a"))
+	}
+}
+
+func TestLostGrantEchoesOnlyTheRequestersSummary(t *testing.T) {
+	hub := newFixture(t)
+	hub.put("a", "1", "crew")
+	tablet := newSubscriber(t, hub, "crew")
+	hub.put("a", "2", "crew")
+	revoked := hub.db.WithAccess(Access{Read: []string{"new"}})
+	request := TransferRequest{ID: "a", Basis: getBasis(t, tablet.Handle, "a")}
+	requireEqual(t, "Removal", *readTransfer(t, revoked, request, nil).Removal, Removal{Summary: tablet.getSummary("a")})
+	tablet.put("a", "offline", "crew")
+	request.Basis = getBasis(t, tablet.Handle, "a")
+	requireEqual(t, "transfer", readTransfer(t, revoked, request, nil), Transfer{})
+}
+
+func TestSubscriptionMarksDocumentsOutsideIt(t *testing.T) {
+	f := newFixture(t)
+	f.put("inside", "1", "crew")
+	f.put("outside", "1", "other")
+	requireNoError(t, f.db.SetSubscription([]string{"crew", "crew"}))
+	f.requireRechecks("outside")
+	f.put("inside", "2", "other")
+	f.requireRechecks("inside", "outside")
+	requireEqual(t, "Retained", readTransfer(t, f.Handle, TransferRequest{ID: "inside"}, nil).Retained, false)
+	for _, subscription := range [][]string{{"crew"}, {}, nil} {
+		requireNoError(t, f.db.SetSubscription(subscription))
+		f.reopen()
+		requireEqual(t, "Subscription", fmt.Sprintf("%#v", f.db.Subscription()), fmt.Sprintf("%#v", subscription))
+	}
+}
+
+func TestUnissuedCounterReplacesWriter(t *testing.T) {
+	f, clone := newFixture(t), newFixture(t)
+	writer := f.db.getWriter()
+	clone.db.writer.Store(uint64(writer))
+	clone.put("a", "1")
+	copyDocument(t, clone.Handle, f.Handle, "a", false)
+	requireEqual(t, "writer was replaced", f.db.getWriter() != writer, true)
+	requireEqual(t, "AlarmCount", f.store.Statistics().AlarmCount, 1)
+}
