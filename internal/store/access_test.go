@@ -96,7 +96,7 @@ func TestUntrustedTransferIsValidated(t *testing.T) {
 	hub, device := newFixture(t), newFixture(t)
 	device.isDamaged = true
 	for id, body := range map[string]string{"malformed": `{"channels":["crew"]`, "mislabelled": `{"channels":["other"]}`} {
-		device.apply(Edit{ID: id, Body: []byte(body), Channels: []string{"crew"}})
+		device.apply(Edit{ID: id, Path: parsePath(t, "1-a"), Body: []byte(body), Channels: []string{"crew"}})
 		for _, access := range []Access{crewAccess, {Read: []string{"crew"}, WriteAll: true}} {
 			requireEqual(t, id+" is refused", copyDocument(t, device.Handle, hub.db.WithAccess(access), id, false).Err != nil, true)
 		}

@@ -2,15 +2,20 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/portmere/coppice/internal/revtree"
 )
@@ -142,9 +147,7 @@ func TestDamagedTableIsRebuiltAndRefilledByPeer(t *testing.T) {
 			}
 			requireNoError(t, f.db.PutMetadata(MetadataEntry{Key: SyncMetadataPrefix + "peer", Value: []byte("150")}))
 			requireNoError(t, f.db.Compact(t.Context()))
-			levels, err := f.db.engine.db.SSTables()
-			requireNoError(t, err)
-			path := f.store.joinPath(engineDirectoryName, levels[len(levels)-1][0].BackingSSTNum.String()+".sst")
+			path := f.getLastLevelTablePath()
 			// This edit exists nowhere else, and lies in the key range of the damaged table.
 			unsynced, epoch := f.put("75", "unsynced", "1"), f.db.Epochs()[0]
 			requireNoError(t, f.store.Close())
@@ -184,6 +187,58 @@ func TestDamagedTableIsRebuiltAndRefilledByPeer(t *testing.T) {
 			requireEqual(t, "leaves", f.getLeaves("75"), []revtree.RevisionID{unsynced})
 		})
 	}
+}
+
+func TestUnreadableTableDuringCompaction(t *testing.T) {
+	for _, isPermanent := range []bool{false, true} {
+		t.Run(fmt.Sprint("permanent=", isPermanent), func(t *testing.T) {
+			var failingPath atomic.Value
+			disk := vfs.NewMem()
+			f := openFixture(t, Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileReadAt && op.Offset > 100_000 && op.Offset < 200_000 && failingPath.CompareAndSwap(op.Path, "") {
+					return syscall.EIO
+				}
+				return nil
+			}))})
+			recorded, random := newHistory(), rand.New(rand.NewPCG(1, 1))
+			var path string
+			for round := range 2 {
+				for index := range 60 {
+					requireNoError(t, recorded.extend(t, f.store, fmt.Sprint(index), random))
+				}
+				if round == 0 {
+					requireNoError(t, f.db.Compact(t.Context()))
+					path = f.getLastLevelTablePath()
+				}
+			}
+			// Every record in the table is deleted by now, so the read fails between two versions of a key.
+			requireNoError(t, f.store.Close())
+			if isPermanent {
+				modifyFile(t, disk, path, 0.5)
+			} else {
+				failingPath.Store(path)
+			}
+			var err error
+			f.store, err = Open(f.options)
+			requireNoError(t, err)
+			waitUntil(t, "a compaction succeeds", func() bool {
+				d, err := f.store.Database("orders")
+				return err == nil && d.Compact(t.Context()) == nil
+			})
+			f.bindDatabase()
+			requireEqual(t, "abandoned engine count", f.store.Statistics().AlarmCount, 1)
+			requireEqual(t, "the store was rebuilt", f.store.Statistics().RepairCount == 1, isPermanent)
+			recorded.verify(f)
+		})
+	}
+}
+
+func (f *fixture) getLastLevelTablePath() string {
+	f.t.Helper()
+	levels, err := f.db.engine.db.SSTables()
+	requireNoError(f.t, err)
+	largest := slices.MaxFunc(levels[len(levels)-1], func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.Size, b.Size) })
+	return f.store.joinPath(engineDirectoryName, largest.BackingSSTNum.String()+".sst")
 }
 
 func TestOpenFinishesInterruptedRepair(t *testing.T) {

@@ -21,10 +21,13 @@ const (
 type engine struct {
 	store *Store
 	db    *pebble.DB
+	fs    *failStopFS
 	// readOnlyCause is the reason why writes are refused, or nil.
 	readOnlyCause error
 	// failure is set by the first write error. Commits after the last fsync may then be lost.
 	failure *latch
+	// abandoned is set if Pebble can never be closed; see parkIfPebbleWouldPanic.
+	abandoned *latch
 	// closing is set when close begins, and drained when the last reference is released.
 	closing, drained *latch
 	referenceCount   atomic.Int64
@@ -38,11 +41,12 @@ type engine struct {
 func (s *Store) openEngine(directoryName string, readOnlyCause error) (*engine, error) {
 	e := &engine{
 		store: s, readOnlyCause: readOnlyCause, scheduler: newCompactionScheduler(),
-		failure: newLatch(), closing: newLatch(), drained: newLatch(),
+		failure: newLatch(), abandoned: newLatch(), closing: newLatch(), drained: newLatch(),
 	}
 	e.referenceCount.Store(1)
 	options := s.tuning.buildPebbleOptions(s.options.Logger)
-	options.FS = newFailStopFS(s.options.FS, e.failure)
+	e.fs = newFailStopFS(s.options.FS, e.failure, e.parkIfPebbleWouldPanic)
+	options.FS = e.fs
 	options.ReadOnly = readOnlyCause != nil
 	options.Experimental.CompactionScheduler = e.scheduler
 	options.EventListener = &pebble.EventListener{
@@ -54,17 +58,18 @@ func (s *Store) openEngine(directoryName string, readOnlyCause error) (*engine, 
 		WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.metrics.writeStallCount.Add(1) },
 	}
 	db, err := pebble.Open(s.joinPath(directoryName), options)
+	e.db = db
 	if failure := e.failure.get(); failure != nil {
 		if err == nil {
-			_ = db.Close() // failure is the cause of any error here
+			_ = e.closePebble() // failure is the cause of any error here
 		}
 		err = failure
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", s.joinPath(directoryName), classifyError(err))
 	}
-	e.db = db
 	e.pipeline.start(e)
+	e.scheduler.enable()
 	return e, nil
 }
 
@@ -75,6 +80,7 @@ func (e *engine) reportCorruptFile(info pebble.DataCorruptionInfo) {
 	if e.readOnlyCause == nil {
 		e.store.needsRepair.Store(true)
 		e.failure.set(fmt.Errorf("%w: %w", ErrCorruption, info.Details))
+		e.parkIfPebbleWouldPanic(info.Details)
 	}
 }
 
@@ -101,7 +107,7 @@ func (e *engine) close(cause error) error {
 	<-e.drained.done
 	syncError := e.pipeline.waitForAll()
 	e.pipeline.stop()
-	return errors.Join(syncError, classifyError(e.db.Close()))
+	return errors.Join(syncError, e.closePebble())
 }
 
 // checkWritable refuses a write before the disk is really full, which leaves room for flushes

@@ -237,7 +237,9 @@ func runRandomIOErrors(t *testing.T, seed uint64) {
 		if strings.HasSuffix(op.Path, ".log") {
 			period = 1000
 		}
-		if !isActive.Load() || faults.IntN(period) != 0 {
+		// A failed table read can park a goroutine, which a bubble does not allow. See TestUnreadableTableDuringCompaction.
+		isTableRead := strings.HasSuffix(op.Path, ".sst") && op.Kind.ReadOrWrite() == errorfs.OpIsRead
+		if isTableRead || !isActive.Load() || faults.IntN(period) != 0 {
 			return nil
 		}
 		return []error{syscall.EIO, errnoDiskFull}[faults.IntN(2)]

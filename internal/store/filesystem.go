@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -58,10 +59,13 @@ type failStopFS struct {
 	vfs.FS
 	failure *latch
 	overlay *vfs.MemFS
+	// onReadError runs before an error from opening or reading a file is returned.
+	onReadError   func(error)
+	directoryLock io.Closer
 }
 
-func newFailStopFS(fs vfs.FS, failure *latch) *failStopFS {
-	return &failStopFS{FS: fs, failure: failure, overlay: vfs.NewMem()}
+func newFailStopFS(fs vfs.FS, failure *latch, onReadError func(error)) *failStopFS {
+	return &failStopFS{FS: fs, failure: failure, overlay: vfs.NewMem(), onReadError: onReadError}
 }
 
 // mutate runs operation unless the directory is frozen, and reports whether it ran and succeeded.
@@ -88,7 +92,20 @@ func (fs *failStopFS) createFile(name string, category vfs.DiskWriteCategory, cr
 }
 
 func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble creates a manifest and the marker that names it, and only then syncs the directory.
+	// A power loss that kept only the marker's entry would leave a store that cannot be opened.
+	if strings.HasPrefix(fs.PathBase(name), "marker.") {
+		fs.mutate(func() error { return syncDirectory(fs.FS, fs.PathDir(name)) })
+	}
 	return fs.createFile(name, category, func() (vfs.File, error) { return fs.FS.Create(name, category) })
+}
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (fs *failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -101,7 +118,17 @@ func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 			return file, nil
 		}
 	}
-	return fs.FS.Open(name, options...)
+	file, err := fs.FS.Open(name, options...)
+	if err != nil {
+		fs.onReadError(err)
+		return nil, err
+	}
+	return &failStopFile{File: file, fs: fs}, nil
+}
+
+func (fs *failStopFS) Lock(name string) (_ io.Closer, err error) {
+	fs.directoryLock, err = fs.FS.Lock(name)
+	return fs.directoryLock, err
 }
 
 func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {
@@ -154,6 +181,22 @@ func (f *failStopFile) Write(data []byte) (int, error) {
 		return 0, err
 	}
 	return len(data), nil
+}
+
+func (f *failStopFile) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(data, offset)
+	if err != nil {
+		f.fs.onReadError(err)
+	}
+	return count, err
+}
+
+func (f *failStopFile) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	if err != nil {
+		f.fs.onReadError(err)
+	}
+	return info, err
 }
 
 func (f *failStopFile) Sync() error     { return f.mutate(f.File.Sync) }

@@ -35,7 +35,8 @@ func (r *reader) loadPrivateState(id string, h *header) (*revtree.State, error) 
 	} else if state, err = revtree.DecodeState(bytes.Clone(stored.payload)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
 	}
-	if state.Digest() != h.digest {
+	// A repair does not know the digest yet.
+	if h.digest != 0 && state.Digest() != h.digest {
 		return nil, fmt.Errorf("%w: digest %016x, expected %016x", ErrCorruption, state.Digest(), h.digest)
 	}
 	return state, nil

@@ -32,7 +32,7 @@ func (s *Store) repairEngine() error {
 	// Opening for writes moves the log into a table.
 	failure := newLatch()
 	options := s.tuning.buildPebbleOptions(s.options.Logger)
-	options.FS = newFailStopFS(s.options.FS, failure)
+	options.FS = newFailStopFS(s.options.FS, failure, func(error) {})
 	options.DisableAutomaticCompactions, options.DisableTableStats, options.DisableConsistencyCheck = true, true, true
 	options.EventListener = &pebble.EventListener{BackgroundError: failure.set, DataCorruption: func(pebble.DataCorruptionInfo) {}}
 	options.EnsureDefaults()
@@ -124,6 +124,9 @@ func (l *keyLoader) rebuildDatabase(name string, space keyspace) error {
 		return err
 	}
 	totals, err := l.rebuildIndexes(d)
+	if err == nil {
+		err = l.deleteOrphanedParts(space)
+	}
 	if err != nil {
 		return err
 	}
@@ -163,6 +166,18 @@ func (l *keyLoader) rebuildIndexes(d *Database) (counters, error) {
 		})
 	})
 	return totals, err
+}
+
+// deleteOrphanedParts deletes the remains of wide documents that were lost or reverted to a narrow state.
+func (l *keyLoader) deleteOrphanedParts(space keyspace) error {
+	return scanRange(l.db, newPrefixRange(space.appendPrefix(nil, kindWide)), func(key, _ []byte) error {
+		suffix := decoder{data: key[keyPrefixLength:]}
+		h, err := l.getHeader(space, string(suffix.readField()))
+		if err == nil && h.flags&flagWide == 0 {
+			l.batch.delete(key)
+		}
+		return errors.Join(err, l.flushIfFull())
+	})
 }
 
 func (e *engine) getHeader(space keyspace, id string) (header, error) {

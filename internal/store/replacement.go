@@ -58,9 +58,5 @@ func (s *Store) renameDirectory(oldName, newName string) error {
 	if err := s.options.FS.Rename(s.joinPath(oldName), s.joinPath(newName)); err != nil {
 		return classifyError(err)
 	}
-	directory, err := s.options.FS.OpenDir(s.options.Directory)
-	if err != nil {
-		return classifyError(err)
-	}
-	return classifyError(errors.Join(directory.Sync(), directory.Close()))
+	return classifyError(syncDirectory(s.options.FS, s.options.Directory))
 }

@@ -105,8 +105,9 @@ func (l *keyLoader) copyPoints(table *sstable.Reader, isBackward bool) error {
 	return errors.Join(err, iterator.Error(), iterator.Close())
 }
 
-// isDerivedKey reports whether rebuildIndexes recreates key from the records.
+// isDerivedKey reports whether key depends on the records: an index, which rebuildIndexes
+// recreates, or a fingerprint, which is wrong for a document that reverts to an older state.
 func isDerivedKey(key []byte) bool {
 	kind := key[keyPrefixLength-1]
-	return decodeKeyspace(key) != catalog && (kind == kindChannel || kind == kindPointer || kind == kindConflict)
+	return decodeKeyspace(key) != catalog && (kind == kindChannel || kind == kindPointer || kind == kindConflict || kind == kindFingerprints)
 }

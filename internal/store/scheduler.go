@@ -11,6 +11,7 @@ import (
 type compactionScheduler struct {
 	db           pebble.DBForCompaction
 	runningCount atomic.Int64
+	isEnabled    atomic.Bool
 	wake         chan struct{}
 	stop         chan struct{}
 	stopped      chan struct{}
@@ -25,7 +26,14 @@ func (s *compactionScheduler) Register(_ int, db pebble.DBForCompaction) {
 	go s.grantWaiting()
 }
 
+// enable starts granting. It follows pebble.Open, which would wait for any running compaction.
+func (s *compactionScheduler) enable() {
+	s.isEnabled.Store(true)
+	signal(s.wake)
+}
+
 func (s *compactionScheduler) Unregister() {
+	s.isEnabled.Store(false)
 	close(s.stop)
 	<-s.stopped
 }
@@ -42,10 +50,8 @@ func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle)
 }
 
 func (s *compactionScheduler) reserveSlot() bool {
-	select {
-	case <-s.stop:
+	if !s.isEnabled.Load() {
 		return false
-	default:
 	}
 	count := s.runningCount.Load()
 	return count < int64(s.db.GetAllowedWithoutPermission()) && s.runningCount.CompareAndSwap(count, count+1)
