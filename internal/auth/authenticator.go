@@ -147,24 +147,21 @@ func (a *Authenticator) Close() {
 }
 
 // Authenticate identifies the caller by the Authorization header (Bearer, or
-// Basic with a password or a token) or, without one, by the session cookie.
+// Basic with a password or a token) or else by the session cookie. Like CouchDB,
+// it ignores a header of any other form.
 func (a *Authenticator) Authenticate(request *http.Request) (*Principal, error) {
-	header := request.Header.Get("Authorization")
-	if header == "" {
-		cookie, err := request.Cookie(SessionCookieName)
-		if err != nil || cookie.Value == "" {
-			return nil, ErrNoCredentials
-		}
-		return a.verifySession(cookie.Value)
-	}
-	if scheme, token, _ := strings.Cut(header, " "); strings.EqualFold(scheme, "Bearer") {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if strings.EqualFold(scheme, "Bearer") {
 		return a.VerifyToken(strings.TrimSpace(token))
 	}
-	name, password, ok := request.BasicAuth()
-	if !ok {
-		return nil, fmt.Errorf("%w: the Authorization header is neither Basic nor Bearer", ErrUnauthorized)
+	if name, password, ok := request.BasicAuth(); ok {
+		return a.verifyLogin(request, name, password)
 	}
-	return a.verifyLogin(request, name, password)
+	cookie, err := request.Cookie(SessionCookieName)
+	if err != nil || cookie.Value == "" {
+		return nil, ErrNoCredentials
+	}
+	return a.verifySession(cookie.Value)
 }
 
 // verifyLogin accepts a user's password, or a token under any name.

@@ -20,7 +20,7 @@ import (
 
 // SecretsFileName is the file in Options.Directory that holds the private keys.
 // It is outside the store, so neither replication nor a backup copies it.
-const SecretsFileName = "auth-secrets.json" //nolint:gosec // A file name.
+const SecretsFileName = "auth-secrets.json"
 
 // signingKeyCount covers the current key and the next one. The next key is
 // published in advance, so a depot that is cut off during a rotation already knows it.
@@ -59,7 +59,7 @@ func (a *Authenticator) getSecretsPath() string {
 
 func (a *Authenticator) loadSecrets() error {
 	path := a.getSecretsPath()
-	data, err := os.ReadFile(path) //nolint:gosec // The operator chooses the directory.
+	data, err := os.ReadFile(path)
 	if path == "" || errors.Is(err, fs.ErrNotExist) {
 		a.sessionSecret = generateSecret()
 		return a.saveSecrets(nil)

@@ -81,7 +81,7 @@ func isSystemDatabase(name string) bool { return strings.HasPrefix(name, "_") }
 // validate rejects grants that could never match, which are input mistakes.
 func (g Grants) validate() error {
 	for database, grant := range g {
-		if isSystemDatabase(database) || database == "" {
+		if isSystemDatabase(database) || store.ValidateDatabaseName(database) != nil {
 			return fmt.Errorf("%q is not the name of a user database", database)
 		}
 		if len(grant.Read)+len(grant.Write) == 0 {

@@ -57,15 +57,16 @@ func (a *Authenticator) setSessionCookie(writer http.ResponseWriter, request *ht
 		a.setCookie(writer, request, principal.claims.token, maxAgeSeconds)
 		return
 	}
-	payload := binary.BigEndian.AppendUint64(nil, uint64(time.Now().Add(SessionLifetime).Unix())) //nolint:gosec // After 1970.
+	payload := binary.BigEndian.AppendUint64(nil, uint64(time.Now().Add(SessionLifetime).Unix()))
 	payload = append(payload, principal.Name...)
 	mac := a.computeSessionMAC(principal.account, payload)
 	a.setCookie(writer, request, base64.RawURLEncoding.EncodeToString(append(mac[:], payload...)), maxAgeSeconds)
 }
 
 func (a *Authenticator) setCookie(writer http.ResponseWriter, request *http.Request, value string, maxAgeSeconds int) {
-	cookie := &http.Cookie{ //nolint:gosec // Secure is unset only for plain HTTP on loopback.
+	cookie := &http.Cookie{
 		Name: SessionCookieName, Value: value, Path: "/", MaxAge: maxAgeSeconds,
+		Expires:  time.Now().Add(time.Duration(maxAgeSeconds) * time.Second), // nano ignores Max-Age
 		HttpOnly: true, Secure: request.TLS != nil || a.options.TrustProxy, SameSite: http.SameSiteLaxMode,
 	}
 	// A web app on a configured CORS origin needs the cookie on cross-site requests.
@@ -96,7 +97,7 @@ func (a *Authenticator) verifySession(value string) (*Principal, error) {
 	}
 	mac := a.computeSessionMAC(user, decoded[cookieMACBytes:])
 	principal := *user.principal
-	principal.sessionExpiry = time.Unix(int64(binary.BigEndian.Uint64(decoded[cookieMACBytes:])), 0) //nolint:gosec // Authenticated below.
+	principal.sessionExpiry = time.Unix(int64(binary.BigEndian.Uint64(decoded[cookieMACBytes:])), 0)
 	if !hmac.Equal(mac[:], decoded[:cookieMACBytes]) || !time.Now().Before(principal.sessionExpiry) {
 		return nil, errSessionInvalid
 	}

@@ -21,7 +21,7 @@ const (
 )
 
 // tokenPrefix is the base64 of `{"alg":"EdDSA",`, with which every token starts.
-const tokenPrefix = "eyJhbGciOiJFZERTQSIs" //nolint:gosec // Not a secret.
+const tokenPrefix = "eyJhbGciOiJFZERTQSIs"
 
 var (
 	errTokenExpired = fmt.Errorf("%w: the token has expired", ErrUnauthorized)

@@ -3,7 +3,7 @@ package blob
 import (
 	"bytes"
 	"context"
-	"crypto/md5" //nolint:gosec // CouchDB's attachment digest.
+	"crypto/md5"
 	"crypto/sha256"
 	"errors"
 	"io"
@@ -93,7 +93,7 @@ func TestPutRoundTripsAtChunkBoundaries(t *testing.T) {
 		content, sha := generateContent(1, length)
 		info, _, err := store.Put(bytes.NewReader(content))
 		requireNoError(t, err)
-		if expected := (Info{sha, md5.Sum(content), int64(length)}); info != expected { //nolint:gosec // See the import.
+		if expected := (Info{sha, md5.Sum(content), int64(length)}); info != expected {
 			t.Fatalf("Put() = %v, expected %v", info, expected)
 		}
 		reader, err := store.Open(sha)

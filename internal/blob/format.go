@@ -28,7 +28,7 @@ const (
 const writeCategory vfs.DiskWriteCategory = "blob"
 
 func computeChecksum(index int64, content []byte) uint32 {
-	return crc32.Update(uint32(index+1), crc32.MakeTable(crc32.Castagnoli), content) //nolint:gosec // MaxLength bounds index.
+	return crc32.Update(uint32(index+1), crc32.MakeTable(crc32.Castagnoli), content)
 }
 
 // computeTrailerOffset returns the size of the chunks that hold length bytes of content.
@@ -96,7 +96,7 @@ func readTrailer(file vfs.File, sha [32]byte) (int64, error) {
 	if err := readFull(file, trailer[:], offset); err != nil {
 		return 0, err
 	}
-	length := int64(binary.BigEndian.Uint64(trailer[:])) //nolint:gosec // The range is checked below.
+	length := int64(binary.BigEndian.Uint64(trailer[:]))
 	if length < 0 || length > MaxLength || computeTrailerOffset(length) != offset || [32]byte(trailer[8:]) != sha {
 		return 0, fmt.Errorf("%w: trailer does not match the file's name and size", ErrCorruption)
 	}
@@ -143,7 +143,7 @@ func (w *chunkWriter) finish(sha [32]byte) error {
 	if err := w.flush(); err != nil {
 		return err
 	}
-	trailer := append(binary.BigEndian.AppendUint64(nil, uint64(w.getLength())), sha[:]...) //nolint:gosec // A length is not negative.
+	trailer := append(binary.BigEndian.AppendUint64(nil, uint64(w.getLength())), sha[:]...)
 	if _, err := w.file.WriteAt(trailer, computeTrailerOffset(w.getLength())); err != nil {
 		return err
 	}

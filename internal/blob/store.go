@@ -7,7 +7,7 @@
 package blob
 
 import (
-	"crypto/md5" //nolint:gosec // CouchDB's attachment digest; identity rests on SHA-256.
+	"crypto/md5"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -110,7 +110,7 @@ func (s *Store) writeFile(path string, source io.Reader) (info Info, err error) 
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	writer := &chunkWriter{file: file}
-	shaHash, md5Hash := sha256.New(), md5.New() //nolint:gosec // See the import.
+	shaHash, md5Hash := sha256.New(), md5.New()
 	info.Length, err = io.Copy(io.MultiWriter(shaHash, md5Hash, writer), io.LimitReader(source, MaxLength+1))
 	if err != nil {
 		return Info{}, err

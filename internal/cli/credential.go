@@ -11,7 +11,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -34,6 +33,7 @@ func (g *globalOptions) callServer(ctx context.Context, method, path string, req
 	if err != nil {
 		return err
 	}
+	defer server.CloseIdleConnections()
 	return server.DoJSON(ctx, method, path, request, response)
 }
 
@@ -45,18 +45,17 @@ func (g *globalOptions) printConfirmation(command *cobra.Command, name, sentence
 }
 
 // printRows prints a listing as JSON with --json, and otherwise as aligned columns.
-func printRows[T any](g *globalOptions, command *cobra.Command, path, member, header string, formatRow func(T) string) error {
+func printRows[T any](g *globalOptions, command *cobra.Command, path, member string, header []any, listCells func(T) []any) error {
 	var response map[string][]T
 	if err := g.callServer(command.Context(), http.MethodGet, path, nil, &response); err != nil {
 		return err
 	}
 	return g.printResult(command, response, func(output io.Writer) {
-		table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, header)
+		rows := [][]any{header}
 		for _, row := range response[member] {
-			fmt.Fprintln(table, formatRow(row))
+			rows = append(rows, listCells(row))
 		}
-		_ = table.Flush()
+		printTable(output, rows)
 	})
 }
 
@@ -141,7 +140,7 @@ func writeSecretOutput(command *cobra.Command, path string, run func() error) er
 	if path == "" {
 		return run()
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600) //nolint:gosec // The user names the file.
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return newExitError(exitUsage, "--output: %w", err)
 	}
@@ -176,8 +175,8 @@ func newCredentialListCommand(g *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use: "list", Short: "List the credentials of the fleet, without their tokens", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return printRows(g, command, "/_credentials", "credentials", "NAME\tROLE\tENROLLED\tREVOKED\tGRANTS", func(row auth.CredentialInfo) string {
-				return fmt.Sprintf("%s\t%s\t%s\t%t\t%s", row.Name, row.Role, row.EnrolledAt.Format(time.DateOnly), row.Revoked, formatGrants(row.Grants))
+			return printRows(g, command, "/_credentials", "credentials", []any{"NAME", "ROLE", "ENROLLED", "REVOKED", "GRANTS"}, func(row auth.CredentialInfo) []any {
+				return []any{row.Name, row.Role, row.EnrolledAt.Format(time.DateOnly), row.Revoked, formatGrants(row.Grants)}
 			})
 		},
 	}
@@ -186,7 +185,7 @@ func newCredentialListCommand(g *globalOptions) *cobra.Command {
 func formatGrants(grants auth.Grants) string {
 	var parts []string
 	for _, database := range slices.Sorted(maps.Keys(grants)) {
-		parts = append(parts, fmt.Sprintf("%s: read %q write %q", database, grants[database].Read, grants[database].Write))
+		parts = append(parts, fmt.Sprintf("%s: read %v write %v", database, grants[database].Read, grants[database].Write))
 	}
 	return strings.Join(parts, "; ")
 }

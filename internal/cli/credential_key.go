@@ -17,8 +17,8 @@ func newKeyCommand(g *globalOptions) *cobra.Command {
 	command.AddCommand(&cobra.Command{
 		Use: "list", Short: "List the signing keys of all hubs", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return printRows(g, command, "/_keys", "keys", "ID\tISSUER\tCREATED\tSTATUS", func(row auth.KeyInfo) string {
-				return fmt.Sprintf("%s\t%s\t%s\t%s", row.ID, row.Issuer, row.CreatedAt.Format(time.DateOnly), row.Status)
+			return printRows(g, command, "/_keys", "keys", []any{"ID", "ISSUER", "CREATED", "STATUS"}, func(row auth.KeyInfo) []any {
+				return []any{row.ID, row.Issuer, row.CreatedAt.Format(time.DateOnly), row.Status}
 			})
 		},
 	}, &cobra.Command{

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 	"unicode"
@@ -39,15 +38,11 @@ type listedNode struct {
 
 // loadDeviceList reads the list at path, or standard input for "-".
 func loadDeviceList(command *cobra.Command, path string, defaultRole auth.Role, defaultDatabase string) ([]listedNode, error) {
-	input := command.InOrStdin()
-	if path != "-" {
-		file, err := os.Open(path) //nolint:gosec // The user names the file.
-		if err != nil {
-			return nil, newExitError(exitUsage, "%w", err)
-		}
-		defer file.Close()
-		input = file
+	input, err := openInput(command, path)
+	if err != nil {
+		return nil, err
 	}
+	defer input.Close()
 	nodes, err := parseDeviceList(input, defaultRole, defaultDatabase)
 	if err != nil {
 		return nil, newExitError(exitUsage, "%s: %w", path, err)

@@ -55,7 +55,7 @@ func loadFleetDirectory(path string) (*fleetDirectory, error) {
 	contents := map[string][]byte{}
 	var err error
 	for _, name := range []string{fleetManifestFile, authorityCertificateFile, authorityKeyFile} {
-		if contents[name], err = os.ReadFile(filepath.Join(path, name)); err != nil { //nolint:gosec // The user names the directory.
+		if contents[name], err = os.ReadFile(filepath.Join(path, name)); err != nil {
 			return nil, newExitError(exitUsage, "%s was not made by `coppice fleet init`: %w", path, err)
 		}
 	}

@@ -20,8 +20,8 @@ func newUserCommand(g *globalOptions) *cobra.Command {
 	command.AddCommand(newUserSetCommand(g), &cobra.Command{
 		Use: "list", Short: "List the users of the fleet", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return printRows(g, command, "/_users", "users", "NAME\tADMIN\tGRANTS", func(row auth.User) string {
-				return fmt.Sprintf("%s\t%t\t%s", row.Name, row.Admin, formatGrants(row.Grants))
+			return printRows(g, command, "/_users", "users", []any{"NAME", "ADMIN", "GRANTS"}, func(row auth.User) []any {
+				return []any{row.Name, row.Admin, formatGrants(row.Grants)}
 			})
 		},
 	}, &cobra.Command{

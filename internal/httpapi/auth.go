@@ -47,7 +47,7 @@ func (e *exchange) authorize(route *Route) error {
 	err = e.checkRecordsAreCurrent(principal, err)
 	if err != nil {
 		// As in CouchDB, a wrong Authorization header is an error even where none is needed.
-		isIgnored := route.Pattern == "/_up" || e.request.Header.Get("Authorization") == "" || !isAuthFailure(err)
+		isIgnored := route.Pattern == "/_up" || e.request.Header.Get("Authorization") == "" || !isRejectedCredential(err)
 		if route.Permission == PermissionPublic && isIgnored {
 			return nil
 		}
@@ -66,8 +66,8 @@ func (e *exchange) authorize(route *Route) error {
 	return nil
 }
 
-func isAuthFailure(err error) bool {
-	return errors.Is(err, auth.ErrUnauthorized) || errors.Is(err, auth.ErrTooManyAttempts)
+func isRejectedCredential(err error) bool {
+	return errors.Is(err, auth.ErrUnauthorized) && !errors.Is(err, auth.ErrNoCredentials) || errors.Is(err, auth.ErrTooManyAttempts)
 }
 
 // checkRecordsAreCurrent replaces the outcome of an authentication with 503 while the system database is
