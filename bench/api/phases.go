@@ -265,6 +265,7 @@ func (b *benchmark) listDocuments() []*storedDocument {
 }
 
 // readChanges times one reader of the whole feed. Its rate excludes the time to check the rows.
+// Without seq_interval, CouchDB spends most of its time encoding sequences.
 func (b *benchmark) readChanges(ctx context.Context, name string) (result, error) {
 	revisions := make(map[string]string, len(b.documents))
 	for _, document := range b.documents {
@@ -272,7 +273,7 @@ func (b *benchmark) readChanges(ctx context.Context, name string) (result, error
 	}
 	var checked []byte
 	measured, err := b.runLoad(ctx, name, 1, b.duration, func(c *connection) (int, error) {
-		response, err := c.send(http.MethodGet, databasePath+"/_changes?style=all_docs", nil, http.StatusOK)
+		response, err := c.send(http.MethodGet, databasePath+"/_changes?style=all_docs&seq_interval=1000", nil, http.StatusOK)
 		if err != nil || bytes.Equal(response, checked) {
 			return len(b.documents), err
 		}

@@ -2,16 +2,19 @@ package httpapi
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/selector"
+	"github.com/portmere/coppice/internal/store"
 )
 
 const (
@@ -119,14 +122,41 @@ func (e *exchange) parseChangesFilter(options *changesOptions) (err error) {
 	case "_channel", "coppice/channel": // PouchDB and CouchDB's replicator need a filter name with a slash
 		options.channels, err = e.parseChannelFilter(body.Channels)
 	case "_view":
-		return newUnimplementedError("JavaScript views")
+		if !strings.Contains(e.query.Get("view"), "/") {
+			return newBadRequestError("`view` filter parameter is not provided.")
+		}
+		return e.rejectFunction(e.query.Get("view"), "views")
 	default:
 		if !strings.Contains(filter, "/") {
-			return newError(http.StatusBadRequest, "bad_request", "`filter` must be _doc_ids, _selector, _design, _channel or coppice/channel.")
+			return newBadRequestError("`filter` must be _doc_ids, _selector, _design, _channel or coppice/channel.")
 		}
-		return newUnimplementedError("JavaScript filters (use _selector, _doc_ids or coppice/channel)")
+		return e.rejectFunction(filter, "filters")
 	}
 	return err
+}
+
+// rejectFunction returns 501 for the function "design/name" in a section of a design document,
+// or 404, like CouchDB, if there is no such function.
+func (e *exchange) rejectFunction(path, section string) error {
+	const advice = "use _selector, _doc_ids or coppice/channel"
+	designName, functionName, _ := strings.Cut(path, "/")
+	isDefined := false
+	err := e.handle.View(document.DesignPrefix+designName, func(d *store.Document) error {
+		winner, err := d.LoadLeaf(d.State.Winner())
+		if err != nil || winner.Deleted {
+			return err
+		}
+		var sections, functions map[string]jsontext.Value
+		isDefined = json.Unmarshal(winner.Body, &sections) == nil && json.Unmarshal(sections[section], &functions) == nil && functions[functionName] != nil
+		return nil
+	})
+	if err != nil && !errors.Is(err, store.ErrNotFound) {
+		return err
+	}
+	if !isDefined {
+		return newError(http.StatusNotFound, "not_found", "No design document defines %.200q, and JavaScript %s are not implemented by Coppice; %s.", path, section, advice)
+	}
+	return newUnimplementedError("JavaScript " + section + " (" + advice + ")")
 }
 
 func (e *exchange) parseChannelFilter(channels []string) ([]string, error) {

@@ -37,6 +37,15 @@ func TestChangesOptions(t *testing.T) {
 	s.expect(200, "POST", "/db/_changes?filter=_selector&style=all_docs", `{"selector":{"n":2}}`).check("results.*.changes.*.rev", "2-w 2-l")
 }
 
+func TestJavaScriptFiltersAreRefused(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	s.put("/db/_design/a", `{"filters":{"f":"function(){}"},"views":{"v":{"map":"function(){}"}}}`)
+	s.expect(501, "GET", "/db/_changes?filter=a/f", "").check("error", "not_implemented")
+	s.expect(501, "GET", "/db/_changes?filter=_view&view=a/v", "")
+	s.expect(404, "GET", "/db/_changes?filter=a/v", "")
+}
+
 func TestFilteredPagesAreFullUntilTheEnd(t *testing.T) {
 	t.Parallel()
 	s := startTestServer(t)

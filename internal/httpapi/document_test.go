@@ -27,6 +27,7 @@ func TestDocumentLifecycle(t *testing.T) {
 	tombstone := s.expect(200, "DELETE", "/db/a%2Fb?rev="+second, "").query("rev")
 	s.expect(404, "GET", "/db/a%2Fb", "").check("reason", "deleted")
 	s.expect(404, "DELETE", "/db/a%2Fb?rev="+tombstone, "")
+	s.expect(409, "DELETE", "/db/a%2Fb?rev="+second, "")
 	s.get("/db/a%2Fb?rev="+tombstone).check("_deleted", "true")
 	s.get("/db/").check("doc_count", "0").check("doc_del_count", "1")
 	expectEqual(t, "generation after recreation", s.put("/db/a%2Fb", `{}`)[:2], "4-")

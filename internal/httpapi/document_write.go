@@ -182,6 +182,9 @@ func (e *exchange) deleteDocument() error {
 		return err
 	}
 	err = e.handle.View(e.documentID, func(d *store.Document) error {
+		if !parent.IsZero() && d.State.Leaf(parent) == nil {
+			return store.ErrConflict
+		}
 		_, err := selectLeaf(d.State, revtree.RevisionID{}, false)
 		return err
 	})

@@ -65,7 +65,7 @@ func TestInvalidRequestsChangeNothing(t *testing.T) {
 		{413, "too_large", "POST", "/db/_bulk_docs", `{"docs":[` + strings.Repeat("{},", MaxBatchLength) + `{}]}`},
 		{501, "not_implemented", "POST", "/db/_find", `{"selector":{}}`},
 		{501, "not_implemented", "GET", "/db/_design/a/_view/b", ""},
-		{501, "not_implemented", "GET", "/db/_changes?filter=a/b", ""},
+		{404, "not_found", "GET", "/db/_changes?filter=a/b", ""},
 		{501, "not_implemented", "PUT", "/db/_design/a", `{"validate_doc_update":"function(){}"}`},
 		{501, "not_implemented", "PUT", "/db/_security", `{"members":{"names":["a"]}}`},
 		{501, "not_implemented", "POST", "/db/_bulk_docs", `{"docs":[{}],"all_or_nothing":true}`},
