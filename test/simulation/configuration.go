@@ -18,6 +18,9 @@ const (
 	upstreamRing hubTopology = "upstream ring"
 )
 
+// ampleFingerprintBytes is a budget that no run exhausts.
+const ampleFingerprintBytes = 1 << 20
+
 var allChannels = []string{"a", "b", "c"}
 
 // configuration holds what a seed varies besides the order of events. Each feature and each action is
@@ -61,7 +64,7 @@ func drawConfiguration(random *rand.Rand) configuration {
 		HasLargeBodies:   drawPercent(random, 3),
 		HasWatchers:      drawPercent(random, 50),
 		MaximumRevsLimit: pickOne(random, 1, 2, 4, 8, 100),
-		FingerprintBytes: pickOne[int64](random, -1, -1, 2048, 1<<20),
+		FingerprintBytes: pickOne[int64](random, -1, -1, 2048, ampleFingerprintBytes),
 
 		Network: simnet.Options{
 			Seed:           random.Uint64(),

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
@@ -208,7 +210,14 @@ func (f *fleet) checkDiskOffline(r *replica) {
 	}
 }
 
+// logFleetState logs what a reader needs to tell why the fleet is stuck.
 func (f *fleet) logFleetState(state fleetState) {
+	stacks := make([]byte, 4<<20)
+	for stack := range strings.SplitSeq(string(stacks[:runtime.Stack(stacks, true)]), "\n\n") {
+		if strings.Contains(stack, "startClient") {
+			f.logEvent("fleet", "unanswered client: %s", stack)
+		}
+	}
 	for _, p := range f.listProcesses() {
 		status, err := p.node.SyncStatus(databaseName)
 		p.logEvent("final status: %+v, error %v", status, err)

@@ -68,6 +68,10 @@ func RunSeed(t *testing.T, seed uint64, traceOutput io.Writer, report func(outco
 		f.runSteps(random)
 		f.removeFaults()
 		convergenceTime := f.waitUntilConverged()
+		if !f.hasFailed() && drawPercent(random, 25) {
+			f.checkRecovery(random)
+			f.waitUntilConverged()
+		}
 		hasFailed := f.hasFailed()
 		if hasFailed {
 			report(f.buildResult(seed, convergenceTime))

@@ -93,7 +93,7 @@ func (p *process) observeDocument(d *document) *observation {
 		}
 		remaining := slices.DeleteFunc(slices.Clone(*shown), func(r *model.Revision) bool { return slices.Contains(missing, r) })
 		*shown, p.everHeld[d.index] = remaining.Union(o.leaves), p.everHeld[d.index].Union(o.leaves)
-		err = errors.Join(p.checkMissingLeaves(d, missing, o.leaves), p.checkVisibility(d, added))
+		err = errors.Join(p.checkMissingLeaves(d, missing, o.leaves), p.checkVisibility(d, added), p.checkFingerprints(d, &o))
 	}) {
 		return nil
 	}
@@ -136,6 +136,26 @@ func (p *process) checkVisibility(d *document, added model.Frontier) error {
 	return nil
 }
 
+// checkFingerprints requires that, with an ample fingerprint budget, a leaf that this disk has superseded
+// never returns, even through a stock peer.
+func (p *process) checkFingerprints(d *document, o *observation) error {
+	previous := p.history.latest[d]
+	if p.fleet.configuration.FingerprintBytes < ampleFingerprintBytes || p.mayHaveDropped(d) || previous != nil && o.sequence <= previous.sequence {
+		return nil
+	}
+	if p.history.latest[d] = o; previous != nil {
+		for _, leaf := range previous.leaves {
+			p.history.superseded[leaf] = !slices.Contains(o.leaves, leaf)
+		}
+	}
+	for _, leaf := range o.leaves {
+		if p.history.superseded[leaf] {
+			return fmt.Errorf("false conflict: superseded leaf %v returned despite its fingerprint; leaves are %v", leaf, o.leaves)
+		}
+	}
+	return nil
+}
+
 // getRequiredCopyCount returns the number of other nodes that must hold a document before one drops it.
 func (f *fleet) getRequiredCopyCount() int { return min(2, f.configuration.HubCount) }
 
@@ -173,4 +193,3 @@ func (p *process) readDocuments(*rand.Rand) {
 		p.observeDocument(d)
 	}
 }
-

@@ -43,14 +43,19 @@ type diskHistory struct {
 	shown []model.Frontier
 	// extended holds the parents of acknowledged local edits.
 	extended map[*model.Revision]bool
-	feed     feedConsumer
+	// latest holds the newest observation of each document, and superseded the leaves of earlier ones.
+	superseded map[*model.Revision]bool
+	latest     map[*document]*observation
+	feed       feedConsumer
 }
 
 func newDiskHistory(shown []model.Frontier) *diskHistory {
 	return &diskHistory{
-		shown:    slices.Clone(shown),
-		extended: map[*model.Revision]bool{},
-		feed:     feedConsumer{entries: map[string]store.Entry{}},
+		shown:      slices.Clone(shown),
+		extended:   map[*model.Revision]bool{},
+		superseded: map[*model.Revision]bool{},
+		latest:     map[*document]*observation{},
+		feed:       feedConsumer{entries: map[string]store.Entry{}},
 	}
 }
 
