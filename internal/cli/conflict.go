@@ -93,7 +93,7 @@ If the document has any other live leaf, nothing is written and the exit code is
 			if err := c.DoJSON(ctx, http.MethodGet, client.JoinPath(database, id)+"?conflicts=true", nil, &current); err != nil {
 				return err
 			}
-			request.Leaves = append(current.Conflicts, current.Winner)
+			request.Leaves = append([]string{current.Winner}, current.Conflicts...)
 		}
 		var result client.WriteResult
 		err = c.DoJSON(ctx, http.MethodPost, client.JoinPath(database, "_resolve", id), request, &result)

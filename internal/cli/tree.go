@@ -74,11 +74,11 @@ func (t *revisionTree) draw(w io.Writer, showAll bool) {
 	for index := len(t.Revisions) - 1; index >= 0; index-- {
 		entry := t.Revisions[index]
 		leafCounts[entry.Parent] += leafCounts[entry.Revision]
-		siblings := append(children[entry.Parent], entry.Revision)
+		children[entry.Parent] = append(children[entry.Parent], entry.Revision)
+		siblings := children[entry.Parent]
 		if last := len(siblings) - 1; leafCounts[siblings[last]] > leafCounts[siblings[0]] {
 			siblings[0], siblings[last] = siblings[last], siblings[0]
 		}
-		children[entry.Parent] = siblings
 	}
 
 	var drawBranch func(revision revtree.RevisionID, connector, indent string)

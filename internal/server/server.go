@@ -158,4 +158,3 @@ func formatServerURL(settings config.Config, bound *net.TCPAddr) string {
 	}
 	return serverURL.String()
 }
-

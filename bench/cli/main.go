@@ -1,0 +1,142 @@
+//go:build linux
+
+// Command cli times the coppice command on small and large inputs, and measures the
+// memory and idle CPU time of a tablet process.
+//
+//	go run ./bench/cli -documents 100000
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/workload"
+)
+
+const (
+	database          = "orders"
+	crewDocumentCount = 3000
+	smallRunCount     = 21
+)
+
+type benchmark struct {
+	binary, directory string
+	documentCount     int
+	hub, tablet       *cluster.Node
+}
+
+func main() {
+	var b benchmark
+	flag.StringVar(&b.binary, "binary", "", "coppice executable (default: build this checkout)")
+	flag.IntVar(&b.documentCount, "documents", 100_000, "documents in the large input; 0 measures only the tablet")
+	flag.Parse()
+	if err := b.runAll(context.Background()); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func (b *benchmark) runAll(ctx context.Context) (err error) {
+	if b.directory, err = os.MkdirTemp("", "coppice-bench-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(b.directory)
+	if b.binary == "" {
+		if b.binary, err = cluster.BuildBinary(ctx, b.directory); err != nil {
+			return err
+		}
+	}
+	c, err := cluster.New(cluster.Options{Binary: b.binary, Directory: b.directory})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, c.Close()) }()
+	fleet, err := c.AddFleet(cluster.Topology{Database: database, HubCount: 1, TabletCount: 1, RevsLimit: 100})
+	if err != nil {
+		return err
+	}
+	b.hub, b.tablet = fleet.Hubs[0], fleet.Tablets[0]
+	if err := b.hub.Start(ctx); err != nil {
+		return err
+	}
+	if err := b.measureTablet(ctx); err != nil || b.documentCount == 0 {
+		return err
+	}
+	return b.measureCommands()
+}
+
+func (b *benchmark) writeInput(name string, documentCount int) (path string, err error) {
+	path = filepath.Join(b.directory, name)
+	file, err := os.Create(path)
+	if err != nil {
+		return "", err
+	}
+	output := bufio.NewWriter(file)
+	for index := range uint64(documentCount) {
+		body := workload.AppendBody(nil, 1, index, 1, []string{"crew-1"})
+		fmt.Fprintf(output, "{\"_id\":%q,%s\n", workload.FormatDocumentID(1, index), body[1:])
+	}
+	return path, errors.Join(output.Flush(), file.Close())
+}
+
+// timeCommand prints the median duration and the peak memory of runCount runs against the hub.
+func (b *benchmark) timeCommand(name string, runCount int, arguments ...string) error {
+	var durations []time.Duration
+	var peakKiB int64
+	for range runCount {
+		command := exec.Command(b.binary, arguments...)
+		command.Env, command.Stderr = append(os.Environ(), "COPPICE_CONFIG="+b.hub.ConfigPath()), os.Stderr
+		start := time.Now()
+		if err := command.Run(); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		durations = append(durations, time.Since(start))
+		peakKiB = max(peakKiB, command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss)
+	}
+	slices.Sort(durations)
+	fmt.Printf("%-34s %8.3f s %6d MiB\n", name, durations[runCount/2].Seconds(), peakKiB>>10)
+	return nil
+}
+
+func (b *benchmark) measureCommands() error {
+	input, err := b.writeInput("large.jsonl", b.documentCount)
+	if err != nil {
+		return err
+	}
+	id, history, backup := workload.FormatDocumentID(1, 0), filepath.Join(b.directory, "history.jsonl"), filepath.Join(b.directory, "backup")
+	restored := filepath.Join(b.directory, "restored")
+	for _, step := range []struct {
+		name      string
+		runCount  int
+		arguments []string
+	}{
+		{"version", smallRunCount, []string{"version"}},
+		{"get", smallRunCount, []string{"get", database, id}},
+		{"status", smallRunCount, []string{"status"}},
+		{"create", 1, []string{"create", "large"}},
+		{"import", 1, []string{"import", "large", input}},
+		{"export", 1, []string{"export", "large"}},
+		{"export --history", 1, []string{"export", "large", history, "--history"}},
+		{"create", 1, []string{"create", "copy"}},
+		{"import of history", 1, []string{"import", "copy", history}},
+		{"backup of both", 1, []string{"backup", backup}},
+		{"restore", 1, []string{"restore", backup, "--data", restored}},
+		{"check", 1, []string{"check", "--data", restored}},
+		{"compact", 1, []string{"compact", "large"}},
+	} {
+		if err := b.timeCommand(step.name, step.runCount, step.arguments...); err != nil {
+			return err
+		}
+	}
+	return nil
+}

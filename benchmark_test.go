@@ -1,0 +1,81 @@
+package coppice_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"testing"
+
+	"github.com/portmere/coppice"
+	"github.com/portmere/coppice/internal/workload"
+)
+
+func buildEdits(count int) (edits []coppice.Edit) {
+	for index := range uint64(count) {
+		edits = append(edits, coppice.Edit{ID: workload.FormatDocumentID(1, index), Body: workload.AppendBody(nil, 1, index, 1, []string{"crew-1"})})
+	}
+	return edits
+}
+
+func BenchmarkDatabase(b *testing.B) {
+	for _, documentCount := range []int{3000, 50_000} {
+		b.Run(fmt.Sprint(documentCount), func(b *testing.B) {
+			edits, directory := buildEdits(documentCount), b.TempDir()
+			db := must(coppice.Open(directory, "orders", coppice.Options{}))
+			defer func() { db.Close() }()
+			must(db.Write(edits))
+			b.Run("WriteAll", func(b *testing.B) {
+				for b.Loop() {
+					empty := openDB(b)
+					must(empty.Write(edits))
+					must(0, empty.Close())
+				}
+			})
+			b.Run("Reopen", func(b *testing.B) {
+				for b.Loop() {
+					must(0, db.Close())
+					db = must(coppice.Open(directory, "orders", coppice.Options{}))
+				}
+			})
+			b.Run("Get", func(b *testing.B) {
+				for index := 0; b.Loop(); index++ {
+					must(db.Get(edits[index*7919%documentCount].ID))
+				}
+			})
+			b.Run("ListAll", func(b *testing.B) {
+				for b.Loop() {
+					for d, err := range db.Documents("") {
+						must(d, err)
+					}
+				}
+			})
+			b.Run("AllChanges", func(b *testing.B) {
+				for b.Loop() {
+					for change, err := range db.Changes(0) {
+						must(change, err)
+					}
+				}
+			})
+			b.Run("Put", func(b *testing.B) {
+				revision := must(db.Get(edits[0].ID)).Revision
+				for b.Loop() {
+					revision = must(db.Put(edits[0].ID, revision, edits[0].Body))
+				}
+			})
+		})
+	}
+}
+
+func BenchmarkAttachment(b *testing.B) {
+	db, photo := openDB(b), make([]byte, 3<<20)
+	revision := must(db.Put("a", "", Order{}))
+	b.SetBytes(int64(len(photo)))
+	for b.Loop() {
+		must(rand.Read(photo[:16]))
+		revision = must(db.PutAttachment("a", revision, "photo", "image/jpeg", bytes.NewReader(photo)))
+		reader := must(db.OpenAttachment(must(db.Get("a")), "photo"))
+		must(io.Copy(io.Discard, reader))
+		reader.Close()
+	}
+}
