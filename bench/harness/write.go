@@ -7,7 +7,9 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
+	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/workload"
 )
 
@@ -41,7 +43,13 @@ func (n *Node) sendBulkDocuments(ctx context.Context, crew int, body []byte) ([]
 // thus stands for the hundreds that a hot document takes, and revision ids are known in advance.
 func (n *Node) WriteReplicated(ctx context.Context, crew *workload.Crew, edits []workload.Edit) error {
 	for batch := range slices.Chunk(edits, writeBatchSize) {
-		if _, err := n.sendBulkDocuments(ctx, crew.Index, encodeReplicated(crew, batch)); err != nil {
+		body := encodeReplicated(crew, batch)
+		_, err := n.sendBulkDocuments(ctx, crew.Index, body)
+		// A new hub refuses clients from its first contact with a peer until it has caught up.
+		for client.GetStatusCode(err) == http.StatusServiceUnavailable && Sleep(ctx, 200*time.Millisecond) == nil {
+			_, err = n.sendBulkDocuments(ctx, crew.Index, body)
+		}
+		if err != nil {
 			return err
 		}
 	}
