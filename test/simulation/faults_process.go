@@ -57,7 +57,7 @@ func (p *process) stallFsync(random *rand.Rand) {
 	duration := p.drawStallDuration(random)
 	p.logEvent("fsync stalls for %v", duration)
 	p.disk.StallSyncs(duration)
-	for _, client := range []func(*rand.Rand){p.editDocument, p.readFeed, p.syncOnce} {
+	for _, client := range []func(*rand.Rand){p.editDocument, p.editConcurrently, p.readFeed, p.syncOnce} {
 		if clientRandom := forkRandom(random); drawPercent(random, 60) {
 			p.startClient(func() { client(clientRandom) })
 		}

@@ -67,8 +67,8 @@ func cloneStrings(texts []string) []string {
 // It bypasses the readiness check: a recovering node must not lose or invent anything either.
 func (p *process) observeDocument(d *document) *observation {
 	f := p.fleet
-	var required model.Frontier
-	f.withLock(func() { required = p.history.shown[d.index] })
+	var required, refused model.Frontier
+	f.withLock(func() { required, refused = p.history.shown[d.index], p.history.refused[d] })
 	handle, err := p.getHandle()
 	if !p.checkError("open database", err) {
 		return nil
@@ -93,7 +93,7 @@ func (p *process) observeDocument(d *document) *observation {
 		}
 		remaining := slices.DeleteFunc(slices.Clone(*shown), func(r *model.Revision) bool { return slices.Contains(missing, r) })
 		*shown, p.everHeld[d.index] = remaining.Union(o.leaves), p.everHeld[d.index].Union(o.leaves)
-		err = errors.Join(p.checkMissingLeaves(d, missing, o.leaves), p.checkVisibility(d, added), p.checkFingerprints(d, &o))
+		err = errors.Join(p.checkMissingLeaves(d, missing, o.leaves), p.checkVisibility(d, added), p.checkFingerprints(d, &o), p.checkRefusals(d, refused, o.leaves))
 	}) {
 		return nil
 	}
@@ -113,6 +113,16 @@ func (p *process) checkMissingLeaves(d *document, missing, leaves model.Frontier
 	for _, revision := range missing {
 		if !p.canDrop(d, revision) {
 			return fmt.Errorf("lost edit: %v was durable here, but the leaves are now %v", revision, leaves)
+		}
+	}
+	return nil
+}
+
+// checkRefusals requires that the edit behind each conflict was real and durable.
+func (p *process) checkRefusals(d *document, refused, leaves model.Frontier) error {
+	for _, leaf := range leaves {
+		if slices.Contains(refused, leaf) && !leaf.HasSeveralOrigins() && !p.mayHaveDropped(d) {
+			return fmt.Errorf("spurious conflict: an edit of %v was refused, but it is still a leaf", leaf)
 		}
 	}
 	return nil

@@ -43,6 +43,8 @@ type diskHistory struct {
 	shown []model.Frontier
 	// extended holds the parents of acknowledged local edits.
 	extended map[*model.Revision]bool
+	// refused holds former leaves whose edit was refused as a conflict. Its slices only grow.
+	refused map[*document][]*model.Revision
 	// latest holds the newest observation of each document, and superseded the leaves of earlier ones.
 	superseded map[*model.Revision]bool
 	latest     map[*document]*observation
@@ -53,6 +55,7 @@ func newDiskHistory(shown []model.Frontier) *diskHistory {
 	return &diskHistory{
 		shown:      slices.Clone(shown),
 		extended:   map[*model.Revision]bool{},
+		refused:    map[*document][]*model.Revision{},
 		superseded: map[*model.Revision]bool{},
 		latest:     map[*document]*observation{},
 		feed:       feedConsumer{entries: map[string]store.Entry{}},

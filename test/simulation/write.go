@@ -110,8 +110,11 @@ func (p *process) sendWrites(writes ...*write) bool {
 func (p *process) finishWrite(w *write, result store.WriteResult) bool {
 	d := w.document
 	if errors.Is(result.Err, store.ErrConflict) {
-		if p.withLiveLock(func() { p.recordRefusal(w) }) {
-			p.checkRefusal(w)
+		if p.withLiveLock(func() {
+			p.recordRefusal(w)
+			p.recordExtendedLeaf(w)
+		}) {
+			p.observeDocument(d)
 		}
 		return false
 	}
@@ -138,15 +141,11 @@ func (p *process) recordRefusal(w *write) {
 	d.creations = slices.DeleteFunc(d.creations, func(c creation) bool { return c.content.Body == w.content.Body })
 }
 
-// checkRefusal fails if the parent was a live leaf both before and after the refusal.
-func (p *process) checkRefusal(w *write) {
-	o := p.observeDocument(w.document)
-	p.withLiveLock(func() {
-		if o != nil && w.parent != nil && !w.parent.Deleted && !w.parent.HasSeveralOrigins() && !p.mayHaveDropped(w.document) &&
-			slices.Contains(w.shownBefore, w.parent) && slices.Contains(o.leaves, w.parent) {
-			p.reportFailure("%s: spurious conflict: edit of leaf %v was refused", w.document.ID, w.parent)
-		}
-	})
+// recordExtendedLeaf notes what the refusal of w reveals: if its parent was a live leaf, it no longer is.
+func (p *process) recordExtendedLeaf(w *write) {
+	if w.parent != nil && !w.parent.Deleted && slices.Contains(w.shownBefore, w.parent) {
+		p.history.refused[w.document] = append(p.history.refused[w.document], w.parent)
+	}
 }
 
 func (p *process) recordAcknowledgement(w *write, revisionID string) error {
