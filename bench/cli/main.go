@@ -90,6 +90,7 @@ func (b *benchmark) writeInput(name string, documentCount int) (path string, err
 }
 
 // timeCommand prints the median duration and the peak memory of runCount runs against the hub.
+// The kernel counts this process's own memory as the floor of that peak.
 func (b *benchmark) timeCommand(name string, runCount int, arguments ...string) error {
 	var durations []time.Duration
 	var peakKiB int64

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,21 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/portmere/coppice/internal/client"
-	"github.com/portmere/coppice/internal/config"
-	"github.com/portmere/coppice/internal/document"
 )
-
-// maxLineBytes bounds one document with its inline attachments.
-const maxLineBytes = 60 << 20
-
-// importLine is one valid document of the input.
-type importLine struct {
-	number     int
-	text       []byte
-	id         string // "" if the server generates it
-	revision   string
-	hasHistory bool
-}
 
 func newImportCommand(g *globalOptions) *cobra.Command {
 	return g.newClientCommand(&cobra.Command{
@@ -79,35 +63,4 @@ func validateImportFile(ctx context.Context, input io.Reader) error {
 	}
 	_, err := file.Seek(0, io.SeekStart)
 	return err
-}
-
-// scanImportLines visits each line that is not blank. Its text is valid only during visit.
-func scanImportLines(ctx context.Context, input io.Reader, visit func(importLine) error) error {
-	scanner := bufio.NewScanner(config.NewTextReader(input))
-	scanner.Buffer(make([]byte, 256<<10), maxLineBytes)
-	number := 1
-	for ; scanner.Scan() && ctx.Err() == nil; number++ {
-		text := bytes.TrimSpace(scanner.Bytes())
-		if len(text) == 0 {
-			continue
-		}
-		parsed, err := document.Parse(text)
-		if err != nil {
-			return newExitError(exitUsage, "line %d: %w", number, err)
-		}
-		if document.IsLocalID(parsed.ID) || parsed.ID == "" && parsed.Path != nil {
-			return newExitError(exitUsage, "line %d: _id is %q, expected the id of a replicated document", number, parsed.ID)
-		}
-		line := importLine{number: number, text: text, id: parsed.ID, hasHistory: parsed.Path != nil}
-		if !parsed.Revision.IsZero() {
-			line.revision = parsed.Revision.String()
-		}
-		if err := visit(line); err != nil {
-			return err
-		}
-	}
-	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return newExitError(exitUsage, "line %d: longer than %d bytes", number, maxLineBytes)
-	}
-	return errors.Join(scanner.Err(), ctx.Err())
 }

@@ -69,7 +69,6 @@ func (w *importWriter) add(ctx context.Context, line importLine) error {
 		w.filling = &importBatch{indexByID: map[string]int{}, done: make(chan struct{})}
 	}
 	b := w.filling
-	line.text = bytes.Clone(line.text)
 	b.indexByID[line.id], b.lines, b.byteCount = len(b.lines), append(b.lines, line), b.byteCount+len(line.text)
 	return nil
 }

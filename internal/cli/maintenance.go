@@ -49,7 +49,7 @@ func (g *globalOptions) newOfflineCommand(command *cobra.Command, run func(optio
 		if err != nil {
 			return err
 		}
-		err = run(store.Options{Directory: settings.Data, Profile: store.ProfileDepot}, arguments)
+		err = run(store.Options{Directory: settings.Data}, arguments)
 		if errors.Is(err, store.ErrCorruption) {
 			return &exitError{exitCorruption, err}
 		}

@@ -39,6 +39,9 @@ The node writes its URL to DATA/server-url, and is ready when GET /_up returns 2
 					cancel()
 				}()
 			}
+			if settings.Role == "tablet" {
+				reduceMemoryUse(ctx)
+			}
 			return server.Run(ctx, settings, getVersion(), command.ErrOrStderr())
 		},
 	}
