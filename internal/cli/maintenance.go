@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -92,6 +93,9 @@ func newCheckCommand(g *globalOptions) *cobra.Command {
 		Example: "  coppice check --data /var/lib/coppice",
 		Args:    cobra.NoArgs,
 	}, func(options store.Options, _ []string) error {
+		if entries, _ := os.ReadDir(options.Directory); len(entries) == 0 {
+			return newExitError(exitNotFound, "data directory %s is absent, empty or unreadable", options.Directory)
+		}
 		report, err := store.Check(options)
 		if err != nil {
 			return fmt.Errorf("check %s: %w", options.Directory, err)

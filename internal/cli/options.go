@@ -19,6 +19,8 @@ import (
 type globalOptions struct {
 	json    bool
 	command *cobra.Command // the running command; nil until its command line is accepted
+	// environmentDefaults supplies the COPPICE_* variables that the environment lacks.
+	environmentDefaults map[string]string
 }
 
 // addClientFlags declares, on command and its subcommands, the flags that newClient reads,
@@ -32,7 +34,7 @@ func addClientFlags(command *cobra.Command, extraKeys ...string) *cobra.Command 
 }
 
 func (g *globalOptions) loadConfig() (config.Config, error) {
-	return config.Load(g.command.Flags(), os.Getenv)
+	return config.Load(g.command.Flags(), func(name string) string { return cmp.Or(os.Getenv(name), g.environmentDefaults[name]) })
 }
 
 func (g *globalOptions) getExplicitURL() string {

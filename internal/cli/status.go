@@ -44,12 +44,16 @@ type databaseStatus struct {
 }
 
 func newStatusCommand(g *globalOptions) *cobra.Command {
-	return g.newClientCommand(&cobra.Command{
+	var waitTimeout time.Duration
+	command := g.newClientCommand(&cobra.Command{
 		Use:     "status [DATABASE]",
 		GroupID: groupOperate,
 		Short:   "Show each database's size, pending edits and sync state",
-		Example: "  coppice status\n  coppice status orders --json | jq '.databases[0].sync.pending_edits'",
+		Example: "  coppice status --wait 30s\n  coppice status orders --json | jq '.databases[0].sync.pending_edits'",
 		Args:    validateDatabaseArguments(0, 1),
+		PreRunE: func(command *cobra.Command, _ []string) error {
+			return g.waitUntilReady(command.Context(), waitTimeout)
+		},
 	}, func(ctx context.Context, c *client.Client, databases []string) error {
 		if len(databases) == 0 {
 			if err := c.DoJSON(ctx, http.MethodGet, "/_all_dbs", nil, &databases); err != nil {
@@ -72,6 +76,27 @@ func newStatusCommand(g *globalOptions) *cobra.Command {
 			}
 		})
 	})
+	command.Flags().DurationVar(&waitTimeout, "wait", 0, "first wait up to this long, such as 30s, for the node to start and be ready")
+	return command
+}
+
+// waitUntilReady polls GET /_up while the node is unavailable. A zero timeout skips it.
+func (g *globalOptions) waitUntilReady(ctx context.Context, timeout time.Duration) error {
+	if timeout <= 0 {
+		return nil
+	}
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
+		c, err := g.newClient()
+		if err == nil {
+			requestContext, cancel := context.WithDeadline(ctx, deadline.Add(time.Second))
+			err = c.DoJSON(requestContext, http.MethodGet, "/_up", nil, nil)
+			cancel()
+			c.CloseIdleConnections()
+		}
+		if err == nil || ctx.Err() != nil || getExitCode(err) != exitUnavailable || time.Now().After(deadline) {
+			return cmp.Or(ctx.Err(), err)
+		}
+	}
 }
 
 func getDatabaseStatus(ctx context.Context, c *client.Client, database string) (databaseStatus, error) {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,6 +52,10 @@ the directory itself, as a tablet unless configured otherwise; --upstream then r
 }
 
 func (g *globalOptions) runSync(ctx context.Context, database string, onProgress func(replicate.Progress)) (replicate.Result, error) {
+	g.environmentDefaults = map[string]string{"COPPICE_LINK_DATABASE": database}
+	if !g.command.Flags().Changed("config") && os.Getenv("COPPICE_CONFIG") == "" {
+		g.environmentDefaults["COPPICE_ROLE"] = "tablet"
+	}
 	c, err := g.newClient()
 	if err == nil {
 		defer c.CloseIdleConnections()
@@ -91,17 +94,7 @@ func syncRunningNode(ctx context.Context, c *client.Client, database string, onP
 }
 
 func (g *globalOptions) syncDataDirectory(ctx context.Context, database string, onProgress func(replicate.Progress)) (result replicate.Result, err error) {
-	flags := g.command.Flags()
-	hasConfigFile := flags.Changed("config") || os.Getenv("COPPICE_CONFIG") != ""
-	settings, err := config.Load(flags, func(name string) string {
-		switch {
-		case name == "COPPICE_LINK_DATABASE":
-			return database
-		case name == "COPPICE_ROLE" && !hasConfigFile:
-			return cmp.Or(os.Getenv(name), "tablet")
-		}
-		return os.Getenv(name)
-	})
+	settings, err := g.loadConfig()
 	if err == nil {
 		err = settings.Validate()
 	}

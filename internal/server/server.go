@@ -31,7 +31,7 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 	if options.tlsConfig, err = settings.TLS.LoadServerConfig(); err != nil {
 		return err
 	}
-	if options.maxConnections, err = limitConnections(settings.HTTP.MaxConnections, logger); err != nil {
+	if options.maxConnections, err = limitConnections(settings.HTTP.MaxConnections); err != nil {
 		return err
 	}
 	password, err := settings.ReadAdminPassword()
@@ -86,7 +86,8 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 		logger.Warn("cannot publish the server URL", "error", err)
 	}
 	defer os.Remove(settings.ServerURLPath())
-	logger.Info("listening", "url", serverURL, "name", n.Name(), "role", settings.Role, "data", settings.Data, "version", version)
+	logger.Info("listening", "url", serverURL, "name", n.Name(), "role", settings.Role, "data", settings.Data,
+		"max_connections", options.maxConnections, "version", version)
 	return serveHTTP(ctx, listener, options)
 }
 
@@ -134,16 +135,12 @@ func EnsureDatabases(n *node.Node, settings config.Config) error {
 
 // limitConnections lowers configured if connections could otherwise use the
 // file descriptors that storage needs.
-func limitConnections(configured int, logger *slog.Logger) (int, error) {
+func limitConnections(configured int) (int, error) {
 	fileLimit, err := getOpenFileLimit()
 	if err != nil {
 		return 0, fmt.Errorf("read the open file limit: %w", err)
 	}
-	available := fileLimit - min(fileLimit/2, 4096)
-	if available < configured {
-		logger.Info("the open file limit lowers http.max_connections", "open_file_limit", fileLimit, "max_connections", available)
-	}
-	return min(configured, available), nil
+	return min(configured, fileLimit-min(fileLimit/2, 4096)), nil
 }
 
 // formatServerURL returns the URL at which a local client reaches the listener.

@@ -85,6 +85,7 @@ func TestUsageErrors(t *testing.T) {
 	runCLI(t, 2, "", "serve", "--unknown")
 	runCLI(t, 2, "", "cluster", "--hubs", "0")
 	runCLI(t, 6, "", "status")
+	runCLI(t, 6, "", "status", "--wait", "200ms")
 	_, stderr := runCLI(t, 2, "", "serve", "--config", writeTemporaryFile(t, "[tls]\ncert = \"a\""))
 	expectText(t, stderr, "tls.cert: unknown key")
 	stdout, _ := runCLI(t, 0, "", "completion", "bash")
@@ -120,6 +121,23 @@ func TestSyncStatusAndConflictCommands(t *testing.T) {
 	if output := runOnNode(t, hub, 0, "conflicts", database); output != "" {
 		t.Errorf("conflicts after resolve = %q, expected none", output)
 	}
+}
+
+func TestSyncCreatesATabletDirectoryAndRemembersItsLink(t *testing.T) {
+	t.Parallel()
+	hub, directory := startHub(t), filepath.Join(t.TempDir(), "tablet")
+	runCLI(t, 2, "", "sync", database, "--data", directory)
+	runCLI(t, 3, "", "check", "--data", directory)
+	runCLI(t, 5, "", "sync", database, "--data", directory, "--upstream", hub.URL())
+	for index, linkFlags := range [][]string{{"--upstream", hub.AdminURL(), "--channels", "crew-1"}, nil} {
+		extendDocument(t, newDocument(fmt.Sprint("order-", index)), hub, "", 1)
+		runOnNode(t, hub, 0, "put", database, fmt.Sprint("other-", index), `{"channels":["crew-2"]}`)
+		stdout, _ := runCLI(t, 0, "", append([]string{"sync", database, "--data", directory}, linkFlags...)...)
+		expectText(t, stdout, "downloaded 1 ")
+	}
+	stdout, _ := runCLI(t, 0, "", "check", "--data", directory)
+	expectText(t, stdout, " 2 documents", "0 problems")
+	runOnNode(t, hub, 2, "sync", database, "--upstream", hub.URL())
 }
 
 func TestImportAndExport(t *testing.T) {

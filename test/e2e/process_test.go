@@ -71,11 +71,9 @@ func TestFirstStartGeneratesAPasswordAndSIGTERMEndsFeeds(t *testing.T) {
 		command := clustertest.NewCommand(t, "serve", "--data", directory, "--listen", "127.0.0.1:0", "--database", database)
 		command.Stderr = &log
 		requireNoError(t, command.Start())
-		var serverURL []byte
-		clustertest.WaitUntil(t, func() (err error) {
-			serverURL, err = os.ReadFile(filepath.Join(directory, "server-url"))
-			return err
-		})
+		runCLI(t, 0, "", "status", "--data", directory, "--wait", "2m")
+		serverURL, err := os.ReadFile(filepath.Join(directory, "server-url"))
+		requireNoError(t, err)
 		content, err := os.ReadFile(filepath.Join(directory, "admin-password"))
 		requireNoError(t, err)
 		password := strings.TrimSpace(string(content))
@@ -83,7 +81,6 @@ func TestFirstStartGeneratesAPasswordAndSIGTERMEndsFeeds(t *testing.T) {
 			t.Error("the second start replaced the generated password")
 		}
 		firstPassword = password
-		runCLI(t, 0, "", "status", "--data", directory)
 		_, stderr := runCLI(t, 1, "", "serve", "--data", directory, "--listen", "127.0.0.1:0")
 		expectText(t, stderr, directory)
 
