@@ -15,7 +15,7 @@ import (
 const (
 	MaxBodyBytes           = 8_000_000 // compact body, without attachments
 	MaxDepth               = 256       // nested objects and arrays, the document included
-	MaxIDBytes             = 1024
+	MaxIDBytes             = 2048
 	MaxChannelCount        = 256
 	MaxChannelBytes        = 250
 	MaxAttachmentCount     = 1000

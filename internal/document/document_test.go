@@ -74,12 +74,20 @@ func TestParseAcceptsInputAtLimits(t *testing.T) {
 	}
 }
 
+func TestDepthErrorNamesTheLimit(t *testing.T) {
+	for _, depth := range []int{MaxDepth + 1, 20_000} {
+		if _, err := Parse([]byte(buildNestedDocument(depth))); fmt.Sprint(err) != "bad_request: Document nesting exceeds the limit of 256 levels" {
+			t.Errorf("Parse at depth %d = %v, expected the limit", depth, err)
+		}
+	}
+}
+
 func TestParseRejectsInvalidInput(t *testing.T) {
 	inputsByKind := map[string][]string{
 		KindBadRequest: {
 			``, `[]`, `1`, `{`, `{"a"}`, `{"a":1,}`, `{} {}`, `{}x`, `{"a":01}`, "{\"a\":\"\xff\"}", `{"a":"\ud800"}`,
-			`{"a":1,"\u0061":2}`, `{"a":{"b":1,"b":2}}`, `{"_rev":1}`, `{"_rev":"x"}`, buildNestedDocument(MaxDepth + 1),
-			buildNestedDocument(20_000), `{"_attachments":[]}`, `{"_attachments":{"a":{}}}`, `{"_attachments":{"a":null}}`,
+			`{"a":1,"\u0061":2}`, `{"a":{"b":1,"b":2}}`, `{"_rev":1}`, `{"_rev":"x"}`,
+			`{"_attachments":[]}`, `{"_attachments":{"a":{}}}`, `{"_attachments":{"a":null}}`,
 			`{"_attachments":{"a":{"data":"!"}}}`, `{"_attachments":{"_a":{"data":""}}}`,
 			`{"_attachments":{"a":{"data":"","content_type":"a\r\nb"}}}`,
 		},

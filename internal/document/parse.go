@@ -93,18 +93,25 @@ func (p *pooledDecoder) release() {
 func (p *pooledDecoder) readValue(data []byte) ([]byte, error) {
 	value, err := p.decoder.ReadValue()
 	if err != nil {
-		return nil, newSyntaxError(err)
+		return nil, NewSyntaxError(err)
 	}
 	end := int(p.decoder.InputOffset())
 	return data[end-len(value) : end], nil
 }
 
-func newSyntaxError(err error) *Error {
-	var syntaxError *jsontext.SyntacticError
-	if errors.As(err, &syntaxError) {
+// NewSyntaxError describes an error of a jsontext.Decoder without quoting the input.
+func NewSyntaxError(err error) error {
+	if syntaxError, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		if strings.Count(string(syntaxError.JSONPointer), "/") > MaxDepth {
+			return newDepthError()
+		}
 		return newError(KindBadRequest, "invalid UTF-8 JSON: %v at byte offset %d", syntaxError.Err, syntaxError.ByteOffset)
 	}
 	return newError(KindBadRequest, "invalid UTF-8 JSON: %v", err)
+}
+
+func newDepthError() error {
+	return newError(KindBadRequest, "Document nesting exceeds the limit of %d levels", MaxDepth)
 }
 
 // visitMembers validates the JSON object in data and calls visit with each quoted name and value.
@@ -113,7 +120,7 @@ func visitMembers(data []byte, description string, visit func(quotedName, value 
 	defer pooled.release()
 	token, err := pooled.decoder.ReadToken()
 	if err != nil {
-		return newSyntaxError(err)
+		return NewSyntaxError(err)
 	}
 	if token.Kind() != '{' {
 		return newError(KindBadRequest, "%s must be a JSON object", description)
@@ -132,7 +139,7 @@ func visitMembers(data []byte, description string, visit func(quotedName, value 
 		}
 	}
 	if _, err := pooled.decoder.ReadToken(); err != nil {
-		return newSyntaxError(err)
+		return NewSyntaxError(err)
 	}
 	if _, err := pooled.decoder.ReadToken(); !errors.Is(err, io.EOF) {
 		return newError(KindBadRequest, "invalid UTF-8 JSON: unexpected data after the closing brace")

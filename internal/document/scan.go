@@ -47,7 +47,7 @@ func appendCompact(body, value []byte) ([]byte, error) {
 			offset = findStringEnd(value, offset) - 1
 		case '{', '[':
 			if depth++; depth > MaxDepth {
-				return nil, newError(KindBadRequest, "Document nesting exceeds the limit of %d levels", MaxDepth)
+				return nil, newDepthError()
 			}
 		case '}', ']':
 			depth--

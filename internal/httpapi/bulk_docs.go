@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -12,8 +13,11 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// retainedBytesPerItem is the memory charged for each path id and attachment of a pending edit.
-const retainedBytesPerItem = 64
+// The memory charged for a pending edit, and for each of its path ids and attachments.
+const (
+	retainedBytesPerEntry = 512
+	retainedBytesPerItem  = 64
+)
 
 // bulkEntry is one document of _bulk_docs.
 type bulkEntry struct {
@@ -27,12 +31,14 @@ type bulkEntry struct {
 // bulkRequest decodes _bulk_docs one document at a time. Inline attachments go to disk at once, so
 // PouchDB can push a batch of photos that is much larger than the memory that a request may hold.
 type bulkRequest struct {
-	exchange      *exchange
-	input         *limitedReader
-	decoder       *jsontext.Decoder
-	entries       []bulkEntry
-	newEdits      bool
-	retainedBytes int
+	exchange         *exchange
+	input            *limitedReader
+	decoder          *jsontext.Decoder
+	entries          []bulkEntry
+	newEdits         bool
+	retainedBytes    int
+	maxDocumentBytes int64
+	inputError       error // returned again by every later Read
 }
 
 func (e *exchange) postBulkDocuments() error {
@@ -47,9 +53,10 @@ func (e *exchange) postBulkDocuments() error {
 	if e.queryError != nil {
 		return e.queryError
 	}
-	request.input = &limitedReader{source: body, limit: MaxDocumentRequestBytes, description: "A document with its inline attachments"}
+	limit := cmp.Or(e.server.options.maxBulkDocumentBytes, MaxDocumentRequestBytes)
+	request.input = &limitedReader{source: body, limit: limit, description: "A document with its inline attachments"}
 	// document.Parse checks names and UTF-8.
-	request.decoder = jsontext.NewDecoder(request.input, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	request.decoder = jsontext.NewDecoder(&request, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	if err := request.decode(); err != nil {
 		return err
 	}
@@ -59,18 +66,32 @@ func (e *exchange) postBulkDocuments() error {
 	return request.sendResults()
 }
 
-func newBulkSyntaxError(err error) error {
-	if syntaxError, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		return newBadRequestError("invalid UTF-8 JSON: %v at byte offset %d", syntaxError.Err, syntaxError.ByteOffset)
+func describeDecoderError(err error) error {
+	if known, ok := errors.AsType[*apiError](err); ok {
+		return known
 	}
-	return describeInputError("The request body", err)
+	return document.NewSyntaxError(err)
+}
+
+// Read supplies the decoder, whose buffer grows by doubling until it holds the largest document.
+func (b *bulkRequest) Read(buffer []byte) (int, error) {
+	b.maxDocumentBytes = max(b.maxDocumentBytes, b.input.count)
+	if err := b.exchange.reserveMemory(int64(b.retainedBytes) + 3*b.maxDocumentBytes); err != nil {
+		b.inputError = err
+	}
+	if b.inputError != nil {
+		return 0, b.inputError
+	}
+	length, err := b.input.Read(buffer)
+	b.inputError = err
+	return length, err
 }
 
 // expectToken reads one token, which must be of the given kind.
 func (b *bulkRequest) expectToken(kind jsontext.Kind, reason string) (jsontext.Token, error) {
 	token, err := b.decoder.ReadToken()
 	if err != nil {
-		return token, newBulkSyntaxError(err)
+		return token, describeDecoderError(err)
 	}
 	if token.Kind() != kind {
 		return token, newBadRequestError("%s", reason)
@@ -104,7 +125,7 @@ func (b *bulkRequest) decode() error {
 	if _, err := b.decoder.ReadToken(); err == nil {
 		return newBadRequestError("invalid UTF-8 JSON: unexpected data after the closing brace")
 	} else if !errors.Is(err, io.EOF) {
-		return newBulkSyntaxError(err)
+		return describeDecoderError(err)
 	}
 	if !seen["docs"] {
 		return newBadRequestError("POST body must include `docs` parameter.")
@@ -119,7 +140,7 @@ func (b *bulkRequest) decodeMember(name string) error {
 	value, err := b.decoder.ReadValue()
 	switch {
 	case err != nil:
-		return newBulkSyntaxError(err)
+		return describeDecoderError(err)
 	case name == "new_edits":
 		if b.newEdits = value.Kind() == 't'; !b.newEdits && value.Kind() != 'f' {
 			return newBadRequestError("`new_edits` parameter must be a boolean.")
@@ -138,7 +159,7 @@ func (b *bulkRequest) decodeDocuments() error {
 	for b.decoder.PeekKind() != ']' {
 		value, err := b.decoder.ReadValue()
 		if err != nil {
-			return newBulkSyntaxError(err)
+			return describeDecoderError(err)
 		}
 		if err := b.addDocument(value); err != nil {
 			return err
@@ -154,7 +175,7 @@ func (b *bulkRequest) addDocument(data []byte) error {
 	if err != nil {
 		return err
 	}
-	b.retainedBytes += cap(parsed.Body) + len(parsed.ID) + retainedBytesPerItem*(len(parsed.Path)+len(parsed.Attachments))
+	b.retainedBytes += cap(parsed.Body) + len(parsed.ID) + retainedBytesPerEntry + retainedBytesPerItem*(len(parsed.Path)+len(parsed.Attachments))
 	if b.retainedBytes > MaxDocumentRequestBytes {
 		return newTooLargeError("The documents exceed the limit of %d bytes per request.", MaxDocumentRequestBytes)
 	}

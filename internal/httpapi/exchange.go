@@ -23,9 +23,10 @@ type exchange struct {
 	access    store.Access    // the grants of principal in the database named by {db}
 	handle    *store.Handle   // nil if the route's requirement is requireNothing
 
-	queryError   error        // the first invalid query parameter
-	continuation func() error // renders the rest of a document after a flush; see appendLeaves
-	cleanups     []func()     // run after the response, such as the release of blob pins
+	reservedBytes int64        // of server.budget
+	queryError    error        // the first invalid query parameter
+	continuation  func() error // renders the rest of a document after a flush; see appendLeaves
+	cleanups      []func()     // run after the response, such as the release of blob pins
 }
 
 func newExchange(s *server, writer http.ResponseWriter, request *http.Request) *exchange {
@@ -88,4 +89,5 @@ func (e *exchange) release() {
 		cleanup()
 	}
 	e.releaseBuffer()
+	e.releaseMemory()
 }

@@ -29,6 +29,7 @@ const (
 type testServer struct {
 	t             *testing.T
 	url           string
+	server        *server
 	node          *node.Node
 	authenticator *auth.Authenticator
 	token         string // if set, requests use it instead of the admin password
@@ -53,8 +54,9 @@ func openTestServer(t *testing.T, directory string, options Options) *testServer
 	authenticator, err := auth.New(auth.Options{Store: n.Store(), AdminUser: testAdminUser, AdminPassword: testAdminPassword})
 	requireNoError(t, err)
 	options.Node, options.Authenticator = n, authenticator
-	listener := httptest.NewServer(New(options))
-	s := &testServer{t: t, url: listener.URL, node: n, authenticator: authenticator, stop: sync.OnceFunc(func() {
+	handler := newServer(options)
+	listener := httptest.NewServer(wrapCORS(handler, options.CORSOrigins))
+	s := &testServer{t: t, url: listener.URL, server: handler, node: n, authenticator: authenticator, stop: sync.OnceFunc(func() {
 		listener.CloseClientConnections()
 		listener.Close()
 		authenticator.Close()

@@ -107,7 +107,7 @@ func (e *exchange) readRelatedDocument(boundary string) ([]byte, partSource, err
 	if err != nil {
 		return nil, nil, describeInputError("The multipart body", err)
 	}
-	data, err := io.ReadAll(&limitedReader{source: first, limit: MaxDocumentRequestBytes, description: "The document part"})
+	data, err := e.readAll(&limitedReader{source: first, limit: MaxDocumentRequestBytes, description: "The document part"}, -1)
 	return data, func(attachmentName string) (io.Reader, error) {
 		part, err := parts.NextRawPart()
 		if err != nil {

@@ -13,7 +13,7 @@ const (
 	// viewBatchLength is the number of ids in one call of Handle.ViewMany.
 	viewBatchLength = 128
 	// maxBufferedLeafBytes is the buffer size past which the leaves of one document are rendered in several views.
-	maxBufferedLeafBytes = 16 << 20
+	maxBufferedLeafBytes = 4 << 20
 )
 
 var errViewPaused = errors.New("the response buffer is full")

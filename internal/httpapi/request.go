@@ -124,10 +124,7 @@ func (e *exchange) readBody(limitBytes int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Content-Length is only a claim, so it reserves little memory.
-	buffer := bytes.NewBuffer(make([]byte, 0, min(max(e.request.ContentLength, 0), flushThresholdBytes)+bytes.MinRead))
-	_, err = buffer.ReadFrom(body)
-	return buffer.Bytes(), err
+	return e.readAll(body, e.request.ContentLength)
 }
 
 // parseContentType returns the request's media type in lower case, or "" if it is absent or malformed.
@@ -157,7 +154,7 @@ func (e *exchange) decodeJSON(target any, options ...json.Options) error {
 	if err != nil {
 		return err
 	}
-	return unmarshalRequest(data, target, options...)
+	return e.unmarshalRequest(data, target, options...)
 }
 
 // decodeOptionalJSON is decodeJSON for a read-only request, whose body may be empty and of any type.
@@ -166,10 +163,13 @@ func (e *exchange) decodeOptionalJSON(target any) error {
 	if err != nil || len(bytes.TrimSpace(data)) == 0 {
 		return err
 	}
-	return unmarshalRequest(data, target)
+	return e.unmarshalRequest(data, target)
 }
 
-func unmarshalRequest(data []byte, target any, options ...json.Options) error {
+func (e *exchange) unmarshalRequest(data []byte, target any, options ...json.Options) error {
+	if err := e.reserveMemory(decodedJSONFactor * int64(len(data))); err != nil {
+		return err
+	}
 	err := json.Unmarshal(data, target, options...)
 	if known, ok := errors.AsType[*apiError](err); ok {
 		return known

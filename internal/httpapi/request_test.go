@@ -118,6 +118,42 @@ func TestOversizedRequestIsRefusedBeforeItsBody(t *testing.T) {
 	expectEqual(t, "attachment status", readStatus(t, s.sendHeader("PUT /db/a/b", document.MaxAttachmentBytes+1)), 413)
 }
 
+func TestLargeRequestsShareOneMemoryBudget(t *testing.T) {
+	t.Parallel()
+	s := openTestServer(t, t.TempDir(), Options{RequestMemoryBytes: 1 << 20})
+	s.expect(201, "PUT", "/db", "")
+	large := `{"text":"` + strings.Repeat("x", 2<<20) + `"}`
+	s.put("/db/alone", large)
+	budget := &s.server.budget
+	waitUntil(t, "the budget is free", func() bool { return budget.usedBytes.Load() == 0 })
+
+	stalled := s.sendHeader("PUT /db/stalled", int64(len(large)))
+	_, err := io.WriteString(stalled, large[:len(large)-1])
+	requireNoError(t, err)
+	waitUntil(t, "the stalled request holds the budget", func() bool { return budget.usedBytes.Load() > budget.limitBytes })
+	s.expect(503, "PUT", "/db/refused", compressText(t, large), "Content-Encoding", "gzip")
+	s.expect(503, "POST", "/db/_bulk_docs", compressText(t, `{"docs":[`+large+`]}`), "Content-Encoding", "gzip")
+	s.put("/db/small", `{}`)
+	s.put("/db/streamed/attachment", large)
+
+	_, err = io.WriteString(stalled, "}")
+	requireNoError(t, err)
+	expectEqual(t, "status of the completed request", readStatus(t, stalled), 201)
+	waitUntil(t, "the budget is free", func() bool { return budget.usedBytes.Load() == 0 })
+}
+
+func TestBulkLimitAppliesToEachDocument(t *testing.T) {
+	t.Parallel()
+	const padding = 64 << 10
+	s := openTestServer(t, t.TempDir(), Options{maxBulkDocumentBytes: 8 * padding})
+	s.expect(201, "PUT", "/db", "")
+	// Concatenated gzip members form one stream.
+	begin, whitespace := compressText(t, `{"docs":[{`), compressText(t, strings.Repeat(" ", padding))
+	s.expect(413, "POST", "/db/_bulk_docs", begin+strings.Repeat(whitespace, 9), "Content-Encoding", "gzip").check("error", "too_large")
+	manyDocuments := begin + strings.Repeat(whitespace+compressText(t, "},{"), 9) + compressText(t, "}]}")
+	s.expect(201, "POST", "/db/_bulk_docs", manyDocuments, "Content-Encoding", "gzip").check("9.ok", "true")
+}
+
 func TestStalledClientsAreDisconnected(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()

@@ -5,6 +5,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -33,6 +34,10 @@ type Options struct {
 	Metrics *Metrics
 	// StallTimeout is the time that a client has to send or receive each 64 KiB of a body.
 	StallTimeout time.Duration
+	// RequestMemoryBytes bounds the memory of all large request bodies together. Past it, they get 503.
+	RequestMemoryBytes int64
+
+	maxBulkDocumentBytes int64 // replaces MaxDocumentRequestBytes for one document of _bulk_docs, in tests
 }
 
 type server struct {
@@ -40,6 +45,7 @@ type server struct {
 	node    *node.Node
 	store   *store.Store
 	router  *router
+	budget  memoryBudget
 
 	metrics, consoleAssets, consoleAPI http.Handler
 
@@ -48,7 +54,9 @@ type server struct {
 
 // New returns the handler of the whole API. Change feeds and sync sessions end when their request's
 // context is cancelled, so http.Server.BaseContext should be cancelled on shutdown.
-func New(options Options) http.Handler {
+func New(options Options) http.Handler { return wrapCORS(newServer(options), options.CORSOrigins) }
+
+func newServer(options Options) *server {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -58,16 +66,17 @@ func New(options Options) http.Handler {
 	if options.StallTimeout == 0 {
 		options.StallTimeout = DefaultStallTimeout
 	}
-	return wrapCORS(&server{
+	return &server{
 		options: options,
 		node:    options.Node,
 		store:   options.Node.Store(),
+		budget:  memoryBudget{limitBytes: cmp.Or(options.RequestMemoryBytes, DefaultRequestMemoryBytes)},
 		router:  newRouter(ListRoutes()),
 		metrics: options.Metrics.newHandler(options.Node),
 
 		consoleAssets: console.NewAssetHandler(),
 		consoleAPI:    console.NewAPIHandler(options.Node),
-	}, options.CORSOrigins)
+	}
 }
 
 func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

@@ -47,7 +47,7 @@ func (e *exchange) postSession() error {
 	// Neither parser's error is reported, because it can quote the password.
 	switch mediaType, _ := e.parseContentType(); mediaType {
 	case "application/json":
-		if unmarshalRequest(body, &login) != nil {
+		if e.unmarshalRequest(body, &login) != nil {
 			return newBadRequestError("The request body must be a JSON object with the strings name and password.")
 		}
 	case "application/x-www-form-urlencoded":
