@@ -147,7 +147,8 @@ func (p *process) checkVisibility(d *document, added model.Frontier) error {
 }
 
 // checkFingerprints requires that, with an ample fingerprint budget, a leaf that this disk has superseded
-// never returns, even through a stock peer.
+// never returns, even through a stock peer. The exception is a leaf with an ancestor that the disk never held:
+// that ancestor may arrive as a conflict, and a child that replaces a leaf is admitted without a lookup.
 func (p *process) checkFingerprints(d *document, o *observation) error {
 	previous := p.history.latest[d]
 	if p.fleet.configuration.FingerprintBytes < ampleFingerprintBytes || p.mayHaveDropped(d) || previous != nil && o.sequence <= previous.sequence {
@@ -159,7 +160,11 @@ func (p *process) checkFingerprints(d *document, o *observation) error {
 		}
 	}
 	for _, leaf := range o.leaves {
-		if p.history.superseded[leaf] {
+		ancestor := leaf
+		for p.history.superseded[ancestor] {
+			ancestor = ancestor.Parent
+		}
+		if ancestor == nil {
 			return fmt.Errorf("false conflict: superseded leaf %v returned despite its fingerprint; leaves are %v", leaf, o.leaves)
 		}
 	}
