@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/csv"
 	"errors"
@@ -58,7 +57,8 @@ func parseDeviceList(input io.Reader, defaultRole auth.Role, defaultDatabase str
 	if len(content) > maxDeviceListBytes {
 		return nil, fmt.Errorf("the list exceeds %d bytes", maxDeviceListBytes)
 	}
-	reader, header, err := findHeader(content)
+	// encoding/csv does not end a line at a lone carriage return, which Excel for Mac writes.
+	reader, header, err := findHeader(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)))
 	if err != nil {
 		return nil, err
 	}
@@ -92,9 +92,9 @@ func parseDeviceList(input io.Reader, defaultRole auth.Role, defaultDatabase str
 }
 
 // findHeader returns a reader positioned after the header row. The delimiter is the one that yields the required columns.
-func findHeader(content []byte) (*csv.Reader, []string, error) {
+func findHeader(content string) (*csv.Reader, []string, error) {
 	for _, delimiter := range ",;\t" {
-		reader := csv.NewReader(bytes.NewReader(content))
+		reader := csv.NewReader(strings.NewReader(content))
 		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
 		for range maxHeaderLine {
 			cells, _ := reader.Read() // A row that does not parse is not the header.

@@ -17,6 +17,7 @@ func TestParseDeviceListAcceptsSpreadsheetForms(t *testing.T) {
 		"plain":           "name,role,read,write\ntablet-1,,crew-1,crew-1 depot-1\ndepot-1,depot,depot-1,*\n",
 		"byte order mark": "\ufeffName;Role;Read;Write\r\ntablet-1;Tablet;crew-1;crew-1,depot-1\r\n;;;\r\ndepot-1;DEPOT;depot-1;*",
 		"title and notes": "Devices, January\n\nwrite\tname\tnote\tread\trole\ncrew-1 depot-1\ttablet-1\tspare\tcrew-1\n*\t depot-1 \t\tdepot-1\tdepot\n",
+		"carriage return": "name,role,read,write\rtablet-1,,crew-1,crew-1 depot-1\rdepot-1,depot,depot-1,*\r",
 		"quoted":          "name, role, read, write,,\ntablet-1, , crew-1, \"crew-1, depot-1\",,\ndepot-1, depot, depot-1, *,,\n",
 	} {
 		nodes, err := parseDeviceList(strings.NewReader(content), auth.RoleTablet, "orders")
