@@ -127,7 +127,10 @@ func (l *link) recordConnection(group *serverGroup, server string, peer *protoco
 	l.mutex.Lock()
 	group.connected, group.server, group.lastError = true, server, ""
 	l.mutex.Unlock()
-	l.recordContact(group, contactEstablished)
+	// A server that lacks a channel cannot tell whether this database is old or empty.
+	if len(replicate.FindMissingChannels(l.settings.Channels, peer)) == 0 {
+		l.recordContact(group, contactEstablished)
+	}
 }
 
 func (l *link) recordUpstreamEpoch(peer *protocol.Hello) {

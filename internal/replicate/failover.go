@@ -15,7 +15,7 @@ import (
 // ErrIncomplete tells that a sync moved all that it could, but has not caught up.
 var ErrIncomplete = errors.New("sync is incomplete")
 
-var errMissingChannels = errors.New("the server does not hold every requested channel")
+var errPartialServer = errors.New("the server holds too few channels to complete the sync")
 
 const (
 	// With another server to turn to, silence is noticed early. The timeout doubles each time
@@ -80,7 +80,7 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 			switch {
 			case ctx.Err() != nil:
 				return total, context.Cause(ctx)
-			case err == nil && len(result.MissingChannels) == 0:
+			case err == nil && !result.needsOtherServer():
 				return total, checkComplete(total)
 			case err == nil:
 				partial = new(total)
@@ -119,7 +119,7 @@ func (c *Client) RunContinuously(ctx context.Context) error {
 			switch {
 			case ctx.Err() != nil:
 				return context.Cause(ctx)
-			case errors.Is(err, errMissingChannels):
+			case errors.Is(err, errPartialServer):
 				if fallback == nil {
 					fallback = &c.Servers[i]
 				}
@@ -143,7 +143,7 @@ func (c *Client) RunContinuously(ctx context.Context) error {
 	}
 }
 
-// runUntilIncomplete ends a session that has settled with channels missing, if there are other
+// runUntilIncomplete ends a session that has settled but needs another server, if there are other
 // servers to try.
 func (c *Client) runUntilIncomplete(ctx context.Context, server Server, options ClientOptions) (Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -153,9 +153,9 @@ func (c *Client) runUntilIncomplete(ctx context.Context, server Server, options 
 		if onProgress != nil {
 			onProgress(p)
 		}
-		if p.Pull.Settled && p.Push.Settled && len(p.MissingChannels) > 0 {
+		if p.Pull.Settled && p.Push.Settled && p.needsOtherServer() {
 			if len(c.Servers) > 1 {
-				cancel(errMissingChannels)
+				cancel(errPartialServer)
 			} else {
 				c.reportRoundEnd(true)
 			}

@@ -84,8 +84,9 @@ func (s *session) acceptHello(message protocol.Message) error {
 	}
 	s.updateProgress(func(p *Progress) {
 		p.Pull.Settled, p.Push.Settled = !s.local.Receives, !s.local.Sends
+		p.isServerPartial = s.isClient && peer.HeldChannels != nil
 		if s.isClient && s.local.Receives && (s.options.Linked || s.local.RequestedChannels != nil) {
-			p.MissingChannels = findMissingChannels(s.local.RequestedChannels, peer)
+			p.MissingChannels = FindMissingChannels(s.local.RequestedChannels, peer)
 		}
 	})
 	return nil
@@ -130,9 +131,9 @@ func includesChannel(channels []string, channel string) bool {
 	return found || channels == nil
 }
 
-// findMissingChannels returns the requested channels for which the server cannot vouch.
+// FindMissingChannels returns the requested channels for which the server cannot vouch.
 // A request for everything means everything that the credential may read.
-func findMissingChannels(requested []string, server *protocol.Hello) []string {
+func FindMissingChannels(requested []string, server *protocol.Hello) []string {
 	if requested == nil {
 		requested = server.SentChannels
 	}

@@ -82,6 +82,14 @@ type Progress struct {
 	BytesSent       int64    `json:"bytes_sent"`
 	// CaughtUp tells that both directions are settled, with nothing set aside or missing.
 	CaughtUp bool `json:"caught_up"`
+
+	isServerPartial bool
+}
+
+// needsOtherServer tells whether another server may do what this one could not. A server that
+// holds only some channels refuses documents that it cannot tell the client once had.
+func (p Progress) needsOtherServer() bool {
+	return len(p.MissingChannels) > 0 || p.isServerPartial && p.Push.SetAsideCount > 0
 }
 
 // AllChannels appears in Progress.MissingChannels.
