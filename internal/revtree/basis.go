@@ -36,6 +36,11 @@ func AppendBasis(dst []byte, s *State) []byte {
 	if s.exceedsNarrowLimits() && !s.needsLeafBasis {
 		return s.index.sketch.appendEncoding(binary.LittleEndian.AppendUint64(append(dst, basisSketch), s.elementSum))
 	}
+	return AppendLeafBasis(dst, s)
+}
+
+// AppendLeafBasis appends a basis that lists the summary and every leaf of s, even if s is wide.
+func AppendLeafBasis(dst []byte, s *State) []byte {
 	dst = binary.AppendUvarint(AppendSummary(append(dst, basisLeaves), s.summary), uint64(len(s.branches)))
 	for _, b := range s.getSortedBranches() {
 		dst = AppendRevisionID(dst, b.ID)

@@ -17,7 +17,7 @@ func (t *transaction) commit(point *durabilityPoint) error {
 				return err
 			}
 		}
-		hasWork = hasWork || c.record != nil || c.recheck != recheckKeep && d.rechecks.contains(c.id) != (c.recheck == recheckMark)
+		hasWork = hasWork || c.record != nil || c.recheck != recheckKeep && d.rechecks.differs(c.id, c.recheck == recheckMark, c.announced)
 	}
 	if !hasWork {
 		return nil
@@ -54,7 +54,7 @@ func (t *transaction) commit(point *durabilityPoint) error {
 		}
 		isOutside := c.next.isHeld() && !subscription.meetsAudience(c.next.channels)
 		if c.isModified && isOutside || c.recheck != recheckKeep {
-			d.setRecheck(t.batch, c.id, isOutside || c.recheck == recheckMark)
+			d.setRecheck(t.batch, c.id, isOutside || c.recheck == recheckMark, c.announced)
 		}
 	}
 	if effect.database != nil {

@@ -14,6 +14,9 @@ import (
 // stagedBodyLifetime exceeds the three weeks that a tablet may stay offline.
 const stagedBodyLifetime = 30 * 24 * time.Hour
 
+// maxCompactionPause keeps a suspended process or a stalled disk from prolonging the pause between steps.
+const maxCompactionPause = time.Second
+
 // Compact reclaims space while the database stays online. It prunes documents to a lowered
 // revs_limit, expires staged bodies, removes unreferenced blobs and rewrites the tables at a
 // limited rate. Concurrent calls run one after another.
@@ -149,7 +152,7 @@ func (d *Database) compactTables(ctx context.Context) error {
 		}
 		lower = computeSuccessor(end)
 		select {
-		case <-time.After(time.Since(start)):
+		case <-time.After(min(time.Since(start), maxCompactionPause)):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

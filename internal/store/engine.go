@@ -33,8 +33,10 @@ type engine struct {
 	referenceCount   atomic.Int64
 	// freeSpaceExpiry is the Unix time in nanoseconds until which the disk counts as not full.
 	freeSpaceExpiry atomic.Int64
-	scheduler       *compactionScheduler
-	pipeline        pipeline
+	// uncheckedBytes is the size of the commits since that reading.
+	uncheckedBytes atomic.Uint64
+	scheduler      *compactionScheduler
+	pipeline       pipeline
 }
 
 // openEngine opens the Pebble instance in directoryName, read-only if readOnlyCause is not nil.
@@ -117,12 +119,14 @@ func (e *engine) checkWritable() error {
 		return e.readOnlyCause
 	}
 	now := time.Now().UnixNano()
-	if remaining := e.freeSpaceExpiry.Load() - now; remaining > 0 && remaining <= int64(freeSpaceInterval) {
+	if remaining := e.freeSpaceExpiry.Load() - now; remaining > 0 && remaining <= int64(freeSpaceInterval) &&
+		e.uncheckedBytes.Load() < e.store.tuning.memtableBytes/8 {
 		return nil
 	}
 	if err := e.store.checkFreeSpace(); err != nil {
 		return err
 	}
+	e.uncheckedBytes.Store(0)
 	e.freeSpaceExpiry.Store(now + int64(freeSpaceInterval))
 	return nil
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -128,6 +129,10 @@ func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 
 func (fs *failStopFS) Lock(name string) (_ io.Closer, err error) {
 	fs.directoryLock, err = fs.FS.Lock(name)
+	// An error from creating the lock file names the file. Any other one comes from locking it.
+	if _, isPathError := errors.AsType[*os.PathError](err); err != nil && !isPathError {
+		return nil, fmt.Errorf("the data directory is in use by another process: %w", err)
+	}
 	return fs.directoryLock, err
 }
 
@@ -150,6 +155,15 @@ func (fs *failStopFS) Remove(name string) error {
 		return nil
 	}
 	return fs.FS.Remove(name)
+}
+
+// List treats an error like a write error. pebble.Open panics on it after starting background work.
+func (fs *failStopFS) List(directory string) ([]string, error) {
+	names, err := fs.FS.List(directory)
+	if err != nil {
+		fs.failure.set(classifyError(err))
+	}
+	return names, nil
 }
 
 // GetDiskUsage keeps a failed reading from being reported as a background error.

@@ -27,7 +27,7 @@ const (
 const (
 	kindChannel  = 'c' // channel, sequence -> entry; the empty channel is the whole feed
 	kindPointer  = 'i' // id -> header
-	kindRecheck  = 'k' // id -> nothing
+	kindRecheck  = 'k' // id -> summary
 	kindLocal    = 'l' // namespace, id -> version, body
 	kindMetadata = 'm' // key -> value
 	kindCounters = 'n'

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -167,6 +168,8 @@ func TestDataFilesArePrivate(t *testing.T) {
 	f.replaceAttachment("a", "pixels")
 	requireNoError(t, f.db.Compact(t.Context()))
 	f.reopen()
+	_, err := Open(f.options)
+	requireEqual(t, "a second Open reports the lock", strings.Contains(fmt.Sprint(err), "in use by another process"), true)
 	requireNoError(t, f.store.Close())
 	requireNoError(t, filepath.WalkDir(f.options.Directory, func(path string, entry fs.DirEntry, err error) error {
 		requireNoError(t, err)

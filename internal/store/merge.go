@@ -57,7 +57,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, data []byte, batch *Me
 		return err
 	}
 	var stagedKeys [][]byte
-	isMarked := t.database.rechecks.contains(c.id)
+	announced, isMarked := t.database.rechecks.find(c.id)
 	merged, err := c.state.MergeTransfer(transfer, t.buildOptions(c, func(added []*revtree.Leaf, newChannels []string) error {
 		if err := validateChannels(newChannels); err != nil {
 			return err
@@ -103,10 +103,15 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, data []byte, batch *Me
 		c.origin = batch.Origin
 	}
 	isRestored := c.loadError != nil && c.state.Digest() == c.previous.digest
-	if c.state.LeafCount() > 0 && (batch.FromUpstream || isRestored) {
+	if c.state.LeafCount() > 0 && (batch.FromUpstream || isRestored) && coversAll(c.state, announced, c.announced) {
 		c.recheck = recheckClear
 	}
 	return nil
+}
+
+// coversAll avoids State.Summary, which is O(writers), for the usual empty summaries.
+func coversAll(state *revtree.State, first, second revtree.Summary) bool {
+	return len(first)+len(second) == 0 || state.Summary().Dominates(first.Union(second))
 }
 
 // admitLeaf completes and checks a leaf that a transfer adds, and lists what it lacks in result.
@@ -181,7 +186,7 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, result *MergeRes
 		c.recheck = recheckClear
 		return nil
 	case !removal.Confirmed || isHeld && !removal.Summary.Dominates(c.state.Summary()):
-		c.recheck = recheckMark
+		c.markForRecheck(removal.Summary)
 		return nil
 	}
 	if isHeld {

@@ -137,6 +137,47 @@ func TestDepotForwardsRemovalAndRechecksStaleState(t *testing.T) {
 	requireEqual(t, "Dropped", sendRemoval(t, hub.Handle, depot, true).Dropped, true)
 }
 
+func TestStaleUpstreamDoesNotClearRecheck(t *testing.T) {
+	for _, isConfirmed := range []bool{false, true} {
+		hub, staleHub := newFixture(t), newFixture(t)
+		hub.put("a", "1", "crew")
+		copyDocument(t, hub.Handle, staleHub.Handle, "a", true)
+		tablet := newSubscriber(t, hub, "crew")
+		hub.put("a", "2", "other")
+		sendRemoval(t, hub.Handle, tablet, isConfirmed)
+		tablet.reopen()
+		copyDocument(t, staleHub.Handle, tablet.Handle, "a", true)
+		tablet.requireRechecks("a")
+		hub.put("a", "returned", "crew")
+		copyDocument(t, hub.Handle, tablet.Handle, "a", true)
+		tablet.requireRechecks()
+	}
+}
+
+func TestWidenedSubscriptionMarksStubs(t *testing.T) {
+	for _, subscription := range [][]string{nil, {"crew", "other"}} {
+		hub := newFixture(t)
+		hub.put("a", "1", "crew")
+		tablet := newSubscriber(t, hub, "crew")
+		hub.put("a", "2", "other")
+		sendRemoval(t, hub.Handle, tablet, true)
+		requireNoError(t, tablet.db.SetSubscription(subscription))
+		tablet.requireRechecks("a")
+		copyDocument(t, hub.Handle, tablet.Handle, "a", true)
+		tablet.requireRechecks()
+	}
+}
+
+func TestLostGrantDropsWideDocument(t *testing.T) {
+	hub := newFixture(t)
+	for index := range 40 {
+		hub.addBranch("a", []string{"crew"}, fmt.Sprint("1-", index))
+	}
+	tablet := newSubscriber(t, hub, "crew")
+	requireNoError(t, tablet.db.SetSubscription([]string{"new"}))
+	requireEqual(t, "Dropped", sendRemoval(t, hub.db.WithAccess(Access{Read: []string{"new"}}), tablet, true).Dropped, true)
+}
+
 func TestRemovalIsIgnoredOutsideItsScope(t *testing.T) {
 	hub := newFixture(t)
 	hub.put("a", "1", "crew", "second")

@@ -69,6 +69,7 @@ func (p *pipeline) apply(batch *pebble.Batch, effect publication) (uint64, error
 	if err := p.engine.failure.get(); err != nil {
 		return 0, err
 	}
+	p.engine.uncheckedBytes.Add(uint64(batch.Len()))
 	ticket := p.startedTicket.Add(1)
 	if err := p.engine.db.Apply(batch, pebble.NoSync); err != nil {
 		p.engine.failure.set(classifyError(err))

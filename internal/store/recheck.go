@@ -3,43 +3,59 @@ package store
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
 )
 
 // recheckSet mirrors the recheck keys, so that a commit touches a key only if the marker changes.
-// It is modified under applyMutex.
+// The value of a marker summarizes the removals that were announced for the document. Only a
+// state that covers them clears it, so a stale upstream cannot. The set is modified under applyMutex.
 type recheckSet struct {
 	mutex sync.RWMutex
-	ids   map[string]struct{}
+	ids   map[string]revtree.Summary
+}
+
+func (s *recheckSet) find(id string) (announced revtree.Summary, isMarked bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	announced, isMarked = s.ids[id]
+	return announced, isMarked
 }
 
 func (s *recheckSet) contains(id string) bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	_, found := s.ids[id]
-	return found
+	_, isMarked := s.find(id)
+	return isMarked
+}
+
+// differs reports whether setRecheck would change the marker.
+func (s *recheckSet) differs(id string, isMarked bool, announced revtree.Summary) bool {
+	stored, wasMarked := s.find(id)
+	return wasMarked != isMarked || isMarked && !stored.Dominates(announced)
 }
 
 func (d *Database) loadRechecks() error {
-	d.rechecks.ids = make(map[string]struct{})
-	return scanRange(d.engine.db, newPrefixRange(d.space.appendPrefix(nil, kindRecheck)), func(key, _ []byte) error {
-		d.rechecks.ids[string(key[keyPrefixLength:])] = struct{}{}
+	d.rechecks.ids = make(map[string]revtree.Summary)
+	return scanRange(d.engine.db, newPrefixRange(d.space.appendPrefix(nil, kindRecheck)), func(key, value []byte) error {
+		// A damaged summary still marks the document.
+		d.rechecks.ids[string(key[keyPrefixLength:])], _, _ = revtree.DecodeSummary(value)
 		return nil
 	})
 }
 
 // setRecheck adds the change of a marker to batch. The caller holds applyMutex and applies batch.
-func (d *Database) setRecheck(batch writeBatch, id string, isMarked bool) {
-	if d.rechecks.contains(id) == isMarked {
+func (d *Database) setRecheck(batch writeBatch, id string, isMarked bool, announced revtree.Summary) {
+	if !d.rechecks.differs(id, isMarked, announced) {
 		return
 	}
 	d.rechecks.mutex.Lock()
 	defer d.rechecks.mutex.Unlock()
 	if key := d.space.appendKey(nil, kindRecheck, id); isMarked {
-		d.rechecks.ids[id] = struct{}{}
-		batch.set(key, nil)
+		announced = announced.Union(d.rechecks.ids[id])
+		d.rechecks.ids[strings.Clone(id)] = announced
+		batch.set(key, revtree.AppendSummary(nil, announced))
 	} else {
 		delete(d.rechecks.ids, id)
 		batch.delete(key)
@@ -82,7 +98,7 @@ func (d *Database) reportCorruptDocument(id string, err error) error {
 	d.engine.store.metrics.corruptionCount.Add(1)
 	d.engine.store.options.Logger.Error("corrupt document", "database", d.name, "error", err.Error())
 	// If the marker cannot be written, the next read of the document tries again.
-	_ = d.commitKeys(func(batch writeBatch) { d.setRecheck(batch, id, true) })
+	_ = d.commitKeys(func(batch writeBatch) { d.setRecheck(batch, id, true, nil) })
 	return err
 }
 
@@ -107,8 +123,9 @@ func (d *Database) SetSubscription(channels []string) error {
 		// The settings are stored last, so an interrupted scan is repeated by the next call.
 		set, previous := newChannelSet(channels, channels == nil), d.subscription.Load()
 		err := d.commitKeys(func(writeBatch) { d.subscription.Store(&set) })
-		if err == nil && set != nil {
-			err = d.markDocumentsOutside(set)
+		isWidened := *previous != nil && len(set.intersect(*previous)) < len(set) || set == nil
+		if err == nil {
+			err = d.markForSubscription(set, isWidened)
 		}
 		if err != nil {
 			d.subscription.Store(previous)
@@ -118,12 +135,14 @@ func (d *Database) SetSubscription(channels []string) error {
 	})
 }
 
-func (d *Database) markDocumentsOutside(subscription channelSet) error {
+// markForSubscription marks the documents outside subscription. If it gained channels, it also
+// marks every stub: the checkpoint may be past the change that would bring that document back.
+func (d *Database) markForSubscription(subscription channelSet, isWidened bool) error {
 	return d.scanPaged(newPrefixRange(d.space.appendPrefix(nil, kindPointer)), func(key, value []byte) error {
 		h, err := decodePointer(value)
-		if err != nil || !h.isHeld() || subscription.meetsAudience(h.channels) {
+		if err != nil || h.isStub() && !isWidened || h.isHeld() && subscription.meetsAudience(h.channels) {
 			return err
 		}
-		return d.commitKeys(func(batch writeBatch) { d.setRecheck(batch, string(key[keyPrefixLength:]), true) })
+		return d.commitKeys(func(batch writeBatch) { d.setRecheck(batch, string(key[keyPrefixLength:]), true, nil) })
 	})
 }

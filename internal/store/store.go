@@ -160,7 +160,7 @@ func (s *Store) joinPath(elements ...string) string {
 func (s *Store) checkFreeSpace() error {
 	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
 	// Without a reading, the write itself reports a full disk.
-	if reserve := min(s.tuning.reserveDiskBytes, usage.TotalBytes/10); err == nil && usage.AvailBytes < reserve {
+	if reserve := min(s.tuning.reserveDiskBytes, usage.TotalBytes/4); err == nil && usage.AvailBytes < reserve {
 		return fmt.Errorf("%w: %d bytes are available, and writes need %d", ErrDiskFull, usage.AvailBytes, reserve)
 	}
 	return nil

@@ -52,13 +52,19 @@ type change struct {
 	isReplaced bool
 	origin     uint64
 	recheck    recheckAction
-	record     []byte
-	pruned     prunedRevisions
+	// announced is the summary that the recheck marker must include.
+	announced revtree.Summary
+	record    []byte
+	pruned    prunedRevisions
 }
 
 // getHistory returns the stored channel history together with that of the working copy.
 func (c *change) getHistory() []string {
 	return unionChannels(unionChannels(c.state.ChannelHistory(), c.previous.channels.getHistory()), c.stubChannels)
+}
+
+func (c *change) markForRecheck(announced revtree.Summary) {
+	c.recheck, c.announced = recheckMark, c.announced.Union(announced)
 }
 
 // A durabilityPoint is what a caller must wait for before it reveals the result of a transaction.
@@ -194,7 +200,7 @@ func (t *transaction) noteResult(c *change, result revtree.Result) {
 	if result.Changed {
 		c.isModified, c.origin = true, 0
 		if c.previous.isStub() || c.isReplaced {
-			c.recheck = recheckMark
+			c.markForRecheck(c.witness)
 		}
 	}
 }

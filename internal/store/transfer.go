@@ -77,6 +77,10 @@ func (r *reader) loadBasis(id string, pointer *header) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
+		if r.database.rechecks.contains(id) {
+			// A sketch has no summary, which the upstream needs to echo a removal after a lost grant.
+			return revtree.AppendLeafBasis(nil, state), nil
+		}
 		return revtree.AppendBasis(nil, state), nil
 	}
 	stored, err := r.readRecord(id, pointer)
