@@ -99,6 +99,8 @@ func (a *Authenticator) verifySignature(token string) (*claims, error) {
 		return ed25519.PublicKey(key.PublicKey), nil
 	}, jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation())
 	switch {
+	case errors.Is(err, errKeyUnknown) && a.options.Role == RoleDepot && !a.replica.hasKeys():
+		return nil, ErrNoKeys
 	case errors.Is(err, errKeyUnknown):
 		return nil, errKeyUnknown
 	case err != nil || !parsed.isComplete():

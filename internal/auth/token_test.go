@@ -45,9 +45,11 @@ func TestAccessByRole(t *testing.T) {
 
 func TestDepotVerifiesTokensIssuedWhileItIsCutOff(t *testing.T) {
 	hub, depot := openAuthenticator(t, Options{}), openAuthenticator(t, Options{Role: RoleDepot})
+	_, err := depot.VerifyToken(issueToken(t, hub, "tablet-0"))
+	requireErrorIs(t, err, ErrNoKeys)
 	replicateRecords(t, hub, depot)
 	beforeRotation := issueToken(t, hub, "tablet-1")
-	_, err := hub.RotateKey()
+	_, err = hub.RotateKey()
 	requireNoError(t, err)
 	afterRotation := issueToken(t, hub, "tablet-2")
 	if requireValidToken(t, depot, beforeRotation).claims.keyID == requireValidToken(t, depot, afterRotation).claims.keyID {

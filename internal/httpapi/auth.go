@@ -108,7 +108,7 @@ func (e *exchange) translateAuthError(err error) error {
 		return newError(http.StatusConflict, "conflict", "%v", err)
 	case errors.Is(err, auth.ErrNotHub):
 		return newError(http.StatusBadRequest, "not_a_hub", "%v", err)
-	case errors.Is(err, auth.ErrRenewalUnavailable):
+	case errors.Is(err, auth.ErrRenewalUnavailable), errors.Is(err, auth.ErrNoKeys):
 		return newError(http.StatusServiceUnavailable, "service_unavailable", "%v", err)
 	}
 	return err

@@ -1,0 +1,264 @@
+package security_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// rawSession speaks the sync protocol directly, so that it can send what a correct node never does.
+type rawSession struct {
+	t      *testing.T
+	conn   net.Conn
+	framer protocol.Framer
+	// transcript holds every received message, encoded without compression.
+	transcript []byte
+}
+
+func buildHello() *protocol.Hello {
+	return &protocol.Hello{Name: "hub-1", Role: "hub", Epochs: []protocol.Epoch{{ID: 7}}, Sends: true, Receives: true}
+}
+
+func dialRawSession(t *testing.T, client *http.Client, serverURL, database, token string) *rawSession {
+	t.Helper()
+	conn, err := replicate.DialWebSocket(t.Context(), client, serverURL, database, buildBearerHeader(token))
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	requireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	return &rawSession{t: t, conn: conn}
+}
+
+// openSession returns a session whose hello, which claims to be a hub's, has been answered.
+func (f *hubFixture) openSession(credential, database string, hello *protocol.Hello) *rawSession {
+	f.t.Helper()
+	s := dialRawSession(f.t, f.server.Client(), f.server.URL, database, f.tokens[credential])
+	s.send(hello)
+	receiveMessage[*protocol.Hello](s)
+	return s
+}
+
+func (s *rawSession) send(message protocol.Message) {
+	s.t.Helper()
+	frame, err := s.framer.AppendFrame(nil, message, true)
+	requireNoError(s.t, err)
+	_, err = s.conn.Write(frame)
+	requireNoError(s.t, err)
+}
+
+// receiveMessage skips messages until one of type M arrives.
+func receiveMessage[M protocol.Message](s *rawSession) M {
+	s.t.Helper()
+	for {
+		header, err := protocol.ReadHeader(s.conn)
+		requireNoError(s.t, err)
+		message, err := s.framer.ReadMessage(s.conn, header)
+		requireNoError(s.t, err)
+		s.transcript, err = s.framer.AppendFrame(s.transcript, message, false)
+		requireNoError(s.t, err)
+		if expected, ok := message.(M); ok {
+			return expected
+		} else if closed, ok := message.(*protocol.Close); ok {
+			s.t.Fatal(closed)
+		}
+	}
+}
+
+func (s *rawSession) requireNoMarker() {
+	s.t.Helper()
+	if bytes.Contains(s.transcript, []byte(marker)) {
+		s.t.Errorf("the server sent foreign data: %q", s.transcript)
+	}
+}
+
+// push offers one document, answers the request for it, and returns why it was set aside, or "".
+func (s *rawSession) push(id string, document protocol.Document) (reason string) {
+	s.t.Helper()
+	s.send(&protocol.Offers{Offers: []protocol.Offer{{ID: id, Digest: 1}}, Through: math.MaxUint64, Horizon: math.MaxUint64, Complete: true})
+	receiveMessage[*protocol.Request](s)
+	s.send(&protocol.Documents{Documents: []protocol.Document{document}})
+	for _, entry := range receiveMessage[*protocol.Acknowledgement](s).SetAside {
+		if entry.ID == id {
+			return entry.Reason
+		}
+	}
+	return ""
+}
+
+// buildTransfer returns a state whose only leaf is new and whose summary covers the first edits of writer.
+func buildTransfer(t *testing.T, writer revtree.WriterID, body string, channels ...string) protocol.Document {
+	t.Helper()
+	var state revtree.State
+	var parent revtree.RevisionID
+	for generation := range uint64(20) {
+		leaf := revtree.Leaf{ID: revtree.NewHashedRevisionID(generation+1, [16]byte{1}), Body: []byte(body), Channels: channels}
+		requireNoError(t, state.Edit(parent, leaf, revtree.Options{Writer: writer}))
+		parent = leaf.ID
+	}
+	data, err := revtree.AppendTransfer(nil, &state, nil, revtree.TransferOptions{})
+	requireNoError(t, err)
+	return protocol.Document{Kind: protocol.KindTransfer, Data: data}
+}
+
+func TestSyncSendsNothingOutsideTheGrants(t *testing.T) {
+	t.Parallel()
+	f := startHub(t)
+	photo := f.loadState("foreign").Winner()
+	for _, credential := range []string{"tablet", "depot"} {
+		for _, channels := range [][]string{nil, {"", "*", "crew-1", "depot-1", "classified-crew"}} {
+			hello := buildHello()
+			hello.Peer, hello.Subscribed, hello.RequestedChannels = true, channels != nil, channels
+			s := f.openSession(credential, databaseName, hello)
+			s.send(&protocol.Subscribe{Cursors: []protocol.Cursor{{}, {Channel: "depot-1"}}, Buckets: make([]uint64, 8)})
+			if offers := receiveMessage[*protocol.Offers](s).Offers; len(offers) != 1 || offers[0].ID != "own" {
+				t.Errorf("%s: offers = %v, expected only the document own", credential, offers)
+			}
+			s.send(&protocol.Request{Items: []protocol.RequestItem{{ID: "foreign"}, {ID: "foreign-deleted"}, {ID: "foreign-unrouted"}, {ID: "missing"}}})
+			for index, document := range receiveMessage[*protocol.Documents](s).Documents {
+				if document.Kind != protocol.KindAbsent {
+					t.Errorf("%s: reply %d = %+v, expected KindAbsent", credential, index, document)
+				}
+			}
+			for _, fetch := range []*protocol.Fetch{
+				{ID: "foreign", Revisions: []revtree.RevisionID{photo.ID}},
+				{ID: "foreign", SHA256: photo.Attachments[0].SHA256},
+				{ID: "own", SHA256: photo.Attachments[0].SHA256},
+			} {
+				s.send(fetch)
+				receiveMessage[*protocol.Chunk](s)
+			}
+			// The request that answers an offer must not describe what the server holds.
+			s.send(&protocol.Offers{Offers: []protocol.Offer{{ID: "foreign", Digest: 1}}, Complete: true})
+			if items := receiveMessage[*protocol.Request](s).Items; len(items) != 1 || len(items[0].Basis) > 0 {
+				t.Errorf("%s: request for a foreign document = %+v, expected an empty basis", credential, items)
+			}
+			s.requireNoMarker()
+		}
+	}
+}
+
+func TestSyncRefusesForgedDocuments(t *testing.T) {
+	t.Parallel()
+	const ownBody = `{"channels":["crew-1"]}`
+	// The hub's writer id is visible in the summary of any document that the tablet reads.
+	for name, test := range map[string]struct {
+		credential, id, body string
+		channels             []string
+		expectedReason       string
+	}{
+		"summary covers a foreign leaf":     {"tablet", "foreign", `{"channels":["depot-1"]}`, []string{"depot-1"}, "outside the granted"},
+		"foreign document into own channel": {"tablet", "foreign", ownBody, []string{"crew-1"}, "outside the granted"},
+		"the same, forwarded by a depot":    {"depot", "foreign", ownBody, []string{"crew-1"}, "forbidden"},
+		"deleted foreign document":          {"tablet", "foreign-deleted", ownBody, []string{"crew-1"}, "outside the granted"},
+		"document without channels":         {"tablet", "foreign-unrouted", ownBody, []string{"crew-1"}, "outside the granted"},
+		"channel without a grant":           {"tablet", "new", `{"channels":["crew-2"]}`, []string{"crew-2"}, "no write grant"},
+		"channels differ from the body":     {"tablet", "new", `{"channels":["crew-2"]}`, []string{"crew-1"}, "differ"},
+		"body is not JSON":                  {"depot", "new", `{"channels":["crew-1"]`, []string{"crew-1"}, "JSON"},
+		"body has a special member":         {"tablet", "new", `{"_id":"x","channels":["crew-1"]}`, []string{"crew-1"}, "special members"},
+		"reserved id":                       {"tablet", "_local/x", ownBody, []string{"crew-1"}, "illegal_docid"},
+		"no write grant":                    {"reader", "own", ownBody, []string{"crew-1"}, "no write grant"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startHub(t)
+			verifyUnchanged := f.guardForeignDocuments()
+			document := buildTransfer(t, f.loadState("own").Summary()[0].Writer, test.body, test.channels...)
+			s := f.openSession(test.credential, databaseName, buildHello())
+			document.ID = test.id
+			s.send(&protocol.Documents{Unsolicited: true, Documents: []protocol.Document{document}})
+			if reason := s.push(test.id, document); !strings.Contains(reason, test.expectedReason) {
+				t.Errorf("set aside with reason %q, expected %q", reason, test.expectedReason)
+			}
+			verifyUnchanged("the transfer")
+			f.requireStatus(404, f.admin, "GET", "/orders/new", "")
+			s.requireNoMarker()
+		})
+	}
+}
+
+func TestForgedSummaryInOwnDocumentLeavesTheHubWorking(t *testing.T) {
+	t.Parallel()
+	f := startHub(t)
+	verifyUnchanged := f.guardForeignDocuments()
+	forged := buildTransfer(t, f.loadState("own").Summary()[0].Writer, `{"channels":["crew-1"]}`, "crew-1")
+	if reason := f.openSession("tablet", databaseName, buildHello()).push("own", forged); reason != "" {
+		t.Fatalf("the tablet's own document was set aside: %s", reason)
+	}
+	verifyUnchanged("the forged summary")
+	f.requireStatus(201, f.admin, "PUT", "/orders/own?rev="+f.loadState("own").Winner().ID.String(), `{"channels":["crew-1"]}`)
+	report, err := f.node.Store().CheckInvariants()
+	if err != nil || len(report.Problems) > 0 {
+		t.Errorf("CheckInvariants() = %+v, %v", report, err)
+	}
+}
+
+func TestRemovalFromAClientDropsNothing(t *testing.T) {
+	t.Parallel()
+	f := startHub(t)
+	database, err := f.node.Store().Database(databaseName)
+	requireNoError(t, err)
+	requireNoError(t, database.SetSubscription([]string{"crew-1"})) // as on a depot
+	hello := buildHello()
+	hello.Peer, hello.Subscribed = true, true
+	for _, id := range []string{"own", "foreign"} {
+		before := f.loadState(id)
+		f.openSession("tablet", databaseName, hello).push(id, protocol.Document{Kind: protocol.KindRemoval, Summary: before.Summary(), Channels: []string{"crew-1"}, Confirmed: true})
+		if f.loadState(id).Digest() != before.Digest() {
+			t.Errorf("a client's removal changed document %q", id)
+		}
+	}
+}
+
+func TestForgedCheckpointAffectsOnlyItsSender(t *testing.T) {
+	t.Parallel()
+	f := startHub(t)
+	hello := buildHello()
+	hello.ReplicaID, hello.RolledBack, hello.DocumentCount, hello.Peer = 9, true, math.MaxUint64, true
+	getCursor := func(s *rawSession) uint64 { return receiveMessage[*protocol.Subscribe](s).Cursors[0].After }
+	f.openSession("tablet", databaseName, hello).push("missing", protocol.Document{Kind: protocol.KindAbsent})
+	f.requireStatus(200, nil, "GET", "/_up", "")
+
+	hello = buildHello() // the same epoch
+	for credential, expected := range map[string]uint64{"tablet": math.MaxUint64, "colleague": 0, "depot": 0, "hub": 0} {
+		if cursor := getCursor(f.openSession(credential, databaseName, hello)); cursor != expected {
+			t.Errorf("checkpoint of %s = %d, expected %d", credential, cursor, expected)
+		}
+	}
+}
+
+func TestSystemDatabaseOverSync(t *testing.T) {
+	t.Parallel()
+	f := startHub(t)
+	_, err := replicate.DialWebSocket(t.Context(), f.server.Client(), f.server.URL, auth.DatabaseName, f.getHeader("tablet"))
+	if status, ok := errors.AsType[*replicate.StatusError](err); !ok || status.StatusCode != http.StatusForbidden {
+		t.Errorf("a tablet's session on %s: %v, expected 403", auth.DatabaseName, err)
+	}
+	for credential, isRefusalExpected := range map[string]bool{"depot": true, "hub": false} {
+		s := f.openSession(credential, auth.DatabaseName, buildHello())
+		reason := s.push(fmt.Sprint("user:by-", credential), buildTransfer(t, 5, `{"admin":true}`))
+		if (reason != "") != isRefusalExpected {
+			t.Errorf("%s wrote a user: set aside = %q, expected a refusal = %t", credential, reason, isRefusalExpected)
+		}
+	}
+}
+
+func TestRevocationEndsAnOpenSession(t *testing.T) {
+	t.Parallel()
+	f := startHub(t)
+	hello := buildHello()
+	hello.Continuous = true
+	s := f.openSession("tablet", databaseName, hello)
+	f.requireStatus(200, f.admin, "DELETE", "/_credentials/tablet", "")
+	if reason := receiveMessage[*protocol.Close](s).Reason; !strings.Contains(reason, "revoked") {
+		t.Errorf("the session ended with %q, expected the revocation", reason)
+	}
+}
