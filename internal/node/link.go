@@ -92,6 +92,8 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 	n.links[settings.Database] = l
 	n.mutex.Unlock()
 	l.beginRecoveryCheck(database)
+	// A hub that connected earlier has acknowledged to no link, and must do so again.
+	n.endIncomingSessions(database)
 	if !l.isManual() {
 		for _, group := range l.groups {
 			l.sessions.Go(func() { l.runContinuously(group) })
@@ -185,13 +187,20 @@ func (l *link) newClient(group *serverGroup, continuous bool, onProgress func(re
 			},
 		})
 	}
-	client.OnFailure = func(err error) { l.recordFailure(group, err) }
+	var sawUnreadyServer bool
+	client.OnFailure = func(err error) {
+		sawUnreadyServer = sawUnreadyServer || replicate.IsNotReady(err)
+		l.recordFailure(group, err)
+	}
 	client.OnRoundEnd = func(partial bool) {
-		if partial {
+		switch {
+		case sawUnreadyServer && l.awaitsUnreadyServer():
+		case partial:
 			l.recordContact(group, contactCaughtUp)
-		} else {
+		default:
 			l.recordContact(group, contactUnreachable)
 		}
+		sawUnreadyServer = false
 	}
 	if n.options.Role == RoleTablet {
 		client.MaxBackoff = maxTabletBackoff

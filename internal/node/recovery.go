@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
@@ -17,7 +18,18 @@ import (
 type recoveryState struct {
 	checking, recovering bool
 	// empty tells that the database held nothing when the link started, and has not caught up since.
-	empty bool
+	empty     bool
+	startTime time.Time
+}
+
+// An empty database waits this long for a server that is reachable but not ready itself. The
+// limit ends the wait of empty nodes that are each other's upstreams.
+const unreadyServerTimeout = time.Minute
+
+func (l *link) awaitsUnreadyServer() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.recovery.empty && l.recovery.checking && time.Since(l.recovery.startTime) < unreadyServerTimeout
 }
 
 type contactState int
@@ -37,6 +49,7 @@ func (l *link) beginRecoveryCheck(database *store.Database) {
 		checking:   !l.isManual() && (empty || l.node.options.Role != RoleTablet),
 		recovering: database.NeedsRecovery(),
 		empty:      empty,
+		startTime:  time.Now(),
 	}
 	l.publishReadinessLocked()
 }

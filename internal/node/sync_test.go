@@ -402,3 +402,31 @@ func TestDepotVouchesOnlyForBackfilledChannels(t *testing.T) {
 		}
 	})
 }
+
+func TestTabletReturnsToItsPreferredUpstream(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		a, _ := f.addHubPair()
+		a.stop()
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub-a", "hub-b"), Channels: []string{"crew"}})
+		for _, expected := range []string{"http://hub-b", "http://hub-a"} {
+			time.Sleep(10 * time.Minute)
+			if status := tablet.getStatus(); status.Server != expected {
+				t.Fatalf("status %+v, expected server %s", status, expected)
+			}
+			a.restartFrom(a.disk)
+		}
+	})
+}
+
+func TestEmptyNodeWaitsForAnUpstreamThatIsCatchingUp(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.silent = "hub"
+		f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub")})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew"}})
+		time.Sleep(5 * time.Second)
+		if err := tablet.CheckReady(databaseName); !errors.Is(err, node.ErrNotReady) {
+			t.Fatalf("CheckReady() = %v, expected ErrNotReady", err)
+		}
+		requireNoError(t, tablet.WaitUntilReady(t.Context(), databaseName))
+	})
+}

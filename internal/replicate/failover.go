@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,13 +10,17 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 )
 
 // ErrIncomplete tells that a sync moved all that it could, but has not caught up.
 var ErrIncomplete = errors.New("sync is incomplete")
 
-var errPartialServer = errors.New("the server holds too few channels to complete the sync")
+var (
+	errPartialServer = errors.New("the server holds too few channels to complete the sync")
+	errFailBack      = errors.New("returning to the preferred server")
+)
 
 const (
 	// With another server to turn to, silence is noticed early. The timeout doubles each time
@@ -31,8 +36,9 @@ const (
 	// progressBytes is the traffic from which an interrupted session counts as progress.
 	progressBytes = 64 << 10
 
-	// A server that lacks some channels is used this long before the others are tried again.
-	fallbackDuration = 5 * time.Minute
+	// After one to two times failBackDelay on a later or a partial server, the list is tried again
+	// from its start, so that a fleet spreads out again after an outage.
+	failBackDelay = 3 * time.Minute
 )
 
 // Server is one candidate of a Client.
@@ -109,43 +115,60 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 // RunContinuously returns only when ctx ends or Prepare fails.
 func (c *Client) RunContinuously(ctx context.Context) error {
 	for failedRounds := 0; ; failedRounds++ {
-		var fallback *Server
-		for i, server := range c.Servers {
-			options, err := c.Prepare(server)
-			if err != nil {
-				return err
-			}
-			result, err := c.runUntilIncomplete(ctx, server, options)
-			switch {
-			case ctx.Err() != nil:
-				return context.Cause(ctx)
-			case errors.Is(err, errPartialServer):
-				if fallback == nil {
-					fallback = &c.Servers[i]
-				}
-			case result.Pull.Settled && result.Push.Settled || hasProgressed(result, err):
-				failedRounds = 0
-			}
+		worked, err := c.runRound(ctx)
+		if worked {
+			failedRounds = 0
 		}
-		c.reportRoundEnd(fallback != nil)
-		if fallback != nil {
-			options, err := c.Prepare(*fallback)
-			if err != nil {
-				return err
-			}
-			fallbackContext, cancel := context.WithTimeout(ctx, fallbackDuration)
-			_, _ = c.runSession(fallbackContext, *fallback, options)
-			cancel()
+		if err == nil {
+			err = c.backOff(ctx, failedRounds)
 		}
-		if err := c.backOff(ctx, failedRounds); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 }
 
-// runUntilIncomplete ends a session that has settled but needs another server, if there are other
-// servers to try.
-func (c *Client) runUntilIncomplete(ctx context.Context, server Server, options ClientOptions) (Result, error) {
+// runRound uses each server in turn for as long as it works. If none is complete, it falls back
+// to the first that delivered anything.
+func (c *Client) runRound(ctx context.Context) (worked bool, err error) {
+	var fallback *Server
+	for i, server := range c.Servers {
+		options, err := c.Prepare(server)
+		if err != nil {
+			return worked, err
+		}
+		result, err := c.runUntilIncomplete(ctx, server, options, i > 0)
+		switch {
+		case ctx.Err() != nil:
+			return worked, context.Cause(ctx)
+		case errors.Is(err, errFailBack):
+			return true, nil
+		case errors.Is(err, errPartialServer):
+			fallback = cmp.Or(fallback, &c.Servers[i])
+		default:
+			worked = worked || result.Pull.Settled && result.Push.Settled || hasProgressed(result, err)
+		}
+	}
+	c.reportRoundEnd(fallback != nil)
+	if fallback == nil {
+		return worked, nil
+	}
+	options, err := c.Prepare(*fallback)
+	if err == nil {
+		ctx, cancel := c.limitToFailBack(ctx)
+		defer cancel()
+		_, _ = c.runSession(ctx, *fallback, options)
+	}
+	return worked, err
+}
+
+func (c *Client) limitToFailBack(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, failBackDelay+time.Duration(c.Random.Int64N(int64(failBackDelay))), errFailBack)
+}
+
+// runUntilIncomplete ends a session that has settled but needs another server, if there are
+// other servers to try.
+func (c *Client) runUntilIncomplete(ctx context.Context, server Server, options ClientOptions, failsBack bool) (Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	onProgress := options.OnProgress
@@ -160,6 +183,11 @@ func (c *Client) runUntilIncomplete(ctx context.Context, server Server, options 
 				c.reportRoundEnd(true)
 			}
 		}
+	}
+	if failsBack {
+		limited, stop := c.limitToFailBack(ctx)
+		defer stop()
+		ctx = limited
 	}
 	return c.runSession(ctx, server, options)
 }
@@ -212,6 +240,14 @@ func IsRefusal(err error) bool {
 	var status *StatusError
 	return errors.As(err, &status) && status.StatusCode < http.StatusInternalServerError &&
 		status.StatusCode != http.StatusTooManyRequests && status.StatusCode != http.StatusRequestTimeout
+}
+
+// IsNotReady tells whether a server answered that it is catching up itself.
+func IsNotReady(err error) bool {
+	var status *StatusError
+	var reason *peerCloseError
+	return errors.As(err, &status) && status.StatusCode == http.StatusServiceUnavailable ||
+		errors.As(err, &reason) && reason.Code == protocol.CloseNotReady
 }
 
 // hasProgressed tells whether a session was cut off while it was moving data.
