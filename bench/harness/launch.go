@@ -186,8 +186,6 @@ func addTablet(nodes *cluster.Cluster, name string, secrets Secrets) (*cluster.N
 	}
 	node.Config.TLS.CAFile = secrets.TLS.CAFile
 	node.Config.Links = []config.Link{{Database: DatabaseName, RevsLimit: workload.RevsLimit}}
-	// A tablet has a few cores, whatever the size of the machine that stands in for it.
-	node.Environment = []string{"GOMAXPROCS=4"}
 	return node, nil
 }
 
