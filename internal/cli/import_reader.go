@@ -89,10 +89,25 @@ func (r *importReader) addChunk(c *importChunk, maxBytes int) error {
 	return nil
 }
 
+// newLineSplitter is bufio.ScanLines in linear time. That function searches a partial line
+// again after every read, and reads from a pipe or a transcoder are short.
+func newLineSplitter() bufio.SplitFunc {
+	searchedBytes := 0
+	return func(data []byte, atEOF bool) (int, []byte, error) {
+		if !atEOF && bytes.IndexByte(data[searchedBytes:], '\n') < 0 {
+			searchedBytes = len(data)
+			return 0, nil, nil
+		}
+		searchedBytes = 0
+		return bufio.ScanLines(data, atEOF)
+	}
+}
+
 // scanImportLines visits each line that is not blank, up to the first invalid one.
 func scanImportLines(ctx context.Context, input io.Reader, visit func(importLine) error) error {
 	scanner := bufio.NewScanner(config.NewTextReader(input))
 	scanner.Buffer(make([]byte, chunkBytes), maxLineBytes)
+	scanner.Split(newLineSplitter())
 	reader, chunk, number := importReader{visit: visit}, new(importChunk), 1
 	for ; scanner.Scan() && ctx.Err() == nil; number++ {
 		if text := bytes.TrimSpace(scanner.Bytes()); len(text) > 0 {

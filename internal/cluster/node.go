@@ -172,7 +172,7 @@ func (n *Node) endProcess(end func(*process) error) error {
 		return nil
 	}
 	n.process = nil
-	defer n.client.CloseIdleConnections()
+	n.client.CloseIdleConnections() // a graceful shutdown waits for connections that never sent a request
 	if p.hasExited() {
 		return n.describeExit(p)
 	}

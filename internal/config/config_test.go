@@ -102,3 +102,15 @@ func TestWriteFileRoundTrip(t *testing.T) {
 		t.Errorf("readFile() = %+v, %v, expected %+v", actual, err, expected)
 	}
 }
+
+func TestPackagedExamplesAreValid(t *testing.T) {
+	for _, role := range []string{"hub", "depot", "tablet"} {
+		content, err := os.ReadFile(filepath.Join("..", "..", "packaging", role+".toml"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if c, _, err := loadConfig(t, string(content), nil); err != nil || c.Role != role {
+			t.Errorf("%s.toml has role %q and error %v", role, c.Role, err)
+		}
+	}
+}
