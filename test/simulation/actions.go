@@ -29,6 +29,8 @@ var actions = []action{
 	{name: "import many branches", weight: 1, seedPercent: 15, runOnProcess: (*process).importManyBranches},
 	{name: "read", weight: 4, seedPercent: 70, runOnProcess: (*process).readDocuments},
 	{name: "read feed", weight: 4, seedPercent: 70, runOnProcess: (*process).readFeed},
+	{name: "read status", weight: 3, seedPercent: 40, runOnProcess: (*process).readSyncStatus},
+	{name: "diff revision", weight: 3, seedPercent: 30, runOnProcess: (*process).diffRevision},
 	{name: "sync", weight: 6, seedPercent: 90, runOnProcess: (*process).syncOnce},
 	{name: "sync ad hoc", weight: 3, seedPercent: 15, runOnProcess: (*process).syncAdHoc},
 	{name: "compact", weight: 2, seedPercent: 40, runOnProcess: (*process).compactDatabase},

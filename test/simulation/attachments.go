@@ -63,8 +63,9 @@ func (p *process) putAttachments(handle *store.Handle, edit *store.Edit, attachm
 	return release, nil
 }
 
-// checkAttachments reads every attachment of leaves. One may be missing only if the document has changed since o.
-func (p *process) checkAttachments(handle *store.Handle, d *document, o *observation, leaves model.Frontier) {
+// checkAttachments reads every attachment of leaves. One may be missing only if the document has changed
+// since o or the disk is damaged. It reports whether all were readable.
+func (p *process) checkAttachments(handle *store.Handle, d *document, o *observation, leaves model.Frontier) bool {
 	isChecked := map[[32]byte]bool{}
 	for _, leaf := range leaves {
 		for _, attachment := range leaf.Attachments {
@@ -80,12 +81,13 @@ func (p *process) checkAttachments(handle *store.Handle, d *document, o *observa
 				continue
 			}
 			current, _, err := readState(handle, d.ID)
-			if p.checkError("read "+d.ID, err) && current.sequence == o.sequence && !isClosed(p.stopping) && !errors.Is(readErr, store.ErrUnavailable) {
+			if p.checkError("read "+d.ID, err) && current.sequence == o.sequence && !isClosed(p.stopping) && !p.isDamaged.Load() && !errors.Is(readErr, store.ErrUnavailable) {
 				p.reportFailure("%s: leaf %v is visible without attachment %s: %v", d.ID, leaf, attachment.Name, readErr)
 			}
-			return
+			return false
 		}
 	}
+	return true
 }
 
 func readAttachment(handle *store.Handle, id string, digest [32]byte) ([]byte, error) {

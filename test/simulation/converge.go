@@ -78,7 +78,7 @@ func (f *fleet) observeFleet() (fleetState, error) {
 			problems = append(problems, fmt.Errorf("%s is down", r.name))
 			continue
 		}
-		if err := errors.Join(p.node.CheckReady(""), p.node.Store().Statistics().Failure); err != nil {
+		if err := errors.Join(p.node.CheckReady(""), p.node.Store().Statistics().Failure, p.checkCaughtUp()); err != nil {
 			problems = append(problems, fmt.Errorf("%s: %w", r.name, err))
 		}
 		if count := p.clientCount.Load(); count > 0 {
@@ -89,6 +89,8 @@ func (f *fleet) observeFleet() (fleetState, error) {
 			o := p.observeDocument(d)
 			if state[r] = append(state[r], o); o == nil {
 				problems = append(problems, fmt.Errorf("%s cannot read %s", r.name, d.ID))
+			} else if handle, err := p.getHandle(); err != nil || !p.checkAttachments(handle, d, o, o.leaves) {
+				problems = append(problems, fmt.Errorf("%s cannot read an attachment of %s", r.name, d.ID))
 			}
 		}
 		p.tasks.Done()
@@ -166,7 +168,6 @@ func (f *fleet) checkFinalState(state fleetState) {
 		var expected store.Info
 		for _, d := range f.documents {
 			o := state[p.replica][d.index]
-			p.checkAttachments(handle, d, o, o.leaves)
 			f.withLock(func() { err = p.history.feed.checkDocument(d.ID, o) })
 			if err != nil {
 				p.reportFailure("%s: %v", d.ID, err)
@@ -204,6 +205,9 @@ func addToCounts(info *store.Info, o *observation) {
 
 // checkDiskOffline runs `coppice check` on the disk of a replica that has shut down.
 func (f *fleet) checkDiskOffline(r *replica) {
+	if r.isDamaged.Load() {
+		return // The flipped bit may be in data that nothing has read.
+	}
 	report, err := store.Check(r.buildStoreOptions(r.image, rand.New(rand.NewPCG(0, 0))))
 	if err != nil || len(report.Problems) > 0 {
 		f.reportFailure(r.name, "offline check: problems %q, error %v", report.Problems, err)

@@ -81,7 +81,7 @@ func (f *fleet) jumpClock(random *rand.Rand) {
 // setWallClock moves the wall clock forward or backward. Every node is down meanwhile: a synctest time has
 // no monotonic reading, so a running node would measure negative durations, which real ones never do.
 func (f *fleet) setWallClock(random *rand.Rand) {
-	offset := pickOne[time.Duration](random, -365, -1, 1, 365) * 24 * time.Hour
+	offset := time.Duration(pickOne(random, -365, -1, 1, 365)) * 24 * time.Hour
 	processes := f.listProcesses()
 	if len(processes) < len(f.replicas) {
 		return

@@ -68,8 +68,8 @@ func RunSeed(t *testing.T, seed uint64, traceOutput io.Writer, report func(outco
 		f.runSteps(random)
 		f.removeFaults()
 		convergenceTime := f.waitUntilConverged()
-		if !f.hasFailed() && drawPercent(random, 25) {
-			f.checkRecovery(random)
+		if !f.hasFailed() && drawPercent(random, 35) {
+			pickOne(random, f.checkRecovery, f.checkRecovery, f.damageDisk)(random)
 			f.waitUntilConverged()
 		}
 		hasFailed := f.hasFailed()

@@ -174,11 +174,10 @@ func (p *process) checkFingerprints(d *document, o *observation) error {
 // getRequiredCopyCount returns the number of other nodes that must hold a document before one drops it.
 func (f *fleet) getRequiredCopyCount() int { return min(2, f.configuration.HubCount) }
 
-// checkDrop requires that enough servers hold what the process has dropped. A server that cannot be read,
-// or whose disk was replaced, counts as holding it.
-func (p *process) checkDrop(d *document, dropped model.Frontier) {
+// listHolders returns the other servers that have held revisions. A server that cannot be read, or whose
+// disk was replaced, counts as one.
+func (p *process) listHolders(d *document, revisions model.Frontier) (holders []string) {
 	f := p.fleet
-	var holders []string
 	for _, server := range f.replicas {
 		if server == p.replica || server.role == node.RoleTablet {
 			continue
@@ -189,16 +188,22 @@ func (p *process) checkDrop(d *document, dropped model.Frontier) {
 			serverProcess.tasks.Done()
 		}
 		f.withLock(func() {
-			if !isObserved || server.hasLostDisk || len(server.everHeld[d.index].ListUncovered(dropped)) == 0 {
+			if !isObserved || server.hasLostDisk || len(server.everHeld[d.index].ListUncovered(revisions)) == 0 {
 				holders = append(holders, server.name)
 			}
 		})
 	}
+	return holders
+}
+
+// checkDrop requires that enough servers hold what the process has dropped.
+func (p *process) checkDrop(d *document, dropped model.Frontier) {
+	f := p.fleet
 	f.withLock(func() {
 		f.counters["drop"]++
 		d.dropped = d.dropped.Union(dropped)
 	})
-	if len(holders) < f.getRequiredCopyCount() {
+	if holders := p.listHolders(d, dropped); len(holders) < f.getRequiredCopyCount() {
 		f.reportFailure(p.name, "%s: unsafe drop: %v is held only by %v, expected %d servers", d.ID, dropped, holders, f.getRequiredCopyCount())
 	}
 }

@@ -177,7 +177,7 @@ func (p *process) reportFailure(format string, arguments ...any) {
 func (p *process) checkError(operation string, err error) bool {
 	switch {
 	case err == nil || p.isCrashed.Load():
-	case errors.Is(err, store.ErrCorruption) || !p.hasDiskFault.Load() && !isClosed(p.stopping):
+	case !p.isDamaged.Load() && (errors.Is(err, store.ErrCorruption) || !p.hasDiskFault.Load() && !isClosed(p.stopping)):
 		p.reportFailure("unexpected error: %s: %v", operation, err)
 	default:
 		p.logEvent("%s: %v", operation, err)
@@ -276,7 +276,7 @@ func (p *process) stopThen(kind stopKind, cause string, beforeRestart func()) {
 	p.fleet.withLock(func() {
 		if isFirstCall = !isClosed(p.stopping); isFirstCall {
 			p.isCrashed.Store(kind != stopCleanly)
-			p.replica.process, p.beforeRestart = nil, beforeRestart
+			p.process, p.beforeRestart = nil, beforeRestart
 			p.fleet.counters[string(kind)]++
 			close(p.stopping)
 		}
@@ -310,7 +310,7 @@ func (p *process) shutDown() {
 	p.cancel()
 	if p.node != nil {
 		p.checkAlarms()
-		if err := p.node.Close(); err != nil && !p.hasDiskFault.Load() {
+		if err := p.node.Close(); err != nil && !p.hasDiskFault.Load() && !p.isDamaged.Load() {
 			p.reportFailure("unexpected error: Close: %v", err)
 		}
 	}
@@ -320,7 +320,7 @@ func (p *process) shutDown() {
 
 // checkAlarms fails if one of the merge guards fired: no simulated fault should reach them.
 func (p *process) checkAlarms() {
-	if statistics := p.node.Store().Statistics(); statistics.AlarmCount+statistics.CorruptionCount > 0 {
+	if statistics := p.node.Store().Statistics(); statistics.AlarmCount > 0 || statistics.CorruptionCount > 0 && !p.isDamaged.Load() {
 		p.fleet.reportFailure(p.name, "alarm: AlarmCount %d, CorruptionCount %d, expected 0", statistics.AlarmCount, statistics.CorruptionCount)
 	}
 }

@@ -3,6 +3,8 @@ package simulation
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,6 +15,9 @@ import (
 
 // urlPrefix makes a replica's name a server URL. Only the simulated network ever resolves it.
 const urlPrefix = "http://"
+
+// restartDelay keeps a node that cannot start from stopping the simulated clock.
+const restartDelay = 5 * time.Second
 
 // replica is one machine. It outlives its processes and its disks.
 type replica struct {
@@ -35,6 +40,8 @@ type replica struct {
 	everHeld    []model.Frontier
 	hasLostDisk bool
 	snapshots   []snapshot
+	// isDamaged is set once a bit of the disk has been flipped. It excuses errors, never wrong answers.
+	isDamaged atomic.Bool
 }
 
 // diskHistory is what one disk has shown to clients, and so must keep. Replacing the disk replaces it.
@@ -170,6 +177,9 @@ func (r *replica) runProcesses(random *rand.Rand) {
 		p.shutDown()
 		if !isClosed(r.fleet.finished) && (p.isStartFailed || drawPercent(random, 70)) {
 			r.fleet.waitForFaultEnd(random)
+		}
+		if p.isStartFailed {
+			time.Sleep(restartDelay)
 		}
 		if isClosed(r.fleet.finished) || r.fleet.hasFailed() {
 			return
