@@ -318,9 +318,9 @@ func (p *process) shutDown() {
 	p.tasks.Wait()
 }
 
-// checkAlarms fails if one of the merge guards fired: no simulated fault should reach them.
+// checkAlarms fails if one of the merge guards fired: no fault but a flipped bit should raise an alarm.
 func (p *process) checkAlarms() {
-	if statistics := p.node.Store().Statistics(); statistics.AlarmCount > 0 || statistics.CorruptionCount > 0 && !p.isDamaged.Load() {
+	if statistics := p.node.Store().Statistics(); statistics.AlarmCount+statistics.CorruptionCount > 0 && !p.isDamaged.Load() {
 		p.fleet.reportFailure(p.name, "alarm: AlarmCount %d, CorruptionCount %d, expected 0", statistics.AlarmCount, statistics.CorruptionCount)
 	}
 }

@@ -35,10 +35,11 @@ func (p *process) checkCaughtUp() error {
 	if len(link.Upstreams)+len(link.Peers) == 0 || link.Manual || p.fleet.configuration.HasRestrictedAccess {
 		return nil
 	}
-	if status, err := p.node.SyncStatus(databaseName); err != nil || !status.CaughtUp {
-		return fmt.Errorf("%s does not report that it has caught up: %d pending edits, error %w", p.name, status.PendingEdits, err)
+	status, err := p.node.SyncStatus(databaseName)
+	if err == nil && !status.CaughtUp {
+		return fmt.Errorf("status is not caught up, with %d pending edits", status.PendingEdits)
 	}
-	return nil
+	return err
 }
 
 // diffRevision is _revs_diff. A stock peer never sends a revision that is not reported missing, so the
