@@ -11,8 +11,8 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// A linked database refuses clients in two states. While it is checking, it waits for the first
-// answer or failure of each server group. While it is recovering, it knows that its disk is old
+// A linked database refuses clients in two states. While it is checking, it waits until each server
+// group has failed, or has answered and had a short time to deliver. While it is recovering, it knows that its disk is old
 // or empty, a fact that is stored, and waits until it has caught up. Only configured servers and
 // other hubs can cause either state.
 type recoveryState struct {
@@ -21,6 +21,10 @@ type recoveryState struct {
 	empty     bool
 	startTime time.Time
 }
+
+// A server can miss a rollback, for example if the lost writes went to another upstream. So a
+// database that is not known to be old still gets this long to catch up before it serves.
+const startupCatchUpTimeout = 10 * time.Second
 
 // An empty database waits this long for a server that is reachable but not ready itself. The
 // limit ends the wait of empty nodes that are each other's upstreams.
@@ -51,7 +55,14 @@ func (l *link) beginRecoveryCheck(database *store.Database) {
 		empty:      empty,
 		startTime:  time.Now(),
 	}
-	l.publishReadinessLocked()
+	if l.publishReadinessLocked(); l.recovery.checking {
+		timer := time.AfterFunc(startupCatchUpTimeout, func() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.publishReadinessLocked()
+		})
+		context.AfterFunc(l.lifetime, func() { timer.Stop() })
+	}
 }
 
 func (l *link) hasContactLocked(state contactState) bool {
@@ -59,7 +70,8 @@ func (l *link) hasContactLocked(state contactState) bool {
 }
 
 func (l *link) publishReadinessLocked() {
-	l.recovery.checking = l.recovery.checking && l.hasContactLocked(contactUnknown)
+	l.recovery.checking = l.recovery.checking && (l.hasContactLocked(contactUnknown) ||
+		l.hasContactLocked(contactEstablished) && time.Since(l.recovery.startTime) < startupCatchUpTimeout)
 	reason := ""
 	if l.recovery.recovering {
 		reason = "is old or empty, and is catching up from its upstream or peers"
