@@ -28,6 +28,10 @@ type receiver struct {
 	// that it reports as removed may have moved.
 	trustsRemovals bool
 	recordsDigests bool
+	// requestsAll skips the lookup of offers while the first feed fills an empty database.
+	requestsAll bool
+	// mergedDigests holds the states that arrived unsolicited and were merged.
+	mergedDigests map[string]uint64
 
 	// requests holds the unanswered requests in the order of their replies.
 	requests          []*pendingRequest
@@ -104,6 +108,7 @@ func (r *receiver) subscribe(ctx context.Context) (err error) {
 		if message.Buckets, err = r.buildReceiverBuckets(ctx); err != nil {
 			return err
 		}
+		r.requestsAll = r.database.DurableSequence() == 0
 		if r.recordsDigests = r.isClient && r.local.Sends && !r.local.Peer && r.local.DocumentCount > 0; r.recordsDigests {
 			r.peerDigests = make(map[string]uint64)
 		}
@@ -163,26 +168,34 @@ func (r *receiver) handleOffers(ctx context.Context, page *protocol.Offers) erro
 	if r.receivedPageCount++; r.receivedPageCount-r.sent.PageCount > pageWindow {
 		return errWindow
 	}
-	offers := make([]store.Offer, len(page.Offers))
+	offers, indexes := make([]store.Offer, 0, len(page.Offers)), make([]uint64, 0, len(page.Offers))
 	for i, offer := range page.Offers {
-		offers[i] = store.Offer{ID: offer.ID, Digest: revtree.Digest(offer.Digest)}
 		if r.recordsDigests && len(r.peerDigests) < maxKnownDigests {
 			r.peerDigests[offer.ID] = offer.Digest
 		}
+		if digest, merged := r.mergedDigests[offer.ID]; !merged || digest != offer.Digest {
+			offers, indexes = append(offers, store.Offer{ID: offer.ID, Digest: revtree.Digest(offer.Digest)}), append(indexes, uint64(i))
+		}
 	}
-	holdings, err := r.compareOffers(ctx, offers)
-	if err != nil {
+	var holdings []store.Holding
+	var err error
+	if r.requestsAll {
+		holdings = make([]store.Holding, len(offers))
+	} else if holdings, err = r.compareOffers(ctx, offers); err != nil {
 		return err
 	}
-	page.Offers = nil
-	request, message := &pendingRequest{page: page}, &protocol.Request{ForPage: true}
+	if page.Offers = nil; page.Complete {
+		r.requestsAll, r.mergedDigests = false, nil
+	}
+	request := &pendingRequest{page: page, ids: make([]string, 0, len(offers))}
+	message := &protocol.Request{ForPage: true, Items: make([]protocol.RequestItem, 0, len(offers))}
 	for i, holding := range holdings {
 		if holding.Equal || holding.Dropped && offers[i].Digest == 0 {
 			r.clearSetAside(offers[i].ID)
 			continue
 		}
 		request.ids = append(request.ids, offers[i].ID)
-		message.Items = append(message.Items, protocol.RequestItem{Index: uint64(i), Basis: holding.Basis})
+		message.Items = append(message.Items, protocol.RequestItem{Index: indexes[i], Basis: holding.Basis})
 	}
 	return r.sendRequest(request, message)
 }

@@ -1,9 +1,12 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
@@ -48,11 +51,7 @@ func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Docume
 			r.finishDocument(document.ID)
 		}
 	}
-	var results []store.MergeResult
-	err := r.schedule(ctx, func() (err error) {
-		results, err = r.options.Handle.Merge(batch)
-		return err
-	})
+	results, err := r.mergeBatch(ctx, batch)
 	if err != nil {
 		return err
 	}
@@ -61,8 +60,9 @@ func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Docume
 		if results[i].Changed || results[i].Dropped {
 			changedCount++
 		}
-		// An unsolicited document that failed is offered later, and handled then.
-		if !message.Unsolicited {
+		if message.Unsolicited {
+			r.recordUnsolicited(&batch.Documents[i], &results[i])
+		} else {
 			r.handleResult(batch.Documents[i].ID, &results[i])
 		}
 	}
@@ -81,6 +81,45 @@ func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Docume
 		r.retrySoon()
 	}
 	return nil
+}
+
+// mergeBatch splits a large batch over idle processors. Documents are independent, and nothing
+// is acknowledged before all parts have returned.
+func (r *receiver) mergeBatch(ctx context.Context, batch store.MergeBatch) ([]store.MergeResult, error) {
+	const minPartDocuments, maxPartCount = 32, 4
+	count := len(batch.Documents)
+	partCount := max(1, min(count/minPartDocuments, maxPartCount, r.engine.scheduler.countFreeSlots()-1))
+	results := make([]store.MergeResult, count)
+	mergePart := func(index int) error {
+		start, part := index*count/partCount, batch
+		part.Documents = batch.Documents[start : (index+1)*count/partCount]
+		return r.schedule(ctx, func() error {
+			partResults, err := r.options.Handle.Merge(part)
+			copy(results[start:], partResults)
+			return err
+		})
+	}
+	var group errgroup.Group
+	for index := 1; index < partCount; index++ {
+		group.Go(func() error { return mergePart(index) })
+	}
+	err := mergePart(0)
+	return results, cmp.Or(group.Wait(), err)
+}
+
+// recordUnsolicited spares the lookup when the same state is offered later. A document that
+// failed is handled then.
+func (r *receiver) recordUnsolicited(document *store.Incoming, result *store.MergeResult) {
+	if result.Err != nil || len(result.MissingBodies)+len(result.MissingBlobs) > 0 || len(r.mergedDigests) >= maxOfflineEdits {
+		return
+	}
+	if transfer, err := revtree.DecodeTransfer(document.Transfer); err == nil {
+		if r.mergedDigests == nil {
+			r.mergedDigests = make(map[string]uint64)
+		}
+		r.mergedDigests[document.ID] = uint64(transfer.Digest())
+		r.finishDocument(document.ID)
+	}
 }
 
 func (r *receiver) handleResult(id string, result *store.MergeResult) {

@@ -62,6 +62,12 @@ func (s *scheduler) release() {
 	close(next.admitted)
 }
 
+func (s *scheduler) countFreeSlots() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.freeSlots
+}
+
 func (s *scheduler) countWaiters() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
