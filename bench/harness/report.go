@@ -141,7 +141,10 @@ func (r *Report) formatCatchUps(text io.Writer) {
 	if len(r.ListLatencies(ClassPhotos)) > 0 {
 		var latencies []float64
 		for _, catchUp := range r.CatchUps {
-			latencies = append(latencies, catchUp.LatencySeconds-catchUp.AttachmentSeconds)
+			if catchUp.BytesReceived+catchUp.BytesSent >= workload.PhotoBytes {
+				catchUp.LatencySeconds -= catchUp.AttachmentSeconds
+			}
+			latencies = append(latencies, catchUp.LatencySeconds)
 		}
 		printLine(text, "documents only", "%s", formatPercentiles(latencies))
 	}
