@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
@@ -16,6 +17,9 @@ const stagedBodyLifetime = 30 * 24 * time.Hour
 
 // maxCompactionPause keeps a suspended process or a stalled disk from prolonging the pause between steps.
 const maxCompactionPause = time.Second
+
+// rewriteThresholdDivisor skips a table of the last level while the newer data in its range is below 1/50 of its size.
+const rewriteThresholdDivisor = 50
 
 // Compact reclaims space while the database stays online. It prunes documents to a lowered
 // revs_limit, expires staged bodies, removes unreferenced blobs and rewrites the tables at a
@@ -119,8 +123,8 @@ func (r *reader) visitAttachments(ctx context.Context, visit func(*revtree.Attac
 	})
 }
 
-// compactTables compacts the database one table of the last level at a time, so that
-// it needs little free space and never delays the compactions that writes depend on.
+// compactTables compacts the database one table of the last level at a time, and pauses after each
+// for as long as it took. It needs little free space and leaves room for the compactions that writes depend on.
 func (d *Database) compactTables(ctx context.Context) error {
 	if err := d.acquire(); err != nil {
 		return err
@@ -129,33 +133,65 @@ func (d *Database) compactTables(ctx context.Context) error {
 	if d.engine.readOnlyCause != nil {
 		return d.engine.readOnlyCause
 	}
-	lower, upper := d.space.getBounds()
-	levels, err := d.engine.db.SSTables(pebble.WithKeyRangeFilter(lower, upper))
+	steps, err := d.planCompaction(ctx)
 	if err != nil {
 		return classifyError(err)
 	}
-	var ends [][]byte
-	for _, table := range levels[len(levels)-1] {
-		if end := table.Largest.UserKey; string(end) > string(lower) && string(end) < string(upper) {
-			ends = append(ends, end)
-		}
-	}
-	for _, end := range append(ends, upper) {
-		start := time.Now()
-		if string(lower) < string(end) {
-			if err := d.engine.db.Compact(ctx, lower, end, false); err != nil {
-				return classifyError(err)
-			}
-		}
-		if err := d.engine.failure.get(); err != nil || len(ends) == 0 {
-			return err
-		}
-		lower = computeSuccessor(end)
+	var pause time.Duration
+	for _, step := range steps {
 		select {
-		case <-time.After(min(time.Since(start), maxCompactionPause)):
+		case <-time.After(pause):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		start := time.Now()
+		if err := errors.Join(d.engine.db.Compact(ctx, step.lower, step.upper, false), d.engine.failure.get()); err != nil {
+			return classifyError(err)
+		}
+		pause = min(time.Since(start), maxCompactionPause)
 	}
 	return nil
+}
+
+// planCompaction returns the ranges worth rewriting. Unlike in other keyRanges, upper is inclusive.
+func (d *Database) planCompaction(ctx context.Context) ([]keyRange, error) {
+	flushed, err := d.engine.db.AsyncFlush()
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-flushed:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	lower, upper := d.space.getBounds()
+	levels, err := d.engine.db.SSTables(pebble.WithKeyRangeFilter(lower, upper))
+	if err != nil {
+		return nil, err
+	}
+	tables := levels[len(levels)-1]
+	if len(tables) <= 1 {
+		return []keyRange{{lower: lower, upper: upper}}, nil
+	}
+	var steps []keyRange
+	for index, table := range tables {
+		step := keyRange{lower: lower, upper: table.Largest.UserKey}
+		if index == len(tables)-1 {
+			step.upper = upper
+		}
+		if bytes.Compare(step.lower, step.upper) >= 0 {
+			continue
+		}
+		size, err := d.engine.db.EstimateDiskUsage(step.lower, step.upper)
+		if err != nil {
+			return nil, err
+		}
+		// The first and the last table may be shared with other databases, so their sizes say nothing.
+		isShared := decodeKeyspace(table.Smallest.UserKey) != d.space || decodeKeyspace(table.Largest.UserKey) != d.space
+		if isShared || size > table.Size+table.Size/rewriteThresholdDivisor {
+			steps = append(steps, step)
+		}
+		lower = computeSuccessor(step.upper)
+	}
+	return steps, nil
 }

@@ -246,7 +246,7 @@ func runRandomIOErrors(t *testing.T, seed uint64) {
 	}))})
 	isActive.Store(true)
 	recorded, random := newHistory(), rand.New(rand.NewPCG(seed, 2))
-	for step := range 400 {
+	for step := 0; step < 400 || f.store.metrics.reopenCount.Load() == 0; step++ {
 		id := fmt.Sprint(random.IntN(60))
 		waitUntil(t, "a write succeeds", func() bool {
 			err := recorded.extend(t, f.store, id, random)
@@ -260,7 +260,6 @@ func runRandomIOErrors(t *testing.T, seed uint64) {
 		}
 	}
 	isActive.Store(false)
-	requireEqual(t, "the engine was reopened", f.store.Statistics().ReopenCount > 0, true)
 	f.options.FS = disk.CrashClone(vfs.CrashCloneCfg{})
 	_ = f.store.Close() // the engine may have failed last
 	f.open()

@@ -88,8 +88,10 @@ func (fs *failStopFS) createFile(name string, category vfs.DiskWriteCategory, cr
 	}
 	// Pebble reads a table back after writing it, so a table must not silently lose bytes.
 	// It handles errors on tables by retrying, and the retry goes to the overlay.
-	isTable := category == "pebble-memtable-flush" || category == "pebble-compaction"
-	return &failStopFile{File: file, fs: fs, reportsErrors: isTable}, nil
+	if category == "pebble-memtable-flush" || category == "pebble-compaction" {
+		return newBufferedFile(&failStopFile{File: file, fs: fs, reportsErrors: true}), nil
+	}
+	return &failStopFile{File: file, fs: fs}, nil
 }
 
 func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
