@@ -4,10 +4,10 @@ package cli
 import (
 	"context"
 	"fmt"
-	"io"
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -20,32 +20,31 @@ const (
 	groupSecurity  = "security"
 )
 
+const cleanupTimeout = 2 * time.Second
+
 // Main runs the process's command line and returns its exit code. The first SIGINT
 // or SIGTERM cancels the command; the second ends the process.
 func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
 	context.AfterFunc(ctx, stop)
-	return runCommand(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
-}
-
-func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	g := &globalOptions{}
-	root := newRootCommand(g)
-	root.SetArgs(arguments)
-	root.SetIn(stdin)
-	root.SetOut(stdout)
-	root.SetErr(stderr)
-	command, err := root.ExecuteContextC(ctx)
+	command, err := newRootCommand(g).ExecuteContextC(ctx)
 	if err == nil {
 		return exitSuccess
 	}
-	fmt.Fprintf(stderr, "coppice: %s\n", describeError(err))
+	fmt.Fprintf(os.Stderr, "coppice: %s\n", describeError(err))
 	if g.command == nil {
-		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 		return exitUsage
 	}
 	return getExitCode(err)
+}
+
+// exitAfterCleanup ends an interrupted command that cannot observe its context, such as one
+// that is reading standard input.
+func exitAfterCleanup() {
+	time.Sleep(cleanupTimeout)
+	os.Exit(exitInterrupted)
 }
 
 func newRootCommand(g *globalOptions) *cobra.Command {
@@ -66,6 +65,9 @@ func newRootCommand(g *globalOptions) *cobra.Command {
 				return err
 			}
 			g.command = command
+			if command.GroupID != groupRun { // those stop nodes, which may take longer
+				context.AfterFunc(command.Context(), exitAfterCleanup)
+			}
 			return nil
 		},
 	}
