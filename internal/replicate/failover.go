@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
@@ -198,16 +199,13 @@ func (c *Client) runSession(ctx context.Context, server Server, options ClientOp
 		timeout = failoverTimeout
 	}
 	options.StallTimeout = min(timeout<<min(c.timeoutCount, 5), idleTimeout)
-	dialContext, cancel := context.WithTimeout(ctx, options.StallTimeout)
-	conn, err := server.Dial(dialContext)
-	timedOut := err != nil && dialContext.Err() != nil
-	cancel()
+	conn, err := dialServer(ctx, server, options.StallTimeout)
 	if err == nil {
 		result, err = c.Engine.RunClient(ctx, conn, options)
 	}
 	if result.Pull.Settled && result.Push.Settled {
 		c.timeoutCount = 0
-	} else if timedOut || errors.Is(err, ErrStalled) {
+	} else if errors.Is(err, ErrStalled) {
 		c.timeoutCount++
 	}
 	if err != nil {
@@ -217,6 +215,22 @@ func (c *Client) runSession(ctx context.Context, server Server, options ClientOp
 		}
 	}
 	return result, err
+}
+
+// dialServer applies timeout to each of the TCP, TLS and HTTP handshakes.
+func dialServer(ctx context.Context, server Server, timeout time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("%w: no handshake within %v", ErrStalled, timeout)) })
+	defer timer.Stop()
+	conn, err := server.Dial(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		TLSHandshakeStart: func() { timer.Reset(timeout) },
+		GotConn:           func(httptrace.GotConnInfo) { timer.Reset(timeout) },
+	}))
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return conn, nil
 }
 
 func (c *Client) reportRoundEnd(partial bool) {
