@@ -49,6 +49,7 @@ func (b *benchmark) write(edits ...store.Edit) error {
 }
 
 func (b *benchmark) measureLoad() error {
+	defer b.printWriteAmplification(b.documentCount)
 	return measureRate("create", 16, b.documentCount/batchSize, batchSize, func(batch int) error {
 		edits := make([]store.Edit, batchSize)
 		for offset := range edits {
@@ -56,6 +57,12 @@ func (b *benchmark) measureLoad() error {
 		}
 		return b.write(edits...)
 	})
+}
+
+func (b *benchmark) printWriteAmplification(documentCount int) {
+	statistics := b.store.Statistics()
+	fmt.Printf(" %d B compacted per document, %d MB of debt, %d stalls",
+		statistics.CompactedBytes/uint64(documentCount), statistics.CompactionDebtBytes>>20, statistics.WriteStallCount)
 }
 
 // updateDocuments reads and extends the documents, and moves each one crewShift crews on.
@@ -77,6 +84,7 @@ func (b *benchmark) updateDocuments(indexes []int, crewShift int) error {
 }
 
 func (b *benchmark) measureUpdates(count, crewShift int) error {
+	defer b.printWriteAmplification(count)
 	return measureRate("read and update", 16, count/batchSize, batchSize, func(batch int) error {
 		indexes := make([]int, batchSize)
 		for offset := range indexes {

@@ -93,14 +93,24 @@ func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer) erro
 
 // readSnapshot runs use on a durable snapshot of e and the databases in it, sorted by name.
 func (s *Store) readSnapshot(e *engine, use func(snapshot *reader, databases []*Database) error) error {
-	s.catalogSemaphore <- struct{}{}
+	if err := e.acquire(); err != nil {
+		return err
+	}
+	snapshot := new(reader)
+	defer e.closeReader(snapshot)
+	// Replacing the engine holds the semaphore while it waits for this reference.
+	select {
+	case s.catalogSemaphore <- struct{}{}:
+	case <-e.closing.done:
+		return e.closing.err
+	}
 	g := s.current.Load()
-	snapshot, err := e.openReader(nil)
+	var err error
+	snapshot.pointers, err = e.openPointIterator()
 	<-s.catalogSemaphore
 	if err != nil {
 		return err
 	}
-	defer e.closeReader(snapshot)
 	if err := e.pipeline.waitForAll(); err != nil {
 		return err
 	}

@@ -26,17 +26,35 @@ func (t *transaction) commit(point *durabilityPoint) error {
 		return err
 	}
 
+	ticket, err := t.apply()
+	if err != nil || ticket == 0 {
+		return err
+	}
+	point.ticket = ticket
+	// A document that was updated by itself is likely to be used again. Bulk loads would only evict.
+	if c := &t.changes[0]; len(t.changes) == 1 && c.record != nil && c.previous.exists() {
+		d.engine.documents.add(documentKey{d.space, c.id}, c.next, c.payload, ticket)
+	}
+	return nil
+}
+
+// apply returns the ticket of the commit, or 0 if there was nothing to write.
+func (t *transaction) apply() (uint64, error) {
+	d := t.database
 	p := &d.engine.pipeline
 	p.applyMutex.Lock()
 	defer p.applyMutex.Unlock()
 	if err := d.closed.get(); err != nil {
-		return err
+		return 0, err
 	}
 	effect := publication{counters: d.applied}
 	subscription := *d.subscription.Load()
 	w := indexWriter{batch: t.batch, space: d.space}
 	for index := range t.changes {
 		c := &t.changes[index]
+		if c.record != nil && c.previous.exists() {
+			d.engine.documents.invalidate(documentKey{d.space, c.id}, p.startedTicket.Load()+1)
+		}
 		switch {
 		case c.isModified:
 			effect.counters.sequence++
@@ -61,17 +79,16 @@ func (t *transaction) commit(point *durabilityPoint) error {
 		t.batch.set(d.space.appendPrefix(w.key[:0], kindCounters), effect.counters.appendTo(w.value[:0]))
 	}
 	if t.batch.Empty() {
-		return nil
+		return 0, nil
 	}
 	d.startedSequence.Store(effect.counters.sequence)
 	ticket, err := p.apply(t.batch.Batch, effect)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	d.applied = effect.counters
 	d.appliedSequence.Store(effect.counters.sequence)
-	point.ticket = ticket
-	return nil
+	return ticket, nil
 }
 
 // An indexWriter adds the keys of documents to a batch.

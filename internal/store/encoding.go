@@ -189,6 +189,8 @@ type header struct {
 	leafCount uint64
 	winner    []byte // encoded revision id; empty for a stub
 	channels  channelList
+	// payload is that of the record. Only a header from the documentCache has it.
+	payload []byte
 }
 
 func (h *header) exists() bool { return h.sequence != 0 }

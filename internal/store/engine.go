@@ -36,13 +36,14 @@ type engine struct {
 	// uncheckedBytes is the size of the commits since that reading.
 	uncheckedBytes atomic.Uint64
 	scheduler      *compactionScheduler
+	documents      *documentCache
 	pipeline       pipeline
 }
 
 // openEngine opens the Pebble instance in directoryName, read-only if readOnlyCause is not nil.
 func (s *Store) openEngine(directoryName string, readOnlyCause error) (*engine, error) {
 	e := &engine{
-		store: s, readOnlyCause: readOnlyCause, scheduler: newCompactionScheduler(),
+		store: s, readOnlyCause: readOnlyCause, scheduler: newCompactionScheduler(), documents: newDocumentCache(s.tuning.documentCacheBytes),
 		failure: newLatch(), abandoned: newLatch(), closing: newLatch(), drained: newLatch(),
 	}
 	e.referenceCount.Store(1)

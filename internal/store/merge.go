@@ -200,15 +200,14 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, result *MergeRes
 }
 
 // isHeldOutsideRemoval reports whether a removal that covers state leaves it in the subscription
-// all the same, which happens if the sender serves or holds other channels than this node.
+// all the same, which happens if the sender serves only a part of the subscription.
 // A removal without channels follows a lost grant, and applies to every channel.
 func isHeldOutsideRemoval(state *revtree.State, subscription channelSet, removal *Removal) bool {
 	if len(removal.Channels) == 0 || !removal.Summary.Dominates(state.Summary()) {
 		return false
 	}
-	isCurrent := state.Summary().Dominates(removal.Summary)
 	return slices.ContainsFunc(state.Audience(), func(channel string) bool {
-		return subscription.contains([]byte(channel)) && (isCurrent || !slices.Contains(removal.Channels, channel))
+		return subscription.contains([]byte(channel)) && !slices.Contains(removal.Channels, channel)
 	})
 }
 

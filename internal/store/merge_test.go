@@ -189,14 +189,6 @@ func TestRemovalIsIgnoredOutsideItsScope(t *testing.T) {
 	}
 }
 
-func TestRemovalOfCurrentStateInsideSubscriptionIsIgnored(t *testing.T) {
-	hub := newFixture(t)
-	hub.put("a", "1", "crew")
-	tablet := newSubscriber(t, hub, "crew")
-	removal := &Removal{Summary: hub.getSummary("a"), Channels: []string{"crew"}, Confirmed: true}
-	requireEqual(t, "result", mergeIncoming(t, tablet.Handle, Incoming{ID: "a", Removal: removal}, true), MergeResult{})
-}
-
 func TestLostGrantEchoesOnlyTheRequestersSummary(t *testing.T) {
 	hub := newFixture(t)
 	hub.put("a", "1", "crew")

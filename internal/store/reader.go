@@ -18,6 +18,8 @@ type reader struct {
 	key               []byte
 	// loadedBytes is the total size of the records that readRecord returned.
 	loadedBytes int
+	// isAtAdjacentRecord is set while records is at the last result of findAdjacentRecord.
+	isAtAdjacentRecord bool
 }
 
 // read runs use with a reader, and keeps the engine open meanwhile.
@@ -25,25 +27,27 @@ func (d *Database) read(use func(*reader) error) error {
 	if err := d.closed.get(); err != nil {
 		return err
 	}
-	r, err := d.engine.openReader(d)
-	if err != nil {
+	if err := d.engine.acquire(); err != nil {
 		return err
 	}
+	r := &reader{database: d}
 	defer d.engine.closeReader(r)
 	return use(r)
 }
 
-func (e *engine) openReader(d *Database) (*reader, error) {
-	if err := e.acquire(); err != nil {
-		return nil, err
+// openSnapshot precedes every use of r.pointers. The first call takes the snapshot, so reads
+// that the documentCache answers take none.
+func (r *reader) openSnapshot() (err error) {
+	if r.pointers == nil {
+		r.pointers, err = r.database.engine.openPointIterator()
 	}
+	return err
+}
+
+func (e *engine) openPointIterator() (*pebble.Iterator, error) {
 	// Most new ids are absent, so filters pay off in the last level too.
 	iterator, err := e.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	if err != nil {
-		e.release()
-		return nil, classifyError(err)
-	}
-	return &reader{database: d, pointers: iterator}, nil
+	return iterator, classifyError(err)
 }
 
 func (e *engine) closeReader(r *reader) {
@@ -62,10 +66,18 @@ func seekValue(iterator *pebble.Iterator, key []byte) ([]byte, error) {
 }
 
 // readValue returns the value of key, valid until the next readValue or readHeader, or nil.
-func (r *reader) readValue(key []byte) ([]byte, error) { return seekValue(r.pointers, key) }
+func (r *reader) readValue(key []byte) ([]byte, error) {
+	if err := r.openSnapshot(); err != nil {
+		return nil, err
+	}
+	return seekValue(r.pointers, key)
+}
 
 // scan visits a range of the snapshot.
 func (r *reader) scan(bounds keyRange, visit func(key, value []byte) error) error {
+	if err := r.openSnapshot(); err != nil {
+		return err
+	}
 	iterator, err := r.pointers.Clone(pebble.CloneOptions{})
 	if err != nil {
 		return classifyError(err)
@@ -82,6 +94,14 @@ func (r *reader) readHeader(id string) (header, error) {
 		return header{}, err
 	}
 	return decodePointer(bytes.Clone(value))
+}
+
+// readCachedHeader is readHeader, but the result may be newer than the snapshot.
+func (r *reader) readCachedHeader(id string) (header, error) {
+	if cached := r.database.engine.documents.find(documentKey{r.database.space, id}); cached != nil {
+		return *cached, nil
+	}
+	return r.readHeader(id)
 }
 
 // readHeaders visits the headers of count documents in id order, which is the cheapest order to
@@ -112,8 +132,10 @@ func (d *Database) readHeaders(count int, getID func(index int) string, visit fu
 	return d.waitForSequence(seenSequence)
 }
 
+// openRecords precedes every use of r.records.
 func (r *reader) openRecords() (err error) {
-	if r.records == nil {
+	r.isAtAdjacentRecord = false
+	if err = r.openSnapshot(); err == nil && r.records == nil {
 		r.records, err = r.pointers.Clone(pebble.CloneOptions{})
 	}
 	return classifyError(err)
@@ -121,6 +143,9 @@ func (r *reader) openRecords() (err error) {
 
 // readRecord returns the verified record that h points to. It is valid until the next record is read.
 func (r *reader) readRecord(id string, h *header) (record, error) {
+	if h.payload != nil {
+		return record{channels: h.channels, payload: h.payload}, nil
+	}
 	if err := r.openRecords(); err != nil {
 		return record{}, err
 	}
@@ -143,13 +168,20 @@ func (r *reader) readRecord(id string, h *header) (record, error) {
 // findAdjacentRecord is readRecord for records that are read in nearly ascending key order.
 // It returns false if the record was replaced or is unreadable.
 func (r *reader) findAdjacentRecord(id string, partition uint32, sequence uint64) (record, bool) {
+	wasAtAdjacentRecord := r.isAtAdjacentRecord
 	if r.openRecords() != nil {
 		return record{}, false
 	}
 	// The limit keeps a miss from skipping over an unbounded run of deleted records.
 	r.key = append(r.database.space.appendRecordKey(r.key[:0], partition, sequence), 0)
 	key := r.key[:len(r.key)-1]
-	if r.records.SeekGEWithLimit(key, r.key) != pebble.IterValid || !bytes.Equal(r.records.Key(), key) {
+	isAtKey := func(state pebble.IterValidityState) bool {
+		return state == pebble.IterValid && bytes.Equal(r.records.Key(), key)
+	}
+	// A step advances one level, whereas a seek visits all of them.
+	canStep := wasAtAdjacentRecord && bytes.HasPrefix(r.records.Key(), key[:len(key)-8]) && decodeKeySequence(r.records.Key()) < sequence
+	r.isAtAdjacentRecord = canStep && isAtKey(r.records.NextWithLimit(r.key)) || isAtKey(r.records.SeekGEWithLimit(key, r.key))
+	if !r.isAtAdjacentRecord {
 		return record{}, false
 	}
 	value, err := r.records.ValueAndErr()

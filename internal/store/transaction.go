@@ -54,8 +54,9 @@ type change struct {
 	recheck    recheckAction
 	// announced is the summary that the recheck marker must include.
 	announced revtree.Summary
-	record    []byte
-	pruned    prunedRevisions
+	// record is the encoded result, and payload is its end.
+	record, payload []byte
+	pruned          prunedRevisions
 }
 
 // getHistory returns the stored channel history together with that of the working copy.
@@ -135,7 +136,7 @@ func (t *transaction) readHeaders(ids []string, point *durabilityPoint) error {
 	}
 	for _, c := range t.sortChanges(func(a, b *change) int { return strings.Compare(a.id, b.id) }) {
 		var err error
-		if c.previous, err = t.reader.readHeader(c.id); err != nil {
+		if c.previous, err = t.reader.readCachedHeader(c.id); err != nil {
 			return fmt.Errorf("read document %q: %w", c.id, err)
 		}
 		point.seenSequence = max(point.seenSequence, c.previous.sequence)
@@ -232,13 +233,14 @@ func (t *transaction) encode(buffer []byte, c *change) ([]byte, error) {
 	}
 	start := len(buffer)
 	buffer = beginRecord(buffer, c.id, c.next.flags, c.next.channels)
+	payloadStart := len(buffer)
 	var err error
 	if c.next.isStub() {
 		buffer = revtree.AppendSummary(buffer, c.witness)
 	} else if buffer, err = t.appendPayload(buffer, c); err != nil {
 		return nil, err
 	}
-	c.record = buffer[start:]
+	c.record, c.payload = buffer[start:], buffer[payloadStart:]
 	sealChecksum(c.record)
 	return buffer, nil
 }

@@ -13,13 +13,15 @@ import (
 
 // tuning holds the resource budget of a Profile. journal/storage-tuning.md has the measurements.
 type tuning struct {
-	cacheBytes       int64
-	memtableBytes    uint64
-	tableBytes       int64
-	maxOpenFiles     int
-	maxCompactions   int
-	maxBatchBytes    int
-	reserveDiskBytes uint64
+	cacheBytes         int64
+	documentCacheBytes int64
+	memtableBytes      uint64
+	tableBytes         int64
+	maxOpenFiles       int
+	maxCompactions     int
+	maxBatchBytes      int
+	reserveDiskBytes   uint64
+	hasDenseLastLevel  bool
 }
 
 func (o Options) getTuning() tuning {
@@ -33,6 +35,9 @@ func (o Options) getTuning() tuning {
 		t = tuning{cacheBytes: 1 << 30, memtableBytes: 64 << 20, tableBytes: 16 << 20, maxOpenFiles: 4000, maxCompactions: max(1, runtime.GOMAXPROCS(0)/3), maxBatchBytes: 1 << 20, reserveDiskBytes: 512 << 20}
 	}
 	t.cacheBytes = cmp.Or(o.CacheBytes, t.cacheBytes)
+	if o.Profile != ProfileTablet {
+		t.documentCacheBytes, t.hasDenseLastLevel = t.cacheBytes/16, true
+	}
 	return t
 }
 
@@ -58,6 +63,13 @@ func (t tuning) buildPebbleOptions(logger *slog.Logger) *pebble.Options {
 			FilterPolicy: bloom.FilterPolicy(10),
 			Compression:  func() *sstable.CompressionProfile { return sstable.FastestCompression },
 		}
+	}
+	if t.hasDenseLastLevel {
+		// MinLZ's second level decodes as fast as its first. zstd is smaller, but doubles the cost of a cold read.
+		dense := *sstable.MinLZCompression
+		dense.DataBlocks.Level = 2
+		last := &options.Levels[len(options.Levels)-1]
+		last.BlockSize, last.Compression = 32<<10, func() *sstable.CompressionProfile { return &dense }
 	}
 	return options
 }

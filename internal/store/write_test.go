@@ -2,10 +2,14 @@ package store
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/revtree"
 )
@@ -81,6 +85,36 @@ func TestWriteRefusesInvalidEditsAndStoresTheRest(t *testing.T) {
 		requireEqual(t, fmt.Sprintf("edit %d is refused", index), result.Err != nil, index < len(results)-1)
 	}
 	requireEqual(t, "feed", getIDs(scanAll(t, f.Handle, "")), []string{"valid"})
+}
+
+func TestReadsNeverGoBackDespiteDocumentCache(t *testing.T) {
+	f := openFixture(t, Options{Directory: fixtureDirectory, FS: vfs.NewMem(), Profile: ProfileDepot})
+	revision := f.put("hot", "0")
+	var acknowledged atomic.Uint64
+	var group sync.WaitGroup
+	const lastGeneration = 2000
+	for range 4 {
+		group.Go(func() {
+			for expected := uint64(0); expected < lastGeneration; runtime.Gosched() {
+				expected = acknowledged.Load()
+				if actual := f.getLeaves("hot")[0].Generation(); actual < expected {
+					t.Errorf("read generation %d after %d was acknowledged", actual, expected)
+					return
+				}
+			}
+		})
+	}
+	defer group.Wait()
+	defer acknowledged.Store(lastGeneration)
+	for revision.Generation() < lastGeneration {
+		// A batch only invalidates the entry, and leaves filling it to the readers.
+		edits := []Edit{newEdit("hot", revision, "x"), {ID: ""}}[:1+revision.Generation()%2]
+		results, err := f.Write(edits)
+		requireNoError(t, err)
+		requireNoError(t, results[0].Err)
+		revision = results[0].Revision
+		acknowledged.Store(revision.Generation())
+	}
 }
 
 func TestConcurrentWritersNeverShareAParent(t *testing.T) {
