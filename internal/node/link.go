@@ -51,6 +51,9 @@ type link struct {
 type serverGroup struct {
 	urls   []string
 	isPeer bool
+	// continuous is set in the copy that a one-shot sync uses beside a continuous session, whose
+	// status it must not overwrite.
+	continuous *serverGroup
 
 	contact   contactState
 	connected bool
@@ -134,7 +137,11 @@ func (l *link) restart() error {
 	if err == nil {
 		stored, err = database.GetMetadata(linkKey)
 	}
-	if errors.Is(err, store.ErrDatabaseNotFound) || err == nil && stored == nil && name != authDatabase {
+	isLost := err == nil && stored == nil && name != authDatabase
+	if isLost && database.NeedsRecovery() {
+		// The settings were in a damaged table.
+		err = database.PutMetadata(encodeMetadata(linkKey, l.settings))
+	} else if isLost || errors.Is(err, store.ErrDatabaseNotFound) {
 		n.forgetLink(l)
 		return n.updateAuthLink()
 	}
@@ -281,6 +288,9 @@ func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)
 	err = l.node.runOnline(ctx, func(ctx context.Context) error {
 		var failures []error
 		for _, group := range l.groups {
+			if !l.isManual() {
+				group = &serverGroup{urls: group.urls, isPeer: group.isPeer, continuous: group}
+			}
 			var err error
 			result, err = l.newClient(group, false, onProgress).RunOnce(ctx)
 			failures = append(failures, err)

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	linkKey = "sync/link"
+	// Keys under store.SyncMetadataPrefix are deleted when the store repairs a table; this one is not.
+	linkKey = "link/settings"
 	// authDatabase holds signing keys, revocations and users. Hubs exchange it and depots pull it.
 	authDatabase = "_auth"
 )

@@ -142,6 +142,9 @@ func getCurrentEpoch(database *store.Database) uint64 {
 func (l *link) recordContact(group *serverGroup, state contactState) {
 	defer l.lockRecovery()()
 	l.mutex.Lock()
+	if state == contactCaughtUp && group.continuous != nil {
+		group.continuous.contact = state
+	}
 	if state != contactUnreachable || group.contact != contactCaughtUp {
 		group.contact = state
 	}

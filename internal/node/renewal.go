@@ -12,7 +12,7 @@ import (
 
 // A renewed token is stored beside the link, not in it. The configured token still identifies
 // the credential, so a config file needs no update, and a new credential takes effect at once.
-const renewedTokenKey = "sync/renewed-token"
+const renewedTokenKey = "link/renewed-token"
 
 const (
 	renewalTimeout = 10 * time.Second

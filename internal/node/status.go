@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	statusKey = "sync/status"
+	statusKey = store.SyncMetadataPrefix + "status"
 	// flushDelay batches the writes of status and device records. Losing them only repeats work.
 	flushDelay        = time.Second
 	maxUpstreamEpochs = 16

@@ -12,7 +12,7 @@ import (
 // subscription are being backfilled. A client believes removals only from a server that holds
 // its channels completely, so this list shrinks before the subscription does, and grows after
 // the backfill. Either change ends the incoming sessions, which announced the previous list.
-const completeKey = "sync/complete"
+const completeKey = "link/complete"
 
 var errHoldingsChanged = errors.New("the channels that the server holds have changed")
 

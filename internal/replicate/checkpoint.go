@@ -14,8 +14,8 @@ import (
 // A checkpoint is stored by the receiver under the source's epoch. Its namespace keeps a
 // restricted credential from writing the checkpoint of any other source.
 const (
-	checkpointPrefix    = "sync/checkpoint/"
-	replicaPrefix       = "sync/replica/"
+	checkpointPrefix    = store.SyncMetadataPrefix + "checkpoint/"
+	replicaPrefix       = store.SyncMetadataPrefix + "replica/"
 	subscribedNamespace = "subscribed/"
 )
 
