@@ -67,14 +67,15 @@ func run(o options) (err error) {
 	if err := r.runSeeds(seedsPerProcess, first); err != nil {
 		return err
 	}
-	if err := first.printReport(); err != nil || !o.repeats {
-		return err
+	seedErr := first.printReport()
+	if !o.repeats {
+		return seedErr
 	}
 	second := newSummary(o)
 	if err := r.runSeeds(1, second); err != nil {
 		return err
 	}
-	return first.compareTraces(second)
+	return errors.Join(seedErr, first.compareTraces(second))
 }
 
 func buildSimulation(outputDirectory string, usesUnmodifiedRuntime bool) (binaryPath string, err error) {
