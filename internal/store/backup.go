@@ -243,7 +243,7 @@ func (s *Store) restoreBlob(source *bufio.Reader) error {
 		return err
 	}
 	info, release, err := blobs.Put(io.LimitReader(source, int64(min(length, blob.MaxLength))))
-	if errors.Is(err, errnoDiskFull) {
+	if errors.Is(err, errSystemDiskFull) {
 		return classifyError(err)
 	} else if err != nil {
 		return err

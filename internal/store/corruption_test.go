@@ -157,12 +157,7 @@ func TestDamagedTableIsRebuiltAndRefilledByPeer(t *testing.T) {
 			requireNoError(t, err)
 			requireEqual(t, "Check found a problem", len(report.Problems) > 0, true)
 
-			f.store, err = Open(f.options)
-			requireNoError(t, err)
-			waitUntil(t, "the store is repaired", func() bool {
-				_, _ = f.store.CheckInvariants() // reads every block
-				return f.store.Statistics().RepairCount == 1
-			})
+			f.openAndWaitForRepair()
 			name := "orders"
 			if _, err := f.store.Database(name); err != nil {
 				requireEqual(t, "the catalog was damaged", test.minSurvivorCount, 0)
@@ -187,6 +182,38 @@ func TestDamagedTableIsRebuiltAndRefilledByPeer(t *testing.T) {
 			requireEqual(t, "leaves", f.getLeaves("75"), []revtree.RevisionID{unsynced})
 		})
 	}
+}
+
+func TestRepairDiscardsWideDocumentWithLostParts(t *testing.T) {
+	f := newFixture(t)
+	random := rand.New(rand.NewPCG(1, 1))
+	for branch := range 40 {
+		// Long paths spread the leaves over many blocks, which are most of the table.
+		path := make([]string, 200)
+		for index := range path {
+			path[index] = fmt.Sprintf("%d-%016x%016x", len(path)-index, random.Uint64(), branch)
+		}
+		f.addBranch("wide", nil, path...)
+	}
+	f.put("narrow", "1")
+	requireNoError(t, f.db.Compact(t.Context()))
+	path := f.getLastLevelTablePath()
+	requireNoError(t, f.store.Close())
+	modifyFile(t, f.options.FS, path, 0.5)
+	f.openAndWaitForRepair()
+	f.bindDatabase()
+	requireEqual(t, "feed", getIDs(scanAll(t, f.Handle, "")), []string{"narrow"})
+}
+
+func (f *fixture) openAndWaitForRepair() {
+	f.t.Helper()
+	var err error
+	f.store, err = Open(f.options)
+	requireNoError(f.t, err)
+	waitUntil(f.t, "the store is repaired", func() bool {
+		_, _ = f.store.CheckInvariants() // reads every block
+		return f.store.Statistics().RepairCount == 1
+	})
 }
 
 func TestUnreadableTableDuringCompaction(t *testing.T) {
@@ -256,7 +283,7 @@ func FuzzStoredValues(f *testing.F) {
 	h := header{sequence: 9, digest: 1, leafCount: 1, channels: encodeChannelList([]string{"a", "b"}, []string{"b"})}
 	f.Add(h.appendPointer(nil))
 	f.Add(h.appendEntry(nil, "id", 7, false))
-	f.Add(append(beginRecord(nil, "id", 0, h.channels), "payload"...))
+	f.Add(append(beginRecord(nil, "id", &h), "payload"...))
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if pointer, err := decodePointer(value); err == nil {
 			again, err := decodePointer(pointer.appendPointer(nil))

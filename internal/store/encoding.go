@@ -274,16 +274,22 @@ type record struct {
 	id       []byte
 	flags    uint64
 	channels channelList
-	payload  []byte
+	// digest is stored only for a wide document, whose parts the checksum does not cover.
+	digest  revtree.Digest
+	payload []byte
 }
 
 const checksumLength = 4
 
 // beginRecord appends a record without its payload. Append the payload, then call sealChecksum.
-func beginRecord(dst []byte, id string, flags uint64, channels channelList) []byte {
+func beginRecord(dst []byte, id string, h *header) []byte {
 	dst = appendField(append(dst, 0, 0, 0, 0), id)
-	dst = binary.AppendUvarint(dst, flags&(flagStub|flagWide))
-	return appendField(dst, []byte(channels))
+	dst = binary.AppendUvarint(dst, h.flags&(flagStub|flagWide))
+	dst = appendField(dst, []byte(h.channels))
+	if h.flags&flagWide != 0 {
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(h.digest))
+	}
+	return dst
 }
 
 // sealChecksum stores the checksum of value[checksumLength:] in value[:checksumLength].
@@ -309,6 +315,9 @@ func decodeRecord(value []byte) (record, error) {
 	}
 	d := decoder{data: content}
 	r := record{id: d.readField(), flags: d.readUvarint(), channels: d.readField()}
+	if r.flags&flagWide != 0 {
+		r.digest = revtree.Digest(d.readUint64())
+	}
 	r.payload = d.data
 	return r, d.getError("record")
 }

@@ -5,6 +5,6 @@ package store
 import "syscall"
 
 const (
-	errnoDiskFull      = syscall.ENOSPC
-	errnoQuotaExceeded = syscall.EDQUOT
+	errSystemDiskFull      = syscall.ENOSPC
+	errSystemQuotaExceeded = syscall.EDQUOT
 )

@@ -3,6 +3,6 @@ package store
 import "golang.org/x/sys/windows"
 
 const (
-	errnoDiskFull      = windows.ERROR_DISK_FULL
-	errnoQuotaExceeded = windows.ERROR_DISK_QUOTA_EXCEEDED
+	errSystemDiskFull      = windows.ERROR_DISK_FULL
+	errSystemQuotaExceeded = windows.ERROR_DISK_QUOTA_EXCEEDED
 )

@@ -49,7 +49,7 @@ func classifyError(err error) error {
 		return err
 	case pebble.IsCorruptionError(err):
 		return fmt.Errorf("%w: %w", ErrCorruption, err)
-	case errors.Is(err, errnoDiskFull), errors.Is(err, errnoQuotaExceeded):
+	case errors.Is(err, errSystemDiskFull), errors.Is(err, errSystemQuotaExceeded):
 		return fmt.Errorf("%w: %w", ErrDiskFull, err)
 	default:
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)

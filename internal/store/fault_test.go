@@ -242,7 +242,7 @@ func runRandomIOErrors(t *testing.T, seed uint64) {
 		if isTableRead || !isActive.Load() || faults.IntN(period) != 0 {
 			return nil
 		}
-		return []error{syscall.EIO, errnoDiskFull}[faults.IntN(2)]
+		return []error{syscall.EIO, errSystemDiskFull}[faults.IntN(2)]
 	}))})
 	isActive.Store(true)
 	recorded, random := newHistory(), rand.New(rand.NewPCG(seed, 2))
@@ -283,7 +283,7 @@ func TestFullDisk(t *testing.T) {
 			availableBytes.Store(1 << 30)
 			f := openFixture(t, Options{FS: limitedFS{errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if isSudden && availableBytes.Load() == 0 && op.Kind == errorfs.OpFileWrite {
-					return errnoDiskFull
+					return errSystemDiskFull
 				}
 				return nil
 			})), &availableBytes}})
@@ -313,7 +313,7 @@ func TestFullDiskOnRealFileSystem(t *testing.T) {
 			}
 			checkFullDisk(t, f,
 				func() {
-					requireEqual(t, "ENOSPC", errors.Is(os.WriteFile(filler, make([]byte, size), fileMode), errnoDiskFull), hasFiller)
+					requireEqual(t, "ENOSPC", errors.Is(os.WriteFile(filler, make([]byte, size), fileMode), errSystemDiskFull), hasFiller)
 				},
 				func() { requireNoError(t, os.Remove(filler)) })
 		})

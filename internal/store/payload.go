@@ -35,7 +35,7 @@ func (r *reader) loadPrivateState(id string, h *header) (*revtree.State, error) 
 	} else if state, err = revtree.DecodeState(bytes.Clone(stored.payload)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
 	}
-	// A repair does not know the digest yet.
+	// A repair has no digest for a narrow state, which the checksum of its record covers.
 	if h.digest != 0 && state.Digest() != h.digest {
 		return nil, fmt.Errorf("%w: digest %016x, expected %016x", ErrCorruption, state.Digest(), h.digest)
 	}

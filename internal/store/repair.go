@@ -197,7 +197,7 @@ func (r *reader) deriveHeader(key, value []byte) (string, header, error) {
 	id := string(stored.id)
 	h := header{
 		sequence: decodeKeySequence(key), partition: stored.channels.computePartition(),
-		flags: stored.flags, channels: bytes.Clone(stored.channels),
+		flags: stored.flags, digest: stored.digest, channels: bytes.Clone(stored.channels),
 	}
 	if !h.isStub() {
 		state, err := r.loadPrivateState(id, &h)

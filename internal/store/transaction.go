@@ -232,7 +232,7 @@ func (t *transaction) encode(buffer []byte, c *change) ([]byte, error) {
 		t.deletePayload(c)
 	}
 	start := len(buffer)
-	buffer = beginRecord(buffer, c.id, c.next.flags, c.next.channels)
+	buffer = beginRecord(buffer, c.id, &c.next)
 	payloadStart := len(buffer)
 	var err error
 	if c.next.isStub() {
