@@ -1,7 +1,5 @@
 package store
 
-import "slices"
-
 // commit encodes the changed documents, then assigns their sequences and applies them in one batch.
 func (t *transaction) commit(point *durabilityPoint) error {
 	d := t.database
@@ -49,7 +47,7 @@ func (t *transaction) apply() (uint64, error) {
 	}
 	effect := publication{counters: d.applied}
 	subscription := *d.subscription.Load()
-	w := indexWriter{batch: t.batch, space: d.space}
+	w := newIndexWriter(d.space)
 	for index := range t.changes {
 		c := &t.changes[index]
 		if c.record != nil && c.previous.exists() {
@@ -76,8 +74,9 @@ func (t *transaction) apply() (uint64, error) {
 		}
 	}
 	if effect.database != nil {
-		t.batch.set(d.space.appendPrefix(w.key[:0], kindCounters), effect.counters.appendTo(w.value[:0]))
+		w.setCounters(&effect.counters)
 	}
+	w.flush(t.batch)
 	if t.batch.Empty() {
 		return 0, nil
 	}
@@ -89,59 +88,4 @@ func (t *transaction) apply() (uint64, error) {
 	d.applied = effect.counters
 	d.appliedSequence.Store(effect.counters.sequence)
 	return ticket, nil
-}
-
-// An indexWriter adds the keys of documents to a batch.
-type indexWriter struct {
-	batch      writeBatch
-	space      keyspace
-	key, value []byte
-}
-
-// visitChannels visits the index channels of h: the whole feed, then its history.
-func visitChannels(h *header, visit func(channel []byte, inAudience bool)) {
-	visit(nil, true)
-	for channel, inAudience := range h.channels.all() {
-		visit(channel, inAudience)
-	}
-}
-
-// deleteDocument deletes every key of h except its pointer.
-func (w *indexWriter) deleteDocument(id string, h *header) {
-	if !h.exists() {
-		return
-	}
-	if w.key = w.space.appendRecordKey(w.key[:0], h.partition, h.sequence); h.flags&flagRewritten != 0 {
-		w.batch.delete(w.key)
-	} else {
-		w.batch.singleDelete(w.key)
-	}
-	visitChannels(h, func(channel []byte, inAudience bool) {
-		w.key = w.space.appendChannelKey(w.key[:0], channel, h.sequence)
-		w.batch.singleDelete(w.key)
-		if inAudience && h.flags&flagConflicted != 0 {
-			w.key = w.space.appendScopedKey(w.key[:0], kindConflict, string(channel), id)
-			w.batch.delete(w.key)
-		}
-	})
-}
-
-func (w *indexWriter) addDocument(id string, h *header, origin uint64, record []byte) {
-	w.setRecord(id, h, record)
-	visitChannels(h, func(channel []byte, inAudience bool) {
-		w.key = w.space.appendChannelKey(w.key[:0], channel, h.sequence)
-		w.value = h.appendEntry(w.value[:0], id, origin, inAudience)
-		w.batch.set(w.key, w.value)
-		if inAudience && h.flags&flagConflicted != 0 {
-			w.key = w.space.appendScopedKey(w.key[:0], kindConflict, string(channel), id)
-			w.batch.set(w.key, nil)
-		}
-	})
-}
-
-func (w *indexWriter) setRecord(id string, h *header, record []byte) {
-	w.key = w.space.appendRecordKey(slices.Grow(w.key[:0], 64), h.partition, h.sequence)
-	w.batch.set(w.key, record)
-	w.key, w.value = w.space.appendKey(w.key[:0], kindPointer, id), h.appendPointer(slices.Grow(w.value[:0], 128))
-	w.batch.set(w.key, w.value)
 }

@@ -159,9 +159,10 @@ func (l *keyLoader) rebuildIndexes(d *Database) (counters, error) {
 			totals.sequence = max(totals.sequence, h.sequence)
 			totals.add(&previous, -1)
 			totals.add(&h, 1)
-			w := indexWriter{batch: l.batch, space: d.space}
+			w := newIndexWriter(d.space)
 			w.deleteDocument(id, &previous)
 			w.addDocument(id, &h, 0, value)
+			w.flush(l.batch)
 			return errors.Join(l.flush(), l.store.closing.get())
 		})
 	})
