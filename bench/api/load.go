@@ -65,6 +65,7 @@ type result struct {
 	elapsed    time.Duration
 	cpuSeconds float64
 	latencies  []float64 // seconds per request
+	diskBytes  int64     // set only by the disk phase
 }
 
 var errNoWork = errors.New("no work left")

@@ -1,6 +1,6 @@
 //go:build linux
 
-// Command api measures the HTTP API of a Coppice or CouchDB process and checks every answer.
+// Command api measures the HTTP API of a Coppice process, and optionally of CouchDB, and checks every answer.
 //
 //	taskset -c 8-15 go run ./bench/api -server-cores 0-7
 //	taskset -c 8-15 go run ./bench/api -server-cores 0-7 -couchdb ./run-couchdb
@@ -32,7 +32,7 @@ type settings struct {
 func main() {
 	s := settings{phases: regexp.MustCompile("")}
 	flag.StringVar(&s.binary, "binary", "", "coppice executable (default: build this checkout)")
-	flag.StringVar(&s.couchDB, "couchdb", "", "measure CouchDB instead: a script that takes PORT and DIRECTORY and runs it in the foreground")
+	flag.StringVar(&s.couchDB, "couchdb", "", "also measure CouchDB: a script that takes PORT and DIRECTORY and runs it in the foreground")
 	flag.StringVar(&s.user, "couchdb-user", "admin", "CouchDB administrator")
 	flag.StringVar(&s.password, "couchdb-password", "secret", "CouchDB administrator's password")
 	flag.StringVar(&s.serverCores, "server-cores", "", "taskset list of the server's cores, such as 0-7")
@@ -47,7 +47,7 @@ func main() {
 	})
 	flag.Parse()
 	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt)
-	err := runBenchmark(ctx, s)
+	err := runComparison(ctx, s)
 	cancel()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "api:", err)
@@ -55,17 +55,41 @@ func main() {
 	}
 }
 
-func runBenchmark(ctx context.Context, s settings) (err error) {
+func runComparison(ctx context.Context, s settings) error {
 	if s.documentCount < bulkLength {
 		return fmt.Errorf("-documents is %d, expected at least %d", s.documentCount, bulkLength)
 	}
-	if s.directory, err = os.MkdirTemp(s.directory, "coppice-api-"); err != nil {
+	coppiceSettings := s
+	coppiceSettings.couchDB = ""
+	coppice, err := runBenchmark(ctx, coppiceSettings)
+	if err != nil || s.couchDB == "" {
 		return err
+	}
+	couchDB, err := runBenchmark(ctx, s)
+	if err != nil {
+		return err
+	}
+	fmt.Println("\n| Measure | Coppice | CouchDB | Ratio |\n|---|---|---|---|")
+	for index, row := range coppice {
+		fmt.Printf("| %s | %.0f | %.0f | %.2f× |\n", row.title, row.value, couchDB[index].value, row.value/couchDB[index].value)
+	}
+	return nil
+}
+
+// figure is the main result of one phase.
+type figure struct {
+	title string
+	value float64
+}
+
+func runBenchmark(ctx context.Context, s settings) (figures []figure, err error) {
+	if s.directory, err = os.MkdirTemp(s.directory, "coppice-api-"); err != nil {
+		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(s.directory)) }()
 	target, err := startServer(ctx, s)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer func() { err = errors.Join(err, target.stop()) }()
 	b := newBenchmark(s, target)
@@ -77,13 +101,15 @@ func runBenchmark(ctx context.Context, s settings) (err error) {
 		}
 		result, err := phase.run(ctx, phase.name)
 		if err != nil {
-			return fmt.Errorf("%s: %w", phase.name, err)
+			return nil, fmt.Errorf("%s: %w", phase.name, err)
 		}
-		if result.itemCount > 0 {
-			fmt.Printf("%-12s %12.0f %14.1f %10.2f %10.2f\n", phase.name,
-				float64(result.itemCount)/result.elapsed.Seconds(), result.cpuSeconds*1e6/float64(result.itemCount),
+		value := float64(result.diskBytes) / float64(s.documentCount)
+		if result.diskBytes == 0 {
+			value = float64(result.itemCount) / result.elapsed.Seconds()
+			fmt.Printf("%-12s %12.0f %14.1f %10.2f %10.2f\n", phase.name, value, result.cpuSeconds*1e6/float64(result.itemCount),
 				harness.ComputePercentile(result.latencies, 50)*1e3, harness.ComputePercentile(result.latencies, 99)*1e3)
 		}
+		figures = append(figures, figure{phase.title, value})
 	}
-	return nil
+	return figures, nil
 }
