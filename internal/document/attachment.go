@@ -44,7 +44,7 @@ func decodeAttachments(data []byte) ([]AttachmentInput, error) {
 	var attachments []AttachmentInput
 	err := visitMembers(data, "_attachments", func(quotedName, value []byte) error {
 		if len(attachments) == MaxAttachmentCount {
-			return newError(KindBadRequest, "_attachments has more than %d members", MaxAttachmentCount)
+			return newRuleError(KindBadRequest, "_attachments has more than %d members", MaxAttachmentCount)
 		}
 		attachment, err := decodeAttachment(string(unquoteString(quotedName)), value)
 		attachments = append(attachments, attachment)

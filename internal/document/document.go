@@ -40,12 +40,23 @@ const (
 )
 
 // Error reports invalid input. Kind is CouchDB's error name.
-type Error struct{ Kind, Reason string }
+type Error struct {
+	Kind, Reason string
+	// ValidInCouchDB marks a rule that CouchDB and PouchDB lack, so a stock peer may hold such a document.
+	ValidInCouchDB bool
+}
 
 func (e *Error) Error() string { return e.Kind + ": " + e.Reason }
 
 func newError(kind, format string, arguments ...any) *Error {
 	return &Error{Kind: kind, Reason: fmt.Sprintf(format, arguments...)}
+}
+
+// newRuleError is newError with ValidInCouchDB set.
+func newRuleError(kind, format string, arguments ...any) *Error {
+	err := newError(kind, format, arguments...)
+	err.ValidInCouchDB = true
+	return err
 }
 
 // IsLocalID reports whether id names a non-replicated document.
@@ -62,7 +73,7 @@ func validateID(id, allowedPrefix string) error {
 	case id == "":
 		return newError(KindIllegalID, "Document id must not be empty")
 	case len(id) > MaxIDBytes:
-		return newError(KindIllegalID, "Document id is %d bytes, the limit is %d", len(id), MaxIDBytes)
+		return newRuleError(KindIllegalID, "Document id is %d bytes, the limit is %d", len(id), MaxIDBytes)
 	case !utf8.ValidString(id):
 		return newError(KindIllegalID, "Document id must be valid UTF-8")
 	case id == allowedPrefix:
@@ -77,11 +88,11 @@ func validateID(id, allowedPrefix string) error {
 func ValidateChannel(name string) error {
 	switch {
 	case name == "":
-		return newError(KindValidation, "Channel name must not be empty")
+		return newRuleError(KindValidation, "Channel name must not be empty")
 	case len(name) > MaxChannelBytes:
-		return newError(KindValidation, "Channel name is %d bytes, the limit is %d", len(name), MaxChannelBytes)
+		return newRuleError(KindValidation, "Channel name is %d bytes, the limit is %d", len(name), MaxChannelBytes)
 	case !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
-		return newError(KindValidation, "Channel name %q must be valid UTF-8 without control characters", name)
+		return newRuleError(KindValidation, "Channel name %q must be valid UTF-8 without control characters", name)
 	}
 	return nil
 }
@@ -92,15 +103,15 @@ func ValidateAttachment(name, contentType string, length int64) error {
 	case name == "":
 		return newError(KindBadRequest, "Attachment name can't be empty")
 	case len(name) > MaxAttachmentNameBytes:
-		return newError(KindBadRequest, "Attachment name is %d bytes, the limit is %d", len(name), MaxAttachmentNameBytes)
+		return newRuleError(KindBadRequest, "Attachment name is %d bytes, the limit is %d", len(name), MaxAttachmentNameBytes)
 	case !utf8.ValidString(name):
 		return newError(KindBadRequest, "Attachment name is not UTF-8 encoded")
 	case name[0] == '_':
 		return newError(KindBadRequest, "Attachment name '%s' starts with prohibited character '_'", name)
 	case len(contentType) > MaxContentTypeBytes:
-		return newError(KindBadRequest, "content_type of attachment %q is %d bytes, the limit is %d", name, len(contentType), MaxContentTypeBytes)
+		return newRuleError(KindBadRequest, "content_type of attachment %q is %d bytes, the limit is %d", name, len(contentType), MaxContentTypeBytes)
 	case !utf8.ValidString(contentType) || strings.ContainsFunc(contentType, unicode.IsControl):
-		return newError(KindBadRequest, "content_type of attachment %q must be valid UTF-8 without control characters", name)
+		return newRuleError(KindBadRequest, "content_type of attachment %q must be valid UTF-8 without control characters", name)
 	case length < 0:
 		return newError(KindBadRequest, "length of attachment %q is negative", name)
 	case length > MaxAttachmentBytes:

@@ -111,7 +111,7 @@ func NewSyntaxError(err error) error {
 }
 
 func newDepthError() error {
-	return newError(KindBadRequest, "Document nesting exceeds the limit of %d levels", MaxDepth)
+	return newRuleError(KindBadRequest, "Document nesting exceeds the limit of %d levels", MaxDepth)
 }
 
 // visitMembers validates the JSON object in data and calls visit with each quoted name and value.
@@ -287,7 +287,7 @@ func decodeChannels(value []byte) ([]string, error) {
 		return nil, nil
 	}
 	if value[0] != '[' {
-		return nil, newError(KindValidation, "channels must be an array of strings")
+		return nil, newRuleError(KindValidation, "channels must be an array of strings")
 	}
 	var channels []string
 	for offset := 1; offset < len(value)-1; {
@@ -301,11 +301,11 @@ func decodeChannels(value []byte) ([]string, error) {
 				return nil, err
 			}
 			if len(channels) == MaxChannelCount {
-				return nil, newError(KindValidation, "channels has more than %d elements", MaxChannelCount)
+				return nil, newRuleError(KindValidation, "channels has more than %d elements", MaxChannelCount)
 			}
 			channels, offset = append(channels, name), end
 		default:
-			return nil, newError(KindValidation, "channels must be an array of strings")
+			return nil, newRuleError(KindValidation, "channels must be an array of strings")
 		}
 	}
 	slices.Sort(channels)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/document"
@@ -36,6 +37,7 @@ type bulkRequest struct {
 	decoder          *jsontext.Decoder
 	entries          []bulkEntry
 	newEdits         bool
+	firstParseError  error // fails the request unless new_edits is false, which may follow the documents
 	retainedBytes    int
 	maxDocumentBytes int64
 	inputError       error // returned again by every later Read
@@ -171,9 +173,13 @@ func (b *bulkRequest) decodeDocuments() error {
 }
 
 func (b *bulkRequest) addDocument(data []byte) error {
-	parsed, err := document.Parse(data)
-	if err != nil {
-		return err
+	parsed, parseError := document.Parse(data)
+	if parseError != nil {
+		var isIdentified bool
+		if parsed, isIdentified = identifyRefusedDocument(data, parseError); !isIdentified {
+			return parseError
+		}
+		b.firstParseError = cmp.Or(b.firstParseError, parseError)
 	}
 	b.retainedBytes += cap(parsed.Body) + len(parsed.ID) + retainedBytesPerEntry + retainedBytesPerItem*(len(parsed.Path)+len(parsed.Attachments))
 	if b.retainedBytes > MaxDocumentRequestBytes {
@@ -186,7 +192,9 @@ func (b *bulkRequest) addDocument(data []byte) error {
 		parsed.ID = generateUUID()
 	}
 	entry := bulkEntry{edit: newEdit(&parsed), path: parsed.Path}
-	if document.IsLocalID(parsed.ID) {
+	if parseError != nil {
+		entry.result.Err = parseError
+	} else if document.IsLocalID(parsed.ID) {
 		if len(parsed.Attachments) > 0 {
 			return errLocalAttachments
 		}
@@ -200,7 +208,24 @@ func (b *bulkRequest) addDocument(data []byte) error {
 	return nil
 }
 
+// identifyRefusedDocument returns the id and revision of a document that a stock peer may hold although
+// Coppice refuses it. Failing the whole batch for it would stall that peer's replication for good.
+func identifyRefusedDocument(data []byte, parseError error) (document.Parsed, bool) {
+	var identity struct {
+		ID       string             `json:"_id"`
+		Revision revtree.RevisionID `json:"_rev"`
+	}
+	invalid, _ := errors.AsType[*document.Error](parseError)
+	if invalid == nil || !invalid.ValidInCouchDB || json.Unmarshal(data, &identity) != nil || identity.ID == "" {
+		return document.Parsed{}, false
+	}
+	return document.Parsed{ID: identity.ID, Revision: identity.Revision}, !identity.Revision.IsZero()
+}
+
 func (b *bulkRequest) write() error {
+	if b.newEdits && b.firstParseError != nil {
+		return b.firstParseError
+	}
 	edits, written := make([]store.Edit, 0, len(b.entries)), make([]*bulkEntry, 0, len(b.entries))
 	for index := range b.entries {
 		entry := &b.entries[index]
@@ -251,6 +276,9 @@ func (b *bulkRequest) sendResults() error {
 			}
 			e.buffer = document.AppendString(append(e.buffer, `{"id":`...), entry.edit.ID)
 			if !b.newEdits {
+				if failure.status == http.StatusBadRequest || failure.status == http.StatusRequestEntityTooLarge {
+					failure.kind = "forbidden" // PouchDB reports such a row and continues, but aborts on any other
+				}
 				e.buffer = document.AppendRevision(append(e.buffer, `,"rev":`...), entry.edit.Parent)
 			}
 			e.buffer = append(appendErrorMembers(append(e.buffer, ','), failure), '}')

@@ -103,6 +103,17 @@ func TestBulkDocuments(t *testing.T) {
 	expectEqual(t, "empty result", s.expect(201, "POST", "/db/_bulk_docs", `{"docs":[]}`).body, "[]\n")
 }
 
+func TestRefusedDocumentDoesNotBlockAReplicatedBatch(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	const documents = `{"docs":[{"_id":"a","_rev":"1-a"},{"_id":"b","_rev":"1-b","channels":"x"}]`
+	s.expect(400, "POST", "/db/_bulk_docs", documents+`}`).check("error", "doc_validation")
+	s.get("/db/_changes").check("results", "[]")
+	s.expect(201, "POST", "/db/_bulk_docs", documents+`,"new_edits":false}`).
+		check("*", `{"error":"forbidden","id":"b","reason":"channels must be an array of strings","rev":"1-b"}`)
+	s.get("/db/_changes").check("results.*.id", "a")
+}
+
 func TestRevisionsDiffAndBulkGet(t *testing.T) {
 	t.Parallel()
 	s := startTestServer(t)

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/store"
@@ -34,7 +35,7 @@ func newExchange(s *server, writer http.ResponseWriter, request *http.Request) *
 	e.initialize(writer, s.options.StallTimeout)
 	if request.ContentLength != 0 {
 		// Bounds the time that net/http spends discarding a body that the route does not read.
-		e.setReadDeadline()
+		e.setReadDeadline(time.Now().Add(e.stallTimeout))
 	}
 	return e
 }

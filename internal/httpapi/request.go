@@ -47,7 +47,7 @@ func (r *deadlineReader) Read(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	e, start := r.exchange, time.Now()
-	_ = e.controller.SetReadDeadline(start.Add(e.stallTimeout - r.windowTime))
+	e.setReadDeadline(start.Add(e.stallTimeout - r.windowTime))
 	length, err := e.request.Body.Read(buffer)
 	r.windowTime += time.Since(start)
 	if r.windowBytes += length; r.windowBytes >= stallWindowBytes {
@@ -58,7 +58,7 @@ func (r *deadlineReader) Read(buffer []byte) (int, error) {
 	case errors.Is(err, io.EOF):
 		// A deadline left in place would cancel the context of a long request.
 		r.ended = true
-		_ = e.controller.SetReadDeadline(time.Time{})
+		e.setReadDeadline(time.Time{})
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		err = newError(http.StatusRequestTimeout, "request_timeout", "The request body arrived at less than %d bytes per %s.", stallWindowBytes, e.stallTimeout)
 	default:

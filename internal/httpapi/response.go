@@ -39,6 +39,8 @@ type response struct {
 	writer       http.ResponseWriter
 	controller   *http.ResponseController
 	stallTimeout time.Duration
+	// The deadlines that are set on the connection; zero if none.
+	readDeadline, writeDeadline time.Time
 
 	status       int
 	started      bool // the header has been sent
@@ -160,7 +162,7 @@ func (r *response) flushToClient() error {
 	if err := r.controller.Flush(); err != nil {
 		return errClientGone
 	}
-	_ = r.controller.SetWriteDeadline(time.Time{})
+	r.setWriteDeadline(time.Time{})
 	return nil
 }
 
@@ -170,7 +172,7 @@ func (r *response) Header() http.Header { return r.writer.Header() }
 func (r *response) WriteHeader(status int) {
 	if !r.started {
 		r.status, r.started = status, true
-		r.setWriteDeadline()
+		r.setWriteDeadline(time.Now().Add(r.stallTimeout))
 		r.writer.WriteHeader(status)
 	}
 }
@@ -178,7 +180,7 @@ func (r *response) WriteHeader(status int) {
 func (r *response) Write(data []byte) (int, error) {
 	r.WriteHeader(r.status)
 	for chunk := range slices.Chunk(data, stallWindowBytes) {
-		r.setWriteDeadline()
+		r.setWriteDeadline(time.Now().Add(r.stallTimeout))
 		if _, err := r.writer.Write(chunk); err != nil {
 			return 0, errClientGone
 		}
@@ -186,13 +188,22 @@ func (r *response) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// The deadline setters fail only on a closed connection, which the next read or write reports.
-func (r *response) setWriteDeadline() {
-	_ = r.controller.SetWriteDeadline(time.Now().Add(r.stallTimeout))
+// isNearDeadline tells that moving a deadline is not worth the cost of resetting a runtime timer.
+func (r *response) isNearDeadline(current, requested time.Time) bool {
+	return requested.Sub(current).Abs() < r.stallTimeout/64
 }
 
-func (r *response) setReadDeadline() {
-	_ = r.controller.SetReadDeadline(time.Now().Add(r.stallTimeout))
+// The deadline setters fail only on a closed connection, which the next read or write reports.
+func (r *response) setWriteDeadline(deadline time.Time) {
+	if !r.isNearDeadline(r.writeDeadline, deadline) {
+		r.writeDeadline, _ = deadline, r.controller.SetWriteDeadline(deadline)
+	}
+}
+
+func (r *response) setReadDeadline(deadline time.Time) {
+	if !r.isNearDeadline(r.readDeadline, deadline) {
+		r.readDeadline, _ = deadline, r.controller.SetReadDeadline(deadline)
+	}
 }
 
 // finish sends the rest of the response. status applies if nothing has been flushed yet.
