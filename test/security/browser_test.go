@@ -72,7 +72,7 @@ func TestSessionEndpoints(t *testing.T) {
 func TestRevocationEndsAnOpenFeed(t *testing.T) {
 	t.Parallel()
 	f := startHub(t)
-	request, err := http.NewRequestWithContext(t.Context(), "GET", f.server.URL+"/orders/_changes?feed=continuous&heartbeat=60000", nil)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, f.server.URL+"/orders/_changes?feed=continuous&heartbeat=60000", nil)
 	requireNoError(t, err)
 	request.Header = f.getHeader("tablet")
 	reply, err := f.server.Client().Do(request)

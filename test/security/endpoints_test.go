@@ -113,7 +113,7 @@ func TestEveryEndpointForEveryRole(t *testing.T) {
 				switch {
 				case required == levelAnonymous && role.level == levelAnonymous:
 					// Wrong credentials are reported, and POST /_session has none in its body.
-					isExpected = reply.status == 200 || reply.status == 404 || reply.status == 401 && (header.Get("Authorization") != "" || route.Method == "POST")
+					isExpected = reply.status == 200 || reply.status == 404 || reply.status == 401 && (header.Get("Authorization") != "" || route.Method == http.MethodPost)
 				case role.level >= required:
 					isExpected = (!isRefused || route.Method+route.Pattern == "POST/_session") && reply.status != 500
 				case role.level == levelAnonymous:
@@ -211,7 +211,7 @@ func TestForeignDocumentIsIndistinguishableFromAMissingOne(t *testing.T) {
 		if foreign.status != missing.status || foreign.body != missing.body {
 			t.Errorf("%s %s: foreign = %d %s, missing = %d %s", route.Method, route.Pattern, foreign.status, foreign.body, missing.status, missing.body)
 		}
-		if route.Method == "GET" && strings.Contains(send(f, f.admin, "foreign").body, marker) {
+		if route.Method == http.MethodGet && strings.Contains(send(f, f.admin, "foreign").body, marker) {
 			visibleCount++
 		}
 	})

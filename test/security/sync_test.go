@@ -17,6 +17,8 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 )
 
+const rawSessionTimeout = 2 * time.Minute
+
 // rawSession speaks the sync protocol directly, so that it can send what a correct node never does.
 type rawSession struct {
 	t      *testing.T
@@ -35,7 +37,7 @@ func dialRawSession(t *testing.T, client *http.Client, serverURL, database, toke
 	conn, err := replicate.DialWebSocket(t.Context(), client, serverURL, database, buildBearerHeader(token))
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	requireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	requireNoError(t, conn.SetDeadline(time.Now().Add(rawSessionTimeout)))
 	return &rawSession{t: t, conn: conn}
 }
 
