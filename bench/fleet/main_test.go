@@ -69,7 +69,9 @@ func TestAllPhasesOnLoopback(t *testing.T) {
 		for _, directory := range directories {
 			path := filepath.Join(directory, line+".json")
 			resultPaths = append(resultPaths, path)
-			group.Go(func() { run(append([]string{arguments[0], "-directory", directory, "-output", path}, arguments[1:]...)...) })
+			group.Go(func() {
+				run(append([]string{arguments[0], "-directory", directory, "-output", path}, arguments[1:]...)...)
+			})
 		}
 		if group.Wait(); t.Failed() {
 			return
