@@ -87,9 +87,7 @@ func (w *indexWriter) deleteDocument(id string, h *header) {
 	if h.flags&flagRewritten != 0 {
 		kind = operationDelete
 	}
-	if !keyRecordsByID {
-		w.add(kind, w.take(w.space.appendDocumentRecordKey(w.buffer, id, h)), nil)
-	}
+	w.add(kind, w.take(w.space.appendRecordKey(w.buffer, h.partition, h.sequence)), nil)
 	visitChannels(h, func(channel []byte, inAudience bool) {
 		w.add(operationSingleDelete, w.take(w.space.appendChannelKey(w.buffer, channel, h.sequence)), nil)
 		if inAudience && h.flags&flagConflicted != 0 {
@@ -111,7 +109,7 @@ func (w *indexWriter) addDocument(id string, h *header, origin uint64, record []
 }
 
 func (w *indexWriter) setRecord(id string, h *header, record []byte) {
-	w.add(operationSet, w.take(w.space.appendDocumentRecordKey(w.buffer, id, h)), record)
+	w.add(operationSet, w.take(w.space.appendRecordKey(w.buffer, h.partition, h.sequence)), record)
 	key := w.take(w.space.appendKey(w.buffer, kindPointer, id))
 	w.add(operationSet, key, w.take(h.appendPointer(w.buffer)))
 }

@@ -55,18 +55,6 @@ func (k keyspace) appendChannelKey(dst, channel []byte, sequence uint64) []byte 
 	return binary.BigEndian.AppendUint64(appendField(k.appendPrefix(dst, kindChannel), channel), sequence)
 }
 
-// keyRecordsByID scatters records by id instead of clustering them by partition. An update then
-// overwrites its record, and a read by id needs no pointer. It is off because a catch-up costs several
-// times more; turn it on only to repeat the comparison in journal/storage-layout.md.
-const keyRecordsByID = false
-
-func (k keyspace) appendDocumentRecordKey(dst []byte, id string, h *header) []byte {
-	if keyRecordsByID {
-		return k.appendKey(dst, kindRecord, id)
-	}
-	return k.appendRecordKey(dst, h.partition, h.sequence)
-}
-
 func (k keyspace) appendRecordKey(dst []byte, partition uint32, sequence uint64) []byte {
 	dst = binary.BigEndian.AppendUint32(k.appendPrefix(dst, kindRecord), partition)
 	return binary.BigEndian.AppendUint64(dst, sequence)

@@ -149,7 +149,7 @@ func (r *reader) readRecord(id string, h *header) (record, error) {
 	if err := r.openRecords(); err != nil {
 		return record{}, err
 	}
-	r.key = r.database.space.appendDocumentRecordKey(r.key[:0], id, h)
+	r.key = r.database.space.appendRecordKey(r.key[:0], h.partition, h.sequence)
 	value, err := seekValue(r.records, r.key)
 	if err != nil {
 		return record{}, err
@@ -168,11 +168,6 @@ func (r *reader) readRecord(id string, h *header) (record, error) {
 // findAdjacentRecord is readRecord for records that are read in nearly ascending key order.
 // It returns false if the record was replaced or is unreadable.
 func (r *reader) findAdjacentRecord(id string, partition uint32, sequence uint64) (record, bool) {
-	if keyRecordsByID {
-		// The comparison does not check the sequence, which favours this layout.
-		stored, err := r.readRecord(id, &header{})
-		return stored, err == nil
-	}
 	wasAtAdjacentRecord := r.isAtAdjacentRecord
 	if r.openRecords() != nil {
 		return record{}, false
