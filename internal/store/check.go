@@ -87,7 +87,7 @@ func (c *checker) checkDatabase() {
 	if c.addProblem("keys", err); err != nil {
 		return
 	}
-	for _, kind := range []byte{kindChannel, kindRecord, kindConflict} {
+	for _, kind := range []byte{kindAttached, kindChannel, kindRecord, kindConflict} {
 		if keyCounts[kind] != c.expectedKeyCounts[kind] {
 			c.addProblem("indexes", fmt.Errorf("%d keys of kind %q, expected %d", keyCounts[kind], kind, c.expectedKeyCounts[kind]))
 		}
@@ -112,6 +112,9 @@ func (c *checker) checkDocument(id string, pointerValue []byte) error {
 	visitChannels(&h, func(channel []byte, inAudience bool) {
 		err = errors.Join(err, c.checkChannel(id, &h, channel, inAudience))
 	})
+	if h.flags&flagAttachments != 0 {
+		err = errors.Join(err, c.requireKey("attachment index entry", c.database.space.appendKey(nil, kindAttached, id)))
+	}
 	if h.isStub() {
 		_, witnessError := c.loadWitness(id, &h)
 		return errors.Join(err, witnessError)
@@ -120,12 +123,19 @@ func (c *checker) checkDocument(id string, pointerValue []byte) error {
 	return errors.Join(err, c.checkState(id, &h))
 }
 
+func (c *checker) requireKey(subject string, key []byte) error {
+	c.expectedKeyCounts[key[keyPrefixLength-1]]++
+	if !c.pointers.SeekPrefixGE(key) {
+		return errors.Join(fmt.Errorf("%s %q is missing", subject, key[keyPrefixLength:]), c.pointers.Error())
+	}
+	return nil
+}
+
 func (c *checker) checkChannel(id string, h *header, channel []byte, inAudience bool) error {
 	c.expectedKeyCounts[kindChannel]++
 	if inAudience && h.flags&flagConflicted != 0 {
-		c.expectedKeyCounts[kindConflict]++
-		if !c.pointers.SeekPrefixGE(c.database.space.appendScopedKey(nil, kindConflict, string(channel), id)) {
-			return errors.Join(fmt.Errorf("conflict entry of channel %q is missing", channel), c.pointers.Error())
+		if err := c.requireKey("conflict entry", c.database.space.appendScopedKey(nil, kindConflict, string(channel), id)); err != nil {
+			return err
 		}
 	}
 	key := c.database.space.appendChannelKey(nil, channel, h.sequence)

@@ -18,8 +18,8 @@ const stagedBodyLifetime = 30 * 24 * time.Hour
 // maxCompactionPause keeps a suspended process or a stalled disk from prolonging the pause between steps.
 const maxCompactionPause = time.Second
 
-// rewriteThresholdDivisor skips a table of the last level while the newer data in its range is below 1/50 of its size.
-const rewriteThresholdDivisor = 50
+// rewriteThresholdDivisor skips a table of the last level while the newer data in its range is below 1/20 of its size.
+const rewriteThresholdDivisor = 20
 
 // Compact reclaims space while the database stays online. It prunes documents to a lowered
 // revs_limit, expires staged bodies, removes unreferenced blobs and rewrites the tables at a
@@ -104,12 +104,12 @@ func (d *Database) collectBlobs(ctx context.Context) error {
 
 // visitAttachments visits the attachments of every leaf in the snapshot.
 func (r *reader) visitAttachments(ctx context.Context, visit func(*revtree.Attachment)) error {
-	return r.scan(newPrefixRange(r.database.space.appendPrefix(nil, kindPointer)), func(key, value []byte) error {
-		pointer, err := decodePointer(value)
-		if err != nil || pointer.flags&flagAttachments == 0 {
-			return errors.Join(err, ctx.Err())
-		}
+	return r.scan(newPrefixRange(r.database.space.appendPrefix(nil, kindAttached)), func(key, _ []byte) error {
 		id := string(key[keyPrefixLength:])
+		pointer, err := r.readHeader(id)
+		if err != nil {
+			return err
+		}
 		state, err := r.loadPrivateState(id, &pointer)
 		if err != nil {
 			return r.database.noteReadError(id, err)
@@ -133,65 +133,73 @@ func (d *Database) compactTables(ctx context.Context) error {
 	if d.engine.readOnlyCause != nil {
 		return d.engine.readOnlyCause
 	}
-	steps, err := d.planCompaction(ctx)
+	ends, err := d.listCompactionSteps(ctx)
 	if err != nil {
 		return classifyError(err)
 	}
 	var pause time.Duration
-	for _, step := range steps {
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-			return ctx.Err()
+	lower, _ := d.space.getBounds()
+	for _, end := range ends {
+		isWorthwhile, err := d.engine.isWorthRewriting(lower, end)
+		if err == nil && isWorthwhile {
+			select {
+			case <-time.After(pause):
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			start := time.Now()
+			err = errors.Join(d.engine.db.Compact(ctx, lower, end, false), d.engine.failure.get())
+			pause = min(time.Since(start), maxCompactionPause)
 		}
-		start := time.Now()
-		if err := errors.Join(d.engine.db.Compact(ctx, step.lower, step.upper, false), d.engine.failure.get()); err != nil {
+		if err != nil {
 			return classifyError(err)
 		}
-		pause = min(time.Since(start), maxCompactionPause)
+		lower = computeSuccessor(end)
 	}
 	return nil
 }
 
-// planCompaction returns the ranges worth rewriting. Unlike in other keyRanges, upper is inclusive.
-func (d *Database) planCompaction(ctx context.Context) ([]keyRange, error) {
-	flushed, err := d.engine.db.AsyncFlush()
-	if err != nil {
-		return nil, err
-	}
-	select {
-	case <-flushed:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+// listCompactionSteps flushes the memtable if it holds a significant share of the data, and
+// returns the inclusive ends of the ranges to compact.
+func (d *Database) listCompactionSteps(ctx context.Context) ([][]byte, error) {
+	if d.engine.db.Metrics().WAL.Size*rewriteThresholdDivisor > d.EstimateDiskBytes() {
+		flushed, err := d.engine.db.AsyncFlush()
+		if err != nil {
+			return nil, err
+		}
+		select {
+		case <-flushed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 	lower, upper := d.space.getBounds()
 	levels, err := d.engine.db.SSTables(pebble.WithKeyRangeFilter(lower, upper))
 	if err != nil {
 		return nil, err
 	}
+	var ends [][]byte
 	tables := levels[len(levels)-1]
-	if len(tables) <= 1 {
-		return []keyRange{{lower: lower, upper: upper}}, nil
+	for _, table := range tables[:max(0, len(tables)-1)] {
+		if end := table.Largest.UserKey; bytes.Compare(lower, end) < 0 {
+			ends, lower = append(ends, end), computeSuccessor(end)
+		}
 	}
-	var steps []keyRange
-	for index, table := range tables {
-		step := keyRange{lower: lower, upper: table.Largest.UserKey}
-		if index == len(tables)-1 {
-			step.upper = upper
+	return append(ends, upper), nil
+}
+
+// isWorthRewriting compares the newer data in a key range with the data in the last level.
+func (e *engine) isWorthRewriting(lower, upper []byte) (bool, error) {
+	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(lower, upper), pebble.WithApproximateSpanBytes())
+	var newerBytes, lastLevelBytes uint64
+	for index, level := range levels {
+		for _, table := range level {
+			if index == len(levels)-1 {
+				lastLevelBytes += table.ApproximateSpanBytes
+			} else {
+				newerBytes += table.ApproximateSpanBytes
+			}
 		}
-		if bytes.Compare(step.lower, step.upper) >= 0 {
-			continue
-		}
-		size, err := d.engine.db.EstimateDiskUsage(step.lower, step.upper)
-		if err != nil {
-			return nil, err
-		}
-		// The first and the last table may be shared with other databases, so their sizes say nothing.
-		isShared := decodeKeyspace(table.Smallest.UserKey) != d.space || decodeKeyspace(table.Largest.UserKey) != d.space
-		if isShared || size > table.Size+table.Size/rewriteThresholdDivisor {
-			steps = append(steps, step)
-		}
-		lower = computeSuccessor(step.upper)
 	}
-	return steps, nil
+	return newerBytes*rewriteThresholdDivisor > lastLevelBytes, err
 }

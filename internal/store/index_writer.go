@@ -40,7 +40,7 @@ func newIndexWriter(space keyspace) *indexWriter {
 }
 
 func (w *indexWriter) flush(batch writeBatch) {
-	// A conflict key may be deleted and set again, so the order of equal keys matters.
+	// A key may be deleted and set again, so the order of equal keys matters.
 	slices.SortFunc(w.operations, func(a, b indexOperation) int {
 		return cmp.Or(bytes.Compare(a.key, b.key), int(a.index)-int(b.index))
 	})
@@ -83,6 +83,9 @@ func (w *indexWriter) deleteDocument(id string, h *header) {
 	if !h.exists() {
 		return
 	}
+	if h.flags&flagAttachments != 0 {
+		w.add(operationDelete, w.take(w.space.appendKey(w.buffer, kindAttached, id)), nil)
+	}
 	kind := operationSingleDelete
 	if h.flags&flagRewritten != 0 {
 		kind = operationDelete
@@ -110,6 +113,9 @@ func (w *indexWriter) addDocument(id string, h *header, origin uint64, record []
 
 func (w *indexWriter) setRecord(id string, h *header, record []byte) {
 	w.add(operationSet, w.take(w.space.appendRecordKey(w.buffer, h.partition, h.sequence)), record)
+	if h.flags&flagAttachments != 0 {
+		w.add(operationSet, w.take(w.space.appendKey(w.buffer, kindAttached, id)), nil)
+	}
 	key := w.take(w.space.appendKey(w.buffer, kindPointer, id))
 	w.add(operationSet, key, w.take(h.appendPointer(w.buffer)))
 }

@@ -109,5 +109,5 @@ func (l *keyLoader) copyPoints(table *sstable.Reader, isBackward bool) error {
 // recreates, or a fingerprint, which is wrong for a document that reverts to an older state.
 func isDerivedKey(key []byte) bool {
 	kind := key[keyPrefixLength-1]
-	return decodeKeyspace(key) != catalog && (kind == kindChannel || kind == kindPointer || kind == kindConflict || kind == kindFingerprints)
+	return decodeKeyspace(key) != catalog && slices.Contains([]byte{kindAttached, kindChannel, kindPointer, kindConflict, kindFingerprints}, kind)
 }
