@@ -17,7 +17,7 @@ import (
 const (
 	// Frames above largeFrameBytes share largeFrameBudget across all sessions.
 	largeFrameBytes  = 2 << 20
-	largeFrameBudget = 4 * protocol.MaxMessageBytes
+	largeFrameBudget = 2 * protocol.MaxMessageBytes
 
 	defaultReconcileThreshold = 8192
 )
