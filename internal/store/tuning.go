@@ -13,30 +13,32 @@ import (
 
 // tuning holds the resource budget of a Profile. journal/storage-tuning.md has the measurements.
 type tuning struct {
-	cacheBytes         int64
-	documentCacheBytes int64
-	memtableBytes      uint64
-	tableBytes         int64
-	maxOpenFiles       int
-	maxCompactions     int
-	maxBatchBytes      int
-	reserveDiskBytes   uint64
-	hasDenseLastLevel  bool
+	cacheBytes, documentCacheBytes, tableBytes  int64
+	memtableBytes, reserveDiskBytes             uint64
+	maxOpenFiles, maxCompactions, maxBatchBytes int
+	isSmall                                     bool
 }
 
 func (o Options) getTuning() tuning {
-	var t tuning
-	switch o.Profile {
-	case ProfileTablet:
-		t = tuning{cacheBytes: 1 << 20, memtableBytes: 1 << 20, tableBytes: 2 << 20, maxOpenFiles: 100, maxCompactions: 1, maxBatchBytes: 256 << 10, reserveDiskBytes: 16 << 20}
-	case ProfileDepot:
-		t = tuning{cacheBytes: 64 << 20, memtableBytes: 8 << 20, tableBytes: 4 << 20, maxOpenFiles: 500, maxCompactions: 1, maxBatchBytes: 1 << 20, reserveDiskBytes: 64 << 20}
-	default:
-		t = tuning{cacheBytes: 1 << 30, memtableBytes: 64 << 20, tableBytes: 16 << 20, maxOpenFiles: 4000, maxCompactions: max(1, runtime.GOMAXPROCS(0)/3), maxBatchBytes: 1 << 20, reserveDiskBytes: 512 << 20}
+	t := tuning{
+		cacheBytes: 1 << 30, memtableBytes: 64 << 20, tableBytes: 16 << 20, reserveDiskBytes: 512 << 20,
+		maxOpenFiles: 4000, maxCompactions: max(1, runtime.GOMAXPROCS(0)/3), maxBatchBytes: 1 << 20,
 	}
-	t.cacheBytes = cmp.Or(o.CacheBytes, t.cacheBytes)
-	if o.Profile != ProfileTablet {
-		t.documentCacheBytes, t.hasDenseLastLevel = t.cacheBytes/16, true
+	switch o.Profile {
+	case ProfileServer:
+	case ProfileDepot:
+		t = tuning{
+			cacheBytes: 64 << 20, memtableBytes: 8 << 20, tableBytes: 4 << 20, reserveDiskBytes: 64 << 20,
+			maxOpenFiles: 500, maxCompactions: 1, maxBatchBytes: 1 << 20,
+		}
+	case ProfileTablet:
+		t = tuning{
+			cacheBytes: 1 << 20, memtableBytes: 2 << 20, tableBytes: 16 << 20, reserveDiskBytes: 16 << 20,
+			maxOpenFiles: 100, maxCompactions: 1, maxBatchBytes: 256 << 10, isSmall: true,
+		}
+	}
+	if t.cacheBytes = cmp.Or(o.CacheBytes, t.cacheBytes); !t.isSmall {
+		t.documentCacheBytes = t.cacheBytes / 16
 	}
 	return t
 }
@@ -64,14 +66,32 @@ func (t tuning) buildPebbleOptions(logger *slog.Logger) *pebble.Options {
 			Compression:  func() *sstable.CompressionProfile { return sstable.FastestCompression },
 		}
 	}
-	if t.hasDenseLastLevel {
-		// MinLZ's second level decodes as fast as its first. zstd is smaller, but doubles the cost of a cold read.
-		dense := *sstable.MinLZCompression
-		dense.DataBlocks.Level = 2
-		last := &options.Levels[len(options.Levels)-1]
-		last.BlockSize, last.Compression = 32<<10, func() *sstable.CompressionProfile { return &dense }
+	if t.isSmall {
+		tuneForSmallStore(options)
+	} else {
+		tuneForLargeStore(options)
 	}
 	return options
+}
+
+// tuneForLargeStore compresses the last level harder. zstd is smaller still, but makes
+// a cold catch-up half as expensive again, and doubles the cost of compaction.
+func tuneForLargeStore(options *pebble.Options) {
+	dense := *sstable.MinLZCompression
+	dense.DataBlocks.Level = 2
+	last := &options.Levels[len(options.Levels)-1]
+	last.BlockSize, last.Compression = 32<<10, func() *sstable.CompressionProfile { return &dense }
+}
+
+// tuneForSmallStore suits a few megabytes behind a cache that most reads miss: a read decodes
+// one small block, and a catch-up ends before any compaction starts. See journal/tablet-storage.md.
+func tuneForSmallStore(options *pebble.Options) {
+	for index := range options.Levels {
+		options.Levels[index].BlockSize = 4 << 10
+		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	}
+	options.L0CompactionThreshold, options.LBaseMaxBytes, options.FlushSplitBytes = 8, 64<<20, 64<<20
+	options.Experimental.ReadSamplingMultiplier, options.Experimental.TombstoneDenseCompactionThreshold = -1, -1
 }
 
 // pebbleLogger sends Pebble's output to a slog.Logger.
