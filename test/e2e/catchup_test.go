@@ -104,7 +104,13 @@ func runCatchUp(t *testing.T, crash bool) {
 	forEachOrder(func(o *catchUpOrder) error { return o.Verify(ctx, o.tablet) })
 
 	// The tablets are offline from here on. Every server prunes the fork before they return.
+	// The servers are cut off from each other meanwhile, so they too sync across pruned history.
+	setServersOnline := func(online bool) {
+		requireNoError(t, cluster.ForEach(ctx, servers, func(ctx context.Context, n *cluster.Node) error { return n.Client().SetOnline(ctx, online) }))
+	}
+	setServersOnline(false)
 	forEachOrder(func(o *catchUpOrder) error { return o.editOnHub(ctx, hub) })
+	setServersOnline(true)
 	waitUntilConverged(t, documents, servers...)
 	forEachOrder(func(o *catchUpOrder) error {
 		_, err := o.Extend(ctx, o.tablet, o.fork, o.tabletEditCount)
