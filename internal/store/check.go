@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +13,9 @@ import (
 
 // maxProblemCount bounds Report.Problems.
 const maxProblemCount = 1000
+
+// checkedPointerBytes bounds the memory of one pointer in checkDocuments, with room for the garbage collector.
+const checkedPointerBytes = 512
 
 // Check verifies a data directory that no process has open, and changes nothing in it. Damage is
 // listed in the Report. An error means that the directory could not be checked.
@@ -68,11 +72,7 @@ func (c *checker) addProblem(subject string, err error) {
 
 func (c *checker) checkDatabase() {
 	space := c.database.space
-	c.addProblem("pointers", c.scan(newPrefixRange(space.appendPrefix(nil, kindPointer)), func(key, value []byte) error {
-		id := string(key[keyPrefixLength:])
-		c.addProblem(fmt.Sprintf("document %q", id), c.checkDocument(id, value))
-		return nil
-	}))
+	c.addProblem("pointers", c.checkDocuments())
 
 	var keyCounts [256]int
 	var stored counters
@@ -101,11 +101,37 @@ func (c *checker) checkDatabase() {
 	}
 }
 
-func (c *checker) checkDocument(id string, pointerValue []byte) error {
-	h, err := decodePointer(pointerValue)
-	if err != nil {
-		return err
+// checkDocuments sorts large groups of pointers by record key, so that most reads hit the block of the previous one.
+func (c *checker) checkDocuments() error {
+	type pointer struct {
+		id string
+		header
 	}
+	var group []pointer
+	checkGroup := func() {
+		slices.SortFunc(group, func(a, b pointer) int {
+			return cmp.Or(cmp.Compare(a.partition, b.partition), cmp.Compare(a.sequence, b.sequence))
+		})
+		for _, p := range group {
+			if err := c.checkDocument(p.id, p.header); err != nil {
+				c.addProblem(fmt.Sprintf("document %q", p.id), err)
+			}
+		}
+		group = group[:0]
+	}
+	defer checkGroup()
+	return c.scan(newPrefixRange(c.database.space.appendPrefix(nil, kindPointer)), func(key, value []byte) error {
+		id := string(key[keyPrefixLength:])
+		if h, err := decodePointer(bytes.Clone(value)); err != nil {
+			c.addProblem(fmt.Sprintf("document %q", id), err)
+		} else if group = append(group, pointer{id, h}); int64(len(group))*checkedPointerBytes >= c.database.engine.store.tuning.cacheBytes {
+			checkGroup()
+		}
+		return nil
+	})
+}
+
+func (c *checker) checkDocument(id string, h header) (err error) {
 	c.counters.add(&h, 1)
 	c.counters.sequence = max(c.counters.sequence, h.sequence)
 	c.expectedKeyCounts[kindRecord]++

@@ -15,8 +15,14 @@ import (
 // stagedBodyLifetime exceeds the three weeks that a tablet may stay offline.
 const stagedBodyLifetime = 30 * 24 * time.Hour
 
-// maxCompactionPause keeps a suspended process or a stalled disk from prolonging the pause between steps.
-const maxCompactionPause = time.Second
+// Compact yields after each step: it pauses for pausePerOperation for every commit or ReadTransfers
+// call that ran during the step, but for at most maxPauseFactor times the step and at most maxPause.
+// An idle store therefore compacts at full speed, and a busy one with about 6% of a core.
+const (
+	pausePerOperation = 50 * time.Millisecond
+	maxPauseFactor    = 15
+	maxPause          = 10 * time.Second
+)
 
 // rewriteThresholdDivisor skips a table of the last level while the newer data in its range is below 1/20 of its size.
 const rewriteThresholdDivisor = 20
@@ -123,8 +129,8 @@ func (r *reader) visitAttachments(ctx context.Context, visit func(*revtree.Attac
 	})
 }
 
-// compactTables compacts the database one table of the last level at a time, and pauses after each
-// for as long as it took. It needs little free space and leaves room for the compactions that writes depend on.
+// compactTables compacts the database one table of the last level at a time, so it
+// needs little free space and leaves room for the compactions that writes depend on.
 func (d *Database) compactTables(ctx context.Context) error {
 	if err := d.acquire(); err != nil {
 		return err
@@ -147,9 +153,10 @@ func (d *Database) compactTables(ctx context.Context) error {
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-			start := time.Now()
+			start, startCount := time.Now(), d.engine.store.countOperations()
 			err = errors.Join(d.engine.db.Compact(ctx, lower, end, false), d.engine.failure.get())
-			pause = min(time.Since(start), maxCompactionPause)
+			operationCount := d.engine.store.countOperations() - startCount
+			pause = min(time.Duration(operationCount)*pausePerOperation, maxPauseFactor*time.Since(start), maxPause)
 		}
 		if err != nil {
 			return classifyError(err)
@@ -157,6 +164,10 @@ func (d *Database) compactTables(ctx context.Context) error {
 		lower = computeSuccessor(end)
 	}
 	return nil
+}
+
+func (s *Store) countOperations() uint64 {
+	return s.metrics.commitCount.Load() + s.metrics.transferReadCount.Load()
 }
 
 // listCompactionSteps flushes the memtable if it holds a significant share of the data, and

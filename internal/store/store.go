@@ -58,6 +58,7 @@ type generation struct {
 }
 
 type metrics struct {
+	transferReadCount                                          atomic.Uint64
 	fsyncCount, fsyncNanoseconds, commitCount, writeStallCount atomic.Uint64
 	corruptionCount, alarmCount, reopenCount, repairCount      atomic.Uint64
 }

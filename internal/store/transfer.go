@@ -99,6 +99,7 @@ func (r *reader) loadBasis(id string, pointer *header) ([]byte, error) {
 // Requests that are sorted by Partition, then by Sequence, are the fastest to read.
 func (h *Handle) ReadTransfers(requests []TransferRequest, scope []string, visit func(index int, t Transfer) (more bool)) error {
 	d := h.database
+	d.engine.store.metrics.transferReadCount.Add(1)
 	source := transferSource{
 		handle: h, scope: newChannelSet(scope, scope == nil).intersect(h.read), subscription: *d.subscription.Load(),
 	}
