@@ -101,7 +101,7 @@ func (d *decoder) readEncodedHash() []byte {
 		return nil
 	}
 	encodedHash := d.readBytes(uint64(getEncodedHashLength(d.data[0])))
-	if encodedHash != nil && encodedHash[0] != 0 {
+	if encodedHash != nil && encodedHash[0] != 0 && string(encodedHash[1:]) != emptyHashText {
 		text := encodedHash[1:]
 		if _, isBinary := parseBinaryHash(text); isBinary || len(text) > MaxHashLength || !utf8.Valid(text) {
 			d.reportInvalid("revision hash is not canonical")

@@ -27,7 +27,7 @@ func buildSeedStates(t testing.TB) []*State {
 }
 
 func FuzzParseRevisionID(f *testing.F) {
-	for _, text := range []string{"1-a", "900-abcdef0123456789abcdef0123456789", "2-é-\"", "0-"} {
+	for _, text := range []string{"1-a", "900-abcdef0123456789abcdef0123456789", "2-é-\"", "0-", "1-"} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {

@@ -3,7 +3,6 @@ package revtree
 import (
 	"maps"
 	"slices"
-	"sync"
 )
 
 // wideIndex makes the cost of one change independent of the number of leaves.
@@ -156,70 +155,4 @@ func (c *channelCounts) getAudience(s *State) []string {
 	default:
 		return slices.Sorted(maps.Keys(c.deleted))
 	}
-}
-
-// maxStaleHints is the number of linear scans after which rebuilding the ancestor index is cheaper.
-const maxStaleHints = 64
-
-// ancestorIndex finds a descendant of an id. It is built on first use, by a
-// reader or a writer. Entries are never deleted: an absent id is certainly not an
-// ancestor, and a present one names a slot that is verified before use. The map
-// holds no pointers, so the garbage collector skips its millions of entries.
-type ancestorIndex struct {
-	mutex         sync.Mutex       // serializes readers; a mutation excludes them
-	hints         map[uint64]int32 // fingerprint to slot; nil if not built
-	slots         []*branch
-	freeSlots     []int32
-	ancestorCount int // over all paths, built or not
-	staleHints    int
-}
-
-func (a *ancestorIndex) addBranch(b *branch) {
-	a.ancestorCount += b.ancestors.count
-	if len(a.hints) > 2*a.ancestorCount+1024 {
-		a.hints, a.slots = nil, nil
-	}
-	if a.hints != nil {
-		a.insertHints(b)
-	}
-}
-
-func (a *ancestorIndex) removeBranch(b *branch) {
-	a.ancestorCount -= b.ancestors.count
-	if a.hints != nil {
-		a.slots[b.slot] = nil
-		a.freeSlots = append(a.freeSlots, b.slot)
-	}
-}
-
-func (a *ancestorIndex) insertHints(b *branch) {
-	if last := len(a.freeSlots) - 1; last >= 0 {
-		b.slot, a.freeSlots = a.freeSlots[last], a.freeSlots[:last]
-		a.slots[b.slot] = b
-	} else {
-		b.slot, a.slots = int32(len(a.slots)), append(a.slots, b)
-	}
-	for generation, encodedHash := range b.getPath().iterateAncestors() {
-		a.hints[computeFingerprint(generation, encodedHash)] = b.slot
-	}
-}
-
-func (a *ancestorIndex) findDescendant(branches []*branch, id RevisionID) *branch {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.hints == nil || a.staleHints > maxStaleHints {
-		a.hints, a.slots, a.freeSlots, a.staleHints = make(map[uint64]int32), nil, nil, 0
-		for _, b := range branches {
-			a.insertHints(b)
-		}
-	}
-	slot, found := a.hints[id.Fingerprint()]
-	if !found {
-		return nil
-	}
-	if b := a.slots[slot]; b != nil && b.getPath().hasAncestor(id) {
-		return b
-	}
-	a.staleHints++
-	return scanForDescendant(branches, id)
 }

@@ -97,7 +97,7 @@ func (a *Assembler) BuildState(head []byte) (*State, error) {
 
 // EstimateMemoryBytes approximates the heap that a flushed wide state retains.
 func (s *State) EstimateMemoryBytes() int {
-	const stateBytes, leafBytes, summaryEntryBytes, hintBytes, undoRecordBytes = 4096, 512, 64, 28, 72
+	const stateBytes, leafBytes, summaryEntryBytes, hintBytes, undoRecordBytes = 4096, 512, 64, 8, 72
 	return stateBytes + leafBytes*len(s.branches) + summaryEntryBytes*len(s.summary) + s.index.pathBytes +
 		hintBytes*len(s.index.ancestors.hints) + undoRecordBytes*cap(s.index.undoLog)
 }

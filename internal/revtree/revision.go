@@ -15,6 +15,10 @@ import (
 
 const binaryHashLength = 16
 
+// emptyHashText stands for the empty hash of an id such as "1-", which CouchDB
+// accepts. It is not UTF-8, so no other hash equals it.
+const emptyHashText = "\xff"
+
 // RevisionID is a generation and a hash. It is comparable, and its zero value
 // means no revision.
 type RevisionID struct {
@@ -25,9 +29,9 @@ type RevisionID struct {
 
 // ParseRevisionID parses "generation-hash".
 func ParseRevisionID(text string) (RevisionID, error) {
-	digits, hash, _ := strings.Cut(text, "-")
+	digits, hash, hasSeparator := strings.Cut(text, "-")
 	generation, err := strconv.ParseUint(digits, 10, 64)
-	if err != nil {
+	if err != nil || !hasSeparator {
 		return RevisionID{}, fmt.Errorf("%w: %.64q is not of the form generation-hash", ErrInvalidRevision, text)
 	}
 	return NewRevisionID(generation, hash)
@@ -41,8 +45,11 @@ func NewRevisionID(generation uint64, hash string) (RevisionID, error) {
 	if binaryHash, ok := parseBinaryHash(hash); ok {
 		return NewHashedRevisionID(generation, binaryHash), nil
 	}
-	if hash == "" || len(hash) > MaxHashLength || !utf8.ValidString(hash) {
-		return RevisionID{}, fmt.Errorf("%w: hash %.64q is not 1..%d bytes of UTF-8", ErrInvalidRevision, hash, MaxHashLength)
+	if hash == "" {
+		return RevisionID{generation: generation, text: emptyHashText}, nil
+	}
+	if len(hash) > MaxHashLength || !utf8.ValidString(hash) {
+		return RevisionID{}, fmt.Errorf("%w: hash %.64q is not UTF-8 of at most %d bytes", ErrInvalidRevision, hash, MaxHashLength)
 	}
 	return RevisionID{generation: generation, text: strings.Clone(hash)}, nil
 }
@@ -90,10 +97,14 @@ func (id RevisionID) Hash() string {
 
 // AppendHash appends the text after the generation, without escaping it.
 func (id RevisionID) AppendHash(dst []byte) []byte {
-	if id.IsOpaque() || id.IsZero() {
+	switch {
+	case id.IsZero() || id.text == emptyHashText:
+		return dst
+	case id.IsOpaque():
 		return append(dst, id.text...)
+	default:
+		return hex.AppendEncode(dst, id.hash[:])
 	}
-	return hex.AppendEncode(dst, id.hash[:])
 }
 
 // AppendString appends "generation-hash" without escaping it, or nothing for the zero id.

@@ -9,7 +9,7 @@ import (
 
 func TestParseRevisionIDRejectsMalformedText(t *testing.T) {
 	for _, text := range []string{
-		"", "1", "1-", "-a", "0-a", "+1-a", "-1-a", "a-1", "1.0-a", "1-\xff",
+		"", "1", "-a", "0-a", "+1-a", "-1-a", "a-1", "1.0-a", "1-\xff",
 		"9007199254740992-a", "99999999999999999999-a", "1-" + strings.Repeat("a", MaxHashLength+1),
 	} {
 		if id, err := ParseRevisionID(text); !errors.Is(err, ErrInvalidRevision) {
@@ -20,7 +20,7 @@ func TestParseRevisionIDRejectsMalformedText(t *testing.T) {
 
 func TestRevisionIDsOrderByGenerationThenHashText(t *testing.T) {
 	ascending := []string{
-		"1-z", "2-0", "2-ABCDEF0123456789ABCDEF0123456789", "2-abcdef0123456789abcdef0123456789", "2-b", "2-b-c",
+		"1-z", "2-", "2-0", "2-ABCDEF0123456789ABCDEF0123456789", "2-abcdef0123456789abcdef0123456789", "2-b", "2-b-c",
 		"2-c0000000000000000000000000000000", "10-a", "9007199254740991-a",
 	}
 	for leftIndex, leftText := range ascending {

@@ -151,6 +151,13 @@ func BenchmarkWideState(b *testing.B) {
 					extendLeaf(b, s, s.Winner().ID, "edit", options)
 				}
 			})
+			b.Run(fmt.Sprintf("%s/branches=%d/first-lookup", shape.name, branchCount), func(b *testing.B) {
+				for b.Loop() {
+					if s.Clone().Contains(newTestID(1, "absent")) {
+						b.Fatal("Contains() = true for an absent id")
+					}
+				}
+			})
 			b.Run(fmt.Sprintf("%s/branches=%d/replicate", shape.name, branchCount), func(b *testing.B) {
 				for b.Loop() {
 					pullState(b, new(State), s, options)

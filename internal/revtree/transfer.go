@@ -3,6 +3,7 @@ package revtree
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 )
 
 // A transfer answers a basis. It is a kind byte and:
@@ -82,7 +83,12 @@ func (s *State) appendContent(dst []byte, summary Summary, leaves []outgoingLeaf
 		return dst, err
 	}
 	limitPaths(leaves, options.MaxPathBytes)
-	dst = appendStateHeader(dst, summary, s.channelHistory, len(leaves))
+	const typicalLeafHeaderBytes = 64
+	size := 0
+	for _, leaf := range leaves {
+		size += typicalLeafHeaderBytes + len(leaf.ancestors.data) + len(leaf.body)
+	}
+	dst = appendStateHeader(slices.Grow(dst, size+10*len(summary)), summary, s.channelHistory, len(leaves))
 	for _, leaf := range leaves {
 		var flags byte
 		if isWhole {

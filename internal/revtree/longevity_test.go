@@ -1,0 +1,124 @@
+package revtree
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+// hotDocument simulates a document that a depot edits 300 times a day, and that each of ten tablets
+// edits offline on one day in five. Every node restarts daily. The depot resolves a conflict the
+// day after it arrives; by then the tablet may have extended its branch. See journal/storage-over-time.md.
+type hotDocument struct {
+	t         testing.TB
+	random    *rand.Rand
+	depot     State
+	trunk     RevisionID
+	conflicts []RevisionID
+	// tombstoneLimit is the rejected design: a shorter path for tombstones.
+	tombstoneLimit int
+
+	// stockPeer merges paths only, and syncs once a day.
+	stockPeer State
+	// branchRevisions are the tablets' revisions that the stock peer has held as live leaves.
+	branchRevisions []RevisionID
+}
+
+func (d *hotDocument) drawOptions() Options {
+	return Options{Writer: WriterID(d.random.Uint64()), RevsLimit: 100}
+}
+
+// editOffline makes a geometric number of edits, 3 on average, as one new writer.
+func (d *hotDocument) editOffline(tablet *State, parent RevisionID) RevisionID {
+	options, label := d.drawOptions(), fmt.Sprint(d.random.Uint64())
+	for ok := true; ok; ok = d.random.IntN(3) > 0 {
+		parent = extendLeaf(d.t, tablet, parent, label, options)
+	}
+	return parent
+}
+
+func (d *hotDocument) simulateDay() {
+	options := d.drawOptions()
+	for _, conflict := range d.conflicts {
+		if d.random.IntN(5) == 0 {
+			conflict = d.editOffline(&d.depot, conflict)
+		}
+		tombstone := Leaf{ID: newTestID(conflict.generation+1, conflict.Hash()), Deleted: true, Body: []byte("{}")}
+		if err := d.depot.Edit(conflict, tombstone, options); err != nil {
+			d.t.Fatal(err)
+		}
+	}
+	d.conflicts = nil
+	for edit := range 300 {
+		if edit%30 == 29 && d.random.IntN(5) == 0 {
+			fork := d.depot.Path(d.trunk)
+			d.trunk = extendLeaf(d.t, &d.depot, d.trunk, "trunk", options)
+			first := newTestID(fork[0].generation+1, fmt.Sprint(d.random.Uint64()))
+			tabletOptions := d.drawOptions()
+			addTestPath(d.t, &d.depot, append([]RevisionID{first}, fork...), tabletOptions)
+			for d.random.IntN(3) > 0 {
+				first = extendLeaf(d.t, &d.depot, first, first.Hash(), tabletOptions)
+			}
+			d.conflicts = append(d.conflicts, first)
+		} else {
+			d.trunk = extendLeaf(d.t, &d.depot, d.trunk, "trunk", options)
+		}
+	}
+	for _, b := range d.depot.branches {
+		if b.Deleted && b.ancestors.count >= d.tombstoneLimit {
+			d.depot.setAncestors(b, b.ancestors.takeNewest(d.tombstoneLimit-1))
+		}
+	}
+	for _, leaf := range d.depot.Leaves() {
+		if !d.stockPeer.Contains(leaf.ID) {
+			if _, err := d.stockPeer.AddPath(*leaf, d.depot.Path(leaf.ID), Options{RevsLimit: 100}); err != nil {
+				d.t.Fatal(err)
+			}
+		}
+	}
+	d.branchRevisions = append(d.branchRevisions, d.conflicts...)
+}
+
+func (d *hotDocument) measureMetadata() (byteCount int) {
+	byteCount = len(AppendState(nil, &d.depot))
+	for _, leaf := range d.depot.Leaves() {
+		byteCount -= len(leaf.Body)
+	}
+	return byteCount
+}
+
+func TestYearOfHotDocument(t *testing.T) {
+	for _, tombstoneLimit := range []int{100, 20, 10, 5, 2} {
+		t.Run(fmt.Sprint("tombstone_limit=", tombstoneLimit), func(t *testing.T) {
+			if tombstoneLimit != 100 && !testing.Verbose() {
+				t.Skip("only reports figures; run with -v")
+			}
+			t.Parallel()
+			d := hotDocument{t: t, random: rand.New(rand.NewPCG(1, 1)), tombstoneLimit: tombstoneLimit}
+			for day := 1; day <= 365; day++ {
+				if d.simulateDay(); day == 30 || day == 365 {
+					t.Logf("day %d: generation %d, %d leaves, %d summary entries in %d bytes, %d bytes of metadata", day, d.trunk.generation,
+						d.depot.LeafCount(), len(d.depot.Summary()), len(AppendSummary(nil, d.depot.Summary())), d.measureMetadata())
+				}
+			}
+			var unresolvedCount, staleTrunkCount int
+			for _, id := range d.branchRevisions {
+				if d.stockPeer.Leaf(id) != nil && d.depot.Leaf(id) == nil {
+					unresolvedCount++
+				}
+			}
+			for _, leaf := range d.stockPeer.Leaves() {
+				if leaf.ID != d.trunk && leaf.ID == newTestID(leaf.ID.generation, "trunk") {
+					staleTrunkCount++
+				}
+			}
+			t.Logf("false leaves on the stock peer: %d of %d resolved branches, and %d on the trunk", unresolvedCount, len(d.branchRevisions), staleTrunkCount)
+			if bound := d.depot.LeafCount()*(17*100+32) + 11*len(d.depot.Summary()); d.measureMetadata() > bound {
+				t.Errorf("metadata = %d bytes, expected at most %d", d.measureMetadata(), bound)
+			}
+			if tombstoneLimit == 100 && unresolvedCount > 0 {
+				t.Errorf("%d resolved branches stayed live on the stock peer, expected none", unresolvedCount)
+			}
+		})
+	}
+}
