@@ -65,7 +65,7 @@ func (b *benchmark) run(phases, profilePath string) error {
 		{"load", b.measureLoad}, {"edit", b.measureEdits}, {"catchup-before", b.measureCatchUp},
 		{"compact", b.measureCompaction}, {"catchup-after", b.measureCatchUp}, {"get", b.measurePointReads},
 		{"replicate", b.measureBulkMerge}, {"tablet", b.measureTabletMerge}, {"put", b.measureSingleWrites},
-		{"reassign", b.measureReassignment},
+		{"reassign", b.measureReassignment}, {"steady", b.measureSteadyEditing},
 	} {
 		if !selection.MatchString(phase.name) {
 			continue

@@ -113,13 +113,13 @@ func mergeDurably(target *store.Handle, documents []store.Incoming) error {
 }
 
 // useTemporaryStore runs use on an empty store beside the data directory.
-func (b *benchmark) useTemporaryStore(profile store.Profile, use func(*store.Handle) error) error {
-	directory := b.directory + "-target"
+func useTemporaryStore(dataDirectory string, profile store.Profile, use func(*store.Store, *store.Handle) error) error {
+	directory := dataDirectory + "-target"
 	s, target, err := openStore(directory, profile)
 	if err != nil {
 		return err
 	}
-	return errors.Join(use(target), s.Close(), os.RemoveAll(directory))
+	return errors.Join(use(s, target), s.Close(), os.RemoveAll(directory))
 }
 
 func (b *benchmark) measureBulkMerge() error {
@@ -130,7 +130,7 @@ func (b *benchmark) measureBulkMerge() error {
 			return err
 		}
 	}
-	return b.useTemporaryStore(store.ProfileServer, func(target *store.Handle) error {
+	return useTemporaryStore(b.directory, store.ProfileServer, func(_ *store.Store, target *store.Handle) error {
 		return measureRate("merge", 8, len(crews), crewSize, func(crew int) error { return mergeDurably(target, crews[crew]) })
 	})
 }
@@ -142,7 +142,7 @@ func (b *benchmark) measureTabletMerge() error {
 		if err != nil {
 			return err
 		}
-		if err := b.useTemporaryStore(store.ProfileTablet, func(target *store.Handle) error {
+		if err := useTemporaryStore(b.directory, store.ProfileTablet, func(_ *store.Store, target *store.Handle) error {
 			tablet, edits := benchmark{handle: target}, make([]store.Edit, crewSize)
 			for position := range edits {
 				edits[position] = b.buildEdit(position*b.getCrewCount()+crew, crew, revtree.RevisionID{})

@@ -150,3 +150,43 @@ func (b *benchmark) measureCompaction() error {
 		formatLatencies(latencies), d.EstimateDiskBytes()/d.Info().DocumentCount)
 	return nil
 }
+
+// measureSteadyEditing edits each document of one crew 400 times, with only automatic compaction, and prints the disk use.
+func (b *benchmark) measureSteadyEditing() error {
+	const roundCount, roundsPerSample = 400, 50
+	return useTemporaryStore(b.directory, store.ProfileDepot, func(s *store.Store, target *store.Handle) error {
+		depot := benchmark{documentCount: crewSize, handle: target}
+		if err := target.Database().SetRevsLimit(workload.RevsLimit); err != nil {
+			return err
+		}
+		revisions := make([]revtree.RevisionID, crewSize)
+		var peakBytes uint64
+		for round := 1; round <= roundCount; round++ {
+			var group errgroup.Group
+			for start := 0; start < crewSize; start += batchSize {
+				group.Go(func() error { return depot.extendRevisions(start, revisions[start:start+batchSize]) })
+			}
+			if err := group.Wait(); err != nil {
+				return err
+			}
+			if peakBytes = max(peakBytes, s.Statistics().DiskBytes); round%roundsPerSample == 0 {
+				fmt.Printf(" %d edits: peak %d MB;", round, peakBytes/1e6)
+				peakBytes = 0
+			}
+		}
+		return nil
+	})
+}
+
+// extendRevisions edits consecutive documents and replaces their revisions.
+func (b *benchmark) extendRevisions(firstIndex int, revisions []revtree.RevisionID) error {
+	edits := make([]store.Edit, len(revisions))
+	for offset, parent := range revisions {
+		edits[offset] = b.buildEdit(firstIndex+offset, 0, parent)
+	}
+	results, err := b.handle.Write(edits)
+	for offset := 0; offset < len(results) && err == nil; offset++ {
+		revisions[offset], err = results[offset].Revision, results[offset].Err
+	}
+	return err
+}

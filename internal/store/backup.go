@@ -151,7 +151,13 @@ func Restore(source io.Reader, options Options) error {
 	if err != nil {
 		return err
 	}
-	if _, err := s.options.FS.Stat(s.joinPath(engineDirectoryName)); err == nil {
+	// Blobs beside a replacement are the remains of an interrupted Restore.
+	names, err := s.options.FS.List(options.Directory)
+	if err != nil && !isNotExist(err) {
+		return classifyError(err)
+	}
+	if slices.Contains(names, engineDirectoryName) || slices.Contains(names, damagedDirectoryName) ||
+		slices.Contains(names, blobDirectoryName) && !slices.Contains(names, replacementDirectoryName) {
 		return fmt.Errorf("%w: %s already holds a store; restore into an empty directory", ErrInvalidArgument, options.Directory)
 	}
 	magic := make([]byte, len(backupMagic))

@@ -242,6 +242,7 @@ func (s *Store) DeleteDatabase(name string) error {
 		if err := g.engine.commitCatalog(batch); err != nil {
 			return err
 		}
+		g.engine.reclaimKeyspace(d.space)
 		delete(g.databases, name)
 		delete(s.blobStores, d.space)
 		s.removeOrphanedBlobs(g)

@@ -214,3 +214,20 @@ func (e *engine) isWorthRewriting(lower, upper []byte) (bool, error) {
 	}
 	return newerBytes*rewriteThresholdDivisor > lastLevelBytes, err
 }
+
+// minReclaimBytes leaves the tables of a small deleted database to the automatic compactions.
+const minReclaimBytes = 256 << 10
+
+// reclaimKeyspace compacts a deleted database in the background. Without further writes, Pebble would keep its tables.
+func (e *engine) reclaimKeyspace(space keyspace) {
+	lower, upper := space.getBounds()
+	if size, _ := e.db.EstimateDiskUsage(lower, upper); size < minReclaimBytes || e.acquire() != nil {
+		return
+	}
+	go func() {
+		defer e.release()
+		ctx, cancel := e.closing.bindContext(context.Background())
+		defer cancel()
+		_ = e.db.Compact(ctx, lower, upper, false) // a failure is also reported as a background error
+	}()
+}

@@ -137,7 +137,7 @@ func TestDamagedTableIsRebuiltAndRefilledByPeer(t *testing.T) {
 		name             string
 		fraction         float64
 		minSurvivorCount int
-	}{{"catalog", 0, 0}, {"records", 0.5, documentCount - 20}, {"footer", 1, 0}} {
+	}{{"catalog", 0, documentCount - 20}, {"records", 0.5, documentCount - 20}, {"footer", 1, 0}} {
 		t.Run(test.name, func(t *testing.T) {
 			f, peer := newFixture(t), newFixture(t)
 			recorded, random := newHistory(), rand.New(rand.NewPCG(1, 1))
@@ -160,7 +160,7 @@ func TestDamagedTableIsRebuiltAndRefilledByPeer(t *testing.T) {
 			f.openAndWaitForRepair()
 			name := "orders"
 			if _, err := f.store.Database(name); err != nil {
-				requireEqual(t, "the catalog was damaged", test.minSurvivorCount, 0)
+				requireEqual(t, "the test that loses both copies of the name", test.name, "footer")
 				name = "recovered-1"
 			}
 			f.db, err = f.store.Database(name)

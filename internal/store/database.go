@@ -52,9 +52,11 @@ type Database struct {
 
 // settings is stored as JSON. A published value is immutable.
 type settings struct {
-	RevsLimit     int  `json:"revs_limit"`
-	NeedsPruning  bool `json:"needs_pruning,omitzero"`
-	NeedsRecovery bool `json:"needs_recovery,omitzero"`
+	// Name is a second copy of the catalog entry, for a repair.
+	Name          string `json:"name"`
+	RevsLimit     int    `json:"revs_limit"`
+	NeedsPruning  bool   `json:"needs_pruning,omitzero"`
+	NeedsRecovery bool   `json:"needs_recovery,omitzero"`
 	// Subscription is nil on a node that holds everything.
 	Subscription []string `json:"subscription,omitzero"`
 	Epochs       []Epoch  `json:"epochs"`
@@ -131,6 +133,7 @@ func (s *settings) encode() []byte {
 // startEpoch adds a new epoch to batch, which must be durable before d is used.
 func (d *Database) startEpoch(batch writeBatch) {
 	next := *d.settings.Load()
+	next.Name = d.name
 	kept := next.Epochs[max(0, len(next.Epochs)-maxEpochCount+1):]
 	next.Epochs = append(slices.Clone(kept), Epoch{ID: d.engine.store.drawID(), FirstSequence: d.applied.sequence + 1})
 	batch.set(d.space.appendPrefix(nil, kindSettings), next.encode())

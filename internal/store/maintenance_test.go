@@ -150,6 +150,17 @@ func TestCompactReclaimsSpace(t *testing.T) {
 	})
 }
 
+func TestDeleteDatabaseFreesTables(t *testing.T) {
+	f := newFixture(t)
+	recorded, random := newHistory(), rand.New(rand.NewPCG(1, 1))
+	for index := range 100 {
+		requireNoError(t, recorded.extend(t, f.store, fmt.Sprint(index), random))
+	}
+	requireNoError(t, f.db.Compact(t.Context()))
+	requireNoError(t, f.store.DeleteDatabase("orders"))
+	waitUntil(t, "the tables are gone", func() bool { return f.db.engine.db.Metrics().Total().TablesSize < 100_000 })
+}
+
 func TestCompactKeepsBlobsOfCorruptDocument(t *testing.T) {
 	f := newFixture(t)
 	f.isDamaged = true

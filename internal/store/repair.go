@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -93,16 +92,10 @@ func (l *keyLoader) rebuildCatalog() error {
 	}); err != nil {
 		return err
 	}
-	next, err := l.findUnusedKeyspace()
-	for space := catalog + 1; err == nil && space != catalog; space++ {
-		start, _ := space.getBounds()
-		space = ^catalog // ends the loop unless a key is found
-		err = scanRange(l.db, keyRange{lower: start}, func(key, _ []byte) error {
-			space = decodeKeyspace(key)
-			names[space] = cmp.Or(names[space], "recovered-"+space.String())
-			return errStopIteration
-		})
+	if err := l.addUnlistedDatabases(names); err != nil {
+		return err
 	}
+	next, err := l.findUnusedKeyspace()
 	if err != nil {
 		return err
 	}
@@ -116,6 +109,31 @@ func (l *keyLoader) rebuildCatalog() error {
 	l.batch.set(catalog.appendPrefix(nil, kindLastKeyspace), []byte((next - 1).String()))
 	l.batch.set(catalog.appendPrefix(nil, kindVersion), []byte(strconv.Itoa(formatVersion)))
 	return nil
+}
+
+// addUnlistedDatabases names each keyspace that has keys but lost its catalog entry.
+func (l *keyLoader) addUnlistedDatabases(names map[keyspace]string) error {
+	for space := catalog; ; {
+		_, start := space.getBounds()
+		previous := space
+		if err := scanRange(l.db, keyRange{lower: start}, func(key, _ []byte) error {
+			space = decodeKeyspace(key)
+			return errStopIteration
+		}); err != nil || space == previous {
+			return err
+		}
+		if names[space] != "" {
+			continue
+		}
+		stored, err := l.loadSettings(space)
+		if err != nil {
+			return err
+		}
+		if stored.Name == "" || slices.Contains(slices.Collect(maps.Values(names)), stored.Name) {
+			stored.Name = "recovered-" + space.String()
+		}
+		names[space] = stored.Name
+	}
 }
 
 func (l *keyLoader) rebuildDatabase(name string, space keyspace) error {
