@@ -1,0 +1,55 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { callServer, editDocument, generateName, openLocal, openRemote, readLeaves } from "./support.js";
+
+// The tablet holds generation 6. The server is at 46 and keeps the last 10 ids.
+async function preparePrunedHistory() {
+  const name = generateName();
+  const [tablet, remote] = [openLocal(), openRemote(name)];
+  await remote.put({ _id: "order" });
+  await callServer("PUT", `/${name}/_revs_limit`, 10);
+  await editDocument(remote, "order", { by: "depot" }, 5);
+  await tablet.replicate.from(remote);
+  const head = await editDocument(remote, "order", { by: "depot" }, 40);
+  assert.equal((await remote.get("order", { revs: true }))._revisions.ids.length, 10);
+  return { name, tablet, remote, head };
+}
+
+test("pushing a pruned ancestor creates no conflict", async () => {
+  const { tablet, remote, head } = await preparePrunedHistory();
+  await tablet.replicate.to(remote);
+  assert.deepEqual((await readLeaves(remote)).order.leaves, [head]);
+});
+
+test("writing a pruned ancestor without _revs_diff creates no conflict", async () => {
+  const { tablet, remote, head } = await preparePrunedHistory();
+  await remote.bulkDocs([await tablet.get("order", { revs: true })], { new_edits: false });
+  assert.deepEqual((await readLeaves(remote)).order.leaves, [head]);
+});
+
+test("pushing a pruned ancestor does not undo a deletion", async () => {
+  const { tablet, remote, head } = await preparePrunedHistory();
+  await remote.remove("order", head);
+  await tablet.replicate.to(remote);
+  await assert.rejects(remote.get("order"), { status: 404 });
+});
+
+test("an offline edit of a pruned ancestor arrives as a conflict", async () => {
+  const { tablet, remote, head } = await preparePrunedHistory();
+  const offlineEdit = await editDocument(tablet, "order", { by: "tablet" }, 5);
+  await tablet.replicate.to(remote);
+  assert.deepEqual((await readLeaves(remote)).order, { winner: head, leaves: [offlineEdit, head].sort() });
+  assert.equal((await remote.get("order", { rev: offlineEdit })).by, "tablet");
+});
+
+test("the channel filter delivers a crew's documents and their deletions", async () => {
+  const [tablet, remote] = [openLocal(), openRemote()];
+  await remote.bulkDocs(["north", "south", "east"].map((crew) => ({ _id: crew, channels: [crew] })));
+  const options = { filter: "coppice/channel", query_params: { channels: "north,east" } };
+  await tablet.replicate.from(remote, options);
+  assert.deepEqual(Object.keys(await readLeaves(tablet)).sort(), ["east", "north"]);
+  await remote.remove(await remote.get("north"));
+  await tablet.replicate.from(remote, options);
+  await assert.rejects(tablet.get("north"), { status: 404 });
+});

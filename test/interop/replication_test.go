@@ -1,0 +1,173 @@
+package interop
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+// forEachRoute runs test for both directions, each started from both sides.
+func forEachRoute(t *testing.T, test func(t *testing.T, replicator, source, target *server)) {
+	t.Parallel()
+	for _, replicator := range []*server{coppice, couchDB} {
+		for _, pair := range [][2]*server{{couchDB, coppice}, {coppice, couchDB}} {
+			t.Run(fmt.Sprintf("%s_to_%s_by_%s", pair[0].name, pair[1].name, replicator.name), func(t *testing.T) {
+				t.Parallel()
+				test(t, replicator, pair[0], pair[1])
+			})
+		}
+	}
+}
+
+func TestMigrationPreservesLeavesAndWinners(t *testing.T) {
+	forEachRoute(t, func(t *testing.T, replicator, sourceServer, targetServer *server) {
+		source, target := sourceServer.createDatabase(t), targetServer.nameDatabase()
+		documentCount := populateDatabase(t, source)
+		replicator.replicate(t, source, target, object{"create_target": true})
+		requireNoError(t, compareDatabases(t.Context(), source, target, documentCount))
+
+		addAttachment(t, source, "photos", "later.jpg", generateBytes(4, 100_000))
+		source.putDocument(t, "conflict", object{"_deleted": true})
+		result := replicator.replicate(t, source, target, object{"create_target": true})
+		writtenCount := result.History[0].WrittenCount
+		if replicator == couchDB {
+			writtenCount -= result.History[1].WrittenCount // its counts include the earlier sessions
+		}
+		if writtenCount != 2 {
+			t.Errorf("second replication = %+v, expected 2 revisions written", result)
+		}
+		requireNoError(t, compareDatabases(t.Context(), source, target, documentCount))
+	})
+}
+
+func TestConcurrentEditsConvergeOnOneWinner(t *testing.T) {
+	forEachRoute(t, func(t *testing.T, replicator, firstServer, secondServer *server) {
+		first, second := firstServer.createDatabase(t), secondServer.createDatabase(t)
+		first.putDocument(t, "order", object{"_attachments": object{"plan.txt": newAttachment("text/plain", []byte("plan"))}})
+		replicator.replicate(t, first, second, nil)
+		addAttachment(t, first, "order", "photo", []byte("first"))
+		addAttachment(t, second, "order", "photo", []byte("second"))
+		replicator.replicate(t, first, second, nil)
+		replicator.replicate(t, second, first, nil)
+		requireNoError(t, compareDatabases(t.Context(), first, second, 1))
+		snapshot, err := first.readSnapshot(t.Context())
+		requireNoError(t, err)
+		if leafCount := len(snapshot["order"].Leaves); leafCount != 2 {
+			t.Errorf("leaf count = %d, expected 2", leafCount)
+		}
+	})
+}
+
+func TestContinuousReplicationFollowsChanges(t *testing.T) {
+	forEachRoute(t, func(t *testing.T, replicator, sourceServer, targetServer *server) {
+		source, target := sourceServer.createDatabase(t), targetServer.createDatabase(t)
+		source.putDocument(t, "before", object{})
+		replicator.replicate(t, source, target, object{"continuous": true})
+		waitUntil(t, func() error { return compareDatabases(t.Context(), source, target, 1) })
+		documentCount := 1 + populateDatabase(t, source)
+		waitUntil(t, func() error { return compareDatabases(t.Context(), source, target, documentCount) })
+		replicator.replicate(t, source, target, object{"continuous": true, "cancel": true})
+	})
+}
+
+func TestFiltersSelectDocuments(t *testing.T) {
+	forEachRoute(t, func(t *testing.T, replicator, sourceServer, targetServer *server) {
+		source := sourceServer.createDatabase(t)
+		source.writeDocuments(t, true,
+			object{"_id": "a", "priority": 1, "channels": []string{"north"}},
+			object{"_id": "b", "priority": 5, "channels": []string{"south", "east"}},
+			object{"_id": "c", "priority": 9})
+		type filterCase struct {
+			options  object
+			expected []string
+		}
+		cases := []filterCase{
+			{object{"doc_ids": []string{"a", "c", "absent"}}, []string{"a", "c"}},
+			{object{"selector": object{"priority": object{"$gt": 3}}}, []string{"b", "c"}},
+		}
+		if replicator == coppice {
+			cases = append(cases, filterCase{object{"channels": []string{"east", "west"}}, []string{"b"}})
+		}
+		for _, c := range cases {
+			target := targetServer.createDatabase(t)
+			replicator.replicate(t, source, target, c.options)
+			if actual := target.listDocumentIDs(t); !slices.Equal(actual, c.expected) {
+				t.Errorf("filter %v copied %v, expected %v", c.options, actual, c.expected)
+			}
+		}
+	})
+}
+
+func TestPushRetriesRefusedRevisions(t *testing.T) {
+	t.Parallel()
+	source, target := coppice.createDatabase(t), couchDB.createDatabase(t)
+	target.putDocument(t, "_design/rules", object{
+		"validate_doc_update": `function (doc) { if (doc.draft) { throw {forbidden: "no drafts"}; } }`,
+	})
+	source.putDocument(t, "draft", object{"draft": true})
+	source.putDocument(t, "draft-photo", object{"draft": true, "_attachments": object{"photo": newAttachment("image/png", generateBytes(1, 200_000))}})
+	source.putDocument(t, "final", object{})
+	if result := coppice.replicate(t, source, target, nil); result.History[0].FailureCount != 2 || result.History[0].WrittenCount != 1 {
+		t.Fatalf("replication = %+v, expected 1 revision written and 2 refused", result)
+	}
+	target.putDocument(t, "_design/rules", object{})
+	coppice.replicate(t, source, target, nil)
+	if actual, expected := target.listDocumentIDs(t), []string{"_design/rules", "draft", "draft-photo", "final"}; !slices.Equal(actual, expected) {
+		t.Errorf("target holds %v, expected %v", actual, expected)
+	}
+}
+
+// The restored CouchDB holds an earlier checkpoint of the very session that continued after the backup.
+func TestContinuousReplicationSurvivesRestoreOfCouchDB(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	process, err := startCouchDB(t.Context(), directory, nil)
+	requireNoError(t, err)
+	defer process.stop()
+	local, remote := coppice.createDatabase(t), process.createDatabase(t)
+	for _, pair := range [][2]database{{local, remote}, {remote, local}} {
+		coppice.replicate(t, pair[0], pair[1], object{"continuous": true})
+		defer coppice.replicate(t, pair[0], pair[1], object{"continuous": true, "cancel": true})
+	}
+	writeAndConverge := func(firstIndex, documentCount int) {
+		local.writeDocuments(t, true, generateWorkOrders(t, firstIndex, 20)...)
+		remote.writeDocuments(t, true, generateWorkOrders(t, firstIndex+20, 20)...)
+		waitUntil(t, func() error { return compareDatabases(t.Context(), local, remote, documentCount) })
+	}
+	readCheckpoints := func() (revisions []string) {
+		var listing struct {
+			Rows []object `json:"rows"`
+		}
+		remote.call(t, http.MethodGet, "/_local_docs", nil, &listing)
+		for _, row := range listing.Rows {
+			revisions = append(revisions, fmt.Sprint(row["value"]))
+		}
+		return revisions
+	}
+	waitForNewCheckpoints := func(previous []string) {
+		waitUntil(t, func() error {
+			if current := readCheckpoints(); len(current) != 2 || (previous != nil && (current[0] == previous[0] || current[1] == previous[1])) {
+				return fmt.Errorf("checkpoints = %v, expected 2 that differ from %v", current, previous)
+			}
+			return nil
+		})
+	}
+
+	writeAndConverge(0, 40)
+	waitForNewCheckpoints(nil)
+	// CouchDB's files are append-only, so a copy of a running server is a valid backup.
+	data, backup := filepath.Join(directory, "data"), filepath.Join(directory, "backup")
+	requireNoError(t, os.CopyFS(backup, os.DirFS(data)))
+	checkpointsInBackup := readCheckpoints()
+	writeAndConverge(40, 80)
+	waitForNewCheckpoints(checkpointsInBackup)
+
+	process.stop()
+	requireNoError(t, os.RemoveAll(data))
+	requireNoError(t, os.Rename(backup, data))
+	requireNoError(t, process.start(t.Context()))
+	writeAndConverge(80, 120)
+}
