@@ -34,6 +34,9 @@ every run read the whole feed. The client keeps up to 1,000 refusals in the loca
 retries them first in each session. Only beyond that does the checkpoint stop.
 
 A 400 or 413 for a whole `_bulk_docs` request is bisected down to the revision that causes it.
+The first version assumed that `_revs_diff` could not fail in that way. Against a real CouchDB it does:
+one hash of 32 characters that is not hexadecimal gave 400 for the whole page and stopped the push for
+good. That request is now bisected too.
 
 ## Attachments
 

@@ -187,7 +187,7 @@ func (p *puller) fetchRevisions(ctx context.Context, references []revisionRefere
 	}
 	defer response.Body.Close()
 	body := &boundedReader{response.Body, maxResponseBytes}
-	// CouchDB stores duplicate names. document.Parse refuses that one document, not the response.
+	// document.Parse checks names and encoding, so that only the faulty document is refused.
 	decoder := jsontext.NewDecoder(body, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	for _, expected := range []string{"{", "results", "["} {
 		if token, err := decoder.ReadToken(); err != nil || token.String() != expected {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -107,8 +108,8 @@ func (p *pusher) copyPage(ctx context.Context, source page, result *pageResult) 
 	if err != nil || len(offered) == 0 {
 		return err
 	}
-	var differences map[string]revisionsDifference
-	if err := p.remote.exchangeJSON(ctx, request{method: http.MethodPost, path: "/_revs_diff"}, offered, &differences); err != nil {
+	differences := map[string]revisionsDifference{}
+	if err := p.diffRevisions(ctx, offered, slices.Collect(maps.Keys(offered)), differences); err != nil {
 		return err
 	}
 	var batch []*outgoingRevision
@@ -143,6 +144,29 @@ func (p *pusher) copyPage(ctx context.Context, source page, result *pageResult) 
 		}
 	}
 	return p.sendRevisions(ctx, batch, result)
+}
+
+// diffRevisions adds the target's answer for ids to differences. If one document makes the request
+// fail, bisection isolates it, and all its leaves count as missing: the write then refuses only the invalid ones.
+func (p *pusher) diffRevisions(ctx context.Context, offered map[string][]string, ids []string, differences map[string]revisionsDifference) error {
+	input := make(map[string][]string, len(ids))
+	for _, id := range ids {
+		input[id] = offered[id]
+	}
+	var output map[string]revisionsDifference
+	err := p.remote.exchangeJSON(ctx, request{method: http.MethodPost, path: "/_revs_diff"}, input, &output)
+	switch {
+	case !isContentRefusal(err):
+		maps.Copy(differences, output)
+		return err
+	case len(ids) == 1:
+		differences[ids[0]] = revisionsDifference{Missing: offered[ids[0]]}
+		return nil
+	}
+	if err := p.diffRevisions(ctx, offered, ids[:len(ids)/2], differences); err != nil {
+		return err
+	}
+	return p.diffRevisions(ctx, offered, ids[len(ids)/2:], differences)
 }
 
 // bytesPerPathEntry is the size of one hash in _revisions.
