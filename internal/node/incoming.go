@@ -75,11 +75,10 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 	}
 	options.OnHello, options.OnAcknowledgement, options.OnProgress = s.handleHello, s.handleAcknowledgement, s.handleProgress
 	options.IsReplicated = func(documentID string, sequence uint64) bool {
-		// A node that holds everything and has no link is the single hub.
 		if l := n.getLink(name); l != nil {
 			return l.isReplicated(documentID, sequence)
 		}
-		return handle.Database().Subscription() == nil && !n.isReconfiguring()
+		return n.isSingleHub(handle.Database())
 	}
 	if s.link != nil {
 		s.link.mutex.Lock()
@@ -93,9 +92,6 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 	n.counters.addSession(result, err)
 	return err
 }
-
-// isReconfiguring tells that a link may be absent only because it is being replaced.
-func (n *Node) isReconfiguring() bool { return len(n.configurationMutex) > 0 }
 
 func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 	n, database, access := s.node, s.handle.Database(), s.handle.Access()

@@ -72,8 +72,12 @@ func (n *Node) getLink(name string) *link {
 	return n.links[name]
 }
 
+// startLink replaces the database's link. If the store fails, the new link takes its position
+// all the same, stopped, and is restarted until the store works: a node must never look as if
+// it had no link.
 func (n *Node) startLink(database *store.Database, settings Link) error {
-	if err := n.applySubscription(database, settings.Channels); err != nil {
+	n.stopLink(settings.Database)
+	if err := n.beginTask(); err != nil {
 		return err
 	}
 	l := &link{node: n, database: database, settings: settings, syncMutex: make(chan struct{}, 1), recoveryMutex: make(chan struct{}, 1)}
@@ -84,32 +88,42 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 	for _, peer := range settings.Peers {
 		l.groups = append(l.groups, &serverGroup{urls: []string{peer}, isPeer: true})
 	}
-	if err := l.loadStatus(database); err != nil {
-		return err
-	}
-	if err := n.beginTask(); err != nil {
-		return err
-	}
 	l.lifetime, l.stop = context.WithCancelCause(n.lifetime)
+	err := n.applySubscription(database, settings.Channels)
+	if err == nil {
+		err = l.loadStatus(database)
+	}
 	n.mutex.Lock()
 	n.links[settings.Database] = l
 	n.mutex.Unlock()
 	l.beginRecoveryCheck(database)
-	// A hub that connected earlier has acknowledged to no link, and must do so again.
-	n.endIncomingSessions(database)
+	if err != nil {
+		l.stop(store.ErrUnavailable)
+		for _, group := range l.groups {
+			l.recordFailure(group, err)
+			l.recordContact(group, contactUnreachable)
+		}
+	} else {
+		// A hub that connected earlier has acknowledged to another link, and must do so again.
+		n.endIncomingSessions(database)
+		l.startSessions()
+	}
+	go l.supervise(err != nil)
+	return err
+}
+
+func (l *link) startSessions() {
 	if !l.isManual() {
 		for _, group := range l.groups {
 			l.sessions.Go(func() { l.runContinuously(group) })
 		}
 		l.sessions.Go(func() { l.runRenewals(l.connections) })
 	}
-	go l.supervise()
-	return nil
 }
 
 // supervise holds Node.Close until the link's sessions have ended. If the database closes, it
 // was either deleted, which ends the link, or reopened after an I/O failure, which restarts it.
-func (l *link) supervise() {
+func (l *link) supervise(hasFailed bool) {
 	defer l.node.tasks.Done()
 	select {
 	case <-l.lifetime.Done():
@@ -117,7 +131,11 @@ func (l *link) supervise() {
 		l.stop(store.ErrUnavailable)
 	}
 	l.sessions.Wait()
-	for errors.Is(context.Cause(l.lifetime), store.ErrUnavailable) && l.restart() != nil {
+	if !errors.Is(context.Cause(l.lifetime), store.ErrUnavailable) {
+		return
+	}
+	for hasFailed || l.restart() != nil {
+		hasFailed = false
 		select {
 		case <-time.After(restartDelay):
 		case <-l.node.lifetime.Done():
@@ -140,7 +158,7 @@ func (l *link) restart() error {
 	isLost := err == nil && stored == nil && name != authDatabase
 	if isLost && database.NeedsRecovery() {
 		// The settings were in a damaged table.
-		err = database.PutMetadata(encodeMetadata(linkKey, l.settings))
+		err = storeLink(database, l.settings)
 	} else if isLost || errors.Is(err, store.ErrDatabaseNotFound) {
 		n.forgetLink(l)
 		return n.updateAuthLink()
@@ -160,7 +178,8 @@ func (n *Node) forgetLink(l *link) {
 	}
 }
 
-// stopLink returns when the link's sessions have ended.
+// stopLink returns when the link's sessions have ended. The link keeps its position, and with it
+// any refusal of clients, until it is replaced or forgotten.
 func (n *Node) stopLink(name string) {
 	l := n.getLink(name)
 	if l == nil {
@@ -169,8 +188,15 @@ func (n *Node) stopLink(name string) {
 	l.stop(errLinkChanged)
 	l.sessions.Wait()
 	l.syncMutex <- struct{}{}
+	<-l.syncMutex
 	l.flushStatus()
-	n.forgetLink(l)
+}
+
+func (n *Node) deleteLink(name string) {
+	if l := n.getLink(name); l != nil {
+		n.stopLink(name)
+		n.forgetLink(l)
+	}
 }
 
 func (l *link) runContinuously(group *serverGroup) {

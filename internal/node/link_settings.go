@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -104,7 +105,8 @@ func (n *Node) startLinks() error {
 		}
 		var settings Link
 		found, err := readJSON(database, linkKey, &settings)
-		if err == nil && found && n.getLink(name) == nil {
+		// A repair may have renamed the database, whose link then belongs to its successor.
+		if err == nil && found && settings.Database == name && n.getLink(name) == nil {
 			if settings, err = settings.normalize(); err == nil {
 				err = n.startLink(database, settings)
 			}
@@ -141,18 +143,28 @@ func (n *Node) SetLink(settings Link) error {
 	if current := n.getLink(settings.Database); current != nil && current.database == database && reflect.DeepEqual(current.settings, settings) {
 		return nil
 	}
+	if err := storeLink(database, settings); err != nil {
+		return err
+	}
+	return errors.Join(n.startLink(database, settings), n.updateAuthLink())
+}
+
+// storeLink writes nothing if the settings are unchanged, so that a node starts on a full disk.
+func storeLink(database *store.Database, settings Link) error {
 	encoded, err := json.Marshal(settings)
 	if err != nil {
 		return fmt.Errorf("%w: link of database %q is not valid UTF-8", ErrInvalidRequest, settings.Database)
 	}
-	n.stopLink(settings.Database)
-	if err := database.PutMetadata(store.MetadataEntry{Key: linkKey, Value: encoded}); err != nil {
+	if stored, err := database.GetMetadata(linkKey); err != nil || bytes.Equal(stored, encoded) {
 		return err
 	}
-	if err := n.startLink(database, settings); err != nil {
-		return err
-	}
-	return n.updateAuthLink()
+	return database.PutMetadata(store.MetadataEntry{Key: linkKey, Value: encoded})
+}
+
+// isSingleHub tells whether the database holds everything and has nobody to replicate to.
+func (n *Node) isSingleHub(database *store.Database) bool {
+	stored, err := database.GetMetadata(linkKey)
+	return err == nil && stored == nil && n.options.Role == RoleHub && database.Subscription() == nil
 }
 
 // RemoveLink stops and forgets the link of a database. The documents and the subscription stay,
@@ -166,10 +178,10 @@ func (n *Node) RemoveLink(name string) error {
 	if n.getLink(name) == nil || name == authDatabase {
 		return fmt.Errorf("%w: %q", ErrNoLink, name)
 	}
-	n.stopLink(name)
 	if err := database.PutMetadata(store.MetadataEntry{Key: linkKey}); err != nil {
 		return err
 	}
+	n.deleteLink(name)
 	return errors.Join(n.OverrideRecovery(name), n.updateAuthLink())
 }
 
@@ -193,7 +205,7 @@ func (n *Node) updateAuthLink() error {
 	}
 	links := n.Links()
 	if len(links) == 0 {
-		n.stopLink(authDatabase)
+		n.deleteLink(authDatabase)
 		return nil
 	}
 	settings := links[0]
@@ -201,7 +213,6 @@ func (n *Node) updateAuthLink() error {
 	if current := n.getLink(authDatabase); current != nil && reflect.DeepEqual(current.settings, settings) {
 		return nil
 	}
-	n.stopLink(authDatabase)
 	database, err := n.openOrCreateDatabase(authDatabase)
 	if err != nil {
 		return err

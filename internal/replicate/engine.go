@@ -44,7 +44,8 @@ type Engine struct {
 	leases map[leaseKey]*lease
 }
 
-// NewEngine returns an engine that runs at most one unit of sync work per processor.
+// NewEngine returns an engine that leaves one processor free of sync work, if there are more
+// than two. It runs at least two units, because a unit may wait for an fsync.
 func NewEngine(tuning Tuning) *Engine {
 	if tuning.PageOffers <= 0 || tuning.PageOffers > protocol.MaxPageOffers {
 		tuning.PageOffers = protocol.MaxPageOffers
@@ -57,7 +58,7 @@ func NewEngine(tuning Tuning) *Engine {
 	}
 	return &Engine{
 		tuning:      tuning,
-		scheduler:   &scheduler{freeSlots: runtime.GOMAXPROCS(0)},
+		scheduler:   &scheduler{freeSlots: max(2, runtime.GOMAXPROCS(0)-1)},
 		largeFrames: semaphore.NewWeighted(largeFrameBudget),
 		leases:      make(map[leaseKey]*lease),
 	}

@@ -8,8 +8,8 @@ import (
 )
 
 // scheduler admits a bounded number of units of work, earliest priority time first.
-// A slot is held for one scan, merge or frame, never across network I/O. Because at most one
-// unit per processor is runnable, interactive requests never queue behind a storm.
+// A slot is held for one scan, merge or frame, never across network I/O. With few units
+// runnable, interactive requests do not queue behind a storm.
 type scheduler struct {
 	mutex     sync.Mutex
 	freeSlots int
