@@ -6,11 +6,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"os"
-	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 )
 
@@ -45,8 +42,6 @@ const (
 	maxPooledBytes     = 1 << 20
 	compressionWindow  = 512 << 10
 )
-
-var usesS2 = os.Getenv("SYNC_DISABLE") == "zstd"
 
 func computeChecksum(data []byte) uint32 {
 	return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
@@ -93,11 +88,7 @@ func (f *Framer) AppendFrame(dst []byte, message Message, compress bool) ([]byte
 	}
 
 	kind := byte(message.messageType())
-	if compress && len(c.data) >= minCompressedBytes && usesS2 {
-		dst = slices.Grow(dst, s2.MaxEncodedLen(len(c.data)))
-		dst = dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], c.data))]
-		kind |= flagCompressed
-	} else if compress && len(c.data) >= minCompressedBytes {
+	if compress && len(c.data) >= minCompressedBytes {
 		encoder, err := f.getEncoder()
 		if err != nil {
 			return nil, err
@@ -185,11 +176,7 @@ func (f *Framer) ReadMessage(r io.Reader, header Header) (Message, error) {
 	if actual := computeChecksum(data); actual != header.digest {
 		return nil, fmt.Errorf("%w: frame checksum %08x, expected %08x", ErrMalformed, actual, header.digest)
 	}
-	if header.kind&flagCompressed != 0 && usesS2 {
-		if data, err = s2.Decode(nil, data); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
-		}
-	} else if header.kind&flagCompressed != 0 {
+	if header.kind&flagCompressed != 0 {
 		decoder, err := f.getDecoder()
 		if err != nil {
 			return nil, err

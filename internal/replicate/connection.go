@@ -101,7 +101,7 @@ func (c *connection) readMessage(ctx context.Context, handle func(message protoc
 func (c *connection) encodeFrame(message protocol.Message) (*protocol.Buffer, error) {
 	// Attachments are mostly compressed already.
 	chunk, isChunk := message.(*protocol.Chunk)
-	compress := !isDisabled("compression") && c.compress && (!isChunk || len(chunk.Bodies) > 0)
+	compress := c.compress && (!isChunk || len(chunk.Bodies) > 0)
 	frame := c.engine.framer.GetBuffer()
 	var err error
 	frame.Data, err = c.engine.framer.AppendFrame(frame.Data, message, compress)

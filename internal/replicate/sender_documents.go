@@ -124,7 +124,7 @@ func (s *sender) convertTransfer(id string, transfer *store.Transfer, buffer *pr
 // They exist nowhere else, and the server merges them before it answers any request, so its
 // replies already include them. The ordinary offers follow and cover whatever fails here.
 func (s *sender) sendOfflineEdits(ctx context.Context) error {
-	if !s.options.Linked || !s.options.Push || s.options.Peer || isDisabled("eager") {
+	if !s.options.Linked || !s.options.Push || s.options.Peer {
 		return nil
 	}
 	var requests []store.TransferRequest

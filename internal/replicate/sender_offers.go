@@ -18,7 +18,7 @@ func (s *sender) handleSubscribe(m *protocol.Subscribe) {
 		s.watcher = s.database.Watch(s.local.SentChannels)
 	}
 	s.scanNeeded, s.peerBuckets = true, m.Buckets
-	s.awaitsPull = !isDisabled("pull-first") && s.isClient && s.local.Receives && !s.local.Peer && !hasPosition(s.cursors) && s.local.DocumentCount > 0
+	s.awaitsPull = s.isClient && s.local.Receives && !s.local.Peer && !hasPosition(s.cursors) && s.local.DocumentCount > 0
 }
 
 // canOffer keeps few pages ahead of the documents until the first acknowledgement, so that a
@@ -87,7 +87,7 @@ func (s *sender) selectDigest(entry *store.Entry) (digest uint64, offered bool) 
 		return 0, true
 	case entry.Dropped:
 		return 0, false
-	case s.peer.Subscribed, isDisabled("echo"):
+	case s.peer.Subscribed:
 		// The peer may have dropped a state that it sent, so its own states are offered too.
 	case entry.Origin == getCurrentEpoch(s.peer), s.knownDigests[entry.ID] == digest:
 		return 0, false

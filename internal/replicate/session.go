@@ -190,12 +190,12 @@ func isClosed(channel <-chan struct{}) bool {
 // schedule runs work, which must not wait for the network, in a scheduler slot.
 // Sessions between hubs bypass the queue, because every other node depends on them.
 func (s *session) schedule(ctx context.Context, work func() error) error {
-	if s.local.Peer || isDisabled("scheduler") {
+	if s.local.Peer {
 		return work()
 	}
 	priority := time.Now()
 	movedBytes := s.connection.bytesRead.Load() + s.connection.bytesWritten.Load()
-	if !isDisabled("priority") && movedBytes < priorityBytes && priority.Sub(s.startTime) < priorityDuration {
+	if movedBytes < priorityBytes && priority.Sub(s.startTime) < priorityDuration {
 		priority = s.startTime
 	}
 	if err := s.engine.scheduler.acquire(ctx, priority); err != nil {
