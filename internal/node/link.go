@@ -260,6 +260,7 @@ func (l *link) prepareSession(group *serverGroup, server replicate.Server, conti
 		Continuous: continuous, Linked: true,
 		// A one-shot session must not wait for the lease that a continuous one holds.
 		Peer:             group.isPeer && continuous,
+		SavesPower:       l.node.options.Role == RoleTablet,
 		PullChannels:     l.settings.Channels,
 		UploadedSequence: l.stored.UploadedSequence,
 	}

@@ -175,7 +175,7 @@ func (m *Chunk) transcode(c *codec) {
 	c.text(&m.Failure)
 }
 
-func (m *Heartbeat) transcode(c *codec) { c.flags(&m.Idle) }
+func (m *Heartbeat) transcode(c *codec) { c.varint(&m.IntervalSeconds) }
 
 func (m *Close) transcode(c *codec) {
 	c.varint(&m.Code)

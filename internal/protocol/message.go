@@ -167,10 +167,10 @@ type Chunk struct {
 	Failure string
 }
 
-// Heartbeat shows that the connection is alive. With Idle, the client tells that it has caught
-// up and expects heartbeats only at the long interval.
+// Heartbeat shows that the connection is alive. With IntervalSeconds, a client that has caught
+// up asks for heartbeats at that interval, and the server confirms it.
 type Heartbeat struct {
-	Idle bool
+	IntervalSeconds uint64
 }
 
 // CloseCode tells why a session ends.

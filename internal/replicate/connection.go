@@ -19,10 +19,11 @@ var ErrStalled = errors.New("connection stalled")
 
 const (
 	// A server sends heartbeats at the short interval until the client has caught up, so
-	// that the client can fail over quickly.
-	shortHeartbeatInterval = time.Second
-	longHeartbeatInterval  = 20 * time.Second
-	idleTimeout            = 50 * time.Second
+	// that the client can fail over quickly. Clients always use the long one.
+	shortHeartbeatInterval  = time.Second
+	mediumHeartbeatInterval = 4 * time.Second
+	longHeartbeatInterval   = 20 * time.Second
+	idleTimeout             = 50 * time.Second
 
 	// The peer must accept writeChunkBytes within writeTimeout.
 	writeChunkBytes = 256 << 10
@@ -46,14 +47,9 @@ type connection struct {
 
 func newConnection(engine *Engine, conn net.Conn, compress bool) *connection {
 	c := &connection{conn: conn, engine: engine, compress: compress, writeLock: make(chan struct{}, 1)}
-	c.setIdle()
-	return c
-}
-
-// setIdle selects the long timeout and heartbeat interval. It does not affect a pending read.
-func (c *connection) setIdle() {
 	c.readTimeout.Store(int64(idleTimeout))
 	c.heartbeatInterval.Store(int64(longHeartbeatInterval))
+	return c
 }
 
 // Read implements io.Reader. The timeout counts only time spent waiting for the peer.

@@ -43,6 +43,8 @@ type ClientOptions struct {
 	Linked bool
 	// Peer tells that the server is another hub.
 	Peer bool
+	// SavesPower asks for rare heartbeats once caught up, at the cost of noticing a dead link later.
+	SavesPower bool
 	// UploadedSequence is the sequence number up to which an upstream has acknowledged the
 	// feed. A linked session sends later local edits without waiting for a round trip.
 	UploadedSequence uint64

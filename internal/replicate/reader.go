@@ -3,6 +3,7 @@ package replicate
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
 )
@@ -38,14 +39,7 @@ func (s *session) dispatch(ctx context.Context, message protocol.Message, isLarg
 	case *protocol.Close:
 		return (*peerCloseError)(m)
 	case *protocol.Heartbeat:
-		if m.Idle {
-			s.connection.setIdle()
-			if !s.isClient {
-				// The reply ends the client's pending read, which has the short timeout.
-				return post(s.outbox, m)
-			}
-		}
-		return nil
+		return s.handleHeartbeat(m)
 	case *protocol.Offers, *protocol.Documents, *protocol.Chunk:
 		if s.local.Receives {
 			if err := s.passToReceiver(ctx, message); err != nil || !isLarge {
@@ -59,6 +53,20 @@ func (s *session) dispatch(ctx context.Context, message protocol.Message, isLarg
 		}
 	}
 	return newUnexpectedError(message)
+}
+
+func (s *session) handleHeartbeat(m *protocol.Heartbeat) error {
+	if m.IntervalSeconds == 0 {
+		return nil
+	}
+	interval := time.Duration(min(m.IntervalSeconds, uint64(longHeartbeatInterval/time.Second))) * time.Second
+	if s.isClient {
+		s.connection.readTimeout.Store(int64(max(interval*5/2, s.options.StallTimeout)))
+		return nil
+	}
+	s.connection.heartbeatInterval.Store(int64(interval))
+	// The reply ends the client's pending read, which has the short timeout.
+	return post(s.outbox, m)
 }
 
 func (s *session) passToReceiver(ctx context.Context, message protocol.Message) error {

@@ -164,7 +164,11 @@ func (s *sender) advanceClient() (advanced bool, err error) {
 	}
 	s.closing = true
 	if s.local.Continuous {
-		return true, s.connection.writeMessage(&protocol.Heartbeat{Idle: true})
+		interval := mediumHeartbeatInterval
+		if s.options.SavesPower {
+			interval = longHeartbeatInterval
+		}
+		return true, s.connection.writeMessage(&protocol.Heartbeat{IntervalSeconds: uint64(interval / time.Second)})
 	}
 	s.scanNeeded = s.local.Sends && s.local.Receives
 	return true, nil
