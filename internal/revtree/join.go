@@ -1,16 +1,27 @@
 package revtree
 
+// maxJoinedPathBytes is the size of all paths of a state beyond which branches no longer
+// copy each other's ancestors. Without it, a small transfer could allocate leaves × revs_limit ids.
+const maxJoinedPathBytes = 64 << 20
+
 // joinPaths gives each side the older ancestors that the other retains, prunes
 // the incoming paths, and reports the pruned ids. It runs before any leaf is removed.
 func (m *merger) joinPaths() {
 	s := m.state
 	maxAncestors := m.options.getMaxAncestors()
+	if m.joinableBytes = maxJoinedPathBytes; s.index != nil {
+		m.joinableBytes -= s.index.pathBytes
+	}
 	for index := range m.incoming {
 		b := &m.incoming[index]
 		// A path whose tip is not added can still bridge two local roots.
 		if p := b.getPath(); (b.isAdded() || b.ancestors.count > 0) && p.canGrow(maxAncestors) {
-			if holder := s.findHolder(p.getRoot()); holder != nil {
+			// A successor takes over the path of the leaf that it replaces, which adds no bytes.
+			if holder := s.findHolder(p.getRoot()); holder != nil && holder.successor == b {
 				b.ancestors = p.joinAncestors(holder.getPath(), maxAncestors)
+			} else if holder != nil && m.joinableBytes > 0 {
+				b.ancestors = p.joinAncestors(holder.getPath(), maxAncestors)
+				m.joinableBytes -= len(b.ancestors.data) - len(p.ancestors.data)
 			}
 		}
 	}
@@ -38,11 +49,13 @@ func (m *merger) joinPaths() {
 // extendLocalPath extends local if source continues below its root.
 func (m *merger) extendLocalPath(local *branch, source path, maxAncestors int) {
 	p := local.getPath()
-	if local.isRemoved() || !p.canGrow(maxAncestors) || source.getRootGeneration() >= p.getRootGeneration() {
+	if local.isRemoved() || !p.canGrow(maxAncestors) || m.joinableBytes <= 0 ||
+		source.getRootGeneration() >= p.getRootGeneration() || source.tip.generation < p.getRootGeneration() {
 		return
 	}
 	if root := p.getRoot(); root == source.tip || source.hasAncestor(root) {
 		m.state.setAncestors(local, p.joinAncestors(source, maxAncestors))
+		m.joinableBytes -= len(local.ancestors.data) - len(p.ancestors.data)
 		m.result.PathsExtended = true
 	}
 }

@@ -59,6 +59,8 @@ type merger struct {
 
 	decided []*branch // the local branches whose fate is not fateUndecided
 	result  Result
+	// joinableBytes is what remains of maxJoinedPathBytes.
+	joinableBytes int
 }
 
 func (m *merger) run() (Result, error) {

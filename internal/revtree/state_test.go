@@ -99,6 +99,21 @@ func TestLeafLimitRefusesWritesButNotMerges(t *testing.T) {
 	extendLeaf(t, &states[0], states[0].Winner().ID, "edit", Options{})
 }
 
+func TestShortPathsDoNotExpandWithoutBound(t *testing.T) {
+	t.Parallel()
+	var s, remote State
+	addTestPath(t, &s, newTestPath("trunk", 1000, 0, 1), Options{})
+	for index := range 5000 {
+		addTestPath(t, &remote, newTestPath(fmt.Sprint(index), 1000, 999, 999), Options{Writer: 1})
+	}
+	if _, err := s.Merge(&remote, Options{}); err != nil || s.LeafCount() != 5001 || s.index.pathBytes > maxJoinedPathBytes+1<<20 {
+		t.Fatalf("Merge = %v with %d leaves and %d path bytes, expected 5001 leaves and about %d bytes", err, s.LeafCount(), s.index.pathBytes, maxJoinedPathBytes)
+	}
+	if child := extendLeaf(t, &s, newTestID(1000, "trunk"), "trunk", Options{}); len(s.Path(child)) != DefaultRevsLimit {
+		t.Errorf("path length after an edit = %d, expected %d", len(s.Path(child)), DefaultRevsLimit)
+	}
+}
+
 func TestSummaryLimit(t *testing.T) {
 	t.Parallel()
 	buildState := func(firstWriter, writerCount int) *State {
