@@ -23,6 +23,9 @@ const (
 	checksumBytes    = 4
 	storedChunkBytes = chunkBytes + checksumBytes
 	trailerBytes     = 8 + 32
+	// After each writebackChunkCount chunks the kernel is told to start writing, so that the disk
+	// works while content arrives and the next sync finds little to do.
+	writebackChunkCount = 32
 )
 
 const writeCategory vfs.DiskWriteCategory = "blob"
@@ -122,6 +125,11 @@ func (w *chunkWriter) Write(content []byte) (int, error) {
 				return 0, err
 			}
 			w.index, w.pending = w.index+1, w.pending[:0]
+			if w.index%writebackChunkCount == 0 {
+				if _, err := w.file.SyncTo(w.index * storedChunkBytes); err != nil {
+					return 0, err
+				}
+			}
 		}
 	}
 	return len(content), nil

@@ -110,7 +110,7 @@ func (s *Store) writeFile(path string, source io.Reader) (info Info, err error) 
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	writer := &chunkWriter{file: file}
-	shaHash, md5Hash := sha256.New(), md5.New()
+	shaHash, md5Hash := sha256.New(), &backgroundHash{hash: md5.New()}
 	info.Length, err = io.Copy(io.MultiWriter(shaHash, md5Hash, writer), io.LimitReader(source, MaxLength+1))
 	if err != nil {
 		return Info{}, err
@@ -119,7 +119,7 @@ func (s *Store) writeFile(path string, source io.Reader) (info Info, err error) 
 		return Info{}, fmt.Errorf("%w: the limit is %d bytes", ErrTooLarge, MaxLength)
 	}
 	shaHash.Sum(info.SHA256[:0])
-	md5Hash.Sum(info.MD5[:0])
+	md5Hash.appendSum(info.MD5[:0])
 	return info, writer.finish(info.SHA256)
 }
 
