@@ -117,11 +117,11 @@ func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) 
 	}
 	var batch []document.Parsed
 	batchBytes := 0
-	err = p.fetchRevisions(ctx, missing, func(reference revisionReference, data jsontext.Value, reason string) error {
+	err = p.fetchRevisions(ctx, missing, func(reference revisionReference, data jsontext.Value, cause StatusError) error {
 		if data == nil {
 			// A revision that is still absent in a later session was purged, or superseded by a later change.
-			if !source.retry {
-				result.addFailure(reference.ID, reference.Revision, "the source cannot supply the revision: "+reason)
+			if !source.retry || cause.Kind != "not_found" {
+				result.addFailure(reference.ID, reference.Revision, "the source cannot supply the revision: "+cause.Kind+": "+cause.Reason)
 			}
 			return nil
 		}
@@ -174,8 +174,8 @@ func (p *puller) findMissingRevisions(changes []change, result *pageResult) ([]r
 }
 
 // fetchRevisions streams _bulk_get. It calls visit for each leaf that is or extends a reference,
-// or once with nil data and a reason if there is none.
-func (p *puller) fetchRevisions(ctx context.Context, references []revisionReference, visit func(reference revisionReference, data jsontext.Value, reason string) error) error {
+// or once with nil data and the cause if there is none.
+func (p *puller) fetchRevisions(ctx context.Context, references []revisionReference, visit func(reference revisionReference, data jsontext.Value, cause StatusError) error) error {
 	input, err := json.Marshal(map[string]any{"docs": references})
 	if err != nil {
 		return err
@@ -207,15 +207,10 @@ func (p *puller) fetchRevisions(ctx context.Context, references []revisionRefere
 			return fmt.Errorf("_bulk_get of %s: read document %q: %w", p.remote.url, reference.ID, err)
 		}
 		if len(entry.Documents) == 0 {
-			err = visit(reference, nil, "missing")
+			err = visit(reference, nil, StatusError{Kind: "not_found", Reason: "missing"})
 		}
 		for _, item := range entry.Documents {
-			if item.Data == nil && item.Error.Kind != "not_found" {
-				result := item.Error
-				result.Request, result.StatusCode = fmt.Sprintf("_bulk_get of document %q from %s", reference.ID, p.remote.url), http.StatusBadGateway
-				return &result
-			}
-			if err = visit(reference, item.Data, item.Error.Reason); err != nil {
+			if err = visit(reference, item.Data, item.Error); err != nil {
 				break
 			}
 		}

@@ -166,6 +166,9 @@ func TestRefusedRevisionIsNamedAndRetried(t *testing.T) {
 		"duplicate name": {false, func(w http.ResponseWriter, r *http.Request, next http.Handler) bool {
 			return rewriteResponse(w, r, next, `"index":7,`, `"index":7,"index":7,`)
 		}},
+		"unreadable on the source": {false, func(w http.ResponseWriter, r *http.Request, next http.Handler) bool {
+			return rewriteResponse(w, r, next, `"ok":{"_id":"order-7"`, `"error":{"error":"internal_fabric_error"`)
+		}},
 		"invalid channels": {false, func(w http.ResponseWriter, r *http.Request, next http.Handler) bool {
 			return rewriteResponse(w, r, next, `"index":7,`, `"channels":7,`)
 		}},

@@ -19,6 +19,8 @@ import (
 
 const couchDBSettings = `[couchdb]
 single_node = true
+; The Snappy of the conda-forge build damages repetitive text, such as "long-id" 200 times.
+file_compression = none
 database_dir = %[1]s/data
 view_index_dir = %[1]s/data
 [smoosh]
@@ -43,7 +45,8 @@ type couchDBProcess struct {
 	*server
 	directory string
 	arguments []string
-	command   *exec.Cmd
+	// watchdog kills the process group when its standard input closes, also if the test binary crashes.
+	command, watchdog *exec.Cmd
 }
 
 // startCouchDB configures a CouchDB in directory and starts it. commandPrefix may pin it to cores.
@@ -97,6 +100,13 @@ func (p *couchDBProcess) start(ctx context.Context) error {
 	if err := p.command.Start(); err != nil {
 		return err
 	}
+	p.watchdog = exec.Command("sh", "-c", "read -r line; kill -9 0")
+	p.watchdog.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: p.command.Process.Pid}
+	_, err = p.watchdog.StdinPipe()
+	if err = errors.Join(err, p.watchdog.Start()); err != nil {
+		p.stop()
+		return err
+	}
 	// _replicator is the last system database that a single node creates.
 	err = cluster.WaitUntil(ctx, func() error { return p.client.DoJSON(ctx, http.MethodGet, "/_replicator", nil, nil) })
 	if err != nil {
@@ -110,7 +120,7 @@ func (p *couchDBProcess) start(ctx context.Context) error {
 func (p *couchDBProcess) stop() {
 	if p.command.ProcessState == nil {
 		_ = syscall.Kill(-p.command.Process.Pid, syscall.SIGKILL)
-		_ = p.command.Wait()
+		_, _ = p.command.Wait(), p.watchdog.Wait()
 	}
 }
 

@@ -204,7 +204,8 @@ func compareDatabases(ctx context.Context, expected, actual database, documentCo
 }
 
 type replicationResult struct {
-	History []struct {
+	SetAside []object `json:"set_aside"`
+	History  []struct {
 		WrittenCount int `json:"docs_written"`
 		FailureCount int `json:"doc_write_failures"`
 	} `json:"history"`

@@ -6,7 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/portmere/coppice/internal/document"
 )
 
 // forEachRoute runs test for both directions, each started from both sides.
@@ -170,4 +173,28 @@ func TestContinuousReplicationSurvivesRestoreOfCouchDB(t *testing.T) {
 	requireNoError(t, os.Rename(backup, data))
 	requireNoError(t, process.start(t.Context()))
 	writeAndConverge(80, 120)
+}
+
+func TestMigrationNamesDocumentsThatTheTargetCannotStore(t *testing.T) {
+	forEachRoute(t, func(t *testing.T, replicator, sourceServer, targetServer *server) {
+		bodies := map[string]string{"channels-as-text": `{"channels":"north"}`, "deep": strings.Repeat(`{"a":`, document.MaxDepth) + "{}" + strings.Repeat("}", document.MaxDepth)}
+		if sourceServer == coppice {
+			if replicator == couchDB {
+				t.Skip("CouchDB's replicator cannot parse such a document itself")
+			}
+			bodies = map[string]string{"huge-number": `{"a":1e999}`, "unusual-hash": `{"_rev":"1-zzzzzzzzzzzzzzzzzzzzzzzzzzzzzzzz"}`}
+		}
+		source, target := sourceServer.createDatabase(t), targetServer.createDatabase(t)
+		for id, body := range bodies {
+			source.call(t, http.MethodPut, fmt.Sprintf("/%s?new_edits=%t", id, id != "unusual-hash"), []byte(body), nil)
+		}
+		source.putDocument(t, "valid", object{})
+		result := replicator.replicate(t, source, target, nil)
+		if ids := target.listDocumentIDs(t); !slices.Equal(ids, []string{"valid"}) || result.History[0].FailureCount != len(bodies) {
+			t.Errorf("target holds %v after %+v, expected only the valid document and %d failures", ids, result, len(bodies))
+		}
+		if replicator == coppice && len(result.SetAside) != len(bodies) {
+			t.Errorf("set_aside = %v, expected %d documents", result.SetAside, len(bodies))
+		}
+	})
 }

@@ -53,3 +53,16 @@ test("the channel filter delivers a crew's documents and their deletions", async
   await tablet.replicate.from(remote, options);
   await assert.rejects(tablet.get("north"), { status: 404 });
 });
+
+test("a user's unfiltered sync moves only the granted channels", async () => {
+  const name = generateName();
+  const [tablet, remote] = [openLocal(), openRemote(name)];
+  await remote.bulkDocs(["north", "south"].map((crew) => ({ _id: crew, channels: [crew] })));
+  const auth = { username: generateName(), password: generateName() };
+  await callServer("PUT", `/_users/${auth.username}`, { password: auth.password, grants: { [name]: { read: ["north"], write: ["north"] } } });
+  await tablet.bulkDocs([{ _id: "allowed", channels: ["north"] }, { _id: "refused", channels: ["south"] }]);
+  const { push } = await tablet.sync(openRemote(name, auth));
+  assert.deepEqual(push.errors.map((error) => error.id), ["refused"]);
+  assert.deepEqual(Object.keys(await readLeaves(tablet)).sort(), ["allowed", "north", "refused"]);
+  assert.deepEqual(Object.keys(await readLeaves(remote)).sort(), ["allowed", "north", "south"]);
+});

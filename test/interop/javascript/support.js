@@ -26,10 +26,11 @@ export function openLocal() {
 
 /**
  * @param {string} [name]
+ * @param {{username: string, password: string}} [auth]
  * @returns {PouchDB.Database<any>}
  */
-export function openRemote(name = generateName()) {
-  return new PouchDB(`${origin}/${name}`, { auth: { username, password } });
+export function openRemote(name = generateName(), auth = { username, password }) {
+  return new PouchDB(`${origin}/${name}`, { auth });
 }
 
 /**
