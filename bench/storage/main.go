@@ -32,7 +32,7 @@ func main() {
 	var b benchmark
 	flag.StringVar(&b.directory, "directory", "", "data directory, kept between runs (required)")
 	flag.IntVar(&b.documentCount, "documents", 300_000, "number of documents, a multiple of 3000")
-	phases := flag.String("phases", ".", "regular expression that selects phases")
+	phases := flag.String("phases", "load|edit|catchup|compact|get|replicate|tablet|put|reassign", `regular expression that selects phases; "steady" takes minutes`)
 	profilePath := flag.String("profile", "", "write a CPU profile to this file")
 	flag.Parse()
 	if err := b.run(*phases, *profilePath); err != nil {

@@ -151,9 +151,9 @@ func (b *benchmark) measureCompaction() error {
 	return nil
 }
 
-// measureSteadyEditing edits each document of one crew 400 times, with only automatic compaction, and prints the disk use.
+// measureSteadyEditing edits each document of one crew 1,200 times, with only automatic compaction, and prints the disk use.
 func (b *benchmark) measureSteadyEditing() error {
-	const roundCount, roundsPerSample = 400, 50
+	const roundCount, roundsPerSample = 1200, 100
 	return useTemporaryStore(b.directory, store.ProfileDepot, func(s *store.Store, target *store.Handle) error {
 		depot := benchmark{documentCount: crewSize, handle: target}
 		if err := target.Database().SetRevsLimit(workload.RevsLimit); err != nil {

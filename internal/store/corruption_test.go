@@ -94,6 +94,18 @@ func TestCorruptRecordIsNeverServedAndIsRepairedByPeer(t *testing.T) {
 	f.requireRechecks()
 }
 
+func TestCorruptRecordIsRepairedByReplicatedEdit(t *testing.T) {
+	f := newFixture(t)
+	f.addBranch("a", nil, "1-a")
+	f.damageRecord("a")
+	requireError(t, f.View("a", nil), ErrCorruption)
+	diffs, err := f.DiffRevisions([]RevisionsRequest{{ID: "a", Revisions: parsePath(t, "1-a")}})
+	requireNoError(t, err)
+	requireEqual(t, "Missing", diffs[0].Missing, parsePath(t, "1-a"))
+	f.addBranch("a", nil, "1-a")
+	requireEqual(t, "leaves", f.getLeaves("a"), parsePath(t, "1-a"))
+}
+
 func TestLostBlobIsRepairedByPeer(t *testing.T) {
 	f, peer := newFixture(t), newFixture(t)
 	photo := peer.putBlob("photo", "pixels")

@@ -155,7 +155,7 @@ func (h *Handle) viewWide(id string, visit func(*Document) error) error {
 func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, error) {
 	diffs := make([]RevisionsDiff, len(requests))
 	// The pointer alone answers for an absent document, and for a request that names only the winner.
-	var pendingIndexes []int
+	var pendingIndexes, markedIndexes []int
 	var pendingIDs []string
 	var encoded []byte
 	err := h.database.readHeaders(len(requests), func(index int) string { return requests[index].ID },
@@ -163,6 +163,10 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 			request := &requests[index]
 			if !h.canRead(pointer) {
 				diffs[index].Missing = slices.Clone(request.Revisions)
+				return nil
+			}
+			if h.database.rechecks.contains(request.ID) {
+				markedIndexes = append(markedIndexes, index)
 				return nil
 			}
 			if len(request.Revisions) == 1 {
@@ -175,6 +179,16 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 		})
 	if err != nil {
 		return nil, err
+	}
+	for _, index := range markedIndexes {
+		// A document that is known to be corrupt lacks every revision, so that the peer resends it.
+		diffs[index] = diffRevisions(nil, requests[index].Revisions)
+		if err := h.View(requests[index].ID, func(d *Document) error {
+			diffs[index] = diffRevisions(d, requests[index].Revisions)
+			return nil
+		}); err != nil && !errors.Is(err, ErrCorruption) && !errors.Is(err, ErrNotFound) {
+			return nil, err
+		}
 	}
 	return diffs, h.ViewMany(pendingIDs, func(pendingIndex int, d *Document) error {
 		index := pendingIndexes[pendingIndex]

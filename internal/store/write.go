@@ -90,7 +90,8 @@ func hasLiveLeaves(state *revtree.State, distinctRevisions []revtree.RevisionID)
 // applyEdit applies edit to the loaded document c. An error leaves c unchanged.
 func (h *Handle) applyEdit(t *transaction, c *change, edit *Edit) (revtree.RevisionID, error) {
 	var none revtree.RevisionID
-	if c.loadError != nil {
+	// A replicated edit replaces a corrupt state, as a transfer does. Any other edit needs the lost parent.
+	if c.loadError != nil && edit.Path == nil {
 		return none, c.loadError
 	}
 	if err := validateEdit(c.id, edit); err != nil {

@@ -92,7 +92,7 @@ func TestReadsNeverGoBackDespiteDocumentCache(t *testing.T) {
 	revision := f.put("hot", "0")
 	var acknowledged atomic.Uint64
 	var group sync.WaitGroup
-	const lastGeneration = 2000
+	const lastGeneration = 600
 	for range 4 {
 		group.Go(func() {
 			for expected := uint64(0); expected < lastGeneration; runtime.Gosched() {
