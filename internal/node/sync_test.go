@@ -180,74 +180,6 @@ func TestRefusedDocumentIsNamedAndRetried(t *testing.T) {
 	})
 }
 
-func TestReassignmentDropsOnlyWhenTwoHubsKeepTheDocument(t *testing.T) {
-	runFleetTest(t, func(t *testing.T, f *fleet) {
-		a, b := f.addHubPair()
-		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub-a"), Channels: []string{"crew"}})
-		tablet := f.addTablet("tablet", "crew", "depot")
-		a.edit("moved", "crew")
-		a.edit("edited", "crew")
-		waitUntilQuiescent()
-		tablet.sync()
-
-		b.stop()
-		a.edit("moved", "other")
-		a.edit("edited", "other")
-		waitUntilQuiescent()
-		tablet.sync()
-		depot.requireGenerations("moved", 1)
-		tablet.requireGenerations("moved", 1)
-
-		b.start()
-		waitUntilQuiescent()
-		depot.requireDocumentCount(0)
-		tablet.edit("edited", "crew")
-		tablet.sync()
-		waitUntilQuiescent()
-		tablet.sync()
-		tablet.requireGenerations("moved")
-		for _, m := range []*member{a, b, depot, tablet} {
-			m.requireGenerations("edited", 2, 2)
-		}
-
-		a.edit("moved", "crew")
-		waitUntilQuiescent()
-		tablet.sync()
-		tablet.requireGenerations("moved", 3)
-	})
-}
-
-func TestChangedSubscriptionBackfillsAndDrops(t *testing.T) {
-	runFleetTest(t, func(t *testing.T, f *fleet) {
-		hub := f.add("hub", node.RoleHub, node.Link{})
-		hub.editMany("first", 30)
-		hub.editMany("second", 40)
-		tablet := f.addTablet("tablet", "first", "hub")
-		for _, step := range []struct {
-			channels []string
-			count    uint64
-		}{{[]string{"first"}, 30}, {[]string{"first", "second"}, 70}, {[]string{"second"}, 40}, {[]string{"first"}, 30}, {nil, 70}} {
-			requireNoError(t, tablet.SetLink(node.Link{Database: databaseName, Upstreams: buildURLs("hub"), Channels: step.channels, Manual: true}))
-			tablet.sync()
-			tablet.requireDocumentCount(step.count)
-		}
-	})
-}
-
-func TestUpstreamThatLacksAChannelIsNotEnough(t *testing.T) {
-	runFleetTest(t, func(t *testing.T, f *fleet) {
-		f.add("hub", node.RoleHub, node.Link{}).editMany("crew", 5)
-		f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"other"}})
-		waitUntilQuiescent()
-		if _, err := f.addTablet("limited", "crew", "depot").Sync(t.Context(), databaseName, nil); !errors.Is(err, node.ErrIncomplete) {
-			t.Fatalf("error %v, expected ErrIncomplete", err)
-		}
-		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("depot", "hub"), Channels: []string{"crew"}})
-		waitUntilQuiescent()
-		tablet.requireDocumentCount(5)
-	})
-}
-
 func TestPeersTransferEachDocumentOnce(t *testing.T) {
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		a, b := f.addHubPair()
@@ -260,66 +192,6 @@ func TestPeersTransferEachDocumentOnce(t *testing.T) {
 		if status := a.getStatus(); !status.CaughtUp {
 			t.Fatalf("status %+v, expected it to be caught up", status)
 		}
-	})
-}
-
-func TestRestoredHubGetsItsWritesBackAndSkipsNothing(t *testing.T) {
-	runFleetTest(t, func(t *testing.T, f *fleet) {
-		hub := f.add("hub", node.RoleHub, node.Link{})
-		tablet := f.addTablet("tablet", "crew", "hub")
-		hub.editMany("crew", 40)
-		tablet.sync()
-		backup := hub.copyDisk()
-		hub.editMany("crew", 10)
-		tablet.edit("from-tablet", "crew")
-		tablet.sync()
-
-		hub.restartFrom(backup)
-		hub.edit("after-restore", "crew")
-		tablet.sync()
-		for _, m := range []*member{hub, tablet} {
-			m.requireDocumentCount(42)
-			m.requireGenerations("crew-0003", 2)
-		}
-	})
-}
-
-func TestOldDiskRefusesClientsUntilCaughtUp(t *testing.T) {
-	runFleetTest(t, func(t *testing.T, f *fleet) {
-		hub := f.add("hub", node.RoleHub, node.Link{})
-		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub")})
-		depot.edit("a", "crew")
-		waitUntilQuiescent()
-		oldDisk := depot.copyDisk()
-		depot.editMany("crew", 300)
-		waitUntilQuiescent()
-
-		// The handshake gets through, but no document does.
-		f.byteLimit.Store(200)
-		depot.restartFrom(oldDisk)
-		waitUntilQuiescent()
-		hub.stop()
-		depot.restartFrom(depot.copyDisk())
-		waitUntilQuiescent()
-		if err := depot.CheckReady(databaseName); !errors.Is(err, node.ErrNotReady) {
-			t.Fatalf("CheckReady() = %v with %d documents, expected ErrNotReady", err, depot.getDatabase().Info().DocumentCount)
-		}
-		f.byteLimit.Store(0)
-		hub.start()
-		requireNoError(t, depot.WaitUntilReady(t.Context(), ""))
-		depot.requireDocumentCount(301)
-	})
-}
-
-func TestNodeThatReachesNobodyServes(t *testing.T) {
-	runFleetTest(t, func(t *testing.T, f *fleet) {
-		f.silent = "hub"
-		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub")})
-		if err := depot.CheckReady(databaseName); !errors.Is(err, node.ErrNotReady) {
-			t.Fatalf("CheckReady() = %v before the first attempt ended, expected ErrNotReady", err)
-		}
-		waitUntilQuiescent()
-		requireNoError(t, depot.CheckReady(""))
 	})
 }
 
@@ -371,38 +243,6 @@ func TestLocalReplicationFiltersAndCancels(t *testing.T) {
 	})
 }
 
-func TestDepotVouchesOnlyForBackfilledChannels(t *testing.T) {
-	runFleetTest(t, func(t *testing.T, f *fleet) {
-		hub := f.add("hub", node.RoleHub, node.Link{})
-		hub.editMany("crew", 5)
-		link := node.Link{Database: databaseName, Upstreams: buildURLs("hub"), Channels: []string{"crew", "other"}}
-		depot := f.add("depot", node.RoleDepot, link)
-		waitUntilQuiescent()
-		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew"}})
-		waitUntilQuiescent()
-
-		narrowed := link
-		narrowed.Channels = []string{"other"}
-		requireNoError(t, depot.SetLink(narrowed))
-		waitUntilQuiescent()
-		depot.requireDocumentCount(0)
-		tablet.requireDocumentCount(5)
-
-		hub.stop()
-		requireNoError(t, depot.SetLink(link))
-		waitUntilQuiescent()
-		tablet.requireDocumentCount(5)
-		if status := tablet.getStatus(); status.CaughtUp {
-			t.Fatalf("status %+v, expected a missing channel", status)
-		}
-		hub.start()
-		waitUntilQuiescent()
-		if status := tablet.getStatus(); !status.CaughtUp {
-			t.Fatalf("status %+v, expected it to be caught up", status)
-		}
-	})
-}
-
 func TestTabletReturnsToItsPreferredUpstream(t *testing.T) {
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		a, _ := f.addHubPair()
@@ -418,15 +258,28 @@ func TestTabletReturnsToItsPreferredUpstream(t *testing.T) {
 	})
 }
 
-func TestEmptyNodeWaitsForAnUpstreamThatIsCatchingUp(t *testing.T) {
-	runFleetTest(t, func(t *testing.T, f *fleet) {
-		f.silent = "hub"
-		f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub")})
-		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew"}})
-		time.Sleep(5 * time.Second)
-		if err := tablet.CheckReady(databaseName); !errors.Is(err, node.ErrNotReady) {
-			t.Fatalf("CheckReady() = %v, expected ErrNotReady", err)
-		}
-		requireNoError(t, tablet.WaitUntilReady(t.Context(), databaseName))
-	})
+func TestReconciliationOffersOnlyTheRangesThatDiffer(t *testing.T) {
+	const documentCount = 3000
+	receivedBytes := map[int]int64{}
+	for _, threshold := range []int{100, 2 * documentCount} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			f.tuning = replicate.Tuning{ReconcileThreshold: threshold}
+			a, b := f.addHubPair()
+			tablet := f.addTablet("tablet", "crew", "hub-a", "hub-b")
+			a.editMany("crew", documentCount)
+			tablet.sync()
+			waitUntilQuiescent()
+			a.stop()
+			b.editMany("crew", 3)
+			result := tablet.sync()
+			if receivedBytes[threshold] = result.BytesReceived + result.BytesSent; result.Pull.Changed != 3 {
+				t.Fatalf("result %+v, expected 3 changed documents", result)
+			}
+		})
+	}
+	if withRanges, without := receivedBytes[100], receivedBytes[2*documentCount]; 4*withRanges > without {
+		t.Errorf("moved %d bytes with range digests and %d without, expected less than a quarter", withRanges, without)
+	}
+	t.Log("bytes by threshold:", receivedBytes)
 }

@@ -1,0 +1,108 @@
+package node_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/portmere/coppice/internal/node"
+)
+
+func TestReassignmentDropsOnlyWhenTwoHubsKeepTheDocument(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		a, b := f.addHubPair()
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub-a"), Channels: []string{"crew"}})
+		tablet := f.addTablet("tablet", "crew", "depot")
+		a.edit("moved", "crew")
+		a.edit("edited", "crew")
+		waitUntilQuiescent()
+		tablet.sync()
+
+		b.stop()
+		a.edit("moved", "other")
+		a.edit("edited", "other")
+		waitUntilQuiescent()
+		tablet.sync()
+		depot.requireGenerations("moved", 1)
+		tablet.requireGenerations("moved", 1)
+
+		b.start()
+		waitUntilQuiescent()
+		depot.requireDocumentCount(0)
+		tablet.edit("edited", "crew")
+		tablet.sync()
+		waitUntilQuiescent()
+		tablet.sync()
+		tablet.requireGenerations("moved")
+		for _, m := range []*member{a, b, depot, tablet} {
+			m.requireGenerations("edited", 2, 2)
+		}
+
+		a.edit("moved", "crew")
+		waitUntilQuiescent()
+		tablet.sync()
+		tablet.requireGenerations("moved", 3)
+	})
+}
+
+func TestChangedSubscriptionBackfillsAndDrops(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		hub.editMany("first", 30)
+		hub.editMany("second", 40)
+		tablet := f.addTablet("tablet", "first", "hub")
+		for _, step := range []struct {
+			channels []string
+			count    uint64
+		}{{[]string{"first"}, 30}, {[]string{"first", "second"}, 70}, {[]string{"second"}, 40}, {[]string{"first"}, 30}, {nil, 70}} {
+			requireNoError(t, tablet.SetLink(node.Link{Database: databaseName, Upstreams: buildURLs("hub"), Channels: step.channels, Manual: true}))
+			tablet.sync()
+			tablet.requireDocumentCount(step.count)
+		}
+	})
+}
+
+func TestUpstreamThatLacksAChannelIsNotEnough(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.add("hub", node.RoleHub, node.Link{}).editMany("crew", 5)
+		f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"other"}})
+		waitUntilQuiescent()
+		if _, err := f.addTablet("limited", "crew", "depot").Sync(t.Context(), databaseName, nil); !errors.Is(err, node.ErrIncomplete) {
+			t.Fatalf("error %v, expected ErrIncomplete", err)
+		}
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("depot", "hub"), Channels: []string{"crew"}})
+		waitUntilQuiescent()
+		tablet.requireDocumentCount(5)
+	})
+}
+
+func TestDepotVouchesOnlyForBackfilledChannels(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		hub.editMany("crew", 5)
+		link := node.Link{Database: databaseName, Upstreams: buildURLs("hub"), Channels: []string{"crew", "other"}}
+		depot := f.add("depot", node.RoleDepot, link)
+		waitUntilQuiescent()
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew"}})
+		waitUntilQuiescent()
+
+		narrowed := link
+		narrowed.Channels = []string{"other"}
+		requireNoError(t, depot.SetLink(narrowed))
+		waitUntilQuiescent()
+		depot.requireDocumentCount(0)
+		tablet.requireDocumentCount(5)
+
+		hub.stop()
+		requireNoError(t, depot.SetLink(link))
+		waitUntilQuiescent()
+		tablet.requireDocumentCount(5)
+		if status := tablet.getStatus(); status.CaughtUp {
+			t.Fatalf("status %+v, expected a missing channel", status)
+		}
+		hub.start()
+		waitUntilQuiescent()
+		if status := tablet.getStatus(); !status.CaughtUp {
+			t.Fatalf("status %+v, expected it to be caught up", status)
+		}
+	})
+}
