@@ -95,6 +95,10 @@ func drawConfiguration(random *rand.Rand) configuration {
 			c.ActionWeights[action.name] = action.weight * pickOne(random, 1, 2, 4)
 		}
 	}
+	// Half of the seeds concentrate on a few actions, so that rare ones meet each other.
+	for range pickOne(random, 0, 0, 3, 5) {
+		c.ActionWeights[pickOne(random, actions...).name] = pickOne(random, 20, 40)
+	}
 	return c
 }
 
