@@ -154,11 +154,6 @@ func (p *process) checkFingerprints(d *document, o *observation) error {
 	if p.fleet.configuration.FingerprintBytes < ampleFingerprintBytes || p.mayHaveDropped(d) || previous != nil && o.sequence <= previous.sequence {
 		return nil
 	}
-	if p.history.latest[d] = o; previous != nil {
-		for _, leaf := range previous.leaves {
-			p.history.superseded[leaf] = !slices.Contains(o.leaves, leaf)
-		}
-	}
 	for _, leaf := range o.leaves {
 		ancestor := leaf
 		for p.history.superseded[ancestor] {
@@ -166,6 +161,11 @@ func (p *process) checkFingerprints(d *document, o *observation) error {
 		}
 		if ancestor == nil {
 			return fmt.Errorf("false conflict: superseded leaf %v returned despite its fingerprint; leaves are %v", leaf, o.leaves)
+		}
+	}
+	if p.history.latest[d] = o; previous != nil {
+		for _, leaf := range previous.leaves {
+			p.history.superseded[leaf] = !slices.Contains(o.leaves, leaf)
 		}
 	}
 	return nil
