@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -71,6 +72,15 @@ func (f *Framer) GetBuffer() *Buffer {
 func (f *Framer) PutBuffer(buffer *Buffer) {
 	if cap(buffer.Data) <= maxPooledBytes {
 		f.buffers.Put(buffer)
+	}
+}
+
+// RecycleChunk reuses the memory of a chunk from ReadMessage, which must not be used afterwards.
+// Without it, garbage collection takes a third of the CPU time of an attachment transfer.
+func (f *Framer) RecycleChunk(chunk *Chunk) {
+	if chunk.buffer != nil {
+		f.PutBuffer(chunk.buffer)
+		*chunk = Chunk{}
 	}
 }
 
@@ -167,7 +177,14 @@ func (f *Framer) ReadMessage(r io.Reader, header Header) (Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, header.payloadBytes)
+	var data []byte
+	if chunk, isChunk := message.(*Chunk); isChunk {
+		chunk.buffer = f.GetBuffer()
+		chunk.buffer.Data = slices.Grow(chunk.buffer.Data, int(header.payloadBytes))
+		data = chunk.buffer.Data[:header.payloadBytes]
+	} else {
+		data = make([]byte, header.payloadBytes)
+	}
 	if _, err := io.ReadFull(r, data); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, fmt.Errorf("%w: truncated frame of %d bytes", ErrMalformed, header.payloadBytes)
 	} else if err != nil {

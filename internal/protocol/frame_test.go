@@ -53,7 +53,11 @@ func decodeFrame(framer *Framer, frame []byte) (Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	return framer.ReadMessage(reader, header)
+	message, err := framer.ReadMessage(reader, header)
+	if chunk, isChunk := message.(*Chunk); isChunk {
+		chunk.buffer = nil // not part of the message
+	}
+	return message, err
 }
 
 // sealFrame returns a frame with valid checksums around any payload.

@@ -165,6 +165,8 @@ type Chunk struct {
 	Last   bool
 	// Failure, if not empty, ends the reply early.
 	Failure string
+
+	buffer *Buffer // set by ReadMessage
 }
 
 // Heartbeat shows that the connection is alive. With IntervalSeconds, a client that has caught

@@ -103,6 +103,7 @@ func (r *receiver) openUpload(f *fetch) bool {
 }
 
 func (r *receiver) handleChunk(chunk *protocol.Chunk) error {
+	defer r.engine.framer.RecycleChunk(chunk)
 	if len(r.activeFetches) == 0 || len(chunk.Bodies) > len(r.activeFetches[0].revisions) {
 		return fmt.Errorf("%w: a chunk that was not requested", protocol.ErrMalformed)
 	}
