@@ -43,6 +43,11 @@ type ReplicationRequest struct {
 	Selector              []byte
 }
 
+// needsDocumentFilter rules out the native protocol, which filters by channel only.
+func (r ReplicationRequest) needsDocumentFilter() bool {
+	return r.DocumentIDs != nil || r.Selector != nil
+}
+
 // ID identifies the replication by its endpoints and filters. Credentials do not affect it.
 func (r ReplicationRequest) ID() string {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %q", r.Source.redact(), r.Target.redact(),
@@ -119,7 +124,7 @@ func (n *Node) Replicate(ctx context.Context, request ReplicationRequest) (Repli
 	}
 
 	// A request that is wrong fails now. A server that is merely unreachable is retried.
-	if _, _, err := n.resolveEndpoints(ctx, request); err != nil && isPermanent(err) {
+	if _, _, err := n.resolveEndpoints(ctx, request, false); err != nil && isPermanent(err) {
 		return ReplicationResult{}, err
 	}
 	result := r.task.ReplicationResult

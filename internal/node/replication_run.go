@@ -5,15 +5,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
-	"net/url"
-	"path"
 	"strings"
-	"time"
 
-	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/portmere/coppice/internal/couchclient"
@@ -21,123 +15,13 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-const (
-	// A replication between two other servers passes through a temporary database.
-	relayPrefix  = "_relay_"
-	probeTimeout = 30 * time.Second
-)
-
-// resolvedEndpoint is a local database, or else a database on another server.
-type resolvedEndpoint struct {
-	Endpoint
-	local           *store.Database
-	serverURL, name string
-	isCoppice       bool
-}
-
-// isPermanent tells whether repeating the request is futile.
-func isPermanent(err error) bool {
-	return replicate.IsRefusal(err) || errors.Is(err, ErrInvalidRequest) ||
-		errors.Is(err, store.ErrDatabaseNotFound) || errors.Is(err, store.ErrIllegalDatabaseName)
-}
-
-func (n *Node) resolveEndpoints(ctx context.Context, request ReplicationRequest) (source, target resolvedEndpoint, err error) {
-	if source, err = n.resolveEndpoint(ctx, request.Source, false); err != nil {
-		return source, target, fmt.Errorf("source %s: %w", request.Source.redact(), err)
-	}
-	if target, err = n.resolveEndpoint(ctx, request.Target, request.CreateTarget); err != nil {
-		return source, target, fmt.Errorf("target %s: %w", request.Target.redact(), err)
-	}
-	if source.local != nil && source.local == target.local {
-		err = fmt.Errorf("%w: source and target are the same database", ErrInvalidRequest)
-	}
-	return source, target, err
-}
-
-func (n *Node) resolveEndpoint(ctx context.Context, endpoint Endpoint, create bool) (resolved resolvedEndpoint, err error) {
-	resolved = resolvedEndpoint{Endpoint: endpoint, name: endpoint.URL}
-	if endpoint.isRemote() {
-		if isSelf, err := n.probeServer(ctx, &resolved, create); err != nil || !isSelf {
-			return resolved, err
-		}
-	}
-	switch {
-	case strings.HasPrefix(resolved.name, "_"):
-		err = fmt.Errorf("%w: system database %q cannot be replicated", ErrInvalidRequest, resolved.name)
-	case create:
-		resolved.local, err = n.openOrCreateDatabase(resolved.name)
-	default:
-		resolved.local, err = n.store.Database(resolved.name)
-	}
-	if err == nil {
-		err = n.CheckReady(resolved.name)
-	}
-	return resolved, err
-}
-
-// probeServer finds out what kind of server holds the endpoint, and checks that the database
-// exists and accepts the credentials.
-func (n *Node) probeServer(ctx context.Context, e *resolvedEndpoint, create bool) (isSelf bool, err error) {
-	address, err := replicate.ParseServerURL(e.URL)
-	if err != nil {
-		return false, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
-	}
-	directory, escapedName := path.Split(strings.TrimSuffix(address.EscapedPath(), "/"))
-	if e.name, err = url.PathUnescape(escapedName); err != nil || e.name == "" {
-		return false, fmt.Errorf("%w: the URL names no database", ErrInvalidRequest)
-	}
-	e.serverURL = (&url.URL{Scheme: address.Scheme, User: address.User, Host: address.Host}).String() + directory
-
-	var welcome struct {
-		Instance string `json:"instance"`
-		Vendor   struct {
-			Name string `json:"name"`
-		} `json:"vendor"`
-	}
-	// A proxy may expose only the database; it is then treated as CouchDB.
-	if err := n.callServer(ctx, e, http.MethodGet, "", &welcome); err != nil && !replicate.IsRefusal(err) {
-		return false, err
-	}
-	e.isCoppice = welcome.Vendor.Name == "Coppice"
-	err = n.callServer(ctx, e, http.MethodGet, escapedName, new(struct{}))
-	if create && hasStatus(err, http.StatusNotFound) {
-		if err = n.callServer(ctx, e, http.MethodPut, escapedName, new(struct{})); hasStatus(err, http.StatusPreconditionFailed) {
-			err = nil
-		}
-	}
-	return welcome.Instance == n.instanceID, err
-}
-
-func hasStatus(err error, statusCode int) bool {
-	var status *replicate.StatusError
-	return errors.As(err, &status) && status.StatusCode == statusCode
-}
-
-func (n *Node) callServer(ctx context.Context, e *resolvedEndpoint, method, escapedPath string, reply any) error {
-	address, header, err := replicate.PrepareRequest(e.serverURL, escapedPath, e.Headers)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, address, http.NoBody)
-	if err != nil {
-		return err
-	}
-	request.Header = header
-	response, err := n.httpClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode >= http.StatusMultipleChoices {
-		return replicate.ReadStatusError(response)
-	}
-	return json.UnmarshalRead(io.LimitReader(response.Body, 1<<20), reply)
-}
+// A replication between two other servers passes through a temporary database.
+const relayPrefix = "_relay_"
 
 func (n *Node) runReplication(ctx context.Context, r *replication) error {
-	source, target, err := n.resolveEndpoints(ctx, r.request)
+	source, target, err := n.resolveEndpoints(ctx, r.request, true)
+	defer source.closeUnusedConn()
+	defer target.closeUnusedConn()
 	if err != nil {
 		return err
 	}
@@ -173,8 +57,7 @@ func (n *Node) deleteRelayDatabases() error {
 
 // transfer moves documents between a local database and any other, with the filters of request.
 func (n *Node) transfer(ctx context.Context, source, target resolvedEndpoint, request ReplicationRequest, update func(func(*Task))) error {
-	// The native protocol filters by channel only.
-	needsFilter := request.DocumentIDs != nil || request.Selector != nil
+	needsFilter := request.needsDocumentFilter()
 	local, other, push := target, source, false
 	if target.local == nil || !source.isRemote() {
 		local, other, push = source, target, true
@@ -231,6 +114,9 @@ func (n *Node) transferNatively(ctx context.Context, handle *store.Handle, other
 	client.Servers = []replicate.Server{{Name: other.redact(), Dial: func(ctx context.Context) (net.Conn, error) {
 		if other.local != nil {
 			return n.dialLocal(other.local), nil
+		}
+		if conn := other.takeConn(); conn != nil {
+			return conn, nil
 		}
 		return replicate.DialWebSocket(ctx, n.httpClient, other.serverURL, other.name, other.Headers)
 	}}}
