@@ -44,7 +44,7 @@ Responses are spliced from stored bytes and never parse a body, so the gaps were
 | Stronger compression of the last level | 1,391 to 1,188 bytes per document | Yes |
 | Moving a connection's deadline only when it has changed by 1/64 of the timeout | Deadline calls were 3.5% of a GET; half of them are gone. Below the noise end to end | Yes |
 | Memtable of 16 or 8 MB instead of 64 | Skiplist search is 40% of the replication receiver, so a smaller arena looked promising. Replication did not change (25,000 and 30,000 against 27,000 a second), and `_bulk_docs` took 7-18% more CPU | No |
-| Splitting each merged frame over four goroutines | Replication 34,000 against 27,000-33,000 a second. Applying batches is serial and takes 30% of the receiver | No |
+| Splitting each merged frame over four goroutines | Replication 34,000 against 27,000-33,000 a second. Applying batches is serial and takes 30% of the receiver | Not in the store; the receiver now merges large frames in parallel |
 | Transparent huge pages for the Go heap | A dependent load from 128 MB takes 195 instead of 310 ns, but three alternations of the server showed no difference beyond the noise | No |
 
 ## Memory
