@@ -165,8 +165,11 @@ func (p *process) checkFingerprints(d *document, o *observation) error {
 	}
 	if p.history.latest[d] = o; previous != nil {
 		for _, leaf := range previous.leaves {
-			p.history.superseded[leaf] = !slices.Contains(o.leaves, leaf)
+			p.history.superseded[leaf] = true
 		}
+	}
+	for _, leaf := range o.leaves {
+		delete(p.history.superseded, leaf)
 	}
 	return nil
 }
