@@ -124,7 +124,8 @@ func (b *benchmark) measureSingleWrites() error {
 	return nil
 }
 
-// measureCompaction compacts while 200 interactive writes a second arrive, and reports the resulting disk use.
+// measureCompaction compacts and reports the resulting disk use. During the first 10 seconds, 200
+// interactive writes a second arrive. They then stop, because compaction yields to them.
 func (b *benchmark) measureCompaction() error {
 	d := b.handle.Database()
 	start, startCPU, prefix := time.Now(), getCPUTime(), fmt.Sprint(d.DurableSequence())
@@ -135,7 +136,7 @@ func (b *benchmark) measureCompaction() error {
 		return d.Compact(ctx)
 	})
 	var latencies []time.Duration
-	for scheduled := start; len(latencies) == 0 || ctx.Err() == nil; scheduled = scheduled.Add(5 * time.Millisecond) {
+	for scheduled := start; len(latencies) == 0 || ctx.Err() == nil && time.Since(start) < 10*time.Second; scheduled = scheduled.Add(5 * time.Millisecond) {
 		time.Sleep(time.Until(scheduled))
 		if err := b.createUnique(prefix, len(latencies)); err != nil {
 			cancel()

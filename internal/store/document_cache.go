@@ -28,8 +28,9 @@ type documentCacheShard struct {
 	mutex      sync.Mutex
 	entries    *simplelru.LRU[documentKey, *header]
 	totalBytes int
-	// lastTicket is the latest commit that changed any document of the shard.
-	lastTicket uint64
+	// lastTickets holds the latest commit that changed any document with the slot as its index.
+	// With one ticket per shard, concurrent bulk writes would block nearly every addition.
+	lastTickets [256]uint64
 }
 
 type documentKey struct {
@@ -48,14 +49,15 @@ func computeEntryBytes(key documentKey, h *header) int {
 	return documentCacheOverhead + len(key.id) + len(h.channels) + cap(h.payload)
 }
 
-func (c *documentCache) lockShard(key documentKey) *documentCacheShard {
-	shard := &c.shards[xxh3.HashString(key.id)%documentCacheShardCount]
+func (c *documentCache) lockShard(key documentKey) (_ *documentCacheShard, slot uint8) {
+	hash := xxh3.HashString(key.id)
+	shard := &c.shards[hash%documentCacheShardCount]
 	shard.mutex.Lock()
 	if shard.entries == nil {
 		// NewLRU fails only for a size below 1.
 		shard.entries, _ = simplelru.NewLRU(math.MaxInt, func(key documentKey, h *header) { shard.totalBytes -= computeEntryBytes(key, h) })
 	}
-	return shard
+	return shard, uint8(hash >> 56)
 }
 
 // find returns an immutable header with its payload, or nil.
@@ -63,7 +65,7 @@ func (c *documentCache) find(key documentKey) *header {
 	if c == nil {
 		return nil
 	}
-	shard := c.lockShard(key)
+	shard, _ := c.lockShard(key)
 	defer shard.mutex.Unlock()
 	h, _ := shard.entries.Get(key)
 	return h
@@ -74,10 +76,10 @@ func (c *documentCache) invalidate(key documentKey, ticket uint64) {
 	if c == nil {
 		return
 	}
-	shard := c.lockShard(key)
+	shard, slot := c.lockShard(key)
 	defer shard.mutex.Unlock()
 	shard.entries.Remove(key)
-	shard.lastTicket = ticket
+	shard.lastTickets[slot] = ticket
 }
 
 // add caches a copy of a narrow document that was current when the commit with the given ticket
@@ -88,9 +90,9 @@ func (c *documentCache) add(key documentKey, h header, payload []byte, ticket ui
 	}
 	// The id may be part of a large request buffer.
 	key.id, h.payload = strings.Clone(key.id), bytes.Clone(payload)
-	shard := c.lockShard(key)
+	shard, slot := c.lockShard(key)
 	defer shard.mutex.Unlock()
-	if shard.lastTicket > ticket || shard.entries.Contains(key) {
+	if shard.lastTickets[slot] > ticket || shard.entries.Contains(key) {
 		return
 	}
 	shard.entries.Add(key, &h)

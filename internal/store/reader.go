@@ -16,6 +16,8 @@ type reader struct {
 	// pointers and records share the snapshot. Separate iterators keep ascending seeks cheap in both ranges.
 	pointers, records *pebble.Iterator
 	key               []byte
+	// ticket is a commit that the snapshot includes.
+	ticket uint64
 	// loadedBytes is the total size of the records that readRecord returned.
 	loadedBytes int
 	// isAtAdjacentRecord is set while records is at the last result of findAdjacentRecord.
@@ -39,6 +41,7 @@ func (d *Database) read(use func(*reader) error) error {
 // that the documentCache answers take none.
 func (r *reader) openSnapshot() (err error) {
 	if r.pointers == nil {
+		r.ticket = r.database.engine.pipeline.durableTicket.Load()
 		r.pointers, err = r.database.engine.openPointIterator()
 	}
 	return err
@@ -161,6 +164,15 @@ func (r *reader) readRecord(id string, h *header) (record, error) {
 	stored, err := decodeRecord(value)
 	if err == nil && string(stored.id) != id {
 		err = fmt.Errorf("%w: record at sequence %d belongs to another document", ErrCorruption, h.sequence)
+	}
+	return stored, err
+}
+
+// readAndCacheRecord is readRecord for a document that is likely to be used again.
+func (r *reader) readAndCacheRecord(id string, h *header) (record, error) {
+	stored, err := r.readRecord(id, h)
+	if err == nil && h.payload == nil {
+		r.database.engine.documents.add(documentKey{r.database.space, id}, *h, stored.payload, r.ticket)
 	}
 	return stored, err
 }

@@ -83,7 +83,8 @@ func (r *reader) loadBasis(id string, pointer *header) ([]byte, error) {
 		}
 		return revtree.AppendBasis(nil, state), nil
 	}
-	stored, err := r.readRecord(id, pointer)
+	// The Merge that follows needs the same record.
+	stored, err := r.readAndCacheRecord(id, pointer)
 	if err != nil {
 		return nil, err
 	}

@@ -101,7 +101,6 @@ func (h *Handle) readDocuments(ids []string) ([]Document, error) {
 	d := h.database
 	documents := make([]Document, 0, len(ids))
 	var seenSequence uint64
-	ticket := d.engine.pipeline.durableTicket.Load()
 	err := d.read(func(r *reader) error {
 		for _, id := range ids {
 			if r.loadedBytes >= d.engine.store.tuning.maxBatchBytes {
@@ -110,8 +109,7 @@ func (h *Handle) readDocuments(ids []string) ([]Document, error) {
 			pointer, err := r.readCachedHeader(id)
 			// Only single reads fill the cache. Bulk reads would only evict.
 			if err == nil && len(ids) == 1 && pointer.payload == nil && pointer.isHeld() && pointer.flags&flagWide == 0 {
-				if stored, err := r.readRecord(id, &pointer); err == nil {
-					d.engine.documents.add(documentKey{d.space, id}, pointer, stored.payload, ticket)
+				if stored, err := r.readAndCacheRecord(id, &pointer); err == nil {
 					pointer.payload = stored.payload
 				}
 			}
