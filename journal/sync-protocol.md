@@ -61,6 +61,8 @@ The design also stores the checkpoint in the same batch as the data. It is a lat
 
 One goroutine merged everything, and looked every document up twice. Splitting a frame over up to four idle processors, and skipping the lookup while the receiver is empty, together took a 100,000-document local replication from 23,800-26,900 to 32,200-33,400 documents a second (8 cores, two alternating runs). They were not measured apart.
 
+Applying batches is serial, and nothing was computed meanwhile, because a frame has too few parts. Tripling the frame size once a session has carried 4 MiB, with up to six parts, gave 39,700, 63,400 and 57,000 documents a second against 36,300, 44,300 and 52,300 (alternating, on a busy machine and a later store). The serial step alone takes 14 µs a document, which caps this design at about 70,000.
+
 ## A timeout that counted as round trips
 
 The first measurement on a 1 s link showed 7 round trips after connecting. The protocol was not at fault: one 3 s timeout covered the TCP, TLS and HTTP handshakes together, so the first dial always failed. Each now has its own.

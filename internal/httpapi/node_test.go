@@ -71,7 +71,8 @@ func TestReplicate(t *testing.T) {
 	source.put("/db/b", `{"channels":["y"]}`)
 	endpoints := fmt.Sprintf(`"source":"%s/db","target":"copy"`, source.getAdminURL())
 	target.expect(404, "POST", "/_replicate", "{"+endpoints+"}")
-	target.expect(200, "POST", "/_replicate", "{"+endpoints+`,"create_target":true,"channels":["x"]}`).check("ok", "true").check("history.0.doc_write_failures", "0")
+	target.expect(200, "POST", "/_replicate", "{"+endpoints+`,"create_target":true,"channels":["x"]}`).check("ok", "true").
+		check("history.0.docs_written", "1").check("history.0.doc_write_failures", "0")
 	target.get("/copy/_all_docs").check("rows.*.id", "a")
 	expectEqual(t, "attachment", target.get("/copy/a/f").body, "hi")
 

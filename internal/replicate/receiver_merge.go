@@ -86,7 +86,7 @@ func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Docume
 // mergeBatch splits a large batch over idle processors. Documents are independent, and nothing
 // is acknowledged before all parts have returned.
 func (r *receiver) mergeBatch(ctx context.Context, batch store.MergeBatch) ([]store.MergeResult, error) {
-	const minPartDocuments, maxPartCount = 32, 4
+	const minPartDocuments, maxPartCount = 32, 6
 	count := len(batch.Documents)
 	partCount := max(1, min(count/minPartDocuments, maxPartCount, r.engine.scheduler.countFreeSlots()-1))
 	results := make([]store.MergeResult, count)

@@ -13,6 +13,9 @@ const (
 	// maxTransferBytes leaves room for the other documents of a frame.
 	maxTransferBytes = protocol.MaxMessageBytes - 4<<20
 
+	bulkFrameFactor = 3
+	tabletRole      = "tablet"
+
 	// Bounds of the offline edits that are sent before any offer. The rest are offered.
 	maxOfflineEdits      = 4096
 	maxOfflineEditPages  = 16
@@ -76,6 +79,12 @@ func (s *sender) sendDocuments(ctx context.Context) error {
 
 // sendTransfers sends one frame with the first count of the requested documents.
 func (s *sender) sendTransfers(ctx context.Context, requests []store.TransferRequest, scope []string, unsolicited bool) (count int, err error) {
+	frameBytes := s.engine.tuning.FrameBytes
+	if s.connection.bytesWritten.Load() > priorityBytes && s.peer.Role != tabletRole {
+		// A link that has carried this much loses little with a larger frame, which a server
+		// merges on more processors.
+		frameBytes *= bulkFrameFactor
+	}
 	var frame *protocol.Buffer
 	err = s.schedule(ctx, func() error {
 		buffer := s.engine.framer.GetBuffer()
@@ -83,7 +92,7 @@ func (s *sender) sendTransfers(ctx context.Context, requests []store.TransferReq
 		message := &protocol.Documents{Unsolicited: unsolicited, Documents: make([]protocol.Document, 0, min(len(requests), 192))}
 		err := s.options.Handle.ReadTransfers(requests, scope, func(index int, transfer store.Transfer) bool {
 			message.Documents = append(message.Documents, s.convertTransfer(requests[index].ID, &transfer, buffer))
-			return len(buffer.Data) < s.engine.tuning.FrameBytes
+			return len(buffer.Data) < frameBytes
 		})
 		if err != nil {
 			return err
