@@ -54,7 +54,7 @@ cache, comparing and then updating cost 252 to 271 µs instead of 281 to 321 µs
 
 ## Against the budget
 
-The budget for scan and reads was 1.5 ms. It is met from the block cache and missed by a factor of 4 from the page cache, which
+The budget for scan and reads was 1.5 ms. It is about met from the block cache and missed by a factor of 4 from the page cache, which
 is the usual case in a storm: 1.8 MB must be read, checksummed, decompressed and given memory in the cache.
 Decompression is half of that time, and the scan a tenth.
 

@@ -49,7 +49,7 @@ The storm requests a compaction every second, and the first version took 41% of 
 | A fixed 50% duty cycle | Pause in proportion to the requests during the step, up to 15 times its length |
 
 These changes were not measured one at a time. With 200 writes a second, write p99 during compaction was 7.7 ms at 2.4 million
-documents and 7.8 ms at 300,000. One run at 900,000 gave 40 ms, while the debt from loading was still being compacted. The
+documents and 7.8 ms at 300,000 (with cgo). One run at 900,000 gave 40 ms, while the debt from loading was still being compacted. The
 cost is that a compaction under steady load takes up to 16 times as long.
 
 ## Disk use under steady editing
