@@ -69,7 +69,8 @@ func (f *fleet) damageDisk(random *rand.Rand) {
 	p := pickOne(random, f.replicas...).getProcess()
 	hasServer := false
 	f.withLock(func() { hasServer = len(p.link.Upstreams)+len(p.link.Peers) > 0 })
-	if !hasServer || f.configuration.HasRestrictedAccess {
+	// Pebble searches a damaged block for the flipped bit on every read, which takes seconds for a large body.
+	if !hasServer || f.configuration.HasRestrictedAccess || f.configuration.HasLargeBodies {
 		return
 	}
 	p.compactDatabase(random) // moves the log into tables
