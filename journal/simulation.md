@@ -1,0 +1,158 @@
+# The fleet simulation
+
+## Problem
+
+The promises concern interleavings: a power loss between two writes, a removal that overtakes a transfer, a
+depot that changes its channels while a tablet is connected. Real processes reach a few of these per second
+and cannot repeat one. The simulation (`test/simulation`) runs the production `node`, `replicate`, `store`,
+`blob` and `revtree` packages, and Pebble, from a seed. It was written without changing any of them.
+
+## Design
+
+| Part | Choice |
+|---|---|
+| Clock | `testing/synctest` |
+| Network | `simnet`: byte streams with latency, bandwidth and a send window, so frames are cut anywhere and both ends can block in `Write` |
+| Disk | `simdisk`: Pebble's crashable memory file system behind `errorfs` |
+| Reference | `model`: the unpruned graph of every attempted edit. It imports no product code and knows nothing of dots |
+| Variation | Each seed switches each of 40 actions on or off and draws its weight, then the topology, latencies, page sizes and budgets. Half of the seeds make three or five random actions dominant |
+
+**A crash** marks the process dead, cuts its network and takes the disk image, in that order, from inside the
+file system call that triggered it. The old node then closes on the old disk, and nothing that it returns
+counts. `kill -9` keeps unsynced bytes readable *and* unsynced: Pebble's `CrashClone` alone would mark them
+synced, and hide a node that recovers data, shows it and then loses power.
+
+**One invariant carries most of the weight.** Each disk has a frontier of what it has shown, and every later
+read must cover it. Acknowledgements, reads, `_revs_diff` answers and a successful `Sync` all add to the frontier
+without reading anything back, so a crash can be the first reader. Replacing the disk replaces the frontier, which
+is exactly when an edit may be lost. A revision may leave the frontier only as a drop, which has its own check.
+
+**Observers change the run.** A read waits for the fsync that a bug may have skipped. So half of the seeds check a
+node after every change, and half only when a client happens to read.
+
+**The two exceptions to "no false conflict"** are tracked per revision, not per run: a seed with stock peers still
+checks every other pair of leaves exactly.
+
+## Determinism
+
+`synctest` fixes time and nothing else. It has a second problem: a goroutine that waits for a `sync.Mutex` does
+not count as idle, so an fsync that sleeps under a lock stops the clock for good. Pebble does that when it
+rotates its log.
+
+| Option | Verdict |
+|---|---|
+| Rewrite the product as state machines over an event loop | Not built. Exact, but it excludes Pebble and the goroutine code, where the races are |
+| Unmodified runtime, with an fsync that yields instead of sleeping | Kept for `go test`: real parallelism and the race detector. No replay, and an fsync takes no simulated time |
+| Patch the runtime at build time with `go build -overlay` | Chosen for `cmd/simulate` |
+
+The overlay (`cmd/simulate/overlay.go`) gives simulated goroutines their own run queue, served in seeded random
+order; seeds `select`, timers, maps and `math/rand`; turns off preemption by real time and the collector; lets
+the clock advance past mutex waits; and preempts product code at a seeded share of its lock acquisitions,
+sometimes for milliseconds. Each patch must match exactly once, so a new Go version fails with a clear message.
+Go refuses overlays inside the module cache, so it needs an installed toolchain, not a downloaded one.
+
+Measured with `-repeat`, which runs each seed in a batch and again alone, and compares hashes of the whole trace:
+
+| Runtime | Seeds with an identical trace |
+|---|---|
+| Unmodified | 2 of 200 |
+| Scheduler patches only | 33 of 500 |
+| With the `context` patch and the `crypto/rand` warm-up | 499 of 500; later 1,997 of 2,000 |
+
+The first wrong guess was that the scheduler patches were enough. `context` cancels children in the order of a map
+keyed by pointers, which depends on addresses once it has more than eight entries; and the first call of
+`crypto/rand` in a process starts a timer, which shifted the first seed of each batch. Of the remaining seeds that
+were examined, one depended on the seeds before it in its process, and one logged a table checksum that differed
+from run to run. Neither cause was traced further. Adding a `fmt.Printf` to the product does not change a run;
+adding a lock or a `select` does.
+
+## Cost
+
+A seed takes 78 ms of processor time on average. Seeds 1 to 100,000 at eedf5d4, with wide documents, fingerprints and
+every fix below, took 10 min 39 s on 14 shared cores:
+
+| Quantity | Total |
+|---|---|
+| Acknowledged writes | 2,840,354 |
+| Reads checked against the model | 24,928,421 |
+| Complete one-shot syncs | 450,225 |
+| Recoveries checked | 13,849 |
+| Simulated time to converge: median, p99, maximum | 3 s, 1 min 45 s, 7 min 15 s |
+| Failed seeds | 2 |
+
+Seed 79012 was an error in the fingerprint check (see below), and passes with the corrected check. Seed 80310 exceeded
+its 100 s of real time. It had flipped a bit in a block that held a 600 KB body, and on each checksum mismatch Pebble
+searches for the flipped bit by computing the block's checksum up to 327,680 times. That cost is real and **not
+fixed**: each read of such a block takes seconds, in proportion to its size, until the table is repaired. The seed
+was not run to its end, and seeds with large bodies no longer flip bits.
+
+The longest convergence times were not traced. They fit the five minutes for which a node stays with an upstream
+that holds only some of its channels.
+
+The first runs took 398 ms a seed, because a frame size of 1 byte also moved attachments one byte at a time.
+The profile is now flat. A tenth of it is opening Pebble.
+
+## Bugs found
+
+Each is fixed. A seed replays only on the commit where it was found, so the table gives the sequence instead.
+
+| # | Check that failed | Cause | Fix |
+|---|---|---|---|
+| 1 | `lost edit` | A depot narrowed its subscription while a tablet was connected. Its removals went out under the old `Hello`, and the tablet dropped documents of its own channel. After widening, the depot vouched for channels that it had not backfilled | A server vouches only for backfilled channels, and ends its sessions when they change |
+| 2 | The store did not open | Pebble syncs the directory only after it has created both a manifest and the marker that names it. A power loss kept the marker alone | The store syncs the directory before it creates a marker |
+| 3 | `no convergence` | One hub announced a removal, a stale hub's older state cleared the recheck marker, and the first hub's checkpoint had moved on. The document stayed for good | The marker holds the announced summary, and only a state that covers it clears it |
+| 4 | `no convergence` | A node without the read grant proves what it holds by its summary, which the basis of a wide document lacked | A recheck sends the full basis |
+| 5 | A client was never answered | `Compact` paused as long as its last step had taken: three weeks, after a clock jump | The pause is capped |
+| 6 | `no convergence` | A node dropped a document, then subscribed to everything. Echo suppression, or an older checkpoint, kept the document from returning | Widening marks every stub for recheck |
+| 7 | `no convergence` | A tablet changed crews and lost a grant. Its depot refused the old documents as new ones, and the tablet never tried the hub | Refusals by a partial server cause failover |
+| 8 | `served before catching up` | An empty tablet took an empty depot without its channel as proof that it was new | Such a contact does not count |
+| 9 | `no convergence` | After a failed fsync, a peer's acknowledgement reached a hub before its link had restarted, so it confirmed no removal until its next write | Starting a link ends the incoming sessions |
+| 10 | `no convergence` | A guard proposed with the report of bug 1 ignored a removal whose summary equalled the local one. Equal summaries do not imply equal leaves: a path can remove a stock peer's false leaf | The guard was removed |
+| 11 | `no convergence` | Repairing a damaged table deleted the checkpoints by prefix, and the link with them | Link settings survive a repair |
+| 12 | Panic | Repair met a wide document whose leaves were all in the damaged block | A wide record holds its digest, and a state with a lost part is discarded |
+| 13 | Status not caught up | A failed one-shot sync overwrote the status of the healthy continuous session | They no longer share it |
+| 14 | `lost edit` after a complete `Sync` | Repair lost a database's name. The renamed database's stored link replaced the link of the new database with that name | A link for another name is not started |
+| 15 | `unsafe drop` | `SetLink` stopped the old link, then failed on a full disk. A depot without a link took itself for the single hub, and confirmed removals | A database is never left without its link |
+
+Bugs 1 and 2 appeared in the first 2,000 seeds. Bug 15 appeared once in 50,000. None was in the merge rule
+itself: most concern subscriptions, dropping or the link's life cycle, and no seed ever showed a false conflict
+between Coppice nodes.
+
+Four failures were the simulation's own errors. It did not create the `_auth` database as a server does. It
+expected a fingerprint to stop a superseded revision that merely replaces another false leaf, which the merge
+deliberately admits without a lookup; and the exception for that case was wrong twice, first at the read that saw the
+replacement and then at the read after it. The corrected check still catches the planted fingerprint bug, in
+7 of 1,000 seeds.
+
+## Planted bugs
+
+Each bug was put into a scratch copy of commit cd013c0, alone, and seeds 1 to 1,000 were run. The unmodified
+commit passes them all. At 80 ms a seed, the slowest of the first six is caught within 4 processor seconds.
+
+| Planted bug | Change | First seed | Failed seeds | Most common failure |
+|---|---|---|---|---|
+| No fsync | `pebble.NoSync` in the group commit | 3 | 321 | `feed moved backwards`, `lost edit` |
+| Writer id reloaded from disk | Stored at the first open, read at later ones | 7 | 83 | The product's own alarm (67); `false conflict`, `lost edit` or `unsafe drop` came first in 16 |
+| Summary merged without one leaf | `MergeTransfer` omits the last new leaf of 1 multi-leaf transfer in 20 | 1 | 212 | `lost edit` |
+| Feed ahead of the durable watermark | `Scan` does not wait for its horizon | 44 | 20 | `feed moved backwards` |
+| Checkpoint stored before its data | Saved when the offers arrive | 1 | 47 | `no convergence`, `lost edit` |
+| Echo skipped after a local edit | Origin set without comparing digests | 1 | 350 | `lost edit`, `no convergence` |
+| Drop without a second copy | Every removal is confirmed | 61 | 37 | `unsafe drop` |
+| Writer id kept after a drop | No `replaceWriter` | 13 | 118 | Alarm, `lost edit` |
+| Attachment not fsynced | No `Sync` on the blob file | 18 | 47 | `visible without attachment` |
+| Checkpoint trusted after a rollback | `isInLog` returns true | 45 | 13 | `no convergence`, `served before catching up` |
+| Old or empty node serves at once | The recovering state is never entered | 1 | 113 | `served before catching up` |
+| No fingerprint lookup | `wasPruned` returns false | 228 | 15 | `false conflict` |
+| 409 before the conflicting edit is durable | No wait for the state that a write saw | **none** | **0** | |
+
+The last one was missed: a refusal was checked against the next read only, and that read waited for the fsync. A
+refusal now obliges the disk for good, and a stalled fsync starts concurrent edits. With that (a28eb14) the bug fails
+12 seeds, the first being 202.
+
+## Not covered
+
+- HTTP, WebSocket, TLS and authentication: the dial function hands the connection straight to `ServeSync`.
+- Read errors, and damage to a log or manifest. Flipped bits are injected only once the fleet has converged.
+- A failed fsync leaves its data unsynced but intact; Linux may also discard it.
+- Clocks that differ between nodes, and timers that stop during a pause.
+- Scale: at most 8 nodes and 20 documents. Small page and frame sizes stand in for long feeds.
