@@ -17,7 +17,7 @@ These were compared by reasoning; only the last was built.
 
 The checksums also give resumption: after a crash, an upload continues at the first chunk that does not verify, with no
 separate progress record. The SHA-256 is computed once, at commit, by reading the file back. Hashing while receiving
-would have to rehash the prefix after each reconnect.
+would have to rehash the prefix after each reconnect, and gained nothing without one ([attachment-throughput.md](attachment-throughput.md)).
 
 ## Traps
 

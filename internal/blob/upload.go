@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash"
 	"io/fs"
 )
 
@@ -19,7 +18,6 @@ type Upload struct {
 	sha          [32]byte
 	length       int64
 	writer       chunkWriter
-	hash         hash.Hash // of the content so far; nil after a resumption
 	syncedOffset int64
 	err          error // the first write error, or fs.ErrClosed
 	isClosed     bool
@@ -69,11 +67,7 @@ func (u *Upload) skipValidChunks() error {
 			u.writer.pending = content
 		}
 	}
-	// Hashing a stored prefix here would be quadratic on a link that drops often, so a resumed
-	// upload is read back once, by Commit.
-	if u.syncedOffset = u.Offset(); u.syncedOffset == 0 {
-		u.hash = sha256.New()
-	}
+	u.syncedOffset = u.Offset()
 	return nil
 }
 
@@ -87,9 +81,6 @@ func (u *Upload) Write(content []byte) (int, error) {
 	}
 	if u.err == nil {
 		_, u.err = u.writer.Write(content)
-	}
-	if u.err == nil && u.hash != nil {
-		u.hash.Write(content)
 	}
 	if u.err == nil && u.Offset()-u.syncedOffset >= uploadSyncBytes {
 		u.err = u.syncProgress()
@@ -132,13 +123,11 @@ func (u *Upload) finishFile() error {
 	if err := u.writer.flush(); err != nil {
 		return err
 	}
-	if u.hash == nil {
-		u.hash = sha256.New()
-		if err := copyChunks(u.hash, u.writer.file, u.length); err != nil {
-			return err
-		}
+	hash := sha256.New()
+	if err := copyChunks(hash, u.writer.file, u.length); err != nil {
+		return err
 	}
-	if actual := [32]byte(u.hash.Sum(nil)); actual != u.sha {
+	if actual := [32]byte(hash.Sum(nil)); actual != u.sha {
 		return fmt.Errorf("%w: received content has SHA-256 %x", ErrDigestMismatch, actual)
 	}
 	return u.writer.finish(u.sha)
