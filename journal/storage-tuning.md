@@ -52,6 +52,11 @@ These changes were not measured one at a time. With 200 writes a second, write p
 documents and 7.8 ms at 300,000 (with cgo). One run at 900,000 gave 40 ms, while the debt from loading was still being compacted. The
 cost is that a compaction under steady load takes up to 16 times as long.
 
+Together they made the storm worse, not better: 102-107 ms of hub CPU per catch-up against the baseline's 86-88 (400 tablets, three
+alternating runs), 45% of it compaction. A 300 MB database has few, large steps, and each call began without a pause, so the benchmark
+simply got nine compactions done instead of two. The pause now carries over between calls and covers the flush. That change alone took
+the figure from 126 to 76 ms on a busy machine (one run each), and compaction's share to 18%.
+
 ## Disk use under steady editing
 
 `-phases steady` edits 3,000 documents 1,200 times each on the depot profile, with `revs_limit` 100 and no manual compaction.

@@ -15,15 +15,6 @@ import (
 // stagedBodyLifetime exceeds the three weeks that a tablet may stay offline.
 const stagedBodyLifetime = 30 * 24 * time.Hour
 
-// Compact yields after each step: it pauses for pausePerOperation for every commit or ReadTransfers
-// call that ran during the step, but for at most maxPauseFactor times the step and at most maxPause.
-// An idle store therefore compacts at full speed, and a busy one with about 6% of a core.
-const (
-	pausePerOperation = 50 * time.Millisecond
-	maxPauseFactor    = 15
-	maxPause          = 10 * time.Second
-)
-
 // rewriteThresholdDivisor skips a table of the last level while the newer data in its range is below 1/20 of its size.
 const rewriteThresholdDivisor = 20
 
@@ -143,20 +134,13 @@ func (d *Database) compactTables(ctx context.Context) error {
 	if err != nil {
 		return classifyError(err)
 	}
-	var pause time.Duration
 	lower, _ := d.space.getBounds()
 	for _, end := range ends {
 		isWorthwhile, err := d.engine.isWorthRewriting(lower, end)
 		if err == nil && isWorthwhile {
-			select {
-			case <-time.After(pause):
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			start, startCount := time.Now(), d.engine.store.countOperations()
-			err = errors.Join(d.engine.db.Compact(ctx, lower, end, false), d.engine.failure.get())
-			operationCount := d.engine.store.countOperations() - startCount
-			pause = min(time.Duration(operationCount)*pausePerOperation, maxPauseFactor*time.Since(start), maxPause)
+			err = d.engine.store.runThrottled(ctx, func() error {
+				return errors.Join(d.engine.db.Compact(ctx, lower, end, false), d.engine.failure.get())
+			})
 		}
 		if err != nil {
 			return classifyError(err)
@@ -166,22 +150,12 @@ func (d *Database) compactTables(ctx context.Context) error {
 	return nil
 }
 
-func (s *Store) countOperations() uint64 {
-	return s.metrics.commitCount.Load() + s.metrics.transferReadCount.Load()
-}
-
 // listCompactionSteps flushes the memtable if it holds a significant share of the data, and
 // returns the inclusive ends of the ranges to compact.
 func (d *Database) listCompactionSteps(ctx context.Context) ([][]byte, error) {
 	if d.engine.db.Metrics().WAL.Size*rewriteThresholdDivisor > d.EstimateDiskBytes() {
-		flushed, err := d.engine.db.AsyncFlush()
-		if err != nil {
+		if err := d.engine.store.runThrottled(ctx, func() error { return d.engine.flushMemtable(ctx) }); err != nil {
 			return nil, err
-		}
-		select {
-		case <-flushed:
-		case <-ctx.Done():
-			return nil, ctx.Err()
 		}
 	}
 	lower, upper := d.space.getBounds()
@@ -197,6 +171,19 @@ func (d *Database) listCompactionSteps(ctx context.Context) ([][]byte, error) {
 		}
 	}
 	return append(ends, upper), nil
+}
+
+func (e *engine) flushMemtable(ctx context.Context) error {
+	flushed, err := e.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // isWorthRewriting compares the newer data in a key range with the data in the last level.

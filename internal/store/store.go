@@ -28,6 +28,8 @@ type Store struct {
 	metrics metrics
 
 	wideCache wideCache
+	// compactionResumeTime is when the next step of a manual compaction may start.
+	compactionResumeTime atomic.Pointer[time.Time]
 
 	randomMutex sync.Mutex
 	random      *rand.ChaCha8
