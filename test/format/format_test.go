@@ -1,0 +1,162 @@
+// Package format checks that this version opens the data directories of every released
+// disk format. testdata/README.md describes the fixtures.
+package format
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/cluster/clustertest"
+	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const (
+	database         = "orders"
+	channel          = "crew-1"
+	fixtureDirectory = "testdata/version-1"
+	// adminPassword is stored in the tablet's link.
+	adminPassword = "fixture"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// addNodes returns a hub and a tablet, stopped and without links.
+func addNodes(t *testing.T) (hub, tablet *cluster.Node) {
+	t.Helper()
+	c := clustertest.New(t)
+	addNode := func(role string) *cluster.Node {
+		n, err := c.AddNode(role, role)
+		requireNoError(t, err)
+		n.Config.Admin.Password = adminPassword
+		return n
+	}
+	return addNode("hub"), addNode("tablet")
+}
+
+// copyFixture returns the stopped nodes of a copy of the fixture.
+func copyFixture(t *testing.T) (hub, tablet *cluster.Node) {
+	t.Helper()
+	hub, tablet = addNodes(t)
+	for _, n := range []*cluster.Node{hub, tablet} {
+		requireNoError(t, os.CopyFS(n.Config.Data, os.DirFS(filepath.Join(fixtureDirectory, n.Name))))
+	}
+	return hub, tablet
+}
+
+func linkTablet(tablet, hub *cluster.Node) {
+	tablet.Config.Links = []config.Link{{Database: database, Upstreams: []string{hub.AdminURL()}, Channels: []string{channel}, Manual: true}}
+}
+
+func sendRequest(t *testing.T, n *cluster.Node, method, path string, body any) (response any) {
+	t.Helper()
+	if err := n.Client().DoJSON(t.Context(), method, "/"+database+path, body, &response); err != nil {
+		t.Fatalf("%s %s on %s: %v", method, path, n.Name, err)
+	}
+	return response
+}
+
+func syncTablet(t *testing.T, tablet *cluster.Node) (result replicate.Result) {
+	t.Helper()
+	requireNoError(t, tablet.Client().DoJSON(t.Context(), http.MethodPost, "/"+database+"/_sync", nil, &result))
+	return result
+}
+
+// containsValue is equality of JSON values, except that objects in actual may have further members.
+func containsValue(actual, expected any) bool {
+	switch expected := expected.(type) {
+	case map[string]any:
+		object, ok := actual.(map[string]any)
+		for name, member := range expected {
+			ok = ok && containsValue(object[name], member)
+		}
+		return ok
+	case []any:
+		array, ok := actual.([]any)
+		ok = ok && len(array) == len(expected)
+		for index, element := range expected {
+			ok = ok && containsValue(array[index], element)
+		}
+		return ok
+	}
+	return actual == expected
+}
+
+func TestFixtureOpensWithItsWholeContent(t *testing.T) {
+	t.Parallel()
+	hub, tablet := copyFixture(t)
+	for _, n := range []*cluster.Node{hub, tablet} {
+		report, err := store.Check(store.Options{Directory: n.Config.Data})
+		if err != nil || len(report.Problems) > 0 || report.BlobCount == 0 {
+			t.Fatalf("check of %s = %+v, %v; expected attachments and no problem", n.Name, report, err)
+		}
+		content, err := os.ReadFile(filepath.Join(fixtureDirectory, n.Name+".json"))
+		requireNoError(t, err)
+		var responseByPath map[string]any
+		requireNoError(t, json.Unmarshal(content, &responseByPath))
+		requireNoError(t, n.Start(t.Context()))
+		for path, expected := range responseByPath {
+			if actual := sendRequest(t, n, http.MethodGet, path, nil); !containsValue(actual, expected) {
+				t.Errorf("GET %s on %s = %v, expected %v", path, n.Name, actual, expected)
+			}
+		}
+	}
+}
+
+// resumeSync starts a copy of the fixture and runs the sync that was pending when it was written.
+func resumeSync(t *testing.T, hub, tablet *cluster.Node) replicate.Result {
+	t.Helper()
+	linkTablet(tablet, hub)
+	requireNoError(t, hub.Start(t.Context()))
+	requireNoError(t, tablet.Start(t.Context()))
+	result := syncTablet(t, tablet)
+	if !result.CaughtUp || result.Pull.Changed != 2 || result.Push.Changed != 1 {
+		t.Errorf("sync = %+v, expected to catch up with 2 documents pulled and 1 pushed", result)
+	}
+	return result
+}
+
+func deleteCheckpoints(t *testing.T, n *cluster.Node) {
+	t.Helper()
+	s, err := store.Open(store.Options{Directory: n.Config.Data})
+	requireNoError(t, err)
+	defer func() { requireNoError(t, s.Close()) }()
+	d, err := s.Database(database)
+	requireNoError(t, err)
+	requireNoError(t, replicate.DeleteSubscriptionCheckpoints(d))
+}
+
+func TestFixtureResumesSyncFromItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	hub, tablet := copyFixture(t)
+	deleteCheckpoints(t, tablet)
+	control := resumeSync(t, hub, tablet)
+	hub, tablet = copyFixture(t)
+	result := resumeSync(t, hub, tablet)
+	if result.BytesReceived*2 > control.BytesReceived {
+		t.Errorf("sync received %d bytes, expected under half of the %d that it takes without a checkpoint", result.BytesReceived, control.BytesReceived)
+	}
+	for id, expectedCount := range map[string]int{"pruned": 1, "edited-offline": 2, "conflicted": 2, "wide": wideLeafCount} {
+		hubLeaves, err := hub.Client().GetLeaves(t.Context(), database, id)
+		requireNoError(t, err)
+		tabletLeaves, err := tablet.Client().GetLeaves(t.Context(), database, id)
+		requireNoError(t, err)
+		if len(hubLeaves) != expectedCount || !reflect.DeepEqual(hubLeaves, tabletLeaves) {
+			t.Errorf("leaves of %s are %v on the hub and %v on the tablet, expected the same %d", id, hubLeaves, tabletLeaves, expectedCount)
+		}
+	}
+}
