@@ -5,11 +5,10 @@ package revtree
 
 // soleLeaf locates the fields of an encoded state. All slices alias the encoding.
 type soleLeaf struct {
-	header                           []byte // the encoding up to the leaf's ancestors
-	summary, history, dots, channels []byte // encoded lists
-	deleted                          bool
-	path                             path
-	body                             []byte
+	header        []byte // the encoding up to the leaf's ancestors
+	summary, dots []byte // encoded lists
+	path          path
+	body          []byte
 }
 
 func (d *decoder) skipDots() []byte {
@@ -21,29 +20,28 @@ func (d *decoder) skipDots() []byte {
 	return start[:len(start)-len(d.data)]
 }
 
-func (d *decoder) skipChannels() []byte {
-	start := d.data
+func (d *decoder) skipChannels() {
 	for range d.readCount("channel", MergeLimitFactor*MaxChannelHistory, 1) {
 		d.readBytes(d.readUvarint())
 	}
-	return start[:len(start)-len(d.data)]
 }
 
 // locateFields returns false for any other state, and for malformed input.
 func (l *soleLeaf) locateFields(encodedState []byte) bool {
 	d := decoder{data: encodedState}
-	l.summary, l.history = d.skipDots(), d.skipChannels()
+	l.summary = d.skipDots()
+	d.skipChannels()
 	if d.readUvarint() != 1 {
 		return false
 	}
 	l.path.tip = d.readRevisionID()
 	flags := d.readByte()
-	l.deleted, l.dots, l.channels = flags&flagDeleted != 0, l.summary, l.history
+	l.dots = l.summary
 	if flags&flagDotsAreSummary == 0 {
 		l.dots = d.skipDots()
 	}
 	if flags&flagChannelsAreHistory == 0 {
-		l.channels = d.skipChannels()
+		d.skipChannels()
 	}
 	if flags&flagHasAttachments != 0 {
 		d.readBytes(d.readUvarint())
@@ -95,28 +93,4 @@ func AppendEncodedBasis(dst, encodedState []byte) ([]byte, error) {
 		return dst, err
 	}
 	return AppendBasis(dst, s), nil
-}
-
-// MatchEncodedAudience reports whether match accepts a channel of an encoded state's audience.
-func MatchEncodedAudience(encodedState []byte, match func(channel []byte) bool) (bool, error) {
-	var leaf soleLeaf
-	if !leaf.locateFields(encodedState) {
-		s, err := DecodeState(encodedState)
-		if err != nil {
-			return false, err
-		}
-		leaf = soleLeaf{channels: appendChannels(nil, s.Audience())}
-	}
-	d := decoder{data: leaf.channels}
-	count := d.readUvarint()
-	if count == 0 && leaf.deleted {
-		d.data = leaf.history
-		count = d.readUvarint()
-	}
-	for range count {
-		if match(d.readBytes(d.readUvarint())) {
-			return true, nil
-		}
-	}
-	return false, nil
 }

@@ -54,19 +54,11 @@ func FuzzDecodeState(f *testing.F) {
 		f.Add(AppendState(nil, s))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var audience []string
-		_, audienceErr := MatchEncodedAudience(data, func(channel []byte) bool {
-			audience = append(audience, string(channel))
-			return false
-		})
 		encodedBasis, basisErr := AppendEncodedBasis(nil, data)
 		_, _ = AppendEncodedTransfer(nil, data, encodedBasis, TransferOptions{})
 		s, err := DecodeState(data)
 		if err != nil {
 			return
-		}
-		if audienceErr != nil || !slices.Equal(audience, s.Audience()) {
-			t.Fatalf("MatchEncodedAudience visited %q, %v; expected %q", audience, audienceErr, s.Audience())
 		}
 		encoded := AppendState(nil, s)
 		if encodedBasis, _ = AppendEncodedBasis(nil, encoded); basisErr != nil || !slices.Equal(encodedBasis, AppendBasis(nil, s)) {

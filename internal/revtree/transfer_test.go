@@ -47,9 +47,8 @@ func TestSingleLeafPathsDoNotAllocate(t *testing.T) {
 	allocations := testing.AllocsPerRun(10, func() {
 		_, transferErr := AppendEncodedTransfer(buffer, encoded, encodedBasis, TransferOptions{})
 		_, basisErr := AppendEncodedBasis(buffer, encoded)
-		matched, err := MatchEncodedAudience(encoded, func(channel []byte) bool { return string(channel) == "depot-1" })
-		if transferErr != nil || basisErr != nil || err != nil || !matched {
-			t.Fatal(transferErr, basisErr, err, matched)
+		if transferErr != nil || basisErr != nil {
+			t.Fatal(transferErr, basisErr)
 		}
 	})
 	if allocations != 0 {
