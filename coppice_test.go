@@ -194,6 +194,16 @@ func TestWatchReportsSyncedChangesAndRemovals(t *testing.T) {
 	t.Error("Watch ended without an error")
 }
 
+func TestRemoveLinkKeepsDocuments(t *testing.T) {
+	serverURL, stop := startHub()
+	defer stop()
+	db := openLinkedDB(t, serverURL)
+	must(db.Put("order-1", "", Order{}))
+	must(0, db.RemoveLink())
+	expectError(t, "sync without a link", getError(db.Sync(t.Context(), nil)), coppice.ErrNoLink)
+	must(db.Get("order-1"))
+}
+
 func TestSyncProgressAndOfflineStatus(t *testing.T) {
 	serverURL, stop := startHub()
 	defer stop()
