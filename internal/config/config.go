@@ -46,7 +46,8 @@ type HTTP struct {
 
 // Storage overrides the role's storage profile.
 type Storage struct {
-	CacheMiB int `toml:"cache_mib,omitempty"`
+	CacheMiB       int `toml:"cache_mib,omitempty"`
+	FingerprintMiB int `toml:"fingerprint_mib,omitempty"`
 }
 
 // Log configures the structured log on standard error.

@@ -69,6 +69,7 @@ func TestErrorsNameTheKeyAndNoSecret(t *testing.T) {
 		{content: link + `channels = []`, expected: "link[0].channels"},
 		{content: link + `upstreams = ["admin:hunter2@hub"]`, expected: "link[0].upstreams[0]"},
 		{content: link + link, expected: "link[1].database"},
+		{content: "[storage]\nfingerprint_mib = -1", expected: "storage.fingerprint_mib"},
 		{content: `role = "leader"`, expected: "role: "},
 		{content: `listen = "5984"`, expected: "listen: "},
 		{content: `listen = ":5984"`, expected: "TLS is required"},

@@ -32,6 +32,7 @@ func (c *Config) listSettings() []setting {
 		{"http.cors_origins", "cors-origins", &c.HTTP.CORSOrigins, "browser origins allowed by CORS"},
 		{"http.max_connections", "max-connections", &c.HTTP.MaxConnections, "limit on open client connections"},
 		{"storage.cache_mib", "cache-mib", &c.Storage.CacheMiB, "block cache size in MiB (default: by role)"},
+		{"storage.fingerprint_mib", "fingerprint-mib", &c.Storage.FingerprintMiB, "disk budget per database for fingerprints of pruned revisions, in MiB (default: by role)"},
 		{"log.level", "log-level", &c.Log.Level, "debug, info, warn or error"},
 		{"log.format", "log-format", &c.Log.Format, "text or json"},
 	}

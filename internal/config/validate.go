@@ -10,6 +10,9 @@ import (
 	"strings"
 )
 
+// maxMiB keeps the conversion of a size to bytes from overflowing.
+const maxMiB = 1 << 24
+
 // Validate returns an *Error for the first setting that a node cannot run with.
 func (c *Config) Validate() error {
 	for _, choice := range []struct {
@@ -31,8 +34,10 @@ func (c *Config) Validate() error {
 		return newError("admin.user", "must be non-empty and contain no colon")
 	case c.HTTP.MaxConnections < 1:
 		return newError("http.max_connections", "%d is not positive", c.HTTP.MaxConnections)
-	case c.Storage.CacheMiB < 0:
-		return newError("storage.cache_mib", "%d is negative", c.Storage.CacheMiB)
+	case c.Storage.CacheMiB < 0 || c.Storage.CacheMiB > maxMiB:
+		return newError("storage.cache_mib", "%d is not between 0 and %d", c.Storage.CacheMiB, maxMiB)
+	case c.Storage.FingerprintMiB < 0 || c.Storage.FingerprintMiB > maxMiB:
+		return newError("storage.fingerprint_mib", "%d is not between 0 and %d", c.Storage.FingerprintMiB, maxMiB)
 	case c.TLS.Certificate != "" && c.TLS.Key == "":
 		return newError("tls.key", "required with tls.certificate")
 	case c.TLS.Certificate == "" && c.TLS.Key != "":

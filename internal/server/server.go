@@ -105,8 +105,12 @@ func NewLogger(settings config.Log, output io.Writer) *slog.Logger {
 // BuildNodeOptions converts validated settings and reads the files that they name.
 func BuildNodeOptions(settings config.Config, logger *slog.Logger) (options node.Options, err error) {
 	options = node.Options{
-		Store: store.Options{Directory: settings.Data, CacheBytes: int64(settings.Storage.CacheMiB) << 20},
-		Name:  settings.Name, Role: node.Role(settings.Role), Logger: logger,
+		Store: store.Options{
+			Directory:        settings.Data,
+			CacheBytes:       int64(settings.Storage.CacheMiB) << 20,
+			FingerprintBytes: int64(settings.Storage.FingerprintMiB) << 20,
+		},
+		Name: settings.Name, Role: node.Role(settings.Role), Logger: logger,
 	}
 	for _, link := range settings.Links {
 		token, err := link.ReadToken()
