@@ -1,0 +1,130 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/test/faults/history"
+)
+
+// refusalTimeout is how long an upstream must refuse a document before the refusal counts as permanent.
+const refusalTimeout = 10 * time.Second
+
+type syncStatus struct {
+	CaughtUp     bool `json:"caught_up"`
+	PendingEdits int  `json:"pending_edits"`
+	Refused      []struct {
+		ID     string `json:"id"`
+		Reason string `json:"reason"`
+	} `json:"refused"`
+}
+
+func (c *caller) getSyncStatus(ctx context.Context) (status syncStatus, err error) {
+	return status, c.client.DoJSON(ctx, http.MethodGet, client.JoinPath(database, "_sync_status"), nil, &status)
+}
+
+// SyncFleet runs a successful sync on every node, from the tablets to the hubs. Afterwards the fleet
+// tolerates another disk loss.
+func (l *Load) SyncFleet(ctx context.Context) error {
+	for _, admin := range slices.Backward(l.admins) {
+		start := time.Now()
+		err := cluster.WaitUntil(ctx, func() error {
+			err := admin.runSync(ctx)
+			if err != nil && time.Since(start) > refusalTimeout {
+				start = time.Now()
+				return errors.Join(err, l.uploadRefusedDocuments(ctx, admin))
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// uploadRefusedDocuments records the node's refused documents, and pushes its database to a hub as the
+// administrator. That stands for the grant that docs/guarantees.md requires once a channel history is lost.
+func (l *Load) uploadRefusedDocuments(ctx context.Context, admin *caller) error {
+	status, err := admin.getSyncStatus(ctx)
+	if err != nil || len(status.Refused) == 0 {
+		return err
+	}
+	for _, refused := range status.Refused {
+		now := l.recorder.getTime()
+		l.recorder.addOperation(history.Operation{Kind: history.KindRefusal, Node: admin.node.Name, Document: refused.ID, Start: now, End: now, Error: refused.Reason})
+	}
+	hubURL, err := url.Parse(l.admins[0].node.URL + "/" + database)
+	if err != nil {
+		return err
+	}
+	hubURL.User = url.UserPassword("admin", l.adminPassword)
+	return admin.client.DoJSON(ctx, http.MethodPost, "/_replicate", map[string]string{"source": database, "target": hubURL.String()}, nil)
+}
+
+// WaitForConvergence reads every document on every node until they agree or ctx ends. It starts no
+// sync: the continuous links must converge by themselves.
+func (l *Load) WaitForConvergence(ctx context.Context) error {
+	// A pass outlives ctx, so that the record ends with complete final reads.
+	passContext := context.WithoutCancel(ctx)
+	for {
+		err := l.compareNodes(passContext, false)
+		if err == nil || ctx.Err() != nil {
+			if err = l.compareNodes(passContext, true); err == nil || ctx.Err() != nil {
+				return err
+			}
+		}
+		sleep(ctx, time.Second)
+	}
+}
+
+// compareNodes makes one pass. A final pass also reads attachments, winners and the rest of each feed.
+func (l *Load) compareNodes(ctx context.Context, isFinal bool) error {
+	l.recorder.update(func(record *history.Record) { record.FinalReadsStart = l.recorder.getTime() })
+	leaves, failures := make([][documentCount][]history.Leaf, len(l.admins)), make([]error, len(l.admins))
+	var readers sync.WaitGroup
+	for nodeIndex, admin := range l.admins {
+		readers.Go(func() {
+			failures[nodeIndex] = l.readNode(ctx, admin, &leaves[nodeIndex], &l.feedSequences[nodeIndex], isFinal)
+		})
+	}
+	readers.Wait()
+	for nodeIndex, admin := range l.admins {
+		for index := range documentCount {
+			if err := history.DescribeDivergence(leaves[0][index], leaves[nodeIndex][index], admin.node.Channels); err != nil {
+				failures[nodeIndex] = errors.Join(failures[nodeIndex], fmt.Errorf("%s on %s: %w", formatDocumentID(index), admin.node.Name, err))
+				break
+			}
+		}
+	}
+	return errors.Join(failures...)
+}
+
+func (l *Load) readNode(ctx context.Context, admin *caller, leaves *[documentCount][]history.Leaf, feedSequence *string, isFinal bool) error {
+	status, statusError := admin.getSyncStatus(ctx)
+	if statusError == nil && !status.CaughtUp {
+		statusError = fmt.Errorf("%s is not caught up: %+v", admin.node.Name, status)
+	}
+	for index := range documentCount {
+		var err error
+		if leaves[index], err = admin.readLeaves(ctx, formatDocumentID(index), isFinal); err != nil {
+			return fmt.Errorf("read %s on %s: %w", formatDocumentID(index), admin.node.Name, err)
+		}
+		if isFinal {
+			admin.readWinner(ctx, formatDocumentID(index))
+		}
+	}
+	if !isFinal {
+		return statusError
+	}
+	admin.recordAlarms(ctx)
+	return errors.Join(statusError, admin.readFeed(ctx, feedSequence))
+}

@@ -1,0 +1,143 @@
+package faults
+
+import (
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/portmere/coppice/test/faults/history"
+)
+
+const (
+	documentCount = 240
+	// The ranks of the Zipf distribution move this often, which bounds the width of a hot document.
+	hotSetDuration = 6 * time.Second
+)
+
+func formatDocumentID(index int) string { return fmt.Sprintf("order-%03d", index) }
+
+// listHomeChannels returns the channels with which a document is created.
+func listHomeChannels(index int) []string {
+	if index%20 == 18 {
+		return []string{privateChannel}
+	}
+	return listCrewChannels(index % crewCount)
+}
+
+// isReassignable is false for half of the documents, so that no drop can excuse their loss.
+func isReassignable(index int) bool { return index%2 == 1 }
+
+// editor is one client that reads a document and then writes to it.
+type editor struct {
+	*caller
+	load       *Load
+	name       string
+	random     *rand.Rand
+	ranks      *rand.Zipf
+	writeCount int
+}
+
+func (e *editor) drawPercent(percent int) bool { return e.random.IntN(100) < percent }
+
+// isHome reports whether the editor's node may create the document.
+func (e *editor) isHome(index int) bool {
+	return len(e.node.Channels) == 0 || slices.Contains(e.node.Channels, listHomeChannels(index)[0])
+}
+
+func (e *editor) runStep(ctx context.Context) {
+	offset := 7 * int(time.Duration(e.recorder.getTime())/hotSetDuration)
+	index := (int(e.ranks.Uint64()) + offset) % documentCount
+	id := formatDocumentID(index)
+	if e.drawPercent(15) {
+		e.readWinner(ctx, id)
+		return
+	}
+	leaves, err := e.readLeaves(ctx, id, e.drawPercent(10))
+	if err != nil {
+		sleep(ctx, 100*time.Millisecond)
+		return
+	}
+	live := slices.DeleteFunc(leaves, func(leaf history.Leaf) bool { return leaf.Deleted })
+	switch {
+	case e.drawPercent(30):
+	case len(live) == 0:
+		if e.isHome(index) && e.credential == "" && (!isReassignable(index) || e.drawPercent(10)) {
+			e.writeEdits(ctx, id, []history.Edit{e.buildEdit("", listHomeChannels(index))}, nil)
+		}
+	case e.credential != "" && e.drawPercent(20):
+		e.writeEdits(ctx, id, []history.Edit{e.buildEdit(live[0].Revision, []string{privateChannel})}, nil)
+	default:
+		e.random.Shuffle(len(live), func(i, j int) { live[i], live[j] = live[j], live[i] })
+		e.editDocument(ctx, index, live)
+	}
+}
+
+// buildEdit gives every edit a unique body.
+func (e *editor) buildEdit(parent string, channels []string) history.Edit {
+	e.writeCount++
+	body := fmt.Sprintf(`{"channels":["%s"],"write":"%s/%d"}`, strings.Join(channels, `","`), e.name, e.writeCount)
+	return history.Edit{Parent: parent, Content: history.Content{Body: body}}
+}
+
+// editDocument extends live[0].
+func (e *editor) editDocument(ctx context.Context, index int, live []history.Leaf) {
+	id, parent := formatDocumentID(index), live[0]
+	channels := parent.ListChannels()
+	if isReassignable(index) && e.node.CanReassign && e.drawPercent(12) {
+		channels = listCrewChannels(e.random.IntN(crewCount))
+	}
+	edits, uploads := []history.Edit{e.buildEdit(parent.Revision, channels)}, map[string][]byte{}
+	if edits[0].Deleted = e.drawPercent(3); !edits[0].Deleted {
+		edits[0].Attachments = e.chooseAttachments(parent.Attachments, uploads)
+	}
+	if !edits[0].Deleted && e.drawPercent(40) {
+		for _, loser := range live[1:] {
+			edits = append(edits, history.Edit{Parent: loser.Revision, Content: history.Content{Deleted: true, Body: "{}"}})
+		}
+	}
+	revision := e.writeEdits(ctx, id, edits, uploads)
+	// A burst advances one branch past every revs_limit before other nodes see it.
+	if !edits[0].Deleted && e.drawPercent(5) {
+		for range 8 {
+			if revision != "" {
+				revision = e.writeEdits(ctx, id, []history.Edit{e.buildEdit(revision, channels)}, nil)
+			}
+		}
+	}
+	if e.drawPercent(10) {
+		e.writeEdits(ctx, id, []history.Edit{e.buildEdit(parent.Revision, channels)}, nil) // stale
+	}
+}
+
+// chooseAttachments keeps or removes the parent's attachments, and may add one to uploads.
+func (e *editor) chooseAttachments(inherited []history.Attachment, uploads map[string][]byte) (attachments []history.Attachment) {
+	if e.drawPercent(80) {
+		for _, attachment := range inherited {
+			if original, found := e.load.attachmentsByDigest.Load(attachment.Digest); found {
+				attachments = append(attachments, original.(history.Attachment))
+			}
+		}
+	}
+	if len(attachments) < 2 && e.drawPercent(6) {
+		data := make([]byte, 16+e.random.IntN(20_000))
+		if e.drawPercent(3) {
+			data = make([]byte, 700_000)
+		}
+		for index := range data {
+			data[index] = byte(e.random.Uint32())
+		}
+		digest := md5.Sum(data)
+		attachment := history.Attachment{
+			Name: fmt.Sprintf("photo-%x", digest[:4]), Digest: "md5-" + base64.StdEncoding.EncodeToString(digest[:]), SHA256: computeSHA256(data),
+		}
+		e.load.attachmentsByDigest.Store(attachment.Digest, attachment)
+		attachments, uploads[attachment.Name] = append(attachments, attachment), data
+	}
+	slices.SortFunc(attachments, func(a, b history.Attachment) int { return strings.Compare(a.Name, b.Name) })
+	return attachments
+}

@@ -1,0 +1,126 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+)
+
+// DescribeDivergence returns nil if a node that subscribes to channels has converged on a hub's state of a
+// document. A deleted document may be absent from a subscribed node; Check decides that case from its history.
+func DescribeDivergence(hubLeaves, leaves []Leaf, channels []string) error {
+	isLive := func(leaf Leaf) bool { return !leaf.Deleted }
+	isSubscribed := func(leaf Leaf) bool { return !leaf.Deleted && intersects(leaf.ListChannels(), channels) }
+	expected := hubLeaves
+	if len(channels) > 0 && !slices.ContainsFunc(hubLeaves, isSubscribed) && (len(leaves) == 0 || slices.ContainsFunc(hubLeaves, isLive)) {
+		expected = nil
+	}
+	actualIDs, expectedIDs := listRevisions(leaves), listRevisions(expected)
+	if slices.Equal(actualIDs, expectedIDs) {
+		return nil
+	}
+	return fmt.Errorf("%d leaves, expected %d of the hub's %d; extra %.10s, missing %.10s",
+		len(leaves), len(expected), len(hubLeaves), subtract(actualIDs, expectedIDs), subtract(expectedIDs, actualIDs))
+}
+
+func subtract(first, second []string) []string {
+	return slices.DeleteFunc(slices.Clone(first), func(element string) bool { return slices.Contains(second, element) })
+}
+
+func listRevisions(leaves []Leaf) (ids []string) {
+	for _, leaf := range leaves {
+		ids = append(ids, leaf.Revision)
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// ListLeaves returns the leaves in operation's reply.
+func (r *Record) ListLeaves(operation *Operation) (leaves []Leaf) {
+	for _, index := range operation.Leaves {
+		leaves = append(leaves, r.Leaves[index])
+	}
+	return leaves
+}
+
+// findLast returns the administrator's last operation of a kind on a node, or nil.
+func (d *documentChecker) findLast(kind Kind, nodeName string) *Operation {
+	for _, operation := range slices.Backward(d.operations) {
+		if operation.Kind == kind && operation.Node == nodeName && operation.Credential == "" {
+			return operation
+		}
+	}
+	return nil
+}
+
+// checkFinalState compares every node with the first, which is a hub.
+func (d *documentChecker) checkFinalState() {
+	var hubRead *Operation
+	for _, node := range d.record.Nodes {
+		read := d.findLast(KindRead, node.Name)
+		if read == nil || read.Start < d.record.FinalReadsStart || !isObservation(read) {
+			d.reportViolation("no convergence", &Operation{Kind: KindRead, Node: node.Name, Document: d.id}, "the node answered no final read")
+			return
+		}
+		if hubRead == nil {
+			hubRead = read
+			d.checkSurvival(hubRead)
+		}
+		leaves := d.record.ListLeaves(read)
+		if err := DescribeDivergence(d.record.ListLeaves(hubRead), leaves, node.Channels); err != nil {
+			d.reportViolation("no convergence", read, "%v", err)
+		} else if len(leaves) == 0 && len(hubRead.Leaves) > 0 && !d.graph.canLeave(node.Channels, read.End) {
+			d.reportViolation("no convergence", read, "the tombstones of a document that never left %v are absent", node.Channels)
+		}
+		d.checkFinalListings(read, leaves)
+	}
+}
+
+// checkFinalListings requires that the conflict list and the last row of the feed agree with the final read.
+func (d *documentChecker) checkFinalListings(read *Operation, leaves []Leaf) {
+	if countLive(d.shown[read]) > 0 {
+		winnerRead := d.findLast(KindReadWinner, read.Node)
+		if winnerRead == nil || !slices.Equal(listRevisions(d.record.ListLeaves(winnerRead)), listRevisions(leaves)) {
+			d.reportViolation("wrong conflict list", read, "the winner and its conflicts differ from the leaves %v", d.shown[read])
+		}
+	}
+	var rowLeaves []Leaf
+	row := d.findLast(KindFeedRow, read.Node)
+	if row != nil {
+		rowLeaves = d.record.ListLeaves(row)
+	}
+	// A disk that lost the document has nothing to report.
+	isRowLost := len(leaves) == 0 && row != nil &&
+		slices.ContainsFunc(d.record.DiskLosses, func(loss DiskLoss) bool { return loss.Node == read.Node && row.Start < loss.End })
+	if !isRowLost && !slices.Equal(listRevisions(rowLeaves), listRevisions(leaves)) {
+		d.reportViolation("feed missed a change", read, "the last row has %v, expected %v", d.shown[row], d.shown[read])
+	}
+}
+
+// checkSurvival requires the final state to cover every revision that any node has ever shown, including
+// those that it then dropped, unless the revision may have existed on a lost disk alone.
+func (d *documentChecker) checkSurvival(hubRead *Operation) {
+	isCounted := map[*revision]bool{}
+	for _, operation := range d.operations {
+		for _, r := range d.shown[hubRead].listUncovered(d.shown[operation]) {
+			if !d.mayHaveLostOnlyCopy(operation) {
+				d.reportViolation("lost edit", operation, "showed %s, which the final state %v lacks", describeWrite(r), d.shown[hubRead])
+				return
+			}
+			if !isCounted[r] {
+				isCounted[r] = true
+				d.report.Counts["edits lost with the only disk that showed them"]++
+			}
+		}
+	}
+}
+
+// mayHaveLostOnlyCopy reports whether the node's disk was lost before a backup or a sync copied what operation showed.
+// It relies on the fleet syncing between two disk losses.
+func (d *documentChecker) mayHaveLostOnlyCopy(operation *Operation) bool {
+	return slices.ContainsFunc(d.record.DiskLosses, func(loss DiskLoss) bool {
+		return loss.Node == operation.Node && loss.ImageTime < operation.End && operation.Start < loss.End &&
+			!slices.ContainsFunc(d.syncs, func(sync *Operation) bool {
+				return sync.Node == loss.Node && operation.End < sync.Start && sync.End < loss.Start
+			})
+	})
+}

@@ -1,0 +1,203 @@
+package history
+
+import (
+	"cmp"
+	"encoding/hex"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// AttachmentContentType is the content type of every attachment in a record.
+const AttachmentContentType = "application/octet-stream"
+
+// computeRevision returns the id that a node must give to edit.
+func computeRevision(edit Edit) string {
+	parent, _ := revtree.ParseRevisionID(edit.Parent) // zero for a new document
+	attachments := make([]revtree.Attachment, len(edit.Attachments))
+	for index, attachment := range edit.Attachments {
+		attachments[index] = revtree.Attachment{Name: attachment.Name, ContentType: AttachmentContentType}
+		hash, _ := hex.DecodeString(attachment.SHA256) // An invalid hash gives an id that no reply matches.
+		copy(attachments[index].SHA256[:], hash)
+	}
+	return document.ComputeRevisionID(parent, edit.Deleted, []byte(edit.Body), attachments).String()
+}
+
+// revision is a vertex of a document's edit graph.
+type revision struct {
+	Edit
+	id         string
+	generation int
+	channels   []string
+	parent     *revision
+	children   []*revision
+	// attempts are the writes of this revision that were not refused, earliest first. With more than
+	// one, it may have entered the fleet twice, which the promise of no false conflict excludes.
+	attempts []*Operation
+	// The revision's subtree is graph.preorder[index:subtreeEnd].
+	index, subtreeEnd int
+}
+
+func (r *revision) String() string {
+	text := r.id[:strings.IndexByte(r.id, '-')+7]
+	if r.Deleted {
+		return text + "(deleted)"
+	}
+	return text
+}
+
+func (r *revision) isAncestorOf(other *revision) bool {
+	return r.index < other.index && other.index < r.subtreeEnd
+}
+
+func (r *revision) isLiveOutside(channels []string) bool {
+	return !r.Deleted && !intersects(r.channels, channels)
+}
+
+// compareWinners is CouchDB's order: live before deleted, then highest generation, then highest hash.
+func compareWinners(first, second *revision) int {
+	if first.Deleted != second.Deleted {
+		if second.Deleted {
+			return -1
+		}
+		return 1
+	}
+	return cmp.Or(cmp.Compare(second.generation, first.generation), strings.Compare(second.id, first.id))
+}
+
+// graph is the unpruned forest of every write to one document that may have been stored.
+type graph struct {
+	byID     map[string]*revision
+	preorder []*revision
+}
+
+// buildGraph takes one document's operations in order of Start.
+func buildGraph(operations []*Operation, shownIDs map[string]bool) *graph {
+	g := &graph{byID: map[string]*revision{}}
+	var tombstones []*revision
+	var creations []*Operation
+	addAttempt := func(edit Edit, operation *Operation) {
+		id := computeRevision(edit)
+		r := g.byID[id]
+		if r == nil {
+			r = &revision{Edit: edit, id: id, channels: edit.ListChannels()}
+			if g.byID[id] = r; r.Deleted {
+				tombstones = append(tombstones, r)
+			}
+		}
+		r.attempts = append(r.attempts, operation)
+	}
+	for _, operation := range operations {
+		if operation.isRefused() {
+			continue
+		}
+		for _, edit := range operation.Edits {
+			if addAttempt(edit, operation); edit.Parent == "" {
+				creations = append(creations, operation)
+			}
+		}
+	}
+	// A write without a parent extends the winning tombstone if the node has one.
+	for _, operation := range creations {
+		for _, tombstone := range tombstones {
+			if edit := (Edit{operation.Edits[0].Content, tombstone.id}); shownIDs[computeRevision(edit)] {
+				addAttempt(edit, operation)
+			}
+		}
+	}
+	var roots []*revision
+	for _, r := range g.byID {
+		if r.parent = g.byID[r.Parent]; r.parent != nil {
+			r.parent.children = append(r.parent.children, r)
+		} else {
+			roots = append(roots, r)
+		}
+	}
+	g.numberSubtrees(roots, 1)
+	return g
+}
+
+func (g *graph) numberSubtrees(revisions []*revision, generation int) {
+	slices.SortFunc(revisions, func(a, b *revision) int { return strings.Compare(a.id, b.id) })
+	for _, r := range revisions {
+		r.index, r.generation = len(g.preorder), generation
+		g.preorder = append(g.preorder, r)
+		g.numberSubtrees(r.children, generation+1)
+		r.subtreeEnd = len(g.preorder)
+	}
+}
+
+// canLeave reports whether a write that began before deadline routes the document outside channels.
+// Empty channels stand for all.
+func (g *graph) canLeave(channels []string, deadline Time) bool {
+	return len(channels) > 0 && slices.ContainsFunc(g.preorder, func(r *revision) bool {
+		return r.isLiveOutside(channels) && r.attempts[0].Start < deadline
+	})
+}
+
+// canDrop reports whether a node that subscribes to channels may have dropped r before deadline: the
+// document can leave, and r or a descendant is no live revision in channels.
+func (g *graph) canDrop(r *revision, channels []string, deadline Time) bool {
+	return g.canLeave(channels, deadline) && slices.ContainsFunc(g.preorder[r.index:r.subtreeEnd], func(d *revision) bool {
+		return (d.Deleted || d.isLiveOutside(channels)) && d.attempts[0].Start < deadline
+	})
+}
+
+// frontier stands for its revisions and all their ancestors. It is in preorder, and immutable.
+type frontier []*revision
+
+func sortPreorder(revisions []*revision) []*revision {
+	return slices.SortedFunc(slices.Values(revisions), func(a, b *revision) int { return a.index - b.index })
+}
+
+// findCovering returns r or a descendant of r from f, or nil.
+func (f frontier) findCovering(r *revision) *revision {
+	if index := sort.Search(len(f), func(i int) bool { return f[i].index >= r.index }); index < len(f) && f[index].index < r.subtreeEnd {
+		return f[index]
+	}
+	return nil
+}
+
+func (f frontier) covers(r *revision) bool { return f.findCovering(r) != nil }
+
+func (f frontier) listUncovered(required frontier) (uncovered frontier) {
+	for _, r := range required {
+		if !f.covers(r) {
+			uncovered = append(uncovered, r)
+		}
+	}
+	return uncovered
+}
+
+// add returns the smallest frontier that covers f and revisions.
+func (f frontier) add(revisions ...*revision) frontier {
+	added := f.listUncovered(revisions)
+	if len(added) == 0 {
+		return f
+	}
+	sorted := slices.Compact(sortPreorder(slices.Concat(f, added)))
+	var union frontier
+	for index, r := range sorted {
+		if index+1 == len(sorted) || !r.isAncestorOf(sorted[index+1]) {
+			union = append(union, r)
+		}
+	}
+	return union
+}
+
+// intersect returns the frontier of the revisions that both f and other cover.
+func (f frontier) intersect(other frontier) frontier {
+	var common []*revision
+	for _, r := range f {
+		for r != nil && !other.covers(r) {
+			r = r.parent
+		}
+		if r != nil {
+			common = append(common, r)
+		}
+	}
+	return frontier{}.add(common...)
+}

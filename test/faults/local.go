@@ -1,0 +1,97 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/test/faults/history"
+)
+
+// recoveryTimeout bounds start-up, the recovery after each round of faults, and the final convergence.
+const recoveryTimeout = 3 * time.Minute
+
+// Options configure RunLocal.
+type Options struct {
+	Cluster   *cluster.Cluster // empty; the caller closes it
+	RunCLI    CLI
+	Directory string // receives the data directories and disk images
+	// Seed determines the sequence of faults and each client's choices, but not their interleaving.
+	Seed uint64
+	// Duration is the minimum time under load. The last round of faults runs to its end.
+	Duration  time.Duration
+	ThinkTime time.Duration
+}
+
+// RunLocal runs a fleet on loopback under load and faults until it converges. Once the load has
+// started, it returns the record even with an error.
+func RunLocal(ctx context.Context, options Options) (*history.Record, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	f := &injector{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), images: map[*cluster.Node][]diskImage{}}
+	if err := f.startFleet(ctx); err != nil {
+		return nil, err
+	}
+	f.load.Start(ctx, options.Seed, options.ThinkTime)
+	var err error
+	for start := time.Now(); err == nil && time.Since(start) < options.Duration; {
+		err = f.runRound(ctx)
+	}
+	f.load.Stop()
+	f.recordFault("load stopped")
+	if err == nil {
+		convergenceContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
+		defer cancel()
+		err = f.load.WaitForConvergence(convergenceContext)
+	}
+	return f.load.GetRecord(), err
+}
+
+// startFleet routes every link through its own proxy, which runs until ctx ends.
+func (f *injector) startFleet(ctx context.Context) error {
+	var addresses []string
+	for _, name := range NodeNames {
+		role, _, _ := strings.Cut(name, "-")
+		n, err := f.options.Cluster.AddNode(name, role)
+		if err != nil {
+			return err
+		}
+		f.nodes, addresses = append(f.nodes, n), append(addresses, n.Config.Listen)
+	}
+	target, configs, err := GenerateFleet(f.options.RunCLI, filepath.Join(f.options.Directory, "fleet"), f.options.Cluster.AdminPassword(), addresses)
+	if err != nil {
+		return err
+	}
+	for index, n := range f.nodes {
+		n.Config = configs[index]
+		for _, urls := range [][]string{n.Config.Links[0].Upstreams, n.Config.Links[0].Peers} {
+			for urlIndex, url := range urls {
+				address := strings.TrimPrefix(url, "https://")
+				p, err := startProxy(ctx, n.Name, NodeNames[slices.Index(addresses, address)], address)
+				if err != nil {
+					return err
+				}
+				f.proxies, urls[urlIndex] = append(f.proxies, p), "https://"+p.address
+			}
+		}
+	}
+	if f.load, err = NewLoad(target); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	if err := f.options.Cluster.Start(ctx); err != nil {
+		return fmt.Errorf("start the fleet: %w", err)
+	}
+	// These backups lack the revocation.
+	for _, server := range f.nodes[:4] {
+		err = errors.Join(err, f.takeBackup(server))
+	}
+	return errors.Join(err, f.load.RevokeStolenDevice(ctx))
+}
