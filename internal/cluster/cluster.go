@@ -75,7 +75,7 @@ func (c *Cluster) AddNode(name, role string) (*Node, error) {
 		return nil, err
 	}
 	var err error
-	if n.Config.Listen, n.releaseAddress, err = reserveAddress(); err != nil {
+	if n.Config.Listen, n.releaseAddress, err = ReserveAddress(); err != nil {
 		return nil, fmt.Errorf("reserve an address for node %s: %w", name, err)
 	}
 	n.Config.Name, n.Config.Role, n.Config.Data = name, role, filepath.Join(n.directory, "data")

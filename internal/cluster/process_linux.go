@@ -12,10 +12,10 @@ func newProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
-// reserveAddress binds a loopback port without listening. The kernel then gives the
+// ReserveAddress binds a loopback port without listening. The kernel then gives the
 // port to nobody else, the node can bind it (both sockets have SO_REUSEADDR), and
 // connections are refused while the node is down.
-func reserveAddress() (address string, release func(), err error) {
+func ReserveAddress() (address string, release func(), err error) {
 	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return "", nil, err

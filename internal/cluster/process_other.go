@@ -9,8 +9,8 @@ import (
 
 func newProcessAttributes() *syscall.SysProcAttr { return nil }
 
-// reserveAddress returns a loopback port that is free now. Only Linux can hold it for the node.
-func reserveAddress() (address string, release func(), err error) {
+// ReserveAddress returns a loopback port that is free now. Only Linux can hold it for the node.
+func ReserveAddress() (address string, release func(), err error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", nil, err
