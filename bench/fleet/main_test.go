@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"net"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -14,14 +12,14 @@ import (
 	"github.com/portmere/coppice/internal/cluster"
 )
 
-func findFreeAddress(t *testing.T) string {
+func reserveAddress(t *testing.T) string {
 	t.Helper()
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	address, release, err := cluster.ReserveAddress()
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer listener.Close()
-	return listener.Addr().String()
+	t.Cleanup(release)
+	return address
 }
 
 // TestAllPhasesOnLoopback runs two hubs and two sites as if they were four machines.
@@ -42,7 +40,7 @@ func TestAllPhasesOnLoopback(t *testing.T) {
 		}
 	}
 	plan := filepath.Join(root, "plan")
-	run("plan", "-plan", plan, "-hubs", findFreeAddress(t)+","+findFreeAddress(t), "-sites", "2", "-depots", "2", "-tablets", "20", "-documents", "300")
+	run("plan", "-plan", plan, "-hubs", reserveAddress(t)+","+reserveAddress(t), "-sites", "2", "-depots", "2", "-tablets", "20", "-documents", "300")
 	var directories []string
 	for _, role := range []string{"hub", "site"} {
 		for _, index := range []string{"0", "1"} {
@@ -63,7 +61,7 @@ func TestAllPhasesOnLoopback(t *testing.T) {
 	} {
 		arguments := strings.Fields(line)
 		if arguments[0] == "storm" {
-			arguments = append(arguments, "-duration", "1s", "-tail", "0s", "-at", strconv.FormatInt(time.Now().Unix()+6, 10))
+			arguments = append(arguments, "-duration", "1s", "-tail", "0s")
 		}
 		var group sync.WaitGroup
 		for _, directory := range directories {

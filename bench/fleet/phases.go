@@ -66,7 +66,7 @@ func declareStorm(flags *flag.FlagSet) phase {
 	var options harness.StormOptions
 	var hubLoad harness.HubLoadOptions
 	cohort := flags.Int("cohort", 0, "the cohort that reconnects, 0 to 4; use them in ascending order")
-	startSeconds := flags.Int64("at", 0, "Unix `time` of the storm's start, the same on every machine")
+	startSeconds := flags.Int64("at", 0, "Unix `time` of the storm's start, the same on every machine (default: when this machine has prepared)")
 	flags.DurationVar(&options.Duration, "duration", 120*time.Second, "interval within which the cohort reconnects")
 	flags.DurationVar(&options.Timeout, "stall", 5*time.Minute, "latency after which a tablet counts as stalled")
 	flags.DurationVar(&options.Link.RoundTrip, "round-trip", 0, "round-trip time added to each tablet's link")
@@ -76,9 +76,8 @@ func declareStorm(flags *flag.FlagSet) phase {
 	flags.BoolVar(&hubLoad.IsCompacting, "compact", true, "compact the hubs throughout")
 	profileDirectory := flags.String("profile", "", "save the hub's CPU profile in this `directory`")
 	return func(ctx context.Context, s *share) (harness.Report, error) {
-		start := time.Unix(*startSeconds, 0)
 		if s.Hub != notSelected {
-			return s.runHubLoad(ctx, hubLoad, start, options.Duration+*tail, *profileDirectory)
+			return s.runHubLoad(ctx, hubLoad, *startSeconds, options.Duration+*tail, *profileDirectory)
 		}
 		options.IsThroughDepot = *cohort == s.Topology.DepotCohort
 		options.Tablets = slices.DeleteFunc(s.deployment.ListTablets(s.deployment.Crews...), func(tablet workload.Tablet) bool {
@@ -88,9 +87,10 @@ func declareStorm(flags *flag.FlagSet) phase {
 			return harness.Report{}, fmt.Errorf("-cohort is %d, expected 0 to %d", *cohort, cohortCount-1)
 		}
 		storm, err := s.deployment.PrepareStorm(ctx, options)
-		if err == nil {
-			err = waitUntilStart(ctx, start)
+		if err != nil {
+			return harness.Report{}, err
 		}
+		start, err := waitUntilStart(ctx, *startSeconds)
 		if err != nil {
 			return harness.Report{}, err
 		}
@@ -98,17 +98,22 @@ func declareStorm(flags *flag.FlagSet) phase {
 	}
 }
 
-func waitUntilStart(ctx context.Context, start time.Time) error {
-	if delay := time.Since(start); delay > 0 {
-		return fmt.Errorf("preparation ended %v after the time given by -at", delay)
+// waitUntilStart returns at the Unix time startSeconds, or at once if it is 0.
+func waitUntilStart(ctx context.Context, startSeconds int64) (start time.Time, err error) {
+	if startSeconds == 0 {
+		return time.Now(), nil
 	}
-	return harness.Sleep(ctx, time.Until(start))
+	start = time.Unix(startSeconds, 0)
+	if delay := time.Since(start); delay > 0 {
+		return start, fmt.Errorf("preparation ended %v after the time given by -at", delay)
+	}
+	return start, harness.Sleep(ctx, time.Until(start))
 }
 
-func (s *share) runHubLoad(ctx context.Context, options harness.HubLoadOptions, start time.Time, duration time.Duration, profileDirectory string) (harness.Report, error) {
+func (s *share) runHubLoad(ctx context.Context, options harness.HubLoadOptions, startSeconds int64, duration time.Duration, profileDirectory string) (harness.Report, error) {
 	load, err := s.deployment.PrepareHubLoad(ctx, s.Hub, options)
 	if err == nil {
-		err = waitUntilStart(ctx, start)
+		_, err = waitUntilStart(ctx, startSeconds)
 	}
 	if err != nil {
 		return harness.Report{}, err
