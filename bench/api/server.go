@@ -6,15 +6,12 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"net"
 	"net/http"
 	"net/url"
-	"os/exec"
 	"path/filepath"
-	"strconv"
-	"syscall"
 	"time"
 
+	"github.com/portmere/coppice/bench/harness"
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
 )
@@ -35,7 +32,7 @@ func startServer(ctx context.Context, s settings) (target *server, err error) {
 		prefix = []string{"taskset", "-c", s.serverCores}
 	}
 	if s.couchDB != "" {
-		target, err = startCouchDB(ctx, s, prefix)
+		target, err = startCouchDB(s, prefix)
 	} else {
 		target, err = startCoppice(ctx, s, prefix)
 	}
@@ -76,30 +73,15 @@ func startCoppice(ctx context.Context, s settings, prefix []string) (_ *server, 
 	return &server{name: "Coppice", url: adminURL, processID: node.PID(), dataDirectory: directory, stop: nodes.Close}, err
 }
 
-func startCouchDB(ctx context.Context, s settings, prefix []string) (*server, error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+func startCouchDB(s settings, prefix []string) (*server, error) {
+	directory := filepath.Join(s.directory, "data")
+	process, err := harness.StartCouchDB(append(prefix, s.couchDB), directory)
 	if err != nil {
 		return nil, err
 	}
-	address := listener.Addr().(*net.TCPAddr)
-	if err := listener.Close(); err != nil {
-		return nil, err
-	}
-	directory := filepath.Join(s.directory, "data")
-	prefix = append(prefix, s.couchDB, strconv.Itoa(address.Port), directory)
-	command := exec.CommandContext(context.WithoutCancel(ctx), prefix[0], prefix[1:]...)
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if err := command.Start(); err != nil {
-		return nil, err
-	}
 	return &server{
-		name: "CouchDB", url: &url.URL{Scheme: "http", Host: address.String(), User: url.UserPassword(s.user, s.password)},
-		processID: command.Process.Pid, dataDirectory: directory,
-		stop: func() error {
-			err := syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
-			_ = command.Wait() // reports the signal
-			return err
-		},
+		name: "CouchDB", url: &url.URL{Scheme: "http", Host: process.Address, User: url.UserPassword(s.user, s.password)},
+		processID: process.ProcessID, dataDirectory: directory, stop: process.Kill,
 	}, nil
 }
 

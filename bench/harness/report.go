@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -93,6 +94,15 @@ func ComputePercentile(values []float64, percent float64) float64 {
 		return math.NaN()
 	}
 	return slices.Sorted(slices.Values(values))[max(0, int(math.Ceil(percent*float64(len(values))/100))-1)]
+}
+
+// ComputeMilliseconds returns the nearest-rank percentile of durations in milliseconds.
+func ComputeMilliseconds(durations []time.Duration, percent float64) float64 {
+	values := make([]float64, len(durations))
+	for index, duration := range durations {
+		values[index] = duration.Seconds() * 1e3
+	}
+	return ComputePercentile(values, percent)
 }
 
 // Check returns an error if a catch-up failed or verification found a violation that is not tolerated.

@@ -12,12 +12,12 @@ import (
 	"os"
 	"regexp"
 	"runtime/pprof"
-	"slices"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/portmere/coppice/bench/harness"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -126,8 +126,7 @@ func measureRate(label string, workerCount, count, itemsPerOperation int, operat
 }
 
 func formatLatencies(latencies []time.Duration) string {
-	slices.Sort(latencies)
-	return fmt.Sprintf("p50 %.2f p99 %.2f ms", latencies[len(latencies)/2].Seconds()*1e3, latencies[len(latencies)*99/100].Seconds()*1e3)
+	return fmt.Sprintf("p50 %.2f p99 %.2f ms", harness.ComputeMilliseconds(latencies, 50), harness.ComputeMilliseconds(latencies, 99))
 }
 
 func getCPUTime() time.Duration {

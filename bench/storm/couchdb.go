@@ -6,14 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
-	"os"
-	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/portmere/coppice/bench/harness"
 	"github.com/portmere/coppice/internal/client"
@@ -27,7 +22,7 @@ type couchDBSystem struct {
 	settings
 	cores      coreAssignment
 	deployment harness.Deployment
-	processes  []*exec.Cmd
+	processes  []*harness.CouchDBProcess
 	// cleanUps undo, in reverse order, what was done to servers that this process did not start.
 	cleanUps []func() error
 }
@@ -46,7 +41,7 @@ func (c *couchDBSystem) start(ctx context.Context) (*harness.Deployment, error) 
 		var err error
 		if isExternal {
 			options.URL = urls[index]
-		} else if options.URL, hub.ProcessID, err = c.startProcess(ctx, index); err != nil {
+		} else if options.URL, hub.ProcessID, err = c.startProcess(index); err != nil {
 			return nil, err
 		}
 		if hub.Client, err = client.New(options); err != nil {
@@ -66,29 +61,13 @@ func (c *couchDBSystem) start(ctx context.Context) (*harness.Deployment, error) 
 	return d, nil
 }
 
-func (c *couchDBSystem) startProcess(ctx context.Context, hub int) (url string, processID int, err error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+func (c *couchDBSystem) startProcess(hub int) (url string, processID int, err error) {
+	process, err := harness.StartCouchDB(append(c.cores.buildCommandPrefix(hub), c.couchDB), filepath.Join(c.directory, harness.FormatHubName(hub)))
 	if err != nil {
 		return "", 0, err
 	}
-	address := listener.Addr().(*net.TCPAddr)
-	if err := listener.Close(); err != nil {
-		return "", 0, err
-	}
-	directory := filepath.Join(c.directory, harness.FormatHubName(hub))
-	log, err := os.Create(directory + ".log")
-	if err != nil {
-		return "", 0, err
-	}
-	defer log.Close()
-	arguments := append(c.cores.buildCommandPrefix(hub), c.couchDB, strconv.Itoa(address.Port), directory)
-	command := exec.CommandContext(context.WithoutCancel(ctx), arguments[0], arguments[1:]...)
-	command.Stdout, command.Stderr, command.SysProcAttr = log, log, &syscall.SysProcAttr{Setpgid: true}
-	if err := command.Start(); err != nil {
-		return "", 0, err
-	}
-	c.processes = append(c.processes, command)
-	return "http://" + address.String(), command.Process.Pid, nil
+	c.processes = append(c.processes, process)
+	return "http://" + process.Address, process.ProcessID, nil
 }
 
 // createDatabases fails if a crew's database exists, so that no earlier data is changed or deleted.
@@ -149,9 +128,8 @@ func (c *couchDBSystem) stop() (err error) {
 	for index := len(c.cleanUps) - 1; index >= 0; index-- {
 		err = errors.Join(err, c.cleanUps[index]())
 	}
-	for _, command := range c.processes {
-		err = errors.Join(err, syscall.Kill(-command.Process.Pid, syscall.SIGKILL))
-		_ = command.Wait() // reports the signal
+	for _, process := range c.processes {
+		err = errors.Join(err, process.Kill())
 	}
 	return err
 }

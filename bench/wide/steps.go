@@ -171,14 +171,8 @@ func (r *run) measureIncrementalSync(ctx context.Context) error {
 		}
 		durations, maxExtraBytes = append(durations, elapsed), max(maxExtraBytes, byteCount-int64(len(r.liveBodies[revision])))
 	}
-	r.printRow("sync one edit", "%.2f ms, at most the body + %d B", getPercentile(durations, 50), maxExtraBytes)
+	r.printRow("sync one edit", "%.2f ms, at most the body + %d B", harness.ComputeMilliseconds(durations, 50), maxExtraBytes)
 	return r.verifyLeaves(ctx, r.target, r.database+"-copy")
-}
-
-// getPercentile returns milliseconds.
-func getPercentile(durations []time.Duration, percentile int) float64 {
-	slices.Sort(durations)
-	return float64(durations[len(durations)*percentile/100]) / float64(time.Millisecond)
 }
 
 // compareRequests alternates a request on the wide document with the same one on an ordinary document.
@@ -192,8 +186,8 @@ func (r *run) compareRequests(step string, requestWide, requestOrdinary func(sam
 		}
 		wide, ordinary = append(wide, wideElapsed), append(ordinary, ordinaryElapsed)
 	}
-	wideMedian, ordinaryMedian := getPercentile(wide, 50), getPercentile(ordinary, 50)
-	r.printRow(step, "%.3f ms, ordinary %.3f ms, ratio %.2f; slowest %.1f ms", wideMedian, ordinaryMedian, wideMedian/ordinaryMedian, getPercentile(wide[len(wide)-1:], 0))
+	wideMedian, ordinaryMedian := harness.ComputeMilliseconds(wide, 50), harness.ComputeMilliseconds(ordinary, 50)
+	r.printRow(step, "%.3f ms, ordinary %.3f ms, ratio %.2f; slowest %.1f ms", wideMedian, ordinaryMedian, wideMedian/ordinaryMedian, harness.ComputeMilliseconds(wide, 100))
 	return nil
 }
 
@@ -276,7 +270,7 @@ func (r *run) measureInterference(ctx context.Context) error {
 				r.liveBodies[revision] = bodies[index]
 			}
 		}
-		results = append(results, fmt.Sprintf("p50 %.2f ms, p99 %.2f ms", getPercentile(durations, 50), getPercentile(durations, 99)))
+		results = append(results, fmt.Sprintf("p50 %.2f ms, p99 %.2f ms", harness.ComputeMilliseconds(durations, 50), harness.ComputeMilliseconds(durations, 99)))
 	}
 	r.printRow("other document", "%s; beside ordinary edits %s", results[0], results[1])
 	return nil
