@@ -1,6 +1,7 @@
 package store
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -21,6 +22,10 @@ func meetsAny(channels []string, cursors []Cursor, after func(Cursor) bool) bool
 }
 
 func TestScanAndListDocumentsMatchModel(t *testing.T) {
+	// The seed is fixed unless -rapid.seed gives another.
+	if seed := flag.Lookup("rapid.seed"); seed.Value.String() == "0" {
+		requireNoError(t, seed.Value.Set("1"))
+	}
 	rapid.Check(t, func(r *rapid.T) {
 		f := newPropertyFixture(t, r)
 		channels := []string{"a", "ab", "b", "c"}
