@@ -68,12 +68,13 @@ func convertStatusCode(statusCode int) int {
 	return exitFailure
 }
 
-// describeError adds the usual remedy to errors that have one.
+// describeError adds the usual remedy to errors that have one. A 401 in an *exitError is an
+// upstream's answer to the node, which the command's own credentials cannot change.
 func describeError(err error) string {
 	switch {
 	case errors.Is(err, context.Canceled):
 		return "interrupted"
-	case client.GetStatusCode(err) == http.StatusUnauthorized:
+	case client.GetStatusCode(err) == http.StatusUnauthorized && !errors.As(err, new(*exitError)):
 		return err.Error() + "\nPass the node's --config or --data, or set COPPICE_ADMIN_PASSWORD or COPPICE_TOKEN."
 	}
 	return err.Error()

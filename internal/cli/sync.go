@@ -59,7 +59,7 @@ func (g *globalOptions) runSync(ctx context.Context, database string, onProgress
 	c, err := g.newClient()
 	if err == nil {
 		defer c.CloseIdleConnections()
-		err = c.DoJSON(ctx, http.MethodGet, "/", nil, nil)
+		err = c.DoJSON(ctx, http.MethodGet, "/_status", nil, nil)
 	}
 	// A killed node leaves its URL file behind. The store's lock guards against a wrong guess.
 	dialError, _ := errors.AsType[*net.OpError](err)
@@ -83,7 +83,7 @@ func syncRunningNode(ctx context.Context, c *client.Client, database string, onP
 	for {
 		select {
 		case err := <-finished:
-			return result, err
+			return result, classifySyncError(err)
 		case <-time.After(pollInterval):
 			// The sync request reports failures.
 			if status, err := getSyncStatus(ctx, c, database); err == nil && !status.Progress.CaughtUp {
