@@ -120,7 +120,7 @@ func TestTabletRenewsItsTokenThroughADepot(t *testing.T) {
 		Credentials []auth.IssuedCredential `json:"credentials"`
 	}
 	requireNoError(t, f.hub1.Client().DoJSON(t.Context(), http.MethodPost, "/_credentials", map[string]any{
-		"lifetime_seconds": 20, "credentials": []auth.Credential{{Name: "short-lived", Grants: buildGrants([]string{"crew-1"}, "crew-1")}},
+		"lifetime_seconds": 40, "credentials": []auth.Credential{{Name: "short-lived", Grants: buildGrants([]string{"crew-1"}, "crew-1")}},
 	}, &response))
 	issued := response.Credentials[0]
 	f.installToken(f.tablet1, issued.Token)
