@@ -1,6 +1,7 @@
-package faults_test
+package faults
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"os"
@@ -11,7 +12,6 @@ import (
 
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/cluster/clustertest"
-	"github.com/portmere/coppice/test/faults"
 	"github.com/portmere/coppice/test/faults/history"
 )
 
@@ -24,9 +24,8 @@ var (
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-func TestPromisesUnderFaults(t *testing.T) {
+func newOptions(t *testing.T) Options {
 	directory := t.TempDir() // removed after the nodes are killed
-	fleet := clustertest.New(t)
 	runCLI := func(input string, arguments ...string) error {
 		command := clustertest.NewCommand(t, arguments...)
 		command.Stdin = strings.NewReader(input)
@@ -35,9 +34,13 @@ func TestPromisesUnderFaults(t *testing.T) {
 		}
 		return nil
 	}
-	record, err := faults.RunLocal(t.Context(), faults.Options{
-		Cluster: fleet, RunCLI: runCLI, Directory: directory, Seed: *seed, Duration: *duration, ThinkTime: *thinkTime,
-	})
+	return Options{Cluster: clustertest.New(t), RunCLI: runCLI, Directory: directory, Seed: *seed, Duration: *duration, ThinkTime: *thinkTime}
+}
+
+func TestPromisesUnderFaults(t *testing.T) {
+	t.Parallel()
+	options := newOptions(t)
+	record, err := RunLocal(t.Context(), options)
 	if record == nil {
 		t.Fatal(err)
 	}
@@ -63,9 +66,44 @@ func TestPromisesUnderFaults(t *testing.T) {
 		}
 	}
 	if *outputDirectory != "" {
-		if err := saveOutput(record, fleet); err != nil {
+		if err := saveOutput(record, options.Cluster); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+// The hubs cannot tell this edit from the theft of a foreign document, so it needs an administrator.
+func TestEditAfterLostReassignmentIsKeptUntilAnAdministratorUploadsIt(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*recoveryTimeout)
+	defer cancel()
+	requireNoError := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	f := newInjector(newOptions(t))
+	requireNoError(f.startFleet(ctx))
+	hub, tablet := &editor{caller: f.load.admins[0], name: "hub"}, &editor{caller: f.load.admins[4], name: "tablet"}
+	id, revision := formatDocumentID(0), ""
+	writeEdit := func(e *editor, crewIndex int) {
+		if revision = e.writeEdits(ctx, id, []history.Edit{e.buildEdit(revision, listCrewChannels(crewIndex))}, nil); revision == "" {
+			t.Fatalf("%s refused the write", e.node.Name)
+		}
+	}
+	writeEdit(hub, 2)
+	requireNoError(f.load.SyncFleet(ctx))
+	requireNoError(f.nodes[1].Kill())
+	writeEdit(hub, 0)
+	requireNoError(f.load.admins[2].runSync(ctx))
+	requireNoError(tablet.runSync(ctx))
+	writeEdit(tablet, 0)
+	requireNoError(f.replaceDisk(ctx, f.nodes[0], diskImage{}, true))
+	requireNoError(f.load.SyncFleet(ctx))
+	requireNoError(f.load.WaitForConvergence(ctx))
+	if report := history.Check(f.load.GetRecord()); len(report.Violations) > 0 || report.Counts[history.CountRefusedDocuments] == 0 {
+		t.Errorf("expected a refused document and no violation, got:\n%v", report)
 	}
 }
 

@@ -33,6 +33,10 @@ type injector struct {
 	images  map[*cluster.Node][]diskImage
 }
 
+func newInjector(options Options) *injector {
+	return &injector{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), images: map[*cluster.Node][]diskImage{}}
+}
+
 func (f *injector) recordFault(format string, arguments ...any) {
 	f.load.recorder.update(func(record *history.Record) {
 		record.Faults = append(record.Faults, history.Fault{Time: f.load.recorder.getTime(), Description: fmt.Sprintf(format, arguments...)})
@@ -61,7 +65,9 @@ func (f *injector) runRound(ctx context.Context) error {
 	if f.random.IntN(4) == 0 {
 		return f.repairFleet(ctx, nil)
 	}
-	if err := f.replaceDisk(ctx, f.chooseNode()); err != nil {
+	n := f.chooseNode()
+	candidates := append([]diskImage{{}}, f.images[n]...)
+	if err := f.replaceDisk(ctx, n, candidates[f.random.IntN(len(candidates))], f.random.IntN(2) == 0); err != nil {
 		return err
 	}
 	return f.load.SyncFleet(ctx)
@@ -156,10 +162,8 @@ func (f *injector) repairFleet(ctx context.Context, excluded *cluster.Node) (err
 	return cluster.ForEach(ctx, nodes, func(ctx context.Context, n *cluster.Node) error { return n.WaitUntilReady(ctx) })
 }
 
-// replaceDisk restarts n on an empty disk, an old copy or a restored backup, and repairs the fleet.
-func (f *injector) replaceDisk(ctx context.Context, n *cluster.Node) error {
-	candidates := append([]diskImage{{}}, f.images[n]...)
-	image, reachesServers := candidates[f.random.IntN(len(candidates))], f.random.IntN(2) == 0
+// replaceDisk restarts n on image and repairs the fleet. If reachesServers is set, the repair comes first.
+func (f *injector) replaceDisk(ctx context.Context, n *cluster.Node, image diskImage, reachesServers bool) error {
 	f.recordFault("replace the disk of %s with %+v; repair first: %t", n.Name, image, reachesServers)
 	f.paused = slices.DeleteFunc(f.paused, func(other *cluster.Node) bool { return other == n })
 	loss := history.DiskLoss{Node: n.Name, Start: f.load.recorder.getTime(), ImageTime: image.time}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -34,7 +33,7 @@ type Options struct {
 func RunLocal(ctx context.Context, options Options) (*history.Record, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	f := &injector{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), images: map[*cluster.Node][]diskImage{}}
+	f := newInjector(options)
 	if err := f.startFleet(ctx); err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ type Report struct {
 	Counts map[string]int
 }
 
-// Keys of Report.Counts that a useful run must have.
+// Keys of Report.Counts that tests require.
 const (
 	CountAcknowledgedWrites = "acknowledged writes"
 	CountRefusedStaleWrites = "writes refused with 409"
@@ -31,6 +31,7 @@ const (
 	CountPrunedReads        = "reads with a pruned path"
 	CountAttachments        = "attachment downloads verified"
 	CountDrops              = "drops observed"
+	CountRefusedDocuments   = "documents refused by an upstream"
 )
 
 // String lists the counts, and the first violations of each rule.
@@ -124,13 +125,7 @@ func (c *checker) checkStatus(operation *Operation, revocationTimes map[string]T
 		revocationTimes[operation.Credential] = operation.End
 	case operation.Kind == KindAlarm:
 		c.reportViolation("alarm", operation, "%s", operation.Error)
-	case operation.Kind == KindRefusal:
-		// The load writes within its grants, so only a channel history that was lost explains a refusal.
-		if !slices.ContainsFunc(c.record.DiskLosses, func(loss DiskLoss) bool { return loss.Start < operation.Start }) {
-			c.reportViolation("stalled document", operation, "%s", operation.Error)
-		}
-		c.report.Counts["documents refused after a disk loss"]++
-	case operation.Kind == KindSync:
+	case operation.Kind == KindSync || operation.Kind == KindRefusal:
 	case status == 0 || status == http.StatusServiceUnavailable:
 		c.report.Counts["requests with no reply or 503"]++
 	case isRevoked && revocationTime < operation.Start:

@@ -157,6 +157,7 @@ func TestCheck(t *testing.T) {
 			b.addReply(KindRead, "hub-1", child).Credential = "device"
 		}},
 		{"upstream refuses a granted edit", "stalled document", func() { b.addOperation(KindRefusal, "tablet", 0) }},
+		{"disk loss does not explain the refusal", "stalled document", func() { b.addDiskLoss("hub-2", 0, false); b.addOperation(KindRefusal, "tablet", 0) }},
 		{"internal error", "unexpected status", func() { b.addOperation(KindRead, "hub-1", http.StatusInternalServerError) }},
 		{"guard fires", "alarm", func() { b.addOperation(KindAlarm, "hub-1", http.StatusOK) }},
 	} {
