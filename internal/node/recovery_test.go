@@ -112,3 +112,21 @@ func TestRestoreBelowTheHorizonInvalidatesTheCheckpoint(t *testing.T) {
 		tablet.requireGenerations("crew-0000", 1)
 	})
 }
+
+func TestPercentOfARebuildCountsDocumentsNotYetOffered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.tuning = replicate.Tuning{PageOffers: 5}
+		f.add("hub", node.RoleHub, node.Link{}).editMany("crew", 200)
+		replica := f.add("replica", node.RoleHub, node.Link{Upstreams: buildURLs("hub"), Manual: true})
+		percentAtHalf := 0
+		_, err := replica.Sync(t.Context(), databaseName, func(progress replicate.Progress) {
+			if progress.Pull.Done == 100 {
+				percentAtHalf = progress.Percent()
+			}
+		})
+		if err != nil || percentAtHalf != 49 {
+			t.Fatalf("%d%% after 100 of 200 documents, error %v; expected 49%%", percentAtHalf, err)
+		}
+	})
+}

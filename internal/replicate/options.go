@@ -86,6 +86,8 @@ type Progress struct {
 	CaughtUp bool `json:"caught_up"`
 
 	isServerPartial bool
+	// expectedCount is a lower bound of the documents to pull, known before they are requested.
+	expectedCount int64
 }
 
 // needsOtherServer tells whether another server may do what this one could not. A server that
@@ -102,7 +104,7 @@ func (p Progress) Percent() int {
 	if p.CaughtUp {
 		return 100
 	}
-	return int(99 * (p.Pull.Done + p.Push.Done) / max(1, p.Pull.Total+p.Push.Total))
+	return int(99 * (p.Pull.Done + p.Push.Done) / max(1, max(p.Pull.Total, p.expectedCount)+p.Push.Total))
 }
 
 // Result describes a session that has ended or caught up.

@@ -99,6 +99,9 @@ func (r *receiver) subscribe(ctx context.Context) (err error) {
 	}
 	r.fromUpstream = r.options.Linked || r.local.Peer
 	r.trustsRemovals = len(r.getProgress().MissingChannels) == 0
+	if r.peer.SentChannels == nil && r.peer.DocumentCount > r.local.DocumentCount && r.isClient {
+		r.updateProgress(func(p *Progress) { p.expectedCount = int64(r.peer.DocumentCount - r.local.DocumentCount) })
+	}
 	r.cursors = buildCursors(r.peer.SentChannels, r.checkpoint.positions)
 	message := new(protocol.Subscribe)
 	for _, cursor := range r.cursors {
