@@ -26,7 +26,8 @@ const tokenPrefix = "eyJhbGciOiJFZERTQSIs"
 var (
 	errTokenExpired = fmt.Errorf("%w: the token has expired", ErrUnauthorized)
 	errTokenInvalid = fmt.Errorf("%w: the token is malformed or its signature is invalid", ErrUnauthorized)
-	errKeyUnknown   = fmt.Errorf("%w: the token's signing key is not known to this server", ErrUnauthorized)
+	// ErrKeyUnknown reports a token whose signing key this server lacks. It wraps ErrUnauthorized.
+	ErrKeyUnknown = fmt.Errorf("%w: the token's signing key is not known to this server", ErrUnauthorized)
 )
 
 type claims struct {
@@ -94,15 +95,15 @@ func (a *Authenticator) verifySignature(token string) (*claims, error) {
 		parsed.keyID, _ = unverified.Header["kid"].(string)
 		key, ok := a.replica.getKey(parsed.keyID)
 		if !ok || len(key.PublicKey) != ed25519.PublicKeySize {
-			return nil, errKeyUnknown
+			return nil, ErrKeyUnknown
 		}
 		return ed25519.PublicKey(key.PublicKey), nil
 	}, jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation())
 	switch {
-	case errors.Is(err, errKeyUnknown) && a.options.Role == RoleDepot && !a.replica.hasKeys():
+	case errors.Is(err, ErrKeyUnknown) && a.options.Role == RoleDepot && !a.replica.hasKeys():
 		return nil, ErrNoKeys
-	case errors.Is(err, errKeyUnknown):
-		return nil, errKeyUnknown
+	case errors.Is(err, ErrKeyUnknown):
+		return nil, ErrKeyUnknown
 	case err != nil || !parsed.isComplete():
 		return nil, errTokenInvalid // The parser's error can quote the token.
 	}
@@ -120,7 +121,7 @@ func (a *Authenticator) checkClaims(token *claims) error {
 	now := time.Now()
 	switch {
 	case !ok:
-		return errKeyUnknown
+		return ErrKeyUnknown
 	case key.Revoked:
 		return fmt.Errorf("%w: signing key %s was revoked", ErrUnauthorized, token.keyID)
 	case a.replica.isRevoked(token.Subject, token.EnrolledAt):

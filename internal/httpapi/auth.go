@@ -43,8 +43,7 @@ func listAuthRoutes() []Route {
 // authorize authenticates the request and checks the route's permission. It sets principal and access.
 func (e *exchange) authorize(route *Route) error {
 	authenticator := e.server.options.Authenticator
-	principal, err := authenticator.Authenticate(e.request)
-	err = e.checkRecordsAreCurrent(principal, err)
+	principal, err := e.authenticateIfCurrent(func() (*auth.Principal, error) { return authenticator.Authenticate(e.request) })
 	if err != nil {
 		// As in CouchDB, a wrong Authorization header is an error even where none is needed.
 		isIgnored := route.Pattern == "/_up" || e.request.Header.Get("Authorization") == "" || !isRejectedCredential(err)
@@ -70,17 +69,27 @@ func isRejectedCredential(err error) bool {
 	return errors.Is(err, auth.ErrUnauthorized) && !errors.Is(err, auth.ErrNoCredentials) || errors.Is(err, auth.ErrTooManyAttempts)
 }
 
-// checkRecordsAreCurrent replaces the outcome of an authentication with 503 while the system database is
+// authenticateIfCurrent replaces the outcome of authenticate with 503 while the system database is
 // catching up, because an old disk lacks revocations and an empty one lacks keys. The node's own admin needs
 // neither, and a hub is let in so that two hubs can catch up from each other.
-func (e *exchange) checkRecordsAreCurrent(principal *auth.Principal, err error) error {
+func (e *exchange) authenticateIfCurrent(authenticate func() (*auth.Principal, error)) (*auth.Principal, error) {
+	// Readiness is read first, because the catch-up may end after authenticate has read stale records.
+	isStale := errors.Is(e.server.node.CheckReady(auth.DatabaseName), node.ErrNotReady)
+	principal, err := authenticate()
 	if errors.Is(err, auth.ErrNoCredentials) || err == nil && (principal.Role == auth.RoleHub || e.server.options.Authenticator.IsNodeAdmin(principal)) {
-		return err
+		return principal, err
 	}
-	if notReady := e.server.node.CheckReady(auth.DatabaseName); errors.Is(notReady, node.ErrNotReady) {
-		return newError(http.StatusServiceUnavailable, "service_unavailable", "The server is catching up on credentials and revocations.")
+	if isStale || errors.Is(err, auth.ErrKeyUnknown) && e.awaitsFirstKeys() {
+		return nil, newError(http.StatusServiceUnavailable, "service_unavailable", "The server is catching up on credentials and revocations.")
 	}
-	return err
+	return principal, err
+}
+
+// awaitsFirstKeys reports whether the system database has a link that has never caught up. Such a node serves
+// if it reaches nobody, but it cannot tell a valid token from a forged one.
+func (e *exchange) awaitsFirstKeys() bool {
+	status, err := e.server.node.SyncStatus(auth.DatabaseName)
+	return err == nil && status.LastComplete.IsZero()
 }
 
 // bindContext returns the context of a long request, which ends when the caller's access does.

@@ -59,8 +59,10 @@ func (e *exchange) postSession() error {
 	default:
 		return newError(http.StatusUnsupportedMediaType, "bad_content_type", "Content-Type must be application/json or application/x-www-form-urlencoded")
 	}
-	principal, err := e.server.options.Authenticator.LogIn(e.writer, e.request, login.Name, login.Password)
-	if err := e.checkRecordsAreCurrent(principal, err); err != nil {
+	principal, err := e.authenticateIfCurrent(func() (*auth.Principal, error) {
+		return e.server.options.Authenticator.LogIn(e.writer, e.request, login.Name, login.Password)
+	})
+	if err != nil {
 		e.writer.Header().Del("Set-Cookie")
 		return err
 	}

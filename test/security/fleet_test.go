@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -158,6 +159,19 @@ func TestHubWithAnEmptyDiskLearnsRevocationsBeforeItServes(t *testing.T) {
 	for _, server := range []*cluster.Node{f.hub1, f.depot} {
 		f.waitForLogin(server, client.Options{User: "dispatcher", Password: "dispatcher-password"}, 0)
 	}
+}
+
+func TestEmptyHubThatReachesNobodyDoesNotRejectValidTokens(t *testing.T) {
+	t.Parallel()
+	f := startSecuredFleet(t)
+	device := client.Options{Token: f.readToken(f.tablet1)}
+	requireNoError(t, errors.Join(f.hub1.Kill(), f.hub2.Kill(), os.RemoveAll(f.hub2.Config.Data), f.hub2.Start(t.Context())))
+	err := f.newClient(f.hub2, device).DoJSON(t.Context(), http.MethodGet, "/orders", nil, nil)
+	if client.GetStatusCode(err) != http.StatusServiceUnavailable {
+		t.Errorf("a valid token got %v, expected status 503", err)
+	}
+	requireNoError(t, f.hub1.Start(t.Context()))
+	f.waitForLogin(f.hub2, device, 0)
 }
 
 func TestCertificatesAreVerified(t *testing.T) {
