@@ -77,7 +77,7 @@ func (e *editor) runStep(ctx context.Context) {
 	}
 }
 
-// buildEdit gives every edit a unique body.
+// buildEdit returns an edit with a unique body.
 func (e *editor) buildEdit(parent string, channels []string) history.Edit {
 	e.writeCount++
 	body := fmt.Sprintf(`{"channels":["%s"],"write":"%s/%d"}`, strings.Join(channels, `","`), e.name, e.writeCount)
@@ -94,6 +94,8 @@ func (e *editor) editDocument(ctx context.Context, index int, live []history.Lea
 	edits, uploads := []history.Edit{e.buildEdit(parent.Revision, channels)}, map[string][]byte{}
 	if edits[0].Deleted = e.drawPercent(3); !edits[0].Deleted {
 		edits[0].Attachments = e.chooseAttachments(parent.Attachments, uploads)
+	} else if e.drawPercent(40) {
+		edits[0].Body = "{}" // as DELETE writes it
 	}
 	if !edits[0].Deleted && e.drawPercent(40) {
 		for _, loser := range live[1:] {

@@ -5,13 +5,24 @@ import (
 	"slices"
 )
 
+// listAudience returns the channels that hold a document: those of its live leaves, or else of its tombstones.
+// If such a tombstone names no channel, the audience is the channel history, which leaves do not show.
+func listAudience(leaves []Leaf) (channels []string, isHistory bool) {
+	hasLiveLeaf := slices.ContainsFunc(leaves, func(leaf Leaf) bool { return !leaf.Deleted })
+	for _, leaf := range leaves {
+		if !leaf.Deleted || !hasLiveLeaf {
+			leafChannels := leaf.ListChannels()
+			channels, isHistory = append(channels, leafChannels...), isHistory || leaf.Deleted && len(leafChannels) == 0
+		}
+	}
+	return channels, isHistory
+}
+
 // DescribeDivergence returns nil if a node that subscribes to channels has converged on a hub's state of a
-// document. A deleted document may be absent from a subscribed node; Check decides that case from its history.
+// document. It accepts absence where only the channel history can decide, which Check then does.
 func DescribeDivergence(hubLeaves, leaves []Leaf, channels []string) error {
-	isLive := func(leaf Leaf) bool { return !leaf.Deleted }
-	isSubscribed := func(leaf Leaf) bool { return !leaf.Deleted && intersects(leaf.ListChannels(), channels) }
 	expected := hubLeaves
-	if len(channels) > 0 && !slices.ContainsFunc(hubLeaves, isSubscribed) && (len(leaves) == 0 || slices.ContainsFunc(hubLeaves, isLive)) {
+	if audience, isHistory := listAudience(hubLeaves); len(channels) > 0 && !intersects(audience, channels) && (len(leaves) == 0 || !isHistory) {
 		expected = nil
 	}
 	actualIDs, expectedIDs := listRevisions(leaves), listRevisions(expected)
@@ -68,11 +79,15 @@ func (d *documentChecker) checkFinalState() {
 		leaves := d.record.ListLeaves(read)
 		if err := DescribeDivergence(d.record.ListLeaves(hubRead), leaves, node.Channels); err != nil {
 			d.reportViolation("no convergence", read, "%v", err)
-		} else if len(leaves) == 0 && len(hubRead.Leaves) > 0 && !d.graph.canLeave(node.Channels, read.End) {
-			d.reportViolation("no convergence", read, "the tombstones of a document that never left %v are absent", node.Channels)
+		} else if _, isHistory := listAudience(d.record.ListLeaves(hubRead)); isHistory && len(leaves) == 0 && d.hasHadChannel(d.shown[hubRead], node.Channels) {
+			d.reportViolation("no convergence", read, "the tombstones of a document that was in %v are absent", node.Channels)
 		}
 		d.checkFinalListings(read, leaves)
 	}
+}
+
+func (d *documentChecker) hasHadChannel(leaves frontier, channels []string) bool {
+	return slices.ContainsFunc(d.graph.preorder, func(r *revision) bool { return intersects(r.channels, channels) && leaves.covers(r) })
 }
 
 // checkFinalListings requires that the conflict list and the last row of the feed agree with the final read.

@@ -157,7 +157,7 @@ func (d *documentChecker) checkVisibility(operation *Operation, leaves []*revisi
 	}
 	// A live leaf in other channels arrives only beside a leaf in the node's own.
 	for _, leaf := range leaves {
-		if leaf.isLiveOutside(node.Channels) && !hasLiveLeafIn(leaves, node.Channels) && !d.mayReceive(node, leaf, operation.End) {
+		if !leaf.Deleted && leaf.isOutside(node.Channels) && !hasLiveLeafIn(leaves, node.Channels) && !d.mayReceive(node, leaf, operation.End) {
 			d.reportViolation("leak", operation, "%v of channels %v was never in a state of the subscription %v", leaf, leaf.channels, node.Channels)
 		}
 	}

@@ -37,13 +37,20 @@ func (b *builder) getLastOperation() *Operation { return &b.Operations[len(b.Ope
 func (b *builder) getLastLeaf() *Leaf { return &b.Leaves[len(b.Leaves)-1] }
 
 func (b *builder) addWrite(node, parent, channel string) string {
-	edit := Edit{Parent: parent, Content: Content{
+	return b.addEdit(node, Edit{Parent: parent, Content: Content{
 		Body: fmt.Sprintf(`{"channels":[%q],"write":%d}`, channel, b.now), Attachments: []Attachment{{"photo", "md5-a", "aa"}},
-	}}
+	}})
+}
+
+func (b *builder) addEdit(node string, edit Edit) string {
 	operation := b.addOperation(KindWrite, node, http.StatusCreated)
 	operation.Edits, operation.Revision = []Edit{edit}, computeRevision(edit)
 	b.written[operation.Revision] = Leaf{Content: edit.Content, Revision: operation.Revision}
 	return operation.Revision
+}
+
+func (b *builder) addDeletion(parent, body string) string {
+	return b.addEdit("hub-1", Edit{Parent: parent, Content: Content{Deleted: true, Body: body}})
 }
 
 func (b *builder) addReply(kind Kind, node string, revisions ...string) *Operation {
@@ -98,6 +105,16 @@ func TestCheck(t *testing.T) {
 			b.addReply(KindRead, "tablet", child)
 			b.addFinalReads(b.addWrite("hub-1", child, "crew-2"))
 		}},
+		{"tombstone moves the document", "", func() {
+			b.addReply(KindRead, "tablet", child)
+			b.addFinalReads(b.addDeletion(child, `{"channels":["crew-2"]}`))
+		}},
+		{"node keeps a moved tombstone", "no convergence", func() {
+			tombstone := b.addDeletion(child, `{"channels":["crew-2"]}`)
+			b.addFinalReads(tombstone)
+			b.addReply(KindRead, "tablet", tombstone)
+		}},
+		{"plain tombstone misses a former holder", "no convergence", func() { b.addFinalReads(b.addDeletion(b.addWrite("hub-1", child, "crew-2"), "{}")) }},
 		{"offline edit is dropped", "lost edit", func() {
 			b.addWrite("tablet", root, "crew-1")
 			b.addFinalReads(b.addWrite("hub-1", child, "crew-2"))

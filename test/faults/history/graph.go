@@ -53,8 +53,9 @@ func (r *revision) isAncestorOf(other *revision) bool {
 	return r.index < other.index && other.index < r.subtreeEnd
 }
 
-func (r *revision) isLiveOutside(channels []string) bool {
-	return !r.Deleted && !intersects(r.channels, channels)
+// isOutside reports whether r names channels, and none of these.
+func (r *revision) isOutside(channels []string) bool {
+	return len(r.channels) > 0 && !intersects(r.channels, channels)
 }
 
 // compareWinners is CouchDB's order: live before deleted, then highest generation, then highest hash.
@@ -134,7 +135,7 @@ func (g *graph) numberSubtrees(revisions []*revision, generation int) {
 // Empty channels stand for all.
 func (g *graph) canLeave(channels []string, deadline Time) bool {
 	return len(channels) > 0 && slices.ContainsFunc(g.preorder, func(r *revision) bool {
-		return r.isLiveOutside(channels) && r.attempts[0].Start < deadline
+		return r.isOutside(channels) && r.attempts[0].Start < deadline
 	})
 }
 
@@ -142,7 +143,7 @@ func (g *graph) canLeave(channels []string, deadline Time) bool {
 // document can leave, and r or a descendant is no live revision in channels.
 func (g *graph) canDrop(r *revision, channels []string, deadline Time) bool {
 	return g.canLeave(channels, deadline) && slices.ContainsFunc(g.preorder[r.index:r.subtreeEnd], func(d *revision) bool {
-		return (d.Deleted || d.isLiveOutside(channels)) && d.attempts[0].Start < deadline
+		return (d.Deleted || d.isOutside(channels)) && d.attempts[0].Start < deadline
 	})
 }
 
