@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/workload"
 )
 
@@ -56,7 +57,7 @@ func (n *Node) GetDatabasePath(crew int) string {
 	return "/" + DatabaseName
 }
 
-func isNotFound(err error) bool { return client.GetStatusCode(err) == http.StatusNotFound }
+func isNotFound(err error) bool { return remote.GetStatusCode(err) == http.StatusNotFound }
 
 // Sleep waits for duration, or returns the context's error.
 func Sleep(ctx context.Context, duration time.Duration) error {

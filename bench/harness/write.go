@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/workload"
 )
 
@@ -46,7 +46,7 @@ func (n *Node) WriteReplicated(ctx context.Context, crew *workload.Crew, edits [
 		body := encodeReplicated(crew, batch)
 		_, err := n.sendBulkDocuments(ctx, crew.Index, body)
 		// A new hub refuses clients from its first contact with a peer until it has caught up.
-		for client.GetStatusCode(err) == http.StatusServiceUnavailable && Sleep(ctx, 200*time.Millisecond) == nil {
+		for remote.GetStatusCode(err) == http.StatusServiceUnavailable && Sleep(ctx, 200*time.Millisecond) == nil {
 			_, err = n.sendBulkDocuments(ctx, crew.Index, body)
 		}
 		if err != nil {

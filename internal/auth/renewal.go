@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/portmere/coppice/internal/remote"
 )
 
 // RenewalPath is the endpoint that exchanges a valid token for a later one.
@@ -85,32 +86,26 @@ func IsRenewalOf(candidate, token string) bool {
 
 // RequestRenewal asks the server at serverURL to renew token.
 func RequestRenewal(ctx context.Context, client *http.Client, serverURL, token string) (string, error) {
-	endpoint, err := url.Parse(serverURL)
-	if err != nil {
-		return "", errors.New("renew token: the server URL is malformed")
-	}
-	endpoint.User = nil
-	endpoint = endpoint.JoinPath(RenewalPath)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, endpoint.String(), http.NoBody)
+	address, header, err := remote.SplitCredentials(serverURL, http.Header{"Authorization": {"Bearer " + token}})
 	if err != nil {
 		return "", fmt.Errorf("renew token: %w", err)
 	}
-	request.Header.Set("Authorization", "Bearer "+token)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address+RenewalPath, http.NoBody)
+	if err != nil {
+		return "", fmt.Errorf("renew token: %w", err)
+	}
+	request.Header = header
 	response, err := client.Do(request)
 	if err != nil {
 		return "", fmt.Errorf("renew token: %w", err)
 	}
-	defer func() { _ = response.Body.Close() }()
-	var reply struct {
-		Token  string `json:"token"`
-		Reason string `json:"reason"`
-	}
-	err = json.UnmarshalRead(io.LimitReader(response.Body, 2*MaxTokenBytes), &reply)
+	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return "", fmt.Errorf("renew token at %s: status %d: %s", endpoint.Host, response.StatusCode, reply.Reason)
+		return "", fmt.Errorf("renew token at %s: %w", request.URL.Host, remote.ReadStatusError(response))
 	}
-	if err != nil || !IsRenewalOf(reply.Token, token) {
-		return "", fmt.Errorf("renew token at %s: the reply is not a later token of the same credential", endpoint.Host)
+	var reply IssuedCredential
+	if json.UnmarshalRead(io.LimitReader(response.Body, 2*MaxTokenBytes), &reply) != nil || !IsRenewalOf(reply.Token, token) {
+		return "", fmt.Errorf("renew token at %s: the reply is not a later token of the same credential", request.URL.Host)
 	}
 	return reply.Token, nil
 }

@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"net/url"
 
-	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/remote"
 )
 
 // Exit codes are part of the documented interface.
@@ -49,7 +49,7 @@ func getExitCode(err error) int {
 	if errors.As(err, new(*url.Error)) {
 		return exitUnavailable
 	}
-	return convertStatusCode(client.GetStatusCode(err))
+	return convertStatusCode(remote.GetStatusCode(err))
 }
 
 func convertStatusCode(statusCode int) int {
@@ -74,7 +74,7 @@ func describeError(err error) string {
 	switch {
 	case errors.Is(err, context.Canceled):
 		return "interrupted"
-	case client.GetStatusCode(err) == http.StatusUnauthorized && !errors.As(err, new(*exitError)):
+	case remote.GetStatusCode(err) == http.StatusUnauthorized && !errors.As(err, new(*exitError)):
 		return err.Error() + "\nPass the node's --config or --data, or set COPPICE_ADMIN_PASSWORD or COPPICE_TOKEN."
 	}
 	return err.Error()

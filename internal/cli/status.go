@@ -13,6 +13,7 @@ import (
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/remote"
 )
 
 type databaseInfo struct {
@@ -103,11 +104,11 @@ func getDatabaseStatus(ctx context.Context, c *client.Client, database string) (
 	status := databaseStatus{Database: database}
 	if info, err := getDatabaseInfo(ctx, c, database); err == nil {
 		status.Documents, status.Conflicts, status.DiskBytes = &info.DocumentCount, &info.ConflictCount, &info.Sizes.File
-	} else if client.GetStatusCode(err) != http.StatusServiceUnavailable {
+	} else if remote.GetStatusCode(err) != http.StatusServiceUnavailable {
 		return status, err
 	}
 	err := c.DoJSON(ctx, http.MethodGet, client.JoinPath(database, "_link"), nil, nil)
-	if client.GetStatusCode(err) == http.StatusNotFound {
+	if remote.GetStatusCode(err) == http.StatusNotFound {
 		return status, nil
 	} else if err != nil {
 		return status, err

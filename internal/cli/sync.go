@@ -18,6 +18,7 @@ import (
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/server"
 	"github.com/portmere/coppice/internal/store"
@@ -126,14 +127,13 @@ func (g *globalOptions) syncDataDirectory(ctx context.Context, database string, 
 
 // classifySyncError gives a failed sync the exit code that it would have through a running node.
 func classifySyncError(err error) error {
-	remote, _ := errors.AsType[*replicate.StatusError](err)
 	switch {
 	case err == nil || errors.Is(err, context.Canceled):
 		return err
 	case errors.Is(err, node.ErrNoLink) || errors.Is(err, store.ErrDatabaseNotFound):
 		return &exitError{exitNotFound, err}
-	case remote != nil:
-		return &exitError{convertStatusCode(remote.StatusCode), err}
+	case remote.GetStatusCode(err) != 0:
+		return &exitError{convertStatusCode(remote.GetStatusCode(err)), err}
 	}
 	return &exitError{exitUnavailable, err}
 }

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,6 +14,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/portmere/coppice/internal/remote"
 )
 
 // Options say where a node is and how to authenticate.
@@ -33,9 +34,9 @@ type Client struct {
 
 // New validates options.URL. It opens no connection.
 func New(options Options) (*Client, error) {
-	parsed, err := url.Parse(options.URL)
-	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-		return nil, errors.New("invalid server URL: expected a URL such as https://hub-1.example.com:5984")
+	parsed, err := remote.ParseURL(options.URL)
+	if err != nil {
+		return nil, err
 	}
 	if parsed.User != nil {
 		options.User = parsed.User.Username()
@@ -62,25 +63,6 @@ func (c *Client) URL() string { return c.options.URL }
 // CloseIdleConnections releases pooled connections. The client remains usable.
 func (c *Client) CloseIdleConnections() { c.httpClient.CloseIdleConnections() }
 
-// StatusError is a response with a status of 400 or above.
-type StatusError struct {
-	StatusCode int    `json:"-"`
-	Kind       string `json:"error"`
-	Reason     string `json:"reason"`
-}
-
-func (e *StatusError) Error() string {
-	return fmt.Sprintf("%s: %s (HTTP %d)", e.Kind, e.Reason, e.StatusCode)
-}
-
-// GetStatusCode returns the HTTP status of a *StatusError in err's chain, or 0.
-func GetStatusCode(err error) int {
-	if statusError, ok := errors.AsType[*StatusError](err); ok {
-		return statusError.StatusCode
-	}
-	return 0
-}
-
 // JoinPath escapes each segment and joins them into an absolute URL path.
 func JoinPath(segments ...string) string {
 	var path strings.Builder
@@ -92,7 +74,7 @@ func JoinPath(segments ...string) string {
 }
 
 // Do sends a request for path, which is escaped and may have a query. body may be nil.
-// A status of 400 or above is a *StatusError; otherwise the caller closes the response body.
+// A status of 400 or above is a *remote.StatusError; otherwise the caller closes the response body.
 func (c *Client) Do(ctx context.Context, method, path, contentType string, body io.Reader) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.options.URL+path, body)
 	if err != nil {
@@ -112,11 +94,7 @@ func (c *Client) Do(ctx context.Context, method, path, contentType string, body 
 		return response, err
 	}
 	defer response.Body.Close()
-	statusError := &StatusError{StatusCode: response.StatusCode}
-	if json.UnmarshalRead(io.LimitReader(response.Body, 1<<20), statusError) != nil || statusError.Kind == "" {
-		statusError.Kind, statusError.Reason = http.StatusText(response.StatusCode), "the response has no JSON error"
-	}
-	return nil, statusError
+	return nil, remote.ReadStatusError(response)
 }
 
 // DoJSON sends requestBody as JSON and decodes the response into responseBody.

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/portmere/coppice/internal/remote"
 )
 
 // Leaf is one leaf revision of a document.
@@ -29,7 +31,7 @@ type WriteResult struct {
 // CreateDatabase creates the database unless it exists.
 func (c *Client) CreateDatabase(ctx context.Context, database string) error {
 	err := c.DoJSON(ctx, http.MethodPut, JoinPath(database), nil, nil)
-	if GetStatusCode(err) == http.StatusPreconditionFailed {
+	if remote.GetStatusCode(err) == http.StatusPreconditionFailed {
 		return nil
 	}
 	return err

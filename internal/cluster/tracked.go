@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/remote"
 )
 
 // TrackedDocument edits one document on any nodes and records the leaves of its
@@ -109,7 +110,7 @@ func (d *TrackedDocument) compareState(ctx context.Context, c *client.Client) er
 		}
 	}
 	winner, err := c.GetWinner(ctx, d.Database, d.ID)
-	if err != nil && client.GetStatusCode(err) != http.StatusNotFound {
+	if err != nil && remote.GetStatusCode(err) != http.StatusNotFound {
 		return err
 	}
 	if expected := cmp.Or(d.ListLiveLeaves()...); winner.Revision != expected {

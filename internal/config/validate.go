@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/portmere/coppice/internal/remote"
 )
 
 // maxMiB keeps the conversion of a size to bytes from overflowing.
@@ -102,8 +103,7 @@ func (l *Link) validate(key string) error {
 // validateURLs does not quote the values, because they may hold passwords.
 func validateURLs(key string, values []string) error {
 	for index, value := range values {
-		parsed, err := url.Parse(value)
-		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		if _, err := remote.ParseURL(value); err != nil {
 			return newError(fmt.Sprintf("%s[%d]", key, index), "expected a server URL such as https://hub-1.example.com:5984")
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -101,21 +102,21 @@ func (r *replication) loadCheckpoints(ctx context.Context) (c *checkpointer, seq
 }
 
 func (r *replication) readRemoteCheckpoint(ctx context.Context) (checkpoint, error) {
-	var remote checkpoint
-	err := r.remote.exchangeJSON(ctx, request{method: http.MethodGet, path: "/_local/" + r.checkpointID}, nil, &remote)
-	if getStatusCode(err) == http.StatusNotFound {
+	var remoteCheckpoint checkpoint
+	err := r.remote.exchangeJSON(ctx, request{method: http.MethodGet, path: "/_local/" + r.checkpointID}, nil, &remoteCheckpoint)
+	if remote.GetStatusCode(err) == http.StatusNotFound {
 		err = nil
 	}
-	return remote, err
+	return remoteCheckpoint, err
 }
 
 // verifyRemote detects a rollback that broke no connection. It returns the checkpoint's _rev.
 func (c *checkpointer) verifyRemote(ctx context.Context) (revision string, err error) {
-	remote, err := c.readRemoteCheckpoint(ctx)
-	if err == nil && !slices.Equal(remote.History, c.remoteHistory) {
+	remoteCheckpoint, err := c.readRemoteCheckpoint(ctx)
+	if err == nil && !slices.Equal(remoteCheckpoint.History, c.remoteHistory) {
 		err = errCheckpointChanged
 	}
-	return remote.Revision, err
+	return remoteCheckpoint.Revision, err
 }
 
 // saveCheckpoints records that every change up to sequence is durable on the target, except failures.
@@ -132,7 +133,7 @@ func (c *checkpointer) saveCheckpoints(ctx context.Context, sequence string, fai
 	history = history[:min(len(history), maxHistoryLength)]
 	err = c.remote.exchangeJSON(ctx, request{method: http.MethodPut, path: "/_local/" + c.checkpointID},
 		checkpoint{Revision: revision, History: history}, &struct{}{})
-	if status := getStatusCode(err); !c.Push && (status == http.StatusUnauthorized || status == http.StatusForbidden) {
+	if status := remote.GetStatusCode(err); !c.Push && (status == http.StatusUnauthorized || status == http.StatusForbidden) {
 		// A local checkpoint alone could not reveal a rollback of the source.
 		c.Logger.Warn("the source refuses checkpoints, so every session reads its whole feed", "error", err)
 		c.disabled = true

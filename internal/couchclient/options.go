@@ -7,7 +7,6 @@ package couchclient
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
 
@@ -58,17 +57,4 @@ type Failure struct {
 	ID       string `json:"id"`
 	Revision string `json:"rev"`
 	Reason   string `json:"reason"`
-}
-
-// StatusError is an error response of the remote server.
-type StatusError struct {
-	// Request is the method and the URL, without credentials or query.
-	Request    string `json:"-"`
-	StatusCode int    `json:"-"`
-	Kind       string `json:"error"`
-	Reason     string `json:"reason"`
-}
-
-func (e *StatusError) Error() string {
-	return fmt.Sprintf("%s: status %d: %s: %s", e.Request, e.StatusCode, e.Kind, e.Reason)
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -117,7 +118,7 @@ func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) 
 	}
 	var batch []document.Parsed
 	batchBytes := 0
-	err = p.fetchRevisions(ctx, missing, func(reference revisionReference, data jsontext.Value, cause StatusError) error {
+	err = p.fetchRevisions(ctx, missing, func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error {
 		if data == nil {
 			// A revision that is still absent in a later session was purged, or superseded by a later change.
 			if !source.retry || cause.Kind != "not_found" {
@@ -175,7 +176,7 @@ func (p *puller) findMissingRevisions(changes []change, result *pageResult) ([]r
 
 // fetchRevisions streams _bulk_get. It calls visit for each leaf that is or extends a reference,
 // or once with nil data and the cause if there is none.
-func (p *puller) fetchRevisions(ctx context.Context, references []revisionReference, visit func(reference revisionReference, data jsontext.Value, cause StatusError) error) error {
+func (p *puller) fetchRevisions(ctx context.Context, references []revisionReference, visit func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error) error {
 	input, err := json.Marshal(map[string]any{"docs": references})
 	if err != nil {
 		return err
@@ -198,8 +199,8 @@ func (p *puller) fetchRevisions(ctx context.Context, references []revisionRefere
 	for _, reference := range references {
 		var entry struct {
 			Documents []struct {
-				Data  jsontext.Value `json:"ok"`
-				Error StatusError    `json:"error"`
+				Data  jsontext.Value     `json:"ok"`
+				Error remote.StatusError `json:"error"`
 			} `json:"docs"`
 		}
 		body.remaining = maxResponseBytes
@@ -207,7 +208,7 @@ func (p *puller) fetchRevisions(ctx context.Context, references []revisionRefere
 			return fmt.Errorf("_bulk_get of %s: read document %q: %w", p.remote.url, reference.ID, err)
 		}
 		if len(entry.Documents) == 0 {
-			err = visit(reference, nil, StatusError{Kind: "not_found", Reason: "missing"})
+			err = visit(reference, nil, remote.StatusError{Kind: "not_found", Reason: "missing"})
 		}
 		for _, item := range entry.Documents {
 			if err = visit(reference, item.Data, item.Error); err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -109,7 +110,7 @@ func (p *puller) downloadAttachment(ctx context.Context, revision *document.Pars
 		query:   url.Values{"rev": {revision.Path[0].String()}},
 		headers: http.Header{"Accept": {"*/*"}, "Accept-Encoding": {"gzip"}},
 	})
-	if getStatusCode(err) == http.StatusNotFound {
+	if remote.GetStatusCode(err) == http.StatusNotFound {
 		err = refusalError{err}
 	}
 	if err != nil {

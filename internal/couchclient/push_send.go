@@ -12,6 +12,7 @@ import (
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -31,14 +32,14 @@ func (p *pusher) sendRevisions(ctx context.Context, revisions []*outgoingRevisio
 	}
 	return runTransfers(ctx, p.transfers, withAttachments, func(ctx context.Context, revision *outgoingRevision) error {
 		err := p.sendWithAttachments(ctx, revision, revision.sharedGeneration)
-		if status := getStatusCode(err); revision.sharedGeneration > 0 && (status == http.StatusPreconditionFailed || status == http.StatusInternalServerError) {
+		if status := remote.GetStatusCode(err); revision.sharedGeneration > 0 && (status == http.StatusPreconditionFailed || status == http.StatusInternalServerError) {
 			// The target could not resolve a stub.
 			err = p.sendWithAttachments(ctx, revision, 0)
 		}
 		switch {
 		case err == nil:
 			result.addWritten(1)
-		case isContentRefusal(err), getStatusCode(err) == http.StatusForbidden, getStatusCode(err) == http.StatusUnauthorized,
+		case isContentRefusal(err), remote.GetStatusCode(err) == http.StatusForbidden, remote.GetStatusCode(err) == http.StatusUnauthorized,
 			errors.Is(err, store.ErrNotFound), errors.Is(err, store.ErrCorruption), errors.Is(err, blob.ErrCorruption):
 			result.addFailure(revision.id, revision.leaf.ID.String(), err.Error())
 		default:
@@ -50,7 +51,7 @@ func (p *pusher) sendRevisions(ctx context.Context, revisions []*outgoingRevisio
 
 // isContentRefusal reports whether the server refused a request because of a document in it.
 func isContentRefusal(err error) bool {
-	status := getStatusCode(err)
+	status := remote.GetStatusCode(err)
 	return status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/remote"
 )
 
 const (
@@ -22,7 +23,6 @@ const (
 	stallTimeout = 2 * time.Minute
 	// maxResponseBytes bounds a JSON response, or one revision of a streamed response.
 	maxResponseBytes = 64 << 20
-	maxErrorBytes    = 4 << 10
 )
 
 var (
@@ -39,24 +39,20 @@ type remoteDatabase struct {
 }
 
 func newRemoteDatabase(rawURL string, headers http.Header, client *http.Client) (*remoteDatabase, error) {
-	parsed, err := url.Parse(rawURL)
-	// The error of url.Parse quotes the URL, password included.
-	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" ||
-		strings.Trim(parsed.Path, "/") == "" || parsed.RawQuery != "" || parsed.Fragment != "" {
+	if parsed, err := remote.ParseURL(rawURL); err != nil || strings.Trim(parsed.Path, "/") == "" {
 		return nil, fmt.Errorf("%w: the remote URL must have the form http[s]://[user:password@]host[:port]/database", ErrInvalidOptions)
 	}
-	template := http.Request{Header: http.Header{"Accept": {"application/json"}}}
-	if password, _ := parsed.User.Password(); parsed.User != nil {
-		template.SetBasicAuth(parsed.User.Username(), password)
+	address, headers, err := remote.SplitCredentials(rawURL, headers)
+	if err != nil {
+		return nil, err
 	}
-	for name, values := range headers {
-		template.Header[http.CanonicalHeaderKey(name)] = values
+	if headers.Get("Accept") == "" {
+		headers.Set("Accept", "application/json")
 	}
-	parsed.User = nil
-	remote := &remoteDatabase{url: strings.TrimRight(parsed.String(), "/"), headers: template.Header, client: *client}
-	remote.client.Timeout = 0 // it would cut off large attachments; stallTimeout applies instead
-	remote.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return remote, nil
+	r := &remoteDatabase{url: address, headers: headers, client: *client}
+	r.client.Timeout = 0 // it would cut off large attachments; stallTimeout applies instead
+	r.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return r, nil
 }
 
 type request struct {
@@ -102,11 +98,7 @@ func (r *remoteDatabase) sendRequest(ctx context.Context, specification request)
 		return response, nil
 	}
 	defer response.Body.Close()
-	statusError := &StatusError{Request: description, StatusCode: response.StatusCode}
-	if json.UnmarshalRead(io.LimitReader(response.Body, maxErrorBytes), statusError) != nil {
-		statusError.Kind, statusError.Reason = "unknown_error", http.StatusText(response.StatusCode)
-	}
-	return nil, statusError
+	return nil, fmt.Errorf("%s: %w", description, remote.ReadStatusError(response))
 }
 
 // withJSON sets the body of a request to encoded JSON.
@@ -142,9 +134,9 @@ func (r *remoteDatabase) verifyExists(ctx context.Context, create bool) error {
 		Name string `json:"db_name"`
 	}
 	err := r.exchangeJSON(ctx, request{method: http.MethodGet}, nil, &info)
-	if create && getStatusCode(err) == http.StatusNotFound {
+	if create && remote.GetStatusCode(err) == http.StatusNotFound {
 		err = r.exchangeJSON(ctx, request{method: http.MethodPut}, nil, &struct{}{})
-		if getStatusCode(err) == http.StatusPreconditionFailed {
+		if remote.GetStatusCode(err) == http.StatusPreconditionFailed {
 			return nil
 		}
 		return err
@@ -169,14 +161,6 @@ func escapeSegment(text string) string {
 		return strings.Repeat("%2E", len(text))
 	}
 	return strings.ReplaceAll(url.QueryEscape(text), "+", "%20")
-}
-
-// getStatusCode returns the HTTP status in err, or 0.
-func getStatusCode(err error) int {
-	if statusError, ok := errors.AsType[*StatusError](err); ok {
-		return statusError.StatusCode
-	}
-	return 0
 }
 
 // uploadBody restarts the stall timer whenever the transport asks for more bytes.

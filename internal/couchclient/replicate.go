@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -109,7 +110,7 @@ func (r *replication) runSessions(ctx context.Context) error {
 }
 
 func isTransient(err error) bool {
-	if status := getStatusCode(err); status != 0 {
+	if status := remote.GetStatusCode(err); status != 0 {
 		return status >= http.StatusInternalServerError || status == http.StatusRequestTimeout ||
 			status == http.StatusConflict || status == http.StatusTooManyRequests
 	}

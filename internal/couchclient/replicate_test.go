@@ -232,8 +232,8 @@ func TestPullFromSourceThatRefusesCheckpoints(t *testing.T) {
 func TestErrorsNameTheCauseAndNoPassword(t *testing.T) {
 	f := newFixture(t, true)
 	for remoteURL, expected := range map[string]string{
-		strings.Replace(f.url, password, "in"+password, 1): "status 401",
-		f.url + "-absent":                       "status 404",
+		strings.Replace(f.url, password, "in"+password, 1): "HTTP 401",
+		f.url + "-absent":                       "HTTP 404",
 		strings.TrimSuffix(f.url, databaseName): "must have the form",
 		f.url + "/%zz":                          "must have the form",
 	} {

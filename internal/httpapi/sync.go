@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 )
 
@@ -60,15 +61,13 @@ func classifySyncError(err error) *apiError {
 	if errors.Is(err, node.ErrIncomplete) {
 		return &apiError{http.StatusBadGateway, "incomplete", err.Error()}
 	}
-	if remote, ok := errors.AsType[*replicate.StatusError](err); ok {
-		switch remote.StatusCode {
-		case http.StatusNotFound:
-			return &apiError{remote.StatusCode, "not_found", err.Error()}
-		case http.StatusUnauthorized:
-			return &apiError{remote.StatusCode, "unauthorized", err.Error()}
-		case http.StatusForbidden:
-			return &apiError{remote.StatusCode, "forbidden", err.Error()}
-		}
+	switch status := remote.GetStatusCode(err); status {
+	case http.StatusNotFound:
+		return &apiError{status, "not_found", err.Error()}
+	case http.StatusUnauthorized:
+		return &apiError{status, "unauthorized", err.Error()}
+	case http.StatusForbidden:
+		return &apiError{status, "forbidden", err.Error()}
 	}
 	return &apiError{http.StatusBadGateway, "replication_failed", err.Error()}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -214,7 +215,7 @@ func (l *link) newClient(group *serverGroup, continuous bool, onProgress func(re
 	})
 	for _, serverURL := range group.urls {
 		client.Servers = append(client.Servers, replicate.Server{
-			Name: replicate.RedactURL(serverURL),
+			Name: remote.RedactURL(serverURL),
 			Dial: func(ctx context.Context) (net.Conn, error) {
 				return n.dial(ctx, serverURL, l.settings.Database, l.getToken())
 			},

@@ -11,7 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -43,7 +43,7 @@ func (l Link) Redact() Link {
 	l.Upstreams, l.Peers = slices.Clone(l.Upstreams), slices.Clone(l.Peers)
 	for _, urls := range [][]string{l.Upstreams, l.Peers} {
 		for i, serverURL := range urls {
-			urls[i] = replicate.RedactURL(serverURL)
+			urls[i] = remote.RedactURL(serverURL)
 		}
 	}
 	return l
@@ -55,7 +55,7 @@ func (l Link) normalize() (Link, error) {
 	l.Channels = slices.Compact(slices.Sorted(slices.Values(l.Channels)))
 	var problem error
 	for _, serverURL := range slices.Concat(l.Upstreams, l.Peers) {
-		if _, err := replicate.ParseServerURL(serverURL); err != nil {
+		if _, err := remote.ParseURL(serverURL); err != nil {
 			problem = err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 )
 
@@ -29,7 +30,7 @@ func (e Endpoint) isRemote() bool { return strings.Contains(e.URL, "://") }
 
 func (e Endpoint) redact() string {
 	if e.isRemote() {
-		return strings.TrimSuffix(replicate.RedactURL(e.URL), "/")
+		return strings.TrimSuffix(remote.RedactURL(e.URL), "/")
 	}
 	return e.URL
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -94,7 +95,7 @@ func (n *Node) resolveEndpoint(ctx context.Context, endpoint Endpoint, create, c
 }
 
 func (e *resolvedEndpoint) parseURL() error {
-	address, err := replicate.ParseServerURL(e.URL)
+	address, err := remote.ParseURL(e.URL)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
@@ -136,27 +137,22 @@ func (n *Node) probeServer(ctx context.Context, e *resolvedEndpoint, create bool
 	}
 	e.isCoppice = welcome.Vendor.Name == "Coppice"
 	err = n.callServer(ctx, e, http.MethodGet, escapedName, new(struct{}))
-	if create && hasStatus(err, http.StatusNotFound) {
-		if err = n.callServer(ctx, e, http.MethodPut, escapedName, new(struct{})); hasStatus(err, http.StatusPreconditionFailed) {
+	if create && remote.GetStatusCode(err) == http.StatusNotFound {
+		if err = n.callServer(ctx, e, http.MethodPut, escapedName, new(struct{})); remote.GetStatusCode(err) == http.StatusPreconditionFailed {
 			err = nil
 		}
 	}
 	return welcome.Instance == n.instanceID, err
 }
 
-func hasStatus(err error, statusCode int) bool {
-	var status *replicate.StatusError
-	return errors.As(err, &status) && status.StatusCode == statusCode
-}
-
 func (n *Node) callServer(ctx context.Context, e *resolvedEndpoint, method, escapedPath string, reply any) error {
-	address, header, err := replicate.PrepareRequest(e.serverURL, escapedPath, e.Headers)
+	address, header, err := remote.SplitCredentials(e.serverURL, e.Headers)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, address, http.NoBody)
+	request, err := http.NewRequestWithContext(ctx, method, address+"/"+escapedPath, http.NoBody)
 	if err != nil {
 		return err
 	}
@@ -167,7 +163,7 @@ func (n *Node) callServer(ctx context.Context, e *resolvedEndpoint, method, esca
 	}
 	defer response.Body.Close()
 	if response.StatusCode >= http.StatusMultipleChoices {
-		return replicate.ReadStatusError(response)
+		return remote.ReadStatusError(response)
 	}
 	return json.UnmarshalRead(io.LimitReader(response.Body, 1<<20), reply)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -251,16 +252,14 @@ func (c *Client) backOff(ctx context.Context, failedRounds int) error {
 
 // IsRefusal tells whether a server rejected the request itself, so that repeating it is futile.
 func IsRefusal(err error) bool {
-	var status *StatusError
-	return errors.As(err, &status) && status.StatusCode < http.StatusInternalServerError &&
-		status.StatusCode != http.StatusTooManyRequests && status.StatusCode != http.StatusRequestTimeout
+	status := remote.GetStatusCode(err)
+	return status != 0 && status < http.StatusInternalServerError && status != http.StatusTooManyRequests && status != http.StatusRequestTimeout
 }
 
 // IsNotReady tells whether a server answered that it is catching up itself.
 func IsNotReady(err error) bool {
-	var status *StatusError
 	var reason *peerCloseError
-	return errors.As(err, &status) && status.StatusCode == http.StatusServiceUnavailable ||
+	return remote.GetStatusCode(err) == http.StatusServiceUnavailable ||
 		errors.As(err, &reason) && reason.Code == protocol.CloseNotReady
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/cluster/clustertest"
+	"github.com/portmere/coppice/internal/remote"
 )
 
 // photoWriter creates numbered documents with one attachment each, one after another.
@@ -50,7 +51,7 @@ func (w *photoWriter) countStoredPrefix(t *testing.T, n *cluster.Node) (count in
 	t.Helper()
 	for index, expected := range w.photos {
 		_, err := n.Client().GetWinner(t.Context(), database, w.formatID(index))
-		if client.GetStatusCode(err) == http.StatusNotFound {
+		if remote.GetStatusCode(err) == http.StatusNotFound {
 			continue
 		}
 		response, err := n.Client().Do(t.Context(), http.MethodGet, client.JoinPath(database, w.formatID(index), "photo"), "", nil)

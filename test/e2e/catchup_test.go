@@ -13,6 +13,7 @@ import (
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/remote"
 )
 
 // catchUpCase starts with every node at generation 60. The tablet is then offline.
@@ -186,7 +187,7 @@ func expectWriteConflict(t *testing.T, n *cluster.Node, id, parent string) {
 	t.Helper()
 	_, putError := n.Client().PutDocument(t.Context(), database, id, parent, []byte(`{"stale":true}`))
 	_, deleteError := n.Client().DeleteDocument(t.Context(), database, id, parent)
-	if client.GetStatusCode(putError) != http.StatusConflict || client.GetStatusCode(deleteError) != http.StatusConflict {
+	if remote.GetStatusCode(putError) != http.StatusConflict || remote.GetStatusCode(deleteError) != http.StatusConflict {
 		t.Errorf("writes to %s at %s on %s: PUT error = %v, DELETE error = %v, expected 409", id, parent, n.Name, putError, deleteError)
 	}
 }
@@ -243,7 +244,7 @@ func TestLinkSurvivesRestartWithoutConfiguration(t *testing.T) {
 	extendDocument(t, other, fleet.Hubs[0], "", 1)
 	extendDocument(t, own, fleet.Hubs[0], "", 1)
 	waitUntilConverged(t, []*cluster.TrackedDocument{own}, tablet)
-	if _, err := tablet.Client().GetLeaves(t.Context(), database, other.ID); client.GetStatusCode(err) != http.StatusNotFound {
+	if _, err := tablet.Client().GetLeaves(t.Context(), database, other.ID); remote.GetStatusCode(err) != http.StatusNotFound {
 		t.Errorf("document outside the subscription: error = %v, expected 404", err)
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/coder/websocket"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/remote"
 )
 
 func getChangeFeed(t *testing.T, n *cluster.Node) string {
@@ -59,7 +59,7 @@ func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
 		{"illegal database name", put, "/Orders", ``, 400},
 	} {
 		err := hub.Client().DoJSON(t.Context(), test.method, test.path, []byte(test.body), nil)
-		if statusError, ok := errors.AsType[*client.StatusError](err); !ok || statusError.StatusCode != test.expectedStatus || statusError.Reason == "" {
+		if statusError, ok := errors.AsType[*remote.StatusError](err); !ok || statusError.StatusCode != test.expectedStatus || statusError.Reason == "" {
 			t.Errorf("%s: error = %v, expected status %d with a reason", test.name, err, test.expectedStatus)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/test/faults/history"
 )
 
@@ -82,7 +83,7 @@ func (l *Load) RevokeStolenDevice(ctx context.Context) error {
 	}
 	for _, device := range l.devices {
 		err := cluster.WaitUntil(ctx, func() error {
-			if device.credential == stolenDevice && client.GetStatusCode(device.client.DoJSON(ctx, http.MethodGet, "/"+database, nil, nil)) != http.StatusUnauthorized {
+			if device.credential == stolenDevice && remote.GetStatusCode(device.client.DoJSON(ctx, http.MethodGet, "/"+database, nil, nil)) != http.StatusUnauthorized {
 				return fmt.Errorf("%s does not answer 401 to a revoked credential", device.node.Name)
 			}
 			return nil

@@ -17,6 +17,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/test/faults/history"
 )
 
@@ -128,7 +129,7 @@ func (c *caller) send(ctx context.Context, kind history.Kind, id, method, path s
 	err := c.client.DoJSON(ctx, method, path, request, response)
 	operation.End, operation.Status = c.recorder.getTime(), http.StatusOK
 	if err != nil {
-		if operation.Status = client.GetStatusCode(err); operation.Status != http.StatusNotFound && operation.Status != http.StatusConflict {
+		if operation.Status = remote.GetStatusCode(err); operation.Status != http.StatusNotFound && operation.Status != http.StatusConflict {
 			operation.Error = err.Error()
 		}
 	}

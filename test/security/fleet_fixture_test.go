@@ -16,6 +16,7 @@ import (
 	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/remote"
 )
 
 // securedFleet runs the directories of `coppice fleet init` as processes, over TLS: two hubs,
@@ -121,7 +122,7 @@ func (f *securedFleet) waitForLogin(server *cluster.Node, options client.Options
 	c := f.newClient(server, options)
 	clustertest.WaitUntil(f.t, func() error {
 		err := c.DoJSON(f.t.Context(), http.MethodGet, "/orders", nil, nil)
-		if client.GetStatusCode(err) == expected && (err == nil) == (expected == 0) {
+		if remote.GetStatusCode(err) == expected && (err == nil) == (expected == 0) {
 			return nil
 		}
 		return fmt.Errorf("%s answered %v, expected status %d", server.Name, err, expected) //nolint:errorlint // err may be nil.
@@ -141,7 +142,7 @@ func (f *securedFleet) waitForLeaves(n *cluster.Node, id string, expected ...str
 	slices.Sort(expected)
 	clustertest.WaitUntil(f.t, func() error {
 		leaves, err := n.Client().GetLeaves(f.t.Context(), databaseName, id)
-		if err != nil && client.GetStatusCode(err) != http.StatusNotFound {
+		if err != nil && remote.GetStatusCode(err) != http.StatusNotFound {
 			return err
 		}
 		var actual []string

@@ -16,6 +16,7 @@ import (
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/remote"
 )
 
 func TestEnrolReassignAndRevokeOnARunningFleet(t *testing.T) {
@@ -167,7 +168,7 @@ func TestEmptyHubThatReachesNobodyDoesNotRejectValidTokens(t *testing.T) {
 	device := client.Options{Token: f.readToken(f.tablet1)}
 	requireNoError(t, errors.Join(f.hub1.Kill(), f.hub2.Kill(), os.RemoveAll(f.hub2.Config.Data), f.hub2.Start(t.Context())))
 	err := f.newClient(f.hub2, device).DoJSON(t.Context(), http.MethodGet, "/orders", nil, nil)
-	if client.GetStatusCode(err) != http.StatusServiceUnavailable {
+	if remote.GetStatusCode(err) != http.StatusServiceUnavailable {
 		t.Errorf("a valid token got %v, expected status 503", err)
 	}
 	requireNoError(t, f.hub1.Start(t.Context()))

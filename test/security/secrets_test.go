@@ -18,6 +18,7 @@ import (
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/cluster/clustertest"
+	"github.com/portmere/coppice/internal/remote"
 )
 
 // readResponse returns the body of a response, or the text of its error.
@@ -141,7 +142,7 @@ func TestFirstStartGeneratesAPrivateAdminPassword(t *testing.T) {
 	if len(password) < 20 || runtime.GOOS != "windows" && info.Mode().Perm() != 0o600 {
 		t.Errorf("the password has %d characters and mode %s, expected at least 20 and 0600", len(password), info.Mode())
 	}
-	if status := client.GetStatusCode(n.Client().CreateDatabase(t.Context(), databaseName)); status != http.StatusUnauthorized {
+	if status := remote.GetStatusCode(n.Client().CreateDatabase(t.Context(), databaseName)); status != http.StatusUnauthorized {
 		t.Errorf("a request without the password got status %d, expected 401", status)
 	}
 	requireNoError(t, n.Restart(t.Context()))

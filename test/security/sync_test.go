@@ -13,6 +13,7 @@ import (
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/revtree"
 )
@@ -241,7 +242,7 @@ func TestSystemDatabaseOverSync(t *testing.T) {
 	t.Parallel()
 	f := startHub(t)
 	_, err := replicate.DialWebSocket(t.Context(), f.server.Client(), f.server.URL, auth.DatabaseName, f.getHeader("tablet"))
-	if status, ok := errors.AsType[*replicate.StatusError](err); !ok || status.StatusCode != http.StatusForbidden {
+	if status, ok := errors.AsType[*remote.StatusError](err); !ok || status.StatusCode != http.StatusForbidden {
 		t.Errorf("a tablet's session on %s: %v, expected 403", auth.DatabaseName, err)
 	}
 	for credential, isRefusalExpected := range map[string]bool{"depot": true, "hub": false} {

@@ -1,0 +1,83 @@
+// Package remote holds what every HTTP client of another server shares: URLs that may carry
+// credentials, and error responses. No error of this package quotes a URL.
+package remote
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+)
+
+const maxErrorBytes = 64 << 10
+
+// ParseURL accepts an http or https URL without query or fragment.
+func ParseURL(serverURL string) (*url.URL, error) {
+	address, err := url.Parse(serverURL)
+	if err != nil || address.Host == "" || address.Scheme != "http" && address.Scheme != "https" ||
+		address.RawQuery != "" || address.Fragment != "" {
+		return nil, errors.New("a server URL must have the form http[s]://[user:password@]host[:port][/path], with special characters percent-encoded")
+	}
+	return address, nil
+}
+
+// RedactURL returns serverURL without its credentials.
+func RedactURL(serverURL string) string {
+	address, err := ParseURL(serverURL)
+	if err != nil {
+		return "(invalid URL)"
+	}
+	address.User = nil
+	return address.String()
+}
+
+// SplitCredentials returns serverURL without credentials or a final slash, and a copy of header
+// that carries the credentials unless header has an Authorization of its own.
+func SplitCredentials(serverURL string, header http.Header) (string, http.Header, error) {
+	address, err := ParseURL(serverURL)
+	if err != nil {
+		return "", nil, err
+	}
+	request := http.Request{Header: http.Header{}}
+	if password, _ := address.User.Password(); address.User != nil {
+		request.SetBasicAuth(address.User.Username(), password)
+	}
+	for name, values := range header {
+		request.Header[http.CanonicalHeaderKey(name)] = values
+	}
+	address.User = nil
+	return strings.TrimRight(address.String(), "/"), request.Header, nil
+}
+
+// StatusError is an HTTP error response.
+type StatusError struct {
+	StatusCode int    `json:"-"`
+	Kind       string `json:"error"`
+	Reason     string `json:"reason"`
+}
+
+func (e *StatusError) Error() string {
+	if e.Reason == "" {
+		return fmt.Sprintf("%s (HTTP %d)", e.Kind, e.StatusCode)
+	}
+	return fmt.Sprintf("%s: %s (HTTP %d)", e.Kind, e.Reason, e.StatusCode)
+}
+
+// ReadStatusError describes an error response. A body that is not a JSON error is ignored.
+func ReadStatusError(response *http.Response) *StatusError {
+	statusError := &StatusError{StatusCode: response.StatusCode, Kind: http.StatusText(response.StatusCode)}
+	_ = json.UnmarshalRead(io.LimitReader(response.Body, maxErrorBytes), statusError)
+	return statusError
+}
+
+// GetStatusCode returns the HTTP status of a *StatusError in err's chain, or 0.
+func GetStatusCode(err error) int {
+	if statusError, ok := errors.AsType[*StatusError](err); ok {
+		return statusError.StatusCode
+	}
+	return 0
+}
