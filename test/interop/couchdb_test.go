@@ -30,7 +30,7 @@ n = 1
 q = 4
 [chttpd]
 bind_address = 127.0.0.1
-port = %[2]d
+port = %[2]s
 socket_options = [{nodelay, true}]
 [replicator]
 socket_options = [{keepalive, true}, {nodelay, true}]
@@ -59,18 +59,18 @@ func startCouchDB(ctx context.Context, directory string, commandPrefix []string)
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	// The port stays reserved until the tests end, also while CouchDB restarts.
+	address, _, err := cluster.ReserveAddress()
 	if err != nil {
 		return nil, err
 	}
-	address := listener.Addr().(*net.TCPAddr)
-	listener.Close()
+	_, port, _ := net.SplitHostPort(address)
 	// A node without a name opens no Erlang distribution port.
 	arguments := regexp.MustCompile(`(?m)^-name .*$`).ReplaceAll(defaultArguments, nil)
 	if err := errors.Join(
 		os.MkdirAll(directory, 0o700),
 		os.WriteFile(filepath.Join(directory, "vm.args"), arguments, 0o600),
-		os.WriteFile(filepath.Join(directory, "local.ini"), fmt.Appendf(nil, couchDBSettings, directory, address.Port, adminPassword), 0o600),
+		os.WriteFile(filepath.Join(directory, "local.ini"), fmt.Appendf(nil, couchDBSettings, directory, port, adminPassword), 0o600),
 	); err != nil {
 		return nil, err
 	}
