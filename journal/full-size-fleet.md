@@ -17,7 +17,7 @@ At a twentieth of the size (commit ce6f697: 2,000 tablets, 15 depots), with a se
 
 | Finding | Consequence |
 |---|---|
-| 12 million documents took 17-19.5 GB of the 24 GB free, before any edit | The last level got larger blocks and stronger compression. The full run had 14.5 GB after loading, and 16.4-17.7 GB during the edits and storms. |
+| 12 million documents took 18-20 GB of the 26 GB free, before any edit | The last level got larger blocks and stronger compression. The full run had 15.2 GB after loading, and up to 18.6 GB during the edits and storms. |
 | Loading fell from 48,000 to 12,000 documents a second, with the disk saturated at 280 MB/s | 692 s became 618 s. The load moved to the hubs' machines, so that the 400 other cores need not wait for it. |
 | A tablet used 520-640 ms of CPU per catch-up | 200-250 ms in the full run; see [tablet-storage.md](tablet-storage.md). |
 | Healing a 15 s partition took 13 s | Servers now notice a dead idle link. The full run's hubs agreed after 7 s. |
@@ -32,13 +32,13 @@ Nothing broke: no violation, stalled tablet or failed write on a running hub.
 
 **Hub CPU per catch-up** was 108 ms. 37% was compaction, 18% zstd, 15% merging and 8% reading records. The guess was that a storm through the depots would leave the hubs idle. They still used 73 ms: both must merge every edit, and both compact all the time. So serving a tablet costs about 35 ms, and being a replica costs each hub about 36 ms. On ce5f9e5, which throttles compaction harder and has the read above, the first 50 s of a storm cost 99 ms. That is no clean comparison: the hubs had just restarted with empty block caches, and the last cohort pulls 12% more than the first.
 
-**The burst** took 67 s against a target of 30. One hub was done after 37 s; the other, which used more CPU for the same work in every phase, took the 67. That one used 5.2 of its 8 cores, a third of that in zstd, and the tunnels and the kernel's network work took much of the rest. Memory stayed bounded, at 4.3 GiB against 3.2 GiB in the ordinary storm. Interactive writes rose to 94 ms at p99. Reaching 30 s needs at most 60 ms per catch-up on 16 fully used cores; storing bodies compressed ([wire-compression.md](wire-compression.md)) is the largest step left.
+**The burst** took 67 s against a target of 30. One hub was done after 37 s; the other, which used more CPU for the same work in every phase, took the 67. That one used 5.4 of its 8 cores over the first 51 s, a third of that in zstd. What held it below 8 was not established: the scheduler leaves one processor free, and the tunnels need about one. Memory stayed bounded, at 4.3 GiB against 3.2 GiB in the ordinary storm. Interactive writes rose to 94 ms at p99. Reaching 30 s needs at most 60 ms per catch-up on 16 fully used cores; storing bodies compressed ([wire-compression.md](wire-compression.md)) is the largest step left.
 
 **A cold cache hardly matters.** With the hubs' page cache dropped just before the storm, a catch-up cost 112 ms instead of 108. A crew's changed records are adjacent, so they take few reads. The block cache was not dropped.
 
 **Losing a hub.** The power went 73 s into the storm. The other hub took all tablets, and the 150 depots too, none with a checkpoint there. Tablets that arrived from 66 to 90 s had p50 1.8 s and p99 4.3 s; later ones 0.7 s and 1.5 s. The hub served again 10 s after its restart, which it spent catching up. Its data did not fit the volume on which these machines discard unsynced writes, so this tested failover and recovery, not fsync.
 
-**The partition.** Each hub made 48,000 edits to the same 16,000 documents while the regions were separated. Both hubs counted all 16,000 new conflicts 7 s after the heal. Every tablet then synced twice with its depot, and all 40,302 nodes were read: 156 million documents with every leaf and body, 6.3 million true conflicts, identical revisions everywhere and no violation. That took 167 s.
+**The partition.** Each hub made 48,000 edits to the same 16,000 documents while the regions were separated. Both hubs counted all 16,000 new conflicts 7 s after the heal. Every tablet then synced twice with its depot, and all 40,302 nodes were read: 156 million documents with every leaf and body, 6.3 million true conflicts summed over the replicas, identical revisions everywhere and no violation. That took 167 s.
 
 **The rebuild.** An empty third hub, with one peer 40 ms away, refused clients for 755 s and received 8.6 GB; its document and conflict counts then equalled the peer's. Its bodies were not checked, and no hub was actually removed: it ran beside the partition and the final check, to save time. The first half took 217 s and the second 538 s. Like the load, it is bound by compaction and the disk, not by the link. It also showed a bug: progress read 98% at half way, because the total counted only the documents requested so far. That is fixed. In the rehearsal a real replacement of 600,000 documents took 25 s.
 

@@ -40,3 +40,13 @@ Neither system sustained the rate, so those latencies only measure the length of
 
 - **The wrong guess:** the design estimated only the hub's cost. The hubs were 21% busy. The tablets saturated their 8 cores and wrote 500 MB/s; a third of their profile was Pebble's flushes and compactions, and a quarter point reads that decompress a block each.
 - CouchDB costs more here than the 480-620 ms of the earlier research. A catch-up pulls about 1,200 revisions instead of 900, because of conflicts and the crew's edits; the hubs replicate to each other; and at a low rate the figure includes Erlang's busy-waiting, compaction and the interactive writes. The `checkpoint` scenario at saturation is CouchDB's best figure, and the one to divide by.
+
+## What did not work: scaling on a shared machine
+
+The highest arrival rate with p99 within 0.5 s, by `-find-rate`, at commit 02f4eb7, on 16 cores of a machine whose load average was 55-80:
+
+| Hubs × cores | 1 × 1 | 1 × 2 | 1 × 4 | 2 × 1 | 4 × 1 |
+|---|---|---|---|---|---|
+| Held, and did not, per second | 20, 24 | 12, 14 | 10, 12 | 24, 29 | 20, 24 |
+
+These measure the other jobs, not the hubs. A tablet's catch-up costs three times the hub's, so a saturated hub core needs three more for its tablets, and p99 of 100 to 400 samples is decided by the worst few.
