@@ -41,6 +41,8 @@ const (
 	// After one to two times failBackDelay on a later or a partial server, the list is tried again
 	// from its start, so that a fleet spreads out again after an outage.
 	failBackDelay = 3 * time.Minute
+	// A partial server leaves the client behind, so there the delay starts at minFallbackDelay and doubles.
+	minFallbackDelay = 2 * time.Second
 )
 
 // Server is one candidate of a Client.
@@ -67,7 +69,8 @@ type Client struct {
 	// whether one of them delivered the channels that it holds.
 	OnRoundEnd func(partial bool)
 
-	timeoutCount int
+	timeoutCount  int
+	fallbackCount int // sessions on a partial server since the last complete one
 }
 
 // RunOnce returns when both directions are durable. It resumes interrupted sessions.
@@ -144,11 +147,15 @@ func (c *Client) runRound(ctx context.Context) (worked bool, err error) {
 		case ctx.Err() != nil:
 			return worked, context.Cause(ctx)
 		case errors.Is(err, errFailBack):
+			c.fallbackCount = 0
 			return true, nil
 		case errors.Is(err, errPartialServer):
 			fallback = cmp.Or(fallback, &c.Servers[i])
+		case result.Pull.Settled && result.Push.Settled:
+			// The failures of earlier servers are as old as this session, so they justify no fallback.
+			worked, fallback, c.fallbackCount = true, nil, 0
 		default:
-			worked = worked || result.Pull.Settled && result.Push.Settled || hasProgressed(result, err)
+			worked = worked || hasProgressed(result, err)
 		}
 	}
 	c.reportRoundEnd(fallback != nil)
@@ -157,15 +164,16 @@ func (c *Client) runRound(ctx context.Context) (worked bool, err error) {
 	}
 	options, err := c.Prepare(*fallback)
 	if err == nil {
-		ctx, cancel := c.limitToFailBack(ctx)
+		ctx, cancel := c.limitToFailBack(ctx, min(minFallbackDelay<<min(c.fallbackCount, 16), failBackDelay))
 		defer cancel()
+		c.fallbackCount++
 		_, _ = c.runSession(ctx, *fallback, options)
 	}
 	return worked, err
 }
 
-func (c *Client) limitToFailBack(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeoutCause(ctx, failBackDelay+time.Duration(c.Random.Int64N(int64(failBackDelay))), errFailBack)
+func (c *Client) limitToFailBack(ctx context.Context, delay time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, delay+time.Duration(c.Random.Int64N(int64(delay))), errFailBack)
 }
 
 // runUntilIncomplete ends a session that has settled but needs another server, if there are
@@ -187,7 +195,7 @@ func (c *Client) runUntilIncomplete(ctx context.Context, server Server, options 
 		}
 	}
 	if failsBack {
-		limited, stop := c.limitToFailBack(ctx)
+		limited, stop := c.limitToFailBack(ctx, failBackDelay)
 		defer stop()
 		ctx = limited
 	}

@@ -77,14 +77,8 @@ func TestEditAfterLostReassignmentIsKeptUntilAnAdministratorUploadsIt(t *testing
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*recoveryTimeout)
 	defer cancel()
-	requireNoError := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	f := newInjector(newOptions(t))
-	requireNoError(f.startFleet(ctx))
+	requireNoError(t, f.startFleet(ctx))
 	hub, tablet := &editor{caller: f.load.admins[0], name: "hub"}, &editor{caller: f.load.admins[4], name: "tablet"}
 	id, revision := formatDocumentID(0), ""
 	writeEdit := func(e *editor, crewIndex int) {
@@ -93,17 +87,43 @@ func TestEditAfterLostReassignmentIsKeptUntilAnAdministratorUploadsIt(t *testing
 		}
 	}
 	writeEdit(hub, 2)
-	requireNoError(f.load.SyncFleet(ctx))
-	requireNoError(f.nodes[1].Kill())
+	requireNoError(t, f.load.SyncFleet(ctx))
+	requireNoError(t, f.nodes[1].Kill())
 	writeEdit(hub, 0)
-	requireNoError(f.load.admins[2].runSync(ctx))
-	requireNoError(tablet.runSync(ctx))
+	requireNoError(t, f.load.admins[2].runSync(ctx))
+	requireNoError(t, tablet.runSync(ctx))
 	writeEdit(tablet, 0)
-	requireNoError(f.replaceDisk(ctx, f.nodes[0], diskImage{}, true))
-	requireNoError(f.load.SyncFleet(ctx))
-	requireNoError(f.load.WaitForConvergence(ctx))
+	requireNoError(t, f.replaceDisk(ctx, f.nodes[0], diskImage{}, true))
+	requireNoError(t, f.load.SyncFleet(ctx))
+	requireNoError(t, f.load.WaitForConvergence(ctx))
 	if report := history.Check(f.load.GetRecord()); len(report.Violations) > 0 || report.Counts[history.CountRefusedDocuments] == 0 {
 		t.Errorf("expected a refused document and no violation, got:\n%v", report)
+	}
+}
+
+func TestTabletLeavesAForeignDepotWhenItsOwnServersReturn(t *testing.T) {
+	t.Parallel()
+	f := newInjector(newOptions(t))
+	requireNoError(t, f.startFleet(t.Context()))
+	tablet, foreignDepot := &editor{caller: f.load.admins[9], name: "tablet"}, f.load.admins[2]
+	f.setLinks(linkReset, func(p *proxy) bool { return p.clientName == tablet.node.Name && p.serverName != foreignDepot.node.Name })
+	// Edits that arrive one after another show that the tablet has settled on the foreign depot.
+	for index := range 5 {
+		id := formatDocumentID(index)
+		tablet.writeEdits(t.Context(), id, []history.Edit{tablet.buildEdit("", listCrewChannels(2))}, nil)
+		clustertest.WaitUntil(t, func() error { _, err := f.nodes[0].Client().GetWinner(t.Context(), database, id); return err })
+		sleep(t.Context(), 200*time.Millisecond)
+	}
+	requireNoError(t, f.repairFleet(t.Context(), nil))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	requireNoError(t, f.load.WaitForConvergence(ctx))
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }
 
