@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -20,6 +22,33 @@ func reserveAddress(t *testing.T) string {
 	}
 	t.Cleanup(release)
 	return address
+}
+
+// setHubsOnline partitions the hubs from each other or heals them, and waits until their links show it.
+func setHubsOnline(ctx context.Context, t *testing.T, directory string, online bool) {
+	t.Helper()
+	s, err := loadShare(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, hub := range s.deployment.Hubs {
+		if err := hub.SetOnline(ctx, online); err != nil {
+			t.Fatal(err)
+		}
+		err := cluster.WaitUntil(ctx, func() error {
+			var status struct {
+				Connected bool `json:"connected"`
+			}
+			err := hub.Call(ctx, http.MethodGet, "/"+harness.DatabaseName+"/_sync_status", nil, &status)
+			if err == nil && status.Connected != online {
+				err = fmt.Errorf("%s has connected=%t, expected %t", hub.Name, status.Connected, online)
+			}
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
 }
 
 // TestAllPhasesOnLoopback runs two hubs and two sites as if they were four machines.
@@ -63,6 +92,9 @@ func TestAllPhasesOnLoopback(t *testing.T) {
 		if arguments[0] == "storm" {
 			arguments = append(arguments, "-duration", "1s", "-tail", "0s")
 		}
+		if line == "partition-edit" {
+			setHubsOnline(ctx, t, directories[0], false)
+		}
 		var group sync.WaitGroup
 		for _, directory := range directories {
 			path := filepath.Join(directory, line+".json")
@@ -73,6 +105,9 @@ func TestAllPhasesOnLoopback(t *testing.T) {
 		}
 		if group.Wait(); t.Failed() {
 			return
+		}
+		if line == "partition-edit" {
+			setHubsOnline(ctx, t, directories[0], true)
 		}
 	}
 	mergedPath := filepath.Join(root, "merged.json")
