@@ -147,19 +147,15 @@ func (p *process) checkVisibility(d *document, added model.Frontier) error {
 }
 
 // checkFingerprints requires that, with an ample fingerprint budget, a leaf that this disk has superseded
-// never returns, even through a stock peer. The exception is a leaf with an ancestor that the disk never held:
-// that ancestor may arrive as a conflict, and a child that replaces a leaf is admitted without a lookup.
+// never returns, even through a stock peer. The exception is a leaf with an ancestor that may itself be a
+// conflict here, because a child that replaces a leaf is admitted without a lookup.
 func (p *process) checkFingerprints(d *document, o *observation) error {
 	previous := p.history.latest[d]
 	if p.fleet.configuration.FingerprintBytes < ampleFingerprintBytes || p.mayHaveDropped(d) || previous != nil && o.sequence <= previous.sequence {
 		return nil
 	}
 	for _, leaf := range o.leaves {
-		ancestor := leaf
-		for p.history.superseded[ancestor] {
-			ancestor = ancestor.Parent
-		}
-		if ancestor == nil {
+		if p.history.superseded[leaf] && !p.history.hasAdmissibleAncestor(leaf) {
 			return fmt.Errorf("false conflict: superseded leaf %v returned despite its fingerprint; leaves are %v", leaf, o.leaves)
 		}
 	}
@@ -170,8 +166,21 @@ func (p *process) checkFingerprints(d *document, o *observation) error {
 	}
 	for _, leaf := range o.leaves {
 		delete(p.history.superseded, leaf)
+		for r := leaf; r.Parent != nil && !r.IsImported && !p.history.summarized[r.Parent]; r = r.Parent {
+			p.history.summarized[r.Parent] = true
+		}
 	}
 	return nil
+}
+
+// hasAdmissibleAncestor reports whether neither a fingerprint nor the summary is sure to reject an ancestor of revision.
+func (h *diskHistory) hasAdmissibleAncestor(revision *model.Revision) bool {
+	for ancestor := revision.Parent; ancestor != nil; ancestor = ancestor.Parent {
+		if !h.superseded[ancestor] && (!h.summarized[ancestor] || ancestor.HasSeveralOrigins()) {
+			return true
+		}
+	}
+	return false
 }
 
 // getRequiredCopyCount returns the number of other nodes that must hold a document before one drops it.

@@ -318,7 +318,7 @@ func (p *process) shutDown() {
 	p.tasks.Wait()
 }
 
-// checkAlarms fails if one of the merge guards fired: no fault but a flipped bit should raise an alarm.
+// checkAlarms fails on any alarm or corruption, unless a bit was flipped: a parked compaction raises an alarm too.
 func (p *process) checkAlarms() {
 	if statistics := p.node.Store().Statistics(); statistics.AlarmCount+statistics.CorruptionCount > 0 && !p.isDamaged.Load() {
 		p.fleet.reportFailure(p.name, "alarm: AlarmCount %d, CorruptionCount %d, expected 0", statistics.AlarmCount, statistics.CorruptionCount)

@@ -69,8 +69,7 @@ func (f *fleet) damageDisk(random *rand.Rand) {
 	p := pickOne(random, f.replicas...).getProcess()
 	hasServer := false
 	f.withLock(func() { hasServer = len(p.link.Upstreams)+len(p.link.Peers) > 0 })
-	// Pebble searches a damaged block for the flipped bit on every read, which takes seconds for a large body.
-	if !hasServer || f.configuration.HasRestrictedAccess || f.configuration.HasLargeBodies {
+	if !hasServer || f.configuration.HasRestrictedAccess {
 		return
 	}
 	p.compactDatabase(random) // moves the log into tables

@@ -55,6 +55,8 @@ type diskHistory struct {
 	// latest holds the newest observation of each document, and superseded the leaves of earlier ones.
 	superseded map[*model.Revision]bool
 	latest     map[*document]*observation
+	// summarized holds the ancestors that an observed leaf reached without passing through a stock peer.
+	summarized map[*model.Revision]bool
 	feed       feedConsumer
 }
 
@@ -64,6 +66,7 @@ func newDiskHistory(shown []model.Frontier) *diskHistory {
 		extended:   map[*model.Revision]bool{},
 		refused:    map[*document][]*model.Revision{},
 		superseded: map[*model.Revision]bool{},
+		summarized: map[*model.Revision]bool{},
 		latest:     map[*document]*observation{},
 		feed:       feedConsumer{entries: map[string]store.Entry{}},
 	}

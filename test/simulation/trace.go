@@ -59,7 +59,7 @@ func (t *trace) shiftStartTime(offset time.Duration) {
 	t.startTime = t.startTime.Add(offset)
 }
 
-// logHandler copies a live process's warnings and errors to the trace.
+// logHandler copies a live process's warnings and errors to the trace, and fails the run on a merge alarm.
 type logHandler struct {
 	process    *process
 	attributes []slog.Attr
@@ -74,6 +74,10 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 	record.AddAttrs(h.attributes...)
 	var text strings.Builder
 	record.Attrs(func(attribute slog.Attr) bool {
+		// Only the merge guards log an error with this key. A flipped bit does not excuse them.
+		if record.Level == slog.LevelError && attribute.Key == "document" {
+			h.process.fleet.reportFailure(h.process.name, "alarm: %s: %s", attribute.Value, record.Message)
+		}
 		text.WriteString(" " + attribute.String())
 		return true
 	})
