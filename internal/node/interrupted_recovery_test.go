@@ -1,0 +1,43 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/portmere/coppice/internal/node"
+)
+
+// Each byteLimit admits the handshake and cuts the catch-up at another offset. The larger ones let it
+// finish over several connections, so a ready node is correct if it holds every document.
+func TestOldDiskIsNeverReadyAfterAPartialCatchUp(t *testing.T) {
+	for _, byteLimit := range []int64{300, 400, 500, 700, 1000} {
+		t.Run(fmt.Sprint("byteLimit=", byteLimit), func(t *testing.T) {
+			runFleetTest(t, func(t *testing.T, f *fleet) {
+				hub := f.add("hub", node.RoleHub, node.Link{})
+				depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub")})
+				depot.edit("a", "crew")
+				waitUntilQuiescent()
+				oldDisk := depot.copyDisk()
+				depot.editMany("crew", 300)
+				waitUntilQuiescent()
+				waitAndCheckReadiness := func() {
+					waitUntilQuiescent()
+					if depot.CheckReady(databaseName) == nil {
+						depot.requireDocumentCount(301)
+					}
+				}
+
+				f.byteLimit.Store(byteLimit)
+				depot.restartFrom(oldDisk)
+				waitAndCheckReadiness()
+				hub.stop()
+				depot.restartFrom(depot.copyDisk())
+				waitAndCheckReadiness()
+				f.byteLimit.Store(0)
+				hub.start()
+				requireNoError(t, depot.WaitUntilReady(t.Context(), ""))
+				depot.requireDocumentCount(301)
+			})
+		})
+	}
+}

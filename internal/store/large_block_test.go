@@ -1,0 +1,73 @@
+package store
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// Pebble searches the first 40 KiB of a damaged block for the flipped bit, with one checksum of the whole
+// block per candidate. An offset beyond them makes each read perform the whole search; see docs/storage.md.
+var flipOffset = flag.Int("flip-offset", 1000, "offset of the flipped bit in the large body")
+
+func TestFlippedBitInLargeBodyIsNeverServedAndIsRepaired(t *testing.T) {
+	t.Parallel()
+	const bodyBytes, repairTimeout = 600_000, 8 * time.Minute
+	content := make([]byte, bodyBytes/2)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	var edits []Edit
+	// The other documents fill whole blocks, so that Open does not read the damaged one.
+	for index := range 21 {
+		edits = append(edits, newEdit(fmt.Sprint(index), noParent, hex.EncodeToString(content[index:index+1000])))
+	}
+	edits[10] = newEdit("large", noParent, hex.EncodeToString(content))
+	f, peer := newFixture(t), newFixture(t)
+	for _, edit := range edits {
+		f.apply(edit)
+		copyDocument(t, f.Handle, peer.Handle, edit.ID, false)
+	}
+	requireNoError(t, f.db.Compact(t.Context()))
+	path := f.getLastLevelTablePath()
+	requireNoError(t, f.store.Close())
+	file, err := f.options.FS.Open(path)
+	requireNoError(t, err)
+	table, err := io.ReadAll(file)
+	requireNoError(t, errors.Join(err, file.Close()))
+	bodyOffset := bytes.Index(table, edits[10].Body)
+	requireEqual(t, "the table holds the large body", bodyOffset >= 0, true)
+	modifyFile(t, f.options.FS, path, float64(bodyOffset+*flipOffset)/float64(len(table)))
+
+	f.open()
+	requireEqual(t, "RepairCount after Open", f.store.Statistics().RepairCount, 0)
+	startTime := time.Now()
+	requireError(t, f.View("large", func(*Document) error { return nil }), ErrCorruption)
+	readDuration := time.Since(startTime)
+	for statistics := f.store.Statistics(); statistics.RepairCount == 0 || statistics.Failure != nil; statistics = f.store.Statistics() {
+		if time.Since(startTime) > repairTimeout {
+			t.Fatalf("no repair after %v: %+v", repairTimeout, statistics)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	t.Logf("the read failed after %v, and the repair ended after %v", readDuration, time.Since(startTime))
+
+	f.bindDatabase()
+	requireEqual(t, "NeedsRecovery", f.db.NeedsRecovery(), true)
+	requireEqual(t, "leaves of the damaged document", f.getLeaves("large"), nil)
+	requireEqual(t, "leaves of a document in a later block", f.getLeaves("20"), peer.getLeaves("20"))
+	for _, edit := range edits {
+		requireNoError(t, copyDocument(t, peer.Handle, f.Handle, edit.ID, true).Err)
+		requireEqual(t, "leaves of "+edit.ID, f.getLeaves(edit.ID), peer.getLeaves(edit.ID))
+		requireNoError(t, f.View(edit.ID, func(stored *Document) error {
+			leaf, err := stored.LoadLeaf(stored.State.Winner())
+			requireNoError(t, err)
+			requireEqual(t, "the body of "+edit.ID+" is intact", string(leaf.Body) == string(edit.Body), true)
+			return nil
+		}))
+	}
+}
