@@ -83,8 +83,8 @@ every fix below, took 10 min 39 s on 14 shared cores:
 Seed 79012 was an error in the fingerprint check (see below), and passes with the corrected check. Seed 80310 exceeded
 its 100 s of real time. It had flipped a bit in a block that held a 600 KB body, and on each checksum mismatch Pebble
 searches for the flipped bit by computing the block's checksum up to 327,680 times. That cost is real and **not
-fixed**: each read of such a block takes seconds, in proportion to its size, until the table is repaired. The seed
-was not run to its end, and seeds with large bodies no longer flip bits.
+fixed**: each read of such a block takes seconds, in proportion to its size, until the table is repaired. Seeds with large
+bodies then stopped flipping bits, until the review below undid that.
 
 The longest convergence times were not traced. They fit the five minutes for which a node stays with an upstream
 that holds only some of its channels.
@@ -148,6 +148,25 @@ commit passes them all. At 80 ms a seed, the slowest of the first six is caught 
 The last one was missed: a refusal was checked against the next read only, and that read waited for the fsync. A
 refusal now obliges the disk for good, and a stalled fsync starts concurrent edits. With that (a28eb14) the bug fails
 12 seeds, the first being 202.
+
+## Review of changed fault tests
+
+A model that wrote neither the product nor the tests reviewed each check that was changed after a failure.
+
+| Change | Verdict | Action |
+|---|---|---|
+| f1efb02: a superseded leaf may return if one of its ancestors was never seen as a leaf | Justified: fingerprints are read only when a leaf would become a conflict, and promise 6 excludes these revisions. But it also excused ancestors that the summary rejects | The ancestor must now escape both the fingerprints and the summary. With `wasPruned` returning false, 10 of seeds 1 to 1,000 fail instead of 7 |
+| eedf5d4, 354aa27: judge a leaf by the state before the read, and only at the read where it returns | Correct. Both repair the bookkeeping of that exception | None |
+| 2ce613e: any alarm is excused on a disk with a flipped bit | Too weak. Only a parked compaction needs that, and the merge guards share its counter | A merge alarm fails the seed on any disk. Leaked goroutines are still excused in every seed that flips a bit |
+| 5052869: no flipped bit in seeds with large bodies | Not justified: it removed the workload that exposed a real cost | Reverted, and `TestFlippedBitInLargeBodyIsNeverServedAndIsRepaired` added |
+| Memory cap: a new process for each check | Justified by `RLIMIT_DATA`, but blind to memory retained between checks | `TestRefusedInputIsNotRetained` uses one process. Its live heap was 3.6 to 18 MB after each check; the limit is 64 MiB |
+| 85f7dd7: `byteLimit` 200 instead of 400 for the old disk | As strict. The assertion is the same, and fails if the limit blocks the handshake (50) or admits all 301 documents (1,000). The failure at 400 did not recur in 30 runs | `TestOldDiskIsNeverReadyAfterAPartialCatchUp` requires every document on a ready node, at five limits |
+| 47f2a0b: `test/faults` routes a tombstone that names channels | Justified, and stricter on final states. Read, not run | None |
+
+Seed 80310, run to its end at eedf5d4, passes after 6 min 39 s of processor time, which exceeds the default `-seed-timeout`.
+Each search took 9 to 16 s. Each `View` searched twice, because it discarded the error of its caching read, and several ran
+before the simulated scheduler let the store close. In the store test, with the race detector on a loaded machine, the
+failing read took 34 s and the rebuild another 34 s. With the stricter checks, seeds 1 to 8,000 pass; 635 of them flip a bit.
 
 ## Not covered
 
