@@ -108,10 +108,12 @@ func (h *Handle) readDocuments(ids []string) ([]Document, error) {
 			}
 			pointer, err := r.readCachedHeader(id)
 			// Only single reads fill the cache. Bulk reads would only evict.
-			if err == nil && len(ids) == 1 && pointer.payload == nil && pointer.isHeld() && pointer.flags&flagWide == 0 {
-				if stored, err := r.readAndCacheRecord(id, &pointer); err == nil {
-					pointer.payload = stored.payload
+			if err == nil && len(ids) == 1 && pointer.payload == nil && pointer.flags&flagWide == 0 && h.canRead(&pointer) {
+				stored, err := r.readAndCacheRecord(id, &pointer)
+				if err != nil {
+					return d.noteReadError(id, err)
 				}
+				pointer.payload = stored.payload
 			}
 			if err != nil {
 				return err
