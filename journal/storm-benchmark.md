@@ -50,3 +50,16 @@ The highest arrival rate with p99 within 0.5 s, by `-find-rate`, at commit 02f4e
 | Held, and did not, per second | 20, 24 | 12, 14 | 10, 12 | 24, 29 | 20, 24 |
 
 These measure the other jobs, not the hubs. A tablet's catch-up costs three times the hub's, so a saturated hub core needs three more for its tablets, and p99 of 100 to 400 samples is decided by the worst few.
+
+## Against the baseline
+
+Commit db8c4d3 has the tag `baseline`. An idle 32-vCPU VM, `-tablets 400 -scenario lan -site-directory /dev/shm`, three alternating runs; the last column is a later run with 600 tablets.
+
+| | Baseline | a6cf7f7 | ec988bc |
+|---|---|---|---|
+| p99, ms | 1,599, 739, 745 | 187, 179, 184 | 165, 197, 177 |
+| Hub CPU per catch-up, ms | 88, 88, 86 | 105, 102, 107 | 58, 61, 59 |
+| Tablet CPU per catch-up, ms | 558, 503, 503 | 129, 128, 133 | 124, 136, 133 |
+| Write p99, ms | 82, 15, 12 | 9, 9, 10 | 9, 10, 8 |
+
+The latency came from the [tablet's storage settings](tablet-storage.md). The hub first got worse, and then better, through [compaction](storage-tuning.md).
