@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,13 +19,15 @@ import (
 // refusalTimeout is how long an upstream must refuse a document before the refusal counts as permanent.
 const refusalTimeout = 10 * time.Second
 
+type refusal struct {
+	ID     string `json:"id"`
+	Reason string `json:"reason"`
+}
+
 type syncStatus struct {
-	CaughtUp     bool `json:"caught_up"`
-	PendingEdits int  `json:"pending_edits"`
-	Refused      []struct {
-		ID     string `json:"id"`
-		Reason string `json:"reason"`
-	} `json:"refused"`
+	CaughtUp     bool      `json:"caught_up"`
+	PendingEdits int       `json:"pending_edits"`
+	Refused      []refusal `json:"refused"`
 }
 
 func (c *caller) getSyncStatus(ctx context.Context) (status syncStatus, err error) {
@@ -51,14 +54,16 @@ func (l *Load) SyncFleet(ctx context.Context) error {
 	return nil
 }
 
-// uploadRefusedDocuments records the node's refused documents, and pushes its database to a hub as the
+// uploadRefusedDocuments records the documents that are refused for lack of a grant, and pushes its database to a hub as the
 // administrator. That stands for the grant that docs/guarantees.md requires once a channel history is lost.
 func (l *Load) uploadRefusedDocuments(ctx context.Context, admin *caller) error {
 	status, err := admin.getSyncStatus(ctx)
-	if err != nil || len(status.Refused) == 0 {
+	// The list also has documents whose attachments are in transit. Those must arrive without help.
+	forbidden := slices.DeleteFunc(status.Refused, func(r refusal) bool { return !strings.HasPrefix(r.Reason, "forbidden") })
+	if err != nil || len(forbidden) == 0 {
 		return err
 	}
-	for _, refused := range status.Refused {
+	for _, refused := range forbidden {
 		now := l.recorder.getTime()
 		l.recorder.addOperation(history.Operation{Kind: history.KindRefusal, Node: admin.node.Name, Document: refused.ID, Start: now, End: now, Error: refused.Reason})
 	}
