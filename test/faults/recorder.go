@@ -123,7 +123,11 @@ type caller struct {
 
 // send returns the operation without recording it. Success is status 200, whichever 2xx the node sent.
 func (c *caller) send(ctx context.Context, kind history.Kind, id, method, path string, request, response any) history.Operation {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	timeout := requestTimeout
+	if kind == history.KindSync {
+		timeout = recoveryTimeout // A sync under load takes 10 s with the race detector.
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	operation := history.Operation{Kind: kind, Node: c.node.Name, Credential: c.credential, Document: id, Start: c.recorder.getTime()}
 	err := c.client.DoJSON(ctx, method, path, request, response)
