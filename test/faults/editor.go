@@ -84,11 +84,19 @@ func (e *editor) buildEdit(parent string, channels []string) history.Edit {
 	return history.Edit{Parent: parent, Content: history.Content{Body: body}}
 }
 
+// isForwarded reports whether a depot holds the document only to forward it. Its grant forbids moving such a
+// document into its own channels.
+func (e *editor) isForwarded(live []history.Leaf) bool {
+	return e.node.ForwardsForeignDocuments && !slices.ContainsFunc(live, func(leaf history.Leaf) bool {
+		return slices.Contains(e.node.Channels, leaf.ListChannels()[0])
+	})
+}
+
 // editDocument extends live[0].
 func (e *editor) editDocument(ctx context.Context, index int, live []history.Leaf) {
 	id, parent := formatDocumentID(index), live[0]
 	channels := parent.ListChannels()
-	if isReassignable(index) && e.node.CanReassign && e.drawPercent(12) {
+	if isReassignable(index) && e.node.CanReassign && !e.isForwarded(live) && e.drawPercent(12) {
 		channels = listCrewChannels(e.random.IntN(crewCount))
 	}
 	edits, uploads := []history.Edit{e.buildEdit(parent.Revision, channels)}, map[string][]byte{}
