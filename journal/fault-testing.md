@@ -44,9 +44,42 @@ Known weakness: on a subscribed node, a reassignable document that is briefly mi
 | 2 | Reading the code for 1 | Readiness was read after the credential, so a catch-up that ended in between could pass a revoked token. Never observed. | Fixed with 1. No test forces this race. |
 | 3 | Seeds 15 and 18 on 1f0e221 | A tablet stayed on another crew's depot for minutes, receiving nothing and with edits refused, while all its own servers were up. The fallback was chosen from failures older than its last session, and lasted 3 to 6 minutes after any outage. | Fixed in d017776: a complete session clears the fallback, whose delay starts at 2 s and doubles. The regression test took 7 s, and failed its 2-minute timeout before. The cost is a few more reconnections in a real outage. |
 | 4 | Seeds 11, 13, 14 and 16 on 1f0e221 | Former holders dropped a document whose tombstone named other channels, against "a deleted document stays in the channels that it had". | The guarantee was wrong: sending that tombstone would leak its body. 47f2a0b corrects it and makes the checker's rule exact; a second model reviewed that change. The same records then passed. |
-| 5 | Listing the promises, then a directed test | If a hub loses its disk before its peer has a reassignment, the new holders are refused for ever. Nothing is lost. | A limit, now documented with its remedy: without signed history, the hubs cannot tell the move from a theft. No random run reached it. |
+| 5 | Listing the promises, then a directed test | If a hub loses its disk before its peer has a reassignment, the new holders are refused for ever. Nothing is lost. | A limit, now documented with its remedy: without signed history, the hubs cannot tell the move from a theft. Random runs reached it too: three traced refusals followed the loss of a hub that had just reassigned the document. |
+
+The test itself was wrong three times. Each correction narrows an error and removes no check.
+
+| Error | Correction |
+|---|---|
+| With the race detector, it reported a document whose attachment was in transit as refused | fdaf287: only a refusal for lack of a grant counts; the rest must arrive unaided |
+| Its 10 s request timeout also applied to syncs, which took up to 9.7 s with the race detector | cdfceb6: a sync has the 3-minute recovery timeout |
+| A depot's client moved a forwarded foreign document into the depot's channels, which the hubs rightly refused. An unrelated disk loss excused it | 26ead60: the load stays within the grant. `checkRefusal` still accepts any earlier disk loss as the cause |
 
 A wrong guess: long runs were expected to find the most. Five runs of 130 s found only finding 1. Findings 3 and 4 came from runs of 45 s at half the load, because they depend on how a run ends and on documents with a short history.
 
 ## Runs
 
+On one shared 32-core machine, often overloaded. Times are the minimum under load. "Faults" counts injector events, backups and repairs included.
+
+| Commit | Seeds | Operations | Acknowledged writes | Faults | Disk losses | Result |
+|---|---|---|---|---|---|---|
+| ce5f9e5 | 2 to 6, 130 s | 967,075 | 149,346 | 507 | 36 | Finding 1 |
+| 1f0e221 | 11 to 17, 45 s | 849,519 | 72,379 | 404 | 29 | Findings 3 and 4. Seed 18 was stopped during the same stall |
+| d017776 | 3 for 130 s; 11, 13, 15, 18 and 21 to 24, 45 s | 667,534 | 86,090 | 464 | 30 | No violation |
+| 0d80fd7 | 31 to 33, 60 s | 313,899 | 46,138 | 183 | 13 | No violation |
+| fdaf287 | 41 to 43, 170 s | 664,893 | 100,909 | 418 | 30 | No violation |
+| cdfceb6 | 51 to 53, 170 s | 777,613 | 121,716 | 487 | 32 | No violation; two refusals after disk losses, not traced |
+| 26ead60 | 1 and 61, 25 s | 110,630 | 14,776 | 60 | 4 | No violation |
+
+The product code is the same in the last four rows. Every disk loss may destroy edits that only that disk had shown: 169 to 532 per run in the first row.
+
+### Separate machines
+
+Ten processes on seven 2-core virtual machines in two sites, with an 80 ms round trip and 1% loss each way between the sites. The load ran on another machine. A power loss discards unsynced writes.
+
+| Build | Faults | Operations | Acknowledged writes | Result |
+|---|---|---|---|---|
+| 2e17dbc with the fix of finding 3, 300 s | 14 power losses, seven of them at once; two-way and one-way partitions; disks limited to 40 and 100 operations/s; three full disks for 30 s, one with a power loss; a pause; a hub destroyed and replaced | 564,695 | 98,465 | No violation. 4,293 writes got 507, and none of them appeared. The final reads ended 10.3 s after the load |
+| 0d80fd7, 100 s | 24 power losses | 195,644 | 32,964 | No violation |
+| 0d80fd7 without the `fsync` of the write-ahead log, beside it | The same 24 | | | **Caught**: 437 violations, among them `lost edit` and `stale write accepted` |
+
+A build that skipped the `fsync` of tables too did not reach the checker: after a power loss its nodes refused to open their truncated tables.
