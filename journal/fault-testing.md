@@ -46,7 +46,7 @@ Known weakness: on a subscribed node, a reassignable document that is briefly mi
 | 4 | Seeds 11, 13, 14 and 16 on 1f0e221 | Former holders dropped a document whose tombstone named other channels, against "a deleted document stays in the channels that it had". | The guarantee was wrong: sending that tombstone would leak its body. 47f2a0b corrects it and makes the checker's rule exact; a second model reviewed that change. The same records then passed. |
 | 5 | Listing the promises, then a directed test | If a hub loses its disk before its peer has a reassignment, the new holders are refused for ever. Nothing is lost. | A limit, now documented with its remedy: without signed history, the hubs cannot tell the move from a theft. Random runs reached it too: three traced refusals followed the loss of a hub that had just reassigned the document. |
 
-The test itself was wrong three times. Each correction narrows an error and removes no check.
+The test itself was wrong three more times. These corrections had not been reviewed by a second model when this was written.
 
 | Error | Correction |
 |---|---|
