@@ -83,3 +83,7 @@ Ten processes on seven 2-core virtual machines in two sites, with an 80 ms round
 | 0d80fd7 without the `fsync` of the write-ahead log, beside it | The same 24 | | | **Caught**: 437 violations, among them `lost edit` and `stale write accepted` |
 
 A build that skipped the `fsync` of tables too did not reach the checker: after a power loss its nodes refused to open their truncated tables.
+
+### Review of the test's own corrections
+
+A second model read fdaf287, cdfceb6 and 26ead60 and accepted them. It left two gaps open. `isForwarded` looks at live leaves only, so the load skips some legal moves; the channel history would be exact. `checkRefusal` accepts any earlier disk loss as the cause of a refusal, and should require a related one.

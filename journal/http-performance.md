@@ -57,3 +57,6 @@ Responses are spliced from stored bytes and never parse a body, so the gaps were
   reservation can deadlock. The first 256 KiB of a request are free, so ordinary traffic is unaffected.
 - A test that sent one 128 MiB document to `_bulk_docs` took under 4 s normally and 448 s under the race detector. The test now
   lowers the limit instead.
+- The memory-cap test later killed a hub once, on an idle machine. The JSON decoder doubles a buffer that is three quarters
+  full, so a 128 MiB document of `_bulk_docs` took 256 MiB, and as much again in outgrown buffers. Such a document is now limited
+  to 90 MiB, which halves that, and reserves five times its size instead of three.

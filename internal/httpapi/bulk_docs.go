@@ -55,7 +55,7 @@ func (e *exchange) postBulkDocuments() error {
 	if e.queryError != nil {
 		return e.queryError
 	}
-	limit := cmp.Or(e.server.options.maxBulkDocumentBytes, MaxDocumentRequestBytes)
+	limit := cmp.Or(e.server.options.maxBulkDocumentBytes, MaxBulkDocumentBytes)
 	request.input = &limitedReader{source: body, limit: limit, description: "A document with its inline attachments"}
 	// document.Parse checks names and UTF-8.
 	request.decoder = jsontext.NewDecoder(&request, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
@@ -76,9 +76,10 @@ func describeDecoderError(err error) error {
 }
 
 // Read supplies the decoder, whose buffer grows by doubling until it holds the largest document.
+// With the buffers that it has outgrown, that is up to five times the document.
 func (b *bulkRequest) Read(buffer []byte) (int, error) {
 	b.maxDocumentBytes = max(b.maxDocumentBytes, b.input.count)
-	if err := b.exchange.reserveMemory(int64(b.retainedBytes) + 3*b.maxDocumentBytes); err != nil {
+	if err := b.exchange.reserveMemory(int64(b.retainedBytes) + 5*b.maxDocumentBytes); err != nil {
 		b.inputError = err
 	}
 	if b.inputError != nil {

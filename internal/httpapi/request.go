@@ -22,6 +22,9 @@ const (
 	// MaxDocumentRequestBytes limits one JSON document with its inline attachments, and the
 	// documents of one _bulk_docs request without their attachments.
 	MaxDocumentRequestBytes = 128 << 20
+	// MaxBulkDocumentBytes limits one document of _bulk_docs with its inline attachments. The JSON
+	// decoder doubles a buffer that is three quarters full, so from 96 MiB on it would take 256 MiB.
+	MaxBulkDocumentBytes = 90 << 20
 	// MaxStreamedRequestBytes limits _bulk_docs and multipart requests, whose attachments are streamed to disk.
 	MaxStreamedRequestBytes = 4 << 30
 	// MaxQueryRequestBytes limits every other JSON body.

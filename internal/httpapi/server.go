@@ -37,7 +37,7 @@ type Options struct {
 	// RequestMemoryBytes bounds the memory of all large request bodies together. Past it, they get 503.
 	RequestMemoryBytes int64
 
-	maxBulkDocumentBytes int64 // replaces MaxDocumentRequestBytes for one document of _bulk_docs, in tests
+	maxBulkDocumentBytes int64 // replaces MaxBulkDocumentBytes, in tests
 }
 
 type server struct {

@@ -34,6 +34,9 @@ port = %[2]s
 socket_options = [{nodelay, true}]
 [replicator]
 socket_options = [{keepalive, true}, {nodelay, true}]
+[chttpd_auth]
+; Without a secret, concurrent first logins each generate one and invalidate the others' cookies.
+secret = %[3]s
 [log]
 level = warning
 [admins]
