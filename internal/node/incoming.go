@@ -95,7 +95,7 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 
 func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 	n, database, access := s.node, s.handle.Database(), s.handle.Access()
-	trusted := access.ReadAll && access.WriteAll
+	trusted := access.IsFull()
 	// Hubs are served during recovery, or two empty ones would wait for each other.
 	if err := n.CheckReady(database.Name()); err != nil && (!trusted || !peer.Peer && (peer.ReplicaID == 0 || peer.Role != string(RoleHub))) {
 		return &replicate.RefusalError{Code: protocol.CloseNotReady, Reason: err.Error()}

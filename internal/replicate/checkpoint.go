@@ -20,7 +20,7 @@ const (
 )
 
 func getNamespace(access store.Access) string {
-	if hasFullAccess(access) {
+	if access.IsFull() {
 		return "full/"
 	}
 	return fmt.Sprintf("%q/", access.Name)

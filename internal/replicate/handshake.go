@@ -70,7 +70,7 @@ func (s *session) acceptHello(message protocol.Message) error {
 	peer.SentChannels = normalizeChannels(peer.SentChannels)
 	peer.HeldChannels = normalizeChannels(peer.HeldChannels)
 	// Only a node with full access is treated as a hub.
-	peer.Peer = peer.Peer && hasFullAccess(s.options.Handle.Access())
+	peer.Peer = peer.Peer && s.options.Handle.Access().IsFull()
 	if s.options.OnHello != nil {
 		if err := s.options.OnHello(peer); err != nil {
 			return err
@@ -105,8 +105,6 @@ func (s *session) answerHello() error {
 }
 
 func getCurrentEpoch(hello *protocol.Hello) uint64 { return hello.Epochs[len(hello.Epochs)-1].ID }
-
-func hasFullAccess(access store.Access) bool { return access.ReadAll && access.WriteAll }
 
 // normalizeChannels returns a sorted copy without duplicates or the empty name. It keeps nil.
 func normalizeChannels(channels []string) []string {

@@ -30,7 +30,7 @@ func (h *Handle) Database() *Database { return h.database }
 // Access returns the grants of h.
 func (h *Handle) Access() Access { return h.access }
 
-func (h *Handle) isTrusted() bool { return h.access.ReadAll && h.access.WriteAll }
+func (h *Handle) isTrusted() bool { return h.access.IsFull() }
 
 // getNamespace returns the scope of the local documents and staged bodies of h.
 func (h *Handle) getNamespace() string {

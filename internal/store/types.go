@@ -56,6 +56,9 @@ type Access struct {
 	Read, Write       []string
 }
 
+// IsFull reports whether a may read and write every channel.
+func (a Access) IsFull() bool { return a.ReadAll && a.WriteAll }
+
 // FullAccess grants everything.
 var FullAccess = Access{ReadAll: true, WriteAll: true}
 
