@@ -1,6 +1,8 @@
 package store
 
 import (
+	"fmt"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -66,12 +68,29 @@ func (s *compactionScheduler) grantWaiting() {
 		case <-s.wake:
 		}
 		for s.reserveSlot() {
-			if isWaiting, _ := s.db.GetWaitingCompaction(); !isWaiting || !s.db.Schedule(&compactionGrant{scheduler: s}) {
+			if isWaiting, _ := s.db.GetWaitingCompaction(); !isWaiting || !s.scheduleWaiting() {
 				s.runningCount.Add(-1)
 				break
 			}
 		}
 	}
+}
+
+// scheduleWaiting reports whether a compaction started. Pebble 2.1 caches the compaction that it
+// picked, and panics if that was a manual one whose context has ended since. It does so before it
+// changes any state and releases its mutex, so the pick is simply void. Other panics propagate.
+func (s *compactionScheduler) scheduleWaiting() bool {
+	defer func() {
+		cause := recover()
+		if cause == nil {
+			return
+		}
+		if !strings.HasPrefix(fmt.Sprint(cause), "did not find manual compaction") {
+			panic(cause)
+		}
+		signal(s.wake)
+	}()
+	return s.db.Schedule(&compactionGrant{scheduler: s})
 }
 
 type compactionGrant struct {
