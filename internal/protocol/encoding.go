@@ -124,27 +124,6 @@ func (m *Request) transcode(c *codec) {
 	})
 }
 
-func (m *Documents) transcode(c *codec) {
-	c.flags(&m.Unsolicited)
-	transcodeList(c, &m.Documents, MaxPageOffers, func(c *codec, document *Document) {
-		if m.Unsolicited {
-			c.text(&document.ID)
-		}
-		c.varint(&document.Kind)
-		switch document.Kind {
-		case KindTransfer, KindFailure:
-			c.bytes(&document.Data)
-		case KindRemoval:
-			transcodeWith(c, &document.Summary, revtree.AppendSummary, revtree.DecodeSummary)
-			c.channels(&document.Channels)
-			c.flags(&document.Confirmed)
-		case KindAbsent:
-		default:
-			c.fail("unknown document kind %d", document.Kind)
-		}
-	})
-}
-
 func transcodeSetAside(c *codec, entry *SetAside) {
 	c.text(&entry.ID)
 	c.text(&entry.Reason)

@@ -95,40 +95,6 @@ type Request struct {
 	Items   []RequestItem
 }
 
-// DocumentKind tells what a Document holds.
-type DocumentKind = uint64
-
-// The kinds of Document.
-const (
-	// KindTransfer: Data is a revtree transfer.
-	KindTransfer DocumentKind = iota
-	// KindRemoval: the document has left the receiver's channels.
-	KindRemoval
-	// KindAbsent: the sender has nothing that the receiver may read.
-	KindAbsent
-	// KindFailure: the sender cannot read the document, and Data is the reason.
-	KindFailure
-)
-
-// Document is the reply to one RequestItem.
-type Document struct {
-	// ID is set only in an unsolicited message.
-	ID   string
-	Kind DocumentKind
-	Data []byte
-
-	// The remaining fields belong to KindRemoval.
-	Summary   revtree.Summary
-	Channels  []string
-	Confirmed bool
-}
-
-// Documents carries replies, or offline edits that the client sends before any offer.
-type Documents struct {
-	Unsolicited bool
-	Documents   []Document
-}
-
 // SetAside names a document that the receiver has not merged, although its checkpoint is past it.
 type SetAside struct {
 	ID     string

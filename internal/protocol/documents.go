@@ -1,0 +1,58 @@
+package protocol
+
+import "github.com/portmere/coppice/internal/revtree"
+
+// DocumentKind tells what a Document holds.
+type DocumentKind = uint64
+
+// The kinds of Document.
+const (
+	// KindTransfer: Data is a revtree transfer.
+	KindTransfer DocumentKind = iota
+	// KindRemoval: the document has left the receiver's channels.
+	KindRemoval
+	// KindAbsent: the sender has nothing that the receiver may read.
+	KindAbsent
+	// KindFailure: the sender cannot read the document, and Data is the reason.
+	KindFailure
+)
+
+// Document is the reply to one RequestItem.
+type Document struct {
+	// ID is set only in an unsolicited message.
+	ID   string
+	Kind DocumentKind
+	Data []byte
+
+	// The remaining fields belong to KindRemoval.
+	Summary   revtree.Summary
+	Channels  []string
+	Confirmed bool
+}
+
+// Documents carries replies, or offline edits that the client sends before any offer.
+type Documents struct {
+	Unsolicited bool
+	Documents   []Document
+}
+
+func (m *Documents) transcode(c *codec) {
+	c.flags(&m.Unsolicited)
+	transcodeList(c, &m.Documents, MaxPageOffers, func(c *codec, document *Document) {
+		if m.Unsolicited {
+			c.text(&document.ID)
+		}
+		c.varint(&document.Kind)
+		switch document.Kind {
+		case KindTransfer, KindFailure:
+			c.bytes(&document.Data)
+		case KindRemoval:
+			transcodeWith(c, &document.Summary, revtree.AppendSummary, revtree.DecodeSummary)
+			c.channels(&document.Channels)
+			c.flags(&document.Confirmed)
+		case KindAbsent:
+		default:
+			c.fail("unknown document kind %d", document.Kind)
+		}
+	})
+}
