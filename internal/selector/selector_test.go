@@ -85,3 +85,23 @@ func TestParseRejectsInvalidSelectors(t *testing.T) {
 		}
 	}
 }
+
+func TestIntegersCompareExactly(t *testing.T) {
+	const document = `{"n":9007199254740993,"negative":-100000000000000000000,"zero":-0}`
+	for text, expected := range map[string]bool{
+		`{"n":9007199254740992}`:                     false,
+		`{"n":9007199254740993}`:                     true,
+		`{"n":{"$gt":9007199254740992}}`:             true,
+		`{"n":{"$in":[9007199254740992]}}`:           false,
+		`{"negative":{"$lt":-99999999999999999999}}`: true,
+		`{"zero":0}`: true,
+	} {
+		compiled, err := Parse([]byte(text))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := compiled.Matches([]byte(document)); actual != expected {
+			t.Errorf("%s: Matches() = %t, expected %t", text, actual, expected)
+		}
+	}
+}

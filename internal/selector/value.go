@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -154,8 +155,17 @@ func compareValues(a, b value) int {
 		}
 		return cmp.Compare(len(a.elements), len(b.elements))
 	default:
+		if a.number == b.number && a.number != 0 && a.isInteger() && b.isInteger() {
+			// Distinct integers above 2^53 can round to one float64. They have the same sign.
+			return cmp.Compare(a.number, 0) * cmp.Or(cmp.Compare(len(a.text), len(b.text)), cmp.Compare(a.text, b.text))
+		}
 		return cmp.Compare(a.number, b.number)
 	}
+}
+
+// isInteger reports whether v is a number without a fraction or an exponent.
+func (v value) isInteger() bool {
+	return v.kind == kindNumber && !strings.ContainsAny(v.text, ".eE")
 }
 
 func containsValue(list []value, target value) bool {
