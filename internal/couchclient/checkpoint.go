@@ -60,7 +60,7 @@ func findSharedHistory(local, remote []position) []position {
 func computeCheckpointID(options *Options, remoteURL string) (string, error) {
 	identity, err := json.Marshal([]any{
 		options.LocalID, options.Local.Database().Name(), options.Local.Access(), remoteURL, options.Push,
-		slices.Sorted(slices.Values(options.Channels)), slices.Sorted(slices.Values(options.DocumentIDs)), options.Selector,
+		slices.Sorted(slices.Values(options.Channels)), slices.Sorted(slices.Values(options.DocumentIDs)), options.DocumentIDs != nil, options.Selector,
 	})
 	digest := sha256.Sum256(identity)
 	return "coppice-" + hex.EncodeToString(digest[:16]), err

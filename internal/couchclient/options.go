@@ -33,7 +33,7 @@ type Options struct {
 	Continuous bool
 	// CreateTarget creates a missing remote target.
 	CreateTarget bool
-	// A revision is copied only if it passes every filter that is set.
+	// A revision is copied only if it passes every filter that is set. An empty, non-nil DocumentIDs passes none.
 	Channels, DocumentIDs []string
 	Selector              []byte
 	// OnProgress is called after each page and each error, never concurrently.

@@ -49,11 +49,11 @@ func newPuller(options *Options, remote *remoteDatabase) (*puller, error) {
 	}
 	switch {
 	case len(conditions) > 0:
-		if len(options.DocumentIDs) > 0 {
+		if options.DocumentIDs != nil {
 			conditions = append(conditions, object{"_id": object{"$in": options.DocumentIDs}})
 		}
 		p.filterName, p.filterBody = "_selector", object{"selector": object{"$and": conditions}}
-	case len(options.DocumentIDs) > 0:
+	case options.DocumentIDs != nil:
 		p.filterName, p.filterBody = "_doc_ids", object{"doc_ids": options.DocumentIDs}
 	}
 	return p, nil

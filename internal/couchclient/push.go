@@ -33,7 +33,7 @@ func newPusher(options *Options, remote *remoteDatabase) (*pusher, error) {
 	if len(options.Channels) > 0 {
 		p.channels = options.Channels
 	}
-	if len(options.DocumentIDs) > 0 {
+	if options.DocumentIDs != nil {
 		p.documentIDs = make(map[string]bool, len(options.DocumentIDs))
 		for _, id := range options.DocumentIDs {
 			p.documentIDs[id] = true
@@ -196,7 +196,7 @@ func (p *pusher) listLeaves(source page, result *pageResult) (map[string][]strin
 }
 
 // readRevisions visits each current leaf that is not in present and passes the selector, and adds
-// it to present. A leaf that replaced an offered one is thus sent in its stead. complete is false
+// it to present. A leaf that replaced an offered one is thus sent instead. complete is false
 // if visit stopped the iteration.
 func (p *pusher) readRevisions(id string, present map[string]bool, targetLeaves []string, visit func(*outgoingRevision) (more bool)) (complete bool, err error) {
 	complete = true

@@ -78,6 +78,19 @@ func TestFiltersCombine(t *testing.T) {
 	})
 }
 
+func TestEmptyDocumentIDsSelectNothing(t *testing.T) {
+	forEachDirection(t, func(t *testing.T, f *fixture) {
+		writeDocuments(t, f.source, "order-", 3)
+		options := f.buildOptions()
+		options.DocumentIDs = []string{}
+		if statistics, err := couchclient.Replicate(t.Context(), options); err != nil || statistics.DocumentsWritten != 0 {
+			t.Errorf("Replicate() = %+v, %v, expected no revision written", statistics, err)
+		}
+		f.replicate() // must not resume from the checkpoint of the empty filter
+		f.requireConverged()
+	})
+}
+
 func TestReplicateSurvivesFailingRequests(t *testing.T) {
 	forEachDirection(t, func(t *testing.T, f *fixture) {
 		writeDocuments(t, f.source, "order-", 1600)
