@@ -55,6 +55,14 @@ token = "from-file"
 	}
 }
 
+func TestListFlagsAreTrimmed(t *testing.T) {
+	c, _, err := loadConfig(t, "", nil, "--database", "orders", "--upstream", "https://a.example, https://b.example", "--channels", "a, b")
+	expected := []Link{{Database: "orders", Upstreams: []string{"https://a.example", "https://b.example"}, Channels: []string{"a", "b"}}}
+	if err != nil || !reflect.DeepEqual(c.Links, expected) {
+		t.Errorf("links = %+v, %v, expected %+v", c.Links, err, expected)
+	}
+}
+
 func TestErrorsNameTheKeyAndNoSecret(t *testing.T) {
 	const link = "[[link]]\ndatabase = \"orders\"\n"
 	for _, test := range []struct {
