@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -85,15 +86,13 @@ func waitForChange(ctx context.Context, database *store.Database, watcher *store
 // Everything applied so far was durable, so appliedSequence remains valid.
 func (r *replica) getOpenHandle() (*store.Handle, error) {
 	handle := r.handle.Load()
-	select {
-	case <-handle.Database().Closed():
+	if notify.IsClosed(handle.Database().Closed()) {
 		database, err := r.source.Database(DatabaseName)
 		if err != nil {
 			return nil, err
 		}
 		handle = database.WithAccess(store.FullAccess)
 		r.handle.Store(handle)
-	default:
 	}
 	return handle, nil
 }

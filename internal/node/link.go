@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
@@ -271,10 +272,7 @@ func (l *link) prepareSession(group *serverGroup, server replicate.Server, conti
 			return err
 		}
 		l.recordConnection(group, server.Name, peer)
-		select {
-		case l.connections <- struct{}{}:
-		default:
-		}
+		notify.Send(l.connections)
 		return nil
 	}
 	options.OnAcknowledgement = l.recordAcknowledgement

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/portmere/coppice/internal/couchclient"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -104,7 +105,7 @@ func (n *Node) transferNatively(ctx context.Context, handle *store.Handle, other
 
 	client := n.newClient(handle.Database(), func(replicate.Server) (replicate.ClientOptions, error) {
 		for _, database := range []*store.Database{handle.Database(), other.local} {
-			if database != nil && isClosed(database) {
+			if database != nil && notify.IsClosed(database.Closed()) {
 				return options, fmt.Errorf("database %q: %w", database.Name(), store.ErrClosed)
 			}
 		}
@@ -126,15 +127,6 @@ func (n *Node) transferNatively(ctx context.Context, handle *store.Handle, other
 	result, err := client.RunOnce(ctx)
 	record(result.Progress)
 	return err
-}
-
-func isClosed(database *store.Database) bool {
-	select {
-	case <-database.Closed():
-		return true
-	default:
-		return false
-	}
 }
 
 // dialLocal connects to a database of this node. The caller holds a task, and the session ends

@@ -10,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
@@ -76,12 +77,7 @@ func (l *link) markDirtyLocked() {
 	l.node.requestFlush()
 }
 
-func (n *Node) requestFlush() {
-	select {
-	case n.flush <- struct{}{}:
-	default:
-	}
-}
+func (n *Node) requestFlush() { notify.Send(n.flush) }
 
 func (n *Node) runFlushes() {
 	for {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 )
 
@@ -92,7 +93,7 @@ func (s *session) passToSender(ctx context.Context, message protocol.Message) er
 			s.options.OnAcknowledgement(m)
 		}
 		s.latestAcknowledgement.Store(m)
-		signal(s.senderWake)
+		notify.Send(s.senderWake)
 		return nil
 	case *protocol.Subscribe:
 		if s.subscribed {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
@@ -88,7 +89,7 @@ func (r *receiver) run(ctx context.Context) error {
 func (r *receiver) waitForLease(ctx context.Context, key leaseKey) (err error) {
 	r.lease, err = r.engine.acquireLease(ctx, key, r.receiverMailbox, func() {
 		r.updateProgress(func(p *Progress) { p.Pull.Settled = true })
-		signal(r.senderWake)
+		notify.Send(r.senderWake)
 	})
 	return err
 }
@@ -255,10 +256,10 @@ func (r *receiver) completeRequests() {
 		r.position.PageCount++
 		r.position.Through, r.feedComplete = page.Through, page.Complete
 	}
-	if r.feedComplete && !isClosed(r.feedPulled) {
+	if r.feedComplete && !notify.IsClosed(r.feedPulled) {
 		r.recordsDigests = false
 		close(r.feedPulled)
-		signal(r.senderWake)
+		notify.Send(r.senderWake)
 	}
 }
 
@@ -296,7 +297,7 @@ func (r *receiver) acknowledge() error {
 	if settled && r.lease != nil {
 		r.lease.markCaughtUp()
 	}
-	signal(r.senderWake)
+	notify.Send(r.senderWake)
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -103,7 +104,7 @@ func (s *sender) runStep(ctx context.Context) error {
 			return err
 		}
 	}
-	if s.awaitsPull && isClosed(s.feedPulled) {
+	if s.awaitsPull && notify.IsClosed(s.feedPulled) {
 		s.awaitsPull, s.knownDigests = false, s.peerDigests
 	}
 	switch {
@@ -205,6 +206,6 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 		p.Push.SetAside, p.Push.SetAsideCount = ConvertSetAside(m.SetAside), int(min(m.SetAsideCount, maxSetAside))
 	})
 	// What the peer now holds may allow this node to drop documents.
-	signal(s.receiverWake)
+	notify.Send(s.receiverWake)
 	return nil
 }

@@ -171,22 +171,6 @@ func post(mailbox chan<- protocol.Message, message protocol.Message) error {
 	}
 }
 
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
-	}
-}
-
 // schedule runs work, which must not wait for the network, in a scheduler slot.
 // Sessions between hubs bypass the queue, because every other node depends on them.
 func (s *session) schedule(ctx context.Context, work func() error) error {
