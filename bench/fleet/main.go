@@ -28,13 +28,12 @@ var commands = []command{
 	{"plan", "write the topology and secrets that every machine needs", declarePlan},
 	{"start", "run this machine's hub, or its depots and tablets, until interrupted", declareStart},
 	{"load", "write each region's documents at its hub and wait until the other hubs hold them", declarePhase(declareLoad)},
-	{"first-sync", "give the tablets their documents and checkpoints", declarePhase(declareFirstSync)},
-	{"edit", "make the offline edits on tablets and the concurrent ones at depots", declarePhase(declareEdit)},
+	{"prepare", "give the tablets their documents and checkpoints, then make the offline edits on both sides", declarePhase(declarePrepare)},
 	{"storm", "reconnect one cohort of tablets; on a hub, write, compact and measure", declarePhase(declareStorm)},
-	{"verify", "check one cohort's tablets after its storm, and the servers", declarePhase(declareVerify)},
+	{"verify", "check every leaf and body of this machine's nodes", declarePhase(declareVerify)},
 	{"partition-edit", "edit the same documents at one hub that the other hubs edit too", declarePhase(declarePartitionEdit)},
 	{"wait", "wait until the depots and hubs list the same leaves", declarePhase(declareWait)},
-	{"converge", "sync every tablet, and check that all replicas are identical and correct", declarePhase(declareConverge)},
+	{"converge", "sync every tablet with its depot, and wait", declarePhase(declareConverge)},
 	{"merge", "print the summary of the result files given as arguments", declareMerge},
 }
 

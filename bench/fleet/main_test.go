@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -62,31 +63,43 @@ func TestAllPhasesOnLoopback(t *testing.T) {
 	var machines sync.WaitGroup
 	defer machines.Wait()
 	defer cancel()
-	run := func(arguments ...string) {
+	run := func(ctx context.Context, arguments ...string) {
 		if err := runCommand(ctx, arguments); err != nil {
 			t.Errorf("%v: %v", arguments, err)
 			cancel()
 		}
 	}
 	plan := filepath.Join(root, "plan")
-	run("plan", "-plan", plan, "-hubs", reserveAddress(t)+","+reserveAddress(t), "-sites", "2", "-depots", "2", "-tablets", "20", "-documents", "300")
+	run(ctx, "plan", "-plan", plan, "-hubs", reserveAddress(t)+","+reserveAddress(t), "-sites", "2", "-depots", "2", "-tablets", "20", "-documents", "300")
 	var directories []string
-	for _, role := range []string{"hub", "site"} {
-		for _, index := range []string{"0", "1"} {
-			directory := filepath.Join(root, role+index)
-			directories = append(directories, directory)
-			machines.Go(func() { run("start", "-plan", plan, "-binary", binary, "-directory", directory, "-"+role, index) })
-		}
+	startMachine := func(role, index string) (stop func()) {
+		directory := filepath.Join(root, role+index)
+		directories = append(directories, directory)
+		machineContext, stopMachine := context.WithCancel(ctx)
+		stopped := make(chan struct{})
+		machines.Go(func() {
+			defer close(stopped)
+			run(machineContext, "start", "-plan", plan, "-binary", binary, "-directory", directory, "-"+role, index)
+		})
+		return func() { stopMachine(); <-stopped }
+	}
+	waitUntilStarted := func() {
 		for _, directory := range directories {
 			if err := cluster.WaitUntil(ctx, func() error { _, err := loadShare(directory); return err }); err != nil {
 				t.Fatal(err)
 			}
 		}
 	}
+	stopFirstHub := startMachine("hub", "0")
+	startMachine("hub", "1")
+	waitUntilStarted()
+	startMachine("site", "0")
+	startMachine("site", "1")
+	waitUntilStarted()
 	var resultPaths []string
 	for _, line := range []string{
-		"load", "wait", "first-sync", "edit", "storm -cohort 0", "verify -cohort 0", "storm -cohort 1", "verify -cohort 1",
-		"partition-edit", "wait", "converge -partitioned",
+		"load", "wait", "prepare", "storm -cohort 0", "wait", "verify -cohort 0", "storm -cohort 1", "wait", "verify -cohort 1",
+		"partition-edit", "wait", "converge", "verify -partitioned",
 	} {
 		arguments := strings.Fields(line)
 		if arguments[0] == "storm" {
@@ -97,10 +110,10 @@ func TestAllPhasesOnLoopback(t *testing.T) {
 		}
 		var group sync.WaitGroup
 		for _, directory := range directories {
-			path := filepath.Join(directory, line+".json")
+			path := directory + line + ".json"
 			resultPaths = append(resultPaths, path)
 			group.Go(func() {
-				run(append([]string{arguments[0], "-directory", directory, "-output", path}, arguments[1:]...)...)
+				run(ctx, append([]string{arguments[0], "-directory", directory, "-output", path}, arguments[1:]...)...)
 			})
 		}
 		if group.Wait(); t.Failed() {
@@ -110,14 +123,25 @@ func TestAllPhasesOnLoopback(t *testing.T) {
 			setHubsOnline(ctx, t, directories[0], true)
 		}
 	}
+	stopFirstHub()
+	if err := os.RemoveAll(directories[0]); err != nil {
+		t.Fatal(err)
+	}
+	startMachine("hub", "0")
+	waitUntilStarted()
+	resultPaths = append(resultPaths, filepath.Join(root, "rebuilt.json"))
+	run(ctx, "verify", "-directory", directories[0], "-partitioned", "-output", resultPaths[len(resultPaths)-1])
+	if runCommand(ctx, []string{"verify", "-directory", directories[0]}) == nil {
+		t.Error("verify without -partitioned accepted the partition edits on the rebuilt hub")
+	}
 	mergedPath := filepath.Join(root, "merged.json")
-	run(append([]string{"merge", "-output", mergedPath}, resultPaths...)...)
+	run(ctx, append([]string{"merge", "-output", mergedPath}, resultPaths...)...)
 	var merged harness.Report
 	if err := harness.LoadJSON(mergedPath, &merged); err != nil {
 		t.Fatal(err)
 	}
-	// Each verify reads 4 tablets and converge 20, and each of the three reads 3 servers for 2 crews.
-	if len(merged.CatchUps) != 8 || merged.Findings.ReplicaCount != 4+4+20+3*3*2 {
-		t.Errorf("%d catch-ups and %d verified replicas, expected 8 and 46", len(merged.CatchUps), merged.Findings.ReplicaCount)
+	// The verifications read 4, 4 and 20 tablets, each 3 servers for 2 crews, and then the rebuilt hub.
+	if len(merged.CatchUps) != 8 || merged.Findings.ReplicaCount != 4+4+20+3*3*2+2 {
+		t.Errorf("%d catch-ups and %d verified replicas, expected 8 and 48", len(merged.CatchUps), merged.Findings.ReplicaCount)
 	}
 }

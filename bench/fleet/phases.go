@@ -20,26 +20,18 @@ func declareLoad(*flag.FlagSet) phase {
 		if s.Hub == notSelected {
 			return harness.Report{}, s.deployment.WaitUntilServersConverge(ctx)
 		}
-		for crew := range s.Topology.Fleet.CrewCount {
-			if s.Topology.Fleet.GetCrewHub(crew) == s.Hub {
-				s.deployment.Crews = append(s.deployment.Crews, crew)
-			}
-		}
-		return harness.Report{}, s.deployment.WriteAtServers(ctx, workload.AuthorLoad)
+		s.deployment.Crews = slices.DeleteFunc(s.Topology.listAllCrews(), func(crew int) bool {
+			return s.Topology.Fleet.GetCrewHub(crew) != s.Hub
+		})
+		return harness.Report{}, s.deployment.LoadDocuments(ctx)
 	}
 }
 
-func declareFirstSync(*flag.FlagSet) phase {
+func declarePrepare(*flag.FlagSet) phase {
 	return func(ctx context.Context, s *share) (harness.Report, error) {
-		return harness.Report{}, s.deployment.SyncFirst(ctx, func(tablet workload.Tablet) bool {
+		return harness.Report{}, s.deployment.PrepareTablets(ctx, func(tablet workload.Tablet) bool {
 			return tablet.Index%cohortCount == s.Topology.DepotCohort
 		})
-	}
-}
-
-func declareEdit(*flag.FlagSet) phase {
-	return func(ctx context.Context, s *share) (harness.Report, error) {
-		return harness.Report{}, s.deployment.EditOffline(ctx)
 	}
 }
 
@@ -55,9 +47,7 @@ func declarePartitionEdit(*flag.FlagSet) phase {
 		if s.Hub == notSelected {
 			return harness.Report{}, nil
 		}
-		for site := range s.Topology.SiteCount {
-			s.deployment.Crews = append(s.deployment.Crews, s.Topology.listCrews(site)...)
-		}
+		s.deployment.Crews = s.Topology.listAllCrews()
 		return harness.Report{}, s.deployment.WritePartitionEdits(ctx, s.Hub)
 	}
 }
@@ -129,51 +119,35 @@ func (s *share) runHubLoad(ctx context.Context, options harness.HubLoadOptions, 
 	return report, errors.Join(err, profiling.Wait())
 }
 
-func declarePartitionFlag(flags *flag.FlagSet) (getPresence func() workload.Presence) {
-	wasPartitioned := flags.Bool("partitioned", false, "partition-edit has run on every hub")
-	return func() workload.Presence {
-		if *wasPartitioned {
-			return workload.Required
-		}
-		return workload.Absent
-	}
-}
-
+// declareVerify never waits for convergence, so it also detects a server that answers before it has caught up.
 func declareVerify(flags *flag.FlagSet) phase {
-	cohort := flags.Int("cohort", 0, "the cohort whose storm has just ended")
-	readsServers := flags.Bool("servers", true, "also wait until the depots and hubs converge, and check them")
-	getPartitionPresence := declarePartitionFlag(flags)
+	cohort := flags.Int("cohort", notSelected, "the cohort whose storm has just ended (default: all tablets, after converge)")
+	comparesRemote := flags.Bool("remote", true, "also require the same leaves on the hubs of other machines")
+	wasPartitioned := flags.Bool("partitioned", false, "partition-edit has run on every hub")
 	return func(ctx context.Context, s *share) (report harness.Report, err error) {
-		if *readsServers {
-			if err := s.deployment.WaitUntilServersConverge(ctx); err != nil {
-				return report, err
-			}
+		isSite, isConverged := s.Hub == notSelected, *cohort == notSelected
+		if !isSite {
+			s.deployment.Crews = s.Topology.listAllCrews()
 		}
-		report.Findings, err = s.deployment.Verify(ctx, harness.Verification{
-			HasReturned:    func(index int) bool { return index%cohortCount <= *cohort },
-			IsChecked:      func(index int) bool { return index%cohortCount == *cohort },
-			SkipsServers:   !*readsServers,
-			PartitionEdits: getPartitionPresence(),
-		})
+		verification := harness.Verification{
+			HasReturned: func(index int) bool { return isConverged || index%cohortCount <= *cohort },
+			IsChecked:   func(index int) bool { return isSite && (isConverged || index%cohortCount == *cohort) },
+			IsLocal:     true, SkipsRemoteServers: !*comparesRemote, IsConverged: isConverged,
+		}
+		if *wasPartitioned {
+			verification.PartitionEdits = workload.Required
+		}
+		report.Findings, err = s.deployment.Verify(ctx, verification)
 		return report, err
 	}
 }
 
 func declareConverge(flags *flag.FlagSet) phase {
-	getPartitionPresence := declarePartitionFlag(flags)
+	passCount := flags.Int("passes", 2, "syncs of each tablet: one delivers its offline edits, and the next distributes them")
 	return func(ctx context.Context, s *share) (report harness.Report, err error) {
-		start := time.Now()
-		// The first pass delivers any remaining offline edits, and the second distributes them.
-		for range 2 {
-			if err := s.deployment.SyncAll(ctx); err != nil {
-				return report, err
-			}
+		for pass := 0; pass < *passCount && err == nil; pass++ {
+			err = s.deployment.SyncAll(ctx)
 		}
-		fmt.Printf("synced after %.1f s\n", time.Since(start).Seconds())
-		selectAll := func(int) bool { return true }
-		report.Findings, err = s.deployment.Verify(ctx, harness.Verification{
-			HasReturned: selectAll, IsChecked: selectAll, IsConverged: true, PartitionEdits: getPartitionPresence(),
-		})
 		return report, err
 	}
 }

@@ -50,6 +50,13 @@ func (t topology) listCrews(site int) (crews []int) {
 	return crews
 }
 
+func (t topology) listAllCrews() (crews []int) {
+	for crew := range t.Fleet.CrewCount {
+		crews = append(crews, crew)
+	}
+	return crews
+}
+
 func declarePlan(flags *flag.FlagSet) func(context.Context) error {
 	t := topology{Fleet: workload.Fleet{NewFraction: 0.01, NoCheckpointFraction: 0.1}}
 	directory := flags.String("plan", "fleet-plan", "output `directory`, to be copied to every machine")

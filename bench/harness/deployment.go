@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -69,25 +68,29 @@ func (d *Deployment) listUpstreams(crew int, isThroughDepot bool) []*Node {
 	return servers[len(servers)-len(d.Hubs):]
 }
 
-// WriteAtServers writes the revisions of AuthorLoad or AuthorServer at each crew's nearest server,
-// and waits until every server holds them. CouchDB hubs are each written directly, which is faster
-// than their replication.
-func (d *Deployment) WriteAtServers(ctx context.Context, kind workload.AuthorKind) error {
+// LoadDocuments writes each crew's initial revisions and waits until every server holds them.
+func (d *Deployment) LoadDocuments(ctx context.Context) error {
 	err := d.visitCrews(ctx, func(ctx context.Context, crew *workload.Crew) error {
-		edits := crew.ListEdits(workload.Author{Kind: kind})
-		for index, server := range d.listServers(crew.Index) {
-			if index == 0 || server.HasDatabasePerCrew {
-				if err := server.WriteReplicated(ctx, crew, edits); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
+		return d.writeAtServers(ctx, crew, workload.AuthorLoad)
 	})
 	if err != nil {
 		return err
 	}
 	return d.WaitUntilServersConverge(ctx)
+}
+
+// writeAtServers writes the revisions of AuthorLoad or AuthorServer at the crew's nearest server.
+// CouchDB hubs are each written directly, which is faster than their replication.
+func (d *Deployment) writeAtServers(ctx context.Context, crew *workload.Crew, kind workload.AuthorKind) error {
+	edits := crew.ListEdits(workload.Author{Kind: kind})
+	for index, server := range d.listServers(crew.Index) {
+		if index == 0 || server.HasDatabasePerCrew {
+			if err := server.WriteReplicated(ctx, crew, edits); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // WritePartitionEdits edits the same documents of each crew at one hub. Two hubs that do so while
@@ -141,51 +144,52 @@ func waitForDifference(ctx context.Context, crew int, first, second *Node) (hasW
 	}
 }
 
-// SyncFirst gives each tablet that is not new the loaded documents from its nearest server and,
-// unless it is meant to have none, a checkpoint with the server that it reaches in the storm.
-func (d *Deployment) SyncFirst(ctx context.Context, isThroughDepot func(workload.Tablet) bool) error {
-	return d.visitCrews(ctx, func(ctx context.Context, crew *workload.Crew) error {
+// PrepareTablets takes each crew from the loaded state to the start of the storm: the first sync,
+// then the edits of the offline period on both sides. Crews proceed independently, so the hubs
+// merge the edits of one while the tablets of the next sync.
+func (d *Deployment) PrepareTablets(ctx context.Context, isThroughDepot func(workload.Tablet) bool) error {
+	err := d.visitCrews(ctx, func(ctx context.Context, crew *workload.Crew) error {
 		for _, tablet := range d.ListTablets(crew.Index) {
 			if tablet.IsNew {
 				continue
 			}
-			servers, target := d.listServers(crew.Index), d.listUpstreams(crew.Index, isThroughDepot(tablet))[0]
-			sources := slices.Compact([]*Node{servers[0], target})
-			if tablet.HasNoCheckpoint {
-				sources = slices.DeleteFunc(servers, func(server *Node) bool { return server == target })
-				if len(sources) == 0 {
-					return fmt.Errorf("tablet %d must have no checkpoint with %s, which is the only server", tablet.Index, target.Name)
-				}
-				sources = sources[:1]
+			if err := d.syncFirst(ctx, crew, tablet, isThroughDepot(tablet)); err != nil {
+				return err
 			}
-			for _, source := range sources {
-				if err := d.Tablets[tablet.Index].SetUpstreams(ctx, []string{source.URL()}); err != nil {
-					return err
-				}
-				if err := d.Tablets[tablet.Index].SyncFirst(ctx, crew); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	})
-}
-
-// EditOffline makes the edits of the period during which the tablets are offline, on both sides.
-func (d *Deployment) EditOffline(ctx context.Context) error {
-	err := d.visitCrews(ctx, func(ctx context.Context, crew *workload.Crew) error {
-		for _, tablet := range d.ListTablets(crew.Index) {
 			edits := crew.ListEdits(workload.Author{Kind: workload.AuthorTablet, Index: tablet.Index})
 			if err := d.Tablets[tablet.Index].WriteEdits(ctx, crew, edits); err != nil {
 				return err
 			}
 		}
-		return nil
+		return d.writeAtServers(ctx, crew, workload.AuthorServer)
 	})
 	if err != nil {
 		return err
 	}
-	return d.WriteAtServers(ctx, workload.AuthorServer)
+	return d.WaitUntilServersConverge(ctx)
+}
+
+// syncFirst gives the tablet the loaded documents from its nearest server and, unless it is meant
+// to have none, a checkpoint with the server that it reaches in the storm.
+func (d *Deployment) syncFirst(ctx context.Context, crew *workload.Crew, tablet workload.Tablet, isThroughDepot bool) error {
+	servers, target := d.listServers(crew.Index), d.listUpstreams(crew.Index, isThroughDepot)[0]
+	sources := slices.Compact([]*Node{servers[0], target})
+	if tablet.HasNoCheckpoint {
+		sources = slices.DeleteFunc(servers, func(server *Node) bool { return server == target })
+		if len(sources) == 0 {
+			return fmt.Errorf("tablet %d must have no checkpoint with %s, which is the only server", tablet.Index, target.Name)
+		}
+		sources = sources[:1]
+	}
+	for _, source := range sources {
+		if err := d.Tablets[tablet.Index].SetUpstreams(ctx, []string{source.URL()}); err != nil {
+			return err
+		}
+		if err := d.Tablets[tablet.Index].SyncFirst(ctx, crew); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // SyncAll catches up every tablet with its nearest server, then waits until the servers converge.
@@ -201,80 +205,6 @@ func (d *Deployment) SyncAll(ctx context.Context) error {
 		return err
 	}
 	return d.WaitUntilServersConverge(ctx)
-}
-
-// Verification selects the replicas that Verify reads and what they must hold.
-type Verification struct {
-	// HasReturned selects the tablets that have caught up. The servers must hold their edits.
-	HasReturned func(tabletIndex int) bool
-	// IsChecked selects the tablets to read. Each must hold the server's edits and its own.
-	IsChecked func(tabletIndex int) bool
-	// SkipsServers leaves out depots and hubs, for example while they are partitioned.
-	SkipsServers bool
-	// IsConverged requires every replica to hold the same revisions as the servers.
-	IsConverged bool
-	// PartitionEdits says whether WritePartitionEdits has run on every hub.
-	PartitionEdits workload.Presence
-}
-
-// Verify checks every leaf and body of the selected replicas against the edit graph.
-func (d *Deployment) Verify(ctx context.Context, verification Verification) (workload.Findings, error) {
-	var total workload.Findings
-	var mutex sync.Mutex
-	err := d.visitCrews(ctx, func(ctx context.Context, crew *workload.Crew) error {
-		findings, err := d.verifyCrew(ctx, crew, verification)
-		mutex.Lock()
-		defer mutex.Unlock()
-		total.Add(findings)
-		return err
-	})
-	return total, err
-}
-
-func (d *Deployment) verifyCrew(ctx context.Context, crew *workload.Crew, verification Verification) (findings workload.Findings, err error) {
-	const server = -1
-	var reference workload.Replica
-	check := func(name string, tabletIndex int, read func(context.Context, int) (workload.Replica, error)) error {
-		replica, err := read(ctx, crew.Index)
-		if err != nil {
-			return err
-		}
-		isComplete := tabletIndex == server || verification.IsConverged
-		findings.Add(crew.Check(name, replica, func(author workload.Author) workload.Presence {
-			switch {
-			case author.Kind == workload.AuthorServer:
-				return workload.Required
-			case author.Kind == workload.AuthorTablet && !verification.HasReturned(author.Index):
-				return workload.Absent
-			case author.Kind == workload.AuthorTablet && (isComplete || author.Index == tabletIndex):
-				return workload.Required
-			case author.Kind == workload.AuthorPartition && (isComplete || verification.PartitionEdits == workload.Absent):
-				return verification.PartitionEdits
-			}
-			return workload.Optional
-		}))
-		if reference == nil {
-			reference = replica
-		} else if id := findDifference(reference, replica); isComplete && id != "" {
-			findings.Record(workload.Diverged, fmt.Sprintf("%s holds %v of %s, expected %v", name, replica[id], id, reference[id]))
-		}
-		return nil
-	}
-	if !verification.SkipsServers {
-		for _, node := range d.listServers(crew.Index) {
-			if err := check(node.Name, server, node.ReadReplica); err != nil {
-				return findings, err
-			}
-		}
-	}
-	for _, tablet := range d.ListTablets(crew.Index) {
-		if verification.IsChecked(tablet.Index) {
-			if err := check(FormatTabletName(tablet.Index), tablet.Index, d.Tablets[tablet.Index].ReadReplica); err != nil {
-				return findings, err
-			}
-		}
-	}
-	return findings, nil
 }
 
 // FormatTabletName returns the node and credential name of a tablet.

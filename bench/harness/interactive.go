@@ -28,13 +28,16 @@ type InteractiveWriter struct {
 type InteractiveResult struct {
 	// LatencySeconds has an element for each acknowledged write, measured from its scheduled time.
 	LatencySeconds []float64 `json:"latency_s"`
-	FailureCount   int       `json:"failures"`
-	FirstFailure   string    `json:"first_failure,omitempty"`
+	// ScheduledSeconds has the scheduled time of each of those writes, from the start of Run.
+	ScheduledSeconds []float64 `json:"scheduled_s"`
+	FailureCount     int       `json:"failures"`
+	FirstFailure     string    `json:"first_failure,omitempty"`
 }
 
 // Add merges other into r.
 func (r *InteractiveResult) Add(other InteractiveResult) {
 	r.LatencySeconds = append(r.LatencySeconds, other.LatencySeconds...)
+	r.ScheduledSeconds = append(r.ScheduledSeconds, other.ScheduledSeconds...)
 	r.FailureCount += other.FailureCount
 	if r.FirstFailure == "" {
 		r.FirstFailure = other.FirstFailure
@@ -99,6 +102,7 @@ func (w *InteractiveWriter) Run(ctx context.Context, writesPerSecond float64, st
 				outcome.FailureCount, outcome.FirstFailure = 1, err.Error()
 			} else {
 				outcome.LatencySeconds = []float64{time.Since(scheduled).Seconds()}
+				outcome.ScheduledSeconds = []float64{scheduled.Sub(start).Seconds()}
 			}
 			w.mutex.Lock()
 			defer w.mutex.Unlock()

@@ -142,7 +142,8 @@ func (r *Report) formatCatchUps(text io.Writer) {
 	last := slices.MaxFunc(r.CatchUps, func(a, b CatchUp) int {
 		return cmp.Compare(a.ScheduledSeconds+a.LatencySeconds, b.ScheduledSeconds+b.LatencySeconds)
 	})
-	printLine(text, "catch-up latency", "%s, all done after %.2f s", formatPercentiles(r.ListLatencies()), last.ScheduledSeconds+last.LatencySeconds)
+	endSeconds := last.ScheduledSeconds + last.LatencySeconds
+	printLine(text, "catch-up latency", "%s, all done after %.2f s", formatPercentiles(r.ListLatencies()), endSeconds)
 	for _, class := range []Class{ClassCheckpoint, ClassNoCheckpoint, ClassNew, ClassPhotos, ClassLarge, ClassStalled} {
 		if latencies := r.ListLatencies(class); len(latencies) > 0 {
 			printLine(text, "  "+string(class), "%s; %s", formatPercentiles(latencies), r.formatMeanTraffic(class))
@@ -175,6 +176,23 @@ func (r *Report) formatCatchUps(text io.Writer) {
 	if r.Tablets.ResidentBytes > 0 {
 		printLine(text, "tablets", "%.2f ms CPU per catch-up, mean RSS %.1f MiB", 1000*r.Tablets.CPUSeconds/count, float64(r.Tablets.ResidentBytes)/count/(1<<20))
 	}
+	r.formatConcurrentWrites(text, endSeconds)
+}
+
+// formatConcurrentWrites omits the writes that hubs on other machines made after the last catch-up,
+// which would dilute the percentiles of a short storm.
+func (r *Report) formatConcurrentWrites(text io.Writer, endSeconds float64) {
+	writes := r.Interactive
+	if len(writes.ScheduledSeconds) == 0 || slices.Max(writes.ScheduledSeconds) < endSeconds+1 {
+		return
+	}
+	var latencies []float64
+	for index, scheduled := range writes.ScheduledSeconds {
+		if scheduled <= endSeconds {
+			latencies = append(latencies, writes.LatencySeconds[index])
+		}
+	}
+	printLine(text, "writes until done", "%s", formatPercentiles(latencies))
 }
 
 func (r *Report) formatMeanTraffic(class Class) string {

@@ -67,11 +67,10 @@ func (r *run) runPhases(ctx context.Context) error {
 		run  func(context.Context) error
 	}{
 		{"start", func(ctx context.Context) (err error) { r.deployment, err = r.system.start(ctx); return err }},
-		{"load", func(ctx context.Context) error { return r.deployment.WriteAtServers(ctx, workload.AuthorLoad) }},
-		{"first sync", func(ctx context.Context) error {
-			return r.deployment.SyncFirst(ctx, func(workload.Tablet) bool { return r.storm.IsThroughDepot })
+		{"load", func(ctx context.Context) error { return r.deployment.LoadDocuments(ctx) }},
+		{"prepare", func(ctx context.Context) error {
+			return r.deployment.PrepareTablets(ctx, func(workload.Tablet) bool { return r.storm.IsThroughDepot })
 		}},
-		{"edit", func(ctx context.Context) error { return r.deployment.EditOffline(ctx) }},
 		{"settle", r.settle},
 		{"storm", r.measure},
 		{"converge", r.converge},
