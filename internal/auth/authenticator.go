@@ -83,6 +83,8 @@ type Authenticator struct {
 
 	writeMutex  sync.Mutex // serializes management operations and guards signingKeys
 	signingKeys []signingKey
+	// attestationSigner holds signingKeys[0] once that is published.
+	attestationSigner atomic.Pointer[AttestationSigner]
 
 	bindingMutex sync.Mutex
 	bindings     map[*binding]struct{}

@@ -2,9 +2,12 @@ package auth
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/golang-jwt/jwt/v5"
 )
 
 // MaxBatchSize is the number of credentials that one Issue call accepts.
@@ -81,11 +84,11 @@ func (a *Authenticator) Issue(request IssueRequest) ([]IssuedCredential, error) 
 		}
 		names[credential.Name] = true
 		credential.Role = cmp.Or(credential.Role, RoleTablet)
-		enrolledAt, err := a.addEnrolment(&batch, credential, request.Replace)
+		enrolled, err := a.addEnrolment(&batch, credential, request.Replace)
 		if err != nil {
 			return nil, err
 		}
-		if issued[index], err = signToken(a.signingKeys[0], credential, enrolledAt, lifetime); err != nil {
+		if issued[index], err = signToken(a.signingKeys[0], enrolled, lifetime); err != nil {
 			return nil, err
 		}
 	}
@@ -121,23 +124,31 @@ func (e enrolment) addRevocation(batch *recordBatch) int64 {
 	return cutoff
 }
 
-func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, replace bool) (enrolledAt int64, err error) {
+// addEnrolment records credential, and returns the claims of its tokens.
+func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, replace bool) (claims, error) {
 	if a.findAccount(credential.Name) != nil {
-		return 0, fmt.Errorf("%w: %q is a user", ErrNameInUse, credential.Name)
+		return claims{}, fmt.Errorf("%w: %q is a user", ErrNameInUse, credential.Name)
 	}
 	previous, err := a.readEnrolment(credential.Name)
 	if err != nil {
-		return 0, err
+		return claims{}, err
 	}
-	enrolledAt = max(time.Now().UnixMilli(), previous.revocation.value.EnrolledBefore)
+	enrolledAt := max(time.Now().UnixMilli(), previous.revocation.value.EnrolledBefore)
 	if previous.isActive() {
 		if !replace {
-			return 0, fmt.Errorf("%w: %q already has a credential; replace or revoke it", ErrNameInUse, credential.Name)
+			return claims{}, fmt.Errorf("%w: %q already has a credential; replace or revoke it", ErrNameInUse, credential.Name)
 		}
 		enrolledAt = previous.addRevocation(batch)
 	}
-	addUpdate(batch, previous.credential, credentialRecord{Role: credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt})
-	return enrolledAt, nil
+	seed := generateSecret()
+	addUpdate(batch, previous.credential, credentialRecord{
+		Role: credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt,
+		AttestationKey: ed25519.NewKeyFromSeed(seed)[ed25519.SeedSize:], IssuerKeyID: a.signingKeys[0].id,
+	})
+	return claims{
+		RegisteredClaims: jwt.RegisteredClaims{Subject: credential.Name},
+		Role:             credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt, AttestationSeed: seed,
+	}, nil
 }
 
 // Revoke invalidates every token issued or renewed under name so far and ends

@@ -122,7 +122,11 @@ func (a *Authenticator) prepareSigningKeys() error {
 			})
 		}
 	}
-	return a.replica.commit(&batch)
+	if err := a.replica.commit(&batch); err != nil {
+		return err
+	}
+	a.attestationSigner.Store(&AttestationSigner{keyPrefix + keys[0].id, keys[0].privateKey})
+	return nil
 }
 
 func getCurrentSecond() time.Time { return time.Now().UTC().Truncate(time.Second) }

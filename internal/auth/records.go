@@ -42,11 +42,14 @@ func (r keyRecord) mergeConflict(loser keyRecord) keyRecord {
 	return r
 }
 
-// credentialRecord lists an issued credential. Verification does not read it.
+// credentialRecord lists an issued credential. The verification of a token does not read it.
 type credentialRecord struct {
 	Role       Role   `json:"role"`
 	Grants     Grants `json:"grants,omitempty"`
 	EnrolledAt int64  `json:"enrolled_at_ms"`
+	// AttestationKey verifies the holder's attestations, until IssuerKeyID or the credential is revoked.
+	AttestationKey []byte `json:"attestation_key"`
+	IssuerKeyID    string `json:"issuer_key_id"`
 }
 
 func (r credentialRecord) mergeConflict(loser credentialRecord) credentialRecord {

@@ -36,8 +36,7 @@ func (a *Authenticator) Renew(ctx context.Context, principal *Principal) (Issued
 	if err := errors.Join(a.checkClaims(current), a.prepareSigningKeys()); err != nil {
 		return IssuedCredential{}, err
 	}
-	credential := Credential{Name: current.Subject, Role: current.Role, Grants: current.Grants}
-	return signToken(a.signingKeys[0], credential, current.EnrolledAt, current.getLifetime())
+	return signToken(a.signingKeys[0], *current, current.getLifetime())
 }
 
 func (a *Authenticator) forwardRenewal(ctx context.Context, current *claims) (IssuedCredential, error) {

@@ -30,6 +30,10 @@ var (
 	ErrKeyUnknown = fmt.Errorf("%w: the token's signing key is not known to this server", ErrUnauthorized)
 )
 
+var verificationOptions = []jwt.ParserOption{
+	jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation(),
+}
+
 type claims struct {
 	jwt.RegisteredClaims
 	Role   Role   `json:"role"`
@@ -37,6 +41,8 @@ type claims struct {
 	// EnrolledAt, in Unix milliseconds, identifies the credential. Renewal keeps
 	// it, so a token renewed by a hub that has not yet received a revocation is still revoked.
 	EnrolledAt int64 `json:"enrolled_at_ms"`
+	// AttestationSeed is the private key with which the holder signs attestations. Renewal keeps it.
+	AttestationSeed []byte `json:"seed"`
 
 	keyID string
 	token string
@@ -44,24 +50,22 @@ type claims struct {
 
 func isToken(text string) bool { return strings.HasPrefix(text, tokenPrefix) }
 
-// signToken returns a token that is valid from now for lifetime.
-func signToken(key signingKey, credential Credential, enrolledAt int64, lifetime time.Duration) (IssuedCredential, error) {
+// signToken returns a token with the claims of credential that is valid from now for lifetime.
+func signToken(key signingKey, credential claims, lifetime time.Duration) (IssuedCredential, error) {
 	now := getCurrentSecond()
 	expiresAt := now.Add(lifetime).Truncate(time.Second)
-	token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, &claims{
-		RegisteredClaims: jwt.RegisteredClaims{Subject: credential.Name, IssuedAt: jwt.NewNumericDate(now), ExpiresAt: jwt.NewNumericDate(expiresAt)},
-		Role:             credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt,
-	})
+	credential.IssuedAt, credential.ExpiresAt = jwt.NewNumericDate(now), jwt.NewNumericDate(expiresAt)
+	token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, &credential)
 	token.Header["kid"] = key.id
 	signed, err := token.SignedString(key.privateKey)
 	if err != nil {
-		return IssuedCredential{}, fmt.Errorf("sign the token of %q: %w", credential.Name, err)
+		return IssuedCredential{}, fmt.Errorf("sign the token of %q: %w", credential.Subject, err)
 	}
 	if len(signed) > MaxTokenBytes {
 		return IssuedCredential{}, fmt.Errorf("%w: the grants of %q make a token of %d bytes, above the limit of %d",
-			ErrInvalidRequest, credential.Name, len(signed), MaxTokenBytes)
+			ErrInvalidRequest, credential.Subject, len(signed), MaxTokenBytes)
 	}
-	return IssuedCredential{Name: credential.Name, Token: signed, ExpiresAt: expiresAt}, nil
+	return IssuedCredential{Name: credential.Subject, Token: signed, ExpiresAt: expiresAt}, nil
 }
 
 // VerifyToken returns the principal of a valid token. The signature is verified
@@ -98,7 +102,7 @@ func (a *Authenticator) verifySignature(token string) (*claims, error) {
 			return nil, ErrKeyUnknown
 		}
 		return ed25519.PublicKey(key.PublicKey), nil
-	}, jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation())
+	}, verificationOptions...)
 	switch {
 	case errors.Is(err, ErrKeyUnknown) && a.options.Role == RoleDepot && !a.replica.hasKeys():
 		return nil, ErrNoKeys

@@ -185,7 +185,7 @@ func TestRevocationCoversACredentialFromAHubWhoseClockIsAhead(t *testing.T) {
 	hub := openAuthenticator(t, Options{})
 	enrolledAt := time.Now().Add(day).UnixMilli()
 	requireNoError(t, writeEdits(hub, store.Edit{ID: credentialPrefix + "tablet-1", Body: fmt.Appendf(nil, `{"enrolled_at_ms":%d}`, enrolledAt)}))
-	issued, err := signToken(hub.signingKeys[0], Credential{Name: "tablet-1"}, enrolledAt, day)
+	issued, err := signToken(hub.signingKeys[0], claims{RegisteredClaims: jwt.RegisteredClaims{Subject: "tablet-1"}, EnrolledAt: enrolledAt}, day)
 	requireNoError(t, err)
 	requireValidToken(t, hub, issued.Token)
 	requireNoError(t, hub.Revoke("tablet-1", false))

@@ -80,6 +80,7 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 		}
 		return n.isSingleHub(handle.Database())
 	}
+	options.Attestor = n.newServerAttestor(&options)
 	if s.link != nil {
 		s.link.mutex.Lock()
 		options.ReplicaID = s.link.stored.ReplicaID

@@ -267,6 +267,9 @@ func (l *link) prepareSession(group *serverGroup, server replicate.Server, conti
 		UploadedSequence: l.stored.UploadedSequence,
 	}
 	options.ReplicaID = l.stored.ReplicaID
+	if !group.isPeer {
+		options.Attestor = clientAttestor{l.node, database}
+	}
 	options.OnHello = func(peer *protocol.Hello) error {
 		if err := l.checkForRollback(database, peer); err != nil {
 			return err

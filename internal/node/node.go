@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -71,6 +72,8 @@ type Node struct {
 	httpClient *http.Client
 	logger     *slog.Logger
 	instanceID string
+	// authenticator is nil in a node that accepts no sessions over HTTP.
+	authenticator atomic.Pointer[auth.Authenticator]
 
 	// lifetime ends at Close, which then waits for tasks.
 	lifetime context.Context

@@ -102,6 +102,7 @@ func (n *Node) transferNatively(ctx context.Context, handle *store.Handle, other
 	options := replicate.ClientOptions{Options: n.buildSessionOptions(handle), Push: push, Pull: !push, Continuous: request.Continuous}
 	options.PushChannels, options.PullChannels = request.Channels, request.Channels
 	options.OnProgress, options.Uncompressed = record, other.local != nil
+	options.Attestor = clientAttestor{n, handle.Database()}
 
 	client := n.newClient(handle.Database(), func(replicate.Server) (replicate.ClientOptions, error) {
 		for _, database := range []*store.Database{handle.Database(), other.local} {

@@ -32,6 +32,7 @@ const (
 	typeChunk
 	typeHeartbeat
 	typeClose
+	typeAttestations
 )
 
 func newMessage(t messageType) (Message, error) {
@@ -56,6 +57,8 @@ func newMessage(t messageType) (Message, error) {
 		return new(Heartbeat), nil
 	case typeClose:
 		return new(Close), nil
+	case typeAttestations:
+		return new(Attestations), nil
 	}
 	return nil, fmt.Errorf("%w: unknown message type %d", ErrMalformed, t)
 }

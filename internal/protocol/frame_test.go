@@ -33,6 +33,7 @@ func buildSampleMessages() []Message {
 		&Acknowledgement{PageCount: 2, Through: 10, ChangedCount: 3, Settled: true, SetAside: []SetAside{{"a", "forbidden"}}, SetAsideCount: 1},
 		&Fetch{ID: "a", Revisions: []revtree.RevisionID{revtree.NewHashedRevisionID(3, [16]byte{9})}, SHA256: [32]byte{1}, Offset: 5},
 		&Chunk{Data: body, Bodies: [][]byte{body, nil}, Last: true, Failure: "gone"},
+		&Attestations{Signed: [][]byte{body}},
 		&Heartbeat{IntervalSeconds: 20},
 		&Close{Code: CloseNotReady, Reason: "catching up"},
 	}

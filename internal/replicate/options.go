@@ -30,6 +30,8 @@ type Options struct {
 	// IsReplicated tells whether a second node durably holds the document as of sequence,
 	// which permits the peer to drop it.
 	IsReplicated func(documentID string, sequence uint64) bool
+	// Attestor may be nil.
+	Attestor Attestor
 }
 
 // ClientOptions configures the side that opened the connection.

@@ -41,7 +41,7 @@ func (s *session) dispatch(ctx context.Context, message protocol.Message, isLarg
 		return (*peerCloseError)(m)
 	case *protocol.Heartbeat:
 		return s.handleHeartbeat(m)
-	case *protocol.Offers, *protocol.Documents, *protocol.Chunk:
+	case *protocol.Offers, *protocol.Attestations, *protocol.Documents, *protocol.Chunk:
 		if s.local.Receives {
 			if err := s.passToReceiver(ctx, message); err != nil || !isLarge {
 				return err

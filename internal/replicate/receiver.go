@@ -33,6 +33,7 @@ type receiver struct {
 	requestsAll bool
 	// mergedDigests holds the states that arrived unsolicited and were merged.
 	mergedDigests map[string]uint64
+	attestations  map[string][]store.Attestation // by document id
 
 	// requests holds the unanswered requests in the order of their replies.
 	requests          []*pendingRequest
@@ -56,7 +57,12 @@ type pendingRequest struct {
 	ids []string
 }
 
-func newReceiver(s *session) *receiver { return &receiver{session: s} }
+// newReceiver must precede the start of the session's goroutines.
+func newReceiver(s *session) *receiver {
+	r := &receiver{session: s}
+	s.options.Handle = s.options.Handle.WithAttestations(r.findAttestations)
+	return r
+}
 
 func (r *receiver) run(ctx context.Context) error {
 	if err := r.waitUntilEstablished(ctx); err != nil {
@@ -149,6 +155,8 @@ func (r *receiver) handleMessage(ctx context.Context, message protocol.Message) 
 		return nil
 	case *protocol.Offers:
 		return r.handleOffers(ctx, m)
+	case *protocol.Attestations:
+		return r.handleAttestations(ctx, m)
 	case *protocol.Documents:
 		return r.handleDocuments(ctx, m)
 	case *protocol.Chunk:

@@ -132,6 +132,9 @@ func (r *receiver) handleResult(id string, result *store.MergeResult) {
 		r.retryNow(id, func(a *attempt) { a.staleBasisCount++ })
 	case result.Err != nil:
 		r.setAside(id, result.Err.Error())
+		if errors.Is(result.Err, store.ErrForbidden) && r.attempts[id].count == 0 {
+			r.retryNow(id, func(*attempt) {}) // A hub verifies attestations only after a refusal.
+		}
 	default:
 		r.finishDocument(id)
 	}

@@ -86,11 +86,13 @@ func (s *sender) sendTransfers(ctx context.Context, requests []store.TransferReq
 		frameBytes *= bulkFrameFactor
 	}
 	var frame *protocol.Buffer
+	var sent []SentDocument
 	err = s.schedule(ctx, func() error {
 		buffer := s.engine.framer.GetBuffer()
 		defer s.engine.framer.PutBuffer(buffer)
 		message := &protocol.Documents{Unsolicited: unsolicited, Documents: make([]protocol.Document, 0, min(len(requests), 192))}
 		err := s.options.Handle.ReadTransfers(requests, scope, func(index int, transfer store.Transfer) bool {
+			sent = s.appendSentDocument(sent, &requests[index], &transfer)
 			message.Documents = append(message.Documents, s.convertTransfer(requests[index].ID, &transfer, buffer))
 			return len(buffer.Data) < frameBytes
 		})
@@ -101,6 +103,9 @@ func (s *sender) sendTransfers(ctx context.Context, requests []store.TransferReq
 		frame, err = s.connection.encodeFrame(message)
 		return err
 	})
+	if err == nil {
+		err = s.sendAttestations(ctx, sent)
+	}
 	// A session is cancelled before the subscription changes. What was read after that could be
 	// the removal of a channel that the Hello still vouched for.
 	if err = cmp.Or(err, context.Cause(ctx)); err != nil {

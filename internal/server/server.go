@@ -76,6 +76,7 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 		return err
 	}
 	defer authenticator.Close()
+	n.SetAuthenticator(authenticator)
 	options.handler = httpapi.New(httpapi.Options{
 		Node: n, Authenticator: authenticator, Logger: logger, Metrics: metrics, Version: version, CORSOrigins: settings.HTTP.CORSOrigins,
 	})

@@ -67,6 +67,7 @@ func TestWriteRulesApplyToEditsAndMerges(t *testing.T) {
 		{"pull in a foreign document", crewAccess, []string{"depot"}, []string{"crew"}, ErrForbidden},
 		{"edit with a read grant only", Access{Read: []string{"crew"}}, []string{"crew"}, []string{"crew"}, ErrForbidden},
 		{"forward a foreign document", depotAccess, []string{"other"}, []string{"other"}, nil},
+		{"forward into a third channel", depotAccess, []string{"other"}, []string{"third"}, ErrForbidden},
 		{"forward into own channel", depotAccess, []string{"other"}, []string{"crew"}, ErrForbidden},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -185,7 +185,7 @@ func (c *checker) checkState(id string, h *header) error {
 	}
 	expected := buildHeader(state, unionChannels(state.ChannelHistory(), h.channels.getHistory()))
 	expected.sequence = h.sequence
-	expected.flags |= h.flags & flagRewritten
+	expected.flags |= h.flags & (flagRewritten | flagReassigned)
 	if !bytes.Equal(expected.appendPointer(nil), h.appendPointer(nil)) {
 		return errors.New("pointer differs from the state")
 	}

@@ -20,6 +20,7 @@ const (
 	flagDeparted                // entries only: the channel is not in the audience
 	flagAttachments             // a leaf may have attachments; always set for a wide document
 	flagRewritten               // headers only: the record key was set twice, which rules out SingleDelete
+	flagReassigned              // the channel history grew after this node first stored the document
 )
 
 func appendField[T string | []byte](dst []byte, field T) []byte {
@@ -284,7 +285,7 @@ const checksumLength = 4
 // beginRecord appends a record without its payload. Append the payload, then call sealChecksum.
 func beginRecord(dst []byte, id string, h *header) []byte {
 	dst = appendField(append(dst, 0, 0, 0, 0), id)
-	dst = binary.AppendUvarint(dst, h.flags&(flagStub|flagWide))
+	dst = binary.AppendUvarint(dst, h.flags&(flagStub|flagWide|flagReassigned))
 	dst = appendField(dst, []byte(h.channels))
 	if h.flags&flagWide != 0 {
 		dst = binary.LittleEndian.AppendUint64(dst, uint64(h.digest))

@@ -9,11 +9,13 @@ import (
 // All methods are safe for concurrent use.
 //
 // A document is readable if its audience meets the Read channels; any other document is
-// indistinguishable from a missing one. checkWrite and checkAddedChannels hold the write rules.
+// indistinguishable from a missing one. checkWriteRules holds the write rules.
 type Handle struct {
 	database    *Database
 	access      Access
 	read, write channelSet
+	// findAttestations may be nil.
+	findAttestations func(id string) []Attestation
 }
 
 // WithAccess returns a Handle that is limited to access.
@@ -44,41 +46,61 @@ func (h *Handle) canRead(document *header) bool {
 	return document.isHeld() && h.read.meetsAudience(document.channels)
 }
 
-// checkWrite requires the history of an existing document to meet both Read and Write.
-// WriteAll may write any document, because a depot forwards edits from any tablet.
-func (h *Handle) checkWrite(c *change) error {
-	switch {
-	case h.access.WriteAll:
-		return nil
-	case len(h.write) == 0:
-		return fmt.Errorf("%w: the credential has no write grant", ErrForbidden)
-	case c.previous.exists() && (!h.read.meetsHistory(c.previous.channels) || !h.write.meetsHistory(c.previous.channels)):
-		return fmt.Errorf("%w: document %q is outside the granted channels", ErrForbidden, c.id)
-	default:
-		return nil
-	}
+// channelHistory is what the write rules know about a document.
+type channelHistory struct {
+	id       string
+	exists   bool
+	channels channelList
 }
 
-// checkAddedChannels requires every channel that a write adds to the history to be in Write, and a new
-// document to have a channel. Not even WriteAll may make a document readable that never was.
-func (h *Handle) checkAddedChannels(c *change, channels []string) error {
-	if c.previous.exists() && !h.read.meetsHistory(c.previous.channels) &&
-		slices.ContainsFunc(channels, func(channel string) bool { return h.read.contains([]byte(channel)) }) {
-		return fmt.Errorf("%w: document %q is outside the granted channels", ErrForbidden, c.id)
+// checkWriteRules decides on a write that routes a document to channels.
+//
+// The history of an existing document must meet both Read and Write, and every channel that is new
+// to it must be in Write. WriteAll may write any document, because a depot forwards edits from any
+// tablet. But it may add no channel to one that it could never read: the depot takes such a document
+// for new, so any tablet could claim it.
+func (h *Handle) checkWriteRules(history channelHistory, channels []string) error {
+	if !h.access.WriteAll && len(h.write) == 0 {
+		return fmt.Errorf("%w: the credential has no write grant", ErrForbidden)
 	}
-	if h.access.WriteAll {
-		return nil
+	if len(channels) > 0 && len(history.channels) > 0 {
+		known := newChannelSet(history.channels.getHistory(), false)
+		channels = slices.DeleteFunc(slices.Clone(channels), func(channel string) bool { return known.contains([]byte(channel)) })
 	}
-	history := c.getHistory()
-	if len(history) == 0 && len(channels) == 0 {
-		return fmt.Errorf("%w: new document %q needs a granted channel", ErrForbidden, c.id)
+	isForeign := history.exists && (!h.read.meetsHistory(history.channels) || !h.write.meetsHistory(history.channels))
+	if isForeign && (!h.access.WriteAll || len(channels) > 0) {
+		return fmt.Errorf("%w: document %q is outside the granted channels", ErrForbidden, history.id)
 	}
 	for _, channel := range channels {
-		if _, isKnown := slices.BinarySearch(history, channel); !isKnown && !h.write.contains([]byte(channel)) {
+		if !h.write.contains([]byte(channel)) {
 			return fmt.Errorf("%w: no write grant for channel %q", ErrForbidden, channel)
 		}
 	}
 	return nil
+}
+
+// checkChannels applies the write rules to the stored history, and if they refuse, to the attested one.
+func (h *Handle) checkChannels(c *change, channels []string) error {
+	if h.isTrusted() {
+		return nil
+	}
+	history := channelHistory{c.id, c.previous.exists(), c.previous.channels}
+	err := h.checkWriteRules(history, channels)
+	if err != nil && h.findAttestations != nil {
+		return h.checkWriteRules(h.extendHistory(history, h.findAttestations(c.id)), channels)
+	}
+	return err
+}
+
+// checkWrite refuses a write before the document is loaded. checkAddedChannels must follow.
+func (h *Handle) checkWrite(c *change) error { return h.checkChannels(c, nil) }
+
+// checkAddedChannels also requires a new document to have a channel.
+func (h *Handle) checkAddedChannels(c *change, channels []string) error {
+	if len(channels) == 0 && !h.access.WriteAll && len(c.previous.channels) == 0 && len(c.getHistory()) == 0 {
+		return fmt.Errorf("%w: new document %q needs a granted channel", ErrForbidden, c.id)
+	}
+	return h.checkChannels(c, channels)
 }
 
 // expandChannel returns the index channels that cover channel for h. The empty channel is everything readable.

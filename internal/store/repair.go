@@ -230,6 +230,6 @@ func (r *reader) deriveHeader(key, value []byte) (string, header, error) {
 		}
 		h = buildHeader(state, stored.channels.getHistory())
 	}
-	h.sequence, h.flags = decodeKeySequence(key), h.flags|flagRewritten
+	h.sequence, h.flags = decodeKeySequence(key), h.flags|stored.flags&flagReassigned|flagRewritten
 	return id, h, nil
 }

@@ -228,6 +228,7 @@ func (t *transaction) encode(buffer []byte, c *change) ([]byte, error) {
 	} else {
 		c.next = buildHeader(c.state, c.getHistory())
 	}
+	c.next.flags |= c.computeReassignedFlag()
 	if c.isReplaced {
 		t.deletePayload(c)
 	}

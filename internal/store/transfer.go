@@ -135,6 +135,7 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 		stored, found := r.findAdjacentRecord(request.ID, uint32(request.Partition), request.Sequence)
 		if found && stored.flags&(flagStub|flagWide) == 0 && s.scope.meetsAudience(stored.channels) {
 			transfer = Transfer{Sequence: request.Sequence, Retained: s.subscription.meetsAudience(stored.channels)}
+			s.handle.describeHistory(&transfer, stored.flags, stored.channels)
 			transfer.Data, transfer.Err = s.encodeRecord(&stored, request.Basis)
 			return transfer, nil
 		}
@@ -183,6 +184,7 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 		}
 		return transfer, nil
 	}
+	s.handle.describeHistory(&transfer, pointer.flags, pointer.channels)
 	if pointer.flags&flagWide == 0 {
 		stored, err := r.readRecord(request.ID, pointer)
 		if err == nil {

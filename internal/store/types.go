@@ -185,6 +185,10 @@ type Transfer struct {
 	Sequence uint64
 	// Retained is set if the document is inside this node's own subscription.
 	Retained bool
+	// History is the channel history, if the requester may need an Attestation to push the document
+	// to another node. IsReassigned is set if the history has grown on this node.
+	History      []string
+	IsReassigned bool
 	// Err concerns this document only.
 	Err error
 }

@@ -1,11 +1,11 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -38,12 +38,11 @@ func (c *caller) getSyncStatus(ctx context.Context) (status syncStatus, err erro
 // tolerates another disk loss.
 func (l *Load) SyncFleet(ctx context.Context) error {
 	for _, admin := range slices.Backward(l.admins) {
-		start := time.Now()
+		var refusedSince map[string]history.Time
 		err := cluster.WaitUntil(ctx, func() error {
 			err := admin.runSync(ctx)
-			if err != nil && time.Since(start) > refusalTimeout {
-				start = time.Now()
-				return errors.Join(err, l.uploadRefusedDocuments(ctx, admin))
+			if err != nil {
+				refusedSince = admin.recordRefusals(ctx, refusedSince)
 			}
 			return err
 		})
@@ -54,25 +53,26 @@ func (l *Load) SyncFleet(ctx context.Context) error {
 	return nil
 }
 
-// uploadRefusedDocuments records the documents that are refused for lack of a grant, and pushes its database to a hub as the
-// administrator. That stands for the grant that docs/guarantees.md requires once a channel history is lost.
-func (l *Load) uploadRefusedDocuments(ctx context.Context, admin *caller) error {
-	status, err := admin.getSyncStatus(ctx)
-	// The list also has documents whose attachments are in transit. Those must arrive without help.
-	forbidden := slices.DeleteFunc(status.Refused, func(r refusal) bool { return !strings.HasPrefix(r.Reason, "forbidden") })
-	if err != nil || len(forbidden) == 0 {
-		return err
-	}
-	for _, refused := range forbidden {
-		now := l.recorder.getTime()
-		l.recorder.addOperation(history.Operation{Kind: history.KindRefusal, Node: admin.node.Name, Document: refused.ID, Start: now, End: now, Error: refused.Reason})
-	}
-	hubURL, err := url.Parse(l.admins[0].node.URL + "/" + database)
+// recordRefusals records each document that has been refused for lack of a grant for refusalTimeout, since a
+// later move may hide that stall. It takes and returns the time since which each document has been refused.
+func (c *caller) recordRefusals(ctx context.Context, previous map[string]history.Time) map[string]history.Time {
+	status, err := c.getSyncStatus(ctx)
 	if err != nil {
-		return err
+		return previous
 	}
-	hubURL.User = url.UserPassword("admin", l.adminPassword)
-	return admin.client.DoJSON(ctx, http.MethodPost, "/_replicate", map[string]string{"source": database, "target": hubURL.String()}, nil)
+	now, current := c.recorder.getTime(), map[string]history.Time{}
+	for _, refused := range status.Refused {
+		// The list also has documents whose attachments are in transit.
+		if !strings.HasPrefix(refused.Reason, "forbidden") {
+			continue
+		}
+		if start := cmp.Or(previous[refused.ID], now); time.Duration(now-start) < refusalTimeout {
+			current[refused.ID] = start
+		} else {
+			c.recorder.addOperation(history.Operation{Kind: history.KindRefusal, Node: c.node.Name, Document: refused.ID, Start: start, End: now, Error: refused.Reason})
+		}
+	}
+	return current
 }
 
 // WaitForConvergence reads every document on every node until they agree or ctx ends. It starts no

@@ -6,10 +6,12 @@ import (
 	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/test/faults/history"
 )
 
@@ -84,19 +86,24 @@ func (e *editor) buildEdit(parent string, channels []string) history.Edit {
 	return history.Edit{Parent: parent, Content: history.Content{Body: body}}
 }
 
-// isForwarded reports whether a depot holds the document only to forward it. Its grant forbids moving such a
-// document into its own channels.
-func (e *editor) isForwarded(live []history.Leaf) bool {
-	return e.node.ForwardsForeignDocuments && !slices.ContainsFunc(live, func(leaf history.Leaf) bool {
-		return slices.Contains(e.node.Channels, leaf.ListChannels()[0])
-	})
+// isForwarded reports whether a depot holds the document only to forward it: it has never been in the depot's
+// channels, so the depot's grant forbids moving it. A device can read only documents that have been.
+func (e *editor) isForwarded(ctx context.Context, id string) bool {
+	if !e.node.ForwardsForeignDocuments || e.credential != "" {
+		return false
+	}
+	var tree struct {
+		ChannelHistory []string `json:"channel_history"`
+	}
+	e.send(ctx, "", id, http.MethodGet, client.JoinPath(database, "_tree", id), nil, &tree) // A failure leaves it empty.
+	return !slices.ContainsFunc(tree.ChannelHistory, func(channel string) bool { return slices.Contains(e.node.Channels, channel) })
 }
 
 // editDocument extends live[0].
 func (e *editor) editDocument(ctx context.Context, index int, live []history.Leaf) {
 	id, parent := formatDocumentID(index), live[0]
 	channels := parent.ListChannels()
-	if isReassignable(index) && e.node.CanReassign && !e.isForwarded(live) && e.drawPercent(12) {
+	if isReassignable(index) && e.node.CanReassign && e.drawPercent(12) && !e.isForwarded(ctx, id) {
 		channels = listCrewChannels(e.random.IntN(crewCount))
 	}
 	edits, uploads := []history.Edit{e.buildEdit(parent.Revision, channels)}, map[string][]byte{}

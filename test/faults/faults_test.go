@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -72,32 +73,49 @@ func TestPromisesUnderFaults(t *testing.T) {
 	}
 }
 
-// The hubs cannot tell this edit from the theft of a foreign document, so it needs an administrator.
-func TestEditAfterLostReassignmentIsKeptUntilAnAdministratorUploadsIt(t *testing.T) {
+// In each case, a server moves a document and loses its disk before any other server or the former holder has the move.
+func TestEditAfterLostReassignmentConverges(t *testing.T) {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*recoveryTimeout)
-	defer cancel()
-	f := newInjector(newOptions(t))
-	requireNoError(t, f.startFleet(ctx))
-	hub, tablet := &editor{caller: f.load.admins[0], name: "hub"}, &editor{caller: f.load.admins[4], name: "tablet"}
-	id, revision := formatDocumentID(0), ""
-	writeEdit := func(e *editor, crewIndex int) {
-		if revision = e.writeEdits(ctx, id, []history.Edit{e.buildEdit(revision, listCrewChannels(crewIndex))}, nil); revision == "" {
-			t.Fatalf("%s refused the write", e.node.Name)
-		}
-	}
-	writeEdit(hub, 2)
-	requireNoError(t, f.load.SyncFleet(ctx))
-	requireNoError(t, f.nodes[1].Kill())
-	writeEdit(hub, 0)
-	requireNoError(t, f.load.admins[2].runSync(ctx))
-	requireNoError(t, tablet.runSync(ctx))
-	writeEdit(tablet, 0)
-	requireNoError(t, f.replaceDisk(ctx, f.nodes[0], diskImage{}, true))
-	requireNoError(t, f.load.SyncFleet(ctx))
-	requireNoError(t, f.load.WaitForConvergence(ctx))
-	if report := history.Check(f.load.GetRecord()); len(report.Violations) > 0 || report.Counts[history.CountRefusedDocuments] == 0 {
-		t.Errorf("expected a refused document and no violation, got:\n%v", report)
+	for name, test := range map[string]struct {
+		formerCrewIndex int
+		// route lists the nodes that receive the move, from the server that makes it to the tablet that edits.
+		route []string
+	}{
+		"hub, through a depot": {2, []string{"hub-1", "depot-1", "tablet-1"}},
+		"hub, directly":        {2, []string{"hub-1", "tablet-1"}},
+		"depot":                {1, []string{"depot-1", "tablet-1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*recoveryTimeout)
+			defer cancel()
+			f := newInjector(newOptions(t))
+			requireNoError(t, f.startFleet(ctx))
+			findAdmin := func(name string) *caller { return f.load.admins[slices.Index(NodeNames, name)] }
+			id, revision := formatDocumentID(0), ""
+			writeEdit := func(name string, crewIndex int) {
+				e := &editor{caller: findAdmin(name), name: name}
+				if revision = e.writeEdits(ctx, id, []history.Edit{e.buildEdit(revision, listCrewChannels(crewIndex))}, nil); revision == "" {
+					t.Fatalf("%s refused the write", name)
+				}
+			}
+			writeEdit(test.route[0], test.formerCrewIndex)
+			requireNoError(t, f.load.SyncFleet(ctx))
+			f.setLinks(linkReset, func(p *proxy) bool {
+				index := slices.Index(test.route, p.clientName)
+				return index < 1 || p.serverName != test.route[index-1]
+			})
+			writeEdit(test.route[0], 0)
+			for _, name := range test.route[1:] {
+				requireNoError(t, findAdmin(name).runSync(ctx))
+			}
+			writeEdit("tablet-1", 0)
+			f.setLinks(linkReset, func(*proxy) bool { return true })
+			requireNoError(t, f.replaceDisk(ctx, f.nodes[slices.Index(NodeNames, test.route[0])], diskImage{}, true))
+			requireNoError(t, f.load.WaitForConvergence(ctx))
+			if report := history.Check(f.load.GetRecord()); len(report.Violations) > 0 {
+				t.Error(report)
+			}
+		})
 	}
 }
 

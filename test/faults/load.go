@@ -22,10 +22,9 @@ const editorsPerNode = 3
 
 // Load is the clients of one run. Call RevokeStolenDevice, Start, Stop and WaitForConvergence in that order.
 type Load struct {
-	recorder      *recorder
-	adminPassword string
-	admins        []*caller // in the order of NodeNames
-	devices       []*caller // tablets' credentials on servers
+	recorder *recorder
+	admins   []*caller // in the order of NodeNames
+	devices  []*caller // tablets' credentials on servers
 	// feedSequences has each node's feed position, which is kept across all faults.
 	feedSequences       []string
 	attachmentsByDigest sync.Map
@@ -39,7 +38,7 @@ func NewLoad(target *Target) (*Load, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Load{adminPassword: target.AdminPassword, recorder: &recorder{record: history.Record{StartTime: time.Now()}, leafIndexes: map[[sha256.Size]byte]int32{}}}
+	l := &Load{recorder: &recorder{record: history.Record{StartTime: time.Now()}, leafIndexes: map[[sha256.Size]byte]int32{}}}
 	addCaller := func(callers *[]*caller, node *TargetNode, device Device) {
 		c, clientError := client.New(client.Options{URL: node.URL, User: "admin", Password: target.AdminPassword, Token: device.Token, TLS: tlsConfig})
 		*callers, err = append(*callers, &caller{l.recorder, c, node, device.Name}), errors.Join(err, clientError)

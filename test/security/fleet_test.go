@@ -115,6 +115,35 @@ func TestTabletCannotPullAForeignDocumentThroughADepot(t *testing.T) {
 	f.waitForLeaves(f.tablet1, "order-9", own)
 }
 
+// The depot holds neither the foreign document nor the roaming tablet's channel.
+func TestRoamingTabletMovesOnlyItsOwnDocumentsThroughAForeignDepot(t *testing.T) {
+	t.Parallel()
+	f := startSecuredFleet(t)
+	token := f.runOn(f.hub1, "", "credential", "issue", "roaming", "--database", databaseName, "--read", "crew-7", "--write", "crew-7,crew-8")
+	foreign := f.putDocument(f.hub1, "order-9", "", marker, "crew-9")
+	own := f.putDocument(f.hub1, "order-7", "", "open", "crew-7")
+	f.waitForLeaves(f.hub2, "order-7", own)
+	clustertest.WaitUntil(t, func() error {
+		if listing := f.runOn(f.depot, "", "credential", "list"); !strings.Contains(listing, "roaming") {
+			return fmt.Errorf("the depot lists %q, expected the credential roaming", listing)
+		}
+		return nil
+	})
+	link := &f.tablet1.Config.Links[0]
+	link.Channels, link.Upstreams = []string{"crew-7"}, []string{f.hub1.URL()}
+	f.installToken(f.tablet1, token)
+	f.waitForLeaves(f.tablet1, "order-7", own)
+	link.Upstreams = []string{f.depot.URL()}
+	requireNoError(t, f.tablet1.Restart(t.Context()))
+
+	f.putDocument(f.tablet1, "order-9", "", "the same id", "crew-7")
+	f.waitForLeaves(f.hub1, "order-7", f.putDocument(f.tablet1, "order-7", own, "moved", "crew-8"))
+	f.waitForSyncStatus(f.depot, func(status node.SyncStatus) bool {
+		return len(status.Refused) == 1 && status.Refused[0].ID == "order-9"
+	})
+	f.waitForLeaves(f.hub1, "order-9", foreign)
+}
+
 func TestTabletRenewsItsTokenThroughADepot(t *testing.T) {
 	t.Parallel()
 	f := startSecuredFleet(t)

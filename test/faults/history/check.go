@@ -31,7 +31,6 @@ const (
 	CountPrunedReads        = "reads with a pruned path"
 	CountAttachments        = "attachment downloads verified"
 	CountDrops              = "drops observed"
-	CountRefusedDocuments   = "documents refused by an upstream"
 )
 
 // String lists the counts, and the first violations of each rule.

@@ -10,7 +10,7 @@ func (d *documentChecker) checkReplies() {
 	checkedLeaves := map[int32]*revision{}
 	for _, operation := range d.operations {
 		if operation.Kind == KindRefusal {
-			d.checkRefusal(operation)
+			d.reportViolation("stalled document", operation, "%s", operation.Error) // The load writes within its grants.
 		}
 		if !operation.IsSuccessful() {
 			continue
@@ -35,15 +35,6 @@ func (d *documentChecker) checkReplies() {
 			d.checkVisibility(operation, leaves)
 			d.shown[operation] = frontier{}.add(leaves...)
 		}
-	}
-}
-
-// checkRefusal relies on the load writing within its grants, so that only a lost reassignment explains a refusal.
-func (d *documentChecker) checkRefusal(operation *Operation) {
-	d.report.Counts[CountRefusedDocuments]++
-	if !d.graph.canLeave(d.nodes[operation.Node].Channels, operation.Start) ||
-		!slices.ContainsFunc(d.record.DiskLosses, func(loss DiskLoss) bool { return loss.Start < operation.Start }) {
-		d.reportViolation("stalled document", operation, "%s", operation.Error)
 	}
 }
 

@@ -1,0 +1,109 @@
+package auth
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// MaxAttestationBytes is the size limit of a signed attestation.
+const MaxAttestationBytes = 64 << 10
+
+var errAttestationInvalid = fmt.Errorf("%w: the attestation is malformed, or its signer is unknown or revoked", ErrUnauthorized)
+
+// Attestation states that a document has had the channels in History. Its signed form is a JWT,
+// which lacks the claims of a token. It never expires, because a channel history only grows.
+type Attestation struct {
+	// Signer is the id of the record in DatabaseName that holds the public key.
+	Signer     string   `json:"signer"`
+	Database   string   `json:"database"`
+	DocumentID string   `json:"id"`
+	History    []string `json:"history"`
+}
+
+type attestationClaims struct {
+	jwt.RegisteredClaims
+	Attestation
+}
+
+// AttestationSigner signs for a hub or for the holder of a token.
+type AttestationSigner struct {
+	recordID   string
+	privateKey ed25519.PrivateKey
+}
+
+// NewAttestationSigner returns the signer of a credential, or nil if token is not a token.
+func NewAttestationSigner(token string) *AttestationSigner {
+	parsed, ok := parseUnverified(token)
+	if !ok || len(parsed.AttestationSeed) != ed25519.SeedSize {
+		return nil
+	}
+	return &AttestationSigner{credentialPrefix + parsed.Subject, ed25519.NewKeyFromSeed(parsed.AttestationSeed)}
+}
+
+// GetAttestationSigner returns the signer with this hub's current key, or nil if the node has none.
+func (a *Authenticator) GetAttestationSigner() *AttestationSigner { return a.attestationSigner.Load() }
+
+// SignHistory returns a signed Attestation.
+func (s *AttestationSigner) SignHistory(database, documentID string, history []string) ([]byte, error) {
+	claims := attestationClaims{Attestation: Attestation{s.recordID, database, documentID, history}}
+	signed, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, &claims).SignedString(s.privateKey)
+	return []byte(signed), err
+}
+
+// ParseAttestation does not verify the signature.
+func ParseAttestation(signed []byte) (Attestation, error) {
+	var claims attestationClaims
+	if len(signed) > MaxAttestationBytes {
+		return Attestation{}, errAttestationInvalid
+	}
+	if _, _, err := jwt.NewParser().ParseUnverified(string(signed), &claims); err != nil || document.ValidateID(claims.DocumentID) != nil {
+		return Attestation{}, errAttestationInvalid
+	}
+	return claims.Attestation, nil
+}
+
+// VerifyAttestation also returns the rights of the signer in database. The error wraps
+// ErrUnauthorized unless the system database cannot be read.
+func (a *Authenticator) VerifyAttestation(database string, signed []byte) (Attestation, store.Access, error) {
+	attestation, err := ParseAttestation(signed)
+	if err = errors.Join(err, a.replica.refresh()); err != nil {
+		return Attestation{}, store.Access{}, err
+	}
+	signer, publicKey, err := a.findSigner(attestation.Signer)
+	if err != nil {
+		return Attestation{}, store.Access{}, err
+	}
+	_, err = jwt.Parse(string(signed), func(*jwt.Token) (any, error) { return publicKey, nil }, verificationOptions...)
+	access, hasGrant := signer.Access(database)
+	if err != nil || !hasGrant || attestation.Database != database {
+		return Attestation{}, store.Access{}, errAttestationInvalid
+	}
+	return attestation, access, nil
+}
+
+// findSigner accepts a retired key and an expired credential, but nothing that was revoked or that a revoked key issued.
+func (a *Authenticator) findSigner(recordID string) (*Principal, ed25519.PublicKey, error) {
+	if keyID, ok := strings.CutPrefix(recordID, keyPrefix); ok {
+		if key, ok := a.replica.getKey(keyID); ok && !key.Revoked {
+			return &Principal{Name: key.Issuer, Role: RoleHub}, key.PublicKey, nil
+		}
+	}
+	if name, ok := strings.CutPrefix(recordID, credentialPrefix); ok && a.replica.source != nil && ValidateName(name) == nil {
+		stored, err := readRecord[credentialRecord](a.replica.handle.Load(), recordID)
+		if errors.Is(err, store.ErrClosed) || errors.Is(err, store.ErrUnavailable) {
+			return nil, nil, err
+		}
+		credential := stored.value
+		if issuer, ok := a.replica.getKey(credential.IssuerKeyID); ok && !issuer.Revoked && !a.replica.isRevoked(name, credential.EnrolledAt) {
+			return &Principal{Name: name, Role: credential.Role, grants: credential.Grants}, credential.AttestationKey, nil
+		}
+	}
+	return nil, nil, errAttestationInvalid
+}

@@ -1,0 +1,89 @@
+package auth
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+)
+
+func signHistory(t testing.TB, signer *AttestationSigner, history ...string) []byte {
+	t.Helper()
+	signed, err := signer.SignHistory("orders", "order-1", history)
+	requireNoError(t, err)
+	return signed
+}
+
+func requireInvalidAttestation(t *testing.T, a *Authenticator, database string, signed []byte) {
+	t.Helper()
+	_, _, err := a.VerifyAttestation(database, signed)
+	requireErrorIs(t, err, ErrUnauthorized)
+}
+
+func TestAttestationHasTheRightsOfItsSigner(t *testing.T) {
+	hub, depot := openAuthenticator(t, Options{}), openAuthenticator(t, Options{Role: RoleDepot})
+	renewed, err := hub.Renew(t.Context(), requireValidToken(t, hub, issueToken(t, hub, "tablet-1")))
+	requireNoError(t, err)
+	replicateRecords(t, hub, depot)
+	for signer, isFull := range map[*AttestationSigner]bool{hub.GetAttestationSigner(): true, NewAttestationSigner(renewed.Token): false} {
+		attestation, access, err := depot.VerifyAttestation("orders", signHistory(t, signer, "crew-1"))
+		if err != nil || attestation.DocumentID != "order-1" || !slices.Equal(attestation.History, []string{"crew-1"}) || access.IsFull() != isFull {
+			t.Errorf("VerifyAttestation() for %s = %+v, %+v, %v", signer.recordID, attestation, access, err)
+		}
+	}
+}
+
+func TestInvalidAttestationIsRejected(t *testing.T) {
+	hub := openAuthenticator(t, Options{})
+	token := issueToken(t, hub, "tablet-1")
+	signed, other := signHistory(t, hub.GetAttestationSigner(), "crew-1"), signHistory(t, hub.GetAttestationSigner(), "crew-2")
+	impostor := &AttestationSigner{hub.GetAttestationSigner().recordID, NewAttestationSigner(token).privateKey}
+	for _, invalid := range [][]byte{
+		nil,
+		[]byte(token),
+		slices.Concat(other[:bytes.LastIndexByte(other, '.')], signed[bytes.LastIndexByte(signed, '.'):]),
+		signHistory(t, impostor, "crew-1"),
+		signHistory(t, openAuthenticator(t, Options{}).GetAttestationSigner(), "crew-1"),
+	} {
+		requireInvalidAttestation(t, hub, "orders", invalid)
+	}
+	requireInvalidAttestation(t, hub, "invoices", signed)
+	requireInvalidToken(t, hub, string(signed))
+}
+
+func TestRevocationVoidsAttestations(t *testing.T) {
+	hub := openAuthenticator(t, Options{})
+	keyID, byHub := hub.signingKeys[0].id, signHistory(t, hub.GetAttestationSigner(), "crew-1")
+	byStolen := signHistory(t, NewAttestationSigner(issueToken(t, hub, "stolen")), "crew-1")
+	byTablet := signHistory(t, NewAttestationSigner(issueToken(t, hub, "tablet-1")), "crew-1")
+	requireNoError(t, hub.Revoke("stolen", false))
+	requireInvalidAttestation(t, hub, "orders", byStolen)
+	issueToken(t, hub, "stolen")
+	requireInvalidAttestation(t, hub, "orders", byStolen)
+
+	_, err := hub.RotateKey()
+	requireNoError(t, err)
+	for _, signed := range [][]byte{byHub, byTablet} {
+		_, _, err := hub.VerifyAttestation("orders", signed)
+		requireNoError(t, err)
+	}
+	requireNoError(t, hub.RevokeKey(keyID))
+	requireInvalidAttestation(t, hub, "orders", byHub)
+	requireInvalidAttestation(t, hub, "orders", byTablet)
+}
+
+func BenchmarkAttestation(b *testing.B) {
+	hub := openAuthenticator(b, Options{})
+	signed := signHistory(b, hub.GetAttestationSigner(), "crew-1", "crew-3", "depot-1", "depot-2")
+	b.Run("sign", func(b *testing.B) {
+		for b.Loop() {
+			signHistory(b, hub.GetAttestationSigner(), "crew-1", "crew-3", "depot-1", "depot-2")
+		}
+		b.ReportMetric(float64(len(signed)), "bytes")
+	})
+	b.Run("verify", func(b *testing.B) {
+		for b.Loop() {
+			_, _, err := hub.VerifyAttestation("orders", signed)
+			requireNoError(b, err)
+		}
+	})
+}

@@ -1,0 +1,83 @@
+package replicate
+
+import (
+	"context"
+	"maps"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// maxAttestationBytes keeps an Attestations message within the limit of a control frame.
+const maxAttestationBytes = 8 << 20
+
+// An Attestor provides and receives the signed channel histories that accompany transfers.
+type Attestor interface {
+	// ListAttestations returns what to send ahead of documents.
+	ListAttestations(documents []SentDocument) (signed [][]byte, err error)
+	// AcceptAttestations returns, by document id, those that the write rules may rely on.
+	// A refused document is set aside and requested again at once.
+	AcceptAttestations(signed [][]byte, isSetAside func(id string) bool) (map[string][]store.Attestation, error)
+}
+
+// SentDocument describes a transfer to an Attestor. A server describes only those with a History.
+type SentDocument struct {
+	ID string
+	// Sequence, History and IsReassigned are those of the store.Transfer.
+	Sequence     uint64
+	History      []string
+	IsReassigned bool
+	// HasBasis tells that the peer already holds the document.
+	HasBasis bool
+}
+
+func (s *sender) appendSentDocument(documents []SentDocument, request *store.TransferRequest, transfer *store.Transfer) []SentDocument {
+	if s.options.Attestor == nil || transfer.Data == nil || !s.isClient && transfer.History == nil {
+		return documents
+	}
+	return append(documents, SentDocument{
+		ID: request.ID, Sequence: transfer.Sequence, History: transfer.History, IsReassigned: transfer.IsReassigned,
+		HasBasis: len(request.Basis) > 0,
+	})
+}
+
+// sendAttestations precedes the frame that holds documents.
+func (s *sender) sendAttestations(ctx context.Context, documents []SentDocument) error {
+	if len(documents) == 0 {
+		return nil
+	}
+	message := new(protocol.Attestations)
+	err := s.schedule(ctx, func() error {
+		all, err := s.options.Attestor.ListAttestations(documents)
+		totalBytes := 0
+		for _, signed := range all[:min(len(all), protocol.MaxAttestations)] {
+			if totalBytes += len(signed); totalBytes <= maxAttestationBytes {
+				message.Signed = append(message.Signed, signed)
+			}
+		}
+		return err
+	})
+	if err != nil || len(message.Signed) == 0 {
+		return err
+	}
+	return s.connection.writeMessage(message)
+}
+
+// handleAttestations keeps earlier attestations only for documents whose bodies may still be staged.
+func (r *receiver) handleAttestations(ctx context.Context, message *protocol.Attestations) error {
+	if r.options.Attestor == nil {
+		return nil
+	}
+	return r.schedule(ctx, func() error {
+		accepted, err := r.options.Attestor.AcceptAttestations(message.Signed, func(id string) bool { return r.checkpoint.setAside[id] != "" })
+		if r.attestations == nil {
+			r.attestations = make(map[string][]store.Attestation)
+		}
+		maps.DeleteFunc(r.attestations, func(id string, _ []store.Attestation) bool { return r.downloadsByID[id] == nil })
+		maps.Copy(r.attestations, accepted)
+		return err
+	})
+}
+
+// findAttestations is called by the store, only while the receiver's goroutine waits for it.
+func (r *receiver) findAttestations(id string) []store.Attestation { return r.attestations[id] }

@@ -1,0 +1,112 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+)
+
+// attestationPrefix is the metadata namespace of the signed attestations that this node keeps.
+const attestationPrefix = "attestation/"
+
+// MaxDocumentAttestations bounds the attestations that are kept or considered for one document.
+const MaxDocumentAttestations = 32
+
+// An Attestation is a verified statement that a document has had the channels in History. It lets a
+// client push a document whose reassignment this node has not seen. It counts only if Signer could
+// have added those channels itself.
+type Attestation struct {
+	Signer  Access
+	History []string
+}
+
+// WithAttestations returns a Handle whose write rules also consider the attestations that find returns.
+// find runs under the document's lock, and must not block.
+func (h *Handle) WithAttestations(find func(id string) []Attestation) *Handle {
+	extended := *h
+	extended.findAttestations = find
+	return &extended
+}
+
+// extendHistory applies attestations until none adds a channel, because one may authorize another.
+func (h *Handle) extendHistory(history channelHistory, attestations []Attestation) channelHistory {
+	for isExtended := true; isExtended; {
+		isExtended = false
+		for _, attestation := range attestations {
+			if h.database.WithAccess(attestation.Signer).checkWriteRules(history, attestation.History) != nil {
+				continue
+			}
+			channels := encodeChannelList(unionChannels(history.channels.getHistory(), attestation.History), nil)
+			isExtended = isExtended || len(channels) > len(history.channels)
+			history.exists, history.channels = true, channels
+		}
+	}
+	return history
+}
+
+// describeHistory sets the History of transfer if a node with an older state of the document, or
+// with none, might refuse it from h.
+func (h *Handle) describeHistory(transfer *Transfer, flags uint64, channels channelList) {
+	if transfer.IsReassigned = flags&flagReassigned != 0; !h.access.WriteAll && len(h.write) == 0 {
+		return
+	}
+	for channel := range channels.all() {
+		if transfer.IsReassigned || !h.write.contains(channel) {
+			transfer.History = channels.getHistory()
+			return
+		}
+	}
+}
+
+// computeReassignedFlag returns flagReassigned if the history has ever grown on this node. It requires c.next.
+func (c *change) computeReassignedFlag() uint64 {
+	if c.previous.exists() && len(c.next.channels) > len(c.previous.channels) {
+		return flagReassigned
+	}
+	return c.previous.flags & flagReassigned
+}
+
+func (d *Database) buildAttestationKey(id string) []byte {
+	return d.space.appendKey(nil, kindMetadata, attestationPrefix+id)
+}
+
+func (r *reader) readAttestations(id string) (signed [][]byte, err error) {
+	value, err := r.readValue(r.database.buildAttestationKey(id))
+	for d := (decoder{data: bytes.Clone(value)}); len(d.data) > 0; {
+		signed = append(signed, d.readField())
+	}
+	return signed, err
+}
+
+// ReadAttestations returns the signed attestations of the documents. They are opaque to the store.
+func (d *Database) ReadAttestations(ids []string) (signed [][]byte, err error) {
+	err = d.read(func(r *reader) error {
+		for _, id := range slices.Sorted(slices.Values(ids)) {
+			stored, err := r.readAttestations(id)
+			if err != nil {
+				return err
+			}
+			signed = append(signed, stored...)
+		}
+		return nil
+	})
+	return signed, err
+}
+
+// UpdateAttestations replaces the signed attestations of each of the distinct ids with the result
+// of update. They are durable no later than any Merge that follows.
+func (d *Database) UpdateAttestations(ids []string, update func(id string, stored [][]byte) [][]byte) error {
+	return d.updateInBatches(len(ids), new(durabilityPoint),
+		func(index int) (string, int) { return ids[index], 0 },
+		func(t *transaction, index int) error {
+			stored, err := t.reader.readAttestations(ids[index])
+			if err != nil {
+				return err
+			}
+			var value []byte
+			for _, signed := range update(ids[index], stored) {
+				value = appendField(value, signed)
+			}
+			t.batch.set(d.buildAttestationKey(ids[index]), value)
+			return nil
+		})
+}
