@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // ErrMalformed marks a frame or message that is corrupt, truncated or past a limit.
@@ -13,7 +14,9 @@ var ErrMalformed = errors.New("malformed sync message")
 // description of a message serves both directions. Encoding never modifies a field. After the
 // first decoding error, data is empty and every later field keeps its zero value.
 type codec struct {
-	data     []byte
+	data []byte
+	// verbatim holds the incompressible parts of the fields.
+	verbatim []byte
 	decoding bool
 	err      error
 }
@@ -87,6 +90,21 @@ func (c *codec) bytes(value *[]byte) {
 		c.data = append(c.data, *value...)
 	} else if length > 0 {
 		*value = c.take(length)
+	}
+}
+
+// splitBytes is bytes for a value whose last suffixLength bytes go in the verbatim section.
+func (c *codec) splitBytes(value *[]byte, suffixLength *int) {
+	prefix, length := (*value)[:len(*value)-*suffixLength], uint64(*suffixLength)
+	c.bytes(&prefix)
+	c.varint(&length)
+	switch {
+	case !c.decoding:
+		c.verbatim = append(c.verbatim, (*value)[len(prefix):]...)
+	case length > uint64(len(c.verbatim)):
+		c.fail("suffix of %d bytes, but %d remain in the verbatim section", length, len(c.verbatim))
+	default:
+		*value, *suffixLength, c.verbatim = slices.Concat(prefix, c.verbatim[:length]), int(length), c.verbatim[length:]
 	}
 }
 

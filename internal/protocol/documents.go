@@ -15,6 +15,8 @@ const (
 	KindAbsent
 	// KindFailure: the sender cannot read the document, and Data is the reason.
 	KindFailure
+	// KindCompressedTransfer: Data is a revtree transfer whose bodies the current codebook compressed.
+	KindCompressedTransfer
 )
 
 // Document is the reply to one RequestItem.
@@ -23,6 +25,11 @@ type Document struct {
 	ID   string
 	Kind DocumentKind
 	Data []byte
+
+	// In a KindCompressedTransfer, Codebook replaces the current codebook unless it is nil, and the
+	// last SuffixLength bytes of Data are exempt from the frame's compression.
+	Codebook     []byte
+	SuffixLength int
 
 	// The remaining fields belong to KindRemoval.
 	Summary   revtree.Summary
@@ -46,6 +53,9 @@ func (m *Documents) transcode(c *codec) {
 		switch document.Kind {
 		case KindTransfer, KindFailure:
 			c.bytes(&document.Data)
+		case KindCompressedTransfer:
+			c.bytes(&document.Codebook)
+			c.splitBytes(&document.Data, &document.SuffixLength)
 		case KindRemoval:
 			transcodeWith(c, &document.Summary, revtree.AppendSummary, revtree.DecodeSummary)
 			c.channels(&document.Channels)

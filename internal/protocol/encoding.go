@@ -180,14 +180,14 @@ func (m *Checkpoint) Encode() []byte {
 // DecodeCheckpoint is the inverse of Checkpoint.Encode.
 func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	checkpoint := new(Checkpoint)
-	return checkpoint, decode(data, checkpoint.transcode)
+	return checkpoint, decode(data, nil, checkpoint.transcode)
 }
 
-func decode(data []byte, transcode func(*codec)) error {
-	c := codec{data: data, decoding: true}
+func decode(data, verbatim []byte, transcode func(*codec)) error {
+	c := codec{data: data, verbatim: verbatim, decoding: true}
 	transcode(&c)
-	if len(c.data) > 0 {
-		c.fail("%d bytes after the last field", len(c.data))
+	if unreadCount := len(c.data) + len(c.verbatim); unreadCount > 0 {
+		c.fail("%d bytes after the last field", unreadCount)
 	}
 	return c.err
 }

@@ -28,16 +28,20 @@ func getSizeLimit(t messageType) int {
 
 // A frame is a header followed by the encoded message:
 //
-//	0  type, with flagCompressed
+//	0  type, with flagCompressed and flagVerbatim
 //	1  payload length          uint32
 //	5  decompressed length     uint32
 //	9  CRC-32C of the payload  uint32
 //	13 CRC-32C of bytes 0-12   uint32
 //
 // The header has its own checksum, so that a damaged length is refused instead of awaited.
+// With flagVerbatim, the payload starts with a length-prefixed verbatim section, which is never compressed.
 const (
-	headerBytes    = 17
-	flagCompressed = 0x80
+	headerBytes         = 17
+	verbatimPrefixBytes = 4
+	flagCompressed      = 0x80
+	flagVerbatim        = 0x40
+	typeMask            = flagVerbatim - 1
 
 	minCompressedBytes = 512
 	maxPooledBytes     = 1 << 20
@@ -90,14 +94,19 @@ func (f *Framer) AppendFrame(dst []byte, message Message, compress bool) ([]byte
 	dst = append(dst, make([]byte, headerBytes)...)
 	buffer := f.GetBuffer()
 	defer f.PutBuffer(buffer)
-	c := codec{data: buffer.Data}
+	c := codec{data: buffer.Data, verbatim: append(dst, make([]byte, verbatimPrefixBytes)...)}
 	message.transcode(&c)
 	buffer.Data = c.data
-	if limit := getSizeLimit(message.messageType()); len(c.data) > limit {
-		return nil, fmt.Errorf("message of %d bytes exceeds the limit of %d", len(c.data), limit)
+	kind := byte(message.messageType())
+	if verbatimBytes := len(c.verbatim) - len(dst) - verbatimPrefixBytes; verbatimBytes > 0 {
+		binary.LittleEndian.PutUint32(c.verbatim[len(dst):], uint32(verbatimBytes))
+		dst, kind = c.verbatim, kind|flagVerbatim
+	}
+	messageBytes := len(c.data) + len(dst) - start - headerBytes
+	if limit := getSizeLimit(message.messageType()); messageBytes > limit {
+		return nil, fmt.Errorf("message of %d bytes exceeds the limit of %d", messageBytes, limit)
 	}
 
-	kind := byte(message.messageType())
 	if compress && len(c.data) >= minCompressedBytes {
 		encoder, err := f.getEncoder()
 		if err != nil {
@@ -113,7 +122,7 @@ func (f *Framer) AppendFrame(dst []byte, message Message, compress bool) ([]byte
 	header, payload := dst[start:start+headerBytes], dst[start+headerBytes:]
 	header[0] = kind
 	binary.LittleEndian.PutUint32(header[1:], uint32(len(payload)))
-	binary.LittleEndian.PutUint32(header[5:], uint32(len(c.data)))
+	binary.LittleEndian.PutUint32(header[5:], uint32(messageBytes))
 	binary.LittleEndian.PutUint32(header[9:], computeChecksum(payload))
 	binary.LittleEndian.PutUint32(header[13:], computeChecksum(header[:13]))
 	return dst, nil
@@ -164,7 +173,7 @@ func ReadHeader(r io.Reader) (Header, error) {
 		messageBytes: binary.LittleEndian.Uint32(data[5:]),
 		digest:       binary.LittleEndian.Uint32(data[9:]),
 	}
-	limit := getSizeLimit(messageType(header.kind &^ flagCompressed))
+	limit := getSizeLimit(messageType(header.kind & typeMask))
 	if size := max(header.payloadBytes, header.messageBytes); int64(size) > int64(limit) {
 		return Header{}, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", ErrMalformed, size, limit)
 	}
@@ -173,7 +182,7 @@ func ReadHeader(r io.Reader) (Header, error) {
 
 // ReadMessage reads and decodes the payload that follows header. The message owns its memory.
 func (f *Framer) ReadMessage(r io.Reader, header Header) (Message, error) {
-	message, err := newMessage(messageType(header.kind &^ flagCompressed))
+	message, err := newMessage(messageType(header.kind & typeMask))
 	if err != nil {
 		return nil, err
 	}
@@ -193,17 +202,25 @@ func (f *Framer) ReadMessage(r io.Reader, header Header) (Message, error) {
 	if actual := computeChecksum(data); actual != header.digest {
 		return nil, fmt.Errorf("%w: frame checksum %08x, expected %08x", ErrMalformed, actual, header.digest)
 	}
+	var verbatim []byte
+	if header.kind&flagVerbatim != 0 {
+		if len(data) < verbatimPrefixBytes || binary.LittleEndian.Uint32(data) > min(header.payloadBytes-verbatimPrefixBytes, header.messageBytes) {
+			return nil, fmt.Errorf("%w: the verbatim section exceeds the frame of %d bytes", ErrMalformed, header.payloadBytes)
+		}
+		end := verbatimPrefixBytes + binary.LittleEndian.Uint32(data)
+		verbatim, data = data[verbatimPrefixBytes:end], data[end:]
+	}
 	if header.kind&flagCompressed != 0 {
 		decoder, err := f.getDecoder()
 		if err != nil {
 			return nil, err
 		}
 		// The capacity bounds the output. The decoder's fast path needs 16 spare bytes.
-		data, err = decoder.DecodeAll(data, make([]byte, 0, header.messageBytes+16))
+		data, err = decoder.DecodeAll(data, make([]byte, 0, int(header.messageBytes)-len(verbatim)+16))
 		f.decoders.Put(decoder)
 		if err != nil {
 			return nil, fmt.Errorf("%w: decompress a frame of %d bytes: %w", ErrMalformed, header.messageBytes, err)
 		}
 	}
-	return message, decode(data, message.transcode)
+	return message, decode(data, verbatim, message.transcode)
 }

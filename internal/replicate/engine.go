@@ -31,6 +31,8 @@ type Tuning struct {
 	FrameBytes int
 	// ReconcileThreshold is the document count from which range digests are exchanged.
 	ReconcileThreshold int
+	// CodebookRun is the number of consecutive documents for which their codebook is sent.
+	CodebookRun int
 }
 
 // Engine holds what the sessions of one node share.
@@ -55,6 +57,9 @@ func NewEngine(tuning Tuning) *Engine {
 	}
 	if tuning.ReconcileThreshold <= 0 {
 		tuning.ReconcileThreshold = defaultReconcileThreshold
+	}
+	if tuning.CodebookRun <= 0 {
+		tuning.CodebookRun = defaultCodebookRun
 	}
 	return &Engine{
 		tuning:      tuning,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
@@ -34,6 +35,7 @@ type receiver struct {
 	// mergedDigests holds the states that arrived unsolicited and were merged.
 	mergedDigests map[string]uint64
 	attestations  map[string][]store.Attestation // by document id
+	codebook      *codebook.Codebook
 
 	// requests holds the unanswered requests in the order of their replies.
 	requests          []*pendingRequest

@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
@@ -47,6 +48,7 @@ type sender struct {
 	delayedPage       *protocol.Offers
 	delayTimer        <-chan time.Time
 
+	codebook *codebook.Codebook
 	requests [][]store.TransferRequest
 	fetches  []*protocol.Fetch
 	// attachment is the open file of fetches[0], if any.

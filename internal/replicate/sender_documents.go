@@ -91,10 +91,18 @@ func (s *sender) sendTransfers(ctx context.Context, requests []store.TransferReq
 		buffer := s.engine.framer.GetBuffer()
 		defer s.engine.framer.PutBuffer(buffer)
 		message := &protocol.Documents{Unsolicited: unsolicited, Documents: make([]protocol.Document, 0, min(len(requests), 192))}
+		expandedBytes := 0
 		err := s.options.Handle.ReadTransfers(requests, scope, func(index int, transfer store.Transfer) bool {
 			sent = s.appendSentDocument(sent, &requests[index], &transfer)
-			message.Documents = append(message.Documents, s.convertTransfer(requests[index].ID, &transfer, buffer))
-			return len(buffer.Data) < frameBytes
+			document := s.convertTransfer(requests[index].ID, &transfer, buffer)
+			if document.Kind == protocol.KindTransfer && transfer.Codebook != nil {
+				addedLength, err := s.attachCodebook(&document, transfer.Codebook, requests[index:], buffer)
+				if expandedBytes += addedLength; err != nil {
+					document = s.convertTransfer(document.ID, &store.Transfer{Err: err}, buffer)
+				}
+			}
+			message.Documents = append(message.Documents, document)
+			return len(buffer.Data)+expandedBytes < frameBytes
 		})
 		if err != nil {
 			return err

@@ -1,7 +1,9 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
@@ -47,6 +49,10 @@ func (s *sender) offerPage(ctx context.Context) error {
 	if s.filter != nil {
 		message.Horizon = max(message.Horizon, s.filter.horizon)
 	}
+	// Documents of one partition are adjacent on disk and share a codebook.
+	slices.SortFunc(page.Entries, func(a, b store.Entry) int {
+		return cmp.Or(cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.Sequence, b.Sequence))
+	})
 	entries := page.Entries[:0]
 	for i := range page.Entries {
 		if digest, offered := s.selectDigest(&page.Entries[i]); offered {

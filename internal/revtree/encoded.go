@@ -34,17 +34,8 @@ func (l *soleLeaf) locateFields(encodedState []byte) bool {
 	if d.readUvarint() != 1 {
 		return false
 	}
-	l.path.tip = d.readRevisionID()
-	flags := d.readByte()
-	l.dots = l.summary
-	if flags&flagDotsAreSummary == 0 {
-		l.dots = d.skipDots()
-	}
-	if flags&flagChannelsAreHistory == 0 {
-		d.skipChannels()
-	}
-	if flags&flagHasAttachments != 0 {
-		d.readBytes(d.readUvarint())
+	if l.path.tip, l.dots = d.skipLeafHeader(); l.dots == nil {
+		l.dots = l.summary
 	}
 	l.header = encodedState[:len(encodedState)-len(d.data)]
 	l.path.ancestors = d.readAncestors(l.path.tip.generation)

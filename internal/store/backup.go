@@ -67,9 +67,10 @@ func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer) erro
 			return err
 		}
 		var item []byte
+		verified := make(map[codebookKey]bool)
 		if err := snapshot.scan(keyRange{}, func(key, value []byte) error {
 			if key[keyPrefixLength-1] == kindRecord {
-				if _, err := decodeRecord(value); err != nil {
+				if err := snapshot.verifyRecord(decodeKeyspace(key), value, verified); err != nil {
 					return fmt.Errorf("record at sequence %d: %w", decodeKeySequence(key), err)
 				}
 			}
@@ -80,7 +81,8 @@ func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer) erro
 			return err
 		}
 		for _, d := range databases {
-			if err := snapshot.forDatabase(d).writeBlobs(ctx, encoder); err != nil {
+			r := snapshot.forDatabase(d)
+			if err := errors.Join(r.checkCodebooks(), r.writeBlobs(ctx, encoder)); err != nil {
 				return fmt.Errorf("database %q: %w", d.name, err)
 			}
 		}
@@ -89,6 +91,24 @@ func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer) erro
 		}
 		return encoder.Close()
 	})
+}
+
+// verifyRecord checks the checksum of a record, and that the snapshot has its codebook.
+func (r *reader) verifyRecord(space keyspace, value []byte, verified map[codebookKey]bool) error {
+	stored, err := decodeRecord(value)
+	if err != nil || stored.flags&(flagStub|flagWide) != 0 || !isCompressed(stored.payload) {
+		return err
+	}
+	key := codebookKey{space, codebookID(stored.payload[1:])}
+	if verified[key] {
+		return nil
+	}
+	verified[key] = true
+	encoding, err := r.readValue(space.appendKey(nil, kindCodebook, string(key.id[:])))
+	if err == nil && encoding == nil {
+		return newMissingCodebookError(key.id)
+	}
+	return err
 }
 
 // readSnapshot runs use on a durable snapshot of e and the databases in it, sorted by name.

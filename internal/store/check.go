@@ -73,6 +73,7 @@ func (c *checker) addProblem(subject string, err error) {
 func (c *checker) checkDatabase() {
 	space := c.database.space
 	c.addProblem("pointers", c.checkDocuments())
+	c.addProblem("codebooks", c.checkCodebooks())
 
 	var keyCounts [256]int
 	var stored counters

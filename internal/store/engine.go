@@ -37,6 +37,7 @@ type engine struct {
 	uncheckedBytes atomic.Uint64
 	scheduler      *compactionScheduler
 	documents      *documentCache
+	compression    *compressionState
 	pipeline       pipeline
 }
 
@@ -44,7 +45,7 @@ type engine struct {
 func (s *Store) openEngine(directoryName string, readOnlyCause error) (*engine, error) {
 	e := &engine{
 		store: s, readOnlyCause: readOnlyCause, scheduler: newCompactionScheduler(), documents: newDocumentCache(s.tuning.documentCacheBytes),
-		failure: newLatch(), abandoned: newLatch(), closing: newLatch(), drained: newLatch(),
+		failure: newLatch(), abandoned: newLatch(), closing: newLatch(), drained: newLatch(), compression: newCompressionState(s),
 	}
 	e.referenceCount.Store(1)
 	options := s.tuning.buildPebbleOptions(s.options.Logger)

@@ -180,6 +180,11 @@ func readTransfer(t testing.TB, source *Handle, request TransferRequest, scope [
 		result.Data = slices.Clone(transfer.Data)
 		return true
 	}))
+	if result.Codebook != nil {
+		var err error
+		result.Data, err = revtree.ConvertTransferBodies(nil, result.Data, result.Codebook.Decompress)
+		requireNoError(t, err)
+	}
 	return result
 }
 

@@ -7,11 +7,11 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 )
 
-// This file is the only code that converts between a State and the payload of its record.
+// This file converts between a State and the payload of its record.
 //
 // A State of a document with flagWide is cached and shared. It is used only under that document's
 // lock, with a reader that was opened after locking; see wide.go. Any other State belongs to the
-// caller of loadState, and the payload of its record is the output of revtree.AppendState.
+// caller of loadState, and compression.go describes its payload.
 
 // loadState returns the state of the held document h. Damage gives ErrCorruption.
 func (r *reader) loadState(id string, h *header) (*revtree.State, error) {
@@ -32,8 +32,8 @@ func (r *reader) loadPrivateState(id string, h *header) (*revtree.State, error) 
 		if state, err = r.assembleState(id, stored.payload); err != nil {
 			return nil, err
 		}
-	} else if state, err = revtree.DecodeState(bytes.Clone(stored.payload)); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
+	} else if state, err = r.decodeNarrowState(stored.payload); err != nil {
+		return nil, err
 	}
 	// A repair has no digest for a narrow state, which the checksum of its record covers.
 	if h.digest != 0 && state.Digest() != h.digest {
@@ -61,7 +61,7 @@ func (t *transaction) appendPayload(dst []byte, c *change) ([]byte, error) {
 	if c.state.IsWide() {
 		return c.state.FlushParts(dst, newPartWriter(t, c.id)), nil
 	}
-	return revtree.AppendState(dst, c.state), nil
+	return t.appendNarrowPayload(dst, c)
 }
 
 // deletePayload deletes the keys that appendPayload added for earlier states of c. It is called

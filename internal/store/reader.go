@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/portmere/coppice/internal/codebook"
 )
 
 // A reader performs point reads on one snapshot of a database. What it returns may not be durable yet.
@@ -22,6 +24,11 @@ type reader struct {
 	loadedBytes int
 	// isAtAdjacentRecord is set while records is at the last result of findAdjacentRecord.
 	isAtAdjacentRecord bool
+	// codebook is the last one used.
+	codebook   *codebook.Codebook
+	codebookID codebookID
+	// decompressedBodies belongs to the last result of decodeNarrowState.
+	decompressedBodies []decompressedBody
 }
 
 // read runs use with a reader, and keeps the engine open meanwhile.

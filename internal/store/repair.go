@@ -143,7 +143,7 @@ func (l *keyLoader) rebuildDatabase(name string, space keyspace) error {
 	}
 	totals, err := l.rebuildIndexes(d)
 	if err == nil {
-		err = l.deleteOrphanedParts(space)
+		err = errors.Join(l.deleteOrphanedParts(space), l.restoreCodebooks(d))
 	}
 	if err != nil {
 		return err

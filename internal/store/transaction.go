@@ -41,6 +41,8 @@ type change struct {
 	loadError error
 	// state is nil until transaction.load. It is empty for an absent document and for a stub.
 	state *revtree.State
+	// decompressedBodies lists the bodies of the stored state, if they were compressed.
+	decompressedBodies []decompressedBody
 	// witness is the summary of a stub, and stubChannels extends its history.
 	witness      revtree.Summary
 	stubChannels []string
@@ -162,6 +164,7 @@ func (t *transaction) load(c *change) error {
 	switch {
 	case c.previous.isHeld():
 		c.state, err = t.reader.loadState(c.id, &c.previous)
+		c.decompressedBodies, t.reader.decompressedBodies = t.reader.decompressedBodies, nil
 	case c.previous.isStub():
 		c.witness, err = t.reader.loadWitness(c.id, &c.previous)
 	}

@@ -88,7 +88,11 @@ func (r *reader) loadBasis(id string, pointer *header) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	basis, err := revtree.AppendEncodedBasis(make([]byte, 0, 64), stored.payload)
+	encodedState, _, err := r.splitPayload(stored.payload)
+	if err != nil {
+		return nil, err
+	}
+	basis, err := revtree.AppendEncodedBasis(make([]byte, 0, 64), encodedState)
 	if err != nil {
 		return nil, errors.Join(ErrCorruption, err)
 	}
@@ -136,8 +140,9 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 		if found && stored.flags&(flagStub|flagWide) == 0 && s.scope.meetsAudience(stored.channels) {
 			transfer = Transfer{Sequence: request.Sequence, Retained: s.subscription.meetsAudience(stored.channels)}
 			s.handle.describeHistory(&transfer, stored.flags, stored.channels)
-			transfer.Data, transfer.Err = s.encodeRecord(&stored, request.Basis)
-			return transfer, nil
+			if s.encodeRecord(r, &stored, request.Basis, &transfer) == nil {
+				return transfer, nil
+			}
 		}
 	}
 
@@ -162,13 +167,24 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 	return transfer, err
 }
 
-func (s *transferSource) encodeRecord(stored *record, basis []byte) ([]byte, error) {
-	data, err := revtree.AppendEncodedTransfer(s.buffer[:0], stored.payload, basis, revtree.TransferOptions{MaxBodyBytes: MaxTransferBodyBytes})
+// encodeRecord sets the Data and Codebook of transfer, or its Err for a malformed basis.
+func (s *transferSource) encodeRecord(r *reader, stored *record, basis []byte, transfer *Transfer) error {
+	encodedState, book, err := r.splitPayload(stored.payload)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	s.buffer = data
-	return data, nil
+	if book != nil && revtree.IsSketch(basis) {
+		state, err := r.decodeNarrowState(stored.payload)
+		if err != nil {
+			return err
+		}
+		encodedState, book = revtree.AppendState(nil, state), nil
+	}
+	data, err := revtree.AppendEncodedTransfer(s.buffer[:0], encodedState, basis, revtree.TransferOptions{MaxBodyBytes: MaxTransferBodyBytes})
+	if transfer.Err = err; err == nil {
+		transfer.Data, transfer.Codebook, s.buffer = data, book, data
+	}
+	return nil
 }
 
 // buildTransfer returns a malformed basis in Transfer.Err, and a failed read as its error.
@@ -188,7 +204,7 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 	if pointer.flags&flagWide == 0 {
 		stored, err := r.readRecord(request.ID, pointer)
 		if err == nil {
-			transfer.Data, transfer.Err = s.encodeRecord(&stored, request.Basis)
+			err = s.encodeRecord(r, &stored, request.Basis, &transfer)
 		}
 		return transfer, err
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -180,6 +181,8 @@ type TransferRequest struct {
 type Transfer struct {
 	// Data is nil if the document is absent or departed. It is valid only during the callback.
 	Data []byte
+	// Codebook is set if the bodies in Data are compressed. It belongs to the document's audience.
+	Codebook *codebook.Codebook
 	// Removal replaces Data for a stub, and for a document whose audience misses the scope or the read grants.
 	Removal  *Removal
 	Sequence uint64

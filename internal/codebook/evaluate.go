@@ -1,0 +1,35 @@
+package codebook
+
+import (
+	"bytes"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// maxTrainingBytes bounds the time of TrainIfUseful.
+const maxTrainingBytes = 320 << 10
+
+// TrainIfUseful returns a codebook for samples, and the size to which it compresses 1,000 bytes of
+// them. It returns nil if zstd does clearly better on the samples together, as it does when they
+// have long repeats: zstd cannot find those once the bodies are compressed.
+func TrainIfUseful(samples [][]byte) (book *Codebook, perMille int) {
+	plainBytes := 0
+	for index, sample := range samples {
+		if plainBytes += len(sample); plainBytes >= maxTrainingBytes {
+			samples = samples[:index+1]
+			break
+		}
+	}
+	book = Train(samples)
+	var compressed []byte
+	for _, sample := range samples {
+		compressed = book.Compress(compressed, sample)
+	}
+	// NewWriter fails only for an invalid option.
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
+	zstdBytes := len(encoder.EncodeAll(bytes.Join(samples, nil), nil))
+	if len(compressed) >= plainBytes || len(compressed) > zstdBytes+zstdBytes/10 {
+		return nil, 0
+	}
+	return book, 1000 * len(compressed) / plainBytes
+}

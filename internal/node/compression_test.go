@@ -1,0 +1,52 @@
+package node_test
+
+import (
+	"bytes"
+	"testing"
+	"testing/synctest"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/internal/workload"
+)
+
+// Two large crews alternate in the feed, and the third has too few compressed documents to be
+// worth its codebook.
+func TestStoredBodiesArriveIntactAndSmall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		var edits []store.Edit
+		for index := range uint64(2150) {
+			channels := []string{[]string{"crew-a", "crew-b"}[index%2]}
+			if index >= 2000 {
+				channels[0] = "crew-c"
+			}
+			edit := store.Edit{ID: workload.FormatDocumentID(1, index), Body: workload.AppendBody(nil, 1, index, 0, channels), Channels: channels}
+			_, err := hub.getHandle().Write([]store.Edit{edit})
+			requireNoError(t, err)
+			edits = append(edits, edit)
+		}
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew-a", "crew-b", "crew-c"}, Manual: true})
+		// zstd takes 630 bytes.
+		if documentBytes := depot.sync().BytesReceived / int64(len(edits)); documentBytes > 530 {
+			t.Errorf("the depot received %d bytes per document, expected at most 530", documentBytes)
+		}
+		f.byteLimit.Store(150 << 10)
+		tablet := f.addTablet("tablet", "crew-b", "depot")
+		tablet.sync()
+		tablet.requireDocumentCount(1000)
+		for _, edit := range edits {
+			holder := depot
+			if edit.Channels[0] == "crew-b" {
+				holder = tablet
+			}
+			requireNoError(t, holder.getHandle().View(edit.ID, func(d *store.Document) error {
+				if body := d.State.Winner().Body; !bytes.Equal(body, edit.Body) {
+					t.Fatalf("%s has the body %q, expected %q", holder.name, body, edit.Body)
+				}
+				return nil
+			}))
+		}
+	})
+}

@@ -1,0 +1,172 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/codebook"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+const testSampleCount = 16
+
+func newCompressingFixture(t *testing.T) *fixture {
+	return openFixture(t, Options{FS: vfs.NewCrashableMem(), CodebookSampleCount: testSampleCount})
+}
+
+// generateText returns a random sequence of the letters, which a codebook compresses better than zstd.
+func generateText(letters string, seed int) string {
+	random, text := rand.New(rand.NewPCG(uint64(seed), 0)), make([]byte, 1000)
+	for index := range text {
+		text[index] = letters[random.IntN(len(letters))]
+	}
+	return string(text)
+}
+
+// putTexts writes the documents channel-0 to channel-(count-1).
+func (f *fixture) putTexts(channel, letters string, count int) {
+	for index := range count {
+		f.put(fmt.Sprintf("%s-%d", channel, index), generateText(letters, index), channel)
+	}
+}
+
+// requireText checks the winner of id, and returns the codebook with which it is stored.
+func (f *fixture) requireText(id, expected string) *codebook.Codebook {
+	f.t.Helper()
+	requireNoError(f.t, f.View(id, func(d *Document) error {
+		winner := d.State.Winner()
+		requireEqual(f.t, "body of "+id, string(winner.Body), string(newEdit(id, noParent, expected, winner.Channels...).Body))
+		return nil
+	}))
+	return readTransfer(f.t, f.Handle, TransferRequest{ID: id}, nil).Codebook
+}
+
+func (f *fixture) requireCompressed(id, expected string) *codebook.Codebook {
+	f.t.Helper()
+	book := f.requireText(id, expected)
+	requireEqual(f.t, id+" is compressed", book != nil, true)
+	return book
+}
+
+func TestCompressedBodiesSurviveCrashBackupAndProfileChange(t *testing.T) {
+	f := newCompressingFixture(t)
+	f.putTexts("a", "abcd", testSampleCount+1)
+	f.options.CodebookSampleCount = 0
+	f.crash(vfs.CrashCloneCfg{})
+	requireEqual(t, "codebook of a sample", f.requireText("a-0", generateText("abcd", 0)), nil)
+	f.requireCompressed("a-16", generateText("abcd", 16))
+
+	var backup bytes.Buffer
+	requireNoError(t, f.store.Backup(t.Context(), &backup))
+	options := Options{Directory: fixtureDirectory, FS: vfs.NewMem(), Profile: ProfileDepot}
+	requireNoError(t, Restore(&backup, options))
+	restored := openFixture(t, options)
+	restored.put("a-0", generateText("abcd", 99), "a")
+	if restored.requireCompressed("a-0", generateText("abcd", 99)) != restored.requireCompressed("a-16", generateText("abcd", 16)) {
+		t.Fatal("a write after a restore did not use the stored codebook")
+	}
+}
+
+// findCollidingChannels returns two channels whose documents share a partition.
+func findCollidingChannels() (first, second string) {
+	names := make(map[uint32]string)
+	for index := 0; ; index++ {
+		audience := []string{fmt.Sprint("c", index)}
+		partition := encodeChannelList(audience, audience).computePartition()
+		if names[partition] != "" {
+			return names[partition], audience[0]
+		}
+		names[partition] = audience[0]
+	}
+}
+
+func TestCodebookDependsOnlyOnItsAudience(t *testing.T) {
+	public, secret := findCollidingChannels()
+	var encodings [2][]byte
+	for run, secretLetters := range []string{"wxyz", "1234"} {
+		f := newCompressingFixture(t)
+		for index := range 2 * testSampleCount {
+			_, err := f.Write([]Edit{
+				newEdit(fmt.Sprint("public-", index), noParent, generateText("abcd", index), public),
+				newEdit(fmt.Sprint("secret-", index), noParent, generateText(secretLetters, index), secret),
+			})
+			requireNoError(t, err)
+		}
+		f.requireCompressed("secret-20", generateText(secretLetters, 20))
+		f.put("secret-20", generateText("abcd", 99), public)
+		encodings[run] = f.requireCompressed("secret-20", generateText("abcd", 99)).Bytes()
+	}
+	requireEqual(t, "codebook of the public channel", encodings[1], encodings[0])
+}
+
+func TestUnsuitableBodiesStayPlainUntilRetraining(t *testing.T) {
+	f := newCompressingFixture(t)
+	f.putTexts("a", "abcd", 100)
+	long := strings.Repeat("abcd", codebook.MaxBodyBytes)
+	f.put("long", long, "a")
+	requireEqual(t, "codebook of a long body", f.requireText("long", long), nil)
+
+	f.putTexts("a", "wxyz", 4*testSampleCount+1)
+	requireEqual(t, "codebook before the retraining", f.requireText("a-60", generateText("wxyz", 60)), nil)
+	if f.requireCompressed("a-64", generateText("wxyz", 64)) == f.requireCompressed("a-99", generateText("abcd", 99)) {
+		t.Fatal("the audience kept its codebook although its bodies changed")
+	}
+}
+
+func TestCompressedConflictsBecomeWideAndTransferToWidePeer(t *testing.T) {
+	f, peer := newCompressingFixture(t), newCompressingFixture(t)
+	f.putTexts("a", "abcd", testSampleCount)
+	peer.putTexts("a", "abcde", testSampleCount)
+	expected := make(map[revtree.RevisionID]string)
+	addLeaves := func(target *fixture, count int) {
+		for range count {
+			source := newFixture(t)
+			edit := newEdit("hot", noParent, generateText("abcd", len(expected)), "a")
+			expected[source.apply(edit)] = string(edit.Body)
+			requireNoError(t, copyDocument(t, source.Handle, target.Handle, "hot", false).Err)
+		}
+	}
+	addLeaves(f, 15)
+	requireEqual(t, "hot is compressed", readTransfer(t, f.Handle, TransferRequest{ID: "hot"}, nil).Codebook != nil, true)
+	requireNoError(t, copyDocument(t, f.Handle, peer.Handle, "hot", false).Err)
+	addLeaves(peer, 2)
+	addLeaves(f, 1)
+	requireEqual(t, "the basis is a sketch", revtree.IsSketch(getBasis(t, peer.Handle, "hot")), true)
+	requireNoError(t, copyDocument(t, f.Handle, peer.Handle, "hot", false).Err)
+	for revision, body := range expected {
+		requireNoError(t, peer.ReadBodies("hot", []revtree.RevisionID{revision}, func(_ revtree.RevisionID, actual []byte) bool {
+			requireEqual(t, "body of "+revision.String(), string(actual), body)
+			return true
+		}))
+	}
+}
+
+func TestLostCodebookIsReportedAndItsDocumentsAreRepaired(t *testing.T) {
+	f, peer := newCompressingFixture(t), newFixture(t)
+	f.putTexts("a", "abcd", testSampleCount+1)
+	text := generateText("abcd", 16)
+	id := computeCodebookID(f.requireCompressed("a-16", text).Bytes())
+	copyDocument(t, f.Handle, peer.Handle, "a-16", false)
+	deleteCopy := func(kind byte) {
+		requireNoError(t, f.db.commitDurably(func(batch writeBatch) { batch.delete(f.db.space.appendKey(nil, kind, string(id[:]))) }))
+		f.requireProblem(fmt.Sprintf("codebook %x is missing", id))
+		requireError(t, f.store.Backup(t.Context(), io.Discard), ErrCorruption)
+	}
+	deleteCopy(kindCodebook)
+	f.requireCompressed("a-16", text)
+
+	deleteCopy(kindCodebookCopy)
+	entry := scanAll(t, f.Handle, "a")[16]
+	requireError(t, readTransfer(t, f.Handle, TransferRequest{ID: entry.ID, Partition: entry.Partition, Sequence: entry.Sequence}, nil).Err, ErrCorruption)
+	requireError(t, f.View("a-16", nil), ErrCorruption)
+	f.requireRechecks("a-16")
+	copyDocument(t, peer.Handle, f.Handle, "a-16", false)
+	f.requireText("a-16", text)
+	f.requireRechecks()
+}

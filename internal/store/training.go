@@ -1,0 +1,201 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/portmere/coppice/internal/codebook"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// Each audience has its own codebooks, trained only on documents with exactly that audience.
+// Whoever may read one of its documents may read all of them, and so may receive the codebook.
+
+const (
+	defaultSampleCount = 128
+	// Training takes about as long as 300 writes. One training per writesPerTraining, after a burst
+	// of trainingBurst, bounds its share of the time however many audiences there are.
+	writesPerTraining = 1500
+	trainingBurst     = 64
+)
+
+// compressionState is shared by the databases of an engine.
+type compressionState struct {
+	codebooks *lru.Cache[codebookKey, *codebook.Codebook]
+	audiences *lru.Cache[audienceKey, *audience]
+	// sampleCount is the number of documents that a codebook is trained on, or 0 to compress nothing.
+	sampleCount int
+	// trainingDebt is the number of writes that earlier trainings have yet to be paid with.
+	trainingDebt atomic.Int64
+}
+
+func newCompressionState(s *Store) *compressionState {
+	capacity := int(s.tuning.cacheBytes / 2 / loadedCodebookBytes)
+	state := &compressionState{
+		codebooks: newLRU[codebookKey, *codebook.Codebook](capacity), audiences: newLRU[audienceKey, *audience](16 * capacity),
+		sampleCount: s.options.CodebookSampleCount,
+	}
+	// A tablet sends few bodies, so compressing all of them would only slow its catch-up.
+	if state.sampleCount == 0 && s.options.Profile != ProfileTablet {
+		state.sampleCount = defaultSampleCount
+	}
+	return state
+}
+
+type audienceKey struct {
+	space keyspace
+	hash  [sha256.Size]byte
+}
+
+func (k audienceKey) buildStorageKey() []byte {
+	return k.space.appendKey(nil, kindAudience, string(k.hash[:]))
+}
+
+// hashAudience is collision-resistant, unlike computePartition.
+func (l channelList) hashAudience() [sha256.Size]byte {
+	names := make([]byte, 0, 128)
+	for name, inAudience := range l.all() {
+		if inAudience {
+			names = appendField(names, name)
+		}
+	}
+	return sha256.Sum256(names)
+}
+
+type audience struct {
+	key    audienceKey
+	choice atomic.Pointer[codebookChoice]
+	// plainCount counts the records that were stored uncompressed since the last training.
+	// retryCount is the value at which to look for samples again, after too few were found.
+	plainCount, retryCount atomic.Uint64
+	trainingSemaphore      chan struct{}
+}
+
+// A codebookChoice is how new records of an audience are compressed. It is immutable.
+type codebookChoice struct {
+	id codebookID
+	// maxPerMille is the largest acceptable size of 1,000 bytes, or 0 if there is no codebook.
+	maxPerMille uint64
+	// Each training quadruples the wait for the next, so an audience has O(log writes) codebooks.
+	trainingCount uint64
+}
+
+func (c *codebookChoice) encode() []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(bytes.Clone(c.id[:]), c.maxPerMille), c.trainingCount)
+}
+
+// findAudience returns the audience of c.next, or nil if the store compresses nothing.
+func (t *transaction) findAudience(c *change) (*audience, error) {
+	state := t.database.engine.compression
+	if state.sampleCount == 0 {
+		return nil, nil
+	}
+	if state.trainingDebt.Load() > 0 {
+		state.trainingDebt.Add(-1)
+	}
+	key := audienceKey{t.database.space, c.next.channels.hashAudience()}
+	if cached, found := state.audiences.Get(key); found {
+		return cached, nil
+	}
+	value, err := t.database.engine.getValue(key.buildStorageKey())
+	if err != nil {
+		return nil, err
+	}
+	// An absent or truncated value decodes to the choice of no codebook.
+	d, choice := decoder{data: value}, new(codebookChoice)
+	copy(choice.id[:], d.readBytes(uint64(len(choice.id))))
+	choice.maxPerMille, choice.trainingCount = d.readUvarint(), d.readUvarint()
+	loaded := &audience{key: key, trainingSemaphore: make(chan struct{}, 1)}
+	loaded.choice.Store(choice)
+	if cached, found, _ := state.audiences.PeekOrAdd(key, loaded); found {
+		return cached, nil
+	}
+	return loaded, nil
+}
+
+func (s *compressionState) isTrainingDue(a *audience) bool {
+	count := a.plainCount.Load()
+	return count>>(2*a.choice.Load().trainingCount) >= uint64(s.sampleCount) && count >= a.retryCount.Load() &&
+		s.trainingDebt.Load() < trainingBurst*writesPerTraining
+}
+
+// trainIfDue counts c as an uncompressed record of a, and trains once there are enough of them.
+// Other writers to the audience wait, because a bulk load would otherwise outrun the training.
+func (t *transaction) trainIfDue(a *audience, c *change) error {
+	d, state := t.database, t.database.engine.compression
+	if a.plainCount.Add(1); !state.isTrainingDue(a) {
+		return nil
+	}
+	a.trainingSemaphore <- struct{}{}
+	defer func() { <-a.trainingSemaphore }()
+	if !state.isTrainingDue(a) {
+		return nil
+	}
+	samples, err := t.collectSamples(a, c.next.partition)
+	if err != nil || len(samples) < state.sampleCount {
+		a.retryCount.Store(2 * a.plainCount.Load())
+		return err
+	}
+	defer a.plainCount.Store(0)
+	defer state.trainingDebt.Add(writesPerTraining)
+	next := *a.choice.Load()
+	next.trainingCount++
+	book, perMille := codebook.TrainIfUseful(samples)
+	if book != nil {
+		next.id, next.maxPerMille = computeCodebookID(book.Bytes()), min(900, 2*uint64(perMille)+50)
+	}
+	// The codebook precedes every record that uses it in the log.
+	if err := d.commitKeys(func(batch writeBatch) {
+		if batch.set(a.key.buildStorageKey(), next.encode()); book != nil {
+			d.space.setCodebook(batch, next.id, book.Bytes())
+		}
+	}); err != nil {
+		return err
+	}
+	a.choice.Store(&next)
+	return nil
+}
+
+// collectSamples returns one body from each of the newest live documents of a.
+func (t *transaction) collectSamples(a *audience, partition uint32) (samples [][]byte, err error) {
+	d := t.database
+	limit := d.engine.compression.sampleCount
+	addSample := func(state *revtree.State) {
+		if winner := state.Winner(); len(samples) < limit && winner != nil && !winner.Deleted && len(winner.Body) <= codebook.MaxBodyBytes {
+			samples = append(samples, winner.Body)
+		}
+	}
+	for index := range slices.Backward(t.changes) {
+		if c := &t.changes[index]; c.isModified && !c.state.IsWide() {
+			if channels := c.state.Audience(); encodeChannelList(channels, channels).hashAudience() == a.key.hash {
+				addSample(c.state)
+			}
+		}
+	}
+	prefix := d.space.appendRecordKey(nil, partition, 0)
+	bounds := newPrefixRange(prefix[:len(prefix)-8])
+	bounds.descending = true
+	// The transaction's snapshot may predate the writes that made the training due.
+	err = d.read(func(r *reader) error {
+		remainingCount := 4 * limit
+		return r.scan(bounds, func(_, value []byte) error {
+			if remainingCount -= 1 + len(value)/codebook.MaxBodyBytes; remainingCount < 0 || len(samples) == limit {
+				return errStopIteration
+			}
+			// A damaged record is reported when its document is read.
+			stored, err := decodeRecord(value)
+			if err == nil && stored.flags&(flagStub|flagWide) == 0 && t.byID[string(stored.id)] == nil && stored.channels.hashAudience() == a.key.hash {
+				if state, err := r.decodeNarrowState(stored.payload); err == nil {
+					addSample(state)
+				}
+			}
+			return nil
+		})
+	})
+	return samples, err
+}
