@@ -217,8 +217,8 @@ func (l *link) newClient(group *serverGroup, continuous bool, onProgress func(re
 	for _, serverURL := range group.urls {
 		client.Servers = append(client.Servers, replicate.Server{
 			Name: remote.RedactURL(serverURL),
-			Dial: func(ctx context.Context) (net.Conn, error) {
-				return n.dial(ctx, serverURL, l.settings.Database, l.getToken())
+			Dial: func(ctx context.Context, earlyData []byte) (net.Conn, error) {
+				return n.dial(ctx, serverURL, l.settings.Database, l.getToken(), earlyData)
 			},
 		})
 	}

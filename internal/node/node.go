@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/cork"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -152,7 +153,10 @@ func Open(options Options) (*Node, error) {
 // newHTTPClient follows no redirect, which could carry credentials to another server.
 func newHTTPClient(tlsConfig *tls.Config) *http.Client {
 	return &http.Client{
-		Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: 32, IdleConnTimeout: idleConnectionTimeout},
+		Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, DialContext: cork.Dial, TLSClientConfig: tlsConfig,
+			MaxIdleConnsPerHost: 32, IdleConnTimeout: idleConnectionTimeout,
+		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }
@@ -263,11 +267,11 @@ func (n *Node) runWheneverOnline(ctx context.Context, work func(context.Context)
 	}
 }
 
-func (n *Node) dial(ctx context.Context, serverURL, database, token string) (net.Conn, error) {
+func (n *Node) dial(ctx context.Context, serverURL, database, token string, earlyData []byte) (net.Conn, error) {
 	if n.options.Dial != nil {
 		return n.options.Dial(ctx, serverURL, database, token)
 	}
-	return replicate.DialWebSocket(ctx, n.httpClient, serverURL, database, buildTokenHeader(token))
+	return replicate.DialWebSocket(ctx, n.httpClient, serverURL, database, buildTokenHeader(token), earlyData)
 }
 
 func buildTokenHeader(token string) http.Header {

@@ -125,7 +125,7 @@ func (n *Node) Replicate(ctx context.Context, request ReplicationRequest) (Repli
 	}
 
 	// A request that is wrong fails now. A server that is merely unreachable is retried.
-	if _, _, err := n.resolveEndpoints(ctx, request, false); err != nil && isPermanent(err) {
+	if _, _, err := n.resolveEndpoints(ctx, request); err != nil && isPermanent(err) {
 		return ReplicationResult{}, err
 	}
 	result := r.task.ReplicationResult

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"path"
@@ -19,10 +18,7 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-const (
-	connectTimeout = 10 * time.Second
-	probeTimeout   = 30 * time.Second
-)
+const probeTimeout = 30 * time.Second
 
 // resolvedEndpoint is a local database, or else a database on another server.
 type resolvedEndpoint struct {
@@ -30,23 +26,8 @@ type resolvedEndpoint struct {
 	local           *store.Database
 	serverURL, name string
 	isCoppice       bool
-	// openConn holds the sync connection that identified the server, until a session takes it.
-	openConn chan net.Conn
-}
-
-func (e resolvedEndpoint) takeConn() net.Conn {
-	select {
-	case conn := <-e.openConn:
-		return conn
-	default:
-		return nil
-	}
-}
-
-func (e resolvedEndpoint) closeUnusedConn() {
-	if conn := e.takeConn(); conn != nil {
-		_ = conn.Close()
-	}
+	// isAssumed tells that the server was not probed, so that isCoppice may be wrong.
+	isAssumed bool
 }
 
 // isPermanent tells whether repeating the request is futile.
@@ -55,13 +36,11 @@ func isPermanent(err error) bool {
 		errors.Is(err, store.ErrDatabaseNotFound) || errors.Is(err, store.ErrIllegalDatabaseName)
 }
 
-// resolveEndpoints may, with mayConnect, leave a connection open in the remote endpoint.
-func (n *Node) resolveEndpoints(ctx context.Context, request ReplicationRequest, mayConnect bool) (source, target resolvedEndpoint, err error) {
-	connect := mayConnect && request.Source.isRemote() != request.Target.isRemote() && !request.needsDocumentFilter()
-	if source, err = n.resolveEndpoint(ctx, request.Source, false, connect); err != nil {
+func (n *Node) resolveEndpoints(ctx context.Context, request ReplicationRequest) (source, target resolvedEndpoint, err error) {
+	if source, err = n.resolveEndpoint(ctx, request.Source, false); err != nil {
 		return source, target, fmt.Errorf("source %s: %w", request.Source.redact(), err)
 	}
-	if target, err = n.resolveEndpoint(ctx, request.Target, request.CreateTarget, connect); err != nil {
+	if target, err = n.resolveEndpoint(ctx, request.Target, request.CreateTarget); err != nil {
 		return source, target, fmt.Errorf("target %s: %w", request.Target.redact(), err)
 	}
 	if source.local != nil && source.local == target.local {
@@ -70,10 +49,10 @@ func (n *Node) resolveEndpoints(ctx context.Context, request ReplicationRequest,
 	return source, target, err
 }
 
-func (n *Node) resolveEndpoint(ctx context.Context, endpoint Endpoint, create, connect bool) (resolved resolvedEndpoint, err error) {
+func (n *Node) resolveEndpoint(ctx context.Context, endpoint Endpoint, create bool) (resolved resolvedEndpoint, err error) {
 	resolved = resolvedEndpoint{Endpoint: endpoint, name: endpoint.URL}
 	if endpoint.isRemote() {
-		if err := resolved.parseURL(); err != nil || connect && n.connectDirectly(ctx, &resolved) {
+		if err := resolved.parseURL(); err != nil {
 			return resolved, err
 		}
 		if isSelf, err := n.probeServer(ctx, &resolved, create); err != nil || !isSelf {
@@ -107,18 +86,15 @@ func (e *resolvedEndpoint) parseURL() error {
 	return nil
 }
 
-// connectDirectly saves the two round trips of probeServer when the server is Coppice and the
-// database exists. After any failure, probeServer finds the cause.
-func (n *Node) connectDirectly(ctx context.Context, e *resolvedEndpoint) bool {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	conn, err := replicate.DialWebSocket(ctx, n.httpClient, e.serverURL, e.name, e.Headers)
-	if err != nil {
-		return false
+// assumeEndpoint is resolveEndpoint without network requests. It assumes that the database
+// exists and that a remote server is Coppice.
+func (n *Node) assumeEndpoint(ctx context.Context, endpoint Endpoint) (resolvedEndpoint, error) {
+	if !endpoint.isRemote() {
+		return n.resolveEndpoint(ctx, endpoint, false)
 	}
-	e.isCoppice, e.openConn = true, make(chan net.Conn, 1)
-	e.openConn <- conn
-	return true
+	resolved := resolvedEndpoint{Endpoint: endpoint, isCoppice: true, isAssumed: true}
+	err := resolved.parseURL()
+	return resolved, err
 }
 
 // probeServer finds out what kind of server holds the endpoint, and checks that the database

@@ -19,10 +19,28 @@ import (
 // A replication between two other servers passes through a temporary database.
 const relayPrefix = "_relay_"
 
+// errProbeNeeded tells that transferWithoutProbe started no session.
+var errProbeNeeded = errors.New("the endpoints must be probed")
+
+// transferWithoutProbe saves the two round trips of probeServer when the remote database exists
+// on a Coppice server. If it does not, probeServer finds the cause.
+func (n *Node) transferWithoutProbe(ctx context.Context, r *replication) error {
+	if r.request.Source.isRemote() == r.request.Target.isRemote() || r.request.needsDocumentFilter() {
+		return errProbeNeeded
+	}
+	source, sourceErr := n.assumeEndpoint(ctx, r.request.Source)
+	target, targetErr := n.assumeEndpoint(ctx, r.request.Target)
+	if sourceErr != nil || targetErr != nil {
+		return errProbeNeeded
+	}
+	return n.transfer(ctx, source, target, r.request, r.update)
+}
+
 func (n *Node) runReplication(ctx context.Context, r *replication) error {
-	source, target, err := n.resolveEndpoints(ctx, r.request, true)
-	defer source.closeUnusedConn()
-	defer target.closeUnusedConn()
+	if err := n.transferWithoutProbe(ctx, r); !errors.Is(err, errProbeNeeded) {
+		return err
+	}
+	source, target, err := n.resolveEndpoints(ctx, r.request)
 	if err != nil {
 		return err
 	}
@@ -113,14 +131,18 @@ func (n *Node) transferNatively(ctx context.Context, handle *store.Handle, other
 		return options, nil
 	})
 	client.OnFailure = func(err error) { update(func(task *Task) { task.Error = err.Error() }) }
-	client.Servers = []replicate.Server{{Name: other.redact(), Dial: func(ctx context.Context) (net.Conn, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	client.Servers = []replicate.Server{{Name: other.redact(), Dial: func(ctx context.Context, earlyData []byte) (net.Conn, error) {
 		if other.local != nil {
 			return n.dialLocal(other.local), nil
 		}
-		if conn := other.takeConn(); conn != nil {
-			return conn, nil
+		conn, err := replicate.DialWebSocket(ctx, n.httpClient, other.serverURL, other.name, other.Headers, earlyData)
+		if err != nil && other.isAssumed {
+			cancel(errProbeNeeded)
 		}
-		return replicate.DialWebSocket(ctx, n.httpClient, other.serverURL, other.name, other.Headers)
+		other.isAssumed = false
+		return conn, err
 	}}}
 	if request.Continuous {
 		return client.RunContinuously(ctx)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -26,9 +27,12 @@ const (
 	idleTimeout             = 50 * time.Second
 
 	// The peer must accept writeChunkBytes within writeTimeout.
-	writeChunkBytes = 256 << 10
+	writeChunkBytes = 160 << 10
 	writeTimeout    = 2 * time.Minute
 	closeTimeout    = time.Second
+
+	// maxBufferedBytes bounds the frames that wait for a flush.
+	maxBufferedBytes = 48 << 10
 )
 
 // connection reads and writes messages. One goroutine may read while any number write.
@@ -37,7 +41,10 @@ type connection struct {
 	engine   *Engine
 	compress bool
 
-	writeLock         chan struct{}
+	// writeLock guards buffered, the frames that are not flushed yet, which is nil if there are none.
+	writeLock chan struct{}
+	buffered  *protocol.Buffer
+
 	readTimeout       atomic.Int64
 	heartbeatInterval atomic.Int64
 	lastWrite         atomic.Int64 // Unix nanoseconds
@@ -45,8 +52,8 @@ type connection struct {
 	bytesRead, bytesWritten atomic.Int64
 }
 
-func newConnection(engine *Engine, conn net.Conn, compress bool) *connection {
-	c := &connection{conn: conn, engine: engine, compress: compress, writeLock: make(chan struct{}, 1)}
+func newConnection(engine *Engine, compress bool) *connection {
+	c := &connection{engine: engine, compress: compress, writeLock: make(chan struct{}, 1)}
 	c.readTimeout.Store(int64(idleTimeout))
 	c.heartbeatInterval.Store(int64(longHeartbeatInterval))
 	return c
@@ -104,17 +111,45 @@ func (c *connection) encodeFrame(message protocol.Message) (*protocol.Buffer, er
 	return frame, err
 }
 
+// writeFrame buffers a small frame until the next flush, so that it shares a packet and a system
+// call with those that follow.
 func (c *connection) writeFrame(frame *protocol.Buffer) error {
-	defer c.engine.framer.PutBuffer(frame)
 	c.writeLock <- struct{}{}
 	defer func() { <-c.writeLock }()
-	for chunk := range slices.Chunk(frame.Data, writeChunkBytes) {
+	c.bytesWritten.Add(int64(len(frame.Data)))
+	if c.buffered != nil && len(frame.Data) < maxBufferedBytes {
+		c.buffered.Data = append(c.buffered.Data, frame.Data...)
+		c.engine.framer.PutBuffer(frame)
+	} else {
+		if err := c.flushLocked(); err != nil {
+			return err
+		}
+		c.buffered = frame
+	}
+	if len(c.buffered.Data) < maxBufferedBytes {
+		return nil
+	}
+	return c.flushLocked()
+}
+
+func (c *connection) flush() error {
+	c.writeLock <- struct{}{}
+	defer func() { <-c.writeLock }()
+	return c.flushLocked()
+}
+
+func (c *connection) flushLocked() error {
+	frames := c.buffered
+	if frames == nil {
+		return nil
+	}
+	c.buffered = nil
+	defer c.engine.framer.PutBuffer(frames)
+	for chunk := range slices.Chunk(frames.Data, writeChunkBytes) {
 		now := time.Now()
 		c.lastWrite.Store(now.UnixNano())
 		_ = c.conn.SetWriteDeadline(now.Add(writeTimeout))
-		count, err := c.conn.Write(chunk)
-		c.bytesWritten.Add(int64(count))
-		if err != nil {
+		if _, err := c.conn.Write(chunk); err != nil {
 			return fmt.Errorf("write sync frame: %w", err)
 		}
 	}
@@ -129,25 +164,31 @@ func (c *connection) writeMessage(message protocol.Message) error {
 	return c.writeFrame(frame)
 }
 
-// sendHeartbeats runs until ctx ends or a write fails, which the reader then reports.
-func (c *connection) sendHeartbeats(ctx context.Context) {
-	timer := time.NewTimer(time.Duration(c.heartbeatInterval.Load()))
-	defer timer.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-timer.C:
-		}
+func (c *connection) writeAndFlush(message protocol.Message) error {
+	if err := c.writeMessage(message); err != nil {
+		return err
+	}
+	return c.flush()
+}
+
+// startHeartbeats sends heartbeats until stop is called or a write fails, which the reader then reports.
+func (c *connection) startHeartbeats() (stop func()) {
+	var isStopped atomic.Bool
+	var timer *time.Timer
+	timer = time.AfterFunc(math.MaxInt64, func() {
 		interval := time.Duration(c.heartbeatInterval.Load())
-		elapsed := time.Since(time.Unix(0, c.lastWrite.Load()))
-		if elapsed < 0 || elapsed >= interval {
-			if c.writeMessage(&protocol.Heartbeat{}) != nil {
-				return
-			}
-			elapsed = 0
+		switch elapsed := time.Since(time.Unix(0, c.lastWrite.Load())); {
+		case isStopped.Load():
+		case elapsed >= 0 && elapsed < interval:
+			timer.Reset(interval - elapsed)
+		case c.writeAndFlush(&protocol.Heartbeat{}) == nil:
+			timer.Reset(interval)
 		}
-		timer.Reset(interval - elapsed)
+	})
+	timer.Reset(time.Duration(c.heartbeatInterval.Load()))
+	return func() {
+		isStopped.Store(true)
+		timer.Stop()
 	}
 }
 
@@ -157,7 +198,7 @@ func (c *connection) close(reason *protocol.Close) {
 	if reason != nil {
 		timer := time.AfterFunc(closeTimeout, func() { _ = c.conn.Close() })
 		defer timer.Stop()
-		_ = c.writeMessage(reason)
+		_ = c.writeAndFlush(reason)
 	}
 	_ = c.conn.Close()
 }

@@ -49,7 +49,8 @@ const (
 type Server struct {
 	// Name appears in errors and must hold no secret.
 	Name string
-	Dial func(ctx context.Context) (net.Conn, error)
+	// Dial passes earlyData to DialWebSocket, or ignores it.
+	Dial func(ctx context.Context, earlyData []byte) (net.Conn, error)
 }
 
 // Client runs sessions against the first of its servers that works. It is not safe for
@@ -208,10 +209,7 @@ func (c *Client) runSession(ctx context.Context, server Server, options ClientOp
 		timeout = failoverTimeout
 	}
 	options.StallTimeout = min(timeout<<min(c.timeoutCount, 5), idleTimeout)
-	conn, err := dialServer(ctx, server, options.StallTimeout)
-	if err == nil {
-		result, err = c.Engine.RunClient(ctx, conn, options)
-	}
+	result, err = c.dialAndRun(ctx, server, options)
 	if result.Pull.Settled && result.Push.Settled {
 		c.timeoutCount = 0
 	} else if errors.Is(err, ErrStalled) {
@@ -226,8 +224,24 @@ func (c *Client) runSession(ctx context.Context, server Server, options ClientOp
 	return result, err
 }
 
+func (c *Client) dialAndRun(ctx context.Context, server Server, options ClientOptions) (Result, error) {
+	s := c.Engine.newClientSession(options)
+	hello, err := c.Engine.framer.AppendFrame(nil, s.local, false)
+	if err != nil {
+		return Result{}, err
+	}
+	conn, err := dialServer(ctx, server, hello, options.StallTimeout)
+	if err != nil {
+		return Result{}, err
+	}
+	if s.isHelloSent = hasSentEarlyData(conn); s.isHelloSent {
+		s.connection.bytesWritten.Add(int64(len(hello)))
+	}
+	return s.run(ctx, conn)
+}
+
 // dialServer applies timeout to each of the TCP, TLS and HTTP handshakes.
-func dialServer(ctx context.Context, server Server, timeout time.Duration) (net.Conn, error) {
+func dialServer(ctx context.Context, server Server, earlyData []byte, timeout time.Duration) (net.Conn, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("%w: no handshake within %v", ErrStalled, timeout)) })
@@ -235,7 +249,7 @@ func dialServer(ctx context.Context, server Server, timeout time.Duration) (net.
 	conn, err := server.Dial(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		TLSHandshakeStart: func() { timer.Reset(timeout) },
 		GotConn:           func(httptrace.GotConnInfo) { timer.Reset(timeout) },
-	}))
+	}), earlyData)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}

@@ -14,7 +14,11 @@ import (
 // once both directions are settled, which Result.CaughtUp distinguishes from complete success.
 // A continuous session returns only with an error.
 func (e *Engine) RunClient(ctx context.Context, conn net.Conn, options ClientOptions) (Result, error) {
-	s := newSession(e, conn, options)
+	return e.newClientSession(options).run(ctx, conn)
+}
+
+func (e *Engine) newClientSession(options ClientOptions) *session {
+	s := newSession(e, options)
 	s.isClient = true
 	if options.StallTimeout > 0 {
 		s.connection.readTimeout.Store(int64(options.StallTimeout))
@@ -24,15 +28,15 @@ func (e *Engine) RunClient(ctx context.Context, conn net.Conn, options ClientOpt
 	s.local.Subscribed = options.Linked && options.PullChannels != nil
 	s.local.RequestedChannels = normalizeChannels(options.PullChannels)
 	s.local.SentChannels = restrictChannels(normalizeChannels(options.PushChannels), options.Handle.Access())
-	return s.run(ctx)
+	return s
 }
 
 // RunServer runs the accepting side of a session and closes conn. It returns nil when the
 // client ends the session normally.
 func (e *Engine) RunServer(ctx context.Context, conn net.Conn, options Options) (Result, error) {
-	s := newSession(e, conn, ClientOptions{Options: options})
+	s := newSession(e, ClientOptions{Options: options})
 	s.connection.heartbeatInterval.Store(int64(shortHeartbeatInterval))
-	return s.run(ctx)
+	return s.run(ctx, conn)
 }
 
 func buildHello(options *Options) *protocol.Hello {

@@ -67,11 +67,12 @@ func newReceiver(s *session) *receiver {
 }
 
 func (r *receiver) run(ctx context.Context) error {
-	if err := r.waitUntilEstablished(ctx); err != nil {
+	if err := waitUntilClosed(ctx, r.established); err != nil {
 		return err
 	}
 	defer r.releaseDownloads()
 	if r.local.Receives && r.local.Peer {
+		r.startSender()
 		key := leaseKey{r.database, getCurrentEpoch(r.peer)}
 		if err := r.waitForLease(ctx, key); err != nil {
 			return err
@@ -83,6 +84,7 @@ func (r *receiver) run(ctx context.Context) error {
 			return err
 		}
 	}
+	r.startSender()
 	for {
 		if err := r.waitForEvent(ctx); err != nil {
 			return err
@@ -90,6 +92,12 @@ func (r *receiver) run(ctx context.Context) error {
 		if err := r.advance(ctx); err != nil {
 			return err
 		}
+	}
+}
+
+func (r *receiver) startSender() {
+	if !notify.IsClosed(r.senderStart) {
+		close(r.senderStart)
 	}
 }
 
@@ -117,6 +125,7 @@ func (r *receiver) subscribe(ctx context.Context) (err error) {
 		message.Cursors = append(message.Cursors, protocol.Cursor(cursor))
 	}
 	if !hasPosition(r.cursors) {
+		r.startSender()
 		if message.Buckets, err = r.buildReceiverBuckets(ctx); err != nil {
 			return err
 		}

@@ -63,21 +63,34 @@ func newSender(s *session) *sender { return &sender{session: s} }
 func (s *sender) run(ctx context.Context) error {
 	defer s.releaseResources()
 	if s.isClient {
-		if err := s.connection.writeMessage(s.local); err != nil {
-			return err
-		}
-		if err := s.sendOfflineEdits(ctx); err != nil {
+		if err := s.openSession(ctx); err != nil {
 			return err
 		}
 	}
-	if err := s.waitUntilEstablished(ctx); err != nil {
+	if err := waitUntilClosed(ctx, s.senderStart); err != nil {
 		return err
 	}
+	defer s.connection.startHeartbeats()()
 	for {
 		if err := s.runStep(ctx); err != nil {
 			return err
 		}
 	}
+}
+
+// openSession sends what a client can send before it has read the server's Hello.
+func (s *sender) openSession(ctx context.Context) error {
+	if s.isHelloSent {
+		// The server's Hello follows its upgrade response at once, so no flush is needed yet.
+		return s.sendOfflineEdits(ctx)
+	}
+	if err := s.connection.writeAndFlush(s.local); err != nil {
+		return err
+	}
+	if err := s.sendOfflineEdits(ctx); err != nil {
+		return err
+	}
+	return s.connection.flush()
 }
 
 func (s *sender) releaseResources() {
@@ -119,6 +132,11 @@ func (s *sender) runStep(ctx context.Context) error {
 	}
 	if advanced, err := s.advanceClient(); advanced || err != nil {
 		return err
+	}
+	if len(s.outbox)+len(s.senderMailbox) == 0 {
+		if err := s.connection.flush(); err != nil {
+			return err
+		}
 	}
 	select {
 	case message := <-s.outbox:

@@ -34,6 +34,9 @@ func (s *sender) canOffer() bool {
 
 func (s *sender) offerPage(ctx context.Context) error {
 	if len(s.peerBuckets) > 0 {
+		if err := s.connection.flush(); err != nil {
+			return err
+		}
 		filter, err := s.buildBucketFilter(ctx, s.local.SentChannels, s.peerBuckets)
 		if err != nil {
 			return err

@@ -29,9 +29,9 @@ var (
 	errWindow   = fmt.Errorf("%w: the peer exceeded its window", protocol.ErrMalformed)
 )
 
-// session runs four goroutines: a reader, the receiver, the sender, which also writes the
-// receiver's messages, and heartbeats. The reader waits only for the receiver, and the
-// receiver never waits for the network, so two nodes cannot block each other's writes.
+// session runs three goroutines: a reader, the receiver, and the sender, which also writes the
+// receiver's messages. The reader waits only for the receiver, and the receiver never waits for
+// the network, so two nodes cannot block each other's writes.
 type session struct {
 	engine     *Engine
 	connection *connection
@@ -43,6 +43,11 @@ type session struct {
 	// local and peer are immutable once established is closed.
 	local, peer *protocol.Hello
 	established chan struct{}
+	// isHelloSent tells that the dial delivered the client's Hello.
+	isHelloSent bool
+	// The receiver closes senderStart, after established, when it has queued its Subscribe or
+	// needs long to do so. That lets the first messages of both share a flush.
+	senderStart chan struct{}
 
 	receiverMailbox chan protocol.Message // closed by the reader when the peer has ended
 	senderMailbox   chan protocol.Message
@@ -69,15 +74,15 @@ type session struct {
 	feedDuration time.Duration
 }
 
-func newSession(engine *Engine, conn net.Conn, options ClientOptions) *session {
+func newSession(engine *Engine, options ClientOptions) *session {
 	return &session{
 		engine:          engine,
-		connection:      newConnection(engine, conn, !options.Uncompressed),
+		connection:      newConnection(engine, !options.Uncompressed),
 		database:        options.Handle.Database(),
 		options:         options,
-		startTime:       time.Now(),
 		local:           buildHello(&options.Options),
 		established:     make(chan struct{}),
+		senderStart:     make(chan struct{}),
 		receiverMailbox: make(chan protocol.Message),
 		senderMailbox:   make(chan protocol.Message, mailboxCapacity),
 		outbox:          make(chan protocol.Message, mailboxCapacity),
@@ -87,7 +92,8 @@ func newSession(engine *Engine, conn net.Conn, options ClientOptions) *session {
 	}
 }
 
-func (s *session) run(parent context.Context) (Result, error) {
+func (s *session) run(parent context.Context, conn net.Conn) (Result, error) {
+	s.connection.conn, s.startTime = conn, time.Now()
 	ctx, cancel := context.WithCancelCause(parent)
 	var group sync.WaitGroup
 	for _, task := range []func(context.Context) error{s.readMessages, newSender(s).run, newReceiver(s).run} {
@@ -97,11 +103,6 @@ func (s *session) run(parent context.Context) (Result, error) {
 			}
 		})
 	}
-	group.Go(func() {
-		if s.waitUntilEstablished(ctx) == nil {
-			s.connection.sendHeartbeats(ctx)
-		}
-	})
 	select {
 	case <-ctx.Done():
 	case <-s.database.Closed():
@@ -148,9 +149,9 @@ type peerCloseError protocol.Close
 
 func (e *peerCloseError) Error() string { return "peer ended the session: " + e.Reason }
 
-func (s *session) waitUntilEstablished(ctx context.Context) error {
+func waitUntilClosed(ctx context.Context, channel <-chan struct{}) error {
 	select {
-	case <-s.established:
+	case <-channel:
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)

@@ -1,58 +1,130 @@
 package replicate
 
 import (
+	"bufio"
+	"cmp"
 	"context"
+	"encoding/base64"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 
 	"github.com/coder/websocket"
 
+	"github.com/portmere/coppice/internal/cork"
 	"github.com/portmere/coppice/internal/remote"
+)
+
+// The first bytes of a client's stream travel in its upgrade request, which saves a round trip.
+// The server confirms that they arrived by selecting earlyDataProtocol.
+const (
+	earlyDataHeader   = "Coppice-Early-Data"
+	earlyDataProtocol = "coppice-early-data"
+	// maxEarlyDataBytes keeps the header well below the 8 KiB that proxies commonly accept.
+	maxEarlyDataBytes = 2 << 10
 )
 
 // DialFunc opens a connection to the sync endpoint of a database. The context bounds only the
 // dial. Without a token, the credentials are those of serverURL.
 type DialFunc func(ctx context.Context, serverURL, database, token string) (net.Conn, error)
 
-// DialWebSocket opens GET /{database}/_sync on a server.
-func DialWebSocket(ctx context.Context, client *http.Client, serverURL, database string, header http.Header) (net.Conn, error) {
+// DialWebSocket opens GET /{database}/_sync on a server. It tries to deliver earlyData, which
+// may be nil, as the start of the stream.
+func DialWebSocket(ctx context.Context, client *http.Client, serverURL, database string, header http.Header, earlyData []byte) (net.Conn, error) {
 	address, header, err := remote.SplitCredentials(serverURL, header)
 	if err != nil {
 		return nil, err
 	}
-	socket, response, err := websocket.Dial(ctx, address+"/"+url.PathEscape(database)+"/_sync", &websocket.DialOptions{HTTPClient: client, HTTPHeader: header})
+	options := &websocket.DialOptions{HTTPClient: client, HTTPHeader: header}
+	if len(earlyData) > 0 && len(earlyData) <= maxEarlyDataBytes {
+		header.Set(earlyDataHeader, base64.StdEncoding.EncodeToString(earlyData))
+		options.Subprotocols = []string{earlyDataProtocol}
+	}
+	var transport net.Conn
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { transport = info.Conn }})
+	socket, response, err := websocket.Dial(ctx, address+"/"+url.PathEscape(database)+"/_sync", options)
 	if err != nil {
 		if response != nil && response.StatusCode != http.StatusSwitchingProtocols && response.Body != nil {
 			return nil, remote.ReadStatusError(response)
 		}
 		return nil, err
 	}
-	return newSocketConn(socket), nil
+	return newSocketConn(socket, transport), nil
+}
+
+// hasSentEarlyData tells whether the dial that returned conn delivered its early data.
+func hasSentEarlyData(conn net.Conn) bool {
+	c, isSocket := conn.(*socketConn)
+	return isSocket && c.socket.Subprotocol() == earlyDataProtocol
 }
 
 // AcceptWebSocket upgrades a request. On failure it has already written the response.
 func AcceptWebSocket(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
-	socket, err := websocket.Accept(w, r, nil)
+	var options websocket.AcceptOptions
+	earlyData, err := base64.StdEncoding.DecodeString(r.Header.Get(earlyDataHeader))
+	if err == nil && len(earlyData) > 0 {
+		options.Subprotocols = []string{earlyDataProtocol}
+	}
+	recorder := &hijackRecorder{ResponseWriter: w}
+	socket, err := websocket.Accept(recorder, r, &options)
 	if err != nil {
 		return nil, err
 	}
-	return newSocketConn(socket), nil
+	conn := newSocketConn(socket, recorder.conn)
+	if socket.Subprotocol() == earlyDataProtocol {
+		conn.earlyData = earlyData
+	}
+	return conn, nil
 }
 
-// socketConn closes without the WebSocket closing handshake, which would wait for a peer that
-// may be gone. The sync protocol has its own Close message.
+// hijackRecorder keeps the connection that the WebSocket library takes over.
+type hijackRecorder struct {
+	http.ResponseWriter
+	conn net.Conn
+}
+
+func (h *hijackRecorder) Hijack() (_ net.Conn, buffers *bufio.ReadWriter, err error) {
+	h.conn, buffers, err = http.NewResponseController(h.ResponseWriter).Hijack()
+	return h.conn, buffers, err
+}
+
+// socketConn is the byte stream of a WebSocket. Each Write is one message and one system call.
+// Deadlines and addresses are those of the embedded transport.
 type socketConn struct {
-	net.Conn
+	*cork.Conn
 	socket *websocket.Conn
+	stream net.Conn
+	// earlyData is read before stream.
+	earlyData []byte
 }
 
-func newSocketConn(socket *websocket.Conn) net.Conn {
-	return &socketConn{Conn: websocket.NetConn(context.Background(), socket, websocket.MessageBinary), socket: socket}
+func newSocketConn(socket *websocket.Conn, transport net.Conn) *socketConn {
+	return &socketConn{Conn: cork.Find(transport), socket: socket, stream: websocket.NetConn(context.Background(), socket, websocket.MessageBinary)}
 }
 
+func (c *socketConn) Read(buffer []byte) (int, error) {
+	if len(c.earlyData) == 0 {
+		return c.stream.Read(buffer)
+	}
+	count := copy(buffer, c.earlyData)
+	c.earlyData = c.earlyData[count:]
+	return count, nil
+}
+
+func (c *socketConn) Write(data []byte) (int, error) {
+	c.Cork()
+	err := c.socket.Write(context.Background(), websocket.MessageBinary, data)
+	if err = cmp.Or(err, c.Uncork()); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// Close skips the closing handshakes of WebSocket and TLS, which would wait for a peer that may
+// be gone. The sync protocol has its own Close message.
 func (c *socketConn) Close() error {
-	err := c.socket.CloseNow()
-	_ = c.Conn.Close() // Stops the deadline timers.
+	err := c.Conn.Close()
+	_ = c.socket.CloseNow() // Releases the socket's buffers.
 	return err
 }

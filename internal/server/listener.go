@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net"
 	"sync/atomic"
+
+	"github.com/portmere/coppice/internal/cork"
 )
 
 // refusalConnections is how many connections past the limit are kept to be answered
@@ -24,7 +26,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		openCount := l.openCount.Add(1)
-		c := &connection{Conn: accepted, listener: l, isOverLimit: openCount > l.maxConnections}
+		c := &connection{Conn: cork.Conn{Conn: accepted}, listener: l, isOverLimit: openCount > l.maxConnections}
 		if openCount <= l.maxConnections+refusalConnections {
 			return c, nil
 		}
@@ -34,7 +36,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 
 // connection counts toward its listener's limit until it is closed.
 type connection struct {
-	net.Conn
+	cork.Conn
 	listener    *limitedListener
 	isOverLimit bool
 	isClosed    atomic.Bool
@@ -42,7 +44,7 @@ type connection struct {
 
 // CloseWrite lets net/http deliver an error response before it resets a connection with unread input.
 func (c *connection) CloseWrite() error {
-	if tcpConnection, ok := c.Conn.(*net.TCPConn); ok {
+	if tcpConnection, ok := c.Conn.Conn.(*net.TCPConn); ok {
 		return tcpConnection.CloseWrite()
 	}
 	return errors.ErrUnsupported

@@ -35,7 +35,7 @@ func buildHello() *protocol.Hello {
 
 func dialRawSession(t *testing.T, client *http.Client, serverURL, database, token string) *rawSession {
 	t.Helper()
-	conn, err := replicate.DialWebSocket(t.Context(), client, serverURL, database, buildBearerHeader(token))
+	conn, err := replicate.DialWebSocket(t.Context(), client, serverURL, database, buildBearerHeader(token), nil)
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	requireNoError(t, conn.SetDeadline(time.Now().Add(rawSessionTimeout)))
@@ -241,7 +241,7 @@ func TestForgedCheckpointAffectsOnlyItsSender(t *testing.T) {
 func TestSystemDatabaseOverSync(t *testing.T) {
 	t.Parallel()
 	f := startHub(t)
-	_, err := replicate.DialWebSocket(t.Context(), f.server.Client(), f.server.URL, auth.DatabaseName, f.getHeader("tablet"))
+	_, err := replicate.DialWebSocket(t.Context(), f.server.Client(), f.server.URL, auth.DatabaseName, f.getHeader("tablet"), nil)
 	if status, ok := errors.AsType[*remote.StatusError](err); !ok || status.StatusCode != http.StatusForbidden {
 		t.Errorf("a tablet's session on %s: %v, expected 403", auth.DatabaseName, err)
 	}
