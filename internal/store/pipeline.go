@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/portmere/coppice/internal/notify"
 )
 
 // unawaitedSyncDelay bounds how long a commit that nobody waits for stays hidden from watchers.
@@ -52,7 +54,7 @@ func (p *pipeline) start(e *engine) {
 	p.engine = e
 	p.nextSync = make(chan struct{})
 	p.wake, p.stopping, p.stopped = make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
-	p.timer = time.AfterFunc(unawaitedSyncDelay, func() { signal(p.wake) })
+	p.timer = time.AfterFunc(unawaitedSyncDelay, func() { notify.Send(p.wake) })
 	p.timer.Stop()
 	go p.runSyncLoop()
 }
@@ -84,7 +86,7 @@ func (p *pipeline) apply(batch *pebble.Batch, effect publication) (uint64, error
 		p.publications = append(p.publications, effect)
 	}
 	if p.requestedTicket >= ticket {
-		signal(p.wake)
+		notify.Send(p.wake)
 	} else if !p.isTimerArmed {
 		p.isTimerArmed = true
 		p.timer.Reset(unawaitedSyncDelay)
@@ -102,7 +104,7 @@ func (p *pipeline) waitForTicket(ticket uint64) error {
 		if ticket > p.syncingTicket {
 			synced = p.nextSync
 			p.requestedTicket = max(p.requestedTicket, ticket)
-			signal(p.wake)
+			notify.Send(p.wake)
 		}
 		p.mutex.Unlock()
 		select {

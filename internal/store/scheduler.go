@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/portmere/coppice/internal/notify"
 )
 
 // compactionScheduler limits the number of concurrent compactions. Unlike Pebble's default
@@ -31,7 +33,7 @@ func (s *compactionScheduler) Register(_ int, db pebble.DBForCompaction) {
 // enable starts granting. It follows pebble.Open, which would wait for any running compaction.
 func (s *compactionScheduler) enable() {
 	s.isEnabled.Store(true)
-	signal(s.wake)
+	notify.Send(s.wake)
 }
 
 func (s *compactionScheduler) Unregister() {
@@ -40,14 +42,14 @@ func (s *compactionScheduler) Unregister() {
 	<-s.stopped
 }
 
-func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() { signal(s.wake) }
+func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() { notify.Send(s.wake) }
 
 func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	if s.reserveSlot() {
 		return true, &compactionGrant{scheduler: s}
 	}
 	// grantWaiting may hold the slot only briefly, so it must look again.
-	signal(s.wake)
+	notify.Send(s.wake)
 	return false, nil
 }
 
@@ -88,7 +90,7 @@ func (s *compactionScheduler) scheduleWaiting() bool {
 		if !strings.HasPrefix(fmt.Sprint(cause), "did not find manual compaction") {
 			panic(cause)
 		}
-		signal(s.wake)
+		notify.Send(s.wake)
 	}()
 	return s.db.Schedule(&compactionGrant{scheduler: s})
 }
@@ -103,13 +105,5 @@ func (g *compactionGrant) CumulativeStats(pebble.CompactionGrantHandleStats) {}
 
 func (g *compactionGrant) Done() {
 	g.scheduler.runningCount.Add(-1)
-	signal(g.scheduler.wake)
-}
-
-// signal sends on a channel with a buffer of one, unless a signal is already pending.
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
+	notify.Send(g.scheduler.wake)
 }

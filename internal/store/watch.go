@@ -3,6 +3,8 @@ package store
 import (
 	"slices"
 	"sync"
+
+	"github.com/portmere/coppice/internal/notify"
 )
 
 // A Watcher reports durable changes in a set of channels.
@@ -65,7 +67,7 @@ func (r *watcherRegistry) notify(changes []channelList) {
 		return
 	}
 	for w := range r.byChannel[""] {
-		signal(w.signals)
+		notify.Send(w.signals)
 	}
 	notified := make(map[string]struct{})
 	for _, list := range changes {
@@ -76,7 +78,7 @@ func (r *watcherRegistry) notify(changes []channelList) {
 			}
 			notified[string(name)] = struct{}{}
 			for w := range watchers {
-				signal(w.signals)
+				notify.Send(w.signals)
 			}
 		}
 	}
