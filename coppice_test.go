@@ -230,3 +230,19 @@ func TestSyncProgressAndOfflineStatus(t *testing.T) {
 		t.Errorf("status = %+v, expected caught up and no password", status)
 	}
 }
+
+func TestInvalidLinkIsNotStored(t *testing.T) {
+	serverURL, stop := startHub()
+	defer stop()
+	directory := t.TempDir()
+	db := must(coppice.Open(directory, "orders", coppice.Options{}))
+	link := coppice.Link{Upstreams: []string{serverURL}, Channels: []string{"crew-1\n"}, Manual: true}
+	expectError(t, "channel with a line break", db.SetLink(link), coppice.ErrInvalid)
+	must(0, db.Close())
+	db, err := coppice.Open(directory, "orders", coppice.Options{})
+	if err != nil {
+		t.Fatalf("Open() after a refused link = %v, expected nil", err)
+	}
+	defer db.Close()
+	expectError(t, "sync after a refused link", getError(db.Sync(t.Context(), nil)), coppice.ErrNoLink)
+}

@@ -57,7 +57,7 @@ func (p *Principal) Access(database string) (access store.Access, ok bool) {
 	switch {
 	case p.Admin || p.Role == RoleHub:
 		return store.Access{Name: p.Name, ReadAll: true, WriteAll: true}, true
-	case isSystemDatabase(database):
+	case store.IsSystemDatabase(database):
 		ok = p.Role == RoleDepot && database == DatabaseName
 		return store.Access{Name: p.Name, ReadAll: ok}, ok
 	}
@@ -76,12 +76,10 @@ func (p *Principal) Access(database string) (access store.Access, ok bool) {
 	return access, ok
 }
 
-func isSystemDatabase(name string) bool { return strings.HasPrefix(name, "_") }
-
 // validate rejects grants that could never match, which are input mistakes.
 func (g Grants) validate() error {
 	for database, grant := range g {
-		if isSystemDatabase(database) || store.ValidateDatabaseName(database) != nil {
+		if store.ValidateUserDatabaseName(database) != nil {
 			return fmt.Errorf("%q is not the name of a user database", database)
 		}
 		if len(grant.Read)+len(grant.Write) == 0 {

@@ -8,7 +8,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/store"
 )
 
 // maxMiB keeps the conversion of a size to bytes from overflowing.
@@ -83,16 +85,22 @@ func (l *Link) validate(key string) error {
 	switch {
 	case l.Database == "":
 		return newError(key+".database", "required")
-	case l.RevsLimit < 0:
-		return newError(key+".revs_limit", "%d is negative", l.RevsLimit)
+	case l.RevsLimit < 0 || l.RevsLimit > store.MaxRevsLimit:
+		return newError(key+".revs_limit", "%d is not between 1 and %d", l.RevsLimit, store.MaxRevsLimit)
 	case l.Channels != nil && len(l.Channels) == 0:
 		return newError(key+".channels", "must not be empty; omit the key to hold all documents")
 	case l.Channels != nil && len(l.Upstreams) == 0:
 		return newError(key+".upstreams", "required with channels")
 	case l.Channels != nil && len(l.Peers) > 0:
 		return newError(key+".channels", "not allowed with peers: a hub holds all documents")
-	case slices.Contains(l.Channels, ""):
-		return newError(key+".channels", "contains an empty name")
+	}
+	if err := store.ValidateUserDatabaseName(l.Database); err != nil {
+		return newError(key+".database", "%v", err)
+	}
+	for _, channel := range l.Channels {
+		if err := document.ValidateChannel(channel); err != nil {
+			return newError(key+".channels", "%v", err)
+		}
 	}
 	if err := validateURLs(key+".upstreams", l.Upstreams); err != nil {
 		return err

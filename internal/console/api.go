@@ -62,7 +62,7 @@ func readOverview(n *node.Node) overview {
 	}
 	for _, name := range n.Store().DatabaseNames() {
 		// An error means that the database was deleted since it was listed.
-		if database, err := n.Store().Database(name); err == nil && !strings.HasPrefix(name, "_") {
+		if database, err := n.Store().Database(name); err == nil && !store.IsSystemDatabase(name) {
 			info := database.Info()
 			result.Databases = append(result.Databases, databaseSummary{name, info.DocumentCount, info.ConflictCount, database.EstimateDiskBytes(), info.CompactRunning})
 		}

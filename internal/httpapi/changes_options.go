@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/selector"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -166,10 +166,5 @@ func (e *exchange) parseChannelFilter(channels []string) ([]string, error) {
 	if len(channels) == 0 || len(channels) > document.MaxChannelCount {
 		return nil, newBadRequestError("The _channel filter needs 1 to %d `channels`, but has %d.", document.MaxChannelCount, len(channels))
 	}
-	for _, channel := range channels {
-		if err := document.ValidateChannel(channel); err != nil {
-			return nil, err
-		}
-	}
-	return slices.Compact(slices.Sorted(slices.Values(channels))), nil
+	return node.NormalizeChannels(channels)
 }

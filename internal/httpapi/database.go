@@ -35,8 +35,8 @@ func (e *exchange) getDatabase() error {
 }
 
 func (e *exchange) createDatabase() error {
-	if isSystemDatabase(e.databaseName) {
-		return newError(http.StatusBadRequest, "illegal_database_name", "Name: '%.200s'. A database name must begin with a letter.", e.databaseName)
+	if err := store.ValidateUserDatabaseName(e.databaseName); err != nil {
+		return err
 	}
 	if e.query.Get("partitioned") == "true" {
 		return newUnimplementedError("Partitioned databases")

@@ -63,7 +63,7 @@ func (e *exchange) dispatch() (err error) {
 
 func (e *exchange) openDatabase() error {
 	// System databases hold credentials. Only native sync reaches them, under the grants from auth.
-	if isSystemDatabase(e.databaseName) && !e.isSyncSession() {
+	if store.IsSystemDatabase(e.databaseName) && !e.isSyncSession() {
 		return store.ErrDatabaseNotFound
 	}
 	database, err := e.server.store.Database(e.databaseName)
@@ -82,8 +82,6 @@ func (e *exchange) openDatabase() error {
 func (e *exchange) isSyncSession() bool {
 	return e.route.Method == http.MethodGet && e.route.Pattern == "/{db}/_sync"
 }
-
-func isSystemDatabase(name string) bool { return strings.HasPrefix(name, "_") }
 
 func (e *exchange) release() {
 	for _, cleanup := range e.cleanups {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/store"
 )
 
 // Metrics holds the histograms of one server. It exists before the node does, so that its methods
@@ -127,7 +128,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	sink.addCounter("sync_sent_bytes", "Bytes sent by ended incoming sessions.", float64(sessions.BytesSent))
 	sink.addCounter("sync_received_bytes", "Bytes received by ended incoming sessions.", float64(sessions.BytesReceived))
 	for _, name := range c.node.Store().DatabaseNames() {
-		if !isSystemDatabase(name) {
+		if !store.IsSystemDatabase(name) {
 			c.collectDatabase(metricSink{output, prometheus.Labels{"database": name}}, name)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/store"
 )
 
 const (
@@ -65,7 +66,7 @@ func (e *exchange) listDatabases() error {
 	}
 	names = slices.DeleteFunc(names, func(name string) bool {
 		_, isGranted := e.principal.Access(name)
-		return !isGranted || isSystemDatabase(name) || start != nil && name < *start || end != nil && name > *end
+		return !isGranted || store.IsSystemDatabase(name) || start != nil && name < *start || end != nil && name > *end
 	})
 	names = names[min(skip, len(names)):]
 	return e.sendJSON(http.StatusOK, names[:min(limit, len(names))])

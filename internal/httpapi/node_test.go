@@ -64,31 +64,6 @@ func TestBackupRestores(t *testing.T) {
 	expectEqual(t, "restored attachment", openTestServer(t, directory, Options{}).get("/db/d/photo").body, "content")
 }
 
-func TestReplicate(t *testing.T) {
-	t.Parallel()
-	source, target := startTestServer(t), startTestServer(t)
-	source.put("/db/a", `{"channels":["x"],"_attachments":{"f":{"data":"aGk="}}}`)
-	source.put("/db/b", `{"channels":["y"]}`)
-	endpoints := fmt.Sprintf(`"source":"%s/db","target":"copy"`, source.getAdminURL())
-	target.expect(404, "POST", "/_replicate", "{"+endpoints+"}")
-	target.expect(200, "POST", "/_replicate", "{"+endpoints+`,"create_target":true,"channels":["x"]}`).check("ok", "true").
-		check("history.0.docs_written", "1").check("history.0.doc_write_failures", "0")
-	target.get("/copy/_all_docs").check("rows.*.id", "a")
-	expectEqual(t, "attachment", target.get("/copy/a/f").body, "hi")
-
-	target.expect(202, "POST", "/_replicate", "{"+endpoints+`,"continuous":true}`)
-	source.put("/db/c", `{}`)
-	waitUntil(t, "the continuous replication has caught up", func() bool { return target.get("/copy/_all_docs").query("rows.*.id") == "a b c" })
-	target.get("/_active_tasks").check("*.type", "replication").check("*.source", source.url+"/db")
-	target.expect(200, "POST", "/_replicate", "{"+endpoints+`,"continuous":true,"cancel":true}`)
-	target.expect(404, "POST", "/_replicate", "{"+endpoints+`,"continuous":true,"cancel":true}`)
-
-	const push = `{"source":"db","target":{"url":"%s/db","auth":{"basic":{"username":"admin","password":"%s"}}}}`
-	source.expect(401, "POST", "/_replicate", fmt.Sprintf(push, target.url, "incorrect"))
-	source.expect(200, "POST", "/_replicate", fmt.Sprintf(push, target.url, testAdminPassword))
-	target.get("/db/_all_docs").check("rows.*.id", "a b c")
-}
-
 func TestLinkAndSyncStatus(t *testing.T) {
 	t.Parallel()
 	hub, depot := startTestServer(t), startTestServer(t)

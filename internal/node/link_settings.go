@@ -7,10 +7,10 @@ import (
 	"maps"
 	"reflect"
 	"slices"
-	"strings"
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -19,7 +19,7 @@ const (
 	// Keys under store.SyncMetadataPrefix are deleted when the store repairs a table; this one is not.
 	linkKey = "link/settings"
 	// authDatabase holds signing keys, revocations and users. Hubs exchange it and depots pull it.
-	authDatabase = "_auth"
+	authDatabase = auth.DatabaseName
 )
 
 // Link tells a database whom to sync with. It is stored in the database.
@@ -52,22 +52,20 @@ func (l Link) Redact() Link {
 // normalize validates the link and returns a copy in which empty lists are nil.
 func (l Link) normalize() (Link, error) {
 	l.Upstreams, l.Peers = append([]string(nil), l.Upstreams...), append([]string(nil), l.Peers...)
-	l.Channels = slices.Compact(slices.Sorted(slices.Values(l.Channels)))
 	var problem error
+	l.Channels, problem = NormalizeChannels(l.Channels)
 	for _, serverURL := range slices.Concat(l.Upstreams, l.Peers) {
 		if _, err := remote.ParseURL(serverURL); err != nil {
 			problem = err
 		}
 	}
 	switch {
-	case strings.HasPrefix(l.Database, "_"):
+	case store.IsSystemDatabase(l.Database):
 		problem = errors.New("system databases are linked automatically")
 	case len(l.Upstreams)+len(l.Peers) == 0:
 		problem = errors.New("it needs an upstream or a peer")
 	case len(l.Peers) > 0 && l.Channels != nil:
 		problem = errors.New("a hub with peers holds everything and cannot have channels")
-	case slices.Contains(l.Channels, ""):
-		problem = errors.New("a channel name is empty")
 	}
 	if problem != nil {
 		return l, fmt.Errorf("%w: link of database %q: %w", ErrInvalidRequest, l.Database, problem)

@@ -51,8 +51,12 @@ func (r ReplicationRequest) needsDocumentFilter() bool {
 
 // ID identifies the replication by its endpoints and filters. Credentials do not affect it.
 func (r ReplicationRequest) ID() string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %q", r.Source.redact(), r.Target.redact(),
-		slices.Sorted(slices.Values(r.Channels)), r.DocumentIDs, r.Selector))
+	channels, err := NormalizeChannels(r.Channels)
+	if err != nil {
+		channels = r.Channels // no running replication has them
+	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %#v %q", r.Source.redact(), r.Target.redact(),
+		channels, r.DocumentIDs, r.Selector))
 	return hex.EncodeToString(sum[:16])
 }
 
@@ -105,8 +109,12 @@ func (r *replication) getTask() Task {
 // Replicate runs a one-shot replication until the data is durable on the target, or starts a
 // continuous one, which outlives ctx and reconnects by itself.
 func (n *Node) Replicate(ctx context.Context, request ReplicationRequest) (ReplicationResult, error) {
-	if request.Channels != nil && (len(request.Channels) == 0 || slices.Contains(request.Channels, "")) {
-		return ReplicationResult{}, fmt.Errorf("%w: channels must list at least one channel, and no empty name", ErrInvalidRequest)
+	if request.Channels != nil && len(request.Channels) == 0 {
+		return ReplicationResult{}, fmt.Errorf("%w: channels must list at least one channel", ErrInvalidRequest)
+	}
+	var err error
+	if request.Channels, err = NormalizeChannels(request.Channels); err != nil {
+		return ReplicationResult{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	if err := n.beginTask(); err != nil {
 		return ReplicationResult{}, err

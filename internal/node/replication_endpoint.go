@@ -60,7 +60,7 @@ func (n *Node) resolveEndpoint(ctx context.Context, endpoint Endpoint, create bo
 		}
 	}
 	switch {
-	case strings.HasPrefix(resolved.name, "_"):
+	case store.IsSystemDatabase(resolved.name):
 		err = fmt.Errorf("%w: system database %q cannot be replicated", ErrInvalidRequest, resolved.name)
 	case create:
 		resolved.local, err = n.openOrCreateDatabase(resolved.name)

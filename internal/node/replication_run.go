@@ -2,22 +2,15 @@ package node
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
-	"strings"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/portmere/coppice/internal/couchclient"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
-
-// A replication between two other servers passes through a temporary database.
-const relayPrefix = "_relay_"
 
 // errProbeNeeded tells that transferWithoutProbe started no session.
 var errProbeNeeded = errors.New("the endpoints must be probed")
@@ -48,30 +41,7 @@ func (n *Node) runReplication(ctx context.Context, r *replication) error {
 		return n.transfer(ctx, source, target, r.request, r.update)
 	}
 
-	relay := resolvedEndpoint{name: relayPrefix + strings.ToLower(rand.Text())}
-	if relay.local, err = n.store.CreateDatabase(relay.name); err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	if !r.request.Continuous {
-		group.SetLimit(1)
-	}
-	group.Go(func() error { return n.transfer(ctx, source, relay, r.request, r.update) })
-	group.Go(func() error {
-		return n.transfer(ctx, relay, target, ReplicationRequest{Continuous: r.request.Continuous}, r.update)
-	})
-	return errors.Join(group.Wait(), n.store.DeleteDatabase(relay.name))
-}
-
-func (n *Node) deleteRelayDatabases() error {
-	for _, name := range n.store.DatabaseNames() {
-		if strings.HasPrefix(name, relayPrefix) {
-			if err := n.store.DeleteDatabase(name); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return n.runRelay(ctx, source, target, r)
 }
 
 // transfer moves documents between a local database and any other, with the filters of request.

@@ -5,26 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
 )
-
-const maxDatabaseNameLength = 238
-
-// databaseNamePattern is CouchDB's rule, with an optional underscore for system databases.
-var databaseNamePattern = regexp.MustCompile(`^_?[a-z][a-z0-9_$()+/-]*$`)
-
-// ValidateDatabaseName returns ErrIllegalDatabaseName unless CreateDatabase accepts name.
-func ValidateDatabaseName(name string) error {
-	if len(name) > maxDatabaseNameLength || !databaseNamePattern.MatchString(name) {
-		return fmt.Errorf("%w %.250q: expected a lowercase letter, then at most %d of a-z, 0-9 and _$()+-/",
-			ErrIllegalDatabaseName, name, maxDatabaseNameLength-1)
-	}
-	return nil
-}
 
 func (k keyspace) String() string { return strconv.FormatUint(uint64(k), 10) }
 
