@@ -97,38 +97,3 @@ func (e *exchange) listDevices() error {
 	page := devices[min(skip, len(devices)):]
 	return e.sendJSON(http.StatusOK, map[string]any{"total": len(devices), "devices": page[:min(limit, len(page))]})
 }
-
-func (e *exchange) getLink() error {
-	for _, link := range e.server.node.Links() {
-		if link.Database == e.databaseName {
-			return e.sendJSON(http.StatusOK, link.Redact())
-		}
-	}
-	return node.ErrNoLink
-}
-
-func (e *exchange) putLink() error {
-	var link node.Link
-	if err := e.decodeJSON(&link, rejectUnknownMembers); err != nil {
-		return err
-	}
-	link.Database = e.databaseName
-	if err := e.server.node.SetLink(link); err != nil {
-		return err
-	}
-	return e.sendOK(http.StatusOK)
-}
-
-func (e *exchange) deleteLink() error {
-	if err := e.server.node.RemoveLink(e.databaseName); err != nil {
-		return err
-	}
-	return e.sendOK(http.StatusOK)
-}
-
-func (e *exchange) overrideRecovery() error {
-	if err := e.server.node.OverrideRecovery(e.databaseName); err != nil {
-		return err
-	}
-	return e.sendOK(http.StatusOK)
-}
