@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -112,12 +111,11 @@ func printCluster(g *globalOptions, command *cobra.Command, nodes []*cluster.Nod
 		rows = append(rows, row{n.Name, n.URL(), n.PID(), n.ConfigPath()})
 	}
 	return g.printResult(command, map[string]any{"nodes": rows}, func(w io.Writer) {
-		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "NODE\tURL\tPID\tCONFIG")
+		table := [][]any{{"NODE", "URL", "PID", "CONFIG"}}
 		for _, r := range rows {
-			fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", r.Name, r.URL, r.PID, r.Config)
+			table = append(table, []any{r.Name, r.URL, r.PID, r.Config})
 		}
-		table.Flush()
+		printTable(w, table)
 		fmt.Fprintf(w, "\nEach config file holds the password of the user admin. In another terminal, try:\n"+
 			"  coppice put %s order-1 '{\"channels\":[\"crew-1\"]}' --config %s\nPress Ctrl-C to stop the fleet.\n", database, rows[0].Config)
 	})

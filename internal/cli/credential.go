@@ -8,7 +8,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/config"
 )
 
 const day = 24 * time.Hour
@@ -25,38 +25,6 @@ func newCredentialCommand(g *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "credential", Short: "Issue, list and revoke device credentials", GroupID: groupSecurity}
 	command.AddCommand(newCredentialIssueCommand(g), newCredentialListCommand(g), newCredentialRevokeCommand(g))
 	return addClientFlags(command)
-}
-
-// callServer sends one JSON request to the server that the flags name.
-func (g *globalOptions) callServer(ctx context.Context, method, path string, request, response any) error {
-	server, err := g.newClient()
-	if err != nil {
-		return err
-	}
-	defer server.CloseIdleConnections()
-	return server.DoJSON(ctx, method, path, request, response)
-}
-
-// printConfirmation prints {"ok":true,"name":name} with --json, and otherwise the sentence.
-func (g *globalOptions) printConfirmation(command *cobra.Command, name, sentenceFormat string) error {
-	return g.printResult(command, map[string]any{"ok": true, "name": name}, func(output io.Writer) {
-		fmt.Fprintf(output, sentenceFormat+"\n", name)
-	})
-}
-
-// printRows prints a listing as JSON with --json, and otherwise as aligned columns.
-func printRows[T any](g *globalOptions, command *cobra.Command, path, member string, header []any, listCells func(T) []any) error {
-	var response map[string][]T
-	if err := g.callServer(command.Context(), http.MethodGet, path, nil, &response); err != nil {
-		return err
-	}
-	return g.printResult(command, response, func(output io.Writer) {
-		rows := [][]any{header}
-		for _, row := range response[member] {
-			rows = append(rows, listCells(row))
-		}
-		printTable(output, rows)
-	})
 }
 
 type issuedCredentials struct {
@@ -134,23 +102,6 @@ func newCredentialIssueCommand(g *globalOptions) *cobra.Command {
 	return command
 }
 
-// writeSecretOutput redirects the command's output to a new private file, if path is set. The
-// file is created before run, so that no token is issued that cannot be saved.
-func writeSecretOutput(command *cobra.Command, path string, run func() error) error {
-	if path == "" {
-		return run()
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return newExitError(exitUsage, "--output: %w", err)
-	}
-	command.SetOut(file)
-	if err := run(); err != nil {
-		return errors.Join(err, file.Close(), os.Remove(path))
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
 func (g *globalOptions) issueAndPrint(command *cobra.Command, request auth.IssueRequest, isList bool) error {
 	issued, err := g.requestCredentials(command.Context(), request)
 	if err != nil {
@@ -205,4 +156,19 @@ func newCredentialRevokeCommand(g *globalOptions) *cobra.Command {
 	}
 	command.Flags().BoolVar(&force, "force", false, "revoke a name whose credential has not yet replicated to this hub")
 	return command
+}
+
+func newCredential(name string, role auth.Role, database string, read, write []string) (auth.Credential, error) {
+	credential := auth.Credential{Name: name, Role: role}
+	if len(read)+len(write) > 0 {
+		if database == "" {
+			return credential, errors.New("the channels have no database; pass --database")
+		}
+		credential.Grants = newGrants(database, read, write)
+	}
+	return credential, credential.Validate()
+}
+
+func newGrants(database string, read, write []string) auth.Grants {
+	return auth.Grants{database: {Read: config.TrimItems(read), Write: config.TrimItems(write)}}
 }

@@ -51,8 +51,11 @@ func (g *globalOptions) newOfflineCommand(command *cobra.Command, run func(optio
 			return err
 		}
 		err = run(store.Options{Directory: settings.Data}, arguments)
-		if errors.Is(err, store.ErrCorruption) {
+		switch {
+		case errors.Is(err, store.ErrCorruption):
 			return &exitError{exitCorruption, err}
+		case errors.Is(err, store.ErrInvalidArgument):
+			return &exitError{exitUsage, err}
 		}
 		return err
 	}

@@ -121,3 +121,13 @@ func (g *globalOptions) printResult(command *cobra.Command, value any, printText
 	_, err = output.Write(append(encoded, '\n'))
 	return err
 }
+
+// callServer sends one JSON request to the server that the flags name.
+func (g *globalOptions) callServer(ctx context.Context, method, path string, request, response any) error {
+	server, err := g.newClient()
+	if err != nil {
+		return err
+	}
+	defer server.CloseIdleConnections()
+	return server.DoJSON(ctx, method, path, request, response)
+}

@@ -105,5 +105,12 @@ func newRootCommand(g *globalOptions) *cobra.Command {
 		newUserCommand(g),
 		newVersionCommand(g),
 	)
+	for _, command := range root.Commands() {
+		if command.HasSubCommands() {
+			// Without a RunE, Cobra answers an unknown subcommand with the help text and exit code 0.
+			command.Args = cobra.NoArgs
+			command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+		}
+	}
 	return root
 }

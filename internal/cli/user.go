@@ -50,7 +50,7 @@ func newUserSetCommand(g *globalOptions) *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			request := map[string]any{"admin": isAdmin}
 			if !isAdmin {
-				request["grants"] = auth.Grants{database: {Read: read, Write: write}}
+				request["grants"] = newGrants(database, read, write)
 			}
 			if !keepsPassword {
 				if request["password"], err = readNewPassword(command); err != nil {

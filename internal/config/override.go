@@ -139,7 +139,7 @@ func (o overrideSource) apply(settings []setting) (map[string]bool, error) {
 		if flag := o.flags.Lookup(s.flag); flag != nil && flag.Changed && flag.Annotations[keyAnnotation] != nil {
 			origin, text = "--"+s.flag, flag.Value.String()
 			if list, ok := flag.Value.(pflag.SliceValue); ok {
-				*s.value.(*[]string), applied[s.key] = trimItems(list.GetSlice()), true
+				*s.value.(*[]string), applied[s.key] = TrimItems(list.GetSlice()), true
 				continue
 			}
 		} else if text == "" {
@@ -168,13 +168,13 @@ func (s setting) parseValue(text string) (expected string) {
 			return "true or false"
 		}
 	case *[]string:
-		*value = trimItems(strings.Split(text, ","))
+		*value = TrimItems(strings.Split(text, ","))
 	}
 	return ""
 }
 
-// trimItems returns a non-nil copy of items without the white space around each.
-func trimItems(items []string) []string {
+// TrimItems returns a non-nil copy of items without the white space around each.
+func TrimItems(items []string) []string {
 	trimmed := make([]string, len(items))
 	for index, item := range items {
 		trimmed[index] = strings.TrimSpace(item)

@@ -104,7 +104,7 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	requireNoError(t, hub.Kill())
 	requireNoError(t, peer.Kill())
 
-	runOnNode(t, hub, 1, "restore", backupPath) // the directory is not empty
+	runOnNode(t, hub, 2, "restore", backupPath) // the directory is not empty
 	requireNoError(t, os.RemoveAll(hub.Config.Data))
 	backup, err := os.ReadFile(backupPath)
 	requireNoError(t, err)

@@ -82,6 +82,9 @@ func TestDocumentCommands(t *testing.T) {
 func TestUsageErrors(t *testing.T) {
 	t.Parallel()
 	runCLI(t, 2, "", "unknown")
+	for _, group := range []string{"credential", "key", "user", "fleet"} {
+		runCLI(t, 2, "", group, "unknown", "tablet-17")
+	}
 	runCLI(t, 2, "", "serve", "--unknown")
 	runCLI(t, 2, "", "cluster", "--hubs", "0")
 	runCLI(t, 6, "", "status")
@@ -90,6 +93,13 @@ func TestUsageErrors(t *testing.T) {
 	expectText(t, stderr, "tls.cert: unknown key")
 	stdout, _ := runCLI(t, 0, "", "completion", "bash")
 	expectText(t, stdout, "__start_coppice")
+}
+
+func TestGrantFlagsAreTrimmed(t *testing.T) {
+	t.Parallel()
+	hub := startHub(t)
+	runOnNode(t, hub, 0, "credential", "issue", "tablet-17", "--database", database, "--read", "crew-1, crew-2")
+	expectText(t, runOnNode(t, hub, 0, "credential", "list", "--json"), `"read":["crew-1","crew-2"]`)
 }
 
 func TestSyncStatusAndConflictCommands(t *testing.T) {

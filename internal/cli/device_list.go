@@ -146,21 +146,11 @@ func splitNames(cell string) []string {
 	return strings.FieldsFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || r == ',' || r == ';' })
 }
 
-func newCredential(name string, role auth.Role, database string, read, write []string) (auth.Credential, error) {
-	credential := auth.Credential{Name: name, Role: role}
-	if len(read)+len(write) > 0 {
-		if database == "" {
-			return credential, errors.New("the channels have no database; pass --database")
-		}
-		credential.Grants = auth.Grants{database: {Read: read, Write: write}}
-	}
-	return credential, credential.Validate()
-}
-
 // addGrants merges a further row of the same name.
 func (n *listedNode) addGrants(row listedNode) error {
-	if row.Role != n.Role || len(row.Grants) == 0 || row.address != "" && row.address != n.address {
-		return fmt.Errorf("%q is repeated, but not with the same role and address and another database", n.Name)
+	if row.Role != n.Role || len(row.Grants) == 0 || row.address != "" && row.address != n.address ||
+		len(row.upstreams) > 0 && !slices.Equal(row.upstreams, n.upstreams) {
+		return fmt.Errorf("%q is repeated, but not with the same role, address and upstream and another database", n.Name)
 	}
 	for database, grant := range row.Grants {
 		if _, isRepeated := n.Grants[database]; isRepeated {

@@ -1,18 +1,15 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"os"
+	"net/http"
 	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
-
-	"github.com/portmere/coppice/internal/privatefile"
 )
 
 // quoteIfNeeded keeps control characters in stored text from reaching the terminal.
@@ -51,34 +48,24 @@ func formatBytes(count int64) string {
 	return strings.TrimSuffix(fmt.Sprintf("%.1f", value), ".0") + " " + units[0]
 }
 
-// getArgument returns arguments[index], or "-" if it is absent.
-func getArgument(arguments []string, index int) string {
-	if index < len(arguments) {
-		return arguments[index]
-	}
-	return "-"
+// printConfirmation prints {"ok":true,"name":name} with --json, and otherwise the sentence.
+func (g *globalOptions) printConfirmation(command *cobra.Command, name, sentenceFormat string) error {
+	return g.printResult(command, map[string]any{"ok": true, "name": name}, func(output io.Writer) {
+		fmt.Fprintf(output, sentenceFormat+"\n", name)
+	})
 }
 
-// openInput opens path, or standard input for "-".
-func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
-	if path == "-" {
-		return io.NopCloser(command.InOrStdin()), nil
+// printRows prints a listing as JSON with --json, and otherwise as aligned columns.
+func printRows[T any](g *globalOptions, command *cobra.Command, path, member string, header []any, listCells func(T) []any) error {
+	var response map[string][]T
+	if err := g.callServer(command.Context(), http.MethodGet, path, nil, &response); err != nil {
+		return err
 	}
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, &exitError{exitUsage, err}
-	}
-	return file, nil
-}
-
-// writeOutput streams write to standard output for "-". Any other path must not exist, and
-// appears with mode 0600 only once it is complete and on disk.
-func writeOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
-	if path == "-" {
-		return write(command.OutOrStdout())
-	}
-	if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
-		return newExitError(exitUsage, "output file %s already exists or cannot be examined", path)
-	}
-	return privatefile.WriteStream(path, write)
+	return g.printResult(command, response, func(output io.Writer) {
+		rows := [][]any{header}
+		for _, row := range response[member] {
+			rows = append(rows, listCells(row))
+		}
+		printTable(output, rows)
+	})
 }

@@ -46,6 +46,8 @@ func TestParseDeviceListNamesTheMistake(t *testing.T) {
 		"name,read,write\nt,\xe9,a\n":      "line 2: the text is not UTF-8",
 		"name,read,write\nt,\"a,a\n":       "line 2",
 		"name,role,read,write\nt,boss,a,a": `line 2: role "boss"`,
+
+		"name,database,read,write,upstream\nt,a,x,x,d1\nt,b,x,x,d2": `line 3: "t" is repeated`,
 	} {
 		if _, err := parseDeviceList(strings.NewReader(content), auth.RoleTablet, "orders"); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("parseDeviceList(%q) = %v, expected an error with %q", content, err, expected)
