@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/workload"
 )
 
@@ -34,6 +35,8 @@ type benchmark struct {
 	binary, directory string
 	documentCount     int
 	hub, tablet       *cluster.Node
+	// unconfigured serves as a tablet, with the default role and no link.
+	unconfigured *cluster.Node
 }
 
 func main() {
@@ -66,6 +69,9 @@ func (b *benchmark) runAll(ctx context.Context) (err error) {
 		return err
 	}
 	b.hub, b.tablet = fleet.Hubs[0], fleet.Tablets[0]
+	if b.unconfigured, err = c.AddNode("unconfigured", config.Default().Role); err != nil {
+		return err
+	}
 	if err := b.hub.Start(ctx); err != nil {
 		return err
 	}

@@ -24,21 +24,35 @@ func (b *benchmark) measureTablet(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := measureNode(ctx, b.tablet, nil); err != nil {
+		return err
+	}
+	return measureNode(ctx, b.unconfigured, map[string]any{
+		"source": b.hub.AdminURL() + "/" + database, "target": database, "create_target": true, "channels": []string{"crew-1"},
+	})
+}
+
+// measureNode fills n by its link, or by the _replicate request replication if that is not nil.
+func measureNode(ctx context.Context, n *cluster.Node, replication map[string]any) error {
 	for _, phase := range []string{"first sync", "restart"} {
 		start := time.Now()
-		if err := b.tablet.Start(ctx); err != nil {
+		err := n.Start(ctx)
+		if err == nil && replication != nil {
+			err = n.Client().DoJSON(ctx, http.MethodPost, "/_replicate", replication, nil)
+		}
+		if err != nil {
 			return err
 		}
-		fmt.Printf("tablet, %s: ready after %.3f s\n", phase, time.Since(start).Seconds())
+		fmt.Printf("%s, %s: ready after %.3f s\n", n.Name, phase, time.Since(start).Seconds())
 		for index := range uint64(crewDocumentCount) {
-			if err := b.tablet.Client().DoJSON(ctx, http.MethodGet, "/"+database+"/"+workload.FormatDocumentID(1, index), nil, nil); err != nil {
+			if err := n.Client().DoJSON(ctx, http.MethodGet, "/"+database+"/"+workload.FormatDocumentID(1, index), nil, nil); err != nil {
 				return err
 			}
 		}
-		if err := printResourceUse(b.tablet); err != nil {
+		if err := printResourceUse(n); err != nil {
 			return err
 		}
-		if err := b.tablet.Stop(ctx); err != nil {
+		if err := n.Stop(ctx); err != nil {
 			return err
 		}
 	}

@@ -4,48 +4,62 @@ import (
 	"context"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"runtime/metrics"
 	"strings"
 	"time"
+
+	"github.com/portmere/coppice/internal/node"
 )
 
+// journal/tablet-memory.md has the gain and the cost of each setting in this file.
 const (
-	memoryCheckInterval = 2 * time.Second
-	// An interval with less allocation than idleAllocationBytes is idle.
+	memoryCheckInterval = time.Second
+	// A process that allocates less than idleAllocationBytes in idleInterval is idle.
+	idleInterval        = 500 * time.Millisecond
 	idleAllocationBytes = 64 << 10
+	// A node that others sync with waits longer, since their sessions profit from its caches.
+	upstreamIdleInterval = 5 * time.Second
 	// Less allocation than minReleaseBytes since the last release is not worth a collection.
 	minReleaseBytes = 1 << 20
+	// A hub or depot with more data than maxSmallStoreBytes keeps its memory.
+	maxSmallStoreBytes = 32 << 20
 )
 
-// reduceMemoryUse tunes the runtime of a tablet process. journal/tablet-memory.md has the gain of each part.
-func reduceMemoryUse(ctx context.Context) {
+func tuneRuntimeForTablet() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2)) // each processor has its own allocator caches and GC worker
 	}
 	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate") {
 		runtime.MemProfileRate = 0
 	}
-	go releaseMemoryWhenIdle(ctx)
 }
 
-// releaseMemoryWhenIdle returns free heap to the operating system after each burst of work,
-// until ctx ends. The runtime alone keeps it for minutes.
-func releaseMemoryWhenIdle(ctx context.Context) {
+// releaseMemoryWhenIdle returns the caches and the free heap of a tablet, or of any node with
+// little data, to the operating system after each burst of work, until ctx ends.
+func releaseMemoryWhenIdle(ctx context.Context, n *node.Node) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var previousBytes, releasedAtBytes uint64
-	for {
+	for interval := idleInterval; ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(memoryCheckInterval):
+		case <-time.After(interval):
 		}
 		metrics.Read(samples)
 		allocatedBytes := samples[0].Value.Uint64()
-		if allocatedBytes-previousBytes < idleAllocationBytes && allocatedBytes-releasedAtBytes >= minReleaseBytes {
-			runtime.GC() // a sync.Pool keeps its buffers for one more collection
-			debug.FreeOSMemory()
+		interval = memoryCheckInterval
+		switch isTablet := n.Role() == node.RoleTablet; {
+		case allocatedBytes-releasedAtBytes < minReleaseBytes:
+		case allocatedBytes-previousBytes >= idleAllocationBytes:
+			interval = idleInterval
+			if incoming := n.Statistics(); incoming.Sessions+incoming.ActiveSessions > 0 {
+				interval = upstreamIdleInterval
+			}
+		default:
 			releasedAtBytes = allocatedBytes
+			if isTablet || n.Store().Statistics().DiskBytes <= maxSmallStoreBytes {
+				_ = n.Store().ReleaseMemory(ctx) // the store logs its own failures and recovers from them
+			}
 		}
 		previousBytes = allocatedBytes
 	}

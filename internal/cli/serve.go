@@ -40,9 +40,9 @@ The node writes its URL to DATA/server-url, and is ready when GET /_up returns 2
 				}()
 			}
 			if settings.Role == "tablet" {
-				reduceMemoryUse(ctx)
+				tuneRuntimeForTablet()
 			}
-			return server.Run(ctx, settings, getVersion(), command.ErrOrStderr())
+			return server.Run(ctx, settings, getVersion(), command.ErrOrStderr(), releaseMemoryWhenIdle)
 		},
 	}
 	config.AddFlags(command.Flags())

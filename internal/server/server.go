@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"strconv"
+	"sync"
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/config"
@@ -22,7 +23,8 @@ import (
 )
 
 // Run validates settings and serves until ctx ends. It logs to logOutput.
-func Run(ctx context.Context, settings config.Config, version string, logOutput io.Writer) (err error) {
+// Each of tasks runs beside the open node, and must return when its context ends.
+func Run(ctx context.Context, settings config.Config, version string, logOutput io.Writer, tasks ...func(context.Context, *node.Node)) (err error) {
 	if err := settings.Validate(); err != nil {
 		return err
 	}
@@ -89,6 +91,13 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 	defer os.Remove(settings.ServerURLPath())
 	logger.Info("listening", "url", serverURL, "name", n.Name(), "role", settings.Role, "data", settings.Data,
 		"max_connections", options.maxConnections, "version", version)
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, task := range tasks {
+		group.Go(func() { task(ctx, n) })
+	}
 	return serveHTTP(ctx, listener, options)
 }
 

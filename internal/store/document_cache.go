@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 
@@ -30,7 +31,9 @@ type documentCacheShard struct {
 	totalBytes int
 	// lastTickets holds the latest commit that changed any document with the slot as its index.
 	// With one ticket per shard, concurrent bulk writes would block nearly every addition.
-	lastTickets [256]uint64
+	lastTickets *[256]uint64
+	// clearedTicket replaces the lastTickets that clear discarded.
+	clearedTicket uint64
 }
 
 type documentKey struct {
@@ -54,6 +57,7 @@ func (c *documentCache) lockShard(key documentKey) (_ *documentCacheShard, slot 
 	shard := &c.shards[hash%documentCacheShardCount]
 	shard.mutex.Lock()
 	if shard.entries == nil {
+		shard.lastTickets = new([256]uint64)
 		// NewLRU fails only for a size below 1.
 		shard.entries, _ = simplelru.NewLRU(math.MaxInt, func(key documentKey, h *header) { shard.totalBytes -= computeEntryBytes(key, h) })
 	}
@@ -92,11 +96,27 @@ func (c *documentCache) add(key documentKey, h header, payload []byte, ticket ui
 	key.id, h.payload = strings.Clone(key.id), bytes.Clone(payload)
 	shard, slot := c.lockShard(key)
 	defer shard.mutex.Unlock()
-	if shard.lastTickets[slot] > ticket || shard.entries.Contains(key) {
+	if max(shard.lastTickets[slot], shard.clearedTicket) > ticket || shard.entries.Contains(key) {
 		return
 	}
 	shard.entries.Add(key, &h)
 	for shard.totalBytes += computeEntryBytes(key, &h); shard.totalBytes > c.shardBytes; {
 		shard.entries.RemoveOldest()
+	}
+}
+
+// clear removes every entry.
+func (c *documentCache) clear() {
+	if c == nil {
+		return
+	}
+	for index := range c.shards {
+		shard := &c.shards[index]
+		shard.mutex.Lock()
+		if shard.entries != nil {
+			shard.clearedTicket = max(shard.clearedTicket, slices.Max(shard.lastTickets[:]))
+			shard.entries, shard.totalBytes, shard.lastTickets = nil, 0, nil
+		}
+		shard.mutex.Unlock()
 	}
 }

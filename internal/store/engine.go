@@ -35,10 +35,13 @@ type engine struct {
 	freeSpaceExpiry atomic.Int64
 	// uncheckedBytes is the size of the commits since that reading.
 	uncheckedBytes atomic.Uint64
-	scheduler      *compactionScheduler
-	documents      *documentCache
-	compression    *compressionState
-	pipeline       pipeline
+	// releasedWriteBytes is the result of countWrittenBytes when the memtables were last replaced.
+	releasedWriteBytes atomic.Uint64
+	scheduler          *compactionScheduler
+	blocks             *pebble.Cache
+	documents          *documentCache
+	compression        *compressionState
+	pipeline           pipeline
 }
 
 // openEngine opens the Pebble instance in directoryName, read-only if readOnlyCause is not nil.
@@ -50,7 +53,9 @@ func (s *Store) openEngine(directoryName string, readOnlyCause error) (*engine, 
 	e.referenceCount.Store(1)
 	options := s.tuning.buildPebbleOptions(s.options.Logger)
 	e.fs = newFailStopFS(s.options.FS, e.failure, e.parkIfPebbleWouldPanic)
-	options.FS = e.fs
+	e.blocks = pebble.NewCache(options.CacheSize)
+	defer e.blocks.Unref() // an open Pebble instance holds its own reference
+	options.FS, options.Cache = e.fs, e.blocks
 	options.ReadOnly = readOnlyCause != nil
 	options.Experimental.CompactionScheduler = e.scheduler
 	options.EventListener = &pebble.EventListener{

@@ -1,0 +1,48 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+func TestReleaseMemoryKeepsConcurrentWrites(t *testing.T) {
+	f := openFixture(t, Options{Directory: fixtureDirectory, FS: vfs.NewCrashableMem(), Profile: ProfileDepot})
+	expected := make(map[string]revtree.RevisionID)
+	var group errgroup.Group
+	for index := range 120 {
+		id := fmt.Sprint(index % 40)
+		expected[id] = f.put(id, strings.Repeat(fmt.Sprint(index), 8000))
+		if index%30 == 29 {
+			group.Go(func() error { return f.store.ReleaseMemory(t.Context()) })
+		}
+	}
+	requireNoError(t, group.Wait())
+	verifyLeaves := func() {
+		for id, revision := range expected {
+			requireEqual(t, "leaves of "+id, f.getLeaves(id), []revtree.RevisionID{revision})
+		}
+	}
+	verifyLeaves()
+	requireEqual(t, "the block cache is in use", f.store.Statistics().CacheBytes >= minReleasedBytes, true)
+
+	requireNoError(t, f.store.ReleaseMemory(t.Context()))
+	requireEqual(t, "the block cache is in use", f.store.Statistics().CacheBytes >= minReleasedBytes, false)
+	f.crash(vfs.CrashCloneCfg{})
+	verifyLeaves()
+}
+
+func TestClearedDocumentCacheRefusesStaleDocument(t *testing.T) {
+	cache, key := newDocumentCache(1<<20), documentKey{id: "order"}
+	cache.invalidate(key, 7)
+	cache.clear()
+	cache.add(key, header{}, []byte("stale"), 6)
+	requireEqual(t, "a document read before its last commit is cached", cache.find(key) != nil, false)
+	cache.add(key, header{}, []byte("current"), 7)
+	requireEqual(t, "a document read after its last commit is cached", cache.find(key) != nil, true)
+}
