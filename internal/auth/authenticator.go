@@ -44,11 +44,17 @@ var (
 	ErrNameInUse = errors.New("name is in use")
 	// ErrNotHub reports an operation that only a hub performs.
 	ErrNotHub = errors.New("credentials, keys and users are managed on a hub")
-	// ErrNoKeys reports that a depot cannot verify any token, because it has never synced with a hub.
-	ErrNoKeys = errors.New("this depot has not yet received the signing keys from a hub")
 	// ErrRenewalUnavailable reports that a depot could not obtain a renewal from a hub.
 	ErrRenewalUnavailable = errors.New("no hub renewed the token")
 )
+
+// missingRecordError marks a failure that a record which has not reached this server would prevent.
+type missingRecordError struct{ error }
+
+func (e missingRecordError) Unwrap() error { return e.error }
+
+// IsRecordMissing reports whether authentication failed because the signing key or the user is unknown.
+func IsRecordMissing(err error) bool { return errors.As(err, new(missingRecordError)) }
 
 // Options configures an Authenticator.
 type Options struct {

@@ -82,10 +82,14 @@ func (a *Authenticator) verifyPassword(request *http.Request, name, password str
 			return nil, err
 		}
 	}
-	user := a.findAccount(name)
-	if user == nil {
-		user = a.unknownUser
+	if user := a.findAccount(name); user != nil {
+		return a.verifyAccount(request, user, password)
 	}
+	_, err := a.verifyAccount(request, a.unknownUser, password)
+	return nil, missingRecordError{err}
+}
+
+func (a *Authenticator) verifyAccount(request *http.Request, user *account, password string) (*Principal, error) {
 	digest := a.computeDigest("password", password)
 	connection := connectionKey{name: user.principal.Name, remoteAddress: request.RemoteAddr}
 	if a.options.TrustProxy {

@@ -182,12 +182,6 @@ func (r *replica) getKey(id string) (keyRecord, bool) {
 	return key, ok
 }
 
-func (r *replica) hasKeys() bool {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return len(r.keys) > 0
-}
-
 func (r *replica) isRevoked(name string, enrolledAt int64) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()

@@ -93,7 +93,7 @@ func (a *Authenticator) verifySession(value string) (*Principal, error) {
 	}
 	user := a.findAccount(string(decoded[cookieHeaderBytes:]))
 	if user == nil {
-		return nil, errSessionInvalid
+		return nil, missingRecordError{errSessionInvalid}
 	}
 	mac := a.computeSessionMAC(user, decoded[cookieMACBytes:])
 	principal := *user.principal

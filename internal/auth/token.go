@@ -24,10 +24,9 @@ const (
 const tokenPrefix = "eyJhbGciOiJFZERTQSIs"
 
 var (
-	errTokenExpired = fmt.Errorf("%w: the token has expired", ErrUnauthorized)
-	errTokenInvalid = fmt.Errorf("%w: the token is malformed or its signature is invalid", ErrUnauthorized)
-	// ErrKeyUnknown reports a token whose signing key this server lacks. It wraps ErrUnauthorized.
-	ErrKeyUnknown = fmt.Errorf("%w: the token's signing key is not known to this server", ErrUnauthorized)
+	errTokenExpired       = fmt.Errorf("%w: the token has expired", ErrUnauthorized)
+	errTokenInvalid       = fmt.Errorf("%w: the token is malformed or its signature is invalid", ErrUnauthorized)
+	errKeyUnknown   error = missingRecordError{fmt.Errorf("%w: the token's signing key is not known to this server", ErrUnauthorized)}
 )
 
 var verificationOptions = []jwt.ParserOption{
@@ -99,15 +98,13 @@ func (a *Authenticator) verifySignature(token string) (*claims, error) {
 		parsed.keyID, _ = unverified.Header["kid"].(string)
 		key, ok := a.replica.getKey(parsed.keyID)
 		if !ok || len(key.PublicKey) != ed25519.PublicKeySize {
-			return nil, ErrKeyUnknown
+			return nil, errKeyUnknown
 		}
 		return ed25519.PublicKey(key.PublicKey), nil
 	}, verificationOptions...)
 	switch {
-	case errors.Is(err, ErrKeyUnknown) && a.options.Role == RoleDepot && !a.replica.hasKeys():
-		return nil, ErrNoKeys
-	case errors.Is(err, ErrKeyUnknown):
-		return nil, ErrKeyUnknown
+	case errors.Is(err, errKeyUnknown):
+		return nil, errKeyUnknown
 	case err != nil || !parsed.isComplete():
 		return nil, errTokenInvalid // The parser's error can quote the token.
 	}
@@ -125,7 +122,7 @@ func (a *Authenticator) checkClaims(token *claims) error {
 	now := time.Now()
 	switch {
 	case !ok:
-		return ErrKeyUnknown
+		return errKeyUnknown
 	case key.Revoked:
 		return fmt.Errorf("%w: signing key %s was revoked", ErrUnauthorized, token.keyID)
 	case a.replica.isRevoked(token.Subject, token.EnrolledAt):

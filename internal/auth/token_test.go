@@ -46,7 +46,7 @@ func TestAccessByRole(t *testing.T) {
 func TestDepotVerifiesTokensIssuedWhileItIsCutOff(t *testing.T) {
 	hub, depot := openAuthenticator(t, Options{}), openAuthenticator(t, Options{Role: RoleDepot})
 	_, err := depot.VerifyToken(issueToken(t, hub, "tablet-0"))
-	requireErrorIs(t, err, ErrNoKeys)
+	requireErrorIs(t, err, errKeyUnknown)
 	replicateRecords(t, hub, depot)
 	beforeRotation := issueToken(t, hub, "tablet-1")
 	_, err = hub.RotateKey()

@@ -75,21 +75,16 @@ func isRejectedCredential(err error) bool {
 func (e *exchange) authenticateIfCurrent(authenticate func() (*auth.Principal, error)) (*auth.Principal, error) {
 	// Readiness is read first, because the catch-up may end after authenticate has read stale records.
 	isStale := errors.Is(e.server.node.CheckReady(auth.DatabaseName), node.ErrNotReady)
+	// An empty server that reaches nobody serves, but cannot tell an unknown key or user from a valid one.
+	isIncomplete := e.server.node.AwaitsFirstCredentials()
 	principal, err := authenticate()
 	if errors.Is(err, auth.ErrNoCredentials) || err == nil && (principal.Role == auth.RoleHub || e.server.options.Authenticator.IsNodeAdmin(principal)) {
 		return principal, err
 	}
-	if isStale || errors.Is(err, auth.ErrKeyUnknown) && e.awaitsFirstKeys() {
+	if isStale || isIncomplete && auth.IsRecordMissing(err) {
 		return nil, newError(http.StatusServiceUnavailable, "service_unavailable", "The server is catching up on credentials and revocations.")
 	}
 	return principal, err
-}
-
-// awaitsFirstKeys reports whether the system database has a link that has never caught up. Such a node serves
-// if it reaches nobody, but it cannot tell a valid token from a forged one.
-func (e *exchange) awaitsFirstKeys() bool {
-	status, err := e.server.node.SyncStatus(auth.DatabaseName)
-	return err == nil && status.LastComplete.IsZero()
 }
 
 // bindContext returns the context of a long request, which ends when the caller's access does.
@@ -117,7 +112,7 @@ func (e *exchange) translateAuthError(err error) error {
 		return newError(http.StatusConflict, "conflict", "%v", err)
 	case errors.Is(err, auth.ErrNotHub):
 		return newError(http.StatusBadRequest, "not_a_hub", "%v", err)
-	case errors.Is(err, auth.ErrRenewalUnavailable), errors.Is(err, auth.ErrNoKeys):
+	case errors.Is(err, auth.ErrRenewalUnavailable):
 		return newError(http.StatusServiceUnavailable, "service_unavailable", "%v", err)
 	}
 	return err

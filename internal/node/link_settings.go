@@ -204,6 +204,7 @@ func (n *Node) updateAuthLink() error {
 	links := n.Links()
 	if len(links) == 0 {
 		n.deleteLink(authDatabase)
+		n.awaitsFirstCredentials.Store(false)
 		return nil
 	}
 	settings := links[0]

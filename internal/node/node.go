@@ -100,6 +100,8 @@ type Node struct {
 	notReadyCount    atomic.Int32
 	readinessChanged chan struct{}
 
+	awaitsFirstCredentials atomic.Bool
+
 	devices  deviceRegistry
 	flush    chan struct{}
 	counters counters

@@ -84,7 +84,13 @@ func (l *link) publishReadinessLocked() {
 	if n.links[l.settings.Database] == l {
 		n.setNotReadyLocked(l.settings.Database, reason)
 	}
+	if n.links[authDatabase] == l {
+		n.awaitsFirstCredentials.Store(l.stored.LastComplete.IsZero())
+	}
 }
+
+// AwaitsFirstCredentials reports whether the system database has a link that has never caught up.
+func (n *Node) AwaitsFirstCredentials() bool { return n.awaitsFirstCredentials.Load() }
 
 func (n *Node) setNotReadyLocked(database, reason string) {
 	if n.notReady[database] == reason {

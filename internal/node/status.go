@@ -173,7 +173,10 @@ func (l *link) recordProgress(group *serverGroup, progress replicate.Progress) {
 	pulled := progress.Pull.Settled && len(progress.MissingChannels) == 0 && group.contact != contactCaughtUp
 	group.progress, group.progress.CaughtUp = progress, caughtUp
 	if caughtUp {
-		l.stored.LastComplete = time.Now()
+		isFirst := l.stored.LastComplete.IsZero()
+		if l.stored.LastComplete = time.Now(); isFirst {
+			l.publishReadinessLocked()
+		}
 	}
 	if progress.Pull.Settled {
 		l.stored.SetAside = progress.Pull.SetAside

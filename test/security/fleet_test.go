@@ -191,17 +191,30 @@ func TestHubWithAnEmptyDiskLearnsRevocationsBeforeItServes(t *testing.T) {
 	}
 }
 
-func TestEmptyHubThatReachesNobodyDoesNotRejectValidTokens(t *testing.T) {
+func TestEmptyServerThatReachesNobodyDoesNotRejectValidCredentials(t *testing.T) {
 	t.Parallel()
 	f := startSecuredFleet(t)
-	device := client.Options{Token: f.readToken(f.tablet1)}
-	requireNoError(t, errors.Join(f.hub1.Kill(), f.hub2.Kill(), os.RemoveAll(f.hub2.Config.Data), f.hub2.Start(t.Context())))
-	err := f.newClient(f.hub2, device).DoJSON(t.Context(), http.MethodGet, "/orders", nil, nil)
-	if remote.GetStatusCode(err) != http.StatusServiceUnavailable {
-		t.Errorf("a valid token got %v, expected status 503", err)
+	f.runOn(f.hub1, "dispatcher-password\n", "user", "set", "dispatcher", "--database", databaseName, "--read", "*")
+	credentials := []client.Options{{Token: f.readToken(f.tablet1)}, {User: "dispatcher", Password: "dispatcher-password"}}
+	servers := []*cluster.Node{f.depot, f.hub2}
+	f.killNodes()
+	for _, server := range servers {
+		requireNoError(t, errors.Join(os.RemoveAll(server.Config.Data), server.Start(t.Context())))
+		for _, credential := range credentials {
+			err := f.newClient(server, credential).DoJSON(t.Context(), http.MethodGet, "/orders", nil, nil)
+			if remote.GetStatusCode(err) != http.StatusServiceUnavailable {
+				t.Errorf("%s answered %v to a valid credential, expected status 503", server.Name, err)
+			}
+		}
+		f.waitForLogin(server, client.Options{User: "admin", Password: "wrong-password"}, http.StatusUnauthorized)
 	}
 	requireNoError(t, f.hub1.Start(t.Context()))
-	f.waitForLogin(f.hub2, device, 0)
+	for _, server := range servers {
+		for _, credential := range credentials {
+			f.waitForLogin(server, credential, 0)
+		}
+		f.waitForLogin(server, client.Options{User: "stranger", Password: "wrong-password"}, http.StatusUnauthorized)
+	}
 }
 
 func TestCertificatesAreVerified(t *testing.T) {
