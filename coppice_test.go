@@ -1,6 +1,7 @@
 package coppice_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/server"
+	"github.com/portmere/coppice/internal/store"
 )
 
 // startHub runs a hub with the database "orders" in this process. Its URL holds the credentials.
@@ -202,6 +204,29 @@ func TestRemoveLinkKeepsDocuments(t *testing.T) {
 	must(0, db.RemoveLink())
 	expectError(t, "sync without a link", getError(db.Sync(t.Context(), nil)), coppice.ErrNoLink)
 	must(db.Get("order-1"))
+}
+
+func TestOverrideRecoveryServesARestoredDatabase(t *testing.T) {
+	hubURL, stop := startHub()
+	defer stop()
+	original, restored := t.TempDir(), t.TempDir()
+	db := must(coppice.Open(original, "orders", coppice.Options{}))
+	must(0, db.SetLink(coppice.Link{Upstreams: []string{hubURL}, Manual: true}))
+	first := must(db.Put("a", "", Order{}))
+	must(0, db.Close())
+	var backup bytes.Buffer
+	source := must(store.Open(store.Options{Directory: original}))
+	must(0, errors.Join(source.Backup(t.Context(), &backup), source.Close(), store.Restore(&backup, store.Options{Directory: restored})))
+
+	db = must(coppice.Open(restored, "orders", coppice.Options{}))
+	expectError(t, "read before the override", getError(db.Get("a")), coppice.ErrNotReady)
+	must(0, db.OverrideRecovery())
+	must(db.Put("a", first, Order{Status: "done"}))
+	must(0, db.Close())
+	expectError(t, "override after Close", db.OverrideRecovery(), coppice.ErrClosed)
+	db = must(coppice.Open(restored, "orders", coppice.Options{}))
+	defer db.Close()
+	expectError(t, "read after a restart", getError(db.Get("a")), nil)
 }
 
 func TestSyncProgressAndOfflineStatus(t *testing.T) {

@@ -1,0 +1,35 @@
+package store
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestCompactionsContinueAfterAPickedOneIsCancelled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, options := newCompactionScheduler(), &pebble.Options{FS: vfs.NewMem()}
+		options.Experimental.CompactionScheduler = scheduler
+		db, err := pebble.Open("", options)
+		requireNoError(t, err)
+		defer func() { requireNoError(t, db.Close()) }()
+		requireNoError(t, db.Set([]byte("key"), nil, nil))
+		requireNoError(t, db.Flush())
+
+		// The scheduler grants nothing yet, so Pebble caches the pick.
+		ctx, cancel := context.WithCancel(t.Context())
+		result := make(chan error)
+		go func() { result <- db.Compact(ctx, []byte("a"), []byte("z"), false) }()
+		synctest.Wait()
+		cancel()
+		requireError(t, <-result, context.Canceled)
+		scheduler.enable()
+		synctest.Wait()
+
+		requireNoError(t, db.Compact(t.Context(), []byte("a"), []byte("z"), false))
+		requireEqual(t, "tables in level 0", db.Metrics().Levels[0].TablesCount, 0)
+	})
+}
