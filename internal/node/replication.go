@@ -17,6 +17,9 @@ import (
 	"github.com/portmere/coppice/internal/replicate"
 )
 
+// validationTimeout bounds how long a silent server delays the start of a continuous replication.
+const validationTimeout = 3 * time.Second
+
 var errCancelled = errors.New("replication was cancelled")
 
 // Endpoint is one side of an ad hoc replication.
@@ -133,7 +136,9 @@ func (n *Node) Replicate(ctx context.Context, request ReplicationRequest) (Repli
 	}
 
 	// A request that is wrong fails now. A server that is merely unreachable is retried.
-	if _, _, err := n.resolveEndpoints(ctx, request); err != nil && isPermanent(err) {
+	validationContext, cancel := context.WithTimeout(ctx, validationTimeout)
+	defer cancel()
+	if _, _, err := n.resolveEndpoints(validationContext, request); err != nil && isPermanent(err) {
 		return ReplicationResult{}, err
 	}
 	result := r.task.ReplicationResult

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 
 	"github.com/portmere/coppice/internal/couchclient"
 	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -92,7 +94,12 @@ func (n *Node) transferNatively(ctx context.Context, handle *store.Handle, other
 	options.OnProgress, options.Uncompressed = record, other.local != nil
 	options.Attestor = clientAttestor{n, handle.Database()}
 
+	var lastFailure error
 	client := n.newClient(handle.Database(), func(replicate.Server) (replicate.ClientOptions, error) {
+		// The caller resolves the endpoints again, which recreates a target that has lost its disk.
+		if remote.GetStatusCode(lastFailure) == http.StatusNotFound {
+			return options, lastFailure
+		}
 		for _, database := range []*store.Database{handle.Database(), other.local} {
 			if database != nil && notify.IsClosed(database.Closed()) {
 				return options, fmt.Errorf("database %q: %w", database.Name(), store.ErrClosed)
@@ -100,7 +107,10 @@ func (n *Node) transferNatively(ctx context.Context, handle *store.Handle, other
 		}
 		return options, nil
 	})
-	client.OnFailure = func(err error) { update(func(task *Task) { task.Error = err.Error() }) }
+	client.OnFailure = func(err error) {
+		lastFailure = err
+		update(func(task *Task) { task.Error = err.Error() })
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	client.Servers = []replicate.Server{{Name: other.redact(), Dial: func(ctx context.Context, earlyData []byte) (net.Conn, error) {
