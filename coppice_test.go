@@ -102,6 +102,7 @@ func TestErrors(t *testing.T) {
 	expectError(t, "missing document", getError(db.Get("b")), coppice.ErrNotFound)
 	expectError(t, "sync without a link", getError(db.Sync(t.Context(), nil)), coppice.ErrNoLink)
 	expectError(t, "link without a URL", db.SetLink(coppice.Link{Upstreams: []string{"hub"}}), coppice.ErrInvalid)
+	expectError(t, "unencrypted link", db.SetLink(coppice.Link{Upstreams: []string{"http://hub.invalid"}, Manual: true}), coppice.ErrInvalid)
 	must(db.Delete("a", second))
 	expectError(t, "deleted document", getError(db.Get("a")), coppice.ErrNotFound)
 	expectError(t, "leaves of a deleted document", getError(db.GetLeaves("a")), coppice.ErrNotFound)

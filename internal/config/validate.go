@@ -3,7 +3,6 @@ package config
 import (
 	"fmt"
 	"net"
-	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -69,16 +68,11 @@ func (c *Config) validateListen() error {
 	if err != nil {
 		return newError("listen", "%q is not host:port with a port from 0 to 65535", c.Listen)
 	}
-	if !isLoopbackHost(host) && c.TLS.Certificate == "" && !c.TLS.ProxyTerminated {
+	if !remote.IsLoopbackHost(host) && c.TLS.Certificate == "" && !c.TLS.ProxyTerminated {
 		return newError("listen", "%q is not a loopback address, so TLS is required: set tls.certificate and tls.key, "+
 			"or tls.proxy_terminated if a proxy terminates TLS", c.Listen)
 	}
 	return nil
-}
-
-func isLoopbackHost(host string) bool {
-	address, err := netip.ParseAddr(host)
-	return host == "localhost" || err == nil && address.IsLoopback()
 }
 
 func (l *Link) validate(key string) error {

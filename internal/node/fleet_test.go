@@ -59,7 +59,7 @@ func newFleet(t *testing.T) *fleet {
 func buildURLs(names ...string) []string {
 	var urls []string
 	for _, name := range names {
-		urls = append(urls, "http://"+name)
+		urls = append(urls, "https://"+name)
 	}
 	return urls
 }

@@ -55,8 +55,10 @@ func (l Link) normalize() (Link, error) {
 	var problem error
 	l.Channels, problem = NormalizeChannels(l.Channels)
 	for _, serverURL := range slices.Concat(l.Upstreams, l.Peers) {
-		if _, err := remote.ParseURL(serverURL); err != nil {
+		if address, err := remote.ParseURL(serverURL); err != nil {
 			problem = err
+		} else if address.Scheme == "http" && !remote.IsLoopbackHost(address.Hostname()) {
+			problem = fmt.Errorf("http://%s would receive the credential unencrypted; use https://, or a tunnel on loopback", address.Host)
 		}
 	}
 	switch {

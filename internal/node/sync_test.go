@@ -248,7 +248,7 @@ func TestTabletReturnsToItsPreferredUpstream(t *testing.T) {
 		a, _ := f.addHubPair()
 		a.stop()
 		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub-a", "hub-b"), Channels: []string{"crew"}})
-		for _, expected := range []string{"http://hub-b", "http://hub-a"} {
+		for _, expected := range []string{"https://hub-b", "https://hub-a"} {
 			time.Sleep(10 * time.Minute)
 			if status := tablet.getStatus(); status.Server != expected {
 				t.Fatalf("status %+v, expected server %s", status, expected)

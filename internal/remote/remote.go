@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strings"
 
@@ -23,6 +24,12 @@ func ParseURL(serverURL string) (*url.URL, error) {
 		return nil, errors.New("a server URL must have the form http[s]://[user:password@]host[:port][/path], with special characters percent-encoded")
 	}
 	return address, nil
+}
+
+// IsLoopbackHost reports whether host, which has no port, is this machine.
+func IsLoopbackHost(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && address.IsLoopback()
 }
 
 // RedactURL returns serverURL without its credentials.

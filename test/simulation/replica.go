@@ -14,7 +14,7 @@ import (
 )
 
 // urlPrefix makes a replica's name a server URL. Only the simulated network ever resolves it.
-const urlPrefix = "http://"
+const urlPrefix = "https://"
 
 // restartDelay keeps a node that cannot start from stopping the simulated clock.
 const restartDelay = 5 * time.Second
