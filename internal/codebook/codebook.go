@@ -69,7 +69,7 @@ func newCodebook(validEncoding []byte) *Codebook {
 func (c *Codebook) Bytes() []byte { return c.encoding }
 
 // Compress appends the compressed form of body to dst: its length as a uvarint, then its codes,
-// least significant bit first. A body that would not shrink is a zero byte and the body itself.
+// most significant bit first. A body that would not shrink is a zero byte and the body itself.
 func (c *Codebook) Compress(dst, body []byte) []byte {
 	start := len(dst)
 	if len(body) <= MaxBodyBytes {

@@ -25,7 +25,7 @@ func requireRoundTrip(t *testing.T, encoding, decoding *Codebook, body []byte) i
 	compressed, hasPrefix := bytes.CutPrefix(encoding.Compress([]byte("prefix"), body), []byte("prefix"))
 	actual, err := decoding.Decompress([]byte("other"), compressed)
 	if err != nil || !hasPrefix || string(actual) != "other"+string(body) {
-		t.Fatalf("Decompress(Compress(%q)) = %q, %v", body, actual, err)
+		t.Fatalf("Decompress(Compress(%.80q)) = %.80q, %v", body, actual, err)
 	}
 	if len(compressed) > len(body)+1 || GetAddedLength(compressed) != max(0, len(body)-len(compressed)) {
 		t.Fatalf("%d bytes were compressed to %d, and GetAddedLength() = %d", len(body), len(compressed), GetAddedLength(compressed))

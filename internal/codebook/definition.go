@@ -31,6 +31,13 @@ func listByteSymbols() []string {
 	return symbols
 }
 
+func (d *definition) countCodes() (count int) {
+	for _, lengths := range d.codeLengths {
+		count += len(lengths)
+	}
+	return count
+}
+
 func (d *definition) encode() []byte {
 	encoding := binary.AppendUvarint(nil, uint64(len(d.symbols)-byteSymbolCount))
 	previous := ""

@@ -49,6 +49,11 @@ func newEncoder(d *definition) *encoder {
 }
 
 func (e *encoder) appendCodes(dst, body []byte) []byte {
+	if len(body) >= minPrefetchBytes {
+		prefetch(e.trie)
+		prefetch(e.symbols[:])
+		prefetch(e.codes)
+	}
 	var pending uint64
 	var pendingBits, number uint16
 	symbol := &e.symbols[startSymbol]
@@ -62,17 +67,17 @@ func (e *encoder) appendCodes(dst, body []byte) []byte {
 			code, bitCount = uint64(entry>>4), entry&15
 		} else {
 			entry := e.codes[e.symbols[escapeSymbol].getCodeIndex(contextBit)]
-			code, bitCount = uint64(entry>>4)|uint64(number)<<(entry&15), entry&15+symbolBits
+			code, bitCount = uint64(entry>>4)<<symbolBits|uint64(number), entry&15+symbolBits
 		}
-		pending |= code << (pendingBits & 7)
 		pendingBits += bitCount
+		pending |= code << ((64 - pendingBits) % 64)
 		// Writing 8 bytes and keeping the complete ones avoids an unpredictable branch.
-		dst = binary.LittleEndian.AppendUint64(dst, pending)[:len(dst)+int(pendingBits/8)]
-		pending >>= pendingBits & 56
+		dst = binary.BigEndian.AppendUint64(dst, pending)[:len(dst)+int(pendingBits/8)]
+		pending <<= pendingBits & 56
 		pendingBits &= 7
 	}
 	if pendingBits > 0 {
-		dst = append(dst, byte(pending))
+		dst = append(dst, byte(pending>>56))
 	}
 	return dst
 }

@@ -22,14 +22,18 @@ func TrainIfUseful(samples [][]byte) (book *Codebook, perMille int) {
 	}
 	book = Train(samples)
 	var compressed []byte
-	for _, sample := range samples {
-		compressed = book.Compress(compressed, sample)
+	measuredBytes := 0
+	for index := 0; index < len(samples); index += 1 + len(samples)/32 {
+		compressed, measuredBytes = book.Compress(compressed, samples[index]), measuredBytes+len(samples[index])
+	}
+	if len(compressed) >= measuredBytes {
+		return nil, 0
 	}
 	// NewWriter fails only for an invalid option.
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
 	zstdBytes := len(encoder.EncodeAll(bytes.Join(samples, nil), nil))
-	if len(compressed) >= plainBytes || len(compressed) > zstdBytes+zstdBytes/10 {
+	if perMille = 1000 * len(compressed) / measuredBytes; perMille > 1100*zstdBytes/plainBytes {
 		return nil, 0
 	}
-	return book, 1000 * len(compressed) / plainBytes
+	return book, perMille
 }

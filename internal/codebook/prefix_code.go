@@ -1,9 +1,6 @@
 package codebook
 
-import (
-	"math/bits"
-	"slices"
-)
+import "slices"
 
 // chooseCodeLengths returns the lengths of a prefix code for the symbol frequencies of one context.
 // A rare symbol gets no code. The others start at maxCodeBits and lose one bit at a time, in order
@@ -41,17 +38,21 @@ func chooseCodeLengths(counts *symbolCounts) []codeLength {
 	return lengths
 }
 
-// visitCodes assigns the canonical prefix code. The first bit of a code is its least significant.
+// findFirstCodes returns the first code and the number of codes of each length in the canonical prefix code.
+func findFirstCodes(lengths []codeLength) (firstCodes, codeCounts [maxCodeBits + 1]uint16) {
+	for _, length := range lengths {
+		codeCounts[length.bitCount]++
+	}
+	for bitCount := range maxCodeBits {
+		firstCodes[bitCount+1] = 2 * (firstCodes[bitCount] + codeCounts[bitCount])
+	}
+	return firstCodes, codeCounts
+}
+
 func visitCodes(lengths []codeLength, visit func(length codeLength, code uint16)) {
-	var nextSlots [maxCodeBits + 2]uint16
+	nextCodes, _ := findFirstCodes(lengths)
 	for _, length := range lengths {
-		nextSlots[length.bitCount+1] += 1 << (maxCodeBits - length.bitCount)
-	}
-	for bitCount := 1; bitCount <= maxCodeBits; bitCount++ {
-		nextSlots[bitCount] += nextSlots[bitCount-1]
-	}
-	for _, length := range lengths {
-		visit(length, bits.Reverse16(nextSlots[length.bitCount])>>(16-maxCodeBits))
-		nextSlots[length.bitCount] += 1 << (maxCodeBits - length.bitCount)
+		visit(length, nextCodes[length.bitCount])
+		nextCodes[length.bitCount]++
 	}
 }

@@ -8,13 +8,11 @@ import (
 // MinSampleFrequency is the number of samples in which a string must occur to become a symbol.
 const MinSampleFrequency = 8
 
-const (
-	// Each round joins adjacent symbols. The early ones find only the most frequent strings, for
-	// which a part of the samples suffices.
-	roundCount, earlyRoundCount = 9, 5
-	earlySampleCount            = 32
-	maxNewSymbols               = 200
-)
+const maxNewSymbols = 220
+
+// Each round joins adjacent symbols. The early ones find only the most frequent strings, for which
+// a part of the samples suffices.
+var sampleCountsByRound = [...]int{32, 32, 32, 32, 32, 64, 128, 128}
 
 // A pair counts how often one symbol follows another.
 type pair struct {
@@ -29,12 +27,8 @@ type pair struct {
 func Train(samples [][]byte) *Codebook {
 	symbols := listByteSymbols()
 	counter := pairCounter{indexes: make([]uint32, 1<<(2*symbolBits))}
-	for round := range roundCount {
-		part := samples
-		if round < earlyRoundCount {
-			part = samples[:min(len(samples), earlySampleCount)]
-		}
-		symbols = chooseSymbols(symbols, counter.countPairs(symbols, part))
+	for _, sampleCount := range sampleCountsByRound {
+		symbols = chooseSymbols(symbols, counter.countPairs(symbols, samples[:min(len(samples), sampleCount)]))
 	}
 	d := definition{symbols: symbols}
 	var counts *[contextCount]symbolCounts

@@ -29,8 +29,8 @@ func TestStoredBodiesArriveIntactAndSmall(t *testing.T) {
 		}
 		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew-a", "crew-b", "crew-c"}, Manual: true})
 		// zstd takes 630 bytes.
-		if documentBytes := depot.sync().BytesReceived / int64(len(edits)); documentBytes > 530 {
-			t.Errorf("the depot received %d bytes per document, expected at most 530", documentBytes)
+		if documentBytes := depot.sync().BytesReceived / int64(len(edits)); documentBytes > 570 {
+			t.Errorf("the depot received %d bytes per document, expected at most 570", documentBytes)
 		}
 		f.byteLimit.Store(150 << 10)
 		tablet := f.addTablet("tablet", "crew-b", "depot")

@@ -5,8 +5,15 @@ import (
 	"slices"
 )
 
-// The functions in this file replace the bodies in the encoding of a narrow state, for example
+// The functions in this file replace the bodies of a state or a transfer, for example
 // with compressed ones. No function of this package interprets a body.
+
+// ReplaceBodies sets the body of each leaf to the result of replace, which may be nil.
+func (s *State) ReplaceBodies(replace func(*Leaf) []byte) {
+	for _, b := range s.branches {
+		b.Body = replace(&b.Leaf)
+	}
+}
 
 // A BodyConverter appends the replacement of body to dst.
 type BodyConverter func(dst, body []byte) ([]byte, error)
@@ -28,8 +35,11 @@ func (d *decoder) skipLeafHeader() (id RevisionID, dots []byte) {
 }
 
 // visitBodies passes each leaf's body, or nil, with the bytes between it and the previous one.
-func visitBodies(encodedState []byte, visit func(preceding, body []byte) error) error {
-	d := decoder{data: encodedState}
+func visitBodies(transfer []byte, visit func(preceding, body []byte) error) error {
+	d := decoder{data: transfer}
+	if d.readByte() != transferWhole {
+		d.reportInvalid("expected the transfer of a whole state")
+	}
 	d.skipDots()
 	d.skipChannels()
 	leafCount := d.readCount("leaf", maxNarrowLeaves, minLeafBytes)
@@ -40,28 +50,19 @@ func visitBodies(encodedState []byte, visit func(preceding, body []byte) error) 
 		d.skipLeafHeader()
 		d.readUvarint()
 		d.readBytes(d.readUvarint())
-		preceding := encodedState[:len(encodedState)-len(d.data)]
+		preceding := transfer[:len(transfer)-len(d.data)]
 		if err := visit(preceding, d.readBody()); err != nil {
 			return err
 		}
-		encodedState = d.data
+		transfer = d.data
 	}
 	return d.checkEnd()
 }
 
-// VisitStateBodies visits the bodies in encodedState, in the order in which they are converted.
-func VisitStateBodies(encodedState []byte, visit func(body []byte)) error {
-	return visitBodies(encodedState, func(_, body []byte) error {
-		if body != nil {
-			visit(body)
-		}
-		return nil
-	})
-}
-
-// ConvertStateBodies appends encodedState to dst, with each body replaced by convert.
-func ConvertStateBodies(dst, encodedState []byte, convert BodyConverter) ([]byte, error) {
-	err := visitBodies(encodedState, func(preceding, body []byte) (err error) {
+// ConvertTransferBodies appends transfer to dst, with each body replaced by convert. The transfer
+// must be of a narrow state, and answer a basis that is not a sketch.
+func ConvertTransferBodies(dst, transfer []byte, convert BodyConverter) ([]byte, error) {
+	err := visitBodies(transfer, func(preceding, body []byte) (err error) {
 		if dst = append(append(dst, preceding...), 0); body == nil {
 			return nil
 		}
@@ -76,31 +77,10 @@ func ConvertStateBodies(dst, encodedState []byte, convert BodyConverter) ([]byte
 	return dst, err
 }
 
-func getWholeState(transfer []byte) ([]byte, error) {
-	d := decoder{data: transfer}
-	if d.readByte() != transferWhole {
-		d.reportInvalid("expected the transfer of a whole state")
-	}
-	return d.data, d.err
-}
-
-// ConvertTransferBodies is ConvertStateBodies for the reply to a basis that is not a sketch.
-func ConvertTransferBodies(dst, transfer []byte, convert BodyConverter) ([]byte, error) {
-	encodedState, err := getWholeState(transfer)
-	if err != nil {
-		return nil, err
-	}
-	return ConvertStateBodies(append(dst, transferWhole), encodedState, convert)
-}
-
-// MeasureTransferBodies returns the sum of measure over the bodies in the reply to a basis that is
-// not a sketch, and the length of the transfer from its first body on.
+// MeasureTransferBodies returns the sum of measure over the bodies in a transfer that
+// ConvertTransferBodies accepts, and the length of the transfer from its first body on.
 func MeasureTransferBodies(transfer []byte, measure func(body []byte) int) (sum, suffixLength int, err error) {
-	encodedState, err := getWholeState(transfer)
-	if err != nil {
-		return 0, 0, err
-	}
-	err = visitBodies(encodedState, func(preceding, body []byte) error {
+	err = visitBodies(transfer, func(preceding, body []byte) error {
 		var length [binary.MaxVarintLen64]byte
 		if suffixLength > 0 {
 			suffixLength += len(preceding) + binary.PutUvarint(length[:], uint64(len(body)+1))

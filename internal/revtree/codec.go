@@ -31,11 +31,16 @@ const (
 
 // AppendState appends the encoding of s, with the bodies that are loaded.
 func AppendState(dst []byte, s *State) []byte {
+	return AppendStateWithBodies(dst, s, func(leaf *Leaf) []byte { return leaf.Body })
+}
+
+// AppendStateWithBodies is AppendState with the bodies that getBody returns.
+func AppendStateWithBodies(dst []byte, s *State, getBody func(*Leaf) []byte) []byte {
 	branches := s.getSortedBranches()
 	dst = appendStateHeader(dst, s.summary, s.channelHistory, len(branches))
 	for _, b := range branches {
 		dst = appendLeafHeader(dst, &b.Leaf, s.getOmissionFlags(b))
-		dst = appendLeafPayload(dst, b.ancestors, b.Body)
+		dst = appendLeafPayload(dst, b.ancestors, getBody(&b.Leaf))
 	}
 	return dst
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -14,9 +15,6 @@ import (
 const (
 	compressedMarker      = 0
 	compressedHeaderBytes = 1 + len(codebookID{})
-
-	// typicalCompressionRatio sizes buffers.
-	typicalCompressionRatio = 5
 )
 
 // errUnsuitable leaves a payload uncompressed.
@@ -43,85 +41,117 @@ func (r *reader) splitPayload(payload []byte) (encodedState []byte, book *codebo
 	return payload[compressedHeaderBytes:], book, err
 }
 
-// A decompressedBody spares a transaction the compression of a body that it keeps.
-type decompressedBody struct {
-	codebook         *codebook.Codebook
-	body, compressed []byte
+// compressedBodies holds bodies of a narrow state outside it.
+type compressedBodies struct {
+	codebook *codebook.Codebook
+	bodies   []compressedBody
 }
 
-// decodeNarrowState returns a state that does not alias payload, and sets r.decompressedBodies.
-func (r *reader) decodeNarrowState(payload []byte) (state *revtree.State, err error) {
+type compressedBody struct {
+	revision revtree.RevisionID
+	data     []byte
+}
+
+func (c *compressedBodies) find(leaf *revtree.Leaf) []byte {
+	for _, body := range c.bodies {
+		if body.revision == leaf.ID {
+			return body.data
+		}
+	}
+	return nil
+}
+
+// decompressInto gives each leaf of state that has no body its plain one.
+func (c *compressedBodies) decompressInto(state *revtree.State) (totalBytes int, err error) {
+	if c.codebook == nil {
+		return 0, nil
+	}
+	state.ReplaceBodies(func(leaf *revtree.Leaf) []byte {
+		body := leaf.Body
+		if body == nil && err == nil {
+			body, err = c.codebook.Decompress([]byte{}, c.find(leaf))
+			totalBytes += len(body)
+		}
+		return body
+	})
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrCorruption, err)
+	}
+	return totalBytes, nil
+}
+
+// decodeNarrowState returns a state that does not alias payload. If deferred is not nil, it
+// receives any compressed bodies, and their leaves have none.
+func (r *reader) decodeNarrowState(payload []byte, deferred *compressedBodies) (*revtree.State, error) {
 	encodedState, book, err := r.splitPayload(bytes.Clone(payload))
-	if r.decompressedBodies = r.decompressedBodies[:0]; err != nil {
+	if err != nil {
 		return nil, err
 	}
-	if book != nil {
-		plain := make([]byte, 0, typicalCompressionRatio*len(payload))
-		encodedState, err = revtree.ConvertStateBodies(plain, encodedState, func(dst, compressed []byte) ([]byte, error) {
-			r.decompressedBodies = append(r.decompressedBodies, decompressedBody{codebook: book, compressed: compressed})
-			return book.Decompress(dst, compressed)
-		})
-		r.loadedBytes += len(encodedState)
-	}
-	if index := 0; book != nil && err == nil {
-		err = revtree.VisitStateBodies(encodedState, func(body []byte) {
-			r.decompressedBodies[index].body = body
-			index++
-		})
-	}
-	if err == nil {
-		state, err = revtree.DecodeState(encodedState)
-	}
+	state, err := revtree.DecodeState(encodedState)
 	if err != nil {
-		r.decompressedBodies = nil
 		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
 	}
-	return state, nil
+	stored := compressedBodies{codebook: book}
+	if book != nil {
+		state.ReplaceBodies(func(leaf *revtree.Leaf) []byte {
+			stored.bodies = append(stored.bodies, compressedBody{leaf.ID, leaf.Body})
+			return nil
+		})
+	}
+	if deferred != nil {
+		*deferred = stored
+		return state, nil
+	}
+	totalBytes, err := stored.decompressInto(state)
+	r.loadedBytes += totalBytes
+	return state, err
 }
 
-// appendNarrowPayload compresses the bodies of c.state if its audience has a codebook that suits them.
-func (t *transaction) appendNarrowPayload(dst []byte, c *change) ([]byte, error) {
-	start := len(dst)
-	dst = revtree.AppendState(dst, c.state)
+// appendCompressedPayload returns errUnsuitable unless the audience of the narrow c.state has a
+// codebook that suits its bodies.
+func (t *transaction) appendCompressedPayload(dst []byte, c *change) ([]byte, error) {
 	a, err := t.findAudience(c)
 	if a == nil {
-		return dst, err
+		return nil, cmp.Or(err, errUnsuitable)
 	}
-	extended, err := t.appendCompressedPayload(dst, dst[start:], a.choice.Load(), c.decompressedBodies)
-	switch {
-	case err == nil:
-		return append(extended[:start], extended[len(dst):]...), nil
-	case errors.Is(err, errUnsuitable), errors.Is(err, ErrCorruption):
-		return dst, t.trainIfDue(a, c)
-	default:
-		return nil, err
+	choice := a.choice.Load()
+	compressed, err := t.compressBodies(c, choice)
+	if errors.Is(err, errUnsuitable) || errors.Is(err, ErrCorruption) {
+		err = cmp.Or(t.trainIfDue(a, c), errUnsuitable)
 	}
-}
-
-func (t *transaction) appendCompressedPayload(dst, encodedState []byte, choice *codebookChoice, known []decompressedBody) ([]byte, error) {
-	if choice.maxPerMille == 0 {
-		return nil, errUnsuitable
-	}
-	book, err := t.reader.getCodebook(choice.id)
 	if err != nil {
 		return nil, err
 	}
-	start, plainBytes := len(dst), 0
-	dst = append(append(dst, compressedMarker), choice.id[:]...)
-	dst, err = revtree.ConvertStateBodies(dst, encodedState, func(dst, body []byte) ([]byte, error) {
-		if plainBytes += len(body); len(body) > codebook.MaxBodyBytes {
-			return nil, errUnsuitable
-		}
-		for _, kept := range known {
-			if kept.codebook == book && bytes.Equal(kept.body, body) {
-				return append(dst, kept.compressed...), nil
-			}
-		}
-		return book.Compress(dst, body), nil
-	})
-	metadataBytes := len(encodedState) - plainBytes
-	if err == nil && 1000*int64(len(dst)-start-metadataBytes) > int64(choice.maxPerMille)*int64(plainBytes) {
-		return nil, errUnsuitable
+	return revtree.AppendStateWithBodies(append(append(dst, compressedMarker), choice.id[:]...), c.state, compressed.find), nil
+}
+
+// compressBodies returns bodies that are valid until its next call.
+func (t *transaction) compressBodies(c *change, choice *codebookChoice) (result compressedBodies, err error) {
+	if choice.maxPerMille == 0 {
+		return result, errUnsuitable
 	}
-	return dst, err
+	if result.codebook, err = t.reader.getCodebook(choice.id); err == nil && result.codebook != c.storedBodies.codebook {
+		_, err = c.storedBodies.decompressInto(c.state)
+	}
+	if err != nil {
+		return result, err
+	}
+	t.bodyBuffer = t.bodyBuffer[:0]
+	compressedBytes, plainBytes := compressedHeaderBytes, 0
+	for _, leaf := range c.state.Leaves() {
+		data := c.storedBodies.find(leaf)
+		if len(leaf.Body) > codebook.MaxBodyBytes || leaf.Body == nil && data == nil {
+			return result, errUnsuitable
+		}
+		if start := len(t.bodyBuffer); leaf.Body != nil {
+			t.bodyBuffer = result.codebook.Compress(t.bodyBuffer, leaf.Body)
+			data = t.bodyBuffer[start:]
+		}
+		result.bodies = append(result.bodies, compressedBody{leaf.ID, data})
+		compressedBytes, plainBytes = compressedBytes+len(data), plainBytes+len(data)+codebook.GetAddedLength(data)
+	}
+	if 1000*uint64(compressedBytes) > choice.maxPerMille*uint64(plainBytes) {
+		return result, errUnsuitable
+	}
+	return result, nil
 }

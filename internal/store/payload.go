@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/portmere/coppice/internal/revtree"
@@ -32,7 +33,7 @@ func (r *reader) loadPrivateState(id string, h *header) (*revtree.State, error) 
 		if state, err = r.assembleState(id, stored.payload); err != nil {
 			return nil, err
 		}
-	} else if state, err = r.decodeNarrowState(stored.payload); err != nil {
+	} else if state, err = r.decodeNarrowState(stored.payload, r.deferredBodies); err != nil {
 		return nil, err
 	}
 	// A repair has no digest for a narrow state, which the checksum of its record covers.
@@ -58,10 +59,18 @@ func (r *reader) loadBody(id string, leaf *revtree.Leaf) ([]byte, error) {
 // c.next is complete except for its sequence.
 func (t *transaction) appendPayload(dst []byte, c *change) ([]byte, error) {
 	t.writeFingerprints(c)
+	if !c.state.IsWide() {
+		if extended, err := t.appendCompressedPayload(dst, c); !errors.Is(err, errUnsuitable) {
+			return extended, err
+		}
+	}
+	if _, err := c.storedBodies.decompressInto(c.state); err != nil {
+		return nil, err
+	}
 	if c.state.IsWide() {
 		return c.state.FlushParts(dst, newPartWriter(t, c.id)), nil
 	}
-	return t.appendNarrowPayload(dst, c)
+	return revtree.AppendState(dst, c.state), nil
 }
 
 // deletePayload deletes the keys that appendPayload added for earlier states of c. It is called

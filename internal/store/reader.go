@@ -27,8 +27,8 @@ type reader struct {
 	// codebook is the last one used.
 	codebook   *codebook.Codebook
 	codebookID codebookID
-	// decompressedBodies belongs to the last result of decodeNarrowState.
-	decompressedBodies []decompressedBody
+	// deferredBodies, if set, receives the compressed bodies of the last state that was loaded.
+	deferredBodies *compressedBodies
 }
 
 // read runs use with a reader, and keeps the engine open meanwhile.

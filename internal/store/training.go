@@ -2,12 +2,15 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"runtime"
 	"slices"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/revtree"
@@ -30,6 +33,10 @@ type compressionState struct {
 	audiences *lru.Cache[audienceKey, *audience]
 	// sampleCount is the number of documents that a codebook is trained on, or 0 to compress nothing.
 	sampleCount int
+	// maxLateCount is the number of writes that an audience takes during a training without waiting.
+	maxLateCount uint64
+	// processors bounds the concurrent trainings.
+	processors chan struct{}
 	// trainingDebt is the number of writes that earlier trainings have yet to be paid with.
 	trainingDebt atomic.Int64
 }
@@ -38,11 +45,11 @@ func newCompressionState(s *Store) *compressionState {
 	capacity := int(s.tuning.cacheBytes / 2 / loadedCodebookBytes)
 	state := &compressionState{
 		codebooks: newLRU[codebookKey, *codebook.Codebook](capacity), audiences: newLRU[audienceKey, *audience](16 * capacity),
-		sampleCount: s.options.CodebookSampleCount,
+		sampleCount: s.options.CodebookSampleCount, processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)),
 	}
 	// A tablet sends few bodies, so compressing all of them would only slow its catch-up.
 	if state.sampleCount == 0 && s.options.Profile != ProfileTablet {
-		state.sampleCount = defaultSampleCount
+		state.sampleCount, state.maxLateCount = defaultSampleCount, 2*defaultSampleCount
 	}
 	return state
 }
@@ -73,7 +80,7 @@ type audience struct {
 	// plainCount counts the records that were stored uncompressed since the last training.
 	// retryCount is the value at which to look for samples again, after too few were found.
 	plainCount, retryCount atomic.Uint64
-	trainingSemaphore      chan struct{}
+	training               *semaphore.Weighted
 }
 
 // A codebookChoice is how new records of an audience are compressed. It is immutable.
@@ -110,7 +117,7 @@ func (t *transaction) findAudience(c *change) (*audience, error) {
 	d, choice := decoder{data: value}, new(codebookChoice)
 	copy(choice.id[:], d.readBytes(uint64(len(choice.id))))
 	choice.maxPerMille, choice.trainingCount = d.readUvarint(), d.readUvarint()
-	loaded := &audience{key: key, trainingSemaphore: make(chan struct{}, 1)}
+	loaded := &audience{key: key, training: semaphore.NewWeighted(1)}
 	loaded.choice.Store(choice)
 	if cached, found, _ := state.audiences.PeekOrAdd(key, loaded); found {
 		return cached, nil
@@ -118,31 +125,57 @@ func (t *transaction) findAudience(c *change) (*audience, error) {
 	return loaded, nil
 }
 
-func (s *compressionState) isTrainingDue(a *audience) bool {
-	count := a.plainCount.Load()
+// isTrainingDue reports whether a training was due lateCount writes ago.
+func (s *compressionState) isTrainingDue(a *audience, lateCount uint64) bool {
+	count := max(a.plainCount.Load(), lateCount) - lateCount
 	return count>>(2*a.choice.Load().trainingCount) >= uint64(s.sampleCount) && count >= a.retryCount.Load() &&
 		s.trainingDebt.Load() < trainingBurst*writesPerTraining
 }
 
-// trainIfDue counts c as an uncompressed record of a, and trains once there are enough of them.
-// Other writers to the audience wait, because a bulk load would otherwise outrun the training.
+// trainIfDue counts c as an uncompressed record of a, and starts a training once there are enough
+// of them. It waits for the training only if a bulk load would otherwise outrun it.
 func (t *transaction) trainIfDue(a *audience, c *change) error {
+	state := t.database.engine.compression
+	if a.plainCount.Add(1); state.isTrainingDue(a, 0) && a.training.TryAcquire(1) {
+		if isStarted, err := t.startTraining(a, c.next.partition); !isStarted {
+			a.training.Release(1)
+			return err
+		}
+	}
+	if state.isTrainingDue(a, state.maxLateCount) && a.training.Acquire(context.Background(), 1) == nil {
+		a.training.Release(1)
+	}
+	return nil
+}
+
+// startTraining requires a.training, which a started training releases.
+func (t *transaction) startTraining(a *audience, partition uint32) (isStarted bool, err error) {
 	d, state := t.database, t.database.engine.compression
-	if a.plainCount.Add(1); !state.isTrainingDue(a) {
-		return nil
+	if !state.isTrainingDue(a, 0) {
+		return false, nil
 	}
-	a.trainingSemaphore <- struct{}{}
-	defer func() { <-a.trainingSemaphore }()
-	if !state.isTrainingDue(a) {
-		return nil
-	}
-	samples, err := t.collectSamples(a, c.next.partition)
+	samples, err := t.collectSamples(a, partition)
 	if err != nil || len(samples) < state.sampleCount {
 		a.retryCount.Store(2 * a.plainCount.Load())
-		return err
+		return false, err
 	}
-	defer a.plainCount.Store(0)
-	defer state.trainingDebt.Add(writesPerTraining)
+	if err := d.acquire(); err != nil {
+		return false, err
+	}
+	state.trainingDebt.Add(writesPerTraining)
+	go func() {
+		defer d.engine.release()
+		defer a.training.Release(1)
+		state.processors <- struct{}{}
+		defer func() { <-state.processors }()
+		// A commit fails only if other writes fail too, and they report the cause.
+		_ = d.train(a, samples)
+		a.plainCount.Store(0)
+	}()
+	return true, nil
+}
+
+func (d *Database) train(a *audience, samples [][]byte) error {
 	next := *a.choice.Load()
 	next.trainingCount++
 	book, perMille := codebook.TrainIfUseful(samples)
@@ -166,8 +199,8 @@ func (t *transaction) collectSamples(a *audience, partition uint32) (samples [][
 	d := t.database
 	limit := d.engine.compression.sampleCount
 	addSample := func(state *revtree.State) {
-		if winner := state.Winner(); len(samples) < limit && winner != nil && !winner.Deleted && len(winner.Body) <= codebook.MaxBodyBytes {
-			samples = append(samples, winner.Body)
+		if winner := state.Winner(); len(samples) < limit && winner != nil && !winner.Deleted && winner.Body != nil && len(winner.Body) <= codebook.MaxBodyBytes {
+			samples = append(samples, bytes.Clone(winner.Body))
 		}
 	}
 	for index := range slices.Backward(t.changes) {
@@ -190,7 +223,7 @@ func (t *transaction) collectSamples(a *audience, partition uint32) (samples [][
 			// A damaged record is reported when its document is read.
 			stored, err := decodeRecord(value)
 			if err == nil && stored.flags&(flagStub|flagWide) == 0 && t.byID[string(stored.id)] == nil && stored.channels.hashAudience() == a.key.hash {
-				if state, err := r.decodeNarrowState(stored.payload); err == nil {
+				if state, err := r.decodeNarrowState(stored.payload, nil); err == nil {
 					addSample(state)
 				}
 			}

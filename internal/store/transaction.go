@@ -22,7 +22,8 @@ type transaction struct {
 	changes []change
 	byID    map[string]*change
 	// unpins release the blobs that new leaves refer to.
-	unpins []func()
+	unpins     []func()
+	bodyBuffer []byte
 }
 
 type recheckAction uint8
@@ -41,8 +42,8 @@ type change struct {
 	loadError error
 	// state is nil until transaction.load. It is empty for an absent document and for a stub.
 	state *revtree.State
-	// decompressedBodies lists the bodies of the stored state, if they were compressed.
-	decompressedBodies []decompressedBody
+	// storedBodies holds the bodies that a narrow state was loaded without.
+	storedBodies compressedBodies
 	// witness is the summary of a stub, and stubChannels extends its history.
 	witness      revtree.Summary
 	stubChannels []string
@@ -163,8 +164,9 @@ func (t *transaction) load(c *change) error {
 	var err error
 	switch {
 	case c.previous.isHeld():
+		t.reader.deferredBodies = &c.storedBodies
 		c.state, err = t.reader.loadState(c.id, &c.previous)
-		c.decompressedBodies, t.reader.decompressedBodies = t.reader.decompressedBodies, nil
+		t.reader.deferredBodies = nil
 	case c.previous.isStub():
 		c.witness, err = t.reader.loadWitness(c.id, &c.previous)
 	}

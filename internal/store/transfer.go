@@ -174,7 +174,7 @@ func (s *transferSource) encodeRecord(r *reader, stored *record, basis []byte, t
 		return err
 	}
 	if book != nil && revtree.IsSketch(basis) {
-		state, err := r.decodeNarrowState(stored.payload)
+		state, err := r.decodeNarrowState(stored.payload, nil)
 		if err != nil {
 			return err
 		}

@@ -71,9 +71,14 @@ func (h *Handle) View(id string, visit func(*Document) error) error {
 
 // ViewMany calls visit for each id in order, with nil for a missing document, until visit fails.
 func (h *Handle) ViewMany(ids []string, visit func(index int, d *Document) error) error {
+	return h.viewMany(ids, nil, visit)
+}
+
+// viewMany omits compressed bodies if deferredBodies is not nil.
+func (h *Handle) viewMany(ids []string, deferredBodies *compressedBodies, visit func(index int, d *Document) error) error {
 	for start := 0; start < len(ids); {
 		// No iterator is open during visit, which may block on a slow client.
-		documents, err := h.readDocuments(ids[start:min(len(ids), start+viewBatchCount)])
+		documents, err := h.readDocuments(ids[start:min(len(ids), start+viewBatchCount)], deferredBodies)
 		if err != nil {
 			return err
 		}
@@ -97,11 +102,12 @@ func (h *Handle) ViewMany(ids []string, visit func(index int, d *Document) error
 
 // readDocuments reads a prefix of ids that fits the batch size. A missing document has no
 // Sequence, and a wide one has no State.
-func (h *Handle) readDocuments(ids []string) ([]Document, error) {
+func (h *Handle) readDocuments(ids []string, deferredBodies *compressedBodies) ([]Document, error) {
 	d := h.database
 	documents := make([]Document, 0, len(ids))
 	var seenSequence uint64
 	err := d.read(func(r *reader) error {
+		r.deferredBodies = deferredBodies
 		for _, id := range ids {
 			if r.loadedBytes >= d.engine.store.tuning.maxBatchBytes {
 				break
@@ -190,7 +196,7 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 			return nil, err
 		}
 	}
-	return diffs, h.ViewMany(pendingIDs, func(pendingIndex int, d *Document) error {
+	return diffs, h.viewMany(pendingIDs, new(compressedBodies), func(pendingIndex int, d *Document) error {
 		index := pendingIndexes[pendingIndex]
 		diffs[index] = diffRevisions(d, requests[index].Revisions)
 		return nil
