@@ -91,6 +91,9 @@ func (fs *failStopFS) createFile(name string, category vfs.DiskWriteCategory, cr
 	if category == "pebble-memtable-flush" || category == "pebble-compaction" {
 		return newBufferedFile(&failStopFile{File: file, fs: fs, reportsErrors: true}), nil
 	}
+	if category == "pebble-wal" {
+		file = &logFile{File: file}
+	}
 	return &failStopFile{File: file, fs: fs}, nil
 }
 

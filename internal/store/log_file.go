@@ -1,0 +1,56 @@
+package store
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+const (
+	// A log is zero-filled after minSmallSyncs consecutive fsyncs of at most smallSyncBytes each.
+	// For larger ones, writing every block twice would cost more than it saves.
+	minSmallSyncs  = 8
+	smallSyncBytes = 32 << 10
+	// Each extension doubles the log, by at most maxZeroFillBytes.
+	maxZeroFillBytes = 256 << 10
+)
+
+var zeroBytes [maxZeroFillBytes]byte
+
+// A logFile keeps zeros ahead of a run of small commits. An fdatasync of overwritten blocks needs no
+// commit of the file system's journal, and takes less than half as long as one of appended blocks.
+// Pebble reads the zeros like the tail of a recycled log. See journal/log-zero-fill.md.
+type logFile struct {
+	vfs.File
+	writtenBytes, syncedBytes, filledBytes int64
+	smallSyncCount                         int
+}
+
+func (f *logFile) Write(data []byte) (int, error) {
+	count, err := f.File.Write(data)
+	f.writtenBytes += int64(count)
+	return count, err
+}
+
+func (f *logFile) SyncData() error {
+	if f.smallSyncCount++; f.writtenBytes-f.syncedBytes > smallSyncBytes {
+		f.smallSyncCount = 0
+	}
+	f.syncedBytes = f.writtenBytes
+	if f.smallSyncCount >= minSmallSyncs && f.writtenBytes >= f.filledBytes {
+		if err := f.appendZeros(); err != nil {
+			return err
+		}
+	}
+	return f.File.SyncData()
+}
+
+func (f *logFile) appendZeros() error {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	// A recycled log has blocks beyond writtenBytes.
+	if f.filledBytes = info.Size(); f.filledBytes > f.writtenBytes {
+		return nil
+	}
+	count, err := f.WriteAt(zeroBytes[:min(f.writtenBytes, maxZeroFillBytes)], f.writtenBytes)
+	f.filledBytes += int64(count)
+	return err
+}

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+func TestLogIsZeroFilledOnlyAheadOfSmallSyncs(t *testing.T) {
+	for syncBytes, expectsZeros := range map[int]bool{1001: true, smallSyncBytes + 1: false} {
+		fs := vfs.NewMem()
+		file, err := fs.Create("log", vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		log, written := &logFile{File: file}, []byte(nil)
+		for index := range 100 {
+			data := bytes.Repeat([]byte{byte(1 + index)}, syncBytes)
+			written = append(written, data...)
+			_, err := log.Write(data)
+			requireNoError(t, err)
+			requireNoError(t, log.SyncData())
+		}
+		file, err = fs.Open("log")
+		requireNoError(t, err)
+		content, err := io.ReadAll(file)
+		requireNoError(t, err)
+		requireEqual(t, "the log holds the written bytes", bytes.Equal(bytes.TrimRight(content, "\x00"), written), true)
+		requireEqual(t, "zeros follow them", len(content) > len(written), expectsZeros)
+	}
+}
+
+// Pebble tolerates an unfinished tail only in its last log, so the second crash matters.
+func TestZeroFilledAndRecycledLogsSurviveRepeatedCrashes(t *testing.T) {
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
+	expected := make(map[string]revtree.RevisionID)
+	for round := range 8 {
+		for index := range 40 + random.IntN(40) {
+			id := fmt.Sprint(index)
+			expected[id] = f.put(id, strings.Repeat("x", random.IntN(20_000)))
+		}
+		if round%2 == 1 {
+			requireNoError(t, f.store.ReleaseMemory(t.Context())) // the current log is then recycled and empty
+		}
+		for range 2 {
+			f.crash(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+		}
+		for id, revision := range expected {
+			requireEqual(t, "leaves of "+id, f.getLeaves(id), []revtree.RevisionID{revision})
+		}
+	}
+}
