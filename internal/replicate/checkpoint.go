@@ -33,6 +33,8 @@ type checkpoint struct {
 	// storedKey and storedValue are what the store holds; the key may be of an earlier epoch.
 	storedKey   string
 	storedValue []byte
+	// hasNewContent tells that offers or documents have arrived since the checkpoint was saved.
+	hasNewContent bool
 
 	horizon   uint64
 	positions map[string]uint64
@@ -92,11 +94,28 @@ func (c *checkpoint) listSetAside(limit int) []protocol.SetAside {
 }
 
 // saveCheckpoint returns once the checkpoint and everything merged before it are durable. The
-// store's log is ordered, so no disk image holds a checkpoint without its data. While too many
-// documents are set aside to list them, the previous checkpoint stays.
+// store's log is ordered, so no disk image holds a checkpoint without its data.
+//
+// A checkpoint that a one-shot client moved past nothing but empty pages shares the server's next
+// fsync instead. If a crash loses it, the client scans those pages again.
 func (s *session) saveCheckpoint(c *checkpoint) error {
-	if len(c.setAside) > protocol.MaxStoredSetAside {
+	entries := s.encodeCheckpoint(c)
+	isLazy := !c.hasNewContent && !s.isClient && !s.local.Continuous
+	c.hasNewContent = false
+	switch {
+	case isLazy:
+		return s.database.PutMetadataLazily(entries...)
+	case len(entries) == 0:
 		return s.database.WaitUntilDurable()
+	}
+	return s.database.PutMetadata(entries...)
+}
+
+// encodeCheckpoint returns the entries that bring the store up to date, and records them as
+// stored. While too many documents are set aside to list them, the previous checkpoint stays.
+func (s *session) encodeCheckpoint(c *checkpoint) []store.MetadataEntry {
+	if len(c.setAside) > protocol.MaxStoredSetAside {
+		return nil
 	}
 	record := protocol.Checkpoint{Horizon: c.horizon, SetAside: c.listSetAside(protocol.MaxStoredSetAside)}
 	channels := slices.Sorted(maps.Keys(c.positions))
@@ -106,7 +125,7 @@ func (s *session) saveCheckpoint(c *checkpoint) error {
 	epoch := getCurrentEpoch(s.peer)
 	key, value := formatKey(c.prefix, epoch), record.Encode()
 	if key == c.storedKey && bytes.Equal(value, c.storedValue) {
-		return s.database.WaitUntilDurable()
+		return nil
 	}
 	entries := []store.MetadataEntry{{Key: key, Value: value}}
 	if c.storedKey != "" && c.storedKey != key {
@@ -117,7 +136,7 @@ func (s *session) saveCheckpoint(c *checkpoint) error {
 		entries = append(entries, store.MetadataEntry{Key: s.getReplicaKey(), Value: observed})
 	}
 	c.storedKey, c.storedValue = key, value
-	return s.database.PutMetadata(entries...)
+	return entries
 }
 
 func (s *session) getReplicaKey() string {

@@ -169,6 +169,7 @@ func (r *receiver) handleMessage(ctx context.Context, message protocol.Message) 
 	case *protocol.Attestations:
 		return r.handleAttestations(ctx, m)
 	case *protocol.Documents:
+		r.checkpoint.hasNewContent = true
 		return r.handleDocuments(ctx, m)
 	case *protocol.Chunk:
 		return r.handleChunk(m)
@@ -191,6 +192,7 @@ func (r *receiver) handleOffers(ctx context.Context, page *protocol.Offers) erro
 	if r.receivedPageCount++; r.receivedPageCount-r.sent.PageCount > pageWindow {
 		return errWindow
 	}
+	r.checkpoint.hasNewContent = r.checkpoint.hasNewContent || len(page.Offers) > 0
 	offers, indexes := make([]store.Offer, 0, len(page.Offers)), make([]uint64, 0, len(page.Offers))
 	for i, offer := range page.Offers {
 		if r.recordsDigests && len(r.peerDigests) < maxKnownDigests {

@@ -2,8 +2,11 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/portmere/coppice/internal/document"
 )
@@ -78,15 +81,35 @@ func (d *Database) GetMetadata(key string) ([]byte, error) {
 
 // PutMetadata stores entries atomically. On success they are durable, and so is every earlier Merge.
 func (d *Database) PutMetadata(entries ...MetadataEntry) error {
-	return d.commitDurably(func(batch writeBatch) {
-		for _, entry := range entries {
-			if key := d.space.appendKey(nil, kindMetadata, entry.Key); entry.Value == nil {
-				batch.delete(key)
-			} else {
-				batch.set(key, entry.Value)
-			}
+	return d.commitDurably(func(batch writeBatch) { d.addMetadata(batch, entries) })
+}
+
+// PutMetadataLazily stores entries atomically, behind every earlier Merge, and causes no fsync.
+// They are visible at once, and a crash before the next fsync loses them.
+func (d *Database) PutMetadataLazily(entries ...MetadataEntry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	// commitKeys provides the checks and the lock. Its own batch, which would take a ticket, stays empty.
+	err := d.commitKeys(func(writeBatch) {
+		batch := newWriteBatch(d.engine)
+		defer batch.close()
+		d.addMetadata(batch, entries)
+		if err := d.engine.db.Apply(batch.Batch, pebble.NoSync); err != nil {
+			d.engine.failure.set(classifyError(err))
 		}
 	})
+	return cmp.Or(err, d.engine.failure.get())
+}
+
+func (d *Database) addMetadata(batch writeBatch, entries []MetadataEntry) {
+	for _, entry := range entries {
+		if key := d.space.appendKey(nil, kindMetadata, entry.Key); entry.Value == nil {
+			batch.delete(key)
+		} else {
+			batch.set(key, entry.Value)
+		}
+	}
 }
 
 // ScanMetadata visits the keys that start with prefix, in order, until visit returns an error.
