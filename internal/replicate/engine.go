@@ -40,6 +40,7 @@ type Engine struct {
 	tuning      Tuning
 	framer      protocol.Framer
 	scheduler   *scheduler
+	pacer       pacer
 	largeFrames *semaphore.Weighted
 
 	mutex  sync.Mutex

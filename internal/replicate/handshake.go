@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
@@ -34,6 +35,7 @@ func (e *Engine) newClientSession(options ClientOptions) *session {
 // RunServer runs the accepting side of a session and closes conn. It returns nil when the
 // client ends the session normally.
 func (e *Engine) RunServer(ctx context.Context, conn net.Conn, options Options) (Result, error) {
+	e.pacer.recordArrival(time.Now())
 	s := newSession(e, ClientOptions{Options: options})
 	s.connection.heartbeatInterval.Store(int64(shortHeartbeatInterval))
 	return s.run(ctx, conn)

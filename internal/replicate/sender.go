@@ -31,6 +31,9 @@ type sender struct {
 	watcher *store.Watcher
 	// scanNeeded tells that the feed may hold entries after cursors.
 	scanNeeded bool
+	// scanTimer, if not nil, sets scanNeeded when the pacer's delay after scanTime has passed.
+	scanTimer <-chan time.Time
+	scanTime  time.Time
 	// awaitsPull postpones offers until the peer's offers have shown what it holds.
 	awaitsPull bool
 	// peerBuckets is replaced by filter before the first page.
@@ -109,7 +112,9 @@ func (s *sender) runStep(ctx context.Context) error {
 	case message := <-s.senderMailbox:
 		return s.handleMessage(message)
 	case <-s.getChanges():
-		s.scanNeeded = true
+		s.requestScan()
+	case <-s.scanTimer:
+		s.scanNeeded, s.scanTimer = true, nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	default:
@@ -144,7 +149,9 @@ func (s *sender) runStep(ctx context.Context) error {
 	case message := <-s.senderMailbox:
 		return s.handleMessage(message)
 	case <-s.getChanges():
-		s.scanNeeded = true
+		s.requestScan()
+	case <-s.scanTimer:
+		s.scanNeeded, s.scanTimer = true, nil
 	case <-s.delayTimer:
 		return s.sendDelayedPage()
 	case <-s.senderWake:
@@ -155,10 +162,18 @@ func (s *sender) runStep(ctx context.Context) error {
 }
 
 func (s *sender) getChanges() <-chan struct{} {
-	if s.watcher == nil {
+	if s.watcher == nil || s.scanTimer != nil {
 		return nil
 	}
 	return s.watcher.C
+}
+
+func (s *sender) requestScan() {
+	if delay := s.engine.pacer.computeDelay(time.Now(), s.scanTime); delay > 0 {
+		s.scanTimer = time.After(delay)
+	} else {
+		s.scanNeeded = true
+	}
 }
 
 // advanceClient runs when the sender has nothing to do. Once both directions are settled, a

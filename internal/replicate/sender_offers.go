@@ -47,7 +47,7 @@ func (s *sender) offerPage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.scanNeeded = !page.Complete
+	s.scanNeeded, s.scanTime = !page.Complete, time.Now()
 	message := &protocol.Offers{Through: page.Through, Horizon: page.Horizon, Complete: page.Complete}
 	if s.filter != nil {
 		message.Horizon = max(message.Horizon, s.filter.horizon)

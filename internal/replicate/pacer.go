@@ -1,0 +1,40 @@
+package replicate
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// A node is busy while it has accepted busySessionCount sessions within busyWindow.
+	busySessionCount = 8
+	busyWindow       = 3 * time.Second
+	// busyScanInterval is the least time between two scans of a continuous session on a busy node.
+	busyScanInterval = 250 * time.Millisecond
+)
+
+// pacer lets the changes of many catch-ups share one exchange, and one fsync, with each continuous
+// peer. On a node that is not busy, it delays nothing.
+type pacer struct {
+	mutex sync.Mutex
+	// arrivals is a ring of the latest session start times, of which oldestIndex is the earliest.
+	arrivals    [busySessionCount]time.Time
+	oldestIndex int
+}
+
+func (p *pacer) recordArrival(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.arrivals[p.oldestIndex] = now
+	p.oldestIndex = (p.oldestIndex + 1) % busySessionCount
+}
+
+// computeDelay returns how long a session that last scanned at scanTime must wait to scan again.
+func (p *pacer) computeDelay(now, scanTime time.Time) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now.Sub(p.arrivals[p.oldestIndex]) > busyWindow {
+		return 0
+	}
+	return max(0, busyScanInterval-now.Sub(scanTime))
+}
