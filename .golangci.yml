@@ -9,6 +9,7 @@ linters:
     - asasalint
     - bidichk
     - copyloopvar
+    - depguard
     - durationcheck
     - errname
     - errorlint
@@ -24,6 +25,52 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    depguard:
+      # One rule per layer of docs/architecture.md: only that layer and those above it may import it.
+      rules:
+        tools:
+          files: ["${config-path}/{*.go,internal/**}", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,workload}/**"]
+          deny:
+            - pkg: github.com/portmere/coppice/internal/cli
+            - pkg: github.com/portmere/coppice/internal/demo
+            - pkg: github.com/portmere/coppice/internal/cluster
+            - pkg: github.com/portmere/coppice/internal/client
+            - pkg: github.com/portmere/coppice/internal/workload
+        server:
+          files: ["${config-path}/{*.go,internal/**}", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,workload,server,httpapi,console,config}/**"]
+          deny:
+            - pkg: github.com/portmere/coppice/internal/server
+            - pkg: github.com/portmere/coppice/internal/httpapi
+            - pkg: github.com/portmere/coppice/internal/console
+            - pkg: github.com/portmere/coppice/internal/config
+        node:
+          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,workload,server,httpapi,console,config,node}/**"]
+          deny:
+            - pkg: github.com/portmere/coppice/internal/node
+        sync:
+          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,workload,server,httpapi,console,config,node,replicate,couchclient,auth}/**"]
+          deny:
+            - pkg: github.com/portmere/coppice/internal/replicate
+            - pkg: github.com/portmere/coppice/internal/couchclient
+            - pkg: github.com/portmere/coppice/internal/auth
+        store:
+          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,workload,server,httpapi,console,config,node,replicate,couchclient,auth,store}/**"]
+          deny:
+            - pkg: github.com/portmere/coppice/internal/store
+        top:
+          files: ["${config-path}/{*.go,internal/**}", "!$test"]
+          deny:
+            - pkg: github.com/portmere/coppice$
+            - pkg: github.com/portmere/coppice/bench
+            - pkg: github.com/portmere/coppice/test
+        revtree:
+          files: ["${config-path}/internal/revtree/**", "!$test"]
+          deny:
+            - pkg: github.com/portmere/coppice
+            - pkg: github.com/cockroachdb/pebble
+            - pkg: net
+            - pkg: os
+            - pkg: time
     govet:
       enable: [nilness, unusedwrite]
     errcheck:
