@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
@@ -110,14 +111,11 @@ func (db *DB) PutAttachment(id, parent, name, contentType string, content io.Rea
 	if err != nil {
 		return "", err
 	}
-	info, release, err := handle.Database().Blobs().Put(io.LimitReader(content, document.MaxAttachmentBytes+1))
+	info, release, err := handle.Database().PutBlob(content)
 	if err != nil {
-		return "", fmt.Errorf("store attachment %q: %w", name, err)
+		return "", wrapDocumentError("write", id, fmt.Errorf("attachment %q: %w", name, err))
 	}
 	defer release()
-	if err := document.ValidateAttachment(name, contentType, info.Length); err != nil {
-		return "", wrapInvalid(err)
-	}
 	edit.Attachments = []revtree.Attachment{{Name: name, ContentType: contentType, Length: info.Length, SHA256: info.SHA256, MD5: info.MD5}}
 	return db.commitEdit(edit)
 }
@@ -149,5 +147,25 @@ func (db *DB) OpenAttachment(d Document, name string) (io.ReadSeekCloser, error)
 	if err != nil {
 		return nil, fmt.Errorf("open attachment %q of document %q: %w", name, d.ID, err)
 	}
-	return reader, nil
+	return &attachmentReader{ReadSeekCloser: reader, handle: handle, documentID: d.ID, sha: d.Attachments[index].SHA256}, nil
+}
+
+// attachmentReader reports damaged content as ErrCorruption, and has the next sync replace it.
+type attachmentReader struct {
+	io.ReadSeekCloser
+	handle     *store.Handle
+	documentID string
+	sha        [32]byte
+}
+
+func (r *attachmentReader) Read(buffer []byte) (int, error) {
+	count, err := r.ReadSeekCloser.Read(buffer)
+	if !errors.Is(err, blob.ErrCorruption) {
+		return count, err
+	}
+	// The file is now quarantined, so opening it marks the document for repair.
+	if replacement, openErr := r.handle.OpenAttachment(r.documentID, r.sha); openErr == nil {
+		_ = replacement.Close()
+	}
+	return count, fmt.Errorf("%w: %w", ErrCorruption, err)
 }

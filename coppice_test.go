@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -90,6 +91,9 @@ func TestErrors(t *testing.T) {
 	second := must(db.Put("a", first, []byte(`{"n":2}`)))
 	for _, body := range []any{nil, "text", []byte(`{"a":1,"a":2}`), []byte(`{"_id":"b"}`), []byte(`{"_deleted":true}`), []byte(`{"channels":"a"}`), make(chan int)} {
 		expectError(t, fmt.Sprintf("Put(%v)", body), getError(db.Put("a", second, body)), coppice.ErrInvalid)
+	}
+	for _, name := range []string{"Orders", "_auth"} {
+		expectError(t, "database "+name, getError(coppice.Open(t.TempDir(), name, coppice.Options{})), coppice.ErrInvalid)
 	}
 	expectError(t, "empty id", getError(db.Put("", "", Order{})), coppice.ErrInvalid)
 	expectError(t, "malformed parent", getError(db.Put("a", "two", Order{})), coppice.ErrInvalid)
@@ -271,4 +275,26 @@ func TestInvalidLinkIsNotStored(t *testing.T) {
 	}
 	defer db.Close()
 	expectError(t, "sync after a refused link", getError(db.Sync(t.Context(), nil)), coppice.ErrNoLink)
+}
+
+func TestSyncRepairsADamagedAttachment(t *testing.T) {
+	serverURL, stop := startHub()
+	defer stop()
+	directory := t.TempDir()
+	db := must(coppice.Open(directory, "orders", coppice.Options{}))
+	defer db.Close()
+	must(0, db.SetLink(coppice.Link{Upstreams: []string{serverURL}, Manual: true}))
+	must(db.PutAttachment("a", must(db.Put("a", "", Order{})), "photo", "", strings.NewReader("intact")))
+	must(db.Sync(t.Context(), nil))
+
+	path := must(filepath.Glob(filepath.Join(directory, "blobs", "*", "??", "*")))[0]
+	must(0, os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), []byte("intact"), []byte("broken"), 1), 0o600))
+	reader := must(db.OpenAttachment(must(db.Get("a")), "photo"))
+	defer reader.Close()
+	expectError(t, "damaged attachment", getError(io.ReadAll(reader)), coppice.ErrCorruption)
+
+	must(db.Sync(t.Context(), nil))
+	if contents := readAttachments(db, "a"); !slices.Equal(contents, []string{"photo=intact"}) {
+		t.Errorf("attachments = %v, expected the repaired photo", contents)
+	}
 }

@@ -39,6 +39,9 @@ func Open(directory, name string, options Options) (*DB, error) {
 	if directory == "" {
 		return nil, fmt.Errorf("%w: directory is empty", ErrInvalid)
 	}
+	if err := store.ValidateUserDatabaseName(name); err != nil {
+		return nil, wrapInvalid(err)
+	}
 	n, err := node.Open(node.Options{
 		Store: store.Options{Directory: directory, CacheBytes: options.CacheBytes},
 		Name:  options.Name, Role: node.RoleTablet, TLS: options.TLS, Logger: options.Logger,

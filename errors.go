@@ -1,8 +1,10 @@
 package coppice
 
 import (
+	"errors"
 	"fmt"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -13,7 +15,7 @@ var (
 	ErrNotFound = store.ErrNotFound
 	// ErrConflict reports a write based on a revision that is not current. Read again and retry.
 	ErrConflict = store.ErrConflict
-	// ErrInvalid reports a malformed id, revision, body or link, or one past a size limit.
+	// ErrInvalid reports a malformed name, id, revision, body or link, or one past a size limit.
 	ErrInvalid = store.ErrInvalidArgument
 	// ErrNotReady reports a linked database that is old or empty and has not caught up yet.
 	// See [DB.WaitUntilReady].
@@ -37,10 +39,13 @@ var (
 
 func wrapInvalid(cause error) error { return fmt.Errorf("%w: %w", ErrInvalid, cause) }
 
-// wrapDocumentError returns nil if err is nil.
+// wrapDocumentError returns nil if err is nil. An exceeded limit becomes ErrInvalid.
 func wrapDocumentError(operation, id string, err error) error {
 	if err == nil {
 		return nil
+	}
+	if errors.Is(err, store.ErrLimitExceeded) || errors.Is(err, blob.ErrTooLarge) {
+		err = wrapInvalid(err)
 	}
 	return fmt.Errorf("%s document %q: %w", operation, id, err)
 }

@@ -2,7 +2,6 @@ package coppice
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 
 	"github.com/portmere/coppice/internal/document"
@@ -79,9 +78,6 @@ func (db *DB) Write(edits []Edit) (results []WriteResult, err error) {
 }
 
 func convertWriteResult(id string, result store.WriteResult) WriteResult {
-	if errors.Is(result.Err, store.ErrLimitExceeded) {
-		result.Err = wrapInvalid(result.Err)
-	}
 	if result.Err != nil {
 		return WriteResult{Err: wrapDocumentError("write", id, result.Err)}
 	}

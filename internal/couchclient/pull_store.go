@@ -125,7 +125,7 @@ func (p *puller) downloadAttachment(ctx context.Context, revision *document.Pars
 			return blob.Info{}, nil, fmt.Errorf("decompress attachment %q of document %q: %w", input.Name, revision.ID, err)
 		}
 	}
-	info, release, err := p.local.Database().Blobs().Put(content)
+	info, release, err := p.local.Database().PutBlob(content)
 	if errors.Is(err, blob.ErrTooLarge) {
 		err = refusalError{err}
 	}

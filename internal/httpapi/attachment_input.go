@@ -44,7 +44,7 @@ func (e *exchange) storeBlob(input *document.AttachmentInput, content io.Reader)
 	if !e.access.WriteAll && len(e.access.Write) == 0 {
 		return revtree.Attachment{}, fmt.Errorf("%w: the credential has no write grant", store.ErrForbidden)
 	}
-	info, unpin, err := e.handle.Database().Blobs().Put(content)
+	info, unpin, err := e.handle.Database().PutBlob(content)
 	if err != nil {
 		return revtree.Attachment{}, err
 	}

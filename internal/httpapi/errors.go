@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"syscall"
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/document"
@@ -75,7 +74,6 @@ var errorResponses = []struct {
 	{selector.ErrInvalid, apiError{http.StatusBadRequest, "bad_request", ""}},
 	{blob.ErrTooLarge, apiError{http.StatusRequestEntityTooLarge, document.KindAttachmentTooLarge, ""}},
 	{blob.ErrCorruption, apiError{http.StatusInternalServerError, "corruption", ""}},
-	{syscall.ENOSPC, apiError{http.StatusInsufficientStorage, "insufficient_storage", "The disk is full."}},
 	{context.Canceled, apiError{http.StatusServiceUnavailable, "service_unavailable", "The request was cancelled."}},
 }
 

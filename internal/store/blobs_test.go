@@ -1,0 +1,32 @@
+package store
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+func TestPutBlobReportsAFullDisk(t *testing.T) {
+	var availableBytes atomic.Uint64
+	var failsWrites atomic.Bool
+	availableBytes.Store(1 << 30)
+	f := openFixture(t, Options{FS: limitedFS{errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failsWrites.Load() && op.Kind == errorfs.OpFileWriteAt {
+			return errSystemDiskFull
+		}
+		return nil
+	})), &availableBytes}})
+
+	failsWrites.Store(true)
+	_, _, err := f.db.PutBlob(strings.NewReader("photo"))
+	requireError(t, err, ErrDiskFull)
+
+	failsWrites.Store(false)
+	availableBytes.Store(1 << 20) // below the reserve
+	f.db.engine.freeSpaceExpiry.Store(0)
+	_, _, err = f.db.PutBlob(strings.NewReader("photo"))
+	requireError(t, err, ErrDiskFull)
+}
