@@ -7,6 +7,7 @@
 package codebook
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -35,9 +36,19 @@ const (
 // ErrMalformed marks an invalid codebook or compressed body.
 var ErrMalformed = errors.New("malformed compressed data")
 
+// An ID is a prefix of the SHA-256 of a codebook's bytes.
+type ID [8]byte
+
+// ComputeID returns the ID of the codebook with the given bytes.
+func ComputeID(encoding []byte) ID {
+	hash := sha256.Sum256(encoding)
+	return ID(hash[:])
+}
+
 // A Codebook is immutable and safe for concurrent use. It builds its tables on first use.
 type Codebook struct {
 	encoding   []byte
+	id         ID
 	getEncoder func() *encoder
 	getDecoder func() *decoder
 }
@@ -60,6 +71,7 @@ func newCodebook(validEncoding []byte) *Codebook {
 	}
 	return &Codebook{
 		encoding:   validEncoding,
+		id:         ComputeID(validEncoding),
 		getEncoder: sync.OnceValue(func() *encoder { return newEncoder(getDefinition()) }),
 		getDecoder: sync.OnceValue(func() *decoder { return newDecoder(getDefinition()) }),
 	}
@@ -67,6 +79,9 @@ func newCodebook(validEncoding []byte) *Codebook {
 
 // Bytes returns the stored and transmitted form of c, which must not be modified.
 func (c *Codebook) Bytes() []byte { return c.encoding }
+
+// ID returns ComputeID(c.Bytes()).
+func (c *Codebook) ID() ID { return c.id }
 
 // Compress appends the compressed form of body to dst: its length as a uvarint, then its codes,
 // most significant bit first. A body that would not shrink is a zero byte and the body itself.

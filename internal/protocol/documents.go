@@ -15,7 +15,7 @@ const (
 	KindAbsent
 	// KindFailure: the sender cannot read the document, and Data is the reason.
 	KindFailure
-	// KindCompressedTransfer: Data is a revtree transfer whose bodies the current codebook compressed.
+	// KindCompressedTransfer: Data is a revtree transfer whose bodies a codebook compressed.
 	KindCompressedTransfer
 )
 
@@ -26,8 +26,9 @@ type Document struct {
 	Kind DocumentKind
 	Data []byte
 
-	// In a KindCompressedTransfer, Codebook replaces the current codebook unless it is nil, and the
-	// last SuffixLength bytes of Data are exempt from the frame's compression.
+	// In a KindCompressedTransfer, CodebookSlot names the codebook, and Codebook replaces the one in
+	// that slot unless it is nil. The last SuffixLength bytes of Data skip the frame's compression.
+	CodebookSlot uint64
 	Codebook     []byte
 	SuffixLength int
 
@@ -54,6 +55,7 @@ func (m *Documents) transcode(c *codec) {
 		case KindTransfer, KindFailure:
 			c.bytes(&document.Data)
 		case KindCompressedTransfer:
+			c.varint(&document.CodebookSlot)
 			c.bytes(&document.Codebook)
 			c.splitBytes(&document.Data, &document.SuffixLength)
 		case KindRemoval:

@@ -88,6 +88,7 @@ func (m *Hello) transcode(c *codec) {
 		c.varint(&epoch.FirstSequence)
 	})
 	c.varint(&m.DocumentCount)
+	c.varint(&m.CodebookSlotCount)
 	c.flags(&m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack)
 	c.channels(&m.RequestedChannels)
 	c.channels(&m.SentChannels)

@@ -31,6 +31,8 @@ type Hello struct {
 	// Epochs lists the newest epochs, oldest first. The last one is current.
 	Epochs        []Epoch
 	DocumentCount uint64
+	// CodebookSlotCount is the number of received codebooks that the sender of the message keeps.
+	CodebookSlotCount uint64
 
 	// Sends and Receives tell which directions the sender of the message takes part in.
 	Sends, Receives bool

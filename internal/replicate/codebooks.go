@@ -6,12 +6,13 @@ import (
 	"slices"
 
 	"github.com/portmere/coppice/internal/codebook"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
 
-// Each direction of a session has one current codebook, which any document may replace.
+// Each direction of a session has a table of codebooks, whose slots the sender assigns.
 
 const (
 	// defaultCodebookRun is the number of documents from which sending a codebook and their stored
@@ -19,74 +20,89 @@ const (
 	defaultCodebookRun = 48
 	// maxExpandedBytes bounds the compressed bodies of one message, once decompressed.
 	maxExpandedBytes = 4 << 20
+
+	minCodebookSlotCount, maxCodebookSlotCount = 16, 8192
 )
+
+// chooseCodebookSlotCount lets only a trusted peer of a server use much memory.
+func chooseCodebookSlotCount(options *Options) uint64 {
+	if options.Role == tabletRole || !options.Handle.Access().IsFull() {
+		return minCodebookSlotCount
+	}
+	return maxCodebookSlotCount
+}
+
+type codebookSlot struct {
+	index         uint64
+	documentCount int
+	isSent        bool
+}
+
+// assignCodebookSlot returns nil if the peer keeps no codebooks. A full table starts anew.
+func (s *sender) assignCodebookSlot(id codebook.ID) *codebookSlot {
+	if s.codebookSlots[id] == nil && s.peer.CodebookSlotCount > 0 {
+		if s.codebookSlots == nil || uint64(len(s.codebookSlots)) == min(s.peer.CodebookSlotCount, maxCodebookSlotCount) {
+			s.codebookSlots = make(map[codebook.ID]*codebookSlot)
+		}
+		s.codebookSlots[id] = &codebookSlot{index: uint64(len(s.codebookSlots))}
+	}
+	return s.codebookSlots[id]
+}
+
+// isWorthSending counts a document, and reports whether enough have been sent or are about to be.
+func (c *codebookSlot) isWorthSending(requests []store.TransferRequest, minCount int) bool {
+	c.documentCount++
+	last := minCount - c.documentCount
+	return c.isSent || last <= 0 || last < len(requests) && requests[0].Sequence != 0 && requests[0].Partition == requests[last].Partition
+}
 
 // attachCodebook prepares a document whose Data ends buffer and has bodies that book compressed.
 // requests starts with the document's own. It returns the bytes that decompression will add.
 func (s *sender) attachCodebook(document *protocol.Document, book *codebook.Codebook, requests []store.TransferRequest, buffer *protocol.Buffer) (expandedBytes int, err error) {
-	if book != s.codebook {
-		if run := s.engine.tuning.CodebookRun; len(requests) < run || requests[0].Sequence == 0 || requests[0].Partition != requests[run-1].Partition {
-			end := len(buffer.Data)
-			extended, err := revtree.ConvertTransferBodies(buffer.Data, document.Data, book.Decompress)
-			if err != nil {
-				return 0, err
-			}
-			start := end - len(document.Data)
+	var slot *codebookSlot
+	if notify.IsClosed(s.established) {
+		slot = s.assignCodebookSlot(book.ID())
+	}
+	if slot == nil || !slot.isWorthSending(requests, s.engine.tuning.CodebookRun) {
+		start, end := len(buffer.Data)-len(document.Data), len(buffer.Data)
+		extended, err := revtree.ConvertTransferBodies(buffer.Data, document.Data, book.Decompress)
+		if err == nil {
 			buffer.Data = slices.Delete(extended, start, end)
 			document.Data = buffer.Data[start:]
-			return 0, nil
 		}
-		document.Codebook = book.Bytes()
+		return 0, err
 	}
-	document.Kind = protocol.KindCompressedTransfer
-	if expandedBytes, document.SuffixLength, err = revtree.MeasureTransferBodies(document.Data, codebook.GetAddedLength); err == nil {
-		s.codebook = book
+	if expandedBytes, document.SuffixLength, err = revtree.MeasureTransferBodies(document.Data, codebook.GetAddedLength); err != nil {
+		return 0, err
 	}
-	return expandedBytes, err
+	if document.Kind, document.CodebookSlot = protocol.KindCompressedTransfer, slot.index; !slot.isSent {
+		document.Codebook, slot.isSent = book.Bytes(), true
+	}
+	return expandedBytes, nil
 }
 
-// A compressedTransfer is the work left before a received transfer can be merged.
-type compressedTransfer struct {
-	codebook    *codebook.Codebook
-	addedLength int
-}
-
-// acceptCompressedTransfer adds the bytes that decompressing the document will take to expandedBytes.
-func (r *receiver) acceptCompressedTransfer(document *protocol.Document, expandedBytes *int) (transfer compressedTransfer, err error) {
-	if document.Codebook != nil {
+// resolveCodebook returns the codebook of a transfer, if any, and adds the bytes that
+// decompressing it will take to expandedBytes.
+func (r *receiver) resolveCodebook(document *protocol.Document, expandedBytes *int) (*codebook.Codebook, error) {
+	if document.Kind != protocol.KindCompressedTransfer {
+		return nil, nil
+	}
+	addedLength, _, err := revtree.MeasureTransferBodies(document.Data, codebook.GetAddedLength)
+	if err == nil && document.Codebook != nil && document.CodebookSlot < r.local.CodebookSlotCount {
+		if r.codebooks == nil {
+			r.codebooks = make(map[uint64]*codebook.Codebook)
+		}
 		// The copy lets the frame be collected.
-		r.codebook, err = codebook.Parse(bytes.Clone(document.Codebook))
+		r.codebooks[document.CodebookSlot], err = codebook.Parse(bytes.Clone(document.Codebook))
 	}
-	if transfer.codebook = r.codebook; err == nil {
-		transfer.addedLength, _, err = revtree.MeasureTransferBodies(document.Data, codebook.GetAddedLength)
-	}
-	switch *expandedBytes += transfer.addedLength; {
+	book := r.codebooks[document.CodebookSlot]
+	switch *expandedBytes += addedLength; {
 	case err != nil:
 		err = fmt.Errorf("%w: document %q: %w", protocol.ErrMalformed, document.ID, err)
-	case r.codebook == nil:
-		err = fmt.Errorf("%w: document %q is compressed, but no codebook precedes it", protocol.ErrMalformed, document.ID)
+	case book == nil:
+		err = fmt.Errorf("%w: document %q refers to the empty codebook slot %d", protocol.ErrMalformed, document.ID, document.CodebookSlot)
 	case *expandedBytes > maxExpandedBytes:
 		err = fmt.Errorf("%w: compressed bodies expand by more than %d bytes", protocol.ErrMalformed, maxExpandedBytes)
 	}
-	return transfer, err
-}
-
-// decompressTransfers replaces each transfer that has a codebook at its index in compressed.
-func decompressTransfers(documents []store.Incoming, compressed []compressedTransfer) (err error) {
-	totalBytes := 0
-	for index, transfer := range compressed {
-		if transfer.codebook != nil {
-			totalBytes += len(documents[index].Transfer) + transfer.addedLength + codebook.SpareBytes
-		}
-	}
-	buffer := make([]byte, 0, totalBytes)
-	for index, transfer := range compressed {
-		if document, start := &documents[index], len(buffer); transfer.codebook != nil {
-			if buffer, err = revtree.ConvertTransferBodies(buffer, document.Transfer, transfer.codebook.Decompress); err != nil {
-				return fmt.Errorf("%w: document %q: %w", protocol.ErrMalformed, document.ID, err)
-			}
-			document.Transfer = buffer[start:]
-		}
-	}
-	return nil
+	return book, err
 }

@@ -31,7 +31,7 @@ type Tuning struct {
 	FrameBytes int
 	// ReconcileThreshold is the document count from which range digests are exchanged.
 	ReconcileThreshold int
-	// CodebookRun is the number of consecutive documents for which their codebook is sent.
+	// CodebookRun is the number of documents for which their codebook is sent.
 	CodebookRun int
 }
 

@@ -50,6 +50,7 @@ func buildHello(options *Options) *protocol.Hello {
 	}
 	info := database.Info()
 	hello.DocumentCount = info.DocumentCount + info.DeletedCount
+	hello.CodebookSlotCount = chooseCodebookSlotCount(options)
 	held := options.CompleteChannels
 	if held == nil {
 		held = database.Subscription()

@@ -35,7 +35,7 @@ type receiver struct {
 	// mergedDigests holds the states that arrived unsolicited and were merged.
 	mergedDigests map[string]uint64
 	attestations  map[string][]store.Attestation // by document id
-	codebook      *codebook.Codebook
+	codebooks     map[uint64]*codebook.Codebook  // by slot
 
 	// requests holds the unanswered requests in the order of their replies.
 	requests          []*pendingRequest

@@ -37,17 +37,15 @@ func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Docume
 	}
 	batch := store.MergeBatch{Origin: getCurrentEpoch(r.peer), FromUpstream: r.fromUpstream}
 	batch.Documents = make([]store.Incoming, 0, len(message.Documents))
-	compressed, expandedBytes := make([]compressedTransfer, len(message.Documents)), 0
+	expandedBytes := 0
 	for i := range message.Documents {
 		switch document := &message.Documents[i]; {
-		case document.Kind == protocol.KindCompressedTransfer:
-			var err error
-			if compressed[len(batch.Documents)], err = r.acceptCompressedTransfer(document, &expandedBytes); err != nil {
+		case document.Kind == protocol.KindTransfer, document.Kind == protocol.KindCompressedTransfer:
+			book, err := r.resolveCodebook(document, &expandedBytes)
+			if err != nil {
 				return err
 			}
-			fallthrough
-		case document.Kind == protocol.KindTransfer:
-			batch.Documents = append(batch.Documents, store.Incoming{ID: document.ID, Transfer: document.Data})
+			batch.Documents = append(batch.Documents, store.Incoming{ID: document.ID, Transfer: document.Data, Codebook: book})
 		case message.Unsolicited:
 		case document.Kind == protocol.KindFailure:
 			r.setAside(document.ID, "the sender cannot read it: "+string(document.Data))
@@ -58,7 +56,7 @@ func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Docume
 			r.finishDocument(document.ID)
 		}
 	}
-	results, err := r.mergeBatch(ctx, batch, compressed)
+	results, err := r.mergeBatch(ctx, batch)
 	if err != nil {
 		return err
 	}
@@ -92,7 +90,7 @@ func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Docume
 
 // mergeBatch splits a large batch over idle processors. Documents are independent, and nothing
 // is acknowledged before all parts have returned.
-func (r *receiver) mergeBatch(ctx context.Context, batch store.MergeBatch, compressed []compressedTransfer) ([]store.MergeResult, error) {
+func (r *receiver) mergeBatch(ctx context.Context, batch store.MergeBatch) ([]store.MergeResult, error) {
 	const minPartDocuments, maxPartCount = 32, 6
 	count := len(batch.Documents)
 	partCount := max(1, min(count/minPartDocuments, maxPartCount, r.engine.scheduler.countFreeSlots()-1))
@@ -101,9 +99,6 @@ func (r *receiver) mergeBatch(ctx context.Context, batch store.MergeBatch, compr
 		start, part := index*count/partCount, batch
 		part.Documents = batch.Documents[start : (index+1)*count/partCount]
 		return r.schedule(ctx, func() error {
-			if err := decompressTransfers(part.Documents, compressed[start:][:len(part.Documents)]); err != nil {
-				return err
-			}
 			partResults, err := r.options.Handle.Merge(part)
 			copy(results[start:], partResults)
 			return err

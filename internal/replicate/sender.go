@@ -51,9 +51,9 @@ type sender struct {
 	delayedPage       *protocol.Offers
 	delayTimer        <-chan time.Time
 
-	codebook *codebook.Codebook
-	requests [][]store.TransferRequest
-	fetches  []*protocol.Fetch
+	codebookSlots map[codebook.ID]*codebookSlot
+	requests      [][]store.TransferRequest
+	fetches       []*protocol.Fetch
 	// attachment is the open file of fetches[0], if any.
 	attachment io.ReadSeekCloser
 

@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -99,7 +100,7 @@ func (r *reader) verifyRecord(space keyspace, value []byte, verified map[codeboo
 	if err != nil || stored.flags&(flagStub|flagWide) != 0 || !isCompressed(stored.payload) {
 		return err
 	}
-	key := codebookKey{space, codebookID(stored.payload[1:])}
+	key := codebookKey{space, codebook.ID(stored.payload[1:])}
 	if verified[key] {
 		return nil
 	}

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"fmt"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -11,25 +10,18 @@ import (
 	"github.com/portmere/coppice/internal/codebook"
 )
 
-// A codebookID is a prefix of the SHA-256 of a codebook. A stored codebook never changes, and is
-// deleted only with its database.
-type codebookID [8]byte
-
-func computeCodebookID(encoding []byte) codebookID {
-	hash := sha256.Sum256(encoding)
-	return codebookID(hash[:])
-}
+// A stored codebook never changes, and is deleted only with its database.
 
 // codebookKinds holds a copy of each codebook at either end of a database's keys, so that one
 // damaged block cannot make all documents of an audience unreadable.
 var codebookKinds = [...]byte{kindCodebook, kindCodebookCopy}
 
 // loadedCodebookBytes is the typical memory of a codebook with its tables.
-const loadedCodebookBytes = 128 << 10
+const loadedCodebookBytes = 96 << 10
 
 type codebookKey struct {
 	space keyspace
-	id    codebookID
+	id    codebook.ID
 }
 
 func newLRU[K comparable, V any](capacity int) *lru.Cache[K, V] {
@@ -37,14 +29,14 @@ func newLRU[K comparable, V any](capacity int) *lru.Cache[K, V] {
 	return cache
 }
 
-func (k keyspace) setCodebook(batch writeBatch, id codebookID, encoding []byte) {
+func (k keyspace) setCodebook(batch writeBatch, id codebook.ID, encoding []byte) {
 	for _, kind := range codebookKinds {
 		batch.set(k.appendKey(nil, kind, string(id[:])), encoding)
 	}
 }
 
 // loadCodebook returns ErrCorruption if no copy is intact.
-func (d *Database) loadCodebook(id codebookID) (*codebook.Codebook, error) {
+func (d *Database) loadCodebook(id codebook.ID) (*codebook.Codebook, error) {
 	cache, key := d.engine.compression.codebooks, codebookKey{d.space, id}
 	if book, found := cache.Get(key); found {
 		return book, nil
@@ -52,7 +44,7 @@ func (d *Database) loadCodebook(id codebookID) (*codebook.Codebook, error) {
 	var readError error
 	for _, kind := range codebookKinds {
 		encoding, err := d.engine.getValue(d.space.appendKey(nil, kind, string(id[:])))
-		if readError = cmp.Or(readError, err); err != nil || computeCodebookID(encoding) != id {
+		if readError = cmp.Or(readError, err); err != nil || codebook.ComputeID(encoding) != id {
 			continue
 		}
 		book, err := codebook.Parse(encoding)
@@ -65,17 +57,17 @@ func (d *Database) loadCodebook(id codebookID) (*codebook.Codebook, error) {
 	return nil, cmp.Or(readError, d.closed.get(), newMissingCodebookError(id))
 }
 
-func newMissingCodebookError(id codebookID) error {
+func newMissingCodebookError(id codebook.ID) error {
 	return fmt.Errorf("%w: codebook %x is missing", ErrCorruption, id)
 }
 
 // scanCodebooks visits both copies of every codebook in the snapshot.
-func (r *reader) scanCodebooks(visit func(id codebookID, encoding []byte, isIntact bool) error) error {
+func (r *reader) scanCodebooks(visit func(id codebook.ID, encoding []byte, isIntact bool) error) error {
 	for _, kind := range codebookKinds {
 		if err := r.scan(newPrefixRange(r.database.space.appendPrefix(nil, kind)), func(key, value []byte) error {
-			var id codebookID
+			var id codebook.ID
 			copy(id[:], key[keyPrefixLength:])
-			return visit(id, value, computeCodebookID(value) == id)
+			return visit(id, value, codebook.ComputeID(value) == id)
 		}); err != nil {
 			return err
 		}
@@ -85,7 +77,7 @@ func (r *reader) scanCodebooks(visit func(id codebookID, encoding []byte, isInta
 
 // checkCodebooks verifies that every codebook has two intact copies.
 func (r *reader) checkCodebooks() error {
-	return r.scanCodebooks(func(id codebookID, encoding []byte, isIntact bool) error {
+	return r.scanCodebooks(func(id codebook.ID, encoding []byte, isIntact bool) error {
 		for _, kind := range codebookKinds {
 			stored, err := r.readValue(r.database.space.appendKey(nil, kind, string(id[:])))
 			if err != nil || !isIntact || !bytes.Equal(stored, encoding) {
@@ -99,7 +91,7 @@ func (r *reader) checkCodebooks() error {
 // restoreCodebooks rewrites both copies of every codebook that has an intact one.
 func (l *keyLoader) restoreCodebooks(d *Database) error {
 	return d.read(func(r *reader) error {
-		return r.scanCodebooks(func(id codebookID, encoding []byte, isIntact bool) error {
+		return r.scanCodebooks(func(id codebook.ID, encoding []byte, isIntact bool) error {
 			if isIntact {
 				d.space.setCodebook(l.batch, id, encoding)
 			}

@@ -10,11 +10,11 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 )
 
-// The payload of a narrow state is its encoding, or else compressedMarker, a codebookID and its
+// The payload of a narrow state is its encoding, or else compressedMarker, a codebook.ID and its
 // encoding with every body compressed. No encoding of a non-empty state starts with the marker.
 const (
 	compressedMarker      = 0
-	compressedHeaderBytes = 1 + len(codebookID{})
+	compressedHeaderBytes = 1 + len(codebook.ID{})
 )
 
 // errUnsuitable leaves a payload uncompressed.
@@ -24,9 +24,8 @@ func isCompressed(narrowPayload []byte) bool {
 	return len(narrowPayload) >= compressedHeaderBytes && narrowPayload[0] == compressedMarker
 }
 
-func (r *reader) getCodebook(id codebookID) (_ *codebook.Codebook, err error) {
-	if r.codebook == nil || r.codebookID != id {
-		r.codebookID = id
+func (r *reader) getCodebook(id codebook.ID) (_ *codebook.Codebook, err error) {
+	if r.codebook == nil || r.codebook.ID() != id {
 		r.codebook, err = r.database.loadCodebook(id)
 	}
 	return r.codebook, err
@@ -37,7 +36,7 @@ func (r *reader) splitPayload(payload []byte) (encodedState []byte, book *codebo
 	if !isCompressed(payload) {
 		return payload, nil, nil
 	}
-	book, err = r.getCodebook(codebookID(payload[1:]))
+	book, err = r.getCodebook(codebook.ID(payload[1:]))
 	return payload[compressedHeaderBytes:], book, err
 }
 
@@ -59,6 +58,29 @@ func (c *compressedBodies) find(leaf *revtree.Leaf) []byte {
 		}
 	}
 	return nil
+}
+
+// takeBody keeps the body of leaf if it is compressed, and replaces it with the plain one.
+func (c *compressedBodies) takeBody(leaf *revtree.Leaf) (err error) {
+	if c.codebook != nil && leaf.Body != nil {
+		c.bodies = append(c.bodies, compressedBody{leaf.ID, leaf.Body})
+		leaf.Body, err = c.codebook.Decompress([]byte{}, leaf.Body)
+	}
+	return err
+}
+
+func (c *compressedBodies) usesCodebook(id codebook.ID) bool {
+	return c.codebook != nil && c.codebook.ID() == id
+}
+
+// computePerMille returns the stored size of 1,000 bytes of these bodies.
+func (c *compressedBodies) computePerMille() uint64 {
+	compressedBytes, plainBytes := compressedHeaderBytes, 1
+	for _, body := range c.bodies {
+		compressedBytes += len(body.data)
+		plainBytes += len(body.data) + codebook.GetAddedLength(body.data)
+	}
+	return 1000 * uint64(compressedBytes) / uint64(plainBytes)
 }
 
 // decompressInto gives each leaf of state that has no body its plain one.
@@ -111,8 +133,11 @@ func (r *reader) decodeNarrowState(payload []byte, deferred *compressedBodies) (
 // codebook that suits its bodies.
 func (t *transaction) appendCompressedPayload(dst []byte, c *change) ([]byte, error) {
 	a, err := t.findAudience(c)
-	if a == nil {
-		return nil, cmp.Or(err, errUnsuitable)
+	if err != nil {
+		return nil, err
+	}
+	if err := t.database.adoptCodebook(a, &c.receivedBodies); err != nil {
+		return nil, err
 	}
 	choice := a.choice.Load()
 	compressed, err := t.compressBodies(c, choice)
@@ -130,27 +155,30 @@ func (t *transaction) compressBodies(c *change, choice *codebookChoice) (result 
 	if choice.maxPerMille == 0 {
 		return result, errUnsuitable
 	}
-	if result.codebook, err = t.reader.getCodebook(choice.id); err == nil && result.codebook != c.storedBodies.codebook {
+	if result.codebook, err = t.reader.getCodebook(choice.id); err == nil && !c.storedBodies.usesCodebook(choice.id) {
 		_, err = c.storedBodies.decompressInto(c.state)
 	}
 	if err != nil {
 		return result, err
 	}
 	t.bodyBuffer = t.bodyBuffer[:0]
-	compressedBytes, plainBytes := compressedHeaderBytes, 0
 	for _, leaf := range c.state.Leaves() {
-		data := c.storedBodies.find(leaf)
+		var data []byte
+		if leaf.Body == nil {
+			data = c.storedBodies.find(leaf)
+		} else if c.receivedBodies.usesCodebook(choice.id) {
+			data = c.receivedBodies.find(leaf)
+		}
 		if len(leaf.Body) > codebook.MaxBodyBytes || leaf.Body == nil && data == nil {
 			return result, errUnsuitable
 		}
-		if start := len(t.bodyBuffer); leaf.Body != nil {
+		if start := len(t.bodyBuffer); data == nil {
 			t.bodyBuffer = result.codebook.Compress(t.bodyBuffer, leaf.Body)
 			data = t.bodyBuffer[start:]
 		}
 		result.bodies = append(result.bodies, compressedBody{leaf.ID, data})
-		compressedBytes, plainBytes = compressedBytes+len(data), plainBytes+len(data)+codebook.GetAddedLength(data)
 	}
-	if 1000*uint64(compressedBytes) > choice.maxPerMille*uint64(plainBytes) {
+	if result.computePerMille() > choice.maxPerMille {
 		return result, errUnsuitable
 	}
 	return result, nil

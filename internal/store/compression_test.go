@@ -151,7 +151,7 @@ func TestLostCodebookIsReportedAndItsDocumentsAreRepaired(t *testing.T) {
 	f, peer := newCompressingFixture(t), newFixture(t)
 	f.putTexts("a", "abcd", testSampleCount+1)
 	text := generateText("abcd", 16)
-	id := computeCodebookID(f.requireCompressed("a-16", text).Bytes())
+	id := codebook.ComputeID(f.requireCompressed("a-16", text).Bytes())
 	copyDocument(t, f.Handle, peer.Handle, "a-16", false)
 	deleteCopy := func(kind byte) {
 		requireNoError(t, f.db.commitDurably(func(batch writeBatch) { batch.delete(f.db.space.appendKey(nil, kind, string(id[:]))) }))
@@ -169,4 +169,32 @@ func TestLostCodebookIsReportedAndItsDocumentsAreRepaired(t *testing.T) {
 	copyDocument(t, peer.Handle, f.Handle, "a-16", false)
 	f.requireText("a-16", text)
 	f.requireRechecks()
+}
+
+func TestCodebookIsAdoptedOnlyFromTrustedSenderWithSameAudience(t *testing.T) {
+	source := newCompressingFixture(t)
+	source.putTexts("a", "abcd", testSampleCount+1)
+	var incoming Incoming
+	requireNoError(t, source.ReadTransfers([]TransferRequest{{ID: "a-16"}}, nil, func(_ int, transfer Transfer) bool {
+		incoming = Incoming{ID: "a-16", Transfer: bytes.Clone(transfer.Data), Codebook: transfer.Codebook}
+		return true
+	}))
+	text := generateText("abcd", 16)
+
+	tablet := newFixture(t)
+	damaged := incoming
+	damaged.Codebook = codebook.Train(nil)
+	requireError(t, mergeIncoming(t, tablet.Handle, damaged, true).Err, codebook.ErrMalformed)
+	requireNoError(t, mergeIncoming(t, tablet.Handle, incoming, true).Err)
+	tablet.crash(vfs.CrashCloneCfg{})
+	requireEqual(t, "adopted codebook", tablet.requireCompressed("a-16", text).ID(), incoming.Codebook.ID())
+
+	hub := newFixture(t)
+	requireNoError(t, mergeIncoming(t, hub.db.WithAccess(Access{Name: "device", WriteAll: true}), incoming, false).Err)
+	requireEqual(t, "codebook of an untrusted sender", hub.requireText("a-16", text), nil)
+
+	conflicted := newFixture(t)
+	conflicted.put("a-16", text, "b")
+	requireNoError(t, mergeIncoming(t, conflicted.Handle, incoming, true).Err)
+	requireEqual(t, "codebook of another audience", conflicted.requireText("a-16", text), nil)
 }

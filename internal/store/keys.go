@@ -26,7 +26,7 @@ const (
 // Kinds of database keys. Upper-case letters are reserved for wide documents and fingerprints.
 const (
 	kindAttached     = 'a' // id -> nothing, for each document with flagAttachments
-	kindCodebook     = 'b' // codebookID -> codebook
+	kindCodebook     = 'b' // codebook.ID -> codebook
 	kindChannel      = 'c' // channel, sequence -> entry; the empty channel is the whole feed
 	kindPointer      = 'i' // id -> header
 	kindRecheck      = 'k' // id -> summary

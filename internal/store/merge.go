@@ -37,7 +37,7 @@ func (h *Handle) Merge(batch MergeBatch) ([]MergeResult, error) {
 			}
 			switch {
 			case incoming.Removal == nil:
-				result.Err = h.mergeTransfer(t, c, incoming.Transfer, &batch, result)
+				result.Err = h.mergeTransfer(t, c, incoming, &batch, result)
 			case batch.FromUpstream:
 				result.Err = t.applyRemoval(c, incoming.Removal, result)
 			default:
@@ -51,12 +51,13 @@ func (h *Handle) Merge(batch MergeBatch) ([]MergeResult, error) {
 	return results, nil
 }
 
-func (h *Handle) mergeTransfer(t *transaction, c *change, data []byte, batch *MergeBatch, result *MergeResult) error {
-	transfer, err := revtree.DecodeTransfer(data)
+func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, batch *MergeBatch, result *MergeResult) error {
+	transfer, err := revtree.DecodeTransfer(incoming.Transfer)
 	if err != nil {
 		return err
 	}
 	var stagedKeys [][]byte
+	received := compressedBodies{codebook: incoming.Codebook}
 	announced, isMarked := t.database.rechecks.find(c.id)
 	merged, err := c.state.MergeTransfer(transfer, t.buildOptions(c, func(added []*revtree.Leaf, newChannels []string) error {
 		if err := validateChannels(newChannels); err != nil {
@@ -66,6 +67,9 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, data []byte, batch *Me
 			return err
 		}
 		for _, leaf := range added {
+			if err := received.takeBody(leaf); err != nil {
+				return err
+			}
 			stagedKey, err := h.admitLeaf(t, c.id, leaf, result)
 			if err != nil {
 				return err
@@ -100,7 +104,9 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, data []byte, batch *Me
 	}
 	t.noteResult(c, merged)
 	if result.Changed = merged.Changed; merged.Changed && c.state.Digest() == transfer.Digest() {
-		c.origin = batch.Origin
+		if c.origin = batch.Origin; h.isTrusted() {
+			c.receivedBodies = received
+		}
 	}
 	isRestored := c.loadError != nil && c.state.Digest() == c.previous.digest
 	if c.state.LeafCount() > 0 && (batch.FromUpstream || isRestored) && coversAll(c.state, announced, c.announced) {

@@ -25,8 +25,7 @@ type reader struct {
 	// isAtAdjacentRecord is set while records is at the last result of findAdjacentRecord.
 	isAtAdjacentRecord bool
 	// codebook is the last one used.
-	codebook   *codebook.Codebook
-	codebookID codebookID
+	codebook *codebook.Codebook
 	// deferredBodies, if set, receives the compressed bodies of the last state that was loaded.
 	deferredBodies *compressedBodies
 }

@@ -25,13 +25,15 @@ const (
 	// of trainingBurst, bounds its share of the time however many audiences there are.
 	writesPerTraining = 1500
 	trainingBurst     = 64
+	// A copy of a peer's record counts for less, because the peer's codebook is likely to follow.
+	copiesPerWrite = 8
 )
 
 // compressionState is shared by the databases of an engine.
 type compressionState struct {
 	codebooks *lru.Cache[codebookKey, *codebook.Codebook]
 	audiences *lru.Cache[audienceKey, *audience]
-	// sampleCount is the number of documents that a codebook is trained on, or 0 to compress nothing.
+	// sampleCount is the number of documents that a codebook is trained on, or 0 to train none.
 	sampleCount int
 	// maxLateCount is the number of writes that an audience takes during a training without waiting.
 	maxLateCount uint64
@@ -42,12 +44,12 @@ type compressionState struct {
 }
 
 func newCompressionState(s *Store) *compressionState {
-	capacity := int(s.tuning.cacheBytes / 2 / loadedCodebookBytes)
+	capacity := max(16, int(s.tuning.cacheBytes/2/loadedCodebookBytes))
 	state := &compressionState{
 		codebooks: newLRU[codebookKey, *codebook.Codebook](capacity), audiences: newLRU[audienceKey, *audience](16 * capacity),
 		sampleCount: s.options.CodebookSampleCount, processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)),
 	}
-	// A tablet sends few bodies, so compressing all of them would only slow its catch-up.
+	// A tablet only adopts the codebooks of its upstreams.
 	if state.sampleCount == 0 && s.options.Profile != ProfileTablet {
 		state.sampleCount, state.maxLateCount = defaultSampleCount, 2*defaultSampleCount
 	}
@@ -80,12 +82,13 @@ type audience struct {
 	// plainCount counts the records that were stored uncompressed since the last training.
 	// retryCount is the value at which to look for samples again, after too few were found.
 	plainCount, retryCount atomic.Uint64
+	copyCount              atomic.Uint64
 	training               *semaphore.Weighted
 }
 
 // A codebookChoice is how new records of an audience are compressed. It is immutable.
 type codebookChoice struct {
-	id codebookID
+	id codebook.ID
 	// maxPerMille is the largest acceptable size of 1,000 bytes, or 0 if there is no codebook.
 	maxPerMille uint64
 	// Each training quadruples the wait for the next, so an audience has O(log writes) codebooks.
@@ -96,12 +99,9 @@ func (c *codebookChoice) encode() []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(bytes.Clone(c.id[:]), c.maxPerMille), c.trainingCount)
 }
 
-// findAudience returns the audience of c.next, or nil if the store compresses nothing.
+// findAudience returns the audience of c.next.
 func (t *transaction) findAudience(c *change) (*audience, error) {
 	state := t.database.engine.compression
-	if state.sampleCount == 0 {
-		return nil, nil
-	}
 	if state.trainingDebt.Load() > 0 {
 		state.trainingDebt.Add(-1)
 	}
@@ -136,6 +136,9 @@ func (s *compressionState) isTrainingDue(a *audience, lateCount uint64) bool {
 // of them. It waits for the training only if a bulk load would otherwise outrun it.
 func (t *transaction) trainIfDue(a *audience, c *change) error {
 	state := t.database.engine.compression
+	if state.sampleCount == 0 || c.origin != 0 && a.copyCount.Add(1)%copiesPerWrite != 0 {
+		return nil
+	}
 	if a.plainCount.Add(1); state.isTrainingDue(a, 0) && a.training.TryAcquire(1) {
 		if isStarted, err := t.startTraining(a, c.next.partition); !isStarted {
 			a.training.Release(1)
@@ -179,8 +182,22 @@ func (d *Database) train(a *audience, samples [][]byte) error {
 	next := *a.choice.Load()
 	next.trainingCount++
 	book, perMille := codebook.TrainIfUseful(samples)
+	return d.storeChoice(a, next, book, uint64(perMille))
+}
+
+// adoptCodebook gives an audience without a codebook the one that compressed received.
+func (d *Database) adoptCodebook(a *audience, received *compressedBodies) error {
+	if choice := a.choice.Load(); choice.maxPerMille == 0 && len(received.bodies) > 0 {
+		return d.storeChoice(a, *choice, received.codebook, received.computePerMille())
+	}
+	return nil
+}
+
+// storeChoice makes next the choice of a, with book as its codebook unless that is nil.
+// Of concurrent calls any may prevail.
+func (d *Database) storeChoice(a *audience, next codebookChoice, book *codebook.Codebook, perMille uint64) error {
 	if book != nil {
-		next.id, next.maxPerMille = computeCodebookID(book.Bytes()), min(900, 2*uint64(perMille)+50)
+		next.id, next.maxPerMille = book.ID(), min(900, 2*perMille+50)
 	}
 	// The codebook precedes every record that uses it in the log.
 	if err := d.commitKeys(func(batch writeBatch) {
@@ -189,6 +206,9 @@ func (d *Database) train(a *audience, samples [][]byte) error {
 		}
 	}); err != nil {
 		return err
+	}
+	if book != nil {
+		d.engine.compression.codebooks.Add(codebookKey{d.space, next.id}, book)
 	}
 	a.choice.Store(&next)
 	return nil

@@ -44,6 +44,8 @@ type change struct {
 	state *revtree.State
 	// storedBodies holds the bodies that a narrow state was loaded without.
 	storedBodies compressedBodies
+	// receivedBodies is set while state equals that of a trusted sender, and so has the same audience.
+	receivedBodies compressedBodies
 	// witness is the summary of a stub, and stubChannels extends its history.
 	witness      revtree.Summary
 	stubChannels []string
@@ -204,7 +206,7 @@ func (t *transaction) noteResult(c *change, result revtree.Result) {
 	}
 	c.isRewritten = c.isRewritten || result.PathsExtended
 	if result.Changed {
-		c.isModified, c.origin = true, 0
+		c.isModified, c.origin, c.receivedBodies = true, 0, compressedBodies{}
 		if c.previous.isStub() || c.isReplaced {
 			c.markForRecheck(c.witness)
 		}

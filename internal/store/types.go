@@ -209,6 +209,8 @@ type Removal struct {
 type Incoming struct {
 	ID       string
 	Transfer []byte
+	// Codebook is set if the bodies in Transfer are compressed.
+	Codebook *codebook.Codebook
 	Removal  *Removal
 }
 
