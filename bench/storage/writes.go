@@ -59,10 +59,19 @@ func (b *benchmark) measureLoad() error {
 	})
 }
 
+// printWriteAmplification waits for the compactions that a phase has caused, so that deferred work counts.
 func (b *benchmark) printWriteAmplification(documentCount int) {
+	const pollInterval = 200 * time.Millisecond
+	start, startCPU := time.Now(), getCPUTime()
+	for isBusy := true; isBusy; {
+		previousCPU := getCPUTime()
+		time.Sleep(pollInterval)
+		isBusy = getCPUTime()-previousCPU > pollInterval/10
+	}
 	statistics := b.store.Statistics()
-	fmt.Printf(" %d B compacted per document, %d MB of debt, %d stalls",
-		statistics.CompactedBytes/uint64(documentCount), statistics.CompactionDebtBytes>>20, statistics.WriteStallCount)
+	fmt.Printf(" idle after %.1f s and %.1f CPU-µs more, %d B compacted per document, %d stalls",
+		time.Since(start).Seconds(), (getCPUTime()-startCPU).Seconds()*1e6/float64(documentCount),
+		statistics.CompactedBytes/uint64(documentCount), statistics.WriteStallCount)
 }
 
 // updateDocuments reads and extends the documents, and moves each one crewShift crews on.
