@@ -1,22 +1,16 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"math"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/portmere/coppice/internal/revtree"
 )
 
 // stagedBodyLifetime exceeds the three weeks that a tablet may stay offline.
 const stagedBodyLifetime = 30 * 24 * time.Hour
-
-// rewriteThresholdDivisor skips a table of the last level while the newer data in its range is below 1/20 of its size.
-const rewriteThresholdDivisor = 20
 
 // Compact reclaims space while the database stays online. It prunes documents to a lowered
 // revs_limit, expires staged bodies, removes unreferenced blobs and rewrites the tables at a
@@ -118,103 +112,4 @@ func (r *reader) visitAttachments(ctx context.Context, visit func(*revtree.Attac
 		}
 		return ctx.Err()
 	})
-}
-
-// compactTables compacts the database one table of the last level at a time, so it
-// needs little free space and leaves room for the compactions that writes depend on.
-func (d *Database) compactTables(ctx context.Context) error {
-	if err := d.acquire(); err != nil {
-		return err
-	}
-	defer d.engine.release()
-	if d.engine.readOnlyCause != nil {
-		return d.engine.readOnlyCause
-	}
-	ends, err := d.listCompactionSteps(ctx)
-	if err != nil {
-		return classifyError(err)
-	}
-	lower, _ := d.space.getBounds()
-	for _, end := range ends {
-		isWorthwhile, err := d.engine.isWorthRewriting(lower, end)
-		if err == nil && isWorthwhile {
-			err = d.engine.store.runThrottled(ctx, func() error {
-				return errors.Join(d.engine.db.Compact(ctx, lower, end, false), d.engine.failure.get())
-			})
-		}
-		if err != nil {
-			return classifyError(err)
-		}
-		lower = computeSuccessor(end)
-	}
-	return nil
-}
-
-// listCompactionSteps flushes the memtable if it holds a significant share of the data, and
-// returns the inclusive ends of the ranges to compact.
-func (d *Database) listCompactionSteps(ctx context.Context) ([][]byte, error) {
-	if d.engine.db.Metrics().WAL.Size*rewriteThresholdDivisor > d.EstimateDiskBytes() {
-		if err := d.engine.store.runThrottled(ctx, func() error { return d.engine.flushMemtable(ctx) }); err != nil {
-			return nil, err
-		}
-	}
-	lower, upper := d.space.getBounds()
-	levels, err := d.engine.db.SSTables(pebble.WithKeyRangeFilter(lower, upper))
-	if err != nil {
-		return nil, err
-	}
-	var ends [][]byte
-	tables := levels[len(levels)-1]
-	for _, table := range tables[:max(0, len(tables)-1)] {
-		if end := table.Largest.UserKey; bytes.Compare(lower, end) < 0 {
-			ends, lower = append(ends, end), computeSuccessor(end)
-		}
-	}
-	return append(ends, upper), nil
-}
-
-func (e *engine) flushMemtable(ctx context.Context) error {
-	flushed, err := e.db.AsyncFlush()
-	if err != nil {
-		return err
-	}
-	select {
-	case <-flushed:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// isWorthRewriting compares the newer data in a key range with the data in the last level.
-func (e *engine) isWorthRewriting(lower, upper []byte) (bool, error) {
-	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(lower, upper), pebble.WithApproximateSpanBytes())
-	var newerBytes, lastLevelBytes uint64
-	for index, level := range levels {
-		for _, table := range level {
-			if index == len(levels)-1 {
-				lastLevelBytes += table.ApproximateSpanBytes
-			} else {
-				newerBytes += table.ApproximateSpanBytes
-			}
-		}
-	}
-	return newerBytes*rewriteThresholdDivisor > lastLevelBytes, err
-}
-
-// minReclaimBytes leaves the tables of a small deleted database to the automatic compactions.
-const minReclaimBytes = 256 << 10
-
-// reclaimKeyspace compacts a deleted database in the background. Without further writes, Pebble would keep its tables.
-func (e *engine) reclaimKeyspace(space keyspace) {
-	lower, upper := space.getBounds()
-	if size, _ := e.db.EstimateDiskUsage(lower, upper); size < minReclaimBytes || e.acquire() != nil {
-		return
-	}
-	go func() {
-		defer e.release()
-		ctx, cancel := e.closing.bindContext(context.Background())
-		defer cancel()
-		_ = e.db.Compact(ctx, lower, upper, false) // a failure is also reported as a background error
-	}()
 }
