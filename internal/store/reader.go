@@ -145,7 +145,8 @@ func (d *Database) readHeaders(count int, getID func(index int) string, visit fu
 func (r *reader) openRecords() (err error) {
 	r.isAtAdjacentRecord = false
 	if err = r.openSnapshot(); err == nil && r.records == nil {
-		r.records, err = r.pointers.Clone(pebble.CloneOptions{})
+		// A record that a pointer names exists, so the filters of the last level are skipped.
+		r.records, err = r.pointers.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{}})
 	}
 	return classifyError(err)
 }

@@ -22,7 +22,7 @@ type tuning struct {
 func (o Options) getTuning() tuning {
 	t := tuning{
 		cacheBytes: 1 << 30, memtableBytes: 64 << 20, tableBytes: 16 << 20, reserveDiskBytes: 512 << 20,
-		maxOpenFiles: 4000, maxCompactions: max(1, runtime.GOMAXPROCS(0)/3), maxBatchBytes: 1 << 20,
+		maxOpenFiles: 4000, maxCompactions: max(1, runtime.GOMAXPROCS(0)*3/4), maxBatchBytes: 1 << 20,
 	}
 	switch o.Profile {
 	case ProfileServer:
@@ -55,32 +55,39 @@ func (t tuning) buildPebbleOptions(logger *slog.Logger) *pebble.Options {
 		MaxOpenFiles:                t.maxOpenFiles,
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       40,
-		LBaseMaxBytes:               8 * int64(t.memtableBytes),
 		CompactionConcurrencyRange:  func() (int, int) { return 1, t.maxCompactions },
 	}
 	options.TargetFileSizes[0] = t.tableBytes
 	for index := range options.Levels {
-		options.Levels[index] = pebble.LevelOptions{
-			BlockSize:    16 << 10,
-			FilterPolicy: bloom.FilterPolicy(10),
-			Compression:  func() *sstable.CompressionProfile { return sstable.FastestCompression },
-		}
+		options.Levels[index].FilterPolicy = bloom.FilterPolicy(10)
 	}
+	// Every update deletes keys, so these triggers would rewrite tables long before their levels are full.
+	options.Experimental.ReadSamplingMultiplier, options.Experimental.TombstoneDenseCompactionThreshold = -1, -1
 	if t.isSmall {
 		tuneForSmallStore(options)
 	} else {
-		tuneForLargeStore(options)
+		t.tuneForLargeStore(options)
 	}
 	return options
 }
 
-// tuneForLargeStore compresses the last level harder. zstd is smaller still, but makes
-// a cold catch-up half as expensive again, and doubles the cost of compaction.
-func tuneForLargeStore(options *pebble.Options) {
-	dense := *sstable.MinLZCompression
-	dense.DataBlocks.Level = 2
-	last := &options.Levels[len(options.Levels)-1]
-	last.BlockSize, last.Compression = 32<<10, func() *sstable.CompressionProfile { return &dense }
+// tuneForLargeStore keeps compactions small and independent, so that several run at once and level 0
+// stays shallow: a point read visits each of its sublevels.
+func (t tuning) tuneForLargeStore(options *pebble.Options) {
+	// Most records are compressed already. Their blocks are stored as they are, and need no decoding.
+	compression := *sstable.FastestCompression
+	compression.MinReductionPercent = 25
+	for index := range options.Levels {
+		level := &options.Levels[index]
+		level.BlockSize, level.IndexBlockSize = 8<<10, 256<<10
+		level.Compression = func() *sstable.CompressionProfile { return &compression }
+		options.TargetFileSizes[index] = t.tableBytes << (index / 3)
+	}
+	// Each flush spans all keys, so every second one rewrites the whole base level.
+	options.LBaseMaxBytes = 2 * int64(t.memtableBytes)
+	options.FlushSplitBytes = int64(t.memtableBytes / 8)
+	options.Experimental.LevelMultiplier = 6
+	options.Experimental.CompactionDebtConcurrency = 8 * t.memtableBytes
 }
 
 // tuneForSmallStore suits a few megabytes behind a cache that most reads miss: a read decodes
@@ -91,7 +98,6 @@ func tuneForSmallStore(options *pebble.Options) {
 		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
 	options.L0CompactionThreshold, options.LBaseMaxBytes, options.FlushSplitBytes = 8, 64<<20, 64<<20
-	options.Experimental.ReadSamplingMultiplier, options.Experimental.TombstoneDenseCompactionThreshold = -1, -1
 }
 
 // pebbleLogger sends Pebble's output to a slog.Logger.
