@@ -94,7 +94,7 @@ func (l *Load) WaitForConvergence(ctx context.Context) error {
 // compareNodes makes one pass. A final pass also reads attachments, winners and the rest of each feed.
 func (l *Load) compareNodes(ctx context.Context, isFinal bool) error {
 	l.recorder.update(func(record *history.Record) { record.FinalReadsStart = l.recorder.getTime() })
-	leaves, failures := make([][documentCount][]history.Leaf, len(l.admins)), make([]error, len(l.admins))
+	leaves, failures := make([][totalDocumentCount][]history.Leaf, len(l.admins)), make([]error, len(l.admins))
 	var readers sync.WaitGroup
 	for nodeIndex, admin := range l.admins {
 		readers.Go(func() {
@@ -103,7 +103,7 @@ func (l *Load) compareNodes(ctx context.Context, isFinal bool) error {
 	}
 	readers.Wait()
 	for nodeIndex, admin := range l.admins {
-		for index := range documentCount {
+		for index := range totalDocumentCount {
 			if err := history.DescribeDivergence(leaves[0][index], leaves[nodeIndex][index], admin.node.Channels); err != nil {
 				failures[nodeIndex] = errors.Join(failures[nodeIndex], fmt.Errorf("%s on %s: %w", formatDocumentID(index), admin.node.Name, err))
 				break
@@ -113,12 +113,12 @@ func (l *Load) compareNodes(ctx context.Context, isFinal bool) error {
 	return errors.Join(failures...)
 }
 
-func (l *Load) readNode(ctx context.Context, admin *caller, leaves *[documentCount][]history.Leaf, feedSequence *string, isFinal bool) error {
+func (l *Load) readNode(ctx context.Context, admin *caller, leaves *[totalDocumentCount][]history.Leaf, feedSequence *string, isFinal bool) error {
 	status, statusError := admin.getSyncStatus(ctx)
 	if statusError == nil && !status.CaughtUp {
 		statusError = fmt.Errorf("%s is not caught up: %+v", admin.node.Name, status)
 	}
-	for index := range documentCount {
+	for index := range totalDocumentCount {
 		var err error
 		if leaves[index], err = admin.readLeaves(ctx, formatDocumentID(index), isFinal); err != nil {
 			return fmt.Errorf("read %s on %s: %w", formatDocumentID(index), admin.node.Name, err)

@@ -3,8 +3,10 @@ package faults
 import (
 	"context"
 	"crypto/md5"
+	"crypto/sha512"
 	"encoding/base64"
 	"fmt"
+	"math/big"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -17,6 +19,8 @@ import (
 
 const (
 	documentCount = 240
+	// The documents from documentCount on are written once. They give each crew enough for a codebook.
+	totalDocumentCount = documentCount + 600
 	// The ranks of the Zipf distribution move this often, which bounds the width of a hot document.
 	hotSetDuration = 6 * time.Second
 )
@@ -79,10 +83,12 @@ func (e *editor) runStep(ctx context.Context) {
 	}
 }
 
-// buildEdit returns an edit with a unique body.
+// buildEdit returns an edit with a unique body, which a codebook compresses better than zstd does.
 func (e *editor) buildEdit(parent string, channels []string) history.Edit {
 	e.writeCount++
-	body := fmt.Sprintf(`{"channels":["%s"],"write":"%s/%d"}`, strings.Join(channels, `","`), e.name, e.writeCount)
+	name := fmt.Sprintf("%s/%d", e.name, e.writeCount)
+	hash := sha512.Sum512([]byte(name))
+	body := fmt.Sprintf(`{"channels":["%s"],"text":"%s","write":"%s"}`, strings.Join(channels, `","`), new(big.Int).SetBytes(hash[:]).Text(4), name)
 	return history.Edit{Parent: parent, Content: history.Content{Body: body}}
 }
 

@@ -97,6 +97,10 @@ func (l *Load) RevokeStolenDevice(ctx context.Context) error {
 
 // Start runs the clients until Stop. Each editor waits for thinkTime, on average, between steps.
 func (l *Load) Start(ctx context.Context, seed uint64, thinkTime time.Duration) {
+	creator := &editor{caller: l.admins[0], name: "creator"}
+	for index := documentCount; index < totalDocumentCount; index++ {
+		creator.writeEdits(ctx, formatDocumentID(index), []history.Edit{creator.buildEdit("", listHomeChannels(index))}, nil)
+	}
 	// Stop lets requests finish, so that no write can be applied after it.
 	running, stop := context.WithCancel(ctx)
 	l.stop = stop

@@ -81,6 +81,7 @@ func (r *replica) buildStoreOptions(fs vfs.FS, random *rand.Rand) store.Options 
 	return store.Options{
 		Directory: dataDirectory, FS: fs, Random: newLockedReader(random),
 		CacheBytes: 1 << 20, FingerprintBytes: r.fleet.configuration.FingerprintBytes,
+		CodebookSampleCount: r.fleet.configuration.CodebookSampleCount,
 	}
 }
 

@@ -12,9 +12,11 @@ import (
 	"github.com/portmere/coppice/test/simulation/outcome"
 )
 
+const defaultSeedCount = 30
+
 var (
 	firstSeed   = flag.Uint64("first", 1, "first seed")
-	seedCount   = flag.Uint64("count-seeds", 30, "number of seeds")
+	seedCount   = flag.Uint64("count-seeds", defaultSeedCount, "number of seeds")
 	printsTrace = flag.Bool("print-trace", false, "print each event as it happens")
 	isWorker    = flag.Bool("worker", false, "report each result as JSON, for cmd/simulate")
 )
@@ -26,8 +28,10 @@ func TestSeeds(t *testing.T) {
 	if *printsTrace {
 		traceOutput = os.Stdout
 	}
+	compressedCount := 0
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		RunSeed(t, seed, traceOutput, func(result outcome.Result) {
+			compressedCount += result.Counters[compressedDocumentCounter]
 			if *isWorker {
 				if result.Failure == "" {
 					result.Trace = nil
@@ -44,5 +48,8 @@ func TestSeeds(t *testing.T) {
 				os.Exit(1) // A fleet that has failed may never shut down.
 			}
 		})
+	}
+	if compressedCount == 0 && !*isWorker && *seedCount >= defaultSeedCount {
+		t.Errorf("none of %d seeds stored a compressed document", *seedCount)
 	}
 }

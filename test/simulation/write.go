@@ -36,16 +36,30 @@ func (f *fleet) drawContent(random *rand.Rand, channels []string, isDeleted bool
 	if f.configuration.HasLargeBodies && drawPercent(random, 10) {
 		textLength = 600_000
 	}
+	text := strings.Repeat("x", textLength)
+	if f.configuration.CodebookSampleCount > 0 && textLength < 1000 && drawPercent(random, 90) {
+		text = drawCompressibleText(random)
+	}
 	channelsMember := ""
 	if channels != nil {
 		channelsMember = `,"channels":["` + strings.Join(channels, `","`) + `"]`
 	}
-	body := fmt.Sprintf(`{"edit":%d%s,"text":"%s"}`, editNumber, channelsMember, strings.Repeat("x", textLength))
+	body := fmt.Sprintf(`{"edit":%d%s,"text":"%s"}`, editNumber, channelsMember, text)
 	content := model.Content{Deleted: isDeleted, Body: body, Channels: channels}
 	if f.configuration.HasAttachments && !isDeleted && drawPercent(random, 40) {
 		content.Attachments = f.blobs.drawAttachments(random)
 	}
 	return content
+}
+
+// drawCompressibleText returns text that a codebook compresses better than zstd. The rare alphabet
+// does not suit a codebook of the common one, and so causes retraining.
+func drawCompressibleText(random *rand.Rand) string {
+	alphabet, text := pickOne(random, "abcd", "abcd", "abcd", "abcd", "abcd", "1234"), make([]byte, 600)
+	for index := range text {
+		text[index] = alphabet[random.IntN(len(alphabet))]
+	}
+	return string(text)
 }
 
 // beginWrite enters w into the edit graph, because from now on it may take effect even if it fails.
