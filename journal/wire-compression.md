@@ -47,7 +47,7 @@ Bodies compressed once with a dictionary would remove those 16 ms and shrink the
 - It adds 20 µs to every write and 6 µs to every HTTP read.
 - A trained dictionary consists of fragments of documents. Every tablet needs it, so it would show them text from outside their grants. A dictionary per channel avoids that, but means thousands of them, and recompression at each reassignment.
 
-If hub CPU ever matters more than bytes, this is the next step, with a dictionary that the operator supplies.
+That conclusion held only for zstd. [stored-compression.md](stored-compression.md) has the codec that replaced it for bodies. Frames still use zstd for everything else.
 
 ## Deltas
 
