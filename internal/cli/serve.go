@@ -42,6 +42,9 @@ The node writes its URL to DATA/server-url, and is ready when GET /_up returns 2
 			if settings.Role == "tablet" {
 				tuneRuntimeForTablet()
 			}
+			if settings.Role == "hub" {
+				useHugePagesWhenLarge()
+			}
 			return server.Run(ctx, settings, getVersion(), command.ErrOrStderr(), releaseMemoryWhenIdle)
 		},
 	}
