@@ -38,7 +38,7 @@ func (o Options) getTuning() tuning {
 		}
 	}
 	if t.cacheBytes = cmp.Or(o.CacheBytes, t.cacheBytes); !t.isSmall {
-		t.documentCacheBytes = t.cacheBytes / 16
+		t.documentCacheBytes = t.cacheBytes / 4
 	}
 	return t
 }
