@@ -82,8 +82,7 @@ func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer) erro
 			return err
 		}
 		for _, d := range databases {
-			r := snapshot.forDatabase(d)
-			if err := errors.Join(r.checkCodebooks(), r.writeBlobs(ctx, encoder)); err != nil {
+			if err := snapshot.forDatabase(d).writeBlobs(ctx, encoder); err != nil {
 				return fmt.Errorf("database %q: %w", d.name, err)
 			}
 		}
@@ -105,8 +104,8 @@ func (r *reader) verifyRecord(space keyspace, value []byte, verified map[codeboo
 		return nil
 	}
 	verified[key] = true
-	encoding, err := r.readValue(space.appendKey(nil, kindCodebook, string(key.id[:])))
-	if err == nil && encoding == nil {
+	encoding, err := r.readValue(key.buildStorageKey())
+	if err == nil && codebook.ComputeID(encoding) != key.id {
 		return newMissingCodebookError(key.id)
 	}
 	return err
@@ -206,7 +205,7 @@ func (s *Store) restoreItems(source *bufio.Reader, loader *keyLoader) error {
 		case err != nil:
 		case itemType == itemKey:
 			if err = errors.Join(readBackupField(source, &key), readBackupField(source, &value)); err == nil {
-				err = restoreKey(loader, key.Bytes(), value.Bytes())
+				err = s.restoreKey(loader, key.Bytes(), value.Bytes())
 			}
 		case itemType == itemBlob:
 			err = s.restoreBlob(source)
@@ -241,7 +240,7 @@ func readBackupField(source *bufio.Reader, field *bytes.Buffer) error {
 	return err
 }
 
-func restoreKey(loader *keyLoader, key, value []byte) error {
+func (s *Store) restoreKey(loader *keyLoader, key, value []byte) error {
 	if len(key) < keyPrefixLength {
 		return fmt.Errorf("key of %d bytes", len(key))
 	}
@@ -252,6 +251,11 @@ func restoreKey(loader *keyLoader, key, value []byte) error {
 		}
 		stored.NeedsRecovery = true
 		value = stored.encode()
+	}
+	if key[keyPrefixLength-1] == kindCodebook {
+		if err := s.ensureCodebookFile(decodeKeyspace(key), value); err != nil {
+			return err
+		}
 	}
 	loader.batch.set(key, value)
 	return loader.flushIfFull()

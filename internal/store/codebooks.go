@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -11,10 +12,6 @@ import (
 )
 
 // A stored codebook never changes, and is deleted only with its database.
-
-// codebookKinds holds a copy of each codebook at either end of a database's keys, so that one
-// damaged block cannot make all documents of an audience unreadable.
-var codebookKinds = [...]byte{kindCodebook, kindCodebookCopy}
 
 // loadedCodebookBytes is the typical memory of a codebook with its tables.
 const loadedCodebookBytes = 96 << 10
@@ -29,73 +26,82 @@ func newLRU[K comparable, V any](capacity int) *lru.Cache[K, V] {
 	return cache
 }
 
-func (k keyspace) setCodebook(batch writeBatch, id codebook.ID, encoding []byte) {
-	for _, kind := range codebookKinds {
-		batch.set(k.appendKey(nil, kind, string(id[:])), encoding)
-	}
+func (k codebookKey) buildStorageKey() []byte {
+	return k.space.appendKey(nil, kindCodebook, string(k.id[:]))
 }
 
-// loadCodebook returns ErrCorruption if no copy is intact.
+// loadCodebook returns ErrCorruption if neither the key nor the file is intact.
 func (d *Database) loadCodebook(id codebook.ID) (*codebook.Codebook, error) {
 	cache, key := d.engine.compression.codebooks, codebookKey{d.space, id}
 	if book, found := cache.Get(key); found {
 		return book, nil
 	}
-	var readError error
-	for _, kind := range codebookKinds {
-		encoding, err := d.engine.getValue(d.space.appendKey(nil, kind, string(id[:])))
-		if readError = cmp.Or(readError, err); err != nil || codebook.ComputeID(encoding) != id {
-			continue
+	encoding, keyError := d.engine.getValue(key.buildStorageKey())
+	if codebook.ComputeID(encoding) != id {
+		var fileError error
+		if encoding, fileError = d.engine.store.readCodebookFile(key); encoding == nil {
+			return nil, cmp.Or(keyError, fileError, d.closed.get(), newMissingCodebookError(id))
 		}
-		book, err := codebook.Parse(encoding)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
-		}
-		cache.Add(key, book)
-		return book, nil
 	}
-	return nil, cmp.Or(readError, d.closed.get(), newMissingCodebookError(id))
+	book, err := codebook.Parse(encoding)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
+	}
+	cache.Add(key, book)
+	return book, nil
 }
 
 func newMissingCodebookError(id codebook.ID) error {
 	return fmt.Errorf("%w: codebook %x is missing", ErrCorruption, id)
 }
 
-// scanCodebooks visits both copies of every codebook in the snapshot.
-func (r *reader) scanCodebooks(visit func(id codebook.ID, encoding []byte, isIntact bool) error) error {
-	for _, kind := range codebookKinds {
-		if err := r.scan(newPrefixRange(r.database.space.appendPrefix(nil, kind)), func(key, value []byte) error {
-			var id codebook.ID
-			copy(id[:], key[keyPrefixLength:])
-			return visit(id, value, codebook.ComputeID(value) == id)
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// checkCodebooks verifies that every codebook has two intact copies.
-func (r *reader) checkCodebooks() error {
-	return r.scanCodebooks(func(id codebook.ID, encoding []byte, isIntact bool) error {
-		for _, kind := range codebookKinds {
-			stored, err := r.readValue(r.database.space.appendKey(nil, kind, string(id[:])))
-			if err != nil || !isIntact || !bytes.Equal(stored, encoding) {
-				return cmp.Or(err, fmt.Errorf("%w: a copy of codebook %x is missing or damaged", ErrCorruption, id))
-			}
-		}
-		return nil
+// scanCodebooks visits the codebook keys in the snapshot.
+func (r *reader) scanCodebooks(visit func(key codebookKey, encoding []byte) error) error {
+	space := r.database.space
+	return r.scan(newPrefixRange(space.appendPrefix(nil, kindCodebook)), func(storageKey, value []byte) error {
+		key := codebookKey{space: space}
+		copy(key.id[:], storageKey[keyPrefixLength:])
+		return visit(key, value)
 	})
 }
 
-// restoreCodebooks rewrites both copies of every codebook that has an intact one.
-func (l *keyLoader) restoreCodebooks(d *Database) error {
-	return d.read(func(r *reader) error {
-		return r.scanCodebooks(func(id codebook.ID, encoding []byte, isIntact bool) error {
-			if isIntact {
-				d.space.setCodebook(l.batch, id, encoding)
+// checkCodebooks verifies that every codebook key is intact and has its file.
+func (r *reader) checkCodebooks() error {
+	return r.scanCodebooks(func(key codebookKey, encoding []byte) error {
+		content, err := r.database.engine.store.readCodebookFile(key)
+		if err == nil && (content == nil || !bytes.Equal(content, encoding)) {
+			err = fmt.Errorf("%w: a copy of codebook %x is missing or damaged; compaction restores it", ErrCorruption, key.id)
+		}
+		return err
+	})
+}
+
+// restoreCodebooks rewrites each lost key from its file, and each lost file from its key.
+func (d *Database) restoreCodebooks(setKey func(key, value []byte) error) error {
+	s, isIntact := d.engine.store, make(map[codebookKey]bool)
+	err := d.read(func(r *reader) error {
+		return r.scanCodebooks(func(key codebookKey, encoding []byte) error {
+			if isIntact[key] = codebook.ComputeID(encoding) == key.id; !isIntact[key] {
+				return nil
 			}
-			return l.flushIfFull()
+			return s.ensureCodebookFile(key.space, encoding)
 		})
+	})
+	keys, listError := s.listCodebookFiles(d.space)
+	for _, key := range keys {
+		if err == nil && !isIntact[key] {
+			var encoding []byte
+			if encoding, err = s.readCodebookFile(key); encoding != nil {
+				err = setKey(key.buildStorageKey(), encoding)
+			}
+		}
+	}
+	return cmp.Or(err, listError)
+}
+
+// scrubCodebooks is a step of Compact.
+func (d *Database) scrubCodebooks(context.Context) error {
+	return d.restoreCodebooks(func(key, value []byte) error {
+		return d.commitKeys(func(batch writeBatch) { batch.set(key, value) })
 	})
 }

@@ -6,8 +6,8 @@ import (
 )
 
 // The unsynced edit is in a newer table, and is readable only with a codebook from the damaged one.
-func TestCodebookSurvivesDamageToAnyDataBlock(t *testing.T) {
-	for percent := 0; percent < 98; percent += 16 {
+func TestCodebookSurvivesDamageToAnyPartOfItsTable(t *testing.T) {
+	for percent := 0; percent <= 100; percent += 25 {
 		t.Run(fmt.Sprint(percent), func(t *testing.T) {
 			f := newCompressingFixture(t)
 			f.putTexts("a", "abcd", 150)
@@ -17,7 +17,10 @@ func TestCodebookSurvivesDamageToAnyDataBlock(t *testing.T) {
 			requireNoError(t, f.store.Close())
 			modifyFile(t, f.options.FS, path, float64(percent)/100)
 			f.openAndWaitForRepair()
-			f.bindDatabase()
+			var err error
+			f.db, err = f.store.Database(f.store.DatabaseNames()[0]) // renamed if the whole table is lost
+			requireNoError(t, err)
+			f.Handle = f.db.WithAccess(FullAccess)
 			f.requireCompressed("unsynced", text)
 		})
 	}

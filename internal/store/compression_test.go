@@ -153,15 +153,25 @@ func TestLostCodebookIsReportedAndItsDocumentsAreRepaired(t *testing.T) {
 	text := generateText("abcd", 16)
 	id := codebook.ComputeID(f.requireCompressed("a-16", text).Bytes())
 	copyDocument(t, f.Handle, peer.Handle, "a-16", false)
-	deleteCopy := func(kind byte) {
-		requireNoError(t, f.db.commitDurably(func(batch writeBatch) { batch.delete(f.db.space.appendKey(nil, kind, string(id[:]))) }))
-		f.requireProblem(fmt.Sprintf("codebook %x is missing", id))
+	key := codebookKey{f.db.space, id}
+	deleteKey := func() {
+		requireNoError(t, f.db.commitDurably(func(batch writeBatch) { batch.delete(key.buildStorageKey()) }))
+		f.reopen()
 		requireError(t, f.store.Backup(t.Context(), io.Discard), ErrCorruption)
 	}
-	deleteCopy(kindCodebook)
-	f.requireCompressed("a-16", text)
+	deleteFile := func() {
+		requireNoError(t, f.options.FS.Remove(f.store.getCodebookPath(key)))
+		f.requireProblem(fmt.Sprintf("codebook %x is missing", id))
+	}
+	for _, deleteCopy := range []func(){deleteKey, deleteFile} {
+		deleteCopy()
+		f.requireCompressed("a-16", text)
+		requireNoError(t, f.db.Compact(t.Context()))
+		f.checkInvariants()
+	}
 
-	deleteCopy(kindCodebookCopy)
+	deleteKey()
+	deleteFile()
 	entry := scanAll(t, f.Handle, "a")[16]
 	requireError(t, readTransfer(t, f.Handle, TransferRequest{ID: entry.ID, Partition: entry.Partition, Sequence: entry.Sequence}, nil).Err, ErrCorruption)
 	requireError(t, f.View("a-16", nil), ErrCorruption)

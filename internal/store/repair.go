@@ -143,7 +143,10 @@ func (l *keyLoader) rebuildDatabase(name string, space keyspace) error {
 	}
 	totals, err := l.rebuildIndexes(d)
 	if err == nil {
-		err = errors.Join(l.deleteOrphanedParts(space), l.restoreCodebooks(d))
+		err = errors.Join(l.deleteOrphanedParts(space), d.restoreCodebooks(func(key, value []byte) error {
+			l.batch.set(key, value)
+			return l.flushIfFull()
+		}))
 	}
 	if err != nil {
 		return err

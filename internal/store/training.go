@@ -197,12 +197,15 @@ func (d *Database) adoptCodebook(a *audience, received *compressedBodies) error 
 // Of concurrent calls any may prevail.
 func (d *Database) storeChoice(a *audience, next codebookChoice, book *codebook.Codebook, perMille uint64) error {
 	if book != nil {
+		if err := d.engine.store.ensureCodebookFile(d.space, book.Bytes()); err != nil {
+			return err
+		}
 		next.id, next.maxPerMille = book.ID(), min(900, 2*perMille+50)
 	}
 	// The codebook precedes every record that uses it in the log.
 	if err := d.commitKeys(func(batch writeBatch) {
 		if batch.set(a.key.buildStorageKey(), next.encode()); book != nil {
-			d.space.setCodebook(batch, next.id, book.Bytes())
+			batch.set(codebookKey{d.space, next.id}.buildStorageKey(), book.Bytes())
 		}
 	}); err != nil {
 		return err

@@ -1,0 +1,81 @@
+package store
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/codebook"
+)
+
+// Each codebook also has a file, because the loss of its table would otherwise make the records in
+// intact tables unreadable. A second key would often be in the same table. The files are among the
+// blobs of their database, and are deleted with them.
+const codebookDirectoryName = "codebooks"
+
+func (s *Store) getCodebookDirectory(space keyspace) string {
+	return s.joinPath(blobDirectoryName, space.String(), codebookDirectoryName)
+}
+
+func (s *Store) getCodebookPath(key codebookKey) string {
+	return s.options.FS.PathJoin(s.getCodebookDirectory(key.space), hex.EncodeToString(key.id[:]))
+}
+
+// ensureCodebookFile durably writes the file of a codebook, unless it is intact.
+func (s *Store) ensureCodebookFile(space keyspace, encoding []byte) error {
+	key := codebookKey{space, codebook.ComputeID(encoding)}
+	if content, _ := s.readCodebookFile(key); content != nil {
+		return nil
+	}
+	fs, path, directoryCount := s.options.FS, s.getCodebookPath(key), 1
+	if _, err := fs.Stat(fs.PathDir(path)); err != nil {
+		directoryCount = 4 // up to the data directory
+		if err := fs.MkdirAll(fs.PathDir(path), 0o700); err != nil {
+			return classifyError(err)
+		}
+	}
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return classifyError(err)
+	}
+	_, err = file.Write(bytes.Clone(encoding)) // A vfs.File may modify its argument.
+	err = errors.Join(err, file.Sync(), file.Close())
+	for range directoryCount {
+		path = fs.PathDir(path)
+		err = errors.Join(err, syncDirectory(fs, path))
+	}
+	return classifyError(err)
+}
+
+// readCodebookFile returns nil and no error if the file is absent or damaged.
+func (s *Store) readCodebookFile(key codebookKey) ([]byte, error) {
+	file, err := s.options.FS.Open(s.getCodebookPath(key))
+	if isNotExist(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, classifyError(err)
+	}
+	encoding, err := io.ReadAll(file)
+	if err = errors.Join(err, file.Close()); err != nil || codebook.ComputeID(encoding) != key.id {
+		return nil, classifyError(err)
+	}
+	return encoding, nil
+}
+
+func (s *Store) listCodebookFiles(space keyspace) (keys []codebookKey, err error) {
+	names, err := s.options.FS.List(s.getCodebookDirectory(space))
+	if isNotExist(err) {
+		return nil, nil
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if id, err := hex.DecodeString(name); err == nil && len(id) == len(codebook.ID{}) {
+			keys = append(keys, codebookKey{space, codebook.ID(id)})
+		}
+	}
+	return keys, classifyError(err)
+}
