@@ -21,17 +21,19 @@ const wideID = "wide"
 
 // A shape says where the index-th branch leaves the trunk, and how many edits it has.
 type shape struct {
-	name                           string
-	firstFork, forkStep, editCount int
+	name      string
+	editCount int
+	// getFork returns a generation, which never decreases with index.
+	getFork func(index int) int
 }
 
 var shapes = []shape{
-	{name: "siblings", firstFork: 900, editCount: 1},
-	{name: "trunk", firstFork: 100, forkStep: 17, editCount: 5},
-	{name: "disjoint", firstFork: 800, editCount: workload.RevsLimit},
+	{name: "siblings", editCount: 1, getFork: func(int) int { return 900 }},
+	// 2,000 forks spread over the history that a document of generation 900 retains.
+	{name: "recent", editCount: 5, getFork: func(index int) int { return min(801+index*94/2000, 894) }},
+	{name: "trunk", editCount: 5, getFork: func(index int) int { return 100 + 17*index }},
+	{name: "disjoint", editCount: workload.RevsLimit, getFork: func(int) int { return 800 }},
 }
-
-func (s shape) getFork(index int) int { return s.firstFork + s.forkStep*index }
 
 // generateBody returns a work order that no earlier call on r returned.
 func (r *run) generateBody() []byte {

@@ -45,7 +45,7 @@ type server struct {
 func main() {
 	var s settings
 	flag.StringVar(&s.branchCounts, "branches", "2000", "comma-separated branch counts")
-	flag.StringVar(&s.shapes, "shapes", "siblings,trunk,disjoint", "comma-separated shapes")
+	flag.StringVar(&s.shapes, "shapes", "siblings,recent,trunk,disjoint", "comma-separated shapes")
 	flag.StringVar(&s.origins, "origins", "injected", "injected (new_edits=false), edited (by one replica per branch; Coppice only), or both")
 	flag.StringVar(&s.binary, "binary", "", "coppice executable; default: build it")
 	flag.StringVar(&s.serverCores, "server-cores", "", "taskset CPU list for the Coppice processes")
