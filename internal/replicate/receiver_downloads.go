@@ -63,7 +63,9 @@ func (r *receiver) queueDownload(id string, result *store.MergeResult) {
 	for _, attachment := range result.MissingBlobs {
 		r.queuedFetches = append(r.queuedFetches, &fetch{download: d, attachment: attachment})
 	}
-	d.fetchCount = len(r.queuedFetches) - queued
+	if d.fetchCount = len(r.queuedFetches) - queued; d.fetchCount == 0 {
+		r.finishDownload(d)
+	}
 }
 
 func (r *receiver) startFetches() error {
@@ -158,9 +160,12 @@ func (r *receiver) finishFetch(f *fetch) {
 	if f.failure != nil {
 		d.failure = f.failure
 	}
-	if d.fetchCount--; d.fetchCount > 0 {
-		return
+	if d.fetchCount--; d.fetchCount == 0 {
+		r.finishDownload(d)
 	}
+}
+
+func (r *receiver) finishDownload(d *download) {
 	delete(r.downloadsByID, d.id)
 	if _, outstanding := r.checkpoint.setAside[d.id]; !outstanding {
 		r.releasePins(d.id)

@@ -115,7 +115,7 @@ func (r *receiver) mergeBatch(ctx context.Context, batch store.MergeBatch) ([]st
 // recordUnsolicited spares the lookup when the same state is offered later. A document that
 // failed is handled then.
 func (r *receiver) recordUnsolicited(document *store.Incoming, result *store.MergeResult) {
-	if result.Err != nil || len(result.MissingBodies)+len(result.MissingBlobs) > 0 || len(r.mergedDigests) >= maxOfflineEdits {
+	if result.Err != nil || result.IsIncomplete || len(r.mergedDigests) >= maxOfflineEdits {
 		return
 	}
 	if transfer, err := revtree.DecodeTransfer(document.Transfer); err == nil {
@@ -129,7 +129,7 @@ func (r *receiver) recordUnsolicited(document *store.Incoming, result *store.Mer
 
 func (r *receiver) handleResult(id string, result *store.MergeResult) {
 	switch {
-	case len(result.MissingBodies) > 0 || len(result.MissingBlobs) > 0:
+	case result.IsIncomplete:
 		r.setAside(id, "its attachments or bodies are being transferred")
 		r.queueDownload(id, result)
 	case errors.Is(result.Err, revtree.ErrStaleBasis):

@@ -124,7 +124,7 @@ func (d *decoder) readContent(content *Transfer) {
 	content.summary = d.readDots(nil)
 	content.channelHistory = d.readChannels(MergeLimitFactor * MaxChannelHistory)
 	leafCount := d.readCount("leaf", MergeLimitFactor*MaxLeaves, minLeafBytes)
-	isWhole := content.kind == transferWhole
+	isWhole := content.kind != transferDelta
 	if isWhole && leafCount == 0 && len(content.summary)+len(content.channelHistory) > 0 {
 		d.reportInvalid("a summary or channel history without a leaf")
 	}

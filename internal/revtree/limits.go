@@ -44,6 +44,9 @@ var (
 	ErrInvalidEncoding = errors.New("invalid encoding")
 	// ErrMissingBody reports a new leaf without a body.
 	ErrMissingBody = errors.New("missing revision body")
+	// ErrPathsOmitted reports a transfer without bodies and paths, of which no body is missing.
+	// The receiver requests the document again with AppendStagedBasis.
+	ErrPathsOmitted = errors.New("the transfer omits its paths")
 	// ErrStaleBasis reports a transfer that cannot be applied to the receiver's
 	// current state. The receiver requests the document again with a new basis.
 	ErrStaleBasis = errors.New("stale basis")

@@ -28,8 +28,8 @@ func (s *State) Merge(remote *State, options Options) (Result, error) {
 // A new leaf whose body neither the transfer nor Options.Admit supplies is ErrMissingBody.
 func (s *State) MergeTransfer(transfer *Transfer, options Options) (Result, error) {
 	m := merger{state: s, options: options, summary: transfer.summary, channelHistory: transfer.channelHistory}
-	m.incoming = slices.Clone(transfer.branches)
-	if transfer.kind != transferWhole {
+	m.incoming, m.isListing = slices.Clone(transfer.branches), transfer.kind == transferListing
+	if transfer.kind == transferDelta || transfer.kind == transferRefused {
 		var err error
 		if m.delta, err = s.newDeltaView(transfer); err != nil {
 			s.needsLeafBasis = true
@@ -53,6 +53,7 @@ type merger struct {
 	channelHistory []string
 	delta          *deltaView // nil if incoming lists every leaf of the sender
 	isWrite        bool       // incoming is one revision without dots
+	isListing      bool       // incoming has no paths, and is admitted but never applied
 
 	decided []*branch // the local branches whose fate is not fateUndecided
 	result  Result
@@ -75,6 +76,9 @@ func (m *merger) run() (Result, error) {
 	newChannels, err := m.admitChanges()
 	if err != nil {
 		return Result{}, err
+	}
+	if m.isListing {
+		return Result{}, ErrPathsOmitted
 	}
 	previousSum := s.elementSum
 	m.applyChanges()

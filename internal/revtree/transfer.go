@@ -12,10 +12,12 @@ import (
 //	transferDelta:   the receiver's element sum, the keys of the elements that only
 //	                 the receiver has, and a state of those that only the sender has
 //	transferRefused: nothing; the states differ by more than a sketch can list
+//	transferListing: transferWhole without any body or ancestor; it only names the bodies to stage
 const (
 	transferWhole = iota
 	transferDelta
 	transferRefused
+	transferListing
 )
 
 // DefaultMaxPathBytes holds 20,000 disjoint paths of 100 ids.
@@ -24,6 +26,7 @@ const DefaultMaxPathBytes = 36 << 20
 // TransferOptions bounds a transfer.
 type TransferOptions struct {
 	// MaxBodyBytes, if positive, omits all bodies when several are needed and their total is larger.
+	// A state with many leaves then omits its paths too; see ErrPathsOmitted.
 	MaxBodyBytes int
 	// MaxPathBytes shortens the paths when their total is larger, which never
 	// affects the leaves of a merge between summaries. 0 means DefaultMaxPathBytes.
@@ -64,7 +67,10 @@ func AppendTransfer(dst []byte, s *State, encodedBasis []byte, options TransferO
 			for _, key := range delta.removedKeys {
 				encoded = binary.LittleEndian.AppendUint64(encoded, key)
 			}
-			return s.appendContent(encoded, delta.summary, delta.leaves, false, options)
+			if _, err := loadBodies(delta.leaves, options); err != nil {
+				return dst, err
+			}
+			return s.appendContent(encoded, delta.summary, delta.leaves, false, options.MaxPathBytes), nil
 		}
 		if len(s.branches) > maxNarrowLeaves {
 			return append(dst, transferRefused), nil
@@ -75,14 +81,22 @@ func AppendTransfer(dst []byte, s *State, encodedBasis []byte, options TransferO
 		leaves[index].branch = b
 		leaves[index].ancestors, leaves[index].needsBody = receiver.selectPayload(b.getPath(), b.Dots)
 	}
-	return s.appendContent(append(dst, transferWhole), s.summary, leaves, true, options)
-}
-
-func (s *State) appendContent(dst []byte, summary Summary, leaves []outgoingLeaf, isWhole bool, options TransferOptions) ([]byte, error) {
-	if err := loadBodies(leaves, options); err != nil {
+	omitsBodies, err := loadBodies(leaves, options)
+	if err != nil {
 		return dst, err
 	}
-	limitPaths(leaves, options.MaxPathBytes)
+	kind := byte(transferWhole)
+	if omitsBodies && len(leaves) > maxNarrowLeaves {
+		kind = transferListing
+		for index := range leaves {
+			leaves[index].ancestors = ancestorList{}
+		}
+	}
+	return s.appendContent(append(dst, kind), s.summary, leaves, true, options.MaxPathBytes), nil
+}
+
+func (s *State) appendContent(dst []byte, summary Summary, leaves []outgoingLeaf, isWhole bool, maxPathBytes int) []byte {
+	limitPaths(leaves, maxPathBytes)
 	const typicalLeafHeaderBytes = 64
 	size := 0
 	for _, leaf := range leaves {
@@ -96,10 +110,10 @@ func (s *State) appendContent(dst []byte, summary Summary, leaves []outgoingLeaf
 		}
 		dst = appendLeafPayload(appendLeafHeader(dst, &leaf.branch.Leaf, flags), leaf.ancestors, leaf.body)
 	}
-	return dst, nil
+	return dst
 }
 
-func loadBodies(leaves []outgoingLeaf, options TransferOptions) (err error) {
+func loadBodies(leaves []outgoingLeaf, options TransferOptions) (omitsBodies bool, err error) {
 	bodyCount, totalBytes := 0, 0
 	for index := range leaves {
 		leaf := &leaves[index]
@@ -108,21 +122,21 @@ func loadBodies(leaves []outgoingLeaf, options TransferOptions) (err error) {
 		}
 		if leaf.body = leaf.branch.Body; leaf.body == nil && options.LoadBody != nil {
 			if leaf.body, err = options.LoadBody(&leaf.branch.Leaf); err != nil {
-				return err
+				return false, err
 			}
 		}
 		if leaf.body == nil {
-			return fmt.Errorf("%w: %s", ErrMissingBody, leaf.branch.ID)
+			return false, fmt.Errorf("%w: %s", ErrMissingBody, leaf.branch.ID)
 		}
 		bodyCount, totalBytes = bodyCount+1, totalBytes+len(leaf.body)
 		if options.MaxBodyBytes > 0 && bodyCount > 1 && totalBytes > options.MaxBodyBytes {
 			for loaded := range leaves[:index+1] {
 				leaves[loaded].body = nil
 			}
-			break
+			return true, nil
 		}
 	}
-	return nil
+	return false, nil
 }
 
 // limitPaths gives each leaf an equal share of maxBytes, if the paths exceed it.
@@ -157,7 +171,7 @@ func DecodeTransfer(data []byte) (*Transfer, error) {
 			transfer.removedKeys[index] = d.readUint64()
 		}
 		d.readContent(transfer)
-	case transferWhole:
+	case transferWhole, transferListing:
 		d.readContent(transfer)
 	case transferRefused:
 	default:

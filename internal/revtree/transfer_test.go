@@ -185,3 +185,28 @@ func BenchmarkEncodedTransfer(b *testing.B) {
 		})
 	}
 }
+
+func TestStagedWideStateSendsItsPathsOnce(t *testing.T) {
+	source, target := buildWideState(t, 50, branchShapes[2].getPath), new(State)
+	budget := TransferOptions{MaxBodyBytes: 100}
+	options := Options{Admit: func(added []*Leaf, _ []string) error {
+		for _, leaf := range added {
+			leaf.Body = source.Leaf(leaf.ID).Body
+		}
+		return nil
+	}}
+	listing, err := AppendTransfer(nil, source, nil, budget)
+	if err != nil || len(listing) > 50*64 {
+		t.Fatalf("first transfer has %d bytes, error %v; expected at most 64 per leaf", len(listing), err)
+	}
+	if _, err := mergeEncoded(t, target, listing, options); !errors.Is(err, ErrPathsOmitted) || target.LeafCount()+len(target.Summary()) != 0 {
+		t.Fatalf("merge with every body staged = %v and %d leaves, expected ErrPathsOmitted and none", err, target.LeafCount())
+	}
+	encoded, err := AppendTransfer(nil, source, AppendStagedBasis(nil, nil, source.Summary()), budget)
+	if err == nil {
+		_, err = mergeEncoded(t, target, encoded, options)
+	}
+	if err != nil || !slices.Equal(AppendState(nil, target), AppendState(nil, source)) {
+		t.Fatalf("second merge = %v, expected the source's leaves and paths", err)
+	}
+}

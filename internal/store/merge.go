@@ -89,10 +89,10 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		}
 		return nil
 	}))
-	if errors.Is(err, errIncomplete) {
+	if errors.Is(err, errIncomplete) || errors.Is(err, revtree.ErrPathsOmitted) {
 		slices.SortFunc(result.MissingBlobs, func(a, b revtree.Attachment) int { return bytes.Compare(a.SHA256[:], b.SHA256[:]) })
 		result.MissingBlobs = slices.CompactFunc(result.MissingBlobs, func(a, b revtree.Attachment) bool { return a.SHA256 == b.SHA256 })
-		result.Summary = transfer.Summary()
+		result.IsIncomplete, result.Summary = true, transfer.Summary()
 		return nil
 	}
 	if err != nil {

@@ -217,10 +217,12 @@ type Incoming struct {
 // MergeResult is the outcome of one Incoming.
 type MergeResult struct {
 	Changed, Dropped bool
-	// If MissingBodies or MissingBlobs is not empty, nothing was stored.
+	// If IsIncomplete is set, nothing was stored. The caller stages what is missing, which may be
+	// nothing, and requests the document again with Summary as the staged summary.
+	IsIncomplete  bool
 	MissingBodies []revtree.RevisionID
 	MissingBlobs  []revtree.Attachment
-	// Summary is the sender's summary. It is set together with MissingBodies.
+	// Summary is the sender's summary. It is set together with IsIncomplete.
 	Summary revtree.Summary
 	// Err concerns this document only.
 	Err error
