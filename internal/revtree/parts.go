@@ -13,6 +13,8 @@ import (
 
 // PartWriter receives the parts of a wide state. Arguments are valid only during the call.
 type PartWriter interface {
+	// Reserve announces about byteCount bytes of leaves and bodies, with their keys.
+	Reserve(byteCount int)
 	SetLeaf(id RevisionID, encoded []byte)
 	SetBody(id RevisionID, body []byte)
 	// DeleteLeaf deletes a leaf and its body, which may never have been set.
@@ -38,6 +40,7 @@ func (s *State) FlushParts(dst []byte, writer PartWriter) []byte {
 		}
 	}
 	slices.SortFunc(leafIDs, RevisionID.Compare)
+	writer.Reserve(w.estimatePartBytes(leafIDs))
 	var encoded []byte
 	for _, id := range leafIDs {
 		b := w.branchesByID[id]
@@ -54,6 +57,16 @@ func (s *State) FlushParts(dst []byte, writer PartWriter) []byte {
 	}
 	w.markAllStored()
 	return appendChannels(dst, s.channelHistory)
+}
+
+func (w *wideIndex) estimatePartBytes(leafIDs []RevisionID) (byteCount int) {
+	const typicalKeyAndHeaderBytes = 256
+	for _, id := range leafIDs {
+		if b := w.branchesByID[id]; b != nil {
+			byteCount += len(b.ancestors.data) + len(b.Body)
+		}
+	}
+	return byteCount + typicalKeyAndHeaderBytes*len(leafIDs)
 }
 
 func (w *wideIndex) markAllStored() {

@@ -44,6 +44,14 @@ func newPartWriter(t *transaction, id string) *partWriter {
 	return &partWriter{batch: t.batch, prefix: t.database.space.appendWidePrefix(make([]byte, 0, len(id)+64), id)}
 }
 
+// Reserve grows the batch once. Doubling would copy a whole document, and fault its pages in, twice.
+func (w *partWriter) Reserve(byteCount int) {
+	const minReservedBytes = 256 << 10
+	if data := w.batch.Repr(); byteCount >= max(minReservedBytes, cap(data)) {
+		_ = w.batch.SetRepr(append(make([]byte, 0, len(data)+byteCount), data...)) // a batch's own encoding is valid
+	}
+}
+
 func (w *partWriter) setPart(key, content []byte) {
 	w.value = append(append(w.value[:0], 0, 0, 0, 0), content...)
 	sealChecksum(w.value)
