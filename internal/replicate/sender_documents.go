@@ -91,18 +91,19 @@ func (s *sender) sendTransfers(ctx context.Context, requests []store.TransferReq
 		buffer := s.engine.framer.GetBuffer()
 		defer s.engine.framer.PutBuffer(buffer)
 		message := &protocol.Documents{Unsolicited: unsolicited, Documents: make([]protocol.Document, 0, min(len(requests), 192))}
-		expandedBytes := 0
+		plainBytes := 0
 		err := s.options.Handle.ReadTransfers(requests, scope, func(index int, transfer store.Transfer) bool {
 			sent = s.appendSentDocument(sent, &requests[index], &transfer)
 			document := s.convertTransfer(requests[index].ID, &transfer, buffer)
 			if document.Kind == protocol.KindTransfer && transfer.Codebook != nil {
 				addedLength, err := s.attachCodebook(&document, transfer.Codebook, requests[index:], buffer)
-				if expandedBytes += addedLength; err != nil {
+				if plainBytes += addedLength; err != nil {
 					document = s.convertTransfer(document.ID, &store.Transfer{Err: err}, buffer)
 				}
 			}
 			message.Documents = append(message.Documents, document)
-			return len(buffer.Data)+expandedBytes < frameBytes
+			plainBytes += len(document.Data)
+			return plainBytes < frameBytes
 		})
 		if err != nil {
 			return err
@@ -122,7 +123,7 @@ func (s *sender) sendTransfers(ctx context.Context, requests []store.TransferReq
 	return count, s.connection.writeFrame(frame)
 }
 
-// convertTransfer copies the transfer's data into buffer.
+// convertTransfer copies the transfer's data into buffer, unless it is owned.
 func (s *sender) convertTransfer(id string, transfer *store.Transfer, buffer *protocol.Buffer) protocol.Document {
 	if len(transfer.Data) > maxTransferBytes {
 		transfer.Err = fmt.Errorf("state of %d bytes exceeds the limit of %d", len(transfer.Data), maxTransferBytes)
@@ -136,6 +137,8 @@ func (s *sender) convertTransfer(id string, transfer *store.Transfer, buffer *pr
 		return protocol.Document{ID: id, Kind: protocol.KindRemoval, Summary: removal.Summary, Channels: removal.Channels, Confirmed: confirmed}
 	case transfer.Data == nil:
 		return protocol.Document{ID: id, Kind: protocol.KindAbsent}
+	case transfer.IsOwned:
+		return protocol.Document{ID: id, Kind: protocol.KindTransfer, Data: transfer.Data}
 	}
 	start := len(buffer.Data)
 	buffer.Data = append(buffer.Data, transfer.Data...)

@@ -212,7 +212,7 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 	if err != nil {
 		return Transfer{}, err
 	}
-	data, encodeError := revtree.AppendTransfer(s.buffer[:0], state, request.Basis, revtree.TransferOptions{
+	data, encodeError := revtree.AppendTransfer(nil, state, request.Basis, revtree.TransferOptions{
 		MaxBodyBytes: MaxTransferBodyBytes,
 		LoadBody: func(leaf *revtree.Leaf) (body []byte, _ error) {
 			body, err = r.loadBody(request.ID, leaf)
@@ -220,7 +220,7 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 		},
 	})
 	if transfer.Err = encodeError; encodeError == nil {
-		transfer.Data, s.buffer = data, data
+		transfer.Data, transfer.IsOwned = data, true
 	}
 	return transfer, err
 }

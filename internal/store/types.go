@@ -179,8 +179,10 @@ type TransferRequest struct {
 
 // Transfer answers a TransferRequest.
 type Transfer struct {
-	// Data is nil if the document is absent or departed. It is valid only during the callback.
-	Data []byte
+	// Data is nil if the document is absent or departed. It is valid only during the callback,
+	// unless IsOwned is set, which spares the caller a copy of a wide document.
+	Data    []byte
+	IsOwned bool
 	// Codebook is set if the bodies in Data are compressed. It belongs to the document's audience.
 	Codebook *codebook.Codebook
 	// Removal replaces Data for a stub, and for a document whose audience misses the scope or the read grants.
