@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/portmere/coppice/bench/harness"
 	"github.com/portmere/coppice/internal/client"
 )
@@ -63,7 +61,7 @@ func (r *run) measureAll(ctx context.Context) (err error) {
 	}
 	for _, step := range []func(context.Context) error{
 		r.measureAdding, r.measureReplication, r.measureIncrementalSync, r.measureEdit, r.measureNewBranch,
-		r.measureRead, r.measureInterference, r.measureRestart, r.measureResolution,
+		r.measureRead, r.measureEditInterference, r.measureMergeInterference, r.measureRestart, r.measureResolution,
 	} {
 		if err := step(ctx); errors.Is(err, errAbandoned) {
 			return nil
@@ -226,54 +224,6 @@ func (r *run) measureRead(ctx context.Context) error {
 	return errors.Join(
 		r.compareRequests("read winner", timeGet(wide), timeGet(ordinary)),
 		r.compareRequests("read conflicts", timeGet(wide+"?conflicts=true"), timeGet(ordinary+"?conflicts=true")))
-}
-
-// measureInterference times writes to an ordinary document while four clients edit the wide
-// document of the same database without pause, and while they edit ordinary documents.
-func (r *run) measureInterference(ctx context.Context) error {
-	const clientCount = 4
-	var results []string
-	for _, isWide := range []bool{true, false} {
-		var group errgroup.Group
-		var isDone atomic.Bool
-		revisions, bodies := r.listLiveRevisions(), make([][]byte, clientCount)
-		revisions = revisions[:min(clientCount, len(revisions))]
-		for index := range revisions {
-			id := wideID
-			if isWide {
-				delete(r.liveBodies, revisions[index])
-			} else {
-				id, revisions[index] = fmt.Sprint("busy-", index), ""
-			}
-			group.Go(func() (err error) {
-				for ok := true; ok; ok = err == nil && !isDone.Load() {
-					bodies[index] = r.generateBody()
-					revisions[index], err = r.source.PutDocument(ctx, r.database, id, revisions[index], bodies[index])
-				}
-				return err
-			})
-		}
-		var durations []time.Duration
-		var revision string
-		var err error
-		for start := time.Now(); err == nil && time.Since(start) < time.Second; {
-			var elapsed time.Duration
-			elapsed, err = r.editLeaf(ctx, r.database, fmt.Sprint("probe-", isWide), &revision)
-			durations = append(durations, elapsed)
-		}
-		isDone.Store(true)
-		if err := errors.Join(err, group.Wait()); err != nil {
-			return err
-		}
-		for index, revision := range revisions {
-			if isWide {
-				r.liveBodies[revision] = bodies[index]
-			}
-		}
-		results = append(results, fmt.Sprintf("p50 %.2f ms, p99 %.2f ms", harness.ComputeMilliseconds(durations, 50), harness.ComputeMilliseconds(durations, 99)))
-	}
-	r.printRow("other document", "%s; beside ordinary edits %s", results[0], results[1])
-	return nil
 }
 
 func (r *run) measureRestart(ctx context.Context) error {
