@@ -42,7 +42,7 @@ func AppendDigest(dst []byte, md5 [16]byte) []byte {
 
 func decodeAttachments(data []byte) ([]AttachmentInput, error) {
 	var attachments []AttachmentInput
-	err := visitMembers(data, "_attachments", func(quotedName, value []byte) error {
+	err := visitMembers(data, "_attachments", func(quotedName, value []byte, _ bool) error {
 		if len(attachments) == MaxAttachmentCount {
 			return newRuleError(KindBadRequest, "_attachments has more than %d members", MaxAttachmentCount)
 		}

@@ -176,6 +176,7 @@ func FuzzParse(f *testing.F) {
 	f.Add([]byte(`{"b" : [ {"y":"\\\"","x":{}} , [] ], "\u0061\n":-1.0e+2, "\ud83d\ude00":1, "\uffff":"\u007f\u2028\/<"}`))
 	f.Add([]byte(`{"_id":"a","_rev":"1-a","channels":["a"],"_attachments":{"a":{"data":"aGk="}}}`))
 	f.Add([]byte(`{"b":[[],[[{}]],{"b":{"b":[],"a":{}},"a":[{"d":1,"c":"{\"\u0041"}]},"]"],"a":[],"":{},"\ue000":1,"\ud800\udc00":2}`))
+	f.Add([]byte(" {\n\"abcde\" :\t1 , \"abcd\":[ 1,{\"a\": null} ]\r,\"ab\":true,\"é\":\" \" } "))
 	f.Add(workload.AppendBody(nil, 1, 1, 1, []string{"a"}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parsed, err := Parse(data)
@@ -188,6 +189,9 @@ func FuzzParse(f *testing.F) {
 		compact, err := jsontext.AppendFormat(nil, parsed.Body, jsontext.PreserveRawStrings(true))
 		if err != nil || !bytes.Equal(compact, parsed.Body) {
 			t.Fatalf("Body = %q, expected %q (error %v)", parsed.Body, compact, err)
+		}
+		if whole, _ := jsontext.AppendFormat(nil, data, jsontext.PreserveRawStrings(true)); !bytes.ContainsAny(data, `_\`) && !bytes.Equal(whole, parsed.Body) {
+			t.Fatalf("Body = %q, expected every member of %q", parsed.Body, whole)
 		}
 		expected, _ := jsontext.AppendFormat(nil, parsed.Body, jsontext.ReorderRawObjects(true))
 		var c canonicalizer

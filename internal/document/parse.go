@@ -3,7 +3,6 @@ package document
 import (
 	"bytes"
 	"errors"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,10 +27,13 @@ type Parsed struct {
 }
 
 // Parse validates one JSON document. Every error is an *Error.
-func Parse(data []byte) (Parsed, error) { return parseDocument(data, false) }
+func Parse(data []byte) (Parsed, error) { return validateAndParse(data, false) }
 
 // ParseLocal is Parse for a document that is local whatever its _id.
-func ParseLocal(data []byte) (Parsed, error) { return parseDocument(data, true) }
+func ParseLocal(data []byte) (Parsed, error) { return validateAndParse(data, true) }
+
+// ParseValue is Parse for a value that a jsontext.Decoder with default options has returned, and so validated.
+func ParseValue(value jsontext.Value) (Parsed, error) { return parseDocument(value, false) }
 
 // ValidateBody checks that body is in stored form and returns its channels.
 func ValidateBody(body []byte) (channels []string, err error) {
@@ -76,27 +78,23 @@ type pooledDecoder struct {
 
 var decoderPool = sync.Pool{New: func() any { return new(pooledDecoder) }}
 
-func acquireDecoder(data []byte) *pooledDecoder {
-	pooled := decoderPool.Get().(*pooledDecoder)
-	pooled.input = *bytes.NewBuffer(data)
-	pooled.decoder.Reset(&pooled.input)
-	return pooled
-}
-
-func (p *pooledDecoder) release() {
-	p.input = bytes.Buffer{}
+func validateAndParse(data []byte, local bool) (Parsed, error) {
+	p := decoderPool.Get().(*pooledDecoder)
+	defer func() {
+		p.input = bytes.Buffer{}
+		p.decoder.Reset(&p.input)
+		decoderPool.Put(p)
+	}()
+	p.input = *bytes.NewBuffer(data)
 	p.decoder.Reset(&p.input)
-	decoderPool.Put(p)
-}
-
-// readValue returns the next value as a subslice of data, which stays valid after later reads.
-func (p *pooledDecoder) readValue(data []byte) ([]byte, error) {
 	value, err := p.decoder.ReadValue()
 	if err != nil {
-		return nil, NewSyntaxError(err)
+		return Parsed{}, NewSyntaxError(err)
 	}
-	end := int(p.decoder.InputOffset())
-	return data[end-len(value) : end], nil
+	if skipWhitespace(data, int(p.decoder.InputOffset())) < len(data) {
+		return Parsed{}, newError(KindBadRequest, "invalid UTF-8 JSON: unexpected data after the closing brace")
+	}
+	return parseDocument(value, local)
 }
 
 // NewSyntaxError describes an error of a jsontext.Decoder without quoting the input.
@@ -114,43 +112,10 @@ func newDepthError() error {
 	return newRuleError(KindBadRequest, "Document nesting exceeds the limit of %d levels", MaxDepth)
 }
 
-// visitMembers validates the JSON object in data and calls visit with each quoted name and value.
-func visitMembers(data []byte, description string, visit func(quotedName, value []byte) error) error {
-	pooled := acquireDecoder(data)
-	defer pooled.release()
-	token, err := pooled.decoder.ReadToken()
-	if err != nil {
-		return NewSyntaxError(err)
-	}
-	if token.Kind() != '{' {
-		return newError(KindBadRequest, "%s must be a JSON object", description)
-	}
-	for pooled.decoder.PeekKind() != '}' {
-		quotedName, err := pooled.readValue(data)
-		if err != nil {
-			return err
-		}
-		value, err := pooled.readValue(data)
-		if err != nil {
-			return err
-		}
-		if err := visit(quotedName, value); err != nil {
-			return err
-		}
-	}
-	if _, err := pooled.decoder.ReadToken(); err != nil {
-		return NewSyntaxError(err)
-	}
-	if _, err := pooled.decoder.ReadToken(); !errors.Is(err, io.EOF) {
-		return newError(KindBadRequest, "invalid UTF-8 JSON: unexpected data after the closing brace")
-	}
-	return nil
-}
-
 func parseDocument(data []byte, local bool) (Parsed, error) {
 	var members rawMembers
 	body := append(make([]byte, 0, min(len(data), 16<<10)), '{')
-	err := visitMembers(data, "Document", func(quotedName, value []byte) error {
+	err := visitMembers(data, "Document", func(quotedName, value []byte, isCompact bool) error {
 		inBody, err := members.capture(unquoteString(quotedName), value)
 		if err != nil || !inBody {
 			return err
@@ -159,6 +124,10 @@ func parseDocument(data []byte, local bool) (Parsed, error) {
 			body = append(body, ',')
 		}
 		body = append(append(body, quotedName...), ':')
+		if isCompact && len(body)+len(value) < MaxBodyBytes {
+			body = append(body, value...)
+			return nil
+		}
 		body, err = appendCompact(body, value)
 		return err
 	})

@@ -22,6 +22,54 @@ func findStringEnd(data []byte, start int) int {
 	}
 }
 
+func skipWhitespace(data []byte, offset int) int {
+	for offset < len(data) && (data[offset] == ' ' || data[offset] == '\t' || data[offset] == '\r' || data[offset] == '\n') {
+		offset++
+	}
+	return offset
+}
+
+// findValueEnd returns the offset after the value of a member that starts at offset. isCompact is
+// true if the value has no whitespace and, as a top-level member, is within MaxDepth.
+func findValueEnd(data []byte, offset int) (end int, isCompact bool) {
+	isCompact = true
+	for depth := 0; ; offset++ {
+		switch data[offset] {
+		case '"':
+			offset = findStringEnd(data, offset) - 1
+		case '{', '[':
+			depth++
+			isCompact = isCompact && depth < MaxDepth
+		case '}', ']':
+			if depth--; depth < 0 {
+				return offset, isCompact
+			}
+		case ',', ' ', '\t', '\r', '\n':
+			if depth == 0 {
+				return offset, isCompact
+			}
+			isCompact = isCompact && data[offset] == ','
+		}
+	}
+}
+
+// visitMembers calls visit with each member of the object in data. See findValueEnd for isCompact.
+func visitMembers(data []byte, description string, visit func(quotedName, value []byte, isCompact bool) error) error {
+	if data[0] != '{' {
+		return newError(KindBadRequest, "%s must be a JSON object", description)
+	}
+	for start := skipWhitespace(data, 1); start < len(data) && data[start] == '"'; {
+		nameEnd := findStringEnd(data, start)
+		valueStart := skipWhitespace(data, skipWhitespace(data, nameEnd)+1)
+		end, isCompact := findValueEnd(data, valueStart)
+		if err := visit(data[start:nameEnd], data[valueStart:end], isCompact); err != nil {
+			return err
+		}
+		start = skipWhitespace(data, skipWhitespace(data, end)+1)
+	}
+	return nil
+}
+
 // unquoteString returns the text of a JSON string. The result may alias quoted.
 func unquoteString(quoted []byte) []byte {
 	if bytes.IndexByte(quoted, '\\') < 0 {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"io"
@@ -19,6 +20,9 @@ const (
 	retainedBytesPerEntry = 512
 	retainedBytesPerItem  = 64
 )
+
+// bulkReadBytes is the size of a read from the connection. The decoder alone would read a document at a time.
+const bulkReadBytes = 32 << 10
 
 // bulkEntry is one document of _bulk_docs.
 type bulkEntry struct {
@@ -56,9 +60,8 @@ func (e *exchange) postBulkDocuments() error {
 		return e.queryError
 	}
 	limit := cmp.Or(e.server.options.maxBulkDocumentBytes, MaxBulkDocumentBytes)
-	request.input = &limitedReader{source: body, limit: limit, description: "A document with its inline attachments"}
-	// document.Parse checks names and UTF-8.
-	request.decoder = jsontext.NewDecoder(&request, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	request.input = &limitedReader{source: bufio.NewReaderSize(body, bulkReadBytes), limit: limit, description: "A document with its inline attachments"}
+	request.decoder = jsontext.NewDecoder(&request)
 	if err := request.decode(); err != nil {
 		return err
 	}
@@ -107,17 +110,17 @@ func (b *bulkRequest) decode() error {
 	if _, err := b.expectToken('{', notAnObject); err != nil {
 		return err
 	}
-	seen := map[string]bool{}
-	for b.decoder.PeekKind() != '}' {
+	hasDocuments := false
+	for memberCount := 0; b.decoder.PeekKind() != '}'; memberCount++ {
 		token, err := b.expectToken('"', notAnObject)
 		if err != nil {
 			return err
 		}
 		name := token.String()
-		if seen[name] || len(seen) > 100 {
-			return newBadRequestError("The request body has a duplicate member, or more than 100 members.")
+		if memberCount > 100 {
+			return newBadRequestError("The request body has more than 100 members.")
 		}
-		seen[name] = true
+		hasDocuments = hasDocuments || name == "docs"
 		if err := b.decodeMember(name); err != nil {
 			return err
 		}
@@ -130,7 +133,7 @@ func (b *bulkRequest) decode() error {
 	} else if !errors.Is(err, io.EOF) {
 		return describeDecoderError(err)
 	}
-	if !seen["docs"] {
+	if !hasDocuments {
 		return newBadRequestError("POST body must include `docs` parameter.")
 	}
 	return nil
@@ -173,8 +176,8 @@ func (b *bulkRequest) decodeDocuments() error {
 	return err
 }
 
-func (b *bulkRequest) addDocument(data []byte) error {
-	parsed, parseError := document.Parse(data)
+func (b *bulkRequest) addDocument(data jsontext.Value) error {
+	parsed, parseError := document.ParseValue(data)
 	if parseError != nil {
 		var isIdentified bool
 		if parsed, isIdentified = identifyRefusedDocument(data, parseError); !isIdentified {
