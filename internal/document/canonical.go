@@ -3,6 +3,7 @@ package document
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -18,6 +19,8 @@ type canonicalizer struct {
 	order   []int32  // a stack of member indexes, one run per open object
 	output  []byte
 	text    []byte // scratch for one unescaped string
+	// hasEscapes is false if the body has no backslash.
+	hasEscapes bool
 }
 
 // member locates `"name":value` in the body.
@@ -25,6 +28,7 @@ type member struct {
 	start, nameEnd, end int32
 	next                int32 // index of the first member after this one's descendants
 	hasEscapedName      bool
+	namePrefix          uint32 // see computeNamePrefix
 }
 
 // appendCanonical appends the canonical form of body to c.output.
@@ -32,7 +36,7 @@ func (c *canonicalizer) appendCanonical(body []byte) {
 	if len(body) == 0 {
 		return
 	}
-	c.body, c.members = body, c.members[:0]
+	c.body, c.members, c.hasEscapes = body, c.members[:0], bytes.IndexByte(body, '\\') >= 0
 	c.indexValue(0)
 	c.appendRange(0, len(body), 0)
 	c.body = nil
@@ -54,7 +58,9 @@ func (c *canonicalizer) indexValue(offset int) int {
 			nameEnd := findStringEnd(body, start)
 			c.members = append(c.members, member{})
 			offset = c.indexValue(nameEnd + 1)
-			c.members[index] = member{int32(start), int32(nameEnd), int32(offset), int32(len(c.members)), bytes.IndexByte(body[start:nameEnd], '\\') >= 0}
+			hasEscapedName := c.hasEscapes && bytes.IndexByte(body[start:nameEnd], '\\') >= 0
+			c.members[index] = member{int32(start), int32(nameEnd), int32(offset), int32(len(c.members)), hasEscapedName, 0}
+			c.members[index].namePrefix = computeNamePrefix(c.getName(int32(index)))
 		}
 	default:
 		for body[offset] != ',' && body[offset] != ']' && body[offset] != '}' {
@@ -86,13 +92,30 @@ func (c *canonicalizer) appendMembers(memberIndex int32) (end int, nextIndex int
 		end, memberIndex = int(c.members[memberIndex].end), c.members[memberIndex].next
 	}
 	siblings := c.order[base:]
-	slices.SortFunc(siblings, func(a, b int32) int { return compareUTF16(c.getName(a), c.getName(b)) })
+	slices.SortFunc(siblings, func(a, b int32) int {
+		if x, y := c.members[a].namePrefix, c.members[b].namePrefix; x != y && (x|y)&nonASCIIMask == 0 {
+			return cmp.Compare(x, y)
+		}
+		return compareUTF16(c.getName(a), c.getName(b))
+	})
 	for position, index := range siblings {
 		c.output = appendSeparator(c.output, position)
 		c.appendRange(int(c.members[index].start), int(c.members[index].end), index+1)
 	}
 	c.order = c.order[:base]
 	return end, memberIndex
+}
+
+const nonASCIIMask = 0x80808080
+
+// computeNamePrefix returns the first four bytes of name. Different prefixes of ASCII bytes order as their names do.
+func computeNamePrefix(name []byte) uint32 {
+	if len(name) >= 4 {
+		return binary.BigEndian.Uint32(name)
+	}
+	var prefix [4]byte
+	copy(prefix[:], name)
+	return binary.BigEndian.Uint32(prefix[:])
 }
 
 func (c *canonicalizer) getName(index int32) []byte {
@@ -105,11 +128,10 @@ func (c *canonicalizer) getName(index int32) []byte {
 
 // appendText appends JSON text that holds no object members and only whole strings, with minimal escapes.
 func (c *canonicalizer) appendText(text []byte) {
-	for {
+	for c.hasEscapes {
 		escape := bytes.IndexByte(text, '\\')
 		if escape < 0 {
-			c.output = append(c.output, text...)
-			return
+			break
 		}
 		// No escaped quote precedes the first backslash, so the last quote before it opens its string.
 		start := bytes.LastIndexByte(text[:escape], '"')
@@ -118,6 +140,7 @@ func (c *canonicalizer) appendText(text []byte) {
 		c.output, _ = jsontext.AppendQuote(append(c.output, text[:start]...), c.text)
 		text = text[end:]
 	}
+	c.output = append(c.output, text...)
 }
 
 // compareUTF16 orders UTF-8 text by UTF-16 code units. That is byte order, except that U+E000 to
