@@ -1,5 +1,7 @@
 package store
 
+import "cmp"
+
 // commit encodes the changed documents, then assigns their sequences and applies them in one batch.
 func (t *transaction) commit(point *durabilityPoint) error {
 	d := t.database
@@ -8,7 +10,12 @@ func (t *transaction) commit(point *durabilityPoint) error {
 	*buffer = (*buffer)[:0]
 	hasWork := !t.batch.Empty()
 	for index := range t.changes {
-		c := &t.changes[index]
+		if c := &t.changes[index]; c.isModified || c.isRewritten {
+			c.buildNextHeader()
+		}
+	}
+	// The documents of one partition share a codebook, which stays in the processor's cache.
+	for _, c := range t.sortChanges(func(a, b *change) int { return cmp.Compare(a.next.partition, b.next.partition) }) {
 		if c.isModified || c.isRewritten {
 			var err error
 			if *buffer, err = t.encode(*buffer, c); err != nil {
@@ -36,30 +43,14 @@ func (t *transaction) commit(point *durabilityPoint) error {
 	return nil
 }
 
-// apply returns the ticket of the commit, or 0 if there was nothing to write.
-func (t *transaction) apply() (uint64, error) {
-	d := t.database
-	p := &d.engine.pipeline
-	p.applyMutex.Lock()
-	defer p.applyMutex.Unlock()
-	if err := d.closed.get(); err != nil {
-		return 0, err
-	}
-	effect := publication{counters: d.applied}
-	subscription := *d.subscription.Load()
-	w := newIndexWriter(d.space)
+// prepareKeys gives the modified documents provisional sequences, and adds all changed keys to w.
+func (t *transaction) prepareKeys(w *indexWriter) {
+	var sequence uint64 = provisionalSequence
 	for index := range t.changes {
-		c := &t.changes[index]
-		if c.record != nil && c.previous.exists() {
-			d.engine.documents.invalidate(documentKey{d.space, c.id}, p.startedTicket.Load()+1)
-		}
-		switch {
+		switch c := &t.changes[index]; {
 		case c.isModified:
-			effect.counters.sequence++
-			c.next.sequence = effect.counters.sequence
-			effect.counters.add(&c.previous, -1)
-			effect.counters.add(&c.next, 1)
-			effect.database, effect.channels = d, append(effect.channels, c.next.channels)
+			sequence++
+			c.next.sequence = sequence
 			w.deleteDocument(c.id, &c.previous)
 			w.addDocument(c.id, &c.next, c.origin, c.record)
 		case c.isRewritten:
@@ -68,15 +59,47 @@ func (t *transaction) apply() (uint64, error) {
 		default:
 			c.next = c.previous
 		}
+	}
+	w.sortOperations()
+}
+
+// apply returns the ticket of the commit, or 0 if there was nothing to write.
+func (t *transaction) apply() (uint64, error) {
+	d := t.database
+	w := newIndexWriter(d.space)
+	defer w.release()
+	t.prepareKeys(w)
+
+	p := &d.engine.pipeline
+	p.applyMutex.Lock()
+	defer p.applyMutex.Unlock()
+	if err := d.closed.get(); err != nil {
+		return 0, err
+	}
+	effect := publication{counters: d.applied}
+	subscription := *d.subscription.Load()
+	for index := range t.changes {
+		c := &t.changes[index]
+		if c.record != nil && c.previous.exists() {
+			d.engine.documents.invalidate(documentKey{d.space, c.id}, p.startedTicket.Load()+1)
+		}
+		if c.isModified {
+			c.next.sequence = resolveSequence(c.next.sequence, d.applied.sequence)
+			effect.counters.sequence = c.next.sequence
+			effect.counters.add(&c.previous, -1)
+			effect.counters.add(&c.next, 1)
+			effect.database, effect.channels = d, append(effect.channels, c.next.channels)
+		}
 		isOutside := c.next.isHeld() && !subscription.meetsAudience(c.next.channels)
 		if c.isModified && isOutside || c.recheck != recheckKeep {
 			d.setRecheck(t.batch, c.id, isOutside || c.recheck == recheckMark, c.announced)
 		}
 	}
+	w.flush(t.batch, d.applied.sequence)
 	if effect.database != nil {
-		w.setCounters(&effect.counters)
+		key := w.take(d.space.appendPrefix(w.buffer, kindCounters))
+		t.batch.set(key, w.take(effect.counters.appendTo(w.buffer)))
 	}
-	w.flush(t.batch)
 	if t.batch.Empty() {
 		return 0, nil
 	}

@@ -219,8 +219,11 @@ func (h *header) readFields(d *decoder) {
 	h.channels = d.readField()
 }
 
+// beginPointer appends a pointer without its last field, the sequence.
+func (h *header) beginPointer(dst []byte) []byte { return h.appendFields(dst, h.flags, h.channels) }
+
 func (h *header) appendPointer(dst []byte) []byte {
-	return binary.AppendUvarint(h.appendFields(dst, h.flags, h.channels), h.sequence)
+	return binary.AppendUvarint(h.beginPointer(dst), h.sequence)
 }
 
 // decodePointer returns a header that aliases value.

@@ -2,13 +2,14 @@ package store
 
 import (
 	"bytes"
-	"cmp"
+	"encoding/binary"
 	"slices"
 	"sync"
 )
 
 // An indexWriter adds the keys of documents to a batch. It sorts them first, because the memtable
-// resumes each search from the previous key of the batch.
+// resumes each search from the previous key of the batch. Only flush needs the final sequences, so
+// everything else runs outside applyMutex.
 type indexWriter struct {
 	space      keyspace
 	operations []indexOperation
@@ -16,47 +17,75 @@ type indexWriter struct {
 	buffer []byte
 }
 
+// provisionalSequence+n stands for the nth sequence of a commit. It sorts above every stored sequence, as the final one will.
+const provisionalSequence = 1 << 63
+
 type indexOperation struct {
 	key, value []byte
-	index      uint32
-	kind       operationKind
+	// sequence ends the value of a pointer, and the key otherwise. It is 0 if neither has one.
+	sequence uint64
+	kind     operationKind
 }
 
 type operationKind uint8
 
 const (
-	operationSet operationKind = iota
-	operationDelete
+	operationDelete operationKind = iota
 	operationSingleDelete
+	operationSet
+	operationSetPointer
 )
 
 var indexWriters = sync.Pool{New: func() any { return new(indexWriter) }}
 
-// newIndexWriter returns a writer that is valid until flush.
+// newIndexWriter returns a writer that is valid until release.
 func newIndexWriter(space keyspace) *indexWriter {
 	w := indexWriters.Get().(*indexWriter)
 	w.space = space
 	return w
 }
 
-func (w *indexWriter) flush(batch writeBatch) {
-	// A key may be deleted and set again, so the order of equal keys matters.
-	slices.SortFunc(w.operations, func(a, b indexOperation) int {
-		return cmp.Or(bytes.Compare(a.key, b.key), int(a.index)-int(b.index))
-	})
-	for _, operation := range w.operations {
+func (w *indexWriter) release() {
+	clear(w.operations)
+	w.operations, w.buffer = w.operations[:0], w.buffer[:0]
+	indexWriters.Put(w)
+}
+
+func (w *indexWriter) sortOperations() {
+	slices.SortFunc(w.operations, func(a, b indexOperation) int { return bytes.Compare(a.key, b.key) })
+}
+
+// flush adds the operations to batch in order. Provisional sequences follow lastSequence.
+func (w *indexWriter) flush(batch writeBatch, lastSequence uint64) {
+	for index := 0; index < len(w.operations); index++ {
+		operation := &w.operations[index]
+		// Only a key without a value occurs twice: it is deleted and set again, and so stays as it is.
+		if index+1 < len(w.operations) && operation.value == nil && bytes.Equal(operation.key, w.operations[index+1].key) {
+			index++
+			continue
+		}
+		sequence := resolveSequence(operation.sequence, lastSequence)
 		switch operation.kind {
 		case operationSet:
+			if sequence != operation.sequence {
+				binary.BigEndian.PutUint64(operation.key[len(operation.key)-8:], sequence)
+			}
 			batch.set(operation.key, operation.value)
+		case operationSetPointer:
+			batch.set(operation.key, w.take(binary.AppendUvarint(append(w.buffer, operation.value...), sequence)))
 		case operationDelete:
 			batch.delete(operation.key)
 		case operationSingleDelete:
 			batch.singleDelete(operation.key)
 		}
 	}
-	clear(w.operations)
-	w.operations, w.buffer = w.operations[:0], w.buffer[:0]
-	indexWriters.Put(w)
+}
+
+func resolveSequence(sequence, lastSequence uint64) uint64 {
+	if sequence < provisionalSequence {
+		return sequence
+	}
+	return lastSequence + (sequence - provisionalSequence)
 }
 
 // take returns what was appended to w.buffer to give extended.
@@ -66,8 +95,8 @@ func (w *indexWriter) take(extended []byte) []byte {
 	return extended[start:]
 }
 
-func (w *indexWriter) add(kind operationKind, key, value []byte) {
-	w.operations = append(w.operations, indexOperation{key, value, uint32(len(w.operations)), kind})
+func (w *indexWriter) add(kind operationKind, key, value []byte, sequence uint64) {
+	w.operations = append(w.operations, indexOperation{key, value, sequence, kind})
 }
 
 // visitChannels visits the index channels of h: the whole feed, then its history.
@@ -84,17 +113,17 @@ func (w *indexWriter) deleteDocument(id string, h *header) {
 		return
 	}
 	if h.flags&flagAttachments != 0 {
-		w.add(operationDelete, w.take(w.space.appendKey(w.buffer, kindAttached, id)), nil)
+		w.add(operationDelete, w.take(w.space.appendKey(w.buffer, kindAttached, id)), nil, 0)
 	}
 	kind := operationSingleDelete
 	if h.flags&flagRewritten != 0 {
 		kind = operationDelete
 	}
-	w.add(kind, w.take(w.space.appendRecordKey(w.buffer, h.partition, h.sequence)), nil)
+	w.add(kind, w.take(w.space.appendRecordKey(w.buffer, h.partition, h.sequence)), nil, 0)
 	visitChannels(h, func(channel []byte, inAudience bool) {
-		w.add(operationSingleDelete, w.take(w.space.appendChannelKey(w.buffer, channel, h.sequence)), nil)
+		w.add(operationSingleDelete, w.take(w.space.appendChannelKey(w.buffer, channel, h.sequence)), nil, 0)
 		if inAudience && h.flags&flagConflicted != 0 {
-			w.add(operationDelete, w.take(w.space.appendScopedKey(w.buffer, kindConflict, string(channel), id)), nil)
+			w.add(operationDelete, w.take(w.space.appendScopedKey(w.buffer, kindConflict, string(channel), id)), nil, 0)
 		}
 	})
 }
@@ -104,23 +133,18 @@ func (w *indexWriter) addDocument(id string, h *header, origin uint64, record []
 	w.setRecord(id, h, record)
 	visitChannels(h, func(channel []byte, inAudience bool) {
 		key := w.take(w.space.appendChannelKey(w.buffer, channel, h.sequence))
-		w.add(operationSet, key, w.take(h.appendEntry(w.buffer, id, origin, inAudience)))
+		w.add(operationSet, key, w.take(h.appendEntry(w.buffer, id, origin, inAudience)), h.sequence)
 		if inAudience && h.flags&flagConflicted != 0 {
-			w.add(operationSet, w.take(w.space.appendScopedKey(w.buffer, kindConflict, string(channel), id)), nil)
+			w.add(operationSet, w.take(w.space.appendScopedKey(w.buffer, kindConflict, string(channel), id)), nil, 0)
 		}
 	})
 }
 
 func (w *indexWriter) setRecord(id string, h *header, record []byte) {
-	w.add(operationSet, w.take(w.space.appendRecordKey(w.buffer, h.partition, h.sequence)), record)
+	w.add(operationSet, w.take(w.space.appendRecordKey(w.buffer, h.partition, h.sequence)), record, h.sequence)
 	if h.flags&flagAttachments != 0 {
-		w.add(operationSet, w.take(w.space.appendKey(w.buffer, kindAttached, id)), nil)
+		w.add(operationSet, w.take(w.space.appendKey(w.buffer, kindAttached, id)), nil, 0)
 	}
 	key := w.take(w.space.appendKey(w.buffer, kindPointer, id))
-	w.add(operationSet, key, w.take(h.appendPointer(w.buffer)))
-}
-
-func (w *indexWriter) setCounters(totals *counters) {
-	key := w.take(w.space.appendPrefix(w.buffer, kindCounters))
-	w.add(operationSet, key, w.take(totals.appendTo(w.buffer)))
+	w.add(operationSetPointer, key, w.take(h.beginPointer(w.buffer)), h.sequence)
 }

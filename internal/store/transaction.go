@@ -228,14 +228,18 @@ func (t *transaction) finish(isStored bool) {
 // recordBuffers holds the scratch space in which a transaction encodes its records.
 var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// encode computes c.next and appends the record of c to buffer.
-func (t *transaction) encode(buffer []byte, c *change) ([]byte, error) {
+// buildNextHeader sets c.next, except for its sequence.
+func (c *change) buildNextHeader() {
 	if winner := c.state.Winner(); winner == nil {
 		c.next = header{flags: flagStub, channels: encodeChannelList(c.getHistory(), nil)}
 	} else {
 		c.next = buildHeader(c.state, c.getHistory())
 	}
 	c.next.flags |= c.computeReassignedFlag()
+}
+
+// encode appends the record of c to buffer.
+func (t *transaction) encode(buffer []byte, c *change) ([]byte, error) {
 	if c.isReplaced {
 		t.deletePayload(c)
 	}
