@@ -201,6 +201,18 @@ func (t *Transfer) Digest() Digest {
 	return computeDigest(elementSum, t.channelHistory)
 }
 
+// MatchesRouting reports whether s holds each leaf of t with the same channels and deleted flag.
+// An equal digest does not imply that, because revision ids are not verified.
+func (t *Transfer) MatchesRouting(s *State) bool {
+	for index := range t.branches {
+		sent := &t.branches[index]
+		if held := s.Leaf(sent.ID); held == nil || held.Deleted != sent.Deleted || !slices.Equal(held.Channels, sent.Channels) {
+			return false
+		}
+	}
+	return true
+}
+
 // Summary returns the sender's summary. The reply to a sketch has only the entries
 // that differ from the receiver's, which cover every leaf that is new to the receiver.
 func (t *Transfer) Summary() Summary { return t.summary }

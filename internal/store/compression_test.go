@@ -208,3 +208,19 @@ func TestCodebookIsAdoptedOnlyFromTrustedSenderWithSameAudience(t *testing.T) {
 	requireNoError(t, mergeIncoming(t, conflicted.Handle, incoming, true).Err)
 	requireEqual(t, "codebook of another audience", conflicted.requireText("a-16", text), nil)
 }
+
+// The digest covers revision ids, which a client with new_edits=false chooses, but not their channels.
+func TestCodebookIsNotAdoptedIfEqualRevisionsDifferInChannels(t *testing.T) {
+	source, peer := newCompressingFixture(t), newFixture(t)
+	source.putTexts("a", "abcd", testSampleCount+1)
+	source.addBranch("a-16", []string{"a"}, "1-0")
+	peer.addBranch("a-16", []string{"b"}, "1-0")
+	requireNoError(t, copyDocument(t, peer.Handle, source.Handle, "a-16", true).Err)
+	text := generateText("abcd", 16)
+	source.requireCompressed("a-16", text)
+	requireNoError(t, source.ReadTransfers([]TransferRequest{{ID: "a-16"}}, nil, func(_ int, transfer Transfer) bool {
+		requireNoError(t, mergeIncoming(t, peer.Handle, Incoming{ID: "a-16", Transfer: transfer.Data, Codebook: transfer.Codebook}, true).Err)
+		return true
+	}))
+	requireEqual(t, "a codebook was adopted", peer.requireText("a-16", text) != nil, false)
+}

@@ -104,7 +104,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	}
 	t.noteResult(c, merged)
 	if result.Changed = merged.Changed; merged.Changed && c.state.Digest() == transfer.Digest() {
-		if c.origin = batch.Origin; h.isTrusted() {
+		if c.origin = batch.Origin; received.codebook != nil && h.isTrusted() && transfer.MatchesRouting(c.state) {
 			c.receivedBodies = received
 		}
 	}
