@@ -75,6 +75,8 @@ counts once. Attempts on one user are serialized: 3,000 concurrent first logins 
 | Sequential oversized requests killed a hub capped at 1 GiB, and nothing bounded concurrent ones | Chunked buffers and a shared budget |
 | 16 concurrent frames that expand to 128 MiB took the hub to 922 MiB resident | Budget halved to 256 MiB |
 | An empty depot answered 401 before it had any key | 503 |
+| A link sent its token unencrypted to an `http://` server off loopback | Such a link is refused |
+| A node adopted its peer's codebook on an equal digest, which does not cover a leaf's channels. One revision id with different channels on two hubs leaked a codebook across audiences | The leaves' channels must match too |
 
 One wrong guess: the memory test first ran all its checks against one process. `RLIMIT_DATA` counts address space that
 the Go runtime has already released (752 MiB against a resident peak of 488 MiB after the HTTP checks), so later checks

@@ -40,11 +40,12 @@ Known weakness: on a subscribed node, a reassignable document that is briefly mi
 
 | | Found by | Finding | Outcome |
 |---|---|---|---|
-| 1 | Seed 3 on ce5f9e5 | An empty hub whose peer was down answered 401 to valid tokens. A depot already answered 503. | Fixed: 503 until `_auth` has caught up once. Such a hub still answers 401 to a user's correct password. |
+| 1 | Seed 3 on ce5f9e5 | An empty hub whose peer was down answered 401 to valid tokens. A depot already answered 503. | Fixed: 503 until `_auth` has caught up once. It kept answering 401 to a user's correct password until one rule covered every missing record. |
 | 2 | Reading the code for 1 | Readiness was read after the credential, so a catch-up that ended in between could pass a revoked token. Never observed. | Fixed with 1. No test forces this race. |
 | 3 | Seeds 15 and 18 on 1f0e221 | A tablet stayed on another crew's depot for minutes, receiving nothing and with edits refused, while all its own servers were up. The fallback was chosen from failures older than its last session, and lasted 3 to 6 minutes after any outage. | Fixed in d017776: a complete session clears the fallback, whose delay starts at 2 s and doubles. The regression test took 7 s, and failed its 2-minute timeout before. The cost is a few more reconnections in a real outage. |
 | 4 | Seeds 11, 13, 14 and 16 on 1f0e221 | Former holders dropped a document whose tombstone named other channels, against "a deleted document stays in the channels that it had". | The guarantee was wrong: sending that tombstone would leak its body. 47f2a0b corrects it and makes the checker's rule exact; a second model reviewed that change. The same records then passed. |
-| 5 | Listing the promises, then a directed test | If a hub loses its disk before its peer has a reassignment, the new holders are refused for ever. Nothing is lost. | A limit, now documented with its remedy: without signed history, the hubs cannot tell the move from a theft. Random runs reached it too: three traced refusals followed the loss of a hub that had just reassigned the document. |
+| 5 | Listing the promises, then a directed test | If a hub loses its disk before its peer has a reassignment, the new holders are refused for ever. Nothing is lost. | At first documented as a limit, since the hubs cannot tell the move from a theft. Fixed later with [attestations](attestations.md). Random runs reached it too: three traced refusals followed the loss of a hub that had just reassigned the document. |
+| 6 | Reading the code, then `TestContinuousReplicationReconnects` | A continuous `_replicate` with `create_target` retried on 404 for ever once its remote target came back empty. Crashes, reset and silent links and old disks passed, as push, pull and relay. | Fixed for a Coppice target: a 404 resolves the endpoints again. |
 
 The test itself was wrong three more times. These corrections had not been reviewed by a second model when this was written.
 
@@ -52,7 +53,7 @@ The test itself was wrong three more times. These corrections had not been revie
 |---|---|
 | With the race detector, it reported a document whose attachment was in transit as refused | fdaf287: only a refusal for lack of a grant counts; the rest must arrive unaided |
 | Its 10 s request timeout also applied to syncs, which took up to 9.7 s with the race detector | cdfceb6: a sync has the 3-minute recovery timeout |
-| A depot's client moved a forwarded foreign document into the depot's channels, which the hubs rightly refused. An unrelated disk loss excused it | 26ead60: the load stays within the grant. `checkRefusal` still accepts any earlier disk loss as the cause |
+| A depot's client moved a forwarded foreign document into the depot's channels, which the hubs rightly refused. An unrelated disk loss excused it | 26ead60: the load stays within the grant. |
 
 A wrong guess: long runs were expected to find the most. Five runs of 130 s found only finding 1. Findings 3 and 4 came from runs of 45 s at half the load, because they depend on how a run ends and on documents with a short history.
 
@@ -69,8 +70,9 @@ On one shared 32-core machine, often overloaded. Times are the minimum under loa
 | fdaf287 | 41 to 43, 170 s | 664,893 | 100,909 | 418 | 30 | No violation |
 | cdfceb6 | 51 to 53, 170 s | 777,613 | 121,716 | 487 | 32 | No violation; two refusals after disk losses, not traced |
 | 26ead60 | 1 and 61, 25 s | 110,630 | 14,776 | 60 | 4 | No violation |
+| fa98201 | 51 to 53, 170 s | 1,111,847 | 189,860 | 543 | 37 | No violation and no refusal |
 
-The product code is the same in the last four rows. Every disk loss may destroy edits that only that disk had shown: 169 to 532 per run in the first row.
+The product code is the same from 0d80fd7 to 26ead60. Every disk loss may destroy edits that only that disk had shown: 169 to 532 per run in the first row.
 
 ### Separate machines
 
@@ -86,4 +88,4 @@ A build that skipped the `fsync` of tables too did not reach the checker: after 
 
 ### Review of the test's own corrections
 
-A second model read fdaf287, cdfceb6 and 26ead60 and accepted them. It left two gaps open. `isForwarded` looks at live leaves only, so the load skips some legal moves; the channel history would be exact. `checkRefusal` accepts any earlier disk loss as the cause of a refusal, and should require a related one.
+A second model read fdaf287, cdfceb6 and 26ead60 and accepted them. It named two gaps: `isForwarded` looked at live leaves only, so the load skipped some legal moves, and any earlier disk loss excused a refusal. b5eb3f5 closes both. The load reads the channel history, no administrator uploads a refused document, and any refusal that lasts 10 s is a violation. The records of the two untraced refusals were not kept, so they stay untraced; the same seeds now pass the strict check.

@@ -43,6 +43,11 @@ damage, and `repair.go` derives the indexes from the records. The result is equi
 | Simulation | A stale upstream cleared a recheck marker, so a reassigned document stayed on a tablet | The marker stores the announced summary |
 | Simulation | A compaction paused as long as its last step, which was hours after a suspend | Cap the pause |
 | A test that hung | `pebble.Open` waits for compactions that it starts | The scheduler starts after `Open` |
+| One crash in CI | Pebble caches the compaction that it picked, and panics if that was a manual one that has been cancelled since | The scheduler recovers from exactly that panic. Never cancelling would make `Close` wait for the compaction. A test forces the order by withholding the grant |
+| Review of stored compression | Both copies of a codebook were keys, usually in one table. A damaged footer then destroyed an unsynced edit in another, intact table | The second copy is a file, at two fsyncs per codebook |
+
+Pebble 2.1.7 was still the newest release when this was last checked. It has both panics, and no option to skip its search
+for a flipped bit, which computes up to 327,680 checksums of the damaged block.
 
 One fix was wrong. Ignoring a removal whose summary equals the local one looked safe, but equal summaries do not imply equal
 leaves: a path can remove a false leaf without changing the summary. The simulation found that two minutes later.

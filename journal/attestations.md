@@ -1,0 +1,57 @@
+# Healing a lost reassignment
+
+## Problem
+
+A server moves a document from crew 3 to crew 1, crew 1 receives and edits it, and the server loses its disk before
+another server has the move. The survivors know the document only in crew 3, and refused crew 1's edits for ever. The
+[fault test](fault-testing.md) reached this in random runs.
+
+No rule over the two states can be safe. A thief sends the same thing: an id, and a history with its own channel in it.
+So the pusher needs evidence that it cannot make itself, and that outlives the lost disk.
+
+## Options
+
+Only the last was built. The others lost on their properties.
+
+| Option | Why not |
+|---|---|
+| Accept a state that shares a revision id with the stored one | Ids are content hashes, so the first revision of a templated order can be guessed. Pruning removes the overlap anyway |
+| Accept a dot of a writer that is known to be lost | Every holder of any of its documents knows that writer id |
+| A random secret in each document | Adds 16 bytes to every document, and a tablet keeps it after losing the grant |
+| Withhold a move until a second server has it | No reassignment would arrive while a hub is down or a depot is cut off |
+| Sign the history inside the replicated state | Every copy and every transfer would carry it, for ever |
+| **Sign the history beside the transfer, and only when it may be needed** | Chosen |
+
+An attestation states a fact that stays true, so it needs no expiry and no addressee. It is checked as if its signer had
+pushed that history, so it gives nobody a right that the signer lacks. That matters for depots, which take an unknown
+id for a new document and would attest a thief's claim.
+
+Depots and tablets had no key. One is now generated with each credential and travels inside the token, which adds
+54 bytes to its claims and nothing to the operator's work.
+
+## Cost
+
+`go test ./internal/auth -run '^$' -bench Attestation -count 3`, AMD EPYC: 38 to 39 us to sign, 86 to 88 us to verify,
+282 bytes. Signing every transfer would add 46 ms to a catch-up of 1,200 documents (computed), so:
+
+- A record has a local flag that its history has grown. Other documents need no attestation, unless they have a channel
+  that the receiver may not write.
+- Once a second node has the state, only a new holder of a flagged document gets one. The worst case is a new tablet
+  whose 3,000 documents were all reassigned: 0.12 s of hub CPU, once (computed).
+- A hub verifies only after it has refused a document, and then requests it again at once.
+
+A wrong guess: a client was to omit attestations when its server is a hub. It sends its offline edits before the
+server's `Hello` arrives, so it cannot know.
+
+## A leak found on the way
+
+Writing down the signer's rule showed a hole in the depot's own. `write = *` forbade moving a foreign document into the
+depot's channels, but not into any other. A tablet could create a foreign id in its own channel at a depot that held
+neither, and the hub then routed the real document to it. Now `*` adds no channel to a foreign document. A roaming
+tablet's legitimate move still passes, under the tablet's own attestation.
+
+## Left
+
+- Through such a depot, a tablet can still add a branch to a document that it cannot read, if they share a channel in
+  its write grant. It learns nothing of the document. Closing that needs a signature on every forwarded edit.
+- An attestation names the database, so it also holds in a later database with the same name.
