@@ -33,6 +33,8 @@ bind_address = 127.0.0.1
 port = %[2]s
 socket_options = [{nodelay, true}]
 [replicator]
+; By default every replication first sleeps for a random time of up to 5 s.
+startup_jitter = 1
 socket_options = [{keepalive, true}, {nodelay, true}]
 [chttpd_auth]
 ; Without a secret, concurrent first logins each generate one and invalidate the others' cookies.
