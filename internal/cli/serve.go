@@ -42,6 +42,7 @@ The node writes its URL to DATA/server-url, and is ready when GET /_up returns 2
 			if settings.Role == "tablet" {
 				tuneRuntimeForTablet()
 			}
+			slowSysmon()
 			if settings.Role == "hub" {
 				useHugePagesWhenLarge()
 			}
