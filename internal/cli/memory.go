@@ -23,6 +23,9 @@ const (
 	minReleaseBytes = 1 << 20
 	// A hub or depot with more data than maxSmallStoreBytes keeps its memory.
 	maxSmallStoreBytes = 32 << 20
+	// The live heap of a server is a few MiB, because its caches are outside the Go heap. An unused
+	// allocation makes collections rarer by a constant amount of memory, which GOGC cannot.
+	ballastBytes = 48 << 20
 )
 
 func tuneRuntimeForTablet() {
@@ -39,7 +42,8 @@ func tuneRuntimeForTablet() {
 func releaseMemoryWhenIdle(ctx context.Context, n *node.Node) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var previousBytes, releasedAtBytes uint64
-	for interval := idleInterval; ; {
+	var ballast []byte
+	for interval := idleInterval; ; runtime.KeepAlive(ballast) {
 		select {
 		case <-ctx.Done():
 			return
@@ -53,11 +57,14 @@ func releaseMemoryWhenIdle(ctx context.Context, n *node.Node) {
 		case allocatedBytes-previousBytes >= idleAllocationBytes:
 			interval = idleInterval
 			if incoming := n.Statistics(); incoming.Sessions+incoming.ActiveSessions > 0 {
-				interval = upstreamIdleInterval
+				if interval = upstreamIdleInterval; ballast == nil && !isTablet {
+					ballast = make([]byte, ballastBytes)
+				}
 			}
 		default:
 			releasedAtBytes = allocatedBytes
 			if isTablet || n.Store().Statistics().DiskBytes <= maxSmallStoreBytes {
+				ballast = nil
 				_ = n.Store().ReleaseMemory(ctx) // the store logs its own failures and recovers from them
 			}
 		}
