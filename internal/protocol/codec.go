@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 )
 
 // ErrMalformed marks a frame or message that is corrupt, truncated or past a limit.
@@ -25,7 +24,7 @@ func (c *codec) fail(format string, arguments ...any) {
 	if c.err == nil {
 		c.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
 	}
-	c.data = nil
+	c.data, c.verbatim = nil, nil
 }
 
 func (c *codec) take(length uint64) []byte {
@@ -93,19 +92,24 @@ func (c *codec) bytes(value *[]byte) {
 	}
 }
 
-// splitBytes is bytes for a value whose last suffixLength bytes go in the verbatim section.
-func (c *codec) splitBytes(value *[]byte, suffixLength *int) {
-	prefix, length := (*value)[:len(*value)-*suffixLength], uint64(*suffixLength)
-	c.bytes(&prefix)
+// verbatimBytes is bytes for a value that goes in the verbatim section.
+func (c *codec) verbatimBytes(value *[]byte) {
+	length := uint64(len(*value))
 	c.varint(&length)
-	switch {
-	case !c.decoding:
-		c.verbatim = append(c.verbatim, (*value)[len(prefix):]...)
-	case length > uint64(len(c.verbatim)):
-		c.fail("suffix of %d bytes, but %d remain in the verbatim section", length, len(c.verbatim))
-	default:
-		*value, *suffixLength, c.verbatim = slices.Concat(prefix, c.verbatim[:length]), int(length), c.verbatim[length:]
-	}
+	c.useVerbatim(func() {
+		if !c.decoding {
+			c.data = append(c.data, *value...)
+		} else if length > 0 {
+			*value = c.take(length)
+		}
+	})
+}
+
+// useVerbatim directs the fields that transcode visits to the verbatim section.
+func (c *codec) useVerbatim(transcode func()) {
+	c.data, c.verbatim = c.verbatim, c.data
+	transcode()
+	c.data, c.verbatim = c.verbatim, c.data
 }
 
 // text encodes at most maxTextBytes, which exceeds every valid identifier and truncates only

@@ -15,7 +15,7 @@ const (
 	KindAbsent
 	// KindFailure: the sender cannot read the document, and Data is the reason.
 	KindFailure
-	// KindCompressedTransfer: Data is a revtree transfer whose bodies a codebook compressed.
+	// KindCompressedTransfer: Data and Verbatim are a revtree.PackedTransfer whose bodies a codebook compressed.
 	KindCompressedTransfer
 )
 
@@ -27,10 +27,10 @@ type Document struct {
 	Data []byte
 
 	// In a KindCompressedTransfer, CodebookSlot names the codebook, and Codebook replaces the one in
-	// that slot unless it is nil. The last SuffixLength bytes of Data skip the frame's compression.
+	// that slot unless it is nil. Verbatim skips the frame's compression.
 	CodebookSlot uint64
 	Codebook     []byte
-	SuffixLength int
+	Verbatim     []byte
 
 	// The remaining fields belong to KindRemoval.
 	Summary   revtree.Summary
@@ -57,7 +57,8 @@ func (m *Documents) transcode(c *codec) {
 		case KindCompressedTransfer:
 			c.varint(&document.CodebookSlot)
 			c.bytes(&document.Codebook)
-			c.splitBytes(&document.Data, &document.SuffixLength)
+			c.bytes(&document.Data)
+			c.verbatimBytes(&document.Verbatim)
 		case KindRemoval:
 			transcodeWith(c, &document.Summary, revtree.AppendSummary, revtree.DecodeSummary)
 			c.channels(&document.Channels)

@@ -27,7 +27,7 @@ func buildSampleMessages() []Message {
 			{Kind: KindTransfer, Data: body},
 			{Kind: KindRemoval, Summary: revtree.Summary{{Writer: 3, Counter: 4}}, Channels: []string{"crew-1"}, Confirmed: true},
 			{Kind: KindAbsent},
-			{Kind: KindCompressedTransfer, Data: []byte("header and body"), CodebookSlot: 3, Codebook: []byte("codebook"), SuffixLength: 4},
+			{Kind: KindCompressedTransfer, Data: []byte("header"), CodebookSlot: 3, Codebook: []byte("codebook"), Verbatim: []byte("body")},
 			{Kind: KindCompressedTransfer, Data: []byte("header")},
 			{Kind: KindFailure, Data: []byte("corrupt")},
 		}},

@@ -3,7 +3,6 @@ package replicate
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/notify"
@@ -56,29 +55,16 @@ func (c *codebookSlot) isWorthSending(requests []store.TransferRequest, minCount
 	return c.isSent || last <= 0 || last < len(requests) && requests[0].Sequence != 0 && requests[0].Partition == requests[last].Partition
 }
 
-// attachCodebook prepares a document whose Data ends buffer and has bodies that book compressed.
-// requests starts with the document's own. It returns the bytes that decompression will add.
-func (s *sender) attachCodebook(document *protocol.Document, book *codebook.Codebook, requests []store.TransferRequest, buffer *protocol.Buffer) (expandedBytes int, err error) {
-	var slot *codebookSlot
-	if notify.IsClosed(s.established) {
-		slot = s.assignCodebookSlot(book.ID())
+// selectCodebookSlot returns the slot under which the first of requests is sent with its
+// compressed bodies, or nil if it is sent with plain ones.
+func (s *sender) selectCodebookSlot(book *codebook.Codebook, requests []store.TransferRequest) *codebookSlot {
+	if book == nil || !notify.IsClosed(s.established) {
+		return nil
 	}
-	if slot == nil || !slot.isWorthSending(requests, s.engine.tuning.CodebookRun) {
-		start, end := len(buffer.Data)-len(document.Data), len(buffer.Data)
-		extended, err := revtree.ConvertTransferBodies(buffer.Data, document.Data, book.Decompress)
-		if err == nil {
-			buffer.Data = slices.Delete(extended, start, end)
-			document.Data = buffer.Data[start:]
-		}
-		return 0, err
+	if slot := s.assignCodebookSlot(book.ID()); slot != nil && slot.isWorthSending(requests, s.engine.tuning.CodebookRun) {
+		return slot
 	}
-	if expandedBytes, document.SuffixLength, err = revtree.MeasureTransferBodies(document.Data, codebook.GetAddedLength); err != nil {
-		return 0, err
-	}
-	if document.Kind, document.CodebookSlot = protocol.KindCompressedTransfer, slot.index; !slot.isSent {
-		document.Codebook, slot.isSent = book.Bytes(), true
-	}
-	return expandedBytes, nil
+	return nil
 }
 
 // resolveCodebook returns the codebook of a transfer, if any, and adds the bytes that
@@ -87,7 +73,7 @@ func (r *receiver) resolveCodebook(document *protocol.Document, expandedBytes *i
 	if document.Kind != protocol.KindCompressedTransfer {
 		return nil, nil
 	}
-	addedLength, _, err := revtree.MeasureTransferBodies(document.Data, codebook.GetAddedLength)
+	addedLength, err := revtree.MeasureTransferBodies(document.Data, codebook.GetAddedLength)
 	if err == nil && document.Codebook != nil && document.CodebookSlot < r.local.CodebookSlotCount {
 		if r.codebooks == nil {
 			r.codebooks = make(map[uint64]*codebook.Codebook)

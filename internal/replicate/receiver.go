@@ -55,8 +55,8 @@ type receiver struct {
 type pendingRequest struct {
 	// page is nil for a request by ID. Its offers are released.
 	page *protocol.Offers
-	// ids lists the documents that are not answered yet.
-	ids []string
+	// items lists the documents that are not answered yet, each with its ID.
+	items []protocol.RequestItem
 }
 
 // newReceiver must precede the start of the session's goroutines.
@@ -212,20 +212,18 @@ func (r *receiver) handleOffers(ctx context.Context, page *protocol.Offers) erro
 	if page.Offers = nil; page.Complete {
 		r.requestsAll, r.mergedDigests = false, nil
 	}
-	request := &pendingRequest{page: page, ids: make([]string, 0, len(offers))}
 	message := &protocol.Request{ForPage: true, Items: make([]protocol.RequestItem, 0, len(offers))}
 	for i, holding := range holdings {
 		if holding.Equal || holding.Dropped && offers[i].Digest == 0 {
 			r.clearSetAside(offers[i].ID)
 			continue
 		}
-		request.ids = append(request.ids, offers[i].ID)
-		message.Items = append(message.Items, protocol.RequestItem{Index: indexes[i], Basis: holding.Basis})
+		message.Items = append(message.Items, protocol.RequestItem{Index: indexes[i], ID: offers[i].ID, Basis: holding.Basis})
 	}
-	return r.sendRequest(request, message)
+	return r.sendRequest(page, message)
 }
 
-func (r *receiver) sendRequest(request *pendingRequest, message *protocol.Request) error {
+func (r *receiver) sendRequest(page *protocol.Offers, message *protocol.Request) error {
 	// An empty basis is always correct; it only makes the reply larger.
 	basisBytes := 0
 	for i := range message.Items {
@@ -235,9 +233,9 @@ func (r *receiver) sendRequest(request *pendingRequest, message *protocol.Reques
 			basisBytes += size
 		}
 	}
-	r.requests = append(r.requests, request)
-	if len(request.ids) > 0 {
-		r.updateProgress(func(p *Progress) { p.Pull.Total += int64(len(request.ids)) })
+	r.requests = append(r.requests, &pendingRequest{page, message.Items})
+	if len(message.Items) > 0 {
+		r.updateProgress(func(p *Progress) { p.Pull.Total += int64(len(message.Items)) })
 	}
 	return post(r.outbox, message)
 }
@@ -262,7 +260,7 @@ func (r *receiver) advance(ctx context.Context) error {
 
 // completeRequests moves the checkpoint past the leading pages that are fully answered.
 func (r *receiver) completeRequests() {
-	for len(r.requests) > 0 && len(r.requests[0].ids) == 0 {
+	for len(r.requests) > 0 && len(r.requests[0].items) == 0 {
 		page := r.requests[0].page
 		r.requests[0], r.requests = nil, r.requests[1:]
 		if page == nil {

@@ -13,27 +13,35 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// assignIDs matches solicited replies with the oldest unanswered requests.
-func (r *receiver) assignIDs(documents []protocol.Document) error {
+// resolveDocuments matches solicited replies with the oldest unanswered requests, which supply
+// their IDs, and unpacks the compressed transfers.
+func (r *receiver) resolveDocuments(message *protocol.Documents) (err error) {
 	next := 0
-	for i := range documents {
-		for next < len(r.requests) && len(r.requests[next].ids) == 0 {
-			next++
+	for i := range message.Documents {
+		document := &message.Documents[i]
+		var basis []byte
+		if !message.Unsolicited {
+			for next < len(r.requests) && len(r.requests[next].items) == 0 {
+				next++
+			}
+			if next == len(r.requests) {
+				return fmt.Errorf("%w: a document that was not requested", protocol.ErrMalformed)
+			}
+			request := r.requests[next]
+			document.ID, basis, request.items = request.items[0].ID, request.items[0].Basis, request.items[1:]
 		}
-		if next == len(r.requests) {
-			return fmt.Errorf("%w: a document that was not requested", protocol.ErrMalformed)
+		if document.Kind == protocol.KindCompressedTransfer {
+			if document.Data, err = revtree.UnpackTransfer(revtree.PackedTransfer{Structure: document.Data, Verbatim: document.Verbatim}, basis); err != nil {
+				return fmt.Errorf("%w: document %q: %w", protocol.ErrMalformed, document.ID, err)
+			}
 		}
-		request := r.requests[next]
-		documents[i].ID, request.ids = request.ids[0], request.ids[1:]
 	}
 	return nil
 }
 
 func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Documents) error {
-	if !message.Unsolicited {
-		if err := r.assignIDs(message.Documents); err != nil {
-			return err
-		}
+	if err := r.resolveDocuments(message); err != nil {
+		return err
 	}
 	batch := store.MergeBatch{Origin: getCurrentEpoch(r.peer), FromUpstream: r.fromUpstream}
 	batch.Documents = make([]store.Incoming, 0, len(message.Documents))

@@ -141,5 +141,5 @@ func (r *receiver) requestByID(ctx context.Context, ids []string) error {
 		message.Items[i] = protocol.RequestItem{ID: id, Basis: basis}
 	}
 	r.retryRequestCount++
-	return r.sendRequest(&pendingRequest{ids: ids}, message)
+	return r.sendRequest(nil, message)
 }

@@ -88,22 +88,20 @@ func (s *sender) sendTransfers(ctx context.Context, requests []store.TransferReq
 	var frame *protocol.Buffer
 	var sent []SentDocument
 	err = s.schedule(ctx, func() error {
-		buffer := s.engine.framer.GetBuffer()
-		defer s.engine.framer.PutBuffer(buffer)
-		message := &protocol.Documents{Unsolicited: unsolicited, Documents: make([]protocol.Document, 0, min(len(requests), 192))}
-		plainBytes := 0
+		framer := &s.engine.framer
+		batch := documentBatch{data: framer.GetBuffer(), verbatim: framer.GetBuffer()}
+		defer framer.PutBuffer(batch.data)
+		defer framer.PutBuffer(batch.verbatim)
+		message := &protocol.Documents{Unsolicited: unsolicited, Documents: make([]protocol.Document, 0, min(len(requests), 128))}
 		err := s.options.Handle.ReadTransfers(requests, scope, func(index int, transfer store.Transfer) bool {
 			sent = s.appendSentDocument(sent, &requests[index], &transfer)
-			document := s.convertTransfer(requests[index].ID, &transfer, buffer)
-			if document.Kind == protocol.KindTransfer && transfer.Codebook != nil {
-				addedLength, err := s.attachCodebook(&document, transfer.Codebook, requests[index:], buffer)
-				if plainBytes += addedLength; err != nil {
-					document = s.convertTransfer(document.ID, &store.Transfer{Err: err}, buffer)
-				}
+			document, err := s.convertTransfer(requests[index:], &transfer, &batch)
+			if err != nil {
+				document = protocol.Document{Kind: protocol.KindFailure, Data: []byte(err.Error())}
 			}
+			document.ID = requests[index].ID
 			message.Documents = append(message.Documents, document)
-			plainBytes += len(document.Data)
-			return plainBytes < frameBytes
+			return batch.countPlainBytes() < frameBytes
 		})
 		if err != nil {
 			return err
@@ -123,26 +121,24 @@ func (s *sender) sendTransfers(ctx context.Context, requests []store.TransferReq
 	return count, s.connection.writeFrame(frame)
 }
 
-// convertTransfer copies the transfer's data into buffer, unless it is owned.
-func (s *sender) convertTransfer(id string, transfer *store.Transfer, buffer *protocol.Buffer) protocol.Document {
-	if len(transfer.Data) > maxTransferBytes {
-		transfer.Err = fmt.Errorf("state of %d bytes exceeds the limit of %d", len(transfer.Data), maxTransferBytes)
-	}
+// convertTransfer returns the reply to the first of requests. Its data is in batch.
+func (s *sender) convertTransfer(requests []store.TransferRequest, transfer *store.Transfer, batch *documentBatch) (protocol.Document, error) {
 	switch removal := transfer.Removal; {
 	case transfer.Err != nil:
-		return protocol.Document{ID: id, Kind: protocol.KindFailure, Data: []byte(transfer.Err.Error())}
+		return protocol.Document{}, transfer.Err
+	case len(transfer.Data) > maxTransferBytes:
+		return protocol.Document{}, fmt.Errorf("state of %d bytes exceeds the limit of %d", len(transfer.Data), maxTransferBytes)
 	case removal != nil:
 		confirmed := removal.Confirmed ||
-			transfer.Retained && s.options.IsReplicated != nil && s.options.IsReplicated(id, transfer.Sequence)
-		return protocol.Document{ID: id, Kind: protocol.KindRemoval, Summary: removal.Summary, Channels: removal.Channels, Confirmed: confirmed}
+			transfer.Retained && s.options.IsReplicated != nil && s.options.IsReplicated(requests[0].ID, transfer.Sequence)
+		return protocol.Document{Kind: protocol.KindRemoval, Summary: removal.Summary, Channels: removal.Channels, Confirmed: confirmed}, nil
 	case transfer.Data == nil:
-		return protocol.Document{ID: id, Kind: protocol.KindAbsent}
-	case transfer.IsOwned:
-		return protocol.Document{ID: id, Kind: protocol.KindTransfer, Data: transfer.Data}
+		return protocol.Document{Kind: protocol.KindAbsent}, nil
 	}
-	start := len(buffer.Data)
-	buffer.Data = append(buffer.Data, transfer.Data...)
-	return protocol.Document{ID: id, Kind: protocol.KindTransfer, Data: buffer.Data[start:]}
+	if slot := s.selectCodebookSlot(transfer.Codebook, requests); slot != nil {
+		return batch.addCompressedTransfer(transfer, requests[0].Basis, slot)
+	}
+	return batch.addPlainTransfer(transfer)
 }
 
 // sendOfflineEdits sends local edits that no upstream has acknowledged, right behind the Hello.

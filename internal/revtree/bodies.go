@@ -18,36 +18,12 @@ func (s *State) ReplaceBodies(replace func(*Leaf) []byte) {
 // A BodyConverter appends the replacement of body to dst.
 type BodyConverter func(dst, body []byte) ([]byte, error)
 
-// skipLeafHeader returns the leaf's id, and its encoded dots unless they are the summary.
-func (d *decoder) skipLeafHeader() (id RevisionID, dots []byte) {
-	id = d.readRevisionID()
-	flags := d.readByte()
-	if flags&flagDotsAreSummary == 0 {
-		dots = d.skipDots()
-	}
-	if flags&flagChannelsAreHistory == 0 {
-		d.skipChannels()
-	}
-	if flags&flagHasAttachments != 0 {
-		d.readBytes(d.readUvarint())
-	}
-	return id, dots
-}
-
 // visitBodies passes each leaf's body, or nil, with the bytes between it and the previous one.
 func visitBodies(transfer []byte, visit func(preceding, body []byte) error) error {
 	d := decoder{data: transfer}
-	if d.readByte() != transferWhole {
-		d.reportInvalid("expected the transfer of a whole state")
-	}
-	d.skipDots()
-	d.skipChannels()
-	leafCount := d.readCount("leaf", maxNarrowLeaves, minLeafBytes)
-	if leafCount == 0 {
-		d.reportInvalid("a state without a leaf")
-	}
-	for range leafCount {
-		d.skipLeafHeader()
+	for range d.skipTransferHeader() {
+		d.readRevisionID()
+		d.skipLeafFields()
 		d.readUvarint()
 		d.readBytes(d.readUvarint())
 		preceding := transfer[:len(transfer)-len(d.data)]
@@ -78,19 +54,15 @@ func ConvertTransferBodies(dst, transfer []byte, convert BodyConverter) ([]byte,
 }
 
 // MeasureTransferBodies returns the sum of measure over the bodies in a transfer that
-// ConvertTransferBodies accepts, and the length of the transfer from its first body on.
-func MeasureTransferBodies(transfer []byte, measure func(body []byte) int) (sum, suffixLength int, err error) {
-	err = visitBodies(transfer, func(preceding, body []byte) error {
-		var length [binary.MaxVarintLen64]byte
-		if suffixLength > 0 {
-			suffixLength += len(preceding) + binary.PutUvarint(length[:], uint64(len(body)+1))
-		}
-		if suffixLength += len(body); body != nil {
+// ConvertTransferBodies accepts.
+func MeasureTransferBodies(transfer []byte, measure func(body []byte) int) (sum int, err error) {
+	err = visitBodies(transfer, func(_, body []byte) error {
+		if body != nil {
 			sum += measure(body)
 		}
 		return nil
 	})
-	return sum, suffixLength, err
+	return sum, err
 }
 
 // IsSketch reports whether encodedBasis is valid and describes a wide state.
