@@ -105,12 +105,14 @@ func (m *Subscribe) transcode(c *codec) {
 	transcodeList(c, &m.Buckets, MaxBuckets, (*codec).fixed64)
 }
 
-// Identifiers and digests are written as two columns, which compress better than rows.
+// Identifiers compress better without the digests between them.
 func (m *Offers) transcode(c *codec) {
 	transcodeList(c, &m.Offers, MaxPageOffers, func(c *codec, offer *Offer) { c.text(&offer.ID) })
-	for i := range m.Offers {
-		c.fixed64(&m.Offers[i].Digest)
-	}
+	c.useVerbatim(func() {
+		for i := range m.Offers {
+			c.fixed64(&m.Offers[i].Digest)
+		}
+	})
 	c.varint(&m.Through)
 	c.varint(&m.Horizon)
 	c.flags(&m.Complete)
@@ -118,9 +120,14 @@ func (m *Offers) transcode(c *codec) {
 
 func (m *Request) transcode(c *codec) {
 	c.flags(&m.ForPage)
+	var previousIndex uint64
 	transcodeList(c, &m.Items, MaxPageOffers, func(c *codec, item *RequestItem) {
 		if m.ForPage {
-			c.varint(&item.Index)
+			step := item.Index - previousIndex
+			if c.varint(&step); c.decoding {
+				item.Index = previousIndex + step
+			}
+			previousIndex = item.Index
 		} else {
 			c.text(&item.ID)
 		}

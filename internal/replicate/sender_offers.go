@@ -57,6 +57,7 @@ func (s *sender) offerPage(ctx context.Context) error {
 		return cmp.Or(cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.Sequence, b.Sequence))
 	})
 	entries := page.Entries[:0]
+	message.Offers = make([]protocol.Offer, 0, len(page.Entries))
 	for i := range page.Entries {
 		if digest, offered := s.selectDigest(&page.Entries[i]); offered {
 			message.Offers = append(message.Offers, protocol.Offer{ID: page.Entries[i].ID, Digest: digest})

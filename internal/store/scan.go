@@ -121,7 +121,11 @@ func (s *feedScan) addCursor(iterator *pebble.Iterator, cursor Cursor) error {
 			h.flags &^= flagDeparted
 		}
 		if len(found) == cap(found) {
-			found = slices.Grow(found, max(16, 3*len(found)))
+			count := max(16, 3*len(found))
+			if s.options.Limit > 0 {
+				count = min(count, s.options.Limit-len(found)) + 1
+			}
+			found = slices.Grow(found, count)
 		}
 		found = append(found, Entry{ID: s.ids.add(id), Origin: origin})
 		if err := h.fillEntry(&found[len(found)-1], !s.options.SyncOnly); err != nil {
