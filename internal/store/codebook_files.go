@@ -28,27 +28,40 @@ func (s *Store) getCodebookPath(key codebookKey) string {
 // ensureCodebookFile durably writes the file of a codebook, unless it is intact.
 func (s *Store) ensureCodebookFile(space keyspace, encoding []byte) error {
 	key := codebookKey{space, codebook.ComputeID(encoding)}
+	fs, path := s.options.FS, s.getCodebookPath(key)
+	defer s.pathLocks.unlock(s.pathLocks.lock([]string{path}))
 	if content, _ := s.readCodebookFile(key); content != nil {
 		return nil
 	}
-	fs, path, directoryCount := s.options.FS, s.getCodebookPath(key), 1
-	if _, err := fs.Stat(fs.PathDir(path)); err != nil {
-		directoryCount = 4 // up to the data directory
-		if err := fs.MkdirAll(fs.PathDir(path), 0o700); err != nil {
-			return classifyError(err)
-		}
+	if err := s.ensureCodebookDirectory(space); err != nil {
+		return classifyError(err)
 	}
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return classifyError(err)
 	}
 	_, err = file.Write(bytes.Clone(encoding)) // A vfs.File may modify its argument.
-	err = errors.Join(err, file.Sync(), file.Close())
-	for range directoryCount {
-		path = fs.PathDir(path)
-		err = errors.Join(err, syncDirectory(fs, path))
+	if err = errors.Join(err, file.Sync(), file.Close(), syncDirectory(fs, fs.PathDir(path))); err != nil {
+		// The next call would take an intact file for a durable one.
+		err = errors.Join(err, fs.Remove(path))
 	}
 	return classifyError(err)
+}
+
+func (s *Store) ensureCodebookDirectory(space keyspace) error {
+	fs, path := s.options.FS, s.getCodebookDirectory(space)
+	defer s.pathLocks.unlock(s.pathLocks.lock([]string{path}))
+	if _, err := fs.Stat(path); !isNotExist(err) {
+		return err
+	}
+	err := fs.MkdirAll(path, directoryMode)
+	for _, parent := range []string{fs.PathDir(path), s.joinPath(blobDirectoryName), s.joinPath()} {
+		err = errors.Join(err, syncDirectory(fs, parent))
+	}
+	if err != nil {
+		err = errors.Join(err, fs.Remove(path))
+	}
+	return err
 }
 
 // readCodebookFile returns nil and no error if the file is absent or damaged.

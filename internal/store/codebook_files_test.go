@@ -1,0 +1,48 @@
+package store
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/portmere/coppice/internal/codebook"
+)
+
+func TestCodebookFileIsDurableForEachConcurrentCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		requireNoError(t, disk.MkdirAll("/data", directoryMode))
+		requireNoError(t, syncDirectory(disk, "/"))
+		slowDisk := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSync {
+				time.Sleep(time.Second)
+			}
+			return nil
+		}))
+		s := &Store{options: Options{Directory: "/data", FS: slowDisk}}
+		encodings := [][]byte{[]byte(rand.Text()), []byte(rand.Text())}
+		var group errgroup.Group
+		for index := range 4 {
+			time.Sleep(time.Millisecond)
+			group.Go(func() error {
+				expected := encodings[index%2]
+				if err := s.ensureCodebookFile(1, expected); err != nil {
+					return err
+				}
+				crashed := &Store{options: Options{Directory: "/data", FS: disk.CrashClone(vfs.CrashCloneCfg{})}}
+				if actual, _ := crashed.readCodebookFile(codebookKey{1, codebook.ComputeID(expected)}); !bytes.Equal(actual, expected) {
+					return fmt.Errorf("call %d: the file has %q after a power loss, expected %q", index, actual, expected)
+				}
+				return nil
+			})
+		}
+		requireNoError(t, group.Wait())
+	})
+}
