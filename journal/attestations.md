@@ -50,8 +50,9 @@ depot's channels, but not into any other. A tablet could create a foreign id in 
 neither, and the hub then routed the real document to it. Now `*` adds no channel to a foreign document. A roaming
 tablet's legitimate move still passes, under the tablet's own attestation.
 
+Without adding a channel, the tablet could still overwrite any document in a channel that it may only write, such as its
+depot's. A depot now takes an id for new only if it holds one of the document's channels or the client reads one.
+
 ## Left
 
-- Through such a depot, a tablet can still add a branch to a document that it cannot read, if they share a channel in
-  its write grant. It learns nothing of the document. Closing that needs a signature on every forwarded edit.
 - An attestation names the database, so it also holds in a later database with the same name.

@@ -93,6 +93,17 @@ func TestWriteRulesApplyToEditsAndMerges(t *testing.T) {
 	}
 }
 
+func TestSubscribedNodeRefusesANewDocumentThatNoServerCanAuthorize(t *testing.T) {
+	for subscribed, expected := range map[string]error{"depot": nil, "foreign-depot": ErrForbidden} {
+		f := newFixture(t)
+		requireNoError(t, f.db.SetSubscription([]string{subscribed}))
+		_, err := writeEdit(f.db.WithAccess(crewAccess), newEdit("write-only", noParent, "1", "depot"))
+		requireError(t, err, expected)
+		_, err = writeEdit(f.db.WithAccess(crewAccess), newEdit("readable", noParent, "1", "crew", "depot"))
+		requireNoError(t, err)
+	}
+}
+
 func TestUntrustedTransferIsValidated(t *testing.T) {
 	hub, device := newFixture(t), newFixture(t)
 	device.isDamaged = true

@@ -76,7 +76,16 @@ func (h *Handle) checkWriteRules(history channelHistory, channels []string) erro
 			return fmt.Errorf("%w: no write grant for channel %q", ErrForbidden, channel)
 		}
 	}
+	if !history.exists && !h.access.WriteAll && len(channels) > 0 && !slices.ContainsFunc(channels, h.isVerifiableChannel) {
+		return fmt.Errorf("%w: new document %q needs a channel that the credential reads or this server holds", ErrForbidden, history.id)
+	}
 	return nil
+}
+
+// isVerifiableChannel reports whether a document in channel is safe to take for new, although an upstream
+// may have its id. Either this node would know of it, or the upstream requires channel in its history.
+func (h *Handle) isVerifiableChannel(channel string) bool {
+	return h.database.subscription.Load().contains([]byte(channel)) || h.read.contains([]byte(channel))
 }
 
 // checkChannels applies the write rules to the stored history, and if they refuse, to the attested one.
