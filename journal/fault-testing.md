@@ -45,7 +45,7 @@ Known weakness: on a subscribed node, a reassignable document that is briefly mi
 | 3 | Seeds 15 and 18 on 1f0e221 | A tablet stayed on another crew's depot for minutes, receiving nothing and with edits refused, while all its own servers were up. The fallback was chosen from failures older than its last session, and lasted 3 to 6 minutes after any outage. | Fixed in d017776: a complete session clears the fallback, whose delay starts at 2 s and doubles. The regression test took 7 s, and failed its 2-minute timeout before. The cost is a few more reconnections in a real outage. |
 | 4 | Seeds 11, 13, 14 and 16 on 1f0e221 | Former holders dropped a document whose tombstone named other channels, against "a deleted document stays in the channels that it had". | The guarantee was wrong: sending that tombstone would leak its body. 47f2a0b corrects it and makes the checker's rule exact; a second model reviewed that change. The same records then passed. |
 | 5 | Listing the promises, then a directed test | If a hub loses its disk before its peer has a reassignment, the new holders are refused for ever. Nothing is lost. | At first documented as a limit, since the hubs cannot tell the move from a theft. Fixed later with [attestations](attestations.md). Random runs reached it too: three traced refusals followed the loss of a hub that had just reassigned the document. |
-| 6 | Reading the code, then `TestContinuousReplicationReconnects` | A continuous `_replicate` with `create_target` retried on 404 for ever once its remote target came back empty. Crashes, reset and silent links and old disks passed, as push, pull and relay. | Fixed for a Coppice target: a 404 resolves the endpoints again. |
+| 6 | Reading the code, then `TestContinuousReplicationReconnects` | A continuous `_replicate` with `create_target` retried on 404 for ever once its remote target came back empty. Crashes, reset and silent links and old disks passed, as push, pull and relay. | Fixed in both protocols: a 404 resolves the endpoints again. |
 
 The test itself was wrong three more times. These corrections had not been reviewed by a second model when this was written.
 

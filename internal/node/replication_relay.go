@@ -37,7 +37,7 @@ func (n *Node) runRelay(ctx context.Context, source, target resolvedEndpoint, r 
 	}
 	group.Go(func() error { return n.transfer(ctx, source, relay, r.request, newUpdate(&pull)) })
 	group.Go(func() error {
-		return n.transfer(ctx, relay, target, ReplicationRequest{Continuous: r.request.Continuous}, newUpdate(&push))
+		return n.transfer(ctx, relay, target, ReplicationRequest{Continuous: r.request.Continuous, CreateTarget: r.request.CreateTarget}, newUpdate(&push))
 	})
 	return errors.Join(group.Wait(), n.store.DeleteDatabase(relay.name))
 }

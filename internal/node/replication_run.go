@@ -71,7 +71,7 @@ func (n *Node) transfer(ctx context.Context, source, target resolvedEndpoint, re
 	}
 	statistics, err := couchclient.Replicate(ctx, couchclient.Options{
 		Local: handle, LocalID: n.store.UUID(), RemoteURL: other.URL, Headers: other.Headers, Client: n.httpClient,
-		Push: push, Continuous: request.Continuous,
+		Push: push, Continuous: request.Continuous, CreateTarget: request.CreateTarget,
 		Channels: request.Channels, DocumentIDs: request.DocumentIDs, Selector: request.Selector,
 		OnProgress: record, Logger: n.logger,
 	})

@@ -24,7 +24,8 @@ type replicationFixture struct {
 }
 
 // startReplication sends the request to runnerName, which is "source", "target" or a third node.
-func startReplication(t *testing.T, runnerName string) *replicationFixture {
+// A selector forces CouchDB's protocol.
+func startReplication(t *testing.T, runnerName string, hasSelector bool) *replicationFixture {
 	fleet, nodes := clustertest.New(t), map[string]*cluster.Node{}
 	for _, name := range []string{"source", "target", runnerName} {
 		if nodes[name] == nil {
@@ -36,6 +37,9 @@ func startReplication(t *testing.T, runnerName string) *replicationFixture {
 	f := &replicationFixture{t: t, source: nodes["source"], target: nodes["target"], runner: nodes[runnerName]}
 	requireNoError(t, errors.Join(fleet.Start(t.Context()), f.source.Client().CreateDatabase(t.Context(), database)))
 	request := map[string]any{"source": database, "target": database, "continuous": true, "create_target": true}
+	if hasSelector {
+		request["selector"] = map[string]any{"_id": map[string]any{"$gt": ""}}
+	}
 	for _, n := range []*cluster.Node{f.source, f.target} {
 		if n != f.runner {
 			p, err := startProxy(t.Context(), runnerName, n.Name, n.Config.Listen)
@@ -86,7 +90,7 @@ func TestContinuousReplicationReconnects(t *testing.T) {
 	for _, runnerName := range []string{"source", "target", "relay"} {
 		t.Run(runnerName, func(t *testing.T) {
 			t.Parallel()
-			f := startReplication(t, runnerName)
+			f := startReplication(t, runnerName, false)
 			f.checkDelivery("the start")
 			for index, n := range f.remotes {
 				image := t.TempDir()
@@ -110,4 +114,12 @@ func TestContinuousReplicationReconnects(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestContinuousReplicationRecreatesItsTargetOverCouchDBsProtocol(t *testing.T) {
+	t.Parallel()
+	f := startReplication(t, "source", true)
+	f.checkDelivery("the start")
+	requireNoError(t, errors.Join(f.target.Kill(), os.RemoveAll(f.target.Config.Data), f.target.Start(t.Context())))
+	f.checkDelivery("an empty disk")
 }
