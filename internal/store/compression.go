@@ -61,30 +61,12 @@ func (c *compressedBodies) find(leaf *revtree.Leaf) []byte {
 }
 
 // takeBody keeps the body of leaf if it is compressed, and replaces it with the plain one.
-// With isDeferred, it leaves the replacement to deferBodies.
-func (c *compressedBodies) takeBody(leaf *revtree.Leaf, isDeferred bool) (err error) {
-	if c.codebook == nil || leaf.Body == nil {
-		return nil
-	}
-	if c.bodies = append(c.bodies, compressedBody{leaf.ID, leaf.Body}); !isDeferred {
+func (c *compressedBodies) takeBody(leaf *revtree.Leaf) (err error) {
+	if c.codebook != nil && leaf.Body != nil {
+		c.bodies = append(c.bodies, compressedBody{leaf.ID, leaf.Body})
 		leaf.Body, err = c.codebook.Decompress([]byte{}, leaf.Body)
 	}
 	return err
-}
-
-func (c *compressedBodies) canHold(book *codebook.Codebook) bool {
-	return book != nil && (c.codebook == nil || c.usesCodebook(book.ID()))
-}
-
-// deferBodies moves the bodies in received from the leaves of state to c. It requires canHold.
-func (c *compressedBodies) deferBodies(state *revtree.State, received compressedBodies) {
-	c.codebook, c.bodies = received.codebook, append(c.bodies, received.bodies...)
-	state.ReplaceBodies(func(leaf *revtree.Leaf) []byte {
-		if received.find(leaf) != nil {
-			return nil
-		}
-		return leaf.Body
-	})
 }
 
 func (c *compressedBodies) usesCodebook(id codebook.ID) bool {
