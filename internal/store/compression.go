@@ -60,13 +60,33 @@ func (c *compressedBodies) find(leaf *revtree.Leaf) []byte {
 	return nil
 }
 
-// takeBody keeps the body of leaf if it is compressed, and replaces it with the plain one.
-func (c *compressedBodies) takeBody(leaf *revtree.Leaf) (err error) {
-	if c.codebook != nil && leaf.Body != nil {
-		c.bodies = append(c.bodies, compressedBody{leaf.ID, leaf.Body})
-		leaf.Body, err = c.codebook.Decompress([]byte{}, leaf.Body)
+// takeBody adds the body of leaf to received if it is compressed, and replaces it with the plain one.
+// With isDeferred, it only verifies that the body decompresses, and leaves the rest to deferBodies.
+func (t *transaction) takeBody(received *compressedBodies, leaf *revtree.Leaf, isDeferred bool) (err error) {
+	if received.codebook == nil || leaf.Body == nil {
+		return nil
+	}
+	if received.bodies = append(received.bodies, compressedBody{leaf.ID, leaf.Body}); isDeferred {
+		t.bodyBuffer, err = received.codebook.Decompress(t.bodyBuffer[:0], leaf.Body)
+	} else {
+		leaf.Body, err = received.codebook.Decompress([]byte{}, leaf.Body)
 	}
 	return err
+}
+
+func (c *compressedBodies) canHold(book *codebook.Codebook) bool {
+	return book != nil && (c.codebook == nil || c.usesCodebook(book.ID()))
+}
+
+// deferBodies moves the bodies in received from the leaves of state to c. It requires canHold.
+func (c *compressedBodies) deferBodies(state *revtree.State, received compressedBodies) {
+	c.codebook, c.bodies = received.codebook, append(c.bodies, received.bodies...)
+	state.ReplaceBodies(func(leaf *revtree.Leaf) []byte {
+		if received.find(leaf) != nil {
+			return nil
+		}
+		return leaf.Body
+	})
 }
 
 func (c *compressedBodies) usesCodebook(id codebook.ID) bool {

@@ -58,6 +58,8 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	}
 	var stagedKeys [][]byte
 	received := compressedBodies{codebook: incoming.Codebook}
+	// The bodies of a trusted sender are not parsed, and most are stored as received.
+	defersBodies := h.isTrusted() && !c.state.IsWide() && c.storedBodies.canHold(incoming.Codebook)
 	announced, isMarked := t.database.rechecks.find(c.id)
 	merged, err := c.state.MergeTransfer(transfer, t.buildOptions(c, func(added []*revtree.Leaf, newChannels []string) error {
 		if err := validateChannels(newChannels); err != nil {
@@ -67,7 +69,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 			return err
 		}
 		for _, leaf := range added {
-			if err := received.takeBody(leaf); err != nil {
+			if err := t.takeBody(&received, leaf, defersBodies); err != nil {
 				return err
 			}
 			stagedKey, err := h.admitLeaf(t, c.id, leaf, result)
@@ -101,6 +103,9 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	}
 	for _, key := range stagedKeys {
 		t.batch.delete(key)
+	}
+	if defersBodies {
+		c.storedBodies.deferBodies(c.state, received)
 	}
 	t.noteResult(c, merged)
 	if result.Changed = merged.Changed; merged.Changed && c.state.Digest() == transfer.Digest() {
