@@ -33,6 +33,8 @@ type Tuning struct {
 	ReconcileThreshold int
 	// CodebookRun is the number of documents for which their codebook is sent.
 	CodebookRun int
+	// CountIdleProcessors lets the scheduler adapt to the load. It is nil in deterministic tests.
+	CountIdleProcessors func() int
 }
 
 // Engine holds what the sessions of one node share.
@@ -47,8 +49,7 @@ type Engine struct {
 	leases map[leaseKey]*lease
 }
 
-// NewEngine returns an engine that leaves one processor free of sync work, if there are more
-// than two. It runs at least two units, because a unit may wait for an fsync.
+// NewEngine returns an engine that leaves one processor free of sync work, if there are more than two.
 func NewEngine(tuning Tuning) *Engine {
 	if tuning.PageOffers <= 0 || tuning.PageOffers > protocol.MaxPageOffers {
 		tuning.PageOffers = protocol.MaxPageOffers
@@ -64,7 +65,7 @@ func NewEngine(tuning Tuning) *Engine {
 	}
 	return &Engine{
 		tuning:      tuning,
-		scheduler:   &scheduler{freeSlots: max(2, runtime.GOMAXPROCS(0)-1)},
+		scheduler:   newScheduler(max(minSlotCount, runtime.GOMAXPROCS(0)-1), tuning.CountIdleProcessors),
 		largeFrames: semaphore.NewWeighted(largeFrameBudget),
 		leases:      make(map[leaseKey]*lease),
 	}

@@ -1,19 +1,39 @@
 package replicate
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"sync"
 	"time"
 )
 
+const (
+	// minSlotCount is two because a unit may wait for an fsync.
+	minSlotCount = 2
+	// maxSlotFactor bounds the slots, as a multiple of their initial count.
+	maxSlotFactor  = 4
+	adjustInterval = 2 * time.Millisecond
+)
+
 // scheduler admits a bounded number of units of work, earliest priority time first.
 // A slot is held for one scan, merge or frame, never across network I/O. With few units
 // runnable, interactive requests do not queue behind a storm.
+//
+// While units wait, the number of slots follows the load so that one processor stays idle: it
+// falls when handshakes, encryption or compaction take processors, and rises when units block.
 type scheduler struct {
-	mutex     sync.Mutex
-	freeSlots int
-	waiters   waiterHeap
+	initialSlotCount    int
+	countIdleProcessors func() int // nil keeps the number of slots constant
+
+	mutex                    sync.Mutex
+	slotCount, usedSlotCount int
+	waiters                  waiterHeap
+	isAdjusting              bool
+}
+
+func newScheduler(slotCount int, countIdleProcessors func() int) *scheduler {
+	return &scheduler{initialSlotCount: slotCount, slotCount: slotCount, countIdleProcessors: countIdleProcessors}
 }
 
 type waiter struct {
@@ -24,13 +44,17 @@ type waiter struct {
 
 func (s *scheduler) acquire(ctx context.Context, priority time.Time) error {
 	s.mutex.Lock()
-	if s.freeSlots > 0 {
-		s.freeSlots--
+	if s.usedSlotCount < s.slotCount {
+		s.usedSlotCount++
 		s.mutex.Unlock()
 		return nil
 	}
 	w := &waiter{priority: priority, admitted: make(chan struct{})}
 	heap.Push(&s.waiters, w)
+	if !s.isAdjusting && s.countIdleProcessors != nil {
+		s.isAdjusting = true
+		time.AfterFunc(adjustInterval, s.adjustSlotCount)
+	}
 	s.mutex.Unlock()
 
 	select {
@@ -53,19 +77,34 @@ func (s *scheduler) acquire(ctx context.Context, priority time.Time) error {
 func (s *scheduler) release() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.waiters) == 0 {
-		s.freeSlots++
+	s.usedSlotCount--
+	s.admitWaitersLocked()
+}
+
+func (s *scheduler) admitWaitersLocked() {
+	for ; s.usedSlotCount < s.slotCount && len(s.waiters) > 0; s.usedSlotCount++ {
+		close(s.waiters[0].admitted)
+		heap.Pop(&s.waiters)
+	}
+}
+
+func (s *scheduler) adjustSlotCount() {
+	step := cmp.Compare(s.countIdleProcessors(), 1)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isAdjusting = len(s.waiters) > 0; !s.isAdjusting {
+		s.slotCount = s.initialSlotCount
 		return
 	}
-	next := s.waiters[0]
-	heap.Pop(&s.waiters)
-	close(next.admitted)
+	s.slotCount = min(max(s.slotCount+step, minSlotCount), maxSlotFactor*s.initialSlotCount)
+	s.admitWaitersLocked()
+	time.AfterFunc(adjustInterval, s.adjustSlotCount)
 }
 
 func (s *scheduler) countFreeSlots() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.freeSlots
+	return s.slotCount - s.usedSlotCount
 }
 
 func (s *scheduler) countWaiters() int {

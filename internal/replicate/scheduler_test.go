@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,7 +12,7 @@ import (
 
 func TestSchedulerAdmitsTheEarliestWaiterAndSkipsCancelledOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &scheduler{freeSlots: 1}
+		s := newScheduler(1, nil)
 		if err := s.acquire(t.Context(), time.Now()); err != nil {
 			t.Fatal(err)
 		}
@@ -40,5 +41,34 @@ func TestSchedulerAdmitsTheEarliestWaiterAndSkipsCancelledOnes(t *testing.T) {
 		if !slices.Equal(admitted, []int{1, 2, 3}) || s.countFreeSlots() != 1 {
 			t.Errorf("admitted %v with %d free slots, expected [1 2 3] and 1", admitted, s.countFreeSlots())
 		}
+	})
+}
+
+func TestSchedulerFollowsTheIdleProcessors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const initialCount, unitCount = 3, 100
+		var idleCount, runningCount atomic.Int32
+		s := newScheduler(initialCount, func() int { return int(idleCount.Load()) })
+		ctx, cancel := context.WithCancel(t.Context())
+		for range unitCount {
+			go func() {
+				for s.acquire(ctx, time.Now()) == nil && ctx.Err() == nil {
+					runningCount.Add(1)
+					time.Sleep(adjustInterval)
+					runningCount.Add(-1)
+					s.release()
+				}
+			}()
+		}
+		for _, step := range []struct{ idle, expected int32 }{{1, initialCount}, {4, maxSlotFactor * initialCount}, {0, minSlotCount}} {
+			idleCount.Store(step.idle)
+			time.Sleep(50 * adjustInterval)
+			synctest.Wait()
+			if count := runningCount.Load(); count != step.expected {
+				t.Errorf("%d units run with %d idle processors, expected %d", count, step.idle, step.expected)
+			}
+		}
+		cancel()
+		time.Sleep(2 * adjustInterval)
 	})
 }

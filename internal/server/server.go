@@ -19,6 +19,7 @@ import (
 	"github.com/portmere/coppice/internal/httpapi"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/privatefile"
+	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -121,6 +122,7 @@ func BuildNodeOptions(settings config.Config, logger *slog.Logger) (options node
 			FingerprintBytes: int64(settings.Storage.FingerprintMiB) << 20,
 		},
 		Name: settings.Name, Role: node.Role(settings.Role), Logger: logger,
+		Tuning: replicate.Tuning{CountIdleProcessors: replicate.CountIdleProcessors},
 	}
 	for _, link := range settings.Links {
 		token, err := link.ReadToken()
