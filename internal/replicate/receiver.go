@@ -177,15 +177,9 @@ func (r *receiver) handleMessage(ctx context.Context, message protocol.Message) 
 	return newUnexpectedError(message)
 }
 
-func (r *receiver) compareOffers(ctx context.Context, offers []store.Offer) (holdings []store.Holding, err error) {
-	if len(offers) == 0 {
-		return nil, nil
-	}
-	err = r.schedule(ctx, func() error {
-		holdings, err = r.options.Handle.CompareOffers(offers)
-		return err
-	})
-	return holdings, err
+func (r *receiver) compareOffers(ctx context.Context, offers []store.Offer) ([]store.Holding, error) {
+	const minPartOffers = 128
+	return scheduleParts(ctx, r.session, offers, minPartOffers, r.options.Handle.CompareOffers)
 }
 
 func (r *receiver) handleOffers(ctx context.Context, page *protocol.Offers) error {

@@ -1,12 +1,9 @@
 package replicate
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
@@ -96,28 +93,15 @@ func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Docume
 	return nil
 }
 
-// mergeBatch splits a large batch over idle processors. Documents are independent, and nothing
-// is acknowledged before all parts have returned.
+// mergeBatch merges in parts, since documents are independent. Nothing is acknowledged before all
+// parts have returned.
 func (r *receiver) mergeBatch(ctx context.Context, batch store.MergeBatch) ([]store.MergeResult, error) {
-	const minPartDocuments, maxPartCount = 32, 6
-	count := len(batch.Documents)
-	partCount := max(1, min(count/minPartDocuments, maxPartCount, r.engine.scheduler.countFreeSlots()-1))
-	results := make([]store.MergeResult, count)
-	mergePart := func(index int) error {
-		start, part := index*count/partCount, batch
-		part.Documents = batch.Documents[start : (index+1)*count/partCount]
-		return r.schedule(ctx, func() error {
-			partResults, err := r.options.Handle.Merge(part)
-			copy(results[start:], partResults)
-			return err
-		})
-	}
-	var group errgroup.Group
-	for index := 1; index < partCount; index++ {
-		group.Go(func() error { return mergePart(index) })
-	}
-	err := mergePart(0)
-	return results, cmp.Or(group.Wait(), err)
+	const minPartDocuments = 32
+	return scheduleParts(ctx, r.session, batch.Documents, minPartDocuments, func(documents []store.Incoming) ([]store.MergeResult, error) {
+		part := batch
+		part.Documents = documents
+		return r.options.Handle.Merge(part)
+	})
 }
 
 // recordUnsolicited spares the lookup when the same state is offered later. A document that

@@ -1,14 +1,18 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
@@ -22,6 +26,8 @@ const (
 	// that each unit of work queues anew, so large transfers yield to small ones.
 	priorityBytes    = 4 << 20
 	priorityDuration = time.Minute
+
+	maxPartCount = 6
 )
 
 var (
@@ -188,6 +194,34 @@ func (s *session) schedule(ctx context.Context, work func() error) error {
 	}
 	defer s.engine.scheduler.release()
 	return work()
+}
+
+// scheduleParts maps inputs to one output each, and splits many inputs over idle processors.
+func scheduleParts[I, O any](ctx context.Context, s *session, inputs []I, minPartLength int, work func([]I) ([]O, error)) ([]O, error) {
+	if len(inputs) == 0 {
+		return nil, nil
+	}
+	processorCount := s.engine.scheduler.countFreeSlots() - 1
+	if s.local.Peer {
+		// One session carries the edits of all of the other hub's clients.
+		processorCount = max(processorCount, runtime.GOMAXPROCS(0)/2)
+	}
+	partCount := max(1, min(len(inputs)/minPartLength, maxPartCount, processorCount))
+	outputs := make([]O, len(inputs))
+	runPart := func(index int) error {
+		start, end := index*len(inputs)/partCount, (index+1)*len(inputs)/partCount
+		return s.schedule(ctx, func() error {
+			part, err := work(inputs[start:end])
+			copy(outputs[start:], part)
+			return err
+		})
+	}
+	var group errgroup.Group
+	for index := 1; index < partCount; index++ {
+		group.Go(func() error { return runPart(index) })
+	}
+	err := runPart(0)
+	return outputs, cmp.Or(group.Wait(), err)
 }
 
 func (s *session) updateProgress(update func(*Progress)) {
