@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/protocol"
 )
 
@@ -39,6 +40,7 @@ const (
 type connection struct {
 	conn     net.Conn
 	engine   *Engine
+	blobs    *blob.Store
 	compress bool
 
 	// writeLock guards buffered, the frames that are not flushed yet, which is nil if there are none.
@@ -52,8 +54,8 @@ type connection struct {
 	bytesRead, bytesWritten atomic.Int64
 }
 
-func newConnection(engine *Engine, compress bool) *connection {
-	c := &connection{engine: engine, compress: compress, writeLock: make(chan struct{}, 1)}
+func newConnection(engine *Engine, blobs *blob.Store, compress bool) *connection {
+	c := &connection{engine: engine, blobs: blobs, compress: compress, writeLock: make(chan struct{}, 1)}
 	c.readTimeout.Store(int64(idleTimeout))
 	c.heartbeatInterval.Store(int64(longHeartbeatInterval))
 	return c
@@ -73,31 +75,41 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// readMessage passes the next message to handle. A large frame is charged to the engine's budget
-// from when its last byte has arrived until handle returns, so a slow peer never holds the budget.
+// readMessage passes the next message to handle. A large frame arrives in memory if
+// Engine.arrivingFrames has room, and otherwise on disk. It is charged to Engine.largeFrames only
+// from its last byte until handle returns, so no session waits for another's slow link.
 func (c *connection) readMessage(ctx context.Context, handle func(message protocol.Message, isLarge bool) error) error {
 	header, err := protocol.ReadHeader(c)
 	if err != nil {
 		return err
 	}
-	var payload io.Reader = c
 	isLarge := header.MemoryBytes() > largeFrameBytes
-	if isLarge {
-		received, err := io.ReadAll(io.LimitReader(c, header.PayloadBytes()))
+	handlePayload := func(payload io.Reader) error {
+		if isLarge {
+			if err := c.engine.largeFrames.Acquire(ctx, header.MemoryBytes()); err != nil {
+				return err
+			}
+			defer c.engine.largeFrames.Release(header.MemoryBytes())
+		}
+		message, err := c.engine.framer.ReadMessage(payload, header)
 		if err != nil {
 			return err
 		}
-		payload = bytes.NewReader(received)
-		if err := c.engine.largeFrames.Acquire(ctx, header.MemoryBytes()); err != nil {
-			return err
-		}
-		defer c.engine.largeFrames.Release(header.MemoryBytes())
+		return handle(message, isLarge)
 	}
-	message, err := c.engine.framer.ReadMessage(payload, header)
+	if !isLarge {
+		return handlePayload(c)
+	}
+	payload := io.LimitReader(c, header.PayloadBytes())
+	if !c.engine.arrivingFrames.TryAcquire(header.PayloadBytes()) {
+		return c.blobs.Spool(payload, handlePayload)
+	}
+	defer c.engine.arrivingFrames.Release(header.PayloadBytes())
+	received, err := io.ReadAll(payload)
 	if err != nil {
 		return err
 	}
-	return handle(message, isLarge)
+	return handlePayload(bytes.NewReader(received))
 }
 
 // encodeFrame returns a pooled buffer, which writeFrame recycles.

@@ -18,6 +18,8 @@ const (
 	// Frames above largeFrameBytes share largeFrameBudget across all sessions.
 	largeFrameBytes  = 2 << 20
 	largeFrameBudget = 2 * protocol.MaxMessageBytes
+	// arrivingFrameBudget bounds their bytes as received, which the first budget does not cover.
+	arrivingFrameBudget = 64 << 20
 
 	defaultReconcileThreshold = 8192
 )
@@ -39,11 +41,11 @@ type Tuning struct {
 
 // Engine holds what the sessions of one node share.
 type Engine struct {
-	tuning      Tuning
-	framer      protocol.Framer
-	scheduler   *scheduler
-	pacer       pacer
-	largeFrames *semaphore.Weighted
+	tuning                      Tuning
+	framer                      protocol.Framer
+	scheduler                   *scheduler
+	pacer                       pacer
+	largeFrames, arrivingFrames *semaphore.Weighted
 
 	mutex  sync.Mutex
 	leases map[leaseKey]*lease
@@ -64,10 +66,11 @@ func NewEngine(tuning Tuning) *Engine {
 		tuning.CodebookRun = defaultCodebookRun
 	}
 	return &Engine{
-		tuning:      tuning,
-		scheduler:   newScheduler(max(minSlotCount, runtime.GOMAXPROCS(0)-1), tuning.CountIdleProcessors),
-		largeFrames: semaphore.NewWeighted(largeFrameBudget),
-		leases:      make(map[leaseKey]*lease),
+		tuning:         tuning,
+		scheduler:      newScheduler(max(minSlotCount, runtime.GOMAXPROCS(0)-1), tuning.CountIdleProcessors),
+		largeFrames:    semaphore.NewWeighted(largeFrameBudget),
+		arrivingFrames: semaphore.NewWeighted(arrivingFrameBudget),
+		leases:         make(map[leaseKey]*lease),
 	}
 }
 

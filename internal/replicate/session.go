@@ -83,7 +83,7 @@ type session struct {
 func newSession(engine *Engine, options ClientOptions) *session {
 	return &session{
 		engine:          engine,
-		connection:      newConnection(engine, !options.Uncompressed),
+		connection:      newConnection(engine, options.Handle.Database().Blobs(), !options.Uncompressed),
 		database:        options.Handle.Database(),
 		options:         options,
 		local:           buildHello(&options.Options),
