@@ -12,7 +12,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/signal"
 	"regexp"
 	"time"
 
@@ -46,13 +45,7 @@ func main() {
 		return err
 	})
 	flag.Parse()
-	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt)
-	err := runComparison(ctx, s)
-	cancel()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "api:", err)
-		os.Exit(1)
-	}
+	harness.RunMain("api", func(ctx context.Context) error { return runComparison(ctx, s) })
 }
 
 func runComparison(ctx context.Context, s settings) error {

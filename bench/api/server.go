@@ -44,6 +44,9 @@ func startServer(ctx context.Context, s settings) (target *server, err error) {
 		defer cancel()
 		err = cluster.WaitUntil(ctx, func() error { return target.client.DoJSON(ctx, http.MethodGet, "/_up", nil, nil) })
 	}
+	if err == nil && s.couchDB != "" {
+		_, err = harness.DisableStartupJitter(ctx, target.client)
+	}
 	if err != nil {
 		return nil, errors.Join(err, target.stop())
 	}

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,6 +19,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/portmere/coppice/bench/harness"
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/workload"
@@ -44,9 +44,7 @@ func main() {
 	flag.StringVar(&b.binary, "binary", "", "coppice executable (default: build this checkout)")
 	flag.IntVar(&b.documentCount, "documents", 100_000, "documents in the large input; 0 measures only the tablet")
 	flag.Parse()
-	if err := b.runAll(context.Background()); err != nil {
-		log.Fatal(err)
-	}
+	harness.RunMain("cli", b.runAll)
 }
 
 func (b *benchmark) runAll(ctx context.Context) (err error) {

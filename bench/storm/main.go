@@ -10,10 +10,8 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/portmere/coppice/bench/harness"
@@ -45,13 +43,7 @@ type settings struct {
 const ratePerHubCore = 8000.0 / 120 / 16
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := runCommand(ctx, os.Args[1:])
-	stop()
-	if err != nil && !errors.Is(err, flag.ErrHelp) {
-		fmt.Fprintln(os.Stderr, "storm:", err)
-		os.Exit(1)
-	}
+	harness.RunMain("storm", func(ctx context.Context) error { return runCommand(ctx, os.Args[1:]) })
 }
 
 func runCommand(ctx context.Context, arguments []string) (err error) {

@@ -10,12 +10,12 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/signal"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/portmere/coppice/bench/harness"
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
 )
@@ -54,13 +54,7 @@ func main() {
 	flag.IntVar(&s.sampleCount, "samples", 101, "requests per median")
 	flag.DurationVar(&s.stepTimeout, "step-timeout", 5*time.Minute, "time limit of each step; adding branches stops early at it")
 	flag.Parse()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	err := runBenchmark(ctx, s)
-	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "wide:", err)
-		os.Exit(1)
-	}
+	harness.RunMain("wide", func(ctx context.Context) error { return runBenchmark(ctx, s) })
 }
 
 func runBenchmark(ctx context.Context, s settings) error {
@@ -141,7 +135,11 @@ func (r run) measureCouchDB(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	restoreJitter, err := harness.DisableStartupJitter(ctx, couchDB)
+	if err != nil {
+		return err
+	}
 	s := server{couchDB, strings.TrimRight(r.couchDB, "/")}
 	r.system = system{name: "CouchDB", isCouchDB: true, source: s, target: s}
-	return r.measureAll(ctx)
+	return errors.Join(r.measureAll(ctx), restoreJitter())
 }
