@@ -38,7 +38,7 @@ func (t *transaction) commit(point *durabilityPoint) error {
 	point.ticket = ticket
 	// A document that was updated by itself is likely to be used again. Bulk loads would only evict.
 	if c := &t.changes[0]; len(t.changes) == 1 && c.record != nil && c.previous.exists() {
-		d.engine.documents.add(documentKey{d.space, c.id}, c.next, c.payload, ticket)
+		d.engine.documents.add(documentKey{d.space, c.id}, &c.next, c.payload, ticket)
 	}
 	return nil
 }

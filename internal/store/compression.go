@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -122,10 +121,10 @@ func (c *compressedBodies) decompressInto(state *revtree.State) (totalBytes int,
 	return totalBytes, nil
 }
 
-// decodeNarrowState returns a state that does not alias payload. If deferred is not nil, it
+// decodeNarrowState returns a state that aliases payload. If deferred is not nil, it
 // receives any compressed bodies, and their leaves have none.
 func (r *reader) decodeNarrowState(payload []byte, deferred *compressedBodies) (*revtree.State, error) {
-	encodedState, book, err := r.splitPayload(bytes.Clone(payload))
+	encodedState, book, err := r.splitPayload(payload)
 	if err != nil {
 		return nil, err
 	}

@@ -1,33 +1,34 @@
 package store
 
 import (
-	"bytes"
-	"math"
+	"encoding/binary"
 	"slices"
-	"strings"
 	"sync"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/zeebo/xxh3"
 )
 
 const (
 	documentCacheShardCount = 256
-	// documentCacheOverhead estimates the memory of one entry apart from its byte slices.
-	documentCacheOverhead = 256
+	// documentCacheOverhead estimates the memory that the map uses for one entry.
+	documentCacheOverhead = 64
 )
 
 // A documentCache holds the headers and payloads of recently read or updated narrow documents, which
 // saves two seeks through every level. An entry always equals the latest applied state, which may
 // not be durable yet. A nil cache holds nothing.
+//
+// An entry is one allocation without pointers, and eviction is random. A hit therefore touches few
+// cache lines, and the garbage collector has little to trace.
 type documentCache struct {
 	shardBytes int
 	shards     [documentCacheShardCount]documentCacheShard
 }
 
 type documentCacheShard struct {
-	mutex      sync.Mutex
-	entries    *simplelru.LRU[documentKey, *header]
+	mutex sync.Mutex
+	// entries maps the hash of a key to its keyspace, id, pointer and payload. An entry is immutable.
+	entries    map[uint64][]byte
 	totalBytes int
 	// lastTickets holds the latest commit that changed any document with the slot as its index.
 	// With one ticket per shard, concurrent bulk writes would block nearly every addition.
@@ -48,30 +49,37 @@ func newDocumentCache(totalBytes int64) *documentCache {
 	return &documentCache{shardBytes: int(totalBytes / documentCacheShardCount)}
 }
 
-func computeEntryBytes(key documentKey, h *header) int {
-	return documentCacheOverhead + len(key.id) + len(h.channels) + cap(h.payload)
-}
-
-func (c *documentCache) lockShard(key documentKey) (_ *documentCacheShard, slot uint8) {
-	hash := xxh3.HashString(key.id)
+func (c *documentCache) lockShard(key documentKey) (_ *documentCacheShard, hash uint64) {
+	hash = xxh3.HashStringSeed(key.id, uint64(key.space))
 	shard := &c.shards[hash%documentCacheShardCount]
 	shard.mutex.Lock()
 	if shard.entries == nil {
-		shard.lastTickets = new([256]uint64)
-		// NewLRU fails only for a size below 1.
-		shard.entries, _ = simplelru.NewLRU(math.MaxInt, func(key documentKey, h *header) { shard.totalBytes -= computeEntryBytes(key, h) })
+		shard.entries, shard.lastTickets = make(map[uint64][]byte), new([256]uint64)
 	}
-	return shard, uint8(hash >> 56)
+	return shard, hash
 }
 
-// find returns an immutable header with its payload, or nil.
-func (c *documentCache) find(key documentKey) *header {
-	if c == nil {
-		return nil
+func (s *documentCacheShard) remove(hash uint64) {
+	if entry, found := s.entries[hash]; found {
+		s.totalBytes -= documentCacheOverhead + cap(entry)
+		delete(s.entries, hash)
 	}
-	shard, _ := c.lockShard(key)
-	defer shard.mutex.Unlock()
-	h, _ := shard.entries.Get(key)
+}
+
+// find returns a header with its payload, or the zero header. Its slices must not be modified.
+func (c *documentCache) find(key documentKey) header {
+	if c == nil {
+		return header{}
+	}
+	shard, hash := c.lockShard(key)
+	entry := decoder{data: shard.entries[hash]}
+	shard.mutex.Unlock()
+	if entry.data == nil || keyspace(entry.readUint32()) != key.space || string(entry.readField()) != key.id {
+		return header{}
+	}
+	var h header
+	h.readPointer(&entry)
+	h.payload = slices.Clip(entry.data)
 	return h
 }
 
@@ -80,29 +88,34 @@ func (c *documentCache) invalidate(key documentKey, ticket uint64) {
 	if c == nil {
 		return
 	}
-	shard, slot := c.lockShard(key)
+	shard, hash := c.lockShard(key)
 	defer shard.mutex.Unlock()
-	shard.entries.Remove(key)
-	shard.lastTickets[slot] = ticket
+	shard.remove(hash)
+	shard.lastTickets[hash>>56] = ticket
 }
 
 // add caches a copy of a narrow document that was current when the commit with the given ticket
 // had been applied. It does nothing if a later commit may have changed the document.
-func (c *documentCache) add(key documentKey, h header, payload []byte, ticket uint64) {
+func (c *documentCache) add(key documentKey, h *header, payload []byte, ticket uint64) {
 	if c == nil || h.flags&(flagWide|flagStub) != 0 || len(payload) > c.shardBytes/8 {
 		return
 	}
-	// The id may be part of a large request buffer.
-	key.id, h.payload = strings.Clone(key.id), bytes.Clone(payload)
-	shard, slot := c.lockShard(key)
+	prefix := binary.LittleEndian.AppendUint32(make([]byte, 0, 256), uint32(key.space))
+	entry := slices.Concat(h.appendPointer(appendField(prefix, key.id)), payload)
+	shard, hash := c.lockShard(key)
 	defer shard.mutex.Unlock()
-	if max(shard.lastTickets[slot], shard.clearedTicket) > ticket || shard.entries.Contains(key) {
+	if max(shard.lastTickets[hash>>56], shard.clearedTicket) > ticket {
 		return
 	}
-	shard.entries.Add(key, &h)
-	for shard.totalBytes += computeEntryBytes(key, &h); shard.totalBytes > c.shardBytes; {
-		shard.entries.RemoveOldest()
+	shard.remove(hash)
+	shard.totalBytes += documentCacheOverhead + cap(entry)
+	for victim := range shard.entries {
+		if shard.totalBytes <= c.shardBytes {
+			break
+		}
+		shard.remove(victim)
 	}
+	shard.entries[hash] = entry
 }
 
 // clear removes every entry.

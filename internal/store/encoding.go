@@ -190,7 +190,7 @@ type header struct {
 	leafCount uint64
 	winner    []byte // encoded revision id; empty for a stub
 	channels  channelList
-	// payload is that of the record. Only a header from the documentCache has it.
+	// payload is that of the record, possibly decompressed. Only a header from the documentCache has it.
 	payload []byte
 }
 
@@ -226,12 +226,16 @@ func (h *header) appendPointer(dst []byte) []byte {
 	return binary.AppendUvarint(h.beginPointer(dst), h.sequence)
 }
 
+func (h *header) readPointer(d *decoder) {
+	h.readFields(d)
+	h.sequence = d.readUvarint()
+}
+
 // decodePointer returns a header that aliases value.
 func decodePointer(value []byte) (header, error) {
 	var h header
 	d := decoder{data: value}
-	h.readFields(&d)
-	h.sequence = d.readUvarint()
+	h.readPointer(&d)
 	return h, d.getError("document pointer")
 }
 

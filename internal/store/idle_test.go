@@ -41,8 +41,8 @@ func TestClearedDocumentCacheRefusesStaleDocument(t *testing.T) {
 	cache, key := newDocumentCache(1<<20), documentKey{id: "order"}
 	cache.invalidate(key, 7)
 	cache.clear()
-	cache.add(key, header{}, []byte("stale"), 6)
-	requireEqual(t, "a document read before its last commit is cached", cache.find(key) != nil, false)
-	cache.add(key, header{}, []byte("current"), 7)
-	requireEqual(t, "a document read after its last commit is cached", cache.find(key) != nil, true)
+	cache.add(key, &header{sequence: 1}, []byte("stale"), 6)
+	requireEqual(t, "a document read before its last commit is cached", cache.find(key).sequence != 0, false)
+	cache.add(key, &header{sequence: 1}, []byte("current"), 7)
+	requireEqual(t, "a document read after its last commit is cached", cache.find(key).sequence != 0, true)
 }

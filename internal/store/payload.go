@@ -28,6 +28,9 @@ func (r *reader) loadPrivateState(id string, h *header) (*revtree.State, error) 
 	if err != nil {
 		return nil, err
 	}
+	if h.flags&flagWide == 0 && (h.payload == nil || !r.isReadOnly) {
+		stored.payload = bytes.Clone(stored.payload)
+	}
 	var state *revtree.State
 	if h.flags&flagWide != 0 {
 		if state, err = r.assembleState(id, stored.payload); err != nil {

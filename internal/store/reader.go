@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/portmere/coppice/internal/codebook"
+	"github.com/portmere/coppice/internal/revtree"
 )
 
 // A reader performs point reads on one snapshot of a database. What it returns may not be durable yet.
@@ -24,6 +25,8 @@ type reader struct {
 	loadedBytes int
 	// isAtAdjacentRecord is set while records is at the last result of findAdjacentRecord.
 	isAtAdjacentRecord bool
+	// isReadOnly is set if no loaded state will be modified, so that it may alias the documentCache.
+	isReadOnly bool
 	// codebook is the last one used.
 	codebook *codebook.Codebook
 	// deferredBodies, if set, receives the compressed bodies of the last state that was loaded.
@@ -107,8 +110,8 @@ func (r *reader) readHeader(id string) (header, error) {
 
 // readCachedHeader is readHeader, but the result may be newer than the snapshot.
 func (r *reader) readCachedHeader(id string) (header, error) {
-	if cached := r.database.engine.documents.find(documentKey{r.database.space, id}); cached != nil {
-		return *cached, nil
+	if cached := r.database.engine.documents.find(documentKey{r.database.space, id}); cached.exists() {
+		return cached, nil
 	}
 	return r.readHeader(id)
 }
@@ -179,9 +182,19 @@ func (r *reader) readRecord(id string, h *header) (record, error) {
 func (r *reader) readAndCacheRecord(id string, h *header) (record, error) {
 	stored, err := r.readRecord(id, h)
 	if err == nil && h.payload == nil {
-		r.database.engine.documents.add(documentKey{r.database.space, id}, *h, stored.payload, r.ticket)
+		r.database.engine.documents.add(documentKey{r.database.space, id}, h, stored.payload, r.ticket)
 	}
 	return stored, err
+}
+
+// cacheState caches a narrow state with its bodies decompressed.
+func (r *reader) cacheState(id string, h *header, state *revtree.State) {
+	buffer := recordBuffers.Get().(*[]byte)
+	defer recordBuffers.Put(buffer)
+	if cache := r.database.engine.documents; cache != nil && r.loadedBytes <= cache.shardBytes {
+		*buffer = revtree.AppendState((*buffer)[:0], state)
+		cache.add(documentKey{r.database.space, id}, h, *buffer, r.ticket)
+	}
 }
 
 // findAdjacentRecord is readRecord for records that are read in nearly ascending key order.

@@ -246,7 +246,7 @@ func (t *transaction) collectSamples(a *audience, partition uint32) (samples [][
 			// A damaged record is reported when its document is read.
 			stored, err := decodeRecord(value)
 			if err == nil && stored.flags&(flagStub|flagWide) == 0 && t.byID[string(stored.id)] == nil && stored.channels.hashAudience() == a.key.hash {
-				if state, err := r.decodeNarrowState(stored.payload, nil); err == nil {
+				if state, err := r.decodeNarrowState(bytes.Clone(stored.payload), nil); err == nil {
 					addSample(state)
 				}
 			}

@@ -107,20 +107,12 @@ func (h *Handle) readDocuments(ids []string, deferredBodies *compressedBodies) (
 	documents := make([]Document, 0, len(ids))
 	var seenSequence uint64
 	err := d.read(func(r *reader) error {
-		r.deferredBodies = deferredBodies
+		r.deferredBodies, r.isReadOnly = deferredBodies, true
 		for _, id := range ids {
 			if r.loadedBytes >= d.engine.store.tuning.maxBatchBytes {
 				break
 			}
 			pointer, err := r.readCachedHeader(id)
-			// Only single reads fill the cache. Bulk reads would only evict.
-			if err == nil && len(ids) == 1 && pointer.payload == nil && pointer.flags&flagWide == 0 && h.canRead(&pointer) {
-				stored, err := r.readAndCacheRecord(id, &pointer)
-				if err != nil {
-					return d.noteReadError(id, err)
-				}
-				pointer.payload = stored.payload
-			}
 			if err != nil {
 				return err
 			}
@@ -131,6 +123,10 @@ func (h *Handle) readDocuments(ids []string, deferredBodies *compressedBodies) (
 				if pointer.flags&flagWide == 0 {
 					if document.State, err = r.loadState(id, &pointer); err != nil {
 						return d.noteReadError(id, err)
+					}
+					// Only single reads fill the cache. Bulk reads would only evict.
+					if len(ids) == 1 && pointer.payload == nil && deferredBodies == nil {
+						r.cacheState(id, &pointer, document.State)
 					}
 				}
 			}

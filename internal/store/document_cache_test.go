@@ -1,0 +1,37 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+)
+
+func TestDocumentCacheStaysWithinItsBudget(t *testing.T) {
+	const budgetBytes, documentCount = 4 << 20, 20_000
+	cache := newDocumentCache(budgetBytes)
+	buildPayload := func(index int) []byte { return bytes.Repeat(fmt.Appendf(nil, "%10d", index), 100) }
+	for index := range documentCount {
+		cache.add(documentKey{1, fmt.Sprint(index)}, &header{sequence: 1}, buildPayload(index), 0)
+	}
+	heldBytes := 0
+	for index := range documentCount {
+		if h := cache.find(documentKey{1, fmt.Sprint(index)}); h.exists() {
+			requireEqual(t, "payload", h.payload, buildPayload(index))
+			heldBytes += len(h.payload)
+		}
+	}
+	if heldBytes < budgetBytes/2 || heldBytes > budgetBytes {
+		t.Errorf("the cache holds %d bytes, expected %d to %d", heldBytes, budgetBytes/2, budgetBytes)
+	}
+}
+
+func TestDocumentCacheRefusesAnOutdatedAddition(t *testing.T) {
+	cache, key := newDocumentCache(4<<20), documentKey{1, "a"}
+	cache.add(key, &header{sequence: 1}, []byte("old"), 4)
+	requireEqual(t, "sequence in another database", cache.find(documentKey{2, "a"}).sequence, 0)
+	cache.invalidate(key, 5)
+	cache.add(key, &header{sequence: 1}, []byte("old"), 4)
+	requireEqual(t, "sequence after an outdated addition", cache.find(key).sequence, 0)
+	cache.add(key, &header{sequence: 2}, []byte("new"), 5)
+	requireEqual(t, "sequence after a current addition", cache.find(key).sequence, 2)
+}
