@@ -11,5 +11,5 @@ type Attestations struct {
 func (*Attestations) messageType() messageType { return typeAttestations }
 
 func (m *Attestations) transcode(c *codec) {
-	transcodeList(c, &m.Signed, MaxAttestations, (*codec).bytes)
+	transcodeList(c, &m.Signed, MaxAttestations, (*codec).transcodeBytes)
 }

@@ -37,7 +37,7 @@ func (c *codec) take(length uint64) []byte {
 	return field
 }
 
-func (c *codec) varint(value *uint64) {
+func (c *codec) transcodeVarint(value *uint64) {
 	if !c.decoding {
 		c.data = binary.AppendUvarint(c.data, *value)
 		return
@@ -50,7 +50,7 @@ func (c *codec) varint(value *uint64) {
 	*value, c.data = decoded, c.data[length:]
 }
 
-func (c *codec) fixed64(value *uint64) {
+func (c *codec) transcodeFixed64(value *uint64) {
 	if !c.decoding {
 		c.data = binary.LittleEndian.AppendUint64(c.data, *value)
 	} else if field := c.take(8); field != nil {
@@ -58,7 +58,7 @@ func (c *codec) fixed64(value *uint64) {
 	}
 }
 
-func (c *codec) array(value []byte) {
+func (c *codec) transcodeArray(value []byte) {
 	if c.decoding {
 		copy(value, c.take(uint64(len(value))))
 	} else {
@@ -66,14 +66,14 @@ func (c *codec) array(value []byte) {
 	}
 }
 
-func (c *codec) flags(values ...*bool) {
+func (c *codec) transcodeFlags(values ...*bool) {
 	var bits uint64
 	for i, value := range values {
 		if *value {
 			bits |= 1 << i
 		}
 	}
-	c.varint(&bits)
+	c.transcodeVarint(&bits)
 	if c.decoding {
 		for i, value := range values {
 			*value = bits&(1<<i) != 0
@@ -81,10 +81,10 @@ func (c *codec) flags(values ...*bool) {
 	}
 }
 
-// bytes decodes to a slice that aliases the message, or to nil if it is empty.
-func (c *codec) bytes(value *[]byte) {
+// transcodeBytes decodes to a slice that aliases the message, or to nil if it is empty.
+func (c *codec) transcodeBytes(value *[]byte) {
 	length := uint64(len(*value))
-	c.varint(&length)
+	c.transcodeVarint(&length)
 	if !c.decoding {
 		c.data = append(c.data, *value...)
 	} else if length > 0 {
@@ -92,10 +92,10 @@ func (c *codec) bytes(value *[]byte) {
 	}
 }
 
-// verbatimBytes is bytes for a value that goes in the verbatim section.
-func (c *codec) verbatimBytes(value *[]byte) {
+// transcodeVerbatimBytes is transcodeBytes for a value that goes in the verbatim section.
+func (c *codec) transcodeVerbatimBytes(value *[]byte) {
 	length := uint64(len(*value))
-	c.varint(&length)
+	c.transcodeVarint(&length)
 	c.useVerbatim(func() {
 		if !c.decoding {
 			c.data = append(c.data, *value...)
@@ -112,11 +112,11 @@ func (c *codec) useVerbatim(transcode func()) {
 	c.data, c.verbatim = c.verbatim, c.data
 }
 
-// text encodes at most maxTextBytes, which exceeds every valid identifier and truncates only
+// transcodeText encodes at most maxTextBytes, which exceeds every valid identifier and truncates only
 // error messages.
-func (c *codec) text(value *string) {
+func (c *codec) transcodeText(value *string) {
 	length := uint64(min(len(*value), maxTextBytes))
-	c.varint(&length)
+	c.transcodeVarint(&length)
 	switch {
 	case !c.decoding:
 		c.data = append(c.data, (*value)[:length]...)
@@ -127,23 +127,23 @@ func (c *codec) text(value *string) {
 	}
 }
 
-// channels preserves the difference between nil (all channels) and an empty list.
-func (c *codec) channels(value *[]string) {
+// transcodeChannels preserves the difference between nil (all channels) and an empty list.
+func (c *codec) transcodeChannels(value *[]string) {
 	present := *value != nil
-	c.flags(&present)
+	c.transcodeFlags(&present)
 	if !present {
 		return
 	}
 	if c.decoding {
 		*value = []string{}
 	}
-	transcodeList(c, value, MaxChannels, (*codec).text)
+	transcodeList(c, value, MaxChannels, (*codec).transcodeText)
 }
 
 // transcodeList requires that every element occupies at least one byte.
 func transcodeList[T any](c *codec, list *[]T, limit uint64, transcodeElement func(*codec, *T)) {
 	count := uint64(len(*list))
-	c.varint(&count)
+	c.transcodeVarint(&count)
 	if c.decoding && count > 0 {
 		if limit = min(limit, uint64(len(c.data))); count > limit {
 			c.fail("list of %d elements, expected at most %d", count, limit)

@@ -45,24 +45,24 @@ type Documents struct {
 }
 
 func (m *Documents) transcode(c *codec) {
-	c.flags(&m.Unsolicited)
+	c.transcodeFlags(&m.Unsolicited)
 	transcodeList(c, &m.Documents, MaxPageOffers, func(c *codec, document *Document) {
 		if m.Unsolicited {
-			c.text(&document.ID)
+			c.transcodeText(&document.ID)
 		}
-		c.varint(&document.Kind)
+		c.transcodeVarint(&document.Kind)
 		switch document.Kind {
 		case KindTransfer, KindFailure:
-			c.bytes(&document.Data)
+			c.transcodeBytes(&document.Data)
 		case KindCompressedTransfer:
-			c.varint(&document.CodebookSlot)
-			c.bytes(&document.Codebook)
-			c.bytes(&document.Data)
-			c.verbatimBytes(&document.Verbatim)
+			c.transcodeVarint(&document.CodebookSlot)
+			c.transcodeBytes(&document.Codebook)
+			c.transcodeBytes(&document.Data)
+			c.transcodeVerbatimBytes(&document.Verbatim)
 		case KindRemoval:
 			transcodeWith(c, &document.Summary, revtree.AppendSummary, revtree.DecodeSummary)
-			c.channels(&document.Channels)
-			c.flags(&document.Confirmed)
+			c.transcodeChannels(&document.Channels)
+			c.transcodeFlags(&document.Confirmed)
 		case KindAbsent:
 		default:
 			c.fail("unknown document kind %d", document.Kind)

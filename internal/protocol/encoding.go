@@ -76,104 +76,104 @@ func (*Close) messageType() messageType           { return typeClose }
 
 func (m *Hello) transcode(c *codec) {
 	version := uint64(Version)
-	c.varint(&version)
+	c.transcodeVarint(&version)
 	if version != Version {
 		c.fail("peer speaks protocol version %d, expected %d", version, Version)
 	}
-	c.text(&m.Name)
-	c.text(&m.Role)
-	c.fixed64(&m.ReplicaID)
+	c.transcodeText(&m.Name)
+	c.transcodeText(&m.Role)
+	c.transcodeFixed64(&m.ReplicaID)
 	transcodeList(c, &m.Epochs, MaxEpochs, func(c *codec, epoch *Epoch) {
-		c.fixed64(&epoch.ID)
-		c.varint(&epoch.FirstSequence)
+		c.transcodeFixed64(&epoch.ID)
+		c.transcodeVarint(&epoch.FirstSequence)
 	})
-	c.varint(&m.DocumentCount)
-	c.varint(&m.CodebookSlotCount)
-	c.flags(&m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack)
-	c.channels(&m.RequestedChannels)
-	c.channels(&m.SentChannels)
-	c.channels(&m.HeldChannels)
+	c.transcodeVarint(&m.DocumentCount)
+	c.transcodeVarint(&m.CodebookSlotCount)
+	c.transcodeFlags(&m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack)
+	c.transcodeChannels(&m.RequestedChannels)
+	c.transcodeChannels(&m.SentChannels)
+	c.transcodeChannels(&m.HeldChannels)
 }
 
 func transcodeCursor(c *codec, cursor *Cursor) {
-	c.text(&cursor.Channel)
-	c.varint(&cursor.After)
+	c.transcodeText(&cursor.Channel)
+	c.transcodeVarint(&cursor.After)
 }
 
 func (m *Subscribe) transcode(c *codec) {
 	transcodeList(c, &m.Cursors, MaxChannels, transcodeCursor)
-	transcodeList(c, &m.Buckets, MaxBuckets, (*codec).fixed64)
+	transcodeList(c, &m.Buckets, MaxBuckets, (*codec).transcodeFixed64)
 }
 
 // Identifiers compress better without the digests between them.
 func (m *Offers) transcode(c *codec) {
-	transcodeList(c, &m.Offers, MaxPageOffers, func(c *codec, offer *Offer) { c.text(&offer.ID) })
+	transcodeList(c, &m.Offers, MaxPageOffers, func(c *codec, offer *Offer) { c.transcodeText(&offer.ID) })
 	c.useVerbatim(func() {
 		for i := range m.Offers {
-			c.fixed64(&m.Offers[i].Digest)
+			c.transcodeFixed64(&m.Offers[i].Digest)
 		}
 	})
-	c.varint(&m.Through)
-	c.varint(&m.Horizon)
-	c.flags(&m.Complete)
+	c.transcodeVarint(&m.Through)
+	c.transcodeVarint(&m.Horizon)
+	c.transcodeFlags(&m.Complete)
 }
 
 func (m *Request) transcode(c *codec) {
-	c.flags(&m.ForPage)
+	c.transcodeFlags(&m.ForPage)
 	var previousIndex uint64
 	transcodeList(c, &m.Items, MaxPageOffers, func(c *codec, item *RequestItem) {
 		if m.ForPage {
 			step := item.Index - previousIndex
-			if c.varint(&step); c.decoding {
+			if c.transcodeVarint(&step); c.decoding {
 				item.Index = previousIndex + step
 			}
 			previousIndex = item.Index
 		} else {
-			c.text(&item.ID)
+			c.transcodeText(&item.ID)
 		}
-		c.bytes(&item.Basis)
+		c.transcodeBytes(&item.Basis)
 	})
 }
 
 func transcodeSetAside(c *codec, entry *SetAside) {
-	c.text(&entry.ID)
-	c.text(&entry.Reason)
+	c.transcodeText(&entry.ID)
+	c.transcodeText(&entry.Reason)
 }
 
 func (m *Acknowledgement) transcode(c *codec) {
-	c.varint(&m.PageCount)
-	c.varint(&m.Through)
-	c.varint(&m.ChangedCount)
-	c.flags(&m.Settled)
+	c.transcodeVarint(&m.PageCount)
+	c.transcodeVarint(&m.Through)
+	c.transcodeVarint(&m.ChangedCount)
+	c.transcodeFlags(&m.Settled)
 	transcodeList(c, &m.SetAside, MaxReportedSetAside, transcodeSetAside)
-	c.varint(&m.SetAsideCount)
+	c.transcodeVarint(&m.SetAsideCount)
 }
 
 func (m *Fetch) transcode(c *codec) {
-	c.text(&m.ID)
+	c.transcodeText(&m.ID)
 	transcodeList(c, &m.Revisions, MaxFetchRevisions, func(c *codec, id *revtree.RevisionID) {
 		transcodeWith(c, id, revtree.AppendRevisionID, revtree.DecodeRevisionID)
 	})
-	c.array(m.SHA256[:])
-	c.varint(&m.Offset)
+	c.transcodeArray(m.SHA256[:])
+	c.transcodeVarint(&m.Offset)
 }
 
 func (m *Chunk) transcode(c *codec) {
-	c.bytes(&m.Data)
-	transcodeList(c, &m.Bodies, MaxFetchRevisions, (*codec).bytes)
-	c.flags(&m.Last)
-	c.text(&m.Failure)
+	c.transcodeBytes(&m.Data)
+	transcodeList(c, &m.Bodies, MaxFetchRevisions, (*codec).transcodeBytes)
+	c.transcodeFlags(&m.Last)
+	c.transcodeText(&m.Failure)
 }
 
-func (m *Heartbeat) transcode(c *codec) { c.varint(&m.IntervalSeconds) }
+func (m *Heartbeat) transcode(c *codec) { c.transcodeVarint(&m.IntervalSeconds) }
 
 func (m *Close) transcode(c *codec) {
-	c.varint(&m.Code)
-	c.text(&m.Reason)
+	c.transcodeVarint(&m.Code)
+	c.transcodeText(&m.Reason)
 }
 
 func (m *Checkpoint) transcode(c *codec) {
-	c.varint(&m.Horizon)
+	c.transcodeVarint(&m.Horizon)
 	transcodeList(c, &m.Cursors, MaxChannels, transcodeCursor)
 	transcodeList(c, &m.SetAside, MaxStoredSetAside, transcodeSetAside)
 }
