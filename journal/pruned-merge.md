@@ -34,7 +34,7 @@ What the rows say:
   does the merge. So the id is drawn at every open, at about 10 bytes per open that edits the document
   ([storage-over-time.md](storage-over-time.md)).
 - **A partial merge is the worst defect available**, because the summary then claims the missing leaf was
-  superseded and deletes it everywhere. The API makes it hard to write: a merge decides the fate of every
+  superseded and deletes it everywhere. The API makes it hard to write: a merge decides the outcome for every
   leaf, calls `Admit` once with all new leaves, and only then changes anything. The fault stays on during the
   final syncs of that row, which is why so many histories also differ at the end.
 - **A cap trades bounded metadata for divergence**, even when it protects referenced entries.

@@ -38,10 +38,10 @@ func (m *merger) checkLimits(addedLeaves, newChannels int) error {
 		factor = 1
 	}
 	for index := range m.incoming {
-		needsDot = needsDot || m.incoming[index].fate == fateRescued
+		needsDot = needsDot || m.incoming[index].outcome == outcomeReissued
 	}
 	for _, b := range m.decided {
-		needsDot = needsDot || b.fate == fateRescued
+		needsDot = needsDot || b.outcome == outcomeReissued
 		if b.isRemoved() {
 			addedLeaves--
 		}

@@ -40,9 +40,9 @@ type Result struct {
 	Changed bool
 	// PathsExtended is set if an existing leaf learned older ancestors.
 	PathsExtended bool
-	// RescuedLeaves counts the leaves that a summary covered without a possible
+	// ReissuedLeaves counts the leaves that a summary covered without a possible
 	// descendant, and that were kept under a new dot. Nonzero deserves an alarm.
-	RescuedLeaves int
+	ReissuedLeaves int
 	// WriterReused is set if the sender showed a counter of Options.Writer that
 	// this state never issued. It deserves an alarm.
 	WriterReused bool

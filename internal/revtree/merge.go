@@ -2,16 +2,16 @@ package revtree
 
 import "slices"
 
-// fate is a merge's decision about one local or incoming leaf.
-type fate uint8
+// outcome is a merge's decision about one local or incoming leaf.
+type outcome uint8
 
 const (
-	fateUndecided  fate = iota // a local leaf stays
-	fateAdded                  // an incoming leaf is new
-	fateShared                 // both sides hold the leaf
-	fateSuperseded             // a path proves that it has a child
-	fateCovered                // the other side's summary covers it
-	fateRescued                // covered, but kept by a guard under a new dot
+	outcomeUndecided  outcome = iota // a local leaf stays
+	outcomeAdded                     // an incoming leaf is new
+	outcomeShared                    // both sides hold the leaf
+	outcomeSuperseded                // a path proves that it has a child
+	outcomeCovered                   // the other side's summary covers it
+	outcomeReissued                  // covered, but kept by a guard under a new dot
 )
 
 // Merge joins remote into s. remote is not modified, and afterwards shares its
@@ -43,7 +43,7 @@ func (s *State) MergeTransfer(transfer *Transfer, options Options) (Result, erro
 	return result, err
 }
 
-// merger decides the fate of every affected leaf, and only then changes the state.
+// merger decides the outcome for every affected leaf, and only then changes the state.
 type merger struct {
 	state   *State
 	options Options
@@ -55,7 +55,7 @@ type merger struct {
 	isWrite        bool       // incoming is one revision without dots
 	isListing      bool       // incoming has no paths, and is admitted but never applied
 
-	decided []*branch // the local branches whose fate is not fateUndecided
+	decided []*branch // the local branches whose outcome is not outcomeUndecided
 	result  Result
 	// joinableBytes is what remains of maxJoinedPathBytes.
 	joinableBytes int
@@ -64,7 +64,7 @@ type merger struct {
 func (m *merger) run() (Result, error) {
 	defer func() {
 		for _, b := range m.decided {
-			b.fate, b.successor = fateUndecided, nil
+			b.outcome, b.successor = outcomeUndecided, nil
 		}
 	}()
 	s := m.state
@@ -72,7 +72,7 @@ func (m *merger) run() (Result, error) {
 	m.markSuperseded()
 	m.decideIncoming()
 	m.decideLocal()
-	m.rescueCovered()
+	m.reissueCovered()
 	newChannels, err := m.admitChanges()
 	if err != nil {
 		return Result{}, err
@@ -87,9 +87,9 @@ func (m *merger) run() (Result, error) {
 	return m.result, nil
 }
 
-func (m *merger) setLocalFate(b *branch, decision fate) {
-	if b.fate == fateUndecided {
-		b.fate = decision
+func (m *merger) setLocalOutcome(b *branch, decision outcome) {
+	if b.outcome == outcomeUndecided {
+		b.outcome = decision
 		m.decided = append(m.decided, b)
 	}
 }
@@ -140,7 +140,7 @@ func (m *merger) markSuperseded() {
 			}
 			if generation <= s.maxGeneration {
 				if b := s.findBranch(newDecodedRevisionID(generation, encodedHash)); b != nil {
-					m.setLocalFate(b, fateSuperseded)
+					m.setLocalOutcome(b, outcomeSuperseded)
 					b.successor = &m.incoming[index]
 				}
 			}
@@ -153,16 +153,16 @@ func (m *merger) markSuperseded() {
 				}
 			}
 			if b := m.findIncoming(newDecodedRevisionID(generation, encodedHash)); b != nil {
-				b.fate = fateSuperseded
+				b.outcome = outcomeSuperseded
 			}
 		}
 	}
 }
 
-// decideByCoverage returns the fate of a leaf that only one side holds, or
-// fateUndecided. After a writer id was reused, its counters prove nothing.
-func (m *merger) decideByCoverage(dots []Dot, isLocal bool) fate {
-	decision := fateUndecided
+// decideByCoverage returns the outcome for a leaf that only one side holds, or
+// outcomeUndecided. After a writer id was reused, its counters prove nothing.
+func (m *merger) decideByCoverage(dots []Dot, isLocal bool) outcome {
+	decision := outcomeUndecided
 	for _, dot := range dots {
 		counter := m.state.summary.Counter(dot.Writer)
 		if isLocal {
@@ -172,9 +172,9 @@ func (m *merger) decideByCoverage(dots []Dot, isLocal bool) fate {
 			continue
 		}
 		if !m.result.WriterReused || dot.Writer != m.options.Writer {
-			return fateCovered
+			return outcomeCovered
 		}
-		decision = fateRescued
+		decision = outcomeReissued
 	}
 	return decision
 }
@@ -191,22 +191,22 @@ func (m *merger) decideIncoming() {
 	s := m.state
 	for index := range m.incoming {
 		b := &m.incoming[index]
-		if b.fate == fateSuperseded {
+		if b.outcome == outcomeSuperseded {
 			continue
 		}
 		if local := s.findBranch(b.ID); local != nil {
-			b.fate = fateShared
-			m.setLocalFate(local, fateShared)
+			b.outcome = outcomeShared
+			m.setLocalOutcome(local, outcomeShared)
 			continue
 		}
-		b.fate = m.decideByCoverage(b.Dots, false)
+		b.outcome = m.decideByCoverage(b.Dots, false)
 		mayHaveDescendant := b.ID.generation < s.maxGeneration
 		switch {
-		case b.fate == fateCovered:
+		case b.outcome == outcomeCovered:
 		case mayHaveDescendant && (s.findDescendant(b.ID) != nil || m.wasPruned(b)):
-			b.fate = fateSuperseded
-		case b.fate == fateUndecided:
-			b.fate = fateAdded
+			b.outcome = outcomeSuperseded
+		case b.outcome == outcomeUndecided:
+			b.outcome = outcomeAdded
 		}
 	}
 }
@@ -232,29 +232,29 @@ func (m *merger) decideLocal() {
 		candidates = m.delta.unsharedBranches
 	}
 	for _, b := range candidates {
-		if b.fate == fateUndecided {
-			if decision := m.decideByCoverage(b.Dots, true); decision != fateUndecided {
-				m.setLocalFate(b, decision)
+		if b.outcome == outcomeUndecided {
+			if decision := m.decideByCoverage(b.Dots, true); decision != outcomeUndecided {
+				m.setLocalOutcome(b, decision)
 			}
 		}
 	}
 }
 
-// rescueCovered keeps a covered leaf if no leaf of a higher generation would
+// reissueCovered keeps a covered leaf if no leaf of a higher generation would
 // remain: then no descendant exists, and the summary that covers it is wrong.
-func (m *merger) rescueCovered() {
+func (m *merger) reissueCovered() {
 	var maxSurviving, maxCovered, maxRemovedLocal uint64
 	for index := range m.incoming {
-		switch b := &m.incoming[index]; b.fate {
-		case fateCovered:
+		switch b := &m.incoming[index]; b.outcome {
+		case outcomeCovered:
 			maxCovered = max(maxCovered, b.ID.generation)
-		case fateAdded, fateShared, fateRescued:
+		case outcomeAdded, outcomeShared, outcomeReissued:
 			maxSurviving = max(maxSurviving, b.ID.generation)
 		default:
 		}
 	}
 	for _, b := range m.decided {
-		if b.fate == fateCovered {
+		if b.outcome == outcomeCovered {
 			maxCovered = max(maxCovered, b.ID.generation)
 		}
 		if b.isRemoved() {
@@ -272,25 +272,27 @@ func (m *merger) rescueCovered() {
 			maxSurviving = max(maxSurviving, b.ID.generation)
 		}
 	}
-	rescueBranch := func(b *branch) {
-		if b.fate == fateCovered && b.ID.generation >= maxSurviving {
-			b.fate = fateRescued
+	reissueBranch := func(b *branch) {
+		if b.outcome == outcomeCovered && b.ID.generation >= maxSurviving {
+			b.outcome = outcomeReissued
 		}
 	}
 	for index := range m.incoming {
-		if b := &m.incoming[index]; b.fate == fateCovered && m.state.findDescendant(b.ID) == nil {
-			rescueBranch(b)
+		if b := &m.incoming[index]; b.outcome == outcomeCovered && m.state.findDescendant(b.ID) == nil {
+			reissueBranch(b)
 		}
 	}
 	for _, b := range m.decided {
-		rescueBranch(b)
+		reissueBranch(b)
 	}
 }
 
-func (b *branch) isRemoved() bool { return b.fate == fateSuperseded || b.fate == fateCovered }
+func (b *branch) isRemoved() bool {
+	return b.outcome == outcomeSuperseded || b.outcome == outcomeCovered
+}
 
 // isAdded applies to incoming branches.
-func (b *branch) isAdded() bool { return b.fate == fateAdded || b.fate == fateRescued }
+func (b *branch) isAdded() bool { return b.outcome == outcomeAdded || b.outcome == outcomeReissued }
 
 // applyChanges cannot fail.
 func (m *merger) applyChanges() {
@@ -304,15 +306,15 @@ func (m *merger) applyChanges() {
 	for _, b := range m.decided {
 		if b.isRemoved() {
 			s.removeBranch(b)
-		} else if b.fate == fateRescued {
-			m.result.RescuedLeaves++
+		} else if b.outcome == outcomeReissued {
+			m.result.ReissuedLeaves++
 			s.setDots(b, s.issueDot(writer))
 		}
 	}
 	for index := range m.incoming {
 		b := &m.incoming[index]
 		switch {
-		case b.fate == fateShared:
+		case b.outcome == outcomeShared:
 			// Covering the lower counter of a writer is implied by covering the higher.
 			local := s.findBranch(b.ID)
 			if len(b.Dots) > 0 && !slices.Equal(local.Dots, b.Dots) {
@@ -321,10 +323,10 @@ func (m *merger) applyChanges() {
 				}
 			}
 		case b.isAdded():
-			if b.fate == fateRescued {
-				m.result.RescuedLeaves++
+			if b.outcome == outcomeReissued {
+				m.result.ReissuedLeaves++
 			}
-			if m.isWrite || b.fate == fateRescued {
+			if m.isWrite || b.outcome == outcomeReissued {
 				b.Dots = s.issueDot(writer)
 			}
 			if len(m.incoming) > 1 {

@@ -55,7 +55,7 @@ func (s *State) buildIndexIfWide() {
 }
 
 func (s *State) addBranch(b *branch) {
-	b.key, b.fate = computeLeafKey(b.ID, b.Dots), fateUndecided
+	b.key, b.outcome = computeLeafKey(b.ID, b.Dots), outcomeUndecided
 	if s.index != nil {
 		s.index.recordUndo(undoRecord{elementSum: s.elementSum, leaf: b.ID})
 		s.index.addBranch(b)

@@ -34,7 +34,7 @@ func syncByRandomMethod(f *fleet, target, source *replica) {
 	} else {
 		result, _ = pullState(f.t, target.state, source.state, target.options)
 	}
-	if result.RescuedLeaves > 0 || result.WriterReused || result.Changed != (target.state.Digest() != previousDigest) {
+	if result.ReissuedLeaves > 0 || result.WriterReused || result.Changed != (target.state.Digest() != previousDigest) {
 		f.t.Fatalf("merge result %+v, digest %x to %x", result, previousDigest, target.state.Digest())
 	}
 	if f.random.IntN(4) == 0 && !f.repeatsEdits {

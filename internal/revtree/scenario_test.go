@@ -84,7 +84,7 @@ func (s *scenario) parseID(text string) RevisionID {
 
 func (s *scenario) recordResult(result Result) {
 	s.lastChanged = result.Changed
-	if result.WriterReused || result.RescuedLeaves > 0 {
+	if result.WriterReused || result.ReissuedLeaves > 0 {
 		s.alarmCount++
 	}
 }

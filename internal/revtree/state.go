@@ -43,7 +43,7 @@ type branch struct {
 	slot      int32 // index into ancestorIndex.slots
 
 	// Scratch space of one merge; zero between merges.
-	fate      fate
+	outcome   outcome
 	successor *branch // an incoming branch whose path includes this leaf
 }
 

@@ -201,7 +201,7 @@ func (t *transaction) noteResult(c *change, result revtree.Result) {
 	if result.WriterReused {
 		t.database.raiseAlarm("a peer showed a counter that this writer never issued", c.id)
 	}
-	if result.RescuedLeaves > 0 {
+	if result.ReissuedLeaves > 0 {
 		t.database.raiseAlarm("a merge covered a leaf without superseding it; the leaf was kept", c.id)
 	}
 	c.isRewritten = c.isRewritten || result.PathsExtended
