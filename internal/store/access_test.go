@@ -125,12 +125,10 @@ func TestLocalDocumentsAreNamespaced(t *testing.T) {
 		requireNoError(t, h.PutLocal("id", []byte("{}"), uint64(index)))
 	}
 	for index, h := range handles {
-		var listed []LocalDocument
-		requireNoError(t, h.ListLocal(IDRange{}, func(local LocalDocument) bool {
-			listed = append(listed, local)
-			return true
-		}))
-		requireEqual(t, "local documents", listed, []LocalDocument{{ID: "id", Body: []byte("{}"), Version: uint64(index)}})
+		body, version, err := h.GetLocal("id")
+		requireNoError(t, err)
+		requireEqual(t, "body", string(body), "{}")
+		requireEqual(t, "version", version, uint64(index))
 		requireNoError(t, h.DeleteLocal("id"))
 		requireError(t, h.DeleteLocal("id"), ErrNotFound)
 	}

@@ -2,11 +2,9 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
@@ -171,96 +169,4 @@ func validateLeaf(leaf *revtree.Leaf) error {
 		err = fmt.Errorf("%w: the declared channels differ from those in the body", ErrInvalidArgument)
 	}
 	return err
-}
-
-// applyRemoval drops c if that is safe, and otherwise marks it for recheck.
-func (t *transaction) applyRemoval(c *change, removal *Removal, result *MergeResult) error {
-	subscription := *t.database.subscription.Load()
-	if subscription == nil {
-		return nil
-	}
-	if err := validateChannels(removal.Channels); err != nil {
-		return err
-	}
-	history := c.getHistory()
-	extended := unionChannels(history, removal.Channels)
-	if limit := revtree.MaxChannelHistory * revtree.MergeLimitFactor; len(extended) > limit {
-		return fmt.Errorf("%w: removal has %d channels, the limit is %d", ErrLimitExceeded, len(extended), limit)
-	}
-
-	isHeld := c.state.LeafCount() > 0
-	switch {
-	case isHeld && isHeldOutsideRemoval(c.state, subscription, removal):
-		return nil
-	case !isHeld && c.loadError == nil && len(extended) == len(history) && (len(history) == 0 || c.witness.Dominates(removal.Summary)):
-		// The stub already says as much, or there is no channel to announce the removal in.
-		c.recheck = recheckClear
-		return nil
-	case !removal.Confirmed || isHeld && !removal.Summary.Dominates(c.state.Summary()):
-		c.markForRecheck(removal.Summary)
-		return nil
-	}
-	if isHeld {
-		// The dropped summary holds this writer's counter, so the writer must never edit again.
-		t.database.replaceWriter()
-		c.state, c.isReplaced, result.Dropped = new(revtree.State), true, true
-	}
-	c.witness, c.stubChannels = c.witness.Union(removal.Summary), extended
-	c.isModified, c.origin, c.recheck, result.Changed = true, 0, recheckClear, true
-	return nil
-}
-
-// isHeldOutsideRemoval reports whether a removal that covers state leaves it in the subscription
-// all the same, which happens if the sender serves only a part of the subscription.
-// A removal without channels follows a lost grant, and applies to every channel.
-func isHeldOutsideRemoval(state *revtree.State, subscription channelSet, removal *Removal) bool {
-	if len(removal.Channels) == 0 || !removal.Summary.Dominates(state.Summary()) {
-		return false
-	}
-	return slices.ContainsFunc(state.Audience(), func(channel string) bool {
-		return subscription.contains([]byte(channel)) && !slices.Contains(removal.Channels, channel)
-	})
-}
-
-func (h *Handle) buildStagedKey(id string, revision revtree.RevisionID) []byte {
-	key := h.database.space.appendScopedKey(nil, kindStaged, h.getNamespace(), "")
-	return revtree.AppendRevisionID(appendField(key, id), revision)
-}
-
-func decodeStaged(value []byte) (stagedAt time.Time, body []byte, err error) {
-	content, err := verifyChecksum(value)
-	if err != nil {
-		return time.Time{}, nil, err
-	}
-	d := decoder{data: content}
-	stagedAt = time.Unix(int64(d.readUvarint()), 0)
-	return stagedAt, d.data, d.getError("staged body")
-}
-
-// StageBodies durably keeps bodies for a later Merge of id by a Handle with the same Access.Name.
-// Merge deletes the bodies that it uses, and Compact expires the others.
-func (h *Handle) StageBodies(id string, bodies []StagedBody) error {
-	if err := document.ValidateID(id); err != nil {
-		return err
-	}
-	var point durabilityPoint
-	if err := h.database.update([]string{id}, &point, func(t *transaction) error {
-		if err := h.checkWrite(t.byID[id]); err != nil {
-			return err
-		}
-		var value []byte
-		for _, staged := range bodies {
-			if len(staged.Body) > document.MaxBodyBytes {
-				return fmt.Errorf("%w: body of revision %s has %d bytes, the limit is %d",
-					ErrLimitExceeded, staged.Revision, len(staged.Body), document.MaxBodyBytes)
-			}
-			value = append(binary.AppendUvarint(append(value[:0], 0, 0, 0, 0), uint64(time.Now().Unix())), staged.Body...)
-			sealChecksum(value)
-			t.batch.set(h.buildStagedKey(id, staged.Revision), value)
-		}
-		return nil
-	}); err != nil {
-		return err
-	}
-	return h.database.waitForPoint(point)
 }

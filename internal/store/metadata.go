@@ -3,12 +3,8 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/portmere/coppice/internal/document"
 )
 
 // Bounds of one page of scanPaged.
@@ -117,78 +113,4 @@ func (d *Database) ScanMetadata(prefix string, visit func(key string, value []by
 	return d.scanPaged(newPrefixRange(d.space.appendKey(nil, kindMetadata, prefix)), func(key, value []byte) error {
 		return visit(string(key[keyPrefixLength:]), value)
 	})
-}
-
-func (h *Handle) buildLocalKey(id string) []byte {
-	return h.database.space.appendScopedKey(nil, kindLocal, h.getNamespace(), id)
-}
-
-func decodeLocal(id string, value []byte) (LocalDocument, error) {
-	d := decoder{data: value}
-	version := d.readUvarint()
-	return LocalDocument{ID: id, Body: d.data, Version: version}, d.getError("local document")
-}
-
-// GetLocal returns a local document of this Handle's namespace, or ErrNotFound.
-func (h *Handle) GetLocal(id string) (body []byte, version uint64, err error) {
-	value, err := h.database.readDurableValue(h.buildLocalKey(id))
-	if err != nil {
-		return nil, 0, err
-	}
-	if value == nil {
-		return nil, 0, ErrNotFound
-	}
-	local, err := decodeLocal(id, value)
-	return local.Body, local.Version, err
-}
-
-// PutLocal durably stores body under the given version. Like CouchDB, it checks for no conflict.
-func (h *Handle) PutLocal(id string, body []byte, version uint64) error {
-	if len(id) > document.MaxIDBytes || len(body) > document.MaxBodyBytes {
-		return fmt.Errorf("%w: local document has an id of %d bytes and a body of %d bytes, the limits are %d and %d",
-			ErrLimitExceeded, len(id), len(body), document.MaxIDBytes, document.MaxBodyBytes)
-	}
-	value := append(binary.AppendUvarint(nil, version), body...)
-	return h.database.commitDurably(func(batch writeBatch) { batch.set(h.buildLocalKey(id), value) })
-}
-
-// DeleteLocal durably deletes a local document, or returns ErrNotFound.
-func (h *Handle) DeleteLocal(id string) error {
-	if _, _, err := h.GetLocal(id); err != nil {
-		return err
-	}
-	return h.database.commitDurably(func(batch writeBatch) { batch.delete(h.buildLocalKey(id)) })
-}
-
-// ListLocal visits the local documents of this Handle's namespace in id order, until visit returns false.
-func (h *Handle) ListLocal(ids IDRange, visit func(LocalDocument) bool) error {
-	prefix := h.buildLocalKey("")
-	return h.database.scanPaged(ids.toKeyRange(prefix), func(key, value []byte) error {
-		local, err := decodeLocal(string(key[len(prefix):]), value)
-		if err == nil && !visit(local) {
-			return errStopIteration
-		}
-		return err
-	})
-}
-
-// toKeyRange returns the keys that consist of prefix and an id in r.
-func (r IDRange) toKeyRange(prefix []byte) keyRange {
-	bounds := newPrefixRange(prefix)
-	bounds.descending = r.Descending
-	low, high, excludeLow, excludeHigh := r.Start, r.End, false, r.ExclusiveEnd
-	if r.Descending {
-		low, high, excludeLow, excludeHigh = r.End, r.Start, r.ExclusiveEnd, false
-	}
-	if low != nil {
-		if bounds.lower = append(bytes.Clone(prefix), *low...); excludeLow {
-			bounds.lower = computeSuccessor(bounds.lower)
-		}
-	}
-	if high != nil {
-		if bounds.upper = append(bytes.Clone(prefix), *high...); !excludeHigh {
-			bounds.upper = computeSuccessor(bounds.upper)
-		}
-	}
-	return bounds
 }

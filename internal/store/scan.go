@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"strings"
@@ -268,4 +269,25 @@ func (h *Handle) ListConflicts(channel, afterID string, limit int) ([]Entry, err
 		return nil, err
 	}
 	return entries, nil
+}
+
+// toKeyRange returns the keys that consist of prefix and an id in r.
+func (r IDRange) toKeyRange(prefix []byte) keyRange {
+	bounds := newPrefixRange(prefix)
+	bounds.descending = r.Descending
+	low, high, excludeLow, excludeHigh := r.Start, r.End, false, r.ExclusiveEnd
+	if r.Descending {
+		low, high, excludeLow, excludeHigh = r.End, r.Start, r.ExclusiveEnd, false
+	}
+	if low != nil {
+		if bounds.lower = append(bytes.Clone(prefix), *low...); excludeLow {
+			bounds.lower = computeSuccessor(bounds.lower)
+		}
+	}
+	if high != nil {
+		if bounds.upper = append(bytes.Clone(prefix), *high...); !excludeHigh {
+			bounds.upper = computeSuccessor(bounds.upper)
+		}
+	}
+	return bounds
 }

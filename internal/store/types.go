@@ -243,10 +243,3 @@ type StagedBody struct {
 	Revision revtree.RevisionID
 	Body     []byte
 }
-
-// LocalDocument is a document that is never replicated.
-type LocalDocument struct {
-	ID      string
-	Body    []byte
-	Version uint64
-}

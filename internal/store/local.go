@@ -1,0 +1,44 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/portmere/coppice/internal/document"
+)
+
+func (h *Handle) buildLocalKey(id string) []byte {
+	return h.database.space.appendScopedKey(nil, kindLocal, h.getNamespace(), id)
+}
+
+// GetLocal returns a local document of this Handle's namespace, or ErrNotFound.
+func (h *Handle) GetLocal(id string) (body []byte, version uint64, err error) {
+	value, err := h.database.readDurableValue(h.buildLocalKey(id))
+	if err != nil {
+		return nil, 0, err
+	}
+	if value == nil {
+		return nil, 0, ErrNotFound
+	}
+	d := decoder{data: value}
+	version = d.readUvarint()
+	return d.data, version, d.getError("local document")
+}
+
+// PutLocal durably stores body under the given version. Like CouchDB, it checks for no conflict.
+func (h *Handle) PutLocal(id string, body []byte, version uint64) error {
+	if len(id) > document.MaxIDBytes || len(body) > document.MaxBodyBytes {
+		return fmt.Errorf("%w: local document has an id of %d bytes and a body of %d bytes, the limits are %d and %d",
+			ErrLimitExceeded, len(id), len(body), document.MaxIDBytes, document.MaxBodyBytes)
+	}
+	value := append(binary.AppendUvarint(nil, version), body...)
+	return h.database.commitDurably(func(batch writeBatch) { batch.set(h.buildLocalKey(id), value) })
+}
+
+// DeleteLocal durably deletes a local document, or returns ErrNotFound.
+func (h *Handle) DeleteLocal(id string) error {
+	if _, _, err := h.GetLocal(id); err != nil {
+		return err
+	}
+	return h.database.commitDurably(func(batch writeBatch) { batch.delete(h.buildLocalKey(id)) })
+}
