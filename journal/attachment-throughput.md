@@ -18,7 +18,17 @@ that was busy with other work (load 25 to 77), so wall times are noisy and CPU t
 | Coppice | CouchDB | 8,830 | 6,526 | 13.8 s |
 
 The stock clients are the limit. During PouchDB's sync, Coppice used a fifth of one core and its profile had no peak.
-CouchDB's replicator pulled more slowly from Coppice than from CouchDB in this run, although Coppice was nearly idle.
+
+**CouchDB's replicator appeared slower against Coppice, which was a measurement error.** It sleeps for a random 0 to 5 s before
+each replication (`startup_jitter`): replicating an empty database took 0.4 to 5.0 s, and 0.04 s with the setting at 1. The first
+guess, the order of the changes feed, showed no effect. The delay also inflated Coppice's advantage in every other replication
+timed on CouchDB, so the benchmarks now disable it. Medians of three runs on an idle machine, with the servers on 8 cores:
+
+| Client | Server | Pulled/s | Pushed/s | Server CPU |
+|---|---|---|---|---|
+| CouchDB's replicator | Coppice | 6,643 | 8,109 | 1.7 s |
+| CouchDB's replicator | CouchDB | 5,477 | 5,417 | 10.0 s |
+| Coppice | CouchDB | 14,601 | 12,097 | 8.4 s |
 
 ## Attachments
 
