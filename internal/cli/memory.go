@@ -26,6 +26,8 @@ const (
 	// The live heap of a server is a few MiB, because its caches are outside the Go heap. An unused
 	// allocation makes collections rarer by a constant amount of memory, which GOGC cannot.
 	ballastBytes = 48 << 20
+	// Every node has minBallastBytes, which halves the collections of a catch-up.
+	minBallastBytes = 4 << 20
 )
 
 func tuneRuntimeForTablet() {
@@ -43,6 +45,8 @@ func releaseMemoryWhenIdle(ctx context.Context, n *node.Node) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var previousBytes, releasedAtBytes uint64
 	var ballast []byte
+	minBallast := make([]byte, minBallastBytes)
+	defer runtime.KeepAlive(minBallast)
 	for interval := idleInterval; ; runtime.KeepAlive(ballast) {
 		select {
 		case <-ctx.Done():
@@ -58,7 +62,7 @@ func releaseMemoryWhenIdle(ctx context.Context, n *node.Node) {
 			interval = idleInterval
 			if incoming := n.Statistics(); incoming.Sessions+incoming.ActiveSessions > 0 {
 				if interval = upstreamIdleInterval; ballast == nil && !isTablet {
-					ballast = make([]byte, ballastBytes)
+					ballast = make([]byte, ballastBytes-minBallastBytes)
 				}
 			}
 		default:
