@@ -2,13 +2,12 @@ package httpapi
 
 import (
 	"bytes"
+	"compress/gzip"
 	"crypto/md5" //nolint:gosec // CouchDB's attachment digest; blobs are addressed by SHA-256
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
-
-	"github.com/klauspost/compress/gzip"
 
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"

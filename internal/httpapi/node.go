@@ -3,7 +3,6 @@ package httpapi
 import (
 	"math"
 	"net/http"
-	"net/http/pprof"
 	"slices"
 	"strconv"
 
@@ -147,20 +146,5 @@ func (e *exchange) getConsoleData() error { return e.delegateRequest(e.server.co
 func (e *exchange) delegateRequest(handler http.Handler) error {
 	e.writer.Header().Del("Content-Type")
 	handler.ServeHTTP(&e.response, e.request)
-	return nil
-}
-
-// getProfile serves net/http/pprof, except the command line, which may hold a secret.
-func (e *exchange) getProfile() error {
-	switch e.remainder {
-	case "":
-		pprof.Index(e.writer, e.request)
-	case "profile":
-		pprof.Profile(e.writer, e.request)
-	case "trace":
-		pprof.Trace(e.writer, e.request)
-	default:
-		pprof.Handler(e.remainder).ServeHTTP(e.writer, e.request)
-	}
 	return nil
 }
