@@ -32,6 +32,8 @@ type receiver struct {
 	recordsDigests bool
 	// requestsAll skips the lookup of offers while the first feed fills an empty database.
 	requestsAll bool
+	// offerIndex serves the pages from the first large one to the end of the feed.
+	offerIndex *store.OfferIndex
 	// mergedDigests holds the states that arrived unsolicited and were merged.
 	mergedDigests map[string]uint64
 	attestations  map[string][]store.Attestation // by document id
@@ -179,7 +181,27 @@ func (r *receiver) handleMessage(ctx context.Context, message protocol.Message) 
 
 func (r *receiver) compareOffers(ctx context.Context, offers []store.Offer) ([]store.Holding, error) {
 	const minPartOffers = 128
-	return scheduleParts(ctx, r.session, offers, minPartOffers, r.options.Handle.CompareOffers)
+	compare := r.options.Handle.CompareOffers
+	if r.offerIndex != nil {
+		compare = r.offerIndex.CompareOffers
+	}
+	return scheduleParts(ctx, r.session, offers, minPartOffers, compare)
+}
+
+// comparePage is compareOffers for a page of the feed.
+func (r *receiver) comparePage(ctx context.Context, offers []store.Offer) ([]store.Holding, error) {
+	if r.requestsAll {
+		return make([]store.Holding, len(offers)), nil
+	}
+	if r.offerIndex == nil && len(offers) > r.engine.tuning.PageOffers/8 {
+		if err := r.schedule(ctx, func() (err error) {
+			r.offerIndex, err = r.options.Handle.BuildOfferIndex(offers)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return r.compareOffers(ctx, offers)
 }
 
 func (r *receiver) handleOffers(ctx context.Context, page *protocol.Offers) error {
@@ -196,15 +218,12 @@ func (r *receiver) handleOffers(ctx context.Context, page *protocol.Offers) erro
 			offers, indexes = append(offers, store.Offer{ID: offer.ID, Digest: revtree.Digest(offer.Digest)}), append(indexes, uint64(i))
 		}
 	}
-	var holdings []store.Holding
-	var err error
-	if r.requestsAll {
-		holdings = make([]store.Holding, len(offers))
-	} else if holdings, err = r.compareOffers(ctx, offers); err != nil {
+	holdings, err := r.comparePage(ctx, offers)
+	if err != nil {
 		return err
 	}
 	if page.Offers = nil; page.Complete {
-		r.requestsAll, r.mergedDigests = false, nil
+		r.requestsAll, r.mergedDigests, r.offerIndex = false, nil, nil
 	}
 	message := &protocol.Request{ForPage: true, Items: make([]protocol.RequestItem, 0, len(offers))}
 	for i, holding := range holdings {

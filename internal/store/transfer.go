@@ -88,7 +88,11 @@ func (r *reader) loadBasis(id string, pointer *header) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	encodedState, _, err := r.splitPayload(stored.payload)
+	return r.buildNarrowBasis(stored.payload)
+}
+
+func (r *reader) buildNarrowBasis(payload []byte) ([]byte, error) {
+	encodedState, _, err := r.splitPayload(payload)
 	if err != nil {
 		return nil, err
 	}

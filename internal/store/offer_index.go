@@ -1,0 +1,133 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+const (
+	sampledOfferCount, sampledEntryCount, maxSampledChannels = 4, 32, 4
+	// maxEntriesPerOffer keeps a scan that finds nothing cheaper than the lookups that it should replace.
+	maxEntriesPerOffer = 4
+)
+
+// An OfferIndex is a copy of one channel's feed. With it, comparing many offers of that channel
+// takes no lookup by id, and reads adjacent records. It may be partial or out of date.
+type OfferIndex struct {
+	handle  *Handle
+	entries map[string]indexedEntry
+}
+
+type indexedEntry struct {
+	digest    revtree.Digest
+	sequence  uint64
+	partition uint32
+}
+
+// BuildOfferIndex returns an empty index unless a sample of offers, which must not be empty, is
+// held in one partition.
+func (h *Handle) BuildOfferIndex(offers []Offer) (*OfferIndex, error) {
+	index := &OfferIndex{handle: h}
+	channel, err := h.findCommonChannel(offers)
+	if channel == "" || err != nil {
+		return index, err
+	}
+	page, err := h.Scan(ScanOptions{Cursors: []Cursor{{Channel: channel}}, Limit: maxEntriesPerOffer * len(offers), SyncOnly: true})
+	index.entries = make(map[string]indexedEntry, len(page.Entries))
+	for i := range page.Entries {
+		if entry := &page.Entries[i]; !entry.Departed {
+			index.entries[entry.ID] = indexedEntry{entry.Digest, entry.Sequence, uint32(entry.Partition)}
+		}
+	}
+	return index, err
+}
+
+// findCommonChannel returns the readable channel of the offers' partition that has the smallest
+// share of other partitions, or "".
+func (h *Handle) findCommonChannel(offers []Offer) (best string, err error) {
+	var held []header
+	err = h.database.readHeaders(sampledOfferCount, func(index int) string { return offers[index*(len(offers)-1)/(sampledOfferCount-1)].ID },
+		func(_ *reader, _ int, pointer *header) error {
+			if pointer.isHeld() {
+				held = append(held, *pointer)
+			}
+			return nil
+		})
+	if err != nil || len(held) <= sampledOfferCount/2 || slices.ContainsFunc(held, func(pointer header) bool { return pointer.partition != held[0].partition }) {
+		return "", err
+	}
+	channels := slices.DeleteFunc(held[0].channels.getHistory(), func(channel string) bool { return !h.read.contains([]byte(channel)) })
+	minOtherCount := sampledEntryCount
+	for _, channel := range channels[:min(len(channels), maxSampledChannels)] {
+		page, err := h.Scan(ScanOptions{Cursors: []Cursor{{Channel: channel}}, Limit: sampledEntryCount, SyncOnly: true})
+		if err != nil {
+			return "", err
+		}
+		others := slices.DeleteFunc(page.Entries, func(entry Entry) bool { return entry.Partition == uint64(held[0].partition) })
+		if len(others) < minOtherCount {
+			best, minOtherCount = channel, len(others)
+		}
+	}
+	return best, nil
+}
+
+// CompareOffers is Handle.CompareOffers, except that a state which was held when the index was
+// built still counts as Equal.
+func (x *OfferIndex) CompareOffers(offers []Offer) ([]Holding, error) {
+	d := x.handle.database
+	holdings := make([]Holding, len(offers))
+	type differingEntry struct {
+		indexedEntry
+		offerIndex int
+	}
+	var differing []differingEntry
+	for index, offer := range offers {
+		switch entry, found := x.entries[offer.ID]; {
+		case !found || d.rechecks.contains(offer.ID):
+		case entry.digest == offer.Digest:
+			holdings[index] = Holding{Equal: true, Held: true}
+		default:
+			differing = append(differing, differingEntry{entry, index})
+		}
+	}
+	slices.SortFunc(differing, func(a, b differingEntry) int { return cmp.Compare(a.sequence, b.sequence) })
+	if err := d.read(func(r *reader) error {
+		for _, entry := range differing {
+			if basis := r.findBasis(offers[entry.offerIndex].ID, entry.indexedEntry); basis != nil {
+				holdings[entry.offerIndex] = Holding{Held: true, Basis: basis}
+			}
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+
+	var remaining []Offer
+	for index := range offers {
+		if !holdings[index].Held {
+			remaining = append(remaining, offers[index])
+		}
+	}
+	compared, err := x.handle.CompareOffers(remaining)
+	if err != nil {
+		return nil, err
+	}
+	for index := range holdings {
+		if !holdings[index].Held {
+			holdings[index], compared = compared[0], compared[1:]
+		}
+	}
+	return holdings, nil
+}
+
+// findBasis returns nil if the entry's record was replaced, is unreadable, or is wide.
+func (r *reader) findBasis(id string, entry indexedEntry) []byte {
+	stored, found := r.findAdjacentRecord(id, entry.partition, entry.sequence)
+	if !found || stored.flags&flagWide != 0 {
+		return nil
+	}
+	basis, _ := r.buildNarrowBasis(stored.payload) // The lookup by id reports the error.
+	return basis
+}
