@@ -11,7 +11,7 @@ const (
 	KindTransfer DocumentKind = iota
 	// KindRemoval: the document has left the receiver's channels.
 	KindRemoval
-	// KindAbsent: the sender has nothing that the receiver may read.
+	// KindAbsent: the sender has nothing that the receiver lacks and may read.
 	KindAbsent
 	// KindFailure: the sender cannot read the document, and Data is the reason.
 	KindFailure

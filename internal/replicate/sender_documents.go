@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -132,7 +133,8 @@ func (s *sender) convertTransfer(requests []store.TransferRequest, transfer *sto
 		confirmed := removal.Confirmed ||
 			transfer.Retained && s.options.IsReplicated != nil && s.options.IsReplicated(requests[0].ID, transfer.Sequence)
 		return protocol.Document{Kind: protocol.KindRemoval, Summary: removal.Summary, Channels: removal.Channels, Confirmed: confirmed}, nil
-	case transfer.Data == nil:
+	// A client without a checkpoint offers many states that are merely old.
+	case transfer.Data == nil, s.isClient && !s.local.Peer && revtree.IsSuperseded(transfer.Data, requests[0].Basis):
 		return protocol.Document{Kind: protocol.KindAbsent}, nil
 	}
 	if slot := s.selectCodebookSlot(transfer.Codebook, requests); slot != nil {

@@ -60,6 +60,18 @@ func DecodeBasisSummary(encodedBasis []byte) (Summary, error) {
 	return decoded.summary, err
 }
 
+// IsSuperseded reports whether the receiver that sent encodedBasis has seen every edit of the
+// whole state in transfer, and has only one leaf, which is newer. A merge would change no leaf.
+func IsSuperseded(transfer, encodedBasis []byte) bool {
+	receiver, err := decodeBasis(encodedBasis, nil, nil)
+	if err != nil || len(receiver.leafIDs) != 1 {
+		return false
+	}
+	t, err := DecodeTransfer(transfer)
+	return err == nil && t.kind == transferWhole && len(t.branches) > 0 &&
+		t.branches[0].ID.generation < receiver.leafIDs[0].generation && receiver.summary.Dominates(t.summary)
+}
+
 // decodeBasis appends to the two empty buffers, so a small basis needs no allocation.
 func decodeBasis(data []byte, summaryBuffer Summary, leafIDBuffer []RevisionID) (basis, error) {
 	var decoded basis

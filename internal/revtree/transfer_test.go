@@ -210,3 +210,19 @@ func TestStagedWideStateSendsItsPathsOnce(t *testing.T) {
 		t.Fatalf("second merge = %v, expected the source's leaves and paths", err)
 	}
 }
+
+func TestOnlyAnAncestorIsSuperseded(t *testing.T) {
+	old := new(State)
+	parent := extendLeaf(t, old, RevisionID{}, "trunk", Options{Writer: 1})
+	newer, sibling := reloadState(t, old), reloadState(t, old)
+	extendLeaf(t, newer, extendLeaf(t, newer, parent, "trunk", Options{Writer: 1}), "trunk", Options{Writer: 1})
+	extendLeaf(t, sibling, parent, "branch", Options{Writer: 2})
+	for senderIndex, sender := range []*State{old, newer, sibling} {
+		for receiverIndex, receiver := range []*State{old, newer, sibling, new(State)} {
+			encodedBasis := AppendBasis(nil, receiver)
+			if actual := IsSuperseded(encodeTransfer(t, sender, encodedBasis), encodedBasis); actual != (sender == old && receiver == newer) {
+				t.Errorf("IsSuperseded = %v for sender %d and receiver %d", actual, senderIndex, receiverIndex)
+			}
+		}
+	}
+}
