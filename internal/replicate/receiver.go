@@ -180,12 +180,11 @@ func (r *receiver) handleMessage(ctx context.Context, message protocol.Message) 
 }
 
 func (r *receiver) compareOffers(ctx context.Context, offers []store.Offer) ([]store.Holding, error) {
-	const minPartOffers = 128
-	compare := r.options.Handle.CompareOffers
-	if r.offerIndex != nil {
-		compare = r.offerIndex.CompareOffers
+	const minPartOffers, minIndexedPartOffers = 128, 1024
+	if r.offerIndex != nil && !r.offerIndex.IsEmpty() {
+		return scheduleParts(ctx, r.session, offers, minIndexedPartOffers, r.offerIndex.CompareOffers)
 	}
-	return scheduleParts(ctx, r.session, offers, minPartOffers, compare)
+	return scheduleParts(ctx, r.session, offers, minPartOffers, r.options.Handle.CompareOffers)
 }
 
 // comparePage is compareOffers for a page of the feed.

@@ -73,6 +73,9 @@ func (h *Handle) findCommonChannel(offers []Offer) (best string, err error) {
 	return best, nil
 }
 
+// IsEmpty reports whether the index can save no lookup.
+func (x *OfferIndex) IsEmpty() bool { return len(x.entries) == 0 }
+
 // CompareOffers is Handle.CompareOffers, except that a state which was held when the index was
 // built still counts as Equal.
 func (x *OfferIndex) CompareOffers(offers []Offer) ([]Holding, error) {

@@ -12,7 +12,7 @@ func TestOfferIndexAgreesWithLookups(t *testing.T) {
 		f.put(fmt.Sprint("other-", index), "first", "all", "other")
 	}
 	var offers []Offer
-	for _, entry := range scanAll(t, f.handle, "crew") {
+	for _, entry := range scanAll(t, f.Handle, "crew") {
 		offers = append(offers, Offer{entry.ID, entry.Digest})
 	}
 	for index := range 30 {
