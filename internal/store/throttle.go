@@ -12,7 +12,7 @@ import (
 const (
 	pausePerOperation = 50 * time.Millisecond
 	maxPauseFactor    = 15
-	maxPause          = 30 * time.Second
+	maxPause          = 2 * time.Minute
 	idleInterval      = 500 * time.Millisecond
 )
 

@@ -21,7 +21,7 @@ type tuning struct {
 
 func (o Options) getTuning() tuning {
 	t := tuning{
-		cacheBytes: 1 << 30, memtableBytes: 64 << 20, tableBytes: 16 << 20, reserveDiskBytes: 512 << 20,
+		cacheBytes: 1 << 30, memtableBytes: 128 << 20, tableBytes: 16 << 20, reserveDiskBytes: 512 << 20,
 		maxOpenFiles: 4000, maxCompactions: max(1, runtime.GOMAXPROCS(0)*3/4), maxBatchBytes: 1 << 20,
 	}
 	switch o.Profile {
@@ -85,9 +85,9 @@ func (t tuning) tuneForLargeStore(options *pebble.Options) {
 	}
 	// Each flush spans all keys, so every second one rewrites the whole base level.
 	options.LBaseMaxBytes = 2 * int64(t.memtableBytes)
-	options.FlushSplitBytes = int64(t.memtableBytes / 8)
+	options.FlushSplitBytes = t.tableBytes / 2
 	options.Experimental.LevelMultiplier = 6
-	options.Experimental.CompactionDebtConcurrency = 8 * t.memtableBytes
+	options.Experimental.CompactionDebtConcurrency = 512 << 20
 }
 
 // tuneForSmallStore suits a few megabytes behind a cache that most reads miss: a read decodes
