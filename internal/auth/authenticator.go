@@ -77,8 +77,9 @@ type Options struct {
 type Authenticator struct {
 	options       Options
 	sessionSecret []byte
-	admin         *account // nil if not configured
-	unknownUser   *account // absorbs the failed logins of names that do not exist
+	sessionMACs   sync.Pool // of HMACs keyed with sessionSecret
+	admin         *account  // nil if not configured
+	unknownUser   *account  // absorbs the failed logins of names that do not exist
 	replica       *replica
 	tokens        *lru.Cache[[32]byte, *Principal] // verified tokens by SHA-256
 	logins        *loginLimiter

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"hash"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -54,7 +55,12 @@ func (a *Authenticator) findAccount(name string) *account {
 
 // computeDigest returns the HMAC of message under the node's secret, separated by purpose.
 func (a *Authenticator) computeDigest(purpose, message string) (digest [32]byte) {
-	mac := hmac.New(sha256.New, a.sessionSecret)
+	mac, isReused := a.sessionMACs.Get().(hash.Hash)
+	if !isReused {
+		mac = hmac.New(sha256.New, a.sessionSecret)
+	}
+	defer a.sessionMACs.Put(mac)
+	mac.Reset()
 	mac.Write([]byte(purpose + "\x00" + message))
 	mac.Sum(digest[:0])
 	return digest
