@@ -43,9 +43,6 @@ The node writes its URL to DATA/server-url, and is ready when GET /_up returns 2
 				tuneRuntimeForTablet()
 			}
 			slowSysmon()
-			if settings.Role == "hub" {
-				useHugePagesWhenLarge()
-			}
 			return server.Run(ctx, settings, getVersion(), command.ErrOrStderr(), releaseMemoryWhenIdle)
 		},
 	}
