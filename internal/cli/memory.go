@@ -25,7 +25,7 @@ const (
 	maxSmallStoreBytes = 32 << 20
 	// The live heap of a server is a few MiB, because its caches are outside the Go heap. An unused
 	// allocation makes collections rarer by a constant amount of memory, which GOGC cannot.
-	ballastBytes = 48 << 20
+	ballastBytes = 32 << 20
 	// Every node has minBallastBytes, which halves the collections of a catch-up.
 	minBallastBytes = 4 << 20
 )
