@@ -45,7 +45,7 @@ func TestParseDeviceListNamesTheMistake(t *testing.T) {
 		"name,read,write\n../t,a,a\n":      "line 2: name",
 		"name,read,write\nt,\xe9,a\n":      "line 2: the text is not UTF-8",
 		"name,read,write\nt,\"a,a\n":       "line 2",
-		"name,role,read,write\nt,boss,a,a": `line 2: role "boss"`,
+		"name,role,read,write\nt,unknown,a,a": `line 2: role "unknown"`,
 
 		"name,database,read,write,upstream\nt,a,x,x,d1\nt,b,x,x,d2": `line 3: "t" is repeated`,
 	} {

@@ -26,7 +26,7 @@ func validateDocumentArguments(maxCount int) cobra.PositionalArgs {
 func validateDatabaseArguments(minCount, maxCount int) cobra.PositionalArgs {
 	return func(command *cobra.Command, arguments []string) error {
 		if len(arguments) < minCount || len(arguments) > maxCount {
-			return fmt.Errorf("got %d arguments, expected: coppice %s", len(arguments), command.Use)
+			return fmt.Errorf("%d arguments were given, expected: coppice %s", len(arguments), command.Use)
 		}
 		if len(arguments) > 0 && (arguments[0] == "" || strings.HasPrefix(arguments[0], "_")) {
 			return fmt.Errorf("database name %q is empty or reserved", arguments[0])

@@ -31,7 +31,7 @@ func TestScanVisitsLinesInOrderUpToTheFirstInvalidOne(t *testing.T) {
 	visitedCount := 0
 	err := scanImportLines(t.Context(), strings.NewReader(input.String()), func(line importLine) error {
 		if visitedCount++; line.number != visitedCount || line.id != fmt.Sprint(visitedCount) {
-			return fmt.Errorf("visit %d got line %d with id %q", visitedCount, line.number, line.id)
+			return fmt.Errorf("visit %d has line %d with id %q", visitedCount, line.number, line.id)
 		}
 		return nil
 	})

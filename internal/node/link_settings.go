@@ -161,7 +161,7 @@ func storeLink(database *store.Database, settings Link) error {
 	return database.PutMetadata(store.MetadataEntry{Key: linkKey, Value: encoded})
 }
 
-// isSingleHub tells whether the database holds everything and has nobody to replicate to.
+// isSingleHub tells whether the database holds everything and has no upstream or peer.
 func (n *Node) isSingleHub(database *store.Database) bool {
 	stored, err := database.GetMetadata(linkKey)
 	return err == nil && stored == nil && n.options.Role == RoleHub && database.Subscription() == nil

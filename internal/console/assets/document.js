@@ -79,10 +79,10 @@ function createBodyCard(database, id, { revision, body }) {
  * @param {string} id
  * @param {string[]} liveRevisions the leaves that the operator was shown; the server refuses any other set
  * @param {Version} winner
- * @param {Version} rival
+ * @param {Version} conflict
  * @returns {HTMLElement}
  */
-function createResolutionCard(database, id, liveRevisions, winner, rival) {
+function createResolutionCard(database, id, liveRevisions, winner, conflict) {
   const errorOutput = createErrorOutput();
   const editor = createElement("textarea", { "aria-label": "Resolved body", spellcheck: "false", rows: 16 });
   const explanation = createElement("span", { class: "muted" });
@@ -111,6 +111,6 @@ function createResolutionCard(database, id, liveRevisions, winner, rival) {
       },
     }, "Use this version"));
   return createCard("Compare and resolve", null,
-    createElement("div", { class: "diff-heading" }, createHeading(winner, createBadge("winner", "good")), createHeading(rival, createBadge("conflict", "warning"))),
-    createDiff(winner.body, rival.body), form);
+    createElement("div", { class: "diff-heading" }, createHeading(winner, createBadge("winner", "good")), createHeading(conflict, createBadge("conflict", "warning"))),
+    createDiff(winner.body, conflict.body), form);
 }
