@@ -36,6 +36,7 @@ linters:
             - pkg: github.com/portmere/coppice/internal/cluster
             - pkg: github.com/portmere/coppice/internal/client
             - pkg: github.com/portmere/coppice/internal/workload
+            - pkg: github.com/portmere/coppice/internal/require
         server:
           files: ["${config-path}/{*.go,internal/**}", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,workload,server,httpapi,console,config}/**"]
           deny:

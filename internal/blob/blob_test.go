@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/md5"
 	"crypto/sha256"
-	"errors"
 	"io"
 	"math/rand/v2"
 	"sync"
@@ -17,26 +16,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/portmere/coppice/internal/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorIs(t *testing.T, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("error = %v, expected %v", err, expected)
-	}
-}
 
 func openStore(t *testing.T, fs vfs.FS) *Store {
 	t.Helper()
 	store, err := Open(fs, "/blobs/1")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return store
 }
 
@@ -49,7 +36,7 @@ func generateContent(seed byte, length int) ([]byte, [32]byte) {
 func putContent(t *testing.T, store *Store, content []byte) (release func()) {
 	t.Helper()
 	_, release, err := store.Put(bytes.NewReader(content))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return release
 }
 
@@ -88,24 +75,24 @@ func listNoReferences(func([32]byte)) error { return nil }
 
 func TestPutRoundTripsAtChunkBoundaries(t *testing.T) {
 	store, err := Open(vfs.Default, t.TempDir()+"/blobs/1")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, length := range []int{0, 1, chunkBytes - 1, chunkBytes, chunkBytes + 1, 2*chunkBytes + 17} {
 		content, sha := generateContent(1, length)
 		info, _, err := store.Put(bytes.NewReader(content))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if expected := (Info{sha, md5.Sum(content), int64(length)}); info != expected {
 			t.Fatalf("Put() = %v, expected %v", info, expected)
 		}
 		reader, err := store.Open(sha)
-		requireNoError(t, err)
-		requireNoError(t, iotest.TestReader(reader, content))
-		requireNoError(t, reader.Close())
-		requireNoError(t, uploadContent(store, content))
+		require.NoError(t, err)
+		require.NoError(t, iotest.TestReader(reader, content))
+		require.NoError(t, reader.Close())
+		require.NoError(t, uploadContent(store, content))
 		_, err = store.Verify(sha)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	_, err = store.Open([32]byte{1})
-	requireErrorIs(t, err, ErrNotFound)
+	require.ErrorIs(t, err, ErrNotFound)
 }
 
 func TestCorruptBytesAreNeverReturnedAndPutRepairs(t *testing.T) {
@@ -116,14 +103,14 @@ func TestCorruptBytesAreNeverReturnedAndPutRepairs(t *testing.T) {
 		store := openStore(t, fs)
 		putContent(t, store, content)
 		stored, err := fs.UnsafeGetFileDataBuffer(store.getBlobPath(sha))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		stored[offset] ^= 1
 
 		_, err = store.Verify(sha)
-		requireErrorIs(t, err, ErrCorruption)
+		require.ErrorIs(t, err, ErrCorruption)
 		for range 2 { // before and after the quarantine
 			prefix, err := readContent(store, sha)
-			requireErrorIs(t, err, ErrCorruption)
+			require.ErrorIs(t, err, ErrCorruption)
 			if !bytes.HasPrefix(content, prefix) {
 				t.Fatalf("offset %d: a read returned damaged bytes", offset)
 			}
@@ -142,19 +129,19 @@ func TestUploadResumesAtExactOffsetAfterPowerLoss(t *testing.T) {
 	for offset := 0; offset < len(content); offset += 30_000 {
 		store := openStore(t, fs)
 		upload, err := store.Resume(sha, int64(len(content)))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if upload.Offset() != int64(offset) {
 			t.Fatalf("Offset() = %d, expected %d", upload.Offset(), offset)
 		}
 		_, err = store.Resume(sha, int64(len(content)))
-		requireErrorIs(t, err, ErrBusy)
+		require.ErrorIs(t, err, ErrBusy)
 		_, err = upload.Write(content[offset:min(len(content), offset+30_000)])
-		requireNoError(t, err)
-		requireNoError(t, upload.Close())
+		require.NoError(t, err)
+		require.NoError(t, upload.Close())
 		fs = fs.CrashClone(vfs.CrashCloneCfg{})
 	}
 	store := openStore(t, fs)
-	requireNoError(t, uploadContent(store, content))
+	require.NoError(t, uploadContent(store, content))
 	requireContent(t, store, content)
 }
 
@@ -162,18 +149,18 @@ func TestUploadRefusesWrongContent(t *testing.T) {
 	content, sha := generateContent(4, 1000)
 	store := openStore(t, vfs.NewMem())
 	_, err := store.Resume(sha, MaxLength+1)
-	requireErrorIs(t, err, ErrTooLarge)
+	require.ErrorIs(t, err, ErrTooLarge)
 	upload, err := store.Resume(sha, 1000)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = upload.Write(make([]byte, 1001))
-	requireErrorIs(t, err, ErrTooLarge)
+	require.ErrorIs(t, err, ErrTooLarge)
 	_, err = upload.Write(make([]byte, 1000))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = upload.Commit()
-	requireErrorIs(t, err, ErrDigestMismatch)
+	require.ErrorIs(t, err, ErrDigestMismatch)
 	_, err = store.Open(sha)
-	requireErrorIs(t, err, ErrNotFound)
-	requireNoError(t, uploadContent(store, content))
+	require.ErrorIs(t, err, ErrNotFound)
+	require.NoError(t, uploadContent(store, content))
 	requireContent(t, store, content)
 }
 
@@ -198,12 +185,12 @@ func TestPowerLossAtEveryOperation(t *testing.T) {
 				}
 				return nil
 			})
-			requireNoError(t, write(openStore(t, errorfs.Wrap(fs, recordClones)), content))
+			require.NoError(t, write(openStore(t, errorfs.Wrap(fs, recordClones)), content))
 			requireContent(t, openStore(t, fs.CrashClone(vfs.CrashCloneCfg{})), content)
 			for _, clone := range clones {
 				store := openStore(t, clone)
 				if _, _, ok := store.Pin(sha); !ok {
-					requireNoError(t, write(store, content))
+					require.NoError(t, write(store, content))
 				}
 				requireContent(t, openStore(t, clone.CrashClone(vfs.CrashCloneCfg{})), content)
 			}
@@ -224,9 +211,9 @@ func TestFullDiskAtEveryOperation(t *testing.T) {
 					return nil
 				})))
 				if err := write(store, content); err != nil {
-					requireErrorIs(t, err, syscall.ENOSPC)
+					require.ErrorIs(t, err, syscall.ENOSPC)
 					if _, _, ok := store.Pin(sha); !ok {
-						requireNoError(t, write(store, content))
+						require.NoError(t, write(store, content))
 					}
 				}
 				requireContent(t, openStore(t, fs.CrashClone(vfs.CrashCloneCfg{})), content)
@@ -256,15 +243,15 @@ func TestCollectRemovesOnlyUnreferencedUnpinnedBlobs(t *testing.T) {
 		release()
 		return nil
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if expected := int64(100 + checksumBytes + trailerBytes); freedBytes != expected {
 		t.Errorf("Collect() freed %d bytes, expected %d", freedBytes, expected)
 	}
 	_, err = store.Open(garbageSHA)
-	requireErrorIs(t, err, ErrNotFound)
+	require.ErrorIs(t, err, ErrNotFound)
 
 	_, err = store.Collect(t.Context(), func(func([32]byte)) error { return io.ErrUnexpectedEOF })
-	requireErrorIs(t, err, io.ErrUnexpectedEOF)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	for _, content := range [][]byte{referenced, pinned, pinnedDuringScan} {
 		requireContent(t, store, content)
 	}
@@ -323,10 +310,10 @@ func TestCollectExpiresPartialUploads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := openStore(t, vfs.NewMem())
 		upload, err := store.Resume([32]byte{1}, 1000)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = upload.Write(make([]byte, 10))
-		requireNoError(t, err)
-		requireNoError(t, upload.Close())
+		require.NoError(t, err)
+		require.NoError(t, upload.Close())
 		for _, expected := range []int64{0, 10 + checksumBytes} {
 			time.Sleep(partialLifetime * 2 / 3)
 			freedBytes, err := store.Collect(t.Context(), listNoReferences)

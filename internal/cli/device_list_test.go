@@ -36,15 +36,15 @@ func TestParseDeviceListMergesDatabases(t *testing.T) {
 
 func TestParseDeviceListNamesTheMistake(t *testing.T) {
 	for content, expected := range map[string]string{
-		"name,read,wirte\nt,a,a\n":         "no header row",
-		"name,read,write,read\nt,a,a,b\n":  `two columns named "read"`,
-		"name,read,write\n":                "0 devices",
-		"name,read,write\nt,a,b,c\n":       `line 2: the value "c" is beyond`,
-		"name,read,write\nt,a,a\n\nt,b,b":  `line 4: "t" is listed twice`,
-		"name,read,write\nt,,\n":           "line 2: a tablet or a depot needs at least one grant",
-		"name,read,write\n../t,a,a\n":      "line 2: name",
-		"name,read,write\nt,\xe9,a\n":      "line 2: the text is not UTF-8",
-		"name,read,write\nt,\"a,a\n":       "line 2",
+		"name,read,wirte\nt,a,a\n":            "no header row",
+		"name,read,write,read\nt,a,a,b\n":     `two columns named "read"`,
+		"name,read,write\n":                   "0 devices",
+		"name,read,write\nt,a,b,c\n":          `line 2: the value "c" is beyond`,
+		"name,read,write\nt,a,a\n\nt,b,b":     `line 4: "t" is listed twice`,
+		"name,read,write\nt,,\n":              "line 2: a tablet or a depot needs at least one grant",
+		"name,read,write\n../t,a,a\n":         "line 2: name",
+		"name,read,write\nt,\xe9,a\n":         "line 2: the text is not UTF-8",
+		"name,read,write\nt,\"a,a\n":          "line 2",
 		"name,role,read,write\nt,unknown,a,a": `line 2: role "unknown"`,
 
 		"name,database,read,write,upstream\nt,a,x,x,d1\nt,b,x,x,d2": `line 3: "t" is repeated`,

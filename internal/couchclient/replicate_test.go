@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/couchclient"
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -69,7 +70,7 @@ func TestFiltersCombine(t *testing.T) {
 		options := f.buildOptions()
 		options.Channels, options.DocumentIDs, options.Selector = []string{"north"}, []string{"a", "b", "c"}, []byte(`{"name":{"$ne":"a"}}`)
 		_, err := couchclient.Replicate(t.Context(), options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if ids := slices.Sorted(maps.Keys(readLeaves(t, f.target))); !slices.Equal(ids, []string{"b"}) {
 			t.Errorf("target holds %v, expected [b]", ids)
 		}
@@ -123,7 +124,7 @@ func TestCheckpointNeverPassesAnUnfinishedPage(t *testing.T) {
 			if !bytes.Contains(readRequestBody(r), []byte(`"order-700"`)) {
 				return false
 			}
-			waitUntil(t, "the other pages and a checkpoint", func() bool {
+			require.WaitUntil(t, "the other pages and a checkpoint", func() bool {
 				return f.target.Database().Info().DocumentCount == 1100 && f.takeRequestCount("PUT /orders/_local") > 0
 			})
 			w.WriteHeader(http.StatusTeapot)
@@ -142,24 +143,24 @@ func TestContinuousReplicationDetectsRecreatedTarget(t *testing.T) {
 	f := newFixture(t, true)
 	writeDocuments(t, f.source, "before-", 3)
 	f.startContinuous()
-	waitUntil(t, "a checkpoint", func() bool { return f.takeRequestCount("PUT /orders/_local") > 0 })
-	requireNoError(t, f.remoteStore.DeleteDatabase(databaseName))
+	require.WaitUntil(t, "a checkpoint", func() bool { return f.takeRequestCount("PUT /orders/_local") > 0 })
+	require.NoError(t, f.remoteStore.DeleteDatabase(databaseName))
 	recreated, err := f.remoteStore.CreateDatabase(databaseName)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.target = recreated.WithAccess(store.FullAccess)
 	writeDocuments(t, f.source, "after-", 3)
-	waitUntil(t, "convergence", f.isConverged)
+	require.WaitUntil(t, "convergence", f.isConverged)
 }
 
 func TestContinuousReplicationReconnects(t *testing.T) {
 	forEachDirection(t, func(t *testing.T, f *fixture) {
 		f.setInterceptor(func(http.ResponseWriter, *http.Request, http.Handler) bool { panic(http.ErrAbortHandler) })
 		f.startContinuous()
-		waitUntil(t, "a failed request", func() bool { return f.takeRequestCount("/orders") > 0 })
+		require.WaitUntil(t, "a failed request", func() bool { return f.takeRequestCount("/orders") > 0 })
 		f.setInterceptor(nil)
 		for _, prefix := range []string{"first-", "second-"} {
 			writeDocuments(t, f.source, prefix, 3)
-			waitUntil(t, "convergence", f.isConverged)
+			require.WaitUntil(t, "convergence", f.isConverged)
 		}
 	})
 }
@@ -268,7 +269,7 @@ func TestPushCreatesTarget(t *testing.T) {
 	options := f.buildOptions()
 	options.RemoteURL, options.CreateTarget = f.url+"-new", true
 	_, err := couchclient.Replicate(t.Context(), options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = f.remoteStore.Database(databaseName + "-new")
-	requireNoError(t, err)
+	require.NoError(t, err)
 }

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,6 +19,7 @@ import (
 	"github.com/portmere/coppice/internal/couchclient"
 	"github.com/portmere/coppice/internal/httpapi"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -47,20 +47,13 @@ type fixture struct {
 	requests  []string
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openDatabase(t *testing.T) (*node.Node, *store.Handle) {
 	t.Helper()
 	opened, err := node.Open(node.Options{Store: store.Options{Directory: "/data", FS: vfs.NewMem()}})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, opened.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, opened.Close()) })
 	database, err := opened.Store().CreateDatabase(databaseName)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return opened, database.WithAccess(store.FullAccess)
 }
 
@@ -75,7 +68,7 @@ func newFixture(t *testing.T, push bool) *fixture {
 		f.source, f.target = f.local, f.remote
 	}
 	authenticator, err := auth.New(auth.Options{Store: remoteNode.Store(), AdminUser: "admin", AdminPassword: password})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { authenticator.Close() })
 	api := httpapi.New(httpapi.Options{Node: remoteNode, Authenticator: authenticator})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -120,7 +113,7 @@ func (f *fixture) buildOptions() couchclient.Options {
 func (f *fixture) replicate() couchclient.Statistics {
 	f.t.Helper()
 	statistics, err := couchclient.Replicate(f.t.Context(), f.buildOptions())
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return statistics
 }
 
@@ -143,9 +136,9 @@ func (f *fixture) startContinuous() {
 func writeEdits(t *testing.T, handle *store.Handle, edits ...store.Edit) revtree.RevisionID {
 	t.Helper()
 	results, err := handle.Write(edits)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, result := range results {
-		requireNoError(t, result.Err)
+		require.NoError(t, result.Err)
 	}
 	return results[0].Revision
 }
@@ -162,7 +155,7 @@ func writeDocuments(t *testing.T, handle *store.Handle, prefix string, count int
 func storeAttachment(t *testing.T, handle *store.Handle, name string, content []byte) revtree.Attachment {
 	t.Helper()
 	info, release, err := handle.Database().Blobs().Put(bytes.NewReader(content))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(release)
 	return revtree.Attachment{Name: name, ContentType: "image/png", Length: info.Length, SHA256: info.SHA256, MD5: info.MD5}
 }
@@ -171,10 +164,10 @@ func storeAttachment(t *testing.T, handle *store.Handle, name string, content []
 func readLeaves(t *testing.T, handle *store.Handle) map[string][]string {
 	t.Helper()
 	page, err := handle.Scan(store.ScanOptions{Cursors: []store.Cursor{{}}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	leaves := map[string][]string{}
 	for _, entry := range page.Entries {
-		requireNoError(t, handle.View(entry.ID, func(stored *store.Document) error {
+		require.NoError(t, handle.View(entry.ID, func(stored *store.Document) error {
 			for _, leaf := range stored.State.Leaves() {
 				leaf, err := stored.LoadLeaf(leaf)
 				if err != nil {
@@ -196,15 +189,6 @@ func (f *fixture) requireConverged() {
 	f.t.Helper()
 	if !f.isConverged() {
 		f.t.Fatalf("source holds %.600s\ntarget holds %.600s", fmt.Sprint(readLeaves(f.t, f.source)), fmt.Sprint(readLeaves(f.t, f.target)))
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(90 * time.Second); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout: %s", description)
-		}
 	}
 }
 

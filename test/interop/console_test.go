@@ -12,6 +12,7 @@ import (
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -21,10 +22,10 @@ var screenshotDirectory = flag.String("screenshots", "", "directory that receive
 func storeDevices(t *testing.T, directory, databaseName string, deviceCount int) {
 	t.Helper()
 	opened, err := store.Open(store.Options{Directory: directory})
-	requireNoError(t, err)
-	defer func() { requireNoError(t, opened.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, opened.Close()) }()
 	stored, err := opened.CreateDatabase(databaseName)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	entries := make([]store.MetadataEntry, deviceCount)
 	for index := range entries {
 		hours := index % 23
@@ -40,9 +41,9 @@ func storeDevices(t *testing.T, directory, databaseName string, deviceCount int)
 		device := node.Device{Name: fmt.Sprintf("tablet-%05d", index), Role: "tablet", FirstContact: contact, LastContact: contact, LastCaughtUp: contact}
 		entries[index].Key = "device/" + device.Name
 		entries[index].Value, err = json.Marshal(device)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
-	requireNoError(t, stored.PutMetadata(entries...))
+	require.NoError(t, stored.PutMetadata(entries...))
 }
 
 func newInspection(status, inspector string, pressure float64, notes string) object {
@@ -77,6 +78,6 @@ func TestConsole(t *testing.T) {
 	tablet := startNode(t, "tablet-live", "tablet", func(n *cluster.Node) {
 		n.Config.Links = []config.Link{{Database: name, Upstreams: cluster.ListAdminURLs(hub), Channels: []string{"crew-3"}}}
 	})
-	requireNoError(t, tablet.Client().Sync(t.Context(), name))
+	require.NoError(t, tablet.Client().Sync(t.Context(), name))
 	runJavaScriptTests(t, orders.server, "console.test.js", "SCREENSHOT_DIRECTORY="+*screenshotDirectory)
 }

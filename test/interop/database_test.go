@@ -18,6 +18,7 @@ import (
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/require"
 )
 
 type object = map[string]any
@@ -57,7 +58,7 @@ func (d database) formatURL() string { return d.url + "/" + d.name }
 
 func (d database) call(t testing.TB, method, path string, input, output any) {
 	t.Helper()
-	requireNoError(t, d.client.DoJSON(t.Context(), method, "/"+d.name+path, input, output))
+	require.NoError(t, d.client.DoJSON(t.Context(), method, "/"+d.name+path, input, output))
 }
 
 func formatDocumentPath(id string) string {
@@ -81,7 +82,7 @@ func (d database) writeDocuments(t testing.TB, newEdits bool, documents ...objec
 	t.Helper()
 	var results []client.WriteResult
 	body, err := json.Marshal(object{"docs": documents, "new_edits": newEdits}, json.Deterministic(true))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	d.call(t, http.MethodPost, "/_bulk_docs", body, &results)
 	for _, result := range results {
 		if result.Error != "" {
@@ -176,7 +177,7 @@ func (d database) readSnapshot(ctx context.Context) (map[string]documentSnapshot
 func (d database) listDocumentIDs(t testing.TB) []string {
 	t.Helper()
 	snapshot, err := d.readSnapshot(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return slices.Sorted(maps.Keys(snapshot))
 }
 
@@ -223,6 +224,6 @@ func (s *server) replicate(t testing.TB, source, target database, options object
 	request := object{"source": formatEndpoint(source), "target": formatEndpoint(target)}
 	maps.Copy(request, options)
 	var result replicationResult
-	requireNoError(t, s.client.DoJSON(t.Context(), http.MethodPost, "/_replicate", request, &result))
+	require.NoError(t, s.client.DoJSON(t.Context(), http.MethodPost, "/_replicate", request, &result))
 	return result
 }

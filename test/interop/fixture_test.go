@@ -10,6 +10,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/workload"
 )
 
@@ -29,7 +30,7 @@ func generateWorkOrders(t testing.TB, firstIndex, count int) []object {
 	for offset := range documents {
 		index := uint64(firstIndex + offset)
 		channels := []string{fmt.Sprintf("crew-%d", index%10)}
-		requireNoError(t, json.Unmarshal(workload.AppendBody(nil, 1, index, 1, channels), &documents[offset]))
+		require.NoError(t, json.Unmarshal(workload.AppendBody(nil, 1, index, 1, channels), &documents[offset]))
 		documents[offset]["_id"] = workload.FormatDocumentID(1, index)
 	}
 	return documents

@@ -9,6 +9,8 @@ import (
 
 	kivik "github.com/go-kivik/kivik/v4"
 	_ "github.com/go-kivik/kivik/v4/couchdb"
+
+	"github.com/portmere/coppice/internal/require"
 )
 
 // forEachServer runs test against Coppice and, to check its expectations, against CouchDB.
@@ -25,9 +27,9 @@ func forEachServer(t *testing.T, test func(*testing.T, *server)) {
 func openKivik(t *testing.T, s *server) (*kivik.Client, *kivik.DB) {
 	t.Helper()
 	connection, err := kivik.New("couch", s.url)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	name := s.nameDatabase().name
-	requireNoError(t, connection.CreateDB(t.Context(), name))
+	require.NoError(t, connection.CreateDB(t.Context(), name))
 	return connection, connection.DB(name)
 }
 
@@ -53,13 +55,13 @@ func TestKivikManagesDatabases(t *testing.T) {
 		}
 		requireStatus(t, connection.CreateDB(ctx, db.Name()), http.StatusPreconditionFailed)
 		_, _, err := db.CreateDoc(ctx, object{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if statistics, err := db.Stats(ctx); err != nil || statistics.DocCount != 1 {
 			t.Errorf("Stats = %+v, %v", statistics, err)
 		}
-		requireNoError(t, db.Flush(ctx))
-		requireNoError(t, db.Compact(ctx))
-		requireNoError(t, connection.DestroyDB(ctx, db.Name()))
+		require.NoError(t, db.Flush(ctx))
+		require.NoError(t, db.Compact(ctx))
+		require.NoError(t, connection.DestroyDB(ctx, db.Name()))
 		if exists, err := connection.DBExists(ctx, db.Name()); exists || err != nil {
 			t.Errorf("DBExists = %v, %v after DestroyDB", exists, err)
 		}
@@ -71,11 +73,11 @@ func TestKivikEditsDocuments(t *testing.T) {
 		ctx := t.Context()
 		_, db := openKivik(t, s)
 		first, err := db.Put(ctx, "order/1", object{"status": "open"})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		photo := generateBytes(1, 300_000)
 		second, err := db.PutAttachment(ctx, "order/1",
 			&kivik.Attachment{Filename: "photo.jpg", ContentType: "image/jpeg", Content: io.NopCloser(bytes.NewReader(photo))}, kivik.Rev(first))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = db.Put(ctx, "order/1", object{"_rev": first})
 		requireStatus(t, err, http.StatusConflict)
 		if revision, err := db.GetRev(ctx, "order/1"); revision != second || err != nil {
@@ -83,19 +85,19 @@ func TestKivikEditsDocuments(t *testing.T) {
 		}
 
 		_, err = db.Copy(ctx, "order-2", "order/1")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		attachment, err := db.GetAttachment(ctx, "order-2", "photo.jpg")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer attachment.Content.Close()
 		if content, err := io.ReadAll(attachment.Content); err != nil || !bytes.Equal(content, photo) {
 			t.Errorf("copied attachment has %d bytes, error %v, expected the %d bytes of the photo", len(content), err, len(photo))
 		}
 		_, err = db.Delete(ctx, "order/1", second)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireStatus(t, db.Get(ctx, "order/1").Err(), http.StatusNotFound)
 
 		var rows []struct{ Status string }
-		requireNoError(t, kivik.ScanAllDocs(db.AllDocs(ctx, kivik.IncludeDocs()), &rows))
+		require.NoError(t, kivik.ScanAllDocs(db.AllDocs(ctx, kivik.IncludeDocs()), &rows))
 		if len(rows) != 1 || rows[0].Status != "open" {
 			t.Errorf("AllDocs = %+v, expected one open order", rows)
 		}
@@ -104,7 +106,7 @@ func TestKivikEditsDocuments(t *testing.T) {
 		for changes.Next() {
 			deletedByID[changes.ID()] = changes.Deleted()
 		}
-		requireNoError(t, changes.Err())
+		require.NoError(t, changes.Err())
 		if len(deletedByID) != 2 || !deletedByID["order/1"] || deletedByID["order-2"] {
 			t.Errorf("Changes = %v, expected order/1 deleted and order-2 live", deletedByID)
 		}
@@ -120,7 +122,7 @@ func TestKivikReplicates(t *testing.T) {
 			newBranch("conflict", "b", 1, 3, object{"by": "b"}),
 			newBranch("deleted", "a", 1, 2, object{"_deleted": true}))
 		_, err := kivik.Replicate(t.Context(), target, source)
-		requireNoError(t, err)
-		requireNoError(t, compareDatabases(t.Context(), database{s, source.Name()}, database{s, target.Name()}, 2))
+		require.NoError(t, err)
+		require.NoError(t, compareDatabases(t.Context(), database{s, source.Name()}, database{s, target.Name()}, 2))
 	})
 }

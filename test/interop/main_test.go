@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/require"
 )
 
 const (
@@ -71,29 +72,22 @@ func runWithServers(m *testing.M) (err error) {
 	return nil
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func waitUntil(t testing.TB, check func() error) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), convergenceTimeout)
 	defer cancel()
-	requireNoError(t, cluster.WaitUntil(ctx, check))
+	require.NoError(t, cluster.WaitUntil(ctx, check))
 }
 
 // startNode starts a Coppice process for one test. configure may be nil.
 func startNode(t testing.TB, name, role string, configure func(*cluster.Node)) *cluster.Node {
 	t.Helper()
 	node, err := fleet.AddNode(name, role)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if configure != nil {
 		configure(node)
 	}
-	requireNoError(t, node.Start(t.Context()))
+	require.NoError(t, node.Start(t.Context()))
 	t.Cleanup(func() {
 		if err := node.Kill(); err != nil {
 			t.Error(err)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/require"
 )
 
 // forEachRoute runs test for both directions, each started from both sides.
@@ -30,7 +31,7 @@ func TestMigrationPreservesLeavesAndWinners(t *testing.T) {
 		source, target := sourceServer.createDatabase(t), targetServer.nameDatabase()
 		documentCount := populateDatabase(t, source)
 		replicator.replicate(t, source, target, object{"create_target": true})
-		requireNoError(t, compareDatabases(t.Context(), source, target, documentCount))
+		require.NoError(t, compareDatabases(t.Context(), source, target, documentCount))
 
 		addAttachment(t, source, "photos", "later.jpg", generateBytes(4, 100_000))
 		source.putDocument(t, "conflict", object{"_deleted": true})
@@ -42,7 +43,7 @@ func TestMigrationPreservesLeavesAndWinners(t *testing.T) {
 		if writtenCount != 2 {
 			t.Errorf("second replication = %+v, expected 2 revisions written", result)
 		}
-		requireNoError(t, compareDatabases(t.Context(), source, target, documentCount))
+		require.NoError(t, compareDatabases(t.Context(), source, target, documentCount))
 	})
 }
 
@@ -55,9 +56,9 @@ func TestConcurrentEditsConvergeOnOneWinner(t *testing.T) {
 		addAttachment(t, second, "order", "photo", []byte("second"))
 		replicator.replicate(t, first, second, nil)
 		replicator.replicate(t, second, first, nil)
-		requireNoError(t, compareDatabases(t.Context(), first, second, 1))
+		require.NoError(t, compareDatabases(t.Context(), first, second, 1))
 		snapshot, err := first.readSnapshot(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if leafCount := len(snapshot["order"].Leaves); leafCount != 2 {
 			t.Errorf("leaf count = %d, expected 2", leafCount)
 		}
@@ -128,7 +129,7 @@ func TestContinuousReplicationSurvivesRestoreOfCouchDB(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	process, err := startCouchDB(t.Context(), directory, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer process.stop()
 	local, remote := coppice.createDatabase(t), process.createDatabase(t)
 	for _, pair := range [][2]database{{local, remote}, {remote, local}} {
@@ -163,15 +164,15 @@ func TestContinuousReplicationSurvivesRestoreOfCouchDB(t *testing.T) {
 	waitForNewCheckpoints(nil)
 	// CouchDB's files are append-only, so a copy of a running server is a valid backup.
 	data, backup := filepath.Join(directory, "data"), filepath.Join(directory, "backup")
-	requireNoError(t, os.CopyFS(backup, os.DirFS(data)))
+	require.NoError(t, os.CopyFS(backup, os.DirFS(data)))
 	checkpointsInBackup := readCheckpoints()
 	writeAndConverge(40, 80)
 	waitForNewCheckpoints(checkpointsInBackup)
 
 	process.stop()
-	requireNoError(t, os.RemoveAll(data))
-	requireNoError(t, os.Rename(backup, data))
-	requireNoError(t, process.start(t.Context()))
+	require.NoError(t, os.RemoveAll(data))
+	require.NoError(t, os.Rename(backup, data))
+	require.NoError(t, process.start(t.Context()))
 	writeAndConverge(80, 120)
 }
 

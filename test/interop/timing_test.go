@@ -25,6 +25,7 @@ import (
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/require"
 )
 
 // The benchmarks take one sample per run, Coppice and CouchDB in turn, and verify what arrived:
@@ -62,17 +63,17 @@ func startTimedServer(b *testing.B, kind string) timedServer {
 		return timedServer{newCoppiceServer(node), node.PID()}
 	}
 	process, err := startCouchDB(b.Context(), b.TempDir(), getPinningPrefix())
-	requireNoError(b, err)
+	require.NoError(b, err)
 	b.Cleanup(process.stop)
 	return timedServer{process.server, process.command.Process.Pid}
 }
 
 func (s timedServer) readCPUSeconds(b *testing.B) (seconds float64) {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", s.pid))
-	requireNoError(b, err)
+	require.NoError(b, err)
 	for _, field := range strings.Fields(string(status))[13:15] {
 		ticks, err := strconv.ParseFloat(field, 64)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		seconds += ticks / 100
 	}
 	return seconds
@@ -80,9 +81,9 @@ func (s timedServer) readCPUSeconds(b *testing.B) (seconds float64) {
 
 func (s timedServer) readPeakMebibytes(b *testing.B) float64 {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", s.pid))
-	requireNoError(b, err)
+	require.NoError(b, err)
 	kibibytes, err := strconv.ParseFloat(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]), 64)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	return kibibytes / 1024
 }
 
@@ -118,7 +119,7 @@ func BenchmarkPouchDB(b *testing.B) {
 			cpuBefore := s.readCPUSeconds(b)
 			var rates map[string]float64
 			output := runScript(b, s.server, nil, "--no-deprecation", "javascript/timing.js", source.name)
-			requireNoError(b, json.Unmarshal(output, &rates))
+			require.NoError(b, json.Unmarshal(output, &rates))
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(s.readCPUSeconds(b)-cpuBefore, "server-cpu-s")
 			for _, unit := range slices.Sorted(maps.Keys(rates)) {
@@ -159,11 +160,11 @@ func newTimedContent(length int64) io.Reader {
 
 func uploadTimedAttachment(b *testing.B, d database, length int64) (revision string) {
 	request, err := http.NewRequest(http.MethodPut, d.formatURL()+"/video/clip", newTimedContent(length))
-	requireNoError(b, err)
+	require.NoError(b, err)
 	request.ContentLength = length
 	request.Header.Set("Content-Type", "video/mp4")
 	response, err := http.DefaultClient.Do(request)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	defer response.Body.Close()
 	var result client.WriteResult
 	if err := json.UnmarshalRead(response.Body, &result); err != nil || result.Error != "" {
@@ -184,22 +185,22 @@ func BenchmarkLimits(b *testing.B) {
 		content := newTimedContent(largeAttachmentBytes)
 		reportRate(b, unit, largeAttachmentBytes/1e6, func() {
 			_, err := io.Copy(destination, content)
-			requireNoError(b, errors.Join(err, finish()))
+			require.NoError(b, errors.Join(err, finish()))
 		})
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(b, err)
+	require.NoError(b, err)
 	defer listener.Close()
 	sender, err := net.Dial("tcp", listener.Addr().String())
-	requireNoError(b, err)
+	require.NoError(b, err)
 	receiver, err := listener.Accept()
-	requireNoError(b, err)
+	require.NoError(b, err)
 	defer receiver.Close()
 	received := make(chan error, 1)
 	go func() { received <- discardAll(receiver) }()
 	measureCopy("tcp-MB/s", sender, func() error { return errors.Join(sender.Close(), <-received) })
 	file, err := os.Create(filepath.Join(b.TempDir(), "content"))
-	requireNoError(b, err)
+	require.NoError(b, err)
 	defer file.Close()
 	measureCopy("disk-MB/s", file, file.Sync)
 	measureCopy("md5-MB/s", md5.New(), func() error { return nil })
@@ -215,16 +216,16 @@ func BenchmarkAttachment(b *testing.B) {
 		b.Run(fmt.Sprintf("%s_%dMiB", c.kind, c.length>>20), func(b *testing.B) {
 			hash, megabytes := sha256.New(), float64(c.length)/1e6
 			_, err := io.Copy(hash, newTimedContent(c.length))
-			requireNoError(b, err)
+			require.NoError(b, err)
 			first, second := startTimedServer(b, c.kind), startTimedServer(b, c.kind)
 			source, target := first.createDatabase(b), second.createDatabase(b)
 			var revision string
 			reportRate(b, "upload-MB/s", megabytes, func() { revision = uploadTimedAttachment(b, source, c.length) })
 			reportRate(b, "download-MB/s", megabytes, func() {
 				response, err := source.client.Do(b.Context(), http.MethodGet, "/"+source.name+"/video/clip", "", nil)
-				requireNoError(b, err)
+				require.NoError(b, err)
 				defer response.Body.Close()
-				requireNoError(b, discardAll(response.Body))
+				require.NoError(b, discardAll(response.Body))
 			})
 			reportRate(b, "pull-MB/s", megabytes, func() { second.replicate(b, source, target, nil) })
 			b.ReportMetric(first.readPeakMebibytes(b), "source-MiB")
@@ -246,12 +247,12 @@ func BenchmarkPhotos(b *testing.B) {
 			for index := range photoCount {
 				path := fmt.Sprintf("/%s/order-%d/photo", source.name, index)
 				response, err := source.client.Do(b.Context(), http.MethodPut, path, "image/jpeg", bytes.NewReader(generateBytes(byte(index), photoBytes)))
-				requireNoError(b, err)
+				require.NoError(b, err)
 				response.Body.Close()
 			}
 			reportRate(b, "pull-MB/s", photoCount*photoBytes/1e6, func() { replicator.replicate(b, source, local, nil) })
 			reportRate(b, "push-MB/s", photoCount*photoBytes/1e6, func() { replicator.replicate(b, local, target, nil) })
-			requireNoError(b, compareDatabases(b.Context(), source, target, photoCount))
+			require.NoError(b, compareDatabases(b.Context(), source, target, photoCount))
 		})
 	}
 }
