@@ -139,6 +139,7 @@ func (r *receiver) subscribe(ctx context.Context) (err error) {
 	if err := post(r.outbox, message); err != nil {
 		return err
 	}
+	r.startSender()
 	r.startRetryRound()
 	return r.advance(ctx)
 }
