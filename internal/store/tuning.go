@@ -33,7 +33,7 @@ func (o Options) getTuning() tuning {
 		}
 	case ProfileTablet:
 		t = tuning{
-			cacheBytes: 1 << 20, memtableBytes: 2 << 20, tableBytes: 16 << 20, reserveDiskBytes: 16 << 20,
+			cacheBytes: 4 << 20, memtableBytes: 4 << 20, tableBytes: 16 << 20, reserveDiskBytes: 16 << 20,
 			maxOpenFiles: 100, maxCompactions: 1, maxBatchBytes: 256 << 10, isSmall: true,
 		}
 	}
@@ -90,11 +90,11 @@ func (t tuning) tuneForLargeStore(options *pebble.Options) {
 	options.Experimental.CompactionDebtConcurrency = 512 << 20
 }
 
-// tuneForSmallStore suits a few megabytes behind a cache that most reads miss: a read decodes
-// one small block, and a catch-up ends before any compaction starts. See journal/tablet-storage.md.
+// tuneForSmallStore suits a few megabytes of records that arrive compressed: a catch-up reads
+// each block once, and ends before any flush starts. See journal/tablet-storage.md.
 func tuneForSmallStore(options *pebble.Options) {
 	for index := range options.Levels {
-		options.Levels[index].BlockSize = 4 << 10
+		options.Levels[index].BlockSize = 16 << 10
 		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
 	options.L0CompactionThreshold, options.LBaseMaxBytes, options.FlushSplitBytes = 8, 64<<20, 64<<20
