@@ -79,10 +79,15 @@ func (t tuning) tuneForLargeStore(options *pebble.Options) {
 	compression.MinReductionPercent = 25
 	for index := range options.Levels {
 		level := &options.Levels[index]
-		level.BlockSize, level.IndexBlockSize = 8<<10, 256<<10
+		level.BlockSize, level.IndexBlockSize = 16<<10, 256<<10
 		level.Compression = func() *sstable.CompressionProfile { return &compression }
 		options.TargetFileSizes[index] = t.tableBytes << (index / 3)
 	}
+	// The last level compresses harder where samples show a gain, which is for records without a codebook.
+	dense := *sstable.MinLZCompression
+	dense.DataBlocks.Level, dense.AdaptiveReductionCutoffPercent, dense.MinReductionPercent = 2, 7, compression.MinReductionPercent
+	last := &options.Levels[len(options.Levels)-1]
+	last.BlockSize, last.Compression = 32<<10, func() *sstable.CompressionProfile { return &dense }
 	// Each flush spans all keys, so every second one rewrites the whole base level.
 	options.LBaseMaxBytes = 2 * int64(t.memtableBytes)
 	options.FlushSplitBytes = t.tableBytes / 2
