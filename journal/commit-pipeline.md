@@ -44,3 +44,22 @@ That was one pair of runs, and total CPU fell by more than the change explains, 
 At about 10 µs per document, the serial step caps a store near 100,000 documents a second on any number of cores. The goal of
 more than that on 8 cores was not reached. A 16 MiB or 8 MiB memtable, meant to fit the processor's cache, was no faster for
 replication and 12 to 20% slower for `_bulk_docs`.
+
+## Shortening the serial step
+
+**Keys are built and sorted before the mutex**, with provisional sequences that sort as the final ones will. That work was 2.8 of
+the step's 10.2 µs per document in a profile of `_bulk_docs`. An update of a conflicted document also no longer deletes and sets
+its conflict keys again, which were 6 of its 15 operations. Neither was timed alone.
+
+**One goroutine applies the commits that queue behind its own** (`combiner.go`). In a full replication the receiver was busy 90%
+of the time and Pebble's apply ran for 45%: each handover of the mutex waits for a goroutine to wake. Four alternating runs on 8
+cores of a shared machine:
+
+| Full replication, documents per second | Range | Median |
+|---|---|---|
+| Mutex | 65,000-85,000 | 72,000 |
+| **Combiner** | 70,000-120,000 | 94,000 |
+| Combiner, and a frame's parts of growing size, so that the first is applied sooner | 69,000-91,000 | 81,000 |
+
+PUT and `_bulk_docs` did not change beyond the noise. The cost is that a caller may apply up to 512 documents of others, about
+3 ms. What remains is the barrier after each frame: the receiver does not prepare one frame while it applies the previous one.

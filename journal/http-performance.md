@@ -46,6 +46,13 @@ Responses are spliced from stored bytes and never parse a body, so the gaps were
 | Memtable of 16 or 8 MB instead of 64 | Skiplist search is 40% of the replication receiver, so a smaller arena looked promising. Replication did not change (25,000 and 30,000 against 27,000 a second), and `_bulk_docs` took 7-18% more CPU | No |
 | Splitting each merged frame over four goroutines | Replication 34,000 against 27,000-33,000 a second. Applying batches is serial and takes 30% of the receiver | Not in the store; the receiver now merges large frames in parallel |
 | Transparent huge pages for the Go heap | A dependent load from 128 MB takes 195 instead of 310 ns, but three alternations of the server showed no difference beyond the noise | No |
+| Validating a document of `_bulk_docs` once, in the request's decoder, and splitting its members without a second validation | `Parse` alone: 10.0 to 7.8 µs. `_bulk_docs` also loses a pass that took 6 µs in its profile | Yes |
+| Sorting members by a four-byte prefix for the canonical form | 5.2-6.3 against 4.8-7.2 µs: a lower median, within the noise | Yes |
+| A document cache of 256 MiB instead of 64 | Not timed alone. At full size, entries were evicted between an offer and its merge | Yes |
+| One pointer-free allocation per cache entry, random eviction, and bodies cached decompressed after a GET | Uniform GET 61-71 to 57-59 µs, Zipf 41-46 to 39-43 µs, in three alternations. Such an entry is more than twice as large | Yes |
+| Reusing the HMAC of a verified password | Keying it was 2% of a GET's profile; not timed | Yes |
+
+[huge-pages.md](huge-pages.md) has a second attempt at huge pages, and explains the runs of `_bulk_docs` at half speed.
 
 ## Memory
 

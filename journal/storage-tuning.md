@@ -1,7 +1,8 @@
 # Tuning Pebble for a hub
 
 All figures come from `bench/storage` on a few cores of a loaded 32-vCPU machine, without cgo unless stated. They are single
-runs unless a range is given, and differences below 15% in time are noise. [tablet-storage.md](tablet-storage.md) covers tablets.
+runs unless a range is given, and differences below 15% in time are noise. [tablet-storage.md](tablet-storage.md) covers tablets, and
+[compaction-at-scale.md](compaction-at-scale.md) the later tuning for compressed records.
 
 ## Compression of the last level
 

@@ -72,7 +72,7 @@ func (t tuning) buildPebbleOptions(logger *slog.Logger) *pebble.Options {
 }
 
 // tuneForLargeStore keeps compactions small and independent, so that several run at once and level 0
-// stays shallow: a point read visits each of its sublevels.
+// stays shallow: a point read visits each of its sublevels. See journal/compaction-at-scale.md.
 func (t tuning) tuneForLargeStore(options *pebble.Options) {
 	// Most records are compressed already. Their blocks are stored as they are, and need no decoding.
 	compression := *sstable.FastestCompression
