@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -130,7 +131,7 @@ func (s *incomingSession) handleAcknowledgement(m *protocol.Acknowledgement) {
 	if l := s.node.getLink(s.handle.Database().Name()); s.key.peer && l != nil {
 		l.recordAcknowledgement(m)
 	}
-	s.device.update(func(device *Device) { device.AcknowledgedSequence = m.Through })
+	s.device.update(func(device *Device) { device.AcknowledgedSequence = cmp.Or(m.Through, device.AcknowledgedSequence) })
 }
 
 func (s *incomingSession) handleProgress(progress replicate.Progress) {

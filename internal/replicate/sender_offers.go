@@ -73,6 +73,14 @@ func (s *sender) offerPage(ctx context.Context) error {
 		}
 		return nil
 	}
+	if count := s.engine.tuning.PageOffers / 4; s.sentPageCount == 0 && !s.isClient && count > 0 && len(entries) > 2*count {
+		// On a slow link, the documents of a short first page travel while the rest is compared and
+		// requested. The entries are not in feed order, so only the second page moves the position.
+		if err := s.sendPage(&protocol.Offers{Offers: message.Offers[:count], Horizon: message.Horizon}, entries[:count]); err != nil {
+			return err
+		}
+		message.Offers, entries = message.Offers[count:], entries[count:]
+	}
 	return s.sendPage(message, entries)
 }
 

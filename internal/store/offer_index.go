@@ -10,7 +10,8 @@ import (
 const (
 	sampledOfferCount, sampledEntryCount, maxSampledChannels = 4, 32, 4
 	// maxEntriesPerOffer keeps a scan that finds nothing cheaper than the lookups that it should replace.
-	maxEntriesPerOffer = 4
+	maxEntriesPerOffer = 16
+	maxIndexedEntries  = 8192
 )
 
 // An OfferIndex is a copy of one channel's feed. With it, comparing many offers of that channel
@@ -34,7 +35,7 @@ func (h *Handle) BuildOfferIndex(offers []Offer) (*OfferIndex, error) {
 	if channel == "" || err != nil {
 		return index, err
 	}
-	page, err := h.Scan(ScanOptions{Cursors: []Cursor{{Channel: channel}}, Limit: maxEntriesPerOffer * len(offers), SyncOnly: true})
+	page, err := h.Scan(ScanOptions{Cursors: []Cursor{{Channel: channel}}, Limit: min(maxEntriesPerOffer*len(offers), maxIndexedEntries), SyncOnly: true})
 	index.entries = make(map[string]indexedEntry, len(page.Entries))
 	for i := range page.Entries {
 		if entry := &page.Entries[i]; !entry.Departed {
