@@ -112,6 +112,10 @@ func (f *Framer) AppendFrame(dst []byte, message Message, compress bool) ([]byte
 		if err != nil {
 			return nil, err
 		}
+		if len(c.data) > maxPooledBytes {
+			// Growing by appends would touch five times the result's size. Unused capacity is never touched.
+			dst = append(make([]byte, 0, len(dst)+encoder.MaxEncodedSize(len(c.data))), dst...)
+		}
 		dst = encoder.EncodeAll(c.data, dst)
 		f.encoders.Put(encoder)
 		kind |= flagCompressed

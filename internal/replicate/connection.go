@@ -105,11 +105,11 @@ func (c *connection) readMessage(ctx context.Context, handle func(message protoc
 		return c.blobs.Spool(payload, handlePayload)
 	}
 	defer c.engine.arrivingFrames.Release(header.PayloadBytes())
-	received, err := io.ReadAll(payload)
-	if err != nil {
+	received := bytes.NewBuffer(make([]byte, 0, header.PayloadBytes()+bytes.MinRead))
+	if _, err := received.ReadFrom(payload); err != nil {
 		return err
 	}
-	return handlePayload(bytes.NewReader(received))
+	return handlePayload(received)
 }
 
 // encodeFrame returns a pooled buffer, which writeFrame recycles.
