@@ -19,7 +19,7 @@ one package is 97 KB. And the linker's dead-code elimination is not defeated by 
 shows no reachable reflective method call. The file-backed part is the price of one binary with Pebble (which itself
 links the Prometheus client and Sentry), TLS and the HTTP API.
 
-## Each change alone
+## First round: the runtime
 
 RSS in MiB, after the first sync / after a restart.
 
@@ -37,6 +37,42 @@ RSS in MiB, after the first sync / after a restart.
 job. It remains available as the ordinary environment variable. So the target is met by a restarted idle tablet, missed
 by 0.6 MiB after a first sync, and missed by 2 to 6 MiB while busy. The private (anonymous) memory is 8 to 11 MiB when idle.
 
-Dropping the executable's pages with `madvise` would lower the number and free nothing, so it was not tried.
+## Second round: any small node, and the default build
+
+Two cases had not been measured. Plain `coppice serve`, filled by `POST /_replicate`, has a hub's settings and idled at
+44 to 48 MiB. And plain `go build` enables cgo, so Pebble links C zstd and allocates with `malloc`; the benchmarks and
+the releases build without it.
+
+The executable's share depends on the page cache, because the kernel maps whole folios: 23.7 MiB for a cgo build that the
+linker has just written, 21 for a copy of it or once it is read from disk, and 19.5 without cgo.
+
+| Change, on a just-linked cgo build with 4 cores | Gain alone | Cost |
+|---|---|---|
+| Flush, and empty the caches, when idle (c466dce) | 43.8 to 30.0 MiB | 40 to 60 ms of CPU after each catch-up, and a cold start of the next: p50 77-88 ms against 66-74 with no release at all |
+| Allocate the document cache's tickets per shard, on first use | 0.5 MiB of heap | |
+| No `promhttp`; no `net/http/pprof`; one gzip decoder (9c662e5) | 0.31, 0.28 and 0.10 MB of executable | Metrics are plain text only; no delta profiles |
+| A 4 MiB heap ballast (618975c) | First sync 104-168 ms of CPU against 124-172; catch-up 69-82 against 68-95. No gain without cgo, where memtables are on the heap | 4 to 5 MiB more while busy, 0.1 when idle |
+
+The release applies to a tablet, and to any node with at most 32 MiB on disk. A node that has served a session waits ten
+times as long for it. One flush is not enough: Pebble keeps the obsolete memtable for reuse; see `replaceMemtables`.
+
+Idle RSS in MiB of plain `serve` with 3,000 documents. Ranges are three runs, and the last row is the mean of 12 nodes.
+
+| | No cgo | cgo, copied | cgo, just linked |
+|---|---|---|---|
+| After the first sync, 4 cores | 28.5-28.7 | 26.9-27.1 | 29.7 |
+| The same with `GOMAXPROCS=32` | **30.2-30.4** | 28.5-28.9 | **31.3-31.7** |
+| After offline edits and a catch-up, 4 cores | 27.6 | **30.7** | **34.5** |
+
+With `--role tablet`, after a catch-up, it is 27.1-27.9 without cgo and **33.6-34.3** just linked. A busy node has 37 to
+47 MiB. An idle one uses 3 to 4 ms of CPU in 10 s.
+
+## Not done
+
+- **glibc keeps 3 to 5 MiB of what Pebble frees,** which is the miss after a catch-up. `malloc_trim` alone returned about
+  1 MiB. Together with a fixed `M_MMAP_THRESHOLD` it gave 30.1-31.0 MiB against 33.3-34.5, at equal CPU. Both need a
+  cgo file, and Coppice has none.
+- Turning off heap sampling on a hub gained 0.1 MiB, within the noise.
+- Dropping the executable's pages with `madvise` would lower the number and free nothing, so it was not tried.
 
 The embedded library changes no runtime setting: those belong to the app.

@@ -26,9 +26,49 @@ The tablet had the hub's settings, scaled down to a 1 MiB memtable and a 1 MiB c
 | The same with `GOGC=300` | 118-132 | 89-97 | 41-47 |
 | 4 MiB, 8 KiB MinLZ, lazy, 4 MiB cache | 124-141 | 86-94 | 43-46 |
 
-## Choice
+## First choice
 
 The 2 MiB variant gives two thirds of the CPU back at the same memory. 4 MiB saves another 30 ms, no latency to speak of, and costs 7 MiB of a 30 MiB budget. The price is disk: a tablet's tables are not compressed, about 8 MB instead of 4 for 3,000 documents.
+
+## After stored compression and the idle release
+
+Records are now a third of the size, and [an idle tablet returns its memory](tablet-memory.md), so larger buffers became
+affordable. The same scenario, with eight variants at once on the idle machine, which makes every figure higher than
+above. CPU includes the release; the latency does not. Ranges of three runs.
+
+| Variant | Tablet CPU per catch-up, ms | p50, ms | RSS after the storm, MiB |
+|---|---|---|---|
+| Before both (219ee94; 24 runs) | 146-176 | 84-106 | 33-36 |
+| With both: 2 MiB memtable, 1 MiB cache, 4 KiB blocks | 136-154 | 77-88 | 26-27 |
+| Alone: no release | 93-101 | 66-74 | 44 |
+| Alone: 4 MiB cache | 130-144 | 66-77 | 26-27 |
+| Alone: 16 MiB document cache | 132-134 | 62-64 | 27 |
+| 4 MiB cache, 16 KiB blocks | 129-130 | 66-71 | 26-27 |
+| **The same with a 4 MiB memtable** | **112-113** | **57-65** | **27-28** |
+
+On a second, slower machine the chosen variant took 123-138 ms against 153-158, and a document cache on top of it
+118-133, too little for its memory. The choice costs a cgo build 1.5 MiB when idle. An app that embeds the library, and so
+has no release, keeps up to 7 MiB more.
+
+Received bodies were decompressed and then discarded: 11% of a catch-up, and 2.6 of its 18 MB of allocations. Skipping
+that (345b012, reverted) stored a malformed body from a trusted sender. They are now verified in one reused buffer, which
+removes the allocations; its gain in time was below the noise.
+
+### Roofline
+
+The parts that a catch-up of 950 documents cannot avoid, from the profile of 40 tablets:
+
+| Part | ms |
+|---|---|
+| Verify 1,200 compressed bodies | 9 |
+| Read each block once | 6 |
+| Write the log and the memtable | 5 |
+| Receive the frames; merge the trees | 3; 3 |
+| Flush, afterwards | 6 |
+| Sum | 32 |
+
+The measured cost is 3.5 times that. The rest has no large item: compaction 10 ms, the idle collections 7, seeks 8, and
+then decoding, encoding, collections during the catch-up, page faults and scheduling.
 
 ## Wrong guesses
 

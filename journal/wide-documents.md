@@ -86,14 +86,57 @@ CouchDB 3.3.1 on the same cores, one run, with a time limit on adding:
 For siblings, CouchDB's best shape, adding was 5 to 9× faster and replicating 55 to 82×, short of the targets of 20× and
 100×. Adding is 2,000 sequential fsyncs, each request costing what an ordinary write does, so it follows the disk.
 
+## Copies, and the targets' own shape
+
+The targets' CouchDB figures come from five-edit branches that fork at generations 801 to 894 of 900. The benchmark had no
+such shape, and compared siblings, which cost CouchDB half as much. It is now `recent`.
+
+A profile of a replication over time showed page faults nearly throughout: each step copied the 7 MB state into a new
+buffer. Replication in seconds, in alternating runs on 4 shared cores:
+
+| Change alone | Branches | Before | After |
+|---|---|---|---|
+| Size the batch once (b76a258) | 2,000 siblings | 0.160-0.194 | 0.143-0.192 |
+| No copy into the frame's buffer (2627f9e) | 2,000 siblings | 0.143-0.192 | 0.118-0.167 |
+| Size a large frame's buffers once; data in memory | 2,000 disjoint | 0.157-0.201 | 0.117-0.149 |
+| | 20,000 disjoint | 1.57-1.69 | 0.88-1.26 |
+
+Bodies above 4 MiB are staged, and the state used to be sent twice. The first transfer now has no paths, and is of a kind
+that can never be merged (63aba47), so a receiver that has already staged every body asks again. That cut 20,000 disjoint
+branches from 81 to 47 MB. It was expected to cut the time too, but even with the first two changes above that only went
+from 2.34-2.41 to 2.26-2.79 s.
+
+An idle 32-vCPU machine, 8 cores for the servers, with [the zero-filled log](log-zero-fill.md). Three runs; the four
+CouchDB runs (one for siblings) ran at once, each with its client on its own 8 cores and a shared disk.
+
+| 2,000 branches | Siblings | Recent | Trunk | Disjoint |
+|---|---|---|---|---|
+| Add, s | 1.66-1.78 | 1.67-1.91 | 1.82-2.12 | 1.82-1.86 |
+| CouchDB | 18.0, **10-11×** | 38.7-40.0, 20-24× | | |
+| Replicate, s | 0.09-0.12 | 0.10-0.14 | 0.11-0.12 | 0.13-0.16 |
+| CouchDB | 15.9, 137-173× | 30.3-32.1, 215-327× | | |
+
+20× for siblings is 0.45 ms per request, less than an HTTP round trip and an fsync on this machine. On 4 shared cores,
+20,000 disjoint branches replicate in 0.91-1.02 s, 5 to 8 times as long as 2,000; adding takes 6 to 9 times and resolving
+7 to 13 times as long.
+
+## Writes to other documents
+
+Sequential edits of one ordinary document, over the twelve runs on the idle machine:
+
+| Beside | p50, ms | p99, ms |
+|---|---|---|
+| Four clients editing a document each | 0.93-1.13 | 1.9-2.7 |
+| Four clients editing the wide document | 0.99-1.17 | 1.8-2.3 |
+| Four clients editing the four branches of a hot document | 1.42-1.62 | 2.4-3.0 |
+| The arrival of the whole wide document | 1.0-3.2 | 13-26, the slowest write |
+
+A narrow document logs all its leaves at each edit, which is the likely cause of the third row. With `-origins edited`,
+where 2,000 replicas make the branches, one run of `recent` gave similar figures.
+
 ## What is still slow
 
-- **Replicating 20,000 disjoint paths misses the 15× target narrowly.** Bodies above 4 MiB are staged, and the state is
-  sent twice: once to learn which bodies are missing, once to commit. That is 81 MB, against 4.8 MB for 2,000. The first
-  transfer needs no paths, but a receiver that had already staged every body would then commit the state without them.
-  Omitting them safely needs a transfer that can only be listed, which is not built.
 - **`?conflicts=true` sorts every leaf:** 1.5 to 2.1 ms at 2,000 and 14 to 20 ms at 20,000.
-- **A whole-document merge is one batch**, and other commits wait while it is applied. That wait was not measured. With
-  four clients editing the wide document, the p99 of writes to another document was 0.5 to 2.1× its p99 beside four clients
-  editing ordinary ones, over all runs; the machine's noise was as large as the effect.
+- **A whole-document merge is one batch**, and other commits wait while it is applied: up to 26 ms at 2,000 branches,
+  and 84 to 148 ms at 20,000.
 - **Each leaf repeats the trunk** in memory and on disk, so `revs_limit` 1,000 makes a wide document's paths ten times larger.

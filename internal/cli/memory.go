@@ -26,7 +26,7 @@ const (
 	// The live heap of a server is a few MiB, because its caches are outside the Go heap. An unused
 	// allocation makes collections rarer by a constant amount of memory, which GOGC cannot.
 	ballastBytes = 32 << 20
-	// Every node has minBallastBytes, which halves the collections of a catch-up.
+	// Every node has minBallastBytes, without which a catch-up collects every few MiB.
 	minBallastBytes = 4 << 20
 )
 
