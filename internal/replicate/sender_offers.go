@@ -93,6 +93,7 @@ func (s *session) scanPage(ctx context.Context, cursors []store.Cursor) (page st
 		page, err = s.options.Handle.Scan(store.ScanOptions{Cursors: cursors, Limit: s.engine.tuning.PageOffers, SyncOnly: true})
 		return err
 	})
+	s.scannedEntryCount.Add(int64(len(page.Entries)))
 	advanceCursors(cursors, page.Through)
 	return page, err
 }

@@ -22,9 +22,10 @@ const (
 	// mailboxCapacity exceeds what a peer that respects the windows can have in flight.
 	mailboxCapacity = 64
 
-	// A session is scheduled by its start time until it has moved or waited this much. After
-	// that each unit of work queues anew, so large transfers yield to small ones.
+	// A session is scheduled by its start time until it has moved, scanned or waited this much.
+	// After that each unit of work queues anew, so large transfers yield to small ones.
 	priorityBytes    = 4 << 20
+	priorityEntries  = 4 * protocol.MaxPageOffers
 	priorityDuration = time.Minute
 
 	maxPartCount = 6
@@ -67,6 +68,7 @@ type session struct {
 	subscribed            bool
 	queuedBytes           atomic.Int64
 	latestAcknowledgement atomic.Pointer[protocol.Acknowledgement]
+	scannedEntryCount     atomic.Int64
 	// offeredThrough bounds what the peer may acknowledge.
 	offeredThrough atomic.Uint64
 	// feedPulled is closed once the peer's feed has been merged to its end. From then on
@@ -184,16 +186,19 @@ func (s *session) schedule(ctx context.Context, work func() error) error {
 	if s.local.Peer {
 		return work()
 	}
-	priority := time.Now()
-	movedBytes := s.connection.bytesRead.Load() + s.connection.bytesWritten.Load()
-	if movedBytes < priorityBytes && priority.Sub(s.startTime) < priorityDuration {
-		priority = s.startTime
-	}
-	if err := s.engine.scheduler.acquire(ctx, priority); err != nil {
+	if err := s.engine.scheduler.acquire(ctx, s.computePriority(time.Now())); err != nil {
 		return err
 	}
 	defer s.engine.scheduler.release()
 	return work()
+}
+
+func (s *session) computePriority(now time.Time) time.Time {
+	movedBytes := s.connection.bytesRead.Load() + s.connection.bytesWritten.Load()
+	if movedBytes < priorityBytes && s.scannedEntryCount.Load() < priorityEntries && now.Sub(s.startTime) < priorityDuration {
+		return s.startTime
+	}
+	return now
 }
 
 // scheduleParts maps inputs to one output each, and splits many inputs over idle processors.
