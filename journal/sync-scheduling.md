@@ -24,9 +24,31 @@ Oldest first, with at least two slots, and one processor left free from three on
 
 A limit on the number of sessions was considered and left out. A stalled link would hold one of those places for its whole timeout, whereas a slot is never held across network I/O.
 
+## Slots that follow the load
+
+At full size, interactive writes still had a p99 of 67-94 ms in a burst, mostly from its first seconds. Handshakes, encryption and compaction run outside the slots, so the free processor was not free. A second limit for handshakes would have covered one of them. Instead the scheduler reads the runtime's counts of running and runnable goroutines every 2 ms while units queue, and moves the number of slots by one toward one idle processor (129767d).
+
+One hub of 6 cores; 2,500 emulated tablets in one second, each pushing 20 documents and pulling 1,000; 200 writes a second:
+
+| Slots | All done, s | Write p90, ms | Write p99, ms |
+|---|---|---|---|
+| Fixed | 7.0, 6.2, 6.8 | 23, 11, 30 | 82, 32, 147 |
+| Adaptive | 7.3, 6.9, 7.8 | 4.8, 4.2, 5.2 | 15, 9, 26 |
+| Adaptive, later runs | 8.9, 8.3, 9.0 | 5.6, 5.2, 6.5 | 33, 15, 35 |
+| Beside those, falling only when goroutines wait | 7.9, 7.2, 7.7 | 6.4, 7.5, 7.4 | 45, 33, 46 |
+
+The idle processor costs 4-15% of the throughput. Using the last rule only once arrivals have stopped gave 8.1, 7.7, 8.1 s against 8.4, 8.7, 7.4, and a worse p99, so it was not kept.
+
+Two more changes came from the full-size fleet:
+
+- A page of offers was compared in one goroutine. Split over the free slots (abefd07), replicating 30,000 updates went from 25,800-30,900 to 39,800-45,400 a second on 8 cores. A session between hubs may use half the processors even if no slot is free.
+- Depots that fail over reconcile by scanning and move few bytes, so they kept their priority over every later tablet. It now also ends after 8,192 scanned entries (846afab; not measured alone).
+
 ## Memory
 
 A review found that a device which stops reading could queue 76 messages of 128 MiB each, from a few kilobytes of zstd, and that two slow connections could hold the whole budget for large frames. Control messages now have a 12 MiB limit, queued bases have a budget per session, and a large frame is charged only from when it has arrived until it is merged.
+
+That left its bytes unbounded while they arrived. Waiting for a second budget would let slow links block others again, so a frame that does not fit in that budget goes to a temporary file.
 
 ## Two sessions between two hubs
 
