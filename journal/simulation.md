@@ -175,3 +175,10 @@ failing read took 34 s and the rebuild another 34 s. With the stricter checks, s
 - A failed fsync leaves its data unsynced but intact; Linux may also discard it.
 - Clocks that differ between nodes, and timers that stop during a pause.
 - Scale: at most 8 nodes and 20 documents. Small page and frame sizes stand in for long feeds.
+
+## A crash of the race detector
+
+One CI run died inside ThreadSanitizer while a timer fired. Go 1.26 gives all timers of a `synctest` bubble one race
+context, and a `select` on an expired timer fires it on its own thread. Eight goroutines that receive from
+`time.After(0)` crashed 5 of 5 runs on four processors, and none of 5 on one. `internal/bubbletest` therefore runs bubbles
+on one processor in race builds, and CI runs the fleets once more in parallel without the detector.

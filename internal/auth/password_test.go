@@ -6,8 +6,9 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/portmere/coppice/internal/bubbletest"
 )
 
 const userPassword = "correct horse"
@@ -46,7 +47,7 @@ func TestBurstOfFirstLoginsComputesOneHash(t *testing.T) {
 }
 
 func TestFailedLoginLimitSparesTheRealUser(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		hub := openAuthenticator(t, Options{})
 		requireLogin(t, hub, "192.0.2.1:1", "admin", adminPassword, nil)
 		for range 3 * MaxFailedLogins {
@@ -70,7 +71,7 @@ func TestFailedLoginLimitSparesTheRealUser(t *testing.T) {
 }
 
 func TestDistributedGuessingSparesKnownAddresses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		hub := openAuthenticator(t, Options{})
 		requireLogin(t, hub, "192.0.2.1:1", "admin", adminPassword, nil)
 		for index := range MaxFailedLogins * distributedFactor {
@@ -92,7 +93,7 @@ func TestClientAddress(t *testing.T) {
 		{"192.0.2.1:%d", "198.51.100.%d, 203.0.113.1", true, ErrTooManyAttempts},
 		{"192.0.2.1:%d", "203.0.113.1, 198.51.100.%d", true, ErrWrongPassword},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubbletest.Run(t, func(t *testing.T) {
 			hub := openAuthenticator(t, Options{TrustProxy: test.trustProxy})
 			var err error
 			for index := range MaxFailedLogins + 1 {
@@ -123,7 +124,7 @@ func logIn(t *testing.T, a *Authenticator, name, password string) *http.Request 
 
 func TestSessionCookieLifetime(t *testing.T) {
 	options := Options{Directory: t.TempDir(), Role: RoleDepot}
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		request := logIn(t, openAuthenticator(t, options), "admin", adminPassword)
 		restarted := openAuthenticator(t, options)
 		for _, isRefreshExpected := range []bool{false, true} {

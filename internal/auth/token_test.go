@@ -9,11 +9,11 @@ import (
 	"reflect"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -156,7 +156,7 @@ func TestReplicatedRevocationEndsSessionsOfThatNameOnly(t *testing.T) {
 }
 
 func TestRevocationCoversRenewalsAndConflictsOnAnotherHub(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		first, second := openAuthenticator(t, Options{}), openAuthenticator(t, Options{})
 		token := issueToken(t, first, "tablet-1")
 		replicateRecords(t, first, second)
@@ -201,7 +201,7 @@ func TestUnreadableRevocationFailsClosed(t *testing.T) {
 }
 
 func TestExpiryAndRenewal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		hub := openAuthenticator(t, Options{})
 		issued, err := hub.Issue(IssueRequest{Credentials: []Credential{{Name: "tablet-1", Grants: crewGrants}}, Lifetime: 3 * time.Minute})
 		requireNoError(t, err)

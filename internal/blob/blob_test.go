@@ -11,12 +11,12 @@ import (
 	"syscall"
 	"testing"
 	"testing/iotest"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/require"
 )
 
@@ -307,7 +307,7 @@ func TestCollectUnderConcurrentWrites(t *testing.T) {
 }
 
 func TestCollectExpiresPartialUploads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		store := openStore(t, vfs.NewMem())
 		upload, err := store.Resume([32]byte{1}, 1000)
 		require.NoError(t, err)

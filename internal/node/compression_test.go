@@ -3,8 +3,8 @@ package node_test
 import (
 	"bytes"
 	"testing"
-	"testing/synctest"
 
+	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/internal/workload"
@@ -13,7 +13,7 @@ import (
 // Two large crews alternate in the feed, and the third has too few compressed documents to be
 // worth its codebook.
 func TestStoredBodiesArriveIntactAndSmall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		f := newFleet(t)
 		hub := f.add("hub", node.RoleHub, node.Link{})
 		var edits []store.Edit

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate"
 )
@@ -87,7 +87,7 @@ func TestEmptyNodeWaitsForAnUpstreamThatIsCatchingUp(t *testing.T) {
 // The tablet's position is inside the restored log, but the first document was never offered to
 // it, because a change that the restore undoes had moved that document to the end of the feed.
 func TestRestoreBelowTheHorizonInvalidatesTheCheckpoint(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		f := newFleet(t)
 		f.tuning = replicate.Tuning{PageOffers: 5}
 		hub := f.add("hub", node.RoleHub, node.Link{})
@@ -114,7 +114,7 @@ func TestRestoreBelowTheHorizonInvalidatesTheCheckpoint(t *testing.T) {
 }
 
 func TestPercentOfARebuildCountsDocumentsNotYetOffered(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		f := newFleet(t)
 		f.tuning = replicate.Tuning{PageOffers: 5}
 		f.add("hub", node.RoleHub, node.Link{}).editMany("crew", 200)

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/revtree"
@@ -27,7 +27,7 @@ func runFleetTest(t *testing.T, test func(t *testing.T, f *fleet)) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			bubbletest.Run(t, func(t *testing.T) {
 				f := newFleet(t)
 				f.tuning = tuning
 				test(t, f)
@@ -262,7 +262,7 @@ func TestReconciliationOffersOnlyTheRangesThatDiffer(t *testing.T) {
 	const documentCount = 3000
 	receivedBytes := map[int]int64{}
 	for _, threshold := range []int{100, 2 * documentCount} {
-		synctest.Test(t, func(t *testing.T) {
+		bubbletest.Run(t, func(t *testing.T) {
 			f := newFleet(t)
 			f.tuning = replicate.Tuning{ReconcileThreshold: threshold}
 			a, b := f.addHubPair()

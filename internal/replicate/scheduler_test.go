@@ -8,10 +8,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/portmere/coppice/internal/bubbletest"
 )
 
 func TestSchedulerAdmitsTheEarliestWaiterAndSkipsCancelledOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		s := newScheduler(1, nil)
 		if err := s.acquire(t.Context(), time.Now()); err != nil {
 			t.Fatal(err)
@@ -45,7 +47,7 @@ func TestSchedulerAdmitsTheEarliestWaiterAndSkipsCancelledOnes(t *testing.T) {
 }
 
 func TestSchedulerFollowsTheIdleProcessors(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		const initialCount, unitCount = 3, 100
 		var idleCount, runningCount atomic.Int32
 		s := newScheduler(initialCount, func() int { return int(idleCount.Load()) })

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/portmere/coppice/internal/bubbletest"
 )
 
 // pipeListener accepts in-memory connections, so that timeouts run on synctest's clock.
@@ -70,7 +72,7 @@ const (
 )
 
 func TestSlowUploadAndLongFeedSurvive(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		send, _ := startServer(t, 10, func(w http.ResponseWriter, r *http.Request) {
 			body, err := io.ReadAll(r.Body)
 			time.Sleep(time.Hour)
@@ -86,7 +88,7 @@ func TestSlowUploadAndLongFeedSurvive(t *testing.T) {
 }
 
 func TestIncompleteHeaderTimesOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		send, _ := startServer(t, 10, http.NotFound)
 		start := time.Now()
 		if _, err := io.ReadAll(send("GET / HTTP/1.1\r\n")); err != nil || time.Since(start) != headerTimeout {
@@ -96,7 +98,7 @@ func TestIncompleteHeaderTimesOut(t *testing.T) {
 }
 
 func TestConnectionLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		send, _ := startServer(t, 1, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "served") })
 		first := send("GET")
 		expectResponse(t, send(getRequest), "too_many_connections")
@@ -107,7 +109,7 @@ func TestConnectionLimit(t *testing.T) {
 }
 
 func TestShutdownFinishesRequestsAndEndsFeeds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		send, stop := startServer(t, 10, func(w http.ResponseWriter, r *http.Request) {
 			<-r.Context().Done()
 			fmt.Fprint(w, "last row")

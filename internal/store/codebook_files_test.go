@@ -5,18 +5,18 @@ import (
 	"crypto/rand"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/codebook"
 )
 
 func TestCodebookFileIsDurableForEachConcurrentCaller(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		requireNoError(t, disk.MkdirAll("/data", directoryMode))
 		requireNoError(t, syncDirectory(disk, "/"))

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/portmere/coppice/internal/bubbletest"
 )
 
 func TestCombinerRunsInOrderAndBoundsTheWorkOfOneCaller(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		var c combiner
 		var callers sync.WaitGroup
 		var order []int

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -137,7 +138,7 @@ func isSync(op errorfs.Op) bool {
 }
 
 func TestNothingIsShownBeforeFsync(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		var isBlocked atomic.Bool
 		unblock := make(chan struct{})
 		f := openFixture(t, Options{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -220,7 +221,7 @@ func TestRandomIOErrorsLoseNothing(t *testing.T) {
 	for seed := range uint64(*faultSeedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runRandomIOErrors(t, seed) })
+			bubbletest.Run(t, func(t *testing.T) { runRandomIOErrors(t, seed) })
 		})
 	}
 }

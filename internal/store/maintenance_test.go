@@ -12,12 +12,12 @@ import (
 	"runtime"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -112,7 +112,7 @@ func TestCloseDoesNotWaitForBlockedBackup(t *testing.T) {
 }
 
 func TestCompactReclaimsSpace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		replaced, kept := f.replaceAttachment("a", "old"), f.replaceAttachment("a", "new")
 		recorded, random := newHistory(), rand.New(rand.NewPCG(1, 1))

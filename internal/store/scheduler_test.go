@@ -7,10 +7,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/bubbletest"
 )
 
 func TestCompactionsContinueAfterAPickedOneIsCancelled(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		scheduler, options := newCompactionScheduler(), &pebble.Options{FS: vfs.NewMem()}
 		options.Experimental.CompactionScheduler = scheduler
 		db, err := pebble.Open("", options)

@@ -13,9 +13,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/test/simulation/model"
 	"github.com/portmere/coppice/test/simulation/outcome"
@@ -65,7 +65,7 @@ func RunSeed(t *testing.T, seed uint64, traceOutput io.Writer, report func(outco
 			}
 		}
 	}()
-	synctest.Test(t, func(*testing.T) {
+	bubbletest.Run(t, func(*testing.T) {
 		f = newFleet(configuration, random)
 		f.output = traceOutput
 		f.logEvent("fleet", "seed %d: %+v", seed, configuration)

@@ -22,7 +22,7 @@ var (
 )
 
 // TestSeeds runs a fixed set of seeds. Under plain `go test` the runtime is unmodified, so the race detector
-// works and goroutines run in parallel, but a seed does not fix the interleaving. See cmd/simulate.
+// works and, without it, goroutines run in parallel, but a seed does not fix the interleaving. See cmd/simulate.
 func TestSeeds(t *testing.T) {
 	var traceOutput io.Writer
 	if *printsTrace {
