@@ -61,5 +61,8 @@ cores of a shared machine:
 | **Combiner** | 70,000-120,000 | 94,000 |
 | Combiner, and a frame's parts of growing size, so that the first is applied sooner | 69,000-91,000 | 81,000 |
 
-PUT and `_bulk_docs` did not change beyond the noise. The cost is that a caller may apply up to 512 documents of others, about
-3 ms. What remains is the barrier after each frame: the receiver does not prepare one frame while it applies the previous one.
+PUT and `_bulk_docs` did not change beyond the noise there. Three later runs on an idle VM did not confirm the gain: replication
+ran at 73,000-74,000 with the combiner and 68,000-84,000 without, and `_bulk_docs` at 67,000-83,000 against 82,000-101,000. That
+VM was noisy too, so whether the combiner pays is open.
+
+A caller may apply up to 512 documents of others, about 3 ms. What remains is the barrier after each frame: the receiver does not prepare one frame while it applies the previous one.

@@ -54,6 +54,24 @@ Responses are spliced from stored bytes and never parse a body, so the gaps were
 
 [huge-pages.md](huge-pages.md) has a second attempt at huge pages, and explains the runs of `_bulk_docs` at half speed.
 
+## After stored compression
+
+An idle VM, 8 cores, three alternating runs. Commit 289ce29 ran with and without cgo, and CouchDB once, without its replicator's
+start-up jitter.
+
+| Per second | 219ee94 | 289ce29 | CouchDB | Ratio | Target |
+|---|---|---|---|---|---|
+| GET, uniform | 85,000-102,000 | 107,000-125,000 | 6,960 | 15.4-17.9 | 15 |
+| PUT, existing document | 23,700-27,200 | 26,500-31,300 | 2,235 | 11.9-14.0 | 10 |
+| `_bulk_docs` | 109,000-114,000 | 85,000-92,000 | 14,130 | 6.0-6.5 | 6 |
+| Full replication | 88,000-98,000 | 76,000-85,000 | 7,370 | **10.4-11.6** | 15 |
+| Disk, bytes per document | 1,188 | 874-928 | 1,787 | 0.49-0.52 | 0.7 |
+
+Two rows became slower. `_bulk_docs` now spends 15 to 24% of its CPU training 33 codebooks and 16% compressing. Replication uses
+only 2.2 to 2.5 of the 8 cores; what it waits for on this VM was not established. VMs also differ by more than most changes:
+commit 329a2cb loaded 109,000-114,000 and replicated 95,000-103,000 documents a second on one, but 79,000-100,000 and
+47,000-67,000 on another, where commit 846afab had 67,000-83,000 and 73,000-74,000.
+
 ## Memory
 
 - A handler renders into a buffer inside the store's callback and writes only after it. The buffer is flushed at 256 KiB, and

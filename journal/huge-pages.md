@@ -41,4 +41,5 @@ nothing where it was measured. The storm was not compared on the idle VM.
 In two new VMs the slow run was the first one: 72,000 and then 100,000 and 107,000 documents a second; 63,000 and then 109,000
 and 106,000. Replication, which also grows the process, was a third slower in the same runs. The phase lasts one second and
 touches several hundred MB of heap and page cache that the host has not mapped yet, which at 3 ms per MiB is most of the extra
-2 to 3 CPU-seconds. Discard the first run on a new VM.
+2 to 3 CPU-seconds. In a third VM, 6 GB were touched and freed beforehand, and the same commit ran at 114,000, 109,000 and
+110,000. Discard the first run on a new VM.
