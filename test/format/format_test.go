@@ -19,9 +19,8 @@ import (
 )
 
 const (
-	database         = "orders"
-	channel          = "crew-1"
-	fixtureDirectory = "testdata/version-1"
+	database = "orders"
+	channel  = "crew-1"
 	// adminPassword is stored in the tablet's link.
 	adminPassword = "fixture"
 )
@@ -49,7 +48,7 @@ func addNodes(t *testing.T) (hub, tablet *cluster.Node) {
 }
 
 // copyFixture returns the stopped nodes of a copy of the fixture.
-func copyFixture(t *testing.T) (hub, tablet *cluster.Node) {
+func copyFixture(t *testing.T, fixtureDirectory string) (hub, tablet *cluster.Node) {
 	t.Helper()
 	hub, tablet = addNodes(t)
 	for _, n := range []*cluster.Node{hub, tablet} {
@@ -96,9 +95,18 @@ func containsValue(actual, expected any) bool {
 	return actual == expected
 }
 
-func TestFixtureOpensWithItsWholeContent(t *testing.T) {
-	t.Parallel()
-	hub, tablet := copyFixture(t)
+func TestFixtures(t *testing.T) {
+	for _, name := range []string{"version-1", "version-1-plain"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkWholeContent(t, filepath.Join("testdata", name))
+			checkResumedSync(t, filepath.Join("testdata", name))
+		})
+	}
+}
+
+func checkWholeContent(t *testing.T, fixtureDirectory string) {
+	hub, tablet := copyFixture(t, fixtureDirectory)
 	for _, n := range []*cluster.Node{hub, tablet} {
 		report, err := store.Check(store.Options{Directory: n.Config.Data})
 		if err != nil || len(report.Problems) > 0 || report.BlobCount == 0 {
@@ -140,12 +148,11 @@ func deleteCheckpoints(t *testing.T, n *cluster.Node) {
 	requireNoError(t, replicate.DeleteSubscriptionCheckpoints(d))
 }
 
-func TestFixtureResumesSyncFromItsCheckpoint(t *testing.T) {
-	t.Parallel()
-	hub, tablet := copyFixture(t)
+func checkResumedSync(t *testing.T, fixtureDirectory string) {
+	hub, tablet := copyFixture(t, fixtureDirectory)
 	deleteCheckpoints(t, tablet)
 	control := resumeSync(t, hub, tablet)
-	hub, tablet = copyFixture(t)
+	hub, tablet = copyFixture(t, fixtureDirectory)
 	result := resumeSync(t, hub, tablet)
 	if result.BytesReceived*2 > control.BytesReceived {
 		t.Errorf("sync received %d bytes, expected under half of the %d that it takes without a checkpoint", result.BytesReceived, control.BytesReceived)

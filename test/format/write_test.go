@@ -3,6 +3,7 @@ package format
 import (
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -20,6 +21,8 @@ const (
 	revsLimit      = 5
 	wideLeafCount  = 70
 	unchangedCount = 250
+	// The last readings follow the training of a codebook.
+	readingCount = 450
 )
 
 type object = map[string]any
@@ -41,7 +44,7 @@ func TestWriteFixture(t *testing.T) {
 	writeHistory(t, hub, tablet)
 
 	paths := []string{"/_revs_limit", "/_local/settings", "/_conflicts", "/_all_docs?include_docs=true&startkey=%22unchanged-%22&endkey=%22unchanged-~%22"}
-	for _, id := range []string{"pruned", "edited-offline", "conflicted", "wide", "deleted", "photo"} {
+	for _, id := range []string{"pruned", "edited-offline", "conflicted", "wide", "deleted", "photo", "reading-000", "reading-449"} {
 		paths = append(paths, "/"+id+"?open_revs=all&revs=true&attachments=true", "/_tree/"+id)
 	}
 	saveNode(t, tablet, append(paths, "/_link", "/_changes?removals=true"))
@@ -54,6 +57,10 @@ func writeHistory(t *testing.T, hub, tablet *cluster.Node) {
 		revision, err := d.Extend(t.Context(), n, parent, editCount)
 		requireNoError(t, err)
 		return revision
+	}
+	random := rand.New(rand.NewPCG(1, 0))
+	for index := range readingCount {
+		sendRequest(t, hub, http.MethodPut, fmt.Sprintf("/reading-%03d", index), object{"channels": []string{channel}, "values": random.Perm(40)})
 	}
 	revisionByID := map[string]string{}
 	for _, id := range []string{"pruned", "edited-offline", "conflicted", "deleted", "reassigned"} {
