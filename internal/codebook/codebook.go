@@ -14,12 +14,8 @@ import (
 	"sync"
 )
 
-const (
-	// MaxBodyBytes is the length of the longest body that a Codebook compresses.
-	MaxBodyBytes = 16 << 10
-	// SpareBytes is the capacity past its result that Decompress needs to avoid an allocation.
-	SpareBytes = maxSymbolBytes
-)
+// MaxBodyBytes is the length of the longest body that a Codebook compresses.
+const MaxBodyBytes = 16 << 10
 
 const (
 	byteSymbolCount = 256

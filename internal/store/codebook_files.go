@@ -25,43 +25,31 @@ func (s *Store) getCodebookPath(key codebookKey) string {
 	return s.options.FS.PathJoin(s.getCodebookDirectory(key.space), hex.EncodeToString(key.id[:]))
 }
 
-// ensureCodebookFile durably writes the file of a codebook, unless it is intact.
+// ensureCodebookFile durably writes the file of a codebook. An intact file may or may not be
+// durable, so it is overwritten in place.
 func (s *Store) ensureCodebookFile(space keyspace, encoding []byte) error {
 	key := codebookKey{space, codebook.ComputeID(encoding)}
-	fs, path := s.options.FS, s.getCodebookPath(key)
+	fs, directory, path := s.options.FS, s.getCodebookDirectory(space), s.getCodebookPath(key)
 	defer s.pathLocks.unlock(s.pathLocks.lock([]string{path}))
-	if content, _ := s.readCodebookFile(key); content != nil {
-		return nil
-	}
-	if err := s.ensureCodebookDirectory(space); err != nil {
+	if err := fs.MkdirAll(directory, directoryMode); err != nil {
 		return classifyError(err)
 	}
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	var file vfs.File
+	var err error
+	if content, _ := s.readCodebookFile(key); content != nil {
+		file, err = fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	} else {
+		file, err = fs.Create(path, vfs.WriteCategoryUnspecified)
+	}
 	if err != nil {
 		return classifyError(err)
 	}
 	_, err = file.Write(bytes.Clone(encoding)) // A vfs.File may modify its argument.
-	if err = errors.Join(err, file.Sync(), file.Close(), syncDirectory(fs, fs.PathDir(path))); err != nil {
-		// The next call would take an intact file for a durable one.
-		err = errors.Join(err, fs.Remove(path))
+	err = errors.Join(err, file.Sync(), file.Close())
+	for _, ancestor := range []string{directory, fs.PathDir(directory), s.joinPath(blobDirectoryName), s.joinPath()} {
+		err = errors.Join(err, syncDirectory(fs, ancestor))
 	}
 	return classifyError(err)
-}
-
-func (s *Store) ensureCodebookDirectory(space keyspace) error {
-	fs, path := s.options.FS, s.getCodebookDirectory(space)
-	defer s.pathLocks.unlock(s.pathLocks.lock([]string{path}))
-	if _, err := fs.Stat(path); !isNotExist(err) {
-		return err
-	}
-	err := fs.MkdirAll(path, directoryMode)
-	for _, parent := range []string{fs.PathDir(path), s.joinPath(blobDirectoryName), s.joinPath()} {
-		err = errors.Join(err, syncDirectory(fs, parent))
-	}
-	if err != nil {
-		err = errors.Join(err, fs.Remove(path))
-	}
-	return err
 }
 
 // readCodebookFile returns nil and no error if the file is absent or damaged.

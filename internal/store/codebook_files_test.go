@@ -46,3 +46,26 @@ func TestCodebookFileIsDurableForEachConcurrentCaller(t *testing.T) {
 		requireNoError(t, group.Wait())
 	})
 }
+
+func TestCodebookFileIsDurableAfterFailedAttempt(t *testing.T) {
+	for firstFailedIndex := range 8 {
+		disk := vfs.NewCrashableMem()
+		requireNoError(t, disk.MkdirAll("/data", directoryMode))
+		requireNoError(t, syncDirectory(disk, "/"))
+		writeCount := 0
+		failingDisk := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				if writeCount++; writeCount > firstFailedIndex {
+					return errorfs.ErrInjected
+				}
+			}
+			return nil
+		}))
+		newStoreOn := func(fs vfs.FS) *Store { return &Store{options: Options{Directory: "/data", FS: fs}} }
+		expected := []byte("codebook")
+		requireError(t, newStoreOn(failingDisk).ensureCodebookFile(1, expected), errorfs.ErrInjected)
+		requireNoError(t, newStoreOn(disk).ensureCodebookFile(1, expected))
+		actual, _ := newStoreOn(disk.CrashClone(vfs.CrashCloneCfg{})).readCodebookFile(codebookKey{1, codebook.ComputeID(expected)})
+		requireEqual(t, "file after a power loss", actual, expected)
+	}
+}
