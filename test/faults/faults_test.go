@@ -15,6 +15,7 @@ import (
 	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/faults/history"
+	"github.com/portmere/coppice/test/faults/proxy"
 )
 
 var (
@@ -126,16 +127,16 @@ func TestEditAfterLostReassignmentConverges(t *testing.T) {
 			}
 			writeEdit(test.route[0], test.formerCrewIndex)
 			requireNoError(t, f.load.SyncFleet(ctx))
-			f.setLinks(linkReset, func(p *proxy) bool {
-				index := slices.Index(test.route, p.clientName)
-				return index < 1 || p.serverName != test.route[index-1]
+			f.setLinks(proxy.Reset, func(p *proxy.Proxy) bool {
+				index := slices.Index(test.route, p.ClientName)
+				return index < 1 || p.ServerName != test.route[index-1]
 			})
 			writeEdit(test.route[0], 0)
 			for _, name := range test.route[1:] {
 				requireNoError(t, findAdmin(name).runSync(ctx))
 			}
 			writeEdit("tablet-1", 0)
-			f.setLinks(linkReset, func(*proxy) bool { return true })
+			f.setLinks(proxy.Reset, func(*proxy.Proxy) bool { return true })
 			requireNoError(t, f.replaceDisk(ctx, f.nodes[slices.Index(NodeNames, test.route[0])], diskImage{}, true))
 			requireNoError(t, f.load.WaitForConvergence(ctx))
 			if report := history.Check(f.load.GetRecord()); len(report.Violations) > 0 {
@@ -150,7 +151,9 @@ func TestTabletLeavesAForeignDepotWhenItsOwnServersReturn(t *testing.T) {
 	f := newInjector(newOptions(t))
 	requireNoError(t, f.startFleet(t.Context()))
 	tablet, foreignDepot := &editor{caller: f.load.admins[9], name: "tablet"}, f.load.admins[2]
-	f.setLinks(linkReset, func(p *proxy) bool { return p.clientName == tablet.node.Name && p.serverName != foreignDepot.node.Name })
+	f.setLinks(proxy.Reset, func(p *proxy.Proxy) bool {
+		return p.ClientName == tablet.node.Name && p.ServerName != foreignDepot.node.Name
+	})
 	// Edits that arrive one after another show that the tablet has settled on the foreign depot.
 	for index := range 5 {
 		id := formatDocumentID(index)

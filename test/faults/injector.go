@@ -13,6 +13,7 @@ import (
 
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/test/faults/history"
+	"github.com/portmere/coppice/test/faults/proxy"
 )
 
 // diskImage is a backup file or a copy of a data directory. The zero value is an empty disk.
@@ -28,7 +29,7 @@ type injector struct {
 	random  *rand.Rand
 	load    *Load
 	nodes   []*cluster.Node
-	proxies []*proxy
+	proxies []*proxy.Proxy
 	paused  []*cluster.Node
 	images  map[*cluster.Node][]diskImage
 }
@@ -75,7 +76,7 @@ func (f *injector) runRound(ctx context.Context) error {
 
 func (f *injector) injectFault(ctx context.Context) error {
 	n, choice := f.chooseNode(), f.random.IntN(12)
-	state := linkState(f.random.IntN(int(linkStateCount)))
+	state := proxy.State(f.random.IntN(int(proxy.StateCount)))
 	switch {
 	case choice < 2:
 		side := map[string]bool{}
@@ -83,10 +84,10 @@ func (f *injector) injectFault(ctx context.Context) error {
 			side[name] = f.random.IntN(2) == 0
 		}
 		f.recordFault("links between two sides are %v: %v", state, side)
-		f.setLinks(state, func(p *proxy) bool { return side[p.clientName] != side[p.serverName] })
+		f.setLinks(state, func(p *proxy.Proxy) bool { return side[p.ClientName] != side[p.ServerName] })
 	case choice < 4:
 		f.recordFault("links of %s are %v", n.Name, state)
-		f.setLinks(state, func(p *proxy) bool { return p.clientName == n.Name || p.serverName == n.Name })
+		f.setLinks(state, func(p *proxy.Proxy) bool { return p.ClientName == n.Name || p.ServerName == n.Name })
 	case n.PID() == 0:
 		f.recordFault("start %s", n.Name)
 		return errors.Join(n.Kill(), n.Launch()) // Kill reports a crash.
@@ -118,10 +119,10 @@ func (f *injector) isReady(ctx context.Context, n *cluster.Node) bool {
 	return n.Client().DoJSON(ctx, http.MethodGet, "/_up", nil, nil) == nil
 }
 
-func (f *injector) setLinks(state linkState, isAffected func(*proxy) bool) {
+func (f *injector) setLinks(state proxy.State, isAffected func(*proxy.Proxy) bool) {
 	for _, p := range f.proxies {
 		if isAffected(p) {
-			p.setState(state)
+			p.SetState(state)
 		}
 	}
 }
@@ -146,7 +147,7 @@ func (f *injector) takeBackup(n *cluster.Node) error {
 // repairFleet ends every fault and waits until the nodes are ready. It leaves excluded, which may be nil, stopped.
 func (f *injector) repairFleet(ctx context.Context, excluded *cluster.Node) (err error) {
 	f.recordFault("repair")
-	f.setLinks(linkHealthy, func(*proxy) bool { return true })
+	f.setLinks(proxy.Healthy, func(*proxy.Proxy) bool { return true })
 	for len(f.paused) > 0 {
 		err = errors.Join(err, f.resumeNode(f.paused[0]))
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/test/faults/history"
+	"github.com/portmere/coppice/test/faults/proxy"
 )
 
 // recoveryTimeout bounds start-up, the recovery after each round of faults, and the final convergence.
@@ -72,11 +73,11 @@ func (f *injector) startFleet(ctx context.Context) error {
 		for _, urls := range [][]string{n.Config.Links[0].Upstreams, n.Config.Links[0].Peers} {
 			for urlIndex, url := range urls {
 				address := strings.TrimPrefix(url, "https://")
-				p, err := startProxy(ctx, n.Name, NodeNames[slices.Index(addresses, address)], address)
+				p, err := proxy.Start(ctx, n.Name, NodeNames[slices.Index(addresses, address)], address)
 				if err != nil {
 					return err
 				}
-				f.proxies, urls[urlIndex] = append(f.proxies, p), "https://"+p.address
+				f.proxies, urls[urlIndex] = append(f.proxies, p), "https://"+p.Address
 			}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/test/faults/proxy"
 )
 
 // replicationFixture is one continuous POST /_replicate between processes that have no link.
@@ -19,7 +20,7 @@ type replicationFixture struct {
 	t                      *testing.T
 	source, target, runner *cluster.Node
 	remotes                []*cluster.Node // the endpoints other than runner
-	proxies                []*proxy
+	proxies                []*proxy.Proxy
 	documentCount          int
 }
 
@@ -42,10 +43,10 @@ func startReplication(t *testing.T, runnerName string, hasSelector bool) *replic
 	}
 	for _, n := range []*cluster.Node{f.source, f.target} {
 		if n != f.runner {
-			p, err := startProxy(t.Context(), runnerName, n.Name, n.Config.Listen)
+			p, err := proxy.Start(t.Context(), runnerName, n.Name, n.Config.Listen)
 			requireNoError(t, err)
 			f.remotes, f.proxies = append(f.remotes, n), append(f.proxies, p)
-			request[n.Name] = strings.Replace(n.AdminURL(), n.Config.Listen, p.address, 1) + "/" + database
+			request[n.Name] = strings.Replace(n.AdminURL(), n.Config.Listen, p.Address, 1) + "/" + database
 		}
 	}
 	requireNoError(t, f.runner.Client().DoJSON(t.Context(), http.MethodPost, "/_replicate", request, nil))
@@ -97,11 +98,11 @@ func TestContinuousReplicationReconnects(t *testing.T) {
 				requireNoError(t, errors.Join(n.Kill(), os.CopyFS(image, os.DirFS(n.Config.Data)), n.Start(t.Context())))
 				f.checkDelivery("a crash of " + n.Name)
 
-				for _, state := range []linkState{linkReset, linkSilent} {
-					f.proxies[index].setState(state)
+				for _, state := range []proxy.State{proxy.Reset, proxy.Silent} {
+					f.proxies[index].SetState(state)
 					f.writeDocument()
 					f.waitForTaskError()
-					f.proxies[index].setState(linkHealthy)
+					f.proxies[index].SetState(proxy.Healthy)
 					f.checkDelivery(fmt.Sprintf("a %v link to %s", state, n.Name))
 				}
 
