@@ -220,7 +220,6 @@ func TestFailedFsyncIsNeverAcknowledged(t *testing.T) {
 func TestRandomIOErrorsLoseNothing(t *testing.T) {
 	for seed := range uint64(*faultSeedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
 			bubbletest.Run(t, func(t *testing.T) { runRandomIOErrors(t, seed) })
 		})
 	}
