@@ -71,6 +71,7 @@ On one shared 32-core machine, often overloaded. Times are the minimum under loa
 | cdfceb6 | 51 to 53, 170 s | 777,613 | 121,716 | 487 | 32 | No violation; two refusals after disk losses, not traced |
 | 26ead60 | 1 and 61, 25 s | 110,630 | 14,776 | 60 | 4 | No violation |
 | fa98201 | 51 to 53, 170 s | 1,111,847 | 189,860 | 543 | 37 | No violation and no refusal |
+| 121af7f to 6480950 | 70 to 83, 60 s | 2,634,719 | 385,542 | 1,090 | 64 | No violation, with compressed bodies |
 
 The product code is the same from 0d80fd7 to 26ead60. Every disk loss may destroy edits that only that disk had shown: 169 to 532 per run in the first row.
 
