@@ -84,6 +84,9 @@ func (d *Database) restoreCodebooks(setKey func(key, value []byte) error) error 
 			if isIntact[key] = codebook.ComputeID(encoding) == key.id; !isIntact[key] {
 				return nil
 			}
+			if content, _ := s.readCodebookFile(key); content != nil {
+				return nil // It was synced before its key was stored.
+			}
 			return s.ensureCodebookFile(key.space, encoding)
 		})
 	})
