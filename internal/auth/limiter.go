@@ -59,7 +59,7 @@ type clientFailures struct {
 	lastDigest  [32]byte
 }
 
-// loginLimiter bounds password guessing without letting a guesser lock out the
+// loginLimiter bounds password guessing without letting an attacker lock out the
 // user. Except for the exemption methods, a call requires the account's mutex.
 type loginLimiter struct {
 	exemptConnections *lru.Cache[connectionKey, struct{}]
@@ -120,7 +120,7 @@ func (l *loginLimiter) recordFailure(connection connectionKey, user *account, di
 	limiter.Allow()
 }
 
-// recordSuccess does not reset the failures: the user's logins must not give a guesser new attempts.
+// recordSuccess does not reset the failures: the user's logins must not give an attacker new attempts.
 func (l *loginLimiter) recordSuccess(connection connectionKey) {
 	l.exemptConnections.Add(connection, struct{}{})
 	l.knownClients.Add(connection.getClient(), struct{}{})

@@ -38,7 +38,7 @@ func TestBurstOfFirstLoginsComputesOneHash(t *testing.T) {
 	}
 	group.Wait()
 	requireLogin(t, depot, "192.0.2.1:1", "dispatcher", "wrong", ErrWrongPassword)
-	requireLogin(t, depot, "192.0.2.1:1", "nobody", "", ErrWrongPassword)
+	requireLogin(t, depot, "192.0.2.1:1", "unknown", "", ErrWrongPassword)
 	requireLogin(t, depot, "192.0.2.1:1", "", "", ErrWrongPassword)
 	requireLogin(t, depot, "192.0.2.1:1", "admin", adminPassword, nil)
 	if count := depot.passwordHashCount.Load(); count != 1 {
@@ -46,7 +46,7 @@ func TestBurstOfFirstLoginsComputesOneHash(t *testing.T) {
 	}
 }
 
-func TestFailedLoginLimitSparesTheRealUser(t *testing.T) {
+func TestFailedLoginLimitDoesNotLockOutTheUser(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		hub := openAuthenticator(t, Options{})
 		requireLogin(t, hub, "192.0.2.1:1", "admin", adminPassword, nil)
@@ -70,7 +70,7 @@ func TestFailedLoginLimitSparesTheRealUser(t *testing.T) {
 	})
 }
 
-func TestDistributedGuessingSparesKnownAddresses(t *testing.T) {
+func TestDistributedGuessingDoesNotThrottleKnownAddresses(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		hub := openAuthenticator(t, Options{})
 		requireLogin(t, hub, "192.0.2.1:1", "admin", adminPassword, nil)

@@ -13,7 +13,7 @@ func newProcessAttributes() *syscall.SysProcAttr {
 }
 
 // ReserveAddress binds a loopback port without listening. The kernel then gives the
-// port to nobody else, the node can bind it (both sockets have SO_REUSEADDR), and
+// port to no other process, the node can bind it (both sockets have SO_REUSEADDR), and
 // connections are refused while the node is down.
 func ReserveAddress() (address string, release func(), err error) {
 	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)

@@ -75,7 +75,7 @@ func isRejectedCredential(err error) bool {
 func (e *exchange) authenticateIfCurrent(authenticate func() (*auth.Principal, error)) (*auth.Principal, error) {
 	// Readiness is read first, because the catch-up may end after authenticate has read stale records.
 	isStale := errors.Is(e.server.node.CheckReady(auth.DatabaseName), node.ErrNotReady)
-	// An empty server that reaches nobody serves, but cannot tell an unknown key or user from a valid one.
+	// An empty server that reaches no upstream or peer serves, but cannot tell an unknown key or user from a valid one.
 	isIncomplete := e.server.node.AwaitsFirstCredentials()
 	principal, err := authenticate()
 	if errors.Is(err, auth.ErrNoCredentials) || err == nil && (principal.Role == auth.RoleHub || e.server.options.Authenticator.IsNodeAdmin(principal)) {

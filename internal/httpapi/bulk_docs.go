@@ -213,7 +213,7 @@ func (b *bulkRequest) addDocument(data jsontext.Value) error {
 }
 
 // identifyRefusedDocument returns the id and revision of a document that a stock peer may hold although
-// Coppice refuses it. Failing the whole batch for it would stall that peer's replication for good.
+// Coppice refuses it. Failing the whole batch for it would stall that peer's replication permanently.
 func identifyRefusedDocument(data []byte, parseError error) (document.Parsed, bool) {
 	var identity struct {
 		ID       string             `json:"_id"`
@@ -272,7 +272,7 @@ func (b *bulkRequest) sendResults() error {
 		case entry.result.Err != nil:
 			failure := classifyError(entry.result.Err)
 			if failure.status >= http.StatusInternalServerError {
-				// A replicator would skip a failure row for good, but retries a failed request.
+				// A replicator would skip a failure row permanently, but retries a failed request.
 				if !b.newEdits {
 					return entry.result.Err
 				}

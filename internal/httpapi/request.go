@@ -59,7 +59,7 @@ func (r *deadlineReader) Read(buffer []byte) (int, error) {
 	switch {
 	case err == nil:
 	case errors.Is(err, io.EOF):
-		// A deadline left in place would cancel the context of a long request.
+		// A deadline that stays set would cancel the context of a long request.
 		r.ended = true
 		e.setReadDeadline(time.Time{})
 	case errors.Is(err, os.ErrDeadlineExceeded):

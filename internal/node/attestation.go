@@ -10,7 +10,7 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// A server that has not seen a reassignment cannot tell the new holder's edit from the theft of a
+// A server that has not seen a reassignment cannot tell the new holder's edit from an unauthorized edit of a
 // foreign document. So a node that passes on a channel history, which the receiver could not have
 // written, signs it. The receiver keeps that attestation, and presents it if the signer's disk is lost.
 
@@ -71,7 +71,7 @@ func (a serverAttestor) ListAttestations(documents []replicate.SentDocument) ([]
 }
 
 // AcceptAttestations ignores invalid ones. A depot stores the rest, because it may accept a document
-// as new and must then forward it. A hub spares the verification unless it has refused the document.
+// as new and must then forward it. A hub skips the verification unless it has refused the document.
 func (a serverAttestor) AcceptAttestations(signed [][]byte, isSetAside func(id string) bool) (map[string][]store.Attestation, error) {
 	accepted, isHub := make(map[string][]store.Attestation), a.node.options.Role == RoleHub
 	var valid [][]byte

@@ -3,8 +3,6 @@ package node_test
 import (
 	"fmt"
 	"testing"
-
-	"github.com/portmere/coppice/internal/node"
 )
 
 // Each byteLimit admits the handshake and cuts the catch-up at another offset. The larger ones let it
@@ -13,13 +11,7 @@ func TestOldDiskIsNeverReadyAfterAPartialCatchUp(t *testing.T) {
 	for _, byteLimit := range []int64{300, 400, 500, 700, 1000} {
 		t.Run(fmt.Sprint("byteLimit=", byteLimit), func(t *testing.T) {
 			runFleetTest(t, func(t *testing.T, f *fleet) {
-				hub := f.add("hub", node.RoleHub, node.Link{})
-				depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub")})
-				depot.edit("a", "crew")
-				waitUntilQuiescent()
-				oldDisk := depot.copyDisk()
-				depot.editMany("crew", 300)
-				waitUntilQuiescent()
+				hub, depot, oldDisk := f.addDepotWithOldDisk()
 				waitAndCheckReadiness := func() {
 					waitUntilQuiescent()
 					if depot.CheckReady(databaseName) == nil {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate"
@@ -32,15 +34,21 @@ func TestRestoredHubGetsItsWritesBackAndSkipsNothing(t *testing.T) {
 	})
 }
 
+// addDepotWithOldDisk leaves 301 documents on hub and depot, and one on oldDisk.
+func (f *fleet) addDepotWithOldDisk() (hub, depot *member, oldDisk *vfs.MemFS) {
+	hub = f.add("hub", node.RoleHub, node.Link{})
+	depot = f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub")})
+	depot.edit("a", "crew")
+	waitUntilQuiescent()
+	oldDisk = depot.copyDisk()
+	depot.editMany("crew", 300)
+	waitUntilQuiescent()
+	return hub, depot, oldDisk
+}
+
 func TestOldDiskRefusesClientsUntilCaughtUp(t *testing.T) {
 	runFleetTest(t, func(t *testing.T, f *fleet) {
-		hub := f.add("hub", node.RoleHub, node.Link{})
-		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub")})
-		depot.edit("a", "crew")
-		waitUntilQuiescent()
-		oldDisk := depot.copyDisk()
-		depot.editMany("crew", 300)
-		waitUntilQuiescent()
+		hub, depot, oldDisk := f.addDepotWithOldDisk()
 
 		// The handshake gets through, but no document does.
 		f.byteLimit.Store(200)
@@ -59,7 +67,7 @@ func TestOldDiskRefusesClientsUntilCaughtUp(t *testing.T) {
 	})
 }
 
-func TestNodeThatReachesNobodyServes(t *testing.T) {
+func TestNodeThatReachesNoServerServes(t *testing.T) {
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		f.silent = "hub"
 		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub")})

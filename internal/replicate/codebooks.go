@@ -37,7 +37,7 @@ type codebookSlot struct {
 	isSent        bool
 }
 
-// assignCodebookSlot returns nil if the peer keeps no codebooks. A full table starts anew.
+// assignCodebookSlot returns nil if the peer keeps no codebooks. A full table is cleared.
 func (s *sender) assignCodebookSlot(id codebook.ID) *codebookSlot {
 	if s.codebookSlots[id] == nil && s.peer.CodebookSlotCount > 0 {
 		if s.codebookSlots == nil || uint64(len(s.codebookSlots)) == min(s.peer.CodebookSlotCount, maxCodebookSlotCount) {

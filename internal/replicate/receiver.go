@@ -296,7 +296,7 @@ func (r *receiver) completeRequests() {
 }
 
 // acknowledge stores the checkpoint and reports it, if a page was completed or the direction
-// has settled. It withholds the acknowledgement, and so further offers, while downloads pile up.
+// has settled. It withholds the acknowledgement, and so further offers, while too many downloads are queued.
 func (r *receiver) acknowledge() error {
 	settled := r.feedComplete && len(r.requests) == 0 && len(r.downloadsByID) == 0 && !r.hasQueuedRetries()
 	if settled {

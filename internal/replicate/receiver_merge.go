@@ -104,7 +104,7 @@ func (r *receiver) mergeBatch(ctx context.Context, batch store.MergeBatch) ([]st
 	})
 }
 
-// recordUnsolicited spares the lookup when the same state is offered later. A document that
+// recordUnsolicited avoids the lookup when the same state is offered later. A document that
 // failed is handled then.
 func (r *receiver) recordUnsolicited(document *store.Incoming, result *store.MergeResult) {
 	if result.Err != nil || result.IsIncomplete || len(r.mergedDigests) >= maxOfflineEdits {

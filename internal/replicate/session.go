@@ -23,7 +23,7 @@ const (
 	mailboxCapacity = 64
 
 	// A session is scheduled by its start time until it has moved, scanned or waited this much.
-	// After that each unit of work queues anew, so large transfers yield to small ones.
+	// After that each unit of work queues again, so large transfers yield to small ones.
 	priorityBytes    = 4 << 20
 	priorityEntries  = 4 * protocol.MaxPageOffers
 	priorityDuration = time.Minute

@@ -41,10 +41,10 @@ type Result struct {
 	// PathsExtended is set if an existing leaf learned older ancestors.
 	PathsExtended bool
 	// ReissuedLeaves counts the leaves that a summary covered without a possible
-	// descendant, and that were kept under a new dot. Nonzero deserves an alarm.
+	// descendant, and that were kept under a new dot. The store raises an alarm if it is nonzero.
 	ReissuedLeaves int
 	// WriterReused is set if the sender showed a counter of Options.Writer that
-	// this state never issued. It deserves an alarm.
+	// this state never issued. The store raises an alarm.
 	WriterReused bool
 }
 

@@ -9,7 +9,7 @@ import (
 //
 // Pebble 2.1 panics if a compaction meets a read error between two versions of one key
 // (internal/compact/iterator.go). That goroutine is Pebble's, so nothing can recover it and the
-// process would exit. It is parked for good instead, and the engine is abandoned: its directory is
+// process would exit. It is parked permanently instead, and the engine is abandoned: its directory is
 // frozen, and its memtables and open files are leaked. TestUnreadableTableDuringCompaction
 // detects a Pebble version in which the function name below has changed.
 func (e *engine) parkIfPebbleWouldPanic(err error) {

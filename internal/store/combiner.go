@@ -63,7 +63,7 @@ func (c *combiner) takeNext() (next combinedCall, found bool) {
 	return next, c.isRunning
 }
 
-// crashOnPanic keeps a caller such as net/http from recovering, which would leave the queue blocked for good.
+// crashOnPanic keeps a caller such as net/http from recovering, which would leave the queue blocked permanently.
 func crashOnPanic() {
 	if cause := recover(); cause != nil {
 		go panic(fmt.Sprintf("%v\n%s", cause, debug.Stack()))

@@ -173,7 +173,7 @@ func (d *Database) noteFingerprintGrowth(addedBytes int) {
 		return
 	}
 	if d.acquire() != nil {
-		return // the database is closed for good
+		return // the database is closed permanently
 	}
 	go func() {
 		defer d.engine.release()

@@ -10,7 +10,7 @@ import (
 	"github.com/portmere/coppice/internal/notify"
 )
 
-// unawaitedSyncDelay bounds how long a commit that nobody waits for stays hidden from watchers.
+// unawaitedSyncDelay bounds how long a commit that no caller waits for stays hidden from watchers.
 const unawaitedSyncDelay = 50 * time.Millisecond
 
 // The pipeline orders commits and shares fsyncs between them.

@@ -43,7 +43,7 @@ func (h *Handle) Scan(options ScanOptions) (Page, error) {
 	closeIterator(iterator)
 	if err == nil {
 		// Wait for the horizon, not just for the returned entries: an update that is not yet durable
-		// hides the document's previous entry, which the caller would skip for good after a power loss.
+		// hides the document's previous entry, which the caller would skip permanently after a power loss.
 		err = d.waitForSequence(horizon)
 	}
 	if err != nil {

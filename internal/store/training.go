@@ -39,7 +39,7 @@ type compressionState struct {
 	maxLateCount uint64
 	// processors bounds the concurrent trainings.
 	processors chan struct{}
-	// trainingDebt is the number of writes that earlier trainings have yet to be paid with.
+	// trainingDebt is the number of writes still needed to amortize earlier trainings.
 	trainingDebt atomic.Int64
 }
 
@@ -133,7 +133,7 @@ func (s *compressionState) isTrainingDue(a *audience, lateCount uint64) bool {
 }
 
 // trainIfDue counts c as an uncompressed record of a, and starts a training once there are enough
-// of them. It waits for the training only if a bulk load would otherwise outrun it.
+// of them. It waits for the training only after maxLateCount further records, as in a bulk load.
 func (t *transaction) trainIfDue(a *audience, c *change) error {
 	state := t.database.engine.compression
 	if state.sampleCount == 0 || c.origin != 0 && a.copyCount.Add(1)%copiesPerWrite != 0 {

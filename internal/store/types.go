@@ -180,7 +180,7 @@ type TransferRequest struct {
 // Transfer answers a TransferRequest.
 type Transfer struct {
 	// Data is nil if the document is absent or departed. It is valid only during the callback,
-	// unless IsOwned is set, which spares the caller a copy of a wide document.
+	// unless IsOwned is set, which avoids a copy of a wide document.
 	Data    []byte
 	IsOwned bool
 	// Codebook is set if the bodies in Data are compressed. It belongs to the document's audience.

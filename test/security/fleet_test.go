@@ -191,7 +191,7 @@ func TestHubWithAnEmptyDiskLearnsRevocationsBeforeItServes(t *testing.T) {
 	}
 }
 
-func TestEmptyServerThatReachesNobodyDoesNotRejectValidCredentials(t *testing.T) {
+func TestEmptyServerThatReachesNoServerDoesNotRejectValidCredentials(t *testing.T) {
 	t.Parallel()
 	f := startSecuredFleet(t)
 	f.runOn(f.hub1, "dispatcher-password\n", "user", "set", "dispatcher", "--database", databaseName, "--read", "*")
@@ -213,7 +213,7 @@ func TestEmptyServerThatReachesNobodyDoesNotRejectValidCredentials(t *testing.T)
 		for _, credential := range credentials {
 			f.waitForLogin(server, credential, 0)
 		}
-		f.waitForLogin(server, client.Options{User: "stranger", Password: "wrong-password"}, http.StatusUnauthorized)
+		f.waitForLogin(server, client.Options{User: "unknown", Password: "wrong-password"}, http.StatusUnauthorized)
 	}
 }
 
@@ -223,7 +223,7 @@ func TestCertificatesAreVerified(t *testing.T) {
 	plain, err := client.New(client.Options{URL: f.hub1.URL()}) // trusts only the system's authorities
 	requireNoError(t, err)
 	if err := plain.DoJSON(t.Context(), http.MethodGet, "/_up", nil, nil); !errors.As(err, new(*tls.CertificateVerificationError)) {
-		t.Errorf("a client without the fleet's CA got %v, expected a certificate error", err)
+		t.Errorf("a client without the fleet's CA: error = %v, expected a certificate error", err)
 	}
 
 	otherFleet := t.TempDir() + "/other"
@@ -249,7 +249,7 @@ func TestIssueThousandsFromAList(t *testing.T) {
 	rows := strings.Split(f.runOn(f.hub1, strings.Join(list, "\n"), "credential", "issue", "--list", "-", "--database", databaseName), "\n")
 	last := strings.Split(rows[len(rows)-1], ",")
 	if len(rows) != len(list) || last[0] != "device-1999" {
-		t.Fatalf("got %d rows ending in %q, expected %d ending in device-1999", len(rows), last[0], len(list))
+		t.Fatalf("%d rows ending in %q, expected %d ending in device-1999", len(rows), last[0], len(list))
 	}
 	f.waitForLogin(f.depot, client.Options{User: last[0], Password: last[1]}, 0)
 	if listing := strings.Fields(f.runOn(f.hub1, "", "credential", "list")); !slices.Contains(listing, "device-1999") || slices.Contains(listing, last[1]) {

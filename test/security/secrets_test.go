@@ -143,7 +143,7 @@ func TestFirstStartGeneratesAPrivateAdminPassword(t *testing.T) {
 		t.Errorf("the password has %d characters and mode %s, expected at least 20 and 0600", len(password), info.Mode())
 	}
 	if status := remote.GetStatusCode(n.Client().CreateDatabase(t.Context(), databaseName)); status != http.StatusUnauthorized {
-		t.Errorf("a request without the password got status %d, expected 401", status)
+		t.Errorf("a request without the password: status = %d, expected 401", status)
 	}
 	requireNoError(t, n.Restart(t.Context()))
 	admin, err := client.New(client.Options{URL: n.URL(), User: "admin", Password: password})

@@ -58,7 +58,7 @@ func RunSeed(t *testing.T, seed uint64, traceOutput io.Writer, report func(outco
 	defer scheduler.Start(seed, configuration.PreemptRate)()
 	var f *fleet
 	defer func() {
-		// The store parks a compaction that reads a damaged table for good, which synctest reports as a leak.
+		// The store permanently parks a compaction that reads a damaged table, which synctest reports as a leak.
 		if f != nil && slices.ContainsFunc(f.replicas, func(r *replica) bool { return r.isDamaged.Load() }) {
 			if cause := recover(); cause != nil && !strings.Contains(fmt.Sprint(cause), "blocked goroutines remain") {
 				panic(cause)

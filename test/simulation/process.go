@@ -47,7 +47,7 @@ type process struct {
 	stopping, imageReady chan struct{}
 	// isCrashed changes only under fleet.mutex, before the disk image is taken.
 	isCrashed atomic.Bool
-	// hasDiskFault is set for good by the first injected I/O error. It excuses errors, never wrong answers.
+	// hasDiskFault is set permanently by the first injected I/O error. It excuses errors, never wrong answers.
 	hasDiskFault atomic.Bool
 	// clientCount is the number of running actions, and isSyncing tells that the convergence phase is in Sync.
 	clientCount atomic.Int32

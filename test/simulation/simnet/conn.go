@@ -191,7 +191,7 @@ func (c *Conn) Stall(duration time.Duration) {
 	c.update(func() { c.inbound.stalledUntil = time.Now().Add(duration) })
 }
 
-// MakeHalfOpen discards all bytes towards this end for good, without an error.
+// MakeHalfOpen discards all bytes towards this end permanently, without an error.
 // If failsPeer is set, the peer's end fails, and this end is not told.
 func (c *Conn) MakeHalfOpen(failsPeer bool) {
 	c.update(func() {
