@@ -4,25 +4,27 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+
+	"github.com/portmere/coppice/internal/require"
 )
 
 func signHistory(t testing.TB, signer *AttestationSigner, history ...string) []byte {
 	t.Helper()
 	signed, err := signer.SignHistory("orders", "order-1", history)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return signed
 }
 
 func requireInvalidAttestation(t *testing.T, a *Authenticator, database string, signed []byte) {
 	t.Helper()
 	_, _, err := a.VerifyAttestation(database, signed)
-	requireErrorIs(t, err, ErrUnauthorized)
+	require.ErrorIs(t, err, ErrUnauthorized)
 }
 
 func TestAttestationHasTheRightsOfItsSigner(t *testing.T) {
 	hub, depot := openAuthenticator(t, Options{}), openAuthenticator(t, Options{Role: RoleDepot})
 	renewed, err := hub.Renew(t.Context(), requireValidToken(t, hub, issueToken(t, hub, "tablet-1")))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	replicateRecords(t, hub, depot)
 	for signer, isFull := range map[*AttestationSigner]bool{hub.GetAttestationSigner(): true, NewAttestationSigner(renewed.Token): false} {
 		attestation, access, err := depot.VerifyAttestation("orders", signHistory(t, signer, "crew-1"))
@@ -55,18 +57,18 @@ func TestRevocationVoidsAttestations(t *testing.T) {
 	keyID, byHub := hub.signingKeys[0].id, signHistory(t, hub.GetAttestationSigner(), "crew-1")
 	byStolen := signHistory(t, NewAttestationSigner(issueToken(t, hub, "stolen")), "crew-1")
 	byTablet := signHistory(t, NewAttestationSigner(issueToken(t, hub, "tablet-1")), "crew-1")
-	requireNoError(t, hub.Revoke("stolen", false))
+	require.NoError(t, hub.Revoke("stolen", false))
 	requireInvalidAttestation(t, hub, "orders", byStolen)
 	issueToken(t, hub, "stolen")
 	requireInvalidAttestation(t, hub, "orders", byStolen)
 
 	_, err := hub.RotateKey()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, signed := range [][]byte{byHub, byTablet} {
 		_, _, err := hub.VerifyAttestation("orders", signed)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
-	requireNoError(t, hub.RevokeKey(keyID))
+	require.NoError(t, hub.RevokeKey(keyID))
 	requireInvalidAttestation(t, hub, "orders", byHub)
 	requireInvalidAttestation(t, hub, "orders", byTablet)
 }
@@ -83,7 +85,7 @@ func BenchmarkAttestation(b *testing.B) {
 	b.Run("verify", func(b *testing.B) {
 		for b.Loop() {
 			_, _, err := hub.VerifyAttestation("orders", signed)
-			requireNoError(b, err)
+			require.NoError(b, err)
 		}
 	})
 }

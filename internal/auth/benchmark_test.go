@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+
+	"github.com/portmere/coppice/internal/require"
 )
 
 const stormTabletCount = 8000
@@ -14,7 +16,7 @@ func issueStormRequests(b *testing.B, hub *Authenticator) []*http.Request {
 		request.Credentials = append(request.Credentials, Credential{Name: fmt.Sprint("tablet-", index), Grants: crewGrants})
 	}
 	issued, err := hub.Issue(request)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	requests := make([]*http.Request, len(issued))
 	for index, credential := range issued {
 		requests[index] = &http.Request{Header: http.Header{"Authorization": {"Bearer " + credential.Token}}}
@@ -67,6 +69,6 @@ func BenchmarkPasswordHash(b *testing.B) {
 	hub := openAuthenticator(b, Options{})
 	for b.Loop() {
 		_, err := hub.computePasswordHash(b.Context(), userPassword, hub.sessionSecret)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 }

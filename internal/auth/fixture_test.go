@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -15,34 +16,20 @@ const adminPassword = "admin-password"
 
 var crewGrants = Grants{"orders": {Read: []string{"crew-1"}, Write: []string{"crew-1", "depot-1"}}}
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorIs(t testing.TB, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("error = %v, expected %v", err, expected)
-	}
-}
-
 // openAuthenticator fills in a new in-memory store and the admin where options has none.
 func openAuthenticator(t testing.TB, options Options) *Authenticator {
 	t.Helper()
 	if options.Store == nil {
 		var err error
 		options.Store, err = store.Open(store.Options{Directory: "data", FS: vfs.NewMem(), Profile: store.ProfileTablet})
-		requireNoError(t, err)
-		t.Cleanup(func() { requireNoError(t, options.Store.Close()) })
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, options.Store.Close()) })
 	}
 	if options.AdminUser == "" {
 		options.AdminUser, options.AdminPassword = "admin", adminPassword
 	}
 	a, err := New(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(a.Close)
 	return a
 }
@@ -51,17 +38,17 @@ func openAuthenticator(t testing.TB, options Options) *Authenticator {
 func replicateRecords(t testing.TB, source, target *Authenticator) {
 	t.Helper()
 	page, err := source.replica.handle.Load().Scan(store.ScanOptions{Cursors: []store.Cursor{{}}, Limit: 1000})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var edits []store.Edit
 	for _, entry := range page.Entries {
-		requireNoError(t, source.replica.handle.Load().View(entry.ID, func(document *store.Document) error {
+		require.NoError(t, source.replica.handle.Load().View(entry.ID, func(document *store.Document) error {
 			for _, leaf := range document.State.Leaves() {
 				edits = append(edits, store.Edit{ID: entry.ID, Deleted: leaf.Deleted, Body: append([]byte{}, leaf.Body...), Path: document.State.Path(leaf.ID)})
 			}
 			return nil
 		}))
 	}
-	requireNoError(t, writeEdits(target, edits...))
+	require.NoError(t, writeEdits(target, edits...))
 }
 
 // writeEdits changes the system database without telling the Authenticator, as replication does.
@@ -76,21 +63,21 @@ func writeEdits(a *Authenticator, edits ...store.Edit) error {
 func issueToken(t testing.TB, hub *Authenticator, name string) string {
 	t.Helper()
 	issued, err := hub.Issue(IssueRequest{Credentials: []Credential{{Name: name, Grants: crewGrants}}, Replace: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return issued[0].Token
 }
 
 func requireValidToken(t testing.TB, a *Authenticator, token string) *Principal {
 	t.Helper()
 	principal, err := a.VerifyToken(token)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return principal
 }
 
 func requireInvalidToken(t testing.TB, a *Authenticator, token string) {
 	t.Helper()
 	_, err := a.VerifyToken(token)
-	requireErrorIs(t, err, ErrUnauthorized)
+	require.ErrorIs(t, err, ErrUnauthorized)
 }
 
 func newRequest(remoteAddress string) *http.Request {

@@ -9,19 +9,20 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/bubbletest"
+	"github.com/portmere/coppice/internal/require"
 )
 
 const userPassword = "correct horse"
 
 func putUser(t testing.TB, hub *Authenticator, password string) {
 	t.Helper()
-	requireNoError(t, hub.PutUser(t.Context(), User{Name: "dispatcher", Grants: crewGrants}, password))
+	require.NoError(t, hub.PutUser(t.Context(), User{Name: "dispatcher", Grants: crewGrants}, password))
 }
 
 func requireLogin(t *testing.T, a *Authenticator, remoteAddress, name, password string, expected error) {
 	t.Helper()
 	_, err := authenticateBasic(a, remoteAddress, name, password)
-	requireErrorIs(t, err, expected)
+	require.ErrorIs(t, err, expected)
 }
 
 func TestBurstOfFirstLoginsComputesOneHash(t *testing.T) {
@@ -102,7 +103,7 @@ func TestClientAddress(t *testing.T) {
 				request.SetBasicAuth("admin", fmt.Sprint("guess-", index))
 				_, err = hub.Authenticate(request)
 			}
-			requireErrorIs(t, err, test.expected)
+			require.ErrorIs(t, err, test.expected)
 		})
 	}
 }
@@ -112,9 +113,9 @@ func logIn(t *testing.T, a *Authenticator, name, password string) *http.Request 
 	t.Helper()
 	recorder, request := httptest.NewRecorder(), newRequest("192.0.2.1:1")
 	_, err := a.LogIn(recorder, request, name, password)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cookie, err := http.ParseSetCookie(recorder.Header().Get("Set-Cookie"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !cookie.HttpOnly || cookie.SameSite != http.SameSiteLaxMode {
 		t.Errorf("cookie %v is not HttpOnly and SameSite=Lax", cookie)
 	}
@@ -130,7 +131,7 @@ func TestSessionCookieLifetime(t *testing.T) {
 		for _, isRefreshExpected := range []bool{false, true} {
 			time.Sleep(SessionLifetime * 2 / 5)
 			principal, err := restarted.Authenticate(request)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			recorder := httptest.NewRecorder()
 			restarted.RefreshSession(recorder, request, principal)
 			if isRefreshed := recorder.Header().Get("Set-Cookie") != ""; isRefreshed != isRefreshExpected {
@@ -139,10 +140,10 @@ func TestSessionCookieLifetime(t *testing.T) {
 		}
 		options.AdminUser, options.AdminPassword = "admin", "another password"
 		_, err := openAuthenticator(t, options).Authenticate(request)
-		requireErrorIs(t, err, ErrUnauthorized)
+		require.ErrorIs(t, err, ErrUnauthorized)
 		time.Sleep(SessionLifetime / 5)
 		_, err = restarted.Authenticate(request)
-		requireErrorIs(t, err, ErrUnauthorized)
+		require.ErrorIs(t, err, ErrUnauthorized)
 	})
 }
 
@@ -151,19 +152,19 @@ func TestChangingAUserEndsItsAccess(t *testing.T) {
 	putUser(t, hub, userPassword)
 	request := logIn(t, hub, "dispatcher", userPassword)
 	principal, err := hub.Authenticate(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	feed, cancel := hub.Bind(t.Context(), principal)
 	defer cancel()
 
-	requireNoError(t, hub.PutUser(t.Context(), User{Name: "dispatcher"}, ""))
+	require.NoError(t, hub.PutUser(t.Context(), User{Name: "dispatcher"}, ""))
 	principal, err = hub.Authenticate(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, ok := principal.Access("orders"); ok || feed.Err() == nil {
 		t.Errorf("after the grant was withdrawn: access = %t, feed error = %v", ok, feed.Err())
 	}
 	putUser(t, hub, "a new password")
 	_, err = hub.Authenticate(request)
-	requireErrorIs(t, err, ErrUnauthorized)
+	require.ErrorIs(t, err, ErrUnauthorized)
 	requireLogin(t, hub, "192.0.2.1:1", "dispatcher", userPassword, ErrWrongPassword)
 	requireLogin(t, hub, "192.0.2.1:1", "dispatcher", "a new password", nil)
 }
@@ -172,7 +173,7 @@ func TestRemovalPrevailsOverAConcurrentChange(t *testing.T) {
 	first, second := openAuthenticator(t, Options{}), openAuthenticator(t, Options{})
 	putUser(t, first, userPassword)
 	replicateRecords(t, first, second)
-	requireNoError(t, first.RemoveUser("dispatcher"))
+	require.NoError(t, first.RemoveUser("dispatcher"))
 	putUser(t, second, "")
 	putUser(t, second, "") // the winning leaf
 	replicateRecords(t, first, second)

@@ -14,6 +14,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/portmere/coppice/internal/bubbletest"
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -26,7 +27,7 @@ func TestAccessByRole(t *testing.T) {
 		{Name: "depot", Role: RoleDepot, Grants: Grants{"orders": {Read: []string{"depot-1"}, Write: []string{AllChannels}}}},
 		{Name: "hub", Role: RoleHub},
 	}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	full := &store.Access{Name: "hub", ReadAll: true, WriteAll: true}
 	for index, expectedByDatabase := range []map[string]*store.Access{
 		{"orders": {Name: "tablet", Read: []string{"crew-1"}, Write: []string{"crew-1", "depot-1"}}, "other": nil, DatabaseName: nil},
@@ -46,11 +47,11 @@ func TestAccessByRole(t *testing.T) {
 func TestDepotVerifiesTokensIssuedWhileItIsCutOff(t *testing.T) {
 	hub, depot := openAuthenticator(t, Options{}), openAuthenticator(t, Options{Role: RoleDepot})
 	_, err := depot.VerifyToken(issueToken(t, hub, "tablet-0"))
-	requireErrorIs(t, err, errKeyUnknown)
+	require.ErrorIs(t, err, errKeyUnknown)
 	replicateRecords(t, hub, depot)
 	beforeRotation := issueToken(t, hub, "tablet-1")
 	_, err = hub.RotateKey()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	afterRotation := issueToken(t, hub, "tablet-2")
 	if requireValidToken(t, depot, beforeRotation).claims.keyID == requireValidToken(t, depot, afterRotation).claims.keyID {
 		t.Error("RotateKey() did not change the signing key")
@@ -60,14 +61,14 @@ func TestDepotVerifiesTokensIssuedWhileItIsCutOff(t *testing.T) {
 		t.Errorf("token as a Basic password: %+v, %v", principal, err)
 	}
 	_, err = depot.Issue(IssueRequest{Credentials: []Credential{{Name: "hub-9", Role: RoleHub}}})
-	requireErrorIs(t, err, ErrNotHub)
+	require.ErrorIs(t, err, ErrNotHub)
 
-	requireNoError(t, hub.RevokeKey(requireValidToken(t, hub, beforeRotation).claims.keyID))
+	require.NoError(t, hub.RevokeKey(requireValidToken(t, hub, beforeRotation).claims.keyID))
 	replicateRecords(t, hub, depot)
 	requireInvalidToken(t, depot, beforeRotation)
 	requireValidToken(t, depot, afterRotation)
 
-	requireNoError(t, hub.RevokeKey(principal.claims.keyID))
+	require.NoError(t, hub.RevokeKey(principal.claims.keyID))
 	requireInvalidToken(t, hub, afterRotation)
 	requireValidToken(t, hub, issueToken(t, hub, "tablet-2"))
 }
@@ -78,13 +79,13 @@ func TestAlteredTokensAreRefused(t *testing.T) {
 	original := requireValidToken(t, hub, token).claims
 	parts := strings.Split(token, ".")
 	payload, err := base64.RawURLEncoding.DecodeString(parts[1])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	parts[1] = base64.RawURLEncoding.EncodeToString([]byte(strings.Replace(string(payload), `"role":"tablet"`, `"role":"hub"`, 1)))
 	signWith := func(method jwt.SigningMethod, key any) string {
 		unsigned := jwt.NewWithClaims(method, original)
 		unsigned.Header["kid"] = original.keyID
 		signed, err := unsigned.SignedString(key)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return signed
 	}
 	published, _ := hub.replica.getKey(original.keyID)
@@ -123,7 +124,7 @@ func TestIssueRefusesTheWholeBatch(t *testing.T) {
 		{Credential{Name: "x", Grants: Grants{"orders": {Read: manyChannels}}}, ErrInvalidRequest},
 	} {
 		_, err := hub.Issue(IssueRequest{Credentials: []Credential{{Name: "first", Grants: crewGrants}, test.credential}})
-		requireErrorIs(t, err, test.expected)
+		require.ErrorIs(t, err, test.expected)
 	}
 	if listed, err := hub.ListCredentials(); err != nil || len(listed) != 1 || listed[0].Name != "existing" {
 		t.Errorf("ListCredentials() = %+v, %v, expected only the existing credential", listed, err)
@@ -140,19 +141,19 @@ func TestReplicatedRevocationEndsSessionsOfThatNameOnly(t *testing.T) {
 	otherSession, cancelOther := depot.Bind(t.Context(), requireValidToken(t, depot, other))
 	defer cancelOther()
 
-	requireErrorIs(t, hub.Revoke("tablet-l", false), ErrNotFound)
-	requireNoError(t, hub.Revoke("tablet-1", false))
+	require.ErrorIs(t, hub.Revoke("tablet-l", false), ErrNotFound)
+	require.NoError(t, hub.Revoke("tablet-1", false))
 	replacement := issueToken(t, hub, "tablet-1")
 	replicateRecords(t, hub, depot)
 	<-stolenSession.Done()
-	requireErrorIs(t, context.Cause(stolenSession), ErrUnauthorized)
+	require.ErrorIs(t, context.Cause(stolenSession), ErrUnauthorized)
 	requireInvalidToken(t, depot, stolen)
 	requireValidToken(t, depot, replacement)
-	requireNoError(t, otherSession.Err())
+	require.NoError(t, otherSession.Err())
 
 	lateSession, cancelLate := depot.Bind(t.Context(), stolenPrincipal)
 	defer cancelLate()
-	requireErrorIs(t, lateSession.Err(), context.Canceled)
+	require.ErrorIs(t, lateSession.Err(), context.Canceled)
 }
 
 func TestRevocationCoversRenewalsAndConflictsOnAnotherHub(t *testing.T) {
@@ -161,11 +162,11 @@ func TestRevocationCoversRenewalsAndConflictsOnAnotherHub(t *testing.T) {
 		token := issueToken(t, first, "tablet-1")
 		replicateRecords(t, first, second)
 		// The first hub's revocation has the higher generation and the earlier cut-off.
-		requireNoError(t, first.Revoke("tablet-1", false))
-		requireNoError(t, first.Revoke("tablet-1", false))
+		require.NoError(t, first.Revoke("tablet-1", false))
+		require.NoError(t, first.Revoke("tablet-1", false))
 		time.Sleep(time.Minute)
 		renewed, err := second.Renew(t.Context(), requireValidToken(t, second, token))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireValidToken(t, second, renewed.Token)
 		third := openAuthenticator(t, Options{})
 		replicateRecords(t, second, third)
@@ -174,7 +175,7 @@ func TestRevocationCoversRenewalsAndConflictsOnAnotherHub(t *testing.T) {
 
 		reissued := issueToken(t, first, "tablet-1")
 		time.Sleep(time.Minute)
-		requireNoError(t, second.Revoke("tablet-1", false))
+		require.NoError(t, second.Revoke("tablet-1", false))
 		replicateRecords(t, second, first)
 		requireInvalidToken(t, first, reissued)
 		requireValidToken(t, first, issueToken(t, first, "tablet-1"))
@@ -184,11 +185,11 @@ func TestRevocationCoversRenewalsAndConflictsOnAnotherHub(t *testing.T) {
 func TestRevocationCoversACredentialFromAHubWhoseClockIsAhead(t *testing.T) {
 	hub := openAuthenticator(t, Options{})
 	enrolledAt := time.Now().Add(day).UnixMilli()
-	requireNoError(t, writeEdits(hub, store.Edit{ID: credentialPrefix + "tablet-1", Body: fmt.Appendf(nil, `{"enrolled_at_ms":%d}`, enrolledAt)}))
+	require.NoError(t, writeEdits(hub, store.Edit{ID: credentialPrefix + "tablet-1", Body: fmt.Appendf(nil, `{"enrolled_at_ms":%d}`, enrolledAt)}))
 	issued, err := signToken(hub.signingKeys[0], claims{RegisteredClaims: jwt.RegisteredClaims{Subject: "tablet-1"}, EnrolledAt: enrolledAt}, day)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireValidToken(t, hub, issued.Token)
-	requireNoError(t, hub.Revoke("tablet-1", false))
+	require.NoError(t, hub.Revoke("tablet-1", false))
 	requireInvalidToken(t, hub, issued.Token)
 	requireValidToken(t, hub, issueToken(t, hub, "tablet-1"))
 }
@@ -196,7 +197,7 @@ func TestRevocationCoversACredentialFromAHubWhoseClockIsAhead(t *testing.T) {
 func TestUnreadableRevocationFailsClosed(t *testing.T) {
 	hub := openAuthenticator(t, Options{})
 	token := issueToken(t, hub, "tablet-1")
-	requireNoError(t, writeEdits(hub, store.Edit{ID: revocationPrefix + "tablet-1", Body: []byte(`{"enrolled_before_ms":"text"}`)}))
+	require.NoError(t, writeEdits(hub, store.Edit{ID: revocationPrefix + "tablet-1", Body: []byte(`{"enrolled_before_ms":"text"}`)}))
 	requireInvalidToken(t, hub, token)
 }
 
@@ -204,7 +205,7 @@ func TestExpiryAndRenewal(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		hub := openAuthenticator(t, Options{})
 		issued, err := hub.Issue(IssueRequest{Credentials: []Credential{{Name: "tablet-1", Grants: crewGrants}}, Lifetime: 3 * time.Minute})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		token := issued[0].Token
 		principal := requireValidToken(t, hub, token)
 		session, cancel := hub.Bind(t.Context(), principal)
@@ -214,7 +215,7 @@ func TestExpiryAndRenewal(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		renewed, err := hub.Renew(t.Context(), principal)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if !IsRenewalOf(renewed.Token, token) || IsRenewalOf(token, renewed.Token) || IsRenewalOf(issueToken(t, hub, "tablet-2"), token) {
 			t.Error("IsRenewalOf() does not identify exactly the later token of the same credential")
 		}
@@ -226,7 +227,7 @@ func TestExpiryAndRenewal(t *testing.T) {
 		}
 		requireInvalidToken(t, hub, token)
 		_, err = hub.Renew(t.Context(), principal)
-		requireErrorIs(t, err, ErrUnauthorized)
+		require.ErrorIs(t, err, ErrUnauthorized)
 		if grants := requireValidToken(t, hub, renewed.Token).grants; !reflect.DeepEqual(grants, crewGrants) {
 			t.Errorf("renewed grants = %v, expected %v", grants, crewGrants)
 		}
@@ -246,7 +247,7 @@ func TestSigningKeySurvivesRestartOutsideTheStore(t *testing.T) {
 	restarted.Close()
 
 	// A restored backup has the store but not the secrets file.
-	requireNoError(t, os.Remove(filepath.Join(options.Directory, SecretsFileName)))
+	require.NoError(t, os.Remove(filepath.Join(options.Directory, SecretsFileName)))
 	restored := openAuthenticator(t, options)
 	requireValidToken(t, restored, token)
 	if restored.signingKeys[0].id == hub.signingKeys[0].id {

@@ -18,6 +18,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/require"
 )
 
 var attachmentBytes = flag.Int64("attachment-bytes", 48<<20, "size of the attachment in TestAttachmentsAreStreamed")
@@ -27,8 +28,8 @@ func compressText(t *testing.T, text string) string {
 	var output bytes.Buffer
 	writer := gzip.NewWriter(&output)
 	_, err := io.WriteString(writer, text)
-	requireNoError(t, err)
-	requireNoError(t, writer.Close())
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
 	return output.String()
 }
 
@@ -82,15 +83,15 @@ func buildRelatedBody(parts ...string) string {
 func readParts(t *testing.T, contentType, body string) (types, contents []string) {
 	t.Helper()
 	_, parameters, err := mime.ParseMediaType(contentType)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !strings.HasSuffix(body, parameters["boundary"]+"--") {
 		t.Errorf("multipart body ends with %q, expected the closing delimiter", body[len(body)-10:])
 	}
 	reader := multipart.NewReader(strings.NewReader(body), parameters["boundary"])
 	for part, err := reader.NextPart(); err != io.EOF; part, err = reader.NextPart() {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		content, err := io.ReadAll(part)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		types, contents = append(types, part.Header.Get("Content-Type")), append(contents, string(content))
 	}
 	return types, contents
@@ -139,7 +140,7 @@ func TestAttachmentsAreStreamed(t *testing.T) {
 	content := io.TeeReader(io.LimitReader(rand.NewChaCha8([32]byte{}), *attachmentBytes), sent)
 	expectEqual(t, "status", s.openRequest("PUT", "/db/d/large", content).StatusCode, 201)
 	_, err := io.Copy(received, s.openRequest("GET", "/db/d/large", nil).Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expectEqual(t, "SHA-256", fmt.Sprintf("%x", received.Sum(nil)), fmt.Sprintf("%x", sent.Sum(nil)))
 
 	inline := bufio.NewReader(s.openRequest("GET", "/db/d?attachments=true", nil).Body)
@@ -149,7 +150,7 @@ func TestAttachmentsAreStreamed(t *testing.T) {
 	_, _ = inline.Discard(len(`:"`))
 	received.Reset()
 	_, err = io.Copy(received, base64.NewDecoder(base64.StdEncoding, io.LimitReader(inline, (*attachmentBytes+2)/3*4)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expectEqual(t, "SHA-256 of inline data", fmt.Sprintf("%x", received.Sum(nil)), fmt.Sprintf("%x", sent.Sum(nil)))
 
 	runtime.ReadMemStats(&after)

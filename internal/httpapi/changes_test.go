@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/portmere/coppice/internal/require"
 )
 
 func TestChangesOptions(t *testing.T) {
@@ -86,7 +88,7 @@ func TestRestoredDatabaseRestartsTheFeed(t *testing.T) {
 	s.put("/db/b", `{}`)
 	beforeBackup := s.get("/db").query("update_seq")
 	s.stop()
-	requireNoError(t, os.CopyFS(backupDirectory, os.DirFS(directory)))
+	require.NoError(t, os.CopyFS(backupDirectory, os.DirFS(directory)))
 
 	s = openTestServer(t, directory, Options{})
 	s.get("/db").check("update_seq", beforeBackup)
@@ -112,7 +114,7 @@ func readLineContaining(t *testing.T, reader *bufio.Reader, text string) string 
 	t.Helper()
 	for {
 		line, err := reader.ReadString('\n')
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if strings.Contains(line, text) {
 			return line
 		}
@@ -136,7 +138,7 @@ func TestLiveFeeds(t *testing.T) {
 	readLineContaining(t, continuous, `"id":"b"`)
 
 	body, err := io.ReadAll(longPoll.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	testResponse{t: t, description: "long poll", body: string(body)}.check("results.*.id", "b")
 
 	eventID := strings.TrimSpace(strings.TrimPrefix(readLineContaining(t, events, "id: "), "id: "))

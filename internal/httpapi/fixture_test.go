@@ -16,6 +16,7 @@ import (
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -50,9 +51,9 @@ func openTestServer(t *testing.T, directory string, options Options) *testServer
 		Store:          store.Options{Directory: directory, CacheBytes: 1 << 20, ObserveFsync: options.Metrics.ObserveFsync},
 		ObserveSession: options.Metrics.ObserveSession,
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	authenticator, err := auth.New(auth.Options{Store: n.Store(), AdminUser: testAdminUser, AdminPassword: testAdminPassword})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options.Node, options.Authenticator = n, authenticator
 	handler := newServer(options)
 	listener := httptest.NewServer(wrapCORS(handler, options.CORSOrigins))
@@ -60,7 +61,7 @@ func openTestServer(t *testing.T, directory string, options Options) *testServer
 		listener.CloseClientConnections()
 		listener.Close()
 		authenticator.Close()
-		requireNoError(t, n.Close())
+		require.NoError(t, n.Close())
 	})}
 	t.Cleanup(s.stop)
 	return s
@@ -72,7 +73,7 @@ func (s *testServer) withChannels(name string, channels ...string) *testServer {
 	issued, err := s.authenticator.Issue(auth.IssueRequest{Replace: true, Credentials: []auth.Credential{
 		{Name: name, Role: auth.RoleTablet, Grants: auth.Grants{"db": {Read: channels, Write: channels}}},
 	}})
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	restricted := *s
 	restricted.token = issued[0].Token
 	return &restricted
@@ -82,13 +83,6 @@ func (s *testServer) getAdminURL() string {
 	return strings.Replace(s.url, "://", "://"+testAdminUser+":"+testAdminPassword+"@", 1)
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func expectEqual[T comparable](t testing.TB, description string, actual, expected T) {
 	t.Helper()
 	if actual != expected {
@@ -96,20 +90,11 @@ func expectEqual[T comparable](t testing.TB, description string, actual, expecte
 	}
 }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
-
 // openRequest sends a request. headers alternates names and values. The body is closed at the end of the test.
 func (s *testServer) openRequest(method, path string, body io.Reader, headers ...string) *http.Response {
 	s.t.Helper()
 	request, err := http.NewRequestWithContext(s.t.Context(), method, s.url+path, body)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	if request.SetBasicAuth(testAdminUser, testAdminPassword); s.token != "" {
 		request.Header.Set("Authorization", "Bearer "+s.token)
 	}
@@ -118,7 +103,7 @@ func (s *testServer) openRequest(method, path string, body io.Reader, headers ..
 		request.Header.Set(headers[index], headers[index+1])
 	}
 	response, err := http.DefaultClient.Do(request)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	s.t.Cleanup(func() { _ = response.Body.Close() })
 	return response
 }
@@ -135,7 +120,7 @@ func (s *testServer) send(method, path, body string, headers ...string) testResp
 	s.t.Helper()
 	response := s.openRequest(method, path, strings.NewReader(body), headers...) //nolint:bodyclose // see openRequest
 	data, err := io.ReadAll(response.Body)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	return testResponse{s.t, method + " " + path, response.StatusCode, response.Header, string(data)}
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -25,7 +26,7 @@ func TestServerEndpoints(t *testing.T) {
 	s.get("/db/d?revs=true").check("_revisions.ids.*", "c b")
 	s.expect(201, "POST", "/db/_ensure_full_commit", "").check("instance_start_time", s.get("/db").query("instance_start_time"))
 	s.expect(202, "POST", "/db/_compact", "")
-	waitUntil(t, "the compaction has ended", func() bool { return s.get("/db").query("compact_running") == "false" })
+	require.WaitUntil(t, "the compaction has ended", func() bool { return s.get("/db").query("compact_running") == "false" })
 	s.get("/_active_tasks").check("*", "")
 	expectEqual(t, "console content type", s.get("/_utils/").header.Get("Content-Type"), "text/html; charset=utf-8")
 	s.get("/_debug/pprof/")
@@ -53,7 +54,7 @@ func TestRoutesAreDistinctAndReachable(t *testing.T) {
 	replacer := strings.NewReplacer("{db}", "db", "{id}", "id", "{attachment}", "a/b", "{path}", "a/b")
 	for index, route := range routes {
 		segments, err := splitRequestPath(replacer.Replace(route.Pattern))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if router.matchPath(segments, new(pathParameters))[route.Method] != &routes[index] {
 			t.Errorf("%s %s does not reach its own route", route.Method, route.Pattern)
 		}
@@ -64,7 +65,7 @@ func TestBackupRestores(t *testing.T) {
 	t.Parallel()
 	s, directory := startTestServer(t), t.TempDir()
 	s.put("/db/d/photo", "content")
-	requireNoError(t, store.Restore(strings.NewReader(s.get("/_backup").body), store.Options{Directory: directory}))
+	require.NoError(t, store.Restore(strings.NewReader(s.get("/_backup").body), store.Options{Directory: directory}))
 	expectEqual(t, "restored attachment", openTestServer(t, directory, Options{}).get("/db/d/photo").body, "content")
 }
 

@@ -10,6 +10,8 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+
+	"github.com/portmere/coppice/internal/require"
 )
 
 func TestReplicate(t *testing.T) {
@@ -26,7 +28,7 @@ func TestReplicate(t *testing.T) {
 
 	target.expect(202, "POST", "/_replicate", "{"+endpoints+`,"continuous":true}`)
 	source.put("/db/c", `{}`)
-	waitUntil(t, "the continuous replication has caught up", func() bool { return target.get("/copy/_all_docs").query("rows.*.id") == "a b c" })
+	require.WaitUntil(t, "the continuous replication has caught up", func() bool { return target.get("/copy/_all_docs").query("rows.*.id") == "a b c" })
 	target.get("/_active_tasks").check("*.type", "replication").check("*.source", source.url+"/db")
 	target.expect(200, "POST", "/_replicate", "{"+endpoints+`,"continuous":true,"cancel":true}`)
 	target.expect(404, "POST", "/_replicate", "{"+endpoints+`,"continuous":true,"cancel":true}`)
@@ -65,7 +67,7 @@ func TestRelayReportsDocumentsThatItCouldNotPull(t *testing.T) {
 	source.put("/db/valid", `{}`)
 	source.put("/db/invalid", `{"CHANNELS":7}`)
 	sourceURL, err := url.Parse(source.url)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// The proxy stands for a CouchDB server, which may hold a `channels` member of any type.
 	proxy := httputil.NewSingleHostReverseProxy(sourceURL)
 	proxy.ModifyResponse = func(response *http.Response) error {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/require"
 )
 
 func TestInvalidRequestsChangeNothing(t *testing.T) {
@@ -94,19 +95,19 @@ func TestCompressedRequests(t *testing.T) {
 func (s *testServer) sendHeader(requestLine string, contentLength int64) net.Conn {
 	s.t.Helper()
 	connection, err := new(net.Dialer).DialContext(s.t.Context(), "tcp", strings.TrimPrefix(s.url, "http://"))
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	s.t.Cleanup(func() { _ = connection.Close() })
-	requireNoError(s.t, connection.SetDeadline(time.Now().Add(testTimeout)))
+	require.NoError(s.t, connection.SetDeadline(time.Now().Add(testTimeout)))
 	credentials := base64.StdEncoding.EncodeToString([]byte(testAdminUser + ":" + testAdminPassword))
 	_, err = fmt.Fprintf(connection, "%s HTTP/1.1\r\nHost: test\r\nAuthorization: Basic %s\r\nContent-Length: %d\r\n\r\n", requestLine, credentials, contentLength)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	return connection
 }
 
 func readStatus(t *testing.T, connection net.Conn) int {
 	t.Helper()
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	return response.StatusCode
 }
@@ -125,21 +126,21 @@ func TestLargeRequestsShareOneMemoryBudget(t *testing.T) {
 	large := `{"text":"` + strings.Repeat("x", 2<<20) + `"}`
 	s.put("/db/alone", large)
 	budget := &s.server.budget
-	waitUntil(t, "the budget is free", func() bool { return budget.usedBytes.Load() == 0 })
+	require.WaitUntil(t, "the budget is free", func() bool { return budget.usedBytes.Load() == 0 })
 
 	stalled := s.sendHeader("PUT /db/stalled", int64(len(large)))
 	_, err := io.WriteString(stalled, large[:len(large)-1])
-	requireNoError(t, err)
-	waitUntil(t, "the stalled request holds the budget", func() bool { return budget.usedBytes.Load() > budget.limitBytes })
+	require.NoError(t, err)
+	require.WaitUntil(t, "the stalled request holds the budget", func() bool { return budget.usedBytes.Load() > budget.limitBytes })
 	s.expect(503, "PUT", "/db/refused", compressText(t, large), "Content-Encoding", "gzip")
 	s.expect(503, "POST", "/db/_bulk_docs", compressText(t, `{"docs":[`+large+`]}`), "Content-Encoding", "gzip")
 	s.put("/db/small", `{}`)
 	s.put("/db/streamed/attachment", large)
 
 	_, err = io.WriteString(stalled, "}")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expectEqual(t, "status of the completed request", readStatus(t, stalled), 201)
-	waitUntil(t, "the budget is free", func() bool { return budget.usedBytes.Load() == 0 })
+	require.WaitUntil(t, "the budget is free", func() bool { return budget.usedBytes.Load() == 0 })
 }
 
 func TestBulkLimitAppliesToEachDocument(t *testing.T) {
@@ -168,7 +169,7 @@ func TestStalledClientsAreDisconnected(t *testing.T) {
 	// A feed that waits longer than the stall timeout is not stalled.
 	s.expect(200, "POST", "/db/_changes?feed=longpoll&since=now&timeout=2500", "{}").check("results", "[]")
 	expectEqual(t, "status of a stalled upload", readStatus(t, sender), 408)
-	waitUntil(t, "the stalled download has ended", func() bool {
+	require.WaitUntil(t, "the stalled download has ended", func() bool {
 		return strings.Contains(s.get("/metrics").body, `method="GET",route="/{db}/{id}/{attachment}"`)
 	})
 	if length, _ := io.Copy(io.Discard, reader); length >= attachmentLength {

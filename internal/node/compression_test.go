@@ -6,6 +6,7 @@ import (
 
 	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/internal/workload"
 )
@@ -24,7 +25,7 @@ func TestStoredBodiesArriveIntactAndSmall(t *testing.T) {
 			}
 			edit := store.Edit{ID: workload.FormatDocumentID(1, index), Body: workload.AppendBody(nil, 1, index, 0, channels), Channels: channels}
 			_, err := hub.getHandle().Write([]store.Edit{edit})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			edits = append(edits, edit)
 		}
 		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew-a", "crew-b", "crew-c"}, Manual: true})
@@ -41,7 +42,7 @@ func TestStoredBodiesArriveIntactAndSmall(t *testing.T) {
 			if edit.Channels[0] == "crew-b" {
 				holder = tablet
 			}
-			requireNoError(t, holder.getHandle().View(edit.ID, func(d *store.Document) error {
+			require.NoError(t, holder.getHandle().View(edit.ID, func(d *store.Document) error {
 				if body := d.State.Winner().Body; !bytes.Equal(body, edit.Body) {
 					t.Fatalf("%s has the body %q, expected %q", holder.name, body, edit.Body)
 				}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -111,9 +112,9 @@ func (f *fleet) add(name string, role node.Role, link node.Link) *member {
 	} else {
 		m.start()
 		_, err := m.Store().CreateDatabase(databaseName)
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 	}
-	requireNoError(f.t, m.getDatabase().SetRevsLimit(10))
+	require.NoError(f.t, m.getDatabase().SetRevsLimit(10))
 	return m
 }
 
@@ -128,7 +129,7 @@ func (m *member) start(links ...node.Link) {
 		Store: store.Options{Directory: "data", FS: m.disk}, Name: m.name, Role: m.role, Links: links,
 		Dial: m.fleet.dial, Tuning: m.fleet.tuning,
 	})
-	requireNoError(m.fleet.t, err)
+	require.NoError(m.fleet.t, err)
 	m.fleet.mutex.Lock()
 	defer m.fleet.mutex.Unlock()
 	m.Node, m.fleet.members[m.name] = n, m
@@ -140,7 +141,7 @@ func (m *member) stop() {
 	m.Node = nil
 	m.fleet.mutex.Unlock()
 	if n != nil {
-		requireNoError(m.fleet.t, n.Close())
+		require.NoError(m.fleet.t, n.Close())
 	}
 }
 
@@ -152,16 +153,9 @@ func (m *member) restartFrom(disk *vfs.MemFS, links ...node.Link) {
 	m.start(links...)
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func (m *member) getDatabase() *store.Database {
 	database, err := m.Store().Database(databaseName)
-	requireNoError(m.fleet.t, err)
+	require.NoError(m.fleet.t, err)
 	return database
 }
 
@@ -178,8 +172,8 @@ func (m *member) edit(id, channel string, attachments ...revtree.Attachment) {
 		edit.Parent = leaves[0]
 	}
 	results, err := m.getHandle().Write([]store.Edit{edit})
-	requireNoError(m.fleet.t, err)
-	requireNoError(m.fleet.t, results[0].Err)
+	require.NoError(m.fleet.t, err)
+	require.NoError(m.fleet.t, results[0].Err)
 }
 
 func (m *member) editRepeatedly(id, channel string, count int) {
@@ -203,7 +197,7 @@ func (m *member) listLeaves(id string) (leaves []revtree.RevisionID) {
 		return nil
 	})
 	if !errors.Is(err, store.ErrNotFound) {
-		requireNoError(m.fleet.t, err)
+		require.NoError(m.fleet.t, err)
 	}
 	return leaves
 }
@@ -229,7 +223,7 @@ func (m *member) requireDocumentCount(expected uint64) {
 func (m *member) sync() replicate.Result {
 	m.fleet.t.Helper()
 	result, err := m.Sync(m.fleet.t.Context(), databaseName, nil)
-	requireNoError(m.fleet.t, err)
+	require.NoError(m.fleet.t, err)
 	if !result.CaughtUp {
 		m.fleet.t.Fatalf("%s is not caught up: %+v", m.name, result)
 	}
@@ -238,7 +232,7 @@ func (m *member) sync() replicate.Result {
 
 func (m *member) getStatus() node.SyncStatus {
 	status, err := m.SyncStatus(databaseName)
-	requireNoError(m.fleet.t, err)
+	require.NoError(m.fleet.t, err)
 	return status
 }
 

@@ -3,6 +3,8 @@ package node_test
 import (
 	"fmt"
 	"testing"
+
+	"github.com/portmere/coppice/internal/require"
 )
 
 // Each byteLimit admits the handshake and cuts the catch-up at another offset. The larger ones let it
@@ -27,7 +29,7 @@ func TestOldDiskIsNeverReadyAfterAPartialCatchUp(t *testing.T) {
 				waitAndCheckReadiness()
 				f.byteLimit.Store(0)
 				hub.start()
-				requireNoError(t, depot.WaitUntilReady(t.Context(), ""))
+				require.NoError(t, depot.WaitUntilReady(t.Context(), ""))
 				depot.requireDocumentCount(301)
 			})
 		})

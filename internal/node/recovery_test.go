@@ -11,6 +11,7 @@ import (
 	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/require"
 )
 
 func TestRestoredHubGetsItsWritesBackAndSkipsNothing(t *testing.T) {
@@ -62,7 +63,7 @@ func TestOldDiskRefusesClientsUntilCaughtUp(t *testing.T) {
 		}
 		f.byteLimit.Store(0)
 		hub.start()
-		requireNoError(t, depot.WaitUntilReady(t.Context(), ""))
+		require.NoError(t, depot.WaitUntilReady(t.Context(), ""))
 		depot.requireDocumentCount(301)
 	})
 }
@@ -75,7 +76,7 @@ func TestNodeThatReachesNoServerServes(t *testing.T) {
 			t.Fatalf("CheckReady() = %v before the first attempt ended, expected ErrNotReady", err)
 		}
 		waitUntilQuiescent()
-		requireNoError(t, depot.CheckReady(""))
+		require.NoError(t, depot.CheckReady(""))
 	})
 }
 
@@ -88,7 +89,7 @@ func TestEmptyNodeWaitsForAnUpstreamThatIsCatchingUp(t *testing.T) {
 		if err := tablet.CheckReady(databaseName); !errors.Is(err, node.ErrNotReady) {
 			t.Fatalf("CheckReady() = %v, expected ErrNotReady", err)
 		}
-		requireNoError(t, tablet.WaitUntilReady(t.Context(), databaseName))
+		require.NoError(t, tablet.WaitUntilReady(t.Context(), databaseName))
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -27,12 +28,12 @@ func TestDocumentWithEveryBodyStagedArrivesWithItsPaths(t *testing.T) {
 			bodies = append(bodies, store.StagedBody{Revision: path[0], Body: body})
 		}
 		_, err := hub.getHandle().Write(edits)
-		requireNoError(t, err)
-		requireNoError(t, tablet.getHandle().StageBodies("wide", bodies))
+		require.NoError(t, err)
+		require.NoError(t, tablet.getHandle().StageBodies("wide", bodies))
 		if result := tablet.sync(); result.BytesReceived > 20_000 {
 			t.Errorf("BytesReceived = %d, expected no body", result.BytesReceived)
 		}
-		requireNoError(t, tablet.getHandle().View("wide", func(document *store.Document) error {
+		require.NoError(t, tablet.getHandle().View("wide", func(document *store.Document) error {
 			for _, edit := range edits {
 				if path := document.State.Path(edit.Path[0]); !slices.Equal(path, edit.Path) {
 					return fmt.Errorf("path = %v, expected %v", path, edit.Path)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/require"
 )
 
 func TestReassignmentDropsOnlyWhenTwoHubsKeepTheDocument(t *testing.T) {
@@ -54,7 +55,7 @@ func TestChangedSubscriptionBackfillsAndDrops(t *testing.T) {
 			channels []string
 			count    uint64
 		}{{[]string{"first"}, 30}, {[]string{"first", "second"}, 70}, {[]string{"second"}, 40}, {[]string{"first"}, 30}, {nil, 70}} {
-			requireNoError(t, tablet.SetLink(node.Link{Database: databaseName, Upstreams: buildURLs("hub"), Channels: step.channels, Manual: true}))
+			require.NoError(t, tablet.SetLink(node.Link{Database: databaseName, Upstreams: buildURLs("hub"), Channels: step.channels, Manual: true}))
 			tablet.sync()
 			tablet.requireDocumentCount(step.count)
 		}
@@ -87,13 +88,13 @@ func TestDepotVouchesOnlyForBackfilledChannels(t *testing.T) {
 
 		narrowed := link
 		narrowed.Channels = []string{"other"}
-		requireNoError(t, depot.SetLink(narrowed))
+		require.NoError(t, depot.SetLink(narrowed))
 		waitUntilQuiescent()
 		depot.requireDocumentCount(0)
 		tablet.requireDocumentCount(5)
 
 		hub.stop()
-		requireNoError(t, depot.SetLink(link))
+		require.NoError(t, depot.SetLink(link))
 		waitUntilQuiescent()
 		tablet.requireDocumentCount(5)
 		if status := tablet.getStatus(); status.CaughtUp {

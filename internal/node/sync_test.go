@@ -14,6 +14,7 @@ import (
 	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -103,7 +104,7 @@ func TestSilentUpstreamFailsOverInSeconds(t *testing.T) {
 
 func (m *member) storeAttachment(content []byte) revtree.Attachment {
 	info, release, err := m.getDatabase().Blobs().Put(bytes.NewReader(content))
-	requireNoError(m.fleet.t, err)
+	require.NoError(m.fleet.t, err)
 	m.fleet.t.Cleanup(release)
 	return revtree.Attachment{Name: "photo", ContentType: "image/jpeg", Length: info.Length, SHA256: info.SHA256, MD5: info.MD5}
 }
@@ -124,7 +125,7 @@ func TestLinkThatKeepsDroppingFinishes(t *testing.T) {
 		}
 		tablet.requireDocumentCount(302)
 		reader, err := tablet.getHandle().OpenAttachment("photo-2", attachment.SHA256)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer reader.Close()
 		if content, err := io.ReadAll(reader); err != nil || !bytes.Equal(content, photo) {
 			t.Fatalf("read %d bytes, %v; expected the photo", len(content), err)
@@ -143,12 +144,12 @@ func TestLargeDocumentIsStagedAcrossSessions(t *testing.T) {
 				text.WriteString(rand.Text())
 			}
 			revision, err := revtree.NewRevisionID(1, rand.Text())
-			requireNoError(t, err)
+			require.NoError(t, err)
 			body := fmt.Appendf(nil, `{"channels":["crew"],"text":%q}`, text.String())
 			edits = append(edits, store.Edit{ID: "wide", Body: body, Channels: []string{"crew"}, Path: []revtree.RevisionID{revision}})
 		}
 		_, err := hub.getHandle().Write(edits)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		f.byteLimit.Store(1 << 20)
 		tablet := f.addTablet("tablet", "crew", "hub")
 		tablet.sync()
@@ -229,14 +230,14 @@ func TestLocalReplicationFiltersAndCancels(t *testing.T) {
 		}
 		request.Continuous = true
 		_, err = hub.Replicate(t.Context(), request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		hub.edit("before", "crew")
 		waitUntilQuiescent()
-		requireNoError(t, hub.CancelReplication(request.ID()))
+		require.NoError(t, hub.CancelReplication(request.ID()))
 		hub.edit("after", "crew")
 		waitUntilQuiescent()
 		copied, err := hub.Store().Database("copy")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if count := copied.Info().DocumentCount; count != 21 || len(hub.Tasks()) != 0 {
 			t.Fatalf("copy holds %d documents with tasks %v, expected 21 and none", count, hub.Tasks())
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"testing"
 
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -16,25 +17,25 @@ func TestUnreadableDocumentLooksMissing(t *testing.T) {
 	entry := scanAll(t, f.Handle, "")[0]
 	h := f.db.WithAccess(crewAccess)
 
-	requireError(t, h.View("secret", nil), ErrNotFound)
+	require.ErrorIs(t, h.View("secret", nil), ErrNotFound)
 	_, err := h.OpenAttachment("secret", edit.Attachments[0].SHA256)
-	requireError(t, err, ErrNotFound)
+	require.ErrorIs(t, err, ErrNotFound)
 	_, err = h.Resolve("secret", revisions, Edit{Parent: revisions[0]})
-	requireError(t, err, ErrNotFound)
+	require.ErrorIs(t, err, ErrNotFound)
 	_, err = h.Scan(ScanOptions{Cursors: []Cursor{{Channel: "depot"}}})
-	requireError(t, err, ErrForbidden)
+	require.ErrorIs(t, err, ErrForbidden)
 	_, err = h.ListConflicts("depot", "", 1)
-	requireError(t, err, ErrForbidden)
+	require.ErrorIs(t, err, ErrForbidden)
 	requireEqual(t, "feed", scanAll(t, h, ""), nil)
 	requireEqual(t, "feed with an empty grant", scanAll(t, f.db.WithAccess(Access{Read: []string{""}}), ""), nil)
 
 	diffs, err := h.DiffRevisions([]RevisionsRequest{{ID: "secret", Revisions: revisions}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "diff", diffs[0], RevisionsDiff{Missing: revisions})
 	holdings, err := h.CompareOffers([]Offer{{ID: "secret"}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "holding", holdings[0], Holding{})
-	requireNoError(t, h.ReadBodies("secret", revisions, func(_ revtree.RevisionID, body []byte) bool {
+	require.NoError(t, h.ReadBodies("secret", revisions, func(_ revtree.RevisionID, body []byte) bool {
 		requireEqual(t, "body", body, nil)
 		return true
 	}))
@@ -47,7 +48,7 @@ func TestUnreadableDocumentLooksMissing(t *testing.T) {
 		}
 	}
 	_, err = h.OpenAttachment("own", edit.Attachments[0].SHA256)
-	requireError(t, err, ErrNotFound)
+	require.ErrorIs(t, err, ErrNotFound)
 }
 
 func TestWriteRulesApplyToEditsAndMerges(t *testing.T) {
@@ -80,12 +81,12 @@ func TestWriteRulesApplyToEditsAndMerges(t *testing.T) {
 			edit := newEdit("a", parent, "edit", test.channels...)
 			device.apply(edit)
 			h := hub.db.WithAccess(test.access)
-			requireError(t, copyDocument(t, device.Handle, h, "a", false).Err, test.expected)
+			require.ErrorIs(t, copyDocument(t, device.Handle, h, "a", false).Err, test.expected)
 			if test.expected == nil {
 				edit.Parent = hub.getLeaves("a")[0]
 			}
 			_, err := writeEdit(h, edit)
-			requireError(t, err, test.expected)
+			require.ErrorIs(t, err, test.expected)
 			if test.expected != nil {
 				requireEqual(t, "UpdateSequence", int(hub.db.Info().UpdateSequence), len(test.history))
 			}
@@ -96,11 +97,11 @@ func TestWriteRulesApplyToEditsAndMerges(t *testing.T) {
 func TestSubscribedNodeRefusesANewDocumentThatNoServerCanAuthorize(t *testing.T) {
 	for subscribed, expected := range map[string]error{"depot": nil, "foreign-depot": ErrForbidden} {
 		f := newFixture(t)
-		requireNoError(t, f.db.SetSubscription([]string{subscribed}))
+		require.NoError(t, f.db.SetSubscription([]string{subscribed}))
 		_, err := writeEdit(f.db.WithAccess(crewAccess), newEdit("write-only", noParent, "1", "depot"))
-		requireError(t, err, expected)
+		require.ErrorIs(t, err, expected)
 		_, err = writeEdit(f.db.WithAccess(crewAccess), newEdit("readable", noParent, "1", "crew", "depot"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -113,8 +114,8 @@ func TestUntrustedTransferIsValidated(t *testing.T) {
 			requireEqual(t, id+" is refused", copyDocument(t, device.Handle, hub.db.WithAccess(access), id, false).Err != nil, true)
 		}
 	}
-	requireError(t, mergeIncoming(t, hub.Handle, Incoming{ID: "a", Transfer: []byte{1, 2, 3}}, false).Err, revtree.ErrInvalidEncoding)
-	requireError(t, mergeIncoming(t, hub.Handle, Incoming{ID: "a", Removal: &Removal{Confirmed: true}}, false).Err, ErrForbidden)
+	require.ErrorIs(t, mergeIncoming(t, hub.Handle, Incoming{ID: "a", Transfer: []byte{1, 2, 3}}, false).Err, revtree.ErrInvalidEncoding)
+	require.ErrorIs(t, mergeIncoming(t, hub.Handle, Incoming{ID: "a", Removal: &Removal{Confirmed: true}}, false).Err, ErrForbidden)
 	requireEqual(t, "Info", hub.db.Info(), Info{})
 }
 
@@ -122,15 +123,15 @@ func TestLocalDocumentsAreNamespaced(t *testing.T) {
 	f := newFixture(t)
 	handles := []*Handle{f.Handle, f.db.WithAccess(Access{}), f.db.WithAccess(Access{Name: "a"}), f.db.WithAccess(Access{Name: "ab"})}
 	for index, h := range handles {
-		requireNoError(t, h.PutLocal("id", []byte("{}"), uint64(index)))
+		require.NoError(t, h.PutLocal("id", []byte("{}"), uint64(index)))
 	}
 	for index, h := range handles {
 		body, version, err := h.GetLocal("id")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "body", string(body), "{}")
 		requireEqual(t, "version", version, uint64(index))
-		requireNoError(t, h.DeleteLocal("id"))
-		requireError(t, h.DeleteLocal("id"), ErrNotFound)
+		require.NoError(t, h.DeleteLocal("id"))
+		require.ErrorIs(t, h.DeleteLocal("id"), ErrNotFound)
 	}
 	requireEqual(t, "Info", f.db.Info(), Info{})
 }

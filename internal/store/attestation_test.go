@@ -1,6 +1,10 @@
 package store
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/portmere/coppice/internal/require"
+)
 
 func TestAttestationCountsOnlyWithinItsSignersGrants(t *testing.T) {
 	depotAccess := Access{Read: []string{"crew", "neighbour"}, WriteAll: true}
@@ -31,8 +35,8 @@ func TestAttestationCountsOnlyWithinItsSignersGrants(t *testing.T) {
 			}
 			device.put("a", "pushed", test.pushed...)
 			h := hub.db.WithAccess(crewAccess).WithAttestations(func(string) []Attestation { return test.attestations })
-			requireError(t, h.View("a", nil), ErrNotFound)
-			requireError(t, copyDocument(t, device.Handle, h, "a", false).Err, test.expected)
+			require.ErrorIs(t, h.View("a", nil), ErrNotFound)
+			require.ErrorIs(t, copyDocument(t, device.Handle, h, "a", false).Err, test.expected)
 		})
 	}
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/portmere/coppice/internal/require"
 )
 
 func TestPutBlobReportsAFullDisk(t *testing.T) {
@@ -22,11 +24,11 @@ func TestPutBlobReportsAFullDisk(t *testing.T) {
 
 	failsWrites.Store(true)
 	_, _, err := f.db.PutBlob(strings.NewReader("photo"))
-	requireError(t, err, ErrDiskFull)
+	require.ErrorIs(t, err, ErrDiskFull)
 
 	failsWrites.Store(false)
 	availableBytes.Store(1 << 20) // below the reserve
 	f.db.engine.freeSpaceExpiry.Store(0)
 	_, _, err = f.db.PutBlob(strings.NewReader("photo"))
-	requireError(t, err, ErrDiskFull)
+	require.ErrorIs(t, err, ErrDiskFull)
 }

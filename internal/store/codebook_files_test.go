@@ -13,13 +13,14 @@ import (
 
 	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/codebook"
+	"github.com/portmere/coppice/internal/require"
 )
 
 func TestCodebookFileIsDurableForEachConcurrentCaller(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		disk := vfs.NewCrashableMem()
-		requireNoError(t, disk.MkdirAll("/data", directoryMode))
-		requireNoError(t, syncDirectory(disk, "/"))
+		require.NoError(t, disk.MkdirAll("/data", directoryMode))
+		require.NoError(t, syncDirectory(disk, "/"))
 		slowDisk := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileSync {
 				time.Sleep(time.Second)
@@ -43,15 +44,15 @@ func TestCodebookFileIsDurableForEachConcurrentCaller(t *testing.T) {
 				return nil
 			})
 		}
-		requireNoError(t, group.Wait())
+		require.NoError(t, group.Wait())
 	})
 }
 
 func TestCodebookFileIsDurableAfterFailedAttempt(t *testing.T) {
 	for firstFailedIndex := range 8 {
 		disk := vfs.NewCrashableMem()
-		requireNoError(t, disk.MkdirAll("/data", directoryMode))
-		requireNoError(t, syncDirectory(disk, "/"))
+		require.NoError(t, disk.MkdirAll("/data", directoryMode))
+		require.NoError(t, syncDirectory(disk, "/"))
 		writeCount := 0
 		failingDisk := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
@@ -63,8 +64,8 @@ func TestCodebookFileIsDurableAfterFailedAttempt(t *testing.T) {
 		}))
 		newStoreOn := func(fs vfs.FS) *Store { return &Store{options: Options{Directory: "/data", FS: fs}} }
 		expected := []byte("codebook")
-		requireError(t, newStoreOn(failingDisk).ensureCodebookFile(1, expected), errorfs.ErrInjected)
-		requireNoError(t, newStoreOn(disk).ensureCodebookFile(1, expected))
+		require.ErrorIs(t, newStoreOn(failingDisk).ensureCodebookFile(1, expected), errorfs.ErrInjected)
+		require.NoError(t, newStoreOn(disk).ensureCodebookFile(1, expected))
 		actual, _ := newStoreOn(disk.CrashClone(vfs.CrashCloneCfg{})).readCodebookFile(codebookKey{1, codebook.ComputeID(expected)})
 		requireEqual(t, "file after a power loss", actual, expected)
 	}

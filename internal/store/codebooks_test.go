@@ -3,6 +3,8 @@ package store
 import (
 	"fmt"
 	"testing"
+
+	"github.com/portmere/coppice/internal/require"
 )
 
 // The unsynced edit is in a newer table, and is readable only with a codebook from the damaged one.
@@ -11,15 +13,15 @@ func TestCodebookSurvivesDamageToAnyPartOfItsTable(t *testing.T) {
 		t.Run(fmt.Sprint(percent), func(t *testing.T) {
 			f := newCompressingFixture(t)
 			f.putTexts("a", "abcd", 150)
-			requireNoError(t, f.db.Compact(t.Context()))
+			require.NoError(t, f.db.Compact(t.Context()))
 			path, text := f.getLastLevelTablePath(), generateText("abcd", 999)
 			f.put("unsynced", text, "a")
-			requireNoError(t, f.store.Close())
+			require.NoError(t, f.store.Close())
 			modifyFile(t, f.options.FS, path, float64(percent)/100)
 			f.openAndWaitForRepair()
 			var err error
 			f.db, err = f.store.Database(f.store.DatabaseNames()[0]) // renamed if the whole table is lost
-			requireNoError(t, err)
+			require.NoError(t, err)
 			f.Handle = f.db.WithAccess(FullAccess)
 			f.requireCompressed("unsynced", text)
 		})

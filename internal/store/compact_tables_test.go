@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/portmere/coppice/internal/require"
 )
 
 func TestCompactRangeMovesOldTablesWithoutAFlush(t *testing.T) {
@@ -17,15 +19,15 @@ func TestCompactRangeMovesOldTablesWithoutAFlush(t *testing.T) {
 		}
 	}
 	updateAll()
-	requireNoError(t, f.db.Compact(t.Context()))
+	require.NoError(t, f.db.Compact(t.Context()))
 	updateAll()
-	requireNoError(t, e.flushMemtable(t.Context()))
+	require.NoError(t, e.flushMemtable(t.Context()))
 	uncompactedBytes := f.db.EstimateDiskBytes()
 	ranges, horizon, err := e.listCompactionRanges(f.db.space)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	compactAll := func() *pebble.Metrics {
 		for _, bounds := range ranges {
-			requireNoError(t, e.compactRange(t.Context(), bounds, horizon))
+			require.NoError(t, e.compactRange(t.Context(), bounds, horizon))
 		}
 		return e.db.Metrics()
 	}
@@ -38,6 +40,6 @@ func TestCompactRangeMovesOldTablesWithoutAFlush(t *testing.T) {
 	requireEqual(t, "superseded records are gone", f.db.EstimateDiskBytes() < uncompactedBytes*2/3, true)
 
 	// A compaction that followed newer writes would never end under load.
-	requireNoError(t, e.flushMemtable(t.Context()))
+	require.NoError(t, e.flushMemtable(t.Context()))
 	requireEqual(t, "tables newer than the horizon", compactAll().Levels[0].TablesCount, 1)
 }

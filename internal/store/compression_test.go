@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/codebook"
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -39,7 +40,7 @@ func (f *fixture) putTexts(channel, letters string, count int) {
 // requireText checks the winner of id, and returns the codebook with which it is stored.
 func (f *fixture) requireText(id, expected string) *codebook.Codebook {
 	f.t.Helper()
-	requireNoError(f.t, f.View(id, func(d *Document) error {
+	require.NoError(f.t, f.View(id, func(d *Document) error {
 		winner := d.State.Winner()
 		requireEqual(f.t, "body of "+id, string(winner.Body), string(newEdit(id, noParent, expected, winner.Channels...).Body))
 		return nil
@@ -63,9 +64,9 @@ func TestCompressedBodiesSurviveCrashBackupAndProfileChange(t *testing.T) {
 	f.requireCompressed("a-16", generateText("abcd", 16))
 
 	var backup bytes.Buffer
-	requireNoError(t, f.store.Backup(t.Context(), &backup))
+	require.NoError(t, f.store.Backup(t.Context(), &backup))
 	options := Options{Directory: fixtureDirectory, FS: vfs.NewMem(), Profile: ProfileDepot}
-	requireNoError(t, Restore(&backup, options))
+	require.NoError(t, Restore(&backup, options))
 	restored := openFixture(t, options)
 	restored.put("a-0", generateText("abcd", 99), "a")
 	if restored.requireCompressed("a-0", generateText("abcd", 99)) != restored.requireCompressed("a-16", generateText("abcd", 16)) {
@@ -96,7 +97,7 @@ func TestCodebookDependsOnlyOnItsAudience(t *testing.T) {
 				newEdit(fmt.Sprint("public-", index), noParent, generateText("abcd", index), public),
 				newEdit(fmt.Sprint("secret-", index), noParent, generateText(secretLetters, index), secret),
 			})
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		f.requireCompressed("secret-20", generateText(secretLetters, 20))
 		f.put("secret-20", generateText("abcd", 99), public)
@@ -129,18 +130,18 @@ func TestCompressedConflictsBecomeWideAndTransferToWidePeer(t *testing.T) {
 			source := newFixture(t)
 			edit := newEdit("hot", noParent, generateText("abcd", len(expected)), "a")
 			expected[source.apply(edit)] = string(edit.Body)
-			requireNoError(t, copyDocument(t, source.Handle, target.Handle, "hot", false).Err)
+			require.NoError(t, copyDocument(t, source.Handle, target.Handle, "hot", false).Err)
 		}
 	}
 	addLeaves(f, 15)
 	requireEqual(t, "hot is compressed", readTransfer(t, f.Handle, TransferRequest{ID: "hot"}, nil).Codebook != nil, true)
-	requireNoError(t, copyDocument(t, f.Handle, peer.Handle, "hot", false).Err)
+	require.NoError(t, copyDocument(t, f.Handle, peer.Handle, "hot", false).Err)
 	addLeaves(peer, 2)
 	addLeaves(f, 1)
 	requireEqual(t, "the basis is a sketch", revtree.IsSketch(getBasis(t, peer.Handle, "hot")), true)
-	requireNoError(t, copyDocument(t, f.Handle, peer.Handle, "hot", false).Err)
+	require.NoError(t, copyDocument(t, f.Handle, peer.Handle, "hot", false).Err)
 	for revision, body := range expected {
-		requireNoError(t, peer.ReadBodies("hot", []revtree.RevisionID{revision}, func(_ revtree.RevisionID, actual []byte) bool {
+		require.NoError(t, peer.ReadBodies("hot", []revtree.RevisionID{revision}, func(_ revtree.RevisionID, actual []byte) bool {
 			requireEqual(t, "body of "+revision.String(), string(actual), body)
 			return true
 		}))
@@ -155,26 +156,26 @@ func TestLostCodebookIsReportedAndItsDocumentsAreRepaired(t *testing.T) {
 	copyDocument(t, f.Handle, peer.Handle, "a-16", false)
 	key := codebookKey{f.db.space, id}
 	deleteKey := func() {
-		requireNoError(t, f.db.commitDurably(func(batch writeBatch) { batch.delete(key.buildStorageKey()) }))
+		require.NoError(t, f.db.commitDurably(func(batch writeBatch) { batch.delete(key.buildStorageKey()) }))
 		f.reopen()
-		requireError(t, f.store.Backup(t.Context(), io.Discard), ErrCorruption)
+		require.ErrorIs(t, f.store.Backup(t.Context(), io.Discard), ErrCorruption)
 	}
 	deleteFile := func() {
-		requireNoError(t, f.options.FS.Remove(f.store.getCodebookPath(key)))
+		require.NoError(t, f.options.FS.Remove(f.store.getCodebookPath(key)))
 		f.requireProblem(fmt.Sprintf("codebook %x is missing", id))
 	}
 	for _, deleteCopy := range []func(){deleteKey, deleteFile} {
 		deleteCopy()
 		f.requireCompressed("a-16", text)
-		requireNoError(t, f.db.Compact(t.Context()))
+		require.NoError(t, f.db.Compact(t.Context()))
 		f.checkInvariants()
 	}
 
 	deleteKey()
 	deleteFile()
 	entry := scanAll(t, f.Handle, "a")[16]
-	requireError(t, readTransfer(t, f.Handle, TransferRequest{ID: entry.ID, Partition: entry.Partition, Sequence: entry.Sequence}, nil).Err, ErrCorruption)
-	requireError(t, f.View("a-16", nil), ErrCorruption)
+	require.ErrorIs(t, readTransfer(t, f.Handle, TransferRequest{ID: entry.ID, Partition: entry.Partition, Sequence: entry.Sequence}, nil).Err, ErrCorruption)
+	require.ErrorIs(t, f.View("a-16", nil), ErrCorruption)
 	f.requireRechecks("a-16")
 	copyDocument(t, peer.Handle, f.Handle, "a-16", false)
 	f.requireText("a-16", text)
@@ -185,7 +186,7 @@ func TestCodebookIsAdoptedOnlyFromTrustedSenderWithSameAudience(t *testing.T) {
 	source := newCompressingFixture(t)
 	source.putTexts("a", "abcd", testSampleCount+1)
 	var incoming Incoming
-	requireNoError(t, source.ReadTransfers([]TransferRequest{{ID: "a-16"}}, nil, func(_ int, transfer Transfer) bool {
+	require.NoError(t, source.ReadTransfers([]TransferRequest{{ID: "a-16"}}, nil, func(_ int, transfer Transfer) bool {
 		incoming = Incoming{ID: "a-16", Transfer: bytes.Clone(transfer.Data), Codebook: transfer.Codebook}
 		return true
 	}))
@@ -194,18 +195,18 @@ func TestCodebookIsAdoptedOnlyFromTrustedSenderWithSameAudience(t *testing.T) {
 	tablet := newFixture(t)
 	damaged := incoming
 	damaged.Codebook = codebook.Train(nil)
-	requireError(t, mergeIncoming(t, tablet.Handle, damaged, true).Err, codebook.ErrMalformed)
-	requireNoError(t, mergeIncoming(t, tablet.Handle, incoming, true).Err)
+	require.ErrorIs(t, mergeIncoming(t, tablet.Handle, damaged, true).Err, codebook.ErrMalformed)
+	require.NoError(t, mergeIncoming(t, tablet.Handle, incoming, true).Err)
 	tablet.crash(vfs.CrashCloneCfg{})
 	requireEqual(t, "adopted codebook", tablet.requireCompressed("a-16", text).ID(), incoming.Codebook.ID())
 
 	hub := newFixture(t)
-	requireNoError(t, mergeIncoming(t, hub.db.WithAccess(Access{Name: "device", WriteAll: true}), incoming, false).Err)
+	require.NoError(t, mergeIncoming(t, hub.db.WithAccess(Access{Name: "device", WriteAll: true}), incoming, false).Err)
 	requireEqual(t, "codebook of an untrusted sender", hub.requireText("a-16", text), nil)
 
 	conflicted := newFixture(t)
 	conflicted.put("a-16", text, "b")
-	requireNoError(t, mergeIncoming(t, conflicted.Handle, incoming, true).Err)
+	require.NoError(t, mergeIncoming(t, conflicted.Handle, incoming, true).Err)
 	requireEqual(t, "codebook of another audience", conflicted.requireText("a-16", text), nil)
 }
 
@@ -215,11 +216,11 @@ func TestCodebookIsNotAdoptedIfEqualRevisionsDifferInChannels(t *testing.T) {
 	source.putTexts("a", "abcd", testSampleCount+1)
 	source.addBranch("a-16", []string{"a"}, "1-0")
 	peer.addBranch("a-16", []string{"b"}, "1-0")
-	requireNoError(t, copyDocument(t, peer.Handle, source.Handle, "a-16", true).Err)
+	require.NoError(t, copyDocument(t, peer.Handle, source.Handle, "a-16", true).Err)
 	text := generateText("abcd", 16)
 	source.requireCompressed("a-16", text)
-	requireNoError(t, source.ReadTransfers([]TransferRequest{{ID: "a-16"}}, nil, func(_ int, transfer Transfer) bool {
-		requireNoError(t, mergeIncoming(t, peer.Handle, Incoming{ID: "a-16", Transfer: transfer.Data, Codebook: transfer.Codebook}, true).Err)
+	require.NoError(t, source.ReadTransfers([]TransferRequest{{ID: "a-16"}}, nil, func(_ int, transfer Transfer) bool {
+		require.NoError(t, mergeIncoming(t, peer.Handle, Incoming{ID: "a-16", Transfer: transfer.Data, Codebook: transfer.Codebook}, true).Err)
 		return true
 	}))
 	requireEqual(t, "a codebook was adopted", peer.requireText("a-16", text) != nil, false)

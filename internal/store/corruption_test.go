@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -24,20 +25,20 @@ import (
 func modifyFile(t *testing.T, fs vfs.FS, path string, fraction float64) {
 	t.Helper()
 	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	info, err := file.Stat()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	offset, data := int64(fraction*float64(info.Size()-1)), []byte{0}
 	_, err = file.ReadAt(data, offset)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = file.WriteAt([]byte{data[0] ^ 0x10}, offset)
-	requireNoError(t, errors.Join(err, file.Sync(), file.Close()))
+	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
 }
 
 func (f *fixture) getPointer(id string) header {
 	f.t.Helper()
 	h, err := f.db.engine.getHeader(f.db.space, id)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return h
 }
 
@@ -47,9 +48,9 @@ func (f *fixture) damageRecord(id string) {
 	h := f.getPointer(id)
 	key := f.db.space.appendRecordKey(nil, h.partition, h.sequence)
 	value, err := f.db.readDurableValue(key)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	value[len(value)-3]++
-	requireNoError(f.t, f.db.commitDurably(func(batch writeBatch) {
+	require.NoError(f.t, f.db.commitDurably(func(batch writeBatch) {
 		batch.delete(key)
 		batch.set(key, value)
 	}))
@@ -57,9 +58,9 @@ func (f *fixture) damageRecord(id string) {
 
 func (f *fixture) requireProblem(text string) {
 	f.t.Helper()
-	requireNoError(f.t, f.store.Close())
+	require.NoError(f.t, f.store.Close())
 	report, err := Check(f.options)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	if !strings.Contains(strings.Join(report.Problems, "\n"), text) {
 		f.t.Fatalf("Check() found %q, expected a problem with %q", report.Problems, text)
 	}
@@ -75,17 +76,17 @@ func TestCorruptRecordIsNeverServedAndIsRepairedByPeer(t *testing.T) {
 	f.requireProblem(`document "a": stored data is corrupt: checksum`)
 
 	transfer := readTransfer(t, f.Handle, TransferRequest{ID: "a", Partition: entry.Partition, Sequence: entry.Sequence}, nil)
-	requireError(t, transfer.Err, ErrCorruption)
+	require.ErrorIs(t, transfer.Err, ErrCorruption)
 	requireEqual(t, "Data", transfer.Data, nil)
-	requireError(t, f.View("a", nil), ErrCorruption)
-	requireError(t, f.store.Backup(t.Context(), io.Discard), ErrCorruption)
+	require.ErrorIs(t, f.View("a", nil), ErrCorruption)
+	require.ErrorIs(t, f.store.Backup(t.Context(), io.Discard), ErrCorruption)
 	_, err := writeEdit(f.Handle, newEdit("a", noParent, "overwrite"))
-	requireError(t, err, ErrCorruption)
+	require.ErrorIs(t, err, ErrCorruption)
 	requireEqual(t, "CorruptionCount", f.store.Statistics().CorruptionCount, 1)
 	f.requireRechecks("a")
 
 	holdings, err := f.CompareOffers([]Offer{{ID: "a", Digest: entry.Digest}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "holding", holdings[0], Holding{})
 	writer := f.db.getWriter()
 	copyDocument(t, peer.Handle, f.Handle, "a", false)
@@ -98,9 +99,9 @@ func TestCorruptRecordIsRepairedByReplicatedEdit(t *testing.T) {
 	f := newFixture(t)
 	f.addBranch("a", nil, "1-a")
 	f.damageRecord("a")
-	requireError(t, f.View("a", nil), ErrCorruption)
+	require.ErrorIs(t, f.View("a", nil), ErrCorruption)
 	diffs, err := f.DiffRevisions([]RevisionsRequest{{ID: "a", Revisions: parsePath(t, "1-a")}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "Missing", diffs[0].Missing, parsePath(t, "1-a"))
 	f.addBranch("a", nil, "1-a")
 	requireEqual(t, "leaves", f.getLeaves("a"), parsePath(t, "1-a"))
@@ -112,11 +113,11 @@ func TestLostBlobIsRepairedByPeer(t *testing.T) {
 	peer.apply(Edit{ID: "a", Attachments: []revtree.Attachment{photo}})
 	f.putBlob("photo", "pixels")
 	copyDocument(t, peer.Handle, f.Handle, "a", true)
-	requireNoError(t, f.options.FS.RemoveAll(f.store.joinPath(blobDirectoryName)))
+	require.NoError(t, f.options.FS.RemoveAll(f.store.joinPath(blobDirectoryName)))
 	f.requireProblem(`attachment "photo"`)
 
 	_, err := f.OpenAttachment("a", photo.SHA256)
-	requireError(t, err, ErrCorruption)
+	require.ErrorIs(t, err, ErrCorruption)
 	requireEqual(t, "missing blob count", len(copyDocument(t, peer.Handle, f.Handle, "a", true).MissingBlobs), 1)
 	f.requireRechecks("a")
 	f.putBlob("photo", "pixels")
@@ -135,7 +136,7 @@ func TestCheckFindsInconsistentIndexes(t *testing.T) {
 		f.isDamaged = true
 		f.addBranch("a", []string{"crew"}, "1-a")
 		f.addBranch("a", []string{"crew"}, "1-b")
-		requireNoError(t, f.db.commitDurably(func(batch writeBatch) { damage(f.db.space, batch) }))
+		require.NoError(t, f.db.commitDurably(func(batch writeBatch) { damage(f.db.space, batch) }))
 		f.requireProblem(problem)
 	}
 	if _, err := Check(Options{Directory: "/absent", FS: vfs.NewMem()}); err == nil {
@@ -154,19 +155,19 @@ func TestDamagedTableIsRebuiltAndRefilledByPeer(t *testing.T) {
 			f, peer := newFixture(t), newFixture(t)
 			recorded, random := newHistory(), rand.New(rand.NewPCG(1, 1))
 			for index := range documentCount {
-				requireNoError(t, recorded.extend(t, f.store, fmt.Sprint(index), random))
+				require.NoError(t, recorded.extend(t, f.store, fmt.Sprint(index), random))
 				copyDocument(t, f.Handle, peer.Handle, fmt.Sprint(index), false)
 			}
-			requireNoError(t, f.db.PutMetadata(MetadataEntry{Key: SyncMetadataPrefix + "peer", Value: []byte("150")}))
-			requireNoError(t, f.db.Compact(t.Context()))
+			require.NoError(t, f.db.PutMetadata(MetadataEntry{Key: SyncMetadataPrefix + "peer", Value: []byte("150")}))
+			require.NoError(t, f.db.Compact(t.Context()))
 			path := f.getLastLevelTablePath()
 			// This edit exists nowhere else, and lies in the key range of the damaged table.
 			unsynced, epoch := f.put("75", "unsynced", "1"), f.db.Epochs()[0]
-			requireNoError(t, f.store.Close())
+			require.NoError(t, f.store.Close())
 
 			modifyFile(t, f.options.FS, path, test.fraction)
 			report, err := Check(f.options)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "Check found a problem", len(report.Problems) > 0, true)
 
 			f.openAndWaitForRepair()
@@ -176,19 +177,19 @@ func TestDamagedTableIsRebuiltAndRefilledByPeer(t *testing.T) {
 				name = "recovered-1"
 			}
 			f.db, err = f.store.Database(name)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			f.Handle = f.db.WithAccess(FullAccess)
 			f.checkInvariants()
 
 			checkpoint, err := f.db.GetMetadata(SyncMetadataPrefix + "peer")
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "checkpoint", checkpoint, nil)
 			requireEqual(t, "NeedsRecovery", f.db.NeedsRecovery(), true)
 			requireEqual(t, "the old epoch is listed", slices.Contains(f.db.Epochs(), epoch), false)
 			requireEqual(t, "enough documents survived", int(f.db.Info().DocumentCount) >= test.minSurvivorCount, true)
 			requireEqual(t, "UpdateSequence", f.db.Info().UpdateSequence, documentCount+1)
 			for index := range documentCount {
-				requireNoError(t, copyDocument(t, peer.Handle, f.Handle, fmt.Sprint(index), true).Err)
+				require.NoError(t, copyDocument(t, peer.Handle, f.Handle, fmt.Sprint(index), true).Err)
 			}
 			recorded.verify(f)
 			requireEqual(t, "leaves", f.getLeaves("75"), []revtree.RevisionID{unsynced})
@@ -208,9 +209,9 @@ func TestRepairDiscardsWideDocumentWithLostParts(t *testing.T) {
 		f.addBranch("wide", nil, path...)
 	}
 	f.put("narrow", "1")
-	requireNoError(t, f.db.Compact(t.Context()))
+	require.NoError(t, f.db.Compact(t.Context()))
 	path := f.getLastLevelTablePath()
-	requireNoError(t, f.store.Close())
+	require.NoError(t, f.store.Close())
 	modifyFile(t, f.options.FS, path, 0.5)
 	f.openAndWaitForRepair()
 	f.bindDatabase()
@@ -221,8 +222,8 @@ func (f *fixture) openAndWaitForRepair() {
 	f.t.Helper()
 	var err error
 	f.store, err = Open(f.options)
-	requireNoError(f.t, err)
-	waitUntil(f.t, "the store is repaired", func() bool {
+	require.NoError(f.t, err)
+	require.WaitUntil(f.t, "the store is repaired", func() bool {
 		_, _ = f.store.CheckInvariants() // reads every block
 		return f.store.Statistics().RepairCount == 1
 	})
@@ -243,15 +244,15 @@ func TestUnreadableTableDuringCompaction(t *testing.T) {
 			var path string
 			for round := range 2 {
 				for index := range 60 {
-					requireNoError(t, recorded.extend(t, f.store, fmt.Sprint(index), random))
+					require.NoError(t, recorded.extend(t, f.store, fmt.Sprint(index), random))
 				}
 				if round == 0 {
-					requireNoError(t, f.db.Compact(t.Context()))
+					require.NoError(t, f.db.Compact(t.Context()))
 					path = f.getLastLevelTablePath()
 				}
 			}
 			// Every record in the table is deleted by now, so the read fails between two versions of a key.
-			requireNoError(t, f.store.Close())
+			require.NoError(t, f.store.Close())
 			if isPermanent {
 				modifyFile(t, disk, path, 0.5)
 			} else {
@@ -259,8 +260,8 @@ func TestUnreadableTableDuringCompaction(t *testing.T) {
 			}
 			var err error
 			f.store, err = Open(f.options)
-			requireNoError(t, err)
-			waitUntil(t, "a compaction succeeds", func() bool {
+			require.NoError(t, err)
+			require.WaitUntil(t, "a compaction succeeds", func() bool {
 				d, err := f.store.Database("orders")
 				return err == nil && d.Compact(t.Context()) == nil
 			})
@@ -275,7 +276,7 @@ func TestUnreadableTableDuringCompaction(t *testing.T) {
 func (f *fixture) getLastLevelTablePath() string {
 	f.t.Helper()
 	levels, err := f.db.engine.db.SSTables()
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	largest := slices.MaxFunc(levels[len(levels)-1], func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.Size, b.Size) })
 	return f.store.joinPath(engineDirectoryName, largest.BackingSSTNum.String()+".sst")
 }
@@ -283,9 +284,9 @@ func (f *fixture) getLastLevelTablePath() string {
 func TestOpenFinishesInterruptedRepair(t *testing.T) {
 	f := newFixture(t)
 	revision := f.put("a", "1")
-	requireNoError(t, f.store.Close())
-	requireNoError(t, f.store.renameDirectory(engineDirectoryName, replacementDirectoryName))
-	requireNoError(t, f.options.FS.MkdirAll(f.store.joinPath(damagedDirectoryName), directoryMode))
+	require.NoError(t, f.store.Close())
+	require.NoError(t, f.store.renameDirectory(engineDirectoryName, replacementDirectoryName))
+	require.NoError(t, f.options.FS.MkdirAll(f.store.joinPath(damagedDirectoryName), directoryMode))
 	f.open()
 	requireEqual(t, "leaves", f.getLeaves("a"), []revtree.RevisionID{revision})
 }
@@ -299,11 +300,11 @@ func FuzzStoredValues(f *testing.F) {
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if pointer, err := decodePointer(value); err == nil {
 			again, err := decodePointer(pointer.appendPointer(nil))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "pointer", again, pointer)
 			requireEqual(t, "history fits its encoding", len(pointer.channels.getHistory()) <= len(value), true)
 			if err := pointer.fillEntry(new(Entry), true); err != nil {
-				requireError(t, err, ErrCorruption)
+				require.ErrorIs(t, err, ErrCorruption)
 			}
 		}
 		_, _, _, entryError := decodeEntry(make([]byte, 8), value)
@@ -315,7 +316,7 @@ func FuzzStoredValues(f *testing.F) {
 		requireEqual(t, "the payload ends the record", bytes.HasSuffix(value, stored.payload), true)
 		for _, err := range []error{entryError, countersError, stagedError, recordError} {
 			if err != nil {
-				requireError(t, err, ErrCorruption)
+				require.ErrorIs(t, err, ErrCorruption)
 			}
 		}
 	})

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/portmere/coppice/internal/bubbletest"
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -93,7 +94,7 @@ func (r *history) clone() *history {
 func (r *history) verify(f *fixture) {
 	f.t.Helper()
 	for id, revision := range r.revisions {
-		requireNoError(f.t, f.View(id, func(d *Document) error {
+		require.NoError(f.t, f.View(id, func(d *Document) error {
 			if !d.State.Contains(revision) {
 				return fmt.Errorf("document %s lost revision %s", id, revision)
 			}
@@ -204,7 +205,7 @@ func TestFailedFsyncIsNeverAcknowledged(t *testing.T) {
 	first, old := f.put("a", "1"), f.db
 	shouldFail.Store(true)
 	_, err := writeEdit(f.Handle, newEdit("a", first, "2"))
-	requireError(t, err, ErrUnavailable)
+	require.ErrorIs(t, err, ErrUnavailable)
 
 	<-old.Closed()
 	f.bindDatabase()
@@ -212,8 +213,8 @@ func TestFailedFsyncIsNeverAcknowledged(t *testing.T) {
 	requireEqual(t, "writer count", len(f.getSummary("a")), 2)
 	requireEqual(t, "epoch count", len(f.db.Epochs()), 2)
 	// A checkpoint must not be stored past merges that the failure may have lost.
-	requireError(t, old.PutMetadata(MetadataEntry{Key: "checkpoint", Value: []byte("1")}), ErrUnavailable)
-	requireError(t, old.WaitUntilDurable(), ErrUnavailable)
+	require.ErrorIs(t, old.PutMetadata(MetadataEntry{Key: "checkpoint", Value: []byte("1")}), ErrUnavailable)
+	require.ErrorIs(t, old.WaitUntilDurable(), ErrUnavailable)
 }
 
 // TestRandomIOErrorsLoseNothing injects errors into logs, tables, manifests and directories, also during reopening.
@@ -248,7 +249,7 @@ func runRandomIOErrors(t *testing.T, seed uint64) {
 	recorded, random := newHistory(), rand.New(rand.NewPCG(seed, 2))
 	for step := 0; step < 400 || f.store.metrics.reopenCount.Load() == 0; step++ {
 		id := fmt.Sprint(random.IntN(60))
-		waitUntil(t, "a write succeeds", func() bool {
+		require.WaitUntil(t, "a write succeeds", func() bool {
 			err := recorded.extend(t, f.store, id, random)
 			if err != nil && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrDiskFull) {
 				t.Fatalf("extend() = %v, expected ErrUnavailable or ErrDiskFull", err)
@@ -301,11 +302,11 @@ func TestFullDiskOnRealFileSystem(t *testing.T) {
 	for _, hasFiller := range []bool{false, true} {
 		t.Run(fmt.Sprint("filler=", hasFiller), func(t *testing.T) {
 			directory, err := os.MkdirTemp(*smallDirectory, "store")
-			requireNoError(t, err)
-			t.Cleanup(func() { requireNoError(t, os.RemoveAll(directory)) })
+			require.NoError(t, err)
+			t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
 			f := openFixture(t, Options{Directory: directory, Profile: ProfileTablet})
 			usage, err := vfs.Default.GetDiskUsage(directory)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			// The store fills the last quarter by itself, or another program takes everything.
 			filler, size := directory+"/filler", usage.AvailBytes*3/4
 			if hasFiller {
@@ -315,34 +316,34 @@ func TestFullDiskOnRealFileSystem(t *testing.T) {
 				func() {
 					requireEqual(t, "ENOSPC", errors.Is(os.WriteFile(filler, make([]byte, size), fileMode), errSystemDiskFull), hasFiller)
 				},
-				func() { requireNoError(t, os.Remove(filler)) })
+				func() { require.NoError(t, os.Remove(filler)) })
 		})
 	}
 }
 
 func checkFullDisk(t *testing.T, f *fixture, fillDisk, freeDisk func()) {
 	recorded, random := newHistory(), rand.New(rand.NewPCG(1, 1))
-	requireNoError(t, recorded.extend(t, f.store, "first", random))
+	require.NoError(t, recorded.extend(t, f.store, "first", random))
 	fillDisk()
 	var err error
 	for index := 0; err == nil; index++ {
 		err = recorded.extend(t, f.store, fmt.Sprint(index), random)
 	}
-	requireError(t, err, ErrDiskFull)
+	require.ErrorIs(t, err, ErrDiskFull)
 	t.Logf("refused after %d documents and %d reopens: %v", len(recorded.revisions), f.store.Statistics().ReopenCount, err)
 
 	for _, shouldRestart := range []bool{false, true} {
 		if shouldRestart {
 			f.reopen()
 		}
-		waitUntil(t, "the failed engine is replaced", func() bool { return f.store.current.Load().engine.failure.get() == nil })
+		require.WaitUntil(t, "the failed engine is replaced", func() bool { return f.store.current.Load().engine.failure.get() == nil })
 		f.bindDatabase()
 		recorded.verify(f)
 		requireEqual(t, "the feed lists the first document", slices.Contains(getIDs(scanAll(t, f.Handle, "")), "first"), true)
 	}
 
 	freeDisk()
-	waitUntil(t, "writes succeed again", func() bool { return recorded.extend(t, f.store, "last", random) == nil })
+	require.WaitUntil(t, "writes succeed again", func() bool { return recorded.extend(t, f.store, "last", random) == nil })
 	requireEqual(t, "DiskFull", f.store.Statistics().DiskFull, false)
 	f.bindDatabase()
 	recorded.verify(f)

@@ -6,12 +6,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
 func newFingerprintFixture(t testing.TB, budgetBytes int64) *fixture {
 	f := openFixture(t, Options{FS: vfs.NewCrashableMem(), FingerprintBytes: budgetBytes})
-	requireNoError(t, f.db.SetRevsLimit(10))
+	require.NoError(t, f.db.SetRevsLimit(10))
 	return f
 }
 
@@ -23,13 +24,13 @@ func (f *fixture) extendTrunk(id string, first, last uint64) {
 		edits = append(edits, newPathEdit(f.t, id, "trunk", generation, max(1, generation-1), "crew"))
 	}
 	_, err := f.Write(edits)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 }
 
 func (f *fixture) isMissing(edit Edit) bool {
 	f.t.Helper()
 	diffs, err := f.DiffRevisions([]RevisionsRequest{{ID: edit.ID, Revisions: edit.Path[:1]}})
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return len(diffs[0].Missing) == 1
 }
 
@@ -51,8 +52,8 @@ func TestEveryPrunedRevisionHasFingerprint(t *testing.T) {
 	f := newFingerprintFixture(t, 0)
 	f.extendTrunk("order", 1, 70)
 	f.apply(newPathEdit(t, "order", "trunk", 140, 65, "crew")) // longer than revs_limit
-	requireNoError(t, f.db.SetRevsLimit(2))
-	requireNoError(t, f.db.Compact(t.Context()))
+	require.NoError(t, f.db.SetRevsLimit(2))
+	require.NoError(t, f.db.Compact(t.Context()))
 	for generation := uint64(1); generation <= 141; generation++ {
 		requireEqual(t, fmt.Sprint("generation ", generation, " is missing"),
 			f.isMissing(newPathEdit(t, "order", "trunk", generation, generation)), generation == 141)
@@ -62,7 +63,7 @@ func TestEveryPrunedRevisionHasFingerprint(t *testing.T) {
 func TestStaleRevisionInTheSameBatchIsRecognized(t *testing.T) {
 	f := newFingerprintFixture(t, 0)
 	_, err := f.Write([]Edit{newPathEdit(t, "order", "trunk", 100, 1), newPathEdit(t, "order", "trunk", 20, 11)})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "leaf count", len(f.getLeaves("order")), 1)
 }
 
@@ -87,7 +88,7 @@ func TestDropDeletesFingerprints(t *testing.T) {
 		f.extendTrunk("order", 1, 100)
 		f.options.FingerprintBytes = budgetBytes
 		f.reopen()
-		requireNoError(t, f.db.SetSubscription([]string{"other"}))
+		require.NoError(t, f.db.SetSubscription([]string{"other"}))
 		removal := &Removal{Summary: f.getSummary("order"), Channels: []string{"crew"}, Confirmed: true}
 		requireEqual(t, "Dropped", mergeIncoming(t, f.Handle, Incoming{ID: "order", Removal: removal}, true).Dropped, true)
 		f.options.FingerprintBytes = 0
@@ -104,7 +105,7 @@ func TestOldestFingerprintsAreEvicted(t *testing.T) {
 	for index := range documentCount {
 		for first := uint64(1); first < 200; first += 50 {
 			f.extendTrunk(fmt.Sprint("order", index), first, first+49)
-			waitUntil(t, "eviction ends", func() bool { return !f.db.fingerprints.isEvicting.Load() })
+			require.WaitUntil(t, "eviction ends", func() bool { return !f.db.fingerprints.isEvicting.Load() })
 			// An eviction does not see the commit that started it.
 			if _, byteCount := f.measureKeys(kindFingerprints); byteCount > budgetBytes+1024 {
 				t.Fatalf("fingerprints occupy %d bytes, expected at most %d and one commit", byteCount, budgetBytes)
@@ -120,16 +121,16 @@ func BenchmarkFingerprints(b *testing.B) {
 	for _, budgetBytes := range []int64{-1, 0} {
 		b.Run(fmt.Sprint("enabled=", budgetBytes == 0), func(b *testing.B) {
 			f := openFixture(b, Options{Directory: b.TempDir(), FingerprintBytes: budgetBytes})
-			requireNoError(b, f.db.SetRevsLimit(100))
+			require.NoError(b, f.db.SetRevsLimit(100))
 			edits := make([]Edit, 250)
 			for index := range edits {
 				edits[index] = newEdit(fmt.Sprint("order", index), revtree.RevisionID{}, fmt.Sprintf("%02000d", index), "crew", "depot")
 			}
 			editAll := func() {
 				results, err := f.Write(edits)
-				requireNoError(b, err)
+				require.NoError(b, err)
 				for index, result := range results {
-					requireNoError(b, result.Err)
+					require.NoError(b, result.Err)
 					edits[index].Parent = result.Revision
 				}
 			}

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -50,10 +50,10 @@ func (f *fixture) open() {
 	f.t.Helper()
 	var err error
 	f.store, err = Open(f.options)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	if _, err := f.store.Database("orders"); errors.Is(err, ErrDatabaseNotFound) {
 		_, err = f.store.CreateDatabase("orders")
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 	}
 	f.bindDatabase()
 }
@@ -62,13 +62,13 @@ func (f *fixture) bindDatabase() {
 	f.t.Helper()
 	var err error
 	f.db, err = f.store.Database("orders")
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	f.Handle = f.db.WithAccess(FullAccess)
 }
 
 func (f *fixture) reopen() {
 	f.t.Helper()
-	requireNoError(f.t, f.store.Close())
+	require.NoError(f.t, f.store.Close())
 	f.open()
 }
 
@@ -106,7 +106,7 @@ func writeEdit(h *Handle, edit Edit) (revtree.RevisionID, error) {
 func (f *fixture) apply(edit Edit) revtree.RevisionID {
 	f.t.Helper()
 	revision, err := writeEdit(f.Handle, edit)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return revision
 }
 
@@ -131,14 +131,14 @@ func (f *fixture) getLeaves(id string) []revtree.RevisionID {
 		return nil
 	})
 	if !errors.Is(err, ErrNotFound) {
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 	}
 	return leaves
 }
 
 func (f *fixture) getSummary(id string) (summary revtree.Summary) {
 	f.t.Helper()
-	requireNoError(f.t, f.View(id, func(d *Document) error {
+	require.NoError(f.t, f.View(id, func(d *Document) error {
 		summary = slices.Clone(d.State.Summary())
 		return nil
 	}))
@@ -149,7 +149,7 @@ func (f *fixture) getSummary(id string) (summary revtree.Summary) {
 func (f *fixture) putBlob(name, content string) revtree.Attachment {
 	f.t.Helper()
 	info, release, err := f.db.Blobs().Put(strings.NewReader(content))
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	release()
 	return revtree.Attachment{Name: name, ContentType: document.DefaultContentType, Length: info.Length, SHA256: info.SHA256, MD5: info.MD5}
 }
@@ -161,7 +161,7 @@ func scanAll(t testing.TB, h *Handle, channels ...string) []Entry {
 		options.Cursors = append(options.Cursors, Cursor{Channel: channel})
 	}
 	page, err := h.Scan(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return page.Entries
 }
 
@@ -175,7 +175,7 @@ func getIDs(entries []Entry) []string {
 
 func readTransfer(t testing.TB, source *Handle, request TransferRequest, scope []string) (result Transfer) {
 	t.Helper()
-	requireNoError(t, source.ReadTransfers([]TransferRequest{request}, scope, func(_ int, transfer Transfer) bool {
+	require.NoError(t, source.ReadTransfers([]TransferRequest{request}, scope, func(_ int, transfer Transfer) bool {
 		result = transfer
 		result.Data = slices.Clone(transfer.Data)
 		return true
@@ -183,7 +183,7 @@ func readTransfer(t testing.TB, source *Handle, request TransferRequest, scope [
 	if result.Codebook != nil {
 		var err error
 		result.Data, err = revtree.ConvertTransferBodies(nil, result.Data, result.Codebook.Decompress)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	return result
 }
@@ -191,15 +191,15 @@ func readTransfer(t testing.TB, source *Handle, request TransferRequest, scope [
 func getBasis(t testing.TB, h *Handle, id string) []byte {
 	t.Helper()
 	holdings, err := h.CompareOffers([]Offer{{ID: id}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return holdings[0].Basis
 }
 
 func mergeIncoming(t testing.TB, target *Handle, incoming Incoming, fromUpstream bool) MergeResult {
 	t.Helper()
 	results, err := target.Merge(MergeBatch{Origin: 7, FromUpstream: fromUpstream, Documents: []Incoming{incoming}})
-	requireNoError(t, err)
-	requireNoError(t, target.Database().WaitUntilDurable())
+	require.NoError(t, err)
+	require.NoError(t, target.Database().WaitUntilDurable())
 	return results[0]
 }
 
@@ -207,22 +207,8 @@ func mergeIncoming(t testing.TB, target *Handle, incoming Incoming, fromUpstream
 func copyDocument(t testing.TB, source, target *Handle, id string, fromUpstream bool) MergeResult {
 	t.Helper()
 	transfer := readTransfer(t, source, TransferRequest{ID: id, Basis: getBasis(t, target, id)}, nil)
-	requireNoError(t, transfer.Err)
+	require.NoError(t, transfer.Err)
 	return mergeIncoming(t, target, Incoming{ID: id, Transfer: transfer.Data, Removal: transfer.Removal}, fromUpstream)
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
-}
-
-func requireError(t testing.TB, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("error = %v, expected %v", actual, expected)
-	}
 }
 
 // requireEqual compares the printed forms, so nil and empty slices are equal.
@@ -230,15 +216,6 @@ func requireEqual[T any](t testing.TB, subject string, actual, expected T) {
 	t.Helper()
 	if fmt.Sprintf("%+v", actual) != fmt.Sprintf("%+v", expected) {
 		t.Fatalf("%s = %+v, expected %+v", subject, actual, expected)
-	}
-}
-
-func waitUntil(t testing.TB, subject string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", subject)
-		}
 	}
 }
 

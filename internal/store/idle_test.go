@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -22,7 +23,7 @@ func TestReleaseMemoryKeepsConcurrentWrites(t *testing.T) {
 			group.Go(func() error { return f.store.ReleaseMemory(t.Context()) })
 		}
 	}
-	requireNoError(t, group.Wait())
+	require.NoError(t, group.Wait())
 	verifyLeaves := func() {
 		for id, revision := range expected {
 			requireEqual(t, "leaves of "+id, f.getLeaves(id), []revtree.RevisionID{revision})
@@ -31,7 +32,7 @@ func TestReleaseMemoryKeepsConcurrentWrites(t *testing.T) {
 	verifyLeaves()
 	requireEqual(t, "the block cache is in use", f.store.Statistics().CacheBytes >= minReleasedBytes, true)
 
-	requireNoError(t, f.store.ReleaseMemory(t.Context()))
+	require.NoError(t, f.store.ReleaseMemory(t.Context()))
 	requireEqual(t, "the block cache is in use", f.store.Statistics().CacheBytes >= minReleasedBytes, false)
 	f.crash(vfs.CrashCloneCfg{})
 	verifyLeaves()

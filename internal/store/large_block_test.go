@@ -10,6 +10,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/portmere/coppice/internal/require"
 )
 
 // Pebble searches the first 40 KiB of a damaged block for the flipped bit, with one checksum of the whole
@@ -32,13 +34,13 @@ func TestFlippedBitInLargeBodyIsNeverServedAndIsRepaired(t *testing.T) {
 		f.apply(edit)
 		copyDocument(t, f.Handle, peer.Handle, edit.ID, false)
 	}
-	requireNoError(t, f.db.Compact(t.Context()))
+	require.NoError(t, f.db.Compact(t.Context()))
 	path := f.getLastLevelTablePath()
-	requireNoError(t, f.store.Close())
+	require.NoError(t, f.store.Close())
 	file, err := f.options.FS.Open(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	table, err := io.ReadAll(file)
-	requireNoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, errors.Join(err, file.Close()))
 	bodyOffset := bytes.Index(table, edits[10].Body)
 	requireEqual(t, "the table holds the large body", bodyOffset >= 0, true)
 	modifyFile(t, f.options.FS, path, float64(bodyOffset+*flipOffset)/float64(len(table)))
@@ -46,7 +48,7 @@ func TestFlippedBitInLargeBodyIsNeverServedAndIsRepaired(t *testing.T) {
 	f.open()
 	requireEqual(t, "RepairCount after Open", f.store.Statistics().RepairCount, 0)
 	startTime := time.Now()
-	requireError(t, f.View("large", func(*Document) error { return nil }), ErrCorruption)
+	require.ErrorIs(t, f.View("large", func(*Document) error { return nil }), ErrCorruption)
 	readDuration := time.Since(startTime)
 	for statistics := f.store.Statistics(); statistics.RepairCount == 0 || statistics.Failure != nil; statistics = f.store.Statistics() {
 		if time.Since(startTime) > repairTimeout {
@@ -61,11 +63,11 @@ func TestFlippedBitInLargeBodyIsNeverServedAndIsRepaired(t *testing.T) {
 	requireEqual(t, "leaves of the damaged document", f.getLeaves("large"), nil)
 	requireEqual(t, "leaves of a document in a later block", f.getLeaves("20"), peer.getLeaves("20"))
 	for _, edit := range edits {
-		requireNoError(t, copyDocument(t, peer.Handle, f.Handle, edit.ID, true).Err)
+		require.NoError(t, copyDocument(t, peer.Handle, f.Handle, edit.ID, true).Err)
 		requireEqual(t, "leaves of "+edit.ID, f.getLeaves(edit.ID), peer.getLeaves(edit.ID))
-		requireNoError(t, f.View(edit.ID, func(stored *Document) error {
+		require.NoError(t, f.View(edit.ID, func(stored *Document) error {
 			leaf, err := stored.LoadLeaf(stored.State.Winner())
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "the body of "+edit.ID+" is intact", string(leaf.Body) == string(edit.Body), true)
 			return nil
 		}))

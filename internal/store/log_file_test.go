@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -17,19 +18,19 @@ func TestLogIsZeroFilledOnlyAheadOfSmallSyncs(t *testing.T) {
 	for syncBytes, expectsZeros := range map[int]bool{1001: true, smallSyncBytes + 1: false} {
 		fs := vfs.NewMem()
 		file, err := fs.Create("log", vfs.WriteCategoryUnspecified)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		log, written := &logFile{File: file}, []byte(nil)
 		for index := range 100 {
 			data := bytes.Repeat([]byte{byte(1 + index)}, syncBytes)
 			written = append(written, data...)
 			_, err := log.Write(data)
-			requireNoError(t, err)
-			requireNoError(t, log.SyncData())
+			require.NoError(t, err)
+			require.NoError(t, log.SyncData())
 		}
 		file, err = fs.Open("log")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		content, err := io.ReadAll(file)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "the log holds the written bytes", bytes.Equal(bytes.TrimRight(content, "\x00"), written), true)
 		requireEqual(t, "zeros follow them", len(content) > len(written), expectsZeros)
 	}
@@ -45,7 +46,7 @@ func TestZeroFilledAndRecycledLogsSurviveRepeatedCrashes(t *testing.T) {
 			expected[id] = f.put(id, strings.Repeat("x", random.IntN(20_000)))
 		}
 		if round%2 == 1 {
-			requireNoError(t, f.store.ReleaseMemory(t.Context())) // the current log is then recycled and empty
+			require.NoError(t, f.store.ReleaseMemory(t.Context())) // the current log is then recycled and empty
 		}
 		for range 2 {
 			f.crash(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/workload"
 )
 
@@ -34,7 +35,7 @@ func TestDiskUseLevelsOff(t *testing.T) {
 	}
 	directory := t.TempDir()
 	f := openFixture(t, Options{Directory: directory, Profile: ProfileTablet})
-	requireNoError(t, f.db.SetRevsLimit(workload.RevsLimit))
+	require.NoError(t, f.db.SetRevsLimit(workload.RevsLimit))
 	random, channels := rand.New(rand.NewPCG(1, 1)), []string{"crew-1", "depot-1"}
 	edits := make([]Edit, documentCount)
 	var peakBytes [intervalCount]int64
@@ -45,9 +46,9 @@ func TestDiskUseLevelsOff(t *testing.T) {
 			edit.Body = workload.AppendBody(edit.Body[:0], 1, uint64(index), random.Uint64N(1000), channels)
 		}
 		results, err := f.Write(edits)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for index, result := range results {
-			requireNoError(t, result.Err)
+			require.NoError(t, result.Err)
 			edits[index].Parent = result.Revision
 		}
 		interval := round * intervalCount / (*steadyEditCount / documentCount)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/bubbletest"
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -25,7 +26,7 @@ import (
 func (f *fixture) replaceAttachment(id, content string) revtree.Attachment {
 	f.t.Helper()
 	info, release, err := f.db.Blobs().Put(bytes.NewReader([]byte(content)))
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	defer release()
 	edit := Edit{ID: id, Attachments: []revtree.Attachment{{Name: "photo", ContentType: "image/jpeg", Length: info.Length, SHA256: info.SHA256, MD5: info.MD5}}}
 	if leaves := f.getLeaves(id); len(leaves) > 0 {
@@ -37,8 +38,8 @@ func (f *fixture) replaceAttachment(id, content string) revtree.Attachment {
 
 func TestBackupUnderWritesAndCompactionIsConsistent(t *testing.T) {
 	f := newFixture(t)
-	requireNoError(t, f.db.SetRevsLimit(500))
-	requireNoError(t, f.PutLocal("settings", []byte("{}"), 3))
+	require.NoError(t, f.db.SetRevsLimit(500))
+	require.NoError(t, f.PutLocal("settings", []byte("{}"), 3))
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
@@ -55,9 +56,9 @@ func TestBackupUnderWritesAndCompactionIsConsistent(t *testing.T) {
 		isLast = isSignalled(finished)
 		sequence := f.db.DurableSequence()
 		var archive bytes.Buffer
-		requireNoError(t, f.store.Backup(t.Context(), &archive))
+		require.NoError(t, f.store.Backup(t.Context(), &archive))
 		disk := vfs.NewCrashableMem()
-		requireNoError(t, Restore(&archive, Options{Directory: fixtureDirectory, FS: disk, Profile: ProfileTablet}))
+		require.NoError(t, Restore(&archive, Options{Directory: fixtureDirectory, FS: disk, Profile: ProfileTablet}))
 		t.Run("restored", func(t *testing.T) {
 			restored := openFixture(t, Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})})
 			requireEqual(t, "the backup has all earlier writes", restored.db.DurableSequence() >= sequence, true)
@@ -65,7 +66,7 @@ func TestBackupUnderWritesAndCompactionIsConsistent(t *testing.T) {
 			requireEqual(t, "RevsLimit", restored.db.RevsLimit(), 500)
 			requireEqual(t, "first epoch", restored.db.Epochs()[0], f.db.Epochs()[0])
 			_, version, err := restored.GetLocal("settings")
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "local version", version, 3)
 		})
 	}
@@ -75,9 +76,9 @@ func TestRestoreRefusesDamagedBackupAndLeavesNoStore(t *testing.T) {
 	f := newFixture(t)
 	f.replaceAttachment("a", "pixels")
 	var archive bytes.Buffer
-	requireNoError(t, f.store.Backup(t.Context(), &archive))
+	require.NoError(t, f.store.Backup(t.Context(), &archive))
 	intact := archive.Bytes()
-	requireError(t, Restore(bytes.NewReader(intact), f.options), ErrInvalidArgument)
+	require.ErrorIs(t, Restore(bytes.NewReader(intact), f.options), ErrInvalidArgument)
 
 	options := Options{Directory: fixtureDirectory, FS: vfs.NewMem(), Profile: ProfileTablet}
 	for offset := len(intact) - 1; offset >= 0; offset -= 13 {
@@ -91,24 +92,24 @@ func TestRestoreRefusesDamagedBackupAndLeavesNoStore(t *testing.T) {
 			requireEqual(t, "directory entries", names, nil)
 		}
 	}
-	requireNoError(t, Restore(bytes.NewReader(intact), options))
+	require.NoError(t, Restore(bytes.NewReader(intact), options))
 }
 
 func TestCloseDoesNotWaitForBlockedBackup(t *testing.T) {
 	f := newFixture(t)
 	recorded, random := newHistory(), rand.New(rand.NewPCG(1, 1))
 	for index := range 100 {
-		requireNoError(t, recorded.extend(t, f.store, fmt.Sprint(index), random))
+		require.NoError(t, recorded.extend(t, f.store, fmt.Sprint(index), random))
 	}
 	source, destination := io.Pipe()
 	result := make(chan error)
 	go func() { result <- f.store.Backup(t.Context(), destination) }()
 	_, err := io.CopyN(io.Discard, source, 100)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.reopen()
 	go func() { _, _ = io.Copy(io.Discard, source) }()
-	requireError(t, <-result, ErrClosed)
-	requireNoError(t, destination.Close())
+	require.ErrorIs(t, <-result, ErrClosed)
+	require.NoError(t, destination.Close())
 }
 
 func TestCompactReclaimsSpace(t *testing.T) {
@@ -117,34 +118,34 @@ func TestCompactReclaimsSpace(t *testing.T) {
 		replaced, kept := f.replaceAttachment("a", "old"), f.replaceAttachment("a", "new")
 		recorded, random := newHistory(), rand.New(rand.NewPCG(1, 1))
 		for step := range 400 {
-			requireNoError(t, recorded.extend(t, f.store, fmt.Sprint(step%10), random))
+			require.NoError(t, recorded.extend(t, f.store, fmt.Sprint(step%10), random))
 		}
 		staged := parsePath(t, "1-expired", "1-recent")
-		requireNoError(t, f.StageBodies("b", []StagedBody{{Revision: staged[0], Body: []byte("{}")}}))
+		require.NoError(t, f.StageBodies("b", []StagedBody{{Revision: staged[0], Body: []byte("{}")}}))
 		time.Sleep(stagedBodyLifetime)
-		requireNoError(t, f.StageBodies("b", []StagedBody{{Revision: staged[1], Body: []byte("{}")}}))
-		requireNoError(t, f.db.SetRevsLimit(3))
+		require.NoError(t, f.StageBodies("b", []StagedBody{{Revision: staged[1], Body: []byte("{}")}}))
+		require.NoError(t, f.db.SetRevsLimit(3))
 		before := f.db.Info()
 
 		cancelled, cancel := context.WithCancel(t.Context())
 		cancel()
-		requireError(t, f.db.Compact(cancelled), context.Canceled)
-		requireNoError(t, f.db.Compact(t.Context()))
+		require.ErrorIs(t, f.db.Compact(cancelled), context.Canceled)
+		require.NoError(t, f.db.Compact(t.Context()))
 
 		requireEqual(t, "Info", f.db.Info(), before)
 		requireEqual(t, "tables hold only the 10 current bodies", f.db.EstimateDiskBytes() < 10*8000+10000, true)
-		requireNoError(t, f.View("0", func(d *Document) error {
+		require.NoError(t, f.View("0", func(d *Document) error {
 			requireEqual(t, "path length", len(d.State.Path(d.State.Winner().ID)), 3)
 			return nil
 		}))
 		_, err := f.db.Blobs().Verify(replaced.SHA256)
-		requireError(t, err, blob.ErrNotFound)
+		require.ErrorIs(t, err, blob.ErrNotFound)
 		content, err := f.OpenAttachment("a", kept.SHA256)
-		requireNoError(t, err)
-		requireNoError(t, content.Close())
+		require.NoError(t, err)
+		require.NoError(t, content.Close())
 		for index, revision := range staged {
 			value, err := f.db.readDurableValue(f.buildStagedKey("b", revision))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "presence of "+revision.String(), value != nil, index == 1)
 		}
 	})
@@ -154,11 +155,11 @@ func TestDeleteDatabaseFreesTables(t *testing.T) {
 	f := newFixture(t)
 	recorded, random := newHistory(), rand.New(rand.NewPCG(1, 1))
 	for index := range 100 {
-		requireNoError(t, recorded.extend(t, f.store, fmt.Sprint(index), random))
+		require.NoError(t, recorded.extend(t, f.store, fmt.Sprint(index), random))
 	}
-	requireNoError(t, f.db.Compact(t.Context()))
-	requireNoError(t, f.store.DeleteDatabase("orders"))
-	waitUntil(t, "the tables are gone", func() bool { return f.db.engine.db.Metrics().Total().TablesSize < 100_000 })
+	require.NoError(t, f.db.Compact(t.Context()))
+	require.NoError(t, f.store.DeleteDatabase("orders"))
+	require.WaitUntil(t, "the tables are gone", func() bool { return f.db.engine.db.Metrics().Total().TablesSize < 100_000 })
 }
 
 func TestCompactKeepsBlobsOfCorruptDocument(t *testing.T) {
@@ -166,9 +167,9 @@ func TestCompactKeepsBlobsOfCorruptDocument(t *testing.T) {
 	f.isDamaged = true
 	photo := f.replaceAttachment("a", "pixels")
 	f.damageRecord("a")
-	requireError(t, f.db.Compact(t.Context()), ErrCorruption)
+	require.ErrorIs(t, f.db.Compact(t.Context()), ErrCorruption)
 	_, err := f.db.Blobs().Verify(photo.SHA256)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestDataFilesArePrivate(t *testing.T) {
@@ -177,15 +178,15 @@ func TestDataFilesArePrivate(t *testing.T) {
 	}
 	f := openFixture(t, Options{Directory: filepath.Join(t.TempDir(), "data")})
 	f.replaceAttachment("a", "pixels")
-	requireNoError(t, f.db.Compact(t.Context()))
+	require.NoError(t, f.db.Compact(t.Context()))
 	f.reopen()
 	_, err := Open(f.options)
 	requireEqual(t, "a second Open reports the lock", strings.Contains(fmt.Sprint(err), "in use by another process"), true)
-	requireNoError(t, f.store.Close())
-	requireNoError(t, filepath.WalkDir(f.options.Directory, func(path string, entry fs.DirEntry, err error) error {
-		requireNoError(t, err)
+	require.NoError(t, f.store.Close())
+	require.NoError(t, filepath.WalkDir(f.options.Directory, func(path string, entry fs.DirEntry, err error) error {
+		require.NoError(t, err)
 		info, err := entry.Info()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "group and other permissions of "+path, info.Mode().Perm()&0o077, 0)
 		return nil
 	}))

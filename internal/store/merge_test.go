@@ -5,20 +5,21 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
 func (f *fixture) requireRechecks(expected ...string) {
 	f.t.Helper()
 	ids, err := f.db.ListRechecks("", 0)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	requireEqual(f.t, "rechecks", ids, expected)
 }
 
 // newSubscriber returns a node that subscribes to channels and holds the hub's copy of "a".
 func newSubscriber(t *testing.T, hub *fixture, channels ...string) *fixture {
 	f := newFixture(t)
-	requireNoError(t, f.db.SetSubscription(channels))
+	require.NoError(t, f.db.SetSubscription(channels))
 	copyDocument(t, hub.Handle, f.Handle, "a", true)
 	return f
 }
@@ -29,7 +30,7 @@ func sendRemoval(t *testing.T, source *Handle, target *fixture, isConfirmed bool
 	removal := readTransfer(t, source, TransferRequest{ID: "a", Basis: getBasis(t, target.Handle, "a")}, []string{"crew"}).Removal
 	removal.Confirmed = removal.Confirmed || isConfirmed
 	result := mergeIncoming(t, target.Handle, Incoming{ID: "a", Removal: removal}, true)
-	requireNoError(t, result.Err)
+	require.NoError(t, result.Err)
 	return result
 }
 
@@ -41,7 +42,7 @@ func TestOriginIsSetOnlyForAnExactCopy(t *testing.T) {
 	requireEqual(t, "Origin of a copy", entry.Origin, 7)
 	requireEqual(t, "repeated merge", copyDocument(t, hub.Handle, tablet.Handle, "a", true), MergeResult{})
 	holdings, err := hub.CompareOffers([]Offer{{ID: "b", Digest: 1}, {ID: "a", Digest: entry.Digest}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "holdings", holdings, []Holding{{}, {Equal: true, Held: true}})
 
 	tablet.put("a", "offline")
@@ -73,15 +74,15 @@ func TestMergeWaitsForBodiesAndBlobs(t *testing.T) {
 	requireEqual(t, "Summary", result.Summary, source.getSummary("a"))
 
 	var bodies []StagedBody
-	requireNoError(t, source.ReadBodies("a", result.MissingBodies, func(revision revtree.RevisionID, body []byte) bool {
+	require.NoError(t, source.ReadBodies("a", result.MissingBodies, func(revision revtree.RevisionID, body []byte) bool {
 		bodies = append(bodies, StagedBody{Revision: revision, Body: []byte(string(body))})
 		return true
 	}))
-	requireNoError(t, target.db.WithAccess(crewAccess).StageBodies("a", bodies))
-	requireNoError(t, target.StageBodies("a", bodies[:2]))
+	require.NoError(t, target.db.WithAccess(crewAccess).StageBodies("a", bodies))
+	require.NoError(t, target.StageBodies("a", bodies[:2]))
 	target.reopen()
 	requireEqual(t, "MissingBodies", copyDocument(t, source.Handle, target.Handle, "a", true).MissingBodies, []revtree.RevisionID{bodies[2].Revision})
-	requireNoError(t, target.StageBodies("a", bodies[2:]))
+	require.NoError(t, target.StageBodies("a", bodies[2:]))
 	requireEqual(t, "missing blob count", len(copyDocument(t, source.Handle, target.Handle, "a", true).MissingBlobs), 1)
 	requireEqual(t, "Info", target.db.Info(), Info{})
 
@@ -89,7 +90,7 @@ func TestMergeWaitsForBodiesAndBlobs(t *testing.T) {
 	requireEqual(t, "result", copyDocument(t, source.Handle, target.Handle, "a", true), MergeResult{Changed: true})
 	requireEqual(t, "leaves", target.getLeaves("a"), source.getLeaves("a"))
 	staged, err := target.db.readDurableValue(target.buildStagedKey("a", bodies[0].Revision))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "staged body length", len(staged), 0)
 }
 
@@ -161,7 +162,7 @@ func TestWidenedSubscriptionMarksStubs(t *testing.T) {
 		tablet := newSubscriber(t, hub, "crew")
 		hub.put("a", "2", "other")
 		sendRemoval(t, hub.Handle, tablet, true)
-		requireNoError(t, tablet.db.SetSubscription(subscription))
+		require.NoError(t, tablet.db.SetSubscription(subscription))
 		tablet.requireRechecks("a")
 		copyDocument(t, hub.Handle, tablet.Handle, "a", true)
 		tablet.requireRechecks()
@@ -174,7 +175,7 @@ func TestLostGrantDropsWideDocument(t *testing.T) {
 		hub.addBranch("a", []string{"crew"}, fmt.Sprint("1-", index))
 	}
 	tablet := newSubscriber(t, hub, "crew")
-	requireNoError(t, tablet.db.SetSubscription([]string{"new"}))
+	require.NoError(t, tablet.db.SetSubscription([]string{"new"}))
 	requireEqual(t, "Dropped", sendRemoval(t, hub.db.WithAccess(Access{Read: []string{"new"}}), tablet, true).Dropped, true)
 }
 
@@ -206,13 +207,13 @@ func TestSubscriptionMarksDocumentsOutsideIt(t *testing.T) {
 	f := newFixture(t)
 	f.put("inside", "1", "crew")
 	f.put("outside", "1", "other")
-	requireNoError(t, f.db.SetSubscription([]string{"crew", "crew"}))
+	require.NoError(t, f.db.SetSubscription([]string{"crew", "crew"}))
 	f.requireRechecks("outside")
 	f.put("inside", "2", "other")
 	f.requireRechecks("inside", "outside")
 	requireEqual(t, "Retained", readTransfer(t, f.Handle, TransferRequest{ID: "inside"}, nil).Retained, false)
 	for _, subscription := range [][]string{{"crew"}, {}, nil} {
-		requireNoError(t, f.db.SetSubscription(subscription))
+		require.NoError(t, f.db.SetSubscription(subscription))
 		f.reopen()
 		requireEqual(t, "Subscription", fmt.Sprintf("%#v", f.db.Subscription()), fmt.Sprintf("%#v", subscription))
 	}

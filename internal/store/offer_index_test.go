@@ -3,6 +3,8 @@ package store
 import (
 	"fmt"
 	"testing"
+
+	"github.com/portmere/coppice/internal/require"
 )
 
 func TestOfferIndexAgreesWithLookups(t *testing.T) {
@@ -24,15 +26,15 @@ func TestOfferIndexAgreesWithLookups(t *testing.T) {
 	}{{FullAccess, 100}, {Access{Read: []string{"crew"}}, 100}, {Access{Read: []string{"other"}, Write: []string{"crew"}}, 0}} {
 		h := f.database.WithAccess(test.access)
 		index, err := h.BuildOfferIndex(offers)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "indexed entries", len(index.entries), test.expectedCount)
 
 		f.put("own-3", "after the index", "all", "crew")
 		compared := append([]Offer{{"absent", 1}, {"other-1", 1}, {"own-1", 0}}, offers...)
 		actual, err := index.CompareOffers(compared)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expected, err := h.CompareOffers(compared)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "holdings", actual, expected)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/portmere/coppice/internal/require"
 )
 
 // A modelDocument is what the feed must say about a document with one leaf.
@@ -24,7 +26,7 @@ func meetsAny(channels []string, cursors []Cursor, after func(Cursor) bool) bool
 func TestScanAndListDocumentsMatchModel(t *testing.T) {
 	// The seed is fixed unless -rapid.seed gives another.
 	if seed := flag.Lookup("rapid.seed"); seed.Value.String() == "0" {
-		requireNoError(t, seed.Value.Set("1"))
+		require.NoError(t, seed.Value.Set("1"))
 	}
 	rapid.Check(t, func(r *rapid.T) {
 		f := newPropertyFixture(t, r)
@@ -73,7 +75,7 @@ func TestScanAndListDocumentsMatchModel(t *testing.T) {
 func readPages(f *fixture, options ScanOptions) (entries []string) {
 	for {
 		page, err := f.Scan(options)
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 		for _, entry := range page.Entries {
 			entries = append(entries, fmt.Sprint(entry.ID, entry.Sequence, entry.Deleted, entry.Departed))
 		}
@@ -106,7 +108,7 @@ func checkListing(r *rapid.T, f *fixture, model []modelDocument, ids []string) {
 	if slices.Sort(expected); selected.Descending {
 		slices.Reverse(expected)
 	}
-	requireNoError(f.t, f.db.WithAccess(access).ListDocuments(selected, func(entry Entry) bool {
+	require.NoError(f.t, f.db.WithAccess(access).ListDocuments(selected, func(entry Entry) bool {
 		actual = append(actual, entry.ID)
 		return true
 	}))
@@ -129,7 +131,7 @@ func TestScanUnderWritesReturnsEveryAcknowledgedDocument(t *testing.T) {
 	defer func() { <-finished }()
 	for !isSignalled(finished) {
 		page, err := f.Scan(ScanOptions{Cursors: []Cursor{{Channel: "crew"}}})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "entry count", len(page.Entries), documentCount)
 		requireEqual(t, "Through", page.Through, page.Entries[documentCount-1].Sequence)
 		requireEqual(t, "Horizon is durable", page.Horizon <= f.db.DurableSequence(), true)
@@ -145,7 +147,7 @@ func TestListConflictsPagesAcrossGrantedChannels(t *testing.T) {
 	h := f.db.WithAccess(Access{Read: []string{"x", "y"}})
 	for afterID, expected := range map[string][]string{"": {"0", "1"}, "1": {"2", "4"}, "4": nil} {
 		conflicts, err := h.ListConflicts("", afterID, 2)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "conflicts after "+afterID, getIDs(conflicts), expected)
 	}
 }
@@ -160,7 +162,7 @@ func TestWatchSignalsOnlyChannelsInHistory(t *testing.T) {
 	watchers["closed"].Close()
 	f.put("a", "2", "current", "closed")
 	// Watchers are signalled before the next fsync begins.
-	requireNoError(t, f.db.PutMetadata(MetadataEntry{Key: "barrier"}))
+	require.NoError(t, f.db.PutMetadata(MetadataEntry{Key: "barrier"}))
 	for name, watcher := range watchers {
 		requireEqual(t, "signal of "+name, isSignalled(watcher.C), name != "other" && name != "closed")
 	}
@@ -171,7 +173,7 @@ func TestUnawaitedMergeReachesWatchers(t *testing.T) {
 	source.put("a", "1")
 	watcher := target.db.Watch(nil)
 	_, err := target.Merge(MergeBatch{Documents: []Incoming{{ID: "a", Transfer: readTransfer(t, source.Handle, TransferRequest{ID: "a"}, nil).Data}}})
-	requireNoError(t, err)
-	waitUntil(t, "the watcher is signalled", func() bool { return isSignalled(watcher.C) })
+	require.NoError(t, err)
+	require.WaitUntil(t, "the watcher is signalled", func() bool { return isSignalled(watcher.C) })
 	requireEqual(t, "DurableSequence", target.db.DurableSequence(), 1)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/bubbletest"
+	"github.com/portmere/coppice/internal/require"
 )
 
 func TestCompactionsContinueAfterAPickedOneIsCancelled(t *testing.T) {
@@ -16,10 +17,10 @@ func TestCompactionsContinueAfterAPickedOneIsCancelled(t *testing.T) {
 		scheduler, options := newCompactionScheduler(), &pebble.Options{FS: vfs.NewMem()}
 		options.Experimental.CompactionScheduler = scheduler
 		db, err := pebble.Open("", options)
-		requireNoError(t, err)
-		defer func() { requireNoError(t, db.Close()) }()
-		requireNoError(t, db.Set([]byte("key"), nil, nil))
-		requireNoError(t, db.Flush())
+		require.NoError(t, err)
+		defer func() { require.NoError(t, db.Close()) }()
+		require.NoError(t, db.Set([]byte("key"), nil, nil))
+		require.NoError(t, db.Flush())
 
 		// The scheduler grants nothing yet, so Pebble caches the pick.
 		ctx, cancel := context.WithCancel(t.Context())
@@ -27,11 +28,11 @@ func TestCompactionsContinueAfterAPickedOneIsCancelled(t *testing.T) {
 		go func() { result <- db.Compact(ctx, []byte("a"), []byte("z"), false) }()
 		synctest.Wait()
 		cancel()
-		requireError(t, <-result, context.Canceled)
+		require.ErrorIs(t, <-result, context.Canceled)
 		scheduler.enable()
 		synctest.Wait()
 
-		requireNoError(t, db.Compact(t.Context(), []byte("a"), []byte("z"), false))
+		require.NoError(t, db.Compact(t.Context(), []byte("a"), []byte("z"), false))
 		requireEqual(t, "tables in level 0", db.Metrics().Levels[0].TablesCount, 0)
 	})
 }

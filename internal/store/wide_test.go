@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -20,7 +21,7 @@ func newPathEdit(t testing.TB, id, label string, tip, root uint64, channels ...s
 	edit := newEdit(id, noParent, label, channels...)
 	for generation := tip; generation >= root; generation-- {
 		revision, err := revtree.NewRevisionID(generation, label)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		edit.Path = append(edit.Path, revision)
 	}
 	return edit
@@ -33,16 +34,16 @@ func (f *fixture) addBranches(id string, count int) {
 		edits = append(edits, newPathEdit(f.t, id, fmt.Sprint("branch", index), 10, 5, "crew"))
 	}
 	results, err := f.Write(edits)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	for _, result := range results {
-		requireNoError(f.t, result.Err)
+		require.NoError(f.t, result.Err)
 	}
 }
 
 // measureKeys returns the number of keys of one kind, and the size of their keys and values.
 func (f *fixture) measureKeys(kind byte) (keyCount, byteCount int) {
 	f.t.Helper()
-	requireNoError(f.t, f.db.scanPaged(newPrefixRange(f.db.space.appendPrefix(nil, kind)), func(key, value []byte) error {
+	require.NoError(f.t, f.db.scanPaged(newPrefixRange(f.db.space.appendPrefix(nil, kind)), func(key, value []byte) error {
 		keyCount, byteCount = keyCount+1, byteCount+len(key)+len(value)
 		return nil
 	}))
@@ -52,7 +53,7 @@ func (f *fixture) measureKeys(kind byte) (keyCount, byteCount int) {
 // describeDocument lists the leaves of id with their dots, paths and bodies.
 func (f *fixture) describeDocument(id string) (lines []string) {
 	f.t.Helper()
-	requireNoError(f.t, f.View(id, func(d *Document) error {
+	require.NoError(f.t, f.View(id, func(d *Document) error {
 		for _, leaf := range d.State.Leaves() {
 			loaded, err := d.LoadLeaf(leaf)
 			if err != nil {
@@ -77,7 +78,7 @@ func copyWideDocument(t testing.TB, source, target *fixture, id string) {
 	if errors.Is(result.Err, revtree.ErrStaleBasis) {
 		result = copyDocument(t, source.Handle, target.Handle, id, true)
 	}
-	requireNoError(t, result.Err)
+	require.NoError(t, result.Err)
 	requireEqual(t, "missing bodies", result.MissingBodies, nil)
 }
 
@@ -106,9 +107,9 @@ func TestWideDocumentSurvivesRandomChanges(t *testing.T) {
 					// A known tip with older ancestors changes only a path.
 					f.apply(newPathEdit(t, "wide", fmt.Sprint("branch", random.IntN(30)), 6, 1+random.Uint64N(4), "crew"))
 				case 4:
-					requireNoError(t, f.db.SetRevsLimit(7+random.IntN(4)))
-					requireNoError(t, f.db.pruneDocuments(context.Background()))
-					requireNoError(t, f.db.WaitUntilDurable())
+					require.NoError(t, f.db.SetRevsLimit(7+random.IntN(4)))
+					require.NoError(t, f.db.pruneDocuments(context.Background()))
+					require.NoError(t, f.db.WaitUntilDurable())
 				case 5:
 					expected := f.describeDocument("wide")
 					f.crash(vfs.CrashCloneCfg{})
@@ -141,7 +142,7 @@ func TestWideStateDoesNotAliasTransfer(t *testing.T) {
 	source.addBranches("wide", 30)
 	for range 2 {
 		transfer := readTransfer(t, source.Handle, TransferRequest{ID: "wide", Basis: getBasis(t, target.Handle, "wide")}, nil)
-		requireNoError(t, mergeIncoming(t, target.Handle, Incoming{ID: "wide", Transfer: transfer.Data}, true).Err)
+		require.NoError(t, mergeIncoming(t, target.Handle, Incoming{ID: "wide", Transfer: transfer.Data}, true).Err)
 		clear(transfer.Data)
 		requireEqual(t, "document", target.describeDocument("wide"), source.describeDocument("wide"))
 		source.apply(newPathEdit(t, "wide", "one more", 10, 5, "crew"))
@@ -153,10 +154,10 @@ func TestFailedTransactionDiscardsCachedState(t *testing.T) {
 	f.addBranches("wide", 30)
 	expected, errAborted := f.describeDocument("wide"), errors.New("aborted")
 	edit := newEdit("wide", f.getLeaves("wide")[0], "lost", "crew")
-	requireError(t, f.db.update([]string{"wide"}, new(durabilityPoint), func(tx *transaction) error {
-		requireNoError(t, tx.load(tx.byID["wide"]))
+	require.ErrorIs(t, f.db.update([]string{"wide"}, new(durabilityPoint), func(tx *transaction) error {
+		require.NoError(t, tx.load(tx.byID["wide"]))
 		_, err := f.applyEdit(tx, tx.byID["wide"], &edit)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return errAborted
 	}), errAborted)
 	requireEqual(t, "document", f.describeDocument("wide"), expected)
@@ -169,13 +170,13 @@ func TestDamagedWidePartIsRepairedFromPeer(t *testing.T) {
 			source.addBranches("wide", 30)
 			copyWideDocument(t, source, f, "wide")
 			key := appendPartRevision(f.db.space.appendWidePrefix(nil, "wide"), part, f.getLeaves("wide")[3])
-			requireNoError(t, f.db.commitDurably(func(batch writeBatch) {
+			require.NoError(t, f.db.commitDurably(func(batch writeBatch) {
 				if batch.set(key, bytes.Repeat([]byte{1}, 40)); isDeleted {
 					batch.delete(key)
 				}
 			}))
 			f.reopen()
-			requireError(t, readTransfer(t, f.Handle, TransferRequest{ID: "wide"}, nil).Err, ErrCorruption)
+			require.ErrorIs(t, readTransfer(t, f.Handle, TransferRequest{ID: "wide"}, nil).Err, ErrCorruption)
 			copyWideDocument(t, source, f, "wide")
 			requireEqual(t, "repaired document", f.describeDocument("wide"), source.describeDocument("wide"))
 			f.checkWideKeyCount("wide")
@@ -187,7 +188,7 @@ func TestDroppedWideDocumentLeavesNoParts(t *testing.T) {
 	source, f := newFixture(t), newFixture(t)
 	source.addBranches("wide", 30)
 	copyWideDocument(t, source, f, "wide")
-	requireNoError(t, f.db.SetSubscription([]string{"other"}))
+	require.NoError(t, f.db.SetSubscription([]string{"other"}))
 	removal := &Removal{Summary: f.getSummary("wide"), Channels: []string{"crew"}, Confirmed: true}
 	requireEqual(t, "Dropped", mergeIncoming(t, f.Handle, Incoming{ID: "wide", Removal: removal}, true).Dropped, true)
 	keyCount, _ := f.measureKeys(kindWide)

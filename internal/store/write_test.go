@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -20,7 +21,7 @@ func parsePath(t testing.TB, texts ...string) []revtree.RevisionID {
 	for index, text := range texts {
 		var err error
 		path[index], err = revtree.ParseRevisionID(text)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	return path
 }
@@ -35,7 +36,7 @@ func (f *fixture) addBranch(id string, channels []string, path ...string) {
 
 func TestWriteRequiresCurrentLeaf(t *testing.T) {
 	f := newFixture(t)
-	requireNoError(t, f.db.SetRevsLimit(2))
+	require.NoError(t, f.db.SetRevsLimit(2))
 	first := f.put("a", "1")
 	for index := range 5 {
 		f.put("a", fmt.Sprint(index))
@@ -43,7 +44,7 @@ func TestWriteRequiresCurrentLeaf(t *testing.T) {
 	before := f.db.Info()
 	for _, edit := range []Edit{newEdit("a", first, "stale"), newEdit("a", noParent, "create"), newEdit("absent", first, "x")} {
 		_, err := writeEdit(f.Handle, edit)
-		requireError(t, err, ErrConflict)
+		require.ErrorIs(t, err, ErrConflict)
 	}
 	requireEqual(t, "Info", f.db.Info(), before)
 }
@@ -64,12 +65,12 @@ func TestWriteAppliesRepeatedIDsInOrderAcrossBatches(t *testing.T) {
 		edits = append(edits, newEdit(fmt.Sprint(index%distinctCount), noParent, fmt.Sprint(index)))
 	}
 	results, err := f.Write(edits)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, result := range results[:distinctCount] {
-		requireNoError(t, result.Err)
+		require.NoError(t, result.Err)
 	}
 	for _, result := range results[distinctCount:] {
-		requireError(t, result.Err, ErrConflict)
+		require.ErrorIs(t, result.Err, ErrConflict)
 	}
 	requireEqual(t, "DocumentCount", f.db.Info().DocumentCount, distinctCount)
 }
@@ -80,7 +81,7 @@ func TestWriteRefusesInvalidEditsAndStoresTheRest(t *testing.T) {
 		{ID: ""}, {ID: "_reserved"}, {ID: "a", Path: []revtree.RevisionID{}}, {ID: "b", Channels: []string{""}},
 		{ID: "c", Path: parsePath(t, "3-c", "1-a")}, {ID: "d", Body: make([]byte, 9_000_000)}, newEdit("valid", noParent, "1"),
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, result := range results {
 		requireEqual(t, fmt.Sprintf("edit %d is refused", index), result.Err != nil, index < len(results)-1)
 	}
@@ -110,8 +111,8 @@ func TestReadsNeverGoBackDespiteDocumentCache(t *testing.T) {
 		// A batch only invalidates the entry, and leaves filling it to the readers.
 		edits := []Edit{newEdit("hot", revision, "x"), {ID: ""}}[:1+revision.Generation()%2]
 		results, err := f.Write(edits)
-		requireNoError(t, err)
-		requireNoError(t, results[0].Err)
+		require.NoError(t, err)
+		require.NoError(t, results[0].Err)
 		revision = results[0].Revision
 		acknowledged.Store(revision.Generation())
 	}
@@ -154,19 +155,19 @@ func TestKnownRevisionExtendsPathWithoutFeedEntry(t *testing.T) {
 	diffs, err := f.DiffRevisions([]RevisionsRequest{
 		{ID: "a", Revisions: parsePath(t, "1-a", "4-d")}, {ID: "a", Revisions: parsePath(t, "3-c")}, {ID: "absent", Revisions: parsePath(t, "1-a")},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "diffs", diffs, []RevisionsDiff{
 		{Missing: parsePath(t, "4-d"), PossibleAncestors: parsePath(t, "3-c")}, {}, {Missing: parsePath(t, "1-a")},
 	})
 
 	// The record key was set twice, in different tables, so a SingleDelete would resurrect the first value.
-	requireNoError(t, f.db.Compact(t.Context()))
+	require.NoError(t, f.db.Compact(t.Context()))
 	f.addBranch("b", nil, "3-c")
-	requireNoError(t, f.db.Compact(t.Context()))
+	require.NoError(t, f.db.Compact(t.Context()))
 	f.addBranch("b", nil, "3-c", "2-b")
-	requireNoError(t, f.db.engine.db.Flush())
+	require.NoError(t, f.db.engine.db.Flush())
 	f.put("b", "next")
-	requireNoError(t, f.db.Compact(t.Context()))
+	require.NoError(t, f.db.Compact(t.Context()))
 }
 
 func TestResolve(t *testing.T) {
@@ -176,21 +177,21 @@ func TestResolve(t *testing.T) {
 	f.addBranch("a", []string{"y"}, "2-d", "1-a")
 	for _, channel := range []string{"", "x", "y"} {
 		conflicts, err := f.ListConflicts(channel, "", 10)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "conflicts in "+channel, getIDs(conflicts), []string{"a"})
 	}
 	leaves := f.getLeaves("a")
 	edit := newEdit("a", leaves[2], "merged", "x")
 	for _, expected := range [][]revtree.RevisionID{leaves[1:], {leaves[1], leaves[2], leaves[2]}, append(parsePath(t, "2-e"), leaves[1:]...)} {
 		_, err := f.Resolve("a", expected, edit)
-		requireError(t, err, ErrConflict)
+		require.ErrorIs(t, err, ErrConflict)
 	}
 	revision, err := f.Resolve("a", leaves, edit)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "winner", f.getLeaves("a")[0], revision)
 	requireEqual(t, "Info", f.db.Info(), Info{DocumentCount: 1, UpdateSequence: 4})
 	conflicts, err := f.ListConflicts("", "", 10)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "conflicts", conflicts, nil)
 }
 
@@ -205,12 +206,12 @@ func TestAttachmentStubs(t *testing.T) {
 		{ID: "a", Path: parsePath(t, "1-unrelated"), AttachmentStubs: []AttachmentStub{{Name: "photo"}}},
 	} {
 		_, err := writeEdit(f.Handle, edit)
-		requireError(t, err, ErrMissingAttachment)
+		require.ErrorIs(t, err, ErrMissingAttachment)
 	}
 	f.apply(Edit{ID: "a", Parent: first, AttachmentStubs: []AttachmentStub{{Name: "photo"}}})
 	f.apply(Edit{ID: "a", Path: parsePath(t, "1-unrelated"), AttachmentStubs: []AttachmentStub{{Name: "photo", MD5: photo.MD5}}})
 	photo.RevisionPosition = 1
-	requireNoError(t, f.View("a", func(d *Document) error {
+	require.NoError(t, f.View("a", func(d *Document) error {
 		requireEqual(t, "LeafCount", d.State.LeafCount(), 2)
 		for _, leaf := range d.State.Leaves() {
 			requireEqual(t, "attachments", leaf.Attachments, []revtree.Attachment{photo})
@@ -237,23 +238,23 @@ func TestCatalog(t *testing.T) {
 	f := newFixture(t)
 	for _, name := range []string{"", "Upper", "1a", "a b", "__a", "a\n", strings.Repeat("a", 239)} {
 		_, err := f.store.CreateDatabase(name)
-		requireError(t, err, ErrIllegalDatabaseName)
+		require.ErrorIs(t, err, ErrIllegalDatabaseName)
 	}
 	_, err := f.store.CreateDatabase("orders")
-	requireError(t, err, ErrDatabaseExists)
+	require.ErrorIs(t, err, ErrDatabaseExists)
 	other, err := f.store.CreateDatabase("_auth")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = writeEdit(other.WithAccess(FullAccess), newEdit("user", noParent, "1"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	f.apply(Edit{ID: "a", Attachments: []revtree.Attachment{f.putBlob("photo", "pixels")}})
-	requireNoError(t, f.store.DeleteDatabase("orders"))
+	require.NoError(t, f.store.DeleteDatabase("orders"))
 	requireEqual(t, "Closed", isSignalled(f.db.Closed()), true)
 	_, err = f.Write([]Edit{{ID: "b"}})
-	requireError(t, err, ErrDatabaseNotFound)
-	requireError(t, f.store.DeleteDatabase("orders"), ErrDatabaseNotFound)
+	require.ErrorIs(t, err, ErrDatabaseNotFound)
+	require.ErrorIs(t, f.store.DeleteDatabase("orders"), ErrDatabaseNotFound)
 	blobDirectories, err := f.options.FS.List(f.store.joinPath(blobDirectoryName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "blob directories", blobDirectories, nil)
 
 	f.reopen()
@@ -261,20 +262,20 @@ func TestCatalog(t *testing.T) {
 	requireEqual(t, "Info", f.db.Info(), Info{})
 	requireEqual(t, "leaves", f.getLeaves("a"), nil)
 
-	requireNoError(t, f.store.Close())
-	requireError(t, f.View("a", nil), ErrClosed)
+	require.NoError(t, f.store.Close())
+	require.ErrorIs(t, f.View("a", nil), ErrClosed)
 	_, err = f.store.Database("orders")
-	requireError(t, err, ErrClosed)
+	require.ErrorIs(t, err, ErrClosed)
 	f.open()
 }
 
 func TestOpenRefusesUnknownFormatVersion(t *testing.T) {
 	f := newFixture(t)
 	f.isDamaged = true
-	requireNoError(t, f.db.commitDurably(func(batch writeBatch) { batch.set(catalog.appendPrefix(nil, kindVersion), []byte("2")) }))
-	requireNoError(t, f.store.Close())
+	require.NoError(t, f.db.commitDurably(func(batch writeBatch) { batch.set(catalog.appendPrefix(nil, kindVersion), []byte("2")) }))
+	require.NoError(t, f.store.Close())
 	_, err := Open(f.options)
-	requireError(t, err, ErrUnsupportedFormat)
+	require.ErrorIs(t, err, ErrUnsupportedFormat)
 }
 
 func TestMetadataSpansSeveralPages(t *testing.T) {
@@ -285,16 +286,16 @@ func TestMetadataSpansSeveralPages(t *testing.T) {
 		expectedKeys = append(expectedKeys, fmt.Sprintf("a/%04d", index))
 		entries = append(entries, MetadataEntry{Key: expectedKeys[index], Value: []byte("v")})
 	}
-	requireNoError(t, f.db.PutMetadata(append(entries, MetadataEntry{Key: expectedKeys[3]})...))
+	require.NoError(t, f.db.PutMetadata(append(entries, MetadataEntry{Key: expectedKeys[3]})...))
 	var keys []string
-	requireNoError(t, f.db.ScanMetadata("a/", func(key string, _ []byte) error {
+	require.NoError(t, f.db.ScanMetadata("a/", func(key string, _ []byte) error {
 		keys = append(keys, key)
 		return nil
 	}))
 	requireEqual(t, "keys", keys, slices.Delete(expectedKeys, 3, 4))
 	for key, expected := range map[string]bool{"b": true, "c": false} {
 		value, err := f.db.GetMetadata(key)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "presence of "+key, value != nil, expected)
 	}
 }

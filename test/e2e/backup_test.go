@@ -18,6 +18,7 @@ import (
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/require"
 )
 
 // photoWriter creates numbered documents with one attachment each, one after another.
@@ -55,7 +56,7 @@ func (w *photoWriter) countStoredPrefix(t *testing.T, n *cluster.Node) (count in
 			continue
 		}
 		response, err := n.Client().Do(t.Context(), http.MethodGet, client.JoinPath(database, w.formatID(index), "photo"), "", nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		photo, err := io.ReadAll(response.Body)
 		response.Body.Close()
 		if err != nil || !bytes.Equal(photo, expected) || index != count {
@@ -71,7 +72,7 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	ctx := t.Context()
 	c, fleet := addFleet(t, 2, 0, 0)
 	hub, peer := fleet.Hubs[0], fleet.Hubs[1]
-	requireNoError(t, c.Start(ctx))
+	require.NoError(t, c.Start(ctx))
 
 	var group errgroup.Group
 	loadContext, stopLoad := context.WithCancel(ctx)
@@ -95,25 +96,25 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	}
 	countsBeforeBackup := waitForWrites()
 	backupPath := filepath.Join(t.TempDir(), "hub.backup")
-	requireNoError(t, hub.Client().DoJSON(ctx, http.MethodPost, "/orders/_compact", nil, nil))
+	require.NoError(t, hub.Client().DoJSON(ctx, http.MethodPost, "/orders/_compact", nil, nil))
 	runOnNode(t, hub, 0, "backup", backupPath)
 	waitForWrites()
 	stopLoad()
-	requireNoError(t, group.Wait())
-	requireNoError(t, hub.Client().Sync(ctx, database))
-	requireNoError(t, hub.Kill())
-	requireNoError(t, peer.Kill())
+	require.NoError(t, group.Wait())
+	require.NoError(t, hub.Client().Sync(ctx, database))
+	require.NoError(t, hub.Kill())
+	require.NoError(t, peer.Kill())
 
 	runOnNode(t, hub, 2, "restore", backupPath) // the directory is not empty
-	requireNoError(t, os.RemoveAll(hub.Config.Data))
+	require.NoError(t, os.RemoveAll(hub.Config.Data))
 	backup, err := os.ReadFile(backupPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	runOnNode(t, hub, 7, "restore", writeTemporaryFile(t, string(backup[:len(backup)/2])))
 	runOnNode(t, hub, 0, "restore", backupPath)
 	expectText(t, runOnNode(t, hub, 0, "check"), "0 problems")
 
 	// While its peer is down, the restored hub refuses clients until the operator overrides that.
-	requireNoError(t, hub.Launch())
+	require.NoError(t, hub.Launch())
 	clustertest.WaitUntil(t, func() error { return hub.Client().DoJSON(ctx, http.MethodGet, "/", nil, nil) })
 	expectText(t, runOnNode(t, hub, 6, "get", database, "a-0"), "catching up")
 	expectText(t, runOnNode(t, hub, 0, "status"), "not ready")
@@ -125,14 +126,14 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	}
 
 	// With its peer up, its first answer already includes what the backup lacks.
-	requireNoError(t, hub.Kill())
-	requireNoError(t, os.RemoveAll(hub.Config.Data))
+	require.NoError(t, hub.Kill())
+	require.NoError(t, os.RemoveAll(hub.Config.Data))
 	runOnNode(t, hub, 0, "restore", backupPath)
-	requireNoError(t, peer.Start(ctx))
-	requireNoError(t, hub.Start(ctx))
+	require.NoError(t, peer.Start(ctx))
+	require.NoError(t, hub.Start(ctx))
 	for _, w := range writers {
 		_, err := hub.Client().GetWinner(ctx, database, w.formatID(len(w.photos)-1))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	for _, w := range writers {
 		if count := w.countStoredPrefix(t, hub); count != len(w.photos) {

@@ -14,6 +14,7 @@ import (
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/require"
 )
 
 // catchUpCase starts with every node at generation 60. The tablet is then offline.
@@ -73,18 +74,18 @@ func runCatchUp(t *testing.T, crash bool) {
 			orders, documents = append(orders, &catchUpOrder{catchUpCase: test, TrackedDocument: d, tablet: tablet, upstream: upstream}), append(documents, d)
 		}
 	}
-	requireNoError(t, c.Start(ctx))
+	require.NoError(t, c.Start(ctx))
 	forEachOrder := func(visit func(*catchUpOrder) error) {
 		t.Helper()
 		var group errgroup.Group
 		for _, o := range orders {
 			group.Go(func() error { return visit(o) })
 		}
-		requireNoError(t, group.Wait())
+		require.NoError(t, group.Wait())
 	}
 	syncTablets := func() {
 		t.Helper()
-		requireNoError(t, cluster.ForEach(ctx, fleet.Tablets, func(ctx context.Context, n *cluster.Node) error { return n.Client().Sync(ctx, database) }))
+		require.NoError(t, cluster.ForEach(ctx, fleet.Tablets, func(ctx context.Context, n *cluster.Node) error { return n.Client().Sync(ctx, database) }))
 	}
 
 	forEachOrder(func(o *catchUpOrder) (err error) {
@@ -107,7 +108,7 @@ func runCatchUp(t *testing.T, crash bool) {
 	// The tablets are offline from here on. Every server prunes the fork before they return.
 	// The servers are cut off from each other meanwhile, so they too sync across pruned history.
 	setServersOnline := func(online bool) {
-		requireNoError(t, cluster.ForEach(ctx, servers, func(ctx context.Context, n *cluster.Node) error { return n.Client().SetOnline(ctx, online) }))
+		require.NoError(t, cluster.ForEach(ctx, servers, func(ctx context.Context, n *cluster.Node) error { return n.Client().SetOnline(ctx, online) }))
 	}
 	setServersOnline(false)
 	forEachOrder(func(o *catchUpOrder) error { return o.editOnHub(ctx, hub) })
@@ -129,7 +130,7 @@ func runCatchUp(t *testing.T, crash bool) {
 		if crash {
 			crashAndRestart(t, c)
 		}
-		requireNoError(t, cluster.ForEach(ctx, fleet.Tablets, func(ctx context.Context, n *cluster.Node) error {
+		require.NoError(t, cluster.ForEach(ctx, fleet.Tablets, func(ctx context.Context, n *cluster.Node) error {
 			if request := requests[n][step]; request != nil {
 				return n.Client().DoJSON(ctx, http.MethodPost, "/_replicate", request, nil)
 			} else if step == 1 {
@@ -177,7 +178,7 @@ func expectHistoryLength(t *testing.T, n *cluster.Node, id string, expected int)
 			IDs []string `json:"ids"`
 		} `json:"_revisions"`
 	}
-	requireNoError(t, n.Client().DoJSON(t.Context(), http.MethodGet, client.JoinPath(database, id)+"?revs=true", nil, &winner))
+	require.NoError(t, n.Client().DoJSON(t.Context(), http.MethodGet, client.JoinPath(database, id)+"?revs=true", nil, &winner))
 	if length := len(winner.Revisions.IDs); length != expected {
 		t.Fatalf("%s keeps %d revision ids of %s, expected %d", n.Name, length, id, expected)
 	}
@@ -195,7 +196,7 @@ func expectWriteConflict(t *testing.T, n *cluster.Node, id, parent string) {
 func TestWriteOnSupersededRevisionIsRefused(t *testing.T) {
 	t.Parallel()
 	c, fleet := addFleet(t, 2, 1, 1)
-	requireNoError(t, c.Start(t.Context()))
+	require.NoError(t, c.Start(t.Context()))
 	d := newDocument("order")
 	pruned := extendDocument(t, d, fleet.Hubs[0], "", 1)
 	retained := extendDocument(t, d, fleet.Hubs[0], pruned, 150)
@@ -205,7 +206,7 @@ func TestWriteOnSupersededRevisionIsRefused(t *testing.T) {
 		for _, n := range c.Nodes() {
 			expectWriteConflict(t, n, d.ID, pruned)
 			expectWriteConflict(t, n, d.ID, retained)
-			requireNoError(t, d.Verify(t.Context(), n))
+			require.NoError(t, d.Verify(t.Context(), n))
 		}
 		crashAndRestart(t, c)
 	}
@@ -216,28 +217,28 @@ func TestTabletFailsOverWhenItsUpstreamDiesOrFreezes(t *testing.T) {
 	c, fleet := addFleet(t, 2, 1, 1)
 	tablet, d := fleet.Tablets[0], newDocument("order")
 	tablet.Config.Links[0].Manual = true
-	requireNoError(t, c.Start(t.Context()))
+	require.NoError(t, c.Start(t.Context()))
 	revision := extendDocument(t, d, tablet, "", 60)
-	requireNoError(t, tablet.Client().Sync(t.Context(), database))
+	require.NoError(t, tablet.Client().Sync(t.Context(), database))
 
-	requireNoError(t, fleet.Depots[0].Kill())
-	requireNoError(t, fleet.Hubs[0].Pause())
+	require.NoError(t, fleet.Depots[0].Kill())
+	require.NoError(t, fleet.Hubs[0].Pause())
 	extendDocument(t, d, tablet, revision, 200)
-	requireNoError(t, tablet.Client().Sync(t.Context(), database))
-	requireNoError(t, d.Verify(t.Context(), fleet.Hubs[1]))
+	require.NoError(t, tablet.Client().Sync(t.Context(), database))
+	require.NoError(t, d.Verify(t.Context(), fleet.Hubs[1]))
 
-	requireNoError(t, fleet.Hubs[0].Resume())
-	requireNoError(t, c.Start(t.Context()))
+	require.NoError(t, fleet.Hubs[0].Resume())
+	require.NoError(t, c.Start(t.Context()))
 	waitUntilConverged(t, []*cluster.TrackedDocument{d}, c.Nodes()...)
 }
 
 func TestLinkSurvivesRestartWithoutConfiguration(t *testing.T) {
 	t.Parallel()
 	c, fleet := addFleet(t, 1, 0, 1)
-	requireNoError(t, c.Start(t.Context()))
+	require.NoError(t, c.Start(t.Context()))
 	tablet := fleet.Tablets[0]
 	tablet.Config.Links = nil
-	requireNoError(t, tablet.Restart(t.Context()))
+	require.NoError(t, tablet.Restart(t.Context()))
 
 	other, own := newDocument("other-crew"), newDocument("own-crew")
 	other.Channels = []string{"crew-2"}

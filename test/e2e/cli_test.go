@@ -11,6 +11,7 @@ import (
 
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/cluster/clustertest"
+	"github.com/portmere/coppice/internal/require"
 )
 
 // runCLI runs `coppice arguments...` and requires expectedExitCode.
@@ -47,7 +48,7 @@ func expectText(t *testing.T, text string, expectedParts ...string) {
 func writeTemporaryFile(t *testing.T, content string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "input")
-	requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 
@@ -75,7 +76,7 @@ func TestDocumentCommands(t *testing.T) {
 	runOnNode(t, hub, 2, "delete", database, id)
 	runOnNode(t, hub, 2, "get", database)
 	runCLI(t, 5, "", "get", database, id, "--url", hub.URL())
-	requireNoError(t, hub.Kill())
+	require.NoError(t, hub.Kill())
 	runOnNode(t, hub, 6, "get", database, id)
 }
 
@@ -107,16 +108,16 @@ func TestSyncStatusAndConflictCommands(t *testing.T) {
 	c, fleet := addFleet(t, 1, 0, 1)
 	hub, tablet, d := fleet.Hubs[0], fleet.Tablets[0], newDocument("order")
 	tablet.Config.Links[0].Manual = true
-	requireNoError(t, c.Start(t.Context()))
+	require.NoError(t, c.Start(t.Context()))
 	fork := extendDocument(t, d, hub, "", 3)
 	expectText(t, runOnNode(t, tablet, 0, "sync", database), "Caught up with hub-1: uploaded 0 and downloaded 1")
 	winner, loser := extendDocument(t, d, hub, fork, 120), extendDocument(t, d, tablet, fork, 2)
 	expectText(t, runOnNode(t, tablet, 0, "status", "--json"), `"pending_edits":1`, `"documents":1`)
 
 	// With the node killed, the command opens the data directory itself.
-	requireNoError(t, tablet.Kill())
+	require.NoError(t, tablet.Kill())
 	expectText(t, runOnNode(t, tablet, 0, "sync", database), "Caught up with hub-1")
-	requireNoError(t, d.Verify(t.Context(), hub))
+	require.NoError(t, d.Verify(t.Context(), hub))
 	runOnNode(t, tablet, 3, "sync", "misspelled")
 	expectText(t, runOnNode(t, hub, 0, "devices", database), "tablet-1")
 	if output := runOnNode(t, hub, 0, "devices", database, "--stale-days", "21"); strings.Contains(output, "tablet-1") {

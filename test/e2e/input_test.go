@@ -13,12 +13,13 @@ import (
 
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/require"
 )
 
 func getChangeFeed(t *testing.T, n *cluster.Node) string {
 	t.Helper()
 	var feed jsontext.Value
-	requireNoError(t, n.Client().DoJSON(t.Context(), http.MethodGet, "/orders/_changes?style=all_docs", nil, &feed))
+	require.NoError(t, n.Client().DoJSON(t.Context(), http.MethodGet, "/orders/_changes?style=all_docs", nil, &feed))
 	return string(feed)
 }
 
@@ -67,13 +68,13 @@ func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
 	if feed := getChangeFeed(t, hub); feed != feedBefore {
 		t.Errorf("change feed = %s, expected %s", feed, feedBefore)
 	}
-	requireNoError(t, d.Verify(t.Context(), hub))
+	require.NoError(t, d.Verify(t.Context(), hub))
 }
 
 func TestCorruptSyncFramesEndOnlyTheirSession(t *testing.T) {
 	t.Parallel()
 	c, fleet := addFleet(t, 1, 0, 1)
-	requireNoError(t, c.Start(t.Context()))
+	require.NoError(t, c.Start(t.Context()))
 	hub, d := fleet.Hubs[0], newDocument("existing")
 	revision := extendDocument(t, d, hub, "", 3)
 	feedBefore := getChangeFeed(t, hub)
@@ -84,7 +85,7 @@ func TestCorruptSyncFramesEndOnlyTheirSession(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
 		connection, _, err := websocket.Dial(ctx, hub.AdminURL()+"/orders/_sync", nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		err = connection.Write(ctx, websocket.MessageBinary, []byte(data))
 		for err == nil {
 			_, _, err = connection.Read(ctx)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/cluster/clustertest"
+	"github.com/portmere/coppice/internal/require"
 )
 
 const (
@@ -16,13 +17,6 @@ const (
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // addFleet returns a fleet that is not started yet.
 func addFleet(t testing.TB, hubCount, depotCount, tabletCount int) (*cluster.Cluster, cluster.Fleet) {
 	t.Helper()
@@ -30,14 +24,14 @@ func addFleet(t testing.TB, hubCount, depotCount, tabletCount int) (*cluster.Clu
 	fleet, err := c.AddFleet(cluster.Topology{
 		Database: database, HubCount: hubCount, DepotCount: depotCount, TabletCount: tabletCount, RevsLimit: revsLimit,
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return c, fleet
 }
 
 func startHub(t testing.TB) *cluster.Node {
 	t.Helper()
 	c, fleet := addFleet(t, 1, 0, 0)
-	requireNoError(t, c.Start(t.Context()))
+	require.NoError(t, c.Start(t.Context()))
 	return fleet.Hubs[0]
 }
 
@@ -48,7 +42,7 @@ func newDocument(id string) *cluster.TrackedDocument {
 func extendDocument(t testing.TB, d *cluster.TrackedDocument, n *cluster.Node, parent string, editCount int) string {
 	t.Helper()
 	revision, err := d.Extend(t.Context(), n, parent, editCount)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return revision
 }
 
@@ -64,6 +58,6 @@ func waitUntilConverged(t testing.TB, documents []*cluster.TrackedDocument, node
 // crashAndRestart kills every node with SIGKILL before it starts any again.
 func crashAndRestart(t testing.TB, c *cluster.Cluster) {
 	t.Helper()
-	requireNoError(t, cluster.ForEach(t.Context(), c.Nodes(), func(_ context.Context, n *cluster.Node) error { return n.Kill() }))
-	requireNoError(t, c.Start(t.Context()))
+	require.NoError(t, cluster.ForEach(t.Context(), c.Nodes(), func(_ context.Context, n *cluster.Node) error { return n.Kill() }))
+	require.NoError(t, c.Start(t.Context()))
 }

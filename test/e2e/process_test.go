@@ -19,13 +19,14 @@ import (
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/demo"
+	"github.com/portmere/coppice/internal/require"
 )
 
 func TestDemoVerifiesItsFleet(t *testing.T) {
 	t.Parallel()
 	stdout, stderr := runCLI(t, 0, "", "demo", "--depots", "2", "--tablets", "3", "--json")
 	var result demo.Result
-	requireNoError(t, json.Unmarshal([]byte(stdout), &result))
+	require.NoError(t, json.Unmarshal([]byte(stdout), &result))
 	if result.NodeCount != 7 || len(result.Conflicts) != 2 {
 		t.Errorf("result = %+v, expected 7 nodes and 2 conflicts", result)
 	}
@@ -38,20 +39,20 @@ func TestClusterStopsItsNodes(t *testing.T) {
 		command := clustertest.NewCommand(t, "cluster", "--depots", "1", "--tablets", "1", "--directory", t.TempDir(), "--json")
 		command.Stderr = t.Output()
 		stdout, err := command.StdoutPipe()
-		requireNoError(t, err)
-		requireNoError(t, command.Start())
+		require.NoError(t, err)
+		require.NoError(t, command.Start())
 		line, err := bufio.NewReader(stdout).ReadBytes('\n')
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var fleet struct {
 			Nodes []struct{ URL, Config string }
 		}
-		requireNoError(t, json.Unmarshal(line, &fleet, json.MatchCaseInsensitiveNames(true)))
+		require.NoError(t, json.Unmarshal(line, &fleet, json.MatchCaseInsensitiveNames(true)))
 		if len(fleet.Nodes) != 4 {
 			t.Fatalf("cluster has %d nodes, expected 4", len(fleet.Nodes))
 		}
 		runCLI(t, 0, "", "put", database, "order", `{"channels":["crew-1"]}`, "--config", fleet.Nodes[3].Config)
 
-		requireNoError(t, command.Process.Signal(signal))
+		require.NoError(t, command.Process.Signal(signal))
 		if err := command.Wait(); signal == syscall.SIGINT && err != nil {
 			t.Errorf("cluster ended with %v after SIGINT, expected exit code 0", err)
 		}
@@ -70,12 +71,12 @@ func TestFirstStartGeneratesAPasswordAndSIGTERMEndsFeeds(t *testing.T) {
 		var log strings.Builder
 		command := clustertest.NewCommand(t, "serve", "--data", directory, "--listen", "127.0.0.1:0", "--database", database)
 		command.Stderr = &log
-		requireNoError(t, command.Start())
+		require.NoError(t, command.Start())
 		runCLI(t, 0, "", "status", "--data", directory, "--wait", "2m")
 		serverURL, err := os.ReadFile(filepath.Join(directory, "server-url"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		content, err := os.ReadFile(filepath.Join(directory, "admin-password"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		password := strings.TrimSpace(string(content))
 		if firstPassword != "" && password != firstPassword {
 			t.Error("the second start replaced the generated password")
@@ -85,17 +86,17 @@ func TestFirstStartGeneratesAPasswordAndSIGTERMEndsFeeds(t *testing.T) {
 		expectText(t, stderr, directory)
 
 		c, err := client.New(client.Options{URL: strings.TrimSpace(string(serverURL)), User: "admin", Password: password})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		feed, err := c.Do(t.Context(), http.MethodGet, "/orders/_changes?feed=continuous&heartbeat=100", "", nil)
-		requireNoError(t, err)
-		requireNoError(t, command.Process.Signal(syscall.SIGTERM))
+		require.NoError(t, err)
+		require.NoError(t, command.Process.Signal(syscall.SIGTERM))
 		if err := command.Wait(); err != nil || strings.Contains(log.String(), password) || strings.Contains(log.String(), "unfinished requests") {
 			t.Errorf("serve ended with %v, expected a clean shutdown and no password in the log:\n%s", err, &log)
 		}
 		feed.Body.Close()
 	}
 	info, err := os.Stat(filepath.Join(directory, "admin-password"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if mode := info.Mode(); mode != fs.FileMode(0o600) {
 		t.Errorf("admin-password has mode %v, expected 0600", mode)
 	}
@@ -104,7 +105,7 @@ func TestFirstStartGeneratesAPasswordAndSIGTERMEndsFeeds(t *testing.T) {
 func TestAddressInUseIsReported(t *testing.T) {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	_, stderr := runCLI(t, 1, "", "serve", "--listen", listener.Addr().String())
 	expectText(t, stderr, fmt.Sprint(listener.Addr()), "address already in use")

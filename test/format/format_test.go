@@ -15,6 +15,7 @@ import (
 	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -27,20 +28,13 @@ const (
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // addNodes returns a hub and a tablet, stopped and without links.
 func addNodes(t *testing.T) (hub, tablet *cluster.Node) {
 	t.Helper()
 	c := clustertest.New(t)
 	addNode := func(role string) *cluster.Node {
 		n, err := c.AddNode(role, role)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		n.Config.Admin.Password = adminPassword
 		return n
 	}
@@ -52,7 +46,7 @@ func copyFixture(t *testing.T, fixtureDirectory string) (hub, tablet *cluster.No
 	t.Helper()
 	hub, tablet = addNodes(t)
 	for _, n := range []*cluster.Node{hub, tablet} {
-		requireNoError(t, os.CopyFS(n.Config.Data, os.DirFS(filepath.Join(fixtureDirectory, n.Name))))
+		require.NoError(t, os.CopyFS(n.Config.Data, os.DirFS(filepath.Join(fixtureDirectory, n.Name))))
 	}
 	return hub, tablet
 }
@@ -71,7 +65,7 @@ func sendRequest(t *testing.T, n *cluster.Node, method, path string, body any) (
 
 func syncTablet(t *testing.T, tablet *cluster.Node) (result replicate.Result) {
 	t.Helper()
-	requireNoError(t, tablet.Client().DoJSON(t.Context(), http.MethodPost, "/"+database+"/_sync", nil, &result))
+	require.NoError(t, tablet.Client().DoJSON(t.Context(), http.MethodPost, "/"+database+"/_sync", nil, &result))
 	return result
 }
 
@@ -113,10 +107,10 @@ func checkWholeContent(t *testing.T, fixtureDirectory string) {
 			t.Fatalf("check of %s = %+v, %v; expected attachments and no problem", n.Name, report, err)
 		}
 		content, err := os.ReadFile(filepath.Join(fixtureDirectory, n.Name+".json"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var responseByPath map[string]any
-		requireNoError(t, json.Unmarshal(content, &responseByPath))
-		requireNoError(t, n.Start(t.Context()))
+		require.NoError(t, json.Unmarshal(content, &responseByPath))
+		require.NoError(t, n.Start(t.Context()))
 		for path, expected := range responseByPath {
 			if actual := sendRequest(t, n, http.MethodGet, path, nil); !containsValue(actual, expected) {
 				t.Errorf("GET %s on %s = %v, expected %v", path, n.Name, actual, expected)
@@ -129,8 +123,8 @@ func checkWholeContent(t *testing.T, fixtureDirectory string) {
 func resumeSync(t *testing.T, hub, tablet *cluster.Node) replicate.Result {
 	t.Helper()
 	linkTablet(tablet, hub)
-	requireNoError(t, hub.Start(t.Context()))
-	requireNoError(t, tablet.Start(t.Context()))
+	require.NoError(t, hub.Start(t.Context()))
+	require.NoError(t, tablet.Start(t.Context()))
 	result := syncTablet(t, tablet)
 	if !result.CaughtUp || result.Pull.Changed != 2 || result.Push.Changed != 1 {
 		t.Errorf("sync = %+v, expected to catch up with 2 documents pulled and 1 pushed", result)
@@ -141,11 +135,11 @@ func resumeSync(t *testing.T, hub, tablet *cluster.Node) replicate.Result {
 func deleteCheckpoints(t *testing.T, n *cluster.Node) {
 	t.Helper()
 	s, err := store.Open(store.Options{Directory: n.Config.Data})
-	requireNoError(t, err)
-	defer func() { requireNoError(t, s.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, s.Close()) }()
 	d, err := s.Database(database)
-	requireNoError(t, err)
-	requireNoError(t, replicate.DeleteSubscriptionCheckpoints(d))
+	require.NoError(t, err)
+	require.NoError(t, replicate.DeleteSubscriptionCheckpoints(d))
 }
 
 func checkResumedSync(t *testing.T, fixtureDirectory string) {
@@ -159,9 +153,9 @@ func checkResumedSync(t *testing.T, fixtureDirectory string) {
 	}
 	for id, expectedCount := range map[string]int{"pruned": 1, "edited-offline": 2, "conflicted": 2, "wide": wideLeafCount} {
 		hubLeaves, err := hub.Client().GetLeaves(t.Context(), database, id)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		tabletLeaves, err := tablet.Client().GetLeaves(t.Context(), database, id)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if len(hubLeaves) != expectedCount || !reflect.DeepEqual(hubLeaves, tabletLeaves) {
 			t.Errorf("leaves of %s are %v on the hub and %v on the tablet, expected the same %d", id, hubLeaves, tabletLeaves, expectedCount)
 		}

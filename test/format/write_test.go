@@ -13,6 +13,7 @@ import (
 
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/cluster/clustertest"
+	"github.com/portmere/coppice/internal/require"
 )
 
 var outputDirectory = flag.String("write-fixture", "", "write a fixture of the current disk format to this new `directory`")
@@ -32,12 +33,12 @@ func TestWriteFixture(t *testing.T) {
 	if *outputDirectory == "" {
 		t.Skip("-write-fixture is not set")
 	}
-	requireNoError(t, os.Mkdir(*outputDirectory, 0o755))
+	require.NoError(t, os.Mkdir(*outputDirectory, 0o755))
 	hub, tablet := addNodes(t)
 	linkTablet(tablet, hub)
 	for _, n := range []*cluster.Node{hub, tablet} {
-		requireNoError(t, n.Start(t.Context()))
-		requireNoError(t, n.Client().CreateDatabase(t.Context(), database))
+		require.NoError(t, n.Start(t.Context()))
+		require.NoError(t, n.Client().CreateDatabase(t.Context(), database))
 		sendRequest(t, n, http.MethodPut, "/_revs_limit", revsLimit)
 		sendRequest(t, n, http.MethodPut, "/_local/settings", object{"node": n.Name})
 	}
@@ -55,7 +56,7 @@ func writeHistory(t *testing.T, hub, tablet *cluster.Node) {
 	extendDocument := func(n *cluster.Node, id, parent string, editCount int) string {
 		d := cluster.TrackedDocument{Database: database, ID: id, Channels: []string{channel}}
 		revision, err := d.Extend(t.Context(), n, parent, editCount)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return revision
 	}
 	random := rand.New(rand.NewPCG(1, 0))
@@ -115,10 +116,10 @@ func saveNode(t *testing.T, n *cluster.Node, paths []string) {
 		responseByPath[path] = sendRequest(t, n, http.MethodGet, path, nil)
 	}
 	content, err := json.Marshal(responseByPath, json.Deterministic(true))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	destination := filepath.Join(*outputDirectory, n.Name)
-	requireNoError(t, os.WriteFile(destination+".json", append(content, '\n'), 0o644))
-	requireNoError(t, n.Stop(t.Context()))
-	requireNoError(t, os.CopyFS(destination, os.DirFS(n.Config.Data)))
-	requireNoError(t, os.RemoveAll(filepath.Join(destination, "auth-secrets.json")))
+	require.NoError(t, os.WriteFile(destination+".json", append(content, '\n'), 0o644))
+	require.NoError(t, n.Stop(t.Context()))
+	require.NoError(t, os.CopyFS(destination, os.DirFS(n.Config.Data)))
+	require.NoError(t, os.RemoveAll(filepath.Join(destination, "auth-secrets.json")))
 }

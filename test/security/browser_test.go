@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/portmere/coppice/internal/require"
 )
 
 const appOrigin = "https://app.example.com"
@@ -73,10 +75,10 @@ func TestRevocationEndsAnOpenFeed(t *testing.T) {
 	t.Parallel()
 	f := startHub(t)
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, f.server.URL+"/orders/_changes?feed=continuous&heartbeat=60000", nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.Header = f.getHeader("tablet")
 	reply, err := f.server.Client().Do(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer reply.Body.Close()
 	feed := bufio.NewReader(reply.Body)
 	if line, err := feed.ReadString('\n'); err != nil || !strings.Contains(line, `"own"`) {

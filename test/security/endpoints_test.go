@@ -8,6 +8,7 @@ import (
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/httpapi"
+	"github.com/portmere/coppice/internal/require"
 )
 
 // level orders callers by privilege.
@@ -68,7 +69,7 @@ func expandPattern(pattern, database, id string) string {
 
 func (f *hubFixture) createUser(user auth.User) (password string) {
 	password = user.Name + "-password"
-	requireNoError(f.t, f.authenticator.PutUser(f.t.Context(), user, password))
+	require.NoError(f.t, f.authenticator.PutUser(f.t.Context(), user, password))
 	return password
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/httpapi"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -33,13 +34,6 @@ const (
 
 // foreignIDs are the documents outside the grants that requests name.
 var foreignIDs = []string{"foreign", "foreign-deleted", "foreign-unrouted"}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // hubFixture is a hub in this process, with documents inside and outside the grants of crew-1.
 type hubFixture struct {
@@ -70,10 +64,10 @@ func startHub(t *testing.T, corsOrigins ...string) *hubFixture {
 	f := &hubFixture{t: t, admin: buildBasicHeader("admin", adminPassword), tokens: map[string]string{}}
 	var err error
 	f.node, err = node.Open(node.Options{Store: store.Options{Directory: "hub", FS: vfs.NewMem()}})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, f.node.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, f.node.Close()) })
 	f.authenticator, err = auth.New(auth.Options{Store: f.node.Store(), AdminUser: "admin", AdminPassword: adminPassword})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(f.authenticator.Close)
 	f.server = httptest.NewServer(httpapi.New(httpapi.Options{Node: f.node, Authenticator: f.authenticator, CORSOrigins: corsOrigins}))
 	t.Cleanup(f.server.Close)
@@ -88,11 +82,11 @@ func startHub(t *testing.T, corsOrigins ...string) *hubFixture {
 		{Name: "depot", Role: auth.RoleDepot, Grants: buildGrants(crew, "*")},
 		{Name: "hub", Role: auth.RoleHub},
 	}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, credential := range issued {
 		f.tokens[credential.Name] = credential.Token
 	}
-	requireNoError(t, f.authenticator.Revoke("revoked", false))
+	require.NoError(t, f.authenticator.Revoke("revoked", false))
 
 	f.requireStatus(201, f.admin, "PUT", "/orders", "")
 	f.requireStatus(201, f.admin, "PUT", "/orders/_local/foreign", `{"note":"classified"}`)
@@ -120,7 +114,7 @@ type response struct {
 func (f *hubFixture) send(header http.Header, method, path, body string) response {
 	f.t.Helper()
 	request, err := http.NewRequestWithContext(f.t.Context(), method, f.server.URL+path, strings.NewReader(body))
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("Accept", "application/json")
 	request.Header.Set("Destination", "copy")
@@ -131,10 +125,10 @@ func (f *hubFixture) send(header http.Header, method, path, body string) respons
 func sendRequest(t *testing.T, client *http.Client, request *http.Request) response {
 	t.Helper()
 	reply, err := client.Do(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer reply.Body.Close()
 	content, err := io.ReadAll(reply.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return response{reply.StatusCode, reply.Header, string(content)}
 }
 
@@ -158,9 +152,9 @@ func (f *hubFixture) logIn(name, password string) http.Header {
 func (f *hubFixture) loadState(id string) *revtree.State {
 	f.t.Helper()
 	database, err := f.node.Store().Database(databaseName)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	var state *revtree.State
-	requireNoError(f.t, database.WithAccess(store.FullAccess).View(id, func(document *store.Document) (err error) {
+	require.NoError(f.t, database.WithAccess(store.FullAccess).View(id, func(document *store.Document) (err error) {
 		state, err = revtree.DecodeState(revtree.AppendState(nil, document.State))
 		return err
 	}))

@@ -17,6 +17,7 @@ import (
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/require"
 )
 
 // securedFleet runs the directories of `coppice fleet init` as processes, over TLS: two hubs,
@@ -43,7 +44,7 @@ tablet-2,,,depot-1,crew-2,crew-2 depot-1
 	for _, n := range f.cluster.Nodes() {
 		f.loadGeneratedConfig(n)
 	}
-	requireNoError(t, f.cluster.Start(t.Context()))
+	require.NoError(t, f.cluster.Start(t.Context()))
 	return f
 }
 
@@ -58,16 +59,16 @@ func (f *securedFleet) killNodes() {
 
 func (f *securedFleet) addNode(name, role string) *cluster.Node {
 	n, err := f.cluster.AddNode(name, role)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return n
 }
 
 func (f *securedFleet) loadGeneratedConfig(n *cluster.Node) {
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	config.AddFlags(flags)
-	requireNoError(f.t, flags.Set("config", filepath.Join(f.directory, n.Name, "coppice.toml")))
+	require.NoError(f.t, flags.Set("config", filepath.Join(f.directory, n.Name, "coppice.toml")))
 	generated, err := config.Load(flags, func(string) string { return "" })
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	generated.Admin, generated.Log.Level = n.Config.Admin, "debug"
 	if generated.Role == "tablet" {
 		generated.Listen, generated.Links[0].Upstreams = n.Config.Listen, generated.Links[0].Upstreams[:1]
@@ -95,23 +96,23 @@ func (f *securedFleet) runOn(n *cluster.Node, input string, arguments ...string)
 
 func (f *securedFleet) readToken(n *cluster.Node) string {
 	token, err := n.Config.Links[0].ReadToken()
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return token
 }
 
 // installToken restarts n with another credential.
 func (f *securedFleet) installToken(n *cluster.Node, token string) {
-	requireNoError(f.t, os.WriteFile(n.Config.Links[0].TokenFile, []byte(token), 0o600))
-	requireNoError(f.t, n.Restart(f.t.Context()))
+	require.NoError(f.t, os.WriteFile(n.Config.Links[0].TokenFile, []byte(token), 0o600))
+	require.NoError(f.t, n.Restart(f.t.Context()))
 }
 
 func (f *securedFleet) newClient(server *cluster.Node, options client.Options) *client.Client {
 	var err error
 	options.URL = server.URL()
 	options.TLS, err = server.Config.TLS.LoadClientConfig()
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	c, err := client.New(options)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	f.t.Cleanup(c.CloseIdleConnections)
 	return c
 }
@@ -132,7 +133,7 @@ func (f *securedFleet) waitForLogin(server *cluster.Node, options client.Options
 func (f *securedFleet) putDocument(n *cluster.Node, id, parent, note string, channels ...string) string {
 	f.t.Helper()
 	revision, err := n.Client().PutDocument(f.t.Context(), databaseName, id, parent, map[string]any{"note": note, "channels": channels})
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return revision
 }
 
@@ -170,5 +171,5 @@ func (f *securedFleet) waitForSyncStatus(n *cluster.Node, isExpected func(node.S
 }
 
 func (f *securedFleet) setOnline(n *cluster.Node, online bool) {
-	requireNoError(f.t, n.Client().SetOnline(f.t.Context(), online))
+	require.NoError(f.t, n.Client().SetOnline(f.t.Context(), online))
 }

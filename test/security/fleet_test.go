@@ -17,6 +17,7 @@ import (
 	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/require"
 )
 
 func TestEnrolReassignAndRevokeOnARunningFleet(t *testing.T) {
@@ -31,7 +32,7 @@ func TestEnrolReassignAndRevokeOnARunningFleet(t *testing.T) {
 	tablet3 := f.addNode("tablet-3", "tablet")
 	f.runOn(f.hub1, "name,upstream,read,write\ntablet-3,depot-1,crew-1,crew-1\n", "fleet", "add", f.directory, "--list", "-")
 	f.loadGeneratedConfig(tablet3)
-	requireNoError(t, tablet3.Start(t.Context()))
+	require.NoError(t, tablet3.Start(t.Context()))
 	f.waitForLeaves(tablet3, "order-1", first)
 	f.setOnline(f.depot, true)
 
@@ -47,7 +48,7 @@ func TestEnrolReassignAndRevokeOnARunningFleet(t *testing.T) {
 			Removed bool   `json:"removed"`
 		} `json:"results"`
 	}
-	requireNoError(t, tablet3.Client().DoJSON(t.Context(), http.MethodGet, "/orders/_changes?removals=true", nil, &feed))
+	require.NoError(t, tablet3.Client().DoJSON(t.Context(), http.MethodGet, "/orders/_changes?removals=true", nil, &feed))
 	if len(feed.Results) != 1 || !feed.Results[0].Removed {
 		t.Errorf("feed of tablet-3 = %+v, expected the removal of order-1", feed)
 	}
@@ -58,7 +59,7 @@ func TestEnrolReassignAndRevokeOnARunningFleet(t *testing.T) {
 
 	t.Log("the conflict is resolved for crew-2, and the order later comes back")
 	_, err := f.hub2.Client().DeleteDocument(t.Context(), databaseName, "order-1", offline)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.waitForLeaves(f.tablet1, "order-1")
 	returned := f.putDocument(f.hub2, "order-1", moved, "returned", "depot-1", "crew-1")
 	f.waitForLeaves(f.tablet1, "order-1", returned)
@@ -134,7 +135,7 @@ func TestRoamingTabletMovesOnlyItsOwnDocumentsThroughAForeignDepot(t *testing.T)
 	f.installToken(f.tablet1, token)
 	f.waitForLeaves(f.tablet1, "order-7", own)
 	link.Upstreams = []string{f.depot.URL()}
-	requireNoError(t, f.tablet1.Restart(t.Context()))
+	require.NoError(t, f.tablet1.Restart(t.Context()))
 
 	f.putDocument(f.tablet1, "order-9", "", "the same id", "crew-7")
 	f.waitForLeaves(f.hub1, "order-7", f.putDocument(f.tablet1, "order-7", own, "moved", "crew-8"))
@@ -150,7 +151,7 @@ func TestTabletRenewsItsTokenThroughADepot(t *testing.T) {
 	var response struct {
 		Credentials []auth.IssuedCredential `json:"credentials"`
 	}
-	requireNoError(t, f.hub1.Client().DoJSON(t.Context(), http.MethodPost, "/_credentials", map[string]any{
+	require.NoError(t, f.hub1.Client().DoJSON(t.Context(), http.MethodPost, "/_credentials", map[string]any{
 		"lifetime_seconds": 40, "credentials": []auth.Credential{{Name: "short-lived", Grants: buildGrants([]string{"crew-1"}, "crew-1")}},
 	}, &response))
 	issued := response.Credentials[0]
@@ -159,7 +160,7 @@ func TestTabletRenewsItsTokenThroughADepot(t *testing.T) {
 	f.waitForLogin(f.depot, client.Options{Token: issued.Token}, http.StatusUnauthorized)
 
 	// The config file still holds the expired token.
-	requireNoError(t, f.tablet1.Restart(t.Context()))
+	require.NoError(t, f.tablet1.Restart(t.Context()))
 	f.waitForLeaves(f.hub1, "report", f.putDocument(f.tablet1, "report", "", "done", "crew-1"))
 }
 
@@ -171,9 +172,9 @@ func TestHubWithAnEmptyDiskLearnsRevocationsBeforeItServes(t *testing.T) {
 	revoked := client.Options{Token: f.readToken(f.tablet2)}
 	f.waitForLogin(f.hub2, revoked, http.StatusUnauthorized)
 
-	requireNoError(t, f.hub1.Kill()) // the hub that signed every token
+	require.NoError(t, f.hub1.Kill()) // the hub that signed every token
 	f.hub1.Config.Data += "-empty"
-	requireNoError(t, f.hub1.Launch())
+	require.NoError(t, f.hub1.Launch())
 	stolen := f.newClient(f.hub1, revoked)
 	clustertest.WaitUntil(t, func() error {
 		err := stolen.DoJSON(t.Context(), http.MethodGet, "/orders", nil, nil)
@@ -199,7 +200,7 @@ func TestEmptyServerThatReachesNoServerDoesNotRejectValidCredentials(t *testing.
 	servers := []*cluster.Node{f.depot, f.hub2}
 	f.killNodes()
 	for _, server := range servers {
-		requireNoError(t, errors.Join(os.RemoveAll(server.Config.Data), server.Start(t.Context())))
+		require.NoError(t, errors.Join(os.RemoveAll(server.Config.Data), server.Start(t.Context())))
 		for _, credential := range credentials {
 			err := f.newClient(server, credential).DoJSON(t.Context(), http.MethodGet, "/orders", nil, nil)
 			if remote.GetStatusCode(err) != http.StatusServiceUnavailable {
@@ -208,7 +209,7 @@ func TestEmptyServerThatReachesNoServerDoesNotRejectValidCredentials(t *testing.
 		}
 		f.waitForLogin(server, client.Options{User: "admin", Password: "wrong-password"}, http.StatusUnauthorized)
 	}
-	requireNoError(t, f.hub1.Start(t.Context()))
+	require.NoError(t, f.hub1.Start(t.Context()))
 	for _, server := range servers {
 		for _, credential := range credentials {
 			f.waitForLogin(server, credential, 0)
@@ -221,7 +222,7 @@ func TestCertificatesAreVerified(t *testing.T) {
 	t.Parallel()
 	f := startSecuredFleet(t)
 	plain, err := client.New(client.Options{URL: f.hub1.URL()}) // trusts only the system's authorities
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if err := plain.DoJSON(t.Context(), http.MethodGet, "/_up", nil, nil); !errors.As(err, new(*tls.CertificateVerificationError)) {
 		t.Errorf("a client without the fleet's CA: error = %v, expected a certificate error", err)
 	}
@@ -229,13 +230,13 @@ func TestCertificatesAreVerified(t *testing.T) {
 	otherFleet := t.TempDir() + "/other"
 	runCLI(t, "", "fleet", "init", otherFleet, "--database", databaseName, "--hub", f.hub1.Config.Listen)
 	f.tablet1.Config.TLS.CAFile = otherFleet + "/ca.pem"
-	requireNoError(t, f.tablet1.Restart(t.Context()))
+	require.NoError(t, f.tablet1.Restart(t.Context()))
 	f.waitForSyncStatus(f.tablet1, func(status node.SyncStatus) bool {
 		return !status.Connected && strings.Contains(status.LastError, "certificate")
 	})
 
 	runCLI(t, "", "fleet", "renew-certificates", f.directory)
-	requireNoError(t, f.depot.Restart(t.Context()))
+	require.NoError(t, f.depot.Restart(t.Context()))
 	f.waitForLeaves(f.tablet2, "order-1", f.putDocument(f.hub1, "order-1", "", "open", "crew-2"))
 }
 

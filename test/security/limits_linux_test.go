@@ -20,6 +20,7 @@ import (
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/httpapi"
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -28,9 +29,9 @@ const memoryCapKiB = 1 << 20
 
 func startCappedHub(t *testing.T, binaryPath string) (hub *cluster.Node, tabletToken string) {
 	c, err := cluster.New(cluster.Options{Binary: binaryPath, Directory: t.TempDir(), Environment: []string{"GOMAXPROCS=4"}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	hub, err = c.AddNode("hub", "hub")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		if err := c.Close(); err != nil {
 			log, _ := os.ReadFile(hub.LogPath())
@@ -39,10 +40,10 @@ func startCappedHub(t *testing.T, binaryPath string) (hub *cluster.Node, tabletT
 	})
 	hub.Config.Storage.CacheMiB = 16
 	hub.CommandPrefix = []string{"sh", "-c", fmt.Sprintf(`ulimit -d %d && exec "$@"`, memoryCapKiB), "sh"}
-	requireNoError(t, hub.Start(t.Context()))
-	requireNoError(t, hub.Client().CreateDatabase(t.Context(), databaseName))
+	require.NoError(t, hub.Start(t.Context()))
+	require.NoError(t, hub.Client().CreateDatabase(t.Context(), databaseName))
 	var response map[string][]auth.IssuedCredential
-	requireNoError(t, hub.Client().DoJSON(t.Context(), http.MethodPost, "/_credentials", map[string]any{
+	require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPost, "/_credentials", map[string]any{
 		"credentials": []auth.Credential{{Name: "tablet", Grants: buildGrants([]string{"crew-1"}, "crew-1")}},
 	}, &response))
 	return hub, response["credentials"][0].Token
@@ -85,7 +86,7 @@ func joinRepeated(count int, format string) string {
 func TestLimitsUnderAMemoryCap(t *testing.T) {
 	t.Parallel()
 	binaryPath, err := cluster.BuildBinary(t.Context(), t.TempDir())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for name, check := range map[string]func(t *testing.T, hub *cluster.Node, token string){
 		"HTTP": checkHTTPLimits, "concurrent requests": checkConcurrentRequests,
 		"sync frames": checkFrameLimits, "concurrent frames": checkConcurrentFrames, "unread sync replies": checkQueuedRequestLimit,
@@ -95,7 +96,7 @@ func TestLimitsUnderAMemoryCap(t *testing.T) {
 			hub, token := startCappedHub(t, binaryPath)
 			check(t, hub, token)
 			_, err := hub.Client().PutDocument(t.Context(), databaseName, "afterwards", "", map[string]any{})
-			requireNoError(t, err)
+			require.NoError(t, err)
 		})
 	}
 }
@@ -138,7 +139,7 @@ func checkHTTPLimits(t *testing.T, hub *cluster.Node, token string) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			request, err := http.NewRequestWithContext(t.Context(), test.method, hub.URL()+test.path, test.body)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			request.Header = buildBearerHeader(token)
 			request.Header.Set("Content-Type", "application/json")
 			for key, values := range test.header {
@@ -163,12 +164,12 @@ func checkFrameLimits(t *testing.T, hub *cluster.Node, token string) {
 		s := dialRawSession(t, http.DefaultClient, hub.URL(), databaseName, token)
 		s.send(buildHello())
 		frame, err := s.framer.AppendFrame(nil, &protocol.Chunk{Data: make([]byte, 16<<20)}, true)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		// The header holds the decompressed length at offset 5 and its own checksum at 13.
 		binary.LittleEndian.PutUint32(frame[5:], test.declaredBytes)
 		binary.LittleEndian.PutUint32(frame[13:], crc32.Checksum(frame[:13], crc32.MakeTable(crc32.Castagnoli)))
 		_, err = s.conn.Write(frame)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if reason := receiveMessage[*protocol.Close](s).Reason; !strings.Contains(reason, test.expectedReason) {
 			t.Errorf("%s: the session ended with %q, expected %q", name, reason, test.expectedReason)
 		}
@@ -178,7 +179,7 @@ func checkFrameLimits(t *testing.T, hub *cluster.Node, token string) {
 // checkQueuedRequestLimit sends large requests, which compress to almost nothing, without reading the replies.
 func checkQueuedRequestLimit(t *testing.T, hub *cluster.Node, token string) {
 	var result map[string]any
-	requireNoError(t, hub.Client().DoJSON(t.Context(), http.MethodPut, "/orders/large", map[string]any{"channels": []string{"crew-1"}, "text": generateText(4 << 20)}, &result))
+	require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPut, "/orders/large", map[string]any{"channels": []string{"crew-1"}, "text": generateText(4 << 20)}, &result))
 	s := dialRawSession(t, http.DefaultClient, hub.URL(), databaseName, token)
 	s.send(buildHello())
 	request := &protocol.Request{Items: make([]protocol.RequestItem, 64)}
@@ -187,13 +188,13 @@ func checkQueuedRequestLimit(t *testing.T, hub *cluster.Node, token string) {
 	}
 	request.Items[len(request.Items)-1].Basis = make([]byte, protocol.MaxControlBytes-4096)
 	frame, err := s.framer.AppendFrame(nil, request, true)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, _ = s.conn.Write(bytes.Repeat(frame, 100)) // The server may close the connection first.
 	start := time.Now()
 	if _, _ = io.Copy(io.Discard, s.conn); time.Since(start) > rawSessionTimeout/2 {
 		t.Error("the server did not end the session")
 	}
-	requireNoError(t, hub.Client().DoJSON(t.Context(), http.MethodGet, "/_up", nil, nil))
+	require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodGet, "/_up", nil, nil))
 }
 
 // checkConcurrentRequests sends more large requests at once than fit under the cap.
@@ -233,13 +234,13 @@ func checkConcurrentFrames(t *testing.T, hub *cluster.Node, token string) {
 	frame, err := new(protocol.Framer).AppendFrame(nil, &protocol.Documents{
 		Unsolicited: true, Documents: []protocol.Document{{ID: "a", Data: make([]byte, protocol.MaxMessageBytes-4096)}},
 	}, true)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var sessions []*rawSession
 	for range 16 {
 		s := dialRawSession(t, http.DefaultClient, hub.URL(), databaseName, token)
 		s.send(buildHello())
 		_, err := s.conn.Write(frame)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		s.send(&protocol.Offers{Complete: true})
 		sessions = append(sessions, s)
 	}
@@ -260,7 +261,7 @@ func generateText(length int) string {
 func checkStateLimits(t *testing.T, hub *cluster.Node, token string) {
 	var failures []map[string]string
 	branches := joinRepeated(revtree.MaxLeaves+1, `{"_id":"wide","_rev":"1-%d","channels":["crew-1"]}`)
-	requireNoError(t, hub.Client().DoJSON(t.Context(), http.MethodPost, "/orders/_bulk_docs", []byte(`{"new_edits":false,"docs":[`+branches+`]}`), &failures))
+	require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPost, "/orders/_bulk_docs", []byte(`{"new_edits":false,"docs":[`+branches+`]}`), &failures))
 	if len(failures) != 1 || !strings.Contains(failures[0]["reason"], fmt.Sprint(revtree.MaxLeaves)) {
 		t.Errorf("adding one branch too many failed with %.300v, expected one failure that names the limit", failures)
 	}
@@ -283,7 +284,7 @@ func checkStateLimits(t *testing.T, hub *cluster.Node, token string) {
 func checkLoginLimit(t *testing.T, hub *cluster.Node, _ string) {
 	for attempt := 0; ; attempt++ {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, hub.URL()+"/orders", nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		request.SetBasicAuth("admin", fmt.Sprint("guess-", attempt))
 		reply := sendRequest(t, http.DefaultClient, request)
 		if reply.status == http.StatusTooManyRequests && reply.header.Get("Retry-After") != "" && attempt >= auth.MaxFailedLogins {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/cluster/clustertest"
+	"github.com/portmere/coppice/internal/require"
 )
 
 var heapAllocPattern = regexp.MustCompile(`(?m)^# HeapAlloc = (\d+)$`)
@@ -19,10 +20,10 @@ func TestRefusedInputIsNotRetained(t *testing.T) {
 	t.Parallel()
 	const maxLiveHeapBytes = 64 << 20
 	binaryPath, err := cluster.BuildBinary(t.Context(), t.TempDir())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	hub, token := startCappedHub(t, binaryPath)
 	hub.CommandPrefix = nil // RLIMIT_DATA would also count freed address space.
-	requireNoError(t, hub.Restart(t.Context()))
+	require.NoError(t, hub.Restart(t.Context()))
 	for index, check := range []func(t *testing.T, hub *cluster.Node, token string){
 		checkHTTPLimits, checkConcurrentRequests, checkFrameLimits, checkConcurrentFrames, checkQueuedRequestLimit,
 	} {
@@ -41,5 +42,5 @@ func TestRefusedInputIsNotRetained(t *testing.T) {
 		})
 	}
 	_, err = hub.Client().PutDocument(t.Context(), databaseName, "afterwards", "", map[string]any{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/require"
 )
 
 // readResponse returns the body of a response, or the text of its error.
@@ -30,7 +31,7 @@ func readResponse(t *testing.T, c *client.Client, method, path, body string) str
 	}
 	defer reply.Body.Close()
 	content, err := io.ReadAll(reply.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return string(content)
 }
 
@@ -87,7 +88,7 @@ func TestSecretsNeverAppearInOutput(t *testing.T) {
 			record(n.Client(), "GET", path, "")
 		}
 		content, err := os.ReadFile(n.LogPath())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		outputs["log of "+n.Name] = string(content)
 	}
 
@@ -95,8 +96,8 @@ func TestSecretsNeverAppearInOutput(t *testing.T) {
 		SigningSeeds []string `json:"signing_seeds"`
 	}
 	content, err := os.ReadFile(filepath.Join(f.hub1.Config.Data, auth.SecretsFileName))
-	requireNoError(t, err)
-	requireNoError(t, json.Unmarshal(content, &keys))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(content, &keys))
 	if len(keys.SigningSeeds) == 0 {
 		t.Error("the hub's secrets file has no signing key")
 	}
@@ -117,11 +118,11 @@ func TestFilesArePrivate(t *testing.T) {
 	f := startSecuredFleet(t)
 	revision := f.putDocument(f.hub1, "order-1", "", "open", "crew-1")
 	var result client.WriteResult
-	requireNoError(t, f.hub1.Client().DoJSON(t.Context(), http.MethodPut, "/orders/order-1/photo?rev="+revision, []byte("photo"), &result))
+	require.NoError(t, f.hub1.Client().DoJSON(t.Context(), http.MethodPut, "/orders/order-1/photo?rev="+revision, []byte("photo"), &result))
 	f.waitForLeaves(f.tablet1, "order-1", result.Revision)
 	f.runOn(f.hub1, "", "credential", "issue", "hub-3", "--role", "hub", "--output", filepath.Join(f.directory, "hub-3.token"))
 	f.killNodes()
-	requireNoError(t, filepath.Walk(f.directory, func(path string, info fs.FileInfo, err error) error {
+	require.NoError(t, filepath.Walk(f.directory, func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("%s has mode %s", path, info.Mode())
 		}
@@ -132,23 +133,23 @@ func TestFilesArePrivate(t *testing.T) {
 func TestFirstStartGeneratesAPrivateAdminPassword(t *testing.T) {
 	t.Parallel()
 	n, err := clustertest.New(t).AddNode("hub", "hub")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	n.Config.Admin.Password = ""
-	requireNoError(t, n.Start(t.Context()))
+	require.NoError(t, n.Start(t.Context()))
 	password, err := n.Config.ReadAdminPassword()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	info, err := os.Stat(n.Config.GeneratedPasswordPath())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(password) < 20 || runtime.GOOS != "windows" && info.Mode().Perm() != 0o600 {
 		t.Errorf("the password has %d characters and mode %s, expected at least 20 and 0600", len(password), info.Mode())
 	}
 	if status := remote.GetStatusCode(n.Client().CreateDatabase(t.Context(), databaseName)); status != http.StatusUnauthorized {
 		t.Errorf("a request without the password: status = %d, expected 401", status)
 	}
-	requireNoError(t, n.Restart(t.Context()))
+	require.NoError(t, n.Restart(t.Context()))
 	admin, err := client.New(client.Options{URL: n.URL(), User: "admin", Password: password})
-	requireNoError(t, err)
-	requireNoError(t, admin.CreateDatabase(t.Context(), databaseName))
+	require.NoError(t, err)
+	require.NoError(t, admin.CreateDatabase(t.Context(), databaseName))
 	if strings.Contains(n.ReadLogTail(), password) {
 		t.Error("the log contains the generated password")
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -36,9 +37,9 @@ func buildHello() *protocol.Hello {
 func dialRawSession(t *testing.T, client *http.Client, serverURL, database, token string) *rawSession {
 	t.Helper()
 	conn, err := replicate.DialWebSocket(t.Context(), client, serverURL, database, buildBearerHeader(token), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	requireNoError(t, conn.SetDeadline(time.Now().Add(rawSessionTimeout)))
+	require.NoError(t, conn.SetDeadline(time.Now().Add(rawSessionTimeout)))
 	return &rawSession{t: t, conn: conn}
 }
 
@@ -54,9 +55,9 @@ func (f *hubFixture) openSession(credential, database string, hello *protocol.He
 func (s *rawSession) send(message protocol.Message) {
 	s.t.Helper()
 	frame, err := s.framer.AppendFrame(nil, message, true)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	_, err = s.conn.Write(frame)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 }
 
 // receiveMessage skips messages until one of type M arrives.
@@ -64,11 +65,11 @@ func receiveMessage[M protocol.Message](s *rawSession) M {
 	s.t.Helper()
 	for {
 		header, err := protocol.ReadHeader(s.conn)
-		requireNoError(s.t, err)
+		require.NoError(s.t, err)
 		message, err := s.framer.ReadMessage(s.conn, header)
-		requireNoError(s.t, err)
+		require.NoError(s.t, err)
 		s.transcript, err = s.framer.AppendFrame(s.transcript, message, false)
-		requireNoError(s.t, err)
+		require.NoError(s.t, err)
 		if expected, ok := message.(M); ok {
 			return expected
 		} else if closed, ok := message.(*protocol.Close); ok {
@@ -105,11 +106,11 @@ func buildTransfer(t *testing.T, writer revtree.WriterID, body string, channels 
 	var parent revtree.RevisionID
 	for generation := range uint64(20) {
 		leaf := revtree.Leaf{ID: revtree.NewHashedRevisionID(generation+1, [16]byte{1}), Body: []byte(body), Channels: channels}
-		requireNoError(t, state.Edit(parent, leaf, revtree.Options{Writer: writer}))
+		require.NoError(t, state.Edit(parent, leaf, revtree.Options{Writer: writer}))
 		parent = leaf.ID
 	}
 	data, err := revtree.AppendTransfer(nil, &state, nil, revtree.TransferOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return protocol.Document{Kind: protocol.KindTransfer, Data: data}
 }
 
@@ -208,8 +209,8 @@ func TestRemovalFromAClientDropsNothing(t *testing.T) {
 	t.Parallel()
 	f := startHub(t)
 	database, err := f.node.Store().Database(databaseName)
-	requireNoError(t, err)
-	requireNoError(t, database.SetSubscription([]string{"crew-1"})) // as on a depot
+	require.NoError(t, err)
+	require.NoError(t, database.SetSubscription([]string{"crew-1"})) // as on a depot
 	hello := buildHello()
 	hello.Peer, hello.Subscribed = true, true
 	for _, id := range []string{"own", "foreign"} {
