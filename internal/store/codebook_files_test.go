@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -69,4 +70,17 @@ func TestCodebookFileIsDurableAfterFailedAttempt(t *testing.T) {
 		actual, _ := newStoreOn(disk.CrashClone(vfs.CrashCloneCfg{})).readCodebookFile(codebookKey{1, codebook.ComputeID(expected)})
 		requireEqual(t, "file after a power loss", actual, expected)
 	}
+}
+
+// A failed fsync leaves an intact file that has no key and is not durable.
+func TestCompactionSyncsACodebookFileBeforeItRestoresTheKey(t *testing.T) {
+	f := newFixture(t)
+	fs, encoding := f.options.FS, codebook.Train([][]byte{[]byte("{}")}).Bytes()
+	require.NoError(t, fs.MkdirAll(f.store.getCodebookDirectory(f.db.space), directoryMode))
+	file, err := fs.Create(f.store.getCodebookPath(codebookKey{f.db.space, codebook.ComputeID(encoding)}), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(encoding)
+	require.NoError(t, errors.Join(err, file.Close(), f.db.Compact(t.Context())))
+	f.crash(vfs.CrashCloneCfg{})
+	f.checkInvariants()
 }

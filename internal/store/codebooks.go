@@ -95,7 +95,10 @@ func (d *Database) restoreCodebooks(setKey func(key, value []byte) error) error 
 		if err == nil && !isIntact[key] {
 			var encoding []byte
 			if encoding, err = s.readCodebookFile(key); encoding != nil {
-				err = setKey(key.buildStorageKey(), encoding)
+				// The file may have no key because its fsync failed.
+				if err = s.ensureCodebookFile(key.space, encoding); err == nil {
+					err = setKey(key.buildStorageKey(), encoding)
+				}
 			}
 		}
 	}
