@@ -75,6 +75,15 @@ CPU in µs per document or request, from `bench/api` on 4 busy cores, with 33 au
 
 What remains is the price of the design: about 12 µs to compress each imported document, 12-19 µs of training per document at 3,000 per audience, and 6-7 µs for each body read over HTTP. Training is limited to one per 1,500 writes, so many small audiences cannot make it dominate.
 
+On an idle machine with 8 cores and all other changes up to 6480950, in three alternating runs against 219ee94, `_bulk_docs` took 91,000, 87,000 and 101,000 documents a second against 55,000, 112,000 and 113,000. A full replication took 81,000, 75,000 and 78,000 against 72,000, 97,000 and 102,000. That loss was accepted for a catch-up at a third of the CPU. Frames of 3 MiB instead of 768 KiB gave the replication 4, 6 and 23% on a busy machine; they were not kept, because plain frames of that size would count against the budget for large ones.
+
+A lost codebook makes intact records unreadable, and keeping it safe took four attempts:
+
+1. A second key, at the other end of the database's keys, was usually in the same table. The copy became a file.
+2. Parallel merges created that file at once, and unlinked each other's.
+3. A file left by a failed fsync was taken for a durable one. Always syncing it made each `_compact` do 20,000 fsyncs at full size.
+4. Compaction then skipped intact files, but gave a key to one that had never been synced. Simulation seed 4008058 found that.
+
 ## Not built
 
 - **A cache of compressed frames.** About two tablets of a crew return in one storm, so it would halve the zstd time at best, and save no bytes. A benchmark in which whole crews return would have flattered it.
