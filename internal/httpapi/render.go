@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"errors"
+	"net/http"
 	"slices"
 
 	"github.com/portmere/coppice/internal/document"
@@ -13,7 +14,8 @@ const (
 	// viewBatchLength is the number of ids in one call of Handle.ViewMany.
 	viewBatchLength = 128
 	// maxBufferedLeafBytes is the buffer size past which the leaves of one document are rendered in several views.
-	maxBufferedLeafBytes = 4 << 20
+	// It holds 2,000 work orders with their paths.
+	maxBufferedLeafBytes = 16 << 20
 )
 
 var errViewPaused = errors.New("the response buffer is full")
@@ -65,14 +67,18 @@ func (e *exchange) flushAndContinue() error {
 }
 
 // appendLeaves calls appendLeaf for each leaf and then appends suffix. Past maxBufferedLeafBytes it
-// leaves the rest to a continuation, which omits the leaves that were superseded in the meantime.
+// leaves the rest to a continuation, which fails if one of them was superseded in the meantime.
+// A complete response therefore shows one version of the document.
 func (e *exchange) appendLeaves(d *store.Document, leaves []*revtree.Leaf, appendLeaf func(*store.Document, *revtree.Leaf) error, suffix string) error {
 	for index, leaf := range leaves {
 		if index > 0 && len(e.buffer) >= maxBufferedLeafBytes {
 			id, remaining := d.ID, listRevisions(leaves[index:])
 			e.continuation = func() error {
 				return e.handle.View(id, func(current *store.Document) error {
-					found, _ := findLeaves(current.State, remaining, false)
+					found, missing := findLeaves(current.State, remaining, false)
+					if len(missing) > 0 {
+						return newError(http.StatusConflict, "conflict", "Revision %s was superseded during the response.", missing[0])
+					}
 					return e.appendLeaves(current, found, appendLeaf, suffix)
 				})
 			}

@@ -107,8 +107,11 @@ func (n *Node) startLinks() error {
 		found, err := readJSON(database, linkKey, &settings)
 		// A repair may have renamed the database, whose link then belongs to its successor.
 		if err == nil && found && settings.Database == name && n.getLink(name) == nil {
-			if settings, err = settings.normalize(); err == nil {
-				err = n.startLink(database, settings)
+			if valid, invalidError := settings.normalize(); invalidError != nil {
+				// Only a running node can be given another link.
+				n.logger.Error("the stored link is invalid and was not started", "database", name, "error", invalidError)
+			} else {
+				err = n.startLink(database, valid)
 			}
 		}
 		if err != nil {
