@@ -2,45 +2,54 @@
 
 ## What ran
 
-Two hubs of 8 cores and 32 GiB, and 100 site machines of 4 cores and 16 GiB, each with 3 depots and 400 tablets: 40,302 `coppice serve` processes and 12,000,432 documents. All were AMD EPYC VMs whose traffic went through user-space tunnels, which took about one core of a busy hub. Round trips were 20 ms from a site to its hub, 60 ms to the other hub, and 40 ms between hubs. Tablets reached their depot over loopback. Commit 600d649 ran everywhere; before the last storm the hubs were restarted on ce5f9e5. The figures of the five storms are in [docs/performance.md](../docs/performance.md). Each ran once.
+Two hubs of 8 cores and 32 GiB, and 100 site machines of 4 cores and 16 GiB, each with 3 depots and 400 tablets: 40,302 `coppice serve` processes and 12,000,432 documents. All were AMD EPYC VMs whose traffic went through user-space tunnels, which with the kernel took about one core of a busy hub. With WAN delay, round trips were 20 ms from a site to its hub, 60 ms to the other hub, and 40 ms between hubs. Tablets reached their depot over loopback. The last column's storms are in [docs/performance.md](../docs/performance.md).
 
-| Set-up step | Time |
-|---|---|
-| Load 12 million documents, half on each hub, until both held all (commit 02e91ea) | 618 s |
-| 300 empty depots catch up, and 40,000 tablets start | 56 s |
-| First sync of 39,600 tablets from their depots | 74 s |
-| 1.2 million offline edits; 3.6 million edits at the depots, until both hubs held them | 441 s |
+Two runs started only every second site and halved the storm's duration. That keeps the hubs' data and the arrival rate at about a third of the cost. Every figure is one run, each column had other VMs, and one gzip test took 0.9 to 1.6 s on them. The columns therefore show the changes together; the linked entries measure them alone.
 
-## The rehearsal
-
-At a twentieth of the size (commit ce6f697: 2,000 tablets, 15 depots), with a separate load of 12 million documents into two more hubs, because a twentieth says nothing about a hub's disk.
-
-| Finding | Consequence |
-|---|---|
-| 12 million documents took 18-20 GB of the 26 GB free, before any edit | The last level got larger blocks and stronger compression. The full run had 15.2 GB after loading, and up to 18.6 GB during the edits and storms. |
-| Loading fell from 48,000 to 12,000 documents a second, with the disk saturated at 280 MB/s | 692 s became 618 s. The load moved to the hubs' machines, so that the 400 other cores need not wait for it. |
-| A tablet used 520-640 ms of CPU per catch-up | 200-250 ms in the full run; see [tablet-storage.md](tablet-storage.md). |
-| Healing a 15 s partition took 13 s | Servers now notice a dead idle link. The full run's hubs agreed after 7 s. |
-| A new hub answers 503 from its first contact with a peer until it has caught up, after having been ready | Correct, and the loader retries. |
-| `verify` reported servers that differed | The benchmark's fault: it ran while the hubs still took interactive writes. Phases now wait for every machine. The final comparison found none. |
+| Commit | 600d649 | 219ee94 | fa83d7e, patched | 7613d8a | 0ea8435 |
+|---|---|---|---|---|---|
+| Sites | 100 | 100 | 50 | 50 | 100 |
+| Load, until both hubs hold everything | 618 s (02e91ea) | 745 s | interrupted | 314 s | 299 s |
+| Hub disk after it | 15.2 GB | 15.4-17.7 GB | 11.6 GB | 11.9 GB | 11.6 GB |
+| Empty depots catch up and tablets start | 56 s | about 50 s | about 14 s | | 34 s |
+| First sync and offline edits | 515 s | about 445 s | about 99 s | about 105 s | 221 s |
+| Storm at the hubs: p99 | 0.66 s at 20 ms | | 0.31 s | 0.23 s | 0.22 s |
+| Hub CPU per catch-up in it | 108 ms | | 44 ms | 44 ms | 46 ms |
+| Of which compaction | 37% | | 24% | 18% | 16% |
+| Burst: all done | 67 s | 43 s | 9.6 s for 4,000 | 13.4 s for 4,000 | 28 s |
+| Write p99 in it | 94 ms | 67 ms | 35 ms | 17 ms | 93 ms |
+| A hub loses power: p99 | 3.9 s | | | 3.6 s, no delay | 1.3 s |
+| Rebuild of a hub | 755 s | | 189 s | | 263 s |
 
 ## What bent
 
-Nothing broke: no violation, stalled tablet or failed write on a running hub.
+**The burst.** On 600d649 one hub took 67 s on 5.4 cores and the other 37 s, and the guess was a hidden stall. On 219ee94, with a trace, goroutine dumps and kernel counters, they took 39 and 43 s, and there was none. Of 8 cores the hub had 5.8-6.1, tunnels and kernel about 1, steal 0.1-0.2, and 0.6-1.2 were idle. The disk was 25% busy and no connection was dropped. Slot holders spent half a core blocked, mostly on the block cache's mutexes, and half in `pread`. The 67 s did not recur; a slow VM would explain it, but that is not proven. The remedy was less work: zstd took 23% and compaction 28% ([stored-compression.md](stored-compression.md)).
 
-**Merging updates of cold documents.** A hub took the 3.6 million edits at about 11,000 a second on 6.2 cores. Half of the profile was point reads, since the old record was read once to build the basis and again to merge, each time decompressing a 32 KiB block. That is the price of the smaller disk. Commit 6405f6e keeps the record between the two reads; it saved 4-20% in a smaller test, and this phase was not repeated.
+**Loading and rebuilding.** The first run blamed the disk, which was wrong. The disk was 15-30% busy and up to five cores were idle, while writes stalled for as long as 15 s behind one single-threaded compaction out of level 0. See [compaction-at-scale.md](compaction-at-scale.md). The same kind of disk then took 590 MB/s.
 
-**Hub CPU per catch-up** was 108 ms. 37% was compaction, 18% zstd, 15% merging and 8% reading records. The guess was that a storm through the depots would leave the hubs idle. They still used 73 ms: both must merge every edit, and both compact all the time. So serving a tablet costs about 35 ms, and being a replica costs each hub about 36 ms. On ce5f9e5, which throttles compaction harder and has the read above, the first 50 s of a storm cost 99 ms. That is no clean comparison: the hubs had just restarted with empty block caches, and the last cohort pulls 12% more than the first.
+**Merging updates of cold documents** ran at 10,000 a second on 6.5 cores. Point reads were 42%, and each ran twice, for the offer and for the merge: the cache meant to connect them was too small for 150 sessions. It is now four times as large, and blocks are 8 KiB instead of 32. The last run merged 12,000-20,000 a second on 5.5 cores.
 
-**The burst** took 67 s against a target of 30. One hub was done after 37 s; the other, which used more CPU for the same work in every phase, took the 67. That one used 5.4 of its 8 cores over the first 51 s, a third of that in zstd. What held it below 8 was not established: the scheduler leaves one processor free, and the tunnels need about one. Memory stayed bounded, at 4.3 GiB against 3.2 GiB in the ordinary storm. Interactive writes rose to 94 ms at p99. Reaching 30 s needs at most 60 ms per catch-up on 16 fully used cores; storing bodies compressed ([wire-compression.md](wire-compression.md)) is the largest step left.
+**The link between hubs** was one session among thousands, and compared offers on one goroutine. It merged 6,000 edits a second beside four idle cores, and its backlog took 300 s of the set-up. It now compares in parallel and bypasses the queue (abefd07).
 
-**A cold cache hardly matters.** With the hubs' page cache dropped just before the storm, a catch-up cost 112 ms instead of 108. A crew's changed records are adjacent, so they take few reads. The block cache was not dropped.
+**A race that no test had.** On 12bc931 the parallel parts of one merge adopted the same codebook and unlinked each other's file. The session between the hubs failed every 2 s. That run continued with a mutex patched in; 39e114d is the fix.
 
-**Losing a hub.** The power went 73 s into the storm. The other hub took all tablets, and the 150 depots too, none with a checkpoint there. Tablets that arrived from 66 to 90 s had p50 1.8 s and p99 4.3 s; later ones 0.7 s and 1.5 s. The hub served again 10 s after its restart, which it spent catching up. Its data did not fit the volume on which these machines discard unsynced writes, so this tested failover and recovery, not fsync.
+**Depots that fail over** have no checkpoint, and each costs about 0.4 s of index scans. They move few bytes, so they kept the priority of short sessions, and tablets waited behind all of them: with only 75 depots, the median just after the failure was 3.4 s. Priority now ends after 8,192 scanned entries (846afab). With 150 depots the surviving hub was busy for 25 s, and the median stayed at 0.5-0.7 s.
 
-**The partition.** Each hub made 48,000 edits to the same 16,000 documents while the regions were separated. Both hubs counted all 16,000 new conflicts 7 s after the heal. Every tablet then synced twice with its depot, and all 40,302 nodes were read: 156 million documents with every leaf and body, 6.3 million true conflicts summed over the replicas, identical revisions everywhere and no violation. That took 167 s.
+**Writes during a burst still miss.** Adapting the number of slots ([sync-scheduling.md](sync-scheduling.md)) seemed to fix them at half size without delay, and cost throughput: 1.3-1.9 cores now stay idle. At full size, writes after the first 1.4 s took at most 27 ms, but those within it took up to 385 ms. In that interval each hub accepts 4,000 TLS connections, outside the slots. A limit on concurrent handshakes is the next thing to try.
 
-**The rebuild.** An empty third hub, with one peer 40 ms away, refused clients for 755 s and received 8.6 GB; its document and conflict counts then equalled the peer's. Its bodies were not checked, and no hub was actually removed: it ran beside the partition and the final check, to save time. The first half took 217 s and the second 538 s. Like the load, it is bound by compaction and the disk, not by the link. It also showed a bug: progress read 98% at half way, because the total counted only the documents requested so far. That is fixed. In the rehearsal a real replacement of 600,000 documents took 25 s.
+## The last run
+
+**Hub CPU** in the LAN storm was 1.5-1.6 cores per hub: merging 20%, compaction 16%, reading records to send 12%, comparing offers 10%, HTTP and handshakes 7%, index scans 5%, frame compression 5%. Point reads, within merging and comparing, were 19%. A storm through the depots still costs the hubs 34 ms of the 46, because both merge every edit.
+
+**Against 305,000 documents.** The same hub VMs, with 8 depots and the same arrival rate, used 63, 28, 46, 40 and 42 ms in five storms of 3 s. The mean gives 1.05×, and the cheapest 1.6×. Each short storm requests a compaction, which was 23% of their profile. The one-machine benchmark needs only 22-24 ms, so the environment seems to matter more than the size. The check after those storms found three documents one generation older on a depot than on the hubs. All three take interactive writes, and the check had started before the hubs stopped writing; the data was deleted before it could be read again. At full size every check waited for the hubs.
+
+**A cold cache** costs 54 ms instead of 46, for a cohort that also pulls 10% more. Both hubs were killed and restarted, and the page cache was dropped. Some depots moved to the hub that was ready first, which refilled part of its block cache. Reads began at 130 MB/s and fell to 27.
+
+**Losing a hub.** The slowest tablet took 4.3 s. The hub served again 9.9 s after its restart, having pulled 119,000 documents. The machine answered with resets meanwhile, so a silent failure was not tested. Its data did not fit the volume on which these machines discard unsynced writes. The rehearsal at a twentieth of the size (9c662e5) used that volume: all replicas verified, and an unreplicated database kept all of the 19,002 writes that it had acknowledged up to the power loss.
+
+**The partition** lasted 33 s, in which each hub made 48,000 edits to the same 16,000 documents. Both counted all new conflicts 3 s after the heal. The depots had been compared with them after 18 s, and every tablet had synced after 36 s. All 40,302 nodes were then read: 156 million documents with every leaf and body, 6.3 million true conflicts summed over the replicas, and no violation.
+
+**The rebuild.** One hub was killed and its data directory deleted, and the sites were shut down. On the same VM, with its peer 40 ms away, it received all 12,000,432 documents in 6.6 GB and served again after 263 s. It used 4-5 cores and wrote 290-400 MB/s. The check of its leaves and bodies had run for one of about two minutes when the machines had to be released, so it has no result. On fa83d7e a replaced machine listed the same leaves as its peer for all 12 million documents, and every body matched the edit graph. That check also reported 2.4 million lost edits, as expected from the 50 sites that had never made theirs. In the rehearsal the machine itself was replaced: 600,000 documents took 12 s and verified, and tablets then synced with the new hub.
 
 ## Ten times the fleet, on paper
 
@@ -48,13 +57,13 @@ Nothing broke: no violation, stalled tablet or failed write on a running hub.
 
 | Resource | Measured | Ten times | Divided by adding hubs? |
 |---|---|---|---|
-| Serving tablets | 35 ms each, 2.3 cores | 23 cores | Yes, or moved to the depots |
-| Network | 0.8 MB each, 0.4 Gbit/s | 4.3 Gbit/s | Yes |
-| Depot connections | 150 depots per hub | 1,500 per hub | Yes |
-| Merging every edit | 2,000 a second; a hub can do about 11,000 on 6.2 cores | 20,000 a second: 11 cores on every hub | **No** |
-| Disk writes while merging | 200-280 MB/s at 11,000 edits a second | 360-510 MB/s on every hub, more with one more LSM level | **No** |
-| Disk space | 17 GB | 170 GB on every hub | **No** |
-| Memory | 3.3 GiB, plus 17 GB of page cache | The data no longer fits; the 30% that changed would take 50 GB | **No** |
-| Rebuilding a hub | 13 minutes | More than two hours | **No** |
+| Serving tablets | 46 - 34 = about 13 ms each, 0.8 cores | 8 cores | Yes, or moved to the depots |
+| Network | 0.53 MB each, 0.3 Gbit/s | 2.8 Gbit/s | Yes |
+| Depots that fail over | 150 keep the other hub busy for 25 s | 4 minutes | Yes |
+| Merging every edit, compacting and feeding depots | 1.1 cores per hub; at most 20,000 edits a second in large batches | 11 cores on every hub | **Only the depots' part** |
+| Disk writes in the storm | 35 MB/s | 350 MB/s on every hub, more with one more LSM level | **No** |
+| Disk space | 12-15 GB | 120-150 GB on every hub | **No** |
+| Memory | 4-6 GiB, plus the data in the page cache | The data no longer fits. At the cold storm's rate, 0.3-1.3 GB/s of reads per hub | **Only the tablets' part** |
+| Rebuilding a hub | 263 s | 45 minutes or more | **No** |
 
-The first thing to give way is the merge rate of one hub, through its disk. Two hubs of 32 cores with a disk that sustains 1 GB/s would carry the storm. On the present machines, eight hubs would serve the tablets, but each would fall behind the others' edits by about 100 s per storm; tablets would see older data, and lose nothing. The next is the rebuild, which would take hours through the sync protocol, so a hub should be replaced from a backup and catch up from there. Beyond that, the serial step of a commit caps one database at about 70,000 documents a second, and hubs would have to hold only their regions' channels, as depots do.
+The first thing to give way is the merge rate of one hub. The storm would need the highest rate that 8 cores reached, and they reached it with all data in memory and no tablets to serve. Two hubs of 32 cores and 256 GiB, with a disk that sustains 1 GB/s, would carry it at about half load. On the present machines more hubs would serve the tablets, but each would fall behind the others' edits by a minute or more per storm; tablets would see older data, and lose nothing. Next are the burst, which needs 2,600 core-seconds and so about 140 cores at the measured utilization to end in 30 s, and the rebuild, which should start from a backup. Beyond that, hubs would have to hold only their regions' channels, as depots do.
