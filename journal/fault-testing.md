@@ -21,7 +21,9 @@ The [simulation](simulation.md) covers neither HTTP, TLS, credentials, signals n
 | `http-api.md` | A feed client never skips a change, even across a restore | Yes |
 | `security.md` | Reads and writes stay within grants; a revocation survives an empty or restored disk | Yes |
 | `operations.md` | A full disk refuses writes and recovers without a restart | On separate machines |
-| Docs | Stock peers, one-shot `_replicate`, subscription changes, corruption repair, token renewal, users, size limits | No: see `test/interop`, `test/simulation` and `test/security` |
+| `guarantees.md` | A reassignment that a server lost returns with its attestation | Yes |
+| `http-api.md` | A one-shot `_replicate` is durable on return; a continuous one reconnects; `channels` filters and never drops | In `blackbox` |
+| Docs | Stock peers, what a codebook reveals, subscription changes, corruption repair, token renewal, users, size limits | No: see `test/interop`, `test/simulation` and `test/security` |
 
 ## Design
 
@@ -46,6 +48,8 @@ Known weakness: on a subscribed node, a reassignable document that is briefly mi
 | 4 | Seeds 11, 13, 14 and 16 on 1f0e221 | Former holders dropped a document whose tombstone named other channels, against "a deleted document stays in the channels that it had". | The guarantee was wrong: sending that tombstone would leak its body. 47f2a0b corrects it and makes the checker's rule exact; a second model reviewed that change. The same records then passed. |
 | 5 | Listing the promises, then a directed test | If a hub loses its disk before its peer has a reassignment, the new holders are refused for ever. Nothing is lost. | At first documented as a limit, since the hubs cannot tell the move from a theft. Fixed later with [attestations](attestations.md). Random runs reached it too: three traced refusals followed the loss of a hub that had just reassigned the document. |
 | 6 | Reading the code, then `TestContinuousReplicationReconnects` | A continuous `_replicate` with `create_target` retried on 404 for ever once its remote target came back empty. Crashes, reset and silent links and old disks passed, as push, pull and relay. | Fixed in both protocols: a 404 resolves the endpoints again. |
+| 7 | Crash images with I/O errors, then simulation seed 4008058 on 5ba2405 | An intact codebook file was taken for a durable one: on a retry, and when compaction restored its key. A power loss then dropped this second copy. No document was affected. | Fixed in 6480950 and e6f3d57. The first fix made each compaction rewrite every file, 3.1 s for 4,000 codebooks; 5ba2405 ended that. |
+| 8 | `blackbox` seed 911 on e6f3d57 | Past 4 MiB, `open_revs` and `_bulk_get` continued from a newer state of the document. They omitted each leaf that had been extended meanwhile, and its descendant, with status 200. The stored state was right. | Fixed in 3498e38: one view renders up to 16 MiB, and a larger response aborts if an unsent leaf is superseded. A directed read of 30 MB had 1,999 of 2,000 leaves before, and aborts now. The wide document of `blackbox` is below 16 MiB, so `TestLargeResponseNeverOmitsAnExtendedLeaf` guards the abort. |
 
 The test itself was wrong three more times. These corrections had not been reviewed by a second model when this was written.
 
@@ -72,6 +76,9 @@ On one shared 32-core machine, often overloaded. Times are the minimum under loa
 | 26ead60 | 1 and 61, 25 s | 110,630 | 14,776 | 60 | 4 | No violation |
 | fa98201 | 51 to 53, 170 s | 1,111,847 | 189,860 | 543 | 37 | No violation and no refusal |
 | 121af7f to 6480950 | 70 to 83, 60 s | 2,634,719 | 385,542 | 1,090 | 64 | No violation, with compressed bodies |
+| 5ba2405 | 901 to 904, 170 s | 1,544,650 | 242,416 | 682 | 42 | No violation and no refusal |
+| e6f3d57 | 911 to 914, 170 s | 1,525,923 | 241,797 | 670 | 47 | No violation and no refusal |
+| 3498e38 | 921 and 922, 170 s | 592,389 | 84,927 | 279 | 19 | No violation and no refusal |
 
 The product code is the same from 0d80fd7 to 26ead60. Every disk loss may destroy edits that only that disk had shown: 169 to 532 per run in the first row.
 
@@ -90,3 +97,38 @@ A build that skipped the `fsync` of tables too did not reach the checker: after 
 ### Review of the test's own corrections
 
 A second model read fdaf287, cdfceb6 and 26ead60 and accepted them. It named two gaps: `isForwarded` looked at live leaves only, so the load skipped some legal moves, and any earlier disk loss excused a refusal. b5eb3f5 closes both. The load reads the channel history, no administrator uploads a refused document, and any refusal that lasts 10 s is a violation. The records of the two untraced refusals were not kept, so they stay untraced; the same seeds now pass the strict check.
+
+## The final check
+
+A model that had written neither the product nor these tests repeated the check after stored compression, attestations and the sync optimizations.
+
+**Review of the tests.** No change to `test/faults` or `test/simulation` since 219ee94 loosens a rule, limit or seed. One case is no longer run on real processes: the administrator's upload of a refused document.
+
+**Coverage of the new paths.** An instrumented run of 40 s counted 21,896 compressed transfers, at least 975 in each direction between hubs, depots and tablets; 20 adopted codebooks; 230 compressed states that became wide; and 47 applied attestations. Long runs cover compression less: after 170 s a hub stores only 18 to 30 of the 240 edited documents compressed, against 140 after 40 s. Large pages of offers are rare: 2 uses of the offer index here, and 9 in a `blackbox` run, which had 107,537 compressed transfers.
+
+**The zero-filled log and `ReleaseMemory`.** A temporary test took 14,228 crash images at random disk operations, also during recovery, with 0 to 100% of the unsynced blocks, injected I/O errors, and `ReleaseMemory` racing writes and `Close`. Every image opened with every acknowledged write. It led to finding 7.
+
+### The black-box check
+
+`test/faults` syncs only over links, and its bodies are small. `test/faults/blackbox` uses `POST /_replicate` and 2 KB bodies, which finding 8 needed. Its model identifies an edit by a number in its body, so it does not share even the revision hash. It keeps no record: a violation is reported as it happens, between the logged faults.
+
+| Deliberate defect | Reported as |
+|---|---|
+| A client withholds any state of a lower generation | `lost edit` |
+| A commit leaves the document cache as it was | `lost edit`, `stale write accepted` |
+| The merge ignores summaries and fingerprints | `false conflict` |
+| A replication returns before its fsync | `lost edit`, but only on an idle fleet. A first version killed the target under load and missed it |
+
+| Commit | Seeds | Leaf sets checked | Acknowledged writes | Faults | Disk losses | Result |
+|---|---|---|---|---|---|---|
+| 5ba2405 | 901 and 902, 170 s | 4,674,621 | 246,269 | 283 | 38 | No violation |
+| e6f3d57 | 911 and 912, 170 s | 5,288,981 | 303,052 | 342 | 52 | Finding 8, in one read |
+| 3498e38 | 911 and 921, 170 s | 4,409,723 | 244,257 | 297 | 48 | No violation |
+
+### The simulation
+
+| Commit | Seeds | Result |
+|---|---|---|
+| 5ba2405 | 20,000 from 4000001 | Finding 7, in one seed |
+| e6f3d57 | The same, and 20,000 from 5000001 | No failure |
+| 3498e38 | 20,000 from 6000001 | No failure |
