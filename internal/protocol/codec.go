@@ -85,6 +85,10 @@ func (c *codec) transcodeFlags(values ...*bool) {
 func (c *codec) transcodeBytes(value *[]byte) {
 	length := uint64(len(*value))
 	c.transcodeVarint(&length)
+	c.transcodeContent(value, length)
+}
+
+func (c *codec) transcodeContent(value *[]byte, length uint64) {
 	if !c.decoding {
 		c.data = append(c.data, *value...)
 	} else if length > 0 {
@@ -96,13 +100,7 @@ func (c *codec) transcodeBytes(value *[]byte) {
 func (c *codec) transcodeVerbatimBytes(value *[]byte) {
 	length := uint64(len(*value))
 	c.transcodeVarint(&length)
-	c.useVerbatim(func() {
-		if !c.decoding {
-			c.data = append(c.data, *value...)
-		} else if length > 0 {
-			*value = c.take(length)
-		}
-	})
+	c.useVerbatim(func() { c.transcodeContent(value, length) })
 }
 
 // useVerbatim directs the fields that transcode visits to the verbatim section.

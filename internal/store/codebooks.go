@@ -90,19 +90,29 @@ func (d *Database) restoreCodebooks(setKey func(key, value []byte) error) error 
 			return s.ensureCodebookFile(key.space, encoding)
 		})
 	})
-	keys, listError := s.listCodebookFiles(d.space)
+	if err != nil {
+		return err
+	}
+	keys, err := s.listCodebookFiles(d.space)
 	for _, key := range keys {
 		if err == nil && !isIntact[key] {
-			var encoding []byte
-			if encoding, err = s.readCodebookFile(key); encoding != nil {
-				// The file may have no key because its fsync failed.
-				if err = s.ensureCodebookFile(key.space, encoding); err == nil {
-					err = setKey(key.buildStorageKey(), encoding)
-				}
-			}
+			err = s.restoreCodebookKey(key, setKey)
 		}
 	}
-	return cmp.Or(err, listError)
+	return err
+}
+
+// restoreCodebookKey does nothing if the file is damaged too.
+func (s *Store) restoreCodebookKey(key codebookKey, setKey func(key, value []byte) error) error {
+	encoding, err := s.readCodebookFile(key)
+	if encoding == nil {
+		return err
+	}
+	// The file may have no key because its fsync failed.
+	if err := s.ensureCodebookFile(key.space, encoding); err != nil {
+		return err
+	}
+	return setKey(key.buildStorageKey(), encoding)
 }
 
 // scrubCodebooks is a step of Compact.

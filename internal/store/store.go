@@ -28,7 +28,7 @@ type Store struct {
 	metrics metrics
 
 	wideCache wideCache
-	// pathLocks holds a codebook's file or directory from its creation until it is durable.
+	// pathLocks holds a codebook's file from its creation until it is durable.
 	pathLocks lockTable
 	// compactionResumeTime is when the next step of a manual compaction may start.
 	compactionResumeTime atomic.Pointer[time.Time]

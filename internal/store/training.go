@@ -227,10 +227,8 @@ func (t *transaction) collectSamples(a *audience, partition uint32) (samples [][
 		}
 	}
 	for index := range slices.Backward(t.changes) {
-		if c := &t.changes[index]; c.isModified && !c.state.IsWide() {
-			if channels := c.state.Audience(); encodeChannelList(channels, channels).hashAudience() == a.key.hash {
-				addSample(c.state)
-			}
+		if c := &t.changes[index]; c.isModified && !c.state.IsWide() && c.next.channels.hashAudience() == a.key.hash {
+			addSample(c.state)
 		}
 	}
 	prefix := d.space.appendRecordKey(nil, partition, 0)
