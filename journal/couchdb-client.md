@@ -23,6 +23,12 @@ also reads the remote checkpoint before each write of it, and every 30 s when id
 a rollback that fails no request, to a state later than the last checkpoint. That is at most about a
 second of writes, and needs a server that is restored between two requests.
 
+Reading the checkpoint first was not enough. A database that was recreated between that read and the write received a
+checkpoint for documents that it lacked, and never got them; `_local` writes check no revision. A second `_local`
+document now identifies the remote database. It is written only if absent, and is compared at the start of a session and
+after each checkpoint, at one more request per checkpoint. A restore that keeps the marker and completes between that
+read and write is still missed.
+
 A source that refuses checkpoints gets none on either side. A local one alone could not reveal that
 the source had been restored, and reading the feed again costs only time.
 

@@ -1,6 +1,7 @@
 package couchclient
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -18,6 +19,7 @@ import (
 const (
 	maxHistoryLength = 50
 	startSequence    = "0"
+	instancePrefix   = "instance-"
 )
 
 var errCheckpointChanged = errors.New("the remote checkpoint changed during the session: the database was restored or recreated, or the same replication runs twice")
@@ -35,8 +37,15 @@ type checkpoint struct {
 	Revision string `json:"_rev,omitempty"`
 	// History has one position per session, newest first.
 	History []position `json:"history"`
-	// Failures is kept on the local side only.
-	Failures []Failure `json:"failures,omitempty"`
+	// Failures and InstanceID are kept on the local side only.
+	InstanceID string    `json:"instance_id,omitempty"`
+	Failures   []Failure `json:"failures,omitempty"`
+}
+
+// instanceMarker is a _local document that identifies the remote database. It is written only if it
+// is absent, so a recreated database has another one even if a checkpoint in flight reaches it.
+type instanceMarker struct {
+	InstanceID string `json:"instance_id"`
 }
 
 // findSharedHistory returns the positions that both sides have reached, newest first. A side that
@@ -69,8 +78,8 @@ func computeCheckpointID(options *Options, remoteURL string) (string, error) {
 // checkpointer reads and writes the checkpoints of one session.
 type checkpointer struct {
 	*replication
-	sessionID string
-	counter   uint64
+	sessionID, instanceID string
+	counter               uint64
 	// previous is the shared history at the start of the session.
 	previous []position
 	// remoteHistory is what the remote side held after the last read or write.
@@ -89,25 +98,66 @@ func (r *replication) loadCheckpoints(ctx context.Context) (c *checkpointer, seq
 	if json.Unmarshal(body, &local) != nil {
 		local = checkpoint{} // absent or overwritten by a client: starting over is always safe
 	}
+	c = &checkpointer{replication: r, sessionID: rand.Text()}
+	if err := c.ensureInstanceID(ctx); err != nil {
+		return nil, "", nil, err
+	}
 	remote, err := r.readRemoteCheckpoint(ctx)
 	if err != nil {
 		return nil, "", nil, err
 	}
-	c = &checkpointer{replication: r, sessionID: rand.Text(), remoteHistory: remote.History}
-	c.previous = findSharedHistory(local.History, remote.History)
+	if c.remoteHistory = remote.History; local.InstanceID == c.instanceID {
+		c.previous = findSharedHistory(local.History, remote.History)
+	}
 	if len(c.previous) == 0 {
 		return c, startSequence, nil, nil
 	}
 	return c, c.previous[0].Sequence, local.Failures, nil
 }
 
-func (r *replication) readRemoteCheckpoint(ctx context.Context) (checkpoint, error) {
-	var remoteCheckpoint checkpoint
-	err := r.remote.exchangeJSON(ctx, request{method: http.MethodGet, path: "/_local/" + r.checkpointID}, nil, &remoteCheckpoint)
+// readRemoteLocal leaves value unchanged if the _local document id is absent.
+func (r *replication) readRemoteLocal(ctx context.Context, id string, value any) error {
+	err := r.remote.exchangeJSON(ctx, request{method: http.MethodGet, path: "/_local/" + id}, nil, value)
 	if remote.GetStatusCode(err) == http.StatusNotFound {
-		err = nil
+		return nil
 	}
-	return remoteCheckpoint, err
+	return err
+}
+
+// writeRemoteLocal sets c.disabled, and returns nil, if a source refuses the write.
+func (c *checkpointer) writeRemoteLocal(ctx context.Context, id string, value any) error {
+	err := c.remote.exchangeJSON(ctx, request{method: http.MethodPut, path: "/_local/" + id}, value, &struct{}{})
+	if status := remote.GetStatusCode(err); !c.Push && (status == http.StatusUnauthorized || status == http.StatusForbidden) {
+		// A local checkpoint alone could not reveal a rollback of the source.
+		c.Logger.Warn("the source refuses checkpoints, so every session reads its whole feed", "error", err)
+		c.disabled = true
+		return nil
+	}
+	return err
+}
+
+func (r *replication) readRemoteCheckpoint(ctx context.Context) (stored checkpoint, err error) {
+	err = r.readRemoteLocal(ctx, r.checkpointID, &stored)
+	return stored, err
+}
+
+func (r *replication) readInstanceID(ctx context.Context) (string, error) {
+	var marker instanceMarker
+	err := r.readRemoteLocal(ctx, instancePrefix+r.checkpointID, &marker)
+	return marker.InstanceID, err
+}
+
+// ensureInstanceID also requires the remote database to exist, which a marker proves.
+// It must precede every other request of a session.
+func (c *checkpointer) ensureInstanceID(ctx context.Context) (err error) {
+	if c.instanceID, err = c.readInstanceID(ctx); err == nil && c.instanceID != "" {
+		return nil
+	}
+	if err = cmp.Or(c.remote.verifyExists(ctx, c.Push && c.CreateTarget), err); err != nil {
+		return err
+	}
+	c.instanceID = rand.Text()
+	return c.writeRemoteLocal(ctx, instancePrefix+c.checkpointID, instanceMarker{c.instanceID})
 }
 
 // verifyRemote detects a rollback that broke no connection. It returns the checkpoint's _rev.
@@ -131,19 +181,14 @@ func (c *checkpointer) saveCheckpoints(ctx context.Context, sequence string, fai
 	c.counter++
 	history := append([]position{{c.sessionID, c.counter, sequence}}, c.previous...)
 	history = history[:min(len(history), maxHistoryLength)]
-	err = c.remote.exchangeJSON(ctx, request{method: http.MethodPut, path: "/_local/" + c.checkpointID},
-		checkpoint{Revision: revision, History: history}, &struct{}{})
-	if status := remote.GetStatusCode(err); !c.Push && (status == http.StatusUnauthorized || status == http.StatusForbidden) {
-		// A local checkpoint alone could not reveal a rollback of the source.
-		c.Logger.Warn("the source refuses checkpoints, so every session reads its whole feed", "error", err)
-		c.disabled = true
-		return nil
-	}
-	if err != nil {
+	if err := c.writeRemoteLocal(ctx, c.checkpointID, checkpoint{Revision: revision, History: history}); err != nil || c.disabled {
 		return err
 	}
+	if instanceID, err := c.readInstanceID(ctx); err != nil || instanceID != c.instanceID {
+		return cmp.Or(err, errCheckpointChanged)
+	}
 	c.remoteHistory = history
-	body, err := json.Marshal(checkpoint{History: history, Failures: failures})
+	body, err := json.Marshal(checkpoint{History: history, InstanceID: c.instanceID, Failures: failures})
 	if err != nil {
 		return err
 	}

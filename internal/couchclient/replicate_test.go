@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -125,7 +126,7 @@ func TestCheckpointNeverPassesAnUnfinishedPage(t *testing.T) {
 				return false
 			}
 			require.WaitUntil(t, "the other pages and a checkpoint", func() bool {
-				return f.target.Database().Info().DocumentCount == 1100 && f.takeRequestCount("PUT /orders/_local") > 0
+				return f.target.Database().Info().DocumentCount == 1100 && f.takeRequestCount("PUT /orders/_local/coppice-") > 0
 			})
 			w.WriteHeader(http.StatusTeapot)
 			return true
@@ -143,12 +144,36 @@ func TestContinuousReplicationDetectsRecreatedTarget(t *testing.T) {
 	f := newFixture(t, true)
 	writeDocuments(t, f.source, "before-", 3)
 	f.startContinuous()
-	require.WaitUntil(t, "a checkpoint", func() bool { return f.takeRequestCount("PUT /orders/_local") > 0 })
+	require.WaitUntil(t, "a checkpoint", func() bool { return f.takeRequestCount("PUT /orders/_local/coppice-") > 0 })
 	require.NoError(t, f.remoteStore.DeleteDatabase(databaseName))
 	recreated, err := f.remoteStore.CreateDatabase(databaseName)
 	require.NoError(t, err)
 	f.target = recreated.WithAccess(store.FullAccess)
 	writeDocuments(t, f.source, "after-", 3)
+	require.WaitUntil(t, "convergence", f.isConverged)
+}
+
+func TestTargetRecreatedDuringCheckpointWriteIsRefilled(t *testing.T) {
+	f := newFixture(t, true)
+	writeDocuments(t, f.source, "before-", 3)
+	arrived, resumed := make(chan struct{}), make(chan struct{})
+	var once sync.Once
+	f.setInterceptor(func(_ http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+		if r.Method == http.MethodPut && bytes.Contains(readRequestBody(r), []byte("recorded_seq")) {
+			once.Do(func() {
+				close(arrived)
+				<-resumed
+			})
+		}
+		return false
+	})
+	f.startContinuous()
+	<-arrived
+	deleteError := f.remoteStore.DeleteDatabase(databaseName)
+	recreated, err := f.remoteStore.CreateDatabase(databaseName)
+	close(resumed)
+	require.NoError(t, errors.Join(deleteError, err))
+	f.target = recreated.WithAccess(store.FullAccess)
 	require.WaitUntil(t, "convergence", f.isConverged)
 }
 

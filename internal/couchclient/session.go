@@ -76,9 +76,6 @@ func (r *pageResult) addFailure(id, revision, reason string) {
 
 // runSession replicates from the shared checkpoint until the feed ends or an error occurs.
 func (r *replication) runSession(ctx context.Context) error {
-	if err := r.remote.verifyExists(ctx, r.Push && r.CreateTarget); err != nil {
-		return err
-	}
 	checkpoints, sequence, failures, err := r.loadCheckpoints(ctx)
 	if err != nil {
 		return err

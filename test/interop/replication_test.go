@@ -147,7 +147,9 @@ func TestContinuousReplicationSurvivesRestoreOfCouchDB(t *testing.T) {
 		}
 		remote.call(t, http.MethodGet, "/_local_docs", nil, &listing)
 		for _, row := range listing.Rows {
-			revisions = append(revisions, fmt.Sprint(row["value"]))
+			if !strings.HasPrefix(fmt.Sprint(row["id"]), "_local/instance-") {
+				revisions = append(revisions, fmt.Sprint(row["value"]))
+			}
 		}
 		return revisions
 	}
