@@ -10,11 +10,11 @@ import (
 	"github.com/portmere/coppice/internal/cluster"
 )
 
-// runScript runs Node.js with SERVER_URL set to the server's URL, and returns the output.
+// runScript runs Node.js with SERVER_URL and SERVER_NAME set, and returns the output.
 func runScript(t testing.TB, s *server, environment []string, arguments ...string) []byte {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), "node", arguments...)
-	command.Env = append(append(os.Environ(), "SERVER_URL="+s.url), environment...)
+	command.Env = append(append(os.Environ(), "SERVER_URL="+s.url, "SERVER_NAME="+s.name), environment...)
 	output, err := command.CombinedOutput()
 	if err != nil {
 		t.Fatalf("node %v: %v\n%s", arguments, err, output)

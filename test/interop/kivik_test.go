@@ -2,6 +2,7 @@ package interop
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -62,8 +63,18 @@ func TestKivikManagesDatabases(t *testing.T) {
 		require.NoError(t, db.Flush(ctx))
 		require.NoError(t, db.Compact(ctx))
 		require.NoError(t, connection.DestroyDB(ctx, db.Name()))
-		if exists, err := connection.DBExists(ctx, db.Name()); exists || err != nil {
-			t.Errorf("DBExists = %v, %v after DestroyDB", exists, err)
+		checkAbsent := func() error {
+			exists, err := connection.DBExists(ctx, db.Name())
+			if exists {
+				return errors.New("DBExists = true after DestroyDB")
+			}
+			return err
+		}
+		if s == couchDB {
+			// CouchDB evicts a deleted database from its shard cache asynchronously, and answers 500 until then.
+			waitUntil(t, checkAbsent)
+		} else {
+			require.NoError(t, checkAbsent())
 		}
 	})
 }

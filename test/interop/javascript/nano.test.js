@@ -6,7 +6,7 @@ import { test } from "node:test";
 
 import nano from "nano";
 
-import { generateName, origin, password, username } from "./support.js";
+import { generateName, origin, password, username, waitUntil } from "./support.js";
 
 async function createDatabase() {
   const connection = nano(origin);
@@ -23,7 +23,9 @@ test("cookie login and database management", async () => {
   assert.equal((await connection.uuids(3)).uuids.length, 3);
   assert.ok((await connection.db.list()).includes(name));
   await connection.db.destroy(name);
-  await assert.rejects(connection.db.get(name), { statusCode: 404 });
+  const checkAbsent = () => assert.rejects(connection.db.get(name), { statusCode: 404 });
+  // CouchDB deletes asynchronously; see TestKivikManagesDatabases.
+  await (process.env.SERVER_NAME === "couchdb" ? waitUntil(checkAbsent) : checkAbsent());
 });
 
 test("documents, bulk writes and listings", async () => {
