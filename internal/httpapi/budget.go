@@ -21,7 +21,7 @@ var errMemoryExhausted = &apiError{
 	http.StatusServiceUnavailable, "service_unavailable", "The server is buffering too many large requests. Retry, or send smaller ones.",
 }
 
-// memoryBudget bounds the request bodies that are held in memory at one time.
+// memoryBudget bounds the request bodies and retained documents that are held in memory at one time.
 type memoryBudget struct {
 	limitBytes int64
 	usedBytes  atomic.Int64

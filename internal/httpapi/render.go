@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"errors"
-	"net/http"
 	"slices"
 
 	"github.com/portmere/coppice/internal/document"
@@ -13,9 +12,8 @@ import (
 const (
 	// viewBatchLength is the number of ids in one call of Handle.ViewMany.
 	viewBatchLength = 128
-	// maxBufferedLeafBytes is the buffer size past which the leaves of one document are rendered in several views.
-	// It holds 2,000 work orders with their paths.
-	maxBufferedLeafBytes = 16 << 20
+	// maxBufferedLeafBytes is the buffer size past which the leaves of one document are streamed from a snapshot.
+	maxBufferedLeafBytes = 1 << 20
 )
 
 var errViewPaused = errors.New("the response buffer is full")
@@ -52,43 +50,62 @@ func (e *exchange) viewDocuments(ids []string, visit func(index int, d *store.Do
 	return nil
 }
 
-// flushAndContinue flushes a full buffer and runs the continuations that appendLeaves left.
+// flushAndContinue runs the continuation that appendLeaves left, if any, and flushes a full buffer.
 func (e *exchange) flushAndContinue() error {
-	for {
-		if err := e.flushIfFull(); err != nil || e.continuation == nil {
-			return err
-		}
-		continuation := e.continuation
+	if continuation := e.continuation; continuation != nil {
 		e.continuation = nil
 		if err := continuation(); err != nil {
 			return err
 		}
 	}
+	return e.flushIfFull()
 }
 
+type leafAppender func(*store.Document, *revtree.Leaf) error
+
 // appendLeaves calls appendLeaf for each leaf and then appends suffix. Past maxBufferedLeafBytes it
-// leaves the rest to a continuation, which fails if one of them was superseded in the meantime.
-// A complete response therefore shows one version of the document.
-func (e *exchange) appendLeaves(d *store.Document, leaves []*revtree.Leaf, appendLeaf func(*store.Document, *revtree.Leaf) error, suffix string) error {
+// leaves the rest to a continuation, so the caller must call flushAndContinue after the store callback.
+func (e *exchange) appendLeaves(d *store.Document, leaves []*revtree.Leaf, appendLeaf leafAppender, suffix string) error {
 	for index, leaf := range leaves {
 		if index > 0 && len(e.buffer) >= maxBufferedLeafBytes {
-			id, remaining := d.ID, listRevisions(leaves[index:])
-			e.continuation = func() error {
-				return e.handle.View(id, func(current *store.Document) error {
-					found, missing := findLeaves(current.State, remaining, false)
-					if len(missing) > 0 {
-						return newError(http.StatusConflict, "conflict", "Revision %s was superseded during the response.", missing[0])
-					}
-					return e.appendLeaves(current, found, appendLeaf, suffix)
-				})
-			}
-			return nil
+			return e.deferLeaves(d, listRevisions(leaves[index:]), appendLeaf, suffix)
 		}
 		if err := appendLeaf(d, leaf); err != nil {
 			return err
 		}
 	}
 	e.appendText(suffix)
+	return nil
+}
+
+// deferLeaves sets a continuation that streams the given leaves of this version of d, and then suffix.
+func (e *exchange) deferLeaves(d *store.Document, revisions []revtree.RevisionID, appendLeaf leafAppender, suffix string) error {
+	// A narrow document is retained with its bodies.
+	var bodyBytes int64
+	for _, leaf := range d.State.Leaves() {
+		bodyBytes += int64(len(leaf.Body))
+	}
+	if err := e.reserveMemory(bodyBytes); err != nil {
+		return err
+	}
+	retained, release, err := d.Retain()
+	if err != nil {
+		return err
+	}
+	e.cleanups = append(e.cleanups, release) // in case the request fails before the continuation
+	e.continuation = func() error {
+		defer release()
+		for _, revision := range revisions {
+			if err := e.flushIfFull(); err != nil {
+				return err
+			}
+			if err := appendLeaf(retained, retained.State.Leaf(revision)); err != nil {
+				return err
+			}
+		}
+		e.appendText(suffix)
+		return nil
+	}
 	return nil
 }
 

@@ -21,8 +21,9 @@ type Document struct {
 	State    *revtree.State
 
 	database *Database
-	// reader is set only for a wide document.
-	reader *reader
+	// A wide document has a reader or, if Retain returned it, a snapshot.
+	reader   *reader
+	snapshot *bodySnapshot
 }
 
 // LoadLeaf returns leaf with its Body.
@@ -39,6 +40,9 @@ func (d *Document) LoadLeaf(leaf *revtree.Leaf) (*revtree.Leaf, error) {
 }
 
 func (d *Document) loadBody(leaf *revtree.Leaf) ([]byte, error) {
+	if d.snapshot != nil {
+		return d.snapshot.loadBody(d.ID, leaf)
+	}
 	body, err := d.reader.loadBody(d.ID, leaf)
 	return body, d.reader.database.noteReadError(d.ID, err)
 }

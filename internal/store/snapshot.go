@@ -1,0 +1,106 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// snapshotTimeout bounds how long a retained Document keeps compaction from freeing overwritten keys.
+const snapshotTimeout = 30 * time.Minute
+
+// Retain returns a copy of d that outlives the callback, holds no lock and is unaffected by later
+// writes. Its attachments stay on disk until release, which is idempotent. After snapshotTimeout,
+// LoadLeaf returns ErrConflict for a leaf of a wide document that has been superseded.
+func (d *Document) Retain() (retained *Document, release func(), err error) {
+	retained = &Document{ID: d.ID, Sequence: d.Sequence, State: d.State, database: d.database}
+	closeSnapshot := func() {}
+	if d.reader != nil {
+		// The callback holds the document's lock, so the snapshot has every body of the state.
+		if retained.snapshot, closeSnapshot, err = d.database.openBodySnapshot(); err != nil {
+			return nil, nil, err
+		}
+		retained.State = d.State.Clone()
+	}
+	unpins := make(map[[32]byte]func())
+	for _, leaf := range retained.State.Leaves() {
+		for _, attachment := range leaf.Attachments {
+			if unpins[attachment.SHA256] != nil {
+				continue
+			}
+			if _, unpin, isPresent := d.database.blobs.Pin(attachment.SHA256); isPresent {
+				unpins[attachment.SHA256] = unpin
+			}
+		}
+	}
+	return retained, func() {
+		closeSnapshot()
+		for _, unpin := range unpins {
+			unpin()
+		}
+	}, nil
+}
+
+// A bodySnapshot reads the bodies of a retained wide document. Unlike an iterator, a Pebble
+// snapshot keeps no memtable or table alive.
+type bodySnapshot struct {
+	database *Database
+	mutex    sync.Mutex
+	// source is nil once the snapshot is closed.
+	source *pebble.Snapshot
+}
+
+// openBodySnapshot returns a snapshot that also closes after snapshotTimeout, and with d.
+func (d *Database) openBodySnapshot() (_ *bodySnapshot, closeSnapshot func(), err error) {
+	if err := d.acquire(); err != nil {
+		return nil, nil, err
+	}
+	s := &bodySnapshot{database: d, source: d.engine.db.NewSnapshot()}
+	ctx, cancel := context.WithTimeout(context.Background(), snapshotTimeout)
+	go func() {
+		defer d.engine.release()
+		select {
+		case <-ctx.Done():
+		case <-d.closed.done:
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		_ = s.source.Close() // always returns nil
+		s.source = nil
+	}()
+	return s, cancel, nil
+}
+
+// loadBody reads from the snapshot or, once that is closed, from the current document.
+func (s *bodySnapshot) loadBody(id string, leaf *revtree.Leaf) (body []byte, err error) {
+	d := s.database
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.source == nil {
+		return d.loadCurrentBody(id, leaf.ID)
+	}
+	err = d.read(func(r *reader) (err error) {
+		if r.pointers, err = s.source.NewIter(nil); err != nil {
+			return classifyError(err)
+		}
+		body, err = r.loadBody(id, leaf)
+		return d.noteReadError(id, err)
+	})
+	return body, err
+}
+
+func (d *Database) loadCurrentBody(id string, revision revtree.RevisionID) (body []byte, err error) {
+	err = d.WithAccess(Access{ReadAll: true}).ReadBodies(id, []revtree.RevisionID{revision}, func(_ revtree.RevisionID, current []byte) bool {
+		body = current
+		return false
+	})
+	if err == nil && body == nil {
+		err = fmt.Errorf("%w: revision %s was superseded, and its snapshot timed out after %v", ErrConflict, revision, snapshotTimeout)
+	}
+	return body, err
+}
