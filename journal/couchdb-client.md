@@ -17,20 +17,41 @@ same session, with different sequences. Sequences are opaque and cannot be compa
 | A new random id per checkpoint, history of 50 | Safe, but at one checkpoint a second any backup older than a minute restarts from zero. |
 | **A counter within the session; the lower one wins** | Safe, and resumes from the backup. Chosen. |
 
-A session must not continue across a rollback, or its counter would vouch for lost writes. Any failed
-request ends it. A database that is replaced between two requests breaks no connection, so the client
-also reads the remote checkpoint before each write of it, and every 30 s when idle. One case remains:
-a rollback that fails no request, to a state later than the last checkpoint. That is at most about a
-second of writes, and needs a server that is restored between two requests.
+## Rollbacks that fail no request
 
-Reading the checkpoint first was not enough. A database that was recreated between that read and the write received a
-checkpoint for documents that it lacked, and never got them; `_local` writes check no revision. A second `_local`
-document now identifies the remote database. It is written only if absent, and is compared at the start of a session and
-after each checkpoint, at one more request per checkpoint. A restore that keeps the marker and completes between that
-read and write is still missed.
+A session must not continue across a rollback, or its counter would vouch for lost writes. Any failed request ends it,
+but a database that is replaced between two requests breaks no connection, and CouchDB checks no `_rev` on `_local` writes.
+
+| Option | What it misses |
+|---|---|
+| Read the checkpoint before writing it | Any rollback between that read and the write |
+| Add a `_local` document that identifies the database (2829018) | A backup that contains that document |
+| Write two documents alternately, and verify the other one after each write (a *barrier*) | A backup taken after the last barrier |
+| Barriers; a pull confirms the revisions that it saw with `_revs_diff` (not built) | A lost revision that returns under a later sequence, and lost changes that a filter hid |
+| **Barriers, and every response is confirmed after the next one** | Chosen |
+
+A position counts only if both remote documents and the local one have reached it. A write that follows a rollback reaches
+one document, and the session ends before it writes the other.
+
+No `_local` document can reveal a rollback whose backup and restore fall between the same two barriers, so the data must:
+
+- A push writes a barrier after each page and repeats `_revs_diff` for everything that the target accepted or claimed to hold.
+- A pull cannot check a sequence, which is opaque and which a restored source issues again. It keeps two cursors, and
+  never advances both between the same two barriers. Such a rollback leaves one cursor too far ahead, and the other finds
+  the reissued sequences. The first is exact again once the source has passed it; only a second undetected rollback before
+  then, which hits the other cursor, could skip a change.
+
+A page of 500 changes costs three more requests, a checkpoint one more, and a replication with nothing to copy none. A pull
+makes its four requests in series, so a round trip of 80 ms bounds it at about 1,500 documents a second.
+
+`TestRestoreOfEveryBackupBeforeEveryRequest` restores every earlier state before every request; the previous
+code lost documents in 18 cases. Coppice's own feed detects a rollback and at first hid the pull's, so the test strips the epoch
+from `since`. There was one more loss: a refused revision that a later session had retried was not sent again after a
+restore to the earlier session's checkpoint. A position that had failures now counts only while the local document still lists them.
 
 A source that refuses checkpoints gets none on either side. A local one alone could not reveal that
-the source had been restored, and reading the feed again costs only time.
+the source had been restored, and reading the feed again costs only time. It gets no barriers either, so a continuous
+pull notices its rollback only through a failed request, such as the long poll that a restart ends.
 
 ## Refused revisions
 

@@ -9,6 +9,8 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strconv"
+	"sync"
 
 	"github.com/go-json-experiment/json"
 
@@ -19,33 +21,42 @@ import (
 const (
 	maxHistoryLength = 50
 	startSequence    = "0"
-	instancePrefix   = "instance-"
 )
 
 var errCheckpointChanged = errors.New("the remote checkpoint changed during the session: the database was restored or recreated, or the same replication runs twice")
 
+// cursor is a point in the source's feed.
+type cursor struct {
+	Sequence string `json:"recorded_seq"`
+	// SecondSequence belongs to the second reader of a remote feed; see puller.readPage.
+	SecondSequence string `json:"second_seq"`
+}
+
+func newCursor(sequence string) cursor { return cursor{sequence, sequence} }
+
 // position is the latest checkpoint of one session. Counter orders the checkpoints of a session,
 // because CouchDB's sequences cannot be compared.
 type position struct {
-	SessionID string `json:"session_id"`
-	Counter   uint64 `json:"counter"`
-	Sequence  string `json:"recorded_seq"`
+	SessionID   string `json:"session_id"`
+	Counter     uint64 `json:"counter"`
+	Cursor      cursor `json:"cursor"`
+	HasFailures bool   `json:"has_failures,omitzero"`
 }
 
-// checkpoint is the _local document of a replication.
-type checkpoint struct {
-	Revision string `json:"_rev,omitempty"`
+// localCheckpoint is the _local document of a replication in the local database.
+type localCheckpoint struct {
 	// History has one position per session, newest first.
 	History []position `json:"history"`
-	// Failures and InstanceID are kept on the local side only.
-	InstanceID string    `json:"instance_id,omitempty"`
-	Failures   []Failure `json:"failures,omitempty"`
+	// Failures belongs to History[0].
+	Failures []Failure `json:"failures,omitempty"`
 }
 
-// instanceMarker is a _local document that identifies the remote database. It is written only if it
-// is absent, so a recreated database has another one even if a checkpoint in flight reaches it.
-type instanceMarker struct {
-	InstanceID string `json:"instance_id"`
+// remoteCheckpoint is one of the two _local documents of a replication in the remote database.
+type remoteCheckpoint struct {
+	Revision string `json:"_rev,omitempty"`
+	// Nonce is unique to one write.
+	Nonce   string     `json:"nonce"`
+	History []position `json:"history"`
 }
 
 // findSharedHistory returns the positions that both sides have reached, newest first. A side that
@@ -76,119 +87,138 @@ func computeCheckpointID(options *Options, remoteURL string) (string, error) {
 }
 
 // checkpointer reads and writes the checkpoints of one session.
+//
+// The remote database can be rolled back between any two requests, and a _local write has no
+// precondition. So the session writes two remote documents alternately, and after each write
+// verifies the other one. A write that follows a rollback thus reaches only one of them, and a
+// position counts only if both, and the local document, have reached it.
 type checkpointer struct {
 	*replication
-	sessionID, instanceID string
-	counter               uint64
+	sessionID string
+	counter   uint64
 	// previous is the shared history at the start of the session.
 	previous []position
-	// remoteHistory is what the remote side held after the last read or write.
-	remoteHistory []position
-	// disabled is set once the remote side has refused a checkpoint.
+
+	// mutex serializes the requests for the remote documents, and guards the fields below.
+	mutex   sync.Mutex
+	history []position
+	// stored is what the remote documents held when last read or written.
+	stored      [2]remoteCheckpoint
+	latestIndex int
+	// writeError ends all writes of the session.
+	writeError error
+	// disabled is set once a source has refused a checkpoint.
 	disabled bool
 }
 
-// loadCheckpoints starts a session. It returns the sequence to resume from and the revisions to retry.
-func (r *replication) loadCheckpoints(ctx context.Context) (c *checkpointer, sequence string, failures []Failure, err error) {
-	var local checkpoint
+// loadCheckpoints starts a session. It returns the cursor to resume from and the revisions to retry.
+func (r *replication) loadCheckpoints(ctx context.Context) (c *checkpointer, start cursor, failures []Failure, err error) {
+	var local localCheckpoint
 	body, _, err := r.Local.GetLocal(r.checkpointID)
 	if err != nil && !errors.Is(err, store.ErrNotFound) {
-		return nil, "", nil, err
+		return nil, start, nil, err
 	}
 	if json.Unmarshal(body, &local) != nil {
-		local = checkpoint{} // absent or overwritten by a client: starting over is always safe
+		local = localCheckpoint{} // absent or overwritten by a client: starting over is always safe
 	}
-	c = &checkpointer{replication: r, sessionID: rand.Text()}
-	if err := c.ensureInstanceID(ctx); err != nil {
-		return nil, "", nil, err
+	c = &checkpointer{replication: r, sessionID: rand.Text(), latestIndex: 1}
+	if c.stored[0], err = r.readRemoteCheckpoint(ctx, 0); err != nil || c.stored[0].Nonce == "" {
+		err = cmp.Or(r.remote.verifyExists(ctx, r.Push && r.CreateTarget), err)
 	}
-	remote, err := r.readRemoteCheckpoint(ctx)
+	if err == nil {
+		c.stored[1], err = r.readRemoteCheckpoint(ctx, 1)
+	}
 	if err != nil {
-		return nil, "", nil, err
+		return nil, start, nil, err
 	}
-	if c.remoteHistory = remote.History; local.InstanceID == c.instanceID {
-		c.previous = findSharedHistory(local.History, remote.History)
+	shared := findSharedHistory(findSharedHistory(local.History, c.stored[0].History), c.stored[1].History)
+	// The failures of earlier sessions are no longer listed, and a rollback may have undone their retries.
+	c.previous = slices.DeleteFunc(shared, func(p position) bool { return p.HasFailures && p.SessionID != local.History[0].SessionID })
+	if c.history = c.previous; len(c.previous) == 0 {
+		return c, newCursor(startSequence), nil, nil
 	}
-	if len(c.previous) == 0 {
-		return c, startSequence, nil, nil
-	}
-	return c, c.previous[0].Sequence, local.Failures, nil
+	return c, c.previous[0].Cursor, local.Failures, nil
 }
 
-// readRemoteLocal leaves value unchanged if the _local document id is absent.
-func (r *replication) readRemoteLocal(ctx context.Context, id string, value any) error {
-	err := r.remote.exchangeJSON(ctx, request{method: http.MethodGet, path: "/_local/" + id}, nil, value)
+func (r *replication) formatCheckpointPath(index int) string {
+	return "/_local/" + r.checkpointID + "-" + strconv.Itoa(index)
+}
+
+// readRemoteCheckpoint returns the zero value if the document is absent.
+func (r *replication) readRemoteCheckpoint(ctx context.Context, index int) (stored remoteCheckpoint, err error) {
+	err = r.remote.exchangeJSON(ctx, request{method: http.MethodGet, path: r.formatCheckpointPath(index)}, nil, &stored)
 	if remote.GetStatusCode(err) == http.StatusNotFound {
-		return nil
+		err = nil
+	}
+	return stored, err
+}
+
+// verifyRemote fails if the remote database was rolled back to before the latest write.
+func (c *checkpointer) verifyRemote(ctx context.Context) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.verifyRemoteLocked(ctx)
+}
+
+func (c *checkpointer) verifyRemoteLocked(ctx context.Context) error {
+	actual, err := c.readRemoteCheckpoint(ctx, c.latestIndex)
+	if err == nil && actual.Nonce != c.stored[c.latestIndex].Nonce {
+		return errCheckpointChanged
 	}
 	return err
 }
 
-// writeRemoteLocal sets c.disabled, and returns nil, if a source refuses the write.
-func (c *checkpointer) writeRemoteLocal(ctx context.Context, id string, value any) error {
-	err := c.remote.exchangeJSON(ctx, request{method: http.MethodPut, path: "/_local/" + id}, value, &struct{}{})
+// writeBarrier makes every later rollback to before this call detectable. A rollback that stays
+// between two barriers is not, so a direction must confirm each response after the next barrier.
+func (c *checkpointer) writeBarrier(ctx context.Context) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.writeBarrierLocked(ctx)
+}
+
+func (c *checkpointer) writeBarrierLocked(ctx context.Context) error {
+	if c.writeError == nil && !c.disabled {
+		c.writeError = c.writeNextCheckpoint(ctx)
+	}
+	return c.writeError
+}
+
+func (c *checkpointer) writeNextCheckpoint(ctx context.Context) error {
+	index := 1 - c.latestIndex
+	next := remoteCheckpoint{Revision: c.stored[index].Revision, Nonce: rand.Text(), History: c.history}
+	var response struct {
+		Revision string `json:"rev"`
+	}
+	err := c.remote.exchangeJSON(ctx, request{method: http.MethodPut, path: c.formatCheckpointPath(index)}, next, &response)
 	if status := remote.GetStatusCode(err); !c.Push && (status == http.StatusUnauthorized || status == http.StatusForbidden) {
 		// A local checkpoint alone could not reveal a rollback of the source.
 		c.Logger.Warn("the source refuses checkpoints, so every session reads its whole feed", "error", err)
 		c.disabled = true
-		return nil
+		return c.verifyRemoteLocked(ctx)
+	}
+	if err == nil {
+		err = c.verifyRemoteLocked(ctx)
+	}
+	if err == nil {
+		next.Revision = response.Revision
+		c.stored[index], c.latestIndex = next, index
 	}
 	return err
 }
 
-func (r *replication) readRemoteCheckpoint(ctx context.Context) (stored checkpoint, err error) {
-	err = r.readRemoteLocal(ctx, r.checkpointID, &stored)
-	return stored, err
-}
-
-func (r *replication) readInstanceID(ctx context.Context) (string, error) {
-	var marker instanceMarker
-	err := r.readRemoteLocal(ctx, instancePrefix+r.checkpointID, &marker)
-	return marker.InstanceID, err
-}
-
-// ensureInstanceID also requires the remote database to exist, which a marker proves.
-// It must precede every other request of a session.
-func (c *checkpointer) ensureInstanceID(ctx context.Context) (err error) {
-	if c.instanceID, err = c.readInstanceID(ctx); err == nil && c.instanceID != "" {
-		return nil
-	}
-	if err = cmp.Or(c.remote.verifyExists(ctx, c.Push && c.CreateTarget), err); err != nil {
-		return err
-	}
-	c.instanceID = rand.Text()
-	return c.writeRemoteLocal(ctx, instancePrefix+c.checkpointID, instanceMarker{c.instanceID})
-}
-
-// verifyRemote detects a rollback that broke no connection. It returns the checkpoint's _rev.
-func (c *checkpointer) verifyRemote(ctx context.Context) (revision string, err error) {
-	remoteCheckpoint, err := c.readRemoteCheckpoint(ctx)
-	if err == nil && !slices.Equal(remoteCheckpoint.History, c.remoteHistory) {
-		err = errCheckpointChanged
-	}
-	return remoteCheckpoint.Revision, err
-}
-
-// saveCheckpoints records that every change up to sequence is durable on the target, except failures.
-func (c *checkpointer) saveCheckpoints(ctx context.Context, sequence string, failures []Failure) error {
-	if c.disabled {
-		return nil
-	}
-	revision, err := c.verifyRemote(ctx)
-	if err != nil {
-		return err
-	}
+// saveCheckpoints records that every change up to through is durable on the target, except failures.
+func (c *checkpointer) saveCheckpoints(ctx context.Context, through cursor, failures []Failure) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.counter++
-	history := append([]position{{c.sessionID, c.counter, sequence}}, c.previous...)
-	history = history[:min(len(history), maxHistoryLength)]
-	if err := c.writeRemoteLocal(ctx, c.checkpointID, checkpoint{Revision: revision, History: history}); err != nil || c.disabled {
-		return err
+	c.history = append([]position{{c.sessionID, c.counter, through, len(failures) > 0}}, c.previous...)
+	c.history = c.history[:min(len(c.history), maxHistoryLength)]
+	for range c.stored {
+		if err := c.writeBarrierLocked(ctx); err != nil || c.disabled {
+			return err
+		}
 	}
-	if instanceID, err := c.readInstanceID(ctx); err != nil || instanceID != c.instanceID {
-		return cmp.Or(err, errCheckpointChanged)
-	}
-	c.remoteHistory = history
-	body, err := json.Marshal(checkpoint{History: history, InstanceID: c.instanceID, Failures: failures})
+	body, err := json.Marshal(localCheckpoint{History: c.history, Failures: failures})
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,8 @@ import (
 )
 
 func TestFindSharedHistory(t *testing.T) {
-	early, late, older, other := position{"s", 1, "9-x"}, position{"s", 7, "10-y"}, position{"r", 3, "5-z"}, position{"t", 1, "11-w"}
+	early, late := position{"s", 1, newCursor("9-x"), false}, position{"s", 7, newCursor("10-y"), false}
+	older, other := position{"r", 3, newCursor("5-z"), false}, position{"t", 1, newCursor("11-w"), false}
 	for name, c := range map[string]struct{ first, second, expected []position }{
 		"equal":                     {[]position{late, older}, []position{late, older}, []position{late, older}},
 		"one side is empty":         {[]position{late}, nil, nil},

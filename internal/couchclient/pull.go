@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"strconv"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -24,14 +23,20 @@ type puller struct {
 	local  *store.Handle
 	remote *remoteDatabase
 	// filterName and filterBody select the changes on the server. The name is empty without a filter.
-	filterName string
-	filterBody map[string]any
-	transfers  *semaphore.Weighted
+	filterName   string
+	filterBody   map[string]any
+	transfers    *semaphore.Weighted
+	writeBarrier barrierWriter
+	// unmatchedChanges holds the revisions, by document id, that only one reader of the feed has returned.
+	unmatchedChanges map[string][]string
 }
 
-func newPuller(options *Options, remote *remoteDatabase) (*puller, error) {
+func newPuller(options *Options, remote *remoteDatabase, writeBarrier barrierWriter) (*puller, error) {
 	type object = map[string]any
-	p := &puller{local: options.Local, remote: remote, transfers: semaphore.NewWeighted(maxTransferCount)}
+	p := &puller{
+		local: options.Local, remote: remote, transfers: semaphore.NewWeighted(maxTransferCount),
+		writeBarrier: writeBarrier, unmatchedChanges: map[string][]string{},
+	}
 	var conditions []any
 	if len(options.Selector) > 0 {
 		selector := jsontext.Value(options.Selector)
@@ -57,52 +62,6 @@ func newPuller(options *Options, remote *remoteDatabase) (*puller, error) {
 		p.filterName, p.filterBody = "_doc_ids", object{"doc_ids": options.DocumentIDs}
 	}
 	return p, nil
-}
-
-func (p *puller) readPage(ctx context.Context, sequence string, wait bool) (page, error) {
-	specification := request{method: http.MethodGet, path: "/_changes", query: url.Values{
-		"style": {"all_docs"}, "since": {sequence}, "heartbeat": {"10000"},
-		"limit": {strconv.Itoa(pageLength)}, "seq_interval": {strconv.Itoa(pageLength)},
-	}}
-	if wait {
-		specification.query.Set("feed", "longpoll")
-	}
-	var input any
-	if p.filterName != "" {
-		specification.method, input = http.MethodPost, p.filterBody
-		specification.query.Set("filter", p.filterName)
-	}
-	var response struct {
-		Results []struct {
-			ID      string `json:"id"`
-			Changes []struct {
-				Revision string `json:"rev"`
-			} `json:"changes"`
-		} `json:"results"`
-		LastSequence jsontext.Value `json:"last_seq"`
-	}
-	if err := p.remote.exchangeJSON(ctx, specification, input, &response); err != nil {
-		return page{}, err
-	}
-	result := page{last: len(response.Results) < pageLength}
-	switch response.LastSequence.Kind() {
-	case '"':
-		if err := json.Unmarshal(response.LastSequence, &result.sequence); err != nil {
-			return page{}, err
-		}
-	case '0', '[':
-		result.sequence = string(response.LastSequence)
-	default:
-		return page{}, fmt.Errorf("the _changes response of %s has no last_seq", p.remote.url)
-	}
-	for _, row := range response.Results {
-		entry := change{id: row.ID}
-		for _, leaf := range row.Changes {
-			entry.revisions = append(entry.revisions, leaf.Revision)
-		}
-		result.changes = append(result.changes, entry)
-	}
-	return result, nil
 }
 
 // revisionReference is one entry of a _bulk_get request.

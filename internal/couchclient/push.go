@@ -22,14 +22,15 @@ type pusher struct {
 	local  *store.Handle
 	remote *remoteDatabase
 	// channels, documentIDs and selector are nil if unused.
-	channels    []string
-	documentIDs map[string]bool
-	selector    *selector.Selector
-	transfers   *semaphore.Weighted
+	channels     []string
+	documentIDs  map[string]bool
+	selector     *selector.Selector
+	transfers    *semaphore.Weighted
+	writeBarrier barrierWriter
 }
 
-func newPusher(options *Options, remote *remoteDatabase) (*pusher, error) {
-	p := &pusher{local: options.Local, remote: remote, transfers: semaphore.NewWeighted(maxTransferCount)}
+func newPusher(options *Options, remote *remoteDatabase, writeBarrier barrierWriter) (*pusher, error) {
+	p := &pusher{local: options.Local, remote: remote, transfers: semaphore.NewWeighted(maxTransferCount), writeBarrier: writeBarrier}
 	if len(options.Channels) > 0 {
 		p.channels = options.Channels
 	}
@@ -48,8 +49,8 @@ func newPusher(options *Options, remote *remoteDatabase) (*pusher, error) {
 	return p, nil
 }
 
-func (p *pusher) readPage(ctx context.Context, sequence string, wait bool) (page, error) {
-	after, err := strconv.ParseUint(sequence, 10, 64)
+func (p *pusher) readPage(ctx context.Context, start cursor, wait bool) (page, error) {
+	after, err := strconv.ParseUint(start.Sequence, 10, 64)
 	if err != nil {
 		return page{}, fmt.Errorf("checkpoint has an invalid local sequence: %w", err)
 	}
@@ -68,7 +69,7 @@ func (p *pusher) readPage(ctx context.Context, sequence string, wait bool) (page
 			return page{}, err
 		}
 		if !wait || len(scanned.Entries) > 0 || !scanned.Complete {
-			result := page{sequence: strconv.FormatUint(scanned.Through, 10), last: scanned.Complete}
+			result := page{end: newCursor(strconv.FormatUint(scanned.Through, 10)), last: scanned.Complete}
 			for _, entry := range scanned.Entries {
 				if entry.Departed || (p.documentIDs != nil && !p.documentIDs[entry.ID]) {
 					continue
@@ -92,6 +93,8 @@ func (p *pusher) readPage(ctx context.Context, sequence string, wait bool) (page
 type revisionsDifference struct {
 	Missing           []string `json:"missing"`
 	PossibleAncestors []string `json:"possible_ancestors"`
+	// isRefused tells that the target gave no answer, and Missing lists every offered revision.
+	isRefused bool
 }
 
 // outgoingRevision is a leaf, with its body, that the target lacks.
@@ -112,6 +115,8 @@ func (p *pusher) copyPage(ctx context.Context, source page, result *pageResult) 
 	if err := p.diffRevisions(ctx, offered, slices.Collect(maps.Keys(offered)), differences); err != nil {
 		return err
 	}
+	// expected is what the target holds, by its own answers, once the page is copied.
+	expected := maps.Clone(offered)
 	var batch []*outgoingRevision
 	batchBytes := 0
 	for id, difference := range differences {
@@ -125,10 +130,11 @@ func (p *pusher) copyPage(ctx context.Context, source page, result *pageResult) 
 		for _, revision := range difference.Missing {
 			delete(present, revision)
 		}
+		expected[id] = slices.Collect(maps.Keys(present))
 		// A wide document can span several batches.
 		for complete := false; !complete; {
 			complete, err = p.readRevisions(id, present, difference.PossibleAncestors, func(revision *outgoingRevision) bool {
-				batch = append(batch, revision)
+				batch, expected[id] = append(batch, revision), append(expected[id], revision.leaf.ID.String())
 				batchBytes += len(revision.leaf.Body) + len(revision.path)*bytesPerPathEntry
 				return batchBytes < maxBatchBytes
 			})
@@ -143,7 +149,34 @@ func (p *pusher) copyPage(ctx context.Context, source page, result *pageResult) 
 			}
 		}
 	}
-	return p.sendRevisions(ctx, batch, result)
+	if err := p.sendRevisions(ctx, batch, result); err != nil {
+		return err
+	}
+	for _, failure := range result.failures {
+		delete(expected, failure.ID) // the next session offers all its leaves again
+	}
+	return p.confirmRevisions(ctx, expected)
+}
+
+// confirmRevisions checks, after a barrier, that the target still holds the expected revisions.
+func (p *pusher) confirmRevisions(ctx context.Context, expected map[string][]string) error {
+	maps.DeleteFunc(expected, func(_ string, revisions []string) bool { return len(revisions) == 0 })
+	if len(expected) == 0 {
+		return nil
+	}
+	if err := p.writeBarrier(ctx); err != nil {
+		return err
+	}
+	differences := map[string]revisionsDifference{}
+	if err := p.diffRevisions(ctx, expected, slices.Collect(maps.Keys(expected)), differences); err != nil {
+		return err
+	}
+	for id, difference := range differences {
+		if len(difference.Missing) > 0 && !difference.isRefused {
+			return fmt.Errorf("%s no longer holds revision %s of document %q: the database was restored or recreated", p.remote.url, difference.Missing[0], id)
+		}
+	}
+	return nil
 }
 
 // diffRevisions adds the target's answer for ids to differences. If one document makes the request
@@ -160,7 +193,7 @@ func (p *pusher) diffRevisions(ctx context.Context, offered map[string][]string,
 		maps.Copy(differences, output)
 		return err
 	case len(ids) == 1:
-		differences[ids[0]] = revisionsDifference{Missing: offered[ids[0]]}
+		differences[ids[0]] = revisionsDifference{Missing: offered[ids[0]], isRefused: true}
 		return nil
 	}
 	if err := p.diffRevisions(ctx, offered, ids[:len(ids)/2], differences); err != nil {

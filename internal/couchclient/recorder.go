@@ -8,6 +8,8 @@ import (
 // recorder turns page results into statistics and checkpoints.
 type recorder struct {
 	*checkpointer
+	// through is the end of the pages that the statistics cover.
+	through cursor
 	// dirty is set while the statistics are ahead of the stored checkpoint.
 	dirty bool
 	// overflowed is set once Failures is incomplete. LastSequence then stays, so that the next
@@ -44,7 +46,7 @@ func (r *recorder) recordResults(ctx context.Context, results <-chan *pageResult
 			if started && r.dirty {
 				err = r.flushCheckpoint(ctx)
 			} else {
-				_, err = r.verifyRemote(ctx)
+				err = r.verifyRemote(ctx)
 			}
 			if err != nil {
 				return err
@@ -68,8 +70,8 @@ func (r *recorder) addResult(result *pageResult) {
 	r.overflowed = r.overflowed || len(statistics.Failures)+len(result.failures) > maxFailureCount
 	if !r.overflowed {
 		statistics.Failures = append(statistics.Failures, result.failures...)
-		r.dirty = r.dirty || statistics.LastSequence != result.sequence
-		statistics.LastSequence = result.sequence
+		r.dirty = r.dirty || r.through != result.end
+		r.through, statistics.LastSequence = result.end, result.end.Sequence
 	}
 	if r.dirty || result.last {
 		statistics.LastError = ""
@@ -82,5 +84,5 @@ func (r *recorder) flushCheckpoint(ctx context.Context) error {
 		return nil
 	}
 	r.dirty = false
-	return r.saveCheckpoints(ctx, r.statistics.LastSequence, r.statistics.Failures)
+	return r.saveCheckpoints(ctx, r.through, r.statistics.Failures)
 }

@@ -26,7 +26,6 @@ const (
 type replication struct {
 	Options
 	remote       *remoteDatabase
-	direction    direction
 	checkpointID string
 	statistics   Statistics
 }
@@ -72,11 +71,7 @@ func newReplication(options Options) (*replication, error) {
 	if r.checkpointID, err = computeCheckpointID(&options, remote.url); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
-	if options.Push {
-		r.direction, err = newPusher(&options, remote)
-	} else {
-		r.direction, err = newPuller(&options, remote)
-	}
+	_, err = r.newDirection(nil) // validates the filters
 	return r, err
 }
 

@@ -126,7 +126,7 @@ func TestCheckpointNeverPassesAnUnfinishedPage(t *testing.T) {
 				return false
 			}
 			require.WaitUntil(t, "the other pages and a checkpoint", func() bool {
-				return f.target.Database().Info().DocumentCount == 1100 && f.takeRequestCount("PUT /orders/_local/coppice-") > 0
+				return f.target.Database().Info().DocumentCount == 1100 && f.hasCheckpoint()
 			})
 			w.WriteHeader(http.StatusTeapot)
 			return true
@@ -144,7 +144,7 @@ func TestContinuousReplicationDetectsRecreatedTarget(t *testing.T) {
 	f := newFixture(t, true)
 	writeDocuments(t, f.source, "before-", 3)
 	f.startContinuous()
-	require.WaitUntil(t, "a checkpoint", func() bool { return f.takeRequestCount("PUT /orders/_local/coppice-") > 0 })
+	require.WaitUntil(t, "a checkpoint", func() bool { return f.hasCheckpoint() })
 	require.NoError(t, f.remoteStore.DeleteDatabase(databaseName))
 	recreated, err := f.remoteStore.CreateDatabase(databaseName)
 	require.NoError(t, err)

@@ -33,26 +33,36 @@ type change struct {
 // page is a section of the source's feed.
 type page struct {
 	changes []change
-	// sequence is the feed position after the page.
-	sequence string
+	// end is the point after the page.
+	end cursor
 	// last is set if the page reached the end of the feed.
 	last bool
 	// retry marks the page made of the failures of earlier sessions.
 	retry bool
 }
 
-// direction is the half of the protocol that differs between push and pull.
+// direction is the half of the protocol that differs between push and pull. It serves one session.
 type direction interface {
-	// readPage returns the changes after sequence. With wait, it blocks until there are some.
-	readPage(ctx context.Context, sequence string, wait bool) (page, error)
+	// readPage returns the changes after start. With wait, it blocks until there are some.
+	readPage(ctx context.Context, start cursor, wait bool) (page, error)
 	// copyPage makes each missing revision durable on the target or records its failure.
 	copyPage(ctx context.Context, p page, result *pageResult) error
 }
 
+// barrierWriter is checkpointer.writeBarrier.
+type barrierWriter func(context.Context) error
+
+func (r *replication) newDirection(writeBarrier barrierWriter) (direction, error) {
+	if r.Push {
+		return newPusher(&r.Options, r.remote, writeBarrier)
+	}
+	return newPuller(&r.Options, r.remote, writeBarrier)
+}
+
 // pageResult accumulates the outcome of one page. Its methods are safe for concurrent use.
 type pageResult struct {
-	sequence string
-	last     bool
+	end  cursor
+	last bool
 	// done is closed once the page was copied without error.
 	done chan struct{}
 
@@ -76,17 +86,21 @@ func (r *pageResult) addFailure(id, revision, reason string) {
 
 // runSession replicates from the shared checkpoint until the feed ends or an error occurs.
 func (r *replication) runSession(ctx context.Context) error {
-	checkpoints, sequence, failures, err := r.loadCheckpoints(ctx)
+	checkpoints, start, failures, err := r.loadCheckpoints(ctx)
 	if err != nil {
 		return err
 	}
-	r.statistics.LastSequence, r.statistics.Failures = sequence, nil
+	direction, err := r.newDirection(checkpoints.writeBarrier)
+	if err != nil {
+		return err
+	}
+	r.statistics.LastSequence, r.statistics.Failures = start.Sequence, nil
 
 	// The results are queued in feed order, and the queue's capacity bounds the pages in flight.
 	results := make(chan *pageResult, pipelineDepth-1)
 	group, groupContext := errgroup.WithContext(ctx)
 	startPage := func(p page) error {
-		result := &pageResult{sequence: p.sequence, last: p.last, done: make(chan struct{})}
+		result := &pageResult{end: p.end, last: p.last, done: make(chan struct{})}
 		select {
 		case results <- result:
 		case <-groupContext.Done():
@@ -94,7 +108,7 @@ func (r *replication) runSession(ctx context.Context) error {
 		}
 		group.Go(func() error {
 			if len(p.changes) > 0 {
-				if err := r.direction.copyPage(groupContext, p, result); err != nil {
+				if err := direction.copyPage(groupContext, p, result); err != nil {
 					return err
 				}
 			}
@@ -104,7 +118,7 @@ func (r *replication) runSession(ctx context.Context) error {
 		return nil
 	}
 	group.Go(func() error {
-		current := newRetryPage(sequence, failures)
+		current := newRetryPage(start, failures)
 		for {
 			if err := startPage(current); err != nil {
 				return err
@@ -114,18 +128,18 @@ func (r *replication) runSession(ctx context.Context) error {
 				return nil
 			}
 			var err error
-			if current, err = r.direction.readPage(groupContext, current.sequence, current.last); err != nil {
+			if current, err = direction.readPage(groupContext, current.end, current.last); err != nil {
 				return err
 			}
 		}
 	})
-	recorder := &recorder{checkpointer: checkpoints, dirty: len(failures) > 0}
+	recorder := &recorder{checkpointer: checkpoints, through: start, dirty: len(failures) > 0}
 	group.Go(func() error { return recorder.recordResults(groupContext, results) })
 	return group.Wait()
 }
 
-func newRetryPage(sequence string, failures []Failure) page {
-	p := page{sequence: sequence, retry: true}
+func newRetryPage(start cursor, failures []Failure) page {
+	p := page{end: start, retry: true}
 	for _, failure := range failures {
 		if count := len(p.changes); count == 0 || p.changes[count-1].id != failure.ID {
 			p.changes = append(p.changes, change{id: failure.ID})

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -35,12 +36,12 @@ type interceptor func(w http.ResponseWriter, r *http.Request, next http.Handler)
 // fixture is a local database and a remote one behind Coppice's own CouchDB API.
 // test/interop runs the client against a real CouchDB.
 type fixture struct {
-	t              *testing.T
-	push           bool
-	local, remote  *store.Handle
-	source, target *store.Handle
-	url            string
-	remoteStore    *store.Store
+	t                       *testing.T
+	push                    bool
+	local, remote           *store.Handle
+	source, target          *store.Handle
+	url                     string
+	localStore, remoteStore *store.Store
 
 	mutex     sync.Mutex
 	intercept interceptor
@@ -60,10 +61,10 @@ func openDatabase(t *testing.T) (*node.Node, *store.Handle) {
 func newFixture(t *testing.T, push bool) *fixture {
 	t.Parallel()
 	f := &fixture{t: t, push: push}
-	_, f.local = openDatabase(t)
-	var remoteNode *node.Node
+	var localNode, remoteNode *node.Node
+	localNode, f.local = openDatabase(t)
 	remoteNode, f.remote = openDatabase(t)
-	f.remoteStore = remoteNode.Store()
+	f.localStore, f.remoteStore = localNode.Store(), remoteNode.Store()
 	if f.source, f.target = f.remote, f.local; push {
 		f.source, f.target = f.local, f.remote
 	}
@@ -104,6 +105,14 @@ func (f *fixture) takeRequestCount(text string) int {
 	count := strings.Count(strings.Join(f.requests, "\n"), text)
 	f.requests = nil
 	return count
+}
+
+// hasCheckpoint tells whether a checkpoint is complete. The local document is written last.
+func (f *fixture) hasCheckpoint() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	_, _, err := f.local.GetLocal(regexp.MustCompile(`coppice-[0-9a-f]+`).FindString(strings.Join(f.requests, "\n")))
+	return err == nil
 }
 
 func (f *fixture) buildOptions() couchclient.Options {

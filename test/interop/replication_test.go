@@ -141,22 +141,28 @@ func TestContinuousReplicationSurvivesRestoreOfCouchDB(t *testing.T) {
 		remote.writeDocuments(t, true, generateWorkOrders(t, firstIndex+20, 20)...)
 		waitUntil(t, func() error { return compareDatabases(t.Context(), local, remote, documentCount) })
 	}
-	readCheckpoints := func() (revisions []string) {
+	// Each direction has two documents. Their history is empty until the first checkpoint.
+	readCheckpoints := func() (histories []string) {
 		var listing struct {
-			Rows []object `json:"rows"`
+			Rows []struct {
+				Document struct {
+					History []object `json:"history"`
+				} `json:"doc"`
+			} `json:"rows"`
 		}
-		remote.call(t, http.MethodGet, "/_local_docs", nil, &listing)
+		remote.call(t, http.MethodGet, "/_local_docs?include_docs=true", nil, &listing)
 		for _, row := range listing.Rows {
-			if !strings.HasPrefix(fmt.Sprint(row["id"]), "_local/instance-") {
-				revisions = append(revisions, fmt.Sprint(row["value"]))
+			if len(row.Document.History) > 0 {
+				histories = append(histories, fmt.Sprint(row.Document.History))
 			}
 		}
-		return revisions
+		return histories
 	}
 	waitForNewCheckpoints := func(previous []string) {
 		waitUntil(t, func() error {
-			if current := readCheckpoints(); len(current) != 2 || (previous != nil && (current[0] == previous[0] || current[1] == previous[1])) {
-				return fmt.Errorf("checkpoints = %v, expected 2 that differ from %v", current, previous)
+			isUnchanged := func(history string) bool { return slices.Contains(previous, history) }
+			if current := readCheckpoints(); len(current) != 4 || slices.ContainsFunc(current, isUnchanged) {
+				return fmt.Errorf("checkpoints = %v, expected 4 that differ from %v", current, previous)
 			}
 			return nil
 		})

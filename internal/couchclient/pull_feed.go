@@ -1,0 +1,118 @@
+package couchclient
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// readPage advances two independent readers of the feed. A source that is rolled back reissues
+// sequences, so a reader that was answered just before the rollback skips changes. The readers
+// never run between the same two barriers, so a rollback that goes undetected affects only one.
+func (p *puller) readPage(ctx context.Context, start cursor, wait bool) (page, error) {
+	if wait && start.Sequence != start.SecondSequence {
+		if err := p.waitForChanges(ctx, start); err != nil {
+			return page{}, err
+		}
+		wait = false
+	}
+	first, err := p.requestChanges(ctx, start.Sequence, wait)
+	if err != nil || len(first.changes) == 0 && newCursor(first.end.Sequence) == start {
+		return page{end: start, last: true}, err
+	}
+	if err := p.writeBarrier(ctx); err != nil {
+		return page{}, err
+	}
+	second, err := p.requestChanges(ctx, start.SecondSequence, false)
+	if err != nil {
+		return page{}, err
+	}
+	changes := p.removeDuplicates(append(first.changes, second.changes...))
+	if first.end == second.end {
+		clear(p.unmatchedChanges)
+	}
+	// The reader that ran last runs first on the next page, which saves a barrier.
+	return page{changes: changes, end: cursor{second.end.Sequence, first.end.Sequence}, last: first.last && second.last}, nil
+}
+
+// removeDuplicates omits the changes that the other reader has returned.
+func (p *puller) removeDuplicates(changes []change) (unique []change) {
+	for _, entry := range changes {
+		if revisions, found := p.unmatchedChanges[entry.id]; found && slices.Equal(revisions, entry.revisions) {
+			delete(p.unmatchedChanges, entry.id)
+		} else {
+			p.unmatchedChanges[entry.id], unique = entry.revisions, append(unique, entry)
+		}
+	}
+	return unique
+}
+
+// waitForChanges blocks until the feed has changes for either reader.
+func (p *puller) waitForChanges(ctx context.Context, start cursor) error {
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan error, 2)
+	for _, sequence := range []string{start.Sequence, start.SecondSequence} {
+		polls.Go(func() {
+			_, err := p.requestChanges(ctx, sequence, true)
+			results <- err
+		})
+	}
+	return <-results
+}
+
+// requestChanges returns one response of the feed. It does not set end.SecondSequence.
+func (p *puller) requestChanges(ctx context.Context, sequence string, wait bool) (page, error) {
+	specification := request{method: http.MethodGet, path: "/_changes", query: url.Values{
+		"style": {"all_docs"}, "since": {sequence}, "heartbeat": {"10000"},
+		"limit": {strconv.Itoa(pageLength)}, "seq_interval": {strconv.Itoa(pageLength)},
+	}}
+	if wait {
+		specification.query.Set("feed", "longpoll")
+	}
+	var input any
+	if p.filterName != "" {
+		specification.method, input = http.MethodPost, p.filterBody
+		specification.query.Set("filter", p.filterName)
+	}
+	var response struct {
+		Results []struct {
+			ID      string `json:"id"`
+			Changes []struct {
+				Revision string `json:"rev"`
+			} `json:"changes"`
+		} `json:"results"`
+		LastSequence jsontext.Value `json:"last_seq"`
+	}
+	if err := p.remote.exchangeJSON(ctx, specification, input, &response); err != nil {
+		return page{}, err
+	}
+	result := page{last: len(response.Results) < pageLength}
+	switch response.LastSequence.Kind() {
+	case '"':
+		if err := json.Unmarshal(response.LastSequence, &result.end.Sequence); err != nil {
+			return page{}, err
+		}
+	case '0', '[':
+		result.end.Sequence = string(response.LastSequence)
+	default:
+		return page{}, fmt.Errorf("the _changes response of %s has no last_seq", p.remote.url)
+	}
+	for _, row := range response.Results {
+		entry := change{id: row.ID}
+		for _, leaf := range row.Changes {
+			entry.revisions = append(entry.revisions, leaf.Revision)
+		}
+		result.changes = append(result.changes, entry)
+	}
+	return result, nil
+}
