@@ -22,3 +22,19 @@ Correctness of replication depends on neither. Checkpoints are keyed by epoch an
 - A server that answers "not ready" is reachable. When a whole fleet started at once, an empty depot took its hub's 503 for silence and served nothing, with status 200. It now waits, for a minute at most, since two empty nodes may be each other's upstream.
 - A depot that lacks a tablet's channel has no documents to show, which proves nothing about the tablet's disk.
 - A node that is told it was rolled back takes a new replica id. Two clones of one disk would otherwise look old to the server in turn, for ever.
+
+## Revoked tokens during a catch-up
+
+A review suspected that an empty hub, restarted before its first sync, could accept a revoked token. Tests with a slow `_auth` link (`credential_recovery_test.go`) confirmed it and found four more paths. A partial `_auth` is worse than an empty one: the feed brings a signing key before the revocations of its tokens.
+
+| Path | Fix |
+|---|---|
+| "Empty" meant sequence 0 at start. A hub's own signing keys, or one offline write to a data database, hid it after a restart. | A stored marker, from the link's first start to its first catch-up |
+| A hub that got its link after it had started was never empty. | An `_auth` that has never caught up recovers from any server that has more records. |
+| A depot never pushes `_auth`, so no hub detects its rollback. It served after 10 s, or at the first broken connection. | `_auth` has no 10 s limit, and a broken session is retried. |
+| A depot that knew its data to be old served with the `_auth` of the same disk. | A rollback of any database marks `_auth` too. |
+| Every hub token, revoked or not, was admitted during a catch-up, so that two hubs cannot deadlock. | Only for sync sessions, and only while this hub's own source answers 503 |
+
+Storing the recovery marker at every start would be simpler and was rejected: a depot whose link failed just after the handshake would refuse its crews for the whole outage.
+
+Still open: if two empty hubs each hold a part of a third hub's records and that one stays down, they catch up from each other and serve.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/require"
@@ -36,6 +37,9 @@ type fleet struct {
 	byteLimit atomic.Int64
 	// silent names a server that accepts connections and never answers.
 	silent string
+	// credentialReadDelay is the time.Duration that each read of a client of auth.DatabaseName takes.
+	credentialReadDelay       atomic.Int64
+	areCredentialsUnreachable atomic.Bool
 }
 
 type member struct {
@@ -74,7 +78,7 @@ func (f *fleet) dial(_ context.Context, serverURL, database, token string) (net.
 	if address.Host == f.silent {
 		return client, nil
 	}
-	if m == nil || m.Node == nil {
+	if m == nil || m.Node == nil || database == auth.DatabaseName && f.areCredentialsUnreachable.Load() {
 		return nil, errors.New("connection refused")
 	}
 	d, err := m.Store().Database(database)
@@ -83,7 +87,20 @@ func (f *fleet) dial(_ context.Context, serverURL, database, token string) (net.
 	}
 	target, access := m.Node, f.grants[token]
 	go func() { _ = target.ServeSync(context.Background(), server, d.WithAccess(access)) }()
+	if delay := time.Duration(f.credentialReadDelay.Load()); delay > 0 && database == auth.DatabaseName {
+		client = delayedConn{client, delay}
+	}
 	return &limitedConn{Conn: client, limit: f.byteLimit.Load()}, nil
+}
+
+type delayedConn struct {
+	net.Conn
+	readDelay time.Duration
+}
+
+func (c delayedConn) Read(b []byte) (int, error) {
+	time.Sleep(c.readDelay)
+	return c.Conn.Read(b[:min(len(b), 512)])
 }
 
 type limitedConn struct {

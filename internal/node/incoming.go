@@ -102,11 +102,14 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 	if err := n.CheckReady(database.Name()); err != nil && (!trusted || !peer.Peer && (peer.ReplicaID == 0 || peer.Role != string(RoleHub))) {
 		return &replicate.RefusalError{Code: protocol.CloseNotReady, Reason: err.Error()}
 	}
-	if peer.Peer && s.link != nil {
+	// Pushed credentials, like pulled ones, bring a signing key before the revocations of its tokens.
+	if s.link != nil && (peer.Peer || trusted && peer.Sends && database.Name() == authDatabase) {
 		peer.RolledBack = false
 		if err := s.link.checkForRollback(database, peer); err != nil {
 			return err
 		}
+	}
+	if s.link != nil && peer.Peer {
 		s.link.recordUpstreamEpoch(peer)
 	}
 	s.key = incomingKey{database, access.Name, peer.Epochs[len(peer.Epochs)-1].ID, peer.Continuous, peer.Peer}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/require"
 )
 
@@ -34,4 +35,25 @@ func TestOldDiskIsNeverReadyAfterAPartialCatchUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestEmptyDiskStillCatchesUpAfterAnOfflineWriteAndARestart(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		hub.editMany("crew", 300)
+		hub.stop()
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub")})
+		depot.edit("a", "crew")
+		depot.restartFrom(depot.copyDisk())
+
+		f.byteLimit.Store(200)
+		hub.start()
+		waitUntilQuiescent()
+		if depot.CheckReady(databaseName) == nil {
+			depot.requireDocumentCount(301)
+		}
+		f.byteLimit.Store(0)
+		require.NoError(t, depot.WaitUntilReady(t.Context(), ""))
+		depot.requireDocumentCount(301)
+	})
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -62,6 +64,8 @@ type serverGroup struct {
 	server    string
 	progress  replicate.Progress
 	lastError string
+	// hasUnreadyServer tells that a server refused the latest round because it is catching up.
+	hasUnreadyServer bool
 }
 
 var errLinkChanged = errors.New("the link was changed or removed")
@@ -211,36 +215,49 @@ func (l *link) runContinuously(group *serverGroup) {
 
 func (l *link) newClient(group *serverGroup, continuous bool, onProgress func(replicate.Progress)) *replicate.Client {
 	n := l.node
+	var round roundOutcome
 	client := n.newClient(l.database, func(server replicate.Server) (replicate.ClientOptions, error) {
-		return l.prepareSession(group, server, continuous, onProgress), nil
+		options := l.prepareSession(group, continuous, onProgress)
+		options.OnHello = func(peer *protocol.Hello) error {
+			round.sawHello = true
+			return l.handleHello(group, server.Name, peer)
+		}
+		return options, nil
 	})
 	for _, serverURL := range group.urls {
 		client.Servers = append(client.Servers, replicate.Server{
 			Name: remote.RedactURL(serverURL),
 			Dial: func(ctx context.Context, earlyData []byte) (net.Conn, error) {
-				return n.dial(ctx, serverURL, l.settings.Database, l.getToken(), earlyData)
+				conn, err := n.dial(ctx, serverURL, l.settings.Database, l.getToken(), earlyData)
+				return conn, explainNotFound(err, serverURL)
 			},
 		})
 	}
-	var sawUnreadyServer bool
 	client.OnFailure = func(err error) {
-		sawUnreadyServer = sawUnreadyServer || replicate.IsNotReady(err)
+		round.sawUnreadyServer = round.sawUnreadyServer || replicate.IsNotReady(err)
 		l.recordFailure(group, err)
 	}
 	client.OnRoundEnd = func(partial bool) {
-		switch {
-		case sawUnreadyServer && l.awaitsUnreadyServer():
-		case partial:
-			l.recordContact(group, contactCaughtUp)
-		default:
-			l.recordContact(group, contactUnreachable)
-		}
-		sawUnreadyServer = false
+		round.isPartial = partial
+		l.recordRound(group, round)
+		round = roundOutcome{}
 	}
 	if n.options.Role == RoleTablet {
 		client.MaxBackoff = maxTabletBackoff
 	}
 	return client
+}
+
+// explainNotFound adds the likely cause to a 404 from a serverURL with a path. Such a URL is
+// valid behind a reverse proxy, so it cannot be refused in advance.
+func explainNotFound(err error, serverURL string) error {
+	if remote.GetStatusCode(err) != http.StatusNotFound {
+		return err
+	}
+	if address, _ := remote.ParseURL(serverURL); address != nil && strings.Trim(address.Path, "/") != "" {
+		return fmt.Errorf("%w; the URL has the path %q, but an upstream or peer is a server's URL, without a database name", err, address.Path)
+	}
+	return err
 }
 
 // newClient seeds the jitter with the database's epoch, which comes from the injected randomness.
@@ -251,7 +268,7 @@ func (n *Node) newClient(database *store.Database, prepare func(replicate.Server
 	}
 }
 
-func (l *link) prepareSession(group *serverGroup, server replicate.Server, continuous bool, onProgress func(replicate.Progress)) replicate.ClientOptions {
+func (l *link) prepareSession(group *serverGroup, continuous bool, onProgress func(replicate.Progress)) replicate.ClientOptions {
 	database := l.database
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -270,14 +287,6 @@ func (l *link) prepareSession(group *serverGroup, server replicate.Server, conti
 	if !group.isPeer {
 		options.Attestor = clientAttestor{l.node, database}
 	}
-	options.OnHello = func(peer *protocol.Hello) error {
-		if err := l.checkForRollback(database, peer); err != nil {
-			return err
-		}
-		l.recordConnection(group, server.Name, peer)
-		notify.Send(l.connections)
-		return nil
-	}
 	options.OnAcknowledgement = l.recordAcknowledgement
 	options.OnProgress = func(progress replicate.Progress) {
 		l.recordProgress(group, progress)
@@ -286,6 +295,15 @@ func (l *link) prepareSession(group *serverGroup, server replicate.Server, conti
 		}
 	}
 	return options
+}
+
+func (l *link) handleHello(group *serverGroup, server string, peer *protocol.Hello) error {
+	if err := l.checkForRollback(l.database, peer); err != nil {
+		return err
+	}
+	l.recordConnection(group, server, peer)
+	notify.Send(l.connections)
+	return nil
 }
 
 // Sync runs one catch-up of a database with its upstream and each of its peers. It returns nil

@@ -84,6 +84,8 @@ type Node struct {
 	// configurationMutex serializes changes of links. It is a channel because it is held while
 	// sessions end.
 	configurationMutex chan struct{}
+	// linksStarted is closed once Open has started every link.
+	linksStarted chan struct{}
 
 	mutex sync.Mutex
 	// online ends when the node goes offline; onlineAgain is closed when it comes back.
@@ -135,6 +137,7 @@ func Open(options Options) (*Node, error) {
 		engine:             replicate.NewEngine(options.Tuning),
 		httpClient:         newHTTPClient(options.TLS),
 		configurationMutex: make(chan struct{}, 1),
+		linksStarted:       make(chan struct{}),
 		links:              make(map[string]*link),
 		replications:       make(map[string]*replication),
 		incoming:           make(map[incomingKey]*incomingSession),
@@ -149,6 +152,7 @@ func Open(options Options) (*Node, error) {
 	if err := errors.Join(n.deleteRelayDatabases(), n.startLinks()); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
+	close(n.linksStarted)
 	return n, nil
 }
 

@@ -17,23 +17,60 @@ import (
 // other hubs can cause either state.
 type recoveryState struct {
 	checking, recovering bool
-	// empty tells that the database held nothing when the link started, and has not caught up since.
+	// empty tells that the database held nothing when its link first started, and has not caught up since.
 	empty     bool
 	startTime time.Time
 }
 
+// emptyKey is stored from the first start of an empty database's link until its first catch-up.
+// Local writes, such as a hub's signing keys, then cannot make it look complete after a restart.
+const emptyKey = "link/empty"
+
 // A server can miss a rollback, for example if the lost writes went to another upstream. So a
 // database that is not known to be old still gets this long to catch up before it serves.
+// authDatabase has no such limit, because the missing record may be a revocation.
 const startupCatchUpTimeout = 10 * time.Second
 
-// An empty database waits this long for a server that is reachable but not ready itself. The
-// limit ends the wait of empty nodes that are each other's upstreams.
-const unreadyServerTimeout = time.Minute
+// An empty database, and authDatabase, retry for this long a server that answers but does not
+// deliver. The limit ends the wait of empty nodes that are each other's upstreams.
+const startupRetryTimeout = time.Minute
 
-func (l *link) awaitsUnreadyServer() bool {
+// roundOutcome describes one pass over the servers of a group, in which none was complete.
+type roundOutcome struct {
+	sawHello, sawUnreadyServer bool
+	// isPartial tells that a server delivered those of the channels that it holds.
+	isPartial bool
+}
+
+// recordRound ends the wait for group, unless the start-up check must try it again.
+func (l *link) recordRound(group *serverGroup, outcome roundOutcome) {
+	l.mutex.Lock()
+	group.hasUnreadyServer = outcome.sawUnreadyServer
+	wasInterrupted, timeout := outcome.sawHello && !outcome.isPartial, startupCatchUpTimeout
+	if l.recovery.empty || l.settings.Database == authDatabase && wasInterrupted {
+		timeout = startupRetryTimeout
+	}
+	retries := (wasInterrupted || outcome.sawUnreadyServer) && l.recovery.checking && time.Since(l.recovery.startTime) < timeout
+	l.mutex.Unlock()
+	switch {
+	case retries:
+	case outcome.isPartial:
+		l.recordContact(group, contactCaughtUp)
+	default:
+		l.recordContact(group, contactUnreachable)
+	}
+}
+
+// AwaitsUnreadyHub reports whether this node is a hub whose source of credentials is not ready
+// itself. The two may be waiting for each other.
+func (n *Node) AwaitsUnreadyHub() bool {
+	l := n.getLink(authDatabase)
+	if l == nil || n.options.Role != RoleHub {
+		return false
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.recovery.empty && l.recovery.checking && time.Since(l.recovery.startTime) < unreadyServerTimeout
+	return slices.ContainsFunc(l.groups, func(group *serverGroup) bool { return group.hasUnreadyServer })
 }
 
 type contactState int
@@ -46,11 +83,12 @@ const (
 )
 
 func (l *link) beginRecoveryCheck(database *store.Database) {
+	marker, _ := database.GetMetadata(emptyKey) // A failure of the store restarts the link.
+	empty := marker != nil || database.DurableSequence() == 0
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	empty := database.DurableSequence() == 0
 	l.recovery = recoveryState{
-		checking:   !l.isManual() && (empty || l.node.options.Role != RoleTablet),
+		checking:   !l.isManual() && (database.DurableSequence() == 0 || l.node.options.Role != RoleTablet),
 		recovering: database.NeedsRecovery(),
 		empty:      empty,
 		startTime:  time.Now(),
@@ -70,8 +108,8 @@ func (l *link) hasContactLocked(state contactState) bool {
 }
 
 func (l *link) publishReadinessLocked() {
-	l.recovery.checking = l.recovery.checking && (l.hasContactLocked(contactUnknown) ||
-		l.hasContactLocked(contactEstablished) && time.Since(l.recovery.startTime) < startupCatchUpTimeout)
+	awaitsDelivery := l.settings.Database == authDatabase || time.Since(l.recovery.startTime) < startupCatchUpTimeout
+	l.recovery.checking = l.recovery.checking && (l.hasContactLocked(contactUnknown) || l.hasContactLocked(contactEstablished) && awaitsDelivery)
 	reason := ""
 	if l.recovery.recovering {
 		reason = "is old or empty, and is catching up from its upstream or peers"
@@ -112,30 +150,72 @@ func (l *link) lockRecovery() (unlock func()) {
 // checkForRollback stores the recovery marker before anything from peer is merged, so that a
 // restart in mid-recovery does not mistake a partial database for a complete one.
 func (l *link) checkForRollback(database *store.Database, peer *protocol.Hello) error {
-	defer l.lockRecovery()()
-	l.mutex.Lock()
-	found := peer.RolledBack || l.recovery.empty && peer.DocumentCount > 0
-	l.mutex.Unlock()
-	if !found {
-		return nil
-	}
-	if !database.NeedsRecovery() {
-		if err := database.SetNeedsRecovery(true); err != nil {
+	if peer.RolledBack && database.Name() != authDatabase {
+		if err := l.node.beginCredentialRecovery(l.lifetime); err != nil {
 			return err
 		}
 	}
+	defer l.lockRecovery()()
+	if !peer.RolledBack && !l.needsFirstCatchUp(peer) {
+		return nil
+	}
+	if err := l.beginRecovery(database); err != nil || !peer.RolledBack {
+		return err
+	}
+	l.node.logger.Warn("database is older than a peer has seen it; catching up before serving", "database", database.Name(), "peer", peer.Name)
+	l.node.counters.rollbacks.Add(1)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if peer.RolledBack {
-		l.node.logger.Warn("database is older than a peer has seen it; catching up before serving", "database", database.Name(), "peer", peer.Name)
-		l.node.counters.rollbacks.Add(1)
-		// A copy of the disk may be running too. With distinct IDs, neither looks old again.
-		l.stored.ReplicaID = getCurrentEpoch(database)
-		l.markDirtyLocked()
+	// A copy of the disk may be running too. With distinct IDs, neither looks old again.
+	l.stored.ReplicaID = getCurrentEpoch(database)
+	l.markDirtyLocked()
+	return nil
+}
+
+func (l *link) needsFirstCatchUp(peer *protocol.Hello) bool {
+	info := l.database.Info()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.recovery.empty {
+		return peer.DocumentCount > 0
 	}
+	// A hub that ran before it had a link holds credentials of its own.
+	return l.settings.Database == authDatabase && l.stored.LastComplete.IsZero() && peer.DocumentCount > info.DocumentCount+info.DeletedCount
+}
+
+// beginRecovery requires recoveryMutex. Clients are refused even if the marker cannot be stored.
+func (l *link) beginRecovery(database *store.Database) error {
+	l.mutex.Lock()
 	l.recovery.recovering = true
 	l.publishReadinessLocked()
-	return nil
+	l.mutex.Unlock()
+	if database.NeedsRecovery() {
+		return nil
+	}
+	return database.SetNeedsRecovery(true)
+}
+
+// beginCredentialRecovery follows the rollback of another database on the same disk. No server
+// detects that of a depot's authDatabase, which is never pushed.
+func (n *Node) beginCredentialRecovery(ctx context.Context) error {
+	select {
+	case <-n.linksStarted:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	l := n.getLink(authDatabase)
+	if l == nil {
+		return nil
+	}
+	defer l.lockRecovery()()
+	l.mutex.Lock()
+	// A link that has never caught up may lack the grant to do so; needsFirstCatchUp covers it.
+	isStale := !l.stored.LastComplete.IsZero() && !l.hasContactLocked(contactCaughtUp)
+	l.mutex.Unlock()
+	if !isStale {
+		return nil
+	}
+	return l.beginRecovery(l.database)
 }
 
 func getCurrentEpoch(database *store.Database) uint64 {
@@ -167,8 +247,14 @@ func (l *link) recordContact(group *serverGroup, state contactState) {
 // endRecovery requires recoveryMutex. The database serves even if the marker cannot be removed,
 // as on a full disk; it then catches up again after the next start.
 func (l *link) endRecovery() error {
+	l.mutex.Lock()
+	wasEmpty := l.recovery.empty
+	l.mutex.Unlock()
 	var err error
-	if l.database.NeedsRecovery() {
+	if wasEmpty {
+		err = l.database.PutMetadata(store.MetadataEntry{Key: emptyKey})
+	}
+	if err == nil && l.database.NeedsRecovery() {
 		err = l.database.SetNeedsRecovery(false)
 	}
 	l.mutex.Lock()

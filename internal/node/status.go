@@ -63,7 +63,11 @@ func (l *link) loadStatus(database *store.Database) error {
 	}
 	// The ID must be durable before a peer sees it.
 	l.stored.ReplicaID = getCurrentEpoch(database)
-	return database.PutMetadata(encodeMetadata(statusKey, l.stored))
+	entries := []store.MetadataEntry{encodeMetadata(statusKey, l.stored)}
+	if database.DurableSequence() == 0 {
+		entries = append(entries, encodeMetadata(emptyKey, true))
+	}
+	return database.PutMetadata(entries...)
 }
 
 // encodeMetadata replaces invalid UTF-8, which a peer may have supplied; nothing else can fail.
@@ -121,7 +125,7 @@ func (l *link) flushStatus() {
 func (l *link) recordConnection(group *serverGroup, server string, peer *protocol.Hello) {
 	l.recordUpstreamEpoch(peer)
 	l.mutex.Lock()
-	group.connected, group.server, group.lastError = true, server, ""
+	group.connected, group.server, group.lastError, group.hasUnreadyServer = true, server, "", false
 	l.mutex.Unlock()
 	// A server that lacks a channel cannot tell whether this database is old or empty.
 	if len(replicate.FindMissingChannels(l.settings.Channels, peer)) == 0 {

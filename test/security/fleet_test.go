@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -216,6 +217,35 @@ func TestEmptyServerThatReachesNoServerDoesNotRejectValidCredentials(t *testing.
 		}
 		f.waitForLogin(server, client.Options{User: "unknown", Password: "wrong-password"}, http.StatusUnauthorized)
 	}
+}
+
+func TestHubsThatAreBothRestoredCatchUpFromEachOther(t *testing.T) {
+	t.Parallel()
+	f := startSecuredFleet(t)
+	f.runOn(f.hub1, "", "credential", "revoke", "tablet-2")
+	revoked, hubs := client.Options{Token: f.readToken(f.tablet2)}, []*cluster.Node{f.hub1, f.hub2}
+	f.waitForLogin(f.hub2, revoked, http.StatusUnauthorized)
+	for _, hub := range hubs {
+		backupPath := filepath.Join(t.TempDir(), "backup")
+		f.runOn(hub, "", "backup", backupPath)
+		require.NoError(t, errors.Join(hub.Kill(), os.RemoveAll(hub.Config.Data)))
+		f.runOn(hub, "", "restore", backupPath)
+	}
+	require.NoError(t, errors.Join(f.hub1.Launch(), f.hub2.Launch()))
+	for _, hub := range hubs {
+		f.waitForLogin(hub, client.Options{Token: f.readToken(f.tablet1)}, 0)
+		f.waitForLogin(hub, revoked, http.StatusUnauthorized)
+	}
+}
+
+func TestUpstreamURLWithADatabaseNameIsExplained(t *testing.T) {
+	t.Parallel()
+	f := startSecuredFleet(t)
+	f.tablet1.Config.Links[0].Upstreams[0] += "/" + databaseName
+	require.NoError(t, f.tablet1.Restart(t.Context()))
+	f.waitForSyncStatus(f.tablet1, func(status node.SyncStatus) bool {
+		return strings.Contains(status.LastError, `the URL has the path "/orders"`)
+	})
 }
 
 func TestCertificatesAreVerified(t *testing.T) {

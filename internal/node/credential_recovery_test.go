@@ -1,0 +1,163 @@
+package node_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/bubbletest"
+	"github.com/portmere/coppice/internal/httpapi"
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/require"
+)
+
+// authenticatingServer is a running member behind the HTTP API.
+type authenticatingServer struct {
+	*auth.Authenticator
+	t       *testing.T
+	handler http.Handler
+}
+
+func (m *member) startAuthentication() authenticatingServer {
+	t := m.fleet.t
+	authenticator, err := auth.New(auth.Options{Store: m.Store(), Role: auth.Role(m.role)})
+	require.NoError(t, err)
+	t.Cleanup(authenticator.Close)
+	return authenticatingServer{authenticator, t, httpapi.New(httpapi.Options{Node: m.Node, Authenticator: authenticator})}
+}
+
+func (s authenticatingServer) issueToken(name string, role auth.Role) string {
+	credential := auth.Credential{Name: name, Role: role}
+	if role != auth.RoleHub {
+		credential.Grants = auth.Grants{databaseName: {Read: []string{"crew"}}}
+	}
+	issued, err := s.Issue(auth.IssueRequest{Credentials: []auth.Credential{credential}})
+	require.NoError(s.t, err)
+	return issued[0].Token
+}
+
+// revokeAfterOtherRecords puts the revocation several pages behind the current end of the feed.
+func (s authenticatingServer) revokeAfterOtherRecords(name string) {
+	for index := range 60 {
+		s.issueToken(fmt.Sprint("tablet-", index), auth.RoleTablet)
+	}
+	require.NoError(s.t, s.Revoke(name, false))
+}
+
+// requireRefusals presents token for duration, and returns the status of the last response.
+func (s authenticatingServer) requireRefusals(token string, duration time.Duration) (status int) {
+	s.t.Helper()
+	for startTime := time.Now(); time.Since(startTime) < duration; time.Sleep(200 * time.Millisecond) {
+		request, recorder := httptest.NewRequestWithContext(s.t.Context(), http.MethodGet, "/_all_dbs", nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+token)
+		s.handler.ServeHTTP(recorder, request)
+		if status = recorder.Code; status != http.StatusUnauthorized && status != http.StatusServiceUnavailable {
+			s.t.Fatalf("status %d for a revoked token after %v, expected 401 or 503", status, time.Since(startTime))
+		}
+	}
+	return status
+}
+
+func (s authenticatingServer) requireRefusalsUntilCaughtUp(token string) {
+	s.t.Helper()
+	if status := s.requireRefusals(token, 3*time.Minute); status != http.StatusUnauthorized {
+		s.t.Fatalf("status %d after the catch-up, expected 401", status)
+	}
+}
+
+// runRevocationTest runs test for each role of the recovering server and of the token named "stolen".
+func runRevocationTest(t *testing.T, test func(f *fleet, hub *member, issuer authenticatingServer, serverRole node.Role, token string)) {
+	for _, serverRole := range []node.Role{node.RoleHub, node.RoleDepot} {
+		for _, tokenRole := range []auth.Role{auth.RoleTablet, auth.RoleHub} {
+			t.Run(fmt.Sprintf("server=%s,token=%s", serverRole, tokenRole), func(t *testing.T) {
+				bubbletest.Run(t, func(t *testing.T) {
+					f := newFleet(t)
+					f.tuning = replicate.Tuning{PageOffers: 5}
+					hub := f.add("hub", node.RoleHub, node.Link{})
+					issuer := hub.startAuthentication()
+					test(f, hub, issuer, serverRole, issuer.issueToken("stolen", tokenRole))
+				})
+			})
+		}
+	}
+}
+
+func TestEmptyServerRestartedBeforeItsFirstSyncRefusesRevokedTokens(t *testing.T) {
+	runRevocationTest(t, func(f *fleet, hub *member, issuer authenticatingServer, serverRole node.Role, token string) {
+		issuer.revokeAfterOtherRecords("stolen")
+		hub.stop()
+		server := f.add("server", serverRole, node.Link{Upstreams: buildURLs("hub")})
+		server.startAuthentication()
+		f.credentialReadDelay.Store(int64(time.Second))
+		// Each power loss comes later in the catch-up, and is followed by a start without the hub.
+		for uptime := time.Second; uptime < 20*time.Second; uptime *= 2 {
+			hub.start()
+			server.restartFrom(server.copyDisk())
+			server.startAuthentication().requireRefusals(token, uptime)
+			disk := server.copyDisk()
+			hub.stop()
+			server.restartFrom(disk)
+			server.startAuthentication().requireRefusals(token, time.Second)
+		}
+		hub.start()
+		server.startAuthentication().requireRefusalsUntilCaughtUp(token)
+	})
+}
+
+func TestServerLinkedAfterItsStartRefusesRevokedTokens(t *testing.T) {
+	runRevocationTest(t, func(f *fleet, _ *member, issuer authenticatingServer, serverRole node.Role, token string) {
+		issuer.revokeAfterOtherRecords("stolen")
+		server := f.add("server", serverRole, node.Link{})
+		api := server.startAuthentication()
+		f.credentialReadDelay.Store(int64(time.Second))
+		f.byteLimit.Store(3000)
+		require.NoError(f.t, server.SetLink(node.Link{Database: databaseName, Upstreams: buildURLs("hub")}))
+		api.requireRefusals(token, 90*time.Second)
+		f.byteLimit.Store(0)
+		api.requireRefusalsUntilCaughtUp(token)
+	})
+}
+
+// No document changes, so the hub cannot tell a depot that its disk is old.
+func TestOldServerOnASlowLinkRefusesRevokedTokens(t *testing.T) {
+	runRevocationTest(t, func(f *fleet, _ *member, issuer authenticatingServer, serverRole node.Role, token string) {
+		server := f.add("server", serverRole, node.Link{Upstreams: buildURLs("hub")})
+		waitUntilQuiescent()
+		oldDisk := server.copyDisk()
+		issuer.revokeAfterOtherRecords("stolen")
+		waitUntilQuiescent()
+
+		f.credentialReadDelay.Store(int64(time.Second))
+		f.byteLimit.Store(500)
+		server.restartFrom(oldDisk)
+		api := server.startAuthentication()
+		api.requireRefusals(token, 20*time.Second)
+		f.byteLimit.Store(0)
+		api.requireRefusalsUntilCaughtUp(token)
+	})
+}
+
+func TestRollbackOfADataDatabaseAlsoRecoversCredentials(t *testing.T) {
+	runRevocationTest(t, func(f *fleet, _ *member, issuer authenticatingServer, serverRole node.Role, token string) {
+		server := f.add("server", serverRole, node.Link{Upstreams: buildURLs("hub")})
+		waitUntilQuiescent()
+		oldDisk := server.copyDisk()
+		server.edit("a", "crew")
+		issuer.revokeAfterOtherRecords("stolen")
+		waitUntilQuiescent()
+
+		f.areCredentialsUnreachable.Store(true)
+		server.restartFrom(oldDisk)
+		waitUntilQuiescent()
+		server.requireDocumentCount(1)
+		server.restartFrom(server.copyDisk())
+		api := server.startAuthentication()
+		api.requireRefusals(token, time.Minute)
+		f.areCredentialsUnreachable.Store(false)
+		api.requireRefusalsUntilCaughtUp(token)
+	})
+}
