@@ -169,3 +169,20 @@ func BenchmarkWorkOrder(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkAudiences uses codebooks in turn, as a hub does, and averages out the variance of one training.
+func BenchmarkAudiences(b *testing.B) {
+	const audienceCount, sampleCount = 32, 128
+	samples, bodies := generateWorkOrders(0, audienceCount*sampleCount), generateWorkOrders(10_000, 4096)
+	var books [audienceCount]*Codebook
+	for index := range books {
+		books[index] = Train(samples[index*sampleCount:][:sampleCount])
+	}
+	var buffer []byte
+	compressedBytes := 0
+	for index := 0; b.Loop(); index++ {
+		buffer = books[index/8%audienceCount].Compress(buffer[:0], bodies[index%len(bodies)])
+		compressedBytes += len(buffer)
+	}
+	b.ReportMetric(float64(compressedBytes)/float64(b.N), "B/body")
+}

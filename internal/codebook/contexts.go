@@ -18,31 +18,47 @@ func (c *symbolCounts) add(p pair) {
 // log2 interpolates between powers of two, with an error below 0.09.
 func log2(value float32) float32 { return float32(math.Float32bits(value))/(1<<23) - 127 }
 
-// estimateBits returns the size of the second symbols of pairs in this context.
-func (c *symbolCounts) estimateBits(pairs []pair) (bits float32) {
+// symbolCosts is the estimated code length of each symbol in one context, in fixed point.
+type symbolCosts [1 << symbolBits]uint32
+
+const costsPerBit = 1 << 16
+
+func (c *symbolCounts) estimateCosts(costs *symbolCosts) {
 	totalBits := log2(float32(c.total + 1))
-	for _, p := range pairs {
-		bits += float32(p.count) * (totalBits - log2(float32(c.bySymbol[p.second])+1.0/(1<<symbolBits)))
+	for symbol, count := range &c.bySymbol {
+		costs[symbol] = uint32(costsPerBit * (totalBits - log2(float32(count)+1.0/(1<<symbolBits))))
 	}
-	return bits
+}
+
+// estimateBits returns the size of the second symbols of pairs in this context.
+func (c *symbolCosts) estimateBits(pairs []pair) float32 {
+	var sum uint64
+	for index := range pairs {
+		sum += uint64(pairs[index].count) * uint64(c[pairs[index].second&escapeSymbol])
+	}
+	return float32(int64(sum)) / costsPerBit
 }
 
 // chooseContexts clusters the symbols by what follows them (k-means with the coded size as the
 // distance). It returns the context that each symbol selects, and the frequencies in each context.
+// pairs must be sorted by first symbol.
 func chooseContexts(symbolCount int, pairs []pair) ([]uint8, *[contextCount]symbolCounts) {
 	successors := make([][]pair, symbolCount)
 	counts := new([contextCount]symbolCounts)
-	for _, p := range pairs {
-		successors[p.first] = append(successors[p.first], p)
+	for index, p := range pairs {
+		successors[p.first] = pairs[index-len(successors[p.first]) : index+1]
 		counts[0].add(p)
 	}
 	contexts, bits, ownBits := make([]uint8, symbolCount), make([]float32, symbolCount), make([]float32, symbolCount)
+	var costs symbolCosts
+	counts[0].estimateCosts(&costs)
 	for symbol, following := range successors {
-		bits[symbol], ownBits[symbol] = counts[0].estimateBits(following), estimateOwnBits(following)
+		bits[symbol], ownBits[symbol] = costs.estimateBits(following), estimateOwnBits(following)
 	}
 	assignCheaperSymbols := func(context int) {
+		counts[context].estimateCosts(&costs)
 		for symbol, following := range successors {
-			if estimate := counts[context].estimateBits(following); estimate < bits[symbol] {
+			if estimate := costs.estimateBits(following); estimate < bits[symbol] {
 				contexts[symbol], bits[symbol] = uint8(context), estimate
 			}
 		}

@@ -26,7 +26,7 @@ type pair struct {
 // the size of the samples.
 func Train(samples [][]byte) *Codebook {
 	symbols := listByteSymbols()
-	counter := pairCounter{indexes: make([]uint32, 1<<(2*symbolBits))}
+	counter := pairCounter{occurrences: make([]occurrence, 0, 80<<10)}
 	for _, sampleCount := range sampleCountsByRound {
 		symbols = chooseSymbols(symbols, counter.countPairs(symbols, samples[:min(len(samples), sampleCount)]))
 	}
@@ -39,35 +39,62 @@ func Train(samples [][]byte) *Codebook {
 	return newCodebook(d.encode())
 }
 
+// A pairCounter groups pairs by a counting sort. A table of all pairs would not fit a processor's cache.
 type pairCounter struct {
-	pairs []pair
-	// indexes maps two symbols to their index in pairs, from 1.
-	indexes []uint32
+	pairs               []pair
+	occurrences, sorted []occurrence
 }
 
-// countPairs splits samples into symbols. The result is valid until the next call.
+// An occurrence is a pair in the sample with the given number, from 1.
+type occurrence struct {
+	first, second uint16
+	sampleNumber  int32
+}
+
+// countPairs splits samples into symbols. The result is sorted by first symbol, and valid until the next call.
 func (c *pairCounter) countPairs(symbols []string, samples [][]byte) []pair {
-	for _, p := range c.pairs {
-		c.indexes[int(p.first)<<symbolBits|int(p.second)] = 0
-	}
 	c.pairs = c.pairs[:0]
-	t := newTrie(symbols)
-	for sampleIndex, sample := range samples {
-		for first, offset := uint16(startSymbol), 0; offset < len(sample); {
-			second, end := t.findSymbol(sample, offset)
-			index := &c.indexes[int(first)<<symbolBits|int(second)]
-			if *index == 0 {
-				c.pairs = append(c.pairs, pair{first: first, second: second})
-				*index = uint32(len(c.pairs))
+	// indexes maps a second symbol to the length of c.pairs after its latest pair was added.
+	var indexes [1 << symbolBits]int
+	for _, group := range c.groupOccurrences(newTrie(symbols), samples) {
+		groupStart := len(c.pairs)
+		for _, o := range group {
+			if indexes[o.second] <= groupStart {
+				c.pairs = append(c.pairs, pair{first: o.first, second: o.second})
+				indexes[o.second] = len(c.pairs)
 			}
-			p := &c.pairs[*index-1]
+			p := &c.pairs[indexes[o.second]-1]
 			p.count++
-			p.sampleCount += min(1, int32(sampleIndex+1)-p.lastSample)
-			p.lastSample = int32(sampleIndex + 1)
-			first, offset = second, end
+			p.sampleCount += min(1, o.sampleNumber-p.lastSample)
+			p.lastSample = o.sampleNumber
 		}
 	}
 	return c.pairs
+}
+
+// groupOccurrences returns the occurrences by first symbol, each group in sample order.
+func (c *pairCounter) groupOccurrences(t trie, samples [][]byte) [][]occurrence {
+	var counts [1 << symbolBits]int
+	occurrences := c.occurrences[:0]
+	for sampleIndex, sample := range samples {
+		for first, offset := uint16(startSymbol), 0; offset < len(sample); {
+			second, end := t.findSymbol(sample, offset)
+			occurrences = append(occurrences, occurrence{first, second, int32(sampleIndex + 1)})
+			counts[first]++
+			first, offset = second, end
+		}
+	}
+	c.occurrences, c.sorted = occurrences, slices.Grow(c.sorted, len(occurrences))
+	groups, start := make([][]occurrence, len(counts)), 0
+	for symbol, count := range counts {
+		groups[symbol], counts[symbol], start = c.sorted[start:start+count], start, start+count
+	}
+	sorted := c.sorted[:len(occurrences)]
+	for _, o := range occurrences {
+		sorted[counts[o.first]] = o
+		counts[o.first]++
+	}
+	return groups
 }
 
 type candidate struct {
