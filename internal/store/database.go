@@ -168,7 +168,9 @@ func (d *Database) acquire() error {
 }
 
 // commitKeys applies keys that are not part of a document. fill runs under applyMutex.
-func (d *Database) commitKeys(fill func(writeBatch)) error {
+func (d *Database) commitKeys(fill func(writeBatch)) error { return d.applyKeys(publication{}, fill) }
+
+func (d *Database) applyKeys(effect publication, fill func(writeBatch)) error {
 	if err := d.acquire(); err != nil {
 		return err
 	}
@@ -187,7 +189,7 @@ func (d *Database) commitKeys(fill func(writeBatch)) error {
 	if fill(batch); batch.Empty() {
 		return nil
 	}
-	_, err := p.apply(batch.Batch, publication{})
+	_, err := p.apply(batch.Batch, effect)
 	return err
 }
 

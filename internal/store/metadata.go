@@ -1,11 +1,6 @@
 package store
 
-import (
-	"bytes"
-	"cmp"
-
-	"github.com/cockroachdb/pebble/v2"
-)
+import "bytes"
 
 // Bounds of one page of scanPaged.
 const (
@@ -86,16 +81,7 @@ func (d *Database) PutMetadataLazily(entries ...MetadataEntry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	// commitKeys provides the checks and the lock. Its own batch, which would take a ticket, stays empty.
-	err := d.commitKeys(func(writeBatch) {
-		batch := newWriteBatch(d.engine)
-		defer batch.close()
-		d.addMetadata(batch, entries)
-		if err := d.engine.db.Apply(batch.Batch, pebble.NoSync); err != nil {
-			d.engine.failure.set(classifyError(err))
-		}
-	})
-	return cmp.Or(err, d.engine.failure.get())
+	return d.applyKeys(publication{isLazy: true}, func(batch writeBatch) { d.addMetadata(batch, entries) })
 }
 
 func (d *Database) addMetadata(batch writeBatch, entries []MetadataEntry) {

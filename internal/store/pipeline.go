@@ -50,6 +50,8 @@ type publication struct {
 	database *Database
 	counters counters
 	channels []channelList
+	// isLazy marks a commit that a crash may undo after it was read. It takes no ticket, and so causes no fsync.
+	isLazy bool
 }
 
 func (p *pipeline) start(e *engine) {
@@ -69,17 +71,22 @@ func (p *pipeline) stop() {
 
 // apply makes batch visible and returns its ticket. The caller holds applyMutex.
 // The batch is not durable until waitForTicket succeeds.
-func (p *pipeline) apply(batch *pebble.Batch, effect publication) (uint64, error) {
+func (p *pipeline) apply(batch *pebble.Batch, effect publication) (ticket uint64, err error) {
 	if err := p.engine.failure.get(); err != nil {
 		return 0, err
 	}
 	p.engine.uncheckedBytes.Add(uint64(batch.Len()))
-	ticket := p.startedTicket.Add(1)
+	if !effect.isLazy {
+		ticket = p.startedTicket.Add(1)
+	}
 	if err := p.engine.db.Apply(batch, pebble.NoSync); err != nil {
 		p.engine.failure.set(classifyError(err))
 		return 0, p.engine.failure.get()
 	}
 	p.engine.store.metrics.commitCount.Add(1)
+	if effect.isLazy {
+		return 0, nil
+	}
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
