@@ -64,17 +64,12 @@ func (t *transaction) prepareKeys(w *indexWriter) {
 }
 
 // apply returns the ticket of the commit, or 0 if there was nothing to write.
-func (t *transaction) apply() (ticket uint64, err error) {
-	const costPerCommit = 16 // in documents
-	w := newIndexWriter(t.database.space)
+func (t *transaction) apply() (uint64, error) {
+	d := t.database
+	w := newIndexWriter(d.space)
 	defer w.release()
 	t.prepareKeys(w)
-	t.database.engine.pipeline.commits.run(costPerCommit+len(t.changes), func() { ticket, err = t.applyKeys(w) })
-	return ticket, err
-}
 
-func (t *transaction) applyKeys(w *indexWriter) (uint64, error) {
-	d := t.database
 	p := &d.engine.pipeline
 	p.applyMutex.Lock()
 	defer p.applyMutex.Unlock()

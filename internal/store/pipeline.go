@@ -26,8 +26,6 @@ type pipeline struct {
 
 	// applyMutex serializes commits. It also guards Database.applied.
 	applyMutex sync.Mutex
-	// commits queues the commits of documents in front of applyMutex.
-	commits combiner
 	// startedTicket is raised before a commit becomes visible, and durableTicket after its fsync.
 	startedTicket, durableTicket atomic.Uint64
 
