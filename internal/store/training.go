@@ -83,7 +83,8 @@ type audience struct {
 	// retryCount is the value at which to look for samples again, after too few were found.
 	plainCount, retryCount atomic.Uint64
 	copyCount              atomic.Uint64
-	training               *semaphore.Weighted
+	// training is held while choice is replaced, by a training or by an adoption.
+	training *semaphore.Weighted
 }
 
 // A codebookChoice is how new records of an audience are compressed. It is immutable.
@@ -187,14 +188,21 @@ func (d *Database) train(a *audience, samples [][]byte) error {
 
 // adoptCodebook gives an audience without a codebook the one that compressed received.
 func (d *Database) adoptCodebook(a *audience, received *compressedBodies) error {
-	if choice := a.choice.Load(); choice.maxPerMille == 0 && len(received.bodies) > 0 {
+	if len(received.bodies) == 0 || a.choice.Load().maxPerMille != 0 {
+		return nil
+	}
+	if err := a.training.Acquire(context.Background(), 1); err != nil {
+		return err
+	}
+	defer a.training.Release(1)
+	if choice := a.choice.Load(); choice.maxPerMille == 0 {
 		return d.storeChoice(a, *choice, received.codebook, received.computePerMille())
 	}
 	return nil
 }
 
 // storeChoice makes next the choice of a, with book as its codebook unless that is nil.
-// Of concurrent calls any may prevail.
+// It requires a.training.
 func (d *Database) storeChoice(a *audience, next codebookChoice, book *codebook.Codebook, perMille uint64) error {
 	if book != nil {
 		if err := d.engine.store.ensureCodebookFile(d.space, book.Bytes()); err != nil {
