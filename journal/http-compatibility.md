@@ -15,6 +15,7 @@ exception. These are the decisions behind them.
 | A stored `validate_doc_update` would never run | An interactive write gets 501. A replicated one is stored, so that a migration loses nothing |
 | A stock database may hold a document that breaks a rule of Coppice, such as `"channels":"x"` | At first the whole `_bulk_docs` failed, which would stall that replication for good. With `new_edits:false` it is now one `forbidden` row, which both replicators report and pass |
 | PouchDB pushes 100 documents with all their attachments inline, and does not halve a batch on 413 | `_bulk_docs` is decoded one document at a time and attachments go to disk at once, so the 128 MiB limit applies to one document, not to the batch |
+| CouchDB's continuous replicator repeats an id in `_revs_diff` when a document changes twice within a batch | Strict JSON answered 400, which ends that replication. The existing test hit it in 3 of 46 runs on a saturated machine; one that edits four documents in a loop hit it in its first run. The arrays are now combined |
 
 Mango selectors were compared with CouchDB on the 35 cases in `internal/selector/selector_test.go`. The non-obvious rule is
 that negation is pushed down to the operators, so `{"$not":{"n":1}}` does not match a document without `n`.

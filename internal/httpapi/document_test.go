@@ -122,6 +122,8 @@ func TestRevisionsDiffAndBulkGet(t *testing.T) {
 	s.putPath("e", "", "a")
 	s.expect(200, "POST", "/db/_revs_diff", `{"d":["1-a","2-b","3-x"],"e":["1-a"],"f":["1-a"]}`).
 		check("d.missing.*", "3-x").check("d.possible_ancestors.0", "2-c").check("e", "-").check("f", `{"missing":["1-a"]}`)
+	s.expect(200, "POST", "/db/_revs_diff", `{"d":["4-y","3-x"],"f":["1-a"],"d":["3-x","3-z"],"d":["2-b"]}`).
+		check("d.missing.*", "3-x 3-z 4-y").check("f.missing.*", "1-a")
 	s.expect(200, "POST", "/db/_missing_revs", `{"d":["1-a","3-x"]}`).check("missing_revs", `{"d":["3-x"]}`)
 	s.expect(200, "POST", "/db/_bulk_get?revs=true&latest=true", `{"docs":[{"id":"e","rev":"1-a"},{"id":"f"},{"id":"d","rev":"1-a"},{"id":"e","rev":"bad"},{}]}`).
 		check("results.*.id", "e f d e ").check("results.*.docs.*.ok._revisions.ids.0", "a - c b - -").

@@ -5,15 +5,29 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
 
+// offeredRevisions accumulates the arrays of all members with one document id. CouchDB's
+// replicator repeats the id of a document that changed more than once within a batch.
+type offeredRevisions []revtree.RevisionID
+
+func (o *offeredRevisions) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	var revisions []revtree.RevisionID
+	err := json.UnmarshalDecode(decoder, &revisions)
+	*o = append(*o, revisions...)
+	return err
+}
+
 // diffRevisions answers a body of the form {id: [revisions]}, in id order.
 func (e *exchange) diffRevisions() ([]store.RevisionsRequest, []store.RevisionsDiff, error) {
-	var revisionsByID map[string][]revtree.RevisionID
-	if err := e.decodeJSON(&revisionsByID); err != nil {
+	var revisionsByID map[string]offeredRevisions
+	if err := e.decodeJSON(&revisionsByID, jsontext.AllowDuplicateNames(true)); err != nil {
 		return nil, nil, err
 	}
 	if err := checkBatchLength("the request body", len(revisionsByID)); err != nil {
@@ -21,10 +35,12 @@ func (e *exchange) diffRevisions() ([]store.RevisionsRequest, []store.RevisionsD
 	}
 	requests := make([]store.RevisionsRequest, len(revisionsByID))
 	for index, id := range slices.Sorted(maps.Keys(revisionsByID)) {
-		if slices.ContainsFunc(revisionsByID[id], revtree.RevisionID.IsZero) {
+		revisions := revisionsByID[id]
+		if slices.ContainsFunc(revisions, revtree.RevisionID.IsZero) {
 			return nil, nil, newBadRequestError("Invalid rev format")
 		}
-		requests[index] = store.RevisionsRequest{ID: id, Revisions: revisionsByID[id]}
+		slices.SortFunc(revisions, revtree.RevisionID.Compare)
+		requests[index] = store.RevisionsRequest{ID: id, Revisions: slices.Compact(revisions)}
 	}
 	diffs, err := e.handle.DiffRevisions(requests)
 	return requests, diffs, err
