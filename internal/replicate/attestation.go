@@ -68,6 +68,9 @@ func (r *receiver) handleAttestations(ctx context.Context, message *protocol.Att
 	if r.options.Attestor == nil {
 		return nil
 	}
+	if err := r.finishMerges(); err != nil {
+		return err
+	}
 	return r.schedule(ctx, func() error {
 		accepted, err := r.options.Attestor.AcceptAttestations(message.Signed, func(id string) bool { return r.checkpoint.setAside[id] != "" })
 		if r.attestations == nil {
@@ -79,5 +82,5 @@ func (r *receiver) handleAttestations(ctx context.Context, message *protocol.Att
 	})
 }
 
-// findAttestations is called by the store, only while the receiver's goroutine waits for it.
+// findAttestations is called by the store, never concurrently with handleAttestations.
 func (r *receiver) findAttestations(id string) []store.Attestation { return r.attestations[id] }

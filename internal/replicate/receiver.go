@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -50,6 +51,7 @@ type receiver struct {
 	sent  protocol.Acknowledgement
 	dirty bool
 
+	mergePipeline
 	retries
 	downloads
 }
@@ -59,6 +61,8 @@ type pendingRequest struct {
 	page *protocol.Offers
 	// items lists the documents that are not answered yet, each with its ID.
 	items []protocol.RequestItem
+	// mergeCount counts the frames with its replies that are not merged yet.
+	mergeCount int
 }
 
 // newReceiver must precede the start of the session's goroutines.
@@ -73,6 +77,7 @@ func (r *receiver) run(ctx context.Context) error {
 		return err
 	}
 	defer r.releaseDownloads()
+	defer func() { _ = r.finishMerges() }() // The session has ended for another reason.
 	if r.local.Receives && r.local.Peer {
 		r.startSender()
 		key := leaseKey{r.database, getCurrentEpoch(r.peer)}
@@ -148,9 +153,11 @@ func (r *receiver) waitForEvent(ctx context.Context) error {
 	select {
 	case message, open := <-r.receiverMailbox:
 		if !open {
-			return r.peerEnd
+			return r.handlePeerEnd()
 		}
 		return r.handleMessage(ctx, message)
+	case <-r.getOldestMergeDone():
+		return r.finishOldestMerge()
 	case <-r.receiverWake:
 		r.retrySoon()
 	case <-r.retryTimer:
@@ -163,10 +170,22 @@ func (r *receiver) waitForEvent(ctx context.Context) error {
 	return nil
 }
 
+// handlePeerEnd stores a checkpoint for the pages that arrived completely.
+func (r *receiver) handlePeerEnd() error {
+	if len(r.runningMerges) == 0 {
+		return r.peerEnd
+	}
+	if err := r.finishMerges(); err != nil {
+		return err
+	}
+	r.completeRequests()
+	return cmp.Or(r.acknowledge(), r.peerEnd)
+}
+
 func (r *receiver) handleMessage(ctx context.Context, message protocol.Message) error {
 	switch m := message.(type) {
 	case nil:
-		return nil
+		return r.finishMerges()
 	case *protocol.Offers:
 		return r.handleOffers(ctx, m)
 	case *protocol.Attestations:
@@ -246,7 +265,7 @@ func (r *receiver) sendRequest(page *protocol.Offers, message *protocol.Request)
 			basisBytes += size
 		}
 	}
-	r.requests = append(r.requests, &pendingRequest{page, message.Items})
+	r.requests = append(r.requests, &pendingRequest{page: page, items: message.Items})
 	if len(message.Items) > 0 {
 		r.updateProgress(func(p *Progress) { p.Pull.Total += int64(len(message.Items)) })
 	}
@@ -273,7 +292,7 @@ func (r *receiver) advance(ctx context.Context) error {
 
 // completeRequests moves the checkpoint past the leading pages that are fully answered.
 func (r *receiver) completeRequests() {
-	for len(r.requests) > 0 && len(r.requests[0].items) == 0 {
+	for len(r.requests) > 0 && len(r.requests[0].items) == 0 && r.requests[0].mergeCount == 0 {
 		page := r.requests[0].page
 		r.requests[0], r.requests = nil, r.requests[1:]
 		if page == nil {

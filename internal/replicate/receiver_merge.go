@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
@@ -12,7 +13,7 @@ import (
 
 // resolveDocuments matches solicited replies with the oldest unanswered requests, which supply
 // their IDs, and unpacks the compressed transfers.
-func (r *receiver) resolveDocuments(message *protocol.Documents) (err error) {
+func (r *receiver) resolveDocuments(message *protocol.Documents, merge *frameMerge) (err error) {
 	next := 0
 	for i := range message.Documents {
 		document := &message.Documents[i]
@@ -25,6 +26,10 @@ func (r *receiver) resolveDocuments(message *protocol.Documents) (err error) {
 				return fmt.Errorf("%w: a document that was not requested", protocol.ErrMalformed)
 			}
 			request := r.requests[next]
+			if !slices.Contains(merge.requests, request) {
+				merge.requests = append(merge.requests, request)
+				request.mergeCount++
+			}
 			document.ID, basis, request.items = request.items[0].ID, request.items[0].Basis, request.items[1:]
 		}
 		if document.Kind == protocol.KindCompressedTransfer {
@@ -37,7 +42,8 @@ func (r *receiver) resolveDocuments(message *protocol.Documents) (err error) {
 }
 
 func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Documents) error {
-	if err := r.resolveDocuments(message); err != nil {
+	merge := &frameMerge{isUnsolicited: message.Unsolicited, replyCount: int64(len(message.Documents))}
+	if err := r.resolveDocuments(message, merge); err != nil {
 		return err
 	}
 	batch := store.MergeBatch{Origin: getCurrentEpoch(r.peer), FromUpstream: r.fromUpstream}
@@ -61,16 +67,21 @@ func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Docume
 			r.finishDocument(document.ID)
 		}
 	}
-	results, err := r.mergeBatch(ctx, batch)
-	if err != nil {
-		return err
+	merge.batch = batch
+	return r.startMerge(ctx, merge)
+}
+
+func (r *receiver) recordResults(merge *frameMerge) {
+	for _, request := range merge.requests {
+		request.mergeCount--
 	}
+	batch, results := &merge.batch, merge.results
 	var changedCount int64
 	for i := range results {
 		if results[i].Changed || results[i].Dropped {
 			changedCount++
 		}
-		if message.Unsolicited {
+		if merge.isUnsolicited {
 			r.recordUnsolicited(&batch.Documents[i], &results[i])
 		} else {
 			r.handleResult(batch.Documents[i].ID, &results[i])
@@ -81,27 +92,15 @@ func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Docume
 		r.dirty = true
 	}
 	r.updateProgress(func(p *Progress) {
-		if message.Unsolicited {
-			p.Pull.Total += int64(len(message.Documents))
+		if merge.isUnsolicited {
+			p.Pull.Total += merge.replyCount
 		}
-		p.Pull.Done += int64(len(message.Documents))
+		p.Pull.Done += merge.replyCount
 		p.Pull.Changed += changedCount
 	})
 	if r.retryRequestCount == 0 {
 		r.retrySoon()
 	}
-	return nil
-}
-
-// mergeBatch merges in parts, since documents are independent. Nothing is acknowledged before all
-// parts have returned.
-func (r *receiver) mergeBatch(ctx context.Context, batch store.MergeBatch) ([]store.MergeResult, error) {
-	const minPartDocuments = 32
-	return scheduleParts(ctx, r.session, batch.Documents, minPartDocuments, func(documents []store.Incoming) ([]store.MergeResult, error) {
-		part := batch
-		part.Documents = documents
-		return r.options.Handle.Merge(part)
-	})
 }
 
 // recordUnsolicited avoids the lookup when the same state is offered later. A document that

@@ -201,17 +201,22 @@ func (s *session) computePriority(now time.Time) time.Time {
 	return now
 }
 
-// scheduleParts maps inputs to one output each, and splits many inputs over idle processors.
-func scheduleParts[I, O any](ctx context.Context, s *session, inputs []I, minPartLength int, work func([]I) ([]O, error)) ([]O, error) {
-	if len(inputs) == 0 {
-		return nil, nil
-	}
+// computePartLimit returns the number of processors that the session may use now.
+func (s *session) computePartLimit() int {
 	processorCount := s.engine.scheduler.countFreeSlots() - 1
 	if s.local.Peer {
 		// One session carries the edits of all of the other hub's clients.
 		processorCount = max(processorCount, runtime.GOMAXPROCS(0)/2)
 	}
-	partCount := max(1, min(len(inputs)/minPartLength, maxPartCount, processorCount))
+	return max(1, min(maxPartCount, processorCount))
+}
+
+// scheduleParts maps inputs to one output each, and splits many inputs over idle processors.
+func scheduleParts[I, O any](ctx context.Context, s *session, inputs []I, minPartLength int, work func([]I) ([]O, error)) ([]O, error) {
+	if len(inputs) == 0 {
+		return nil, nil
+	}
+	partCount := max(1, min(len(inputs)/minPartLength, s.computePartLimit()))
 	outputs := make([]O, len(inputs))
 	runPart := func(index int) error {
 		start, end := index*len(inputs)/partCount, (index+1)*len(inputs)/partCount

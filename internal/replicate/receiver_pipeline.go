@@ -1,0 +1,113 @@
+package replicate
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/portmere/coppice/internal/store"
+)
+
+// mergePipeline lets consecutive frames merge concurrently. Their results are recorded in the
+// order of arrival, and two frames that share a document never run together.
+type mergePipeline struct {
+	runningMerges []*frameMerge
+	mergingIDs    map[string]bool
+}
+
+// frameMerge is the merge of one Documents message.
+type frameMerge struct {
+	batch         store.MergeBatch
+	isUnsolicited bool
+	replyCount    int64
+	// requests lists the requests that the message answers.
+	requests []*pendingRequest
+
+	// A background merge closes done once it has set results and err.
+	done    chan struct{}
+	results []store.MergeResult
+	err     error
+}
+
+// startMerge merges in the background if another frame is running or expected.
+func (r *receiver) startMerge(ctx context.Context, merge *frameMerge) error {
+	isMerging := func(document store.Incoming) bool { return r.mergingIDs[document.ID] }
+	for len(r.runningMerges) >= r.computeMergeLimit() || slices.ContainsFunc(merge.batch.Documents, isMerging) {
+		if err := r.finishOldestMerge(); err != nil {
+			return err
+		}
+	}
+	isUnanswered := func(request *pendingRequest) bool { return len(request.items) > 0 }
+	if len(r.runningMerges) == 0 && !slices.ContainsFunc(r.requests, isUnanswered) {
+		return r.mergeInParts(ctx, merge)
+	}
+	if r.mergingIDs == nil {
+		r.mergingIDs = make(map[string]bool)
+	}
+	for i := range merge.batch.Documents {
+		r.mergingIDs[merge.batch.Documents[i].ID] = true
+	}
+	r.runningMerges, merge.done = append(r.runningMerges, merge), make(chan struct{})
+	go func() {
+		defer close(merge.done)
+		merge.err = r.schedule(ctx, func() (err error) {
+			merge.results, err = r.options.Handle.Merge(merge.batch)
+			return err
+		})
+	}()
+	return nil
+}
+
+// computeMergeLimit lets one frame wait for a scheduler slot, unless other work is waiting already.
+// A session between hubs takes no slots, so the limit bounds its processors.
+func (r *receiver) computeMergeLimit() int {
+	const maxMergeCount = 8
+	if scheduler := r.engine.scheduler; !r.local.Peer && scheduler.countWaiters() == 0 {
+		return min(maxMergeCount, scheduler.initialSlotCount+1)
+	}
+	return r.computePartLimit()
+}
+
+func (r *receiver) mergeInParts(ctx context.Context, merge *frameMerge) (err error) {
+	const minPartDocuments = 32
+	merge.results, err = scheduleParts(ctx, r.session, merge.batch.Documents, minPartDocuments, func(documents []store.Incoming) ([]store.MergeResult, error) {
+		part := merge.batch
+		part.Documents = documents
+		return r.options.Handle.Merge(part)
+	})
+	if err == nil {
+		r.recordResults(merge)
+	}
+	return err
+}
+
+// getOldestMergeDone returns nil if no merge is running.
+func (r *receiver) getOldestMergeDone() <-chan struct{} {
+	if len(r.runningMerges) == 0 {
+		return nil
+	}
+	return r.runningMerges[0].done
+}
+
+func (r *receiver) finishOldestMerge() error {
+	merge := r.runningMerges[0]
+	<-merge.done
+	for i := range merge.batch.Documents {
+		delete(r.mergingIDs, merge.batch.Documents[i].ID)
+	}
+	if r.runningMerges = slices.Delete(r.runningMerges, 0, 1); len(r.runningMerges) == 0 {
+		r.mergingIDs = nil
+	}
+	if merge.err == nil {
+		r.recordResults(merge)
+	}
+	return merge.err
+}
+
+// finishMerges waits for every running merge, even after one has failed.
+func (r *receiver) finishMerges() (err error) {
+	for len(r.runningMerges) > 0 {
+		err = cmp.Or(err, r.finishOldestMerge())
+	}
+	return err
+}
