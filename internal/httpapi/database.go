@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
 )
 
-// instanceStartTime is constant, as in CouchDB 2 and 3.0 to 3.2. CouchDB's replicator only compares
-// it between calls to detect lost writes, and every acknowledged write here is durable.
-const instanceStartTime = "0"
+// formatIncarnationID supplies instance_start_time. CouchDB's replicator compares it before each
+// checkpoint to detect lost writes, and fails if it has changed, so a restart must not change it.
+func (e *exchange) formatIncarnationID() string {
+	return strconv.FormatUint(e.handle.Database().IncarnationID(), 10)
+}
 
 func (e *exchange) formatUpdateSequence() string {
 	sequence := e.handle.Database().DurableSequence()
@@ -28,7 +31,7 @@ func (e *exchange) getDatabase() error {
 		"update_seq":          e.formatUpdateSequence(),
 		"purge_seq":           "0",
 		"compact_running":     e.server.isCompacting(e.handle.Database()),
-		"instance_start_time": instanceStartTime,
+		"instance_start_time": e.formatIncarnationID(),
 		"sizes":               map[string]uint64{"file": e.handle.Database().EstimateDiskBytes()},
 		"props":               struct{}{},
 	})
@@ -126,5 +129,5 @@ func (e *exchange) ensureFullCommit() error {
 	if err := e.handle.Database().WaitUntilDurable(); err != nil {
 		return err
 	}
-	return e.sendText(http.StatusCreated, `{"ok":true,"instance_start_time":"`+instanceStartTime+"\"}\n")
+	return e.sendText(http.StatusCreated, `{"ok":true,"instance_start_time":"`+e.formatIncarnationID()+"\"}\n")
 }

@@ -1,20 +1,48 @@
 package httpapi
 
 import (
+	"bytes"
 	"net/http"
 	"strconv"
 	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/document"
 )
 
 // Local documents hold the checkpoints of CouchDB replicators. As in CouchDB, a write is never
 // a conflict, and its revision is the supplied one plus 1.
+//
+// A checkpoint is stored with the database's incarnation id before its body, and reads as missing
+// in any other incarnation. Stock replicators would match a restored checkpoint by its session id
+// alone, resume from the source's later sequence, and never resend the revisions that were lost.
 
 var errLocalAttachments = newBadRequestError("Local documents cannot have attachments.")
 
+// isCheckpoint reports whether body is a replication log of CouchDB's protocol.
+func isCheckpoint(body []byte) bool {
+	var members struct {
+		SessionID       jsontext.Value `json:"session_id"`
+		History         jsontext.Value `json:"history"`
+		CouchDBSequence jsontext.Value `json:"source_last_seq"`
+		PouchDBSequence jsontext.Value `json:"last_seq"`
+	}
+	return json.Unmarshal(body, &members) == nil && members.SessionID != nil && members.History != nil &&
+		(members.CouchDBSequence != nil || members.PouchDBSequence != nil)
+}
+
+func (e *exchange) readLocalDocument() (body []byte, version uint64, err error) {
+	body, version, err = e.handle.GetLocal(e.documentID)
+	if body = bytes.TrimPrefix(body, []byte(e.formatIncarnationID())); err == nil && !bytes.HasPrefix(body, []byte("{")) {
+		err = errMissing
+	}
+	return body, version, err
+}
+
 func (e *exchange) getLocalDocument() error {
-	body, version, err := e.handle.GetLocal(e.documentID)
+	body, version, err := e.readLocalDocument()
 	if err != nil {
 		return err
 	}
@@ -46,7 +74,7 @@ func (e *exchange) putLocalDocument() error {
 }
 
 func (e *exchange) deleteLocalDocument() error {
-	if _, _, err := e.handle.GetLocal(e.documentID); err != nil {
+	if _, _, err := e.readLocalDocument(); err != nil {
 		return err
 	}
 	return e.commitLocalDocument(&document.Parsed{ID: document.LocalPrefix + e.documentID, Deleted: true}, http.StatusOK)
@@ -73,7 +101,11 @@ func (e *exchange) writeLocalDocument(parsed *document.Parsed) (uint64, error) {
 	if parsed.Deleted {
 		return 0, e.handle.DeleteLocal(name)
 	}
-	return parsed.LocalVersion + 1, e.handle.PutLocal(name, parsed.Body, parsed.LocalVersion+1)
+	body := parsed.Body
+	if isCheckpoint(body) {
+		body = append([]byte(e.formatIncarnationID()), body...)
+	}
+	return parsed.LocalVersion + 1, e.handle.PutLocal(name, body, parsed.LocalVersion+1)
 }
 
 func appendLocalWriteResult(dst []byte, id string, version uint64) []byte {

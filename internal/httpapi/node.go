@@ -1,11 +1,15 @@
 package httpapi
 
 import (
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
 	"strconv"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -16,12 +20,22 @@ const (
 	maxUUIDCount   = 1000
 )
 
+// computeUUID changes when the node is restored, which starts a new incarnation of the system database.
+// PouchDB derives its checkpoint ids from it, and a live push writes checkpoints across a restore.
+func (s *server) computeUUID() string {
+	var incarnationID uint64
+	if database, err := s.store.Database(auth.DatabaseName); err == nil {
+		incarnationID = database.IncarnationID()
+	}
+	return fmt.Sprintf("%x", xxh3.HashString128Seed(s.store.UUID(), incarnationID).Bytes())
+}
+
 func (e *exchange) getWelcome() error {
 	s := e.server
 	return e.sendJSON(http.StatusOK, map[string]any{
 		"couchdb":  "Welcome",
 		"version":  couchDBVersion,
-		"uuid":     s.store.UUID(),
+		"uuid":     s.computeUUID(),
 		"instance": s.node.InstanceID(),
 		"features": []string{"channels", "sync"},
 		"vendor":   map[string]string{"name": "Coppice", "version": s.options.Version},

@@ -12,7 +12,7 @@ import (
 func TestServerEndpoints(t *testing.T) {
 	t.Parallel()
 	s := startTestServer(t)
-	s.get("/").check("couchdb", "Welcome").check("vendor.name", "Coppice").check("uuid", s.node.Store().UUID())
+	s.get("/").check("couchdb", "Welcome").check("vendor.name", "Coppice").check("uuid", s.server.computeUUID())
 	s.expect(200, "HEAD", "/_up", "")
 	s.get("/_status").check("role", "hub").check("online", "true")
 	expectEqual(t, "length of two UUIDs", len(s.get("/_uuids?count=2").query("uuids.*")), 65)

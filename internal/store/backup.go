@@ -249,7 +249,7 @@ func (s *Store) restoreKey(loader *keyLoader, key, value []byte) error {
 		if err != nil {
 			return err
 		}
-		stored.NeedsRecovery = true
+		stored.NeedsRecovery, stored.IncarnationID = true, 0
 		value = stored.encode()
 	}
 	if key[keyPrefixLength-1] == kindCodebook {

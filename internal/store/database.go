@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -60,6 +61,8 @@ type settings struct {
 	// Subscription is nil on a node that holds everything.
 	Subscription []string `json:"subscription,omitzero"`
 	Epochs       []Epoch  `json:"epochs"`
+	// IncarnationID is assigned by the next epoch if it is 0.
+	IncarnationID uint64 `json:"incarnation_id,omitzero"`
 }
 
 func (s *Store) loadDatabase(e *engine, name string, space keyspace) (*Database, error) {
@@ -136,6 +139,7 @@ func (d *Database) startEpoch(batch writeBatch) {
 	next.Name = d.name
 	kept := next.Epochs[max(0, len(next.Epochs)-maxEpochCount+1):]
 	next.Epochs = append(slices.Clone(kept), Epoch{ID: d.engine.store.drawID(), FirstSequence: d.applied.sequence + 1})
+	next.IncarnationID = cmp.Or(next.IncarnationID, next.Epochs[len(kept)].ID)
 	batch.set(d.space.appendPrefix(nil, kindSettings), next.encode())
 	d.settings.Store(&next)
 }
@@ -243,6 +247,10 @@ func (d *Database) DurableSequence() uint64 { return d.durable.Load().sequence }
 // Epochs returns the newest 64 epochs, oldest first. The last one is the current epoch.
 func (d *Database) Epochs() []Epoch { return slices.Clone(d.settings.Load().Epochs) }
 
+// IncarnationID survives restarts, and changes whenever the database is known to have lost
+// changes: when it is recreated, restored, repaired or marked as needing recovery.
+func (d *Database) IncarnationID() uint64 { return d.settings.Load().IncarnationID }
+
 // Info returns the durable counters.
 func (d *Database) Info() Info {
 	c := d.durable.Load()
@@ -284,6 +292,9 @@ func (d *Database) NeedsRecovery() bool { return d.settings.Load().NeedsRecovery
 // SetNeedsRecovery durably sets the flag that NeedsRecovery reports.
 func (d *Database) SetNeedsRecovery(needsRecovery bool) error {
 	return d.updateSettings(func(s *settings) error {
+		if needsRecovery && !s.NeedsRecovery {
+			s.IncarnationID += s.Epochs[len(s.Epochs)-1].ID // differs between copies of one disk
+		}
 		s.NeedsRecovery = needsRecovery
 		return nil
 	})

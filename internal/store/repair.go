@@ -154,6 +154,7 @@ func (l *keyLoader) rebuildDatabase(name string, space keyspace) error {
 	l.batch.set(space.appendPrefix(nil, kindCounters), totals.appendTo(nil))
 	stored := *d.settings.Load()
 	stored.Epochs, stored.NeedsRecovery = []Epoch{{ID: l.store.drawID(), FirstSequence: totals.sequence + 1}}, true
+	stored.IncarnationID = 0
 	l.batch.set(space.appendPrefix(nil, kindSettings), stored.encode())
 	checkpoints := newPrefixRange(space.appendKey(nil, kindMetadata, SyncMetadataPrefix))
 	l.batch.deleteRange(checkpoints.lower, checkpoints.upper)
