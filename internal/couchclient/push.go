@@ -118,6 +118,12 @@ func (p *pusher) copyPage(ctx context.Context, source page, result *pageResult) 
 	// expected is what the target holds, by its own answers, once the page is copied.
 	expected := maps.Clone(offered)
 	var batch []*outgoingRevision
+	var unpins []func()
+	defer func() {
+		for _, unpin := range unpins {
+			unpin()
+		}
+	}()
 	batchBytes := 0
 	for id, difference := range differences {
 		if offered[id] == nil {
@@ -135,6 +141,7 @@ func (p *pusher) copyPage(ctx context.Context, source page, result *pageResult) 
 		for complete := false; !complete; {
 			complete, err = p.readRevisions(id, present, difference.PossibleAncestors, func(revision *outgoingRevision) bool {
 				batch, expected[id] = append(batch, revision), append(expected[id], revision.leaf.ID.String())
+				unpins = append(unpins, p.pinAttachments(revision)...)
 				batchBytes += len(revision.leaf.Body) + len(revision.path)*bytesPerPathEntry
 				return batchBytes < maxBatchBytes
 			})
@@ -156,6 +163,16 @@ func (p *pusher) copyPage(ctx context.Context, source page, result *pageResult) 
 		delete(expected, failure.ID) // the next session offers all its leaves again
 	}
 	return p.confirmRevisions(ctx, expected)
+}
+
+// pinAttachments keeps a compaction from freeing the blobs of a revision that is superseded before it is sent.
+func (p *pusher) pinAttachments(revision *outgoingRevision) (unpins []func()) {
+	for _, attachment := range revision.leaf.Attachments {
+		if _, unpin, found := p.local.Database().Blobs().Pin(attachment.SHA256); found {
+			unpins = append(unpins, unpin)
+		}
+	}
+	return unpins
 }
 
 // confirmRevisions checks, after a barrier, that the target still holds the expected revisions.

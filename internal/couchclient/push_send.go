@@ -40,7 +40,7 @@ func (p *pusher) sendRevisions(ctx context.Context, revisions []*outgoingRevisio
 		case err == nil:
 			result.addWritten(1)
 		case isContentRefusal(err), remote.GetStatusCode(err) == http.StatusForbidden, remote.GetStatusCode(err) == http.StatusUnauthorized,
-			errors.Is(err, store.ErrNotFound), errors.Is(err, store.ErrCorruption), errors.Is(err, blob.ErrCorruption):
+			errors.Is(err, store.ErrCorruption), errors.Is(err, blob.ErrCorruption):
 			result.addFailure(revision.id, revision.leaf.ID.String(), err.Error())
 		default:
 			return err
@@ -114,7 +114,11 @@ func (p *pusher) sendWithAttachments(ctx context.Context, revision *outgoingRevi
 		if !isChanged(attachment) {
 			continue
 		}
-		content, err := p.local.OpenAttachment(revision.id, attachment.SHA256)
+		// The blob is pinned, but OpenAttachment would refuse it once the revision is superseded.
+		content, err := p.local.Database().Blobs().Open(attachment.SHA256)
+		if err != nil {
+			content, err = p.local.OpenAttachment(revision.id, attachment.SHA256) // classifies and reports corruption
+		}
 		if err != nil {
 			return fmt.Errorf("open attachment %q: %w", attachment.Name, err)
 		}

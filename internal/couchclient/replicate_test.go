@@ -63,6 +63,30 @@ func TestUnchangedAttachmentIsTransferredOnce(t *testing.T) {
 	})
 }
 
+func TestPushSurvivesRemovalOfAttachment(t *testing.T) {
+	for _, compacts := range []bool{false, true} {
+		t.Run(fmt.Sprint("compacts=", compacts), func(t *testing.T) {
+			f := newFixture(t, true)
+			writeDocuments(t, f.source, "plain-", 1)
+			parent := writeEdits(t, f.source, store.Edit{ID: "order", Attachments: []revtree.Attachment{storeAttachment(t, f.source, "a", []byte("old"))}})
+			var once sync.Once
+			f.setInterceptor(func(_ http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+				if strings.HasSuffix(r.URL.Path, "_bulk_docs") {
+					once.Do(func() {
+						if writeEdits(t, f.source, store.Edit{ID: "order", Parent: parent}); compacts {
+							require.NoError(t, f.source.Database().Compact(t.Context()))
+						}
+					})
+				}
+				return false
+			})
+			if failures := f.replicate().Failures; len(failures) != 0 || len(readLeaves(t, f.target)["order"]) != 1 {
+				t.Errorf("failures = %+v, expected none and the document on the target", failures)
+			}
+		})
+	}
+}
+
 func TestFiltersCombine(t *testing.T) {
 	forEachDirection(t, func(t *testing.T, f *fixture) {
 		for id, channel := range map[string]string{"a": "north", "b": "north", "c": "south", "d": "north"} {
