@@ -22,3 +22,32 @@ that negation is pushed down to the operators, so `{"$not":{"n":1}}` does not ma
 
 A failure in a `mocha` hook ends the whole run: the first run stopped after 746 of 1,943 tests and showed 10 failures. Run one
 process per file, and compare the number of tests with CouchDB's.
+
+## Stock replicators on a busy or failing server
+
+The `_revs_diff` bug showed that stock clients had met only quiet servers. We read what CouchDB 3.3.1's replicator and
+PouchDB 9 treat as fatal, and ran each in both directions for 10 to 12 s, with up to eight writers on 40 to 60 skewed documents:
+attachments, deletions, conflicts, compaction, and `kill -9`, SIGSTOP, old and empty disks, a connection limit of 16, an
+invalidated cookie and a removed user. The regression tests are in `internal/httpapi/stock_replicator_test.go`.
+
+| Finding | Decision |
+|---|---|
+| `instance_start_time` was constant. After a target was recreated, CouchDB's replicator wrote its checkpoint there and never resent the earlier documents. Against CouchDB it did | The value is an incarnation id. The epoch would not do: any change ends a `_replicate` job, and a restart loses nothing |
+| After `coppice restore`, a stock replicator matches the old checkpoint by session id and resumes from the source's sequence, so it never resent what the backup lacked | A checkpoint is valid in one incarnation. Deleting all local documents would lose application data. PouchDB ignores `instance_start_time`, so the server's `uuid` changes too |
+| With `revs_limit` 3, a revision was pruned between the feed and the fetch. `missing` ended CouchDB's pull in 4 of 4 runs | `latest=true` recognizes it by its fingerprint and returns the leaves that may descend from it: 0 of 4. Which of them does is no longer known, and an extra leaf is harmless to a replicator |
+| CouchDB's replicator could not start with `coppice/channel`: it first reads the filter's source | An absent `_design/coppice` reads as a placeholder |
+| CouchDB's stub of a text attachment has the digest of its gzip encoding. The 412 makes its replicator sleep 2 s and resend every attachment | Such a stub matches an ancestor's attachment by name and `revpos` |
+| `_access`, which both clients store, an unnamed attachment, or an oversized body failed a whole `_bulk_docs` at every retry | `_access` is an ordinary member, and the other two are `forbidden` rows |
+| Coppice's push reported a write failure when an attachment was replaced before it was sent: 18 to 52 per run | It pins the blobs when it reads the revision: none |
+
+Left as they are:
+
+- A document that leaves the credential's channels between the feed and the fetch ends CouchDB's job, within 30 reassignments.
+  Its multipart parser accepts no empty answer, so only a fabricated document could prevent that. A restart loses nothing.
+- An unpaired surrogate, `"_attachments":null` or the id `_designer` stalls PouchDB's push, against CouchDB too.
+- PouchDB stored the wrong bytes for 1 to 5 of about 45 attachments per run, and 1 or 2 against CouchDB: it fetches them without `rev`.
+- With `revs_limit` 3 and hot documents on CouchDB, a push can find a revision pruned when it confirms it. That looks like a
+  rollback and costs a new session, 8 times in one run.
+
+Two wrong guesses: answering 400 or 413 before a large request body has been read does not break CouchDB's replicator, and
+it requests one revision per `open_revs`, so 2,000 leaves make no long URL.

@@ -101,7 +101,7 @@ func ValidateChannel(name string) error {
 func ValidateAttachment(name, contentType string, length int64) error {
 	switch {
 	case name == "":
-		return newError(KindBadRequest, "Attachment name can't be empty")
+		return newRuleError(KindBadRequest, "Attachment name can't be empty")
 	case len(name) > MaxAttachmentNameBytes:
 		return newRuleError(KindBadRequest, "Attachment name is %d bytes, the limit is %d", len(name), MaxAttachmentNameBytes)
 	case !utf8.ValidString(name):

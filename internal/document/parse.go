@@ -158,7 +158,7 @@ func (m *rawMembers) capture(name, value []byte) (inBody bool, err error) {
 	case "_attachments":
 		m.attachments = value
 	case "_conflicts", "_deleted_conflicts", "_revs_info", "_local_seq":
-	case "_replication_id", "_replication_state", "_replication_state_time", "_replication_state_reason", "_replication_stats":
+	case "_access", "_replication_id", "_replication_state", "_replication_state_time", "_replication_state_reason", "_replication_stats":
 		return true, nil // CouchDB stores these as ordinary members.
 	default:
 		if len(name) > 0 && name[0] == '_' {

@@ -85,7 +85,7 @@ func appendCompact(body, value []byte) ([]byte, error) {
 	depth, copied := 1, 0
 	for offset := 0; ; offset++ {
 		if len(body)+offset-copied >= MaxBodyBytes {
-			return nil, newError(KindTooLarge, "Document body exceeds the limit of %d bytes", MaxBodyBytes)
+			return nil, newRuleError(KindTooLarge, "Document body exceeds the limit of %d bytes", MaxBodyBytes)
 		}
 		if offset == len(value) {
 			return append(body, value[copied:]...), nil

@@ -20,8 +20,7 @@ func (e *exchange) storeAttachments(edit *store.Edit, inputs []document.Attachme
 	for index := range inputs {
 		input := &inputs[index]
 		if input.Stub {
-			digest, _ := document.ParseDigest(input.Digest)
-			edit.AttachmentStubs = append(edit.AttachmentStubs, store.AttachmentStub{Name: input.Name, MD5: digest})
+			edit.AttachmentStubs = append(edit.AttachmentStubs, newStub(input))
 			continue
 		}
 		var attachment revtree.Attachment
@@ -37,6 +36,15 @@ func (e *exchange) storeAttachments(edit *store.Edit, inputs []document.Attachme
 		edit.Attachments = append(edit.Attachments, attachment)
 	}
 	return nil
+}
+
+func newStub(input *document.AttachmentInput) store.AttachmentStub {
+	if input.Encoding == "gzip" && input.RevisionPosition != 0 {
+		// The digest covers CouchDB's encoded bytes, so it matches no stored attachment.
+		return store.AttachmentStub{Name: input.Name, RevisionPosition: input.RevisionPosition}
+	}
+	digest, _ := document.ParseDigest(input.Digest)
+	return store.AttachmentStub{Name: input.Name, MD5: digest}
 }
 
 func (e *exchange) storeBlob(input *document.AttachmentInput, content io.Reader) (revtree.Attachment, error) {

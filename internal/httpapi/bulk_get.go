@@ -74,7 +74,7 @@ func selectBulkGetLeaves(d *store.Document, entry *bulkGetEntry, latest bool) ([
 	case revision.IsZero():
 		return d.State.Leaves(), nil
 	}
-	leaves := resolveRevision(d.State, revision, latest)
+	leaves := resolveOfferedRevision(d, revision, latest)
 	if len(leaves) == 0 {
 		return nil, errMissing
 	}

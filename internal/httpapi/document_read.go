@@ -10,6 +10,12 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
+// CouchDB's replicator reads the source code of a filter before it starts, also for coppice/channel.
+const (
+	filterDesignID       = document.DesignPrefix + "coppice"
+	filterDesignDocument = `{"_id":"` + filterDesignID + `","filters":{"channel":"built-in"}}` + "\n"
+)
+
 func (e *exchange) getReadOptions() readOptions {
 	if e.query == nil {
 		return readOptions{}
@@ -77,6 +83,9 @@ func (e *exchange) getDocument() error {
 		e.appendText("\n")
 		return err
 	})
+	if e.documentID == filterDesignID && len(e.query) == 0 && errors.Is(err, store.ErrNotFound) {
+		return e.sendText(http.StatusOK, filterDesignDocument)
+	}
 	if err != nil {
 		return err
 	}
@@ -155,7 +164,7 @@ func (e *exchange) getOpenRevisions(options readOptions, latest bool) error {
 		if all {
 			leaves = d.State.Leaves()
 		} else {
-			leaves, missing = findLeaves(d.State, requested, latest)
+			leaves, missing = findLeaves(d, requested, latest)
 		}
 		return e.appendLeaves(d, leaves, encoder.appendLeaf, "")
 	})

@@ -128,15 +128,24 @@ func resolveRevision(state *revtree.State, revision revtree.RevisionID, latest b
 	return nil
 }
 
+// resolveOfferedRevision is resolveRevision for a replicator. The revision that it took from the feed may
+// have been pruned since, and CouchDB's replicator fails if that is reported as missing.
+func resolveOfferedRevision(d *store.Document, revision revtree.RevisionID, latest bool) []*revtree.Leaf {
+	if latest {
+		return d.ListPossibleDescendants(revision)
+	}
+	return resolveRevision(d.State, revision, false)
+}
+
 // findLeaves resolves each of revisions. It returns every leaf once.
-func findLeaves(state *revtree.State, revisions []revtree.RevisionID, latest bool) (found []*revtree.Leaf, missing []revtree.RevisionID) {
+func findLeaves(d *store.Document, revisions []revtree.RevisionID, latest bool) (found []*revtree.Leaf, missing []revtree.RevisionID) {
 	requested, returned := map[revtree.RevisionID]bool{}, map[revtree.RevisionID]bool{}
 	for _, revision := range revisions {
 		if requested[revision] {
 			continue
 		}
 		requested[revision] = true
-		leaves := resolveRevision(state, revision, latest)
+		leaves := resolveOfferedRevision(d, revision, latest)
 		if len(leaves) == 0 {
 			missing = append(missing, revision)
 		}

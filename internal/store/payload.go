@@ -118,3 +118,18 @@ func (d *Document) knowsRevision(revision revtree.RevisionID) bool {
 	return d.State.Contains(revision) ||
 		revision.Generation() < d.State.MaxGeneration() && d.database.hasDurableFingerprint(d.ID, revision)
 }
+
+// ListPossibleDescendants returns the leaves whose retained path includes revision. For a revision
+// that this node has pruned, it returns every leaf whose retained path begins at a later generation.
+func (d *Document) ListPossibleDescendants(revision revtree.RevisionID) []*revtree.Leaf {
+	leaves := d.State.DescendantLeaves(revision)
+	if len(leaves) > 0 || !d.knowsRevision(revision) {
+		return leaves
+	}
+	for _, leaf := range d.State.Leaves() {
+		if path := d.State.Path(leaf.ID); path[len(path)-1].Generation() > revision.Generation() {
+			leaves = append(leaves, leaf)
+		}
+	}
+	return leaves
+}

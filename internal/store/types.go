@@ -84,6 +84,8 @@ type Edit struct {
 type AttachmentStub struct {
 	Name string
 	MD5  [16]byte
+	// RevisionPosition must match unless it is 0.
+	RevisionPosition uint64
 }
 
 // WriteResult is the outcome of one Edit.

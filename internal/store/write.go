@@ -211,7 +211,8 @@ func findStub(stub AttachmentStub, leaves []*revtree.Leaf) (revtree.Attachment, 
 		index, found := slices.BinarySearchFunc(leaf.Attachments, stub.Name, func(a revtree.Attachment, name string) int {
 			return strings.Compare(a.Name, name)
 		})
-		if found && (stub.MD5 == [16]byte{} || stub.MD5 == leaf.Attachments[index].MD5) {
+		if found && (stub.MD5 == [16]byte{} || stub.MD5 == leaf.Attachments[index].MD5) &&
+			(stub.RevisionPosition == 0 || stub.RevisionPosition == leaf.Attachments[index].RevisionPosition) {
 			return leaf.Attachments[index], true
 		}
 	}

@@ -94,6 +94,8 @@ func TestFiltersSelectDocuments(t *testing.T) {
 		}
 		if replicator == coppice {
 			cases = append(cases, filterCase{object{"channels": []string{"east", "west"}}, []string{"b"}})
+		} else if sourceServer == coppice {
+			cases = append(cases, filterCase{object{"filter": "coppice/channel", "query_params": object{"channels": "east,west"}}, []string{"b"}})
 		}
 		for _, c := range cases {
 			target := targetServer.createDatabase(t)
