@@ -44,6 +44,8 @@ Left as they are:
 
 - A document that leaves the credential's channels between the feed and the fetch ends CouchDB's job, within 30 reassignments.
   Its multipart parser accepts no empty answer, so only a fabricated document could prevent that. A restart loses nothing.
+- CouchDB as the source, with `revs_limit` 3, ends its own replicator with `missing_doc`: 7 of 12 jobs between two CouchDBs in 25 s,
+  against 0 of 12 between CouchDB and Coppice. One earlier job from such a source to Coppice ended too, probably for that reason.
 - An unpaired surrogate, `"_attachments":null` or the id `_designer` stalls PouchDB's push, against CouchDB too.
 - PouchDB stored the wrong bytes for 1 to 5 of about 45 attachments per run, and 1 or 2 against CouchDB: it fetches them without `rev`.
 - With `revs_limit` 3 and hot documents on CouchDB, a push can find a revision pruned when it confirms it. That looks like a
