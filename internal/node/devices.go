@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
@@ -20,6 +21,8 @@ const (
 	// its last contact is after a crash.
 	deviceRefreshInterval = time.Hour
 	maxDeviceTextBytes    = 256
+	// maxCachedDevices exceeds the number of devices in a fleet of 40,000.
+	maxCachedDevices = 1 << 16
 )
 
 // Device is what a server knows of a node that has synced a database with it.
@@ -48,6 +51,19 @@ type deviceRegistry struct {
 	mutex   sync.Mutex
 	entries map[deviceKey]*deviceConnection
 	dirty   map[deviceKey]*deviceConnection
+	// stored saves the next session of a device a read from the store.
+	stored *lru.Cache[storedDeviceKey, Device]
+}
+
+// storedDeviceKey does not keep a closed database in memory.
+type storedDeviceKey struct {
+	epoch uint64
+	name  string
+}
+
+func newDeviceRegistry() *deviceRegistry {
+	stored, _ := lru.New[storedDeviceKey, Device](maxCachedDevices) // fails only if the size is not positive
+	return &deviceRegistry{entries: map[deviceKey]*deviceConnection{}, dirty: map[deviceKey]*deviceConnection{}, stored: stored}
 }
 
 // deviceConnection is guarded by deviceRegistry.mutex.
@@ -61,21 +77,21 @@ type deviceConnection struct {
 }
 
 func truncateText(text string) string {
-	return strings.ToValidUTF8(text[:min(len(text), maxDeviceTextBytes)], "?")
+	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), maxDeviceTextBytes)], "?"))
 }
 
 func (n *Node) connectDevice(database *store.Database, name, role string) *deviceConnection {
 	key := deviceKey{database, truncateText(name)}
-	device := Device{Name: key.name, FirstContact: time.Now()}
-	// An unreadable record is replaced: it is informational and must not block the sync.
-	_, _ = readJSON(database, devicePrefix+key.name, &device)
+	device, isCached := n.devices.stored.Get(storedDeviceKey{getCurrentEpoch(database), key.name})
+	if !isCached {
+		device = Device{Name: key.name, FirstContact: time.Now()}
+		// An unreadable record is replaced: it is informational and must not block the sync.
+		_, _ = readJSON(database, devicePrefix+key.name, &device)
+	}
 
-	r := &n.devices
+	r := n.devices
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.entries == nil {
-		r.entries, r.dirty = make(map[deviceKey]*deviceConnection), make(map[deviceKey]*deviceConnection)
-	}
 	c := r.entries[key]
 	if c == nil {
 		c = &deviceConnection{node: n, key: key, device: device}
@@ -145,7 +161,7 @@ func (c *deviceConnection) disconnect() {
 }
 
 func (n *Node) flushDevices() {
-	r := &n.devices
+	r := n.devices
 	r.mutex.Lock()
 	flushed := slices.Collect(maps.Values(r.dirty))
 	clear(r.dirty)
@@ -158,6 +174,7 @@ func (n *Node) flushDevices() {
 	entries := make(map[*store.Database][]store.MetadataEntry)
 	for i, c := range flushed {
 		devices[i].Connected = false
+		r.stored.Add(storedDeviceKey{getCurrentEpoch(c.key.database), c.key.name}, devices[i])
 		entries[c.key.database] = append(entries[c.key.database], encodeMetadata(devicePrefix+c.key.name, devices[i]))
 	}
 	for database, batch := range entries {

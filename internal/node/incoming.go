@@ -71,7 +71,7 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 	defer s.finish()
 	options := n.buildSessionOptions(handle)
 	var err error
-	if options.CompleteChannels, err = readCompleteChannels(handle.Database()); err != nil {
+	if options.CompleteChannels, err = n.getCompleteChannels(ctx, handle.Database()); err != nil {
 		return errors.Join(err, conn.Close())
 	}
 	options.OnHello, options.OnAcknowledgement, options.OnProgress = s.handleHello, s.handleAcknowledgement, s.handleProgress

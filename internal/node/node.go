@@ -97,6 +97,8 @@ type Node struct {
 	// sessions holds all incoming sessions, and incoming the latest one of each client's link.
 	sessions map[*incomingSession]struct{}
 	incoming map[incomingKey]*incomingSession
+	// completeChannels caches completeKey by database name.
+	completeChannels map[string]cachedChannels
 	// notReady maps a database to the reason why it refuses clients; notReadyCount is its length.
 	notReady         map[string]string
 	notReadyCount    atomic.Int32
@@ -104,7 +106,7 @@ type Node struct {
 
 	awaitsFirstCredentials atomic.Bool
 
-	devices  deviceRegistry
+	devices  *deviceRegistry
 	flush    chan struct{}
 	counters counters
 }
@@ -142,6 +144,8 @@ func Open(options Options) (*Node, error) {
 		replications:       make(map[string]*replication),
 		incoming:           make(map[incomingKey]*incomingSession),
 		sessions:           make(map[*incomingSession]struct{}),
+		devices:            newDeviceRegistry(),
+		completeChannels:   make(map[string]cachedChannels),
 		notReady:           make(map[string]string),
 		readinessChanged:   make(chan struct{}),
 		flush:              make(chan struct{}, 1),

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -19,6 +20,30 @@ var errHoldingsChanged = errors.New("the channels that the server holds have cha
 // readCompleteChannels returns nil if the whole subscription is complete.
 func readCompleteChannels(database *store.Database) (channels []string, err error) {
 	_, err = readJSON(database, completeKey, &channels)
+	return channels, err
+}
+
+type cachedChannels struct {
+	epoch    uint64
+	channels []string
+}
+
+// getCompleteChannels is readCompleteChannels for the session with ctx, which is in Node.sessions.
+func (n *Node) getCompleteChannels(ctx context.Context, database *store.Database) ([]string, error) {
+	epoch := getCurrentEpoch(database)
+	n.mutex.Lock()
+	cached := n.completeChannels[database.Name()]
+	n.mutex.Unlock()
+	if cached.epoch == epoch {
+		return cached.channels, nil
+	}
+	channels, err := readCompleteChannels(database)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	// A change since the read has either cancelled ctx or will delete the entry.
+	if err == nil && ctx.Err() == nil {
+		n.completeChannels[database.Name()] = cachedChannels{epoch, channels}
+	}
 	return channels, err
 }
 
@@ -69,6 +94,7 @@ func (l *link) completeBackfill() error {
 func (n *Node) endIncomingSessions(database *store.Database) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	delete(n.completeChannels, database.Name())
 	for s := range n.sessions {
 		if s.handle.Database() == database {
 			s.cancel(errHoldingsChanged)
