@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/stack"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -106,6 +107,7 @@ func (s *session) run(parent context.Context, conn net.Conn) (Result, error) {
 	var group sync.WaitGroup
 	for _, task := range []func(context.Context) error{s.readMessages, newSender(s).run, newReceiver(s).run} {
 		group.Go(func() {
+			stack.Reserve()
 			if err := task(ctx); err != nil {
 				cancel(err)
 			}

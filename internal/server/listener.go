@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/portmere/coppice/internal/cork"
+	"github.com/portmere/coppice/internal/stack"
 )
 
 // refusalConnections is how many connections past the limit are kept to be answered
@@ -40,6 +41,12 @@ type connection struct {
 	listener    *limitedListener
 	isOverLimit bool
 	isClosed    atomic.Bool
+}
+
+// RemoteAddr is the first call of the goroutine in which net/http serves the connection.
+func (c *connection) RemoteAddr() net.Addr {
+	stack.Reserve()
+	return c.Conn.RemoteAddr()
 }
 
 // CloseWrite lets net/http deliver an error response before it resets a connection with unread input.
