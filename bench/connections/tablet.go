@@ -20,7 +20,6 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/protocol"
-	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/workload"
@@ -53,7 +52,6 @@ func runTablets(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	tlsConfig.NextProtos = []string{remote.SyncProtocolID}
 	var tablets errgroup.Group
 	startTime := time.Now()
 	for index, credential := range plan.Credentials {

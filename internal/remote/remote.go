@@ -16,10 +16,6 @@ import (
 
 const maxErrorBytes = 64 << 10
 
-// SyncProtocolID is the ALPN identifier with which a node marks its TLS handshakes as background
-// work. No server selects it.
-const SyncProtocolID = "coppice-sync"
-
 // ParseURL accepts an http or https URL without query or fragment.
 func ParseURL(serverURL string) (*url.URL, error) {
 	address, err := url.Parse(serverURL)

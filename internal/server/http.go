@@ -36,7 +36,7 @@ type overLimitKey struct{}
 func serveHTTP(ctx context.Context, listener net.Listener, options httpOptions) error {
 	listener = &limitedListener{Listener: listener, maxConnections: int64(options.maxConnections)}
 	if options.tlsConfig != nil {
-		listener = tls.NewListener(listener, limitSyncHandshakes(options.tlsConfig))
+		listener = tls.NewListener(listener, options.tlsConfig)
 	}
 	requestContext, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelRequests()
@@ -74,7 +74,7 @@ func markOverLimit(ctx context.Context, c net.Conn) context.Context {
 	if c.(*connection).isOverLimit {
 		return context.WithValue(ctx, overLimitKey{}, true)
 	}
-	return context.WithValue(ctx, connectionKey{}, c)
+	return ctx
 }
 
 func (o *httpOptions) serveRequest(w http.ResponseWriter, r *http.Request) {
@@ -87,11 +87,6 @@ func (o *httpOptions) serveRequest(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		fmt.Fprintf(w, `{"error":"too_many_connections","reason":"The server is at its limit of %d connections."}`+"\n", o.maxConnections)
 		return
-	}
-	if r.Header.Get("Upgrade") != "" {
-		c := r.Context().Value(connectionKey{}).(*connection)
-		c.acquireSlot(upgradeSlots)
-		defer c.releaseSlot()
 	}
 	o.handler.ServeHTTP(w, r)
 }

@@ -41,7 +41,6 @@ type connection struct {
 	listener    *limitedListener
 	isOverLimit bool
 	isClosed    atomic.Bool
-	slots       atomic.Pointer[chan struct{}]
 }
 
 // RemoteAddr is the first call of the goroutine in which net/http serves the connection.
@@ -59,7 +58,6 @@ func (c *connection) CloseWrite() error {
 }
 
 func (c *connection) Close() error {
-	c.releaseSlot()
 	if !c.isClosed.Swap(true) {
 		c.listener.openCount.Add(-1)
 	}
