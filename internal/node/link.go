@@ -23,8 +23,7 @@ const (
 	maxTabletBackoff = 30 * time.Second
 	maxServerBackoff = 4 * time.Second
 
-	idleConnectionTimeout = 30 * time.Second
-	restartDelay          = 250 * time.Millisecond
+	restartDelay = 250 * time.Millisecond
 )
 
 // link runs the sessions of one database with its configured servers.

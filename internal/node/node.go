@@ -15,7 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/portmere/coppice/internal/auth"
-	"github.com/portmere/coppice/internal/cork"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -137,7 +137,7 @@ func Open(options Options) (*Node, error) {
 	n := &Node{
 		options: options, store: s, logger: options.Logger, instanceID: rand.Text(),
 		engine:             replicate.NewEngine(options.Tuning),
-		httpClient:         newHTTPClient(options.TLS),
+		httpClient:         remote.NewSyncClient(options.TLS),
 		configurationMutex: make(chan struct{}, 1),
 		linksStarted:       make(chan struct{}),
 		links:              make(map[string]*link),
@@ -158,17 +158,6 @@ func Open(options Options) (*Node, error) {
 	}
 	close(n.linksStarted)
 	return n, nil
-}
-
-// newHTTPClient follows no redirect, which could carry credentials to another server.
-func newHTTPClient(tlsConfig *tls.Config) *http.Client {
-	return &http.Client{
-		Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, DialContext: cork.Dial, TLSClientConfig: tlsConfig,
-			MaxIdleConnsPerHost: 32, IdleConnTimeout: idleConnectionTimeout,
-		},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
 }
 
 // Close ends all sessions and closes the store.

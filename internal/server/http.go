@@ -30,13 +30,13 @@ type httpOptions struct {
 	logger         *slog.Logger
 }
 
-type overLimitKey struct{}
+type connectionKey struct{}
 
 // serveHTTP serves HTTP/1.1 on listener until ctx ends, then shuts down gracefully.
 func serveHTTP(ctx context.Context, listener net.Listener, options httpOptions) error {
-	listener = &limitedListener{Listener: listener, maxConnections: int64(options.maxConnections)}
+	listener = &limitedListener{Listener: listener, maxConnections: int64(options.maxConnections), setUpSlots: newSetUpSlots()}
 	if options.tlsConfig != nil {
-		listener = tls.NewListener(listener, options.tlsConfig)
+		listener = tls.NewListener(listener, limitSyncHandshakes(options.tlsConfig))
 	}
 	requestContext, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelRequests()
@@ -47,7 +47,7 @@ func serveHTTP(ctx context.Context, listener net.Listener, options httpOptions) 
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(options.logger.Handler(), slog.LevelWarn),
 		BaseContext:       func(net.Listener) context.Context { return requestContext },
-		ConnContext:       markOverLimit,
+		ConnContext:       attachConnection,
 	}
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
@@ -67,18 +67,16 @@ func serveHTTP(ctx context.Context, listener net.Listener, options httpOptions) 
 	return nil
 }
 
-func markOverLimit(ctx context.Context, c net.Conn) context.Context {
+func attachConnection(ctx context.Context, c net.Conn) context.Context {
 	if tlsConnection, ok := c.(*tls.Conn); ok {
 		c = tlsConnection.NetConn()
 	}
-	if c.(*connection).isOverLimit {
-		return context.WithValue(ctx, overLimitKey{}, true)
-	}
-	return ctx
+	return context.WithValue(ctx, connectionKey{}, c)
 }
 
 func (o *httpOptions) serveRequest(w http.ResponseWriter, r *http.Request) {
-	if r.Context().Value(overLimitKey{}) != nil {
+	c := r.Context().Value(connectionKey{}).(*connection)
+	if c.isOverLimit {
 		// net/http drains the request body; the deadline bounds that.
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(time.Second))
 		w.Header().Set("Content-Type", "application/json")
@@ -87,6 +85,10 @@ func (o *httpOptions) serveRequest(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		fmt.Fprintf(w, `{"error":"too_many_connections","reason":"The server is at its limit of %d connections."}`+"\n", o.maxConnections)
 		return
+	}
+	if isSyncUpgrade(r) {
+		c.acquireSetUpSlot()
+		defer c.releaseSetUpSlot()
 	}
 	o.handler.ServeHTTP(w, r)
 }

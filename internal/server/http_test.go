@@ -38,12 +38,16 @@ func (l *pipeListener) Close() error {
 
 // startServer returns a function that opens a connection and sends text, and one that shuts down.
 func startServer(t *testing.T, maxConnections int, handler http.HandlerFunc) (send func(text string) net.Conn, stop func()) {
+	return startServerWithOptions(t, httpOptions{handler: handler, maxConnections: maxConnections})
+}
+
+func startServerWithOptions(t *testing.T, options httpOptions) (send func(text string) net.Conn, stop func()) {
+	options.logger = slog.New(slog.DiscardHandler)
 	listener := &pipeListener{connections: make(chan net.Conn), closed: make(chan struct{})}
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		options := httpOptions{handler: handler, maxConnections: maxConnections, logger: slog.New(slog.DiscardHandler)}
 		if err := serveHTTP(ctx, listener, options); err != nil {
 			t.Error(err)
 		}

@@ -18,6 +18,7 @@ type limitedListener struct {
 	net.Listener
 	maxConnections int64
 	openCount      atomic.Int64
+	setUpSlots     chan struct{}
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -38,9 +39,10 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 // connection counts toward its listener's limit until it is closed.
 type connection struct {
 	cork.Conn
-	listener    *limitedListener
-	isOverLimit bool
-	isClosed    atomic.Bool
+	listener       *limitedListener
+	isOverLimit    bool
+	isClosed       atomic.Bool
+	holdsSetUpSlot atomic.Bool
 }
 
 // RemoteAddr is the first call of the goroutine in which net/http serves the connection.
@@ -58,6 +60,7 @@ func (c *connection) CloseWrite() error {
 }
 
 func (c *connection) Close() error {
+	c.releaseSetUpSlot()
 	if !c.isClosed.Swap(true) {
 		c.listener.openCount.Add(-1)
 	}
