@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/require"
 )
 
 func TestDocumentCacheStaysWithinItsBudget(t *testing.T) {
@@ -34,4 +38,16 @@ func TestDocumentCacheRefusesAnOutdatedAddition(t *testing.T) {
 	requireEqual(t, "sequence after an outdated addition", cache.find(key).sequence, 0)
 	cache.add(key, &header{sequence: 2}, []byte("new"), 5)
 	requireEqual(t, "sequence after a current addition", cache.find(key).sequence, 2)
+}
+
+func TestMergeReusesTheRecordThatItsOfferRead(t *testing.T) {
+	f := openFixture(t, Options{FS: vfs.NewCrashableMem(), Directory: fixtureDirectory, Profile: ProfileDepot})
+	f.put("cold", "text", "crew")
+	f.reopen()
+	getBasis(t, f.Handle, "cold")
+	require.NoError(t, f.db.update([]string{"cold"}, new(durabilityPoint), func(merge *transaction) error {
+		err := merge.load(merge.byID["cold"])
+		requireEqual(t, "opened an iterator", merge.reader.pointers != nil, false)
+		return err
+	}))
 }
