@@ -42,7 +42,13 @@ No `_local` document can reveal a rollback whose backup and restore fall between
   then, which hits the other cursor, could skip a change.
 
 A page of 500 changes costs three more requests, a checkpoint one more, and a replication with nothing to copy none. A pull
-makes its four requests in series, so a round trip of 80 ms bounds it at about 1,500 documents a second.
+makes its four requests in series, so a round trip of 80 ms bounds it at about 1,500 documents a second. On loopback the
+cost is CouchDB's CPU. `BenchmarkReplicator/coppice_with_couchdb`, 30,000 documents, 8 cores of a shared machine, alternately:
+
+| Documents a second | Before | With barriers (735a11a) |
+|---|---|---|
+| Pull | 13,700, 18,700, 13,600 | 11,800, 10,900, 9,600 |
+| Push | 10,400, 9,700, 11,000 | 7,600, 7,100, 6,200 |
 
 `TestRestoreOfEveryBackupBeforeEveryRequest` restores every earlier state before every request; the previous
 code lost documents in 18 cases. Coppice's own feed detects a rollback and at first hid the pull's, so the test strips the epoch
