@@ -3,6 +3,7 @@ package codebook
 import (
 	"cmp"
 	"slices"
+	"sync"
 )
 
 // MinSampleFrequency is the number of samples in which a string must occur to become a symbol.
@@ -26,7 +27,8 @@ type pair struct {
 // the size of the samples.
 func Train(samples [][]byte) *Codebook {
 	symbols := listByteSymbols()
-	counter := pairCounter{occurrences: make([]occurrence, 0, 80<<10)}
+	counter := pairCounters.Get().(*pairCounter)
+	defer pairCounters.Put(counter)
 	for _, sampleCount := range sampleCountsByRound {
 		symbols = chooseSymbols(symbols, counter.countPairs(symbols, samples[:min(len(samples), sampleCount)]))
 	}
@@ -44,6 +46,8 @@ type pairCounter struct {
 	pairs               []pair
 	occurrences, sorted []occurrence
 }
+
+var pairCounters = sync.Pool{New: func() any { return new(pairCounter) }}
 
 // An occurrence is a pair in the sample with the given number, from 1.
 type occurrence struct {

@@ -39,7 +39,7 @@ type bulkRequest struct {
 	exchange         *exchange
 	input            *limitedReader
 	decoder          *jsontext.Decoder
-	entries          []bulkEntry
+	entries          []*bulkEntry
 	newEdits         bool
 	firstParseError  error // fails the request unless new_edits is false, which may follow the documents
 	retainedBytes    int
@@ -195,7 +195,7 @@ func (b *bulkRequest) addDocument(data jsontext.Value) error {
 	if parsed.ID == "" {
 		parsed.ID = generateUUID()
 	}
-	entry := bulkEntry{edit: newEdit(&parsed), path: parsed.Path}
+	entry := &bulkEntry{edit: newEdit(&parsed), path: parsed.Path}
 	if parseError != nil {
 		entry.result.Err = parseError
 	} else if document.IsLocalID(parsed.ID) {
@@ -231,8 +231,7 @@ func (b *bulkRequest) write() error {
 		return b.firstParseError
 	}
 	edits, written := make([]store.Edit, 0, len(b.entries)), make([]*bulkEntry, 0, len(b.entries))
-	for index := range b.entries {
-		entry := &b.entries[index]
+	for _, entry := range b.entries {
 		if entry.local != nil || entry.result.Err != nil {
 			continue
 		}
@@ -249,8 +248,8 @@ func (b *bulkRequest) write() error {
 		written[index].result = result
 	}
 	// Local documents go last: a checkpoint must not be stored before its data.
-	for index := range b.entries {
-		if entry := &b.entries[index]; entry.local != nil {
+	for _, entry := range b.entries {
+		if entry.local != nil {
 			entry.localVersion, entry.result.Err = b.exchange.writeLocalDocument(entry.local)
 		}
 	}
@@ -261,8 +260,7 @@ func (b *bulkRequest) write() error {
 func (b *bulkRequest) sendResults() error {
 	e, rowCount := b.exchange, 0
 	e.appendText("[")
-	for index := range b.entries {
-		entry := &b.entries[index]
+	for _, entry := range b.entries {
 		if entry.result.Err == nil && !b.newEdits {
 			continue
 		}
