@@ -51,18 +51,24 @@ replication and 12 to 20% slower for `_bulk_docs`.
 the step's 10.2 µs per document in a profile of `_bulk_docs`. An update of a conflicted document also no longer deletes and sets
 its conflict keys again, which were 6 of its 15 operations. Neither was timed alone.
 
-**One goroutine applies the commits that queue behind its own** (`combiner.go`). In a full replication the receiver was busy 90%
+**A combiner**, with which one goroutine applies the commits that queue behind its own, was built and removed. In a full replication the receiver was busy 90%
 of the time and Pebble's apply ran for 45%: each handover of the mutex waits for a goroutine to wake. Four alternating runs on 8
 cores of a shared machine:
 
 | Full replication, documents per second | Range | Median |
 |---|---|---|
 | Mutex | 65,000-85,000 | 72,000 |
-| **Combiner** | 70,000-120,000 | 94,000 |
+| Combiner | 70,000-120,000 | 94,000 |
 | Combiner, and a frame's parts of growing size, so that the first is applied sooner | 69,000-91,000 | 81,000 |
 
 PUT and `_bulk_docs` did not change beyond the noise there. Three later runs on an idle VM did not confirm the gain: replication
 ran at 73,000-74,000 with the combiner and 68,000-84,000 without, and `_bulk_docs` at 67,000-83,000 against 82,000-101,000. That
-VM was noisy too, so whether the combiner pays is open.
+VM was noisy too, so the comparison was repeated: six alternating rounds on an idle VM, 8 cores, with faster training.
 
-A caller may apply up to 512 documents of others, about 3 ms. What remains is the barrier after each frame: the receiver does not prepare one frame while it applies the previous one.
+| Per second: range, median | `_bulk_docs` | Full replication | PUT |
+|---|---|---|---|
+| Combiner | 85,000-106,000, 93,000 | 71,000-91,000, 80,000 | 30,000-34,600, 31,400 |
+| **Mutex** | 92,000-114,000, 102,000 | 71,000-88,000, 83,000 | 30,200-35,900, 32,400 |
+
+The mutex won five of the six rounds of `_bulk_docs`, and the other columns are within the noise, so 5290ff3 removed the combiner.
+Its first gain probably came from the shared machine, where a wake-up waits for a core. The receiver then merged one frame at a time.

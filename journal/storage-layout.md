@@ -52,6 +52,9 @@ At full size, a hub that merged updates of cold documents read each record twice
 read now fills the cache. With the blocks already cached this gained nothing measurable. With 900,000 documents behind a 256 MiB
 cache, comparing and then updating cost 252 to 271 µs instead of 281 to 321 µs, in three alternating runs.
 
+A tablet has no document cache, and an `OfferIndex` does not fill one, so there the merge still reads the record again, usually from the
+block cache. That was 4% of 30 tablets' profiles in one storm, and was left; [tablet-storage.md](tablet-storage.md) has the cache's price.
+
 ## Against the budget
 
 The budget for scan and reads was 1.5 ms. It is about met from the block cache and missed by a factor of 4 from the page cache, which

@@ -84,6 +84,28 @@ A lost codebook makes intact records unreadable, and keeping it safe took four a
 3. A file left by a failed fsync was taken for a durable one. Always syncing it made each `_compact` do 20,000 fsyncs at full size.
 4. Compaction then skipped intact files, but gave a key to one that had never been synced. Simulation seed 4008058 found that.
 
+## Making `_bulk_docs` faster again
+
+Training was 28% of a bulk load's profile, twice what its microbenchmark predicted. Each training counted pairs in a new 4 MiB table, so concurrent ones missed the cache and faulted pages in. Pairs are now grouped by a counting sort, and clustering looks up each symbol's cost instead of computing a logarithm per pair (3fb4638). A training takes 25-30 ms instead of 35-43, and 14% of the profile. Over 32 codebooks a body takes 405.7 bytes against 405.6. One codebook alone had suggested a loss, 406.5 against 400.9, which was only the order of ties.
+
+`bench/api` on idle VMs, 8 cores, alternating; thousands of documents a second. The VMs differ, so compare only within a row.
+
+| Change, alone | Runs | Without | With | Kept |
+|---|---|---|---|---|
+| Faster training | 5 | 74-89 | 87-109 | Yes |
+| [No combiner](commit-pipeline.md) | 6 | 85-106 | 92-114 | Yes |
+| Entries of a request as pointers, and pooled training buffers | 18 | 95-121, mean 105 | 98-127, mean 108 | Yes |
+| Releasing a training's processor before the fsyncs of its file | 6 | 87-109 | 85-106 | No |
+| Reading pointers in descending order, so that Pebble does not step before it seeks | 18 | mean 108 | mean 110 | No; adjacent ids need the steps |
+| Trie edges of up to 8 bytes | 18 | mean 108 | mean 109 | No |
+| Writers wait 128 documents ahead of a training, not 256 | 18 | mean 108 | mean 107 | No; the disk grew 4%, for an unknown reason |
+
+The first two together took 81-103 (median 93) to 97-113 (103) in twelve runs. Disk per document went from a median of 877 bytes to 881, presumably because faster writers store a few more documents plain.
+
+Also without a gain, on a busy machine: splitting a body into symbols before coding them (14.5-16.0 against 10.9-15.2 µs), finding short strings' ends without `IndexByte`, and profile-guided optimization. Since longer edges changed nothing, the encoder is probably bound by one mispredicted branch per symbol.
+
+What remains is flat: compression 17%, JSON 16%, training 14%, looking up ids 11%, applying batches 11%, revision ids 9%, flushes 5%. The server is about 85% busy. Skipping the lookups altogether gave 103-120 against 90-109. Most of that is the chain of small memtables with which Pebble starts, so a filter of written ids would help only a new process, and was not built.
+
 ## Not built
 
 - **A cache of compressed frames.** About two tablets of a crew return in one storm, so it would halve the zstd time at best, and save no bytes. A benchmark in which whole crews return would have flattered it.
