@@ -56,6 +56,18 @@ state keeps an undo log of at least 1,024 element changes, from which it reconst
 The cost: beyond about 50 differences the table cannot be listed, and the receiver spends one more round trip to send its
 leaf list. A tablet that was away for three weeks from a document with two resolved conflicts a day takes that route.
 
+About one benchmark run in eleven moved the body plus 77 KB after one edit. That run was not traced, but its frequency
+matches a collision of two keys in all three tables, which also forces the leaf list. Failures per million random
+differences, for the same 96 cells (3 million trials at 4 keys, otherwise 100,000):
+
+| Tables × cells | 4 keys | 10 | 30 | 50 | 60 | 70 |
+|---|---|---|---|---|---|---|
+| 3 × 32, the first choice | 195 | 1,520 | 14,090 | 44,510 | 76,480 | 261,530 |
+| 4 × 24 | 17 | 190 | 1,220 | 3,880 | 12,260 | 417,390 |
+| **6 × 16** | 0 | 0 | 60 | 8,680 | 743,070 | 999,990 |
+
+Six tables give up the range above 50 for small differences, which every continuous session has.
+
 ## All shapes
 
 | 2,000 branches | Siblings | Trunk | Disjoint |

@@ -3,8 +3,9 @@ package revtree
 import "encoding/binary"
 
 const (
-	sketchTableCount = 3
-	sketchTableBits  = 5
+	// Two keys that share their cell in every table cannot be listed: one pair in 2^24.
+	sketchTableCount = 6
+	sketchTableBits  = 4
 	sketchTableCells = 1 << sketchTableBits
 	sketchCellCount  = sketchTableCount * sketchTableCells
 	sketchCellBytes  = 12
