@@ -60,6 +60,17 @@ A link pulls first and so learns what the server holds. `POST /_replicate` pushe
 
 That is 1.5-1.7 times the catch-up with a checkpoint, against a target of 1.5. The rest is reading 900 records for their bases. A hub could instead vouch for another hub's feed up to its own checkpoint of it, so that the tablet offers none of what came from there. That was not built: every receiver would have to record how new each source's states were, and an error would skip edits.
 
+## The start of a session
+
+With nothing changed, the profile is flat: a quarter for the TLS handshake, an eighth for the monitor thread, and the rest in small parts. Two of those could be removed. Each was measured alone as a prototype, with `-scenario unchanged -tablets 600 -documents 300 -hubs 1` and both variants side by side on a loaded machine:
+
+| Change | Commit | Hub CPU before, ms | After | Cost |
+|---|---|---|---|---|
+| No point read of the device's record or of the complete channels | 7c6cc40 | 3.08, 2.63, 2.63 | 2.87, 2.42, 2.52 | A cache of up to 65,536 records; a device's first session after a restart still reads |
+| Stacks grown to 16 KiB in one step | e4167a0 | 3.33, 2.82, 2.57 | 2.98, 2.53, 2.48 | None in peak RSS |
+
+Together, on an idle machine with `-scenario unchanged -tablets 300`: from 2.27, 2.30 and 2.07 ms to 2.10, 2.00 and 1.90. That is at the target, not safely below it. A key exchange without ML-KEM would save about a quarter of the handshake, and was not tried because it is weaker.
+
 ## What gained nothing
 
 - **Wrong guess:** that a system call per TLS record was most of the cost of writing. It is the encryption, the copy and the loopback delivery.

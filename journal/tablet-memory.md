@@ -72,6 +72,10 @@ With `--role tablet`, after a catch-up, it is 27.1-27.9 without cgo and **33.6-3
 - **glibc keeps 3 to 5 MiB of what Pebble frees,** which is the miss after a catch-up. `malloc_trim` alone returned about
   1 MiB. Together with a fixed `M_MMAP_THRESHOLD` it gave 30.1-31.0 MiB against 33.3-34.5, at equal CPU. Both need a
   cgo file, and Coppice has none.
+- **Setting glibc's options through the environment,** for which the process would have to execute itself again. Idle RSS over
+  the four cases of `bench/cli`, just linked, one run each: 29.7-31.8 MiB by default, 29.7-31.0 with `MALLOC_ARENA_MAX=1`,
+  30.9-32.0 with an `mmap` threshold of 128 KiB, 29.9-31.3 with both, and 29.9-31.3 with a threshold of 4 KiB. None reaches 30,
+  because 23.5 MiB are file-backed. Only a build tag removes Pebble's C zstd, and `go.mod` cannot set one.
 - Turning off heap sampling on a hub gained 0.1 MiB, within the noise.
 - Dropping the executable's pages with `madvise` would lower the number and free nothing, so it was not tried.
 

@@ -70,6 +70,22 @@ func TestOnlySyncConnectionsWaitForSetUpSlots(t *testing.T) {
 	})
 }
 
+func TestSlowHolderDoesNotStallTheQueue(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		connect := startTLSServer(t)
+		var holders []*tls.Conn
+		for range cap(newSetUpSlots()) + 1 {
+			holder := connect()
+			fmt.Fprint(holder, blockingSyncRequest)
+			synctest.Wait()
+			holders = append(holders, holder)
+		}
+		holders[0].NetConn().Close()
+		synctest.Wait()
+		expectLatency(t, connect(), syncRequest, maxSetUpDuration)
+	})
+}
+
 // unreadConn never reads, so a write of its peer blocks.
 type unreadConn struct{ net.Conn }
 
