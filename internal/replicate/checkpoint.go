@@ -33,7 +33,7 @@ type checkpoint struct {
 	// storedKey and storedValue are what the store holds; the key may be of an earlier epoch.
 	storedKey   string
 	storedValue []byte
-	// hasNewContent tells that offers or documents have arrived since the checkpoint was saved.
+	// hasNewContent tells that offers have arrived, or a merge has finished, since the checkpoint was saved.
 	hasNewContent bool
 
 	horizon   uint64

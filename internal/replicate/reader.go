@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -80,8 +81,10 @@ func (s *session) passToReceiver(ctx context.Context, message protocol.Message) 
 }
 
 // waitForReceiver returns once the receiver has handled everything passed to it. Its mailbox is
-// unbuffered, and it ignores a nil message.
-func (s *session) waitForReceiver(ctx context.Context) error { return s.passToReceiver(ctx, nil) }
+// unbuffered: the first nil message makes it finish its merges, and only then it takes the second.
+func (s *session) waitForReceiver(ctx context.Context) error {
+	return cmp.Or(s.passToReceiver(ctx, nil), s.passToReceiver(ctx, nil))
+}
 
 func (s *session) passToSender(ctx context.Context, message protocol.Message) error {
 	switch m := message.(type) {

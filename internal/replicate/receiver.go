@@ -191,7 +191,6 @@ func (r *receiver) handleMessage(ctx context.Context, message protocol.Message) 
 	case *protocol.Attestations:
 		return r.handleAttestations(ctx, m)
 	case *protocol.Documents:
-		r.checkpoint.hasNewContent = true
 		return r.handleDocuments(ctx, m)
 	case *protocol.Chunk:
 		return r.handleChunk(m)
@@ -230,6 +229,9 @@ func (r *receiver) handleOffers(ctx context.Context, page *protocol.Offers) erro
 	r.checkpoint.hasNewContent = r.checkpoint.hasNewContent || len(page.Offers) > 0
 	offers, indexes := make([]store.Offer, 0, len(page.Offers)), make([]uint64, 0, len(page.Offers))
 	for i, offer := range page.Offers {
+		if err := r.finishMergeOf(offer.ID); err != nil {
+			return err
+		}
 		if r.recordsDigests && len(r.peerDigests) < maxKnownDigests {
 			r.peerDigests[offer.ID] = offer.Digest
 		}

@@ -50,7 +50,11 @@ func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Docume
 	batch.Documents = make([]store.Incoming, 0, len(message.Documents))
 	expandedBytes := 0
 	for i := range message.Documents {
-		switch document := &message.Documents[i]; {
+		document := &message.Documents[i]
+		if err := r.finishMergeOf(document.ID); err != nil {
+			return err
+		}
+		switch {
 		case document.Kind == protocol.KindTransfer, document.Kind == protocol.KindCompressedTransfer:
 			book, err := r.resolveCodebook(document, &expandedBytes)
 			if err != nil {
@@ -72,6 +76,7 @@ func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Docume
 }
 
 func (r *receiver) recordResults(merge *frameMerge) {
+	r.checkpoint.hasNewContent = true
 	for _, request := range merge.requests {
 		request.mergeCount--
 	}

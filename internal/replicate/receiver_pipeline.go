@@ -9,7 +9,7 @@ import (
 )
 
 // mergePipeline lets consecutive frames merge concurrently. Their results are recorded in the
-// order of arrival, and two frames that share a document never run together.
+// order of arrival, and an offer or reply waits for the running merge of its document.
 type mergePipeline struct {
 	runningMerges []*frameMerge
 	mergingIDs    map[string]bool
@@ -31,8 +31,7 @@ type frameMerge struct {
 
 // startMerge merges in the background if another frame is running or expected.
 func (r *receiver) startMerge(ctx context.Context, merge *frameMerge) error {
-	isMerging := func(document store.Incoming) bool { return r.mergingIDs[document.ID] }
-	for len(r.runningMerges) >= r.computeMergeLimit() || slices.ContainsFunc(merge.batch.Documents, isMerging) {
+	for len(r.runningMerges) >= r.computeMergeLimit() {
 		if err := r.finishOldestMerge(); err != nil {
 			return err
 		}
@@ -102,6 +101,14 @@ func (r *receiver) finishOldestMerge() error {
 		r.recordResults(merge)
 	}
 	return merge.err
+}
+
+// finishMergeOf must precede the handling of each offer and reply for the document id.
+func (r *receiver) finishMergeOf(id string) (err error) {
+	for err == nil && r.mergingIDs[id] {
+		err = r.finishOldestMerge()
+	}
+	return err
 }
 
 // finishMerges waits for every running merge, even after one has failed.

@@ -4,76 +4,159 @@ import (
 	"errors"
 	"io"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
 )
 
-// offerPages returns a receiver that has requested each of ids in a page of its own, and a
-// function that delivers the next reply. Nothing but the test runs the receiver.
-func offerPages(t *testing.T, ids ...string) (r *receiver, deliverReply func()) {
-	opened, err := store.Open(store.Options{Directory: "/data", FS: vfs.NewMem()})
+// pipelineFixture is the receiver of a one-shot server session. Nothing but the test runs it.
+type pipelineFixture struct {
+	*receiver
+	t      *testing.T
+	disk   *vfs.MemFS
+	source *store.Handle
+}
+
+func openStore(t *testing.T, disk vfs.FS) *store.Store {
+	opened, err := store.Open(store.Options{Directory: "/data", FS: disk})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
+	return opened
+}
+
+// offerPages returns a receiver that has requested each of ids in a page of its own.
+func offerPages(t *testing.T, ids ...string) *pipelineFixture {
+	f := &pipelineFixture{t: t, disk: vfs.NewCrashableMem()}
+	opened := openStore(t, f.disk)
 	createDatabase := func(name string) *store.Handle {
 		database, err := opened.CreateDatabase(name)
 		require.NoError(t, err)
 		return database.WithAccess(store.FullAccess)
 	}
-	source := createDatabase("source")
-	r = newReceiver(newSession(NewEngine(Tuning{}), ClientOptions{Options: Options{Handle: createDatabase("target")}}))
-	t.Cleanup(func() { require.NoError(t, r.finishMerges()) })
-	r.peer = buildHello(&Options{Handle: source})
-	require.NoError(t, r.subscribe(t.Context()))
+	f.source = createDatabase("source")
+	f.receiver = newReceiver(newSession(NewEngine(Tuning{}), ClientOptions{Options: Options{Handle: createDatabase("target")}}))
+	t.Cleanup(func() { require.NoError(t, f.finishMerges()) })
+	f.peer = buildHello(&Options{Handle: f.source})
+	require.NoError(t, f.subscribe(t.Context()))
 	for index, id := range ids {
-		sequence := uint64(index + 1)
-		require.NoError(t, r.handleMessage(t.Context(), &protocol.Offers{Offers: []protocol.Offer{{ID: id, Digest: sequence}}, Through: sequence, Horizon: sequence}))
+		f.offerPage(protocol.Offer{ID: id, Digest: uint64(index + 1)})
 	}
-	return r, func() {
-		_, err := source.Write([]store.Edit{{ID: ids[0], Body: []byte(`{}`)}})
-		require.NoError(t, err)
-		message := new(protocol.Documents)
-		require.NoError(t, source.ReadTransfers([]store.TransferRequest{{ID: ids[0]}}, nil, func(_ int, transfer store.Transfer) bool {
-			message.Documents = append(message.Documents, protocol.Document{Kind: protocol.KindTransfer, Data: transfer.Data})
-			return false
-		}))
-		ids = ids[1:]
-		require.NoError(t, r.handleMessage(t.Context(), message))
-		require.NoError(t, r.advance(t.Context()))
+	return f
+}
+
+func (f *pipelineFixture) deliverMessage(message protocol.Message) {
+	require.NoError(f.t, f.handleMessage(f.t.Context(), message))
+	require.NoError(f.t, f.advance(f.t.Context()))
+}
+
+func (f *pipelineFixture) offerPage(offer protocol.Offer) {
+	sequence := f.receivedPageCount + 1
+	f.deliverMessage(&protocol.Offers{Offers: []protocol.Offer{offer}, Through: sequence, Horizon: sequence})
+}
+
+func (f *pipelineFixture) deliverTransfer(id string) {
+	_, err := f.source.Write([]store.Edit{{ID: id, Body: []byte(`{}`)}})
+	require.NoError(f.t, err)
+	message := new(protocol.Documents)
+	require.NoError(f.t, f.source.ReadTransfers([]store.TransferRequest{{ID: id}}, nil, func(_ int, transfer store.Transfer) bool {
+		message.Documents = append(message.Documents, protocol.Document{Kind: protocol.KindTransfer, Data: transfer.Data})
+		return false
+	}))
+	f.deliverMessage(message)
+}
+
+// requireDurablePosition reads the checkpoint that a power loss would leave.
+func (f *pipelineFixture) requireDurablePosition(expected uint64) {
+	f.t.Helper()
+	database, err := openStore(f.t, f.disk.CrashClone(vfs.CrashCloneCfg{})).Database("target")
+	require.NoError(f.t, err)
+	restarted := newSession(f.engine, ClientOptions{Options: Options{Handle: database.WithAccess(store.FullAccess)}})
+	restarted.peer = f.peer
+	stored, err := restarted.loadCheckpoint()
+	require.NoError(f.t, err)
+	if position, count := stored.positions[""], database.Info().DocumentCount; position != expected || count < expected {
+		f.t.Fatalf("checkpoint position = %d with %d documents, expected %d", position, count, expected)
 	}
 }
 
 func TestCheckpointWaitsForRunningMerges(t *testing.T) {
-	r, deliverReply := offerPages(t, "a", "b", "c")
-	requirePosition := func(expected uint64) {
-		t.Helper()
-		stored, err := r.loadCheckpoint()
-		if require.NoError(t, err); stored.positions[""] != expected {
-			t.Fatalf("checkpoint position = %d, expected %d", stored.positions[""], expected)
-		}
-	}
-	deliverReply()
-	deliverReply()
-	requirePosition(0)
+	f := offerPages(t, "a", "b", "c")
+	f.deliverTransfer("a")
+	f.deliverTransfer("b")
+	f.requireDurablePosition(0)
 
-	r.peerEnd = io.EOF
-	if err := r.handlePeerEnd(); !errors.Is(err, io.EOF) {
+	f.peerEnd = io.EOF
+	if err := f.handlePeerEnd(); !errors.Is(err, io.EOF) {
 		t.Fatalf("handlePeerEnd() = %v, expected io.EOF", err)
 	}
-	requirePosition(2)
-	if count := r.database.Info().DocumentCount; count != 2 {
-		t.Errorf("%d documents are durable, expected 2", count)
+	f.requireDurablePosition(2)
+}
+
+func TestFrameThatSpansACheckpointIsDurableWhenAcknowledged(t *testing.T) {
+	f := offerPages(t, "a", "b")
+	f.deliverTransfer("a")
+	f.deliverTransfer("b")
+	for pageCount := range uint64(2) {
+		require.NoError(t, f.finishOldestMerge())
+		require.NoError(t, f.database.WaitUntilDurable()) // leaves no fsync for a lazy checkpoint to share
+		require.NoError(t, f.advance(t.Context()))
+		f.requireDurablePosition(pageCount + 1)
 	}
 }
 
-func TestFramesThatShareADocumentMergeInOrder(t *testing.T) {
-	r, deliverReply := offerPages(t, "a", "a", "b")
-	deliverReply()
-	deliverReply()
-	if progress := r.getProgress().Pull; progress.Done != 1 || progress.Changed != 1 {
-		t.Errorf("progress = %+v, expected the first frame to finish before the second starts", progress)
+// A departure that overtook a transfer would find the document still dropped, and be skipped.
+func TestMessagesAboutOneDocumentAreHandledInOrder(t *testing.T) {
+	for name, deliverNext := range map[string]func(*pipelineFixture){
+		"transfer":  func(f *pipelineFixture) { f.deliverTransfer("a") },
+		"departure": func(f *pipelineFixture) { f.offerPage(protocol.Offer{ID: "a"}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := offerPages(t, "a", "a", "b")
+			f.deliverTransfer("a")
+			deliverNext(f)
+			if progress := f.getProgress().Pull; progress.Done != 1 || progress.Changed != 1 {
+				t.Errorf("progress = %+v, expected the first frame to finish before the next message is handled", progress)
+			}
+		})
 	}
+}
+
+func TestEarlierMergeDoesNotClearALaterFailure(t *testing.T) {
+	f := offerPages(t, "a", "a")
+	f.deliverTransfer("a")
+	f.deliverMessage(&protocol.Documents{Documents: []protocol.Document{{Kind: protocol.KindFailure}}})
+	if require.NoError(t, f.finishMerges()); f.checkpoint.setAside["a"] == "" {
+		t.Error("the document is not set aside, expected a retry of its second state")
+	}
+}
+
+func TestReaderWaitsForRunningMerges(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := offerPages(t, "a", "b")
+		scheduler := f.engine.scheduler
+		for range scheduler.initialSlotCount {
+			require.NoError(t, scheduler.acquire(t.Context(), time.Time{}))
+			time.AfterFunc(time.Second, scheduler.release)
+		}
+		f.deliverTransfer("a")
+		f.peerEnd = io.EOF
+		go func() {
+			for err := error(nil); err == nil; {
+				err = f.waitForEvent(t.Context())
+			}
+		}()
+		require.NoError(t, f.waitForReceiver(t.Context()))
+		if count := f.getProgress().Pull.Done; count != 1 {
+			t.Errorf("%d documents are merged after waitForReceiver, expected 1", count)
+		}
+		close(f.receiverMailbox)
+		time.Sleep(time.Second)
+		synctest.Wait()
+	})
 }
