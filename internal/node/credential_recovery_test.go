@@ -13,6 +13,7 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/store"
 )
 
 // authenticatingServer is a running member behind the HTTP API.
@@ -159,5 +160,24 @@ func TestRollbackOfADataDatabaseAlsoRecoversCredentials(t *testing.T) {
 		api.requireRefusals(token, time.Minute)
 		f.areCredentialsUnreachable.Store(false)
 		api.requireRefusalsUntilCaughtUp(token)
+	})
+}
+
+// The upstream refuses this hub's own signing key, so its link has pulled everything but is never complete.
+func TestHubThatHasPulledCredentialsDoesNotRecoverAgain(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.grants["reader"] = store.Access{Name: "middle", ReadAll: true, Write: []string{"crew"}}
+		f.add("top", node.RoleHub, node.Link{}).startAuthentication()
+		middle := f.add("middle", node.RoleHub, node.Link{})
+		middle.startAuthentication()
+		require.NoError(t, middle.SetLink(node.Link{Database: databaseName, Upstreams: buildURLs("top"), Token: "reader"}))
+		waitUntilQuiescent()
+		require.NoError(t, middle.CheckReady(""))
+
+		bottom := f.add("bottom", node.RoleHub, node.Link{})
+		bottom.startAuthentication().revokeAfterOtherRecords("tablet-0")
+		require.NoError(t, bottom.SetLink(node.Link{Database: databaseName, Upstreams: buildURLs("middle")}))
+		waitUntilQuiescent()
+		require.NoError(t, middle.CheckReady(""))
 	})
 }

@@ -179,8 +179,10 @@ func (l *link) needsFirstCatchUp(peer *protocol.Hello) bool {
 	if l.recovery.empty {
 		return peer.DocumentCount > 0
 	}
-	// A hub that ran before it had a link holds credentials of its own.
-	return l.settings.Database == authDatabase && l.stored.LastComplete.IsZero() && peer.DocumentCount > info.DocumentCount+info.DeletedCount
+	// A hub that ran before it had a link holds credentials of its own. A session that has
+	// pulled everything does not report that again, so it could not end a recovery.
+	hasPulled := !l.stored.LastComplete.IsZero() || l.hasContactLocked(contactCaughtUp)
+	return l.settings.Database == authDatabase && !hasPulled && peer.DocumentCount > info.DocumentCount+info.DeletedCount
 }
 
 // beginRecovery requires recoveryMutex. Clients are refused even if the marker cannot be stored.
