@@ -106,17 +106,33 @@ type outgoingRevision struct {
 	sharedGeneration uint64
 }
 
+// copyPage sends again what a rollback between two barriers has lost. A revision that is still
+// unconfirmed is a failure, which does not stall the others: the target may hide or drop it.
 func (p *pusher) copyPage(ctx context.Context, source page, result *pageResult) error {
-	offered, err := p.listLeaves(source, result)
-	if err != nil || len(offered) == 0 {
+	const maxAttemptCount = 2
+	unconfirmed, err := p.listLeaves(source, result)
+	for attempt := 0; attempt < maxAttemptCount && err == nil && len(unconfirmed) > 0; attempt++ {
+		var expected map[string][]string
+		if expected, err = p.sendMissingRevisions(ctx, unconfirmed, result); err == nil {
+			unconfirmed, err = p.findUnconfirmedRevisions(ctx, expected)
+		}
+	}
+	if err != nil {
 		return err
 	}
+	for id, revisions := range unconfirmed {
+		result.addFailure(id, revisions[0], "the target accepted the revision but reports it as missing; the credential may lack a read grant")
+	}
+	return nil
+}
+
+// sendMissingRevisions returns what the target then holds, by its own answers.
+func (p *pusher) sendMissingRevisions(ctx context.Context, offered map[string][]string, result *pageResult) (expected map[string][]string, err error) {
 	differences := map[string]revisionsDifference{}
 	if err := p.diffRevisions(ctx, offered, slices.Collect(maps.Keys(offered)), differences); err != nil {
-		return err
+		return nil, err
 	}
-	// expected is what the target holds, by its own answers, once the page is copied.
-	expected := maps.Clone(offered)
+	expected = maps.Clone(offered)
 	var batch []*outgoingRevision
 	var unpins []func()
 	defer func() {
@@ -127,7 +143,7 @@ func (p *pusher) copyPage(ctx context.Context, source page, result *pageResult) 
 	batchBytes := 0
 	for id, difference := range differences {
 		if offered[id] == nil {
-			return fmt.Errorf("_revs_diff of %s names document %q, which was not offered", p.remote.url, id)
+			return nil, fmt.Errorf("_revs_diff of %s names document %q, which was not offered", p.remote.url, id)
 		}
 		present := make(map[string]bool, len(offered[id]))
 		for _, revision := range offered[id] {
@@ -146,23 +162,23 @@ func (p *pusher) copyPage(ctx context.Context, source page, result *pageResult) 
 				return batchBytes < maxBatchBytes
 			})
 			if err = result.recordRefusal(id, "", err); err != nil {
-				return err
+				return nil, err
 			}
 			if batchBytes >= maxBatchBytes {
 				if err := p.sendRevisions(ctx, batch, result); err != nil {
-					return err
+					return nil, err
 				}
 				batch, batchBytes = nil, 0
 			}
 		}
 	}
 	if err := p.sendRevisions(ctx, batch, result); err != nil {
-		return err
+		return nil, err
 	}
 	for _, failure := range result.failures {
 		delete(expected, failure.ID) // the next session offers all its leaves again
 	}
-	return p.confirmRevisions(ctx, expected)
+	return expected, nil
 }
 
 // pinAttachments keeps a compaction from freeing the blobs of a revision that is superseded before it is sent.
@@ -175,25 +191,26 @@ func (p *pusher) pinAttachments(revision *outgoingRevision) (unpins []func()) {
 	return unpins
 }
 
-// confirmRevisions checks, after a barrier, that the target still holds the expected revisions.
-func (p *pusher) confirmRevisions(ctx context.Context, expected map[string][]string) error {
+// findUnconfirmedRevisions returns those of the expected revisions that the target lacks after a barrier.
+func (p *pusher) findUnconfirmedRevisions(ctx context.Context, expected map[string][]string) (map[string][]string, error) {
+	unconfirmed := map[string][]string{}
 	maps.DeleteFunc(expected, func(_ string, revisions []string) bool { return len(revisions) == 0 })
 	if len(expected) == 0 {
-		return nil
+		return unconfirmed, nil
 	}
 	if err := p.writeBarrier(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	differences := map[string]revisionsDifference{}
 	if err := p.diffRevisions(ctx, expected, slices.Collect(maps.Keys(expected)), differences); err != nil {
-		return err
+		return nil, err
 	}
 	for id, difference := range differences {
 		if len(difference.Missing) > 0 && !difference.isRefused {
-			return fmt.Errorf("%s no longer holds revision %s of document %q: the database was restored or recreated", p.remote.url, difference.Missing[0], id)
+			unconfirmed[id] = difference.Missing
 		}
 	}
-	return nil
+	return unconfirmed, nil
 }
 
 // diffRevisions adds the target's answer for ids to differences. If one document makes the request

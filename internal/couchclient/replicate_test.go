@@ -87,6 +87,22 @@ func TestPushSurvivesRemovalOfAttachment(t *testing.T) {
 	}
 }
 
+// A target does not list a document that the credential may write but not read.
+func TestPushPassesARevisionThatTheTargetNeverLists(t *testing.T) {
+	f := newFixture(t, true)
+	hidden := writeEdits(t, f.source, store.Edit{ID: "hidden"})
+	f.setInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+		isHidden := strings.HasSuffix(r.URL.Path, "_revs_diff") && bytes.Contains(readRequestBody(r), []byte("hidden"))
+		if isHidden {
+			fmt.Fprintf(w, `{"hidden":{"missing":[%q]}}`, hidden)
+		}
+		return isHidden
+	})
+	if statistics := f.replicate(); len(statistics.Failures) != 1 || statistics.LastSequence != "1" || !f.isConverged() {
+		t.Errorf("statistics = %+v, expected one failure, sequence 1 and the document on the target", statistics)
+	}
+}
+
 func TestFiltersCombine(t *testing.T) {
 	forEachDirection(t, func(t *testing.T, f *fixture) {
 		for id, channel := range map[string]string{"a": "north", "b": "north", "c": "south", "d": "north"} {
