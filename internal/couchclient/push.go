@@ -104,6 +104,8 @@ type outgoingRevision struct {
 	path []revtree.RevisionID
 	// sharedGeneration is the generation of an ancestor that is a leaf on the target, or 0.
 	sharedGeneration uint64
+	// unpin releases the attachments, which must outlast the revision if it is superseded before it is sent.
+	unpin func()
 }
 
 // copyPage sends again what a rollback between two barriers has lost. A revision that is still
@@ -157,7 +159,7 @@ func (p *pusher) sendMissingRevisions(ctx context.Context, offered map[string][]
 		for complete := false; !complete; {
 			complete, err = p.readRevisions(id, present, difference.PossibleAncestors, func(revision *outgoingRevision) bool {
 				batch, expected[id] = append(batch, revision), append(expected[id], revision.leaf.ID.String())
-				unpins = append(unpins, p.pinAttachments(revision)...)
+				unpins = append(unpins, revision.unpin)
 				batchBytes += len(revision.leaf.Body) + len(revision.path)*bytesPerPathEntry
 				return batchBytes < maxBatchBytes
 			})
@@ -179,16 +181,6 @@ func (p *pusher) sendMissingRevisions(ctx context.Context, offered map[string][]
 		delete(expected, failure.ID) // the next session offers all its leaves again
 	}
 	return expected, nil
-}
-
-// pinAttachments keeps a compaction from freeing the blobs of a revision that is superseded before it is sent.
-func (p *pusher) pinAttachments(revision *outgoingRevision) (unpins []func()) {
-	for _, attachment := range revision.leaf.Attachments {
-		if _, unpin, found := p.local.Database().Blobs().Pin(attachment.SHA256); found {
-			unpins = append(unpins, unpin)
-		}
-	}
-	return unpins
 }
 
 // findUnconfirmedRevisions returns those of the expected revisions that the target lacks after a barrier.
@@ -281,7 +273,7 @@ func (p *pusher) readRevisions(id string, present map[string]bool, targetLeaves 
 			if p.selector != nil && !p.selector.Matches(document.AppendJSON(nil, id, leaf, document.RenderOptions{})) {
 				continue
 			}
-			revision := &outgoingRevision{id: id, path: stored.State.Path(leaf.ID), leaf: revtree.Leaf{
+			revision := &outgoingRevision{id: id, path: stored.State.Path(leaf.ID), unpin: stored.PinAttachments(leaf), leaf: revtree.Leaf{
 				ID: leaf.ID, Deleted: leaf.Deleted, Body: slices.Clone(leaf.Body), Attachments: slices.Clone(leaf.Attachments),
 			}}
 			if len(leaf.Attachments) > 0 {

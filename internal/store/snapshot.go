@@ -27,23 +27,31 @@ func (d *Document) Retain() (retained *Document, release func(), err error) {
 		}
 		retained.State = d.State.Clone()
 	}
-	unpins := make(map[[32]byte]func())
-	for _, leaf := range retained.State.Leaves() {
+	unpin := d.PinAttachments(retained.State.Leaves()...)
+	return retained, func() {
+		closeSnapshot()
+		unpin()
+	}, nil
+}
+
+// PinAttachments keeps a compaction from freeing the blobs of leaves until unpin, which is idempotent.
+func (d *Document) PinAttachments(leaves ...*revtree.Leaf) (unpin func()) {
+	releases := make(map[[32]byte]func())
+	for _, leaf := range leaves {
 		for _, attachment := range leaf.Attachments {
-			if unpins[attachment.SHA256] != nil {
+			if releases[attachment.SHA256] != nil {
 				continue
 			}
-			if _, unpin, isPresent := d.database.blobs.Pin(attachment.SHA256); isPresent {
-				unpins[attachment.SHA256] = unpin
+			if _, release, isPresent := d.database.blobs.Pin(attachment.SHA256); isPresent {
+				releases[attachment.SHA256] = release
 			}
 		}
 	}
-	return retained, func() {
-		closeSnapshot()
-		for _, unpin := range unpins {
-			unpin()
+	return func() {
+		for _, release := range releases {
+			release()
 		}
-	}, nil
+	}
 }
 
 // A bodySnapshot reads the bodies of a retained wide document. Unlike an iterator, a Pebble
