@@ -48,6 +48,8 @@ type member struct {
 	name  string
 	role  node.Role
 	disk  *vfs.MemFS
+	// syncDelay is the duration of each fsync, from the next start.
+	syncDelay time.Duration
 }
 
 func newFleet(t *testing.T) *fleet {
@@ -143,7 +145,7 @@ func (f *fleet) addTablet(name, channel string, upstreams ...string) *member {
 func (m *member) start(links ...node.Link) {
 	m.fleet.t.Helper()
 	n, err := node.Open(node.Options{
-		Store: store.Options{Directory: "data", FS: m.disk}, Name: m.name, Role: m.role, Links: links,
+		Store: store.Options{Directory: "data", FS: delaySyncs(m.disk, m.syncDelay)}, Name: m.name, Role: m.role, Links: links,
 		Dial: m.fleet.dial, Tuning: m.fleet.tuning,
 	})
 	require.NoError(m.fleet.t, err)
