@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -54,30 +55,43 @@ func (l *keyLoader) copyTable(path string, options sstable.ReaderOptions) error 
 	if err != nil {
 		return errors.Join(err, readable.Close())
 	}
-	// Without snapshots, a range deletion never covers a key of its own table.
-	err = errors.Join(l.copyRangeDeletions(table), l.copyPoints(table, false))
+	deletions, err := l.copyRangeDeletions(table)
+	err = errors.Join(err, l.copyPoints(table, deletions, false))
 	if errors.Is(classifyError(err), ErrCorruption) {
-		if backwardError := classifyError(l.copyPoints(table, true)); backwardError != nil && !errors.Is(backwardError, ErrCorruption) {
+		if backwardError := classifyError(l.copyPoints(table, deletions, true)); backwardError != nil && !errors.Is(backwardError, ErrCorruption) {
 			err = backwardError
 		}
 	}
 	return errors.Join(err, table.Close())
 }
 
-func (l *keyLoader) copyRangeDeletions(table *sstable.Reader) error {
+// A rangeDeletion covers keys of its own table if that was written while a bodySnapshot was open.
+type rangeDeletion struct {
+	keyRange
+	sequenceNumber pebble.SeqNum
+}
+
+// isDeleted takes sorted, disjoint deletions.
+func isDeleted(key pebble.InternalKey, deletions []rangeDeletion) bool {
+	index := sort.Search(len(deletions), func(index int) bool { return bytes.Compare(key.UserKey, deletions[index].upper) < 0 })
+	return index < len(deletions) && bytes.Compare(key.UserKey, deletions[index].lower) >= 0 && key.SeqNum() < deletions[index].sequenceNumber
+}
+
+func (l *keyLoader) copyRangeDeletions(table *sstable.Reader) (deletions []rangeDeletion, err error) {
 	iterator, err := table.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
 	if err != nil || iterator == nil {
-		return err
+		return nil, err
 	}
 	defer iterator.Close()
 	span, err := iterator.First()
 	for ; span != nil; span, err = iterator.Next() {
 		l.batch.deleteRange(span.Start, span.End)
+		deletions = append(deletions, rangeDeletion{keyRange{lower: bytes.Clone(span.Start), upper: bytes.Clone(span.End)}, span.LargestSeqNum()})
 	}
-	return err
+	return deletions, err
 }
 
-func (l *keyLoader) copyPoints(table *sstable.Reader, isBackward bool) error {
+func (l *keyLoader) copyPoints(table *sstable.Reader, deletions []rangeDeletion, isBackward bool) error {
 	iterator, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 	if err != nil {
 		return err
@@ -90,7 +104,7 @@ func (l *keyLoader) copyPoints(table *sstable.Reader, isBackward bool) error {
 	for pair := first(); pair != nil && err == nil; pair = next() {
 		// The versions of a key are sorted newest first, and the newest must be applied last.
 		key := pair.K.UserKey
-		if isDerivedKey(key) || !isBackward && bytes.Equal(key, previousKey) {
+		if isDerivedKey(key) || isDeleted(pair.K, deletions) || !isBackward && bytes.Equal(key, previousKey) {
 			continue
 		}
 		previousKey = append(previousKey[:0], key...)

@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,4 +76,30 @@ func TestSnapshotClosesOnReleaseTimeoutAndShutdown(t *testing.T) {
 			t.Fatalf("LoadLeaf() after Close = %v, expected ErrClosed", err)
 		}
 	})
+}
+
+// Under a snapshot, a table keeps both a range deletion and the keys that it covers.
+func TestRepairDoesNotRestoreKeysDeletedUnderASnapshot(t *testing.T) {
+	f := newFixture(t)
+	recorded, random := newHistory(), rand.New(rand.NewPCG(1, 1))
+	for index := range 150 {
+		require.NoError(t, recorded.extend(t, f.store, fmt.Sprint(index), random))
+	}
+	deleted, err := f.store.CreateDatabase("deleted")
+	require.NoError(t, err)
+	_, err = writeEdit(deleted.WithAccess(FullAccess), newEdit("a", noParent, "text"))
+	require.NoError(t, err)
+	f.addBranches("wide", 20)
+	f.retainDocument("wide")
+	require.NoError(t, f.store.DeleteDatabase("deleted"))
+	require.NoError(t, f.db.Compact(t.Context()))
+	path := f.getLastLevelTablePath()
+	require.NoError(t, f.store.Close())
+
+	modifyFile(t, f.options.FS, path, 0.5)
+	f.openAndWaitForRepair()
+	for _, name := range []string{"deleted", "recovered-2"} {
+		_, err = f.store.Database(name)
+		require.ErrorIs(t, err, ErrDatabaseNotFound)
+	}
 }
