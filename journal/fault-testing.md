@@ -98,7 +98,7 @@ A build that skipped the `fsync` of tables too did not reach the checker: after 
 
 A second model read fdaf287, cdfceb6 and 26ead60 and accepted them. It named two gaps: `isForwarded` looked at live leaves only, so the load skipped some legal moves, and any earlier disk loss excused a refusal. b5eb3f5 closes both. The load reads the channel history, no administrator uploads a refused document, and any refusal that lasts 10 s is a violation. The records of the two untraced refusals were not kept, so they stay untraced; the same seeds now pass the strict check.
 
-## The final check
+## The check after stored compression
 
 A model that had written neither the product nor these tests repeated the check after stored compression, attestations and the sync optimizations.
 
@@ -132,3 +132,43 @@ A model that had written neither the product nor these tests repeated the check 
 | 5ba2405 | 20,000 from 4000001 | Finding 7, in one seed |
 | e6f3d57 | The same, and 20,000 from 5000001 | No failure |
 | 3498e38 | 20,000 from 6000001 | No failure |
+
+## The check after concurrent merges
+
+A model that had written none of the changes since 3498e38 read them and repeated the check. All three fault tests passed on a91993a, which had the following bugs. Reading the code found each one, and each has a regression test that fails on the code before its fix.
+
+| | Finding | Evidence | Fixed in |
+|---|---|---|---|
+| 9 | A server acknowledged a one-shot push of several pages before its fsync. A checkpoint that was saved while a frame was merging made the next one lazy. | A power loss as the push returned lost documents in 42 of 500 runs, and in 169 with delayed merges; in 0 of 500 with the fix and the same delays. | 835c713 |
+| 10 | A departure was skipped because the document still read as dropped, while the merge that returned it was running. The tablet kept a stale copy. | With delayed merges, 186 of 200 directed runs; 0 of 200 with the fix. | 835c713 |
+| 11 | The result of an earlier frame cleared a later failure of the same document, which was then not retried. | `TestEarlierMergeDoesNotClearALaterFailure` | 835c713 |
+| 12 | The reader released the memory budget of a large frame before its merge. | `TestReaderWaitsForRunningMerges` | 835c713 |
+| 13 | A hub that had pulled `_auth` but not completed its push began a recovery when a third hub with more records connected, and answered 503 until it reconnected. | `TestHubThatHasPulledCredentialsDoesNotRecoverAgain` | 68b29eb |
+| 14 | A push over CouchDB's protocol took a document that its credential cannot read for a rollback, and failed at that page in every session. | `TestPushPassesARevisionThatTheTargetNeverLists`. The revision is now reported as a failure although it is stored: the client cannot tell. | 244ab7d |
+| 15 | The repair of a damaged table assumed that the store takes no Pebble snapshots. It restored keys that a range deletion had removed during a long response, such as a deleted database. | `TestRepairDoesNotRestoreKeysDeletedUnderASnapshot` | a3dda4c |
+
+Finding 9 needs a session that only pushes, and a power loss. `blackbox` only kills processes, and the simulation requires nothing of an ad hoc session. `TestPushOfSeveralPagesSurvivesAPowerLoss` closes that gap: it failed in 10 of 10 runs on a91993a.
+
+**New promises.** Stock checkpoints are invalid after a known loss; a replication resumes after any rollback of a CouchDB database; a catch-up never accepts a revoked token; a large response shows one version; `latest=true` resolves a pruned revision; a connection waits at most 1.5 s for each set-up slot. The runs below check only the third and fourth. The others were read, and have directed tests.
+
+**Review of the tests.** `test/faults` and `test/simulation` are unchanged since 3498e38. The changed restore and large-response tests are as strict or stricter. Two client tests now wait for a deletion, but only on CouchDB. `TestServerEndpoints` compares `uuid` with the product's own function; `TestKnownDataLossInvalidatesCheckpoints` checks its behaviour. The new concurrency and recovery tests passed five times with the race detector on saturated processors.
+
+**Coverage of concurrent merges.** With a checkpoint that ignores unfinished merges, `test/faults` and `blackbox` each reported `lost edit` in a run of 100 s, and 11 of 1,127 simulation seeds failed.
+
+| Test | Commit | Seeds | Operations or leaf sets | Acknowledged writes | Faults | Disk losses | Result |
+|---|---|---|---|---|---|---|---|
+| `test/faults`, 170 s | a91993a | 1001 | 453,536 | 77,545 | 194 | 13 | No violation |
+| | 9e6219d | 1011 to 1014 | 1,928,375 | 331,077 | 849 | 56 | No violation |
+| | a3dda4c | 1031 to 1033 | 1,500,564 | 258,621 | 622 | 47 | No violation |
+| `blackbox`, 170 s | a91993a | 1001 | 3,324,580 | 159,280 | 163 | 25 | No violation |
+| | 9e6219d | 1011 and 1012 | 7,107,259 | 358,356 | 342 | 46 | No violation |
+| | a3dda4c | 1031 and 1032 | 6,701,136 | 391,034 | 331 | 51 | No violation |
+| Simulation | a91993a | 5,000 from 7000001 | 1,227,415 | 138,890 | | | No failure |
+| | 9e6219d | 30,000 from 8000001 | 7,468,019 | 850,194 | | | No failure |
+| | a3dda4c | 20,000 from 9000001 | 4,838,408 | 565,697 | | | No failure |
+
+**Delayed merges.** A temporary build slept for up to 0.5 s before each background merge. 10,000 simulation seeds from 7100001 passed both before and after the fixes, so they do not reach finding 10. With the fixes, seed 1021 had no violation in either process test, but `test/faults` failed its coverage condition: hub-1 stored no edited document compressed. The delays had made 230 of the 240 wide, and a wide document is never compressed. Ordinary runs of 170 s are close to that too, with as few as 7 compressed.
+
+**Slow seeds.** At least 10 of the 30,000 seeds take over 25 s, and pass. The three that were traced were in Pebble, which searches a damaged block of 600 KB for the flipped bit to word its error.
+
+Not covered: a real power loss, separate machines, a full set-up queue on real processes, and stock replicators under process faults.

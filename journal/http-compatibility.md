@@ -49,7 +49,7 @@ Left as they are:
 - An unpaired surrogate, `"_attachments":null` or the id `_designer` stalls PouchDB's push, against CouchDB too.
 - PouchDB stored the wrong bytes for 1 to 5 of about 45 attachments per run, and 1 or 2 against CouchDB: it fetches them without `rev`.
 - With `revs_limit` 3 and hot documents on CouchDB, a push can find a revision pruned when it confirms it. That looks like a
-  rollback and costs a new session, 8 times in one run.
+  rollback and cost a new session, 8 times in one run. Since 244ab7d the same session offers the document again.
 
 Two wrong guesses: answering 400 or 413 before a large request body has been read does not break CouchDB's replicator, and
 it requests one revision per `open_revs`, so 2,000 leaves make no long URL.

@@ -14,7 +14,8 @@ goroutine. Those two serial stages bound a session at about 170,000-200,000 docu
 Each frame merges whole in a goroutine of its own, and the receiver records the results in order (0b94385).
 
 - A page counts for the checkpoint only once its frames are recorded. The running merges continue during its fsync.
-- Frames that share a document run in order, because a removal must not overtake the transfer before it.
+- An offer or a reply waits for the running merge of its document. At first only transfers and removals did, and a page
+  could be acknowledged before its fsync: findings 9 to 12 of [fault-testing.md](fault-testing.md). The figures below precede that fix.
 - Attestations, and the next read after a frame above 2 MiB, wait for all running merges.
 - While other work queues for a slot, a session falls back to one frame, which bounds a storm's memory.
 - A frame with no other running or expected, such as a tablet's offline edits, still merges on the receiver's goroutine.
