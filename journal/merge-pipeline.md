@@ -54,6 +54,10 @@ ran at once, on 8 cores each. The p99 of 50 tablets is their maximum, so the p90
 **Wrong guess:** that the checkpoint's fsync needed a stage of its own. It blocks the receiver for a quarter of a
 replication, but the merges that are already running fill that time.
 
+**A suspected cost.** In three alternating `checkpoint` storms of 600 tablets, hub CPU was 12.9-13.1 ms on 2829018 and
+13.4-14.2 on a91993a. Six runs each of 200 tablets, without cgo, then gave 12.7-14.0 and 11.3-13.5, and four commits in
+between 11.1-14.1. The difference did not reproduce.
+
 ## What remains of a catch-up
 
 A traced tablet with 1,830 changed documents, on a busy machine, took 100 ms: 13 until the hub's offers arrived, 19 to

@@ -58,7 +58,7 @@ A link pulls first and so learns what the server holds. `POST /_replicate` pushe
 | Offers compared against the channel's feed, not by id (e8d3baf) | 36.3, 35.1, 32.0 |
 | And no reply for a superseded state, with fewer parallel parts (ce293d4, 6766fb0) | 22.9, 22.6, 20.7 |
 
-That is 1.5-1.7 times the catch-up with a checkpoint, against a target of 1.5. The rest is reading 900 records for their bases. A hub could instead vouch for another hub's feed up to its own checkpoint of it, so that the tablet offers none of what came from there. That was not built: every receiver would have to record how new each source's states were, and an error would skip edits.
+That is 1.5-1.7 times the catch-up with a checkpoint, against a target of 1.5. With 36,000 documents, and hot documents that had just been edited 150 times, it was 1.8-2.0 times (21-29 ms against 11-15). The rest is reading 900 records for their bases. A hub could instead vouch for another hub's feed up to its own checkpoint of it, so that the tablet offers none of what came from there. That was not built: every receiver would have to record how new each source's states were, and an error would skip edits.
 
 ## The start of a session
 
