@@ -66,8 +66,11 @@ func (c *codec) transcodeArray(value []byte) {
 	}
 }
 
-func (c *codec) transcodeFlags(values ...*bool) {
-	var bits uint64
+func (c *codec) transcodeFlags(values ...*bool) { c.transcodeBits(0, values...) }
+
+// transcodeBits encodes values in the low bits of one integer, joined with bits, and returns the
+// whole integer. Decoding accepts bits that have no value.
+func (c *codec) transcodeBits(bits uint64, values ...*bool) uint64 {
 	for i, value := range values {
 		if *value {
 			bits |= 1 << i
@@ -79,6 +82,7 @@ func (c *codec) transcodeFlags(values ...*bool) {
 			*value = bits&(1<<i) != 0
 		}
 	}
+	return bits
 }
 
 // transcodeBytes decodes to a slice that aliases the message, or to nil if it is empty.

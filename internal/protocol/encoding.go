@@ -89,7 +89,10 @@ func (m *Hello) transcode(c *codec) {
 	})
 	c.transcodeVarint(&m.DocumentCount)
 	c.transcodeVarint(&m.CodebookSlotCount)
-	c.transcodeFlags(&m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack)
+	bits := c.transcodeBits(uint64(m.Capabilities)<<capabilityShift, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack)
+	if c.decoding {
+		m.Capabilities = Capabilities(bits >> capabilityShift)
+	}
 	c.transcodeChannels(&m.RequestedChannels)
 	c.transcodeChannels(&m.SentChannels)
 	c.transcodeChannels(&m.HeldChannels)

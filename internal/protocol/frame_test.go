@@ -16,7 +16,7 @@ func buildSampleMessages() []Message {
 	body := bytes.Repeat([]byte(`{"reading":12.50}`), 100)
 	return []Message{
 		&Hello{
-			Name: "tablet-1", Role: "tablet", ReplicaID: 7, Epochs: []Epoch{{1, 1}, {2, 90}}, DocumentCount: 3000,
+			Name: "tablet-1", Role: "tablet", ReplicaID: 7, Epochs: []Epoch{{1, 1}, {2, 90}}, DocumentCount: 3000, Capabilities: AllCapabilities | 1<<40,
 			Sends: true, Continuous: true, Subscribed: true, RequestedChannels: []string{"crew-1"}, HeldChannels: []string{},
 		},
 		&Subscribe{Cursors: []Cursor{{"crew-1", 5}, {"", 9}}, Buckets: []uint64{1, 1 << 63}},

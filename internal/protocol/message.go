@@ -5,7 +5,8 @@ package protocol
 
 import "github.com/portmere/coppice/internal/revtree"
 
-// Version is the wire format version. Both sides of a session must use the same one.
+// Version is the wire format version. Both sides of a session must use the same one; the protocol
+// grows by Capabilities instead.
 const Version = 1
 
 // Message is one of the pointer types declared in this file.
@@ -33,6 +34,8 @@ type Hello struct {
 	DocumentCount uint64
 	// CodebookSlotCount is the number of received codebooks that the sender of the message keeps.
 	CodebookSlotCount uint64
+	// Capabilities may include bits that this version does not know.
+	Capabilities Capabilities
 
 	// Sends and Receives tell which directions the sender of the message takes part in.
 	Sends, Receives bool

@@ -35,6 +35,8 @@ type Tuning struct {
 	ReconcileThreshold int
 	// CodebookRun is the number of documents for which their codebook is sent.
 	CodebookRun int
+	// DisabledCapabilities are not announced, as on a node of an earlier version.
+	DisabledCapabilities protocol.Capabilities
 	// CountIdleProcessors lets the scheduler adapt to the load. It is nil in deterministic tests.
 	CountIdleProcessors func() int
 }

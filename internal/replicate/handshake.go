@@ -41,9 +41,10 @@ func (e *Engine) RunServer(ctx context.Context, conn net.Conn, options Options) 
 	return s.run(ctx, conn)
 }
 
-func buildHello(options *Options) *protocol.Hello {
+func (e *Engine) buildHello(options *Options) *protocol.Hello {
 	database, access := options.Handle.Database(), options.Handle.Access()
 	hello := &protocol.Hello{Name: options.Name, Role: options.Role, ReplicaID: options.ReplicaID}
+	hello.Capabilities = protocol.AllCapabilities &^ e.tuning.DisabledCapabilities
 	epochs := database.Epochs()
 	for _, epoch := range epochs[max(0, len(epochs)-protocol.MaxEpochs):] {
 		hello.Epochs = append(hello.Epochs, protocol.Epoch(epoch))
@@ -109,6 +110,11 @@ func (s *session) answerHello() error {
 		return err
 	}
 	return s.connection.writeMessage(local)
+}
+
+// hasCapability tells whether both sides announced capability. The session must be established.
+func (s *session) hasCapability(capability protocol.Capabilities) bool {
+	return (s.local.Capabilities & s.peer.Capabilities).Has(capability)
 }
 
 func getCurrentEpoch(hello *protocol.Hello) uint64 { return hello.Epochs[len(hello.Epochs)-1].ID }

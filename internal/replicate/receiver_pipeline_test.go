@@ -42,7 +42,7 @@ func offerPages(t *testing.T, ids ...string) *pipelineFixture {
 	f.source = createDatabase("source")
 	f.receiver = newReceiver(newSession(NewEngine(Tuning{}), ClientOptions{Options: Options{Handle: createDatabase("target")}}))
 	t.Cleanup(func() { require.NoError(t, f.finishMerges()) })
-	f.peer = buildHello(&Options{Handle: f.source})
+	f.peer = f.engine.buildHello(&Options{Handle: f.source})
 	require.NoError(t, f.subscribe(t.Context()))
 	for index, id := range ids {
 		f.offerPage(protocol.Offer{ID: id, Digest: uint64(index + 1)})

@@ -89,7 +89,7 @@ func newSession(engine *Engine, options ClientOptions) *session {
 		connection:      newConnection(engine, options.Handle.Database().Blobs(), !options.Uncompressed),
 		database:        options.Handle.Database(),
 		options:         options,
-		local:           buildHello(&options.Options),
+		local:           engine.buildHello(&options.Options),
 		established:     make(chan struct{}),
 		senderStart:     make(chan struct{}),
 		receiverMailbox: make(chan protocol.Message),

@@ -1,0 +1,21 @@
+package protocol
+
+// Capabilities is a set of optional extensions of the protocol. Each Hello announces its sender's
+// set, and a session uses the intersection. What a client sends before it has read the server's
+// Hello must be in the base format.
+type Capabilities uint64
+
+// The bit of a capability is part of the wire format: append new ones, and never reuse one.
+const (
+	capabilityLimit Capabilities = 1 << iota
+)
+
+// AllCapabilities is the set that this version implements.
+const AllCapabilities = capabilityLimit - 1
+
+// capabilityShift is the position of the capabilities in the flags of Hello, whose unknown bits
+// every version ignores.
+const capabilityShift = 14
+
+// Has tells whether the set includes all of required.
+func (c Capabilities) Has(required Capabilities) bool { return c&required == required }
