@@ -34,6 +34,10 @@ type configuration struct {
 
 	HasSubscriptions, HasRestrictedAccess bool
 	HasAttachments, HasLargeBodies        bool
+	// HasUnreliableLinks gives every connection a budget; see unreliable.go.
+	HasUnreliableLinks bool
+	// HasBaseProtocolNodes makes half of the processes announce no capability.
+	HasBaseProtocolNodes bool
 	// HasWatchers checks a node after each change, instead of only when a client reads.
 	HasWatchers      bool
 	MaximumRevsLimit int
@@ -50,7 +54,7 @@ type configuration struct {
 	ActionWeights map[string]int
 }
 
-func drawConfiguration(random *rand.Rand) configuration {
+func drawConfiguration(hasUnreliableLinks bool, random *rand.Rand) configuration {
 	c := configuration{
 		HubCount:          pickOne(random, 1, 2, 2, 2, 3),
 		DepotCount:        pickOne(random, 0, 0, 1, 1, 2),
@@ -103,6 +107,10 @@ func drawConfiguration(random *rand.Rand) configuration {
 	}
 	if drawPercent(random, 30) {
 		c.CodebookSampleCount, c.Tuning.CodebookRun = pickOne(random, 1, 1, 2), pickOne(random, 1, 1, 2)
+	}
+	c.HasBaseProtocolNodes = drawPercent(random, 15)
+	if hasUnreliableLinks {
+		c.makeLinksUnreliable(random)
 	}
 	return c
 }

@@ -33,14 +33,7 @@ func (f *fleet) waitUntilConverged() time.Duration {
 	for interval := time.Second; !f.hasFailed(); interval = min(interval*3/2, 30*time.Second) {
 		for _, p := range f.listProcesses() {
 			p.disk.ClearFaults()
-			isManual := false
-			f.withLock(func() { isManual = p.link.Manual })
-			if isManual && p.isSyncing.CompareAndSwap(false, true) {
-				p.startTask(func() {
-					defer p.isSyncing.Store(false)
-					p.syncOnce(nil)
-				})
-			}
+			p.startManualSync()
 		}
 		time.Sleep(interval)
 		elapsed := time.Since(startTime)
@@ -60,12 +53,32 @@ func (f *fleet) waitUntilConverged() time.Duration {
 			f.checkFinalState(current)
 			return elapsed
 		}
-		if elapsed > convergenceTimeout {
+		if timeout := f.getConvergenceTimeout(); elapsed > timeout {
 			f.logFleetState(current)
-			f.reportFailure("fleet", "no convergence after %v: %v", convergenceTimeout, err)
+			f.reportFailure("fleet", "no convergence after %v: %v", timeout, err)
 		}
 	}
 	return 0
+}
+
+// startManualSync calls Sync in the background if the link is manual, unless its previous call still runs.
+func (p *process) startManualSync() {
+	isManual := false
+	p.fleet.withLock(func() { isManual = p.link.Manual })
+	if isManual && p.isSyncing.CompareAndSwap(false, true) {
+		p.startTask(func() {
+			defer p.isSyncing.Store(false)
+			p.syncOnce(nil)
+		})
+	}
+}
+
+// getConvergenceTimeout allows for a replaced disk that an unreliable link must fill.
+func (f *fleet) getConvergenceTimeout() time.Duration {
+	if f.configuration.HasUnreliableLinks {
+		return backlogTimeout
+	}
+	return convergenceTimeout
 }
 
 // observeFleet fails unless every node is up, ready and done with its clients' writes.

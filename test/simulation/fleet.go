@@ -1,6 +1,7 @@
 // Package simulation runs whole fleets of production nodes in one process, from a seed, on a simulated clock,
 // network and disk. It checks every state that a node shows against the unpruned edit graph while faults are
-// injected, then removes the faults and requires convergence. docs/guarantees.md lists the checks.
+// injected, then removes the faults and requires convergence. In some seeds the links stay unreliable to the end.
+// docs/guarantees.md lists the checks.
 package simulation
 
 import (
@@ -51,10 +52,10 @@ type fleet struct {
 
 // RunSeed simulates one fleet. It writes each event to traceOutput, if that is not nil, as it happens.
 // After a failure it calls report before the fleet shuts down, because the shutdown may hang.
-func RunSeed(t *testing.T, seed uint64, traceOutput io.Writer, report func(outcome.Result)) {
+func RunSeed(t *testing.T, seed uint64, hasUnreliableLinks bool, traceOutput io.Writer, report func(outcome.Result)) {
 	t.Helper()
 	random := rand.New(rand.NewPCG(seed, 0x636f7070696365))
-	configuration := drawConfiguration(random)
+	configuration := drawConfiguration(hasUnreliableLinks, random)
 	defer scheduler.Start(seed, configuration.PreemptRate)()
 	var f *fleet
 	defer func() {
@@ -73,6 +74,9 @@ func RunSeed(t *testing.T, seed uint64, traceOutput io.Writer, report func(outco
 		for _, r := range f.replicas {
 			replicaRandom := forkRandom(random)
 			replicaTasks.Go(func() { r.runProcesses(replicaRandom) })
+		}
+		if configuration.HasUnreliableLinks {
+			f.checkBacklogs(random)
 		}
 		f.runSteps(random)
 		f.removeFaults()

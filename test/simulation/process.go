@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/simdisk"
 	"github.com/portmere/coppice/test/simulation/simnet"
@@ -93,6 +94,9 @@ func startProcess(r *replica, random *rand.Rand) *process {
 	}
 	p.lifetime, p.cancel = context.WithCancel(context.Background())
 	options := node.Options{Name: r.name, Role: r.role, Dial: p.dialServer, Tuning: c.Tuning, Logger: slog.New(logHandler{process: p})}
+	if c.HasBaseProtocolNodes && drawPercent(random, 50) {
+		options.Tuning.DisabledCapabilities = protocol.AllCapabilities
+	}
 	var link node.Link
 	f.withLock(func() {
 		p.disk, p.history, link = simdisk.New(r.image, random.Uint64(), c.MaximumFsyncLatency), r.history, r.link

@@ -34,14 +34,14 @@ func (f *fleet) checkRecovery(random *rand.Rand) {
 	f.logEvent("fleet", "check the recovery of %s (empty disk: %v, backup: %v)", r.name, index == 0, replacements[index].backup != nil)
 	old.replaceDisk("recovery check", replacements[index], random)
 
-	ctx, cancel := context.WithTimeout(context.Background(), convergenceTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), f.getConvergenceTimeout())
 	defer cancel()
 	p := r.getProcess()
 	for ; p == nil && ctx.Err() == nil && !f.hasFailed(); p = r.getProcess() {
 		time.Sleep(time.Millisecond)
 	}
 	if p == nil || p.node.WaitUntilReady(ctx, databaseName) != nil {
-		f.reportFailure(r.name, "not ready %v after a disk replacement", convergenceTimeout)
+		f.reportFailure(r.name, "not ready %v after a disk replacement", f.getConvergenceTimeout())
 		return
 	}
 	p.logEvent("ready")

@@ -15,10 +15,11 @@ import (
 const defaultSeedCount = 30
 
 var (
-	firstSeed   = flag.Uint64("first", 1, "first seed")
-	seedCount   = flag.Uint64("count-seeds", defaultSeedCount, "number of seeds")
-	printsTrace = flag.Bool("print-trace", false, "print each event as it happens")
-	isWorker    = flag.Bool("worker", false, "report each result as JSON, for cmd/simulate")
+	firstSeed    = flag.Uint64("first", 1, "first seed")
+	seedCount    = flag.Uint64("count-seeds", defaultSeedCount, "number of seeds")
+	printsTrace  = flag.Bool("print-trace", false, "print each event as it happens")
+	isUnreliable = flag.Bool("unreliable", false, "give every connection a budget")
+	isWorker     = flag.Bool("worker", false, "report each result as JSON, for cmd/simulate")
 )
 
 // TestSeeds runs a fixed set of seeds. Under plain `go test` the runtime is unmodified, so the race detector
@@ -30,7 +31,7 @@ func TestSeeds(t *testing.T) {
 	}
 	compressedCount := 0
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		RunSeed(t, seed, traceOutput, func(result outcome.Result) {
+		RunSeed(t, seed, *isUnreliable, traceOutput, func(result outcome.Result) {
 			compressedCount += result.Counters[compressedDocumentCounter]
 			if *isWorker {
 				if result.Failure == "" {

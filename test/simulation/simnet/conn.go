@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// packetBytes bounds a segment under a Budget, so that a reset loses only what the link has not transmitted.
+const packetBytes = 1400
+
 type segment struct {
 	data        []byte
 	arrivalTime time.Time
@@ -31,6 +34,7 @@ type Conn struct {
 	peer          *Conn
 	latency       time.Duration
 	inbound       stream
+	readBudget    int   // bytes to read until the connection is reset; 0 = unlimited
 	err           error // non-nil once this end is unusable
 	readDeadline  time.Time
 	writeDeadline time.Time
@@ -111,6 +115,12 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 			continue
 		}
 		byteCount := copy(buffer, head.data)
+		if c.readBudget > 0 {
+			byteCount = min(byteCount, c.readBudget)
+			if c.readBudget -= byteCount; c.readBudget == 0 {
+				c.err, c.peer.err = syscall.ECONNRESET, syscall.ECONNRESET
+			}
+		}
 		if head.data = head.data[byteCount:]; len(head.data) == 0 {
 			in.segments = in.segments[1:]
 		}
@@ -143,6 +153,9 @@ func (c *Conn) Write(data []byte) (int, error) {
 			}
 			c.waitForChange(c.writeDeadline)
 			continue
+		}
+		if network.options.Budget != (Budget{}) {
+			byteCount = min(byteCount, packetBytes)
 		}
 		if out.remainingBytes > 0 {
 			byteCount = min(byteCount, out.remainingBytes)

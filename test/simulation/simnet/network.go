@@ -20,6 +20,14 @@ type Options struct {
 	MaximumLatency time.Duration // each connection draws its one-way latency below this
 	BytesPerSecond int           // 0 = unlimited
 	WindowBytes    int           // unread bytes at which Write blocks
+	Budget         Budget
+}
+
+// Budget resets every connection after a lifetime, or once one of its ends has read a number of bytes, each drawn
+// per connection. A zero maximum means no limit. The bytes in flight are lost.
+type Budget struct {
+	MinimumLifetime, MaximumLifetime time.Duration
+	MinimumBytes, MaximumBytes       int
 }
 
 type route struct{ source, destination string }
@@ -119,6 +127,14 @@ func (h *Host) Dial(ctx context.Context, destination string) (client, server *Co
 	if n.byteLimit > 0 {
 		client.inbound.remainingBytes = 1 + n.random.IntN(n.byteLimit)
 		server.inbound.remainingBytes = 1 + n.random.IntN(n.byteLimit)
+	}
+	budget := n.options.Budget
+	if budget.MaximumBytes > 0 {
+		client.readBudget = budget.MinimumBytes + n.random.IntN(budget.MaximumBytes-budget.MinimumBytes+1)
+		server.readBudget = client.readBudget
+	}
+	if budget.MaximumLifetime > 0 {
+		time.AfterFunc(budget.MinimumLifetime+time.Duration(n.random.Int64N(int64(budget.MaximumLifetime-budget.MinimumLifetime)+1)), client.Reset)
 	}
 	n.connections = slices.DeleteFunc(n.connections, func(c *Conn) bool { return c.err != nil && c.peer.err != nil })
 	n.connections = append(n.connections, client)

@@ -25,6 +25,7 @@ type options struct {
 	seedTimeout                      time.Duration
 	traceDirectory                   string
 	usesUnmodifiedRuntime, repeats   bool
+	hasUnreliableLinks               bool
 }
 
 func main() {
@@ -38,6 +39,7 @@ func main() {
 	flag.StringVar(&o.traceDirectory, "traces", "", "write the trace of each failed seed to this directory, instead of printing the first")
 	flag.BoolVar(&o.usesUnmodifiedRuntime, "unmodified-runtime", false, "do not patch the runtime; a seed then does not fix the interleaving")
 	flag.BoolVar(&o.repeats, "repeat", false, "run each seed again in a process of its own, and fail if its trace differs")
+	flag.BoolVar(&o.hasUnreliableLinks, "unreliable", false, "give every connection a byte or time budget to the end, and require progress on large backlogs")
 	flag.Parse()
 	if err := run(o); err != nil {
 		fmt.Fprintln(os.Stderr, "simulate:", err)
