@@ -2,6 +2,7 @@ package harness
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"net/url"
 	"sync"
@@ -11,6 +12,8 @@ import (
 
 const (
 	linkChunkBytes = 8 << 10
+	// packetBytes replaces linkChunkBytes on a link that resets, which must lose only what is in flight.
+	packetBytes = 1400
 	// linkQueueDuration is the size of the bottleneck's buffer, in time to drain it.
 	linkQueueDuration = 50 * time.Millisecond
 )
@@ -21,6 +24,8 @@ type LinkProfile struct {
 	RoundTrip time.Duration
 	// MegabitsPerSecond is unlimited if zero.
 	MegabitsPerSecond float64
+	// Unless MaximumLifetime is zero, each connection is reset at a uniformly random age within these bounds.
+	MinimumLifetime, MaximumLifetime time.Duration
 	// StallAfterBytes, if not zero, stops delivery to the client after that many bytes, until Resume is closed.
 	StallAfterBytes int
 	Resume          <-chan struct{}
@@ -32,6 +37,8 @@ type Proxy struct {
 	URL string
 	// ByteCount is the total of both directions of all connections.
 	ByteCount atomic.Int64
+	// ResetCount counts the connections that reached their lifetime.
+	ResetCount atomic.Int64
 
 	profile LinkProfile
 }
@@ -72,6 +79,14 @@ func (p *Proxy) serve(ctx context.Context, client net.Conn, address string) {
 		return
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
+	if spread := p.profile.MaximumLifetime - p.profile.MinimumLifetime; p.profile.MaximumLifetime > 0 {
+		defer time.AfterFunc(p.profile.MinimumLifetime+rand.N(spread+1)-p.profile.RoundTrip, func() {
+			p.ResetCount.Add(1)
+			// Without lingering, Close sends RST.
+			_, _ = client.(*net.TCPConn).SetLinger(0), server.(*net.TCPConn).SetLinger(0)
+			cancel()
+		}).Stop()
+	}
 	var directions sync.WaitGroup
 	directions.Go(func() { p.forward(ctx, server, client, 0) })
 	directions.Go(func() { p.forward(ctx, client, server, p.profile.StallAfterBytes) })
@@ -84,6 +99,10 @@ func (p *Proxy) forward(ctx context.Context, destination, source net.Conn, stall
 		data    []byte
 		arrival time.Time
 	}
+	chunkBytes := linkChunkBytes
+	if p.profile.MaximumLifetime > 0 {
+		chunkBytes = packetBytes
+	}
 	inFlight := make(chan chunk, 4096)
 	go func() {
 		defer close(inFlight)
@@ -95,7 +114,7 @@ func (p *Proxy) forward(ctx context.Context, destination, source net.Conn, stall
 				case <-ctx.Done():
 				}
 			}
-			data := make([]byte, linkChunkBytes)
+			data := make([]byte, chunkBytes)
 			length, err := source.Read(data)
 			if err != nil {
 				return

@@ -50,3 +50,18 @@ func TestProxyDelaysAndCountsBytes(t *testing.T) {
 		}
 	}
 }
+
+func TestProxyResetsConnectionsAtTheirLifetime(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+	defer server.Close()
+	const lifetime = 50 * time.Millisecond
+	proxy, err := StartProxy(t.Context(), server.URL, LinkProfile{MinimumLifetime: lifetime, MaximumLifetime: 2 * lifetime})
+	if err != nil {
+		t.Fatal(err)
+	}
+	start := time.Now()
+	_, err = server.Client().Get(proxy.URL)
+	if duration, count := time.Since(start), proxy.ResetCount.Load(); err == nil || duration < lifetime || count != 1 {
+		t.Errorf("error %v after %v and %d resets, expected a failure after at least %v and 1 reset", err, duration, count, lifetime)
+	}
+}

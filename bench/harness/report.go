@@ -28,6 +28,7 @@ type Report struct {
 	Depots          Usage             `json:"depots,omitzero"`
 	Tablets         Usage             `json:"tablets,omitzero"`
 	LinkBytes       int64             `json:"link_bytes,omitzero"`
+	LinkResetCount  int64             `json:"link_resets,omitzero"`
 	CompactionCount int               `json:"compactions,omitzero"`
 	Findings        workload.Findings `json:"findings,omitzero"`
 }
@@ -40,6 +41,7 @@ func (r *Report) Add(other Report) {
 	r.Depots = Usage{r.Depots.CPUSeconds + other.Depots.CPUSeconds, r.Depots.ResidentBytes + other.Depots.ResidentBytes}
 	r.Tablets = Usage{r.Tablets.CPUSeconds + other.Tablets.CPUSeconds, r.Tablets.ResidentBytes + other.Tablets.ResidentBytes}
 	r.LinkBytes += other.LinkBytes
+	r.LinkResetCount += other.LinkResetCount
 	r.CompactionCount += other.CompactionCount
 	r.Findings.Add(other.Findings)
 }
@@ -161,6 +163,9 @@ func (r *Report) formatCatchUps(text io.Writer) {
 	}
 	if r.LinkBytes > 0 {
 		printLine(text, "TCP payload", "%.3f MB per catch-up through the proxies", float64(r.LinkBytes)/count/1e6)
+	}
+	if r.LinkResetCount > 0 {
+		printLine(text, "resets", "%.1f per catch-up", float64(r.LinkResetCount)/count)
 	}
 	if len(r.Hubs) > 0 {
 		var total Usage

@@ -134,6 +134,7 @@ func (s *Storm) Run(ctx context.Context, start time.Time, onFinished func()) Rep
 	report.Tablets.CPUSeconds -= initialTablets.CPUSeconds
 	for _, proxy := range s.proxies {
 		report.LinkBytes += proxy.ByteCount.Load()
+		report.LinkResetCount += proxy.ResetCount.Load()
 	}
 	return report
 }

@@ -107,15 +107,15 @@ func appendEdit(dst []byte, crew *workload.Crew, edit workload.Edit, parent stri
 	if parent != "" {
 		dst = fmt.Appendf(dst, `,"_rev":%q`, parent)
 	}
+	return appendMembers(dst, crew, edit)
+}
+
+// appendMembers completes an open JSON object with the edit's photo, if any, and the members of its body.
+func appendMembers(dst []byte, crew *workload.Crew, edit workload.Edit) []byte {
 	if edit.Document.IsPhoto() {
 		dst = append(dst, `,"_attachments":{"`+photoName+`":{"content_type":"image/jpeg","data":"`...)
 		dst = append(base64.StdEncoding.AppendEncode(dst, crew.GeneratePhoto(edit.Document)), `"}}`...)
 	}
-	return appendMembers(dst, crew, edit)
-}
-
-// appendMembers completes an open JSON object with the members of the edit's body.
-func appendMembers(dst []byte, crew *workload.Crew, edit workload.Edit) []byte {
 	braceOffset := len(dst)
 	dst = crew.AppendBody(dst, edit.Document, edit.Author, edit.Generation)
 	dst[braceOffset] = ','

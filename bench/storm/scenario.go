@@ -22,6 +22,13 @@ var scenarios = []struct {
 	{"wan", "80 ms and 10 Mbit/s per tablet", func(s *settings) {
 		s.storm.Link = harness.LinkProfile{RoundTrip: 80 * time.Millisecond, MegabitsPerSecond: 10}
 	}},
+	{"unreliable", "500 ms and 64 kbit/s, reset every 5 to 20 s; 5% of tablets bring 500 edits", func(s *settings) {
+		s.useUnreliableLink(0.064)
+	}},
+	{"oversized", "the same at 500 kbit/s, with photos, 7 MB bodies and 2,000 branches", func(s *settings) {
+		s.useUnreliableLink(0.5)
+		s.fleet.PhotoFraction, s.fleet.HasOversizedEdits = 0.05, true
+	}},
 	{"burst", "all tablets in one second", func(s *settings) { s.isBurst = true }},
 	{"kill-hub", "one hub is killed halfway", func(s *settings) { s.killsHub = true }},
 	{"depots", "tablets sync with their depots", func(s *settings) { s.storm.IsThroughDepot = true }},
@@ -38,6 +45,13 @@ var scenarios = []struct {
 		s.isolateClass(0, 0)
 		s.storm.Link = harness.LinkProfile{RoundTrip: time.Second}
 	}},
+}
+
+func (s *settings) useUnreliableLink(megabitsPerSecond float64) {
+	s.storm.Link = harness.LinkProfile{
+		RoundTrip: 500 * time.Millisecond, MegabitsPerSecond: megabitsPerSecond, MinimumLifetime: 5 * time.Second, MaximumLifetime: 20 * time.Second,
+	}
+	s.fleet.BusyFraction = 0.05
 }
 
 func (s *settings) isolateClass(newFraction, noCheckpointFraction float64) {

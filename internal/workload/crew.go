@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"encoding/base64"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -12,6 +13,9 @@ const (
 	changedPercent        = 30
 	offlineDocumentCount  = 30
 	offlineHotBranchDepth = 5
+	busyDocumentCount     = 500
+	oversizedBodyBytes    = 7_000_000
+	oversizedBranchCount  = 2000
 	// InteractiveDocumentCount documents of each crew are reserved for each hub's interactive writes.
 	InteractiveDocumentCount = 8
 	partitionDocumentCount   = 4
@@ -26,7 +30,8 @@ type AuthorKind uint8
 const (
 	// AuthorLoad writes the revisions that every replica holds before the tablets go offline.
 	AuthorLoad AuthorKind = iota
-	// AuthorServer edits at the crew's depot or hub while the tablets are offline.
+	// AuthorServer edits at the crew's depot or hub while the tablets are offline. Author.Index
+	// distinguishes its branches of one document.
 	AuthorServer
 	// AuthorTablet edits offline. Author.Index is the tablet's.
 	AuthorTablet
@@ -58,6 +63,8 @@ type Document struct {
 	Branches       []Branch
 
 	index uint64
+	// isOversized gives the revisions after the base a body of oversizedBodyBytes.
+	isOversized bool
 }
 
 // IsPhoto reports whether the document's only revision has a photo attached.
@@ -81,7 +88,7 @@ type Crew struct {
 	Index int
 	// Channels are those of every document: the crew's, then the depot's.
 	Channels []string
-	// Documents are in descending order of edit frequency, followed by the photo documents.
+	// Documents are in descending order of edit frequency, followed by the oversized and the photo documents.
 	Documents []Document
 
 	seed        uint64
@@ -118,9 +125,15 @@ func (f Fleet) BuildCrew(index int) *Crew {
 		return crew
 	}
 	crew.addServerEdits()
+	if f.HasOversizedEdits {
+		crew.addOversizedServerEdits()
+	}
 	for slot := range TabletsPerCrew {
 		if tablet := f.GetTablet(index*TabletsPerCrew + slot); !tablet.IsNew {
 			crew.addOfflineEdits(tablet)
+			if f.HasOversizedEdits && slot == 0 {
+				crew.addOversizedBody(Author{AuthorTablet, tablet.Index})
+			}
 		}
 	}
 	return crew
@@ -153,15 +166,39 @@ func (c *Crew) addServerEdits() {
 	}
 }
 
+func (c *Crew) addOversizedBody(author Author) {
+	c.addDocument(1)
+	c.addBranch(len(c.Documents)-1, author, 1)
+	c.Documents[len(c.Documents)-1].isOversized = true
+}
+
+func (c *Crew) addOversizedServerEdits() {
+	c.addOversizedBody(Author{Kind: AuthorServer})
+	c.addDocument(1)
+	for index := range oversizedBranchCount {
+		c.addBranch(len(c.Documents)-1, Author{AuthorServer, index}, 1)
+	}
+	c.addPhoto(Author{Kind: AuthorServer})
+}
+
+func (c *Crew) addPhoto(author Author) {
+	c.addDocument(0)
+	c.addBranch(len(c.Documents)-1, author, 1)
+}
+
 // addOfflineEdits edits 30 documents: a hot one five times, nine drawn with Zipf frequency, and
-// twenty drawn uniformly, which stand for the tablet's own jobs.
+// twenty drawn uniformly, which stand for the tablet's own jobs. A busy tablet draws more of those.
 func (c *Crew) addOfflineEdits(tablet Tablet) {
 	author := Author{AuthorTablet, tablet.Index}
 	random := newStream(c.seed, streamOfflineEdits, uint64(tablet.Index))
 	editableCount := c.loadedCount - reservedDocumentCount
 	ranks := []int{random.drawInt(hotDocumentCount)}
 	c.addBranch(ranks[0], author, offlineHotBranchDepth)
-	for len(ranks) < offlineDocumentCount {
+	documentCount := offlineDocumentCount
+	if tablet.IsBusy {
+		documentCount = min(busyDocumentCount, editableCount)
+	}
+	for len(ranks) < documentCount {
 		rank := random.drawInt(editableCount)
 		if len(ranks) < offlineDocumentCount/3 {
 			rank = int(math.Pow(float64(editableCount), random.drawFloat())) - 1
@@ -173,8 +210,7 @@ func (c *Crew) addOfflineEdits(tablet Tablet) {
 	}
 	if tablet.HasPhotos {
 		for range PhotoCount {
-			c.addDocument(0)
-			c.addBranch(len(c.Documents)-1, author, 1)
+			c.addPhoto(author)
 		}
 	}
 }
@@ -195,6 +231,11 @@ func (c *Crew) ListEdits(author Author) []Edit {
 			last, other := len(edits)-1, random.drawInt(len(edits))
 			edits[last], edits[other] = edits[other], edits[last]
 		}
+		for _, branch := range c.Documents[rank].Branches {
+			if author.Kind == AuthorServer && branch.Author.Kind == AuthorServer && branch.Author.Index > 0 {
+				edits = append(edits, Edit{&c.Documents[rank], branch})
+			}
+		}
 	}
 	return edits
 }
@@ -212,7 +253,12 @@ func newRevisionKey(document *Document, author Author, generation int) revisionK
 // AppendBody appends the body of the revision at the given generation on the path to the author's branch.
 func (c *Crew) AppendBody(dst []byte, document *Document, author Author, generation int) []byte {
 	key := newRevisionKey(document, author, generation)
-	return AppendBody(dst, c.seed, key.documentIndex, key.version, c.Channels)
+	dst = AppendBody(dst, c.seed, key.documentIndex, key.version, c.Channels)
+	if document.isOversized && generation > document.BaseGeneration {
+		scan := c.generateBytes(document, base64.StdEncoding.DecodedLen(oversizedBodyBytes))
+		dst = append(base64.StdEncoding.AppendEncode(append(dst[:len(dst)-1], `,"scans":["`...), scan), `"]}`...)
+	}
+	return dst
 }
 
 // AppendRevisionHash appends the 32-digit hash that the revision has when it is written as a
@@ -224,11 +270,14 @@ func (c *Crew) AppendRevisionHash(dst []byte, document *Document, author Author,
 }
 
 // GeneratePhoto returns the incompressible attachment of a photo document.
-func (c *Crew) GeneratePhoto(document *Document) []byte {
+func (c *Crew) GeneratePhoto(document *Document) []byte { return c.generateBytes(document, PhotoBytes) }
+
+// generateBytes returns length random bytes, rounded up to a multiple of 8.
+func (c *Crew) generateBytes(document *Document, length int) []byte {
 	random := newStream(c.seed, streamAttachment, document.index)
-	photo := make([]byte, 0, PhotoBytes)
-	for len(photo) < PhotoBytes {
-		photo = binary.LittleEndian.AppendUint64(photo, random.next())
+	content := make([]byte, 0, length)
+	for len(content) < length {
+		content = binary.LittleEndian.AppendUint64(content, random.next())
 	}
-	return photo
+	return content
 }

@@ -32,6 +32,11 @@ type Fleet struct {
 	NewFraction          float64 `json:"new_fraction"`
 	NoCheckpointFraction float64 `json:"no_checkpoint_fraction"`
 	PhotoFraction        float64 `json:"photo_fraction,omitzero"`
+	// BusyFraction of the tablets edit 500 documents offline, or as many as their crew has.
+	BusyFraction float64 `json:"busy_fraction,omitzero"`
+	// HasOversizedEdits adds to the server's edits of each crew a body of 7 MB, 2,000 branches of one
+	// document and a photo, and to the offline edits of its first tablet another such body.
+	HasOversizedEdits bool `json:"oversized_edits,omitzero"`
 	// Unchanged removes every edit that would be made while the tablets are offline.
 	Unchanged bool `json:"unchanged,omitzero"`
 }
@@ -59,8 +64,8 @@ type Tablet struct {
 	// IsNew tablets are empty when they first connect, and have no offline edits.
 	IsNew bool
 	// HasNoCheckpoint tablets reconnect to a server that they have never synced with.
-	HasNoCheckpoint bool
-	HasPhotos       bool
+	HasNoCheckpoint   bool
+	HasPhotos, IsBusy bool
 	// Arrival is the reconnect time as a fraction of the storm's duration, uniform in [0, 1).
 	Arrival float64
 }
@@ -73,6 +78,7 @@ func (f Fleet) GetTablet(index int) Tablet {
 	tablet.IsNew = quantile < f.NewFraction || f.IsLargeCrew(tablet.Crew)
 	tablet.HasNoCheckpoint = !tablet.IsNew && 1-quantile <= f.NoCheckpointFraction
 	tablet.HasPhotos = !tablet.IsNew && !f.Unchanged && f.computeQuantile(index, math.Sqrt2) < f.PhotoFraction
+	tablet.IsBusy = f.computeQuantile(index, math.E) < f.BusyFraction
 	return tablet
 }
 
