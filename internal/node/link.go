@@ -214,37 +214,31 @@ func (l *link) runContinuously(group *serverGroup) {
 
 func (l *link) newClient(group *serverGroup, continuous bool, onProgress func(replicate.Progress)) *replicate.Client {
 	n := l.node
-	var round roundOutcome
 	client := n.newClient(l.database, func(server replicate.Server) (replicate.ClientOptions, error) {
 		options := l.prepareSession(group, continuous, onProgress)
-		options.OnHello = func(peer *protocol.Hello) error {
-			round.sawHello = true
-			return l.handleHello(group, server.Name, peer)
-		}
+		options.OnHello = func(peer *protocol.Hello) error { return l.handleHello(group, server.Name, peer) }
 		return options, nil
 	})
-	for _, serverURL := range group.urls {
-		client.Servers = append(client.Servers, replicate.Server{
+	client.Servers = l.listServers(group.urls)
+	client.OnFailure = func(err error) { l.recordFailure(group, err) }
+	if n.options.Role == RoleTablet {
+		client.MaxBackoff = maxTabletBackoff
+	}
+	l.observeSessions(client, group)
+	return client
+}
+
+func (l *link) listServers(urls []string) (servers []replicate.Server) {
+	for _, serverURL := range urls {
+		servers = append(servers, replicate.Server{
 			Name: remote.RedactURL(serverURL),
 			Dial: func(ctx context.Context, earlyData []byte) (net.Conn, error) {
-				conn, err := n.dial(ctx, serverURL, l.settings.Database, l.getToken(), earlyData)
+				conn, err := l.node.dial(ctx, serverURL, l.settings.Database, l.getToken(), earlyData)
 				return conn, explainNotFound(err, serverURL)
 			},
 		})
 	}
-	client.OnFailure = func(err error) {
-		round.sawUnreadyServer = round.sawUnreadyServer || replicate.IsNotReady(err)
-		l.recordFailure(group, err)
-	}
-	client.OnRoundEnd = func(partial bool) {
-		round.isPartial = partial
-		l.recordRound(group, round)
-		round = roundOutcome{}
-	}
-	if n.options.Role == RoleTablet {
-		client.MaxBackoff = maxTabletBackoff
-	}
-	return client
+	return servers
 }
 
 // explainNotFound adds the likely cause to a 404 from a serverURL with a path. Such a URL is
@@ -297,9 +291,6 @@ func (l *link) prepareSession(group *serverGroup, continuous bool, onProgress fu
 }
 
 func (l *link) handleHello(group *serverGroup, server string, peer *protocol.Hello) error {
-	if err := l.checkForRollback(l.database, peer); err != nil {
-		return err
-	}
 	l.recordConnection(group, server, peer)
 	notify.Send(l.connections)
 	return nil

@@ -65,19 +65,15 @@ func (l *link) flushStatus() {
 func (l *link) recordConnection(group *serverGroup, server string, peer *protocol.Hello) {
 	l.recordUpstreamEpoch(peer)
 	l.mutex.Lock()
-	group.connected, group.server, group.lastError, group.hasUnreadyServer = true, server, "", false
-	l.mutex.Unlock()
-	// A server that lacks a channel cannot tell whether this database is old or empty.
-	if len(replicate.FindMissingChannels(l.settings.Channels, peer)) == 0 {
-		l.recordContact(group, contactEstablished)
-	}
+	defer l.mutex.Unlock()
+	group.connected, group.server, group.lastError = true, server, ""
 }
 
 func (l *link) recordDisconnection(group *serverGroup) {
 	l.mutex.Lock()
 	group.connected = false
 	l.mutex.Unlock()
-	l.recordContact(group, contactUnreachable)
+	l.observeDisconnection(group)
 }
 
 func (l *link) recordFailure(group *serverGroup, err error) {
@@ -92,25 +88,15 @@ func (l *link) recordFailure(group *serverGroup, err error) {
 
 func (l *link) recordProgress(group *serverGroup, progress replicate.Progress) {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	// With a peer hub, the push may run in the session that the peer opened.
 	caughtUp := progress.CaughtUp || group.isPeer && progress.Pull.Settled && progress.Pull.SetAsideCount == 0
-	pulled := progress.Pull.Settled && len(progress.MissingChannels) == 0 && group.contact != contactCaughtUp
 	group.progress, group.progress.CaughtUp = progress, caughtUp
 	if caughtUp {
-		isFirst := l.stored.LastComplete.IsZero()
-		if l.stored.LastComplete = time.Now(); isFirst {
-			l.publishReadinessLocked()
-		}
+		l.stored.LastComplete = time.Now()
 	}
 	if progress.Pull.Settled {
 		l.stored.SetAside = progress.Pull.SetAside
 		l.markDirtyLocked()
-	}
-	l.mutex.Unlock()
-	if pulled {
-		if err := l.completeBackfill(); err != nil {
-			l.node.logger.Warn("cannot store the end of the backfill", "database", l.settings.Database, "error", err)
-		}
-		l.recordContact(group, contactCaughtUp)
 	}
 }
