@@ -20,8 +20,23 @@ Only the last was built; the others were rejected on paper.
 | **A key per document and 64 generations** | |
 
 A revision id carries its generation, so a lookup is one point read of one block. An edit that prunes reads
-and rewrites that block, 256 bytes on average, in the document's own batch. A block holds at most 256
+and rewrites that block, 256 bytes on average, in the document's own batch. A key holds at most 256
 fingerprints, so that thousands of branches at one generation cannot make it large.
+
+At first a full block discarded its oldest entries. That was wrong: 256 is only four branches of 64 generations,
+so five hot branches lost ids while the budget was nearly empty. A block is now a trie of such pages. A full page
+passes a fingerprint to one of four children, chosen by its next two bits, and a lookup stops at the first page
+that is not full. A document with up to four branches still costs one read, and 2,000 branches cost about six.
+A linear chain of pages would cost 500, and one unbounded value would rewrite 1 MB per edit; neither was built.
+
+| Branches, each edited 200 times; a stock peer then sends the old leaves | False conflicts, one page | Trie |
+|---|---|---|
+| 5 | 5 | 0 |
+| 100 | 100 | 0 |
+| 2,000 | 2,000 | 0 |
+
+The root page is the oldest, so eviction by age would delete it first and orphan the others. A page therefore
+counts as being as recent as its newest descendant.
 
 Eviction has no log. Each block records the sequence of its last addition. When the growth since the last
 scan could have exhausted the budget, one goroutine scans the blocks and deletes the oldest until a quarter is

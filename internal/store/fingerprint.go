@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/portmere/coppice/internal/revtree"
@@ -15,12 +16,15 @@ import (
 // holds a descendant, so it commits with the state and is deleted with it. Losing one costs at most
 // an explicit conflict, so read errors count as no match. See journal/fingerprints.md.
 const (
-	kindFingerprints = 'F' // id, block -> checksum, sequence of the last addition, fingerprints
+	kindFingerprints = 'F' // id, block, page path -> checksum, sequence of the last addition, fingerprints
 
-	// A block holds the fingerprints of consecutive generations of one document, oldest addition first.
-	blockGenerations     = 64
-	maxBlockFingerprints = 4 * blockGenerations
-	blockHeaderBytes     = checksumLength + 8
+	// A block holds the fingerprints of consecutive generations of one document. It is a trie of pages:
+	// a fingerprint is stored in the first page on its path that was not full.
+	blockGenerations    = 64
+	maxPageFingerprints = 4 * blockGenerations
+	pageHeaderBytes     = checksumLength + 8
+	// pageFanoutBits of the fingerprint select the child of a full page. Each level adds a byte to the key.
+	pageFanoutBits = 2
 )
 
 // getFingerprintBudget returns the most bytes of fingerprint keys and values in d, or 0 if they are disabled.
@@ -45,6 +49,19 @@ type prunedRevisions struct {
 	// state is the working copy that pruned them. They are void once it is replaced.
 	state   *revtree.State
 	entries []prunedRevision
+	// index holds entries[:indexedCount]. It is built by lookups, which are rare.
+	index        map[prunedRevision]bool
+	indexedCount int
+}
+
+func (p *prunedRevisions) contains(entry prunedRevision) bool {
+	if p.index == nil {
+		p.index = make(map[prunedRevision]bool, len(p.entries))
+	}
+	for ; p.indexedCount < len(p.entries); p.indexedCount++ {
+		p.index[p.entries[p.indexedCount]] = true
+	}
+	return p.index[entry]
 }
 
 type prunedRevision struct{ block, fingerprint uint64 }
@@ -57,18 +74,27 @@ func (c *change) getPrunedRevisions() []prunedRevision {
 }
 
 func (c *change) addFingerprint(generation, fingerprint uint64) {
-	c.pruned = prunedRevisions{c.state, append(c.getPrunedRevisions(), prunedRevision{generation / blockGenerations, fingerprint})}
+	if c.pruned.state != c.state {
+		c.pruned = prunedRevisions{state: c.state}
+	}
+	c.pruned.entries = append(c.pruned.entries, prunedRevision{generation / blockGenerations, fingerprint})
 }
 
-// readFingerprints returns the encoded fingerprints of a block, valid until the next readValue.
-func (r *reader) readFingerprints(id string, block uint64) []byte {
-	r.key = r.database.space.appendFingerprintKey(r.key[:0], id, block)
-	if value, err := r.readValue(r.key); err == nil && len(value) >= blockHeaderBytes {
+// readFingerprintPage returns the encoded fingerprints of the page key, valid until the next readValue.
+func (r *reader) readFingerprintPage(key []byte) []byte {
+	if value, err := r.readValue(key); err == nil && len(value) >= pageHeaderBytes {
 		if _, err := verifyChecksum(value); err == nil {
-			return value[blockHeaderBytes:]
+			return value[pageHeaderBytes:]
 		}
 	}
 	return nil
+}
+
+func isPageFull(encoded []byte) bool { return len(encoded) >= 8*maxPageFingerprints }
+
+// selectChildPage returns the key byte that fingerprint follows from a full page at depth.
+func selectChildPage(fingerprint uint64, depth int) byte {
+	return byte(fingerprint >> (depth * pageFanoutBits) % (1 << pageFanoutBits))
 }
 
 func containsFingerprint(encoded []byte, fingerprint uint64) bool {
@@ -81,17 +107,21 @@ func containsFingerprint(encoded []byte, fingerprint uint64) bool {
 }
 
 func (r *reader) hasFingerprint(id string, revision revtree.RevisionID) bool {
-	return containsFingerprint(r.readFingerprints(id, revision.Generation()/blockGenerations), revision.Fingerprint())
+	fingerprint := revision.Fingerprint()
+	r.key = r.database.space.appendFingerprintKey(r.key[:0], id, revision.Generation()/blockGenerations)
+	for depth := 0; ; depth++ {
+		page := r.readFingerprintPage(r.key)
+		if found := containsFingerprint(page, fingerprint); found || !isPageFull(page) {
+			return found
+		}
+		r.key = append(r.key, selectChildPage(fingerprint, depth))
+	}
 }
-
-// maxPendingSearch bounds the unwritten fingerprints that one lookup compares, newest first.
-const maxPendingSearch = 4096
 
 // wasPruned reports whether c.state is known to hold a descendant of revision.
 func (t *transaction) wasPruned(c *change, revision revtree.RevisionID) bool {
-	pending := c.getPrunedRevisions()
 	entry := prunedRevision{revision.Generation() / blockGenerations, revision.Fingerprint()}
-	return slices.Contains(pending[max(0, len(pending)-maxPendingSearch):], entry) ||
+	return len(c.getPrunedRevisions()) > 0 && c.pruned.contains(entry) ||
 		c.previous.isHeld() && !c.isReplaced && t.reader.hasFingerprint(c.id, revision)
 }
 
@@ -110,38 +140,48 @@ func (d *Database) hasDurableFingerprint(id string, revision revtree.RevisionID)
 
 // writeFingerprints adds the revisions that c.state pruned to their blocks.
 func (t *transaction) writeFingerprints(c *change) {
-	d := t.database
 	entries := c.getPrunedRevisions()
 	slices.SortStableFunc(entries, func(a, b prunedRevision) int { return cmp.Compare(a.block, b.block) })
-	var value []byte
 	for len(entries) > 0 {
 		block, count := entries[0].block, 1
 		for count < len(entries) && entries[count].block == block {
 			count++
 		}
-		var stored []byte
-		if c.previous.isHeld() && !c.isReplaced {
-			stored = t.reader.readFingerprints(c.id, block)
-		}
-		value = slices.Grow(value[:0], blockHeaderBytes+len(stored)+8)
-		value = append(binary.LittleEndian.AppendUint64(append(value, 0, 0, 0, 0), d.appliedSequence.Load()), stored...)
-		for _, entry := range entries[max(0, count-maxBlockFingerprints):count] {
-			if !containsFingerprint(value[blockHeaderBytes:], entry.fingerprint) {
-				value = binary.LittleEndian.AppendUint64(value, entry.fingerprint)
-			}
-		}
+		t.extendFingerprintPage(c, t.database.space.appendFingerprintKey(nil, c.id, block), 0, entries[:count])
 		entries = entries[count:]
-		addedBytes := len(value) - blockHeaderBytes - len(stored)
-		if addedBytes == 0 {
-			continue
+	}
+}
+
+// extendFingerprintPage adds entries to the page key at depth and, once it is full, to its descendants.
+func (t *transaction) extendFingerprintPage(c *change, key []byte, depth int, entries []prunedRevision) {
+	var stored []byte
+	if c.previous.isHeld() && !c.isReplaced {
+		stored = t.reader.readFingerprintPage(key)
+	}
+	value := make([]byte, checksumLength, pageHeaderBytes+len(stored)+8)
+	value = append(binary.LittleEndian.AppendUint64(value, t.database.appliedSequence.Load()), stored...)
+	var overflow [1 << pageFanoutBits][]prunedRevision
+	for _, entry := range entries {
+		switch page := value[pageHeaderBytes:]; {
+		case containsFingerprint(page, entry.fingerprint):
+		case isPageFull(page):
+			child := selectChildPage(entry.fingerprint, depth)
+			overflow[child] = append(overflow[child], entry)
+		default:
+			value = binary.LittleEndian.AppendUint64(value, entry.fingerprint)
 		}
-		value = slices.Delete(value, blockHeaderBytes, max(blockHeaderBytes, len(value)-8*maxBlockFingerprints))
+	}
+	if addedBytes := len(value) - pageHeaderBytes - len(stored); addedBytes > 0 {
 		sealChecksum(value)
-		key := d.space.appendFingerprintKey(nil, c.id, block)
 		if t.batch.set(key, value); stored == nil {
-			addedBytes += len(key) + blockHeaderBytes
+			addedBytes += len(key) + pageHeaderBytes
 		}
-		d.noteFingerprintGrowth(addedBytes)
+		t.database.noteFingerprintGrowth(addedBytes)
+	}
+	for child, childEntries := range overflow {
+		if len(childEntries) > 0 {
+			t.extendFingerprintPage(c, append(key, byte(child)), depth+1, childEntries)
+		}
 	}
 }
 
@@ -188,35 +228,44 @@ func (d *Database) noteFingerprintGrowth(addedBytes int) {
 	}()
 }
 
-// evictFingerprints deletes the least recently extended blocks until a quarter of the budget is
-// free. It takes no document lock: a block that is extended meanwhile is merely lost early.
+// evictFingerprints deletes the least recently extended pages until a quarter of the budget is
+// free. A page outlives its descendants, which are reachable only through it. Eviction takes no
+// document lock: a page that is extended meanwhile is merely lost early.
 func (d *Database) evictFingerprints() error {
-	type blockUsage struct {
+	type pageUsage struct {
 		key      string
-		sequence uint64
+		sequence uint64 // of the last addition to the page or a descendant
 		bytes    int64
 	}
-	var blocks []blockUsage
+	var pages []pageUsage
+	var ancestorIndexes []int
 	var totalBytes int64
 	previousAvailable := d.fingerprints.availableBytes.Load()
 	if err := d.scanPaged(newPrefixRange(d.space.appendPrefix(nil, kindFingerprints)), func(key, value []byte) error {
 		content := decoder{data: value}
 		content.readBytes(checksumLength)
-		block := blockUsage{string(key), content.readUint64(), int64(len(key) + len(value))}
-		blocks, totalBytes = append(blocks, block), totalBytes+block.bytes
+		page := pageUsage{string(key), content.readUint64(), int64(len(key) + len(value))}
+		ancestorIndexes = slices.DeleteFunc(ancestorIndexes, func(index int) bool { return !strings.HasPrefix(page.key, pages[index].key) })
+		for _, index := range ancestorIndexes {
+			pages[index].sequence = max(pages[index].sequence, page.sequence)
+		}
+		ancestorIndexes = append(ancestorIndexes, len(pages))
+		pages, totalBytes = append(pages, page), totalBytes+page.bytes
 		return nil
 	}); err != nil {
 		return err
 	}
-	slices.SortStableFunc(blocks, func(a, b blockUsage) int { return cmp.Compare(a.sequence, b.sequence) })
+	slices.SortStableFunc(pages, func(a, b pageUsage) int {
+		return cmp.Or(cmp.Compare(a.sequence, b.sequence), cmp.Compare(len(b.key), len(a.key)))
+	})
 	budget, evictedCount := d.getFingerprintBudget(), 0
 	for ; totalBytes > budget-budget/4; evictedCount++ {
-		totalBytes -= blocks[evictedCount].bytes
+		totalBytes -= pages[evictedCount].bytes
 	}
-	for evicted := range slices.Chunk(blocks[:evictedCount], maxBatchDocuments) {
+	for evicted := range slices.Chunk(pages[:evictedCount], maxBatchDocuments) {
 		if err := d.commitKeys(func(batch writeBatch) {
-			for _, block := range evicted {
-				batch.delete([]byte(block.key))
+			for _, page := range evicted {
+				batch.delete([]byte(page.key))
 			}
 		}); err != nil {
 			return err

@@ -116,6 +116,42 @@ func TestOldestFingerprintsAreEvicted(t *testing.T) {
 	requireEqual(t, "newest is missing", f.isMissing(newPathEdit(t, fmt.Sprint("order", documentCount-1), "trunk", 5, 5)), false)
 }
 
+func TestFingerprintsOfManyBranchesAreKept(t *testing.T) {
+	const branchCount = 300
+	f := newFingerprintFixture(t, 1<<20)
+	for index := range branchCount {
+		f.apply(newPathEdit(t, "order", fmt.Sprint("branch", index), 100, 2, "crew"))
+	}
+	f.reopen()
+	for index := range branchCount {
+		stale := newPathEdit(t, "order", fmt.Sprint("branch", index), uint64(2+index%89), 2, "crew")
+		requireEqual(t, fmt.Sprint(stale.Path[0], " is missing"), f.isMissing(stale), false)
+		f.apply(stale)
+	}
+	requireEqual(t, "leaf count", len(f.getLeaves("order")), branchCount)
+	requireEqual(t, "new branch is missing", f.isMissing(newPathEdit(t, "order", "other", 5, 5)), true)
+	if _, byteCount := f.measureKeys(kindFingerprints); byteCount > 9*89*branchCount {
+		t.Errorf("%d fingerprints occupy %d bytes, expected at most 9 each", 89*branchCount, byteCount)
+	}
+}
+
+// The first page of a block is its oldest, but the newest page is reachable only through it.
+func TestEvictionKeepsAncestorsOfRecentPages(t *testing.T) {
+	f := newFingerprintFixture(t, 1<<20)
+	for index := range 5 {
+		f.apply(newPathEdit(t, "hot", fmt.Sprint("branch", index), 70, 1, "crew"))
+	}
+	for index := range 20 {
+		f.apply(newPathEdit(t, fmt.Sprint("cold", index), "trunk", 70, 1, "crew"))
+	}
+	f.apply(newPathEdit(t, "hot", "recent", 70, 1, "crew"))
+	f.options.FingerprintBytes = 8 << 10
+	f.reopen()
+	require.NoError(t, f.db.evictFingerprints())
+	requireEqual(t, "oldest is missing", f.isMissing(newPathEdit(t, "cold0", "trunk", 5, 5)), true)
+	requireEqual(t, "newest is missing", f.isMissing(newPathEdit(t, "hot", "recent", 5, 5)), false)
+}
+
 // BenchmarkFingerprints edits hot documents in batches, so that fsync does not hide the cost.
 func BenchmarkFingerprints(b *testing.B) {
 	for _, budgetBytes := range []int64{-1, 0} {
