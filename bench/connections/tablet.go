@@ -58,7 +58,7 @@ func runTablets(ctx context.Context) error {
 	for index, credential := range plan.Credentials {
 		time.Sleep(time.Until(startTime.Add(*arrivalDuration * time.Duration(index) / time.Duration(len(plan.Credentials)))))
 		tablets.Go(func() error {
-			client, header := remote.NewSyncClient(tlsConfig), http.Header{"Authorization": {"Bearer " + credential.Token}}
+			client, header := remote.NewSyncClient(tlsConfig).Client, http.Header{"Authorization": {"Bearer " + credential.Token}}
 			hello, err := framer.AppendFrame(nil, &protocol.Hello{
 				ReplicaID: 1, Epochs: []protocol.Epoch{{ID: uint64(index) + 1}}, CodebookSlotCount: 4,
 				Sends: true, Receives: true, RequestedChannels: listChannels(index),

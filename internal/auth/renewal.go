@@ -75,6 +75,14 @@ func GetRenewalTime(token string) (renewalTime time.Time, ok bool) {
 	return parsed.IssuedAt.Add(parsed.getLifetime() / 3), true
 }
 
+// GetIssueTime returns when a hub signed token, or the zero time if it is not a token.
+func GetIssueTime(token string) time.Time {
+	if parsed, ok := parseUnverified(token); ok {
+		return parsed.IssuedAt.Time
+	}
+	return time.Time{}
+}
+
 // IsRenewalOf reports whether candidate is a later token of the same credential as token.
 func IsRenewalOf(candidate, token string) bool {
 	later, isLaterValid := parseUnverified(candidate)

@@ -128,7 +128,8 @@ func (a *Authenticator) checkClaims(token *claims) error {
 	case a.replica.isRevoked(token.Subject, token.EnrolledAt):
 		return fmt.Errorf("%w: credential %q was revoked", ErrUnauthorized, token.Subject)
 	case !now.Before(token.ExpiresAt.Time), !key.RetiredAt.IsZero() && now.Sub(key.RetiredAt) > MaxLifetime:
-		return errTokenExpired
+		return fmt.Errorf("%w: it was valid until %s, and the server's clock reads %s",
+			errTokenExpired, token.ExpiresAt.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
 	return nil
 }

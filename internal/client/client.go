@@ -91,7 +91,7 @@ func (c *Client) Do(ctx context.Context, method, path, contentType string, body 
 	}
 	response, err := c.httpClient.Do(request)
 	if err != nil || response.StatusCode < http.StatusBadRequest {
-		return response, err
+		return response, remote.ExplainClockError(err)
 	}
 	defer response.Body.Close()
 	return nil, remote.ReadStatusError(response)

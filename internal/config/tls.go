@@ -3,10 +3,13 @@ package config
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
+	"slices"
+	"time"
 )
 
-// LoadServerConfig returns the listener's TLS configuration, or nil for plain HTTP.
-func (t *TLS) LoadServerConfig() (*tls.Config, error) {
+// LoadCertificate returns the listener's certificate, or nil for plain HTTP.
+func (t *TLS) LoadCertificate() (*tls.Certificate, error) {
 	if t.Certificate == "" {
 		return nil, nil
 	}
@@ -14,12 +17,15 @@ func (t *TLS) LoadServerConfig() (*tls.Config, error) {
 	if err != nil {
 		return nil, newError("tls.certificate, tls.key", "%v", err)
 	}
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
+	return &certificate, nil
 }
 
-// LoadClientConfig returns the TLS configuration of outgoing connections. With a
-// CA file it trusts only that file; otherwise it returns nil, for the system's authorities.
-func (t *TLS) LoadClientConfig() (*tls.Config, error) {
+// Authorities are the certificates that outgoing connections trust. None selects the system's.
+type Authorities []*x509.Certificate
+
+// LoadAuthorities reads the CA file, if there is one. Like CertPool.AppendCertsFromPEM, it skips
+// blocks that are not certificates.
+func (t *TLS) LoadAuthorities() (Authorities, error) {
 	if t.CAFile == "" {
 		return nil, nil
 	}
@@ -27,9 +33,37 @@ func (t *TLS) LoadClientConfig() (*tls.Config, error) {
 	if err != nil {
 		return nil, newError("tls.ca_file", "%v", err)
 	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(content) {
+	var authorities Authorities
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil {
+			authorities = append(authorities, certificate)
+		}
+	}
+	if len(authorities) == 0 {
 		return nil, newError("tls.ca_file", "file %s holds no PEM certificate", t.CAFile)
 	}
-	return &tls.Config{RootCAs: authorities, MinVersion: tls.VersionTLS12}, nil
+	return authorities, nil
+}
+
+// GetEarliestExpiry requires at least one authority.
+func (a Authorities) GetEarliestExpiry() time.Time {
+	return slices.MinFunc(a, func(first, second *x509.Certificate) int { return first.NotAfter.Compare(second.NotAfter) }).NotAfter
+}
+
+// BuildClientConfig returns a configuration that trusts only a, or nil if a is empty.
+func (a Authorities) BuildClientConfig() *tls.Config {
+	if len(a) == 0 {
+		return nil
+	}
+	pool := x509.NewCertPool()
+	for _, certificate := range a {
+		pool.AddCert(certificate)
+	}
+	return &tls.Config{RootCAs: pool, MinVersion: tls.VersionTLS12}
+}
+
+// LoadClientConfig returns the TLS configuration of outgoing connections.
+func (t *TLS) LoadClientConfig() (*tls.Config, error) {
+	authorities, err := t.LoadAuthorities()
+	return authorities.BuildClientConfig(), err
 }

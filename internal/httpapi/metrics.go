@@ -18,10 +18,11 @@ import (
 // Metrics holds the histograms of one server. It exists before the node does, so that its methods
 // can be the node's observers.
 type Metrics struct {
-	fsyncSeconds   prometheus.Histogram
-	catchUpSeconds prometheus.Histogram
-	requestSeconds *prometheus.HistogramVec
-	observers      sync.Map // requestLabels -> prometheus.Observer
+	fsyncSeconds      prometheus.Histogram
+	catchUpSeconds    prometheus.Histogram
+	requestSeconds    *prometheus.HistogramVec
+	certificateExpiry *prometheus.GaugeVec
+	observers         sync.Map // requestLabels -> prometheus.Observer
 }
 
 // requestLabels has a bounded set of values: no label comes from a request's text.
@@ -45,7 +46,15 @@ func NewMetrics() *Metrics {
 			Name: "coppice_http_request_duration_seconds", Help: "Duration of HTTP requests, long feeds included.",
 			Buckets: prometheus.ExponentialBuckets(0.000125, 4, 10),
 		}, []string{"method", "route", "status"}),
+		certificateExpiry: prometheus.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "coppice_certificate_expiry_timestamp_seconds", Help: "Unix time at which the server's certificate, or the first of its trusted authorities, expires.",
+		}, []string{"certificate"}),
 	}
+}
+
+// SetCertificateExpiry exports when the loaded certificate of the given kind expires.
+func (m *Metrics) SetCertificateExpiry(kind string, expiry time.Time) {
+	m.certificateExpiry.WithLabelValues(kind).Set(float64(expiry.Unix()))
 }
 
 // ObserveFsync is a store.Options.ObserveFsync.
@@ -71,7 +80,7 @@ func (m *Metrics) observeRequest(route *Route, status int, duration time.Duratio
 
 func (m *Metrics) newHandler(n *node.Node) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(m.fsyncSeconds, m.catchUpSeconds, m.requestSeconds, nodeCollector{n},
+	registry.MustRegister(m.fsyncSeconds, m.catchUpSeconds, m.requestSeconds, m.certificateExpiry, nodeCollector{n},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	// promhttp would link the protobuf encoders, which every tablet keeps resident (journal/tablet-memory.md).
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

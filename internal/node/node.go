@@ -70,7 +70,7 @@ type Node struct {
 	options    Options
 	store      *store.Store
 	engine     *replicate.Engine
-	httpClient *http.Client
+	httpClient *remote.SyncClient
 	logger     *slog.Logger
 	instanceID string
 	// authenticator is nil in a node that accepts no sessions over HTTP.
@@ -270,8 +270,12 @@ func (n *Node) dial(ctx context.Context, serverURL, database, token string, earl
 	if n.options.Dial != nil {
 		return n.options.Dial(ctx, serverURL, database, token)
 	}
-	return replicate.DialWebSocket(ctx, n.httpClient, serverURL, database, buildTokenHeader(token), earlyData)
+	n.httpClient.Clock.ObserveIssueTime(auth.GetIssueTime(token))
+	return replicate.DialWebSocket(ctx, n.httpClient.Client, serverURL, database, buildTokenHeader(token), earlyData)
 }
+
+// SetTLS replaces Options.TLS for later connections.
+func (n *Node) SetTLS(config *tls.Config) { n.httpClient.SetTLS(config) }
 
 func buildTokenHeader(token string) http.Header {
 	if token == "" {

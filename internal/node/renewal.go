@@ -59,7 +59,7 @@ func (l *link) runRenewals(connections <-chan struct{}) {
 func (l *link) renewTokenIfDue(ctx context.Context) {
 	token := l.getToken()
 	renewalTime, isToken := auth.GetRenewalTime(token)
-	if !isToken || time.Now().Before(renewalTime) || l.settings.Database == authDatabase {
+	if !isToken || l.node.httpClient.Clock.EstimateTime().Before(renewalTime) || l.settings.Database == authDatabase {
 		return
 	}
 	renewed, err := l.requestRenewal(ctx, token)
@@ -80,7 +80,7 @@ func (l *link) requestRenewal(ctx context.Context, token string) (renewed string
 		for _, serverURL := range slices.Concat(l.settings.Upstreams, l.settings.Peers) {
 			attempt, cancel := context.WithTimeout(ctx, renewalTimeout)
 			var failure error
-			renewed, failure = auth.RequestRenewal(attempt, l.node.httpClient, serverURL, token)
+			renewed, failure = auth.RequestRenewal(attempt, l.node.httpClient.Client, serverURL, token)
 			cancel()
 			if failure == nil {
 				return nil

@@ -70,7 +70,7 @@ func (n *Node) transfer(ctx context.Context, source, target resolvedEndpoint, re
 		})
 	}
 	statistics, err := couchclient.Replicate(ctx, couchclient.Options{
-		Local: handle, LocalID: n.store.UUID(), RemoteURL: other.URL, Headers: other.Headers, Client: n.httpClient,
+		Local: handle, LocalID: n.store.UUID(), RemoteURL: other.URL, Headers: other.Headers, Client: n.httpClient.Client,
 		Push: push, Continuous: request.Continuous, CreateTarget: request.CreateTarget,
 		Channels: request.Channels, DocumentIDs: request.DocumentIDs, Selector: request.Selector,
 		OnProgress: record, Logger: n.logger,
@@ -117,7 +117,7 @@ func (n *Node) transferNatively(ctx context.Context, handle *store.Handle, other
 		if other.local != nil {
 			return n.dialLocal(other.local), nil
 		}
-		conn, err := replicate.DialWebSocket(ctx, n.httpClient, other.serverURL, other.name, other.Headers, earlyData)
+		conn, err := replicate.DialWebSocket(ctx, n.httpClient.Client, other.serverURL, other.name, other.Headers, earlyData)
 		if err != nil && other.isAssumed {
 			cancel(errProbeNeeded)
 		}

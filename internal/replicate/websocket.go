@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"strings"
 
 	"github.com/coder/websocket"
 
@@ -46,11 +48,26 @@ func DialWebSocket(ctx context.Context, client *http.Client, serverURL, database
 	socket, response, err := websocket.Dial(ctx, address+"/"+url.PathEscape(database)+"/_sync", options)
 	if err != nil {
 		if response != nil && response.StatusCode != http.StatusSwitchingProtocols && response.Body != nil {
-			return nil, remote.ReadStatusError(response)
+			return nil, explainRefusedUpgrade(response)
 		}
 		return nil, err
 	}
 	return newSocketConn(socket, transport), nil
+}
+
+// explainRefusedUpgrade names the proxy where a node would not have given response to an upgrade request.
+func explainRefusedUpgrade(response *http.Response) error {
+	err, proxy := remote.ReadStatusError(response), "a proxy"
+	if name := cmp.Or(response.Header.Get("Via"), response.Header.Get("Server")); name != "" && !strings.Contains(strings.ToLower(name), "coppice") {
+		proxy = fmt.Sprintf("the proxy %.100q", name)
+	}
+	switch {
+	case err.StatusCode == http.StatusUpgradeRequired:
+		err.Reason = proxy + " did not forward the WebSocket upgrade: it must use HTTP/1.1 and pass the Upgrade and Connection headers; see docs/operations.md"
+	case err.StatusCode < http.StatusBadRequest:
+		err.Reason = proxy + " or a captive portal answered instead of forwarding the WebSocket upgrade"
+	}
+	return err
 }
 
 // hasSentEarlyData tells whether the dial that returned conn delivered its early data.

@@ -47,3 +47,19 @@ func TestEarlyDataArrivesExactlyIfConfirmed(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedUpgradeNamesTheProxy(t *testing.T) {
+	for status, expected := range map[int]string{
+		http.StatusUpgradeRequired: `the proxy "gateway/1.0" did not forward the WebSocket upgrade`,
+		http.StatusOK:              `the proxy "gateway/1.0" or a captive portal answered`,
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Server", "gateway/1.0")
+			w.WriteHeader(status)
+		}))
+		_, err := DialWebSocket(t.Context(), server.Client(), server.URL, "orders", nil, nil)
+		if server.Close(); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("status %d: error = %v, expected one with %q", status, err, expected)
+		}
+	}
+}

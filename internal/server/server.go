@@ -11,8 +11,10 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"os/signal"
 	"strconv"
 	"sync"
+	"syscall"
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/config"
@@ -23,17 +25,23 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// Run validates settings and serves until ctx ends. It logs to logOutput.
+// Run validates settings and serves until ctx ends. It logs to logOutput, and reloads the TLS files on SIGHUP.
 // Each of tasks runs beside the open node, and must return when its context ends.
 func Run(ctx context.Context, settings config.Config, version string, logOutput io.Writer, tasks ...func(context.Context, *node.Node)) (err error) {
 	if err := settings.Validate(); err != nil {
 		return err
 	}
 	logger := NewLogger(settings.Log, logOutput)
-	options := httpOptions{logger: logger}
-	if options.tlsConfig, err = settings.TLS.LoadServerConfig(); err != nil {
+	// A signal that arrives while the store opens must not end the process.
+	reloadSignals := make(chan os.Signal, 1)
+	signal.Notify(reloadSignals, syscall.SIGHUP)
+	defer signal.Stop(reloadSignals)
+	metrics := httpapi.NewMetrics()
+	certificates := &certificates{settings: settings.TLS, metrics: metrics}
+	if _, err := certificates.loadFiles(); err != nil {
 		return err
 	}
+	options := httpOptions{logger: logger, tlsConfig: certificates.buildListenerConfig()}
 	if options.maxConnections, err = limitConnections(settings.HTTP.MaxConnections); err != nil {
 		return err
 	}
@@ -52,7 +60,6 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 	}
 	defer listener.Close()
 
-	metrics := httpapi.NewMetrics()
 	nodeOptions.Store.ObserveFsync, nodeOptions.ObserveSession = metrics.ObserveFsync, metrics.ObserveSession
 	n, err := node.Open(nodeOptions)
 	if err != nil {
@@ -96,6 +103,7 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	group.Go(func() { certificates.reloadOnSignals(ctx, reloadSignals, n, logger) })
 	for _, task := range tasks {
 		group.Go(func() { task(ctx, n) })
 	}
