@@ -22,7 +22,7 @@ func parseKeyspace(value []byte) (keyspace, error) {
 }
 
 // loadGeneration opens the engine and its databases. Unless readOnlyCause is set, it
-// initializes an empty directory and starts an epoch in every database.
+// initializes or migrates the directory and starts an epoch in every database.
 func (s *Store) loadGeneration(readOnlyCause error) (*generation, error) {
 	e, err := s.openEngine(engineDirectoryName, readOnlyCause)
 	if err != nil {
@@ -66,26 +66,14 @@ func (e *engine) scanCatalog(visit func(name string, space keyspace) error) erro
 	})
 }
 
-// checkFormat accepts an engine that has the current format version or no keys at all.
-func (e *engine) checkFormat() error {
-	version, err := e.getValue(catalog.appendPrefix(nil, kindVersion))
-	switch {
-	case err != nil || string(version) == strconv.Itoa(formatVersion):
-		return err
-	case version != nil:
-		return fmt.Errorf("%w: directory has version %q, expected %d", ErrUnsupportedFormat, version, formatVersion)
-	}
-	return scanRange(e.db, keyRange{}, func(_, _ []byte) error {
-		return fmt.Errorf("%w: directory has data but no format version", ErrUnsupportedFormat)
-	})
-}
-
 func (s *Store) startEpochs(g *generation) error {
+	if err := g.migrate(listMigrationSteps()); err != nil {
+		return err
+	}
 	batch := newWriteBatch(g.engine)
 	if g.uuid == "" {
 		g.uuid = s.drawUUID()
 		batch.set(catalog.appendPrefix(nil, kindUUID), []byte(g.uuid))
-		batch.set(catalog.appendPrefix(nil, kindVersion), []byte(strconv.Itoa(formatVersion)))
 	}
 	for _, name := range slices.Sorted(maps.Keys(g.databases)) {
 		g.databases[name].startEpoch(batch)

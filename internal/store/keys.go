@@ -2,9 +2,6 @@ package store
 
 import "encoding/binary"
 
-// formatVersion identifies the key layout and the value encodings. See docs/storage.md.
-const formatVersion = 1
-
 // A keyspace is the number of a database, and the first four bytes of each of its keys.
 // Numbers are never reused.
 type keyspace uint32
@@ -17,10 +14,11 @@ const keyPrefixLength = 5
 
 // Kinds of catalog keys.
 const (
-	kindDatabaseName = 'd' // name -> keyspace
-	kindLastKeyspace = 'n'
-	kindUUID         = 'u'
-	kindVersion      = 'v'
+	kindDatabaseName    = 'd' // name -> keyspace
+	kindMigratedVersion = 'g' // the version whose migration has finished
+	kindLastKeyspace    = 'n'
+	kindUUID            = 'u'
+	kindVersion         = 'v'
 )
 
 // Kinds of database keys. Upper-case letters are reserved for wide documents and fingerprints.

@@ -272,7 +272,7 @@ func TestCatalog(t *testing.T) {
 func TestOpenRefusesUnknownFormatVersion(t *testing.T) {
 	f := newFixture(t)
 	f.isDamaged = true
-	require.NoError(t, f.db.commitDurably(func(batch writeBatch) { batch.set(catalog.appendPrefix(nil, kindVersion), []byte("2")) }))
+	require.NoError(t, f.db.commitDurably(func(batch writeBatch) { batch.set(catalog.appendPrefix(nil, kindVersion), []byte("3")) }))
 	require.NoError(t, f.store.Close())
 	_, err := Open(f.options)
 	require.ErrorIs(t, err, ErrUnsupportedFormat)
