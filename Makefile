@@ -2,7 +2,7 @@ GO ?= go
 TEST_FLAGS ?=
 SEED_COUNT ?= 2000
 
-.PHONY: build test simulate interop lint release clean
+.PHONY: build test simulate interop test-upgrade lint release clean
 
 # Builds the static binary ./coppice.
 build:
@@ -20,6 +20,10 @@ simulate:
 # Runs real CouchDB clients and a real CouchDB; see docs/compatibility.md.
 interop:
 	test/interop/run
+
+# Syncs with the previous release, built from the git history, and upgrades a fleet from it.
+test-upgrade:
+	$(GO) test -tags upgrade -count=1 $(TEST_FLAGS) ./test/upgrade
 
 # Vets and lints every Go module in the repository.
 lint:

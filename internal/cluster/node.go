@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 type Node struct {
 	Name          string
 	Config        config.Config
+	Binary        string   // overrides Options.Binary
 	Environment   []string // NAME=value pairs
 	CommandPrefix []string // a program that execs the node, such as {"taskset", "-c", "0-7"}
 
@@ -108,7 +110,7 @@ func (n *Node) Launch() error {
 	// Inherited COPPICE_* variables would override the node's configuration file.
 	inherited := slices.DeleteFunc(os.Environ(), func(pair string) bool { return strings.HasPrefix(pair, "COPPICE_") })
 	n.process, err = startProcess(
-		slices.Concat(n.CommandPrefix, []string{n.cluster.options.Binary, "serve", "--config", n.ConfigPath(), "--exit-on-stdin-close"}),
+		slices.Concat(n.CommandPrefix, []string{cmp.Or(n.Binary, n.cluster.options.Binary), "serve", "--config", n.ConfigPath(), "--exit-on-stdin-close"}),
 		slices.Concat(inherited, n.cluster.options.Environment, n.Environment), n.LogPath())
 	if err != nil {
 		return fmt.Errorf("start node %s: %w", n.Name, err)
