@@ -88,7 +88,14 @@ type Authenticator struct {
 	passwordHashCount atomic.Uint64
 	forwardedNames    sync.Map // credentials whose renewal is being forwarded
 
-	writeMutex  sync.Mutex // serializes management operations and guards signingKeys
+	sessions sessionRegistry
+	// reportedDepots holds the names that have returned their withdrawals, and unreportedDepot one that had not.
+	reportedDepots  sync.Map
+	unreportedDepot atomic.Pointer[string]
+
+	// writeMutex serializes management operations and guards signingKeys. It is a channel because it
+	// is held during fsync, for which a simulated clock must advance.
+	writeMutex  chan struct{}
 	signingKeys []signingKey
 	// attestationSigner holds signingKeys[0] once that is published.
 	attestationSigner atomic.Pointer[AttestationSigner]
@@ -123,6 +130,8 @@ func New(options Options) (*Authenticator, error) {
 		logins:      newLoginLimiter(),
 		tokens:      newCache[[32]byte, *Principal](tokenCacheSize),
 		hashSlots:   semaphore.NewWeighted(int64(max(1, min(runtime.GOMAXPROCS(0)/4, 4)))),
+		sessions:    sessionRegistry{logouts: map[string]logoutRecord{}},
+		writeMutex:  make(chan struct{}, 1),
 		bindings:    map[*binding]struct{}{},
 	}
 	if err := a.loadSecrets(); err != nil {
@@ -137,7 +146,11 @@ func New(options Options) (*Authenticator, error) {
 	if options.Role == RoleTablet {
 		return a, nil
 	}
-	if err := a.replica.open(options.Store); err != nil {
+	err := a.replica.open(options.Store)
+	if err == nil {
+		err = a.sessions.loadLogouts(a.replica.handle.Load().Database())
+	}
+	if err != nil {
 		a.stop()
 		return nil, fmt.Errorf("load database %s: %w", DatabaseName, err)
 	}
@@ -147,7 +160,7 @@ func New(options Options) (*Authenticator, error) {
 			options.Logger.Error("signing keys are not published", "error", err)
 		}
 	}
-	a.waitGroup.Go(func() { a.replica.followChanges(ctx) })
+	a.waitGroup.Go(func() { a.replica.followChanges(ctx, a.restoreAfterRepair) })
 	return a, nil
 }
 
@@ -219,8 +232,22 @@ func (a *Authenticator) cancelInvalidBindings() {
 	}
 }
 
+// EndBindings cancels the contexts of every principal but the node's own admin.
+func (a *Authenticator) EndBindings(cause error) {
+	a.bindingMutex.Lock()
+	defer a.bindingMutex.Unlock()
+	for bound := range a.bindings {
+		if !a.IsNodeAdmin(bound.principal) {
+			bound.cancel(cause)
+		}
+	}
+}
+
 // checkPrincipal reports why a principal that was once authenticated no longer is.
 func (a *Authenticator) checkPrincipal(principal *Principal) error {
+	if principal.HasSession() && a.sessions.hasEnded(principal.Name, principal.sessionID) {
+		return errSessionInvalid
+	}
 	if principal.claims != nil {
 		return a.checkClaims(principal.claims)
 	}
@@ -235,13 +262,15 @@ func (a *Authenticator) beginManagement() (unlock func(), err error) {
 	if a.options.Role != RoleHub {
 		return nil, fmt.Errorf("%w; this node is a %s", ErrNotHub, a.options.Role)
 	}
-	a.writeMutex.Lock()
+	a.writeMutex <- struct{}{}
 	if err := a.replica.refresh(); err != nil {
-		a.writeMutex.Unlock()
+		a.unlockWrites()
 		return nil, err
 	}
-	return a.writeMutex.Unlock, nil
+	return a.unlockWrites, nil
 }
+
+func (a *Authenticator) unlockWrites() { <-a.writeMutex }
 
 func newCache[K comparable, V any](size int) *lru.Cache[K, V] {
 	cache, err := lru.New[K, V](size)

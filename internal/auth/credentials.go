@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/portmere/coppice/internal/store"
 )
 
 // MaxBatchSize is the number of credentials that one Issue call accepts.
@@ -16,7 +18,7 @@ const MaxBatchSize = 50_000
 // Credential describes the holder of a token.
 type Credential struct {
 	Name   string `json:"name"`
-	Role   Role   `json:"role,omitempty"` // the default is RoleTablet
+	Role   Role   `json:"role,omitempty"` // the default is that of the name's previous credential, or else RoleTablet
 	Grants Grants `json:"grants,omitempty"`
 }
 
@@ -30,7 +32,8 @@ func (c Credential) Validate() error {
 		if len(c.Grants) > 0 {
 			return errors.New("a hub has full access and takes no grants")
 		}
-	case RoleDepot, RoleTablet, "":
+	case "": // Issue validates again once it knows the role.
+	case RoleDepot, RoleTablet:
 		if len(c.Grants) == 0 {
 			return errors.New("a tablet or a depot needs at least one grant")
 		}
@@ -76,6 +79,13 @@ func (a *Authenticator) Issue(request IssueRequest) ([]IssuedCredential, error) 
 	issued := make([]IssuedCredential, len(request.Credentials))
 	names := make(map[string]bool, len(request.Credentials))
 	for index, credential := range request.Credentials {
+		if credential.Role == "" {
+			previous, err := readRecord[credentialRecord](a.replica.handle.Load(), credentialPrefix+credential.Name)
+			if err != nil {
+				return nil, err
+			}
+			credential.Role = cmp.Or(previous.value.Role, RoleTablet)
+		}
 		if err := credential.Validate(); err != nil {
 			return nil, fmt.Errorf("%w: credential %d: %w", ErrInvalidRequest, index+1, err)
 		}
@@ -83,7 +93,6 @@ func (a *Authenticator) Issue(request IssueRequest) ([]IssuedCredential, error) 
 			return nil, fmt.Errorf("%w: name %q appears twice", ErrInvalidRequest, credential.Name)
 		}
 		names[credential.Name] = true
-		credential.Role = cmp.Or(credential.Role, RoleTablet)
 		enrolled, err := a.addEnrolment(&batch, credential, request.Replace)
 		if err != nil {
 			return nil, err
@@ -105,9 +114,9 @@ type enrolment struct {
 	revocation versioned[revocationRecord]
 }
 
-func (a *Authenticator) readEnrolment(name string) (enrolment, error) {
-	credential, credentialErr := readRecord[credentialRecord](a.replica.handle.Load(), credentialPrefix+name)
-	revocation, revocationErr := readRecord[revocationRecord](a.replica.handle.Load(), revocationPrefix+name)
+func readEnrolment(handle *store.Handle, name string) (enrolment, error) {
+	credential, credentialErr := readRecord[credentialRecord](handle, credentialPrefix+name)
+	revocation, revocationErr := readRecord[revocationRecord](handle, revocationPrefix+name)
 	return enrolment{credential, revocation}, errors.Join(credentialErr, revocationErr)
 }
 
@@ -118,9 +127,10 @@ func (e enrolment) isActive() bool {
 // addRevocation revokes everything enrolled so far and returns the cut-off time.
 // The recorded times take precedence over the clock, so a revocation covers every
 // credential that this hub knows of even if the clocks of the hubs disagree.
-func (e enrolment) addRevocation(batch *recordBatch) int64 {
+func (a *Authenticator) addRevocation(batch *recordBatch, e enrolment, isFinal bool) int64 {
 	cutoff := max(time.Now().UnixMilli()+1, e.credential.value.EnrolledAt+1, e.revocation.value.EnrolledBefore)
-	addUpdate(batch, e.revocation, revocationRecord{cutoff})
+	addUpdate(batch, e.revocation, revocationRecord{cutoff, isFinal})
+	a.addWithdrawal(batch, e.revocation.id, cutoff)
 	return cutoff
 }
 
@@ -129,7 +139,7 @@ func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, 
 	if a.findAccount(credential.Name) != nil {
 		return claims{}, fmt.Errorf("%w: %q is a user", ErrNameInUse, credential.Name)
 	}
-	previous, err := a.readEnrolment(credential.Name)
+	previous, err := readEnrolment(a.replica.handle.Load(), credential.Name)
 	if err != nil {
 		return claims{}, err
 	}
@@ -138,7 +148,7 @@ func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, 
 		if !replace {
 			return claims{}, fmt.Errorf("%w: %q already has a credential; replace or revoke it", ErrNameInUse, credential.Name)
 		}
-		enrolledAt = previous.addRevocation(batch)
+		enrolledAt = a.addRevocation(batch, previous, false)
 	}
 	seed := generateSecret()
 	addUpdate(batch, previous.credential, credentialRecord{
@@ -163,7 +173,7 @@ func (a *Authenticator) Revoke(name string, force bool) error {
 		return err
 	}
 	defer unlock()
-	previous, err := a.readEnrolment(name)
+	previous, err := readEnrolment(a.replica.handle.Load(), name)
 	if err != nil {
 		return err
 	}
@@ -171,7 +181,7 @@ func (a *Authenticator) Revoke(name string, force bool) error {
 		return fmt.Errorf("credential %q: %w; if another hub issued it recently, force the revocation", name, ErrNotFound)
 	}
 	var batch recordBatch
-	previous.addRevocation(&batch)
+	a.addRevocation(&batch, previous, true)
 	if err := a.replica.commit(&batch); err != nil {
 		return err
 	}

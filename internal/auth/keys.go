@@ -169,6 +169,9 @@ func (a *Authenticator) updateKey(keyID string, update func(*keyRecord)) error {
 	update(&key.value)
 	var batch recordBatch
 	addUpdate(&batch, key, key.value)
+	if key.value.Revoked {
+		a.addWithdrawal(&batch, key.id, time.Now().UnixMilli())
+	}
 	if err := a.replica.commit(&batch); err != nil {
 		return err
 	}
@@ -186,8 +189,8 @@ type KeyInfo struct {
 
 // ListKeys returns the published keys of all hubs, by id.
 func (a *Authenticator) ListKeys() ([]KeyInfo, error) {
-	a.writeMutex.Lock()
-	defer a.writeMutex.Unlock()
+	a.writeMutex <- struct{}{}
+	defer a.unlockWrites()
 	keys := []KeyInfo{}
 	err := listRecords(a.replica.handle.Load(), keyPrefix, func(id string, key keyRecord) {
 		info := KeyInfo{ID: id, Issuer: key.Issuer, CreatedAt: key.CreatedAt, Status: "active"}

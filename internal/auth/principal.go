@@ -48,7 +48,8 @@ type Principal struct {
 	grants  Grants
 	claims  *claims  // set for a token
 	account *account // set for a user
-	// sessionExpiry is the expiry of the session cookie that authenticated the request, if any.
+	// sessionID and sessionExpiry describe the cookie that authenticated the request, if any.
+	sessionID     sessionID
 	sessionExpiry time.Time
 }
 

@@ -18,6 +18,8 @@ const (
 	credentialPrefix = "credential:"
 	revocationPrefix = "revocation:"
 	userPrefix       = "user:"
+	// withdrawalPrefix is followed by the id of another record.
+	withdrawalPrefix = "withdrawal:"
 )
 
 // record is the body of a document in DatabaseName. Hubs write concurrently, so
@@ -62,10 +64,15 @@ func (r credentialRecord) mergeConflict(loser credentialRecord) credentialRecord
 // revocationRecord revokes every token of one name that was enrolled before a time.
 type revocationRecord struct {
 	EnrolledBefore int64 `json:"enrolled_before_ms"`
+	// IsFinal tells that the credential was not replaced by another.
+	IsFinal bool `json:"final,omitzero"`
 }
 
 func (r revocationRecord) mergeConflict(loser revocationRecord) revocationRecord {
-	return revocationRecord{max(r.EnrolledBefore, loser.EnrolledBefore)}
+	if loser.EnrolledBefore > r.EnrolledBefore || loser.EnrolledBefore == r.EnrolledBefore && loser.IsFinal {
+		return loser
+	}
+	return r
 }
 
 type userRecord struct {
@@ -76,10 +83,16 @@ type userRecord struct {
 	Removed      bool   `json:"removed,omitzero"`
 	// UpdatedAt orders concurrent changes; it exceeds that of the record it replaced.
 	UpdatedAt int64 `json:"updated_at_ms"`
+	// KnownWithdrawal is the latest Withdrawal.Before of this user that the writing hub knew.
+	KnownWithdrawal int64 `json:"known_withdrawal_ms,omitzero"`
 }
 
 func (r userRecord) mergeConflict(loser userRecord) userRecord {
-	if !r.Removed && (loser.Removed || loser.UpdatedAt > r.UpdatedAt) {
+	// A depot can keep a removal of which a restored hub has only the withdrawal.
+	if loser.UpdatedAt <= r.KnownWithdrawal {
+		return r
+	}
+	if r.UpdatedAt <= loser.KnownWithdrawal || !r.Removed && (loser.Removed || loser.UpdatedAt > r.UpdatedAt) {
 		return loser
 	}
 	return r

@@ -28,19 +28,23 @@ type replica struct {
 	logger   *slog.Logger
 	onChange func() // called after a refresh that applied a record
 
-	refreshMutex    sync.Mutex
+	// refreshMutex is a channel because reads wait for fsync, for which a simulated clock must advance.
+	refreshMutex    chan struct{}
 	appliedSequence atomic.Uint64
 
 	mutex         sync.RWMutex
 	keys          map[string]keyRecord
 	revokedBefore map[string]int64
 	accounts      map[string]*account
+	// withdrawals overrides the three maps.
+	withdrawals withdrawalSet
 }
 
 func newReplica(logger *slog.Logger, onChange func()) *replica {
 	return &replica{
-		logger: logger, onChange: onChange,
-		keys: map[string]keyRecord{}, revokedBefore: map[string]int64{}, accounts: map[string]*account{},
+		logger: logger, onChange: onChange, refreshMutex: make(chan struct{}, 1),
+		withdrawals: withdrawalSet{byRecordID: map[string]Withdrawal{}},
+		keys:        map[string]keyRecord{}, revokedBefore: map[string]int64{}, accounts: map[string]*account{},
 	}
 }
 
@@ -57,12 +61,20 @@ func (r *replica) open(source *store.Store) error {
 	return r.refresh()
 }
 
-// followChanges applies replicated changes as they arrive, which ends the sessions that they invalidate.
-func (r *replica) followChanges(ctx context.Context) {
+// followChanges applies replicated changes as they arrive, which ends the sessions that they
+// invalidate. After the store has reopened, it calls onReopen until that succeeds.
+func (r *replica) followChanges(ctx context.Context, onReopen func() error) {
+	followed := r.handle.Load().Database()
 	for ctx.Err() == nil {
 		database := r.handle.Load().Database()
 		watcher := database.Watch(nil)
-		for r.refresh() == nil && waitForChange(ctx, database, watcher) {
+		for r.refresh() == nil {
+			if database != followed && onReopen() == nil {
+				followed = database
+			}
+			if database != followed || !waitForChange(ctx, database, watcher) {
+				break
+			}
 		}
 		watcher.Close()
 		select {
@@ -82,19 +94,32 @@ func waitForChange(ctx context.Context, database *store.Database, watcher *store
 	return false
 }
 
-// getOpenHandle replaces the handle if the store has reopened its databases after an I/O failure.
-// Everything applied so far was durable, so appliedSequence remains valid.
-func (r *replica) getOpenHandle() (*store.Handle, error) {
-	handle := r.handle.Load()
-	if notify.IsClosed(handle.Database().Closed()) {
-		database, err := r.source.Database(DatabaseName)
-		if err != nil {
-			return nil, err
-		}
-		handle = database.WithAccess(store.FullAccess)
-		r.handle.Store(handle)
+// reopenDatabase follows the store to its next engine. A repair may have lost or reverted any record
+// and lowered the sequence, so every record is read again. It requires refreshMutex.
+func (r *replica) reopenDatabase() error {
+	database, err := r.source.Database(DatabaseName)
+	if err != nil {
+		return err
 	}
-	return handle, nil
+	var ids []string
+	r.mutex.RLock()
+	for keyID := range r.keys {
+		ids = append(ids, keyPrefix+keyID)
+	}
+	for name := range r.accounts {
+		ids = append(ids, userPrefix+name)
+	}
+	for name := range r.revokedBefore {
+		ids = append(ids, revocationPrefix+name)
+	}
+	r.mutex.RUnlock()
+	handle := database.WithAccess(store.FullAccess)
+	if err := r.applyRecords(handle, ids); err != nil {
+		return err
+	}
+	r.appliedSequence.Store(0)
+	r.handle.Store(handle)
+	return nil
 }
 
 // refresh applies every durable change. Each authentication calls it, so none is
@@ -103,33 +128,29 @@ func (r *replica) refresh() error {
 	if r.source == nil {
 		return nil
 	}
-	handle, err := r.getOpenHandle()
-	if err != nil {
-		return fmt.Errorf("open database %s: %w", DatabaseName, err)
-	}
-	target := handle.Database().DurableSequence()
-	if r.appliedSequence.Load() >= target {
+	database := r.handle.Load().Database()
+	if r.appliedSequence.Load() >= database.DurableSequence() && !notify.IsClosed(database.Closed()) {
 		return nil
 	}
-	r.refreshMutex.Lock()
-	defer r.refreshMutex.Unlock()
-	for r.appliedSequence.Load() < target {
+	r.refreshMutex <- struct{}{}
+	defer func() { <-r.refreshMutex }()
+	if notify.IsClosed(r.handle.Load().Database().Closed()) {
+		if err := r.reopenDatabase(); err != nil {
+			return fmt.Errorf("open database %s: %w", DatabaseName, err)
+		}
+	}
+	handle := r.handle.Load()
+	for target := handle.Database().DurableSequence(); r.appliedSequence.Load() < target; {
 		page, err := handle.Scan(store.ScanOptions{Cursors: []store.Cursor{{After: r.appliedSequence.Load()}}, Limit: feedPageSize})
 		if err != nil {
 			return fmt.Errorf("read the changes of %s: %w", DatabaseName, err)
 		}
-		isChanged := false
-		for _, entry := range page.Entries {
-			isApplied, err := r.applyRecord(entry.ID)
-			if errors.Is(err, store.ErrClosed) || errors.Is(err, store.ErrUnavailable) {
-				return err // The next refresh reads this page again.
-			} else if err != nil {
-				r.logger.Error("authentication record is unreadable; the access that depends on it is refused", "error", err)
-			}
-			isChanged = isChanged || isApplied
+		ids := make([]string, len(page.Entries))
+		for index, entry := range page.Entries {
+			ids[index] = entry.ID
 		}
-		if isChanged {
-			r.onChange()
+		if err := r.applyRecords(handle, ids); err != nil {
+			return err // The next refresh reads this page again.
 		}
 		if page.Complete {
 			page.Through = max(page.Through, target)
@@ -139,15 +160,37 @@ func (r *replica) refresh() error {
 	return nil
 }
 
+func (r *replica) applyRecords(handle *store.Handle, ids []string) error {
+	isChanged := false
+	for _, id := range ids {
+		isApplied, err := r.applyRecord(handle, id)
+		if errors.Is(err, store.ErrClosed) || errors.Is(err, store.ErrUnavailable) {
+			return err
+		} else if err != nil {
+			r.logger.Error("authentication record is unreadable; the access that depends on it is refused", "error", err)
+		}
+		isChanged = isChanged || isApplied
+	}
+	if isChanged {
+		r.onChange()
+	}
+	return nil
+}
+
 // applyRecord loads one document. An unreadable one fails closed until it is rewritten or repaired.
-func (r *replica) applyRecord(id string) (isApplied bool, err error) {
+func (r *replica) applyRecord(handle *store.Handle, id string) (isApplied bool, err error) {
+	if strings.HasPrefix(id, withdrawalPrefix) {
+		withdrawal, err := readRecord[Withdrawal](handle, id)
+		r.withdrawals.addWithdrawal(withdrawal.value)
+		return true, err
+	}
 	if keyID, ok := strings.CutPrefix(id, keyPrefix); ok {
-		key, err := readRecord[keyRecord](r.handle.Load(), id)
+		key, err := readRecord[keyRecord](handle, id)
 		setEntry(r, r.keys, keyID, key.value, key.exists())
 		return true, err
 	}
 	if name, ok := strings.CutPrefix(id, revocationPrefix); ok {
-		revocation, err := readRecord[revocationRecord](r.handle.Load(), id)
+		revocation, err := readRecord[revocationRecord](handle, id)
 		if err != nil {
 			revocation.value.EnrolledBefore = math.MaxInt64
 		}
@@ -155,7 +198,7 @@ func (r *replica) applyRecord(id string) (isApplied bool, err error) {
 		return true, err
 	}
 	if name, ok := strings.CutPrefix(id, userPrefix); ok {
-		user, err := readRecord[userRecord](r.handle.Load(), id)
+		user, err := readRecord[userRecord](handle, id)
 		// An unchanged account keeps its sessions and its verified password.
 		if current := r.getAccount(name); current == nil || !reflect.DeepEqual(current.record, user.value) {
 			setEntry(r, r.accounts, name, newAccount(name, user.value), user.exists() && !user.value.Removed)
@@ -179,17 +222,25 @@ func (r *replica) getKey(id string) (keyRecord, bool) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	key, ok := r.keys[id]
+	key.Revoked = key.Revoked || r.withdrawals.getCutoff(keyPrefix+id) > 0
 	return key, ok
 }
 
 func (r *replica) isRevoked(name string, enrolledAt int64) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return enrolledAt < r.revokedBefore[name]
+	return enrolledAt < max(r.revokedBefore[name], r.withdrawals.getCutoff(revocationPrefix+name))
 }
 
 func (r *replica) getAccount(name string) *account {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return r.accounts[name]
+	if user := r.accounts[name]; user != nil && r.isUserActive(name, user.record) {
+		return user
+	}
+	return nil
+}
+
+func (r *replica) isUserActive(name string, user userRecord) bool {
+	return !user.Removed && user.UpdatedAt >= r.withdrawals.getCutoff(userPrefix+name)
 }

@@ -6,23 +6,33 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
+
+	"github.com/golang-jwt/jwt/v5"
 )
 
 const (
 	// SessionCookieName is CouchDB's name for the session cookie.
 	SessionCookieName = "AuthSession"
-	// SessionLifetime is how long a user's cookie is valid. A request in its second half extends it.
+	// SessionLifetime is how long a cookie is valid. A request in its second half extends it.
 	SessionLifetime = 12 * time.Hour
 )
 
-// A user's cookie is base64url(MAC, expiry in Unix seconds, name). The MAC also
-// covers the password hash, so a new password invalidates the cookie. A token's
-// cookie is the token.
-const (
-	cookieMACBytes    = 32
-	cookieHeaderBytes = cookieMACBytes + 8
-)
+// A cookie is base64url(MAC), a dot and a payload. The payload is base64url(cookieHeader, name). For
+// a token, a dot and the token without its signature follow, so the cookie cannot serve as the token.
+type cookieHeader struct {
+	SessionID     sessionID
+	ExpirySeconds int64
+	// PasswordTag is derived from a user's password hash, so a new password invalidates the cookie.
+	PasswordTag [8]byte
+}
+
+// sessionCookie is a cookie that this server has issued and that has not expired.
+type sessionCookie struct {
+	cookieHeader
+	name, unsignedToken string
+}
 
 var errSessionInvalid = fmt.Errorf("%w: the session cookie is invalid or has expired", ErrUnauthorized)
 
@@ -32,35 +42,41 @@ func (a *Authenticator) LogIn(writer http.ResponseWriter, request *http.Request,
 	if err != nil {
 		return nil, err
 	}
-	a.setSessionCookie(writer, request, principal)
+	a.setSessionCookie(writer, request, principal, a.sessions.drawID())
 	return principal, nil
 }
 
-// LogOut tells the client to delete its session cookie.
-func (a *Authenticator) LogOut(writer http.ResponseWriter, request *http.Request) {
+// LogOut ends the session of the request's cookie, with its feeds, and tells the client to delete it.
+func (a *Authenticator) LogOut(writer http.ResponseWriter, request *http.Request) error {
 	a.setCookie(writer, request, "", -1)
+	for _, sent := range request.CookiesNamed(SessionCookieName) {
+		if cookie, isValid := a.decodeCookie(sent.Value); isValid {
+			return a.endSession(cookie.name, cookie.SessionID)
+		}
+	}
+	return nil
 }
 
 // RefreshSession sets a new cookie if the request was authenticated by one that is past half of its lifetime.
 func (a *Authenticator) RefreshSession(writer http.ResponseWriter, request *http.Request, principal *Principal) {
 	if principal.HasSession() && time.Until(principal.sessionExpiry) < SessionLifetime/2 {
-		a.setSessionCookie(writer, request, principal)
+		a.setSessionCookie(writer, request, principal, principal.sessionID)
 	}
 }
 
-// HasSession reports whether a user's session cookie authenticated the principal.
+// HasSession reports whether a session cookie authenticated the principal.
 func (p *Principal) HasSession() bool { return !p.sessionExpiry.IsZero() }
 
-func (a *Authenticator) setSessionCookie(writer http.ResponseWriter, request *http.Request, principal *Principal) {
-	maxAgeSeconds := int(SessionLifetime / time.Second)
-	if principal.claims != nil {
-		a.setCookie(writer, request, principal.claims.token, maxAgeSeconds)
-		return
+func (a *Authenticator) setSessionCookie(writer http.ResponseWriter, request *http.Request, principal *Principal, id sessionID) {
+	header, suffix := cookieHeader{SessionID: id, ExpirySeconds: time.Now().Add(SessionLifetime).Unix()}, ""
+	if token := principal.claims; token != nil {
+		suffix = "." + token.token[:strings.LastIndexByte(token.token, '.')+1]
+	} else {
+		header.PasswordTag = a.computePasswordTag(principal.account)
 	}
-	payload := binary.BigEndian.AppendUint64(nil, uint64(time.Now().Add(SessionLifetime).Unix()))
-	payload = append(payload, principal.Name...)
-	mac := a.computeSessionMAC(principal.account, payload)
-	a.setCookie(writer, request, base64.RawURLEncoding.EncodeToString(append(mac[:], payload...)), maxAgeSeconds)
+	encoded, _ := binary.Append(nil, binary.BigEndian, header) // header has a fixed size
+	payload := base64.RawURLEncoding.EncodeToString(append(encoded, principal.Name...)) + suffix
+	a.setCookie(writer, request, a.computeSessionMAC(payload)+"."+payload, int(SessionLifetime/time.Second))
 }
 
 func (a *Authenticator) setCookie(writer http.ResponseWriter, request *http.Request, value string, maxAgeSeconds int) {
@@ -76,30 +92,53 @@ func (a *Authenticator) setCookie(writer http.ResponseWriter, request *http.Requ
 	http.SetCookie(writer, cookie)
 }
 
-func (a *Authenticator) computeSessionMAC(user *account, payload []byte) [32]byte {
-	return a.computeDigest("session", string(user.record.PasswordHash)+string(payload))
+func (a *Authenticator) computeSessionMAC(payload string) string {
+	mac := a.computeDigest("cookie", payload)
+	return base64.RawURLEncoding.EncodeToString(mac[:])
+}
+
+func (a *Authenticator) computePasswordTag(user *account) [8]byte {
+	digest := a.computeDigest("password tag", string(user.record.PasswordHash))
+	return [8]byte(digest[:])
+}
+
+func (a *Authenticator) decodeCookie(value string) (cookie sessionCookie, isValid bool) {
+	mac, payload, _ := strings.Cut(value, ".")
+	if !hmac.Equal([]byte(mac), []byte(a.computeSessionMAC(payload))) {
+		return cookie, false
+	}
+	payload, cookie.unsignedToken, _ = strings.Cut(payload, ".")
+	decoded, base64Error := base64.RawURLEncoding.DecodeString(payload)
+	headerBytes, headerError := binary.Decode(decoded, binary.BigEndian, &cookie.cookieHeader)
+	cookie.name = string(decoded[headerBytes:])
+	return cookie, base64Error == nil && headerError == nil && time.Now().Unix() < cookie.ExpirySeconds
 }
 
 func (a *Authenticator) verifySession(value string) (*Principal, error) {
-	if isToken(value) {
-		return a.VerifyToken(value)
-	}
-	decoded, err := base64.RawURLEncoding.DecodeString(value)
-	if err != nil || len(decoded) <= cookieHeaderBytes {
+	cookie, isValid := a.decodeCookie(value)
+	if !isValid {
 		return nil, errSessionInvalid
 	}
 	if err := a.replica.refresh(); err != nil {
 		return nil, err
 	}
-	user := a.findAccount(string(decoded[cookieHeaderBytes:]))
-	if user == nil {
+	var principal Principal
+	if cookie.unsignedToken != "" {
+		parsed := &claims{token: cookie.unsignedToken}
+		token, _, err := jwt.NewParser().ParseUnverified(cookie.unsignedToken, parsed) // verified at the login
+		if err != nil {
+			return nil, errSessionInvalid
+		}
+		parsed.keyID, _ = token.Header["kid"].(string)
+		principal = Principal{Name: parsed.Subject, Role: parsed.Role, grants: parsed.Grants, claims: parsed}
+	} else if user := a.findAccount(cookie.name); user == nil {
 		return nil, missingRecordError{errSessionInvalid}
-	}
-	mac := a.computeSessionMAC(user, decoded[cookieMACBytes:])
-	principal := *user.principal
-	principal.sessionExpiry = time.Unix(int64(binary.BigEndian.Uint64(decoded[cookieMACBytes:])), 0)
-	if !hmac.Equal(mac[:], decoded[:cookieMACBytes]) || !time.Now().Before(principal.sessionExpiry) {
+	} else if principal = *user.principal; cookie.PasswordTag != a.computePasswordTag(user) {
 		return nil, errSessionInvalid
+	}
+	principal.sessionID, principal.sessionExpiry = cookie.SessionID, time.Unix(cookie.ExpirySeconds, 0)
+	if err := a.checkPrincipal(&principal); err != nil {
+		return nil, err
 	}
 	return &principal, nil
 }

@@ -1,8 +1,10 @@
 package auth
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -34,7 +36,7 @@ func (a *Authenticator) PutUser(ctx context.Context, user User, password string)
 		}
 	}
 	return a.updateUser(user.Name, func(previous userRecord, exists bool) (userRecord, error) {
-		enrolled, err := a.readEnrolment(user.Name)
+		enrolled, err := readEnrolment(a.replica.handle.Load(), user.Name)
 		switch {
 		case err != nil:
 			return updated, err
@@ -87,13 +89,18 @@ func (a *Authenticator) updateUser(name string, update func(previous userRecord,
 	if err != nil {
 		return err
 	}
-	updated, err := update(previous.value, previous.exists() && !previous.value.Removed)
+	exists := previous.exists() && a.replica.isUserActive(name, previous.value)
+	updated, err := update(previous.value, exists)
 	if err != nil {
 		return err
 	}
-	updated.UpdatedAt = max(time.Now().UnixMilli(), previous.value.UpdatedAt+1)
+	updated.KnownWithdrawal = a.replica.withdrawals.getCutoff(previous.id)
+	updated.UpdatedAt = max(time.Now().UnixMilli(), previous.value.UpdatedAt+1, updated.KnownWithdrawal+1)
 	var batch recordBatch
 	addUpdate(&batch, previous, updated)
+	if exists && !updated.keepsAccessOf(previous.value) {
+		a.addWithdrawal(&batch, previous.id, updated.UpdatedAt)
+	}
 	if err := a.replica.commit(&batch); err != nil {
 		return err
 	}
@@ -101,11 +108,23 @@ func (a *Authenticator) updateUser(name string, update func(previous userRecord,
 	return nil
 }
 
+// keepsAccessOf tells whether r has the password and every right of previous.
+func (r userRecord) keepsAccessOf(previous userRecord) bool {
+	includesAll := func(channels, required []string) bool {
+		return slices.Contains(channels, AllChannels) || !slices.ContainsFunc(required, func(channel string) bool { return !slices.Contains(channels, channel) })
+	}
+	keepsGrants := !previous.Admin
+	for database, grant := range previous.Grants {
+		keepsGrants = keepsGrants && includesAll(r.Grants[database].Read, grant.Read) && includesAll(r.Grants[database].Write, grant.Write)
+	}
+	return bytes.Equal(r.PasswordHash, previous.PasswordHash) && (r.Admin || keepsGrants)
+}
+
 // ListUsers returns the replicated users, by name.
 func (a *Authenticator) ListUsers() ([]User, error) {
 	users := []User{}
 	err := listRecords(a.replica.handle.Load(), userPrefix, func(name string, stored userRecord) {
-		if !stored.Removed {
+		if a.replica.isUserActive(name, stored) {
 			users = append(users, User{Name: name, Admin: stored.Admin, Grants: stored.Grants})
 		}
 	})

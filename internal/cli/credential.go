@@ -92,7 +92,7 @@ func newCredentialIssueCommand(g *globalOptions) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&listPath, "list", "", "CSV `file` of devices; - is standard input")
 	flags.StringVarP(&outputPath, "output", "o", "", "write to this new `file`, with mode 0600")
-	flags.StringVar(&role, "role", string(auth.RoleTablet), "tablet, depot or hub")
+	flags.StringVar(&role, "role", "", "tablet, depot or hub (default: the role that the name had, or else tablet)")
 	flags.StringVar(&database, "database", "", "the database of the grants")
 	flags.StringSliceVar(&read, "read", nil, "`channels` that the device may read; * is all")
 	flags.StringSliceVar(&write, "write", nil, "`channels` that the device may write; * is all")

@@ -27,6 +27,8 @@ func listAuthRoutes() []Route {
 	add(post, "/_session", PermissionPublic, (*exchange).postSession)
 	add(remove, "/_session", PermissionPublic, (*exchange).deleteSession)
 	add(post, auth.RenewalPath, PermissionAuthenticated, (*exchange).renewToken)
+	add(get, auth.WithdrawalsPath, PermissionAuthenticated, (*exchange).getWithdrawalDigest)
+	add(post, auth.WithdrawalsPath, PermissionAuthenticated, (*exchange).postWithdrawals)
 	add(get, "/_credentials", PermissionAdmin, (*exchange).listCredentials)
 	add(post, "/_credentials", PermissionAdmin, (*exchange).issueCredentials)
 	add(remove, "/_credentials/{id}", PermissionAdmin, (*exchange).revokeCredential)
@@ -66,29 +68,6 @@ func (e *exchange) authorize(route *Route) error {
 
 func isRejectedCredential(err error) bool {
 	return errors.Is(err, auth.ErrUnauthorized) && !errors.Is(err, auth.ErrNoCredentials) || errors.Is(err, auth.ErrTooManyAttempts)
-}
-
-// authenticateIfCurrent replaces the outcome of authenticate with 503 while the system database is
-// catching up, because an old disk lacks revocations and an empty one lacks keys. The node's own admin needs
-// neither. A hub is admitted only if the two may be waiting for each other.
-func (e *exchange) authenticateIfCurrent(authenticate func() (*auth.Principal, error)) (*auth.Principal, error) {
-	n := e.server.node
-	// Readiness is read before and after authenticate, during which a catch-up may end or begin.
-	isStale := n.CheckReady(auth.DatabaseName) != nil
-	// An empty server that reaches no upstream or peer serves, but cannot tell an unknown key or user from a valid one.
-	isIncomplete := n.AwaitsFirstCredentials()
-	principal, err := authenticate()
-	if errors.Is(err, auth.ErrNoCredentials) || err == nil && e.server.options.Authenticator.IsNodeAdmin(principal) {
-		return principal, err
-	}
-	isStale = isStale || n.CheckReady(auth.DatabaseName) != nil
-	if isStale && err == nil && principal.Role == auth.RoleHub && e.isSyncSession() && n.AwaitsUnreadyHub() {
-		return principal, nil
-	}
-	if isStale || isIncomplete && auth.IsRecordMissing(err) {
-		return nil, newError(http.StatusServiceUnavailable, "service_unavailable", "The server is catching up on credentials and revocations.")
-	}
-	return principal, err
 }
 
 // bindContext returns the context of a long request, which ends when the caller's access does.

@@ -73,6 +73,5 @@ func (e *exchange) postSession() error {
 
 func (e *exchange) deleteSession() error {
 	e.writer.Header().Del("Set-Cookie") // a refreshed cookie
-	e.server.options.Authenticator.LogOut(e.writer, e.request)
-	return e.confirmAuthChange(nil)
+	return e.confirmAuthChange(e.server.options.Authenticator.LogOut(e.writer, e.request))
 }

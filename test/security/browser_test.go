@@ -66,6 +66,8 @@ func TestSessionEndpoints(t *testing.T) {
 	if cleared := f.requireStatus(200, cookie, "DELETE", "/_session", "").header.Get("Set-Cookie"); !strings.HasPrefix(cleared, "AuthSession=;") {
 		t.Errorf("DELETE /_session set the cookie %q", cleared)
 	}
+	f.requireStatus(401, cookie, "GET", "/orders/own", "")
+	cookie = f.logIn("ann", "ann&password")
 	f.requireStatus(200, cookie, "GET", "/orders/own", "")
 	f.requireStatus(200, f.admin, "DELETE", "/_users/ann", "")
 	f.requireStatus(401, cookie, "GET", "/orders/own", "")

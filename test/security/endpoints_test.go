@@ -27,6 +27,7 @@ var requiredLevels = map[level][]string{
 	levelAnonymous: {"GET /", "GET /_up", "GET,POST,DELETE /_session", "GET /_utils/{path}"},
 	levelAuthenticated: {
 		"GET /_uuids", "GET /_all_dbs", "POST /_renew",
+		"GET,POST /_withdrawals", // These also need the grant to read _auth.
 		// Not implemented: these answer 501 without touching a database.
 		"* /{db}/_find", "* /{db}/_explain", "* /{db}/_index/{path}", "* /{db}/_temp_view", "* /{db}/_partition/{path}",
 		"* /{db}/_purge", "* /{db}/_local_docs", "* /_db_updates", "* /_replicator/{path}", "* /_scheduler/{path}",
@@ -124,6 +125,9 @@ func TestEveryEndpointForEveryRole(t *testing.T) {
 				}
 				if !isExpected {
 					t.Errorf("%s %s needs level %d, the caller has %d: %d %.200s", route.Method, route.Pattern, required, role.level, reply.status, reply.body)
+				}
+				if route.Method+route.Pattern == "DELETE/_session" && header.Get("Cookie") != "" {
+					header = role.buildHeader(f)
 				}
 			}
 		})

@@ -1,0 +1,125 @@
+package auth
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/portmere/coppice/internal/require"
+)
+
+// copyNode returns a node with the records that source has now, and with secrets of its own.
+func copyNode(t *testing.T, source *Authenticator, role Role) *Authenticator {
+	t.Helper()
+	target := openAuthenticator(t, Options{Role: role})
+	replicateRecords(t, source, target)
+	require.NoError(t, target.replica.refresh())
+	return target
+}
+
+// returnWithdrawals is ReturnWithdrawals without HTTP. It returns the number that depot sent.
+func returnWithdrawals(t *testing.T, depot, hub *Authenticator) int {
+	t.Helper()
+	summary, err := hub.GetWithdrawalDigest()
+	require.NoError(t, err)
+	different := depot.replica.withdrawals.listDifferent(summary.Digest)
+	for page := range slices.Chunk(different, maxPageWithdrawals) {
+		require.NoError(t, hub.AcceptWithdrawals(&Principal{Name: "depot-1"}, WithdrawalPage{Withdrawals: page}))
+	}
+	return len(different)
+}
+
+func TestDepotReturnsOnlyTheBucketsThatARestoredHubLacks(t *testing.T) {
+	hub := openAuthenticator(t, Options{})
+	for index := range 300 {
+		require.NoError(t, hub.Revoke(fmt.Sprint("retired-", index), true))
+	}
+	revoked, replaced := issueToken(t, hub, "revoked"), issueToken(t, hub, "replaced")
+	restored := copyNode(t, hub, RoleHub)
+	require.NoError(t, hub.Revoke("revoked", false))
+	replacement := issueToken(t, hub, "replaced")
+	depot := copyNode(t, hub, RoleDepot)
+
+	requireValidToken(t, restored, revoked)
+	if count := returnWithdrawals(t, depot, restored); count > 12 {
+		t.Errorf("the depot sent %d of 302 withdrawals, expected the few in 2 buckets", count)
+	}
+	requireInvalidToken(t, restored, revoked)
+	requireInvalidToken(t, restored, replaced)
+	requireValidToken(t, restored, replacement)
+	if count := returnWithdrawals(t, depot, restored); count != 0 {
+		t.Errorf("the depot sent %d withdrawals again, expected 0", count)
+	}
+	requireValidToken(t, restored, issueToken(t, restored, "revoked"))
+}
+
+func TestDepotReturnsARevokedKeyAndWhatItSignedBefore(t *testing.T) {
+	hub := openAuthenticator(t, Options{})
+	restored := copyNode(t, hub, RoleHub)
+	signedByKey, revoked := issueToken(t, hub, "tablet-1"), issueToken(t, restored, "tablet-2")
+	require.NoError(t, hub.Revoke("tablet-2", true))
+	require.NoError(t, hub.RevokeKey(hub.signingKeys[0].id))
+	returnWithdrawals(t, copyNode(t, hub, RoleDepot), restored)
+	requireInvalidToken(t, restored, signedByKey)
+	requireInvalidToken(t, restored, revoked)
+}
+
+func TestDepotReturnsTheLossOfAUsersAccess(t *testing.T) {
+	const password = "first-password"
+	hub := openAuthenticator(t, Options{})
+	for _, name := range []string{"removed", "new-password", "narrowed", "widened"} {
+		require.NoError(t, hub.PutUser(t.Context(), User{Name: name, Grants: crewGrants}, password))
+	}
+	restored := copyNode(t, hub, RoleHub)
+	require.NoError(t, hub.RemoveUser("removed"))
+	require.NoError(t, hub.PutUser(t.Context(), User{Name: "new-password", Grants: crewGrants}, "second-password"))
+	require.NoError(t, hub.PutUser(t.Context(), User{Name: "narrowed", Grants: Grants{"orders": {Read: []string{"crew-1"}}}}, ""))
+	require.NoError(t, hub.PutUser(t.Context(), User{Name: "widened", Admin: true}, ""))
+	depot := copyNode(t, hub, RoleDepot)
+	returnWithdrawals(t, depot, restored)
+	requireLogin := func(server *Authenticator, name string, expected error) {
+		t.Helper()
+		_, err := authenticateBasic(server, "192.0.2.1:1", name, password)
+		require.ErrorIs(t, err, expected)
+	}
+	for name, expected := range map[string]error{"removed": ErrUnauthorized, "new-password": ErrUnauthorized, "narrowed": ErrUnauthorized, "widened": nil} {
+		requireLogin(restored, name, expected)
+	}
+
+	// The depot keeps the lost removal as a conflicting leaf, which must not outlast a new user.
+	require.NoError(t, restored.PutUser(t.Context(), User{Name: "removed", Grants: crewGrants}, password))
+	replicateRecords(t, restored, depot)
+	requireLogin(depot, "removed", nil)
+	// A hub that was only behind accepts the later version when it arrives.
+	replicateRecords(t, hub, restored)
+	requireLogin(restored, "narrowed", nil)
+}
+
+func TestHubIgnoresWithdrawalsThatNoValidKeySigned(t *testing.T) {
+	hub := openAuthenticator(t, Options{})
+	revokedKey := hub.signingKeys[0]
+	require.NoError(t, hub.RevokeKey(revokedKey.id))
+	token := issueToken(t, hub, "tablet-1")
+	sign := func(key signingKey, keyID string, before int64, recordID string) Withdrawal {
+		signature := ed25519.Sign(key.privateKey, Withdrawal{RecordID: recordID, Before: before}.encodeStatement())
+		return Withdrawal{RecordID: revocationPrefix + "tablet-1", Before: math.MaxInt64, KeyID: keyID, Signature: signature}
+	}
+	current, unknown := hub.signingKeys[0], newSigningKey(generateSecret())
+	accept := func(withdrawal Withdrawal) {
+		require.NoError(t, hub.AcceptWithdrawals(&Principal{Name: "depot-1"}, WithdrawalPage{Withdrawals: []Withdrawal{withdrawal}}))
+	}
+	for _, withdrawal := range []Withdrawal{
+		sign(unknown, unknown.id, math.MaxInt64, revocationPrefix+"tablet-1"),
+		sign(unknown, current.id, math.MaxInt64, revocationPrefix+"tablet-1"),
+		sign(revokedKey, revokedKey.id, math.MaxInt64, revocationPrefix+"tablet-1"),
+		sign(current, current.id, 1, revocationPrefix+"tablet-1"),
+		sign(current, current.id, math.MaxInt64, revocationPrefix+"tablet-2"),
+	} {
+		accept(withdrawal)
+		requireValidToken(t, hub, token)
+	}
+	accept(sign(current, current.id, math.MaxInt64, revocationPrefix+"tablet-1"))
+	requireInvalidToken(t, hub, token)
+}
