@@ -16,7 +16,7 @@ func newServeCommand(g *globalOptions) *cobra.Command {
 		Use:     "serve",
 		GroupID: groupRun,
 		Short:   "Run a hub, depot or tablet",
-		Long: `Run one node and its HTTP API until SIGINT or SIGTERM.
+		Long: `Run one node and its HTTP API until SIGINT or SIGTERM. SIGHUP reloads the certificates.
 
 The administrator's password comes from COPPICE_ADMIN_PASSWORD or the configuration.
 Without one, the first start generates it into DATA/admin-password.
