@@ -1,10 +1,8 @@
 package httpapi
 
 import (
-	"cmp"
 	"math"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 
@@ -52,9 +50,6 @@ func (e *exchange) listDocuments(lowest, highest string) error {
 	if e.getBooleanParameter("update_seq", false) {
 		e.appendText(`,"update_seq":"` + e.formatUpdateSequence() + `"`)
 	}
-	if e.queryError != nil {
-		return e.queryError
-	}
 	e.appendText(`,"rows":[`)
 	if l.keys != nil {
 		err = l.appendKeyRows()
@@ -76,13 +71,11 @@ func (e *exchange) parseListing() (*listing, error) {
 	if err := e.decodeOptionalJSON(&body); err != nil {
 		return nil, err
 	}
-	if e.query == nil {
-		e.query = url.Values{}
+	if body.Keys != nil && e.query.Has("keys") {
+		return nil, newQueryError("`keys` is both in the query and in the body")
 	}
-	for name, value := range body.Parameters {
-		if !e.query.Has(name) {
-			e.query.Set(name, string(value))
-		}
+	if err := e.setBodyParameters(body.Parameters); err != nil {
+		return nil, err
 	}
 	start, end := e.getRangeParameters()
 	l := &listing{
@@ -101,26 +94,54 @@ func (e *exchange) parseListing() (*listing, error) {
 	case e.queryError != nil:
 		return nil, e.queryError
 	case l.keys != nil && (start != nil || end != nil):
-		return nil, newError(http.StatusBadRequest, "query_parse_error", "`keys` is incompatible with `key`, `start_key` and `end_key`")
+		return nil, newQueryError("`keys` is incompatible with `key`, `start_key` and `end_key`")
 	}
 	return l, nil
 }
 
+// getRangeParameters returns the bounds of a listing in iteration order. nil is unbounded.
 func (e *exchange) getRangeParameters() (start, end *string) {
-	key := e.getKeyParameter("key")
-	return cmp.Or(e.getKeyParameter("startkey"), e.getKeyParameter("start_key"), key),
-		cmp.Or(e.getKeyParameter("endkey"), e.getKeyParameter("end_key"), key)
+	descending := e.getBooleanParameter("descending", false)
+	start, end = e.getBoundParameter("startkey", descending), e.getBoundParameter("endkey", !descending)
+	var key any
+	if !e.decodeParameter("key", &key, "a JSON string") {
+		return start, end
+	}
+	id, isString := key.(string)
+	if !isString {
+		e.rejectParameter("key", "a JSON string")
+	}
+	if start != nil && *start != id || end != nil && *end != id {
+		e.recordQueryError(newQueryError("`key` is incompatible with `start_key` and `end_key`"))
+	}
+	return &id, &id
 }
 
-// getKeyParameter returns a bound of the id range, or nil. As in CouchDB's _all_docs, a key that is
-// not a string sorts before every id.
-func (e *exchange) getKeyParameter(name string) *string {
+// getBoundParameter returns the id in the parameter name or in its _docid form, or nil. CouchDB ignores
+// a bound that is not a string. That is accepted where it is what the bound means: for null, and for
+// an upper bound that is an array or object, which collates after every string.
+func (e *exchange) getBoundParameter(name string, isUpperBound bool) (id *string) {
 	var key any
-	if !e.decodeParameter(name, &key, "a JSON value") {
-		return nil
+	e.decodeParameter(name, &key, "a JSON string")
+	switch key := key.(type) {
+	case nil:
+	case string:
+		id = &key
+	case []any, map[string]any:
+		if !isUpperBound {
+			e.rejectParameter(name, "a JSON string")
+		}
+	default:
+		e.rejectParameter(name, "a JSON string")
 	}
-	text, _ := key.(string)
-	return &text
+	documentID := e.query.Get(name + "_docid")
+	if documentID == "" {
+		return id
+	}
+	if id != nil && *id != documentID {
+		e.rejectParameter(name+"_docid", "the id in `"+name+"`, because the key of a row is its id")
+	}
+	return &documentID
 }
 
 func (l *listing) restrictRange(lowest, highest string) {

@@ -56,9 +56,6 @@ func (e *exchange) postBulkDocuments() error {
 		return err
 	}
 	request := bulkRequest{exchange: e, newEdits: e.getBooleanParameter("new_edits", true)}
-	if e.queryError != nil {
-		return e.queryError
-	}
 	limit := cmp.Or(e.server.options.maxBulkDocumentBytes, MaxBulkDocumentBytes)
 	request.input = &limitedReader{source: bufio.NewReaderSize(body, bulkReadBytes), limit: limit, description: "A document with its inline attachments"}
 	request.decoder = jsontext.NewDecoder(&request)
@@ -111,15 +108,12 @@ func (b *bulkRequest) decode() error {
 		return err
 	}
 	hasDocuments := false
-	for memberCount := 0; b.decoder.PeekKind() != '}'; memberCount++ {
+	for b.decoder.PeekKind() != '}' {
 		token, err := b.expectToken('"', notAnObject)
 		if err != nil {
 			return err
 		}
 		name := token.String()
-		if memberCount > 100 {
-			return newBadRequestError("The request body has more than 100 members.")
-		}
 		hasDocuments = hasDocuments || name == "docs"
 		if err := b.decodeMember(name); err != nil {
 			return err
@@ -143,15 +137,19 @@ func (b *bulkRequest) decodeMember(name string) error {
 	if name == "docs" {
 		return b.decodeDocuments()
 	}
+	if name != "new_edits" && name != "all_or_nothing" {
+		return newUnknownMemberError("/" + name)
+	}
 	value, err := b.decoder.ReadValue()
 	switch {
 	case err != nil:
 		return describeDecoderError(err)
+	case value.Kind() != 't' && value.Kind() != 'f':
+		return newBadRequestError("`%s` parameter must be a boolean.", name)
 	case name == "new_edits":
-		if b.newEdits = value.Kind() == 't'; !b.newEdits && value.Kind() != 'f' {
-			return newBadRequestError("`new_edits` parameter must be a boolean.")
-		}
-	case name == "all_or_nothing" && value.Kind() == 't':
+		b.newEdits = value.Kind() == 't'
+		return b.exchange.setBodyParameters(map[string]jsontext.Value{name: value})
+	case value.Kind() == 't':
 		return newUnimplementedError("Transactions (all_or_nothing)")
 	}
 	return nil

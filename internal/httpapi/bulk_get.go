@@ -17,9 +17,6 @@ type bulkGetEntry struct {
 // postBulkGet returns exactly one result per entry, in order; replicators depend on both.
 func (e *exchange) postBulkGet() error {
 	options, latest := e.getReadOptions(), e.getBooleanParameter("latest", false)
-	if e.queryError != nil {
-		return e.queryError
-	}
 	var request struct {
 		Entries *boundedList[bulkGetEntry] `json:"docs"`
 	}
@@ -34,7 +31,6 @@ func (e *exchange) postBulkGet() error {
 	for index := range entries {
 		ids[index] = entries[index].ID
 	}
-	options.conflicts, options.deletedConflicts = false, false
 	isAttachmentsExplicit := e.query.Has("attachments")
 	encoder := &jsonRevisionsEncoder{exchange: e, options: &options}
 	appendLeaf := encoder.appendLeaf

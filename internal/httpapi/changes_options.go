@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	defaultFeedTimeout = time.Minute
 	minHeartbeat       = 10 * time.Millisecond
 	maxFeedWait        = 24 * time.Hour
+	// channelFilterAlias is _channel for PouchDB and CouchDB's replicator, which need a name with a slash.
+	channelFilterAlias = "coppice/channel"
 )
 
 type feedMode int
@@ -57,11 +60,7 @@ type changesOptions struct {
 func (e *exchange) parseChangesOptions() (changesOptions, error) {
 	mode, isKnownMode := feedModes[e.query.Get("feed")]
 	if !isKnownMode {
-		e.recordQueryError(newBadRequestError("Supported `feed` types: normal, continuous, live, longpoll, eventsource"))
-	}
-	style := e.query.Get("style")
-	if style != "" && style != "main_only" && style != "all_docs" {
-		e.rejectParameter("style", "main_only or all_docs")
+		return changesOptions{}, newBadRequestError("Supported `feed` types: normal, continuous, live, longpoll, eventsource")
 	}
 	options := changesOptions{
 		mode:             mode,
@@ -69,7 +68,7 @@ func (e *exchange) parseChangesOptions() (changesOptions, error) {
 		limit:            e.getIntegerParameter("limit", math.MaxInt),
 		timeout:          e.getDurationParameter("timeout", defaultFeedTimeout),
 		descending:       e.getBooleanParameter("descending", false),
-		allLeaves:        style == "all_docs",
+		allLeaves:        e.query.Get("style") == "all_docs",
 		includeDocuments: e.getBooleanParameter("include_docs", false),
 		removals:         e.getBooleanParameter("removals", false),
 		read:             readOptions{conflicts: e.getBooleanParameter("conflicts", false), attachments: e.getBooleanParameter("attachments", false)},
@@ -79,9 +78,8 @@ func (e *exchange) parseChangesOptions() (changesOptions, error) {
 	} else if options.heartbeat = e.getDurationParameter("heartbeat", 0); options.heartbeat > 0 {
 		options.heartbeat = max(options.heartbeat, minHeartbeat)
 	}
-	e.getIntegerParameter("seq_interval", 1) // every row has a sequence, which costs nothing here
-	if e.queryError != nil {
-		return options, e.queryError
+	if options.descending && options.since != "0" && options.since != "now" {
+		return options, newParameterError("since", options.since, "0 or now, because a descending feed starts at the end")
 	}
 	return options, e.parseChangesFilter(&options)
 }
@@ -92,16 +90,65 @@ func (e *exchange) getDurationParameter(name string, defaultValue time.Duration)
 	return time.Duration(min(int64(milliseconds), maxFeedWait.Milliseconds())) * time.Millisecond
 }
 
-func (e *exchange) parseChangesFilter(options *changesOptions) (err error) {
-	var body struct {
-		DocumentIDs boundedList[string] `json:"doc_ids"`
-		Channels    boundedList[string] `json:"channels"`
-		Selector    jsontext.Value      `json:"selector"`
+// hasFilterArguments reports whether the query of _changes may hold arguments of a JavaScript filter:
+// of one in a design document, which is then refused itself, or of one that runs in the client.
+func hasFilterArguments(query url.Values) bool {
+	filter := query.Get("filter")
+	return strings.Contains(filter, "/") && filter != channelFilterAlias || mayFilterInClient(query)
+}
+
+// mayFilterInClient recognizes the request of PouchDB with a filter function. PouchDB runs that
+// function itself, but still sends its query_params to the server.
+func mayFilterInClient(query url.Values) bool {
+	return !query.Has("filter") && query.Get("include_docs") == "true" && query.Has("since") && query.Has("limit")
+}
+
+// filterArguments is the body of _changes.
+type filterArguments struct {
+	DocumentIDs boundedList[string] `json:"doc_ids"`
+	Channels    boundedList[string] `json:"channels"`
+	Selector    jsontext.Value      `json:"selector"`
+}
+
+// selectFilter returns the filter that the request names or, failing that, has an argument of.
+// It refuses the argument of any other built-in filter.
+func selectFilter(query url.Values, body *filterArguments) (string, error) {
+	filter := query.Get("filter")
+	if filter == channelFilterAlias {
+		filter = "_channel"
 	}
+	for _, argument := range []struct {
+		name, filter string
+		isInBody     bool
+	}{
+		{"doc_ids", "_doc_ids", body.DocumentIDs != nil},
+		{"channels", "_channel", body.Channels != nil},
+		{"selector", "_selector", body.Selector != nil},
+		{"view", "_view", false},
+	} {
+		switch isInQuery := query.Has(argument.name) && !hasFilterArguments(query); {
+		case !isInQuery && !argument.isInBody:
+		case isInQuery && argument.isInBody:
+			return "", newQueryError("`%s` is both in the query and in the body", argument.name)
+		case filter != "" && filter != argument.filter:
+			return "", newBadRequestError("`%s` needs filter=%s, but the filter is %.100q; a feed has one filter.", argument.name, argument.filter, filter)
+		default:
+			filter = argument.filter
+		}
+	}
+	return filter, nil
+}
+
+func (e *exchange) parseChangesFilter(options *changesOptions) error {
+	var body filterArguments
 	if err := e.decodeOptionalJSON(&body); err != nil {
 		return err
 	}
-	switch filter := e.query.Get("filter"); filter {
+	filter, err := selectFilter(e.query, &body)
+	if err != nil {
+		return err
+	}
+	switch filter {
 	case "":
 	case "_design":
 		options.designOnly = true
@@ -119,7 +166,7 @@ func (e *exchange) parseChangesFilter(options *changesOptions) (err error) {
 			return newBadRequestError("Selector must be specified in POST payload")
 		}
 		options.selector, err = selector.Parse(body.Selector)
-	case "_channel", "coppice/channel": // PouchDB and CouchDB's replicator need a filter name with a slash
+	case "_channel":
 		options.channels, err = e.parseChannelFilter(body.Channels)
 	case "_view":
 		if !strings.Contains(e.query.Get("view"), "/") {
@@ -161,10 +208,36 @@ func (e *exchange) rejectFunction(path, section string) error {
 
 func (e *exchange) parseChannelFilter(channels []string) ([]string, error) {
 	if e.query.Has("channels") {
-		channels = strings.Split(e.query.Get("channels"), ",")
+		var err error
+		if channels, err = e.parseChannelList(e.query.Get("channels")); err != nil {
+			return nil, err
+		}
 	}
 	if len(channels) == 0 || len(channels) > document.MaxChannelCount {
 		return nil, newBadRequestError("The _channel filter needs 1 to %d `channels`, but has %d.", document.MaxChannelCount, len(channels))
 	}
 	return node.NormalizeChannels(channels)
+}
+
+// parseChannelList parses a JSON array, or names separated by commas. It refuses the second form if
+// the text is also the name of one channel, which replication can bring in.
+func (e *exchange) parseChannelList(text string) (channels []string, err error) {
+	if strings.HasPrefix(text, `["`) {
+		e.decodeParameter("channels", &channels, "a JSON array of names")
+		return channels, e.queryError
+	}
+	for name := range strings.SplitSeq(text, ",") {
+		channels = append(channels, strings.TrimSpace(name))
+	}
+	if channels[0] == text || document.ValidateChannel(text) != nil {
+		return channels, nil
+	}
+	page, err := e.handle.Scan(store.ScanOptions{Cursors: []store.Cursor{{Channel: text}}, Limit: 1})
+	if len(page.Entries) > 0 {
+		return nil, newParameterError("channels", text, "a JSON array, because this is both a list and the name of a channel")
+	}
+	if errors.Is(err, store.ErrForbidden) {
+		err = nil
+	}
+	return channels, err
 }

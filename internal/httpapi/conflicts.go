@@ -75,7 +75,7 @@ func (e *exchange) resolveConflict() error {
 		return err
 	}
 	var request resolveRequest
-	if err := e.decodeJSON(&request, rejectUnknownMembers); err != nil {
+	if err := e.decodeJSON(&request); err != nil {
 		return err
 	}
 	edit, err := e.buildResolution(&request)

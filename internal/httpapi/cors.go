@@ -19,7 +19,7 @@ func wrapCORS(next http.Handler, origins []string) http.Handler {
 			header.Add("Vary", "Origin")
 		}
 		isListed := origin != "" && slices.ContainsFunc(origins, func(listed string) bool {
-			return strings.EqualFold(strings.TrimSuffix(listed, "/"), origin)
+			return strings.EqualFold(listed, origin) || strings.EqualFold(strings.TrimSuffix(listed, "/"), origin)
 		})
 		switch {
 		case isListed:

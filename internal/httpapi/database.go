@@ -41,7 +41,7 @@ func (e *exchange) createDatabase() error {
 	if err := store.ValidateUserDatabaseName(e.databaseName); err != nil {
 		return err
 	}
-	if e.query.Get("partitioned") == "true" {
+	if e.getBooleanParameter("partitioned", false) {
 		return newUnimplementedError("Partitioned databases")
 	}
 	if _, err := e.server.store.CreateDatabase(e.databaseName); err != nil {

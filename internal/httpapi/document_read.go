@@ -141,6 +141,9 @@ func appendMissingRevision(dst []byte, revision revtree.RevisionID) []byte {
 }
 
 func (e *exchange) getOpenRevisions(options readOptions, latest bool) error {
+	if e.query.Has("rev") {
+		return newQueryError("`rev` is incompatible with `open_revs`")
+	}
 	all := e.query.Get("open_revs") == "all"
 	var requested []revtree.RevisionID
 	if !all {

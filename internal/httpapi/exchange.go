@@ -19,6 +19,7 @@ type exchange struct {
 	request *http.Request
 	query   url.Values
 	route   *Route // nil until the path has matched
+	input   routeInput
 
 	principal *auth.Principal // nil on a public route without valid credentials
 	access    store.Access    // the grants of principal in the database named by {db}
@@ -40,18 +41,15 @@ func newExchange(s *server, writer http.ResponseWriter, request *http.Request) *
 	return e
 }
 
-func (e *exchange) dispatch() (err error) {
+func (e *exchange) dispatch() error {
 	if err := e.findRoute(); err != nil {
 		return err
 	}
 	if err := e.authorize(e.route); err != nil {
 		return err
 	}
-	if rawQuery := e.request.URL.RawQuery; rawQuery != "" {
-		// A semicolon is data, as in CouchDB; url.ParseQuery would refuse it.
-		if e.query, err = url.ParseQuery(strings.ReplaceAll(rawQuery, ";", "%3B")); err != nil {
-			return newBadRequestError("Invalid query string: %v", err)
-		}
+	if err := e.parseInput(); err != nil {
+		return err
 	}
 	if e.route.requirement != requireNothing && strings.HasPrefix(e.route.Pattern, "/{db}") {
 		if err := e.openDatabase(); err != nil {

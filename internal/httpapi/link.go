@@ -17,8 +17,11 @@ func (e *exchange) getLink() error {
 
 func (e *exchange) putLink() error {
 	var link node.Link
-	if err := e.decodeJSON(&link, rejectUnknownMembers); err != nil {
+	if err := e.decodeJSON(&link); err != nil {
 		return err
+	}
+	if link.Database != "" && link.Database != e.databaseName {
+		return newBadRequestError("`database` is %.300q, but the path names %.300q.", link.Database, e.databaseName)
 	}
 	link.Database = e.databaseName
 	if err := e.server.node.SetLink(link); err != nil {

@@ -46,6 +46,7 @@ func (e *exchange) getLocalDocument() error {
 	if err != nil {
 		return err
 	}
+	e.setLocalVersionTag(version)
 	e.buffer = append(document.AppendLocalJSON(e.buffer, document.LocalPrefix+e.documentID, version, body), '\n')
 	return e.finish(http.StatusOK)
 }
@@ -85,8 +86,15 @@ func (e *exchange) commitLocalDocument(parsed *document.Parsed, status int) erro
 	if err != nil {
 		return err
 	}
+	e.setLocalVersionTag(version)
 	e.buffer = append(appendLocalWriteResult(e.buffer, parsed.ID, version), '\n')
 	return e.finish(status)
+}
+
+// setLocalVersionTag sets the ETag, from which clients read the revision. It never yields a 304,
+// because two bodies of a local document can have one version.
+func (e *exchange) setLocalVersionTag(version uint64) {
+	e.writer.Header()["Etag"] = []string{`"0-` + strconv.FormatUint(version, 10) + `"`}
 }
 
 // writeLocalDocument returns the new version, which is 0 after a deletion.

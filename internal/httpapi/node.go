@@ -73,6 +73,9 @@ func (e *exchange) listDatabases() error {
 		return e.queryError
 	}
 	names := slices.Sorted(slices.Values(e.server.store.DatabaseNames()))
+	if end != nil && !e.getBooleanParameter("inclusive_end", true) {
+		names = slices.DeleteFunc(names, func(name string) bool { return name == *end })
+	}
 	if descending {
 		slices.Reverse(names)
 		start, end = end, start

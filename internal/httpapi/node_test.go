@@ -55,7 +55,7 @@ func TestRoutesAreDistinctAndReachable(t *testing.T) {
 	for index, route := range routes {
 		segments, err := splitRequestPath(replacer.Replace(route.Pattern))
 		require.NoError(t, err)
-		if router.matchPath(segments, new(pathParameters))[route.Method] != &routes[index] {
+		if router.matchPath(segments, new(pathParameters))[route.Method].route != &routes[index] {
 			t.Errorf("%s %s does not reach its own route", route.Method, route.Pattern)
 		}
 	}

@@ -16,8 +16,6 @@ const maxProfileSeconds = 3600
 func (e *exchange) getProfile() error {
 	seconds, debug, gc := e.getIntegerParameter("seconds", 30), e.getIntegerParameter("debug", 0), e.getIntegerParameter("gc", 0)
 	switch profile := pprof.Lookup(e.remainder); {
-	case e.queryError != nil:
-		return e.queryError
 	case e.remainder == "":
 		names := []string{"profile", "trace"}
 		for _, profile := range pprof.Profiles() {

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,8 +11,8 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 )
 
-// The parameter getters record the first failure in exchange.queryError, which a handler checks
-// once after reading all of its parameters.
+// parseInput has validated booleans, integers and enumerations. The getters that parse other values record
+// the first failure in exchange.queryError, which a handler checks once after reading all of its parameters.
 
 func (e *exchange) recordQueryError(err error) {
 	if e.queryError == nil {
@@ -22,30 +21,21 @@ func (e *exchange) recordQueryError(err error) {
 }
 
 func (e *exchange) rejectParameter(name, expected string) {
-	e.recordQueryError(newError(http.StatusBadRequest, "query_parse_error",
-		"Invalid value for `%s`: %.100q, expected %s", name, e.query.Get(name), expected))
+	e.recordQueryError(newParameterError(name, e.query.Get(name), expected))
 }
 
 func (e *exchange) getBooleanParameter(name string, defaultValue bool) bool {
 	if !e.query.Has(name) {
 		return defaultValue
 	}
-	text := strings.ToLower(e.query.Get(name))
-	if text != "true" && text != "false" {
-		e.rejectParameter(name, "true or false")
-	}
-	return text == "true"
+	return strings.EqualFold(e.query.Get(name), "true")
 }
 
 func (e *exchange) getIntegerParameter(name string, defaultValue int) int {
 	if !e.query.Has(name) {
 		return defaultValue
 	}
-	value, err := strconv.Atoi(e.query.Get(name))
-	if err != nil || value < 0 {
-		e.rejectParameter(name, "a non-negative integer")
-		return defaultValue
-	}
+	value, _ := strconv.Atoi(e.query.Get(name))
 	return value
 }
 

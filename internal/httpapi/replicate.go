@@ -3,7 +3,9 @@ package httpapi
 import (
 	"cmp"
 	"encoding/base64"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -13,7 +15,7 @@ import (
 	"github.com/portmere/coppice/internal/selector"
 )
 
-// replicationBody is the body of POST /_replicate. CouchDB's tuning options are ignored.
+// replicationBody is the body of POST /_replicate.
 type replicationBody struct {
 	Source          replicationEndpoint `json:"source"`
 	Target          replicationEndpoint `json:"target"`
@@ -31,6 +33,26 @@ type replicationBody struct {
 	Proxy           string              `json:"proxy"`
 	SourceProxy     string              `json:"source_proxy"`
 	TargetProxy     string              `json:"target_proxy"`
+	UseCheckpoints  *bool               `json:"use_checkpoints"`
+	// Others holds the remaining members, of which only replicatorTuningOptions are accepted.
+	Others map[string]jsontext.Value `json:",embed"`
+}
+
+// replicatorTuningOptions configure CouchDB's replicator and do not change what a replication copies.
+var replicatorTuningOptions = []string{
+	"checkpoint_interval", "connection_timeout", "http_connections", "retries_per_request", "socket_options",
+	"use_bulk_get", "worker_batch_size", "worker_processes",
+}
+
+// checkOtherMembers refuses unknown members, and returns a warning for each tuning option.
+func (b *replicationBody) checkOtherMembers() (warnings []string, err error) {
+	for _, name := range slices.Sorted(maps.Keys(b.Others)) {
+		if !slices.Contains(replicatorTuningOptions, name) {
+			return nil, newUnknownMemberError("/" + name)
+		}
+		warnings = append(warnings, "`"+name+"` tunes CouchDB's replicator and has no effect in Coppice")
+	}
+	return warnings, nil
 }
 
 // replicationEndpoint is a database name, a URL, or {"url","headers","auth":{"basic"}}.
@@ -75,6 +97,10 @@ func (b *replicationBody) convertToRequest() (node.ReplicationRequest, error) {
 		return request, newUnimplementedError("JavaScript filters (use channels, selector or doc_ids)")
 	case b.WinningRevsOnly, b.SinceSequence != nil:
 		return request, newUnimplementedError("The options winning_revs_only and since_seq")
+	case b.UseCheckpoints != nil && !*b.UseCheckpoints:
+		return request, newUnimplementedError("Replications without checkpoints (use_checkpoints)")
+	case !b.Cancel && b.ReplicationID+b.LocalID != "":
+		return request, newBadRequestError("`replication_id` and `_local_id` need `cancel`.")
 	case b.Proxy != "" || b.SourceProxy != "" || b.TargetProxy != "":
 		return request, newUnimplementedError("Per-replication proxies (set HTTPS_PROXY for the server)")
 	}
@@ -90,6 +116,11 @@ func (b *replicationBody) convertToRequest() (node.ReplicationRequest, error) {
 func (e *exchange) postReplication() error {
 	var body replicationBody
 	if err := e.decodeJSON(&body); err != nil {
+		return err
+	}
+	// The error for a filter is more useful than the one for its query_params.
+	warnings, err := body.checkOtherMembers()
+	if err != nil && body.Filter == "" {
 		return err
 	}
 	if id := cmp.Or(body.ReplicationID, body.LocalID); body.Cancel && id != "" {
@@ -109,8 +140,13 @@ func (e *exchange) postReplication() error {
 	if err != nil {
 		return classifySyncError(err)
 	}
+	result.Warnings = append(warnings, result.Warnings...)
 	if request.Continuous {
-		return e.sendJSON(http.StatusAccepted, map[string]any{"ok": true, "_local_id": result.ID})
+		return e.sendJSON(http.StatusAccepted, struct {
+			OK       bool     `json:"ok"`
+			ID       string   `json:"_local_id"`
+			Warnings []string `json:"warnings,omitempty"`
+		}{true, result.ID, result.Warnings})
 	}
 	return e.sendJSON(http.StatusOK, struct {
 		OK      bool                     `json:"ok"`

@@ -33,9 +33,6 @@ const (
 	MaxBatchLength = 100_000
 )
 
-// rejectUnknownMembers is for bodies in which a misspelt member would silently change the meaning.
-var rejectUnknownMembers = json.RejectUnknownMembers(true)
-
 // deadlineReader reads a request body and fails if stallWindowBytes take longer than the stall timeout.
 // Only time spent waiting for the client counts.
 type deadlineReader struct {
@@ -169,11 +166,12 @@ func (e *exchange) decodeOptionalJSON(target any) error {
 	return e.unmarshalRequest(data, target)
 }
 
+// unmarshalRequest decodes every JSON request body that is not a document. It refuses unknown members.
 func (e *exchange) unmarshalRequest(data []byte, target any, options ...json.Options) error {
 	if err := e.reserveMemory(decodedJSONFactor * int64(len(data))); err != nil {
 		return err
 	}
-	err := json.Unmarshal(data, target, options...)
+	err := json.Unmarshal(data, target, append(options, json.RejectUnknownMembers(true))...)
 	if known, ok := errors.AsType[*apiError](err); ok {
 		return known
 	}
@@ -183,7 +181,7 @@ func (e *exchange) unmarshalRequest(data []byte, target any, options ...json.Opt
 	if mismatch, ok := errors.AsType[*json.SemanticError](err); ok {
 		// The library's text names Go types and may quote the value, which can be a secret.
 		if errors.Is(err, json.ErrUnknownName) {
-			return newBadRequestError("Unknown member %.200q in the request body.", mismatch.JSONPointer)
+			return newUnknownMemberError(string(mismatch.JSONPointer))
 		}
 		if mismatch.JSONPointer == "" {
 			return newBadRequestError("The request body has the wrong JSON type.")
@@ -194,6 +192,10 @@ func (e *exchange) unmarshalRequest(data []byte, target any, options ...json.Opt
 		return newBadRequestError("invalid UTF-8 JSON: %.300v", err)
 	}
 	return nil
+}
+
+func newUnknownMemberError(pointer string) error {
+	return newBadRequestError("Unknown member %.200q in the request body.", pointer)
 }
 
 func checkBatchLength(name string, length int) error {

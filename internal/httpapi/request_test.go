@@ -42,7 +42,7 @@ func TestInvalidRequestsChangeNothing(t *testing.T) {
 		{400, "bad_request", "POST", "/db/_bulk_docs", `{"docs":{}}`},
 		{400, "bad_request", "POST", "/db/_bulk_docs", `{}`},
 		{400, "bad_request", "POST", "/db/_bulk_get", `{}`},
-		{400, "bad_request", "POST", "/db/_revs_diff", `{"a":["x"]}`},
+		{400, "bad_request", "POST", "/db/_revs_diff", `{"a":[1]}`},
 		{400, "bad_request", "POST", "/db/_revs_diff", `{"a":1}`},
 		{400, "bad_request", "GET", "/db/_changes?since=x", ""},
 		{400, "bad_request", "GET", "/db/_changes?filter=_doc_ids", ""},

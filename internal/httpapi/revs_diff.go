@@ -15,52 +15,77 @@ import (
 
 // offeredRevisions accumulates the arrays of all members with one document id. CouchDB's
 // replicator repeats the id of a document that changed more than once within a batch.
-type offeredRevisions []revtree.RevisionID
+type offeredRevisions []string
 
 func (o *offeredRevisions) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
-	var revisions []revtree.RevisionID
+	var revisions []string
 	err := json.UnmarshalDecode(decoder, &revisions)
 	*o = append(*o, revisions...)
 	return err
 }
 
-// diffRevisions answers a body of the form {id: [revisions]}, in id order.
-func (e *exchange) diffRevisions() ([]store.RevisionsRequest, []store.RevisionsDiff, error) {
+// revisionsDiff is the answer for one document.
+type revisionsDiff struct {
+	id string
+	store.RevisionsDiff
+	// invalid lists the offered revisions that cannot be stored. They are reported as missing, so that
+	// a replicator sends them and has each refused alone. An error here would end its whole push.
+	invalid []string
+}
+
+// appendMissing appends the JSON array of the missing and the invalid revisions.
+func (d *revisionsDiff) appendMissing(dst []byte) []byte {
+	dst = append(dst, '[')
+	for _, revision := range d.Missing {
+		dst = append(document.AppendRevision(dst, revision), ',')
+	}
+	for _, text := range d.invalid {
+		dst = append(document.AppendString(dst, text), ',')
+	}
+	return append(dst[:len(dst)-1], ']')
+}
+
+// diffRevisions answers a body of the form {id: [revisions]}. It returns the documents that lack a revision, in id order.
+func (e *exchange) diffRevisions() ([]revisionsDiff, error) {
 	var revisionsByID map[string]offeredRevisions
 	if err := e.decodeJSON(&revisionsByID, jsontext.AllowDuplicateNames(true)); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if err := checkBatchLength("the request body", len(revisionsByID)); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	requests := make([]store.RevisionsRequest, len(revisionsByID))
+	requests, diffs := make([]store.RevisionsRequest, len(revisionsByID)), make([]revisionsDiff, len(revisionsByID))
 	for index, id := range slices.Sorted(maps.Keys(revisionsByID)) {
-		revisions := revisionsByID[id]
-		if slices.ContainsFunc(revisions, revtree.RevisionID.IsZero) {
-			return nil, nil, newBadRequestError("Invalid rev format")
-		}
+		texts := revisionsByID[id]
+		revisions := make([]revtree.RevisionID, 0, len(texts))
+		texts = slices.DeleteFunc(texts, func(text string) bool {
+			revision, err := document.ParseRevision(text)
+			if err == nil {
+				revisions = append(revisions, revision)
+			}
+			return err == nil
+		})
+		slices.Sort(texts)
 		slices.SortFunc(revisions, revtree.RevisionID.Compare)
 		requests[index] = store.RevisionsRequest{ID: id, Revisions: slices.Compact(revisions)}
+		diffs[index] = revisionsDiff{id: id, invalid: slices.Compact(texts)}
 	}
-	diffs, err := e.handle.DiffRevisions(requests)
-	return requests, diffs, err
+	stored, err := e.handle.DiffRevisions(requests)
+	for index := range stored {
+		diffs[index].RevisionsDiff = stored[index]
+	}
+	return slices.DeleteFunc(diffs, func(d revisionsDiff) bool { return len(d.Missing)+len(d.invalid) == 0 }), err
 }
 
 func (e *exchange) postRevisionsDiff() error {
-	requests, diffs, err := e.diffRevisions()
+	diffs, err := e.diffRevisions()
 	if err != nil {
 		return err
 	}
 	e.appendText("{")
-	rowCount := 0
 	for index, diff := range diffs {
-		if len(diff.Missing) == 0 {
-			continue
-		}
-		e.appendSeparator(rowCount)
-		rowCount++
-		e.buffer = append(document.AppendString(e.buffer, requests[index].ID), `:{"missing":`...)
-		e.buffer = document.AppendRevisions(e.buffer, diff.Missing)
+		e.appendSeparator(index)
+		e.buffer = diff.appendMissing(append(document.AppendString(e.buffer, diff.id), `:{"missing":`...))
 		if len(diff.PossibleAncestors) > 0 {
 			e.buffer = document.AppendRevisions(append(e.buffer, `,"possible_ancestors":`...), diff.PossibleAncestors)
 		}
@@ -73,15 +98,13 @@ func (e *exchange) postRevisionsDiff() error {
 }
 
 func (e *exchange) postMissingRevisions() error {
-	requests, diffs, err := e.diffRevisions()
+	diffs, err := e.diffRevisions()
 	if err != nil {
 		return err
 	}
-	missing := map[string][]revtree.RevisionID{}
-	for index, diff := range diffs {
-		if len(diff.Missing) > 0 {
-			missing[requests[index].ID] = diff.Missing
-		}
+	missing := map[string]jsontext.Value{}
+	for _, diff := range diffs {
+		missing[diff.id] = diff.appendMissing(nil)
 	}
 	return e.sendJSON(http.StatusOK, map[string]any{"missing_revs": missing})
 }

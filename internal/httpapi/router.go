@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"net/url"
@@ -17,7 +18,13 @@ type router struct {
 	literals  map[string]*router
 	parameter string // "{db}", "{id}", "{attachment}" or "{path}"; "" if child is nil
 	child     *router
-	routes    map[string]*Route // by method
+	endpoints map[string]endpoint // by method
+}
+
+// endpoint is a route with its input.
+type endpoint struct {
+	route *Route
+	input routeInput
 }
 
 // pathParameters holds the unescaped parameters of a matched path.
@@ -59,10 +66,10 @@ func (r *router) addSegment(segment string) *router {
 }
 
 func (r *router) addRoute(route *Route) {
-	if r.routes == nil {
-		r.routes = map[string]*Route{}
+	if r.endpoints == nil {
+		r.endpoints = map[string]endpoint{}
 	}
-	r.routes[route.Method] = route
+	r.endpoints[route.Method] = endpoint{route, findRouteInput(route)}
 }
 
 func splitPath(path string) []string {
@@ -98,8 +105,8 @@ func splitRequestPath(escapedPath string) ([]string, error) {
 	return segments, nil
 }
 
-// matchPath returns the routes of a path by method, or nil.
-func (r *router) matchPath(segments []string, parameters *pathParameters) map[string]*Route {
+// matchPath returns the endpoints of a path by method, or nil.
+func (r *router) matchPath(segments []string, parameters *pathParameters) map[string]endpoint {
 	for index, segment := range segments {
 		if literal := r.literals[segment]; literal != nil {
 			r = literal
@@ -114,29 +121,31 @@ func (r *router) matchPath(segments []string, parameters *pathParameters) map[st
 			parameters.documentID = segment
 		default:
 			parameters.remainder = strings.Join(segments[index:], "/")
-			return r.child.routes
+			return r.child.endpoints
 		}
 		r = r.child
 	}
-	return r.routes
+	return r.endpoints
 }
 
-// findRoute sets the route and the path parameters of the request.
+// findRoute sets the route, its input and the path parameters of the request.
 func (e *exchange) findRoute() error {
-	segments, err := splitRequestPath(e.request.URL.EscapedPath())
+	// EscapedPath alone would turn %2F into a separator if the path has a character such as an unescaped "|".
+	segments, err := splitRequestPath(cmp.Or(e.request.URL.RawPath, e.request.URL.EscapedPath()))
 	if err != nil {
 		return err
 	}
-	routes := e.server.router.matchPath(segments, &e.pathParameters)
-	if routes == nil {
+	endpoints := e.server.router.matchPath(segments, &e.pathParameters)
+	if endpoints == nil {
 		return errMissing
 	}
 	method := e.request.Method
 	if method == http.MethodHead {
 		method = http.MethodGet
 	}
-	if e.route = routes[method]; e.route == nil {
-		allowed := strings.Join(slices.Sorted(maps.Keys(routes)), ",")
+	matched := endpoints[method]
+	if e.route, e.input = matched.route, matched.input; e.route == nil {
+		allowed := strings.Join(slices.Sorted(maps.Keys(endpoints)), ",")
 		allowed = strings.Replace(allowed, "GET", "GET,HEAD", 1)
 		e.writer.Header().Set("Allow", allowed)
 		return newError(http.StatusMethodNotAllowed, "method_not_allowed", "Only %s allowed", allowed)

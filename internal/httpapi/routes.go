@@ -112,29 +112,33 @@ func ListRoutes() []Route {
 	return append(routes, listAuthRoutes()...)
 }
 
-// listUnimplementedRoutes returns the CouchDB endpoints that answer 501, so that a client never
-// takes their absence for an empty result.
+type unimplementedFeature struct{ pattern, feature string }
+
+// unimplementedFeatures lists the CouchDB endpoints that answer 501, so that a client never takes
+// their absence for an empty result.
+var unimplementedFeatures = []unimplementedFeature{
+	{"/{db}/_find", "Mango queries (_find)"},
+	{"/{db}/_explain", "Mango queries (_explain)"},
+	{"/{db}/_index/{path}", "Mango indexes"},
+	{"/{db}/_temp_view", "JavaScript views"},
+	{"/{db}/_design/{id}/_view/{path}", "JavaScript views"},
+	{"/{db}/_design/{id}/_info", "JavaScript views"},
+	{"/{db}/_design/{id}/_show/{path}", "JavaScript show functions"},
+	{"/{db}/_design/{id}/_list/{path}", "JavaScript list functions"},
+	{"/{db}/_design/{id}/_update/{path}", "JavaScript update functions"},
+	{"/{db}/_design/{id}/_rewrite/{path}", "URL rewrites"},
+	{"/{db}/_design/{id}/_search/{path}", "Search indexes"},
+	{"/{db}/_partition/{path}", "Partitioned databases"},
+	{"/{db}/_purge", "Purge requests"},
+	{"/{db}/_local_docs", "Listings of local documents"},
+	{"/_db_updates", "Server-wide change feeds"},
+	{"/_replicator/{path}", "Replication documents (use /_replicate or /{db}/_link)"},
+	{"/_scheduler/{path}", "Scheduler endpoints (use /_active_tasks)"},
+}
+
 func listUnimplementedRoutes() []Route {
 	var routes []Route
-	for _, endpoint := range []struct{ pattern, feature string }{
-		{"/{db}/_find", "Mango queries (_find)"},
-		{"/{db}/_explain", "Mango queries (_explain)"},
-		{"/{db}/_index/{path}", "Mango indexes"},
-		{"/{db}/_temp_view", "JavaScript views"},
-		{"/{db}/_design/{id}/_view/{path}", "JavaScript views"},
-		{"/{db}/_design/{id}/_info", "JavaScript views"},
-		{"/{db}/_design/{id}/_show/{path}", "JavaScript show functions"},
-		{"/{db}/_design/{id}/_list/{path}", "JavaScript list functions"},
-		{"/{db}/_design/{id}/_update/{path}", "JavaScript update functions"},
-		{"/{db}/_design/{id}/_rewrite/{path}", "URL rewrites"},
-		{"/{db}/_design/{id}/_search/{path}", "Search indexes"},
-		{"/{db}/_partition/{path}", "Partitioned databases"},
-		{"/{db}/_purge", "Purge requests"},
-		{"/{db}/_local_docs", "Listings of local documents"},
-		{"/_db_updates", "Server-wide change feeds"},
-		{"/_replicator/{path}", "Replication documents (use /_replicate or /{db}/_link)"},
-		{"/_scheduler/{path}", "Scheduler endpoints (use /_active_tasks)"},
-	} {
+	for _, endpoint := range unimplementedFeatures {
 		serve := func(*exchange) error { return newUnimplementedError(endpoint.feature) }
 		for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete} {
 			routes = append(routes, Route{method, endpoint.pattern, PermissionAuthenticated, serve, requireNothing})

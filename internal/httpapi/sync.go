@@ -38,9 +38,6 @@ type syncResponse struct {
 
 // postSync runs one sync over the database's link. A failure also reports the progress that was made.
 func (e *exchange) postSync() error {
-	if _, err := e.readBody(MaxQueryRequestBytes); err != nil {
-		return err
-	}
 	ctx, cancel := e.bindContext()
 	defer cancel()
 	result, err := e.server.node.Sync(ctx, e.databaseName, nil)
@@ -84,9 +81,6 @@ func (e *exchange) getSyncStatus() error {
 func (e *exchange) listDevices() error {
 	skip, limit := e.getIntegerParameter("skip", 0), e.getIntegerParameter("limit", math.MaxInt)
 	minAgeSeconds, prefix := float64(e.getIntegerParameter("older_than", 0)), e.query.Get("prefix")
-	if e.queryError != nil {
-		return e.queryError
-	}
 	devices, err := e.server.node.Devices(e.databaseName)
 	if err != nil {
 		return err

@@ -70,6 +70,8 @@ type ReplicationResult struct {
 	DocumentsWritten int64                `json:"docs_written"`
 	WriteFailures    int64                `json:"doc_write_failures"`
 	SetAside         []replicate.SetAside `json:"set_aside,omitempty"`
+	// Warnings names what was accepted but has no effect.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Task describes a running replication or link, without credentials.

@@ -1,0 +1,138 @@
+package httpapi
+
+import (
+	"maps"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"testing"
+)
+
+func (r testResponse) checkReason(expectedPart string) {
+	r.t.Helper()
+	if reason := r.query("reason"); !strings.Contains(reason, expectedPart) {
+		r.t.Errorf("%s: reason = %q, expected it to contain %q", r.description, reason, expectedPart)
+	}
+}
+
+func TestEveryRouteRefusesUnknownInputByName(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	// The bodies of these routes are documents, attachments, scalars or maps with arbitrary keys.
+	hasOpenBody := map[string]bool{
+		"POST /{db}": true, "PUT /{db}/{id}": true, "PUT /{db}/{id}/{attachment}": true, "PUT /{db}/_local/{id}": true,
+		"POST /{db}/_revs_diff": true, "POST /{db}/_missing_revs": true, "PUT /{db}/_security": true, "PUT /{db}/_revs_limit": true, "PUT /_online": true, "POST /_session": true,
+	}
+	unusedInputs := maps.Clone(routeInputs)
+	for _, route := range ListRoutes() {
+		key, input := route.Method+" "+route.Pattern, findRouteInput(&route)
+		delete(unusedInputs, key)
+		if input.acceptsUnknown != nil && input.acceptsUnknown(nil) {
+			continue
+		}
+		path := strings.NewReplacer("{db}", "db", "{id}", "a", "{attachment}", "f", "{path}", "").Replace(route.Pattern)
+		s.expect(400, route.Method, path+"?colour=red", "").checkReason("`colour`")
+		if !hasOpenBody[key] {
+			s.expect(400, route.Method, path, `{"colour":"red"}`).checkReason("colour")
+		}
+		for name, valueType := range input.parameters {
+			if valueType.isValid != nil {
+				s.expect(400, route.Method, path+"?"+name+"=yes", "").checkReason("`" + name + "`")
+			}
+		}
+	}
+	for key := range unusedInputs {
+		t.Errorf("routeInputs has %q, which is no route", key)
+	}
+	s.get("/db").check("doc_count", "0")
+}
+
+func TestListingBounds(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	s.expect(201, "POST", "/db/_bulk_docs", `{"docs":[{"_id":"a"},{"_id":"b"},{"_id":"c"}]}`)
+	// The expected rows are those of CouchDB 3.3.1.
+	for query, expected := range map[string]string{
+		`startkey="b"&endkey={}`:               "b c",
+		`endkey=[]`:                            "a b c",
+		`startkey=null&endkey=null`:            "a b c",
+		`descending=true&startkey={}`:          "c b a",
+		`startkey_docid=b`:                     "b c",
+		`startkey="b"&startkey_docid=b`:        "b c",
+		`end_key_doc_id=b&inclusive_end=false`: "a",
+		`limit=1&limit=1&_nonce=1&_=2`:         "a",
+		`stale=ok&reduce=false&sorted=false`:   "a b c",
+	} {
+		s.get("/db/_all_docs?"+query).check("rows.*.id", expected)
+	}
+	s.expect(200, "POST", "/db/_all_docs", `{"start_key_doc_id":"b","end_key":"c","limit":1}`).check("rows.*.id", "b")
+	for query, name := range map[string]string{
+		`startkey=5`: "startkey", `startkey={}`: "startkey", `key=null`: "key", `key="a"&endkey="c"`: "key", `limit=1&limit=2`: "limit",
+		`startkey="a"&start_key="b"`: "startkey", `startkey="a"&startkey_docid=b`: "startkey_docid", `reduce=true`: "reduce",
+	} {
+		s.expect(400, "GET", "/db/_all_docs?"+query, "").checkReason("`" + name + "`")
+	}
+	s.expect(400, "POST", "/db/_all_docs?limit=1", `{"limit":2}`).checkReason("`limit`")
+	s.get(`/_all_dbs?endkey="db"&inclusive_end=false`).check("*", "")
+}
+
+func TestChangesFilterArguments(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	s.putPath("a", `"channels":["x"],`, "r")
+	s.putPath("b", `"channels":["y"],`, "r")
+	s.putPath("c", `"channels":["Harbour, West"],`, "r")
+	const channelFeed = "/db/_changes?filter=coppice/channel&channels="
+	s.get(channelFeed+url.QueryEscape("x, y")).check("results.*.id", "a b")
+	s.get(channelFeed+url.QueryEscape(`["Harbour, West","x"]`)).check("results.*.id", "a c")
+	s.expect(400, "GET", channelFeed+url.QueryEscape("Harbour, West"), "").checkReason("JSON array")
+	s.withChannels("crew", "x", "y").get(channelFeed+"x,y").check("results.*.id", "a b")
+
+	s.get("/db/_changes?channels=x").check("results.*.id", "a")
+	s.expect(200, "POST", "/db/_changes", `{"doc_ids":["b"]}`).check("results.*.id", "b")
+	s.expect(200, "POST", "/db/_changes", `{"selector":{"_id":"c"}}`).check("results.*.id", "c")
+	s.expect(400, "POST", channelFeed+"x", `{"doc_ids":["b"]}`).checkReason("`doc_ids`")
+	s.expect(400, "GET", "/db/_changes?descending=true&since=2", "").checkReason("`since`")
+
+	// PouchDB sends the query_params of a filter function that it runs itself.
+	s.get("/db/_changes?style=all_docs&include_docs=true&since=0&limit=100&crew=7&channels=x").check("results.*.id", "a b c")
+	s.expect(404, "GET", "/db/_changes?filter=app/by_crew&crew=7", "").checkReason("app/by_crew")
+}
+
+func TestReplicationMembers(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	const endpoints = `{"source":"db","target":"copy","create_target":true,`
+	s.expect(400, "POST", "/_replicate", endpoints+`"docids":["a"]}`).checkReason("docids")
+	s.expect(400, "POST", "/_replicate", `{"source":{"url":"db","heders":{}},"target":"copy"}`).checkReason("heders")
+	s.expect(501, "POST", "/_replicate", endpoints+`"use_checkpoints":false}`).checkReason("use_checkpoints")
+	s.expect(404, "GET", "/copy", "")
+	s.expect(200, "POST", "/_replicate", endpoints+`"worker_processes":4}`).
+		check("warnings.*", "`worker_processes` tunes CouchDB's replicator and has no effect in Coppice")
+}
+
+func TestLocalDocumentHasEntityTag(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	expectEqual(t, "ETag of PUT", s.expect(201, "PUT", "/db/_local/a", "{}").header.Get("Etag"), `"0-1"`)
+	expectEqual(t, "ETag of GET", s.get("/db/_local/a", "If-None-Match", `"0-1"`).header.Get("Etag"), `"0-1"`)
+	expectEqual(t, "ETag of DELETE", s.expect(200, "DELETE", "/db/_local/a?rev=0-1", "").header.Get("Etag"), `"0-0"`)
+}
+
+func TestEscapedSlashBesideUnescapedCharacter(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	// Go's client would escape the path again.
+	request, recorder := httptest.NewRequest("PUT", "/db/user%2Fauth0|4^2", strings.NewReader("{}")), httptest.NewRecorder()
+	request.SetBasicAuth(testAdminUser, testAdminPassword)
+	s.server.ServeHTTP(recorder, request)
+	s.get("/db/_all_docs").check("rows.*.id", "user/auth0|4^2")
+}
+
+func TestFileOriginCanBeListed(t *testing.T) {
+	t.Parallel()
+	s := openTestServer(t, t.TempDir(), Options{CORSOrigins: []string{"file://", "https://app.example.com/"}})
+	for _, origin := range []string{"file://", "https://app.example.com"} {
+		expectEqual(t, "allowed origin", s.get("/", "Origin", origin).header.Get("Access-Control-Allow-Origin"), origin)
+	}
+}
