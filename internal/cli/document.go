@@ -79,9 +79,11 @@ func newGetCommand(g *globalOptions) *cobra.Command {
 		Example: "  coppice get orders order-1\n  coppice get orders order-1 --rev 65-c2f0...\n  coppice get orders order-1 --attachment pump.jpg > pump.jpg",
 		Args:    validateDocumentArguments(2),
 	}, func(ctx context.Context, c *client.Client, arguments []string) error {
-		path, query := client.JoinPath(arguments...), "?conflicts=true"
+		path, query := client.JoinPath(arguments...), ""
 		if revision != "" {
 			query = "?rev=" + url.QueryEscape(revision)
+		} else if attachment == "" {
+			query = "?conflicts=true"
 		}
 		if attachment != "" {
 			_, err := download(ctx, c, path+client.JoinPath(attachment)+query, g.command.OutOrStdout())

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/portmere/coppice/internal/auth"
 )
 
@@ -35,7 +33,7 @@ func (e *exchange) issueCredentials() error {
 		LifetimeSeconds uint32            `json:"lifetime_seconds"`
 		Replace         bool              `json:"replace"`
 	}
-	if err := e.decodeJSON(&request, json.RejectUnknownMembers(true)); err != nil {
+	if err := e.decodeJSON(&request); err != nil {
 		return err
 	}
 	issued, err := e.server.options.Authenticator.Issue(auth.IssueRequest{
@@ -91,12 +89,18 @@ func (e *exchange) putUser() error {
 		Type  string   `json:"type"`
 		Roles []string `json:"roles"`
 	}
-	if err := e.decodeJSON(&request, json.RejectUnknownMembers(true)); err != nil {
+	if err := e.decodeJSON(&request); err != nil {
 		return err
 	}
 	user := auth.User{Name: strings.TrimPrefix(e.documentID, couchUserPrefix), Admin: request.Admin, Grants: request.Grants}
 	if request.Name != "" && request.Name != user.Name {
 		return newBadRequestError("`name` differs from the name in the path.")
+	}
+	if request.ID != "" && strings.TrimPrefix(request.ID, couchUserPrefix) != user.Name {
+		return newBadRequestError("`_id` differs from the name in the path.")
+	}
+	if request.Type != "" && request.Type != "user" {
+		return newBadRequestError("`type` is %.100q, expected \"user\".", request.Type)
 	}
 	if len(request.Roles) > 0 {
 		return newBadRequestError("`roles` is not supported; use `grants` or `admin`.")

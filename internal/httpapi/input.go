@@ -82,10 +82,10 @@ func (e *exchange) parseInput() error {
 		}
 		e.query = query
 		acceptsUnknown := input.acceptsUnknown != nil && input.acceptsUnknown(query)
-		for name, values := range query {
+		for _, name := range slices.Sorted(maps.Keys(query)) {
 			if _, isDeclared := input.parameters[name]; !isDeclared && (acceptsUnknown || isCacheBuster(name)) {
 				delete(query, name)
-			} else if err := e.setParameter(name, values...); err != nil {
+			} else if err := e.setParameter(name, query[name]...); err != nil {
 				return err
 			}
 		}

@@ -21,7 +21,7 @@ func TestEveryRouteRefusesUnknownInputByName(t *testing.T) {
 	// The bodies of these routes are documents, attachments, scalars or maps with arbitrary keys.
 	hasOpenBody := map[string]bool{
 		"POST /{db}": true, "PUT /{db}/{id}": true, "PUT /{db}/{id}/{attachment}": true, "PUT /{db}/_local/{id}": true,
-		"POST /{db}/_revs_diff": true, "POST /{db}/_missing_revs": true, "PUT /{db}/_security": true, "PUT /{db}/_revs_limit": true, "PUT /_online": true, "POST /_session": true,
+		"POST /{db}/_revs_diff": true, "POST /{db}/_missing_revs": true, "PUT /{db}/_security": true, "PUT /{db}/_revs_limit": true, "PUT /_online": true,
 	}
 	unusedInputs := maps.Clone(routeInputs)
 	for _, route := range ListRoutes() {
@@ -135,4 +135,12 @@ func TestFileOriginCanBeListed(t *testing.T) {
 	for _, origin := range []string{"file://", "https://app.example.com"} {
 		expectEqual(t, "allowed origin", s.get("/", "Origin", origin).header.Get("Access-Control-Allow-Origin"), origin)
 	}
+}
+
+func TestLoginWithUsername(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	s.expect(200, "POST", "/_session", `{"username":"admin","password":"`+testAdminPassword+`"}`).check("name", "admin")
+	s.expect(200, "POST", "/_session", "username=admin&password="+testAdminPassword, "Content-Type", "application/x-www-form-urlencoded")
+	s.expect(400, "POST", "/_session", `{"name":"a","username":"b","password":"c"}`).checkReason("`username`")
 }

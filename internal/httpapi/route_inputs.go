@@ -60,6 +60,7 @@ var routeInputs = map[string]routeInput{
 	"POST /_session":            bodyInput,
 	"POST /_credentials":        bodyInput,
 	"DELETE /_credentials/{id}": {parameters: parameterTypes{"force": newEnumType("true", "false")}},
+	"POST /_withdrawals":        bodyInput,
 	"PUT /_users/{id}":          bodyInput,
 
 	// q, CouchDB's shard count, changes no result.

@@ -1,8 +1,12 @@
 package httpapi
 
 import (
+	"cmp"
+	"maps"
 	"net/http"
 	"net/url"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/auth"
 )
@@ -35,29 +39,46 @@ func (e *exchange) getSession() error {
 	return e.sendJSON(http.StatusOK, map[string]any{"ok": true, "userCtx": describeUser(e.principal), "info": info})
 }
 
-func (e *exchange) postSession() error {
+// loginRequest is the body of POST /_session.
+type loginRequest struct {
+	Name     string `json:"name"`
+	Username string `json:"username"` // the spelling of couchbackup and the Cloudant SDKs
+	Password string `json:"password"`
+}
+
+func (e *exchange) decodeLogin() (login loginRequest, err error) {
 	body, err := e.readBody(maxLoginRequestBytes)
+	if err != nil {
+		return login, err
+	}
+	// No syntax error is reported, because it can quote the password.
+	switch mediaType, _ := e.parseContentType(); mediaType {
+	case "application/json":
+		if !jsontext.Value(body).IsValid() {
+			return login, newBadRequestError("The request body must be a JSON object with the strings name and password.")
+		}
+		err = e.unmarshalRequest(body, &login)
+		return login, err
+	case "application/x-www-form-urlencoded":
+		form, err := url.ParseQuery(string(body))
+		login = loginRequest{form.Get("name"), form.Get("username"), form.Get("password")}
+		maps.DeleteFunc(form, func(name string, _ []string) bool { return name == "name" || name == "username" || name == "password" })
+		// An unknown field is not named either: it can be the rest of a password with an unescaped "&".
+		if err != nil || len(form) > 0 {
+			return login, newBadRequestError("The request body must be a percent-encoded form with only the fields name and password.")
+		}
+		return login, nil
+	}
+	return login, newError(http.StatusUnsupportedMediaType, "bad_content_type", "Content-Type must be application/json or application/x-www-form-urlencoded")
+}
+
+func (e *exchange) postSession() error {
+	login, err := e.decodeLogin()
 	if err != nil {
 		return err
 	}
-	var login struct {
-		Name     string `json:"name"`
-		Password string `json:"password"`
-	}
-	// Neither parser's error is reported, because it can quote the password.
-	switch mediaType, _ := e.parseContentType(); mediaType {
-	case "application/json":
-		if e.unmarshalRequest(body, &login) != nil {
-			return newBadRequestError("The request body must be a JSON object with the strings name and password.")
-		}
-	case "application/x-www-form-urlencoded":
-		form, err := url.ParseQuery(string(body))
-		if err != nil {
-			return newBadRequestError("The request body is not a valid form.")
-		}
-		login.Name, login.Password = form.Get("name"), form.Get("password")
-	default:
-		return newError(http.StatusUnsupportedMediaType, "bad_content_type", "Content-Type must be application/json or application/x-www-form-urlencoded")
+	if login.Name = cmp.Or(login.Name, login.Username); login.Username != "" && login.Username != login.Name {
+		return newBadRequestError("`name` and `username` have different values.")
 	}
 	principal, err := e.authenticateIfCurrent(func() (*auth.Principal, error) {
 		return e.server.options.Authenticator.LogIn(e.writer, e.request, login.Name, login.Password)

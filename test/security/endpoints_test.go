@@ -154,7 +154,10 @@ var probeBodies = map[string][]string{
 
 var probeQueries = []string{
 	"", "rev=REV", "rev=9-z&new_edits=false", "open_revs=all", `open_revs=["REV"]&latest=true`, `key="ID"`, "descending=true",
-	"include_docs=true&conflicts=true&attachments=true&revs=true&style=all_docs&removals=true",
+	// A route refuses the parameters of another, so each has its own most revealing query.
+	"rev=9-z", "new_edits=false", "include_docs=true", "include_docs=true&conflicts=true&attachments=true",
+	"include_docs=true&conflicts=true&attachments=true&style=all_docs&removals=true",
+	"conflicts=true&attachments=true&revs=true", "attachments=true&revs=true&latest=true",
 	"filter=_doc_ids", "filter=_selector", "filter=_channel&channels=depot-1", "channel=depot-1",
 }
 
