@@ -232,12 +232,12 @@ func (a *Authenticator) cancelInvalidBindings() {
 	}
 }
 
-// EndBindings cancels the contexts of every principal but the node's own admin.
-func (a *Authenticator) EndBindings(cause error) {
+// EndBindings cancels the contexts of the principals that match.
+func (a *Authenticator) EndBindings(cause error, matches func(*Principal) bool) {
 	a.bindingMutex.Lock()
 	defer a.bindingMutex.Unlock()
 	for bound := range a.bindings {
-		if !a.IsNodeAdmin(bound.principal) {
+		if matches(bound.principal) {
 			bound.cancel(cause)
 		}
 	}

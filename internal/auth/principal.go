@@ -44,6 +44,8 @@ type Principal struct {
 	Name  string
 	Admin bool
 	Role  Role // empty for a user
+	// IsReadOnly marks a hub that may have been revoked.
+	IsReadOnly bool
 
 	grants  Grants
 	claims  *claims  // set for a token
@@ -53,11 +55,18 @@ type Principal struct {
 	sessionExpiry time.Time
 }
 
+// WithoutWrites returns a copy of a hub's principal with IsReadOnly set.
+func (p *Principal) WithoutWrites() *Principal {
+	reader := *p
+	reader.IsReadOnly = true
+	return &reader
+}
+
 // Access returns the principal's rights in database; ok is false if it has none.
 func (p *Principal) Access(database string) (access store.Access, ok bool) {
 	switch {
 	case p.Admin || p.Role == RoleHub:
-		return store.Access{Name: p.Name, ReadAll: true, WriteAll: true}, true
+		return store.Access{Name: p.Name, ReadAll: true, WriteAll: !p.IsReadOnly}, true
 	case store.IsSystemDatabase(database):
 		ok = p.Role == RoleDepot && database == DatabaseName
 		return store.Access{Name: p.Name, ReadAll: ok}, ok

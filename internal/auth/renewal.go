@@ -83,6 +83,12 @@ func GetIssueTime(token string) time.Time {
 	return time.Time{}
 }
 
+// GetRole returns the role that token claims, or "" if it is not a token.
+func GetRole(token string) Role {
+	parsed, _ := parseUnverified(token)
+	return parsed.Role
+}
+
 // IsRenewalOf reports whether candidate is a later token of the same credential as token.
 func IsRenewalOf(candidate, token string) bool {
 	later, isLaterValid := parseUnverified(candidate)

@@ -18,11 +18,6 @@ import (
 // the earlier ones, unless the signer's disk was replaced in between.
 const maxSignerAttestations = 4
 
-// SetAuthenticator lets incoming sessions sign and verify attestations.
-func (n *Node) SetAuthenticator(authenticator *auth.Authenticator) {
-	n.authenticator.Store(authenticator)
-}
-
 // clientAttestor is the replicate.Attestor of a session that this node opened.
 type clientAttestor struct {
 	node     *Node

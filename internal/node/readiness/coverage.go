@@ -1,0 +1,59 @@
+package readiness
+
+import "slices"
+
+// Coverage tells whose data an incomplete hub holds. Incomplete hubs pass it on with their data,
+// and are complete once no hub that any of them is linked to can have more. Both lists are sorted.
+type Coverage struct {
+	// Closed names the hubs whose data it holds together with that of all their sources.
+	Closed []string
+	// Awaited names the hubs whose data it holds, but which still lacked that of a source.
+	Awaited []string
+}
+
+func (m *Machine) computeCoverage() Coverage {
+	var closed, awaited []string
+	if m.hasPulledEverySource() {
+		closed = append(closed, m.config.Name)
+	}
+	for _, s := range m.sources {
+		for name, coverage := range s.coverages {
+			closed = append(closed, coverage.Closed...)
+			awaited = append(append(awaited, name), coverage.Awaited...)
+		}
+	}
+	awaited = slices.DeleteFunc(awaited, func(name string) bool { return slices.Contains(closed, name) })
+	slices.Sort(closed)
+	slices.Sort(awaited)
+	return Coverage{Closed: slices.Compact(closed), Awaited: slices.Compact(awaited)}
+}
+
+// hasPulledEverySource excuses a source that has never answered, unless the database has lost data:
+// the hubs of a new fleet start one after another.
+func (m *Machine) hasPulledEverySource() bool {
+	return !m.hasSource(func(s *source) bool {
+		isExcused := !m.hasLostData && (len(s.coverages) > 0 || s.contact == contactUnreachable && !s.hasAnswered)
+		return !s.isComplete && len(s.coverages) < s.serverCount && !isExcused
+	})
+}
+
+func (m *Machine) announceCoverage() *Coverage {
+	switch {
+	case m.phase != phaseServing:
+		return new(m.computeCoverage())
+	case m.isEmpty || m.blockReason != "":
+		// The hub waits for nobody, but cannot vouch for any other hub's data.
+		return &Coverage{Closed: []string{m.config.Name}}
+	}
+	return nil
+}
+
+// isCaughtUp requires every source to have delivered or failed, and then either a complete server
+// or the data of every hub.
+func (m *Machine) isCaughtUp() bool {
+	if m.hasContact(contactUnknown) || m.hasContact(contactEstablished) {
+		return false
+	}
+	hasEveryHub := m.hasPulledEverySource() && len(m.computeCoverage().Awaited) == 0
+	return m.hasCompleteSource() || hasEveryHub && (len(m.sources) == 0 || m.hasSource((*source).isIncomplete))
+}

@@ -1,0 +1,83 @@
+package readiness
+
+// An Event is an input of Machine.Step. A Source field is an index into Config.ServerCounts.
+type Event interface{ apply(*Machine) }
+
+// Started is the first event of every machine.
+type Started struct{}
+
+// Answered reports a server's Hello, before anything from it is merged.
+type Answered struct {
+	Source int
+	Evidence
+}
+
+// Evidence is what another node's Hello tells about this database. As an event by itself, it comes
+// from a session whose failure the machine does not hear of: an incoming or an additional one.
+type Evidence struct {
+	// IsRolledBack tells that the other node has seen a later state of this database.
+	IsRolledBack                      bool
+	DocumentCount, LocalDocumentCount uint64
+}
+
+// Delivered reports that a session has pulled everything that a server held at its Hello.
+type Delivered struct {
+	Source int
+	Server string
+	// Coverage is nil if the server is complete.
+	Coverage *Coverage
+	// IsContinuous tells that the session stays open and receives later changes.
+	IsContinuous bool
+	// IsShared tells that the pull may have run in a session that the server opened earlier, when
+	// it may have been incomplete.
+	IsShared bool
+	// Unapplied, if not empty, describes documents that were set aside.
+	Unapplied string
+}
+
+// Cause classifies the failure of a session.
+type Cause string
+
+// The causes. Any other failure, such as that of the network, has the empty Cause.
+const (
+	// CauseUnready is a server that authenticated the session, but whose database is not ready.
+	CauseUnready Cause = "unready"
+	// CauseUnavailable is a server that cannot authenticate yet.
+	CauseUnavailable Cause = "unavailable"
+	// CauseDenied is a server that rejects this node's credential.
+	CauseDenied Cause = "denied"
+	// CauseUnapplied is a failure of this node to store what the server offered.
+	CauseUnapplied Cause = "unapplied"
+)
+
+// Failed reports the end of one session by an error.
+type Failed struct {
+	Source int
+	Cause  Cause
+	Reason string
+}
+
+// RoundEnded reports that every server of a source was tried, and that none holds a session open.
+type RoundEnded struct {
+	Source int
+	// IsPartial tells that a server delivered those of the channels that it holds.
+	IsPartial bool
+}
+
+// Disconnected reports that the node has stopped trying a source.
+type Disconnected struct{ Source int }
+
+// PullEnded follows each Pull, whatever its outcome.
+type PullEnded struct{ Source int }
+
+// DiskRolledBack reports that another database on the same disk is old.
+type DiskRolledBack struct{}
+
+// TimerExpired follows each StartTimer.
+type TimerExpired struct{ Timer Timer }
+
+// DepotsReported reports that every depot has returned the revocations that it holds.
+type DepotsReported struct{}
+
+// Overridden is the operator's order to serve.
+type Overridden struct{}

@@ -1,0 +1,298 @@
+package readiness
+
+import "time"
+
+const (
+	// A server can miss a rollback, for example if the lost writes went to another upstream. So a
+	// database that is not known to be old still gets this long to catch up before it serves.
+	// Credentials have no such limit, because the missing record may be a revocation.
+	deliveryTimeout = 10 * time.Second
+	// An empty database, and the credentials, retry for this long a server that answers but does not
+	// deliver. The limit ends the wait of empty nodes that are each other's upstreams.
+	retryTimeout = time.Minute
+	// depotTimeout is more than twice the longest delay between a depot's attempts to connect.
+	depotTimeout = 10 * time.Second
+
+	minPullDelay = 20 * time.Millisecond
+	maxPullDelay = 2 * time.Second
+)
+
+// Role is a node's position in the fleet.
+type Role string
+
+// The roles.
+const (
+	RoleHub    Role = "hub"
+	RoleDepot  Role = "depot"
+	RoleTablet Role = "tablet"
+)
+
+// Config describes a database, its link, and what its disk says when the link starts.
+type Config struct {
+	// Name is the name that the node gives its peers.
+	Name string
+	Role Role
+	// HoldsCredentials marks the system database of keys, users and revocations.
+	HoldsCredentials bool
+	// ServerCounts has the number of servers of each source: the list of upstreams, and each peer.
+	ServerCounts []int
+	// IsManual tells that the link connects only on request.
+	IsManual bool
+
+	// IsNew tells that the database has never stored a document.
+	IsNew bool
+	// IsEmpty tells that it was new when its link first started, and has not caught up since.
+	IsEmpty bool
+	// IsCopy tells that its files were copied, and that it has not caught up since.
+	IsCopy       bool
+	IsRecovering bool
+	HasCaughtUp  bool
+	// BlockReason, if not empty, tells why the revocations of a reachable source were not applied.
+	BlockReason string
+}
+
+type phase int
+
+const (
+	phaseServing phase = iota
+	phaseChecking
+	phaseRecovering
+	phaseAwaitingDepots
+)
+
+// Machine is the readiness of one database during one run of its link. It is not safe for concurrent use.
+type Machine struct {
+	config  Config
+	sources []*source
+
+	phase                        phase
+	isEmpty, isCopy, hasCaughtUp bool
+	// hasLostData is false in a recovery that is only a first catch-up.
+	hasLostData   bool
+	blockReason   string
+	isOverridden  bool
+	expiredTimers map[Timer]bool
+
+	// actions collects the result of the running Step.
+	actions []Action
+}
+
+// New returns a machine that expects Started.
+func New(config Config) *Machine {
+	m := &Machine{
+		config: config, isEmpty: config.IsEmpty || config.IsNew, isCopy: config.IsCopy, hasCaughtUp: config.HasCaughtUp,
+		hasLostData: config.IsRecovering, blockReason: config.BlockReason, expiredTimers: map[Timer]bool{},
+	}
+	for _, serverCount := range config.ServerCounts {
+		m.sources = append(m.sources, &source{serverCount: serverCount, coverages: map[string]Coverage{}})
+	}
+	switch {
+	case config.IsRecovering:
+		m.phase = phaseRecovering
+	case !config.IsManual && (config.IsNew || config.Role != RoleTablet):
+		m.phase = phaseChecking
+	}
+	return m
+}
+
+// Step applies event and returns the work that must be done before the next Verdict is published.
+func (m *Machine) Step(event Event) []Action {
+	m.actions = nil
+	admittedClients := m.chooseAdmission().AdmitsClients()
+	event.apply(m)
+	m.advancePhase()
+	m.requestPulls()
+	switch admitsClients := m.chooseAdmission().AdmitsClients(); {
+	case admittedClients && !admitsClients:
+		m.addAction(EndClientSessions{})
+	case admitsClients && !admittedClients && m.config.Role == RoleHub:
+		m.addAction(EndReaderSessions{})
+	}
+	return m.actions
+}
+
+func (m *Machine) addAction(action Action) { m.actions = append(m.actions, action) }
+
+func (m *Machine) advancePhase() {
+	switch {
+	case !m.isCaughtUp():
+		if m.phase == phaseChecking && !m.continuesCheck() {
+			m.phase = phaseServing
+		}
+	case m.hasLostData && m.config.HoldsCredentials && m.config.Role == RoleHub && !m.hasCompleteSource():
+		if m.phase != phaseAwaitingDepots {
+			m.phase = phaseAwaitingDepots
+			m.addAction(StartTimer{TimerDepots, depotTimeout})
+			m.addAction(AwaitDepots{})
+		}
+	default:
+		m.complete()
+	}
+}
+
+func (m *Machine) continuesCheck() bool {
+	awaitsDelivery := m.config.HoldsCredentials || !m.expiredTimers[TimerDelivery]
+	// An empty database has no reason to believe that it is complete while its server is not.
+	hasIncompleteServer := m.hasSource(func(s *source) bool { return s.contact == contactDelivered || s.previousRound.sawUnavailable })
+	return m.hasContact(contactUnknown) || m.hasContact(contactEstablished) && awaitsDelivery || m.isEmpty && hasIncompleteServer
+}
+
+func (m *Machine) complete() {
+	if m.isEmpty || m.isCopy || m.phase == phaseRecovering || m.phase == phaseAwaitingDepots {
+		m.addAction(StoreCompletion{})
+	}
+	m.phase, m.hasCaughtUp = phaseServing, true
+	m.isEmpty, m.isCopy, m.hasLostData = false, false, false
+}
+
+// requestPulls polls the sources that have delivered but are not known to be complete. An open
+// session does not tell when its server becomes so.
+func (m *Machine) requestPulls() {
+	for index, s := range m.sources {
+		if (m.phase != phaseServing || m.isEmpty || !m.hasCaughtUp) && s.contact == contactDelivered && !s.isComplete && !s.isPulling && !m.config.IsManual {
+			m.addAction(Pull{index, min(minPullDelay*(1<<min(s.pullCount, 16)-1), maxPullDelay)})
+			s.isPulling = true
+			s.pullCount++
+		}
+	}
+}
+
+// beginRecovery forgets earlier deliveries, which did not bring what is missing.
+func (m *Machine) beginRecovery(action Action) {
+	m.addAction(action)
+	if m.phase != phaseRecovering {
+		m.phase = phaseRecovering
+		for _, s := range m.sources {
+			s.isComplete, s.pullCount = false, 0
+			clear(s.coverages)
+		}
+	}
+}
+
+// setBlock keeps the first reason on disk, so that repeated failures cause no writes.
+func (m *Machine) setBlock(reason string) {
+	if !m.config.HoldsCredentials || m.isOverridden {
+		return
+	}
+	if (reason == "") != (m.blockReason == "") {
+		m.addAction(StoreBlock{reason})
+	}
+	m.blockReason = reason
+}
+
+func (Started) apply(m *Machine) {
+	if m.phase == phaseChecking && len(m.sources) > 0 {
+		m.addAction(StartTimer{TimerDelivery, deliveryTimeout})
+		m.addAction(StartTimer{TimerRetry, retryTimeout})
+	}
+}
+
+func (e Evidence) apply(m *Machine) {
+	// A hub that ran before it had a link is not empty: it holds credentials of its own.
+	lacksCredentials := m.config.HoldsCredentials && !m.hasCaughtUp && e.DocumentCount > e.LocalDocumentCount
+	switch {
+	case e.IsRolledBack:
+		m.hasLostData = true
+		m.beginRecovery(RecordRollback{})
+	case m.phase != phaseAwaitingDepots && (m.isEmpty && e.DocumentCount > 0 || lacksCredentials):
+		m.beginRecovery(StoreRecovery{})
+	}
+}
+
+func (e Answered) apply(m *Machine) {
+	e.Evidence.apply(m)
+	s := m.sources[e.Source]
+	s.contact, s.hasAnswered, s.isFollowing, s.failureReason = contactEstablished, true, false, ""
+	s.round.sawHello, s.previousRound = true, round{}
+}
+
+func (e Delivered) apply(m *Machine) {
+	s := m.sources[e.Source]
+	s.contact, s.round, s.isFollowing = contactDelivered, round{}, s.isFollowing || e.IsContinuous
+	switch {
+	case e.IsShared && m.phase == phaseRecovering:
+	case e.Coverage == nil:
+		s.isComplete = true
+	default:
+		s.coverages[e.Server] = *e.Coverage
+	}
+	m.isOverridden = m.isOverridden && e.Unapplied != ""
+	m.setBlock(e.Unapplied)
+}
+
+func (e Failed) apply(m *Machine) {
+	s := m.sources[e.Source]
+	s.isFollowing, s.failureReason = false, e.Reason
+	switch e.Cause {
+	case CauseUnready:
+		s.round.sawUnready = true
+	case CauseUnavailable:
+		s.round.sawUnready, s.round.sawUnavailable = true, true
+	case CauseDenied:
+		s.round.denialReason = e.Reason
+	case CauseUnapplied:
+		m.setBlock(e.Reason)
+	}
+}
+
+func (e RoundEnded) apply(m *Machine) {
+	s := m.sources[e.Source]
+	ended := s.round
+	s.round, s.previousRound = round{}, ended
+	if ended.denialReason != "" && !e.IsPartial && !m.isFollowing() {
+		m.setBlock(ended.denialReason)
+		// A depot may lack the grant on the credentials, and still serve its own admin.
+		if m.isEmpty && !m.config.HoldsCredentials && m.phase != phaseRecovering {
+			m.beginRecovery(StoreRecovery{})
+		}
+	}
+	wasInterrupted, timer := ended.sawHello && !e.IsPartial, TimerDelivery
+	if m.isEmpty || m.config.HoldsCredentials && wasInterrupted {
+		timer = TimerRetry
+	}
+	switch {
+	case (wasInterrupted || ended.sawUnready) && m.phase == phaseChecking && !m.expiredTimers[timer]:
+	case e.IsPartial:
+		s.contact, s.isComplete = contactDelivered, true
+	default:
+		s.markUnreachable()
+	}
+}
+
+func (e Disconnected) apply(m *Machine) {
+	s := m.sources[e.Source]
+	s.round, s.previousRound = round{}, round{}
+	s.markUnreachable()
+}
+
+func (e PullEnded) apply(m *Machine) { m.sources[e.Source].isPulling = false }
+
+// No server detects the rollback of a depot's credentials, which are never pushed. A link that has
+// never caught up may lack the grant to do so; Evidence covers it.
+func (DiskRolledBack) apply(m *Machine) {
+	if m.hasCaughtUp && len(m.sources) > 0 && !m.hasContact(contactDelivered) {
+		m.hasLostData = true
+		m.beginRecovery(StoreRecovery{})
+	}
+}
+
+func (e TimerExpired) apply(m *Machine) {
+	if m.expiredTimers[e.Timer] = true; e.Timer == TimerDepots {
+		DepotsReported{}.apply(m)
+	}
+}
+
+func (DepotsReported) apply(m *Machine) {
+	if m.phase == phaseAwaitingDepots {
+		m.complete()
+	}
+}
+
+// The override of a block lasts until a source delivers or the link restarts.
+func (Overridden) apply(m *Machine) {
+	m.complete()
+	if m.blockReason != "" {
+		m.setBlock("")
+		m.isOverridden = true
+	}
+}

@@ -1,0 +1,64 @@
+package readiness
+
+import "slices"
+
+type contact int
+
+const (
+	contactUnknown contact = iota
+	contactUnreachable
+	contactEstablished
+	contactDelivered
+)
+
+// source is the state of one list of interchangeable servers.
+type source struct {
+	serverCount int
+
+	contact                  contact
+	hasAnswered, isFollowing bool
+	failureReason            string
+	// round describes the running pass over the servers, and previousRound the one before it.
+	round, previousRound round
+
+	// isComplete tells that a complete server has delivered. coverages holds what incomplete ones
+	// announced before they did, by name.
+	isComplete bool
+	coverages  map[string]Coverage
+
+	isPulling bool
+	pullCount int
+}
+
+type round struct {
+	sawHello, sawUnready, sawUnavailable bool
+	denialReason                         string
+}
+
+func (s *source) markUnreachable() {
+	if s.isFollowing = false; s.contact != contactDelivered {
+		s.contact = contactUnreachable
+	}
+}
+
+func (s *source) isIncomplete() bool { return !s.isComplete && len(s.coverages) > 0 }
+
+func (s *source) mayBeWaiting() bool {
+	return s.round.sawUnready || s.previousRound.sawUnready || s.contact == contactDelivered && !s.isComplete
+}
+
+func (m *Machine) hasSource(matches func(*source) bool) bool {
+	return slices.ContainsFunc(m.sources, matches)
+}
+
+func (m *Machine) hasContact(expected contact) bool {
+	return m.hasSource(func(s *source) bool { return s.contact == expected })
+}
+
+func (m *Machine) hasCompleteSource() bool {
+	return m.hasSource(func(s *source) bool { return s.isComplete })
+}
+
+func (m *Machine) isFollowing() bool {
+	return m.hasSource(func(s *source) bool { return s.isFollowing })
+}

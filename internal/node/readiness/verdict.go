@@ -1,0 +1,150 @@
+package readiness
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// Service is the set of documents that clients may read and edit.
+type Service string
+
+// The services. All but ServeNothing allow the creation of documents.
+const (
+	ServeAll Service = "all"
+	// ServeHeld refuses only to say that a document is absent.
+	ServeHeld Service = "held"
+	// ServeCurrent also refuses listings, and the documents of which a later state may be lost.
+	ServeCurrent Service = "current"
+	ServeNothing Service = "nothing"
+)
+
+// AwaitsCatchUp tells whether the database lacks documents, or is asking whether it does.
+func (s Service) AwaitsCatchUp() bool { return s == ServeCurrent || s == ServeNothing }
+
+// Admission is the set of credentials that a server may judge by its own records. Every other
+// credential gets neither acceptance nor rejection. The node's own admin needs no record.
+type Admission string
+
+// The admissions.
+const (
+	AdmitAll Admission = "all"
+	// AdmitKnown excludes credentials whose key or user is unknown.
+	AdmitKnown Admission = "known"
+	// AdmitDepots lets depots exchange revocations.
+	AdmitDepots Admission = "depots"
+	AdmitNone   Admission = "none"
+)
+
+// AdmitsClients tells whether a valid credential gets its ordinary access.
+func (a Admission) AdmitsClients() bool { return a == AdmitAll || a == AdmitKnown }
+
+// Verdict is the output of the machine. It is immutable.
+type Verdict struct {
+	Documents Service
+	// Credentials is AdmitAll unless Config.HoldsCredentials is set.
+	Credentials Admission
+	// AdmitsHubReaders lets a hub read the credentials although Credentials excludes it, because
+	// the two may be waiting for each other. It may be revoked, so it must write nothing.
+	AdmitsHubReaders bool
+	// IsUp is false while a client does better to wait or to use another server.
+	IsUp bool
+	// IsFollowing tells that a session has delivered everything and is still open.
+	IsFollowing bool
+	// Reason continues a sentence that starts with the database's name. It is empty if nothing is refused.
+	Reason string
+	// Coverage is what a hub announces to other hubs. It is nil if the database is complete.
+	Coverage *Coverage
+}
+
+// Ready is the verdict on a database that has nobody to wait for.
+var Ready = Verdict{Documents: ServeAll, Credentials: AdmitAll, IsUp: true}
+
+// Verdict returns what the database may answer now.
+func (m *Machine) Verdict() Verdict {
+	verdict := Verdict{
+		Documents: m.chooseService(), Credentials: m.chooseAdmission(), IsUp: m.isUp(),
+		IsFollowing: m.isFollowing() && m.blockReason == "", Reason: m.explainRefusal(),
+	}
+	if m.config.Role == RoleHub {
+		verdict.Coverage = m.announceCoverage()
+		verdict.AdmitsHubReaders = !verdict.Credentials.AdmitsClients() &&
+			(m.phase == phaseAwaitingDepots || m.blockReason != "" || m.hasSource((*source).mayBeWaiting))
+	}
+	return verdict
+}
+
+func (m *Machine) lacksDocuments() bool {
+	return m.phase == phaseChecking || m.phase == phaseRecovering
+}
+
+func (m *Machine) chooseService() Service {
+	switch {
+	case m.lacksDocuments() && m.config.Role == RoleTablet:
+		return ServeCurrent
+	case m.lacksDocuments():
+		return ServeNothing
+	case m.isCopy:
+		return ServeHeld
+	}
+	return ServeAll
+}
+
+func (m *Machine) chooseAdmission() Admission {
+	switch {
+	case !m.config.HoldsCredentials:
+		return AdmitAll
+	case m.lacksDocuments() || m.blockReason != "":
+		return AdmitNone
+	case m.phase == phaseAwaitingDepots:
+		return AdmitDepots
+	case !m.hasCaughtUp:
+		return AdmitKnown
+	}
+	return AdmitAll
+}
+
+func (m *Machine) isUp() bool {
+	if m.phase == phaseServing {
+		// A depot that never received a credential has no clients to turn away.
+		return m.blockReason == "" || m.config.Role == RoleDepot && m.isEmpty
+	}
+	isTrying := m.hasContact(contactEstablished) || m.hasContact(contactUnknown) && !m.config.IsManual
+	return m.config.Role == RoleTablet && !isTrying
+}
+
+func (m *Machine) explainRefusal() string {
+	switch {
+	case m.blockReason != "":
+		return "cannot receive revocations: " + m.blockReason
+	case m.phase == phaseRecovering:
+		return "is old or empty, and is catching up from its upstream or peers" + m.explainWait()
+	case m.phase == phaseChecking:
+		return "is asking its upstream or peers whether it is old or empty" + m.explainWait()
+	case m.phase == phaseAwaitingDepots:
+		return "is old, and is catching up on the revocations that depots hold"
+	case m.isCopy:
+		return "was copied, and has not reached a server since"
+	case m.chooseAdmission() == AdmitKnown:
+		return "has not caught up since it was created"
+	}
+	return ""
+}
+
+func (m *Machine) explainWait() string {
+	var causes []string
+	for _, s := range m.sources {
+		if s.failureReason != "" {
+			causes = append(causes, s.failureReason)
+		}
+	}
+	if awaited := m.computeCoverage().Awaited; m.hasSource((*source).isIncomplete) {
+		awaited = slices.DeleteFunc(awaited, func(name string) bool { return name == m.config.Name })
+		causes = append(causes, "no hub that answers is complete, so every hub must answer, including the peers of "+
+			cmp.Or(strings.Join(awaited, ", "), m.config.Name))
+	}
+	if len(causes) == 0 {
+		return ""
+	}
+	return " (" + strings.Join(causes, "; ") + ")"
+}
