@@ -50,13 +50,14 @@ linters:
           deny:
             - pkg: github.com/portmere/coppice/internal/node
         sync:
-          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,workload,server,httpapi,console,config,node,replicate,couchclient,auth}/**"]
+          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,workload,server,httpapi,console,config,node,replicate,couchclient,auth,edit}/**"]
           deny:
             - pkg: github.com/portmere/coppice/internal/replicate
             - pkg: github.com/portmere/coppice/internal/couchclient
             - pkg: github.com/portmere/coppice/internal/auth
+            - pkg: github.com/portmere/coppice/internal/edit
         store:
-          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,workload,server,httpapi,console,config,node,replicate,couchclient,auth,store}/**"]
+          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,workload,server,httpapi,console,config,node,replicate,couchclient,auth,edit,store}/**"]
           deny:
             - pkg: github.com/portmere/coppice/internal/store
         top:

@@ -1,8 +1,6 @@
 package coppice
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +8,7 @@ import (
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/edit"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -30,106 +29,19 @@ func convertAttachments(stored []revtree.Attachment) []Attachment {
 	return attachments
 }
 
-// viewParent visits the leaf that a write extends. It returns ErrConflict if there is none.
-func (db *DB) viewParent(id string, parent revtree.RevisionID, visit func(*store.Document, *revtree.Leaf) error) error {
-	err := db.viewDocument(id, func(stored *store.Document) error {
-		leaf := stored.State.Leaf(parent)
-		if leaf == nil {
-			return ErrConflict
-		}
-		return visit(stored, leaf)
-	})
-	if errors.Is(err, ErrNotFound) {
-		return ErrConflict
-	}
-	return err
-}
-
-func convertToStubs(attachments []revtree.Attachment) []store.AttachmentStub {
-	var stubs []store.AttachmentStub
-	for _, a := range attachments {
-		stubs = append(stubs, store.AttachmentStub{Name: a.Name})
-	}
-	return stubs
-}
-
-func (db *DB) listAttachmentStubs(id string, parent revtree.RevisionID) (stubs []store.AttachmentStub, err error) {
-	err = db.viewParent(id, parent, func(_ *store.Document, leaf *revtree.Leaf) error {
-		stubs = convertToStubs(leaf.Attachments)
-		return nil
-	})
-	return stubs, err
-}
-
-// prepareAttachmentEdit returns an edit that keeps the body of parent and all its attachments but name.
-func (db *DB) prepareAttachmentEdit(id, parent, name string) (edit store.Edit, hadAttachment bool, err error) {
-	edit.ID = id
-	if edit.Parent, err = parseRevision(parent); err != nil {
-		return edit, false, err
-	}
-	err = db.viewParent(id, edit.Parent, func(stored *store.Document, leaf *revtree.Leaf) error {
-		if leaf.Deleted {
-			return ErrNotFound
-		}
-		leaf, err := stored.LoadLeaf(leaf)
-		if err != nil {
-			return err
-		}
-		edit.Body, edit.Channels = bytes.Clone(leaf.Body), slices.Clone(leaf.Channels)
-		edit.AttachmentStubs = slices.DeleteFunc(convertToStubs(leaf.Attachments), func(stub store.AttachmentStub) bool { return stub.Name == name })
-		hadAttachment = len(edit.AttachmentStubs) < len(leaf.Attachments)
-		return nil
-	})
-	return edit, hadAttachment, err
-}
-
-func (db *DB) commitEdit(edit store.Edit) (string, error) {
-	handle, err := db.getHandle()
-	if err != nil {
-		return "", err
-	}
-	written, err := handle.Write([]store.Edit{edit})
-	if err != nil {
-		return "", err
-	}
-	result := convertWriteResult(edit.ID, written[0])
-	return result.Revision, result.Err
-}
-
 // PutAttachment streams content, up to 1 GiB, into a new revision that replaces parent.
-// The revision keeps the body and the other attachments.
+// The revision keeps the body and the other attachments. If parent is "", it creates an empty document.
 func (db *DB) PutAttachment(id, parent, name, contentType string, content io.Reader) (revision string, err error) {
-	contentType = cmp.Or(contentType, document.DefaultContentType)
-	if err := document.ValidateAttachment(name, contentType, 0); err != nil {
-		return "", wrapInvalid(err)
-	}
-	edit, _, err := db.prepareAttachmentEdit(id, parent, name)
-	if err != nil {
-		return "", wrapDocumentError("write", id, err)
-	}
-	handle, err := db.getHandle()
-	if err != nil {
-		return "", err
-	}
-	info, release, err := handle.Database().PutBlob(content)
-	if err != nil {
-		return "", wrapDocumentError("write", id, fmt.Errorf("attachment %q: %w", name, err))
-	}
-	defer release()
-	edit.Attachments = []revtree.Attachment{{Name: name, ContentType: contentType, Length: info.Length, SHA256: info.SHA256, MD5: info.MD5}}
-	return db.commitEdit(edit)
+	return db.editDocument("write", id, parent, func(editor edit.Editor, parent revtree.RevisionID) (revtree.RevisionID, error) {
+		return editor.PutAttachment(id, parent, document.AttachmentInput{Name: name, ContentType: contentType}, content)
+	})
 }
 
 // DeleteAttachment replaces parent with a revision that lacks the named attachment.
 func (db *DB) DeleteAttachment(id, parent, name string) (revision string, err error) {
-	edit, hadAttachment, err := db.prepareAttachmentEdit(id, parent, name)
-	if err == nil && !hadAttachment {
-		err = fmt.Errorf("attachment %q: %w", name, ErrNotFound)
-	}
-	if err != nil {
-		return "", wrapDocumentError("write", id, err)
-	}
-	return db.commitEdit(edit)
+	return db.editDocument("write", id, parent, func(editor edit.Editor, parent revtree.RevisionID) (revtree.RevisionID, error) {
+		return editor.DeleteAttachment(id, parent, name)
+	})
 }
 
 // OpenAttachment opens the named attachment of d. It returns [ErrNotFound] if d has none

@@ -3,9 +3,10 @@ package coppice
 import (
 	"fmt"
 	"iter"
+	"slices"
 
+	"github.com/portmere/coppice/internal/edit"
 	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/internal/store"
 )
 
 // Conflicts iterates over the ids of the documents that have more than one live leaf, in id
@@ -31,73 +32,25 @@ func (db *DB) Conflicts(channel string) iter.Seq2[string, error] {
 // leaves is the result of [DB.GetLeaves] in any order; if the document's live leaves have changed
 // since, the error is [ErrConflict].
 //
-// The new revision gets the attachments listed in all of leaves. Of several with one name, it gets the first.
+// The new revision gets the attachments listed in all of leaves; remove one from [Document.Attachments]
+// to discard it. Of several with one name and different content, the first keeps the name, and each other
+// one gets the start of its SHA-256 before the extension: "pump.jpg" becomes "pump-1a2b3c4d.jpg".
 func (db *DB) Resolve(leaves []Document, body any) (revision string, err error) {
 	if len(leaves) == 0 {
 		return "", fmt.Errorf("%w: leaves is empty", ErrInvalid)
 	}
 	id := leaves[0].ID
-	resolved, err := db.resolveLeaves(leaves, body)
-	if err != nil {
-		return "", wrapDocumentError("resolve", id, err)
-	}
-	return resolved.String(), nil
-}
-
-func (db *DB) resolveLeaves(leaves []Document, body any) (resolved revtree.RevisionID, err error) {
-	edit, err := prepareEdit(Edit{ID: leaves[0].ID, Parent: leaves[0].Revision, Body: body})
-	if err != nil {
-		return resolved, err
-	}
-	expected := make([]revtree.RevisionID, len(leaves))
-	for index, leaf := range leaves {
-		if expected[index], err = parseRevision(leaf.Revision); err != nil {
-			return resolved, err
+	return db.editDocument("resolve", id, "", func(editor edit.Editor, none revtree.RevisionID) (revtree.RevisionID, error) {
+		content, err := parseBody(body)
+		revisions := make([]revtree.RevisionID, len(leaves))
+		for index := 0; index < len(leaves) && err == nil; index++ {
+			revisions[index], err = parseRevision(leaves[index].Revision)
 		}
-	}
-	err = db.viewParent(edit.ID, edit.Parent, func(stored *store.Document, _ *revtree.Leaf) error {
-		edit.Attachments, err = collectAttachments(stored.State, leaves, expected)
-		return err
+		if err != nil {
+			return none, err
+		}
+		return editor.Resolve(edit.Resolution{ID: id, Leaves: revisions, Content: &content, KeepsAttachment: func(index int, name string) bool {
+			return slices.ContainsFunc(leaves[index].Attachments, func(listed Attachment) bool { return listed.Name == name })
+		}})
 	})
-	if err != nil {
-		return resolved, err
-	}
-	handle, err := db.getHandle()
-	if err != nil {
-		return resolved, err
-	}
-	for _, attachment := range edit.Attachments {
-		_, release, isPresent := handle.Database().Blobs().Pin(attachment.SHA256)
-		if !isPresent {
-			return resolved, fmt.Errorf("attachment %q: %w", attachment.Name, ErrConflict)
-		}
-		defer release()
-	}
-	return handle.Resolve(edit.ID, expected, edit)
-}
-
-// collectAttachments returns the stored form of the first attachment of each name that leaves list.
-func collectAttachments(state *revtree.State, leaves []Document, revisions []revtree.RevisionID) ([]revtree.Attachment, error) {
-	var attachments []revtree.Attachment
-	sourceIndexes := map[string]int{}
-	for index, leaf := range leaves {
-		for _, listed := range leaf.Attachments {
-			if _, found := sourceIndexes[listed.Name]; !found {
-				sourceIndexes[listed.Name] = index
-			}
-		}
-		stored := state.Leaf(revisions[index])
-		if stored == nil {
-			return nil, ErrConflict
-		}
-		for _, attachment := range stored.Attachments {
-			if sourceIndex, found := sourceIndexes[attachment.Name]; found && sourceIndex == index {
-				if index > 0 {
-					attachment.RevisionPosition = 0 // new on the surviving branch
-				}
-				attachments = append(attachments, attachment)
-			}
-		}
-	}
-	return attachments, nil
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/edit"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -39,12 +41,13 @@ var (
 
 func wrapInvalid(cause error) error { return fmt.Errorf("%w: %w", ErrInvalid, cause) }
 
-// wrapDocumentError returns nil if err is nil. An exceeded limit becomes ErrInvalid.
+// wrapDocumentError returns nil if err is nil. Every kind of invalid input becomes ErrInvalid.
 func wrapDocumentError(operation, id string, err error) error {
 	if err == nil {
 		return nil
 	}
-	if errors.Is(err, store.ErrLimitExceeded) || errors.Is(err, blob.ErrTooLarge) {
+	if errors.Is(err, store.ErrLimitExceeded) || errors.Is(err, blob.ErrTooLarge) ||
+		errors.Is(err, edit.ErrValidationFunction) || errors.As(err, new(*document.Error)) {
 		err = wrapInvalid(err)
 	}
 	return fmt.Errorf("%s document %q: %w", operation, id, err)

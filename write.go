@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/edit"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -14,7 +15,7 @@ type Edit struct {
 	ID string
 	// Parent is the current revision that the edit replaces, or "" to create the document.
 	Parent string
-	// Body is as for [DB.Put]. It is ignored if Deleted is set.
+	// Body is as for [DB.Put]. It is unused if Deleted is set.
 	Body    any
 	Deleted bool
 }
@@ -35,13 +36,14 @@ func (db *DB) Put(id, parent string, body any) (revision string, err error) {
 }
 
 // Delete replaces the revision parent with a tombstone, which syncs like any other edit.
-// If the document has conflicts, another leaf becomes the winner.
+// If the document has conflicts, another leaf becomes the winner. If the document is absent or
+// parent is a tombstone, the error is [ErrNotFound].
 func (db *DB) Delete(id, parent string) (revision string, err error) {
 	return db.writeOne(Edit{ID: id, Parent: parent, Deleted: true})
 }
 
-func (db *DB) writeOne(edit Edit) (string, error) {
-	results, err := db.Write([]Edit{edit})
+func (db *DB) writeOne(requested Edit) (string, error) {
+	results, err := db.Write([]Edit{requested})
 	if err != nil {
 		return "", err
 	}
@@ -56,48 +58,54 @@ func (db *DB) Write(edits []Edit) (results []WriteResult, err error) {
 	if err != nil {
 		return nil, err
 	}
+	editor := edit.Editor{Handle: handle}
 	results = make([]WriteResult, len(edits))
 	prepared, indexes := make([]store.Edit, 0, len(edits)), make([]int, 0, len(edits))
-	for index, edit := range edits {
-		storeEdit, err := prepareEdit(edit)
-		if err == nil && !edit.Deleted && edit.Parent != "" {
-			storeEdit.AttachmentStubs, err = db.listAttachmentStubs(edit.ID, storeEdit.Parent)
-		}
-		if results[index].Err = wrapDocumentError("write", edit.ID, err); err == nil {
+	for index, requested := range edits {
+		storeEdit, err := prepareEdit(editor, requested)
+		if results[index].Err = wrapDocumentError("write", requested.ID, err); err == nil {
 			prepared, indexes = append(prepared, storeEdit), append(indexes, index)
 		}
 	}
-	written, err := handle.Write(prepared)
+	written, err := editor.Write(prepared)
 	if err != nil {
 		return nil, err
 	}
 	for position, result := range written {
-		results[indexes[position]] = convertWriteResult(prepared[position].ID, result)
+		results[indexes[position]] = WriteResult{result.Revision.String(), wrapDocumentError("write", prepared[position].ID, result.Err)}
 	}
 	return results, nil
 }
 
-func convertWriteResult(id string, result store.WriteResult) WriteResult {
-	if result.Err != nil {
-		return WriteResult{Err: wrapDocumentError("write", id, result.Err)}
+// editDocument runs one operation of an editor on the revision parent, which may be "".
+func (db *DB) editDocument(operation, id, parent string, run func(edit.Editor, revtree.RevisionID) (revtree.RevisionID, error)) (string, error) {
+	handle, err := db.getHandle()
+	var revision revtree.RevisionID
+	if err == nil && parent != "" {
+		revision, err = parseRevision(parent)
 	}
-	return WriteResult{Revision: result.Revision.String()}
+	if err == nil {
+		revision, err = run(edit.Editor{Handle: handle}, revision)
+	}
+	return revision.String(), wrapDocumentError(operation, id, err)
 }
 
-// prepareEdit validates edit. The result has no attachments.
-func prepareEdit(edit Edit) (prepared store.Edit, err error) {
-	prepared = store.Edit{ID: edit.ID, Deleted: edit.Deleted, Body: []byte("{}")}
-	if err := document.ValidateID(edit.ID); err != nil {
-		return prepared, wrapInvalid(err)
+func prepareEdit(editor edit.Editor, requested Edit) (prepared store.Edit, err error) {
+	var parent revtree.RevisionID
+	if err = document.ValidateID(requested.ID); err == nil && (requested.Parent != "" || requested.Deleted) {
+		parent, err = parseRevision(requested.Parent)
 	}
-	if edit.Parent != "" || edit.Deleted {
-		if prepared.Parent, err = parseRevision(edit.Parent); err != nil {
-			return prepared, err
-		}
+	if err != nil {
+		return prepared, err
 	}
-	if !edit.Deleted {
-		prepared.Body, prepared.Channels, err = parseBody(edit.Body)
+	if requested.Deleted {
+		return editor.PrepareDeletion(requested.ID, parent)
 	}
+	if prepared, err = parseBody(requested.Body); err != nil {
+		return prepared, err
+	}
+	prepared.ID, prepared.Parent = requested.ID, parent
+	err = editor.KeepAttachments(&prepared)
 	return prepared, err
 }
 
@@ -109,7 +117,8 @@ func parseRevision(text string) (revtree.RevisionID, error) {
 	return revision, nil
 }
 
-func parseBody(body any) (compact []byte, channels []string, err error) {
+// parseBody returns an edit that has only body.
+func parseBody(body any) (content store.Edit, err error) {
 	var text []byte
 	switch value := body.(type) {
 	case []byte:
@@ -118,15 +127,15 @@ func parseBody(body any) (compact []byte, channels []string, err error) {
 		text = value
 	default:
 		if text, err = json.Marshal(body); err != nil {
-			return nil, nil, wrapInvalid(err)
+			return content, wrapInvalid(err)
 		}
 	}
 	parsed, err := document.Parse(text)
 	if err != nil {
-		return nil, nil, wrapInvalid(err)
+		return content, wrapInvalid(err)
 	}
 	if parsed.ID != "" || !parsed.Revision.IsZero() || parsed.Deleted || len(parsed.Attachments) > 0 {
-		return nil, nil, fmt.Errorf("%w: body has a reserved member (_id, _rev, _deleted or _attachments)", ErrInvalid)
+		return content, fmt.Errorf("%w: body has a reserved member (_id, _rev, _deleted or _attachments)", ErrInvalid)
 	}
-	return parsed.Body, parsed.Channels, nil
+	return edit.Convert(&parsed), nil
 }

@@ -60,23 +60,27 @@ func newConflictsCommand(g *globalOptions) *cobra.Command {
 func newResolveCommand(g *globalOptions) *cobra.Command {
 	var keep string
 	var discard []string
-	var discardAll bool
+	var discardAll, discardAttachments bool
 	command := g.newClientCommand(&cobra.Command{
 		Use:     "resolve DATABASE ID [JSON|-] --keep REVISION --discard REVISIONS",
 		GroupID: groupDocuments,
 		Short:   "End a conflict: extend one leaf and delete the others, atomically",
 		Long: `Extend the --keep leaf with the merged JSON, or else with its own content, and delete the --discard leaves.
-If the document has any other live leaf, nothing is written and the exit code is 4.`,
+If the document has any other live leaf, nothing is written and the exit code is 4.
+
+The new revision has the attachments of every leaf. Of two with one name and different content,
+the kept leaf's keeps the name and the other is renamed, as in pump-1a2b3c4d.jpg.`,
 		Example: `  coppice resolve orders order-1 --keep 65-c2f0... --discard 900-a71b...
   coppice resolve orders order-1 - --keep 900-a71b... --discard-all < merged.json`,
 		Args: validateDocumentArguments(3),
 	}, func(ctx context.Context, c *client.Client, arguments []string) (err error) {
 		database, id := arguments[0], arguments[1]
 		request := struct {
-			Leaves   []string       `json:"leaves"`
-			Keep     string         `json:"keep"`
-			Document jsontext.Value `json:"doc,omitzero"`
-		}{Leaves: append(discard, keep), Keep: keep}
+			Leaves             []string       `json:"leaves"`
+			Keep               string         `json:"keep"`
+			Document           jsontext.Value `json:"doc,omitzero"`
+			DiscardAttachments bool           `json:"discard_attachments,omitzero"`
+		}{Leaves: append(discard, keep), Keep: keep, DiscardAttachments: discardAttachments}
 		if len(arguments) > 2 {
 			if request.Document, err = readBodyArgument(g.command, arguments[2]); err != nil {
 				return err
@@ -102,6 +106,7 @@ If the document has any other live leaf, nothing is written and the exit code is
 	command.Flags().StringVar(&keep, "keep", "", "leaf `revision` to extend")
 	command.Flags().StringSliceVar(&discard, "discard", nil, "every other live leaf `revision`")
 	command.Flags().BoolVar(&discardAll, "discard-all", false, "discard all other live leaves, including any that you have not seen")
+	command.Flags().BoolVar(&discardAttachments, "discard-attachments", false, "keep only the attachments of the merged JSON, or else of the --keep leaf")
 	_ = command.MarkFlagRequired("keep") // fails only for an undeclared flag
 	command.MarkFlagsOneRequired("discard", "discard-all")
 	command.MarkFlagsMutuallyExclusive("discard", "discard-all")

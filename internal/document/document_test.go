@@ -24,7 +24,7 @@ func mustParse(t testing.TB, text string) Parsed {
 }
 
 func TestParseSplitsSpecialMembers(t *testing.T) {
-	parsed := mustParse(t, ` { "z" : [ 1.50, 1e2, 12345678901234567890123, "a b\\" ], "\u005fid":"a/\u00e9", "_rev":"9-x",
+	parsed := mustParse(t, ` { "z" : [ 1.50, 1e2, 12345678901234567890123, "a b\\" ], "\u005fid":"a/\u00e9", "_rev":"3-c",
 		"_deleted":true, "_conflicts":["1-a"], "channels":[ "b" , "\u0061","b"], "a":{ "_x" : null },
 		"_revisions":{"start":3,"ids":["c","b"]},
 		"_attachments":{"z":{"data":"aGk="},"a":{"stub":true,"revpos":2},"m":{"follows":true,"length":5,"content_type":"a/b"}} } `)

@@ -24,6 +24,9 @@ type Parsed struct {
 	Body         []byte               // compact JSON object without special members
 	Channels     []string             // sorted and distinct
 	Attachments  []AttachmentInput    // in JSON key order
+	// UnusedMemberError names a member of an attachment that has no effect. A new edit is refused for
+	// it. A replicated one is not, because PouchDB stores such members and CouchDB discards them.
+	UnusedMemberError error
 }
 
 // Parse validates one JSON document. Every error is an *Error.
@@ -51,7 +54,7 @@ func ValidateBody(body []byte) (channels []string, err error) {
 func ParseRevision(text string) (revtree.RevisionID, error) {
 	revision, err := revtree.ParseRevisionID(text)
 	if err != nil {
-		return revtree.RevisionID{}, newError(KindBadRequest, "Invalid rev format")
+		return revtree.RevisionID{}, newRuleError(KindBadRequest, "Invalid rev format")
 	}
 	return revision, nil
 }
@@ -195,7 +198,7 @@ func (m *rawMembers) decode(parsed *Parsed, local bool) (err error) {
 		}
 	}
 	if m.attachments != nil {
-		if parsed.Attachments, err = decodeAttachments(m.attachments); err != nil {
+		if err = decodeAttachments(m.attachments, parsed); err != nil {
 			return err
 		}
 	}
@@ -205,6 +208,9 @@ func (m *rawMembers) decode(parsed *Parsed, local bool) (err error) {
 	if m.revisions != nil {
 		if parsed.Path, err = decodePath(m.revisions); err != nil {
 			return err
+		}
+		if m.revision != nil && parsed.Revision != parsed.Path[0] {
+			return newRuleError(KindValidation, "_rev is %q, but _revisions begins with %q", parsed.Revision, parsed.Path[0])
 		}
 		parsed.Revision = parsed.Path[0]
 	}
@@ -231,7 +237,7 @@ func decodePath(value []byte) ([]revtree.RevisionID, error) {
 		IDs   []string `json:"ids"`
 	}
 	if len(value) > MaxBodyBytes {
-		return nil, newError(KindTooLarge, "_revisions is %d bytes, the limit is %d", len(value), MaxBodyBytes)
+		return nil, newRuleError(KindTooLarge, "_revisions is %d bytes, the limit is %d", len(value), MaxBodyBytes)
 	}
 	if err := json.Unmarshal(value, &revisions); err != nil {
 		return nil, newError(KindValidation, "_revisions must be an object with an integer `start` and an array of strings `ids`")
@@ -243,7 +249,7 @@ func decodePath(value []byte) ([]revtree.RevisionID, error) {
 	for index, hash := range revisions.IDs {
 		revision, err := revtree.NewRevisionID(revisions.Start-uint64(index), hash)
 		if err != nil {
-			return nil, newError(KindBadRequest, "Invalid rev format in _revisions.ids[%d]", index)
+			return nil, newRuleError(KindBadRequest, "Invalid rev format in _revisions.ids[%d]", index)
 		}
 		path[index] = revision
 	}

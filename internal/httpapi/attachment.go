@@ -1,10 +1,10 @@
 package httpapi
 
 import (
+	"cmp"
 	"encoding/base64"
-	"errors"
 	"net/http"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/portmere/coppice/internal/blob"
@@ -73,79 +73,33 @@ func (e *exchange) getAttachment() error {
 	return nil
 }
 
-// beginAttachmentEdit returns an edit that keeps the parent's body and its other attachments,
-// and whether the parent has the attachment named by the path.
-func (e *exchange) beginAttachmentEdit() (edit store.Edit, hasAttachment bool, err error) {
-	if err := document.ValidateID(e.documentID); err != nil {
-		return edit, false, err
+func (e *exchange) putAttachment() error {
+	header := e.request.Header
+	input := document.AttachmentInput{Name: e.remainder, ContentType: header.Get("Content-Type")}
+	// Content-MD5 covers the encoded body; gzip has its own checksum.
+	if digest := header.Get("Content-MD5"); digest != "" && !strings.EqualFold(header.Get("Content-Encoding"), "gzip") {
+		input.Digest = "md5-" + digest
+		if _, isValid := document.ParseDigest(input.Digest); !isValid {
+			return newBadRequestError("Content-MD5 is %.100q, expected 16 bytes in base64.", digest)
+		}
 	}
 	parent, err := e.getParentRevision(revtree.RevisionID{})
-	if err != nil {
-		return edit, false, err
-	}
-	edit.Body = emptyBody
-	err = e.handle.View(e.documentID, func(d *store.Document) (err error) {
-		if parent.IsZero() && d.State.Winner().Deleted {
-			return nil
-		}
-		leaf := d.State.Leaf(parent)
-		if leaf == nil {
-			return store.ErrConflict
-		}
-		edit, err = copyLeaf(d, leaf)
+	if err = cmp.Or(err, document.ValidateAttachment(input.Name, input.ContentType, max(e.request.ContentLength, 0))); err != nil {
 		return err
-	})
-	if errors.Is(err, store.ErrNotFound) && e.request.Method == http.MethodPut {
-		if err = nil; !parent.IsZero() {
-			err = store.ErrConflict
-		}
-	}
-	stubCount := len(edit.AttachmentStubs)
-	edit.ID, edit.Parent = e.documentID, parent
-	edit.AttachmentStubs = slices.DeleteFunc(edit.AttachmentStubs, func(stub store.AttachmentStub) bool { return stub.Name == e.remainder })
-	return edit, len(edit.AttachmentStubs) < stubCount, err
-}
-
-func (e *exchange) putAttachment() error {
-	input := document.AttachmentInput{Name: e.remainder, ContentType: e.request.Header.Get("Content-Type")}
-	if input.ContentType == "" {
-		input.ContentType = document.DefaultContentType
-	}
-	if err := document.ValidateAttachment(input.Name, input.ContentType, max(e.request.ContentLength, 0)); err != nil {
-		return err
-	}
-	edit, _, err := e.beginAttachmentEdit()
-	if err != nil {
-		return err
-	}
-	if len(edit.AttachmentStubs) >= document.MaxAttachmentCount {
-		return newTooLargeError("The document already has %d attachments, which is the limit.", len(edit.AttachmentStubs))
 	}
 	body, err := e.openBody(document.MaxAttachmentBytes)
 	if err != nil {
 		return err
 	}
-	attachment, err := e.storeBlob(&input, body)
-	if err != nil {
-		return err
-	}
-	// Content-MD5 covers the encoded body; gzip has its own checksum.
-	if expected := e.request.Header.Get("Content-MD5"); expected != "" && e.request.Header.Get("Content-Encoding") == "" {
-		if err := verifyDigest(input.Name, "md5-"+expected, attachment.MD5); err != nil {
-			return err
-		}
-	}
-	edit.Attachments = []revtree.Attachment{attachment}
-	return e.commitEdit(edit, http.StatusCreated)
+	revision, err := e.newEditor().PutAttachment(e.documentID, parent, input, body)
+	return e.sendRevision(http.StatusCreated, e.documentID, revision, err)
 }
 
 func (e *exchange) deleteAttachment() error {
-	edit, hasAttachment, err := e.beginAttachmentEdit()
+	parent, err := e.getParentRevision(revtree.RevisionID{})
 	if err != nil {
 		return err
 	}
-	if !hasAttachment {
-		return errAttachmentMissing
-	}
-	return e.commitEdit(edit, http.StatusOK)
+	revision, err := e.newEditor().DeleteAttachment(e.documentID, parent, e.remainder)
+	return e.sendRevision(http.StatusOK, e.documentID, revision, err)
 }

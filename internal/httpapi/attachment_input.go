@@ -4,23 +4,22 @@ import (
 	"bytes"
 	"compress/gzip"
 	"crypto/md5" //nolint:gosec // CouchDB's attachment digest; blobs are addressed by SHA-256
-	"fmt"
 	"io"
-	"net/http"
 	"strconv"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/edit"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
 
-// storeAttachments stores the content of inputs and adds them to edit. The blobs stay pinned until
+// storeAttachments stores the content of inputs and adds them to target. The blobs stay pinned until
 // the response is sent. nextPart is nil unless the request is multipart.
-func (e *exchange) storeAttachments(edit *store.Edit, inputs []document.AttachmentInput, nextPart partSource) error {
+func (e *exchange) storeAttachments(target *store.Edit, inputs []document.AttachmentInput, nextPart partSource) error {
 	for index := range inputs {
 		input := &inputs[index]
 		if input.Stub {
-			edit.AttachmentStubs = append(edit.AttachmentStubs, newStub(input))
+			target.AttachmentStubs = append(target.AttachmentStubs, newStub(input))
 			continue
 		}
 		var attachment revtree.Attachment
@@ -33,7 +32,7 @@ func (e *exchange) storeAttachments(edit *store.Edit, inputs []document.Attachme
 		if err != nil {
 			return err
 		}
-		edit.Attachments = append(edit.Attachments, attachment)
+		target.Attachments = append(target.Attachments, attachment)
 	}
 	return nil
 }
@@ -48,18 +47,11 @@ func newStub(input *document.AttachmentInput) store.AttachmentStub {
 }
 
 func (e *exchange) storeBlob(input *document.AttachmentInput, content io.Reader) (revtree.Attachment, error) {
-	if !e.access.WriteAll && len(e.access.Write) == 0 {
-		return revtree.Attachment{}, fmt.Errorf("%w: the credential has no write grant", store.ErrForbidden)
+	attachment, release, err := e.newEditor().StoreContent(input, content)
+	if err == nil {
+		e.cleanups = append(e.cleanups, release)
 	}
-	info, unpin, err := e.handle.Database().PutBlob(content)
-	if err != nil {
-		return revtree.Attachment{}, err
-	}
-	e.cleanups = append(e.cleanups, unpin)
-	return revtree.Attachment{
-		Name: input.Name, ContentType: input.ContentType, RevisionPosition: input.RevisionPosition,
-		Length: info.Length, SHA256: info.SHA256, MD5: info.MD5,
-	}, nil
+	return attachment, err
 }
 
 // storePart stores the next multipart part, decoded, and checks it against the declared length and digest.
@@ -88,18 +80,10 @@ func (e *exchange) storePart(input *document.AttachmentInput, nextPart partSourc
 	}
 	if input.Encoding == "gzip" {
 		// CouchDB's digest covers the encoded bytes, and its length may be either one.
-		return attachment, verifyDigest(input.Name, input.Digest, [16]byte(encodedDigest.Sum(nil)))
+		return attachment, edit.VerifyDigest(input, [16]byte(encodedDigest.Sum(nil)))
 	}
 	if input.Length != 0 && input.Length != attachment.Length {
 		return attachment, newBadRequestError("%s has %d bytes, but its `length` is %d.", description, attachment.Length, input.Length)
 	}
-	return attachment, verifyDigest(input.Name, input.Digest, attachment.MD5)
-}
-
-// verifyDigest compares actual with declared, if that is an MD5 digest.
-func verifyDigest(name, declared string, actual [16]byte) error {
-	if expected, ok := document.ParseDigest(declared); ok && expected != actual {
-		return newError(http.StatusBadRequest, "content_md5_mismatch", "Attachment %q has digest %s, expected %s.", name, document.AppendDigest(nil, actual), declared)
-	}
-	return nil
+	return attachment, edit.VerifyDigest(input, attachment.MD5)
 }

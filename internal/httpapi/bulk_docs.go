@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/edit"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -21,30 +23,35 @@ const (
 	retainedBytesPerItem  = 64
 )
 
+// maxBulkItemCount limits the ids in _revisions and the attachments of one request. It exceeds the
+// number of ordinary ids in MaxDocumentRequestBytes of JSON.
+const maxBulkItemCount = 4_000_000
+
 // bulkReadBytes is the size of a read from the connection. The decoder alone would read a document at a time.
 const bulkReadBytes = 32 << 10
 
 // bulkEntry is one document of _bulk_docs.
 type bulkEntry struct {
-	edit         store.Edit
-	path         []revtree.RevisionID
-	local        *document.Parsed // set for a local document
-	result       store.WriteResult
-	localVersion uint64
+	edit            store.Edit
+	path            []revtree.RevisionID
+	refusedRevision string           // the _rev of a document that did not parse
+	local           *document.Parsed // set for a local document
+	result          store.WriteResult
+	localVersion    uint64
 }
 
 // bulkRequest decodes _bulk_docs one document at a time. Inline attachments go to disk at once, so
 // PouchDB can push a batch of photos that is much larger than the memory that a request may hold.
 type bulkRequest struct {
-	exchange         *exchange
-	input            *limitedReader
-	decoder          *jsontext.Decoder
-	entries          []*bulkEntry
-	newEdits         bool
-	firstParseError  error // fails the request unless new_edits is false, which may follow the documents
-	retainedBytes    int
-	maxDocumentBytes int64
-	inputError       error // returned again by every later Read
+	exchange             *exchange
+	input                *limitedReader
+	decoder              *jsontext.Decoder
+	entries              []*bulkEntry
+	newEdits             bool
+	firstParseError      error // fails the request unless new_edits is false, which may follow the documents
+	bodyBytes, itemCount int
+	maxDocumentBytes     int64
+	inputError           error // returned again by every later Read
 }
 
 func (e *exchange) postBulkDocuments() error {
@@ -79,7 +86,8 @@ func describeDecoderError(err error) error {
 // With the buffers that it has outgrown, that is up to five times the document.
 func (b *bulkRequest) Read(buffer []byte) (int, error) {
 	b.maxDocumentBytes = max(b.maxDocumentBytes, b.input.count)
-	if err := b.exchange.reserveMemory(int64(b.retainedBytes) + 5*b.maxDocumentBytes); err != nil {
+	retainedBytes := b.bodyBytes + retainedBytesPerEntry*len(b.entries) + retainedBytesPerItem*b.itemCount
+	if err := b.exchange.reserveMemory(int64(retainedBytes) + 5*b.maxDocumentBytes); err != nil {
 		b.inputError = err
 	}
 	if b.inputError != nil {
@@ -176,16 +184,21 @@ func (b *bulkRequest) decodeDocuments() error {
 
 func (b *bulkRequest) addDocument(data jsontext.Value) error {
 	parsed, parseError := document.ParseValue(data)
+	var refusedRevision string
 	if parseError != nil {
-		var isIdentified bool
-		if parsed, isIdentified = identifyRefusedDocument(data, parseError); !isIdentified {
+		if parsed.ID, refusedRevision = identifyRefusedDocument(data); !isRuleError(parseError) || parsed.ID == "" || refusedRevision == "" {
 			return parseError
 		}
-		b.firstParseError = cmp.Or(b.firstParseError, parseError)
 	}
-	b.retainedBytes += cap(parsed.Body) + len(parsed.ID) + retainedBytesPerEntry + retainedBytesPerItem*(len(parsed.Path)+len(parsed.Attachments))
-	if b.retainedBytes > MaxDocumentRequestBytes {
-		return newTooLargeError("The documents exceed the limit of %d bytes per request.", MaxDocumentRequestBytes)
+	b.firstParseError = cmp.Or(b.firstParseError, parseError, parsed.UnusedMemberError)
+	if cap(parsed.Body) > len(parsed.Body)+len(parsed.Body)/4+retainedBytesPerEntry {
+		parsed.Body = bytes.Clone(parsed.Body) // the capacity had room for _revisions and _attachments
+	}
+	if b.bodyBytes += countTextBytes(&parsed) + len(refusedRevision); b.bodyBytes > MaxDocumentRequestBytes {
+		return newTooLargeError("The documents, without their attachment data, exceed the limit of %d bytes per request.", MaxDocumentRequestBytes)
+	}
+	if b.itemCount += len(parsed.Path) + len(parsed.Attachments); b.itemCount > maxBulkItemCount {
+		return newTooLargeError("The ids in `_revisions` and the members of `_attachments` exceed the limit of %d per request.", maxBulkItemCount)
 	}
 	if err := checkBatchLength("docs", len(b.entries)+1); err != nil {
 		return err
@@ -193,7 +206,7 @@ func (b *bulkRequest) addDocument(data jsontext.Value) error {
 	if parsed.ID == "" {
 		parsed.ID = generateUUID()
 	}
-	entry := &bulkEntry{edit: newEdit(&parsed), path: parsed.Path}
+	entry := &bulkEntry{edit: edit.Convert(&parsed), path: parsed.Path, refusedRevision: refusedRevision}
 	if parseError != nil {
 		entry.result.Err = parseError
 	} else if document.IsLocalID(parsed.ID) {
@@ -210,18 +223,35 @@ func (b *bulkRequest) addDocument(data jsontext.Value) error {
 	return nil
 }
 
-// identifyRefusedDocument returns the id and revision of a document that a stock peer may hold although
-// Coppice refuses it. Failing the whole batch for it would stall that peer's replication permanently.
-func identifyRefusedDocument(data []byte, parseError error) (document.Parsed, bool) {
+// countTextBytes returns the size of the variable-length parts of parsed.
+func countTextBytes(parsed *document.Parsed) int {
+	byteCount := len(parsed.Body) + len(parsed.ID)
+	for _, revision := range parsed.Path {
+		if revision.IsOpaque() {
+			byteCount += len(revision.Hash())
+		}
+	}
+	for index := range parsed.Attachments {
+		byteCount += len(parsed.Attachments[index].Name) + len(parsed.Attachments[index].ContentType)
+	}
+	return byteCount
+}
+
+// isRuleError reports whether a stock peer may hold the document that err refuses. Failing a whole
+// batch for such a document would stall that peer's replication permanently.
+func isRuleError(err error) bool {
+	invalid, _ := errors.AsType[*document.Error](err)
+	return invalid != nil && invalid.ValidInCouchDB
+}
+
+// identifyRefusedDocument returns _id and _rev as they were sent, or "" for each that is not a string.
+func identifyRefusedDocument(data []byte) (id, revision string) {
 	var identity struct {
-		ID       string             `json:"_id"`
-		Revision revtree.RevisionID `json:"_rev"`
+		ID       string `json:"_id"`
+		Revision string `json:"_rev"`
 	}
-	invalid, _ := errors.AsType[*document.Error](parseError)
-	if invalid == nil || !invalid.ValidInCouchDB || json.Unmarshal(data, &identity) != nil || identity.ID == "" {
-		return document.Parsed{}, false
-	}
-	return document.Parsed{ID: identity.ID, Revision: identity.Revision}, !identity.Revision.IsZero()
+	_ = json.Unmarshal(data, &identity)
+	return identity.ID, identity.Revision
 }
 
 func (b *bulkRequest) write() error {
@@ -236,9 +266,12 @@ func (b *bulkRequest) write() error {
 		if err := applyEditMode(&entry.edit, entry.path, b.newEdits); err != nil {
 			return err
 		}
+		if b.newEdits && edit.HasValidationFunction(&entry.edit) {
+			return edit.ErrValidationFunction
+		}
 		edits, written = append(edits, entry.edit), append(written, entry)
 	}
-	results, err := b.exchange.handle.Write(edits)
+	results, err := b.exchange.newEditor().Write(edits)
 	if err != nil {
 		return err
 	}
@@ -279,7 +312,7 @@ func (b *bulkRequest) sendResults() error {
 				if failure.status == http.StatusBadRequest || failure.status == http.StatusRequestEntityTooLarge {
 					failure.kind = "forbidden" // PouchDB reports such a row and continues, but aborts on any other
 				}
-				e.buffer = document.AppendRevision(append(e.buffer, `,"rev":`...), entry.edit.Parent)
+				e.buffer = document.AppendString(append(e.buffer, `,"rev":`...), cmp.Or(entry.refusedRevision, entry.edit.Parent.String()))
 			}
 			e.buffer = append(appendErrorMembers(append(e.buffer, ','), failure), '}')
 		case entry.local != nil:

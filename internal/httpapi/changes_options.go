@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/edit"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/selector"
 	"github.com/portmere/coppice/internal/store"
@@ -232,12 +233,9 @@ func (e *exchange) parseChannelList(text string) (channels []string, err error) 
 	if channels[0] == text || document.ValidateChannel(text) != nil {
 		return channels, nil
 	}
-	page, err := e.handle.Scan(store.ScanOptions{Cursors: []store.Cursor{{Channel: text}}, Limit: 1})
-	if len(page.Entries) > 0 {
+	isUsed, err := edit.IsChannelUsed(e.handle, text)
+	if isUsed {
 		return nil, newParameterError("channels", text, "a JSON array, because this is both a list and the name of a channel")
-	}
-	if errors.Is(err, store.ErrForbidden) {
-		err = nil
 	}
 	return channels, err
 }

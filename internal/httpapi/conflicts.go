@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/edit"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -68,62 +70,48 @@ type resolveRequest struct {
 	Keep revtree.RevisionID `json:"keep"`
 	// Document is the merged content. Without it, the content of Keep is written again.
 	Document jsontext.Value `json:"doc"`
+	// DiscardAttachments keeps only the attachments of Document or, without one, of Keep.
+	DiscardAttachments bool `json:"discard_attachments"`
 }
 
 func (e *exchange) resolveConflict() error {
-	if err := document.ValidateID(e.documentID); err != nil {
-		return err
-	}
 	var request resolveRequest
 	if err := e.decodeJSON(&request); err != nil {
 		return err
 	}
-	edit, err := e.buildResolution(&request)
+	resolution, err := e.buildResolution(&request)
 	if err != nil {
 		return err
 	}
-	revision, err := e.handle.Resolve(e.documentID, request.Leaves, edit)
-	if err != nil {
-		return err
-	}
-	return e.sendRevision(http.StatusCreated, e.documentID, revision)
+	revision, err := e.newEditor().Resolve(resolution)
+	return e.sendRevision(http.StatusCreated, e.documentID, revision, err)
 }
 
-func (e *exchange) buildResolution(request *resolveRequest) (edit store.Edit, err error) {
+func (e *exchange) buildResolution(request *resolveRequest) (resolution edit.Resolution, err error) {
 	if len(request.Leaves) == 0 || slices.ContainsFunc(request.Leaves, revtree.RevisionID.IsZero) {
-		return edit, newBadRequestError("`leaves` must list the revision of every live leaf.")
+		return resolution, newBadRequestError("`leaves` must list the revision of every live leaf.")
 	}
 	var parsed document.Parsed
 	if request.Document != nil {
-		if parsed, err = document.Parse(request.Document); err != nil {
-			return edit, err
+		parsed, err = document.Parse(request.Document)
+		if err = cmp.Or(err, parsed.UnusedMemberError, applyPathID(&parsed, e.documentID)); err != nil {
+			return resolution, err
 		}
 	}
-	parent := request.Keep
-	if parent.IsZero() {
-		parent = parsed.Revision
+	leaves := slices.Compact(slices.SortedFunc(slices.Values(request.Leaves), revtree.RevisionID.Compare))
+	slices.Reverse(leaves)
+	kept := cmp.Or(request.Keep, parsed.Revision, leaves[0])
+	index := slices.Index(leaves, kept)
+	if index < 0 {
+		return resolution, newBadRequestError("The kept revision %s is not in `leaves`.", kept)
 	}
-	if parent.IsZero() {
-		parent = slices.MaxFunc(request.Leaves, revtree.RevisionID.Compare)
-	}
-	if !slices.Contains(request.Leaves, parent) {
-		return edit, newBadRequestError("The kept revision %s is not in `leaves`.", parent)
+	resolution = edit.Resolution{ID: e.documentID, Leaves: slices.Insert(slices.Delete(leaves, index, index+1), 0, kept)}
+	if request.DiscardAttachments {
+		resolution.KeepsAttachment = func(leafIndex int, _ string) bool { return leafIndex == 0 && request.Document == nil }
 	}
 	if request.Document != nil {
-		edit = newEdit(&parsed)
-		err = e.storeAttachments(&edit, parsed.Attachments, nil)
-	} else {
-		err = e.handle.View(e.documentID, func(d *store.Document) (err error) {
-			leaf := d.State.Leaf(parent)
-			if leaf == nil {
-				return store.ErrConflict
-			}
-			edit, err = copyLeaf(d, leaf)
-			return err
-		})
+		resolution.Content = new(edit.Convert(&parsed))
+		err = e.storeAttachments(resolution.Content, parsed.Attachments, nil)
 	}
-	if edit.ID, edit.Parent = e.documentID, parent; err != nil || request.Document == nil {
-		return edit, err
-	}
-	return edit, applyEditMode(&edit, nil, true)
+	return resolution, err
 }

@@ -5,17 +5,13 @@ import (
 	"encoding/hex"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/edit"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
-
-var emptyBody = []byte("{}")
 
 // generateUUID returns 128 random bits in hexadecimal.
 func generateUUID() string {
@@ -24,81 +20,37 @@ func generateUUID() string {
 	return hex.EncodeToString(random[:])
 }
 
-// newEdit converts a parsed document, without its attachments, to an ordinary edit.
-func newEdit(parsed *document.Parsed) store.Edit {
-	return store.Edit{ID: parsed.ID, Parent: parsed.Revision, Deleted: parsed.Deleted, Body: parsed.Body, Channels: parsed.Channels}
+func (e *exchange) newEditor() edit.Editor {
+	return edit.Editor{Handle: e.handle, Logger: e.server.options.Logger}
 }
 
-// applyEditMode completes an edit for new_edits=true or false. path is the document's _revisions.
-func applyEditMode(edit *store.Edit, path []revtree.RevisionID, newEdits bool) error {
-	if newEdits {
-		for index := range edit.Attachments {
-			edit.Attachments[index].RevisionPosition = 0
+// applyEditMode completes target for new_edits=true or false. path is the document's _revisions.
+func applyEditMode(target *store.Edit, path []revtree.RevisionID, newEdits bool) error {
+	var maxRevisionPosition uint64 // 0 stands for the new generation
+	if !newEdits {
+		if target.Parent.IsZero() {
+			return newBadRequestError("When `new_edits: false`, the document needs `_rev` or `_revisions` specified")
 		}
-		return rejectValidationFunction(edit)
+		if target.Path = path; path == nil {
+			target.Path = []revtree.RevisionID{target.Parent}
+		}
+		maxRevisionPosition = target.Parent.Generation()
 	}
-	if edit.Parent.IsZero() {
-		return newBadRequestError("When `new_edits: false`, the document needs `_rev` or `_revisions` specified")
-	}
-	if edit.Path = path; path == nil {
-		edit.Path = []revtree.RevisionID{edit.Parent}
-	}
-	for index := range edit.Attachments {
-		attachment := &edit.Attachments[index]
-		attachment.RevisionPosition = min(attachment.RevisionPosition, edit.Parent.Generation())
+	for index := range target.Attachments {
+		attachment := &target.Attachments[index]
+		attachment.RevisionPosition = min(attachment.RevisionPosition, maxRevisionPosition)
 	}
 	return nil
 }
 
-// rejectValidationFunction keeps a client from believing that it has installed a validator.
-// A replicated design document is stored whatever it holds, so that a migration loses nothing.
-func rejectValidationFunction(edit *store.Edit) error {
-	if edit.Deleted || !strings.HasPrefix(edit.ID, document.DesignPrefix) {
-		return nil
-	}
-	var design struct {
-		Validator any `json:"validate_doc_update"`
-	}
-	if err := json.Unmarshal(edit.Body, &design); err != nil || design.Validator != nil {
-		return newUnimplementedError("JavaScript validation functions (validate_doc_update)")
-	}
-	return nil
-}
-
-// copyLeaf returns an edit without an id or parent that has the leaf's body, and stubs for its attachments.
-// It stays valid after the view ends.
-func copyLeaf(d *store.Document, leaf *revtree.Leaf) (store.Edit, error) {
-	leaf, err := d.LoadLeaf(leaf)
-	if err != nil {
-		return store.Edit{}, err
-	}
-	edit := store.Edit{Body: slices.Clone(leaf.Body)}
-	for _, channel := range leaf.Channels {
-		edit.Channels = append(edit.Channels, strings.Clone(channel))
-	}
-	for _, attachment := range leaf.Attachments {
-		edit.AttachmentStubs = append(edit.AttachmentStubs, store.AttachmentStub{Name: strings.Clone(attachment.Name)})
-	}
-	return edit, nil
-}
-
-// commitEdit writes one edit and sends the response.
-func (e *exchange) commitEdit(edit store.Edit, status int) error {
-	isBatch := e.query.Get("batch") == "ok"
-	results, err := e.handle.Write([]store.Edit{edit})
+// sendRevision sends the result of a write, unless err is set.
+func (e *exchange) sendRevision(status int, id string, revision revtree.RevisionID, err error) error {
 	if err != nil {
 		return err
 	}
-	if results[0].Err != nil {
-		return results[0].Err
-	}
-	if isBatch {
+	if e.query.Has("batch") {
 		status = http.StatusAccepted
 	}
-	return e.sendRevision(status, edit.ID, results[0].Revision)
-}
-
-func (e *exchange) sendRevision(status int, id string, revision revtree.RevisionID) error {
 	e.setRevisionTag(revision)
 	if status == http.StatusCreated {
 		e.writer.Header()["Location"] = []string{"/" + url.PathEscape(e.databaseName) + "/" + url.PathEscape(id)}
@@ -128,14 +80,26 @@ func (e *exchange) putDocument() error {
 		return err
 	}
 	parsed, err := document.Parse(data)
+	if isRuleError(err) && !e.getBooleanParameter("new_edits", true) {
+		// CouchDB's replicator counts a 403 as one failed document, but aborts on a 400.
+		return newError(http.StatusForbidden, "forbidden", "%s", classifyError(err).reason)
+	}
 	if err != nil {
 		return err
 	}
-	if document.IsLocalID(parsed.ID) {
-		return newBadRequestError("The body has the _id of a local document, but the path does not.")
+	if err := applyPathID(&parsed, e.documentID); err != nil {
+		return err
 	}
-	parsed.ID = e.documentID // the path wins, as in CouchDB
 	return e.writeDocument(&parsed, nextPart)
+}
+
+// applyPathID gives parsed the id in the request's path, and refuses an _id that differs from it.
+func applyPathID(parsed *document.Parsed, id string) error {
+	if parsed.ID != "" && parsed.ID != id {
+		return newBadRequestError("`_id` is %.200q, but the path names %.200q.", parsed.ID, id)
+	}
+	parsed.ID = id
+	return nil
 }
 
 func (e *exchange) postDocument() error {
@@ -160,41 +124,35 @@ func (e *exchange) postDocument() error {
 }
 
 func (e *exchange) writeDocument(parsed *document.Parsed, nextPart partSource) (err error) {
-	edit, newEdits := newEdit(parsed), e.getBooleanParameter("new_edits", true)
-	if edit.Parent, err = e.getParentRevision(parsed.Revision); err != nil {
+	target, newEdits := edit.Convert(parsed), e.getBooleanParameter("new_edits", true)
+	if newEdits && parsed.UnusedMemberError != nil {
+		return parsed.UnusedMemberError
+	}
+	if target.Parent, err = e.getParentRevision(parsed.Revision); err != nil {
 		return err
 	}
-	if err := e.storeAttachments(&edit, parsed.Attachments, nextPart); err != nil {
+	if err := e.storeAttachments(&target, parsed.Attachments, nextPart); err != nil {
 		return err
 	}
-	if err := applyEditMode(&edit, parsed.Path, newEdits); err != nil {
+	if nextPart != nil {
+		if _, err := nextPart(""); err == nil {
+			return newBadRequestError("The multipart body has more parts than `_attachments` has members with `follows`.")
+		}
+	}
+	if err := applyEditMode(&target, parsed.Path, newEdits); err != nil {
 		return err
 	}
-	return e.commitEdit(edit, http.StatusCreated)
+	revision, err := e.newEditor().Put(target)
+	return e.sendRevision(http.StatusCreated, target.ID, revision, err)
 }
 
 func (e *exchange) deleteDocument() error {
-	if err := document.ValidateID(e.documentID); err != nil {
-		return err
-	}
 	parent, err := e.getParentRevision(revtree.RevisionID{})
 	if err != nil {
 		return err
 	}
-	err = e.handle.View(e.documentID, func(d *store.Document) error {
-		if !parent.IsZero() && d.State.Leaf(parent) == nil {
-			return store.ErrConflict
-		}
-		_, err := selectLeaf(d.State, revtree.RevisionID{}, false)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	if parent.IsZero() {
-		return store.ErrConflict
-	}
-	return e.commitEdit(store.Edit{ID: e.documentID, Parent: parent, Deleted: true, Body: emptyBody}, http.StatusOK)
+	revision, err := e.newEditor().Delete(e.documentID, parent)
+	return e.sendRevision(http.StatusOK, e.documentID, revision, err)
 }
 
 func (e *exchange) copyDocument() error {
@@ -206,34 +164,31 @@ func (e *exchange) copyDocument() error {
 	if err != nil {
 		return err
 	}
-	var edit store.Edit
+	var target store.Edit
 	err = e.handle.View(e.documentID, func(d *store.Document) error {
 		leaf, err := selectLeaf(d.State, sourceRevision, false)
 		if err != nil {
 			return err
 		}
-		if edit, err = copyLeaf(d, leaf); err != nil {
+		if target, err = edit.CopyBody(d, leaf); err != nil {
 			return err
 		}
-		edit.ID, edit.Parent, edit.Deleted, edit.AttachmentStubs = destinationID, parent, leaf.Deleted, nil
+		target.ID, target.Parent, target.Deleted = destinationID, parent, leaf.Deleted
 		for _, attachment := range leaf.Attachments {
 			_, unpin, found := e.handle.Database().Blobs().Pin(attachment.SHA256)
 			if !found {
 				return store.ErrMissingAttachment
 			}
 			e.cleanups = append(e.cleanups, unpin)
-			attachment.Name, attachment.ContentType = strings.Clone(attachment.Name), strings.Clone(attachment.ContentType)
-			edit.Attachments = append(edit.Attachments, attachment)
+			target.Attachments = append(target.Attachments, edit.CopyAttachment(attachment))
 		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	if err := applyEditMode(&edit, nil, true); err != nil {
-		return err
-	}
-	return e.commitEdit(edit, http.StatusCreated)
+	revision, err := e.newEditor().Put(target)
+	return e.sendRevision(http.StatusCreated, destinationID, revision, err)
 }
 
 // parseDestination parses the Destination header of COPY: "id" or "id?rev=revision".

@@ -8,6 +8,7 @@ import (
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/edit"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/selector"
@@ -52,6 +53,10 @@ var errorResponses = []struct {
 	cause    error
 	response apiError
 }{
+	{edit.ErrDeleted, *errDeleted},
+	{edit.ErrAttachmentNotFound, *errAttachmentMissing},
+	{edit.ErrDigestMismatch, apiError{http.StatusBadRequest, "content_md5_mismatch", ""}},
+	{edit.ErrValidationFunction, apiError{http.StatusNotImplemented, "not_implemented", ""}},
 	{store.ErrNotFound, *errMissing},
 	{store.ErrConflict, apiError{http.StatusConflict, "conflict", "Document update conflict."}},
 	{store.ErrForbidden, apiError{http.StatusForbidden, "forbidden", ""}},

@@ -6,6 +6,8 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+
+	"github.com/portmere/coppice/internal/require"
 )
 
 func (r testResponse) checkReason(expectedPart string) {
@@ -143,4 +145,55 @@ func TestLoginWithUsername(t *testing.T) {
 	s.expect(200, "POST", "/_session", `{"username":"admin","password":"`+testAdminPassword+`"}`).check("name", "admin")
 	s.expect(200, "POST", "/_session", "username=admin&password="+testAdminPassword, "Content-Type", "application/x-www-form-urlencoded")
 	s.expect(400, "POST", "/_session", `{"name":"a","username":"b","password":"c"}`).checkReason("`username`")
+}
+
+func TestDocumentMembersAreReadOrRefused(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	s.put("/db/a", `{"_attachments":{"f":{"contentType":"text/plain","data":"aGVs\r\n bG8=\t\n"}}}`)
+	attachment := s.get("/db/a/f")
+	expectEqual(t, "attachment", attachment.header.Get("Content-Type")+" "+attachment.body, "text/plain hello")
+	for body, expected := range map[string]string{
+		`{"_id":"other"}`: "`_id`",
+		`{"_rev":"1-a","_revisions":{"start":1,"ids":["b"]}}`:        "_revisions",
+		`{"_attachments":{"f":{"type":"image/jpeg","data":"aGk="}}}`: `"type"`,
+		`{"_attachments":{"f":{"stub":true,"data":"aGk="}}}`:         "`stub`",
+		`{"channels":["Harbour, West"]}`:                             "comma",
+	} {
+		s.expect(400, "PUT", "/db/b", body).checkReason(expected)
+	}
+	s.expect(400, "PUT", "/db/b", "--x\r\n\r\n{}\r\n--x\r\n\r\nphoto\r\n--x--", "Content-Type", "multipart/related; boundary=x").checkReason("more parts")
+	s.expect(404, "GET", "/db/b", "")
+	// PouchDB replicates whatever members an app has put in an attachment.
+	s.putPath("b", `"_attachments":{"f":{"type":"image/jpeg","data":"aGk="}},`, "r")
+}
+
+func TestInvalidRevisionFailsOnlyItsDocument(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	for _, revision := range []string{"0-a", "99999999999999999999-a", "1-" + strings.Repeat("a", 200), "x"} {
+		offer := `{"bad":["1-b","` + revision + `"],"new":["1-a"]}`
+		s.expect(200, "POST", "/db/_revs_diff", offer).check("bad.missing.*", "1-b "+revision).check("new.missing.*", "1-a")
+		s.expect(200, "POST", "/db/_missing_revs", offer).check("missing_revs.bad.*", "1-b "+revision)
+		bad := `{"_id":"bad","_rev":"` + revision + `"}`
+		s.expect(201, "POST", "/db/_bulk_docs", `{"docs":[`+bad+`,{"_id":"good","_rev":"1-a"}],"new_edits":false}`).
+			check("*.id", "bad").check("*.rev", revision).check("*.error", "forbidden")
+		s.expect(403, "PUT", "/db/bad?new_edits=false", bad)
+	}
+	s.get("/db/_all_docs").check("rows.*.id", "good")
+}
+
+func TestBulkLimitCountsBodiesNotBufferCapacity(t *testing.T) {
+	t.Parallel()
+	var request bulkRequest
+	text := []byte(`{"_id":"a","n":1,"_revisions":{"start":1000,"ids":["` + strings.Repeat(strings.Repeat("a", 32)+`","`, 999) + strings.Repeat("a", 32) + `"]}}`)
+	require.NoError(t, request.addDocument(text))
+	expectEqual(t, "bodyBytes", request.bodyBytes, len(`a{"n":1}`))
+	if documentCount := MaxDocumentRequestBytes / len(text); documentCount*request.itemCount > maxBulkItemCount {
+		t.Errorf("%d such documents fit in MaxDocumentRequestBytes, but exceed maxBulkItemCount", documentCount)
+	}
+	request.itemCount = maxBulkItemCount
+	if err := request.addDocument(text); err == nil || !strings.Contains(err.Error(), "`_revisions`") {
+		t.Errorf("addDocument past maxBulkItemCount = %v, expected an error that names _revisions", err)
+	}
 }

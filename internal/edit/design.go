@@ -1,0 +1,62 @@
+package edit
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// ErrValidationFunction reports a new edit with validate_doc_update, which would never be run.
+var ErrValidationFunction = errors.New("JavaScript validation functions (validate_doc_update) are not implemented by Coppice")
+
+// HasValidationFunction reports whether edit writes a live design document with validate_doc_update.
+func HasValidationFunction(edit *store.Edit) bool {
+	if edit.Deleted || !strings.HasPrefix(edit.ID, document.DesignPrefix) {
+		return false
+	}
+	var design struct {
+		Function any `json:"validate_doc_update"`
+	}
+	return json.Unmarshal(edit.Body, &design) == nil && design.Function != nil
+}
+
+func formatValidationWarning(handle *store.Handle, id string) string {
+	return fmt.Sprintf("validate_doc_update of %q in database %q is stored, but Coppice does not run it", id, handle.Database().Name())
+}
+
+func (e Editor) logValidationFunctions(edits []store.Edit, results []store.WriteResult) {
+	for index, result := range results {
+		if result.Err == nil && HasValidationFunction(&edits[index]) {
+			e.Logger.Warn(formatValidationWarning(e.Handle, edits[index].ID))
+		}
+	}
+}
+
+// ListValidationWarnings returns a warning for each design document whose winner has validate_doc_update.
+func ListValidationWarnings(handle *store.Handle) (warnings []string, err error) {
+	var ids []string
+	// No UTF-8 text contains the byte 0xff.
+	err = handle.ListDocuments(store.IDRange{Start: new(document.DesignPrefix), End: new(document.DesignPrefix + "\xff")}, func(entry store.Entry) bool {
+		ids = append(ids, entry.ID)
+		return true
+	})
+	if err != nil || len(ids) == 0 {
+		return nil, err
+	}
+	err = handle.ViewMany(ids, func(_ int, d *store.Document) error {
+		if d == nil {
+			return nil
+		}
+		winner, err := d.LoadLeaf(d.State.Winner())
+		if err == nil && HasValidationFunction(&store.Edit{ID: d.ID, Deleted: winner.Deleted, Body: winner.Body}) {
+			warnings = append(warnings, formatValidationWarning(handle, d.ID))
+		}
+		return err
+	})
+	return warnings, err
+}
