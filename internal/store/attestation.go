@@ -17,6 +17,8 @@ const MaxDocumentAttestations = 32
 type Attestation struct {
 	Signer  Access
 	History []string
+	// IsUnverified marks a placeholder for attestations that are verified only after a refusal.
+	IsUnverified bool
 }
 
 // WithAttestations returns a Handle whose write rules also consider the attestations that find returns.
@@ -25,6 +27,14 @@ func (h *Handle) WithAttestations(find func(id string) []Attestation) *Handle {
 	extended := *h
 	extended.findAttestations = find
 	return &extended
+}
+
+// findAttestedHistory returns the stored history of c, extended by its attestations.
+func (h *Handle) findAttestedHistory(c *change) channelHistory {
+	if h.findAttestations == nil {
+		return c.getStoredHistory()
+	}
+	return h.extendHistory(c.getStoredHistory(), h.findAttestations(c.id))
 }
 
 // extendHistory applies attestations until none adds a channel, because one may authorize another.

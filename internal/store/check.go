@@ -186,7 +186,8 @@ func (c *checker) checkState(id string, h *header) error {
 	}
 	expected := buildHeader(state, unionChannels(state.ChannelHistory(), h.channels.getHistory()))
 	expected.sequence = h.sequence
-	expected.flags |= h.flags & (flagRewritten | flagReassigned)
+	expected.flags |= h.flags & flagRewritten
+	expected.addLocalFlags(h.flags)
 	if !bytes.Equal(expected.appendPointer(nil), h.appendPointer(nil)) {
 		return errors.New("pointer differs from the state")
 	}

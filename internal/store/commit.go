@@ -8,10 +8,12 @@ func (t *transaction) commit(point *durabilityPoint) error {
 	buffer := recordBuffers.Get().(*[]byte)
 	defer recordBuffers.Put(buffer)
 	*buffer = (*buffer)[:0]
-	hasWork := !t.batch.Empty()
+	hasWork, subscription := !t.batch.Empty(), *d.subscription.Load()
 	for index := range t.changes {
 		if c := &t.changes[index]; c.isModified || c.isRewritten {
-			c.buildNextHeader()
+			c.buildNextHeader(subscription)
+		} else {
+			c.next = c.previous
 		}
 	}
 	// The documents of one partition share a codebook, which stays in the processor's cache.
@@ -22,7 +24,7 @@ func (t *transaction) commit(point *durabilityPoint) error {
 				return err
 			}
 		}
-		hasWork = hasWork || c.record != nil || c.recheck != recheckKeep && d.rechecks.differs(c.id, c.recheck == recheckMark, c.announced)
+		hasWork = hasWork || c.record != nil || c.affectsMarker(subscription) && d.rechecks.differs(c.id, c.computeMarker(d.rechecks.find(c.id), subscription))
 	}
 	if !hasWork {
 		return nil
@@ -56,8 +58,6 @@ func (t *transaction) prepareKeys(w *indexWriter) {
 		case c.isRewritten:
 			c.next.sequence, c.next.flags = c.previous.sequence, c.next.flags|flagRewritten
 			w.setRecord(c.id, &c.next, c.record)
-		default:
-			c.next = c.previous
 		}
 	}
 	w.sortOperations()
@@ -90,9 +90,8 @@ func (t *transaction) apply() (uint64, error) {
 			effect.counters.add(&c.next, 1)
 			effect.database, effect.channels = d, append(effect.channels, c.next.channels)
 		}
-		isOutside := c.next.isHeld() && !subscription.meetsAudience(c.next.channels)
-		if c.isModified && isOutside || c.recheck != recheckKeep {
-			d.setRecheck(t.batch, c.id, isOutside || c.recheck == recheckMark, c.announced)
+		if c.affectsMarker(subscription) {
+			d.setRecheck(t.batch, c.id, c.computeMarker(d.rechecks.find(c.id), subscription))
 		}
 	}
 	w.flush(t.batch, d.applied.sequence)

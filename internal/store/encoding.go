@@ -21,6 +21,12 @@ const (
 	flagAttachments             // a leaf may have attachments; always set for a wide document
 	flagRewritten               // headers only: the record key was set twice, which rules out SingleDelete
 	flagReassigned              // the channel history grew after this node first stored the document
+	flagHidden                  // the document has left the subscription, but is not yet safe to drop
+	flagPulledOnly              // every edit came from an upstream; set only under a subscription
+	flagReplicated              // stubs only: two hubs held the witness summary
+
+	// localFlags cannot be derived from the state, so the record stores them.
+	localFlags = flagReassigned | flagHidden | flagPulledOnly | flagReplicated
 )
 
 func appendField[T string | []byte](dst []byte, field T) []byte {
@@ -200,6 +206,16 @@ func (h *header) isStub() bool { return h.flags&flagStub != 0 }
 // isHeld reports whether the document has a state.
 func (h *header) isHeld() bool { return h.exists() && !h.isStub() }
 
+func (h *header) isHidden() bool  { return h.flags&flagHidden != 0 }
+func (h *header) isVisible() bool { return h.isHeld() && !h.isHidden() }
+
+// addLocalFlags adds the localFlags among flags. A hidden document is not listed as a conflict.
+func (h *header) addLocalFlags(flags uint64) {
+	if h.flags |= flags & localFlags; h.isHidden() {
+		h.flags &^= flagConflicted
+	}
+}
+
 // appendFields appends the part that pointers and entries share.
 func (h *header) appendFields(dst []byte, flags uint64, channels channelList) []byte {
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(h.digest))
@@ -265,9 +281,9 @@ func (h *header) fillEntry(entry *Entry, decodeWinner bool) error {
 	entry.Sequence, entry.Digest, entry.Partition = h.sequence, h.digest, uint64(h.partition)
 	entry.LeafCount = int(h.leafCount)
 	entry.Deleted = h.flags&flagDeleted != 0
-	entry.Departed = h.flags&(flagDeparted|flagStub) != 0
-	entry.Dropped = h.isStub()
-	if !decodeWinner || h.isStub() {
+	entry.Departed = h.flags&(flagDeparted|flagStub|flagHidden) != 0
+	entry.Dropped = !h.isVisible()
+	if !decodeWinner || entry.Dropped {
 		return nil
 	}
 	var err error
@@ -292,7 +308,7 @@ const checksumLength = 4
 // beginRecord appends a record without its payload. Append the payload, then call sealChecksum.
 func beginRecord(dst []byte, id string, h *header) []byte {
 	dst = appendField(append(dst, 0, 0, 0, 0), id)
-	dst = binary.AppendUvarint(dst, h.flags&(flagStub|flagWide|flagReassigned))
+	dst = binary.AppendUvarint(dst, h.flags&(flagStub|flagWide|localFlags))
 	dst = appendField(dst, []byte(h.channels))
 	if h.flags&flagWide != 0 {
 		dst = binary.LittleEndian.AppendUint64(dst, uint64(h.digest))
@@ -336,7 +352,7 @@ type counters struct{ sequence, live, deleted, conflicted uint64 }
 // add counts the document h. delta is 1 or -1.
 func (c *counters) add(h *header, delta int64) {
 	switch {
-	case !h.isHeld():
+	case !h.isVisible():
 	case h.flags&flagDeleted != 0:
 		c.deleted += uint64(delta)
 	case h.flags&flagConflicted != 0:

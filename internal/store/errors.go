@@ -17,6 +17,8 @@ var (
 	ErrConflict = revtree.ErrConflict
 	// ErrForbidden reports an operation outside the grants of the Handle.
 	ErrForbidden = errors.New("forbidden")
+	// ErrDiscardedUpstream reports a document that this node holds and its upstream has discarded.
+	ErrDiscardedUpstream = errors.New("the upstream has discarded this document, which its own upstream refused")
 	// ErrDatabaseNotFound reports a database that does not exist or was deleted.
 	ErrDatabaseNotFound = errors.New("database does not exist")
 	// ErrDatabaseExists reports a database name that is already in use.

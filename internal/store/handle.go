@@ -14,7 +14,10 @@ type Handle struct {
 	database    *Database
 	access      Access
 	read, write channelSet
-	// findAttestations may be nil.
+	// readsHidden is set by WithHidden, and omitsChannels by readmit.
+	readsHidden, omitsChannels bool
+	// findAttestations and listFormerAccess may be nil.
+	listFormerAccess func() ([]Access, error)
 	findAttestations func(id string) []Attestation
 }
 
@@ -43,7 +46,7 @@ func (h *Handle) getNamespace() string {
 }
 
 func (h *Handle) canRead(document *header) bool {
-	return document.isHeld() && h.read.meetsAudience(document.channels)
+	return document.exists() && !h.isRemoved(document) && h.read.meetsAudience(document.channels)
 }
 
 // channelHistory is what the write rules know about a document.
@@ -51,6 +54,10 @@ type channelHistory struct {
 	id       string
 	exists   bool
 	channels channelList
+}
+
+func (c *change) getStoredHistory() channelHistory {
+	return channelHistory{c.id, c.previous.exists(), c.previous.channels}
 }
 
 // checkWriteRules decides on a write that routes a document to channels.
@@ -93,10 +100,9 @@ func (h *Handle) checkChannels(c *change, channels []string) error {
 	if h.isTrusted() {
 		return nil
 	}
-	history := channelHistory{c.id, c.previous.exists(), c.previous.channels}
-	err := h.checkWriteRules(history, channels)
+	err := h.checkWriteRules(c.getStoredHistory(), channels)
 	if err != nil && h.findAttestations != nil {
-		return h.checkWriteRules(h.extendHistory(history, h.findAttestations(c.id)), channels)
+		return h.checkWriteRules(h.findAttestedHistory(c), channels)
 	}
 	return err
 }

@@ -18,6 +18,17 @@ var errIncomplete = errors.New("bodies or blobs are missing")
 //
 // Without full access, transfers are untrusted, and their bodies and channels are validated.
 func (h *Handle) Merge(batch MergeBatch) ([]MergeResult, error) {
+	results, err := h.mergeBatch(batch)
+	if err == nil && !h.isTrusted() {
+		err = h.readmit(batch, results)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return results, nil
+}
+
+func (h *Handle) mergeBatch(batch MergeBatch) ([]MergeResult, error) {
 	results := make([]MergeResult, len(batch.Documents))
 	err := h.database.updateInBatches(len(results), new(durabilityPoint),
 		func(index int) (string, int) { return batch.Documents[index].ID, len(batch.Documents[index].Transfer) },
@@ -37,7 +48,8 @@ func (h *Handle) Merge(batch MergeBatch) ([]MergeResult, error) {
 			case incoming.Removal == nil:
 				result.Err = h.mergeTransfer(t, c, incoming, &batch, result)
 			case batch.FromUpstream:
-				result.Err = t.applyRemoval(c, incoming.Removal, result)
+				result.Err = t.applyRemoval(c, incoming.Removal, batch.Origin, result)
+				c.recheck.answeredEpoch = batch.Origin
 			default:
 				result.Err = fmt.Errorf("%w: only an upstream may remove a document", ErrForbidden)
 			}
@@ -54,11 +66,15 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	if err != nil {
 		return err
 	}
+	if h.omitsChannels {
+		h.omitUngrantedChannels(c, transfer)
+	}
 	var stagedKeys [][]byte
 	received := compressedBodies{codebook: incoming.Codebook}
 	// The bodies of a trusted sender are not parsed, and most are stored as received.
 	defersBodies := h.isTrusted() && !c.state.IsWide() && c.storedBodies.canHold(incoming.Codebook)
-	announced, isMarked := t.database.rechecks.find(c.id)
+	marker := t.database.rechecks.find(c.id)
+	removedSummary := c.findRemovedSummary(&marker)
 	merged, err := c.state.MergeTransfer(transfer, t.buildOptions(c, func(added []*revtree.Leaf, newChannels []string) error {
 		if err := validateChannels(newChannels); err != nil {
 			return err
@@ -78,7 +94,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 				stagedKeys = append(stagedKeys, stagedKey)
 			}
 		}
-		if isMarked && batch.FromUpstream && transfer.Digest() == c.state.Digest() {
+		if marker.isPending && batch.FromUpstream && transfer.Digest() == c.state.Digest() {
 			// The marker may stand for a damaged blob, which this sender holds.
 			for _, leaf := range c.state.Leaves() {
 				result.MissingBlobs = t.pinBlobs(result.MissingBlobs, leaf.Attachments)
@@ -105,15 +121,28 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	if defersBodies {
 		c.storedBodies.deferBodies(c.state, received)
 	}
+	if batch.FromUpstream && t.database.isDownstream() && c.state.AdoptChannelHistory(transfer) {
+		// Another upstream may have kept the omitted channels.
+		merged.Changed, c.recheck.isRevived = true, true
+	}
+	// An upstream that sends a state contradicts the removal that hid c.
+	merged.Changed = merged.Changed || c.isHidden && batch.FromUpstream
 	t.noteResult(c, merged)
+	if merged.Changed && !batch.FromUpstream {
+		// A client's stale copy does not make a removed document visible again.
+		c.hasOwnEdit, c.isHidden = true, len(removedSummary) > 0 && removedSummary.Dominates(c.state.Summary())
+	}
 	if result.Changed = merged.Changed; merged.Changed && c.state.Digest() == transfer.Digest() {
 		if c.origin = batch.Origin; received.codebook != nil && h.isTrusted() && transfer.MatchesRouting(c.state) {
 			c.receivedBodies = received
 		}
 	}
 	isRestored := c.loadError != nil && c.state.Digest() == c.previous.digest
-	if c.state.LeafCount() > 0 && (batch.FromUpstream || isRestored) && coversAll(c.state, announced, c.announced) {
-		c.recheck = recheckClear
+	if c.state.LeafCount() > 0 && (batch.FromUpstream || isRestored) && coversAll(c.state, marker.announced, c.recheck.announced) {
+		c.recheck.action = recheckClear
+	}
+	if batch.FromUpstream {
+		c.recheck.answeredEpoch = batch.Origin
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 
 func (f *fixture) requireRechecks(expected ...string) {
 	f.t.Helper()
-	ids, err := f.db.ListRechecks("", 0)
+	ids, err := f.db.ListDueRechecks(7, "", 0)
 	require.NoError(f.t, err)
 	requireEqual(f.t, "rechecks", ids, expected)
 }
@@ -99,9 +99,6 @@ func TestDropNeedsConfirmedRemovalThatCoversLocalEdits(t *testing.T) {
 	hub.put("a", "1", "crew")
 	tablet := newSubscriber(t, hub, "crew")
 	hub.put("a", "2", "other")
-	requireEqual(t, "unconfirmed removal", sendRemoval(t, hub.Handle, tablet, false), MergeResult{})
-	tablet.requireRechecks("a")
-
 	offline := tablet.put("a", "offline", "crew")
 	requireEqual(t, "removal that misses an edit", sendRemoval(t, hub.Handle, tablet, true), MergeResult{})
 	tablet.reopen()

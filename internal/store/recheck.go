@@ -1,88 +1,102 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/portmere/coppice/internal/document"
-	"github.com/portmere/coppice/internal/revtree"
 )
 
 // recheckSet mirrors the recheck keys, so that a commit touches a key only if the marker changes.
-// The value of a marker summarizes the removals that were announced for the document. Only a
-// state that covers them clears it, so a stale upstream cannot. The set is modified under applyMutex.
+// It is modified under applyMutex.
 type recheckSet struct {
 	mutex sync.RWMutex
-	ids   map[string]revtree.Summary
+	ids   map[string]recheckMarker
 }
 
-func (s *recheckSet) find(id string) (announced revtree.Summary, isMarked bool) {
+func (s *recheckSet) find(id string) recheckMarker {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	announced, isMarked = s.ids[id]
-	return announced, isMarked
+	return s.ids[id]
 }
 
-func (s *recheckSet) contains(id string) bool {
-	_, isMarked := s.find(id)
-	return isMarked
+// contains reports whether id has a pending marker.
+func (s *recheckSet) contains(id string) bool { return s.find(id).isPending }
+
+func (s *recheckSet) hasDueMarker(epoch uint64, retention retentionPolicy) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, marker := range s.ids {
+		if marker.isDue(epoch, retention) {
+			return true
+		}
+	}
+	return false
 }
 
-// differs reports whether setRecheck would change the marker.
-func (s *recheckSet) differs(id string, isMarked bool, announced revtree.Summary) bool {
-	stored, wasMarked := s.find(id)
-	return wasMarked != isMarked || isMarked && !stored.Dominates(announced)
+// differs reports whether setRecheck would change the marker of id.
+func (s *recheckSet) differs(id string, marker recheckMarker) bool {
+	stored := s.find(id)
+	return !bytes.Equal(stored.encode(), marker.encode())
 }
 
 func (d *Database) loadRechecks() error {
-	d.rechecks.ids = make(map[string]revtree.Summary)
+	d.rechecks.ids = make(map[string]recheckMarker)
 	return scanRange(d.engine.db, newPrefixRange(d.space.appendPrefix(nil, kindRecheck)), func(key, value []byte) error {
-		// A damaged summary still marks the document.
-		d.rechecks.ids[string(key[keyPrefixLength:])], _, _ = revtree.DecodeSummary(value)
+		d.rechecks.ids[string(key[keyPrefixLength:])] = decodeRecheckMarker(value)
 		return nil
 	})
 }
 
 // setRecheck adds the change of a marker to batch. The caller holds applyMutex and applies batch.
-func (d *Database) setRecheck(batch writeBatch, id string, isMarked bool, announced revtree.Summary) {
-	if !d.rechecks.differs(id, isMarked, announced) {
+func (d *Database) setRecheck(batch writeBatch, id string, marker recheckMarker) {
+	if !d.rechecks.differs(id, marker) {
 		return
 	}
 	d.rechecks.mutex.Lock()
 	defer d.rechecks.mutex.Unlock()
-	if key := d.space.appendKey(nil, kindRecheck, id); isMarked {
-		announced = announced.Union(d.rechecks.ids[id])
-		d.rechecks.ids[strings.Clone(id)] = announced
-		batch.set(key, revtree.AppendSummary(nil, announced))
+	if key := d.space.appendKey(nil, kindRecheck, id); marker.exists() {
+		d.rechecks.ids[strings.Clone(id)] = marker
+		batch.set(key, marker.encode())
 	} else {
 		delete(d.rechecks.ids, id)
 		batch.delete(key)
 	}
 }
 
-// ListRechecks returns up to limit ids above afterID, in order, that the sync layer must request
-// from an upstream: documents outside the subscription, pending removals and corrupt documents.
-// A limit of zero is unlimited.
-func (d *Database) ListRechecks(afterID string, limit int) ([]string, error) {
-	d.rechecks.mutex.RLock()
-	isEmpty := len(d.rechecks.ids) == 0
-	d.rechecks.mutex.RUnlock()
-	if isEmpty {
-		return nil, d.closed.get()
-	}
-	return d.listIDs(d.space.appendPrefix(nil, kindRecheck), afterID, limit)
+// markPending makes the marker of id pending, outside a transaction.
+func (d *Database) markPending(id string) error {
+	return d.commitKeys(func(batch writeBatch) {
+		marker := d.rechecks.find(id)
+		marker.isPending = true
+		d.setRecheck(batch, id, marker)
+	})
 }
 
-// listIDs returns the suffixes above afterID of the keys that start with prefix.
-func (d *Database) listIDs(prefix []byte, afterID string, limit int) ([]string, error) {
-	bounds := newPrefixRange(prefix)
-	bounds.lower = computeSuccessor(append(slices.Clone(prefix), afterID...))
+// ListRechecks is ListDueRechecks for an upstream whose epoch is unknown.
+func (d *Database) ListRechecks(afterID string, limit int) ([]string, error) {
+	return d.ListDueRechecks(0, afterID, limit)
+}
+
+// ListDueRechecks returns up to limit ids above afterID, in order, that the sync layer must request
+// from the upstream with epoch: documents outside the subscription, pending removals, documents
+// that replaced a stub, and corrupt documents. A limit of zero is unlimited.
+func (d *Database) ListDueRechecks(epoch uint64, afterID string, limit int) ([]string, error) {
+	retention := d.getRetentionPolicy()
+	if !d.rechecks.hasDueMarker(epoch, retention) {
+		return nil, d.closed.get()
+	}
+	bounds := newPrefixRange(d.space.appendPrefix(nil, kindRecheck))
+	bounds.lower = computeSuccessor(d.space.appendKey(nil, kindRecheck, afterID))
 	var ids []string
-	err := d.scanPaged(bounds, func(key, _ []byte) error {
-		if ids = append(ids, string(key[len(prefix):])); len(ids) == limit {
-			return errStopIteration
+	err := d.scanPaged(bounds, func(key, value []byte) error {
+		if marker := decodeRecheckMarker(value); marker.isDue(epoch, retention) {
+			if ids = append(ids, string(key[keyPrefixLength:])); len(ids) == limit {
+				return errStopIteration
+			}
 		}
 		return nil
 	})
@@ -98,12 +112,17 @@ func (d *Database) reportCorruptDocument(id string, err error) error {
 	d.engine.store.metrics.corruptionCount.Add(1)
 	d.engine.store.options.Logger.Error("corrupt document", "database", d.name, "error", err.Error())
 	// If the marker cannot be written, the next read of the document tries again.
-	_ = d.commitKeys(func(batch writeBatch) { d.setRecheck(batch, id, true, nil) })
+	_ = d.markPending(id)
 	return err
 }
 
 // Subscription returns the sorted channels that this node holds, or nil if it holds everything.
 func (d *Database) Subscription() []string { return slices.Clone(d.settings.Load().Subscription) }
+
+// isDownstream is false on a hub, which adopts no shorter channel history: its upstream may be its client too.
+func (d *Database) isDownstream() bool {
+	return d.engine.store.options.Profile != ProfileServer || *d.subscription.Load() != nil
+}
 
 // SetSubscription durably replaces the subscription, and marks the documents outside it for recheck.
 func (d *Database) SetSubscription(channels []string) error {
@@ -136,13 +155,13 @@ func (d *Database) SetSubscription(channels []string) error {
 }
 
 // markForSubscription marks the documents outside subscription. If it gained channels, it also
-// marks every stub: the checkpoint may be past the change that would bring that document back.
+// marks every stub and hidden document: the checkpoint may be past the change that would bring it back.
 func (d *Database) markForSubscription(subscription channelSet, isWidened bool) error {
 	return d.scanPaged(newPrefixRange(d.space.appendPrefix(nil, kindPointer)), func(key, value []byte) error {
 		h, err := decodePointer(value)
-		if err != nil || h.isStub() && !isWidened || h.isHeld() && subscription.meetsAudience(h.channels) {
+		if err != nil || !h.isVisible() && !isWidened || h.isVisible() && subscription.meetsAudience(h.channels) {
 			return err
 		}
-		return d.commitKeys(func(batch writeBatch) { d.setRecheck(batch, string(key[keyPrefixLength:]), true, nil) })
+		return d.markPending(string(key[keyPrefixLength:]))
 	})
 }

@@ -1,14 +1,37 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/portmere/coppice/internal/revtree"
 )
 
-// applyRemoval drops c if that is safe, and otherwise marks it for recheck.
-func (t *transaction) applyRemoval(c *change, removal *Removal, result *MergeResult) error {
+// OwnEditRetention is how long a node keeps a removed document with edits that it uploaded, if only
+// one hub holds them. It is the age of the oldest backup whose restore loses none of those edits.
+const OwnEditRetention = 30 * 24 * time.Hour
+
+// A retentionPolicy decides when OwnEditRetention ends. A full disk ends it early, because new
+// edits have no other copy at all.
+type retentionPolicy struct {
+	now        time.Time
+	isDiskFull bool
+}
+
+func (d *Database) getRetentionPolicy() retentionPolicy {
+	return retentionPolicy{time.Now(), errors.Is(d.engine.checkWritable(), ErrDiskFull)}
+}
+
+// hasExpired takes a recheckMarker.retainedAt, which is 0 before the retention has begun.
+func (p retentionPolicy) hasExpired(retainedAt int64) bool {
+	return p.isDiskFull || retainedAt != 0 && p.now.Sub(time.Unix(retainedAt, 0)) >= OwnEditRetention
+}
+
+// applyRemoval drops c if that is safe. Otherwise it marks c for recheck, and hides it if removal
+// covers it. origin is the sender's epoch.
+func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, result *MergeResult) error {
 	subscription := *t.database.subscription.Load()
 	if subscription == nil {
 		return nil
@@ -24,24 +47,70 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, result *MergeRes
 
 	isHeld := c.state.LeafCount() > 0
 	switch {
+	case len(removal.Summary) == 0:
+		if isHeld && !c.isHidden {
+			return ErrDiscardedUpstream
+		}
 	case isHeld && isHeldOutsideRemoval(c.state, subscription, removal):
-		return nil
 	case !isHeld && c.loadError == nil && len(extended) == len(history) && (len(history) == 0 || c.witness.Dominates(removal.Summary)):
 		// The stub already says as much, or there is no channel to announce the removal in.
-		c.recheck = recheckClear
-		return nil
-	case !removal.Confirmed || isHeld && !removal.Summary.Dominates(c.state.Summary()):
+		c.recheck.action = recheckClear
+	case !removal.Confirmed && !removal.IsComplete || isHeld && !removal.Summary.Dominates(c.state.Summary()):
 		c.markForRecheck(removal.Summary)
-		return nil
+	case !removal.Confirmed || isHeld && t.mustRetain(c, removal):
+		if c.markForRecheck(removal.Summary); removal.Confirmed {
+			c.recheck.action = recheckRetain
+		}
+		result.Changed = c.setHidden(isHeld, origin)
+	default:
+		c.isWitnessReplicated = !removal.IsSingleCopy && (c.isWitnessReplicated || removal.Summary.Dominates(c.witness))
+		c.witness, c.stubChannels, c.recheck.action = c.witness.Union(removal.Summary), extended, recheckClear
+		result.Changed, result.Dropped = true, isHeld
+		t.replaceWithStub(c)
 	}
-	if isHeld {
+	return nil
+}
+
+// replaceWithStub deletes the state of c, if it has one.
+func (t *transaction) replaceWithStub(c *change) {
+	if c.state.LeafCount() > 0 {
 		// The dropped summary holds this writer's counter, so the writer must never edit again.
 		t.database.replaceWriter()
-		c.state, c.isReplaced, result.Dropped = new(revtree.State), true, true
+		c.state, c.isReplaced = new(revtree.State), true
 	}
-	c.witness, c.stubChannels = c.witness.Union(removal.Summary), extended
-	c.isModified, c.origin, c.recheck, result.Changed = true, 0, recheckClear, true
-	return nil
+	c.isModified, c.isHidden, c.origin = true, false, 0
+}
+
+// mustRetain reports whether a restore of the only hub could still need the state of c.
+func (t *transaction) mustRetain(c *change, removal *Removal) bool {
+	d := t.database
+	return removal.IsSingleCopy && !c.isPulledOnly() && !d.getRetentionPolicy().hasExpired(d.rechecks.find(c.id).retainedAt)
+}
+
+// isPulledOnly reports whether every edit in the state of c came from an upstream.
+func (c *change) isPulledOnly() bool {
+	return !c.hasOwnEdit && (!c.previous.isHeld() || c.previous.flags&flagPulledOnly != 0)
+}
+
+// computeRemovalFlags returns the flags of the next header that concern dropping.
+func (c *change) computeRemovalFlags(subscription channelSet) (flags uint64) {
+	isHeld := c.state.LeafCount() > 0
+	if isHeld && c.isHidden {
+		flags |= flagHidden
+	}
+	if isHeld && subscription != nil && c.isPulledOnly() {
+		flags |= flagPulledOnly
+	}
+	if !isHeld && c.isWitnessReplicated {
+		flags |= flagReplicated
+	}
+	return flags
+}
+
+// relayConfirmation passes on the confirmation that this node has received for a stub or a hidden document.
+func (d *Database) relayConfirmation(id string, pointer *header, removal *Removal) {
+	removal.Confirmed = pointer.isStub() && len(removal.Summary) > 0 || pointer.isHidden() && d.rechecks.find(id).retainedAt != 0
+	removal.IsSingleCopy = removal.Confirmed && pointer.flags&flagReplicated == 0
 }
 
 // isHeldOutsideRemoval reports whether a removal that covers state leaves it in the subscription

@@ -235,6 +235,7 @@ func (r *reader) deriveHeader(key, value []byte) (string, header, error) {
 		}
 		h = buildHeader(state, stored.channels.getHistory())
 	}
-	h.sequence, h.flags = decodeKeySequence(key), h.flags|stored.flags&flagReassigned|flagRewritten
+	h.sequence, h.flags = decodeKeySequence(key), h.flags|flagRewritten
+	h.addLocalFlags(stored.flags)
 	return id, h, nil
 }

@@ -12,7 +12,7 @@ import (
 // Scan returns the latest change of each document that changed after the cursors, in sequence
 // order, from one durable snapshot. It holds nothing between calls.
 func (h *Handle) Scan(options ScanOptions) (Page, error) {
-	s := feedScan{space: h.database.space, options: options, channels: make(channelSet)}
+	s := feedScan{handle: h, space: h.database.space, options: options, channels: make(channelSet)}
 	var cursors []Cursor
 	for _, cursor := range options.Cursors {
 		channels, err := h.expandChannel(cursor.Channel)
@@ -86,6 +86,7 @@ func (d *Database) openFeedIterator() (*pebble.Iterator, uint64, error) {
 // A feedScan merges channels one at a time. It keeps the first Limit+1 entries, and
 // reads each further channel only as far as the last of them.
 type feedScan struct {
+	handle   *Handle
 	space    keyspace
 	options  ScanOptions
 	channels channelSet
@@ -132,6 +133,7 @@ func (s *feedScan) addCursor(iterator *pebble.Iterator, cursor Cursor) error {
 		if err := h.fillEntry(&found[len(found)-1], !s.options.SyncOnly); err != nil {
 			return err
 		}
+		found[len(found)-1].Dropped = s.handle.isRemoved(&h)
 		if s.options.Limit > 0 && len(found) > s.options.Limit {
 			return errStopIteration
 		}
@@ -188,7 +190,7 @@ func (h *Handle) ListDocuments(ids IDRange, visit func(Entry) bool) error {
 	d := h.database
 	return d.scanPaged(ids.toKeyRange(d.space.appendPrefix(nil, kindPointer)), func(key, value []byte) error {
 		pointer, err := decodePointer(value)
-		if err != nil || pointer.flags&(flagDeleted|flagStub) != 0 {
+		if err != nil || pointer.flags&(flagDeleted|flagStub|flagHidden) != 0 {
 			return err
 		}
 		entry := Entry{ID: string(key[keyPrefixLength:])}

@@ -26,14 +26,6 @@ type transaction struct {
 	bodyBuffer []byte
 }
 
-type recheckAction uint8
-
-const (
-	recheckKeep recheckAction = iota
-	recheckMark
-	recheckClear // unless the document is outside the subscription
-)
-
 // A change is the working copy of one document.
 type change struct {
 	id             string
@@ -49,6 +41,9 @@ type change struct {
 	// witness is the summary of a stub, and stubChannels extends its history.
 	witness      revtree.Summary
 	stubChannels []string
+	// isHidden and isWitnessReplicated are flagHidden and flagReplicated. hasOwnEdit is set by a
+	// change that did not come from an upstream.
+	isHidden, isWitnessReplicated, hasOwnEdit bool
 
 	// isModified gives the document a new sequence. isRewritten only replaces its record,
 	// for a change of paths that leaves the digest as it was.
@@ -56,9 +51,7 @@ type change struct {
 	// isReplaced is set if the stored state is discarded instead of extended.
 	isReplaced bool
 	origin     uint64
-	recheck    recheckAction
-	// announced is the summary that the recheck marker must include.
-	announced revtree.Summary
+	recheck    recheckUpdate
 	// record is the encoded result, and payload is its end.
 	record, payload []byte
 	pruned          prunedRevisions
@@ -67,10 +60,6 @@ type change struct {
 // getHistory returns the stored channel history together with that of the working copy.
 func (c *change) getHistory() []string {
 	return unionChannels(unionChannels(c.state.ChannelHistory(), c.previous.channels.getHistory()), c.stubChannels)
-}
-
-func (c *change) markForRecheck(announced revtree.Summary) {
-	c.recheck, c.announced = recheckMark, c.announced.Union(announced)
 }
 
 // A durabilityPoint is what a caller must wait for before it reveals the result of a transaction.
@@ -180,6 +169,7 @@ func (t *transaction) load(c *change) error {
 	if err == nil && c.state == nil {
 		c.state = new(revtree.State)
 	}
+	c.isHidden, c.isWitnessReplicated = c.previous.isHidden() && c.loadError == nil, c.previous.flags&flagReplicated != 0
 	return err
 }
 
@@ -207,10 +197,17 @@ func (t *transaction) noteResult(c *change, result revtree.Result) {
 	c.isRewritten = c.isRewritten || result.PathsExtended
 	if result.Changed {
 		c.isModified, c.origin, c.receivedBodies = true, 0, compressedBodies{}
-		if c.previous.isStub() || c.isReplaced {
+		if c.previous.isStub() || c.isReplaced || c.isHidden {
 			c.markForRecheck(c.witness)
+			c.isHidden, c.recheck.isRevived = false, c.recheck.isRevived || c.previous.isStub()
 		}
 	}
+}
+
+// noteOwnEdit is noteResult for a write.
+func (t *transaction) noteOwnEdit(c *change, result revtree.Result) {
+	t.noteResult(c, result)
+	c.hasOwnEdit = c.hasOwnEdit || result.Changed
 }
 
 func (t *transaction) finish(isStored bool) {
@@ -229,13 +226,13 @@ func (t *transaction) finish(isStored bool) {
 var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // buildNextHeader sets c.next, except for its sequence.
-func (c *change) buildNextHeader() {
+func (c *change) buildNextHeader(subscription channelSet) {
 	if winner := c.state.Winner(); winner == nil {
 		c.next = header{flags: flagStub, channels: encodeChannelList(c.getHistory(), nil)}
 	} else {
 		c.next = buildHeader(c.state, c.getHistory())
 	}
-	c.next.flags |= c.computeReassignedFlag()
+	c.next.addLocalFlags(c.computeReassignedFlag() | c.computeRemovalFlags(subscription))
 }
 
 // encode appends the record of c to buffer.

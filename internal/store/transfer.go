@@ -37,9 +37,9 @@ func (h *Handle) CompareOffers(offers []Offer) ([]Holding, error) {
 }
 
 // matchesOffer reports whether the pointer alone proves that offer brings nothing.
-// The record of a document that is marked for recheck may be corrupt.
+// The record of a document that is marked for recheck may be corrupt, and a hidden one may have returned.
 func (d *Database) matchesOffer(offer Offer, pointer *header) bool {
-	return offer.Digest == pointer.digest && !d.rechecks.contains(offer.ID)
+	return offer.Digest == pointer.digest && !pointer.isHidden() && !d.rechecks.contains(offer.ID)
 }
 
 func (h *Handle) compareOffer(r *reader, offer Offer, pointer *header, holding *Holding) error {
@@ -63,7 +63,7 @@ func (h *Handle) compareOffer(r *reader, offer Offer, pointer *header, holding *
 		_ = h.database.reportCorruptDocument(offer.ID, err) // logged; the peer's copy repairs it
 	case err != nil:
 		return err
-	case offer.Digest == pointer.digest:
+	case offer.Digest == pointer.digest && !pointer.isHidden():
 		*holding = Holding{Equal: true, Held: true}
 	default:
 		*holding = Holding{Held: true, Basis: basis}
@@ -141,7 +141,7 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 	d := s.handle.database
 	if request.Sequence != 0 && request.Sequence <= d.DurableSequence() {
 		stored, found := r.findAdjacentRecord(request.ID, uint32(request.Partition), request.Sequence)
-		if found && stored.flags&(flagStub|flagWide) == 0 && s.scope.meetsAudience(stored.channels) {
+		if found && stored.flags&(flagStub|flagWide|flagHidden) == 0 && s.scope.meetsAudience(stored.channels) {
 			transfer = Transfer{Sequence: request.Sequence, Retained: s.subscription.meetsAudience(stored.channels)}
 			s.handle.describeHistory(&transfer, stored.flags, stored.channels)
 			if s.encodeRecord(r, &stored, request.Basis, &transfer) == nil {
@@ -196,8 +196,8 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 	if !pointer.exists() {
 		return Transfer{}, nil
 	}
-	transfer := Transfer{Sequence: pointer.sequence, Retained: pointer.isHeld() && s.subscription.meetsAudience(pointer.channels)}
-	if pointer.isStub() || !s.scope.meetsAudience(pointer.channels) {
+	transfer := Transfer{Sequence: pointer.sequence, Retained: pointer.isVisible() && s.subscription.meetsAudience(pointer.channels)}
+	if s.handle.isRemoved(pointer) || !s.scope.meetsAudience(pointer.channels) {
 		var err error
 		if transfer.Removal, err = s.buildRemoval(r, request, pointer); transfer.Removal == nil {
 			return Transfer{}, err
@@ -241,7 +241,8 @@ func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, point
 	if err != nil {
 		return nil, err
 	}
-	removal := &Removal{Summary: summary, Confirmed: pointer.isStub()}
+	removal := &Removal{Summary: summary}
+	r.database.relayConfirmation(request.ID, pointer, removal)
 	if !isKnown {
 		// Echoing the requester's own summary reveals nothing, and lets a device that lost a grant drop its copy.
 		if !summary.Dominates(claimed) {

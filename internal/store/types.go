@@ -124,7 +124,7 @@ type Entry struct {
 	Deleted bool
 	// Departed is set if no scanned channel is in the audience any more. It is always set for a stub.
 	Departed bool
-	// Dropped marks a stub: this node dropped the document, or only heard of its removal.
+	// Dropped marks a document that this node has dropped or hidden, or of whose removal it only heard.
 	Dropped bool
 }
 
@@ -202,11 +202,16 @@ type Transfer struct {
 
 // Removal tells a subscriber that a document has left its channels.
 type Removal struct {
+	// Summary is empty if the sender has discarded the document.
 	Summary revtree.Summary
 	// Channels is the channel history within the scope and the read grants.
 	Channels []string
-	// Confirmed is set if enough nodes hold Summary durably. The store sets it only for stubs.
-	Confirmed bool
+	// Confirmed is set if two hubs hold Summary durably or, with IsSingleCopy, the only hub does.
+	// The store sets them only to relay an upstream's confirmation.
+	Confirmed, IsSingleCopy bool
+	// IsComplete is set if the sender holds every subscribed channel, so that the document has moved
+	// into none of them. Confirmed implies it.
+	IsComplete bool
 }
 
 // Incoming is a transfer or a removal received from a peer.

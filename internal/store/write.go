@@ -114,7 +114,7 @@ func (h *Handle) applyEdit(t *transaction, c *change, edit *Edit) (revtree.Revis
 		return edit.Path[0], t.addPath(c, edit, leaf, options)
 	}
 
-	parent, err := c.state.ResolveParent(edit.Parent)
+	parent, err := c.resolveParent(edit.Parent)
 	if err != nil {
 		return none, err
 	}
@@ -127,10 +127,10 @@ func (h *Handle) applyEdit(t *transaction, c *change, edit *Edit) (revtree.Revis
 		return none, err
 	}
 	leaf.ID = document.ComputeRevisionID(parentID, leaf.Deleted, leaf.Body, leaf.Attachments)
-	if err := c.state.Edit(parentID, leaf, options); err != nil {
+	if err := c.addLeaf(parentID, leaf, options); err != nil {
 		return none, err
 	}
-	t.noteResult(c, revtree.Result{Changed: true})
+	t.noteOwnEdit(c, revtree.Result{Changed: true})
 	return leaf.ID, nil
 }
 
@@ -153,7 +153,7 @@ func (t *transaction) addPath(c *change, edit *Edit, leaf revtree.Leaf, options 
 	}
 	result, err := c.state.AddPath(leaf, edit.Path, options)
 	if err == nil {
-		t.noteResult(c, result)
+		t.noteOwnEdit(c, result)
 	}
 	return err
 }

@@ -1,0 +1,45 @@
+package revtree
+
+import "slices"
+
+// OmitSupersededChannels removes from the history of t the channels for which shouldOmit returns
+// true, unless a leaf of t has them.
+func (t *Transfer) OmitSupersededChannels(shouldOmit func(channel string) bool) {
+	isCurrent := make(map[string]bool)
+	for index := range t.branches {
+		for _, channel := range t.branches[index].Channels {
+			isCurrent[channel] = true
+		}
+	}
+	t.channelHistory = slices.DeleteFunc(slices.Clone(t.channelHistory), func(channel string) bool {
+		return !isCurrent[channel] && shouldOmit(channel)
+	})
+}
+
+// AddHistoryChannel adds channel to the history of t.
+func (t *Transfer) AddHistoryChannel(channel string) {
+	t.channelHistory = unionChannels(t.channelHistory, []string{channel})
+}
+
+// HasLiveLeaf reports whether t carries a leaf that is not a tombstone.
+func (t *Transfer) HasLiveLeaf() bool {
+	for index := range t.branches {
+		if !t.branches[index].Deleted {
+			return true
+		}
+	}
+	return false
+}
+
+// AdoptChannelHistory replaces the history of s with the shorter one of transfer, if the two states
+// differ in nothing else, and reports whether it did. The sender has then merged every edit of s,
+// and has omitted the other channels.
+func (s *State) AdoptChannelHistory(transfer *Transfer) bool {
+	history := transfer.channelHistory
+	if len(history) >= len(s.channelHistory) || computeDigest(s.elementSum, history) != transfer.Digest() ||
+		slices.ContainsFunc(s.branches, func(b *branch) bool { return len(subtractChannels(b.Channels, history)) > 0 }) {
+		return false
+	}
+	s.channelHistory = subtractChannels(s.channelHistory, subtractChannels(s.channelHistory, history))
+	return true
+}

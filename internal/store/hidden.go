@@ -1,0 +1,59 @@
+package store
+
+import "github.com/portmere/coppice/internal/revtree"
+
+// A document is hidden from the moment an upstream reports that a state which covers it has left
+// the subscription, until it is safe to drop. Readers and this node's clients see a stub. The state
+// stays, with its attachments, and is still uploaded.
+
+// WithHidden returns a Handle that reads hidden documents, for uploading them. Their entries are
+// Departed but not Dropped.
+func (h *Handle) WithHidden() *Handle {
+	extended := *h
+	extended.readsHidden = true
+	return &extended
+}
+
+// isRemoved reports whether h sees document as a stub.
+func (h *Handle) isRemoved(document *header) bool {
+	return document.isStub() || document.isHidden() && !h.readsHidden
+}
+
+// setHidden enters a change of visibility into the feed. origin is that of the entry.
+func (c *change) setHidden(isHidden bool, origin uint64) (isChanged bool) {
+	if c.isHidden == isHidden {
+		return false
+	}
+	c.isHidden, c.isModified, c.origin = isHidden, true, origin
+	return true
+}
+
+// findRemovedSummary returns the summary with which c is known to have left the subscription, or
+// nil if c is visible or absent.
+func (c *change) findRemovedSummary(marker *recheckMarker) revtree.Summary {
+	switch {
+	case c.isHidden:
+		return marker.announced.Union(c.recheck.announced)
+	case c.state.LeafCount() == 0:
+		return c.witness
+	default:
+		return nil
+	}
+}
+
+// resolveParent is State.ResolveParent, except that a hidden state has no leaf to extend.
+func (c *change) resolveParent(parent revtree.RevisionID) (*revtree.Leaf, error) {
+	if c.isHidden {
+		return new(revtree.State).ResolveParent(parent)
+	}
+	return c.state.ResolveParent(parent)
+}
+
+// addLeaf is State.Edit for the result of resolveParent. In a hidden state it starts a new branch.
+func (c *change) addLeaf(parent revtree.RevisionID, leaf revtree.Leaf, options revtree.Options) error {
+	if !c.isHidden {
+		return c.state.Edit(parent, leaf, options)
+	}
+	_, err := c.state.AddPath(leaf, []revtree.RevisionID{leaf.ID}, options)
+	return err
+}

@@ -1,0 +1,113 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// A transfer that the write rules refuse may still be legitimate. This file reconsiders it, so
+// that an accepted transfer pays nothing.
+
+// WithFormerAccess returns a Handle whose Merge also accepts what one of the results of list
+// permits by itself. Those grants allow no read and no Write. list is called after a refusal, with no lock held.
+func (h *Handle) WithFormerAccess(list func() ([]Access, error)) *Handle {
+	extended := *h
+	extended.listFormerAccess = list
+	return &extended
+}
+
+// readmit replaces the refusals among results that do not stand.
+func (h *Handle) readmit(batch MergeBatch, results []MergeResult) (err error) {
+	var refused []int
+	for index, incoming := range batch.Documents {
+		if !errors.Is(results[index].Err, ErrForbidden) || incoming.Removal != nil || h.awaitsVerification(incoming.ID) {
+			continue
+		}
+		if h.isRedundant(&incoming) {
+			results[index] = MergeResult{}
+		} else {
+			refused = append(refused, index)
+		}
+	}
+	var former []Access
+	if len(refused) > 0 && h.listFormerAccess != nil {
+		if former, err = h.listFormerAccess(); err != nil {
+			return err
+		}
+	}
+	// The current grants come last, so that a refusal names what they lack.
+	for index := 0; index <= len(former) && len(refused) > 0 && err == nil; index++ {
+		lenient := *h
+		if lenient.omitsChannels = true; index < len(former) {
+			lenient.replaceWriteRules(former[index])
+		}
+		refused, err = lenient.mergeAgain(batch.Documents, refused, results)
+	}
+	return err
+}
+
+// replaceWriteRules makes the write rules use access. h stays untrusted, and keeps its name.
+func (h *Handle) replaceWriteRules(access Access) {
+	h.read, h.write = newChannelSet(access.Read, access.ReadAll), newChannelSet(access.Write, access.WriteAll)
+	h.access = Access{Name: h.access.Name, Write: access.Write, WriteAll: access.WriteAll}
+}
+
+// mergeAgain merges the documents at indexes, and returns those that are still refused. The batch
+// has no Origin, because the stored state may differ from the sender's and must be offered to it.
+func (h *Handle) mergeAgain(documents []Incoming, indexes []int, results []MergeResult) (refused []int, err error) {
+	var batch MergeBatch
+	for _, index := range indexes {
+		batch.Documents = append(batch.Documents, documents[index])
+	}
+	repeated, err := h.mergeBatch(batch)
+	for offset, result := range repeated {
+		if results[indexes[offset]] = result; errors.Is(result.Err, ErrForbidden) {
+			refused = append(refused, indexes[offset])
+		}
+	}
+	return refused, err
+}
+
+// awaitsVerification reports whether id will be sent again with attestations that may keep its history whole.
+func (h *Handle) awaitsVerification(id string) bool {
+	return h.findAttestations != nil && slices.ContainsFunc(h.findAttestations(id), func(a Attestation) bool { return a.IsUnverified })
+}
+
+// isRedundant reports whether this node has every edit of incoming. It returns false if the sender
+// expects the document in a channel whose feed here would never list it.
+func (h *Handle) isRedundant(incoming *Incoming) (isCovered bool) {
+	transfer, err := revtree.DecodeTransfer(incoming.Transfer)
+	if err != nil || len(transfer.Summary()) == 0 {
+		return false
+	}
+	err = h.database.readLocked(incoming.ID, func(r *reader, pointer *header) error {
+		known := newChannelSet(pointer.channels.getHistory(), false)
+		if !pointer.exists() || slices.ContainsFunc(transfer.ChannelHistory(), func(channel string) bool {
+			return h.read.contains([]byte(channel)) && !known.contains([]byte(channel))
+		}) {
+			return nil
+		}
+		summary, err := r.loadSummary(incoming.ID, pointer)
+		isCovered = summary.Dominates(transfer.Summary())
+		return err
+	})
+	return err == nil && isCovered
+}
+
+// omitUngrantedChannels removes the channels that only superseded revisions had, and that h may not
+// add. They neither block the later revisions nor enter the history, where they would grant access.
+func (h *Handle) omitUngrantedChannels(c *change, transfer *revtree.Transfer) {
+	known := newChannelSet(h.findAttestedHistory(c).channels.getHistory(), false)
+	transfer.OmitSupersededChannels(func(channel string) bool {
+		return !known.contains([]byte(channel)) && !h.write.contains([]byte(channel))
+	})
+	if len(transfer.ChannelHistory()) > 0 || c.previous.exists() || transfer.HasLiveLeaf() {
+		return
+	}
+	// The document was created in an omitted channel and deleted. Its tombstone needs a channel.
+	if index := slices.IndexFunc(h.access.Write, func(channel string) bool { return h.read.contains([]byte(channel)) }); index >= 0 {
+		transfer.AddHistoryChannel(h.access.Write[index])
+	}
+}

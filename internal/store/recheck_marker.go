@@ -1,0 +1,128 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// maxAnsweredEpochs bounds recheckMarker.answeredEpochs. A forgotten epoch costs one more request.
+const maxAnsweredEpochs = 4
+
+// A recheckMarker says from which upstreams a document must be requested by id. The zero value is no marker.
+type recheckMarker struct {
+	// isPending requests the document from every upstream.
+	isPending bool
+	// announced is the union of the summaries of the removals that were received. Only a state that
+	// covers it clears isPending, so a stale upstream cannot.
+	announced revtree.Summary
+	// retainedAt, in Unix seconds, is set while a single hub has confirmed the hidden state.
+	retainedAt int64
+	// isRevived requests the document once from each upstream epoch. A stub ignores the offers of
+	// further removals, so after a state replaces it, any checkpoint may be past a removal of that state.
+	isRevived      bool
+	answeredEpochs []uint64
+}
+
+func (m *recheckMarker) exists() bool { return m.isPending || m.isRevived || m.retainedAt != 0 }
+
+// isDue reports whether the document must be requested from the upstream with epoch.
+func (m *recheckMarker) isDue(epoch uint64, retention retentionPolicy) bool {
+	return m.isPending || m.isRevived && !slices.Contains(m.answeredEpochs, epoch) || m.retainedAt != 0 && retention.hasExpired(m.retainedAt)
+}
+
+// Flags of an encoded marker. Format 1 stored only the summary, which decodes as a pending marker.
+const (
+	markerNotPending = 1 << iota
+	markerRevived
+)
+
+// encode returns nil for the zero marker.
+func (m *recheckMarker) encode() []byte {
+	if !m.exists() {
+		return nil
+	}
+	var flags uint64
+	if !m.isPending {
+		flags |= markerNotPending
+	}
+	if m.isRevived {
+		flags |= markerRevived
+	}
+	value := binary.AppendUvarint(binary.AppendUvarint(revtree.AppendSummary(nil, m.announced), flags), uint64(m.retainedAt))
+	for _, epoch := range m.answeredEpochs {
+		value = binary.LittleEndian.AppendUint64(value, epoch)
+	}
+	return value
+}
+
+// decodeRecheckMarker returns a pending marker for a damaged value.
+func decodeRecheckMarker(value []byte) recheckMarker {
+	announced, rest, err := revtree.DecodeSummary(value)
+	if err != nil {
+		return recheckMarker{isPending: true}
+	}
+	d := decoder{data: rest}
+	flags := d.readUvarint()
+	m := recheckMarker{isPending: flags&markerNotPending == 0, isRevived: flags&markerRevived != 0, announced: announced, retainedAt: int64(d.readUvarint())}
+	for len(d.data) >= 8 {
+		m.answeredEpochs = append(m.answeredEpochs, d.readUint64())
+	}
+	return m
+}
+
+type recheckAction uint8
+
+const (
+	recheckKeep recheckAction = iota
+	recheckMark
+	recheckClear // unless the document is outside the subscription
+	recheckRetain
+)
+
+// A recheckUpdate is what a transaction has learned about the marker of one document.
+type recheckUpdate struct {
+	action    recheckAction
+	announced revtree.Summary
+	isRevived bool
+	// answeredEpoch, if not 0, is the upstream epoch whose state or removal was applied.
+	answeredEpoch uint64
+}
+
+func (c *change) markForRecheck(announced revtree.Summary) {
+	c.recheck.action, c.recheck.announced = recheckMark, c.recheck.announced.Union(announced)
+}
+
+// affectsMarker lets most commits skip computeMarker. It requires c.next.
+func (c *change) affectsMarker(subscription channelSet) bool {
+	return c.recheck.action != recheckKeep || c.recheck.answeredEpoch != 0 || c.isModified && c.next.isOutside(subscription)
+}
+
+func (h *header) isOutside(subscription channelSet) bool {
+	return h.isHeld() && !subscription.meetsAudience(h.channels)
+}
+
+// computeMarker returns the marker that replaces m when c commits. It requires c.next.
+func (c *change) computeMarker(m recheckMarker, subscription channelSet) recheckMarker {
+	update := &c.recheck
+	switch isOutside := c.next.isOutside(subscription); {
+	case update.action == recheckRetain:
+		m.isPending, m.announced, m.retainedAt = false, m.announced.Union(update.announced), cmp.Or(m.retainedAt, time.Now().Unix())
+	case update.action == recheckMark, isOutside && (c.isModified || update.action == recheckClear):
+		if m.isPending, m.announced = true, m.announced.Union(update.announced); c.isModified {
+			m.retainedAt = 0
+		}
+	case update.action == recheckClear:
+		m.isPending, m.announced, m.retainedAt = false, nil, 0
+	}
+	if update.isRevived || !c.next.isHeld() {
+		m.isRevived, m.answeredEpochs = c.next.isHeld(), nil
+	}
+	if known := m.answeredEpochs; m.isRevived && update.answeredEpoch != 0 && !slices.Contains(known, update.answeredEpoch) {
+		m.answeredEpochs = slices.Concat(known[max(0, len(known)+1-maxAnsweredEpochs):], []uint64{update.answeredEpoch})
+	}
+	return m
+}
