@@ -38,13 +38,17 @@ type AttestationSigner struct {
 	privateKey ed25519.PrivateKey
 }
 
-// NewAttestationSigner returns the signer of a credential, or nil if token is not a token.
-func NewAttestationSigner(token string) *AttestationSigner {
+// NewAttestationSigner returns the signer of a credential with privateKey, or nil if token is not a
+// token. A nil privateKey selects the key inside token, if it has one.
+func NewAttestationSigner(token string, privateKey ed25519.PrivateKey) *AttestationSigner {
 	parsed, ok := parseUnverified(token)
-	if !ok || len(parsed.AttestationSeed) != ed25519.SeedSize {
+	if privateKey == nil && len(parsed.AttestationSeed) == ed25519.SeedSize {
+		privateKey = ed25519.NewKeyFromSeed(parsed.AttestationSeed)
+	}
+	if !ok || privateKey == nil {
 		return nil
 	}
-	return &AttestationSigner{credentialPrefix + parsed.Subject, ed25519.NewKeyFromSeed(parsed.AttestationSeed)}
+	return &AttestationSigner{credentialPrefix + parsed.Subject, privateKey}
 }
 
 // GetAttestationSigner returns the signer with this hub's current key, or nil if the node has none.
@@ -76,11 +80,15 @@ func (a *Authenticator) VerifyAttestation(database string, signed []byte) (Attes
 	if err = errors.Join(err, a.replica.refresh()); err != nil {
 		return Attestation{}, store.Access{}, err
 	}
-	signer, publicKey, err := a.findSigner(attestation.Signer)
+	signer, publicKeys, err := a.findSigner(attestation.Signer)
 	if err != nil {
 		return Attestation{}, store.Access{}, err
 	}
-	_, err = jwt.Parse(string(signed), func(*jwt.Token) (any, error) { return publicKey, nil }, verificationOptions...)
+	var keySet jwt.VerificationKeySet
+	for _, publicKey := range publicKeys {
+		keySet.Keys = append(keySet.Keys, ed25519.PublicKey(publicKey))
+	}
+	_, err = jwt.Parse(string(signed), func(*jwt.Token) (any, error) { return keySet, nil }, verificationOptions...)
 	access, hasGrant := signer.Access(database)
 	if err != nil || !hasGrant || attestation.Database != database {
 		return Attestation{}, store.Access{}, errAttestationInvalid
@@ -89,21 +97,33 @@ func (a *Authenticator) VerifyAttestation(database string, signed []byte) (Attes
 }
 
 // findSigner accepts a retired key and an expired credential, but nothing that was revoked or that a revoked key issued.
-func (a *Authenticator) findSigner(recordID string) (*Principal, ed25519.PublicKey, error) {
+func (a *Authenticator) findSigner(recordID string) (signer *Principal, publicKeys [][]byte, err error) {
 	if keyID, ok := strings.CutPrefix(recordID, keyPrefix); ok {
 		if key, ok := a.replica.getKey(keyID); ok && !key.Revoked {
-			return &Principal{Name: key.Issuer, Role: RoleHub}, key.PublicKey, nil
+			return &Principal{Name: key.Issuer, Role: RoleHub}, [][]byte{key.PublicKey}, nil
 		}
 	}
-	if name, ok := strings.CutPrefix(recordID, credentialPrefix); ok && a.replica.source != nil && ValidateName(name) == nil {
-		stored, err := readRecord[credentialRecord](a.replica.handle.Load(), recordID)
-		if errors.Is(err, store.ErrClosed) || errors.Is(err, store.ErrUnavailable) {
+	if name, ok := strings.CutPrefix(recordID, credentialPrefix); ok {
+		credential, err := a.readCredential(name)
+		if err != nil {
 			return nil, nil, err
 		}
-		credential := stored.value
 		if issuer, ok := a.replica.getKey(credential.IssuerKeyID); ok && !issuer.Revoked && !a.replica.isRevoked(name, credential.EnrolledAt) {
-			return &Principal{Name: name, Role: credential.Role, grants: credential.Grants}, credential.AttestationKey, nil
+			return &Principal{Name: name, Role: credential.Role, grants: credential.Grants}, credential.listAttestationKeys(), nil
 		}
 	}
 	return nil, nil, errAttestationInvalid
+}
+
+// readCredential returns the zero record if name has none that is intact.
+func (a *Authenticator) readCredential(name string) (credentialRecord, error) {
+	var stored versioned[credentialRecord]
+	var err error
+	if a.replica.source != nil && ValidateName(name) == nil {
+		stored, err = readRecord[credentialRecord](a.replica.handle.Load(), credentialPrefix+name)
+	}
+	if errors.Is(err, store.ErrClosed) || errors.Is(err, store.ErrUnavailable) {
+		return credentialRecord{}, err
+	}
+	return stored.value, nil
 }

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"slices"
 	"testing"
 
@@ -15,6 +16,15 @@ func signHistory(t testing.TB, signer *AttestationSigner, history ...string) []b
 	return signed
 }
 
+// registerSigner returns a signer with a new key, which hub has recorded.
+func registerSigner(t *testing.T, hub *Authenticator, token string) *AttestationSigner {
+	t.Helper()
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	require.NoError(t, hub.RegisterAttestationKey(requireValidToken(t, hub, token), publicKey, nil))
+	return NewAttestationSigner(token, privateKey)
+}
+
 func requireInvalidAttestation(t *testing.T, a *Authenticator, database string, signed []byte) {
 	t.Helper()
 	_, _, err := a.VerifyAttestation(database, signed)
@@ -23,10 +33,9 @@ func requireInvalidAttestation(t *testing.T, a *Authenticator, database string, 
 
 func TestAttestationHasTheRightsOfItsSigner(t *testing.T) {
 	hub, depot := openAuthenticator(t, Options{}), openAuthenticator(t, Options{Role: RoleDepot})
-	renewed, err := hub.Renew(t.Context(), requireValidToken(t, hub, issueToken(t, hub, "tablet-1")))
-	require.NoError(t, err)
+	tablet := registerSigner(t, hub, issueToken(t, hub, "tablet-1"))
 	replicateRecords(t, hub, depot)
-	for signer, isFull := range map[*AttestationSigner]bool{hub.GetAttestationSigner(): true, NewAttestationSigner(renewed.Token): false} {
+	for signer, isFull := range map[*AttestationSigner]bool{hub.GetAttestationSigner(): true, tablet: false} {
 		attestation, access, err := depot.VerifyAttestation("orders", signHistory(t, signer, "crew-1"))
 		if err != nil || attestation.DocumentID != "order-1" || !slices.Equal(attestation.History, []string{"crew-1"}) || access.IsFull() != isFull {
 			t.Errorf("VerifyAttestation() for %s = %+v, %+v, %v", signer.recordID, attestation, access, err)
@@ -38,7 +47,7 @@ func TestInvalidAttestationIsRejected(t *testing.T) {
 	hub := openAuthenticator(t, Options{})
 	token := issueToken(t, hub, "tablet-1")
 	signed, other := signHistory(t, hub.GetAttestationSigner(), "crew-1"), signHistory(t, hub.GetAttestationSigner(), "crew-2")
-	impostor := &AttestationSigner{hub.GetAttestationSigner().recordID, NewAttestationSigner(token).privateKey}
+	impostor := &AttestationSigner{hub.GetAttestationSigner().recordID, registerSigner(t, hub, token).privateKey}
 	for _, invalid := range [][]byte{
 		nil,
 		[]byte(token),
@@ -55,8 +64,8 @@ func TestInvalidAttestationIsRejected(t *testing.T) {
 func TestRevocationVoidsAttestations(t *testing.T) {
 	hub := openAuthenticator(t, Options{})
 	keyID, byHub := hub.signingKeys[0].id, signHistory(t, hub.GetAttestationSigner(), "crew-1")
-	byStolen := signHistory(t, NewAttestationSigner(issueToken(t, hub, "stolen")), "crew-1")
-	byTablet := signHistory(t, NewAttestationSigner(issueToken(t, hub, "tablet-1")), "crew-1")
+	byStolen := signHistory(t, registerSigner(t, hub, issueToken(t, hub, "stolen")), "crew-1")
+	byTablet := signHistory(t, registerSigner(t, hub, issueToken(t, hub, "tablet-1")), "crew-1")
 	require.NoError(t, hub.Revoke("stolen", false))
 	requireInvalidAttestation(t, hub, "orders", byStolen)
 	issueToken(t, hub, "stolen")
@@ -71,6 +80,18 @@ func TestRevocationVoidsAttestations(t *testing.T) {
 	require.NoError(t, hub.RevokeKey(keyID))
 	requireInvalidAttestation(t, hub, "orders", byHub)
 	requireInvalidAttestation(t, hub, "orders", byTablet)
+}
+
+func TestKeysRegisteredOnTwoHubsBothVerify(t *testing.T) {
+	first, second := openAuthenticator(t, Options{}), openAuthenticator(t, Options{})
+	token := issueToken(t, first, "tablet-1")
+	replicateRecords(t, first, second)
+	signers := []*AttestationSigner{registerSigner(t, first, token), registerSigner(t, first, token), registerSigner(t, second, token)}
+	replicateRecords(t, first, second)
+	for _, signer := range signers {
+		_, _, err := second.VerifyAttestation("orders", signHistory(t, signer, "crew-1"))
+		require.NoError(t, err)
+	}
 }
 
 func BenchmarkAttestation(b *testing.B) {

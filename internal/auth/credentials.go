@@ -144,16 +144,18 @@ func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, 
 		return claims{}, err
 	}
 	enrolledAt := max(time.Now().UnixMilli(), previous.revocation.value.EnrolledBefore)
+	var former []formerGrants
 	if previous.isActive() {
 		if !replace {
 			return claims{}, fmt.Errorf("%w: %q already has a credential; replace or revoke it", ErrNameInUse, credential.Name)
 		}
 		enrolledAt = a.addRevocation(batch, previous, false)
+		former = previous.credential.value.listReplacedGrants(credential.Grants, enrolledAt)
 	}
 	seed := generateSecret()
 	addUpdate(batch, previous.credential, credentialRecord{
 		Role: credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt,
-		AttestationKey: ed25519.NewKeyFromSeed(seed)[ed25519.SeedSize:], IssuerKeyID: a.signingKeys[0].id,
+		AttestationKey: ed25519.NewKeyFromSeed(seed)[ed25519.SeedSize:], IssuerKeyID: a.signingKeys[0].id, FormerGrants: former,
 	})
 	return claims{
 		RegisteredClaims: jwt.RegisteredClaims{Subject: credential.Name},

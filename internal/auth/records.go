@@ -50,13 +50,20 @@ type credentialRecord struct {
 	Grants     Grants `json:"grants,omitempty"`
 	EnrolledAt int64  `json:"enrolled_at_ms"`
 	// AttestationKey verifies the holder's attestations, until IssuerKeyID or the credential is revoked.
-	AttestationKey []byte `json:"attestation_key"`
-	IssuerKeyID    string `json:"issuer_key_id"`
+	AttestationKey         []byte         `json:"attestation_key,omitempty"`
+	EarlierAttestationKeys [][]byte       `json:"earlier_attestation_keys,omitempty"`
+	IssuerKeyID            string         `json:"issuer_key_id"`
+	FormerGrants           []formerGrants `json:"former_grants,omitempty"`
 }
 
 func (r credentialRecord) mergeConflict(loser credentialRecord) credentialRecord {
 	if loser.EnrolledAt > r.EnrolledAt {
 		return loser
+	}
+	if loser.EnrolledAt == r.EnrolledAt {
+		for _, key := range loser.listAttestationKeys() {
+			r = r.addAttestationKey(key)
+		}
 	}
 	return r
 }

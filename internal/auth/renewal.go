@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/portmere/coppice/internal/remote"
@@ -39,17 +37,28 @@ func (a *Authenticator) Renew(ctx context.Context, principal *Principal) (Issued
 	return signToken(a.signingKeys[0], *current, current.getLifetime())
 }
 
-func (a *Authenticator) forwardRenewal(ctx context.Context, current *claims) (IssuedCredential, error) {
+// forwardToHub calls forward with the token of a client whose request to path only a hub can answer.
+func (a *Authenticator) forwardToHub(path string, client *claims, forward func(token string) error) error {
 	// Depots may be each other's upstreams; a request that comes back is not forwarded again.
-	if _, isForwarding := a.forwardedNames.LoadOrStore(current.Subject, true); isForwarding {
-		return IssuedCredential{}, ErrRenewalUnavailable
+	if _, isForwarding := a.forwardedNames.LoadOrStore(client.Subject+path, true); isForwarding {
+		return ErrRenewalUnavailable
 	}
-	defer a.forwardedNames.Delete(current.Subject)
-	token, err := a.options.ForwardRenewal(ctx, current.token)
-	if err != nil {
+	defer a.forwardedNames.Delete(client.Subject + path)
+	if err := forward(client.token); err != nil {
 		// The cause can name the upstream's address, which the device need not know.
-		a.options.Logger.Warn("token renewal was not forwarded", "name", current.Subject, "error", err)
-		return IssuedCredential{}, ErrRenewalUnavailable
+		a.options.Logger.Warn("request was not forwarded to a hub", "path", path, "name", client.Subject, "error", err)
+		return ErrRenewalUnavailable
+	}
+	return nil
+}
+
+func (a *Authenticator) forwardRenewal(ctx context.Context, current *claims) (IssuedCredential, error) {
+	var token string
+	if err := a.forwardToHub(RenewalPath, current, func(currentToken string) (err error) {
+		token, err = a.options.ForwardRenewal(ctx, currentToken)
+		return err
+	}); err != nil {
+		return IssuedCredential{}, err
 	}
 	renewed, ok := parseUnverified(token)
 	if !ok {
@@ -99,26 +108,12 @@ func IsRenewalOf(candidate, token string) bool {
 
 // RequestRenewal asks the server at serverURL to renew token.
 func RequestRenewal(ctx context.Context, client *http.Client, serverURL, token string) (string, error) {
-	address, header, err := remote.SplitCredentials(serverURL, http.Header{"Authorization": {"Bearer " + token}})
-	if err != nil {
-		return "", fmt.Errorf("renew token: %w", err)
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address+RenewalPath, http.NoBody)
-	if err != nil {
-		return "", fmt.Errorf("renew token: %w", err)
-	}
-	request.Header = header
-	response, err := client.Do(request)
-	if err != nil {
-		return "", fmt.Errorf("renew token: %w", err)
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return "", fmt.Errorf("renew token at %s: %w", request.URL.Host, remote.ReadStatusError(response))
-	}
 	var reply IssuedCredential
-	if json.UnmarshalRead(io.LimitReader(response.Body, 2*MaxTokenBytes), &reply) != nil || !IsRenewalOf(reply.Token, token) {
-		return "", fmt.Errorf("renew token at %s: the reply is not a later token of the same credential", request.URL.Host)
+	if err := callServer(ctx, client, http.MethodPost, serverURL, RenewalPath, buildBearerHeader(token), nil, &reply); err != nil {
+		return "", fmt.Errorf("renew token at %s: %w", remote.RedactURL(serverURL), err)
+	}
+	if !IsRenewalOf(reply.Token, token) {
+		return "", fmt.Errorf("renew token at %s: the reply is not a later token of the same credential", remote.RedactURL(serverURL))
 	}
 	return reply.Token, nil
 }

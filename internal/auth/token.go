@@ -40,8 +40,8 @@ type claims struct {
 	// EnrolledAt, in Unix milliseconds, identifies the credential. Renewal keeps
 	// it, so a token renewed by a hub that has not yet received a revocation is still revoked.
 	EnrolledAt int64 `json:"enrolled_at_ms"`
-	// AttestationSeed is the private key with which the holder signs attestations. Renewal keeps it.
-	AttestationSeed []byte `json:"seed"`
+	// AttestationSeed is the private attestation key in a token that d3e9d77 issued. Renewal removes it.
+	AttestationSeed []byte `json:"seed,omitempty"`
 
 	keyID string
 	token string

@@ -1,16 +1,12 @@
 package auth
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 
 	"github.com/go-json-experiment/json"
-
-	"github.com/portmere/coppice/internal/remote"
 )
 
 const (
@@ -94,7 +90,7 @@ func (a *Authenticator) HasUnreportedDepot() (bool, error) {
 // credential, unless serverURL does.
 func (a *Authenticator) ReturnWithdrawals(ctx context.Context, client *http.Client, serverURL string, header http.Header) error {
 	var hub WithdrawalDigest
-	if err := callWithdrawals(ctx, client, http.MethodGet, serverURL, header, nil, &hub); err != nil {
+	if err := callServer(ctx, client, http.MethodGet, serverURL, WithdrawalsPath, header, nil, &hub); err != nil {
 		return err
 	}
 	if err := a.replica.refresh(); err != nil {
@@ -104,32 +100,10 @@ func (a *Authenticator) ReturnWithdrawals(ctx context.Context, client *http.Clie
 		count := min(len(remaining), maxPageWithdrawals)
 		body, err := json.Marshal(WithdrawalPage{Withdrawals: remaining[:count], IsLast: count == len(remaining)})
 		if err == nil {
-			err = callWithdrawals(ctx, client, http.MethodPost, serverURL, header, body, &struct{}{})
+			err = callServer(ctx, client, http.MethodPost, serverURL, WithdrawalsPath, header, body, &struct{}{})
 		}
 		if remaining = remaining[count:]; err != nil || len(remaining) == 0 {
 			return err
 		}
 	}
-}
-
-func callWithdrawals(ctx context.Context, client *http.Client, method, serverURL string, header http.Header, body []byte, reply any) error {
-	address, header, err := remote.SplitCredentials(serverURL, header)
-	if err != nil {
-		return err
-	}
-	request, err := http.NewRequestWithContext(ctx, method, address+WithdrawalsPath, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	request.Header = header
-	request.Header.Set("Content-Type", "application/json")
-	response, err := client.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return remote.ReadStatusError(response)
-	}
-	return json.UnmarshalRead(io.LimitReader(response.Body, 4*setDigestBytes), reply)
 }

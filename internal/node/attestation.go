@@ -96,7 +96,7 @@ func (n *Node) findSigner(database *store.Database) *auth.AttestationSigner {
 		return authenticator.GetAttestationSigner()
 	}
 	if l := n.getLink(database.Name()); l != nil {
-		return auth.NewAttestationSigner(l.settings.Token)
+		return auth.NewAttestationSigner(l.settings.Token, nil)
 	}
 	return nil
 }

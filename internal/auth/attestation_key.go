@@ -1,0 +1,91 @@
+package auth
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/portmere/coppice/internal/remote"
+)
+
+// A depot or tablet generates its own attestation key, and registers the public half under its
+// credential. The private half never leaves its data directory.
+
+// AttestationKeyPath is the endpoint that takes an AttestationKeyRequest.
+const AttestationKeyPath = "/_attestation_key"
+
+// maxEarlierAttestationKeys bounds the keys of replaced disks whose attestations stay valid.
+const maxEarlierAttestationKeys = 7
+
+// AttestationKeyRequest registers an Ed25519 key for the credential that authenticates the request.
+type AttestationKeyRequest struct {
+	PublicKey []byte `json:"public_key"`
+}
+
+// listAttestationKeys returns the keys that verify the holder's attestations, newest first.
+func (r credentialRecord) listAttestationKeys() [][]byte {
+	if len(r.AttestationKey) == 0 {
+		return nil
+	}
+	return append([][]byte{r.AttestationKey}, r.EarlierAttestationKeys...)
+}
+
+func (r credentialRecord) hasAttestationKey(key []byte) bool {
+	return slices.ContainsFunc(r.listAttestationKeys(), func(known []byte) bool { return bytes.Equal(known, key) })
+}
+
+func (r credentialRecord) addAttestationKey(key []byte) credentialRecord {
+	if earlier := r.listAttestationKeys(); !r.hasAttestationKey(key) {
+		r.AttestationKey, r.EarlierAttestationKeys = key, earlier[:min(len(earlier), maxEarlierAttestationKeys)]
+	}
+	return r
+}
+
+// RegisterAttestationKey records publicKey for the principal's credential. A node that is not a hub
+// calls forward with the principal's token instead.
+func (a *Authenticator) RegisterAttestationKey(principal *Principal, publicKey []byte, forward func(token string) error) error {
+	token := principal.claims
+	if token == nil {
+		return fmt.Errorf("%w: only a token can register an attestation key", ErrInvalidRequest)
+	}
+	if len(publicKey) != ed25519.PublicKeySize {
+		return fmt.Errorf("%w: public_key has %d bytes, expected %d", ErrInvalidRequest, len(publicKey), ed25519.PublicKeySize)
+	}
+	if a.options.Role != RoleHub {
+		return a.forwardToHub(AttestationKeyPath, token, forward)
+	}
+	unlock, err := a.beginManagement()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	stored, err := readRecord[credentialRecord](a.replica.handle.Load(), credentialPrefix+token.Subject)
+	if err != nil {
+		return err
+	}
+	if stored.value.EnrolledAt != token.EnrolledAt {
+		return fmt.Errorf("the record of credential %q: %w on this hub", token.Subject, ErrNotFound)
+	}
+	var batch recordBatch
+	if !stored.value.hasAttestationKey(publicKey) {
+		addUpdate(&batch, stored, stored.value.addAttestationKey(publicKey))
+	}
+	return a.replica.commit(&batch)
+}
+
+// RequestKeyRegistration asks the server at serverURL to register publicKey for token.
+func RequestKeyRegistration(ctx context.Context, client *http.Client, serverURL, token string, publicKey []byte) error {
+	body, err := json.Marshal(AttestationKeyRequest{publicKey})
+	if err == nil {
+		err = callServer(ctx, client, http.MethodPost, serverURL, AttestationKeyPath, buildBearerHeader(token), body, new(struct{}))
+	}
+	if err != nil {
+		return fmt.Errorf("register attestation key at %s: %w", remote.RedactURL(serverURL), err)
+	}
+	return nil
+}

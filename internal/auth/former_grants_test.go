@@ -1,0 +1,50 @@
+package auth
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/bubbletest"
+	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/store"
+)
+
+func TestReplacementKeepsFormerGrantsForALimitedTime(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		hub := openAuthenticator(t, Options{})
+		replace := func(channel string) store.Access {
+			grants := Grants{"orders": {Read: []string{channel}, Write: []string{channel}}}
+			issued, err := hub.Issue(IssueRequest{Credentials: []Credential{{Name: "tablet-1", Grants: grants}}, Replace: true})
+			require.NoError(t, err)
+			access, _ := requireValidToken(t, hub, issued[0].Token).Access("orders")
+			return access
+		}
+		requireFormerChannels := func(current store.Access, expected ...string) {
+			t.Helper()
+			former, err := hub.ListFormerAccess("orders", current)
+			var channels []string
+			for _, access := range former {
+				channels = append(channels, access.Write...)
+			}
+			if err != nil || !slices.Equal(channels, expected) {
+				t.Errorf("ListFormerAccess() has the channels %q and error %v, expected %q", channels, err, expected)
+			}
+		}
+		replace("crew-1")
+		first := replace("crew-1")
+		requireFormerChannels(first)
+		requireFormerChannels(replace("crew-2"), "crew-1")
+		requireFormerChannels(first)
+
+		time.Sleep(FormerGrantLifetime - time.Hour)
+		third := replace("crew-3")
+		requireFormerChannels(third, "crew-2", "crew-1")
+		time.Sleep(2 * time.Hour)
+		requireFormerChannels(third, "crew-2")
+
+		require.NoError(t, hub.Revoke("tablet-1", false))
+		requireFormerChannels(third)
+		requireFormerChannels(replace("crew-4"))
+	})
+}
