@@ -7,7 +7,9 @@ type Capabilities uint64
 
 // The bit of a capability is part of the wire format: append new ones, and never reuse one.
 const (
-	capabilityLimit Capabilities = 1 << iota
+	// CapabilityResume adds segments, receipts, fetch streams, snapshots and positions inside a page.
+	CapabilityResume Capabilities = 1 << iota
+	capabilityLimit
 )
 
 // AllCapabilities is the set that this version implements.

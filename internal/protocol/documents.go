@@ -17,6 +17,8 @@ const (
 	KindFailure
 	// KindCompressedTransfer: Data and Verbatim are a revtree.PackedTransfer whose bodies a codebook compressed.
 	KindCompressedTransfer
+	// KindOversized: the reply has about Length bytes, and must be fetched. It needs CapabilityResume.
+	KindOversized
 )
 
 // Document is the reply to one RequestItem.
@@ -25,6 +27,8 @@ type Document struct {
 	ID   string
 	Kind DocumentKind
 	Data []byte
+	// Length belongs to KindOversized.
+	Length uint64
 
 	// In a KindCompressedTransfer, CodebookSlot names the codebook, and Codebook replaces the one in
 	// that slot unless it is nil. Verbatim skips the frame's compression.
@@ -63,6 +67,8 @@ func (m *Documents) transcode(c *codec) {
 			transcodeWith(c, &document.Summary, revtree.AppendSummary, revtree.DecodeSummary)
 			c.transcodeChannels(&document.Channels)
 			c.transcodeFlags(&document.Confirmed)
+		case KindOversized:
+			c.transcodeVarint(&document.Length)
 		case KindAbsent:
 		default:
 			c.fail("unknown document kind %d", document.Kind)

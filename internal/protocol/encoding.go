@@ -2,8 +2,6 @@ package protocol
 
 import (
 	"fmt"
-
-	"github.com/portmere/coppice/internal/revtree"
 )
 
 // Limits on the number of elements in a message. They bound what decoding allocates.
@@ -15,6 +13,8 @@ const (
 	MaxFetchRevisions   = 1 << 14
 	MaxReportedSetAside = 256
 	MaxStoredSetAside   = 4096
+	MaxSetAside         = 1 << 17
+	MaxKeptCodebooks    = 16
 
 	maxTextBytes = 8192
 )
@@ -33,6 +33,10 @@ const (
 	typeHeartbeat
 	typeClose
 	typeAttestations
+	typeSegment
+	typeLastSegment
+	typeReceipt
+	typeStreamFetch
 )
 
 func newMessage(t messageType) (Message, error) {
@@ -59,6 +63,12 @@ func newMessage(t messageType) (Message, error) {
 		return new(Close), nil
 	case typeAttestations:
 		return new(Attestations), nil
+	case typeSegment, typeLastSegment:
+		return &Segment{IsLast: t == typeLastSegment}, nil
+	case typeReceipt:
+		return new(Receipt), nil
+	case typeStreamFetch:
+		return &Fetch{Stream: 1}, nil
 	}
 	return nil, fmt.Errorf("%w: unknown message type %d", ErrMalformed, t)
 }
@@ -69,8 +79,6 @@ func (*Offers) messageType() messageType          { return typeOffers }
 func (*Request) messageType() messageType         { return typeRequest }
 func (*Documents) messageType() messageType       { return typeDocuments }
 func (*Acknowledgement) messageType() messageType { return typeAcknowledgement }
-func (*Fetch) messageType() messageType           { return typeFetch }
-func (*Chunk) messageType() messageType           { return typeChunk }
 func (*Heartbeat) messageType() messageType       { return typeHeartbeat }
 func (*Close) messageType() messageType           { return typeClose }
 
@@ -89,7 +97,7 @@ func (m *Hello) transcode(c *codec) {
 	})
 	c.transcodeVarint(&m.DocumentCount)
 	c.transcodeVarint(&m.CodebookSlotCount)
-	bits := c.transcodeBits(uint64(m.Capabilities)<<capabilityShift, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack)
+	bits := c.transcodeBits(uint64(m.Capabilities)<<capabilityShift, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed)
 	if c.decoding {
 		m.Capabilities = Capabilities(bits >> capabilityShift)
 	}
@@ -106,6 +114,14 @@ func transcodeCursor(c *codec, cursor *Cursor) {
 func (m *Subscribe) transcode(c *codec) {
 	transcodeList(c, &m.Cursors, MaxChannels, transcodeCursor)
 	transcodeList(c, &m.Buckets, MaxBuckets, (*codec).transcodeFixed64)
+	if c.hasTrailer(len(m.CodebookIDs) > 0) {
+		transcodeList(c, &m.CodebookIDs, MaxKeptCodebooks, func(c *codec, id *[8]byte) { c.transcodeArray(id[:]) })
+	}
+}
+
+// hasTrailer tells whether optional fields follow at the end of a message.
+func (c *codec) hasTrailer(isSet bool) bool {
+	return isSet || c.decoding && len(c.data) > 0
 }
 
 // Identifiers compress better without the digests between them.
@@ -118,7 +134,24 @@ func (m *Offers) transcode(c *codec) {
 	})
 	c.transcodeVarint(&m.Through)
 	c.transcodeVarint(&m.Horizon)
-	c.transcodeFlags(&m.Complete)
+	isExtended := len(m.Sequences) > 0 || m.RemainingCount > 0
+	if c.transcodeFlags(&m.Complete, &isExtended); !isExtended {
+		return
+	}
+	var previous uint64
+	transcodeList(c, &m.Sequences, MaxPageOffers, func(c *codec, sequence *uint64) { c.transcodeStep(sequence, &previous) })
+	if c.transcodeVarint(&m.RemainingCount); len(m.Sequences) != 0 && len(m.Sequences) != len(m.Offers) {
+		c.fail("%d sequence numbers for %d offers", len(m.Sequences), len(m.Offers))
+	}
+}
+
+// transcodeStep encodes value as its difference from previous, which it then replaces.
+func (c *codec) transcodeStep(value, previous *uint64) {
+	step := *value - *previous
+	if c.transcodeVarint(&step); c.decoding {
+		*value = *previous + step
+	}
+	*previous = *value
 }
 
 func (m *Request) transcode(c *codec) {
@@ -126,11 +159,7 @@ func (m *Request) transcode(c *codec) {
 	var previousIndex uint64
 	transcodeList(c, &m.Items, MaxPageOffers, func(c *codec, item *RequestItem) {
 		if m.ForPage {
-			step := item.Index - previousIndex
-			if c.transcodeVarint(&step); c.decoding {
-				item.Index = previousIndex + step
-			}
-			previousIndex = item.Index
+			c.transcodeStep(&item.Index, &previousIndex)
 		} else {
 			c.transcodeText(&item.ID)
 		}
@@ -147,25 +176,11 @@ func (m *Acknowledgement) transcode(c *codec) {
 	c.transcodeVarint(&m.PageCount)
 	c.transcodeVarint(&m.Through)
 	c.transcodeVarint(&m.ChangedCount)
-	c.transcodeFlags(&m.Settled)
+	hasCounts := m.Counts != nil
+	c.transcodeFlags(&m.Settled, &hasCounts)
 	transcodeList(c, &m.SetAside, MaxReportedSetAside, transcodeSetAside)
 	c.transcodeVarint(&m.SetAsideCount)
-}
-
-func (m *Fetch) transcode(c *codec) {
-	c.transcodeText(&m.ID)
-	transcodeList(c, &m.Revisions, MaxFetchRevisions, func(c *codec, id *revtree.RevisionID) {
-		transcodeWith(c, id, revtree.AppendRevisionID, revtree.DecodeRevisionID)
-	})
-	c.transcodeArray(m.SHA256[:])
-	c.transcodeVarint(&m.Offset)
-}
-
-func (m *Chunk) transcode(c *codec) {
-	c.transcodeBytes(&m.Data)
-	transcodeList(c, &m.Bodies, MaxFetchRevisions, (*codec).transcodeBytes)
-	c.transcodeFlags(&m.Last)
-	c.transcodeText(&m.Failure)
+	transcodeOptional(c, &m.Counts, hasCounts, transcodeCounts)
 }
 
 func (m *Heartbeat) transcode(c *codec) { c.transcodeVarint(&m.IntervalSeconds) }
@@ -178,7 +193,15 @@ func (m *Close) transcode(c *codec) {
 func (m *Checkpoint) transcode(c *codec) {
 	c.transcodeVarint(&m.Horizon)
 	transcodeList(c, &m.Cursors, MaxChannels, transcodeCursor)
-	transcodeList(c, &m.SetAside, MaxStoredSetAside, transcodeSetAside)
+	transcodeList(c, &m.SetAside, MaxSetAside, transcodeSetAside)
+	if c.hasTrailer(len(m.StagedStates) > 0 || m.RetryPosition != "") {
+		transcodeList(c, &m.StagedStates, MaxSetAside, func(c *codec, state *Offer) {
+			c.transcodeText(&state.ID)
+			c.transcodeFixed64(&state.Digest)
+		})
+		c.transcodeText(&m.RetryPosition)
+		c.transcodeVarint(&m.RetryTime)
+	}
 }
 
 // Encode returns the stored form of the checkpoint.

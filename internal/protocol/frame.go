@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"slices"
 	"sync"
 
@@ -90,6 +91,15 @@ func (f *Framer) RecycleChunk(chunk *Chunk) {
 
 // AppendFrame appends the frame of message to dst.
 func (f *Framer) AppendFrame(dst []byte, message Message, compress bool) ([]byte, error) {
+	minPlainBytes := math.MaxInt
+	if compress {
+		minPlainBytes = minCompressedBytes
+	}
+	return f.appendFrame(dst, message.messageType(), message, minPlainBytes, f.compress)
+}
+
+// appendFrame uses compress if the message has minPlainBytes outside its verbatim section.
+func (f *Framer) appendFrame(dst []byte, t messageType, message Message, minPlainBytes int, compress func(dst, plain []byte) ([]byte, error)) (_ []byte, err error) {
 	start := len(dst)
 	dst = append(dst, make([]byte, headerBytes)...)
 	buffer := f.GetBuffer()
@@ -97,27 +107,20 @@ func (f *Framer) AppendFrame(dst []byte, message Message, compress bool) ([]byte
 	c := codec{data: buffer.Data, verbatim: append(dst, make([]byte, verbatimPrefixBytes)...)}
 	message.transcode(&c)
 	buffer.Data = c.data
-	kind := byte(message.messageType())
+	kind := byte(t)
 	if verbatimBytes := len(c.verbatim) - len(dst) - verbatimPrefixBytes; verbatimBytes > 0 {
 		binary.LittleEndian.PutUint32(c.verbatim[len(dst):], uint32(verbatimBytes))
 		dst, kind = c.verbatim, kind|flagVerbatim
 	}
 	messageBytes := len(c.data) + len(dst) - start - headerBytes
-	if limit := getSizeLimit(message.messageType()); messageBytes > limit {
+	if limit := getSizeLimit(t); messageBytes > limit {
 		return nil, fmt.Errorf("message of %d bytes exceeds the limit of %d", messageBytes, limit)
 	}
 
-	if compress && len(c.data) >= minCompressedBytes {
-		encoder, err := f.getEncoder()
-		if err != nil {
+	if len(c.data) >= minPlainBytes {
+		if dst, err = compress(dst, c.data); err != nil {
 			return nil, err
 		}
-		if len(c.data) > maxPooledBytes {
-			// Growing by appends would touch five times the result's size. Unused capacity is never touched.
-			dst = append(make([]byte, 0, len(dst)+encoder.MaxEncodedSize(len(c.data))), dst...)
-		}
-		dst = encoder.EncodeAll(c.data, dst)
-		f.encoders.Put(encoder)
 		kind |= flagCompressed
 	} else {
 		dst = append(dst, c.data...)
@@ -130,6 +133,34 @@ func (f *Framer) AppendFrame(dst []byte, message Message, compress bool) ([]byte
 	binary.LittleEndian.PutUint32(header[9:], computeChecksum(payload))
 	binary.LittleEndian.PutUint32(header[13:], computeChecksum(header[:13]))
 	return dst, nil
+}
+
+func (f *Framer) compress(dst, plain []byte) ([]byte, error) {
+	encoder, err := f.getEncoder()
+	if err != nil {
+		return nil, err
+	}
+	defer f.encoders.Put(encoder)
+	if len(plain) > maxPooledBytes {
+		// Growing by appends would touch five times the result's size. Unused capacity is never touched.
+		dst = append(make([]byte, 0, len(dst)+encoder.MaxEncodedSize(len(plain))), dst...)
+	}
+	return encoder.EncodeAll(plain, dst), nil
+}
+
+// decompress refuses a result that is much longer than plainLength.
+func (f *Framer) decompress(compressed []byte, plainLength int) ([]byte, error) {
+	decoder, err := f.getDecoder()
+	if err != nil {
+		return nil, err
+	}
+	defer f.decoders.Put(decoder)
+	// The capacity bounds the output. The decoder's fast path needs 16 spare bytes.
+	plain, err := decoder.DecodeAll(compressed, make([]byte, 0, plainLength+16))
+	if err != nil {
+		return nil, fmt.Errorf("%w: decompress a frame of %d bytes: %w", ErrMalformed, plainLength, err)
+	}
+	return plain, nil
 }
 
 func (f *Framer) getEncoder() (*zstd.Encoder, error) {
@@ -214,16 +245,14 @@ func (f *Framer) ReadMessage(r io.Reader, header Header) (Message, error) {
 		end := verbatimPrefixBytes + binary.LittleEndian.Uint32(data)
 		verbatim, data = data[verbatimPrefixBytes:end], data[end:]
 	}
+	plainLength := max(0, int(header.messageBytes)-int(header.payloadBytes)+len(data))
+	if segment, isSegment := message.(*Segment); isSegment {
+		segment.verbatim, segment.compressed, segment.plainLength = verbatim, data, plainLength
+		return segment, nil
+	}
 	if header.kind&flagCompressed != 0 {
-		decoder, err := f.getDecoder()
-		if err != nil {
+		if data, err = f.decompress(data, plainLength); err != nil {
 			return nil, err
-		}
-		// The capacity bounds the output. The decoder's fast path needs 16 spare bytes.
-		data, err = decoder.DecodeAll(data, make([]byte, 0, int(header.messageBytes)-len(verbatim)+16))
-		f.decoders.Put(decoder)
-		if err != nil {
-			return nil, fmt.Errorf("%w: decompress a frame of %d bytes: %w", ErrMalformed, header.messageBytes, err)
 		}
 	}
 	return message, decode(data, verbatim, message.transcode)

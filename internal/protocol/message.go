@@ -3,13 +3,11 @@
 // describes the order in which messages are exchanged.
 package protocol
 
-import "github.com/portmere/coppice/internal/revtree"
-
 // Version is the wire format version. Both sides of a session must use the same one; the protocol
 // grows by Capabilities instead.
 const Version = 1
 
-// Message is one of the pointer types declared in this file.
+// Message is one of the pointer types declared in this package.
 type Message interface {
 	messageType() messageType
 	// transcode visits every field in wire order, to encode or to decode it.
@@ -46,6 +44,8 @@ type Hello struct {
 	Subscribed bool
 	// RolledBack tells the client that the server has seen a later state of its database.
 	RolledBack bool
+	// Resumed tells that the client's previous session was interrupted, and asks for small units of work.
+	Resumed bool
 
 	// RequestedChannels is what the client pulls.
 	RequestedChannels []string
@@ -66,6 +66,8 @@ type Subscribe struct {
 	Cursors []Cursor
 	// Buckets holds the receiver's range digests, if it has no checkpoint and many documents.
 	Buckets []uint64
+	// CodebookIDs lists, by slot, the codebooks that the receiver kept from an interrupted session.
+	CodebookIDs [][8]byte
 }
 
 // Offer announces the state of one document. Digest 0 means that the document has left the
@@ -84,6 +86,11 @@ type Offers struct {
 	Horizon uint64
 	// Complete tells that Through was the end of the feed.
 	Complete bool
+	// Sequences, if not empty, holds the ascending sequence number of each offer. The feed has been
+	// offered up to each of them, so the checkpoint can move inside the page.
+	Sequences []uint64
+	// RemainingCount estimates the offers that follow this page.
+	RemainingCount uint64
 }
 
 // RequestItem names a document by its index in a page of offers, or else by its ID.
@@ -117,27 +124,8 @@ type Acknowledgement struct {
 	// SetAside lists at most MaxReportedSetAside of SetAsideCount documents.
 	SetAside      []SetAside
 	SetAsideCount uint64
-}
-
-// Fetch asks for the bodies of Revisions or, if there are none, for the attachment with the
-// given SHA256 from Offset on. Replies keep the order of fetches.
-type Fetch struct {
-	ID        string
-	Revisions []revtree.RevisionID
-	SHA256    [32]byte
-	Offset    uint64
-}
-
-// Chunk is part of the reply to a Fetch: attachment bytes, or the bodies of the next
-// revisions, where an empty body means that the revision is no longer a leaf.
-type Chunk struct {
-	Data   []byte
-	Bodies [][]byte
-	Last   bool
-	// Failure, if not empty, ends the reply early.
-	Failure string
-
-	buffer *Buffer // set by ReadMessage
+	// Counts needs CapabilityResume.
+	Counts *Counts
 }
 
 // Heartbeat shows that the connection is alive. With IntervalSeconds, a client that has caught
@@ -168,4 +156,11 @@ type Checkpoint struct {
 	Horizon  uint64
 	Cursors  []Cursor
 	SetAside []SetAside
+	// StagedStates names the documents of SetAside whose staged state includes every change up to
+	// Cursors. The digest is a prefix of that snapshot's SHA-256.
+	StagedStates []Offer
+	// RetryPosition is where an interrupted round of retries continues.
+	RetryPosition string
+	// RetryTime is when RetryPosition last changed, in Unix seconds.
+	RetryTime uint64
 }

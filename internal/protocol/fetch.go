@@ -1,0 +1,119 @@
+package protocol
+
+import "github.com/portmere/coppice/internal/revtree"
+
+// StreamCount bounds the stream number of a Fetch. Stream 0 is that of the base protocol; the
+// others need CapabilityResume.
+const StreamCount = 8
+
+// Fetch asks for content from Offset on: the bodies of Revisions if there are any, else the
+// document's state if IsState is set, else the attachment with the given SHA256. Replies keep the
+// order of fetches within each Stream.
+//
+// Outside stream 0, bodies and states are sent as a snapshot: a sequence of frames that stays the
+// same while the document changes. SHA256 then names the snapshot to continue, if any.
+type Fetch struct {
+	ID        string
+	Revisions []revtree.RevisionID
+	SHA256    [32]byte
+	Offset    uint64
+
+	Stream  uint64
+	IsState bool
+	// Basis is the receiver's basis or, with BasisRange, a part of it.
+	Basis      []byte
+	BasisRange *ContentRange
+}
+
+// ContentRange locates bytes in content that travels in several messages.
+type ContentRange struct {
+	SHA256         [32]byte
+	Length, Offset uint64
+}
+
+// Chunk is part of the reply to a Fetch: bytes of an attachment or a snapshot or, in stream 0, the
+// bodies of the next revisions, where an empty body means that the revision is no longer a leaf.
+type Chunk struct {
+	Data   []byte
+	Bodies [][]byte
+	Last   bool
+	// Failure, if not empty, ends the reply early.
+	Failure string
+
+	Stream uint64
+	// Snapshot is set in the first chunk of a snapshot. IsRetained tells that an earlier Fetch
+	// took it, so that the document may have changed since.
+	Snapshot   *ContentRange
+	IsRetained bool
+	// NeedsBasis asks for the same Fetch with the basis from BasisOffset on.
+	NeedsBasis  bool
+	BasisOffset uint64
+
+	buffer *Buffer // set by ReadMessage
+}
+
+func (m *Fetch) messageType() messageType {
+	if m.Stream != 0 {
+		return typeStreamFetch
+	}
+	return typeFetch
+}
+
+func (*Chunk) messageType() messageType { return typeChunk }
+
+func (m *Fetch) transcode(c *codec) {
+	c.transcodeText(&m.ID)
+	transcodeList(c, &m.Revisions, MaxFetchRevisions, func(c *codec, id *revtree.RevisionID) {
+		transcodeWith(c, id, revtree.AppendRevisionID, revtree.DecodeRevisionID)
+	})
+	c.transcodeArray(m.SHA256[:])
+	c.transcodeVarint(&m.Offset)
+	if m.Stream == 0 {
+		return
+	}
+	transcodeStream(c, &m.Stream)
+	hasRange := m.BasisRange != nil
+	c.transcodeFlags(&m.IsState, &hasRange)
+	c.transcodeBytes(&m.Basis)
+	transcodeOptional(c, &m.BasisRange, hasRange, transcodeContentRange)
+}
+
+func (m *Chunk) transcode(c *codec) {
+	c.transcodeBytes(&m.Data)
+	transcodeList(c, &m.Bodies, MaxFetchRevisions, (*codec).transcodeBytes)
+	hasStream, hasSnapshot := m.Stream != 0, m.Snapshot != nil
+	c.transcodeFlags(&m.Last, &hasStream, &hasSnapshot, &m.IsRetained, &m.NeedsBasis)
+	c.transcodeText(&m.Failure)
+	if hasStream {
+		transcodeStream(c, &m.Stream)
+	}
+	transcodeOptional(c, &m.Snapshot, hasSnapshot, transcodeContentRange)
+	if m.NeedsBasis {
+		c.transcodeVarint(&m.BasisOffset)
+	}
+}
+
+func transcodeStream(c *codec, stream *uint64) {
+	if c.transcodeVarint(stream); *stream == 0 || *stream >= StreamCount {
+		c.fail("stream %d, expected 1 to %d", *stream, StreamCount-1)
+	}
+}
+
+func transcodeContentRange(c *codec, content *ContentRange) {
+	c.transcodeArray(content.SHA256[:])
+	c.transcodeVarint(&content.Length)
+	if c.transcodeVarint(&content.Offset); c.decoding && (content.Offset > content.Length || content.Length > MaxMessageBytes+MaxControlBytes) {
+		c.fail("offset %d in content of %d bytes", content.Offset, content.Length)
+	}
+}
+
+// transcodeOptional handles a field whose presence an earlier flag has announced.
+func transcodeOptional[T any](c *codec, field **T, isPresent bool, transcode func(*codec, *T)) {
+	if !isPresent {
+		return
+	}
+	if c.decoding {
+		*field = new(T)
+	}
+	transcode(c, *field)
+}

@@ -1,0 +1,59 @@
+package protocol
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"reflect"
+	"testing"
+
+	"github.com/portmere/coppice/internal/require"
+)
+
+func encodeSegments(t *testing.T, framer *Framer, parts []Documents) (segments []*Segment) {
+	t.Helper()
+	frames, ends, err := framer.AppendSegments(nil, parts)
+	require.NoError(t, err)
+	start := 0
+	for _, end := range ends {
+		message, err := decodeFrame(framer, frames[start:end])
+		require.NoError(t, err)
+		segments, start = append(segments, message.(*Segment)), end
+	}
+	return segments
+}
+
+func TestEveryPrefixOfABatchDecodes(t *testing.T) {
+	var parts []Documents
+	var expected []Document
+	for index := range 7 {
+		data := bytes.Repeat(fmt.Appendf(nil, `{"reading":%d}`, index), 1+index*index*300)
+		expected = append(expected, Document{Kind: KindCompressedTransfer, Data: data, Verbatim: []byte{byte(index)}})
+		parts = append(parts, Documents{Documents: expected[index:]})
+	}
+	var framer Framer
+	var decoder SegmentDecoder
+	for interval := 1; interval <= len(parts); interval++ {
+		var actual []Document
+		for index, segment := range encodeSegments(t, &framer, parts) {
+			if require.NoError(t, decoder.AddSegment(segment)); (index+1)%interval == 0 || segment.IsLast {
+				message, err := decoder.DecodePending(&framer)
+				require.NoError(t, err)
+				if actual = append(actual, message.Documents...); !reflect.DeepEqual(actual, expected[:index+1]) {
+					t.Fatalf("decoding every %d segments, the first %d differ from what was encoded", interval, index+1)
+				}
+			}
+		}
+	}
+}
+
+func TestEndlessBatchIsRefused(t *testing.T) {
+	segment := encodeSegments(t, new(Framer), []Documents{{}, {}})[0]
+	var decoder SegmentDecoder
+	for range MaxSegmentedBytes / headerBytes {
+		if err := decoder.AddSegment(segment); errors.Is(err, ErrMalformed) {
+			return
+		}
+	}
+	t.Error("AddSegment accepted every segment, expected ErrMalformed")
+}
