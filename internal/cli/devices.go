@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -30,9 +31,10 @@ func newDevicesCommand(g *globalOptions) *cobra.Command {
 			return err
 		}
 		return g.printResult(g.command, response, func(w io.Writer) {
-			rows := [][]any{{"NAME", "ROLE", "CONNECTED", "LAST CONTACT", "LAG", "SET ASIDE"}}
+			rows := [][]any{{"NAME", "ROLE", "VERSION", "CONNECTED", "LAST CONTACT", "LAG", "SET ASIDE"}}
 			for _, d := range response.Devices {
-				rows = append(rows, []any{d.Name, d.Role, d.Connected, formatTime(d.LastContact), time.Duration(d.LagSeconds) * time.Second, d.SetAsideCount})
+				lag := time.Duration(d.LagSeconds) * time.Second
+				rows = append(rows, []any{d.Name, d.Role, cmp.Or(d.Version, "unknown"), d.Connected, formatTime(d.LastContact), lag, d.SetAsideCount})
 			}
 			printTable(w, rows)
 		})

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/portmere/coppice/internal/version"
 )
 
 // Command groups, in the order of the help text.
@@ -54,7 +56,7 @@ func newRootCommand(g *globalOptions) *cobra.Command {
 		Example: `  coppice demo
   coppice serve --data ./hub
   coppice put orders order-1 '{"status":"open"}' --data ./hub`,
-		Version:       getVersion(),
+		Version:       version.Get(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {

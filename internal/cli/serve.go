@@ -8,6 +8,7 @@ import (
 
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/server"
+	"github.com/portmere/coppice/internal/version"
 )
 
 func newServeCommand(g *globalOptions) *cobra.Command {
@@ -43,7 +44,7 @@ The node writes its URL to DATA/server-url, and is ready when GET /_up returns 2
 				tuneRuntimeForTablet()
 			}
 			slowSysmon()
-			return server.Run(ctx, settings, getVersion(), command.ErrOrStderr(), releaseMemoryWhenIdle)
+			return server.Run(ctx, settings, version.Get(), command.ErrOrStderr(), releaseMemoryWhenIdle)
 		},
 	}
 	config.AddFlags(command.Flags())

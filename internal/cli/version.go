@@ -4,23 +4,11 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/portmere/coppice/internal/version"
 )
-
-// releaseVersion is set by the linker in release archives.
-var releaseVersion string
-
-func getVersion() string {
-	if releaseVersion != "" {
-		return releaseVersion
-	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
-}
 
 func newVersionCommand(g *globalOptions) *cobra.Command {
 	return &cobra.Command{
@@ -30,9 +18,9 @@ func newVersionCommand(g *globalOptions) *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
-			result := map[string]string{"version": getVersion(), "go": runtime.Version(), "platform": platform}
+			result := map[string]string{"version": version.Get(), "go": runtime.Version(), "platform": platform}
 			return g.printResult(command, result, func(w io.Writer) {
-				fmt.Fprintf(w, "coppice %s %s %s\n", getVersion(), runtime.Version(), platform)
+				fmt.Fprintf(w, "coppice %s %s %s\n", version.Get(), runtime.Version(), platform)
 			})
 		},
 	}

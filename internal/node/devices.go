@@ -28,8 +28,10 @@ const (
 // Device is what a server knows of a node that has synced a database with it.
 type Device struct {
 	// Name is the credential's name or, for a credential with full access, the node's own.
-	Name         string    `json:"name"`
-	Role         string    `json:"role"`
+	Name string `json:"name"`
+	Role string `json:"role"`
+	// Version is the software version in the latest session, or "" if that is unknown.
+	Version      string    `json:"version"`
 	Connected    bool      `json:"connected"`
 	LastContact  time.Time `json:"last_contact"`
 	LastCaughtUp time.Time `json:"last_caught_up,omitzero"`
@@ -80,7 +82,7 @@ func truncateText(text string) string {
 	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), maxDeviceTextBytes)], "?"))
 }
 
-func (n *Node) connectDevice(database *store.Database, name, role string) *deviceConnection {
+func (n *Node) connectDevice(database *store.Database, name, role, version string) *deviceConnection {
 	key := deviceKey{database, truncateText(name)}
 	device, isCached := n.devices.stored.Get(storedDeviceKey{getCurrentEpoch(database), key.name})
 	if !isCached {
@@ -110,6 +112,7 @@ func (n *Node) connectDevice(database *store.Database, name, role string) *devic
 	if _, known := profiles[Role(role)]; known {
 		c.device.Role = role
 	}
+	c.device.Version = version
 	c.markDirtyLocked()
 	return c
 }

@@ -31,11 +31,12 @@ type incomingKey struct {
 
 // incomingSession connects the callbacks of one accepted session to the node.
 type incomingSession struct {
-	node      *Node
-	handle    *store.Handle
-	link      *link // nil if the database has none
-	cancel    context.CancelCauseFunc
-	startTime time.Time
+	node        *Node
+	handle      *store.Handle
+	link        *link // nil if the database has none
+	cancel      context.CancelCauseFunc
+	startTime   time.Time
+	peerVersion string
 
 	// The remaining fields are set by handleHello.
 	key      incomingKey
@@ -64,7 +65,7 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 	defer cancel(nil)
 
 	name := handle.Database().Name()
-	s := &incomingSession{node: n, handle: handle, link: n.getLink(name), cancel: cancel, startTime: time.Now()}
+	s := &incomingSession{node: n, handle: handle, link: n.getLink(name), cancel: cancel, startTime: time.Now(), peerVersion: replicate.GetPeerVersion(conn)}
 	n.mutex.Lock()
 	n.sessions[s] = struct{}{}
 	n.mutex.Unlock()
@@ -116,7 +117,7 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 	if s.peerName = access.Name; trusted {
 		s.peerName = peer.Name
 	}
-	if s.device = n.connectDevice(database, s.peerName, peer.Role); !trusted && s.device.countSessions() > maxCredentialSessions {
+	if s.device = n.connectDevice(database, s.peerName, peer.Role, s.peerVersion); !trusted && s.device.countSessions() > maxCredentialSessions {
 		return fmt.Errorf("%w: credential %q has more than %d sync sessions", store.ErrLimitExceeded, access.Name, maxCredentialSessions)
 	}
 	if peer.ReplicaID != 0 {

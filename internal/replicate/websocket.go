@@ -16,6 +16,7 @@ import (
 
 	"github.com/portmere/coppice/internal/cork"
 	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/version"
 )
 
 // The first bytes of a client's stream travel in its upgrade request, which saves a round trip.
@@ -26,6 +27,9 @@ const (
 	// maxEarlyDataBytes keeps the header well below the 8 KiB that proxies commonly accept.
 	maxEarlyDataBytes = 2 << 10
 )
+
+// productHeader is the server's counterpart of User-Agent. Proxies replace the Server header.
+const productHeader = "Coppice-Product"
 
 // DialFunc opens a connection to the sync endpoint of a database. The context bounds only the
 // dial. Without a token, the credentials are those of serverURL.
@@ -38,6 +42,7 @@ func DialWebSocket(ctx context.Context, client *http.Client, serverURL, database
 	if err != nil {
 		return nil, err
 	}
+	header.Set("User-Agent", version.FormatProduct())
 	options := &websocket.DialOptions{HTTPClient: client, HTTPHeader: header}
 	if len(earlyData) > 0 && len(earlyData) <= maxEarlyDataBytes {
 		header.Set(earlyDataHeader, base64.StdEncoding.EncodeToString(earlyData))
@@ -52,7 +57,7 @@ func DialWebSocket(ctx context.Context, client *http.Client, serverURL, database
 		}
 		return nil, err
 	}
-	return newSocketConn(socket, transport), nil
+	return newSocketConn(socket, transport, cmp.Or(version.ParseProduct(response.Header.Get(productHeader)), version.First)), nil
 }
 
 // explainRefusedUpgrade names the proxy where a node would not have given response to an upgrade request.
@@ -83,12 +88,13 @@ func AcceptWebSocket(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
 	if err == nil && len(earlyData) > 0 {
 		options.Subprotocols = []string{earlyDataProtocol}
 	}
+	w.Header().Set(productHeader, version.FormatProduct())
 	recorder := &hijackRecorder{ResponseWriter: w}
 	socket, err := websocket.Accept(recorder, r, &options)
 	if err != nil {
 		return nil, err
 	}
-	conn := newSocketConn(socket, recorder.conn)
+	conn := newSocketConn(socket, recorder.conn, version.ParseProduct(r.UserAgent()))
 	if socket.Subprotocol() == earlyDataProtocol {
 		conn.earlyData = earlyData
 	}
@@ -113,11 +119,21 @@ type socketConn struct {
 	socket *websocket.Conn
 	stream net.Conn
 	// earlyData is read before stream.
-	earlyData []byte
+	earlyData   []byte
+	peerVersion string
 }
 
-func newSocketConn(socket *websocket.Conn, transport net.Conn) *socketConn {
-	return &socketConn{Conn: cork.Find(transport), socket: socket, stream: websocket.NetConn(context.Background(), socket, websocket.MessageBinary)}
+func newSocketConn(socket *websocket.Conn, transport net.Conn, peerVersion string) *socketConn {
+	stream := websocket.NetConn(context.Background(), socket, websocket.MessageBinary)
+	return &socketConn{Conn: cork.Find(transport), socket: socket, stream: stream, peerVersion: peerVersion}
+}
+
+// GetPeerVersion returns the software version of the node at the other end of conn, or "" if it is unknown.
+func GetPeerVersion(conn net.Conn) string {
+	if c, isSocket := conn.(*socketConn); isSocket {
+		return c.peerVersion
+	}
+	return ""
 }
 
 func (c *socketConn) Read(buffer []byte) (int, error) {

@@ -9,7 +9,8 @@ import { formatQuery } from "./route.js";
  * @typedef {{active_sessions: number, queue_depth: number, failed_sessions: number, latency: LatencyInterval[]}} SyncStatistics
  * @typedef {{name: string, role: string, time: string, problems: string[], disk_bytes: number,
  *   sync: SyncStatistics, databases: DatabaseSummary[], tasks: Task[]}} Overview
- * @typedef {{name: string, role: string, state: string, last_contact: string, lag_seconds: number, set_aside_count: number}} Device
+ * @typedef {{name: string, role: string, version: string, state: string, last_contact: string,
+ *   lag_seconds: number, set_aside_count: number}} Device
  * @typedef {{time: string, counts: Record<string, number>, match_count: number, page_length: number, devices: Device[]}} DevicePage
  * @typedef {{rev: string, deleted: boolean}} Leaf
  * @typedef {{leaves: Leaf[], revisions: {rev: string, parent?: string}[]}} Tree leaves are in winner order

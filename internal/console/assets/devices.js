@@ -28,6 +28,7 @@ export async function renderDevices({ database, parameters }) {
   const rows = page.devices.map((device) => [
     createElement("strong", {}, device.name),
     device.role,
+    device.version || "unknown",
     createBadge(deviceStates[device.state].label, deviceStates[device.state].tone),
     createElement("time", { title: device.last_contact },
       device.state === "connected" ? "now" : `${formatDuration(Math.max(1, Math.round((Date.parse(page.time) - Date.parse(device.last_contact)) / 1000)))} ago`),
@@ -38,7 +39,7 @@ export async function renderDevices({ database, parameters }) {
   return [
     createElement("div", { class: "tabs" }, ...tabs),
     createCard("Least recently seen first", createSearch("Device name", search, (value) => formatChangedLink({ search: value, skip: 0 })),
-      createTable(["Device", "Role", "State", "#Last contact", "#Lag", "#Set aside"], rows, "No device matches."),
+      createTable(["Device", "Role", "Version", "State", "#Last contact", "#Lag", "#Set aside"], rows, "No device matches."),
       createPager(`${formatCount(Math.min(skip + 1, end))}–${formatCount(end)} of ${formatCount(page.match_count)}`, {
         Previous: skip > 0 ? formatChangedLink({ skip: Math.max(0, skip - page.page_length) }) : undefined,
         Next: end < page.match_count ? formatChangedLink({ skip: end }) : undefined,
