@@ -14,6 +14,7 @@ import (
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/dump"
 )
 
 // validateDocumentArguments keeps an id such as "_compact" or "" from selecting another endpoint.
@@ -40,9 +41,9 @@ func readBodyArgument(command *cobra.Command, argument string) ([]byte, error) {
 	if argument != "-" {
 		return []byte(argument), nil
 	}
-	body, err := io.ReadAll(io.LimitReader(config.NewTextReader(command.InOrStdin()), maxLineBytes+1))
-	if len(body) > maxLineBytes {
-		return nil, newExitError(exitUsage, "the document on standard input exceeds %d bytes", maxLineBytes)
+	body, err := io.ReadAll(io.LimitReader(config.NewTextReader(command.InOrStdin()), dump.MaxDocumentBytes+1))
+	if len(body) > dump.MaxDocumentBytes {
+		return nil, newExitError(exitUsage, "the document on standard input exceeds %d bytes", dump.MaxDocumentBytes)
 	}
 	return body, err
 }

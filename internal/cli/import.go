@@ -10,57 +10,101 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/dump"
 )
+
+type importResult struct {
+	Imported int `json:"imported"`
+	Refused  int `json:"refused"`
+	// Unchanged and WithoutHistory are parts of Imported.
+	Unchanged      int `json:"unchanged,omitzero"`
+	WithoutHistory int `json:"without_history,omitzero"`
+	Omitted        int `json:"omitted,omitzero"`
+}
 
 func newImportCommand(g *globalOptions) *cobra.Command {
 	return g.newClientCommand(&cobra.Command{
 		Use:     "import DATABASE [FILE]",
 		GroupID: groupDocuments,
-		Short:   "Write documents from JSON Lines",
-		Long: `Write one JSON document per line from FILE or standard input into an existing database.
+		Short:   "Write documents from JSON Lines, or from a CouchDB or PouchDB export",
+		Long: `Write the documents in FILE or standard input into an existing database. The input is JSON Lines,
+an array, the output of couchbackup or pouchdb-dump, or a body of _all_docs, _changes, _find,
+_bulk_get or _bulk_docs.
 
-A line without _id gets a generated one. A line with _rev updates that revision, or creates
-the document if the database has never held it. A line with _revisions, from export --history,
-is merged as a replicated revision.
+A document that is new to the database keeps its _rev. Otherwise _rev names the revision that it
+replaces, unless the content is the same. A document with _revisions is merged as a replicated
+revision. One without _id gets a generated id.
 
-A file is validated first, so an invalid line changes nothing. A stream stops at an invalid line.
-Lines that the server refuses are reported, and the others are written.`,
-		Example: "  coppice import orders orders.jsonl\n  coppice export orders --history --config old.toml | coppice import orders --config new.toml",
-		Args:    validateDatabaseArguments(1, 2),
+A file is validated first, so invalid input changes nothing. A stream stops at invalid input.
+Documents that the server refuses are reported, and the others are written.`,
+		Example: `  coppice import orders orders.jsonl
+  couchbackup --db orders --attachments | coppice import orders
+  coppice export orders --history --config old.toml | coppice import orders --config new.toml`,
+		Args: validateDatabaseArguments(1, 2),
 	}, func(ctx context.Context, c *client.Client, arguments []string) error {
 		input, err := openInput(g.command, getArgument(arguments, 1))
 		if err != nil {
 			return err
 		}
 		defer input.Close()
-		if err := validateImportFile(ctx, input); err != nil {
+		validated, err := validateImportFile(ctx, input)
+		if err != nil {
 			return fmt.Errorf("%w; nothing was imported", err)
 		}
-		writer := &importWriter{client: c, database: arguments[0], refusals: g.command.ErrOrStderr()}
-		err = scanImportLines(ctx, input, func(line importLine) error { return writer.add(ctx, line) })
+		writer := &importWriter{client: c, database: arguments[0], diagnostics: g.command.ErrOrStderr()}
+		summary := dump.Summary{IsReplicated: validated.IsReplicated} // new_edits may follow the documents
+		err = readImport(ctx, input, &summary, func(record dump.Record) error { return writer.add(ctx, record, summary.IsReplicated) })
 		if err := errors.Join(err, writer.finish(ctx)); err != nil {
 			return fmt.Errorf("%w; %d documents were imported", err, writer.result.Imported)
 		}
-		err = g.printResult(g.command, writer.result, func(w io.Writer) { fmt.Fprintf(w, "Imported %d documents.\n", writer.result.Imported) })
-		if err == nil && writer.result.Refused > 0 {
-			return newExitError(writer.exitCode, "%d lines were refused", writer.result.Refused)
+		result := writer.result
+		result.Omitted = summary.OmittedCount
+		err = g.printResult(g.command, result, result.printText)
+		if err == nil && result.Refused > 0 {
+			return newExitError(writer.exitCode, "%d documents were refused", result.Refused)
 		}
 		return err
 	})
 }
 
-// validateImportFile checks every line if input is a regular file, and rewinds it.
-func validateImportFile(ctx context.Context, input io.Reader) error {
+func (r importResult) printText(w io.Writer) {
+	fmt.Fprintf(w, "Imported %d documents.\n", r.Imported)
+	if r.Unchanged > 0 {
+		fmt.Fprintf(w, "%d of them were already stored with the same content.\n", r.Unchanged)
+	}
+	if r.WithoutHistory > 0 {
+		fmt.Fprintf(w, "%d of them have no _revisions, so an older revision on a device will conflict with them.\n", r.WithoutHistory)
+	}
+	if r.Omitted > 0 {
+		fmt.Fprintf(w, "The input names %d other revisions, such as conflicts, without their content. They were not imported.\n", r.Omitted)
+	}
+}
+
+func readImport(ctx context.Context, input io.Reader, summary *dump.Summary, visit func(dump.Record) error) error {
+	err := dump.Read(config.NewTextReader(input), summary, func(record dump.Record) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return visit(record)
+	})
+	if errors.As(err, new(*dump.Error)) {
+		return &exitError{exitUsage, err}
+	}
+	return err
+}
+
+// validateImportFile reads all of input if it is a regular file, and rewinds it.
+func validateImportFile(ctx context.Context, input io.Reader) (summary dump.Summary, err error) {
 	file, ok := input.(*os.File)
 	if !ok {
-		return nil
+		return summary, nil
 	}
 	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
-		return err
+		return summary, err
 	}
-	if err := scanImportLines(ctx, file, func(importLine) error { return nil }); err != nil {
-		return err
+	if err = readImport(ctx, file, &summary, func(dump.Record) error { return nil }); err == nil {
+		_, err = file.Seek(0, io.SeekStart)
 	}
-	_, err := file.Seek(0, io.SeekStart)
-	return err
+	return summary, err
 }

@@ -194,7 +194,7 @@ func TestImportAndExport(t *testing.T) {
 	edited := writeTemporaryFile(t, strings.ReplaceAll(winners, "1.50", "2.50"))
 	runOnNode(t, hub, 0, "import", database, edited)
 	expectText(t, runOnNode(t, hub, 0, "get", database, "order-2499"), `"_rev": "2-`, "2.50")
-	expectText(t, runOnNode(t, hub, 4, "import", database, edited), "2503 lines were refused")
+	expectText(t, runOnNode(t, hub, 4, "import", database, edited), "2500 documents were refused")
 }
 
 func TestExampleAppWorksOfflineAndSyncs(t *testing.T) {

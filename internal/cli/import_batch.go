@@ -1,0 +1,186 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/dump"
+	"github.com/portmere/coppice/internal/edit"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+type revisionKey struct {
+	ID       string             `json:"id"`
+	Revision revtree.RevisionID `json:"rev"`
+}
+
+// importEntry is a document, how it is written, and the outcome.
+type importEntry struct {
+	dump.Record
+	// isSibling is set if the document follows another revision of its id, which makes both leaves.
+	isSibling bool
+	// isReplicated stores Revision as it is. Otherwise Revision is the parent of a new edit.
+	isReplicated bool
+	isUnchanged  bool
+	refusal      client.WriteResult
+}
+
+func (e *importEntry) hasValidationFunction() bool {
+	if !strings.HasPrefix(e.ID, document.DesignPrefix) {
+		return false
+	}
+	parsed, err := document.ParseValue(e.Text)
+	return err == nil && edit.HasValidationFunction(new(edit.Convert(&parsed)))
+}
+
+// importBatch holds documents of which none depends on the outcome of another.
+type importBatch struct {
+	client   *client.Client
+	database string
+
+	entries    []*importEntry
+	ids        map[string]bool
+	byRevision map[revisionKey]*importEntry // the entries that have a revision
+	byteCount  int
+	result     chan error
+}
+
+func newImportBatch(c *client.Client, database string) *importBatch {
+	return &importBatch{client: c, database: database, ids: map[string]bool{}, byRevision: map[revisionKey]*importEntry{}, result: make(chan error, 1)}
+}
+
+func (b *importBatch) canAdd(entry *importEntry) bool {
+	isIndependent := !b.ids[entry.ID] || (entry.isReplicated || entry.isSibling) && b.byRevision[revisionKey{entry.ID, entry.Revision}] == nil
+	return isIndependent && entry.isReplicated == b.entries[0].isReplicated &&
+		len(b.entries) < maxBatchDocuments && b.byteCount+len(entry.Text) <= maxBatchBytes
+}
+
+func (b *importBatch) add(entry *importEntry) {
+	b.entries, b.byteCount, b.ids[entry.ID] = append(b.entries, entry), b.byteCount+len(entry.Text), entry.ID != ""
+	if !entry.Revision.IsZero() {
+		b.byRevision[revisionKey{entry.ID, entry.Revision}] = entry
+	}
+}
+
+func (b *importBatch) send(ctx context.Context) error {
+	if !b.entries[0].isReplicated && len(b.byRevision) > 0 {
+		if err := b.classifyRevisions(ctx); err != nil {
+			return err
+		}
+	}
+	var replicated, edited []*importEntry
+	for _, entry := range b.entries {
+		switch {
+		case entry.isUnchanged:
+		case entry.isReplicated:
+			replicated = append(replicated, entry)
+		case entry.hasValidationFunction(): // would fail the whole request
+			entry.refusal = client.WriteResult{Error: "not_implemented", Reason: edit.ErrValidationFunction.Error()}
+		default:
+			edited = append(edited, entry)
+		}
+	}
+	if err := b.writeEntries(ctx, replicated, false); err != nil {
+		return err
+	}
+	return b.writeEntries(ctx, edited, true)
+}
+
+// classifyRevisions decides what each _rev without _revisions means. It is kept if the database has
+// never held the document, so that the same revision on a device is no conflict.
+func (b *importBatch) classifyRevisions(ctx context.Context) error {
+	var listing struct {
+		Rows []struct {
+			ID string `json:"id"` // absent if the key is not found
+		} `json:"rows"`
+	}
+	request := map[string]any{"keys": slices.Collect(maps.Keys(b.ids))}
+	if err := b.client.DoJSON(ctx, http.MethodPost, client.JoinPath(b.database, "_all_docs"), request, &listing); err != nil {
+		return err
+	}
+	isHeld := map[string]bool{}
+	for _, row := range listing.Rows {
+		isHeld[row.ID] = true
+	}
+	var heldKeys []revisionKey
+	for key, entry := range b.byRevision {
+		if entry.isReplicated = !isHeld[key.ID] || entry.isSibling; isHeld[key.ID] {
+			heldKeys = append(heldKeys, key)
+		}
+	}
+	if len(heldKeys) == 0 {
+		return nil
+	}
+	return b.compareWithLeaves(ctx, heldKeys)
+}
+
+// compareWithLeaves marks each entry whose revision is a leaf as unchanged, or else as an edit of that leaf.
+func (b *importBatch) compareWithLeaves(ctx context.Context, keys []revisionKey) error {
+	request, err := json.Marshal(map[string]any{"docs": keys})
+	if err != nil {
+		return err
+	}
+	response, err := b.client.Do(ctx, http.MethodPost, client.JoinPath(b.database, "_bulk_get"), "application/json", bytes.NewReader(request))
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	return dump.Read(response.Body, new(dump.Summary), func(leaf dump.Record) error {
+		if entry := b.byRevision[revisionKey{leaf.ID, leaf.Revision}]; entry != nil {
+			entry.isReplicated, entry.isUnchanged = false, hasSameContent(entry.Text, leaf.Text)
+		}
+		return nil
+	})
+}
+
+// hasSameContent compares two valid documents. The attachments of the second are stubs.
+func hasSameContent(importedText, storedText []byte) bool {
+	imported, _ := document.ParseValue(importedText)
+	stored, _ := document.ParseValue(storedText)
+	if imported.Deleted || stored.Deleted {
+		return imported.Deleted == stored.Deleted
+	}
+	slices.SortFunc(imported.Attachments, func(a, b document.AttachmentInput) int { return strings.Compare(a.Name, b.Name) })
+	hasSameAttachments := slices.EqualFunc(imported.Attachments, stored.Attachments, func(input, stub document.AttachmentInput) bool {
+		digest, _ := document.ParseDigest(stub.Digest)
+		return input.Name == stub.Name && (input.Stub || input.ContentType == stub.ContentType && md5.Sum(input.Data) == digest)
+	})
+	hashBody := func(body []byte) revtree.RevisionID {
+		return document.ComputeRevisionID(revtree.RevisionID{}, false, body, nil)
+	}
+	return hasSameAttachments && (bytes.Equal(imported.Body, stored.Body) || hashBody(imported.Body) == hashBody(stored.Body))
+}
+
+func (b *importBatch) writeEntries(ctx context.Context, entries []*importEntry, newEdits bool) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	request := fmt.Appendf(make([]byte, 0, b.byteCount+len(entries)+32), `{"new_edits":%t,"docs":[`, newEdits)
+	for _, entry := range entries {
+		request = append(append(request, entry.Text...), ',')
+	}
+	var rows []client.WriteResult
+	if err := b.client.DoJSON(ctx, http.MethodPost, client.JoinPath(b.database, "_bulk_docs"), append(request[:len(request)-1], "]}"...), &rows); err != nil {
+		return err
+	}
+	for index, row := range rows {
+		if !newEdits { // the response lists only failures
+			index = slices.IndexFunc(entries, func(entry *importEntry) bool { return entry.ID == row.ID && entry.Revision.String() == row.Revision })
+		}
+		if index < 0 || index >= len(entries) {
+			return fmt.Errorf("the server answered for document %q, which the request did not contain: %s", row.ID, row.Reason)
+		}
+		entries[index].refusal = row
+	}
+	return nil
+}

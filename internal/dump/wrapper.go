@@ -1,0 +1,227 @@
+package dump
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// maxWrapperDepth is that of _bulk_get: the response, a result and a revision.
+const maxWrapperDepth = 3
+
+// listMembers names the members in which a wrapper lists documents or other wrappers.
+var listMembers = []string{"rows", "docs", "results"}
+
+// members holds the undecoded members of an object.
+type members map[string]jsontext.Value
+
+// decodeMembers returns nil if value is not an object.
+func decodeMembers(value jsontext.Value) (decoded members) {
+	_ = json.Unmarshal(value, &decoded)
+	return decoded
+}
+
+// decodeArray returns nil if value is not an array.
+func decodeArray(value jsontext.Value) (decoded []jsontext.Value) {
+	_ = json.Unmarshal(value, &decoded)
+	return decoded
+}
+
+// decodeString returns "" if value is not a string.
+func decodeString(value jsontext.Value) (decoded string) {
+	_ = json.Unmarshal(value, &decoded)
+	return decoded
+}
+
+// object is a JSON object that is a document or a wrapper.
+type object struct {
+	element
+	members members
+	// lists holds the elements of the list members whose lines are known.
+	lists map[string][]element
+	// mustBeWrapper is set for an object that is too large for a document, and isRow for one that needs _id to be one.
+	mustBeWrapper, isRow bool
+}
+
+// wrapperFormat is a kind of object that is not a document. An object has the format if it has
+// all the required members, and no other than the optional ones.
+type wrapperFormat struct {
+	required, optional string // names separated by spaces
+	// matches, if set, separates the format from ordinary documents with the same member names.
+	matches func(*reader, members) bool
+	// unwrap is nil if the format holds no documents.
+	unwrap func(*reader, *object) error
+}
+
+// wrapperFormats is set by init, because its functions refer to it.
+var wrapperFormats []wrapperFormat
+
+func init() {
+	wrapperFormats = []wrapperFormat{
+		// _all_docs or a view, and one of its rows.
+		{required: "rows", optional: "total_rows offset update_seq", unwrap: (*reader).unwrapLists},
+		{required: "id key value", optional: "doc", unwrap: (*reader).unwrapRow},
+		{required: "key error", matches: func(_ *reader, m members) bool { return decodeString(m["error"]) == "not_found" }, unwrap: (*reader).countOmission},
+		// _changes or _bulk_get, a row of _changes, and the last line of a continuous feed.
+		{required: "results", optional: "last_seq pending", unwrap: (*reader).unwrapLists},
+		{required: "id changes", optional: "seq deleted removed doc", unwrap: (*reader).unwrapRow},
+		{required: "last_seq", optional: "pending"},
+		// _bulk_docs, _find, or a line of pouchdb-dump.
+		{required: "docs", optional: "new_edits bookmark warning execution_stats", unwrap: (*reader).unwrapLists},
+		// A result of _bulk_get, and a revision in it or in open_revs.
+		{required: "id docs", unwrap: (*reader).unwrapLists, matches: func(r *reader, m members) bool {
+			first := decodeMembers(append(decodeArray(m["docs"]), nil)[0])
+			return r.depth > 0 && first == nil || len(first) == 1 && r.findFormat(first) != nil
+		}},
+		{required: "ok", matches: func(_ *reader, m members) bool { return m.holdsDocuments(1) }, unwrap: (*reader).unwrapRow},
+		{required: "error", matches: func(_ *reader, m members) bool { return decodeMembers(m["error"])["rev"] != nil }, unwrap: (*reader).countOmission},
+		{required: "missing", matches: func(_ *reader, m members) bool { return isRevision(m["missing"]) }, unwrap: (*reader).countOmission},
+		// The header and the checkpoints of pouchdb-dump, and the header of couchbackup.
+		{required: "version db_info", optional: "db_type start_time"},
+		{required: "seq", matches: func(r *reader, _ members) bool { return r.hasReadWrapper }},
+		{required: "name version mode", optional: "attachments", matches: func(_ *reader, m members) bool {
+			return decodeString(m["name"]) == "@cloudant/couchbackup"
+		}},
+		{required: "error reason", optional: "ref", unwrap: func(_ *reader, o *object) error {
+			return o.newError("the input is a server's error response: %.100s: %.300s", o.members["error"], o.members["reason"])
+		}},
+	}
+}
+
+func isRevision(value jsontext.Value) bool {
+	_, err := revtree.ParseRevisionID(decodeString(value))
+	return err == nil
+}
+
+func (m members) countPresent(names string) (presentCount, absentCount int) {
+	for name := range strings.FieldsSeq(names) {
+		if m[name] != nil {
+			presentCount++
+		} else {
+			absentCount++
+		}
+	}
+	return presentCount, absentCount
+}
+
+func (r *reader) findFormat(m members) *wrapperFormat {
+	for index := range wrapperFormats {
+		format := &wrapperFormats[index]
+		requiredCount, absentCount := m.countPresent(format.required)
+		optionalCount, _ := m.countPresent(format.optional)
+		if absentCount == 0 && requiredCount+optionalCount == len(m) && (format.matches == nil || format.matches(r, m)) {
+			return format
+		}
+	}
+	return nil
+}
+
+// holdsDocuments reports whether an object has a document with _id where a wrapper would, within maxDepth levels.
+func (m members) holdsDocuments(maxDepth int) bool {
+	for _, name := range append([]string{"doc", "ok"}, listMembers...) {
+		value := m[name]
+		if value.Kind() == '[' {
+			value = append(decodeArray(value), nil)[0]
+		}
+		if value.Kind() != '{' {
+			continue
+		}
+		if inner := decodeMembers(value); inner["_id"] != nil || maxDepth > 1 && inner.holdsDocuments(maxDepth-1) {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *object) newError(format string, arguments ...any) error {
+	return &Error{o.line, fmt.Errorf(format, arguments...)}
+}
+
+// unwrapElement visits the documents in an element of the list member listName, which is "" at the top level.
+func (r *reader) unwrapElement(e element, listName string) error {
+	if e.value.Kind() != '{' || beginsWithID(e.value) {
+		return r.visitDocument(e)
+	}
+	return r.unwrapObject(object{element: e, isRow: listName == "rows" || listName == "results"})
+}
+
+// unwrapObject visits the documents in o. It refuses an object without _id that is not a known
+// wrapper but resembles one, because storing it as a document would hide those that it holds.
+func (r *reader) unwrapObject(o object) error {
+	o.members = decodeMembers(o.value)
+	if format := r.findFormat(o.members); format != nil {
+		if r.hasReadWrapper = true; format.unwrap == nil {
+			return nil
+		}
+		if r.depth == maxWrapperDepth {
+			return o.newError("wrappers are nested more than %d deep", maxWrapperDepth)
+		}
+		r.depth++
+		defer func() { r.depth-- }()
+		return format.unwrap(r, &o)
+	}
+	names := strings.Join(slices.Sorted(maps.Keys(o.members)), ", ")
+	switch {
+	case o.mustBeWrapper:
+		return o.newError("the object with the members %.300q is no known export format, and exceeds the %d bytes of a document", names, document.MaxBodyBytes)
+	case o.members["_id"] == nil && (o.isRow || o.members.holdsDocuments(maxWrapperDepth)):
+		return o.newError("the object with the members %.300q is no known export format; if it is a document, give it an _id", names)
+	}
+	return r.visitDocument(o.element)
+}
+
+func (r *reader) unwrapLists(o *object) error {
+	r.summary.IsReplicated = r.summary.IsReplicated || o.members["new_edits"].Kind() == 'f'
+	name := listMembers[slices.IndexFunc(listMembers, func(name string) bool { return o.members[name] != nil })]
+	elements, hasLines := o.lists[name]
+	if !hasLines {
+		for _, value := range decodeArray(o.members[name]) {
+			elements = append(elements, element{o.line, value})
+		}
+	}
+	if o.members[name].Kind() != '[' || len(elements) > 0 && elements[0].value.Kind() != '{' {
+		return o.newError("%q is not an array of objects; if this is a document, give it an _id", name)
+	}
+	for _, e := range elements {
+		if err := r.unwrapElement(e, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reader) countOmission(*object) error {
+	r.summary.OmittedCount++
+	return nil
+}
+
+// unwrapRow visits the document of a row. For a deleted one, the row's id and revision suffice.
+func (r *reader) unwrapRow(o *object) error {
+	m := o.members
+	if m["removed"].Kind() == 't' {
+		return r.countOmission(o)
+	}
+	changes, value := decodeArray(m["changes"]), m["doc"]
+	if value == nil {
+		value = m["ok"]
+	}
+	if value.Kind() != '{' {
+		winner := decodeMembers(append(changes, m["value"])[0])
+		if m["deleted"].Kind() != 't' && winner["deleted"].Kind() != 't' || winner["rev"] == nil {
+			return o.newError("the row of %.200s has no document; export with include_docs=true or, if it is a document, give it an _id", m["id"])
+		}
+		value = fmt.Appendf(nil, `{"_id":%s,"_rev":%s,"_deleted":true}`, m["id"], winner["rev"])
+	}
+	// The document's _conflicts are among the other leaves.
+	omittedCount := r.summary.OmittedCount + len(changes) - 1
+	err := r.visitDocument(element{o.line, value})
+	r.summary.OmittedCount = max(r.summary.OmittedCount, omittedCount)
+	return err
+}
