@@ -6,7 +6,19 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/store"
 )
+
+// requireHidden requires that id reads as missing, and that its state is kept or dropped.
+func (m *member) requireHidden(id string, isKept bool) {
+	m.fleet.t.Helper()
+	m.requireGenerations(id)
+	if err := m.getHandle().WithHidden().View(id, func(*store.Document) error { return nil }); isKept {
+		require.NoError(m.fleet.t, err)
+	} else {
+		require.ErrorIs(m.fleet.t, err, store.ErrNotFound)
+	}
+}
 
 func TestReassignmentDropsOnlyWhenTwoHubsKeepTheDocument(t *testing.T) {
 	runFleetTest(t, func(t *testing.T, f *fleet) {
@@ -20,11 +32,11 @@ func TestReassignmentDropsOnlyWhenTwoHubsKeepTheDocument(t *testing.T) {
 
 		b.stop()
 		a.edit("moved", "other")
-		a.edit("edited", "other")
 		waitUntilQuiescent()
 		tablet.sync()
-		depot.requireGenerations("moved", 1)
-		tablet.requireGenerations("moved", 1)
+		a.edit("edited", "other")
+		depot.requireHidden("moved", true)
+		tablet.requireHidden("moved", true)
 
 		b.start()
 		waitUntilQuiescent()
@@ -33,7 +45,7 @@ func TestReassignmentDropsOnlyWhenTwoHubsKeepTheDocument(t *testing.T) {
 		tablet.sync()
 		waitUntilQuiescent()
 		tablet.sync()
-		tablet.requireGenerations("moved")
+		tablet.requireHidden("moved", false)
 		for _, m := range []*member{a, b, depot, tablet} {
 			m.requireGenerations("edited", 2, 2)
 		}

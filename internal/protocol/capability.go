@@ -9,6 +9,8 @@ type Capabilities uint64
 const (
 	// CapabilityResume adds segments, receipts, fetch streams, snapshots and positions inside a page.
 	CapabilityResume Capabilities = 1 << iota
+	// CapabilityReplicas adds Document.Replicated, and FeedComplete and Report to Acknowledgement.
+	CapabilityReplicas
 	capabilityLimit
 )
 

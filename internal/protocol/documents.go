@@ -37,9 +37,10 @@ type Document struct {
 	Verbatim     []byte
 
 	// The remaining fields belong to KindRemoval.
-	Summary   revtree.Summary
-	Channels  []string
-	Confirmed bool
+	Summary  revtree.Summary
+	Channels []string
+	// Confirmed permits a drop, and Replicated adds that two hubs hold Summary.
+	Confirmed, Replicated bool
 }
 
 // Documents carries replies, or offline edits that the client sends before any offer.
@@ -66,7 +67,7 @@ func (m *Documents) transcode(c *codec) {
 		case KindRemoval:
 			transcodeWith(c, &document.Summary, revtree.AppendSummary, revtree.DecodeSummary)
 			c.transcodeChannels(&document.Channels)
-			c.transcodeFlags(&document.Confirmed)
+			c.transcodeFlags(&document.Confirmed, &document.Replicated)
 		case KindOversized:
 			c.transcodeVarint(&document.Length)
 		case KindAbsent:

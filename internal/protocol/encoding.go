@@ -176,11 +176,12 @@ func (m *Acknowledgement) transcode(c *codec) {
 	c.transcodeVarint(&m.PageCount)
 	c.transcodeVarint(&m.Through)
 	c.transcodeVarint(&m.ChangedCount)
-	hasCounts := m.Counts != nil
-	c.transcodeFlags(&m.Settled, &hasCounts)
+	hasCounts, hasReport := m.Counts != nil, m.Report != nil
+	c.transcodeFlags(&m.Settled, &hasCounts, &m.FeedComplete, &hasReport)
 	transcodeList(c, &m.SetAside, MaxReportedSetAside, transcodeSetAside)
 	c.transcodeVarint(&m.SetAsideCount)
 	transcodeOptional(c, &m.Counts, hasCounts, transcodeCounts)
+	transcodeOptional(c, &m.Report, hasReport, transcodeReplicaReport)
 }
 
 func (m *Heartbeat) transcode(c *codec) { c.transcodeVarint(&m.IntervalSeconds) }

@@ -126,6 +126,9 @@ type Acknowledgement struct {
 	SetAsideCount uint64
 	// Counts needs CapabilityResume.
 	Counts *Counts
+	// FeedComplete tells that Through was the end of the feed. It and Report need CapabilityReplicas.
+	FeedComplete bool
+	Report       *ReplicaReport
 }
 
 // Heartbeat shows that the connection is alive. With IntervalSeconds, a client that has caught

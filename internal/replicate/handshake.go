@@ -19,6 +19,9 @@ func (e *Engine) RunClient(ctx context.Context, conn net.Conn, options ClientOpt
 }
 
 func (e *Engine) newClientSession(options ClientOptions) *session {
+	if options.Linked {
+		options.Handle = options.Handle.WithHidden()
+	}
 	s := newSession(e, options)
 	s.isClient = true
 	if options.StallTimeout > 0 {

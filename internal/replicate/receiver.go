@@ -54,6 +54,7 @@ type receiver struct {
 	mergePipeline
 	retries
 	downloads
+	replicaReports
 }
 
 type pendingRequest struct {
@@ -162,6 +163,8 @@ func (r *receiver) waitForEvent(ctx context.Context) error {
 		r.retrySoon()
 	case <-r.retryTimer:
 		r.startRetryRound()
+	case <-r.reportTimer:
+		return r.repeatReport()
 	case <-r.busyTimer:
 		r.busyTimer = nil
 	case <-ctx.Done():
@@ -338,6 +341,7 @@ func (r *receiver) acknowledge() error {
 	message.Settled = settled
 	message.SetAside = r.checkpoint.listSetAside(protocol.MaxReportedSetAside)
 	message.SetAsideCount = uint64(len(r.checkpoint.setAside))
+	r.addReplicaReport(&message)
 	r.sent, r.dirty = message, false
 	// The acknowledgement is queued first, because a settled pull lets the sender end the session.
 	if err := post(r.outbox, &message); err != nil {

@@ -65,8 +65,7 @@ func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Docume
 		case document.Kind == protocol.KindFailure:
 			r.setAside(document.ID, "the sender cannot read it: "+string(document.Data))
 		case document.Kind == protocol.KindRemoval && r.local.Subscribed:
-			removal := &store.Removal{Summary: document.Summary, Channels: document.Channels, Confirmed: document.Confirmed && r.trustsRemovals}
-			batch.Documents = append(batch.Documents, store.Incoming{ID: document.ID, Removal: removal})
+			batch.Documents = append(batch.Documents, store.Incoming{ID: document.ID, Removal: r.decodeRemoval(document)})
 		default:
 			r.finishDocument(document.ID)
 		}

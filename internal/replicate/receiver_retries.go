@@ -100,7 +100,7 @@ func (r *receiver) retryNow(id string, update func(*attempt)) {
 func (r *receiver) requestRetries(ctx context.Context) error {
 	for r.retryRequestCount < requestWindow && r.hasQueuedRetries() && len(r.downloadsByID) <= maxQueuedDownloads {
 		if len(r.retryQueue) == 0 {
-			ids, err := r.database.ListRechecks(r.recheckPosition, retryBatchSize)
+			ids, err := r.database.ListDueRechecks(getCurrentEpoch(r.peer), r.recheckPosition, retryBatchSize)
 			if err != nil {
 				return err
 			}

@@ -124,15 +124,13 @@ func (s *sender) sendTransfers(ctx context.Context, requests []store.TransferReq
 
 // convertTransfer returns the reply to the first of requests. Its data is in batch.
 func (s *sender) convertTransfer(requests []store.TransferRequest, transfer *store.Transfer, batch *documentBatch) (protocol.Document, error) {
-	switch removal := transfer.Removal; {
+	switch {
 	case transfer.Err != nil:
 		return protocol.Document{}, transfer.Err
 	case len(transfer.Data) > maxTransferBytes:
 		return protocol.Document{}, fmt.Errorf("state of %d bytes exceeds the limit of %d", len(transfer.Data), maxTransferBytes)
-	case removal != nil:
-		confirmed := removal.Confirmed ||
-			transfer.Retained && s.options.IsReplicated != nil && s.options.IsReplicated(requests[0].ID, transfer.Sequence)
-		return protocol.Document{Kind: protocol.KindRemoval, Summary: removal.Summary, Channels: removal.Channels, Confirmed: confirmed}, nil
+	case transfer.Removal != nil:
+		return s.encodeRemoval(requests[0].ID, transfer), nil
 	// A client without a checkpoint offers many states that are merely old.
 	case transfer.Data == nil, s.isClient && !s.local.Peer && revtree.IsSuperseded(transfer.Data, requests[0].Basis):
 		return protocol.Document{Kind: protocol.KindAbsent}, nil

@@ -196,7 +196,7 @@ func (f *fleet) checkFinalState(state fleetState) {
 		for _, d := range f.documents {
 			var held model.Frontier
 			for _, r := range f.replicas {
-				held = held.Union(state[r][d.index].leaves)
+				held = held.Union(state[r][d.index].leaves).Union(state[r][d.index].hiddenLeaves)
 			}
 			if lost := held.ListUncovered(d.dropped); len(lost) > 0 && f.lostServerDiskCount < f.getRequiredCopyCount() {
 				f.reportFailure("fleet", "%s: lost edit: %v was dropped, and no node holds it after the loss of %d server disks", d.ID, lost, f.lostServerDiskCount)

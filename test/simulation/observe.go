@@ -18,6 +18,8 @@ type observation struct {
 	sequence          uint64
 	digest            revtree.Digest
 	history, audience []string
+	// hiddenLeaves are those of a missing document whose state the node still keeps.
+	hiddenLeaves model.Frontier
 }
 
 func (o *observation) listLiveLeaves() model.Frontier {
@@ -73,7 +75,7 @@ func (p *process) observeDocument(d *document) *observation {
 	if !p.checkError("open database", err) {
 		return nil
 	}
-	o, leaves, err := readState(handle, d.ID)
+	o, leaves, isHidden, err := readStoredState(handle, d.ID)
 	if !p.checkError("read "+d.ID, err) {
 		return nil
 	}
@@ -94,6 +96,9 @@ func (p *process) observeDocument(d *document) *observation {
 		remaining := slices.DeleteFunc(slices.Clone(*shown), func(r *model.Revision) bool { return slices.Contains(missing, r) })
 		*shown, p.everHeld[d.index] = remaining.Union(o.leaves), p.everHeld[d.index].Union(o.leaves)
 		err = errors.Join(p.checkMissingLeaves(d, missing, o.leaves), p.checkVisibility(d, added), p.checkFingerprints(d, &o), p.checkRefusals(d, refused, o.leaves))
+		if isHidden && err == nil {
+			err = p.checkHidden(d, o.leaves)
+		}
 	}) {
 		return nil
 	}
@@ -104,7 +109,10 @@ func (p *process) observeDocument(d *document) *observation {
 	if len(missing) > 0 {
 		p.checkDrop(d, missing)
 	}
-	p.checkAttachments(handle, d, &o, added)
+	p.checkAttachments(handle.WithHidden(), d, &o, added)
+	if isHidden {
+		return &observation{hiddenLeaves: o.leaves}
+	}
 	return &o
 }
 
@@ -181,43 +189,6 @@ func (h *diskHistory) hasAdmissibleAncestor(revision *model.Revision) bool {
 		}
 	}
 	return false
-}
-
-// getRequiredCopyCount returns the number of other nodes that must hold a document before one drops it.
-func (f *fleet) getRequiredCopyCount() int { return min(2, f.configuration.HubCount) }
-
-// listHolders returns the other servers that have held revisions. A server that cannot be read, or whose
-// disk was replaced, counts as one.
-func (p *process) listHolders(d *document, revisions model.Frontier) (holders []string) {
-	f := p.fleet
-	for _, server := range f.replicas {
-		if server == p.replica || server.role == node.RoleTablet {
-			continue
-		}
-		isObserved := false
-		if serverProcess := server.getProcess(); serverProcess != nil && serverProcess.beginTask() {
-			isObserved = serverProcess.observeDocument(d) != nil
-			serverProcess.tasks.Done()
-		}
-		f.withLock(func() {
-			if !isObserved || server.hasLostDisk || len(server.everHeld[d.index].ListUncovered(revisions)) == 0 {
-				holders = append(holders, server.name)
-			}
-		})
-	}
-	return holders
-}
-
-// checkDrop requires that enough servers hold what the process has dropped.
-func (p *process) checkDrop(d *document, dropped model.Frontier) {
-	f := p.fleet
-	f.withLock(func() {
-		f.counters["drop"]++
-		d.dropped = d.dropped.Union(dropped)
-	})
-	if holders := p.listHolders(d, dropped); len(holders) < f.getRequiredCopyCount() {
-		f.reportFailure(p.name, "%s: unsafe drop: %v is held only by %v, expected %d servers", d.ID, dropped, holders, f.getRequiredCopyCount())
-	}
 }
 
 func (p *process) readDocuments(*rand.Rand) {

@@ -1,0 +1,72 @@
+package replicate
+
+import (
+	"reflect"
+	"time"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// encodeRemoval confirms the removal in transfer if the hubs hold its state.
+func (s *session) encodeRemoval(documentID string, transfer *store.Transfer) protocol.Document {
+	removal := *transfer.Removal
+	if !removal.Confirmed && transfer.Retained && s.options.IsReplicated != nil {
+		removal.Confirmed = s.options.IsReplicated(documentID, transfer.Sequence)
+	}
+	return protocol.Document{
+		Kind: protocol.KindRemoval, Summary: removal.Summary, Channels: removal.Channels, Confirmed: removal.Confirmed,
+		Replicated: removal.Confirmed && !removal.IsSingleCopy && s.hasCapability(protocol.CapabilityReplicas),
+	}
+}
+
+// decodeRemoval takes a confirmation in the base protocol for a single copy: it may have counted a depot.
+func (r *receiver) decodeRemoval(document *protocol.Document) *store.Removal {
+	return &store.Removal{
+		Summary: document.Summary, Channels: document.Channels,
+		Confirmed: document.Confirmed && r.trustsRemovals, IsSingleCopy: !document.Replicated, IsComplete: r.trustsRemovals,
+	}
+}
+
+// Bounds of the doubling interval at which a server compares its Replicas with the last report.
+const (
+	minReportDelay = 100 * time.Millisecond
+	maxReportDelay = 10 * time.Second
+)
+
+// replicaReports holds the timer on which a server repeats its last acknowledgement, until the
+// hubs hold what it acknowledged.
+type replicaReports struct {
+	reportTimer <-chan time.Time
+	reportDelay time.Duration
+	getReplicas func() protocol.Replicas
+}
+
+// addReplicaReport completes a new acknowledgement. A tablet has no clients, and needs no report.
+func (r *receiver) addReplicaReport(message *protocol.Acknowledgement) {
+	if !r.hasCapability(protocol.CapabilityReplicas) {
+		return
+	}
+	message.FeedComplete = r.feedComplete
+	if r.getReplicas != nil && !r.local.Peer && r.peer.Role != tabletRole && r.peer.ReplicaID != 0 {
+		message.Report = &protocol.ReplicaReport{StoredSequence: r.database.DurableSequence(), Replicas: r.getReplicas()}
+		r.scheduleReport(message.Report, minReportDelay)
+	}
+}
+
+func (r *receiver) scheduleReport(sent *protocol.ReplicaReport, delay time.Duration) {
+	r.reportTimer, r.reportDelay = nil, delay
+	if sent.Replicas.Sequence < sent.StoredSequence || len(sent.Replicas.Excluded) > 0 {
+		r.reportTimer = time.After(delay)
+	}
+}
+
+// repeatReport sends the last acknowledgement again if the Replicas have changed.
+func (r *receiver) repeatReport() error {
+	report := &protocol.ReplicaReport{StoredSequence: r.sent.Report.StoredSequence, Replicas: r.getReplicas()}
+	if r.scheduleReport(report, min(2*r.reportDelay, maxReportDelay)); reflect.DeepEqual(report, r.sent.Report) {
+		return nil
+	}
+	r.sent.Report = report
+	return post(r.outbox, new(r.sent))
+}
