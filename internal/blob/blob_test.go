@@ -5,24 +5,36 @@ import (
 	"context"
 	"crypto/md5"
 	"crypto/sha256"
+	"errors"
 	"io"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/iotest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/require"
 )
 
+// fakeLedger accepts everything, unless it has a spaceError.
+type fakeLedger struct {
+	spaceError        error
+	notificationCount atomic.Int64
+}
+
+func (l *fakeLedger) CheckSpace(int64) error           { return l.spaceError }
+func (l *fakeLedger) RecordBlob([32]byte, int64) error { return nil }
+func (l *fakeLedger) NotifyUnpinned()                  { l.notificationCount.Add(1) }
+
 func openStore(t *testing.T, fs vfs.FS) *Store {
 	t.Helper()
-	store, err := Open(fs, "/blobs/1")
+	store, err := Open(fs, "/blobs/1", new(fakeLedger))
 	require.NoError(t, err)
 	return store
 }
@@ -59,7 +71,7 @@ func requireContent(t *testing.T, store *Store, expected []byte) {
 
 // uploadContent resumes an upload and completes it in small writes.
 func uploadContent(store *Store, content []byte) error {
-	upload, err := store.Resume(sha256.Sum256(content), int64(len(content)))
+	upload, err := store.ResumePartial(Partial{SHA256: sha256.Sum256(content), Length: int64(len(content))})
 	if err != nil {
 		return err
 	}
@@ -71,10 +83,8 @@ func uploadContent(store *Store, content []byte) error {
 	return err
 }
 
-func listNoReferences(func([32]byte)) error { return nil }
-
 func TestPutRoundTripsAtChunkBoundaries(t *testing.T) {
-	store, err := Open(vfs.Default, t.TempDir()+"/blobs/1")
+	store, err := Open(vfs.Default, t.TempDir()+"/blobs/1", new(fakeLedger))
 	require.NoError(t, err)
 	for _, length := range []int{0, 1, chunkBytes - 1, chunkBytes, chunkBytes + 1, 2*chunkBytes + 17} {
 		content, sha := generateContent(1, length)
@@ -128,12 +138,12 @@ func TestUploadResumesAtExactOffsetAfterPowerLoss(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	for offset := 0; offset < len(content); offset += 30_000 {
 		store := openStore(t, fs)
-		upload, err := store.Resume(sha, int64(len(content)))
+		upload, err := store.ResumePartial(Partial{SHA256: sha, Length: int64(len(content))})
 		require.NoError(t, err)
 		if upload.Offset() != int64(offset) {
 			t.Fatalf("Offset() = %d, expected %d", upload.Offset(), offset)
 		}
-		_, err = store.Resume(sha, int64(len(content)))
+		_, err = store.ResumePartial(Partial{SHA256: sha, Length: int64(len(content))})
 		require.ErrorIs(t, err, ErrBusy)
 		_, err = upload.Write(content[offset:min(len(content), offset+30_000)])
 		require.NoError(t, err)
@@ -148,9 +158,9 @@ func TestUploadResumesAtExactOffsetAfterPowerLoss(t *testing.T) {
 func TestUploadRefusesWrongContent(t *testing.T) {
 	content, sha := generateContent(4, 1000)
 	store := openStore(t, vfs.NewMem())
-	_, err := store.Resume(sha, MaxLength+1)
+	_, err := store.ResumePartial(Partial{SHA256: sha, Length: MaxLength + 1})
 	require.ErrorIs(t, err, ErrTooLarge)
-	upload, err := store.Resume(sha, 1000)
+	upload, err := store.ResumePartial(Partial{SHA256: sha, Length: 1000})
 	require.NoError(t, err)
 	_, err = upload.Write(make([]byte, 1001))
 	require.ErrorIs(t, err, ErrTooLarge)
@@ -225,39 +235,31 @@ func TestFullDiskAtEveryOperation(t *testing.T) {
 	}
 }
 
-func TestCollectRemovesOnlyUnreferencedUnpinnedBlobs(t *testing.T) {
-	store := openStore(t, vfs.NewMem())
-	referenced, referencedSHA := generateContent(1, 100)
-	pinned, _ := generateContent(2, 100)
-	pinnedDuringScan, pinnedDuringScanSHA := generateContent(3, 100)
-	garbage, garbageSHA := generateContent(4, 100)
-	putContent(t, store, referenced)()
-	putContent(t, store, pinnedDuringScan)()
-	putContent(t, store, garbage)()
-	releasePinned := putContent(t, store, pinned)
-
-	freedBytes, err := store.Collect(t.Context(), func(add func([32]byte)) error {
-		add(referencedSHA)
-		releasePinned() // Both documents commit after the snapshot.
-		_, release, _ := store.Pin(pinnedDuringScanSHA)
-		release()
-		return nil
-	})
-	require.NoError(t, err)
-	if expected := int64(100 + checksumBytes + trailerBytes); freedBytes != expected {
-		t.Errorf("Collect() freed %d bytes, expected %d", freedBytes, expected)
+func TestRemoveSkipsPinnedBlobAndReportsItsRelease(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	store := openStore(t, fs)
+	content, sha := generateContent(1, 100)
+	release := putContent(t, store, content)
+	_, err := store.Remove(sha, func() (bool, error) { return true, nil })
+	require.ErrorIs(t, err, ErrPinned)
+	release()
+	if count := store.ledger.(*fakeLedger).notificationCount.Load(); count != 1 {
+		t.Errorf("NotifyUnpinned was called %d times, expected 1", count)
 	}
-	_, err = store.Open(garbageSHA)
-	require.ErrorIs(t, err, ErrNotFound)
-
-	_, err = store.Collect(t.Context(), func(func([32]byte)) error { return io.ErrUnexpectedEOF })
+	_, err = store.Remove(sha, func() (bool, error) { return true, io.ErrUnexpectedEOF })
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
-	for _, content := range [][]byte{referenced, pinned, pinnedDuringScan} {
+	for _, isGarbage := range []bool{false, true} {
 		requireContent(t, store, content)
+		if isRemoved, err := store.Remove(sha, func() (bool, error) { return isGarbage, nil }); err != nil || isRemoved != isGarbage {
+			t.Fatalf("Remove() = %t, %v, expected %t", isRemoved, err, isGarbage)
+		}
 	}
+	require.NoError(t, store.SyncRemovals())
+	_, err = openStore(t, fs.CrashClone(vfs.CrashCloneCfg{})).Open(sha)
+	require.ErrorIs(t, err, ErrNotFound)
 }
 
-func TestCollectUnderConcurrentWrites(t *testing.T) {
+func TestRemoveUnderConcurrentWrites(t *testing.T) {
 	store := openStore(t, vfs.NewMem())
 	var mutex sync.Mutex
 	references := map[byte][32]byte{} // by writer
@@ -265,13 +267,16 @@ func TestCollectUnderConcurrentWrites(t *testing.T) {
 	var collector, writers sync.WaitGroup
 	collector.Go(func() {
 		for ctx.Err() == nil {
-			_, err := store.Collect(t.Context(), func(add func([32]byte)) error {
-				mutex.Lock()
-				defer mutex.Unlock()
-				for _, sha := range references {
-					add(sha)
+			err := store.List(func(sha [32]byte, _ int64) error {
+				_, err := store.Remove(sha, func() (bool, error) {
+					mutex.Lock()
+					defer mutex.Unlock()
+					return !slices.Contains(slices.Collect(maps.Values(references)), sha), nil
+				})
+				if errors.Is(err, ErrPinned) {
+					return nil
 				}
-				return nil
+				return err
 			})
 			if err != nil {
 				t.Error(err)
@@ -306,20 +311,65 @@ func TestCollectUnderConcurrentWrites(t *testing.T) {
 	collector.Wait()
 }
 
-func TestCollectExpiresPartialUploads(t *testing.T) {
-	bubbletest.Run(t, func(t *testing.T) {
-		store := openStore(t, vfs.NewMem())
-		upload, err := store.Resume([32]byte{1}, 1000)
-		require.NoError(t, err)
-		_, err = upload.Write(make([]byte, 10))
-		require.NoError(t, err)
-		require.NoError(t, upload.Close())
-		for _, expected := range []int64{0, 10 + checksumBytes} {
-			time.Sleep(partialLifetime * 2 / 3)
-			freedBytes, err := store.Collect(t.Context(), listNoReferences)
-			if err != nil || freedBytes != expected {
-				t.Fatalf("Collect() = %d, %v, expected %d", freedBytes, err, expected)
-			}
+// appendToPartial writes content to the file of partial, and returns the offset at which it resumed.
+func appendToPartial(t *testing.T, store *Store, partial Partial, content []byte) int64 {
+	t.Helper()
+	upload, err := store.ResumePartial(partial)
+	require.NoError(t, err)
+	offset := upload.Offset()
+	_, err = upload.Write(content)
+	require.NoError(t, errors.Join(err, upload.Close()))
+	return offset
+}
+
+func TestPartialFilesAreSeparateForEachOwner(t *testing.T) {
+	fs := vfs.NewMem()
+	store := openStore(t, fs)
+	retained, discarded, abandoned := Partial{Owner: "a", Length: 1000}, Partial{Owner: "b", Length: 1000}, Partial{Owner: "c", Length: 1000}
+	for _, partial := range []Partial{retained, discarded, abandoned} {
+		if offset := appendToPartial(t, store, partial, make([]byte, 10)); offset != 0 {
+			t.Errorf("owner %s resumed at offset %d, expected 0", partial.Owner, offset)
 		}
-	})
+	}
+	store = openStore(t, fs)
+	require.NoError(t, store.RetainPartials([]Partial{retained, discarded}))
+	require.NoError(t, store.DiscardPartial(discarded))
+	if actual := store.IncomingBytes(); actual != 10+checksumBytes {
+		t.Errorf("IncomingBytes() = %d, expected %d", actual, 10+checksumBytes)
+	}
+	for partial, expected := range map[Partial]int64{retained: 10, discarded: 0, abandoned: 0} {
+		if offset := appendToPartial(t, store, partial, nil); offset != expected {
+			t.Errorf("owner %s resumed at offset %d, expected %d", partial.Owner, offset, expected)
+		}
+	}
+}
+
+func TestUploadResumesAtExactOffsetWithoutClose(t *testing.T) {
+	content, sha := generateContent(7, 2*chunkBytes+9)
+	fs := vfs.NewMem()
+	for offset := 0; offset < len(content); offset += 7000 {
+		upload, err := openStore(t, fs).ResumePartial(Partial{SHA256: sha, Length: int64(len(content))})
+		require.NoError(t, err)
+		if upload.Offset() != int64(offset) {
+			t.Fatalf("Offset() = %d, expected %d", upload.Offset(), offset)
+		}
+		_, err = upload.Write(content[offset:min(len(content), offset+7000)])
+		require.NoError(t, err)
+	}
+	require.NoError(t, uploadContent(openStore(t, fs), content))
+}
+
+func TestWriteWithoutSpaceLeavesNoFile(t *testing.T) {
+	methods := maps.Clone(writeMethods)
+	methods["Spool"] = func(store *Store, content []byte) error {
+		return store.Spool(bytes.NewReader(content), func(io.Reader) error { return nil })
+	}
+	for name, write := range methods {
+		store, err := Open(vfs.NewMem(), "/blobs/1", &fakeLedger{spaceError: syscall.ENOSPC})
+		require.NoError(t, err)
+		require.ErrorIs(t, write(store, []byte("photo")), syscall.ENOSPC)
+		if names, err := store.listDirectory("/blobs/1/" + incomingDirectory); err != nil || len(names) > 0 {
+			t.Errorf("%s left the files %q with error %v, expected none", name, names, err)
+		}
+	}
 }

@@ -111,6 +111,8 @@ type chunkWriter struct {
 	file    vfs.File
 	index   int64  // of the chunk in pending
 	pending []byte // always shorter than chunkBytes between calls
+	// flushedBytes is the prefix of pending that the file holds.
+	flushedBytes int
 }
 
 func (w *chunkWriter) getLength() int64 { return w.index*chunkBytes + int64(len(w.pending)) }
@@ -124,7 +126,7 @@ func (w *chunkWriter) Write(content []byte) (int, error) {
 			if err := w.flush(); err != nil {
 				return 0, err
 			}
-			w.index, w.pending = w.index+1, w.pending[:0]
+			w.index, w.pending, w.flushedBytes = w.index+1, w.pending[:0], 0
 			if w.index%writebackChunkCount == 0 {
 				if _, err := w.file.SyncTo(w.index * storedChunkBytes); err != nil {
 					return 0, err
@@ -135,25 +137,24 @@ func (w *chunkWriter) Write(content []byte) (int, error) {
 	return len(content), nil
 }
 
-// flush writes the pending chunk. A short chunk is overwritten once it has grown.
+// flush writes the pending chunk. The checksum of a short chunk is overwritten once that has grown.
 func (w *chunkWriter) flush() error {
-	if len(w.pending) == 0 {
+	if len(w.pending) == w.flushedBytes {
 		return nil
 	}
 	stored := binary.BigEndian.AppendUint32(w.pending, computeChecksum(w.index, w.pending))
 	w.pending = stored[:len(w.pending)]
-	_, err := w.file.WriteAt(stored, w.index*storedChunkBytes)
+	_, err := w.file.WriteAt(stored[w.flushedBytes:], w.index*storedChunkBytes+int64(w.flushedBytes))
+	w.flushedBytes = len(w.pending)
 	return err
 }
 
-// finish writes the pending chunk and the trailer, and syncs the file.
+// finish writes the pending chunk and the trailer.
 func (w *chunkWriter) finish(sha [32]byte) error {
 	if err := w.flush(); err != nil {
 		return err
 	}
 	trailer := append(binary.BigEndian.AppendUint64(nil, uint64(w.getLength())), sha[:]...)
-	if _, err := w.file.WriteAt(trailer, computeTrailerOffset(w.getLength())); err != nil {
-		return err
-	}
-	return w.file.Sync()
+	_, err := w.file.WriteAt(trailer, computeTrailerOffset(w.getLength()))
+	return err
 }

@@ -2,8 +2,8 @@
 //
 // A blob is durable, with every directory above it, before Put, Commit or Pin
 // reports it. The caller holds the returned pin until the document that
-// references the blob has been written; Collect removes only blobs that are
-// neither referenced nor were pinned at any time while it ran.
+// references the blob has been written. The package knows nothing of references
+// or of free space: a Ledger tracks both, and decides what to remove.
 package blob
 
 import (
@@ -13,11 +13,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 )
 
 // MaxLength is the size limit of one blob, in bytes.
@@ -30,6 +30,8 @@ var (
 	ErrCorruption = errors.New("blob is corrupt")
 	// ErrBusy reports that another Upload of the same blob is open.
 	ErrBusy = errors.New("blob is already being uploaded")
+	// ErrPinned reports that Remove found the blob in use.
+	ErrPinned = errors.New("blob is pinned")
 	// ErrTooLarge reports content beyond MaxLength or beyond an Upload's declared length.
 	ErrTooLarge = errors.New("blob is too large")
 	// ErrDigestMismatch reports uploaded content that does not have the declared digest.
@@ -50,65 +52,74 @@ type Info struct {
 	Length int64
 }
 
+// A Ledger accounts for the files of a Store. Its methods are called without any lock of the Store.
+type Ledger interface {
+	// CheckSpace precedes each write of byteCount bytes. An error fails the write.
+	CheckSpace(byteCount int64) error
+	// RecordBlob precedes the publication of a blob, which is pinned. The record must be durable on
+	// return, so that a crash leaves no file that the Ledger does not know.
+	RecordBlob(sha [32]byte, fileBytes int64) error
+	// NotifyUnpinned reports the release of a blob for which Remove returned ErrPinned. It must not block.
+	NotifyUnpinned()
+}
+
 // Store is a directory of blobs. It is safe for concurrent use. At most one
 // Store may use a directory at a time.
 type Store struct {
 	fs        vfs.FS
 	directory string
+	ledger    Ledger
 
 	temporaryCount atomic.Uint64
-	collectMutex   sync.Mutex // serializes Collect
+	incomingBytes  atomic.Int64
 	shards         [256]shard // by the first byte of the digest
 
-	mutex       sync.Mutex      // guards the fields below
-	isCreated   bool            // the root and incoming directories are durable
-	openUploads map[string]bool // names in the incoming directory that are in use
+	mutex          sync.Mutex                // guards the fields below
+	isCreated      bool                      // the root and incoming directories are durable
+	incoming       map[string]*incomingEntry // by file name
+	remainingBytes map[string]int64          // of the open uploads, by owner
 }
 
-// shard guards one subdirectory. Its mutex is held across each change of the
-// directory and the following sync, so no pin is granted on an entry that is not durable.
+// shard guards one subdirectory. Its mutex is held across each publication in the
+// directory and the following sync, so Pin never reports an entry that is not durable.
 type shard struct {
 	mutex      sync.Mutex
 	isDurable  bool   // the subdirectory and its entries have been synced by this process
 	generation uint64 // incremented by each publication
-	pins       map[[32]byte]int
-	protected  map[[32]byte]bool // pinned since the running Collect began; nil if none is running
+
+	hasUnsyncedRemoval atomic.Bool
+	pins               pinTable
 }
 
 // Open returns the store in directory. The first write creates directory and its
 // parent; the grandparent must already be durable.
-func Open(fs vfs.FS, directory string) (*Store, error) {
+func Open(fs vfs.FS, directory string, ledger Ledger) (*Store, error) {
 	if directory == "" {
 		return nil, errors.New("open blob store: directory is empty")
 	}
-	return &Store{fs: fs, directory: directory, openUploads: map[string]bool{}}, nil
+	return &Store{fs: fs, directory: directory, ledger: ledger, incoming: map[string]*incomingEntry{}, remainingBytes: map[string]int64{}}, nil
 }
 
 // Put stores the content of source durably and pins it until release is called.
 // It replaces an existing copy, which repairs a damaged one.
 func (s *Store) Put(source io.Reader) (info Info, release func(), err error) {
-	name := strconv.FormatUint(s.temporaryCount.Add(1), 10) + temporarySuffix
-	path, err := s.reserveIncoming(name)
+	file, err := s.createTemporaryFile()
 	if err != nil {
 		return Info{}, nil, fmt.Errorf("store blob: %w", err)
 	}
-	defer s.releaseIncoming(name)
-	if info, err = s.writeFile(path, source); err == nil {
-		release, err = s.publish(path, info.SHA256)
+	defer file.release(false)
+	if info, err = writeContent(file, source); err == nil {
+		release, err = s.publish(file, info)
+	} else {
+		_ = file.Close() // the content is discarded
 	}
 	if err != nil {
-		_ = s.fs.Remove(path) // Collect removes the file if this fails.
 		return Info{}, nil, fmt.Errorf("store blob: %w", err)
 	}
 	return info, release, nil
 }
 
-func (s *Store) writeFile(path string, source io.Reader) (info Info, err error) {
-	file, err := s.fs.Create(path, writeCategory)
-	if err != nil {
-		return Info{}, err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
+func writeContent(file vfs.File, source io.Reader) (info Info, err error) {
 	writer := &chunkWriter{file: file}
 	shaHash, md5Hash := sha256.New(), &backgroundHash{hash: md5.New()}
 	info.Length, err = io.Copy(io.MultiWriter(shaHash, md5Hash, writer), io.LimitReader(source, MaxLength+1))
@@ -123,7 +134,7 @@ func (s *Store) writeFile(path string, source io.Reader) (info Info, err error) 
 	return info, writer.finish(info.SHA256)
 }
 
-// Pin reports whether the blob is present and, if so, protects it from Collect
+// Pin reports whether the blob is present and, if so, protects it from Remove
 // until release is called. A blob whose trailer cannot be read counts as absent.
 func (s *Store) Pin(sha [32]byte) (info Info, release func(), ok bool) {
 	shard := &s.shards[sha[0]]
@@ -138,48 +149,42 @@ func (s *Store) Pin(sha [32]byte) (info Info, release func(), ok bool) {
 	if !shard.isDurable && s.syncShard(sha[0]) != nil {
 		return Info{}, nil, false
 	}
-	return Info{SHA256: sha, Length: length}, shard.addPin(sha), true
+	return Info{SHA256: sha, Length: length}, s.Protect(sha), true
 }
 
-// addPin requires the shard's mutex. The returned function is idempotent.
-func (h *shard) addPin(sha [32]byte) (release func()) {
-	if h.pins == nil {
-		h.pins = map[[32]byte]int{}
+// publish closes a finished file, makes it durable under its content address and pins it.
+func (s *Store) publish(file *incomingFile, info Info) (release func(), err error) {
+	release = s.Protect(info.SHA256)
+	// The two fsyncs overlap, so that of the ledger adds no latency.
+	var recording errgroup.Group
+	recording.Go(func() error { return s.ledger.RecordBlob(info.SHA256, computeTrailerOffset(info.Length)+trailerBytes) })
+	if err = errors.Join(file.Sync(), file.Close(), recording.Wait()); err == nil {
+		err = s.renameDurably(file.path, info.SHA256)
 	}
-	h.pins[sha]++
-	if h.protected != nil {
-		h.protected[sha] = true
+	if err != nil {
+		release()
+		return nil, err
 	}
-	return sync.OnceFunc(func() {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		if h.pins[sha]--; h.pins[sha] == 0 {
-			delete(h.pins, sha)
-		}
-	})
+	return release, nil
 }
 
-// publish durably renames the synced file at path to its content address and pins it.
-func (s *Store) publish(path string, sha [32]byte) (release func(), err error) {
+func (s *Store) renameDurably(path string, sha [32]byte) error {
 	shard := &s.shards[sha[0]]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if err := s.fs.MkdirAll(s.getShardPath(sha[0]), 0o700); err != nil {
-		return nil, err
+		return err
 	}
 	shard.generation++
 	if err := s.fs.Rename(path, s.getBlobPath(sha)); err != nil {
-		return nil, err
+		return err
 	}
 	if err := s.syncShard(sha[0]); err != nil {
-		return nil, err
+		return err
 	}
 	// The rename has to be durable on both sides: a surviving partial name would
 	// let a later Upload write into the published file.
-	if err := s.syncDirectory(s.fs.PathDir(path)); err != nil {
-		return nil, err
-	}
-	return shard.addPin(sha), nil
+	return s.syncDirectory(s.fs.PathDir(path))
 }
 
 // syncShard makes a subdirectory and its entries durable. It requires the shard's mutex.
@@ -198,47 +203,6 @@ func (s *Store) syncShard(index byte) error {
 	shard.isDurable = true
 	return nil
 }
-
-// reserveIncoming claims a name in the incoming directory and returns its path.
-func (s *Store) reserveIncoming(name string) (string, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.openUploads[name] {
-		return "", ErrBusy
-	}
-	if !s.isCreated {
-		if err := s.createDirectories(); err != nil {
-			return "", err
-		}
-		s.isCreated = true
-	}
-	s.openUploads[name] = true
-	return s.fs.PathJoin(s.directory, incomingDirectory, name), nil
-}
-
-func (s *Store) releaseIncoming(name string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.openUploads, name)
-}
-
-// createDirectories creates the incoming directory and syncs the ancestors that may be new.
-func (s *Store) createDirectories() error {
-	path := s.fs.PathJoin(s.directory, incomingDirectory)
-	if err := s.fs.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	for range syncedAncestorCount {
-		path = s.fs.PathDir(path)
-		if err := s.syncDirectory(path); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// syncedAncestorCount covers the store's directory, its parent and its grandparent.
-const syncedAncestorCount = 3
 
 func (s *Store) syncDirectory(path string) error {
 	directory, err := s.fs.OpenDir(path)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // uploadSyncBytes bounds the progress that a power loss costs an upload.
@@ -13,35 +15,39 @@ const uploadSyncBytes = 8 << 20
 // Upload receives a blob of known digest and length, and can be resumed after a
 // disconnection or a crash. It is not safe for concurrent use.
 type Upload struct {
-	store        *Store
-	name, path   string
-	sha          [32]byte
-	length       int64
-	writer       chunkWriter
-	syncedOffset int64
-	err          error // the first write error, or fs.ErrClosed
-	isClosed     bool
+	// OnVerified, if set, runs in Commit once the content matches its digest, before the blob is published.
+	OnVerified func()
+
+	partial        Partial
+	file           *incomingFile
+	writer         chunkWriter
+	syncedOffset   int64
+	remainingBytes int64 // the share of Store.remainingBytes
+	err            error // the first write error, or fs.ErrClosed
+	isClosed       bool
 }
 
-// Resume opens the partial file of a blob, creating it if necessary. The caller
+// ResumePartial opens the partial file of a blob, creating it if necessary. The caller
 // writes the content from Offset onward and must call Commit or Close.
-func (s *Store) Resume(sha [32]byte, length int64) (*Upload, error) {
-	if length < 0 || length > MaxLength {
-		return nil, fmt.Errorf("upload blob %x: %w: length %d is outside 0 to %d", sha, ErrTooLarge, length, MaxLength)
+func (s *Store) ResumePartial(partial Partial) (*Upload, error) {
+	if partial.Length < 0 || partial.Length > MaxLength {
+		return nil, fmt.Errorf("upload blob %x: %w: length %d is outside 0 to %d", partial.SHA256, ErrTooLarge, partial.Length, MaxLength)
 	}
-	upload := &Upload{store: s, name: fmt.Sprintf("%x-%d%s", sha, length, partialSuffix), sha: sha, length: length}
-	var err error
-	if upload.path, err = s.reserveIncoming(upload.name); err != nil {
-		return nil, fmt.Errorf("upload blob %x: %w", sha, err)
+	file, err := s.openIncoming(partial.getName(), func(path string) (vfs.File, error) { return s.fs.OpenReadWrite(path, writeCategory) })
+	if err != nil {
+		return nil, fmt.Errorf("upload blob %x: %w", partial.SHA256, err)
 	}
-	if upload.writer.file, err = s.fs.OpenReadWrite(upload.path, writeCategory); err != nil {
-		s.releaseIncoming(upload.name)
-		return nil, fmt.Errorf("upload blob %x: %w", sha, err)
-	}
+	upload := &Upload{partial: partial, file: file, writer: chunkWriter{file: file}}
 	if err := upload.skipValidChunks(); err != nil {
-		return nil, fmt.Errorf("upload blob %x: %w", sha, errors.Join(err, upload.closeFile()))
+		return nil, fmt.Errorf("upload blob %x: %w", partial.SHA256, errors.Join(err, upload.closeFile()))
 	}
+	upload.setRemainingBytes(partial.Length - upload.Offset())
 	return upload, nil
+}
+
+func (u *Upload) setRemainingBytes(byteCount int64) {
+	u.file.store.addRemainingBytes(u.partial.Owner, byteCount-u.remainingBytes)
+	u.remainingBytes = byteCount
 }
 
 // skipValidChunks positions the writer after the longest intact prefix of the file.
@@ -51,7 +57,7 @@ func (u *Upload) skipValidChunks() error {
 		return err
 	}
 	storedLength := info.Size()/storedChunkBytes*chunkBytes + max(0, info.Size()%storedChunkBytes-checksumBytes)
-	storedLength = min(storedLength, u.length)
+	storedLength = min(storedLength, u.partial.Length)
 	buffer := newChunkBuffer(storedLength)
 	for u.Offset() < storedLength {
 		content, err := readChunk(u.writer.file, buffer, u.writer.index, storedLength)
@@ -74,21 +80,33 @@ func (u *Upload) skipValidChunks() error {
 // Offset returns the number of content bytes received so far.
 func (u *Upload) Offset() int64 { return u.writer.getLength() }
 
-// Write appends content at Offset.
+// Write appends content at Offset. It survives the end of the process, but not a power loss.
 func (u *Upload) Write(content []byte) (int, error) {
-	if u.err == nil && int64(len(content)) > u.length-u.Offset() {
-		return 0, fmt.Errorf("upload blob %x: %w: content exceeds the declared length %d", u.sha, ErrTooLarge, u.length)
+	if u.err == nil && int64(len(content)) > u.partial.Length-u.Offset() {
+		return 0, fmt.Errorf("upload blob %x: %w: content exceeds the declared length %d", u.partial.SHA256, ErrTooLarge, u.partial.Length)
 	}
 	if u.err == nil {
 		_, u.err = u.writer.Write(content)
+	}
+	if u.err == nil {
+		u.err = u.writer.flush()
+		u.setRemainingBytes(u.partial.Length - u.Offset())
 	}
 	if u.err == nil && u.Offset()-u.syncedOffset >= uploadSyncBytes {
 		u.err = u.syncProgress()
 	}
 	if u.err != nil {
-		return 0, fmt.Errorf("upload blob %x: %w", u.sha, u.err)
+		return 0, fmt.Errorf("upload blob %x: %w", u.partial.SHA256, u.err)
 	}
 	return len(content), nil
+}
+
+// Sync makes the content received so far survive a power loss.
+func (u *Upload) Sync() error {
+	if u.err == nil {
+		u.err = u.syncProgress()
+	}
+	return u.err
 }
 
 func (u *Upload) syncProgress() error {
@@ -96,25 +114,27 @@ func (u *Upload) syncProgress() error {
 		return err
 	}
 	u.syncedOffset = u.Offset()
-	return u.store.syncDirectory(u.store.fs.PathDir(u.path))
+	return u.file.store.syncDirectory(u.file.store.fs.PathDir(u.file.path))
 }
 
 // Commit verifies the digest, stores the blob durably, pins it until release is
 // called, and closes the upload. Content that fails verification is discarded.
 func (u *Upload) Commit() (release func(), err error) {
-	if u.err != nil || u.Offset() != u.length {
-		err = errors.Join(u.err, fmt.Errorf("received %d of %d bytes", u.Offset(), u.length), u.Close())
-		return nil, fmt.Errorf("commit blob %x: %w", u.sha, err)
+	if u.err != nil || u.Offset() != u.partial.Length {
+		err = errors.Join(u.err, fmt.Errorf("received %d of %d bytes", u.Offset(), u.partial.Length), u.Close())
+		return nil, fmt.Errorf("commit blob %x: %w", u.partial.SHA256, err)
 	}
-	defer u.store.releaseIncoming(u.name)
+	// After a failed sync the cached pages prove nothing about the disk, so the file is never kept.
+	defer u.file.release(false)
 	u.isClosed, u.err = true, fs.ErrClosed
-	if err = errors.Join(u.finishFile(), u.writer.file.Close()); err == nil {
-		release, err = u.store.publish(u.path, u.sha)
+	if err := u.finishFile(); err != nil {
+		return nil, fmt.Errorf("commit blob %x: %w", u.partial.SHA256, errors.Join(err, u.file.Close()))
 	}
-	if err != nil {
-		// After a failed sync the cached pages prove nothing about the disk.
-		_ = u.store.fs.Remove(u.path)
-		return nil, fmt.Errorf("commit blob %x: %w", u.sha, err)
+	if u.OnVerified != nil {
+		u.OnVerified()
+	}
+	if release, err = u.file.store.publish(u.file, Info{SHA256: u.partial.SHA256, Length: u.partial.Length}); err != nil {
+		return nil, fmt.Errorf("commit blob %x: %w", u.partial.SHA256, err)
 	}
 	return release, nil
 }
@@ -124,16 +144,16 @@ func (u *Upload) finishFile() error {
 		return err
 	}
 	hash := sha256.New()
-	if err := copyChunks(hash, u.writer.file, u.length); err != nil {
+	if err := copyChunks(hash, u.writer.file, u.partial.Length); err != nil {
 		return err
 	}
-	if actual := [32]byte(hash.Sum(nil)); actual != u.sha {
+	if actual := [32]byte(hash.Sum(nil)); actual != u.partial.SHA256 {
 		return fmt.Errorf("%w: received content has SHA-256 %x", ErrDigestMismatch, actual)
 	}
-	return u.writer.finish(u.sha)
+	return u.writer.finish(u.partial.SHA256)
 }
 
-// Close keeps the content received so far for a later Resume. After Commit or
+// Close keeps the content received so far for a later ResumePartial. After Commit or
 // Close it does nothing.
 func (u *Upload) Close() error {
 	if u.isClosed {
@@ -141,10 +161,7 @@ func (u *Upload) Close() error {
 	}
 	var err error
 	if u.err == nil {
-		if u.err = u.writer.flush(); u.err == nil {
-			u.err = u.syncProgress()
-		}
-		err = u.err
+		err = u.Sync()
 	}
 	return errors.Join(err, u.closeFile())
 }
@@ -152,11 +169,9 @@ func (u *Upload) Close() error {
 // closeFile ends the upload. After a write error it removes the partial file,
 // whose content on disk is unknown; on a full disk that also returns the space.
 func (u *Upload) closeFile() error {
-	defer u.store.releaseIncoming(u.name)
-	err := u.writer.file.Close()
-	if u.err != nil {
-		_ = u.store.fs.Remove(u.path)
-	}
+	err := u.file.Close()
+	u.file.release(u.err == nil)
+	u.setRemainingBytes(0)
 	u.isClosed, u.err = true, fs.ErrClosed
 	return err
 }

@@ -14,7 +14,7 @@ import (
 func TestLargeFrameIsSpooledOnlyBeyondTheBudget(t *testing.T) {
 	for usedBytes, expectedFileCount := range map[int64]int{0: 0, arrivingFrameBudget - largeFrameBytes: 1} {
 		fs, engine := vfs.NewMem(), NewEngine(Tuning{})
-		blobs, err := blob.Open(fs, "blobs")
+		blobs, err := blob.Open(fs, "blobs", unlimitedLedger{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -40,3 +40,8 @@ func TestLargeFrameIsSpooledOnlyBeyondTheBudget(t *testing.T) {
 		checkFileCount(0)
 	}
 }
+
+// unlimitedLedger implements the part of blob.Ledger that Spool uses.
+type unlimitedLedger struct{ blob.Ledger }
+
+func (unlimitedLedger) CheckSpace(int64) error { return nil }

@@ -54,6 +54,11 @@ func (r *receiver) queueDownload(id string, result *store.MergeResult) {
 	if r.downloadsByID[id] != nil {
 		return
 	}
+	if err := r.options.Handle.PrepareDownloads(id, result.MissingBlobs); err != nil {
+		r.setAside(id, err.Error())
+		r.releasePins(id)
+		return
+	}
 	d := &download{id: id, staged: result.Summary}
 	r.downloadsByID[id] = d
 	queued := len(r.queuedFetches)
@@ -95,13 +100,8 @@ func (r *receiver) startFetches() error {
 
 // openUpload returns false if the attachment is present already or cannot be stored.
 func (r *receiver) openUpload(f *fetch) bool {
-	blobs := r.database.Blobs()
-	if _, release, present := blobs.Pin(f.attachment.SHA256); present {
-		r.pins[f.download.id] = append(r.pins[f.download.id], release)
-		return false
-	}
-	f.upload, f.failure = blobs.Resume(f.attachment.SHA256, f.attachment.Length)
-	return f.failure == nil
+	f.upload, f.failure = r.options.Handle.ResumeDownload(f.download.id, f.attachment)
+	return f.upload != nil
 }
 
 func (r *receiver) handleChunk(chunk *protocol.Chunk) error {

@@ -8,7 +8,9 @@ import (
 
 func TestAttestationCountsOnlyWithinItsSignersGrants(t *testing.T) {
 	depotAccess := Access{Read: []string{"crew", "neighbour"}, WriteAll: true}
-	attest := func(signer Access, history ...string) Attestation { return Attestation{Signer: signer, History: history} }
+	attest := func(signer Access, history ...string) Attestation {
+		return Attestation{Signer: signer, History: history}
+	}
 	for _, test := range []struct {
 		name         string
 		stored       string // the hub's channel; empty if it lacks the document

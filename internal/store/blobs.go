@@ -1,22 +1,109 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
+	"sync/atomic"
+	"time"
 
 	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/notify"
 )
 
-// PutBlob stores content durably and pins it until release is called. Like a write, it returns
-// ErrDiskFull while the free space is below the reserve.
-func (d *Database) PutBlob(content io.Reader) (info blob.Info, release func(), err error) {
-	if err := d.engine.checkWritable(); err != nil {
-		return blob.Info{}, nil, err
+// A blobStore outlives engines, because it holds the pins of running uploads.
+type blobStore struct {
+	*blob.Store
+	ledger blobLedger
+}
+
+func (s *Store) openBlobs(space keyspace) (_ *blobStore, err error) {
+	if s.blobStores[space] == nil {
+		blobs := new(blobStore)
+		if blobs.Store, err = blob.Open(s.options.FS, s.joinPath(blobDirectoryName, space.String()), &blobs.ledger); err != nil {
+			return nil, classifyError(err)
+		}
+		s.blobStores[space] = blobs
 	}
+	return s.blobStores[space], nil
+}
+
+// blobLedger implements blob.Ledger with the current Database. Restore has none: a backup includes the index.
+type blobLedger struct{ database atomic.Pointer[Database] }
+
+func (l *blobLedger) CheckSpace(byteCount int64) error {
+	d := l.database.Load()
+	if d == nil {
+		return nil
+	}
+	return cmp.Or(d.engine.store.checkBlobSpace(byteCount, spaceForBlobs), d.engine.readOnlyCause)
+}
+
+func (l *blobLedger) RecordBlob(sha [32]byte, fileBytes int64) error {
+	d := l.database.Load()
+	if d == nil {
+		return nil
+	}
+	if err := d.blobIndex.recordFile(sha, fileBytes, d.blobIndex.newCandidate(time.Now())); err != nil {
+		return err
+	}
+	d.engine.store.adjustBallast()
+	return d.WaitUntilDurable()
+}
+
+func (l *blobLedger) NotifyUnpinned() {
+	if d := l.database.Load(); d != nil {
+		notify.Send(d.blobIndex.wake)
+	}
+}
+
+// Blobs returns the attachment store of the database.
+func (d *Database) Blobs() *blob.Store { return d.blobs.Store }
+
+// AttachmentBytes returns the size of the attachment files, partial ones included. It does no I/O.
+func (d *Database) AttachmentBytes() uint64 {
+	return uint64(d.blobIndex.fileBytes.Load() + d.blobs.IncomingBytes())
+}
+
+// PutBlob stores content durably and pins it until release is called. It returns ErrDiskFull, and
+// stores nothing, if the content would take the free space below the reserve.
+func (d *Database) PutBlob(content io.Reader) (info blob.Info, release func(), err error) {
 	info, release, err = d.blobs.Put(content)
 	// Any other error may be that of content, and is returned unchanged.
 	if errors.Is(err, errSystemDiskFull) || errors.Is(err, errSystemQuotaExceeded) {
 		err = classifyError(err)
 	}
 	return info, release, err
+}
+
+// readProtectedDocuments is readDocuments, and keeps the blobs of the documents on disk until releaseAll(releases).
+func (h *Handle) readProtectedDocuments(ids []string, deferredBodies *compressedBodies) (documents []Document, releases []func(), err error) {
+	d := h.database
+	for {
+		sequence := d.appliedSequence.Load()
+		if documents, err = h.readDocuments(ids, deferredBodies); err != nil || deferredBodies != nil {
+			return documents, nil, err
+		}
+		for index := range documents {
+			if state := documents[index].State; state != nil {
+				for sha := range state.CountBlobs() {
+					releases = append(releases, d.blobs.Protect(sha))
+				}
+			}
+		}
+		// Otherwise the collector has reached a change that the read may have missed.
+		if len(releases) == 0 || d.blobIndex.collectedSequence.Load() <= sequence {
+			return documents, releases, nil
+		}
+		releaseAll(releases)
+		if releases, err = nil, d.engine.failure.get(); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+func releaseAll(releases []func()) {
+	for _, release := range releases {
+		release()
+	}
 }

@@ -36,6 +36,12 @@ func (s *Store) loadGeneration(readOnlyCause error) (*generation, error) {
 		_ = e.close(err) // err is the cause of any error here
 		return nil, err
 	}
+	// A check must change nothing, and the blob index of a damaged store may lack references.
+	if readOnlyCause == nil || errors.Is(readOnlyCause, ErrDiskFull) && !errors.Is(readOnlyCause, ErrCorruption) {
+		for _, name := range slices.Sorted(maps.Keys(g.databases)) {
+			g.databases[name].collector.start()
+		}
+	}
 	return g, nil
 }
 
@@ -177,7 +183,11 @@ func (s *Store) CreateDatabase(name string) (*Database, error) {
 		batch.set(catalog.appendPrefix(nil, kindLastKeyspace), []byte(space.String()))
 		batch.set(catalog.appendKey(nil, kindDatabaseName, name), []byte(space.String()))
 		d.startEpoch(batch)
-		return g.engine.commitCatalog(batch)
+		if err := g.engine.commitCatalog(batch); err != nil {
+			return err
+		}
+		d.collector.start()
+		return nil
 	})
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,6 +42,10 @@ func (s *Store) CheckInvariants() (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
+	if err := s.blobCollection.Acquire(context.Background(), 1); err != nil {
+		return Report{}, err
+	}
+	defer s.blobCollection.Release(1)
 	report := Report{Problems: []string{}}
 	err = s.readSnapshot(g.engine, func(snapshot *reader, databases []*Database) error {
 		for _, d := range databases {
@@ -190,6 +195,9 @@ func (c *checker) checkState(id string, h *header) error {
 	expected.addLocalFlags(h.flags)
 	if !bytes.Equal(expected.appendPointer(nil), h.appendPointer(nil)) {
 		return errors.New("pointer differs from the state")
+	}
+	if err := c.checkReferences(id, state); err != nil {
+		return err
 	}
 	for _, leaf := range state.Leaves() {
 		if err := c.checkLeaf(id, leaf); err != nil {

@@ -8,7 +8,8 @@ func (t *transaction) commit(point *durabilityPoint) error {
 	buffer := recordBuffers.Get().(*[]byte)
 	defer recordBuffers.Put(buffer)
 	*buffer = (*buffer)[:0]
-	hasWork, subscription := !t.batch.Empty(), *d.subscription.Load()
+	hasOtherKeys := !t.batch.Empty()
+	hasWork, subscription := hasOtherKeys, *d.subscription.Load()
 	for index := range t.changes {
 		if c := &t.changes[index]; c.isModified || c.isRewritten {
 			c.buildNextHeader(subscription)
@@ -29,7 +30,7 @@ func (t *transaction) commit(point *durabilityPoint) error {
 	if !hasWork {
 		return nil
 	}
-	if err := d.engine.checkWritable(); err != nil {
+	if err := t.checkSpace(hasOtherKeys); err != nil {
 		return err
 	}
 
@@ -89,6 +90,7 @@ func (t *transaction) apply() (uint64, error) {
 			effect.counters.add(&c.previous, -1)
 			effect.counters.add(&c.next, 1)
 			effect.database, effect.channels = d, append(effect.channels, c.next.channels)
+			d.blobIndex.applyChange(t, c)
 		}
 		if c.affectsMarker(subscription) {
 			d.setRecheck(t.batch, c.id, c.computeMarker(d.rechecks.find(c.id), subscription))

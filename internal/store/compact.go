@@ -75,21 +75,18 @@ func (d *Database) pruneDocuments(ctx context.Context) error {
 	})
 }
 
-// collectBlobs removes nothing if any document with attachments is unreadable.
+// collectBlobs verifies the blob index against the documents and the files, and then collects without
+// a grace period. It removes nothing if any document with attachments is unreadable.
 func (d *Database) collectBlobs(ctx context.Context) error {
+	if err := d.blobIndex.rebuild(ctx, 0, true); err != nil && !errors.Is(err, ErrDiskFull) {
+		return err
+	}
 	lock := d.engine.store.blobCollection
 	if err := lock.Acquire(ctx, math.MaxInt32); err != nil {
 		return err
 	}
 	defer lock.Release(math.MaxInt32)
-	_, err := d.blobs.Collect(ctx, func(add func([32]byte)) error {
-		return d.read(func(r *reader) error {
-			if err := r.visitAttachments(ctx, func(attachment *revtree.Attachment) { add(attachment.SHA256) }); err != nil {
-				return err
-			}
-			return d.WaitUntilDurable()
-		})
-	})
+	_, err := d.collector.collect(policyCompaction)
 	return err
 }
 

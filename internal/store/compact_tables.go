@@ -23,6 +23,9 @@ func (d *Database) compactTables(ctx context.Context) error {
 	if e.readOnlyCause != nil {
 		return e.readOnlyCause
 	}
+	if !e.scheduler.isEnabled.Load() {
+		return errBelowReserve
+	}
 	if e.db.Metrics().WAL.Size*rewriteThresholdDivisor > d.EstimateDiskBytes() {
 		if err := e.store.runThrottled(ctx, func() error { return e.flushMemtable(ctx) }); err != nil {
 			return classifyError(err)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -26,7 +25,7 @@ type Database struct {
 	name   string
 	space  keyspace
 	engine *engine
-	blobs  *blob.Store
+	blobs  *blobStore
 	closed *latch
 
 	// writer tags local edits. It is never stored, and must be read under the document's lock.
@@ -47,6 +46,8 @@ type Database struct {
 	rechecks     recheckSet
 	watchers     watcherRegistry
 	fingerprints fingerprintUsage
+	blobIndex    blobIndex
+	collector    *blobCollector
 
 	compactionSemaphore chan struct{}
 }
@@ -92,18 +93,11 @@ func (s *Store) loadDatabase(e *engine, name string, space keyspace) (*Database,
 	if d.blobs, err = s.openBlobs(space); err != nil {
 		return nil, err
 	}
-	return d, d.loadRechecks()
-}
-
-func (s *Store) openBlobs(space keyspace) (*blob.Store, error) {
-	if s.blobStores[space] == nil {
-		blobs, err := blob.Open(s.options.FS, s.joinPath(blobDirectoryName, space.String()))
-		if err != nil {
-			return nil, classifyError(err)
-		}
-		s.blobStores[space] = blobs
+	if err := d.blobIndex.load(d); err != nil {
+		return nil, err
 	}
-	return s.blobStores[space], nil
+	d.collector = newBlobCollector(&d.blobIndex)
+	return d, d.loadRechecks()
 }
 
 func (e *engine) loadSettings(space keyspace) (*settings, error) {
@@ -137,6 +131,9 @@ func (s *settings) encode() []byte {
 func (d *Database) startEpoch(batch writeBatch) {
 	next := *d.settings.Load()
 	next.Name = d.name
+	if len(next.Epochs) == 0 && d.applied.sequence == 0 {
+		d.blobIndex.setPhase(batch, phaseFiles) // a new database has nothing to index
+	}
 	kept := next.Epochs[max(0, len(next.Epochs)-maxEpochCount+1):]
 	next.Epochs = append(slices.Clone(kept), Epoch{ID: d.engine.store.drawID(), FirstSequence: d.applied.sequence + 1})
 	next.IncarnationID = cmp.Or(next.IncarnationID, next.Epochs[len(kept)].ID)
@@ -171,7 +168,7 @@ func (d *Database) acquire() error {
 	return d.engine.acquire()
 }
 
-// commitKeys applies keys that are not part of a document. fill runs under applyMutex.
+// commitKeys applies keys that are not part of a document, and may use the reserve. fill runs under applyMutex.
 func (d *Database) commitKeys(fill func(writeBatch)) error { return d.applyKeys(publication{}, fill) }
 
 func (d *Database) applyKeys(effect publication, fill func(writeBatch)) error {
@@ -179,7 +176,7 @@ func (d *Database) applyKeys(effect publication, fill func(writeBatch)) error {
 		return err
 	}
 	defer d.engine.release()
-	if err := d.engine.checkWritable(); err != nil {
+	if err := d.engine.checkReserveWritable(); err != nil {
 		return err
 	}
 	batch := newWriteBatch(d.engine)
@@ -233,9 +230,6 @@ func (d *Database) raiseAlarm(message, id string) {
 
 // Name returns the name of the database.
 func (d *Database) Name() string { return d.name }
-
-// Blobs returns the attachment store of the database.
-func (d *Database) Blobs() *blob.Store { return d.blobs }
 
 // Closed is closed when d becomes unusable: the database was deleted, the Store was closed,
 // or the Store reopened its engine after an I/O failure.
@@ -291,6 +285,9 @@ func (d *Database) NeedsRecovery() bool { return d.settings.Load().NeedsRecovery
 
 // SetNeedsRecovery durably sets the flag that NeedsRecovery reports.
 func (d *Database) SetNeedsRecovery(needsRecovery bool) error {
+	if d.blobIndex.phase.Load() < phaseFiles {
+		defer d.collector.requestMaintenance()
+	}
 	return d.updateSettings(func(s *settings) error {
 		if needsRecovery && !s.NeedsRecovery {
 			s.IncarnationID += s.Epochs[len(s.Epochs)-1].ID // differs between copies of one disk

@@ -3,8 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -12,9 +12,6 @@ import (
 const (
 	engineDirectoryName = "documents"
 	blobDirectoryName   = "blobs"
-
-	// freeSpaceInterval is the longest time for which a free space reading is reused.
-	freeSpaceInterval = 100 * time.Millisecond
 )
 
 // An engine is one open Pebble instance. An I/O failure ends it; the Store then opens another.
@@ -33,6 +30,8 @@ type engine struct {
 	referenceCount   atomic.Int64
 	// freeSpaceExpiry is the Unix time in nanoseconds until which the disk counts as not full.
 	freeSpaceExpiry atomic.Int64
+	// lowestFreeBytes belongs to hasGainedSpace.
+	lowestFreeBytes uint64
 	// uncheckedBytes is the size of the commits since that reading.
 	uncheckedBytes atomic.Uint64
 	// releasedWriteBytes is the result of countWrittenBytes when the memtables were last replaced.
@@ -57,6 +56,11 @@ func (s *Store) openEngine(directoryName string, readOnlyCause error) (*engine, 
 	defer e.blocks.Unref() // an open Pebble instance holds its own reference
 	options.FS, options.Cache = e.fs, e.blocks
 	options.ReadOnly = readOnlyCause != nil
+	// The compaction that may have filled the disk would do so again at once.
+	defersCompactions := s.hasRunOutOfSpace.Load() && s.checkFreeSpace() != nil
+	if defersCompactions {
+		options.L0StopWritesThreshold = math.MaxInt32
+	}
 	options.Experimental.CompactionScheduler = e.scheduler
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
@@ -78,7 +82,11 @@ func (s *Store) openEngine(directoryName string, readOnlyCause error) (*engine, 
 		return nil, fmt.Errorf("open %s: %w", s.joinPath(directoryName), classifyError(err))
 	}
 	e.pipeline.start(e)
-	e.scheduler.enable()
+	if e.lowestFreeBytes = s.measureFreeBytes(); defersCompactions {
+		go e.enableCompactionsWithSpace()
+	} else {
+		e.scheduler.enable()
+	}
 	return e, nil
 }
 
@@ -117,25 +125,6 @@ func (e *engine) close(cause error) error {
 	syncError := e.pipeline.waitForAll()
 	e.pipeline.stop()
 	return errors.Join(syncError, e.closePebble())
-}
-
-// checkWritable refuses a write before the disk is really full, which leaves room for flushes
-// and compactions and keeps the engine open.
-func (e *engine) checkWritable() error {
-	if e.readOnlyCause != nil {
-		return e.readOnlyCause
-	}
-	now := time.Now().UnixNano()
-	if remaining := e.freeSpaceExpiry.Load() - now; remaining > 0 && remaining <= int64(freeSpaceInterval) &&
-		e.uncheckedBytes.Load() < e.store.tuning.memtableBytes/8 {
-		return nil
-	}
-	if err := e.store.checkFreeSpace(); err != nil {
-		return err
-	}
-	e.uncheckedBytes.Store(0)
-	e.freeSpaceExpiry.Store(now + int64(freeSpaceInterval))
-	return nil
 }
 
 // getValue returns a copy of the value of key, or nil if key is absent.

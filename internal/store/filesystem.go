@@ -89,7 +89,7 @@ func (fs *failStopFS) createFile(name string, category vfs.DiskWriteCategory, cr
 	// Pebble reads a table back after writing it, so a table must not silently lose bytes.
 	// It handles errors on tables by retrying, and the retry goes to the overlay.
 	if category == "pebble-memtable-flush" || category == "pebble-compaction" {
-		return newBufferedFile(&failStopFile{File: file, fs: fs, reportsErrors: true}), nil
+		return newBufferedFile(&failStopFile{File: file, fs: fs, tablePath: name}), nil
 	}
 	if category == "pebble-wal" {
 		file = &logFile{File: file}
@@ -184,12 +184,15 @@ func (fs *failStopFS) Unwrap() vfs.FS { return fs.FS }
 
 type failStopFile struct {
 	vfs.File
-	fs            *failStopFS
-	reportsErrors bool
+	fs *failStopFS
+	// tablePath is set for a new table, which reports errors. isIncomplete tells that it has done so.
+	tablePath    string
+	isIncomplete bool
 }
 
 func (f *failStopFile) mutate(operation func() error) error {
-	if !f.fs.mutate(operation) && f.reportsErrors {
+	if !f.fs.mutate(operation) && f.tablePath != "" {
+		f.isIncomplete = true
 		return f.fs.failure.get()
 	}
 	return nil
@@ -232,6 +235,10 @@ func (f *failStopFile) Preallocate(_, _ int64) error { return nil }
 func (f *failStopFile) Close() error {
 	if err := f.File.Close(); err != nil {
 		f.fs.failure.set(classifyError(err))
+	}
+	if f.isIncomplete {
+		// No manifest names the table, and it may hold the space that the next open needs.
+		_ = f.fs.FS.Remove(f.tablePath)
 	}
 	return nil
 }

@@ -32,6 +32,9 @@ func (h *Handle) PutLocal(id string, body []byte, version uint64) error {
 			ErrLimitExceeded, len(id), len(body), document.MaxIDBytes, document.MaxBodyBytes)
 	}
 	value := append(binary.AppendUvarint(nil, version), body...)
+	if err := h.database.engine.checkWritable(); err != nil {
+		return err
+	}
 	return h.database.commitDurably(func(batch writeBatch) { batch.set(h.buildLocalKey(id), value) })
 }
 

@@ -17,6 +17,9 @@ var errIncomplete = errors.New("bodies or blobs are missing")
 // follow it with Database.PutMetadata or Database.WaitUntilDurable.
 //
 // Without full access, transfers are untrusted, and their bodies and channels are validated.
+//
+// A full disk fails a batch from an upstream document by document, so that the session can go on to
+// upload and to drop. It fails any other batch as a whole, so that the client tries another server.
 func (h *Handle) Merge(batch MergeBatch) ([]MergeResult, error) {
 	results, err := h.mergeBatch(batch)
 	if err == nil && !h.isTrusted() {
@@ -30,10 +33,12 @@ func (h *Handle) Merge(batch MergeBatch) ([]MergeResult, error) {
 
 func (h *Handle) mergeBatch(batch MergeBatch) ([]MergeResult, error) {
 	results := make([]MergeResult, len(batch.Documents))
+	processedCount := 0
 	err := h.database.updateInBatches(len(results), new(durabilityPoint),
 		func(index int) (string, int) { return batch.Documents[index].ID, len(batch.Documents[index].Transfer) },
 		func(t *transaction, index int) error {
 			incoming, result := &batch.Documents[index], &results[index]
+			processedCount, t.mayUseReserve = index+1, batch.FromUpstream
 			c := t.byID[incoming.ID]
 			if result.Err = document.ValidateID(c.id); result.Err == nil {
 				result.Err = h.checkWrite(c)
@@ -55,7 +60,9 @@ func (h *Handle) mergeBatch(batch MergeBatch) ([]MergeResult, error) {
 			}
 			return nil
 		})
-	if err != nil {
+	if errors.Is(err, ErrDiskFull) && batch.FromUpstream && h.database.engine.failure.get() == nil {
+		failChanges(results, processedCount, errBelowReserve)
+	} else if err != nil {
 		return nil, err
 	}
 	return results, nil
@@ -86,7 +93,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 			if err := t.takeBody(&received, leaf, defersBodies); err != nil {
 				return err
 			}
-			stagedKey, err := h.admitLeaf(t, c.id, leaf, result)
+			stagedKey, err := h.admitLeaf(t, c, leaf, result)
 			if err != nil {
 				return err
 			}
@@ -98,6 +105,11 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 			// The marker may stand for a damaged blob, which this sender holds.
 			for _, leaf := range c.state.Leaves() {
 				result.MissingBlobs = t.pinBlobs(result.MissingBlobs, leaf.Attachments)
+			}
+		}
+		if batch.FromUpstream && len(result.MissingBlobs) == 0 { // otherwise PrepareDownloads names the file
+			if err := t.checkMergeSpace(c, added); err != nil {
+				return err
 			}
 		}
 		if len(result.MissingBodies) > 0 || len(result.MissingBlobs) > 0 {
@@ -127,7 +139,9 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	}
 	// An upstream that sends a state contradicts the removal that hid c.
 	merged.Changed = merged.Changed || c.isHidden && batch.FromUpstream
-	t.noteResult(c, merged)
+	if t.noteResult(c, merged); merged.Changed {
+		c.mergedBy = h
+	}
 	if merged.Changed && !batch.FromUpstream {
 		// A client's stale copy does not make a removed document visible again.
 		c.hasOwnEdit, c.isHidden = true, len(removedSummary) > 0 && removedSummary.Dominates(c.state.Summary())
@@ -154,9 +168,9 @@ func coversAll(state *revtree.State, first, second revtree.Summary) bool {
 
 // admitLeaf completes and checks a leaf that a transfer adds, and lists what it lacks in result.
 // If the body came from staging, it returns the key of that body.
-func (h *Handle) admitLeaf(t *transaction, id string, leaf *revtree.Leaf, result *MergeResult) (stagedKey []byte, err error) {
+func (h *Handle) admitLeaf(t *transaction, c *change, leaf *revtree.Leaf, result *MergeResult) (stagedKey []byte, err error) {
 	if leaf.Body == nil {
-		stagedKey = h.buildStagedKey(id, leaf.ID)
+		stagedKey = h.buildStagedKey(c.id, leaf.ID)
 		value, err := t.reader.readValue(stagedKey)
 		if err != nil {
 			return nil, err
@@ -176,8 +190,8 @@ func (h *Handle) admitLeaf(t *transaction, id string, leaf *revtree.Leaf, result
 			return nil, fmt.Errorf("revision %s: %w", leaf.ID, err)
 		}
 	}
-	result.MissingBlobs = t.pinBlobs(result.MissingBlobs, leaf.Attachments)
-	return stagedKey, nil
+	result.MissingBlobs, err = h.pinMergedBlobs(t, c, result.MissingBlobs, leaf.Attachments)
+	return stagedKey, err
 }
 
 // validateLeaf checks a leaf from an untrusted peer. The body is checked only if it is present.

@@ -85,6 +85,15 @@ func (r *reader) readValue(key []byte) ([]byte, error) {
 	return seekValue(r.pointers, key)
 }
 
+// containsKey invalidates the result of readValue.
+func (r *reader) containsKey(key []byte) (bool, error) {
+	if err := r.openSnapshot(); err != nil {
+		return false, err
+	}
+	exists := r.pointers.SeekPrefixGE(key)
+	return exists, classifyError(r.pointers.Error())
+}
+
 // scan visits a range of the snapshot.
 func (r *reader) scan(bounds keyRange, visit func(key, value []byte) error) error {
 	if err := r.openSnapshot(); err != nil {

@@ -123,5 +123,5 @@ func (l *keyLoader) copyPoints(table *sstable.Reader, deletions []rangeDeletion,
 // recreates, or a fingerprint, which is wrong for a document that reverts to an older state.
 func isDerivedKey(key []byte) bool {
 	kind := key[keyPrefixLength-1]
-	return decodeKeyspace(key) != catalog && slices.Contains([]byte{kindAttached, kindChannel, kindPointer, kindConflict, kindFingerprints}, kind)
+	return decodeKeyspace(key) != catalog && slices.Contains([]byte{kindAttached, kindBlob, kindChannel, kindPointer, kindConflict, kindFingerprints}, kind)
 }

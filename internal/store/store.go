@@ -17,8 +17,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-
-	"github.com/portmere/coppice/internal/blob"
 )
 
 // A Store is an open data directory. All methods are safe for concurrent use.
@@ -26,6 +24,7 @@ type Store struct {
 	options Options
 	tuning  tuning
 	metrics metrics
+	ballast *ballast
 
 	wideCache wideCache
 	// pathLocks holds a codebook's file from its creation until it is durable.
@@ -38,14 +37,19 @@ type Store struct {
 
 	// catalogSemaphore serializes changes to the set of databases and replacement of the engine.
 	catalogSemaphore chan struct{}
-	// blobStores outlive engines, because they hold the pins of running uploads.
-	blobStores map[keyspace]*blob.Store
+	blobStores       map[keyspace]*blobStore
 	// blobCollection is a read-write lock: backups take one unit each, and blob collection takes all.
 	blobCollection *semaphore.Weighted
-	current        atomic.Pointer[generation]
+	// collectionSemaphore makes collectors wait for each other, whereas they never wait for a backup.
+	collectionSemaphore chan struct{}
+	current             atomic.Pointer[generation]
 
 	// needsRepair is set when Pebble finds a damaged table.
 	needsRepair atomic.Bool
+	// lastShortage belongs to isOutOfSpace.
+	lastShortage atomic.Pointer[time.Time]
+	// hasRunOutOfSpace is set if the last engine that failed did so on a full disk.
+	hasRunOutOfSpace atomic.Bool
 
 	closing    *latch
 	closed     chan struct{}
@@ -77,8 +81,8 @@ func newStore(options Options) (*Store, error) {
 		return nil, fmt.Errorf("read Options.Random: %w", err)
 	}
 	return &Store{
-		options: options, tuning: options.getTuning(), random: rand.NewChaCha8(seed),
-		catalogSemaphore: make(chan struct{}, 1), blobStores: make(map[keyspace]*blob.Store),
+		options: options, tuning: options.getTuning(), random: rand.NewChaCha8(seed), ballast: newBallast(options.FS, options.Directory),
+		catalogSemaphore: make(chan struct{}, 1), collectionSemaphore: make(chan struct{}, 1), blobStores: make(map[keyspace]*blobStore),
 		blobCollection: semaphore.NewWeighted(math.MaxInt32), closing: newLatch(), closed: make(chan struct{}),
 	}, nil
 }
@@ -125,11 +129,13 @@ func (s *Store) Statistics() Statistics {
 			m := e.db.Metrics()
 			total := m.Total()
 			statistics.CompactionCount, statistics.CompactionDebtBytes = uint64(m.Compact.Count), m.Compact.EstimatedDebt
-			statistics.CompactedBytes, statistics.DiskBytes = total.TableBytesCompacted, m.DiskSpaceUsage()
+			statistics.CompactedBytes, statistics.EngineBytes = total.TableBytesCompacted, m.DiskSpaceUsage()
 			statistics.CacheBytes = uint64(m.BlockCache.Size)
 			statistics.CacheHits, statistics.CacheMisses = uint64(m.BlockCache.Hits), uint64(m.BlockCache.Misses)
 		}
 	}
+	statistics.AttachmentBytes = s.countAttachmentBytes()
+	statistics.DiskBytes = statistics.EngineBytes + statistics.AttachmentBytes + uint64(s.ballast.size.Load())
 	statistics.DiskFull = errors.Is(statistics.Failure, ErrDiskFull)
 	return statistics
 }
@@ -159,14 +165,4 @@ func (s *Store) drawUUID() string {
 
 func (s *Store) joinPath(elements ...string) string {
 	return s.options.FS.PathJoin(append([]string{s.options.Directory}, elements...)...)
-}
-
-// checkFreeSpace returns ErrDiskFull if less than the reserve is available.
-func (s *Store) checkFreeSpace() error {
-	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
-	// Without a reading, the write itself reports a full disk.
-	if reserve := min(s.tuning.reserveDiskBytes, usage.TotalBytes/4); err == nil && usage.AvailBytes < reserve {
-		return fmt.Errorf("%w: %d bytes are available, and writes need %d", ErrDiskFull, usage.AvailBytes, reserve)
-	}
-	return nil
 }

@@ -41,9 +41,10 @@ func (s *Store) superviseEngine() {
 			return
 		case <-failed:
 			cause = g.engine.failure.err
+			s.hasRunOutOfSpace.Store(errors.Is(cause, ErrDiskFull))
 			s.options.Logger.Error("storage failed; reopening", "error", cause.Error())
 		case <-retry:
-			if g.engine != nil && s.checkFreeSpace() != nil {
+			if g.engine != nil && !g.engine.hasGainedSpace() {
 				continue
 			}
 			cause = errors.New("reopening for writes")
@@ -99,7 +100,9 @@ func (s *Store) openGeneration() (*generation, error) {
 	var g *generation
 	err := s.finishRepair()
 	if err == nil && !s.needsRepair.Load() {
-		g, err = s.loadGeneration(nil)
+		if g, err = s.loadGeneration(nil); errors.Is(err, ErrDiskFull) && s.ballast.release() {
+			g, err = s.loadGeneration(nil)
+		}
 	}
 	// Loading reads tables, so it may be what finds the damage.
 	if g == nil && s.needsRepair.Load() {

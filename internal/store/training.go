@@ -211,6 +211,9 @@ func (d *Database) storeChoice(a *audience, next codebookChoice, book *codebook.
 		next.id, next.maxPerMille = book.ID(), min(900, 2*perMille+50)
 	}
 	// The codebook precedes every record that uses it in the log.
+	if err := d.engine.checkWritable(); err != nil {
+		return err
+	}
 	if err := d.commitKeys(func(batch writeBatch) {
 		if batch.set(a.key.buildStorageKey(), next.encode()); book != nil {
 			batch.set(codebookKey{d.space, next.id}.buildStorageKey(), book.Bytes())

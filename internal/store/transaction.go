@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -24,6 +25,10 @@ type transaction struct {
 	// unpins release the blobs that new leaves refer to.
 	unpins     []func()
 	bodyBuffer []byte
+	// obsoletePartials are the downloads whose leases the commit ended.
+	obsoletePartials []blob.Partial
+	// mayUseReserve exempts the commit from the reserve of disk space.
+	mayUseReserve bool
 }
 
 // A change is the working copy of one document.
@@ -55,6 +60,9 @@ type change struct {
 	// record is the encoded result, and payload is its end.
 	record, payload []byte
 	pruned          prunedRevisions
+	blobs           blobChanges
+	// mergedBy is the Handle whose Merge changed the state, if one did.
+	mergedBy *Handle
 }
 
 // getHistory returns the stored channel history together with that of the working copy.
@@ -168,6 +176,8 @@ func (t *transaction) load(c *change) error {
 	}
 	if err == nil && c.state == nil {
 		c.state = new(revtree.State)
+	} else if err == nil {
+		c.blobs.previous = c.state.CountBlobs()
 	}
 	c.isHidden, c.isWitnessReplicated = c.previous.isHidden() && c.loadError == nil, c.previous.flags&flagReplicated != 0
 	return err
@@ -216,9 +226,8 @@ func (t *transaction) finish(isStored bool) {
 			t.finishPayload(c, isStored)
 		}
 	}
-	for _, unpin := range t.unpins {
-		unpin()
-	}
+	releaseAll(t.unpins)
+	t.database.blobIndex.discardPartials(t.obsoletePartials)
 	t.batch.close()
 }
 
@@ -237,8 +246,15 @@ func (c *change) buildNextHeader(subscription channelSet) {
 
 // encode appends the record of c to buffer.
 func (t *transaction) encode(buffer []byte, c *change) ([]byte, error) {
-	if c.isReplaced {
+	if c.next.isStub() {
+		if err := t.deleteOwnedData(c); err != nil {
+			return nil, err
+		}
+	} else if c.isReplaced {
 		t.deletePayload(c)
+	}
+	if c.isModified {
+		t.writeReferences(c)
 	}
 	start := len(buffer)
 	buffer = beginRecord(buffer, c.id, &c.next)

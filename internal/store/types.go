@@ -24,9 +24,11 @@ type Statistics struct {
 	FsyncTime                                time.Duration
 	CompactionCount, CompactionDebtBytes     uint64
 	CompactedBytes, WriteStallCount          uint64
-	DiskBytes, CacheBytes                    uint64
+	EngineBytes, CacheBytes                  uint64
 	CacheHits, CacheMisses                   uint64
 	CorruptionCount, AlarmCount, ReopenCount uint64
+	// DiskBytes is the sum of EngineBytes, AttachmentBytes and the ballast.
+	DiskBytes, AttachmentBytes uint64
 	// RepairCount is the number of rebuilds after table corruption.
 	RepairCount uint64
 	// DiskFull is set while writes are refused for lack of space.

@@ -82,26 +82,31 @@ func (h *Handle) ViewMany(ids []string, visit func(index int, d *Document) error
 func (h *Handle) viewMany(ids []string, deferredBodies *compressedBodies, visit func(index int, d *Document) error) error {
 	for start := 0; start < len(ids); {
 		// No iterator is open during visit, which may block on a slow client.
-		documents, err := h.readDocuments(ids[start:min(len(ids), start+viewBatchCount)], deferredBodies)
+		documents, releases, err := h.readProtectedDocuments(ids[start:min(len(ids), start+viewBatchCount)], deferredBodies)
 		if err != nil {
 			return err
 		}
-		for offset := range documents {
-			switch d := &documents[offset]; {
-			case d.Sequence == 0:
-				err = visit(start+offset, nil)
-			case d.State == nil:
-				err = h.viewWide(d.ID, func(d *Document) error { return visit(start+offset, d) })
-			default:
-				err = visit(start+offset, d)
-			}
-			if err != nil {
-				return err
-			}
+		if err := h.visitDocuments(start, documents, releases, visit); err != nil {
+			return err
 		}
 		start += len(documents)
 	}
 	return h.database.closed.get()
+}
+
+func (h *Handle) visitDocuments(start int, documents []Document, releases []func(), visit func(index int, d *Document) error) (err error) {
+	defer releaseAll(releases)
+	for offset := 0; offset < len(documents) && err == nil; offset++ {
+		switch d := &documents[offset]; {
+		case d.Sequence == 0:
+			err = visit(start+offset, nil)
+		case d.State == nil:
+			err = h.viewWide(d.ID, func(d *Document) error { return visit(start+offset, d) })
+		default:
+			err = visit(start+offset, d)
+		}
+	}
+	return err
 }
 
 // readDocuments reads a prefix of ids that fits the batch size. A missing document has no
@@ -262,7 +267,7 @@ func (h *Handle) OpenAttachment(id string, sha [32]byte) (*blob.Reader, error) {
 	if !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, blob.ErrCorruption) {
 		return content, classifyError(err)
 	}
-	// A concurrent edit and compaction may have removed the blob legitimately.
+	// After a concurrent edit, the collector may have removed the blob legitimately.
 	if err := h.View(id, checkReference); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,247 @@
+package store
+
+import (
+	"encoding/binary"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// The keys of kindBlob continue with a section. All of them can be rebuilt or done without, so a
+// repair drops the whole kind. See journal/attachment-collection.md.
+const (
+	kindBlob = 'A'
+
+	sectionBytes     = 'b' // nothing -> the sum of sectionFile
+	sectionCandidate = 'c' // SHA-256 -> nothing
+	sectionFile      = 'f' // SHA-256 -> file size
+	sectionLease     = 'l' // leaseKey -> lease
+	sectionPhase     = 'p' // nothing -> the last completed phase of the rebuild
+	sectionReference = 'r' // SHA-256, id -> nothing
+	sectionStale     = 's' // id -> nothing, for a document that may have stale references
+)
+
+// appendBlobKey appends the key of section that ends with suffix.
+func (k keyspace) appendBlobKey(dst []byte, section byte, suffix []byte) []byte {
+	return append(append(k.appendPrefix(dst, kindBlob), section), suffix...)
+}
+
+func (k keyspace) buildReferenceKey(sha [32]byte, id string) []byte {
+	return append(k.appendBlobKey(make([]byte, 0, keyPrefixLength+1+len(sha)+len(id)), sectionReference, sha[:]), id...)
+}
+
+// A blobIndex records what keeps each blob of a database on disk. Its invariants:
+//
+//  1. A document has a reference key for each blob of its leaves. They commit with its record.
+//  2. A file without a reference has a candidate key. That is durable before the file exists, and
+//     commits again with the deletion of any reference.
+//
+// So the collector examines only candidates, and a crash loses none.
+type blobIndex struct {
+	database *Database
+	// locks serializes recordFile with the collection of the same blob.
+	locks lockTable
+	// fileBytes mirrors sectionBytes, and changes under applyMutex.
+	fileBytes atomic.Int64
+	// phase mirrors sectionPhase. Invariant 1 holds from phaseReferences on, and 2 from phaseFiles.
+	phase atomic.Uint32
+	// collectedSequence is at least the sequence that deleted the last reference of any removed blob.
+	collectedSequence atomic.Uint64
+	// wake tells the collector that a candidate may have become removable.
+	wake chan struct{}
+
+	// mutex guards the fields below. candidates mirrors its keys, and changes only under applyMutex too.
+	mutex      sync.Mutex
+	candidates map[[32]byte]*candidate
+	leases     leaseTable
+}
+
+// A candidate is a blob that may have no reference. It is immutable: a new pointer tells the
+// collector that the blob was published or lost a reference again.
+type candidate struct {
+	// time is zero after a restart.
+	time time.Time
+	// The other fields describe the document before the change that deleted a reference, if one did.
+	id       string
+	sequence uint64
+	channels channelList
+	blobs    revtree.BlobCounts
+}
+
+func (x *blobIndex) load(d *Database) error {
+	x.database, x.wake, x.candidates = d, make(chan struct{}, 1), make(map[[32]byte]*candidate)
+	for _, section := range []byte{sectionBytes, sectionCandidate, sectionLease, sectionPhase} {
+		if err := scanRange(d.engine.db, newPrefixRange(d.space.appendBlobKey(nil, section, nil)), func(key, value []byte) error {
+			number, _ := binary.Uvarint(value)
+			switch suffix := key[keyPrefixLength+1:]; section {
+			case sectionBytes:
+				x.fileBytes.Store(int64(number))
+			case sectionPhase:
+				x.phase.Store(uint32(number))
+			case sectionLease:
+				x.leases.restore(suffix, value)
+			default:
+				var sha [32]byte
+				copy(sha[:], suffix)
+				x.candidates[sha] = new(candidate)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setPhase, setCandidate, deleteCandidate and addFileBytes require applyMutex, and that batch is applied.
+func (x *blobIndex) setPhase(batch writeBatch, phase uint32) {
+	x.phase.Store(max(phase, x.phase.Load()))
+	batch.set(x.database.space.appendBlobKey(nil, sectionPhase, nil), []byte{byte(x.phase.Load())})
+}
+
+func (x *blobIndex) setCandidate(batch writeBatch, sha [32]byte, c *candidate) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.candidates[sha] = c
+	batch.set(x.database.space.appendBlobKey(nil, sectionCandidate, sha[:]), nil)
+	notify.Send(x.wake)
+}
+
+func (x *blobIndex) deleteCandidate(batch writeBatch, sha [32]byte) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.candidates[sha] != nil {
+		delete(x.candidates, sha)
+		batch.delete(x.database.space.appendBlobKey(nil, sectionCandidate, sha[:]))
+	}
+}
+
+func (x *blobIndex) addFileBytes(batch writeBatch, delta int64) {
+	if delta != 0 {
+		batch.set(x.database.space.appendBlobKey(nil, sectionBytes, nil), binary.AppendUvarint(nil, uint64(x.fileBytes.Add(delta))))
+	}
+}
+
+func (x *blobIndex) findCandidate(sha [32]byte) *candidate {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.candidates[sha]
+}
+
+// recordFile counts the file of a blob and, unless c is nil, makes it a candidate.
+func (x *blobIndex) recordFile(sha [32]byte, fileBytes int64, c *candidate) error {
+	d := x.database
+	defer x.locks.unlock(x.locks.lock([]string{string(sha[:])}))
+	var recordedBytes int64
+	if err := d.read(func(r *reader) (err error) {
+		recordedBytes, err = r.readFileBytes(sha)
+		return err
+	}); err != nil || recordedBytes == fileBytes && c == nil {
+		return err
+	}
+	return d.commitKeys(func(batch writeBatch) {
+		batch.set(d.space.appendBlobKey(nil, sectionFile, sha[:]), binary.AppendUvarint(nil, uint64(fileBytes)))
+		if x.addFileBytes(batch, fileBytes-recordedBytes); c != nil {
+			x.setCandidate(batch, sha, c)
+		}
+	})
+}
+
+// readFileBytes returns 0 for a file that is not counted.
+func (r *reader) readFileBytes(sha [32]byte) (int64, error) {
+	value, err := r.readValue(r.database.space.appendBlobKey(nil, sectionFile, sha[:]))
+	fileBytes, _ := binary.Uvarint(value)
+	return int64(fileBytes), err
+}
+
+// listReferences returns up to limit documents that refer to the blob.
+func (r *reader) listReferences(sha [32]byte, limit int) (ids []string, err error) {
+	prefix := r.database.space.buildReferenceKey(sha, "")
+	err = r.scan(newPrefixRange(prefix), func(key, _ []byte) error {
+		if ids = append(ids, string(key[len(prefix):])); len(ids) == limit {
+			return errStopIteration
+		}
+		return nil
+	})
+	return ids, err
+}
+
+// isReferenced also sees commits that are not durable.
+func (x *blobIndex) isReferenced(sha [32]byte) (isReferenced bool, err error) {
+	err = x.database.read(func(r *reader) error {
+		ids, err := r.listReferences(sha, 1)
+		isReferenced = len(ids) > 0
+		return err
+	})
+	return isReferenced, err
+}
+
+// blobChanges is the effect of a transaction on the references of one document.
+type blobChanges struct {
+	previous       revtree.BlobCounts
+	added, removed [][32]byte
+}
+
+// writeReferences adds the changed references of the modified document c to t.batch.
+func (t *transaction) writeReferences(c *change) {
+	space, next := t.database.space, c.state.CountBlobs()
+	for sha := range next {
+		if c.blobs.previous[sha] == 0 {
+			c.blobs.added = append(c.blobs.added, sha)
+			t.batch.set(space.buildReferenceKey(sha, c.id), nil)
+		}
+	}
+	for sha := range c.blobs.previous {
+		if next[sha] == 0 {
+			c.blobs.removed = append(c.blobs.removed, sha)
+			t.batch.delete(space.buildReferenceKey(sha, c.id))
+		}
+	}
+	if c.hasUnknownReferences() {
+		t.batch.set(space.appendBlobKey(nil, sectionStale, []byte(c.id)), nil)
+	}
+}
+
+func (c *change) hasUnknownReferences() bool {
+	return c.loadError != nil && c.previous.flags&flagAttachments != 0
+}
+
+// applyChange updates the candidates and the leases for the modified document c, under applyMutex.
+func (x *blobIndex) applyChange(t *transaction, c *change) {
+	if len(c.blobs.removed) > 0 {
+		superseded := &candidate{time: time.Now(), id: strings.Clone(c.id), sequence: c.next.sequence, channels: c.previous.channels, blobs: c.blobs.previous}
+		for _, sha := range c.blobs.removed {
+			x.setCandidate(t.batch, sha, superseded)
+		}
+	}
+	for _, sha := range c.blobs.added {
+		x.deleteCandidate(t.batch, sha)
+	}
+	if c.hasUnknownReferences() {
+		x.database.collector.requestMaintenance()
+	}
+	if x.leases.count.Load() > 0 {
+		t.obsoletePartials = append(t.obsoletePartials, x.deleteLeases(t.batch, func(leases *leaseTable) []leaseKey {
+			return leases.selectKeys(leases.byDocument[c.id], c.endsLease)
+		})...)
+	}
+}
+
+// discardPartials logs an error, because the next open removes every file without a lease.
+func (x *blobIndex) discardPartials(partials []blob.Partial) {
+	for _, partial := range partials {
+		if err := x.database.blobs.DiscardPartial(partial); err != nil {
+			x.database.engine.store.options.Logger.Warn("removing a partial download failed", "database", x.database.name, "error", err.Error())
+		}
+	}
+}
+
+// newCandidate returns a candidate that may replace the one of any change that is applied by now.
+func (x *blobIndex) newCandidate(since time.Time) *candidate {
+	return &candidate{time: since, sequence: x.database.startedSequence.Load()}
+}

@@ -1,0 +1,148 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// The phases of rebuilding a blobIndex. A directory of format 1 and a repaired one have completed none.
+const (
+	phaseReferences = 1 + iota
+	phaseFiles
+)
+
+// rebuild runs the phases after completedPhase, while the database stays online.
+func (x *blobIndex) rebuild(ctx context.Context, completedPhase uint32, includesFiles bool) error {
+	if completedPhase < phaseReferences {
+		if err := x.addMissingReferences(ctx); err != nil {
+			return err
+		}
+	}
+	if err := x.deleteStaleReferences(ctx); err != nil || completedPhase >= phaseFiles || !includesFiles {
+		return err
+	}
+	return x.recordFiles(ctx)
+}
+
+// addMissingReferences fails if a document with attachments is unreadable, because any blob may be its.
+func (x *blobIndex) addMissingReferences(ctx context.Context) error {
+	d := x.database
+	var loadError error
+	err := d.scanPaged(newPrefixRange(d.space.appendPrefix(nil, kindAttached)), func(key, _ []byte) error {
+		return x.updateReferences(string(key[keyPrefixLength:]), func(t *transaction, c *change) error {
+			if c.loadError != nil {
+				loadError = c.loadError
+			}
+			for sha := range c.blobs.previous {
+				key := d.space.buildReferenceKey(sha, c.id)
+				if exists, err := t.reader.containsKey(key); err != nil {
+					return err
+				} else if !exists {
+					t.batch.set(key, nil)
+				}
+			}
+			return ctx.Err()
+		})
+	})
+	if err := errors.Join(err, loadError); err != nil {
+		return err
+	}
+	return x.completePhase(phaseReferences)
+}
+
+func (x *blobIndex) completePhase(phase uint32) error {
+	if x.phase.Load() >= phase {
+		return nil
+	}
+	defer notify.Send(x.wake)
+	return x.database.commitKeys(func(batch writeBatch) { x.setPhase(batch, phase) })
+}
+
+// updateReferences runs update on the loaded document id, under its lock.
+func (x *blobIndex) updateReferences(id string, update func(*transaction, *change) error) error {
+	return x.database.update([]string{id}, new(durabilityPoint), func(t *transaction) error {
+		t.mayUseReserve = true
+		if err := t.load(t.byID[id]); err != nil {
+			return err
+		}
+		return update(t, t.byID[id])
+	})
+}
+
+// deleteStaleReferences deletes the references that corrupt states had before they were replaced.
+// That reads every reference, and is needed only after damage.
+func (x *blobIndex) deleteStaleReferences(ctx context.Context) error {
+	d := x.database
+	isStale := make(map[string]bool)
+	if err := d.scanPaged(newPrefixRange(d.space.appendBlobKey(nil, sectionStale, nil)), func(key, _ []byte) error {
+		isStale[string(key[keyPrefixLength+1:])] = true
+		return nil
+	}); err != nil || len(isStale) == 0 {
+		return err
+	}
+	prefix := d.space.appendBlobKey(nil, sectionReference, nil)
+	if err := d.scanPaged(newPrefixRange(prefix), func(key, _ []byte) error {
+		var sha [32]byte
+		id := key[len(prefix)+copy(sha[:], key[len(prefix):]):]
+		if !isStale[string(id)] {
+			return ctx.Err()
+		}
+		return x.updateReferences(string(id), func(_ *transaction, c *change) error {
+			if c.loadError != nil || c.blobs.previous[sha] > 0 {
+				return c.loadError
+			}
+			return d.commitKeys(func(batch writeBatch) {
+				batch.delete(key)
+				x.setCandidate(batch, sha, new(candidate))
+			})
+		})
+	}); err != nil {
+		return err
+	}
+	return d.commitKeys(func(batch writeBatch) {
+		for id := range isStale {
+			batch.delete(d.space.appendBlobKey(nil, sectionStale, []byte(id)))
+		}
+	})
+}
+
+// recordFiles counts every file, and makes each one without a reference a candidate.
+func (x *blobIndex) recordFiles(ctx context.Context) error {
+	d := x.database
+	if err := d.blobs.List(func(sha [32]byte, fileBytes int64) error {
+		isReferenced, err := x.isReferenced(sha)
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		if isReferenced || x.findCandidate(sha) != nil {
+			return x.recordFile(sha, fileBytes, nil)
+		}
+		return x.recordFile(sha, fileBytes, x.newCandidate(time.Time{}))
+	}); err != nil {
+		return err
+	}
+	return x.completePhase(phaseFiles)
+}
+
+// checkReferences verifies invariant 1 of the blobIndex, once that is to hold.
+func (r *reader) checkReferences(id string, state *revtree.State) error {
+	for sha := range state.CountBlobs() {
+		exists, err := r.containsKey(r.database.space.buildReferenceKey(sha, id))
+		if err != nil {
+			return err
+		}
+		if exists {
+			continue
+		}
+		if isIndexed, err := r.containsKey(r.database.space.appendBlobKey(nil, sectionPhase, nil)); !isIndexed {
+			return err
+		}
+		return fmt.Errorf("the blob index has no reference to attachment %x", sha)
+	}
+	return nil
+}

@@ -1,0 +1,204 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// maxSearchedReferences bounds the search for a readable document that has a blob. Beyond it, the peer sends the content.
+const maxSearchedReferences = 16
+
+func (h *Handle) buildDownloadKey(id string, attachment *revtree.Attachment) leaseKey {
+	return leaseKey{leaseHolder{leaseDownload, h.getNamespace()}, id, attachment.SHA256, attachment.Length}
+}
+
+// mayReferToBlob reports whether h has sent the content of a blob, or may read a document that has it.
+// For h, every other blob is absent: knowing a digest must neither grant the content nor show that it is stored.
+func (h *Handle) mayReferToBlob(r *reader, sha [32]byte) (bool, error) {
+	if h.access.ReadAll {
+		return true, nil
+	}
+	x, holder := &h.database.blobIndex, leaseHolder{leaseDownload, h.getNamespace()}
+	x.mutex.Lock()
+	hasSent := x.leases.containsLease(sha, func(key leaseKey, l lease) bool { return key.leaseHolder == holder && l.isVerified })
+	x.mutex.Unlock()
+	if hasSent {
+		return true, nil
+	}
+	ids, err := r.listReferences(sha, maxSearchedReferences)
+	for _, id := range ids {
+		if pointer, err := r.readHeader(id); err != nil || h.canRead(&pointer) {
+			return err == nil, err
+		}
+	}
+	return false, err
+}
+
+// pinMergedBlobs is transaction.pinBlobs for the attachments of a leaf that the peer of h sent.
+func (h *Handle) pinMergedBlobs(t *transaction, c *change, missing, attachments []revtree.Attachment) (_ []revtree.Attachment, err error) {
+	for index, attachment := range attachments {
+		isAllowed := c.blobs.previous[attachment.SHA256] > 0 && h.canRead(&c.previous)
+		if !isAllowed {
+			if isAllowed, err = h.mayReferToBlob(t.reader, attachment.SHA256); err != nil {
+				return nil, err
+			}
+		}
+		if isAllowed {
+			missing = t.pinBlobs(missing, attachments[index:index+1])
+		} else {
+			missing = append(missing, attachment)
+		}
+	}
+	return missing, nil
+}
+
+// PrepareDownloads precedes the downloads of missing, the attachments that a Merge of id lacked, and
+// discards the other partial downloads of id by h, unless another sender may still serve them. If missing
+// does not fit as a whole, it returns ErrDiskFull with the name of the largest, and frees what was downloaded for id.
+func (h *Handle) PrepareDownloads(id string, missing []revtree.Attachment) error {
+	d, holder := h.database, leaseHolder{leaseDownload, h.getNamespace()}
+	isMissing := make(map[leaseKey]bool, len(missing))
+	for index := range missing {
+		isMissing[h.buildDownloadKey(id, &missing[index])] = true
+	}
+	release := func(matches func(leaseKey, lease) bool) {
+		d.blobIndex.releaseLeases(func(leases *leaseTable) []leaseKey {
+			return leases.selectKeys(leases.byDocument[id], func(key leaseKey, l lease) bool { return key.leaseHolder == holder && matches(key, l) })
+		})
+	}
+	release(func(key leaseKey, l lease) bool {
+		return !l.isVerified && !isMissing[key] && time.Since(l.lastUse).Abs() >= serveLeaseTimeout
+	})
+	err := h.checkDownloadSpace(missing)
+	if err != nil {
+		// A document that cannot complete must not occupy the space that others need.
+		release(func(leaseKey, lease) bool { return true })
+	}
+	return err
+}
+
+func (h *Handle) checkDownloadSpace(attachments []revtree.Attachment) error {
+	if len(attachments) == 0 {
+		return nil
+	}
+	partials := make([]blob.Partial, len(attachments))
+	for index := range attachments {
+		partials[index] = h.buildDownloadKey("", &attachments[index]).getPartial()
+	}
+	// Only the open downloads of h count, so a credential cannot block others by declaring lengths.
+	openBytes, additionalBytes := h.database.blobs.EstimateGrowth(h.getNamespace(), partials)
+	err := h.database.engine.store.checkBlobSpace(openBytes+additionalBytes, spaceForDownloadStart)
+	if err = cmp.Or(err, h.database.engine.readOnlyCause); err == nil {
+		return nil
+	}
+	largest := slices.MaxFunc(attachments, func(a, b revtree.Attachment) int { return cmp.Compare(a.Length, b.Length) })
+	if len(attachments) > 1 {
+		return fmt.Errorf("attachment %.200q of %d bytes and %d more do not fit: %w", largest.Name, largest.Length, len(attachments)-1, err)
+	}
+	return fmt.Errorf("attachment %.200q of %d bytes does not fit: %w", largest.Name, largest.Length, err)
+}
+
+// ResumeDownload opens the download of an attachment of id, or returns nil if h need not send it.
+// The partial or complete content stays on disk, also across restarts, until a Merge by the same
+// credential changes id, id is dropped, downloadLeaseTimeout passes or the disk is full.
+func (h *Handle) ResumeDownload(id string, attachment revtree.Attachment) (*blob.Upload, error) {
+	d, keys := h.database, []leaseKey{h.buildDownloadKey(id, &attachment)}
+	var isAllowed bool
+	if err := d.read(func(r *reader) (err error) {
+		isAllowed, err = h.mayReferToBlob(r, attachment.SHA256)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	if isAllowed {
+		if _, release, isPresent := d.blobs.Pin(attachment.SHA256); isPresent {
+			defer release()
+			d.blobIndex.renewLeases(keys, true)
+			return nil, nil
+		}
+	}
+	if err := h.checkDownloadSpace([]revtree.Attachment{attachment}); err != nil {
+		return nil, err
+	}
+	upload, err := d.blobs.ResumePartial(keys[0].getPartial())
+	if err != nil {
+		return nil, err
+	}
+	d.blobIndex.renewLeases(keys, false)
+	upload.OnVerified = func() { d.blobIndex.renewLeases(keys, true) }
+	return upload, nil
+}
+
+func (h *Handle) buildServeHolder(peer string) leaseHolder {
+	return leaseHolder{leaseServe, string(appendField(nil, h.getNamespace())) + peer}
+}
+
+// ServeAttachment is OpenAttachment for a peer that fetches the attachments of one state of id. All
+// of them stay available to that peer after they are superseded, until ReleaseServedAttachments or
+// until serveLeaseTimeout after its last call.
+func (h *Handle) ServeAttachment(peer, id string, sha [32]byte) (*blob.Reader, error) {
+	d, x := h.database, &h.database.blobIndex
+	defer d.blobs.Protect(sha)()
+	key := leaseKey{leaseHolder: h.buildServeHolder(peer), id: id, sha: sha}
+	if keys := x.listServedState(key); len(keys) > 0 {
+		x.renewLeases(keys, false)
+	} else if err := h.leaseServedState(key); err != nil {
+		return nil, err
+	}
+	if content, err := d.blobs.Open(sha); err == nil {
+		return content, nil
+	}
+	return h.OpenAttachment(id, sha) // classifies the error, and reports corruption
+}
+
+// listServedState returns the leases of the holder and the document of key, if key is one of them.
+func (x *blobIndex) listServedState(key leaseKey) []leaseKey {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if l, isLeased := x.leases.entries[key]; !isLeased || time.Since(l.lastUse).Abs() >= serveLeaseTimeout {
+		return nil
+	}
+	return x.leases.selectKeys(x.leases.byDocument[key.id], func(other leaseKey, _ lease) bool { return other.leaseHolder == key.leaseHolder })
+}
+
+// leaseServedState leases the blobs of the current or just superseded state that has key.sha, in
+// place of those of any earlier state. It returns ErrNotFound unless h may read such a state.
+func (h *Handle) leaseServedState(key leaseKey) error {
+	x := &h.database.blobIndex
+	replaceLeases := func(blobs revtree.BlobCounts) error {
+		if blobs[key.sha] == 0 {
+			return ErrNotFound
+		}
+		x.releaseLeases(func(leases *leaseTable) []leaseKey {
+			return leases.selectKeys(leases.byDocument[key.id], func(other leaseKey, _ lease) bool {
+				return other.leaseHolder == key.leaseHolder && blobs[other.sha] == 0
+			})
+		})
+		var keys []leaseKey
+		for sha := range blobs {
+			keys = append(keys, leaseKey{leaseHolder: key.leaseHolder, id: key.id, sha: sha})
+		}
+		x.renewLeases(keys, false)
+		return nil
+	}
+	err := h.View(key.id, func(d *Document) error { return replaceLeases(d.State.CountBlobs()) })
+	if c := x.findCandidate(key.sha); errors.Is(err, ErrNotFound) && c != nil && c.id == key.id && h.read.meetsAudience(c.channels) {
+		return replaceLeases(c.blobs)
+	}
+	return err
+}
+
+// ReleaseServedAttachments ends what ServeAttachment keeps for peer.
+func (h *Handle) ReleaseServedAttachments(peer string) {
+	if x := &h.database.blobIndex; x.leases.count.Load() > 0 {
+		x.releaseLeases(func(leases *leaseTable) []leaseKey {
+			return leases.selectKeys(leases.byHolder[h.buildServeHolder(peer)], func(leaseKey, lease) bool { return true })
+		})
+	}
+}

@@ -1,0 +1,198 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"time"
+
+	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// A spaceLevel is the free space that a kind of write must leave, in eighths of the reserve.
+// Attachments stop first, so that documents still arrive. A download that has started continues
+// while documents use some of the space that it found.
+type spaceLevel uint64
+
+const (
+	spaceForDocuments     spaceLevel = 8
+	spaceForBlobs         spaceLevel = 9
+	spaceForDownloadStart spaceLevel = 10
+)
+
+const (
+	// minFreeBytes is what a write that may use the reserve must find. It covers one extension of the log.
+	minFreeBytes = maxZeroFillBytes + 64<<10
+	// shortageDuration covers several of the rounds in which sync asks whether documents may be dropped.
+	shortageDuration = 10 * time.Minute
+	// freeSpaceInterval is the longest time for which a free space reading is reused.
+	freeSpaceInterval = 100 * time.Millisecond
+)
+
+// checkSpace returns ErrDiskFull unless writing byteCount bytes leaves level.
+func (s *Store) checkSpace(byteCount int64, level spaceLevel) error {
+	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
+	reservedBytes := min(s.tuning.reserveDiskBytes, usage.TotalBytes/4) / 8 * uint64(level)
+	switch {
+	case err != nil, usage.AvailBytes >= reservedBytes+uint64(byteCount):
+		// Without a reading, the write itself reports a full disk.
+		return nil
+	case byteCount == 0:
+		return fmt.Errorf("%w: %d bytes are available, and writes need %d", ErrDiskFull, usage.AvailBytes, reservedBytes)
+	default:
+		// Whole numbers keep the text stable, which sync stores as the reason for deferring a document.
+		return fmt.Errorf("%w: %d MiB are needed beyond a reserve of %d MiB, and the free space is %d MiB",
+			ErrDiskFull, (byteCount+1<<20-1)>>20, (reservedBytes+1<<20-1)>>20, usage.AvailBytes>>20)
+	}
+}
+
+// checkFreeSpace returns ErrDiskFull if less than the reserve is available.
+func (s *Store) checkFreeSpace() error { return s.checkSpace(0, spaceForDocuments) }
+
+// checkBlobSpace is checkSpace, but it collects garbage before it fails. It waits for commits, so
+// the caller must hold no lock of a document or a blob.
+func (s *Store) checkBlobSpace(byteCount int64, level spaceLevel) error {
+	if s.checkSpace(byteCount, level) == nil {
+		return nil
+	}
+	for _, d := range s.getOpenDatabases() {
+		d.collector.tryCollect(policyLowSpace)
+	}
+	err := s.checkSpace(byteCount, level)
+	if err != nil && s.checkSpace(max(0, byteCount-int64(s.countAttachmentBytes())), level) == nil {
+		s.lastShortage.Store(new(time.Now()))
+	}
+	return err
+}
+
+// isOutOfSpace reports whether the store refuses attachments, or has recently refused one that
+// would fit without the others.
+func (e *engine) isOutOfSpace() bool {
+	shortage := e.store.lastShortage.Load()
+	return shortage != nil && time.Since(*shortage).Abs() < shortageDuration || e.store.checkSpace(0, spaceForDownloadStart) != nil
+}
+
+// getOpenDatabases returns nil until Open has succeeded.
+func (s *Store) getOpenDatabases() map[string]*Database {
+	if g := s.current.Load(); g != nil {
+		return g.databases
+	}
+	return nil
+}
+
+// checkWritable refuses a write before the disk is really full, which leaves room for flushes
+// and compactions and keeps the engine open.
+func (e *engine) checkWritable() error {
+	if e.readOnlyCause != nil {
+		return e.readOnlyCause
+	}
+	now := time.Now()
+	if remaining := e.freeSpaceExpiry.Load() - now.UnixNano(); remaining > 0 && remaining <= int64(freeSpaceInterval) &&
+		e.uncheckedBytes.Load() < e.store.tuning.memtableBytes/8 {
+		return nil
+	}
+	err := e.store.checkFreeSpace()
+	for _, d := range e.store.getOpenDatabases() {
+		if d.collector.noteWrite(now); err != nil && d.blobIndex.hasEntries() {
+			notify.Send(d.blobIndex.wake)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	e.uncheckedBytes.Store(0)
+	e.freeSpaceExpiry.Store(now.UnixNano() + int64(freeSpaceInterval))
+	return nil
+}
+
+// checkReserveWritable is checkWritable for a write that frees space or that sync needs in order to
+// upload. Such a write may use the reserve.
+func (e *engine) checkReserveWritable() error {
+	s, err := e.store, e.checkWritable()
+	if err == nil || e.readOnlyCause == nil && (s.hasFreeBytes(minFreeBytes) || s.ballast.release() && s.hasFreeBytes(minFreeBytes)) {
+		return nil
+	}
+	return err
+}
+
+// measureFreeBytes takes a disk without a reading to be unlimited.
+func (s *Store) measureFreeBytes() uint64 {
+	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return usage.AvailBytes
+}
+
+func (s *Store) hasFreeBytes(byteCount uint64) bool { return s.measureFreeBytes() >= byteCount }
+
+// hasGainedSpace tells the supervisor whether a read-only engine may now open for writes. It need not
+// have the reserve, because dropping documents is how it regains that.
+func (e *engine) hasGainedSpace() bool {
+	freeBytes := e.store.measureFreeBytes()
+	e.lowestFreeBytes = min(e.lowestFreeBytes, freeBytes)
+	return e.store.checkFreeSpace() == nil || freeBytes-e.lowestFreeBytes >= minFreeBytes
+}
+
+// enableCompactionsWithSpace waits for the reserve, or for room for a second copy of the tables.
+func (e *engine) enableCompactionsWithSpace() {
+	for isEnabled := false; !isEnabled; {
+		select {
+		case <-time.After(maxReopenDelay):
+		case <-e.closing.done:
+		}
+		if e.acquire() != nil {
+			return
+		}
+		tableBytes := uint64(e.db.Metrics().Total().TablesSize)
+		if isEnabled = e.store.checkFreeSpace() == nil || e.store.hasFreeBytes(tableBytes+minFreeBytes); isEnabled {
+			e.scheduler.enable()
+		}
+		e.release()
+	}
+}
+
+// checkSpace lets a commit use the reserve if all that it does is drop documents, free attachments or change markers.
+// hasOtherKeys tells that t.batch was not empty before the documents were encoded.
+func (t *transaction) checkSpace(hasOtherKeys bool) error {
+	isGrowing := hasOtherKeys
+	for index := range t.changes {
+		c := &t.changes[index]
+		isGrowing = isGrowing || c.isModified && !c.next.isStub() && (len(c.blobs.removed) == 0 || len(c.blobs.added) > 0)
+	}
+	if isGrowing && !t.mayUseReserve {
+		return t.database.engine.checkWritable()
+	}
+	return t.database.engine.checkReserveWritable()
+}
+
+var errBelowReserve = fmt.Errorf("%w: the free space is below the reserve", ErrDiskFull)
+
+// checkMergeSpace refuses a transfer that adds leaves to c below the reserve, unless they omit one of
+// its attachments. It lets the other documents of a batch free space.
+func (t *transaction) checkMergeSpace(c *change, added []*revtree.Leaf) error {
+	if len(added) == 0 || t.database.engine.checkWritable() == nil {
+		return nil
+	}
+	omitted := maps.Clone(c.blobs.previous)
+	for _, leaf := range added {
+		for _, attachment := range leaf.Attachments {
+			delete(omitted, attachment.SHA256)
+		}
+	}
+	if len(omitted) == 0 {
+		return cmp.Or(t.database.engine.readOnlyCause, errBelowReserve)
+	}
+	return nil
+}
+
+// failChanges gives err to every document that an interrupted Merge may have failed to store.
+func failChanges(results []MergeResult, processedCount int, err error) {
+	for index := range results {
+		if index >= processedCount || results[index].Changed {
+			results[index] = MergeResult{Err: err}
+		}
+	}
+}
