@@ -46,6 +46,8 @@ type Statistics struct {
 	DocumentsRead, DocumentsWritten, WriteFailures int64
 	// LastSequence is the source sequence up to which every change is copied or listed in Failures.
 	LastSequence string
+	// PendingCount is the number of changes after LastSequence in a pull, or nil if the source has not told it.
+	PendingCount *int64
 	// Failures lists up to 1,000 revisions that were refused. Every later session retries them.
 	Failures []Failure
 	// LastError is the error that ended the previous session, until the next one makes progress.

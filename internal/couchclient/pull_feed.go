@@ -25,7 +25,7 @@ func (p *puller) readPage(ctx context.Context, start cursor, wait bool) (page, e
 	}
 	first, err := p.requestChanges(ctx, start.Sequence, wait)
 	if err != nil || len(first.changes) == 0 && newCursor(first.end.Sequence) == start {
-		return page{end: start, last: true}, err
+		return page{end: start, last: true, pendingCount: new(int64)}, err
 	}
 	if err := p.writeBarrier(ctx); err != nil {
 		return page{}, err
@@ -39,7 +39,8 @@ func (p *puller) readPage(ctx context.Context, start cursor, wait bool) (page, e
 		clear(p.unmatchedChanges)
 	}
 	// The reader that ran last runs first on the next page, which saves a barrier.
-	return page{changes: changes, end: cursor{second.end.Sequence, first.end.Sequence}, last: first.last && second.last}, nil
+	end := cursor{second.end.Sequence, first.end.Sequence}
+	return page{changes: changes, end: end, last: first.last && second.last, pendingCount: second.pendingCount}, nil
 }
 
 // removeDuplicates omits the changes that the other reader has returned.
@@ -92,11 +93,12 @@ func (p *puller) requestChanges(ctx context.Context, sequence string, wait bool)
 			} `json:"changes"`
 		} `json:"results"`
 		LastSequence jsontext.Value `json:"last_seq"`
+		PendingCount *int64         `json:"pending"`
 	}
 	if err := p.remote.exchangeJSON(ctx, specification, input, &response); err != nil {
 		return page{}, err
 	}
-	result := page{last: len(response.Results) < pageLength}
+	result := page{last: len(response.Results) < pageLength, pendingCount: response.PendingCount}
 	switch response.LastSequence.Kind() {
 	case '"':
 		if err := json.Unmarshal(response.LastSequence, &result.end.Sequence); err != nil {

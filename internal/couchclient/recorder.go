@@ -63,6 +63,7 @@ func (r *recorder) addResult(result *pageResult) {
 	statistics := &r.statistics
 	statistics.DocumentsRead += int64(result.writtenCount + len(result.failures))
 	statistics.DocumentsWritten += int64(result.writtenCount)
+	statistics.PendingCount = result.pendingCount
 	statistics.WriteFailures += int64(len(result.failures))
 	for _, failure := range result.failures {
 		r.Logger.Warn("revision was not replicated", "id", failure.ID, "revision", failure.Revision, "reason", failure.Reason)

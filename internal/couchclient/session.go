@@ -36,7 +36,8 @@ type page struct {
 	// end is the point after the page.
 	end cursor
 	// last is set if the page reached the end of the feed.
-	last bool
+	last         bool
+	pendingCount *int64
 	// retry marks the page made of the failures of earlier sessions.
 	retry bool
 }
@@ -61,8 +62,9 @@ func (r *replication) newDirection(writeBarrier barrierWriter) (direction, error
 
 // pageResult accumulates the outcome of one page. Its methods are safe for concurrent use.
 type pageResult struct {
-	end  cursor
-	last bool
+	end          cursor
+	last         bool
+	pendingCount *int64
 	// done is closed once the page was copied without error.
 	done chan struct{}
 
@@ -100,7 +102,7 @@ func (r *replication) runSession(ctx context.Context) error {
 	results := make(chan *pageResult, pipelineDepth-1)
 	group, groupContext := errgroup.WithContext(ctx)
 	startPage := func(p page) error {
-		result := &pageResult{end: p.end, last: p.last, done: make(chan struct{})}
+		result := &pageResult{end: p.end, last: p.last, pendingCount: p.pendingCount, done: make(chan struct{})}
 		select {
 		case results <- result:
 		case <-groupContext.Done():
