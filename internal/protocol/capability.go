@@ -11,6 +11,8 @@ const (
 	CapabilityResume Capabilities = 1 << iota
 	// CapabilityReplicas adds Document.Replicated, and FeedComplete and Report to Acknowledgement.
 	CapabilityReplicas
+	// CapabilityNotices adds Notice, and lists of up to MaxListedRefusals in Acknowledgement.
+	CapabilityNotices
 	capabilityLimit
 )
 

@@ -37,6 +37,7 @@ const (
 	typeLastSegment
 	typeReceipt
 	typeStreamFetch
+	typeNotice
 )
 
 func newMessage(t messageType) (Message, error) {
@@ -65,6 +66,8 @@ func newMessage(t messageType) (Message, error) {
 		return new(Attestations), nil
 	case typeSegment, typeLastSegment:
 		return &Segment{IsLast: t == typeLastSegment}, nil
+	case typeNotice:
+		return new(Notice), nil
 	case typeReceipt:
 		return new(Receipt), nil
 	case typeStreamFetch:
@@ -83,11 +86,7 @@ func (*Heartbeat) messageType() messageType       { return typeHeartbeat }
 func (*Close) messageType() messageType           { return typeClose }
 
 func (m *Hello) transcode(c *codec) {
-	version := uint64(Version)
-	c.transcodeVarint(&version)
-	if version != Version {
-		c.fail("peer speaks protocol version %d, expected %d", version, Version)
-	}
+	c.transcodeVersion()
 	c.transcodeText(&m.Name)
 	c.transcodeText(&m.Role)
 	c.transcodeFixed64(&m.ReplicaID)
@@ -178,7 +177,7 @@ func (m *Acknowledgement) transcode(c *codec) {
 	c.transcodeVarint(&m.ChangedCount)
 	hasCounts, hasReport := m.Counts != nil, m.Report != nil
 	c.transcodeFlags(&m.Settled, &hasCounts, &m.FeedComplete, &hasReport)
-	transcodeList(c, &m.SetAside, MaxReportedSetAside, transcodeSetAside)
+	transcodeList(c, &m.SetAside, MaxListedRefusals, transcodeSetAside)
 	c.transcodeVarint(&m.SetAsideCount)
 	transcodeOptional(c, &m.Counts, hasCounts, transcodeCounts)
 	transcodeOptional(c, &m.Report, hasReport, transcodeReplicaReport)

@@ -45,6 +45,7 @@ func buildSampleMessages() []Message {
 		&Chunk{Last: true, Stream: 1, NeedsBasis: true, BasisOffset: 4096},
 		&Attestations{Signed: [][]byte{body}},
 		&Heartbeat{IntervalSeconds: 20},
+		&Notice{Refused: []SetAside{{"a", "forbidden"}}, UnlistedRefusalCount: 2, RelayPath: []uint64{7}, UnsubscribedChannels: []string{"b"}, UnsubscribedCount: 3},
 		&Close{Code: CloseNotReady, Reason: "catching up"},
 	}
 }

@@ -121,7 +121,8 @@ type Acknowledgement struct {
 	ChangedCount uint64
 	// Settled tells that the last page was complete and that no transfer is in progress.
 	Settled bool
-	// SetAside lists at most MaxReportedSetAside of SetAsideCount documents.
+	// SetAside lists the first of SetAsideCount documents by ID: at most MaxReportedSetAside, or
+	// MaxListedRefusals under CapabilityNotices.
 	SetAside      []SetAside
 	SetAsideCount uint64
 	// Counts needs CapabilityResume.
@@ -145,6 +146,7 @@ const (
 	CloseNormal CloseCode = iota
 	CloseFailure
 	CloseNotReady
+	CloseIncompatible
 )
 
 // Close ends a session.

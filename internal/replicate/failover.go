@@ -275,7 +275,8 @@ func (c *Client) backOff(ctx context.Context, failedRounds int) error {
 // IsRefusal tells whether a server rejected the request itself, so that repeating it is futile.
 func IsRefusal(err error) bool {
 	status := remote.GetStatusCode(err)
-	return status != 0 && status < http.StatusInternalServerError && status != http.StatusTooManyRequests && status != http.StatusRequestTimeout
+	return IsIncompatible(err) ||
+		status != 0 && status < http.StatusInternalServerError && status != http.StatusTooManyRequests && status != http.StatusRequestTimeout
 }
 
 // IsNotReady tells whether a server answered that it is catching up itself.

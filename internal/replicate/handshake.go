@@ -74,6 +74,9 @@ func (s *session) acceptHello(message protocol.Message) error {
 	if !ok || len(peer.Epochs) == 0 || getCurrentEpoch(peer) == 0 {
 		return fmt.Errorf("%w: the first message must be a Hello with an epoch", protocol.ErrMalformed)
 	}
+	if err := peer.Capabilities.Require(s.engine.tuning.RequiredCapabilities); err != nil {
+		return err
+	}
 	if getCurrentEpoch(peer) == getCurrentEpoch(s.local) {
 		return fmt.Errorf("database %q cannot sync with itself", s.database.Name())
 	}
@@ -112,6 +115,7 @@ func (s *session) answerHello() error {
 	if local.RolledBack, err = s.detectRollback(); err != nil {
 		return err
 	}
+	s.startNotices()
 	return s.connection.writeMessage(local)
 }
 

@@ -40,6 +40,8 @@ func (s *session) dispatch(ctx context.Context, message protocol.Message, isLarg
 	switch m := message.(type) {
 	case *protocol.Close:
 		return (*peerCloseError)(m)
+	case *protocol.Notice:
+		return s.handleNotice(m)
 	case *protocol.Heartbeat:
 		return s.handleHeartbeat(m)
 	case *protocol.Offers, *protocol.Attestations, *protocol.Documents, *protocol.Chunk:
@@ -103,6 +105,7 @@ func (s *session) passToSender(ctx context.Context, message protocol.Message) er
 			return newUnexpectedError(m)
 		}
 		s.subscribed = true
+		s.reportSubscribe(m)
 		// The client's offline edits are merged first, so that the offers include the results.
 		if !s.isClient && !s.local.Peer {
 			if err := s.waitForReceiver(ctx); err != nil {

@@ -118,7 +118,7 @@ func (s *session) run(parent context.Context, conn net.Conn) (Result, error) {
 	case <-s.database.Closed():
 	}
 	cancel(store.ErrClosed)
-	err := context.Cause(ctx)
+	err := s.explainIncompatibility(conn, context.Cause(ctx))
 	s.connection.close(s.describeEnd(parent, err))
 	group.Wait()
 

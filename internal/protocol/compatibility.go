@@ -1,0 +1,27 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrIncompatible marks a peer that cannot be served until one of the two nodes is upgraded.
+var ErrIncompatible = errors.New("incompatible versions")
+
+// transcodeVersion handles the first field of Hello. That field, the frame header and Close are the
+// same in every Version, so that any two nodes can tell each other why they cannot sync.
+func (c *codec) transcodeVersion() {
+	version := uint64(Version)
+	if c.transcodeVarint(&version); version != Version {
+		c.err = fmt.Errorf("%w: the peer speaks protocol version %d, expected %d", ErrIncompatible, version, Version)
+		c.data, c.verbatim = nil, nil
+	}
+}
+
+// Require returns ErrIncompatible unless the set, which a peer announced, includes all of required.
+func (c Capabilities) Require(required Capabilities) error {
+	if c.Has(required) {
+		return nil
+	}
+	return fmt.Errorf("%w: the peer lacks the required capabilities %#x", ErrIncompatible, uint64(required&^c))
+}

@@ -1,0 +1,30 @@
+package protocol
+
+// MaxListedRefusals bounds the list of an Acknowledgement under CapabilityNotices.
+const MaxListedRefusals = 4096
+
+// Notice tells a client what keeps it from being caught up although its session is. It supersedes
+// earlier ones, and needs CapabilityNotices.
+type Notice struct {
+	// Refused lists documents that the server accepted and its own upstream refused. There may be
+	// UnlistedRefusalCount more.
+	Refused              []SetAside
+	UnlistedRefusalCount uint64
+	// RelayPath holds the replica ids of the nodes that relayed the refusals, so that none circulates.
+	RelayPath []uint64
+	// UnsubscribedChannels lists the first of the UnsubscribedCount channels that the client's
+	// credential names and that the client does not pull.
+	UnsubscribedChannels []string
+	UnsubscribedCount    uint64
+}
+
+func (*Notice) messageType() messageType { return typeNotice }
+
+func (m *Notice) transcode(c *codec) {
+	const maxRelayPathLength = 256
+	transcodeList(c, &m.Refused, MaxListedRefusals, transcodeSetAside)
+	c.transcodeVarint(&m.UnlistedRefusalCount)
+	transcodeList(c, &m.RelayPath, maxRelayPathLength, (*codec).transcodeFixed64)
+	transcodeList(c, &m.UnsubscribedChannels, MaxChannels, (*codec).transcodeText)
+	c.transcodeVarint(&m.UnsubscribedCount)
+}

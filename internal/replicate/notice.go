@@ -1,0 +1,40 @@
+package replicate
+
+import (
+	"github.com/portmere/coppice/internal/protocol"
+)
+
+// StatusCallbacks exchange what a node needs to report a true status. Each is optional.
+type StatusCallbacks struct {
+	// OnSubscribe reports the peer's checkpoint in this node's whole feed.
+	OnSubscribe func(position uint64)
+	// OnNotice reports each notice of a server. The first precedes every acknowledgement.
+	OnNotice func(*protocol.Notice)
+	// StartNotices runs on a server whose client accepts notices, and must send the first before it
+	// returns. send does not block, and fails if the client has stopped reading.
+	StartNotices func(client *protocol.Hello, send func(*protocol.Notice) error)
+}
+
+func (s *session) startNotices() {
+	if s.getStatusCallbacks().StartNotices != nil && s.hasCapability(protocol.CapabilityNotices) {
+		s.getStatusCallbacks().StartNotices(s.peer, func(notice *protocol.Notice) error { return post(s.outbox, notice) })
+	}
+}
+
+func (s *session) handleNotice(m *protocol.Notice) error {
+	if !s.isClient || !s.hasCapability(protocol.CapabilityNotices) {
+		return newUnexpectedError(m)
+	}
+	if s.getStatusCallbacks().OnNotice != nil {
+		s.getStatusCallbacks().OnNotice(m)
+	}
+	return nil
+}
+
+func (s *session) reportSubscribe(m *protocol.Subscribe) {
+	if s.getStatusCallbacks().OnSubscribe != nil && len(m.Cursors) == 1 && m.Cursors[0].Channel == "" {
+		s.getStatusCallbacks().OnSubscribe(m.Cursors[0].After)
+	}
+}
+
+func (s *session) getStatusCallbacks() StatusCallbacks { return StatusCallbacks{} }
