@@ -72,7 +72,11 @@ func (a serverAttestor) AcceptAttestations(signed [][]byte, isSetAside func(id s
 	var valid [][]byte
 	for _, candidate := range signed {
 		claimed, err := auth.ParseAttestation(candidate)
-		if err != nil || isHub && !isSetAside(claimed.DocumentID) || len(accepted[claimed.DocumentID]) == store.MaxDocumentAttestations {
+		if err != nil || len(accepted[claimed.DocumentID]) >= store.MaxDocumentAttestations {
+			continue
+		}
+		if isHub && !isSetAside(claimed.DocumentID) {
+			accepted[claimed.DocumentID] = []store.Attestation{{IsUnverified: true}}
 			continue
 		}
 		attestation, access, err := a.authenticator.VerifyAttestation(a.database.Name(), candidate)
@@ -81,7 +85,13 @@ func (a serverAttestor) AcceptAttestations(signed [][]byte, isSetAside func(id s
 		} else if err != nil {
 			return nil, err
 		}
-		accepted[attestation.DocumentID] = append(accepted[attestation.DocumentID], store.Attestation{Signer: access, History: attestation.History})
+		former, _, err := a.node.listFormerAccess(a.database, access)
+		if err != nil {
+			return nil, err
+		}
+		for _, signer := range append(former, access) {
+			accepted[attestation.DocumentID] = append(accepted[attestation.DocumentID], store.Attestation{Signer: signer, History: attestation.History})
+		}
 		valid = append(valid, candidate)
 	}
 	if isHub {

@@ -39,10 +39,11 @@ type incomingSession struct {
 	peerVersion string
 
 	// The remaining fields are set by handleHello.
-	key      incomingKey
-	peerName string
-	device   *deviceConnection
-	observed bool
+	key                   incomingKey
+	peer                  *protocol.Hello
+	peerName              string
+	device                *deviceConnection
+	observed, hasUploaded bool
 }
 
 // AcceptSync upgrades an authenticated request to a WebSocket and serves a session on it.
@@ -70,7 +71,7 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 	n.sessions[s] = struct{}{}
 	n.mutex.Unlock()
 	defer s.finish()
-	options := n.buildSessionOptions(handle)
+	options := n.buildSessionOptions(n.addFormerAccess(handle))
 	var err error
 	if options.CompleteChannels, err = n.getCompleteChannels(ctx, handle.Database()); err != nil {
 		return errors.Join(err, conn.Close())
@@ -113,6 +114,7 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 	if s.link != nil && peer.Peer {
 		s.link.recordUpstreamEpoch(peer)
 	}
+	s.peer = peer
 	s.key = incomingKey{database, access.Name, peer.Epochs[len(peer.Epochs)-1].ID, peer.Continuous, peer.Peer}
 	if s.peerName = access.Name; trusted {
 		s.peerName = peer.Name
@@ -141,6 +143,10 @@ func (s *incomingSession) handleAcknowledgement(m *protocol.Acknowledgement) {
 func (s *incomingSession) handleProgress(progress replicate.Progress) {
 	settled := progress.Pull.Settled && progress.Push.Settled
 	s.device.recordProgress(progress)
+	if !s.hasUploaded && progress.Pull.Settled && progress.Pull.SetAsideCount == 0 && s.peer.Sends && s.peer.ReplicaID != 0 {
+		s.hasUploaded = true
+		s.node.endFormerAccess(s.handle)
+	}
 	if settled && !s.observed {
 		s.observed = true
 		result := replicate.Result{Progress: progress, Peer: s.peerName, Seconds: time.Since(s.startTime).Seconds()}

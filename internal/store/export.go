@@ -1,0 +1,79 @@
+package store
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/base64"
+	"fmt"
+	"io"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// ExportLeaves writes one state of id as the body of a _bulk_docs request: every leaf, with its
+// path and the content of its attachments. The last member is the state's digest, as FormatDigest
+// returns it, and is written only if everything before it was.
+func (h *Handle) ExportLeaves(id string, w io.Writer) (revtree.Digest, error) {
+	var d *Document
+	release := func() {}
+	defer func() { release() }()
+	if err := h.View(id, func(current *Document) error {
+		retained, releaseRetained, err := current.Retain()
+		if err == nil {
+			d, release = retained, releaseRetained
+		}
+		return err
+	}); err != nil {
+		return 0, err
+	}
+	// The errors of output are sticky, and Flush returns them.
+	output := bufio.NewWriterSize(w, 64<<10)
+	separator := `{"new_edits":false,"docs":[`
+	for _, leaf := range d.State.Leaves() {
+		_, _ = output.WriteString(separator + "\n")
+		if err := d.exportLeaf(output, leaf); err != nil {
+			return 0, fmt.Errorf("export revision %s: %w", leaf.ID, err)
+		}
+		separator = ","
+	}
+	fmt.Fprintf(output, "\n],\"digest\":%q}\n", FormatDigest(d.State.Digest()))
+	return d.State.Digest(), output.Flush()
+}
+
+// FormatDigest returns digest in hexadecimal.
+func FormatDigest(digest revtree.Digest) string { return fmt.Sprintf("%016x", uint64(digest)) }
+
+func (d *Document) exportLeaf(output io.Writer, leaf *revtree.Leaf) error {
+	leaf, err := d.LoadLeaf(leaf)
+	if err != nil {
+		return err
+	}
+	rest := document.AppendJSON(nil, d.ID, leaf, document.RenderOptions{
+		Path:        d.State.Path(leaf.ID),
+		IncludeData: func(revtree.Attachment) bool { return true },
+		AppendData: func(rendered []byte, attachment revtree.Attachment) []byte {
+			if _, writeError := output.Write(rendered); err == nil {
+				err = cmp.Or(writeError, d.exportAttachment(output, &attachment))
+			}
+			return rendered[:0]
+		},
+	})
+	if err == nil {
+		_, err = output.Write(rest)
+	}
+	return err
+}
+
+func (d *Document) exportAttachment(output io.Writer, attachment *revtree.Attachment) error {
+	content, err := d.database.blobs.Open(attachment.SHA256)
+	if err == nil {
+		encoder := base64.NewEncoder(base64.StdEncoding, output)
+		_, err = io.Copy(encoder, content)
+		err = cmp.Or(err, encoder.Close(), content.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("attachment %q: %w", attachment.Name, err)
+	}
+	return nil
+}

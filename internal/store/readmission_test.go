@@ -1,0 +1,63 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/portmere/coppice/internal/require"
+)
+
+func buildAccess(channels ...string) Access {
+	return Access{Name: "tablet", Read: channels, Write: channels}
+}
+
+func TestFormerAccessDoesNotCombineWithTheCurrent(t *testing.T) {
+	hub := newFixture(t)
+	hub.put("a", "1", "old")
+	tablet := newSubscriber(t, hub, "old")
+	server := hub.db.WithAccess(buildAccess("new")).WithFormerAccess(func() ([]Access, error) { return []Access{buildAccess("old")}, nil })
+	offline := tablet.put("a", "offline", "old")
+	requireEqual(t, "result", copyDocument(t, tablet.Handle, server, "a", false), MergeResult{Changed: true})
+	requireEqual(t, "transfer", readTransfer(t, server, TransferRequest{ID: "a"}, nil), Transfer{})
+	_, err := writeEdit(server, newEdit("a", offline, "direct", "old"))
+	require.ErrorIs(t, err, ErrForbidden)
+
+	tablet.put("a", "moved", "new")
+	require.ErrorIs(t, copyDocument(t, tablet.Handle, server, "a", false).Err, ErrForbidden)
+	tablet.put("a", "moved back", "old")
+	require.NoError(t, copyDocument(t, tablet.Handle, server, "a", false).Err)
+	requireEqual(t, "feed of the new channel", scanAll(t, server, "new"), nil)
+}
+
+func TestStateWithoutNewEditsIsNotRefused(t *testing.T) {
+	hub := newFixture(t)
+	hub.put("a", "1", "old")
+	tablet, server := newSubscriber(t, hub, "old"), hub.db.WithAccess(buildAccess("new"))
+	hub.put("a", "2", "old")
+	requireEqual(t, "result", copyDocument(t, tablet.Handle, server, "a", false), MergeResult{})
+	tablet.put("a", "offline", "old")
+	require.ErrorIs(t, copyDocument(t, tablet.Handle, server, "a", false).Err, ErrForbidden)
+}
+
+func TestDepotCannotForwardADeletedClaimOfAForeignDocument(t *testing.T) {
+	hub, depot := newFixture(t), newFixture(t)
+	hub.put("a", "1", "foreign")
+	depot.apply(Edit{ID: "a", Parent: depot.put("a", "claim", "crew"), Deleted: true})
+	server := hub.db.WithAccess(Access{Name: "depot", Read: []string{"crew"}, WriteAll: true})
+	require.ErrorIs(t, copyDocument(t, depot.Handle, server, "a", false).Err, ErrForbidden)
+}
+
+func TestWideDocumentOmitsASupersededChannel(t *testing.T) {
+	hub := newFixture(t)
+	for index := range 40 {
+		hub.addBranch("a", []string{"crew"}, fmt.Sprint("1-", index))
+	}
+	tablet := newSubscriber(t, hub, "crew")
+	tablet.put("a", "mistyped", "crew", "typo")
+	tablet.put("a", "corrected", "crew")
+	require.NoError(t, copyDocument(t, tablet.Handle, hub.db.WithAccess(buildAccess("crew")), "a", false).Err)
+	requireEqual(t, "feed of the omitted channel", scanAll(t, hub.Handle, "typo"), nil)
+	require.NoError(t, copyDocument(t, hub.Handle, tablet.Handle, "a", true).Err)
+	tablet.reopen()
+	requireEqual(t, "digest", scanAll(t, tablet.Handle, "")[0].Digest, scanAll(t, hub.Handle, "")[0].Digest)
+}

@@ -1,0 +1,104 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// hideDocument delivers the hub's unconfirmed removal of "a" from the channel "crew".
+func hideDocument(t *testing.T, hub, target *fixture) {
+	t.Helper()
+	removal := readTransfer(t, hub.Handle, TransferRequest{ID: "a"}, []string{"crew"}).Removal
+	removal.IsComplete = true
+	requireEqual(t, "result", mergeIncoming(t, target.Handle, Incoming{ID: "a", Removal: removal}, true), MergeResult{Changed: true})
+}
+
+func TestHiddenDocumentReadsAsRemovedAndKeepsItsState(t *testing.T) {
+	hub, tablet := newFixture(t), newFixture(t)
+	require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))
+	edit := newEdit("a", noParent, "1", "other")
+	edit.Attachments = []revtree.Attachment{tablet.putBlob("photo", "pixels")}
+	first := tablet.apply(edit)
+	tablet.addBranch("a", []string{"other"}, "1-x")
+	hub.putBlob("photo", "pixels")
+	copyDocument(t, tablet.Handle, hub.Handle, "a", false)
+	hideDocument(t, hub, tablet)
+	require.NoError(t, tablet.db.Compact(t.Context()))
+	tablet.reopen()
+	tablet.checkInvariants()
+
+	requireEqual(t, "leaves", tablet.getLeaves("a"), nil)
+	requireEqual(t, "Info", tablet.db.Info(), Info{UpdateSequence: 3})
+	entry := scanAll(t, tablet.Handle, "")[0]
+	requireEqual(t, "Departed and Dropped", entry.Departed && entry.Dropped, true)
+	conflicts, err := tablet.ListConflicts("", "", 0)
+	require.NoError(t, err)
+	requireEqual(t, "conflicts", conflicts, nil)
+	require.NoError(t, tablet.ListDocuments(IDRange{}, func(entry Entry) bool {
+		t.Errorf("ListDocuments() visited %+v, expected nothing", entry)
+		return true
+	}))
+	_, err = tablet.OpenAttachment("a", edit.Attachments[0].SHA256)
+	require.ErrorIs(t, err, ErrNotFound)
+	_, err = writeEdit(tablet.Handle, newEdit("a", first, "2", "crew"))
+	require.ErrorIs(t, err, ErrConflict)
+	requireEqual(t, "Confirmed", readTransfer(t, tablet.Handle, TransferRequest{ID: "a"}, nil).Removal.Confirmed, false)
+
+	content, err := tablet.WithHidden().OpenAttachment("a", edit.Attachments[0].SHA256)
+	require.NoError(t, err)
+	require.NoError(t, content.Close())
+	restored := newFixture(t)
+	restored.putBlob("photo", "pixels")
+	copyDocument(t, tablet.WithHidden(), restored.Handle, "a", false)
+	requireEqual(t, "uploaded leaves", restored.getLeaves("a"), hub.getLeaves("a"))
+
+	requireEqual(t, "generation of a new branch", tablet.put("a", "created again", "crew").Generation(), 1)
+	requireEqual(t, "leaf count", len(tablet.getLeaves("a")), 3)
+}
+
+func TestStalePushDoesNotMakeARemovedDocumentVisible(t *testing.T) {
+	for _, isDropped := range []bool{false, true} {
+		hub := newFixture(t)
+		hub.put("a", "1", "crew")
+		depot := newSubscriber(t, hub, "crew")
+		hub.put("a", "2", "crew")
+		tablet := newSubscriber(t, hub, "crew")
+		if hub.put("a", "3", "other"); isDropped {
+			sendRemoval(t, hub.Handle, depot, true)
+		} else {
+			hideDocument(t, hub, depot)
+		}
+		copyDocument(t, tablet.Handle, depot.Handle, "a", false)
+		requireEqual(t, "leaves after a stale push", depot.getLeaves("a"), nil)
+		edited := tablet.put("a", "offline", "crew")
+		copyDocument(t, tablet.Handle, depot.Handle, "a", false)
+		requireEqual(t, "leaves after an edit", depot.getLeaves("a"), []revtree.RevisionID{edited})
+	}
+}
+
+func TestRevivedDocumentIsRecheckedOnceWithEachUpstreamEpoch(t *testing.T) {
+	hub := newFixture(t)
+	hub.put("a", "1", "crew")
+	tablet := newSubscriber(t, hub, "crew")
+	hub.put("a", "2", "other")
+	sendRemoval(t, hub.Handle, tablet, true)
+	hub.put("a", "3", "crew")
+	copyDocument(t, hub.Handle, tablet.Handle, "a", true)
+	tablet.reopen()
+	tablet.requireRechecks()
+	for _, expected := range [][]string{{"a"}, nil} {
+		ids, err := tablet.db.ListDueRechecks(8, "", 0)
+		require.NoError(t, err)
+		requireEqual(t, "rechecks with another epoch", ids, expected)
+		incoming := Incoming{ID: "a", Transfer: readTransfer(t, hub.Handle, TransferRequest{ID: "a"}, nil).Data}
+		_, err = tablet.Merge(MergeBatch{Origin: 8, FromUpstream: true, Documents: []Incoming{incoming}})
+		require.NoError(t, err)
+	}
+}
+
+func TestRecheckMarkerOfFormat1IsPending(t *testing.T) {
+	announced := revtree.Summary{{Writer: 5, Counter: 2}}
+	requireEqual(t, "marker", decodeRecheckMarker(revtree.AppendSummary(nil, announced)), recheckMarker{isPending: true, announced: announced})
+}
