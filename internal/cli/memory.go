@@ -67,7 +67,7 @@ func releaseMemoryWhenIdle(ctx context.Context, n *node.Node) {
 			}
 		default:
 			releasedAtBytes = allocatedBytes
-			if isTablet || n.Store().Statistics().DiskBytes <= maxSmallStoreBytes {
+			if isTablet || n.Store().Statistics().EngineBytes <= maxSmallStoreBytes {
 				ballast = nil
 				_ = n.Store().ReleaseMemory(ctx) // the store logs its own failures and recovers from them
 			}

@@ -64,7 +64,7 @@ func readOverview(n *node.Node) overview {
 		// An error means that the database was deleted since it was listed.
 		if database, err := n.Store().Database(name); err == nil && !store.IsSystemDatabase(name) {
 			info := database.Info()
-			result.Databases = append(result.Databases, databaseSummary{name, info.DocumentCount, info.ConflictCount, database.EstimateDiskBytes(), info.CompactRunning})
+			result.Databases = append(result.Databases, databaseSummary{name, info.DocumentCount, info.ConflictCount, database.EstimateDiskBytes() + database.AttachmentBytes(), info.CompactRunning})
 		}
 	}
 	return result

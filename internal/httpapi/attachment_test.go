@@ -13,7 +13,9 @@ import (
 	"math/rand/v2"
 	"mime"
 	"mime/multipart"
+	"regexp"
 	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -158,5 +160,18 @@ func TestAttachmentsAreStreamed(t *testing.T) {
 	t.Logf("allocated %d bytes for an attachment of %d bytes", allocated, *attachmentBytes)
 	if allocated > *attachmentBytes/2 {
 		t.Errorf("allocated %d bytes, expected under half of the attachment's %d", allocated, *attachmentBytes)
+	}
+}
+
+func TestDiskUseIncludesAttachments(t *testing.T) {
+	t.Parallel()
+	const length = 1 << 20
+	s := startTestServer(t)
+	s.put("/db/d/photo", strings.Repeat("x", length), "Content-Type", "image/jpeg")
+	for path, pattern := range map[string]string{"/db": `"file":(\d+)`, "/_status": `"disk_bytes":(\d+)`, "/metrics": `\ncoppice_disk_bytes (\S+)`} {
+		reported, err := strconv.ParseFloat(regexp.MustCompile(pattern).FindStringSubmatch(s.get(path).body)[1], 64)
+		if require.NoError(t, err); reported < length || reported > 2*length {
+			t.Errorf("%s reports %.0f bytes, expected %d to %d", path, reported, length, 2*length)
+		}
 	}
 }

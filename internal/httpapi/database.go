@@ -32,7 +32,7 @@ func (e *exchange) getDatabase() error {
 		"purge_seq":           "0",
 		"compact_running":     e.server.isCompacting(e.handle.Database()),
 		"instance_start_time": e.formatIncarnationID(),
-		"sizes":               map[string]uint64{"file": e.handle.Database().EstimateDiskBytes()},
+		"sizes":               map[string]uint64{"file": e.handle.EstimateDiskBytes()},
 		"props":               struct{}{},
 	})
 }

@@ -1,5 +1,7 @@
 package revtree
 
+import "maps"
+
 // BlobCounts maps a SHA-256 to the number of attachments with that content. It has no zero entries.
 type BlobCounts map[[32]byte]int
 
@@ -17,6 +19,9 @@ func (c *BlobCounts) adjust(attachments []Attachment, delta int) {
 
 // CountBlobs returns a new count of the attachments of all leaves. It may be nil.
 func (s *State) CountBlobs() (counts BlobCounts) {
+	if s.index != nil {
+		return maps.Clone(s.index.blobs)
+	}
 	for _, b := range s.branches {
 		counts.adjust(b.Attachments, 1)
 	}

@@ -12,6 +12,7 @@ type wideIndex struct {
 	sketch       sketch
 	roots        map[uint64]rootUsage // by fingerprint of the oldest retained id
 	channels     channelCounts
+	blobs        BlobCounts
 	ancestors    ancestorIndex
 	undoLog      []undoRecord // the most recent element changes, oldest first
 	pathBytes    int
@@ -67,6 +68,7 @@ func (w *wideIndex) addBranch(b *branch) {
 	w.elements[b.key] = element{branch: b}
 	w.sketch.toggleKey(b.key)
 	w.channels.adjustCounts(b, 1)
+	w.blobs.adjust(b.Attachments, 1)
 	w.ancestors.addBranch(b)
 	w.pathBytes += len(b.ancestors.data)
 	w.markLeafDirty(b.ID)
@@ -85,6 +87,7 @@ func (w *wideIndex) removeBranch(b *branch) {
 	delete(w.elements, b.key)
 	w.sketch.toggleKey(b.key)
 	w.channels.adjustCounts(b, -1)
+	w.blobs.adjust(b.Attachments, -1)
 	w.ancestors.removeBranch(b)
 	w.pathBytes -= len(b.ancestors.data)
 	w.markLeafDirty(b.ID)

@@ -65,6 +65,15 @@ func (d *Database) AttachmentBytes() uint64 {
 	return uint64(d.blobIndex.fileBytes.Load() + d.blobs.IncomingBytes())
 }
 
+// EstimateDiskBytes returns the size of the database's tables and attachments. Without ReadAll it
+// omits the attachments: their growth after an upload would tell whether another channel has that content.
+func (h *Handle) EstimateDiskBytes() uint64 {
+	if !h.access.ReadAll {
+		return h.database.EstimateDiskBytes()
+	}
+	return h.database.EstimateDiskBytes() + h.database.AttachmentBytes()
+}
+
 // PutBlob stores content durably and pins it until release is called. It returns ErrDiskFull, and
 // stores nothing, if the content would take the free space below the reserve.
 func (d *Database) PutBlob(content io.Reader) (info blob.Info, release func(), err error) {
