@@ -62,23 +62,17 @@ func (h *Handle) pinMergedBlobs(t *transaction, c *change, missing, attachments 
 // discards the other partial downloads of id by h, unless another sender may still serve them. If missing
 // does not fit as a whole, it returns ErrDiskFull with the name of the largest, and frees what was downloaded for id.
 func (h *Handle) PrepareDownloads(id string, missing []revtree.Attachment) error {
-	d, holder := h.database, leaseHolder{leaseDownload, h.getNamespace()}
 	isMissing := make(map[leaseKey]bool, len(missing))
 	for index := range missing {
 		isMissing[h.buildDownloadKey(id, &missing[index])] = true
 	}
-	release := func(matches func(leaseKey, lease) bool) {
-		d.blobIndex.releaseLeases(func(leases *leaseTable) []leaseKey {
-			return leases.selectKeys(leases.byDocument[id], func(key leaseKey, l lease) bool { return key.leaseHolder == holder && matches(key, l) })
-		})
-	}
-	release(func(key leaseKey, l lease) bool {
+	h.releaseDownloads(id, func(key leaseKey, l lease) bool {
 		return !l.isVerified && !isMissing[key] && time.Since(l.lastUse).Abs() >= serveLeaseTimeout
 	})
 	err := h.checkDownloadSpace(missing)
 	if err != nil {
 		// A document that cannot complete must not occupy the space that others need.
-		release(func(leaseKey, lease) bool { return true })
+		h.ReleaseDownloads(id)
 	}
 	return err
 }
@@ -131,8 +125,35 @@ func (h *Handle) ResumeDownload(id string, attachment revtree.Attachment) (*blob
 		return nil, err
 	}
 	d.blobIndex.renewLeases(keys, false)
-	upload.OnVerified = func() { d.blobIndex.renewLeases(keys, true) }
+	upload.OnVerified = func() {
+		// A lease that has ended meanwhile must not return, because no later Merge would end it.
+		if d.blobIndex.hasLease(keys[0]) {
+			d.blobIndex.renewLeases(keys, true)
+		}
+	}
 	return upload, nil
+}
+
+func (x *blobIndex) hasLease(key leaseKey) bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	_, exists := x.leases.entries[key]
+	return exists
+}
+
+// ReleaseDownloads frees what h has downloaded for id, once no Merge is to use it.
+func (h *Handle) ReleaseDownloads(id string) {
+	h.releaseDownloads(id, func(leaseKey, lease) bool { return true })
+}
+
+func (h *Handle) releaseDownloads(id string, matches func(leaseKey, lease) bool) {
+	if x := &h.database.blobIndex; x.leases.count.Load() > 0 {
+		x.releaseLeases(func(leases *leaseTable) []leaseKey {
+			return leases.selectKeys(leases.byDocument[id], func(key leaseKey, l lease) bool {
+				return key.leaseHolder == leaseHolder{leaseDownload, h.getNamespace()} && matches(key, l)
+			})
+		})
+	}
 }
 
 func (h *Handle) buildServeHolder(peer string) leaseHolder {

@@ -23,8 +23,8 @@ const (
 )
 
 const (
-	// minFreeBytes is what a write that may use the reserve must find. It covers one extension of the log.
-	minFreeBytes = maxZeroFillBytes + 64<<10
+	// minFreeBytes is what a write that may use the reserve must find.
+	minFreeBytes = 64 << 10
 	// shortageDuration covers several of the rounds in which sync asks whether documents may be dropped.
 	shortageDuration = 10 * time.Minute
 	// freeSpaceInterval is the longest time for which a free space reading is reused.

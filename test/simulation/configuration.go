@@ -36,6 +36,8 @@ type configuration struct {
 	HasAttachments, HasLargeBodies        bool
 	// HasUnreliableLinks gives every connection a budget; see unreliable.go.
 	HasUnreliableLinks bool
+	// HasSmallDisks limits every disk; see small_disks.go.
+	HasSmallDisks bool
 	// HasBaseProtocolNodes makes half of the processes announce no capability.
 	HasBaseProtocolNodes bool
 	// HasWatchers checks a node after each change, instead of only when a client reads.
@@ -54,7 +56,17 @@ type configuration struct {
 	ActionWeights map[string]int
 }
 
-func drawConfiguration(hasUnreliableLinks bool, random *rand.Rand) configuration {
+// A Variant selects the fault, if any, that lasts to the end of a run.
+type Variant int
+
+// The variants.
+const (
+	VariantDefault Variant = iota
+	VariantUnreliableLinks
+	VariantSmallDisks
+)
+
+func drawConfiguration(variant Variant, random *rand.Rand) configuration {
 	c := configuration{
 		HubCount:          pickOne(random, 1, 2, 2, 2, 3),
 		DepotCount:        pickOne(random, 0, 0, 1, 1, 2),
@@ -109,8 +121,11 @@ func drawConfiguration(hasUnreliableLinks bool, random *rand.Rand) configuration
 		c.CodebookSampleCount, c.Tuning.CodebookRun = pickOne(random, 1, 1, 2), pickOne(random, 1, 1, 2)
 	}
 	c.HasBaseProtocolNodes = drawPercent(random, 15)
-	if hasUnreliableLinks {
+	switch variant {
+	case VariantUnreliableLinks:
 		c.makeLinksUnreliable(random)
+	case VariantSmallDisks:
+		c.makeDisksSmall()
 	}
 	return c
 }

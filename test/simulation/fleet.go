@@ -1,6 +1,6 @@
 // Package simulation runs whole fleets of production nodes in one process, from a seed, on a simulated clock,
 // network and disk. It checks every state that a node shows against the unpruned edit graph while faults are
-// injected, then removes the faults and requires convergence. In some seeds the links stay unreliable to the end.
+// injected, then removes the faults and requires convergence. In some seeds the links stay unreliable, or the disks small, to the end.
 // docs/guarantees.md lists the checks.
 package simulation
 
@@ -52,10 +52,10 @@ type fleet struct {
 
 // RunSeed simulates one fleet. It writes each event to traceOutput, if that is not nil, as it happens.
 // After a failure it calls report before the fleet shuts down, because the shutdown may hang.
-func RunSeed(t *testing.T, seed uint64, hasUnreliableLinks bool, traceOutput io.Writer, report func(outcome.Result)) {
+func RunSeed(t *testing.T, seed uint64, variant Variant, traceOutput io.Writer, report func(outcome.Result)) {
 	t.Helper()
 	random := rand.New(rand.NewPCG(seed, 0x636f7070696365))
-	configuration := drawConfiguration(hasUnreliableLinks, random)
+	configuration := drawConfiguration(variant, random)
 	defer scheduler.Start(seed, configuration.PreemptRate)()
 	var f *fleet
 	defer func() {
@@ -77,6 +77,9 @@ func RunSeed(t *testing.T, seed uint64, hasUnreliableLinks bool, traceOutput io.
 		}
 		if configuration.HasUnreliableLinks {
 			f.checkBacklogs(random)
+		}
+		if configuration.HasSmallDisks {
+			f.checkSmallDisks(random)
 		}
 		f.runSteps(random)
 		f.removeFaults()

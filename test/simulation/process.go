@@ -101,7 +101,8 @@ func startProcess(r *replica, random *rand.Rand) *process {
 	f.withLock(func() {
 		p.disk, p.history, link = simdisk.New(r.image, random.Uint64(), c.MaximumFsyncLatency), r.history, r.link
 	})
-	options.Store = r.buildStoreOptions(p.disk.FS(), random)
+	p.hasDiskFault.Store(r.isDiskFilled.Load())
+	options.Store = r.buildStoreOptions(r.limitDisk(p.disk.FS()), random)
 	if len(link.Upstreams)+len(link.Peers) > 0 {
 		options.Links = []node.Link{link}
 	}

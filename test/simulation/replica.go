@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/internal/disktest"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/model"
@@ -42,6 +43,9 @@ type replica struct {
 	snapshots   []snapshot
 	// isDamaged is set once a bit of the disk has been flipped. It excuses errors, never wrong answers.
 	isDamaged atomic.Bool
+	// smallDisk is the file system of the latest process with HasSmallDisks. isDiskFilled excuses errors of new processes.
+	smallDisk    atomic.Pointer[disktest.FS]
+	isDiskFilled atomic.Bool
 }
 
 // diskHistory is what one disk has shown to clients, and so must keep. Replacing the disk replaces it.

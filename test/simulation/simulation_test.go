@@ -15,23 +15,37 @@ import (
 const defaultSeedCount = 30
 
 var (
-	firstSeed    = flag.Uint64("first", 1, "first seed")
-	seedCount    = flag.Uint64("count-seeds", defaultSeedCount, "number of seeds")
-	printsTrace  = flag.Bool("print-trace", false, "print each event as it happens")
-	isUnreliable = flag.Bool("unreliable", false, "give every connection a budget")
-	isWorker     = flag.Bool("worker", false, "report each result as JSON, for cmd/simulate")
+	firstSeed     = flag.Uint64("first", 1, "first seed")
+	seedCount     = flag.Uint64("count-seeds", defaultSeedCount, "number of seeds")
+	printsTrace   = flag.Bool("print-trace", false, "print each event as it happens")
+	isUnreliable  = flag.Bool("unreliable", false, "give every connection a budget")
+	hasSmallDisks = flag.Bool("small-disks", false, "keep every disk small")
+	isWorker      = flag.Bool("worker", false, "report each result as JSON, for cmd/simulate")
 )
 
 // TestSeeds runs a fixed set of seeds. Under plain `go test` the runtime is unmodified, so the race detector
 // works and, without it, goroutines run in parallel, but a seed does not fix the interleaving. See cmd/simulate.
 func TestSeeds(t *testing.T) {
+	variant := VariantDefault
+	switch {
+	case *isUnreliable && *hasSmallDisks:
+		t.Fatal("-unreliable and -small-disks exclude each other")
+	case *isUnreliable:
+		variant = VariantUnreliableLinks
+	case *hasSmallDisks:
+		variant = VariantSmallDisks
+	}
+	runSeeds(t, variant, *seedCount)
+}
+
+func runSeeds(t *testing.T, variant Variant, count uint64) {
 	var traceOutput io.Writer
 	if *printsTrace {
 		traceOutput = os.Stdout
 	}
 	compressedCount := 0
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		RunSeed(t, seed, *isUnreliable, traceOutput, func(result outcome.Result) {
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+		RunSeed(t, seed, variant, traceOutput, func(result outcome.Result) {
 			compressedCount += result.Counters[compressedDocumentCounter]
 			if *isWorker {
 				if result.Failure == "" {
@@ -50,7 +64,7 @@ func TestSeeds(t *testing.T) {
 			}
 		})
 	}
-	if compressedCount == 0 && !*isWorker && *seedCount >= defaultSeedCount {
-		t.Errorf("none of %d seeds stored a compressed document", *seedCount)
+	if compressedCount == 0 && !*isWorker && count >= defaultSeedCount {
+		t.Errorf("none of %d seeds stored a compressed document", count)
 	}
 }

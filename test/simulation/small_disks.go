@@ -1,0 +1,225 @@
+package simulation
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/disktest"
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/test/simulation/model"
+)
+
+// This file holds the seeds whose disks stay small to the end. More attachments pass through each node than its
+// disk holds, and no compaction is ever requested.
+
+const (
+	tabletDiskBytes = 6 << 20
+	serverDiskBytes = 16 << 20
+	photoBytes      = 150_000
+	// A video fits on a server, and never on a tablet.
+	videoBytes = 5_000_000
+
+	churnRoundCount, churnEditCount, churnDocumentCount = 3, 45, 8
+	// maxOverheadBytes bounds the disk use beyond the live attachments: the engine's files, and downloads that a failover abandoned.
+	maxOverheadBytes = 1 << 20
+)
+
+// makeDisksSmall replaces the sizes of c.
+func (c *configuration) makeDisksSmall() {
+	c.HasSmallDisks, c.HasAttachments, c.HasSubscriptions, c.HasLargeBodies = true, true, true, false
+	c.HubCount, c.DepotCount, c.TabletCount = min(c.HubCount, 2), min(c.DepotCount, 1), 1
+	c.DocumentCount, c.StepCount = tabletDiskBytes/photoBytes, min(c.StepCount, 40)
+	c.Network.WindowBytes, c.Tuning.FrameBytes = max(c.Network.WindowBytes, 64<<10), 0
+	delete(c.ActionWeights, "compact")
+}
+
+// limitDisk returns the file system of a new process of r.
+func (r *replica) limitDisk(fs vfs.FS) vfs.FS {
+	if !r.fleet.configuration.HasSmallDisks {
+		return fs
+	}
+	disk := disktest.NewFS(fs, serverDiskBytes)
+	if previous := r.smallDisk.Load(); previous != nil {
+		disk = previous.WithFiles(fs)
+	} else if r.role == node.RoleTablet {
+		disk = disktest.NewFS(fs, tabletDiskBytes)
+	}
+	r.smallDisk.Store(disk)
+	return disk
+}
+
+// diskWorkload edits documents with attachments on one hub and one tablet.
+type diskWorkload struct {
+	*fleet
+	hub, tablet *replica
+	// The tablet subscribes to ownChannels, and not to foreignChannels. That is empty if it holds every channel.
+	ownChannels, foreignChannels []string
+	unusedPhotos                 [][32]byte
+	random                       *rand.Rand
+}
+
+func (f *fleet) checkSmallDisks(random *rand.Rand) {
+	w := &diskWorkload{fleet: f, hub: f.replicas[0], tablet: f.listReplicas(node.RoleTablet)[0], random: random}
+	w.unusedPhotos = f.blobs.addDistinctBlobs(photoBytes, random)
+	video := drawBytes(random, videoBytes)
+	f.blobs.contents[sha256.Sum256(video)] = video
+	w.ownChannels = append(slices.Clone(w.tablet.link.Channels), allChannels[0])[:1]
+	for _, channel := range allChannels {
+		if subscription := w.tablet.link.Channels; subscription != nil && !slices.Contains(subscription, channel) {
+			w.foreignChannels = []string{channel}
+		}
+	}
+	steps := append(slices.Repeat([]func(){w.replaceAttachments}, churnRoundCount), w.fillTablet, func() { w.attachVideo(sha256.Sum256(video)) })
+	f.waitUntilConverged()
+	for _, step := range shuffle(random, steps) {
+		step()
+		w.checkDiskUse()
+		for _, d := range f.documents {
+			w.editDocument(w.hub, d, w.ownChannels, nil)
+		}
+		f.waitUntilConverged()
+	}
+	w.checkDiskUse()
+	// The concurrent writes of the random steps may exceed the tablet's disk.
+	w.tablet.isDiskFilled.Store(true)
+	w.tablet.runUntilSuccess("run", func(p *process) bool {
+		p.hasDiskFault.Store(true)
+		return true
+	})
+}
+
+func (w *diskWorkload) takePhoto() []model.Attachment {
+	w.unusedPhotos = w.unusedPhotos[1:]
+	return []model.Attachment{{Name: "photo0", SHA256: w.unusedPhotos[0]}}
+}
+
+// tryEdit deletes d if channels is nil.
+func (w *diskWorkload) tryEdit(p *process, d *document, channels []string, attachments []model.Attachment) bool {
+	edit := p.prepareEdit(d, w.random)
+	if edit == nil || edit.parent == nil && channels == nil {
+		return edit != nil
+	}
+	edit.content, edit.keepsAttachments = w.drawContent(w.random, channels, channels == nil), false
+	edit.content.Attachments = attachments
+	return p.sendWrites(edit)
+}
+
+func (w *diskWorkload) editDocument(r *replica, d *document, channels []string, attachments []model.Attachment) {
+	r.runUntilSuccess("edit "+d.ID, func(p *process) bool { return w.tryEdit(p, d, channels, attachments) })
+}
+
+// waitUntil polls condition on r, and keeps manual links syncing.
+func (w *diskWorkload) waitUntil(r *replica, operation string, condition func(*process) bool) {
+	r.runUntilSuccess(operation, func(p *process) bool {
+		for _, other := range w.listProcesses() {
+			other.startManualSync()
+		}
+		time.Sleep(4 * time.Second)
+		return condition(p)
+	})
+}
+
+// replaceAttachments supersedes, deletes and reassigns attachments while nodes crash. The live ones
+// always fit, so no write may fail.
+func (w *diskWorkload) replaceAttachments() {
+	for range churnEditCount {
+		d, author, channels := w.documents[w.random.IntN(churnDocumentCount)], w.tablet, w.ownChannels
+		if d.index%2 == 0 {
+			author, channels = w.hub, pickOne(w.random, w.ownChannels, w.ownChannels, w.foreignChannels)
+		}
+		if channels == nil || drawPercent(w.random, 10) {
+			w.editDocument(author, d, nil, nil)
+		} else {
+			w.editDocument(author, d, channels, w.takePhoto())
+		}
+		if p := pickOne(w.random, w.replicas...).getProcess(); p != nil && drawPercent(w.random, 10) {
+			p.armCrash(pickOne(w.random, stopByKill, stopByPower), 1+w.random.IntN(30))
+		} else if p != nil {
+			p.startManualSync()
+		}
+		time.Sleep(drawDuration(w.random, time.Second))
+	}
+}
+
+// fillTablet lets an offline tablet take photos until it refuses one, and another program take the
+// rest. The tablet must upload them all, give them up when the hub says so, and accept photos again.
+func (w *diskWorkload) fillTablet() {
+	unblock := w.blockRoutes([]*replica{w.tablet}, w.replicas, false)
+	uploads := &backlog{source: w.tablet, destination: w.hub, required: map[*document]model.Frontier{}}
+	w.tablet.runUntilSuccess("fill the disk", func(p *process) bool {
+		p.hasDiskFault.Store(true)
+		for _, d := range w.documents {
+			if !w.tryEdit(p, d, w.ownChannels, w.takePhoto()) {
+				return true
+			}
+			uploads.small = append(uploads.small, d)
+			uploads.requireShown(d)
+		}
+		p.reportFailure("stored %d photos of %d bytes on a disk of %d", len(w.documents), photoBytes, tabletDiskBytes)
+		return true
+	})
+	disk, availableBytes := w.tablet.smallDisk.Load(), pickOne[int64](w.random, 0, 0, 1000, 400_000, 1<<20)
+	w.logEvent(w.tablet.name, "has %d unsent photos; another program leaves %d bytes", len(uploads.small), availableBytes)
+	w.tablet.isDiskFilled.Store(true)
+	disk.Fill(availableBytes)
+	if p := w.tablet.getProcess(); p != nil && drawPercent(w.random, 50) {
+		p.stop(pickOne(w.random, stopCleanly, stopByKill, stopByPower), "on a full disk")
+	}
+	unblock()
+	w.waitUntil(w.hub, "receive the photos of a full tablet", func(*process) bool { return len(uploads.listOutstanding(uploads.small)) == 0 })
+	for _, d := range uploads.small {
+		w.editDocument(w.hub, d, pickOne(w.random, w.foreignChannels, w.foreignChannels, w.ownChannels, nil), nil)
+	}
+	last, photo := w.documents[len(w.documents)-1], w.takePhoto()
+	w.waitUntil(w.tablet, "regain space for a photo", func(p *process) bool { return w.tryEdit(p, last, w.ownChannels, photo) })
+	w.waitUntilConverged()
+	disk.Free()
+	w.tablet.isDiskFilled.Store(false)
+	w.countEvent("full tablet recovered")
+}
+
+// attachVideo requires that the tablet names an attachment that cannot fit, and receives later ones.
+func (w *diskWorkload) attachVideo(sha [32]byte) {
+	large, small := w.documents[0], w.documents[1]
+	w.editDocument(w.hub, large, w.ownChannels, []model.Attachment{{Name: "video", SHA256: sha}})
+	w.waitUntil(w.tablet, "name the attachment that does not fit", func(p *process) bool {
+		status, err := p.node.SyncStatus(databaseName)
+		return err == nil && !status.CaughtUp && slices.ContainsFunc(status.SetAside, func(entry replicate.SetAside) bool {
+			return entry.ID == large.ID && strings.Contains(entry.Reason, fmt.Sprintf(`"video" of %d bytes`, videoBytes))
+		})
+	})
+	downloads := &backlog{source: w.hub, destination: w.tablet, required: map[*document]model.Frontier{}}
+	w.editDocument(w.hub, small, w.ownChannels, w.takePhoto())
+	downloads.requireShown(small)
+	w.waitUntil(w.tablet, "receive a photo after the video", func(*process) bool { return len(downloads.listOutstanding([]*document{small})) == 0 })
+	w.editDocument(w.hub, large, w.ownChannels, nil)
+}
+
+// checkDiskUse requires that every node comes to use little more than its live attachments, and reports their size.
+func (w *diskWorkload) checkDiskUse() {
+	w.waitUntilConverged()
+	for _, r := range w.replicas {
+		w.waitUntil(r, "free the attachments that it no longer needs", func(p *process) bool {
+			liveBytes := int64(0)
+			for _, d := range w.documents {
+				if o := p.observeDocument(d); o != nil {
+					for _, leaf := range o.leaves {
+						liveBytes += int64(len(leaf.Attachments)) * photoBytes
+					}
+				}
+			}
+			usedBytes, blobBytes := disktest.MeasureBytes(p.disk.Memory(), dataDirectory), disktest.MeasureBytes(p.disk.Memory(), dataDirectory+"/blobs")
+			reportedBytes := int64(p.node.Store().Statistics().AttachmentBytes)
+			p.logEvent("uses %d bytes, %d for attachments; reports %d; %d are live", usedBytes, blobBytes, reportedBytes, liveBytes)
+			// Half of the attachments' size may be ballast, and the directory of the blobs also holds codebooks.
+			return usedBytes <= liveBytes*3/2+maxOverheadBytes && blobBytes >= reportedBytes && blobBytes-reportedBytes < photoBytes
+		})
+	}
+}
