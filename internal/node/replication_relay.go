@@ -27,7 +27,9 @@ func (n *Node) runRelay(ctx context.Context, source, target resolvedEndpoint, r 
 				change(half)
 				task.DocumentsRead, task.DocumentsWritten = pull.DocumentsRead, push.DocumentsWritten
 				task.WriteFailures, task.SetAside = pull.WriteFailures+push.WriteFailures, slices.Concat(pull.SetAside, push.SetAside)
-				task.ChangesPending, task.Error = pull.ChangesPending+push.ChangesPending, cmp.Or(pull.Error, push.Error)
+				if task.backlogs, task.Error = nil, cmp.Or(pull.Error, push.Error); pull.backlogs != nil && push.backlogs != nil {
+					task.backlogs = slices.Concat(pull.backlogs, push.backlogs)
+				}
 			})
 		}
 	}

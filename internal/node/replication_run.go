@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strconv"
 
 	"github.com/portmere/coppice/internal/couchclient"
+	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
@@ -63,7 +66,13 @@ func (n *Node) transfer(ctx context.Context, source, target resolvedEndpoint, re
 	record := func(statistics couchclient.Statistics) {
 		update(func(task *Task) {
 			task.DocumentsRead, task.DocumentsWritten, task.WriteFailures = statistics.DocumentsRead, statistics.DocumentsWritten, statistics.WriteFailures
-			task.Error, task.SetAside = statistics.LastError, nil
+			task.Error, task.SetAside, task.backlogs = "", nil, []taskBacklog{{remoteCount: statistics.PendingCount}}
+			if through, err := strconv.ParseUint(statistics.LastSequence, 10, 64); push && err == nil {
+				task.backlogs = []taskBacklog{{source: handle, channels: request.Channels, ledger: uploads.Ledger{{Through: through}}}}
+			}
+			if statistics.LastError != "" {
+				task.recordFailure(statistics.LastError)
+			}
 			for _, failure := range statistics.Failures {
 				task.SetAside = append(task.SetAside, replicate.SetAside{ID: failure.ID, Reason: failure.Reason})
 			}
@@ -83,9 +92,9 @@ func (n *Node) transferNatively(ctx context.Context, handle *store.Handle, other
 	record := func(progress replicate.Progress) {
 		update(func(task *Task) {
 			if task.Error = ""; push {
-				task.recordDirection(progress.Push)
-			} else {
-				task.recordDirection(progress.Pull)
+				task.recordDirections(progress.Push)
+			} else if task.recordDirections(progress.Pull); progress.Pull.Settled || progress.Pull.Total > 0 {
+				task.backlogs = []taskBacklog{{remoteCount: countUnpulled(progress.Pull)}}
 			}
 		})
 	}
@@ -93,6 +102,15 @@ func (n *Node) transferNatively(ctx context.Context, handle *store.Handle, other
 	options.PushChannels, options.PullChannels = request.Channels, request.Channels
 	options.OnProgress, options.Uncompressed = record, other.local != nil
 	options.Attestor = clientAttestor{n, handle.Database()}
+	var targetEpoch uint64
+	options.OnHello = func(peer *protocol.Hello) error {
+		targetEpoch = peer.Epochs[len(peer.Epochs)-1].ID
+		return nil
+	}
+	options.OnAcknowledgement = func(m *protocol.Acknowledgement) {
+		backlog := taskBacklog{source: handle, channels: request.Channels, ledger: uploads.Ledger{}.AddAcknowledgement(targetEpoch, m)}
+		update(func(task *Task) { task.backlogs = []taskBacklog{backlog} })
+	}
 
 	var lastFailure error
 	client := n.newClient(handle.Database(), func(replicate.Server) (replicate.ClientOptions, error) {
@@ -109,7 +127,7 @@ func (n *Node) transferNatively(ctx context.Context, handle *store.Handle, other
 	})
 	client.OnFailure = func(err error) {
 		lastFailure = err
-		update(func(task *Task) { task.Error = err.Error() })
+		update(func(task *Task) { task.recordFailure(err.Error()) })
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

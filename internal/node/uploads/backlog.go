@@ -1,0 +1,73 @@
+package uploads
+
+import (
+	"slices"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// Backlog describes the documents whose state no server is known to hold.
+type Backlog struct {
+	// Count includes Refusals. It counts twice a document that changed again after a server left it
+	// out of a truncated list.
+	Count    int
+	Refusals Refusals
+}
+
+// ListRefusals returns the refusals of the newest record, direct and relayed, without those of
+// documents that handle does not hold.
+func (l Ledger) ListRefusals(handle *store.Handle) (Refusals, error) {
+	newest := l.GetNewest()
+	refusals := Refusals{UnlistedCount: newest.UnlistedRefusalCount + newest.Relayed.UnlistedCount, Path: newest.Relayed.Path}
+	entries := slices.DeleteFunc(slices.Concat(newest.Unmerged, newest.Relayed.Listed), replicate.SetAside.IsInTransfer)
+	if len(entries) == 0 {
+		return refusals, nil
+	}
+	offers := make([]store.Offer, len(entries))
+	for i, entry := range entries {
+		offers[i].ID = entry.ID
+	}
+	holdings, err := handle.CompareOffers(offers)
+	isListed := map[string]bool{}
+	for i, holding := range holdings {
+		if holding.Held && !isListed[entries[i].ID] {
+			refusals.Listed, isListed[entries[i].ID] = append(refusals.Listed, entries[i]), true
+		}
+	}
+	return refusals, err
+}
+
+// MeasureBacklog scans the feed of channels, or the whole feed if channels is nil, from the newest
+// acknowledgement on.
+func (l Ledger) MeasureBacklog(handle *store.Handle, channels []string) (Backlog, error) {
+	refusals, err := l.ListRefusals(handle)
+	newest, isCounted := l.GetNewest(), map[string]bool{}
+	for _, entry := range refusals.Listed {
+		isCounted[entry.ID] = true
+	}
+	for _, entry := range newest.Unmerged {
+		if entry.IsInTransfer() {
+			isCounted[entry.ID] = true
+		}
+	}
+	backlog := Backlog{len(isCounted) + newest.UnmergedCount - len(newest.Unmerged) + newest.Relayed.UnlistedCount, refusals}
+
+	cursors := make([]store.Cursor, max(1, len(channels)))
+	for i, channel := range channels {
+		cursors[i].Channel = channel
+	}
+	for page := (store.Page{Through: newest.Through}); err == nil && !page.Complete; {
+		for i := range cursors {
+			cursors[i].After = page.Through
+		}
+		page, err = handle.Scan(store.ScanOptions{Cursors: cursors, Limit: protocol.MaxPageOffers, SyncOnly: true})
+		for _, entry := range page.Entries {
+			if !entry.Dropped && !isCounted[entry.ID] && (entry.Origin == 0 || l.findRecord(entry.Origin) < 0) {
+				backlog.Count++
+			}
+		}
+	}
+	return backlog, err
+}

@@ -1,0 +1,144 @@
+// Package uploads tracks which changes of a database other nodes are known to hold.
+package uploads
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/replicate"
+)
+
+const (
+	maxRecords = 16
+	// maxCount keeps sums of the counts that peers report from overflowing.
+	maxCount = 1 << 24
+)
+
+// Record is what one server has acknowledged: it durably holds every change up to Through, except
+// UnmergedCount documents, and every state that it sent during Epoch.
+type Record struct {
+	Epoch uint64 `json:"epoch"`
+	// URL is empty if this node has not dialed the server.
+	URL string `json:"url,omitempty"`
+	// IsUnverified tells that the server has restarted since its acknowledgement, perhaps on another disk.
+	IsUnverified bool   `json:"unverified,omitzero"`
+	Through      uint64 `json:"through"`
+	// Unmerged lists some or all of the UnmergedCount documents. UnlistedRefusalCount of the others were refused.
+	Unmerged             []replicate.SetAside `json:"unmerged,omitempty"`
+	UnmergedCount        int                  `json:"unmerged_count,omitzero"`
+	UnlistedRefusalCount int                  `json:"unlisted_refusal_count,omitzero"`
+	// Relayed holds the documents that the server accepted and its own upstream refused.
+	Relayed Refusals `json:"relayed,omitzero"`
+}
+
+// Refusals is a set of refused documents.
+type Refusals struct {
+	Listed        []replicate.SetAside `json:"listed,omitempty"`
+	UnlistedCount int                  `json:"unlisted_count,omitzero"`
+	// Path holds the replica ids of the nodes that relayed the refusals.
+	Path []uint64 `json:"path,omitempty"`
+}
+
+// ConvertNotice returns the refusals of m.
+func ConvertNotice(m *protocol.Notice) Refusals {
+	return Refusals{replicate.ConvertSetAside(m.Refused), int(min(m.UnlistedRefusalCount, maxCount)), m.RelayPath}
+}
+
+// Count returns the size of the set.
+func (r Refusals) Count() int { return len(r.Listed) + r.UnlistedCount }
+
+// Ledger holds one record per server, least recently acknowledged first. It is immutable: each
+// method that takes an event returns the ledger after it.
+type Ledger []Record
+
+// updateRecord applies change to the record of epoch, which it creates if necessary.
+func (l Ledger) updateRecord(epoch uint64, change func(*Record)) Ledger {
+	index := l.findRecord(epoch)
+	if index < 0 {
+		l, index = slices.Concat(Ledger{{Epoch: epoch, IsUnverified: true}}, l[max(0, len(l)+1-maxRecords):]), 0
+	} else {
+		l = slices.Clone(l)
+	}
+	change(&l[index])
+	return l
+}
+
+func (l Ledger) findRecord(epoch uint64) int {
+	return slices.IndexFunc(l, func(r Record) bool { return r.Epoch == epoch })
+}
+
+// AddHello takes the epoch log of the server at url, which is empty for an incoming session. A
+// record passes to the server's new epoch, or to whatever server now answers at its URL.
+func (l Ledger) AddHello(url string, epochs []protocol.Epoch) Ledger {
+	current := epochs[len(epochs)-1].ID
+	isPredecessor := func(r Record) bool {
+		isInLog := slices.ContainsFunc(epochs, func(epoch protocol.Epoch) bool { return epoch.ID == r.Epoch })
+		return r.Epoch != current && (isInLog || url != "" && r.URL == url)
+	}
+	return slices.DeleteFunc(l.updateRecord(current, func(r *Record) {
+		if index := slices.IndexFunc(l, isPredecessor); index >= 0 && l.findRecord(current) < 0 {
+			*r = l[index]
+			r.Epoch, r.IsUnverified = current, true
+		}
+		r.URL = cmp.Or(url, r.URL)
+	}), isPredecessor)
+}
+
+// AddCheckpoint takes the position from which a server subscribes. isConnected has a key for each
+// URL of the link.
+//
+// A position below the server's acknowledgement shows that it was restored, repaired or replaced.
+// The same may have happened to every server that is not connected, so their records are discarded.
+// So are, in any case, the records of servers that have left the link.
+func (l Ledger) AddCheckpoint(epoch, position uint64, isConnected map[string]bool) Ledger {
+	index := l.findRecord(epoch)
+	if index < 0 || !l[index].IsUnverified {
+		return l
+	}
+	hasLostData := position < l[index].Through
+	l = l.updateRecord(epoch, func(r *Record) { r.Through, r.IsUnverified = min(r.Through, position), false })
+	return slices.DeleteFunc(l, func(r Record) bool {
+		connected, isLinked := isConnected[r.URL]
+		return r.Epoch != epoch && (!isLinked || hasLostData && !connected)
+	})
+}
+
+// AddAcknowledgement ignores one that a concurrent session has overtaken.
+func (l Ledger) AddAcknowledgement(epoch uint64, m *protocol.Acknowledgement) Ledger {
+	l = l.updateRecord(epoch, func(r *Record) {
+		if m.Through < r.Through {
+			return
+		}
+		unmerged, count := replicate.ConvertSetAside(m.SetAside), max(len(m.SetAside), int(min(m.SetAsideCount, maxCount)))
+		// The list is sorted, so a truncated one says nothing of the refusals after its end.
+		for _, entry := range r.Unmerged {
+			isOmitted := len(m.SetAside) > 0 && entry.ID > m.SetAside[len(m.SetAside)-1].ID
+			if isOmitted && !entry.IsInTransfer() && len(unmerged) < min(count, protocol.MaxListedRefusals) {
+				unmerged = append(unmerged, entry)
+			}
+		}
+		r.IsUnverified, r.Through, r.Unmerged, r.UnmergedCount = false, m.Through, unmerged, count
+		if r.UnlistedRefusalCount = min(r.UnlistedRefusalCount, count-len(unmerged)); m.Settled {
+			r.UnlistedRefusalCount = count - len(unmerged)
+		}
+	})
+	index := l.findRecord(epoch)
+	record := l[index]
+	return append(slices.Delete(l, index, index+1), record)
+}
+
+// AddRelayedRefusals replaces the refusals that the server has reported of its own upstream.
+func (l Ledger) AddRelayedRefusals(epoch uint64, refusals Refusals) Ledger {
+	return l.updateRecord(epoch, func(r *Record) { r.Relayed = refusals })
+}
+
+// GetNewest returns the record that covers the most of the feed, or the zero Record.
+func (l Ledger) GetNewest() (newest Record) {
+	for _, r := range l {
+		if r.Through >= newest.Through {
+			newest = r
+		}
+	}
+	return newest
+}
