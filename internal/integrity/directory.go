@@ -29,6 +29,8 @@ type Directory struct {
 	// IsValid verifies a key and its value by a checksum or an encoding of their own. It guards
 	// against the false correction of a bit.
 	IsValid func(key, value []byte) bool
+	// MustExist is set if an instance is known to have been created, so that an empty directory is damage.
+	MustExist bool
 }
 
 // A fileKind is the text around the number in a file's name.
@@ -79,7 +81,8 @@ func (d Directory) readStream(name string, read func(io.Reader) error) error {
 	return errors.Join(read(file), file.Close())
 }
 
-func (d Directory) readFile(name string) (content []byte, err error) {
+// ReadFile returns nil for an absent file.
+func (d Directory) ReadFile(name string) (content []byte, err error) {
 	err = d.readStream(name, func(source io.Reader) (err error) {
 		content, err = io.ReadAll(source)
 		return err
@@ -97,9 +100,9 @@ func (d Directory) patchFile(name string, offset int64, content []byte) error {
 	return errors.Join(err, file.Sync(), file.Close(), d.sync())
 }
 
-// replaceFile durably and atomically gives a file new content.
-func (d Directory) replaceFile(name string, content []byte) error {
-	temporaryPath := d.joinPath("replacement")
+// ReplaceFile durably and atomically gives a file new content.
+func (d Directory) ReplaceFile(name string, content []byte) error {
+	temporaryPath := d.joinPath("new-" + name)
 	file, err := d.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

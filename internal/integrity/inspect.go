@@ -15,6 +15,14 @@ type Problem struct {
 	correct func() error
 }
 
+// IsCorrectable reports whether Inspection.Correct repairs p, which loses nothing.
+func (p Problem) IsCorrectable() bool { return p.correct != nil }
+
+func (p Problem) isInTable() bool {
+	_, isTable := tableFiles.parseName(p.File)
+	return isTable
+}
+
 // An Inspection is the state of a Directory that no Pebble instance has open.
 type Inspection struct {
 	Problems []Problem
@@ -56,6 +64,11 @@ func (i *Inspection) NeedsSalvage() bool {
 	return slices.ContainsFunc(i.Problems, func(p Problem) bool { return p.correct == nil })
 }
 
+// HasProblemsOutsideTables reports whether Pebble could misread the directory without noticing.
+func (i *Inspection) HasProblemsOutsideTables() bool {
+	return slices.ContainsFunc(i.Problems, func(p Problem) bool { return !p.isInTable() })
+}
+
 // Correct repairs in place each problem that loses nothing. After a crash, the next Inspect finds the rest.
 func (i *Inspection) Correct() error {
 	for _, problem := range i.Problems {
@@ -81,7 +94,7 @@ func (i *Inspection) inspectWatermark() (err error) {
 }
 
 func (i *Inspection) saveWatermark() error {
-	return i.directory.replaceFile(WatermarkName, i.watermark.encode(nil))
+	return i.directory.ReplaceFile(WatermarkName, i.watermark.encode(nil))
 }
 
 // inspectOptions verifies the files that only repeat Directory.Options.
@@ -92,7 +105,7 @@ func (i *Inspection) inspectOptions() error {
 		return nil
 	}
 	name := optionsFiles.formatName(number)
-	content, err := d.readFile(name)
+	content, err := d.ReadFile(name)
 	if err != nil {
 		return err
 	}
@@ -151,5 +164,5 @@ func (i *Inspection) requireMarker(markerName, expected string) {
 }
 
 func (d Directory) createMarker(markerName, value string) error {
-	return d.replaceFile("marker."+markerName+".000001."+value, nil)
+	return d.ReplaceFile("marker."+markerName+".000001."+value, nil)
 }

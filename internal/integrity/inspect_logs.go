@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// syncRecordLength is the size in the log of the empty batch with which the store requests an fsync.
-	syncRecordLength = 33
+	// syncRecordLength is the size of the empty batch with which the store requests an fsync.
+	syncRecordLength = batchrepr.HeaderLen + 2
 	// firstSequenceNumber is the first that Pebble assigns.
 	firstSequenceNumber = 10
 )
@@ -60,7 +60,11 @@ func (d Directory) isValidBatch(record []byte) bool {
 
 // scanLog calls visit for each batch that is intact or could be corrected.
 func (d Directory) scanLog(number uint64, visit func(batch []byte, end int64)) (*logScan, error) {
-	s := &logScan{recordScanner: recordScanner{format: newLogFormat(number)}}
+	format, err := d.detectLogFormat(number)
+	if err != nil {
+		return nil, err
+	}
+	s := &logScan{recordScanner: recordScanner{format: format}}
 	s.visit = func(record []byte, end int64, isCorrected bool) bool {
 		header, hasHeader := batchrepr.ReadHeader(record)
 		if !hasHeader || isCorrected && !d.isValidBatch(record) {
@@ -98,18 +102,13 @@ func (i *Inspection) listLiveLogNumbers() []uint64 {
 func (i *Inspection) inspectLogs() error {
 	numbers := i.listLiveLogNumbers()
 	for index, number := range numbers {
-		name := logFiles.formatName(number)
-		if !slices.Contains(i.names, name) {
-			i.inspectLog(number, &logScan{recordScanner: recordScanner{format: newLogFormat(number)}}, true)
-			continue
-		}
 		scan, err := i.directory.scanLog(number, func([]byte, int64) {})
 		if err != nil {
 			return err
 		}
 		// Without a watermark, this is the only sign of a truncated manifest or a missing older log.
 		if m := i.manifest; index == 0 && m != nil && len(scan.defects) == 0 && scan.firstSequenceNumber > max(m.lastSequenceNumber+1, firstSequenceNumber) {
-			i.addProblem(name, nil, "starts at sequence number %d, but the manifest ends at %d", scan.firstSequenceNumber, m.lastSequenceNumber)
+			i.addProblem(logFiles.formatName(number), nil, "starts at sequence number %d, but the manifest ends at %d", scan.firstSequenceNumber, m.lastSequenceNumber)
 			i.manifest = nil
 			return i.inspectLogs()
 		}
@@ -141,16 +140,15 @@ func (i *Inspection) inspectLog(number uint64, scan *logScan, isNewest bool) {
 	}
 	i.logs = append(i.logs, log)
 	if end := scan.format.skipPadding(readableLength); end < durableLength {
-		i.addProblem(name, i.findTrailerCorrection(number, readableLength, isNewest), "is missing or unreadable from offset %d, but %d bytes were durable", end, durableLength)
+		i.addProblem(name, i.findTrailerCorrection(number, scan.format, readableLength, isNewest), "is missing or unreadable from offset %d, but %d bytes were durable", end, durableLength)
 	}
 }
 
 // findTrailerCorrection returns nil unless the unreadable end of a log is too short to have held a commit.
-func (i *Inspection) findTrailerCorrection(number uint64, readableLength int64, isNewest bool) func() error {
-	format := newLogFormat(number)
+func (i *Inspection) findTrailerCorrection(number uint64, format recordFormat, readableLength int64, isNewest bool) func() error {
 	end, recordedLength := format.skipPadding(readableLength), getLength(i.watermark.logs[:], number)
 	isLengthFinal := isNewest || i.watermark.logs[0].number > number
-	if !isLengthFinal || recordedLength <= end || recordedLength > end+syncRecordLength+logTrailerLength {
+	if !isLengthFinal || recordedLength <= end || recordedLength > end+int64(format.headerLength)+syncRecordLength+logTrailerLength {
 		return nil
 	}
 	return func() error {

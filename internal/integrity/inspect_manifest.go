@@ -53,7 +53,7 @@ func (m *manifestState) applyEdit(record []byte) {
 }
 
 func (d Directory) readManifest(name string) (*manifestState, error) {
-	data, err := d.readFile(name)
+	data, err := d.ReadFile(name)
 	m := new(manifestState)
 	m.scan(data, 0)
 	return m, err
@@ -66,7 +66,7 @@ func (i *Inspection) findManifestNumber() uint64 {
 	if number, isMatch := manifestFiles.parseName(value); isMatch && slices.Contains(numbers, number) {
 		return number
 	}
-	if len(markerNames) == 0 && !i.hasFiles(logFiles) && !i.hasFiles(tableFiles) && i.watermark.logs[0].number == 0 {
+	if !i.directory.MustExist && len(markerNames) == 0 && !i.hasFiles(logFiles) && !i.hasFiles(tableFiles) && i.watermark.logs[0].number == 0 {
 		return 0
 	}
 	return slices.Max(append(numbers, i.watermark.manifests[0].number, 1))
@@ -93,7 +93,7 @@ func (i *Inspection) inspectManifest() error {
 			if err := d.quarantineFile(name); err != nil {
 				return err
 			}
-			return d.replaceFile(name, i.manifest.content)
+			return d.ReplaceFile(name, i.manifest.content)
 		}
 	}
 	// Pebble keeps one obsolete manifest, which must not replace a missing one.

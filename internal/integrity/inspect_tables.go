@@ -48,7 +48,7 @@ func (i *Inspection) listTables() (tables []liveTable, err error) {
 	}
 	memory, options, name := Directory{FS: vfs.NewMem()}, i.directory.Options.Clone(), manifestFiles.formatName(1)
 	if err := errors.Join(
-		memory.replaceFile(name, i.manifest.content),
+		memory.ReplaceFile(name, i.manifest.content),
 		memory.createMarker(manifestMarker, name),
 		memory.createMarker(formatMarker, options.FormatMajorVersion.String()),
 	); err != nil {
@@ -59,11 +59,13 @@ func (i *Inspection) listTables() (tables []liveTable, err error) {
 	if err != nil {
 		return nil, err
 	}
-	levels, err := db.SSTables()
-	for _, table := range slices.Concat(levels...) {
-		tables = append(tables, liveTable{number: uint64(table.BackingSSTNum), bounds: keyRange{table.Smallest.UserKey, table.Largest.UserKey}})
+	// DB.SSTables fails if a table is missing.
+	for _, level := range db.DebugCurrentVersion().Levels {
+		for table := range level.All() {
+			tables = append(tables, liveTable{number: uint64(table.TableBacking.DiskFileNum), bounds: keyRange{table.Smallest().UserKey, table.Largest().UserKey}})
+		}
 	}
-	return tables, errors.Join(err, db.Close())
+	return tables, db.Close()
 }
 
 func (i *Inspection) inspectTable(table *liveTable) error {
@@ -145,10 +147,8 @@ func (i *Inspection) inspectDamagedBlock(number uint64, handle block.Handle, dat
 
 // MayHaveLost reports whether Salvage may miss a write to a key in [lower, upper). It requires InspectTables.
 func (i *Inspection) MayHaveLost(lower, upper []byte) bool {
-	for _, problem := range i.Problems {
-		if _, isTable := tableFiles.parseName(problem.File); !isTable && problem.correct == nil {
-			return true
-		}
+	if slices.ContainsFunc(i.Problems, func(p Problem) bool { return !p.isInTable() && !p.IsCorrectable() }) {
+		return true
 	}
 	return slices.ContainsFunc(i.tables, func(table liveTable) bool {
 		return slices.ContainsFunc(table.lostRanges, func(lost keyRange) bool {

@@ -142,7 +142,7 @@ func (r *Recorder) Rename(oldPath, path string) error {
 	if err := r.FS.Rename(oldPath, path); err != nil || !isOptions {
 		return err
 	}
-	content, err := r.directory.readFile(r.PathBase(path))
+	content, err := r.directory.ReadFile(r.PathBase(path))
 	if err := errors.Join(err, r.directory.sync()); err != nil {
 		return err
 	}

@@ -36,8 +36,54 @@ type recordFormat struct {
 
 var manifestFormat = recordFormat{headerLength: 7, firstChunkType: 1}
 
-func newLogFormat(number uint64) recordFormat {
-	return recordFormat{headerLength: 19, firstChunkType: 9, logNumber: uint32(number)}
+// detectLogFormat returns the format of the first intact chunk. Pebble creates the first log of a
+// directory before it raises its format version, so that log's headers have no synced length.
+func (d Directory) detectLogFormat(number uint64) (recordFormat, error) {
+	formats := [...]recordFormat{{19, 9, uint32(number)}, {chunkSyncedLengthOffset, 5, uint32(number)}}
+	detected := formats[1]
+	err := d.readStream(logFiles.formatName(number), func(source io.Reader) error {
+		return visitBlocks(source, 0, func(data []byte, _ int64) (isDone bool) {
+			for _, format := range formats {
+				if format.findChunk(data) < len(data) {
+					detected = format
+					return true
+				}
+			}
+			return bytes.HasPrefix(data, detected.buildTrailer())
+		})
+	})
+	return detected, err
+}
+
+// visitBlocks reads source, which is a file from offset on.
+func visitBlocks(source io.Reader, offset int64, visit func(data []byte, offset int64) (isDone bool)) error {
+	for buffer := make([]byte, recordBlockLength); ; {
+		count, err := io.ReadFull(source, buffer[:recordBlockLength-offset%recordBlockLength])
+		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+			return err
+		}
+		if visit(buffer[:count], offset) || err != nil {
+			return nil
+		}
+		offset += int64(count)
+	}
+}
+
+// findChunk returns the index of the first intact chunk, or len(data).
+func (f recordFormat) findChunk(data []byte) (index int) {
+	for number := byteOrder.AppendUint32(nil, f.logNumber); index+f.headerLength <= len(data); index++ {
+		if f.logNumber != 0 {
+			distance := bytes.Index(data[index+chunkLogNumberOffset:], number)
+			if distance < 0 {
+				break
+			}
+			index += distance
+		}
+		if f.hasChunk(data[index:]) {
+			return index
+		}
+	}
+	return len(data)
 }
 
 func (f recordFormat) buildTrailer() []byte {
@@ -116,17 +162,11 @@ type recordScanner struct {
 
 // scan reads source, which is the file from offset on.
 func (s *recordScanner) scan(source io.Reader, offset int64) error {
-	buffer := make([]byte, recordBlockLength)
-	for s.end = offset; !s.hasTrailer; {
-		count, err := io.ReadFull(source, buffer[:recordBlockLength-offset%recordBlockLength])
-		s.scanBlock(buffer[:count], offset)
-		if offset += int64(count); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			break
-		} else if err != nil {
-			return err
-		}
-	}
-	return nil
+	s.end = offset
+	return visitBlocks(source, offset, func(data []byte, offset int64) bool {
+		s.scanBlock(data, offset)
+		return s.hasTrailer
+	})
 }
 
 func (s *recordScanner) scanBlock(data []byte, offset int64) {
@@ -141,6 +181,7 @@ func (s *recordScanner) scanBlock(data []byte, offset int64) {
 			length = s.format.getChunkLength(data)
 			s.addChunk(data[:length], offset)
 		case s.isInGap:
+			length = s.format.findChunk(data)
 		case s.format.logNumber != 0 && !s.isInRecord && bytes.HasPrefix(data, s.format.buildTrailer()):
 			s.hasTrailer, s.end = true, offset+logTrailerLength
 		default:
@@ -182,7 +223,7 @@ func (s *recordScanner) addChunk(chunk []byte, offset int64) {
 	if s.isInGap {
 		s.isInGap, s.defects[len(s.defects)-1].hasRemains = false, true
 	}
-	if s.format.logNumber != 0 && !s.isCorrected {
+	if s.format.headerLength > chunkSyncedLengthOffset && !s.isCorrected {
 		s.syncedLength = max(s.syncedLength, int64(byteOrder.Uint64(chunk[chunkSyncedLengthOffset:])))
 	}
 	position := chunk[chunkTypeOffset] - s.format.firstChunkType

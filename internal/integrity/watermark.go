@@ -71,7 +71,7 @@ func decodeWatermark(data []byte) (w watermark, isValid bool) {
 }
 
 func (d Directory) readWatermark() (w watermark, isValid bool, err error) {
-	data, err := d.readFile(WatermarkName)
+	data, err := d.ReadFile(WatermarkName)
 	w, isValid = decodeWatermark(data)
 	return w, isValid, err
 }

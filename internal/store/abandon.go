@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"runtime"
 	"strings"
 )
@@ -28,7 +29,11 @@ func (e *engine) parkIfPebbleWouldPanic(err error) {
 }
 
 // closePebble closes the instance or, if it is abandoned, only releases its directory lock.
-func (e *engine) closePebble() error {
+func (e *engine) closePebble() (err error) {
+	defer func() { err = errors.Join(err, classifyError(e.recorder.Close())) }()
+	if e.db == nil {
+		return nil
+	}
 	closed := make(chan error, 1)
 	go func() { closed <- e.db.Close() }()
 	select {

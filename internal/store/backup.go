@@ -189,12 +189,19 @@ func Restore(source io.Reader, options Options) error {
 		return err
 	}
 	defer decompressor.Close()
-	if err := s.buildReplacement(func(loader *keyLoader) error {
-		return s.restoreItems(bufio.NewReader(decompressor), loader)
+	var sealedCatalogCopy []byte
+	if err := s.buildReplacement(func(loader *keyLoader) (err error) {
+		if err = errors.Join(s.restoreItems(bufio.NewReader(decompressor), loader), loader.flush()); err == nil {
+			sealedCatalogCopy, err = loader.encodeCatalogCopy()
+		}
+		return err
 	}); err != nil {
 		return errors.Join(fmt.Errorf("restore backup: %w", err), s.options.FS.RemoveAll(s.joinPath(blobDirectoryName)))
 	}
-	return s.renameDirectory(replacementDirectoryName, engineDirectoryName)
+	if err := s.renameDirectory(replacementDirectoryName, engineDirectoryName); err != nil {
+		return err
+	}
+	return classifyError(s.getDataDirectory().ReplaceFile(catalogFileName, sealedCatalogCopy))
 }
 
 func (s *Store) restoreItems(source *bufio.Reader, loader *keyLoader) error {
@@ -249,7 +256,7 @@ func (s *Store) restoreKey(loader *keyLoader, key, value []byte) error {
 		if err != nil {
 			return err
 		}
-		stored.NeedsRecovery, stored.IncarnationID = true, 0
+		stored.NeedsRecovery, stored.IncarnationID, stored.DamageScope, stored.RecoverySequence = true, 0, nil, nil
 		value = stored.encode()
 	}
 	if key[keyPrefixLength-1] == kindCodebook {

@@ -73,6 +73,9 @@ func (e *engine) scanCatalog(visit func(name string, space keyspace) error) erro
 }
 
 func (s *Store) startEpochs(g *generation) error {
+	if err := g.engine.refreshCatalogCopy(); err != nil {
+		return err
+	}
 	if err := g.migrate(listMigrationSteps()); err != nil {
 		return err
 	}
@@ -87,6 +90,7 @@ func (s *Store) startEpochs(g *generation) error {
 	if err := g.engine.commitCatalog(batch); err != nil {
 		return err
 	}
+	s.hasTornTail = false
 	s.removeOrphanedBlobs(g)
 	return nil
 }
@@ -156,6 +160,7 @@ func (s *Store) updateCatalog(update func(*generation) error) error {
 		return err
 	}
 	s.current.Store(&next)
+	_ = next.engine.saveCatalogCopy() // the update is durable, and the next engine writes the copy
 	return nil
 }
 

@@ -18,26 +18,12 @@ const maxProblemCount = 1000
 // checkedPointerBytes bounds the memory of one pointer in checkDocuments, with room for the garbage collector.
 const checkedPointerBytes = 512
 
-// Check verifies a data directory that no process has open, and changes nothing in it. Damage is
-// listed in the Report. An error means that the directory could not be checked.
-func Check(options Options) (Report, error) {
-	s, err := newStore(options)
-	if err != nil {
-		return Report{}, err
-	}
-	g, err := s.loadGeneration(errors.New("the store is open for checking"))
-	if errors.Is(err, ErrCorruption) {
-		return Report{Problems: []string{err.Error()}}, nil
-	} else if err != nil {
-		return Report{}, err
-	}
-	s.current.Store(g)
-	report, err := s.CheckInvariants()
-	return report, errors.Join(err, g.engine.close(ErrClosed))
+// CheckInvariants verifies the documents, indexes and attachments in a snapshot of an open Store.
+func (s *Store) CheckInvariants() (Report, error) {
+	return s.checkInvariants(func(*Database, string, error) {})
 }
 
-// CheckInvariants is Check on a snapshot of an open Store.
-func (s *Store) CheckInvariants() (Report, error) {
+func (s *Store) checkInvariants(onDamagedDocument func(d *Database, id string, err error)) (Report, error) {
 	g, err := s.getGeneration()
 	if err != nil {
 		return Report{}, err
@@ -49,7 +35,7 @@ func (s *Store) CheckInvariants() (Report, error) {
 	report := Report{Problems: []string{}}
 	err = s.readSnapshot(g.engine, func(snapshot *reader, databases []*Database) error {
 		for _, d := range databases {
-			c := checker{reader: snapshot.forDatabase(d), report: &report, blobs: make(map[[32]byte]struct{})}
+			c := checker{reader: snapshot.forDatabase(d), report: &report, onDamagedDocument: onDamagedDocument, blobs: make(map[[32]byte]struct{})}
 			c.checkDatabase()
 			report.DatabaseCount++
 		}
@@ -62,9 +48,10 @@ func (s *Store) CheckInvariants() (Report, error) {
 // It then compares key counts, which proves that there are no other keys.
 type checker struct {
 	*reader
-	report   *Report
-	blobs    map[[32]byte]struct{}
-	counters counters
+	report            *Report
+	blobs             map[[32]byte]struct{}
+	counters          counters
+	onDamagedDocument func(d *Database, id string, err error)
 	// expectedKeyCounts is indexed by kind.
 	expectedKeyCounts [256]int
 }
@@ -121,6 +108,7 @@ func (c *checker) checkDocuments() error {
 		for _, p := range group {
 			if err := c.checkDocument(p.id, p.header); err != nil {
 				c.addProblem(fmt.Sprintf("document %q", p.id), err)
+				c.onDamagedDocument(c.database, p.id, err)
 			}
 		}
 		group = group[:0]

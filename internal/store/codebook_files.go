@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/codebook"
+	"github.com/portmere/coppice/internal/integrity"
 )
 
 // Each codebook also has a file, because the loss of its table would otherwise make the records in
@@ -47,7 +48,7 @@ func (s *Store) ensureCodebookFile(space keyspace, encoding []byte) error {
 	_, err = file.Write(bytes.Clone(encoding)) // A vfs.File may modify its argument.
 	err = errors.Join(err, file.Sync(), file.Close())
 	for _, ancestor := range []string{directory, fs.PathDir(directory), s.joinPath(blobDirectoryName), s.joinPath()} {
-		err = errors.Join(err, syncDirectory(fs, ancestor))
+		err = errors.Join(err, integrity.SyncDirectory(fs, ancestor))
 	}
 	return classifyError(err)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/codebook"
+	"github.com/portmere/coppice/internal/integrity"
 	"github.com/portmere/coppice/internal/require"
 )
 
@@ -21,7 +22,7 @@ func TestCodebookFileIsDurableForEachConcurrentCaller(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		require.NoError(t, disk.MkdirAll("/data", directoryMode))
-		require.NoError(t, syncDirectory(disk, "/"))
+		require.NoError(t, integrity.SyncDirectory(disk, "/"))
 		slowDisk := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileSync {
 				time.Sleep(time.Second)
@@ -53,7 +54,7 @@ func TestCodebookFileIsDurableAfterFailedAttempt(t *testing.T) {
 	for firstFailedIndex := range 8 {
 		disk := vfs.NewCrashableMem()
 		require.NoError(t, disk.MkdirAll("/data", directoryMode))
-		require.NoError(t, syncDirectory(disk, "/"))
+		require.NoError(t, integrity.SyncDirectory(disk, "/"))
 		writeCount := 0
 		failingDisk := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {

@@ -87,6 +87,7 @@ func (d *Database) restoreCodebooks(setKey func(key, value []byte) error) error 
 			if content, _ := s.readCodebookFile(key); content != nil {
 				return nil // It was synced before its key was stored.
 			}
+			s.RecordDamage(DamageEvent{Problem: fmt.Sprintf("database %q: the file of codebook %x is missing or damaged", d.name, key.id), IsLossless: true})
 			return s.ensureCodebookFile(key.space, encoding)
 		})
 	})

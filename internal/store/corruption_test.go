@@ -21,7 +21,7 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 )
 
-// modifyFile flips bits of the byte at the given fraction of the file's length.
+// modifyFile flips two bits, which cannot be corrected, of the byte at the given fraction of the file's length.
 func modifyFile(t *testing.T, fs vfs.FS, path string, fraction float64) {
 	t.Helper()
 	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -31,7 +31,7 @@ func modifyFile(t *testing.T, fs vfs.FS, path string, fraction float64) {
 	offset, data := int64(fraction*float64(info.Size()-1)), []byte{0}
 	_, err = file.ReadAt(data, offset)
 	require.NoError(t, err)
-	_, err = file.WriteAt([]byte{data[0] ^ 0x10}, offset)
+	_, err = file.WriteAt([]byte{data[0] ^ 0x11}, offset)
 	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
 }
 
@@ -150,7 +150,7 @@ func TestDamagedTableIsRebuiltAndRefilledByPeer(t *testing.T) {
 		name             string
 		fraction         float64
 		minSurvivorCount int
-	}{{"catalog", 0, documentCount - 20}, {"records", 0.5, documentCount - 20}, {"footer", 1, 0}} {
+	}{{"catalog", 0, documentCount - 20}, {"records", 0.5, documentCount - 20}, {"footer", 1, documentCount}} {
 		t.Run(test.name, func(t *testing.T) {
 			f, peer := newFixture(t), newFixture(t)
 			recorded, random := newHistory(), rand.New(rand.NewPCG(1, 1))
@@ -171,14 +171,7 @@ func TestDamagedTableIsRebuiltAndRefilledByPeer(t *testing.T) {
 			requireEqual(t, "Check found a problem", len(report.Problems) > 0, true)
 
 			f.openAndWaitForRepair()
-			name := "orders"
-			if _, err := f.store.Database(name); err != nil {
-				requireEqual(t, "the test that loses both copies of the name", test.name, "footer")
-				name = "recovered-1"
-			}
-			f.db, err = f.store.Database(name)
-			require.NoError(t, err)
-			f.Handle = f.db.WithAccess(FullAccess)
+			f.bindDatabase()
 			f.checkInvariants()
 
 			checkpoint, err := f.db.GetMetadata(SyncMetadataPrefix + "peer")

@@ -59,6 +59,11 @@ type settings struct {
 	RevsLimit     int    `json:"revs_limit"`
 	NeedsPruning  bool   `json:"needs_pruning,omitzero"`
 	NeedsRecovery bool   `json:"needs_recovery,omitzero"`
+	// DamageScope and RecoverySequence describe the loss while NeedsRecovery is set. The next epoch assigns a nil RecoverySequence.
+	DamageScope      *damageScope `json:"damage_scope,omitzero"`
+	RecoverySequence *uint64      `json:"recovery_sequence,omitzero"`
+	// TornTailEpochID is the latest epoch that began after a torn write was discarded.
+	TornTailEpochID uint64 `json:"torn_tail_epoch_id,omitzero"`
 	// Subscription is nil on a node that holds everything.
 	Subscription []string `json:"subscription,omitzero"`
 	Epochs       []Epoch  `json:"epochs"`
@@ -137,6 +142,12 @@ func (d *Database) startEpoch(batch writeBatch) {
 	kept := next.Epochs[max(0, len(next.Epochs)-maxEpochCount+1):]
 	next.Epochs = append(slices.Clone(kept), Epoch{ID: d.engine.store.drawID(), FirstSequence: d.applied.sequence + 1})
 	next.IncarnationID = cmp.Or(next.IncarnationID, next.Epochs[len(kept)].ID)
+	if d.engine.store.hasTornTail {
+		next.TornTailEpochID = next.Epochs[len(kept)].ID
+	}
+	if next.NeedsRecovery && next.RecoverySequence == nil {
+		next.RecoverySequence = new(d.applied.sequence)
+	}
 	batch.set(d.space.appendPrefix(nil, kindSettings), next.encode())
 	d.settings.Store(&next)
 }
@@ -245,6 +256,13 @@ func (d *Database) Epochs() []Epoch { return slices.Clone(d.settings.Load().Epoc
 // changes: when it is recreated, restored, repaired or marked as needing recovery.
 func (d *Database) IncarnationID() uint64 { return d.settings.Load().IncarnationID }
 
+// ContinuityID changes with IncarnationID, and also when the database may have lost its last commits.
+// Stored checkpoints stay valid then, because they follow their data, but progress since them does not.
+func (d *Database) ContinuityID() uint64 {
+	stored := d.settings.Load()
+	return stored.IncarnationID + stored.TornTailEpochID
+}
+
 // Info returns the durable counters.
 func (d *Database) Info() Info {
 	c := d.durable.Load()
@@ -292,7 +310,9 @@ func (d *Database) SetNeedsRecovery(needsRecovery bool) error {
 		if needsRecovery && !s.NeedsRecovery {
 			s.IncarnationID += s.Epochs[len(s.Epochs)-1].ID // differs between copies of one disk
 		}
-		s.NeedsRecovery = needsRecovery
+		if s.NeedsRecovery, s.DamageScope, s.RecoverySequence = needsRecovery, nil, nil; needsRecovery {
+			s.RecoverySequence = new(d.startedSequence.Load())
+		}
 		return nil
 	})
 }

@@ -1,12 +1,15 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/portmere/coppice/internal/integrity"
 )
 
 const (
@@ -16,9 +19,10 @@ const (
 
 // An engine is one open Pebble instance. An I/O failure ends it; the Store then opens another.
 type engine struct {
-	store *Store
-	db    *pebble.DB
-	fs    *failStopFS
+	store    *Store
+	db       *pebble.DB
+	fs       *failStopFS
+	recorder *integrity.Recorder
 	// readOnlyCause is the reason why writes are refused, or nil.
 	readOnlyCause error
 	// failure is set by the first write error. Commits after the last fsync may then be lost.
@@ -51,11 +55,14 @@ func (s *Store) openEngine(directoryName string, readOnlyCause error) (*engine, 
 	}
 	e.referenceCount.Store(1)
 	options := s.tuning.buildPebbleOptions(s.options.Logger)
-	e.fs = newFailStopFS(s.options.FS, e.failure, e.parkIfPebbleWouldPanic)
+	e.recorder = integrity.NewRecorder(s.options.FS, s.joinPath(directoryName))
+	e.fs = newFailStopFS(e.recorder, e.failure, e.parkIfPebbleWouldPanic)
 	e.blocks = pebble.NewCache(options.CacheSize)
 	defer e.blocks.Unref() // an open Pebble instance holds its own reference
 	options.FS, options.Cache = e.fs, e.blocks
 	options.ReadOnly = readOnlyCause != nil
+	// checkTableSizes replaces Pebble's check, whose error does not tell damage from an I/O failure.
+	options.DisableConsistencyCheck = true
 	// The compaction that may have filled the disk would do so again at once.
 	defersCompactions := s.hasRunOutOfSpace.Load() && s.checkFreeSpace() != nil
 	if defersCompactions {
@@ -72,13 +79,14 @@ func (s *Store) openEngine(directoryName string, readOnlyCause error) (*engine, 
 	}
 	db, err := pebble.Open(s.joinPath(directoryName), options)
 	e.db = db
-	if failure := e.failure.get(); failure != nil {
-		if err == nil {
-			_ = e.closePebble() // failure is the cause of any error here
-		}
-		err = failure
+	if err == nil && readOnlyCause == nil {
+		err = e.checkTableSizes(directoryName)
+	}
+	if !errors.Is(err, ErrCorruption) {
+		err = cmp.Or(e.failure.get(), err)
 	}
 	if err != nil {
+		_ = e.closePebble() // err is the cause of any error here
 		return nil, fmt.Errorf("open %s: %w", s.joinPath(directoryName), classifyError(err))
 	}
 	e.pipeline.start(e)

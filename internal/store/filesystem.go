@@ -2,12 +2,13 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/integrity"
 )
 
 const (
@@ -101,17 +102,9 @@ func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	// Pebble creates a manifest and the marker that names it, and only then syncs the directory.
 	// A power loss that kept only the marker's entry would leave a store that cannot be opened.
 	if strings.HasPrefix(fs.PathBase(name), "marker.") {
-		fs.mutate(func() error { return syncDirectory(fs.FS, fs.PathDir(name)) })
+		fs.mutate(func() error { return integrity.SyncDirectory(fs.FS, fs.PathDir(name)) })
 	}
 	return fs.createFile(name, category, func() (vfs.File, error) { return fs.FS.Create(name, category) })
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (fs *failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -134,11 +127,7 @@ func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 
 func (fs *failStopFS) Lock(name string) (_ io.Closer, err error) {
 	fs.directoryLock, err = fs.FS.Lock(name)
-	// An error from creating the lock file names the file. Any other one comes from locking it.
-	if _, isPathError := errors.AsType[*os.PathError](err); err != nil && !isPathError {
-		return nil, fmt.Errorf("the data directory is in use by another process: %w", err)
-	}
-	return fs.directoryLock, err
+	return fs.directoryLock, classifyLockError(err)
 }
 
 func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {

@@ -23,19 +23,20 @@ const (
 
 // Kinds of database keys. Upper-case letters are reserved for wide documents and fingerprints.
 const (
-	kindAttached = 'a' // id -> nothing, for each document with flagAttachments
-	kindCodebook = 'b' // codebook.ID -> codebook
-	kindChannel  = 'c' // channel, sequence -> entry; the empty channel is the whole feed
-	kindPointer  = 'i' // id -> header
-	kindRecheck  = 'k' // id -> summary
-	kindLocal    = 'l' // namespace, id -> version, body
-	kindMetadata = 'm' // key -> value
-	kindCounters = 'n'
-	kindRecord   = 'r' // partition, sequence -> record
-	kindSettings = 's'
-	kindStaged   = 't' // namespace, id, revision -> time, body
-	kindAudience = 'u' // hash of an audience -> codebookChoice
-	kindConflict = 'x' // channel, id -> nothing; the empty channel lists every conflict
+	kindAttached        = 'a' // id -> nothing, for each document with flagAttachments
+	kindCodebook        = 'b' // codebook.ID -> codebook
+	kindChannel         = 'c' // channel, sequence -> entry; the empty channel is the whole feed
+	kindPointer         = 'i' // id -> header
+	kindSalvagedPointer = 'j' // a pointer of the damaged engine, only during a rebuild
+	kindRecheck         = 'k' // id -> summary
+	kindLocal           = 'l' // namespace, id -> version, body
+	kindMetadata        = 'm' // key -> value
+	kindCounters        = 'n'
+	kindRecord          = 'r' // partition, sequence -> record
+	kindSettings        = 's'
+	kindStaged          = 't' // namespace, id, revision -> time, body
+	kindAudience        = 'u' // hash of an audience -> codebookChoice
+	kindConflict        = 'x' // channel, id -> nothing; the empty channel lists every conflict
 )
 
 func (k keyspace) appendPrefix(dst []byte, kind byte) []byte {

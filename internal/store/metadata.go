@@ -72,7 +72,10 @@ func (d *Database) GetMetadata(key string) ([]byte, error) {
 
 // PutMetadata stores entries atomically. On success they are durable, and so is every earlier Merge.
 func (d *Database) PutMetadata(entries ...MetadataEntry) error {
-	return d.commitDurably(func(batch writeBatch) { d.addMetadata(batch, entries) })
+	if err := d.commitDurably(func(batch writeBatch) { d.addMetadata(batch, entries) }); err != nil {
+		return err
+	}
+	return d.copyRedundantMetadata(entries)
 }
 
 // PutMetadataLazily stores entries atomically, behind every earlier Merge, and causes no fsync.

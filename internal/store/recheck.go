@@ -110,7 +110,7 @@ func (d *Database) reportCorruptDocument(id string, err error) error {
 		return err
 	}
 	d.engine.store.metrics.corruptionCount.Add(1)
-	d.engine.store.options.Logger.Error("corrupt document", "database", d.name, "error", err.Error())
+	d.engine.store.RecordDamage(DamageEvent{Problem: fmt.Sprintf("database %q: %v", d.name, err)})
 	// If the marker cannot be written, the next read of the document tries again.
 	_ = d.markPending(id)
 	return err

@@ -1,63 +1,141 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"slices"
-	"strconv"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/portmere/coppice/internal/integrity"
 )
 
-// damagedDirectoryName keeps the engine that the latest repair replaced, until an operator deletes it.
+// damagedDirectoryName keeps the engine that the latest rebuild replaced, until AcknowledgeDamage.
 const damagedDirectoryName = "documents.damaged"
 
-// SyncMetadataPrefix starts the metadata keys that claim that changes were received.
-// A repair deletes them, because it may have lost those changes.
-const SyncMetadataPrefix = "sync/"
-
-var errNoDamage = errors.New("no table is damaged")
+// errDamagedTable marks a failure after which the engine can still serve its intact blocks.
+// With a damaged log or manifest it would show an older state as the current one.
+var errDamagedTable = errors.New("a table is damaged")
 
 func isNotExist(err error) bool { return errors.Is(err, fs.ErrNotExist) }
 
-// repairEngine replaces a closed engine that has damaged tables with one that holds every
-// readable record. Each document is left at its current state, at an older one, or absent, just
-// as on an old disk. The databases therefore get a new epoch log, no checkpoints and
-// NeedsRecovery, and the sync layer reconciles them with their peers.
-func (s *Store) repairEngine() error {
-	// Opening for writes moves the log into a table.
-	failure := newLatch()
-	options := s.tuning.buildPebbleOptions(s.options.Logger)
-	options.FS = newFailStopFS(s.options.FS, failure, func(error) {})
-	options.DisableAutomaticCompactions, options.DisableTableStats, options.DisableConsistencyCheck = true, true, true
-	options.EventListener = &pebble.EventListener{BackgroundError: failure.set, DataCorruption: func(pebble.DataCorruptionInfo) {}}
-	options.EnsureDefaults()
-	source, err := pebble.Open(s.joinPath(engineDirectoryName), options)
-	if err != nil {
-		return classifyError(errors.Join(err, failure.get()))
+// inspectFiles calls use while the engine's directory is locked. It reads the tables only if
+// includesTables is set or a rebuild is needed anyway.
+func (s *Store) inspectFiles(includesTables bool, use func(*integrity.Inspection) error) (err error) {
+	// Programs of disk format 1 take only this lock.
+	lockPath := s.joinPath(engineDirectoryName, lockFileName)
+	if _, statError := s.options.FS.Stat(lockPath); !isNotExist(statError) {
+		lock, lockError := s.options.FS.Lock(lockPath)
+		if lockError != nil {
+			return classifyError(classifyLockError(lockError))
+		}
+		defer func() { err = errors.Join(err, lock.Close()) }()
 	}
-	err = s.buildReplacement(func(l *keyLoader) error {
-		if err := failure.get(); err != nil {
-			return err
-		}
-		damagedCount, err := l.copyReadableKeys(source, options.MakeReaderOptions())
-		if err != nil {
-			return err
-		}
-		if damagedCount == 0 {
-			return errNoDamage
-		}
-		return l.rebuildCatalog()
-	})
-	if err := errors.Join(err, source.Close()); errors.Is(err, errNoDamage) {
-		return nil
-	} else if err != nil {
+	_, hasCatalogCopy, err := s.readCatalogCopy()
+	if err != nil {
 		return err
 	}
-	if err := s.options.FS.RemoveAll(s.joinPath(damagedDirectoryName)); err != nil {
+	options := s.tuning.buildPebbleOptions(s.options.Logger)
+	options.EnsureDefaults()
+	inspection, err := integrity.Directory{
+		FS: s.options.FS, Path: s.joinPath(engineDirectoryName), Options: options, IsValid: isValidPair, MustExist: hasCatalogCopy,
+	}.Inspect()
+	if err == nil && (includesTables || inspection.NeedsSalvage()) {
+		err = inspection.InspectTables(s.closing.get)
+	}
+	switch {
+	case errors.Is(err, integrity.ErrUnknownFormat):
+		return fmt.Errorf("%w: %w", ErrUnsupportedFormat, err)
+	case err != nil:
+		return classifyError(err)
+	}
+	return use(inspection)
+}
+
+// isValidPair verifies what can be verified of a key and its value without any other key.
+func isValidPair(key, value []byte) bool {
+	if len(key) < keyPrefixLength {
+		return false
+	}
+	var err error
+	switch kind := key[keyPrefixLength-1]; {
+	case decodeKeyspace(key) == catalog:
+	case kind == kindRecord:
+		_, err = decodeRecord(value)
+	case kind == kindPointer:
+		_, err = decodePointer(value)
+	case kind == kindSettings:
+		_, err = decodeSettings(value)
+	case kind == kindCounters:
+		_, err = decodeCounters(value)
+	}
+	return err == nil
+}
+
+func listDamageEvents(inspection *integrity.Inspection) (events []DamageEvent) {
+	for _, problem := range inspection.Problems {
+		events = append(events, DamageEvent{Problem: engineDirectoryName + "/" + problem.File + " " + problem.Description, IsLossless: problem.IsCorrectable()})
+	}
+	return events
+}
+
+// checkTableSizes finds a missing or truncated table without reading any.
+func (e *engine) checkTableSizes(directoryName string) error {
+	levels, err := e.db.SSTables()
+	if isNotExist(err) {
+		return fmt.Errorf("%w: %w", ErrCorruption, err)
+	}
+	for _, table := range slices.Concat(levels...) {
+		path := e.store.joinPath(directoryName, table.BackingSSTNum.String()+".sst")
+		if info, err := e.store.options.FS.Stat(path); err != nil {
+			return err
+		} else if uint64(info.Size()) != table.Size {
+			return fmt.Errorf("%w: %s has %d bytes, expected %d", ErrCorruption, path, info.Size(), table.Size)
+		}
+	}
+	return err
+}
+
+// repairFiles runs before Pebble opens the engine's directory. It raises the alarm first, so that a
+// crash during a repair cannot hide the damage.
+func (s *Store) repairFiles() error {
+	needsInstallation := false
+	err := s.inspectFiles(s.needsRepair.Load(), func(inspection *integrity.Inspection) error {
+		s.hasTornTail = s.hasTornTail || inspection.HasTornTail
+		if len(inspection.Problems) == 0 {
+			return nil
+		}
+		s.ballast.release()
+		s.RecordDamage(listDamageEvents(inspection)...)
+		s.metrics.corruptionCount.Add(uint64(len(inspection.Problems)))
+		err := classifyError(inspection.Correct())
+		if needsInstallation = inspection.NeedsSalvage(); err == nil && needsInstallation {
+			err = s.buildReplacement(func(l *keyLoader) error { return rebuildEngine(l, inspection) })
+		}
+		switch {
+		case err != nil && inspection.HasProblemsOutsideTables():
+			return fmt.Errorf("%w: repair failed: %w", ErrCorruption, err)
+		case err != nil:
+			return fmt.Errorf("%w: %w, and its repair failed: %w", ErrCorruption, errDamagedTable, err)
+		case !needsInstallation:
+			s.metrics.repairCount.Add(1)
+			s.options.Logger.Warn("damaged storage files were rebuilt in place, and nothing was lost")
+		}
+		return nil
+	})
+	if err == nil && needsInstallation {
+		err = s.installRebuiltEngine()
+	}
+	if err == nil {
+		s.needsRepair.Store(false)
+	}
+	return err
+}
+
+func (s *Store) installRebuiltEngine() error {
+	if err := errors.Join(
+		s.options.FS.MkdirAll(s.joinPath(engineDirectoryName), directoryMode),
+		s.options.FS.RemoveAll(s.joinPath(damagedDirectoryName)),
+	); err != nil {
 		return classifyError(err)
 	}
 	if err := s.renameDirectory(engineDirectoryName, damagedDirectoryName); err != nil {
@@ -81,161 +159,4 @@ func (s *Store) finishRepair() error {
 	default:
 		return s.renameDirectory(replacementDirectoryName, engineDirectoryName)
 	}
-}
-
-// rebuildCatalog repairs every database that has a name or any keys.
-func (l *keyLoader) rebuildCatalog() error {
-	names := make(map[keyspace]string)
-	if err := l.scanCatalog(func(name string, space keyspace) error {
-		names[space] = name
-		return nil
-	}); err != nil {
-		return err
-	}
-	if err := l.addUnlistedDatabases(names); err != nil {
-		return err
-	}
-	next, err := l.findUnusedKeyspace()
-	if err != nil {
-		return err
-	}
-	for _, space := range slices.Sorted(maps.Keys(names)) {
-		next = max(next, space+1)
-		l.batch.set(catalog.appendKey(nil, kindDatabaseName, names[space]), []byte(space.String()))
-		if err := l.rebuildDatabase(names[space], space); err != nil {
-			return fmt.Errorf("rebuild database %q: %w", names[space], err)
-		}
-	}
-	l.batch.set(catalog.appendPrefix(nil, kindLastKeyspace), []byte((next - 1).String()))
-	l.batch.set(catalog.appendPrefix(nil, kindVersion), []byte(strconv.Itoa(formatVersion)))
-	return nil
-}
-
-// addUnlistedDatabases names each keyspace that has keys but lost its catalog entry.
-func (l *keyLoader) addUnlistedDatabases(names map[keyspace]string) error {
-	for space := catalog; ; {
-		_, start := space.getBounds()
-		previous := space
-		if err := scanRange(l.db, keyRange{lower: start}, func(key, _ []byte) error {
-			space = decodeKeyspace(key)
-			return errStopIteration
-		}); err != nil || space == previous {
-			return err
-		}
-		if names[space] != "" {
-			continue
-		}
-		stored, err := l.loadSettings(space)
-		if err != nil {
-			return err
-		}
-		if stored.Name == "" || slices.Contains(slices.Collect(maps.Values(names)), stored.Name) {
-			stored.Name = "recovered-" + space.String()
-		}
-		names[space] = stored.Name
-	}
-}
-
-func (l *keyLoader) rebuildDatabase(name string, space keyspace) error {
-	d, err := l.store.loadDatabase(l.engine, name, space)
-	if err != nil {
-		return err
-	}
-	totals, err := l.rebuildIndexes(d)
-	if err == nil {
-		err = errors.Join(l.deleteOrphanedParts(space), d.restoreCodebooks(func(key, value []byte) error {
-			l.batch.set(key, value)
-			return l.flushIfFull()
-		}))
-	}
-	if err != nil {
-		return err
-	}
-	l.batch.set(space.appendPrefix(nil, kindCounters), totals.appendTo(nil))
-	stored := *d.settings.Load()
-	stored.Epochs, stored.NeedsRecovery = []Epoch{{ID: l.store.drawID(), FirstSequence: totals.sequence + 1}}, true
-	stored.IncarnationID = 0
-	l.batch.set(space.appendPrefix(nil, kindSettings), stored.encode())
-	checkpoints := newPrefixRange(space.appendKey(nil, kindMetadata, SyncMetadataPrefix))
-	l.batch.deleteRange(checkpoints.lower, checkpoints.upper)
-	return nil
-}
-
-// rebuildIndexes keeps the newest intact record of each document, and derives its other keys.
-func (l *keyLoader) rebuildIndexes(d *Database) (counters, error) {
-	totals := counters{sequence: d.applied.sequence}
-	err := d.read(func(r *reader) error {
-		return r.scan(newPrefixRange(d.space.appendPrefix(nil, kindRecord)), func(key, value []byte) error {
-			id, h, err := r.deriveHeader(key, value)
-			var previous header
-			if err == nil {
-				previous, err = l.getHeader(d.space, id)
-			}
-			if err != nil && !errors.Is(err, ErrCorruption) {
-				return err
-			}
-			if err != nil || previous.sequence > h.sequence {
-				l.batch.delete(key)
-				return l.flush()
-			}
-			totals.sequence = max(totals.sequence, h.sequence)
-			totals.add(&previous, -1)
-			totals.add(&h, 1)
-			w := newIndexWriter(d.space)
-			w.deleteDocument(id, &previous)
-			w.addDocument(id, &h, 0, value)
-			w.flush(l.batch, 0)
-			w.release()
-			return errors.Join(l.flush(), l.store.closing.get())
-		})
-	})
-	return totals, err
-}
-
-// deleteOrphanedParts deletes the remains of wide documents that were lost or reverted to a narrow state.
-func (l *keyLoader) deleteOrphanedParts(space keyspace) error {
-	return scanRange(l.db, newPrefixRange(space.appendPrefix(nil, kindWide)), func(key, _ []byte) error {
-		suffix := decoder{data: key[keyPrefixLength:]}
-		h, err := l.getHeader(space, string(suffix.readField()))
-		if err == nil && h.flags&flagWide == 0 {
-			l.batch.delete(key)
-		}
-		return errors.Join(err, l.flushIfFull())
-	})
-}
-
-func (e *engine) getHeader(space keyspace, id string) (header, error) {
-	value, err := e.getValue(space.appendKey(nil, kindPointer, id))
-	if err != nil || value == nil {
-		return header{}, err
-	}
-	return decodePointer(value)
-}
-
-// deriveHeader returns the id and the header of a record, after reading all of its state.
-func (r *reader) deriveHeader(key, value []byte) (string, header, error) {
-	stored, err := decodeRecord(value)
-	if err != nil {
-		return "", header{}, err
-	}
-	id := string(stored.id)
-	h := header{
-		sequence: decodeKeySequence(key), partition: stored.channels.computePartition(),
-		flags: stored.flags, digest: stored.digest, channels: bytes.Clone(stored.channels),
-	}
-	if !h.isStub() {
-		state, err := r.loadPrivateState(id, &h)
-		if err != nil {
-			return "", header{}, err
-		}
-		for _, leaf := range state.Leaves() {
-			if _, err := r.loadBody(id, leaf); err != nil {
-				return "", header{}, err
-			}
-		}
-		h = buildHeader(state, stored.channels.getHistory())
-	}
-	h.sequence, h.flags = decodeKeySequence(key), h.flags|flagRewritten
-	h.addLocalFlags(stored.flags)
-	return id, h, nil
 }

@@ -1,6 +1,10 @@
 package store
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/portmere/coppice/internal/integrity"
+)
 
 // replacementDirectoryName holds an engine that Restore or a repair is still building.
 const replacementDirectoryName = "documents.new"
@@ -58,5 +62,5 @@ func (s *Store) renameDirectory(oldName, newName string) error {
 	if err := s.options.FS.Rename(s.joinPath(oldName), s.joinPath(newName)); err != nil {
 		return classifyError(err)
 	}
-	return classifyError(syncDirectory(s.options.FS, s.options.Directory))
+	return classifyError(integrity.SyncDirectory(s.options.FS, s.options.Directory))
 }

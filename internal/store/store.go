@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/portmere/coppice/internal/integrity"
 )
 
 // A Store is an open data directory. All methods are safe for concurrent use.
@@ -44,7 +46,12 @@ type Store struct {
 	collectionSemaphore chan struct{}
 	current             atomic.Pointer[generation]
 
-	// needsRepair is set when Pebble finds a damaged table.
+	// directoryLock is held from Open to Close.
+	directoryLock io.Closer
+	alarm         damageAlarm
+	// hasTornTail is set from an inspection that found one until the next epochs start. It requires catalogSemaphore.
+	hasTornTail bool
+	// needsRepair makes the next open verify every table. It is set when Pebble finds a damaged one.
 	needsRepair atomic.Bool
 	// lastShortage belongs to isOutOfSpace.
 	lastShortage atomic.Pointer[time.Time]
@@ -84,23 +91,53 @@ func newStore(options Options) (*Store, error) {
 		options: options, tuning: options.getTuning(), random: rand.NewChaCha8(seed), ballast: newBallast(options.FS, options.Directory),
 		catalogSemaphore: make(chan struct{}, 1), collectionSemaphore: make(chan struct{}, 1), blobStores: make(map[keyspace]*blobStore),
 		blobCollection: semaphore.NewWeighted(math.MaxInt32), closing: newLatch(), closed: make(chan struct{}),
+		alarm: damageAlarm{semaphore: make(chan struct{}, 1)},
 	}, nil
 }
 
-// Open opens or creates the data directory. On a full disk it opens an existing directory
-// read-only, and becomes writable when space returns.
+// Open opens or creates the data directory, and repairs damaged files; see Store.Damage. On a full disk
+// it opens an existing directory read-only, and becomes writable when space returns.
 func Open(options Options) (*Store, error) {
 	s, err := newStore(options)
 	if err != nil {
 		return nil, err
 	}
-	g, err := s.openGeneration()
-	if err != nil {
+	if err := s.open(); err != nil {
 		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Store) open() (err error) {
+	if err := s.createDirectory(s.options.Directory); err != nil {
+		return classifyError(err)
+	}
+	if s.directoryLock, err = s.lockDirectory(); err != nil {
+		return classifyError(err)
+	}
+	var g *generation
+	if err = s.loadDamage(); err == nil {
+		g, err = s.openGeneration()
+	}
+	if err != nil {
+		return errors.Join(err, s.directoryLock.Close())
 	}
 	s.current.Store(g)
 	go s.superviseEngine()
-	return s, nil
+	return nil
+}
+
+// createDirectory durably creates path and its missing parents.
+func (s *Store) createDirectory(path string) error {
+	fs := s.options.FS
+	parent := fs.PathDir(fs.PathJoin(path))
+	if _, err := fs.Stat(path); !isNotExist(err) || parent == path {
+		return err
+	}
+	if err := errors.Join(s.createDirectory(parent), fs.MkdirAll(path, directoryMode)); err != nil {
+		return err
+	}
+	return integrity.SyncDirectory(fs, parent)
 }
 
 // Close waits for running operations, makes all commits durable and releases the directory.

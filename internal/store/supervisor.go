@@ -37,7 +37,9 @@ func (s *Store) superviseEngine() {
 		var cause error
 		select {
 		case <-s.closing.done:
-			s.closeError = s.replaceEngine(ErrClosed, 0)
+			err := s.replaceEngine(ErrClosed, 0)
+			s.RecordDamage() // saves an alarm that was raised on a full disk
+			s.closeError = errors.Join(err, s.directoryLock.Close())
 			return
 		case <-failed:
 			cause = g.engine.failure.err
@@ -94,26 +96,35 @@ func (s *Store) replaceEngine(cause error, pause time.Duration) error {
 	return closeError
 }
 
+// repairAndLoad opens the engine for writing, once its files are known to be complete.
+func (s *Store) repairAndLoad() (*generation, error) {
+	if err := s.finishRepair(); err != nil {
+		return nil, err
+	}
+	if err := s.repairFiles(); err != nil {
+		return nil, err
+	}
+	g, err := s.loadGeneration(nil)
+	if errors.Is(err, ErrDiskFull) && s.ballast.release() {
+		g, err = s.loadGeneration(nil)
+	}
+	if errors.Is(err, ErrCorruption) {
+		s.needsRepair.Store(true)
+		return nil, fmt.Errorf("%w: %w", errDamagedTable, err)
+	}
+	return g, err
+}
+
 // openGeneration opens the engine for writing, after a repair if one is needed.
-// If the disk is full or the repair fails, it opens the engine for reading.
+// If the disk is full or the repair of a table fails, it opens the engine for reading.
 func (s *Store) openGeneration() (*generation, error) {
-	var g *generation
-	err := s.finishRepair()
-	if err == nil && !s.needsRepair.Load() {
-		if g, err = s.loadGeneration(nil); errors.Is(err, ErrDiskFull) && s.ballast.release() {
-			g, err = s.loadGeneration(nil)
-		}
-	}
+	verifiesTables := s.needsRepair.Load()
+	g, err := s.repairAndLoad()
 	// Loading reads tables, so it may be what finds the damage.
-	if g == nil && s.needsRepair.Load() {
-		if err = s.repairEngine(); err == nil {
-			s.needsRepair.Store(false)
-			g, err = s.loadGeneration(nil)
-		} else {
-			err = fmt.Errorf("%w: repair failed: %w", ErrCorruption, err)
-		}
+	if g == nil && !verifiesTables && s.needsRepair.Load() {
+		g, err = s.repairAndLoad()
 	}
-	if err == nil || !errors.Is(err, ErrDiskFull) && !s.needsRepair.Load() {
+	if isFull := errors.Is(err, ErrDiskFull) && !errors.Is(err, ErrCorruption); !isFull && !errors.Is(err, errDamagedTable) {
 		return g, err
 	}
 	s.options.Logger.Error("opening storage read-only", "error", err.Error())

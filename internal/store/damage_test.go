@@ -1,0 +1,238 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/portmere/coppice/internal/bubbletest"
+	"github.com/portmere/coppice/internal/integrity"
+	"github.com/portmere/coppice/internal/require"
+)
+
+var commonFileFaults = map[string]fileFault{
+	"first bit": flipBitAt(0), "middle bit": flipBitAt(0.5), "last bit": flipBitAt(1), "overwritten": overwriteAt(0.5),
+	"empty": truncateAt(0), "half": truncateAt(0.5), "last byte missing": truncateAt(1), "missing": removeFile,
+}
+
+func TestRedundantDataRepairsDamageInPlace(t *testing.T) {
+	t.Parallel()
+	onlyRemoval := map[string]fileFault{"missing": removeFile}
+	for ending, scenario := range buildDamageScenarios(t) {
+		faultsByPattern := map[string]map[string]fileFault{
+			".log":      {"first bit": flipBitAt(0), "middle bit": flipBitAt(0.5), "bit in the last commit": flipBitAt(0.99)},
+			"/MANIFEST-": commonFileFaults, "marker.manifest": onlyRemoval,
+		}
+		if ending == "clean shutdown" {
+			faultsByPattern[".log"]["last bit"], faultsByPattern[".log"]["last byte missing"] = flipBitAt(1), truncateAt(1)
+			faultsByPattern[".sst"] = map[string]fileFault{"first bit": flipBitAt(0), "middle bit": flipBitAt(0.5)}
+			faultsByPattern["marker.format-version"] = onlyRemoval
+			for _, pattern := range []string{"MIRROR-", "OPTIONS-", integrity.WatermarkName, catalogFileName} {
+				faultsByPattern[pattern] = commonFileFaults
+			}
+		}
+		for pattern, faults := range faultsByPattern {
+			for name, fault := range faults {
+				t.Run(ending+"/"+pattern+"/"+name, func(t *testing.T) {
+					f := scenario.repair(t, scenario.applyFault(t, fault, scenario.findNewestPath(pattern)))
+					requireEqual(t, "lost document count", scenario.countLostDocuments(f), 0)
+					requireEqual(t, "NeedsRecovery", f.db.NeedsRecovery(), false)
+					requireEqual(t, "MayHaveLostData", f.store.Damage().MayHaveLostData, false)
+				})
+			}
+		}
+	}
+}
+
+func TestRebuildKeepsWhatIsReadable(t *testing.T) {
+	t.Parallel()
+	scenarios := buildDamageScenarios(t)
+	for _, test := range []struct {
+		name, ending string
+		patterns     []string
+		fault        fileFault
+		maxLostCount int
+		isScopeExact bool
+	}{
+		{"log record", "clean shutdown", []string{".log"}, overwriteAt(0.31), 1, false},
+		{"two log records", "kill", []string{".log"}, overwriteAt(0.11, 0.81), 2, false},
+		{"log record", "power loss", []string{".log"}, overwriteAt(0.95), 1, false},
+		{"last log record", "clean shutdown", []string{".log"}, overwriteAt(0.99), 1, false},
+		{"last log record", "kill", []string{".log"}, overwriteAt(0.99), 1, false},
+		{"half of the log", "clean shutdown", []string{".log"}, truncateAt(0.5), imageRoundSize/2 + 1, false},
+		{"half of the log", "kill", []string{".log"}, truncateAt(0.5), imageRoundSize/2 + 1, false},
+		{"empty log", "kill", []string{".log"}, truncateAt(0), imageRoundSize, false},
+		{"missing log", "kill", []string{".log"}, removeFile, imageRoundSize, false},
+		{"table block", "kill", []string{".sst"}, overwriteAt(0.6), 9, true},
+		{"first and last table block", "kill", []string{".sst"}, overwriteAt(0.01, 0.9), 16, false},
+		{"table footer", "kill", []string{".sst"}, truncateAt(1), 0, true},
+		{"half of a table", "kill", []string{".sst"}, truncateAt(0.6), 18, true},
+		{"missing table", "power loss", []string{".sst"}, removeFile, imageRoundSize - 5, false},
+		{"no manifest", "kill", []string{"/MANIFEST-", "MIRROR-"}, removeFile, 0, false},
+		{"no manifest or watermark", "clean shutdown", []string{"/MANIFEST-", "MIRROR-", integrity.WatermarkName}, removeFile, 0, false},
+		{"both manifests truncated", "clean shutdown", []string{"/MANIFEST-", "MIRROR-"}, truncateAt(1), 0, false},
+	} {
+		t.Run(test.ending+"/"+test.name, func(t *testing.T) {
+			scenario := scenarios[test.ending]
+			var paths []string
+			for _, pattern := range test.patterns {
+				paths = append(paths, scenario.findNewestPath(pattern))
+			}
+			f := scenario.repair(t, scenario.applyFault(t, test.fault, paths...))
+			lostCount := scenario.countLostDocuments(f)
+			if lostCount > test.maxLostCount {
+				t.Errorf("lost %d documents, expected at most %d", lostCount, test.maxLostCount)
+			}
+			requireEqual(t, "NeedsRecovery", f.db.NeedsRecovery(), true)
+			requireEqual(t, "RecoverySequence", f.db.RecoverySequence(), f.db.DurableSequence())
+			requireEqual(t, "MayHaveLostData", f.store.Damage().MayHaveLostData, true)
+			requireEqual(t, "MayBeDamaged of a new id", f.db.MayBeDamaged("new"), !test.isScopeExact)
+			if test.isScopeExact {
+				requireEqual(t, "size of the scope", len(f.db.settings.Load().DamageScope.IDHashes), lostCount)
+			}
+		})
+	}
+}
+
+func TestNameAndLinkSurviveTheLossOfEveryTable(t *testing.T) {
+	scenario := buildDamageScenarios(t)["kill"]
+	for pattern, survivorCount := range map[string]int{".sst": imageRoundSize, engineDirectoryName: 0} {
+		f := scenario.repair(t, scenario.applyFault(t, removeFile, scenario.image.listPaths(pattern)...))
+		requireEqual(t, "lost document count", scenario.countLostDocuments(f), len(scenario.revisions)-survivorCount)
+	}
+}
+
+func TestRepairRequestsDamagedAttachment(t *testing.T) {
+	scenario := buildDamageScenarios(t)["clean shutdown"]
+	for name, fault := range commonFileFaults {
+		t.Run(name, func(t *testing.T) {
+			f := scenario.repair(t, scenario.applyFault(t, fault, scenario.findNewestPath(blobDirectoryName)))
+			f.isDamaged = true
+			f.requireRechecks("photo")
+			requireEqual(t, "lost document count", scenario.countLostDocuments(f), 0)
+		})
+	}
+}
+
+func TestAlarmLastsUntilAcknowledged(t *testing.T) {
+	scenario := buildDamageScenarios(t)["kill"]
+	path := scenario.findNewestPath(".log")
+	options := scenario.applyFault(t, overwriteAt(0.5), path)
+	damagedLog := readDiskImage(t, options.FS)[path]
+	f := openFixture(t, options)
+	require.NoError(t, f.store.Close())
+	keptLog := readDiskImage(t, options.FS)[strings.Replace(path, engineDirectoryName, damagedDirectoryName, 1)]
+	requireEqual(t, "the damaged log is kept", slices.Equal(keptLog, damagedLog), true)
+	modifyFile(t, options.FS, f.store.joinPath(damageFileName), 0)
+	f.open()
+	requireEqual(t, "a damaged alarm is still raised", f.store.Damage().MayHaveLostData, true)
+	require.NoError(t, f.store.AcknowledgeDamage())
+	f.crash(vfs.CrashCloneCfg{})
+	requireEqual(t, "Damage", f.store.Damage(), nil)
+	_, err := f.options.FS.Stat(f.store.joinPath(damagedDirectoryName))
+	requireEqual(t, "the damaged engine is deleted", isNotExist(err), true)
+}
+
+// capturePowerLosses returns the disk as a power loss would leave it before each write of run.
+func capturePowerLosses(options Options, run func(Options)) (disks []*vfs.MemFS) {
+	var mutex sync.Mutex
+	disk, random := options.FS.(*vfs.MemFS), rand.New(rand.NewPCG(1, 1))
+	options.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			disks = append(disks, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}))
+		}
+		return nil
+	}))
+	run(options)
+	return disks
+}
+
+func TestPowerLossAtAnyWriteRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	for index, disk := range capturePowerLosses(Options{FS: vfs.NewCrashableMem()}, func(options Options) {
+		f := openFixture(t, options)
+		for round := range 3 {
+			f.put("large", strings.Repeat(fmt.Sprint(round), 40_000))
+			require.NoError(t, f.db.engine.db.Flush())
+			if f.put("small", fmt.Sprint(round)); round == 1 {
+				f.reopen()
+			}
+		}
+		f.isDamaged = true
+		require.NoError(t, errors.Join(f.db.Compact(t.Context()), f.store.Close()))
+	}) {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			f := openFixture(t, Options{FS: disk})
+			requireEqual(t, "Damage", f.store.Damage(), nil)
+			requireEqual(t, "NeedsRecovery", f.db.NeedsRecovery(), false)
+		})
+	}
+}
+
+func TestPowerLossDuringRepairLosesNothingMore(t *testing.T) {
+	t.Parallel()
+	scenario := buildDamageScenarios(t)["kill"]
+	options := scenario.applyFault(t, overwriteAt(0.31), scenario.findNewestPath(".log"), scenario.findNewestPath("/MANIFEST-"))
+	for index, disk := range capturePowerLosses(options, func(options Options) {
+		_, err := Repair(options)
+		require.NoError(t, err)
+	}) {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			f := openFixture(t, Options{FS: disk})
+			requireEqual(t, "lost document count", scenario.countLostDocuments(f), 1)
+			requireEqual(t, "MayHaveLostData", f.store.Damage().MayHaveLostData, true)
+		})
+	}
+}
+
+func TestDamagedLogOnFullDiskIsNotServed(t *testing.T) {
+	scenario := buildDamageScenarios(t)["kill"]
+	options := scenario.applyFault(t, truncateAt(0.5), scenario.findNewestPath(".log"))
+	full := options
+	full.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite {
+			return errSystemDiskFull
+		}
+		return nil
+	}))
+	_, err := Open(full)
+	require.ErrorIs(t, err, ErrCorruption)
+	require.ErrorIs(t, err, ErrDiskFull)
+	requireEqual(t, "NeedsRecovery", openFixture(t, options).db.NeedsRecovery(), true)
+}
+
+// TestLostTailAfterPowerLoss removes the end of the last commit, before and after the watermark is durable.
+func TestLostTailAfterPowerLoss(t *testing.T) {
+	for _, delay := range []time.Duration{0, 2 * integrity.WatermarkSyncDelay} {
+		bubbletest.Run(t, func(t *testing.T) {
+			f := newFixture(t)
+			require.NoError(t, f.db.PutMetadata(MetadataEntry{imageCheckpointKey, []byte("1")}))
+			f.put("a", strings.Repeat("a", 1000))
+			time.Sleep(delay)
+			image := readDiskImage(t, f.options.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}))
+			path := slices.Max(image.listPaths(".log"))
+			image[path] = image[path][:len(image[path])-500]
+
+			restarted, isProven := openFixture(t, image.buildOptions(t)), delay > 0
+			checkpoint, err := restarted.db.GetMetadata(imageCheckpointKey)
+			require.NoError(t, err)
+			requireEqual(t, "the alarm is raised", restarted.store.Damage() != nil, isProven)
+			requireEqual(t, "NeedsRecovery", restarted.db.NeedsRecovery(), isProven)
+			requireEqual(t, "the checkpoint is deleted", checkpoint == nil, isProven)
+			requireEqual(t, "IncarnationID changed", restarted.db.IncarnationID() != f.db.IncarnationID(), isProven)
+			requireEqual(t, "ContinuityID changed", restarted.db.ContinuityID() != f.db.ContinuityID(), true)
+			epochs := restarted.db.Epochs()
+			requireEqual(t, "start of the new epoch", epochs[len(epochs)-1].FirstSequence, f.db.DurableSequence())
+		})
+	}
+}

@@ -1,0 +1,97 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/portmere/coppice/internal/integrity"
+)
+
+// Check verifies a data directory that no process has open, and changes nothing in it. Damage is
+// listed in the Report. An error means that the directory could not be checked.
+func Check(options Options) (report Report, err error) {
+	s, err := newStore(options)
+	if err != nil {
+		return Report{}, err
+	}
+	lock, err := s.lockDirectory()
+	if err != nil {
+		return Report{}, classifyError(err)
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	problems := []string{}
+	if err := s.inspectFiles(true, func(inspection *integrity.Inspection) error {
+		for _, event := range listDamageEvents(inspection) {
+			problems = append(problems, event.Problem)
+		}
+		return nil
+	}); err != nil || len(problems) > 0 {
+		// Pebble would fail, or show another state than the one that a repair leads to.
+		return Report{Problems: problems[:min(len(problems), maxProblemCount)]}, err
+	}
+	g, err := s.loadGeneration(errors.New("the store is open for checking"))
+	if errors.Is(err, ErrCorruption) {
+		return Report{Problems: []string{err.Error()}}, nil
+	} else if err != nil {
+		return Report{}, err
+	}
+	s.current.Store(g)
+	report, err = s.CheckInvariants()
+	if err := g.engine.checkCatalogCopy(); err != nil {
+		report.Problems = append(report.Problems, err.Error())
+	}
+	return report, errors.Join(err, g.engine.close(ErrClosed))
+}
+
+// Repair opens a data directory, and repairs at once the damage that a running Store would repair
+// when it reads it. It returns the alarm, which is nil if none is raised.
+func Repair(options Options) (*Damage, error) {
+	s, err := newStore(options)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.options.FS.Stat(options.Directory); err != nil {
+		return nil, err
+	}
+	s.needsRepair.Store(true)
+	if err := s.open(); err != nil {
+		return nil, err
+	}
+	err = errors.Join(s.scrubDatabases(), s.Close())
+	return s.Damage(), err
+}
+
+func (s *Store) scrubDatabases() error {
+	g, err := s.getGeneration()
+	if err != nil {
+		return err
+	}
+	if g.engine.readOnlyCause != nil {
+		return g.engine.readOnlyCause
+	}
+	for _, name := range s.DatabaseNames() {
+		if err := g.databases[name].scrubCodebooks(context.Background()); err != nil {
+			return err
+		}
+	}
+	_, err = s.checkInvariants((*Database).requestReplacement)
+	return err
+}
+
+// requestReplacement marks a damaged document so that it is requested from the upstream.
+func (d *Database) requestReplacement(id string, cause error) {
+	// Reading a corrupt attachment quarantines it, which lets a peer's copy replace it. Any error here repeats cause.
+	_ = d.WithAccess(FullAccess).View(id, func(document *Document) error {
+		for _, leaf := range document.State.Leaves() {
+			for _, attachment := range leaf.Attachments {
+				if content, err := d.blobs.Open(attachment.SHA256); err == nil {
+					_, _ = io.Copy(io.Discard, content)
+					_ = content.Close()
+				}
+			}
+		}
+		return nil
+	})
+	_ = d.reportCorruptDocument(id, cause)
+}
