@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/url"
 
@@ -21,6 +22,7 @@ import (
 // puller copies from the remote database to the local one.
 type puller struct {
 	local  *store.Handle
+	logger *slog.Logger
 	remote *remoteDatabase
 	// filterName and filterBody select the changes on the server. The name is empty without a filter.
 	filterName   string
@@ -34,7 +36,7 @@ type puller struct {
 func newPuller(options *Options, remote *remoteDatabase, writeBarrier barrierWriter) (*puller, error) {
 	type object = map[string]any
 	p := &puller{
-		local: options.Local, remote: remote, transfers: semaphore.NewWeighted(maxTransferCount),
+		local: options.Local, logger: options.Logger, remote: remote, transfers: semaphore.NewWeighted(maxTransferCount),
 		writeBarrier: writeBarrier, unmatchedChanges: map[string][]string{},
 	}
 	var conditions []any

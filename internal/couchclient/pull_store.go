@@ -14,6 +14,7 @@ import (
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/edit"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
@@ -40,14 +41,16 @@ func (p *puller) storeRevisions(ctx context.Context, revisions []document.Parsed
 }
 
 func newEdit(revision *document.Parsed) store.Edit {
-	return store.Edit{ID: revision.ID, Deleted: revision.Deleted, Body: revision.Body, Channels: revision.Channels, Path: revision.Path}
+	replicated := edit.Convert(revision)
+	replicated.Path = revision.Path
+	return replicated
 }
 
 func (p *puller) writeEdits(edits []store.Edit, result *pageResult) error {
 	if len(edits) == 0 {
 		return nil
 	}
-	outcomes, err := p.local.Write(edits)
+	outcomes, err := edit.Editor{Handle: p.local, Logger: p.logger}.Write(edits)
 	if err != nil {
 		return err
 	}
@@ -74,7 +77,7 @@ func (p *puller) storeWithAttachments(ctx context.Context, revision *document.Pa
 	if err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrCorruption) {
 		return err
 	}
-	edit := newEdit(revision)
+	replicated := newEdit(revision)
 	for _, input := range revision.Attachments {
 		info, release, found := p.pinHeldAttachment(held, &input)
 		if !found {
@@ -83,13 +86,13 @@ func (p *puller) storeWithAttachments(ctx context.Context, revision *document.Pa
 			}
 		}
 		defer release()
-		edit.Attachments = append(edit.Attachments, revtree.Attachment{
+		replicated.Attachments = append(replicated.Attachments, revtree.Attachment{
 			Name: input.Name, ContentType: input.ContentType, RevisionPosition: input.RevisionPosition,
 			Length: info.Length, SHA256: info.SHA256, MD5: info.MD5,
 		})
 	}
-	slices.SortFunc(edit.Attachments, func(a, b revtree.Attachment) int { return strings.Compare(a.Name, b.Name) })
-	return p.writeEdits([]store.Edit{edit}, result)
+	slices.SortFunc(replicated.Attachments, func(a, b revtree.Attachment) int { return strings.Compare(a.Name, b.Name) })
+	return p.writeEdits([]store.Edit{replicated}, result)
 }
 
 // pinHeldAttachment finds the content of input among the attachments of the local leaves.
@@ -106,7 +109,7 @@ func (p *puller) pinHeldAttachment(held map[[16]byte][32]byte, input *document.A
 
 func (p *puller) downloadAttachment(ctx context.Context, revision *document.Parsed, input *document.AttachmentInput) (blob.Info, func(), error) {
 	response, err := p.remote.sendRequest(ctx, request{
-		method: http.MethodGet, path: formatDocumentPath(revision.ID) + "/" + escapeSegment(input.Name),
+		method: http.MethodGet, path: formatDocumentPath(revision.ID) + "/" + remote.EscapeSegment(input.Name),
 		query:   url.Values{"rev": {revision.Path[0].String()}},
 		headers: http.Header{"Accept": {"*/*"}, "Accept-Encoding": {"gzip"}},
 	})

@@ -27,10 +27,18 @@ type pusher struct {
 	selector     *selector.Selector
 	transfers    *semaphore.Weighted
 	writeBarrier barrierWriter
+	quorumMark   *quorumMark
+	// resendThrough is the sequence of quorumMark when the session began. A missed quorum ends the session.
+	resendThrough uint64
 }
 
-func newPusher(options *Options, remote *remoteDatabase, writeBarrier barrierWriter) (*pusher, error) {
+func newPusher(options *Options, remote *remoteDatabase, checkpointID string, writeBarrier barrierWriter) (*pusher, error) {
 	p := &pusher{local: options.Local, remote: remote, transfers: semaphore.NewWeighted(maxTransferCount), writeBarrier: writeBarrier}
+	p.quorumMark = &quorumMark{local: options.Local, localID: checkpointID + "-quorum"}
+	var err error
+	if p.resendThrough, err = p.quorumMark.readSequence(); err != nil {
+		return nil, err
+	}
 	if len(options.Channels) > 0 {
 		p.channels = options.Channels
 	}
@@ -41,7 +49,6 @@ func newPusher(options *Options, remote *remoteDatabase, writeBarrier barrierWri
 		}
 	}
 	if len(options.Selector) > 0 {
-		var err error
 		if p.selector, err = selector.Parse(options.Selector); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 		}
@@ -74,7 +81,7 @@ func (p *pusher) readPage(ctx context.Context, start cursor, wait bool) (page, e
 				if entry.Departed || (p.documentIDs != nil && !p.documentIDs[entry.ID]) {
 					continue
 				}
-				result.changes = append(result.changes, change{id: entry.ID})
+				result.changes = append(result.changes, change{id: entry.ID, needsResend: entry.Sequence <= p.resendThrough})
 				if entry.LeafCount == 1 {
 					result.changes[len(result.changes)-1].revisions = []string{entry.Winner.String()}
 				}
@@ -115,9 +122,12 @@ func (p *pusher) copyPage(ctx context.Context, source page, result *pageResult) 
 	unconfirmed, err := p.listLeaves(source, result)
 	for attempt := 0; attempt < maxAttemptCount && err == nil && len(unconfirmed) > 0; attempt++ {
 		var expected map[string][]string
-		if expected, err = p.sendMissingRevisions(ctx, unconfirmed, result); err == nil {
+		if expected, err = p.sendMissingRevisions(ctx, source, unconfirmed, result); err == nil {
 			unconfirmed, err = p.findUnconfirmedRevisions(ctx, expected)
 		}
+	}
+	if errors.Is(err, errQuorumMissed) {
+		err = errors.Join(err, p.quorumMark.markCurrentSequence())
 	}
 	if err != nil {
 		return err
@@ -129,10 +139,15 @@ func (p *pusher) copyPage(ctx context.Context, source page, result *pageResult) 
 }
 
 // sendMissingRevisions returns what the target then holds, by its own answers.
-func (p *pusher) sendMissingRevisions(ctx context.Context, offered map[string][]string, result *pageResult) (expected map[string][]string, err error) {
+func (p *pusher) sendMissingRevisions(ctx context.Context, source page, offered map[string][]string, result *pageResult) (expected map[string][]string, err error) {
 	differences := map[string]revisionsDifference{}
 	if err := p.diffRevisions(ctx, offered, slices.Collect(maps.Keys(offered)), differences); err != nil {
 		return nil, err
+	}
+	for _, entry := range source.changes {
+		if entry.needsResend && offered[entry.id] != nil {
+			differences[entry.id] = revisionsDifference{Missing: offered[entry.id]}
+		}
 	}
 	expected = maps.Clone(offered)
 	var batch []*outgoingRevision

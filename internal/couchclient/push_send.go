@@ -69,7 +69,7 @@ func (p *pusher) sendBulk(ctx context.Context, revisions []*outgoingRevision, re
 		Failure
 		Kind string `json:"error"`
 	}
-	err := p.remote.exchangeJSON(ctx, request{method: http.MethodPost, path: "/_bulk_docs"}.withJSON(body), nil, &rows)
+	err := p.remote.exchangeJSON(ctx, request{method: http.MethodPost, path: "/_bulk_docs", needsQuorum: true}.withJSON(body), nil, &rows)
 	switch {
 	case isContentRefusal(err) && len(revisions) == 1:
 		result.addFailure(revisions[0].id, revisions[0].leaf.ID.String(), err.Error())
@@ -101,7 +101,7 @@ func (p *pusher) sendWithAttachments(ctx context.Context, revision *outgoingRevi
 		return sharedGeneration == 0 || attachment.RevisionPosition > sharedGeneration
 	}
 	encoded := document.AppendJSON(nil, revision.id, &revision.leaf, document.RenderOptions{Path: revision.path, IncludeData: isChanged})
-	specification := request{method: http.MethodPut, path: formatDocumentPath(revision.id), query: url.Values{"new_edits": {"false"}}}
+	specification := request{method: http.MethodPut, path: formatDocumentPath(revision.id), query: url.Values{"new_edits": {"false"}}, needsQuorum: true}
 
 	boundary := rand.Text()
 	var parts []io.Reader

@@ -63,6 +63,8 @@ type request struct {
 	headers http.Header
 	body    io.Reader
 	length  int64
+	// needsQuorum makes the status 202 an error.
+	needsQuorum bool
 }
 
 // sendRequest returns a response with status 2xx, whose body the caller closes, or an error.
@@ -122,6 +124,9 @@ func (r *remoteDatabase) exchangeJSON(ctx context.Context, specification request
 		return err
 	}
 	defer response.Body.Close()
+	if specification.needsQuorum && response.StatusCode == http.StatusAccepted {
+		return fmt.Errorf("%s %s%s: %w", specification.method, r.url, specification.path, errQuorumMissed)
+	}
 	if err := json.UnmarshalRead(&boundedReader{response.Body, maxResponseBytes}, output); err != nil {
 		return fmt.Errorf("%s %s%s: read response: %w", specification.method, r.url, specification.path, err)
 	}
@@ -150,17 +155,9 @@ func (r *remoteDatabase) verifyExists(ctx context.Context, create bool) error {
 // formatDocumentPath escapes a document id. CouchDB redirects "_design%2Fname", so that slash stays.
 func formatDocumentPath(id string) string {
 	if name, found := strings.CutPrefix(id, document.DesignPrefix); found {
-		return "/" + document.DesignPrefix + escapeSegment(name)
+		return "/" + document.DesignPrefix + remote.EscapeSegment(name)
 	}
-	return "/" + escapeSegment(id)
-}
-
-// escapeSegment also escapes "+", which CouchDB decodes as a space, and ".", which proxies resolve.
-func escapeSegment(text string) string {
-	if text == "." || text == ".." {
-		return strings.Repeat("%2E", len(text))
-	}
-	return strings.ReplaceAll(url.QueryEscape(text), "+", "%20")
+	return "/" + remote.EscapeSegment(id)
 }
 
 // uploadBody restarts the stall timer whenever the transport asks for more bytes.

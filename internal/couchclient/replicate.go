@@ -85,7 +85,9 @@ func (r *replication) runSessions(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if r.statistics.DocumentsWritten > writtenBefore || (r.Continuous && time.Since(started) > maxRetryDelay) {
+		// After a missed quorum each session writes the same revisions again, which is no progress.
+		hasProgressed := r.statistics.DocumentsWritten > writtenBefore && !errors.Is(err, errQuorumMissed)
+		if hasProgressed || (r.Continuous && time.Since(started) > maxRetryDelay) {
 			attemptCount = 1
 		}
 		if !r.Continuous && (attemptCount == maxAttemptCount || !isTransient(err)) {

@@ -28,6 +28,8 @@ const (
 type change struct {
 	id        string
 	revisions []string
+	// needsResend overrides the answer of _revs_diff; see quorumMark.
+	needsResend bool
 }
 
 // page is a section of the source's feed.
@@ -55,7 +57,7 @@ type barrierWriter func(context.Context) error
 
 func (r *replication) newDirection(writeBarrier barrierWriter) (direction, error) {
 	if r.Push {
-		return newPusher(&r.Options, r.remote, writeBarrier)
+		return newPusher(&r.Options, r.remote, r.checkpointID, writeBarrier)
 	}
 	return newPuller(&r.Options, r.remote, writeBarrier)
 }

@@ -100,7 +100,7 @@ func (n *Node) assumeEndpoint(ctx context.Context, endpoint Endpoint) (resolvedE
 // probeServer finds out what kind of server holds the endpoint, and checks that the database
 // exists and accepts the credentials.
 func (n *Node) probeServer(ctx context.Context, e *resolvedEndpoint, create bool) (isSelf bool, err error) {
-	escapedName := url.PathEscape(e.name)
+	escapedName := remote.EscapeSegment(e.name)
 	var welcome struct {
 		Instance string `json:"instance"`
 		Vendor   struct {

@@ -23,7 +23,17 @@ func ParseURL(serverURL string) (*url.URL, error) {
 		address.RawQuery != "" || address.Fragment != "" {
 		return nil, errors.New("a server URL must have the form http[s]://[user:password@]host[:port][/path], with special characters percent-encoded")
 	}
+	address.RawPath = strings.ReplaceAll(address.EscapedPath(), "+", "%2B") // see EscapeSegment
 	return address, nil
+}
+
+// EscapeSegment escapes one segment of a path. It also escapes "+", which CouchDB decodes as a space,
+// and "." and "..", which proxies resolve.
+func EscapeSegment(text string) string {
+	if text == "." || text == ".." {
+		return strings.Repeat("%2E", len(text))
+	}
+	return strings.ReplaceAll(url.QueryEscape(text), "+", "%20")
 }
 
 // IsLoopbackHost reports whether host, which has no port, is this machine.
