@@ -51,7 +51,7 @@ type object struct {
 }
 
 // wrapperFormat is a kind of object that is not a document. An object has the format if it has
-// all the required members, and no other than the optional ones.
+// all the required members, and no other than the optional ones. "*" makes every other one optional.
 type wrapperFormat struct {
 	required, optional string // names separated by spaces
 	// matches, if set, separates the format from ordinary documents with the same member names.
@@ -84,9 +84,9 @@ func init() {
 		{required: "error", matches: func(_ *reader, m members) bool { return decodeMembers(m["error"])["rev"] != nil }, unwrap: (*reader).countOmission},
 		{required: "missing", matches: func(_ *reader, m members) bool { return isRevision(m["missing"]) }, unwrap: (*reader).countOmission},
 		// The header and the checkpoints of pouchdb-dump, and the header of couchbackup.
-		{required: "version db_info", optional: "db_type start_time"},
+		{required: "db_type db_info", optional: "*"},
 		{required: "seq", matches: func(r *reader, _ members) bool { return r.hasReadWrapper }},
-		{required: "name version mode", optional: "attachments", matches: func(_ *reader, m members) bool {
+		{required: "name", optional: "*", matches: func(_ *reader, m members) bool {
 			return decodeString(m["name"]) == "@cloudant/couchbackup"
 		}},
 		{required: "error reason", optional: "ref", unwrap: func(_ *reader, o *object) error {
@@ -116,7 +116,7 @@ func (r *reader) findFormat(m members) *wrapperFormat {
 		format := &wrapperFormats[index]
 		requiredCount, absentCount := m.countPresent(format.required)
 		optionalCount, _ := m.countPresent(format.optional)
-		if absentCount == 0 && requiredCount+optionalCount == len(m) && (format.matches == nil || format.matches(r, m)) {
+		if absentCount == 0 && (requiredCount+optionalCount == len(m) || format.optional == "*") && (format.matches == nil || format.matches(r, m)) {
 			return format
 		}
 	}
@@ -146,6 +146,9 @@ func (o *object) newError(format string, arguments ...any) error {
 
 // unwrapElement visits the documents in an element of the list member listName, which is "" at the top level.
 func (r *reader) unwrapElement(e element, listName string) error {
+	if e.value.Kind() == '[' && listName == "" { // the lines of couchbackup, collected in one array
+		return r.unwrapLists(&object{element: e, members: members{"docs": e.value}})
+	}
 	if e.value.Kind() != '{' || beginsWithID(e.value) {
 		return r.visitDocument(e)
 	}
