@@ -79,6 +79,9 @@ func newCredentialIssueCommand(g *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if slices.ContainsFunc(nodes, func(n listedNode) bool { return n.address != "" || len(n.upstreams) > 0 }) {
+				command.PrintErrln("coppice: warning: the columns address and upstream have an effect only in `coppice fleet`")
+			}
 			request.Credentials = listCredentials(nodes)
 		default:
 			credential, err := newCredential(arguments[0], auth.Role(role), database, read, write)

@@ -11,6 +11,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
 
 	"github.com/portmere/coppice/internal/auth"
@@ -24,9 +25,12 @@ const (
 )
 
 const deviceListHelp = `The list is a CSV file (comma, semicolon or tab) with a header row. The columns
-name, read and write are required; role and database are optional, and others are
-ignored. Separate several channels by spaces; "*" is every channel. Repeat a name
-on another row to grant another database.`
+name, read and write are required; role and database are optional. Start the name
+of a column of your own with #. Separate several channels by spaces, or write them
+as a JSON array; "*" is every channel. Repeat a name on another row to grant
+another database.`
+
+var deviceListColumns = []string{"name", "read", "write", "role", "database", "address", "upstream"}
 
 // listedNode is one device of a list. Only `coppice fleet` reads address and upstreams.
 type listedNode struct {
@@ -102,15 +106,23 @@ func findHeader(content string) (*csv.Reader, []string, error) {
 			if !slices.Contains(header, "name") || !slices.Contains(header, "read") || !slices.Contains(header, "write") {
 				continue
 			}
-			for index, column := range header {
-				if column != "" && slices.Index(header, column) != index {
-					return nil, nil, fmt.Errorf("the header has two columns named %q", column)
-				}
-			}
-			return reader, header, nil
+			return reader, header, validateHeader(header)
 		}
 	}
 	return nil, nil, fmt.Errorf("no header row with the columns name, read and write in the first %d rows", maxHeaderLine)
+}
+
+func validateHeader(header []string) error {
+	for index, column := range header {
+		switch {
+		case column == "" || strings.HasPrefix(column, "#"):
+		case !slices.Contains(deviceListColumns, column):
+			return fmt.Errorf("unknown column %q; expected one of %s, or %q for a column of your own", column, strings.Join(deviceListColumns, ", "), "#"+column)
+		case slices.Index(header, column) != index:
+			return fmt.Errorf("the header has two columns named %q", column)
+		}
+	}
+	return nil
 }
 
 func normalizeHeader(cells []string) []string {
@@ -128,6 +140,8 @@ func parseDeviceRow(header, cells []string, defaultRole auth.Role, defaultDataba
 		switch {
 		case !utf8.ValidString(cell):
 			return listedNode{}, errors.New("the text is not UTF-8; save the list as CSV UTF-8")
+		case index < len(header) && header[index] == "" && cell != "":
+			return listedNode{}, fmt.Errorf("the value %q is in column %d, which has no name in the header", cell, index+1)
 		case index < len(header):
 			row[header[index]] = cell
 		case cell != "":
@@ -135,10 +149,24 @@ func parseDeviceRow(header, cells []string, defaultRole auth.Role, defaultDataba
 		}
 	}
 	node := listedNode{address: row["address"], upstreams: splitNames(row["upstream"])}
-	var err error
-	node.Credential, err = newCredential(row["name"], cmp.Or(auth.Role(strings.ToLower(row["role"])), defaultRole),
-		cmp.Or(row["database"], defaultDatabase), splitNames(row["read"]), splitNames(row["write"]))
+	read, readError := parseChannelCell(row["read"])
+	write, err := parseChannelCell(row["write"])
+	if err = cmp.Or(readError, err); err == nil {
+		role := cmp.Or(auth.Role(strings.ToLower(row["role"])), defaultRole)
+		node.Credential, err = newCredential(row["name"], role, cmp.Or(row["database"], defaultDatabase), read, write)
+	}
 	return node, err
+}
+
+// parseChannelCell parses separated names, or a JSON array, in which a name may contain a separator.
+func parseChannelCell(cell string) (channels []string, err error) {
+	if !strings.HasPrefix(cell, "[") {
+		return splitNames(cell), nil
+	}
+	if json.Unmarshal([]byte(cell), &channels) != nil {
+		return nil, fmt.Errorf("the value %q begins with [ but is not a JSON array of strings", cell)
+	}
+	return channels, nil
 }
 
 // splitNames splits a cell at white space, commas and semicolons.

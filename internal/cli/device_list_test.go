@@ -16,8 +16,9 @@ func TestParseDeviceListAcceptsSpreadsheetForms(t *testing.T) {
 	for name, content := range map[string]string{
 		"plain":           "name,role,read,write\ntablet-1,,crew-1,crew-1 depot-1\ndepot-1,depot,depot-1,*\n",
 		"byte order mark": "\ufeffName;Role;Read;Write\r\ntablet-1;Tablet;crew-1;crew-1,depot-1\r\n;;;\r\ndepot-1;DEPOT;depot-1;*",
-		"title and notes": "Devices, January\n\nwrite\tname\tnote\tread\trole\ncrew-1 depot-1\ttablet-1\tspare\tcrew-1\n*\t depot-1 \t\tdepot-1\tdepot\n",
+		"title and notes": "Devices, January\n\nwrite\tname\t#note\tread\trole\ncrew-1 depot-1\ttablet-1\tspare\tcrew-1\n*\t depot-1 \t\tdepot-1\tdepot\n",
 		"carriage return": "name,role,read,write\rtablet-1,,crew-1,crew-1 depot-1\rdepot-1,depot,depot-1,*\r",
+		"JSON array":      "name;role;read;write\ntablet-1;;crew-1;\"[\"\"crew-1\"\",\"\"depot-1\"\"]\"\ndepot-1;depot;depot-1;*",
 		"quoted":          "name, role, read, write,,\ntablet-1, , crew-1, \"crew-1, depot-1\",,\ndepot-1, depot, depot-1, *,,\n",
 	} {
 		nodes, err := parseDeviceList(strings.NewReader(content), auth.RoleTablet, "orders")
@@ -38,6 +39,9 @@ func TestParseDeviceListNamesTheMistake(t *testing.T) {
 	for content, expected := range map[string]string{
 		"name,read,wirte\nt,a,a\n":            "no header row",
 		"name,read,write,read\nt,a,a,b\n":     `two columns named "read"`,
+		"name,read,write,rol\nt,a,a,depot":    `unknown column "rol"`,
+		"name,read,write,\nt,a,a,b":           `line 2: the value "b" is in column 4`,
+		"name,read,write\nt,['a'],a":          "line 2: the value \"['a']\" begins with [",
 		"name,read,write\n":                   "0 devices",
 		"name,read,write\nt,a,b,c\n":          `line 2: the value "c" is beyond`,
 		"name,read,write\nt,a,a\n\nt,b,b":     `line 4: "t" is listed twice`,

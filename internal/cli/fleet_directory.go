@@ -94,6 +94,9 @@ func (f *fleetDirectory) addNodes(nodes []listedNode) error {
 			}
 		}
 		if node.Role == auth.RoleTablet {
+			if node.address != "" {
+				return fmt.Errorf("tablet %q has the address %q, but only a node with the role hub or depot has one", node.Name, node.address)
+			}
 			continue
 		}
 		host, port, err := net.SplitHostPort(node.address)

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/version"
 )
 
@@ -67,6 +69,13 @@ func newRootCommand(g *globalOptions) *cobra.Command {
 				return err
 			}
 			g.command = command
+			unknownNames, err := config.CheckEnvironment(os.Environ())
+			if err != nil {
+				return err
+			}
+			if len(unknownNames) > 0 {
+				command.PrintErrf("coppice: warning: unknown environment variables have no effect: %s\n", strings.Join(unknownNames, ", "))
+			}
 			if command.GroupID != groupRun { // those stop nodes, which may take longer
 				context.AfterFunc(command.Context(), exitAfterCleanup)
 			}

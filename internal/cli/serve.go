@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"io"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -32,6 +33,9 @@ The node writes its URL to DATA/server-url, and is ready when GET /_up returns 2
 			if err != nil {
 				return err
 			}
+			// A panic then ends the process by SIGABRT. Its default exit code is that of a configuration
+			// error, after which a service manager does not restart the node.
+			debug.SetTraceback("crash")
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
 			if exitOnStdinClose {

@@ -81,6 +81,13 @@ func TestErrorsNameTheKeyAndNoSecret(t *testing.T) {
 		{content: link + "upstreams = ['https://a.example']\n" + `channels = ["a\n"]`, expected: "link[0].channels"},
 		{content: link + link, expected: "link[1].database"},
 		{content: "[storage]\nfingerprint_mib = -1", expected: "storage.fingerprint_mib"},
+		{content: "[storage]\ncache_mib = 0", expected: "storage.cache_mib"},
+		{content: link + "revs_limit = 0", expected: "link[0].revs_limit"},
+		{content: link + "token = 'hunter2'\ntoken_file = 'a'", expected: "link[0].token_file"},
+		{content: "[admin]\npassword = 'hunter2'\npassword_file = 'a'", expected: "admin.password_file"},
+		{content: "[http]\ncors_origins = ['file://', 'capacitor://localhost', 'http://a:81/', 'app.example']", expected: `"app.example"`},
+		{content: "[http]\ncors_origins = ['https://*.example']", expected: "http.cors_origins"},
+		{content: "[http]\ncors_origins = ['https://a.example/app']", expected: "http.cors_origins"},
 		{content: `role = "leader"`, expected: "role: "},
 		{content: `listen = "5984"`, expected: "listen: "},
 		{content: `listen = ":5984"`, expected: "TLS is required"},
@@ -124,5 +131,21 @@ func TestPackagedExamplesAreValid(t *testing.T) {
 		if c, _, err := loadConfig(t, string(content), nil); err != nil || c.Role != role {
 			t.Errorf("%s.toml has role %q and error %v", role, c.Role, err)
 		}
+	}
+}
+
+func TestUnknownEnvironmentVariables(t *testing.T) {
+	for name, expected := range map[string]string{
+		"COPPICE_ADMIN_PASWORD": "COPPICE_ADMIN_PASSWORD", "COPPICE_LISTN": "COPPICE_LISTEN", "COPPICE_RLOE": "COPPICE_ROLE",
+		"COPPICE_DATA_DIR": "COPPICE_DATA", "COPPICE_UPSTREAMS": "COPPICE_LINK_UPSTREAMS", "COPPICE_CA_FILE": "COPPICE_TLS_CA_FILE",
+	} {
+		_, err := CheckEnvironment([]string{name + "=hunter2"})
+		if err == nil || !strings.HasPrefix(err.Error(), name) || !strings.Contains(err.Error(), " "+expected) || strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("%s: error = %v, expected both its name and %s, and no value", name, err, expected)
+		}
+	}
+	unknownNames, err := CheckEnvironment([]string{"HOME=/", "COPPICE_URL=a", "COPPICE_LINK_TOKEN=a", "COPPICE_SERVICE_PORT=5984"})
+	if err != nil || !reflect.DeepEqual(unknownNames, []string{"COPPICE_SERVICE_PORT"}) {
+		t.Errorf("CheckEnvironment() = %v, %v, expected only COPPICE_SERVICE_PORT", unknownNames, err)
 	}
 }

@@ -45,6 +45,9 @@ func (c *Config) readFile(path string) error {
 	if err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(c); err != nil {
 		return describeDecodeError(path, err)
 	}
+	if err := checkFileKeys(content); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
 	paths := []*string{&c.Data, &c.Admin.PasswordFile, &c.TLS.Certificate, &c.TLS.Key, &c.TLS.CAFile}
 	for index := range c.Links {
 		paths = append(paths, &c.Links[index].TokenFile)
@@ -52,6 +55,33 @@ func (c *Config) readFile(path string) error {
 	for _, value := range paths {
 		if *value != "" && !filepath.IsAbs(*value) {
 			*value = filepath.Join(filepath.Dir(path), *value)
+		}
+	}
+	return nil
+}
+
+// checkFileKeys refuses the keys of a valid file that would have no effect: a zero that Config cannot
+// tell from an absent key, and a file beside the secret that it would supply.
+func checkFileKeys(content []byte) error {
+	var file struct {
+		Admin, Storage map[string]any
+		Link           []map[string]any
+	}
+	if err := toml.Unmarshal(content, &file); err != nil {
+		return newError("config", "%v", err)
+	}
+	if file.Storage["cache_mib"] == int64(0) {
+		return newError("storage.cache_mib", "0 is not positive")
+	}
+	if file.Admin["password"] != nil && file.Admin["password_file"] != nil {
+		return newError("admin.password_file", "not allowed with admin.password")
+	}
+	for index, link := range file.Link {
+		if link["revs_limit"] == int64(0) {
+			return newError(fmt.Sprintf("link[%d].revs_limit", index), "0 is not positive")
+		}
+		if link["token"] != nil && link["token_file"] != nil {
+			return newError(fmt.Sprintf("link[%d].token_file", index), "not allowed with token")
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"net"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -48,6 +49,11 @@ func (c *Config) Validate() error {
 	if err := c.validateListen(); err != nil {
 		return err
 	}
+	for _, origin := range c.HTTP.CORSOrigins {
+		if !isOrigin(origin) {
+			return newError("http.cors_origins", "%q is not * or an origin as a browser sends it: scheme://host[:port] without a wildcard, path or default port", origin)
+		}
+	}
 	for index, link := range c.Links {
 		key := fmt.Sprintf("link[%d]", index)
 		if slices.ContainsFunc(c.Links[:index], func(other Link) bool { return other.Database == link.Database }) {
@@ -58,6 +64,15 @@ func (c *Config) Validate() error {
 		}
 	}
 	return nil
+}
+
+func isOrigin(text string) bool {
+	if text == "*" || text == "null" || text == "file://" {
+		return true
+	}
+	origin, err := url.Parse(text)
+	return err == nil && origin.Host != "" && strings.EqualFold(origin.Scheme+"://"+origin.Host, strings.TrimSuffix(text, "/")) &&
+		!strings.Contains(text, "*") && !slices.Contains([]string{"http:80", "https:443"}, origin.Scheme+":"+origin.Port())
 }
 
 func (c *Config) validateListen() error {

@@ -110,3 +110,17 @@ func TestAddressInUseIsReported(t *testing.T) {
 	_, stderr := runCLI(t, 1, "", "serve", "--listen", listener.Addr().String())
 	expectText(t, stderr, fmt.Sprint(listener.Addr()), "address already in use")
 }
+
+func TestCrashDoesNotExitLikeAConfigurationError(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	command := clustertest.NewCommand(t, "serve", "--data", directory, "--listen", "127.0.0.1:0")
+	command.Dir = directory // receives the core dump, where those are enabled
+	require.NoError(t, command.Start())
+	runCLI(t, 0, "", "status", "--data", directory, "--wait", "2m")
+	// SIGQUIT takes the runtime's path for a panic.
+	require.NoError(t, command.Process.Signal(syscall.SIGQUIT))
+	if err := command.Wait(); command.ProcessState.Exited() {
+		t.Errorf("serve ended with %v, expected a signal", err)
+	}
+}

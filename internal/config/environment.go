@@ -1,0 +1,58 @@
+package config
+
+import (
+	"slices"
+	"strings"
+)
+
+const variablePrefix = "COPPICE_"
+
+// formatVariable returns the environment variable of a key.
+func formatVariable(key string) string {
+	return variablePrefix + strings.ToUpper(strings.NewReplacer(".", "_", "-", "_").Replace(key))
+}
+
+// CheckEnvironment examines the COPPICE_* names in environment, a list of NAME=value pairs, that are no
+// setting. One that resembles a setting is an *Error. The others are returned, because they may belong
+// to another program: Kubernetes defines COPPICE_PORT and more for a service named coppice.
+func CheckEnvironment(environment []string) (unknownNames []string, err error) {
+	settings := slices.Concat(new(Config).listSettings(), new(Link).listSettings(),
+		[]setting{{key: "config"}, {key: "url"}, {key: "token", flag: "token-file"}})
+	for _, pair := range environment {
+		name, value, _ := strings.Cut(pair, "=")
+		if !strings.HasPrefix(name, variablePrefix) || value == "" ||
+			slices.ContainsFunc(settings, func(s setting) bool { return name == formatVariable(s.key) }) {
+			continue
+		}
+		var similarNames []string
+		for _, s := range settings {
+			if s.resemblesVariable(name) {
+				similarNames = append(similarNames, formatVariable(s.key))
+			}
+		}
+		if similarNames != nil {
+			return nil, newError(name, "unknown environment variable; expected %s", strings.Join(similarNames, " or "))
+		}
+		unknownNames = append(unknownNames, name)
+	}
+	return unknownNames, nil
+}
+
+// resemblesVariable reports whether name is in the section of s, extends its variable, or is its
+// variable or its flag with at most one typing error.
+func (s setting) resemblesVariable(name string) bool {
+	section, _, _ := strings.Cut(s.key, ".")
+	return strings.HasPrefix(name, formatVariable(section)+"_") || isWithinOneEdit(name, formatVariable(s.key)) ||
+		s.flag != "" && isWithinOneEdit(name, formatVariable(s.flag))
+}
+
+// isWithinOneEdit reports whether a and b differ by at most one insertion, substitution or transposition.
+func isWithinOneEdit(a, b string) bool {
+	for a != "" && b != "" && a[0] == b[0] {
+		a, b = a[1:], b[1:]
+	}
+	for a != "" && b != "" && a[len(a)-1] == b[len(b)-1] {
+		a, b = a[:len(a)-1], b[:len(b)-1]
+	}
+	return len(a) <= 1 && len(b) <= 1 || len(a) == 2 && b == a[1:]+a[:1]
+}
