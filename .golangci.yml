@@ -38,6 +38,7 @@ linters:
             - pkg: github.com/portmere/coppice/internal/client
             - pkg: github.com/portmere/coppice/internal/workload
             - pkg: github.com/portmere/coppice/internal/require
+            - pkg: github.com/portmere/coppice/internal/proxy
         server:
           files: ["${config-path}/{*.go,internal/**}", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,workload,server,httpapi,console,config}/**"]
           deny:

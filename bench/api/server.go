@@ -1,6 +1,6 @@
 //go:build linux
 
-package main
+package api
 
 import (
 	"context"
@@ -53,14 +53,9 @@ func startServer(ctx context.Context, s settings) (target *server, err error) {
 	return target, nil
 }
 
-func startCoppice(ctx context.Context, s settings, prefix []string) (_ *server, err error) {
-	if s.binary == "" {
-		if s.binary, err = cluster.BuildBinary(ctx, s.directory); err != nil {
-			return nil, err
-		}
-	}
-	directory := filepath.Join(s.directory, "data")
-	nodes, err := cluster.New(cluster.Options{Binary: s.binary, Directory: directory})
+func startCoppice(ctx context.Context, s settings, prefix []string) (*server, error) {
+	directory := filepath.Join(s.Directory, "data")
+	nodes, err := cluster.New(cluster.Options{Binary: s.Binary, Directory: directory})
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +72,7 @@ func startCoppice(ctx context.Context, s settings, prefix []string) (_ *server, 
 }
 
 func startCouchDB(s settings, prefix []string) (*server, error) {
-	directory := filepath.Join(s.directory, "data")
+	directory := filepath.Join(s.Directory, "data")
 	process, err := harness.StartCouchDB(append(prefix, s.couchDB), directory)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,6 @@
 //go:build linux
 
-package main
+package connections
 
 import (
 	"context"
@@ -43,7 +43,7 @@ func listChannels(tabletIndex int) []string {
 	return []string{workload.FormatCrewChannel(tabletIndex % crewCount)}
 }
 
-func runTablets(ctx context.Context) error {
+func (s *settings) runTablets(ctx context.Context) error {
 	debug.SetGCPercent(800) // Collections would spread the arrivals.
 	var plan tabletPlan
 	if err := json.UnmarshalRead(os.Stdin, &plan); err != nil {
@@ -56,7 +56,7 @@ func runTablets(ctx context.Context) error {
 	var tablets errgroup.Group
 	startTime := time.Now()
 	for index, credential := range plan.Credentials {
-		time.Sleep(time.Until(startTime.Add(*arrivalDuration * time.Duration(index) / time.Duration(len(plan.Credentials)))))
+		time.Sleep(time.Until(startTime.Add(s.arrivalDuration * time.Duration(index) / time.Duration(len(plan.Credentials)))))
 		tablets.Go(func() error {
 			client, header := remote.NewSyncClient(tlsConfig).Client, http.Header{"Authorization": {"Bearer " + credential.Token}}
 			hello, err := framer.AppendFrame(nil, &protocol.Hello{

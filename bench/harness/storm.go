@@ -2,9 +2,11 @@ package harness
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/portmere/coppice/internal/proxy"
 	"github.com/portmere/coppice/internal/workload"
 )
 
@@ -45,7 +47,7 @@ type StormOptions struct {
 	Duration       time.Duration
 	IsThroughDepot bool
 	// Link is each tablet's link. The zero value connects directly.
-	Link LinkProfile
+	Link proxy.Profile
 	// Timeout is the latency after which a tablet counts as stalled.
 	Timeout time.Duration
 }
@@ -54,7 +56,7 @@ type StormOptions struct {
 type Storm struct {
 	deployment *Deployment
 	options    StormOptions
-	proxies    map[proxyKey]*Proxy
+	proxies    map[proxyKey]*proxy.Proxy
 	resume     chan struct{}
 }
 
@@ -65,7 +67,7 @@ type proxyKey struct {
 
 // PrepareStorm configures the tablets. Its proxies run until ctx ends.
 func (d *Deployment) PrepareStorm(ctx context.Context, options StormOptions) (*Storm, error) {
-	storm := &Storm{deployment: d, options: options, proxies: map[proxyKey]*Proxy{}, resume: make(chan struct{})}
+	storm := &Storm{deployment: d, options: options, proxies: map[proxyKey]*proxy.Proxy{}, resume: make(chan struct{})}
 	upstreams := map[int][]string{}
 	for _, tablet := range options.Tablets {
 		for _, server := range d.listUpstreams(tablet.Crew, options.IsThroughDepot) {
@@ -86,17 +88,18 @@ func (s *Storm) getURL(ctx context.Context, key proxyKey) (string, error) {
 	if key.isStalled {
 		profile.StallAfterBytes, profile.Resume = stallAfterBytes, s.resume
 	}
-	if profile == (LinkProfile{}) {
+	if profile == (proxy.Profile{}) {
 		return key.server.URL(), nil
 	}
+	scheme, address, _ := strings.Cut(key.server.URL(), "://")
 	if s.proxies[key] == nil {
-		proxy, err := StartProxy(ctx, key.server.URL(), profile)
+		link, err := proxy.StartWithProfile(ctx, address, profile)
 		if err != nil {
 			return "", err
 		}
-		s.proxies[key] = proxy
+		s.proxies[key] = link
 	}
-	return s.proxies[key].URL, nil
+	return scheme + "://" + s.proxies[key].Address, nil
 }
 
 func (s *Storm) classify(tablet workload.Tablet) Class {
@@ -132,9 +135,9 @@ func (s *Storm) Run(ctx context.Context, start time.Time, onFinished func()) Rep
 	report := Report{CatchUps: s.reconnectTablets(ctx, start, onFinished), Depots: ReadUsage(depotIDs...), Tablets: ReadUsage(tabletIDs...)}
 	report.Depots.CPUSeconds -= initialDepots.CPUSeconds
 	report.Tablets.CPUSeconds -= initialTablets.CPUSeconds
-	for _, proxy := range s.proxies {
-		report.LinkBytes += proxy.ByteCount.Load()
-		report.LinkResetCount += proxy.ResetCount.Load()
+	for _, link := range s.proxies {
+		report.LinkBytes += link.ByteCount.Load()
+		report.LinkResetCount += link.ResetCount.Load()
 	}
 	return report
 }

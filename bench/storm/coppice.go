@@ -1,6 +1,6 @@
 //go:build linux
 
-package main
+package storm
 
 import (
 	"context"
@@ -20,7 +20,7 @@ type coppiceSystem struct {
 }
 
 func (c *coppiceSystem) start(ctx context.Context) (*harness.Deployment, error) {
-	secretsDirectory := filepath.Join(c.directory, "secrets")
+	secretsDirectory := filepath.Join(c.Directory, "secrets")
 	if err := harness.CreateSecrets(secretsDirectory, nil); err != nil {
 		return nil, err
 	}
@@ -28,8 +28,8 @@ func (c *coppiceSystem) start(ctx context.Context) (*harness.Deployment, error) 
 	if err != nil {
 		return nil, err
 	}
-	for _, directory := range []string{c.directory, c.siteDirectory} {
-		nodes, err := cluster.New(cluster.Options{Binary: c.binary, Directory: directory, AdminPassword: secrets.Password})
+	for _, directory := range []string{c.Directory, c.siteDirectory} {
+		nodes, err := cluster.New(cluster.Options{Binary: c.Binary, Directory: directory, AdminPassword: secrets.Password})
 		if err != nil {
 			return nil, err
 		}

@@ -1,6 +1,6 @@
 //go:build linux
 
-package main
+package storm
 
 import (
 	"context"
@@ -62,7 +62,7 @@ func (c *couchDBSystem) start(ctx context.Context) (*harness.Deployment, error) 
 }
 
 func (c *couchDBSystem) startProcess(hub int) (url string, processID int, err error) {
-	process, err := harness.StartCouchDB(append(c.cores.buildCommandPrefix(hub), c.couchDB), filepath.Join(c.directory, harness.FormatHubName(hub)))
+	process, err := harness.StartCouchDB(append(c.cores.buildCommandPrefix(hub), c.couchDB), filepath.Join(c.Directory, harness.FormatHubName(hub)))
 	if err != nil {
 		return "", 0, err
 	}

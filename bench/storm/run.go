@@ -1,6 +1,6 @@
 //go:build linux
 
-package main
+package storm
 
 import (
 	"context"
@@ -41,9 +41,9 @@ func runStorm(ctx context.Context, s settings) (_ harness.Report, err error) {
 		return r.report, err
 	}
 	if r.siteDirectory == "" {
-		r.siteDirectory = r.directory
+		r.siteDirectory = r.Directory
 	}
-	for _, directory := range []*string{&r.directory, &r.siteDirectory} {
+	for _, directory := range []*string{&r.Directory, &r.siteDirectory} {
 		if *directory, err = os.MkdirTemp(*directory, "storm-"); err != nil {
 			return r.report, err
 		}

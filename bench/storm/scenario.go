@@ -1,6 +1,6 @@
 //go:build linux
 
-package main
+package storm
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/bench/harness"
+	"github.com/portmere/coppice/internal/proxy"
 )
 
 // scenarios change the settings that the flags gave.
@@ -20,7 +21,7 @@ var scenarios = []struct {
 }{
 	{"lan", "the standard storm", func(*settings) {}},
 	{"wan", "80 ms and 10 Mbit/s per tablet", func(s *settings) {
-		s.storm.Link = harness.LinkProfile{RoundTrip: 80 * time.Millisecond, MegabitsPerSecond: 10}
+		s.storm.Link = proxy.Profile{RoundTrip: 80 * time.Millisecond, MegabitsPerSecond: 10}
 	}},
 	{"unreliable", "500 ms and 64 kbit/s, reset every 5 to 20 s; 5% of tablets bring 500 edits", func(s *settings) {
 		s.useUnreliableLink(0.064)
@@ -43,12 +44,12 @@ var scenarios = []struct {
 	}},
 	{"round-trips", "a round trip takes 1 s, so that latency counts them", func(s *settings) {
 		s.isolateClass(0, 0)
-		s.storm.Link = harness.LinkProfile{RoundTrip: time.Second}
+		s.storm.Link = proxy.Profile{RoundTrip: time.Second}
 	}},
 }
 
 func (s *settings) useUnreliableLink(megabitsPerSecond float64) {
-	s.storm.Link = harness.LinkProfile{
+	s.storm.Link = proxy.Profile{
 		RoundTrip: 500 * time.Millisecond, MegabitsPerSecond: megabitsPerSecond, MinimumLifetime: 5 * time.Second, MaximumLifetime: 20 * time.Second,
 	}
 	s.fleet.BusyFraction = 0.05

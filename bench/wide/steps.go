@@ -1,4 +1,4 @@
-package main
+package wide
 
 import (
 	"context"
@@ -15,6 +15,7 @@ import (
 
 	"github.com/portmere/coppice/bench/harness"
 	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/proxy"
 )
 
 // A run measures one system with one shape and branch count.
@@ -34,7 +35,7 @@ type run struct {
 	nextBranch int
 	// replicationSource is the URL of database through proxy. It is empty if the first replication timed out.
 	replicationSource string
-	proxy             *harness.Proxy
+	proxy             *proxy.Proxy
 }
 
 func (r *run) printRow(step, format string, arguments ...any) {
@@ -50,7 +51,7 @@ func (r *run) measureAll(ctx context.Context) (err error) {
 	defer cancel()
 	r.database = "wide-" + strings.ToLower(rand.Text()[:8])
 	r.bodyCount, r.liveBodies = new(atomic.Uint64), make(map[string][]byte)
-	if r.proxy, err = harness.StartProxy(ctx, r.source.URL(), harness.LinkProfile{}); err != nil {
+	if r.proxy, err = proxy.StartWithProfile(ctx, strings.TrimPrefix(r.source.URL(), "http://"), proxy.Profile{}); err != nil {
 		return err
 	}
 	for name, s := range map[string]server{r.database: r.source, r.database + "-ordinary": r.source, r.database + "-copy": r.target} {
@@ -138,7 +139,7 @@ func (r *run) measureReplication(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	source.Host, source.Path = strings.TrimPrefix(r.proxy.URL, "http://"), "/"+r.database
+	source.Host, source.Path = r.proxy.Address, "/"+r.database
 	r.replicationSource = source.String()
 	elapsed, byteCount, err := r.replicateOnce(ctx)
 	if err != nil && r.isCouchDB && ctx.Err() == nil {

@@ -13,9 +13,9 @@ import (
 
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/cluster/clustertest"
+	"github.com/portmere/coppice/internal/proxy"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/faults/history"
-	"github.com/portmere/coppice/test/faults/proxy"
 )
 
 var (

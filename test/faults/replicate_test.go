@@ -11,8 +11,8 @@ import (
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/proxy"
 	"github.com/portmere/coppice/internal/remote"
-	"github.com/portmere/coppice/test/faults/proxy"
 )
 
 // replicationFixture is one continuous POST /_replicate between processes that have no link.

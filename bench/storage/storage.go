@@ -1,14 +1,15 @@
 //go:build unix
 
-// Command storage measures internal/store without HTTP or sync: bulk writes, the reads of a
+// Package storage measures internal/store without HTTP or sync: bulk writes, the reads of a
 // catch-up, point reads, interactive writes under compaction, disk use, and a tablet's merge.
 // Every answer is checked.
-package main
+package storage
 
 import (
+	"context"
+	"errors"
 	"flag"
 	"fmt"
-	"log"
 	"os"
 	"regexp"
 	"runtime/pprof"
@@ -28,19 +29,19 @@ type benchmark struct {
 	handle        *store.Handle
 }
 
-func main() {
+// Command runs the benchmark.
+var Command = harness.Command{Name: "storage", Description: "time the store without HTTP or sync", Declare: declareFlags}
+
+func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 	var b benchmark
-	flag.StringVar(&b.directory, "directory", "", "data directory, kept between runs (required)")
-	flag.IntVar(&b.documentCount, "documents", 300_000, "number of documents, a multiple of 3000")
-	phases := flag.String("phases", "load|edit|catchup|compact|get|replicate|tablet|put|reassign", `regular expression that selects phases; "steady" takes minutes`)
-	profilePath := flag.String("profile", "", "write a CPU profile to this file")
-	flag.Parse()
-	if err := b.run(*phases, *profilePath); err != nil {
-		log.Fatal(err)
-	}
+	flags.StringVar(&b.directory, "directory", "", "data directory, kept between runs (required)")
+	flags.IntVar(&b.documentCount, "documents", 300_000, "number of documents, a multiple of 3000")
+	phases := flags.String("phases", "load|edit|catchup|compact|get|replicate|tablet|put|reassign", `regular expression that selects phases; "steady" takes minutes`)
+	profilePath := flags.String("profile", "", "write a CPU profile to this file")
+	return func(ctx context.Context) error { return b.runPhases(ctx, *phases, *profilePath) }
 }
 
-func (b *benchmark) run(phases, profilePath string) error {
+func (b *benchmark) runPhases(ctx context.Context, phases, profilePath string) error {
 	selection, err := regexp.Compile(phases)
 	if err != nil {
 		return err
@@ -79,7 +80,7 @@ func (b *benchmark) run(phases, profilePath string) error {
 			return fmt.Errorf("%s: %w", phase.name, err)
 		}
 		fmt.Println()
-		if err := b.store.Close(); err != nil {
+		if err := errors.Join(b.store.Close(), context.Cause(ctx)); err != nil {
 			return err
 		}
 	}

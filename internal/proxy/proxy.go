@@ -1,10 +1,11 @@
-// Package proxy forwards TCP connections on loopback, and injects network faults.
+// Package proxy forwards TCP connections on loopback, over modelled links with injected faults.
 package proxy
 
 import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,31 +28,46 @@ func (s State) String() string {
 
 const slowLinkDelay = 40 * time.Millisecond
 
-// Proxy forwards the TCP connections of one node to one server.
+// Proxy forwards connections to one server, each over its own link.
 type Proxy struct {
+	// ClientName and ServerName are labels for the caller.
 	ClientName, ServerName string
 	Address                string
+	// ByteCount is the total of both directions of all connections.
+	ByteCount atomic.Int64
+	// ResetCount counts the connections that reached their lifetime.
+	ResetCount atomic.Int64
 
+	profile Profile
 	mutex   sync.Mutex
 	state   State
 	changed chan struct{} // closed when state changes
 }
 
-// Start listens on loopback until ctx ends.
+// Start is StartWithProfile for links that add no delay.
 func Start(ctx context.Context, clientName, serverName, serverAddress string) (*Proxy, error) {
+	p, err := StartWithProfile(ctx, serverAddress, Profile{})
+	if err == nil {
+		p.ClientName, p.ServerName = clientName, serverName
+	}
+	return p, err
+}
+
+// StartWithProfile listens on loopback until ctx ends.
+func StartWithProfile(ctx context.Context, serverAddress string, profile Profile) (*Proxy, error) {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	p := &Proxy{ClientName: clientName, ServerName: serverName, Address: listener.Addr().String(), changed: make(chan struct{})}
+	p := &Proxy{Address: listener.Addr().String(), profile: profile, changed: make(chan struct{})}
 	go func() {
 		for {
 			connection, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			go p.serve(ctx, connection, serverAddress)
+			go p.serveConnection(ctx, connection, serverAddress)
 		}
 	}()
 	return p, nil
@@ -80,35 +96,4 @@ func (p *Proxy) waitWhile(ctx context.Context, isBlocking func(State) bool) Stat
 			return Reset
 		}
 	}
-}
-
-func (p *Proxy) serve(ctx context.Context, client net.Conn, serverAddress string) {
-	defer client.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	server, err := new(net.Dialer).DialContext(ctx, "tcp", serverAddress)
-	if err != nil {
-		return
-	}
-	defer server.Close()
-	forward := func(destination, source net.Conn) {
-		defer cancel()
-		buffer := make([]byte, 16<<10)
-		for {
-			length, err := source.Read(buffer)
-			state := p.waitWhile(ctx, func(s State) bool { return s == Silent || s == OneWay && destination == client })
-			if err != nil || state == Reset {
-				return
-			}
-			if state == Slow {
-				time.Sleep(slowLinkDelay)
-			}
-			if _, err := destination.Write(buffer[:length]); err != nil {
-				return
-			}
-		}
-	}
-	go forward(server, client)
-	go forward(client, server)
-	p.waitWhile(ctx, func(s State) bool { return s != Reset })
 }

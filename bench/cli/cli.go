@@ -1,10 +1,10 @@
 //go:build linux
 
-// Command cli times the coppice command on small and large inputs, and measures the
+// Package cli times the coppice command on small and large inputs, and measures the
 // memory and idle CPU time of a tablet process.
 //
-//	go run ./bench/cli -documents 100000
-package main
+//	go run ./bench cli -documents 100000
+package cli
 
 import (
 	"bufio"
@@ -32,32 +32,24 @@ const (
 )
 
 type benchmark struct {
-	binary, directory string
-	documentCount     int
-	hub, tablet       *cluster.Node
+	harness.Workspace
+	documentCount int
+	hub, tablet   *cluster.Node
 	// unconfigured serves as a tablet, with the default role and no link.
 	unconfigured *cluster.Node
 }
 
-func main() {
+// Command runs the benchmark.
+var Command = harness.Command{Name: "cli", Description: "time the coppice command, and measure the memory of a tablet", Declare: declareFlags}
+
+func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 	var b benchmark
-	flag.StringVar(&b.binary, "binary", "", "coppice executable (default: build this checkout)")
-	flag.IntVar(&b.documentCount, "documents", 100_000, "documents in the large input; 0 measures only the tablet")
-	flag.Parse()
-	harness.RunMain("cli", b.runAll)
+	flags.IntVar(&b.documentCount, "documents", 100_000, "documents in the large input; 0 measures only the tablet")
+	return b.Declare(flags, b.runAll)
 }
 
 func (b *benchmark) runAll(ctx context.Context) (err error) {
-	if b.directory, err = os.MkdirTemp("", "coppice-bench-"); err != nil {
-		return err
-	}
-	defer os.RemoveAll(b.directory)
-	if b.binary == "" {
-		if b.binary, err = cluster.BuildBinary(ctx, b.directory); err != nil {
-			return err
-		}
-	}
-	c, err := cluster.New(cluster.Options{Binary: b.binary, Directory: b.directory})
+	c, err := cluster.New(cluster.Options{Binary: b.Binary, Directory: b.Directory})
 	if err != nil {
 		return err
 	}
@@ -80,7 +72,7 @@ func (b *benchmark) runAll(ctx context.Context) (err error) {
 }
 
 func (b *benchmark) writeInput(name string, documentCount int) (path string, err error) {
-	path = filepath.Join(b.directory, name)
+	path = filepath.Join(b.Directory, name)
 	file, err := os.Create(path)
 	if err != nil {
 		return "", err
@@ -99,7 +91,7 @@ func (b *benchmark) timeCommand(name string, runCount int, arguments ...string) 
 	var durations []time.Duration
 	var peakKiB int64
 	for range runCount {
-		command := exec.Command(b.binary, arguments...)
+		command := exec.Command(b.Binary, arguments...)
 		command.Env, command.Stderr = append(os.Environ(), "COPPICE_CONFIG="+b.hub.ConfigPath()), os.Stderr
 		start := time.Now()
 		if err := command.Run(); err != nil {
@@ -118,8 +110,8 @@ func (b *benchmark) measureCommands() error {
 	if err != nil {
 		return err
 	}
-	id, history, backup := workload.FormatDocumentID(1, 0), filepath.Join(b.directory, "history.jsonl"), filepath.Join(b.directory, "backup")
-	restored := filepath.Join(b.directory, "restored")
+	id, history, backup := workload.FormatDocumentID(1, 0), filepath.Join(b.Directory, "history.jsonl"), filepath.Join(b.Directory, "backup")
+	restored := filepath.Join(b.Directory, "restored")
 	for _, step := range []struct {
 		name      string
 		runCount  int

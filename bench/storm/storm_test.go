@@ -1,6 +1,6 @@
 //go:build linux
 
-package main
+package storm
 
 import (
 	"path/filepath"
@@ -18,7 +18,7 @@ func TestSmallStormsVerify(t *testing.T) {
 	for _, scenario := range []string{"wan", "kill-hub", "depots"} {
 		t.Run(scenario, func(t *testing.T) {
 			directory := t.TempDir()
-			err := runCommand(t.Context(), []string{
+			err := Command.Run(t.Context(), []string{
 				"-binary", binary, "-directory", directory, "-output", directory, "-scenario", scenario,
 				"-tablets", "20", "-documents", "300", "-new", "0.1", "-hub-cores", "0", "-rate", "20", "-timeout", "2m",
 			})

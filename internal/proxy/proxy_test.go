@@ -1,4 +1,4 @@
-package harness
+package proxy
 
 import (
 	"bytes"
@@ -15,13 +15,13 @@ func TestProxyDelaysAndCountsBytes(t *testing.T) {
 	defer server.Close()
 	resume := make(chan struct{})
 	for name, test := range map[string]struct {
-		profile         LinkProfile
+		profile         Profile
 		minimumDuration time.Duration
 	}{
-		"handshake, request and 2 Mbit at 10 Mbit/s": {LinkProfile{RoundTrip: 50 * time.Millisecond, MegabitsPerSecond: 10}, 300 * time.Millisecond},
-		"stall": {LinkProfile{StallAfterBytes: 1000, Resume: resume}, 200 * time.Millisecond},
+		"handshake, request and 2 Mbit at 10 Mbit/s": {Profile{RoundTrip: 50 * time.Millisecond, MegabitsPerSecond: 10}, 300 * time.Millisecond},
+		"stall": {Profile{StallAfterBytes: 1000, Resume: resume}, 200 * time.Millisecond},
 	} {
-		proxy, err := StartProxy(t.Context(), server.URL, test.profile)
+		proxy, err := StartWithProfile(t.Context(), server.Listener.Addr().String(), test.profile)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -29,7 +29,7 @@ func TestProxyDelaysAndCountsBytes(t *testing.T) {
 		if test.profile.Resume != nil {
 			time.AfterFunc(test.minimumDuration, func() { close(resume) })
 		}
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, proxy.URL, nil)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+proxy.Address, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -55,12 +55,12 @@ func TestProxyResetsConnectionsAtTheirLifetime(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
 	defer server.Close()
 	const lifetime = 50 * time.Millisecond
-	proxy, err := StartProxy(t.Context(), server.URL, LinkProfile{MinimumLifetime: lifetime, MaximumLifetime: 2 * lifetime})
+	proxy, err := StartWithProfile(t.Context(), server.Listener.Addr().String(), Profile{MinimumLifetime: lifetime, MaximumLifetime: 2 * lifetime})
 	if err != nil {
 		t.Fatal(err)
 	}
 	start := time.Now()
-	_, err = server.Client().Get(proxy.URL)
+	_, err = server.Client().Get("http://" + proxy.Address)
 	if duration, count := time.Since(start), proxy.ResetCount.Load(); err == nil || duration < lifetime || count != 1 {
 		t.Errorf("error %v after %v and %d resets, expected a failure after at least %v and 1 reset", err, duration, count, lifetime)
 	}

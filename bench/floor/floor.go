@@ -1,10 +1,10 @@
 //go:build linux
 
-// Command floor measures the lower bound of one durable write over HTTP: an fdatasync alone, a
+// Package floor measures the lower bound of one durable write over HTTP: an fdatasync alone, a
 // request to an empty net/http handler in another process, and a handler that does only the former.
 //
-//	taskset -c 8-15 go run ./bench/wide/floor -server-cores 0-7
-package main
+//	taskset -c 8-15 go run ./bench floor -server-cores 0-7
+package floor
 
 import (
 	"context"
@@ -26,16 +26,18 @@ import (
 // The sizes are those of one branch of bench/wide.
 const requestCount, requestBytes, commitBytes = 2000, 5600, 4200
 
-func main() {
-	serverCores := flag.String("server-cores", "0", "taskset list of the server's cores, such as 0-7")
-	isServer := flag.Bool("serve", false, "internal: serve on descriptor 3, with the log on descriptor 4")
-	flag.Parse()
-	harness.RunMain("floor", func(ctx context.Context) error {
+// Command runs the benchmark.
+var Command = harness.Command{Name: "floor", Description: "measure the lower bound of one durable write over HTTP", Declare: declareFlags}
+
+func declareFlags(flags *flag.FlagSet) harness.RunFunc {
+	serverCores := flags.String("server-cores", "0", "taskset list of the server's cores, such as 0-7")
+	isServer := flags.Bool("serve", false, "internal: serve on descriptor 3, with the log on descriptor 4")
+	return func(ctx context.Context) error {
 		if *isServer {
 			return serveRequests(os.NewFile(3, "listener"), &logWriter{file: os.NewFile(4, "log")})
 		}
 		return measureFloor(ctx, *serverCores)
-	})
+	}
 }
 
 // A logWriter overwrites allocated blocks, as the store does.
@@ -84,7 +86,7 @@ func measureFloor(ctx context.Context, serverCores string) error {
 	if err != nil {
 		return err
 	}
-	server := exec.CommandContext(ctx, "taskset", "-c", serverCores, os.Args[0], "-serve")
+	server := exec.CommandContext(ctx, "taskset", "-c", serverCores, os.Args[0], "floor", "-serve")
 	server.ExtraFiles, server.Stderr = []*os.File{socket, file}, os.Stderr
 	if err := errors.Join(server.Start(), socket.Close(), listener.Close()); err != nil {
 		return err

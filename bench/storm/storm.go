@@ -1,21 +1,19 @@
 //go:build linux
 
-// Command storm measures the catch-up of returning tablets on one machine, on Coppice or CouchDB,
+// Package storm measures the catch-up of returning tablets on one machine, on Coppice or CouchDB,
 // and verifies every replica against the true edit graph. docs/performance.md describes it.
-package main
+package storm
 
 import (
 	"context"
 	"errors"
 	"flag"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/portmere/coppice/bench/harness"
-	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/workload"
 )
 
@@ -33,22 +31,21 @@ type settings struct {
 	// isBurst puts all arrivals in one second; killsHub kills the first hub halfway through them.
 	isBurst, killsHub bool
 
-	binary, couchDB, couchDBUser, couchDBPassword string
-	directory, siteDirectory                      string
-	profileDirectory, outputDirectory             string
-	profiledTabletCount                           int
+	harness.Workspace
+	couchDB, couchDBUser, couchDBPassword string
+	siteDirectory                         string
+	profileDirectory, outputDirectory     string
+	profiledTabletCount                   int
 }
 
 // ratePerHubCore scales 8,000 tablets in 120 s on two hubs of 8 cores.
 const ratePerHubCore = 8000.0 / 120 / 16
 
-func main() {
-	harness.RunMain("storm", func(ctx context.Context) error { return runCommand(ctx, os.Args[1:]) })
-}
+// Command runs the benchmark.
+var Command = harness.Command{Name: "storm", Description: "time and verify the catch-up of returning tablets on one machine", Declare: declareFlags}
 
-func runCommand(ctx context.Context, arguments []string) (err error) {
+func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 	var s settings
-	flags := flag.NewFlagSet("storm", flag.ContinueOnError)
 	scenarioNames := flags.String("scenario", "lan", "comma-separated scenarios, each on a new fleet:\n"+describeScenarios())
 	repeatCount := flags.Int("repeat", 1, "runs of each scenario, with consecutive seeds")
 	latencyLimit := flags.Duration("find-rate", 0, "search for the highest arrival rate at which p99 stays below this `latency`")
@@ -66,24 +63,22 @@ func runCommand(ctx context.Context, arguments []string) (err error) {
 	flags.DurationVar(&s.storm.Link.RoundTrip, "round-trip", 0, "round-trip time of each tablet's link")
 	flags.Float64Var(&s.storm.Link.MegabitsPerSecond, "mbit", 0, "bandwidth of each tablet's link in Mbit/s (default unlimited)")
 	flags.DurationVar(&s.storm.Timeout, "timeout", 5*time.Minute, "latency after which a tablet counts as stalled; also bounds each other phase")
-	flags.StringVar(&s.binary, "binary", "", "coppice executable (default: built from this module)")
 	flags.StringVar(&s.couchDB, "couchdb", "", "measure CouchDB instead: a script that takes PORT and DIRECTORY and runs it in the\nforeground, or comma-separated URLs of running servers, one per hub")
 	flags.StringVar(&s.couchDBUser, "couchdb-user", "admin", "CouchDB administrator")
 	flags.StringVar(&s.couchDBPassword, "couchdb-password", "secret", "CouchDB administrator's password")
-	flags.StringVar(&s.directory, "directory", os.TempDir(), "parent of the temporary data directory")
 	flags.StringVar(&s.siteDirectory, "site-directory", "", "the same for tablets and depots, to keep them off the hubs' disk (default: -directory)")
 	flags.StringVar(&s.profileDirectory, "profile", "", "save each hub's CPU profile in this `directory`")
 	flags.IntVar(&s.profiledTabletCount, "profile-tablets", 0, "with -profile, also profile this many tablets")
 	flags.StringVar(&s.outputDirectory, "output", "", "save each run's raw measurements as JSON in this `directory`")
-	if err := flags.Parse(arguments); err != nil {
-		return err
-	}
-	if flags.NArg() > 0 {
-		return fmt.Errorf("unexpected argument %q", flags.Arg(0))
-	}
+	return s.Declare(flags, func(ctx context.Context) error {
+		return runScenarios(ctx, s, *scenarioNames, *repeatCount, *latencyLimit)
+	})
+}
+
+func runScenarios(ctx context.Context, s settings, scenarioNames string, repeatCount int, latencyLimit time.Duration) (err error) {
 	var runs []settings
-	for repeat := range *repeatCount {
-		for name := range strings.SplitSeq(*scenarioNames, ",") {
+	for repeat := range repeatCount {
+		for name := range strings.SplitSeq(scenarioNames, ",") {
 			run, err := applyScenario(s, name)
 			if err != nil {
 				return err
@@ -92,20 +87,9 @@ func runCommand(ctx context.Context, arguments []string) (err error) {
 			runs = append(runs, run)
 		}
 	}
-	if s.binary == "" && s.couchDB == "" {
-		buildDirectory, err := os.MkdirTemp("", "storm-binary-")
-		if err != nil {
-			return err
-		}
-		defer os.RemoveAll(buildDirectory)
-		if s.binary, err = cluster.BuildBinary(ctx, buildDirectory); err != nil {
-			return err
-		}
-	}
 	for _, run := range runs {
-		run.binary = s.binary
-		if *latencyLimit > 0 {
-			err = findHighestRate(ctx, run, *latencyLimit)
+		if latencyLimit > 0 {
+			err = findHighestRate(ctx, run, latencyLimit)
 		} else {
 			_, err = runAndPrint(ctx, run)
 		}

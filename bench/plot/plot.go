@@ -1,13 +1,14 @@
-// Command plot draws catch-up latency by percentile, as SVG on standard output, from the result
+// Package plot draws catch-up latency by percentile, as SVG on standard output, from the result
 // files of the storm and fleet benchmarks. Each argument is LABEL=FILE.
-package main
+package plot
 
 import (
+	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"html"
 	"math"
-	"os"
 	"strings"
 
 	"github.com/portmere/coppice/bench/harness"
@@ -24,13 +25,15 @@ const (
 
 var colors = []string{"#0072b2", "#009e73", "#e69f00", "#cc79a7", "#56b4e9", "#d55e00", "#000000"}
 
-func main() {
-	image, err := drawPlot(os.Args[1:])
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "plot:", err)
-		os.Exit(1)
+// Command draws the plot.
+var Command = harness.Command{Name: "plot", Description: "draw the latencies of LABEL=FILE arguments as SVG", Declare: declareFlags, HasArguments: true}
+
+func declareFlags(flags *flag.FlagSet) harness.RunFunc {
+	return func(context.Context) error {
+		image, err := drawPlot(flags.Args())
+		fmt.Print(image)
+		return err
 	}
-	fmt.Print(image)
 }
 
 func computeX(seconds float64) float64 {

@@ -1,9 +1,9 @@
 //go:build linux
 
-// Command connections measures interactive writes on one hub while thousands of tablets connect at
+// Package connections measures interactive writes on one hub while thousands of tablets connect at
 // once. The tablets are emulated in one child process, so that a single machine reaches the
 // connection rate of the full fleet. Unlike storm, it does not verify what the tablets receive.
-package main
+package connections
 
 import (
 	"bytes"
@@ -26,48 +26,47 @@ import (
 	"github.com/portmere/coppice/internal/workload"
 )
 
-var (
-	binaryPath       = flag.String("binary", "", "coppice executable (default: built from this module)")
-	hubCores         = flag.String("hub-cores", "0-7", "core list of the hub")
-	tabletCores      = flag.String("tablet-cores", "8-27", "core list of the tablets; run this command on other cores")
-	tabletCount      = flag.Int("tablets", 4000, "tablets")
-	arrivalDuration  = flag.Duration("duration", time.Second, "time in which all tablets connect")
-	documentCount    = flag.Int("documents", 500, "mean documents that a tablet pulls")
-	writesPerSecond  = flag.Float64("writes", 200, "interactive writes per second")
-	profileDirectory = flag.String("profile", "", "save the hub's CPU profile of the arrivals in this `directory`")
-	isTabletProcess  = flag.Bool("tablet-process", false, "run the tablets that standard input describes")
-)
+type settings struct {
+	harness.Workspace
+	hubCores, tabletCores, profileDirectory string
+	tabletCount, documentCount              int
+	arrivalDuration                         time.Duration
+	writesPerSecond                         float64
+}
 
 const crewCount = 40
 
-func main() {
-	flag.Parse()
-	if *isTabletProcess {
-		harness.RunMain("connections", runTablets)
-	} else {
-		harness.RunMain("connections", runBenchmark)
+// Command runs the benchmark.
+var Command = harness.Command{Name: "connections", Description: "time writes on a hub while thousands of tablets connect", Declare: declareFlags}
+
+func declareFlags(flags *flag.FlagSet) harness.RunFunc {
+	s := new(settings)
+	flags.StringVar(&s.hubCores, "hub-cores", "0-7", "core list of the hub")
+	flags.StringVar(&s.tabletCores, "tablet-cores", "8-27", "core list of the tablets; run this command on other cores")
+	flags.IntVar(&s.tabletCount, "tablets", 4000, "tablets")
+	flags.DurationVar(&s.arrivalDuration, "duration", time.Second, "time in which all tablets connect")
+	flags.IntVar(&s.documentCount, "documents", 500, "mean documents that a tablet pulls")
+	flags.Float64Var(&s.writesPerSecond, "writes", 200, "interactive writes per second")
+	flags.StringVar(&s.profileDirectory, "profile", "", "save the hub's CPU profile of the arrivals in this `directory`")
+	isTabletProcess := flags.Bool("tablet-process", false, "run the tablets that standard input describes")
+	runBenchmark := s.Declare(flags, s.runBenchmark)
+	return func(ctx context.Context) error {
+		if *isTabletProcess {
+			return s.runTablets(ctx)
+		}
+		return runBenchmark(ctx)
 	}
 }
 
-func runBenchmark(ctx context.Context) (err error) {
-	directory, err := os.MkdirTemp("", "connections-")
+func (s *settings) runBenchmark(ctx context.Context) (err error) {
+	if err := harness.CreateSecrets(s.Directory, nil); err != nil {
+		return err
+	}
+	secrets, err := harness.LoadSecrets(s.Directory)
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(directory)
-	if *binaryPath == "" {
-		if *binaryPath, err = cluster.BuildBinary(ctx, directory); err != nil {
-			return err
-		}
-	}
-	if err := harness.CreateSecrets(directory, nil); err != nil {
-		return err
-	}
-	secrets, err := harness.LoadSecrets(directory)
-	if err != nil {
-		return err
-	}
-	nodes, err := cluster.New(cluster.Options{Binary: *binaryPath, Directory: directory, AdminPassword: secrets.Password})
+	nodes, err := cluster.New(cluster.Options{Binary: s.Binary, Directory: s.Directory, AdminPassword: secrets.Password})
 	if err != nil {
 		return err
 	}
@@ -76,7 +75,7 @@ func runBenchmark(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	hub.CommandPrefix = []string{"taskset", "-c", *hubCores}
+	hub.CommandPrefix = []string{"taskset", "-c", s.hubCores}
 	if err := errors.Join(harness.ConfigureHub(hub, 0, make([]harness.Process, 1), secrets), hub.Start(ctx)); err != nil {
 		return err
 	}
@@ -84,19 +83,19 @@ func runBenchmark(ctx context.Context) (err error) {
 	for crew := range crewCount {
 		manifest.Crews = append(manifest.Crews, crew)
 	}
-	deployment, err := manifest.Connect(workload.Fleet{Seed: 1, HubCount: 1, CrewCount: crewCount, MeanDocumentCount: *documentCount}, secrets)
+	deployment, err := manifest.Connect(workload.Fleet{Seed: 1, HubCount: 1, CrewCount: crewCount, MeanDocumentCount: s.documentCount}, secrets)
 	if err != nil {
 		return err
 	}
 	plan := tabletPlan{HubURL: hub.URL(), TLS: secrets.TLS}
-	if err := errors.Join(deployment.LoadDocuments(ctx), issueCredentials(ctx, deployment.Hubs[0], &plan)); err != nil {
+	if err := errors.Join(deployment.LoadDocuments(ctx), s.issueCredentials(ctx, deployment.Hubs[0], &plan)); err != nil {
 		return err
 	}
-	return measureBurst(ctx, deployment, hub.Client(), plan)
+	return s.measureBurst(ctx, deployment, hub.Client(), plan)
 }
 
-func issueCredentials(ctx context.Context, hub *harness.Node, plan *tabletPlan) error {
-	credentials := make([]auth.Credential, *tabletCount)
+func (s *settings) issueCredentials(ctx context.Context, hub *harness.Node, plan *tabletPlan) error {
+	credentials := make([]auth.Credential, s.tabletCount)
 	for index := range credentials {
 		grant := auth.Grant{Read: listChannels(index), Write: []string{pushChannel}}
 		credentials[index] = auth.Credential{Name: harness.FormatTabletName(index), Grants: auth.Grants{harness.DatabaseName: grant}}
@@ -104,7 +103,7 @@ func issueCredentials(ctx context.Context, hub *harness.Node, plan *tabletPlan) 
 	return hub.Call(ctx, http.MethodPost, "/_credentials", map[string]any{"credentials": credentials}, plan)
 }
 
-func measureBurst(ctx context.Context, deployment *harness.Deployment, probe *client.Client, plan tabletPlan) error {
+func (s *settings) measureBurst(ctx context.Context, deployment *harness.Deployment, probe *client.Client, plan tabletPlan) error {
 	hub := deployment.Hubs[0]
 	writer, writerError := harness.NewInteractiveWriter(ctx, deployment.Fleet, hub, 0)
 	executable, executableError := os.Executable()
@@ -112,7 +111,7 @@ func measureBurst(ctx context.Context, deployment *harness.Deployment, probe *cl
 	if err := errors.Join(writerError, executableError, encodingError); err != nil {
 		return err
 	}
-	tablets := exec.CommandContext(ctx, "taskset", "-c", *tabletCores, executable, "-tablet-process", "-duration", arrivalDuration.String())
+	tablets := exec.CommandContext(ctx, "taskset", "-c", s.tabletCores, executable, "connections", "-tablet-process", "-duration", s.arrivalDuration.String())
 	tablets.Stdin, tablets.Stderr = bytes.NewReader(encodedPlan), os.Stderr
 
 	var tasks errgroup.Group
@@ -126,10 +125,10 @@ func measureBurst(ctx context.Context, deployment *harness.Deployment, probe *cl
 		connectSeconds, err = measureNewConnections(ctx, probe, finished)
 		return err
 	})
-	if *profileDirectory != "" {
-		tasks.Go(func() error { return hub.SaveCPUProfile(ctx, *arrivalDuration, *profileDirectory) })
+	if s.profileDirectory != "" {
+		tasks.Go(func() error { return hub.SaveCPUProfile(ctx, s.arrivalDuration, s.profileDirectory) })
 	}
-	writes := writer.Run(ctx, *writesPerSecond, finished)
+	writes := writer.Run(ctx, s.writesPerSecond, finished)
 	elapsed, usage := time.Since(startTime), harness.ReadUsage(hub.ProcessID)
 	if err := tasks.Wait(); err != nil {
 		return err
@@ -141,7 +140,7 @@ func measureBurst(ctx context.Context, deployment *harness.Deployment, probe *cl
 		return 1000 * harness.ComputePercentile(seconds, percentile)
 	}
 	fmt.Printf("all done %.2f s; hub CPU %.2f ms per tablet; write p50 %.1f, p90 %.1f, p99 %.1f, max %.1f ms; new connection max %.0f ms\n",
-		elapsed.Seconds(), 1000*(usage.CPUSeconds-initialUsage.CPUSeconds)/float64(*tabletCount),
+		elapsed.Seconds(), 1000*(usage.CPUSeconds-initialUsage.CPUSeconds)/float64(s.tabletCount),
 		computeMilliseconds(writes.LatencySeconds, 50), computeMilliseconds(writes.LatencySeconds, 90),
 		computeMilliseconds(writes.LatencySeconds, 99), computeMilliseconds(writes.LatencySeconds, 100), computeMilliseconds(connectSeconds, 100))
 	return nil

@@ -1,8 +1,8 @@
-// Command wide measures documents with thousands of branches over HTTP, on two Coppice processes
+// Package wide measures documents with thousands of branches over HTTP, on two Coppice processes
 // and optionally on a running CouchDB, and verifies every leaf and body.
 //
-//	go run ./bench/wide -branches 2000,20000 -couchdb http://admin:secret@127.0.0.1:5984
-package main
+//	go run ./bench wide -branches 2000,20000 -couchdb http://admin:secret@127.0.0.1:5984
+package wide
 
 import (
 	"context"
@@ -21,8 +21,9 @@ import (
 )
 
 type settings struct {
+	harness.Workspace
 	branchCounts, shapes, origins string
-	binary, serverCores, couchDB  string
+	serverCores, couchDB          string
 	skipsCoppice                  bool
 	sampleCount                   int
 	stepTimeout                   time.Duration
@@ -42,34 +43,25 @@ type server struct {
 	adminURL string
 }
 
-func main() {
+// Command runs the benchmark.
+var Command = harness.Command{Name: "wide", Description: "time documents with thousands of branches", Declare: declareFlags}
+
+func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 	var s settings
-	flag.StringVar(&s.branchCounts, "branches", "2000", "comma-separated branch counts")
-	flag.StringVar(&s.shapes, "shapes", "siblings,recent,trunk,disjoint", "comma-separated shapes")
-	flag.StringVar(&s.origins, "origins", "injected", "injected (new_edits=false), edited (by one replica per branch; Coppice only), or both")
-	flag.StringVar(&s.binary, "binary", "", "coppice executable; default: build it")
-	flag.StringVar(&s.serverCores, "server-cores", "", "taskset CPU list for the Coppice processes")
-	flag.StringVar(&s.couchDB, "couchdb", "", "URL of a running CouchDB, with admin credentials")
-	flag.BoolVar(&s.skipsCoppice, "skip-coppice", false, "measure only CouchDB")
-	flag.IntVar(&s.sampleCount, "samples", 101, "requests per median")
-	flag.DurationVar(&s.stepTimeout, "step-timeout", 5*time.Minute, "time limit of each step; adding branches stops early at it")
-	flag.Parse()
-	harness.RunMain("wide", func(ctx context.Context) error { return runBenchmark(ctx, s) })
+	flags.StringVar(&s.branchCounts, "branches", "2000", "comma-separated branch counts")
+	flags.StringVar(&s.shapes, "shapes", "siblings,recent,trunk,disjoint", "comma-separated shapes")
+	flags.StringVar(&s.origins, "origins", "injected", "injected (new_edits=false), edited (by one replica per branch; Coppice only), or both")
+	flags.StringVar(&s.serverCores, "server-cores", "", "taskset CPU list for the Coppice processes")
+	flags.StringVar(&s.couchDB, "couchdb", "", "URL of a running CouchDB, with admin credentials")
+	flags.BoolVar(&s.skipsCoppice, "skip-coppice", false, "measure only CouchDB")
+	flags.IntVar(&s.sampleCount, "samples", 101, "requests per median")
+	flags.DurationVar(&s.stepTimeout, "step-timeout", 5*time.Minute, "time limit of each step; adding branches stops early at it")
+	return s.Declare(flags, func(ctx context.Context) error { return runBenchmark(ctx, s) })
 }
 
 func runBenchmark(ctx context.Context, s settings) error {
 	if s.sampleCount < 1 {
 		return fmt.Errorf("-samples is %d, expected at least 1", s.sampleCount)
-	}
-	directory, err := os.MkdirTemp("", "coppice-wide-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(directory)
-	if s.binary == "" && !s.skipsCoppice {
-		if s.binary, err = cluster.BuildBinary(ctx, directory); err != nil {
-			return err
-		}
 	}
 	for countText := range strings.SplitSeq(s.branchCounts, ",") {
 		branchCount, err := strconv.Atoi(countText)
@@ -86,7 +78,7 @@ func runBenchmark(ctx context.Context, s settings) error {
 					return fmt.Errorf("-origins has %q, expected injected or edited", origin)
 				}
 				r := run{settings: s, shape: shapes[shapeIndex], branchCount: branchCount, isEdited: origin == "edited"}
-				if err := errors.Join(r.measureCoppice(ctx, directory), r.measureCouchDB(ctx)); err != nil {
+				if err := errors.Join(r.measureCoppice(ctx), r.measureCouchDB(ctx)); err != nil {
 					return fmt.Errorf("%d %s %s branches: %w", branchCount, origin, shapeName, err)
 				}
 			}
@@ -96,16 +88,16 @@ func runBenchmark(ctx context.Context, s settings) error {
 }
 
 // measureCoppice measures two new processes.
-func (r run) measureCoppice(ctx context.Context, parentDirectory string) (err error) {
+func (r run) measureCoppice(ctx context.Context) (err error) {
 	if r.skipsCoppice {
 		return nil
 	}
-	directory, err := os.MkdirTemp(parentDirectory, "nodes-")
+	directory, err := os.MkdirTemp(r.Directory, "nodes-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	nodes, err := cluster.New(cluster.Options{Binary: r.binary, Directory: directory})
+	nodes, err := cluster.New(cluster.Options{Binary: r.Binary, Directory: directory})
 	if err != nil {
 		return err
 	}

@@ -1,59 +1,32 @@
-// Command fleet runs the catch-up workload on many machines. Each phase is a command that every
+// Package fleet runs the catch-up workload on many machines. Each phase is a command that every
 // machine runs for its own share; the machines have only the plan directory in common.
 // docs/benchmarks.md gives the sequence.
-package main
+package fleet
 
 import (
 	"context"
 	"errors"
 	"flag"
 	"fmt"
-	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/portmere/coppice/bench/harness"
 )
 
-// command declares its flags and returns the function that runs once they are parsed.
-type command struct {
-	name, description string
-	declare           func(*flag.FlagSet) func(context.Context) error
-}
-
-var commands = []command{
-	{"plan", "write the topology and secrets that every machine needs", declarePlan},
-	{"start", "run this machine's hub, or its depots and tablets, until interrupted", declareStart},
-	{"load", "write each region's documents at its hub and wait until the other hubs hold them", declarePhase(declareLoad)},
-	{"prepare", "give the tablets their documents and checkpoints, then make the offline edits on both sides", declarePhase(declarePrepare)},
-	{"storm", "reconnect one cohort of tablets; on a hub, write, compact and measure", declarePhase(declareStorm)},
-	{"verify", "check every leaf and body of this machine's nodes", declarePhase(declareVerify)},
-	{"partition-edit", "edit the same documents at one hub that the other hubs edit too", declarePhase(declarePartitionEdit)},
-	{"wait", "wait until the depots and hubs list the same leaves", declarePhase(declareWait)},
-	{"converge", "sync every tablet with its depot, and wait", declarePhase(declareConverge)},
-	{"merge", "print the summary of the result files given as arguments", declareMerge},
-}
-
-func main() {
-	harness.RunMain("fleet", func(ctx context.Context) error { return runCommand(ctx, os.Args[1:]) })
-}
-
-func runCommand(ctx context.Context, arguments []string) error {
-	var usage strings.Builder
-	for _, command := range commands {
-		if len(arguments) > 0 && arguments[0] == command.name {
-			flags := flag.NewFlagSet(command.name, flag.ContinueOnError)
-			run := command.declare(flags)
-			if err := flags.Parse(arguments[1:]); err != nil {
-				return err
-			}
-			return run(ctx)
-		}
-		fmt.Fprintf(&usage, "\n  %-15s %s", command.name, command.description)
-	}
-	return fmt.Errorf("expected one of these commands; each describes its flags with -h:%s", usage.String())
-}
+// Command runs one phase.
+var Command = harness.NewCommandGroup("fleet", "run the phases of a storm on many machines",
+	harness.Command{Name: "plan", Description: "write the topology and secrets that every machine needs", Declare: declarePlan},
+	harness.Command{Name: "start", Description: "run this machine's hub, or its depots and tablets, until interrupted", Declare: declareStart},
+	harness.Command{Name: "load", Description: "write each region's documents at its hub and wait until the other hubs hold them", Declare: declarePhase(declareLoad)},
+	harness.Command{Name: "prepare", Description: "give the tablets their documents and checkpoints, then make the offline edits on both sides", Declare: declarePhase(declarePrepare)},
+	harness.Command{Name: "storm", Description: "reconnect one cohort of tablets; on a hub, write, compact and measure", Declare: declarePhase(declareStorm)},
+	harness.Command{Name: "verify", Description: "check every leaf and body of this machine's nodes", Declare: declarePhase(declareVerify)},
+	harness.Command{Name: "partition-edit", Description: "edit the same documents at one hub that the other hubs edit too", Declare: declarePhase(declarePartitionEdit)},
+	harness.Command{Name: "wait", Description: "wait until the depots and hubs list the same leaves", Declare: declarePhase(declareWait)},
+	harness.Command{Name: "converge", Description: "sync every tablet with its depot, and wait", Declare: declarePhase(declareConverge)},
+	harness.Command{Name: "merge", Description: "print the summary of the result files given as arguments", Declare: declareMerge, HasArguments: true},
+)
 
 // phase does its work on a started share and returns what it measured.
 type phase func(context.Context, *share) (harness.Report, error)

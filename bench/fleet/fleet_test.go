@@ -1,4 +1,4 @@
-package main
+package fleet
 
 import (
 	"context"
@@ -64,7 +64,7 @@ func TestAllPhasesOnLoopback(t *testing.T) {
 	defer machines.Wait()
 	defer cancel()
 	run := func(ctx context.Context, arguments ...string) {
-		if err := runCommand(ctx, arguments); err != nil {
+		if err := Command.Run(ctx, arguments); err != nil {
 			t.Errorf("%v: %v", arguments, err)
 			cancel()
 		}
@@ -131,7 +131,7 @@ func TestAllPhasesOnLoopback(t *testing.T) {
 	waitUntilStarted()
 	resultPaths = append(resultPaths, filepath.Join(root, "rebuilt.json"))
 	run(ctx, "verify", "-directory", directories[0], "-partitioned", "-output", resultPaths[len(resultPaths)-1])
-	if runCommand(ctx, []string{"verify", "-directory", directories[0]}) == nil {
+	if Command.Run(ctx, []string{"verify", "-directory", directories[0]}) == nil {
 		t.Error("verify without -partitioned accepted the partition edits on the rebuilt hub")
 	}
 	mergedPath := filepath.Join(root, "merged.json")

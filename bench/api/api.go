@@ -1,10 +1,10 @@
 //go:build linux
 
-// Command api measures the HTTP API of a Coppice process, and optionally of CouchDB, and checks every answer.
+// Package api measures the HTTP API of a Coppice process, and optionally of CouchDB, and checks every answer.
 //
-//	taskset -c 8-15 go run ./bench/api -server-cores 0-7
-//	taskset -c 8-15 go run ./bench/api -server-cores 0-7 -couchdb ./run-couchdb
-package main
+//	taskset -c 8-15 go run ./bench api -server-cores 0-7
+//	taskset -c 8-15 go run ./bench api -server-cores 0-7 -couchdb ./run-couchdb
+package api
 
 import (
 	"context"
@@ -19,33 +19,34 @@ import (
 )
 
 type settings struct {
-	binary, couchDB, user, password string
-	serverCores, directory          string
-	profileDirectory                string
-	documentCount                   int
-	duration                        time.Duration
-	seed                            uint64
-	phases                          *regexp.Regexp
+	harness.Workspace
+	couchDB, user, password string
+	serverCores, directory  string
+	profileDirectory        string
+	documentCount           int
+	duration                time.Duration
+	seed                    uint64
+	phases                  *regexp.Regexp
 }
 
-func main() {
+// Command runs the benchmark.
+var Command = harness.Command{Name: "api", Description: "time the HTTP API, optionally beside CouchDB", Declare: declareFlags}
+
+func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 	s := settings{phases: regexp.MustCompile("")}
-	flag.StringVar(&s.binary, "binary", "", "coppice executable (default: build this checkout)")
-	flag.StringVar(&s.couchDB, "couchdb", "", "also measure CouchDB: a script that takes PORT and DIRECTORY and runs it in the foreground")
-	flag.StringVar(&s.user, "couchdb-user", "admin", "CouchDB administrator")
-	flag.StringVar(&s.password, "couchdb-password", "secret", "CouchDB administrator's password")
-	flag.StringVar(&s.serverCores, "server-cores", "", "taskset list of the server's cores, such as 0-7")
-	flag.StringVar(&s.directory, "directory", "", "parent of the temporary data directory")
-	flag.StringVar(&s.profileDirectory, "profiles", "", "directory that receives a CPU profile of each timed phase of Coppice")
-	flag.IntVar(&s.documentCount, "documents", 100_000, "documents in the database")
-	flag.DurationVar(&s.duration, "duration", 4*time.Second, "length of each timed phase")
-	flag.Uint64Var(&s.seed, "seed", uint64(time.Now().UnixNano()), "seed of the documents and requests")
-	flag.Func("phases", "regular expression that selects the phases after the load", func(pattern string) (err error) {
+	flags.StringVar(&s.couchDB, "couchdb", "", "also measure CouchDB: a script that takes PORT and DIRECTORY and runs it in the foreground")
+	flags.StringVar(&s.user, "couchdb-user", "admin", "CouchDB administrator")
+	flags.StringVar(&s.password, "couchdb-password", "secret", "CouchDB administrator's password")
+	flags.StringVar(&s.serverCores, "server-cores", "", "taskset list of the server's cores, such as 0-7")
+	flags.StringVar(&s.profileDirectory, "profiles", "", "directory that receives a CPU profile of each timed phase of Coppice")
+	flags.IntVar(&s.documentCount, "documents", 100_000, "documents in the database")
+	flags.DurationVar(&s.duration, "duration", 4*time.Second, "length of each timed phase")
+	flags.Uint64Var(&s.seed, "seed", uint64(time.Now().UnixNano()), "seed of the documents and requests")
+	flags.Func("phases", "regular expression that selects the phases after the load", func(pattern string) (err error) {
 		s.phases, err = regexp.Compile(pattern)
 		return err
 	})
-	flag.Parse()
-	harness.RunMain("api", func(ctx context.Context) error { return runComparison(ctx, s) })
+	return s.Declare(flags, func(ctx context.Context) error { return runComparison(ctx, s) })
 }
 
 func runComparison(ctx context.Context, s settings) error {
@@ -76,10 +77,10 @@ type figure struct {
 }
 
 func runBenchmark(ctx context.Context, s settings) (figures []figure, err error) {
-	if s.directory, err = os.MkdirTemp(s.directory, "coppice-api-"); err != nil {
+	if s.Directory, err = os.MkdirTemp(s.Directory, "coppice-api-"); err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(s.directory)) }()
+	defer func() { err = errors.Join(err, os.RemoveAll(s.Directory)) }()
 	target, err := startServer(ctx, s)
 	if err != nil {
 		return nil, err
