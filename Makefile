@@ -16,6 +16,7 @@ test:
 # Runs whole fleets under simulated faults, one per seed; see docs/guarantees.md.
 simulate:
 	$(GO) run ./test/simulation/cmd/simulate -count $(SEED_COUNT)
+	$(GO) run ./test/simulation/cmd/simulate -small-disks -count 12
 
 # Runs real CouchDB clients and a real CouchDB; see docs/compatibility.md.
 interop:

@@ -75,10 +75,14 @@ func (d *Database) pruneDocuments(ctx context.Context) error {
 	})
 }
 
-// collectBlobs verifies the blob index against the documents and the files, and then collects without
-// a grace period. It removes nothing if any document with attachments is unreadable.
+// collectBlobs collects without a grace period. Except on a hub, where that takes minutes, it first rebuilds
+// the blob index from the documents and the files, which fails if a document with attachments is unreadable.
 func (d *Database) collectBlobs(ctx context.Context) error {
-	if err := d.blobIndex.rebuild(ctx, 0, true); err != nil && !errors.Is(err, ErrDiskFull) {
+	var completedPhase uint32
+	if d.engine.store.options.Profile == ProfileServer {
+		completedPhase = d.blobIndex.phase.Load()
+	}
+	if err := d.blobIndex.rebuild(ctx, completedPhase, true); err != nil && !errors.Is(err, ErrDiskFull) {
 		return err
 	}
 	lock := d.engine.store.blobCollection
