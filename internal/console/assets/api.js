@@ -135,10 +135,12 @@ export function formatAttachmentURL(database, id, revision, name) {
  * @param {string[]} liveRevisions
  * @param {string} keptRevision
  * @param {string} body a JSON object, sent as it is
+ * @param {boolean} keepsAllAttachments false keeps only those that body lists
  * @returns {Promise<void>}
  */
-export async function resolveConflict(database, id, liveRevisions, keptRevision, body) {
-  const request = `{"leaves":${JSON.stringify(liveRevisions)},"keep":${JSON.stringify(keptRevision)},"doc":${body}}`;
+export async function resolveConflict(database, id, liveRevisions, keptRevision, body, keepsAllAttachments) {
+  const request = `{"leaves":${JSON.stringify(liveRevisions)},"keep":${JSON.stringify(keptRevision)},` +
+    `"discard_attachments":${!keepsAllAttachments},"doc":${body}}`;
   try {
     await sendRequest(formatURL([database, "_resolve", id]), "POST", request);
   } catch (error) {

@@ -86,14 +86,16 @@ function createResolutionCard(database, id, liveRevisions, winner, conflict) {
   const errorOutput = createErrorOutput();
   const editor = createElement("textarea", { "aria-label": "Resolved body", spellcheck: "false", rows: 16 });
   const explanation = createElement("span", { class: "muted" });
+  const keepsAllAttachments = createElement("input", { type: "checkbox", checked: true });
   let chosen = winner;
   const form = createElement("form", {
     class: "resolution", hidden: true,
     submit: createActionListener(errorOutput, async () => {
-      await resolveConflict(database, id, liveRevisions, chosen.revision, validateBody(editor.value));
+      await resolveConflict(database, id, liveRevisions, chosen.revision, validateBody(editor.value), keepsAllAttachments.checked);
       openLink(formatLink("document", { id }));
     }),
-  }, editor, errorOutput, createElement("footer", {}, explanation, createElement("button", { class: "primary" }, "Resolve")));
+  }, editor, createElement("label", {}, keepsAllAttachments, " Keep the attachments of every leaf, also those not listed above"),
+  errorOutput, createElement("footer", {}, explanation, createElement("button", { class: "primary" }, "Resolve")));
 
   /** @type {(version: Version, badge: HTMLElement) => HTMLElement} */
   const createHeading = (version, badge) => createElement("div", {}, badge, createElement("code", { title: version.revision }, abbreviateRevision(version.revision)),
