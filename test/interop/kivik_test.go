@@ -137,3 +137,14 @@ func TestKivikReplicates(t *testing.T) {
 		require.NoError(t, compareDatabases(t.Context(), database{s, source.Name()}, database{s, target.Name()}, 2))
 	})
 }
+
+func TestKivikDeletesALocalDocument(t *testing.T) {
+	forEachServer(t, func(t *testing.T, s *server) {
+		_, db := openKivik(t, s)
+		revision, err := db.Put(t.Context(), "_local/settings", object{})
+		require.NoError(t, err)
+		_, err = db.Delete(t.Context(), "_local/settings", revision)
+		require.NoError(t, err)
+		requireStatus(t, db.Get(t.Context(), "_local/settings").Err(), http.StatusNotFound)
+	})
+}

@@ -26,6 +26,7 @@ const (
 var (
 	fleet            *cluster.Cluster
 	coppice, couchDB *server
+	coppiceBinary    string
 )
 
 func TestMain(m *testing.M) {
@@ -41,11 +42,11 @@ func runWithServers(m *testing.M) (err error) {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	binary := filepath.Join(directory, "bin", "coppice")
-	if output, err := exec.Command("go", "build", "-C", "../..", "-o", binary, "./cmd/coppice").CombinedOutput(); err != nil {
+	coppiceBinary = filepath.Join(directory, "bin", "coppice")
+	if output, err := exec.Command("go", "build", "-C", "../..", "-o", coppiceBinary, "./cmd/coppice").CombinedOutput(); err != nil {
 		return fmt.Errorf("build coppice: %w\n%s", err, output)
 	}
-	if fleet, err = cluster.New(cluster.Options{Binary: binary, Directory: directory, AdminPassword: adminPassword}); err != nil {
+	if fleet, err = cluster.New(cluster.Options{Binary: coppiceBinary, Directory: directory, AdminPassword: adminPassword}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, fleet.Close()) }()

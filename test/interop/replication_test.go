@@ -209,3 +209,17 @@ func TestMigrationNamesDocumentsThatTheTargetCannotStore(t *testing.T) {
 		}
 	})
 }
+
+func TestDatabaseNameWithAPlusSign(t *testing.T) {
+	t.Parallel()
+	source, returned := coppice.createDatabase(t), coppice.createDatabase(t)
+	source.putDocument(t, "a+b c", object{})
+	prefix := couchDB.nameDatabase().formatURL()
+	for _, request := range []object{
+		{"source": source.name, "target": prefix + "%2Bcopy", "create_target": true},
+		{"source": prefix + "+copy", "target": returned.name},
+	} {
+		require.NoError(t, coppice.client.DoJSON(t.Context(), http.MethodPost, "/_replicate", request, nil))
+	}
+	require.NoError(t, compareDatabases(t.Context(), source, returned, 1))
+}

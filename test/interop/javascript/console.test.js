@@ -98,7 +98,7 @@ test("40,000 devices are paged, filtered and searched", async () => {
   await waitForText("1–50 of 40,001");
   await submitSearch("Device name", "LIVE");
   await waitForText("1–1 of 1");
-  assert.match(await page.locator("tbody").innerText(), /tablet-live\s+tablet\s+Connected/);
+  assert.match(await page.locator("tbody").innerText(), /tablet-live\s+tablet\s+\d\S+\s+Connected/);
 });
 
 test("documents and conflicts are paged and filtered", async () => {
@@ -172,6 +172,20 @@ test("markup in ids, bodies and attachment names stays text, and a resolution ke
   assert.equal(await (await page.request.get(link)).text(), markup);
   await page.emulateMedia({ colorScheme: "dark" });
   await saveScreenshot("dark");
+});
+
+test("a resolution keeps the photos of every leaf unless that is turned off", async () => {
+  const createLeaf = (/** @type {string} */ content) => ({ _attachments: { "pump.jpg": { data: btoa(content) } } });
+  for (const keepsAll of [true, false]) {
+    const id = `photos-${keepsAll}`;
+    await writeLeaves(id, { a: createLeaf("x"), b: createLeaf("y") });
+    await openDocument(id);
+    await clickButton("Use this version");
+    if (!keepsAll) await page.getByLabel("Keep the attachments of every leaf").uncheck();
+    await clickButton("Resolve");
+    await waitForText("no conflict");
+    assert.equal(Object.keys((await callServer("GET", formatPath(id)))._attachments).length, keepsAll ? 2 : 1);
+  }
 });
 
 test("logging out returns to the login form", async () => {

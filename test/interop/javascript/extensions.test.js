@@ -66,3 +66,11 @@ test("a user's unfiltered sync moves only the granted channels", async () => {
   assert.deepEqual(Object.keys(await readLeaves(tablet)).sort(), ["allowed", "north", "refused"]);
   assert.deepEqual(Object.keys(await readLeaves(remote)).sort(), ["allowed", "north", "south"]);
 });
+
+test("a revision that the server cannot store does not abort a push", async () => {
+  const [local, remote] = [openLocal(), openRemote()];
+  await local.bulkDocs([{ _id: "bad", _rev: `1-${"a".repeat(200)}` }, { _id: "good", _rev: "1-a" }], { new_edits: false });
+  const result = await local.replicate.to(remote);
+  assert.deepEqual([result.docs_written, result.doc_write_failures], [1, 1]);
+  assert.deepEqual(Object.keys(await readLeaves(remote)), ["good"]);
+});

@@ -60,6 +60,7 @@ for (const [name, options] of Object.entries({
   doc_ids: { doc_ids: ["order-7", "order-207"] },
   selector: { selector: { urgent: true } },
   function: { filter: (document) => document.urgent },
+  "function with query_params": { filter: (document, request) => document[request.query.member], query_params: { member: "urgent" } },
 })) {
   test(`a pull filtered by ${name} reads past the excluded rows`, async () => {
     const [local, remote] = [openLocal(), openRemote()];
