@@ -66,7 +66,7 @@ func (p *Principal) WithoutWrites() *Principal {
 func (p *Principal) Access(database string) (access store.Access, ok bool) {
 	switch {
 	case p.Admin || p.Role == RoleHub:
-		return store.Access{Name: p.Name, ReadAll: true, WriteAll: !p.IsReadOnly}, true
+		return store.Access{Name: p.Name, ReadAll: true, WriteAll: !p.IsReadOnly, Tier: store.TierHub}, true
 	case store.IsSystemDatabase(database):
 		ok = p.Role == RoleDepot && database == DatabaseName
 		return store.Access{Name: p.Name, ReadAll: ok}, ok
@@ -76,6 +76,9 @@ func (p *Principal) Access(database string) (access store.Access, ok bool) {
 		Name:     p.Name,
 		ReadAll:  slices.Contains(grant.Read, AllChannels),
 		WriteAll: slices.Contains(grant.Write, AllChannels),
+	}
+	if p.Role == RoleDepot {
+		access.Tier = store.TierDepot
 	}
 	if !access.ReadAll {
 		access.Read = slices.Clone(grant.Read)

@@ -1,9 +1,13 @@
 package document
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"sync"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/revtree"
 )
@@ -19,6 +23,10 @@ var canonicalizerPool = sync.Pool{New: func() any { return new(canonicalizer) }}
 // name, content type and SHA-256, and the canonical body. The canonical form is RFC 8785 except
 // that numbers keep their text, so member order and escapes do not matter and 1.0 differs from 1.
 func ComputeRevisionID(parent revtree.RevisionID, deleted bool, body []byte, attachments []revtree.Attachment) revtree.RevisionID {
+	return revtree.NewHashedRevisionID(parent.Generation()+1, computeRevisionHash(parent, deleted, body, attachments))
+}
+
+func computeRevisionHash(parent revtree.RevisionID, deleted bool, body []byte, attachments []revtree.Attachment) [16]byte {
 	c := canonicalizerPool.Get().(*canonicalizer)
 	input := c.output[:0]
 	parentText := ""
@@ -43,7 +51,17 @@ func ComputeRevisionID(parent revtree.RevisionID, deleted bool, body []byte, att
 	if cap(c.output) <= maxPooledBufferBytes {
 		canonicalizerPool.Put(c)
 	}
-	return revtree.NewHashedRevisionID(parent.Generation()+1, [16]byte(sum[:16]))
+	return [16]byte(sum[:16])
+}
+
+// ComputeContentHash returns a hash of the id and content of leaf that survives a round trip through a
+// stock peer: numbers count by their value as a float64. A body that is not JSON counts as a string.
+func ComputeContentHash(leaf *revtree.Leaf) [16]byte {
+	body := jsontext.Value(bytes.Clone(leaf.Body))
+	if body.Canonicalize() != nil || body.Kind() != '{' {
+		body = fmt.Appendf(nil, `"%x"`, leaf.Body)
+	}
+	return computeRevisionHash(leaf.ID, leaf.Deleted, body, leaf.Attachments)
 }
 
 func appendLengthPrefixed(dst []byte, text string) []byte {

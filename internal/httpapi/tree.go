@@ -38,7 +38,7 @@ type treeResponse struct {
 func convertDots(dots []revtree.Dot) []treeDot {
 	converted := make([]treeDot, len(dots))
 	for index, dot := range dots {
-		converted[index] = treeDot{fmt.Sprintf("%016x", uint64(dot.Writer)), dot.Counter}
+		converted[index] = treeDot{fmt.Sprintf("%016x", uint64(dot.Writer)), dot.Ordinal()}
 	}
 	return converted
 }

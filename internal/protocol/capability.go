@@ -13,6 +13,8 @@ const (
 	CapabilityReplicas
 	// CapabilityNotices adds Notice, and lists of up to MaxListedRefusals in Acknowledgement.
 	CapabilityNotices
+	// CapabilityCouchDBWinner tells that the node orders the hashes of leaves as CouchDB does.
+	CapabilityCouchDBWinner
 	capabilityLimit
 )
 

@@ -132,7 +132,7 @@ func (s *sender) convertTransfer(requests []store.TransferRequest, transfer *sto
 	case transfer.Removal != nil:
 		return s.encodeRemoval(requests[0].ID, transfer), nil
 	// A client without a checkpoint offers many states that are merely old.
-	case transfer.Data == nil, s.isClient && !s.local.Peer && revtree.IsSuperseded(transfer.Data, requests[0].Basis):
+	case transfer.Data == nil, s.isClient && !s.local.Peer && revtree.IsSuperseded(requests[0].ID, transfer.Data, requests[0].Basis):
 		return protocol.Document{Kind: protocol.KindAbsent}, nil
 	}
 	if slot := s.selectCodebookSlot(transfer.Codebook, requests); slot != nil {

@@ -47,6 +47,13 @@ func (s *sender) offerPage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if !s.hasCapability(protocol.CapabilityCouchDBWinner) {
+		isChanged, err := s.database.DisambiguateWinners(page.Entries)
+		if err != nil {
+			return err
+		}
+		page.Complete = page.Complete && !isChanged
+	}
 	s.scanNeeded, s.scanTime = !page.Complete, time.Now()
 	message := &protocol.Offers{Through: page.Through, Horizon: page.Horizon, Complete: page.Complete}
 	if s.filter != nil {

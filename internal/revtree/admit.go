@@ -15,7 +15,10 @@ func (m *merger) admitChanges() (newChannels []string, err error) {
 		m.channelHistory = added[0].Channels
 	}
 	newChannels = subtractChannels(m.channelHistory, s.channelHistory)
-	if err := m.checkLimits(len(added), len(newChannels)); err != nil {
+	if err := m.findDuplicates(); err != nil {
+		return nil, err
+	}
+	if err := m.checkLimits(len(newChannels)); err != nil {
 		return nil, err
 	}
 	if m.options.Admit != nil {
@@ -29,42 +32,4 @@ func (m *merger) admitChanges() (newChannels []string, err error) {
 		}
 	}
 	return newChannels, nil
-}
-
-func (m *merger) checkLimits(addedLeaves, newChannels int) error {
-	s := m.state
-	factor, newWriters, needsDot := MergeLimitFactor, 0, m.isWrite && addedLeaves > 0
-	if m.isWrite {
-		factor = 1
-	}
-	for index := range m.incoming {
-		needsDot = needsDot || m.incoming[index].outcome == outcomeReissued
-	}
-	for _, b := range m.decided {
-		needsDot = needsDot || b.outcome == outcomeReissued
-		if b.isRemoved() {
-			addedLeaves--
-		}
-	}
-	for _, entry := range m.summary {
-		if s.summary.Counter(entry.Writer) == 0 {
-			newWriters++
-		}
-	}
-	if needsDot && (m.result.WriterReused || s.summary.Counter(m.options.Writer) == 0) {
-		newWriters++
-	}
-	for _, count := range [...]struct {
-		name                     string
-		current, increase, limit int
-	}{
-		{"leaves", len(s.branches), addedLeaves, factor * MaxLeaves},
-		{"summary entries", len(s.summary), newWriters, factor * MaxSummaryEntries},
-		{"channels in its history", len(s.channelHistory), newChannels, factor * MaxChannelHistory},
-	} {
-		if total := count.current + count.increase; count.increase > 0 && total > count.limit {
-			return fmt.Errorf("%w: the document would have %d %s; the limit is %d", ErrLimitExceeded, total, count.name, count.limit)
-		}
-	}
-	return nil
 }

@@ -62,14 +62,15 @@ func DecodeBasisSummary(encodedBasis []byte) (Summary, error) {
 
 // IsSuperseded reports whether the receiver that sent encodedBasis has seen every edit of the
 // whole state in transfer, and has only one leaf, which is newer. A merge would change no leaf.
-func IsSuperseded(transfer, encodedBasis []byte) bool {
+func IsSuperseded(documentID string, transfer, encodedBasis []byte) bool {
 	receiver, err := decodeBasis(encodedBasis, nil, nil)
 	if err != nil || len(receiver.leafIDs) != 1 {
 		return false
 	}
 	t, err := DecodeTransfer(transfer)
-	return err == nil && t.kind == transferWhole && len(t.branches) > 0 &&
-		t.branches[0].ID.generation < receiver.leafIDs[0].generation && receiver.summary.Dominates(t.summary)
+	verifier := counterVerifier{documentID, capGeneration(receiver.leafIDs[0])}
+	return err == nil && t.kind == transferWhole && len(t.branches) > 0 && t.branches[0].ID.generation < receiver.leafIDs[0].generation &&
+		!slices.ContainsFunc(t.summary, func(entry Dot) bool { return !verifier.provesDot(receiver.summary.Counter(entry.Writer), entry) })
 }
 
 // decodeBasis appends to the two empty buffers, so a small basis needs no allocation.
@@ -114,7 +115,8 @@ func (b *basis) holdsLeaf(id RevisionID) bool {
 // at the oldest receiver leaf on it, since the receiver holds the rest.
 func (b *basis) selectPayload(p path, dots []Dot) (ancestors ancestorList, needsBody bool) {
 	if b.holdsLeaf(p.tip) {
-		return ancestorList{}, false
+		// The receiver compares the contents of a revision that entered the fleet twice.
+		return ancestorList{}, !b.summary.Dominates(dots) && !b.staged.CoversAny(dots)
 	}
 	// Without a higher generation the receiver has no descendant, whatever its summary says.
 	isCovered := len(b.leafIDs) > 0 && b.leafIDs[0].generation > p.tip.generation && b.summary.CoversAny(dots)

@@ -46,7 +46,9 @@ func (s *State) computeDelta(receiver *basis) (result delta, ok bool) {
 		leaf := &result.leaves[leafIndex]
 		b := leaf.branch
 		if receiverLeafIDs[b.key&leafIDMask] {
-			continue // only the dots differ
+			// The dots differ. If one is new to the receiver, it compares the contents.
+			leaf.needsBody = result.summary.CoversAny(b.Dots) && !receiver.staged.CoversAny(b.Dots)
+			continue
 		}
 		ancestorCount := b.ancestors.count
 		for generation, fingerprint := range b.getPath().iterateFingerprints() {

@@ -8,10 +8,14 @@ import (
 
 // Options supplies what a mutation needs from the node.
 type Options struct {
+	// DocumentID seeds the checksums of counters.
+	DocumentID string
 	// Writer is the node's current writer id.
 	Writer WriterID
 	// RevsLimit is the number of path ids that a leaf keeps, its own included. 0 means DefaultRevsLimit.
 	RevsLimit int
+	// MaxSize, if not zero, refuses a mutation that increases a quantity beyond it.
+	MaxSize Size
 	// ReplaceWriter, if set, draws the node's next writer id. A merge calls it
 	// when the sender shows a counter of Writer that this state never issued.
 	ReplaceWriter func() WriterID
@@ -19,6 +23,14 @@ type Options struct {
 	// history channels that would be new; both may be empty. It may set a leaf's
 	// Body. Its error cancels the mutation and is returned unwrapped.
 	Admit func(added []*Leaf, newChannels []string) error
+	// LoadContent, if set, is called before Admit for each version of a revision that may have several
+	// contents. It sets the Body of leaf, and returns a hash of its id and content. If it cannot
+	// supply the body of a received leaf, Admit must fail.
+	LoadContent func(leaf *Leaf, isReceived bool) (contentHash [16]byte, err error)
+	// VerifyID, if set, reports whether the id of a leaf that a transfer adds is the hash of its content.
+	// parent is zero if it is unknown. A leaf that fails gets a dot of this node as well, so that
+	// it is compared with every version that entered the fleet elsewhere.
+	VerifyID func(leaf *Leaf, parent RevisionID) bool
 	// WasPruned, if set, reports whether id is known to have had a descendant. It
 	// is called only for a revision that would otherwise become a conflict.
 	WasPruned func(id RevisionID) bool
@@ -46,6 +58,10 @@ type Result struct {
 	// WriterReused is set if the sender showed a counter of Options.Writer that
 	// this state never issued. The store raises an alarm.
 	WriterReused bool
+	// HasInvalidCounter is set if the merge stored a counter with a wrong checksum. The store raises an alarm.
+	HasInvalidCounter bool
+	// HasSplitLeaf is set if a revision had several contents. The store raises an alarm.
+	HasSplitLeaf bool
 }
 
 // ResolveParent returns the leaf that a write naming parent extends. A write
@@ -54,7 +70,7 @@ func (s *State) ResolveParent(parent RevisionID) (*Leaf, error) {
 	if parent.IsZero() && s.liveLeafCount == 0 {
 		return s.Winner(), nil
 	}
-	if leaf := s.Leaf(parent); leaf != nil {
+	if leaf := s.Leaf(parent); leaf != nil && !leaf.isTerminal() {
 		return leaf, nil
 	}
 	return nil, ErrConflict

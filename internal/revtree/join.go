@@ -4,6 +4,13 @@ package revtree
 // copy each other's ancestors. Without it, a small transfer could allocate leaves × revs_limit ids.
 const maxJoinedPathBytes = 64 << 20
 
+// Once the paths of a wide state total maxStoredPathBytes, a new leaf keeps only as many bytes of
+// its path as the merge frees, and at least minRetainedAncestors ids.
+const (
+	maxStoredPathBytes   = 2 * maxJoinedPathBytes
+	minRetainedAncestors = 2
+)
+
 // joinPaths gives each side the older ancestors that the other retains, prunes
 // the incoming paths, and reports the pruned ids. It runs before any leaf is removed.
 func (m *merger) joinPaths() {
@@ -34,15 +41,33 @@ func (m *merger) joinPaths() {
 			}
 		}
 	}
-	for index := range m.incoming {
-		b := &m.incoming[index]
-		if b.isAdded() && b.ancestors.count > maxAncestors {
-			m.options.reportPruned(b.getPath(), b.ID.generation-uint64(maxAncestors))
-			b.ancestors = b.ancestors.takeNewest(maxAncestors)
-		}
-	}
+	m.pruneAddedPaths(maxAncestors)
 	if m.options.OnPrune != nil {
 		m.reportRemovedPaths()
+	}
+}
+
+func (m *merger) pruneAddedPaths(maxAncestors int) {
+	availableBytes := maxStoredPathBytes
+	if m.state.index != nil {
+		availableBytes = max(0, availableBytes-m.state.index.pathBytes)
+	}
+	for _, b := range m.decided {
+		if b.isRemoved() {
+			availableBytes += len(b.ancestors.data)
+		}
+	}
+	for index := range m.incoming {
+		b := &m.incoming[index]
+		if !b.isAdded() {
+			continue
+		}
+		retained := b.ancestors.takeNewest(maxAncestors)
+		if len(retained.data) > availableBytes {
+			retained = retained.takeNewest(max(retained.limitBytes(availableBytes).count, minRetainedAncestors))
+		}
+		m.options.reportPruned(b.getPath(), b.ID.generation-uint64(retained.count))
+		b.ancestors, availableBytes = retained, max(0, availableBytes-len(retained.data))
 	}
 }
 

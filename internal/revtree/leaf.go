@@ -24,16 +24,3 @@ type Leaf struct {
 	Attachments []Attachment // sorted by Name, distinct
 	Body        []byte       // compact JSON object; nil if not loaded or not sent
 }
-
-// CompareLeaves orders leaves winner first: live before deleted, then by
-// descending generation, then by descending hash.
-func CompareLeaves(left, right *Leaf) int {
-	switch {
-	case left.Deleted == right.Deleted:
-		return right.ID.Compare(left.ID)
-	case left.Deleted:
-		return 1
-	default:
-		return -1
-	}
-}

@@ -20,14 +20,18 @@ const (
 	maxCounter = 1 << 62
 )
 
-// Limits on one document. A local write is refused if it increases a count
-// beyond its limit. A merge is refused only beyond MergeLimitFactor times the
-// limit, so that replicas which accepted writes independently still converge.
+// Limits on one document. Options.MaxSize allows a mutation some multiple of them.
 const (
 	MaxLeaves         = 50_000
 	MaxSummaryEntries = 100_000
 	MaxChannelHistory = 4096
-	MergeLimitFactor  = 4
+	// MaxMetadataBytes limits the channels, attachment metadata and dots of all leaves.
+	MaxMetadataBytes = 8 << 20
+
+	// MergeLimitFactor times each limit is the largest state that can be decoded.
+	MergeLimitFactor = 16
+	// ceilingFactor caps Options.MaxSize. It leaves room for the summary entries that no limit refuses.
+	ceilingFactor = MergeLimitFactor - 1
 )
 
 // DefaultRevsLimit is the number of path ids that a leaf keeps by default.

@@ -55,24 +55,18 @@ type merger struct {
 	isWrite        bool       // incoming is one revision without dots
 	isListing      bool       // incoming has no paths, and is admitted but never applied
 
-	decided []*branch // the local branches whose outcome is not outcomeUndecided
-	result  Result
+	verifier   counterVerifier
+	decided    []*branch // the local branches whose outcome is not outcomeUndecided
+	duplicates []duplicate
+	result     Result
 	// joinableBytes is what remains of maxJoinedPathBytes.
 	joinableBytes int
 }
 
 func (m *merger) run() (Result, error) {
-	defer func() {
-		for _, b := range m.decided {
-			b.outcome, b.successor = outcomeUndecided, nil
-		}
-	}()
+	defer m.clearOutcomes()
 	s := m.state
-	m.result.WriterReused = m.summary.Counter(m.options.Writer) > s.summary.Counter(m.options.Writer)
-	m.markSuperseded()
-	m.decideIncoming()
-	m.decideLocal()
-	m.reissueCovered()
+	m.decideOutcomes()
 	newChannels, err := m.admitChanges()
 	if err != nil {
 		return Result{}, err
@@ -83,8 +77,35 @@ func (m *merger) run() (Result, error) {
 	previousSum := s.elementSum
 	m.applyChanges()
 	s.channelHistory = unionChannels(s.channelHistory, newChannels)
+	m.clearOutcomes()
+	m.splitDuplicates()
 	m.result.Changed = s.elementSum != previousSum || len(newChannels) > 0
 	return m.result, nil
+}
+
+func (m *merger) decideOutcomes() {
+	s := m.state
+	m.result.WriterReused = m.summary.Counter(m.options.Writer) > s.summary.Counter(m.options.Writer)
+	m.result.HasInvalidCounter = slices.ContainsFunc(m.summary, func(entry Dot) bool {
+		return !s.summary.Covers(entry) && classifyCounter(m.options.DocumentID, entry) == counterInvalid
+	})
+	m.verifier = counterVerifier{m.options.DocumentID, s.generationSum}
+	for index := range m.incoming {
+		if id := m.incoming[index].ID; s.findBranch(id) == nil {
+			m.verifier.maxUnchecked += capGeneration(id)
+		}
+	}
+	m.markSuperseded()
+	m.decideIncoming()
+	m.decideLocal()
+	m.reissueCovered()
+}
+
+func (m *merger) clearOutcomes() {
+	for _, b := range m.decided {
+		b.outcome, b.successor = outcomeUndecided, nil
+	}
+	m.decided = nil
 }
 
 func (m *merger) setLocalOutcome(b *branch, decision outcome) {
@@ -162,16 +183,17 @@ func (m *merger) markSuperseded() {
 // decideByCoverage returns the outcome for a leaf that only one side holds, or
 // outcomeUndecided. After a writer id was reused, its counters prove nothing.
 func (m *merger) decideByCoverage(dots []Dot, isLocal bool) outcome {
-	decision := outcomeUndecided
+	decision, hasReissuedDot := outcomeUndecided, len(dots) > 1 && slices.ContainsFunc(dots, m.isReissuedDot)
 	for _, dot := range dots {
 		counter := m.state.summary.Counter(dot.Writer)
 		if isLocal {
 			counter = m.getSenderCounter(dot.Writer)
 		}
-		if counter < dot.Counter {
+		// A node of release d3e9d77 may have put a dot that a guard replaced back beside the new one.
+		if counter < dot.Counter || hasReissuedDot && !m.isReissuedDot(dot) {
 			continue
 		}
-		if !m.result.WriterReused || dot.Writer != m.options.Writer {
+		if m.verifier.provesDot(counter, dot) && (!m.result.WriterReused || dot.Writer != m.options.Writer) {
 			return outcomeCovered
 		}
 		decision = outcomeReissued
@@ -216,7 +238,7 @@ func (m *merger) wasPruned(b *branch) bool {
 	if m.options.WasPruned == nil {
 		return false
 	}
-	if b.ancestors.count > 0 && m.state.findBranch(path{b.ID, b.ancestors.takeNewest(1)}.getRoot()) != nil {
+	if b.ancestors.count > 0 && m.state.findBranch(b.getPath().getParent()) != nil {
 		return false
 	}
 	return m.options.WasPruned(b.ID)
@@ -240,53 +262,6 @@ func (m *merger) decideLocal() {
 	}
 }
 
-// reissueCovered keeps a covered leaf if no leaf of a higher generation would
-// remain: then no descendant exists, and the summary that covers it is wrong.
-func (m *merger) reissueCovered() {
-	var maxSurviving, maxCovered, maxRemovedLocal uint64
-	for index := range m.incoming {
-		switch b := &m.incoming[index]; b.outcome {
-		case outcomeCovered:
-			maxCovered = max(maxCovered, b.ID.generation)
-		case outcomeAdded, outcomeShared, outcomeReissued:
-			maxSurviving = max(maxSurviving, b.ID.generation)
-		default:
-		}
-	}
-	for _, b := range m.decided {
-		if b.outcome == outcomeCovered {
-			maxCovered = max(maxCovered, b.ID.generation)
-		}
-		if b.isRemoved() {
-			maxRemovedLocal = max(maxRemovedLocal, b.ID.generation)
-		}
-	}
-	if maxRemovedLocal < m.state.maxGeneration {
-		maxSurviving = max(maxSurviving, m.state.maxGeneration)
-	}
-	if maxCovered == 0 || maxCovered < maxSurviving {
-		return
-	}
-	for _, b := range m.state.branches {
-		if !b.isRemoved() {
-			maxSurviving = max(maxSurviving, b.ID.generation)
-		}
-	}
-	reissueBranch := func(b *branch) {
-		if b.outcome == outcomeCovered && b.ID.generation >= maxSurviving {
-			b.outcome = outcomeReissued
-		}
-	}
-	for index := range m.incoming {
-		if b := &m.incoming[index]; b.outcome == outcomeCovered && m.state.findDescendant(b.ID) == nil {
-			reissueBranch(b)
-		}
-	}
-	for _, b := range m.decided {
-		reissueBranch(b)
-	}
-}
-
 func (b *branch) isRemoved() bool {
 	return b.outcome == outcomeSuperseded || b.outcome == outcomeCovered
 }
@@ -297,9 +272,8 @@ func (b *branch) isAdded() bool { return b.outcome == outcomeAdded || b.outcome 
 // applyChanges cannot fail.
 func (m *merger) applyChanges() {
 	s := m.state
-	writer := m.options.Writer
 	if m.result.WriterReused && m.options.ReplaceWriter != nil {
-		writer = m.options.ReplaceWriter()
+		m.options.Writer = m.options.ReplaceWriter()
 	}
 	m.joinPaths()
 	s.raiseSummary(m.summary)
@@ -308,27 +282,16 @@ func (m *merger) applyChanges() {
 			s.removeBranch(b)
 		} else if b.outcome == outcomeReissued {
 			m.result.ReissuedLeaves++
-			s.setDots(b, s.issueDot(writer))
+			s.setDots(b, s.issueDot(&m.options, counterReissued))
 		}
 	}
 	for index := range m.incoming {
 		b := &m.incoming[index]
 		switch {
 		case b.outcome == outcomeShared:
-			// Covering the lower counter of a writer is implied by covering the higher.
-			local := s.findBranch(b.ID)
-			if len(b.Dots) > 0 && !slices.Equal(local.Dots, b.Dots) {
-				if dots := mergeDots(local.Dots, b.Dots, func(left, right uint64) uint64 { return min(left, right) }); !slices.Equal(dots, local.Dots) {
-					s.setDots(local, dots)
-				}
-			}
+			m.mergeShared(s.findBranch(b.ID), b)
 		case b.isAdded():
-			if b.outcome == outcomeReissued {
-				m.result.ReissuedLeaves++
-			}
-			if m.isWrite || b.outcome == outcomeReissued {
-				b.Dots = s.issueDot(writer)
-			}
+			m.assignDots(b)
 			if len(m.incoming) > 1 {
 				b = new(*b) // a copy does not retain the other incoming branches
 			}
@@ -339,5 +302,28 @@ func (m *merger) applyChanges() {
 	s.buildIndexIfWide()
 	if len(s.branches) <= maxNarrowLeaves {
 		s.Prune(m.options)
+	}
+}
+
+func (m *merger) mergeShared(local, incoming *branch) {
+	if local.isTerminal() != incoming.isTerminal() {
+		m.mergeTerminal(local, incoming)
+	} else if len(incoming.Dots) > 0 && !slices.Equal(local.Dots, incoming.Dots) {
+		if dots := m.mergeSharedDots(local.Dots, incoming.Dots); !slices.Equal(dots, local.Dots) {
+			m.state.setDots(local, dots)
+		}
+	}
+}
+
+// assignDots sets the dots with which the incoming leaf b is added.
+func (m *merger) assignDots(b *branch) {
+	switch s := m.state; {
+	case b.outcome == outcomeReissued:
+		m.result.ReissuedLeaves++
+		b.Dots = s.issueDot(&m.options, counterReissued)
+	case m.isWrite:
+		b.Dots = s.issueDot(&m.options, counterOriginal)
+	case m.options.VerifyID != nil && !m.options.VerifyID(&b.Leaf, b.getPath().getParent()):
+		b.Dots = unionLeafDots(b.Dots, s.issueDot(&m.options, counterOriginal))
 	}
 }

@@ -62,9 +62,14 @@ func (s *State) addBranch(b *branch) {
 	}
 	heap.Push(&s.branches, b)
 	s.elementSum += b.key
+	s.metadataBytes += b.measureMetadata()
+	s.generationSum += capGeneration(b.ID)
 	s.maxGeneration = max(s.maxGeneration, b.ID.generation)
 	if !b.Deleted {
 		s.liveLeafCount++
+	}
+	if b.ID.IsOpaque() {
+		s.opaqueLeafCount++
 	}
 }
 
@@ -75,13 +80,26 @@ func (s *State) removeBranch(b *branch) {
 	}
 	heap.Remove(&s.branches, b.heapIndex)
 	s.elementSum -= b.key
+	s.metadataBytes -= b.measureMetadata()
+	s.generationSum -= capGeneration(b.ID)
 	if !b.Deleted {
 		s.liveLeafCount--
+	}
+	if b.ID.IsOpaque() {
+		s.opaqueLeafCount--
 	}
 }
 
 func (s *State) setDots(b *branch, dots []Dot) {
 	s.removeBranch(b)
+	b.Dots = dots
+	s.addBranch(b)
+}
+
+// setTerminal replaces the content of a leaf of MaxGeneration.
+func (s *State) setTerminal(b *branch, dots []Dot) {
+	s.removeBranch(b)
+	b.Leaf = newTerminalLeaf(b.ID)
 	b.Dots = dots
 	s.addBranch(b)
 }
@@ -126,9 +144,10 @@ func (s *State) raiseSummary(entries Summary) {
 	}
 }
 
-// issueDot increments the counter of writer.
-func (s *State) issueDot(writer WriterID) []Dot {
-	dots := []Dot{{writer, s.summary.Counter(writer) + 1}}
+// issueDot advances the counter of options.Writer.
+func (s *State) issueDot(options *Options, kind counterKind) []Dot {
+	previous := Dot{options.Writer, s.summary.Counter(options.Writer)}
+	dots := []Dot{{options.Writer, computeNextCounter(options.DocumentID, previous, kind)}}
 	s.raiseSummary(dots)
 	return dots
 }

@@ -48,6 +48,14 @@ func (a ancestorList) takeNewest(count int) ancestorList {
 	return ancestorList{a.data[:a.getOffset(count)], count}
 }
 
+// limitBytes returns the newest ancestors that fit in maxBytes, or fewer if their lengths vary.
+func (a ancestorList) limitBytes(maxBytes int) ancestorList {
+	for len(a.data) > maxBytes {
+		a = a.takeNewest(int(int64(a.count) * int64(maxBytes) / int64(len(a.data))))
+	}
+	return a
+}
+
 // skipNewest returns the ancestors after the first count.
 func (a ancestorList) skipNewest(count int) ancestorList {
 	if count >= a.count {
@@ -77,6 +85,14 @@ func (p path) getRoot() RevisionID {
 	}
 	generation := p.getRootGeneration()
 	return newDecodedRevisionID(generation, p.getEncodedAncestor(generation))
+}
+
+// getParent returns the zero id if p retains no ancestor.
+func (p path) getParent() RevisionID {
+	if p.ancestors.count == 0 {
+		return RevisionID{}
+	}
+	return path{p.tip, p.ancestors.takeNewest(1)}.getRoot()
 }
 
 func (p path) hasAncestor(id RevisionID) bool {

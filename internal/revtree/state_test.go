@@ -84,7 +84,7 @@ func TestLeafLimitRefusesWritesButNotMerges(t *testing.T) {
 	t.Parallel()
 	var states [2]State
 	for writer := range states {
-		options := Options{Writer: WriterID(writer)}
+		options := Options{Writer: WriterID(writer), MaxSize: ScaleLimits(1)}
 		for index := range MaxLeaves + 1 {
 			id := RevisionID{generation: 1, text: fmt.Sprint(writer, "-", index)}
 			_, err := states[writer].AddPath(Leaf{ID: id, Body: []byte("{}")}, []RevisionID{id}, options)
@@ -96,7 +96,7 @@ func TestLeafLimitRefusesWritesButNotMerges(t *testing.T) {
 	if _, err := states[0].Merge(&states[1], Options{}); err != nil || states[0].LeafCount() != 2*MaxLeaves {
 		t.Fatalf("Merge = %v with %d leaves, expected %d", err, states[0].LeafCount(), 2*MaxLeaves)
 	}
-	extendLeaf(t, &states[0], states[0].Winner().ID, "edit", Options{})
+	extendLeaf(t, &states[0], states[0].Winner().ID, "edit", Options{MaxSize: ScaleLimits(1)})
 }
 
 func TestShortPathsDoNotExpandWithoutBound(t *testing.T) {
@@ -126,14 +126,8 @@ func TestSummaryLimit(t *testing.T) {
 		return newState([]branch{{Leaf: leaf}}, summary, nil)
 	}
 	s := buildState(1, MaxSummaryEntries)
-	child := newTestLeaf(newTestID(2, "child"), false)
-	if err := s.Edit(s.Winner().ID, child, Options{Writer: 0}); !errors.Is(err, ErrLimitExceeded) {
-		t.Errorf("Edit by a new writer = %v, expected ErrLimitExceeded", err)
-	}
-	if err := s.Edit(s.Winner().ID, child, Options{Writer: 1}); err != nil {
-		t.Errorf("Edit by a known writer: %v", err)
-	}
-	if _, err := s.Merge(buildState(1e6, (MergeLimitFactor-1)*MaxSummaryEntries+1), Options{}); !errors.Is(err, ErrLimitExceeded) || s.LeafCount() != 1 {
+	extendLeaf(t, s, s.Winner().ID, "new writer", Options{Writer: 0, MaxSize: ScaleLimits(1)})
+	if _, err := s.Merge(buildState(1e6, MaxSummaryEntries), Options{MaxSize: ScaleLimits(2)}); !errors.Is(err, ErrLimitExceeded) || s.LeafCount() != 1 {
 		t.Errorf("Merge = %v with %d leaves, expected ErrLimitExceeded and no change", err, s.LeafCount())
 	}
 }

@@ -10,7 +10,7 @@ import (
 // might have lost a counter that it issued.
 type WriterID uint64
 
-// Dot names one edit of a document: the Counter-th, from 1, by Writer.
+// Dot names one edit of a document. The counters of a writer increase, but are not consecutive.
 type Dot struct {
 	Writer  WriterID
 	Counter uint64

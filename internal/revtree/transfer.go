@@ -153,9 +153,7 @@ func limitPaths(leaves []outgoingLeaf, maxBytes int) {
 	}
 	share := maxBytes / len(leaves)
 	for index := range leaves {
-		for ancestors := &leaves[index].ancestors; len(ancestors.data) > share; {
-			*ancestors = ancestors.takeNewest(int(int64(ancestors.count) * int64(share) / int64(len(ancestors.data))))
-		}
+		leaves[index].ancestors = leaves[index].ancestors.limitBytes(share)
 	}
 }
 
@@ -199,18 +197,6 @@ func (t *Transfer) Digest() Digest {
 		elementSum += computeLeafKey(t.branches[index].ID, t.branches[index].Dots)
 	}
 	return computeDigest(elementSum, t.channelHistory)
-}
-
-// MatchesRouting reports whether s holds each leaf of t with the same channels and deleted flag.
-// An equal digest does not imply that, because revision ids are not verified.
-func (t *Transfer) MatchesRouting(s *State) bool {
-	for index := range t.branches {
-		sent := &t.branches[index]
-		if held := s.Leaf(sent.ID); held == nil || held.Deleted != sent.Deleted || !slices.Equal(held.Channels, sent.Channels) {
-			return false
-		}
-	}
-	return true
 }
 
 // Summary returns the sender's summary. The reply to a sketch has only the entries

@@ -220,7 +220,7 @@ func TestOnlyAnAncestorIsSuperseded(t *testing.T) {
 	for senderIndex, sender := range []*State{old, newer, sibling} {
 		for receiverIndex, receiver := range []*State{old, newer, sibling, new(State)} {
 			encodedBasis := AppendBasis(nil, receiver)
-			if actual := IsSuperseded(encodeTransfer(t, sender, encodedBasis), encodedBasis); actual != (sender == old && (receiver == newer || receiver == sibling)) {
+			if actual := IsSuperseded("", encodeTransfer(t, sender, encodedBasis), encodedBasis); actual != (sender == old && (receiver == newer || receiver == sibling)) {
 				t.Errorf("IsSuperseded = %v for sender %d and receiver %d", actual, senderIndex, receiverIndex)
 			}
 		}

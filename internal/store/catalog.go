@@ -91,6 +91,12 @@ func (s *Store) startEpochs(g *generation) error {
 		return err
 	}
 	s.hasTornTail = false
+	for _, name := range slices.Sorted(maps.Keys(g.databases)) {
+		// After ErrDiskFull, the next open tries again.
+		if err := g.databases[name].reindexStaleWinners(); err != nil && !errors.Is(err, ErrDiskFull) {
+			return err
+		}
+	}
 	s.removeOrphanedBlobs(g)
 	return nil
 }

@@ -214,14 +214,14 @@ func TestCodebookIsAdoptedOnlyFromTrustedSenderWithSameAudience(t *testing.T) {
 func TestCodebookIsNotAdoptedIfEqualRevisionsDifferInChannels(t *testing.T) {
 	source, peer := newCompressingFixture(t), newFixture(t)
 	source.putTexts("a", "abcd", testSampleCount+1)
-	source.addBranch("a-16", []string{"a"}, "1-0")
-	peer.addBranch("a-16", []string{"b"}, "1-0")
-	require.NoError(t, copyDocument(t, peer.Handle, source.Handle, "a-16", true).Err)
+	for channel, f := range map[string]*fixture{"a": source, "b": peer} {
+		require.NoError(t, mergeIncoming(t, f.Handle, buildDefectiveTransfer(newPathEdit(t, "a-16", "", 1, 1, channel), nil), true).Err)
+	}
 	text := generateText("abcd", 16)
 	source.requireCompressed("a-16", text)
 	require.NoError(t, source.ReadTransfers([]TransferRequest{{ID: "a-16"}}, nil, func(_ int, transfer Transfer) bool {
 		require.NoError(t, mergeIncoming(t, peer.Handle, Incoming{ID: "a-16", Transfer: transfer.Data, Codebook: transfer.Codebook}, true).Err)
 		return true
 	}))
-	requireEqual(t, "a codebook was adopted", peer.requireText("a-16", text) != nil, false)
+	requireEqual(t, "a codebook was adopted", readTransfer(t, peer.Handle, TransferRequest{ID: "a-16"}, nil).Codebook != nil, false)
 }

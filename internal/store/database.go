@@ -46,6 +46,7 @@ type Database struct {
 	rechecks     recheckSet
 	watchers     watcherRegistry
 	fingerprints fingerprintUsage
+	growth       growthLedger
 	blobIndex    blobIndex
 	collector    *blobCollector
 

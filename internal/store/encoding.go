@@ -13,17 +13,18 @@ import (
 
 // Flags of headers, entries and records.
 const (
-	flagDeleted     = 1 << iota // the winner is a tombstone
-	flagConflicted              // there are several live leaves
-	flagStub                    // the state was dropped, and the payload is a witness summary
-	flagWide                    // the payload is not a whole state
-	flagDeparted                // entries only: the channel is not in the audience
-	flagAttachments             // a leaf may have attachments; always set for a wide document
-	flagRewritten               // headers only: the record key was set twice, which rules out SingleDelete
-	flagReassigned              // the channel history grew after this node first stored the document
-	flagHidden                  // the document has left the subscription, but is not yet safe to drop
-	flagPulledOnly              // every edit came from an upstream; set only under a subscription
-	flagReplicated              // stubs only: two hubs held the witness summary
+	flagDeleted         = 1 << iota // the winner is a tombstone
+	flagConflicted                  // there are several live leaves
+	flagStub                        // the state was dropped, and the payload is a witness summary
+	flagWide                        // the payload is not a whole state
+	flagDeparted                    // entries only: the channel is not in the audience
+	flagAttachments                 // a leaf may have attachments; always set for a wide document
+	flagRewritten                   // headers only: the record key was set twice, which rules out SingleDelete
+	flagReassigned                  // the channel history grew after this node first stored the document
+	flagHidden                      // the document has left the subscription, but is not yet safe to drop
+	flagPulledOnly                  // every edit came from an upstream; set only under a subscription
+	flagReplicated                  // stubs only: two hubs held the witness summary
+	flagAmbiguousWinner             // see revtree.State.HasAmbiguousWinner
 
 	// localFlags cannot be derived from the state, so the record stores them.
 	localFlags = flagReassigned | flagHidden | flagPulledOnly | flagReplicated
@@ -255,13 +256,21 @@ func decodePointer(value []byte) (header, error) {
 	return h, d.getError("document pointer")
 }
 
+// maxEntryChannelBytes bounds the channels in an entry. Otherwise the entries of a document would
+// grow with the square of its channel history.
+const maxEntryChannelBytes = 512
+
 // appendEntry appends the value of a channel key. Only a departed entry lists the channels:
 // a scan of several channels needs them to tell whether the document is still in another one.
+// If the list is too long, the scan reads it from the pointer.
 func (h *header) appendEntry(dst []byte, id string, origin uint64, inAudience bool) []byte {
 	flags := h.flags &^ flagRewritten
-	if inAudience {
+	switch {
+	case inAudience:
 		dst = h.appendFields(dst, flags, nil)
-	} else {
+	case len(h.channels) > maxEntryChannelBytes:
+		dst = h.appendFields(dst, flags|flagDeparted, nil)
+	default:
 		dst = h.appendFields(dst, flags|flagDeparted, h.channels)
 	}
 	return append(binary.AppendUvarint(dst, origin), id...)
@@ -282,6 +291,7 @@ func (h *header) fillEntry(entry *Entry, decodeWinner bool) error {
 	entry.LeafCount = int(h.leafCount)
 	entry.Deleted = h.flags&flagDeleted != 0
 	entry.Departed = h.flags&(flagDeparted|flagStub|flagHidden) != 0
+	entry.HasAmbiguousWinner = h.flags&flagAmbiguousWinner != 0
 	entry.Dropped = !h.isVisible()
 	if !decodeWinner || entry.Dropped {
 		return nil

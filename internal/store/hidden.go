@@ -49,11 +49,16 @@ func (c *change) resolveParent(parent revtree.RevisionID) (*revtree.Leaf, error)
 	return c.state.ResolveParent(parent)
 }
 
-// addLeaf is State.Edit for the result of resolveParent. In a hidden state it starts a new branch.
-func (c *change) addLeaf(parent revtree.RevisionID, leaf revtree.Leaf, options revtree.Options) error {
-	if !c.isHidden {
-		return c.state.Edit(parent, leaf, options)
+// addLeaf is State.Edit for the result of resolveParent, and returns the id of the new leaf.
+// In a hidden state, or after an exhausted parent, it starts a new branch.
+func (c *change) addLeaf(parent revtree.RevisionID, leaf revtree.Leaf, options revtree.Options) (_ revtree.RevisionID, err error) {
+	switch {
+	case c.isHidden:
+		_, err = c.state.AddPath(leaf, []revtree.RevisionID{leaf.ID}, options)
+	case parent.IsExhausted():
+		return c.state.RestartBranch(parent, leaf, options)
+	default:
+		err = c.state.Edit(parent, leaf, options)
 	}
-	_, err := c.state.AddPath(leaf, []revtree.RevisionID{leaf.ID}, options)
-	return err
+	return leaf.ID, err
 }

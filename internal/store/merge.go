@@ -79,10 +79,17 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	var stagedKeys [][]byte
 	received := compressedBodies{codebook: incoming.Codebook}
 	// The bodies of a trusted sender are not parsed, and most are stored as received.
-	defersBodies := h.isTrusted() && !c.state.IsWide() && c.storedBodies.canHold(incoming.Codebook)
+	defersBodies := h.trustsLeaves() && !c.state.IsWide() && c.storedBodies.canHold(incoming.Codebook)
 	marker := t.database.rechecks.find(c.id)
 	removedSummary := c.findRemovedSummary(&marker)
-	merged, err := c.state.MergeTransfer(transfer, t.buildOptions(c, func(added []*revtree.Leaf, newChannels []string) error {
+	admitLeaf := func(leaf *revtree.Leaf) error {
+		stagedKey, err := h.admitLeaf(t, c, leaf, result)
+		if stagedKey != nil {
+			stagedKeys = append(stagedKeys, stagedKey)
+		}
+		return err
+	}
+	options := t.buildOptions(c, func(added []*revtree.Leaf, newChannels []string) error {
 		if err := validateChannels(newChannels); err != nil {
 			return err
 		}
@@ -93,12 +100,8 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 			if err := t.takeBody(&received, leaf, defersBodies); err != nil {
 				return err
 			}
-			stagedKey, err := h.admitLeaf(t, c, leaf, result)
-			if err != nil {
+			if err := admitLeaf(leaf); err != nil {
 				return err
-			}
-			if stagedKey != nil {
-				stagedKeys = append(stagedKeys, stagedKey)
 			}
 		}
 		if marker.isPending && batch.FromUpstream && transfer.Digest() == c.state.Digest() {
@@ -116,7 +119,20 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 			return errIncomplete
 		}
 		return nil
-	}))
+	})
+	options.LoadContent = func(leaf *revtree.Leaf, isReceived bool) ([16]byte, error) {
+		if isReceived {
+			return t.loadReceivedContent(leaf, incoming.Codebook, admitLeaf)
+		}
+		return t.loadHeldContent(c, leaf)
+	}
+	if !h.trustsLeaves() {
+		options.VerifyID = verifyRevisionID
+	}
+	quota := h.newGrowthQuota(c, mergeLimitFactors[h.access.Tier])
+	options.MaxSize = quota.maxSize
+	merged, err := c.state.MergeTransfer(transfer, options)
+	quota.chargeGrowth(c.state.Size())
 	if errors.Is(err, errIncomplete) || errors.Is(err, revtree.ErrPathsOmitted) {
 		slices.SortFunc(result.MissingBlobs, func(a, b revtree.Attachment) int { return bytes.Compare(a.SHA256[:], b.SHA256[:]) })
 		result.MissingBlobs = slices.CompactFunc(result.MissingBlobs, func(a, b revtree.Attachment) bool { return a.SHA256 == b.SHA256 })
@@ -147,7 +163,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		c.hasOwnEdit, c.isHidden = true, len(removedSummary) > 0 && removedSummary.Dominates(c.state.Summary())
 	}
 	if result.Changed = merged.Changed; merged.Changed && c.state.Digest() == transfer.Digest() {
-		if c.origin = batch.Origin; received.codebook != nil && h.isTrusted() && transfer.MatchesRouting(c.state) {
+		if c.origin = batch.Origin; received.codebook != nil && h.trustsLeaves() {
 			c.receivedBodies = received
 		}
 	}
@@ -182,17 +198,21 @@ func (h *Handle) admitLeaf(t *transaction, c *change, leaf *revtree.Leaf, result
 			result.MissingBodies = append(result.MissingBodies, leaf.ID)
 		}
 	}
-	if !h.isTrusted() {
+	if !h.trustsLeaves() {
 		if err := validateLeaf(leaf); err != nil {
 			if stagedKey != nil {
 				t.batch.delete(stagedKey)
 			}
 			return nil, fmt.Errorf("revision %s: %w", leaf.ID, err)
 		}
+		limitRevisionPositions(leaf.Attachments, leaf.ID.Generation())
 	}
 	result.MissingBlobs, err = h.pinMergedBlobs(t, c, result.MissingBlobs, leaf.Attachments)
 	return stagedKey, err
 }
+
+// trustsLeaves is false for a device even if it has every grant, because it may be defective.
+func (h *Handle) trustsLeaves() bool { return h.isTrusted() && h.access.Tier != TierDevice }
 
 // validateLeaf checks a leaf from an untrusted peer. The body is checked only if it is present.
 func validateLeaf(leaf *revtree.Leaf) error {

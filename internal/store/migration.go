@@ -24,7 +24,7 @@ type migrationStep func(d *Database, l *keyLoader) error
 
 // listMigrationSteps returns the steps in the order in which they run.
 func listMigrationSteps() []migrationStep {
-	return []migrationStep{}
+	return []migrationStep{listStaleWinners}
 }
 
 // checkFormat accepts an engine that has a supported format version or no keys at all.

@@ -51,7 +51,7 @@ func (h *Handle) readmit(batch MergeBatch, results []MergeResult) (err error) {
 // replaceWriteRules makes the write rules use access. h stays untrusted, and keeps its name.
 func (h *Handle) replaceWriteRules(access Access) {
 	h.read, h.write = newChannelSet(access.Read, access.ReadAll), newChannelSet(access.Write, access.WriteAll)
-	h.access = Access{Name: h.access.Name, Write: access.Write, WriteAll: access.WriteAll}
+	h.access = Access{Name: h.access.Name, Write: access.Write, WriteAll: access.WriteAll, Tier: h.access.Tier}
 }
 
 // mergeAgain merges the documents at indexes, and returns those that are still refused. The batch

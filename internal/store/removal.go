@@ -46,6 +46,9 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 	}
 
 	isHeld := c.state.LeafCount() > 0
+	if isHeld {
+		t.noteOwnEdit(c, c.state.ReissueUnproven(removal.Summary, t.buildOptions(c, nil)))
+	}
 	switch {
 	case len(removal.Summary) == 0:
 		if isHeld && !c.isHidden {

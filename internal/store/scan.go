@@ -96,6 +96,21 @@ type feedScan struct {
 
 func (s *feedScan) isFull() bool { return s.options.Limit > 0 && len(s.entries) > s.options.Limit }
 
+// readChannels returns the channels of the document id in the snapshot of feed.
+func (s *feedScan) readChannels(feed *pebble.Iterator, id []byte) (channelList, error) {
+	iterator, err := feed.Clone(pebble.CloneOptions{IterOptions: new(pebble.IterOptions)})
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	defer closeIterator(iterator)
+	value, err := seekValue(iterator, s.space.appendKey(nil, kindPointer, string(id)))
+	if err != nil {
+		return nil, err
+	}
+	pointer, err := decodePointer(value)
+	return slices.Clone(pointer.channels), err
+}
+
 func (s *feedScan) addCursor(iterator *pebble.Iterator, cursor Cursor) error {
 	after, before := min(cursor.After, math.MaxUint64-1), uint64(math.MaxUint64)
 	if s.options.Descending && s.options.Before != 0 {
@@ -116,6 +131,9 @@ func (s *feedScan) addCursor(iterator *pebble.Iterator, cursor Cursor) error {
 	var found []Entry
 	err := scanIterator(iterator, bounds, func(key, value []byte) error {
 		h, id, origin, err := decodeEntry(key, value)
+		if err == nil && h.flags&flagDeparted != 0 && len(h.channels) == 0 && len(s.channels) > 1 {
+			h.channels, err = s.readChannels(iterator, id)
+		}
 		if err != nil {
 			return err
 		}

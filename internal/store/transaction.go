@@ -204,6 +204,12 @@ func (t *transaction) noteResult(c *change, result revtree.Result) {
 	if result.ReissuedLeaves > 0 {
 		t.database.raiseAlarm("a merge covered a leaf without superseding it; the leaf was kept", c.id)
 	}
+	if result.HasInvalidCounter {
+		t.database.raiseAlarm("a peer showed a counter with a wrong checksum; it supersedes no leaf", c.id)
+	}
+	if result.HasSplitLeaf {
+		t.database.raiseAlarm("a revision id had several contents; each was kept as a child of it", c.id)
+	}
 	c.isRewritten = c.isRewritten || result.PathsExtended
 	if result.Changed {
 		c.isModified, c.origin, c.receivedBodies = true, 0, compressedBodies{}
@@ -284,6 +290,9 @@ func buildHeader(state *revtree.State, history []string) header {
 	}
 	if state.LiveLeafCount() > 1 {
 		h.flags |= flagConflicted
+	}
+	if state.HasAmbiguousWinner() {
+		h.flags |= flagAmbiguousWinner
 	}
 	if state.IsWide() {
 		h.flags |= flagWide | flagAttachments

@@ -57,13 +57,14 @@ type Access struct {
 	Name              string
 	ReadAll, WriteAll bool
 	Read, Write       []string
+	Tier              Tier
 }
 
 // IsFull reports whether a may read and write every channel.
 func (a Access) IsFull() bool { return a.ReadAll && a.WriteAll }
 
 // FullAccess grants everything.
-var FullAccess = Access{ReadAll: true, WriteAll: true}
+var FullAccess = Access{ReadAll: true, WriteAll: true, Tier: TierHub}
 
 // Edit is one write to a document.
 type Edit struct {
@@ -124,6 +125,8 @@ type Entry struct {
 	// or 0 after a local edit or a merge that differs from the transfer.
 	Origin  uint64
 	Deleted bool
+	// HasAmbiguousWinner is set if a peer of an older version needs Database.DisambiguateWinners.
+	HasAmbiguousWinner bool
 	// Departed is set if no scanned channel is in the audience any more. It is always set for a stub.
 	Departed bool
 	// Dropped marks a document that this node has dropped or hidden, or of whose removal it only heard.

@@ -110,6 +110,9 @@ func (h *Handle) applyEdit(t *transaction, c *change, edit *Edit) (revtree.Revis
 		}
 		return nil
 	})
+	quota := h.newGrowthQuota(c, writeLimitFactor)
+	options.MaxSize = quota.maxSize
+	defer func() { quota.chargeGrowth(c.state.Size()) }()
 	if edit.Path != nil {
 		return edit.Path[0], t.addPath(c, edit, leaf, options)
 	}
@@ -127,7 +130,7 @@ func (h *Handle) applyEdit(t *transaction, c *change, edit *Edit) (revtree.Revis
 		return none, err
 	}
 	leaf.ID = document.ComputeRevisionID(parentID, leaf.Deleted, leaf.Body, leaf.Attachments)
-	if err := c.addLeaf(parentID, leaf, options); err != nil {
+	if leaf.ID, err = c.addLeaf(parentID, leaf, options); err != nil {
 		return none, err
 	}
 	t.noteOwnEdit(c, revtree.Result{Changed: true})
@@ -146,16 +149,24 @@ func (t *transaction) addPath(c *change, edit *Edit, leaf revtree.Leaf, options 
 		}
 	}
 	leaf.ID = edit.Path[0]
+	if leaf.ID.Generation() == revtree.MaxGeneration && !leaf.Deleted {
+		return fmt.Errorf("%w: generation %d is reserved for tombstones, because it can have no child", revtree.ErrInvalidRevision, leaf.ID.Generation())
+	}
+	held := c.state.Leaf(leaf.ID)
 	var err error
 	// A known revision adds no leaf, so its stubs need no source.
 	if leaf.Attachments, err = buildAttachments(edit, leaf.ID.Generation(), ancestors, leaves); err != nil && !c.state.Contains(leaf.ID) {
 		return err
 	}
+	isRepeated := held != nil && err == nil
 	result, err := c.state.AddPath(leaf, edit.Path, options)
-	if err == nil {
-		t.noteOwnEdit(c, result)
+	if err != nil {
+		return err
 	}
-	return err
+	if t.noteOwnEdit(c, result); isRepeated {
+		t.checkRepeatedWrite(c, *held, leaf)
+	}
+	return nil
 }
 
 func validateEdit(id string, edit *Edit) error {
@@ -192,6 +203,7 @@ func buildAttachments(edit *Edit, generation uint64, ancestors, leaves []*revtre
 			attachments[index].RevisionPosition = generation
 		}
 	}
+	limitRevisionPositions(attachments, generation)
 	for _, stub := range edit.AttachmentStubs {
 		attachment, found := findStub(stub, ancestors)
 		if !found && stub.MD5 != [16]byte{} {
@@ -204,6 +216,15 @@ func buildAttachments(edit *Edit, generation uint64, ancestors, leaves []*revtre
 	}
 	slices.SortFunc(attachments, func(a, b revtree.Attachment) int { return strings.Compare(a.Name, b.Name) })
 	return attachments, nil
+}
+
+// limitRevisionPositions sets each position that a JavaScript client could not send back in a stub to generation.
+func limitRevisionPositions(attachments []revtree.Attachment, generation uint64) {
+	for index := range attachments {
+		if attachments[index].RevisionPosition > revtree.MaxGeneration {
+			attachments[index].RevisionPosition = generation
+		}
+	}
 }
 
 func findStub(stub AttachmentStub, leaves []*revtree.Leaf) (revtree.Attachment, bool) {

@@ -128,6 +128,8 @@ func (f *fleet) checkAgreement(state fleetState) error {
 				}
 			case !slices.Equal(actual.leaves, expected.leaves) || actual.digest != expected.digest:
 				return fmt.Errorf("%s: %s has %v (digest %x), but hub0 has %v (digest %x)", d.ID, r.name, actual.leaves, actual.digest, expected.leaves, expected.digest)
+			case !slices.Equal(actual.bodies, expected.bodies):
+				return fmt.Errorf("%s: %s and hub0 have different bodies for the leaves %v", d.ID, r.name, actual.leaves)
 			}
 		}
 	}

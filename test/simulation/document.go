@@ -18,6 +18,8 @@ type document struct {
 	creations []creation
 	// dropped holds the revisions that some node has dropped.
 	dropped model.Frontier
+	// defectiveRoot is the last revision that the defective device has written.
+	defectiveRoot *model.Revision
 }
 
 type creation struct {
@@ -62,6 +64,21 @@ func (d *document) identifyRevision(revisionID string) *model.Revision {
 			if computeRevisionID(parent, c.content) == revisionID {
 				d.creations = slices.Delete(d.creations, index, index+1)
 				return d.addEdit(c.author, parent, c.content)
+			}
+		}
+	}
+	return d.identifyWinnerCopy(revisionID)
+}
+
+// identifyWinnerCopy returns the revision revisionID if it is the copy that any number of nodes may write
+// of an ambiguous winner, for a peer that announces no capability.
+func (d *document) identifyWinnerCopy(revisionID string) *model.Revision {
+	for _, parent := range d.Revisions {
+		content := parent.Content
+		for _, content.Body = range append([]string{parent.Body}, parent.AlternativeBodies...) {
+			if computeRevisionID(parent, content) == revisionID && d.CanBeAmbiguousWinner(parent) {
+				d.AddAttempt(revisionID, parent, content)
+				return d.AddAttempt(revisionID, parent, content)
 			}
 		}
 	}

@@ -18,6 +18,7 @@ type observation struct {
 	sequence          uint64
 	digest            revtree.Digest
 	history, audience []string
+	bodies            []string // indexed like leaves
 	// hiddenLeaves are those of a missing document whose state the node still keeps.
 	hiddenLeaves model.Frontier
 }
@@ -43,7 +44,7 @@ func readState(handle *store.Handle, id string) (o observation, leaves []model.L
 			for _, revisionID := range state.Path(leaf.ID) {
 				converted.Path = append(converted.Path, revisionID.String())
 			}
-			leaves = append(leaves, converted)
+			leaves, o.bodies = append(leaves, converted), append(o.bodies, converted.Body)
 		}
 		if winner := state.Winner(); winner == nil || winner.ID.String() != leaves[0].Path[0] {
 			return fmt.Errorf("winner %v is not the first of %d leaves", winner, len(leaves))
@@ -159,7 +160,7 @@ func (p *process) checkVisibility(d *document, added model.Frontier) error {
 // conflict here, because a child that replaces a leaf is admitted without a lookup.
 func (p *process) checkFingerprints(d *document, o *observation) error {
 	previous := p.history.latest[d]
-	if p.fleet.configuration.FingerprintBytes < ampleFingerprintBytes || p.mayHaveDropped(d) || previous != nil && o.sequence <= previous.sequence {
+	if p.fleet.configuration.FingerprintBytes < ampleFingerprintBytes || d.HasDefectiveWriter || p.mayHaveDropped(d) || previous != nil && o.sequence <= previous.sequence {
 		return nil
 	}
 	for _, leaf := range o.leaves {

@@ -34,8 +34,12 @@ type Revision struct {
 	AttemptCount int
 	// IsImported is set once the revision has been written as a stock CouchDB peer would (new_edits=false).
 	IsImported bool
+	// AlternativeBodies holds every body that a defective device has sent under ID.
+	AlternativeBodies []string
 	// IsShown is set once a node has acknowledged or returned the revision.
 	IsShown bool
+
+	document *Document
 }
 
 // String abbreviates the revision id and marks a tombstone with †.
@@ -58,9 +62,10 @@ func (r *Revision) DescendsFrom(ancestor *Revision) bool {
 	return r == ancestor
 }
 
-// HasSeveralOrigins reports whether r may have entered the fleet more than once.
+// HasSeveralOrigins reports whether r may have entered the fleet more than once, or under a new dot
+// that protects it from a defective device.
 func (r *Revision) HasSeveralOrigins() bool {
-	return r.AttemptCount > 1
+	return r.AttemptCount > 1 || r.document.HasDefectiveWriter
 }
 
 // MustSupersede reports whether a node that holds r must not show ancestor as a leaf, whatever was pruned.
@@ -91,6 +96,8 @@ type Document struct {
 	ID        string
 	Revisions []*Revision // in order of first attempt
 	byID      map[string]*Revision
+	// HasDefectiveWriter is set once a defective device may have sent a state of the document.
+	HasDefectiveWriter bool
 }
 
 // NewDocument returns an empty graph.
@@ -103,7 +110,7 @@ func (d *Document) GetRevision(revisionID string) *Revision { return d.byID[revi
 func (d *Document) AddAttempt(revisionID string, parent *Revision, content Content) *Revision {
 	revision := d.byID[revisionID]
 	if revision == nil {
-		revision = &Revision{Content: content, ID: revisionID, Generation: 1, Parent: parent}
+		revision = &Revision{Content: content, ID: revisionID, Generation: 1, Parent: parent, document: d}
 		if parent != nil {
 			revision.Generation = parent.Generation + 1
 		}

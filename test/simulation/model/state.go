@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -48,7 +49,7 @@ func (d *Document) checkLeaf(leaf Leaf) (*Revision, error) {
 	if revision == nil || revision.AttemptCount == 0 {
 		return nil, fmt.Errorf("leaf %s was never written, or its write was refused", leaf.Path[0])
 	}
-	if leaf.Deleted != revision.Deleted || leaf.Body != revision.Body ||
+	if leaf.Deleted != revision.Deleted || leaf.Body != revision.Body && !slices.Contains(revision.AlternativeBodies, leaf.Body) ||
 		!slices.Equal(leaf.Channels, revision.Channels) || !slices.Equal(leaf.Attachments, revision.Attachments) {
 		return nil, fmt.Errorf("wrong content of leaf %v: %.200v, expected %.200v", revision, leaf.Content, revision.Content)
 	}
@@ -70,5 +71,21 @@ func compareWinners(first, second *Revision) int {
 		}
 		return 1
 	}
-	return cmp.Or(cmp.Compare(second.Generation, first.Generation), strings.Compare(second.ID, first.ID))
+	return cmp.Or(cmp.Compare(second.Generation, first.Generation), strings.Compare(decodeHash(second), decodeHash(first)))
+}
+
+// decodeHash returns the bytes that CouchDB compares.
+func decodeHash(r *Revision) string {
+	_, hash, _ := strings.Cut(r.ID, "-")
+	if decoded, err := hex.DecodeString(hash); err == nil && len(decoded) == 16 {
+		return string(decoded)
+	}
+	return hash
+}
+
+// CanBeAmbiguousWinner reports whether r wins over a revision whose id is greater as text.
+func (d *Document) CanBeAmbiguousWinner(r *Revision) bool {
+	return slices.ContainsFunc(d.Revisions, func(other *Revision) bool {
+		return other.Generation == r.Generation && other.Deleted == r.Deleted && other.ID > r.ID && compareWinners(r, other) < 0
+	})
 }

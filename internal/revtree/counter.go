@@ -1,0 +1,91 @@
+package revtree
+
+import "github.com/zeebo/xxh3"
+
+// A counter is an ordinal followed by a checksum of the document id, the writer id and that ordinal.
+// Counters therefore order as their ordinals do, and one that its writer did not issue for this
+// document is recognizable. Release d3e9d77 issues bare ordinals, which are below minCheckedCounter.
+// See journal/defective-devices.md.
+const (
+	counterChecksumBits = 16
+	counterChecksumMask = 1<<counterChecksumBits - 1
+	minCheckedCounter   = 1 << 24
+)
+
+type counterKind uint8
+
+const (
+	counterUnchecked counterKind = iota
+	counterOriginal              // issued with the revision
+	counterReissued              // issued by a guard; its checksum is complemented
+	counterInvalid
+)
+
+func computeCounterChecksum(documentID string, writer WriterID, ordinal uint64) uint64 {
+	return hashDot(Dot{writer, ordinal}, xxh3.HashString(documentID)) & counterChecksumMask
+}
+
+// computeNextCounter returns the counter that follows previous, whose Counter may be 0.
+func computeNextCounter(documentID string, previous Dot, kind counterKind) uint64 {
+	ordinal := max(previous.Counter, minCheckedCounter)>>counterChecksumBits + 1
+	checksum := computeCounterChecksum(documentID, previous.Writer, ordinal)
+	if kind == counterReissued {
+		checksum ^= counterChecksumMask
+	}
+	return ordinal<<counterChecksumBits | checksum
+}
+
+func classifyCounter(documentID string, dot Dot) counterKind {
+	if dot.Counter < minCheckedCounter {
+		return counterUnchecked
+	}
+	switch dot.Counter&counterChecksumMask ^ computeCounterChecksum(documentID, dot.Writer, dot.Counter>>counterChecksumBits) {
+	case 0:
+		return counterOriginal
+	case counterChecksumMask:
+		return counterReissued
+	default:
+		return counterInvalid
+	}
+}
+
+// Ordinal returns the number of dots that the writer had issued for the document, d included.
+func (d Dot) Ordinal() uint64 {
+	if d.Counter < minCheckedCounter {
+		return d.Counter
+	}
+	return (d.Counter - minCheckedCounter) >> counterChecksumBits
+}
+
+// A counterVerifier decides whether a summary entry is evidence that its state has seen a dot.
+type counterVerifier struct {
+	documentID string
+	// maxUnchecked bounds a counter without a checksum: a writer has made no more edits than the
+	// tree has revisions, which is at most the sum of the leaves' generations.
+	maxUnchecked uint64
+}
+
+// provesDot reports whether counter, a summary's entry for dot.Writer, is dot or credibly follows it.
+func (v counterVerifier) provesDot(counter uint64, dot Dot) bool {
+	switch {
+	case counter <= dot.Counter:
+		return counter == dot.Counter
+	case dot.Counter < minCheckedCounter:
+		return counter <= min(v.maxUnchecked, minCheckedCounter-1)
+	default:
+		return classifyCounter(v.documentID, dot) != counterInvalid && classifyCounter(v.documentID, Dot{dot.Writer, counter}) != counterInvalid
+	}
+}
+
+// provesAny reports whether summary proves a leaf with these dots.
+func (v counterVerifier) provesAny(summary Summary, dots []Dot) bool {
+	for _, dot := range dots {
+		if v.provesDot(summary.Counter(dot.Writer), dot) {
+			return true
+		}
+	}
+	return false
+}
+
+// capGeneration returns the contribution of leaf id to counterVerifier.maxUnchecked, whose sum cannot overflow.
+func capGeneration(id RevisionID) uint64 { return min(id.generation, minCheckedCounter) }

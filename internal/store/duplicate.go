@@ -1,0 +1,47 @@
+package store
+
+import (
+	"github.com/portmere/coppice/internal/codebook"
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// This file supplies what a merge needs to find two contents under one revision id.
+
+// verifyRevisionID implements revtree.Options.VerifyID for a leaf that has passed validateLeaf.
+func verifyRevisionID(leaf *revtree.Leaf, parent revtree.RevisionID) bool {
+	return leaf.ID == document.ComputeRevisionID(parent, leaf.Deleted, leaf.Body, leaf.Attachments)
+}
+
+// loadHeldContent sets the body of a copy of a leaf of c, and returns its content hash.
+func (t *transaction) loadHeldContent(c *change, leaf *revtree.Leaf) (contentHash [16]byte, err error) {
+	if compressed := c.storedBodies.find(leaf); leaf.Body == nil && compressed != nil {
+		leaf.Body, err = c.storedBodies.codebook.Decompress([]byte{}, compressed)
+	} else {
+		leaf.Body, err = t.reader.loadBody(c.id, leaf)
+	}
+	if err != nil {
+		return contentHash, t.database.noteReadError(c.id, err)
+	}
+	return document.ComputeContentHash(leaf), nil
+}
+
+// loadReceivedContent is loadHeldContent for a leaf of a transfer with the codebook book, which may be nil.
+// admitLeaf completes and checks the leaf, and leaves its Body nil if it must be fetched.
+func (t *transaction) loadReceivedContent(leaf *revtree.Leaf, book *codebook.Codebook, admitLeaf func(*revtree.Leaf) error) (contentHash [16]byte, err error) {
+	if err = t.takeBody(&compressedBodies{codebook: book}, leaf, false); err == nil {
+		err = admitLeaf(leaf)
+	}
+	if err != nil || leaf.Body == nil {
+		return contentHash, err
+	}
+	return document.ComputeContentHash(leaf), nil
+}
+
+// checkRepeatedWrite raises an alarm if a replicated edit names the leaf held with another content.
+// The edit has no effect, as in CouchDB, and its sender keeps that content.
+func (t *transaction) checkRepeatedWrite(c *change, held, written revtree.Leaf) {
+	if contentHash, err := t.loadHeldContent(c, &held); err == nil && contentHash != document.ComputeContentHash(&written) {
+		t.database.raiseAlarm("a write repeated a revision id with another content; the stored content was kept", c.id)
+	}
+}
