@@ -5,31 +5,14 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/go-json-experiment/json"
-
-	"github.com/portmere/coppice/internal/privatefile"
 )
-
-// SecretsFileName is the file in Options.Directory that holds the private keys.
-// It is outside the store, so neither replication nor a backup copies it.
-const SecretsFileName = "auth-secrets.json"
 
 // signingKeyCount covers the current key and the next one. The next key is
 // published in advance, so a depot that is cut off during a rotation already knows it.
 const signingKeyCount = 2
-
-type secretsFile struct {
-	SessionSecret []byte   `json:"session_secret"`
-	SigningSeeds  [][]byte `json:"signing_seeds"`
-}
 
 type signingKey struct {
 	id         string
@@ -46,57 +29,6 @@ func generateSecret() []byte {
 	secret := make([]byte, 32)
 	_, _ = rand.Read(secret) // never fails
 	return secret
-}
-
-// getSecretsPath returns "" if the secrets are not persistent. A tablet has no
-// signing key and no replicated users, so it saves the write.
-func (a *Authenticator) getSecretsPath() string {
-	if a.options.Directory == "" || a.options.Role == RoleTablet {
-		return ""
-	}
-	return filepath.Join(a.options.Directory, SecretsFileName)
-}
-
-func (a *Authenticator) loadSecrets() error {
-	path := a.getSecretsPath()
-	data, err := os.ReadFile(path)
-	if path == "" || errors.Is(err, fs.ErrNotExist) {
-		a.sessionSecret = generateSecret()
-		return a.saveSecrets(nil)
-	}
-	if err != nil {
-		return fmt.Errorf("read secrets: %w", err)
-	}
-	var secrets secretsFile
-	hasWrongSize := func(secret []byte) bool { return len(secret) != ed25519.SeedSize }
-	// The decoder's error is omitted because it can quote the file.
-	if json.Unmarshal(data, &secrets) != nil || hasWrongSize(secrets.SessionSecret) || slices.ContainsFunc(secrets.SigningSeeds, hasWrongSize) {
-		return fmt.Errorf("%s is damaged; delete it to generate new keys (issued tokens stay valid)", path)
-	}
-	a.sessionSecret = secrets.SessionSecret
-	for _, seed := range secrets.SigningSeeds {
-		a.signingKeys = append(a.signingKeys, newSigningKey(seed))
-	}
-	return nil
-}
-
-// saveSecrets makes keys the node's signing keys, durably.
-func (a *Authenticator) saveSecrets(keys []signingKey) error {
-	if path := a.getSecretsPath(); path != "" {
-		secrets := secretsFile{SessionSecret: a.sessionSecret}
-		for _, key := range keys {
-			secrets.SigningSeeds = append(secrets.SigningSeeds, key.privateKey.Seed())
-		}
-		data, err := json.Marshal(secrets)
-		if err != nil {
-			return err
-		}
-		if err := privatefile.Write(path, data); err != nil {
-			return err
-		}
-	}
-	a.signingKeys = keys
-	return nil
 }
 
 // prepareSigningKeys discards retired and revoked private keys, generates their

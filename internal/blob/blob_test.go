@@ -115,6 +115,7 @@ func TestCorruptBytesAreNeverReturnedAndPutRepairs(t *testing.T) {
 		stored, err := fs.UnsafeGetFileDataBuffer(store.getBlobPath(sha))
 		require.NoError(t, err)
 		stored[offset] ^= 1
+		stored[trailerOffset-10] ^= 3 // two bits of the content cannot be corrected
 
 		_, err = store.Verify(sha)
 		require.ErrorIs(t, err, ErrCorruption)

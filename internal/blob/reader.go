@@ -21,8 +21,8 @@ type Reader struct {
 // Close releases the file.
 func (r *Reader) Close() error { return r.source.file.Close() }
 
-// Open returns a reader of the blob. When Open or a read detects corruption, the
-// file is quarantined: Pin then reports it absent, so a peer's copy can replace it.
+// Open returns a reader of the blob. When Open or a read detects corruption that repairFile cannot
+// correct, the file is quarantined: Pin then reports it absent, so a peer's copy can replace it.
 func (s *Store) Open(sha [32]byte) (*Reader, error) {
 	source := &chunkReader{store: s, sha: sha, cachedIndex: -1}
 	shard := &s.shards[sha[0]]
@@ -30,7 +30,10 @@ func (s *Store) Open(sha [32]byte) (*Reader, error) {
 	source.generation = shard.generation
 	shard.mutex.Unlock()
 	var err error
-	if source.file, source.length, err = s.openFile(sha); err != nil {
+	if source.file, source.length, err = s.openFile(sha); errors.Is(err, ErrCorruption) && s.repairFile(sha) {
+		source.file, source.length, err = s.openFile(sha)
+	}
+	if err != nil {
 		return nil, source.wrapError(err)
 	}
 	source.buffer = newChunkBuffer(source.length)
@@ -100,6 +103,9 @@ func (r *chunkReader) ReadAt(destination []byte, offset int64) (int, error) {
 		if index := position / chunkBytes; index != r.cachedIndex {
 			r.cachedIndex = -1
 			content, err := readChunk(r.file, r.buffer, index, r.length)
+			if errors.Is(err, ErrCorruption) && r.store.repairFile(r.sha) {
+				content, err = readChunk(r.file, r.buffer, index, r.length)
+			}
 			if err != nil {
 				return count, r.wrapError(err)
 			}

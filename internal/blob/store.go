@@ -66,6 +66,9 @@ type Ledger interface {
 // Store is a directory of blobs. It is safe for concurrent use. At most one
 // Store may use a directory at a time.
 type Store struct {
+	// OnDamage, if set before the first use, is called when a reader finds a damaged file.
+	OnDamage func(sha [32]byte, isRepaired bool)
+
 	fs        vfs.FS
 	directory string
 	ledger    Ledger

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/store"
@@ -92,15 +92,20 @@ func newCheckCommand(g *globalOptions) *cobra.Command {
 		Use:     "check",
 		GroupID: groupOperate,
 		Short:   "Verify the data directory of a stopped node",
-		Long:    "Verify the checksums, indexes and attachments of a stopped node. The exit code is 7 if any is damaged.",
+		Long:    "Verify every file, index and attachment of a stopped node, and change nothing. The exit code is 7 if any is damaged.",
 		Example: "  coppice check --data /var/lib/coppice",
 		Args:    cobra.NoArgs,
 	}, func(options store.Options, _ []string) error {
-		if entries, _ := os.ReadDir(options.Directory); len(entries) == 0 {
-			return newExitError(exitNotFound, "data directory %s is absent, empty or unreadable", options.Directory)
+		if err := requireDataDirectory(options.Directory); err != nil {
+			return err
 		}
 		report, err := store.Check(options)
-		if err != nil {
+		if err == nil {
+			err = auth.CheckSecrets(options.Directory)
+		}
+		if errors.Is(err, auth.ErrDamagedSecrets) {
+			report.Problems = append(report.Problems, err.Error())
+		} else if err != nil {
 			return fmt.Errorf("check %s: %w", options.Directory, err)
 		}
 		err = g.printResult(g.command, report, func(w io.Writer) {
@@ -111,7 +116,7 @@ func newCheckCommand(g *globalOptions) *cobra.Command {
 				report.DatabaseCount, report.DocumentCount, report.BlobCount, len(report.Problems))
 		})
 		if err == nil && len(report.Problems) > 0 {
-			return fmt.Errorf("check %s: %w", options.Directory, store.ErrCorruption)
+			return fmt.Errorf("check %s: %w; 'coppice repair' keeps all that is readable", options.Directory, store.ErrCorruption)
 		}
 		return err
 	})

@@ -109,6 +109,8 @@ func newRootCommand(g *globalOptions) *cobra.Command {
 		newRestoreCommand(g),
 		newCompactCommand(g),
 		newCheckCommand(g),
+		newRepairCommand(g),
+		newAcknowledgeDamageCommand(g),
 		newOverrideRecoveryCommand(g),
 		newFleetCommand(g),
 		newCredentialCommand(g),

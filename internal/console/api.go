@@ -54,6 +54,9 @@ func readOverview(n *node.Node) overview {
 		Name: n.Name(), Role: n.Role(), Time: time.Now(), DiskBytes: storage.DiskBytes,
 		Sync: n.Statistics(), Tasks: n.Tasks(), Problems: listStorageProblems(storage),
 	}
+	if damage := n.Store().Damage(); damage != nil {
+		result.Problems = append(result.Problems, fmt.Sprintf("Storage was damaged: %s. 'coppice acknowledge-damage' clears this alarm.", damage))
+	}
 	if err := n.CheckReady(""); err != nil {
 		result.Problems = append(result.Problems, err.Error())
 	}

@@ -60,23 +60,35 @@ func (d Directory) readManifest(name string) (*manifestState, error) {
 }
 
 // findManifestNumber returns 0 for a directory in which Pebble has not finished creating an instance.
-func (i *Inspection) findManifestNumber() uint64 {
+func (i *Inspection) findManifestNumber() (uint64, error) {
 	numbers := slices.Concat(manifestFiles.listNumbers(i.names), mirrorFiles.listNumbers(i.names))
 	value, markerNames := i.readMarker(manifestMarker)
 	if number, isMatch := manifestFiles.parseName(value); isMatch && slices.Contains(numbers, number) {
-		return number
+		return number, nil
 	}
 	if !i.directory.MustExist && len(markerNames) == 0 && !i.hasFiles(logFiles) && !i.hasFiles(tableFiles) && i.watermark.logs[0].number == 0 {
-		return 0
+		return 0, nil
 	}
-	return slices.Max(append(numbers, i.watermark.manifests[0].number, 1))
+	// A crash can leave a newer manifest that has no record yet.
+	newest := max(i.watermark.manifests[0].number, 1)
+	for _, number := range numbers {
+		manifest, err := i.directory.readManifest(manifestFiles.formatName(number))
+		if err != nil {
+			return 0, err
+		}
+		if len(manifest.content) > 0 || manifest.isDamaged {
+			newest = max(newest, number)
+		}
+	}
+	return newest, nil
 }
 
 func (i *Inspection) inspectManifest() error {
-	d, number := i.directory, i.findManifestNumber()
+	number, err := i.findManifestNumber()
 	if number == 0 {
-		return nil
+		return err
 	}
+	d := i.directory
 	name, mirrorName := manifestFiles.formatName(number), mirrorFiles.formatName(number)
 	manifest, err := d.readManifest(name)
 	if err != nil {

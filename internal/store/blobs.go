@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,10 @@ func (s *Store) openBlobs(space keyspace) (_ *blobStore, err error) {
 		blobs := new(blobStore)
 		if blobs.Store, err = blob.Open(s.options.FS, s.joinPath(blobDirectoryName, space.String()), &blobs.ledger); err != nil {
 			return nil, classifyError(err)
+		}
+		blobs.OnDamage = func(sha [32]byte, isRepaired bool) {
+			s.metrics.corruptionCount.Add(1)
+			s.RecordDamage(DamageEvent{Problem: fmt.Sprintf("attachment %x in %s/%s is damaged", sha, blobDirectoryName, space), IsLossless: isRepaired})
 		}
 		s.blobStores[space] = blobs
 	}

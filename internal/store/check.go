@@ -20,10 +20,10 @@ const checkedPointerBytes = 512
 
 // CheckInvariants verifies the documents, indexes and attachments in a snapshot of an open Store.
 func (s *Store) CheckInvariants() (Report, error) {
-	return s.checkInvariants(func(*Database, string, error) {})
+	return s.checkInvariants(func(*Database, string) {})
 }
 
-func (s *Store) checkInvariants(onDamagedDocument func(d *Database, id string, err error)) (Report, error) {
+func (s *Store) checkInvariants(onDamagedDocument func(d *Database, id string)) (Report, error) {
 	g, err := s.getGeneration()
 	if err != nil {
 		return Report{}, err
@@ -51,7 +51,7 @@ type checker struct {
 	report            *Report
 	blobs             map[[32]byte]struct{}
 	counters          counters
-	onDamagedDocument func(d *Database, id string, err error)
+	onDamagedDocument func(d *Database, id string)
 	// expectedKeyCounts is indexed by kind.
 	expectedKeyCounts [256]int
 }
@@ -108,7 +108,7 @@ func (c *checker) checkDocuments() error {
 		for _, p := range group {
 			if err := c.checkDocument(p.id, p.header); err != nil {
 				c.addProblem(fmt.Sprintf("document %q", p.id), err)
-				c.onDamagedDocument(c.database, p.id, err)
+				c.onDamagedDocument(c.database, p.id)
 			}
 		}
 		group = group[:0]

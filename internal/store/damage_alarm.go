@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -25,6 +26,16 @@ type Damage struct {
 	MayHaveLostData bool `json:"may_have_lost_data"`
 	// Events holds the newest 20, oldest first.
 	Events []DamageEvent `json:"events"`
+}
+
+// String summarizes d in one line.
+func (d *Damage) String() string {
+	outcome := "no data was lost"
+	if d.MayHaveLostData {
+		outcome = "edits that no other node had may be lost"
+	}
+	latest := d.Events[len(d.Events)-1]
+	return fmt.Sprintf("%s; finding %d, at %s: %s", outcome, d.EventCount, latest.Time.Format(time.RFC3339), latest.Problem)
 }
 
 // A DamageEvent is one finding.
@@ -52,7 +63,7 @@ func (s *Store) loadDamage() error {
 		return classifyError(err)
 	}
 	damage := new(Damage)
-	if json.Unmarshal(content, damage, json.RejectUnknownMembers(true)) != nil || damage.EventCount < 1 {
+	if json.Unmarshal(content, damage, json.RejectUnknownMembers(true)) != nil || len(damage.Events) == 0 {
 		damage = &Damage{1, true, []DamageEvent{{Time: time.Now().UTC(), Problem: damageFileName + ", the record of earlier damage, is unreadable"}}}
 	}
 	s.alarm.current.Store(damage)

@@ -28,12 +28,13 @@ func TestRedundantDataRepairsDamageInPlace(t *testing.T) {
 	onlyRemoval := map[string]fileFault{"missing": removeFile}
 	for ending, scenario := range buildDamageScenarios(t) {
 		faultsByPattern := map[string]map[string]fileFault{
-			".log":      {"first bit": flipBitAt(0), "middle bit": flipBitAt(0.5), "bit in the last commit": flipBitAt(0.99)},
+			".log":       {"first bit": flipBitAt(0), "middle bit": flipBitAt(0.5), "bit in the last commit": flipBitAt(0.99)},
 			"/MANIFEST-": commonFileFaults, "marker.manifest": onlyRemoval,
 		}
 		if ending == "clean shutdown" {
 			faultsByPattern[".log"]["last bit"], faultsByPattern[".log"]["last byte missing"] = flipBitAt(1), truncateAt(1)
 			faultsByPattern[".sst"] = map[string]fileFault{"first bit": flipBitAt(0), "middle bit": flipBitAt(0.5)}
+			faultsByPattern[blobDirectoryName] = map[string]fileFault{"middle bit": flipBitAt(0.5), "last byte missing": truncateAt(1)}
 			faultsByPattern["marker.format-version"] = onlyRemoval
 			for _, pattern := range []string{"MIRROR-", "OPTIONS-", integrity.WatermarkName, catalogFileName} {
 				faultsByPattern[pattern] = commonFileFaults
@@ -112,9 +113,9 @@ func TestNameAndLinkSurviveTheLossOfEveryTable(t *testing.T) {
 
 func TestRepairRequestsDamagedAttachment(t *testing.T) {
 	scenario := buildDamageScenarios(t)["clean shutdown"]
-	for name, fault := range commonFileFaults {
+	for _, name := range []string{"overwritten", "empty", "half", "missing"} {
 		t.Run(name, func(t *testing.T) {
-			f := scenario.repair(t, scenario.applyFault(t, fault, scenario.findNewestPath(blobDirectoryName)))
+			f := scenario.repair(t, scenario.applyFault(t, commonFileFaults[name], scenario.findNewestPath(blobDirectoryName)))
 			f.isDamaged = true
 			f.requireRechecks("photo")
 			requireEqual(t, "lost document count", scenario.countLostDocuments(f), 0)

@@ -45,8 +45,9 @@ func Check(options Options) (report Report, err error) {
 }
 
 // Repair opens a data directory, and repairs at once the damage that a running Store would repair
-// when it reads it. It returns the alarm, which is nil if none is raised.
-func Repair(options Options) (*Damage, error) {
+// when it reads it. Each of furtherSteps runs while the Store is open. Repair returns the alarm,
+// which is nil if none is raised.
+func Repair(options Options, furtherSteps ...func(*Store) error) (*Damage, error) {
 	s, err := newStore(options)
 	if err != nil {
 		return nil, err
@@ -58,7 +59,11 @@ func Repair(options Options) (*Damage, error) {
 	if err := s.open(); err != nil {
 		return nil, err
 	}
-	err = errors.Join(s.scrubDatabases(), s.Close())
+	err = s.scrubDatabases()
+	for _, step := range furtherSteps {
+		err = errors.Join(err, step(s))
+	}
+	err = errors.Join(err, s.Close())
 	return s.Damage(), err
 }
 
@@ -75,23 +80,33 @@ func (s *Store) scrubDatabases() error {
 			return err
 		}
 	}
-	_, err = s.checkInvariants((*Database).requestReplacement)
+	_, err = s.checkInvariants((*Database).rereadDocument)
 	return err
 }
 
-// requestReplacement marks a damaged document so that it is requested from the upstream.
-func (d *Database) requestReplacement(id string, cause error) {
-	// Reading a corrupt attachment quarantines it, which lets a peer's copy replace it. Any error here repeats cause.
-	_ = d.WithAccess(FullAccess).View(id, func(document *Document) error {
+// rereadDocument reads all of a damaged document. That corrects an attachment if possible, and otherwise
+// raises the alarm and marks the document to be requested from the upstream, so errors need no handling.
+func (d *Database) rereadDocument(id string) {
+	handle := d.WithAccess(FullAccess).WithHidden()
+	var digests [][32]byte
+	_ = handle.View(id, func(document *Document) error {
 		for _, leaf := range document.State.Leaves() {
-			for _, attachment := range leaf.Attachments {
-				if content, err := d.blobs.Open(attachment.SHA256); err == nil {
-					_, _ = io.Copy(io.Discard, content)
-					_ = content.Close()
-				}
+			loaded, err := document.LoadLeaf(leaf)
+			if err != nil {
+				return err
+			}
+			for _, attachment := range loaded.Attachments {
+				digests = append(digests, attachment.SHA256)
 			}
 		}
 		return nil
 	})
-	_ = d.reportCorruptDocument(id, cause)
+	for _, sha := range digests {
+		if content, err := handle.OpenAttachment(id, sha); err == nil {
+			if _, err := io.Copy(io.Discard, content); err != nil {
+				_ = d.reportCorruptDocument(id, err)
+			}
+			_ = content.Close()
+		}
+	}
 }

@@ -90,11 +90,15 @@ func containsValue(actual, expected any) bool {
 }
 
 func TestFixtures(t *testing.T) {
-	for _, name := range []string{"version-1", "version-1-plain"} {
-		t.Run(name, func(t *testing.T) {
+	directories, err := filepath.Glob("testdata/version-*")
+	if err != nil || len(directories) == 0 {
+		t.Fatalf("fixture directories = %v, %v; expected some", directories, err)
+	}
+	for _, directory := range directories {
+		t.Run(filepath.Base(directory), func(t *testing.T) {
 			t.Parallel()
-			checkWholeContent(t, filepath.Join("testdata", name))
-			checkResumedSync(t, filepath.Join("testdata", name))
+			checkWholeContent(t, directory)
+			checkResumedSync(t, directory)
 		})
 	}
 }
@@ -111,6 +115,12 @@ func checkWholeContent(t *testing.T, fixtureDirectory string) {
 		var responseByPath map[string]any
 		require.NoError(t, json.Unmarshal(content, &responseByPath))
 		require.NoError(t, n.Start(t.Context()))
+		var status struct {
+			Damage *store.Damage `json:"damage"`
+		}
+		if err := n.Client().DoJSON(t.Context(), http.MethodGet, "/_status", nil, &status); err != nil || status.Damage != nil {
+			t.Errorf("damage of %s = %v, %v; expected none", n.Name, status.Damage, err)
+		}
 		for path, expected := range responseByPath {
 			if actual := sendRequest(t, n, http.MethodGet, path, nil); !containsValue(actual, expected) {
 				t.Errorf("GET %s on %s = %v, expected %v", path, n.Name, actual, expected)

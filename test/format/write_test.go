@@ -11,6 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/require"
@@ -121,5 +122,7 @@ func saveNode(t *testing.T, n *cluster.Node, paths []string) {
 	require.NoError(t, os.WriteFile(destination+".json", append(content, '\n'), 0o644))
 	require.NoError(t, n.Stop(t.Context()))
 	require.NoError(t, os.CopyFS(destination, os.DirFS(n.Config.Data)))
-	require.NoError(t, os.RemoveAll(filepath.Join(destination, "auth-secrets.json")))
+	for _, name := range []string{auth.SecretsFileName, auth.SecretsMarkerName} {
+		require.NoError(t, os.RemoveAll(filepath.Join(destination, name)))
+	}
 }

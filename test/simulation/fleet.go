@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,8 @@ type fleet struct {
 	tasks         sync.WaitGroup
 	// healed is closed when the faults end, and finished when the replicas must shut down.
 	healed, finished chan struct{}
+	// hasCorrectableDamage is set once any disk, or a snapshot or clone of it, may have a lossless alarm.
+	hasCorrectableDamage atomic.Bool
 
 	// mutex guards the fields below and the mutable fields of every replica, diskHistory and document.
 	// It is never held during a call into the product.
@@ -84,8 +87,8 @@ func RunSeed(t *testing.T, seed uint64, variant Variant, traceOutput io.Writer, 
 		f.runSteps(random)
 		f.removeFaults()
 		convergenceTime := f.waitUntilConverged()
-		if !f.hasFailed() && drawPercent(random, 35) {
-			pickOne(random, f.checkRecovery, f.checkRecovery, f.damageDisk)(random)
+		if !f.hasFailed() && drawPercent(random, 50) {
+			pickOne(random, f.checkRecovery, f.damageDisk)(random)
 			f.waitUntilConverged()
 		}
 		hasFailed := f.hasFailed()

@@ -324,9 +324,11 @@ func (p *process) shutDown() {
 	p.tasks.Wait()
 }
 
-// checkAlarms fails on any alarm or corruption, unless a bit was flipped: a parked compaction raises an alarm too.
+// checkAlarms fails on any alarm or corruption, unless a file was damaged: a parked compaction raises an alarm too.
 func (p *process) checkAlarms() {
-	if statistics := p.node.Store().Statistics(); statistics.AlarmCount+statistics.CorruptionCount > 0 && !p.isDamaged.Load() {
-		p.fleet.reportFailure(p.name, "alarm: AlarmCount %d, CorruptionCount %d, expected 0", statistics.AlarmCount, statistics.CorruptionCount)
+	statistics, damage := p.node.Store().Statistics(), p.node.Store().Damage()
+	isCorrected := damage != nil && !damage.MayHaveLostData && p.fleet.hasCorrectableDamage.Load()
+	if (statistics.AlarmCount > 0 || (statistics.CorruptionCount > 0 || damage != nil) && !isCorrected) && !p.isDamaged.Load() {
+		p.fleet.reportFailure(p.name, "alarm: AlarmCount %d, CorruptionCount %d, Damage %v, expected none", statistics.AlarmCount, statistics.CorruptionCount, damage)
 	}
 }

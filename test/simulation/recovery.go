@@ -4,12 +4,10 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/test/simulation/model"
-	"github.com/portmere/coppice/test/simulation/simdisk"
 )
 
 // checkRecovery gives one node of a converged fleet an old or empty disk. Its servers are reachable, so it
@@ -61,32 +59,4 @@ func (f *fleet) checkRecovery(random *rand.Rand) {
 // A tablet serves without asking, because offline work is its purpose.
 func (r *replica) canDetectOldDisk() bool {
 	return r.role != node.RoleTablet && len(r.link.Upstreams) <= 1 && !r.hasLostDisk
-}
-
-// damageDisk flips one bit in a table or an attachment of one node of a converged fleet. The node may then
-// fail reads, but must never return or replicate wrong data, and must repair itself from its servers.
-func (f *fleet) damageDisk(random *rand.Rand) {
-	p := pickOne(random, f.replicas...).getProcess()
-	hasServer := false
-	f.withLock(func() { hasServer = len(p.link.Upstreams)+len(p.link.Peers) > 0 })
-	if !hasServer || f.configuration.HasRestrictedAccess {
-		return
-	}
-	p.compactDatabase(random) // moves the log into tables
-	target := pickOne(random, ".sst", "/blobs/")
-	if !f.configuration.HasAttachments {
-		target = ".sst"
-	}
-	p.stopThen(stopByPower, "bit flip", func() {
-		f.withLock(func() {
-			path, offset, err := simdisk.FlipRandomBit(p.image, random, func(path string) bool { return strings.Contains(path, target) })
-			if err != nil {
-				f.reportFailure(p.name, "simulator error: FlipRandomBit: %v", err)
-			}
-			p.logEvent("flipped a bit at offset %d of %q", offset, path)
-			f.counters["flipped bit"]++
-			p.isDamaged.Store(true)
-			p.replica.history, p.hasLostDisk = newDiskHistory(make([]model.Frontier, len(f.documents))), true
-		})
-	})
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -71,27 +70,4 @@ func visitPaths(memory *vfs.MemFS, path string, visit func(path string, file vfs
 		}
 	}
 	return nil
-}
-
-// FlipRandomBit damages one random non-empty file of image whose path satisfies isCandidate, and returns
-// that path and the offset. The path is empty if there is no such file.
-func FlipRandomBit(image *vfs.MemFS, random *rand.Rand, isCandidate func(path string) bool) (path string, offset int, err error) {
-	var paths []string
-	err = visitPaths(image, "/", func(path string, _ vfs.File, isDirectory bool) error {
-		if !isDirectory && isCandidate(path) {
-			paths = append(paths, path)
-		}
-		return nil
-	})
-	if err != nil || len(paths) == 0 {
-		return "", 0, err
-	}
-	path = paths[random.IntN(len(paths))]
-	content, err := image.UnsafeGetFileDataBuffer(path)
-	if err != nil || len(content) == 0 {
-		return "", 0, err
-	}
-	offset = random.IntN(len(content))
-	content[offset] ^= 1 << random.IntN(8)
-	return path, offset, nil
 }
