@@ -26,6 +26,7 @@ would have to rehash the prefix after each reconnect, and gained nothing without
   first pin there, since its predecessor may have been killed in between.
 - Reference counts would need to commit with the documents. Collection instead spares whatever was pinned at any time
   while it ran, and lists references from one snapshot, which must be durable before anything is deleted.
+  [attachment-collection.md](attachment-collection.md) describes what replaced that.
 - A corrupt file that stays in place is never fetched again, because it counts as present. A read that finds the damage
   renames the file.
 
