@@ -123,7 +123,8 @@ func (e *editor) editDocument(ctx context.Context, index int, live []history.Lea
 			edits = append(edits, history.Edit{Parent: loser.Revision, Content: history.Content{Deleted: true, Body: "{}"}})
 		}
 	}
-	revision := e.writeEdits(ctx, id, edits, uploads)
+	keepsAll := len(edits) > 1 && e.drawPercent(75) && e.addLeafAttachments(&edits[0], live)
+	revision := e.sendEdits(ctx, id, edits, uploads, keepsAll)
 	// A burst advances one branch past every revs_limit before other nodes see it.
 	if !edits[0].Deleted && e.drawPercent(5) {
 		for range 8 {
@@ -136,6 +137,26 @@ func (e *editor) editDocument(ctx context.Context, index int, live []history.Lea
 		e.writeEdits(ctx, id, []history.Edit{e.buildEdit(parent.Revision, channels)}, nil) // stale
 	}
 }
+
+// addLeafAttachments gives edit the attachments of every leaf, as a resolution does by default. A name
+// derives from the content, so none is renamed. It returns false, and changes nothing, if another load wrote one.
+func (e *editor) addLeafAttachments(edit *history.Edit, leaves []history.Leaf) bool {
+	attachments := slices.Clone(edit.Attachments)
+	for _, leaf := range leaves {
+		for _, attachment := range leaf.Attachments {
+			original, found := e.load.attachmentsByDigest.Load(attachment.Digest)
+			if !found {
+				return false
+			}
+			attachments = append(attachments, original.(history.Attachment))
+		}
+	}
+	slices.SortFunc(attachments, compareAttachmentNames)
+	edit.Attachments = slices.Compact(attachments)
+	return true
+}
+
+func compareAttachmentNames(a, b history.Attachment) int { return strings.Compare(a.Name, b.Name) }
 
 // chooseAttachments keeps or removes the parent's attachments, and may add one to uploads.
 func (e *editor) chooseAttachments(inherited []history.Attachment, uploads map[string][]byte) (attachments []history.Attachment) {
@@ -161,6 +182,6 @@ func (e *editor) chooseAttachments(inherited []history.Attachment, uploads map[s
 		e.load.attachmentsByDigest.Store(attachment.Digest, attachment)
 		attachments, uploads[attachment.Name] = append(attachments, attachment), data
 	}
-	slices.SortFunc(attachments, func(a, b history.Attachment) int { return strings.Compare(a.Name, b.Name) })
+	slices.SortFunc(attachments, compareAttachmentNames)
 	return attachments
 }

@@ -172,10 +172,16 @@ func (c *caller) readWinner(ctx context.Context, id string) {
 // writeEdits sends one edit, or resolves a conflict if there are several. uploads has the data of new attachments by name.
 // It returns the new revision, or "" unless the write was acknowledged.
 func (c *caller) writeEdits(ctx context.Context, id string, edits []history.Edit, uploads map[string][]byte) string {
+	return c.sendEdits(ctx, id, edits, uploads, false)
+}
+
+// sendEdits is writeEdits. With keepsAll, the request has no stubs, and the server must collect the leaves' attachments.
+func (c *caller) sendEdits(ctx context.Context, id string, edits []history.Edit, uploads map[string][]byte, keepsAll bool) string {
 	document := wireDocument{Revision: edits[0].Parent, Deleted: edits[0].Deleted, Body: jsontext.Value(edits[0].Body), Attachments: map[string]wireAttachment{}}
 	for _, attachment := range edits[0].Attachments {
-		data := uploads[attachment.Name]
-		document.Attachments[attachment.Name] = wireAttachment{ContentType: history.AttachmentContentType, Data: data, Stub: data == nil}
+		if data := uploads[attachment.Name]; data != nil || !keepsAll {
+			document.Attachments[attachment.Name] = wireAttachment{ContentType: history.AttachmentContentType, Data: data, Stub: data == nil}
+		}
 	}
 	var result client.WriteResult
 	var operation history.Operation
@@ -186,7 +192,7 @@ func (c *caller) writeEdits(ctx context.Context, id string, edits []history.Edit
 		for _, edit := range edits {
 			parents = append(parents, edit.Parent)
 		}
-		request := map[string]any{"leaves": parents, "doc": document}
+		request := map[string]any{"leaves": parents, "doc": document, "discard_attachments": !keepsAll}
 		operation = c.send(ctx, history.KindResolve, id, http.MethodPost, client.JoinPath(database, "_resolve", id), request, &result)
 	}
 	if operation.Edits = edits; operation.IsSuccessful() {
