@@ -2,7 +2,6 @@ package edit
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -25,14 +24,14 @@ func HasValidationFunction(edit *store.Edit) bool {
 	return json.Unmarshal(edit.Body, &design) == nil && design.Function != nil
 }
 
-func formatValidationWarning(handle *store.Handle, id string) string {
-	return fmt.Sprintf("validate_doc_update of %q in database %q is stored, but Coppice does not run it", id, handle.Database().Name())
+func formatValidationWarning(id string) string {
+	return "validate_doc_update of " + id + " is stored, but Coppice does not run it"
 }
 
 func (e Editor) logValidationFunctions(edits []store.Edit, results []store.WriteResult) {
 	for index, result := range results {
 		if result.Err == nil && HasValidationFunction(&edits[index]) {
-			e.Logger.Warn(formatValidationWarning(e.Handle, edits[index].ID))
+			e.Logger.Warn(formatValidationWarning(edits[index].ID), "database", e.Handle.Database().Name())
 		}
 	}
 }
@@ -54,7 +53,7 @@ func ListValidationWarnings(handle *store.Handle) (warnings []string, err error)
 		}
 		winner, err := d.LoadLeaf(d.State.Winner())
 		if err == nil && HasValidationFunction(&store.Edit{ID: d.ID, Deleted: winner.Deleted, Body: winner.Body}) {
-			warnings = append(warnings, formatValidationWarning(handle, d.ID))
+			warnings = append(warnings, formatValidationWarning(d.ID))
 		}
 		return err
 	})

@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"fmt"
+	"log/slog"
 	"maps"
 	"net/http/httptest"
 	"net/url"
@@ -195,5 +197,26 @@ func TestBulkLimitCountsBodiesNotBufferCapacity(t *testing.T) {
 	request.itemCount = maxBulkItemCount
 	if err := request.addDocument(text); err == nil || !strings.Contains(err.Error(), "`_revisions`") {
 		t.Errorf("addDocument past maxBulkItemCount = %v, expected an error that names _revisions", err)
+	}
+}
+
+func TestReplicatedValidationFunctionIsReported(t *testing.T) {
+	t.Parallel()
+	const warning = "validate_doc_update of _design/rules is stored, but Coppice does not run it"
+	var log strings.Builder
+	s := openTestServer(t, t.TempDir(), Options{Logger: slog.New(slog.NewTextHandler(&log, nil))})
+	other := startTestServer(t)
+	s.expect(201, "PUT", "/db", "")
+	s.putPath("_design/rules", `"validate_doc_update":"function(){}",`, "r")
+	// doc_ids selects CouchDB's protocol.
+	for index, filter := range []string{"", `"doc_ids":["_design/rules"],`} {
+		request := fmt.Sprintf(`{%s"source":"%s/db","target":"copy%d","create_target":true}`, filter, s.getAdminURL(), index)
+		other.expect(200, "POST", "/_replicate", request).check("warnings.*", warning)
+	}
+	s.expect(200, "POST", "/_replicate", `{"source":"db","target":"`+other.getAdminURL()+`/db"}`).check("warnings.*", warning)
+	s.expect(200, "DELETE", "/db/_design/rules?rev=1-r", "")
+	s.expect(200, "POST", "/_replicate", `{"source":"db","target":"`+other.getAdminURL()+`/db"}`).check("warnings", "-")
+	if s.stop(); !strings.Contains(log.String(), warning) {
+		t.Errorf("log = %q, expected it to contain %q", log.String(), warning)
 	}
 }

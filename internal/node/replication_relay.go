@@ -25,6 +25,7 @@ func (n *Node) runRelay(ctx context.Context, source, target resolvedEndpoint, r 
 		return func(change func(*Task)) {
 			r.update(func(task *Task) {
 				change(half)
+				task.Warnings = push.Warnings
 				task.DocumentsRead, task.DocumentsWritten = pull.DocumentsRead, push.DocumentsWritten
 				task.WriteFailures, task.SetAside = pull.WriteFailures+push.WriteFailures, slices.Concat(pull.SetAside, push.SetAside)
 				if task.backlogs, task.Error = nil, cmp.Or(pull.Error, push.Error); pull.backlogs != nil && push.backlogs != nil {

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/portmere/coppice/internal/couchclient"
 	"github.com/portmere/coppice/internal/node/uploads"
@@ -55,6 +57,11 @@ func (n *Node) transfer(ctx context.Context, source, target resolvedEndpoint, re
 	local, other, push := target, source, false
 	if target.local == nil || !source.isRemote() {
 		local, other, push = source, target, true
+	}
+	if isRelay := strings.HasPrefix(target.name, relayPrefix); !isRelay && (target.local != nil || target.isCoppice) {
+		defer n.reportWarnings(cmp.Or(target.local, source.local), update)()
+	} else {
+		update(func(task *Task) { task.Warnings = nil }) // an attempt that assumed Coppice may have set them
 	}
 	handle := local.local.WithAccess(store.FullAccess)
 	if !needsFilter && (other.local != nil || other.isCoppice) {
