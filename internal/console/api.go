@@ -60,6 +60,7 @@ func readOverview(n *node.Node) overview {
 	if err := n.CheckReady(""); err != nil {
 		result.Problems = append(result.Problems, err.Error())
 	}
+	result.Problems = append(result.Problems, n.ListWarnings(n.Store().DatabaseNames()...)...)
 	if !n.IsOnline() {
 		result.Problems = append(result.Problems, "This node is set offline, so it opens no sync session.")
 	}

@@ -37,8 +37,17 @@ func (e *exchange) getDatabase() error {
 		"compact_running":     e.server.isCompacting(e.handle.Database()),
 		"instance_start_time": e.formatContinuityID(),
 		"sizes":               map[string]uint64{"file": e.handle.EstimateDiskBytes()},
+		"warnings":            e.listWarnings(),
 		"props":               struct{}{},
 	})
+}
+
+// listWarnings is empty for a caller with channel grants, because a warning names documents outside them.
+func (e *exchange) listWarnings() []string {
+	if !e.access.ReadAll {
+		return nil
+	}
+	return e.server.node.ListWarnings(e.databaseName)
 }
 
 func (e *exchange) createDatabase() error {

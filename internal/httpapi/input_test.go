@@ -208,6 +208,8 @@ func TestReplicatedValidationFunctionIsReported(t *testing.T) {
 	other := startTestServer(t)
 	s.expect(201, "PUT", "/db", "")
 	s.putPath("_design/rules", `"validate_doc_update":"function(){}",`, "r")
+	s.get("/db").check("warnings.*", "database db: "+warning)
+	s.withChannels("crew", "x").get("/db").check("warnings", "[]")
 	// doc_ids selects CouchDB's protocol.
 	for index, filter := range []string{"", `"doc_ids":["_design/rules"],`} {
 		request := fmt.Sprintf(`{%s"source":"%s/db","target":"copy%d","create_target":true}`, filter, s.getAdminURL(), index)
