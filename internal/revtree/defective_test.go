@@ -214,6 +214,19 @@ func TestGuardsProtectUncheckedCounters(t *testing.T) {
 	}
 }
 
+// Release d3e9d77 drops a leaf for an inflated counter, and its summary then covers the leaf's other dots.
+func TestInflatedCounterOutweighsOtherDots(t *testing.T) {
+	var honest, identical, release State
+	addTestPath(t, &honest, newTestPath("honest", 3, 1, 1), Options{Writer: 1})
+	addTestPath(t, &identical, newTestPath("honest", 3, 1, 1), Options{Writer: 2})
+	pullWithFetches(t, &honest, &identical, Options{Writer: 1})
+	addTestPath(t, &release, newTestPath("other", 50, 1, 50), Options{Writer: 3})
+	release.raiseSummary(honest.summary.Union(Summary{{1, maxCounter}}))
+	if pullWithFetches(t, &honest, &release, Options{Writer: 4}); honest.LeafCount() != 2 {
+		t.Errorf("leaves = %v, expected 2", listLeafIDs(&honest))
+	}
+}
+
 // A device gives two nodes different paths for one id. Only one of the paths includes the honest leaf.
 func TestContradictoryPathsDoNotReissueForever(t *testing.T) {
 	var first, second State

@@ -1,6 +1,9 @@
 package revtree
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // outcome is a merge's decision about one local or incoming leaf.
 type outcome uint8
@@ -193,10 +196,15 @@ func (m *merger) decideByCoverage(dots []Dot, isLocal bool) outcome {
 		if counter < dot.Counter || hasReissuedDot && !m.isReissuedDot(dot) {
 			continue
 		}
-		if m.verifier.provesDot(counter, dot) && (!m.result.WriterReused || dot.Writer != m.options.Writer) {
-			return outcomeCovered
+		switch {
+		case m.result.WriterReused && dot.Writer == m.options.Writer:
+			decision = cmp.Or(decision, outcomeReissued)
+		case m.verifier.provesDot(counter, dot):
+			decision = outcomeCovered
+		default:
+			// A node of release d3e9d77 that has dropped the leaf for this dot covers its other dots too.
+			return outcomeReissued
 		}
-		decision = outcomeReissued
 	}
 	return decision
 }

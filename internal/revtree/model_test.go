@@ -1,6 +1,7 @@
 package revtree
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -26,7 +27,8 @@ func (g *editGraph) listLeaves(known map[RevisionID]bool) (ids []RevisionID) {
 		}
 	}
 	rank := func(id RevisionID) string {
-		return fmt.Sprintf("%t %020d %s", !g.leaves[id].Deleted, id.Generation(), id.Hash())
+		// CouchDB compares 32 hexadecimal digits as 16 bytes, and any other hash as text.
+		return fmt.Sprintf("%t %020d %s", !g.leaves[id].Deleted, id.Generation(), cmp.Or(id.text, string(id.hash[:])))
 	}
 	ranks := make(map[RevisionID]string)
 	for _, id := range ids {

@@ -290,3 +290,22 @@ func TestDeviceWithEveryGrantIsValidated(t *testing.T) {
 		return nil
 	}))
 }
+
+// Each depot stays within the limit of a write. Their union is five times that.
+func TestStatesThatWereAcceptedApartStillMerge(t *testing.T) {
+	t.Parallel()
+	hub := newFixture(t)
+	for index := range 5 {
+		depot, channels := newFixture(t), []string{"crew"}
+		for len(channels) < revtree.MaxChannelHistory {
+			channels = append(channels, fmt.Sprint(index, "-", len(channels)))
+		}
+		for chunk := range slices.Chunk(channels, 256) {
+			depot.put("order", fmt.Sprint(index), chunk...)
+		}
+		access := Access{Name: fmt.Sprint("depot-", index), Read: []string{"crew"}, WriteAll: true, Tier: TierDepot}
+		require.NoError(t, copyDocument(t, depot.Handle, hub.db.WithAccess(access), "order", false).Err)
+	}
+	hub.put("order", "reassigned", "new")
+	requireEqual(t, "live leaf count", len(syncUntilUnchanged(t, hub, newFixture(t), "order")), 5)
+}

@@ -1,0 +1,50 @@
+package store
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// addAmbiguousLeaves returns the winners of CouchDB and of format version 1.
+func (f *fixture) addAmbiguousLeaves() (winner, formerWinner revtree.RevisionID) {
+	return f.apply(newPathEdit(f.t, "order", strings.Repeat("f", 32), 1, 1, "crew")), f.apply(newPathEdit(f.t, "order", "g", 1, 1, "crew"))
+}
+
+func TestDisambiguateWinners(t *testing.T) {
+	f := newFixture(t)
+	_, formerWinner := f.addAmbiguousLeaves()
+	texts, entries := f.listLiveTexts("order"), scanAll(t, f.Handle, "crew")
+	for _, expectsChange := range []bool{true, false} {
+		isChanged, err := f.db.DisambiguateWinners(entries)
+		require.NoError(t, err)
+		requireEqual(t, "isChanged", isChanged, expectsChange)
+	}
+	leaves := f.getLeaves("order")
+	requireEqual(t, "generation of the winner", leaves[0].Generation(), 2)
+	requireEqual(t, "other leaves", leaves[1:], []revtree.RevisionID{formerWinner})
+	requireEqual(t, "live bodies", f.listLiveTexts("order"), texts)
+}
+
+func TestMigrationReindexesFormerWinners(t *testing.T) {
+	f := newFixture(t)
+	winner, formerWinner := f.addAmbiguousLeaves()
+	var pointer header
+	require.NoError(t, f.db.readLocked("order", func(_ *reader, stored *header) (err error) {
+		pointer, err = decodePointer(stored.appendPointer(nil))
+		return err
+	}))
+	pointer.winner, pointer.flags = revtree.AppendRevisionID(nil, formerWinner), pointer.flags&^flagAmbiguousWinner
+	require.NoError(t, f.db.commitDurably(func(batch writeBatch) {
+		batch.set(f.db.space.appendKey(nil, kindPointer, "order"), pointer.appendPointer(nil))
+		batch.delete(catalog.appendPrefix(nil, kindMigratedVersion))
+	}))
+	for range 2 {
+		f.reopen()
+		entry := scanAll(t, f.Handle, "crew")[0]
+		requireEqual(t, "winner, flag and sequence", []any{entry.Winner, entry.HasAmbiguousWinner, entry.Sequence}, []any{winner, true, pointer.sequence + 1})
+	}
+	requireEqual(t, "first sequence of the second epoch", f.db.Epochs()[1].FirstSequence, pointer.sequence+1)
+}
