@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -21,7 +20,7 @@ type retentionPolicy struct {
 }
 
 func (d *Database) getRetentionPolicy() retentionPolicy {
-	return retentionPolicy{time.Now(), errors.Is(d.engine.checkWritable(), ErrDiskFull)}
+	return retentionPolicy{time.Now(), d.engine.isOutOfSpace()}
 }
 
 // hasExpired takes a recheckMarker.retainedAt, which is 0 before the retention has begun.

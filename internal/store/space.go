@@ -126,6 +126,9 @@ func (s *Store) measureFreeBytes() uint64 {
 	return usage.AvailBytes
 }
 
+// MeasureFreeBytes returns the free space of the database's disk, the reserve included.
+func (d *Database) MeasureFreeBytes() uint64 { return d.engine.store.measureFreeBytes() }
+
 func (s *Store) hasFreeBytes(byteCount uint64) bool { return s.measureFreeBytes() >= byteCount }
 
 // hasGainedSpace tells the supervisor whether a read-only engine may now open for writes. It need not

@@ -14,6 +14,7 @@ import (
 	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/disktest"
 	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/revtree"
 )
 
 // A small tablet has a reserve of 2 MiB, and starts downloads up to 5.5 MiB.
@@ -143,4 +144,19 @@ func TestCompactionThatFillsTheDiskIsNotRepeated(t *testing.T) {
 		require.NoError(t, errors.Join(tablet.db.Compact(t.Context()), tablet.store.Statistics().Failure))
 		requireEqual(t, "compactions run again", tablet.store.Statistics().CompactionCount > 0, true)
 	})
+}
+
+func TestRefusedAttachmentEndsTheRetentionOfUploadedEdits(t *testing.T) {
+	hub := newFixture(t)
+	tablet, _ := newSmallTablet(t)
+	tablet.putAttachments("a", "crew", buildMebibytes("abc")...)
+	syncDocument(t, tablet.Handle, hub.Handle, "a")
+	hub.put("a", "reassigned", "other")
+	removal := readTransfer(t, hub.Handle, TransferRequest{ID: "a", Basis: getBasis(t, tablet.Handle, "a")}, []string{"crew"}).Removal
+	removal.Confirmed, removal.IsSingleCopy = true, true
+	// Only the second would fit in place of the retained attachments.
+	for index, length := range []int64{smallDiskBytes, 4 << 20} {
+		require.ErrorIs(t, tablet.PrepareDownloads("b", []revtree.Attachment{{Name: "video", Length: length}}), ErrDiskFull)
+		requireEqual(t, "Dropped", mergeIncoming(t, tablet.Handle, Incoming{ID: "a", Removal: removal}, true).Dropped, index == 1)
+	}
 }
