@@ -28,16 +28,7 @@ A test of the line limit took 48 s and exposed a quadratic case. `bufio.ScanLine
 start after every read, and the byte-order-mark transcoder returns 4 KiB per read. Remembering the searched length
 made it linear.
 
-## What `import` does with `_rev`
-
-Three uses compete: export then import elsewhere, export then edit and import back, and moving conflicts.
-
-- Always sending `new_edits=false` silently ignores an edited line, because its revision id is already known.
-- Always treating `_rev` as the parent refuses every line of an import into an empty database.
-- Retrying a conflict without `_rev` would bring deleted documents back.
-
-So a line is replicated only if it has `_revisions`, and `_rev` is removed only if `_all_docs` says that the database
-has never held the id.
+The line scanner and its parallel parser were later replaced; see [import.md](import.md).
 
 ## The Go API
 

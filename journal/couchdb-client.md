@@ -78,3 +78,18 @@ One whose MD5 matches an attachment of a local leaf is not fetched. CouchDB's di
 attachment covers its gzipped form, so the client asks for gzip and hashes the bytes before and after
 decompression. Such an attachment has another digest in Coppice, and is fetched again with each
 revision of its document. Photos are not affected.
+
+## A 202 is not durable
+
+A CouchDB cluster answers 202 when a write reached fewer copies than its quorum. The client took every 2xx for success and
+checkpointed past it, so the loss of one CouchDB node could lose the revision for good.
+
+| Option | Outcome |
+|---|---|
+| Fail the session, and retry | Not enough. The next `_revs_diff` finds the revision on its one copy, so nothing is sent and the push succeeds |
+| List the revisions as failures, which later sessions retry | The list holds 1,000. The rest would meet `_revs_diff` again |
+| Store the local sequence at the time of the 202, and send every change up to it whatever `_revs_diff` says | Chosen. One local document, no limit, and it survives a restart. It resends what lies between the checkpoint and that sequence, attachments included |
+
+A repeated write must not count as progress, or a one-shot push to a cluster with one degraded shard would never give up.
+The test turns the 201 of a real server into a 202; no CouchDB cluster was run. A write whose response is lost is still
+confirmed by `_revs_diff` alone.

@@ -1,0 +1,57 @@
+# Importing other tools' exports
+
+`import` read one document per line. Given an `_all_docs` response, its rows, a `_bulk_docs` body, a change feed or a
+pouchdb-dump, it stored the wrapper objects under generated ids and reported success. It also removed `_rev`, so every imported
+document conflicted with its original as soon as a device pushed that.
+
+## Telling a wrapper from a document
+
+| Option | Outcome |
+|---|---|
+| A `--format` flag | The default would still misread. Rejected |
+| Decide by the first line | Fails for indented JSON and for concatenated pages of `_find` |
+| Decide for each object by its set of member names | Chosen. With `_id` it is a document. Without, it is a wrapper if its names are those of a known one, an error if it only resembles one, and else a document |
+
+The last member can decide (`{"rows":[...],"_id":"a"}`), which conflicts with streaming. A list is therefore buffered until it
+exceeds 8 MB, the limit of a body. From there it cannot be part of a document, and is streamed.
+
+Output of the real tools corrected three guesses:
+
+- couchbackup 2.11 writes `contentType`, not `content_type`, so every photo would have become `application/octet-stream`.
+- With `att_encoding_info`, CouchDB marks inline data `"encoding":"gzip"` although it is decoded, and its digest covers the
+  encoded bytes. Neither can be checked against `data`.
+- couchbackup omits attachment data by default, and `_find` always. Storing such a revision without its photos would stop a
+  later replication from fetching them, so it is refused.
+
+Of 71 generated variants of three exports, two were misread: a couchbackup header with one member more or less became a
+document. Headers are now recognized by their marks alone. A first rule also took `{"id":"wo-1","docs":[{"name":"plan.pdf"}]}` for
+a result of `_bulk_get`.
+
+## What `_rev` without `_revisions` means
+
+Three uses compete: moving documents to another database, editing an export and importing it back, and repeating an import.
+
+| Option | Failure |
+|---|---|
+| Always `new_edits=false` | An edited line is silently ignored, because its revision is known |
+| Always the parent | An empty database refuses every line |
+| Remove it if the id is new (the first design) | False conflicts with the source's devices |
+| Store any unknown revision as a leaf | A second, later export makes a false conflict of every document that changed in between |
+| Keep it if the id is new; compare the content if it is a leaf; else refuse | Chosen |
+
+The comparison matters: without it, repeating an interrupted import gave every document a new revision, which conflicts with
+the next edit from a device. An older revision on a device still conflicts, because nothing links it; the command counts
+those documents.
+
+## Cost
+
+100,000 documents of 1.9 KB with `_rev`, from a file into an empty database on loopback; three alternating runs on a busy
+32-core machine. The figures are the client's.
+
+| Reader | Input | Wall time, s | CPU time, s | Peak memory, MiB |
+|---|---|---|---|---|
+| Lines, parsed in parallel (d3e9d77) | JSON Lines, 192 MB | 2.28, 2.15, 2.36 | 5.07, 4.66, 5.29 | 76 |
+| One JSON stream | The same | 2.89, 2.73, 3.05 | 4.23, 3.97, 4.63 | 68 |
+| One JSON stream | `_all_docs` on one line, 202 MB | 4.39, 4.40, 4.39 | 6.94, 7.02, 7.02 | 73 |
+
+A JSON stream cannot be split without parsing it, so JSON Lines take 27% longer. One reader for all formats was worth that.
