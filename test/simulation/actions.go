@@ -27,6 +27,7 @@ var actions = []action{
 	{name: "import new revision", weight: 3, seedPercent: 20, runOnProcess: (*process).importNewRevision},
 	{name: "import old revision", weight: 3, seedPercent: 20, runOnProcess: (*process).importOldRevision},
 	{name: "import many branches", weight: 1, seedPercent: 15, runOnProcess: (*process).importManyBranches},
+	{name: "receive defective state", weight: 2, seedPercent: 15, runOnProcess: (*process).receiveDefectiveState},
 	{name: "read", weight: 4, seedPercent: 70, runOnProcess: (*process).readDocuments},
 	{name: "read feed", weight: 4, seedPercent: 70, runOnProcess: (*process).readFeed},
 	{name: "read status", weight: 3, seedPercent: 40, runOnProcess: (*process).readSyncStatus},

@@ -77,8 +77,9 @@ func (d *document) identifyWinnerCopy(revisionID string) *model.Revision {
 		content := parent.Content
 		for _, content.Body = range append([]string{parent.Body}, parent.AlternativeBodies...) {
 			if computeRevisionID(parent, content) == revisionID && d.CanBeAmbiguousWinner(parent) {
-				d.AddAttempt(revisionID, parent, content)
-				return d.AddAttempt(revisionID, parent, content)
+				revision := d.AddAttempt(revisionID, parent, content)
+				revision.AttemptCount, d.authors[revision] = 2, slices.Clone(d.authors[parent])
+				return revision
 			}
 		}
 	}

@@ -34,6 +34,9 @@ const (
 // off from the network and from the replica's disk, and nothing that it returns counts.
 type process struct {
 	*replica
+	// expectedAlarmCount counts the alarms that the defective device explains.
+	expectedAlarmCount atomic.Uint64
+
 	node    *node.Node
 	disk    *simdisk.Disk
 	host    *simnet.Host

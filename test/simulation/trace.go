@@ -76,7 +76,7 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 	record.Attrs(func(attribute slog.Attr) bool {
 		// Only the merge guards log an error with this key. A flipped bit does not excuse them.
 		if record.Level == slog.LevelError && attribute.Key == "document" {
-			h.process.fleet.reportFailure(h.process.name, "alarm: %s: %s", attribute.Value, record.Message)
+			h.process.checkMergeAlarm(attribute.Value.String(), record.Message)
 		}
 		text.WriteString(" " + attribute.String())
 		return true

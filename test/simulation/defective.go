@@ -1,0 +1,108 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	productdocument "github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/revtree/revtreetest"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/simulation/model"
+)
+
+// This file sends what a defective device might: inflated counters, summary entries of writers that never
+// existed, a leaf that could descend from any other, and several bodies under one id and one dot.
+// The document may then raise alarms and show false conflicts. Every other check still applies to it.
+
+const defectiveGeneration = 5000
+
+func (p *process) receiveDefectiveState(random *rand.Rand) {
+	d, handle := p.fleet.pickDocument(random), p.getReadyHandle()
+	if handle == nil {
+		return
+	}
+	var summary revtree.Summary
+	if err := handle.View(d.ID, func(stored *store.Document) error {
+		summary = slices.Clone(stored.State.Summary())
+		return nil
+	}); !errors.Is(err, store.ErrNotFound) && !p.checkError("read "+d.ID, err) {
+		return
+	}
+	leaf, isLive := p.addDefectiveLeaf(d, random)
+	if !isLive {
+		return
+	}
+	device := handle.Database().WithAccess(store.Access{Name: "defective", ReadAll: true, WriteAll: true, Tier: store.TierDevice})
+	transfer := encodeDefectiveTransfer(d, leaf, drawWrongEntries(d, leaf, summary, random))
+	results, err := device.Merge(store.MergeBatch{Documents: []store.Incoming{{ID: d.ID, Transfer: transfer}}})
+	if p.checkError("Merge", err) && p.checkError("merge into "+d.ID, results[0].Err) {
+		p.logEvent("%s: merged the defective leaf %s", d.ID, leaf.ID)
+		p.observeDocument(d)
+	}
+}
+
+// addDefectiveLeaf enters a new root into the edit graph, or another body of the previous one.
+func (p *process) addDefectiveLeaf(d *document, random *rand.Rand) (leaf revtree.Leaf, isLive bool) {
+	var revision *model.Revision
+	if drawPercent(random, 60) {
+		p.fleet.withLock(func() { revision = d.defectiveRoot })
+	}
+	channels, newID := p.drawWritableChannels(random), fmt.Sprintf("%d-%016x%016x", defectiveGeneration, random.Uint64(), random.Uint64())
+	if revision != nil {
+		channels = revision.Channels
+	}
+	content := p.fleet.drawContent(random, channels, false)
+	content.Attachments = nil
+	isLive = !isClosed(p.fleet.healed) && p.withLiveLock(func() {
+		if revision == nil {
+			revision = d.AddAttempt(newID, nil, content)
+			revision.Generation, d.defectiveRoot, d.HasDefectiveWriter = defectiveGeneration, revision, true
+		}
+		revision.AlternativeBodies = append(revision.AlternativeBodies, content.Body)
+		leaf = revtree.Leaf{ID: parseRevisionID(revision), Channels: channels, Body: []byte(content.Body)}
+		child := d.AddAttempt(revtree.NewSplitChildID(leaf.ID, productdocument.ComputeContentHash(&leaf)).String(), revision, content)
+		d.authors[revision], d.authors[child] = append(d.authors[revision], p.replica), p.fleet.replicas
+	})
+	return leaf, isLive
+}
+
+// drawWrongEntries returns inflated entries of summary, and entries of unknown writers.
+func drawWrongEntries(d *document, leaf revtree.Leaf, summary revtree.Summary, random *rand.Rand) (entries revtree.Summary) {
+	for _, entry := range summary {
+		entry.Counter = min(1<<62, pickOne(random, entry.Counter+1, entry.Counter+1<<26, 1<<62))
+		// One wrong counter in 32,768 has a valid checksum, and is outside the promise.
+		transfer, err := revtree.DecodeTransfer(encodeDefectiveTransfer(d, leaf, revtree.Summary{entry}))
+		if err != nil {
+			panic(err)
+		}
+		if result, _ := new(revtree.State).MergeTransfer(transfer, revtree.Options{DocumentID: d.ID}); result.HasInvalidCounter && drawPercent(random, 50) {
+			entries = append(entries, entry)
+		}
+	}
+	for range pickOne(random, 0, 0, 0, 200) {
+		entries = entries.Union(revtree.Summary{{Writer: revtree.WriterID(random.Uint64()), Counter: 1}})
+	}
+	return entries
+}
+
+// encodeDefectiveTransfer returns a state that holds only leaf, with a dot that depends on its id.
+func encodeDefectiveTransfer(d *document, leaf revtree.Leaf, entries revtree.Summary) []byte {
+	options := revtree.Options{DocumentID: d.ID, Writer: revtree.WriterID(leaf.ID.Fingerprint())}
+	return revtreetest.EncodeTransfer(leaf, []revtree.RevisionID{leaf.ID}, options, entries)
+}
+
+// checkMergeAlarm fails the run unless the defective device has written the document id.
+func (p *process) checkMergeAlarm(id, message string) {
+	f, isExpected := p.fleet, false
+	f.withLock(func() {
+		isExpected = slices.ContainsFunc(f.documents, func(d *document) bool { return d.ID == id && d.HasDefectiveWriter })
+	})
+	if isExpected {
+		p.expectedAlarmCount.Add(1)
+	} else {
+		f.reportFailure(p.name, "alarm: %s: %s", id, message)
+	}
+}
