@@ -10,7 +10,7 @@ import (
 )
 
 // Conflicts iterates over the ids of the documents that have more than one live leaf, in id
-// order. A channel other than "" selects its documents. The loop may resolve them.
+// order. A channel other than "" or "*" selects its documents. The loop may resolve them.
 func (db *DB) Conflicts(channel string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		afterID := ""
@@ -19,7 +19,7 @@ func (db *DB) Conflicts(channel string) iter.Seq2[string, error] {
 			if err != nil {
 				return nil, true, err
 			}
-			entries, err := handle.ListConflicts(channel, afterID, pageSize)
+			entries, err := edit.ListConflicts(handle, channel, afterID, pageSize)
 			for _, entry := range entries {
 				ids, afterID = append(ids, entry.ID), entry.ID
 			}

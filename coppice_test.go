@@ -95,6 +95,7 @@ func TestErrors(t *testing.T) {
 	for _, name := range []string{"Orders", "_auth"} {
 		expectError(t, "database "+name, getError(coppice.Open(t.TempDir(), name, coppice.Options{})), coppice.ErrInvalid)
 	}
+	expectError(t, "negative cache size", getError(coppice.Open(t.TempDir(), "orders", coppice.Options{CacheBytes: -1})), coppice.ErrInvalid)
 	expectError(t, "empty id", getError(db.Put("", "", Order{})), coppice.ErrInvalid)
 	expectError(t, "malformed parent", getError(db.Put("a", "two", Order{})), coppice.ErrInvalid)
 	expectError(t, "delete without a parent", getError(db.Delete("a", "")), coppice.ErrInvalid)

@@ -39,6 +39,9 @@ func Open(directory, name string, options Options) (*DB, error) {
 	if directory == "" {
 		return nil, fmt.Errorf("%w: directory is empty", ErrInvalid)
 	}
+	if options.CacheBytes < 0 {
+		return nil, fmt.Errorf("%w: CacheBytes is %d, expected 0 or more", ErrInvalid, options.CacheBytes)
+	}
 	if err := store.ValidateUserDatabaseName(name); err != nil {
 		return nil, wrapInvalid(err)
 	}

@@ -1,11 +1,13 @@
 package edit
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"slices"
 	"strings"
 
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
@@ -13,6 +15,19 @@ import (
 
 // maxExtensionBytes bounds the end of an attachment name that a rename treats as a file extension.
 const maxExtensionBytes = 16
+
+// ListConflicts is store.Handle.ListConflicts for a channel as a user writes it. "*" is every channel, and
+// a list is an error, where either would otherwise find no conflicts.
+func ListConflicts(handle *store.Handle, channel, afterID string, limit int) ([]store.Entry, error) {
+	if channel == auth.AllChannels {
+		channel = ""
+	} else if strings.Contains(channel, ",") {
+		if isUsed, err := IsChannelUsed(handle, channel); !isUsed {
+			return nil, cmp.Or(err, fmt.Errorf("%w: `channel` is %.300q, expected one channel", store.ErrInvalidArgument, channel))
+		}
+	}
+	return handle.ListConflicts(channel, afterID, limit)
+}
 
 // Resolution describes the end of a conflict.
 type Resolution struct {
@@ -63,7 +78,7 @@ func (r *Resolution) buildEdit(d *store.Document) (edit store.Edit, err error) {
 	}
 	candidates := slices.Clone(edit.Attachments)
 	for _, stub := range edit.AttachmentStubs {
-		attachment, found := findAttachment(stub, leaves)
+		attachment, found := store.FindStub(stub, leaves)
 		if !found {
 			return edit, fmt.Errorf("%w: no leaf has an attachment that matches the stub %q", store.ErrMissingAttachment, stub.Name)
 		}
@@ -77,18 +92,6 @@ func (r *Resolution) buildEdit(d *store.Document) (edit store.Edit, err error) {
 		}
 	}
 	return edit, setAttachments(&edit, leaves[0], assignUniqueNames(candidates))
-}
-
-// findAttachment returns the first attachment of leaves that has the name of stub, and its digest if it has one.
-func findAttachment(stub store.AttachmentStub, leaves []*revtree.Leaf) (revtree.Attachment, bool) {
-	for _, leaf := range leaves {
-		for _, attachment := range leaf.Attachments {
-			if attachment.Name == stub.Name && (stub.MD5 == [16]byte{} || stub.MD5 == attachment.MD5) {
-				return attachment, true
-			}
-		}
-	}
-	return revtree.Attachment{}, false
 }
 
 // assignUniqueNames returns candidates by name, without repeats. No rename takes the name of a candidate.

@@ -29,7 +29,7 @@ func (e *exchange) listConflicts() error {
 	if e.queryError != nil {
 		return e.queryError
 	}
-	entries, err := e.handle.ListConflicts(e.query.Get("channel"), e.query.Get("after"), limit+1)
+	entries, err := edit.ListConflicts(e.handle, e.query.Get("channel"), e.query.Get("after"), limit+1)
 	if err != nil {
 		return err
 	}

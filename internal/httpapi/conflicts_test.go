@@ -13,6 +13,8 @@ func TestListAndResolveConflicts(t *testing.T) {
 	s.get("/db/_conflicts?limit=2").check("rows.*.id", "a b").check("rows.0", `{"conflicts":["2-l"],"id":"a","rev":"2-w"}`).check("next", "b")
 	s.get("/db/_conflicts?limit=2&after=b&include_docs=true").check("rows.*.doc._id", "c").check("next", "null")
 	s.get("/db/_conflicts?channel=x").check("rows.*.id", "a c")
+	s.get("/db/_conflicts?channel=*").check("rows.*.id", "a b c")
+	s.expect(400, "GET", "/db/_conflicts?channel=x,y", "").checkReason("`channel`")
 	s.withChannels("crew", "y").get("/db/_conflicts").check("rows.*.id", "b")
 	s.get("/db/_tree/a").check("winner", "2-w").check("leaves.*.rev", "2-w 2-l").
 		check("revisions.*.rev", "1-r 2-l 2-w").check("revisions.*.parent", "- 1-r 1-r").check("summary.*.counter", "2")
@@ -29,4 +31,25 @@ func TestListAndResolveConflicts(t *testing.T) {
 	s.expect(201, "POST", "/db/_resolve/b", `{"leaves":["2-l","2-w"],"doc":{"n":3,"channels":["y"]}}`)
 	s.get("/db/b?revs=true").check("n", "3").check("_revisions.ids.1", "w")
 	s.get("/db/_conflicts").check("rows.*.id", "c")
+}
+
+func TestResolutionSelectsAttachments(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	// The winner's "f" holds "w". The loser's holds "hi", which has this digest and this rename.
+	const loserStub, renamed = `"f":{"stub":true,"digest":"md5-SfaKXIST7CwL9ImCHCH8Ow=="}`, "f-8f434346"
+	for id, test := range map[string]struct{ members, expected string }{
+		"kept":      {`"keep":"2-w"`, "dw== aGk= Zw=="},
+		"listed":    {`"doc":{"_attachments":{"f":{"stub":true}}}`, "dw== aGk= Zw=="},
+		"discarded": {`"discard_attachments":true`, "dw== - -"},
+		"selected":  {`"discard_attachments":true,"doc":{"_attachments":{` + loserStub + `}}`, "aGk= - -"},
+	} {
+		s.putPath(id, `"_attachments":{"f":{"data":"aGk="},"g":{"data":"Zw=="}},`, "l", "r")
+		s.putPath(id, `"_attachments":{"f":{"data":"dw=="}},`, "w", "r")
+		s.expect(412, "POST", "/db/_resolve/"+id, `{"leaves":["2-w","2-l"],"doc":{"_attachments":{"h":{"stub":true}}}}`)
+		s.expect(201, "POST", "/db/_resolve/"+id, `{"leaves":["2-w","2-l"],`+test.members+`}`)
+		resolved := s.get("/db/" + id + "?attachments=true")
+		actual := resolved.query("_attachments.f.data") + " " + resolved.query("_attachments."+renamed+".data") + " " + resolved.query("_attachments.g.data")
+		expectEqual(t, "attachments of "+id, actual, test.expected)
+	}
 }

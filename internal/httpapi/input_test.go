@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"strings"
@@ -127,7 +128,7 @@ func TestEscapedSlashBesideUnescapedCharacter(t *testing.T) {
 	t.Parallel()
 	s := startTestServer(t)
 	// Go's client would escape the path again.
-	request, recorder := httptest.NewRequest("PUT", "/db/user%2Fauth0|4^2", strings.NewReader("{}")), httptest.NewRecorder()
+	request, recorder := httptest.NewRequest(http.MethodPut, "/db/user%2Fauth0|4^2", strings.NewReader("{}")), httptest.NewRecorder()
 	request.SetBasicAuth(testAdminUser, testAdminPassword)
 	s.server.ServeHTTP(recorder, request)
 	s.get("/db/_all_docs").check("rows.*.id", "user/auth0|4^2")

@@ -205,9 +205,9 @@ func buildAttachments(edit *Edit, generation uint64, ancestors, leaves []*revtre
 	}
 	limitRevisionPositions(attachments, generation)
 	for _, stub := range edit.AttachmentStubs {
-		attachment, found := findStub(stub, ancestors)
+		attachment, found := FindStub(stub, ancestors)
 		if !found && stub.MD5 != [16]byte{} {
-			attachment, found = findStub(stub, leaves)
+			attachment, found = FindStub(stub, leaves)
 		}
 		if !found {
 			return nil, fmt.Errorf("%w: no stored attachment matches the stub %q", ErrMissingAttachment, stub.Name)
@@ -227,7 +227,8 @@ func limitRevisionPositions(attachments []revtree.Attachment, generation uint64)
 	}
 }
 
-func findStub(stub AttachmentStub, leaves []*revtree.Leaf) (revtree.Attachment, bool) {
+// FindStub returns the first attachment of leaves that matches stub.
+func FindStub(stub AttachmentStub, leaves []*revtree.Leaf) (revtree.Attachment, bool) {
 	for _, leaf := range leaves {
 		index, found := slices.BinarySearchFunc(leaf.Attachments, stub.Name, func(a revtree.Attachment, name string) int {
 			return strings.Compare(a.Name, name)
