@@ -331,7 +331,7 @@ func (p *process) shutDown() {
 func (p *process) checkAlarms() {
 	statistics, damage := p.node.Store().Statistics(), p.node.Store().Damage()
 	isCorrected := damage != nil && !damage.MayHaveLostData && p.fleet.hasCorrectableDamage.Load()
-	if (statistics.AlarmCount > 0 || (statistics.CorruptionCount > 0 || damage != nil) && !isCorrected) && !p.isDamaged.Load() {
+	if (statistics.AlarmCount > p.expectedAlarmCount.Load() || (statistics.CorruptionCount > 0 || damage != nil) && !isCorrected) && !p.isDamaged.Load() {
 		p.fleet.reportFailure(p.name, "alarm: AlarmCount %d, CorruptionCount %d, Damage %v, expected none", statistics.AlarmCount, statistics.CorruptionCount, damage)
 	}
 }
