@@ -163,7 +163,11 @@ func (c *checker) checkChannel(id string, h *header, channel []byte, inAudience 
 	if err != nil {
 		return err
 	}
-	if _, _, origin, err := decodeEntry(key, value); err != nil || !bytes.Equal(value, h.appendEntry(nil, id, origin, inAudience)) {
+	stored, storedID, origin, err := decodeEntry(key, value)
+	if len(stored.channels) > maxEntryChannelBytes && bytes.Equal(stored.channels, h.channels) {
+		value = stored.appendEntry(nil, string(storedID), origin, false) // format version 1 lists any number of channels
+	}
+	if err != nil || !bytes.Equal(value, h.appendEntry(nil, id, origin, inAudience)) {
 		return fmt.Errorf("entry of channel %q at sequence %d is missing or differs from the pointer", channel, h.sequence)
 	}
 	return nil
@@ -181,6 +185,9 @@ func (c *checker) checkState(id string, h *header) error {
 	expected.sequence = h.sequence
 	expected.flags |= h.flags & flagRewritten
 	expected.addLocalFlags(h.flags)
+	if expected.flags&^h.flags&flagAmbiguousWinner != 0 { // format version 1, until reindexStaleWinners
+		expected.flags, expected.winner = expected.flags&^flagAmbiguousWinner, h.winner
+	}
 	if !bytes.Equal(expected.appendPointer(nil), h.appendPointer(nil)) {
 		return errors.New("pointer differs from the state")
 	}
