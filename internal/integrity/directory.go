@@ -122,6 +122,17 @@ func (d Directory) quarantineFile(name string) error {
 	return nil
 }
 
+// RemoveQuarantinedFiles deletes the damaged files that Inspection.Correct has replaced.
+func (d Directory) RemoveQuarantinedFiles() error {
+	names, err := d.FS.List(d.Path)
+	for _, name := range names {
+		if strings.HasPrefix(name, damagedPrefix) {
+			err = errors.Join(err, d.FS.Remove(d.joinPath(name)))
+		}
+	}
+	return err
+}
+
 func (d Directory) sync() error { return SyncDirectory(d.FS, d.Path) }
 
 // SyncDirectory makes the entries of a directory durable.

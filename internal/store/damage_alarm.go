@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -103,16 +104,18 @@ func (s *Store) RecordDamage(events ...DamageEvent) {
 	}
 }
 
-// AcknowledgeDamage durably clears the alarm, and deletes the engine that the latest rebuild replaced.
+// AcknowledgeDamage durably clears the alarm, and deletes the engine files that repairs have replaced.
 func (s *Store) AcknowledgeDamage() error {
 	// A repair holds catalogSemaphore, and an interrupted one needs both directories.
 	return s.updateCatalog(func(*generation) error {
 		s.alarm.semaphore <- struct{}{}
 		defer func() { <-s.alarm.semaphore }()
-		for _, name := range []string{damagedDirectoryName, damageFileName} {
-			if err := s.options.FS.RemoveAll(s.joinPath(name)); err != nil {
-				return classifyError(err)
-			}
+		if err := errors.Join(
+			integrity.Directory{FS: s.options.FS, Path: s.joinPath(engineDirectoryName)}.RemoveQuarantinedFiles(),
+			s.options.FS.RemoveAll(s.joinPath(damagedDirectoryName)),
+			s.options.FS.RemoveAll(s.joinPath(damageFileName)),
+		); err != nil {
+			return classifyError(err)
 		}
 		s.alarm.current.Store(nil)
 		s.alarm.isUnsaved = false

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -236,4 +237,58 @@ func TestLostTailAfterPowerLoss(t *testing.T) {
 			requireEqual(t, "start of the new epoch", epochs[len(epochs)-1].FirstSequence, f.db.DurableSequence())
 		})
 	}
+}
+
+// TestDamageInFormatVersion1 removes the evidence that format 1 does not have.
+func TestDamageInFormatVersion1(t *testing.T) {
+	scenario := buildDamageScenarios(t)["clean shutdown"]
+	for _, path := range append(scenario.image.listPaths("MIRROR-"), scenario.findNewestPath(integrity.WatermarkName)) {
+		delete(scenario.image, path)
+	}
+	for index, test := range []struct {
+		pattern   string
+		fault     fileFault
+		lostCount int
+	}{
+		{".log", flipBitAt(0.99), 0}, {".log", overwriteAt(0.31), 1}, {".log", overwriteAt(0.99), 1}, {"marker.manifest", removeFile, 0},
+		{"/MANIFEST-", flipBitAt(0.3), 0}, {"/MANIFEST-", flipBitAt(1), 0}, {"/MANIFEST-", truncateAt(1), 0}, {"/MANIFEST-", removeFile, 0},
+	} {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			f := scenario.repair(t, scenario.applyFault(t, test.fault, scenario.findNewestPath(test.pattern)))
+			requireEqual(t, "lost document count", scenario.countLostDocuments(f), test.lostCount)
+		})
+	}
+}
+
+func TestRunningStoreRepairsLostTable(t *testing.T) {
+	for name, damageFile := range map[string]func(path string) error{
+		"truncated": func(path string) error { return os.Truncate(path, 50_000) },
+		"missing":   func(path string) error { return errors.Join(os.Truncate(path, 0), os.Remove(path)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := openFixture(t, Options{Directory: t.TempDir(), Profile: ProfileTablet})
+			for index := range 20 {
+				f.put(fmt.Sprint(index), strings.Repeat("a", 8000))
+			}
+			require.NoError(t, f.db.Compact(t.Context()))
+			require.NoError(t, damageFile(f.getLastLevelTablePath()))
+			require.WaitUntil(t, "the store is repaired", func() bool {
+				_, _ = f.store.CheckInvariants() // reads every block
+				return f.store.Statistics().RepairCount == 1
+			})
+			f.bindDatabase()
+			requireEqual(t, "MayBeDamaged", f.db.MayBeDamaged("19"), true)
+		})
+	}
+}
+
+func TestRebuildRefusesUnknownFormatVersion(t *testing.T) {
+	f := newFixture(t)
+	f.isDamaged = true
+	require.NoError(t, f.db.commitDurably(func(batch writeBatch) { batch.set(catalog.appendPrefix(nil, kindVersion), []byte("3")) }))
+	f.put("a", strings.Repeat("a", 8000))
+	require.NoError(t, f.store.Close())
+	modifyFile(t, f.options.FS, f.store.joinPath(readDiskImage(t, f.options.FS).listPaths(".log")[0]), 0.5)
+	_, err := Open(f.options)
+	require.ErrorIs(t, err, ErrUnsupportedFormat)
 }

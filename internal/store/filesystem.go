@@ -2,10 +2,12 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/integrity"
@@ -118,6 +120,9 @@ func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 		}
 	}
 	file, err := fs.FS.Open(name, options...)
+	if isNotExist(err) && strings.HasSuffix(name, ".sst") && fs.failure.get() == nil {
+		err = fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
+	}
 	if err != nil {
 		fs.onReadError(err)
 		return nil, err
@@ -196,6 +201,10 @@ func (f *failStopFile) Write(data []byte) (int, error) {
 
 func (f *failStopFile) ReadAt(data []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(data, offset)
+	// Pebble reads only tables by offset, and only within their recorded size.
+	if errors.Is(err, io.EOF) && count < len(data) {
+		err = fmt.Errorf("%w: the table ends before offset %d", pebble.ErrCorruption, offset+int64(len(data)))
+	}
 	if err != nil {
 		f.fs.onReadError(err)
 	}

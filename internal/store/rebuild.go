@@ -34,6 +34,13 @@ func rebuildEngine(loader *keyLoader, inspection *integrity.Inspection) error {
 	if err := errors.Join(inspection.Salvage(l), l.flush()); err != nil {
 		return classifyError(err)
 	}
+	version, err := l.getValue(catalog.appendPrefix(nil, kindVersion))
+	if version != nil {
+		err = l.checkFormat()
+	}
+	if err != nil {
+		return err
+	}
 	return l.rebuildCatalog()
 }
 
