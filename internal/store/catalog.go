@@ -40,6 +40,7 @@ func (s *Store) loadGeneration(readOnlyCause error) (*generation, error) {
 	if readOnlyCause == nil || errors.Is(readOnlyCause, ErrDiskFull) && !errors.Is(readOnlyCause, ErrCorruption) {
 		for _, name := range slices.Sorted(maps.Keys(g.databases)) {
 			g.databases[name].collector.start()
+			go g.databases[name].verifyCodebooks()
 		}
 	}
 	return g, nil

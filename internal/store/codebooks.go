@@ -70,7 +70,7 @@ func (r *reader) checkCodebooks() error {
 	return r.scanCodebooks(func(key codebookKey, encoding []byte) error {
 		content, err := r.database.engine.store.readCodebookFile(key)
 		if err == nil && (content == nil || !bytes.Equal(content, encoding)) {
-			err = fmt.Errorf("%w: a copy of codebook %x is missing or damaged; compaction restores it", ErrCorruption, key.id)
+			err = fmt.Errorf("%w: a copy of codebook %x is missing or damaged", ErrCorruption, key.id)
 		}
 		return err
 	})
@@ -114,6 +114,15 @@ func (s *Store) restoreCodebookKey(key codebookKey, setKey func(key, value []byt
 		return err
 	}
 	return setKey(key.buildStorageKey(), encoding)
+}
+
+// verifyCodebooks runs once after each open, because nothing else reads the second copies.
+func (d *Database) verifyCodebooks() {
+	if d.acquire() != nil {
+		return
+	}
+	defer d.engine.release()
+	d.collector.logFailure("verifying codebooks failed", d.scrubCodebooks(context.Background()))
 }
 
 // scrubCodebooks is a step of Compact.
