@@ -46,6 +46,7 @@ var actions = []action{
 	{name: "stall fsync", weight: 2, seedPercent: 35, runOnProcess: (*process).stallFsync},
 	{name: "fail fsync", weight: 1, seedPercent: 20, runOnProcess: (*process).failFsync},
 	{name: "fill disk", weight: 1, seedPercent: 20, runOnProcess: (*process).fillDisk},
+	{name: "damage correctably", weight: 2, seedPercent: 25, runOnProcess: (*process).damageCorrectably},
 	{name: "take snapshot", weight: 2, seedPercent: 40, runOnProcess: (*process).takeSnapshot},
 	{name: "take backup", weight: 2, seedPercent: 15, runOnProcess: (*process).takeBackup},
 	{name: "use old disk", weight: 2, seedPercent: 50, runOnProcess: (*process).useOldDisk},
