@@ -90,7 +90,7 @@ func (f *fleet) syncUntilUnchanged() {
 	f.checkConvergence(syncWithFetches)
 	for _, r := range f.replicas {
 		if !slices.EqualFunc(r.state.Leaves(), f.replicas[0].state.Leaves(), func(left, right *Leaf) bool {
-			return HasEqualMetadata(left, right) && (bytes.Equal(left.Body, right.Body) || left.isTerminal())
+			return HasEqualMetadata(left, right) && (bytes.Equal(left.Body, right.Body) || left.IsTerminal())
 		}) {
 			f.t.Fatalf("the contents of the leaves %v differ between replicas", listLeafIDs(r.state))
 		}
@@ -148,7 +148,7 @@ func TestDefectiveLeavesLeaveDocumentWritable(t *testing.T) {
 			case r.state.LeafCount() == 0:
 				m.writeChild(r, Leaf{}, false)
 			case choice < 3:
-				if parent := r.state.Leaves()[m.random.IntN(r.state.LeafCount())]; !parent.isTerminal() {
+				if parent := r.state.Leaves()[m.random.IntN(r.state.LeafCount())]; !parent.IsTerminal() {
 					m.writeChild(r, *parent, m.random.IntN(5) == 0)
 				}
 			case choice < 8:

@@ -63,7 +63,7 @@ func (m *merger) findDuplicates() error {
 	for index := 0; index < len(m.incoming) && err == nil; index++ {
 		if b := &m.incoming[index]; b.outcome == outcomeShared {
 			local := s.findBranch(b.ID)
-			if !local.isTerminal() && !b.isTerminal() && (hasOtherOrigin(local.Dots, b.Dots) || !HasEqualMetadata(&local.Leaf, &b.Leaf)) {
+			if !local.IsTerminal() && !b.IsTerminal() && (hasOtherOrigin(local.Dots, b.Dots) || !HasEqualMetadata(&local.Leaf, &b.Leaf)) {
 				err = m.compareContents(local, b)
 			}
 		} else if b.outcome == outcomeSuperseded && s.findDescendant(b.ID).splitsAncestor(b.ID) {

@@ -70,7 +70,7 @@ func (s *State) ResolveParent(parent RevisionID) (*Leaf, error) {
 	if parent.IsZero() && s.liveLeafCount == 0 {
 		return s.Winner(), nil
 	}
-	if leaf := s.Leaf(parent); leaf != nil && !leaf.isTerminal() {
+	if leaf := s.Leaf(parent); leaf != nil && !leaf.IsTerminal() {
 		return leaf, nil
 	}
 	return nil, ErrConflict

@@ -12,8 +12,9 @@ import (
 // IsExhausted reports whether id can have no child that could itself be extended.
 func (id RevisionID) IsExhausted() bool { return id.generation >= MaxGeneration-1 }
 
-// isTerminal reports whether l is the tombstone of a terminated branch.
-func (l *Leaf) isTerminal() bool {
+// IsTerminal reports whether l is the tombstone of a terminated branch. Nothing can replace it, so
+// the store discards its body.
+func (l *Leaf) IsTerminal() bool {
 	return l.ID.generation == MaxGeneration && l.Deleted && len(l.Channels)+len(l.Attachments) == 0
 }
 
@@ -41,7 +42,7 @@ func (s *State) RestartBranch(parent RevisionID, leaf Leaf, options Options) (Re
 func (s *State) terminateBranch(id RevisionID, options Options) {
 	if id.generation < MaxGeneration {
 		s.addGeneratedLeaf(newTerminalLeaf(NewSplitChildID(id, xxh3.Hash128(id.appendEncodedHash(nil)).Bytes())), id, options)
-	} else if b := s.findBranch(id); !b.isTerminal() {
+	} else if b := s.findBranch(id); !b.IsTerminal() {
 		s.setTerminal(b, s.issueDot(&options, counterOriginal))
 	}
 }
@@ -55,7 +56,7 @@ func (m *merger) mergeTerminal(local, incoming *branch) {
 	case m.isWrite:
 	case slices.Equal(local.Dots, incoming.Dots):
 		s.setTerminal(local, s.issueDot(&m.options, counterOriginal))
-	case incoming.isTerminal():
+	case incoming.IsTerminal():
 		s.setTerminal(local, incoming.Dots)
 	}
 }

@@ -314,7 +314,7 @@ func (m *merger) applyChanges() {
 }
 
 func (m *merger) mergeShared(local, incoming *branch) {
-	if local.isTerminal() != incoming.isTerminal() {
+	if local.IsTerminal() != incoming.IsTerminal() {
 		m.mergeTerminal(local, incoming)
 	} else if len(incoming.Dots) > 0 && !slices.Equal(local.Dots, incoming.Dots) {
 		if dots := m.mergeSharedDots(local.Dots, incoming.Dots); !slices.Equal(dots, local.Dots) {

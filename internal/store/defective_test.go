@@ -309,3 +309,16 @@ func TestStatesThatWereAcceptedApartStillMerge(t *testing.T) {
 	hub.put("order", "reassigned", "new")
 	requireEqual(t, "live leaf count", len(syncUntilUnchanged(t, hub, newFixture(t), "order")), 5)
 }
+
+func TestTombstoneThatCannotBeReplacedKeepsNoBody(t *testing.T) {
+	f := newFixture(t)
+	f.put("order", "valid", "crew")
+	written, merged := newPathEdit(t, "order", "a", revtree.MaxGeneration, revtree.MaxGeneration), newPathEdit(t, "order", "b", revtree.MaxGeneration, revtree.MaxGeneration)
+	written.Deleted, merged.Deleted = true, true
+	f.apply(written)
+	require.NoError(t, mergeIncoming(t, f.getDeviceHandle("defective"), buildDefectiveTransfer(merged, nil), false).Err)
+	require.NoError(t, f.ReadBodies("order", []revtree.RevisionID{written.Path[0], merged.Path[0]}, func(revision revtree.RevisionID, body []byte) bool {
+		requireEqual(t, "body of "+revision.String(), string(body), "{}")
+		return true
+	}))
+}

@@ -97,6 +97,10 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 			return err
 		}
 		for _, leaf := range added {
+			if leaf.IsTerminal() {
+				leaf.Body = []byte("{}")
+				continue
+			}
 			if err := t.takeBody(&received, leaf, defersBodies); err != nil {
 				return err
 			}

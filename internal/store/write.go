@@ -158,6 +158,9 @@ func (t *transaction) addPath(c *change, edit *Edit, leaf revtree.Leaf, options 
 	if leaf.Attachments, err = buildAttachments(edit, leaf.ID.Generation(), ancestors, leaves); err != nil && !c.state.Contains(leaf.ID) {
 		return err
 	}
+	if leaf.IsTerminal() {
+		leaf.Body = []byte("{}")
+	}
 	isRepeated := held != nil && err == nil
 	result, err := c.state.AddPath(leaf, edit.Path, options)
 	if err != nil {
