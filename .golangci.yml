@@ -68,7 +68,7 @@ linters:
             - pkg: github.com/portmere/coppice/bench
             - pkg: github.com/portmere/coppice/test
         revtree:
-          files: ["${config-path}/internal/revtree/**", "!$test"]
+          files: ["${config-path}/internal/revtree/*.go", "!$test"]
           deny:
             - pkg: github.com/portmere/coppice
             - pkg: github.com/cockroachdb/pebble

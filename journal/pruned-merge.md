@@ -73,3 +73,4 @@ A limit on leaves or summary entries cannot be enforced by a merge without break
 legal states can have an illegal union. No limit at all lets one device exhaust a hub's memory. The compromise
 has two levels: a local write stops at the limit, and a merge at four times the limit. Four replicas can each
 fill a document alone and still converge; five cannot, and the document is set aside with nothing lost.
+That let one device block a document for everybody; [defective-devices.md](defective-devices.md) has what replaced it.

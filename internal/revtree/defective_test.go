@@ -21,7 +21,7 @@ func pullWithFetches(t testing.TB, target, source *State, options Options) Resul
 		if isReceived {
 			leaf.Body = source.Leaf(leaf.ID).Body
 		}
-		return newTestID(1, fmt.Sprint(leaf.ID, leaf.Deleted, leaf.Body)).hash, nil
+		return newTestID(1, fmt.Sprint(leaf.ID, leaf.Deleted, string(leaf.Body))).hash, nil
 	}
 	result, _ := pullState(t, target, source, options)
 	if err := target.Validate(); err != nil {
