@@ -47,6 +47,7 @@ func (l *Link) listSettings() []setting {
 		{"link.token_file", "link-token-file", &l.TokenFile, "`file` that holds the credential presented to upstreams and peers"},
 		{"link.token", "", &l.Token, ""},
 		{"link.manual", "manual", &l.Manual, "sync only on request"},
+		{"link.auth_source", "auth-source", &l.AuthSource, "get keys, users and revocations from this link's servers"},
 		{"link.revs_limit", "revs-limit", &l.RevsLimit, "revision ids kept per leaf (default: the database's setting)"},
 	}
 }

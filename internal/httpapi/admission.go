@@ -1,31 +1,52 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"net/http"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/node/readiness"
 )
 
-// authenticateIfCurrent replaces the outcome of authenticate with 503 while the system database is
-// catching up, because an old disk lacks revocations and an empty one lacks keys. The node's own admin needs
-// neither. A hub is admitted only if the two may be waiting for each other.
+// authenticateIfCurrent replaces the outcome of authenticate with 503 while the server cannot judge
+// the credential, because an old disk lacks revocations and an empty one lacks keys.
 func (e *exchange) authenticateIfCurrent(authenticate func() (*auth.Principal, error)) (*auth.Principal, error) {
-	n := e.server.node
-	// Readiness is read before and after authenticate, during which a catch-up may end or begin.
-	isStale := n.CheckReady(auth.DatabaseName) != nil
-	// An empty server that reaches no upstream or peer serves, but cannot tell an unknown key or user from a valid one.
-	isIncomplete := n.AwaitsFirstCredentials()
+	// The verdict is read before and after authenticate, during which a catch-up may end or begin.
+	before := e.server.node.GetVerdict(auth.DatabaseName)
 	principal, err := authenticate()
-	if errors.Is(err, auth.ErrNoCredentials) || err == nil && e.server.options.Authenticator.IsNodeAdmin(principal) {
-		return principal, err
+	if errors.Is(err, auth.ErrNoCredentials) {
+		return nil, err
 	}
-	isStale = isStale || n.CheckReady(auth.DatabaseName) != nil
-	if isStale && err == nil && principal.Role == auth.RoleHub && e.isSyncSession() && n.AwaitsUnreadyHub() {
-		return principal, nil
-	}
-	if isStale || isIncomplete && auth.IsRecordMissing(err) {
-		return nil, newError(http.StatusServiceUnavailable, "service_unavailable", "The server is catching up on credentials and revocations.")
+	for _, verdict := range []*readiness.Verdict{before, e.server.node.GetVerdict(auth.DatabaseName)} {
+		switch {
+		case err == nil && e.isAdmitted(principal, verdict):
+		case err == nil && verdict.AdmitsHubReaders && principal.Role == auth.RoleHub && e.isCredentialSession():
+			principal = principal.WithoutWrites()
+		case err == nil, !verdict.Credentials.AdmitsClients(), verdict.Credentials == readiness.AdmitKnown && auth.IsRecordMissing(err):
+			return nil, newError(http.StatusServiceUnavailable, "service_unavailable",
+				"The server is catching up on credentials and revocations: database %q %s.", auth.DatabaseName, verdict.Reason)
+		}
 	}
 	return principal, err
+}
+
+// isAdmitted tells whether an authenticated principal gets its ordinary access.
+func (e *exchange) isAdmitted(principal *auth.Principal, verdict *readiness.Verdict) bool {
+	return verdict.Credentials.AdmitsClients() || e.server.options.Authenticator.IsNodeAdmin(principal) ||
+		verdict.Credentials == readiness.AdmitDepots && principal.Role == auth.RoleDepot && (e.isCredentialSession() || e.route.Pattern == auth.WithdrawalsPath)
+}
+
+func (e *exchange) isCredentialSession() bool {
+	return e.isSyncSession() && e.databaseName == auth.DatabaseName
+}
+
+// bindContext returns the context of a long request, which ends when the caller's access does.
+func (e *exchange) bindContext() (context.Context, context.CancelFunc) {
+	ctx, cancel := e.server.options.Authenticator.Bind(e.request.Context(), e.principal)
+	// The node ends bound contexts when the verdict changes, which it may have since the admission.
+	if e.isAdmitted(e.principal, e.server.node.GetVerdict(auth.DatabaseName)) == e.principal.IsReadOnly {
+		cancel()
+	}
+	return ctx, cancel
 }

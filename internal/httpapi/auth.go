@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"strconv"
@@ -68,11 +67,6 @@ func (e *exchange) authorize(route *Route) error {
 
 func isRejectedCredential(err error) bool {
 	return errors.Is(err, auth.ErrUnauthorized) && !errors.Is(err, auth.ErrNoCredentials) || errors.Is(err, auth.ErrTooManyAttempts)
-}
-
-// bindContext returns the context of a long request, which ends when the caller's access does.
-func (e *exchange) bindContext() (context.Context, context.CancelFunc) {
-	return e.server.options.Authenticator.Bind(e.request.Context(), e.principal)
 }
 
 // translateAuthError converts an error of package auth to a response and returns any other unchanged.

@@ -126,6 +126,10 @@ func (s metricSink) addFlag(name, help string, isSet bool) {
 func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	sink, storage, sessions := metricSink{output: output}, c.node.Store().Statistics(), c.node.Statistics()
 	sink.addFlag("ready", "1 if the node serves clients.", c.node.CheckReady("") == nil)
+	if status := c.node.AuthStatus(); status != nil {
+		sink.addGauge("auth_lag_seconds", "Time since the node last held every revocation of its source.", status.LagSeconds)
+		sink.addFlag("auth_refusing", "1 while credentials are refused because revocations may be missing.", status.Refusal != "")
+	}
 	sink.addFlag("disk_full", "1 while writes are refused for lack of space.", storage.DiskFull)
 	sink.addFlag("storage_failed", "1 while an I/O error prevents writes.", storage.Failure != nil)
 	sink.addGauge("disk_bytes", "Size of the storage engine's files.", float64(storage.DiskBytes))

@@ -43,7 +43,7 @@ func (e *exchange) getWelcome() error {
 }
 
 func (e *exchange) getHealth() error {
-	if err := e.server.node.CheckReady(""); err != nil {
+	if err := e.server.node.CheckUp(); err != nil {
 		return err
 	}
 	return e.sendText(http.StatusOK, "{\"status\":\"ok\"}\n")
@@ -103,23 +103,24 @@ func (e *exchange) listActiveTasks() error {
 
 // nodeStatus is the body of GET /_status.
 type nodeStatus struct {
-	Name         string          `json:"name"`
-	Role         node.Role       `json:"role"`
-	Version      string          `json:"version"`
-	Online       bool            `json:"online"`
-	NotReady     string          `json:"not_ready,omitempty"`
-	DiskBytes    uint64          `json:"disk_bytes"`
-	DiskFull     bool            `json:"disk_full"`
-	StorageError string          `json:"storage_error,omitempty"`
-	Alarms       uint64          `json:"alarms"`
-	Corruptions  uint64          `json:"corruptions"`
-	Sync         node.Statistics `json:"sync"`
+	Name         string           `json:"name"`
+	Role         node.Role        `json:"role"`
+	Version      string           `json:"version"`
+	Online       bool             `json:"online"`
+	NotReady     string           `json:"not_ready,omitempty"`
+	DiskBytes    uint64           `json:"disk_bytes"`
+	DiskFull     bool             `json:"disk_full"`
+	StorageError string           `json:"storage_error,omitempty"`
+	Alarms       uint64           `json:"alarms"`
+	Corruptions  uint64           `json:"corruptions"`
+	Sync         node.Statistics  `json:"sync"`
+	Auth         *node.AuthStatus `json:"auth,omitzero"`
 }
 
 func (e *exchange) getStatus() error {
 	n, storage := e.server.node, e.server.store.Statistics()
 	status := nodeStatus{
-		Name: n.Name(), Role: n.Role(), Version: e.server.options.Version, Online: n.IsOnline(), Sync: n.Statistics(),
+		Name: n.Name(), Role: n.Role(), Version: e.server.options.Version, Online: n.IsOnline(), Sync: n.Statistics(), Auth: n.AuthStatus(),
 		DiskBytes: storage.DiskBytes, DiskFull: storage.DiskFull, Alarms: storage.AlarmCount, Corruptions: storage.CorruptionCount,
 	}
 	if err := n.CheckReady(""); err != nil {

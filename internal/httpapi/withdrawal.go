@@ -38,6 +38,7 @@ func (e *exchange) postWithdrawals() error {
 	}
 	if err == nil {
 		err = e.server.options.Authenticator.AcceptWithdrawals(e.principal, page)
+		e.server.node.CheckDepotReports()
 	}
 	return e.confirmAuthChange(err)
 }

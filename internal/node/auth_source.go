@@ -1,8 +1,149 @@
 package node
 
-import "github.com/portmere/coppice/internal/auth"
+import (
+	"cmp"
+	"errors"
+	"reflect"
+	"slices"
+	"time"
 
-// SetAuthenticator lets incoming sessions sign and verify attestations.
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/node/readiness"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// authSourceKey, in authDatabase, names the database whose link supplies its servers and credential.
+const authSourceKey = "link/source"
+
+// AuthStatus tells how current a server's revocations are.
+type AuthStatus struct {
+	// Source is the database whose link supplies them, and Server the server that last answered.
+	Source string `json:"source"`
+	Server string `json:"server"`
+	// LagSeconds is 0 while a session that has delivered every revocation is open. Otherwise it is the
+	// time since that was last so or, if it never was, since the link started.
+	LagSeconds float64 `json:"lag_seconds"`
+	// Refusal is the reason why credentials are refused, if they are.
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// AuthStatus returns nil on a node that has no source of revocations.
+func (n *Node) AuthStatus() *AuthStatus {
+	l := n.getLink(authDatabase)
+	if l == nil {
+		return nil
+	}
+	status, verdict := &AuthStatus{Source: l.settings.tokenOwner}, n.GetVerdict(authDatabase)
+	l.mutex.Lock()
+	currentAt := cmp.Or(l.gate.followedUntil.Load(), new(cmp.Or(l.stored.LastComplete.UTC(), l.startTime)))
+	for _, group := range l.groups {
+		if group.connected || status.Server == "" {
+			status.Server = group.server
+		}
+	}
+	l.mutex.Unlock()
+	if !verdict.Credentials.AdmitsClients() {
+		status.Refusal = newNotReadyError(authDatabase, verdict).Error()
+	}
+	if !verdict.IsFollowing {
+		status.LagSeconds = max(0, time.Since(*currentAt).Seconds())
+	}
+	return status
+}
+
+// SetAuthenticator lets the node sign and verify attestations, exchange revocations, and end the
+// sessions of credentials that it can no longer judge.
 func (n *Node) SetAuthenticator(authenticator *auth.Authenticator) {
 	n.authenticator.Store(authenticator)
+	// The authenticator may have created authDatabase.
+	if err := n.refreshAuthLink(); err != nil {
+		n.logger.Error("cannot follow the system database", "database", authDatabase, "error", err)
+	}
+	n.CheckDepotReports()
+}
+
+// chooseAuthSource returns the link marked AuthSource. Without one, it prefers a link that is
+// continuous, then one whose token may read authDatabase, then the previous source, and then the
+// first configured one. So a further link never replaces a source that works.
+func (n *Node) chooseAuthSource(links []Link, previous string) Link {
+	for _, isPreferred := range []func(Link) bool{
+		func(l Link) bool { return l.AuthSource },
+		func(l Link) bool { return !l.Manual },
+		func(l Link) bool { return auth.GetRole(l.Token) != auth.RoleTablet },
+		func(l Link) bool { return l.Database == previous },
+		func(l Link) bool { return len(n.options.Links) > 0 && l.Database == n.options.Links[0].Database },
+	} {
+		if slices.ContainsFunc(links, isPreferred) {
+			links = slices.DeleteFunc(links, func(l Link) bool { return !isPreferred(l) })
+		}
+	}
+	return links[0]
+}
+
+// updateAuthLink makes a hub or depot sync authDatabase with the servers of one of its links. It
+// requires configurationMutex.
+func (n *Node) updateAuthLink() error {
+	if n.options.Role == RoleTablet {
+		return nil
+	}
+	links := n.Links()
+	if len(links) == 0 {
+		n.deleteLink(authDatabase)
+		return n.startUnlinkedAuthGate()
+	}
+	database, err := n.openOrCreateDatabase(authDatabase)
+	if err != nil {
+		return err
+	}
+	// The link must start even if the store fails, so the stored name is only a preference.
+	previous, _ := database.GetMetadata(authSourceKey)
+	settings := n.chooseAuthSource(links, string(previous))
+	if settings.Database != string(previous) {
+		n.logger.Info("revocations come from the servers of this database's link", "database", settings.Database)
+		_ = database.PutMetadataLazily(store.MetadataEntry{Key: authSourceKey, Value: []byte(settings.Database)})
+	}
+	settings.tokenOwner, settings.Database, settings.Channels = settings.Database, authDatabase, nil
+	if current := n.getLink(authDatabase); current != nil && reflect.DeepEqual(current.settings, settings) {
+		return nil
+	}
+	return n.startLink(database, settings)
+}
+
+// startUnlinkedAuthGate lets a single hub wait for its depots after a restore or a repair.
+func (n *Node) startUnlinkedAuthGate() error {
+	database, err := n.store.Database(authDatabase)
+	if n.options.Role != RoleHub || errors.Is(err, store.ErrDatabaseNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if current := n.gates.getGates()[authDatabase]; current != nil && current.database == database {
+		return nil
+	}
+	if err := n.beginTask(); err != nil {
+		return err
+	}
+	go n.superviseUnlinkedGate(n.startGate(n.lifetime, database, nil, readiness.Config{}))
+	return nil
+}
+
+// superviseUnlinkedGate replaces g when the store reopens.
+func (n *Node) superviseUnlinkedGate(g *gate) {
+	defer n.tasks.Done()
+	select {
+	case <-g.database.Closed():
+	case <-n.lifetime.Done():
+		return
+	}
+	for n.refreshAuthLink() != nil {
+		if !sleepUnlessDone(n.lifetime, restartDelay) {
+			return
+		}
+	}
+	n.gates.removeGate(g)
+}
+
+func (n *Node) refreshAuthLink() error {
+	defer n.lockConfiguration()()
+	return n.updateAuthLink()
 }

@@ -39,15 +39,16 @@ type link struct {
 	sessions sync.WaitGroup
 	// syncMutex serializes one-shot syncs.
 	syncMutex chan struct{}
-	// recoveryMutex serializes changes of the stored recovery marker.
-	recoveryMutex chan struct{}
+	startTime time.Time
+	gate      *gate
+	// withdrawalTargets is nil except for a depot's authDatabase. It holds the URL of a hub that has answered.
+	withdrawalTargets chan string
 	// connections tells runRenewals that a server has answered.
 	connections chan struct{}
 
-	mutex    sync.Mutex
-	stored   storedStatus
-	dirty    bool
-	recovery recoveryState
+	mutex  sync.Mutex
+	stored storedStatus
+	dirty  bool
 }
 
 // serverGroup is a list of interchangeable servers. link.mutex guards the mutable fields.
@@ -58,13 +59,10 @@ type serverGroup struct {
 	// status it must not overwrite.
 	continuous *serverGroup
 
-	contact   contactState
 	connected bool
 	server    string
 	progress  replicate.Progress
 	lastError string
-	// hasUnreadyServer tells that a server refused the latest round because it is catching up.
-	hasUnreadyServer bool
 }
 
 var errLinkChanged = errors.New("the link was changed or removed")
@@ -85,8 +83,11 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 	if err := n.beginTask(); err != nil {
 		return err
 	}
-	l := &link{node: n, database: database, settings: settings, syncMutex: make(chan struct{}, 1), recoveryMutex: make(chan struct{}, 1)}
+	l := &link{node: n, database: database, settings: settings, syncMutex: make(chan struct{}, 1), startTime: time.Now()}
 	l.connections = make(chan struct{}, 1)
+	if settings.Database == authDatabase && n.options.Role == RoleDepot {
+		l.withdrawalTargets = make(chan string, 1)
+	}
 	if len(settings.Upstreams) > 0 {
 		l.groups = append(l.groups, &serverGroup{urls: settings.Upstreams})
 	}
@@ -98,15 +99,15 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 	if err == nil {
 		err = l.loadStatus(database)
 	}
+	l.gate = l.startGate()
 	n.mutex.Lock()
 	n.links[settings.Database] = l
 	n.mutex.Unlock()
-	l.beginRecoveryCheck(database)
 	if err != nil {
 		l.stop(store.ErrUnavailable)
 		for _, group := range l.groups {
 			l.recordFailure(group, err)
-			l.recordContact(group, contactUnreachable)
+			l.observeDisconnection(group)
 		}
 	} else {
 		// A hub that connected earlier has acknowledged to another link, and must do so again.
@@ -118,9 +119,13 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 }
 
 func (l *link) startSessions() {
+	if l.withdrawalTargets != nil {
+		l.sessions.Go(l.runWithdrawalReturns)
+	}
 	if !l.isManual() {
-		for _, group := range l.groups {
+		for source, group := range l.groups {
 			l.sessions.Go(func() { l.runContinuously(group) })
+			l.sessions.Go(func() { l.runPulls(source) })
 		}
 		l.sessions.Go(func() { l.runRenewals(l.connections) })
 	}
@@ -141,9 +146,7 @@ func (l *link) supervise(hasFailed bool) {
 	}
 	for hasFailed || l.restart() != nil {
 		hasFailed = false
-		select {
-		case <-time.After(restartDelay):
-		case <-l.node.lifetime.Done():
+		if !sleepUnlessDone(l.node.lifetime, restartDelay) {
 			return
 		}
 	}
@@ -179,7 +182,7 @@ func (n *Node) forgetLink(l *link) {
 	defer n.mutex.Unlock()
 	if n.links[l.settings.Database] == l {
 		delete(n.links, l.settings.Database)
-		n.setNotReadyLocked(l.settings.Database, "")
+		n.gates.removeGate(l.gate)
 	}
 }
 
@@ -224,7 +227,7 @@ func (l *link) newClient(group *serverGroup, continuous bool, onProgress func(re
 	if n.options.Role == RoleTablet {
 		client.MaxBackoff = maxTabletBackoff
 	}
-	l.observeSessions(client, group)
+	l.observeSessions(client, group, group.urls)
 	return client
 }
 

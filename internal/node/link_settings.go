@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -35,6 +36,11 @@ type Link struct {
 	Token string `json:"token,omitempty"`
 	// Manual restricts syncing to calls of Node.Sync.
 	Manual bool `json:"manual"`
+	// AuthSource makes a hub or depot get keys, users and revocations from this link's servers.
+	AuthSource bool `json:"auth_source,omitzero"`
+
+	// tokenOwner is set in the link of authDatabase. It names the database whose link it copies.
+	tokenOwner string
 }
 
 // Redact returns the link without its credentials.
@@ -92,12 +98,12 @@ func (n *Node) lockConfiguration() (unlock func()) {
 }
 
 func (n *Node) startLinks() error {
+	defer n.lockConfiguration()()
 	for _, settings := range n.options.Links {
-		if err := n.SetLink(settings); err != nil {
+		if err := n.replaceLink(settings); err != nil {
 			return err
 		}
 	}
-	defer n.lockConfiguration()()
 	for _, name := range n.store.DatabaseNames() {
 		database, err := n.store.Database(name)
 		if err != nil {
@@ -122,8 +128,8 @@ func (n *Node) startLinks() error {
 		return err
 	}
 	for _, name := range n.store.DatabaseNames() {
-		if n.getLink(name) == nil {
-			if err := n.OverrideRecovery(name); err != nil {
+		if n.gates.getGates()[name] == nil {
+			if err := n.clearRecovery(name); err != nil {
 				return err
 			}
 		}
@@ -134,11 +140,22 @@ func (n *Node) startLinks() error {
 // SetLink creates the database if necessary, stores the link and starts it. Documents outside
 // a narrowed subscription are dropped once upstreams confirm that they keep them.
 func (n *Node) SetLink(settings Link) error {
+	defer n.lockConfiguration()()
+	err := n.replaceLink(settings)
+	return cmp.Or(err, n.updateAuthLink())
+}
+
+// replaceLink requires configurationMutex.
+func (n *Node) replaceLink(settings Link) error {
 	settings, err := settings.normalize()
 	if err != nil {
 		return err
 	}
-	defer n.lockConfiguration()()
+	for _, other := range n.Links() {
+		if settings.AuthSource && other.AuthSource && other.Database != settings.Database {
+			return fmt.Errorf("%w: the links of databases %q and %q both set auth_source", ErrInvalidRequest, other.Database, settings.Database)
+		}
+	}
 	database, err := n.openOrCreateDatabase(settings.Database)
 	if err != nil {
 		return err
@@ -149,7 +166,7 @@ func (n *Node) SetLink(settings Link) error {
 	if err := storeLink(database, settings); err != nil {
 		return err
 	}
-	return errors.Join(n.startLink(database, settings), n.updateAuthLink())
+	return n.startLink(database, settings)
 }
 
 // storeLink writes nothing if the settings are unchanged, so that a node starts on a full disk.
@@ -185,7 +202,7 @@ func (n *Node) RemoveLink(name string) error {
 		return err
 	}
 	n.deleteLink(name)
-	return errors.Join(n.OverrideRecovery(name), n.updateAuthLink())
+	return errors.Join(n.clearRecovery(name), n.updateAuthLink())
 }
 
 // Links returns the links, with their credentials, in order of database name.
@@ -199,27 +216,4 @@ func (n *Node) Links() []Link {
 		}
 	}
 	return links
-}
-
-// updateAuthLink makes a hub or depot sync authDatabase with the servers of its first link.
-func (n *Node) updateAuthLink() error {
-	if n.options.Role == RoleTablet {
-		return nil
-	}
-	links := n.Links()
-	if len(links) == 0 {
-		n.deleteLink(authDatabase)
-		n.awaitsFirstCredentials.Store(false)
-		return nil
-	}
-	settings := links[0]
-	settings.Database, settings.Channels = authDatabase, nil
-	if current := n.getLink(authDatabase); current != nil && reflect.DeepEqual(current.settings, settings) {
-		return nil
-	}
-	database, err := n.openOrCreateDatabase(authDatabase)
-	if err != nil {
-		return err
-	}
-	return n.startLink(database, settings)
 }

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/node/readiness"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
@@ -31,13 +32,13 @@ var (
 )
 
 // Role is a node's position in the fleet. It selects the memory profile and the start-up check.
-type Role string
+type Role = readiness.Role
 
 // The roles. The empty role is RoleHub.
 const (
-	RoleHub    Role = "hub"
-	RoleDepot  Role = "depot"
-	RoleTablet Role = "tablet"
+	RoleHub    = readiness.RoleHub
+	RoleDepot  = readiness.RoleDepot
+	RoleTablet = readiness.RoleTablet
 )
 
 var profiles = map[Role]store.Profile{
@@ -58,9 +59,13 @@ type Options struct {
 	// TLS configures outgoing connections.
 	TLS *tls.Config
 	// Dial replaces the WebSocket dialer of links.
-	Dial   replicate.DialFunc
-	Tuning replicate.Tuning
-	Logger *slog.Logger
+	Dial replicate.DialFunc
+	// Transport replaces the network for every other request.
+	Transport http.RoundTripper
+	// SaveToken keeps the renewed token of a database's link outside the store.
+	SaveToken func(database, token string) error
+	Tuning    replicate.Tuning
+	Logger    *slog.Logger
 	// ObserveSession reports each incoming session when it first settles in both directions.
 	ObserveSession func(replicate.Result)
 }
@@ -99,13 +104,8 @@ type Node struct {
 	incoming map[incomingKey]*incomingSession
 	// completeChannels caches completeKey by database name.
 	completeChannels map[string]cachedChannels
-	// notReady maps a database to the reason why it refuses clients; notReadyCount is its length.
-	notReady         map[string]string
-	notReadyCount    atomic.Int32
-	readinessChanged chan struct{}
 
-	awaitsFirstCredentials atomic.Bool
-
+	gates    *gateRegistry
 	devices  *deviceRegistry
 	flush    chan struct{}
 	counters counters
@@ -146,9 +146,11 @@ func Open(options Options) (*Node, error) {
 		sessions:           make(map[*incomingSession]struct{}),
 		devices:            newDeviceRegistry(),
 		completeChannels:   make(map[string]cachedChannels),
-		notReady:           make(map[string]string),
-		readinessChanged:   make(chan struct{}),
+		gates:              newGateRegistry(),
 		flush:              make(chan struct{}, 1),
+	}
+	if options.Transport != nil {
+		n.httpClient.Transport = options.Transport
 	}
 	n.lifetime, n.shutDown = context.WithCancelCause(context.Background())
 	n.online, n.goOffline = context.WithCancelCause(n.lifetime)

@@ -11,7 +11,7 @@ import (
 )
 
 // A renewed token is stored beside the link, not in it. The configured token still identifies
-// the credential, so a config file needs no update, and a new credential takes effect at once.
+// the credential, so a new credential takes effect at once.
 const renewedTokenKey = "link/renewed-token"
 
 const (
@@ -24,8 +24,8 @@ const (
 // getToken returns the latest token of the link's credential.
 func (l *link) getToken() string {
 	owner := l
-	if links := l.node.Links(); l.settings.Database == authDatabase && len(links) > 0 {
-		owner = l.node.getLink(links[0].Database) // the source of this link's settings
+	if l.settings.tokenOwner != "" {
+		owner = l.node.getLink(l.settings.tokenOwner)
 	}
 	if owner != nil && l.settings.Token != "" {
 		if stored, err := owner.database.GetMetadata(renewedTokenKey); err == nil && stored != nil && auth.IsRenewalOf(string(stored), l.settings.Token) {
@@ -57,6 +57,7 @@ func (l *link) runRenewals(connections <-chan struct{}) {
 
 // renewTokenIfDue logs a failure and changes nothing: the old token is valid until it expires.
 func (l *link) renewTokenIfDue(ctx context.Context) {
+	defer l.saveToken()
 	token := l.getToken()
 	renewalTime, isToken := auth.GetRenewalTime(token)
 	if !isToken || l.node.httpClient.Clock.EstimateTime().Before(renewalTime) || l.settings.Database == authDatabase {
@@ -70,6 +71,16 @@ func (l *link) renewTokenIfDue(ctx context.Context) {
 		l.node.logger.Info("renewed the token", "database", l.settings.Database)
 	} else if ctx.Err() == nil && !errors.Is(err, ErrOffline) {
 		l.node.logger.Warn("the token is due for renewal, which failed", "database", l.settings.Database, "error", err)
+	}
+}
+
+// saveToken runs after every check for a renewal, so it repeats an attempt that failed or crashed.
+func (l *link) saveToken() {
+	save := l.node.options.SaveToken
+	if token := l.getToken(); save != nil && token != l.settings.Token {
+		if err := save(l.settings.Database, token); err != nil {
+			l.node.logger.Warn("the renewed token is only in the data directory, and is lost with it", "database", l.settings.Database, "error", err)
+		}
 	}
 }
 

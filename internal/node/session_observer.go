@@ -1,61 +1,224 @@
 package node
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/node/readiness"
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/store"
 )
 
-// observeSessions extends the callbacks of client, so that its sessions decide on readiness.
-func (l *link) observeSessions(client *replicate.Client, group *serverGroup) {
-	var round roundOutcome
+// A sessionObserver turns the sessions of one replicate.Client, which run one at a time, into
+// events of the link's gate.
+type sessionObserver struct {
+	link   *link
+	source int
+	// isAdditional marks a one-shot client beside the continuous one, which alone reports failures.
+	isAdditional bool
+	// isPeer tells that the server is another hub, from which nothing is taken once it is revoked.
+	isPeer bool
+
+	session observedSession
+}
+
+type observedSession struct {
+	serverURL string
+	conn      net.Conn
+	// delivery is reported when the pull first settles, and again if its Unapplied changes.
+	delivery     readiness.Delivered
+	hasDelivered bool
+	// hasUnmergedDocuments tells that requested documents are outstanding.
+	hasUnmergedDocuments bool
+	// checkedAuthSequence is the state of authDatabase in which the server was last found unrevoked.
+	checkedAuthSequence uint64
+}
+
+// observeSessions extends the callbacks of client, whose servers are urls of group.
+func (l *link) observeSessions(client *replicate.Client, group *serverGroup, urls []string) {
+	o := &sessionObserver{
+		link: l, source: slices.Index(l.groups, cmp.Or(group.continuous, group)), isAdditional: group.continuous != nil, isPeer: group.isPeer,
+	}
+	for index, server := range client.Servers {
+		client.Servers[index].Dial = func(ctx context.Context, earlyData []byte) (net.Conn, error) {
+			conn, err := server.Dial(ctx, earlyData)
+			o.session.serverURL, o.session.conn = urls[index], conn
+			return conn, err
+		}
+	}
 	prepare, onFailure := client.Prepare, client.OnFailure
 	client.Prepare = func(server replicate.Server) (replicate.ClientOptions, error) {
 		options, err := prepare(server)
+		o.session = observedSession{delivery: readiness.Delivered{Source: o.source, IsContinuous: options.Continuous, IsShared: options.Peer}}
 		onHello, onProgress := options.OnHello, options.OnProgress
 		options.OnHello = func(peer *protocol.Hello) error {
-			round.sawHello = true
-			if err := l.checkForRollback(l.database, peer); err != nil {
+			if err := o.observeHello(peer); err != nil || onHello == nil {
 				return err
-			}
-			l.mutex.Lock()
-			group.hasUnreadyServer = false
-			l.mutex.Unlock()
-			// A server that lacks a channel cannot tell whether this database is old or empty.
-			if len(replicate.FindMissingChannels(l.settings.Channels, peer)) == 0 {
-				l.recordContact(group, contactEstablished)
 			}
 			return onHello(peer)
 		}
 		options.OnProgress = func(progress replicate.Progress) {
-			onProgress(progress)
-			l.observeProgress(group, progress)
+			if o.observeProgress(progress); onProgress != nil {
+				onProgress(progress)
+			}
 		}
 		return options, err
 	}
+	if o.isAdditional {
+		return
+	}
 	client.OnFailure = func(err error) {
-		round.sawUnreadyServer = round.sawUnreadyServer || replicate.IsNotReady(err)
 		onFailure(err)
+		l.gate.reportEvent(readiness.Failed{Source: o.source, Cause: o.classifyFailure(err), Reason: err.Error()})
 	}
-	client.OnRoundEnd = func(partial bool) {
-		round.isPartial = partial
-		l.recordRound(group, round)
-		round = roundOutcome{}
+	client.OnRoundEnd = func(isPartial bool) {
+		l.gate.reportEvent(readiness.RoundEnded{Source: o.source, IsPartial: isPartial})
 	}
 }
 
-func (l *link) observeProgress(group *serverGroup, progress replicate.Progress) {
-	l.mutex.Lock()
-	pulled := progress.Pull.Settled && len(progress.MissingChannels) == 0 && group.contact != contactCaughtUp
-	if l.settings.Database == authDatabase {
-		l.publishReadinessLocked()
+func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
+	l, delivery := o.link, &o.session.delivery
+	delivery.Server = peer.Name
+	if err := o.checkPeerCredential(); err != nil {
+		return err
 	}
-	l.mutex.Unlock()
-	if pulled {
-		if err := l.completeBackfill(); err != nil {
-			l.node.logger.Warn("cannot store the end of the backfill", "database", l.settings.Database, "error", err)
+	if peer.RolledBack && l.settings.Database != authDatabase {
+		if err := l.node.reportDiskRollback(l.lifetime); err != nil {
+			return err
 		}
-		l.recordContact(group, contactCaughtUp)
+	}
+	if l.withdrawalTargets != nil && peer.Role == string(RoleHub) {
+		l.requestWithdrawalReturn(o.session.serverURL)
+	}
+	evidence := l.collectEvidence(peer)
+	// A server that lacks a channel cannot tell that this database is complete.
+	if o.isAdditional || len(replicate.FindMissingChannels(l.settings.Channels, peer)) > 0 {
+		return l.gate.applyEvent(evidence)
+	}
+	return l.gate.applyEvent(readiness.Answered{Source: o.source, Evidence: evidence})
+}
+
+func (l *link) collectEvidence(peer *protocol.Hello) readiness.Evidence {
+	info := l.database.Info()
+	return readiness.Evidence{IsRolledBack: peer.RolledBack, DocumentCount: peer.DocumentCount, LocalDocumentCount: info.DocumentCount + info.DeletedCount}
+}
+
+func (l *link) checkForRollback(_ *store.Database, peer *protocol.Hello) error {
+	return l.gate.applyEvent(l.collectEvidence(peer))
+}
+
+func (n *Node) reportDiskRollback(ctx context.Context) error {
+	select {
+	case <-n.linksStarted:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	if l := n.getLink(authDatabase); l != nil {
+		return l.gate.applyEvent(readiness.DiskRolledBack{})
+	}
+	return nil
+}
+
+// checkPeerCredential reads authDatabase only if that has changed.
+func (o *sessionObserver) checkPeerCredential() error {
+	if !o.isPeer {
+		return nil
+	}
+	records, err := o.link.node.store.Database(authDatabase)
+	if errors.Is(err, store.ErrDatabaseNotFound) {
+		return nil
+	} else if err != nil || records.DurableSequence() == o.session.checkedAuthSequence {
+		return err
+	}
+	o.session.checkedAuthSequence = records.DurableSequence()
+	return auth.CheckNotRevoked(records, o.session.delivery.Server)
+}
+
+func (o *sessionObserver) observeProgress(progress replicate.Progress) {
+	l, session, pull := o.link, &o.session, &progress.Pull
+	if o.checkPeerCredential() != nil {
+		_ = session.conn.Close() // The next Hello reports the cause.
+		return
+	}
+	session.hasUnmergedDocuments = pull.Done < pull.Total
+	if !pull.Settled || len(progress.MissingChannels) > 0 {
+		return
+	}
+	unapplied := ""
+	if l.settings.Database == authDatabase && len(pull.SetAside) > 0 {
+		unapplied = fmt.Sprintf("record %q is set aside: %s", pull.SetAside[0].ID, pull.SetAside[0].Reason)
+	}
+	if session.hasDelivered && unapplied == session.delivery.Unapplied {
+		return
+	}
+	session.hasDelivered, session.delivery.Unapplied = true, unapplied
+	if err := l.completeBackfill(); err != nil {
+		l.node.logger.Warn("cannot store the end of the backfill", "database", l.settings.Database, "error", err)
+	}
+	l.gate.reportEvent(session.delivery)
+}
+
+// causesByErrorKind recognizes Coppice's own responses. A proxy's have the same status, but not the body.
+var causesByErrorKind = map[string]readiness.Cause{
+	"unauthorized": readiness.CauseDenied, "forbidden": readiness.CauseDenied, "service_unavailable": readiness.CauseUnavailable,
+}
+
+func (o *sessionObserver) classifyFailure(err error) readiness.Cause {
+	response, isResponse := errors.AsType[*remote.StatusError](err)
+	switch {
+	case isResponse && causesByErrorKind[response.Kind] != "":
+		return causesByErrorKind[response.Kind]
+	case replicate.IsNotReady(err):
+		return readiness.CauseUnready
+	case errors.Is(err, store.ErrDiskFull) && o.session.hasUnmergedDocuments:
+		return readiness.CauseUnapplied
+	}
+	return ""
+}
+
+func (l *link) observeDisconnection(group *serverGroup) {
+	l.gate.reportEvent(readiness.Disconnected{Source: slices.Index(l.groups, group)})
+}
+
+// runPulls performs the readiness.Pull actions of one source.
+func (l *link) runPulls(source int) {
+	for {
+		select {
+		case <-l.lifetime.Done():
+			return
+		case delay := <-l.gate.pullDelays[source]:
+			if !sleepUnlessDone(l.lifetime, delay) {
+				return
+			}
+		}
+		for _, serverURL := range l.groups[source].urls {
+			if verdict := l.gate.verdict.Load(); verdict.Reason != "" || verdict.Coverage != nil {
+				l.pullOnce(l.groups[source], serverURL)
+			}
+		}
+		l.gate.reportEvent(readiness.PullEnded{Source: source})
 	}
 }
 
-func (l *link) observeDisconnection(group *serverGroup) { l.recordContact(group, contactUnreachable) }
+// pullOnce leaves the link's status alone. The gate repeats it after a failure.
+func (l *link) pullOnce(continuous *serverGroup, serverURL string) {
+	group := &serverGroup{urls: []string{serverURL}, isPeer: continuous.isPeer, continuous: continuous}
+	client := l.node.newClient(l.database, func(replicate.Server) (replicate.ClientOptions, error) {
+		options := l.prepareSession(group, false, nil)
+		options.Push, options.OnAcknowledgement, options.OnProgress = false, nil, nil
+		return options, nil
+	})
+	client.Servers = l.listServers(group.urls)
+	l.observeSessions(client, group, group.urls)
+	_ = l.node.runOnline(l.lifetime, func(ctx context.Context) error {
+		_, err := client.RunOnce(ctx)
+		return err
+	})
+}

@@ -130,16 +130,18 @@ func BuildNodeOptions(settings config.Config, logger *slog.Logger) (options node
 			FingerprintBytes: int64(settings.Storage.FingerprintMiB) << 20,
 		},
 		Name: settings.Name, Role: node.Role(settings.Role), Logger: logger,
-		Tuning: replicate.Tuning{CountIdleProcessors: replicate.CountIdleProcessors},
+		SaveToken: func(database, token string) error { return saveRenewedToken(settings.Links, database, token) },
+		Tuning:    replicate.Tuning{CountIdleProcessors: replicate.CountIdleProcessors},
 	}
 	for _, link := range settings.Links {
-		token, err := link.ReadToken()
+		token, err := readLatestToken(link)
 		if err != nil {
 			return options, err
 		}
 		if len(link.Upstreams)+len(link.Peers) > 0 {
 			options.Links = append(options.Links, node.Link{
 				Database: link.Database, Upstreams: link.Upstreams, Peers: link.Peers, Channels: link.Channels, Token: token, Manual: link.Manual,
+				AuthSource: link.AuthSource,
 			})
 		}
 	}

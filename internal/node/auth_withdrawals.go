@@ -1,0 +1,66 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/portmere/coppice/internal/node/readiness"
+	"github.com/portmere/coppice/internal/replicate"
+)
+
+// withdrawalTimeout bounds one attempt. The next one continues with what the hub still lacks.
+const withdrawalTimeout = 30 * time.Second
+
+// requestWithdrawalReturn replaces a request that has not started.
+func (l *link) requestWithdrawalReturn(hubURL string) {
+	for {
+		select {
+		case l.withdrawalTargets <- hubURL:
+			return
+		case <-l.withdrawalTargets:
+		}
+	}
+}
+
+// runWithdrawalReturns gives each hub to which a depot connects the revocations that it lacks.
+func (l *link) runWithdrawalReturns() {
+	var hubURL string
+	var retry <-chan time.Time
+	for delay := restartDelay; ; delay = min(2*delay, maxServerBackoff) {
+		select {
+		case hubURL = <-l.withdrawalTargets:
+			delay = restartDelay
+		case <-retry:
+		case <-l.lifetime.Done():
+			return
+		}
+		retry = time.After(delay)
+		authenticator := l.node.authenticator.Load()
+		if authenticator == nil {
+			continue // Links start before it is set.
+		}
+		err := l.node.runOnline(l.lifetime, func(ctx context.Context) error {
+			ctx, cancel := context.WithTimeout(ctx, withdrawalTimeout)
+			defer cancel()
+			return authenticator.ReturnWithdrawals(ctx, l.node.httpClient.Client, hubURL, buildTokenHeader(l.getToken()))
+		})
+		if err == nil || replicate.IsRefusal(err) || l.isManual() {
+			retry = nil
+		}
+		if err != nil && delay == restartDelay && l.lifetime.Err() == nil {
+			l.node.logger.Warn("cannot compare revocations with the hub", "error", err)
+		}
+	}
+}
+
+// CheckDepotReports lets a restored hub serve once every depot has returned its revocations.
+func (n *Node) CheckDepotReports() {
+	g, authenticator := n.gates.getGates()[authDatabase], n.authenticator.Load()
+	if g == nil || authenticator == nil || g.verdict.Load().Credentials != readiness.AdmitDepots {
+		return
+	}
+	// After an error, the wait ends by its timeout.
+	if isWaiting, err := authenticator.HasUnreportedDepot(); err == nil && !isWaiting {
+		g.reportEvent(readiness.DepotsReported{})
+	}
+}

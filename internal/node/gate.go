@@ -1,0 +1,188 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/node/readiness"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const (
+	// emptyKey is stored from the first start of an empty database's link until its first catch-up.
+	// Local writes, such as a hub's signing keys, then cannot make it look complete after a restart.
+	emptyKey = "link/empty"
+	// blockKey holds readiness.Config.BlockReason.
+	blockKey = "link/blocked"
+)
+
+var (
+	errCredentialsStale   = errors.New("the server cannot tell whether the credential was revoked")
+	errCredentialsCurrent = errors.New("the server has caught up; reconnect for full access")
+)
+
+// A gate runs the readiness.Machine of one database: it performs its actions and publishes its verdicts.
+type gate struct {
+	node     *Node
+	database *store.Database
+	// link is nil for the authDatabase of a single hub.
+	link     *link
+	lifetime context.Context
+	// pullDelays holds the requested readiness.Pull of each source.
+	pullDelays []chan time.Duration
+
+	// mutex guards machine. It is a channel because it is held during fsync.
+	mutex   chan struct{}
+	machine *readiness.Machine
+
+	verdict atomic.Pointer[readiness.Verdict]
+	// followedUntil is when the verdict last had IsFollowing.
+	followedUntil atomic.Pointer[time.Time]
+}
+
+// startGate completes config from the disk, and replaces the gate of database.
+func (n *Node) startGate(lifetime context.Context, database *store.Database, l *link, config readiness.Config) *gate {
+	// A failure of the store restarts the gate.
+	emptyMarker, _ := database.GetMetadata(emptyKey)
+	config.Name, config.Role, config.HoldsCredentials = n.options.Name, n.options.Role, database.Name() == authDatabase
+	config.IsNew, config.IsEmpty, config.IsRecovering = database.DurableSequence() == 0, emptyMarker != nil, database.NeedsRecovery()
+	if config.HoldsCredentials && l != nil {
+		blockReason, _ := database.GetMetadata(blockKey)
+		config.BlockReason = string(blockReason)
+	}
+	g := &gate{node: n, database: database, link: l, lifetime: lifetime, mutex: make(chan struct{}, 1), machine: readiness.New(config)}
+	for range config.ServerCounts {
+		g.pullDelays = append(g.pullDelays, make(chan time.Duration, 1))
+	}
+	g.verdict.Store(new(g.machine.Verdict()))
+	n.gates.putGate(g)
+	g.reportEvent(readiness.Started{})
+	return g
+}
+
+func (l *link) startGate() *gate {
+	config := readiness.Config{IsManual: l.isManual(), HasCaughtUp: !l.stored.LastComplete.IsZero()}
+	for _, group := range l.groups {
+		config.ServerCounts = append(config.ServerCounts, len(group.urls))
+	}
+	return l.node.startGate(l.lifetime, l.database, l, config)
+}
+
+// applyEvent publishes the next verdict even if an action fails, as on a full disk. A database
+// that cannot store its completion catches up again after the next start.
+func (g *gate) applyEvent(event readiness.Event) error {
+	g.mutex <- struct{}{}
+	actions := g.machine.Step(event)
+	var err error
+	for _, action := range actions {
+		err = errors.Join(err, g.storeAction(action))
+	}
+	if previous := g.verdict.Load(); previous.IsFollowing {
+		g.followedUntil.Store(new(time.Now()))
+	}
+	g.verdict.Store(new(g.machine.Verdict()))
+	<-g.mutex
+	g.node.gates.announceChange()
+	for _, action := range actions {
+		g.startAction(action)
+	}
+	return err
+}
+
+// reportEvent is applyEvent for a caller that cannot act on an error.
+func (g *gate) reportEvent(event readiness.Event) {
+	if err := g.applyEvent(event); err != nil {
+		g.node.logger.Error("cannot store whether the database has caught up", "database", g.database.Name(), "error", err)
+	}
+}
+
+// storeAction performs the actions that precede the publication of a verdict.
+func (g *gate) storeAction(action readiness.Action) error {
+	switch action := action.(type) {
+	case readiness.StoreRecovery:
+		return g.setNeedsRecovery(true)
+	case readiness.RecordRollback:
+		return g.recordRollback()
+	case readiness.StoreCompletion:
+		if err := g.database.PutMetadata(store.MetadataEntry{Key: emptyKey}); err != nil {
+			return err
+		}
+		return g.setNeedsRecovery(false)
+	case readiness.StoreBlock:
+		entry := store.MetadataEntry{Key: blockKey}
+		if action.Reason != "" {
+			g.node.logger.Error("refusing credentials, because revocations cannot be received", "reason", action.Reason)
+			entry.Value = []byte(action.Reason)
+		}
+		return g.database.PutMetadata(entry)
+	}
+	return nil
+}
+
+func (g *gate) setNeedsRecovery(needsRecovery bool) error {
+	if g.database.NeedsRecovery() == needsRecovery {
+		return nil
+	}
+	return g.database.SetNeedsRecovery(needsRecovery)
+}
+
+func (g *gate) recordRollback() error {
+	if err := g.setNeedsRecovery(true); err != nil {
+		return err
+	}
+	g.node.logger.Warn("database is older than a peer has seen it; catching up before serving", "database", g.database.Name())
+	g.node.counters.rollbacks.Add(1)
+	g.link.mutex.Lock()
+	defer g.link.mutex.Unlock()
+	g.link.stored.ReplicaID = getCurrentEpoch(g.database)
+	g.link.markDirtyLocked()
+	return nil
+}
+
+// startAction performs the actions that follow the publication of a verdict.
+func (g *gate) startAction(action readiness.Action) {
+	authenticator := g.node.authenticator.Load()
+	switch action := action.(type) {
+	case readiness.StartTimer:
+		if g.node.beginTask() == nil {
+			go g.runTimer(action)
+		}
+	case readiness.Pull:
+		g.pullDelays[action.Source] <- action.Delay // The machine requests one at a time.
+	case readiness.AwaitDepots:
+		g.node.CheckDepotReports()
+	case readiness.EndClientSessions:
+		if authenticator != nil {
+			authenticator.EndBindings(errCredentialsStale, func(p *auth.Principal) bool { return !p.IsReadOnly && !authenticator.IsNodeAdmin(p) })
+		}
+	case readiness.EndReaderSessions:
+		if authenticator != nil {
+			authenticator.EndBindings(errCredentialsCurrent, func(p *auth.Principal) bool { return p.IsReadOnly })
+		}
+	}
+}
+
+func (g *gate) runTimer(timer readiness.StartTimer) {
+	defer g.node.tasks.Done()
+	if sleepUnlessDone(g.lifetime, timer.Duration) {
+		g.reportEvent(readiness.TimerExpired{Timer: timer.Timer})
+	}
+}
+
+// sleepUnlessDone returns false if ctx ends first.
+func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func getCurrentEpoch(database *store.Database) uint64 {
+	epochs := database.Epochs()
+	return epochs[len(epochs)-1].ID
+}
