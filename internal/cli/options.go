@@ -79,7 +79,7 @@ func (g *globalOptions) newClient() (*client.Client, error) {
 		}
 	}
 	if path := flags.Lookup("token-file").Value.String(); path != "" {
-		options.Token, err = config.ReadSecretFile("--token-file", path)
+		options.Token, err = config.ReadTokenFile("--token-file", path)
 	} else if hasPasswordSource {
 		options.Password, err = settings.ReadAdminPassword()
 	}

@@ -46,8 +46,9 @@ type HTTP struct {
 
 // Storage overrides the role's storage profile.
 type Storage struct {
-	CacheMiB       int `toml:"cache_mib,omitempty"`
-	FingerprintMiB int `toml:"fingerprint_mib,omitempty"`
+	CacheMiB int `toml:"cache_mib,omitempty"`
+	// FingerprintMiB is nil for the default. Zero keeps no fingerprints.
+	FingerprintMiB *float64 `toml:"fingerprint_mib,omitempty"`
 }
 
 // Log configures the structured log on standard error.
@@ -120,7 +121,20 @@ func (l *Link) ReadToken() (string, error) {
 	if l.Token != "" || l.TokenFile == "" {
 		return l.Token, nil
 	}
-	return ReadSecretFile("link.token_file", l.TokenFile)
+	return ReadTokenFile("link.token_file", l.TokenFile)
+}
+
+// ReadTokenFile returns the one token in path, without the white space around it. Errors name key.
+func ReadTokenFile(key, path string) (string, error) {
+	content, err := ReadSecretFile(key, path)
+	if err != nil {
+		return "", err
+	}
+	words := strings.Fields(content)
+	if len(words) != 1 {
+		return "", newError(key, "file %s has %d words, expected one token", path, len(words))
+	}
+	return words[0], nil
 }
 
 // ReadSecretFile returns the content of path without its final line break.

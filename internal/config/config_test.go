@@ -41,7 +41,8 @@ database = "orders"
 upstreams = ["https://a.example"]
 channels = ["a"]
 token = "from-file"
-`, map[string]string{"COPPICE_NAME": "environment", "COPPICE_LISTEN": "127.0.0.1:2", "COPPICE_LINK_CHANNELS": "b, c"},
+`, map[string]string{"COPPICE_NAME": "environment", "COPPICE_LISTEN": "127.0.0.1:2", "COPPICE_LINK_CHANNELS": "b, c",
+		"COPPICE_ADMIN_PASSWORD": "environment", "COPPICE_LINK_TOKEN": "environment"},
 		"--listen", "127.0.0.1:3", "--link-token-file", "token", "--admin-password-file", "password")
 	if err != nil {
 		t.Fatal(err)
@@ -88,6 +89,10 @@ func TestErrorsNameTheKeyAndNoSecret(t *testing.T) {
 		{content: "[http]\ncors_origins = ['file://', 'capacitor://localhost', 'http://a:81/', 'app.example']", expected: `"app.example"`},
 		{content: "[http]\ncors_origins = ['https://*.example']", expected: "http.cors_origins"},
 		{content: "[http]\ncors_origins = ['https://a.example/app']", expected: "http.cors_origins"},
+		{content: "[storage]\nfingerprint_mib = nan", expected: "storage.fingerprint_mib"},
+		{content: "role = 'tablet'\n" + link + "token = 'hunter2'", expected: "link[0].upstreams"},
+		{environment: map[string]string{"COPPICE_STORAGE_CACHE_MIB": "0"}, expected: "COPPICE_STORAGE_CACHE_MIB"},
+		{environment: map[string]string{"COPPICE_ADMIN_PASSWORD": "hunter2", "COPPICE_ADMIN_PASSWORD_FILE": "a"}, expected: "COPPICE_ADMIN_PASSWORD_FILE"},
 		{content: `role = "leader"`, expected: "role: "},
 		{content: `listen = "5984"`, expected: "listen: "},
 		{content: `listen = ":5984"`, expected: "TLS is required"},
@@ -147,5 +152,17 @@ func TestUnknownEnvironmentVariables(t *testing.T) {
 	unknownNames, err := CheckEnvironment([]string{"HOME=/", "COPPICE_URL=a", "COPPICE_LINK_TOKEN=a", "COPPICE_SERVICE_PORT=5984"})
 	if err != nil || !reflect.DeepEqual(unknownNames, []string{"COPPICE_SERVICE_PORT"}) {
 		t.Errorf("CheckEnvironment() = %v, %v, expected only COPPICE_SERVICE_PORT", unknownNames, err)
+	}
+}
+
+func TestReadTokenFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "token")
+	for content, expected := range map[string]string{"a.b": "a.b", "\ufeff\r\n a.b \r\n \r\n": "a.b", "name,token\nt,a.b\n": "", " \n": ""} {
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if token, err := ReadTokenFile("token_file", path); token != expected || (err == nil) != (expected != "") {
+			t.Errorf("ReadTokenFile(%q) = %q, %v, expected %q", content, token, err, expected)
+		}
 	}
 }

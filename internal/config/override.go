@@ -12,7 +12,7 @@ import (
 type setting struct {
 	key   string
 	flag  string // "" for a secret: command lines are visible to other users
-	value any    // *string, *int, *bool or *[]string
+	value any    // *string, *int (positive), **float64, *bool or *[]string
 	usage string
 }
 
@@ -65,6 +65,8 @@ func AddFlags(flags *pflag.FlagSet, keys ...string) {
 			flags.String(s.flag, *value, s.usage)
 		case *int:
 			flags.Int(s.flag, *value, s.usage)
+		case **float64:
+			flags.Float64(s.flag, 0, s.usage)
 		case *bool:
 			flags.Bool(s.flag, *value, s.usage)
 		case *[]string:
@@ -91,12 +93,8 @@ func Load(flags *pflag.FlagSet, getenv func(string) string) (Config, error) {
 		}
 	}
 	source := overrideSource{flags, getenv}
-	applied, err := source.apply(c.listSettings())
-	if err != nil {
+	if _, err := source.apply(c.listSettings()); err != nil {
 		return c, err
-	}
-	if applied["admin.password_file"] && !applied["admin.password"] {
-		c.Admin.Password = ""
 	}
 	return c, c.overrideLink(source)
 }
@@ -119,9 +117,6 @@ func (c *Config) overrideLink(source overrideSource) error {
 		index = len(c.Links)
 		c.Links = append(c.Links, Link{})
 	}
-	if applied["link.token_file"] {
-		c.Links[index].Token = ""
-	}
 	_, err = source.apply(c.Links[index].listSettings())
 	return err
 }
@@ -131,16 +126,23 @@ type overrideSource struct {
 	getenv func(string) string
 }
 
-// apply returns the keys that it overrode.
-func (o overrideSource) apply(settings []setting) (map[string]bool, error) {
-	applied := map[string]bool{}
+// apply returns the variable or flag that overrode each key. A key that ends in _file precedes that of its secret.
+func (o overrideSource) apply(settings []setting) (map[string]string, error) {
+	applied := map[string]string{}
 	for _, s := range settings {
-		origin := "COPPICE_" + strings.ToUpper(strings.ReplaceAll(s.key, ".", "_"))
+		origin := formatVariable(s.key)
 		text := o.getenv(origin)
+		if fileOrigin := applied[s.key+"_file"]; fileOrigin != "" {
+			if text != "" && strings.HasPrefix(fileOrigin, variablePrefix) {
+				return nil, newError(s.key, "both %s and %s are set", origin, fileOrigin)
+			}
+			*s.value.(*string) = ""
+			continue
+		}
 		if flag := o.flags.Lookup(s.flag); flag != nil && flag.Changed && flag.Annotations[keyAnnotation] != nil {
 			origin, text = "--"+s.flag, flag.Value.String()
 			if list, ok := flag.Value.(pflag.SliceValue); ok {
-				*s.value.(*[]string), applied[s.key] = TrimItems(list.GetSlice()), true
+				*s.value.(*[]string), applied[s.key] = TrimItems(list.GetSlice()), origin
 				continue
 			}
 		} else if text == "" {
@@ -149,7 +151,7 @@ func (o overrideSource) apply(settings []setting) (map[string]bool, error) {
 		if expected := s.parseValue(text); expected != "" {
 			return nil, newError(s.key, "%s is %q, expected %s", origin, text, expected)
 		}
-		applied[s.key] = true
+		applied[s.key] = origin
 	}
 	return applied, nil
 }
@@ -161,8 +163,13 @@ func (s setting) parseValue(text string) (expected string) {
 	case *string:
 		*value = text
 	case *int:
-		if *value, err = strconv.Atoi(text); err != nil {
-			return "an integer"
+		if *value, err = strconv.Atoi(text); err != nil || *value < 1 {
+			return "a positive integer"
+		}
+	case **float64:
+		*value = new(float64)
+		if **value, err = strconv.ParseFloat(text, 64); err != nil {
+			return "a number"
 		}
 	case *bool:
 		if *value, err = strconv.ParseBool(text); err != nil {

@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"math"
 	"net"
 	"net/url"
 	"slices"
@@ -38,9 +39,9 @@ func (c *Config) Validate() error {
 	case c.HTTP.MaxConnections < 1:
 		return newError("http.max_connections", "%d is not positive", c.HTTP.MaxConnections)
 	case c.Storage.CacheMiB < 0 || c.Storage.CacheMiB > maxMiB:
-		return newError("storage.cache_mib", "%d is not between 0 and %d", c.Storage.CacheMiB, maxMiB)
-	case c.Storage.FingerprintMiB < 0 || c.Storage.FingerprintMiB > maxMiB:
-		return newError("storage.fingerprint_mib", "%d is not between 0 and %d", c.Storage.FingerprintMiB, maxMiB)
+		return newError("storage.cache_mib", "%d is not between 1 and %d", c.Storage.CacheMiB, maxMiB)
+	case c.Storage.FingerprintMiB != nil && (math.IsNaN(*c.Storage.FingerprintMiB) || *c.Storage.FingerprintMiB < 0 || *c.Storage.FingerprintMiB > maxMiB):
+		return newError("storage.fingerprint_mib", "%g is not between 0 and %d", *c.Storage.FingerprintMiB, maxMiB)
 	case c.TLS.Certificate != "" && c.TLS.Key == "":
 		return newError("tls.key", "required with tls.certificate")
 	case c.TLS.Certificate == "" && c.TLS.Key != "":
@@ -61,6 +62,10 @@ func (c *Config) Validate() error {
 		}
 		if err := link.validate(key); err != nil {
 			return err
+		}
+		// The only hub of a fleet has a token for its future peers.
+		if c.Role != "hub" && len(link.Upstreams)+len(link.Peers) == 0 && (link.Token+link.TokenFile != "" || link.Manual) {
+			return newError(key+".upstreams", "required with token, token_file or manual, because a stored link is only replaced whole")
 		}
 	}
 	return nil

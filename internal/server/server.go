@@ -2,6 +2,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -127,7 +128,7 @@ func BuildNodeOptions(settings config.Config, logger *slog.Logger) (options node
 		Store: store.Options{
 			Directory:        settings.Data,
 			CacheBytes:       int64(settings.Storage.CacheMiB) << 20,
-			FingerprintBytes: int64(settings.Storage.FingerprintMiB) << 20,
+			FingerprintBytes: convertFingerprintBudget(settings.Storage.FingerprintMiB),
 		},
 		Name: settings.Name, Role: node.Role(settings.Role), Logger: logger,
 		SaveToken: func(database, token string) error { return saveRenewedToken(settings.Links, database, token) },
@@ -147,6 +148,14 @@ func BuildNodeOptions(settings config.Config, logger *slog.Logger) (options node
 	}
 	options.TLS, err = settings.TLS.LoadClientConfig()
 	return options, err
+}
+
+// convertFingerprintBudget returns store.Options.FingerprintBytes, in which 0 is the default and a negative value is none.
+func convertFingerprintBudget(mebibytes *float64) int64 {
+	if mebibytes == nil {
+		return 0
+	}
+	return cmp.Or(int64(*mebibytes*(1<<20)), -1)
 }
 
 // EnsureDatabases creates the databases that settings name and applies their revs_limit.
