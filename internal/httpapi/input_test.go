@@ -209,6 +209,7 @@ func TestReplicatedValidationFunctionIsReported(t *testing.T) {
 	other := startTestServer(t)
 	s.expect(201, "PUT", "/db", "")
 	s.putPath("_design/rules", `"validate_doc_update":"function(){}",`, "r")
+	s.get("/_status").check("warnings.*", "database db: "+warning)
 	s.get("/db").check("warnings.*", "database db: "+warning)
 	s.withChannels("crew", "x").get("/db").check("warnings", "[]")
 	// doc_ids selects CouchDB's protocol.

@@ -113,6 +113,7 @@ type nodeStatus struct {
 	StorageError string           `json:"storage_error,omitempty"`
 	Alarms       uint64           `json:"alarms"`
 	Corruptions  uint64           `json:"corruptions"`
+	Warnings     []string         `json:"warnings,omitempty"`
 	Sync         node.Statistics  `json:"sync"`
 	Auth         *node.AuthStatus `json:"auth,omitzero"`
 }
@@ -122,6 +123,7 @@ func (e *exchange) getStatus() error {
 	status := nodeStatus{
 		Name: n.Name(), Role: n.Role(), Version: e.server.options.Version, Online: n.IsOnline(), Sync: n.Statistics(), Auth: n.AuthStatus(),
 		DiskBytes: storage.DiskBytes, DiskFull: storage.DiskFull, Alarms: storage.AlarmCount, Corruptions: storage.CorruptionCount,
+		Warnings: n.ListWarnings(e.server.store.DatabaseNames()...),
 	}
 	if err := n.CheckReady(""); err != nil {
 		status.NotReady = err.Error()
