@@ -15,6 +15,8 @@ const (
 	CapabilityNotices
 	// CapabilityCouchDBWinner tells that the node orders the hashes of leaves as CouchDB does.
 	CapabilityCouchDBWinner
+	// CapabilityRecovery adds Hello.Coverage, and tells that a hub accepts POST /_withdrawals.
+	CapabilityRecovery
 	capabilityLimit
 )
 

@@ -96,13 +96,18 @@ func (m *Hello) transcode(c *codec) {
 	})
 	c.transcodeVarint(&m.DocumentCount)
 	c.transcodeVarint(&m.CodebookSlotCount)
-	bits := c.transcodeBits(uint64(m.Capabilities)<<capabilityShift, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed)
+	hasCoverage := m.Coverage != nil
+	bits := c.transcodeBits(uint64(m.Capabilities)<<capabilityShift, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed, &hasCoverage)
 	if c.decoding {
 		m.Capabilities = Capabilities(bits >> capabilityShift)
 	}
 	c.transcodeChannels(&m.RequestedChannels)
 	c.transcodeChannels(&m.SentChannels)
 	c.transcodeChannels(&m.HeldChannels)
+	transcodeOptional(c, &m.Coverage, hasCoverage, func(c *codec, coverage *Coverage) {
+		transcodeList(c, &coverage.Closed, MaxChannels, (*codec).transcodeText)
+		transcodeList(c, &coverage.Awaited, MaxChannels, (*codec).transcodeText)
+	})
 }
 
 func transcodeCursor(c *codec, cursor *Cursor) {

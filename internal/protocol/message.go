@@ -53,7 +53,13 @@ type Hello struct {
 	SentChannels []string
 	// HeldChannels is what the sender of the message holds completely.
 	HeldChannels []string
+	// Coverage is sent to a hub by a hub whose database is incomplete.
+	Coverage *Coverage
 }
+
+// Coverage names the hubs whose data an incomplete hub holds: Closed those that had the data of all
+// their own upstreams and peers, and Awaited the others.
+type Coverage struct{ Closed, Awaited []string }
 
 // Cursor is a position in the feed of one channel. The empty channel is the whole feed.
 type Cursor struct {
