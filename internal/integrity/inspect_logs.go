@@ -22,7 +22,11 @@ type liveLog struct {
 	number uint64
 	// length excludes a torn tail.
 	length int64
+	// lossEnd is 0 if no commit is lost. Otherwise every record that ends after it follows the last lost one.
+	lossEnd int64
 }
+
+func (l liveLog) hasLoss() bool { return l.lossEnd > 0 }
 
 // A logScan is the result of reading one log.
 type logScan struct {
@@ -126,7 +130,7 @@ func (i *Inspection) inspectLog(number uint64, scan *logScan, isNewest bool) {
 	} else if scan.hasTrailer && (!isNewest || i.watermark == watermark{}) {
 		durableLength = max(durableLength, scan.end)
 	}
-	log, readableLength := liveLog{number, math.MaxInt64}, scan.end
+	log, readableLength := liveLog{number: number, length: math.MaxInt64}, scan.end
 	for _, defect := range scan.defects {
 		if defect.offset >= durableLength && (!defect.isBitFlip || defect.patch == nil) {
 			log.length, readableLength, i.HasTornTail = defect.offset, defect.recordOffset, defect.hasRemains
@@ -135,13 +139,18 @@ func (i *Inspection) inspectLog(number uint64, scan *logScan, isNewest bool) {
 		if defect.patch != nil {
 			i.addProblem(name, func() error { return d.patchFile(name, defect.patchOffset, defect.patch) }, "has a flipped bit at offset %d", defect.patchOffset)
 		} else if defect.offset < scan.end {
+			log.lossEnd = defect.offset + 1
 			i.addProblem(name, nil, "has a damaged record at offset %d", defect.recordOffset)
 		}
 	}
-	i.logs = append(i.logs, log)
 	if end := scan.format.skipPadding(readableLength); end < durableLength {
-		i.addProblem(name, i.findTrailerCorrection(number, scan.format, readableLength, isNewest), "is missing or unreadable from offset %d, but %d bytes were durable", end, durableLength)
+		correct := i.findTrailerCorrection(number, scan.format, readableLength, isNewest)
+		if correct == nil {
+			log.lossEnd = math.MaxInt64
+		}
+		i.addProblem(name, correct, "is missing or unreadable from offset %d, but %d bytes were durable", end, durableLength)
 	}
+	i.logs = append(i.logs, log)
 }
 
 // findTrailerCorrection returns nil unless the unreadable end of a log is too short to have held a commit.

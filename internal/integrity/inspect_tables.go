@@ -17,8 +17,9 @@ type keyRange struct{ first, last []byte }
 
 // A liveTable is a table that the manifest lists or, without a manifest, any table.
 type liveTable struct {
-	number uint64
-	bounds keyRange
+	number             uint64
+	bounds             keyRange
+	lastSequenceNumber pebble.SeqNum
 	// dataBlocks lists those that are intact after Correct.
 	dataBlocks []block.Handle
 	deletions  []rangeDeletion
@@ -62,7 +63,10 @@ func (i *Inspection) listTables() (tables []liveTable, err error) {
 	// DB.SSTables fails if a table is missing.
 	for _, level := range db.DebugCurrentVersion().Levels {
 		for table := range level.All() {
-			tables = append(tables, liveTable{number: uint64(table.TableBacking.DiskFileNum), bounds: keyRange{table.Smallest().UserKey, table.Largest().UserKey}})
+			tables = append(tables, liveTable{
+				number: uint64(table.TableBacking.DiskFileNum), bounds: keyRange{table.Smallest().UserKey, table.Largest().UserKey},
+				lastSequenceNumber: table.LargestSeqNum,
+			})
 		}
 	}
 	return tables, db.Close()

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,7 +14,8 @@ import (
 
 // A Destination receives salvaged operations in the order in which they must be applied.
 type Destination interface {
-	Set(key, value []byte) error
+	// Set stores a key. followsLoss tells that this write is newer than every write that may be lost.
+	Set(key, value []byte, followsLoss bool) error
 	Delete(key []byte) error
 	DeleteRange(lower, upper []byte) error
 }
@@ -29,7 +31,10 @@ func (i *Inspection) Salvage(destination Destination) error {
 	if err := i.mergeTables(destination); err != nil {
 		return err
 	}
-	for _, log := range i.logs {
+	for index, log := range i.logs {
+		if slices.ContainsFunc(i.logs[index+1:], liveLog.hasLoss) {
+			log.lossEnd = math.MaxInt64
+		}
 		if err := i.directory.replayLog(log, destination); err != nil {
 			return err
 		}
@@ -43,7 +48,7 @@ func (d Directory) replayLog(log liveLog, destination Destination) (err error) {
 			switch {
 			case err != nil || end > log.length || kind == pebble.InternalKeyKindLogData:
 			case isSet(kind):
-				err = destination.Set(key, value)
+				err = destination.Set(key, value, end > log.lossEnd)
 			case kind == pebble.InternalKeyKindRangeDelete:
 				err = destination.DeleteRange(key, value)
 			default:
@@ -87,6 +92,19 @@ func (d Directory) fillCursor(c *tableCursor) error {
 	return nil
 }
 
+// findLastLostSequenceNumber returns a bound for comparison with the keys in tables.
+func (i *Inspection) findLastLostSequenceNumber() (last pebble.SeqNum) {
+	if i.manifest == nil || slices.ContainsFunc(i.logs, liveLog.hasLoss) {
+		return math.MaxUint64
+	}
+	for _, table := range i.tables {
+		if len(table.lostRanges) > 0 {
+			last = max(last, table.lastSequenceNumber)
+		}
+	}
+	return last
+}
+
 // mergeTables orders versions by their sequence numbers, and so needs no levels from a manifest.
 func (i *Inspection) mergeTables(destination Destination) error {
 	// cursors is sorted so that the last one has the next entry. Compaction into the last level sets
@@ -111,11 +129,12 @@ func (i *Inspection) mergeTables(destination Destination) error {
 	}
 	slices.SortFunc(deletions.pending, func(a, b rangeDeletion) int { return bytes.Compare(a.lower, b.lower) })
 	var previousKey []byte
+	lastLost := i.findLastLostSequenceNumber()
 	for len(cursors) > 0 {
 		c := cursors[len(cursors)-1]
 		next := c.entries[0]
 		if !bytes.Equal(next.key.UserKey, previousKey) && isSet(next.key.Kind()) && !deletions.isDeleted(next.key) {
-			if err := destination.Set(next.key.UserKey, next.value); err != nil {
+			if err := destination.Set(next.key.UserKey, next.value, next.key.SeqNum() > lastLost); err != nil {
 				return err
 			}
 		}

@@ -16,8 +16,12 @@ import (
 
 type mapDestination map[string]string
 
-func (m mapDestination) Set(key, value []byte) error { m[string(key)] = string(value); return nil }
-func (m mapDestination) Delete(key []byte) error     { delete(m, string(key)); return nil }
+func (m mapDestination) Set(key, value []byte, _ bool) error {
+	m[string(key)] = string(value)
+	return nil
+}
+
+func (m mapDestination) Delete(key []byte) error { delete(m, string(key)); return nil }
 
 func (m mapDestination) DeleteRange(lower, upper []byte) error {
 	maps.DeleteFunc(m, func(key, _ string) bool { return key >= string(lower) && key < string(upper) })
@@ -56,7 +60,7 @@ func writeRandomHistory(t *testing.T, seed uint64) (d Directory, expected mapDes
 		case draw < 40:
 			err = errors.Join(db.Delete(key, nil), expected.Delete(key))
 		default:
-			err = errors.Join(db.Set(key, value, nil), expected.Set(key, value))
+			err = errors.Join(db.Set(key, value, nil), expected.Set(key, value, true))
 		}
 		require.NoError(t, err)
 	}

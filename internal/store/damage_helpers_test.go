@@ -201,6 +201,7 @@ func (s *damageScenario) countLostDocuments(f *fixture) (lostCount int) {
 		if !slices.Equal(f.getLeaves(id), []revtree.RevisionID{revision}) {
 			lostCount++
 			requireEqual(f.t, "MayBeDamaged("+id+")", f.db.MayBeDamaged(id), true)
+			requireEqual(f.t, id+" counts as written since the loss", f.getPointer(id).sequence > f.db.RecoverySequence(), false)
 		}
 	}
 	requireEqual(f.t, "DatabaseNames", f.store.DatabaseNames(), []string{"orders"})

@@ -93,7 +93,9 @@ func TestRebuildKeepsWhatIsReadable(t *testing.T) {
 				t.Errorf("lost %d documents, expected at most %d", lostCount, test.maxLostCount)
 			}
 			requireEqual(t, "NeedsRecovery", f.db.NeedsRecovery(), true)
-			requireEqual(t, "RecoverySequence", f.db.RecoverySequence(), f.db.DurableSequence())
+			if lastID := fmt.Sprint(len(scenario.revisions) - 2); f.getLeaves(lastID) != nil {
+				requireEqual(t, "the last edit is known to be current", f.getPointer(lastID).sequence > f.db.RecoverySequence(), true)
+			}
 			requireEqual(t, "MayHaveLostData", f.store.Damage().MayHaveLostData, true)
 			requireEqual(t, "MayBeDamaged of a new id", f.db.MayBeDamaged("new"), !test.isScopeExact)
 			if test.isScopeExact {

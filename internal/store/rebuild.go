@@ -20,6 +20,8 @@ type rebuilder struct {
 	*keyLoader
 	inspection  *integrity.Inspection
 	catalogCopy catalogCopy
+	// uncertainSequences holds the last sequence whose record a lost one may have superseded.
+	uncertainSequences map[keyspace]uint64
 }
 
 // rebuildEngine copies every readable record into loader. Each document is left at its current
@@ -30,7 +32,7 @@ func rebuildEngine(loader *keyLoader, inspection *integrity.Inspection) error {
 	if err != nil {
 		return err
 	}
-	l := &rebuilder{loader, inspection, stored}
+	l := &rebuilder{loader, inspection, stored, make(map[keyspace]uint64)}
 	if err := errors.Join(inspection.Salvage(l), l.flush()); err != nil {
 		return classifyError(err)
 	}
@@ -124,7 +126,7 @@ func (l *rebuilder) rebuildDatabase(name string, space keyspace) error {
 	}
 	l.batch.set(space.appendPrefix(nil, kindCounters), totals.appendTo(nil))
 	stored := *d.settings.Load()
-	stored.DamageScope, stored.RecoverySequence = l.computeDamageScope(space, &stored, damaged), &totals.sequence
+	stored.DamageScope, stored.RecoverySequence = l.computeDamageScope(space, &stored, damaged), new(min(totals.sequence, l.computeRecoverySequence(space, &stored)))
 	stored.Epochs, stored.NeedsRecovery = []Epoch{{ID: l.store.drawID(), FirstSequence: totals.sequence + 1}}, true
 	stored.IncarnationID = 0
 	l.batch.set(space.appendPrefix(nil, kindSettings), stored.encode())

@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 )
 
 // Set implements integrity.Destination.
-func (l *rebuilder) Set(key, value []byte) error {
+func (l *rebuilder) Set(key, value []byte, followsLoss bool) error {
 	if key = l.mapSalvagedKey(key); key != nil {
+		if space := decodeKeyspace(key); !followsLoss && key[keyPrefixLength-1] == kindRecord {
+			l.uncertainSequences[space] = max(l.uncertainSequences[space], decodeKeySequence(key))
+		}
 		l.batch.set(key, value)
 	}
 	return errors.Join(l.flushIfFull(), l.store.closing.get())
@@ -92,4 +96,14 @@ func (l *rebuilder) restoreRedundantMetadata(space keyspace) {
 	for _, key := range slices.Sorted(maps.Keys(database.Metadata)) {
 		l.batch.set(space.appendKey(nil, kindMetadata, key), database.Metadata[key])
 	}
+}
+
+func (l *rebuilder) computeRecoverySequence(space keyspace, previous *settings) uint64 {
+	switch {
+	case previous.RecoverySequence != nil:
+		return max(*previous.RecoverySequence, l.uncertainSequences[space])
+	case previous.NeedsRecovery || previous.Name == "":
+		return math.MaxUint64
+	}
+	return l.uncertainSequences[space]
 }

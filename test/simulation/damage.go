@@ -150,7 +150,7 @@ func (o *repairOutcome) fill(options store.Options, documents []*document) (err 
 		if err != nil {
 			return fmt.Errorf("read %s: %w", d.ID, err)
 		}
-		o.digests[d], o.mayBeDamaged[d] = state.digest, database.MayBeDamaged(d.ID)
+		o.digests[d], o.mayBeDamaged[d] = state.digest, database.MayBeDamaged(d.ID) && state.sequence <= database.RecoverySequence()
 	}
 	return nil
 }
