@@ -55,6 +55,7 @@ func ListRoutes() []Route {
 		{get, "/_active_tasks", admin, (*exchange).listActiveTasks, requireNothing},
 		{post, "/_replicate", admin, (*exchange).postReplication, requireNothing},
 		{put, "/_online", admin, (*exchange).putOnline, requireNothing},
+		{post, "/_acknowledge_damage", admin, (*exchange).acknowledgeDamage, requireNothing},
 		{get, "/_backup", admin, (*exchange).getBackup, requireNothing},
 		{get, "/metrics", admin, (*exchange).getMetrics, requireNothing},
 		{get, "/_debug/pprof/{path}", admin, (*exchange).getProfile, requireNothing},

@@ -85,6 +85,10 @@ func (c *checker) checkDatabase() {
 			c.addProblem("indexes", fmt.Errorf("%d keys of kind %q, expected %d", keyCounts[kind], kind, c.expectedKeyCounts[kind]))
 		}
 	}
+	// A rebuild keeps the last sequence even if it has lost that record.
+	if epochs := c.database.Epochs(); len(epochs) > 0 {
+		c.counters.sequence = max(c.counters.sequence, epochs[0].FirstSequence-1)
+	}
 	if stored != c.counters {
 		c.addProblem("counters", fmt.Errorf("stored %+v, expected %+v", stored, c.counters))
 	}

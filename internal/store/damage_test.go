@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -257,6 +258,28 @@ func TestDamageInFormatVersion1(t *testing.T) {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			f := scenario.repair(t, scenario.applyFault(t, test.fault, scenario.findNewestPath(test.pattern)))
 			requireEqual(t, "lost document count", scenario.countLostDocuments(f), test.lostCount)
+		})
+	}
+}
+
+func TestRunningStoreRepairsLostTable(t *testing.T) {
+	for name, damageFile := range map[string]func(path string) error{
+		"truncated": func(path string) error { return os.Truncate(path, 50_000) },
+		"missing":   func(path string) error { return errors.Join(os.Truncate(path, 0), os.Remove(path)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := openFixture(t, Options{Directory: t.TempDir(), Profile: ProfileTablet})
+			for index := range 20 {
+				f.put(fmt.Sprint(index), strings.Repeat("a", 8000))
+			}
+			require.NoError(t, f.db.Compact(t.Context()))
+			require.NoError(t, damageFile(f.getLastLevelTablePath()))
+			require.WaitUntil(t, "the store is repaired", func() bool {
+				_, _ = f.store.CheckInvariants() // reads every block
+				return f.store.Statistics().RepairCount == 1
+			})
+			f.bindDatabase()
+			requireEqual(t, "MayBeDamaged", f.db.MayBeDamaged("19"), true)
 		})
 	}
 }
