@@ -47,7 +47,6 @@ The node writes its URL to DATA/server-url, and is ready when GET /_up returns 2
 			if settings.Role == "tablet" {
 				tuneRuntimeForTablet()
 			}
-			slowSysmon()
 			return server.Run(ctx, settings, version.Get(), command.ErrOrStderr(), releaseMemoryWhenIdle)
 		},
 	}
