@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"strings"
 	"time"
@@ -23,11 +24,10 @@ const (
 	minReleaseBytes = 1 << 20
 	// A hub or depot with more data than maxSmallStoreBytes keeps its memory.
 	maxSmallStoreBytes = 32 << 20
-	// The live heap of a server is a few MiB, because its caches are outside the Go heap. An unused
-	// allocation makes collections rarer by a constant amount of memory, which GOGC cannot.
-	ballastBytes = 32 << 20
-	// Every node has minBallastBytes, without which a catch-up collects every few MiB.
-	minBallastBytes = 4 << 20
+	// The live heap is often a few MiB, because the engine's caches are outside it, so a catch-up would
+	// collect many times. The heap may grow by this much more than the default, up to maxGCPercent.
+	heapHeadroomBytes, upstreamHeapHeadroomBytes = 4 << 20, 32 << 20
+	maxGCPercent                                 = 400
 )
 
 func tuneRuntimeForTablet() {
@@ -39,15 +39,23 @@ func tuneRuntimeForTablet() {
 	}
 }
 
+// setHeapHeadroom sets the GC percent for the current live heap, unless GOGC does.
+func setHeapHeadroom(headroomBytes uint64) {
+	if os.Getenv("GOGC") == "" {
+		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		metrics.Read(live)
+		debug.SetGCPercent(int(min(100+100*headroomBytes/max(live[0].Value.Uint64(), heapHeadroomBytes), maxGCPercent)))
+	}
+}
+
 // releaseMemoryWhenIdle returns the caches and the free heap of a tablet, or of any node with
 // little data, to the operating system after each burst of work, until ctx ends.
 func releaseMemoryWhenIdle(ctx context.Context, n *node.Node) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var previousBytes, releasedAtBytes uint64
-	var ballast []byte
-	minBallast := make([]byte, minBallastBytes)
-	defer runtime.KeepAlive(minBallast)
-	for interval := idleInterval; ; runtime.KeepAlive(ballast) {
+	headroomBytes := uint64(heapHeadroomBytes)
+	for interval := idleInterval; ; {
+		setHeapHeadroom(headroomBytes)
 		select {
 		case <-ctx.Done():
 			return
@@ -61,14 +69,14 @@ func releaseMemoryWhenIdle(ctx context.Context, n *node.Node) {
 		case allocatedBytes-previousBytes >= idleAllocationBytes:
 			interval = idleInterval
 			if incoming := n.Statistics(); incoming.Sessions+incoming.ActiveSessions > 0 {
-				if interval = upstreamIdleInterval; ballast == nil && !isTablet {
-					ballast = make([]byte, ballastBytes-minBallastBytes)
+				if interval = upstreamIdleInterval; !isTablet {
+					headroomBytes = upstreamHeapHeadroomBytes
 				}
 			}
 		default:
 			releasedAtBytes = allocatedBytes
 			if isTablet || n.Store().Statistics().EngineBytes <= maxSmallStoreBytes {
-				ballast = nil
+				headroomBytes = heapHeadroomBytes
 				_ = n.Store().ReleaseMemory(ctx) // the store logs its own failures and recovers from them
 			}
 		}
