@@ -38,7 +38,7 @@ type engine struct {
 	lowestFreeBytes uint64
 	// uncheckedBytes is the size of the commits since that reading.
 	uncheckedBytes atomic.Uint64
-	// releasedWriteBytes is the result of countWrittenBytes when the memtables were last replaced.
+	// releasedWriteBytes is the result of countWrittenBytes when the memtable was last flushed by ReleaseMemory.
 	releasedWriteBytes atomic.Uint64
 	scheduler          *compactionScheduler
 	blocks             *pebble.Cache
