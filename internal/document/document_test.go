@@ -154,6 +154,20 @@ func TestComputeRevisionID(t *testing.T) {
 	}
 }
 
+// Nodes of different versions must give one edit the same id, whatever a later jsontext does.
+func TestRevisionIDsEqualThoseOfTheFirstRelease(t *testing.T) {
+	for expected, body := range map[string]string{
+		"1-2069d39bdf6c2a23b1a4a6798625361d": `{"b":[{"y":"\\\"","x":{}},[]],"\u0061\n":-1.0e+2,"\ud83d\ude00":1,"\uffff":"\u007f\u2028\/<"}`,
+		"1-5f3ae3ec681b1cc1839f070780e7c771": `{"b":[[],[[{}]],{"b":{"b":[],"a":{}},"a":[{"d":1,"c":"{\"\u0041"}]},"]"],"a":[],"":{},"\ue000":1,"\ud800\udc00":2}`,
+		"1-2a158d3fdb96934096aedd6d0d6a9a7e": `{"abcde":-0,"abcd":[1E400,{"a":null}],"ab":true,"é":"\u0000\b\u001F&"}`,
+		"1-77e7fd886e76853250c6235882ec93cf": `{}`,
+	} {
+		if actual := ComputeRevisionID(revtree.RevisionID{}, false, []byte(body), nil); actual.String() != expected {
+			t.Errorf("revision of %s = %s, expected %s", body, actual, expected)
+		}
+	}
+}
+
 func TestAppendJSON(t *testing.T) {
 	parsed := mustParse(t, `{"_revisions":{"start":2,"ids":["b\"","a"]},"n":1e2}`)
 	leaf := &revtree.Leaf{ID: parsed.Revision, Body: parsed.Body, Deleted: true, Attachments: []revtree.Attachment{
@@ -171,7 +185,7 @@ func TestAppendJSON(t *testing.T) {
 	}
 }
 
-// FuzzParse checks Parse and the canonical form against jsontext's own formatter.
+// FuzzParse checks Parse against jsontext's own formatter.
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(`{"b" : [ {"y":"\\\"","x":{}} , [] ], "\u0061\n":-1.0e+2, "\ud83d\ude00":1, "\uffff":"\u007f\u2028\/<"}`))
 	f.Add([]byte(`{"_id":"a","_rev":"1-a","channels":["a"],"_attachments":{"a":{"data":"aGk="}}}`))
@@ -192,11 +206,6 @@ func FuzzParse(f *testing.F) {
 		}
 		if whole, _ := jsontext.AppendFormat(nil, data, jsontext.PreserveRawStrings(true)); !bytes.ContainsAny(data, `_\`) && !bytes.Equal(whole, parsed.Body) {
 			t.Fatalf("Body = %q, expected every member of %q", parsed.Body, whole)
-		}
-		expected, _ := jsontext.AppendFormat(nil, parsed.Body, jsontext.ReorderRawObjects(true))
-		var c canonicalizer
-		if c.appendCanonical(parsed.Body); !bytes.Equal(c.output, expected) {
-			t.Fatalf("appendCanonical = %q, expected %q", c.output, expected)
 		}
 	})
 }

@@ -14,7 +14,7 @@ import (
 
 const maxPooledBufferBytes = 1 << 20
 
-var canonicalizerPool = sync.Pool{New: func() any { return new(canonicalizer) }}
+var hashInputPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // ComputeRevisionID returns the id of the edit that extends parent (zero for a new document).
 // body must be a Parsed.Body or have passed ValidateBody; attachments must be sorted by name.
@@ -27,8 +27,8 @@ func ComputeRevisionID(parent revtree.RevisionID, deleted bool, body []byte, att
 }
 
 func computeRevisionHash(parent revtree.RevisionID, deleted bool, body []byte, attachments []revtree.Attachment) [16]byte {
-	c := canonicalizerPool.Get().(*canonicalizer)
-	input := c.output[:0]
+	buffer := hashInputPool.Get().(*[]byte)
+	input := (*buffer)[:0]
 	parentText := ""
 	if !parent.IsZero() {
 		parentText = parent.String()
@@ -45,11 +45,10 @@ func computeRevisionHash(parent revtree.RevisionID, deleted bool, body []byte, a
 		input = appendLengthPrefixed(input, attachment.ContentType)
 		input = append(input, attachment.SHA256[:]...)
 	}
-	c.output = input
-	c.appendCanonical(body)
-	sum := sha256.Sum256(c.output)
-	if cap(c.output) <= maxPooledBufferBytes {
-		canonicalizerPool.Put(c)
+	*buffer, _ = jsontext.AppendFormat(input, body, jsontext.ReorderRawObjects(true)) // cannot fail on validated input
+	sum := sha256.Sum256(*buffer)
+	if cap(*buffer) <= maxPooledBufferBytes {
+		hashInputPool.Put(buffer)
 	}
 	return [16]byte(sum[:16])
 }
