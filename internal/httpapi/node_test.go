@@ -31,10 +31,10 @@ func TestServerEndpoints(t *testing.T) {
 	expectEqual(t, "console content type", s.get("/_utils/").header.Get("Content-Type"), "text/html; charset=utf-8")
 	s.get("/_debug/pprof/")
 	s.get("/_debug/pprof/goroutine")
-	s.get("/_debug/pprof/profile?seconds=0")
-	s.get("/_debug/pprof/trace?seconds=0")
+	s.get("/_debug/pprof/profile?seconds=1")
+	s.get("/_debug/pprof/trace?seconds=1")
 	s.expect(400, "GET", "/_debug/pprof/profile?seconds=x", "")
-	s.expect(400, "GET", "/_debug/pprof/heap?seconds=1", "")
+	s.get("/_debug/pprof/heap?seconds=1")
 	s.expect(404, "GET", "/_debug/pprof/cmdline", "")
 
 	metrics := s.get("/metrics").body
