@@ -1,7 +1,6 @@
 package coppice
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -28,12 +27,17 @@ type Change struct {
 func (db *DB) Changes(since uint64) iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
 		cursor := since
-		iteratePages(yield, func() ([]Change, bool, error) { return db.readChanges(&cursor) })
+		iteratePages(yield, func() ([]Change, bool, error) {
+			if err := db.node.CheckReady(db.name); err != nil {
+				return nil, true, err
+			}
+			return db.readChanges(&cursor)
+		})
 	}
 }
 
-// Watch is like [DB.Changes], but waits for further changes, and while the database is not
-// ready. It ends with an error, such as that of ctx or [ErrClosed].
+// Watch is like [DB.Changes], but waits for further changes, and for a catch-up if the next
+// change may be out of date. It ends with an error, such as that of ctx or [ErrClosed].
 func (db *DB) Watch(ctx context.Context, since uint64) iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
 		cursor := since
@@ -46,7 +50,7 @@ func (db *DB) Watch(ctx context.Context, since uint64) iter.Seq2[Change, error] 
 
 // waitForChanges reads one page. If that is empty, it waits for a reason to read again.
 func (db *DB) waitForChanges(ctx context.Context, cursor *uint64) ([]Change, error) {
-	if err := cmp.Or(ctx.Err(), db.WaitUntilReady(ctx)); err != nil {
+	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	database, err := db.node.Store().Database(db.name)
@@ -55,13 +59,15 @@ func (db *DB) waitForChanges(ctx context.Context, cursor *uint64) ([]Change, err
 	}
 	watcher := database.Watch(nil) // before the read, so that no later change is missed
 	defer watcher.Close()
+	readinessChanged := db.node.WatchReadiness()
 	changes, isAtEnd, err := db.readChanges(cursor)
 	if errors.Is(err, ErrNotReady) {
-		return nil, nil
+		err = nil
 	}
 	if err == nil && isAtEnd && len(changes) == 0 {
 		select {
 		case <-watcher.C:
+		case <-readinessChanged:
 		case <-ctx.Done():
 		case <-database.Closed():
 		}

@@ -75,11 +75,8 @@ func (db *DB) Compact(ctx context.Context) error {
 // recovers from an I/O failure, so none is kept.
 func (db *DB) getHandle() (*store.Handle, error) {
 	database, err := db.node.Store().Database(db.name)
-	if err == nil {
-		err = db.node.CheckReady(db.name)
-	}
 	if err != nil {
 		return nil, err
 	}
-	return database.WithAccess(store.FullAccess), nil
+	return db.node.OpenClientHandle(database, store.FullAccess)
 }

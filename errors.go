@@ -19,8 +19,8 @@ var (
 	ErrConflict = store.ErrConflict
 	// ErrInvalid reports a malformed name, id, revision, body or link, or one past a size limit.
 	ErrInvalid = store.ErrInvalidArgument
-	// ErrNotReady reports a linked database that is old or empty and has not caught up yet.
-	// See [DB.WaitUntilReady].
+	// ErrNotReady reports an answer that could be wrong, because the linked database is new, old or
+	// repaired and has not caught up. Creating a document never fails with it. See [DB.WaitUntilReady].
 	ErrNotReady = node.ErrNotReady
 	// ErrNoLink reports a sync before any [DB.SetLink].
 	ErrNoLink = node.ErrNoLink

@@ -28,6 +28,10 @@ func (e *exchange) getChanges() error {
 	if err != nil {
 		return err
 	}
+	// A feed that follows changes lists a missing document when it arrives. Any other claims to be complete.
+	if err := e.handle.CheckListing(); err != nil && (options.mode == feedNormal || options.descending) {
+		return err
+	}
 	feed := &changesFeed{exchange: e, options: options, codec: newSequenceCodec(e.handle)}
 	if feed.position, err = feed.codec.parseToken(options.since); err != nil {
 		return err

@@ -69,9 +69,8 @@ func (e *exchange) openDatabase() error {
 		return err
 	}
 	if e.route.requirement == requireReady {
-		if err := e.server.node.CheckReady(e.databaseName); err != nil {
-			return err
-		}
+		e.handle, err = e.server.node.OpenClientHandle(database, e.access)
+		return err
 	}
 	e.handle = database.WithAccess(e.access)
 	return nil

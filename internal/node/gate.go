@@ -53,6 +53,10 @@ func (n *Node) startGate(lifetime context.Context, database *store.Database, l *
 		blockReason, _ := database.GetMetadata(blockKey)
 		config.BlockReason = string(blockReason)
 	}
+	var err error
+	if config.IsCopy, err = n.detectCopy(database); err != nil {
+		n.logger.Warn("cannot record whether the data directory is a copy", "error", err)
+	}
 	g := &gate{node: n, database: database, link: l, lifetime: lifetime, mutex: make(chan struct{}, 1), machine: readiness.New(config)}
 	for range config.ServerCounts {
 		g.pullDelays = append(g.pullDelays, make(chan time.Duration, 1))
@@ -103,14 +107,14 @@ func (g *gate) reportEvent(event readiness.Event) {
 func (g *gate) storeAction(action readiness.Action) error {
 	switch action := action.(type) {
 	case readiness.StoreRecovery:
-		return g.setNeedsRecovery(true)
+		return g.database.MarkIncomplete()
 	case readiness.RecordRollback:
 		return g.recordRollback()
 	case readiness.StoreCompletion:
-		if err := g.database.PutMetadata(store.MetadataEntry{Key: emptyKey}); err != nil {
+		if err := g.database.PutMetadata(store.MetadataEntry{Key: emptyKey}, store.MetadataEntry{Key: copiedKey}); err != nil {
 			return err
 		}
-		return g.setNeedsRecovery(false)
+		return g.database.SetNeedsRecovery(false)
 	case readiness.StoreBlock:
 		entry := store.MetadataEntry{Key: blockKey}
 		if action.Reason != "" {
@@ -122,15 +126,13 @@ func (g *gate) storeAction(action readiness.Action) error {
 	return nil
 }
 
-func (g *gate) setNeedsRecovery(needsRecovery bool) error {
-	if g.database.NeedsRecovery() == needsRecovery {
-		return nil
-	}
-	return g.database.SetNeedsRecovery(needsRecovery)
-}
-
 func (g *gate) recordRollback() error {
-	if err := g.setNeedsRecovery(true); err != nil {
+	// The disk was replaced when it was found copied, or else before this process started.
+	sequence := getEpochStart(g.database)
+	if _, err := readJSON(g.database, copiedKey, &sequence); err != nil {
+		return err
+	}
+	if err := g.database.MarkRolledBack(sequence); err != nil {
 		return err
 	}
 	g.node.logger.Warn("database is older than a peer has seen it; catching up before serving", "database", g.database.Name())

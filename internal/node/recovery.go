@@ -48,6 +48,21 @@ func (n *Node) CheckReady(database string) error {
 	return nil
 }
 
+// OpenClientHandle returns the handle for one request of a client. That of a tablet that awaits a
+// catch-up refuses the answers that could be wrong. On any other such node, the call fails.
+func (n *Node) OpenClientHandle(database *store.Database, access store.Access) (*store.Handle, error) {
+	handle, verdict := database.WithAccess(access), n.GetVerdict(database.Name())
+	if verdict.Documents == readiness.ServeCurrent || verdict.Documents == readiness.ServeHeld {
+		return handle.WithGuard(store.Guard{
+			Cause: newNotReadyError(database.Name(), verdict), RefusesAbsence: verdict.RefusesAbsence, RefusesListings: verdict.Documents.AwaitsCatchUp(),
+		}), nil
+	}
+	if n.options.Role == RoleTablet {
+		return handle, nil
+	}
+	return handle, n.CheckReady(database.Name())
+}
+
 // CheckUp returns an error that wraps ErrNotReady while clients do better to wait or to use another
 // server. A tablet that awaits a catch-up is up whenever it reaches no server.
 func (n *Node) CheckUp() error {

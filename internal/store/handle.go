@@ -19,6 +19,8 @@ type Handle struct {
 	// findAttestations and listFormerAccess may be nil.
 	listFormerAccess func() ([]Access, error)
 	findAttestations func(id string) []Attestation
+	// guard is nil unless the database is incomplete.
+	guard *Guard
 }
 
 // WithAccess returns a Handle that is limited to access.

@@ -46,6 +46,9 @@ func (h *Handle) Scan(options ScanOptions) (Page, error) {
 		// hides the document's previous entry, which the caller would skip permanently after a power loss.
 		err = d.waitForSequence(horizon)
 	}
+	if err == nil {
+		err = h.checkGuardedEntries(s.entries)
+	}
 	if err != nil {
 		return Page{}, err
 	}
@@ -202,6 +205,9 @@ func (a *stringArena) add(text []byte) string {
 // ListDocuments visits the readable live documents in id order, until visit returns false.
 // The listing is not a snapshot, and Entry.Origin is not set.
 func (h *Handle) ListDocuments(ids IDRange, visit func(Entry) bool) error {
+	if err := h.CheckListing(); err != nil {
+		return err
+	}
 	if h.read != nil {
 		return h.listGrantedDocuments(ids, visit)
 	}
@@ -245,6 +251,9 @@ func (h *Handle) listGrantedDocuments(ids IDRange, visit func(Entry) bool) error
 // ListConflicts returns up to limit documents above afterID, in id order, that have several live
 // leaves and channel in their audience. The empty channel is everything readable, and a limit of zero is unlimited.
 func (h *Handle) ListConflicts(channel, afterID string, limit int) ([]Entry, error) {
+	if err := h.CheckListing(); err != nil {
+		return nil, err
+	}
 	channels, err := h.expandChannel(channel)
 	if err != nil {
 		return nil, err

@@ -122,6 +122,9 @@ func (h *Handle) readDocuments(ids []string, deferredBodies *compressedBodies) (
 				break
 			}
 			pointer, err := r.readCachedHeader(id)
+			if err == nil {
+				err = h.checkGuardedRead(id, &pointer)
+			}
 			if err != nil {
 				return err
 			}

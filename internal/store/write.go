@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,7 +19,7 @@ func (h *Handle) Write(edits []Edit) ([]WriteResult, error) {
 		func(index int) (string, int) { return edits[index].ID, len(edits[index].Body) },
 		func(t *transaction, index int) error {
 			c, result := t.byID[edits[index].ID], &results[index]
-			if result.Err = h.checkWrite(c); result.Err != nil {
+			if result.Err = cmp.Or(h.checkWrite(c), h.checkGuardedEdit(c, &edits[index])); result.Err != nil {
 				return nil
 			}
 			if err := t.load(c); err != nil {
@@ -47,6 +48,9 @@ func (h *Handle) Resolve(id string, expectedLiveLeaves []revtree.RevisionID, edi
 	var point durabilityPoint
 	err := h.database.update([]string{id}, &point, func(t *transaction) error {
 		c := t.byID[id]
+		if err := h.checkGuardedRead(id, &c.previous); err != nil {
+			return err
+		}
 		if !h.canRead(&c.previous) {
 			return ErrNotFound
 		}

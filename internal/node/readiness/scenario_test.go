@@ -101,6 +101,9 @@ func setValue(t *testing.T, field reflect.Value, text string) {
 
 func formatVerdict(verdict readiness.Verdict) string {
 	text := fmt.Sprintf("documents=%s credentials=%s up=%t", verdict.Documents, verdict.Credentials, verdict.IsUp)
+	if verdict.RefusesAbsence {
+		text += " refuses-absence"
+	}
 	if verdict.AdmitsHubReaders {
 		text += " hub-readers"
 	}

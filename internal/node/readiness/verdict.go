@@ -14,7 +14,7 @@ const (
 	ServeAll Service = "all"
 	// ServeHeld refuses only to say that a document is absent.
 	ServeHeld Service = "held"
-	// ServeCurrent also refuses listings, and the documents of which a later state may be lost.
+	// ServeCurrent refuses listings, and the documents of which a later state may be lost.
 	ServeCurrent Service = "current"
 	ServeNothing Service = "nothing"
 )
@@ -42,6 +42,8 @@ func (a Admission) AdmitsClients() bool { return a == AdmitAll || a == AdmitKnow
 // Verdict is the output of the machine. It is immutable.
 type Verdict struct {
 	Documents Service
+	// RefusesAbsence tells that a tablet may lack any document, and not only those that it has lost.
+	RefusesAbsence bool
 	// Credentials is AdmitAll unless Config.HoldsCredentials is set.
 	Credentials Admission
 	// AdmitsHubReaders lets a hub read the credentials although Credentials excludes it, because
@@ -66,6 +68,7 @@ func (m *Machine) Verdict() Verdict {
 		Documents: m.chooseService(), Credentials: m.chooseAdmission(), IsUp: m.isUp(),
 		IsFollowing: m.isFollowing() && m.blockReason == "", Reason: m.explainRefusal(),
 	}
+	verdict.RefusesAbsence = m.isCopy || m.isEmpty && verdict.Documents == ServeCurrent
 	if m.config.Role == RoleHub {
 		verdict.Coverage = m.announceCoverage()
 		verdict.AdmitsHubReaders = !verdict.Credentials.AdmitsClients() &&

@@ -1,0 +1,12 @@
+//go:build unix
+
+package node
+
+import "golang.org/x/sys/unix"
+
+// readChangeTime returns the inode's change time in nanoseconds.
+func readChangeTime(path string) (int64, error) {
+	var status unix.Stat_t
+	err := unix.Stat(path, &status)
+	return status.Ctim.Nano(), err
+}

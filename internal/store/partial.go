@@ -1,0 +1,91 @@
+package store
+
+import "fmt"
+
+// A Guard makes a Handle of an incomplete database refuse each answer that the missing data could
+// change. It always covers the documents for which MayBeDamaged holds, until they are written or
+// received again. A document that the database does not hold can always be created.
+type Guard struct {
+	// Cause is wrapped by every refusal.
+	Cause error
+	// RefusesAbsence covers every document that the database does not hold.
+	RefusesAbsence  bool
+	RefusesListings bool
+}
+
+// WithGuard returns a copy of h that applies guard.
+func (h *Handle) WithGuard(guard Guard) *Handle {
+	guarded := *h
+	guarded.guard = &guard
+	return &guarded
+}
+
+// CheckListing fails if a result that claims to be complete could lack a document.
+func (h *Handle) CheckListing() error {
+	if h.guard != nil && h.guard.RefusesListings {
+		return fmt.Errorf("a listing could be incomplete: %w", h.guard.Cause)
+	}
+	return nil
+}
+
+// checkCurrent decides on the state of id that was stored at sequence, which is 0 if there is none.
+func (h *Handle) checkCurrent(id string, sequence uint64) error {
+	if h.guard != nil && h.database.MayBeDamaged(id) && sequence <= h.database.RecoverySequence() {
+		return fmt.Errorf("document %q may be out of date or missing here: %w", id, h.guard.Cause)
+	}
+	return nil
+}
+
+func (h *Handle) checkGuardedRead(id string, stored *header) error {
+	if h.guard != nil && h.guard.RefusesAbsence && !stored.isHeld() {
+		return fmt.Errorf("document %q may exist on a server: %w", id, h.guard.Cause)
+	}
+	return h.checkCurrent(id, stored.sequence)
+}
+
+func (h *Handle) checkGuardedEdit(c *change, edit *Edit) error {
+	if h.guard == nil || !c.previous.isVisible() && (edit.Parent.IsZero() || edit.Path != nil) {
+		return nil
+	}
+	return h.checkGuardedRead(c.id, &c.previous)
+}
+
+// checkGuardedEntries refuses a whole page, because a reader of the feed must skip no entry.
+func (h *Handle) checkGuardedEntries(entries []Entry) error {
+	for index := 0; h.guard != nil && index < len(entries); index++ {
+		if err := h.checkCurrent(entries[index].ID, entries[index].Sequence); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// MarkIncomplete sets NeedsRecovery for a database that lacks documents, but has lost none.
+func (d *Database) MarkIncomplete() error {
+	return d.updateSettings(func(s *settings) error {
+		if !s.NeedsRecovery {
+			s.beginRecovery(new(damageScope), 0)
+		}
+		return nil
+	})
+}
+
+// MarkRolledBack sets NeedsRecovery for a database that may have lost a later state of any document
+// that it stored up to sequence. It keeps an earlier finding that covers every document.
+func (d *Database) MarkRolledBack(sequence uint64) error {
+	return d.updateSettings(func(s *settings) error {
+		if !s.NeedsRecovery || s.DamageScope != nil {
+			s.beginRecovery(nil, sequence)
+		}
+		return nil
+	})
+}
+
+func (s *settings) beginRecovery(scope *damageScope, sequence uint64) {
+	if !s.NeedsRecovery {
+		s.IncarnationID += s.Epochs[len(s.Epochs)-1].ID // differs between copies of one disk
+	} else if s.RecoverySequence != nil {
+		sequence = max(sequence, *s.RecoverySequence)
+	}
+	s.NeedsRecovery, s.DamageScope, s.RecoverySequence = true, scope, &sequence
+}
