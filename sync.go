@@ -3,6 +3,7 @@ package coppice
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
@@ -78,9 +79,10 @@ type SetAside struct {
 
 // Status answers "is my work uploaded?".
 type Status struct {
-	// PendingEdits counts the documents with changes that no server has acknowledged.
+	// PendingEdits counts the documents whose state no server is known to hold, and the refused ones.
 	PendingEdits int
-	// CaughtUp tells that the latest sync completed and that no edit is pending.
+	// CaughtUp tells that the latest sync completed, that no edit is pending, and that no channel
+	// was granted after Link.Channels was last changed.
 	CaughtUp bool
 	// LastComplete is when both directions last caught up, or zero.
 	LastComplete time.Time
@@ -88,8 +90,12 @@ type Status struct {
 	Server    string
 	Connected bool
 	Progress  Progress
-	// Refused lists documents that the server did not accept, and SetAside those that this device did not.
-	Refused, SetAside []SetAside
+	// Refused lists documents that the server or its own upstream did not accept, and SetAside those
+	// that this device did not. A long list is truncated; the counts are not.
+	Refused, SetAside           []SetAside
+	RefusedCount, SetAsideCount int
+	// UnsubscribedChannels lists channels that the credential names and Link.Channels lacks.
+	UnsubscribedChannels []string
 	// MissingChannels lists subscribed channels that the server does not hold or grant.
 	MissingChannels []string
 	// LastError says why the latest connection failed, or is "".
@@ -110,6 +116,7 @@ func (db *DB) Status() (Status, error) {
 	status := Status{
 		PendingEdits: s.PendingEdits, CaughtUp: s.CaughtUp, LastComplete: s.LastComplete, Server: s.Server, Connected: s.Connected,
 		Progress: convertProgress(s.Progress), Refused: convertSetAside(s.Refused), SetAside: convertSetAside(s.SetAside),
+		RefusedCount: s.RefusedCount, SetAsideCount: s.SetAsideCount, UnsubscribedChannels: slices.Clone(s.UnsubscribedChannels),
 		MissingChannels: s.Progress.MissingChannels, LastError: s.LastError,
 	}
 	status.Progress.Percent = s.Percent

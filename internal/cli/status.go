@@ -14,6 +14,7 @@ import (
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/replicate"
 )
 
 type databaseInfo struct {
@@ -150,11 +151,16 @@ func (d databaseStatus) listRows() (rows [][]any) {
 	addRow("last complete sync", formatTime(s.LastComplete))
 	addRow("last error", s.LastError)
 	addRow("missing channels", strings.Join(s.Progress.MissingChannels, ", "))
-	for _, entry := range s.Refused {
-		addRow("refused by the server", entry.ID+": "+entry.Reason)
+	addRow("granted but not subscribed", strings.Join(s.UnsubscribedChannels, ", "))
+	addDocuments := func(name string, entries []replicate.SetAside, count int) {
+		for _, entry := range entries {
+			addRow(name, entry.ID+": "+entry.Reason)
+		}
+		if count > len(entries) {
+			addRow(name, fmt.Sprintf("%d documents that are not listed", count-len(entries)))
+		}
 	}
-	for _, entry := range s.SetAside {
-		addRow("set aside here", entry.ID+": "+entry.Reason)
-	}
+	addDocuments("refused by the server", s.Refused, s.RefusedCount)
+	addDocuments("set aside here", s.SetAside, s.SetAsideCount)
 	return rows
 }

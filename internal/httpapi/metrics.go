@@ -147,10 +147,10 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	sink.addCounter("sync_completed_sessions", "Incoming sync sessions that have ended.", float64(sessions.Sessions))
 	sink.addCounter("sync_failures", "Incoming and outgoing sessions that failed.", float64(sessions.FailedSessions))
 	sink.addCounter("sync_rollbacks", "Rolled-back databases detected.", float64(sessions.Rollbacks))
-	sink.addCounter("sync_sent_documents", "Documents sent by ended incoming sessions.", float64(sessions.DocumentsSent))
-	sink.addCounter("sync_received_documents", "Documents received by ended incoming sessions.", float64(sessions.DocumentsReceived))
-	sink.addCounter("sync_sent_bytes", "Bytes sent by ended incoming sessions.", float64(sessions.BytesSent))
-	sink.addCounter("sync_received_bytes", "Bytes received by ended incoming sessions.", float64(sessions.BytesReceived))
+	sink.addCounter("sync_sent_documents", "Documents sent by incoming sessions.", float64(sessions.DocumentsSent))
+	sink.addCounter("sync_received_documents", "Documents received by incoming sessions.", float64(sessions.DocumentsReceived))
+	sink.addCounter("sync_sent_bytes", "Bytes sent by incoming sessions.", float64(sessions.BytesSent))
+	sink.addCounter("sync_received_bytes", "Bytes received by incoming sessions.", float64(sessions.BytesReceived))
 	for _, name := range c.node.Store().DatabaseNames() {
 		if !store.IsSystemDatabase(name) {
 			c.collectDatabase(metricSink{output, prometheus.Labels{"database": name}}, name)
@@ -171,14 +171,9 @@ func (c nodeCollector) collectDatabase(sink metricSink, name string) {
 	sink.addFlag("compaction_running", "1 while the database is being compacted.", info.CompactRunning)
 	if status, err := c.node.SyncStatus(name); err == nil {
 		sink.addFlag("link_connected", "1 if the link has a session.", status.Connected)
-		sink.addGauge("link_pending_edits", "Changed documents that no upstream or peer has acknowledged.", float64(status.PendingEdits))
-		sink.addGauge("link_set_aside_documents", "Documents that either side of the link has set aside.", float64(len(status.SetAside)+len(status.Refused)))
-		if lag := time.Since(status.LastComplete); !status.LastComplete.IsZero() {
-			if status.Connected && status.CaughtUp {
-				lag = 0
-			}
-			sink.addGauge("link_lag_seconds", "Time since the link was last caught up.", lag.Seconds())
-		}
+		sink.addGauge("link_pending_edits", "Documents whose state no upstream or peer is known to hold.", float64(status.PendingEdits))
+		sink.addGauge("link_set_aside_documents", "Documents that either side of the link has set aside.", float64(status.SetAsideCount+status.RefusedCount))
+		sink.addGauge("link_lag_seconds", "Time since the upstream, or the peer that is furthest behind, was caught up.", status.Lag.Seconds())
 	}
 	if devices, err := c.node.Devices(name); err == nil {
 		var maxLagSeconds int64

@@ -74,15 +74,22 @@ type deviceConnection struct {
 	key          deviceKey
 	device       Device
 	sessionCount int
-	caughtUp     bool
-	refresh      *time.Timer
+	// caughtUpCount is the number of sessions that are caught up.
+	caughtUpCount int
+	refresh       *time.Timer
+}
+
+// deviceSession is one session of a device. deviceRegistry.mutex guards it.
+type deviceSession struct {
+	*deviceConnection
+	isCaughtUp bool
 }
 
 func truncateText(text string) string {
 	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), maxDeviceTextBytes)], "?"))
 }
 
-func (n *Node) connectDevice(database *store.Database, name, role, version string) *deviceConnection {
+func (n *Node) connectDevice(database *store.Database, name, role, version string) *deviceSession {
 	key := deviceKey{database, truncateText(name)}
 	device, isCached := n.devices.stored.Get(storedDeviceKey{getCurrentEpoch(database), key.name})
 	if !isCached {
@@ -114,7 +121,7 @@ func (n *Node) connectDevice(database *store.Database, name, role, version strin
 	}
 	c.device.Version = version
 	c.markDirtyLocked()
-	return c
+	return &deviceSession{deviceConnection: c}
 }
 
 func (c *deviceConnection) markDirtyLocked() {
@@ -125,7 +132,7 @@ func (c *deviceConnection) markDirtyLocked() {
 // getDeviceLocked brings the times of a connected device up to now.
 func (c *deviceConnection) getDeviceLocked() Device {
 	if c.device.Connected = c.sessionCount > 0; c.device.Connected {
-		if c.device.LastContact = time.Now(); c.caughtUp {
+		if c.device.LastContact = time.Now(); c.caughtUpCount > 0 {
 			c.device.LastCaughtUp = c.device.LastContact
 		}
 	}
@@ -143,23 +150,33 @@ func (c *deviceConnection) countSessions() (count int) {
 	return count
 }
 
-func (c *deviceConnection) recordProgress(progress replicate.Progress) {
-	c.update(func(device *Device) {
-		if c.caughtUp != progress.CaughtUp {
-			device.LastCaughtUp, c.caughtUp = time.Now(), progress.CaughtUp
+func (s *deviceSession) setCaughtUpLocked(isCaughtUp bool) {
+	s.getDeviceLocked()
+	if s.isCaughtUp {
+		s.caughtUpCount--
+	}
+	if s.isCaughtUp = isCaughtUp; isCaughtUp {
+		s.caughtUpCount++
+	}
+}
+
+func (s *deviceSession) recordProgress(progress replicate.Progress) {
+	s.update(func(device *Device) {
+		s.setCaughtUpLocked(progress.CaughtUp)
+		if completeTime := progress.GetCompleteTime(device.LastContact); completeTime.After(device.LastCaughtUp) {
+			device.LastCaughtUp = completeTime
 		}
 		device.SetAsideCount = progress.Pull.SetAsideCount + progress.Push.SetAsideCount
 	})
 }
 
-func (c *deviceConnection) disconnect() {
-	c.update(func(*Device) {
-		c.getDeviceLocked()
-		if c.sessionCount--; c.sessionCount == 0 {
-			c.refresh.Stop()
-			c.caughtUp = false
+func (s *deviceSession) disconnect() {
+	s.update(func(*Device) {
+		s.setCaughtUpLocked(false)
+		if s.sessionCount--; s.sessionCount == 0 {
+			s.refresh.Stop()
 		}
-		c.markDirtyLocked()
+		s.markDirtyLocked()
 	})
 }
 

@@ -42,8 +42,12 @@ type incomingSession struct {
 	key                   incomingKey
 	peer                  *protocol.Hello
 	peerName              string
-	device                *deviceConnection
+	device                *deviceSession
 	observed, hasUploaded bool
+	traffic               sessionTraffic
+	// reverse is set if the client is a peer hub, and notices if it accepts them. Both need link.
+	reverse *peerSession
+	notices *noticeClient
 }
 
 // AcceptSync upgrades an authenticated request to a WebSocket and serves a session on it.
@@ -93,7 +97,11 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 	n.counters.activeSessions.Add(1)
 	result, err := n.engine.RunServer(ctx, conn, options)
 	n.counters.activeSessions.Add(-1)
-	n.counters.addSession(result, err)
+	n.counters.addTraffic(&s.traffic, &result.Progress)
+	n.counters.addSession(err)
+	if replicate.IsIncompatible(err) {
+		n.logger.Warn("cannot serve a sync client", "database", name, "credential", handle.Access().Name, "address", conn.RemoteAddr(), "error", err)
+	}
 	return err
 }
 
@@ -111,9 +119,6 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 			return err
 		}
 	}
-	if s.link != nil && peer.Peer {
-		s.link.recordUpstreamEpoch(peer)
-	}
 	s.peer = peer
 	s.key = incomingKey{database, access.Name, peer.Epochs[len(peer.Epochs)-1].ID, peer.Continuous, peer.Peer}
 	if s.peerName = access.Name; trusted {
@@ -121,6 +126,9 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 	}
 	if s.device = n.connectDevice(database, s.peerName, peer.Role, s.peerVersion); !trusted && s.device.countSessions() > maxCredentialSessions {
 		return fmt.Errorf("%w: credential %q has more than %d sync sessions", store.ErrLimitExceeded, access.Name, maxCredentialSessions)
+	}
+	if s.link != nil && peer.Peer {
+		s.reverse = s.link.addPeerSession(peer, s.device)
 	}
 	if peer.ReplicaID != 0 {
 		n.mutex.Lock()
@@ -133,16 +141,43 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 	return nil
 }
 
+func (s *incomingSession) startNotices(hello *protocol.Hello, send func(*protocol.Notice) error) {
+	if hello.Peer || hello.ReplicaID == 0 {
+		return
+	}
+	client := &noticeClient{access: s.handle.Access(), hello: hello, send: func(notice *protocol.Notice) {
+		if err := send(notice); err != nil {
+			s.cancel(err)
+		}
+	}}
+	if s.link == nil {
+		client.sendIfChanged(relayedRefusals{})
+		return
+	}
+	s.notices = client
+	s.link.relay.addClient(client)
+}
+
+func (s *incomingSession) handleSubscribe(position uint64) {
+	if s.reverse != nil {
+		s.reverse.recordSubscribe(position)
+	}
+}
+
 func (s *incomingSession) handleAcknowledgement(m *protocol.Acknowledgement) {
-	if l := s.node.getLink(s.handle.Database().Name()); s.key.peer && l != nil {
-		l.recordAcknowledgement(m)
+	if s.reverse != nil {
+		s.reverse.recordAcknowledgement(m)
 	}
 	s.device.update(func(device *Device) { device.AcknowledgedSequence = cmp.Or(m.Through, device.AcknowledgedSequence) })
 }
 
 func (s *incomingSession) handleProgress(progress replicate.Progress) {
 	settled := progress.Pull.Settled && progress.Push.Settled
-	s.device.recordProgress(progress)
+	if s.node.counters.addTraffic(&s.traffic, &progress); s.reverse != nil {
+		s.link.updateProgress(func() { s.reverse.progress = progress })
+	} else {
+		s.device.recordProgress(progress)
+	}
 	if !s.hasUploaded && progress.Pull.Settled && progress.Pull.SetAsideCount == 0 && s.peer.Sends && s.peer.ReplicaID != 0 {
 		s.hasUploaded = true
 		s.node.endFormerAccess(s.handle)
@@ -158,6 +193,12 @@ func (s *incomingSession) handleProgress(progress replicate.Progress) {
 }
 
 func (s *incomingSession) finish() {
+	if s.reverse != nil {
+		s.link.removePeerSession(s.reverse)
+	}
+	if s.notices != nil {
+		s.link.relay.removeClient(s.notices)
+	}
 	if s.device != nil {
 		s.device.disconnect()
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/portmere/coppice/internal/notify"
-	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
@@ -45,10 +45,14 @@ type link struct {
 	withdrawalTargets chan string
 	// connections tells runRenewals that a server has answered.
 	connections chan struct{}
+	relay       refusalRelay
 
 	mutex  sync.Mutex
 	stored storedStatus
 	dirty  bool
+	// settledLedger is the ledger as of the latest settled acknowledgement, which has no transient refusal.
+	settledLedger uploads.Ledger
+	peerSessions  map[uint64]*peerSession // by the peer's epoch
 }
 
 // serverGroup is a list of interchangeable servers. link.mutex guards the mutable fields.
@@ -63,6 +67,10 @@ type serverGroup struct {
 	server    string
 	progress  replicate.Progress
 	lastError string
+	// epoch is that of server. completeTime is the latest replicate.Progress.GetCompleteTime.
+	epoch                    uint64
+	completeTime             time.Time
+	hasLoggedIncompatibility bool
 }
 
 var errLinkChanged = errors.New("the link was changed or removed")
@@ -84,7 +92,7 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 		return err
 	}
 	l := &link{node: n, database: database, settings: settings, syncMutex: make(chan struct{}, 1), startTime: time.Now()}
-	l.connections = make(chan struct{}, 1)
+	l.connections, l.peerSessions = make(chan struct{}, 1), map[uint64]*peerSession{}
 	if settings.Database == authDatabase && n.options.Role == RoleDepot {
 		l.withdrawalTargets = make(chan string, 1)
 	}
@@ -218,8 +226,8 @@ func (l *link) runContinuously(group *serverGroup) {
 func (l *link) newClient(group *serverGroup, continuous bool, onProgress func(replicate.Progress)) *replicate.Client {
 	n := l.node
 	client := n.newClient(l.database, func(server replicate.Server) (replicate.ClientOptions, error) {
-		options := l.prepareSession(group, continuous, onProgress)
-		options.OnHello = func(peer *protocol.Hello) error { return l.handleHello(group, server.Name, peer) }
+		options := l.prepareSession(group, continuous)
+		l.recordSession(&options, group, server.Name, onProgress)
 		return options, nil
 	})
 	client.Servers = l.listServers(group.urls)
@@ -264,7 +272,7 @@ func (n *Node) newClient(database *store.Database, prepare func(replicate.Server
 	}
 }
 
-func (l *link) prepareSession(group *serverGroup, continuous bool, onProgress func(replicate.Progress)) replicate.ClientOptions {
+func (l *link) prepareSession(group *serverGroup, continuous bool) replicate.ClientOptions {
 	database := l.database
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -283,20 +291,7 @@ func (l *link) prepareSession(group *serverGroup, continuous bool, onProgress fu
 	if !group.isPeer {
 		options.Attestor = clientAttestor{l.node, database}
 	}
-	options.OnAcknowledgement = l.recordAcknowledgement
-	options.OnProgress = func(progress replicate.Progress) {
-		l.recordProgress(group, progress)
-		if onProgress != nil {
-			onProgress(progress)
-		}
-	}
 	return options
-}
-
-func (l *link) handleHello(group *serverGroup, server string, peer *protocol.Hello) error {
-	l.recordConnection(group, server, peer)
-	notify.Send(l.connections)
-	return nil
 }
 
 // Sync runs one catch-up of a database with its upstream and each of its peers. It returns nil
@@ -343,6 +338,7 @@ func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)
 	if result.Peer != "" {
 		l.renewTokenIfDue(ctx)
 	}
+	err = cmp.Or(err, l.checkNotices(&result))
 	result.CaughtUp = result.CaughtUp && err == nil
 	return result, err
 }

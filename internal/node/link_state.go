@@ -6,7 +6,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -16,18 +16,44 @@ const statusKey = store.SyncMetadataPrefix + "status"
 // storedStatus is what a link remembers across restarts.
 type storedStatus struct {
 	ReplicaID uint64 `json:"replica_id"`
-	// Another node durably holds every document up to UploadedSequence, except those in Refused.
-	UploadedSequence uint64               `json:"uploaded_sequence"`
-	Refused          []replicate.SetAside `json:"refused"`
-	SetAside         []replicate.SetAside `json:"set_aside"`
-	// UpstreamEpochs tells pulled feed entries from those that are still to be uploaded.
-	UpstreamEpochs []uint64  `json:"upstream_epochs"`
-	LastComplete   time.Time `json:"last_complete"`
+	// UploadedSequence is the highest that any server has acknowledged. It only selects the edits
+	// that a session sends first; Ledger tells what the servers hold.
+	UploadedSequence uint64         `json:"uploaded_sequence"`
+	Ledger           uploads.Ledger `json:"ledger"`
+	// SetAside lists some of the SetAsideCount documents that this node has not merged.
+	SetAside      []replicate.SetAside `json:"set_aside"`
+	SetAsideCount int                  `json:"set_aside_count"`
+	Unsubscribed  unsubscribedChannels `json:"unsubscribed"`
+	LastComplete  time.Time            `json:"last_complete"`
+}
+
+// format1Status adds the members that disk format 1 has in place of a ledger.
+type format1Status struct {
+	storedStatus
+	Refused        []replicate.SetAside `json:"refused"`
+	UpstreamEpochs []uint64             `json:"upstream_epochs"`
+}
+
+func (s *format1Status) convert() storedStatus {
+	for _, epoch := range s.UpstreamEpochs {
+		s.Ledger = append(s.Ledger, uploads.Record{Epoch: epoch, IsUnverified: true, Through: s.UploadedSequence, Unmerged: s.Refused, UnmergedCount: len(s.Refused)})
+	}
+	s.SetAsideCount = max(s.SetAsideCount, len(s.SetAside))
+	return s.storedStatus
 }
 
 func (l *link) loadStatus(database *store.Database) error {
-	if _, err := readJSON(database, statusKey, &l.stored); err != nil || l.stored.ReplicaID != 0 {
+	var stored format1Status
+	if _, err := readJSON(database, statusKey, &stored); err != nil {
 		return err
+	}
+	if l.stored = stored.convert(); l.stored.ReplicaID != 0 {
+		for _, group := range l.groups {
+			group.completeTime = l.stored.LastComplete
+		}
+		l.settledLedger = l.stored.Ledger
+		l.relayRefusals()
+		return nil
 	}
 	// The ID must be durable before a peer sees it.
 	l.stored.ReplicaID = getCurrentEpoch(database)
@@ -57,46 +83,8 @@ func (l *link) flushStatus() {
 	if !dirty {
 		return
 	}
+	l.relayRefusals()
 	if err := l.database.PutMetadata(encodeMetadata(statusKey, stored)); err != nil {
 		l.node.logger.Warn("cannot store the sync status", "database", l.settings.Database, "error", err)
-	}
-}
-
-func (l *link) recordConnection(group *serverGroup, server string, peer *protocol.Hello) {
-	l.recordUpstreamEpoch(peer)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	group.connected, group.server, group.lastError = true, server, ""
-}
-
-func (l *link) recordDisconnection(group *serverGroup) {
-	l.mutex.Lock()
-	group.connected = false
-	l.mutex.Unlock()
-	l.observeDisconnection(group)
-}
-
-func (l *link) recordFailure(group *serverGroup, err error) {
-	l.node.counters.failedSessions.Add(1)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if group.connected || group.lastError == "" {
-		l.node.logger.Warn("sync failed; retrying", "database", l.settings.Database, "error", err)
-	}
-	group.connected, group.lastError, group.progress.CaughtUp = false, err.Error(), false
-}
-
-func (l *link) recordProgress(group *serverGroup, progress replicate.Progress) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	// With a peer hub, the push may run in the session that the peer opened.
-	caughtUp := progress.CaughtUp || group.isPeer && progress.Pull.Settled && progress.Pull.SetAsideCount == 0
-	group.progress, group.progress.CaughtUp = progress, caughtUp
-	if caughtUp {
-		l.stored.LastComplete = time.Now()
-	}
-	if progress.Pull.Settled {
-		l.stored.SetAside = progress.Pull.SetAside
-		l.markDirtyLocked()
 	}
 }

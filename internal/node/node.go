@@ -159,6 +159,9 @@ func Open(options Options) (*Node, error) {
 		return nil, errors.Join(err, n.Close())
 	}
 	close(n.linksStarted)
+	if err := n.resumeReplications(); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
 	return n, nil
 }
 

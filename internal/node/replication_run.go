@@ -99,8 +99,8 @@ func (n *Node) transferNatively(ctx context.Context, handle *store.Handle, other
 	record := func(progress replicate.Progress) {
 		update(func(task *Task) {
 			if task.Error = ""; push {
-				task.recordDirections(progress.Push)
-			} else if task.recordDirections(progress.Pull); progress.Pull.Settled || progress.Pull.Total > 0 {
+				task.recordDirection(progress.Push)
+			} else if task.recordDirection(progress.Pull); progress.Pull.Settled || progress.Pull.Total > 0 {
 				task.backlogs = []taskBacklog{{remoteCount: countUnpulled(progress.Pull)}}
 			}
 		})

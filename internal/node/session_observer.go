@@ -211,8 +211,8 @@ func (l *link) runPulls(source int) {
 func (l *link) pullOnce(continuous *serverGroup, serverURL string) {
 	group := &serverGroup{urls: []string{serverURL}, isPeer: continuous.isPeer, continuous: continuous}
 	client := l.node.newClient(l.database, func(replicate.Server) (replicate.ClientOptions, error) {
-		options := l.prepareSession(group, false, nil)
-		options.Push, options.OnAcknowledgement, options.OnProgress = false, nil, nil
+		options := l.prepareSession(group, false)
+		options.Push = false
 		return options, nil
 	})
 	client.Servers = l.listServers(group.urls)

@@ -10,13 +10,12 @@ import (
 )
 
 const (
-	latencyInterval      = 10 * time.Second
-	maxLatencyIntervals  = 2160
-	maxSamplesInInterval = 4096
+	latencyInterval     = 10 * time.Second
+	maxLatencyIntervals = 2160
 )
 
 // Statistics counts sync activity since the node was opened. Sessions, documents and bytes
-// are those of incoming sessions; documents and bytes are added when a session ends.
+// are those of incoming sessions.
 type Statistics struct {
 	ActiveSessions    int64 `json:"active_sessions"`
 	QueueDepth        int   `json:"queue_depth"`
@@ -32,7 +31,6 @@ type Statistics struct {
 }
 
 // LatencyInterval summarizes the catch-ups that ended in ten seconds, as the server saw them.
-// The percentiles are those of the interval's first 4,096 catch-ups.
 type LatencyInterval struct {
 	Start      time.Time `json:"start"`
 	Count      int       `json:"count"`
@@ -50,15 +48,30 @@ type counters struct {
 	samples   []time.Duration
 }
 
-func (c *counters) addSession(result replicate.Result, err error) {
+func (c *counters) addSession(err error) {
 	c.sessions.Add(1)
 	if err != nil {
 		c.failedSessions.Add(1)
 	}
-	c.documentsSent.Add(result.Push.Done)
-	c.documentsReceived.Add(result.Pull.Done)
-	c.bytesSent.Add(result.BytesSent)
-	c.bytesReceived.Add(result.BytesReceived)
+}
+
+// sessionTraffic is the part of a session's traffic that the counters include.
+type sessionTraffic struct {
+	documentsSent, documentsReceived, bytesSent, bytesReceived int64
+}
+
+// addTraffic adds what progress holds beyond counted.
+func (c *counters) addTraffic(counted *sessionTraffic, progress *replicate.Progress) {
+	addIncrease := func(counter *atomic.Int64, previous *int64, current int64) {
+		if current > *previous {
+			counter.Add(current - *previous)
+			*previous = current
+		}
+	}
+	addIncrease(&c.documentsSent, &counted.documentsSent, progress.Push.Done)
+	addIncrease(&c.documentsReceived, &counted.documentsReceived, progress.Pull.Done)
+	addIncrease(&c.bytesSent, &counted.bytesSent, progress.BytesSent)
+	addIncrease(&c.bytesReceived, &counted.bytesReceived, progress.BytesReceived)
 }
 
 func (c *counters) recordCatchUp(duration time.Duration) {
@@ -70,9 +83,7 @@ func (c *counters) recordCatchUp(duration time.Duration) {
 		c.samples = c.samples[:0]
 	}
 	c.intervals[len(c.intervals)-1].Count++
-	if len(c.samples) < maxSamplesInInterval {
-		c.samples = append(c.samples, duration)
-	}
+	c.samples = append(c.samples, duration)
 }
 
 func (c *counters) summarizeSamplesLocked() {

@@ -1,12 +1,15 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/store"
 )
 
 // SyncStatus answers "is my work uploaded?" for one database.
@@ -15,18 +18,27 @@ type SyncStatus struct {
 	Online    bool   `json:"online"`
 	Connected bool   `json:"connected"`
 	Server    string `json:"server"`
-	// PendingEdits counts the documents with changes that no upstream or peer has acknowledged.
+	// PendingEdits counts the documents whose state no upstream or peer is known to hold, and those
+	// that one of them, or its own upstream, has refused.
 	PendingEdits int `json:"pending_edits"`
-	// LastComplete is when the database was last caught up in both directions.
+	// LastComplete is the time before which every change had been exchanged with a server.
 	LastComplete time.Time `json:"last_complete,omitzero"`
-	// CaughtUp tells that the latest session caught up and that no edit is pending.
+	// Lag is the age of that time for the upstream list or peer that is furthest behind.
+	Lag time.Duration `json:"-"`
+	// CaughtUp tells that the latest session caught up, that no edit is pending, and that no channel
+	// was granted after the subscription was set.
 	CaughtUp bool               `json:"caught_up"`
 	Percent  int                `json:"percent"`
 	Progress replicate.Progress `json:"progress"`
-	// Refused lists documents that the upstream has set aside, and SetAside those that this node has.
-	Refused   []replicate.SetAside `json:"refused"`
-	SetAside  []replicate.SetAside `json:"set_aside"`
-	LastError string               `json:"last_error,omitempty"`
+	// Refused lists some of the RefusedCount documents that a server has refused, and SetAside some
+	// of the SetAsideCount that this node has.
+	Refused       []replicate.SetAside `json:"refused"`
+	RefusedCount  int                  `json:"refused_count"`
+	SetAside      []replicate.SetAside `json:"set_aside"`
+	SetAsideCount int                  `json:"set_aside_count"`
+	// UnsubscribedChannels lists channels that the credential names and the subscription lacks.
+	UnsubscribedChannels []string `json:"unsubscribed_channels"`
+	LastError            string   `json:"last_error,omitempty"`
 	// NotReady is the reason why clients are refused, if they are.
 	NotReady string `json:"not_ready,omitempty"`
 }
@@ -47,25 +59,50 @@ func (n *Node) SyncStatus(name string) (SyncStatus, error) {
 	}
 	var failures []string
 	l.mutex.Lock()
+	l.advanceCompletionLocked()
 	stored := l.stored
 	for _, group := range slices.Backward(l.groups) {
-		status.Connected = status.Connected || group.connected
-		status.CaughtUp = status.CaughtUp && group.progress.CaughtUp
-		status.Server, status.Progress = group.server, group.progress
+		progress := l.getProgressLocked(group)
+		// The first group that is behind describes the link.
+		if status.CaughtUp || !progress.CaughtUp {
+			status.Server, status.Progress, status.CaughtUp = group.server, progress, progress.CaughtUp
+		}
+		if status.Connected = status.Connected || group.connected; !group.connected || !progress.CaughtUp {
+			status.Lag = max(status.Lag, time.Since(cmp.Or(group.completeTime, l.startTime)))
+		}
 		if group.lastError != "" {
 			failures = append(failures, group.lastError)
 		}
 	}
 	l.mutex.Unlock()
 	status.LastError = strings.Join(failures, "; ")
-	status.LastComplete, status.Refused, status.SetAside = stored.LastComplete, stored.Refused, stored.SetAside
-	if len(status.Refused) == 0 {
-		status.Refused = status.Progress.Push.SetAside
-	}
-	status.PendingEdits, err = countPendingEdits(database, stored)
-	status.CaughtUp = status.CaughtUp && status.PendingEdits == 0
+	status.LastComplete, status.SetAside, status.SetAsideCount = stored.LastComplete, stored.SetAside, stored.SetAsideCount
+	backlog, err := stored.Ledger.MeasureBacklog(database.WithAccess(store.FullAccess).WithHidden(), nil)
+	status.PendingEdits, status.Refused, status.RefusedCount = backlog.Count, backlog.Refusals.Listed, backlog.Refusals.Count()
+	var hasNewGrant bool
+	status.UnsubscribedChannels, hasNewGrant = stored.Unsubscribed.list(l.settings.Channels)
+	status.CaughtUp = status.CaughtUp && err == nil && status.PendingEdits == 0 && !hasNewGrant
 	if status.Percent = status.Progress.Percent(); !status.CaughtUp {
 		status.Percent = min(status.Percent, 99)
 	}
 	return status, err
+}
+
+// checkNotices adds to the result of a sync what the server's notice reported.
+func (l *link) checkNotices(result *replicate.Result) error {
+	l.mutex.Lock()
+	stored := l.stored
+	l.mutex.Unlock()
+	var hasNewGrant bool
+	_, hasNewGrant = stored.Unsubscribed.list(l.settings.Channels)
+	result.CaughtUp = result.CaughtUp && !hasNewGrant
+	refusals, err := uploads.Ledger{{Relayed: stored.Ledger.GetNewest().Relayed}}.ListRefusals(l.getUploadHandle())
+	if err != nil || refusals.Count() == 0 {
+		return err
+	}
+	example := ""
+	if len(refusals.Listed) > 0 {
+		example = fmt.Sprintf(", such as %q: %s", refusals.Listed[0].ID, refusals.Listed[0].Reason)
+	}
+	return fmt.Errorf("%w: the server's own upstream refuses %d documents%s", ErrIncomplete, refusals.Count(), example)
 }

@@ -187,8 +187,8 @@ func TestPeersTransferEachDocumentOnce(t *testing.T) {
 		a.editMany("crew", 100)
 		waitUntilQuiescent()
 		b.requireDocumentCount(100)
-		if sent := a.getStatus().Progress.Push.Done + b.getStatus().Progress.Pull.Done; sent != 100 {
-			t.Fatalf("the two sessions moved %d documents, expected 100", sent)
+		if sent, received := a.getStatus().Progress.Push.Done, b.getStatus().Progress.Pull.Done; sent != 100 || received != 100 {
+			t.Fatalf("the two sessions sent %d documents and received %d, expected 100", sent, received)
 		}
 		if status := a.getStatus(); !status.CaughtUp {
 			t.Fatalf("status %+v, expected it to be caught up", status)

@@ -12,7 +12,8 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// Task describes a running replication or link, without credentials. A link's counts cover both directions.
+// Task describes a running replication or link, without credentials. For a link, the documents read
+// and written are those pulled; the pending changes and the failures cover both directions.
 type Task struct {
 	ReplicationResult `json:",embed"`
 	// Type is "replication" for an ad hoc replication and "sync" for a link.
@@ -67,17 +68,17 @@ func countUnpulled(pull replicate.Direction) *int64 {
 	return new(max(pull.Total-pull.Done, int64(pull.SetAsideCount)))
 }
 
-func (t *Task) recordDirections(directions ...replicate.Direction) {
-	t.DocumentsRead, t.DocumentsWritten, t.WriteFailures, t.SetAside = 0, 0, 0, nil
-	for _, direction := range directions {
-		refused := slices.DeleteFunc(slices.Clone(direction.SetAside), replicate.SetAside.IsInTransfer)
-		t.DocumentsRead += direction.Done
-		t.DocumentsWritten += direction.Changed
-		if t.SetAside = append(t.SetAside, refused...); direction.Settled {
-			t.WriteFailures += int64(direction.SetAsideCount)
-		} else {
-			t.WriteFailures += int64(len(refused))
-		}
+func (t *Task) recordDirection(direction replicate.Direction) {
+	t.DocumentsRead, t.DocumentsWritten, t.WriteFailures, t.SetAside = direction.Done, direction.Changed, 0, nil
+	t.addRefusals(direction)
+}
+
+func (t *Task) addRefusals(direction replicate.Direction) {
+	refused := slices.DeleteFunc(slices.Clone(direction.SetAside), replicate.SetAside.IsInTransfer)
+	if t.SetAside = append(t.SetAside, refused...); direction.Settled {
+		t.WriteFailures += int64(direction.SetAsideCount)
+	} else {
+		t.WriteFailures += int64(len(refused))
 	}
 }
 
@@ -122,9 +123,14 @@ func (l *link) listTasks() (tasks []Task) {
 		}
 		server, progress := cmp.Or(group.server, remote.RedactURL(group.urls[0])), group.progress
 		task := Task{Type: "sync", Source: server, Target: l.settings.Database, Continuous: !l.isManual(), Error: group.lastError}
-		task.recordDirections(progress.Pull, progress.Push)
-		ledger := uploads.Ledger{{Through: l.stored.UploadedSequence}}
-		if task.backlogs = []taskBacklog{{source: l.database.WithAccess(store.FullAccess), ledger: ledger}}; group.connected {
+		task.recordDirection(progress.Pull)
+		task.addRefusals(progress.Push)
+		ledger := l.stored.Ledger
+		if group.isPeer {
+			// Each peer needs every change, whereas one upstream suffices.
+			ledger = slices.DeleteFunc(slices.Clone(ledger), func(r uploads.Record) bool { return r.URL != server })
+		}
+		if task.backlogs = []taskBacklog{{source: l.getUploadHandle(), ledger: ledger}}; group.connected {
 			task.backlogs = append(task.backlogs, taskBacklog{remoteCount: countUnpulled(progress.Pull)})
 		}
 		tasks = append(tasks, task)

@@ -3,56 +3,103 @@ package node
 import (
 	"slices"
 
+	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
 
-const maxUpstreamEpochs = 16
-
-func (l *link) recordUpstreamEpoch(peer *protocol.Hello) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if epoch, known := peer.Epochs[len(peer.Epochs)-1].ID, l.stored.UpstreamEpochs; !slices.Contains(known, epoch) {
-		l.stored.UpstreamEpochs = slices.Concat(known[max(0, len(known)+1-maxUpstreamEpochs):], []uint64{epoch})
-		l.markDirtyLocked()
-	}
+// uploadRecorder enters the events of one session with an upstream or peer into the link's ledger.
+type uploadRecorder struct {
+	link *link
+	// epoch is the server's, from recordHello on.
+	epoch uint64
 }
 
-// recordAcknowledgement ignores one whose list of refusals is truncated.
-func (l *link) recordAcknowledgement(m *protocol.Acknowledgement) {
+// update applies change under the link's mutex.
+func (r *uploadRecorder) update(change func(*storedStatus)) {
+	l := r.link
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if m.Through < l.stored.UploadedSequence || m.SetAsideCount > uint64(len(m.SetAside)) {
-		return
-	}
-	l.stored.UploadedSequence, l.stored.Refused = m.Through, replicate.ConvertSetAside(m.SetAside)
+	change(&l.stored)
 	l.markDirtyLocked()
+}
+
+// recordHello takes the redacted serverURL, or "" for a session that the peer opened.
+func (r *uploadRecorder) recordHello(serverURL string, peer *protocol.Hello) {
+	r.epoch = peer.Epochs[len(peer.Epochs)-1].ID
+	r.update(func(stored *storedStatus) {
+		stored.Ledger = stored.Ledger.AddHello(serverURL, peer.Epochs)
+		if !(peer.Capabilities &^ r.link.node.options.Tuning.DisabledCapabilities).Has(protocol.CapabilityNotices) {
+			stored.Ledger = stored.Ledger.AddRelayedRefusals(r.epoch, uploads.Refusals{})
+		}
+	})
+}
+
+func (r *uploadRecorder) recordSubscribe(position uint64) {
+	r.update(func(stored *storedStatus) {
+		isConnected := map[string]bool{}
+		for _, group := range r.link.groups {
+			for _, serverURL := range group.urls {
+				serverURL = remote.RedactURL(serverURL)
+				isConnected[serverURL] = group.connected && group.server == serverURL
+			}
+		}
+		stored.Ledger = stored.Ledger.AddCheckpoint(r.epoch, position, isConnected)
+	})
+}
+
+func (r *uploadRecorder) recordAcknowledgement(m *protocol.Acknowledgement) {
+	r.update(func(stored *storedStatus) {
+		stored.UploadedSequence = max(stored.UploadedSequence, m.Through)
+		if stored.Ledger = stored.Ledger.AddAcknowledgement(r.epoch, m); m.Settled {
+			r.link.settledLedger = stored.Ledger
+		}
+	})
+}
+
+func (r *uploadRecorder) recordNotice(m *protocol.Notice) {
+	r.update(func(stored *storedStatus) {
+		var refusals uploads.Refusals
+		if !slices.Contains(m.RelayPath, stored.ReplicaID) {
+			refusals = uploads.ConvertNotice(m)
+		}
+		stored.Ledger = stored.Ledger.AddRelayedRefusals(r.epoch, refusals)
+		r.link.settledLedger = r.link.settledLedger.AddRelayedRefusals(r.epoch, refusals)
+		stored.Unsubscribed.recordNotice(r.link.settings.Channels, m)
+	})
+}
+
+// getUploadHandle returns a handle that sees every document that the link uploads.
+func (l *link) getUploadHandle() *store.Handle {
+	return l.database.WithAccess(store.FullAccess).WithHidden()
+}
+
+func (l *link) getLedger() uploads.Ledger {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.stored.Ledger
 }
 
 // isReplicated tells whether another node durably holds the document as of sequence.
 func (l *link) isReplicated(documentID string, sequence uint64) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return sequence <= l.stored.UploadedSequence &&
-		!slices.ContainsFunc(l.stored.Refused, func(entry replicate.SetAside) bool { return entry.ID == documentID })
+	return slices.ContainsFunc(l.getLedger(), func(r uploads.Record) bool {
+		return sequence <= r.Through && r.UnmergedCount == len(r.Unmerged) &&
+			!slices.ContainsFunc(r.Unmerged, func(entry replicate.SetAside) bool { return entry.ID == documentID })
+	})
 }
 
-func countPendingEdits(database *store.Database, stored storedStatus) (int, error) {
-	refused := make(map[string]bool, len(stored.Refused))
-	for _, entry := range stored.Refused {
-		refused[entry.ID] = true
+// relayRefusals tells this node's clients of the refusals in settledLedger.
+func (l *link) relayRefusals() {
+	l.mutex.Lock()
+	ledger, replicaID := l.settledLedger, l.stored.ReplicaID
+	l.mutex.Unlock()
+	refusals, err := ledger.ListRefusals(l.getUploadHandle())
+	if err == nil {
+		err = l.relay.publish(l.getUploadHandle(), replicaID, refusals)
 	}
-	count, handle := len(refused), database.WithAccess(store.FullAccess)
-	for after := stored.UploadedSequence; ; {
-		page, err := handle.Scan(store.ScanOptions{Cursors: []store.Cursor{{After: after}}, Limit: protocol.MaxPageOffers, SyncOnly: true})
-		for _, entry := range page.Entries {
-			if !entry.Dropped && !refused[entry.ID] && !slices.Contains(stored.UpstreamEpochs, entry.Origin) {
-				count++
-			}
-		}
-		if after = page.Through; err != nil || page.Complete {
-			return count, err
-		}
+	if err != nil {
+		l.node.logger.Warn("cannot read the documents that the upstream refused", "database", l.settings.Database, "error", err)
 	}
 }

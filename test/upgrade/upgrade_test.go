@@ -5,10 +5,12 @@ package upgrade
 import (
 	"net/http"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/version"
 )
 
 // upgradeNode replaces the binary of n while it holds edits that no other node has.
@@ -66,7 +68,15 @@ func TestReplicateBetweenVersions(t *testing.T) {
 	f := startFleet(t)
 	current, release := f.getNode("hub-1"), f.getNode("hub-2")
 	f.upgradeNode(current, false)
+	f.upgradeNode(f.getNode("depot-1"), false)
 	f.runRound("mixed")
+	output, err := exec.Command(currentBinary, "devices", database, "--config", current.ConfigPath()).Output()
+	require.NoError(t, err)
+	for _, row := range []string{"hub-2 hub " + version.First, "depot-1 depot " + version.Get()} {
+		if !strings.Contains(strings.Join(strings.Fields(string(output)), " "), row) {
+			t.Errorf("coppice devices lacks the row %q:\n%s", row, output)
+		}
+	}
 	for _, pair := range [][2]*cluster.Node{{current, release}, {release, current}} {
 		runner, other := pair[0], pair[1]
 		f.sendRequest(runner, http.MethodPost, "/_replicate", map[string]any{"source": database, "target": other.AdminURL() + "/pushed", "create_target": true}, nil)

@@ -1,0 +1,140 @@
+package node
+
+import (
+	"time"
+
+	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/replicate"
+)
+
+// peerSession is a session that a peer hub opened. link.mutex guards progress.
+type peerSession struct {
+	uploadRecorder
+	progress replicate.Progress
+	device   *deviceSession
+}
+
+func (l *link) addPeerSession(peer *protocol.Hello, device *deviceSession) *peerSession {
+	session := &peerSession{uploadRecorder: uploadRecorder{link: l}, device: device}
+	session.recordHello("", peer)
+	l.updateProgress(func() { l.peerSessions[session.epoch] = session })
+	return session
+}
+
+func (l *link) removePeerSession(session *peerSession) {
+	l.updateProgress(func() {
+		if l.peerSessions[session.epoch] == session {
+			delete(l.peerSessions, session.epoch)
+		}
+	})
+}
+
+// recordSession sets the callbacks through which a session of group with server updates the status.
+func (l *link) recordSession(options *replicate.ClientOptions, group *serverGroup, server string, onProgress func(replicate.Progress)) {
+	recorder := &uploadRecorder{link: l}
+	options.OnAcknowledgement = recorder.recordAcknowledgement
+	options.OnHello = func(peer *protocol.Hello) error {
+		recorder.recordHello(server, peer)
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		group.connected, group.server, group.epoch, group.lastError, group.progress = true, server, recorder.epoch, "", replicate.Progress{}
+		notify.Send(l.connections)
+		return nil
+	}
+	options.OnProgress = func(progress replicate.Progress) {
+		if l.recordProgress(group, progress); onProgress != nil {
+			onProgress(progress)
+		}
+	}
+}
+
+// getProgressLocked includes the session that a peer hub opened.
+func (l *link) getProgressLocked(group *serverGroup) replicate.Progress {
+	if reverse := l.findReverseSessionLocked(group); reverse != nil {
+		return group.progress.CombineWithReverse(reverse.progress)
+	}
+	return group.progress
+}
+
+func (l *link) findReverseSessionLocked(group *serverGroup) *peerSession {
+	if !group.isPeer || !group.connected || group.continuous != nil || l.isManual() {
+		return nil
+	}
+	return l.peerSessions[group.epoch]
+}
+
+// updateProgress applies change between two readings of the clock, because an idle session is
+// caught up until the moment of its next change.
+func (l *link) updateProgress(change func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.advanceCompletionLocked()
+	change()
+	l.advanceCompletionLocked()
+	l.markDirtyLocked()
+	for _, reverse := range l.peerSessions {
+		progress := reverse.progress
+		for _, group := range l.groups {
+			if l.findReverseSessionLocked(group) == reverse {
+				progress = l.getProgressLocked(group)
+			}
+		}
+		reverse.device.recordProgress(progress)
+	}
+}
+
+func (l *link) advanceCompletionLocked() {
+	for _, group := range l.groups {
+		if group.connected {
+			l.recordCompletionLocked(group, l.getProgressLocked(group))
+		}
+	}
+}
+
+func (l *link) recordCompletionLocked(group *serverGroup, progress replicate.Progress) {
+	if progress.Pull.Settled {
+		l.stored.SetAside, l.stored.SetAsideCount = progress.Pull.SetAside, progress.Pull.SetAsideCount
+	}
+	// A clock that was set back must not freeze the times.
+	if completeTime := progress.GetCompleteTime(time.Now()); progress.CaughtUp || completeTime.After(group.completeTime) {
+		if group.completeTime = completeTime; progress.CaughtUp || completeTime.After(l.stored.LastComplete) {
+			l.stored.LastComplete = completeTime
+		}
+	}
+}
+
+func (l *link) recordProgress(group *serverGroup, progress replicate.Progress) {
+	l.updateProgress(func() {
+		group.progress = progress
+		if continuous := group.continuous; continuous != nil {
+			if l.recordCompletionLocked(continuous, progress); progress.CaughtUp && !continuous.connected {
+				continuous.server, continuous.progress = group.server, progress
+			}
+		}
+	})
+}
+
+func (l *link) recordDisconnection(group *serverGroup) {
+	l.updateProgress(func() { group.connected = false })
+	l.observeDisconnection(group)
+}
+
+func (l *link) recordFailure(group *serverGroup, err error) {
+	l.node.counters.failedSessions.Add(1)
+	l.mutex.Lock()
+	wasConnected := group.connected
+	l.mutex.Unlock()
+	if wasConnected {
+		l.updateProgress(func() { group.connected = false })
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// An incompatibility needs an operator, so an earlier outage must not hide it.
+	isNewIncompatibility := replicate.IsIncompatible(err) && !group.hasLoggedIncompatibility
+	if wasConnected || group.lastError == "" || isNewIncompatibility {
+		l.node.logger.Warn("sync failed; retrying", "database", l.settings.Database, "error", err)
+		group.hasLoggedIncompatibility = replicate.IsIncompatible(err)
+	}
+	group.lastError, group.progress.CaughtUp = err.Error(), false
+}

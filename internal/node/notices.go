@@ -1,0 +1,135 @@
+package node
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/portmere/coppice/internal/node/uploads"
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// maxNoticeListBytes bounds each list of a notice, which precedes all progress of a session.
+const maxNoticeListBytes = 8 << 10
+
+// refusalRelay tells the clients of a database which documents its own upstream has refused.
+type refusalRelay struct {
+	mutex   sync.Mutex
+	current relayedRefusals
+	clients map[*noticeClient]struct{}
+}
+
+type relayedRefusals struct {
+	listed        []relayedRefusal
+	unlistedCount int
+	path          []uint64
+}
+
+// relayedRefusal holds what decides which clients may learn of the document.
+type relayedRefusal struct {
+	replicate.SetAside
+	channelHistory []string
+	originEpoch    uint64
+}
+
+// noticeClient is an incoming session that receives notices.
+type noticeClient struct {
+	access store.Access
+	hello  *protocol.Hello
+	// send does not block.
+	send func(*protocol.Notice)
+	sent *protocol.Notice
+}
+
+func (c *noticeClient) canLearnOf(refusal *relayedRefusal) bool {
+	return slices.ContainsFunc(c.hello.Epochs, func(epoch protocol.Epoch) bool { return epoch.ID != 0 && epoch.ID == refusal.originEpoch }) ||
+		c.access.ReadAll && c.hello.RequestedChannels == nil ||
+		slices.ContainsFunc(refusal.channelHistory, func(channel string) bool {
+			return (c.access.ReadAll || slices.Contains(c.access.Read, channel)) &&
+				(c.hello.RequestedChannels == nil || slices.Contains(c.hello.RequestedChannels, channel))
+		})
+}
+
+func (c *noticeClient) sendIfChanged(refusals relayedRefusals) {
+	notice, byteCount := &protocol.Notice{UnlistedRefusalCount: uint64(refusals.unlistedCount)}, 0
+	for _, refusal := range refusals.listed {
+		if !c.canLearnOf(&refusal) {
+			continue
+		}
+		if byteCount += len(refusal.ID) + len(refusal.Reason); byteCount <= maxNoticeListBytes {
+			notice.Refused = append(notice.Refused, protocol.SetAside(refusal.SetAside))
+		} else {
+			notice.UnlistedRefusalCount++
+		}
+	}
+	if len(notice.Refused) > 0 || notice.UnlistedRefusalCount > 0 {
+		notice.RelayPath = refusals.path
+	}
+	notice.UnsubscribedChannels, notice.UnsubscribedCount = listUnsubscribedChannels(c.access, c.hello.RequestedChannels)
+	if !reflect.DeepEqual(notice, c.sent) {
+		c.sent = notice
+		c.send(notice)
+	}
+}
+
+func (r *refusalRelay) addClient(client *noticeClient) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.clients == nil {
+		r.clients = map[*noticeClient]struct{}{}
+	}
+	r.clients[client] = struct{}{}
+	client.sendIfChanged(r.current)
+}
+
+func (r *refusalRelay) removeClient(client *noticeClient) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.clients, client)
+}
+
+// publish replaces the refusals. replicaID identifies the database of handle.
+func (r *refusalRelay) publish(handle *store.Handle, replicaID uint64, refusals uploads.Refusals) error {
+	next := relayedRefusals{unlistedCount: refusals.UnlistedCount, path: slices.Concat(refusals.Path, []uint64{replicaID})}
+	for _, entry := range refusals.Listed {
+		refusal, err := readRelayedRefusal(handle, entry)
+		if err == nil {
+			next.listed = append(next.listed, refusal)
+		} else if !errors.Is(err, store.ErrNotFound) {
+			return err
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !reflect.DeepEqual(next, r.current) {
+		r.current = next
+		for client := range r.clients {
+			client.sendIfChanged(next)
+		}
+	}
+	return nil
+}
+
+func readRelayedRefusal(handle *store.Handle, entry replicate.SetAside) (relayedRefusal, error) {
+	const prefix = "refused by the server's upstream: "
+	refusal := relayedRefusal{SetAside: replicate.SetAside{ID: entry.ID, Reason: prefix + strings.TrimPrefix(entry.Reason, prefix)}}
+	var sequence uint64
+	if err := handle.View(entry.ID, func(document *store.Document) error {
+		sequence = document.Sequence
+		for _, channel := range document.State.ChannelHistory() {
+			refusal.channelHistory = append(refusal.channelHistory, strings.Clone(channel))
+		}
+		return nil
+	}); err != nil {
+		return refusal, err
+	}
+	page, err := handle.Scan(store.ScanOptions{Cursors: []store.Cursor{{After: sequence - 1}}, Limit: 1, SyncOnly: true})
+	if len(page.Entries) > 0 && page.Entries[0].ID == entry.ID {
+		refusal.originEpoch = page.Entries[0].Origin
+	}
+	return refusal, err
+}
