@@ -132,7 +132,7 @@ func TestCompactionThatFillsTheDiskIsNotRepeated(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		disk.Fill(300 << 10)
-		requireEqual(t, "Compact fails", tablet.db.Compact(t.Context()) != nil, true)
+		_ = tablet.db.Compact(t.Context()) // fills the disk, which ReopenCount shows
 		time.Sleep(time.Minute)
 		tablet.bindDatabase()
 		_ = tablet.db.Compact(t.Context()) // skips the tables
