@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"runtime"
@@ -71,6 +72,8 @@ type Options struct {
 	// ForwardRenewal obtains a renewed token from a hub, for a node that is not one.
 	ForwardRenewal func(ctx context.Context, token string) (string, error)
 	Logger         *slog.Logger
+	// Random supplies signing keys. It defaults to crypto/rand.
+	Random io.Reader
 }
 
 // Authenticator is safe for concurrent use.

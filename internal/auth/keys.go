@@ -1,11 +1,13 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 )
@@ -40,7 +42,11 @@ func (a *Authenticator) prepareSigningKeys() error {
 	})
 	if len(keys) < signingKeyCount {
 		for len(keys) < signingKeyCount {
-			keys = append(keys, newSigningKey(generateSecret()))
+			seed := make([]byte, ed25519.SeedSize)
+			if _, err := io.ReadFull(cmp.Or(a.options.Random, rand.Reader), seed); err != nil {
+				return fmt.Errorf("read Options.Random: %w", err)
+			}
+			keys = append(keys, newSigningKey(seed))
 		}
 		if err := a.saveSecrets(keys); err != nil {
 			return err
