@@ -8,6 +8,8 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -18,6 +20,19 @@ type Conn struct {
 
 	mutex   sync.Mutex
 	pending *bytes.Buffer // nil unless corked
+
+	readTimeout atomic.Int64
+}
+
+// SetReadTimeout makes the arrival of any byte move the read deadline to timeout after it.
+func (c *Conn) SetReadTimeout(timeout time.Duration) { c.readTimeout.Store(int64(timeout)) }
+
+func (c *Conn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if timeout := time.Duration(c.readTimeout.Load()); timeout > 0 && err == nil {
+		_ = c.SetReadDeadline(time.Now().Add(timeout)) // The next Read reports a closed connection.
+	}
+	return count, err
 }
 
 // Cork buffers later writes, without a limit, until Uncork.

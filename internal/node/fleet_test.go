@@ -35,6 +35,8 @@ type fleet struct {
 	grants map[string]store.Access
 	// byteLimit, if positive, cuts each connection after the client has moved that many bytes.
 	byteLimit atomic.Int64
+	// link, if set, carries every connection.
+	link atomic.Pointer[unreliableLink]
 	// silent names a server that accepts connections and never answers.
 	silent string
 	// credentialReadDelay is the time.Duration that each read of a client of auth.DatabaseName takes.
@@ -86,6 +88,9 @@ func (f *fleet) dial(_ context.Context, serverURL, database, token string) (net.
 	d, err := m.Store().Database(database)
 	if err != nil {
 		return nil, err
+	}
+	if link := f.link.Load(); link != nil && database == databaseName {
+		client = link.relayConnection(client)
 	}
 	target, access := m.Node, f.grants[token]
 	go func() { _ = target.ServeSync(context.Background(), server, d.WithAccess(access)) }()

@@ -46,21 +46,30 @@ func (s *sender) sendAttestations(ctx context.Context, documents []SentDocument)
 	if len(documents) == 0 {
 		return nil
 	}
-	message := new(protocol.Attestations)
-	err := s.schedule(ctx, func() error {
-		all, err := s.options.Attestor.ListAttestations(documents)
-		totalBytes := 0
-		for _, signed := range all[:min(len(all), protocol.MaxAttestations)] {
-			if totalBytes += len(signed); totalBytes <= maxAttestationBytes {
-				message.Signed = append(message.Signed, signed)
-			}
-		}
+	var message *protocol.Attestations
+	err := s.schedule(ctx, func() (err error) {
+		message, err = s.listAttestations(documents)
 		return err
 	})
 	if err != nil || len(message.Signed) == 0 {
 		return err
 	}
 	return s.connection.writeMessage(message)
+}
+
+func (s *sender) listAttestations(documents []SentDocument) (*protocol.Attestations, error) {
+	message := new(protocol.Attestations)
+	if len(documents) == 0 {
+		return message, nil
+	}
+	all, err := s.options.Attestor.ListAttestations(documents)
+	totalBytes := 0
+	for _, signed := range all[:min(len(all), protocol.MaxAttestations)] {
+		if totalBytes += len(signed); totalBytes <= maxAttestationBytes {
+			message.Signed = append(message.Signed, signed)
+		}
+	}
+	return message, err
 }
 
 // handleAttestations keeps earlier attestations only for documents whose bodies may still be staged.
@@ -76,7 +85,7 @@ func (r *receiver) handleAttestations(ctx context.Context, message *protocol.Att
 		if r.attestations == nil {
 			r.attestations = make(map[string][]store.Attestation)
 		}
-		maps.DeleteFunc(r.attestations, func(id string, _ []store.Attestation) bool { return r.downloadsByID[id] == nil })
+		maps.DeleteFunc(r.attestations, func(id string, _ []store.Attestation) bool { return r.downloads[id] == nil })
 		maps.Copy(r.attestations, accepted)
 		return err
 	})

@@ -2,10 +2,13 @@ package replicate
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
@@ -35,11 +38,27 @@ type checkpoint struct {
 	storedValue []byte
 	// hasNewContent tells that offers have arrived, or a merge has finished, since the checkpoint was saved.
 	hasNewContent bool
+	// isChanged tells that a later session would repeat work unless the checkpoint is saved.
+	isChanged bool
 
 	horizon   uint64
 	positions map[string]uint64
 	// setAside maps a document ID to the reason why it is not merged.
 	setAside map[string]string
+	// stagedStates maps a document in setAside to the digest of a staged snapshot, if merging that
+	// snapshot completes the document. Any other is requested again afterwards.
+	stagedStates map[string]uint64
+
+	retryPosition string
+	retryTime     time.Time
+}
+
+// setStagedState removes the entry of id if digest is 0.
+func (c *checkpoint) setStagedState(id string, digest uint64) {
+	c.isChanged = c.isChanged || c.stagedStates[id] != digest
+	if c.stagedStates[id] = digest; digest == 0 {
+		delete(c.stagedStates, id)
+	}
 }
 
 // isInLog tells whether the epoch at index still includes sequence. If not, the source was
@@ -52,7 +71,7 @@ func isInLog(epochs []protocol.Epoch, index int, sequence uint64) bool {
 // one. The horizon decides validity, not the positions: an entry below a position was never
 // offered if a change up to the horizon had replaced it, and a rollback brings that entry back.
 func (s *session) loadCheckpoint() (*checkpoint, error) {
-	c := &checkpoint{positions: map[string]uint64{}, setAside: map[string]string{}}
+	c := &checkpoint{positions: map[string]uint64{}, setAside: map[string]string{}, stagedStates: map[string]uint64{}}
 	c.prefix = checkpointPrefix + getNamespace(s.options.Handle.Access())
 	if s.local.Subscribed {
 		c.prefix = checkpointPrefix + subscribedNamespace
@@ -76,6 +95,10 @@ func (s *session) loadCheckpoint() (*checkpoint, error) {
 			for _, entry := range stored.SetAside {
 				c.setAside[entry.ID] = entry.Reason
 			}
+			for _, state := range stored.StagedStates {
+				c.stagedStates[state.ID] = state.Digest
+			}
+			c.retryPosition, c.retryTime = stored.RetryPosition, time.Unix(int64(stored.RetryTime), 0)
 		}
 		break
 	}
@@ -98,26 +121,40 @@ func (c *checkpoint) listSetAside(limit int) []protocol.SetAside {
 //
 // A checkpoint that a one-shot client moved past nothing but empty pages shares the server's next
 // fsync instead. If a crash loses it, the client scans those pages again.
-func (s *session) saveCheckpoint(c *checkpoint) error {
-	entries := s.encodeCheckpoint(c)
-	isLazy := !c.hasNewContent && !s.isClient && !s.local.Continuous
-	c.hasNewContent = false
-	switch {
-	case isLazy:
-		return s.database.PutMetadataLazily(entries...)
-	case len(entries) == 0:
+//
+// The previous checkpoint stays if more than maxSetAsideCount documents are set aside, or the disk is full.
+func (s *session) saveCheckpoint(c *checkpoint, maxSetAsideCount int) error {
+	var entries []store.MetadataEntry
+	if len(c.setAside) <= maxSetAsideCount {
+		entries = s.encodeCheckpoint(c)
+		c.isChanged = c.isChanged && len(entries) > 0
+	}
+	put := s.database.PutMetadata
+	if !c.hasNewContent && !s.isClient && !s.local.Continuous {
+		put = s.database.PutMetadataLazily
+	} else if c.hasNewContent = false; len(entries) == 0 {
 		return s.database.WaitUntilDurable()
 	}
-	return s.database.PutMetadata(entries...)
+	err := put(entries...)
+	if errors.Is(err, store.ErrDiskFull) && s.isClient {
+		return s.database.WaitUntilDurable() // The push must go on, since it frees space.
+	} else if err != nil || len(entries) == 0 {
+		return err
+	}
+	if c.isChanged {
+		s.hasAdvanced.Store(true)
+	}
+	c.storedKey, c.storedValue, c.isChanged = entries[0].Key, entries[0].Value, false
+	return nil
 }
 
-// encodeCheckpoint returns the entries that bring the store up to date, and records them as
-// stored. While too many documents are set aside to list them, the previous checkpoint stays.
+// encodeCheckpoint returns the entries that bring the store up to date, the checkpoint's own first.
 func (s *session) encodeCheckpoint(c *checkpoint) []store.MetadataEntry {
-	if len(c.setAside) > protocol.MaxStoredSetAside {
-		return nil
+	record := protocol.Checkpoint{Horizon: c.horizon, SetAside: c.listSetAside(maxSetAside)}
+	record.RetryPosition, record.RetryTime = c.retryPosition, uint64(max(0, c.retryTime.Unix()))
+	for _, id := range slices.Sorted(maps.Keys(c.stagedStates)) {
+		record.StagedStates = append(record.StagedStates, protocol.Offer{ID: id, Digest: c.stagedStates[id]})
 	}
-	record := protocol.Checkpoint{Horizon: c.horizon, SetAside: c.listSetAside(protocol.MaxStoredSetAside)}
 	channels := slices.Sorted(maps.Keys(c.positions))
 	for _, channel := range channels[:min(len(channels), protocol.MaxChannels)] {
 		record.Cursors = append(record.Cursors, protocol.Cursor{Channel: channel, After: c.positions[channel]})
@@ -135,7 +172,6 @@ func (s *session) encodeCheckpoint(c *checkpoint) []store.MetadataEntry {
 		observed := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, epoch), c.horizon)
 		entries = append(entries, store.MetadataEntry{Key: s.getReplicaKey(), Value: observed})
 	}
-	c.storedKey, c.storedValue = key, value
 	return entries
 }
 
@@ -186,6 +222,20 @@ func buildCursors(channels []string, positions map[string]uint64) []store.Cursor
 		cursors[i] = store.Cursor{Channel: channel, After: max(positions[channel], positions[""])}
 	}
 	return cursors
+}
+
+// encodeCursors is the inverse of buildCursors. Many channels are described by their lowest position
+// and the exceptions, so that a Subscribe stays small.
+func encodeCursors(cursors []store.Cursor) (encoded []protocol.Cursor) {
+	const maxListedCount = 16
+	if len(cursors) > maxListedCount {
+		lowest := slices.MinFunc(cursors, func(a, b store.Cursor) int { return cmp.Compare(a.After, b.After) }).After
+		cursors = append(slices.DeleteFunc(slices.Clone(cursors), func(c store.Cursor) bool { return c.After == lowest }), store.Cursor{After: lowest})
+	}
+	for _, cursor := range cursors {
+		encoded = append(encoded, protocol.Cursor(cursor))
+	}
+	return encoded
 }
 
 func advanceCursors(cursors []store.Cursor, through uint64) {

@@ -3,9 +3,10 @@ package replicate
 import (
 	"bytes"
 	"fmt"
+	"slices"
+	"strconv"
 
 	"github.com/portmere/coppice/internal/codebook"
-	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
@@ -17,6 +18,7 @@ const (
 	// defaultCodebookRun is the number of documents from which sending a codebook and their stored
 	// bodies takes fewer bytes than sending the plain bodies through zstd.
 	defaultCodebookRun = 48
+	resumedCodebookRun = 4
 	// maxExpandedBytes bounds the compressed bodies of one message, once decompressed.
 	maxExpandedBytes = 4 << 20
 
@@ -58,13 +60,61 @@ func (c *codebookSlot) isWorthSending(requests []store.TransferRequest, minCount
 // selectCodebookSlot returns the slot under which the first of requests is sent with its
 // compressed bodies, or nil if it is sent with plain ones.
 func (s *sender) selectCodebookSlot(book *codebook.Codebook, requests []store.TransferRequest) *codebookSlot {
-	if book == nil || !notify.IsClosed(s.established) {
+	if book == nil {
 		return nil
 	}
-	if slot := s.assignCodebookSlot(book.ID()); slot != nil && slot.isWorthSending(requests, s.engine.tuning.CodebookRun) {
+	minCount := s.engine.tuning.CodebookRun
+	if s.isResumed {
+		// Requests are short, so the offers tell what follows. Some documents go before the codebook in any case.
+		if minCount < len(s.unsentEntries) && requests[0].Partition == s.unsentEntries[minCount].Partition {
+			minCount = min(minCount, resumedCodebookRun)
+		}
+		requests = nil
+	}
+	if slot := s.assignCodebookSlot(book.ID()); slot != nil && slot.isWorthSending(requests, minCount) {
 		return slot
 	}
 	return nil
+}
+
+// restoreCodebookSlots starts the table with the codebooks that the peer has kept.
+func (s *sender) restoreCodebookSlots(ids [][8]byte) {
+	for index, id := range ids {
+		if slot := s.assignCodebookSlot(id); slot != nil && slot.index == uint64(index) {
+			slot.isSent = true
+		}
+	}
+}
+
+const codebookGroup = "codebooks"
+
+func buildCodebookKey(index int) store.StagedKey {
+	return store.StagedKey{Group: codebookGroup, Name: strconv.Itoa(index)}
+}
+
+// keepCodebook saves a later session from receiving the codebook in slot again. It may fail.
+func (r *receiver) keepCodebook(slot uint64) {
+	if book := r.codebooks[slot]; book != nil && r.canResume() {
+		_ = r.options.Handle.WriteStaged(buildCodebookKey(r.keptCodebookCount%protocol.MaxKeptCodebooks), 0, book.Bytes())
+		r.keptCodebookCount++
+	}
+}
+
+// restoreCodebooks fills the first slots with what keepCodebook has saved, and returns their IDs.
+func (r *receiver) restoreCodebooks() (ids [][8]byte) {
+	r.codebooks = make(map[uint64]*codebook.Codebook)
+	for ; r.keptCodebookCount < protocol.MaxKeptCodebooks; r.keptCodebookCount++ {
+		encoding, _ := r.options.Handle.ReadStaged(buildCodebookKey(r.keptCodebookCount))
+		book, err := codebook.Parse(encoding)
+		if err != nil {
+			break
+		}
+		if id := [8]byte(book.ID()); !slices.Contains(ids, id) {
+			r.codebooks[uint64(len(ids))] = book
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // resolveCodebook returns the codebook of a transfer, if any, and adds the bytes that
@@ -80,6 +130,9 @@ func (r *receiver) resolveCodebook(document *protocol.Document, expandedBytes *i
 		}
 		// The copy lets the frame be collected.
 		r.codebooks[document.CodebookSlot], err = codebook.Parse(bytes.Clone(document.Codebook))
+		if err == nil && r.isResumed {
+			r.keepCodebook(document.CodebookSlot)
+		}
 	}
 	book := r.codebooks[document.CodebookSlot]
 	switch *expandedBytes += addedLength; {

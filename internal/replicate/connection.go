@@ -8,16 +8,20 @@ import (
 	"io"
 	"math"
 	"net"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/cork"
 	"github.com/portmere/coppice/internal/protocol"
 )
 
 // ErrStalled tells that the peer sent nothing, not even a heartbeat, within the timeout.
 var ErrStalled = errors.New("connection stalled")
+
+var errWrite = errors.New("write sync frame")
 
 const (
 	// A server sends heartbeats at the short interval until the client has caught up, so
@@ -64,12 +68,13 @@ func newConnection(engine *Engine, blobs *blob.Store, compress bool) *connection
 // Read implements io.Reader. The timeout counts only time spent waiting for the peer.
 func (c *connection) Read(buffer []byte) (int, error) {
 	timeout := time.Duration(c.readTimeout.Load())
-	deadline := time.Now().Add(timeout)
 	// A closed connection may refuse the deadline; Read then reports the actual cause.
-	_ = c.conn.SetReadDeadline(deadline)
+	_ = c.conn.SetReadDeadline(time.Now().Add(timeout))
+	// TLS and WebSocket return only whole records and buffers, which a slow link takes longer to fill.
+	cork.Find(c.conn).SetReadTimeout(timeout)
 	count, err := c.conn.Read(buffer)
 	c.bytesRead.Add(int64(count))
-	if err != nil && !time.Now().Before(deadline) {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
 		err = fmt.Errorf("%w: nothing received for %v", ErrStalled, timeout)
 	}
 	return count, err
@@ -162,7 +167,7 @@ func (c *connection) flushLocked() error {
 		c.lastWrite.Store(now.UnixNano())
 		_ = c.conn.SetWriteDeadline(now.Add(writeTimeout))
 		if _, err := c.conn.Write(chunk); err != nil {
-			return fmt.Errorf("write sync frame: %w", err)
+			return fmt.Errorf("%w: %w", errWrite, err)
 		}
 	}
 	return nil

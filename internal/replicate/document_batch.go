@@ -7,21 +7,72 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// documentBatch holds the bytes of the documents of one outgoing message.
+// documentBatch holds outgoing documents that are read and compressed together.
 type documentBatch struct {
+	isUnsolicited bool
+	// A larger reply than inlineBytes is replaced by its length.
+	inlineBytes  int
+	hasOversized bool
+	// usesCodebooks is false if the documents must be readable without the session's codebook table.
+	usesCodebooks bool
+
+	documents []protocol.Document
+	sent      []SentDocument
+	// boundaries lists where each segment but the first begins. segmentBytes measures the last one.
+	boundaries   []segmentBoundary
+	segmentBytes int
+
 	data, verbatim *protocol.Buffer
-	// otherBytes counts owned transfers, and what decompressing the bodies will add.
-	otherBytes int
+	// plainBytes includes what decompressing the bodies will add.
+	plainBytes int
 }
 
-func (b *documentBatch) countPlainBytes() int {
-	return len(b.data.Data) + len(b.verbatim.Data) + b.otherBytes
+// segmentBoundary holds indexes in documentBatch.documents and documentBatch.sent.
+type segmentBoundary struct{ documentIndex, sentIndex int }
+
+func (s *sender) newDocumentBatch(inlineBytes int) *documentBatch {
+	return &documentBatch{inlineBytes: inlineBytes, data: s.engine.framer.GetBuffer(), verbatim: s.engine.framer.GetBuffer()}
+}
+
+func (b *documentBatch) releaseBuffers(framer *protocol.Framer) {
+	framer.PutBuffer(b.data)
+	framer.PutBuffer(b.verbatim)
+}
+
+func measureDocument(document *protocol.Document) int {
+	const dotBytes = 10
+	size := len(document.Data) + len(document.Verbatim) + len(document.Codebook) + dotBytes*len(document.Summary)
+	for _, channel := range document.Channels {
+		size += len(channel)
+	}
+	return size
+}
+
+// appendDocument starts a new segment if document would take the current one beyond maxSegmentBytes.
+func (b *documentBatch) appendDocument(document *protocol.Document, maxSegmentBytes int) {
+	// The estimate allows for an id or an attestation. Verbatim bytes count twice, since the others will shrink.
+	const overheadBytes = 64
+	size := measureDocument(document)
+	weight := size + len(document.Verbatim) + overheadBytes
+	if b.segmentBytes > 0 && b.segmentBytes+weight > maxSegmentBytes {
+		b.boundaries, b.segmentBytes = append(b.boundaries, segmentBoundary{len(b.documents), len(b.sent)}), 0
+	}
+	b.documents, b.segmentBytes, b.plainBytes = append(b.documents, *document), b.segmentBytes+weight, b.plainBytes+size
+}
+
+// listSegments returns the message of each segment, and what an Attestor needs to know about it.
+func (b *documentBatch) listSegments() (messages []protocol.Documents, sent [][]SentDocument) {
+	var start segmentBoundary
+	for _, end := range append(b.boundaries, segmentBoundary{len(b.documents), len(b.sent)}) {
+		messages = append(messages, protocol.Documents{Unsolicited: b.isUnsolicited, Documents: b.documents[start.documentIndex:end.documentIndex]})
+		sent, start = append(sent, b.sent[start.sentIndex:end.sentIndex]), end
+	}
+	return messages, sent
 }
 
 // addPlainTransfer copies a transfer into the batch, unless it is owned, and decompresses its bodies.
 func (b *documentBatch) addPlainTransfer(transfer *store.Transfer) (_ protocol.Document, err error) {
 	if transfer.IsOwned {
-		b.otherBytes += len(transfer.Data)
 		return protocol.Document{Kind: protocol.KindTransfer, Data: transfer.Data}, nil
 	}
 	extended := b.data.Data
@@ -36,7 +87,7 @@ func (b *documentBatch) addPlainTransfer(transfer *store.Transfer) (_ protocol.D
 // addCompressedTransfer packs a transfer that answers basis into the batch.
 func (b *documentBatch) addCompressedTransfer(transfer *store.Transfer, basis []byte, slot *codebookSlot) (protocol.Document, error) {
 	packed, err := revtree.PackTransfer(revtree.PackedTransfer{Structure: b.data.Data, Verbatim: b.verbatim.Data}, transfer.Data, basis,
-		func(body []byte) { b.otherBytes += codebook.GetAddedLength(body) })
+		func(body []byte) { b.plainBytes += codebook.GetAddedLength(body) })
 	if err != nil {
 		return protocol.Document{}, err
 	}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
@@ -34,9 +35,6 @@ const (
 
 	// A one-shot sync gives up after maxFailedRounds passes over its servers without progress.
 	maxFailedRounds = 4
-	maxRounds       = 1000
-	// progressBytes is the traffic from which an interrupted session counts as progress.
-	progressBytes = 64 << 10
 
 	// After one to two times failBackDelay on a later or a partial server, the list is tried again
 	// from its start, so that a fleet spreads out again after an outage.
@@ -70,6 +68,9 @@ type Client struct {
 	// whether one of them delivered the channels that it holds.
 	OnRoundEnd func(partial bool)
 
+	// total is the state of the latest session, with the counts of the earlier ones.
+	total         Progress
+	marker        *interruptionMarker
 	timeoutCount  int
 	fallbackCount int // sessions on a partial server since the last complete one
 }
@@ -78,7 +79,8 @@ type Client struct {
 func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 	startTime := time.Now()
 	var total Result
-	for round, failedRounds := 0, 0; ; round++ {
+	c.total = Progress{}
+	for failedRounds := 0; ; {
 		var failures []error
 		var partial *Result
 		progressed, retryable := false, false
@@ -88,7 +90,7 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 				return total, err
 			}
 			result, err := c.runSession(ctx, server, options)
-			total = accumulate(total, result, startTime)
+			total = extendDuration(result, startTime)
 			switch {
 			case ctx.Err() != nil:
 				return total, context.Cause(ctx)
@@ -109,7 +111,7 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 		if partial != nil && !progressed {
 			return *partial, errors.Join(append(failures, checkComplete(*partial))...)
 		}
-		if !retryable || failedRounds >= maxFailedRounds || round >= maxRounds {
+		if !retryable || failedRounds >= maxFailedRounds {
 			return total, errors.Join(failures...)
 		}
 		if err := c.backOff(ctx, failedRounds); err != nil {
@@ -209,7 +211,15 @@ func (c *Client) runSession(ctx context.Context, server Server, options ClientOp
 		timeout = failoverTimeout
 	}
 	options.StallTimeout = min(timeout<<min(c.timeoutCount, 5), idleTimeout)
+	if options.Continuous && c.total.Pull.Settled && (c.total.Push.Settled || options.Peer) {
+		c.total = Progress{}
+	}
+	if onProgress, earlier := options.OnProgress, c.total; onProgress != nil {
+		options.OnProgress = func(p Progress) { onProgress(p.addEarlier(&earlier)) }
+	}
 	result, err = c.dialAndRun(ctx, server, options)
+	c.total = result.addEarlier(&c.total)
+	result.Progress = c.total
 	if result.Pull.Settled && result.Push.Settled {
 		c.timeoutCount = 0
 	} else if errors.Is(err, ErrStalled) {
@@ -226,18 +236,27 @@ func (c *Client) runSession(ctx context.Context, server Server, options ClientOp
 
 func (c *Client) dialAndRun(ctx context.Context, server Server, options ClientOptions) (Result, error) {
 	s := c.Engine.newClientSession(options)
+	if c.marker == nil {
+		c.marker = loadInterruptionMarker(c.Servers, &options)
+	}
+	serverIndex := slices.IndexFunc(c.Servers, func(candidate Server) bool { return candidate.Name == server.Name })
+	s.isResumed = c.marker.isSet(serverIndex)
+	s.local.Resumed = s.isResumed
 	hello, err := c.Engine.framer.AppendFrame(nil, s.local, false)
 	if err != nil {
 		return Result{}, err
 	}
 	conn, err := dialServer(ctx, server, hello, options.StallTimeout)
 	if err != nil {
-		return Result{}, err
+		return Result{Progress: s.getProgress()}, err
 	}
 	if s.isHelloSent = hasSentEarlyData(conn); s.isHelloSent {
 		s.connection.bytesWritten.Add(int64(len(hello)))
 	}
-	return s.run(ctx, conn)
+	finish := c.marker.watchSession(s, serverIndex)
+	result, err := s.run(ctx, conn)
+	finish(err)
+	return result, err
 }
 
 // dialServer applies timeout to each of the TCP, TLS and HTTP handshakes.
@@ -286,23 +305,17 @@ func IsNotReady(err error) bool {
 		errors.As(err, &reason) && reason.Code == protocol.CloseNotReady
 }
 
-// hasProgressed tells whether a session was cut off while it was moving data.
+// hasProgressed tells whether a session was cut off after it had done work that the next one need not repeat.
 func hasProgressed(result Result, err error) bool {
 	var reason *peerCloseError
 	if errors.As(err, &reason) || errors.Is(err, store.ErrDiskFull) {
 		return false
 	}
-	return result.Pull.Changed > 0 || result.BytesReceived+result.BytesSent >= progressBytes
+	return result.hasAdvanced
 }
 
-// accumulate returns the state of the latest session with the counts of all sessions.
-func accumulate(total, latest Result, startTime time.Time) Result {
-	latest.Pull.Total, latest.Pull.Done = latest.Pull.Total+total.Pull.Done, latest.Pull.Done+total.Pull.Done
-	latest.Push.Total, latest.Push.Done = latest.Push.Total+total.Push.Done, latest.Push.Done+total.Push.Done
-	latest.Pull.Changed += total.Pull.Changed
-	latest.Push.Changed += total.Push.Changed
-	latest.BytesReceived += total.BytesReceived
-	latest.BytesSent += total.BytesSent
+// extendDuration makes the times of the latest session count from startTime.
+func extendDuration(latest Result, startTime time.Time) Result {
 	elapsed := time.Since(startTime).Seconds()
 	latest.Seconds, latest.FeedSeconds = elapsed, elapsed-latest.Seconds+latest.FeedSeconds
 	return latest

@@ -61,20 +61,6 @@ type SetAside struct {
 	Reason string `json:"reason"`
 }
 
-// Direction is the progress of one direction of a session.
-type Direction struct {
-	// Total counts the documents requested so far, and Done those that were answered.
-	Total int64 `json:"total"`
-	Done  int64 `json:"done"`
-	// Changed counts the documents whose state changed.
-	Changed int64 `json:"changed"`
-	// Settled tells that the direction has reached the end of the feed, durably.
-	Settled bool `json:"settled"`
-	// SetAside lists some of the SetAsideCount documents that the receiver has not merged.
-	SetAside      []SetAside `json:"set_aside"`
-	SetAsideCount int        `json:"set_aside_count"`
-}
-
 // Progress is the state of a session. Pull is what this node receives, on either side.
 type Progress struct {
 	Pull Direction `json:"pull"`
@@ -90,6 +76,9 @@ type Progress struct {
 	isServerPartial bool
 	// expectedCount is a lower bound of the documents to pull, known before they are requested.
 	expectedCount int64
+	// settledWork measures what was done when both directions were last settled, if hasSettled.
+	settledWork        int64
+	hasSettled, isPeer bool
 }
 
 // needsOtherServer tells whether another server may do what this one could not. A server that
@@ -101,14 +90,6 @@ func (p Progress) needsOtherServer() bool {
 // AllChannels appears in Progress.MissingChannels.
 const AllChannels = "*"
 
-// Percent estimates completion. It is 100 exactly when the session has caught up.
-func (p Progress) Percent() int {
-	if p.CaughtUp {
-		return 100
-	}
-	return int(99 * (p.Pull.Done + p.Push.Done) / max(1, max(p.Pull.Total, p.expectedCount)+p.Push.Total))
-}
-
 // Result describes a session that has ended or caught up.
 type Result struct {
 	Progress
@@ -118,6 +99,8 @@ type Result struct {
 	// FeedSeconds is the time until both feeds were exchanged durably, apart from documents
 	// that still waited for attachments.
 	FeedSeconds float64 `json:"feed_seconds"`
+
+	hasAdvanced bool
 }
 
 // Duration returns Seconds as a duration.

@@ -26,14 +26,74 @@ func (s *session) readMessages(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("sync handshake: %w", err)
 	}
-	close(s.established)
-	dispatch := func(message protocol.Message, isLarge bool) error { return s.dispatch(ctx, message, isLarge) }
-	for err == nil {
-		err = s.connection.readMessage(ctx, dispatch)
+	if !s.isClient {
+		s.isResumed = s.peer.Resumed && s.canResume()
 	}
-	s.peerEnd = err
+	close(s.established)
+	r := &reader{session: s}
+	handle := func(message protocol.Message, isLarge bool) error { return r.handleFrame(ctx, message, isLarge) }
+	for err == nil {
+		err = s.connection.readMessage(ctx, handle)
+	}
+	s.peerEnd = cmp.Or(r.dispatchSegments(ctx), err)
 	close(s.receiverMailbox)
 	return nil
+}
+
+// reader joins segments, so that a fast link merges whole batches, and confirms bulk data.
+type reader struct {
+	*session
+	segments protocol.SegmentDecoder
+	// segmentTime is the arrival of the oldest pending segment.
+	segmentTime    time.Time
+	confirmedBytes int64
+}
+
+func (r *reader) handleFrame(ctx context.Context, message protocol.Message, isLarge bool) error {
+	switch m := message.(type) {
+	case *protocol.Segment:
+		if !r.segments.HasPending() {
+			r.segmentTime = time.Now()
+		}
+		if err := r.segments.AddSegment(m); err != nil {
+			return err
+		}
+		if r.isResumed || time.Since(r.segmentTime) >= flushInterval {
+			defer r.queueReceipt()
+		} else if !m.IsLast {
+			return nil
+		}
+		return r.dispatchSegments(ctx)
+	case *protocol.Chunk:
+		defer r.queueReceipt()
+	case *protocol.Documents:
+		if r.isResumed {
+			defer r.queueReceipt()
+		}
+	}
+	if err := r.dispatchSegments(ctx); err != nil {
+		return err
+	}
+	return r.dispatch(ctx, message, isLarge)
+}
+
+func (r *reader) dispatchSegments(ctx context.Context) error {
+	if !r.segments.HasPending() {
+		return nil
+	}
+	message, err := r.segments.DecodePending(&r.engine.framer)
+	if err != nil {
+		return err
+	}
+	return r.dispatch(ctx, message, false)
+}
+
+func (r *reader) queueReceipt() {
+	if byteCount := r.connection.bytesRead.Load(); r.canResume() && byteCount-r.confirmedBytes >= int64(r.getPacing().receiptBytes) {
+		r.confirmedBytes = byteCount
+		r.unsentReceipt.Store(byteCount)
+		notify.Send(r.senderWake)
+	}
 }
 
 func (s *session) dispatch(ctx context.Context, message protocol.Message, isLarge bool) error {
@@ -97,14 +157,22 @@ func (s *session) passToSender(ctx context.Context, message protocol.Message) er
 		if s.options.OnAcknowledgement != nil {
 			s.options.OnAcknowledgement(m)
 		}
+		if m.Counts != nil {
+			s.recordPushCounts(m.Counts)
+		}
 		s.latestAcknowledgement.Store(m)
 		notify.Send(s.senderWake)
 		return nil
+	case *protocol.Receipt:
+		s.recordPushCounts(&m.Counts)
+		s.updateProgress(func(*Progress) {})
+		s.latestReceipt.Store(m)
+		notify.Send(s.senderWake)
+		return nil
 	case *protocol.Subscribe:
-		if s.subscribed {
+		if s.subscribed.Swap(true) {
 			return newUnexpectedError(m)
 		}
-		s.subscribed = true
 		s.reportSubscribe(m)
 		// The client's offline edits are merged first, so that the offers include the results.
 		if !s.isClient && !s.local.Peer {
@@ -117,7 +185,7 @@ func (s *session) passToSender(ctx context.Context, message protocol.Message) er
 			s.queuedBytes.Add(int64(len(item.Basis)))
 		}
 	case *protocol.Fetch:
-		s.queuedBytes.Add(int64(len(m.Revisions)) * revisionBytes)
+		s.queuedBytes.Add(measureFetch(m))
 	default:
 		return newUnexpectedError(message)
 	}

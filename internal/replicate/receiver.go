@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
+	"time"
 
 	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/notify"
@@ -14,7 +16,7 @@ import (
 
 const (
 	// maxSetAside bounds the memory of a session whose documents are all refused.
-	maxSetAside = 1 << 17
+	maxSetAside = protocol.MaxSetAside
 	// maxKnownDigests bounds session.peerDigests.
 	maxKnownDigests = 1 << 15
 )
@@ -39,9 +41,13 @@ type receiver struct {
 	mergedDigests map[string]uint64
 	attestations  map[string][]store.Attestation // by document id
 	codebooks     map[uint64]*codebook.Codebook  // by slot
+	// keptCodebookCount counts the codebooks that are staged.
+	keptCodebookCount int
 
-	// requests holds the unanswered requests in the order of their replies.
+	// requests holds the unfinished requests in the order of their replies. The first sentRequestCount are sent.
 	requests          []*pendingRequest
+	sentRequestCount  int
+	requestedBytes    int
 	receivedPageCount uint64
 	// position describes the last page that is merged together with all before it.
 	position protocol.Acknowledgement
@@ -51,19 +57,22 @@ type receiver struct {
 	sent  protocol.Acknowledgement
 	dirty bool
 
+	flushTimer <-chan time.Time
+
+	peerID    uint64
+	downloads map[string]*download
+	// fetchedDownloads lists the downloads that have no fetch left.
+	fetchedDownloads []*download
+	fetches          fetchQueue
+
+	doneCount, unofferedCount uint64
+	hasTotal                  bool
+	publishedCounts           protocol.Counts
+	publishedChangedCount     uint64
+
 	mergePipeline
 	retries
-	downloads
 	replicaReports
-}
-
-type pendingRequest struct {
-	// page is nil for a request by ID. Its offers are released.
-	page *protocol.Offers
-	// items lists the documents that are not answered yet, each with its ID.
-	items []protocol.RequestItem
-	// mergeCount counts the frames with its replies that are not merged yet.
-	mergeCount int
 }
 
 // newReceiver must precede the start of the session's goroutines.
@@ -77,8 +86,8 @@ func (r *receiver) run(ctx context.Context) error {
 	if err := waitUntilClosed(ctx, r.established); err != nil {
 		return err
 	}
-	defer r.releaseDownloads()
-	defer func() { _ = r.finishMerges() }() // The session has ended for another reason.
+	defer r.fetches.closeUploads()
+	defer func() { _ = r.finishWork() }() // The session has ended for another reason.
 	if r.local.Receives && r.local.Peer {
 		r.startSender()
 		key := leaseKey{r.database, getCurrentEpoch(r.peer)}
@@ -128,9 +137,10 @@ func (r *receiver) subscribe(ctx context.Context) (err error) {
 		r.updateProgress(func(p *Progress) { p.expectedCount = int64(r.peer.DocumentCount - r.local.DocumentCount) })
 	}
 	r.cursors = buildCursors(r.peer.SentChannels, r.checkpoint.positions)
-	message := new(protocol.Subscribe)
-	for _, cursor := range r.cursors {
-		message.Cursors = append(message.Cursors, protocol.Cursor(cursor))
+	r.peerID = r.computePeerID()
+	message := &protocol.Subscribe{Cursors: encodeCursors(r.cursors)}
+	if r.isResumed && r.canResume() {
+		message.CodebookIDs = r.restoreCodebooks()
 	}
 	if !hasPosition(r.cursors) {
 		r.startSender()
@@ -146,7 +156,9 @@ func (r *receiver) subscribe(ctx context.Context) (err error) {
 		return err
 	}
 	r.startSender()
-	r.startRetryRound()
+	if err := r.resumeRetries(ctx); err != nil {
+		return err
+	}
 	return r.advance(ctx)
 }
 
@@ -165,24 +177,35 @@ func (r *receiver) waitForEvent(ctx context.Context) error {
 		r.startRetryRound()
 	case <-r.reportTimer:
 		return r.repeatReport()
-	case <-r.busyTimer:
-		r.busyTimer = nil
+	case <-r.fetches.busyTimer:
+		r.fetches.requeueBusyFetches()
+	case <-r.flushTimer:
+		return r.flushProgress(protocol.MaxStoredSetAside)
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
 	return nil
 }
 
-// handlePeerEnd stores a checkpoint for the pages that arrived completely.
-func (r *receiver) handlePeerEnd() error {
-	if len(r.runningMerges) == 0 {
-		return r.peerEnd
-	}
-	if err := r.finishMerges(); err != nil {
+// handlePeerEnd stores the checkpoint before the session reports its end.
+func (r *receiver) handlePeerEnd() error { return cmp.Or(r.finishWork(), r.peerEnd) }
+
+// finishWork makes everything that has arrived count for the next session.
+func (r *receiver) finishWork() error {
+	if err := r.finishMerges(); err != nil || r.checkpoint == nil {
 		return err
 	}
 	r.completeRequests()
-	return cmp.Or(r.acknowledge(), r.peerEnd)
+	return r.flushProgress(maxSetAside)
+}
+
+// flushProgress stores the work that no acknowledgement has covered yet.
+func (r *receiver) flushProgress(maxSetAsideCount int) error {
+	r.flushTimer = nil
+	if r.flushFetches(); !r.checkpoint.isChanged {
+		return nil
+	}
+	return r.saveCheckpoint(r.checkpoint, maxSetAsideCount)
 }
 
 func (r *receiver) handleMessage(ctx context.Context, message protocol.Message) error {
@@ -196,7 +219,7 @@ func (r *receiver) handleMessage(ctx context.Context, message protocol.Message) 
 	case *protocol.Documents:
 		return r.handleDocuments(ctx, m)
 	case *protocol.Chunk:
-		return r.handleChunk(m)
+		return r.handleChunk(ctx, m)
 	}
 	return newUnexpectedError(message)
 }
@@ -230,6 +253,8 @@ func (r *receiver) handleOffers(ctx context.Context, page *protocol.Offers) erro
 		return errWindow
 	}
 	r.checkpoint.hasNewContent = r.checkpoint.hasNewContent || len(page.Offers) > 0
+	r.unofferedCount = min(page.RemainingCount, math.MaxInt32)
+	r.hasTotal = r.hasTotal || page.Complete || page.RemainingCount > 0 || !r.canResume() || r.local.Peer
 	offers, indexes := make([]store.Offer, 0, len(page.Offers)), make([]uint64, 0, len(page.Offers))
 	for i, offer := range page.Offers {
 		if err := r.finishMergeOf(offer.ID); err != nil {
@@ -249,32 +274,16 @@ func (r *receiver) handleOffers(ctx context.Context, page *protocol.Offers) erro
 	if page.Offers = nil; page.Complete {
 		r.requestsAll, r.mergedDigests, r.offerIndex = false, nil, nil
 	}
-	message := &protocol.Request{ForPage: true, Items: make([]protocol.RequestItem, 0, len(offers))}
+	items := make([]protocol.RequestItem, 0, len(offers))
 	for i, holding := range holdings {
 		if holding.Equal || holding.Dropped && offers[i].Digest == 0 {
 			r.clearSetAside(offers[i].ID)
 			continue
 		}
-		message.Items = append(message.Items, protocol.RequestItem{Index: indexes[i], ID: offers[i].ID, Basis: holding.Basis})
+		items = append(items, protocol.RequestItem{Index: indexes[i], ID: offers[i].ID, Basis: holding.Basis})
 	}
-	return r.sendRequest(page, message)
-}
-
-func (r *receiver) sendRequest(page *protocol.Offers, message *protocol.Request) error {
-	// An empty basis is always correct; it only makes the reply larger.
-	basisBytes := 0
-	for i := range message.Items {
-		if size := len(message.Items[i].Basis); basisBytes+size > maxBasisBytes {
-			message.Items[i].Basis = nil
-		} else {
-			basisBytes += size
-		}
-	}
-	r.requests = append(r.requests, &pendingRequest{page: page, items: message.Items})
-	if len(message.Items) > 0 {
-		r.updateProgress(func(p *Progress) { p.Pull.Total += int64(len(message.Items)) })
-	}
-	return post(r.outbox, message)
+	r.queueRequests(pendingRequest{page: page}, items)
+	return nil
 }
 
 // advance does whatever the last event made possible.
@@ -282,55 +291,43 @@ func (r *receiver) advance(ctx context.Context) error {
 	if r.checkpoint == nil {
 		return nil
 	}
-	r.completeRequests()
-	if err := r.startFetches(); err != nil {
-		return err
+	for hasWork := true; hasWork; {
+		if err := r.mergeDownloads(ctx); err != nil {
+			return err
+		}
+		if err := cmp.Or(r.queueRetries(ctx), r.sendRequests()); err != nil {
+			return err
+		}
+		requestCount := len(r.requests)
+		r.completeRequests()
+		if err := r.startFetches(); err != nil {
+			return err
+		}
+		hasWork = len(r.fetchedDownloads) > 0 || len(r.requests) < requestCount
 	}
-	if err := r.requestRetries(ctx); err != nil {
-		return err
-	}
+	r.publishCounts()
 	if len(r.checkpoint.setAside) > maxSetAside {
 		return fmt.Errorf("%w: more than %d documents are set aside", store.ErrLimitExceeded, maxSetAside)
 	}
-	return r.acknowledge()
-}
-
-// completeRequests moves the checkpoint past the leading pages that are fully answered.
-func (r *receiver) completeRequests() {
-	for len(r.requests) > 0 && len(r.requests[0].items) == 0 && r.requests[0].mergeCount == 0 {
-		page := r.requests[0].page
-		r.requests[0], r.requests = nil, r.requests[1:]
-		if page == nil {
-			r.retryRequestCount--
-			continue
-		}
-		advanceCursors(r.cursors, page.Through)
-		for _, cursor := range r.cursors {
-			r.checkpoint.positions[cursor.Channel] = cursor.After
-		}
-		r.checkpoint.horizon = max(r.checkpoint.horizon, page.Horizon)
-		r.position.PageCount++
-		r.position.Through, r.feedComplete = page.Through, page.Complete
+	err := r.acknowledge()
+	if r.flushTimer == nil && (r.checkpoint.isChanged && len(r.requests) > 0 || len(r.downloads) > 0) {
+		r.flushTimer = time.After(flushInterval)
 	}
-	if r.feedComplete && !notify.IsClosed(r.feedPulled) {
-		r.recordsDigests = false
-		close(r.feedPulled)
-		notify.Send(r.senderWake)
-	}
+	return err
 }
 
 // acknowledge stores the checkpoint and reports it, if a page was completed or the direction
 // has settled. It withholds the acknowledgement, and so further offers, while too many downloads are queued.
 func (r *receiver) acknowledge() error {
-	settled := r.feedComplete && len(r.requests) == 0 && len(r.downloadsByID) == 0 && !r.hasQueuedRetries()
+	settled := r.feedComplete && len(r.requests) == 0 && len(r.downloads) == 0 && !r.hasQueuedRetries()
 	if settled {
-		r.scheduleRetryRound()
+		r.finishRetryRound()
 	}
 	newlySettled := settled && (r.dirty || !r.sent.Settled)
-	if r.position.PageCount == r.sent.PageCount && !newlySettled || len(r.downloadsByID) > maxQueuedDownloads {
+	if r.position.PageCount == r.sent.PageCount && !newlySettled || len(r.downloads) > maxQueuedDownloads {
 		return nil
 	}
-	if err := r.saveCheckpoint(r.checkpoint); err != nil {
+	if err := r.saveCheckpoint(r.checkpoint, protocol.MaxStoredSetAside); err != nil {
 		return err
 	}
 	if r.feedComplete && !r.feedAcknowledged {
@@ -339,18 +336,21 @@ func (r *receiver) acknowledge() error {
 	}
 	message := r.position
 	message.Settled = settled
-	message.SetAside = r.checkpoint.listSetAside(protocol.MaxReportedSetAside)
+	message.SetAside = r.listReportedSetAside(settled)
 	message.SetAsideCount = uint64(len(r.checkpoint.setAside))
 	r.addReplicaReport(&message)
 	r.sent, r.dirty = message, false
 	// The acknowledgement is queued first, because a settled pull lets the sender end the session.
-	if err := post(r.outbox, &message); err != nil {
+	if err := post(r.outbox, new(message)); err != nil {
 		return err
 	}
 	r.updateProgress(func(p *Progress) {
 		p.Pull.Settled = settled
 		p.Pull.SetAside, p.Pull.SetAsideCount = ConvertSetAside(message.SetAside), len(r.checkpoint.setAside)
 	})
+	if settled && r.keptCodebookCount > 0 {
+		r.keptCodebookCount, _ = 0, r.options.Handle.DeleteStagedGroup(codebookGroup) // They expire if this fails.
+	}
 	if settled && r.lease != nil {
 		r.lease.markCaughtUp()
 	}
@@ -358,16 +358,52 @@ func (r *receiver) acknowledge() error {
 	return nil
 }
 
+// listReportedSetAside keeps the acknowledgements of a resumed session small. Only a settled one is not repeated.
+func (r *receiver) listReportedSetAside(isSettled bool) []protocol.SetAside {
+	entries, remainingBytes := r.checkpoint.listSetAside(protocol.MaxReportedSetAside), resumedControlBytes/4
+	if isSettled {
+		remainingBytes = firstSegmentBytes
+	}
+	for index := 0; index < len(entries) && r.isResumed; index++ {
+		// Reasons repeat, so compression leaves little of them.
+		if remainingBytes -= len(entries[index].ID); remainingBytes < 0 {
+			return entries[:index+1]
+		}
+	}
+	return entries
+}
+
+// publishCounts reports the progress of the pull, if it has changed.
+func (r *receiver) publishCounts() {
+	pendingCount := len(r.downloads) + len(r.retryQueue) + len(r.roundQueue)
+	for _, request := range r.requests {
+		pendingCount += len(request.items) - request.mergedCount
+	}
+	counts := protocol.Counts{
+		Done: r.doneCount, Total: r.doneCount + uint64(pendingCount) + r.unofferedCount, HasTotal: r.hasTotal,
+		DoneBytes: uint64(r.fetches.receivedBytes), TotalBytes: uint64(r.fetches.receivedBytes + r.fetches.remainingBytes),
+	}
+	if counts != r.publishedCounts || r.position.ChangedCount != r.publishedChangedCount {
+		r.publishedCounts, r.publishedChangedCount = counts, r.position.ChangedCount
+		r.updateProgress(func(p *Progress) {
+			p.Pull.setCounts(&counts)
+			p.Pull.Changed = int64(r.position.ChangedCount)
+		})
+	}
+}
+
 func (r *receiver) setAside(id, reason string) {
 	const maxReasonBytes = 512
 	if reason = reason[:min(len(reason), maxReasonBytes)]; r.checkpoint.setAside[id] != reason {
-		r.checkpoint.setAside[id], r.dirty = reason, true
+		r.checkpoint.setAside[id], r.dirty, r.checkpoint.isChanged = reason, true, true
 	}
 }
 
 func (r *receiver) clearSetAside(id string) {
 	if _, found := r.checkpoint.setAside[id]; found {
 		delete(r.checkpoint.setAside, id)
-		r.dirty = true
+		r.discardDownload(id)
+		r.options.Handle.ReleaseDownloads(id)
+		r.dirty, r.checkpoint.isChanged = true, true
 	}
 }

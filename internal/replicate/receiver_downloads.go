@@ -1,150 +1,158 @@
 package replicate
 
 import (
+	"context"
 	"errors"
-	"fmt"
-	"slices"
-	"time"
 
-	"github.com/portmere/coppice/internal/blob"
-	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
 
-const (
-	// Above maxQueuedDownloads documents, the receiver stops taking offers until they drain.
-	maxQueuedDownloads = 2048
-	// busyPollInterval is the wait for an attachment that another session is receiving.
-	busyPollInterval = 200 * time.Millisecond
-)
+// Above maxQueuedDownloads documents, the receiver stops taking offers until they drain.
+const maxQueuedDownloads = 2048
 
-// downloads fetches the attachments and bodies without which a state cannot be merged. They
-// are stored as they arrive, so a later session resumes. The document stays set aside meanwhile,
-// and is requested again when they are complete.
-type downloads struct {
-	downloadsByID map[string]*download
-	queuedFetches []*fetch
-	activeFetches []*fetch // in the order of their replies
-	busyTimer     <-chan time.Time
-	// pins keeps attachments from being collected until their document is merged.
-	pins map[string][]func()
-}
-
+// download is a document that one reply could not deliver. Its state is staged, having come with
+// the reply or as a snapshot. Then the attachments and bodies of that state are fetched, and it is
+// merged, however old it has become. The document is set aside meanwhile.
 type download struct {
 	id         string
 	fetchCount int
-	staged     revtree.Summary
 	failure    error
+	// missingBodies lists the bodies that no fetch has asked for yet.
+	missingBodies []revtree.RevisionID
+	// hasFetchedMissing tells that the staged state was merged once, and lacked something.
+	hasFetchedMissing bool
+	// isRestored tells that the state is from an earlier session.
+	isRestored bool
 }
 
-// fetch is either for revisions or for an attachment.
-type fetch struct {
-	download   *download
-	revisions  []revtree.RevisionID
-	attachment revtree.Attachment
-	upload     *blob.Upload
-	failure    error
+// startDownload returns nil if id has a download already, whose state may now be out of date.
+func (r *receiver) startDownload(id string) *download {
+	r.checkpoint.setStagedState(id, 0)
+	if r.downloads[id] != nil {
+		return nil
+	}
+	r.setAside(id, reasonIncomplete)
+	return r.addDownload(id)
 }
 
-func (r *receiver) queueDownload(id string, result *store.MergeResult) {
-	if r.downloadsByID == nil {
-		r.downloadsByID, r.pins = make(map[string]*download), make(map[string][]func())
+func (r *receiver) addDownload(id string) *download {
+	if r.downloads == nil {
+		r.downloads = make(map[string]*download)
 	}
-	if r.downloadsByID[id] != nil {
+	r.downloads[id] = &download{id: id}
+	return r.downloads[id]
+}
+
+// fetchState downloads a state of about length bytes.
+func (r *receiver) fetchState(id string, basis []byte, length int64) {
+	if d := r.startDownload(id); d != nil {
+		r.queueStateFetch(d, basis, length)
+	}
+}
+
+// deferTransfer keeps a reply that lacks attachments or bodies.
+func (r *receiver) deferTransfer(incoming *store.Incoming, basis []byte, result *store.MergeResult) {
+	if len(result.MissingBodies) > 0 && r.canResume() {
+		r.fetchState(incoming.ID, basis, store.MaxTransferBodyBytes) // A snapshot has room for more bodies.
+	} else if d := r.startDownload(incoming.ID); d != nil {
+		d.failure = r.stageTransfer(incoming)
+		r.fetchMissing(d, result)
+	}
+}
+
+// fetchMissing handles an incomplete merge of the staged state of d.
+func (r *receiver) fetchMissing(d *download, result *store.MergeResult) {
+	if d.hasFetchedMissing || len(result.MissingBodies)+len(result.MissingBlobs) == 0 {
+		// The transfer only listed the bodies, or one of them is no longer that of a leaf.
+		delete(r.downloads, d.id)
+		r.retryNow(d.id, reasonStaleBasis, func(a *attempt) {
+			if len(result.MissingBlobs) == 0 {
+				a.staged = result.Summary
+			}
+		})
 		return
 	}
-	if err := r.options.Handle.PrepareDownloads(id, result.MissingBlobs); err != nil {
-		r.setAside(id, err.Error())
-		r.releasePins(id)
+	if err := r.options.Handle.PrepareDownloads(d.id, result.MissingBlobs); err != nil || d.failure != nil {
+		r.failDownload(d, errors.Join(err, d.failure))
 		return
 	}
-	d := &download{id: id, staged: result.Summary}
-	r.downloadsByID[id] = d
-	queued := len(r.queuedFetches)
-	for revisions := range slices.Chunk(result.MissingBodies, protocol.MaxFetchRevisions) {
-		r.queuedFetches = append(r.queuedFetches, &fetch{download: d, revisions: revisions})
-	}
+	d.hasFetchedMissing, d.missingBodies = true, result.MissingBodies
+	r.queueBodyFetch(d)
 	for _, attachment := range result.MissingBlobs {
-		r.queuedFetches = append(r.queuedFetches, &fetch{download: d, attachment: attachment})
-	}
-	if d.fetchCount = len(r.queuedFetches) - queued; d.fetchCount == 0 {
-		r.finishDownload(d)
+		r.queueFetch(&fetch{download: d, attachment: attachment}, attachment.Length)
 	}
 }
 
-func (r *receiver) startFetches() error {
-	for len(r.queuedFetches) > 0 && len(r.activeFetches) < fetchWindow && r.busyTimer == nil {
-		f := r.queuedFetches[0]
-		message := &protocol.Fetch{ID: f.download.id, Revisions: f.revisions, SHA256: f.attachment.SHA256}
-		needed := len(f.revisions) > 0 || r.openUpload(f)
-		if errors.Is(f.failure, blob.ErrBusy) {
-			f.failure, r.busyTimer = nil, time.After(busyPollInterval)
-			break
+// restoreDownload continues the download of an earlier session, or returns false.
+func (r *receiver) restoreDownload(ctx context.Context, id string) (bool, error) {
+	_, state := r.findSnapshot(id, stateItemName)
+	if (state.PeerID == r.peerID || state.getDigest() == r.checkpoint.stagedStates[id]) && state.isComplete() {
+		d := r.addDownload(id)
+		d.isRestored, r.fetchedDownloads = true, append(r.fetchedDownloads, d)
+		return true, nil
+	}
+	request := r.readItem(r.buildPeerKey(id, basisItemName))
+	if request.Length == 0 {
+		return false, nil
+	}
+	if len(request.content) == 0 {
+		holdings, err := r.compareOffers(ctx, []store.Offer{{ID: id}})
+		if err != nil {
+			return false, err
 		}
-		r.queuedFetches[0], r.queuedFetches = nil, r.queuedFetches[1:]
-		if !needed {
-			r.finishFetch(f)
-			continue
-		}
-		if f.upload != nil {
-			message.Offset = uint64(f.upload.Offset())
-		}
-		r.activeFetches = append(r.activeFetches, f)
-		if err := post(r.outbox, message); err != nil {
+		request.content = holdings[0].Basis
+	}
+	r.queueStateFetch(r.addDownload(id), request.content, int64(request.Length))
+	return true, nil
+}
+
+// mergeDownloads merges the staged states whose fetches have ended.
+func (r *receiver) mergeDownloads(ctx context.Context) error {
+	for len(r.fetchedDownloads) > 0 {
+		d := r.fetchedDownloads[0]
+		r.fetchedDownloads = r.fetchedDownloads[1:]
+		switch err := r.finishMergeOf(d.id); {
+		case err != nil:
 			return err
-		}
-	}
-	return nil
-}
-
-// openUpload returns false if the attachment is present already or cannot be stored.
-func (r *receiver) openUpload(f *fetch) bool {
-	f.upload, f.failure = r.options.Handle.ResumeDownload(f.download.id, f.attachment)
-	return f.upload != nil
-}
-
-func (r *receiver) handleChunk(chunk *protocol.Chunk) error {
-	defer r.engine.framer.RecycleChunk(chunk)
-	if len(r.activeFetches) == 0 || len(chunk.Bodies) > len(r.activeFetches[0].revisions) {
-		return fmt.Errorf("%w: a chunk that was not requested", protocol.ErrMalformed)
-	}
-	f := r.activeFetches[0]
-	if f.failure == nil {
-		f.failure = r.storeChunk(f, chunk)
-	}
-	f.revisions = f.revisions[len(chunk.Bodies):]
-	if chunk.Last {
-		r.activeFetches[0], r.activeFetches = nil, r.activeFetches[1:]
-		r.finishFetch(f)
-		// The finished fetch may be the one that made an attachment busy.
-		r.busyTimer = nil
-	}
-	r.updateProgress(func(*Progress) {})
-	return nil
-}
-
-func (r *receiver) storeChunk(f *fetch, chunk *protocol.Chunk) error {
-	if chunk.Failure != "" {
-		return &senderError{chunk.Failure}
-	}
-	if f.upload == nil {
-		var bodies []store.StagedBody
-		for i, body := range chunk.Bodies {
-			if body != nil {
-				bodies = append(bodies, store.StagedBody{Revision: f.revisions[i], Body: body})
+		case r.downloads[d.id] != d: // A later state was merged.
+		case d.failure != nil:
+			r.failDownload(d, d.failure)
+		default:
+			if err := r.mergeDownload(ctx, d); err != nil {
+				return err
 			}
 		}
-		return r.options.Handle.StageBodies(f.download.id, bodies)
 	}
-	if _, err := f.upload.Write(chunk.Data); err != nil || !chunk.Last {
+	return nil
+}
+
+func (r *receiver) mergeDownload(ctx context.Context, d *download) error {
+	result, isCurrent, err := r.mergeStagedState(ctx, d.id)
+	if err != nil {
 		return err
 	}
-	release, err := f.upload.Commit()
-	if err == nil {
-		r.pins[f.download.id] = append(r.pins[f.download.id], release)
+	r.countChanges([]store.MergeResult{result})
+	switch {
+	case r.downloads[d.id] != d:
+	case result.IsIncomplete:
+		r.fetchMissing(d, &result)
+	case result.Err == nil && isCurrent:
+		r.finishDocument(d.id)
+	case result.Err == nil:
+		r.discardDownload(d.id)
+		if result.Changed && r.local.Continuous {
+			delete(r.attempts, d.id)
+		}
+		r.retryNow(d.id, reasonStaleBasis, nil)
+	case isCurrent || errors.Is(result.Err, revtree.ErrStaleBasis):
+		r.abandonDownload(d, result.Err)
+		r.handleRefusal(d.id, result.Err)
+	default:
+		r.abandonDownload(d, result.Err)
+		r.retryNow(d.id, reasonStaleBasis, nil)
 	}
-	return err
+	return nil
 }
 
 // senderError is usually transient: the document changed after it was offered.
@@ -152,49 +160,40 @@ type senderError struct{ reason string }
 
 func (e *senderError) Error() string { return "the sender cannot read it: " + e.reason }
 
-func (r *receiver) finishFetch(f *fetch) {
-	if f.upload != nil {
-		_ = f.upload.Close()
-	}
-	d := f.download
-	if f.failure != nil {
-		d.failure = f.failure
-	}
-	if d.fetchCount--; d.fetchCount == 0 {
-		r.finishDownload(d)
-	}
-}
-
-func (r *receiver) finishDownload(d *download) {
-	delete(r.downloadsByID, d.id)
-	if _, outstanding := r.checkpoint.setAside[d.id]; !outstanding {
-		r.releasePins(d.id)
-		return
-	}
-	if d.failure == nil {
-		r.retryNow(d.id, func(a *attempt) { a.staged = d.staged })
-		return
-	}
-	r.setAside(d.id, "transfer of an attachment or body failed: "+d.failure.Error())
-	if transient := new(senderError); errors.As(d.failure, &transient) {
-		r.retryNow(d.id, func(a *attempt) { a.count += maxAttempts / 4 })
+func (r *receiver) failDownload(d *download, err error) {
+	isOutdated := d.isRestored || r.checkpoint.stagedStates[d.id] == 0 && d.hasFetchedMissing
+	r.abandonDownload(d, err)
+	reason := "transfer of an attachment or body failed: " + err.Error()
+	switch {
+	case errors.Is(err, store.ErrDiskFull):
+		r.refuseDocument(d.id, err.Error())
+	case !errors.As(err, new(*senderError)):
+		r.refuseDocument(d.id, reason)
+	case isOutdated:
+		r.retryNow(d.id, reasonStaleBasis, nil)
+	default:
+		r.retryNow(d.id, reason, func(a *attempt) { a.count += maxAttempts / 4 })
 	}
 }
 
-func (r *receiver) releasePins(id string) {
-	for _, release := range r.pins[id] {
-		release()
+// abandonDownload keeps a large state, which the next retry then need not transfer again.
+func (r *receiver) abandonDownload(d *download, cause error) {
+	if _, state := r.findSnapshot(d.id, stateItemName); state.Length <= firstSegmentBytes || errors.Is(cause, store.ErrDiskFull) {
+		r.discardDownload(d.id)
 	}
-	delete(r.pins, id)
+	delete(r.downloads, d.id)
+	r.checkpoint.setStagedState(d.id, 0)
 }
 
-func (r *receiver) releaseDownloads() {
-	for _, f := range r.activeFetches {
-		if f.upload != nil {
-			_ = f.upload.Close()
+// discardDownload deletes what is staged for id, except another peer's different state.
+func (r *receiver) discardDownload(id string) {
+	keys := []store.StagedKey{r.buildPeerKey(id, basisItemName)}
+	for _, name := range []string{stateItemName, bodiesItemName} {
+		if key, item := r.findSnapshot(id, name); item.PeerID == r.peerID || item.getDigest() == r.checkpoint.stagedStates[id] {
+			keys = append(keys, key)
 		}
 	}
-	for id := range r.pins {
-		r.releasePins(id)
-	}
+	_ = r.options.Handle.DeleteStaged(keys...) // They expire if this fails.
+	delete(r.downloads, id)
+	r.checkpoint.setStagedState(id, 0)
 }

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,137 +12,169 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// resolveDocuments matches solicited replies with the oldest unanswered requests, which supply
-// their IDs, and unpacks the compressed transfers.
-func (r *receiver) resolveDocuments(message *protocol.Documents, merge *frameMerge) (err error) {
-	next := 0
-	for i := range message.Documents {
-		document := &message.Documents[i]
-		var basis []byte
-		if !message.Unsolicited {
-			for next < len(r.requests) && len(r.requests[next].items) == 0 {
-				next++
-			}
-			if next == len(r.requests) {
-				return fmt.Errorf("%w: a document that was not requested", protocol.ErrMalformed)
-			}
-			request := r.requests[next]
-			if !slices.Contains(merge.requests, request) {
-				merge.requests = append(merge.requests, request)
-				request.mergeCount++
-			}
-			document.ID, basis, request.items = request.items[0].ID, request.items[0].Basis, request.items[1:]
+// resolveDocument matches a solicited reply with the oldest unanswered item, which supplies its ID
+// and basis, and unpacks a compressed transfer.
+func (r *receiver) resolveDocument(document *protocol.Document, merge *frameMerge) (basis []byte, err error) {
+	if !merge.isUnsolicited {
+		index := slices.IndexFunc(r.requests[:r.sentRequestCount], (*pendingRequest).awaitsReplies)
+		if index < 0 {
+			return nil, fmt.Errorf("%w: a document that was not requested", protocol.ErrMalformed)
 		}
-		if document.Kind == protocol.KindCompressedTransfer {
-			if document.Data, err = revtree.UnpackTransfer(revtree.PackedTransfer{Structure: document.Data, Verbatim: document.Verbatim}, basis); err != nil {
-				return fmt.Errorf("%w: document %q: %w", protocol.ErrMalformed, document.ID, err)
-			}
+		request := r.requests[index]
+		item := &request.items[request.answeredCount]
+		document.ID, basis, merge.requests = item.ID, item.Basis, append(merge.requests, request)
+		request.answeredCount++
+	}
+	if document.Kind == protocol.KindCompressedTransfer {
+		if document.Data, err = revtree.UnpackTransfer(revtree.PackedTransfer{Structure: document.Data, Verbatim: document.Verbatim}, basis); err != nil {
+			return nil, fmt.Errorf("%w: document %q: %w", protocol.ErrMalformed, document.ID, err)
 		}
 	}
-	return nil
+	return basis, nil
+}
+
+func (r *receiver) newMergeBatch() store.MergeBatch {
+	return store.MergeBatch{Origin: getCurrentEpoch(r.peer), FromUpstream: r.fromUpstream}
+}
+
+// convertDocument returns false if the reply has nothing to merge.
+func (r *receiver) convertDocument(document *protocol.Document) (store.Incoming, bool) {
+	if document.Kind == protocol.KindRemoval {
+		return store.Incoming{ID: document.ID, Removal: r.decodeRemoval(document)}, r.local.Subscribed
+	}
+	return store.Incoming{ID: document.ID, Transfer: document.Data}, document.Kind == protocol.KindTransfer || document.Kind == protocol.KindCompressedTransfer
 }
 
 func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Documents) error {
-	merge := &frameMerge{isUnsolicited: message.Unsolicited, replyCount: int64(len(message.Documents))}
-	if err := r.resolveDocuments(message, merge); err != nil {
-		return err
-	}
-	batch := store.MergeBatch{Origin: getCurrentEpoch(r.peer), FromUpstream: r.fromUpstream}
-	batch.Documents = make([]store.Incoming, 0, len(message.Documents))
+	count := len(message.Documents)
+	merge := &frameMerge{batch: r.newMergeBatch(), isUnsolicited: message.Unsolicited, requests: make([]*pendingRequest, 0, count), bases: make([][]byte, 0, count)}
+	merge.batch.Documents = make([]store.Incoming, 0, count)
 	expandedBytes := 0
 	for i := range message.Documents {
 		document := &message.Documents[i]
-		if err := r.finishMergeOf(document.ID); err != nil {
+		basis, err := r.resolveDocument(document, merge)
+		if err = cmp.Or(err, r.finishMergeOf(document.ID)); err != nil {
 			return err
 		}
-		switch {
-		case document.Kind == protocol.KindTransfer, document.Kind == protocol.KindCompressedTransfer:
-			book, err := r.resolveCodebook(document, &expandedBytes)
-			if err != nil {
+		switch incoming, isMergeable := r.convertDocument(document); {
+		case isMergeable && (incoming.Removal == nil || !message.Unsolicited):
+			if incoming.Codebook, err = r.resolveCodebook(document, &expandedBytes); err != nil {
 				return err
 			}
-			batch.Documents = append(batch.Documents, store.Incoming{ID: document.ID, Transfer: document.Data, Codebook: book})
-		case message.Unsolicited:
-		case document.Kind == protocol.KindFailure:
-			r.setAside(document.ID, "the sender cannot read it: "+string(document.Data))
-		case document.Kind == protocol.KindRemoval && r.local.Subscribed:
-			batch.Documents = append(batch.Documents, store.Incoming{ID: document.ID, Removal: r.decodeRemoval(document)})
-		default:
-			r.finishDocument(document.ID)
+			merge.batch.Documents, merge.bases = append(merge.batch.Documents, incoming), append(merge.bases, basis)
+		case !message.Unsolicited:
+			merge.otherReplies = append(merge.otherReplies, otherReply{document, basis, len(merge.bases)})
 		}
 	}
-	merge.batch = batch
 	return r.startMerge(ctx, merge)
 }
 
-func (r *receiver) recordResults(merge *frameMerge) {
-	r.checkpoint.hasNewContent = true
-	for _, request := range merge.requests {
-		request.mergeCount--
-	}
-	batch, results := &merge.batch, merge.results
-	var changedCount int64
-	for i := range results {
-		if results[i].Changed || results[i].Dropped {
-			changedCount++
-		}
-		if merge.isUnsolicited {
-			r.recordUnsolicited(&batch.Documents[i], &results[i])
-		} else {
-			r.handleResult(batch.Documents[i].ID, &results[i])
-		}
-	}
-	if changedCount > 0 {
-		r.position.ChangedCount += uint64(changedCount)
-		r.dirty = true
-	}
-	r.updateProgress(func(p *Progress) {
-		if merge.isUnsolicited {
-			p.Pull.Total += merge.replyCount
-		}
-		p.Pull.Done += merge.replyCount
-		p.Pull.Changed += changedCount
-	})
-	if r.retryRequestCount == 0 {
-		r.retrySoon()
+// otherReply is a reply with nothing to merge. It follows precedingCount documents of its frame's batch.
+type otherReply struct {
+	*protocol.Document
+	basis          []byte
+	precedingCount int
+}
+
+func (r *receiver) handleOtherReply(reply *otherReply) {
+	switch reply.Kind {
+	case protocol.KindOversized:
+		r.fetchState(reply.ID, reply.basis, int64(min(reply.Length, protocol.MaxMessageBytes)))
+	case protocol.KindFailure:
+		r.refuseDocument(reply.ID, (&senderError{string(reply.Data)}).Error())
+	default:
+		r.finishDocument(reply.ID)
 	}
 }
 
-// recordUnsolicited avoids the lookup when the same state is offered later. A document that
-// failed is handled then.
+// recordResults handles the replies of a frame in their order.
+func (r *receiver) recordResults(merge *frameMerge) {
+	for _, request := range merge.requests {
+		request.mergedCount++
+	}
+	others := merge.otherReplies
+	for i := range len(merge.results) + 1 {
+		for ; len(others) > 0 && others[0].precedingCount == i; others = others[1:] {
+			r.handleOtherReply(&others[0])
+		}
+		switch {
+		case i == len(merge.results):
+		case merge.isUnsolicited:
+			r.recordUnsolicited(&merge.batch.Documents[i], &merge.results[i])
+		default:
+			r.handleResult(&merge.batch.Documents[i], merge.bases[i], &merge.results[i])
+		}
+	}
+	if r.countChanges(merge.results); r.retryRequestCount == 0 {
+		r.retrySoon()
+	}
+	r.publishCounts()
+}
+
+func (r *receiver) countChanges(results []store.MergeResult) {
+	r.checkpoint.hasNewContent = true
+	for i := range results {
+		if results[i].Changed || results[i].Dropped {
+			r.position.ChangedCount++
+			r.dirty = true
+		}
+	}
+	if r.position.ChangedCount > 0 {
+		r.hasAdvanced.Store(true)
+	}
+}
+
+// recordUnsolicited avoids the lookup, or a second transfer, when the same state is offered later.
+// A document that failed is handled then.
 func (r *receiver) recordUnsolicited(document *store.Incoming, result *store.MergeResult) {
-	if result.Err != nil || result.IsIncomplete || len(r.mergedDigests) >= maxOfflineEdits {
+	if result.Err != nil || len(r.mergedDigests) >= maxOfflineEdits {
 		return
 	}
-	if transfer, err := revtree.DecodeTransfer(document.Transfer); err == nil {
-		if r.mergedDigests == nil {
-			r.mergedDigests = make(map[string]uint64)
-		}
-		r.mergedDigests[document.ID] = uint64(transfer.Digest())
+	transfer, err := revtree.DecodeTransfer(document.Transfer)
+	if err != nil {
+		return
+	}
+	if r.mergedDigests == nil {
+		r.mergedDigests = make(map[string]uint64)
+	}
+	if r.mergedDigests[document.ID] = uint64(transfer.Digest()); result.IsIncomplete {
+		r.deferTransfer(document, nil, result)
+	} else {
 		r.finishDocument(document.ID)
 	}
 }
 
-func (r *receiver) handleResult(id string, result *store.MergeResult) {
+func (r *receiver) handleResult(incoming *store.Incoming, basis []byte, result *store.MergeResult) {
 	switch {
 	case result.IsIncomplete:
-		r.setAside(id, "its attachments or bodies are being transferred")
-		r.queueDownload(id, result)
-	case errors.Is(result.Err, revtree.ErrStaleBasis):
-		r.setAside(id, "it changed while it was being transferred")
-		r.retryNow(id, func(a *attempt) { a.staleBasisCount++ })
+		r.deferTransfer(incoming, basis, result)
 	case result.Err != nil:
-		r.setAside(id, result.Err.Error())
-		if errors.Is(result.Err, store.ErrForbidden) && r.attempts[id].count == 0 {
-			r.retryNow(id, func(*attempt) {}) // A hub verifies attestations only after a refusal.
-		}
+		r.handleRefusal(incoming.ID, result.Err)
 	default:
-		r.finishDocument(id)
+		r.finishDocument(incoming.ID)
 	}
+}
+
+func (r *receiver) handleRefusal(id string, err error) {
+	switch previous := r.checkpoint.setAside[id]; {
+	case errors.Is(err, revtree.ErrStaleBasis):
+		r.retryNow(id, reasonStaleBasis, func(a *attempt) { a.staleBasisCount++ })
+	case errors.Is(err, store.ErrForbidden) && r.attempts[id].count == 0 && (previous == "" || previous == reasonIncomplete):
+		r.retryNow(id, reasonStaleBasis, nil) // A hub verifies attestations only for a document that is set aside.
+	default:
+		r.refuseDocument(id, err.Error())
+	}
+}
+
+// refuseDocument sets a document aside until the next round of retries.
+func (r *receiver) refuseDocument(id, reason string) {
+	r.setAside(id, reason)
+	r.checkpoint.setStagedState(id, 0)
+	r.doneCount++
 }
 
 func (r *receiver) finishDocument(id string) {
 	r.clearSetAside(id)
-	r.releasePins(id)
+	r.doneCount++
 	delete(r.attempts, id)
 }

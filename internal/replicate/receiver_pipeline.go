@@ -13,15 +13,18 @@ import (
 type mergePipeline struct {
 	runningMerges []*frameMerge
 	mergingIDs    map[string]bool
+	// mergeError is that of the first failed merge. No later result may move the checkpoint past it.
+	mergeError error
 }
 
 // frameMerge is the merge of one Documents message.
 type frameMerge struct {
 	batch         store.MergeBatch
 	isUnsolicited bool
-	replyCount    int64
-	// requests lists the requests that the message answers.
-	requests []*pendingRequest
+	// requests lists the request of each reply, and bases the basis of each document in batch.
+	requests     []*pendingRequest
+	bases        [][]byte
+	otherReplies []otherReply
 
 	// A background merge closes done once it has set results and err.
 	done    chan struct{}
@@ -36,8 +39,7 @@ func (r *receiver) startMerge(ctx context.Context, merge *frameMerge) error {
 			return err
 		}
 	}
-	isUnanswered := func(request *pendingRequest) bool { return len(request.items) > 0 }
-	if len(r.runningMerges) == 0 && !slices.ContainsFunc(r.requests, isUnanswered) {
+	if len(r.runningMerges) == 0 && !slices.ContainsFunc(r.requests, (*pendingRequest).awaitsReplies) {
 		return r.mergeInParts(ctx, merge)
 	}
 	if r.mergingIDs == nil {
@@ -97,10 +99,10 @@ func (r *receiver) finishOldestMerge() error {
 	if r.runningMerges = slices.Delete(r.runningMerges, 0, 1); len(r.runningMerges) == 0 {
 		r.mergingIDs = nil
 	}
-	if merge.err == nil {
+	if r.mergeError = cmp.Or(r.mergeError, merge.err); r.mergeError == nil {
 		r.recordResults(merge)
 	}
-	return merge.err
+	return r.mergeError
 }
 
 // finishMergeOf must precede the handling of each offer and reply for the document id.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
@@ -12,7 +13,11 @@ import (
 )
 
 const (
-	retryBatchSize = 512
+	retryBatchSize, resumedRetryBatchSize = 512, 16
+
+	// A round requests the documents that are set aside, then the rechecks, each in the order of
+	// their IDs. Its position is one of these prefixes and the last ID that was answered.
+	setAsidePrefix, recheckPrefix = "a", "r"
 
 	// A round of retries runs at the start of every session. A continuous session repeats it
 	// with a delay that doubles while nothing happens.
@@ -29,7 +34,11 @@ const (
 
 // retries holds the documents that are requested by ID.
 type retries struct {
-	retryQueue        []string
+	// retryQueue goes before roundQueue, which holds the next documents of the round.
+	retryQueue, roundQueue []string
+	roundPrefix            string
+	// isRoundResumed tells that an earlier session began the round.
+	isRoundResumed    bool
 	retryRequestCount int
 	// attempts holds what the current round has learned about a document.
 	attempts map[string]attempt
@@ -50,6 +59,41 @@ type attempt struct {
 	staged revtree.Summary
 }
 
+// resumeRetries continues the transfers of earlier sessions and, after an interruption, their round.
+func (r *receiver) resumeRetries(ctx context.Context) error {
+	c := r.checkpoint
+	if r.isRoundResumed = r.isResumed && c.retryPosition != ""; !r.isRoundResumed {
+		c.retryPosition = ""
+	}
+	r.roundPrefix, r.listsRechecks = setAsidePrefix, r.fromUpstream
+	for _, entry := range ConvertSetAside(c.listSetAside(maxSetAside)) {
+		if !entry.IsInTransfer() {
+			if setAsidePrefix+entry.ID > c.retryPosition {
+				r.roundQueue = append(r.roundQueue, entry.ID)
+			}
+		} else if isRestored, err := r.restoreDownload(ctx, entry.ID); err != nil {
+			return err
+		} else if !isRestored {
+			r.retryQueue = append(r.retryQueue, entry.ID)
+		}
+	}
+	r.retryDelay, r.roundSize = minRetryDelay, len(r.roundQueue)
+	if r.isRoundResumed && r.local.Continuous {
+		// Rounds must go on even if the link never lets a session settle.
+		r.startRetryTimer(maxRetryDelay - time.Since(c.retryTime).Abs())
+	}
+	afterID, isInRechecks := strings.CutPrefix(c.retryPosition, recheckPrefix)
+	if !isInRechecks {
+		return nil
+	}
+	// A few rechecks are cheap to repeat, and may be newer than the position.
+	ids, err := r.database.ListDueRechecks(getCurrentEpoch(r.peer), "", resumedRetryBatchSize)
+	if len(ids) == resumedRetryBatchSize {
+		r.recheckPosition = afterID
+	}
+	return err
+}
+
 // startRetryRound queues the documents that are set aside or marked for a recheck.
 func (r *receiver) startRetryRound() {
 	r.retryTimer = nil
@@ -57,20 +101,34 @@ func (r *receiver) startRetryRound() {
 	if r.hasQueuedRetries() || r.retryRequestCount > 0 {
 		return
 	}
-	isDownloading := func(id string) bool { return r.downloadsByID[id] != nil }
-	r.retryQueue = slices.DeleteFunc(slices.Sorted(maps.Keys(r.checkpoint.setAside)), isDownloading)
+	isDownloading := func(id string) bool { return r.downloads[id] != nil }
+	r.roundQueue = slices.DeleteFunc(slices.Sorted(maps.Keys(r.checkpoint.setAside)), isDownloading)
 	maps.DeleteFunc(r.attempts, func(id string, _ attempt) bool { return !isDownloading(id) })
-	r.listsRechecks, r.recheckPosition, r.roundSize = r.fromUpstream, "", len(r.retryQueue)
+	r.listsRechecks, r.recheckPosition, r.roundSize = r.fromUpstream, "", len(r.roundQueue)
+	r.roundPrefix, r.isRoundResumed, r.checkpoint.retryPosition = setAsidePrefix, false, ""
 }
 
-func (r *receiver) hasQueuedRetries() bool { return len(r.retryQueue) > 0 || r.listsRechecks }
+// finishRetryRound runs when the direction has settled. A round that needed several connections
+// keeps its position, or the two directions might never be settled in the same session.
+func (r *receiver) finishRetryRound() {
+	if r.scheduleRetryRound(); !r.isRoundResumed {
+		r.checkpoint.retryPosition = ""
+	}
+}
+
+func (r *receiver) hasQueuedRetries() bool {
+	return len(r.retryQueue)+len(r.roundQueue) > 0 || r.listsRechecks
+}
 
 // scheduleRetryRound starts the timer of the next round, unless it already expires earlier.
 func (r *receiver) scheduleRetryRound() {
 	if !r.local.Continuous || !r.fromUpstream && len(r.checkpoint.setAside) == 0 {
 		return
 	}
-	delay := max(r.retryDelay, time.Duration(r.roundSize)*retryDelayPerDocument)
+	r.startRetryTimer(max(r.retryDelay, time.Duration(r.roundSize)*retryDelayPerDocument))
+}
+
+func (r *receiver) startRetryTimer(delay time.Duration) {
 	if retryTime := time.Now().Add(delay); r.retryTimer == nil || retryTime.Before(r.retryTime) {
 		r.retryTimer, r.retryTime = time.After(delay), retryTime
 	}
@@ -78,49 +136,61 @@ func (r *receiver) scheduleRetryRound() {
 
 // retrySoon follows an event after which a recheck may succeed.
 func (r *receiver) retrySoon() {
-	if r.local.Subscribed {
+	if r.local.Subscribed && (!r.isResumed || r.feedAcknowledged) {
 		r.retryDelay = minRetryDelay
 		r.scheduleRetryRound()
 	}
 }
 
-// retryNow requests a document again in this round, unless it has used up its attempts.
-func (r *receiver) retryNow(id string, update func(*attempt)) {
+// retryNow requests a document again in this round, unless it has used up its attempts. update may be nil.
+func (r *receiver) retryNow(id, reason string, update func(*attempt)) {
+	r.setAside(id, reason)
+	r.checkpoint.setStagedState(id, 0)
 	if r.attempts == nil {
 		r.attempts = make(map[string]attempt)
 	}
 	current := r.attempts[id]
-	current.count++
-	update(&current)
+	if current.count++; update != nil {
+		update(&current)
+	}
 	if r.attempts[id] = current; current.count <= maxAttempts {
 		r.retryQueue = append(r.retryQueue, id)
 	}
 }
 
-func (r *receiver) requestRetries(ctx context.Context) error {
-	for r.retryRequestCount < requestWindow && r.hasQueuedRetries() && len(r.downloadsByID) <= maxQueuedDownloads {
-		if len(r.retryQueue) == 0 {
+// queueRetries keeps few requests queued, so that they take turns with the pages of the feed.
+func (r *receiver) queueRetries(ctx context.Context) error {
+	batchSize, window := retryBatchSize, requestWindow
+	if r.isResumed {
+		batchSize, window = resumedRetryBatchSize*computeControlBytes(r.requestedBytes)/resumedControlBytes, requestWindow/2
+	}
+	for r.retryRequestCount < window && r.hasQueuedRetries() && len(r.downloads) <= maxQueuedDownloads {
+		queue, template := &r.retryQueue, pendingRequest{}
+		if len(*queue) == 0 {
+			queue, template.roundPrefix = &r.roundQueue, r.roundPrefix
+		}
+		if len(*queue) == 0 {
 			ids, err := r.database.ListDueRechecks(getCurrentEpoch(r.peer), r.recheckPosition, retryBatchSize)
 			if err != nil {
 				return err
 			}
 			if r.listsRechecks = len(ids) == retryBatchSize; len(ids) > 0 {
-				r.retryQueue, r.recheckPosition = ids, ids[len(ids)-1]
+				r.roundQueue, r.roundPrefix, r.recheckPosition = ids, recheckPrefix, ids[len(ids)-1]
 				r.roundSize += len(ids)
 			}
 			continue
 		}
-		count := min(len(r.retryQueue), retryBatchSize)
-		ids := r.retryQueue[:count:count]
-		r.retryQueue = r.retryQueue[count:]
-		if err := r.requestByID(ctx, ids); err != nil {
+		count := min(len(*queue), batchSize, retryBatchSize)
+		ids := (*queue)[:count:count]
+		*queue = (*queue)[count:]
+		if err := r.requestByID(ctx, template, ids); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *receiver) requestByID(ctx context.Context, ids []string) error {
+func (r *receiver) requestByID(ctx context.Context, template pendingRequest, ids []string) error {
 	offers := make([]store.Offer, len(ids))
 	for i, id := range ids {
 		offers[i].ID = id
@@ -129,7 +199,7 @@ func (r *receiver) requestByID(ctx context.Context, ids []string) error {
 	if err != nil {
 		return err
 	}
-	message := &protocol.Request{Items: make([]protocol.RequestItem, len(ids))}
+	items := make([]protocol.RequestItem, len(ids))
 	for i, id := range ids {
 		basis, previous := holdings[i].Basis, r.attempts[id]
 		if previous.staleBasisCount >= maxStaleBases {
@@ -138,8 +208,8 @@ func (r *receiver) requestByID(ctx context.Context, ids []string) error {
 		if previous.staged != nil {
 			basis = revtree.AppendStagedBasis(nil, basis, previous.staged)
 		}
-		message.Items[i] = protocol.RequestItem{ID: id, Basis: basis}
+		items[i] = protocol.RequestItem{ID: id, Basis: basis}
 	}
-	r.retryRequestCount++
-	return r.sendRequest(nil, message)
+	r.queueRequests(template, items)
+	return nil
 }

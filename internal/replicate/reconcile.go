@@ -61,6 +61,9 @@ func (s *session) buildReceiverBuckets(ctx context.Context) ([]uint64, error) {
 		return nil, nil
 	}
 	bucketCount := int(min(expectedCount/documentsPerBucket+1, protocol.MaxBuckets))
+	if s.isResumed {
+		bucketCount = min(bucketCount, maxResumedBuckets)
+	}
 	buckets, documentCount, _, err := s.sumBuckets(ctx, restrictChannels(channels, s.options.Handle.Access()), bucketCount)
 	if documentCount < threshold {
 		return nil, err

@@ -2,7 +2,6 @@ package replicate
 
 import (
 	"context"
-	"io"
 	"time"
 
 	"github.com/portmere/coppice/internal/codebook"
@@ -14,9 +13,13 @@ import (
 const (
 	// pageWindow bounds the pages that are offered but not acknowledged.
 	pageWindow = 8
-	// requestWindow bounds the requests by ID, and fetchWindow the fetches, that are unanswered.
+	// requestWindow bounds the retries that are unanswered.
 	requestWindow = 4
-	fetchWindow   = 8
+
+	// While both wait, documents get documentWeight times the bytes of large chunks.
+	documentWeight = 3
+	// In the first startBytes of a resumed session, chunks leave room for documents that are not requested yet.
+	startBytes = 32 << 10
 
 	// In a continuous session, a page without offers is delayed by this much, so that a stream
 	// of pulled changes does not cost a checkpoint write for each change.
@@ -42,6 +45,15 @@ type sender struct {
 	// knownDigests holds states that the peer offered in this session.
 	knownDigests map[string]uint64
 
+	// unsentPage is the rest of a scan, which may take several pages.
+	unsentPage    *protocol.Offers
+	unsentEntries []store.Entry
+	// unscannedCount estimates the offers beyond cursors.
+	unscannedCount int
+	offeredBytes   int
+	// hasUnsentEdits tells that sendOfflineEdits has left some to the offers.
+	hasUnsentEdits bool
+
 	unansweredPages   [][]store.Entry
 	sentPageCount     uint64
 	lastOfferingPage  uint64 // the number of the last page that had offers
@@ -51,11 +63,22 @@ type sender struct {
 	delayedPage       *protocol.Offers
 	delayTimer        <-chan time.Time
 
-	codebookSlots map[codebook.ID]*codebookSlot
-	requests      [][]store.TransferRequest
-	fetches       []*protocol.Fetch
-	// attachment is the open file of fetches[0], if any.
-	attachment io.ReadSeekCloser
+	codebookSlots                map[codebook.ID]*codebookSlot
+	requests                     [][]store.TransferRequest
+	queuedFrames                 []queuedFrame
+	segmentCount, requestedCount int
+
+	window sendWindow
+	// receiptOffset is the number of bytes that had been read at the last receipt, or when the window was last empty.
+	receiptOffset int64
+	fetches       [protocol.StreamCount][]*outgoingFetch
+	lastStream    uint64
+	// chunkCredit is the number of bytes that chunks may send ahead of waiting documents.
+	chunkCredit int
+	// peerGroup names what the store keeps for the peer. It is empty until it is needed.
+	peerGroup string
+	// sentSnapshots maps each stored snapshot to the position of its last chunk in the connection.
+	sentSnapshots map[store.StagedKey]int64
 
 	// closing is set once a client has seen both directions settled.
 	closing bool
@@ -100,15 +123,22 @@ func (s *sender) releaseResources() {
 	if s.watcher != nil {
 		s.watcher.Close()
 	}
-	s.closeAttachment()
+	for _, fetches := range s.fetches {
+		if len(fetches) > 0 {
+			s.retainSnapshot(fetches[0])
+			s.finishFetch(fetches[0])
+		}
+	}
 }
 
-// runStep does one unit of work. Control messages go before documents, and documents before
-// attachments.
+// runStep does one unit of work. Control messages go before documents and chunks.
 func (s *sender) runStep(ctx context.Context) error {
+	if byteCount := s.unsentReceipt.Swap(0); byteCount > 0 {
+		return s.connection.writeMessage(&protocol.Receipt{ByteCount: uint64(byteCount), Counts: s.getPullCounts()})
+	}
 	select {
 	case message := <-s.outbox:
-		return s.connection.writeMessage(message)
+		return s.forwardMessage(message)
 	case message := <-s.senderMailbox:
 		return s.handleMessage(message)
 	case <-s.getChanges():
@@ -119,6 +149,11 @@ func (s *sender) runStep(ctx context.Context) error {
 		return context.Cause(ctx)
 	default:
 	}
+	if receipt := s.latestReceipt.Swap(nil); receipt != nil {
+		s.receiptOffset = s.connection.bytesRead.Load()
+		s.window.recordReceipt(int64(receipt.ByteCount))
+		s.releaseSnapshots(int64(receipt.ByteCount))
+	}
 	if acknowledgement := s.latestAcknowledgement.Swap(nil); acknowledgement != nil {
 		if err := s.handleAcknowledgement(acknowledgement); err != nil {
 			return err
@@ -127,13 +162,11 @@ func (s *sender) runStep(ctx context.Context) error {
 	if s.awaitsPull && notify.IsClosed(s.feedPulled) {
 		s.awaitsPull, s.knownDigests = false, s.peerDigests
 	}
-	switch {
-	case s.canOffer():
+	if s.canOffer() {
 		return s.offerPage(ctx)
-	case len(s.requests) > 0:
-		return s.sendDocuments(ctx)
-	case len(s.fetches) > 0:
-		return s.sendChunk(ctx)
+	}
+	if hasSent, err := s.sendBulk(ctx); hasSent {
+		return err
 	}
 	if advanced, err := s.advanceClient(); advanced || err != nil {
 		return err
@@ -145,7 +178,7 @@ func (s *sender) runStep(ctx context.Context) error {
 	}
 	select {
 	case message := <-s.outbox:
-		return s.connection.writeMessage(message)
+		return s.forwardMessage(message)
 	case message := <-s.senderMailbox:
 		return s.handleMessage(message)
 	case <-s.getChanges():
@@ -159,6 +192,51 @@ func (s *sender) runStep(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 	return nil
+}
+
+// forwardMessage writes a message of the receiver.
+func (s *sender) forwardMessage(message protocol.Message) error {
+	if acknowledgement, isAcknowledgement := message.(*protocol.Acknowledgement); isAcknowledgement && s.canResume() {
+		acknowledgement.Counts = new(s.getPullCounts())
+	}
+	return s.connection.writeMessage(message)
+}
+
+// sendBulk sends one frame of documents or one chunk, unless none waits or the window is full.
+func (s *sender) sendBulk(ctx context.Context) (hasSent bool, err error) {
+	windowBytes := s.getPacing().windowBytes
+	if !s.isResumed {
+		// Receipts may be queued behind all the peer's documents, so chunks keep up with those.
+		windowBytes += int(s.connection.bytesRead.Load() - s.receiptOffset)
+	}
+	isOpen := s.window.isOpen(windowBytes)
+	// A request that followed many offline edits into the socket would wait for all of them.
+	awaitsRequest := s.hasUnsentEdits && s.local.Receives && (!s.hasRequestedFeed.Load() || len(s.outbox) > 0)
+	hasDocuments := len(s.requests)+len(s.queuedFrames) > 0 && (isOpen || !s.isResumed) && !awaitsRequest
+	expectsRequests := s.isResumed && s.connection.bytesWritten.Load() < startBytes && len(s.unansweredPages) > 0
+	switch stream, hasFetches := s.selectStream(); {
+	case isOpen && len(s.fetches[smallStream]) > 0:
+		return true, s.sendChunk(ctx, smallStream)
+	case isOpen && hasFetches && (s.chunkCredit >= 0 || !hasDocuments && !expectsRequests):
+		return true, s.sendChunk(ctx, stream)
+	case hasDocuments:
+		return true, s.sendDocuments(ctx)
+	}
+	return false, nil
+}
+
+// writeBulkFrame counts frame against the window if the peer will confirm it with a receipt.
+func (s *sender) writeBulkFrame(frame *protocol.Buffer, isConfirmed bool) error {
+	if isConfirmed {
+		if s.window.unconfirmedBytes == 0 {
+			s.receiptOffset = s.connection.bytesRead.Load()
+		}
+		s.window.recordWrite(s.connection.bytesWritten.Load(), len(frame.Data))
+	}
+	if err := s.connection.writeFrame(frame); err != nil || !s.isResumed {
+		return err
+	}
+	return s.connection.flush() // A TLS record that is cut off is lost whole.
 }
 
 func (s *sender) getChanges() <-chan struct{} {
@@ -218,11 +296,7 @@ func (s *sender) handleMessage(message protocol.Message) error {
 	case *protocol.Request:
 		return s.handleRequest(m)
 	case *protocol.Fetch:
-		if len(s.fetches) >= fetchWindow {
-			return errWindow
-		}
-		s.fetches = append(s.fetches, m)
-		return nil
+		return s.handleFetch(m)
 	}
 	return newUnexpectedError(message)
 }
@@ -234,10 +308,18 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 	if s.acknowledgement.PageCount < s.firstCompletePage && s.firstCompletePage <= m.PageCount {
 		s.recordFeedEnd()
 	}
+	if s.acknowledgement.PageCount < min(m.PageCount, s.lastOfferingPage) && (s.canResume() || m.SetAsideCount <= protocol.MaxStoredSetAside) {
+		s.hasAdvanced.Store(true)
+	}
+	if _, hasFetches := s.selectStream(); m.Settled && !hasFetches {
+		s.releasePeerContent()
+	}
 	s.acknowledgement = *m
 	s.updateProgress(func(p *Progress) {
 		p.Push.Changed = int64(m.ChangedCount)
-		p.Push.Settled = m.Settled && m.PageCount >= s.lastOfferingPage
+		if p.Push.Settled = m.Settled && m.PageCount >= s.lastOfferingPage; m.Counts == nil {
+			p.Push.estimateCounts(s.requestedCount, len(s.unsentEntries)+s.unscannedCount)
+		}
 		p.Push.SetAside, p.Push.SetAsideCount = ConvertSetAside(m.SetAside), int(min(m.SetAsideCount, maxSetAside))
 	})
 	// What the peer now holds may allow this node to drop documents.

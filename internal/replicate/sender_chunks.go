@@ -1,83 +1,172 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
 )
 
-// sendChunk sends the next part of the reply to the oldest fetch.
-func (s *sender) sendChunk(ctx context.Context) error {
+// leaseRenewalInterval is well below the time for which the store keeps a served attachment.
+const leaseRenewalInterval = time.Minute
+
+// outgoingFetch is a fetch that is not fully answered.
+type outgoingFetch struct {
+	*protocol.Fetch
+	// queuedBytes is its share of session.queuedBytes.
+	queuedBytes int64
+	attachment  io.ReadSeekCloser
+	snapshot    *outgoingSnapshot
+	unsent      []byte // of snapshot
+	// leasedBlob, unless zero, is an attachment of the state that the peer is fetching.
+	leasedBlob [32]byte
+	leaseTime  time.Time
+}
+
+func measureFetch(m *protocol.Fetch) int64 {
+	return int64(len(m.Revisions)*revisionBytes + len(m.Basis))
+}
+
+func (s *sender) handleFetch(m *protocol.Fetch) error {
+	if len(s.fetches[m.Stream]) >= getFetchWindow(m.Stream) {
+		return errWindow
+	}
+	f := &outgoingFetch{Fetch: m, queuedBytes: measureFetch(m)}
+	if !m.IsState && len(m.Revisions) == 0 {
+		f.leasedBlob, f.leaseTime = m.SHA256, time.Now()
+	}
+	s.fetches[m.Stream] = append(s.fetches[m.Stream], f)
+	return nil
+}
+
+// selectStream returns the stream whose turn it is, or false if no fetch waits.
+func (s *sender) selectStream() (uint64, bool) {
+	for step := range uint64(protocol.StreamCount) {
+		if stream := (s.lastStream + 1 + step) % protocol.StreamCount; len(s.fetches[stream]) > 0 {
+			return stream, true
+		}
+	}
+	return 0, false
+}
+
+// sendChunk sends the next part of the reply to the oldest fetch of stream.
+func (s *sender) sendChunk(ctx context.Context, stream uint64) error {
+	f, chunk := s.fetches[stream][0], &protocol.Chunk{Stream: stream}
 	var frame *protocol.Buffer
 	err := s.schedule(ctx, func() (err error) {
 		buffer := s.engine.framer.GetBuffer()
 		defer s.engine.framer.PutBuffer(buffer)
-		read := s.readAttachmentChunk
-		if len(s.fetches[0].Revisions) > 0 {
-			read = s.readBodyChunk
+		if err := s.readChunk(f, chunk, buffer); err != nil {
+			*chunk = protocol.Chunk{Stream: stream, Last: true, Failure: err.Error()}
 		}
-		revisionCount := len(s.fetches[0].Revisions)
-		chunk, err := read(s.fetches[0], buffer)
-		if err != nil {
-			chunk = &protocol.Chunk{Last: true, Failure: err.Error()}
-		}
-		if chunk.Last {
-			s.closeAttachment()
-			s.fetches[0], s.fetches = nil, s.fetches[1:]
-		} else {
-			revisionCount = len(chunk.Bodies)
-		}
-		s.queuedBytes.Add(-int64(revisionCount) * revisionBytes)
 		frame, err = s.connection.encodeFrame(chunk)
 		return err
 	})
-	if err != nil {
+	// As in encodeDocuments, nothing that was read after a cancellation may be sent.
+	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 		return err
 	}
-	return s.connection.writeFrame(frame)
+	s.renewLease(f)
+	if s.isResumed && !chunk.Last || f.snapshot != nil && time.Since(f.snapshot.startTime) > retentionDelay {
+		s.retainSnapshot(f)
+	}
+	if chunk.Last {
+		s.finishFetch(f)
+	}
+	if stream != smallStream {
+		s.lastStream, s.chunkCredit = stream, max(0, s.chunkCredit)-len(frame.Data)
+	}
+	if stream == 0 && chunk.Failure == "" {
+		s.hasAdvanced.Store(true) // A peer without CapabilityResume sends no receipt.
+	}
+	return s.writeBulkFrame(frame, s.canResume())
 }
 
-func (s *sender) readBodyChunk(fetch *protocol.Fetch, buffer *protocol.Buffer) (*protocol.Chunk, error) {
-	chunk := new(protocol.Chunk)
-	err := s.options.Handle.ReadBodies(fetch.ID, fetch.Revisions, func(_ revtree.RevisionID, body []byte) bool {
+func (s *sender) readChunk(f *outgoingFetch, chunk *protocol.Chunk, buffer *protocol.Buffer) (err error) {
+	switch {
+	case !f.IsState && len(f.Revisions) == 0:
+		return s.readAttachmentChunk(f, chunk, buffer)
+	case f.Stream == 0:
+		chunk.Bodies, err = s.readBodies(f.Fetch, buffer, s.computeChunkBytes())
+		f.Revisions = f.Revisions[len(chunk.Bodies):]
+		chunk.Last = len(f.Revisions) == 0 || len(chunk.Bodies) == 0
+		return err
+	case f.snapshot == nil:
+		err = s.openSnapshot(f, chunk)
+	}
+	size := min(len(f.unsent), s.computeChunkBytes())
+	chunk.Data, f.unsent, chunk.Last = f.unsent[:size], f.unsent[size:], size == len(f.unsent)
+	return err
+}
+
+// computeChunkBytes follows the measured rate, because small chunks cost processor time.
+func (s *sender) computeChunkBytes() int {
+	limits := s.getPacing()
+	size := limits.maxChunkBytes
+	if s.canResume() {
+		size = min(size, max(limits.minChunkBytes, s.window.confirmedBytes/16))
+	}
+	return min(size, max(1, s.engine.tuning.FrameBytes/2))
+}
+
+func (s *sender) readBodies(fetch *protocol.Fetch, buffer *protocol.Buffer, maxBytes int) (bodies [][]byte, err error) {
+	err = s.options.Handle.ReadBodies(fetch.ID, fetch.Revisions, func(_ revtree.RevisionID, body []byte) bool {
 		buffer.Data = append(buffer.Data, body...)
-		chunk.Bodies = append(chunk.Bodies, buffer.Data[len(buffer.Data)-len(body):])
-		return len(buffer.Data) < s.engine.tuning.FrameBytes
+		bodies = append(bodies, buffer.Data[len(buffer.Data)-len(body):])
+		return len(buffer.Data) < maxBytes
 	})
-	fetch.Revisions = fetch.Revisions[len(chunk.Bodies):]
-	chunk.Last = len(fetch.Revisions) == 0 || len(chunk.Bodies) == 0
-	return chunk, err
+	return bodies, err
 }
 
-func (s *sender) readAttachmentChunk(fetch *protocol.Fetch, buffer *protocol.Buffer) (*protocol.Chunk, error) {
-	if s.attachment == nil {
-		attachment, err := s.options.Handle.OpenAttachment(fetch.ID, fetch.SHA256)
+func (s *sender) readAttachmentChunk(f *outgoingFetch, chunk *protocol.Chunk, buffer *protocol.Buffer) error {
+	if f.attachment == nil {
+		attachment, err := s.options.Handle.ServeAttachment(s.getPeerGroup(), f.ID, f.SHA256)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		s.attachment = attachment
-		if _, err := attachment.Seek(int64(min(fetch.Offset, math.MaxInt64)), io.SeekStart); err != nil {
-			return nil, err
+		f.attachment = attachment
+		if _, err := attachment.Seek(int64(min(f.Offset, math.MaxInt64)), io.SeekStart); err != nil {
+			return err
 		}
 	}
-	// Half a frame keeps the wait of a document behind a chunk short on a slow link.
-	size := max(1, s.engine.tuning.FrameBytes/2)
+	size := s.computeChunkBytes()
 	buffer.Data = slices.Grow(buffer.Data, size)[:size]
-	count, err := io.ReadFull(s.attachment, buffer.Data)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return &protocol.Chunk{Data: buffer.Data[:count], Last: true}, nil
+	count, err := io.ReadFull(f.attachment, buffer.Data)
+	if chunk.Data = buffer.Data[:count]; errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		chunk.Last, err = true, nil
 	}
-	return &protocol.Chunk{Data: buffer.Data}, err
+	return err
 }
 
-func (s *sender) closeAttachment() {
-	if s.attachment != nil {
-		_ = s.attachment.Close()
-		s.attachment = nil
+// renewLease keeps the attachments of the state that f belongs to, even if they are superseded.
+func (s *sender) renewLease(f *outgoingFetch) {
+	if f.leasedBlob == [32]byte{} || time.Since(f.leaseTime) < leaseRenewalInterval {
+		return
 	}
+	f.leaseTime = time.Now()
+	if attachment, err := s.options.Handle.ServeAttachment(s.getPeerGroup(), f.ID, f.leasedBlob); err == nil {
+		_ = attachment.Close()
+	}
+}
+
+// finishFetch precedes the write of the last chunk of f.
+func (s *sender) finishFetch(f *outgoingFetch) {
+	if f.attachment != nil {
+		_ = f.attachment.Close()
+	}
+	if f.snapshot != nil && f.snapshot.isStored {
+		if s.sentSnapshots == nil {
+			s.sentSnapshots = make(map[store.StagedKey]int64)
+		}
+		s.sentSnapshots[f.snapshot.key] = s.connection.bytesWritten.Load()
+	}
+	s.queuedBytes.Add(-f.queuedBytes)
+	s.fetches[f.Stream] = slices.Delete(s.fetches[f.Stream], 0, 1)
 }

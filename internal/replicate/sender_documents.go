@@ -1,9 +1,11 @@
 package replicate
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
@@ -17,10 +19,9 @@ const (
 	bulkFrameFactor = 3
 	tabletRole      = "tablet"
 
-	// Bounds of the offline edits that are sent before any offer. The rest are offered.
-	maxOfflineEdits      = 4096
-	maxOfflineEditPages  = 16
-	maxOfflineEditLeaves = 8
+	firstSegmentBytes = 8 << 10
+	// minInlineBytes applies if Tuning.FrameBytes is lowered.
+	minInlineBytes = 512
 )
 
 func (s *sender) handleRequest(m *protocol.Request) error {
@@ -48,7 +49,7 @@ func (s *sender) handleRequest(m *protocol.Request) error {
 		requests[i].Basis = item.Basis
 	}
 	s.requests = append(s.requests, requests)
-	s.updateProgress(func(p *Progress) { p.Push.Total += int64(len(requests)) })
+	s.requestedCount += len(requests)
 	return nil
 }
 
@@ -56,70 +57,123 @@ func buildTransferRequest(entry *store.Entry) store.TransferRequest {
 	return store.TransferRequest{ID: entry.ID, Partition: entry.Partition, Sequence: entry.Sequence}
 }
 
-// sendDocuments sends one frame of replies.
-func (s *sender) sendDocuments(ctx context.Context) error {
-	// Only a subscriber gets removals in place of documents that it may read.
-	var scope []string
-	if s.peer.Subscribed {
-		scope = s.local.SentChannels
+// queueReplies encodes one batch of replies.
+func (s *sender) queueReplies(ctx context.Context) error {
+	batchBytes := s.engine.tuning.FrameBytes
+	if s.isResumed {
+		batchBytes = min(batchBytes, resumedBatchBytes)
+	} else if s.connection.bytesWritten.Load() > priorityBytes && s.peer.Role != tabletRole {
+		// A server merges a larger batch on more processors.
+		batchBytes *= bulkFrameFactor
 	}
-	count, err := s.sendTransfers(ctx, s.requests[0], scope, false)
-	if err != nil {
+	batch := s.newDocumentBatch(maxTransferBytes)
+	if batch.usesCodebooks = true; s.canResume() && s.connection.compress {
+		batch.inlineBytes = min(s.getPacing().inlineBytes, max(s.engine.tuning.FrameBytes, minInlineBytes))
+	}
+	if err := s.encodeDocuments(ctx, batch, s.requests[0], batchBytes); err != nil {
 		return err
 	}
-	for _, request := range s.requests[0][:count] {
+	for _, request := range s.requests[0][:len(batch.documents)] {
 		s.queuedBytes.Add(-int64(len(request.Basis)))
 	}
-	if s.requests[0] = s.requests[0][count:]; len(s.requests[0]) == 0 {
+	if s.requests[0] = s.requests[0][len(batch.documents):]; len(s.requests[0]) == 0 {
 		s.requests[0], s.requests = nil, s.requests[1:]
 	}
 	s.repliedSinceOffer = true
-	s.updateProgress(func(p *Progress) { p.Push.Done += int64(count) })
 	return nil
 }
 
-// sendTransfers sends one frame with the first count of the requested documents.
-func (s *sender) sendTransfers(ctx context.Context, requests []store.TransferRequest, scope []string, unsolicited bool) (count int, err error) {
-	frameBytes := s.engine.tuning.FrameBytes
-	if s.connection.bytesWritten.Load() > priorityBytes && s.peer.Role != tabletRole {
-		// A link that has carried this much loses little with a larger frame, which a server
-		// merges on more processors.
-		frameBytes *= bulkFrameFactor
-	}
-	var frame *protocol.Buffer
-	var sent []SentDocument
-	err = s.schedule(ctx, func() error {
-		framer := &s.engine.framer
-		batch := documentBatch{data: framer.GetBuffer(), verbatim: framer.GetBuffer()}
-		defer framer.PutBuffer(batch.data)
-		defer framer.PutBuffer(batch.verbatim)
-		message := &protocol.Documents{Unsolicited: unsolicited, Documents: make([]protocol.Document, 0, min(len(requests), 128))}
-		err := s.options.Handle.ReadTransfers(requests, scope, func(index int, transfer store.Transfer) bool {
-			sent = s.appendSentDocument(sent, &requests[index], &transfer)
-			document, err := s.convertTransfer(requests[index:], &transfer, &batch)
-			if err != nil {
-				document = protocol.Document{Kind: protocol.KindFailure, Data: []byte(err.Error())}
-			}
-			document.ID = requests[index].ID
-			message.Documents = append(message.Documents, document)
-			return batch.countPlainBytes() < frameBytes
-		})
-		if err != nil {
+// queuedFrame holds one or more frames of documents.
+type queuedFrame struct {
+	frame *protocol.Buffer
+	sent  []SentDocument
+}
+
+// encodeDocuments queues the frames for the first of requests, and releases the buffers of batch.
+func (s *sender) encodeDocuments(ctx context.Context, batch *documentBatch, requests []store.TransferRequest, batchBytes int) error {
+	defer batch.releaseBuffers(&s.engine.framer)
+	err := s.schedule(ctx, func() error {
+		if err := s.readDocuments(batch, requests, batchBytes); err != nil {
 			return err
 		}
-		count = len(message.Documents)
-		frame, err = s.connection.encodeFrame(message)
-		return err
+		return s.queueFrames(batch)
 	})
-	if err == nil {
-		err = s.sendAttestations(ctx, sent)
-	}
 	// A session is cancelled before the subscription changes. What was read after that could be
 	// the removal of a channel that the Hello still vouched for.
-	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
-		return 0, err
+	return cmp.Or(err, context.Cause(ctx))
+}
+
+// readDocuments adds replies to batch until it has batchBytes, and at least one.
+func (s *sender) readDocuments(batch *documentBatch, requests []store.TransferRequest, batchBytes int) error {
+	// Only a subscriber gets removals in place of documents that it may read.
+	var scope []string
+	if !batch.isUnsolicited && s.peer.Subscribed {
+		scope = s.local.SentChannels
 	}
-	return count, s.connection.writeFrame(frame)
+	segmentBytes := s.getPacing().segmentBytes
+	batch.documents = make([]protocol.Document, 0, min(len(requests), 128))
+	return s.options.Handle.ReadTransfers(requests, scope, func(index int, transfer store.Transfer) bool {
+		document, err := s.convertTransfer(requests[index:], &transfer, batch)
+		if err != nil {
+			document = protocol.Document{Kind: protocol.KindFailure, Data: []byte(err.Error())}
+		} else if size := measureDocument(&document); size > batch.inlineBytes && document.Kind != protocol.KindCompressedTransfer {
+			document = protocol.Document{Kind: protocol.KindOversized, Length: uint64(size)}
+		}
+		if document.ID = requests[index].ID; document.Kind == protocol.KindOversized {
+			if batch.hasOversized, transfer.Data = true, nil; batch.isUnsolicited {
+				document.Kind = protocol.KindAbsent
+			}
+		}
+		// The first segments of a session are the smallest, in case it is a short one.
+		batch.appendDocument(&document, min(segmentBytes, firstSegmentBytes*(1+s.segmentCount+len(batch.boundaries))))
+		batch.sent = s.appendSentDocument(batch.sent, &requests[index], &transfer)
+		return batch.plainBytes < batchBytes
+	})
+}
+
+func (s *sender) queueFrames(batch *documentBatch) (err error) {
+	framer := &s.engine.framer
+	messages, sent := batch.listSegments()
+	s.segmentCount += len(messages)
+	frame, ends := framer.GetBuffer(), []int(nil)
+	if isPeerKnown := !batch.isUnsolicited || s.isHelloSent; isPeerKnown && s.canResume() && s.connection.compress && len(messages) > 1 {
+		frame.Data, ends, err = framer.AppendSegments(frame.Data, messages)
+	} else {
+		if !s.isResumed && !batch.isUnsolicited {
+			messages = []protocol.Documents{{Documents: batch.documents}}
+		}
+		for index := 0; index < len(messages) && err == nil; index++ {
+			frame.Data, err = framer.AppendFrame(frame.Data, &messages[index], s.connection.compress)
+			ends = append(ends, len(frame.Data))
+		}
+	}
+	if err != nil || !s.isResumed {
+		s.queuedFrames = append(s.queuedFrames, queuedFrame{frame, batch.sent})
+		return err
+	}
+	start := 0
+	for index, end := range ends {
+		s.queuedFrames = append(s.queuedFrames, queuedFrame{&protocol.Buffer{Data: bytes.Clone(frame.Data[start:end])}, sent[index]})
+		start = end
+	}
+	framer.PutBuffer(frame)
+	return nil
+}
+
+// sendDocuments writes the next frame of replies.
+func (s *sender) sendDocuments(ctx context.Context) error {
+	if len(s.queuedFrames) == 0 {
+		if err := s.queueReplies(ctx); err != nil {
+			return err
+		}
+	}
+	next := s.queuedFrames[0]
+	s.queuedFrames = slices.Delete(s.queuedFrames, 0, 1)
+	if err := s.sendAttestations(ctx, next.sent); err != nil {
+		return err
+	}
+	s.chunkCredit = min(s.chunkCredit, 0) + len(next.frame.Data)/documentWeight
+	return s.writeBulkFrame(next.frame, s.isResumed && s.canResume())
 }
 
 // convertTransfer returns the reply to the first of requests. Its data is in batch.
@@ -134,47 +188,13 @@ func (s *sender) convertTransfer(requests []store.TransferRequest, transfer *sto
 	// A client without a checkpoint offers many states that are merely old.
 	case transfer.Data == nil, s.isClient && !s.local.Peer && revtree.IsSuperseded(requests[0].ID, transfer.Data, requests[0].Basis):
 		return protocol.Document{Kind: protocol.KindAbsent}, nil
+	case len(transfer.Data) > batch.inlineBytes:
+		return protocol.Document{Kind: protocol.KindOversized, Length: uint64(len(transfer.Data))}, nil
+	case !batch.usesCodebooks:
+		return batch.addPlainTransfer(transfer)
 	}
 	if slot := s.selectCodebookSlot(transfer.Codebook, requests); slot != nil {
 		return batch.addCompressedTransfer(transfer, requests[0].Basis, slot)
 	}
 	return batch.addPlainTransfer(transfer)
 }
-
-// sendOfflineEdits sends local edits that no upstream has acknowledged, right behind the Hello.
-// They exist nowhere else, and the server merges them before it answers any request, so its
-// replies already include them. The ordinary offers follow and cover whatever fails here.
-func (s *sender) sendOfflineEdits(ctx context.Context) error {
-	if !s.options.Linked || !s.options.Push || s.options.Peer {
-		return nil
-	}
-	var requests []store.TransferRequest
-	cursors := []store.Cursor{{After: s.options.UploadedSequence}}
-	for range maxOfflineEditPages {
-		page, err := s.scanPage(ctx, cursors)
-		if err != nil {
-			return err
-		}
-		for i := range page.Entries {
-			if entry := &page.Entries[i]; IsLocalEdit(entry) && entry.LeafCount <= maxOfflineEditLeaves {
-				requests = append(requests, buildTransferRequest(entry))
-			}
-		}
-		if page.Complete || len(requests) >= maxOfflineEdits {
-			break
-		}
-	}
-	for len(requests) > 0 {
-		count, err := s.sendTransfers(ctx, requests[:min(len(requests), protocol.MaxPageOffers)], nil, true)
-		if err != nil {
-			return err
-		}
-		requests = requests[count:]
-		s.updateProgress(func(p *Progress) { p.Push.Total, p.Push.Done = p.Push.Total+int64(count), p.Push.Done+int64(count) })
-	}
-	return nil
-}
-
-// IsLocalEdit tells whether the entry's state was produced on this node, so that no peer is
-// known to hold it.
-func IsLocalEdit(entry *store.Entry) bool { return entry.Origin == 0 && !entry.Dropped }

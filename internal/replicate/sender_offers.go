@@ -10,6 +10,12 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
+const (
+	// A session that is resumed or older than countDelay counts up to maxCountedPages of its feed in advance.
+	countDelay      = 2 * time.Second
+	maxCountedPages = 32
+)
+
 func (s *sender) handleSubscribe(m *protocol.Subscribe) {
 	positions := make(map[string]uint64, len(m.Cursors))
 	for _, cursor := range m.Cursors {
@@ -20,19 +26,89 @@ func (s *sender) handleSubscribe(m *protocol.Subscribe) {
 		s.watcher = s.database.Watch(s.local.SentChannels)
 	}
 	s.scanNeeded, s.peerBuckets = true, m.Buckets
-	s.awaitsPull = s.isClient && s.local.Receives && !s.local.Peer && !hasPosition(s.cursors) && s.local.DocumentCount > 0
+	s.awaitsPull = s.isClient && s.local.Receives && !s.local.Peer && !hasPosition(s.cursors) && s.local.DocumentCount > 0 &&
+		!s.isResumed && !s.hasUnsentEdits
+	s.restoreCodebookSlots(m.CodebookIDs)
 }
 
 // canOffer keeps few pages ahead of the documents until the first acknowledgement, so that a
 // slow link that drops often spends its time on documents.
 func (s *sender) canOffer() bool {
-	if !s.scanNeeded || s.awaitsPull || s.sentPageCount-s.acknowledgement.PageCount >= pageWindow || len(s.unansweredPages) >= pageWindow {
+	unacknowledgedCount := s.sentPageCount - s.acknowledgement.PageCount
+	if !s.scanNeeded && s.unsentPage == nil || s.awaitsPull || unacknowledgedCount >= pageWindow || len(s.unansweredPages) >= pageWindow {
 		return false
+	}
+	if s.isResumed {
+		return unacknowledgedCount < resumedControlCount
 	}
 	return s.acknowledgement.PageCount > 0 || len(s.unansweredPages) == 0 && (len(s.requests) == 0 || s.repliedSinceOffer)
 }
 
+// offerPage sends the next page, if a scan yields one.
 func (s *sender) offerPage(ctx context.Context) error {
+	if s.unsentPage == nil {
+		if err := s.scanOffers(ctx); err != nil || s.unsentPage == nil {
+			return err
+		}
+	}
+	message, count := s.unsentPage, s.computePageLength()
+	entries := s.unsentEntries[:count]
+	if s.unsentEntries = s.unsentEntries[count:]; len(s.unsentEntries) == 0 {
+		s.unsentPage, s.unsentEntries = nil, nil
+	} else {
+		// Unless the entries are in feed order, only the last page of a scan moves the position.
+		if message = (&protocol.Offers{Offers: message.Offers[:count], Horizon: message.Horizon}); s.isResumed {
+			message.Through = entries[count-1].Sequence
+		}
+		s.unsentPage.Offers = s.unsentPage.Offers[count:]
+	}
+	if s.canResume() {
+		message.RemainingCount = uint64(len(s.unsentEntries) + s.unscannedCount)
+		for i := 0; i < count && s.isResumed; i++ {
+			message.Sequences = append(message.Sequences, entries[i].Sequence)
+		}
+	}
+	return s.sendPage(message, entries)
+}
+
+func (s *sender) computePageLength() int {
+	if s.isResumed {
+		const digestBytes = 8
+		count := 0
+		for limit := s.offeredBytes + computeControlBytes(s.offeredBytes); count < len(s.unsentEntries) && s.offeredBytes < limit; count++ {
+			s.offeredBytes += len(s.unsentEntries[count].ID) + digestBytes
+		}
+		return count
+	}
+	// On a slow link, the documents of a short first page travel while the rest is compared and requested.
+	if count := s.engine.tuning.PageOffers / 4; s.sentPageCount == 0 && !s.isClient && count > 0 && len(s.unsentEntries) > 2*count {
+		return count
+	}
+	return len(s.unsentEntries)
+}
+
+// countUnscannedOffers gives the peer's progress a total. A short session is spared the second scan.
+func (s *sender) countUnscannedOffers(ctx context.Context) error {
+	if s.unscannedCount > 0 || !s.isResumed && time.Since(s.startTime) < countDelay || s.local.Peer {
+		return nil
+	}
+	cursors := slices.Clone(s.cursors)
+	for range maxCountedPages {
+		page, err := s.scanPage(ctx, cursors)
+		for i := range page.Entries {
+			if _, isOffered := s.selectDigest(&page.Entries[i]); isOffered {
+				s.unscannedCount++
+			}
+		}
+		if err != nil || page.Complete {
+			return err
+		}
+	}
+	return nil
+}
+
+// scanOffers sets unsentPage, unless the page is empty and can be delayed.
+func (s *sender) scanOffers(ctx context.Context) error {
 	if len(s.peerBuckets) > 0 {
 		if err := s.connection.flush(); err != nil {
 			return err
@@ -59,10 +135,12 @@ func (s *sender) offerPage(ctx context.Context) error {
 	if s.filter != nil {
 		message.Horizon = max(message.Horizon, s.filter.horizon)
 	}
-	// Documents of one partition are adjacent on disk and share a codebook.
-	slices.SortFunc(page.Entries, func(a, b store.Entry) int {
-		return cmp.Or(cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.Sequence, b.Sequence))
-	})
+	if !s.isResumed {
+		// Documents of one partition are adjacent on disk and share a codebook.
+		slices.SortFunc(page.Entries, func(a, b store.Entry) int {
+			return cmp.Or(cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.Sequence, b.Sequence))
+		})
+	}
 	entries := page.Entries[:0]
 	message.Offers = make([]protocol.Offer, 0, len(page.Entries))
 	for i := range page.Entries {
@@ -71,8 +149,8 @@ func (s *sender) offerPage(ctx context.Context) error {
 			entries = append(entries, page.Entries[i])
 		}
 	}
-	if page.Complete {
-		s.filter, s.knownDigests = nil, nil
+	if s.unscannedCount = max(0, s.unscannedCount-len(entries)); page.Complete {
+		s.filter, s.knownDigests, s.unscannedCount = nil, nil, 0
 	}
 	if len(entries) == 0 && page.Complete && s.local.Continuous && s.acknowledgement.Settled && s.acknowledgement.PageCount == s.sentPageCount {
 		if s.delayedPage = message; s.delayTimer == nil {
@@ -80,15 +158,8 @@ func (s *sender) offerPage(ctx context.Context) error {
 		}
 		return nil
 	}
-	if count := s.engine.tuning.PageOffers / 4; s.sentPageCount == 0 && !s.isClient && count > 0 && len(entries) > 2*count {
-		// On a slow link, the documents of a short first page travel while the rest is compared and
-		// requested. The entries are not in feed order, so only the second page moves the position.
-		if err := s.sendPage(&protocol.Offers{Offers: message.Offers[:count], Horizon: message.Horizon}, entries[:count]); err != nil {
-			return err
-		}
-		message.Offers, entries = message.Offers[count:], entries[count:]
-	}
-	return s.sendPage(message, entries)
+	s.unsentPage, s.unsentEntries = message, entries
+	return s.countUnscannedOffers(ctx)
 }
 
 // scanPage reads the next page of the feed and advances cursors past it.

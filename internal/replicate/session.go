@@ -21,7 +21,7 @@ import (
 
 const (
 	// mailboxCapacity exceeds what a peer that respects the windows can have in flight.
-	mailboxCapacity = 64
+	mailboxCapacity = 128
 
 	// A session is scheduled by its start time until it has moved, scanned or waited this much.
 	// After that each unit of work queues again, so large transfers yield to small ones.
@@ -47,6 +47,8 @@ type session struct {
 	options    ClientOptions
 	isClient   bool
 	startTime  time.Time
+	// isResumed selects the pacing. On a server it is set before established is closed.
+	isResumed bool
 
 	// local and peer are immutable once established is closed.
 	local, peer *protocol.Hello
@@ -64,12 +66,19 @@ type session struct {
 	receiverWake    chan struct{}
 	peerEnd         error // written before receiverMailbox is closed
 
-	// subscribed belongs to the reader. queuedBytes measures the requests and fetches that the
+	// queuedBytes measures the requests and fetches that the
 	// sender has not answered, and latestAcknowledgement holds what it has not yet seen.
-	subscribed            bool
+	subscribed            atomic.Bool
 	queuedBytes           atomic.Int64
 	latestAcknowledgement atomic.Pointer[protocol.Acknowledgement]
-	scannedEntryCount     atomic.Int64
+	latestReceipt         atomic.Pointer[protocol.Receipt]
+	// unsentReceipt is the byte count that the sender must confirm to the peer, or 0.
+	unsentReceipt atomic.Int64
+	// hasRequestedFeed tells that the requests for the peer's first scan are in the outbox, or sent.
+	hasRequestedFeed atomic.Bool
+	// hasAdvanced tells that the session has done work that the next one need not repeat.
+	hasAdvanced       atomic.Bool
+	scannedEntryCount atomic.Int64
 	// offeredThrough bounds what the peer may acknowledge.
 	offeredThrough atomic.Uint64
 	// feedPulled is closed once the peer's feed has been merged to its end. From then on
@@ -79,6 +88,8 @@ type session struct {
 
 	mutex    sync.Mutex
 	progress Progress
+	// caughtUp is closed when both directions have first settled.
+	caughtUp chan struct{}
 	// feedDuration is the time until the later of the two feeds first reached its end.
 	feedDuration time.Duration
 }
@@ -98,6 +109,8 @@ func newSession(engine *Engine, options ClientOptions) *session {
 		senderWake:      make(chan struct{}, 1),
 		receiverWake:    make(chan struct{}, 1),
 		feedPulled:      make(chan struct{}),
+		caughtUp:        make(chan struct{}),
+		progress:        Progress{Pull: Direction{lacksTotal: true}, Push: Direction{lacksTotal: true}},
 	}
 }
 
@@ -108,7 +121,15 @@ func (s *session) run(parent context.Context, conn net.Conn) (Result, error) {
 	for _, task := range []func(context.Context) error{s.readMessages, newSender(s).run, newReceiver(s).run} {
 		group.Go(func() {
 			stack.Reserve()
-			if err := task(ctx); err != nil {
+			err := task(ctx)
+			if errors.Is(err, errWrite) {
+				// The receiver ends the session once it has stored what had arrived.
+				select {
+				case <-ctx.Done():
+				case <-time.After(closeTimeout):
+				}
+			}
+			if err != nil {
 				cancel(err)
 			}
 		})
@@ -123,7 +144,7 @@ func (s *session) run(parent context.Context, conn net.Conn) (Result, error) {
 	group.Wait()
 
 	result := Result{Progress: s.getProgress(), Seconds: time.Since(s.startTime).Seconds(), FeedSeconds: s.feedDuration.Seconds()}
-	if s.peer != nil {
+	if result.hasAdvanced = s.hasAdvanced.Load(); s.peer != nil {
 		result.Peer = s.peer.Name
 	}
 	var reason *peerCloseError
@@ -244,6 +265,13 @@ func (s *session) updateProgress(update func(*Progress)) {
 	p.BytesReceived, p.BytesSent = s.connection.bytesRead.Load(), s.connection.bytesWritten.Load()
 	p.CaughtUp = p.Pull.Settled && p.Push.Settled &&
 		p.Pull.SetAsideCount+p.Push.SetAsideCount+len(p.MissingChannels) == 0
+	// A hub may receive through its own session, and never subscribe to this one.
+	if p.isPeer = s.local.Peer; p.Pull.Settled && (p.Push.Settled || p.isPeer && !s.subscribed.Load()) {
+		if p.settledWork = p.Pull.measureDone() + p.Push.measureDone(); !p.hasSettled {
+			p.hasSettled = true
+			close(s.caughtUp)
+		}
+	}
 	if s.options.OnProgress != nil {
 		s.options.OnProgress(*p)
 	}

@@ -284,6 +284,7 @@ func (c *blobCollector) runMaintenance() {
 		ctx, cancel := d.closed.bindContext(context.Background())
 		// Until a recovery ends, a file without a reference may belong to a document that is about to return.
 		c.logFailure("indexing attachments failed", c.index.rebuild(ctx, c.index.phase.Load(), !d.NeedsRecovery()))
+		c.logFailure("expiring staged content failed", d.expireStagedContent(ctx))
 		c.logFailure("expiring staged bodies failed", d.expireStagedBodies(ctx))
 		cancel()
 		if c.index.hasEntries() || d.AttachmentBytes() > 0 {

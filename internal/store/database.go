@@ -45,6 +45,7 @@ type Database struct {
 	subscription atomic.Pointer[channelSet]
 	rechecks     recheckSet
 	watchers     watcherRegistry
+	staged       stagedIndex
 	fingerprints fingerprintUsage
 	growth       growthLedger
 	blobIndex    blobIndex

@@ -9,6 +9,9 @@ func (t *transaction) deleteOwnedData(c *change) error {
 	if c.isReplaced {
 		t.deletePayload(c) // the parts of a wide document, and the fingerprints
 	}
+	if err := t.deleteStaged(c.id); err != nil {
+		return err
+	}
 	// Most stubs are of documents that this node never held, and need no tombstone.
 	key := t.database.buildAttestationKey(c.id)
 	exists, err := t.reader.containsKey(key)

@@ -9,9 +9,33 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 )
 
+func (d *Database) buildStagedPrefix(id, namespace string) []byte {
+	return appendField(d.space.appendScopedKey(nil, kindStaged, id, ""), namespace)
+}
+
 func (h *Handle) buildStagedKey(id string, revision revtree.RevisionID) []byte {
-	key := h.database.space.appendScopedKey(nil, kindStaged, h.getNamespace(), "")
-	return revtree.AppendRevisionID(appendField(key, id), revision)
+	return revtree.AppendRevisionID(h.database.buildStagedPrefix(id, h.getNamespace()), revision)
+}
+
+// deleteStaged deletes the bodies and the content that any credential has staged for id.
+func (t *transaction) deleteStaged(id string) error {
+	return t.deleteStagedRange(t.database.space.appendScopedKey(nil, kindStaged, id, ""))
+}
+
+func (t *transaction) deleteStagedRange(prefix []byte) error {
+	return t.reader.scan(newPrefixRange(prefix), func(storageKey, _ []byte) error {
+		if namespace, key, _, isItem := decodeStagedItemKey(storageKey); isItem {
+			t.database.staged.removeItem(namespace, key)
+		}
+		t.batch.delete(storageKey)
+		return nil
+	})
+}
+
+func encodeStaged(content []byte) []byte {
+	value := append(binary.AppendUvarint(make([]byte, 4, 16+len(content)), uint64(time.Now().Unix())), content...)
+	sealChecksum(value)
+	return value
 }
 
 func decodeStaged(value []byte) (stagedAt time.Time, body []byte, err error) {
@@ -35,15 +59,12 @@ func (h *Handle) StageBodies(id string, bodies []StagedBody) error {
 		if err := h.checkWrite(t.byID[id]); err != nil {
 			return err
 		}
-		var value []byte
 		for _, staged := range bodies {
 			if len(staged.Body) > document.MaxBodyBytes {
 				return fmt.Errorf("%w: body of revision %s has %d bytes, the limit is %d",
 					ErrLimitExceeded, staged.Revision, len(staged.Body), document.MaxBodyBytes)
 			}
-			value = append(binary.AppendUvarint(append(value[:0], 0, 0, 0, 0), uint64(time.Now().Unix())), staged.Body...)
-			sealChecksum(value)
-			t.batch.set(h.buildStagedKey(id, staged.Revision), value)
+			t.batch.set(h.buildStagedKey(id, staged.Revision), encodeStaged(staged.Body))
 		}
 		return nil
 	}); err != nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/portmere/coppice/internal/revtree"
@@ -9,6 +10,8 @@ import (
 // MaxTransferBodyBytes is the most body data in a transfer with several bodies. A transfer
 // that needs more carries none, and the receiver stages them.
 const MaxTransferBodyBytes = 4 << 20
+
+func (r *TransferRequest) getMaxBodyBytes() int { return cmp.Or(r.MaxBodyBytes, MaxTransferBodyBytes) }
 
 // CompareOffers returns what this node holds of each offered document. A zero Digest always returns
 // the basis. A corrupt document counts as not held, so that the peer sends it whole.
@@ -144,7 +147,7 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 		if found && stored.flags&(flagStub|flagWide|flagHidden) == 0 && s.scope.meetsAudience(stored.channels) {
 			transfer = Transfer{Sequence: request.Sequence, Retained: s.subscription.meetsAudience(stored.channels)}
 			s.handle.describeHistory(&transfer, stored.flags, stored.channels)
-			if s.encodeRecord(r, &stored, request.Basis, &transfer) == nil {
+			if s.encodeRecord(r, &stored, request, &transfer) == nil {
 				return transfer, nil
 			}
 		}
@@ -172,7 +175,8 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 }
 
 // encodeRecord sets the Data and Codebook of transfer, or its Err for a malformed basis.
-func (s *transferSource) encodeRecord(r *reader, stored *record, basis []byte, transfer *Transfer) error {
+func (s *transferSource) encodeRecord(r *reader, stored *record, request *TransferRequest, transfer *Transfer) error {
+	basis := request.Basis
 	encodedState, book, err := r.splitPayload(stored.payload)
 	if err != nil {
 		return err
@@ -184,7 +188,7 @@ func (s *transferSource) encodeRecord(r *reader, stored *record, basis []byte, t
 		}
 		encodedState, book = revtree.AppendState(nil, state), nil
 	}
-	data, err := revtree.AppendEncodedTransfer(s.buffer[:0], encodedState, basis, revtree.TransferOptions{MaxBodyBytes: MaxTransferBodyBytes})
+	data, err := revtree.AppendEncodedTransfer(s.buffer[:0], encodedState, basis, revtree.TransferOptions{MaxBodyBytes: request.getMaxBodyBytes()})
 	if transfer.Err = err; err == nil {
 		transfer.Data, transfer.Codebook, s.buffer = data, book, data
 	}
@@ -208,7 +212,7 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 	if pointer.flags&flagWide == 0 {
 		stored, err := r.readRecord(request.ID, pointer)
 		if err == nil {
-			err = s.encodeRecord(r, &stored, request.Basis, &transfer)
+			err = s.encodeRecord(r, &stored, request, &transfer)
 		}
 		return transfer, err
 	}
@@ -217,7 +221,7 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 		return Transfer{}, err
 	}
 	data, encodeError := revtree.AppendTransfer(nil, state, request.Basis, revtree.TransferOptions{
-		MaxBodyBytes: MaxTransferBodyBytes,
+		MaxBodyBytes: request.getMaxBodyBytes(),
 		LoadBody: func(leaf *revtree.Leaf) (body []byte, _ error) {
 			body, err = r.loadBody(request.ID, leaf)
 			return body, err

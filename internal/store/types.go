@@ -182,6 +182,8 @@ type TransferRequest struct {
 	// Partition and Sequence are a hint from an Entry. A zero Sequence looks the document up by id.
 	Partition, Sequence uint64
 	Basis               []byte
+	// MaxBodyBytes, unless 0, replaces MaxTransferBodyBytes.
+	MaxBodyBytes int
 }
 
 // Transfer answers a TransferRequest.

@@ -1,0 +1,296 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/bubbletest"
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/internal/workload"
+)
+
+const connectionBudgetBytes, maxWasteBytes = 32_000, 16_000
+
+var crewChannels = []string{"crew"}
+
+// resumeFixture is a hub and a tablet that have synced once.
+type resumeFixture struct {
+	*fleet
+	hub, tablet *member
+	random      *rand.ChaCha8
+}
+
+func runResumeTest(t *testing.T, test func(*resumeFixture)) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := &resumeFixture{fleet: newFleet(t), random: rand.NewChaCha8([32]byte{})}
+		f.grants["token"] = store.Access{Name: "tablet", Read: crewChannels, Write: crewChannels}
+		f.hub = f.add("hub", node.RoleHub, node.Link{})
+		f.tablet = f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub", "second"), Channels: crewChannels, Token: "token", Manual: true})
+		f.hub.edit("first", "crew")
+		f.tablet.sync()
+		defer time.Sleep(time.Hour) // The link delivers its last bytes.
+		test(f)
+	})
+}
+
+func (f *resumeFixture) useSlowLink(budgetBytes int64) *unreliableLink {
+	f.link.Store(&unreliableLink{bytesPerSecond: 8000, roundTrip: 500 * time.Millisecond, budgetBytes: budgetBytes})
+	return f.link.Load()
+}
+
+func (f *resumeFixture) syncFor(timeout time.Duration, onProgress func(replicate.Progress)) (replicate.Result, error) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), timeout)
+	defer cancel()
+	return f.tablet.Sync(ctx, databaseName, onProgress)
+}
+
+func (f *resumeFixture) drawBytes(length int) []byte {
+	content := make([]byte, length)
+	_, _ = f.random.Read(content)
+	return content
+}
+
+func (f *resumeFixture) drawBody(entropyBytes int) []byte {
+	return fmt.Appendf(nil, `{"channels":["crew"],"text":"%s"}`, base64.StdEncoding.EncodeToString(f.drawBytes(entropyBytes)))
+}
+
+func (f *resumeFixture) writeEdits(m *member, edits ...store.Edit) {
+	for index, edit := range edits {
+		if leaves := m.listLeaves(edit.ID); len(leaves) > 0 {
+			edits[index].Parent = leaves[0]
+		}
+		edits[index].Channels = crewChannels
+	}
+	results, err := m.getHandle().Write(edits)
+	require.NoError(f.t, err)
+	for _, result := range results {
+		require.NoError(f.t, result.Err)
+	}
+}
+
+func (f *resumeFixture) writeDocument(m *member, id string, bodyBytes, attachmentBytes int) {
+	edit := store.Edit{ID: id, Body: f.drawBody(bodyBytes)}
+	if attachmentBytes > 0 {
+		info, release, err := m.getDatabase().PutBlob(bytes.NewReader(f.drawBytes(attachmentBytes)))
+		require.NoError(f.t, err)
+		defer release()
+		edit.Attachments = []revtree.Attachment{{Name: "photo", ContentType: "image/jpeg", Length: info.Length, SHA256: info.SHA256, MD5: info.MD5}}
+	}
+	f.writeEdits(m, edit)
+}
+
+func (f *resumeFixture) writeDocuments(m *member, count, bodyBytes, attachmentBytes int) {
+	for range count {
+		f.writeDocument(m, fmt.Sprintf("wo-%x", f.drawBytes(10)), bodyBytes, attachmentBytes)
+	}
+}
+
+func (f *resumeFixture) writeWorkOrders(m *member, seed, count, version uint64) {
+	for index := range count {
+		f.writeEdits(m, store.Edit{ID: workload.FormatDocumentID(seed, index), Body: workload.AppendBody(nil, seed, index, version, crewChannels)})
+	}
+}
+
+func (f *resumeFixture) writeBranches(m *member, count, bodyBytes, pathLength int) {
+	f.grants["token"] = store.FullAccess // These revision ids are not hashes of their content.
+	edits := make([]store.Edit, count)
+	for index := range edits {
+		edits[index] = store.Edit{ID: "wide", Body: f.drawBody(bodyBytes)}
+		for generation := pathLength; generation > 0; generation-- {
+			edits[index].Path = append(edits[index].Path, revtree.NewHashedRevisionID(uint64(generation), [16]byte(f.drawBytes(16))))
+		}
+	}
+	f.writeEdits(m, edits...)
+}
+
+func (m *member) listDigests() map[string]revtree.Digest {
+	page, err := m.getHandle().Scan(store.ScanOptions{Cursors: []store.Cursor{{Channel: "crew"}}})
+	require.NoError(m.fleet.t, err)
+	digests := make(map[string]revtree.Digest)
+	for _, entry := range page.Entries {
+		digests[entry.ID] = entry.Digest
+	}
+	return digests
+}
+
+func (f *resumeFixture) requireConverged() {
+	f.t.Helper()
+	if hub, tablet := f.hub.listDigests(), f.tablet.listDigests(); !maps.Equal(hub, tablet) {
+		f.t.Fatalf("the hub's %d states differ from the tablet's %d", len(hub), len(tablet))
+	}
+}
+
+// runInBothDirections runs test once with each end as the source.
+func runInBothDirections(t *testing.T, name string, test func(t *testing.T, getEnds func(*resumeFixture) (source, target *member))) {
+	for direction, getEnds := range map[string]func(*resumeFixture) (*member, *member){
+		"pull": func(f *resumeFixture) (*member, *member) { return f.hub, f.tablet },
+		"push": func(f *resumeFixture) (*member, *member) { return f.tablet, f.hub },
+	} {
+		t.Run(name+"/"+direction, func(t *testing.T) {
+			t.Parallel()
+			test(t, getEnds)
+		})
+	}
+}
+
+// Waste is what the link delivers beyond the same catch-up without resets.
+func TestCatchUpFinishesOnShortConnections(t *testing.T) {
+	for name, writeBacklog := range map[string]func(f *resumeFixture, source, target *member){
+		"changed documents": func(f *resumeFixture, source, _ *member) {
+			f.writeWorkOrders(source, 1, 500, 0)
+			f.tablet.sync()
+			f.writeWorkOrders(source, 1, 500, 1)
+		},
+		"large body against documents": func(f *resumeFixture, source, target *member) {
+			f.writeDocuments(source, 1, 300_000, 0)
+			f.writeDocuments(target, 200, 800, 0)
+		},
+		"medium bodies":     func(f *resumeFixture, source, _ *member) { f.writeDocuments(source, 30, 15_000, 0) },
+		"small attachments": func(f *resumeFixture, source, _ *member) { f.writeDocuments(source, 150, 1000, 200) },
+		"large attachments": func(f *resumeFixture, source, _ *member) { f.writeDocuments(source, 2, 50_000, 150_000) },
+		"long paths":        func(f *resumeFixture, source, _ *member) { f.writeBranches(source, 700, 1, 10) },
+		"large basis": func(f *resumeFixture, source, _ *member) {
+			f.writeBranches(source, 2500, 100, 2)
+			f.tablet.sync()
+			f.writeBranches(source, 100, 100, 2)
+		},
+	} {
+		runInBothDirections(t, name, func(t *testing.T, getEnds func(*resumeFixture) (*member, *member)) {
+			var links []*unreliableLink
+			for _, budgetBytes := range []int64{0, connectionBudgetBytes} {
+				runResumeTest(t, func(f *resumeFixture) {
+					source, target := getEnds(f)
+					writeBacklog(f, source, target)
+					links = append(links, f.useSlowLink(budgetBytes))
+					_, err := f.syncFor(time.Hour, nil)
+					require.NoError(f.t, err)
+					f.requireConverged()
+				})
+			}
+			resetCount, cleanBytes := links[1].connectionCount.Load()-1, links[0].deliveredBytes.Load()
+			wasteBytes := (links[1].deliveredBytes.Load() - cleanBytes) / resetCount
+			if t.Logf("%d bytes without resets; %d resets waste %d bytes each", cleanBytes, resetCount, wasteBytes); wasteBytes > maxWasteBytes {
+				t.Errorf("a reset wastes %d bytes, expected at most %d", wasteBytes, maxWasteBytes)
+			}
+		})
+	}
+}
+
+func TestSmallContentOvertakesLargeContent(t *testing.T) {
+	for name, budgetBytes := range map[string]int64{"resets": connectionBudgetBytes, "no resets": 0} {
+		runInBothDirections(t, name, func(t *testing.T, getEnds func(*resumeFixture) (*member, *member)) {
+			runResumeTest(t, func(f *resumeFixture) {
+				source, target := getEnds(f)
+				f.writeDocuments(source, 1, 1_000_000, 0)
+				f.writeDocuments(source, 1, 100, 1_000_000)
+				f.writeDocuments(source, 50, 500, 200)
+				f.writeDocuments(target, 50, 500, 0)
+				f.useSlowLink(budgetBytes)
+				result, _ := f.syncFor(90*time.Second, nil)
+				target.requireDocumentCount(101)
+				source.requireDocumentCount(103)
+				if percent := result.Percent(); percent < 10 || percent > 40 {
+					f.t.Errorf("Percent() = %d after about a quarter of the bytes: %+v", percent, result)
+				}
+			})
+		})
+	}
+}
+
+func TestContentThatIsReplacedFasterThanItTransfersAdvances(t *testing.T) {
+	for name, sizes := range map[string][2]int{"body": {100_000, 0}, "attachment": {100, 100_000}, "both": {60_000, 60_000}} {
+		runInBothDirections(t, name, func(t *testing.T, getEnds func(*resumeFixture) (*member, *member)) {
+			runResumeTest(t, func(f *resumeFixture) {
+				// The tablet alternates between the hubs, which take their snapshots at different times.
+				f.add("second", node.RoleHub, node.Link{Peers: buildURLs("hub")})
+				time.Sleep(time.Second)
+				source, target := getEnds(f)
+				f.writeDocument(source, "hot", sizes[0], sizes[1])
+				f.useSlowLink(connectionBudgetBytes)
+				done := make(chan error)
+				go func() { _, err := f.syncFor(time.Hour, nil); done <- err }()
+				for range 40 {
+					time.Sleep(3 * time.Second)
+					f.writeDocument(source, "hot", sizes[0], sizes[1])
+				}
+				if leaves := target.listLeaves("hot"); len(leaves) != 1 || leaves[0].Generation() < 5 {
+					f.t.Errorf("the target holds %v, expected one leaf of generation 5 or later", leaves)
+				}
+				require.NoError(f.t, <-done)
+			})
+		})
+	}
+}
+
+func TestTransferContinuesAcrossCrashesOfEitherEnd(t *testing.T) {
+	runInBothDirections(t, "crashes", func(t *testing.T, getEnds func(*resumeFixture) (*member, *member)) {
+		runResumeTest(t, func(f *resumeFixture) {
+			source, _ := getEnds(f)
+			f.writeDocuments(source, 1, 200_000, 200_000)
+			f.writeDocuments(source, 100, 1000, 0)
+			link, crashCount := f.useSlowLink(0), int64(0)
+			for ; crashCount < 30; crashCount++ {
+				victim, disks := []*member{f.tablet, f.hub}[crashCount%2], make(chan func())
+				time.AfterFunc(8*time.Second, func() {
+					disk := victim.copyDisk()
+					disks <- func() { victim.restartFrom(disk) }
+				})
+				_, err := f.syncFor(8*time.Second+time.Millisecond, nil)
+				if (<-disks)(); err == nil {
+					break
+				}
+			}
+			f.requireConverged()
+			f.t.Logf("%d crashes, %d bytes", crashCount, link.deliveredBytes.Load())
+		})
+	})
+}
+
+func TestRefusedDocumentsDoNotRestartWithEachConnection(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		const count = 100
+		f.grants["token"] = store.Access{Name: "tablet", Read: crewChannels}
+		f.writeDocuments(f.tablet, count, 1500, 0)
+		f.useSlowLink(connectionBudgetBytes)
+		for range 2 {
+			if result, err := f.syncFor(time.Hour, nil); !errors.Is(err, node.ErrIncomplete) || result.Push.SetAsideCount != count {
+				f.t.Fatalf("Sync() = %v with %d documents set aside, expected ErrIncomplete with %d", err, result.Push.SetAsideCount, count)
+			}
+		}
+		f.grants["token"] = store.Access{Name: "tablet", Read: crewChannels, Write: crewChannels}
+		f.tablet.sync()
+		f.requireConverged()
+	})
+}
+
+func TestProgressFollowsTheWorkAcrossConnections(t *testing.T) {
+	runInBothDirections(t, "progress", func(t *testing.T, getEnds func(*resumeFixture) (*member, *member)) {
+		runResumeTest(t, func(f *resumeFixture) {
+			source, _ := getEnds(f)
+			f.writeDocuments(source, 1, 100, 300_000)
+			f.writeDocuments(source, 300, 900, 0)
+			link, percents := f.useSlowLink(connectionBudgetBytes), map[int64]int64{}
+			result, err := f.syncFor(time.Hour, func(p replicate.Progress) { percents[link.deliveredBytes.Load()] = int64(p.Percent()) })
+			require.NoError(f.t, err)
+			for byteCount, percent := range percents {
+				if expected := 100 * byteCount / link.deliveredBytes.Load(); max(percent-expected, expected-percent) > 15 {
+					f.t.Fatalf("Percent() = %d after %d%% of the bytes", percent, expected)
+				}
+			}
+			if done, total := result.Pull.Done+result.Push.Done, result.Pull.Total+result.Push.Total; done != total || done > 301 || done < 250 {
+				f.t.Errorf("%d of %d documents are done, expected about 301 of 301", done, total)
+			}
+		})
+	})
+}

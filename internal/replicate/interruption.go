@@ -1,0 +1,86 @@
+package replicate
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const (
+	interruptionPrefix = store.SyncMetadataPrefix + "interrupted/"
+	// A catch-up that takes longer than markDelay is marked in advance, in case the process is killed.
+	markDelay = 2 * time.Second
+)
+
+// interruptionMarker is a client's durable record that a catch-up has begun and not finished.
+// Failing to store it costs one connection, so errors are ignored.
+type interruptionMarker struct {
+	database *store.Database
+	key      string
+	// flags has a byte for each server and a last one for the latest session with any of them. A
+	// server that has little to offer must not clear the flag of one that has much.
+	flags []byte
+}
+
+func loadInterruptionMarker(servers []Server, options *ClientOptions) *interruptionMarker {
+	identity := fmt.Append(nil, options.Push, options.Pull, options.Linked)
+	for _, server := range servers {
+		identity = append(identity, server.Name...)
+	}
+	m := &interruptionMarker{database: options.Handle.Database(), key: formatKey(interruptionPrefix, xxh3.Hash(identity))}
+	value, _ := m.database.GetMetadata(m.key)
+	m.flags = make([]byte, len(servers)+1)
+	copy(m.flags, value)
+	return m
+}
+
+func (m *interruptionMarker) isSet(serverIndex int) bool {
+	return m.flags[serverIndex]|m.flags[len(m.flags)-1] != 0
+}
+
+func (m *interruptionMarker) setValue(serverIndex int, isSet bool) {
+	own, latest := &m.flags[serverIndex], &m.flags[len(m.flags)-1]
+	if isSet && *own&*latest == 0 {
+		*own, *latest = 1, 1
+		_ = m.database.PutMetadata(store.MetadataEntry{Key: m.key, Value: m.flags})
+	} else if !isSet && *own|*latest != 0 {
+		*own, *latest = 0, 0
+		entry := store.MetadataEntry{Key: m.key}
+		if slices.Contains(m.flags, 1) {
+			entry.Value = m.flags
+		}
+		_ = m.database.PutMetadataLazily(entry)
+	}
+}
+
+// watchSession keeps the marker up to date while s runs. finish must be called with its result.
+func (m *interruptionMarker) watchSession(s *session, serverIndex int) (finish func(error)) {
+	ended, done := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(done)
+		for delay := time.After(markDelay); ; m.setValue(serverIndex, true) {
+			select {
+			case <-delay:
+			case <-s.caughtUp:
+				m.setValue(serverIndex, false)
+				return
+			case <-ended:
+				return
+			}
+		}
+	}()
+	return func(err error) {
+		close(ended)
+		<-done
+		// A server that gives a reason was not cut off.
+		if hasCaughtUp := notify.IsClosed(s.caughtUp); hasCaughtUp || !errors.As(err, new(*peerCloseError)) {
+			m.setValue(serverIndex, !hasCaughtUp)
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package replicate
+
+import (
+	"time"
+
+	"github.com/portmere/coppice/internal/protocol"
+)
+
+// pacing holds the sizes that bound what an interruption loses. Neither side can know in advance how
+// long a connection will last, so a session uses small ones if its predecessor was interrupted.
+// journal/resumable-sync.md compares the alternatives.
+type pacing struct {
+	// segmentBytes bounds a segment of documents, before compression.
+	segmentBytes int
+	// A larger reply than inlineBytes is fetched as a snapshot.
+	inlineBytes                  int
+	minChunkBytes, maxChunkBytes int
+	// windowBytes is the initial sendWindow. It must exceed receiptBytes, the interval of receipts.
+	windowBytes, receiptBytes int
+}
+
+const (
+	resumedBatchBytes = 64 << 10
+	// A resumed session sends offers and requests in messages of about resumedControlBytes, and
+	// starts with resumedControlCount of each in flight.
+	resumedControlBytes = 1200
+	resumedControlCount = 4
+	// maxResumedBuckets makes the range digests 4 KiB.
+	maxResumedBuckets = 512
+	// flushInterval is the longest time for which received work stays in memory.
+	flushInterval = 250 * time.Millisecond
+)
+
+func (s *session) getPacing() pacing {
+	if s.isResumed {
+		return pacing{segmentBytes: 8 << 10, inlineBytes: 8 << 10, minChunkBytes: 4 << 10, maxChunkBytes: 8 << 10, windowBytes: 8 << 10, receiptBytes: 2 << 10}
+	}
+	return pacing{segmentBytes: 32 << 10, inlineBytes: 256 << 10, minChunkBytes: 16 << 10, maxChunkBytes: 128 << 10, windowBytes: 96 << 10, receiptBytes: 16 << 10}
+}
+
+func (s *session) canResume() bool { return s.hasCapability(protocol.CapabilityResume) }
+
+// computeControlBytes returns the size of a resumed session's next page or request. It grows with
+// completedBytes, the size of those that have served their purpose, so that a link which has
+// recovered reaches its full speed.
+func computeControlBytes(completedBytes int) int {
+	const growthDivisor = 32 * resumedControlCount
+	return resumedControlBytes + completedBytes/growthDivisor
+}

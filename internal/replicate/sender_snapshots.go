@@ -1,0 +1,156 @@
+package replicate
+
+import (
+	"time"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const (
+	// maxSnapshotBodyBytes holds two bodies of the largest size. The bodies of a state that needs
+	// more are staged first, in snapshots of store.MaxTransferBodyBytes.
+	maxSnapshotBodyBytes = 16 << 20
+	// A session that is not resumed stores a snapshot only if it takes this long to send.
+	retentionDelay = time.Second
+
+	snapshotItemName, basisItemName = "snapshot", "basis"
+)
+
+// outgoingSnapshot is the reply to a fetch of a state or of bodies. A later session rebuilds the
+// same bytes if the document is unchanged, and otherwise needs the stored copy.
+type outgoingSnapshot struct {
+	stagedItem
+	key       store.StagedKey
+	startTime time.Time
+	isStored  bool
+}
+
+func (s *sender) getPeerGroup() string {
+	if s.peerGroup == "" {
+		s.peerGroup = formatKey("out/", s.computePeerID())
+	}
+	return s.peerGroup
+}
+
+// openSnapshot sets the content of f and describes it in chunk, unless chunk must ask for the basis.
+func (s *sender) openSnapshot(f *outgoingFetch, chunk *protocol.Chunk) (err error) {
+	snapshot := &outgoingSnapshot{key: store.StagedKey{Group: s.getPeerGroup(), ID: f.ID, Name: snapshotItemName}, startTime: time.Now()}
+	if f.Offset > 0 && s.options.Handle.View(f.ID, func(*store.Document) error { return nil }) == nil {
+		snapshot.stagedItem = s.readItem(snapshot.key)
+		snapshot.isStored = snapshot.SHA256 == f.SHA256 && snapshot.isComplete()
+	}
+	switch chunk.IsRetained = snapshot.isStored; {
+	case snapshot.isStored:
+		f.leasedBlob = s.readItem(getLeaseKey(snapshot.key)).SHA256
+	case len(f.Revisions) > 0:
+		snapshot.stagedItem, err = s.buildBodySnapshot(f.Fetch)
+	default:
+		basis := s.assembleBasis(f.Fetch, chunk)
+		if chunk.NeedsBasis {
+			return nil
+		}
+		snapshot.stagedItem, err = s.buildStateSnapshot(f, basis)
+	}
+	if err != nil {
+		return err
+	}
+	chunk.Snapshot = &protocol.ContentRange{SHA256: snapshot.SHA256, Length: snapshot.Length}
+	if snapshot.SHA256 == f.SHA256 {
+		chunk.Snapshot.Offset = min(f.Offset, snapshot.Length)
+	}
+	f.snapshot, f.unsent = snapshot, snapshot.content[chunk.Snapshot.Offset:]
+	return nil
+}
+
+// getLeaseKey names the item that remembers one attachment of a stored snapshot, whose lease keeps them all.
+func getLeaseKey(snapshotKey store.StagedKey) store.StagedKey {
+	snapshotKey.Name = "lease"
+	return snapshotKey
+}
+
+// assembleBasis returns the basis of a fetch, or asks in chunk for its next part.
+func (s *sender) assembleBasis(fetch *protocol.Fetch, chunk *protocol.Chunk) []byte {
+	if fetch.BasisRange == nil {
+		return fetch.Basis
+	}
+	key := store.StagedKey{Group: s.getPeerGroup(), ID: fetch.ID, Name: basisItemName}
+	basis := s.readItem(key)
+	if !basis.matchesRange(fetch.BasisRange) {
+		basis = stagedItem{itemHeader: itemHeader{SHA256: fetch.BasisRange.SHA256, Length: fetch.BasisRange.Length}}
+	}
+	if offset := len(basis.content); uint64(offset) == fetch.BasisRange.Offset && len(fetch.Basis) > 0 {
+		if s.writeItem(key, &basis.itemHeader, offset, fetch.Basis) != nil {
+			return nil // An empty basis is always correct.
+		}
+		basis.content = append(basis.content, fetch.Basis...)
+	}
+	if basis.isComplete() {
+		return basis.content
+	}
+	chunk.BasisOffset = uint64(len(basis.content))
+	chunk.NeedsBasis = chunk.BasisOffset < basis.Length && basis.Length <= maxBasisBytes
+	return nil
+}
+
+func (s *sender) buildStateSnapshot(f *outgoingFetch, basis []byte) (stagedItem, error) {
+	requests := []store.TransferRequest{{ID: f.ID, Basis: basis, MaxBodyBytes: maxSnapshotBodyBytes}}
+	batch := s.newDocumentBatch(maxTransferBytes)
+	defer batch.releaseBuffers(&s.engine.framer)
+	if err := s.readDocuments(batch, requests, 0); err != nil {
+		return stagedItem{}, err
+	}
+	if document := &batch.documents[0]; document.Kind == protocol.KindTransfer {
+		_ = s.options.Handle.View(f.ID, func(current *store.Document) error {
+			for _, leaf := range current.State.Leaves() {
+				if len(leaf.Attachments) > 0 {
+					f.leasedBlob = leaf.Attachments[0].SHA256
+				}
+			}
+			return nil
+		})
+	}
+	attestations, err := s.listAttestations(batch.sent)
+	if err != nil {
+		return stagedItem{}, err
+	}
+	return s.encodeSnapshot(s.connection.compress, attestations, &protocol.Documents{Documents: batch.documents})
+}
+
+func (s *sender) buildBodySnapshot(fetch *protocol.Fetch) (stagedItem, error) {
+	bodies, err := s.readBodies(fetch, new(protocol.Buffer), store.MaxTransferBodyBytes)
+	if err != nil {
+		return stagedItem{}, err
+	}
+	return s.encodeSnapshot(s.connection.compress, &protocol.Fetch{Revisions: fetch.Revisions[:len(bodies)]}, &protocol.Chunk{Bodies: bodies})
+}
+
+// retainSnapshot stores the snapshot of f, if it has one. A full disk must not stop the sender, so it may fail.
+func (s *sender) retainSnapshot(f *outgoingFetch) {
+	if snapshot := f.snapshot; snapshot != nil && !snapshot.isStored {
+		snapshot.isStored = true
+		delete(s.sentSnapshots, snapshot.key)
+		_ = s.writeItem(snapshot.key, &snapshot.itemHeader, 0, snapshot.content)
+		if f.leasedBlob != [32]byte{} {
+			_ = s.writeItem(getLeaseKey(snapshot.key), &itemHeader{SHA256: f.leasedBlob}, 0, nil)
+		}
+	}
+}
+
+// releaseSnapshots deletes the stored snapshots that ended in the first receivedBytes of the connection.
+func (s *sender) releaseSnapshots(receivedBytes int64) {
+	for key, offset := range s.sentSnapshots {
+		if offset < receivedBytes {
+			delete(s.sentSnapshots, key)
+			_ = s.options.Handle.DeleteStaged(key, getLeaseKey(key)) // They expire if this fails.
+		}
+	}
+}
+
+// releasePeerContent frees what was kept for a peer that now has no transfer in progress.
+func (s *sender) releasePeerContent() {
+	if s.isResumed || s.peerGroup != "" {
+		s.options.Handle.ReleaseServedAttachments(s.getPeerGroup())
+		_ = s.options.Handle.DeleteStagedGroup(s.getPeerGroup()) // They expire if this fails.
+	}
+}

@@ -1,0 +1,96 @@
+package replicate
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// itemHeader precedes the content of every staged item: a snapshot or a large basis.
+type itemHeader struct {
+	SHA256 [32]byte
+	Length uint64
+	// PeerID and Epoch identify the peer from which the content came.
+	PeerID, Epoch uint64
+}
+
+const itemHeaderBytes = 32 + 3*8
+
+func (h *itemHeader) getDigest() uint64 { return binary.LittleEndian.Uint64(h.SHA256[:]) }
+
+func (h *itemHeader) matchesRange(content *protocol.ContentRange) bool {
+	return h.SHA256 == content.SHA256 && h.Length == content.Length
+}
+
+// stagedItem is content that may take several sessions to transfer, or a prefix of it.
+type stagedItem struct {
+	itemHeader
+	content []byte
+}
+
+func newStagedItem(content []byte) stagedItem {
+	return stagedItem{itemHeader{SHA256: sha256.Sum256(content), Length: uint64(len(content))}, content}
+}
+
+func (i *stagedItem) isComplete() bool {
+	return uint64(len(i.content)) == i.Length && sha256.Sum256(i.content) == i.SHA256
+}
+
+// readItem returns the zero item if key is absent or unreadable.
+func (s *session) readItem(key store.StagedKey) (item stagedItem) {
+	stored, _ := s.options.Handle.ReadStaged(key)
+	if _, err := binary.Decode(stored, binary.LittleEndian, &item.itemHeader); err != nil || uint64(len(stored)-itemHeaderBytes) > item.Length {
+		return stagedItem{}
+	}
+	item.content = stored[itemHeaderBytes:]
+	return item
+}
+
+// writeItem stores content at offset. Offset 0 replaces the item.
+func (s *session) writeItem(key store.StagedKey, header *itemHeader, offset int, content []byte) error {
+	if offset > 0 {
+		return s.options.Handle.WriteStaged(key, itemHeaderBytes+offset, content)
+	}
+	encoded, _ := binary.Append(nil, binary.LittleEndian, header) // The header has a fixed size.
+	return s.options.Handle.WriteStaged(key, 0, append(encoded, content...))
+}
+
+// computePeerID identifies the peer's feed and subscription across restarts. A collision costs only repeated bytes.
+func (s *session) computePeerID() uint64 {
+	return xxh3.Hash(fmt.Append(nil, s.peer.Name, s.peer.ReplicaID, s.peer.SentChannels, s.local.SentChannels))
+}
+
+// encodeSnapshot concatenates the frames of messages: Attestations and the Documents with one
+// state, or a Fetch that lists revisions and the Chunk with their bodies.
+func (s *session) encodeSnapshot(compress bool, messages ...protocol.Message) (_ stagedItem, err error) {
+	var content []byte
+	for _, message := range messages {
+		if content, err = s.engine.framer.AppendFrame(content, message, compress); err != nil {
+			return stagedItem{}, err
+		}
+	}
+	return newStagedItem(content), nil
+}
+
+// readSnapshotFrame decodes the next frame of a snapshot. reserve is called first with the memory that this takes.
+func readSnapshotFrame[M protocol.Message](framer *protocol.Framer, content *bytes.Reader, reserve func(byteCount int64) error) (typed M, _ error) {
+	header, err := protocol.ReadHeader(content)
+	if err != nil {
+		return typed, fmt.Errorf("%w: snapshot: %s", protocol.ErrMalformed, err.Error()) // io.EOF would end the session normally.
+	}
+	if err := reserve(header.MemoryBytes()); err != nil {
+		return typed, err
+	}
+	message, err := framer.ReadMessage(content, header)
+	typed, isExpected := message.(M)
+	if err == nil && !isExpected {
+		err = newUnexpectedError(message)
+	}
+	return typed, err
+}

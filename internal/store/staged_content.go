@@ -1,0 +1,235 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// MaxStagedBytes bounds the staged content of one credential in a database. Beyond it, the
+	// items that were written longest ago are deleted.
+	MaxStagedBytes = 512 << 20
+	// stagedItemOverhead is charged for each item, which bounds their number.
+	stagedItemOverhead = 4 << 10
+	// stagedContentLifetime exceeds the three weeks that a tablet may stay offline.
+	stagedContentLifetime = 30 * 24 * time.Hour
+	maxStagedValueBytes   = 256 << 10
+)
+
+// A StagedKey names an item of staged content: bytes of an unfinished transfer that a later sync
+// session continues. Items belong to a Handle's Access.Name. Losing one only repeats work.
+type StagedKey struct {
+	// Group is the unit of DeleteStagedGroup. ID is the document, or empty.
+	Group, ID, Name string
+}
+
+// stagedIndex lists the staged items in memory, so that looking for an absent one reads nothing.
+type stagedIndex struct {
+	isLoaded atomic.Bool
+	mutex    sync.Mutex
+	owners   map[string]*stagedOwner // by namespace
+}
+
+type stagedOwner struct {
+	items     map[StagedKey]stagedItem
+	byteCount int
+}
+
+type stagedItem struct {
+	byteCount int
+	writeTime time.Time
+}
+
+// growItem records that an item has at least length bytes, and returns the total of its owner.
+func (x *stagedIndex) growItem(namespace string, key StagedKey, length int, writeTime time.Time) (ownerBytes int) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.owners == nil {
+		x.owners = make(map[string]*stagedOwner)
+	}
+	if x.owners[namespace] == nil {
+		x.owners[namespace] = &stagedOwner{items: make(map[StagedKey]stagedItem)}
+	}
+	owner := x.owners[namespace]
+	previousBytes := owner.items[key].byteCount
+	item := stagedItem{max(previousBytes, length+stagedItemOverhead), writeTime}
+	owner.items[key], owner.byteCount = item, owner.byteCount+item.byteCount-previousBytes
+	return owner.byteCount
+}
+
+func (x *stagedIndex) removeItem(namespace string, key StagedKey) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if owner := x.owners[namespace]; owner != nil {
+		owner.byteCount -= owner.items[key].byteCount
+		if delete(owner.items, key); len(owner.items) == 0 {
+			delete(x.owners, namespace)
+		}
+	}
+}
+
+func (x *stagedIndex) containsItem(namespace string, key StagedKey) bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.owners[namespace] != nil && x.owners[namespace].items[key].byteCount > 0
+}
+
+// selectItems passes the items of namespace to isSelected, oldest first.
+func (x *stagedIndex) selectItems(namespace string, isSelected func(StagedKey, stagedItem) bool) []StagedKey {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	owner := x.owners[namespace]
+	if owner == nil {
+		return nil
+	}
+	keys := slices.SortedFunc(maps.Keys(owner.items), func(a, b StagedKey) int {
+		return cmp.Or(owner.items[a].writeTime.Compare(owner.items[b].writeTime), cmp.Compare(a.ID, b.ID))
+	})
+	return slices.DeleteFunc(keys, func(key StagedKey) bool { return !isSelected(key, owner.items[key]) })
+}
+
+// buildStagedItemPrefix is followed by the offset of each value. The zero is not the start of a revision id.
+func (d *Database) buildStagedItemPrefix(namespace string, key StagedKey) []byte {
+	return appendField(appendField(append(d.buildStagedPrefix(key.ID, namespace), 0), key.Group), key.Name)
+}
+
+func decodeStagedItemKey(storageKey []byte) (namespace string, key StagedKey, offset int, isItem bool) {
+	d := decoder{data: storageKey[keyPrefixLength:]}
+	key.ID, namespace = string(d.readField()), string(d.readField())
+	isItem = d.readUvarint() == 0
+	if key.Group, key.Name = string(d.readField()), string(d.readField()); !isItem || len(d.data) != 8 {
+		return "", StagedKey{}, 0, false
+	}
+	return namespace, key, int(binary.BigEndian.Uint64(d.data)), true
+}
+
+func (d *Database) loadStagedIndex() error {
+	if d.staged.isLoaded.Load() {
+		return nil
+	}
+	err := d.read(func(r *reader) error {
+		return r.scan(newPrefixRange(d.space.appendPrefix(nil, kindStaged)), func(storageKey, value []byte) error {
+			if namespace, key, offset, isItem := decodeStagedItemKey(storageKey); isItem {
+				writeTime, content, _ := decodeStaged(value) // A damaged value has the zero time, and so expires.
+				d.staged.growItem(namespace, key, offset+len(content), writeTime)
+			}
+			return nil
+		})
+	})
+	d.staged.isLoaded.Store(err == nil)
+	return err
+}
+
+// WriteStaged stores content at offset in an item; offset 0 replaces the item. Like a Merge, it
+// becomes durable with the next fsync.
+func (h *Handle) WriteStaged(key StagedKey, offset int, content []byte) error {
+	d, namespace := h.database, h.getNamespace()
+	if err := d.loadStagedIndex(); err != nil {
+		return err
+	}
+	excessBytes := 0
+	if err := d.update([]string{key.ID}, new(durabilityPoint), func(t *transaction) error {
+		if offset == 0 && d.staged.containsItem(namespace, key) {
+			if err := t.deleteStagedRange(d.buildStagedItemPrefix(namespace, key)); err != nil {
+				return err
+			}
+		}
+		for piece := range slices.Chunk(content, maxStagedValueBytes) {
+			t.batch.set(binary.BigEndian.AppendUint64(d.buildStagedItemPrefix(namespace, key), uint64(offset)), encodeStaged(piece))
+			offset += len(piece)
+		}
+		excessBytes = d.staged.growItem(namespace, key, offset, time.Now()) - MaxStagedBytes
+		return nil
+	}); err != nil || excessBytes <= 0 {
+		return err
+	}
+	excessBytes += MaxStagedBytes / 8 // so that few writes sort the items
+	return d.deleteStagedItems(namespace, d.staged.selectItems(namespace, func(_ StagedKey, item stagedItem) bool {
+		excessBytes -= item.byteCount
+		return excessBytes+item.byteCount > 0
+	}))
+}
+
+// ReadStaged returns the longest intact prefix of an item, which is empty if there is none.
+func (h *Handle) ReadStaged(key StagedKey) (content []byte, err error) {
+	d, namespace := h.database, h.getNamespace()
+	if err := d.loadStagedIndex(); err != nil || !d.staged.containsItem(namespace, key) {
+		return nil, err
+	}
+	err = d.read(func(r *reader) error {
+		return r.scan(newPrefixRange(d.buildStagedItemPrefix(namespace, key)), func(storageKey, value []byte) error {
+			_, _, offset, _ := decodeStagedItemKey(storageKey)
+			_, piece, err := decodeStaged(value)
+			if err != nil || offset > len(content) {
+				return errStopIteration
+			}
+			// Two sessions may have written overlapping values.
+			content = append(content, piece[min(len(piece), len(content)-offset):]...)
+			return nil
+		})
+	})
+	return content, err
+}
+
+// DeleteStaged deletes those of the items that exist.
+func (h *Handle) DeleteStaged(keys ...StagedKey) error {
+	return cmp.Or(h.database.loadStagedIndex(), h.database.deleteStagedItems(h.getNamespace(), keys))
+}
+
+// DeleteStagedGroup deletes every item of group.
+func (h *Handle) DeleteStagedGroup(group string) error {
+	if err := h.database.loadStagedIndex(); err != nil {
+		return err
+	}
+	return h.DeleteStaged(h.database.staged.selectItems(h.getNamespace(), func(key StagedKey, _ stagedItem) bool { return key.Group == group })...)
+}
+
+func (d *Database) deleteStagedItems(namespace string, keys []StagedKey) error {
+	for _, key := range keys {
+		if !d.staged.containsItem(namespace, key) {
+			continue
+		}
+		var storageKeys [][]byte
+		if err := d.read(func(r *reader) error {
+			return r.scan(newPrefixRange(d.buildStagedItemPrefix(namespace, key)), func(storageKey, _ []byte) error {
+				storageKeys = append(storageKeys, bytes.Clone(storageKey))
+				return nil
+			})
+		}); err != nil {
+			return err
+		}
+		// Unlike a transaction, this commit may use the disk's reserve.
+		if err := d.commitKeys(func(batch writeBatch) {
+			for _, storageKey := range storageKeys {
+				batch.delete(storageKey)
+			}
+		}); err != nil {
+			return err
+		}
+		d.staged.removeItem(namespace, key)
+	}
+	return nil
+}
+
+// expireStagedContent deletes the items that no session has continued.
+func (d *Database) expireStagedContent(ctx context.Context) error {
+	d.staged.mutex.Lock()
+	namespaces := slices.Sorted(maps.Keys(d.staged.owners))
+	d.staged.mutex.Unlock()
+	for _, namespace := range namespaces {
+		keys := d.staged.selectItems(namespace, func(_ StagedKey, item stagedItem) bool {
+			return time.Since(item.writeTime).Abs() >= stagedContentLifetime
+		})
+		if err := cmp.Or(ctx.Err(), d.deleteStagedItems(namespace, keys)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
