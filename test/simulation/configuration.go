@@ -64,6 +64,8 @@ const (
 	VariantDefault Variant = iota
 	VariantUnreliableLinks
 	VariantSmallDisks
+	// VariantAuthentication simulates credentials instead of documents; see authFleet.
+	VariantAuthentication
 )
 
 func drawConfiguration(variant Variant, random *rand.Rand) configuration {

@@ -73,6 +73,10 @@ func RunSeed(t *testing.T, seed uint64, variant Variant, traceOutput io.Writer, 
 		f = newFleet(configuration, random)
 		f.output = traceOutput
 		f.logEvent("fleet", "seed %d: %+v", seed, configuration)
+		if variant == VariantAuthentication {
+			report(f.buildResult(seed, runAuthentication(f, random)))
+			return
+		}
 		var replicaTasks sync.WaitGroup
 		for _, r := range f.replicas {
 			replicaRandom := forkRandom(random)

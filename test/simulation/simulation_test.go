@@ -19,6 +19,7 @@ var (
 	seedCount     = flag.Uint64("count-seeds", defaultSeedCount, "number of seeds")
 	printsTrace   = flag.Bool("print-trace", false, "print each event as it happens")
 	isUnreliable  = flag.Bool("unreliable", false, "give every connection a budget")
+	authenticates = flag.Bool("authentication", false, "simulate credentials instead of documents")
 	hasSmallDisks = flag.Bool("small-disks", false, "keep every disk small")
 	isWorker      = flag.Bool("worker", false, "report each result as JSON, for cmd/simulate")
 )
@@ -28,10 +29,12 @@ var (
 func TestSeeds(t *testing.T) {
 	variant := VariantDefault
 	switch {
-	case *isUnreliable && *hasSmallDisks:
-		t.Fatal("-unreliable and -small-disks exclude each other")
+	case *isUnreliable && *hasSmallDisks, *authenticates && (*isUnreliable || *hasSmallDisks):
+		t.Fatal("-unreliable, -small-disks and -authentication exclude each other")
 	case *isUnreliable:
 		variant = VariantUnreliableLinks
+	case *authenticates:
+		variant = VariantAuthentication
 	case *hasSmallDisks:
 		variant = VariantSmallDisks
 	}

@@ -20,12 +20,12 @@ import (
 const simulationPackage = "github.com/portmere/coppice/test/simulation"
 
 type options struct {
-	firstSeed, seedCount, replaySeed  uint64
-	workerCount, maximumFailures      int
-	seedTimeout                       time.Duration
-	traceDirectory                    string
-	usesUnmodifiedRuntime, repeats    bool
-	hasUnreliableLinks, hasSmallDisks bool
+	firstSeed, seedCount, replaySeed                 uint64
+	workerCount, maximumFailures                     int
+	seedTimeout                                      time.Duration
+	traceDirectory                                   string
+	usesUnmodifiedRuntime, repeats                   bool
+	hasUnreliableLinks, hasSmallDisks, authenticates bool
 }
 
 func main() {
@@ -40,6 +40,7 @@ func main() {
 	flag.BoolVar(&o.usesUnmodifiedRuntime, "unmodified-runtime", false, "do not patch the runtime; a seed then does not fix the interleaving")
 	flag.BoolVar(&o.repeats, "repeat", false, "run each seed again in a process of its own, and fail if its trace differs")
 	flag.BoolVar(&o.hasUnreliableLinks, "unreliable", false, "give every connection a byte or time budget to the end, and require progress on large backlogs")
+	flag.BoolVar(&o.authenticates, "authentication", false, "run servers with real tokens over HTTP, and require that no revoked credential is accepted")
 	flag.BoolVar(&o.hasSmallDisks, "small-disks", false, "keep every disk smaller than the attachments that pass through it, and require that disk use levels off")
 	flag.Parse()
 	if err := run(o); err != nil {

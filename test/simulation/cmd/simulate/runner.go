@@ -24,7 +24,7 @@ type runner struct {
 
 func (r *runner) buildCommand(firstSeed, seedCount uint64, arguments ...string) *exec.Cmd {
 	arguments = append(arguments, "-test.run=^TestSeeds$", fmt.Sprint("-first=", firstSeed), fmt.Sprint("-count-seeds=", seedCount))
-	arguments = append(arguments, fmt.Sprint("-unreliable=", r.hasUnreliableLinks), fmt.Sprint("-small-disks=", r.hasSmallDisks))
+	arguments = append(arguments, fmt.Sprint("-unreliable=", r.hasUnreliableLinks), fmt.Sprint("-small-disks=", r.hasSmallDisks), fmt.Sprint("-authentication=", r.authenticates))
 	command := exec.Command(r.binaryPath, arguments...)
 	// The collector is off during a seed. The limit only keeps a runaway seed from exhausting the machine.
 	command.Env = append(os.Environ(), "GOMEMLIMIT=2GiB")

@@ -1,0 +1,116 @@
+package simulation
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/node"
+)
+
+// device is the holder of one credential.
+type device struct {
+	name string
+	// tokens holds the issued token and its renewals.
+	tokens    []auth.IssuedCredential
+	isRevoked bool
+	// signerToken is signed by the key that signed the revocation, so a hub that accepts it can verify that.
+	signerToken string
+	// isEstablished tells that every hub has shown the revocation, and that one has held it ever since.
+	isEstablished bool
+}
+
+func (s *authServer) presentToken(token string) (status int, reply string) {
+	return s.sendRequest(token, http.MethodGet, "/_all_dbs", "")
+}
+
+func (s *authServer) acceptsToken(token string) bool {
+	status, _ := s.presentToken(token)
+	return status == http.StatusOK
+}
+
+// checkTokens presents every token to every running server.
+func (f *authFleet) checkTokens() {
+	for _, d := range f.devices {
+		for _, s := range f.servers {
+			if s.process != nil {
+				s.checkToken(d, pickOne(f.random, d.tokens...))
+			}
+		}
+		d.isEstablished = d.isEstablished || !slices.ContainsFunc(f.hubs, func(hub *authServer) bool { return !hub.refused[d] })
+	}
+}
+
+func (s *authServer) checkToken(d *device, token auth.IssuedCredential) {
+	f, isExpired := s.fleet, !time.Now().Before(token.ExpiresAt)
+	mustRefuse := s.refused[d] || d.isEstablished && (s.role == node.RoleHub || s.mustRefuse[d])
+	status, reply := s.presentToken(token.Token)
+	switch isRevoked := status == http.StatusUnauthorized && strings.Contains(reply, "revoked"); {
+	case status == http.StatusOK && mustRefuse:
+		f.reportFailure(s.name, "revoked credential accepted: %s", d.name)
+	case status == http.StatusOK && isExpired:
+		f.reportFailure(s.name, "expired token accepted: %s", d.name)
+	case isRevoked && !d.isRevoked:
+		f.reportFailure(s.name, "valid credential called revoked: %s", d.name)
+	case isRevoked:
+		s.refused[d] = true
+	case mustRefuse && status == http.StatusServiceUnavailable:
+		f.countEvent("revoked token met a catch-up")
+	}
+}
+
+func (f *authFleet) forgetLostRevocations() {
+	for _, d := range f.devices {
+		if !slices.ContainsFunc(f.hubs, func(hub *authServer) bool { return hub.refused[d] }) {
+			d.isEstablished = false
+			for _, s := range f.servers {
+				delete(s.mustRefuse, d)
+			}
+		}
+	}
+}
+
+// waitUntilServersAgree needs no operator: it overrides nothing and issues no token.
+func (f *authFleet) waitUntilServersAgree() time.Duration {
+	for startTime := time.Now(); !f.hasFailed(); time.Sleep(2 * time.Second) {
+		f.checkTokens()
+		if err := f.checkServerAgreement(); err == nil {
+			return time.Since(startTime)
+		} else if time.Since(startTime) > convergenceTimeout {
+			f.reportFailure("fleet", "no convergence after %v: %v", convergenceTimeout, err)
+		}
+	}
+	return 0
+}
+
+// checkServerAgreement requires every server to be up, to judge each token like the first hub, and to
+// apply each revocation that a hub holds, or that a depot holds and the hubs can verify.
+func (f *authFleet) checkServerAgreement() error {
+	for _, s := range f.servers {
+		if status, reply := s.sendRequest("", http.MethodGet, "/_up", ""); status != http.StatusOK || !s.acceptsToken(f.fleetToken) {
+			return fmt.Errorf("%s refuses a valid token; /_up answers %s", s.name, reply)
+		}
+		if status := s.process.node.AuthStatus(); status != nil && status.LagSeconds > 0 {
+			return fmt.Errorf("%s reports %+v, expected no lag", s.name, *status)
+		}
+	}
+	for _, d := range f.devices {
+		isHeld := slices.ContainsFunc(f.servers, func(s *authServer) bool {
+			return s.refused[d] && (s.role == node.RoleHub || f.hubs[0].acceptsToken(d.signerToken))
+		})
+		for _, token := range d.tokens {
+			isValid := f.hubs[0].acceptsToken(token.Token)
+			for _, s := range f.servers {
+				if isAccepted := s.acceptsToken(token.Token); isAccepted && isHeld {
+					return fmt.Errorf("%s accepts %s, whose revocation a server holds", s.name, d.name)
+				} else if !isAccepted && isValid && !d.isRevoked {
+					return fmt.Errorf("%s refuses the valid token of %s", s.name, d.name)
+				}
+			}
+		}
+	}
+	return nil
+}

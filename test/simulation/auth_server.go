@@ -1,0 +1,182 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/httpapi"
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/simulation/simdisk"
+	"github.com/portmere/coppice/test/simulation/simnet"
+)
+
+const adminPassword = "admin-password"
+
+// authServer is a hub or a depot behind the real HTTP API. Only the goroutine of the steps changes it.
+type authServer struct {
+	fleet *authFleet
+	name  string
+	role  node.Role
+	link  node.Link
+
+	image  *vfs.MemFS
+	backup []byte
+	// keySeed stands for the secrets file: it gives the same signing keys until the disk is replaced.
+	keySeed uint64
+	// refused holds the devices that this disk has shown to be revoked.
+	refused map[*device]bool
+	// mustRefuse holds the devices whose revocation every hub had when this disk was installed.
+	mustRefuse map[*device]bool
+	// process is nil while the server is down. authFleet.mutex guards it against dialers.
+	process *authProcess
+}
+
+type authProcess struct {
+	node          *node.Node
+	authenticator *auth.Authenticator
+	disk          *simdisk.Disk
+	host          *simnet.Host
+	server        *http.Server
+	listener      *channelListener
+	cancel        context.CancelFunc
+	serving       sync.WaitGroup
+}
+
+type channelListener struct {
+	conns  chan net.Conn
+	closed <-chan struct{}
+}
+
+func (l *channelListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (*channelListener) Close() error   { return nil }
+func (*channelListener) Addr() net.Addr { return &net.UnixAddr{Net: "simnet"} }
+
+func (s *authServer) startProcess() {
+	f := s.fleet
+	ctx, cancel := context.WithCancel(context.Background())
+	p := &authProcess{
+		disk: simdisk.New(s.image, f.random.Uint64(), f.configuration.MaximumFsyncLatency), host: f.network.Attach(s.name),
+		listener: &channelListener{make(chan net.Conn), ctx.Done()}, cancel: cancel,
+	}
+	options := node.Options{
+		Name: s.name, Role: s.role, Tuning: f.configuration.Tuning, Store: s.buildStoreOptions(p.disk.FS()),
+		Transport: &http.Transport{DisableKeepAlives: true, DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return f.dialServer(ctx, p.host, strings.TrimSuffix(address, ":443"))
+		}},
+	}
+	if s.link.Token != "" {
+		options.Links = []node.Link{s.link}
+	}
+	f.logEvent(s.name, "start")
+	var err error
+	p.node, err = node.Open(options)
+	f.requireNoError(err)
+	_, err = p.node.EnsureDatabase(databaseName, 0)
+	f.requireNoError(err)
+	p.authenticator, err = auth.New(auth.Options{
+		Store: p.node.Store(), Role: auth.Role(s.role), NodeName: s.name, AdminUser: "admin", AdminPassword: adminPassword,
+		ForwardRenewal: p.node.ForwardRenewal, Random: newLockedReader(rand.New(rand.NewPCG(s.keySeed, 0))),
+	})
+	f.requireNoError(err)
+	p.node.SetAuthenticator(p.authenticator)
+	p.server = &http.Server{
+		Handler:     httpapi.New(httpapi.Options{Node: p.node, Authenticator: p.authenticator}),
+		BaseContext: func(net.Listener) context.Context { return ctx }, ReadHeaderTimeout: httpapi.DefaultStallTimeout,
+	}
+	p.serving.Go(func() { _ = p.server.Serve(p.listener) })
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	s.process = p
+}
+
+func (s *authServer) buildStoreOptions(fs vfs.FS) store.Options {
+	return store.Options{Directory: dataDirectory, FS: fs, Random: newLockedReader(s.fleet.random), CacheBytes: 1 << 20}
+}
+
+func (f *authFleet) dialServer(ctx context.Context, host *simnet.Host, name string) (net.Conn, error) {
+	clientEnd, serverEnd, err := host.Dial(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	f.mutex.Lock()
+	p := f.serversByName[name].process
+	f.mutex.Unlock()
+	if p != nil {
+		select {
+		case p.listener.conns <- serverEnd:
+			return clientEnd, nil
+		case <-p.listener.closed:
+		}
+	}
+	return nil, errors.Join(syscall.ECONNREFUSED, clientEnd.Close(), serverEnd.Close())
+}
+
+// losePower does nothing if the server is down.
+func (s *authServer) losePower() {
+	f, p := s.fleet, s.process
+	if p == nil {
+		return
+	}
+	f.logEvent(s.name, "power loss")
+	f.mutex.Lock()
+	s.process = nil
+	f.mutex.Unlock()
+	p.host.Detach(drawPercent(f.random, 70))
+	s.image = p.disk.CaptureAfterPowerLoss(0)
+	p.cancel()
+	_ = p.server.Close()
+	p.serving.Wait()
+	p.authenticator.Close()
+	f.requireNoError(p.node.Close())
+}
+
+// replaceDisk installs an empty disk, or restores backup onto one.
+func (s *authServer) replaceDisk(backup []byte) {
+	s.losePower()
+	s.fleet.logEvent(s.name, "new disk (restored: %v)", backup != nil)
+	s.image, s.keySeed = vfs.NewCrashableMem(), s.fleet.random.Uint64()
+	s.refused, s.mustRefuse = map[*device]bool{}, map[*device]bool{}
+	if backup != nil {
+		s.fleet.requireNoError(store.Restore(bytes.NewReader(backup), s.buildStoreOptions(s.image)))
+	}
+	for _, d := range s.fleet.devices {
+		s.mustRefuse[d] = d.isEstablished
+	}
+}
+
+func (s *authServer) takeBackup() {
+	var backup bytes.Buffer
+	s.fleet.requireNoError(s.process.node.Store().Backup(context.Background(), &backup))
+	s.backup = backup.Bytes()
+}
+
+// sendRequest is a client on the server's own machine. The empty token stands for its admin.
+func (s *authServer) sendRequest(token, method, path, body string) (status int, reply string) {
+	request, recorder := httptest.NewRequestWithContext(context.Background(), method, path, strings.NewReader(body)), httptest.NewRecorder()
+	request.Header.Set("Content-Type", "application/json")
+	if request.SetBasicAuth("admin", adminPassword); token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	s.process.server.Handler.ServeHTTP(recorder, request)
+	return recorder.Code, recorder.Body.String()
+}
