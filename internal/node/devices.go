@@ -133,7 +133,7 @@ func (c *deviceConnection) markDirtyLocked() {
 func (c *deviceConnection) getDeviceLocked() Device {
 	if c.device.Connected = c.sessionCount > 0; c.device.Connected {
 		if c.device.LastContact = time.Now(); c.caughtUpCount > 0 {
-			c.device.LastCaughtUp = c.device.LastContact
+			c.device.LastCaughtUp, c.device.SetAsideCount = c.device.LastContact, 0
 		}
 	}
 	return c.device
@@ -166,7 +166,9 @@ func (s *deviceSession) recordProgress(progress replicate.Progress) {
 		if completeTime := progress.GetCompleteTime(device.LastContact); completeTime.After(device.LastCaughtUp) {
 			device.LastCaughtUp = completeTime
 		}
-		device.SetAsideCount = progress.Pull.SetAsideCount + progress.Push.SetAsideCount
+		_, pullCount := progress.Pull.ListRefusals()
+		_, pushCount := progress.Push.ListRefusals()
+		device.SetAsideCount = pullCount + pushCount
 	})
 }
 

@@ -74,12 +74,8 @@ func (t *Task) recordDirection(direction replicate.Direction) {
 }
 
 func (t *Task) addRefusals(direction replicate.Direction) {
-	refused := slices.DeleteFunc(slices.Clone(direction.SetAside), replicate.SetAside.IsInTransfer)
-	if t.SetAside = append(t.SetAside, refused...); direction.Settled {
-		t.WriteFailures += int64(direction.SetAsideCount)
-	} else {
-		t.WriteFailures += int64(len(refused))
-	}
+	listed, count := direction.ListRefusals()
+	t.SetAside, t.WriteFailures = append(t.SetAside, listed...), t.WriteFailures+int64(count)
 }
 
 // recordFailure forgets the backlog of a remote source, which may grow unseen.

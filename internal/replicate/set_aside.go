@@ -1,5 +1,7 @@
 package replicate
 
+import "slices"
+
 // The reasons of documents that are set aside only until their transfer ends. Peers of every
 // version send this text, so it is part of the protocol.
 const (
@@ -10,4 +12,13 @@ const (
 // IsInTransfer tells that the receiver has not refused the document, but does not have all of it yet.
 func (s SetAside) IsInTransfer() bool {
 	return s.Reason == reasonIncomplete || s.Reason == reasonStaleBasis
+}
+
+// ListRefusals returns some of the count documents that are set aside and not in transfer. Until the
+// direction has settled, it counts only those that it lists.
+func (d *Direction) ListRefusals() (listed []SetAside, count int) {
+	if listed = slices.DeleteFunc(slices.Clone(d.SetAside), SetAside.IsInTransfer); d.Settled {
+		return listed, d.SetAsideCount
+	}
+	return listed, len(listed)
 }

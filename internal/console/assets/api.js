@@ -5,7 +5,7 @@ import { formatQuery } from "./route.js";
 /**
  * @typedef {{start: string, count: number, p50_seconds: number, p99_seconds: number}} LatencyInterval
  * @typedef {{name: string, document_count: number, conflict_count: number, disk_bytes: number, compacting: boolean}} DatabaseSummary
- * @typedef {{type: string, source: string, target: string, changes_pending: number, error?: string}} Task
+ * @typedef {{type: string, source: string, target: string, changes_pending: number | null, error?: string}} Task
  * @typedef {{active_sessions: number, queue_depth: number, failed_sessions: number, latency: LatencyInterval[]}} SyncStatistics
  * @typedef {{name: string, role: string, time: string, problems: string[], disk_bytes: number,
  *   sync: SyncStatistics, databases: DatabaseSummary[], tasks: Task[]}} Overview

@@ -37,7 +37,7 @@ export async function renderOverview({ overview, database, parameters }) {
       createBadge(entry.compacting ? "compacting" : "idle", entry.compacting ? "warning" : "neutral"),
     ]), "This node has no database.")),
     createCard("Links and replications", null, createTable(["Type", "Source", "Target", "#Pending", "State"], overview.tasks.map((task) => [
-      task.type, task.source, task.target, formatCount(task.changes_pending),
+      task.type, task.source, task.target, task.changes_pending === null ? "unknown" : formatCount(task.changes_pending),
       task.error ? createBadge(task.error, "bad") : createBadge("running", "good"),
     ]), "This node opens no connection to another.")),
   ];
