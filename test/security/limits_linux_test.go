@@ -22,6 +22,7 @@ import (
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/revtree/revtreetest"
 )
 
 // memoryCapKiB is the server's RLIMIT_DATA. An allocation beyond it ends the process.
@@ -266,18 +267,19 @@ func checkStateLimits(t *testing.T, hub *cluster.Node, token string) {
 		t.Errorf("adding one branch too many failed with %.300v, expected one failure that names the limit", failures)
 	}
 
-	const entryLimit = revtree.MaxSummaryEntries * revtree.MergeLimitFactor
-	transfer := buildTransfer(t, 1, `{"channels":["crew-1"]}`, "crew-1")
-	summary := revtree.Summary{{Writer: 1, Counter: 20}}
-	original := revtree.AppendSummary(nil, summary)
-	for writer := range revtree.WriterID(entryLimit) {
-		summary = append(summary, revtree.Dot{Writer: writer + 2, Counter: 1})
-	}
-	transfer.Data = bytes.Replace(transfer.Data, original, revtree.AppendSummary(nil, summary), 1)
 	s := dialRawSession(t, http.DefaultClient, hub.URL(), databaseName, token)
 	s.send(buildHello())
-	if reason := s.push("long-summary", transfer); !strings.Contains(reason, "summary") {
-		t.Errorf("a summary of %d entries was set aside with %q, expected a reason that names the summary", len(summary), reason)
+	// The limits of a device, and of the decoder.
+	for _, entryLimit := range []int{2 * revtree.MaxSummaryEntries, revtree.MergeLimitFactor * revtree.MaxSummaryEntries} {
+		var entries revtree.Summary
+		for writer := range revtree.WriterID(entryLimit) {
+			entries = append(entries, revtree.Dot{Writer: writer + 2, Counter: 1})
+		}
+		leaf := revtree.Leaf{ID: revtree.NewHashedRevisionID(1, [16]byte{1}), Body: []byte(`{"channels":["crew-1"]}`), Channels: []string{"crew-1"}}
+		transfer := revtreetest.EncodeTransfer(leaf, []revtree.RevisionID{leaf.ID}, revtree.Options{Writer: 1}, entries)
+		if reason := s.push(fmt.Sprint("summary-", entryLimit), protocol.Document{Kind: protocol.KindTransfer, Data: transfer}); !strings.Contains(reason, "summary") || !strings.Contains(reason, fmt.Sprint(entryLimit)) {
+			t.Errorf("a summary of %d entries was set aside with %q, expected a reason that names the summary and its limit", entryLimit+1, reason)
+		}
 	}
 }
 

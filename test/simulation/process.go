@@ -34,9 +34,6 @@ const (
 // off from the network and from the replica's disk, and nothing that it returns counts.
 type process struct {
 	*replica
-	// expectedAlarmCount counts the alarms that the defective device explains.
-	expectedAlarmCount atomic.Uint64
-
 	node    *node.Node
 	disk    *simdisk.Disk
 	host    *simnet.Host
@@ -330,8 +327,9 @@ func (p *process) shutDown() {
 // checkAlarms fails on any alarm or corruption, unless a file was damaged: a parked compaction raises an alarm too.
 func (p *process) checkAlarms() {
 	statistics, damage := p.node.Store().Statistics(), p.node.Store().Damage()
+	hasAlarm := statistics.AlarmCount > 0 && len(p.fleet.listDefectiveDocuments()) == 0 // otherwise checkMergeAlarm decides
 	isCorrected := damage != nil && !damage.MayHaveLostData && p.fleet.hasCorrectableDamage.Load()
-	if (statistics.AlarmCount > p.expectedAlarmCount.Load() || (statistics.CorruptionCount > 0 || damage != nil) && !isCorrected) && !p.isDamaged.Load() {
+	if (hasAlarm || (statistics.CorruptionCount > 0 || damage != nil) && !isCorrected) && !p.isDamaged.Load() {
 		p.fleet.reportFailure(p.name, "alarm: AlarmCount %d, CorruptionCount %d, Damage %v, expected none", statistics.AlarmCount, statistics.CorruptionCount, damage)
 	}
 }
