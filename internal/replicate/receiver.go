@@ -70,6 +70,8 @@ type receiver struct {
 	publishedCounts           protocol.Counts
 	publishedChangedCount     uint64
 
+	space spaceWait
+
 	mergePipeline
 	retries
 	replicaReports
@@ -173,6 +175,8 @@ func (r *receiver) waitForEvent(ctx context.Context) error {
 		return r.finishOldestMerge()
 	case <-r.receiverWake:
 		r.retrySoon()
+	case <-r.space.pollTimer:
+		r.pollFreeSpace()
 	case <-r.retryTimer:
 		r.startRetryRound()
 	case <-r.reportTimer:
@@ -394,6 +398,7 @@ func (r *receiver) publishCounts() {
 
 func (r *receiver) setAside(id, reason string) {
 	const maxReasonBytes = 512
+	r.startSpaceWait(reason)
 	if reason = reason[:min(len(reason), maxReasonBytes)]; r.checkpoint.setAside[id] != reason {
 		r.checkpoint.setAside[id], r.dirty, r.checkpoint.isChanged = reason, true, true
 	}

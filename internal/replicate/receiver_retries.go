@@ -102,7 +102,7 @@ func (r *receiver) startRetryRound() {
 		return
 	}
 	isDownloading := func(id string) bool { return r.downloads[id] != nil }
-	r.roundQueue = slices.DeleteFunc(slices.Sorted(maps.Keys(r.checkpoint.setAside)), isDownloading)
+	r.roundQueue = slices.DeleteFunc(slices.Sorted(maps.Keys(r.checkpoint.setAside)), func(id string) bool { return isDownloading(id) || r.isWaitingForSpace(id) })
 	maps.DeleteFunc(r.attempts, func(id string, _ attempt) bool { return !isDownloading(id) })
 	r.listsRechecks, r.recheckPosition, r.roundSize = r.fromUpstream, "", len(r.roundQueue)
 	r.roundPrefix, r.isRoundResumed, r.checkpoint.retryPosition = setAsidePrefix, false, ""

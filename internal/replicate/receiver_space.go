@@ -1,0 +1,53 @@
+package replicate
+
+import (
+	"strings"
+	"time"
+
+	"github.com/portmere/coppice/internal/store"
+)
+
+const (
+	spacePollInterval = 2 * time.Second
+	// minGainedBytes ends a spaceWait early, and maxSpaceWait in any case.
+	minGainedBytes = 64 << 10
+	maxSpaceWait   = 10 * time.Minute
+)
+
+// A spaceWait keeps the documents that did not fit out of the retry rounds of a continuous
+// session until the free space has grown. Each retry transfers them again.
+type spaceWait struct {
+	// pollTimer is nil unless the receiver is waiting.
+	pollTimer       <-chan time.Time
+	startTime       time.Time
+	lowestFreeBytes uint64
+	// minDuration grows with each wait, because other programs may change the free space all the time.
+	minDuration time.Duration
+}
+
+func isSpaceReason(reason string) bool { return strings.Contains(reason, store.ErrDiskFull.Error()) }
+
+func (r *receiver) isWaitingForSpace(id string) bool {
+	return r.space.pollTimer != nil && isSpaceReason(r.checkpoint.setAside[id])
+}
+
+// startSpaceWait follows each document that is set aside.
+func (r *receiver) startSpaceWait(reason string) {
+	if r.local.Continuous && r.space.pollTimer == nil && isSpaceReason(reason) {
+		r.space = spaceWait{
+			pollTimer: time.After(spacePollInterval), startTime: time.Now(), lowestFreeBytes: r.database.MeasureFreeBytes(),
+			minDuration: min(max(2*r.space.minDuration, minRetryDelay), maxRetryDelay-spacePollInterval),
+		}
+	}
+}
+
+func (r *receiver) pollFreeSpace() {
+	w, freeBytes := &r.space, r.database.MeasureFreeBytes()
+	w.lowestFreeBytes = min(w.lowestFreeBytes, freeBytes)
+	if elapsed := time.Since(w.startTime); elapsed >= maxSpaceWait || elapsed >= w.minDuration && freeBytes-w.lowestFreeBytes >= minGainedBytes {
+		w.pollTimer = nil
+		r.startRetryTimer(0)
+	} else {
+		w.pollTimer = time.After(spacePollInterval)
+	}
+}
