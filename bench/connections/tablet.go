@@ -19,6 +19,7 @@ import (
 	"github.com/portmere/coppice/bench/harness"
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
@@ -112,18 +113,21 @@ func runSession(conn net.Conn, tabletIndex int) error {
 }
 
 func buildPush(tabletIndex int) (*protocol.Offers, *protocol.Documents, error) {
-	var state revtree.State
-	leaf := revtree.Leaf{ID: revtree.NewHashedRevisionID(1, [16]byte{1}), Body: fmt.Appendf(nil, `{"channels":[%q]}`, pushChannel), Channels: []string{pushChannel}}
-	if err := state.Edit(revtree.RevisionID{}, leaf, revtree.Options{Writer: 1}); err != nil {
-		return nil, nil, err
-	}
-	transfer, err := revtree.AppendTransfer(nil, &state, nil, revtree.TransferOptions{})
+	leaf := revtree.Leaf{Body: fmt.Appendf(nil, `{"channels":[%q]}`, pushChannel), Channels: []string{pushChannel}}
+	leaf.ID = document.ComputeRevisionID(revtree.RevisionID{}, false, leaf.Body, nil)
 	offers, documents := &protocol.Offers{Through: 1, Horizon: 1, Complete: true}, new(protocol.Documents)
 	for index := range pushedDocumentCount {
-		offers.Offers = append(offers.Offers, protocol.Offer{ID: fmt.Sprintf("report-%d-%d", tabletIndex, index), Digest: 1})
+		var state revtree.State
+		id := fmt.Sprintf("report-%d-%d", tabletIndex, index)
+		editErr := state.Edit(revtree.RevisionID{}, leaf, revtree.Options{DocumentID: id, Writer: 1})
+		transfer, err := revtree.AppendTransfer(nil, &state, nil, revtree.TransferOptions{})
+		if err := errors.Join(editErr, err); err != nil {
+			return nil, nil, err
+		}
+		offers.Offers = append(offers.Offers, protocol.Offer{ID: id, Digest: 1})
 		documents.Documents = append(documents.Documents, protocol.Document{Kind: protocol.KindTransfer, Data: transfer})
 	}
-	return offers, documents, err
+	return offers, documents, nil
 }
 
 func sendMessages(conn io.Writer, messages ...protocol.Message) (err error) {
