@@ -47,6 +47,9 @@ the directory itself, as a tablet unless configured otherwise; --upstream then r
 			return g.printResult(command, result, func(w io.Writer) {
 				fmt.Fprintf(w, "Caught up with %s: uploaded %d and downloaded %d changes (%s sent, %s received).\n", quoteIfNeeded(result.Peer),
 					result.Push.Done, result.Pull.Done, formatBytes(result.BytesSent), formatBytes(result.BytesReceived))
+				if len(result.UnsubscribedChannels) > 0 {
+					fmt.Fprintf(w, "The granted channels %q were not downloaded; add them to the link's channels.\n", result.UnsubscribedChannels)
+				}
 			})
 		},
 	}, "name", "role", "link.upstreams", "link.channels", "link.token_file")

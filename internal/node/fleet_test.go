@@ -39,6 +39,8 @@ type fleet struct {
 	link atomic.Pointer[unreliableLink]
 	// silent names a server that accepts connections and never answers.
 	silent string
+	// readDelay is the time.Duration that each read of any client takes.
+	readDelay atomic.Int64
 	// credentialReadDelay is the time.Duration that each read of a client of auth.DatabaseName takes.
 	credentialReadDelay       atomic.Int64
 	areCredentialsUnreachable atomic.Bool
@@ -94,6 +96,9 @@ func (f *fleet) dial(_ context.Context, serverURL, database, token string) (net.
 	}
 	target, access := m.Node, f.grants[token]
 	go func() { _ = target.ServeSync(context.Background(), server, d.WithAccess(access)) }()
+	if delay := time.Duration(f.readDelay.Load()); delay > 0 {
+		client = delayedConn{client, delay}
+	}
 	if delay := time.Duration(f.credentialReadDelay.Load()); delay > 0 && database == auth.DatabaseName {
 		client = delayedConn{client, delay}
 	}

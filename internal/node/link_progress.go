@@ -33,7 +33,7 @@ func (l *link) removePeerSession(session *peerSession) {
 // recordSession sets the callbacks through which a session of group with server updates the status.
 func (l *link) recordSession(options *replicate.ClientOptions, group *serverGroup, server string, onProgress func(replicate.Progress)) {
 	recorder := &uploadRecorder{link: l}
-	options.OnAcknowledgement = recorder.recordAcknowledgement
+	options.OnSubscribe, options.OnAcknowledgement, options.OnNotice = recorder.recordSubscribe, recorder.recordAcknowledgement, recorder.recordNotice
 	options.OnHello = func(peer *protocol.Hello) error {
 		recorder.recordHello(server, peer)
 		l.mutex.Lock()

@@ -94,7 +94,7 @@ func (l *link) checkNotices(result *replicate.Result) error {
 	stored := l.stored
 	l.mutex.Unlock()
 	var hasNewGrant bool
-	_, hasNewGrant = stored.Unsubscribed.list(l.settings.Channels)
+	result.UnsubscribedChannels, hasNewGrant = stored.Unsubscribed.list(l.settings.Channels)
 	result.CaughtUp = result.CaughtUp && !hasNewGrant
 	refusals, err := uploads.Ledger{{Relayed: stored.Ledger.GetNewest().Relayed}}.ListRefusals(l.getUploadHandle())
 	if err != nil || refusals.Count() == 0 {

@@ -16,8 +16,8 @@ type StatusCallbacks struct {
 }
 
 func (s *session) startNotices() {
-	if s.getStatusCallbacks().StartNotices != nil && s.hasCapability(protocol.CapabilityNotices) {
-		s.getStatusCallbacks().StartNotices(s.peer, func(notice *protocol.Notice) error { return post(s.outbox, notice) })
+	if s.options.StartNotices != nil && s.hasCapability(protocol.CapabilityNotices) {
+		s.options.StartNotices(s.peer, func(notice *protocol.Notice) error { return post(s.outbox, notice) })
 	}
 }
 
@@ -25,16 +25,14 @@ func (s *session) handleNotice(m *protocol.Notice) error {
 	if !s.isClient || !s.hasCapability(protocol.CapabilityNotices) {
 		return newUnexpectedError(m)
 	}
-	if s.getStatusCallbacks().OnNotice != nil {
-		s.getStatusCallbacks().OnNotice(m)
+	if s.options.OnNotice != nil {
+		s.options.OnNotice(m)
 	}
 	return nil
 }
 
 func (s *session) reportSubscribe(m *protocol.Subscribe) {
-	if s.getStatusCallbacks().OnSubscribe != nil && len(m.Cursors) == 1 && m.Cursors[0].Channel == "" {
-		s.getStatusCallbacks().OnSubscribe(m.Cursors[0].After)
+	if s.options.OnSubscribe != nil && len(m.Cursors) == 1 && m.Cursors[0].Channel == "" {
+		s.options.OnSubscribe(m.Cursors[0].After)
 	}
 }
-
-func (s *session) getStatusCallbacks() StatusCallbacks { return StatusCallbacks{} }

@@ -30,6 +30,7 @@ type Options struct {
 	// IsReplicated tells whether a second node durably holds the document as of sequence,
 	// which permits the peer to drop it.
 	IsReplicated func(documentID string, sequence uint64) bool
+	StatusCallbacks
 	// Attestor may be nil.
 	Attestor Attestor
 }
@@ -99,6 +100,8 @@ type Result struct {
 	// FeedSeconds is the time until both feeds were exchanged durably, apart from documents
 	// that still waited for attachments.
 	FeedSeconds float64 `json:"feed_seconds"`
+	// UnsubscribedChannels lists granted channels that the link does not subscribe to. The node sets it.
+	UnsubscribedChannels []string `json:"unsubscribed_channels,omitempty"`
 
 	hasAdvanced bool
 }

@@ -1,6 +1,10 @@
 package replicate
 
-import "github.com/portmere/coppice/internal/protocol"
+import (
+	"time"
+
+	"github.com/portmere/coppice/internal/protocol"
+)
 
 // documentWorkBytes is the number of fetched bytes that weigh as much as one document in Progress.Percent.
 const documentWorkBytes = 1 << 10
@@ -24,6 +28,8 @@ type Direction struct {
 
 	// lacksTotal is set until the receiver knows how much is offered.
 	lacksTotal bool
+	// completeTime is when the receiver last had the whole feed, although it may not have settled.
+	completeTime time.Time
 }
 
 func (d *Direction) measureDone() int64  { return d.Done*documentWorkBytes + d.DoneBytes }

@@ -57,6 +57,7 @@ type sender struct {
 	unansweredPages   [][]store.Entry
 	sentPageCount     uint64
 	lastOfferingPage  uint64 // the number of the last page that had offers
+	completePage      completePage
 	firstCompletePage uint64 // the number of the first page that reached the end of the feed
 	acknowledgement   protocol.Acknowledgement
 	repliedSinceOffer bool
@@ -316,6 +317,7 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 	}
 	s.acknowledgement = *m
 	s.updateProgress(func(p *Progress) {
+		s.completePage.recordAcknowledgement(m, &p.Push)
 		p.Push.Changed = int64(m.ChangedCount)
 		if p.Push.Settled = m.Settled && m.PageCount >= s.lastOfferingPage; m.Counts == nil {
 			p.Push.estimateCounts(s.requestedCount, len(s.unsentEntries)+s.unscannedCount)

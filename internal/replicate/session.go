@@ -263,8 +263,7 @@ func (s *session) updateProgress(update func(*Progress)) {
 	p := &s.progress
 	update(p)
 	p.BytesReceived, p.BytesSent = s.connection.bytesRead.Load(), s.connection.bytesWritten.Load()
-	p.CaughtUp = p.Pull.Settled && p.Push.Settled &&
-		p.Pull.SetAsideCount+p.Push.SetAsideCount+len(p.MissingChannels) == 0
+	p.updateCaughtUp()
 	// A hub may receive through its own session, and never subscribe to this one.
 	if p.isPeer = s.local.Peer; p.Pull.Settled && (p.Push.Settled || p.isPeer && !s.subscribed.Load()) {
 		if p.settledWork = p.Pull.measureDone() + p.Push.measureDone(); !p.hasSettled {
