@@ -45,7 +45,7 @@ func (r *Recorder) openWatermark() error {
 	if err != nil {
 		return err
 	}
-	file, err := r.FS.OpenReadWrite(r.directory.joinPath(WatermarkName), vfs.WriteCategoryUnspecified)
+	file, err := r.OpenReadWrite(r.directory.joinPath(WatermarkName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

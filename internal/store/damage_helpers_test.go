@@ -116,10 +116,11 @@ func buildDamageScenarios(t *testing.T) map[string]*damageScenario {
 		f.db.PutMetadata(MetadataEntry{imageCheckpointKey, []byte("1")}, MetadataEntry{RedundantMetadataPrefix, []byte("hub")})))
 	revisions["photo"] = f.apply(Edit{ID: "photo", Attachments: []revtree.Attachment{f.putBlob("photo", strings.Repeat("pixels", 100))}})
 	for round := range imageRoundCount {
-		if round == 1 {
+		switch round {
+		case 1:
 			require.NoError(t, errors.Join(f.db.engine.db.Flush(), f.store.DeleteDatabase("deleted"), f.DeleteLocal("deleted")))
 			require.NoError(t, f.db.engine.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-		} else if round == 2 {
+		case 2:
 			f.reopen()
 		}
 		for index := range imageRoundSize {

@@ -284,6 +284,19 @@ func TestRunningStoreRepairsLostTable(t *testing.T) {
 	}
 }
 
+func TestRebuildMarksDocumentsOutsideTheSubscription(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.db.SetSubscription([]string{"crew"}))
+	f.put("inside", "1", "crew")
+	f.put("outside", "1", "other")
+	require.NoError(t, f.db.commitDurably(func(batch writeBatch) { f.db.setRecheck(batch, "outside", recheckMarker{}) }))
+	f.put("lost", strings.Repeat("a", 8000), "crew")
+	require.NoError(t, f.store.Close())
+	modifyFile(t, f.options.FS, f.store.joinPath(readDiskImage(t, f.options.FS).listPaths(".log")[0]), 0.5)
+	f.open()
+	f.requireRechecks("outside")
+}
+
 func TestRebuildRefusesUnknownFormatVersion(t *testing.T) {
 	f := newFixture(t)
 	f.isDamaged = true

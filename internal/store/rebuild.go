@@ -116,7 +116,7 @@ func (l *rebuilder) rebuildDatabase(name string, space keyspace) error {
 	damaged := make(damagedIDs)
 	totals, err := l.rebuildIndexes(d, damaged)
 	if err == nil {
-		err = errors.Join(l.compareSalvagedPointers(space, damaged), l.deleteOrphanedParts(space), d.restoreCodebooks(func(key, value []byte) error {
+		err = errors.Join(l.compareSalvagedPointers(space, damaged), l.deleteOrphanedParts(space), l.restoreRecheckMarkers(d), d.restoreCodebooks(func(key, value []byte) error {
 			l.batch.set(key, value)
 			return l.flushIfFull()
 		}))
@@ -169,6 +169,21 @@ func (l *rebuilder) rebuildIndexes(d *Database, damaged damagedIDs) (counters, e
 		})
 	})
 	return totals, err
+}
+
+// restoreRecheckMarkers marks the documents outside the subscription. The marker may be lost, or
+// deleted by a commit that follows the lost one, and without it the document is never dropped.
+func (l *rebuilder) restoreRecheckMarkers(d *Database) error {
+	subscription := *d.subscription.Load()
+	return scanRange(l.db, newPrefixRange(d.space.appendPrefix(nil, kindPointer)), func(key, value []byte) error {
+		h, err := decodePointer(value)
+		if id := string(key[keyPrefixLength:]); err == nil && h.isOutside(subscription) {
+			marker := d.rechecks.find(id)
+			marker.isPending = true
+			d.setRecheck(l.batch, id, marker)
+		}
+		return errors.Join(err, l.flushIfFull())
+	})
 }
 
 // deleteOrphanedParts deletes the remains of wide documents that were lost or reverted to a narrow state.
