@@ -30,6 +30,7 @@ A damaged block is worse: every compaction that needs it fails, and it may hold 
 would also delete the intact, newer keys of other tables in that range, including offline edits. Skipping the range with a
 merged iterator has the same flaw. So `salvage.go` replays each table by itself, oldest first, from both ends towards the
 damage, and `repair.go` derives the indexes from the records. The result is equivalent to an old disk, which sync already handles.
+[damage-salvage.md](damage-salvage.md) replaced that reader, and [damage-detection.md](damage-detection.md) covers the log and the manifest.
 
 ## Bugs found
 
