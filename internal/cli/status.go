@@ -70,8 +70,13 @@ func newStatusCommand(g *globalOptions) *cobra.Command {
 			}
 			statuses = append(statuses, status)
 		}
-		return g.printResult(g.command, map[string]any{"url": c.URL(), "databases": statuses}, func(w io.Writer) {
+		var storage damageStatus
+		if err := c.DoJSON(ctx, http.MethodGet, "/_status", nil, &storage); err != nil {
+			return err
+		}
+		return g.printResult(g.command, map[string]any{"url": c.URL(), "databases": statuses, "damage": storage.Damage}, func(w io.Writer) {
 			fmt.Fprintf(w, "Server %s\n", c.URL())
+			printDamage(w, storage.Damage)
 			for _, status := range statuses {
 				fmt.Fprintf(w, "\nDatabase %s\n", status.Database)
 				printTable(w, status.listRows())

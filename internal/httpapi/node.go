@@ -113,6 +113,7 @@ type nodeStatus struct {
 	StorageError string           `json:"storage_error,omitempty"`
 	Alarms       uint64           `json:"alarms"`
 	Corruptions  uint64           `json:"corruptions"`
+	Damage       *store.Damage    `json:"damage,omitzero"`
 	Warnings     []string         `json:"warnings,omitempty"`
 	Sync         node.Statistics  `json:"sync"`
 	Auth         *node.AuthStatus `json:"auth,omitzero"`
@@ -123,6 +124,7 @@ func (e *exchange) getStatus() error {
 	status := nodeStatus{
 		Name: n.Name(), Role: n.Role(), Version: e.server.options.Version, Online: n.IsOnline(), Sync: n.Statistics(), Auth: n.AuthStatus(),
 		DiskBytes: storage.DiskBytes, DiskFull: storage.DiskFull, Alarms: storage.AlarmCount, Corruptions: storage.CorruptionCount,
+		Damage:   e.server.store.Damage(),
 		Warnings: n.ListWarnings(e.server.store.DatabaseNames()...),
 	}
 	if err := n.CheckReady(""); err != nil {

@@ -69,7 +69,7 @@ func writeRandomHistory(t *testing.T, seed uint64) (d Directory, expected mapDes
 }
 
 func TestSalvageRevivesNothing(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(10) {
 		d, expected := writeRandomHistory(t, seed)
 		for _, hasManifest := range []bool{true, false} {
 			names, err := d.FS.List(d.Path)

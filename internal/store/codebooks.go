@@ -76,10 +76,10 @@ func (r *reader) checkCodebooks() error {
 	})
 }
 
-// restoreCodebooks rewrites each lost key from its file, and each lost file from its key.
-func (d *Database) restoreCodebooks(setKey func(key, value []byte) error) error {
+// restoreCodebookFiles rewrites each lost file from its key, and returns which keys are intact.
+func (d *Database) restoreCodebookFiles() (map[codebookKey]bool, error) {
 	s, isIntact := d.engine.store, make(map[codebookKey]bool)
-	err := d.read(func(r *reader) error {
+	return isIntact, d.read(func(r *reader) error {
 		return r.scanCodebooks(func(key codebookKey, encoding []byte) error {
 			if isIntact[key] = codebook.ComputeID(encoding) == key.id; !isIntact[key] {
 				return nil
@@ -91,9 +91,15 @@ func (d *Database) restoreCodebooks(setKey func(key, value []byte) error) error 
 			return s.ensureCodebookFile(key.space, encoding)
 		})
 	})
+}
+
+// restoreCodebooks rewrites each lost key from its file, and each lost file from its key.
+func (d *Database) restoreCodebooks(setKey func(key, value []byte) error) error {
+	isIntact, err := d.restoreCodebookFiles()
 	if err != nil {
 		return err
 	}
+	s := d.engine.store
 	keys, err := s.listCodebookFiles(d.space)
 	for _, key := range keys {
 		if err == nil && !isIntact[key] {
@@ -122,7 +128,8 @@ func (d *Database) verifyCodebooks() {
 		return
 	}
 	defer d.engine.release()
-	d.collector.logFailure("verifying codebooks failed", d.scrubCodebooks(context.Background()))
+	_, err := d.restoreCodebookFiles()
+	d.collector.logFailure("verifying codebooks failed", err)
 }
 
 // scrubCodebooks is a step of Compact.

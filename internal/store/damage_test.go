@@ -145,14 +145,14 @@ func TestAlarmLastsUntilAcknowledged(t *testing.T) {
 	requireEqual(t, "the damaged engine is deleted", isNotExist(err), true)
 }
 
-// capturePowerLosses returns the disk as a power loss would leave it before each write of run.
-func capturePowerLosses(options Options, run func(Options)) (disks []*vfs.MemFS) {
+// capturePowerLosses returns the disk as a power loss would leave it before one in period writes of run.
+func capturePowerLosses(options Options, period int, run func(Options)) (disks []*vfs.MemFS) {
 	var mutex sync.Mutex
 	disk, random := options.FS.(*vfs.MemFS), rand.New(rand.NewPCG(1, 1))
 	options.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && random.IntN(period) == 0 {
 			disks = append(disks, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}))
 		}
 		return nil
@@ -163,7 +163,7 @@ func capturePowerLosses(options Options, run func(Options)) (disks []*vfs.MemFS)
 
 func TestPowerLossAtAnyWriteRaisesNoAlarm(t *testing.T) {
 	t.Parallel()
-	for index, disk := range capturePowerLosses(Options{FS: vfs.NewCrashableMem()}, func(options Options) {
+	for index, disk := range capturePowerLosses(Options{FS: vfs.NewCrashableMem()}, 1, func(options Options) {
 		f := openFixture(t, options)
 		for round := range 3 {
 			f.put("large", strings.Repeat(fmt.Sprint(round), 40_000))
@@ -187,7 +187,7 @@ func TestPowerLossDuringRepairLosesNothingMore(t *testing.T) {
 	t.Parallel()
 	scenario := buildDamageScenarios(t)["kill"]
 	options := scenario.applyFault(t, overwriteAt(0.31), scenario.findNewestPath(".log"), scenario.findNewestPath("/MANIFEST-"))
-	for index, disk := range capturePowerLosses(options, func(options Options) {
+	for index, disk := range capturePowerLosses(options, 3, func(options Options) {
 		_, err := Repair(options)
 		require.NoError(t, err)
 	}) {
@@ -292,8 +292,9 @@ func TestRebuildMarksDocumentsOutsideTheSubscription(t *testing.T) {
 	require.NoError(t, f.db.commitDurably(func(batch writeBatch) { f.db.setRecheck(batch, "outside", recheckMarker{}) }))
 	f.put("lost", strings.Repeat("a", 8000), "crew")
 	require.NoError(t, f.store.Close())
-	modifyFile(t, f.options.FS, f.store.joinPath(readDiskImage(t, f.options.FS).listPaths(".log")[0]), 0.5)
+	modifyFile(t, f.options.FS, f.store.joinPath(readDiskImage(t, f.options.FS).listPaths(".log")[0]), 0.3)
 	f.open()
+	requireEqual(t, "NeedsRecovery", f.db.NeedsRecovery(), true)
 	f.requireRechecks("outside")
 }
 

@@ -1,0 +1,79 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/require"
+)
+
+// overwriteLogRecord damages the last commit of id in the log of a stopped node.
+func overwriteLogRecord(t *testing.T, n *cluster.Node, id string) {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(n.Config.Data, "documents", "*.log"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(slices.Max(paths))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(slices.Max(paths), bytes.ReplaceAll(content, []byte(id), make([]byte, len(id))), 0o600))
+}
+
+func getResponseText(t *testing.T, n *cluster.Node, path string) string {
+	t.Helper()
+	response, err := n.Client().Do(t.Context(), http.MethodGet, path, "", nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return string(content)
+}
+
+func TestDamagedLogsAreSalvagedAndReconciled(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	c, fleet := addFleet(t, 1, 0, 1)
+	hub, tablet := fleet.Hubs[0], fleet.Tablets[0]
+	require.NoError(t, c.Start(ctx))
+	documents := []*cluster.TrackedDocument{newDocument("lost-on-hub"), newDocument("lost-on-tablet")}
+	for index, d := range documents {
+		extendDocument(t, d, tablet, "", 1)
+		waitUntilConverged(t, documents[:index+1], hub)
+	}
+	const checkpointPath = "/" + database + "/_local/checkpoint"
+	require.NoError(t, hub.Client().DoJSON(ctx, http.MethodPut, checkpointPath, map[string]any{"session_id": "1", "history": []any{}, "last_seq": 2}, nil))
+	require.NoError(t, hub.Stop(ctx))
+	for index := range 5 {
+		documents = append(documents, newDocument(fmt.Sprint("unsent-", index)))
+		extendDocument(t, documents[len(documents)-1], tablet, "", 1)
+	}
+	require.NoError(t, tablet.Kill())
+	overwriteLogRecord(t, hub, "lost-on-hub")
+	overwriteLogRecord(t, tablet, "lost-on-tablet")
+
+	const problem = "has a damaged record"
+	expectText(t, runOnNode(t, tablet, 7, "check"), problem, "coppice repair")
+	expectText(t, runOnNode(t, hub, 0, "repair"), problem)
+	runOnNode(t, hub, 0, "check")
+	require.NoError(t, c.Start(ctx))
+	waitUntilConverged(t, documents, hub, tablet)
+	if err := hub.Client().DoJSON(ctx, http.MethodGet, checkpointPath, nil, nil); remote.GetStatusCode(err) != http.StatusNotFound {
+		t.Errorf("reading a stock peer's checkpoint: %v, expected status 404", err)
+	}
+
+	crashAndRestart(t, c)
+	for _, n := range c.Nodes() {
+		expectText(t, runOnNode(t, n, 0, "status"), problem)
+		expectText(t, getResponseText(t, n, "/_status"), problem, `"may_have_lost_data":true`)
+		expectText(t, getResponseText(t, n, "/_utils/api/overview"), problem)
+		expectText(t, getResponseText(t, n, "/metrics"), "coppice_storage_damaged 1\n")
+		runOnNode(t, n, 0, "acknowledge-damage")
+		expectText(t, getResponseText(t, n, "/metrics"), "coppice_storage_damaged 0\n")
+	}
+}
