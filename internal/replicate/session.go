@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/portmere/coppice/internal/protocol"
-	"github.com/portmere/coppice/internal/stack"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -120,7 +119,6 @@ func (s *session) run(parent context.Context, conn net.Conn) (Result, error) {
 	var group sync.WaitGroup
 	for _, task := range []func(context.Context) error{s.readMessages, newSender(s).run, newReceiver(s).run} {
 		group.Go(func() {
-			stack.Reserve()
 			err := task(ctx)
 			if errors.Is(err, errWrite) {
 				// The receiver ends the session once it has stored what had arrived.

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/portmere/coppice/internal/cork"
-	"github.com/portmere/coppice/internal/stack"
 )
 
 // refusalConnections is how many connections past the limit are kept to be answered
@@ -43,12 +42,6 @@ type connection struct {
 	isOverLimit    bool
 	isClosed       atomic.Bool
 	holdsSetUpSlot atomic.Bool
-}
-
-// RemoteAddr is the first call of the goroutine in which net/http serves the connection.
-func (c *connection) RemoteAddr() net.Addr {
-	stack.Reserve()
-	return c.Conn.RemoteAddr()
 }
 
 // CloseWrite lets net/http deliver an error response before it resets a connection with unread input.
