@@ -27,6 +27,9 @@ type Attestation struct {
 	History    []string `json:"history"`
 }
 
+// IsSignedBy reports whether Signer is the credential name. It verifies nothing.
+func (a Attestation) IsSignedBy(name string) bool { return a.Signer == credentialPrefix+name }
+
 type attestationClaims struct {
 	jwt.RegisteredClaims
 	Attestation

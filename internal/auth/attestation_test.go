@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/golang-jwt/jwt/v5"
+
 	"github.com/portmere/coppice/internal/require"
 )
 
@@ -80,6 +82,36 @@ func TestRevocationVoidsAttestations(t *testing.T) {
 	require.NoError(t, hub.RevokeKey(keyID))
 	requireInvalidAttestation(t, hub, "orders", byHub)
 	requireInvalidAttestation(t, hub, "orders", byTablet)
+}
+
+func TestTokenHoldsNoAttestationKey(t *testing.T) {
+	hub := openAuthenticator(t, Options{})
+	token := issueToken(t, hub, "tablet-1")
+	if NewAttestationSigner(token, nil) != nil {
+		t.Error("NewAttestationSigner(token, nil) found a key in a new token")
+	}
+	unregistered := NewAttestationSigner(token, ed25519.NewKeyFromSeed(generateSecret()))
+	requireInvalidAttestation(t, hub, "orders", signHistory(t, unregistered, "crew-1"))
+	require.ErrorIs(t, hub.RegisterAttestationKey(requireValidToken(t, hub, token), []byte("short"), nil), ErrInvalidRequest)
+}
+
+func TestTokenWithSeedSignsAndRenewsWithoutIt(t *testing.T) {
+	hub := openAuthenticator(t, Options{})
+	token := issueToken(t, hub, "tablet-1")
+	withSeed, _ := parseUnverified(token)
+	withSeed.AttestationSeed = registerSigner(t, hub, token).privateKey.Seed()
+	unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, withSeed)
+	unsigned.Header["kid"] = hub.signingKeys[0].id
+	token, err := unsigned.SignedString(hub.signingKeys[0].privateKey)
+	require.NoError(t, err)
+
+	_, _, err = hub.VerifyAttestation("orders", signHistory(t, NewAttestationSigner(token, nil), "crew-1"))
+	require.NoError(t, err)
+	renewed, err := hub.Renew(t.Context(), requireValidToken(t, hub, token))
+	require.NoError(t, err)
+	if NewAttestationSigner(renewed.Token, nil) != nil {
+		t.Error("the renewed token still has the seed")
+	}
 }
 
 func TestKeysRegisteredOnTwoHubsBothVerify(t *testing.T) {

@@ -2,7 +2,6 @@ package auth
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"time"
@@ -152,14 +151,13 @@ func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, 
 		enrolledAt = a.addRevocation(batch, previous, false)
 		former = previous.credential.value.listReplacedGrants(credential.Grants, enrolledAt)
 	}
-	seed := generateSecret()
 	addUpdate(batch, previous.credential, credentialRecord{
 		Role: credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt,
-		AttestationKey: ed25519.NewKeyFromSeed(seed)[ed25519.SeedSize:], IssuerKeyID: a.signingKeys[0].id, FormerGrants: former,
+		IssuerKeyID: a.signingKeys[0].id, FormerGrants: former,
 	})
 	return claims{
 		RegisteredClaims: jwt.RegisteredClaims{Subject: credential.Name},
-		Role:             credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt, AttestationSeed: seed,
+		Role:             credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt,
 	}, nil
 }
 

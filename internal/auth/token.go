@@ -54,6 +54,7 @@ func signToken(key signingKey, credential claims, lifetime time.Duration) (Issue
 	now := getCurrentSecond()
 	expiresAt := now.Add(lifetime).Truncate(time.Second)
 	credential.IssuedAt, credential.ExpiresAt = jwt.NewNumericDate(now), jwt.NewNumericDate(expiresAt)
+	credential.AttestationSeed = nil
 	token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, &credential)
 	token.Header["kid"] = key.id
 	signed, err := token.SignedString(key.privateKey)

@@ -101,6 +101,7 @@ func newRootCommand(g *globalOptions) *cobra.Command {
 		newTreeCommand(g),
 		newConflictsCommand(g),
 		newResolveCommand(g),
+		newDiscardCommand(g),
 		newImportCommand(g),
 		newExportCommand(g),
 		newStatusCommand(g),

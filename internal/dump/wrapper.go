@@ -73,8 +73,8 @@ func init() {
 		{required: "results", optional: "last_seq pending", unwrap: (*reader).unwrapLists},
 		{required: "id changes", optional: "seq deleted removed doc", unwrap: (*reader).unwrapRow},
 		{required: "last_seq", optional: "pending"},
-		// _bulk_docs, _find, or a line of pouchdb-dump.
-		{required: "docs", optional: "new_edits bookmark warning execution_stats", unwrap: (*reader).unwrapLists},
+		// _bulk_docs, _find, a line of pouchdb-dump, or the export of a refused document.
+		{required: "docs", optional: "new_edits bookmark warning execution_stats digest", unwrap: (*reader).unwrapLists},
 		// A result of _bulk_get, and a revision in it or in open_revs.
 		{required: "id docs", unwrap: (*reader).unwrapLists, matches: func(r *reader, m members) bool {
 			first := decodeMembers(append(decodeArray(m["docs"]), nil)[0])

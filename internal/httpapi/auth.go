@@ -26,6 +26,7 @@ func listAuthRoutes() []Route {
 	add(post, "/_session", PermissionPublic, (*exchange).postSession)
 	add(remove, "/_session", PermissionPublic, (*exchange).deleteSession)
 	add(post, auth.RenewalPath, PermissionAuthenticated, (*exchange).renewToken)
+	add(post, auth.AttestationKeyPath, PermissionAuthenticated, (*exchange).registerAttestationKey)
 	add(get, auth.WithdrawalsPath, PermissionAuthenticated, (*exchange).getWithdrawalDigest)
 	add(post, auth.WithdrawalsPath, PermissionAuthenticated, (*exchange).postWithdrawals)
 	add(get, "/_credentials", PermissionAdmin, (*exchange).listCredentials)

@@ -59,6 +59,16 @@ func (e *exchange) renewToken() error {
 	return e.sendJSON(http.StatusOK, renewed)
 }
 
+func (e *exchange) registerAttestationKey() error {
+	var request auth.AttestationKeyRequest
+	if err := e.decodeJSON(&request); err != nil {
+		return err
+	}
+	return e.confirmAuthChange(e.server.options.Authenticator.RegisterAttestationKey(e.principal, request.PublicKey, func(token string) error {
+		return e.server.node.ForwardKeyRegistration(e.request.Context(), token, request.PublicKey)
+	}))
+}
+
 func (e *exchange) listKeys() error {
 	keys, err := e.server.options.Authenticator.ListKeys()
 	return e.sendMember(http.StatusOK, "keys", keys, err)

@@ -60,14 +60,16 @@ var routeInputs = map[string]routeInput{
 	"POST /_session":            bodyInput,
 	"POST /_credentials":        bodyInput,
 	"DELETE /_credentials/{id}": {parameters: parameterTypes{"force": newEnumType("true", "false")}},
+	"POST /_attestation_key":    bodyInput,
 	"POST /_withdrawals":        bodyInput,
 	"PUT /_users/{id}":          bodyInput,
 
 	// q, CouchDB's shard count, changes no result.
-	"PUT /{db}":             {parameters: parameterTypes{"partitioned": booleanType, "q": integerType, "n": quorumType}},
-	"DELETE /{db}":          {parameters: parameterTypes{"rev": textType}}, // refused with CouchDB's explanation
-	"PUT /{db}/_revs_limit": bodyInput,
-	"PUT /{db}/_security":   bodyInput,
+	"PUT /{db}":                  {parameters: parameterTypes{"partitioned": booleanType, "q": integerType, "n": quorumType}},
+	"DELETE /{db}":               {parameters: parameterTypes{"rev": textType}}, // refused with CouchDB's explanation
+	"DELETE /{db}/_refused/{id}": {parameters: parameterTypes{"digest": textType}},
+	"PUT /{db}/_revs_limit":      bodyInput,
+	"PUT /{db}/_security":        bodyInput,
 
 	"POST /{db}":                     {parameters: writeParameters, readsBody: true},
 	"GET /{db}/{id}":                 {parameters: readParameters},

@@ -103,6 +103,8 @@ func ListRoutes() []Route {
 		{get, "/{db}/_sync", database, (*exchange).acceptSync, requireExisting},
 		{post, "/{db}/_sync", admin, (*exchange).postSync, requireExisting},
 		{get, "/{db}/_sync_status", admin, (*exchange).getSyncStatus, requireExisting},
+		{get, "/{db}/_refused/{id}", admin, (*exchange).exportRefused, requireExisting},
+		{remove, "/{db}/_refused/{id}", admin, (*exchange).discardRefused, requireExisting},
 		{get, "/{db}/_devices", admin, (*exchange).listDevices, requireExisting},
 		{get, "/{db}/_link", admin, (*exchange).getLink, requireExisting},
 		{put, "/{db}/_link", admin, (*exchange).putLink, requireNothing},

@@ -45,7 +45,7 @@ type serverAttestor struct {
 	node          *Node
 	database      *store.Database
 	authenticator *auth.Authenticator
-	isReplicated  func(documentID string, sequence uint64) bool
+	clientName    string
 }
 
 // newServerAttestor returns nil if the session needs none.
@@ -54,14 +54,15 @@ func (n *Node) newServerAttestor(options *replicate.Options) replicate.Attestor 
 	if authenticator == nil || options.Handle.Access().IsFull() {
 		return nil
 	}
-	return serverAttestor{n, options.Handle.Database(), authenticator, options.IsReplicated}
+	return serverAttestor{n, options.Handle.Database(), authenticator, options.Handle.Access().Name}
 }
 
-// ListAttestations signs the states that only this server holds. The new holder of a reassigned
+// ListAttestations signs the states that the hubs may lack. The new holder of a reassigned
 // document always gets a signature, in case every hub is restored from a backup.
 func (a serverAttestor) ListAttestations(documents []replicate.SentDocument) ([][]byte, error) {
+	replicas := a.node.getReplicas(a.database)
 	return a.node.signHistories(a.database, slices.DeleteFunc(documents, func(document replicate.SentDocument) bool {
-		return (document.HasBasis || !document.IsReassigned) && a.isReplicated(document.ID, document.Sequence)
+		return (document.HasBasis || !document.IsReassigned) && replicas.Covers(document.ID, document.Sequence)
 	}))
 }
 
@@ -81,6 +82,10 @@ func (a serverAttestor) AcceptAttestations(signed [][]byte, isSetAside func(id s
 		}
 		attestation, access, err := a.authenticator.VerifyAttestation(a.database.Name(), candidate)
 		if errors.Is(err, auth.ErrUnauthorized) {
+			// The client's own key may have yet to reach this depot.
+			if claimed.IsSignedBy(a.clientName) {
+				valid = append(valid, candidate)
+			}
 			continue
 		} else if err != nil {
 			return nil, err
@@ -106,7 +111,7 @@ func (n *Node) findSigner(database *store.Database) *auth.AttestationSigner {
 		return authenticator.GetAttestationSigner()
 	}
 	if l := n.getLink(database.Name()); l != nil {
-		return auth.NewAttestationSigner(l.settings.Token, nil)
+		return l.getAttestationSigner()
 	}
 	return nil
 }

@@ -81,12 +81,7 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 		return errors.Join(err, conn.Close())
 	}
 	options.OnHello, options.OnAcknowledgement, options.OnProgress = s.handleHello, s.handleAcknowledgement, s.handleProgress
-	options.IsReplicated = func(documentID string, sequence uint64) bool {
-		if l := n.getLink(name); l != nil {
-			return l.isReplicated(documentID, sequence)
-		}
-		return n.isSingleHub(handle.Database())
-	}
+	n.addReplicas(&options)
 	options.Attestor = n.newServerAttestor(&options)
 	if s.link != nil {
 		s.link.mutex.Lock()

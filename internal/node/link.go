@@ -44,12 +44,14 @@ type link struct {
 	// withdrawalTargets is nil except for a depot's authDatabase. It holds the URL of a hub that has answered.
 	withdrawalTargets chan string
 	// connections tells runRenewals that a server has answered.
-	connections chan struct{}
-	relay       refusalRelay
+	connections  chan struct{}
+	registration keyRegistration
+	relay        refusalRelay
 
-	mutex  sync.Mutex
-	stored storedStatus
-	dirty  bool
+	mutex          sync.Mutex
+	stored         storedStatus
+	dirty          bool
+	replicaTracker replicaTracker
 	// settledLedger is the ledger as of the latest settled acknowledgement, which has no transient refusal.
 	settledLedger uploads.Ledger
 	peerSessions  map[uint64]*peerSession // by the peer's epoch
@@ -67,6 +69,8 @@ type serverGroup struct {
 	server    string
 	progress  replicate.Progress
 	lastError string
+	// interrupt ends the continuous session, which runWithReconnects then restarts.
+	interrupt context.CancelCauseFunc
 	// epoch is that of server. completeTime is the latest replicate.Progress.GetCompleteTime.
 	epoch                    uint64
 	completeTime             time.Time
@@ -217,7 +221,8 @@ func (n *Node) deleteLink(name string) {
 
 func (l *link) runContinuously(group *serverGroup) {
 	client := l.newClient(group, true, nil)
-	err := l.node.runWheneverOnline(l.lifetime, client.RunContinuously, func() { l.recordDisconnection(group) })
+	run := func(ctx context.Context) error { return l.runWithReconnects(ctx, client, group) }
+	err := l.node.runWheneverOnline(l.lifetime, run, func() { l.recordDisconnection(group) })
 	if l.lifetime.Err() == nil {
 		l.node.logger.Error("link stopped", "database", l.settings.Database, "error", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/node/uploads"
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -20,6 +21,8 @@ type storedStatus struct {
 	// that a session sends first; Ledger tells what the servers hold.
 	UploadedSequence uint64         `json:"uploaded_sequence"`
 	Ledger           uploads.Ledger `json:"ledger"`
+	// Replicas decides which removals this node confirms.
+	Replicas protocol.Replicas `json:"replicas"`
 	// SetAside lists some of the SetAsideCount documents that this node has not merged.
 	SetAside      []replicate.SetAside `json:"set_aside"`
 	SetAsideCount int                  `json:"set_aside_count"`

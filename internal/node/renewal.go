@@ -45,6 +45,9 @@ func (l *link) runRenewals(connections <-chan struct{}) {
 		}
 		// Once the renewal is overdue, the interval doubles with each failure.
 		interval := min(max(time.Until(renewalTime).Abs(), minRenewalInterval), maxRenewalInterval)
+		if delay := time.Duration(l.registration.retryDelay.Load()); delay > 0 {
+			interval = min(interval, delay)
+		}
 		select {
 		case <-time.After(interval):
 		case <-connections:
@@ -60,7 +63,12 @@ func (l *link) renewTokenIfDue(ctx context.Context) {
 	defer l.saveToken()
 	token := l.getToken()
 	renewalTime, isToken := auth.GetRenewalTime(token)
-	if !isToken || l.node.httpClient.Clock.EstimateTime().Before(renewalTime) || l.settings.Database == authDatabase {
+	if !isToken || l.settings.Database == authDatabase {
+		return
+	}
+	// A hub that registers keys renews a token without the private key that d3e9d77 put into it.
+	hasObsoleteKey := l.registerKeyIfDue(ctx, token) && auth.NewAttestationSigner(token, nil) != nil
+	if !hasObsoleteKey && l.node.httpClient.Clock.EstimateTime().Before(renewalTime) {
 		return
 	}
 	renewed, err := l.requestRenewal(ctx, token)
@@ -84,14 +92,21 @@ func (l *link) saveToken() {
 	}
 }
 
-// requestRenewal asks the link's servers in order.
 func (l *link) requestRenewal(ctx context.Context, token string) (renewed string, err error) {
-	err = l.node.runOnline(ctx, func(ctx context.Context) error {
+	err = l.callServers(ctx, func(ctx context.Context, serverURL string) (err error) {
+		renewed, err = auth.RequestRenewal(ctx, l.node.httpClient.Client, serverURL, token)
+		return err
+	})
+	return renewed, err
+}
+
+// callServers runs call for the link's servers in order, until it succeeds.
+func (l *link) callServers(ctx context.Context, call func(ctx context.Context, serverURL string) error) error {
+	return l.node.runOnline(ctx, func(ctx context.Context) error {
 		var failures []error
 		for _, serverURL := range slices.Concat(l.settings.Upstreams, l.settings.Peers) {
 			attempt, cancel := context.WithTimeout(ctx, renewalTimeout)
-			var failure error
-			renewed, failure = auth.RequestRenewal(attempt, l.node.httpClient.Client, serverURL, token)
+			failure := call(attempt, serverURL)
 			cancel()
 			if failure == nil {
 				return nil
@@ -100,7 +115,6 @@ func (l *link) requestRenewal(ctx context.Context, token string) (renewed string
 		}
 		return errors.Join(failures...)
 	})
-	return renewed, err
 }
 
 // ForwardRenewal has the servers from which this node gets its revocations renew the token of

@@ -6,14 +6,14 @@ import (
 	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
-	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
 
 // uploadRecorder enters the events of one session with an upstream or peer into the link's ledger.
 type uploadRecorder struct {
 	link *link
-	// epoch is the server's, from recordHello on.
+	// peer and epoch are the server's, from recordHello on.
+	peer  *protocol.Hello
 	epoch uint64
 }
 
@@ -28,7 +28,7 @@ func (r *uploadRecorder) update(change func(*storedStatus)) {
 
 // recordHello takes the redacted serverURL, or "" for a session that the peer opened.
 func (r *uploadRecorder) recordHello(serverURL string, peer *protocol.Hello) {
-	r.epoch = peer.Epochs[len(peer.Epochs)-1].ID
+	r.peer, r.epoch = peer, peer.Epochs[len(peer.Epochs)-1].ID
 	r.update(func(stored *storedStatus) {
 		stored.Ledger = stored.Ledger.AddHello(serverURL, peer.Epochs)
 		if !(peer.Capabilities &^ r.link.node.options.Tuning.DisabledCapabilities).Has(protocol.CapabilityNotices) {
@@ -51,6 +51,7 @@ func (r *uploadRecorder) recordSubscribe(position uint64) {
 }
 
 func (r *uploadRecorder) recordAcknowledgement(m *protocol.Acknowledgement) {
+	r.link.recordReplicas(r.peer, m)
 	r.update(func(stored *storedStatus) {
 		stored.UploadedSequence = max(stored.UploadedSequence, m.Through)
 		if stored.Ledger = stored.Ledger.AddAcknowledgement(r.epoch, m); m.Settled {
@@ -80,14 +81,6 @@ func (l *link) getLedger() uploads.Ledger {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.stored.Ledger
-}
-
-// isReplicated tells whether another node durably holds the document as of sequence.
-func (l *link) isReplicated(documentID string, sequence uint64) bool {
-	return slices.ContainsFunc(l.getLedger(), func(r uploads.Record) bool {
-		return sequence <= r.Through && r.UnmergedCount == len(r.Unmerged) &&
-			!slices.ContainsFunc(r.Unmerged, func(entry replicate.SetAside) bool { return entry.ID == documentID })
-	})
 }
 
 // relayRefusals tells this node's clients of the refusals in settledLedger.

@@ -26,7 +26,7 @@ const (
 var requiredLevels = map[level][]string{
 	levelAnonymous: {"GET /", "GET /_up", "GET,POST,DELETE /_session", "GET /_utils/{path}"},
 	levelAuthenticated: {
-		"GET /_uuids", "GET /_all_dbs", "POST /_renew",
+		"GET /_uuids", "GET /_all_dbs", "POST /_renew", "POST /_attestation_key",
 		"GET,POST /_withdrawals", // These also need the grant to read _auth.
 		// Not implemented: these answer 501 without touching a database.
 		"* /{db}/_find", "* /{db}/_explain", "* /{db}/_index/{path}", "* /{db}/_temp_view", "* /{db}/_partition/{path}",
@@ -46,6 +46,7 @@ var requiredLevels = map[level][]string{
 		"GET /_status", "GET /_utils/api/{path}", "GET /_active_tasks", "POST /_replicate", "PUT /_online", "POST /_acknowledge_damage", "GET /_backup", "GET /metrics", "GET /_debug/pprof/{path}",
 		"PUT,DELETE /{db}", "PUT /{db}/_revs_limit", "PUT /{db}/_security", "POST /{db}/_compact", "POST /{db}/_view_cleanup",
 		"POST /{db}/_sync", "GET /{db}/_sync_status", "GET /{db}/_devices", "GET,PUT,DELETE /{db}/_link", "POST /{db}/_override_recovery",
+		"GET,DELETE /{db}/_refused/{id}",
 		"GET,POST /_credentials", "DELETE /_credentials/{id}", "GET,POST /_keys", "DELETE /_keys/{id}", "GET /_users", "PUT,DELETE /_users/{id}",
 	},
 }

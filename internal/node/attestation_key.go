@@ -1,0 +1,111 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/notify"
+)
+
+const (
+	attestationKeyKey = "link/attestation-key"
+	// maxRegistrationDelay bounds the doubling delay that keeps an unreachable or older hub from costing every sync a request.
+	maxRegistrationDelay = 10 * time.Minute
+)
+
+// storedAttestationKey is the key with which a depot or tablet signs attestations. It is never sent.
+type storedAttestationKey struct {
+	Seed [ed25519.SeedSize]byte `json:"seed"`
+	// RegisteredToken is the SHA-256 of the token with which a hub last recorded the public key, or zero.
+	RegisteredToken [sha256.Size]byte `json:"registered_token"`
+}
+
+// keyRegistration is what a link remembers of its attestation key until it stops.
+type keyRegistration struct {
+	// A link that signs registers its key again, in case the hubs were restored from an earlier backup.
+	hasSigned, hasRegistered atomic.Bool
+	// retryDelay is a time.Duration, and 0 unless the last attempt failed. nextAttempt is in Unix nanoseconds.
+	retryDelay, nextAttempt atomic.Int64
+	generate                sync.Once
+	newSeed                 [ed25519.SeedSize]byte
+}
+
+// loadAttestationKey generates the key of a link with a token, unless it has one.
+func (l *link) loadAttestationKey() (key storedAttestationKey, err error) {
+	if found, err := readJSON(l.database, attestationKeyKey, &key); found || err != nil {
+		return key, err
+	}
+	// Concurrent callers store the same seed.
+	l.registration.generate.Do(func() { _, _ = rand.Read(l.registration.newSeed[:]) }) // Read never fails.
+	key.Seed = l.registration.newSeed
+	return key, l.database.PutMetadata(encodeMetadata(attestationKeyKey, key))
+}
+
+// getAttestationSigner returns nil if the link has no token, or no key can be stored. What it signs
+// before the key is registered becomes valid then.
+func (l *link) getAttestationSigner() *auth.AttestationSigner {
+	if auth.GetRole(l.settings.Token) == "" {
+		return nil
+	}
+	if !l.registration.hasSigned.Swap(true) {
+		notify.Send(l.connections)
+	}
+	key, err := l.loadAttestationKey()
+	if embedded := auth.NewAttestationSigner(l.settings.Token, nil); err != nil || embedded != nil && key.RegisteredToken == [sha256.Size]byte{} {
+		return embedded
+	}
+	return auth.NewAttestationSigner(l.settings.Token, ed25519.NewKeyFromSeed(key.Seed[:]))
+}
+
+// registerKeyIfDue registers the key once for each token. It returns false while that is outstanding.
+func (l *link) registerKeyIfDue(ctx context.Context, token string) (isRegistered bool) {
+	if l.node.options.Role == RoleHub && auth.GetRole(token) == auth.RoleHub {
+		return true // It signs with its signing key.
+	}
+	state, digest := &l.registration, sha256.Sum256([]byte(token))
+	if time.Now().UnixNano() < state.nextAttempt.Load() {
+		return false
+	}
+	key, err := l.loadAttestationKey()
+	if err == nil && key.RegisteredToken == digest && (state.hasRegistered.Load() || !state.hasSigned.Load()) {
+		return true
+	}
+	if err == nil {
+		err = l.requestKeyRegistration(ctx, token, ed25519.NewKeyFromSeed(key.Seed[:])[ed25519.SeedSize:])
+	}
+	if key.RegisteredToken = digest; err == nil {
+		err = l.database.PutMetadata(encodeMetadata(attestationKeyKey, key))
+	}
+	if state.hasRegistered.Store(err == nil); err == nil {
+		state.retryDelay.Store(0)
+	} else if ctx.Err() == nil && !errors.Is(err, ErrOffline) {
+		delay := min(max(2*time.Duration(state.retryDelay.Load()), minRenewalInterval), maxRegistrationDelay)
+		state.retryDelay.Store(int64(delay))
+		state.nextAttempt.Store(time.Now().Add(delay).UnixNano())
+		l.node.logger.Debug("the attestation key is not registered yet", "database", l.settings.Database, "error", err)
+	}
+	return err == nil
+}
+
+func (l *link) requestKeyRegistration(ctx context.Context, token string, publicKey []byte) error {
+	return l.callServers(ctx, func(ctx context.Context, serverURL string) error {
+		return auth.RequestKeyRegistration(ctx, l.node.httpClient.Client, serverURL, token, publicKey)
+	})
+}
+
+// ForwardKeyRegistration has the servers from which this node gets its revocations register the
+// attestation key of one of its clients.
+func (n *Node) ForwardKeyRegistration(ctx context.Context, token string, publicKey []byte) error {
+	l := n.getLink(authDatabase)
+	if l == nil {
+		return ErrNoLink
+	}
+	return l.requestKeyRegistration(ctx, token, publicKey)
+}

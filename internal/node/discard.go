@@ -1,0 +1,114 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// ErrNotRefused reports a document that is not listed as refused. It wraps store.ErrNotFound.
+var ErrNotRefused = fmt.Errorf("%w among those that the upstream has refused", store.ErrNotFound)
+
+var errReconnect = errors.New("a document was discarded")
+
+const (
+	// reconnectTimeout bounds how long a discard waits for the continuous session to settle again.
+	reconnectTimeout      = 10 * time.Second
+	reconnectPollInterval = 10 * time.Millisecond
+)
+
+// findRefused returns the link that cannot upload the document id.
+func (n *Node) findRefused(database, id string) (*link, error) {
+	status, err := n.SyncStatus(database)
+	if err != nil {
+		return nil, err
+	}
+	isRefused := slices.ContainsFunc(status.Refused, func(entry replicate.SetAside) bool { return entry.ID == id }) ||
+		slices.Contains(status.SetAside, replicate.SetAside{ID: id, Reason: store.ErrDiscardedUpstream.Error()})
+	if l := n.getLink(database); isRefused && l != nil {
+		return l, nil
+	}
+	return nil, ErrNotRefused
+}
+
+// ExportRefused writes a refused document as store.Handle.ExportLeaves does, and returns the digest that DiscardRefused takes.
+func (n *Node) ExportRefused(database, id string, w io.Writer) (digest string, err error) {
+	l, err := n.findRefused(database, id)
+	if err != nil {
+		return "", err
+	}
+	exported, err := l.database.WithAccess(store.FullAccess).WithHidden().ExportLeaves(id, w)
+	return store.FormatDigest(exported), err
+}
+
+// DiscardRefused discards the exported state of a refused document, and syncs to get the upstream's.
+// If no upstream is reachable, a later sync gets it.
+func (n *Node) DiscardRefused(ctx context.Context, database, id, digest string) error {
+	exported, err := strconv.ParseUint(digest, 16, 64)
+	if err != nil {
+		return fmt.Errorf("%w: digest is %.32q, expected the member \"digest\" with which the export ends", store.ErrInvalidArgument, digest)
+	}
+	l, err := n.findRefused(database, id)
+	if err == nil {
+		err = l.database.Discard(id, revtree.Digest(exported))
+	}
+	if err != nil {
+		return err
+	}
+	n.logger.Info("discarded a refused document", "database", database, "document", id)
+	_, _ = l.syncOnce(ctx, nil) // The link records a failure, and the discard stands.
+	l.reconnect(ctx)
+	holdings, err := l.database.WithAccess(store.FullAccess).CompareOffers([]store.Offer{{ID: id, Digest: revtree.Digest(exported)}})
+	if err == nil && holdings[0].Equal {
+		return fmt.Errorf("%w: the upstream holds the discarded state and has returned it; discard it there first", ErrIncomplete)
+	}
+	return err
+}
+
+// reconnect replaces the continuous sessions, and waits until the new ones have settled. A server
+// asks for a refused document at the start of a session, but only once a minute during it.
+func (l *link) reconnect(ctx context.Context) {
+	var interrupted []*serverGroup
+	l.mutex.Lock()
+	for _, group := range l.groups {
+		if group.connected && group.interrupt != nil {
+			group.interrupt(errReconnect)
+			group.interrupt, interrupted = nil, append(interrupted, group)
+		}
+	}
+	l.mutex.Unlock()
+	isPending := func(group *serverGroup) bool {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		return group.interrupt == nil || !group.progress.Pull.Settled || !group.progress.Push.Settled
+	}
+	ctx, cancel := context.WithTimeout(ctx, reconnectTimeout)
+	defer cancel()
+	for ctx.Err() == nil && l.lifetime.Err() == nil && slices.ContainsFunc(interrupted, isPending) {
+		time.Sleep(reconnectPollInterval)
+	}
+}
+
+// runWithReconnects is client.RunContinuously, which it restarts after each call of reconnect.
+func (l *link) runWithReconnects(ctx context.Context, client *replicate.Client, group *serverGroup) error {
+	for isRestart := false; ; isRestart = true {
+		attempt, interrupt := context.WithCancelCause(ctx)
+		l.mutex.Lock()
+		if group.interrupt = interrupt; isRestart {
+			group.progress = replicate.Progress{}
+		}
+		l.mutex.Unlock()
+		err := client.RunContinuously(attempt)
+		if interrupt(nil); !errors.Is(err, errReconnect) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package node
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/portmere/coppice/internal/protocol"
+)
+
+// The hub is always ahead of its peer, so it never confirms the acknowledgement that it is sending.
+func TestReplicasAdvanceBehindABusyHub(t *testing.T) {
+	var tracker replicaTracker
+	for _, step := range []struct {
+		epoch, through, stored, replicated uint64
+		isFeedComplete                     bool
+		expected                           uint64
+	}{
+		{1, 10, 100, 90, true, 0},
+		{1, 20, 200, 99, true, 0},
+		{1, 30, 300, 250, true, 10},
+		{1, 40, 400, 400, false, 0},
+		{2, 50, 500, 450, true, 0},
+		{2, 50, 500, 500, true, 50},
+	} {
+		hub := &protocol.Hello{Role: string(RoleHub), Epochs: []protocol.Epoch{{ID: step.epoch}}}
+		actual, isProven := tracker.advance(false, hub, &protocol.Acknowledgement{
+			Through: step.through, FeedComplete: step.isFeedComplete, SetAside: []protocol.SetAside{{ID: "refused"}}, SetAsideCount: 1,
+			Report: &protocol.ReplicaReport{StoredSequence: step.stored, Replicas: protocol.Replicas{Sequence: step.replicated, Excluded: []string{"deferred"}}},
+		})
+		expected := protocol.Replicas{Sequence: step.expected, Excluded: []string{"deferred", "refused"}}
+		if isProven != (step.expected > 0) || isProven && !reflect.DeepEqual(actual, expected) {
+			t.Errorf("advance(%+v) = %+v, %v, expected %+v", step, actual, isProven, expected)
+		}
+	}
+}
