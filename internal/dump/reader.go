@@ -21,8 +21,8 @@ import (
 const (
 	// MaxDocumentBytes limits one document or row with its inline attachments. An export has no limit.
 	MaxDocumentBytes = 60 << 20
-	// readAheadBytes bounds the input that the decoder holds beyond its position.
-	readAheadBytes = 8 << 10
+	// getLine scans the input that the decoder holds beyond its position, so reads are short unless a value is long.
+	minReadBytes, maxReadBytes = 8 << 10, 256 << 10
 )
 
 var errTooLarge = fmt.Errorf("one document or row exceeds %d bytes", MaxDocumentBytes)
@@ -68,7 +68,7 @@ func (s *source) Read(buffer []byte) (length int, err error) {
 		s.err = errTooLarge
 	}
 	if s.err == nil {
-		length, s.err = s.input.Read(buffer[:min(len(buffer), readAheadBytes)])
+		length, s.err = s.input.Read(buffer[:min(len(buffer), max(s.byteCount, minReadBytes), maxReadBytes)])
 	}
 	s.byteCount += length
 	s.lineBreakCount += countLineBreaks(buffer[:length])
@@ -96,7 +96,7 @@ type element struct {
 // Read visits the documents of input, which is UTF-8, in order and updates summary as it goes. It stops
 // at the first invalid one with an *Error. Its memory is bounded by the largest document.
 func Read(input io.Reader, summary *Summary, visit func(Record) error) error {
-	r := &reader{source: source{input: bufio.NewReaderSize(input, 256<<10)}, summary: summary, visit: visit}
+	r := &reader{source: source{input: bufio.NewReaderSize(input, maxReadBytes)}, summary: summary, visit: visit}
 	r.decoder = jsontext.NewDecoder(&r.source)
 	for {
 		var err error

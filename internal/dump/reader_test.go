@@ -132,7 +132,7 @@ func TestEndlessWrapperIsStreamed(t *testing.T) {
 }
 
 func TestEndlessDocumentIsRefused(t *testing.T) {
-	_, _, err := describeRecords(io.MultiReader(strings.NewReader("{}\n"+`{"_id":"`), &repeatingReader{text: strings.Repeat("x", 1<<16)}))
+	_, _, err := describeRecords(io.MultiReader(strings.NewReader("{}\n"+`{"_id":"`), &repeatingReader{text: strings.Repeat("x", maxReadBytes)}))
 	if !errors.Is(err, errTooLarge) || !strings.HasPrefix(err.Error(), "line 2: ") {
 		t.Errorf("error = %v, expected errTooLarge for line 2", err)
 	}
