@@ -8,7 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate"
@@ -82,18 +82,7 @@ func (m *Metrics) newHandler(n *node.Node) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(m.fsyncSeconds, m.catchUpSeconds, m.requestSeconds, m.certificateExpiry, nodeCollector{n},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	// promhttp would link the protobuf encoders, which every tablet keeps resident (journal/tablet-memory.md).
-	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		families, err := registry.Gather()
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusInternalServerError)
-			return
-		}
-		w.Header().Set("Content-Type", string(expfmt.NewFormat(expfmt.TypeTextPlain)))
-		for _, family := range families {
-			_, _ = expfmt.MetricFamilyToText(w, family) // fails only if the client is gone
-		}
-	})
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 
 // nodeCollector reads the node's counters at each scrape. It is an unchecked collector.
