@@ -18,9 +18,10 @@ import (
 )
 
 type databaseInfo struct {
-	DocumentCount  int64 `json:"doc_count"`
-	ConflictCount  int64 `json:"conflict_count"`
-	CompactRunning bool  `json:"compact_running"`
+	DocumentCount  int64    `json:"doc_count"`
+	ConflictCount  int64    `json:"conflict_count"`
+	CompactRunning bool     `json:"compact_running"`
+	Warnings       []string `json:"warnings"`
 	Sizes          struct {
 		File int64 `json:"file"`
 	} `json:"sizes"`
@@ -42,6 +43,7 @@ type databaseStatus struct {
 	Documents *int64           `json:"documents,omitzero"`
 	Conflicts *int64           `json:"conflicts,omitzero"`
 	DiskBytes *int64           `json:"disk_bytes,omitzero"`
+	Warnings  []string         `json:"warnings,omitempty"`
 	Sync      *node.SyncStatus `json:"sync,omitzero"` // absent without a link
 }
 
@@ -110,6 +112,7 @@ func getDatabaseStatus(ctx context.Context, c *client.Client, database string) (
 	status := databaseStatus{Database: database}
 	if info, err := getDatabaseInfo(ctx, c, database); err == nil {
 		status.Documents, status.Conflicts, status.DiskBytes = &info.DocumentCount, &info.ConflictCount, &info.Sizes.File
+		status.Warnings = info.Warnings
 	} else if remote.GetStatusCode(err) != http.StatusServiceUnavailable {
 		return status, err
 	}
@@ -134,6 +137,9 @@ func (d databaseStatus) listRows() (rows [][]any) {
 		addRow("documents", *d.Documents)
 		addRow("conflicts", *d.Conflicts)
 		addRow("disk", formatBytes(*d.DiskBytes))
+	}
+	for _, warning := range d.Warnings {
+		addRow("warning", warning)
 	}
 	s := d.Sync
 	if s == nil {

@@ -26,6 +26,7 @@ func TestImportKeepsTheRevisionsOfAnExport(t *testing.T) {
 	expectText(t, importText(0, listing), `{"imported":4,"refused":0,"without_history":2,"omitted":1}`, `line 4: document "_design/rules": validate_doc_update`)
 	expectText(t, runOnNode(t, hub, 0, "get", database, "photo"), `"_rev": "1-a"`, "text/plain")
 	expectText(t, runOnNode(t, hub, 0, "tree", database, "gone"), "3-c  (deleted)")
+	expectText(t, runOnNode(t, hub, 0, "status"), "validate_doc_update of _design/rules")
 	feed := getChangeFeed(t, hub)
 	expectText(t, importText(0, listing), `"unchanged":4`)
 	if actual := getChangeFeed(t, hub); actual != feed {
