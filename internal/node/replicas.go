@@ -88,7 +88,5 @@ func (n *Node) getReplicas(database *store.Database) protocol.Replicas {
 // addReplicas lets an incoming session confirm removals.
 func (n *Node) addReplicas(options *replicate.Options) {
 	database := options.Handle.Database()
-	options.IsReplicated = func(documentID string, sequence uint64) bool {
-		return new(n.getReplicas(database)).Covers(documentID, sequence)
-	}
+	options.GetReplicas = func() protocol.Replicas { return n.getReplicas(database) }
 }

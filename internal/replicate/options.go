@@ -27,9 +27,8 @@ type Options struct {
 	OnAcknowledgement func(*protocol.Acknowledgement)
 	// OnProgress reports every change of progress. Calls are serialized.
 	OnProgress func(Progress)
-	// IsReplicated tells whether a second node durably holds the document as of sequence,
-	// which permits the peer to drop it.
-	IsReplicated func(documentID string, sequence uint64) bool
+	// GetReplicas tells which states the hubs hold, which permits the peer to drop them.
+	GetReplicas func() protocol.Replicas
 	StatusCallbacks
 	// Attestor may be nil.
 	Attestor Attestor

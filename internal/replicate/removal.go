@@ -11,8 +11,9 @@ import (
 // encodeRemoval confirms the removal in transfer if the hubs hold its state.
 func (s *session) encodeRemoval(documentID string, transfer *store.Transfer) protocol.Document {
 	removal := *transfer.Removal
-	if !removal.Confirmed && transfer.Retained && s.options.IsReplicated != nil {
-		removal.Confirmed = s.options.IsReplicated(documentID, transfer.Sequence)
+	if !removal.Confirmed && transfer.Retained && s.options.GetReplicas != nil {
+		replicas := s.options.GetReplicas()
+		removal.Confirmed, removal.IsSingleCopy = replicas.Covers(documentID, transfer.Sequence), replicas.IsSingleCopy
 	}
 	return protocol.Document{
 		Kind: protocol.KindRemoval, Summary: removal.Summary, Channels: removal.Channels, Confirmed: removal.Confirmed,
@@ -39,7 +40,6 @@ const (
 type replicaReports struct {
 	reportTimer <-chan time.Time
 	reportDelay time.Duration
-	getReplicas func() protocol.Replicas
 }
 
 // addReplicaReport completes a new acknowledgement. A tablet has no clients, and needs no report.
@@ -48,8 +48,8 @@ func (r *receiver) addReplicaReport(message *protocol.Acknowledgement) {
 		return
 	}
 	message.FeedComplete = r.feedComplete
-	if r.getReplicas != nil && !r.local.Peer && r.peer.Role != tabletRole && r.peer.ReplicaID != 0 {
-		message.Report = &protocol.ReplicaReport{StoredSequence: r.database.DurableSequence(), Replicas: r.getReplicas()}
+	if r.options.GetReplicas != nil && !r.local.Peer && r.peer.Role != tabletRole && r.peer.ReplicaID != 0 {
+		message.Report = &protocol.ReplicaReport{StoredSequence: r.database.DurableSequence(), Replicas: r.options.GetReplicas()}
 		r.scheduleReport(message.Report, minReportDelay)
 	}
 }
@@ -63,7 +63,7 @@ func (r *receiver) scheduleReport(sent *protocol.ReplicaReport, delay time.Durat
 
 // repeatReport sends the last acknowledgement again if the Replicas have changed.
 func (r *receiver) repeatReport() error {
-	report := &protocol.ReplicaReport{StoredSequence: r.sent.Report.StoredSequence, Replicas: r.getReplicas()}
+	report := &protocol.ReplicaReport{StoredSequence: r.sent.Report.StoredSequence, Replicas: r.options.GetReplicas()}
 	if r.scheduleReport(report, min(2*r.reportDelay, maxReportDelay)); reflect.DeepEqual(report, r.sent.Report) {
 		return nil
 	}

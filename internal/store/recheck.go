@@ -76,11 +76,6 @@ func (d *Database) markPending(id string) error {
 	})
 }
 
-// ListRechecks is ListDueRechecks for an upstream whose epoch is unknown.
-func (d *Database) ListRechecks(afterID string, limit int) ([]string, error) {
-	return d.ListDueRechecks(0, afterID, limit)
-}
-
 // ListDueRechecks returns up to limit ids above afterID, in order, that the sync layer must request
 // from the upstream with epoch: documents outside the subscription, pending removals, documents
 // that replaced a stub, and corrupt documents. A limit of zero is unlimited.

@@ -1,0 +1,156 @@
+package node_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+func (m *member) setLink(channel string, upstreams ...string) {
+	m.fleet.t.Helper()
+	link := node.Link{Database: databaseName, Upstreams: buildURLs(upstreams...), Channels: strings.Fields(channel), Manual: m.role == node.RoleTablet}
+	require.NoError(m.fleet.t, m.SetLink(link))
+}
+
+func TestDepotsThatListEachOtherAreNoHolders(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		a, b := f.addHubPair()
+		wide := f.add("wide", node.RoleDepot, node.Link{Upstreams: buildURLs("hub-a"), Channels: []string{"crew", "other"}})
+		narrow := f.add("narrow", node.RoleDepot, node.Link{Upstreams: buildURLs("wide"), Channels: []string{"crew"}})
+		tablet := f.addTablet("tablet", "crew", "narrow")
+		a.edit("order", "crew")
+		waitUntilQuiescent()
+		tablet.sync()
+
+		wide.setLink("crew other", "narrow")
+		tablet.edit("order", "other")
+		tablet.sync()
+		waitUntilQuiescent()
+		tablet.sync()
+		wide.requireGenerations("order", 2)
+		narrow.requireHidden("order", true)
+		tablet.requireHidden("order", true)
+
+		b.stop()
+		wide.restartFrom(vfs.NewCrashableMem(), node.Link{Database: databaseName, Upstreams: buildURLs("hub-a"), Channels: []string{"crew", "other"}})
+		waitUntilQuiescent()
+		a.requireGenerations("order", 2)
+		narrow.requireHidden("order", true)
+
+		b.start()
+		waitUntilQuiescent()
+		tablet.sync()
+		narrow.requireHidden("order", false)
+		tablet.requireHidden("order", false)
+	})
+}
+
+func TestConfirmationPassesThroughDepotsThatKeepTheDocument(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		a, b := f.addHubPair()
+		for name, upstream := range map[string]string{"near": "far", "far": "hub-a"} {
+			f.add(name, node.RoleDepot, node.Link{Upstreams: buildURLs(upstream), Channels: []string{"crew", "other"}})
+		}
+		tablet := f.addTablet("tablet", "crew", "near")
+		a.edit("order", "crew")
+		waitUntilQuiescent()
+		tablet.sync()
+		b.stop()
+		a.edit("order", "other")
+		waitUntilQuiescent()
+		tablet.sync()
+		tablet.requireHidden("order", true)
+		b.start()
+		waitUntilQuiescent()
+		tablet.sync()
+		tablet.requireHidden("order", false)
+	})
+}
+
+func TestStaleHubDoesNotReturnAReassignedDocumentPermanently(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		a, b := f.addHubPair()
+		tablet := f.addTablet("tablet", "crew", "hub-a", "hub-b")
+		for _, channel := range []string{"crew", "other"} {
+			a.edit("order", channel)
+			waitUntilQuiescent()
+			tablet.sync()
+		}
+		a.edit("order", "crew")
+		waitUntilQuiescent()
+		b.stop()
+		a.edit("order", "other")
+		tablet.sync()
+		tablet.requireHidden("order", false)
+
+		a.stop()
+		b.start()
+		waitUntilQuiescent()
+		tablet.sync()
+		tablet.requireGenerations("order", 3)
+		a.start()
+		waitUntilQuiescent()
+		tablet.sync()
+		tablet.requireHidden("order", false)
+	})
+}
+
+func TestHiddenDocumentReturnsIfItsReassignmentIsLost(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		a, b := f.addHubPair()
+		tablet := f.addTablet("tablet", "crew", "hub-b", "hub-a")
+		a.edit("order", "crew")
+		waitUntilQuiescent()
+		tablet.sync()
+		b.stop()
+		a.edit("order", "other")
+		tablet.sync()
+		tablet.requireHidden("order", true)
+		a.stop()
+		b.start()
+		waitUntilQuiescent()
+		tablet.sync()
+		tablet.requireGenerations("order", 1)
+	})
+}
+
+func TestOwnEditsOutlastARestoreOfTheSingleHub(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		tablet := f.addTablet("tablet", "crew", "hub")
+		hub.edit("own", "crew")
+		hub.edit("pulled", "crew")
+		tablet.sync()
+		backup := hub.copyDisk()
+		info, release, err := tablet.getDatabase().PutBlob(strings.NewReader("pixels"))
+		require.NoError(t, err)
+		tablet.edit("own", "archive", revtree.Attachment{Name: "photo", ContentType: "image/jpeg", Length: info.Length, SHA256: info.SHA256, MD5: info.MD5})
+		release()
+		hub.edit("pulled", "archive")
+		tablet.sync()
+		tablet.sync()
+		tablet.requireHidden("own", true)
+		tablet.requireHidden("pulled", false)
+		if total := tablet.sync().Pull.Total; total != 0 {
+			t.Errorf("a sync during the retention requested %d documents, expected 0", total)
+		}
+
+		time.Sleep(store.OwnEditRetention - time.Hour)
+		tablet.sync()
+		hub.restartFrom(backup)
+		tablet.sync()
+		tablet.sync()
+		hub.requireGenerations("own", 2)
+		tablet.requireHidden("own", true)
+		time.Sleep(store.OwnEditRetention)
+		tablet.sync()
+		tablet.requireHidden("own", false)
+	})
+}
