@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -187,6 +188,33 @@ func TestCatchUpFinishesOnShortConnections(t *testing.T) {
 	}
 }
 
+func TestEveryConnectionDeliversDocuments(t *testing.T) {
+	runInBothDirections(t, "first included", func(t *testing.T, getEnds func(*resumeFixture) (*member, *member)) {
+		runResumeTest(t, func(f *resumeFixture) {
+			source, target := getEnds(f)
+			f.writeDocuments(source, 2500, 100, 0)
+			link, counts := f.useSlowLink(connectionBudgetBytes), []uint64(nil)
+			link.onConnection = func() { counts = append(counts, target.getDatabase().Info().DocumentCount) }
+			f.tablet.sync()
+			if len(counts) < 10 || len(slices.Compact(slices.Clone(counts))) != len(counts) {
+				f.t.Errorf("the document counts at the start of each connection are %v, expected at least 10 different ones", counts)
+			}
+		})
+	})
+}
+
+func TestCleanCatchUpTakesThreeRoundTrips(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		f.writeDocuments(f.hub, 1500, 100, 0)
+		f.writeDocuments(f.tablet, 500, 1000, 0)
+		f.link.Store(&unreliableLink{bytesPerSecond: 1e9, roundTrip: time.Second})
+		// One is for the Hello, which this dial does not deliver.
+		if duration := f.tablet.sync().Duration(); duration > 3100*time.Millisecond {
+			f.t.Errorf("the catch-up took %v of simulated time, expected 3 round trips of 1 s", duration)
+		}
+	})
+}
+
 func TestSmallContentOvertakesLargeContent(t *testing.T) {
 	for name, budgetBytes := range map[string]int64{"resets": connectionBudgetBytes, "no resets": 0} {
 		runInBothDirections(t, name, func(t *testing.T, getEnds func(*resumeFixture) (*member, *member)) {
@@ -252,7 +280,10 @@ func TestTransferContinuesAcrossCrashesOfEitherEnd(t *testing.T) {
 				}
 			}
 			f.requireConverged()
-			f.t.Logf("%d crashes, %d bytes", crashCount, link.deliveredBytes.Load())
+			const contentBytes = 600_000
+			if byteCount := link.deliveredBytes.Load(); crashCount < 5 || byteCount > contentBytes+crashCount*maxWasteBytes {
+				f.t.Errorf("%d bytes were delivered with %d crashes, expected %d and at most %d for each", byteCount, crashCount, contentBytes, maxWasteBytes)
+			}
 		})
 	})
 }

@@ -12,14 +12,17 @@ type unreliableLink struct {
 	bytesPerSecond int
 	roundTrip      time.Duration
 	// budgetBytes, unless 0, resets a connection that has delivered this much in both directions together.
-	budgetBytes int64
+	budgetBytes  int64
+	onConnection func()
 
 	connectionCount, deliveredBytes atomic.Int64
 }
 
 // relayConnection returns a connection that reaches server through the link.
 func (l *unreliableLink) relayConnection(server net.Conn) net.Conn {
-	l.connectionCount.Add(1)
+	if l.connectionCount.Add(1); l.onConnection != nil {
+		l.onConnection()
+	}
 	client, relay := net.Pipe()
 	ctx, reset := context.WithCancel(context.Background())
 	context.AfterFunc(ctx, func() { _, _ = relay.Close(), server.Close() })

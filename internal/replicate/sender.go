@@ -51,6 +51,8 @@ type sender struct {
 	// unscannedCount estimates the offers beyond cursors.
 	unscannedCount int
 	offeredBytes   int
+	// expectsRequests tells that the peer lacks most of what is offered: it has a checkpoint, or is empty.
+	expectsRequests bool
 	// hasUnsentEdits tells that sendOfflineEdits has left some to the offers.
 	hasUnsentEdits bool
 
@@ -214,11 +216,11 @@ func (s *sender) sendBulk(ctx context.Context) (hasSent bool, err error) {
 	// A request that followed many offline edits into the socket would wait for all of them.
 	awaitsRequest := s.hasUnsentEdits && s.local.Receives && (!s.hasRequestedFeed.Load() || len(s.outbox) > 0)
 	hasDocuments := len(s.requests)+len(s.queuedFrames) > 0 && (isOpen || !s.isResumed) && !awaitsRequest
-	expectsRequests := s.isResumed && s.connection.bytesWritten.Load() < startBytes && len(s.unansweredPages) > 0
+	expectsDocuments := s.isResumed && s.connection.bytesWritten.Load() < startBytes && len(s.unansweredPages) > 0
 	switch stream, hasFetches := s.selectStream(); {
 	case isOpen && len(s.fetches[smallStream]) > 0:
 		return true, s.sendChunk(ctx, smallStream)
-	case isOpen && hasFetches && (s.chunkCredit >= 0 || !hasDocuments && !expectsRequests):
+	case isOpen && hasFetches && (s.chunkCredit >= 0 || !hasDocuments && !expectsDocuments):
 		return true, s.sendChunk(ctx, stream)
 	case hasDocuments:
 		return true, s.sendDocuments(ctx)

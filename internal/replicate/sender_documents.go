@@ -107,7 +107,7 @@ func (s *sender) encodeDocuments(ctx context.Context, batch *documentBatch, requ
 func (s *sender) readDocuments(batch *documentBatch, requests []store.TransferRequest, batchBytes int) error {
 	// Only a subscriber gets removals in place of documents that it may read.
 	var scope []string
-	if !batch.isUnsolicited && s.peer.Subscribed {
+	if !s.isClient && s.peer.Subscribed {
 		scope = s.local.SentChannels
 	}
 	segmentBytes := s.getPacing().segmentBytes

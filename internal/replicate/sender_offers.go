@@ -28,6 +28,7 @@ func (s *sender) handleSubscribe(m *protocol.Subscribe) {
 	s.scanNeeded, s.peerBuckets = true, m.Buckets
 	s.awaitsPull = s.isClient && s.local.Receives && !s.local.Peer && !hasPosition(s.cursors) && s.local.DocumentCount > 0 &&
 		!s.isResumed && !s.hasUnsentEdits
+	s.expectsRequests = hasPosition(s.cursors) || s.peer.DocumentCount == 0
 	s.restoreCodebookSlots(m.CodebookIDs)
 }
 
@@ -41,7 +42,7 @@ func (s *sender) canOffer() bool {
 	if s.isResumed {
 		return unacknowledgedCount < resumedControlCount
 	}
-	return s.acknowledgement.PageCount > 0 || len(s.unansweredPages) == 0 && (len(s.requests) == 0 || s.repliedSinceOffer)
+	return s.unsentPage != nil || s.acknowledgement.PageCount > 0 || len(s.unansweredPages) == 0 && (len(s.requests) == 0 || s.repliedSinceOffer)
 }
 
 // offerPage sends the next page, if a scan yields one.
@@ -159,7 +160,7 @@ func (s *sender) scanOffers(ctx context.Context) error {
 		return nil
 	}
 	s.unsentPage, s.unsentEntries = message, entries
-	return s.countUnscannedOffers(ctx)
+	return cmp.Or(s.sendLeadingDocuments(ctx), s.countUnscannedOffers(ctx))
 }
 
 // scanPage reads the next page of the feed and advances cursors past it.

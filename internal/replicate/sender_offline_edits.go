@@ -45,6 +45,27 @@ func (s *sender) sendOfflineEdits(ctx context.Context) error {
 	return err
 }
 
+// sendLeadingDocuments sends a few documents unasked, ahead of a first page so large that it and
+// its request could use up a short connection.
+func (s *sender) sendLeadingDocuments(ctx context.Context) error {
+	const minOfferCount, maxDocumentCount, maxBytes = 128, 16, 2 << 10
+	if s.sentPageCount > 0 || s.requestedCount > 0 && s.isClient || len(s.unsentEntries) < minOfferCount || !s.expectsRequests || s.isResumed || !s.canResume() {
+		return nil
+	}
+	var requests []store.TransferRequest
+	for i := range maxDocumentCount {
+		if entry := &s.unsentEntries[i]; isReconcilable(entry) && entry.LeafCount == 1 {
+			requests = append(requests, buildTransferRequest(entry))
+		}
+	}
+	batch := s.newDocumentBatch(firstSegmentBytes)
+	batch.isUnsolicited = true
+	if err := s.encodeDocuments(ctx, batch, requests, maxBytes); err != nil {
+		return err
+	}
+	return s.sendDocuments(ctx)
+}
+
 func (s *sender) listOfflineEdits(ctx context.Context) (requests []store.TransferRequest, _ error) {
 	cursors := []store.Cursor{{After: s.options.UploadedSequence}}
 	for range maxOfflineEditPages {

@@ -1,0 +1,53 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/bubbletest"
+	"github.com/portmere/coppice/internal/require"
+)
+
+func requireStaged(t *testing.T, h *Handle, key StagedKey, expected string) {
+	t.Helper()
+	content, err := h.ReadStaged(key)
+	require.NoError(t, err)
+	requireEqual(t, "staged content of "+key.ID, string(content), expected)
+}
+
+func TestStagedContentIsResumedByItsOwnerOnly(t *testing.T) {
+	f := newFixture(t)
+	key := StagedKey{Group: "in", ID: "a", Name: "state"}
+	for offset, content := range []string{0: "abc", 2: "cde", 5: "f", 300: "after a gap"} {
+		require.NoError(t, f.WriteStaged(key, offset, []byte(content)))
+	}
+	f.reopen()
+	other := f.db.WithAccess(Access{Name: "tablet"})
+	requireStaged(t, other, key, "")
+	require.NoError(t, other.DeleteStagedGroup("in"))
+	requireStaged(t, f.Handle, key, "abcdef")
+	require.NoError(t, f.WriteStaged(key, 0, []byte("xy")))
+	requireStaged(t, f.Handle, key, "xy")
+	require.NoError(t, f.DeleteStagedGroup("in"))
+	f.reopen()
+	requireStaged(t, f.Handle, key, "")
+}
+
+func TestStagedContentIsBoundedAndExpires(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		tablet := f.db.WithAccess(Access{Name: "tablet"})
+		require.NoError(t, f.WriteStaged(StagedKey{ID: "a"}, 0, []byte("x")))
+		for _, id := range []string{"a", "b", "c"} {
+			time.Sleep(time.Second)
+			require.NoError(t, tablet.WriteStaged(StagedKey{ID: id}, 0, []byte("x")))
+			require.NoError(t, tablet.WriteStaged(StagedKey{ID: id}, MaxStagedBytes/3, []byte("y")))
+		}
+		requireStaged(t, tablet, StagedKey{ID: "a"}, "")
+		requireStaged(t, tablet, StagedKey{ID: "b"}, "x")
+		requireStaged(t, f.Handle, StagedKey{ID: "a"}, "x")
+		time.Sleep(stagedContentLifetime)
+		require.NoError(t, f.db.expireStagedContent(t.Context()))
+		requireStaged(t, tablet, StagedKey{ID: "b"}, "")
+	})
+}
