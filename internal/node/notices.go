@@ -56,11 +56,14 @@ func (c *noticeClient) canLearnOf(refusal *relayedRefusal) bool {
 
 func (c *noticeClient) sendIfChanged(refusals relayedRefusals) {
 	notice, byteCount := &protocol.Notice{UnlistedRefusalCount: uint64(refusals.unlistedCount)}, 0
+	// A depot needs every ID to tell only the clients concerned.
+	acceptsLongList := c.hello.Role == string(RoleDepot) && !c.hello.Resumed
 	for _, refusal := range refusals.listed {
 		if !c.canLearnOf(&refusal) {
 			continue
 		}
-		if byteCount += len(refusal.ID) + len(refusal.Reason); byteCount <= maxNoticeListBytes {
+		byteCount += len(refusal.ID) + len(refusal.Reason)
+		if (acceptsLongList || byteCount <= maxNoticeListBytes) && len(notice.Refused) < protocol.MaxListedRefusals {
 			notice.Refused = append(notice.Refused, protocol.SetAside(refusal.SetAside))
 		} else {
 			notice.UnlistedRefusalCount++

@@ -17,6 +17,8 @@ import (
 const (
 	// maxSetAside bounds the memory of a session whose documents are all refused.
 	maxSetAside = protocol.MaxSetAside
+	// countRefreshInterval bounds the age of the peer's count of pending edits while downloads finish.
+	countRefreshInterval = 3 * time.Second
 	// maxKnownDigests bounds session.peerDigests.
 	maxKnownDigests = 1 << 15
 )
@@ -54,8 +56,9 @@ type receiver struct {
 	// feedComplete tells that the page at position reached the end of the peer's feed.
 	feedComplete, feedAcknowledged bool
 	// sent is the last acknowledgement, and dirty tells that the checkpoint changed since.
-	sent  protocol.Acknowledgement
-	dirty bool
+	sent     protocol.Acknowledgement
+	sendTime time.Time
+	dirty    bool
 
 	flushTimer <-chan time.Time
 
@@ -71,6 +74,9 @@ type receiver struct {
 	publishedChangedCount     uint64
 
 	space spaceWait
+
+	// sentRefusals is the last list that exceeded protocol.MaxReportedSetAside.
+	sentRefusals []protocol.SetAside
 
 	mergePipeline
 	retries
@@ -126,6 +132,9 @@ func (r *receiver) waitForLease(ctx context.Context, key leaseKey) (err error) {
 		r.updateProgress(func(p *Progress) { p.Pull.Settled = true })
 		notify.Send(r.senderWake)
 	})
+	if err == nil {
+		r.updateProgress(func(p *Progress) { p.Pull.Settled = false })
+	}
 	return err
 }
 
@@ -328,7 +337,8 @@ func (r *receiver) acknowledge() error {
 		r.finishRetryRound()
 	}
 	newlySettled := settled && (r.dirty || !r.sent.Settled)
-	if r.position.PageCount == r.sent.PageCount && !newlySettled || len(r.downloads) > maxQueuedDownloads {
+	hasStaleCount := uint64(len(r.checkpoint.setAside)) < r.sent.SetAsideCount && time.Since(r.sendTime) >= countRefreshInterval
+	if r.position.PageCount == r.sent.PageCount && !newlySettled && !hasStaleCount || len(r.downloads) > maxQueuedDownloads {
 		return nil
 	}
 	if err := r.saveCheckpoint(r.checkpoint, protocol.MaxStoredSetAside); err != nil {
@@ -343,13 +353,15 @@ func (r *receiver) acknowledge() error {
 	message.SetAside = r.listReportedSetAside(settled)
 	message.SetAsideCount = uint64(len(r.checkpoint.setAside))
 	r.addReplicaReport(&message)
-	r.sent, r.dirty = message, false
+	r.sent, r.sendTime, r.dirty = message, time.Now(), false
 	// The acknowledgement is queued first, because a settled pull lets the sender end the session.
 	if err := post(r.outbox, new(message)); err != nil {
 		return err
 	}
 	r.updateProgress(func(p *Progress) {
-		p.Pull.Settled = settled
+		if p.Pull.Settled = settled; r.feedComplete && len(r.checkpoint.setAside) == 0 {
+			p.Pull.completeTime = time.Now()
+		}
 		p.Pull.SetAside, p.Pull.SetAsideCount = ConvertSetAside(message.SetAside), len(r.checkpoint.setAside)
 	})
 	if settled && r.keptCodebookCount > 0 {
@@ -364,6 +376,9 @@ func (r *receiver) acknowledge() error {
 
 // listReportedSetAside keeps the acknowledgements of a resumed session small. Only a settled one is not repeated.
 func (r *receiver) listReportedSetAside(isSettled bool) []protocol.SetAside {
+	if entries := r.listChangedRefusals(isSettled); entries != nil {
+		return entries
+	}
 	entries, remainingBytes := r.checkpoint.listSetAside(protocol.MaxReportedSetAside), resumedControlBytes/4
 	if isSettled {
 		remainingBytes = firstSegmentBytes
@@ -380,7 +395,9 @@ func (r *receiver) listReportedSetAside(isSettled bool) []protocol.SetAside {
 // publishCounts reports the progress of the pull, if it has changed.
 func (r *receiver) publishCounts() {
 	pendingCount := len(r.downloads) + len(r.retryQueue) + len(r.roundQueue)
+	awaitsChanges := false
 	for _, request := range r.requests {
+		awaitsChanges = awaitsChanges || request.page != nil && len(request.items) > request.mergedCount
 		pendingCount += len(request.items) - request.mergedCount
 	}
 	counts := protocol.Counts{
@@ -391,7 +408,7 @@ func (r *receiver) publishCounts() {
 		r.publishedCounts, r.publishedChangedCount = counts, r.position.ChangedCount
 		r.updateProgress(func(p *Progress) {
 			p.Pull.setCounts(&counts)
-			p.Pull.Changed = int64(r.position.ChangedCount)
+			p.Pull.Changed, p.Pull.Settled = int64(r.position.ChangedCount), p.Pull.Settled && !awaitsChanges
 		})
 	}
 }

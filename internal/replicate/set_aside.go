@@ -1,6 +1,10 @@
 package replicate
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/portmere/coppice/internal/protocol"
+)
 
 // The reasons of documents that are set aside only until their transfer ends. Peers of every
 // version send this text, so it is part of the protocol.
@@ -21,4 +25,18 @@ func (d *Direction) ListRefusals() (listed []SetAside, count int) {
 		return listed, d.SetAsideCount
 	}
 	return listed, len(listed)
+}
+
+// listChangedRefusals returns a list longer than the base protocol permits, once after each change.
+// A peer needs every ID to tell its own clients. A resumed session has no room for it.
+func (r *receiver) listChangedRefusals(isSettled bool) []protocol.SetAside {
+	if len(r.checkpoint.setAside) <= protocol.MaxReportedSetAside {
+		r.sentRefusals = nil
+	} else if isSettled && !r.isResumed && r.hasCapability(protocol.CapabilityNotices) {
+		if entries := r.checkpoint.listSetAside(protocol.MaxListedRefusals); !slices.Equal(entries, r.sentRefusals) {
+			r.sentRefusals = entries
+			return entries
+		}
+	}
+	return nil
 }
