@@ -17,7 +17,7 @@ type Change struct {
 	Revision string
 	// Deleted tells that every leaf is a tombstone.
 	Deleted bool
-	// Removed tells that the document left this device's channels and was dropped here.
+	// Removed tells that the document left this device's channels and reads as missing here.
 	// It still exists on the servers.
 	Removed bool
 }

@@ -26,8 +26,8 @@ An attestation states a fact that stays true, so it needs no expiry and no addre
 pushed that history, so it gives nobody a right that the signer lacks. That matters for depots, which take an unknown
 id for a new document and would attest a thief's claim.
 
-Depots and tablets had no key. One is now generated with each credential and travels inside the token, which adds
-54 bytes to its claims and nothing to the operator's work.
+Depots and tablets had no key. At first one was generated with each credential and travelled inside the token; see
+[the device's key](#the-devices-key).
 
 ## Cost
 
@@ -52,6 +52,24 @@ tablet's legitimate move still passes, under the tablet's own attestation.
 
 Without adding a channel, the tablet could still overwrite any document in a channel that it may only write, such as its
 depot's. A depot now takes an id for new only if it holds one of the document's channels or the client reads one.
+
+## The device's key
+
+The private key was a claim of the bearer token. Every server, proxy and log that saw one token could sign as the device, even
+after that token had expired.
+
+| Option | Why not |
+|---|---|
+| Append the key to the token, and strip it before sending | d3e9d77, curl and PouchDB send the whole string, so it is still sent, and the signature check fails |
+| Deliver a second secret beside the token | Every program that passes only a token would silently lose its attestations |
+| A certificate from the hub inside each attestation | d3e9d77 cannot verify it, and what was signed before the first contact with a hub stays invalid |
+| **The device generates the key, and registers the public half in its credential's record** | Chosen |
+
+A valid token can register another key, because a device with a new disk must be able to. That gives its holder nothing
+that pushing with the token does not. Pinning the first key would need an operator for every replaced disk.
+
+A wrong guess: that an attestation signed before the registration simply becomes valid later. A depot stored only those that it
+could verify, so it threw them away, and the test of a replaced credential hung. It now also keeps the client's own.
 
 ## Left
 

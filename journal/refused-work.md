@@ -1,0 +1,58 @@
+# A way out for refused work
+
+## Problem
+
+A state merges whole, and its channel history only grows. So one mistyped channel, corrected a second later, blocked every later
+edit and the deletion. A tablet that moved to another crew could not upload what it had written for the old one. And nothing
+could take a refused edit off a device, which was then never caught up again.
+
+## A superseded channel
+
+Only the last option was built. The others lost on their properties.
+
+| Option | Why not |
+|---|---|
+| The tablet refuses the write | It knows its grants only from a token, and a grant may be given later |
+| The server accepts the channel into the history | The history grants access: that channel's holders could overwrite the document |
+| The tablet forgets a channel that it never sent | It cannot know whether an interrupted push arrived, and older tablets stay blocked |
+| **The server omits the channel, and the tablet adopts the shorter history** | Chosen |
+
+The history is in the digest, so without the adoption the two would differ for ever. A node adopts only if the states differ in
+nothing else. Its feed keeps the omitted channel, so that its own clients there still hear of a removal.
+
+Omission is the last resort, after the attestations are verified. Otherwise it would erase a real reassignment that the hub has
+lost. Two near misses:
+
+- Omitting every channel that the pusher may not add would let a depot delete a foreign document: a tablet claims the id in its own
+  channel and deletes it, and the claim, which the hub refuses, is then superseded. Only channels outside `write` are omitted.
+- A document that was created in the mistyped channel and deleted has no channel left. Stored so, its id would be foreign to
+  everybody, its author included. It gets one of the pusher's own channels, which the pusher could have written anyway.
+
+## A replaced credential
+
+A server cannot tell when an edit was made.
+
+| Option | Why not |
+|---|---|
+| The old token stays valid for pushes | Replacing a leaked token would no longer revoke it |
+| The new token lists the old grants | Up to twice the size against a limit of 16 KiB, and an older hub's renewal drops the claim |
+| The device marks the edits from before the new token | One more offline edit of the same document blocks the earlier ones |
+| **The record in `_auth` lists them, until the first complete upload or for 30 days** | Chosen |
+
+The former grants are tried alone, never in union with the current ones. A union would let the device move any order of the old crew
+into the new one, and so read it. They are looked up after a refusal, and once per session to end them.
+
+Each server ends them for itself, because a depot cannot write `_auth`. That also lets a second hub accept the edits again if the
+first has lost them.
+
+## Discarding
+
+Removing only the refused leaf would keep its dot in the summary. That summary would cover the leaf's parent, which is still a leaf
+upstream, and the leaf itself wherever it had been copied. So the whole state goes, the writer id is replaced as for a drop, and the
+upstream's state is fetched again.
+
+Over HTTP the server cannot know that an export reached a disk. The export therefore ends with the state's digest, which the
+discard requires. A truncated export has none, and an edit in between changes it.
+
+A depot's discard does not propagate: its tablets may hold later edits that nobody has exported. They list the document as set
+aside until it is discarded there too.
