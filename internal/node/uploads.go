@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/portmere/coppice/internal/node/uploads"
@@ -30,7 +31,7 @@ func (r *uploadRecorder) update(change func(*storedStatus)) {
 func (r *uploadRecorder) recordHello(serverURL string, peer *protocol.Hello) {
 	r.peer, r.epoch = peer, peer.Epochs[len(peer.Epochs)-1].ID
 	r.update(func(stored *storedStatus) {
-		stored.Ledger = stored.Ledger.AddHello(serverURL, peer.Epochs)
+		stored.Ledger = stored.Ledger.AddHello(serverURL, peer.Epochs, r.link.describeServersLocked())
 		if !(peer.Capabilities &^ r.link.node.options.Tuning.DisabledCapabilities).Has(protocol.CapabilityNotices) {
 			stored.Ledger = stored.Ledger.AddRelayedRefusals(r.epoch, uploads.Refusals{})
 		}
@@ -39,15 +40,21 @@ func (r *uploadRecorder) recordHello(serverURL string, peer *protocol.Hello) {
 
 func (r *uploadRecorder) recordSubscribe(position uint64) {
 	r.update(func(stored *storedStatus) {
-		isConnected := map[string]bool{}
-		for _, group := range r.link.groups {
-			for _, serverURL := range group.urls {
-				serverURL = remote.RedactURL(serverURL)
-				isConnected[serverURL] = group.connected && group.server == serverURL
-			}
-		}
-		stored.Ledger = stored.Ledger.AddCheckpoint(r.epoch, position, isConnected)
+		stored.Ledger = stored.Ledger.AddCheckpoint(r.epoch, position, r.link.describeServersLocked())
 	})
+}
+
+func (l *link) describeServersLocked() uploads.Servers {
+	servers := uploads.Servers{ConnectedEpochs: slices.Collect(maps.Keys(l.peerSessions))}
+	for _, group := range l.groups {
+		for _, serverURL := range group.urls {
+			servers.URLs = append(servers.URLs, remote.RedactURL(serverURL))
+		}
+		if group.connected {
+			servers.ConnectedEpochs = append(servers.ConnectedEpochs, group.epoch)
+		}
+	}
+	return servers
 }
 
 func (r *uploadRecorder) recordAcknowledgement(m *protocol.Acknowledgement) {

@@ -68,30 +68,36 @@ func (l Ledger) findRecord(epoch uint64) int {
 	return slices.IndexFunc(l, func(r Record) bool { return r.Epoch == epoch })
 }
 
+// Servers describes the link at the time of an event.
+type Servers struct {
+	URLs            []string
+	ConnectedEpochs []uint64
+}
+
 // AddHello takes the epoch log of the server at url, which is empty for an incoming session. A
 // record passes to the server's new epoch, or to whatever server now answers at its URL.
-func (l Ledger) AddHello(url string, epochs []protocol.Epoch) Ledger {
+func (l Ledger) AddHello(url string, epochs []protocol.Epoch, servers Servers) Ledger {
 	current := epochs[len(epochs)-1].ID
 	isPredecessor := func(r Record) bool {
 		isInLog := slices.ContainsFunc(epochs, func(epoch protocol.Epoch) bool { return epoch.ID == r.Epoch })
-		return r.Epoch != current && (isInLog || url != "" && r.URL == url)
+		// An epoch that still runs is in the log of a server with a copy of its disk.
+		return r.Epoch != current && (isInLog && !slices.Contains(servers.ConnectedEpochs, r.Epoch) || url != "" && r.URL == url)
 	}
 	return slices.DeleteFunc(l.updateRecord(current, func(r *Record) {
 		if index := slices.IndexFunc(l, isPredecessor); index >= 0 && l.findRecord(current) < 0 {
 			*r = l[index]
-			r.Epoch, r.IsUnverified = current, true
+			r.Epoch, r.URL, r.IsUnverified = current, url, true
 		}
 		r.URL = cmp.Or(url, r.URL)
 	}), isPredecessor)
 }
 
-// AddCheckpoint takes the position from which a server subscribes. isConnected has a key for each
-// URL of the link.
+// AddCheckpoint takes the position from which a server subscribes.
 //
 // A position below the server's acknowledgement shows that it was restored, repaired or replaced.
 // The same may have happened to every server that is not connected, so their records are discarded.
 // So are, in any case, the records of servers that have left the link.
-func (l Ledger) AddCheckpoint(epoch, position uint64, isConnected map[string]bool) Ledger {
+func (l Ledger) AddCheckpoint(epoch, position uint64, servers Servers) Ledger {
 	index := l.findRecord(epoch)
 	if index < 0 || !l[index].IsUnverified {
 		return l
@@ -99,8 +105,7 @@ func (l Ledger) AddCheckpoint(epoch, position uint64, isConnected map[string]boo
 	hasLostData := position < l[index].Through
 	l = l.updateRecord(epoch, func(r *Record) { r.Through, r.IsUnverified = min(r.Through, position), false })
 	return slices.DeleteFunc(l, func(r Record) bool {
-		connected, isLinked := isConnected[r.URL]
-		return r.Epoch != epoch && (!isLinked || hasLostData && !connected)
+		return r.Epoch != epoch && !slices.Contains(servers.ConnectedEpochs, r.Epoch) && (hasLostData || !slices.Contains(servers.URLs, r.URL))
 	})
 }
 
