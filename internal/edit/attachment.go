@@ -74,7 +74,7 @@ func (e Editor) prepareAttachmentEdit(id string, parent revtree.RevisionID, name
 		return edit, false, err
 	}
 	if parent.IsZero() {
-		return store.Edit{ID: id}, false, e.Handle.View(id, func(d *store.Document) error {
+		return store.Edit{ID: id}, false, e.Handle.ViewBeforeCreation(id, func(d *store.Document) error {
 			_, err := d.State.ResolveParent(parent)
 			return err
 		})

@@ -103,14 +103,16 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 	n, database, access := s.node, s.handle.Database(), s.handle.Access()
 	trusted := access.IsFull()
-	// Hubs are served during recovery, or two empty ones would wait for each other.
-	if err := n.CheckReady(database.Name()); err != nil && (!trusted || !peer.Peer && (peer.ReplicaID == 0 || peer.Role != string(RoleHub))) {
+	// Hubs are served during recovery, or two empty ones would wait for each other. One whose
+	// credential cannot be judged yet has read access to authDatabase only.
+	isHub := peer.Peer || peer.ReplicaID != 0 && peer.Role == string(RoleHub) && (trusted || access.ReadAll && database.Name() == authDatabase)
+	if err := n.CheckReady(database.Name()); err != nil && !isHub {
 		return &replicate.RefusalError{Code: protocol.CloseNotReady, Reason: err.Error()}
 	}
 	// Pushed credentials, like pulled ones, bring a signing key before the revocations of its tokens.
 	if s.link != nil && (peer.Peer || trusted && peer.Sends && database.Name() == authDatabase) {
 		peer.RolledBack = false
-		if err := s.link.checkForRollback(database, peer); err != nil {
+		if err := s.link.gate.applyEvent(s.link.collectEvidence(peer)); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node/readiness"
@@ -76,7 +77,7 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 	}
 	client.OnFailure = func(err error) {
 		onFailure(err)
-		l.gate.reportEvent(readiness.Failed{Source: o.source, Cause: o.classifyFailure(err), Reason: err.Error()})
+		l.gate.reportEvent(o.describeFailure(err))
 	}
 	client.OnRoundEnd = func(isPartial bool) {
 		l.gate.reportEvent(readiness.RoundEnded{Source: o.source, IsPartial: isPartial})
@@ -85,7 +86,7 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 
 func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 	l, delivery := o.link, &o.session.delivery
-	delivery.Server = peer.Name
+	delivery.Server, delivery.Coverage = peer.Name, (*readiness.Coverage)(peer.Coverage)
 	if err := o.checkPeerCredential(); err != nil {
 		return err
 	}
@@ -94,7 +95,7 @@ func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 			return err
 		}
 	}
-	if l.withdrawalTargets != nil && peer.Role == string(RoleHub) {
+	if l.withdrawalTargets != nil && peer.Role == string(RoleHub) && peer.Capabilities.Has(protocol.CapabilityRecovery) {
 		l.requestWithdrawalReturn(o.session.serverURL)
 	}
 	evidence := l.collectEvidence(peer)
@@ -108,10 +109,6 @@ func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 func (l *link) collectEvidence(peer *protocol.Hello) readiness.Evidence {
 	info := l.database.Info()
 	return readiness.Evidence{IsRolledBack: peer.RolledBack, DocumentCount: peer.DocumentCount, LocalDocumentCount: info.DocumentCount + info.DeletedCount}
-}
-
-func (l *link) checkForRollback(_ *store.Database, peer *protocol.Hello) error {
-	return l.gate.applyEvent(l.collectEvidence(peer))
 }
 
 func (n *Node) reportDiskRollback(ctx context.Context) error {
@@ -154,6 +151,8 @@ func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 	unapplied := ""
 	if l.settings.Database == authDatabase && len(pull.SetAside) > 0 {
 		unapplied = fmt.Sprintf("record %q is set aside: %s", pull.SetAside[0].ID, pull.SetAside[0].Reason)
+	} else if slices.ContainsFunc(pull.SetAside, o.lacksSpace) {
+		return
 	}
 	if session.hasDelivered && unapplied == session.delivery.Unapplied {
 		return
@@ -165,22 +164,30 @@ func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 	l.gate.reportEvent(session.delivery)
 }
 
-// causesByErrorKind recognizes Coppice's own responses. A proxy's have the same status, but not the body.
-var causesByErrorKind = map[string]readiness.Cause{
-	"unauthorized": readiness.CauseDenied, "forbidden": readiness.CauseDenied, "service_unavailable": readiness.CauseUnavailable,
-}
-
-func (o *sessionObserver) classifyFailure(err error) readiness.Cause {
+// describeFailure gives a Reason that any client may see. It names no server, and does not quote an
+// unready one, which may be quoting this node.
+func (o *sessionObserver) describeFailure(err error) readiness.Failed {
+	failure := readiness.Failed{Source: o.source}
+	// A proxy's responses have the same status as Coppice's own, but not the body.
 	response, isResponse := errors.AsType[*remote.StatusError](err)
 	switch {
-	case isResponse && causesByErrorKind[response.Kind] != "":
-		return causesByErrorKind[response.Kind]
+	case isResponse && (response.Kind == "unauthorized" || response.Kind == "forbidden"):
+		failure.Cause, failure.Reason = readiness.CauseDenied, fmt.Sprintf("a server rejects this node's credential: %.200s", response.Reason)
+	case isResponse && response.Kind == "service_unavailable":
+		failure.Cause, failure.Reason = readiness.CauseUnavailable, "a server cannot authenticate this node yet"
 	case replicate.IsNotReady(err):
-		return readiness.CauseUnready
+		failure.Cause, failure.Reason = readiness.CauseUnready, "a server is not ready"
 	case errors.Is(err, store.ErrDiskFull) && o.session.hasUnmergedDocuments:
-		return readiness.CauseUnapplied
+		failure.Cause, failure.Reason = readiness.CauseUnapplied, store.ErrDiskFull.Error()
 	}
-	return ""
+	return failure
+}
+
+// lacksSpace tells whether entry was set aside because the disk is full. A tablet does not wait for
+// an attachment that may never fit.
+func (o *sessionObserver) lacksSpace(entry replicate.SetAside) bool {
+	index := strings.Index(entry.Reason, store.ErrDiskFull.Error())
+	return index == 0 || index > 0 && o.link.node.options.Role != RoleTablet
 }
 
 func (l *link) observeDisconnection(group *serverGroup) {

@@ -11,6 +11,8 @@ type Guard struct {
 	// RefusesAbsence covers every document that the database does not hold.
 	RefusesAbsence  bool
 	RefusesListings bool
+
+	isCreating bool
 }
 
 // WithGuard returns a copy of h that applies guard.
@@ -18,6 +20,15 @@ func (h *Handle) WithGuard(guard Guard) *Handle {
 	guarded := *h
 	guarded.guard = &guard
 	return &guarded
+}
+
+// ViewBeforeCreation is View for a caller that creates id if it is absent, which no Guard refuses.
+func (h *Handle) ViewBeforeCreation(id string, visit func(*Document) error) error {
+	if h.guard != nil {
+		h = h.WithGuard(*h.guard)
+		h.guard.isCreating = true
+	}
+	return h.View(id, visit)
 }
 
 // CheckListing fails if a result that claims to be complete could lack a document.
@@ -37,7 +48,10 @@ func (h *Handle) checkCurrent(id string, sequence uint64) error {
 }
 
 func (h *Handle) checkGuardedRead(id string, stored *header) error {
-	if h.guard != nil && h.guard.RefusesAbsence && !stored.isHeld() {
+	if h.guard == nil || h.guard.isCreating && !stored.isVisible() {
+		return nil
+	}
+	if h.guard.RefusesAbsence && !stored.isHeld() {
 		return fmt.Errorf("document %q may exist on a server: %w", id, h.guard.Cause)
 	}
 	return h.checkCurrent(id, stored.sequence)
