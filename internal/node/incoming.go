@@ -80,6 +80,9 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 	if options.CompleteChannels, err = n.getCompleteChannels(ctx, handle.Database()); err != nil {
 		return errors.Join(err, conn.Close())
 	}
+	if handle.Access().ReadAll {
+		options.Coverage = (*protocol.Coverage)(n.GetVerdict(name).Coverage)
+	}
 	options.OnHello, options.OnAcknowledgement, options.OnProgress = s.handleHello, s.handleAcknowledgement, s.handleProgress
 	n.addReplicas(&options)
 	options.Attestor = n.newServerAttestor(&options)

@@ -111,6 +111,9 @@ func (s *session) answerHello() error {
 	local.Sends, local.Receives = peer.Receives, peer.Sends
 	local.Continuous, local.Peer = peer.Continuous, peer.Peer
 	local.SentChannels = restrictChannels(peer.RequestedChannels, s.options.Handle.Access())
+	if peer.Role == local.Role && s.hasCapability(protocol.CapabilityRecovery) {
+		local.Coverage = s.options.Coverage
+	}
 	var err error
 	if local.RolledBack, err = s.detectRollback(); err != nil {
 		return err

@@ -18,6 +18,8 @@ type Options struct {
 	ReplicaID uint64
 	// CompleteChannels, if not nil, is the part of the subscription that has been backfilled.
 	CompleteChannels []string
+	// Coverage is what a server whose database is incomplete tells a hub.
+	Coverage *protocol.Coverage
 	// Uncompressed saves processor time on a connection inside one process.
 	Uncompressed bool
 

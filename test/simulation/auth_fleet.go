@@ -28,11 +28,8 @@ type authFleet struct {
 // runAuthentication uses the trace, the network and the configuration of base, but not its replicas.
 // It returns the simulated time that convergence took.
 func runAuthentication(base *fleet, random *rand.Rand) time.Duration {
-	c := &base.configuration
-	c.Network.WindowBytes = max(c.Network.WindowBytes, 64<<10)
-	base.network = simnet.New(c.Network)
-	f := &authFleet{fleet: base, random: random, serversByName: map[string]*authServer{}}
-	f.createServers()
+	f, c := newAuthFleet(base, random), &base.configuration
+	defer f.stopServers()
 	steps := []func(*authServer){
 		f.issueToken, f.issueToken, f.revokeToken, f.revokeToken, f.renewToken, f.backUpServer, f.isolateServer,
 		(*authServer).losePower, f.loseDisk, f.loseDisk, f.loseHubDisks,
@@ -53,16 +50,32 @@ func runAuthentication(base *fleet, random *rand.Rand) time.Duration {
 		}
 	}
 	f.removeFaults()
+	f.startServers()
+	return f.waitUntilServersAgree()
+}
+
+func newAuthFleet(base *fleet, random *rand.Rand) *authFleet {
+	network := base.configuration.Network
+	network.WindowBytes = max(network.WindowBytes, 64<<10)
+	base.network = simnet.New(network)
+	f := &authFleet{fleet: base, random: random, serversByName: map[string]*authServer{}}
+	f.createServers()
+	return f
+}
+
+func (f *authFleet) startServers() {
 	for _, s := range f.servers {
 		if s.process == nil {
 			s.startProcess()
 		}
 	}
-	convergenceTime := f.waitUntilServersAgree()
+}
+
+func (f *authFleet) stopServers() {
 	for _, s := range f.servers {
 		s.losePower()
 	}
-	return convergenceTime
+	time.Sleep(time.Minute) // http.Server.Close does not wait for its handlers.
 }
 
 // requireNoError is for operations that no fault of this variant can fail.

@@ -80,7 +80,7 @@ func (s *authServer) startProcess() {
 	}
 	options := node.Options{
 		Name: s.name, Role: s.role, Tuning: f.configuration.Tuning, Store: s.buildStoreOptions(p.disk.FS()),
-		Transport: &http.Transport{DisableKeepAlives: true, DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+		Transport: &http.Transport{DisableKeepAlives: true, DialTLSContext: func(_ context.Context, _, address string) (net.Conn, error) {
 			return f.dialServer(ctx, p.host, strings.TrimSuffix(address, ":443"))
 		}},
 	}
