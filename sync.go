@@ -131,7 +131,7 @@ func convertSetAside(entries []replicate.SetAside) []SetAside {
 	return converted
 }
 
-// WaitUntilReady blocks while reads and writes return [ErrNotReady]. An empty database is not
+// WaitUntilReady blocks while listings return [ErrNotReady]. An empty database is not
 // ready from [DB.SetLink] until it has caught up or has found no server reachable. One that a server has
 // shown to be old or empty stays so until it has caught up; with a manual link, call [DB.Sync].
 func (db *DB) WaitUntilReady(ctx context.Context) error { return db.node.WaitUntilReady(ctx, db.name) }
