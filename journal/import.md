@@ -41,7 +41,7 @@ Three uses compete: moving documents to another database, editing an export and 
 
 The comparison matters: without it, repeating an interrupted import gave every document a new revision, which conflicts with
 the next edit from a device. An older revision on a device still conflicts, because nothing links it; the command counts
-those documents.
+those documents. A line with `_revisions` is compared too, so that an edit of it is refused instead of ignored.
 
 ## Cost
 

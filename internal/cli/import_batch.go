@@ -16,6 +16,7 @@ import (
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/dump"
 	"github.com/portmere/coppice/internal/edit"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -52,7 +53,9 @@ type importBatch struct {
 	ids        map[string]bool
 	byRevision map[revisionKey]*importEntry // the entries that have a revision
 	byteCount  int
-	result     chan error
+	// isReplicated is what every entry had when it was added.
+	isReplicated bool
+	result       chan error
 }
 
 func newImportBatch(c *client.Client, database string) *importBatch {
@@ -61,27 +64,29 @@ func newImportBatch(c *client.Client, database string) *importBatch {
 
 func (b *importBatch) canAdd(entry *importEntry) bool {
 	isIndependent := !b.ids[entry.ID] || (entry.isReplicated || entry.isSibling) && b.byRevision[revisionKey{entry.ID, entry.Revision}] == nil
-	return isIndependent && entry.isReplicated == b.entries[0].isReplicated &&
+	return isIndependent && entry.isReplicated == b.isReplicated &&
 		len(b.entries) < maxBatchDocuments && b.byteCount+len(entry.Text) <= maxBatchBytes
 }
 
 func (b *importBatch) add(entry *importEntry) {
 	b.entries, b.byteCount, b.ids[entry.ID] = append(b.entries, entry), b.byteCount+len(entry.Text), entry.ID != ""
+	b.isReplicated = entry.isReplicated
 	if !entry.Revision.IsZero() {
 		b.byRevision[revisionKey{entry.ID, entry.Revision}] = entry
 	}
 }
 
 func (b *importBatch) send(ctx context.Context) error {
-	if !b.entries[0].isReplicated && len(b.byRevision) > 0 {
-		if err := b.classifyRevisions(ctx); err != nil {
+	if len(b.byRevision) > 0 {
+		// A replicated revision replaces a damaged document, which cannot be read.
+		if err := b.classifyRevisions(ctx); err != nil && (!b.isReplicated || remote.GetStatusCode(err) != http.StatusInternalServerError) {
 			return err
 		}
 	}
 	var replicated, edited []*importEntry
 	for _, entry := range b.entries {
 		switch {
-		case entry.isUnchanged:
+		case entry.isUnchanged, entry.refusal.Error != "":
 		case entry.isReplicated:
 			replicated = append(replicated, entry)
 		case entry.hasValidationFunction(): // would fail the whole request
@@ -114,7 +119,7 @@ func (b *importBatch) classifyRevisions(ctx context.Context) error {
 	}
 	var heldKeys []revisionKey
 	for key, entry := range b.byRevision {
-		if entry.isReplicated = !isHeld[key.ID] || entry.isSibling; isHeld[key.ID] {
+		if entry.isReplicated = b.isReplicated || !isHeld[key.ID] || entry.isSibling; isHeld[key.ID] {
 			heldKeys = append(heldKeys, key)
 		}
 	}
@@ -125,6 +130,7 @@ func (b *importBatch) classifyRevisions(ctx context.Context) error {
 }
 
 // compareWithLeaves marks each entry whose revision is a leaf as unchanged, or else as an edit of that leaf.
+// A replicated entry cannot be an edit, and is sent even if unchanged, because it may extend the history.
 func (b *importBatch) compareWithLeaves(ctx context.Context, keys []revisionKey) error {
 	request, err := json.Marshal(map[string]any{"docs": keys})
 	if err != nil {
@@ -136,8 +142,12 @@ func (b *importBatch) compareWithLeaves(ctx context.Context, keys []revisionKey)
 	}
 	defer response.Body.Close()
 	return dump.Read(response.Body, new(dump.Summary), func(leaf dump.Record) error {
-		if entry := b.byRevision[revisionKey{leaf.ID, leaf.Revision}]; entry != nil {
+		switch entry := b.byRevision[revisionKey{leaf.ID, leaf.Revision}]; {
+		case entry == nil:
+		case !b.isReplicated:
 			entry.isReplicated, entry.isUnchanged = false, hasSameContent(entry.Text, leaf.Text)
+		case !hasSameContent(entry.Text, leaf.Text):
+			entry.refusal = client.WriteResult{Error: "different_content", Reason: "the revision is stored with other content; to edit it, omit _revisions and new_edits"}
 		}
 		return nil
 	})

@@ -42,6 +42,7 @@ func TestImportKeepsTheRevisionsOfAnExport(t *testing.T) {
 	expectText(t, runOnNode(t, hub, 0, "get", database, "photo", "--attachment", "a.txt"), "ho")
 
 	expectText(t, importText(0, `{"docs":[{"_id":"a","_rev":"2-a"}],"new_edits":false}`), `"imported":1`)
+	expectText(t, importText(1, `{"_id":"a","_revisions":{"start":2,"ids":["a"]},"edited":true}`), "stored with other content")
 	expectText(t, importText(0, `[{"ok":{"_id":"b","_rev":"1-x","_attachments":{"p.jpg":{"data":"eA=="}}}},{"ok":{"_id":"b","_rev":"1-y","_attachments":{"p.jpg":{"data":"eQ=="}}}}]`), `"imported":2`)
 	expectText(t, runOnNode(t, hub, 0, "conflicts", database), "a\t3-c\t2-a", "b\t1-y\t1-x")
 	runOnNode(t, hub, 0, "resolve", database, "b", "--keep", "1-y", "--discard", "1-x")
