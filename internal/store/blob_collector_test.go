@@ -119,6 +119,7 @@ func TestDroppedDocumentLeavesOnlyItsStub(t *testing.T) {
 		downloadAttachment(t, hub.Handle, tablet.Handle, "a", pending[0], pending[0].Length)
 		downloadAttachment(t, hub.Handle, tablet.Handle, "a", pending[1], 3)
 		require.NoError(t, tablet.db.UpdateAttestations([]string{"a"}, func(string, [][]byte) [][]byte { return [][]byte{{1}} }))
+		require.NoError(t, tablet.db.WithAccess(crewAccess).StageBodies("a", []StagedBody{{Revision: parsePath(t, "9-a")[0], Body: []byte("{}")}}))
 
 		hub.put("a", "reassigned", "other")
 		requireEqual(t, "Dropped", sendRemoval(t, hub.Handle, tablet, true).Dropped, true)

@@ -24,7 +24,7 @@ func (d *Database) Compact(ctx context.Context) error {
 	}
 	ctx, cancel := d.closed.bindContext(ctx)
 	defer cancel()
-	for _, step := range []func(context.Context) error{d.collectBlobs, d.scrubCodebooks, d.expireStagedBodies, d.pruneDocuments, d.compactTables} {
+	for _, step := range []func(context.Context) error{d.collectBlobs, d.scrubCodebooks, d.expireStagedContent, d.expireStagedBodies, d.pruneDocuments, d.compactTables} {
 		// A full disk refuses the small writes of one step, but the other steps can still free space.
 		if err := step(ctx); ctx.Err() != nil {
 			return context.Cause(ctx)
