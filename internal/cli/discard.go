@@ -70,7 +70,7 @@ type tailWriter []byte
 
 func (w *tailWriter) Write(data []byte) (int, error) {
 	const tailBytes = 64
-	joined := append(*w, data[max(0, len(data)-tailBytes):]...) //nolint:gocritic // *w is replaced below.
+	joined := append(*w, data[max(0, len(data)-tailBytes):]...)
 	*w = joined[max(0, len(joined)-tailBytes):]
 	return len(data), nil
 }

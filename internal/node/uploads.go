@@ -84,12 +84,6 @@ func (l *link) getUploadHandle() *store.Handle {
 	return l.database.WithAccess(store.FullAccess).WithHidden()
 }
 
-func (l *link) getLedger() uploads.Ledger {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.stored.Ledger
-}
-
 // relayRefusals tells this node's clients of the refusals in settledLedger.
 func (l *link) relayRefusals() {
 	l.mutex.Lock()
