@@ -65,5 +65,9 @@ directory first, and holds it while the engine is being replaced too.
 - A table that was truncated under a running store gave a plain `EOF`, so its reads failed until a restart and nothing repaired it.
 - `DB.SSTables` fails if a table is missing, so it cannot list what was lost.
 - The simulation showed that only a manual compaction restored a damaged codebook file. Each open now verifies them.
+- It also showed that a truncated `OPTIONS` file whose checksum a power loss had lost was refused as an unknown format, in 2 of 2,500 seeds.
 
 With the inspection of logs removed, 20 of 400 simulation seeds fail, 7 of them as a silent loss.
+
+Real processes of all roles were stopped or killed 68 times under load, with no false alarm, and their directories then got 238 random faults.
+The 50 that lost a document were all reported by `check` and by the alarm. The 15 that raised no alarm lost nothing.

@@ -109,16 +109,23 @@ func (i *Inspection) inspectOptions() error {
 	if err != nil {
 		return err
 	}
-	if number == recorded.number && uint64(computeChecksum(content)) != recorded.length || d.Options.CheckCompatibility(d.Path, string(content)) != nil {
+	hasVersion := func(version string) bool {
+		return strings.Contains(string(content), "format_major_version="+strings.TrimLeft(version, "0")+"\n")
+	}
+	// Another version is damage, unless both files state it.
+	expectedVersion := d.Options.FormatMajorVersion.String()
+	if version, _ := i.readMarker(formatMarker); version != expectedVersion && hasVersion(version) {
+		return fmt.Errorf("%w: %s has Pebble's format version %s, expected %s", ErrUnknownFormat, d.Path, version, expectedVersion)
+	}
+	if number == recorded.number && uint64(computeChecksum(content)) != recorded.length ||
+		!hasVersion(expectedVersion) || d.Options.CheckCompatibility(d.Path, string(content)) != nil {
 		i.addProblem(name, func() error {
 			i.watermark.options = fileLength{}
 			return errors.Join(d.quarantineFile(name), i.saveWatermark())
 		}, "is missing or fails its checksum")
-	} else if !strings.Contains(string(content), fmt.Sprintf("format_major_version=%d\n", d.Options.FormatMajorVersion)) {
-		return fmt.Errorf("%w: %s does not have format_major_version=%d", ErrUnknownFormat, d.joinPath(name), d.Options.FormatMajorVersion)
 	}
 	// Pebble writes the marker before its first OPTIONS file.
-	i.requireMarker(formatMarker, d.Options.FormatMajorVersion.String())
+	i.requireMarker(formatMarker, expectedVersion)
 	return nil
 }
 

@@ -252,7 +252,7 @@ func TestDamageInFormatVersion1(t *testing.T) {
 		fault     fileFault
 		lostCount int
 	}{
-		{".log", flipBitAt(0.99), 0}, {".log", overwriteAt(0.31), 1}, {".log", overwriteAt(0.99), 1}, {"marker.manifest", removeFile, 0},
+		{".log", flipBitAt(0.99), 0}, {".log", overwriteAt(0.31), 1}, {".log", overwriteAt(0.99), 1}, {"marker.manifest", removeFile, 0}, {"OPTIONS-", truncateAt(0), 0},
 		{"/MANIFEST-", flipBitAt(0.3), 0}, {"/MANIFEST-", flipBitAt(1), 0}, {"/MANIFEST-", truncateAt(1), 0}, {"/MANIFEST-", removeFile, 0},
 	} {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
