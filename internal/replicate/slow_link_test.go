@@ -1,0 +1,36 @@
+package replicate
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/bubbletest"
+	"github.com/portmere/coppice/internal/cork"
+	"github.com/portmere/coppice/internal/require"
+)
+
+// recordConn returns nothing before its buffer is full, as TLS does with a record.
+type recordConn struct{ *cork.Conn }
+
+func (c recordConn) Read(buffer []byte) (int, error) { return io.ReadFull(c.Conn, buffer) }
+
+func TestSlowLinkIsNotStalled(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		const recordBytes = 10
+		local, remote := net.Pipe()
+		reader := newConnection(NewEngine(Tuning{}), nil, false)
+		reader.conn = recordConn{&cork.Conn{Conn: local}}
+		go func() {
+			for range recordBytes + 1 {
+				time.Sleep(idleTimeout / 2)
+				_, _ = remote.Write([]byte{0})
+			}
+		}()
+		_, err := reader.Read(make([]byte, recordBytes))
+		require.NoError(t, err)
+		_, err = reader.Read(make([]byte, recordBytes))
+		require.ErrorIs(t, err, ErrStalled)
+	})
+}
