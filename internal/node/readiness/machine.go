@@ -246,6 +246,10 @@ func (e RoundEnded) apply(m *Machine) {
 			m.beginRecovery(StoreRecovery{})
 		}
 	}
+	// Two empty hubs rarely start at the same instant, so the first has already found nobody.
+	if ended.sawUnavailable && m.isEmpty && m.config.HoldsCredentials && m.phase == phaseServing {
+		m.phase = phaseChecking
+	}
 	wasInterrupted, timer := ended.sawHello && !e.IsPartial, TimerDelivery
 	if m.isEmpty || m.config.HoldsCredentials && wasInterrupted {
 		timer = TimerRetry
