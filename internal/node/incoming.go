@@ -84,6 +84,7 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 		options.Coverage = (*protocol.Coverage)(n.GetVerdict(name).Coverage)
 	}
 	options.OnHello, options.OnAcknowledgement, options.OnProgress = s.handleHello, s.handleAcknowledgement, s.handleProgress
+	options.OnSubscribe, options.StartNotices = s.handleSubscribe, s.startNotices
 	n.addReplicas(&options)
 	options.Attestor = n.newServerAttestor(&options)
 	if s.link != nil {

@@ -1,0 +1,32 @@
+package uploads
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/portmere/coppice/internal/protocol"
+)
+
+func TestTruncatedListKeepsLaterRefusals(t *testing.T) {
+	a, b, c := protocol.SetAside{ID: "a"}, protocol.SetAside{ID: "b"}, protocol.SetAside{ID: "c"}
+	ledger := Ledger{}.AddAcknowledgement(1, &protocol.Acknowledgement{Through: 5, SetAside: []protocol.SetAside{a, b, c}, SetAsideCount: 3})
+	next := ledger.AddAcknowledgement(1, &protocol.Acknowledgement{Through: 9, Settled: true, SetAside: []protocol.SetAside{b}, SetAsideCount: 4})
+	if r := next.GetNewest(); r.Through != 9 || len(r.Unmerged) != 2 || r.Unmerged[1].ID != "c" || r.UnlistedRefusalCount != 2 {
+		t.Errorf("record %+v, expected b, c and 2 unlisted refusals through 9", r)
+	}
+	if ledger.GetNewest().Through != 5 {
+		t.Error("AddAcknowledgement modified its receiver")
+	}
+}
+
+func TestCloneDoesNotTakeTheRecordOfItsSource(t *testing.T) {
+	servers := Servers{URLs: []string{"source", "clone"}, ConnectedEpochs: []uint64{2}}
+	ledger := Ledger{{Epoch: 1, URL: "source", Through: 5}}.
+		AddHello("", []protocol.Epoch{{ID: 1}, {ID: 2}}, servers).
+		AddAcknowledgement(2, &protocol.Acknowledgement{Through: 9}).
+		AddHello("source", []protocol.Epoch{{ID: 1}, {ID: 3}}, servers).
+		AddCheckpoint(3, 0, servers)
+	if !slices.ContainsFunc(ledger, func(r Record) bool { return r.Epoch == 2 && r.Through == 9 }) {
+		t.Errorf("ledger %+v lacks the acknowledgement of epoch 2", ledger)
+	}
+}

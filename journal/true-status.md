@@ -1,0 +1,63 @@
+# A status that is true
+
+## Problem
+
+Scripts against real processes showed five false figures in d3e9d77.
+
+| Symptom | Cause |
+|---|---|
+| 0 pending edits while a restored hub lacked 400 | One watermark that only rose. Acknowledgements with more than 256 documents set aside were also ignored |
+| A tablet was caught up while the hub refused its edit | The depot had accepted it, and no message carried a refusal downstream |
+| A tablet was caught up without a newly granted channel | Nothing compared grants with the subscription |
+| A synced peer hub's lag grew | Two hubs have two sessions, each direction runs in one, and neither session alone is caught up |
+| A disconnected depot had 0 `changes_pending` | The figure was the download of the last session |
+
+Reading each figure's source found more. `refused` listed documents whose attachments were only in transfer. The
+set-aside metric was the length of two lists that end at 256. Latency percentiles covered the first 4,096 catch-ups of
+an interval. Traffic counters omitted open sessions. A connected tablet stayed caught up during a download.
+`last_complete` aged while a link was idle. The lag metric was absent for a link that had never caught up. A continuous
+`_replicate` ended with its process, without a message.
+
+## Pending edits
+
+| Option | Result |
+|---|---|
+| One watermark, lowered to each server's checkpoint | Rejected on paper: every failover to a server without a checkpoint would report all documents as pending |
+| One record per server, lowered when its checkpoint is below its own acknowledgement | Chosen |
+
+The server's `Subscribe` already carries its checkpoint, so this needs no new message and works against d3e9d77. Only
+the first `Subscribe` of an epoch counts: a running server loses nothing, and a concurrent session may read an older
+checkpoint.
+
+After the restore the tablet reported 400 pending while 354 were missing, because a receiver acknowledged only whole
+pages. It now also acknowledges every 3 s while attachments finish.
+
+Identifying a server was the hard part. Names are optional, an incoming session has no URL, and a cloned disk shares
+epochs. The first version discarded every record without a URL; 2 of 1,000 simulation seeds then showed a permanent
+backlog for a synced peer. The second let a clone inherit its source's URL, which failed 1 of 900 seeds. Another seed
+found a device whose set-aside count stayed above 0 while it was caught up.
+
+## Refusals behind a depot
+
+Withholding the depot's acknowledgement until a hub has the edit would be exact, but no tablet would catch up while its
+depot is cut off. So the depot sends a `Notice` afterwards. A client learns only the ids in its own channels, or those
+that it sent.
+
+A depot that knows only 256 ids cannot tell whom the rest concern, and must report them to everybody. In a test with
+301 refusals behind two depots, an unrelated crew showed 200 pending edits. Lists between servers now have up to 4,096
+entries.
+
+Depots can be each other's upstreams, so a notice carries its relay path. A hop limit was rejected on paper: with a
+lasting refusal in a cycle the count would wrap, and send notices for ever.
+
+## Unsubscribed grants
+
+Following the grants automatically would download channels that an application left out on purpose. Clearing
+`caught_up` for any unsubscribed grant would leave such an application never caught up. The link therefore remembers
+which channels were left out when its subscription was first used, and only later grants clear `caught_up`. The server
+reports the grants, because a named user has no token that the client could read.
+
+## Lag
+
+Combining a pair's two sessions fixes an idle pair, but with writes more frequent than round trips a session never
+settles. Lag is now the age of the last acknowledged page that reached the end of the feed.
