@@ -22,6 +22,8 @@ var actions = []action{
 	{name: "edit in bulk", weight: 3, seedPercent: 50, runOnProcess: (*process).editInBulk},
 	{name: "edit stale revision", weight: 3, seedPercent: 60, runOnProcess: (*process).editStaleRevision},
 	{name: "reassign", weight: 6, seedPercent: 70, runOnProcess: (*process).reassignDocument},
+	{name: "mistype channel", weight: 6, seedPercent: 60, runOnProcess: (*process).mistypeChannel},
+	{name: "discard refused", weight: 3, seedPercent: 50, runOnProcess: (*process).discardRefused},
 	{name: "delete", weight: 3, seedPercent: 60, runOnProcess: (*process).deleteDocument},
 	{name: "resolve", weight: 4, seedPercent: 60, runOnProcess: (*process).resolveConflict},
 	{name: "import new revision", weight: 3, seedPercent: 20, runOnProcess: (*process).importNewRevision},
@@ -54,6 +56,7 @@ var actions = []action{
 	{name: "use cloned disk", weight: 1, seedPercent: 20, runOnProcess: (*process).useClonedDisk},
 
 	{name: "partition", weight: 2, seedPercent: 50, runOnFleet: (*fleet).partitionNetwork},
+	{name: "reassign without hubs", weight: 1, seedPercent: 25, runOnFleet: (*fleet).reassignWithoutHubs},
 	{name: "reset connection", weight: 2, seedPercent: 40, runOnFleet: (*fleet).resetConnection},
 	{name: "stall connection", weight: 2, seedPercent: 30, runOnFleet: (*fleet).stallConnection},
 	{name: "half-open connection", weight: 1, seedPercent: 30, runOnFleet: (*fleet).makeConnectionHalfOpen},

@@ -118,13 +118,16 @@ func (f *fleet) observeFleet() (fleetState, error) {
 func (f *fleet) checkAgreement(state fleetState) error {
 	for _, d := range f.documents {
 		expected := state[f.replicas[0]][d.index]
-		isRefused := slices.ContainsFunc(f.replicas, func(r *replica) bool { return isPushForbidden(r.getAccess(), state[r][d.index], expected) })
+		isRefused := slices.ContainsFunc(f.replicas, func(r *replica) bool { return r.isRefused(state[r][d.index], expected) })
 		for _, r := range f.replicas[1:] {
 			switch actual := state[r][d.index]; {
 			case isRefused && r.role != node.RoleHub:
 			case r.link.Channels != nil && !model.Intersects(r.link.Channels, computeAudience(expected)):
 				if actual.leaves != nil {
 					return fmt.Errorf("%s: %s subscribes to %v but keeps %v; hub0 has %v in %v", d.ID, r.name, r.link.Channels, actual.leaves, expected.leaves, expected.audience)
+				}
+				if err := f.checkReleased(r, d, actual); err != nil {
+					return err
 				}
 			case !slices.Equal(actual.leaves, expected.leaves) || actual.digest != expected.digest:
 				return fmt.Errorf("%s: %s has %v (digest %x), but hub0 has %v (digest %x)", d.ID, r.name, actual.leaves, actual.digest, expected.leaves, expected.digest)
@@ -157,8 +160,10 @@ func isPushForbidden(access store.Access, client, hub *observation) bool {
 	if hub.leaves != nil && !model.Intersects(hub.history, access.Read) {
 		return true
 	}
-	return !access.WriteAll && slices.ContainsFunc(client.history, func(channel string) bool {
-		return !slices.Contains(hub.history, channel) && !slices.Contains(access.Write, channel)
+	return !access.WriteAll && slices.ContainsFunc(client.leaves, func(leaf *model.Revision) bool {
+		return slices.ContainsFunc(leaf.Channels, func(channel string) bool {
+			return !slices.Contains(hub.history, channel) && !slices.Contains(access.Write, channel)
+		})
 	})
 }
 

@@ -16,8 +16,8 @@ type document struct {
 	// creations holds the writes without a parent whose revision is not known yet: the node chooses
 	// between a new root and a child of its winning tombstone.
 	creations []creation
-	// dropped holds the revisions that some node has dropped.
-	dropped model.Frontier
+	// dropped holds the revisions that some node has dropped, and discarded those that a tablet has exported.
+	dropped, discarded model.Frontier
 	// defectiveRoot is the last revision that the defective device has written.
 	defectiveRoot *model.Revision
 }
@@ -97,7 +97,7 @@ func (d *document) hasCreationOutside(subscription []string) bool {
 
 // canDrop reports whether one of the replica's subscriptions permits it to drop a state that holds revision.
 func (r *replica) canDrop(d *document, revision *model.Revision) bool {
-	return slices.ContainsFunc(r.subscriptions, func(subscription []string) bool {
+	return r.mayHaveDiscarded(d, revision) || slices.ContainsFunc(r.subscriptions, func(subscription []string) bool {
 		return d.CanLeave(subscription) && (d.hasCreationOutside(subscription) || d.HasDescendantOutside(revision, subscription))
 	})
 }

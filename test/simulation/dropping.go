@@ -3,6 +3,9 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
@@ -31,7 +34,7 @@ func (p *process) checkHidden(d *document, leaves model.Frontier) error {
 	return nil
 }
 
-// getRequiredCopyCount returns the number of other nodes that must hold a document before one drops it.
+// getRequiredCopyCount returns the number of hubs that must hold a document before a node drops it.
 func (f *fleet) getRequiredCopyCount() int { return min(2, f.configuration.HubCount) }
 
 // listHolders returns the other servers that have held revisions. A server that cannot be read, or whose
@@ -56,14 +59,79 @@ func (p *process) listHolders(d *document, revisions model.Frontier) (holders []
 	return holders
 }
 
-// checkDrop requires that enough servers hold what the process has dropped.
+// checkDrop requires that enough hubs hold what the process has dropped. A depot is no holder, because
+// it may drop too, but the base protocol confirms a removal that a depot and one hub hold.
 func (p *process) checkDrop(d *document, dropped model.Frontier) {
 	f := p.fleet
+	var ownEdit *model.Revision
 	f.withLock(func() {
+		dropped = slices.DeleteFunc(dropped, func(revision *model.Revision) bool { return p.mayHaveDiscarded(d, revision) })
 		f.counters["drop"]++
-		d.dropped = d.dropped.Union(dropped)
+		d.dropped, ownEdit = d.dropped.Union(dropped), p.findRetainedEdit(d, dropped)
 	})
-	if holders := p.listHolders(d, dropped); len(holders) < f.getRequiredCopyCount() {
-		f.reportFailure(p.name, "%s: unsafe drop: %v is held only by %v, expected %d servers", d.ID, dropped, holders, f.getRequiredCopyCount())
+	if ownEdit != nil {
+		f.reportFailure(p.name, "%s: unsafe drop: a restore of the single hub would lose %v", d.ID, ownEdit)
 	}
+	servers := p.listHolders(d, dropped)
+	holders := slices.DeleteFunc(slices.Clone(servers), func(name string) bool { return f.findReplica(name).role != node.RoleHub })
+	if len(holders) > 0 && f.configuration.HasBaseProtocolNodes {
+		holders = servers
+	}
+	if len(holders) < f.getRequiredCopyCount() {
+		f.reportFailure(p.name, "%s: unsafe drop: %v is held only by %v, expected %d hubs", d.ID, dropped, servers, f.getRequiredCopyCount())
+	}
+}
+
+// findRetainedEdit returns an edit of the replica's own that dropped covers, if store.OwnEditRetention surely applies to it.
+func (p *process) findRetainedEdit(d *document, dropped model.Frontier) *model.Revision {
+	f := p.fleet
+	if f.configuration.HubCount > 1 || p.hasLostDisk || p.isDamaged.Load() || time.Since(f.startTime) >= store.OwnEditRetention ||
+		f.configuration.HasSmallDisks || f.isActionEnabled("fill disk") || f.isActionEnabled("set wall clock") {
+		return nil
+	}
+	for _, revision := range d.Revisions {
+		if slices.Equal(d.authors[revision], []*replica{p.replica}) && !revision.IsImported && dropped.Covers(revision) {
+			return revision
+		}
+	}
+	return nil
+}
+
+// checkReleased requires that a converged node has dropped what it hid, unless it may have to retain it.
+func (f *fleet) checkReleased(r *replica, d *document, o *observation) error {
+	if o.hiddenLeaves != nil && f.configuration.HubCount > 1 && !f.configuration.HasBaseProtocolNodes {
+		return fmt.Errorf("%s: %s still keeps the hidden leaves %v", d.ID, r.name, o.hiddenLeaves)
+	}
+	return nil
+}
+
+// addDepotUpstream may chain the second depot behind the first, and let the first fail over to the
+// second, which closes a cycle while it reaches no hub.
+func (r *replica) addDepotUpstream(hubs []*replica, random *rand.Rand) []*replica {
+	switch depots := r.fleet.listReplicas(node.RoleDepot); {
+	case len(depots) < 2 || drawPercent(random, 25):
+		return hubs
+	case r == depots[0]:
+		return append(hubs, depots[1])
+	default:
+		return slices.Concat(depots[:1], hubs)
+	}
+}
+
+// reassignWithoutHubs moves documents while the depots and tablets reach only each other.
+func (f *fleet) reassignWithoutHubs(random *rand.Rand) {
+	const failoverDuration = 30 * time.Second
+	hubs := f.listReplicas(node.RoleHub)
+	others := f.replicas[len(hubs):]
+	f.logEvent("network", "partition the hubs from %v", listURLs(others))
+	defer f.blockRoutes(hubs, others, false)()
+	for _, step := range []func(*process, *rand.Rand){(*process).reassignDocument, (*process).syncOnce, (*process).readDocuments} {
+		time.Sleep(failoverDuration)
+		for _, r := range others {
+			if p, stepRandom := r.getProcess(), forkRandom(random); p != nil {
+				p.startClient(func() { step(p, stepRandom) })
+			}
+		}
+	}
+	time.Sleep(time.Second)
 }

@@ -96,7 +96,7 @@ func (p *process) observeDocument(d *document) *observation {
 		}
 		remaining := slices.DeleteFunc(slices.Clone(*shown), func(r *model.Revision) bool { return slices.Contains(missing, r) })
 		*shown, p.everHeld[d.index] = remaining.Union(o.leaves), p.everHeld[d.index].Union(o.leaves)
-		err = errors.Join(p.checkMissingLeaves(d, missing, o.leaves), p.checkVisibility(d, added), p.checkFingerprints(d, &o), p.checkRefusals(d, refused, o.leaves))
+		err = errors.Join(p.checkMissingLeaves(d, missing, o.leaves), p.checkVisibility(d, added), p.checkOmittedChannel(&o), p.checkFingerprints(d, &o), p.checkRefusals(d, refused, o.leaves))
 		if isHidden && err == nil {
 			err = p.checkHidden(d, o.leaves)
 		}
@@ -146,7 +146,7 @@ func (p *process) checkVisibility(d *document, added model.Frontier) error {
 	}
 	for _, leaf := range added {
 		// A local edit may extend a leaf that arrived unobserved, so only foreign leaves count.
-		if !slices.Contains(d.authors[leaf], p.replica) && len(d.creations) == 0 {
+		if !slices.Contains(d.authors[leaf], p.replica) && len(d.creations) == 0 && !d.mayRouteTombstone(leaf, channels) {
 			if err := d.CheckVisibility(leaf, channels); err != nil {
 				return err
 			}

@@ -242,24 +242,26 @@ func (p *process) dialServer(ctx context.Context, serverURL, database, _ string)
 		return nil, err
 	}
 	var access store.Access
+	var former []store.Access
 	var serverProcess *process
-	p.fleet.withLock(func() { access, serverProcess = p.getAccess(), server.process })
+	p.fleet.withLock(func() { access, former, serverProcess = p.getAccess(), p.listFormerAccess(), server.process })
 	if database != databaseName {
 		access = store.FullAccess
 	}
-	if serverProcess == nil || !serverProcess.startTask(func() { serverProcess.serveSession(serverEnd, database, access) }) {
+	if serverProcess == nil || !serverProcess.startTask(func() { serverProcess.serveSession(serverEnd, database, access, former) }) {
 		return nil, errors.Join(syscall.ECONNREFUSED, clientEnd.Close(), serverEnd.Close())
 	}
 	return clientEnd, nil
 }
 
-func (p *process) serveSession(conn net.Conn, name string, access store.Access) {
+func (p *process) serveSession(conn net.Conn, name string, access store.Access, former []store.Access) {
 	database, err := p.node.Store().Database(name)
 	if err != nil {
 		_ = conn.Close()
 		return
 	}
-	if err := p.node.ServeSync(context.Background(), conn, database.WithAccess(access)); err != nil && !p.isCrashed.Load() && name == databaseName {
+	handle := database.WithAccess(access).WithFormerAccess(func() ([]store.Access, error) { return former, nil })
+	if err := p.node.ServeSync(context.Background(), conn, handle); err != nil && !p.isCrashed.Load() && name == databaseName {
 		p.logEvent("session from %s ended: %v", conn.RemoteAddr(), err)
 	}
 }

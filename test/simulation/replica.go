@@ -27,8 +27,9 @@ type replica struct {
 	role  node.Role
 	// isRestricted tells that the replica's credential has channel grants, for writes too if isWriteRestricted.
 	isRestricted, isWriteRestricted bool
-	// losesGrants tells that a channel's grant ends with the subscription to it.
-	losesGrants bool
+	// losesGrants tells that a channel's grant ends with the subscription to it. With
+	// hasFormerGrants, it still admits pushes.
+	losesGrants, hasFormerGrants bool
 
 	link node.Link
 	// subscriptions holds every subscription that the replica, or the source of a cloned disk, has had.
@@ -81,7 +82,7 @@ func newReplica(f *fleet, role node.Role, name string, random *rand.Rand) *repli
 	return &replica{
 		fleet: f, name: name, role: role, image: vfs.NewCrashableMem(),
 		history: newDiskHistory(empty), everHeld: empty,
-		isWriteRestricted: drawPercent(random, 60), losesGrants: drawPercent(random, 30),
+		isWriteRestricted: drawPercent(random, 60), losesGrants: drawPercent(random, 30), hasFormerGrants: drawPercent(random, 50),
 	}
 }
 
@@ -126,6 +127,9 @@ func (r *replica) drawUpstreams(random *rand.Rand) {
 	if depots := shuffle(random, r.fleet.listReplicas(node.RoleDepot)); r.role == node.RoleTablet && len(depots) > 0 && drawPercent(random, 75) {
 		upstreams = slices.Concat(depots[:1+random.IntN(len(depots))], upstreams)
 	}
+	if r.role == node.RoleDepot {
+		upstreams = r.addDepotUpstream(upstreams, random)
+	}
 	r.link.Upstreams = listURLs(upstreams)
 }
 
@@ -162,7 +166,7 @@ func (r *replica) getAccess() store.Access {
 
 // mayHaveDropped reports whether any of the replica's subscriptions has excluded a revision of d.
 func (r *replica) mayHaveDropped(d *document) bool {
-	return slices.ContainsFunc(r.subscriptions, d.CanLeave)
+	return slices.ContainsFunc(r.subscriptions, d.CanLeave) || r.role == node.RoleTablet && len(d.discarded) > 0
 }
 
 // getProcess returns nil while the replica is down.
