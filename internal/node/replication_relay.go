@@ -56,9 +56,9 @@ func (n *Node) runRelay(ctx context.Context, source, target resolvedEndpoint, r 
 		}
 		return err
 	})
-	group.Go(func() error {
+	group.Go(func() (err error) {
 		for {
-			isLast, err := true, error(nil)
+			isLast := true
 			if !r.request.Continuous {
 				if isLast, err = waitForRelayPush(ctx, pulled, target.isCoppice); err != nil {
 					return err

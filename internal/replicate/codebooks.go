@@ -104,7 +104,7 @@ func (r *receiver) keepCodebook(slot uint64) {
 func (r *receiver) restoreCodebooks() (ids [][8]byte) {
 	r.codebooks = make(map[uint64]*codebook.Codebook)
 	for ; r.keptCodebookCount < protocol.MaxKeptCodebooks; r.keptCodebookCount++ {
-		encoding, _ := r.options.Handle.ReadStaged(buildCodebookKey(r.keptCodebookCount))
+		encoding, _, _ := r.options.Handle.ReadStaged(buildCodebookKey(r.keptCodebookCount), largeFrameBytes)
 		book, err := codebook.Parse(encoding)
 		if err != nil {
 			break

@@ -20,6 +20,8 @@ const (
 	largeFrameBudget = 2 * protocol.MaxMessageBytes
 	// arrivingFrameBudget bounds their bytes as received, which the first budget does not cover.
 	arrivingFrameBudget = 64 << 20
+	// largeSnapshotCount bounds the snapshots above largeFrameBytes that are in memory to be merged.
+	largeSnapshotCount = 2
 
 	defaultReconcileThreshold = 8192
 )
@@ -50,6 +52,7 @@ type Engine struct {
 	scheduler                   *scheduler
 	pacer                       pacer
 	largeFrames, arrivingFrames *semaphore.Weighted
+	largeSnapshots              *semaphore.Weighted
 
 	mutex  sync.Mutex
 	leases map[leaseKey]*lease
@@ -74,6 +77,7 @@ func NewEngine(tuning Tuning) *Engine {
 		scheduler:      newScheduler(max(minSlotCount, runtime.GOMAXPROCS(0)-1), tuning.CountIdleProcessors),
 		largeFrames:    semaphore.NewWeighted(largeFrameBudget),
 		arrivingFrames: semaphore.NewWeighted(arrivingFrameBudget),
+		largeSnapshots: semaphore.NewWeighted(largeSnapshotCount),
 		leases:         make(map[leaseKey]*lease),
 	}
 }

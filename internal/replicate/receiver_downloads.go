@@ -87,7 +87,7 @@ func (r *receiver) fetchMissing(d *download, result *store.MergeResult) {
 // restoreDownload continues the download of an earlier session, or returns false.
 func (r *receiver) restoreDownload(ctx context.Context, id string) (bool, error) {
 	_, state := r.findSnapshot(id, stateItemName)
-	if (state.PeerID == r.peerID || state.getDigest() == r.checkpoint.stagedStates[id]) && state.isComplete() {
+	if (state.PeerID == r.peerID || state.getDigest() == r.checkpoint.stagedStates[id]) && state.Length > 0 && uint64(state.storedBytes) == state.Length {
 		d := r.addDownload(id)
 		d.isRestored, r.fetchedDownloads = true, append(r.fetchedDownloads, d)
 		return true, nil

@@ -43,21 +43,21 @@ func (r *receiver) buildPeerKey(id, name string) store.StagedKey {
 	return store.StagedKey{Group: incomingGroup, ID: id, Name: formatKey(name+"/", r.peerID)}
 }
 
-// findSnapshot returns the staged snapshot that the peer is most likely to continue. Peers share
+// findSnapshot describes the staged snapshot that the peer is most likely to continue. Peers share
 // one key, because two hubs with equal states produce equal snapshots. A peer whose snapshot differs
 // gets a key of its own, or a client that alternates between them would finish neither.
 func (r *receiver) findSnapshot(id, name string) (store.StagedKey, stagedItem) {
 	key := r.buildPeerKey(id, name)
-	if item := r.readItem(key); item.Length > 0 {
+	if item := r.readItemPrefix(key, 0); item.Length > 0 {
 		return key, item
 	}
 	key.Name = name
-	return key, r.readItem(key)
+	return key, r.readItemPrefix(key, 0)
 }
 
 func (r *receiver) openSnapshot(id, name string) *incomingSnapshot {
 	key, item := r.findSnapshot(id, name)
-	return &incomingSnapshot{name: name, key: key, header: item.itemHeader, storedBytes: len(item.content), basisOffset: -1}
+	return &incomingSnapshot{name: name, key: key, header: item.itemHeader, storedBytes: item.storedBytes, basisOffset: -1}
 }
 
 // restartSnapshot makes snapshot receive other content from its start.
@@ -172,22 +172,25 @@ func (r *receiver) storeSnapshotChunk(ctx context.Context, f *fetch, chunk *prot
 	return r.stageSnapshotBodies(ctx, f)
 }
 
-// useSnapshot passes the two messages of a staged snapshot to use. A large one is charged to
-// Engine.largeFrames meanwhile. One that is damaged or malformed is deleted, and is errSnapshotDamaged.
+// useSnapshot passes the two messages of a staged snapshot to use. A large one takes one of
+// Engine.largeSnapshots meanwhile. One that is damaged or malformed is deleted, and is errSnapshotDamaged.
 func useSnapshot[A, B protocol.Message](ctx context.Context, r *receiver, id, name string, use func(*itemHeader, A, B) error) error {
 	key, item := r.findSnapshot(id, name)
-	var reservedBytes int64
-	defer func() { r.engine.largeFrames.Release(reservedBytes) }()
-	reserve := func(byteCount int64) error {
-		if byteCount <= largeFrameBytes {
-			return nil
+	isReserved := false
+	defer func() {
+		if isReserved {
+			r.engine.largeSnapshots.Release(1)
 		}
-		r.engine.largeFrames.Release(reservedBytes) // Waiting with a reservation could deadlock.
-		err := r.engine.largeFrames.Acquire(ctx, byteCount)
-		if reservedBytes = 0; err == nil {
-			reservedBytes = byteCount
+	}()
+	reserve := func(byteCount int64) (err error) {
+		if byteCount > largeFrameBytes && !isReserved {
+			err = r.engine.largeSnapshots.Acquire(ctx, 1)
+			isReserved = err == nil
 		}
 		return err
+	}
+	if reserve(int64(item.storedBytes)) == nil {
+		item = r.readItem(key)
 	}
 	if item.isComplete() {
 		content := bytes.NewReader(item.content)

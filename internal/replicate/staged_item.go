@@ -31,11 +31,12 @@ func (h *itemHeader) matchesRange(content *protocol.ContentRange) bool {
 // stagedItem is content that may take several sessions to transfer, or a prefix of it.
 type stagedItem struct {
 	itemHeader
-	content []byte
+	content     []byte
+	storedBytes int
 }
 
 func newStagedItem(content []byte) stagedItem {
-	return stagedItem{itemHeader{SHA256: sha256.Sum256(content), Length: uint64(len(content))}, content}
+	return stagedItem{itemHeader: itemHeader{SHA256: sha256.Sum256(content), Length: uint64(len(content))}, content: content}
 }
 
 func (i *stagedItem) isComplete() bool {
@@ -43,12 +44,17 @@ func (i *stagedItem) isComplete() bool {
 }
 
 // readItem returns the zero item if key is absent or unreadable.
-func (s *session) readItem(key store.StagedKey) (item stagedItem) {
-	stored, _ := s.options.Handle.ReadStaged(key)
-	if _, err := binary.Decode(stored, binary.LittleEndian, &item.itemHeader); err != nil || uint64(len(stored)-itemHeaderBytes) > item.Length {
+func (s *session) readItem(key store.StagedKey) stagedItem {
+	return s.readItemPrefix(key, store.MaxStagedBytes)
+}
+
+// readItemPrefix is readItem for at most maxBytes of the content.
+func (s *session) readItemPrefix(key store.StagedKey, maxBytes int) (item stagedItem) {
+	stored, length, _ := s.options.Handle.ReadStaged(key, itemHeaderBytes+maxBytes)
+	if _, err := binary.Decode(stored, binary.LittleEndian, &item.itemHeader); err != nil || uint64(length-itemHeaderBytes) > item.Length {
 		return stagedItem{}
 	}
-	item.content = stored[itemHeaderBytes:]
+	item.content, item.storedBytes = stored[itemHeaderBytes:], length-itemHeaderBytes
 	return item
 }
 

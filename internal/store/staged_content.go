@@ -157,25 +157,26 @@ func (h *Handle) WriteStaged(key StagedKey, offset int, content []byte) error {
 	}))
 }
 
-// ReadStaged returns the longest intact prefix of an item, which is empty if there is none.
-func (h *Handle) ReadStaged(key StagedKey) (content []byte, err error) {
+// ReadStaged returns the length of the longest intact prefix of an item, and up to maxBytes of it.
+func (h *Handle) ReadStaged(key StagedKey, maxBytes int) (content []byte, length int, err error) {
 	d, namespace := h.database, h.getNamespace()
 	if err := d.loadStagedIndex(); err != nil || !d.staged.containsItem(namespace, key) {
-		return nil, err
+		return nil, 0, err
 	}
 	err = d.read(func(r *reader) error {
 		return r.scan(newPrefixRange(d.buildStagedItemPrefix(namespace, key)), func(storageKey, value []byte) error {
 			_, _, offset, _ := decodeStagedItemKey(storageKey)
 			_, piece, err := decodeStaged(value)
-			if err != nil || offset > len(content) {
+			if err != nil || offset > length {
 				return errStopIteration
 			}
 			// Two sessions may have written overlapping values.
-			content = append(content, piece[min(len(piece), len(content)-offset):]...)
+			piece = piece[min(len(piece), length-offset):]
+			content, length = append(content, piece[:min(len(piece), maxBytes-len(content))]...), length+len(piece)
 			return nil
 		})
 	})
-	return content, err
+	return content, length, err
 }
 
 // DeleteStaged deletes those of the items that exist.

@@ -10,7 +10,7 @@ import (
 
 func requireStaged(t *testing.T, h *Handle, key StagedKey, expected string) {
 	t.Helper()
-	content, err := h.ReadStaged(key)
+	content, _, err := h.ReadStaged(key, MaxStagedBytes)
 	require.NoError(t, err)
 	requireEqual(t, "staged content of "+key.ID, string(content), expected)
 }
