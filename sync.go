@@ -45,8 +45,8 @@ func (db *DB) SetOnline(online bool) { db.node.SetOnline(online) }
 type Progress struct {
 	// Percent is an estimate that is 100 exactly when both directions have caught up.
 	Percent int
-	// Each direction counts document transfers; a document that changes during the sync
-	// may count twice. A total grows as changes are discovered.
+	// Each direction counts documents across reconnections, and one is done once it has arrived
+	// with its attachments. A total rises or falls as changes are compared.
 	Uploaded, UploadTotal     int64
 	Downloaded, DownloadTotal int64
 	BytesSent, BytesReceived  int64
