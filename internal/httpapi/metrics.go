@@ -121,7 +121,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	sink.addFlag("disk_full", "1 while writes are refused for lack of space.", storage.DiskFull)
 	sink.addFlag("storage_failed", "1 while an I/O error prevents writes.", storage.Failure != nil)
-	sink.addGauge("disk_bytes", "Size of the storage engine's files.", float64(storage.DiskBytes))
+	sink.addGauge("disk_bytes", "Size of the storage engine's files, the attachments and the ballast.", float64(storage.DiskBytes))
 	sink.addGauge("compaction_debt_bytes", "Bytes that the storage engine has yet to compact.", float64(storage.CompactionDebtBytes))
 	sink.addCounter("compactions", "Compactions by the storage engine.", float64(storage.CompactionCount))
 	sink.addCounter("compacted_bytes", "Bytes written by compactions.", float64(storage.CompactedBytes))

@@ -3,6 +3,7 @@ package simulation
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/portmere/coppice/internal/disktest"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/model"
 )
 
@@ -27,8 +29,8 @@ const (
 	videoBytes = 5_000_000
 
 	churnRoundCount, churnEditCount, churnDocumentCount = 3, 45, 8
-	// maxOverheadBytes bounds the disk use beyond the live attachments: the engine's files, and downloads that a failover abandoned.
-	maxOverheadBytes = 1 << 20
+	// maxUnusedBytes covers codebooks and the downloads that a failover abandoned, and maxEngineBytes the log and the tables.
+	maxUnusedBytes, maxEngineBytes = 2 * photoBytes, 2 << 20
 )
 
 // makeDisksSmall replaces the sizes of c.
@@ -38,6 +40,8 @@ func (c *configuration) makeDisksSmall() {
 	c.DocumentCount, c.StepCount = tabletDiskBytes/photoBytes, min(c.StepCount, 40)
 	c.Network.WindowBytes, c.Tuning.FrameBytes = max(c.Network.WindowBytes, 64<<10), 0
 	delete(c.ActionWeights, "compact")
+	// A stock peer could branch from the revision with the video, which the tablet can never hold.
+	maps.DeleteFunc(c.ActionWeights, func(name string, _ int) bool { return strings.HasPrefix(name, "import ") })
 }
 
 // limitDisk returns the file system of a new process of r.
@@ -209,7 +213,9 @@ func (w *diskWorkload) checkDiskUse() {
 		w.waitUntil(r, "free the attachments that it no longer needs", func(p *process) bool {
 			liveBytes := int64(0)
 			for _, d := range w.documents {
-				if o := p.observeDocument(d); o != nil {
+				if o := p.observeDocument(d); o != nil && o.leaves == nil && (w.configuration.HubCount == 1 || w.configuration.HasBaseProtocolNodes) {
+					liveBytes += p.countRetainedBytes(d)
+				} else if o != nil {
 					for _, leaf := range o.leaves {
 						liveBytes += int64(len(leaf.Attachments)) * photoBytes
 					}
@@ -218,8 +224,22 @@ func (w *diskWorkload) checkDiskUse() {
 			usedBytes, blobBytes := disktest.MeasureBytes(p.disk.Memory(), dataDirectory), disktest.MeasureBytes(p.disk.Memory(), dataDirectory+"/blobs")
 			reportedBytes := int64(p.node.Store().Statistics().AttachmentBytes)
 			p.logEvent("uses %d bytes, %d for attachments; reports %d; %d are live", usedBytes, blobBytes, reportedBytes, liveBytes)
-			// Half of the attachments' size may be ballast, and the directory of the blobs also holds codebooks.
-			return usedBytes <= liveBytes*3/2+maxOverheadBytes && blobBytes >= reportedBytes && blobBytes-reportedBytes < photoBytes
+			// The ballast may have half the size of the attachments.
+			return blobBytes <= liveBytes+maxUnusedBytes && usedBytes <= blobBytes*3/2+maxEngineBytes &&
+				reportedBytes <= blobBytes && blobBytes-reportedBytes < photoBytes
 		})
 	}
+}
+
+// countRetainedBytes returns the size of the attachments of a hidden document, which a node may keep
+// for a restore, unless it knows of two hubs.
+func (p *process) countRetainedBytes(d *document) (byteCount int64) {
+	if handle, err := p.getHandle(); err == nil {
+		// A dropped document is not found, and counts as 0.
+		_ = handle.WithHidden().View(d.ID, func(stored *store.Document) error {
+			byteCount = int64(len(stored.State.CountBlobs())) * photoBytes
+			return nil
+		})
+	}
+	return byteCount
 }

@@ -1,0 +1,83 @@
+package node_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/node"
+)
+
+// reportFreeBytes changes only what the disk reports. Its reserve is 16 MiB.
+func (m *member) reportFreeBytes(byteCount uint64) {
+	m.disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 64 << 20, AvailBytes: byteCount})
+	time.Sleep(time.Second) // the store reuses a reading
+}
+
+func TestFullTabletUploads(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}})
+		waitUntilQuiescent()
+		tablet.SetOnline(false)
+		tablet.editMany("crew", 600)
+		tablet.edit("photo", "crew", tablet.storeAttachment(make([]byte, 1<<20)))
+		hub.edit("new", "crew")
+		tablet.reportFreeBytes(0)
+		tablet.SetOnline(true)
+		waitUntilQuiescent()
+		hub.requireDocumentCount(602)
+		if status := tablet.getStatus(); status.PendingEdits != 0 || status.CaughtUp || !status.Connected || len(status.SetAside) != 1 {
+			t.Fatalf("status = %+v, expected a connection with no pending edit and one document set aside", status)
+		}
+	})
+}
+
+func TestAttachmentThatDoesNotFitIsNamedAndWaitsForSpace(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}})
+		tablet.reportFreeBytes(21 << 20)
+		hub.edit("large", "crew", hub.storeAttachment(make([]byte, 2<<20)))
+		hub.edit("small", "crew", hub.storeAttachment([]byte("pixels")))
+		time.Sleep(time.Minute)
+		tablet.requireDocumentCount(1)
+		status := tablet.getStatus()
+		if len(status.SetAside) != 1 || !strings.Contains(status.SetAside[0].Reason, `"photo" of 2097152 bytes`) ||
+			!strings.Contains(status.SetAside[0].Reason, "free space is 21 MiB") {
+			t.Fatalf("SetAside = %+v, expected the name and size of the attachment and the free space", status.SetAside)
+		}
+		// The reason changes only if the document is transferred again.
+		tablet.reportFreeBytes(20 << 20)
+		waitUntilQuiescent()
+		if reason := tablet.getStatus().SetAside[0].Reason; reason != status.SetAside[0].Reason {
+			t.Fatalf("reason = %q, expected no retry without more space", reason)
+		}
+		tablet.reportFreeBytes(30 << 20)
+		time.Sleep(3 * time.Second)
+		tablet.requireDocumentCount(2)
+	})
+}
+
+func TestFullServerDoesNotFinishCatchingUp(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		hub.editMany("crew", 3)
+		depot := &member{fleet: f, name: "depot", role: node.RoleDepot, disk: vfs.NewCrashableMem()}
+		hub.stop()
+		depot.start(node.Link{Database: databaseName, Upstreams: buildURLs("hub"), Channels: []string{"crew"}})
+		depot.reportFreeBytes(1 << 20)
+		hub.start()
+		waitUntilQuiescent()
+		if depot.CheckReady(databaseName) == nil {
+			t.Fatal("CheckReady() = nil, expected an error while no document fits")
+		}
+		depot.reportFreeBytes(60 << 20)
+		waitUntilQuiescent()
+		if depot.requireDocumentCount(3); depot.CheckReady(databaseName) != nil {
+			t.Fatalf("CheckReady() = %v, expected nil", depot.CheckReady(databaseName))
+		}
+	})
+}
