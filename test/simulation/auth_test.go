@@ -117,7 +117,7 @@ func TestRevokedHubCreatesNoUserInTheFleet(t *testing.T) {
 		// The current hub answers 503 while it waits for the revoked one, which reaches only the restored one.
 		current.losePower()
 		restored.replaceDisk(restored.backup)
-		restored.link.Peers = []string{urlPrefix + current.name}
+		restored.link.Peers, current.link.Peers = []string{urlPrefix + current.name}, []string{urlPrefix + revoked.name}
 		defer f.blockRoutes(f.replicas[1:2], f.replicas[2:3], false)()
 		f.startServers()
 		requireNoUser()

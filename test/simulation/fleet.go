@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/cryptotest"
 	"time"
 
 	"github.com/portmere/coppice/internal/bubbletest"
@@ -60,6 +61,9 @@ func RunSeed(t *testing.T, seed uint64, variant Variant, traceOutput io.Writer, 
 	random := rand.New(rand.NewPCG(seed, 0x636f7070696365))
 	configuration := drawConfiguration(variant, random)
 	defer scheduler.Start(seed, configuration.PreemptRate)()
+	if variant == VariantAuthentication {
+		cryptotest.SetGlobalRandom(t, seed) // Random keys would change the compressed size of frames.
+	}
 	var f *fleet
 	defer func() {
 		// The store permanently parks a compaction that reads a damaged table, which synctest reports as a leak.
