@@ -42,6 +42,9 @@ func (f *fleet) waitUntilConverged() time.Duration {
 			f.withLock(func() { err = f.checkAgreement(current) })
 		}
 		if err == nil {
+			err = f.checkStatuses(current)
+		}
+		if err == nil {
 			time.Sleep(stableDuration)
 			if previous = current; !f.hasFailed() {
 				if current, err = f.observeFleet(); err == nil {
@@ -91,7 +94,7 @@ func (f *fleet) observeFleet() (fleetState, error) {
 			problems = append(problems, fmt.Errorf("%s is down", r.name))
 			continue
 		}
-		if err := errors.Join(p.node.CheckReady(""), p.node.Store().Statistics().Failure, p.checkCaughtUp()); err != nil {
+		if err := errors.Join(p.node.CheckReady(""), p.node.Store().Statistics().Failure); err != nil {
 			problems = append(problems, fmt.Errorf("%s: %w", r.name, err))
 		}
 		if count := p.clientCount.Load(); count > 0 {

@@ -1,8 +1,10 @@
 package simulation
 
 import (
-	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
+	"time"
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
@@ -10,36 +12,77 @@ import (
 	"github.com/portmere/coppice/test/simulation/model"
 )
 
-// readSyncStatus checks the answer to "is my work uploaded?": with no pending edit, a server holds
-// everything that this node had shown.
+// readSyncStatus checks the answer to "is my work uploaded?": every document with a revision that no
+// server holds is pending.
 func (p *process) readSyncStatus(*rand.Rand) {
+	p.checkPendingEdits(func(d *document, revision *model.Revision) bool {
+		// One call per revision, because different servers may hold different branches.
+		return len(p.listHolders(d, model.Frontier{revision})) == 0
+	})
+}
+
+func (p *process) checkPendingEdits(isUnsent func(*document, *model.Revision) bool) {
 	shown := p.getShown()
 	status, err := p.node.SyncStatus(databaseName)
-	if err != nil || status.PendingEdits > 0 || p.isCrashed.Load() {
+	if err != nil || p.isCrashed.Load() {
 		return
 	}
+	var unsent []string
 	for _, d := range p.fleet.documents {
-		// One call per revision, because different servers may hold different branches.
-		for _, revision := range shown[d.index][:min(3, len(shown[d.index]))] {
-			if len(p.listHolders(d, model.Frontier{revision})) == 0 {
-				p.fleet.reportFailure(p.name, "%s: wrong status: no edit is pending, but no server holds %v", d.ID, revision)
-			}
+		if slices.ContainsFunc(shown[d.index][:min(3, len(shown[d.index]))], func(r *model.Revision) bool { return isUnsent(d, r) }) {
+			unsent = append(unsent, d.ID)
+		}
+	}
+	if status.PendingEdits < len(unsent) || len(unsent) > 0 && (status.CaughtUp || status.Percent == 100) {
+		p.fleet.reportFailure(p.name, "wrong status: no server holds revisions of %v, but the status is %+v", unsent, status)
+	}
+}
+
+// watchUploadToEmptyHub empties the only server's disk. Once the new disk has acknowledged anything,
+// the acknowledgements of the old one must no longer count.
+func (p *process) watchUploadToEmptyHub(random *rand.Rand) {
+	f := p.fleet
+	previous := f.replicas[0].getProcess()
+	if f.configuration.HubCount+f.configuration.DepotCount > 1 || previous == nil || p.role != node.RoleTablet {
+		return
+	}
+	previous.useEmptyDisk(random)
+	var hub *process
+	changedCount := int64(math.MaxInt64)
+	for range 600 {
+		if !p.sleep(50 * time.Millisecond) {
+			return
+		}
+		current := f.replicas[0].getProcess()
+		isConnected := hub == nil && current != nil && current != previous && current.findDevice(p.name).Connected
+		status, err := p.node.SyncStatus(databaseName)
+		switch {
+		case err != nil || hub != nil && hub != current:
+			return
+		case isConnected:
+			hub, changedCount = current, status.Progress.Push.Changed
+		case status.Progress.Push.Changed > changedCount:
+			f.withLock(func() { f.counters["status after a lost disk"]++ })
+			p.checkPendingEdits(func(d *document, revision *model.Revision) (isUnsent bool) {
+				if hub.beginTask() {
+					defer hub.tasks.Done()
+					o := hub.observeDocument(d)
+					f.withLock(func() { isUnsent = o != nil && !o.leaves.Covers(revision) && !p.mayHaveDropped(d) })
+				}
+				return isUnsent
+			})
+			return
 		}
 	}
 }
 
-// checkCaughtUp requires that a node of a converged fleet says so, unless grants may hold a document back.
-func (p *process) checkCaughtUp() error {
-	var link node.Link
-	p.fleet.withLock(func() { link = p.link })
-	if len(link.Upstreams)+len(link.Peers) == 0 || link.Manual || p.fleet.configuration.HasRestrictedAccess {
-		return nil
+// findDevice returns the process's record of a client, or the zero Device.
+func (p *process) findDevice(name string) node.Device {
+	devices, _ := p.node.Devices(databaseName)
+	if index := slices.IndexFunc(devices, func(device node.Device) bool { return device.Name == name }); index >= 0 {
+		return devices[index]
 	}
-	status, err := p.node.SyncStatus(databaseName)
-	if err == nil && !status.CaughtUp {
-		return fmt.Errorf("status is not caught up, with %d pending edits", status.PendingEdits)
-	}
-	return err
+	return node.Device{}
 }
 
 // diffRevision is _revs_diff. A stock peer never sends a revision that is not reported missing, so the
