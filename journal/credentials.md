@@ -82,3 +82,13 @@ One wrong guess: the memory test first ran all its checks against one process. `
 the Go runtime has already released (752 MiB against a resident peak of 488 MiB after the HTTP checks), so later checks
 failed at random, even with half the frame size (3 of 6 runs) or with `GOMEMLIMIT=400MiB` (1 of 6). Each check now has
 its own process under the same cap. The HTTP and frame budgets are separate, so both attacks at once need more than 1 GiB.
+
+## Logout and expired token files
+
+A cookie was stateless, and worked after logout. A counter per user would end that user's sessions on every device.
+Each cookie now has a session id, and the server stores the ended ones until they expire, at most 256 per name. The
+cookie of a token was the token, which no logout can end; it now holds the claims without the signature.
+
+Every token file expired after 90 days, because renewals lived only in the data directory. Rewriting the file was
+built first and dropped: the docs promised not to, and it could race with an operator who installs a new credential.
+The renewal goes to a second file, which is used only while it belongs to the configured credential.

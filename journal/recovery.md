@@ -37,4 +37,4 @@ A review suspected that an empty hub, restarted before its first sync, could acc
 
 Storing the recovery marker at every start would be simpler and was rejected: a depot whose link failed just after the handshake would refuse its crews for the whole outage.
 
-Still open: if two empty hubs each hold a part of a third hub's records and that one stays down, they catch up from each other and serve.
+These rules later became a [state machine](readiness-machine.md), which also keeps incomplete hubs from completing each other.
