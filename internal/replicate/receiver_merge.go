@@ -160,7 +160,7 @@ func (r *receiver) handleRefusal(id string, err error) {
 	case errors.Is(err, revtree.ErrStaleBasis):
 		r.retryNow(id, reasonStaleBasis, func(a *attempt) { a.staleBasisCount++ })
 	case errors.Is(err, store.ErrForbidden) && r.attempts[id].count == 0 && (previous == "" || previous == reasonIncomplete):
-		r.retryNow(id, reasonStaleBasis, nil) // A hub verifies attestations only for a document that is set aside.
+		r.retryNow(id, err.Error(), nil) // A hub verifies attestations only for a document that is set aside.
 	default:
 		r.refuseDocument(id, err.Error())
 	}
