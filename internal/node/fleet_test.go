@@ -39,6 +39,8 @@ type fleet struct {
 	link atomic.Pointer[unreliableLink]
 	// silent names a server that accepts connections and never answers.
 	silent string
+	// unreachable names a server that refuses connections.
+	unreachable string
 	// readDelay is the time.Duration that each read of any client takes.
 	readDelay atomic.Int64
 	// credentialReadDelay is the time.Duration that each read of a client of auth.DatabaseName takes.
@@ -84,7 +86,7 @@ func (f *fleet) dial(_ context.Context, serverURL, database, token string) (net.
 	if address.Host == f.silent {
 		return client, nil
 	}
-	if m == nil || m.Node == nil || database == auth.DatabaseName && f.areCredentialsUnreachable.Load() {
+	if m == nil || m.Node == nil || address.Host == f.unreachable || database == auth.DatabaseName && f.areCredentialsUnreachable.Load() {
 		return nil, errors.New("connection refused")
 	}
 	d, err := m.Store().Database(database)

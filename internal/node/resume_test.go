@@ -30,6 +30,8 @@ type resumeFixture struct {
 	*fleet
 	hub, tablet *member
 	random      *rand.ChaCha8
+	// releases unpins the attachments of the edits that are not written yet.
+	releases []func()
 }
 
 func runResumeTest(t *testing.T, test func(*resumeFixture)) {
@@ -78,23 +80,32 @@ func (f *resumeFixture) writeEdits(m *member, edits ...store.Edit) {
 	for _, result := range results {
 		require.NoError(f.t, result.Err)
 	}
+	for ; len(f.releases) > 0; f.releases = f.releases[1:] {
+		f.releases[0]()
+	}
 }
 
-func (f *resumeFixture) writeDocument(m *member, id string, bodyBytes, attachmentBytes int) {
+func (f *resumeFixture) drawEdit(m *member, id string, bodyBytes, attachmentBytes int) store.Edit {
 	edit := store.Edit{ID: id, Body: f.drawBody(bodyBytes)}
 	if attachmentBytes > 0 {
 		info, release, err := m.getDatabase().PutBlob(bytes.NewReader(f.drawBytes(attachmentBytes)))
 		require.NoError(f.t, err)
-		defer release()
+		f.releases = append(f.releases, release)
 		edit.Attachments = []revtree.Attachment{{Name: "photo", ContentType: "image/jpeg", Length: info.Length, SHA256: info.SHA256, MD5: info.MD5}}
 	}
-	f.writeEdits(m, edit)
+	return edit
+}
+
+func (f *resumeFixture) writeDocument(m *member, id string, bodyBytes, attachmentBytes int) {
+	f.writeEdits(m, f.drawEdit(m, id, bodyBytes, attachmentBytes))
 }
 
 func (f *resumeFixture) writeDocuments(m *member, count, bodyBytes, attachmentBytes int) {
-	for range count {
-		f.writeDocument(m, fmt.Sprintf("wo-%x", f.drawBytes(10)), bodyBytes, attachmentBytes)
+	edits := make([]store.Edit, count)
+	for index := range edits {
+		edits[index] = f.drawEdit(m, fmt.Sprintf("wo-%x", f.drawBytes(10)), bodyBytes, attachmentBytes)
 	}
+	f.writeEdits(m, edits...)
 }
 
 func (f *resumeFixture) writeWorkOrders(m *member, seed, count, version uint64) {
@@ -245,7 +256,8 @@ func TestContentThatIsReplacedFasterThanItTransfersAdvances(t *testing.T) {
 				time.Sleep(time.Second)
 				source, target := getEnds(f)
 				f.writeDocument(source, "hot", sizes[0], sizes[1])
-				f.useSlowLink(connectionBudgetBytes)
+				link := f.useSlowLink(connectionBudgetBytes)
+				link.onConnection = func() { f.unreachable = []string{"second", "hub"}[link.connectionCount.Load()%2] }
 				done := make(chan error)
 				go func() { _, err := f.syncFor(time.Hour, nil); done <- err }()
 				for range 40 {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -69,8 +70,10 @@ type Client struct {
 	OnRoundEnd func(partial bool)
 
 	// total is the state of the latest session, with the counts of the earlier ones.
-	total         Progress
-	marker        *interruptionMarker
+	total  Progress
+	marker *interruptionMarker
+	// repeatCount is the number of sessions that the current server still gets.
+	repeatCount   int
 	timeoutCount  int
 	fallbackCount int // sessions on a partial server since the last complete one
 }
@@ -84,7 +87,7 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 		var failures []error
 		var partial *Result
 		progressed, retryable := false, false
-		for _, server := range c.Servers {
+		for _, server := range c.iterateServers(ctx) {
 			options, err := c.Prepare(server)
 			if err != nil {
 				return total, err
@@ -140,7 +143,7 @@ func (c *Client) RunContinuously(ctx context.Context) error {
 // to the first that delivered anything.
 func (c *Client) runRound(ctx context.Context) (worked bool, err error) {
 	var fallback *Server
-	for i, server := range c.Servers {
+	for i, server := range c.iterateServers(ctx) {
 		options, err := c.Prepare(server)
 		if err != nil {
 			return worked, err
@@ -173,6 +176,34 @@ func (c *Client) runRound(ctx context.Context) (worked bool, err error) {
 		_, _ = c.runSession(ctx, *fallback, options)
 	}
 	return worked, err
+}
+
+// iterateServers yields each server in turn, and repeats one whose catch-up is advancing between
+// resets: the next one would have to compare again everything that has arrived.
+func (c *Client) iterateServers(ctx context.Context) iter.Seq2[int, Server] {
+	return func(yield func(int, Server) bool) {
+		for index, server := range c.Servers {
+			for c.repeatCount = 0; ; _ = c.backOff(ctx, 0) {
+				if !yield(index, server) {
+					return
+				} else if c.repeatCount <= 0 {
+					break
+				}
+			}
+		}
+	}
+}
+
+// updateRepeatCount lets one connection be too short for progress before the server is left.
+func (c *Client) updateRepeatCount(result Result, err error) {
+	switch {
+	case err == nil, result.Seconds == 0, result.hasSettled, result.needsOtherServer(), errors.Is(err, ErrStalled), errors.As(err, new(*peerCloseError)):
+		c.repeatCount = 0
+	case hasProgressed(result, err):
+		c.repeatCount = 2
+	default:
+		c.repeatCount--
+	}
 }
 
 func (c *Client) limitToFailBack(ctx context.Context, delay time.Duration) (context.Context, context.CancelFunc) {
@@ -220,6 +251,7 @@ func (c *Client) runSession(ctx context.Context, server Server, options ClientOp
 	result, err = c.dialAndRun(ctx, server, options)
 	c.total = result.addEarlier(&c.total)
 	result.Progress = c.total
+	c.updateRepeatCount(result, err)
 	if result.Pull.Settled && result.Push.Settled {
 		c.timeoutCount = 0
 	} else if errors.Is(err, ErrStalled) {

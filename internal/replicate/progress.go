@@ -28,6 +28,8 @@ type Direction struct {
 
 	// lacksTotal is set until the receiver knows how much is offered.
 	lacksTotal bool
+	// unreportedCount counts the documents that the latest session sent, but that Done does not include.
+	unreportedCount int64
 	// completeTime is when the receiver last had the whole feed, although it may not have settled.
 	completeTime time.Time
 }
@@ -40,6 +42,7 @@ func (d *Direction) addEarlier(earlier *Direction) {
 	d.Done, d.DoneBytes, d.Changed = d.Done+earlier.Done, d.DoneBytes+earlier.DoneBytes, d.Changed+earlier.Changed
 	d.Total, d.TotalBytes = d.Total+earlier.Done, d.TotalBytes+earlier.DoneBytes
 	if d.lacksTotal && !d.Settled {
+		d.unreportedCount += earlier.unreportedCount
 		d.Total, d.TotalBytes, d.lacksTotal = max(d.Total, earlier.Total), max(d.TotalBytes, earlier.TotalBytes), earlier.lacksTotal && !earlier.Settled
 	}
 }
@@ -56,9 +59,10 @@ func (d *Direction) estimateCounts(requestedCount, unofferedCount int) {
 func (p Progress) addEarlier(earlier *Progress) Progress {
 	p.Pull.addEarlier(&earlier.Pull)
 	p.Push.addEarlier(&earlier.Push)
-	// A reset loses the peer's last report, so the work that has left the total since then is done.
-	unreportedCount, unreportedBytes := max(0, earlier.Push.Total-p.Push.Total), max(0, earlier.Push.TotalBytes-p.Push.TotalBytes)
-	p.Push.addEarlier(&Direction{Done: unreportedCount, DoneBytes: unreportedBytes, lacksTotal: true})
+	// A reset loses the peer's last report, so what was sent and has left the total since then is done.
+	unreportedCount, unreportedBytes := max(0, min(earlier.Push.Total-p.Push.Total, earlier.Push.unreportedCount)), max(0, earlier.Push.TotalBytes-p.Push.TotalBytes)
+	p.Push.Done, p.Push.Total = p.Push.Done+unreportedCount, p.Push.Total+unreportedCount
+	p.Push.DoneBytes, p.Push.TotalBytes = p.Push.DoneBytes+unreportedBytes, p.Push.TotalBytes+unreportedBytes
 	p.BytesReceived, p.BytesSent = p.BytesReceived+earlier.BytesReceived, p.BytesSent+earlier.BytesSent
 	if p.hasSettled {
 		p.settledWork += earlier.Pull.measureDone() + earlier.Push.measureDone()

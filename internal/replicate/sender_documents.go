@@ -135,6 +135,7 @@ func (s *sender) queueFrames(batch *documentBatch) (err error) {
 	framer := &s.engine.framer
 	messages, sent := batch.listSegments()
 	s.segmentCount += len(messages)
+	s.sentDocumentCount.Add(int64(len(batch.documents)))
 	frame, ends := framer.GetBuffer(), []int(nil)
 	if isPeerKnown := !batch.isUnsolicited || s.isHelloSent; isPeerKnown && s.canResume() && s.connection.compress && len(messages) > 1 {
 		frame.Data, ends, err = framer.AppendSegments(frame.Data, messages)

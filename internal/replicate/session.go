@@ -77,6 +77,7 @@ type session struct {
 	hasRequestedFeed atomic.Bool
 	// hasAdvanced tells that the session has done work that the next one need not repeat.
 	hasAdvanced       atomic.Bool
+	sentDocumentCount atomic.Int64
 	scannedEntryCount atomic.Int64
 	// offeredThrough bounds what the peer may acknowledge.
 	offeredThrough atomic.Uint64
@@ -142,6 +143,7 @@ func (s *session) run(parent context.Context, conn net.Conn) (Result, error) {
 	group.Wait()
 
 	result := Result{Progress: s.getProgress(), Seconds: time.Since(s.startTime).Seconds(), FeedSeconds: s.feedDuration.Seconds()}
+	result.Push.unreportedCount = s.sentDocumentCount.Load() - result.Push.Done
 	if result.hasAdvanced = s.hasAdvanced.Load(); s.peer != nil {
 		result.Peer = s.peer.Name
 	}
