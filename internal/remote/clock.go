@@ -48,7 +48,7 @@ func getLater(first, second time.Time) time.Time {
 // tolerateSlowClock makes config accept a certificate of its private authorities that is not
 // valid yet by the local clock. It leaves a config with verification of its own unchanged.
 func (c *Clock) tolerateSlowClock(config *tls.Config) {
-	if config.RootCAs == nil || config.InsecureSkipVerify || config.VerifyConnection != nil || config.VerifyPeerCertificate != nil {
+	if config.RootCAs == nil || config.ServerName == "" || config.InsecureSkipVerify || config.VerifyConnection != nil || config.VerifyPeerCertificate != nil {
 		return
 	}
 	config.InsecureSkipVerify = true // VerifyConnection replaces the verification.
@@ -68,7 +68,8 @@ func (c *Clock) tolerateSlowClock(config *tls.Config) {
 }
 
 // verifyCertificate requires a chain that is valid at one time, no earlier than options.CurrentTime.
-// A certificate from the future proves that the local clock is behind, so the observed times then apply too.
+// A certificate from the future proves that the local clock is behind, so the issue time then applies too.
+// The Date of a response does not: a wrong one would fail every handshake, so no response could replace it.
 func (c *Clock) verifyCertificate(leaf *x509.Certificate, options x509.VerifyOptions) (err error) {
 	const maxChainLength = 4
 	for range maxChainLength + 1 {
@@ -77,7 +78,7 @@ func (c *Clock) verifyCertificate(leaf *x509.Certificate, options x509.VerifyOpt
 		if certificate == nil || !options.CurrentTime.Before(certificate.NotBefore) {
 			break
 		}
-		options.CurrentTime = getLater(certificate.NotBefore, c.EstimateTime())
+		options.CurrentTime = getLater(certificate.NotBefore, time.Unix(c.issueUnixTime.Load(), 0))
 	}
 	return err
 }

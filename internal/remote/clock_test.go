@@ -102,3 +102,23 @@ func TestClockFollowsTheLatestResponse(t *testing.T) {
 		}
 	}
 }
+
+func TestServerClockAheadDoesNotLockOutASlowDevice(t *testing.T) {
+	days := [2]int{-100, 1000}
+	authority := createCertificate(t, nil, "127.0.0.1", days)
+	config := &tls.Config{RootCAs: x509.NewCertPool(), Time: func() time.Time { return time.Unix(0, 0) }}
+	config.RootCAs.AddCert(authority.Leaf)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Date", addDays(5000).UTC().Format(http.TimeFormat))
+		w.Header().Set("Connection", "close")
+	}))
+	server.TLS = &tls.Config{Certificates: []tls.Certificate{*createCertificate(t, authority, "127.0.0.1", days)}}
+	server.StartTLS()
+	defer server.Close()
+	client := remote.NewSyncClient(config)
+	for range 2 {
+		response, err := client.Get(server.URL)
+		require.NoError(t, err)
+		response.Body.Close()
+	}
+}
