@@ -61,10 +61,11 @@ func TestFormats(t *testing.T) {
 		"continuous _changes": {`{"seq":1,"id":"b","changes":[{"rev":"2-y"}],"doc":B}` + "\n\n" + `{"last_seq":1,"pending":0}`, "b@2-y", Summary{}},
 		"_bulk_get": {`{"results":[{"id":"a","docs":[{"ok":A},{"ok":B}]},{"id":"c","docs":[{"error":{"id":"c","rev":"undefined"}}]},{"id":"d","docs":[]}]}`,
 			both, Summary{OmittedCount: 1}},
-		"open_revs":               {`[{"ok":A},{"missing":"1-w"}]`, "a@1-x", Summary{OmittedCount: 1}},
-		"couchbackup":             {`{"name":"@cloudant/couchbackup","version":"2.11.12","mode":"full","attachments":true}` + "\n[A]\n[]\n[B]\n", both, Summary{}},
-		"couchbackup in an array": {`[{"name":"@cloudant/couchbackup","added":1},[A],[B]]`, both, Summary{}},
-		"pouchdb-dump":            {`{"version":"1.2.9","db_type":"http","start_time":"","db_info":{}}{"docs":[A]}{"seq":1}{"docs":[B]}{"seq":"2-g"}`, both, Summary{}},
+		"open_revs":                       {`[{"ok":A},{"missing":"1-w"}]`, "a@1-x", Summary{OmittedCount: 1}},
+		"couchbackup":                     {`{"name":"@cloudant/couchbackup","version":"2.11.12","mode":"full","attachments":true}` + "\n[A]\n[]\n[B]\n", both, Summary{}},
+		"couchbackup in an array":         {`[{"name":"@cloudant/couchbackup","added":1},[A],[B]]`, both, Summary{}},
+		"pouchdb-dump":                    {`{"version":"1.2.9","db_type":"http","start_time":"","db_info":{}}{"docs":[A]}{"seq":1}{"docs":[B]}{"seq":"2-g"}`, both, Summary{}},
+		"documents that resemble headers": {`{"db_type":"sql","db_info":{},"_id":"a"}{"name":"@cloudant/couchbackup","_id":"b"}`, "a@ b@", Summary{}},
 		"documents that resemble wrappers": {`{"seq":1}{"id":"wo-1","docs":[{"name":"plan.pdf"}]}{"rows":[1],"title":"t"}{"ok":{}}{"key":"k","error":"e"}
 			{"name":"n","version":1,"mode":"m"}{"missing":"valve"}{}`, "@ @ @ @ @ @ @ @", Summary{}},
 	} {
@@ -135,5 +136,28 @@ func TestEndlessDocumentIsRefused(t *testing.T) {
 	_, _, err := describeRecords(io.MultiReader(strings.NewReader("{}\n"+`{"_id":"`), &repeatingReader{text: strings.Repeat("x", maxReadBytes)}))
 	if !errors.Is(err, errTooLarge) || !strings.HasPrefix(err.Error(), "line 2: ") {
 		t.Errorf("error = %v, expected errTooLarge for line 2", err)
+	}
+}
+
+func TestDocumentsAreVisitedInOrderUpToTheFirstInvalidOne(t *testing.T) {
+	const validLineCount = 5000
+	for _, invalidLine := range []string{`{"_id":}`, `{"_id":"a","channels":7}`} {
+		var input strings.Builder
+		for number := 1; number <= validLineCount+1000; number++ {
+			if number == validLineCount+1 || number == validLineCount+500 {
+				input.WriteString(invalidLine)
+			}
+			fmt.Fprintf(&input, "{\"_id\":\"%d\",\"text\":\"%0200d\"}\n", number, 0)
+		}
+		visitedCount := 0
+		err := Read(strings.NewReader(input.String()), new(Summary), func(record Record) error {
+			if visitedCount++; record.Line != visitedCount || record.ID != fmt.Sprint(visitedCount) {
+				return fmt.Errorf("visit %d has line %d with id %q", visitedCount, record.Line, record.ID)
+			}
+			return nil
+		})
+		if visitedCount != validLineCount || err == nil || !strings.HasPrefix(err.Error(), "line 5001: ") {
+			t.Errorf("Read visited %d documents and returned %v, expected %d and an error for line 5001", visitedCount, err, validLineCount)
+		}
 	}
 }

@@ -159,7 +159,7 @@ func (r *reader) unwrapElement(e element, listName string) error {
 // wrapper but resembles one, because storing it as a document would hide those that it holds.
 func (r *reader) unwrapObject(o object) error {
 	o.members = decodeMembers(o.value)
-	if format := r.findFormat(o.members); format != nil {
+	if format := r.findFormat(o.members); format != nil && o.members["_id"] == nil {
 		if r.hasReadWrapper = true; format.unwrap == nil {
 			return nil
 		}
