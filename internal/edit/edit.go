@@ -68,7 +68,7 @@ func (e Editor) checkEdit(edit *store.Edit) error {
 		return ErrValidationFunction
 	}
 	for _, channel := range edit.Channels {
-		if err := e.checkChannelName(channel); err != nil {
+		if err := e.checkChannelName(edit.ID, channel); err != nil {
 			return err
 		}
 	}
@@ -77,12 +77,22 @@ func (e Editor) checkEdit(edit *store.Edit) error {
 
 // checkChannelName refuses to start a channel that a comma-separated list cannot name. One that
 // already has documents, from replication, stays usable.
-func (e Editor) checkChannelName(channel string) error {
+func (e Editor) checkChannelName(id, channel string) error {
 	if !strings.Contains(channel, ",") && strings.TrimSpace(channel) == channel {
 		return nil
 	}
 	isUsed, err := IsChannelUsed(e.Handle, channel)
 	if err != nil || isUsed || slices.Contains(e.Handle.Access().Write, channel) {
+		return err
+	}
+	// The document may be in a channel that the handle cannot scan.
+	err = e.Handle.View(id, func(d *store.Document) error {
+		for _, leaf := range d.State.Leaves() {
+			isUsed = isUsed || slices.Contains(leaf.Channels, channel)
+		}
+		return nil
+	})
+	if isUsed || err != nil && !errors.Is(err, store.ErrNotFound) {
 		return err
 	}
 	return fmt.Errorf("%w: the name of the new channel %q has a comma, or white space at an end", store.ErrInvalidArgument, channel)
