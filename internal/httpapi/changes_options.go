@@ -6,7 +6,9 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -93,16 +95,20 @@ func (e *exchange) getDurationParameter(name string, defaultValue time.Duration)
 
 // hasFilterArguments reports whether the query of _changes may hold arguments of a JavaScript filter:
 // of one in a design document, which is then refused itself, or of one that runs in the client.
-func hasFilterArguments(query url.Values) bool {
-	filter := query.Get("filter")
-	return strings.Contains(filter, "/") && filter != channelFilterAlias || mayFilterInClient(query)
+func hasFilterArguments(rawQuery string, query url.Values) bool {
+	switch filter := query.Get("filter"); filter {
+	case "", "_doc_ids", "_selector":
+		return query.Has("since") && (query.Has("limit") || query.Has("descending")) && clientFilterQuery().MatchString(rawQuery)
+	default:
+		return strings.Contains(filter, "/") && filter != channelFilterAlias
+	}
 }
 
-// mayFilterInClient recognizes the request of PouchDB with a filter function. PouchDB runs that
-// function itself, but still sends its query_params to the server.
-func mayFilterInClient(query url.Values) bool {
-	return !query.Has("filter") && query.Get("include_docs") == "true" && query.Has("since") && query.Has("limit")
-}
+// clientFilterQuery matches the parameter order of PouchDB with a filter function. PouchDB runs that
+// function itself, but still sends its query_params, between include_docs and since.
+var clientFilterQuery = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^(timeout=\d+&)?(style=\w+&)?include_docs=true&.*&(since|limit)=[^&]*(&_nonce=[^&]*)?$`)
+})
 
 // filterArguments is the body of _changes.
 type filterArguments struct {
@@ -113,8 +119,8 @@ type filterArguments struct {
 
 // selectFilter returns the filter that the request names or, failing that, has an argument of.
 // It refuses the argument of any other built-in filter.
-func selectFilter(query url.Values, body *filterArguments) (string, error) {
-	filter := query.Get("filter")
+func (e *exchange) selectFilter(body *filterArguments) (string, error) {
+	filter, hasFunctionArguments := e.query.Get("filter"), hasFilterArguments(e.request.URL.RawQuery, e.query)
 	if filter == channelFilterAlias {
 		filter = "_channel"
 	}
@@ -127,7 +133,8 @@ func selectFilter(query url.Values, body *filterArguments) (string, error) {
 		{"selector", "_selector", body.Selector != nil},
 		{"view", "_view", false},
 	} {
-		switch isInQuery := query.Has(argument.name) && !hasFilterArguments(query); {
+		isRequired := filter == argument.filter && !argument.isInBody
+		switch isInQuery := e.query.Has(argument.name) && (isRequired || !hasFunctionArguments); {
 		case !isInQuery && !argument.isInBody:
 		case isInQuery && argument.isInBody:
 			return "", newQueryError("`%s` is both in the query and in the body", argument.name)
@@ -145,7 +152,7 @@ func (e *exchange) parseChangesFilter(options *changesOptions) error {
 	if err := e.decodeOptionalJSON(&body); err != nil {
 		return err
 	}
-	filter, err := selectFilter(e.query, &body)
+	filter, err := e.selectFilter(&body)
 	if err != nil {
 		return err
 	}

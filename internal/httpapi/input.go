@@ -22,7 +22,7 @@ type routeInput struct {
 	parameters parameterTypes
 	readsBody  bool
 	// acceptsUnknown, if set, reports whether query may have parameters that are not meant for this server.
-	acceptsUnknown func(query url.Values) bool
+	acceptsUnknown func(rawQuery string, query url.Values) bool
 }
 
 // parameterTypes holds the type of each query parameter, by name.
@@ -81,7 +81,7 @@ func (e *exchange) parseInput() error {
 			return newBadRequestError("Invalid query string: %v", err)
 		}
 		e.query = query
-		acceptsUnknown := input.acceptsUnknown != nil && input.acceptsUnknown(query)
+		acceptsUnknown := input.acceptsUnknown != nil && input.acceptsUnknown(rawQuery, query)
 		for _, name := range slices.Sorted(maps.Keys(query)) {
 			if _, isDeclared := input.parameters[name]; !isDeclared && (acceptsUnknown || isCacheBuster(name)) {
 				delete(query, name)
@@ -134,7 +134,11 @@ func (e *exchange) setBodyParameters(members map[string]jsontext.Value) error {
 	}
 	for name, value := range members {
 		text := string(value)
-		if value.Kind() == '"' && !e.input.parameters[name].isJSON {
+		switch valueType, isDeclared := e.input.parameters[name]; {
+		case !isDeclared || valueType.isJSON:
+		case value.Kind() == 'n': // an absent value, not the text "null"
+			continue
+		case value.Kind() == '"':
 			_ = json.Unmarshal(value, &text) // cannot fail for a validated string
 		}
 		if err := e.setParameter(name, text); err != nil {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/require"
 )
 
@@ -32,7 +33,7 @@ func TestEveryRouteRefusesUnknownInputByName(t *testing.T) {
 	for _, route := range ListRoutes() {
 		key, input := route.Method+" "+route.Pattern, findRouteInput(&route)
 		delete(unusedInputs, key)
-		if input.acceptsUnknown != nil && input.acceptsUnknown(nil) {
+		if input.acceptsUnknown != nil && input.acceptsUnknown("", nil) {
 			continue
 		}
 		path := strings.NewReplacer("{db}", "db", "{id}", "a", "{attachment}", "f", "{path}", "").Replace(route.Pattern)
@@ -71,6 +72,7 @@ func TestListingBounds(t *testing.T) {
 		s.get("/db/_all_docs?"+query).check("rows.*.id", expected)
 	}
 	s.expect(200, "POST", "/db/_all_docs", `{"start_key_doc_id":"b","end_key":"c","limit":1}`).check("rows.*.id", "b")
+	s.expect(200, "POST", "/db/_all_docs", `{"startkey_docid":null,"limit":null}`).check("rows.*.id", "a b c")
 	for query, name := range map[string]string{
 		`startkey=5`: "startkey", `startkey={}`: "startkey", `key=null`: "key", `key="a"&endkey="c"`: "key", `limit=1&limit=2`: "limit",
 		`startkey="a"&start_key="b"`: "startkey", `startkey="a"&startkey_docid=b`: "startkey_docid", `reduce=true`: "reduce",
@@ -100,7 +102,13 @@ func TestChangesFilterArguments(t *testing.T) {
 	s.expect(400, "GET", "/db/_changes?descending=true&since=2", "").checkReason("`since`")
 
 	// PouchDB sends the query_params of a filter function that it runs itself.
-	s.get("/db/_changes?style=all_docs&include_docs=true&since=0&limit=100&crew=7&channels=x").check("results.*.id", "a b c")
+	s.get("/db/_changes?style=all_docs&include_docs=true&crew=7&channels=x&since=0&limit=100").check("results.*.id", "a b c")
+	s.get("/db/_changes?include_docs=true&since=0&limit=100&channels=x").check("results.*.id", "a")
+	s.get("/db/_changes?channels=x&include_docs=true&since=0&limit=100").check("results.*.id", "a")
+	s.get(`/db/_changes?include_docs=true&filter=_doc_ids&doc_ids=["b"]&since=0&limit=100`).check("results.*.id", "b")
+	s.expect(200, "POST", "/db/_changes?include_docs=true&crew=7&filter=_doc_ids&since=0&limit=25", `{"doc_ids":["b"]}`).check("results.*.id", "b")
+	s.get("/db/_changes?include_docs=true&descending=true&crew=7&since=0").check("results.*.id", "c b a")
+	s.expect(400, "GET", "/db/_changes?since=0&limit=100&include_docs=true&crew=7", "").checkReason("`crew`")
 	s.expect(404, "GET", "/db/_changes?filter=app/by_crew&crew=7", "").checkReason("app/by_crew")
 }
 
@@ -111,8 +119,9 @@ func TestReplicationMembers(t *testing.T) {
 	s.expect(400, "POST", "/_replicate", endpoints+`"docids":["a"]}`).checkReason("docids")
 	s.expect(400, "POST", "/_replicate", `{"source":{"url":"db","heders":{}},"target":"copy"}`).checkReason("heders")
 	s.expect(501, "POST", "/_replicate", endpoints+`"use_checkpoints":false}`).checkReason("use_checkpoints")
+	s.expect(501, "POST", "/_replicate", endpoints+`"create_target_params":{"partitioned":true}}`).checkReason("partitioned")
 	s.expect(404, "GET", "/copy", "")
-	s.expect(200, "POST", "/_replicate", endpoints+`"worker_processes":4}`).
+	s.expect(200, "POST", "/_replicate", endpoints+`"create_target_params":{"q":8,"n":"1","partitioned":false},"query_params":{},"worker_processes":4}`).
 		check("warnings.*", "`worker_processes` tunes CouchDB's replicator and has no effect in Coppice")
 }
 
@@ -223,4 +232,25 @@ func TestReplicatedValidationFunctionIsReported(t *testing.T) {
 	if s.stop(); !strings.Contains(log.String(), warning) {
 		t.Errorf("log = %q, expected it to contain %q", log.String(), warning)
 	}
+}
+
+func TestSessionWithBasicRequiresCredentials(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	s.get("/_session?basic=true").check("userCtx.name", "admin")
+	s.expect(401, "GET", "/_session?basic=true", "", "Authorization", "")
+}
+
+func TestEditKeepsAnUnreadableChannelWithAComma(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	const channels = `"channels":["x","Harbour, West"]`
+	s.putPath("a", channels+",", "r")
+	issued, err := s.authenticator.Issue(auth.IssueRequest{Credentials: []auth.Credential{
+		{Name: "dispatcher", Role: auth.RoleTablet, Grants: auth.Grants{"db": {Read: []string{"x"}, Write: []string{"*"}}}},
+	}})
+	require.NoError(t, err)
+	s.token = issued[0].Token
+	s.put("/db/a?rev=1-r", "{"+channels+"}")
+	s.expect(400, "PUT", "/db/b", `{"channels":["x","y,z"]}`).checkReason("y,z")
 }

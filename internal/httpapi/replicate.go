@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"encoding/base64"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -17,23 +18,25 @@ import (
 
 // replicationBody is the body of POST /_replicate.
 type replicationBody struct {
-	Source          replicationEndpoint `json:"source"`
-	Target          replicationEndpoint `json:"target"`
-	Continuous      bool                `json:"continuous"`
-	CreateTarget    bool                `json:"create_target"`
-	Cancel          bool                `json:"cancel"`
-	ReplicationID   string              `json:"replication_id"`
-	LocalID         string              `json:"_local_id"`
-	Channels        []string            `json:"channels"`
-	DocumentIDs     []string            `json:"doc_ids"`
-	Selector        jsontext.Value      `json:"selector"`
-	Filter          string              `json:"filter"`
-	WinningRevsOnly bool                `json:"winning_revs_only"`
-	SinceSequence   any                 `json:"since_seq"`
-	Proxy           string              `json:"proxy"`
-	SourceProxy     string              `json:"source_proxy"`
-	TargetProxy     string              `json:"target_proxy"`
-	UseCheckpoints  *bool               `json:"use_checkpoints"`
+	Source           replicationEndpoint `json:"source"`
+	Target           replicationEndpoint `json:"target"`
+	Continuous       bool                `json:"continuous"`
+	CreateTarget     bool                `json:"create_target"`
+	Cancel           bool                `json:"cancel"`
+	ReplicationID    string              `json:"replication_id"`
+	LocalID          string              `json:"_local_id"`
+	Channels         []string            `json:"channels"`
+	DocumentIDs      []string            `json:"doc_ids"`
+	Selector         jsontext.Value      `json:"selector"`
+	Filter           string              `json:"filter"`
+	WinningRevsOnly  bool                `json:"winning_revs_only"`
+	SinceSequence    any                 `json:"since_seq"`
+	Proxy            string              `json:"proxy"`
+	SourceProxy      string              `json:"source_proxy"`
+	TargetProxy      string              `json:"target_proxy"`
+	UseCheckpoints   *bool               `json:"use_checkpoints"`
+	FilterArguments  map[string]any      `json:"query_params"`
+	TargetParameters map[string]any      `json:"create_target_params"`
 	// Others holds the remaining members, of which only replicatorTuningOptions are accepted.
 	Others map[string]jsontext.Value `json:",embed"`
 }
@@ -95,6 +98,8 @@ func (b *replicationBody) convertToRequest() (node.ReplicationRequest, error) {
 		return request, newBadRequestError("`source` and `target` are required.")
 	case b.Filter != "":
 		return request, newUnimplementedError("JavaScript filters (use channels, selector or doc_ids)")
+	case len(b.FilterArguments) > 0:
+		return request, newBadRequestError("`query_params` needs `filter`; use channels, selector or doc_ids.")
 	case b.WinningRevsOnly, b.SinceSequence != nil:
 		return request, newUnimplementedError("The options winning_revs_only and since_seq")
 	case b.UseCheckpoints != nil && !*b.UseCheckpoints:
@@ -103,6 +108,13 @@ func (b *replicationBody) convertToRequest() (node.ReplicationRequest, error) {
 		return request, newBadRequestError("`replication_id` and `_local_id` need `cancel`.")
 	case b.Proxy != "" || b.SourceProxy != "" || b.TargetProxy != "":
 		return request, newUnimplementedError("Per-replication proxies (set HTTPS_PROXY for the server)")
+	}
+	for name, value := range b.TargetParameters {
+		// q and n=1 change nothing in a local database. They are not forwarded to a remote one, where they could.
+		parameter, isLocal := fmt.Sprintf("%.100s=%.100s", name, fmt.Sprint(value)), !strings.Contains(b.Target.URL, "://")
+		if isDefault := parameter == "partitioned=false" || isLocal && (name == "q" || parameter == "n=1"); !isDefault {
+			return request, newUnimplementedError("Values of create_target_params such as " + parameter)
+		}
 	}
 	if b.Selector != nil && b.Selector.Kind() != 'n' {
 		if _, err := selector.Parse(b.Selector); err != nil {
@@ -118,9 +130,8 @@ func (e *exchange) postReplication() error {
 	if err := e.decodeJSON(&body); err != nil {
 		return err
 	}
-	// The error for a filter is more useful than the one for its query_params.
 	warnings, err := body.checkOtherMembers()
-	if err != nil && body.Filter == "" {
+	if err != nil {
 		return err
 	}
 	if id := cmp.Or(body.ReplicationID, body.LocalID); body.Cancel && id != "" {

@@ -28,7 +28,7 @@ var (
 	})
 
 	bodyInput    = routeInput{readsBody: true}
-	anyInput     = routeInput{readsBody: true, acceptsUnknown: func(url.Values) bool { return true }}
+	anyInput     = routeInput{readsBody: true, acceptsUnknown: func(string, url.Values) bool { return true }}
 	listingInput = routeInput{readsBody: true, parameters: mergeParameters(rangeParameters, renderParameters, parameterTypes{
 		"keys": jsonType, "include_docs": booleanType, "conflicts": booleanType, "update_seq": booleanType,
 		"startkey_docid": textType, "start_key_doc_id": {aliasOf: "startkey_docid"},
@@ -57,6 +57,7 @@ var routeInputs = map[string]routeInput{
 	"GET /_utils/{path}":       anyInput,
 	"GET /_utils/api/{path}":   {parameters: parameterTypes{"database": textType, "state": textType, "search": textType, "skip": integerType}},
 
+	"GET /_session":             {parameters: parameterTypes{"basic": booleanType}},
 	"POST /_session":            bodyInput,
 	"POST /_credentials":        bodyInput,
 	"DELETE /_credentials/{id}": {parameters: parameterTypes{"force": newEnumType("true", "false")}},

@@ -26,6 +26,9 @@ func describeUser(principal *auth.Principal) map[string]any {
 }
 
 func (e *exchange) getSession() error {
+	if e.principal == nil && e.getBooleanParameter("basic", false) {
+		return auth.ErrNoCredentials
+	}
 	info := map[string]any{"authentication_handlers": []string{"cookie", "default", "jwt"}}
 	switch {
 	case e.principal == nil:

@@ -159,6 +159,7 @@ var probeQueries = []string{
 	"rev=9-z", "new_edits=false", "include_docs=true", "include_docs=true&conflicts=true&attachments=true",
 	"include_docs=true&conflicts=true&attachments=true&style=all_docs&removals=true",
 	"conflicts=true&attachments=true&revs=true", "attachments=true&revs=true&latest=true",
+	"channels=depot-1&include_docs=true", `channels=["*"]&include_docs=true`, "startkey_docid=ID&endkey_docid=ID",
 	"filter=_doc_ids", "filter=_selector", "filter=_channel&channels=depot-1", "channel=depot-1",
 }
 
@@ -211,7 +212,7 @@ func TestNoEndpointRevealsOrChangesAForeignDocument(t *testing.T) {
 func TestForeignDocumentIsIndistinguishableFromAMissingOne(t *testing.T) {
 	t.Parallel()
 	f := startHub(t)
-	visibleCount := 0
+	visibleCount, isReached := 0, map[string]bool{}
 	visitProbes(t, func(route httpapi.Route, send func(*hubFixture, http.Header, string) response) {
 		if route.Pattern == "/{db}/_local/{id}" {
 			return // Each name has its own local documents, which even a reader writes.
@@ -223,7 +224,14 @@ func TestForeignDocumentIsIndistinguishableFromAMissingOne(t *testing.T) {
 		if route.Method == http.MethodGet && strings.Contains(send(f, f.admin, "foreign").body, marker) {
 			visibleCount++
 		}
+		key := route.Method + " " + route.Pattern
+		isReached[key] = isReached[key] || foreign.status != http.StatusBadRequest
 	})
+	for key := range isReached {
+		if !isReached[key] {
+			t.Errorf("%s refuses every probe as invalid input, so its handler is not tested", key)
+		}
+	}
 	if visibleCount < 20 {
 		t.Errorf("only %d probes show the marker to an admin, so they test too little", visibleCount)
 	}
