@@ -166,3 +166,13 @@ func TestReadTokenFile(t *testing.T) {
 		}
 	}
 }
+
+func TestVariablesOfAKubernetesServiceAreNoError(t *testing.T) {
+	environment := []string{"COPPICE_HTTP_SERVICE_HOST=a", "COPPICE_HTTP_PORT=tcp://a:5984", "COPPICE_HTTP_PORT_5984_TCP_ADDR=a"}
+	if unknownNames, err := CheckEnvironment(environment); err != nil || len(unknownNames) != len(environment) {
+		t.Errorf("CheckEnvironment() = %v, %v, expected every name and no error", unknownNames, err)
+	}
+	if _, err := CheckEnvironment([]string{"COPPICE_HTTP_PORT=5984"}); err == nil {
+		t.Error("COPPICE_HTTP_PORT without a service: expected an error")
+	}
+}

@@ -30,12 +30,20 @@ func CheckEnvironment(environment []string) (unknownNames []string, err error) {
 				similarNames = append(similarNames, formatVariable(s.key))
 			}
 		}
-		if similarNames != nil {
+		if similarNames != nil && !isServiceVariable(name, environment) {
 			return nil, newError(name, "unknown environment variable; expected %s", strings.Join(similarNames, " or "))
 		}
 		unknownNames = append(unknownNames, name)
 	}
 	return unknownNames, nil
+}
+
+// isServiceVariable reports whether Kubernetes has defined name for a service, such as coppice-http.
+func isServiceVariable(name string, environment []string) bool {
+	return slices.ContainsFunc(environment, func(pair string) bool {
+		service, _, isService := strings.Cut(pair, "_SERVICE_HOST=")
+		return isService && (strings.HasPrefix(name, service+"_SERVICE_") || strings.HasPrefix(name, service+"_PORT"))
+	})
 }
 
 // resemblesVariable reports whether name is in the section of s, extends its variable, or is its
