@@ -126,5 +126,6 @@ func newRootCommand(g *globalOptions) *cobra.Command {
 			command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
 		}
 	}
+	refuseRepeatedOperands(root)
 	return root
 }

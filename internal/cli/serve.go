@@ -29,6 +29,9 @@ The node writes its URL to DATA/server-url, and is ready when GET /_up returns 2
       --upstream https://depot-1:5984 --channels crew-1 --link-token-file tablet.token`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if g.json {
+				return newExitError(exitUsage, "--json: serve prints no result; for a JSON log, pass --log-format json")
+			}
 			settings, err := g.loadConfig()
 			if err != nil {
 				return err
