@@ -14,7 +14,7 @@ A tablet whose battery ran flat in a van starts at 1970, and a private cellular 
 | After a failed handshake, reconnect with the time moved forward | Needs a second handshake on a link that may last 5 s, and a remembered time that one bad certificate could raise for all servers. Not built. |
 | **Verify at the local time; if a certificate of the chain is not valid yet, verify again at the latest time known** | Chosen. It keeps no state that outlives a wrong observation, and changes nothing for a device whose clock is right. |
 
-The latest time known is the later of the certificate's start, the token's issue time and the `Date` of the last response. The whole chain must be valid at that one time. A token is renewed every 30 days, so a device at 1970 refuses a certificate that expired before its last renewal. It cannot know of a later expiry: nothing that it holds says what day it is.
+The latest time known is the later of the certificate's start and the token's issue time. At first it included the `Date` of the last response. One depot whose clock was past the certificates' expiry then locked a slow tablet out of every server until its restart, because no handshake succeeded that could bring another `Date`. The whole chain must be valid at that one time. A token is renewed every 30 days, so a device at 1970 refuses a certificate that expired before its last renewal. It cannot know of a later expiry: nothing that it holds says what day it is.
 
 The tolerance applies only under `tls.ca_file` or `Options.TLS.RootCAs`. With the system's authorities, anybody who once held a certificate for the name could use it. Through `HTTPS_PROXY` the standard library does the handshake, with no tolerance. Both cases get an error that gives the validity period and the local time.
 

@@ -58,3 +58,14 @@ An error for every unknown `COPPICE_*` variable would stop each pod beside a Kub
 Generated variants of a device list (50), a configuration file (28) and a token file (10) found no misreading. They found one
 poor refusal: a token followed by a line of spaces was reported as an unreachable server. A list with an extra column is now
 refused on purpose, because `rol` or `upstreams` cannot be told from `remarks`.
+
+## What a second reading found
+
+| Finding | Decision |
+|---|---|
+| The exception for PouchDB covered every request with `include_docs`, `since` and `limit`, the commonest hand-written one, and there `channels=x` returned every channel. It did not cover a filter function with `doc_ids` or `selector` | Match PouchDB's parameter order. Its headers are those of most JSON clients, so they separate nothing |
+| `--database a --database b` served only `b` | Refuse a second value only for flags that name an operand. Scripts append `--listen` or `--revs-limit` to override a default |
+| A service named `coppice-http` defines `COPPICE_HTTP_PORT`, which resembles a setting | Its `_SERVICE_HOST` variable identifies the service |
+| A writer with a wider write grant than read grant could not edit a document in a channel with a comma | The document's own channels count as used |
+| `import` skipped a document with `db_type`, `db_info` and a late `_id`, and took four times the CPU time for any late `_id` | Parse first, and decode members only without `_id` |
+| #3881 | Still refused: accepting would discard a member such as `caption` or `content-type` |
