@@ -170,12 +170,12 @@ func (r *reader) readArray(visit func(element) error) error {
 // readObject reads a top-level object. Its last member may decide whether it is a document or a
 // wrapper, so it is buffered, except for a list that is too large for a document.
 func (r *reader) readObject() error {
-	if beginsWithID(r.decoder.UnreadBuffer()) {
+	if name := peekFirstName(r.decoder.UnreadBuffer()); name != nil && !slices.Contains(streamedWrapperMembers, string(name)) {
 		e, err := r.readElement()
 		if err != nil {
 			return err
 		}
-		return r.visitDocument(e)
+		return r.unwrapElement(e, "")
 	}
 	if err := r.skipToken(); err != nil {
 		return err
@@ -246,14 +246,23 @@ func appendArray(dst []byte, elements []element) []byte {
 	return append(dst, ']')
 }
 
-// beginsWithID recognizes most documents without decoding them.
-func beginsWithID(text []byte) bool {
-	text, isObject := bytes.CutPrefix(bytes.TrimLeft(text, " \t\r\n"), []byte("{"))
-	return isObject && bytes.HasPrefix(bytes.TrimLeft(text, " \t\r\n"), []byte(`"_id"`))
+// peekFirstName returns the first member name of the object that text begins with, or nil if it is
+// absent, incomplete or escaped.
+func peekFirstName(text []byte) []byte {
+	text, isString := bytes.CutPrefix(bytes.TrimLeft(text, "{ \t\r\n"), []byte(`"`))
+	if end := bytes.IndexAny(text, `"\`); isString && end >= 0 && text[end] == '"' {
+		return text[:end]
+	}
+	return nil
 }
 
 func (r *reader) visitDocument(e element) error {
 	parsed, err := document.ParseValue(e.value)
+	return r.visitParsed(e, &parsed, err)
+}
+
+// visitParsed takes both results of parsing e.
+func (r *reader) visitParsed(e element, parsed *document.Parsed, err error) error {
 	switch {
 	case err != nil:
 		if id := decodeString(decodeMembers(e.value)["_id"]); id != "" {

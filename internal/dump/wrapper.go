@@ -19,6 +19,10 @@ const maxWrapperDepth = 3
 // listMembers names the members in which a wrapper lists documents or other wrappers.
 var listMembers = []string{"rows", "docs", "results"}
 
+// streamedWrapperMembers names the members with which a wrapper of unlimited size can begin.
+var streamedWrapperMembers = slices.Concat(listMembers,
+	strings.Fields("total_rows offset update_seq last_seq pending new_edits bookmark warning execution_stats digest"))
+
 // members holds the undecoded members of an object.
 type members map[string]jsontext.Value
 
@@ -149,10 +153,14 @@ func (r *reader) unwrapElement(e element, listName string) error {
 	if e.value.Kind() == '[' && listName == "" { // the lines of couchbackup, collected in one array
 		return r.unwrapLists(&object{element: e, members: members{"docs": e.value}})
 	}
-	if e.value.Kind() != '{' || beginsWithID(e.value) {
-		return r.visitDocument(e)
+	isRow := listName == "rows" || listName == "results"
+	if isObject := e.value.Kind() == '{'; !isRow || !isObject {
+		// Parsing recognizes most documents, at a fraction of the cost of decoding their members.
+		if parsed, err := document.ParseValue(e.value); !isObject || err == nil && parsed.ID != "" {
+			return r.visitParsed(e, &parsed, err)
+		}
 	}
-	return r.unwrapObject(object{element: e, isRow: listName == "rows" || listName == "results"})
+	return r.unwrapObject(object{element: e, isRow: isRow})
 }
 
 // unwrapObject visits the documents in o. It refuses an object without _id that is not a known
