@@ -70,7 +70,7 @@ func IsSuperseded(documentID string, transfer, encodedBasis []byte) bool {
 	t, err := DecodeTransfer(transfer)
 	verifier := counterVerifier{documentID, capGeneration(receiver.leafIDs[0])}
 	return err == nil && t.kind == transferWhole && len(t.branches) > 0 && t.branches[0].ID.generation < receiver.leafIDs[0].generation &&
-		!slices.ContainsFunc(t.summary, func(entry Dot) bool { return !verifier.provesDot(receiver.summary.Counter(entry.Writer), entry) })
+		verifier.provesAll(receiver.summary, t.summary)
 }
 
 // decodeBasis appends to the two empty buffers, so a small basis needs no allocation.

@@ -1,6 +1,10 @@
 package revtree
 
-import "github.com/zeebo/xxh3"
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
 
 // A counter is an ordinal followed by a checksum of the document id, the writer id and that ordinal.
 // Counters therefore order as their ordinals do, and one that its writer did not issue for this
@@ -75,6 +79,17 @@ func (v counterVerifier) provesDot(counter uint64, dot Dot) bool {
 	default:
 		return classifyCounter(v.documentID, dot) != counterInvalid && classifyCounter(v.documentID, Dot{dot.Writer, counter}) != counterInvalid
 	}
+}
+
+// Proves is Dominates for a decision that discards or acknowledges the edits of other without merging
+// them: a counter with a wrong checksum includes no earlier one.
+func (s Summary) Proves(documentID string, other Summary) bool {
+	return counterVerifier{documentID, minCheckedCounter}.provesAll(s, other)
+}
+
+// provesAll reports whether summary proves each of dots.
+func (v counterVerifier) provesAll(summary Summary, dots []Dot) bool {
+	return !slices.ContainsFunc(dots, func(dot Dot) bool { return !v.provesDot(summary.Counter(dot.Writer), dot) })
 }
 
 // provesAny reports whether summary proves a leaf with these dots.

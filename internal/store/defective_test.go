@@ -327,3 +327,37 @@ func TestTombstoneThatCannotBeReplacedKeepsNoBody(t *testing.T) {
 		return true
 	}))
 }
+
+// newInflatedFleet returns a subscriber with an unsent edit of "order", and a hub whose summary covers it by an inflated counter.
+func newInflatedFleet(t *testing.T) (hub, tablet *fixture) {
+	hub, tablet = newFixture(t), openFixture(t, Options{FS: vfs.NewMem(), Random: rand.NewChaCha8([32]byte{})})
+	require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))
+	tablet.put("order", "first", "crew")
+	pullDocument(t, tablet, hub, "order")
+	inflated := hub.getSummary("order")
+	inflated[0].Counter = 1 << 62
+	require.NoError(t, mergeIncoming(t, hub.getDeviceHandle("defective"), buildDefectiveTransfer(newPathEdit(t, "order", "defective", 5000, 5000, "crew"), inflated), false).Err)
+	tablet.put("order", "later", "crew")
+	tablet.reopen()
+	return hub, tablet
+}
+
+func TestInflatedCounterRemovesNoEditAfterLostGrant(t *testing.T) {
+	hub, tablet := newInflatedFleet(t)
+	request := TransferRequest{ID: "order"}
+	require.NoError(t, tablet.View("order", func(d *Document) error {
+		request.Basis = revtree.AppendBasis(nil, d.State)
+		return nil
+	}))
+	requireEqual(t, "transfer", readTransfer(t, hub.db.WithAccess(buildAccess("other")), request, nil), Transfer{})
+}
+
+func TestInflatedCounterAcknowledgesNoUnmergedEdit(t *testing.T) {
+	hub, tablet := newInflatedFleet(t)
+	upload := Incoming{ID: "order", Transfer: readTransfer(t, tablet.Handle, TransferRequest{ID: "order"}, nil).Data}
+	server := hub.db.WithAccess(buildAccess("other"))
+	require.ErrorIs(t, mergeIncoming(t, server, upload, false).Err, ErrForbidden)
+	server = server.WithFormerAccess(func() ([]Access, error) { return []Access{buildAccess("crew")}, nil })
+	require.NoError(t, mergeIncoming(t, server, upload, false).Err)
+	requireEqual(t, "live bodies", hub.listLiveTexts("order"), []string{"defective", "later"})
+}

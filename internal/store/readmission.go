@@ -90,7 +90,7 @@ func (h *Handle) isRedundant(incoming *Incoming) (isCovered bool) {
 			return nil
 		}
 		summary, err := r.loadSummary(incoming.ID, pointer)
-		isCovered = summary.Dominates(transfer.Summary())
+		isCovered = summary.Proves(incoming.ID, transfer.Summary())
 		return err
 	})
 	return err == nil && isCovered

@@ -249,7 +249,7 @@ func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, point
 	r.database.relayConfirmation(request.ID, pointer, removal)
 	if !isKnown {
 		// Echoing the requester's own summary reveals nothing, and lets a device that lost a grant drop its copy.
-		if !summary.Dominates(claimed) {
+		if !summary.Proves(request.ID, claimed) {
 			return nil, nil
 		}
 		removal.Summary = claimed
