@@ -2,6 +2,7 @@ package revtree
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -257,5 +258,86 @@ func TestPathBytesAreBounded(t *testing.T) {
 	}
 	if s.LeafCount() != 70 || s.index.pathBytes > maxStoredPathBytes+1<<20 {
 		t.Errorf("%d leaves have %d path bytes, expected 70 and about %d", s.LeafCount(), s.index.pathBytes, maxStoredPathBytes)
+	}
+}
+
+// A counter that jumps in a device's memory gets a valid checksum, but covers only that device's edits.
+func TestJumpOfOwnCounterLosesNoEdit(t *testing.T) {
+	runSeeds(t, *historyCount, func(t *testing.T, seed uint64) {
+		f := newFleet(t, seed, selectSmallRevsLimit)
+		f.runHistory(80, syncWithFetches, func(r *replica) {
+			if counter := r.state.summary.Counter(r.options.Writer); counter > 0 && f.random.IntN(5) == 0 {
+				jumped := Dot{r.options.Writer, counter + 1<<(20+f.random.IntN(30))}
+				r.state.raiseSummary(Summary{{jumped.Writer, computeNextCounter("", jumped, counterOriginal)}})
+			}
+			if lostEdit, _ := f.compareWithGraph(r); lostEdit {
+				t.Fatalf("leaves = %v, expected at least %v", listLeafIDs(r.state), f.graph.listLeaves(r.known))
+			}
+		})
+		f.syncUntilUnchanged()
+	})
+}
+
+func TestGuardsStopInflatedCounterWithValidChecksum(t *testing.T) {
+	for name, test := range map[string]struct {
+		generation, rootGeneration uint64
+		authorWriter               WriterID
+	}{
+		"no higher generation":     {6, 6, 4},
+		"path bypasses the leaf":   {50, 1, 4},
+		"author has not restarted": {50, 50, 1},
+	} {
+		var author, hub State
+		addTestPath(t, &author, newTestPath("honest", 6, 1, 1), Options{Writer: 1})
+		addTestPath(t, &hub, newTestPath("other", test.generation, 1, test.rootGeneration), Options{Writer: 2})
+		hub.raiseSummary(Summary{{1, computeNextCounter("", Dot{1, 1 << 40}, counterOriginal)}})
+		for range 2 {
+			pullWithFetches(t, &hub, &author, Options{Writer: 3})
+			pullWithFetches(t, &author, &hub, Options{Writer: test.authorWriter, ReplaceWriter: func() WriterID { return 5 }})
+		}
+		if hub.LeafCount() != 2 || hub.Digest() != author.Digest() {
+			t.Errorf("%s: leaves = %v and %v, expected 2 on both", name, listLeafIDs(&hub), listLeafIDs(&author))
+		}
+	}
+}
+
+func TestContentsUnderOneReissuedDotAreCompared(t *testing.T) {
+	var hubs [2]State
+	for index := range hubs {
+		leaf := Leaf{ID: newTestID(1, "same"), Body: fmt.Appendf(nil, `{"version":%d}`, index)}
+		leaf.Dots = []Dot{{7, computeNextCounter("", Dot{Writer: 7}, counterReissued)}}
+		options := Options{Writer: WriterID(1 + index), VerifyID: func(*Leaf, RevisionID) bool { return index == 0 }}
+		pullWithFetches(t, &hubs[index], newState([]branch{{Leaf: leaf}}, slices.Clone(leaf.Dots), nil), options)
+	}
+	pullWithFetches(t, &hubs[1], &hubs[0], Options{Writer: 2})
+	if pullWithFetches(t, &hubs[0], &hubs[1], Options{Writer: 1}); hubs[0].LeafCount() != 2 {
+		t.Errorf("leaves = %v, expected one for each of 2 contents", listLeafIDs(&hubs[0]))
+	}
+}
+
+func TestUnfetchedEqualLeavesDoNotCountAsGrowth(t *testing.T) {
+	var states [2]State
+	for index := range states {
+		addTestPath(t, &states[index], newTestPath("same", 1, 0, 1), Options{Writer: WriterID(1 + index)})
+	}
+	options := Options{Writer: 1, MaxSize: ScaleLimits(1), Admit: func([]*Leaf, []string) error { return ErrMissingBody }}
+	options.MaxSize[quantityLeaves] = 1
+	options.LoadContent = func(leaf *Leaf, _ bool) ([16]byte, error) { return newTestID(1, string(leaf.Body)).hash, nil }
+	states[1].Winner().Body = nil // as in a transfer that omits its bodies
+	if _, err := states[0].Merge(&states[1], options); !errors.Is(err, ErrMissingBody) {
+		t.Errorf("Merge = %v, expected ErrMissingBody", err)
+	}
+}
+
+func TestMaxSizeCannotExceedCeiling(t *testing.T) {
+	var s, remote State
+	addTestPath(t, &remote, newTestPath("leaf", 1, 0, 1), Options{Writer: 1})
+	for index := range ceilingFactor*MaxChannelHistory + 1 {
+		remote.channelHistory = append(remote.channelHistory, fmt.Sprintf("%06d", index))
+	}
+	for _, maxSize := range []Size{{}, ScaleLimits(MergeLimitFactor)} {
+		if _, err := s.Merge(&remote, Options{MaxSize: maxSize}); !errors.Is(err, ErrLimitExceeded) || s.LeafCount() != 0 {
+			t.Errorf("Merge with MaxSize %v = %v, expected ErrLimitExceeded and no change", maxSize, err)
+		}
 	}
 }

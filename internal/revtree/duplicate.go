@@ -93,13 +93,14 @@ func (m *merger) addDuplicate(b *branch, isReceived bool) error {
 	return err
 }
 
-// compareContents adds both versions of a leaf to the duplicates, unless they are equal.
+// compareContents adds both versions of a leaf to the duplicates, unless they are equal or the received
+// body must first be fetched. In that case Options.Admit cancels the merge.
 func (m *merger) compareContents(local, incoming *branch) error {
 	start := len(m.duplicates)
 	if err := cmp.Or(m.addDuplicate(local, false), m.addDuplicate(incoming, true)); err != nil {
 		return err
 	}
-	if m.duplicates[start].child.ID == m.duplicates[start+1].child.ID {
+	if received := &m.duplicates[start+1].child; received.Body == nil || received.ID == m.duplicates[start].child.ID {
 		m.duplicates = m.duplicates[:start]
 	}
 	return nil

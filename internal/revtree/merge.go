@@ -332,6 +332,10 @@ func (m *merger) assignDots(b *branch) {
 	case m.isWrite:
 		b.Dots = s.issueDot(&m.options, counterOriginal)
 	case m.options.VerifyID != nil && !m.options.VerifyID(&b.Leaf, b.getPath().getParent()):
-		b.Dots = unionLeafDots(b.Dots, s.issueDot(&m.options, counterOriginal))
+		kind := counterOriginal
+		if slices.ContainsFunc(b.Dots, m.isReissuedDot) {
+			kind = counterReissued // mergeSharedDots would discard a dot of a lower rank
+		}
+		b.Dots = unionLeafDots(b.Dots, s.issueDot(&m.options, kind))
 	}
 }

@@ -224,4 +224,5 @@ func TestCodebookIsNotAdoptedIfEqualRevisionsDifferInChannels(t *testing.T) {
 		return true
 	}))
 	requireEqual(t, "a codebook was adopted", readTransfer(t, peer.Handle, TransferRequest{ID: "a-16"}, nil).Codebook != nil, false)
+	requireEqual(t, "live bodies", peer.listLiveTexts("a-16"), []string{"", "", text})
 }
