@@ -71,6 +71,9 @@ func (s *State) addBranch(b *branch) {
 	if b.ID.IsOpaque() {
 		s.opaqueLeafCount++
 	}
+	if b.ID.isTextHash() {
+		s.textLeafCount++
+	}
 }
 
 func (s *State) removeBranch(b *branch) {
@@ -87,6 +90,9 @@ func (s *State) removeBranch(b *branch) {
 	}
 	if b.ID.IsOpaque() {
 		s.opaqueLeafCount--
+	}
+	if b.ID.isTextHash() {
+		s.textLeafCount--
 	}
 }
 

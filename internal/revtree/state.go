@@ -24,11 +24,11 @@ type State struct {
 	summary        Summary
 	channelHistory []string // sorted; replaced, never modified
 
-	elementSum                     uint64 // sum of the keys of all leaves and summary entries
-	liveLeafCount, opaqueLeafCount int
-	metadataBytes                  int    // sum of Leaf.measureMetadata
-	generationSum                  uint64 // sum of capGeneration over the leaves
-	maxGeneration                  uint64 // never decreases: a leaf is removed only in favour of a higher one
+	elementSum                                    uint64 // sum of the keys of all leaves and summary entries
+	liveLeafCount, textLeafCount, opaqueLeafCount int
+	metadataBytes                                 int    // sum of Leaf.measureMetadata
+	generationSum                                 uint64 // sum of capGeneration over the leaves
+	maxGeneration                                 uint64 // never decreases: a leaf is removed only in favour of a higher one
 
 	index *wideIndex // nil until the state is first wide
 	// needsLeafBasis is set when a sketch was insufficient; see AppendBasis.

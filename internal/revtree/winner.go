@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/hex"
-	"slices"
 )
 
 // CompareLeaves orders leaves as CouchDB does, winner first: live before deleted, then by descending
@@ -38,8 +37,20 @@ func (id RevisionID) appendWinnerKey(dst []byte) []byte {
 
 // HasAmbiguousWinner reports whether release d3e9d77, which compares every hash as text, selects another winner.
 func (s *State) HasAmbiguousWinner() bool {
-	winner := s.Winner()
-	return s.opaqueLeafCount > 0 && slices.ContainsFunc(s.branches, func(b *branch) bool {
-		return b.Deleted == winner.Deleted && b.ID.Compare(winner.ID) > 0
-	})
+	return s.opaqueLeafCount > 0 && s.textLeafCount < len(s.branches) && s.hasGreaterHashText(0, s.Winner().ID.Hash())
 }
+
+// hasGreaterHashText searches the subheap at heapIndex for a leaf that ties with the winner up to
+// its hash, and whose hash is greater than winnerHash as text.
+func (s *State) hasGreaterHashText(heapIndex int, winnerHash string) bool {
+	if heapIndex >= len(s.branches) {
+		return false
+	}
+	b, winner := s.branches[heapIndex], s.branches[0]
+	var buffer [MaxHashLength]byte
+	return b.Deleted == winner.Deleted && b.ID.generation == winner.ID.generation && (string(b.ID.AppendHash(buffer[:0])) > winnerHash ||
+		s.hasGreaterHashText(2*heapIndex+1, winnerHash) || s.hasGreaterHashText(2*heapIndex+2, winnerHash))
+}
+
+// isTextHash reports whether the length of the hash makes CouchDB compare it as text.
+func (id RevisionID) isTextHash() bool { return id.IsOpaque() && len(id.text) != 2*binaryHashLength }
