@@ -45,7 +45,8 @@ func computeRevisionHash(parent revtree.RevisionID, deleted bool, body []byte, a
 		input = appendLengthPrefixed(input, attachment.ContentType)
 		input = append(input, attachment.SHA256[:]...)
 	}
-	*buffer, _ = jsontext.AppendFormat(input, body, jsontext.ReorderRawObjects(true)) // cannot fail on validated input
+	// body is validated, so this cannot fail, and need not search for duplicate names again.
+	*buffer, _ = jsontext.AppendFormat(input, body, jsontext.ReorderRawObjects(true), jsontext.AllowDuplicateNames(true))
 	sum := sha256.Sum256(*buffer)
 	if cap(*buffer) <= maxPooledBufferBytes {
 		hashInputPool.Put(buffer)
