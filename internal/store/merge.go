@@ -81,7 +81,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	// The bodies of a trusted sender are not parsed, and most are stored as received.
 	defersBodies := h.trustsLeaves() && !c.state.IsWide() && c.storedBodies.canHold(incoming.Codebook)
 	marker := t.database.rechecks.find(c.id)
-	removedSummary := c.findRemovedSummary(&marker)
+	removedSummary, isRecheckPending := c.findRemovedSummary(&marker), marker.isPending
 	admitLeaf := func(leaf *revtree.Leaf) error {
 		stagedKey, err := h.admitLeaf(t, c, leaf, result)
 		if stagedKey != nil {
@@ -108,7 +108,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 				return err
 			}
 		}
-		if marker.isPending && batch.FromUpstream && transfer.Digest() == c.state.Digest() {
+		if isRecheckPending && batch.FromUpstream && transfer.Digest() == c.state.Digest() {
 			// The marker may stand for a damaged blob, which this sender holds.
 			for _, leaf := range c.state.Leaves() {
 				result.MissingBlobs = t.pinBlobs(result.MissingBlobs, leaf.Attachments)
