@@ -30,7 +30,7 @@ the first `Subscribe` of an epoch counts: a running server loses nothing, and a 
 checkpoint.
 
 After the restore the tablet reported 400 pending while 354 were missing, because a receiver acknowledged only whole
-pages. It now also acknowledges every 3 s while attachments finish.
+pages. It now also acknowledges every 3 s while attachments finish, and the figure was 356.
 
 Identifying a server was the hard part. Names are optional, an incoming session has no URL, and a cloned disk shares
 epochs. The first version discarded every record without a URL; 2 of 1,000 simulation seeds then showed a permanent
@@ -49,6 +49,9 @@ entries.
 
 Depots can be each other's upstreams, so a notice carries its relay path. A hop limit was rejected on paper: with a
 lasting refusal in a cycle the count would wrap, and send notices for ever.
+
+Continuous sessions between peer hubs carry no notices, but one-shot ones did, so a hub kept a relayed refusal for
+ever. The first 1,500 seeds missed that. A hub now ignores its peers' notices.
 
 ## Unsubscribed grants
 

@@ -33,7 +33,16 @@ func (l *link) removePeerSession(session *peerSession) {
 // recordSession sets the callbacks through which a session of group with server updates the status.
 func (l *link) recordSession(options *replicate.ClientOptions, group *serverGroup, server string, onProgress func(replicate.Progress)) {
 	recorder := &uploadRecorder{link: l}
-	options.OnSubscribe, options.OnAcknowledgement, options.OnNotice = recorder.recordSubscribe, recorder.recordAcknowledgement, recorder.recordNotice
+	options.OnSubscribe, options.OnAcknowledgement = recorder.recordSubscribe, recorder.recordAcknowledgement
+	options.OnNotice = func(m *protocol.Notice) {
+		l.mutex.Lock()
+		isDuplicate := group.continuous != nil && group.continuous.connected && group.continuous.epoch == recorder.epoch
+		l.mutex.Unlock()
+		// No later notice would withdraw one from a peer hub, or one that the continuous session has overtaken.
+		if !group.isPeer && !isDuplicate {
+			recorder.recordNotice(m)
+		}
+	}
 	options.OnHello = func(peer *protocol.Hello) error {
 		recorder.recordHello(server, peer)
 		l.mutex.Lock()

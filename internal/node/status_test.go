@@ -361,3 +361,19 @@ func TestStatusOfFormat1IsKeptOffline(t *testing.T) {
 		tablet.requireBacklog(4, 1)
 	})
 }
+
+func TestOneShotSyncWithPeerKeepsNoRelayedRefusal(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.add("top", node.RoleHub, node.Link{})
+		f.setGrant("peer", []string{"a"}, []string{"b"})
+		peer := f.add("peer", node.RoleHub, node.Link{Upstreams: buildURLs("top"), Token: "peer"})
+		hub := f.add("hub", node.RoleHub, node.Link{Peers: buildURLs("peer")})
+		peer.edit("order", "a")
+		waitUntilQuiescent()
+		hub.sync()
+		f.setGrant("peer", []string{"a"}, nil)
+		peer.reconnect()
+		hub.requireBacklog(0, 0)
+	})
+}
