@@ -84,3 +84,19 @@ defective device gains another 1/64 at each restart of its server, which leaves 
 | Tracing `TestDefectiveLeavesLeaveDocumentWritable` | That there are only two contents. A split would supersede a third on another node. A child's hash now ends in a tag of its parent, which tells that node to keep its version too. |
 | The same test, seed 0 | That a dot which the summary covers needs no comparison. A reused one joined an honest leaf and got it dropped. |
 | A unit test | That the blob store knows an attachment's MD5. Correcting a wrong one would read the file, so it stays as sent. |
+| Reading each caller of `Dominates` | That only merges and removals act on a summary. After a lost grant, the hub acknowledged a covered offline edit unmerged, and echoed the device's own summary as a removal, which passed every guard. Both now use `Proves`. |
+| `TestContentsUnderOneReissuedDotAreCompared` | That the server's dot on an unverified id stays. A reissued dot outranked it, and two bodies had equal digests again. |
+| `TestUnfetchedEqualLeavesDoNotCountAsGrowth` | That a compared leaf has its body. Each one still to be fetched counted as two new leaves, so about 33,400 equal leaves would exceed a device's limit. |
+
+## What remains
+
+A counter that jumps in a device's memory covers only that device's edits. Another writer's counter with a valid checksum
+erases an edit if a higher leaf has no path through its generation and the author has restarted before it pulls.
+
+The server's dot sends each leaf with a foreign id back to its sender for comparison. For an upload of 20,000 such
+branches, a tablet used 1.5 s of CPU, against 0.4 s in d3e9d77 (one run each, on a busy machine).
+
+The limits of a device cannot return to 4 times that of a write without raising all others: one device could then fill
+two hubs to a depot's limit, and its depot could no longer forward the document.
+
+`BenchmarkComputeRevisionID` went from 12.4-12.7 to 8.3-9.8 µs once it stopped searching validated bodies for duplicate names.

@@ -30,3 +30,7 @@ every version, and its id is the same on every node. An upgraded fleet writes no
 
 The indexes of format 1 name the old winner. The migration only lists those documents. They get their new sequence
 after the epoch has started, because a sequence in the old epoch would hide a rollback from the peers.
+
+Each commit asks whether the winner is ambiguous. The first version scanned every leaf once one hash was opaque: 2.5 to 3.0 ms
+at 20,000 leaves (`BenchmarkHasAmbiguousWinner`). `bench wide` missed it. If every hash is compared as text,
+the orders agree (3 ns); otherwise only the top of the heap, which ties with the winner up to its hash, is searched.
