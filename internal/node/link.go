@@ -32,6 +32,7 @@ type link struct {
 	database *store.Database
 	settings Link
 	// groups holds the upstreams, if any, as one group, and each peer as a group of its own.
+	// A depot's authDatabase has a group for each upstream.
 	groups []*serverGroup
 
 	lifetime context.Context
@@ -99,8 +100,11 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 	l.connections, l.peerSessions = make(chan struct{}, 1), map[uint64]*peerSession{}
 	if settings.Database == authDatabase && n.options.Role == RoleDepot {
 		l.withdrawalTargets = make(chan string, 1)
-	}
-	if len(settings.Upstreams) > 0 {
+		// The first upstream that works may itself be cut off from a revocation that another has.
+		for _, upstream := range settings.Upstreams {
+			l.groups = append(l.groups, &serverGroup{urls: []string{upstream}})
+		}
+	} else if len(settings.Upstreams) > 0 {
 		l.groups = append(l.groups, &serverGroup{urls: settings.Upstreams})
 	}
 	for _, peer := range settings.Peers {

@@ -87,6 +87,7 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 	l, delivery := o.link, &o.session.delivery
 	delivery.Server, delivery.Coverage = peer.Name, (*readiness.Coverage)(peer.Coverage)
+	delivery.IsHub = peer.Role == string(RoleHub)
 	if err := o.checkPeerCredential(); err != nil {
 		return err
 	}

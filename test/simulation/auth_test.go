@@ -140,3 +140,14 @@ func TestRestoredSingleHubWaitsForTheRevocationsOfItsDepot(t *testing.T) {
 		hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusUnauthorized, "was revoked")
 	})
 }
+
+func TestDepotGetsARevocationThatItsFirstUpstreamLacks(t *testing.T) {
+	runAuthScenario(t, 2, func(t *testing.T, f *authFleet, depot *authServer) {
+		depot.link.Upstreams = listURLs(f.replicas[:2])
+		f.requireNoError(depot.process.node.SetLink(depot.link))
+		defer f.blockRoutes(f.replicas[:1], f.replicas[1:2], false)()
+		f.hubs[1].requireReply(t, "", "DELETE /_credentials/fleet", http.StatusOK, "")
+		time.Sleep(quietTime)
+		depot.requireReply(t, f.fleetToken, "GET /orders", http.StatusUnauthorized, "was revoked")
+	})
+}

@@ -51,6 +51,10 @@ func (m *Machine) announceCoverage() *Coverage {
 // isCaughtUp requires every source to have delivered or failed, and then either a complete server
 // or the data of every hub.
 func (m *Machine) isCaughtUp() bool {
+	// One hub is enough for a depot, which must not wait for another that is silent.
+	if m.config.Role == RoleDepot && m.hasSource(func(s *source) bool { return s.isHub && s.isComplete && s.contact == contactDelivered }) {
+		return true
+	}
 	if m.hasContact(contactUnknown) || m.hasContact(contactEstablished) {
 		return false
 	}

@@ -24,6 +24,7 @@ type Evidence struct {
 type Delivered struct {
 	Source int
 	Server string
+	IsHub  bool
 	// Coverage is nil if the server is complete.
 	Coverage *Coverage
 	// IsContinuous tells that the session stays open and receives later changes.

@@ -212,7 +212,7 @@ func (e Delivered) apply(m *Machine) {
 	switch {
 	case e.IsShared && m.phase == phaseRecovering:
 	case e.Coverage == nil:
-		s.isComplete = true
+		s.isComplete, s.isHub = true, e.IsHub
 	default:
 		s.coverages[e.Server] = *e.Coverage
 	}

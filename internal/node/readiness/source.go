@@ -26,6 +26,7 @@ type source struct {
 	isComplete bool
 	coverages  map[string]Coverage
 
+	isHub     bool
 	isPulling bool
 	pullCount int
 }
