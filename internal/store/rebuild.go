@@ -171,14 +171,15 @@ func (l *rebuilder) rebuildIndexes(d *Database, damaged damagedIDs) (counters, e
 	return totals, err
 }
 
-// restoreRecheckMarkers marks the documents outside the subscription. The marker may be lost, or
-// deleted by a commit that follows the lost one, and without it the document is never dropped.
+// restoreRecheckMarkers makes the marker of each departed document pending. A record and its marker
+// may revert separately: without a marker the document is never dropped, and a retained one that
+// reverts to a visible state is not requested until its retention expires.
 func (l *rebuilder) restoreRecheckMarkers(d *Database) error {
 	subscription := *d.subscription.Load()
 	return scanRange(l.db, newPrefixRange(d.space.appendPrefix(nil, kindPointer)), func(key, value []byte) error {
 		h, err := decodePointer(value)
-		if id := string(key[keyPrefixLength:]); err == nil && h.isOutside(subscription) {
-			marker := d.rechecks.find(id)
+		id := string(key[keyPrefixLength:])
+		if marker := d.rechecks.find(id); err == nil && (h.isOutside(subscription) || h.isHidden() || marker.retainedAt != 0) {
 			marker.isPending = true
 			d.setRecheck(l.batch, id, marker)
 		}
