@@ -17,8 +17,7 @@ import (
 )
 
 const (
-	// Keys under store.SyncMetadataPrefix are deleted when the store repairs a table; this one is not.
-	linkKey = "link/settings"
+	linkKey = store.LinkSettingsKey
 	// authDatabase holds signing keys, revocations and users. Hubs exchange it and depots pull it.
 	authDatabase = auth.DatabaseName
 )

@@ -12,7 +12,7 @@ import (
 
 // A renewed token is stored beside the link, not in it. The configured token still identifies
 // the credential, so a new credential takes effect at once.
-const renewedTokenKey = "link/renewed-token"
+const renewedTokenKey = store.RenewedTokenKey
 
 const (
 	renewalTimeout = 10 * time.Second

@@ -3,7 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
-	"strings"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 )
@@ -11,9 +11,15 @@ import (
 // catalogFileName holds a checksum and a catalogCopy.
 const catalogFileName = "catalog"
 
-// RedundantMetadataPrefix starts the metadata keys that PutMetadata also copies to a file, at the
-// cost of two more fsyncs. A rebuild restores them from there.
-const RedundantMetadataPrefix = "link/settings"
+const linkMetadataPrefix = "link/"
+
+// PutMetadata also copies these keys to a file, at the cost of two more fsyncs. A rebuild restores them from there.
+const (
+	LinkSettingsKey = linkMetadataPrefix + "settings"
+	RenewedTokenKey = linkMetadataPrefix + "renewed-token"
+)
+
+var redundantMetadataKeys = []string{LinkSettingsKey, RenewedTokenKey}
 
 // A catalogCopy holds what a node needs to upload its salvaged edits, whichever table it loses. It is
 // written after the keys that it copies, so a crash can leave it one change behind until the next open.
@@ -77,12 +83,19 @@ func (e *engine) saveCatalogCopy() error {
 }
 
 func (e *engine) encodeCatalogCopy() ([]byte, error) {
+	iterator, err := e.db.NewIter(nil)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	defer closeIterator(iterator)
 	next, err := e.findUnusedKeyspace()
 	current := catalogCopy{next, make(map[keyspace]databaseCopy)}
 	if err := errors.Join(err, e.scanCatalog(func(name string, space keyspace) error {
 		current.Databases[space] = databaseCopy{name, make(map[string][]byte)}
-		return scanRange(e.db, newPrefixRange(space.appendKey(nil, kindMetadata, RedundantMetadataPrefix)), func(key, value []byte) error {
-			current.Databases[space].Metadata[string(key[keyPrefixLength:])] = bytes.Clone(value)
+		return scanIterator(iterator, newPrefixRange(space.appendKey(nil, kindMetadata, linkMetadataPrefix)), func(key, value []byte) error {
+			if name := string(key[keyPrefixLength:]); slices.Contains(redundantMetadataKeys, name) {
+				current.Databases[space].Metadata[name] = bytes.Clone(value)
+			}
 			return nil
 		})
 	})); err != nil {
@@ -97,7 +110,7 @@ func (e *engine) encodeCatalogCopy() ([]byte, error) {
 // copyRedundantMetadata follows the commit of entries. Every update of the catalog saves the copy.
 func (d *Database) copyRedundantMetadata(entries []MetadataEntry) error {
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Key, RedundantMetadataPrefix) {
+		if slices.Contains(redundantMetadataKeys, entry.Key) {
 			return d.engine.store.updateCatalog(func(*generation) error { return nil })
 		}
 	}

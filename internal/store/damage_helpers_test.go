@@ -113,7 +113,7 @@ func buildDamageScenarios(t *testing.T) map[string]*damageScenario {
 	f, random, revisions := newFixture(t), rand.NewChaCha8([32]byte{}), map[string]revtree.RevisionID{}
 	_, err := f.store.CreateDatabase("deleted")
 	require.NoError(t, errors.Join(err, f.PutLocal("deleted", []byte("{}"), 1),
-		f.db.PutMetadata(MetadataEntry{imageCheckpointKey, []byte("1")}, MetadataEntry{RedundantMetadataPrefix, []byte("hub")})))
+		f.db.PutMetadata(MetadataEntry{imageCheckpointKey, []byte("1")}, MetadataEntry{LinkSettingsKey, []byte("hub")})))
 	revisions["photo"] = f.apply(Edit{ID: "photo", Attachments: []revtree.Attachment{f.putBlob("photo", strings.Repeat("pixels", 100))}})
 	for round := range imageRoundCount {
 		switch round {
@@ -208,7 +208,7 @@ func (s *damageScenario) countLostDocuments(f *fixture) (lostCount int) {
 	requireEqual(f.t, "DatabaseNames", f.store.DatabaseNames(), []string{"orders"})
 	_, _, err := f.GetLocal("deleted")
 	require.ErrorIs(f.t, err, ErrNotFound)
-	link, linkError := f.db.GetMetadata(RedundantMetadataPrefix)
+	link, linkError := f.db.GetMetadata(LinkSettingsKey)
 	checkpoint, err := f.db.GetMetadata(imageCheckpointKey)
 	require.NoError(f.t, errors.Join(linkError, err))
 	requireEqual(f.t, "link settings", string(link), "hub")

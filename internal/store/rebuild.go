@@ -132,7 +132,7 @@ func (l *rebuilder) rebuildDatabase(name string, space keyspace) error {
 	l.batch.set(space.appendPrefix(nil, kindSettings), stored.encode())
 	checkpoints := newPrefixRange(space.appendKey(nil, kindMetadata, SyncMetadataPrefix))
 	l.batch.deleteRange(checkpoints.lower, checkpoints.upper)
-	l.restoreRedundantMetadata(space)
+	l.restoreRedundantMetadata(d)
 	return nil
 }
 

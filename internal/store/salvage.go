@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 )
@@ -86,15 +85,13 @@ func (l *rebuilder) computeDamageScope(space keyspace, previous *settings, damag
 	return new(damageScope).extend(damaged)
 }
 
-func (l *rebuilder) restoreRedundantMetadata(space keyspace) {
-	database, isListed := l.catalogCopy.Databases[space]
-	if !isListed || !l.mayHaveLost(space, kindMetadata) {
+func (l *rebuilder) restoreRedundantMetadata(d *Database) {
+	database, isListed := l.catalogCopy.Databases[d.space]
+	if !isListed || !l.mayHaveLost(d.space, kindMetadata) {
 		return
 	}
-	bounds := newPrefixRange(space.appendKey(nil, kindMetadata, RedundantMetadataPrefix))
-	l.batch.deleteRange(bounds.lower, bounds.upper)
-	for _, key := range slices.Sorted(maps.Keys(database.Metadata)) {
-		l.batch.set(space.appendKey(nil, kindMetadata, key), database.Metadata[key])
+	for _, key := range redundantMetadataKeys {
+		d.addMetadata(l.batch, []MetadataEntry{{key, database.Metadata[key]}})
 	}
 }
 
