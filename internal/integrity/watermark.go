@@ -2,8 +2,9 @@ package integrity
 
 import "encoding/binary"
 
-// WatermarkName is the file that records how much of each log and manifest was durable.
-const WatermarkName = "WATERMARK"
+// WatermarkName is the file that records how much of each log and manifest was durable. It sorts
+// first, so that rsync copies it before the files that it describes, and it stays a lower bound for them.
+const WatermarkName = "000000.watermark"
 
 var byteOrder = binary.LittleEndian
 

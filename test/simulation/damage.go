@@ -18,7 +18,7 @@ import (
 var (
 	allFileFaults = []simdisk.FileFault{simdisk.FlipBit, simdisk.OverwriteSector, simdisk.TruncateFile, simdisk.RemoveFile}
 	// redundantFilePatterns match the files that the store can recreate from others.
-	redundantFilePatterns = []string{"/MANIFEST-", "/MANIFEST-", "/MIRROR-", "/OPTIONS-", "/marker.manifest", "/marker.format", "/WATERMARK", "/catalog", "/codebooks/", "/LOCK", "/ballast"}
+	redundantFilePatterns = []string{"/MANIFEST-", "/MANIFEST-", "/MIRROR-", "/OPTIONS-", "/marker.manifest", "/marker.format", integrity.WatermarkName, "/catalog", "/codebooks/", "/LOCK", "/ballast"}
 )
 
 func drawStopKind(random *rand.Rand) stopKind {
