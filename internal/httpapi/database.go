@@ -10,12 +10,8 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// formatContinuityID supplies instance_start_time. CouchDB's replicator compares it before each
+// formatIncarnationID supplies instance_start_time. CouchDB's replicator compares it before each
 // checkpoint to detect lost writes, and fails if it has changed, so a restart must not change it.
-func (e *exchange) formatContinuityID() string {
-	return strconv.FormatUint(e.handle.Database().ContinuityID(), 10)
-}
-
 func (e *exchange) formatIncarnationID() string {
 	return strconv.FormatUint(e.handle.Database().IncarnationID(), 10)
 }
@@ -35,7 +31,7 @@ func (e *exchange) getDatabase() error {
 		"update_seq":          e.formatUpdateSequence(),
 		"purge_seq":           "0",
 		"compact_running":     e.server.isCompacting(e.handle.Database()),
-		"instance_start_time": e.formatContinuityID(),
+		"instance_start_time": e.formatIncarnationID(),
 		"sizes":               map[string]uint64{"file": e.handle.EstimateDiskBytes()},
 		"warnings":            e.listWarnings(),
 		"props":               struct{}{},
@@ -142,5 +138,5 @@ func (e *exchange) ensureFullCommit() error {
 	if err := e.handle.Database().WaitUntilDurable(); err != nil {
 		return err
 	}
-	return e.sendText(http.StatusCreated, `{"ok":true,"instance_start_time":"`+e.formatContinuityID()+"\"}\n")
+	return e.sendText(http.StatusCreated, `{"ok":true,"instance_start_time":"`+e.formatIncarnationID()+"\"}\n")
 }

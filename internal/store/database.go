@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -64,8 +63,6 @@ type settings struct {
 	// DamageScope and RecoverySequence describe the loss while NeedsRecovery is set. The next epoch assigns a nil RecoverySequence.
 	DamageScope      *damageScope `json:"damage_scope,omitzero"`
 	RecoverySequence *uint64      `json:"recovery_sequence,omitzero"`
-	// TornTailEpochID is the latest epoch that began after a torn write was discarded.
-	TornTailEpochID uint64 `json:"torn_tail_epoch_id,omitzero"`
 	// Subscription is nil on a node that holds everything.
 	Subscription []string `json:"subscription,omitzero"`
 	Epochs       []Epoch  `json:"epochs"`
@@ -143,9 +140,8 @@ func (d *Database) startEpoch(batch writeBatch) {
 	}
 	kept := next.Epochs[max(0, len(next.Epochs)-maxEpochCount+1):]
 	next.Epochs = append(slices.Clone(kept), Epoch{ID: d.engine.store.drawID(), FirstSequence: d.applied.sequence + 1})
-	next.IncarnationID = cmp.Or(next.IncarnationID, next.Epochs[len(kept)].ID)
-	if d.engine.store.hasTornTail {
-		next.TornTailEpochID = next.Epochs[len(kept)].ID
+	if next.IncarnationID == 0 || d.engine.store.hasTornTail {
+		next.IncarnationID = next.Epochs[len(kept)].ID
 	}
 	if next.NeedsRecovery && next.RecoverySequence == nil {
 		next.RecoverySequence = new(d.applied.sequence)
@@ -255,15 +251,8 @@ func (d *Database) DurableSequence() uint64 { return d.durable.Load().sequence }
 func (d *Database) Epochs() []Epoch { return slices.Clone(d.settings.Load().Epochs) }
 
 // IncarnationID survives restarts, and changes whenever the database is known to have lost
-// changes: when it is recreated, restored, repaired or marked as needing recovery.
+// changes: when it is recreated, restored, repaired, marked as needing recovery, or opened after a torn write.
 func (d *Database) IncarnationID() uint64 { return d.settings.Load().IncarnationID }
-
-// ContinuityID changes with IncarnationID, and also when the database may have lost its last commits.
-// Stored checkpoints stay valid then, because they follow their data, but progress since them does not.
-func (d *Database) ContinuityID() uint64 {
-	stored := d.settings.Load()
-	return stored.IncarnationID + stored.TornTailEpochID
-}
 
 // Info returns the durable counters.
 func (d *Database) Info() Info {
