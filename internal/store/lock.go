@@ -15,11 +15,13 @@ var ErrInUse = errors.New("the data directory is in use by another process, or a
 
 // lockDirectory excludes every other Store, also while this one has no engine open.
 func (s *Store) lockDirectory() (lock io.Closer, err error) {
-	if system, isSystem := s.options.FS.(privateFS); isSystem {
-		lock, err = system.lockDirectory(s.options.Directory)
-	} else {
-		lock, err = s.options.FS.Lock(s.joinPath(lockFileName))
+	for fs := s.options.FS; fs != nil; fs = fs.Unwrap() {
+		if system, isSystem := fs.(privateFS); isSystem {
+			lock, err = system.lockDirectory(s.options.Directory)
+			return lock, classifyLockError(err)
+		}
 	}
+	lock, err = s.options.FS.Lock(s.joinPath(lockFileName))
 	return lock, classifyLockError(err)
 }
 

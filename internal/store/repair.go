@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/portmere/coppice/internal/integrity"
 )
@@ -45,6 +46,8 @@ func (s *Store) inspectFiles(includesTables bool, use func(*integrity.Inspection
 	switch {
 	case errors.Is(err, integrity.ErrUnknownFormat):
 		return fmt.Errorf("%w: %w", ErrUnsupportedFormat, err)
+	case errors.Is(err, syscall.EIO):
+		return fmt.Errorf("%w; if this persists, 'coppice repair' keeps what is readable", classifyError(err))
 	case err != nil:
 		return classifyError(err)
 	}

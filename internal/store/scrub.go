@@ -45,8 +45,8 @@ func Check(options Options) (report Report, err error) {
 }
 
 // Repair opens a data directory, and repairs at once the damage that a running Store would repair
-// when it reads it. Each of furtherSteps runs while the Store is open. Repair returns the alarm,
-// which is nil if none is raised.
+// when it reads it. It also treats unreadable sectors as damage. Each of furtherSteps runs while the
+// Store is open. Repair returns the alarm, which is nil if none is raised.
 func Repair(options Options, furtherSteps ...func(*Store) error) (*Damage, error) {
 	s, err := newStore(options)
 	if err != nil {
@@ -55,6 +55,7 @@ func Repair(options Options, furtherSteps ...func(*Store) error) (*Damage, error
 	if _, err := s.options.FS.Stat(options.Directory); err != nil {
 		return nil, err
 	}
+	s.options.FS = integrity.ZeroFillFS{FS: s.options.FS}
 	s.needsRepair.Store(true)
 	if err := s.open(); err != nil {
 		return nil, err
