@@ -103,7 +103,8 @@ func (e *engine) checkTableSizes(directoryName string) error {
 func (s *Store) repairFiles() error {
 	needsInstallation := false
 	err := s.inspectFiles(s.needsRepair.Load(), func(inspection *integrity.Inspection) error {
-		s.hasTornTail = s.hasTornTail || inspection.HasTornTail
+		// No power loss precedes a reopen, so its watermark is current and a torn write was never acknowledged.
+		s.hasTornTail = s.hasTornTail || inspection.HasTornTail && s.current.Load() == nil
 		if len(inspection.Problems) == 0 {
 			return nil
 		}
