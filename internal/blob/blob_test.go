@@ -114,11 +114,14 @@ func TestCorruptBytesAreNeverReturnedAndPutRepairs(t *testing.T) {
 		putContent(t, store, content)
 		stored, err := fs.UnsafeGetFileDataBuffer(store.getBlobPath(sha))
 		require.NoError(t, err)
-		stored[offset] ^= 1
-		stored[trailerOffset-10] ^= 3 // two bits of the content cannot be corrected
+		stored[offset] ^= 3 // one bit would be corrected
 
 		_, err = store.Verify(sha)
 		require.ErrorIs(t, err, ErrCorruption)
+		if isInContent := offset%storedChunkBytes < chunkBytes && offset < trailerOffset-checksumBytes; !isInContent {
+			requireContent(t, store, content)
+			continue
+		}
 		for range 2 { // before and after the quarantine
 			prefix, err := readContent(store, sha)
 			require.ErrorIs(t, err, ErrCorruption)

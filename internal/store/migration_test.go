@@ -2,8 +2,14 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
+	"os"
 	"testing"
+	"time"
 
+	"github.com/portmere/coppice/internal/bubbletest"
+	"github.com/portmere/coppice/internal/disktest"
 	"github.com/portmere/coppice/internal/require"
 )
 
@@ -55,4 +61,62 @@ func TestInterruptedMigrationRunsAgain(t *testing.T) {
 	value, err := f.db.GetMetadata("converted")
 	require.NoError(t, err)
 	requireEqual(t, "value", string(value), "yes")
+}
+
+// readFormatVersion1Image returns a hub's directory that a program of format 1 wrote, and its Report.
+func readFormatVersion1Image(t *testing.T) (diskImage, Report) {
+	t.Helper()
+	image, source := diskImage{}, os.DirFS("../../test/format/testdata/version-1/hub")
+	require.NoError(t, fs.WalkDir(source, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			image[path], err = fs.ReadFile(source, path)
+		}
+		return err
+	}))
+	report, err := Check(image.buildOptions(t))
+	require.NoError(t, err)
+	requireEqual(t, "the fixture is intact", len(report.Problems) == 0 && report.DocumentCount > 0, true)
+	return image, report
+}
+
+func (f *fixture) requireIntactContent(expected Report) {
+	f.t.Helper()
+	report, err := f.store.CheckInvariants()
+	require.NoError(f.t, err)
+	requireEqual(f.t, "report", report, expected)
+	requireEqual(f.t, "Damage", f.store.Damage(), nil)
+}
+
+func TestPowerLossDuringMigration(t *testing.T) {
+	t.Parallel()
+	image, expected := readFormatVersion1Image(t)
+	for index, disk := range capturePowerLosses(image.buildOptions(t), 1, func(options Options) {
+		s, err := Open(options)
+		require.NoError(t, err)
+		require.NoError(t, s.Close())
+	}) {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			f := openFixture(t, Options{FS: disk})
+			f.requireFormat("2", true)
+			f.requireIntactContent(expected)
+		})
+	}
+}
+
+func TestMigrationOnFullDiskResumesWithSpace(t *testing.T) {
+	image, expected := readFormatVersion1Image(t)
+	for _, availableBytes := range []int64{0, 100, 600, 4 << 10, 16 << 10, 64 << 10, 256 << 10} {
+		bubbletest.Run(t, func(t *testing.T) {
+			disk := disktest.NewFS(image.buildOptions(t).FS, smallDiskBytes)
+			disk.Fill(availableBytes)
+			f := openFixture(t, Options{FS: disk})
+			f.reopen()
+			f.requireIntactContent(expected)
+			disk.Free()
+			time.Sleep(time.Minute)
+			f.bindDatabase()
+			f.requireFormat("2", true)
+			f.requireIntactContent(expected)
+		})
+	}
 }
