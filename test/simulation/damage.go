@@ -43,7 +43,7 @@ func (p *process) damageCorrectably(random *rand.Rand) {
 		pattern, fault = ".log", simdisk.FlipBit
 	}
 	p.stopThen(kind, "correctable damage", func() {
-		p.fleet.hasCorrectableDamage.Store(true)
+		p.hasCorrectableDamage.Store(true)
 		p.damageFile(p.getImage(), random, pattern, fault)
 	})
 }

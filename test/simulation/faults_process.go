@@ -19,6 +19,8 @@ type snapshot struct {
 	backup []byte
 	// shown is what the disk had shown before the snapshot began.
 	shown []model.Frontier
+	// hasCorrectableDamage is the replica's flag when image was captured. A backup has no alarm.
+	hasCorrectableDamage bool
 }
 
 // crashSoon crashes now, or at one of the next disk operations while a client writes.
@@ -111,6 +113,7 @@ func (p *process) getShown() (shown []model.Frontier) {
 func (p *process) captureSnapshot() (s snapshot, isValid bool) {
 	s.shown = p.getShown()
 	s.image = p.disk.CaptureAfterPowerLoss(p.unsyncedPercent)
+	s.hasCorrectableDamage = p.hasCorrectableDamage.Load()
 	return s, !p.isCrashed.Load()
 }
 
@@ -139,6 +142,7 @@ func (p *process) takeBackup(*rand.Rand) {
 func (p *process) replaceDisk(cause string, replacement snapshot, random *rand.Rand) {
 	p.stopThen(stopByPower, cause, func() {
 		image := vfs.NewCrashableMem()
+		p.hasCorrectableDamage.Store(replacement.hasCorrectableDamage)
 		if replacement.image != nil {
 			image = replacement.image.CrashClone(vfs.CrashCloneCfg{})
 		} else if replacement.backup != nil {

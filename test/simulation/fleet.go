@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/cryptotest"
 	"time"
@@ -38,8 +37,6 @@ type fleet struct {
 	tasks         sync.WaitGroup
 	// healed is closed when the faults end, and finished when the replicas must shut down.
 	healed, finished chan struct{}
-	// hasCorrectableDamage is set once any disk, or a snapshot or clone of it, may have a lossless alarm.
-	hasCorrectableDamage atomic.Bool
 
 	// mutex guards the fields below and the mutable fields of every replica, diskHistory and document.
 	// It is never held during a call into the product.

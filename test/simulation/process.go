@@ -330,7 +330,7 @@ func (p *process) shutDown() {
 func (p *process) checkAlarms() {
 	statistics, damage := p.node.Store().Statistics(), p.node.Store().Damage()
 	hasAlarm := statistics.AlarmCount > 0 && len(p.fleet.listDefectiveDocuments()) == 0 // otherwise checkMergeAlarm decides
-	isCorrected := damage != nil && !damage.MayHaveLostData && p.fleet.hasCorrectableDamage.Load()
+	isCorrected := damage != nil && !damage.MayHaveLostData && p.hasCorrectableDamage.Load()
 	if (hasAlarm || (statistics.CorruptionCount > 0 || damage != nil) && !isCorrected) && !p.isDamaged.Load() {
 		p.fleet.reportFailure(p.name, "alarm: AlarmCount %d, CorruptionCount %d, Damage %v, expected none", statistics.AlarmCount, statistics.CorruptionCount, damage)
 	}

@@ -44,6 +44,8 @@ type replica struct {
 	snapshots   []snapshot
 	// isDamaged is set once a bit of the disk has been flipped. It excuses errors, never wrong answers.
 	isDamaged atomic.Bool
+	// hasCorrectableDamage is set if the current disk may have a lossless alarm.
+	hasCorrectableDamage atomic.Bool
 	// smallDisk is the file system of the latest process with HasSmallDisks. isDiskFilled excuses errors of new processes.
 	smallDisk    atomic.Pointer[disktest.FS]
 	isDiskFilled atomic.Bool
