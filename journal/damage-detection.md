@@ -40,8 +40,12 @@ the chunk has so few bytes in that sector that an unwritten sector could look th
 
 Marking every database as rolled back after each unclean stop was rejected without being built: a cut-off depot would refuse its clients
 after an ordinary power loss, and a hub's tablets would all reconcile. It is also unnecessary for Coppice peers. The new epoch starts at the surviving sequence, so exactly the peers
-that saw more reconcile, and the node's own checkpoints follow their data in the same log. What remains is a CouchDB replicator
-that holds progress in memory. So `instance_start_time` changes if the tail shows a partial write, and stored checkpoints stay valid.
+that saw more reconcile, and the node's own checkpoints follow their data in the same log. What remains is CouchDB's protocol.
+
+The first design changed only `instance_start_time` after a partial write, and kept the stored checkpoints, because they follow their data.
+That was wrong: if both checkpoints have one session id, `compareReplicationLogs` takes the source's sequence, which is the later one.
+A partial write now starts a new incarnation, at the cost of one comparison of all revisions. A reopen within one process
+is exempt, because its watermark is current; otherwise each full disk would cause that comparison.
 
 ## The manifest
 
@@ -52,6 +56,12 @@ lost. A mirror costs one fsync per flush or compaction, and the same store then 
 
 A hub with a 33 MB log after `kill -9`, until `/_up`: 0.24, 0.26 and 0.28 s before; 0.35, 0.36 and 0.39 s on the same files, which
 includes their migration; 0.28 s in one run on files of format 2.
+
+## Migration
+
+A directory of 620,000 documents from the previous release, 20,000 of them with a winner to reindex, served 0.7 s after its first start.
+It passed `check` after 25 consecutive kills at rising delays during that start. Backups need no version of their own: they hold
+the version key, so the previous release refuses one of format 2 and installs nothing.
 
 ## The directory lock
 
@@ -66,6 +76,10 @@ directory first, and holds it while the engine is being replaced too.
 - `DB.SSTables` fails if a table is missing, so it cannot list what was lost.
 - The simulation showed that only a manual compaction restored a damaged codebook file. Each open now verifies them.
 - It also showed that a truncated `OPTIONS` file whose checksum a power loss had lost was refused as an unknown format, in 2 of 2,500 seeds.
+- A review found that `catalog` lacked the renewed token, without which a rebuilt tablet cannot sync once its configured token has expired;
+  that a record and its recheck marker can revert separately; and that one sector with `EIO` made even `coppice repair` fail.
+  Only that command reads such a sector as zeros: a running node cannot tell it from an outage of the device.
+- A copy of a running directory in name order read `WATERMARK` after the log, which then looked truncated. The name now sorts first.
 
 With the inspection of logs removed, 20 of 400 simulation seeds fail, 7 of them as a silent loss.
 
