@@ -78,7 +78,9 @@ func (p *process) checkReportedCompletion(status node.SyncStatus, expected expec
 	if expected.link.Manual {
 		return nil
 	}
-	if !status.CaughtUp || !status.Connected || status.Percent != 100 || status.Lag != 0 || status.LastError != "" {
+	// An unsubscribed channel that was granted after the subscription was set clears CaughtUp.
+	isCaughtUp := status.CaughtUp || len(expected.unsubscribed) > 0 && status.Progress.CaughtUp
+	if !isCaughtUp || !status.Connected || status.CaughtUp != (status.Percent == 100) || status.Lag != 0 || status.LastError != "" {
 		return fmt.Errorf("not caught up: %d%%, lag %v, error %q", status.Percent, status.Lag, status.LastError)
 	}
 	for _, task := range p.node.Tasks() {
