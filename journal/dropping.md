@@ -43,9 +43,9 @@ Two details were not obvious. A busy hub is always ahead of its peer, so a depot
 acknowledgement, not its newest. And an acknowledgement before the end of the feed proves nothing about a document that has
 changed again, because its entry has moved past the position.
 
-`checkDrop` now counts only hubs. On the old rule, depot cycles alone failed 6 of 4,000 seeds, all with one hub and a depot
+`checkDrop` now counts only hubs. On the old rule (before b285ad7), depot cycles alone failed 6 of 4,000 seeds, all with one hub and a depot
 as holders: random partitions never lasted long enough to close the cycle. With an action that cuts off the hubs for 90 s, seed
-152 failed with `depot0: unsafe drop: [1-8861cc] is held only by [depot1]`, and four more of the first 3,100 did likewise.
+152 failed with `depot0: unsafe drop: [1-8861cc] is held only by [depot1]`, and four more of 4,000 did likewise.
 
 ## A stale upstream after a stub
 

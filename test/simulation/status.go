@@ -29,7 +29,11 @@ func (p *process) checkPendingEdits(isUnsent func(*document, *model.Revision) bo
 	}
 	var unsent []string
 	for _, d := range p.fleet.documents {
-		if slices.ContainsFunc(shown[d.index][:min(3, len(shown[d.index]))], func(r *model.Revision) bool { return isUnsent(d, r) }) {
+		sample := slices.Clone(shown[d.index][:min(3, len(shown[d.index]))])
+		p.fleet.withLock(func() {
+			sample = slices.DeleteFunc(sample, func(r *model.Revision) bool { return p.mayHaveDiscarded(d, r) })
+		})
+		if slices.ContainsFunc(sample, func(r *model.Revision) bool { return isUnsent(d, r) }) {
 			unsent = append(unsent, d.ID)
 		}
 	}
