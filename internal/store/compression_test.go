@@ -161,6 +161,7 @@ func TestLostCodebookIsReportedAndItsDocumentsAreRepaired(t *testing.T) {
 		require.ErrorIs(t, f.store.Backup(t.Context(), io.Discard), ErrCorruption)
 	}
 	deleteFile := func() {
+		require.NoError(t, f.store.Close()) // verifyCodebooks may still be running, and would restore the file
 		require.NoError(t, f.options.FS.Remove(f.store.getCodebookPath(key)))
 		f.requireProblem(fmt.Sprintf("codebook %x is missing", id))
 	}
