@@ -110,7 +110,8 @@ func (s *sender) readDocuments(batch *documentBatch, requests []store.TransferRe
 	if !s.isClient && s.peer.Subscribed {
 		scope = s.local.SentChannels
 	}
-	segmentBytes := s.getPacing().segmentBytes
+	// Each segment costs an entropy table, so a long transfer uses larger ones, of about 1% of what it has sent.
+	segmentBytes := max(s.getPacing().segmentBytes, int(min(s.connection.bytesWritten.Load()/128, int64(batchBytes))))
 	batch.documents = make([]protocol.Document, 0, min(len(requests), 128))
 	return s.options.Handle.ReadTransfers(requests, scope, func(index int, transfer store.Transfer) bool {
 		document, err := s.convertTransfer(requests[index:], &transfer, batch)
