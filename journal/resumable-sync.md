@@ -1,0 +1,102 @@
+# Progress on every connection
+
+## Problem
+
+At 64 to 500 kbit/s with a reset every 5 to 20 s, a catch-up could run for ever and deliver nothing, while it showed 99%.
+Each cause was a unit of work larger than a connection: 500 offline edits resent from the first, a page of offers with its
+request, a frame of 256 KiB or of one 7 MB document, a chunk of 128 KiB, and bodies that were discarded because their
+attachments had not arrived. The units were large for a reason: a clean catch-up takes three round trips, and zstd needs
+long input.
+
+All figures are from a shared, busy 32-vCPU VM. Bytes and round trips repeat; CPU times move by about 15%.
+
+## Who knows that the link is bad
+
+Nobody, in time. The sender sees only buffers, and a fast link that breaks after 32 KB looks clean to both sides. Units
+that grow with the bytes carried would waste a share of every connection, and cost clean links round trips. The only
+evidence is that the last session did not finish, so the client stores that and says so in its `Hello`.
+
+`bench storm`, 30 tablets that each pull 1,200 documents and push 30. "Always small" is f68ccde with `isResumed` forced on.
+
+| | Round trips from SYN | Down; up, MB | Hub CPU, ms |
+|---|---|---|---|
+| Before, six runs | 5.1 | 0.645; 0.055 | 27-33 |
+| Always small, one run | 19.3 | 0.677; 0.066 | 93 |
+| **Small after an interruption**, three runs | 5.2 | 0.649; 0.055 | 30-36 |
+
+The price is the first interruption, which loses the offers and requests in flight. Storing those offers was considered
+and not built: a later request by id costs 12 bytes where the offer cost 20.
+
+## Small frames or segments
+
+896 work orders of 2 KB, zstd alone.
+
+| Unit that survives a reset | Independent frames, bytes per document | One stream, flushed |
+|---|---|---|
+| 256 KiB | 583 | |
+| 32 KiB | 666 | **586** in batches of 256 KiB |
+| 8 KiB | 815 | **651** in batches of 64 KiB |
+
+Independent frames need no capability, and a resumed client uses them toward an old server. Every session uses segments. In a LAN
+storm on idle VMs their entropy tables raised framing from 0.98 s to 1.75 s of the hubs' 31 s of CPU. The receiver keeps the compressed bytes of a batch and decodes it from its start whenever it must
+deliver a prefix, so a waiting session holds no decompressor, and a fast link decodes and merges each batch once.
+
+## Large states
+
+A state merges whole, so it cannot be cut into documents. It is encoded once, named by its hash and fetched by offset like
+an attachment. That one mechanism covers a 7 MB body, 2,000 branches and the paths of an aged document.
+
+- Rebuilding the snapshot in each session needs no storage, but never finishes for a document that is edited. The sender
+  stores it, except on a clean link that takes it within a second.
+- Snapshots are keys in the store, not attachment files. They share the checkpoint's ordered log, so the checkpoint can
+  name the snapshot that completes a document. Any other is merged, and the document is requested again.
+- A large basis could be dropped, since an empty one is correct. For an aged document that turns 24 KB into 1.2 MB of
+  paths, so it is uploaded in parts instead.
+- Two hubs share the receiver's partial snapshot while their bytes are equal. One whose bytes differ gets its own, or a
+  client that alternates would finish neither.
+
+Priorities in the sender do nothing by themselves: megabytes of chunks enter the socket before the first request arrives,
+and the other direction's requests queue behind them. So the receiver confirms bytes, and the sender keeps about two round
+trips in flight.
+
+## Results
+
+`TestCatchUpFinishesOnShortConnections`: 64 kbit/s, 500 ms, a reset after 32,000 bytes in both directions together. Waste is
+every delivered byte beyond the same catch-up without resets, so it includes the first connection and worse compression.
+
+| Backlog | Waste per reset, pull | Push |
+|---|---|---|
+| 500 changed documents | 10.4 KB | 11.3 KB |
+| A large body against 100 documents the other way | 4.9 KB | 6.5-7.1 KB |
+| 12 bodies of 20 KB | 4.2 KB | 4.1 KB |
+| 100 documents with a 200-byte attachment | 9.3 KB | 8.5 KB |
+| A large body with a large attachment | 6.8 KB | 6.8 KB |
+| The paths of 700 branches | 8.0 KB | 8.1 KB |
+| 100 new branches beside 2,000 | 10.7 KB | 6.3-8.0 KB |
+
+Real processes with TLS and a reset every 5 to 20 s, one run each. None of these finished before.
+
+| Case, with 1,000 changed documents unless stated | kbit/s | Seconds | Connections |
+|---|---|---|---|
+| 500 offline edits and 50 changed documents | 64 | 37 | 3 |
+| Every connection lasts 10 s | 64 | 92 | 10 |
+| A 7 MB body down; up | 500 | 43; 40 | 4; 3 |
+| 2,000 branches | 256 | 55 | 5 |
+| A year-old hot document | 256 | 67 | 6 |
+
+## What went wrong
+
+- **A lost round trip.** In 475698c the second page of a clean catch-up waited for the request of the first: 6.1 round
+  trips instead of 5.1. No test counted them; one does now. Sending both pages at once means that 2,048 offers can use up
+  the first connection, so 2 KiB of documents go ahead of them, unasked.
+- **The codebook never came.** A resumed session sent it after 48 documents, and a 32 KB connection carries about 30. Plain
+  bodies made the waste 17.7 KB per reset. Sent after 4 documents and staged by the receiver, it is 10.7 KB.
+- **One flag for all upstreams.** In the simulation, a depot with none of the tablet's channels caught up at once and
+  cleared it, so every session with the hub used large units, for an hour. Each server now has its own flag.
+- **Ignoring the window during a slow pull,** because receipts queue behind the documents, put 2 MB of chunks ahead of
+  small attachments. The window now grows only by the bytes read since the last receipt.
+- **Moving to the next upstream after each reset** was kept at first, so that a client leaves a bad link for a good one.
+  In the `unreliable` storm both hubs then compared all that the other had delivered: 0.31 MB up and 768 bytes down per
+  document (40 tablets). Staying while the catch-up advances (621bc12) takes 0.18 MB and 634 bytes (20 tablets); a clean link takes 540.
+- **The push's percentage lagged,** 28% after 44% of the bytes, because each reset loses the receiver's last report. Counting
+  all that left the total between two sessions as done then reported 13,000 pushed documents for at most 500 edits. Only those that were sent count now.
