@@ -1,6 +1,7 @@
 package dump
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,10 +28,9 @@ var streamedWrapperMembers = slices.Concat(listMembers,
 type members map[string]jsontext.Value
 
 // decodeMembers returns nil if value is not an object.
-func decodeMembers(value jsontext.Value) (decoded members) {
-	_ = json.Unmarshal(value, &decoded)
-	return decoded
-}
+func decodeMembers(value jsontext.Value) members { return document.SplitMembers(value) }
+
+func (m members) formatNames() string { return strings.Join(slices.Sorted(maps.Keys(m)), ", ") }
 
 // decodeArray returns nil if value is not an array.
 func decodeArray(value jsontext.Value) (decoded []jsontext.Value) {
@@ -156,11 +156,20 @@ func (r *reader) unwrapElement(e element, listName string) error {
 	isRow := listName == "rows" || listName == "results"
 	if isObject := e.value.Kind() == '{'; !isRow || !isObject {
 		// Parsing recognizes most documents, at a fraction of the cost of decoding their members.
-		if parsed, err := document.ParseValue(e.value); !isObject || err == nil && parsed.ID != "" {
+		if parsed, err := document.ParseValue(e.value); !isObject || err == nil && (parsed.ID != "" || !mayBeWrapper(e.value)) {
 			return r.visitParsed(e, &parsed, err)
 		}
 	}
 	return r.unwrapObject(object{element: e, isRow: isRow})
+}
+
+// mayBeWrapper is false only for an object that has none of wrapperFormats and holds no document with _id.
+func mayBeWrapper(value jsontext.Value) bool {
+	firstName := string(peekFirstName(value))
+	return bytes.Contains(value, []byte(`"_id"`)) || bytes.Contains(value, []byte("db_info")) || bytes.Contains(value, []byte("couchbackup")) ||
+		slices.ContainsFunc(wrapperFormats, func(format wrapperFormat) bool {
+			return format.optional != "*" && (strings.Contains(format.required, firstName) || strings.Contains(format.optional, firstName))
+		})
 }
 
 // unwrapObject visits the documents in o. It refuses an object without _id that is not a known
@@ -178,12 +187,11 @@ func (r *reader) unwrapObject(o object) error {
 		defer func() { r.depth-- }()
 		return format.unwrap(r, &o)
 	}
-	names := strings.Join(slices.Sorted(maps.Keys(o.members)), ", ")
 	switch {
 	case o.mustBeWrapper:
-		return o.newError("the object with the members %.300q is no known export format, and exceeds the %d bytes of a document", names, document.MaxBodyBytes)
+		return o.newError("the object with the members %.300q is no known export format, and exceeds the %d bytes of a document", o.members.formatNames(), document.MaxBodyBytes)
 	case o.members["_id"] == nil && (o.isRow || o.members.holdsDocuments(maxWrapperDepth)):
-		return o.newError("the object with the members %.300q is no known export format; if it is a document, give it an _id", names)
+		return o.newError("the object with the members %.300q is no known export format; if it is a document, give it an _id", o.members.formatNames())
 	}
 	return r.visitDocument(o.element)
 }
