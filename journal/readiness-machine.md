@@ -43,6 +43,7 @@ Those have the mirror fault: a hub kept pulling `_auth` from a revoked hub that 
 - The reason for a 503 quoted the server's last error, which quoted this node's reason. It grew with every round, and showed addresses to anonymous callers.
 - The test of the revoked hub passed with the read-only rule removed, because the revocation won the race. It now holds the current hub back, and fails without the rule.
 - A depot took `_auth` from its first working upstream. In 1 of 1,000 simulated fleets two depots ended up following each other, and ignored a revocation that a reachable hub held. A depot now follows every upstream, at the cost of one idle session each.
+- A depot that held some channels ended a recovery even though the session with the hub had only been interrupted. The rule came from d3e9d77; a simulated link that keeps breaking found it.
 - Two empty hubs served 404s 0.5 s after their start: the first had found nobody before the second was listening. They now stop at the first answer, but serve until then.
 
 ## Left open

@@ -250,13 +250,13 @@ func (e RoundEnded) apply(m *Machine) {
 	if ended.sawUnavailable && m.isEmpty && m.config.HoldsCredentials && m.phase == phaseServing {
 		m.phase = phaseChecking
 	}
-	wasInterrupted, timer := ended.sawHello && !e.IsPartial, TimerDelivery
+	wasInterrupted, timer := ended.sawHello, TimerDelivery
 	if m.isEmpty || m.config.HoldsCredentials && wasInterrupted {
 		timer = TimerRetry
 	}
 	switch {
 	case (wasInterrupted || ended.sawUnready) && m.phase == phaseChecking && !m.expiredTimers[timer]:
-	case e.IsPartial:
+	case e.IsPartial && !s.hasAnswered: // No server has offered the other channels.
 		s.contact, s.isComplete = contactDelivered, true
 	default:
 		s.markUnreachable()
