@@ -66,7 +66,8 @@ func run(o options) (err error) {
 		return command.Run()
 	}
 
-	const seedsPerProcess = 25
+	// A few long seeds are spread over all workers.
+	seedsPerProcess := min(25, 1+o.seedCount/uint64(4*max(1, o.workerCount)))
 	first := newSummary(o)
 	if err := r.runSeeds(seedsPerProcess, first); err != nil {
 		return err
