@@ -46,10 +46,11 @@ type blobCollector struct {
 	// maintenanceWake starts runMaintenance, which last did so at the Unix time lastMaintenance.
 	maintenanceWake chan struct{}
 	lastMaintenance atomic.Int64
+	reclaimer       spaceReclaimer
 }
 
 func newBlobCollector(index *blobIndex) *blobCollector {
-	return &blobCollector{index: index, maintenanceWake: make(chan struct{}, 1)}
+	return &blobCollector{index: index, maintenanceWake: make(chan struct{}, 1), reclaimer: spaceReclaimer{wake: make(chan struct{}, 1)}}
 }
 
 // start runs the collector until the database closes. It must precede any download.
@@ -66,6 +67,8 @@ func (c *blobCollector) start() {
 	c.requestMaintenance()
 	go c.runPasses()
 	go c.runMaintenance()
+	c.reclaimer.database = d
+	go c.reclaimer.runUntilClosed()
 }
 
 func (c *blobCollector) logFailure(message string, err error) {
@@ -153,18 +156,26 @@ func (c *blobCollector) collect(policy collectionPolicy) (delay time.Duration, e
 	if len(due) == 0 {
 		return delay, nil
 	}
+	var sequence uint64
+	for _, b := range due {
+		sequence = max(sequence, b.candidate.sequence)
+	}
+	return delay, c.removeDueBlobs(due, sequence)
+}
+
+// removeDueBlobs takes the last sequence that may have deleted a reference to any of due.
+func (c *blobCollector) removeDueBlobs(due []dueBlob, sequence uint64) (err error) {
+	x := c.index
 	// A power loss must not bring back a reference to a removed file.
 	if err := x.waitForCandidates(); err != nil {
-		return 0, err
+		return err
 	}
-	for _, b := range due {
-		x.collectedSequence.Store(max(x.collectedSequence.Load(), b.candidate.sequence))
-	}
+	x.collectedSequence.Store(max(x.collectedSequence.Load(), sequence))
 	for batch := range slices.Chunk(due, collectionBatchSize) {
 		// On a full disk each batch fails to commit, but removes its files.
 		err = errors.Join(err, c.removeBlobs(batch))
 	}
-	return delay, err
+	return err
 }
 
 // waitForCandidates waits until the commits of all current candidates are durable.
@@ -284,8 +295,7 @@ func (c *blobCollector) runMaintenance() {
 		ctx, cancel := d.closed.bindContext(context.Background())
 		// Until a recovery ends, a file without a reference may belong to a document that is about to return.
 		c.logFailure("indexing attachments failed", c.index.rebuild(ctx, c.index.phase.Load(), !d.NeedsRecovery()))
-		c.logFailure("expiring staged content failed", d.expireStagedContent(ctx))
-		c.logFailure("expiring staged bodies failed", d.expireStagedBodies(ctx))
+		c.logFailure("expiring staged data failed", d.expireStagedData(ctx))
 		cancel()
 		if c.index.hasEntries() || d.AttachmentBytes() > 0 {
 			notify.Send(c.index.wake)

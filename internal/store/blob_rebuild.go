@@ -16,17 +16,23 @@ const (
 	phaseFiles
 )
 
-// rebuild runs the phases after completedPhase, while the database stays online.
-func (x *blobIndex) rebuild(ctx context.Context, completedPhase uint32, includesFiles bool) error {
+// rebuild runs the phases after completedPhase, while the database stays online. Without freesFiles,
+// it counts the files but does not complete phaseFiles.
+func (x *blobIndex) rebuild(ctx context.Context, completedPhase uint32, freesFiles bool) error {
 	if completedPhase < phaseReferences {
 		if err := x.addMissingReferences(ctx); err != nil {
 			return err
 		}
 	}
-	if err := x.deleteStaleReferences(ctx); err != nil || completedPhase >= phaseFiles || !includesFiles {
+	if err := x.deleteStaleReferences(ctx); err != nil || completedPhase >= phaseFiles {
 		return err
 	}
-	return x.recordFiles(ctx)
+	if err := x.database.blobs.List(func(sha [32]byte, fileBytes int64) error {
+		return errors.Join(x.recordFile(sha, fileBytes, nil), ctx.Err())
+	}); err != nil || !freesFiles {
+		return err
+	}
+	return x.addMissingCandidates(ctx)
 }
 
 // addMissingReferences fails if a document with attachments is unreadable, because any blob may be its.
@@ -111,22 +117,50 @@ func (x *blobIndex) deleteStaleReferences(ctx context.Context) error {
 	})
 }
 
-// recordFiles counts every file, and makes each one without a reference a candidate.
-func (x *blobIndex) recordFiles(ctx context.Context) error {
+// addMissingCandidates makes each counted file without a reference a candidate, also one that no longer exists.
+func (x *blobIndex) addMissingCandidates(ctx context.Context) error {
 	d := x.database
-	if err := d.blobs.List(func(sha [32]byte, fileBytes int64) error {
+	prefix := d.space.appendBlobKey(nil, sectionFile, nil)
+	if err := d.scanPaged(newPrefixRange(prefix), func(key, _ []byte) error {
+		var sha [32]byte
+		copy(sha[:], key[len(prefix):])
 		isReferenced, err := x.isReferenced(sha)
-		if err := errors.Join(err, ctx.Err()); err != nil {
+		if err := errors.Join(err, ctx.Err()); err != nil || isReferenced {
 			return err
 		}
-		if isReferenced || x.findCandidate(sha) != nil {
-			return x.recordFile(sha, fileBytes, nil)
-		}
-		return x.recordFile(sha, fileBytes, x.newCandidate(time.Time{}))
+		return d.commitKeys(func(batch writeBatch) {
+			if x.findCandidate(sha) == nil {
+				x.setCandidate(batch, sha, x.newCandidate(time.Time{}))
+			}
+		})
 	}); err != nil {
 		return err
 	}
 	return x.completePhase(phaseFiles)
+}
+
+// sweepFiles is a mark and sweep for a disk that is too full to complete the index. It removes
+// files without any write, and requires all of Store.blobCollection.
+func (c *blobCollector) sweepFiles(ctx context.Context) error {
+	x, d := c.index, c.index.database
+	isMarked := make(map[[32]byte]bool)
+	if err := d.read(func(r *reader) error {
+		return r.visitAttachments(ctx, func(attachment *revtree.Attachment) { isMarked[attachment.SHA256] = true })
+	}); err != nil {
+		return err
+	}
+	// A blob that a document has gained since the scan began has a reference key, which removeBlobs finds.
+	var due []dueBlob
+	err := d.blobs.List(func(sha [32]byte, _ int64) error {
+		if !isMarked[sha] {
+			due = append(due, dueBlob{sha, x.findCandidate(sha)})
+		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return err
+	}
+	return c.removeDueBlobs(due, d.startedSequence.Load())
 }
 
 // checkReferences verifies invariant 1 of the blobIndex, once that is to hold.

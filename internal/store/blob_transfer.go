@@ -69,7 +69,7 @@ func (h *Handle) PrepareDownloads(id string, missing []revtree.Attachment) error
 	h.releaseDownloads(id, func(key leaseKey, l lease) bool {
 		return !l.isVerified && !isMissing[key] && time.Since(l.lastUse).Abs() >= serveLeaseTimeout
 	})
-	err := h.checkDownloadSpace(missing)
+	err := h.CheckDownloadSpace(missing)
 	if err != nil {
 		// A document that cannot complete must not occupy the space that others need.
 		h.ReleaseDownloads(id)
@@ -77,7 +77,8 @@ func (h *Handle) PrepareDownloads(id string, missing []revtree.Attachment) error
 	return err
 }
 
-func (h *Handle) checkDownloadSpace(attachments []revtree.Attachment) error {
+// CheckDownloadSpace returns ErrDiskFull, with the name of the largest, unless all of attachments fit.
+func (h *Handle) CheckDownloadSpace(attachments []revtree.Attachment) error {
 	if len(attachments) == 0 {
 		return nil
 	}
@@ -117,7 +118,7 @@ func (h *Handle) ResumeDownload(id string, attachment revtree.Attachment) (*blob
 			return nil, nil
 		}
 	}
-	if err := h.checkDownloadSpace([]revtree.Attachment{attachment}); err != nil {
+	if err := h.CheckDownloadSpace([]revtree.Attachment{attachment}); err != nil {
 		return nil, err
 	}
 	upload, err := d.blobs.ResumePartial(keys[0].getPartial())

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -24,7 +25,7 @@ func (d *Database) Compact(ctx context.Context) error {
 	}
 	ctx, cancel := d.closed.bindContext(ctx)
 	defer cancel()
-	for _, step := range []func(context.Context) error{d.collectBlobs, d.scrubCodebooks, d.expireStagedContent, d.expireStagedBodies, d.pruneDocuments, d.compactTables} {
+	for _, step := range []func(context.Context) error{d.collectBlobs, d.scrubCodebooks, d.expireStagedData, d.pruneDocuments} {
 		// A full disk refuses the small writes of one step, but the other steps can still free space.
 		if err := step(ctx); ctx.Err() != nil {
 			return context.Cause(ctx)
@@ -32,10 +33,14 @@ func (d *Database) Compact(ctx context.Context) error {
 			return err
 		}
 	}
-	return d.engine.readOnlyCause
+	err := d.compactTables(ctx, false)
+	return cmp.Or(context.Cause(ctx), err)
 }
 
-func (d *Database) expireStagedBodies(ctx context.Context) error {
+func (d *Database) expireStagedData(ctx context.Context) error {
+	if err := d.expireStagedContent(ctx, stagedContentLifetime); err != nil {
+		return err
+	}
 	return d.scanPaged(newPrefixRange(d.space.appendPrefix(nil, kindStaged)), func(key, value []byte) error {
 		if stagedAt, _, err := decodeStaged(value); err == nil && time.Since(stagedAt).Abs() < stagedBodyLifetime {
 			return ctx.Err()
@@ -82,6 +87,9 @@ func (d *Database) collectBlobs(ctx context.Context) error {
 	if d.engine.store.options.Profile == ProfileServer {
 		completedPhase = d.blobIndex.phase.Load()
 	}
+	if errors.Is(d.engine.readOnlyCause, ErrCorruption) {
+		return d.engine.readOnlyCause // The blob index of a damaged store may lack references.
+	}
 	if err := d.blobIndex.rebuild(ctx, completedPhase, true); err != nil && !errors.Is(err, ErrDiskFull) {
 		return err
 	}
@@ -90,6 +98,9 @@ func (d *Database) collectBlobs(ctx context.Context) error {
 		return err
 	}
 	defer lock.Release(math.MaxInt32)
+	if d.blobIndex.phase.Load() < phaseFiles {
+		return d.collector.sweepFiles(ctx)
+	}
 	_, err := d.collector.collect(policyCompaction)
 	return err
 }

@@ -14,7 +14,8 @@ const rewriteThresholdDivisor = 20
 
 // compactTables compacts the database one table of the last level at a time, so it
 // needs little free space and leaves room for the compactions that writes depend on.
-func (d *Database) compactTables(ctx context.Context) error {
+// isExhaustive also rewrites a table for little newer data, which may be the deletion of large values.
+func (d *Database) compactTables(ctx context.Context, isExhaustive bool) error {
 	e := d.engine
 	if err := d.acquire(); err != nil {
 		return err
@@ -26,7 +27,7 @@ func (d *Database) compactTables(ctx context.Context) error {
 	if !e.scheduler.isEnabled.Load() {
 		return errBelowReserve
 	}
-	if e.db.Metrics().WAL.Size*rewriteThresholdDivisor > d.EstimateDiskBytes() {
+	if isExhaustive || e.db.Metrics().WAL.Size*rewriteThresholdDivisor > d.EstimateDiskBytes() {
 		if err := e.store.runThrottled(ctx, func() error { return e.flushMemtable(ctx) }); err != nil {
 			return classifyError(err)
 		}
@@ -34,7 +35,7 @@ func (d *Database) compactTables(ctx context.Context) error {
 	ranges, horizon, err := e.listCompactionRanges(d.space)
 	for index := 0; index < len(ranges) && err == nil; index++ {
 		var isWorthwhile bool
-		if isWorthwhile, err = e.isWorthRewriting(ranges[index]); isWorthwhile {
+		if isWorthwhile, err = e.isWorthRewriting(ranges[index]); err == nil && (isWorthwhile || isExhaustive) {
 			err = e.compactRange(ctx, ranges[index], horizon)
 		}
 	}

@@ -61,9 +61,13 @@ func (s *Store) checkBlobSpace(byteCount int64, level spaceLevel) error {
 		d.collector.tryCollect(policyLowSpace)
 	}
 	err := s.checkSpace(byteCount, level)
-	if err != nil && s.checkSpace(max(0, byteCount-int64(s.countAttachmentBytes())), level) == nil {
+	if err == nil {
+		return nil
+	}
+	if s.checkSpace(max(0, byteCount-int64(s.countAttachmentBytes())), level) == nil {
 		s.lastShortage.Store(new(time.Now()))
 	}
+	s.requestReclamation()
 	return err
 }
 
@@ -100,6 +104,7 @@ func (e *engine) checkWritable() error {
 		}
 	}
 	if err != nil {
+		e.store.requestReclamation()
 		return err
 	}
 	e.uncheckedBytes.Store(0)
@@ -129,6 +134,11 @@ func (s *Store) measureFreeBytes() uint64 {
 // MeasureFreeBytes returns the free space of the database's disk, the reserve included.
 func (d *Database) MeasureFreeBytes() uint64 { return d.engine.store.measureFreeBytes() }
 
+// CheckDocumentSpace returns ErrDiskFull unless byteCount bytes of documents or staged content fit.
+func (d *Database) CheckDocumentSpace(byteCount int64) error {
+	return d.engine.store.checkBlobSpace(byteCount, spaceForDocuments)
+}
+
 func (s *Store) hasFreeBytes(byteCount uint64) bool { return s.measureFreeBytes() >= byteCount }
 
 // hasGainedSpace tells the supervisor whether a read-only engine may now open for writes. It need not
@@ -157,13 +167,14 @@ func (e *engine) enableCompactionsWithSpace() {
 	}
 }
 
-// checkSpace lets a commit use the reserve if all that it does is drop documents, free attachments or change markers.
+// checkSpace lets a commit use the reserve if all that it does is drop or delete documents, free attachments or change markers.
 // hasOtherKeys tells that t.batch was not empty before the documents were encoded.
 func (t *transaction) checkSpace(hasOtherKeys bool) error {
 	isGrowing := hasOtherKeys
 	for index := range t.changes {
 		c := &t.changes[index]
-		isGrowing = isGrowing || c.isModified && !c.next.isStub() && (len(c.blobs.removed) == 0 || len(c.blobs.added) > 0)
+		isDeletion := c.previous.isHeld() && c.next.flags&^c.previous.flags&flagDeleted != 0
+		isGrowing = isGrowing || c.isModified && !c.next.isStub() && (len(c.blobs.removed) == 0 && !isDeletion || len(c.blobs.added) > 0)
 	}
 	if isGrowing && !t.mayUseReserve {
 		return t.database.engine.checkWritable()
@@ -173,19 +184,20 @@ func (t *transaction) checkSpace(hasOtherKeys bool) error {
 
 var errBelowReserve = fmt.Errorf("%w: the free space is below the reserve", ErrDiskFull)
 
-// checkMergeSpace refuses a transfer that adds leaves to c below the reserve, unless they omit one of
+// checkMergeSpace refuses a transfer that adds leaves to c below the reserve, unless they delete it or omit one of
 // its attachments. It lets the other documents of a batch free space.
 func (t *transaction) checkMergeSpace(c *change, added []*revtree.Leaf) error {
 	if len(added) == 0 || t.database.engine.checkWritable() == nil {
 		return nil
 	}
-	omitted := maps.Clone(c.blobs.previous)
+	omitted, isDeletion := maps.Clone(c.blobs.previous), c.previous.isHeld() && c.previous.flags&flagDeleted == 0
 	for _, leaf := range added {
+		isDeletion = isDeletion && leaf.Deleted
 		for _, attachment := range leaf.Attachments {
 			delete(omitted, attachment.SHA256)
 		}
 	}
-	if len(omitted) == 0 {
+	if len(omitted) == 0 && !isDeletion {
 		return cmp.Or(t.database.engine.readOnlyCause, errBelowReserve)
 	}
 	return nil

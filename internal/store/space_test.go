@@ -132,10 +132,10 @@ func TestCompactionThatFillsTheDiskIsNotRepeated(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		disk.Fill(300 << 10)
-		_ = tablet.db.Compact(t.Context()) // fills the disk, which ReopenCount shows
+		require.ErrorIs(t, tablet.db.Compact(t.Context()), ErrDiskFull)
 		time.Sleep(time.Minute)
 		tablet.bindDatabase()
-		_ = tablet.db.Compact(t.Context()) // skips the tables
+		require.ErrorIs(t, tablet.db.Compact(t.Context()), ErrDiskFull) // skips the tables
 		require.NoError(t, tablet.db.PutMetadata(MetadataEntry{Key: "checkpoint", Value: []byte{1}}))
 		requireEqual(t, "ReopenCount", tablet.store.Statistics().ReopenCount, 1)
 

@@ -32,9 +32,10 @@ type StagedKey struct {
 
 // stagedIndex lists the staged items in memory, so that looking for an absent one reads nothing.
 type stagedIndex struct {
-	isLoaded atomic.Bool
-	mutex    sync.Mutex
-	owners   map[string]*stagedOwner // by namespace
+	isLoaded     atomic.Bool
+	removalCount atomic.Uint64
+	mutex        sync.Mutex
+	owners       map[string]*stagedOwner // by namespace
 }
 
 type stagedOwner struct {
@@ -68,6 +69,7 @@ func (x *stagedIndex) removeItem(namespace string, key StagedKey) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if owner := x.owners[namespace]; owner != nil {
+		x.removalCount.Add(1)
 		owner.byteCount -= owner.items[key].byteCount
 		if delete(owner.items, key); len(owner.items) == 0 {
 			delete(x.owners, namespace)
@@ -219,14 +221,17 @@ func (d *Database) deleteStagedItems(namespace string, keys []StagedKey) error {
 	return nil
 }
 
-// expireStagedContent deletes the items that no session has continued.
-func (d *Database) expireStagedContent(ctx context.Context) error {
+// expireStagedContent deletes the items that no session has continued for lifetime.
+func (d *Database) expireStagedContent(ctx context.Context, lifetime time.Duration) error {
+	if err := d.loadStagedIndex(); err != nil {
+		return err
+	}
 	d.staged.mutex.Lock()
 	namespaces := slices.Sorted(maps.Keys(d.staged.owners))
 	d.staged.mutex.Unlock()
 	for _, namespace := range namespaces {
 		keys := d.staged.selectItems(namespace, func(_ StagedKey, item stagedItem) bool {
-			return time.Since(item.writeTime).Abs() >= stagedContentLifetime
+			return time.Since(item.writeTime).Abs() >= lifetime
 		})
 		if err := cmp.Or(ctx.Err(), d.deleteStagedItems(namespace, keys)); err != nil {
 			return err

@@ -47,7 +47,7 @@ func TestStagedContentIsBoundedAndExpires(t *testing.T) {
 		requireStaged(t, tablet, StagedKey{ID: "b"}, "x")
 		requireStaged(t, f.Handle, StagedKey{ID: "a"}, "x")
 		time.Sleep(stagedContentLifetime)
-		require.NoError(t, f.db.expireStagedContent(t.Context()))
+		require.NoError(t, f.db.expireStagedContent(t.Context(), stagedContentLifetime))
 		requireStaged(t, tablet, StagedKey{ID: "b"}, "")
 	})
 }

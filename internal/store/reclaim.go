@@ -1,0 +1,95 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/portmere/coppice/internal/notify"
+)
+
+const (
+	// reclamationDelay lets the drops of one sync round accumulate, and reclamationPauseFactor
+	// times the duration of a run must pass before the next.
+	reclamationDelay, reclamationPauseFactor = 5 * time.Second, 20
+	// compactionMarginBytes covers a new log, the manifest and the indexes of the tables.
+	compactionMarginBytes = 512 << 10
+)
+
+// A spaceReclaimer frees, after a write was short of space, what costs more than a pass of the blobCollector:
+// files that the blob index does not cover, idle staged content, and obsolete data in the tables.
+type spaceReclaimer struct {
+	database *Database
+	wake     chan struct{}
+	// compactedChangeCount is the result of countChanges before the last compaction.
+	compactedChangeCount uint64
+}
+
+func (s *Store) requestReclamation() {
+	for _, d := range s.getOpenDatabases() {
+		notify.Send(d.collector.reclaimer.wake)
+	}
+}
+
+func (r *spaceReclaimer) runUntilClosed() {
+	d := r.database
+	ctx, cancel := d.closed.bindContext(context.Background())
+	defer cancel()
+	if d.engine.store.checkFreeSpace() != nil {
+		notify.Send(r.wake)
+	}
+	for delay := reclamationDelay; ; {
+		select {
+		case <-r.wake:
+		case <-ctx.Done():
+			return
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return
+		}
+		startTime := time.Now()
+		d.collector.logFailure("reclaiming disk space failed", r.reclaimSpace(ctx))
+		delay = max(reclamationDelay, reclamationPauseFactor*time.Since(startTime))
+	}
+}
+
+func (r *spaceReclaimer) countChanges() uint64 {
+	return r.database.appliedSequence.Load() + r.database.staged.removalCount.Load()
+}
+
+func (r *spaceReclaimer) reclaimSpace(ctx context.Context) error {
+	d, e := r.database, r.database.engine
+	removalCount := d.staged.removalCount.Load()
+	err := d.expireStagedContent(ctx, policyLowSpace.leaseTimeout)
+	if e.isOutOfSpace() && d.blobIndex.phase.Load() < phaseFiles {
+		err = errors.Join(err, d.collectBlobs(ctx))
+	}
+	// Pebble compacts only after further writes, which a full disk refuses. A hub's tables are too large to rewrite unasked.
+	changeCount, needsSpace := r.countChanges(), e.isOutOfSpace() || d.staged.removalCount.Load() > removalCount
+	if needsSpace && changeCount != r.compactedChangeCount && e.store.options.Profile != ProfileServer && d.hasSpaceForCompaction() {
+		r.compactedChangeCount = changeCount
+		err = errors.Join(err, d.compactTables(ctx, true))
+	}
+	return err
+}
+
+// hasSpaceForCompaction reports whether the output of a flush and of a compaction fits. A small store
+// rewrites all its live keys in one compaction, and a larger one less than its reserve.
+func (d *Database) hasSpaceForCompaction() bool {
+	s := d.engine.store
+	freeBytes := s.measureFreeBytes()
+	if !s.tuning.isSmall && freeBytes >= s.tuning.reserveDiskBytes*3/4 {
+		return true
+	}
+	return d.read(func(r *reader) error {
+		requiredBytes := d.engine.db.Metrics().WAL.Size + compactionMarginBytes
+		return r.scan(keyRange{}, func(key, value []byte) error {
+			if requiredBytes += uint64(len(key) + len(value)); requiredBytes > freeBytes {
+				return ErrDiskFull
+			}
+			return nil
+		})
+	}) == nil
+}
