@@ -77,6 +77,9 @@ func (p *puller) storeWithAttachments(ctx context.Context, revision *document.Pa
 	if err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrCorruption) {
 		return err
 	}
+	if err := p.checkAttachmentSpace(revision, held); err != nil {
+		return refusalError{err}
+	}
 	replicated := newEdit(revision)
 	for _, input := range revision.Attachments {
 		info, release, found := p.pinHeldAttachment(held, &input)
@@ -129,7 +132,7 @@ func (p *puller) downloadAttachment(ctx context.Context, revision *document.Pars
 		}
 	}
 	info, release, err := p.local.Database().PutBlob(content)
-	if errors.Is(err, blob.ErrTooLarge) {
+	if errors.Is(err, blob.ErrTooLarge) || errors.Is(err, store.ErrDiskFull) {
 		err = refusalError{err}
 	}
 	if err != nil {

@@ -15,11 +15,14 @@ type recorder struct {
 	// overflowed is set once Failures is incomplete. LastSequence then stays, so that the next
 	// session meets the unlisted failures in the feed.
 	overflowed bool
+	// lowestFreeBytes belongs to hasSpaceForRetry.
+	lowestFreeBytes uint64
 }
 
 func (r *recorder) recordResults(ctx context.Context, results <-chan *pageResult) error {
 	timer := time.NewTimer(idleVerifyInterval)
 	defer timer.Stop()
+	r.lowestFreeBytes = r.Local.Database().MeasureFreeBytes()
 	var (
 		current *pageResult
 		done    chan struct{}
@@ -50,6 +53,9 @@ func (r *recorder) recordResults(ctx context.Context, results <-chan *pageResult
 			}
 			if err != nil {
 				return err
+			}
+			if r.hasSpaceForRetry() {
+				return errSpaceGained
 			}
 			scheduled = false
 			timer.Reset(idleVerifyInterval)

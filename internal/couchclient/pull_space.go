@@ -1,0 +1,44 @@
+package couchclient
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// minGainedBytes is the growth of the free space after which a continuous pull retries.
+const minGainedBytes = 1 << 20
+
+// errSpaceGained ends a continuous session, because the next one begins with the failed revisions.
+var errSpaceGained = errors.New("the free disk space has grown; restarting to retry the attachments that did not fit")
+
+// checkAttachmentSpace checks the declared lengths of the attachments that are not held, so that a
+// file that cannot fit is not downloaded and does not take the space of concurrent downloads.
+func (p *puller) checkAttachmentSpace(revision *document.Parsed, held map[[16]byte][32]byte) error {
+	var missing []revtree.Attachment
+	for _, input := range revision.Attachments {
+		digest, _ := document.ParseDigest(input.Digest)
+		if _, isHeld := held[digest]; !isHeld {
+			missing = append(missing, revtree.Attachment{Name: input.Name, Length: min(max(input.Length, 0), blob.MaxLength)})
+		}
+	}
+	return p.local.CheckDownloadSpace(missing)
+}
+
+// hasSpaceForRetry reports whether a revision of a continuous pull did not fit, and the free space
+// has grown from its lowest reading in the session.
+func (r *recorder) hasSpaceForRetry() bool {
+	if r.Push || !r.Continuous {
+		return false
+	}
+	freeBytes := r.Local.Database().MeasureFreeBytes()
+	r.lowestFreeBytes = min(r.lowestFreeBytes, freeBytes)
+	return freeBytes-r.lowestFreeBytes >= minGainedBytes && slices.ContainsFunc(r.statistics.Failures, func(failure Failure) bool {
+		return strings.Contains(failure.Reason, store.ErrDiskFull.Error())
+	})
+}
