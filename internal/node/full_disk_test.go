@@ -1,6 +1,9 @@
 package node_test
 
 import (
+	"crypto/rand"
+	"encoding/base64"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/store"
 )
 
 // reportFreeBytes changes only what the disk reports. Its reserve is 16 MiB.
@@ -57,6 +62,28 @@ func TestAttachmentThatDoesNotFitIsNamedAndWaitsForSpace(t *testing.T) {
 		}
 		tablet.reportFreeBytes(30 << 20)
 		time.Sleep(3 * time.Second)
+		tablet.requireDocumentCount(2)
+	})
+}
+
+func TestDocumentThatDoesNotFitIsNotStaged(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}})
+		tablet.reportFreeBytes(20 << 20)
+		content := make([]byte, 5<<20)
+		_, _ = rand.Read(content) // never fails
+		_, err := hub.getHandle().Write([]store.Edit{{ID: "large", Channels: []string{"crew"},
+			Body: fmt.Appendf(nil, `{"channels":["crew"],"data":%q}`, base64.StdEncoding.EncodeToString(content))}})
+		require.NoError(t, err)
+		hub.edit("small", "crew")
+		time.Sleep(time.Minute)
+		tablet.requireDocumentCount(1)
+		if entries := tablet.getStatus().SetAside; len(entries) != 1 || !strings.Contains(entries[0].Reason, "free space is 20 MiB") {
+			t.Fatalf("SetAside = %+v, expected the large document and the free space", entries)
+		}
+		tablet.reportFreeBytes(40 << 20)
+		time.Sleep(time.Minute)
 		tablet.requireDocumentCount(2)
 	})
 }

@@ -73,6 +73,12 @@ func (r *receiver) flushSnapshot(snapshot *incomingSnapshot) error {
 	if len(snapshot.unstored) == 0 {
 		return nil
 	}
+	if length := int64(snapshot.header.Length); snapshot.storedBytes == 0 && length > firstSegmentBytes {
+		// The staged copy and the merged one exist together.
+		if err := r.database.CheckDocumentSpace(2 * length); err != nil {
+			return err
+		}
+	}
 	err := r.writeItem(snapshot.key, &snapshot.header, snapshot.storedBytes, snapshot.unstored)
 	snapshot.storedBytes, snapshot.unstored = snapshot.storedBytes+len(snapshot.unstored), snapshot.unstored[:0]
 	return err
