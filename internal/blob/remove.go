@@ -30,6 +30,12 @@ func (s *Store) Remove(sha [32]byte, isGarbage func() (bool, error)) (isRemoved 
 	return true, nil
 }
 
+// IsAbsent reports whether the blob certainly has no file. It takes no lock.
+func (s *Store) IsAbsent(sha [32]byte) bool {
+	_, err := s.fs.Stat(s.getBlobPath(sha))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 // SyncRemovals makes every earlier Remove durable. Calls must not overlap.
 func (s *Store) SyncRemovals() error {
 	for index := range s.shards {

@@ -201,20 +201,24 @@ func (x *blobIndex) listDueBlobs(policy collectionPolicy) (due []dueBlob, nextDe
 		for key := range x.leases.byBlob[sha] {
 			delay = max(delay, policy.computeLeaseDelay(key, x.leases.entries[key]))
 		}
-		if delay <= 0 {
+		// After a crash or a restore, a leased blob may be counted and have no file.
+		if delay <= 0 || !x.hasListedCandidates && c.time.IsZero() {
 			due = append(due, dueBlob{sha, c})
-		} else if delay <= serveLeaseTimeout && (nextDelay == 0 || delay < nextDelay) {
+		}
+		if delay > 0 && delay <= serveLeaseTimeout && (nextDelay == 0 || delay < nextDelay) {
 			nextDelay = delay
 		}
 	}
+	x.hasListedCandidates = true
 	return due, nextDelay
 }
 
-// isUnchanged reports whether b has gained no lease and no new candidate since it was listed.
-func (x *blobIndex) isUnchanged(b dueBlob) bool {
+// isStillDue reports whether b has gained no new candidate since it was listed, and has no leased file.
+func (x *blobIndex) isStillDue(b dueBlob) bool {
 	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	return x.candidates[b.sha] == b.candidate && len(x.leases.byBlob[b.sha]) == 0
+	isUnchanged, isLeased := x.candidates[b.sha] == b.candidate, len(x.leases.byBlob[b.sha]) > 0
+	x.mutex.Unlock()
+	return isUnchanged && (!isLeased || x.database.blobs.IsAbsent(b.sha))
 }
 
 // removeBlobs removes the files that are garbage, and only then the candidates, also those that have a reference.
@@ -236,7 +240,7 @@ func (c *blobCollector) removeBlobs(due []dueBlob) error {
 					// A writer pins a blob until its reference is applied, so this sees every reference.
 					isReferenced, err = x.isReferenced(b.sha)
 				}
-				return !isReferenced && x.isUnchanged(b), err
+				return !isReferenced && x.isStillDue(b), err
 			})
 			if isRemoved {
 				removedBytes[b.sha] = fileBytes

@@ -59,6 +59,8 @@ type blobIndex struct {
 	mutex      sync.Mutex
 	candidates map[[32]byte]*candidate
 	leases     leaseTable
+	// hasListedCandidates is set by the first listDueBlobs.
+	hasListedCandidates bool
 }
 
 // A candidate is a blob that may have no reference. It is immutable: a new pointer tells the

@@ -122,3 +122,18 @@ func TestIdleStagedContentExpiresWhenSpaceIsLow(t *testing.T) {
 		requireStaged(t, tablet.Handle, active, "x")
 	})
 }
+
+// A crash between RecordBlob and the rename leaves this state, and so does a restore.
+func TestLeasedFileThatDoesNotExistIsNotCounted(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		photo := revtree.Attachment{SHA256: [32]byte{1}, Length: 1000}
+		upload, err := f.ResumeDownload("a", photo)
+		require.NoError(t, err)
+		require.NoError(t, upload.Close())
+		require.NoError(t, f.db.blobs.ledger.RecordBlob(photo.SHA256, photo.Length))
+		f.reopen()
+		waitForCollection()
+		f.requireFiles()
+	})
+}
