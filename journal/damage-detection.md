@@ -17,7 +17,7 @@ A truncated or missing file can never testify against itself, so the evidence mu
 |---|---|---|
 | A marker at clean shutdown | Nothing after a crash | None |
 | Records inside the log | Damage that later commits follow; no truncation | None |
-| **A watermark file, written after each fsync and synced within 1 s** | Everything after `kill -9`; all but the last second after a power loss | One 444-byte write |
+| **A watermark file, written after each fsync and synced within 1 s** | Everything after `kill -9`; all but the last second after a power loss | One 452-byte write |
 | The same, synced before the acknowledgement | Everything | A second fsync |
 
 `go test ./internal/integrity -run - -bench Commit -count 3` builds the last two and a control. On ext4, on a busy virtual machine, in µs:
@@ -45,7 +45,8 @@ that saw more reconcile, and the node's own checkpoints follow their data in the
 The first design changed only `instance_start_time` after a partial write, and kept the stored checkpoints, because they follow their data.
 That was wrong: if both checkpoints have one session id, `compareReplicationLogs` takes the source's sequence, which is the later one.
 A partial write now starts a new incarnation, at the cost of one comparison of all revisions. A reopen within one process
-is exempt, because its watermark is current; otherwise each full disk would cause that comparison.
+is exempt, because its watermark is current; otherwise each full disk would cause that comparison. `kill -9` also tore a write, in 5 of 285
+restarts under bulk load, so the watermark holds Linux's boot id, and a restart within one boot is exempt too.
 
 ## The manifest
 

@@ -133,7 +133,7 @@ func (i *Inspection) inspectLog(number uint64, scan *logScan, isNewest bool) {
 	log, readableLength := liveLog{number: number, length: math.MaxInt64}, scan.end
 	for _, defect := range scan.defects {
 		if defect.offset >= durableLength && (!defect.isBitFlip || defect.patch == nil) {
-			log.length, readableLength, i.HasTornTail = defect.offset, defect.recordOffset, defect.hasRemains
+			log.length, readableLength, i.HasTornTail = defect.offset, defect.recordOffset, defect.hasRemains && i.mayHaveRebooted()
 			break
 		}
 		if defect.patch != nil {
@@ -151,6 +151,11 @@ func (i *Inspection) inspectLog(number uint64, scan *logScan, isNewest bool) {
 		i.addProblem(name, correct, "is missing or unreadable from offset %d, but %d bytes were durable", end, durableLength)
 	}
 	i.logs = append(i.logs, log)
+}
+
+// mayHaveRebooted is false if the page cache has kept the latest watermark, which then covers every acknowledged commit.
+func (i *Inspection) mayHaveRebooted() bool {
+	return i.watermark.bootID == 0 || i.watermark.bootID != i.directory.readBootID()
 }
 
 // findTrailerCorrection returns nil unless the unreadable end of a log is too short to have held a commit.

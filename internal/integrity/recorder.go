@@ -192,7 +192,7 @@ func (f *recordedLog) recordSync(err error) error {
 	return r.updateWatermark(func(w *watermark) {
 		// Pebble flushes all earlier logs before it creates the first one of an instance.
 		if !r.hasLog {
-			r.hasLog, w.minLogNumber = true, max(w.minLogNumber, f.number)
+			r.hasLog, w.minLogNumber, w.bootID = true, max(w.minLogNumber, f.number), r.directory.readBootID()
 		}
 		setLength(w.logs[:], f.number, f.length)
 	})

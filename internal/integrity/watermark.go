@@ -1,6 +1,10 @@
 package integrity
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+)
 
 // WatermarkName is the file that records how much of each log and manifest was durable. It sorts
 // first, so that rsync copies it before the files that it describes, and it stays a lower bound for them.
@@ -18,6 +22,19 @@ type watermark struct {
 	// The newest files come first. Pebble stops writes long before this many logs are unflushed.
 	manifests [2]fileLength
 	logs      [24]fileLength
+	// bootID is the result of readBootID in the process that last synced a log.
+	bootID uint64
+}
+
+// BootIDPath is the file in which Linux identifies the current boot.
+const BootIDPath = "/proc/sys/kernel/random/boot_id"
+
+// readBootID returns 0 on a system that has no readable BootIDPath.
+func (d Directory) readBootID() uint64 {
+	if content, err := (Directory{FS: d.FS}).ReadFile(BootIDPath); err == nil && len(content) > 0 {
+		return xxh3.Hash(content)
+	}
+	return 0
 }
 
 type fileLength struct{ number, length uint64 }
@@ -43,6 +60,7 @@ func getLength(files []fileLength, number uint64) int64 {
 }
 
 func (w *watermark) visitFields(visit func(*uint64)) {
+	visit(&w.bootID)
 	visit(&w.minLogNumber)
 	visit(&w.options.number)
 	visit(&w.options.length)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/internal/integrity"
 	"github.com/portmere/coppice/internal/require"
 )
 
@@ -80,6 +81,25 @@ func TestShortWriteKeepsTheIncarnation(t *testing.T) {
 	f.bindDatabase()
 	requireEqual(t, "Damage", f.store.Damage(), nil)
 	requireEqual(t, "IncarnationID", f.db.IncarnationID(), incarnationID)
+}
+
+func TestTornWriteChangesTheIncarnationOnlyAfterReboot(t *testing.T) {
+	setBootID := func(options Options, bootID string) Options {
+		directory := integrity.Directory{FS: options.FS, Path: options.FS.PathDir(integrity.BootIDPath)}
+		require.NoError(t, options.FS.MkdirAll(directory.Path, directoryMode))
+		require.NoError(t, directory.ReplaceFile(options.FS.PathBase(integrity.BootIDPath), []byte(bootID)))
+		return options
+	}
+	f := openFixture(t, setBootID(Options{FS: vfs.NewMem()}, "first"))
+	image := readDiskImage(t, f.options.FS)
+	f.put("a", strings.Repeat("a", 1000))
+	path := image.listPaths(".log")[0]
+	image[path] = readDiskImage(t, f.options.FS)[path][:len(image[path])+500]
+	for _, bootID := range []string{"first", "second"} {
+		restarted := openFixture(t, setBootID(image.buildOptions(t), bootID))
+		requireEqual(t, "Damage", restarted.store.Damage(), nil)
+		requireEqual(t, "IncarnationID changed", restarted.db.IncarnationID() != f.db.IncarnationID(), bootID == "second")
+	}
 }
 
 // rebuildAfterLosingCommit damages the log record of commit, which must be over 4,000 bytes long, after runLater has run.
