@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/portmere/coppice/internal/cork"
+	"github.com/portmere/coppice/internal/rawconn"
 )
 
 // SyncProtocolID is the ALPN identifier with which a node lets a server defer its TLS handshake
@@ -38,7 +38,7 @@ func NewSyncClient(tlsConfig *tls.Config) *SyncClient {
 func (c *SyncClient) newTransport(tlsConfig *tls.Config) *http.Transport {
 	// The transport's own TLS dialer omits ALPN for a WebSocket request.
 	dialTLS := func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := cork.Dial(ctx, network, address)
+		conn, err := rawconn.Dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
@@ -49,7 +49,7 @@ func (c *SyncClient) newTransport(tlsConfig *tls.Config) *http.Transport {
 		return tls.Client(conn, config), nil
 	}
 	return &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: cork.Dial, DialTLSContext: dialTLS, TLSClientConfig: tlsConfig,
+		Proxy: http.ProxyFromEnvironment, DialContext: rawconn.Dial, DialTLSContext: dialTLS, TLSClientConfig: tlsConfig,
 		MaxIdleConnsPerHost: 32, IdleConnTimeout: idleConnectionTimeout,
 	}
 }

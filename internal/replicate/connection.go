@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/blob"
-	"github.com/portmere/coppice/internal/cork"
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/rawconn"
 )
 
 // ErrStalled tells that the peer sent nothing, not even a heartbeat, within the timeout.
@@ -71,7 +71,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	// A closed connection may refuse the deadline; Read then reports the actual cause.
 	_ = c.conn.SetReadDeadline(time.Now().Add(timeout))
 	// TLS and WebSocket return only whole records and buffers, which a slow link takes longer to fill.
-	cork.Find(c.conn).SetReadTimeout(timeout)
+	rawconn.Find(c.conn).SetReadTimeout(timeout)
 	count, err := c.conn.Read(buffer)
 	c.bytesRead.Add(int64(count))
 	if errors.Is(err, os.ErrDeadlineExceeded) {

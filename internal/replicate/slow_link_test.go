@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/bubbletest"
-	"github.com/portmere/coppice/internal/cork"
+	"github.com/portmere/coppice/internal/rawconn"
 	"github.com/portmere/coppice/internal/require"
 )
 
 // recordConn returns nothing before its buffer is full, as TLS does with a record.
-type recordConn struct{ *cork.Conn }
+type recordConn struct{ *rawconn.Conn }
 
 func (c recordConn) Read(buffer []byte) (int, error) { return io.ReadFull(c.Conn, buffer) }
 
@@ -21,7 +21,7 @@ func TestSlowLinkIsNotStalled(t *testing.T) {
 		const recordBytes = 10
 		local, remote := net.Pipe()
 		reader := newConnection(NewEngine(Tuning{}), nil, false)
-		reader.conn = recordConn{&cork.Conn{Conn: local}}
+		reader.conn = recordConn{&rawconn.Conn{Conn: local}}
 		go func() {
 			for range recordBytes + 1 {
 				time.Sleep(idleTimeout / 2)

@@ -14,7 +14,7 @@ import (
 
 	"github.com/coder/websocket"
 
-	"github.com/portmere/coppice/internal/cork"
+	"github.com/portmere/coppice/internal/rawconn"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/version"
 )
@@ -112,10 +112,10 @@ func (h *hijackRecorder) Hijack() (_ net.Conn, buffers *bufio.ReadWriter, err er
 	return h.conn, buffers, err
 }
 
-// socketConn is the byte stream of a WebSocket. Each Write is one message and one system call.
+// socketConn is the byte stream of a WebSocket. Each Write is one message.
 // Deadlines and addresses are those of the embedded transport.
 type socketConn struct {
-	*cork.Conn
+	*rawconn.Conn
 	socket *websocket.Conn
 	stream net.Conn
 	// earlyData is read before stream.
@@ -125,7 +125,7 @@ type socketConn struct {
 
 func newSocketConn(socket *websocket.Conn, transport net.Conn, peerVersion string) *socketConn {
 	stream := websocket.NetConn(context.Background(), socket, websocket.MessageBinary)
-	return &socketConn{Conn: cork.Find(transport), socket: socket, stream: stream, peerVersion: peerVersion}
+	return &socketConn{Conn: rawconn.Find(transport), socket: socket, stream: stream, peerVersion: peerVersion}
 }
 
 // GetPeerVersion returns the software version of the node at the other end of conn, or "" if it is unknown.
@@ -145,14 +145,7 @@ func (c *socketConn) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
-func (c *socketConn) Write(data []byte) (int, error) {
-	c.Cork()
-	err := c.socket.Write(context.Background(), websocket.MessageBinary, data)
-	if err = cmp.Or(err, c.Uncork()); err != nil {
-		return 0, err
-	}
-	return len(data), nil
-}
+func (c *socketConn) Write(data []byte) (int, error) { return c.stream.Write(data) }
 
 // Close skips the closing handshakes of WebSocket and TLS, which would wait for a peer that may
 // be gone. The sync protocol has its own Close message.

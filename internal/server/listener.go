@@ -5,7 +5,7 @@ import (
 	"net"
 	"sync/atomic"
 
-	"github.com/portmere/coppice/internal/cork"
+	"github.com/portmere/coppice/internal/rawconn"
 )
 
 // refusalConnections is how many connections past the limit are kept to be answered
@@ -27,7 +27,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		openCount := l.openCount.Add(1)
-		c := &connection{Conn: cork.Conn{Conn: accepted}, listener: l, isOverLimit: openCount > l.maxConnections}
+		c := &connection{Conn: rawconn.Conn{Conn: accepted}, listener: l, isOverLimit: openCount > l.maxConnections}
 		if openCount <= l.maxConnections+refusalConnections {
 			return c, nil
 		}
@@ -37,7 +37,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 
 // connection counts toward its listener's limit until it is closed.
 type connection struct {
-	cork.Conn
+	rawconn.Conn
 	listener       *limitedListener
 	isOverLimit    bool
 	isClosed       atomic.Bool

@@ -1,0 +1,52 @@
+// Package rawconn gives access to the connection below TLS, which sees bytes arrive while a record
+// is still incomplete. On a slow link, one record can take longer than the stall timeout.
+package rawconn
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+// Conn is a connection with an optional timeout between bytes.
+type Conn struct {
+	net.Conn
+	readTimeout atomic.Int64
+}
+
+// SetReadTimeout makes the arrival of any byte move the read deadline to timeout after it.
+func (c *Conn) SetReadTimeout(timeout time.Duration) { c.readTimeout.Store(int64(timeout)) }
+
+func (c *Conn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if timeout := time.Duration(c.readTimeout.Load()); timeout > 0 && err == nil {
+		_ = c.SetReadDeadline(time.Now().Add(timeout)) // The next Read reports a closed connection.
+	}
+	return count, err
+}
+
+// getConn lets Find recognize a type that embeds Conn.
+func (c *Conn) getConn() *Conn { return c }
+
+// Find returns the Conn below the TLS layers of conn. If there is none, SetReadTimeout on the
+// result has no effect on conn, but its deadlines and Close still apply.
+func Find(conn net.Conn) *Conn {
+	switch c := conn.(type) {
+	case *tls.Conn:
+		return Find(c.NetConn())
+	case interface{ getConn() *Conn }:
+		return c.getConn()
+	}
+	return &Conn{Conn: conn}
+}
+
+// Dial is net.Dialer.DialContext for a Conn.
+func Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return &Conn{Conn: conn}, nil
+}
