@@ -17,6 +17,7 @@ test:
 simulate:
 	$(GO) run ./test/simulation/cmd/simulate -count $(SEED_COUNT)
 	$(GO) run ./test/simulation/cmd/simulate -small-disks -count 12
+	$(GO) run ./test/simulation/cmd/simulate -unreliable -count 16
 	$(GO) run ./test/simulation/cmd/simulate -authentication -count 40
 
 # Runs real CouchDB clients and a real CouchDB; see docs/compatibility.md.

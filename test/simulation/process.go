@@ -79,9 +79,13 @@ func (r *lockedReader) Read(buffer []byte) (int, error) {
 }
 
 func (r *replica) buildStoreOptions(fs vfs.FS, random *rand.Rand) store.Options {
+	cacheBytes := int64(1 << 20)
+	if r.fleet.configuration.HasUnreliableLinks {
+		cacheBytes = 64 << 20 // Otherwise every check of a document reads the block of a large body again.
+	}
 	return store.Options{
 		Directory: dataDirectory, FS: fs, Random: newLockedReader(random),
-		CacheBytes: 1 << 20, FingerprintBytes: r.fleet.configuration.FingerprintBytes,
+		CacheBytes: cacheBytes, FingerprintBytes: r.fleet.configuration.FingerprintBytes,
 		CodebookSampleCount: r.fleet.configuration.CodebookSampleCount,
 	}
 }
