@@ -70,9 +70,10 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 	defer cancel(nil)
 
 	name := handle.Database().Name()
-	s := &incomingSession{node: n, handle: handle, link: n.getLink(name), cancel: cancel, startTime: time.Now(), peerVersion: replicate.GetPeerVersion(conn)}
+	s := &incomingSession{node: n, handle: handle, cancel: cancel, startTime: time.Now(), peerVersion: replicate.GetPeerVersion(conn)}
 	n.mutex.Lock()
-	n.sessions[s] = struct{}{}
+	// Both happen under one lock, so that a replacement of s.link ends the session.
+	s.link, n.sessions[s] = n.links[name], struct{}{}
 	n.mutex.Unlock()
 	defer s.finish()
 	options := n.buildSessionOptions(n.addFormerAccess(handle))

@@ -220,6 +220,8 @@ func (n *Node) deleteLink(name string) {
 	if l := n.getLink(name); l != nil {
 		n.stopLink(name)
 		n.forgetLink(l)
+		// Only the notice of a new session withdraws the refusals that l has relayed.
+		n.endIncomingSessions(l.database)
 	}
 }
 
