@@ -17,8 +17,7 @@ type peerSession struct {
 
 func (l *link) addPeerSession(peer *protocol.Hello, device *deviceSession) *peerSession {
 	session := &peerSession{uploadRecorder: uploadRecorder{link: l}, device: device}
-	session.recordHello("", peer)
-	l.updateProgress(func() { l.peerSessions[session.epoch] = session })
+	session.recordHello("", peer, func() { l.peerSessions[session.epoch] = session })
 	return session
 }
 
@@ -44,10 +43,9 @@ func (l *link) recordSession(options *replicate.ClientOptions, group *serverGrou
 		}
 	}
 	options.OnHello = func(peer *protocol.Hello) error {
-		recorder.recordHello(server, peer)
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		group.connected, group.server, group.epoch, group.lastError, group.progress = true, server, recorder.epoch, "", replicate.Progress{}
+		recorder.recordHello(server, peer, func() {
+			group.connected, group.server, group.epoch, group.lastError, group.progress = true, server, recorder.epoch, "", replicate.Progress{}
+		})
 		notify.Send(l.connections)
 		return nil
 	}

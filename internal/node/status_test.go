@@ -377,3 +377,88 @@ func TestOneShotSyncWithPeerKeepsNoRelayedRefusal(t *testing.T) {
 		hub.requireBacklog(0, 0)
 	})
 }
+
+func TestRemoveLinkWithdrawsRelayedRefusals(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		a := []string{"a"}
+		f.add("hub", node.RoleHub, node.Link{})
+		depot := f.addSubscriber("depot", node.RoleDepot, "hub", a, []string{"b"})
+		tablet := f.addSubscriber("tablet", node.RoleTablet, "depot", a, nil)
+		tablet.edit("order", "a")
+		waitUntilQuiescent()
+		tablet.requireBacklog(1, 1)
+		require.NoError(t, depot.RemoveLink(databaseName))
+		waitUntilQuiescent()
+		tablet.requireBacklog(0, 0)
+	})
+}
+
+func TestOneShotSyncWithOtherUpstreamKeepsNoticesEffective(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		a, b := []string{"a"}, []string{"b"}
+		f.add("hub", node.RoleHub, node.Link{})
+		depots := []*member{f.addSubscriber("first", node.RoleDepot, "hub", a, b), f.addSubscriber("second", node.RoleDepot, "hub", a, b)}
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("first", "second"), Channels: a})
+		waitUntilQuiescent()
+		for _, depot := range depots {
+			depot.SetOnline(false)
+		}
+		tablet.edit("order", "a")
+		waitUntilQuiescent()
+		// The continuous session with first stays open.
+		f.mutex.Lock()
+		f.unreachable = "first"
+		f.mutex.Unlock()
+		tablet.sync()
+		for _, depot := range depots {
+			depot.reconnect()
+		}
+		tablet.requireBacklog(1, 1)
+
+		_, err := tablet.Sync(t.Context(), databaseName, nil)
+		require.ErrorIs(t, err, node.ErrIncomplete)
+		for _, depot := range depots {
+			f.setGrant(depot.name, a, nil)
+			depot.reconnect()
+		}
+		tablet.requireBacklog(0, 0)
+	})
+}
+
+func TestTasksOfPeerWithTwoURLs(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.add("peer", node.RoleHub, node.Link{})
+		hub := f.add("hub", node.RoleHub, node.Link{Peers: buildURLs("peer", "peer/")})
+		hub.editMany("a", 5)
+		waitUntilQuiescent()
+		for _, task := range hub.Tasks() {
+			if count := *task.ChangesPending; count != 0 {
+				t.Errorf("the task of %s has %d pending changes, expected 0", task.Source, count)
+			}
+		}
+	})
+}
+
+func TestPendingEditsAfterDepotLosesData(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.add("hub", node.RoleHub, node.Link{})
+		depot := f.addSubscriber("depot", node.RoleDepot, "hub", []string{"a", "b"}, nil)
+		f.setGrant("tablet", []string{"a"}, []string{"a"})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("depot"), Channels: []string{"a"}, Token: "tablet", Manual: true})
+		waitUntilQuiescent()
+		backup := depot.copyDisk()
+		depot.SetOnline(false)
+		tablet.editMany("a", 300)
+		tablet.sync()
+		depot.restartFrom(backup)
+		waitUntilQuiescent()
+		tablet.edit("offline", "a")
+		maxCount := 0
+		_, err := tablet.Sync(t.Context(), databaseName, func(replicate.Progress) { maxCount = max(maxCount, tablet.getStatus().PendingEdits) })
+		require.NoError(t, err)
+		if maxCount != 301 {
+			t.Errorf("at most %d edits were pending during the upload, expected 301", maxCount)
+		}
+		tablet.requireBacklog(0, 0)
+	})
+}

@@ -124,7 +124,7 @@ func (l *link) listTasks() (tasks []Task) {
 		ledger := l.stored.Ledger
 		if group.isPeer {
 			// Each peer needs every change, whereas one upstream suffices.
-			ledger = slices.DeleteFunc(slices.Clone(ledger), func(r uploads.Record) bool { return r.URL != server })
+			ledger = slices.DeleteFunc(slices.Clone(ledger), func(r uploads.Record) bool { return r.URL != server && r.Epoch != group.epoch })
 		}
 		if task.backlogs = []taskBacklog{{source: l.getUploadHandle(), ledger: ledger}}; group.connected {
 			task.backlogs = append(task.backlogs, taskBacklog{remoteCount: countUnpulled(progress.Pull)})

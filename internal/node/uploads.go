@@ -16,6 +16,8 @@ type uploadRecorder struct {
 	// peer and epoch are the server's, from recordHello on.
 	peer  *protocol.Hello
 	epoch uint64
+
+	hasReceivedNotice bool
 }
 
 // update applies change under the link's mutex.
@@ -27,14 +29,17 @@ func (r *uploadRecorder) update(change func(*storedStatus)) {
 	l.markDirtyLocked()
 }
 
-// recordHello takes the redacted serverURL, or "" for a session that the peer opened.
-func (r *uploadRecorder) recordHello(serverURL string, peer *protocol.Hello) {
+// recordHello takes the redacted serverURL, or "" for a session that the peer opened. markConnected
+// runs under the same lock, because another session may discard the record of a disconnected server.
+func (r *uploadRecorder) recordHello(serverURL string, peer *protocol.Hello, markConnected func()) {
+	l := r.link
 	r.peer, r.epoch = peer, peer.Epochs[len(peer.Epochs)-1].ID
-	r.update(func(stored *storedStatus) {
-		stored.Ledger = stored.Ledger.AddHello(serverURL, peer.Epochs, r.link.describeServersLocked())
-		if !(peer.Capabilities &^ r.link.node.options.Tuning.DisabledCapabilities).Has(protocol.CapabilityNotices) {
-			stored.Ledger = stored.Ledger.AddRelayedRefusals(r.epoch, uploads.Refusals{})
+	l.updateProgress(func() {
+		l.stored.Ledger = l.stored.Ledger.AddHello(serverURL, peer.Epochs, l.describeServersLocked())
+		if !(peer.Capabilities &^ l.node.options.Tuning.DisabledCapabilities).Has(protocol.CapabilityNotices) {
+			l.stored.Ledger = l.stored.Ledger.AddRelayedRefusals(r.epoch, uploads.Refusals{})
 		}
+		markConnected()
 	})
 }
 
@@ -75,6 +80,11 @@ func (r *uploadRecorder) recordNotice(m *protocol.Notice) {
 		}
 		stored.Ledger = stored.Ledger.AddRelayedRefusals(r.epoch, refusals)
 		r.link.settledLedger = r.link.settledLedger.AddRelayedRefusals(r.epoch, refusals)
+		if r.hasReceivedNotice {
+			// A one-shot session with another upstream may have left the newest record, which no notice updates.
+			stored.Ledger, r.link.settledLedger = stored.Ledger.ReplaceRelayedRefusals(refusals), r.link.settledLedger.ReplaceRelayedRefusals(refusals)
+		}
+		r.hasReceivedNotice = true
 		stored.Unsubscribed.recordNotice(r.link.settings.Channels, m)
 	})
 }

@@ -138,6 +138,15 @@ func (l Ledger) AddRelayedRefusals(epoch uint64, refusals Refusals) Ledger {
 	return l.updateRecord(epoch, func(r *Record) { r.Relayed = refusals })
 }
 
+// ReplaceRelayedRefusals sets the relayed refusals of every record.
+func (l Ledger) ReplaceRelayedRefusals(refusals Refusals) Ledger {
+	l = slices.Clone(l)
+	for index := range l {
+		l[index].Relayed = refusals
+	}
+	return l
+}
+
 // GetNewest returns the record that covers the most of the feed, or the zero Record.
 func (l Ledger) GetNewest() (newest Record) {
 	for _, r := range l {
