@@ -43,3 +43,30 @@ func TestEditsUploadAfterTheLossOfATable(t *testing.T) {
 		t.Errorf("Damage() = %v after AcknowledgeDamage", db.Damage())
 	}
 }
+
+func TestEveryDocumentIsPendingAfterRepair(t *testing.T) {
+	serverURL, stop := startHub()
+	defer stop()
+	directory := t.TempDir()
+	for day := range 3 {
+		db := must(coppice.Open(directory, "orders", coppice.Options{}))
+		must(0, db.SetLink(coppice.Link{Upstreams: []string{serverURL}, Manual: true}))
+		must(db.Put(fmt.Sprint("day-", day), "", map[string]int{"day": day}))
+		must(db.Sync(t.Context(), nil))
+		must(0, db.Close())
+	}
+	// The next edit reuses the acknowledged sequence of the edit in the newest table.
+	must(0, os.Remove(slices.Max(must(filepath.Glob(filepath.Join(directory, "documents", "*.sst"))))))
+	must(coppice.Repair(directory, coppice.Options{}))
+
+	db := must(coppice.Open(directory, "orders", coppice.Options{}))
+	defer db.Close()
+	must(db.Put("after-repair", "", map[string]int{}))
+	if status := must(db.Status()); status.PendingEdits != 3 || status.CaughtUp {
+		t.Errorf("Status() = %+v after the repair, expected 3 pending edits", status)
+	}
+	must(db.Sync(t.Context(), nil))
+	if status := must(db.Status()); status.PendingEdits != 0 || !status.CaughtUp {
+		t.Errorf("Status() = %+v after a sync, expected no pending edit", status)
+	}
+}
