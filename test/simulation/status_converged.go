@@ -14,6 +14,8 @@ type expectedStatus struct {
 	// refused lists the documents of which the node has a revision that the first hub lacks.
 	refused      []string
 	unsubscribed []string
+	// mayHaveNewGrant tells that the node used its current subscription before, perhaps with fewer grants.
+	mayHaveNewGrant bool
 	// hasForbiddenPush tells that grants hold back a document somewhere in the fleet.
 	hasForbiddenPush bool
 }
@@ -54,6 +56,8 @@ func (p *process) deriveStatus(state fleetState) expectedStatus {
 	}
 	if access := p.getAccess(); !access.ReadAll && p.link.Channels != nil {
 		expected.unsubscribed = slices.DeleteFunc(slices.Sorted(slices.Values(access.Read)), func(channel string) bool { return slices.Contains(p.link.Channels, channel) })
+		firstIndex := slices.IndexFunc(p.subscriptions, func(channels []string) bool { return slices.Equal(channels, p.link.Channels) })
+		expected.mayHaveNewGrant = len(expected.unsubscribed) > 0 && firstIndex < len(p.subscriptions)-1
 	}
 	return expected
 }
@@ -79,7 +83,7 @@ func (p *process) checkReportedCompletion(status node.SyncStatus, expected expec
 		return nil
 	}
 	// An unsubscribed channel that was granted after the subscription was set clears CaughtUp.
-	isCaughtUp := status.CaughtUp || len(expected.unsubscribed) > 0 && status.Progress.CaughtUp
+	isCaughtUp := status.CaughtUp || expected.mayHaveNewGrant && status.Progress.CaughtUp
 	if !isCaughtUp || !status.Connected || status.CaughtUp != (status.Percent == 100) || status.Lag != 0 || status.LastError != "" {
 		return fmt.Errorf("not caught up: %d%%, lag %v, error %q", status.Percent, status.Lag, status.LastError)
 	}
