@@ -61,6 +61,14 @@ func (c *checkpoint) setStagedState(id string, digest uint64) {
 	}
 }
 
+// restrictPositions forgets the position of every channel that cursors does not name.
+func (c *checkpoint) restrictPositions(cursors []store.Cursor) {
+	clear(c.positions)
+	for _, cursor := range cursors {
+		c.positions[cursor.Channel] = cursor.After
+	}
+}
+
 // isInLog tells whether the epoch at index still includes sequence. If not, the source was
 // rolled back to before that sequence number.
 func isInLog(epochs []protocol.Epoch, index int, sequence uint64) bool {

@@ -39,6 +39,10 @@ func (r *receiver) newMergeBatch() store.MergeBatch {
 
 // convertDocument returns false if the reply has nothing to merge.
 func (r *receiver) convertDocument(document *protocol.Document) (store.Incoming, bool) {
+	if isWithheld := document.Kind == protocol.KindAbsent || document.Kind == protocol.KindRemoval; isWithheld && r.isClient && r.checkpoint.setAside[document.ID] != "" {
+		// The document leaves the checkpoint unmerged. It may be in a channel that the server sends again later.
+		r.checkpoint.restrictPositions(r.cursors)
+	}
 	if document.Kind == protocol.KindRemoval {
 		return store.Incoming{ID: document.ID, Removal: r.decodeRemoval(document)}, r.local.Subscribed
 	}
