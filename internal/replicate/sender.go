@@ -216,7 +216,9 @@ func (s *sender) sendBulk(ctx context.Context) (hasSent bool, err error) {
 	// A request that followed many offline edits into the socket would wait for all of them.
 	awaitsRequest := s.hasUnsentEdits && s.local.Receives && (!s.hasRequestedFeed.Load() || len(s.outbox) > 0)
 	hasDocuments := len(s.requests)+len(s.queuedFrames) > 0 && (isOpen || !s.isResumed) && !awaitsRequest
-	expectsDocuments := s.isResumed && s.connection.bytesWritten.Load() < startBytes && len(s.unansweredPages) > 0
+	// A receiver with many downloads answers no page, so chunks yield only while a receipt is due.
+	expectsDocuments := s.isResumed && s.connection.bytesWritten.Load() < startBytes && len(s.unansweredPages) > 0 &&
+		s.window.unconfirmedBytes >= s.getPacing().receiptBytes
 	switch stream, hasFetches := s.selectStream(); {
 	case isOpen && len(s.fetches[smallStream]) > 0:
 		return true, s.sendChunk(ctx, smallStream)
