@@ -33,10 +33,14 @@ func (s *sender) getPeerGroup() string {
 	return s.peerGroup
 }
 
+func (s *sender) canReadDocument(id string) bool {
+	return s.options.Handle.View(id, func(*store.Document) error { return nil }) == nil
+}
+
 // openSnapshot sets the content of f and describes it in chunk, unless chunk must ask for the basis.
 func (s *sender) openSnapshot(f *outgoingFetch, chunk *protocol.Chunk) (err error) {
 	snapshot := &outgoingSnapshot{key: store.StagedKey{Group: s.getPeerGroup(), ID: f.ID, Name: snapshotItemName}, startTime: time.Now()}
-	if f.Offset > 0 && s.options.Handle.View(f.ID, func(*store.Document) error { return nil }) == nil {
+	if f.Offset > 0 && s.canReadDocument(f.ID) {
 		snapshot.stagedItem = s.readItem(snapshot.key)
 		snapshot.isStored = snapshot.SHA256 == f.SHA256 && snapshot.isComplete()
 	}
@@ -74,6 +78,9 @@ func (s *sender) assembleBasis(fetch *protocol.Fetch, chunk *protocol.Chunk) []b
 	if fetch.BasisRange == nil {
 		return fetch.Basis
 	}
+	if part := fetch.BasisRange; part.Length > maxBasisBytes || part.Offset+uint64(len(fetch.Basis)) > part.Length || !s.canReadDocument(fetch.ID) {
+		return nil // An empty basis is always correct.
+	}
 	key := store.StagedKey{Group: s.getPeerGroup(), ID: fetch.ID, Name: basisItemName}
 	basis := s.readItem(key)
 	if !basis.matchesRange(fetch.BasisRange) {
@@ -81,15 +88,16 @@ func (s *sender) assembleBasis(fetch *protocol.Fetch, chunk *protocol.Chunk) []b
 	}
 	if offset := len(basis.content); uint64(offset) == fetch.BasisRange.Offset && len(fetch.Basis) > 0 {
 		if s.writeItem(key, &basis.itemHeader, offset, fetch.Basis) != nil {
-			return nil // An empty basis is always correct.
+			return nil
 		}
+		s.hasAdvanced.Store(true)
 		basis.content = append(basis.content, fetch.Basis...)
 	}
 	if basis.isComplete() {
 		return basis.content
 	}
 	chunk.BasisOffset = uint64(len(basis.content))
-	chunk.NeedsBasis = chunk.BasisOffset < basis.Length && basis.Length <= maxBasisBytes
+	chunk.NeedsBasis = chunk.BasisOffset < basis.Length
 	return nil
 }
 
