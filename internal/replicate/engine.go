@@ -22,6 +22,7 @@ const (
 	arrivingFrameBudget = 64 << 20
 	// largeSnapshotCount bounds the snapshots above largeFrameBytes that are in memory to be merged.
 	largeSnapshotCount = 2
+	snapshotLockCount  = 64
 
 	defaultReconcileThreshold = 8192
 )
@@ -53,6 +54,7 @@ type Engine struct {
 	pacer                       pacer
 	largeFrames, arrivingFrames *semaphore.Weighted
 	largeSnapshots              *semaphore.Weighted
+	snapshotLocks               [snapshotLockCount]chan struct{}
 
 	mutex  sync.Mutex
 	leases map[leaseKey]*lease
@@ -72,7 +74,7 @@ func NewEngine(tuning Tuning) *Engine {
 	if tuning.CodebookRun <= 0 {
 		tuning.CodebookRun = defaultCodebookRun
 	}
-	return &Engine{
+	e := &Engine{
 		tuning:         tuning,
 		scheduler:      newScheduler(max(minSlotCount, runtime.GOMAXPROCS(0)-1), tuning.CountIdleProcessors),
 		largeFrames:    semaphore.NewWeighted(largeFrameBudget),
@@ -80,6 +82,10 @@ func NewEngine(tuning Tuning) *Engine {
 		largeSnapshots: semaphore.NewWeighted(largeSnapshotCount),
 		leases:         make(map[leaseKey]*lease),
 	}
+	for index := range e.snapshotLocks {
+		e.snapshotLocks[index] = make(chan struct{}, 1)
+	}
+	return e
 }
 
 // QueueDepth returns the number of units of sync work that wait for a processor.

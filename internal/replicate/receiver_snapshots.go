@@ -62,9 +62,6 @@ func (r *receiver) openSnapshot(id, name string) *incomingSnapshot {
 
 // restartSnapshot makes snapshot receive other content from its start.
 func (r *receiver) restartSnapshot(snapshot *incomingSnapshot, sha [32]byte, length uint64) {
-	if snapshot.header.Length > 0 && snapshot.header.PeerID != r.peerID {
-		snapshot.key = r.buildPeerKey(snapshot.key.ID, snapshot.name)
-	}
 	snapshot.header = itemHeader{SHA256: sha, Length: length, PeerID: r.peerID, Epoch: getCurrentEpoch(r.peer)}
 	snapshot.storedBytes, snapshot.unstored = 0, nil
 }
@@ -77,6 +74,13 @@ func (r *receiver) flushSnapshot(snapshot *incomingSnapshot) error {
 		// The staged copy and the merged one exist together.
 		if err := r.database.CheckDocumentSpace(2 * length); err != nil {
 			return err
+		}
+	}
+	if snapshot.storedBytes == 0 {
+		// Another session may have taken the shared key since the fetch was queued.
+		defer r.engine.lockSnapshotKeys(snapshot.key.ID)()
+		if stored := r.readItemPrefix(snapshot.key, 0); stored.Length > 0 && stored.PeerID != r.peerID {
+			snapshot.key = r.buildPeerKey(snapshot.key.ID, snapshot.name)
 		}
 	}
 	err := r.writeItem(snapshot.key, &snapshot.header, snapshot.storedBytes, snapshot.unstored)

@@ -67,9 +67,17 @@ func (s *session) writeItem(key store.StagedKey, header *itemHeader, offset int,
 	return s.options.Handle.WriteStaged(key, 0, append(encoded, content...))
 }
 
-// computePeerID identifies the peer's feed and subscription across restarts. A collision costs only repeated bytes.
+// lockSnapshotKeys makes the choice of a key for a snapshot of id and its first write atomic.
+func (e *Engine) lockSnapshotKeys(id string) (unlock func()) {
+	mutex := e.snapshotLocks[xxh3.HashString(id)%snapshotLockCount]
+	mutex <- struct{}{}
+	return func() { <-mutex }
+}
+
+// computePeerID identifies the peer's feed and subscription across restarts. A link's one-shot and
+// continuous sessions may overlap, so they differ. A collision costs only repeated bytes.
 func (s *session) computePeerID() uint64 {
-	return xxh3.Hash(fmt.Append(nil, s.peer.Name, s.peer.ReplicaID, s.peer.SentChannels, s.local.SentChannels))
+	return xxh3.Hash(fmt.Append(nil, s.peer.Name, s.peer.ReplicaID, s.peer.SentChannels, s.local.SentChannels, s.local.Continuous))
 }
 
 // encodeSnapshot concatenates the frames of messages: Attestations and the Documents with one
