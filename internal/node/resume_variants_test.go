@@ -1,0 +1,78 @@
+package node_test
+
+import (
+	"encoding/base64"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// The receiver leaves offers unanswered while it has more than 2,048 downloads.
+func TestResumedSessionWithManyDownloadsKeepsSendingChunks(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		f.writeSharedAttachment(f.hub, 2100, 1_000_000)
+		f.link.Store(&unreliableLink{bytesPerSecond: 100_000, roundTrip: 100 * time.Millisecond, budgetBytes: 700_000})
+		link := f.link.Load()
+		link.onConnection = func() { f.link.Store(&unreliableLink{bytesPerSecond: 100_000, roundTrip: 100 * time.Millisecond}) }
+		_, err := f.syncFor(time.Minute, nil)
+		require.NoError(f.t, err)
+		f.requireConverged()
+	})
+}
+
+func (f *resumeFixture) writeSharedAttachment(m *member, documentCount, attachmentBytes int) {
+	edits := slices.Repeat([]store.Edit{f.drawEdit(m, "", 1, attachmentBytes)}, documentCount)
+	for index := range edits {
+		edits[index].ID = strconv.Itoa(index)
+	}
+	f.writeEdits(m, edits...)
+}
+
+func TestInterruptedDownloadSurvivesSuspendedGrant(t *testing.T) {
+	for name, sizes := range map[string][2]int{"body": {400_000, 0}, "attachment": {100, 400_000}} {
+		t.Run(name, func(t *testing.T) {
+			runResumeTest(t, func(f *resumeFixture) {
+				f.writeDocument(f.hub, "large", sizes[0], sizes[1])
+				f.useSlowLink(0)
+				_, _ = f.syncFor(10*time.Second, nil)
+				f.link.Store(nil)
+				time.Sleep(24 * time.Hour) // The hub's lease of the attachment expires.
+				grant := f.grants["token"]
+				f.grants["token"] = store.Access{Name: "tablet", Read: []string{"other"}}
+				_, _ = f.syncFor(time.Minute, nil)
+				f.grants["token"] = grant
+				f.tablet.sync()
+				f.requireConverged()
+			})
+		})
+	}
+}
+
+// Clients with full access share the hub's namespace of staged content.
+func TestConcurrentSnapshotsOfOneDocumentAreEachSentOnce(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		const bodyBytes = 2_000_000
+		link := &unreliableLink{bytesPerSecond: 100_000, roundTrip: 100 * time.Millisecond}
+		f.link.Store(link)
+		var syncs sync.WaitGroup
+		for _, name := range []string{"first", "second"} {
+			client := f.addTablet(name, "other", "hub")
+			f.writeDocument(client, "large", base64.StdEncoding.DecodedLen(bodyBytes), 0)
+			syncs.Go(func() {
+				if _, err := client.Sync(f.t.Context(), databaseName, nil); err != nil {
+					f.t.Errorf("Sync() of %s = %v", name, err)
+				}
+			})
+		}
+		syncs.Wait()
+		f.hub.requireGenerations("large", 1, 1)
+		if byteCount := link.deliveredBytes.Load(); byteCount > 2.2*bodyBytes {
+			f.t.Errorf("%d bytes were delivered for two bodies of %d bytes", byteCount, bodyBytes)
+		}
+	})
+}
