@@ -20,10 +20,10 @@ const (
 	copiedKey = "link/copied"
 )
 
-// detectCopy tells whether database has been copied and has not caught up since.
-func (n *Node) detectCopy(database *store.Database) (isCopy bool, err error) {
-	if n.options.Role != RoleTablet || n.options.Store.FS != nil {
-		return false, nil
+// readMarkerTime creates the marker if it is absent. It returns 0 on an injected file system.
+func (n *Node) readMarkerTime() (int64, error) {
+	if n.options.Store.FS != nil {
+		return 0, nil
 	}
 	path := filepath.Join(n.options.Store.Directory, copyMarkerFileName)
 	changeTime, err := readChangeTime(path)
@@ -32,6 +32,15 @@ func (n *Node) detectCopy(database *store.Database) (isCopy bool, err error) {
 			changeTime, err = readChangeTime(path)
 		}
 	}
+	return changeTime, err
+}
+
+// detectCopy tells whether database has been copied and has not caught up since.
+func (n *Node) detectCopy(database *store.Database) (isCopy bool, err error) {
+	if n.options.Role != RoleTablet || n.options.Store.FS != nil {
+		return false, nil
+	}
+	changeTime, err := n.readMarkerTime()
 	storedTime, timeError := database.GetMetadata(markerTimeKey)
 	copied, copiedError := database.GetMetadata(copiedKey)
 	entry := encodeMetadata(markerTimeKey, changeTime)

@@ -79,6 +79,8 @@ type replication struct {
 	request ReplicationRequest
 	cancel  context.CancelCauseFunc
 	done    chan struct{}
+	// isSuspended is guarded by Node.configurationMutex.
+	isSuspended bool
 
 	mutex sync.Mutex
 	task  Task

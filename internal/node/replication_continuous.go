@@ -22,7 +22,17 @@ const (
 	validationTimeout = 3 * time.Second
 )
 
-var errReplaced = errors.New("the replication was requested again with other settings")
+var (
+	errReplaced  = errors.New("the replication was requested again with other settings")
+	errSuspended = errors.New("the replication is suspended because the data directory was restored or copied; repeat its request or cancel it")
+)
+
+// storedReplication resumes only in the data directory whose copy marker has MarkerTime. A copy may
+// predate a cancellation, or be a test system that must not write to the original's target.
+type storedReplication struct {
+	ReplicationRequest
+	MarkerTime int64 `json:"marker_time"`
+}
 
 // addContinuousReplication stores request and starts it, unless the same request is running.
 func (n *Node) addContinuousReplication(ctx context.Context, request ReplicationRequest) error {
@@ -32,17 +42,21 @@ func (n *Node) addContinuousReplication(ctx context.Context, request Replication
 	if _, _, err := n.resolveEndpoints(ctx, request); err != nil && isPermanent(err) {
 		return err
 	}
+	defer n.lockConfiguration()()
+	markerTime, err := n.readMarkerTime()
+	if err != nil {
+		return err
+	}
 	// An empty filter differs from none.
-	encoded, err := json.Marshal(request, json.FormatNilSliceAsNull(true), json.FormatNilMapAsNull(true))
+	encoded, err := json.Marshal(storedReplication{request, markerTime}, json.FormatNilSliceAsNull(true), json.FormatNilMapAsNull(true))
 	if err != nil {
 		return fmt.Errorf("%w: the replication request is not valid UTF-8", ErrInvalidRequest)
 	}
-	defer n.lockConfiguration()()
 	id := request.ID()
 	n.mutex.Lock()
 	running := n.replications[id]
 	n.mutex.Unlock()
-	if running != nil && reflect.DeepEqual(running.request, request) {
+	if running != nil && !running.isSuspended && reflect.DeepEqual(running.request, request) {
 		return nil
 	}
 	if err := n.storeReplication(id, encoded); err != nil {
@@ -71,16 +85,28 @@ func (n *Node) resumeReplications() error {
 	} else if err != nil {
 		return err
 	}
+	defer n.lockConfiguration()()
 	return database.ScanMetadata(replicationPrefix, func(key string, value []byte) error {
-		var request ReplicationRequest
+		var stored storedReplication
 		// The decoder's error may quote a credential.
-		if json.Unmarshal(value, &request) == nil {
-			n.startContinuousReplication(request)
-		} else {
+		if json.Unmarshal(value, &stored) != nil {
 			n.logger.Error("a stored replication is unreadable and was not started", "key", key)
+		} else if markerTime, err := n.readMarkerTime(); err != nil || markerTime != stored.MarkerTime {
+			n.addSuspendedReplication(stored.ReplicationRequest, errors.Join(errSuspended, err))
+		} else {
+			n.startContinuousReplication(stored.ReplicationRequest)
 		}
 		return nil
 	})
+}
+
+// addSuspendedReplication lists request among the tasks, with cause as its error. It requires configurationMutex.
+func (n *Node) addSuspendedReplication(request ReplicationRequest, cause error) {
+	n.logger.Warn("continuous replication was not resumed", "source", request.Source.redact(), "target", request.Target.redact(), "error", cause)
+	ctx, r, unregister := n.registerReplication(n.lifetime, request)
+	r.isSuspended = true
+	r.update(func(task *Task) { task.recordFailure(cause.Error()) })
+	context.AfterFunc(ctx, unregister)
 }
 
 func (n *Node) startContinuousReplication(request ReplicationRequest) {

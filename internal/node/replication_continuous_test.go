@@ -1,0 +1,67 @@
+package node_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/portmere/coppice/internal/bubbletest"
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/store"
+)
+
+func TestContinuousReplicationIsSuspendedInCopiedDirectory(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		original, restored, copied := t.TempDir(), t.TempDir(), t.TempDir()
+		request := node.ReplicationRequest{Source: node.Endpoint{URL: databaseName}, Target: node.Endpoint{URL: "target"}, Continuous: true, CreateTarget: true}
+		hub := &member{fleet: newFleet(t)}
+		defer hub.stop()
+		openDirectory := func(directory string) {
+			hub.stop()
+			var err error
+			hub.Node, err = node.Open(node.Options{Store: store.Options{Directory: directory}})
+			require.NoError(t, err)
+		}
+		requireRunning := func(expected bool, id string) {
+			t.Helper()
+			hub.edit(id, "a")
+			waitUntilQuiescent()
+			target, err := hub.Store().Database("target")
+			require.NoError(t, err)
+			isReplicated := target.WithAccess(store.FullAccess).View(id, func(*store.Document) error { return nil }) == nil
+			if tasks := hub.Tasks(); isReplicated != expected || len(tasks) != 1 || strings.Contains(tasks[0].Error, "suspended") == expected {
+				t.Fatalf("%q is replicated: %v, expected %v; tasks: %+v", id, isReplicated, expected, tasks)
+			}
+		}
+		openDirectory(original)
+		_, createError := hub.EnsureDatabase(databaseName, 0)
+		_, err := hub.Replicate(t.Context(), request)
+		var backup bytes.Buffer
+		require.NoError(t, errors.Join(createError, err, hub.Store().Backup(t.Context(), &backup)))
+		hub.stop()
+		require.NoError(t, errors.Join(store.Restore(&backup, store.Options{Directory: restored}), os.CopyFS(copied, os.DirFS(original))))
+
+		openDirectory(original)
+		requireRunning(true, "after-restart")
+
+		openDirectory(restored)
+		requireRunning(false, "after-restore")
+		openDirectory(restored)
+		requireRunning(false, "after-restart")
+		_, err = hub.Replicate(t.Context(), request)
+		require.NoError(t, err)
+		requireRunning(true, "after-request")
+		openDirectory(restored)
+		requireRunning(true, "after-second-restart")
+
+		openDirectory(copied)
+		requireRunning(false, "after-copy")
+		require.NoError(t, hub.CancelReplication(request.ID()))
+		if openDirectory(copied); len(hub.Tasks()) != 0 {
+			t.Errorf("tasks after the cancellation are %+v, expected none", hub.Tasks())
+		}
+	})
+}
