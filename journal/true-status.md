@@ -53,6 +53,10 @@ lasting refusal in a cycle the count would wrap, and send notices for ever.
 Continuous sessions between peer hubs carry no notices, but one-shot ones did, so a hub kept a relayed refusal for
 ever. The first 1,500 seeds missed that. A hub now ignores its peers' notices.
 
+Review found two more by reading; 3,000 seeds had passed. A one-shot sync with a second depot left the newest record, so
+the continuous session's later notices had no effect and the tablet stayed caught up. Such notices now apply to every
+record. And removing a depot's link did not end its clients' sessions, so they kept its refusals.
+
 ## Unsubscribed grants
 
 Following the grants automatically would download channels that an application left out on purpose. Clearing
@@ -64,3 +68,9 @@ reports the grants, because a named user has no token that the client could read
 
 Combining a pair's two sessions fixes an idle pair, but with writes more frequent than round trips a session never
 settles. Lag is now the age of the last acknowledged page that reached the end of the feed.
+
+## Stored replications
+
+At first a stored continuous replication also resumed after a restore. That revived one that had been cancelled since the
+backup, and let a test copy write to the original's target. `IncarnationID` cannot tell these cases from a restart: it
+also changes after a torn write, and a copied directory keeps it. The copy marker's time can, except in a block-level clone.
