@@ -76,3 +76,31 @@ func TestConcurrentSnapshotsOfOneDocumentAreEachSentOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestSnapshotsBeyondTheMemoryBudgetAreSentFromTheStore(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		f.tuning.FrameBytes = 1024 // The budget is 256 KiB, and each body has a stream of its own.
+		f.hub.restartFrom(f.hub.disk)
+		f.writeDocument(f.hub, "medium", 300_000, 0)
+		f.writeDocument(f.hub, "large", 600_000, 0)
+		link := f.useSlowLink(200_000)
+		f.tablet.sync()
+		f.requireConverged()
+		if byteCount := link.deliveredBytes.Load(); byteCount > 1_400_000 {
+			f.t.Errorf("%d bytes were delivered for 1,200,000 bytes of bodies", byteCount)
+		}
+	})
+}
+
+func TestStateWithMoreBodiesThanOneSnapshotResumes(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		f.writeBranches(f.hub, 300, 45_000, 1)
+		link := &unreliableLink{bytesPerSecond: 1_000_000, roundTrip: 100 * time.Millisecond, budgetBytes: 2_000_000}
+		f.link.Store(link)
+		f.tablet.sync()
+		f.requireConverged()
+		if byteCount := link.deliveredBytes.Load(); byteCount > 19_000_000 {
+			f.t.Errorf("%d bytes were delivered for 18,000,000 bytes of bodies", byteCount)
+		}
+	})
+}

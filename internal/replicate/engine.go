@@ -23,6 +23,8 @@ const (
 	// largeSnapshotCount bounds the snapshots above largeFrameBytes that are in memory to be merged.
 	largeSnapshotCount = 2
 	snapshotLockCount  = 64
+	// Snapshots that are being sent share the memory of this many frames. The others are read from the store.
+	heldSnapshotFrameCount = 256
 
 	defaultReconcileThreshold = 8192
 )
@@ -48,13 +50,13 @@ type Tuning struct {
 
 // Engine holds what the sessions of one node share.
 type Engine struct {
-	tuning                      Tuning
-	framer                      protocol.Framer
-	scheduler                   *scheduler
-	pacer                       pacer
-	largeFrames, arrivingFrames *semaphore.Weighted
-	largeSnapshots              *semaphore.Weighted
-	snapshotLocks               [snapshotLockCount]chan struct{}
+	tuning                        Tuning
+	framer                        protocol.Framer
+	scheduler                     *scheduler
+	pacer                         pacer
+	largeFrames, arrivingFrames   *semaphore.Weighted
+	largeSnapshots, heldSnapshots *semaphore.Weighted
+	snapshotLocks                 [snapshotLockCount]chan struct{}
 
 	mutex  sync.Mutex
 	leases map[leaseKey]*lease
@@ -80,6 +82,7 @@ func NewEngine(tuning Tuning) *Engine {
 		largeFrames:    semaphore.NewWeighted(largeFrameBudget),
 		arrivingFrames: semaphore.NewWeighted(arrivingFrameBudget),
 		largeSnapshots: semaphore.NewWeighted(largeSnapshotCount),
+		heldSnapshots:  semaphore.NewWeighted(int64(heldSnapshotFrameCount * tuning.FrameBytes)),
 		leases:         make(map[leaseKey]*lease),
 	}
 	for index := range e.snapshotLocks {

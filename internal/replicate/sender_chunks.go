@@ -24,7 +24,6 @@ type outgoingFetch struct {
 	queuedBytes int64
 	attachment  io.ReadSeekCloser
 	snapshot    *outgoingSnapshot
-	unsent      []byte // of snapshot
 	// leasedBlob, unless zero, is an attachment of the state that the peer is fetching.
 	leasedBlob [32]byte
 	leaseTime  time.Time
@@ -99,11 +98,12 @@ func (s *sender) readChunk(f *outgoingFetch, chunk *protocol.Chunk, buffer *prot
 		chunk.Last = len(f.Revisions) == 0 || len(chunk.Bodies) == 0
 		return err
 	case f.snapshot == nil:
-		err = s.openSnapshot(f, chunk)
+		if err := s.openSnapshot(f, chunk); err != nil || chunk.NeedsBasis {
+			chunk.Last = true
+			return err
+		}
 	}
-	size := min(len(f.unsent), s.computeChunkBytes())
-	chunk.Data, f.unsent, chunk.Last = f.unsent[:size], f.unsent[size:], size == len(f.unsent)
-	return err
+	return s.readSnapshotChunk(f.snapshot, chunk)
 }
 
 // computeChunkBytes follows the measured rate, because small chunks cost processor time.
@@ -160,6 +160,9 @@ func (s *sender) renewLease(f *outgoingFetch) {
 func (s *sender) finishFetch(f *outgoingFetch) {
 	if f.attachment != nil {
 		_ = f.attachment.Close()
+	}
+	if f.snapshot != nil {
+		s.engine.heldSnapshots.Release(f.snapshot.heldBytes)
 	}
 	if f.snapshot != nil && f.snapshot.isStored {
 		if s.sentSnapshots == nil {

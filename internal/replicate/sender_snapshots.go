@@ -23,7 +23,14 @@ type outgoingSnapshot struct {
 	stagedItem
 	key       store.StagedKey
 	startTime time.Time
-	isStored  bool
+	// isStored tells that retainSnapshot has run, with the result storeError.
+	isStored   bool
+	storeError error
+	// heldBytes is the share of Engine.heldSnapshots. Without one, content is nil.
+	heldBytes int64
+	// unsent is the part of the content from sentBytes on that is in memory.
+	unsent    []byte
+	sentBytes int
 }
 
 func (s *sender) getPeerGroup() string {
@@ -46,6 +53,7 @@ func (s *sender) openSnapshot(f *outgoingFetch, chunk *protocol.Chunk) (err erro
 	}
 	switch chunk.IsRetained = snapshot.isStored; {
 	case snapshot.isStored:
+		delete(s.sentSnapshots, snapshot.key)
 		f.leasedBlob = s.readItem(getLeaseKey(snapshot.key)).SHA256
 	case len(f.Revisions) > 0:
 		snapshot.stagedItem, err = s.buildBodySnapshot(f.Fetch)
@@ -63,8 +71,25 @@ func (s *sender) openSnapshot(f *outgoingFetch, chunk *protocol.Chunk) (err erro
 	if snapshot.SHA256 == f.SHA256 {
 		chunk.Snapshot.Offset = min(f.Offset, snapshot.Length)
 	}
-	f.snapshot, f.unsent = snapshot, snapshot.content[chunk.Snapshot.Offset:]
-	return nil
+	f.snapshot, snapshot.sentBytes = snapshot, int(chunk.Snapshot.Offset)
+	if byteCount := int64(min(len(snapshot.content), heldSnapshotFrameCount*s.engine.tuning.FrameBytes)); s.engine.heldSnapshots.TryAcquire(byteCount) {
+		snapshot.heldBytes, snapshot.unsent = byteCount, snapshot.content[snapshot.sentBytes:]
+		return nil
+	}
+	s.retainSnapshot(f)
+	snapshot.content = nil
+	return snapshot.storeError
+}
+
+// readSnapshotChunk sets the data of chunk to the next bytes of snapshot.
+func (s *sender) readSnapshotChunk(snapshot *outgoingSnapshot, chunk *protocol.Chunk) (err error) {
+	if len(snapshot.unsent) == 0 && uint64(snapshot.sentBytes) < snapshot.Length {
+		snapshot.unsent, err = s.options.Handle.ReadStagedFrom(snapshot.key, itemHeaderBytes+snapshot.sentBytes)
+	}
+	size := min(len(snapshot.unsent), s.computeChunkBytes(), int(snapshot.Length)-snapshot.sentBytes)
+	chunk.Data, snapshot.unsent, snapshot.sentBytes = snapshot.unsent[:size], snapshot.unsent[size:], snapshot.sentBytes+size
+	chunk.Last = uint64(snapshot.sentBytes) == snapshot.Length
+	return err
 }
 
 // getLeaseKey names the item that remembers one attachment of a stored snapshot, whose lease keeps them all.
@@ -138,7 +163,7 @@ func (s *sender) retainSnapshot(f *outgoingFetch) {
 	if snapshot := f.snapshot; snapshot != nil && !snapshot.isStored {
 		snapshot.isStored = true
 		delete(s.sentSnapshots, snapshot.key)
-		_ = s.writeItem(snapshot.key, &snapshot.itemHeader, 0, snapshot.content)
+		snapshot.storeError = s.writeItem(snapshot.key, &snapshot.itemHeader, 0, snapshot.content)
 		if f.leasedBlob != [32]byte{} {
 			_ = s.writeItem(getLeaseKey(snapshot.key), &itemHeader{SHA256: f.leasedBlob}, 0, nil)
 		}

@@ -181,6 +181,23 @@ func (h *Handle) ReadStaged(key StagedKey, maxBytes int) (content []byte, length
 	return content, length, err
 }
 
+// ReadStagedFrom returns the next bytes from offset of an item that one WriteStaged stored, or ErrNotFound.
+func (h *Handle) ReadStagedFrom(key StagedKey, offset int) (content []byte, err error) {
+	skippedBytes := offset % maxStagedValueBytes
+	storageKey := binary.BigEndian.AppendUint64(h.database.buildStagedItemPrefix(h.getNamespace(), key), uint64(offset-skippedBytes))
+	err = h.database.read(func(r *reader) error {
+		return r.scan(newPrefixRange(storageKey), func(_, value []byte) error {
+			_, piece, _ := decodeStaged(value) // A damaged value is empty.
+			content = bytes.Clone(piece[min(len(piece), skippedBytes):])
+			return nil
+		})
+	})
+	if err == nil && len(content) == 0 {
+		err = ErrNotFound
+	}
+	return content, err
+}
+
 // DeleteStaged deletes those of the items that exist.
 func (h *Handle) DeleteStaged(keys ...StagedKey) error {
 	return cmp.Or(h.database.loadStagedIndex(), h.database.deleteStagedItems(h.getNamespace(), keys))
