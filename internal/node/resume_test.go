@@ -259,7 +259,14 @@ func TestContentThatIsReplacedFasterThanItTransfersAdvances(t *testing.T) {
 				link := f.useSlowLink(connectionBudgetBytes)
 				link.onConnection = func() { f.unreachable = []string{"second", "hub"}[link.connectionCount.Load()%2] }
 				done := make(chan error)
-				go func() { _, err := f.syncFor(time.Hour, nil); done <- err }()
+				go func() {
+					var result replicate.Result
+					var err error
+					for err == nil && !result.CaughtUp {
+						result, err = f.syncFor(time.Hour, nil)
+					}
+					done <- err
+				}()
 				for range 20 {
 					time.Sleep(3 * time.Second)
 					f.writeDocument(source, "hot", sizes[0], sizes[1])

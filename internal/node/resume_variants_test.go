@@ -104,3 +104,24 @@ func TestStateWithMoreBodiesThanOneSnapshotResumes(t *testing.T) {
 		}
 	})
 }
+
+func TestSyncReturnsWhileLargeDocumentKeepsChanging(t *testing.T) {
+	for name, sizes := range map[string][2]int{"body": {50_000, 0}, "attachment": {100, 50_000}} {
+		runInBothDirections(t, name, func(t *testing.T, getEnds func(*resumeFixture) (*member, *member)) {
+			runResumeTest(t, func(f *resumeFixture) {
+				source, target := getEnds(f)
+				link := f.useSlowLink(connectionBudgetBytes)
+				// The second call finds generation 1 staged, and must not return with that one.
+				f.writeDocument(source, "hot", sizes[0], sizes[1])
+				_, _ = f.syncFor(6*time.Second, nil)
+				f.writeDocument(source, "hot", sizes[0], sizes[1])
+				link.onConnection = func() { f.writeDocument(source, "hot", sizes[0], sizes[1]) }
+				result, err := f.syncFor(5*time.Minute, nil)
+				require.NoError(f.t, err)
+				if leaves := target.listLeaves("hot"); len(leaves) != 1 || leaves[0].Generation() < 2 || result.CaughtUp {
+					f.t.Errorf("the target holds %v and CaughtUp = %t, expected generation 2 or later and false", leaves, result.CaughtUp)
+				}
+			})
+		})
+	}
+}

@@ -138,7 +138,7 @@ func (s *session) saveCheckpoint(c *checkpoint, maxSetAsideCount int) error {
 		c.isChanged = c.isChanged && len(entries) > 0
 	}
 	put := s.database.PutMetadata
-	if !c.hasNewContent && !s.isClient && !s.local.Continuous {
+	if !c.hasNewContent && len(c.setAside) == 0 && !s.isClient && !s.local.Continuous {
 		put = s.database.PutMetadataLazily
 	} else if c.hasNewContent = false; len(entries) == 0 {
 		return s.database.WaitUntilDurable()

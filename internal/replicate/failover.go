@@ -72,17 +72,20 @@ type Client struct {
 	// total is the state of the latest session, with the counts of the earlier ones.
 	total  Progress
 	marker *interruptionMarker
+	// initialBacklogs is nil in a continuous run.
+	initialBacklogs map[uint64]*initialBacklog
 	// repeatCount is the number of sessions that the current server still gets.
 	repeatCount   int
 	timeoutCount  int
 	fallbackCount int // sessions on a partial server since the last complete one
 }
 
-// RunOnce returns when both directions are durable. It resumes interrupted sessions.
+// RunOnce returns when the changes that preceded the call are durable on both sides. It resumes interrupted sessions.
 func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 	startTime := time.Now()
 	var total Result
-	c.total = Progress{}
+	c.total, c.initialBacklogs = Progress{}, make(map[uint64]*initialBacklog)
+	defer func() { c.initialBacklogs = nil }()
 	for failedRounds := 0; ; {
 		var failures []error
 		var partial *Result
@@ -273,7 +276,7 @@ func (c *Client) dialAndRun(ctx context.Context, server Server, options ClientOp
 	}
 	serverIndex := slices.IndexFunc(c.Servers, func(candidate Server) bool { return candidate.Name == server.Name })
 	s.isResumed = c.marker.isSet(serverIndex)
-	s.local.Resumed = s.isResumed
+	s.local.Resumed, s.initialBacklogs = s.isResumed, c.initialBacklogs
 	hello, err := c.Engine.framer.AppendFrame(nil, s.local, false)
 	if err != nil {
 		return Result{}, err
@@ -358,7 +361,7 @@ func checkComplete(result Result) error {
 		return fmt.Errorf("%w: no server holds and grants channels %q", ErrIncomplete, result.MissingChannels)
 	}
 	for _, direction := range []Direction{result.Push, result.Pull} {
-		if len(direction.SetAside) > 0 {
+		if len(direction.SetAside) > 0 && !result.hasOnlyLaterChanges {
 			first := direction.SetAside[0]
 			return fmt.Errorf("%w: %d documents are set aside, such as %q: %s",
 				ErrIncomplete, result.Push.SetAsideCount+result.Pull.SetAsideCount, first.ID, first.Reason)

@@ -104,7 +104,7 @@ type Result struct {
 	// UnsubscribedChannels lists granted channels that the link does not subscribe to. The node sets it.
 	UnsubscribedChannels []string `json:"unsubscribed_channels,omitempty"`
 
-	hasAdvanced bool
+	hasAdvanced, hasOnlyLaterChanges bool
 }
 
 // Duration returns Seconds as a duration.

@@ -29,6 +29,7 @@ func (s *session) readMessages(ctx context.Context) error {
 	if !s.isClient {
 		s.isResumed = s.peer.Resumed && s.canResume()
 	}
+	s.selectInitialBacklog()
 	close(s.established)
 	r := &reader{session: s}
 	handle := func(message protocol.Message, isLarge bool) error { return r.handleFrame(ctx, message, isLarge) }
@@ -160,6 +161,11 @@ func (s *session) passToSender(ctx context.Context, message protocol.Message) er
 		if m.Counts != nil {
 			s.recordPushCounts(m.Counts)
 		}
+		// A repeated acknowledgement does not make later merges durable.
+		if m.PageCount > s.acknowledgedPageCount || m.SetAsideCount == 0 {
+			s.acknowledgedPageCount = m.PageCount
+			s.backlog.recordPushAcknowledgement(m)
+		}
 		s.latestAcknowledgement.Store(m)
 		notify.Send(s.senderWake)
 		return nil
@@ -183,9 +189,11 @@ func (s *session) passToSender(ctx context.Context, message protocol.Message) er
 	case *protocol.Request:
 		for _, item := range m.Items {
 			s.queuedBytes.Add(int64(len(item.Basis)))
+			s.backlog.recordBasis(s.options.Handle, item.ID, item.Basis)
 		}
 	case *protocol.Fetch:
 		s.queuedBytes.Add(measureFetch(m))
+		s.backlog.recordBasis(s.options.Handle, m.ID, m.Basis)
 	default:
 		return newUnexpectedError(message)
 	}

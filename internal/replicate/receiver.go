@@ -370,6 +370,7 @@ func (r *receiver) acknowledge() error {
 	if settled && r.lease != nil {
 		r.lease.markCaughtUp()
 	}
+	r.backlog.recordPullAcknowledgement(&message)
 	notify.Send(r.senderWake)
 	return nil
 }

@@ -88,6 +88,12 @@ func (r *receiver) flushSnapshot(snapshot *incomingSnapshot) error {
 	return err
 }
 
+// markStateCurrent follows the arrival of a state, or of its first bytes, that the sender has just read.
+func (r *receiver) markStateCurrent(id string, digest uint64) {
+	r.checkpoint.setStagedState(id, digest)
+	r.backlog.recordFreshState(id, digest)
+}
+
 // stageTransfer stores a reply as if it had arrived in a snapshot.
 func (r *receiver) stageTransfer(incoming *store.Incoming) (err error) {
 	document := protocol.Document{Kind: protocol.KindTransfer, Data: incoming.Transfer}
@@ -102,7 +108,7 @@ func (r *receiver) stageTransfer(incoming *store.Incoming) (err error) {
 	}
 	snapshot := r.openSnapshot(incoming.ID, stateItemName)
 	r.restartSnapshot(snapshot, item.SHA256, item.Length)
-	r.checkpoint.setStagedState(incoming.ID, item.getDigest())
+	r.markStateCurrent(incoming.ID, item.getDigest())
 	snapshot.unstored = item.content
 	return r.flushSnapshot(snapshot)
 }
@@ -165,7 +171,7 @@ func (r *receiver) storeSnapshotChunk(ctx context.Context, f *fetch, chunk *prot
 		}
 		if snapshot.name == stateItemName {
 			if f.download.isRestored = chunk.IsRetained; !chunk.IsRetained {
-				r.checkpoint.setStagedState(f.download.id, snapshot.header.getDigest())
+				r.markStateCurrent(f.download.id, snapshot.header.getDigest())
 			}
 		}
 		r.fetches.setRemainingBytes(f, int64(content.Length-content.Offset))
@@ -257,10 +263,13 @@ func (r *receiver) mergeStagedState(ctx context.Context, id string) (result stor
 			batch := r.newMergeBatch()
 			batch.Origin, batch.Documents = header.Epoch, []store.Incoming{incoming}
 			results, err := r.options.Handle.Merge(batch)
-			if err == nil {
-				result = results[0]
+			if err != nil {
+				return err
 			}
-			return err
+			if result = results[0]; result.Err == nil && !result.IsIncomplete {
+				r.backlog.recordMergedState(id, header.getDigest())
+			}
+			return nil
 		})
 	})
 	if errors.Is(err, errSnapshotDamaged) {

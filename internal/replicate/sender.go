@@ -162,6 +162,9 @@ func (s *sender) runStep(ctx context.Context) error {
 			return err
 		}
 	}
+	if s.backlog.hasOnlyLaterChanges() && s.latestAcknowledgement.Load() == nil {
+		return errFinished
+	}
 	if s.awaitsPull && notify.IsClosed(s.feedPulled) {
 		s.awaitsPull, s.knownDigests = false, s.peerDigests
 	}

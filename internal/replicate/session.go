@@ -48,6 +48,9 @@ type session struct {
 	startTime  time.Time
 	// isResumed selects the pacing. On a server it is set before established is closed.
 	isResumed bool
+	// initialBacklogs, by server epoch, belongs to Client.RunOnce. backlog is set before established is closed.
+	initialBacklogs map[uint64]*initialBacklog
+	backlog         *initialBacklog
 
 	// local and peer are immutable once established is closed.
 	local, peer *protocol.Hello
@@ -79,6 +82,8 @@ type session struct {
 	hasAdvanced       atomic.Bool
 	sentDocumentCount atomic.Int64
 	scannedEntryCount atomic.Int64
+	// acknowledgedPageCount belongs to the reader.
+	acknowledgedPageCount uint64
 	// offeredThrough bounds what the peer may acknowledge.
 	offeredThrough atomic.Uint64
 	// feedPulled is closed once the peer's feed has been merged to its end. From then on
@@ -147,6 +152,7 @@ func (s *session) run(parent context.Context, conn net.Conn) (Result, error) {
 	if result.hasAdvanced = s.hasAdvanced.Load(); s.peer != nil {
 		result.Peer = s.peer.Name
 	}
+	result.hasOnlyLaterChanges = s.backlog.hasOnlyLaterChanges()
 	var reason *peerCloseError
 	endedByClient := errors.Is(err, io.EOF) || errors.As(err, &reason) && reason.Code == protocol.CloseNormal
 	if errors.Is(err, errFinished) || !s.isClient && endedByClient {
