@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,14 +25,16 @@ func (d *Database) compactTables(ctx context.Context, isExhaustive bool) error {
 	if e.readOnlyCause != nil {
 		return e.readOnlyCause
 	}
-	if !e.scheduler.isEnabled.Load() {
-		return errBelowReserve
+	isDeferred := !e.scheduler.isEnabled.Load()
+	if isDeferred && !d.hasSpaceForCompaction() {
+		return fmt.Errorf("%w: the free space cannot hold the output of a compaction", ErrDiskFull)
 	}
-	if isExhaustive || e.db.Metrics().WAL.Size*rewriteThresholdDivisor > d.EstimateDiskBytes() {
+	if isDeferred || isExhaustive || e.db.Metrics().WAL.Size*rewriteThresholdDivisor > d.EstimateDiskBytes() {
 		if err := e.store.runThrottled(ctx, func() error { return e.flushMemtable(ctx) }); err != nil {
 			return classifyError(err)
 		}
 	}
+	e.scheduler.enable()
 	ranges, horizon, err := e.listCompactionRanges(d.space)
 	for index := 0; index < len(ranges) && err == nil; index++ {
 		var isWorthwhile bool

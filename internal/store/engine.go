@@ -64,7 +64,7 @@ func (s *Store) openEngine(directoryName string, readOnlyCause error) (*engine, 
 	// checkTableSizes replaces Pebble's check, whose error does not tell damage from an I/O failure.
 	options.DisableConsistencyCheck = true
 	// The compaction that may have filled the disk would do so again at once.
-	defersCompactions := s.hasRunOutOfSpace.Load() && s.checkFreeSpace() != nil
+	defersCompactions := s.hasRunOutOfSpace.Load() && !s.hasCompactionReserve(spaceForDocuments)
 	if defersCompactions {
 		options.L0StopWritesThreshold = math.MaxInt32
 	}

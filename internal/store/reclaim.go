@@ -3,8 +3,11 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/portmere/coppice/internal/integrity"
 	"github.com/portmere/coppice/internal/notify"
 )
 
@@ -75,12 +78,40 @@ func (r *spaceReclaimer) reclaimSpace(ctx context.Context) error {
 	return err
 }
 
-// hasSpaceForCompaction reports whether the output of a flush and of a compaction fits. A small store
-// rewrites all its live keys in one compaction, and a larger one less than its reserve.
+// hasCompactionReserve is false for a small store, which rewrites all its live keys in one compaction.
+func (s *Store) hasCompactionReserve(level spaceLevel) bool {
+	return !s.tuning.isSmall && s.checkSpace(0, level) == nil
+}
+
+// removeOrphanedTables removes the output of interrupted compactions, which Pebble does only after it has
+// written a table. It requires that repairFiles has validated the manifest, and reports whether it freed space.
+func (s *Store) removeOrphanedTables(readOnlyCause error) (hasRemoved bool) {
+	e, err := s.openEngine(engineDirectoryName, readOnlyCause)
+	if err != nil {
+		return false
+	}
+	levels, err := e.db.SSTables()
+	directory := s.joinPath(engineDirectoryName)
+	names, listError := s.options.FS.List(directory)
+	if errors.Join(err, listError, e.close(ErrClosed), s.syncLogs(), integrity.SyncDirectory(s.options.FS, directory)) != nil {
+		return false
+	}
+	isLive := make(map[string]bool)
+	for _, table := range slices.Concat(levels...) {
+		isLive[table.BackingSSTNum.String()+".sst"] = true
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, ".sst") && !isLive[name] && s.options.FS.Remove(s.joinPath(engineDirectoryName, name)) == nil {
+			hasRemoved = true
+		}
+	}
+	return hasRemoved
+}
+
+// hasSpaceForCompaction reports whether the output of a flush and of a compaction fits.
 func (d *Database) hasSpaceForCompaction() bool {
-	s := d.engine.store
-	freeBytes := s.measureFreeBytes()
-	if !s.tuning.isSmall && freeBytes >= s.tuning.reserveDiskBytes*3/4 {
+	freeBytes := d.MeasureFreeBytes()
+	if s := d.engine.store; !s.hasRunOutOfSpace.Load() && s.hasCompactionReserve(spaceForCompactions) {
 		return true
 	}
 	return d.read(func(r *reader) error {

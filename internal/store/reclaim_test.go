@@ -2,10 +2,13 @@ package store
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/require"
@@ -135,5 +138,33 @@ func TestLeasedFileThatDoesNotExistIsNotCounted(t *testing.T) {
 		f.reopen()
 		waitForCollection()
 		f.requireFiles()
+	})
+}
+
+func TestTabletRecoversFromACompactionLargerThanItsFreeSpace(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		const documentCount = 16
+		tablet, disk := newSmallTablet(t)
+		for index := range documentCount {
+			if tablet.put(fmt.Sprint(index), buildIncompressibleText(index, 200_000), "crew"); index%8 == 7 {
+				tablet.reopen()
+			}
+		}
+		// A compaction that a crash or a full disk interrupts leaves its completed output tables.
+		require.NoError(t, tablet.store.Close())
+		orphan, err := disk.Create(tablet.store.joinPath(engineDirectoryName, "000900.sst"), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = orphan.Write(make([]byte, 5<<19))
+		require.NoError(t, errors.Join(err, orphan.Close()))
+		disk.Fill(0)
+		tablet.open()
+
+		// The free space exceeds the reserve, but not the tables that these flushes make Pebble compact.
+		for index := range 20 {
+			tablet.put(fmt.Sprint("small", index), "text", "crew")
+			require.NoError(t, tablet.db.engine.flushMemtable(t.Context()))
+			tablet.waitForReclamation()
+		}
+		requireEqual(t, "ReopenCount", tablet.store.Statistics().ReopenCount, 1)
 	})
 }

@@ -17,6 +17,7 @@ import (
 type spaceLevel uint64
 
 const (
+	spaceForCompactions   spaceLevel = 6
 	spaceForDocuments     spaceLevel = 8
 	spaceForBlobs         spaceLevel = 9
 	spaceForDownloadStart spaceLevel = 10
@@ -149,9 +150,9 @@ func (e *engine) hasGainedSpace() bool {
 	return e.store.checkFreeSpace() == nil || freeBytes-e.lowestFreeBytes >= minFreeBytes
 }
 
-// enableCompactionsWithSpace waits for the reserve, or for room for a second copy of the tables.
+// enableCompactionsWithSpace waits for hasCompactionReserve, or for room for a second copy of the tables.
 func (e *engine) enableCompactionsWithSpace() {
-	for isEnabled := false; !isEnabled; {
+	for !e.scheduler.isEnabled.Load() {
 		select {
 		case <-time.After(maxReopenDelay):
 		case <-e.closing.done:
@@ -160,7 +161,7 @@ func (e *engine) enableCompactionsWithSpace() {
 			return
 		}
 		tableBytes := uint64(e.db.Metrics().Total().TablesSize)
-		if isEnabled = e.store.checkFreeSpace() == nil || e.store.hasFreeBytes(tableBytes+minFreeBytes); isEnabled {
+		if e.store.hasCompactionReserve(spaceForDocuments) || e.store.hasFreeBytes(tableBytes+minFreeBytes) {
 			e.scheduler.enable()
 		}
 		e.release()

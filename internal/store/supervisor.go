@@ -105,6 +105,9 @@ func (s *Store) repairAndLoad() (*generation, error) {
 		return nil, err
 	}
 	g, err := s.loadGeneration(nil)
+	if errors.Is(err, ErrDiskFull) && s.removeOrphanedTables(err) {
+		g, err = s.loadGeneration(nil)
+	}
 	if errors.Is(err, ErrDiskFull) && s.ballast.release() {
 		g, err = s.loadGeneration(nil)
 	}
@@ -138,7 +141,7 @@ func (s *Store) openGeneration() (*generation, error) {
 	return g, nil
 }
 
-// syncLogs makes Pebble's logs durable. A read-only engine replays them without writing
+// syncLogs makes Pebble's logs and manifest durable. A read-only engine replays them without writing
 // anything, and must not show commits that a power loss would undo.
 func (s *Store) syncLogs() error {
 	names, err := s.options.FS.List(s.joinPath(engineDirectoryName))
@@ -146,7 +149,7 @@ func (s *Store) syncLogs() error {
 		return err
 	}
 	for _, name := range names {
-		if !strings.HasSuffix(name, ".log") {
+		if !strings.HasSuffix(name, ".log") && !strings.HasPrefix(name, "MANIFEST-") {
 			continue
 		}
 		file, err := s.options.FS.OpenReadWrite(s.joinPath(engineDirectoryName, name), "pebble-wal")
