@@ -58,4 +58,8 @@ one more upload when two crews attach the same file.
   lease, and the small-disk seeds of the simulation found a 5 MB file that stayed.
 - A new state discarded the partial files of the previous one. A tablet that alternates between two hubs gets a different
   state of a hot document from each, so recent partial files stay.
-- After a repair, the files of lost documents look unused. They are swept only once the node has caught up.
+- After a repair, the files of lost documents look unused. They are counted at once, and swept when the node has caught up or
+  is out of space: the catch-up may need that space.
+- The index was to replace the sweep entirely. But a tablet that d3e9d77 had filled opens read-only, cannot write the index, and so
+  freed nothing, not even on request. `sweepFiles` needs no write: on a full 64 MiB tmpfs it freed 28 MiB 5 s after the upgrade.
+- A crash between counting a file and naming it left the count too high for as long as the download's lease lasted.

@@ -44,7 +44,31 @@ program takes its space too, or if the unflushed log is larger. The store is the
 - Retry rounds requested every refused document once a minute, only to refuse it again. A session now polls the free space,
   and repeats those requests when it has grown, or after 10 minutes.
 
+## A disk full of documents
+
+All of the above concerns files. A review filled a 64 MiB tablet with documents of 1.4 MB instead, and it stayed read-only.
+
+| Cause | Fix |
+|---|---|
+| An automatic compaction filled the disk and left 19 MB of output. Pebble deletes that only after it has written a table | Open read-only, and delete the tables that the manifest does not name |
+| A tablet compacts all its tables at once, so the reserve is no evidence that the next attempt fits | After such a failure it waits for room for its tables, or for its live keys |
+| A drop only writes tombstones, and Pebble compacts only after further writes | `spaceReclaimer` flushes and compacts, if a scan shows that the live keys fit |
+| Deletions were refused below the reserve | They may use it |
+| A document that cannot fit was staged down to the reserve | Its size is checked first |
+
+Afterwards the tablet stopped at 24 documents with 14 MiB free, and had 53 MiB free once all but 3 were reassigned. With 20 left
+(28 MB) it regained nothing, because their copy does not fit. Smaller tables would remove that limit, and were not tried.
+
 ## Simulation
 
 `simulate -small-disks` passes 20 MB of photos through a tablet of 6 MiB and servers of 16 MiB. On the parent of commit
 33eddc0, all of 20 seeds fail: in 6 a hub keeps unused files, in 6 the oversized attachment is never named, and in 8 the tablet fills up.
+
+Four exceptions in these seeds were then undone one at a time.
+
+| Exception | Without it | Now |
+|---|---|---|
+| No imports by a stock peer | Imports revive the video, or more superseded photos than a disk holds | Imports run, on revisions without those files |
+| Any hidden document counts as live | 4 of 14 seeds fail, because the 30-day retention is intended | On a tablet, only one that it has edited |
+| 2 MiB of engine files in place of 1 MiB of overhead | Preallocated and recycled logs alone exceed 1.3 MB | Both bounds, the smaller one without the logs |
+| A tablet's errors in the random steps | No seed fails | Removed |
