@@ -12,8 +12,8 @@ const attestationPrefix = "attestation/"
 const MaxDocumentAttestations = 32
 
 // An Attestation is a verified statement that a document has had the channels in History. It lets a
-// client push a document whose reassignment this node has not seen. It counts only if Signer could
-// have added those channels itself.
+// client push a document whose reassignment this node has not seen. Only the channels that Signer
+// could have added itself count.
 type Attestation struct {
 	Signer  Access
 	History []string
@@ -38,14 +38,19 @@ func (h *Handle) findAttestedHistory(c *change) channelHistory {
 }
 
 // extendHistory applies attestations until none adds a channel, because one may authorize another.
+// To an existing history, it applies each without the channels that its signer may not write, such as a mistyped one.
 func (h *Handle) extendHistory(history channelHistory, attestations []Attestation) channelHistory {
 	for isExtended := true; isExtended; {
 		isExtended = false
 		for _, attestation := range attestations {
-			if h.database.WithAccess(attestation.Signer).checkWriteRules(history, attestation.History) != nil {
+			signer, attested := h.database.WithAccess(attestation.Signer), attestation.History
+			if history.exists {
+				attested = slices.DeleteFunc(slices.Clone(attested), func(channel string) bool { return !signer.write.contains([]byte(channel)) })
+			}
+			if signer.checkWriteRules(history, attested) != nil {
 				continue
 			}
-			channels := encodeChannelList(unionChannels(history.channels.getHistory(), attestation.History), nil)
+			channels := encodeChannelList(unionChannels(history.channels.getHistory(), attested), nil)
 			isExtended = isExtended || len(channels) > len(history.channels)
 			history.exists, history.channels = true, channels
 		}

@@ -8,6 +8,7 @@ import (
 
 func TestAttestationCountsOnlyWithinItsSignersGrants(t *testing.T) {
 	depotAccess := Access{Read: []string{"crew", "neighbour"}, WriteAll: true}
+	moverAccess := Access{Read: []string{"other"}, Write: []string{"crew", "other"}}
 	attest := func(signer Access, history ...string) Attestation {
 		return Attestation{Signer: signer, History: history}
 	}
@@ -25,6 +26,8 @@ func TestAttestationCountsOnlyWithinItsSignersGrants(t *testing.T) {
 		{"an unattested channel", "other", []string{"crew", "office"}, []Attestation{attest(FullAccess, "crew", "other")}, ErrForbidden},
 		{"a depot moved its own", "neighbour", []string{"crew"}, []Attestation{attest(depotAccess, "crew", "neighbour")}, nil},
 		{"a depot took it for new", "other", []string{"crew"}, []Attestation{attest(depotAccess, "crew")}, ErrForbidden},
+		{"a mover also mistyped a channel", "other", []string{"crew"}, []Attestation{attest(moverAccess, "crew", "other", "typo")}, nil},
+		{"a mover's ungranted channel", "other", []string{"crew", "typo"}, []Attestation{attest(moverAccess, "crew", "other", "typo")}, ErrForbidden},
 		{"the tablet attests", "other", []string{"crew"}, []Attestation{attest(crewAccess, "crew", "other")}, ErrForbidden},
 		{"a hub moved it and then a depot", "other", []string{"crew"}, []Attestation{
 			attest(depotAccess, "crew", "neighbour", "other"), attest(FullAccess, "neighbour", "other"),

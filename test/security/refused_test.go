@@ -87,3 +87,18 @@ func TestOfflineEditsUploadAfterTheCredentialIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+// The depot does not hold crew-7, and the history that the tablet attests includes the mistyped channel.
+func TestCorrectedReassignmentUploadsThroughADepotThatLacksTheDocument(t *testing.T) {
+	t.Parallel()
+	f := startSecuredFleet(t)
+	token := f.replaceTablet1(f.hub1, "crew-7", "crew-7,archive")
+	first := f.putDocument(f.hub1, "order-7", "", "open", "crew-7")
+	f.waitForLeaves(f.tablet1, "order-7", first)
+	f.setOnline(f.tablet1, false)
+	mistyped := f.putDocument(f.tablet1, "order-7", first, "done", "typo")
+	corrected := f.putDocument(f.tablet1, "order-7", mistyped, "done", "archive")
+	f.tablet1.Config.Links[0].Upstreams = []string{f.depot.URL()}
+	f.installToken(f.tablet1, token)
+	f.waitForLeaves(f.hub2, "order-7", corrected)
+}
