@@ -75,3 +75,15 @@ func TestSupersededUngrantedChannelBlocksNothingAndGrantsNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestDeletionOfAMistypedDocumentUploadsWithAWriteOnlyGrant(t *testing.T) {
+	runFleetTest(t, func(_ *testing.T, f *fleet) {
+		f.grants["crew"] = store.Access{Name: "tablet", Read: []string{"crew"}, Write: []string{"reports"}}
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}, Token: "crew", Manual: true})
+		tablet.edit("report", "typo")
+		tablet.deleteWinner("report")
+		tablet.sync()
+		hub.requireHistory("report", "reports")
+	})
+}

@@ -107,7 +107,11 @@ func (h *Handle) omitUngrantedChannels(c *change, transfer *revtree.Transfer) {
 		return
 	}
 	// The document was created in an omitted channel and deleted. Its tombstone needs a channel.
-	if index := slices.IndexFunc(h.access.Write, func(channel string) bool { return h.read.contains([]byte(channel)) }); index >= 0 {
+	index := slices.IndexFunc(h.access.Write, func(channel string) bool { return h.read.contains([]byte(channel)) })
+	if index < 0 {
+		index = slices.IndexFunc(h.access.Write, h.isVerifiableChannel)
+	}
+	if index >= 0 {
 		transfer.AddHistoryChannel(h.access.Write[index])
 	}
 }
