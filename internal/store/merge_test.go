@@ -99,6 +99,9 @@ func TestDropNeedsConfirmedRemovalThatCoversLocalEdits(t *testing.T) {
 	hub.put("a", "1", "crew")
 	tablet := newSubscriber(t, hub, "crew")
 	hub.put("a", "2", "other")
+	requireEqual(t, "unconfirmed removal", sendRemoval(t, hub.Handle, tablet, false), MergeResult{})
+	tablet.requireRechecks("a")
+
 	offline := tablet.put("a", "offline", "crew")
 	requireEqual(t, "removal that misses an edit", sendRemoval(t, hub.Handle, tablet, true), MergeResult{})
 	tablet.reopen()
