@@ -33,10 +33,24 @@ func (n *Node) findRefused(database, id string) (*link, error) {
 	}
 	isRefused := slices.ContainsFunc(status.Refused, func(entry replicate.SetAside) bool { return entry.ID == id }) ||
 		slices.Contains(status.SetAside, replicate.SetAside{ID: id, Reason: store.ErrDiscardedUpstream.Error()})
-	if l := n.getLink(database); isRefused && l != nil {
+	isTruncated := status.RefusedCount > len(status.Refused) || status.SetAsideCount > len(status.SetAside)
+	if l := n.getLink(database); l != nil && (isRefused || isTruncated && l.isAnswered(id)) {
 		return l, nil
 	}
 	return nil, ErrNotRefused
+}
+
+// isAnswered reports whether a server has either refused or stored the current state of id. A
+// discard of a stored one loses nothing, because the server returns it.
+func (l *link) isAnswered(id string) (isAnswered bool) {
+	l.mutex.Lock()
+	acknowledgedSequence := l.stored.Ledger.GetNewest().Through
+	l.mutex.Unlock()
+	err := l.getUploadHandle().View(id, func(document *store.Document) error {
+		isAnswered = document.Sequence <= acknowledgedSequence
+		return nil
+	})
+	return err == nil && isAnswered
 }
 
 // ExportRefused writes a refused document as store.Handle.ExportLeaves does, and returns the digest that DiscardRefused takes.

@@ -41,6 +41,8 @@ type Document struct {
 	Channels []string
 	// Confirmed permits a drop, and Replicated adds that two hubs hold Summary.
 	Confirmed, Replicated bool
+	// Discarded tells that Summary covers states that the sender has discarded, and that the requester has one of their edits.
+	Discarded bool
 }
 
 // Documents carries replies, or offline edits that the client sends before any offer.
@@ -67,7 +69,7 @@ func (m *Documents) transcode(c *codec) {
 		case KindRemoval:
 			transcodeWith(c, &document.Summary, revtree.AppendSummary, revtree.DecodeSummary)
 			c.transcodeChannels(&document.Channels)
-			c.transcodeFlags(&document.Confirmed, &document.Replicated)
+			c.transcodeFlags(&document.Confirmed, &document.Replicated, &document.Discarded)
 		case KindOversized:
 			c.transcodeVarint(&document.Length)
 		case KindAbsent:

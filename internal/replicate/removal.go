@@ -21,10 +21,15 @@ func (s *session) encodeRemoval(documentID string, transfer *store.Transfer) pro
 	}
 }
 
+// canReportDiscard tells whether the peer is a subscriber's link that understands Document.Discarded.
+func (s *session) canReportDiscard() bool {
+	return !s.isClient && s.peer.Subscribed && s.hasCapability(protocol.CapabilityReplicas)
+}
+
 // decodeRemoval takes a confirmation in the base protocol for a single copy: it may have counted a depot.
 func (r *receiver) decodeRemoval(document *protocol.Document) *store.Removal {
 	return &store.Removal{
-		Summary: document.Summary, Channels: document.Channels,
+		Summary: document.Summary, Channels: document.Channels, IsDiscarded: document.Discarded,
 		Confirmed: document.Confirmed && r.trustsRemovals, IsSingleCopy: !document.Replicated, IsComplete: r.trustsRemovals,
 	}
 }

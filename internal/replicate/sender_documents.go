@@ -185,6 +185,8 @@ func (s *sender) convertTransfer(requests []store.TransferRequest, transfer *sto
 		return protocol.Document{}, transfer.Err
 	case len(transfer.Data) > maxTransferBytes:
 		return protocol.Document{}, fmt.Errorf("state of %d bytes exceeds the limit of %d", len(transfer.Data), maxTransferBytes)
+	case transfer.Discarded != nil && s.canReportDiscard():
+		return protocol.Document{Kind: protocol.KindRemoval, Summary: transfer.Discarded, Discarded: true}, nil
 	case transfer.Removal != nil:
 		return s.encodeRemoval(requests[0].ID, transfer), nil
 	// A client without a checkpoint offers many states that are merely old.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/portmere/coppice/internal/revtree"
 )
@@ -24,11 +25,49 @@ func (d *Database) Discard(id string, digest revtree.Digest) error {
 		if err := t.load(c); err != nil {
 			return err
 		}
-		t.replaceWithStub(c)
-		c.markForRecheck(nil)
+		t.discardState(c)
 		return nil
 	}); err != nil {
 		return err
 	}
 	return d.waitForPoint(point)
+}
+
+func (t *transaction) discardState(c *change) {
+	c.recheck.discarded = slices.Clone(c.state.Summary())
+	t.replaceWithStub(c)
+	c.markForRecheck(nil)
+}
+
+// applyDiscard follows an upstream that has discarded the edits in discarded. A state with an edit
+// that the upstream did not supply stays until the user exports it. After discarding c, it returns
+// revtree.ErrStaleBasis, so that the session requests the upstream's state.
+func (t *transaction) applyDiscard(c *change, discarded revtree.Summary, result *MergeResult) error {
+	if c.state.LeafCount() > 0 {
+		if !c.isPulledOnly() || !discarded.Proves(c.id, c.state.Summary()) {
+			return ErrDiscardedUpstream
+		}
+		t.discardState(c)
+		result.Changed = true
+	}
+	return revtree.ErrStaleBasis
+}
+
+// findDiscardedSummary returns Transfer.Discarded.
+func (s *transferSource) findDiscardedSummary(r *reader, request *TransferRequest, pointer *header) (revtree.Summary, error) {
+	discarded := r.database.rechecks.find(request.ID).discarded
+	if len(discarded) == 0 || !s.handle.read.meetsHistory(pointer.channels) {
+		return nil, nil
+	}
+	// A malformed basis has no summary, and so no discarded edit.
+	claimed, _ := revtree.DecodeBasisSummary(request.Basis)
+	current, err := r.loadSummary(request.ID, pointer)
+	hasDiscardedEdit := slices.ContainsFunc(discarded, func(dot revtree.Dot) bool {
+		return current.Counter(dot.Writer) < min(dot.Counter, claimed.Counter(dot.Writer))
+	})
+	// Until an upstream answers, an earlier state may be the one that it has accepted.
+	if err != nil || !hasDiscardedEdit || len(current) == 0 && !claimed.Dominates(discarded) {
+		return nil, err
+	}
+	return discarded, nil
 }

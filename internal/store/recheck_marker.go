@@ -25,9 +25,13 @@ type recheckMarker struct {
 	// further removals, so after a state replaces it, any checkpoint may be past a removal of that state.
 	isRevived      bool
 	answeredEpochs []uint64
+	// discarded covers the states that this node has discarded, which its clients may still hold. It requests nothing.
+	discarded revtree.Summary
 }
 
-func (m *recheckMarker) exists() bool { return m.isPending || m.isRevived || m.retainedAt != 0 }
+func (m *recheckMarker) exists() bool {
+	return m.isPending || m.isRevived || m.retainedAt != 0 || len(m.discarded) > 0
+}
 
 // isDue reports whether the document must be requested from the upstream with epoch.
 func (m *recheckMarker) isDue(epoch uint64, retention retentionPolicy) bool {
@@ -38,6 +42,7 @@ func (m *recheckMarker) isDue(epoch uint64, retention retentionPolicy) bool {
 const (
 	markerNotPending = 1 << iota
 	markerRevived
+	markerDiscarded
 )
 
 // encode returns nil for the zero marker.
@@ -52,7 +57,13 @@ func (m *recheckMarker) encode() []byte {
 	if m.isRevived {
 		flags |= markerRevived
 	}
+	if len(m.discarded) > 0 {
+		flags |= markerDiscarded
+	}
 	value := binary.AppendUvarint(binary.AppendUvarint(revtree.AppendSummary(nil, m.announced), flags), uint64(m.retainedAt))
+	if len(m.discarded) > 0 {
+		value = revtree.AppendSummary(value, m.discarded)
+	}
 	for _, epoch := range m.answeredEpochs {
 		value = binary.LittleEndian.AppendUint64(value, epoch)
 	}
@@ -68,6 +79,11 @@ func decodeRecheckMarker(value []byte) recheckMarker {
 	d := decoder{data: rest}
 	flags := d.readUvarint()
 	m := recheckMarker{isPending: flags&markerNotPending == 0, isRevived: flags&markerRevived != 0, announced: announced, retainedAt: int64(d.readUvarint())}
+	if flags&markerDiscarded != 0 {
+		if m.discarded, d.data, err = revtree.DecodeSummary(d.data); err != nil {
+			return recheckMarker{isPending: true}
+		}
+	}
 	for len(d.data) >= 8 {
 		m.answeredEpochs = append(m.answeredEpochs, d.readUint64())
 	}
@@ -87,6 +103,7 @@ const (
 type recheckUpdate struct {
 	action    recheckAction
 	announced revtree.Summary
+	discarded revtree.Summary
 	isRevived bool
 	// answeredEpoch, if not 0, is the upstream epoch whose state or removal was applied.
 	answeredEpoch uint64
@@ -117,6 +134,9 @@ func (c *change) computeMarker(m recheckMarker, subscription channelSet) recheck
 		}
 	case update.action == recheckClear:
 		m.isPending, m.announced, m.retainedAt = false, nil, 0
+	}
+	if len(update.discarded) > 0 {
+		m.discarded = m.discarded.Union(update.discarded)
 	}
 	if update.isRevived || !c.next.isHeld() {
 		m.isRevived, m.answeredEpochs = c.next.isHeld(), nil

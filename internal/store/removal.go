@@ -31,6 +31,9 @@ func (p retentionPolicy) hasExpired(retainedAt int64) bool {
 // applyRemoval drops c if that is safe. Otherwise it marks c for recheck, and hides it if removal
 // covers it. origin is the sender's epoch.
 func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, result *MergeResult) error {
+	if removal.IsDiscarded {
+		return t.applyDiscard(c, removal.Summary, result)
+	}
 	subscription := *t.database.subscription.Load()
 	if subscription == nil {
 		return nil

@@ -142,7 +142,8 @@ type transferSource struct {
 
 func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (transfer Transfer, err error) {
 	d := s.handle.database
-	if request.Sequence != 0 && request.Sequence <= d.DurableSequence() {
+	mayHoldDiscardedEdit := len(request.Basis) > 0 && len(d.rechecks.find(request.ID).discarded) > 0
+	if request.Sequence != 0 && request.Sequence <= d.DurableSequence() && !mayHoldDiscardedEdit {
 		stored, found := r.findAdjacentRecord(request.ID, uint32(request.Partition), request.Sequence)
 		if found && stored.flags&(flagStub|flagWide|flagHidden) == 0 && s.scope.meetsAudience(stored.channels) {
 			transfer = Transfer{Sequence: request.Sequence, Retained: s.subscription.meetsAudience(stored.channels)}
@@ -201,8 +202,11 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 		return Transfer{}, nil
 	}
 	transfer := Transfer{Sequence: pointer.sequence, Retained: pointer.isVisible() && s.subscription.meetsAudience(pointer.channels)}
+	var err error
+	if transfer.Discarded, err = s.findDiscardedSummary(r, request, pointer); err != nil {
+		return Transfer{}, err
+	}
 	if s.handle.isRemoved(pointer) || !s.scope.meetsAudience(pointer.channels) {
-		var err error
 		if transfer.Removal, err = s.buildRemoval(r, request, pointer); transfer.Removal == nil {
 			return Transfer{}, err
 		}

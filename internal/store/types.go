@@ -203,6 +203,9 @@ type Transfer struct {
 	// to another node. IsReassigned is set if the history has grown on this node.
 	History      []string
 	IsReassigned bool
+	// Discarded covers the states that this node has discarded. It is set if the basis has one of their
+	// edits that the current state lacks.
+	Discarded revtree.Summary
 	// Err concerns this document only.
 	Err error
 }
@@ -219,6 +222,8 @@ type Removal struct {
 	// IsComplete is set if the sender holds every subscribed channel, so that the document has moved
 	// into none of them. Confirmed implies it.
 	IsComplete bool
+	// IsDiscarded tells that Summary is a Transfer.Discarded. The other fields then have no meaning.
+	IsDiscarded bool
 }
 
 // Incoming is a transfer or a removal received from a peer.

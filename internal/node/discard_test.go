@@ -1,0 +1,105 @@
+package node_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"testing"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/store"
+)
+
+func (m *member) discardRefused(id string) error {
+	digest, err := m.ExportRefused(databaseName, id, io.Discard)
+	if err != nil {
+		return err
+	}
+	return m.DiscardRefused(m.fleet.t.Context(), databaseName, id, digest)
+}
+
+func (m *member) requireIncompleteSync() {
+	m.fleet.t.Helper()
+	_, err := m.Sync(m.fleet.t.Context(), databaseName, nil)
+	require.ErrorIs(m.fleet.t, err, node.ErrIncomplete)
+}
+
+func (m *member) writeChannels(id string, channels ...string) {
+	m.fleet.t.Helper()
+	body, err := json.Marshal(map[string]any{"channels": channels})
+	require.NoError(m.fleet.t, err)
+	results, err := m.getHandle().Write([]store.Edit{{ID: id, Parent: m.listLeaves(id)[0], Body: body, Channels: channels}})
+	require.NoError(m.fleet.t, err)
+	require.NoError(m.fleet.t, results[0].Err)
+}
+
+// The tablets are offline during the discard, so they see only the hub's state that replaces it.
+func TestDiscardOnADepotReachesItsTablets(t *testing.T) {
+	for _, channels := range [][]string{{"archive", "crew"}, {"archive"}} {
+		t.Run(fmt.Sprint(channels), func(t *testing.T) {
+			runFleetTest(t, func(t *testing.T, f *fleet) {
+				f.grants["depot"] = store.Access{Name: "depot", Read: []string{"crew"}, Write: []string{"crew"}}
+				hub := f.add("hub", node.RoleHub, node.Link{})
+				depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}, Token: "depot"})
+				author, reader := f.addTablet("author", "crew", "depot"), f.addTablet("reader", "crew", "depot")
+				hub.edit("order", "crew")
+				waitUntilQuiescent()
+				author.sync()
+				f.mutex.Lock()
+				f.unreachable = "hub"
+				f.mutex.Unlock()
+				hub.restartFrom(hub.disk)
+				author.writeChannels("order", channels...)
+				author.sync()
+				author.sync()
+				reader.sync()
+				f.mutex.Lock()
+				f.unreachable = ""
+				f.mutex.Unlock()
+				waitUntilQuiescent()
+
+				require.NoError(t, depot.discardRefused("order"))
+				depot.restartFrom(depot.disk)
+				waitUntilQuiescent()
+				depot.requireGenerations("order", 1)
+				author.requireIncompleteSync()
+				depot.requireGenerations("order", 1)
+				reader.sync()
+				reader.requireGenerations("order", 1)
+
+				require.NoError(t, author.discardRefused("order"))
+				author.edit("order", "crew")
+				author.sync()
+				waitUntilQuiescent()
+				reader.sync()
+				for _, m := range []*member{hub, depot, author, reader} {
+					m.requireGenerations("order", 2)
+					m.requireHistory("order", "crew")
+				}
+			})
+		})
+	}
+}
+
+func TestDiscardOfARefusalBeyondTheListedOnes(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.add("hub", node.RoleHub, node.Link{})
+		tablet := f.addCrewTablet("hub", true)
+		edits := make([]store.Edit, protocol.MaxListedRefusals+1)
+		for index := range edits {
+			edits[index] = store.Edit{ID: fmt.Sprintf("order-%04d", index), Body: []byte(`{"channels":["typo"]}`), Channels: []string{"typo"}}
+		}
+		_, err := tablet.getHandle().Write(edits)
+		require.NoError(t, err)
+		tablet.requireIncompleteSync()
+		tablet.edit("unsent", "crew")
+		for _, id := range []string{"unsent", "missing"} {
+			require.ErrorIs(t, tablet.discardRefused(id), node.ErrNotRefused)
+		}
+		lastID := edits[len(edits)-1].ID
+		require.NoError(t, tablet.discardRefused(lastID))
+		tablet.requireHidden(lastID, false)
+	})
+}
