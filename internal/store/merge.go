@@ -164,7 +164,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	}
 	if merged.Changed && !batch.FromUpstream {
 		// A client's stale copy does not make a removed document visible again.
-		c.hasOwnEdit, c.isHidden = true, len(removedSummary) > 0 && removedSummary.Dominates(c.state.Summary())
+		c.hasOwnEdit, c.isHidden = true, len(removedSummary) > 0 && removedSummary.Proves(c.id, c.state.Summary())
 	}
 	if result.Changed = merged.Changed; merged.Changed && c.state.Digest() == transfer.Digest() {
 		if c.origin = batch.Origin; received.codebook != nil && h.trustsLeaves() {

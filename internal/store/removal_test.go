@@ -102,3 +102,22 @@ func TestRecheckMarkerOfFormat1IsPending(t *testing.T) {
 	announced := revtree.Summary{{Writer: 5, Counter: 2}}
 	requireEqual(t, "marker", decodeRecheckMarker(revtree.AppendSummary(nil, announced)), recheckMarker{isPending: true, announced: announced})
 }
+
+func TestInflatedCounterInARemovalDoesNotHideALaterEdit(t *testing.T) {
+	hub, tablet := newFixture(t), newFixture(t)
+	tablet.put("a", "1", "crew")
+	copyDocument(t, tablet.Handle, hub.Handle, "a", false)
+	depot := newSubscriber(t, hub, "crew")
+	hub.put("a", "2", "other")
+	sendRemoval(t, hub.Handle, depot, true)
+	inflated := tablet.getSummary("a")
+	// One counter in 32,768 has a valid checksum.
+	if inflated[0].Counter = 1 << 40; inflated.Proves("a", tablet.getSummary("a")) {
+		inflated[0].Counter++
+	}
+	mergeIncoming(t, depot.Handle, Incoming{ID: "a", Removal: &Removal{Summary: hub.getSummary("a").Union(inflated), Confirmed: true}}, true)
+
+	edited := tablet.put("a", "offline", "crew")
+	copyDocument(t, tablet.Handle, depot.Handle, "a", false)
+	requireEqual(t, "leaves", depot.getLeaves("a"), []revtree.RevisionID{edited})
+}
