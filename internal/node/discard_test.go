@@ -44,6 +44,7 @@ func TestDiscardOnADepotReachesItsTablets(t *testing.T) {
 				hub := f.add("hub", node.RoleHub, node.Link{})
 				depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}, Token: "depot"})
 				author, reader := f.addTablet("author", "crew", "depot"), f.addTablet("reader", "crew", "depot")
+				unsubscribed := f.add("unsubscribed", node.RoleTablet, node.Link{Upstreams: buildURLs("depot")})
 				hub.edit("order", "crew")
 				waitUntilQuiescent()
 				author.sync()
@@ -68,6 +69,8 @@ func TestDiscardOnADepotReachesItsTablets(t *testing.T) {
 				depot.requireGenerations("order", 1)
 				reader.sync()
 				reader.requireGenerations("order", 1)
+				require.NoError(t, unsubscribed.discardRefused("order")) // Only a subscriber records which states it pulled.
+				unsubscribed.requireGenerations("order", 1)
 
 				require.NoError(t, author.discardRefused("order"))
 				author.edit("order", "crew")

@@ -44,7 +44,7 @@ func (r *receiver) convertDocument(document *protocol.Document) (store.Incoming,
 		r.checkpoint.restrictPositions(r.cursors)
 	}
 	if document.Kind == protocol.KindRemoval {
-		return store.Incoming{ID: document.ID, Removal: r.decodeRemoval(document)}, r.local.Subscribed
+		return store.Incoming{ID: document.ID, Removal: r.decodeRemoval(document)}, r.local.Subscribed || document.Discarded && followsDiscards(r.local)
 	}
 	return store.Incoming{ID: document.ID, Transfer: document.Data}, document.Kind == protocol.KindTransfer || document.Kind == protocol.KindCompressedTransfer
 }

@@ -21,9 +21,14 @@ func (s *session) encodeRemoval(documentID string, transfer *store.Transfer) pro
 	}
 }
 
-// canReportDiscard tells whether the peer is a subscriber's link that understands Document.Discarded.
+// followsDiscards tells whether client is the link of a node that may give up a state with its upstream.
+func followsDiscards(client *protocol.Hello) bool {
+	return client.Subscribed || client.ReplicaID != 0 && client.Role != "hub"
+}
+
+// canReportDiscard tells whether the peer acts on Document.Discarded.
 func (s *session) canReportDiscard() bool {
-	return !s.isClient && s.peer.Subscribed && s.hasCapability(protocol.CapabilityReplicas)
+	return !s.isClient && followsDiscards(s.peer) && s.hasCapability(protocol.CapabilityReplicas)
 }
 
 // decodeRemoval takes a confirmation in the base protocol for a single copy: it may have counted a depot.
