@@ -18,6 +18,8 @@ const (
 	attestationKeyKey = "link/attestation-key"
 	// maxRegistrationDelay bounds the doubling delay that keeps an unreachable or older hub from costing every sync a request.
 	maxRegistrationDelay = 10 * time.Minute
+	// maxRegistrationWait bounds how long a sync waits for a registration, which then continues in the background.
+	maxRegistrationWait = 3 * time.Second
 )
 
 // storedAttestationKey is the key with which a depot or tablet signs attestations. It is never sent.
@@ -33,18 +35,38 @@ type keyRegistration struct {
 	hasSigned, hasRegistered atomic.Bool
 	// retryDelay is a time.Duration, and 0 unless the last attempt failed. nextAttempt is in Unix nanoseconds.
 	retryDelay, nextAttempt atomic.Int64
-	generate                sync.Once
-	newSeed                 [ed25519.SeedSize]byte
+	isRunning               atomic.Bool
 }
 
-// loadAttestationKey generates the key of a link with a token, unless it has one.
+// findAttestationSeed returns the seed that any database stores, or a new one. The links of a node
+// share it, because a credential keeps only a few keys.
+func (n *Node) findAttestationSeed() [ed25519.SeedSize]byte {
+	var key storedAttestationKey
+	for _, name := range n.store.DatabaseNames() {
+		if database, err := n.store.Database(name); err == nil {
+			if found, err := readJSON(database, attestationKeyKey, &key); found && err == nil {
+				return key.Seed
+			}
+		}
+	}
+	_, _ = rand.Read(key.Seed[:]) // Read never fails.
+	return key.Seed
+}
+
+// attestationSeed caches the result of findAttestationSeed.
+type attestationSeed struct {
+	once  sync.Once
+	value [ed25519.SeedSize]byte
+}
+
+// loadAttestationKey stores the node's key for a link with a token, unless it has one.
 func (l *link) loadAttestationKey() (key storedAttestationKey, err error) {
 	if found, err := readJSON(l.database, attestationKeyKey, &key); found || err != nil {
 		return key, err
 	}
-	// Concurrent callers store the same seed.
-	l.registration.generate.Do(func() { _, _ = rand.Read(l.registration.newSeed[:]) }) // Read never fails.
-	key.Seed = l.registration.newSeed
+	seed := &l.node.attestationSeed
+	seed.once.Do(func() { seed.value = l.node.findAttestationSeed() })
+	key.Seed = seed.value
 	return key, l.database.PutMetadata(encodeMetadata(attestationKeyKey, key))
 }
 
@@ -77,15 +99,38 @@ func (l *link) registerKeyIfDue(ctx context.Context, token string) (isRegistered
 	if err == nil && key.RegisteredToken == digest && (state.hasRegistered.Load() || !state.hasSigned.Load()) {
 		return true
 	}
-	if err == nil {
-		err = l.requestKeyRegistration(ctx, token, ed25519.NewKeyFromSeed(key.Seed[:])[ed25519.SeedSize:])
+	if err != nil || state.isRunning.Swap(true) || l.node.beginTask() != nil {
+		return false
 	}
-	if key.RegisteredToken = digest; err == nil {
+	result := make(chan bool)
+	ctx, cancel := context.WithTimeout(ctx, maxRegistrationWait)
+	defer cancel()
+	go func() {
+		defer l.node.tasks.Done()
+		select {
+		case result <- l.registerKey(token, key):
+		case <-ctx.Done():
+			notify.Send(l.connections) // runRenewals schedules the retry.
+		}
+	}()
+	select {
+	case isRegistered = <-result:
+	case <-ctx.Done():
+	}
+	return isRegistered
+}
+
+// registerKey makes one attempt, and sets the time of the next if it fails.
+func (l *link) registerKey(token string, key storedAttestationKey) (isRegistered bool) {
+	state := &l.registration
+	defer state.isRunning.Store(false)
+	err := l.requestKeyRegistration(l.lifetime, token, ed25519.NewKeyFromSeed(key.Seed[:])[ed25519.SeedSize:])
+	if key.RegisteredToken = sha256.Sum256([]byte(token)); err == nil {
 		err = l.database.PutMetadata(encodeMetadata(attestationKeyKey, key))
 	}
 	if state.hasRegistered.Store(err == nil); err == nil {
 		state.retryDelay.Store(0)
-	} else if ctx.Err() == nil && !errors.Is(err, ErrOffline) {
+	} else if l.lifetime.Err() == nil && !errors.Is(err, ErrOffline) {
 		delay := min(max(2*time.Duration(state.retryDelay.Load()), minRenewalInterval), maxRegistrationDelay)
 		state.retryDelay.Store(int64(delay))
 		state.nextAttempt.Store(time.Now().Add(delay).UnixNano())

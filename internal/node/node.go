@@ -109,6 +109,8 @@ type Node struct {
 	devices  *deviceRegistry
 	flush    chan struct{}
 	counters counters
+
+	attestationSeed attestationSeed
 }
 
 // Open opens the store and starts the stored and the given links.
