@@ -71,6 +71,9 @@ that pushing with the token does not. Pinning the first key would need an operat
 A wrong guess: that an attestation signed before the registration simply becomes valid later. A depot stored only those that it
 could verify, so it threw them away, and the test of a replaced credential hung. It now also keeps the client's own.
 
+Each link first had its own key, so a node with nine databases would evict one of its own from the eight that a record keeps. Links now share one.
+A one-shot sync also waited 10 s for each silent server. It now waits 3 s in all, and the registration continues in the background.
+
 ## Left
 
 - An attestation names the database, so it also holds in a later database with the same name.

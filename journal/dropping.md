@@ -71,6 +71,7 @@ and the upload need no second path. Only the link's own handle reads through it.
 - Any state from an upstream makes the document visible again. A stale hub cannot be told from the survivor of a lost
   reassignment, and staying hidden would not converge.
 - A client's push that the removal covers does not, or every stale tablet would bring the order back on its depot.
+  The removal must prove that, with valid checksums: in seed 795 an inflated counter hid a new offline edit.
 
 ## A single hub
 

@@ -54,5 +54,15 @@ upstream's state is fetched again.
 Over HTTP the server cannot know that an export reached a disk. The export therefore ends with the state's digest, which the
 discard requires. A truncated export has none, and an edit in between changes it.
 
-A depot's discard does not propagate: its tablets may hold later edits that nobody has exported. They list the document as set
-aside until it is discarded there too.
+At first only the depot's stub announced its discard. That worked for a foreign id, the one case tested. Otherwise the hub's state
+replaced the stub at once, and a tablet merged it without a change: it kept the edit, reported that it was caught up, and could not
+discard it. So the depot now keeps the discarded summary, and answers a basis that has one of its edits with that summary. A tablet
+that only pulled the state discards it too. Any other lists it as set aside, because it may hold edits that nobody has exported.
+
+A list of refusals can be truncated. A discard then accepts any state that the server has answered, since it returns one that it stored.
+
+## Other instances of the mistyped channel
+
+Review found two. The channel was also in the history that a roaming tablet attests, so the hub ignored the whole attestation and
+refused the corrected move. It now leaves out the channels that the signer may not write; the signer could have signed that subset.
+And a device that reads none of the channels that it writes had no channel for the tombstone.

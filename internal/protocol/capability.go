@@ -9,7 +9,7 @@ type Capabilities uint64
 const (
 	// CapabilityResume adds segments, receipts, fetch streams, snapshots and positions inside a page.
 	CapabilityResume Capabilities = 1 << iota
-	// CapabilityReplicas adds Document.Replicated, and FeedComplete and Report to Acknowledgement.
+	// CapabilityReplicas adds Replicated and Discarded to Document, and FeedComplete and Report to Acknowledgement.
 	CapabilityReplicas
 	// CapabilityNotices adds Notice, and lists of up to MaxListedRefusals in Acknowledgement.
 	CapabilityNotices
