@@ -161,6 +161,8 @@ func New(options Options) (*Authenticator, error) {
 		// A node with a full disk must still start; Issue tries again.
 		if err := a.prepareSigningKeys(); err != nil {
 			options.Logger.Error("signing keys are not published", "error", err)
+		} else if err := a.signMissingWithdrawals(); err != nil {
+			options.Logger.Error("some revocations are unsigned, so depots cannot return them after a restore", "error", err)
 		}
 	}
 	a.waitGroup.Go(func() { a.replica.followChanges(ctx, a.restoreAfterRepair) })

@@ -46,7 +46,7 @@ func (c Credential) Validate() error {
 type IssueRequest struct {
 	Credentials []Credential
 	Lifetime    time.Duration // the default is DefaultLifetime
-	// Replace revokes the existing credential of a name. Without it, such a name is refused.
+	// Replace revokes every earlier token of a name. Without it, a name with a credential is refused.
 	Replace bool
 }
 
@@ -150,6 +150,10 @@ func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, 
 		}
 		enrolledAt = a.addRevocation(batch, previous, false)
 		former = previous.credential.value.listReplacedGrants(credential.Grants, enrolledAt)
+	} else if replace {
+		// A token is valid without its record, which a restore may have lost or another hub may hold.
+		addUpdate(batch, previous.revocation, revocationRecord{EnrolledBefore: enrolledAt})
+		a.addWithdrawal(batch, previous.revocation.id, enrolledAt)
 	}
 	addUpdate(batch, previous.credential, credentialRecord{
 		Role: credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt,

@@ -197,7 +197,10 @@ func TestRevocationCoversACredentialFromAHubWhoseClockIsAhead(t *testing.T) {
 func TestUnreadableRevocationFailsClosed(t *testing.T) {
 	hub := openAuthenticator(t, Options{})
 	token := issueToken(t, hub, "tablet-1")
-	require.NoError(t, writeEdits(hub, store.Edit{ID: revocationPrefix + "tablet-1", Body: []byte(`{"enrolled_before_ms":"text"}`)}))
+	stored, err := readRecord[revocationRecord](hub.replica.handle.Load(), revocationPrefix+"tablet-1")
+	require.NoError(t, err)
+	requireValidToken(t, hub, token)
+	require.NoError(t, writeEdits(hub, store.Edit{ID: stored.id, Parent: stored.leaves[0], Body: []byte(`{"enrolled_before_ms":"text"}`)}))
 	requireInvalidToken(t, hub, token)
 }
 

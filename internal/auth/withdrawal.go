@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/portmere/coppice/internal/store"
 )
@@ -51,6 +52,34 @@ func (a *Authenticator) addSignedWithdrawal(batch *recordBatch, withdrawal Withd
 	if batch.err = errors.Join(batch.err, err); stored.value.Before < withdrawal.Before {
 		addUpdate(batch, stored, withdrawal)
 	}
+}
+
+// signMissingWithdrawals covers the revocations and removed users that d3e9d77 stored without a
+// withdrawal. It requires writeMutex.
+func (a *Authenticator) signMissingWithdrawals() error {
+	var batch recordBatch
+	addIfMissing := func(recordID string, before int64) {
+		if a.replica.withdrawals.getCutoff(recordID) < before {
+			a.addWithdrawal(&batch, recordID, before)
+		}
+	}
+	handle := a.replica.handle.Load()
+	err := errors.Join(
+		listRecords(handle, revocationPrefix, func(name string, revocation revocationRecord) {
+			addIfMissing(revocationPrefix+name, revocation.EnrolledBefore)
+		}),
+		listRecords(handle, keyPrefix, func(id string, key keyRecord) {
+			if key.Revoked && a.replica.withdrawals.getCutoff(keyPrefix+id) == 0 {
+				addIfMissing(keyPrefix+id, time.Now().UnixMilli())
+			}
+		}),
+		listRecords(handle, userPrefix, func(name string, user userRecord) {
+			if user.Removed {
+				addIfMissing(userPrefix+name, user.UpdatedAt)
+			}
+		}),
+	)
+	return errors.Join(err, a.replica.commit(&batch))
 }
 
 // restoreWithdrawals stores withdrawals of distinct records, and rewrites the revocations and keys

@@ -2,10 +2,12 @@ package auth
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/portmere/coppice/internal/require"
 )
@@ -122,4 +124,47 @@ func TestHubIgnoresWithdrawalsThatNoValidKeySigned(t *testing.T) {
 	}
 	accept(sign(current, current.id, math.MaxInt64, revocationPrefix+"tablet-1"))
 	requireInvalidToken(t, hub, token)
+}
+
+func TestReplacementRevokesTokensWhoseRecordARestoreLost(t *testing.T) {
+	hub := openAuthenticator(t, Options{})
+	issueToken(t, hub, "replaced")
+	restored := copyNode(t, hub, RoleHub)
+	tokens := map[string]string{"replaced": issueToken(t, hub, "replaced"), "added": issueToken(t, hub, "added")}
+	returnWithdrawals(t, copyNode(t, hub, RoleDepot), restored)
+	time.Sleep(5 * time.Millisecond) // Successive enrolments can run ahead of the clock by 1 ms each.
+	for name, token := range tokens {
+		requireValidToken(t, restored, token)
+		requireValidToken(t, restored, issueToken(t, restored, name))
+		requireInvalidToken(t, restored, token)
+	}
+}
+
+func TestUpgradedHubSignsEarlierRevocations(t *testing.T) {
+	const password = "first-password"
+	hub, other := openAuthenticator(t, Options{Directory: t.TempDir()}), openAuthenticator(t, Options{})
+	revoked, valid, signedByKey := issueToken(t, hub, "revoked"), issueToken(t, hub, "valid"), issueToken(t, other, "other")
+	require.NoError(t, hub.PutUser(t.Context(), User{Name: "removed", Grants: crewGrants}, password))
+	replicateRecords(t, other, hub)
+	restored := copyNode(t, hub, RoleHub)
+
+	// d3e9d77 writes these records without withdrawals.
+	var batch recordBatch
+	handle, cutoff := hub.replica.handle.Load(), time.Now().Add(time.Second).UnixMilli()
+	revocation, revocationError := readRecord[revocationRecord](handle, revocationPrefix+"revoked")
+	key, keyError := readRecord[keyRecord](handle, keyPrefix+other.signingKeys[0].id)
+	user, userError := readRecord[userRecord](handle, userPrefix+"removed")
+	key.value.Revoked = true
+	addUpdate(&batch, revocation, revocationRecord{EnrolledBefore: cutoff})
+	addUpdate(&batch, key, key.value)
+	addUpdate(&batch, user, userRecord{Removed: true, UpdatedAt: cutoff})
+	require.NoError(t, errors.Join(revocationError, keyError, userError, hub.replica.commit(&batch)))
+
+	upgraded := openAuthenticator(t, Options{Store: hub.options.Store, Directory: hub.options.Directory})
+	returnWithdrawals(t, copyNode(t, upgraded, RoleDepot), restored)
+	requireInvalidToken(t, restored, revoked)
+	requireInvalidToken(t, restored, signedByKey)
+	requireValidToken(t, restored, valid)
+	_, err := authenticateBasic(restored, "192.0.2.1:1", "removed", password)
+	require.ErrorIs(t, err, ErrUnauthorized)
 }
