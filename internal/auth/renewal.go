@@ -10,6 +10,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/store"
 )
 
 // RenewalPath is the endpoint that exchanges a valid token for a later one.
@@ -70,7 +71,10 @@ func (a *Authenticator) forwardRenewal(ctx context.Context, current *claims) (Is
 // parseUnverified reads a token on behalf of its holder, who has no public key.
 func parseUnverified(token string) (*claims, bool) {
 	parsed := &claims{}
-	_, _, err := jwt.NewParser().ParseUnverified(token, parsed)
+	unverified, _, err := jwt.NewParser().ParseUnverified(token, parsed)
+	if err == nil {
+		parsed.keyID, _ = unverified.Header["kid"].(string)
+	}
 	return parsed, err == nil && parsed.isComplete()
 }
 
@@ -96,6 +100,14 @@ func GetIssueTime(token string) time.Time {
 func GetRole(token string) Role {
 	parsed, _ := parseUnverified(token)
 	return parsed.Role
+}
+
+// IsServerMissingKey tells whether reason, with which a server rejected token, says only that the
+// server lacks a signing key that records, the database DatabaseName, holds as valid.
+func IsServerMissingKey(records *store.Database, token, reason string) bool {
+	parsed, _ := parseUnverified(token)
+	key, _ := readRecord[keyRecord](records.WithAccess(store.FullAccess), keyPrefix+parsed.keyID)
+	return reason == errKeyUnknown.Error() && key.exists() && !key.value.Revoked
 }
 
 // IsRenewalOf reports whether candidate is a later token of the same credential as token.

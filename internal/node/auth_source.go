@@ -88,7 +88,11 @@ func (n *Node) updateAuthLink() error {
 	}
 	links := n.Links()
 	if len(links) == 0 {
-		n.deleteLink(authDatabase)
+		if l := n.getLink(authDatabase); l != nil {
+			n.deleteLink(authDatabase)
+			// If this fails, a later link refuses credentials until its first delivery.
+			_ = l.database.PutMetadata(store.MetadataEntry{Key: blockKey})
+		}
 		return n.startUnlinkedAuthGate()
 	}
 	database, err := n.openOrCreateDatabase(authDatabase)

@@ -46,6 +46,8 @@ type fleet struct {
 	// credentialReadDelay is the time.Duration that each read of a client of auth.DatabaseName takes.
 	credentialReadDelay       atomic.Int64
 	areCredentialsUnreachable atomic.Bool
+	// dialError, if set, is the result of every dial.
+	dialError atomic.Pointer[error]
 }
 
 type member struct {
@@ -78,6 +80,9 @@ func buildURLs(names ...string) []string {
 }
 
 func (f *fleet) dial(_ context.Context, serverURL, database, token string) (net.Conn, error) {
+	if err := f.dialError.Load(); err != nil {
+		return nil, *err
+	}
 	address, _ := url.Parse(serverURL)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

@@ -2,7 +2,9 @@ package node_test
 
 import (
 	"fmt"
+	"io"
 	"testing"
+	"time"
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/require"
@@ -56,4 +58,33 @@ func TestEmptyDiskStillCatchesUpAfterAnOfflineWriteAndARestart(t *testing.T) {
 		require.NoError(t, depot.WaitUntilReady(t.Context(), ""))
 		depot.requireDocumentCount(301)
 	})
+}
+
+func TestConnectionThatBreaksBeforeHelloIsRetriedBeforeServing(t *testing.T) {
+	for name, injectFault := range map[string]func(*fleet){
+		"after the upgrade": func(f *fleet) {
+			f.byteLimit.Store(1)
+			time.AfterFunc(3*time.Second, func() { f.byteLimit.Store(0) })
+		},
+		"during the dial": func(f *fleet) {
+			f.dialError.Store(new(fmt.Errorf("TLS handshake: %w", io.EOF)))
+			time.AfterFunc(200*time.Millisecond, func() { f.dialError.Store(nil) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFleetTest(t, func(t *testing.T, f *fleet) {
+				_, depot, oldDisk := f.addDepotWithOldDisk()
+				depot.stop()
+				injectFault(f)
+				depot.restartFrom(oldDisk)
+				require.NoError(t, depot.WaitUntilReady(t.Context(), ""))
+				depot.requireDocumentCount(301)
+
+				injectFault(f)
+				empty := f.add("empty", node.RoleDepot, node.Link{Upstreams: buildURLs("hub")})
+				require.NoError(t, empty.WaitUntilReady(t.Context(), ""))
+				empty.requireDocumentCount(301)
+			})
+		})
+	}
 }

@@ -72,6 +72,11 @@ func (l *link) renewTokenIfDue(ctx context.Context) {
 		return
 	}
 	renewed, err := l.requestRenewal(ctx, token)
+	if err != nil {
+		if own := l.renewOwnToken(ctx, token, renewalTime); own != "" {
+			renewed, err = own, nil
+		}
+	}
 	if err == nil {
 		err = l.database.PutMetadata(store.MetadataEntry{Key: renewedTokenKey, Value: []byte(renewed)})
 	}
@@ -80,6 +85,22 @@ func (l *link) renewTokenIfDue(ctx context.Context) {
 	} else if ctx.Err() == nil && !errors.Is(err, ErrOffline) {
 		l.node.logger.Warn("the token is due for renewal, which failed", "database", l.settings.Database, "error", err)
 	}
+}
+
+// renewOwnToken lets a hub sign its own renewal in the second half of the lifetime of token, or
+// returns "". A peer that is back from a longer outage would otherwise reject it, and this hub
+// would then refuse every client.
+func (l *link) renewOwnToken(ctx context.Context, token string, renewalTime time.Time) string {
+	authenticator := l.node.authenticator.Load()
+	if authenticator == nil || l.node.options.Role != RoleHub || len(l.settings.Peers) == 0 || time.Since(renewalTime) < renewalTime.Sub(auth.GetIssueTime(token))/2 {
+		return ""
+	}
+	principal, err := authenticator.VerifyToken(token)
+	if err != nil {
+		return ""
+	}
+	issued, _ := authenticator.Renew(ctx, principal)
+	return issued.Token
 }
 
 // saveToken runs after every check for a renewal, so it repeats an attempt that failed or crashed.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"strings"
@@ -33,6 +34,7 @@ type sessionObserver struct {
 type observedSession struct {
 	serverURL string
 	conn      net.Conn
+	hasHello  bool
 	// delivery is reported when the pull first settles, and again if its Unapplied changes.
 	delivery     readiness.Delivered
 	hasDelivered bool
@@ -87,7 +89,7 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 	l, delivery := o.link, &o.session.delivery
 	delivery.Server, delivery.Coverage = peer.Name, (*readiness.Coverage)(peer.Coverage)
-	delivery.IsHub = peer.Role == string(RoleHub)
+	delivery.IsHub, o.session.hasHello = peer.Role == string(RoleHub), true
 	if err := o.checkPeerCredential(); err != nil {
 		return err
 	}
@@ -172,6 +174,8 @@ func (o *sessionObserver) describeFailure(err error) readiness.Failed {
 	// A proxy's responses have the same status as Coppice's own, but not the body.
 	response, isResponse := errors.AsType[*remote.StatusError](err)
 	switch {
+	case isResponse && o.isPeerMissingKey(response):
+		failure.Reason = "a peer lacks the key of this node's credential"
 	case isResponse && (response.Kind == "unauthorized" || response.Kind == "forbidden"):
 		failure.Cause, failure.Reason = readiness.CauseDenied, fmt.Sprintf("a server rejects this node's credential: %.200s", response.Reason)
 	case isResponse && response.Kind == "service_unavailable":
@@ -180,8 +184,25 @@ func (o *sessionObserver) describeFailure(err error) readiness.Failed {
 		failure.Cause, failure.Reason = readiness.CauseUnready, "a server is not ready"
 	case errors.Is(err, store.ErrDiskFull) && o.session.hasUnmergedDocuments:
 		failure.Cause, failure.Reason = readiness.CauseUnapplied, store.ErrDiskFull.Error()
+	case o.session.hasHello || errors.Is(err, replicate.ErrStalled) || replicate.IsIncompatible(err):
+	case o.session.conn != nil:
+		failure.Cause = readiness.CauseInterrupted
+	case isConnectionReset(err):
+		failure.Cause = readiness.CauseReset
 	}
 	return failure
+}
+
+func isConnectionReset(err error) bool {
+	operation, isOperation := errors.AsType[*net.OpError](err)
+	return isOperation && (operation.Op == "read" || operation.Op == "write") || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// isPeerMissingKey tells that response shows the peer to be behind this hub, as a new or empty hub
+// without a link is. That must not make this hub refuse the whole fleet.
+func (o *sessionObserver) isPeerMissingKey(response *remote.StatusError) bool {
+	l := o.link
+	return o.isPeer && l.settings.Database == authDatabase && auth.IsServerMissingKey(l.database, l.getToken(), response.Reason)
 }
 
 // lacksSpace tells whether entry was set aside because the disk is full. A tablet does not wait for

@@ -39,8 +39,13 @@ type Delivered struct {
 // Cause classifies the failure of a session.
 type Cause string
 
-// The causes. Any other failure, such as that of the network, has the empty Cause.
+// The causes. Any other failure, such as a refused or a silent connection, has the empty Cause.
 const (
+	// CauseReset is a connection that broke before the server accepted the session. A proxy does
+	// the same when its server is down.
+	CauseReset Cause = "reset"
+	// CauseInterrupted is a session that the server accepted, but that broke before its Hello.
+	CauseInterrupted Cause = "interrupted"
 	// CauseUnready is a server that authenticated the session, but whose database is not ready.
 	CauseUnready Cause = "unready"
 	// CauseUnavailable is a server that cannot authenticate yet.

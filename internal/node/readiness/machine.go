@@ -10,8 +10,13 @@ const (
 	// An empty database, and the credentials, retry for this long a server that answers but does not
 	// deliver. The limit ends the wait of empty nodes that are each other's upstreams.
 	retryTimeout = time.Minute
+	// maxResetRetries keeps the delay of a node behind a proxy whose server is down under 1.5 s.
+	maxResetRetries = 3
 	// depotTimeout is more than twice the longest delay between a depot's attempts to connect.
 	depotTimeout = 10 * time.Second
+
+	// newHubRecordCount is the number of signing keys that a hub publishes at its first start.
+	newHubRecordCount = 2
 
 	minPullDelay = 20 * time.Millisecond
 	maxPullDelay = 2 * time.Second
@@ -133,7 +138,9 @@ func (m *Machine) advancePhase() {
 func (m *Machine) continuesCheck() bool {
 	awaitsDelivery := m.config.HoldsCredentials || !m.expiredTimers[TimerDelivery]
 	// An empty database has no reason to believe that it is complete while its server is not.
-	hasIncompleteServer := m.hasSource(func(s *source) bool { return s.contact == contactDelivered || s.previousRound.sawUnavailable })
+	hasIncompleteServer := m.hasSource(func(s *source) bool {
+		return s.contact == contactDelivered && s.isReachable() || s.previousRound.sawUnavailable
+	})
 	return m.hasContact(contactUnknown) || m.hasContact(contactEstablished) && awaitsDelivery || m.isEmpty && hasIncompleteServer
 }
 
@@ -187,14 +194,28 @@ func (Started) apply(m *Machine) {
 	}
 }
 
-func (e Evidence) apply(m *Machine) {
+// needsFirstCatchUp tells whether e shows documents that a database which never caught up may lack.
+func (m *Machine) needsFirstCatchUp(e Evidence) bool {
 	// A hub that ran before it had a link is not empty: it holds credentials of its own.
-	lacksCredentials := m.config.HoldsCredentials && !m.hasCaughtUp && e.DocumentCount > e.LocalDocumentCount
+	if !m.isEmpty && (m.hasCaughtUp || !m.config.HoldsCredentials) {
+		return false
+	}
+	// The first hub of a new fleet keeps serving when the second returns its own documents to it.
+	switch isServingHub := m.config.Role == RoleHub && m.phase == phaseServing; {
+	case isServingHub && m.config.HoldsCredentials:
+		return e.DocumentCount > e.LocalDocumentCount+newHubRecordCount
+	case isServingHub || !m.isEmpty:
+		return e.DocumentCount > e.LocalDocumentCount
+	}
+	return e.DocumentCount > 0
+}
+
+func (e Evidence) apply(m *Machine) {
 	switch {
 	case e.IsRolledBack:
 		m.hasLostData = true
 		m.beginRecovery(RecordRollback{})
-	case m.phase != phaseAwaitingDepots && (m.isEmpty && e.DocumentCount > 0 || lacksCredentials):
+	case m.phase != phaseAwaitingDepots && m.needsFirstCatchUp(e):
 		m.beginRecovery(StoreRecovery{})
 	}
 }
@@ -203,12 +224,12 @@ func (e Answered) apply(m *Machine) {
 	e.Evidence.apply(m)
 	s := m.sources[e.Source]
 	s.contact, s.hasAnswered, s.isFollowing, s.failureReason = contactEstablished, true, false, ""
-	s.round.sawHello, s.previousRound = true, round{}
+	s.round.sawSession, s.previousRound = true, round{}
 }
 
 func (e Delivered) apply(m *Machine) {
 	s := m.sources[e.Source]
-	s.contact, s.round, s.isFollowing = contactDelivered, round{}, s.isFollowing || e.IsContinuous
+	s.contact, s.round, s.isFollowing = contactDelivered, round{sawSession: true}, s.isFollowing || e.IsContinuous
 	switch {
 	case e.IsShared && m.phase == phaseRecovering:
 	case e.Coverage == nil:
@@ -224,6 +245,10 @@ func (e Failed) apply(m *Machine) {
 	s := m.sources[e.Source]
 	s.isFollowing, s.failureReason = false, e.Reason
 	switch e.Cause {
+	case CauseReset:
+		s.round.sawReset = true
+	case CauseInterrupted:
+		s.round.sawSession = true
 	case CauseUnready:
 		s.round.sawUnready = true
 	case CauseUnavailable:
@@ -240,9 +265,10 @@ func (e RoundEnded) apply(m *Machine) {
 	ended := s.round
 	s.round, s.previousRound = round{}, ended
 	if ended.denialReason != "" && !e.IsPartial && !m.isFollowing() {
-		m.setBlock(ended.denialReason)
-		// A depot may lack the grant on the credentials, and still serve its own admin.
-		if m.isEmpty && !m.config.HoldsCredentials && m.phase != phaseRecovering {
+		// A node may lack the grant on the credentials. If it never received one, none can be revoked.
+		if !m.isEmpty || m.phase == phaseRecovering || m.phase == phaseAwaitingDepots {
+			m.setBlock(ended.denialReason)
+		} else if !m.config.HoldsCredentials {
 			m.beginRecovery(StoreRecovery{})
 		}
 	}
@@ -250,13 +276,16 @@ func (e RoundEnded) apply(m *Machine) {
 	if ended.sawUnavailable && m.isEmpty && m.config.HoldsCredentials && m.phase == phaseServing {
 		m.phase = phaseChecking
 	}
-	wasInterrupted, timer := ended.sawHello, TimerDelivery
+	if ended.sawReset {
+		s.resetRoundCount++
+	}
+	wasInterrupted, timer := ended.sawSession || ended.sawReset && s.resetRoundCount <= maxResetRetries, TimerDelivery
 	if m.isEmpty || m.config.HoldsCredentials && wasInterrupted {
 		timer = TimerRetry
 	}
 	switch {
 	case (wasInterrupted || ended.sawUnready) && m.phase == phaseChecking && !m.expiredTimers[timer]:
-	case e.IsPartial && !s.hasAnswered: // No server has offered the other channels.
+	case e.IsPartial && !s.hasAnswered && !ended.sawSession: // No server has offered the other channels.
 		s.contact, s.isComplete = contactDelivered, true
 	default:
 		s.markUnreachable()

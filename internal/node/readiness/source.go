@@ -20,6 +20,8 @@ type source struct {
 	failureReason            string
 	// round describes the running pass over the servers, and previousRound the one before it.
 	round, previousRound round
+	// resetRoundCount is the number of rounds that have seen CauseReset.
+	resetRoundCount int
 
 	// isComplete tells that a complete server has delivered. coverages holds what incomplete ones
 	// announced before they did, by name.
@@ -32,8 +34,8 @@ type source struct {
 }
 
 type round struct {
-	sawHello, sawUnready, sawUnavailable bool
-	denialReason                         string
+	sawSession, sawReset, sawUnready, sawUnavailable bool
+	denialReason                                     string
 }
 
 func (s *source) markUnreachable() {
@@ -43,6 +45,11 @@ func (s *source) markUnreachable() {
 }
 
 func (s *source) isIncomplete() bool { return !s.isComplete && len(s.coverages) > 0 }
+
+// isReachable tells whether a server has responded in the running round or the one before it.
+func (s *source) isReachable() bool {
+	return s.round.sawSession || s.previousRound.sawSession || s.previousRound.sawUnready
+}
 
 func (s *source) mayBeWaiting() bool {
 	return s.round.sawUnready || s.previousRound.sawUnready || s.contact == contactDelivered && !s.isComplete

@@ -109,8 +109,7 @@ func (m *Machine) chooseAdmission() Admission {
 
 func (m *Machine) isUp() bool {
 	if m.phase == phaseServing {
-		// A depot that never received a credential has no clients to turn away.
-		return m.blockReason == "" || m.config.Role == RoleDepot && m.isEmpty
+		return m.blockReason == ""
 	}
 	isTrying := m.hasContact(contactEstablished) || m.hasContact(contactUnknown) && !m.config.IsManual
 	return m.config.Role == RoleTablet && !isTrying
@@ -129,7 +128,7 @@ func (m *Machine) explainRefusal() string {
 	case m.isCopy:
 		return "was copied, and has not reached a server since"
 	case m.chooseAdmission() == AdmitKnown:
-		return "has not caught up since it was created"
+		return "has not caught up since it was created" + m.explainWait()
 	}
 	return ""
 }
