@@ -1,6 +1,6 @@
 # Where the HTTP API departs from CouchDB
 
-PouchDB 9.0.0's integration suite ran against Coppice and CouchDB 3.3.1. `docs/compatibility.md` has the counts and every
+PouchDB 9.0.0's integration suite ran against Coppice and CouchDB 3.3.1. The [last section](#pouchdbs-integration-suite) has the counts and every
 exception. These are the decisions behind them.
 
 | Finding | Decision |
@@ -53,3 +53,24 @@ Left as they are:
 
 Two wrong guesses: answering 400 or 413 before a large request body has been read does not break CouchDB's replicator, and
 it requests one revision per `open_revs`, so 2,000 leaves make no long URL.
+
+## PouchDB's integration suite
+
+The suite is `tests/integration` at the parent commit of PouchDB's tag 9.0.0, run with the npm release, `SERVER=couchdb-master`
+and `COUCH_HOST` on loopback. The nine tests that address other hosts or ports are left out. That leaves 1,124 test cases with an
+`http` adapter, counting each pair of adapters.
+
+| Server | Pass | Need server-side JavaScript | Other failures |
+|---|---|---|---|
+| Coppice | 1,069 | 41 | 14 |
+| CouchDB 3.3.1 | 1,122 | 0 | 2 (`5857 - GET ... latest=true`, which Coppice passes) |
+
+| Reason | Cases | Tests |
+|---|---|---|
+| `validate_doc_update` is not implemented | 16 | `#2935 new_edits=false with single unauthorized`; `#2268 dont stop replication if` (three tests); `#3171 ... error message` (two); `#3070 Doc IDs with validate_doc_update errors`; `#3270 triggers "denied" events` (three) |
+| JavaScript filters are not implemented | 13 | `Changes limit and filter`; `Changes with shorthand function name`; `Changes filter`; `#3606` with a filtered ddoc (two); `#3543`; `#3578` (two) |
+| Views are not implemented | 12 | `Basic views`; `Concurrent queries` (not run: its failure aborts the file); `Changes limit and view instead of filter`; `#3609`; `#3606 - live repl with view`; `Test _conflicts key`; `doc count after multiple replications`; `test docs with reserved javascript ids` |
+| Only leaves have bodies, as in CouchDB after a compaction | 8 | `Retrieve old revision`; `Get revisions of removed doc`; `Test opts.revs=true with rev other than winning`; `Test getAttachment with specific rev`; `Test getAttachment with diff revs and content`; `#2818 - revisions keep attachments (no compaction)`; `Compaction removes non-leaf revs (#2807)` and its `pt 3` |
+| A local document with attachments is refused; CouchDB accepts it and discards them | 4 | `Test getAttachment for _local doc` (three); `Test attachments:true for _local doc` |
+| An unknown member of an attachment is refused in a new edit; CouchDB discards it | 1 | `#3881 filter extraneous keys from _attachments` |
+| Intermittent, and opens only local databases | 1 | `should emit closed even when destroyed (async #2)`, which passed in two of four runs |
