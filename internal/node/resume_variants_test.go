@@ -2,12 +2,14 @@ package node_test
 
 import (
 	"encoding/base64"
+	"fmt"
 	"slices"
 	"strconv"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -124,4 +126,20 @@ func TestSyncReturnsWhileLargeDocumentKeepsChanging(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLongChannelListLeavesRoomForDocuments(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		channels := slices.Clone(crewChannels)
+		for range 1000 {
+			channels = append(channels, fmt.Sprintf("c-%x", f.drawBytes(8)))
+		}
+		f.grants["wide"] = store.Access{Name: "wide", Read: channels, Write: channels}
+		f.tablet = f.add("wide", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: channels, Token: "wide", Manual: true})
+		f.writeDocuments(f.hub, 100, 800, 0)
+		f.writeDocuments(f.tablet, 100, 800, 0)
+		f.useSlowLink(connectionBudgetBytes)
+		f.tablet.sync()
+		f.requireConverged()
+	})
 }

@@ -97,7 +97,7 @@ func (m *Hello) transcode(c *codec) {
 	c.transcodeVarint(&m.DocumentCount)
 	c.transcodeVarint(&m.CodebookSlotCount)
 	hasCoverage := m.Coverage != nil
-	bits := c.transcodeBits(uint64(m.Capabilities)<<capabilityShift, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed, &hasCoverage)
+	bits := c.transcodeBits(uint64(m.Capabilities)<<capabilityShift, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed, &hasCoverage, &m.SendsRequested)
 	if c.decoding {
 		m.Capabilities = Capabilities(bits >> capabilityShift)
 	}

@@ -46,6 +46,8 @@ type Hello struct {
 	RolledBack bool
 	// Resumed tells that the client's previous session was interrupted, and asks for small units of work.
 	Resumed bool
+	// SendsRequested, from a server under CapabilityResume, replaces SentChannels with the client's RequestedChannels.
+	SendsRequested bool
 
 	// RequestedChannels is what the client pulls.
 	RequestedChannels []string

@@ -80,6 +80,9 @@ func (s *session) acceptHello(message protocol.Message) error {
 	if getCurrentEpoch(peer) == getCurrentEpoch(s.local) {
 		return fmt.Errorf("database %q cannot sync with itself", s.database.Name())
 	}
+	if s.isClient && peer.SendsRequested {
+		peer.SentChannels = s.local.RequestedChannels
+	}
 	peer.RequestedChannels = normalizeChannels(peer.RequestedChannels)
 	peer.SentChannels = normalizeChannels(peer.SentChannels)
 	peer.HeldChannels = normalizeChannels(peer.HeldChannels)
@@ -119,7 +122,12 @@ func (s *session) answerHello() error {
 		return err
 	}
 	s.startNotices()
-	return s.connection.writeMessage(local)
+	hello := *local
+	// Repeating a long list could use up a short connection.
+	if s.isResumed = peer.Resumed && s.canResume(); s.isResumed && len(hello.SentChannels) > 0 && slices.Equal(hello.SentChannels, peer.RequestedChannels) {
+		hello.SendsRequested, hello.SentChannels = true, []string{}
+	}
+	return s.connection.writeMessage(&hello)
 }
 
 // hasCapability tells whether both sides announced capability. The session must be established.

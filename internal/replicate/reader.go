@@ -26,9 +26,6 @@ func (s *session) readMessages(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("sync handshake: %w", err)
 	}
-	if !s.isClient {
-		s.isResumed = s.peer.Resumed && s.canResume()
-	}
 	s.selectInitialBacklog()
 	close(s.established)
 	r := &reader{session: s}
