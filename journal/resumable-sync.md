@@ -100,3 +100,26 @@ Real processes with TLS and a reset every 5 to 20 s, one run each. None of these
   document (40 tablets). Staying while the catch-up advances (621bc12) takes 0.18 MB and 634 bytes (20 tablets); a clean link takes 540.
 - **The push's percentage lagged,** 28% after 44% of the bytes, because each reset loses the receiver's last report. Counting
   all that left the total between two sessions as done then reported 13,000 pushed documents for at most 500 edits. Only those that were sent count now.
+
+## Found by review
+
+Each was found by reading. The tests are in `internal/node/resume_variants_test.go`.
+
+- **A document lost for good.** A download was interrupted, and the channel's grant was suspended for one session. The server
+  answered "absent", the document left the checkpoint, and the channel's position stayed. With the grant restored, the tablet
+  reported `caught_up` without it.
+- **A deadlock above 2,048 downloads.** The receiver answered no page until downloads finished, and the sender held back
+  chunks until its page was answered.
+- **Two snapshots under one key.** Peers with full access share a namespace. Two that sent different states of one large
+  document at once overwrote each other's chunks on every attempt, and neither state arrived. The key is now chosen at the
+  first write, under a lock.
+- **`Sync` never returned** while a large document changed once per connection. The client now follows what was in transfer
+  when the feed first ended. A pulled document is done once a state read during the call is merged; a pushed one, once the
+  server's next basis covers a summary read during the call. That needs no new message. It does not cover a pushed document
+  whose basis is a sketch, nor more changing documents than a resumed acknowledgement lists.
+- **Unbounded memory.** Every session held up to seven whole snapshots, and any reader could stage an oversized basis.
+- **1,000 random channel names** took 9 KB in each `Hello`, and no document fitted in 32 KB. The server no longer repeats
+  them. 10,000 sequential names fit; a list that compresses to about 18 KB still does not.
+
+Pulling 20,000 branches takes 2.3 s against 1.7 s on d3e9d77 (one run each). Fetching their bodies without snapshots on a
+clean link did not help: 2.6 s, and 14.0 MB instead of 12.9 MB.
