@@ -72,3 +72,6 @@ Four exceptions in these seeds were then undone one at a time.
 | Any hidden document counts as live | 4 of 14 seeds fail, because the 30-day retention is intended | On a tablet, only one that it has edited |
 | 2 MiB of engine files in place of 1 MiB of overhead | Preallocated and recycled logs alone exceed 1.3 MB | Both bounds, the smaller one without the logs |
 | A tablet's errors in the random steps | No seed fails | Removed |
+
+About one seed in 200 still fails the bound of 2 MiB: a depot had 2.5 MB of logs. Only the memtable size limits them.
+The bound stays, because it is not known why that depot logged so much.

@@ -3,7 +3,6 @@ package simulation
 import (
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -29,8 +28,10 @@ const (
 	videoBytes = 5_000_000
 
 	churnRoundCount, churnEditCount, churnDocumentCount = 3, 45, 8
-	// maxUnusedBytes covers codebooks and the downloads that a failover abandoned, and maxEngineBytes the log and the tables.
-	maxUnusedBytes, maxEngineBytes = 2 * photoBytes, 2 << 20
+	// maxUnusedBytes covers codebooks and the downloads that a failover abandoned. maxOverheadBytes also covers the engine's files but its logs.
+	maxUnusedBytes, maxOverheadBytes = 2 * photoBytes, 1 << 20
+	// maxEngineBytes includes the logs, which are preallocated and recycled whatever the database holds.
+	maxEngineBytes = 2 << 20
 )
 
 // makeDisksSmall replaces the sizes of c.
@@ -40,8 +41,20 @@ func (c *configuration) makeDisksSmall() {
 	c.DocumentCount, c.StepCount = tabletDiskBytes/photoBytes, min(c.StepCount, 40)
 	c.Network.WindowBytes, c.Tuning.FrameBytes = max(c.Network.WindowBytes, 64<<10), 0
 	delete(c.ActionWeights, "compact")
-	// A stock peer could branch from the revision with the video, which the tablet can never hold.
-	maps.DeleteFunc(c.ActionWeights, func(name string, _ int) bool { return strings.HasPrefix(name, "import ") })
+}
+
+// pickImportableRevision is pickShownRevision, but replaces a revision that has a photo or the video of a
+// diskWorkload by its nearest ancestor without one. Those files exceed every disk, so no fleet could converge on them.
+func (f *fleet) pickImportableRevision(d *document, random *rand.Rand) *model.Revision {
+	isWorkloadFile := func(attachment model.Attachment) bool {
+		length := len(f.blobs.contents[attachment.SHA256])
+		return length == photoBytes || length == videoBytes
+	}
+	revision := f.pickShownRevision(d, random)
+	for f.configuration.HasSmallDisks && revision != nil && slices.ContainsFunc(revision.Attachments, isWorkloadFile) {
+		revision = revision.Parent
+	}
+	return revision
 }
 
 // limitDisk returns the file system of a new process of r.
@@ -67,10 +80,11 @@ type diskWorkload struct {
 	ownChannels, foreignChannels []string
 	unusedPhotos                 [][32]byte
 	random                       *rand.Rand
+	hasTabletEdit                map[*document]bool
 }
 
 func (f *fleet) checkSmallDisks(random *rand.Rand) {
-	w := &diskWorkload{fleet: f, hub: f.replicas[0], tablet: f.listReplicas(node.RoleTablet)[0], random: random}
+	w := &diskWorkload{fleet: f, hub: f.replicas[0], tablet: f.listReplicas(node.RoleTablet)[0], random: random, hasTabletEdit: map[*document]bool{}}
 	w.unusedPhotos = f.blobs.addDistinctBlobs(photoBytes, random)
 	video := drawBytes(random, videoBytes)
 	f.blobs.contents[sha256.Sum256(video)] = video
@@ -91,12 +105,6 @@ func (f *fleet) checkSmallDisks(random *rand.Rand) {
 		f.waitUntilConverged()
 	}
 	w.checkDiskUse()
-	// The concurrent writes of the random steps may exceed the tablet's disk.
-	w.tablet.isDiskFilled.Store(true)
-	w.tablet.runUntilSuccess("run", func(p *process) bool {
-		p.hasDiskFault.Store(true)
-		return true
-	})
 }
 
 func (w *diskWorkload) takePhoto() []model.Attachment {
@@ -112,6 +120,7 @@ func (w *diskWorkload) tryEdit(p *process, d *document, channels []string, attac
 	}
 	edit.content, edit.keepsAttachments = w.drawContent(w.random, channels, channels == nil), false
 	edit.content.Attachments = attachments
+	w.hasTabletEdit[d] = w.hasTabletEdit[d] || p.replica == w.tablet
 	return p.sendWrites(edit)
 }
 
@@ -213,7 +222,7 @@ func (w *diskWorkload) checkDiskUse() {
 		w.waitUntil(r, "free the attachments that it no longer needs", func(p *process) bool {
 			liveBytes := int64(0)
 			for _, d := range w.documents {
-				if o := p.observeDocument(d); o != nil && o.leaves == nil && (w.configuration.HubCount == 1 || w.configuration.HasBaseProtocolNodes) {
+				if o := p.observeDocument(d); o != nil && o.leaves == nil && w.mayRetainDocument(r, d) {
 					liveBytes += p.countRetainedBytes(d)
 				} else if o != nil {
 					for _, leaf := range o.leaves {
@@ -226,13 +235,30 @@ func (w *diskWorkload) checkDiskUse() {
 			p.logEvent("uses %d bytes, %d for attachments; reports %d; %d are live", usedBytes, blobBytes, reportedBytes, liveBytes)
 			// The ballast may have half the size of the attachments.
 			return blobBytes <= liveBytes+maxUnusedBytes && usedBytes <= blobBytes*3/2+maxEngineBytes &&
+				usedBytes-p.measureLogBytes() <= liveBytes*3/2+maxOverheadBytes &&
 				reportedBytes <= blobBytes && blobBytes-reportedBytes < photoBytes
 		})
 	}
 }
 
-// countRetainedBytes returns the size of the attachments of a hidden document, which a node may keep
-// for a restore, unless it knows of two hubs.
+func (p *process) measureLogBytes() (byteCount int64) {
+	const directory = dataDirectory + "/documents/"
+	names, _ := p.disk.Memory().List(directory) // An error only makes the bound stricter.
+	for _, name := range names {
+		if info, err := p.disk.Memory().Stat(directory + name); err == nil && strings.HasSuffix(name, ".log") {
+			byteCount += info.Size()
+		}
+	}
+	return byteCount
+}
+
+// mayRetainDocument reports whether store.OwnEditRetention can apply to d: r may have uploaded it, and no two
+// hubs confirm its removal. A depot cannot tell whether a tablet edited what it pushes.
+func (w *diskWorkload) mayRetainDocument(r *replica, d *document) bool {
+	return (w.hasTabletEdit[d] || r.role == node.RoleDepot) && (w.configuration.HubCount == 1 || w.configuration.HasBaseProtocolNodes)
+}
+
+// countRetainedBytes returns the size of the attachments of a hidden document.
 func (p *process) countRetainedBytes(d *document) (byteCount int64) {
 	if handle, err := p.getHandle(); err == nil {
 		// A dropped document is not found, and counts as 0.

@@ -29,7 +29,7 @@ func (p *process) addForeignRevision(d *document, parent *model.Revision, random
 
 func (p *process) importNewRevision(random *rand.Rand) {
 	d := p.fleet.pickDocument(random)
-	revision := p.fleet.pickShownRevision(d, random)
+	revision := p.fleet.pickImportableRevision(d, random)
 	for range 1 + random.IntN(3) {
 		revision = p.addForeignRevision(d, revision, random)
 	}
@@ -39,7 +39,7 @@ func (p *process) importNewRevision(random *rand.Rand) {
 // importOldRevision sends a revision that the fleet already has, and has probably superseded.
 func (p *process) importOldRevision(random *rand.Rand) {
 	d := p.fleet.pickDocument(random)
-	if revision := p.fleet.pickShownRevision(d, random); revision != nil {
+	if revision := p.fleet.pickImportableRevision(d, random); revision != nil {
 		p.importRevisions(d, random, revision)
 	}
 }
@@ -55,7 +55,7 @@ func (p *process) importManyBranches(random *rand.Rand) {
 	}
 	var revisions []*model.Revision
 	for range pickOne(random, 20, 40, 70) {
-		revisions = append(revisions, p.addForeignRevision(d, p.fleet.pickShownRevision(d, random), random))
+		revisions = append(revisions, p.addForeignRevision(d, p.fleet.pickImportableRevision(d, random), random))
 	}
 	p.importRevisions(d, random, revisions...)
 }
