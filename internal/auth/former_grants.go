@@ -47,7 +47,7 @@ func (a *Authenticator) ListFormerAccess(database string, current store.Access) 
 	if err != nil || len(stored.FormerGrants) == 0 || a.replica.isRevoked(current.Name, stored.EnrolledAt) {
 		return nil, err
 	}
-	if latest, _ := (&Principal{Name: current.Name, grants: stored.Grants}).Access(database); !reflect.DeepEqual(latest, current) {
+	if latest, _ := (&Principal{Name: current.Name, Role: stored.Role, grants: stored.Grants}).Access(database); !reflect.DeepEqual(latest, current) {
 		return nil, nil
 	}
 	var former []FormerAccess

@@ -11,11 +11,17 @@ import (
 )
 
 func TestReplacementKeepsFormerGrantsForALimitedTime(t *testing.T) {
+	for _, role := range []Role{RoleTablet, RoleDepot} {
+		t.Run(string(role), func(t *testing.T) { checkFormerGrants(t, role) })
+	}
+}
+
+func checkFormerGrants(t *testing.T, role Role) {
 	bubbletest.Run(t, func(t *testing.T) {
 		hub := openAuthenticator(t, Options{})
 		replace := func(channel string) store.Access {
 			grants := Grants{"orders": {Read: []string{channel}, Write: []string{channel}}}
-			issued, err := hub.Issue(IssueRequest{Credentials: []Credential{{Name: "tablet-1", Grants: grants}}, Replace: true})
+			issued, err := hub.Issue(IssueRequest{Credentials: []Credential{{Name: "tablet-1", Role: role, Grants: grants}}, Replace: true})
 			require.NoError(t, err)
 			access, _ := requireValidToken(t, hub, issued[0].Token).Access("orders")
 			return access
