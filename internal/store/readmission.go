@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 // A transfer that the write rules refuse may still be legitimate. This file reconsiders it, so
 // that an accepted transfer pays nothing.
 
-// WithFormerAccess returns a Handle whose Merge also accepts what one of the results of list
+// WithFormerAccess returns a Handle whose Merge and StageBodies also accept what one of the results of list
 // permits by itself. Those grants allow no read and no Write. list is called after a refusal, with no lock held.
 func (h *Handle) WithFormerAccess(list func() ([]Access, error)) *Handle {
 	extended := *h
@@ -46,6 +47,23 @@ func (h *Handle) readmit(batch MergeBatch, results []MergeResult) (err error) {
 		refused, err = lenient.mergeAgain(batch.Documents, refused, results)
 	}
 	return err
+}
+
+// tryFormerAccess runs operation with h and, while it returns ErrForbidden, with each former Access.
+func (h *Handle) tryFormerAccess(operation func(*Handle) error) error {
+	refusal := operation(h)
+	if !errors.Is(refusal, ErrForbidden) || h.listFormerAccess == nil {
+		return refusal
+	}
+	former, err := h.listFormerAccess()
+	for _, access := range former {
+		lenient := *h
+		lenient.replaceWriteRules(access)
+		if err := operation(&lenient); !errors.Is(err, ErrForbidden) {
+			return err
+		}
+	}
+	return cmp.Or(err, refusal)
 }
 
 // replaceWriteRules makes the write rules use access. h stays untrusted, and keeps its name.

@@ -61,3 +61,12 @@ func TestWideDocumentOmitsASupersededChannel(t *testing.T) {
 	tablet.reopen()
 	requireEqual(t, "digest", scanAll(t, tablet.Handle, "")[0].Digest, scanAll(t, hub.Handle, "")[0].Digest)
 }
+
+func TestFormerGrantsAllowStagedBodies(t *testing.T) {
+	hub := newFixture(t)
+	server := hub.db.WithAccess(buildAccess("new")).WithFormerAccess(func() ([]Access, error) { return []Access{buildAccess("old")}, nil })
+	for channel, expected := range map[string]error{"old": nil, "other": ErrForbidden} {
+		revision := hub.put(channel, "1", channel)
+		require.ErrorIs(t, server.StageBodies(channel, []StagedBody{{Revision: revision, Body: []byte("{}")}}), expected)
+	}
+}

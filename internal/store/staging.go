@@ -51,6 +51,10 @@ func decodeStaged(value []byte) (stagedAt time.Time, body []byte, err error) {
 // StageBodies durably keeps bodies for a later Merge of id by a Handle with the same Access.Name.
 // Merge deletes the bodies that it uses, and Compact expires the others.
 func (h *Handle) StageBodies(id string, bodies []StagedBody) error {
+	return h.tryFormerAccess(func(h *Handle) error { return h.storeStagedBodies(id, bodies) })
+}
+
+func (h *Handle) storeStagedBodies(id string, bodies []StagedBody) error {
 	if err := document.ValidateID(id); err != nil {
 		return err
 	}
