@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -125,7 +126,7 @@ func (l *link) requestRenewal(ctx context.Context, token string) (renewed string
 func (l *link) callServers(ctx context.Context, call func(ctx context.Context, serverURL string) error) error {
 	return l.node.runOnline(ctx, func(ctx context.Context) error {
 		var failures []error
-		for _, serverURL := range slices.Concat(l.settings.Upstreams, l.settings.Peers) {
+		for _, serverURL := range l.listServerURLs() {
 			attempt, cancel := context.WithTimeout(ctx, renewalTimeout)
 			failure := call(attempt, serverURL)
 			cancel()
@@ -136,6 +137,15 @@ func (l *link) callServers(ctx context.Context, call func(ctx context.Context, s
 		}
 		return errors.Join(failures...)
 	})
+}
+
+// listServerURLs starts with the server of the latest session, because those before it may not answer.
+func (l *link) listServerURLs() []string {
+	serverURLs := slices.Concat(l.settings.Upstreams, l.settings.Peers)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	index := max(0, slices.IndexFunc(serverURLs, func(serverURL string) bool { return remote.RedactURL(serverURL) == l.groups[0].server }))
+	return slices.Concat(serverURLs[index:], serverURLs[:index])
 }
 
 // ForwardRenewal has the servers from which this node gets its revocations renew the token of
