@@ -53,7 +53,7 @@ var actions = []action{
 	{name: "take backup", weight: 2, seedPercent: 15, runOnProcess: (*process).takeBackup},
 	{name: "use old disk", weight: 2, seedPercent: 50, runOnProcess: (*process).useOldDisk},
 	{name: "use empty disk", weight: 1, seedPercent: 20, runOnProcess: (*process).useEmptyDisk},
-	{name: "watch upload to empty hub", weight: 2, seedPercent: 40, runOnProcess: (*process).watchUploadToEmptyHub},
+	{name: "watch upload to empty hub", weight: 3, seedPercent: 80, runOnProcess: (*process).watchUploadToEmptyHub},
 	{name: "use cloned disk", weight: 1, seedPercent: 20, runOnProcess: (*process).useClonedDisk},
 
 	{name: "partition", weight: 2, seedPercent: 50, runOnFleet: (*fleet).partitionNetwork},

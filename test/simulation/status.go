@@ -1,12 +1,14 @@
 package simulation
 
 import (
-	"math"
+	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/model"
@@ -42,7 +44,7 @@ func (p *process) checkPendingEdits(isUnsent func(*document, *model.Revision) bo
 	}
 }
 
-// watchUploadToEmptyHub empties the only server's disk. Once the new disk has acknowledged anything,
+// watchUploadToEmptyHub empties the only server's disk. Once the new disk has subscribed,
 // the acknowledgements of the old one must no longer count.
 func (p *process) watchUploadToEmptyHub(random *rand.Rand) {
 	f := p.fleet
@@ -50,34 +52,40 @@ func (p *process) watchUploadToEmptyHub(random *rand.Rand) {
 	if f.configuration.HubCount+f.configuration.DepotCount > 1 || previous == nil || p.role != node.RoleTablet {
 		return
 	}
+	p.syncOnce(random)
 	previous.useEmptyDisk(random)
-	var hub *process
-	changedCount := int64(math.MaxInt64)
-	for range 600 {
-		if !p.sleep(50 * time.Millisecond) {
+	hub := f.replicas[0].getProcess()
+	for attempt := 0; hub == nil || hub == previous; attempt++ {
+		if attempt == 600 || !p.sleep(50*time.Millisecond) {
 			return
 		}
-		current := f.replicas[0].getProcess()
-		isConnected := hub == nil && current != nil && current != previous && current.findDevice(p.name).Connected
-		status, err := p.node.SyncStatus(databaseName)
-		switch {
-		case err != nil || hub != nil && hub != current:
-			return
-		case isConnected:
-			hub, changedCount = current, status.Progress.Push.Changed
-		case status.Progress.Push.Changed > changedCount:
-			f.withLock(func() { f.counters["status after a lost disk"]++ })
-			p.checkPendingEdits(func(d *document, revision *model.Revision) (isUnsent bool) {
-				if hub.beginTask() {
-					defer hub.tasks.Done()
-					o := hub.observeDocument(d)
-					f.withLock(func() { isUnsent = o != nil && !o.leaves.Covers(revision) && !p.mayHaveDropped(d) })
-				}
-				return isUnsent
-			})
-			return
-		}
+		hub = f.replicas[0].getProcess()
 	}
+	isUnsent := func(d *document, revision *model.Revision) (isUnsent bool) {
+		if hub.beginTask() {
+			defer hub.tasks.Done()
+			o := hub.observeDocument(d)
+			f.withLock(func() { isUnsent = o != nil && !o.leaves.Covers(revision) && !p.mayHaveDropped(d) })
+		}
+		return isUnsent
+	}
+	// The check has its own goroutine, because it may wait for the disk and the callback must not block.
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	startCheck := sync.OnceFunc(func() {
+		checks.Go(func() {
+			f.countEvent("status after a lost disk")
+			p.checkPendingEdits(isUnsent)
+		})
+	})
+	ctx, cancel := context.WithTimeout(p.lifetime, 30*time.Second)
+	defer cancel()
+	_, _ = p.node.Sync(ctx, databaseName, func(progress replicate.Progress) { // Any fault may fail the sync.
+		// Both follow the server's Subscribe.
+		if progress.Pull.Settled || progress.Push.Total > 0 {
+			startCheck()
+		}
+	})
 }
 
 // findDevice returns the process's record of a client, or the zero Device.
