@@ -37,6 +37,9 @@ epochs. The first version discarded every record without a URL; 2 of 1,000 simul
 backlog for a synced peer. The second let a clone inherit its source's URL, which failed 1 of 900 seeds. Another seed
 found a device whose set-aside count stayed above 0 while it was caught up.
 
+The simulation's first check of a lost disk waited for an acknowledgement, by which time the upload was over: with the
+fix reverted it failed none of 800 seeds. It now runs right after the server subscribes, and fails 13 of 2,000.
+
 ## Refusals behind a depot
 
 Withholding the depot's acknowledgement until a hub has the edit would be exact, but no tablet would catch up while its
