@@ -18,7 +18,7 @@ Creation is always allowed, although the id may exist elsewhere: the result is a
 
 ## An old disk that reaches nobody
 
-Nothing inside the directory can tell, but a file's change time cannot be copied. The inode number was rejected: a file system reuses it after the old directory is deleted, and FAT has none that lasts.
+Nothing inside the directory can tell, but a file's change time cannot be copied. The inode number was rejected: a file system reuses it after the old directory is deleted, and FAT has none that lasts. `chmod -R` and `chown -R` also set the change time, so Linux uses the creation time where the file system has one.
 
 The evidence says "copied", not "old". A tablet that was provisioned from an image, or moved to a new card, looks the same.
 

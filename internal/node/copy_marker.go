@@ -11,8 +11,8 @@ import (
 )
 
 // A tablet that reaches nobody has one sign that its disk may be old: its files are copies. No tool
-// that copies files can set a file's change time, so each linked database stores that of a file
-// that is never written again.
+// that copies files can set a file's creation or change time, so each linked database stores that of
+// a file that is never written again.
 const (
 	copyMarkerFileName = "copy-marker"
 	markerTimeKey      = "link/marker-time"
