@@ -268,7 +268,7 @@ func (e RoundEnded) apply(m *Machine) {
 		// A node may lack the grant on the credentials. If it never received one, none can be revoked.
 		if !m.isEmpty || m.phase == phaseRecovering || m.phase == phaseAwaitingDepots {
 			m.setBlock(ended.denialReason)
-		} else if !m.config.HoldsCredentials {
+		} else if !m.config.HoldsCredentials && !m.hasCaughtUp {
 			m.beginRecovery(StoreRecovery{})
 		}
 	}
