@@ -72,13 +72,17 @@ func newStatusCommand(g *globalOptions) *cobra.Command {
 			}
 			statuses = append(statuses, status)
 		}
-		var storage damageStatus
-		if err := c.DoJSON(ctx, http.MethodGet, "/_status", nil, &storage); err != nil {
+		var server struct {
+			damageStatus
+			Auth *node.AuthStatus `json:"auth"`
+		}
+		if err := c.DoJSON(ctx, http.MethodGet, "/_status", nil, &server); err != nil {
 			return err
 		}
-		return g.printResult(g.command, map[string]any{"url": c.URL(), "databases": statuses, "damage": storage.Damage}, func(w io.Writer) {
+		return g.printResult(g.command, map[string]any{"url": c.URL(), "databases": statuses, "damage": server.Damage, "auth": server.Auth}, func(w io.Writer) {
 			fmt.Fprintf(w, "Server %s\n", c.URL())
-			printDamage(w, storage.Damage)
+			printDamage(w, server.Damage)
+			printAuthStatus(w, server.Auth)
 			for _, status := range statuses {
 				fmt.Fprintf(w, "\nDatabase %s\n", status.Database)
 				printTable(w, status.listRows())
@@ -87,6 +91,21 @@ func newStatusCommand(g *globalOptions) *cobra.Command {
 	})
 	command.Flags().DurationVar(&waitTimeout, "wait", 0, "first wait up to this long, such as 30s, for the node to start and be ready")
 	return command
+}
+
+func printAuthStatus(w io.Writer, status *node.AuthStatus) {
+	if status == nil {
+		return
+	}
+	rows := [][]any{
+		{"  server", cmp.Or(status.Server, "none reached yet")},
+		{"  lag", (time.Duration(status.LagSeconds) * time.Second).String()},
+	}
+	if status.Refusal != "" {
+		rows = append(rows, []any{"  refusing credentials", status.Refusal})
+	}
+	fmt.Fprintf(w, "\nRevocations, through the link of %s\n", status.Source)
+	printTable(w, rows)
 }
 
 // waitUntilReady polls GET /_up while the node is unavailable. A zero timeout skips it.

@@ -13,6 +13,8 @@ import (
 func TestEmptyPeerWithoutALinkDoesNotBlockAHealthyHub(t *testing.T) {
 	t.Parallel()
 	f := startSecuredFleet(t)
+	f.waitForLeaves(f.hub1, "order-1", f.putDocument(f.hub2, "order-1", "", "open", "crew-1"))
+	f.runOn(f.hub1, "", "sync", databaseName)
 	require.NoError(t, f.hub1.WaitUntilReady(t.Context()))
 	require.NoError(t, f.hub2.Kill())
 	f.hub2.Config.Data, f.hub2.Config.Links = f.hub2.Config.Data+"-empty", nil
@@ -22,6 +24,17 @@ func TestEmptyPeerWithoutALinkDoesNotBlockAHealthyHub(t *testing.T) {
 	// After a restart, hub-1 is ready only once the peer has rejected its request for _auth.
 	require.NoError(t, f.hub1.Restart(t.Context()))
 	f.waitForLogin(f.hub1, client.Options{Token: f.readToken(f.tablet1)}, 0)
+}
+
+func TestStatusCommandExplainsRefusedCredentials(t *testing.T) {
+	t.Parallel()
+	f := startSecuredFleet(t)
+	f.waitForLogin(f.depot, client.Options{Token: f.readToken(f.tablet1)}, 0)
+	f.runOn(f.hub1, "", "credential", "revoke", "depot-1")
+	f.waitForLogin(f.depot, client.Options{Token: f.readToken(f.tablet1)}, http.StatusServiceUnavailable)
+	if output := f.runOn(f.depot, "", "status"); !strings.Contains(output, "  lag") || !strings.Contains(output, "refusing credentials") {
+		t.Errorf("status = %q, expected the lag and the refusal", output)
+	}
 }
 
 // The default role is hub, and a hub asks its upstream for _auth.
