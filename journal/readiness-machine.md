@@ -46,6 +46,17 @@ Those have the mirror fault: a hub kept pulling `_auth` from a revoked hub that 
 - A depot that held some channels ended a recovery even though the session with the hub had only been interrupted. The rule came from d3e9d77; a simulated link that keeps breaking found it.
 - Two empty hubs served 404s 0.5 s after their start: the first had found nobody before the second was listening. They now stop at the first answer, but serve until then.
 
+## Found in review
+
+| Fault | Rule now |
+|---|---|
+| A connection that broke before the `Hello` counted as "reaches nobody", so an old depot served 1 of 301 documents | An accepted session is retried like any broken one. An earlier reset gets three retries, because a proxy whose server is down looks the same |
+| The first hub of a new fleet answered 503 again when the second showed it its own documents | A hub that already serves recovers only if the other holds more documents than it does, apart from two signing keys. Counts are a heuristic: an empty hub that wrote more than the fleet holds keeps serving during its catch-up |
+| An empty hub waited for ever for an empty peer that had delivered and then stopped | It waits only while the peer is reachable |
+| An empty peer without a link answered 401, and the only healthy hub refused the fleet | A peer that lacks a key which this hub holds is behind, and blocks nothing |
+| A hub's token expired during its peer's outage, since only the peer renewed it | The hub signs its own renewal after half of the lifetime |
+| A node with the default role and a tablet's token was never up | A rejection blocks only a node that has received credentials, or ran before it had a link |
+
 ## Left open
 
 An unmarked old disk that reaches nobody serves, and then counts as complete. So does a hub of d3e9d77.

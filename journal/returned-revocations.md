@@ -32,4 +32,8 @@ The copy of `_auth` in memory remembered the sequence that it had applied. A rep
 
 ## Left open
 
-A withdrawal cannot be verified if its key is newer than the backup. The hub logs the record, for the operator to repeat. Revocations by d3e9d77 have no signature.
+A withdrawal cannot be verified if its key is newer than the backup. The hub logs the record, for the operator to repeat. Revocations by d3e9d77 have no signature until an upgraded hub starts and signs them.
+
+## Found in review
+
+A token is valid without its credential's record, but `--replace` revoked only if the record was active. After a restore, replacing a credential issued since the backup left the old token valid. A replacement now always writes a revocation.
