@@ -1,8 +1,9 @@
 GO ?= go
 TEST_FLAGS ?=
 SEED_COUNT ?= 2000
+FUZZ_TIME ?= 20000x
 
-.PHONY: build test simulate interop test-upgrade lint release clean
+.PHONY: build test simulate interop test-upgrade test-blackbox test-disk-use fuzz lint release clean
 
 # Builds the static binary ./coppice.
 build:
@@ -27,6 +28,21 @@ interop:
 # Syncs with the previous release, built from the git history, and upgrades a fleet from it.
 test-upgrade:
 	$(GO) test -tags upgrade -count=1 $(TEST_FLAGS) ./test/upgrade
+
+# Checks ad hoc replication under faults. Run it alone: a timeout without a fault is a violation.
+test-blackbox:
+	$(GO) test -count=1 $(TEST_FLAGS) ./test/faults/blackbox -duration 10s
+
+# Checks that disk use levels off without a compaction request.
+test-disk-use:
+	$(GO) test -count=1 $(TEST_FLAGS) ./internal/store -run '^TestDiskUseLevelsOff$$' -steady-edits 500000
+
+# Runs every fuzz test for FUZZ_TIME, an iteration count or a duration. Example: make fuzz FUZZ_TIME=1m
+fuzz:
+	@set -e; git grep -o '^func Fuzz[A-Za-z0-9_]*' -- '*_test.go' | while IFS=': ' read -r file _ name; do \
+		echo "fuzz $$name"; \
+		$(GO) test -C $$(dirname $$file) $(TEST_FLAGS) -run '^$$' -fuzz "^$$name$$" -fuzztime $(FUZZ_TIME) -fuzzminimizetime 100x; \
+	done
 
 # Vets and lints every Go module in the repository.
 lint:
