@@ -148,9 +148,16 @@ func FuzzReadMessage(f *testing.F) {
 			f.Add(frame[0], frame[headerBytes:])
 		}
 	}
+	f.Add(byte(typeSegment), []byte("0"))
 	framer := new(Framer)
 	f.Fuzz(func(t *testing.T, kind byte, payload []byte) {
 		message, err := decodeFrame(framer, sealFrame(kind, payload, 1<<16))
+		if segment, ok := message.(*Segment); ok && err == nil {
+			var decoder SegmentDecoder
+			if err = decoder.AddSegment(segment); err == nil {
+				message, err = decoder.DecodePending(framer)
+			}
+		}
 		if err != nil {
 			if !errors.Is(err, ErrMalformed) {
 				t.Fatalf("error %v, expected ErrMalformed", err)
