@@ -18,6 +18,7 @@ type document struct {
 	creations []creation
 	// dropped holds the revisions that some node has dropped, and discarded those that a tablet has exported.
 	dropped, discarded model.Frontier
+	exporters          []*replica
 	// defectiveRoot is the last revision that the defective device has written.
 	defectiveRoot *model.Revision
 }

@@ -83,6 +83,7 @@ func (p *process) discardRefused(random *rand.Rand) {
 		for _, leaf := range export.Docs {
 			d.discarded = d.discarded.Union(model.Frontier{d.identifyRevision(leaf.Revision)})
 		}
+		d.exporters = append(d.exporters, p.replica)
 		p.logEvent("%s: discard; the exports cover %v", id, d.discarded)
 	}) {
 		return
@@ -94,10 +95,14 @@ func (p *process) discardRefused(random *rand.Rand) {
 	}
 }
 
-// mayHaveDiscarded reports whether an export excuses the absence of revision. It holds for every
-// tablet, because disks are cloned.
+// mayHaveDiscarded reports whether an export excuses the absence of revision. It holds for another
+// tablet than the exporter only if disks are cloned.
 func (r *replica) mayHaveDiscarded(d *document, revision *model.Revision) bool {
-	return r.role == node.RoleTablet && d.discarded.Covers(revision)
+	return r.mayHaveExported(d) && d.discarded.Covers(revision)
+}
+
+func (r *replica) mayHaveExported(d *document) bool {
+	return slices.Contains(d.exporters, r) || r.role == node.RoleTablet && len(d.exporters) > 0 && r.fleet.isActionEnabled("use cloned disk")
 }
 
 // listFormerAccess returns the grants that the replica has lost by a replacement of its credential.

@@ -168,7 +168,7 @@ func (r *replica) getAccess() store.Access {
 
 // mayHaveDropped reports whether any of the replica's subscriptions has excluded a revision of d.
 func (r *replica) mayHaveDropped(d *document) bool {
-	return slices.ContainsFunc(r.subscriptions, d.CanLeave) || r.role == node.RoleTablet && len(d.discarded) > 0
+	return slices.ContainsFunc(r.subscriptions, d.CanLeave) || r.mayHaveExported(d)
 }
 
 // getProcess returns nil while the replica is down.
