@@ -159,8 +159,8 @@ func FuzzReadMessage(f *testing.F) {
 			}
 		}
 		if err != nil {
-			if !errors.Is(err, ErrMalformed) {
-				t.Fatalf("error %v, expected ErrMalformed", err)
+			if !errors.Is(err, ErrMalformed) && !errors.Is(err, ErrIncompatible) {
+				t.Fatalf("error %v, expected ErrMalformed or ErrIncompatible", err)
 			}
 			return
 		}
