@@ -6,6 +6,7 @@ import (
 	"io"
 	"testing"
 
+	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/require"
@@ -87,7 +88,8 @@ func TestDiscardOnADepotReachesItsTablets(t *testing.T) {
 }
 
 func TestDiscardOfARefusalBeyondTheListedOnes(t *testing.T) {
-	runFleetTest(t, func(t *testing.T, f *fleet) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFleet(t)
 		f.add("hub", node.RoleHub, node.Link{})
 		tablet := f.addCrewTablet("hub", true)
 		edits := make([]store.Edit, protocol.MaxListedRefusals+1)
