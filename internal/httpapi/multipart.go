@@ -39,7 +39,7 @@ func (e *exchange) appendRelatedParts(d *store.Document, leaf *revtree.Leaf, opt
 		e.appendText("\r\n--" + boundary + "\r\nContent-Disposition: " + formatDisposition(attachment.Name))
 		e.appendText("\r\nContent-Type: " + getSafeContentType(attachment))
 		e.appendText("\r\nContent-Length: " + strconv.FormatInt(attachment.Length, 10) + "\r\n\r\n")
-		e.insertBlob(len(e.buffer), e.handle.Database().Blobs(), attachment, false)
+		e.insertBlob(len(e.buffer), e.handle, d.ID, attachment, false)
 	}
 	e.appendText("\r\n--" + boundary + "--")
 	return nil

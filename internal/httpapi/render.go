@@ -217,7 +217,7 @@ func (e *exchange) appendDocument(d *store.Document, leaf *revtree.Leaf, options
 	render := buildRenderOptions(d, leaf, options)
 	if render.IncludeData != nil {
 		render.AppendData = func(dst []byte, attachment revtree.Attachment) []byte {
-			e.insertBlob(len(dst), e.handle.Database().Blobs(), attachment, true)
+			e.insertBlob(len(dst), e.handle, d.ID, attachment, true)
 			return dst
 		}
 	}

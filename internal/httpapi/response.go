@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
 )
 
 const (
@@ -52,16 +54,24 @@ type response struct {
 // blobInsertion is attachment content that flush streams at an offset of the buffer.
 type blobInsertion struct {
 	offset     int
-	blobs      *blob.Store
+	handle     *store.Handle
+	documentID string
 	attachment revtree.Attachment
 	asBase64   bool
 	unpin      func() // nil if the blob is absent, which flush then reports
 }
 
+// reportDamage has the store raise its alarm and request the blob from an upstream, unless it is intact again.
+func (i blobInsertion) reportDamage() {
+	if reader, err := i.handle.OpenAttachment(i.documentID, i.attachment.SHA256); err == nil {
+		_ = reader.Close()
+	}
+}
+
 // insertBlob schedules an attachment at offset, and pins it so that compaction cannot free it first.
-func (r *response) insertBlob(offset int, blobs *blob.Store, attachment revtree.Attachment, asBase64 bool) {
-	_, unpin, _ := blobs.Pin(attachment.SHA256)
-	r.insertions = append(r.insertions, blobInsertion{offset, blobs, attachment, asBase64, unpin})
+func (r *response) insertBlob(offset int, handle *store.Handle, documentID string, attachment revtree.Attachment, asBase64 bool) {
+	_, unpin, _ := handle.Database().Blobs().Pin(attachment.SHA256)
+	r.insertions = append(r.insertions, blobInsertion{offset, handle, documentID, attachment, asBase64, unpin})
 }
 
 func (r *response) resetBuffer() {
@@ -114,15 +124,10 @@ func (r *response) flushIfFull() error {
 func (r *response) flush() error {
 	written := 0
 	for _, insertion := range r.insertions {
-		reader, err := insertion.blobs.Open(insertion.attachment.SHA256)
-		if err != nil {
-			return fmt.Errorf("open attachment %q: %w", insertion.attachment.Name, err)
-		}
-		if _, err = r.Write(r.buffer[written:insertion.offset]); err == nil {
-			err = r.copyBlob(reader, insertion.asBase64)
-		}
-		_ = reader.Close()
-		if err != nil {
+		if err := r.writeInsertion(r.buffer[written:insertion.offset], insertion); err != nil {
+			if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrCorruption) {
+				insertion.reportDamage()
+			}
 			return err
 		}
 		written = insertion.offset
@@ -130,6 +135,19 @@ func (r *response) flush() error {
 	_, err := r.Write(r.buffer[written:])
 	r.resetBuffer()
 	return err
+}
+
+// writeInsertion opens the blob before it writes prefix, so that a missing one can still give an error status.
+func (r *response) writeInsertion(prefix []byte, insertion blobInsertion) error {
+	reader, err := insertion.handle.Database().Blobs().Open(insertion.attachment.SHA256)
+	if err != nil {
+		return fmt.Errorf("open attachment %q: %w", insertion.attachment.Name, err)
+	}
+	defer reader.Close()
+	if _, err := r.Write(prefix); err != nil {
+		return err
+	}
+	return r.copyBlob(reader, insertion.asBase64)
 }
 
 func (r *response) copyBlob(reader io.Reader, asBase64 bool) error {

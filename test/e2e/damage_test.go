@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/require"
 )
@@ -75,5 +78,37 @@ func TestDamagedLogsAreSalvagedAndReconciled(t *testing.T) {
 		expectText(t, getResponseText(t, n, "/metrics"), "coppice_storage_damaged 1\n")
 		runOnNode(t, n, 0, "acknowledge-damage")
 		expectText(t, getResponseText(t, n, "/metrics"), "coppice_storage_damaged 0\n")
+	}
+}
+
+func TestInlineReadRequestsADamagedAttachment(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	c, fleet := addFleet(t, 1, 0, 1)
+	hub, tablet := fleet.Hubs[0], fleet.Tablets[0]
+	require.NoError(t, c.Start(ctx))
+	for _, id := range []string{"missing", "overwritten"} {
+		content := bytes.Repeat([]byte(id), 1000)
+		_, err := hub.Client().PutDocument(ctx, database, id, "", map[string]any{
+			"channels": []string{"crew-1"}, "_attachments": map[string]any{"photo": map[string]any{"data": content}},
+		})
+		require.NoError(t, err)
+		require.NoError(t, tablet.Client().DoJSON(ctx, http.MethodPost, "/"+database+"/_sync", nil, nil))
+		paths, err := filepath.Glob(filepath.Join(tablet.Config.Data, "blobs", "*", "*", fmt.Sprintf("%x", sha256.Sum256(content))))
+		require.NoError(t, err)
+		stored, err := os.ReadFile(paths[0])
+		require.NoError(t, err)
+		if id == "missing" {
+			require.NoError(t, os.Remove(paths[0]))
+		} else {
+			require.NoError(t, os.WriteFile(paths[0], bytes.Replace(stored, content, make([]byte, len(content)), 1), 0o600))
+		}
+
+		path := "/" + database + "/" + id + "?attachments=true"
+		readDocument := func() error { return tablet.Client().DoJSON(ctx, http.MethodGet, path, nil, new(any)) }
+		_ = readDocument() // net/http may retry a broken response, by which time the file is replaced
+		expectText(t, getResponseText(t, tablet, "/_status"), id)
+		clustertest.WaitUntil(t, readDocument)
+		expectText(t, getResponseText(t, tablet, path), base64.StdEncoding.EncodeToString(content))
 	}
 }
