@@ -21,7 +21,7 @@ import (
 type settings struct {
 	harness.Workspace
 	couchDB, user, password string
-	serverCores, directory  string
+	serverCores             string
 	profileDirectory        string
 	documentCount           int
 	duration                time.Duration
