@@ -76,7 +76,7 @@ func TestShortWriteKeepsTheIncarnation(t *testing.T) {
 	incarnationID := f.db.IncarnationID()
 	disk.isArmed.Store(true)
 	_, err := writeEdit(f.Handle, newEdit("a", noParent, strings.Repeat("a", 1000)))
-	require.ErrorIs(t, err, ErrDiskFull)
+	require.ErrorIs(t, err, ErrUnavailable)
 	<-f.db.Closed()
 	f.bindDatabase()
 	requireEqual(t, "Damage", f.store.Damage(), nil)

@@ -293,6 +293,23 @@ func TestFullDisk(t *testing.T) {
 	}
 }
 
+func TestWriteInterruptedByAFullDiskIsNotReportedAsRefused(t *testing.T) {
+	var isFull atomic.Bool
+	f := openFixture(t, Options{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") && isFull.Swap(false) {
+			return errSystemDiskFull
+		}
+		return nil
+	}))})
+	isFull.Store(true)
+	_, err := f.Write([]Edit{{ID: "interrupted", Body: []byte("{}")}})
+	require.ErrorIs(t, err, ErrUnavailable)
+	requireEqual(t, "errors.Is(err, ErrDiskFull)", errors.Is(err, ErrDiskFull), false)
+	require.WaitUntil(t, "the failed engine is replaced", func() bool { return f.store.Statistics().Failure == nil })
+	f.bindDatabase()
+	requireEqual(t, "leaf count", len(f.getLeaves("interrupted")), 1)
+}
+
 // TestFullDiskOnRealFileSystem needs a small file system of its own, for example
 // mount -t tmpfs -o size=32m tmpfs /mnt/small; go test -run RealFileSystem -small-directory /mnt/small.
 func TestFullDiskOnRealFileSystem(t *testing.T) {
@@ -328,6 +345,9 @@ func checkFullDisk(t *testing.T, f *fixture, fillDisk, freeDisk func()) {
 	var err error
 	for index := 0; err == nil; index++ {
 		err = recorded.extend(t, f.store, fmt.Sprint(index), random)
+	}
+	if errors.Is(err, ErrUnavailable) { // the write that the failure interrupted
+		err = recorded.extend(t, f.store, "refused", random)
 	}
 	require.ErrorIs(t, err, ErrDiskFull)
 	t.Logf("refused after %d documents and %d reopens: %v", len(recorded.revisions), f.store.Statistics().ReopenCount, err)

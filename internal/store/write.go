@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -29,12 +30,22 @@ func (h *Handle) Write(edits []Edit) ([]WriteResult, error) {
 			return nil
 		})
 	if err == nil {
-		err = h.database.waitForPoint(point)
+		err = h.database.waitForEdits(point)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return results, nil
+}
+
+// waitForEdits is waitForPoint for a client's edits. They may already be in the log, so it never
+// returns ErrDiskFull, which tells the client that they were refused.
+func (d *Database) waitForEdits(point durabilityPoint) error {
+	err := d.waitForPoint(point)
+	if errors.Is(err, ErrDiskFull) {
+		return fmt.Errorf("%w: the write may or may not be stored: %s", ErrUnavailable, err.Error())
+	}
+	return err
 }
 
 // Resolve atomically extends edit.Parent with edit and deletes every other live leaf of id.
@@ -75,7 +86,7 @@ func (h *Handle) Resolve(id string, expectedLiveLeaves []revtree.RevisionID, edi
 		}
 		return err
 	})
-	if waitError := h.database.waitForPoint(point); waitError != nil {
+	if waitError := h.database.waitForEdits(point); waitError != nil {
 		err = waitError
 	}
 	if err != nil {
