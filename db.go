@@ -52,7 +52,8 @@ func Open(directory, name string, options Options) (*DB, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open directory %s: %w", directory, err)
 	}
-	if _, err := n.EnsureDatabase(name, options.RevsLimit); err != nil {
+	err = n.Store().RetryAfterReopen(func() error { _, err := n.EnsureDatabase(name, options.RevsLimit); return err })
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open database %q: %w", name, err), n.Close())
 	}
 	return &DB{name: name, node: n}, nil

@@ -136,6 +136,15 @@ func Open(options Options) (*Node, error) {
 	if options.Name == "" {
 		options.Name = s.UUID()
 	}
+	var n *Node
+	if err := s.RetryAfterReopen(func() (err error) { n, err = startOnStore(options, s); return err }); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return n, nil
+}
+
+// startOnStore leaves s open if it fails.
+func startOnStore(options Options, s *store.Store) (*Node, error) {
 	n := &Node{
 		options: options, store: s, logger: options.Logger, instanceID: rand.Text(),
 		engine:             replicate.NewEngine(options.Tuning),
@@ -158,24 +167,30 @@ func Open(options Options) (*Node, error) {
 	n.online, n.goOffline = context.WithCancelCause(n.lifetime)
 	n.tasks.Go(n.runFlushes)
 	if err := errors.Join(n.deleteRelayDatabases(), n.startLinks()); err != nil {
-		return nil, errors.Join(err, n.Close())
+		n.stopTasks()
+		return nil, err
 	}
 	close(n.linksStarted)
 	if err := n.resumeReplications(); err != nil {
-		return nil, errors.Join(err, n.Close())
+		n.stopTasks()
+		return nil, err
 	}
 	return n, nil
 }
 
 // Close ends all sessions and closes the store.
 func (n *Node) Close() error {
+	n.stopTasks()
+	return n.store.Close()
+}
+
+func (n *Node) stopTasks() {
 	n.mutex.Lock()
 	n.shutDown(store.ErrClosed)
 	n.mutex.Unlock()
 	n.tasks.Wait()
 	n.flushStatus()
 	n.httpClient.CloseIdleConnections()
-	return n.store.Close()
 }
 
 // Store returns the node's store.

@@ -67,7 +67,7 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 		return fmt.Errorf("open data directory %s: %w", settings.Data, err)
 	}
 	defer func() { err = errors.Join(err, n.Close()) }()
-	if err := EnsureDatabases(n, settings); err != nil {
+	if err := n.Store().RetryAfterReopen(func() error { return EnsureDatabases(n, settings) }); err != nil {
 		return err
 	}
 	// The store's lock now guards the files in the data directory.
@@ -78,10 +78,14 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 		}
 		logger.Info("generated the administrator's password", "user", settings.Admin.User, "file", settings.GeneratedPasswordPath())
 	}
-	authenticator, err := auth.New(auth.Options{
-		Store: n.Store(), Role: auth.Role(n.Role()), NodeName: n.Name(), Directory: settings.Data,
-		AdminUser: settings.Admin.User, AdminPassword: password, TrustProxy: settings.TLS.ProxyTerminated,
-		ForwardRenewal: n.ForwardRenewal, Logger: logger,
+	var authenticator *auth.Authenticator
+	err = n.Store().RetryAfterReopen(func() (err error) {
+		authenticator, err = auth.New(auth.Options{
+			Store: n.Store(), Role: auth.Role(n.Role()), NodeName: n.Name(), Directory: settings.Data,
+			AdminUser: settings.Admin.User, AdminPassword: password, TrustProxy: settings.TLS.ProxyTerminated,
+			ForwardRenewal: n.ForwardRenewal, Logger: logger,
+		})
+		return err
 	})
 	if err != nil {
 		return err

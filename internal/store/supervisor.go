@@ -173,3 +173,17 @@ func (s *Store) getGeneration() (*generation, error) {
 	}
 	return g, g.err
 }
+
+// RetryAfterReopen calls operation, and calls it again with the next engine if it failed together with
+// the current one. Start-up steps need it, because they may be the first to read a damaged block.
+func (s *Store) RetryAfterReopen(operation func() error) error {
+	const maxAttemptCount = 4
+	for attemptCount := 1; ; attemptCount++ {
+		g := s.current.Load()
+		err := operation()
+		if err == nil || g.engine == nil || g.engine.failure.get() == nil || attemptCount == maxAttemptCount {
+			return err
+		}
+		<-g.engine.closing.done // getGeneration now waits for the next engine
+	}
+}

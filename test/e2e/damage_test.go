@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
@@ -111,4 +112,30 @@ func TestInlineReadRequestsADamagedAttachment(t *testing.T) {
 		clustertest.WaitUntil(t, readDocument)
 		expectText(t, getResponseText(t, tablet, path), base64.StdEncoding.EncodeToString(content))
 	}
+}
+
+// The store opens without reading the damaged block, which only the authenticator needs.
+func TestHubStartsWithDamagedCredentialRecords(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	c, fleet := addFleet(t, 1, 0, 0)
+	hub := fleet.Hubs[0]
+	require.NoError(t, c.Start(ctx))
+	credentials := make([]map[string]any, 3000)
+	for index := range credentials {
+		credentials[index] = map[string]any{"name": rand.Text(), "grants": map[string]any{database: map[string]any{"read": []string{"crew-1"}}}}
+	}
+	damagedText := []byte(credentials[1500]["name"].(string)[8:18])
+	require.NoError(t, hub.Client().DoJSON(ctx, http.MethodPost, "/_credentials", map[string]any{"credentials": credentials}, nil))
+	require.NoError(t, hub.Restart(ctx)) // flushes the log to a table
+	require.NoError(t, hub.Stop(ctx))
+	paths, err := filepath.Glob(filepath.Join(hub.Config.Data, "documents", "*.sst"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, damagedText, make([]byte, len(damagedText))), 0o600))
+	}
+	require.NoError(t, hub.Start(ctx))
+	expectText(t, getResponseText(t, hub, "/_status"), "has a damaged block")
 }
