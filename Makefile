@@ -14,7 +14,7 @@ test:
 	$(GO) test -timeout 14m $(TEST_FLAGS) ./...
 	$(GO) test -C examples/inspector $(TEST_FLAGS) ./...
 
-# Runs whole fleets under simulated faults, one per seed; see docs/guarantees.md.
+# Runs whole fleets under simulated faults, one per seed; see docs/testing.md.
 simulate:
 	$(GO) run ./test/simulation/cmd/simulate -count $(SEED_COUNT)
 	$(GO) run ./test/simulation/cmd/simulate -small-disks -count 12

@@ -48,3 +48,9 @@ be affected. Records that are newer than everything lost are current even then, 
 
 A rebuilt store is not a prefix of its history, which the first version overlooked. In the simulation, a lost commit reverted a reassigned
 document while its recheck marker stayed deleted, so it was never dropped. The rebuild now derives those markers again.
+
+## Damage in a large block
+
+Damage to a block that holds a large body is slow to report. Pebble computes the block's checksum up to 327,680 times:
+10 s or more for a 600 KB body, and longer in proportion to its size. The request that meets the damage waits for that. To
+measure it, run `go test ./internal/store -run FlippedBitInLargeBody -v -flip-offset 300000`.

@@ -123,3 +123,29 @@ Each was found by reading. The tests are in `internal/node/resume_variants_test.
 
 Pulling 20,000 branches takes 2.3 s against 1.7 s on d3e9d77 (one run each). Fetching their bodies without snapshots on a
 clean link did not help: 2.6 s, and 14.0 MB instead of 12.9 MB.
+
+## The sizes
+
+| | Ordinary | Resumed |
+|---|---|---|
+| Offers in flight | 2,048, then 8 such pages | 4.8 KB, plus 1/32 of those sent |
+| Requests in flight | One per page | 4.8 KB, plus 1/32 of those answered |
+| The checkpoint moves | Per page | Per document: each offer has its sequence number, and the page's horizon applies |
+| Segment, before compression | 8 KiB, rising to 32 KiB; joined for up to 250 ms | 8 KiB |
+| A state is oversized above | 256 KiB | 8 KiB |
+| Chunk | 16 to 128 KiB | 4 to 8 KiB |
+| Unconfirmed bytes, beyond those confirmed in about two round trips | 96 KiB of chunks | 8 KiB of chunks and documents |
+| Unsolicited documents | Offline edits, or 2 KiB ahead of a first page of 128 offers or more | None |
+| A basis above 1.5 KiB | In the request | In parts of 8 KiB, which the sender stages |
+| Codebooks | Sent in each session | Staged, and named in `Subscribe` |
+| The server's channels, if it sends all that were requested | Listed | A flag |
+| Range digests | One per 16 documents | At most 512 |
+| Retries and rechecks | From the first | From the last one answered |
+| Ids listed in an acknowledgement | Not limited by size | 300 bytes; 8 KiB once settled |
+
+In a long session, a segment may reach 1/128 of the bytes sent so far.
+
+Fetches are sorted into seven streams by size, which the sender serves in turn. Content below 8 KiB goes first, and documents get three times the bytes of larger content. Above 2,048 unfinished downloads, the receiver takes no more offers.
+
+A server with more than 1,024 offers sends 512 as a page of their own, so that documents flow while the client compares the rest.
+A long transfer between servers uses batches of 768 KiB.

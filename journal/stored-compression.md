@@ -111,3 +111,12 @@ What remains is flat: compression 17%, JSON 16%, training 14%, looking up ids 11
 - **A cache of compressed frames.** About two tablets of a crew return in one storm, so it would halve the zstd time at best, and save no bytes. A benchmark in which whole crews return would have flattered it.
 - **Sending Pebble's blocks.** A block holds other crews' records, and superseded ones.
 - **Compressing the first 128 to 400 documents of an audience afterwards.** They stay plain until their next edit, so they slow only a first sync.
+
+## The resulting rules
+
+- A hub or depot trains a codebook in the background once an audience has 128 documents, and keeps it unless zstd is
+  clearly better on them. Earlier documents stay plain until their next edit.
+- A node that has none for an audience keeps the one that a sender with full access used. Tablets never train.
+- Wide documents, bodies above 16 KiB, and bodies that compress half as well as the samples are stored plain. Enough of
+  them start a new training, at intervals that quadruple.
+- A hub keeps about 5,400 codebooks ready. Loading another takes about 0.5 ms.

@@ -53,3 +53,9 @@ That left its bytes unbounded while they arrived. Waiting for a second budget wo
 ## Two sessions between two hubs
 
 Hubs list each other, so there are two connections, and a rebuild would transfer everything twice. Making each pull only would silently break a one-sided configuration, or a link that opens in one direction only. Instead both are bidirectional, and a lease per source epoch lets one of them receive.
+
+## The resulting rules
+
+- A node runs one unit of sync work (a scan, a merge or a frame) per processor, less one that stays free for interactive requests. While units queue, a server adjusts that number every 2 ms so that one processor is in fact idle. The oldest session goes first, until it has moved 4 MiB or scanned 8,192 entries; after that it queues anew for each unit. No slot or snapshot is held across network I/O, so a stalled link costs one frame of memory. Sessions between hubs bypass the queue.
+- A receiver merges up to 8 consecutive frames at once, and one while other work queues. An offer or a reply waits for the running merge of its document. Between hubs it uses half the processors or more, up to 6. A page counts for the checkpoint once its frames and all earlier ones are merged.
+- A continuous session offers a change at once. On a node that has accepted 8 sessions in the last 3 s, it offers changes at most every 250 ms.
