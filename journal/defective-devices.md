@@ -93,6 +93,10 @@ defective device gains another 1/64 at each restart of its server, which leaves 
 A counter that jumps in a device's memory covers only that device's edits. Another writer's counter with a valid checksum
 erases an edit if a higher leaf has no path through its generation and the author has restarted before it pulls.
 
+A device that has lost its grant gets a removal only if the server proves its summary. Under an inflated counter that never
+happened, and the document stayed visible (simulation seed 740964), so finding the device's leaves in the revision tree now
+suffices too. Once `revs_limit` has pruned them, as in that seed with a limit of 1, the device keeps its copy.
+
 The server's dot sends each leaf with a foreign id back to its sender for comparison. For an upload of 20,000 such
 branches, a tablet used 1.5 s of CPU, against 0.4 s in d3e9d77 (one run each, on a busy machine).
 

@@ -60,6 +60,12 @@ func DecodeBasisSummary(encodedBasis []byte) (Summary, error) {
 	return decoded.summary, err
 }
 
+// ContainsBasisLeaves reports whether encodedBasis lists leaves, and each is a leaf or a retained ancestor in s.
+func (s *State) ContainsBasisLeaves(encodedBasis []byte) bool {
+	decoded, err := decodeBasis(encodedBasis, nil, nil)
+	return err == nil && len(decoded.leafIDs) > 0 && !slices.ContainsFunc(decoded.leafIDs, func(id RevisionID) bool { return !s.Contains(id) })
+}
+
 // IsSuperseded reports whether the receiver that sent encodedBasis has seen every edit of the
 // whole state in transfer, and has only one leaf, which is newer. A merge would change no leaf.
 func IsSuperseded(documentID string, transfer, encodedBasis []byte) bool {

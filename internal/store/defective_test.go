@@ -361,3 +361,11 @@ func TestInflatedCounterAcknowledgesNoUnmergedEdit(t *testing.T) {
 	require.NoError(t, mergeIncoming(t, server, upload, false).Err)
 	requireEqual(t, "live bodies", hub.listLiveTexts("order"), []string{"defective", "later"})
 }
+
+func TestInflatedCounterDoesNotBlockTheRemovalOfAnUploadedEdit(t *testing.T) {
+	hub, tablet := newInflatedFleet(t)
+	pullDocument(t, tablet, hub, "order")
+	request := TransferRequest{ID: "order", Basis: getBasis(t, tablet.Handle, "order")}
+	removal := readTransfer(t, hub.db.WithAccess(buildAccess("other")), request, nil).Removal
+	requireEqual(t, "Removal", removal, &Removal{Summary: tablet.getSummary("order")})
+}

@@ -254,7 +254,13 @@ func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, point
 	if !isKnown {
 		// Echoing the requester's own summary reveals nothing, and lets a device that lost a grant drop its copy.
 		if !summary.Proves(request.ID, claimed) {
-			return nil, nil
+			if pointer.isStub() || !summary.Dominates(claimed) {
+				return nil, nil
+			}
+			// An inflated counter proves no edit, but the revision tree can.
+			if state, err := r.loadState(request.ID, pointer); err != nil || !state.ContainsBasisLeaves(request.Basis) {
+				return nil, err
+			}
 		}
 		removal.Summary = claimed
 	}
