@@ -172,3 +172,56 @@ Finding 9 needs a session that only pushes, and a power loss. `blackbox` only ki
 **Slow seeds.** At least 10 of the 30,000 seeds take over 25 s, and pass. The three that were traced were in Pebble, which searches a damaged block of 600 KB for the flipped bit to word its error.
 
 Not covered: a real power loss, separate machines, a full set-up queue on real processes, and stock replicators under process faults.
+
+## The check after resumable sync and damage repair
+
+A model that had written none of the changes since d3e9d77 repeated the check.
+
+**New promises.** Sync advances on links that never stop resetting. `pending_edits`, `caught_up` and a successful sync never claim too much. Unused attachments are freed without a request. Damage raises an alarm, and what it cost is fetched again. A full disk refuses writes and loses none. A server applies revocations or refuses credentials. Nodes of d3e9d77 sync in every role.
+
+**Method.** `test/faults` and `blackbox` cover few of these, and found nothing. A temporary extension of `test/faults` kept its load and checker, and added:
+
+- Links that reset after 0.1 to 1.5 s, to the end of the run.
+- Half of the nodes on d3e9d77, with upgrades during the faults.
+- A tmpfs per node, filled to between 0 and 19 MiB of free space.
+- Flipped bits, overwritten sectors, truncation and removal of files after `kill -9`. If the node reported no loss, the checker allowed none. Otherwise the node still had to cover what it and all its servers had held.
+- A unique document per probe, which had to be on a server once status or a sync claimed so. With `pending_edits` forced to 0, a run of 5 s reported 50 violations.
+- A revocation in each round of faults, and continuous requests with the revoked tokens.
+- At the end, a count of attachment files against references, and `coppice check` on every node.
+
+A second temporary test used one hub and one tablet on a link of 2 Mbit/s that reset after 0.4 to 0.9 s, and killed one of them every 4.5 s. Each side had 1,500 documents, a body of 530 KB and an attachment of 700 KB, and replaced a large body and an attachment every second for 30 s. All five runs caught up in 38 to 45 s. The test then damaged one file at a time and read every document back.
+
+| | Finding | Evidence | Fixed in |
+|---|---|---|---|
+| 16 | A read with `attachments=true` opened the file without reporting its loss, so nothing fetched it again. | 500 for 100 s beside a connected hub that had it | c0eeb5a |
+| 17 | A write whose commit met `ENOSPC` got 507, which means refused, but was stored and replicated. | `unknown leaf`, seed 1422 | 88885f9 |
+| 18 | A hub exited if loading `_auth` was the first read of a damaged block. | Seed 1421 | 1280947 |
+| 19 | A hub with no other hub does not ask its clients for a lost attachment. | 500 for 100 s beside a connected tablet that had it | Open. The request must not reveal ids outside the client's grants |
+
+| Test | Commit | Seeds | Acknowledged writes | Faults | Disk losses | Result |
+|---|---|---|---|---|---|---|
+| `test/faults` | 8c47940 | 1201 | 67,164 | 197 | 14 | No violation |
+| | 1280947 | 1211 | 49,933 | 158 | 10 | No violation |
+| | 17826e5 | 1221 | 42,120 | 133 | 8 | No violation |
+| `blackbox` | 8c47940 | 1301 | 130,208 | 110 | 12 | No violation |
+| | 1280947 | 1311 | 115,894 | 126 | 25 | No violation |
+| | 17826e5 | 1321 | 103,454 | 100 | 15 | No violation |
+| Extension | 6a7b64a | 1401 to 1404 | 32,755 | 400 | 21 | No violation |
+| | c862c93 | 1411 to 1414 | 69,785 | 715 | 35 | No violation |
+| | d9b1826 | 1422; 1421 is not counted | 17,968 | 220 | 3 | Findings 17 and 18 |
+| | 1280947 | 1421, 1422, 1432 to 1434, 1441, 1442 | 118,166 | 1,419 | 48 | No violation |
+| | 17826e5 | 1451, 1453 | 22,625 | 267 | 11 | No violation |
+
+The extension counts damage that lost data as a disk loss.
+
+**Failures that were not violations.**
+
+- Seed 1403: the load sent `discard_attachments` to d3e9d77, which answers 400.
+- Seeds 1413 and 1414: `alarms` rises when a compaction meets a damaged block. Seed 1434: a read of such a block got the documented 500.
+- Seed 1451: the leaves were final 2 s after the load, but the ten nodes were not all `caught_up` in two consecutive passes within 60 s. Each reset clears the flag: in an idle fleet on these links a node has it 76 to 89% of the time, and all ten 19%. That explains the timeout, but the run did not record each node's flag.
+
+Nodes had up to 17 unreferenced attachment files 8 s after convergence, which leases permit. A run that waited 12 minutes had none.
+
+**Review of the tests.** No check in `test/faults` is weaker than at d3e9d77, and `history` is unchanged. `FuzzReadMessage` failed within a second of fuzzing, because it re-encoded a raw `Segment` and did not accept `ErrIncompatible`; `make fuzz` now runs it. Finding 17 changed two tests, which expected `ErrDiskFull` from the interrupted write.
+
+Not covered: a real power loss or `fsync` (the data was on tmpfs), read errors, separate machines, wrong clocks, refused edits and discards, defective devices, stock replicators, and the bounds of 32 KB and 16 KB on progress.
