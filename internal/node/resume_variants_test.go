@@ -143,3 +143,25 @@ func TestLongChannelListLeavesRoomForDocuments(t *testing.T) {
 		f.requireConverged()
 	})
 }
+
+func TestSyncCatchesUpWithDocumentsWrittenDuringTheCall(t *testing.T) {
+	for _, laterID := range []string{"first", "second"} {
+		runInBothDirections(t, laterID, func(t *testing.T, getEnds func(*resumeFixture) (*member, *member)) {
+			runResumeTest(t, func(f *resumeFixture) {
+				source, target := getEnds(f)
+				link := f.useSlowLink(connectionBudgetBytes)
+				f.writeDocument(source, "first", 100, 150_000)
+				link.onConnection = func() {
+					if link.connectionCount.Load() == 4 {
+						f.writeDocument(source, laterID, 100, 300_000)
+					}
+				}
+				result, err := f.syncFor(time.Hour, nil)
+				require.NoError(f.t, err)
+				if actual, expected := target.listLeaves(laterID), source.listLeaves(laterID); !result.CaughtUp || !slices.Equal(actual, expected) {
+					f.t.Errorf("the target holds %v and CaughtUp = %t, expected %v and true", actual, result.CaughtUp, expected)
+				}
+			})
+		})
+	}
+}

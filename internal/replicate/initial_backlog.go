@@ -12,7 +12,8 @@ import (
 
 // initialBacklog follows, across the resumed sessions of one RunOnce, the changes that preceded the call.
 // No session settles while large documents change faster than they transfer, so the call ends once
-// this backlog is durable on both sides. The methods of a nil initialBacklog do nothing.
+// this backlog is durable on both sides and only such documents remain.
+// The methods of a nil initialBacklog do nothing.
 type initialBacklog struct {
 	mutex      sync.Mutex
 	pull, push directionBacklog
@@ -25,8 +26,24 @@ type initialBacklog struct {
 type directionBacklog struct {
 	// outstanding is nil until the feed has been acknowledged to its end.
 	outstanding map[string]bool
-	// isDelivered tells that an acknowledgement found outstanding empty, and hasTransfers that it listed later changes.
-	isDelivered, hasTransfers bool
+	// isDelivered tells that an acknowledgement found outstanding empty.
+	isDelivered bool
+	// transferIDs lists the documents in transfer as of that acknowledgement.
+	transferIDs []string
+	// deliveryCounts holds, by document ID, the number of states that arrived during the call.
+	deliveryCounts map[string]int
+}
+
+// A document that is in transfer again after hotDeliveryCount deliveries changes faster than it transfers.
+const hotDeliveryCount = 2
+
+func (d *directionBacklog) recordDelivery(id string) {
+	delete(d.outstanding, id)
+	d.deliveryCounts[id]++
+}
+
+func (d *directionBacklog) hasOnlyHotTransfers() bool {
+	return d.isDelivered && !slices.ContainsFunc(d.transferIDs, func(id string) bool { return d.deliveryCounts[id] < hotDeliveryCount })
 }
 
 // recordAcknowledgement must follow the merges that m makes durable, and precede later ones.
@@ -43,7 +60,7 @@ func (d *directionBacklog) recordAcknowledgement(m *protocol.Acknowledgement) {
 		if d.outstanding == nil {
 			d.outstanding = listed
 		}
-		d.hasTransfers = len(listed) > 0
+		d.transferIDs = slices.Collect(maps.Keys(listed))
 		maps.DeleteFunc(d.outstanding, func(id string, _ bool) bool { return !listed[id] })
 		d.isDelivered = len(d.outstanding) == 0
 	}
@@ -57,7 +74,8 @@ func (s *session) selectInitialBacklog() {
 	epoch := getCurrentEpoch(s.peer)
 	if s.initialBacklogs[epoch] == nil {
 		s.initialBacklogs[epoch] = &initialBacklog{
-			pull: directionBacklog{isDelivered: !s.local.Receives}, push: directionBacklog{isDelivered: !s.local.Sends},
+			pull:         directionBacklog{isDelivered: !s.local.Receives, deliveryCounts: make(map[string]int)},
+			push:         directionBacklog{isDelivered: !s.local.Sends, deliveryCounts: make(map[string]int)},
 			freshDigests: make(map[string]uint64), localSummaries: make(map[string]revtree.Summary),
 		}
 	}
@@ -87,7 +105,7 @@ func (b *initialBacklog) recordFreshState(id string, digest uint64) {
 func (b *initialBacklog) recordMergedState(id string, digest uint64) {
 	b.withLock(func() {
 		if b.freshDigests[id] == digest {
-			delete(b.pull.outstanding, id)
+			b.pull.recordDelivery(id)
 		}
 	})
 }
@@ -95,7 +113,7 @@ func (b *initialBacklog) recordMergedState(id string, digest uint64) {
 // recordBasis notices when the server, asking for id again, holds every edit that preceded the call.
 func (b *initialBacklog) recordBasis(handle *store.Handle, id string, basis []byte) {
 	b.withLock(func() {
-		if !b.push.outstanding[id] {
+		if !slices.Contains(b.push.transferIDs, id) {
 			return
 		}
 		if b.localSummaries[id] == nil {
@@ -105,15 +123,16 @@ func (b *initialBacklog) recordBasis(handle *store.Handle, id string, basis []by
 			})
 		}
 		if held, err := revtree.DecodeBasisSummary(basis); err == nil && len(b.localSummaries[id]) > 0 && held.Proves(id, b.localSummaries[id]) {
-			delete(b.push.outstanding, id)
+			b.push.recordDelivery(id)
+			delete(b.localSummaries, id)
 		}
 	})
 }
 
-// hasOnlyLaterChanges tells that documents are in transfer, but for no change that preceded the call.
+// hasOnlyLaterChanges tells that documents are in transfer, but only hot ones, and for no change that preceded the call.
 func (b *initialBacklog) hasOnlyLaterChanges() (result bool) {
 	b.withLock(func() {
-		result = b.pull.isDelivered && b.push.isDelivered && (b.pull.hasTransfers || b.push.hasTransfers)
+		result = b.pull.hasOnlyHotTransfers() && b.push.hasOnlyHotTransfers() && len(b.pull.transferIDs)+len(b.push.transferIDs) > 0
 	})
 	return result
 }
