@@ -17,6 +17,8 @@ import (
 type initialBacklog struct {
 	mutex      sync.Mutex
 	pull, push directionBacklog
+	// isFinished stays set once hasOnlyLaterChanges was true, because the session then ends.
+	isFinished bool
 	// freshDigests holds, by document ID, the latest staged state that the server read during the call.
 	freshDigests map[string]uint64
 	// localSummaries holds, by document ID, a summary that was read during the call.
@@ -28,8 +30,9 @@ type directionBacklog struct {
 	outstanding map[string]bool
 	// isDelivered tells that an acknowledgement found outstanding empty.
 	isDelivered bool
-	// transferIDs lists the documents in transfer as of that acknowledgement.
-	transferIDs []string
+	// transferIDs lists the documents in transfer as of that acknowledgement, and hasColdTransfers tells that one was not hot.
+	transferIDs      []string
+	hasColdTransfers bool
 	// deliveryCounts holds, by document ID, the number of states that arrived during the call.
 	deliveryCounts map[string]int
 }
@@ -40,10 +43,6 @@ const hotDeliveryCount = 2
 func (d *directionBacklog) recordDelivery(id string) {
 	delete(d.outstanding, id)
 	d.deliveryCounts[id]++
-}
-
-func (d *directionBacklog) hasOnlyHotTransfers() bool {
-	return d.isDelivered && !slices.ContainsFunc(d.transferIDs, func(id string) bool { return d.deliveryCounts[id] < hotDeliveryCount })
 }
 
 // recordAcknowledgement must follow the merges that m makes durable, and precede later ones.
@@ -61,6 +60,7 @@ func (d *directionBacklog) recordAcknowledgement(m *protocol.Acknowledgement) {
 			d.outstanding = listed
 		}
 		d.transferIDs = slices.Collect(maps.Keys(listed))
+		d.hasColdTransfers = slices.ContainsFunc(d.transferIDs, func(id string) bool { return d.deliveryCounts[id] < hotDeliveryCount })
 		maps.DeleteFunc(d.outstanding, func(id string, _ bool) bool { return !listed[id] })
 		d.isDelivered = len(d.outstanding) == 0
 	}
@@ -132,7 +132,9 @@ func (b *initialBacklog) recordBasis(handle *store.Handle, id string, basis []by
 // hasOnlyLaterChanges tells that documents are in transfer, but only hot ones, and for no change that preceded the call.
 func (b *initialBacklog) hasOnlyLaterChanges() (result bool) {
 	b.withLock(func() {
-		result = b.pull.hasOnlyHotTransfers() && b.push.hasOnlyHotTransfers() && len(b.pull.transferIDs)+len(b.push.transferIDs) > 0
+		b.isFinished = b.isFinished || b.pull.isDelivered && b.push.isDelivered &&
+			!b.pull.hasColdTransfers && !b.push.hasColdTransfers && len(b.pull.transferIDs)+len(b.push.transferIDs) > 0
+		result = b.isFinished
 	})
 	return result
 }
