@@ -30,6 +30,8 @@ type Record struct {
 	UnlistedRefusalCount int                  `json:"unlisted_refusal_count,omitzero"`
 	// Relayed holds the documents that the server accepted and its own upstream refused.
 	Relayed Refusals `json:"relayed,omitzero"`
+	// isSettled tells that the last applied acknowledgement was settled and sent during Epoch.
+	isSettled bool
 }
 
 // Refusals is a set of refused documents.
@@ -86,7 +88,7 @@ func (l Ledger) AddHello(url string, epochs []protocol.Epoch, servers Servers) L
 	return slices.DeleteFunc(l.updateRecord(current, func(r *Record) {
 		if index := slices.IndexFunc(l, isPredecessor); index >= 0 && l.findRecord(current) < 0 {
 			*r = l[index]
-			r.Epoch, r.URL, r.IsUnverified = current, url, true
+			r.Epoch, r.URL, r.IsUnverified, r.isSettled = current, url, true, false
 		}
 		r.URL = cmp.Or(url, r.URL)
 	}), isPredecessor)
@@ -116,6 +118,10 @@ func (l Ledger) AddAcknowledgement(epoch uint64, m *protocol.Acknowledgement) Le
 			return
 		}
 		unmerged, count := replicate.ConvertSetAside(m.SetAside), max(len(m.SetAside), int(min(m.SetAsideCount, maxCount)))
+		// A one-shot session may end while it transfers a document that a concurrent session has already delivered.
+		if r.isSettled && !m.Settled && m.Through == r.Through && count >= r.UnmergedCount {
+			return
+		}
 		// The list is sorted, so a truncated one says nothing of the refusals after its end.
 		for _, entry := range r.Unmerged {
 			isOmitted := len(m.SetAside) > 0 && entry.ID > m.SetAside[len(m.SetAside)-1].ID
@@ -123,7 +129,7 @@ func (l Ledger) AddAcknowledgement(epoch uint64, m *protocol.Acknowledgement) Le
 				unmerged = append(unmerged, entry)
 			}
 		}
-		r.IsUnverified, r.Through, r.Unmerged, r.UnmergedCount = false, m.Through, unmerged, count
+		r.IsUnverified, r.isSettled, r.Through, r.Unmerged, r.UnmergedCount = false, m.Settled, m.Through, unmerged, count
 		if r.UnlistedRefusalCount = min(r.UnlistedRefusalCount, count-len(unmerged)); m.Settled {
 			r.UnlistedRefusalCount = count - len(unmerged)
 		}

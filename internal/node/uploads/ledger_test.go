@@ -30,3 +30,26 @@ func TestCloneDoesNotTakeTheRecordOfItsSource(t *testing.T) {
 		t.Errorf("ledger %+v lacks the acknowledgement of epoch 2", ledger)
 	}
 }
+
+func TestUnsettledAcknowledgementAfterSettledAcknowledgement(t *testing.T) {
+	createLedger := func(setAsideCount uint64) Ledger {
+		return Ledger{}.AddAcknowledgement(1, &protocol.Acknowledgement{Through: 6, Settled: true, SetAsideCount: setAsideCount})
+	}
+	restarted := createLedger(0).AddHello("", []protocol.Epoch{{ID: 1}, {ID: 2}}, Servers{}).AddCheckpoint(2, 6, Servers{})
+	for _, test := range []struct {
+		name           string
+		ledger         Ledger
+		epoch, through uint64
+		expectedCount  int
+	}{
+		{"same sequence is ignored", createLedger(0), 1, 6, 0},
+		{"higher sequence is applied", createLedger(0), 1, 7, 1},
+		{"lower count is applied", createLedger(2), 1, 6, 1},
+		{"new epoch is applied", restarted, 2, 6, 1},
+	} {
+		ledger := test.ledger.AddAcknowledgement(test.epoch, &protocol.Acknowledgement{Through: test.through, SetAsideCount: 1})
+		if count := ledger.GetNewest().UnmergedCount; count != test.expectedCount {
+			t.Errorf("%s: UnmergedCount = %d, expected %d", test.name, count, test.expectedCount)
+		}
+	}
+}
