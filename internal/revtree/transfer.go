@@ -203,5 +203,14 @@ func (t *Transfer) Digest() Digest {
 // that differ from the receiver's, which cover every leaf that is new to the receiver.
 func (t *Transfer) Summary() Summary { return t.summary }
 
+// SupersedesLeaf reports whether the sender's summary covers a leaf of s that the sender does not hold.
+// It returns false for the reply to a sketch, which does not list every leaf.
+func (t *Transfer) SupersedesLeaf(s *State) bool {
+	return t.kind != transferDelta && slices.ContainsFunc(s.branches, func(local *branch) bool {
+		_, isHeld := slices.BinarySearchFunc(t.branches, local.ID, func(b branch, id RevisionID) int { return id.Compare(b.ID) })
+		return !isHeld && t.summary.CoversAny(local.Dots)
+	})
+}
+
 // ChannelHistory returns the sender's channel history.
 func (t *Transfer) ChannelHistory() []string { return t.channelHistory }

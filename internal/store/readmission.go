@@ -21,14 +21,16 @@ func (h *Handle) WithFormerAccess(list func() ([]Access, error)) *Handle {
 
 // readmit replaces the refusals among results that do not stand.
 func (h *Handle) readmit(batch MergeBatch, results []MergeResult) (err error) {
-	var refused []int
+	var refused, covered []int
 	for index, incoming := range batch.Documents {
 		if !errors.Is(results[index].Err, ErrForbidden) || incoming.Removal != nil || h.awaitsVerification(incoming.ID) {
 			continue
 		}
-		if h.isRedundant(&incoming) {
-			results[index] = MergeResult{}
-		} else {
+		isCovered, supersedesLeaf := h.checkCoverage(&incoming)
+		if isCovered {
+			covered = append(covered, index)
+		}
+		if !isCovered || supersedesLeaf {
 			refused = append(refused, index)
 		}
 	}
@@ -45,6 +47,11 @@ func (h *Handle) readmit(batch MergeBatch, results []MergeResult) (err error) {
 			lenient.replaceWriteRules(former[index])
 		}
 		refused, err = lenient.mergeAgain(batch.Documents, refused, results)
+	}
+	for _, index := range covered {
+		if errors.Is(results[index].Err, ErrForbidden) {
+			results[index] = MergeResult{}
+		}
 	}
 	return err
 }
@@ -93,12 +100,13 @@ func (h *Handle) awaitsVerification(id string) bool {
 	return h.findAttestations != nil && slices.ContainsFunc(h.findAttestations(id), func(a Attestation) bool { return a.IsUnverified })
 }
 
-// isRedundant reports whether this node has every edit of incoming. It returns false if the sender
-// expects the document in a channel whose feed here would never list it.
-func (h *Handle) isRedundant(incoming *Incoming) (isCovered bool) {
+// checkCoverage reports whether this node has every edit of incoming. isCovered is false if the sender
+// expects the document in a channel whose feed here would never list it. A covered transfer can
+// still supersede a leaf: the sender may know that it is a pruned ancestor of another.
+func (h *Handle) checkCoverage(incoming *Incoming) (isCovered, supersedesLeaf bool) {
 	transfer, err := revtree.DecodeTransfer(incoming.Transfer)
 	if err != nil || len(transfer.Summary()) == 0 {
-		return false
+		return false, false
 	}
 	err = h.database.readLocked(incoming.ID, func(r *reader, pointer *header) error {
 		known := newChannelSet(pointer.channels.getHistory(), false)
@@ -109,9 +117,14 @@ func (h *Handle) isRedundant(incoming *Incoming) (isCovered bool) {
 		}
 		summary, err := r.loadSummary(incoming.ID, pointer)
 		isCovered = summary.Proves(incoming.ID, transfer.Summary())
+		if err != nil || !isCovered || pointer.isStub() {
+			return err
+		}
+		state, err := r.loadState(incoming.ID, pointer)
+		supersedesLeaf = err == nil && transfer.SupersedesLeaf(state)
 		return err
 	})
-	return err == nil && isCovered
+	return err == nil && isCovered, supersedesLeaf
 }
 
 // omitUngrantedChannels removes the channels that only superseded revisions had, and that h may not

@@ -70,3 +70,26 @@ func TestFormerGrantsAllowStagedBodies(t *testing.T) {
 		require.ErrorIs(t, server.StageBodies(channel, []StagedBody{{Revision: revision, Body: []byte("{}")}}), expected)
 	}
 }
+
+func TestStateWithoutNewEditsSupersedesAPrunedAncestor(t *testing.T) {
+	hub, tablet := newFixture(t), newFixture(t)
+	require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))
+	require.NoError(t, tablet.db.SetRevsLimit(1))
+	ancestor := hub.put("a", "1", "crew")
+	requireEqual(t, "revision of the identical edit", tablet.put("a", "1", "crew"), ancestor)
+	tablet.put("a", "mistyped", "crew", "typo")
+	tablet.put("a", "corrected", "crew")
+	server := hub.db.WithAccess(buildAccess("crew"))
+	require.NoError(t, copyDocument(t, tablet.Handle, server, "a", false).Err)
+	require.NoError(t, copyDocument(t, server, tablet.Handle, "a", true).Err)
+	requireEqual(t, "summary", tablet.getSummary("a"), hub.getSummary("a"))
+
+	readOnly := hub.db.WithAccess(Access{Name: "tablet", Read: []string{"crew"}})
+	requireEqual(t, "result without a write grant", copyDocument(t, tablet.Handle, readOnly, "a", false), MergeResult{})
+	requireEqual(t, "leaf count without a write grant", len(hub.getLeaves("a")), 2)
+
+	require.NoError(t, copyDocument(t, tablet.Handle, server, "a", false).Err)
+	requireEqual(t, "leaves", hub.getLeaves("a"), tablet.getLeaves("a"))
+	require.NoError(t, copyDocument(t, server, tablet.Handle, "a", true).Err)
+	requireEqual(t, "digest", scanAll(t, tablet.Handle, "")[0].Digest, scanAll(t, hub.Handle, "")[0].Digest)
+}
