@@ -60,6 +60,8 @@ Review found two more by reading; 3,000 seeds had passed. A one-shot sync with a
 the continuous session's later notices had no effect and the tablet stayed caught up. Such notices now apply to every
 record. And removing a depot's link did not end its clients' sessions, so they kept its refusals.
 
+The relay path first held replica ids, so a clone of a depot ignored the notices of its source. It now holds epochs.
+
 ## Unsubscribed grants
 
 Following the grants automatically would download channels that an application left out on purpose. Clearing

@@ -95,9 +95,9 @@ func (r *refusalRelay) removeClient(client *noticeClient) {
 	delete(r.clients, client)
 }
 
-// publish replaces the refusals. replicaID identifies the database of handle.
-func (r *refusalRelay) publish(handle *store.Handle, replicaID uint64, refusals uploads.Refusals) error {
-	next := relayedRefusals{unlistedCount: refusals.UnlistedCount, path: slices.Concat(refusals.Path, []uint64{replicaID})}
+// publish replaces the refusals. epoch is the current epoch of the database of handle.
+func (r *refusalRelay) publish(handle *store.Handle, epoch uint64, refusals uploads.Refusals) error {
+	next := relayedRefusals{unlistedCount: refusals.UnlistedCount, path: slices.Concat(refusals.Path, []uint64{epoch})}
 	for _, entry := range refusals.Listed {
 		refusal, err := readRelayedRefusal(handle, entry)
 		if err == nil {

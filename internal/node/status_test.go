@@ -462,3 +462,19 @@ func TestPendingEditsAfterDepotLosesData(t *testing.T) {
 		tablet.requireBacklog(0, 0)
 	})
 }
+
+func TestHubRefusalReachesCloneOfRelayingDepot(t *testing.T) {
+	runFleetTest(t, func(_ *testing.T, f *fleet) {
+		channels := []string{"a", "b"}
+		f.add("hub", node.RoleHub, node.Link{})
+		source := f.addSubscriber("source", node.RoleDepot, "hub", channels, []string{"b"})
+		clone := f.addSubscriber("clone", node.RoleDepot, "source", channels, nil)
+		waitUntilQuiescent()
+		clone.restartFrom(source.copyDisk(), node.Link{Database: databaseName, Upstreams: buildURLs("source"), Channels: channels, Token: "clone"})
+		waitUntilQuiescent()
+		clone.edit("order", "a")
+		waitUntilQuiescent()
+		source.requireBacklog(1, 1)
+		clone.requireBacklog(1, 1)
+	})
+}

@@ -75,7 +75,8 @@ func (r *uploadRecorder) recordAcknowledgement(m *protocol.Acknowledgement) {
 func (r *uploadRecorder) recordNotice(m *protocol.Notice) {
 	r.update(func(stored *storedStatus) {
 		var refusals uploads.Refusals
-		if !slices.Contains(m.RelayPath, stored.ReplicaID) {
+		// RelayPath holds epochs, because a cloned disk shares the ReplicaID of its source.
+		if !slices.Contains(m.RelayPath, getCurrentEpoch(r.link.database)) {
 			refusals = uploads.ConvertNotice(m)
 		}
 		stored.Ledger = stored.Ledger.AddRelayedRefusals(r.epoch, refusals)
@@ -97,11 +98,11 @@ func (l *link) getUploadHandle() *store.Handle {
 // relayRefusals tells this node's clients of the refusals in settledLedger.
 func (l *link) relayRefusals() {
 	l.mutex.Lock()
-	ledger, replicaID := l.settledLedger, l.stored.ReplicaID
+	ledger := l.settledLedger
 	l.mutex.Unlock()
 	refusals, err := ledger.ListRefusals(l.getUploadHandle())
 	if err == nil {
-		err = l.relay.publish(l.getUploadHandle(), replicaID, refusals)
+		err = l.relay.publish(l.getUploadHandle(), getCurrentEpoch(l.database), refusals)
 	}
 	if err != nil {
 		l.node.logger.Warn("cannot read the documents that the upstream refused", "database", l.settings.Database, "error", err)

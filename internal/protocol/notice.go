@@ -10,7 +10,7 @@ type Notice struct {
 	// UnlistedRefusalCount more.
 	Refused              []SetAside
 	UnlistedRefusalCount uint64
-	// RelayPath holds the replica ids of the nodes that relayed the refusals, so that none circulates.
+	// RelayPath holds the epochs of the nodes that relayed the refusals, so that none circulates.
 	RelayPath []uint64
 	// UnsubscribedChannels lists the first of the UnsubscribedCount channels that the client's
 	// credential names and that the client does not pull.

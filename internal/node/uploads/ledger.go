@@ -38,7 +38,7 @@ type Record struct {
 type Refusals struct {
 	Listed        []replicate.SetAside `json:"listed,omitempty"`
 	UnlistedCount int                  `json:"unlisted_count,omitzero"`
-	// Path holds the replica ids of the nodes that relayed the refusals.
+	// Path holds the epochs of the nodes that relayed the refusals.
 	Path []uint64 `json:"path,omitempty"`
 }
 
