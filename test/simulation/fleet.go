@@ -1,7 +1,7 @@
 // Package simulation runs whole fleets of production nodes in one process, from a seed, on a simulated clock,
 // network and disk. It checks every state that a node shows against the unpruned edit graph while faults are
 // injected, then removes the faults and requires convergence. In some seeds the links stay unreliable, or the disks small, to the end.
-// docs/guarantees.md lists the checks.
+// docs/testing.md lists the checks.
 package simulation
 
 import (

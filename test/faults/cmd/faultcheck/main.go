@@ -1,5 +1,5 @@
 // Command faultcheck runs the load and the checker of test/faults against a fleet on several machines.
-// The operator starts the nodes and injects the faults; see docs/guarantees.md.
+// The operator starts the nodes and injects the faults; see docs/testing.md.
 package main
 
 import (
