@@ -25,6 +25,6 @@ Each variant is d3e9d77 with one removal. `bench storm -tablets 200 -hub-cores 2
 
 - The pacer was expected to be within noise. It is worth a sixth of a hub's CPU in a storm, because without it every catch-up costs the peer hub an exchange and an fsync of its own.
 - The ballast was recorded as 1 ms of hub CPU. Its larger effect is on the tablet, whose live heap of about 4 MiB is otherwise collected many times in one catch-up. A fixed `GOGC` would also multiply the gigabytes of a hub, so the percent follows the live heap: the same 4 or 32 MiB of headroom, at most 400%.
-- `jsontext` for both parsing and hashing validates each body three times. A quarter of `_bulk_docs` is more than the HTTP API may lose, so only the larger and riskier half went: 158 lines that sorted members by UTF-16 code units. The ids of d3e9d77 for unusual input are now fixed by a test, since they depend on a library.
+- `jsontext` for both parsing and hashing validates each body three times. A quarter of `_bulk_docs` is more than the HTTP API may lose, so only the larger and riskier half went: 158 lines that sorted members by UTF-16 code units. The ids of d3e9d77 for unusual input are now fixed by a test, since they depend on a library. The library moves each object once per level, so a 7 MB body nested 255 deep takes 296 ms instead of 4.5.
 
 The monitor thread is a real loss, and no design change recovers it: the runtime polls through each burst of work, so it costs most on a hub that is partly idle.

@@ -182,3 +182,16 @@ One CI run died inside ThreadSanitizer while a timer fired. Go 1.26 gives all ti
 context, and a `select` on an expired timer fires it on its own thread. Eight goroutines that receive from
 `time.After(0)` crashed 5 of 5 runs on four processors, and none of 5 on one. `internal/bubbletest` therefore runs bubbles
 on one processor in race builds, and CI runs the fleets once more in parallel without the detector.
+
+## Seeds that fail at bb2e2cc
+
+Of seeds 5000001 to 5020000, six fail. They replay only on that commit. None is fixed.
+
+| Seed | Failure | What is known |
+|---|---|---|
+| 5007754 | `lost edit`: a tablet drops its own tombstone | The tombstone of a mistyped document is on two hubs and two depots. Probably the rerouting described at the end of [dropping.md](dropping.md). |
+| 5007606 | A depot keeps hidden leaves for ever | Not traced. Seeds 740964 and 3014920 of earlier commits had this symptom; the first followed an inflated counter. |
+| 5014549 | A depot keeps a document that has left its channels | Not traced. The document has a leaf of the defective device. |
+| 5016462 | A tablet reports a pending, refused edit after convergence | Not traced. |
+| 5017529 | A hub's record of its peer is wrong after convergence | Not traced. |
+| 5006963 | A goroutine outlives the run | The attachment collector, in `waitForCandidates`. |

@@ -23,9 +23,11 @@ Half of the backlogs have a document whose 60 KB body or attachment is replaced 
 |---|---|---|
 | `-unreliable` seeds that fail | 24 of 24 with `no progress`, 15 of them in the upload (b9422ce) | 0 of 16 (253ad1b) |
 | `bench storm -scenario unreliable`, 40 tablets | 12 not caught up after 15 minutes; median 537 s; 4.1 MB each | All verified; median 124 s, slowest 279 s; 1.15 MB each |
-| `-scenario oversized`, 20 tablets | No median after 25 minutes and 79 MB each | All verified |
+| `-scenario oversized`, 20 tablets | None caught up after 25 minutes and 79 MB each | All verified |
 
 The first storm on the new code passed, and was still wrong: each tablet reported 13,272 pushed documents and moved 1.46 MB. After every reset it had failed over to the other hub, where it had no checkpoint. The reproductions and the unit tests had one upstream, and the simulation does not count bytes. A client now stays with a server while it advances (621bc12).
+
+A later fix made a one-shot sync return once the changes that preceded it had arrived, because a hot document otherwise kept it running for ever. Every test passed, but in the `oversized` storm 9 of 20 tablets then returned without `caught_up`: a colleague's new photos counted as later changes. A sync now ends early only if each document still in transfer has already arrived twice during the call (bd90cb5).
 
 One failure was the check's own. It separated a tablet during its first sync and then waited for a write that the simulated client never sends to a node that awaits a catch-up. A backlog now begins after the first sync.
 
