@@ -22,7 +22,7 @@ import (
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
-	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/workload"
 )
@@ -67,7 +67,7 @@ func (s *settings) runTablets(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			conn, err := replicate.DialWebSocket(ctx, client, plan.HubURL, harness.DatabaseName, header, hello)
+			conn, err := transport.DialWebSocket(ctx, client, plan.HubURL, harness.DatabaseName, header, hello)
 			if err != nil {
 				return err
 			}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -53,7 +54,7 @@ type incomingSession struct {
 // AcceptSync upgrades an authenticated request to a WebSocket and serves a session on it.
 // It has written a response whenever it returns.
 func (n *Node) AcceptSync(ctx context.Context, w http.ResponseWriter, r *http.Request, handle *store.Handle) error {
-	conn, err := replicate.AcceptWebSocket(w, r)
+	conn, err := transport.AcceptWebSocket(w, r)
 	if err != nil {
 		return err
 	}
@@ -70,7 +71,7 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 	defer cancel(nil)
 
 	name := handle.Database().Name()
-	s := &incomingSession{node: n, handle: handle, cancel: cancel, startTime: time.Now(), peerVersion: replicate.GetPeerVersion(conn)}
+	s := &incomingSession{node: n, handle: handle, cancel: cancel, startTime: time.Now(), peerVersion: transport.GetPeerVersion(conn)}
 	n.mutex.Lock()
 	// Both happen under one lock, so that a replacement of s.link ends the session.
 	s.link, n.sessions[s] = n.links[name], struct{}{}

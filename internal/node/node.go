@@ -18,6 +18,7 @@ import (
 	"github.com/portmere/coppice/internal/node/readiness"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -59,7 +60,7 @@ type Options struct {
 	// TLS configures outgoing connections.
 	TLS *tls.Config
 	// Dial replaces the WebSocket dialer of links.
-	Dial replicate.DialFunc
+	Dial transport.DialFunc
 	// Transport replaces the network for every other request.
 	Transport http.RoundTripper
 	// SaveToken keeps the renewed token of a database's link outside the store.
@@ -293,7 +294,7 @@ func (n *Node) dial(ctx context.Context, serverURL, database, token string, earl
 		return n.options.Dial(ctx, serverURL, database, token)
 	}
 	n.httpClient.Clock.ObserveIssueTime(auth.GetIssueTime(token))
-	return replicate.DialWebSocket(ctx, n.httpClient.Client, serverURL, database, buildTokenHeader(token), earlyData)
+	return transport.DialWebSocket(ctx, n.httpClient.Client, serverURL, database, buildTokenHeader(token), earlyData)
 }
 
 // SetTLS replaces Options.TLS for later connections.

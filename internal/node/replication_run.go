@@ -16,6 +16,7 @@ import (
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -142,7 +143,7 @@ func (n *Node) transferNatively(ctx context.Context, handle *store.Handle, other
 		if other.local != nil {
 			return n.dialLocal(other.local), nil
 		}
-		conn, err := replicate.DialWebSocket(ctx, n.httpClient.Client, other.serverURL, other.name, other.Headers, earlyData)
+		conn, err := transport.DialWebSocket(ctx, n.httpClient.Client, other.serverURL, other.name, other.Headers, earlyData)
 		if err != nil && other.isAssumed {
 			cancel(errProbeNeeded)
 		}

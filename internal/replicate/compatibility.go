@@ -7,6 +7,7 @@ import (
 	"net"
 
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/version"
 )
 
@@ -17,7 +18,7 @@ func (s *session) explainIncompatibility(conn net.Conn, err error) error {
 		return err
 	}
 	return &RefusalError{Code: protocol.CloseIncompatible, Reason: fmt.Sprintf("%v; %q runs coppice %s and its peer %s, so upgrade the older one",
-		err, s.local.Name, version.Get(), cmp.Or(GetPeerVersion(conn), "an unknown version"))}
+		err, s.local.Name, version.Get(), cmp.Or(transport.GetPeerVersion(conn), "an unknown version"))}
 }
 
 // IsIncompatible tells whether either side ended a session because of the other's version.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/replicate/scheduler"
 )
 
 const (
@@ -52,7 +53,7 @@ type Tuning struct {
 type Engine struct {
 	tuning                        Tuning
 	framer                        protocol.Framer
-	scheduler                     *scheduler
+	scheduler                     *scheduler.Scheduler
 	pacer                         pacer
 	largeFrames, arrivingFrames   *semaphore.Weighted
 	largeSnapshots, heldSnapshots *semaphore.Weighted
@@ -78,7 +79,7 @@ func NewEngine(tuning Tuning) *Engine {
 	}
 	e := &Engine{
 		tuning:         tuning,
-		scheduler:      newScheduler(max(minSlotCount, runtime.GOMAXPROCS(0)-1), tuning.CountIdleProcessors),
+		scheduler:      scheduler.New(max(scheduler.MinSlotCount, runtime.GOMAXPROCS(0)-1), tuning.CountIdleProcessors),
 		largeFrames:    semaphore.NewWeighted(largeFrameBudget),
 		arrivingFrames: semaphore.NewWeighted(arrivingFrameBudget),
 		largeSnapshots: semaphore.NewWeighted(largeSnapshotCount),
@@ -92,4 +93,4 @@ func NewEngine(tuning Tuning) *Engine {
 }
 
 // QueueDepth returns the number of units of sync work that wait for a processor.
-func (e *Engine) QueueDepth() int { return e.scheduler.countWaiters() }
+func (e *Engine) QueueDepth() int { return e.scheduler.CountWaiters() }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -48,7 +49,7 @@ const (
 type Server struct {
 	// Name appears in errors and must hold no secret.
 	Name string
-	// Dial passes earlyData to DialWebSocket, or ignores it.
+	// Dial passes earlyData to transport.DialWebSocket, or ignores it.
 	Dial func(ctx context.Context, earlyData []byte) (net.Conn, error)
 }
 
@@ -285,7 +286,7 @@ func (c *Client) dialAndRun(ctx context.Context, server Server, options ClientOp
 	if err != nil {
 		return Result{Progress: s.getProgress()}, err
 	}
-	if s.isHelloSent = hasSentEarlyData(conn); s.isHelloSent {
+	if s.isHelloSent = transport.HasSentEarlyData(conn); s.isHelloSent {
 		s.connection.bytesWritten.Add(int64(len(hello)))
 	}
 	finish := c.marker.watchSession(s, serverIndex)

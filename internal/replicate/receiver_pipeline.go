@@ -63,8 +63,8 @@ func (r *receiver) startMerge(ctx context.Context, merge *frameMerge) error {
 // A session between hubs takes no slots, so the limit bounds its processors.
 func (r *receiver) computeMergeLimit() int {
 	const maxMergeCount = 8
-	if scheduler := r.engine.scheduler; !r.local.Peer && scheduler.countWaiters() == 0 {
-		return min(maxMergeCount, scheduler.initialSlotCount+1)
+	if scheduler := r.engine.scheduler; !r.local.Peer && scheduler.CountWaiters() == 0 {
+		return min(maxMergeCount, scheduler.GetInitialSlotCount()+1)
 	}
 	return r.computePartLimit()
 }

@@ -140,9 +140,9 @@ func TestReaderWaitsForRunningMerges(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		f := offerPages(t, "a", "b")
 		scheduler := f.engine.scheduler
-		for range scheduler.initialSlotCount {
-			require.NoError(t, scheduler.acquire(t.Context(), time.Time{}))
-			time.AfterFunc(time.Second, scheduler.release)
+		for range scheduler.GetInitialSlotCount() {
+			require.NoError(t, scheduler.Acquire(t.Context(), time.Time{}))
+			time.AfterFunc(time.Second, scheduler.Release)
 		}
 		f.deliverTransfer("a")
 		f.peerEnd = io.EOF

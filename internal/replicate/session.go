@@ -215,10 +215,10 @@ func (s *session) schedule(ctx context.Context, work func() error) error {
 	if s.local.Peer {
 		return work()
 	}
-	if err := s.engine.scheduler.acquire(ctx, s.computePriority(time.Now())); err != nil {
+	if err := s.engine.scheduler.Acquire(ctx, s.computePriority(time.Now())); err != nil {
 		return err
 	}
-	defer s.engine.scheduler.release()
+	defer s.engine.scheduler.Release()
 	return work()
 }
 
@@ -232,7 +232,7 @@ func (s *session) computePriority(now time.Time) time.Time {
 
 // computePartLimit returns the number of processors that the session may use now.
 func (s *session) computePartLimit() int {
-	processorCount := s.engine.scheduler.countFreeSlots() - 1
+	processorCount := s.engine.scheduler.CountFreeSlots() - 1
 	if s.local.Peer {
 		// One session carries the edits of all of the other hub's clients.
 		processorCount = max(processorCount, runtime.GOMAXPROCS(0)/2)

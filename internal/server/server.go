@@ -23,6 +23,7 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/privatefile"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/replicate/scheduler"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -136,7 +137,7 @@ func BuildNodeOptions(settings config.Config, logger *slog.Logger) (options node
 		},
 		Name: settings.Name, Role: node.Role(settings.Role), Logger: logger,
 		SaveToken: func(database, token string) error { return saveRenewedToken(settings.Links, database, token) },
-		Tuning:    replicate.Tuning{CountIdleProcessors: replicate.CountIdleProcessors},
+		Tuning:    replicate.Tuning{CountIdleProcessors: scheduler.CountIdleProcessors},
 	}
 	for _, link := range settings.Links {
 		token, err := readLatestToken(link)

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/protocol"
-	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/version"
 )
@@ -32,7 +32,7 @@ func TestOtherProtocolVersionIsExplainedOnBothSides(t *testing.T) {
 		// The outage comes first, because a link logs only the start of a series of failures.
 		if requestCount.Add(1) == 1 {
 			w.WriteHeader(http.StatusBadGateway)
-		} else if conn, err := replicate.AcceptWebSocket(w, r); err == nil {
+		} else if conn, err := transport.AcceptWebSocket(w, r); err == nil {
 			defer conn.Close()
 			_, _ = conn.Write(encodeFutureHello())
 			reply, _ := io.ReadAll(conn)
@@ -51,7 +51,7 @@ func TestOtherProtocolVersionIsExplainedOnBothSides(t *testing.T) {
 	require.WaitUntil(t, "the tablet logs the cause", func() bool { return strings.Contains(tablet.ReadLogTail(), cause) })
 	expectText(t, runOnNode(t, tablet, 0, "status"), cause, "upgrade the older one")
 
-	conn, err := replicate.DialWebSocket(t.Context(), http.DefaultClient, hub.AdminURL(), database, nil, encodeFutureHello())
+	conn, err := transport.DialWebSocket(t.Context(), http.DefaultClient, hub.AdminURL(), database, nil, encodeFutureHello())
 	require.NoError(t, err)
 	defer conn.Close()
 	reply, _ := io.ReadAll(conn) // The hub closes without a closing handshake.

@@ -238,7 +238,7 @@ func (p *process) startClient(client func()) {
 	})
 }
 
-// dialServer is the node's replicate.DialFunc. It stands in for the HTTP layer and authentication.
+// dialServer is the node's transport.DialFunc. It stands in for the HTTP layer and authentication.
 func (p *process) dialServer(ctx context.Context, serverURL, database, _ string) (net.Conn, error) {
 	server := p.fleet.findReplica(serverURL)
 	clientEnd, serverEnd, err := p.host.Dial(ctx, server.name)

@@ -1,4 +1,5 @@
-package replicate
+// Package scheduler shares a node's processors among units of sync work.
+package scheduler
 
 import (
 	"cmp"
@@ -9,20 +10,20 @@ import (
 )
 
 const (
-	// minSlotCount is two because a unit may wait for an fsync.
-	minSlotCount = 2
+	// MinSlotCount is two because a unit may wait for an fsync.
+	MinSlotCount = 2
 	// maxSlotFactor bounds the slots, as a multiple of their initial count.
 	maxSlotFactor  = 4
 	adjustInterval = 2 * time.Millisecond
 )
 
-// scheduler admits a bounded number of units of work, earliest priority time first.
+// Scheduler admits a bounded number of units of work, earliest priority time first.
 // A slot is held for one scan, merge or frame, never across network I/O. With few units
 // runnable, interactive requests do not queue behind a storm.
 //
 // While units wait, the number of slots follows the load so that one processor stays idle: it
 // falls when handshakes, encryption or compaction take processors, and rises when units block.
-type scheduler struct {
+type Scheduler struct {
 	initialSlotCount    int
 	countIdleProcessors func() int // nil keeps the number of slots constant
 
@@ -32,8 +33,9 @@ type scheduler struct {
 	isAdjusting              bool
 }
 
-func newScheduler(slotCount int, countIdleProcessors func() int) *scheduler {
-	return &scheduler{initialSlotCount: slotCount, slotCount: slotCount, countIdleProcessors: countIdleProcessors}
+// New returns a Scheduler that starts with slotCount slots.
+func New(slotCount int, countIdleProcessors func() int) *Scheduler {
+	return &Scheduler{initialSlotCount: slotCount, slotCount: slotCount, countIdleProcessors: countIdleProcessors}
 }
 
 type waiter struct {
@@ -42,7 +44,8 @@ type waiter struct {
 	index    int // in the heap; -1 once admitted
 }
 
-func (s *scheduler) acquire(ctx context.Context, priority time.Time) error {
+// Acquire blocks until a slot is free and no earlier priority waits. Release must follow a nil result.
+func (s *Scheduler) Acquire(ctx context.Context, priority time.Time) error {
 	s.mutex.Lock()
 	if s.usedSlotCount < s.slotCount {
 		s.usedSlotCount++
@@ -69,26 +72,26 @@ func (s *scheduler) acquire(ctx context.Context, priority time.Time) error {
 	}
 	s.mutex.Unlock()
 	if admitted {
-		s.release()
+		s.Release()
 	}
 	return context.Cause(ctx)
 }
 
-func (s *scheduler) release() {
+func (s *Scheduler) Release() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.usedSlotCount--
 	s.admitWaitersLocked()
 }
 
-func (s *scheduler) admitWaitersLocked() {
+func (s *Scheduler) admitWaitersLocked() {
 	for ; s.usedSlotCount < s.slotCount && len(s.waiters) > 0; s.usedSlotCount++ {
 		close(s.waiters[0].admitted)
 		heap.Pop(&s.waiters)
 	}
 }
 
-func (s *scheduler) adjustSlotCount() {
+func (s *Scheduler) adjustSlotCount() {
 	step := cmp.Compare(s.countIdleProcessors(), 1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -96,18 +99,21 @@ func (s *scheduler) adjustSlotCount() {
 		s.slotCount = s.initialSlotCount
 		return
 	}
-	s.slotCount = min(max(s.slotCount+step, minSlotCount), maxSlotFactor*s.initialSlotCount)
+	s.slotCount = min(max(s.slotCount+step, MinSlotCount), maxSlotFactor*s.initialSlotCount)
 	s.admitWaitersLocked()
 	time.AfterFunc(adjustInterval, s.adjustSlotCount)
 }
 
-func (s *scheduler) countFreeSlots() int {
+// GetInitialSlotCount returns the number of slots while no unit waits.
+func (s *Scheduler) GetInitialSlotCount() int { return s.initialSlotCount }
+
+func (s *Scheduler) CountFreeSlots() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.slotCount - s.usedSlotCount
 }
 
-func (s *scheduler) countWaiters() int {
+func (s *Scheduler) CountWaiters() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return len(s.waiters)

@@ -1,4 +1,4 @@
-package replicate
+package scheduler
 
 import (
 	"context"
@@ -14,8 +14,8 @@ import (
 
 func TestSchedulerAdmitsTheEarliestWaiterAndSkipsCancelledOnes(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
-		s := newScheduler(1, nil)
-		if err := s.acquire(t.Context(), time.Now()); err != nil {
+		s := New(1, nil)
+		if err := s.Acquire(t.Context(), time.Now()); err != nil {
 			t.Fatal(err)
 		}
 		cancelled, cancel := context.WithCancel(t.Context())
@@ -26,22 +26,22 @@ func TestSchedulerAdmitsTheEarliestWaiterAndSkipsCancelledOnes(t *testing.T) {
 				ctx = cancelled
 			}
 			go func() {
-				if err := s.acquire(ctx, time.Unix(int64(second), 0)); !errors.Is(err, context.Canceled) {
+				if err := s.Acquire(ctx, time.Unix(int64(second), 0)); !errors.Is(err, context.Canceled) {
 					admitted = append(admitted, second)
-					s.release()
+					s.Release()
 				}
 			}()
 		}
 		synctest.Wait()
 		cancel()
 		synctest.Wait()
-		if count := s.countWaiters(); count != 3 {
+		if count := s.CountWaiters(); count != 3 {
 			t.Fatalf("%d waiters, expected 3", count)
 		}
-		s.release()
+		s.Release()
 		synctest.Wait()
-		if !slices.Equal(admitted, []int{1, 2, 3}) || s.countFreeSlots() != 1 {
-			t.Errorf("admitted %v with %d free slots, expected [1 2 3] and 1", admitted, s.countFreeSlots())
+		if !slices.Equal(admitted, []int{1, 2, 3}) || s.CountFreeSlots() != 1 {
+			t.Errorf("admitted %v with %d free slots, expected [1 2 3] and 1", admitted, s.CountFreeSlots())
 		}
 	})
 }
@@ -50,19 +50,19 @@ func TestSchedulerFollowsTheIdleProcessors(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		const initialCount, unitCount = 3, 100
 		var idleCount, runningCount atomic.Int32
-		s := newScheduler(initialCount, func() int { return int(idleCount.Load()) })
+		s := New(initialCount, func() int { return int(idleCount.Load()) })
 		ctx, cancel := context.WithCancel(t.Context())
 		for range unitCount {
 			go func() {
-				for s.acquire(ctx, time.Now()) == nil && ctx.Err() == nil {
+				for s.Acquire(ctx, time.Now()) == nil && ctx.Err() == nil {
 					runningCount.Add(1)
 					time.Sleep(adjustInterval)
 					runningCount.Add(-1)
-					s.release()
+					s.Release()
 				}
 			}()
 		}
-		for _, step := range []struct{ idle, expected int32 }{{1, initialCount}, {4, maxSlotFactor * initialCount}, {0, minSlotCount}} {
+		for _, step := range []struct{ idle, expected int32 }{{1, initialCount}, {4, maxSlotFactor * initialCount}, {0, MinSlotCount}} {
 			idleCount.Store(step.idle)
 			time.Sleep(50 * adjustInterval)
 			synctest.Wait()

@@ -1,4 +1,4 @@
-package replicate
+package transport
 
 import (
 	"io"
@@ -41,8 +41,8 @@ func TestEarlyDataArrivesExactlyIfConfirmed(t *testing.T) {
 			if test.isDelivered {
 				expected = test.earlyData + expected
 			}
-			if stream := <-received; stream != expected || hasSentEarlyData(conn) != test.isDelivered {
-				t.Errorf("stream = %q and confirmation = %v, expected %q and %v", stream, hasSentEarlyData(conn), expected, test.isDelivered)
+			if stream := <-received; stream != expected || HasSentEarlyData(conn) != test.isDelivered {
+				t.Errorf("stream = %q and confirmation = %v, expected %q and %v", stream, HasSentEarlyData(conn), expected, test.isDelivered)
 			}
 		})
 	}

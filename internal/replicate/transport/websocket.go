@@ -1,4 +1,5 @@
-package replicate
+// Package transport opens and accepts the byte streams that carry native sync.
+package transport
 
 import (
 	"bufio"
@@ -75,8 +76,8 @@ func explainRefusedUpgrade(response *http.Response) error {
 	return err
 }
 
-// hasSentEarlyData tells whether the dial that returned conn delivered its early data.
-func hasSentEarlyData(conn net.Conn) bool {
+// HasSentEarlyData tells whether the dial that returned conn delivered its early data.
+func HasSentEarlyData(conn net.Conn) bool {
 	c, isSocket := conn.(*socketConn)
 	return isSocket && c.socket.Subprotocol() == earlyDataProtocol
 }
