@@ -10,7 +10,7 @@ import (
 
 const (
 	// number is the semantic version of this source tree.
-	number = "0.2.0"
+	number = "0.3.0"
 	// First is the only version that does not identify itself to other nodes.
 	First = "0.1.0"
 
@@ -24,7 +24,7 @@ var override string
 
 var validVersion = regexp.MustCompile(`^[0-9A-Za-z.+_~-]{1,64}$`)
 
-// Get returns the version, with the commit if the go command has recorded it: 0.2.0+1a2b3c4.
+// Get returns the version, with the commit if the go command has recorded it: 0.3.0+1a2b3c4.
 var Get = sync.OnceValue(func() string {
 	if override != "" {
 		return override
