@@ -2,6 +2,7 @@ GO ?= go
 TEST_FLAGS ?=
 SEED_COUNT ?= 2000
 FUZZ_TIME ?= 20000x
+RELEASES ?= 0.1.0 0.2.0
 
 .PHONY: build test simulate interop test-upgrade test-blackbox test-disk-use fuzz lint release clean
 
@@ -25,9 +26,12 @@ simulate:
 interop:
 	test/interop/run
 
-# Syncs with the previous release, built from the git history, and upgrades a fleet from it.
+# Syncs with each of RELEASES, built from the git history, and upgrades a fleet from it.
 test-upgrade:
-	$(GO) test -tags upgrade -count=1 $(TEST_FLAGS) ./test/upgrade
+	@set -e; for release in $(RELEASES); do \
+		echo "upgrade from $$release"; \
+		$(GO) test -tags upgrade -count=1 $(TEST_FLAGS) ./test/upgrade -release $$release; \
+	done
 
 # Checks ad hoc replication under faults. Run it alone: a timeout without a fault is a violation.
 test-blackbox:

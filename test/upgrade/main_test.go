@@ -1,11 +1,12 @@
 //go:build upgrade
 
-// Package upgrade runs the previous release beside the current code. It needs the repository's
+// Package upgrade runs an earlier release beside the current code. It needs the repository's
 // git history, so `make test-upgrade` runs it and `make test` does not.
 package upgrade
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,12 +16,15 @@ import (
 	"github.com/portmere/coppice/internal/cluster"
 )
 
-// releaseCommit is the oldest version with which the current code must sync.
-const releaseCommit = "d3e9d77"
+// releaseCommits maps each version with which the current code must sync to its commit.
+var releaseCommits = map[string]string{"0.1.0": "d3e9d77", "0.2.0": "0583429"}
+
+var releaseVersion = flag.String("release", "0.2.0", "the version to run beside the current code")
 
 var releaseBinary, currentBinary string
 
 func TestMain(m *testing.M) {
+	flag.Parse()
 	directory, err := os.MkdirTemp("", "coppice-upgrade-")
 	if err == nil {
 		err = buildBinaries(directory)
@@ -36,6 +40,10 @@ func TestMain(m *testing.M) {
 }
 
 func buildBinaries(outputDirectory string) (err error) {
+	releaseCommit, found := releaseCommits[*releaseVersion]
+	if !found {
+		return fmt.Errorf("-release is %q, expected a key of %v", *releaseVersion, releaseCommits)
+	}
 	archivePath := filepath.Join(outputDirectory, "release.tar")
 	releaseBinary = filepath.Join(outputDirectory, "coppice-"+releaseCommit)
 	for _, arguments := range [][]string{

@@ -72,7 +72,7 @@ func TestReplicateBetweenVersions(t *testing.T) {
 	f.runRound("mixed")
 	output, err := exec.Command(currentBinary, "devices", database, "--config", current.ConfigPath()).Output()
 	require.NoError(t, err)
-	for _, row := range []string{"hub-2 hub " + version.First, "depot-1 depot " + version.Get()} {
+	for _, row := range []string{"hub-2 hub " + *releaseVersion, "depot-1 depot " + version.Get()} {
 		if !strings.Contains(strings.Join(strings.Fields(string(output)), " "), row) {
 			t.Errorf("coppice devices lacks the row %q:\n%s", row, output)
 		}
