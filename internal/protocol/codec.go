@@ -100,13 +100,6 @@ func (c *codec) transcodeContent(value *[]byte, length uint64) {
 	}
 }
 
-// transcodeVerbatimBytes is transcodeBytes for a value that goes in the verbatim section.
-func (c *codec) transcodeVerbatimBytes(value *[]byte) {
-	length := uint64(len(*value))
-	c.transcodeVarint(&length)
-	c.useVerbatim(func() { c.transcodeContent(value, length) })
-}
-
 // useVerbatim directs the fields that transcode visits to the verbatim section.
 func (c *codec) useVerbatim(transcode func()) {
 	c.data, c.verbatim = c.verbatim, c.data

@@ -15,8 +15,7 @@ const (
 	KindAbsent
 	// KindFailure: the sender cannot read the document, and Data is the reason.
 	KindFailure
-	// KindCompressedTransfer: Data and Verbatim are a revtree.PackedTransfer whose bodies a codebook compressed.
-	KindCompressedTransfer
+	_ // Peers before 0.3.0 send this kind only to a peer that announces codebook slots.
 	// KindOversized: the reply has about Length bytes, and must be fetched. It needs CapabilityResume.
 	KindOversized
 )
@@ -29,12 +28,6 @@ type Document struct {
 	Data []byte
 	// Length belongs to KindOversized.
 	Length uint64
-
-	// In a KindCompressedTransfer, CodebookSlot names the codebook, and Codebook replaces the one in
-	// that slot unless it is nil. Verbatim skips the frame's compression.
-	CodebookSlot uint64
-	Codebook     []byte
-	Verbatim     []byte
 
 	// The remaining fields belong to KindRemoval.
 	Summary  revtree.Summary
@@ -61,11 +54,6 @@ func (m *Documents) transcode(c *codec) {
 		switch document.Kind {
 		case KindTransfer, KindFailure:
 			c.transcodeBytes(&document.Data)
-		case KindCompressedTransfer:
-			c.transcodeVarint(&document.CodebookSlot)
-			c.transcodeBytes(&document.Codebook)
-			c.transcodeBytes(&document.Data)
-			c.transcodeVerbatimBytes(&document.Verbatim)
 		case KindRemoval:
 			transcodeWith(c, &document.Summary, revtree.AppendSummary, revtree.DecodeSummary)
 			c.transcodeChannels(&document.Channels)

@@ -14,7 +14,6 @@ const (
 	MaxReportedSetAside = 256
 	MaxStoredSetAside   = 4096
 	MaxSetAside         = 1 << 17
-	MaxKeptCodebooks    = 16
 
 	maxTextBytes = 8192
 )
@@ -95,7 +94,9 @@ func (m *Hello) transcode(c *codec) {
 		c.transcodeVarint(&epoch.FirstSequence)
 	})
 	c.transcodeVarint(&m.DocumentCount)
-	c.transcodeVarint(&m.CodebookSlotCount)
+	// With zero codebook slots, a peer before 0.3.0 sends only plain transfers.
+	var codebookSlotCount uint64
+	c.transcodeVarint(&codebookSlotCount)
 	hasCoverage := m.Coverage != nil
 	bits := c.transcodeBits(uint64(m.Capabilities)<<capabilityShift, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed, &hasCoverage, &m.SendsRequested)
 	if c.decoding {
@@ -118,8 +119,10 @@ func transcodeCursor(c *codec, cursor *Cursor) {
 func (m *Subscribe) transcode(c *codec) {
 	transcodeList(c, &m.Cursors, MaxChannels, transcodeCursor)
 	transcodeList(c, &m.Buckets, MaxBuckets, (*codec).transcodeFixed64)
-	if c.hasTrailer(len(m.CodebookIDs) > 0) {
-		transcodeList(c, &m.CodebookIDs, MaxKeptCodebooks, func(c *codec, id *[8]byte) { c.transcodeArray(id[:]) })
+	if c.hasTrailer(false) {
+		// A peer of 0.2.0 lists the codebooks that it kept from an interrupted session. They are unused.
+		const maxCodebookCount = 16
+		transcodeList(c, new([]uint64), maxCodebookCount, (*codec).transcodeFixed64)
 	}
 }
 

@@ -27,15 +27,12 @@ func buildSampleMessages() []Message {
 			{Kind: KindTransfer, Data: body},
 			{Kind: KindRemoval, Summary: revtree.Summary{{Writer: 3, Counter: 4}}, Channels: []string{"crew-1"}, Confirmed: true},
 			{Kind: KindAbsent},
-			{Kind: KindCompressedTransfer, Data: []byte("header"), CodebookSlot: 3, Codebook: []byte("codebook"), Verbatim: []byte("body")},
-			{Kind: KindCompressedTransfer, Data: []byte("header")},
 			{Kind: KindFailure, Data: []byte("corrupt")},
 		}},
 		&Documents{Unsolicited: true, Documents: []Document{{ID: "a", Data: body}}},
 		&Acknowledgement{PageCount: 2, Through: 10, ChangedCount: 3, Settled: true, SetAside: []SetAside{{"a", "forbidden"}}, SetAsideCount: 1},
 		&Fetch{ID: "a", Revisions: []revtree.RevisionID{revtree.NewHashedRevisionID(3, [16]byte{9})}, SHA256: [32]byte{1}, Offset: 5},
 		&Chunk{Data: body, Bodies: [][]byte{body, nil}, Last: true, Failure: "gone"},
-		&Subscribe{CodebookIDs: [][8]byte{{1}, {}}},
 		&Offers{Offers: []Offer{{"a", 1}, {"b", 0}}, Sequences: []uint64{4, 9}, RemainingCount: 70},
 		&Documents{Documents: []Document{{Kind: KindOversized, Length: 7_000_000}}},
 		&Acknowledgement{Counts: &Counts{Done: 1, Total: 2}},
@@ -169,4 +166,12 @@ func FuzzReadMessage(f *testing.F) {
 			t.Fatalf("decoded %+v, %v after encoding %+v", again, err, message)
 		}
 	})
+}
+
+func TestSubscribeAcceptsCodebookListOfEarlierVersion(t *testing.T) {
+	payload := append([]byte{1, 0, 7, 0, 2}, make([]byte, 16)...)
+	actual, err := decodeFrame(new(Framer), sealFrame(byte(typeSubscribe), payload, uint32(len(payload))))
+	if expected := (&Subscribe{Cursors: []Cursor{{After: 7}}}); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
+	}
 }

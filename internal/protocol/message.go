@@ -30,8 +30,6 @@ type Hello struct {
 	// Epochs lists the newest epochs, oldest first. The last one is current.
 	Epochs        []Epoch
 	DocumentCount uint64
-	// CodebookSlotCount is the number of received codebooks that the sender of the message keeps.
-	CodebookSlotCount uint64
 	// Capabilities may include bits that this version does not know.
 	Capabilities Capabilities
 
@@ -74,8 +72,6 @@ type Subscribe struct {
 	Cursors []Cursor
 	// Buckets holds the receiver's range digests, if it has no checkpoint and many documents.
 	Buckets []uint64
-	// CodebookIDs lists, by slot, the codebooks that the receiver kept from an interrupted session.
-	CodebookIDs [][8]byte
 }
 
 // Offer announces the state of one document. Digest 0 means that the document has left the

@@ -28,7 +28,7 @@ func TestEveryPrefixOfABatchDecodes(t *testing.T) {
 	var expected []Document
 	for index := range 7 {
 		data := bytes.Repeat(fmt.Appendf(nil, `{"reading":%d}`, index), 1+index*index*300)
-		expected = append(expected, Document{Kind: KindCompressedTransfer, Data: data, Verbatim: []byte{byte(index)}})
+		expected = append(expected, Document{Kind: KindTransfer, Data: data})
 		parts = append(parts, Documents{Documents: expected[index:]})
 	}
 	var framer Framer

@@ -1,7 +1,6 @@
 package replicate
 
 import (
-	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
@@ -13,8 +12,6 @@ type documentBatch struct {
 	// A larger reply than inlineBytes is replaced by its length.
 	inlineBytes  int
 	hasOversized bool
-	// usesCodebooks is false if the documents must be readable without the session's codebook table.
-	usesCodebooks bool
 
 	documents []protocol.Document
 	sent      []SentDocument
@@ -22,8 +19,8 @@ type documentBatch struct {
 	boundaries   []segmentBoundary
 	segmentBytes int
 
-	data, verbatim *protocol.Buffer
-	// plainBytes includes what decompressing the bodies will add.
+	data *protocol.Buffer
+	// plainBytes measures all documents, before compression.
 	plainBytes int
 }
 
@@ -31,17 +28,14 @@ type documentBatch struct {
 type segmentBoundary struct{ documentIndex, sentIndex int }
 
 func (s *sender) newDocumentBatch(inlineBytes int) *documentBatch {
-	return &documentBatch{inlineBytes: inlineBytes, data: s.engine.framer.GetBuffer(), verbatim: s.engine.framer.GetBuffer()}
+	return &documentBatch{inlineBytes: inlineBytes, data: s.engine.framer.GetBuffer()}
 }
 
-func (b *documentBatch) releaseBuffers(framer *protocol.Framer) {
-	framer.PutBuffer(b.data)
-	framer.PutBuffer(b.verbatim)
-}
+func (b *documentBatch) releaseBuffers(framer *protocol.Framer) { framer.PutBuffer(b.data) }
 
 func measureDocument(document *protocol.Document) int {
 	const dotBytes = 10
-	size := len(document.Data) + len(document.Verbatim) + len(document.Codebook) + dotBytes*len(document.Summary)
+	size := len(document.Data) + dotBytes*len(document.Summary)
 	for _, channel := range document.Channels {
 		size += len(channel)
 	}
@@ -50,10 +44,10 @@ func measureDocument(document *protocol.Document) int {
 
 // appendDocument starts a new segment if document would take the current one beyond maxSegmentBytes.
 func (b *documentBatch) appendDocument(document *protocol.Document, maxSegmentBytes int) {
-	// The estimate allows for an id or an attestation. Verbatim bytes count twice, since the others will shrink.
+	// The estimate allows for an id or an attestation.
 	const overheadBytes = 64
 	size := measureDocument(document)
-	weight := size + len(document.Verbatim) + overheadBytes
+	weight := size + overheadBytes
 	if b.segmentBytes > 0 && b.segmentBytes+weight > maxSegmentBytes {
 		b.boundaries, b.segmentBytes = append(b.boundaries, segmentBoundary{len(b.documents), len(b.sent)}), 0
 	}
@@ -82,23 +76,6 @@ func (b *documentBatch) addPlainTransfer(transfer *store.Transfer) (_ protocol.D
 		return protocol.Document{}, err
 	}
 	return protocol.Document{Kind: protocol.KindTransfer, Data: extendBuffer(b.data, extended)}, nil
-}
-
-// addCompressedTransfer packs a transfer that answers basis into the batch.
-func (b *documentBatch) addCompressedTransfer(transfer *store.Transfer, basis []byte, slot *codebookSlot) (protocol.Document, error) {
-	packed, err := revtree.PackTransfer(revtree.PackedTransfer{Structure: b.data.Data, Verbatim: b.verbatim.Data}, transfer.Data, basis,
-		func(body []byte) { b.plainBytes += codebook.GetAddedLength(body) })
-	if err != nil {
-		return protocol.Document{}, err
-	}
-	document := protocol.Document{
-		Kind: protocol.KindCompressedTransfer, CodebookSlot: slot.index,
-		Data: extendBuffer(b.data, packed.Structure), Verbatim: extendBuffer(b.verbatim, packed.Verbatim),
-	}
-	if !slot.isSent {
-		document.Codebook, slot.isSent = transfer.Codebook.Bytes(), true
-	}
-	return document, nil
 }
 
 // extendBuffer stores the result of appending to buffer, and returns the appended part.

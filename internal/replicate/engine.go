@@ -39,8 +39,6 @@ type Tuning struct {
 	FrameBytes int
 	// ReconcileThreshold is the document count from which range digests are exchanged.
 	ReconcileThreshold int
-	// CodebookRun is the number of documents for which their codebook is sent.
-	CodebookRun int
 	// DisabledCapabilities are not announced, as on a node of an earlier version.
 	DisabledCapabilities protocol.Capabilities
 	// RequiredCapabilities are those without which a peer is refused. This version needs none.
@@ -73,9 +71,6 @@ func NewEngine(tuning Tuning) *Engine {
 	}
 	if tuning.ReconcileThreshold <= 0 {
 		tuning.ReconcileThreshold = defaultReconcileThreshold
-	}
-	if tuning.CodebookRun <= 0 {
-		tuning.CodebookRun = defaultCodebookRun
 	}
 	e := &Engine{
 		tuning:         tuning,

@@ -54,7 +54,6 @@ func (e *Engine) buildHello(options *Options) *protocol.Hello {
 	}
 	info := database.Info()
 	hello.DocumentCount = info.DocumentCount + info.DeletedCount
-	hello.CodebookSlotCount = chooseCodebookSlotCount(options)
 	held := options.CompleteChannels
 	if held == nil {
 		held = database.Subscription()

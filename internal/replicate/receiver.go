@@ -7,7 +7,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
@@ -42,9 +41,6 @@ type receiver struct {
 	// mergedDigests holds the states that arrived unsolicited and were merged.
 	mergedDigests map[string]uint64
 	attestations  map[string][]store.Attestation // by document id
-	codebooks     map[uint64]*codebook.Codebook  // by slot
-	// keptCodebookCount counts the codebooks that are staged.
-	keptCodebookCount int
 
 	// requests holds the unfinished requests in the order of their replies. The first sentRequestCount are sent.
 	requests          []*pendingRequest
@@ -150,9 +146,6 @@ func (r *receiver) subscribe(ctx context.Context) (err error) {
 	r.cursors = buildCursors(r.peer.SentChannels, r.checkpoint.positions)
 	r.peerID = r.computePeerID()
 	message := &protocol.Subscribe{Cursors: encodeCursors(r.cursors)}
-	if r.isResumed && r.canResume() {
-		message.CodebookIDs = r.restoreCodebooks()
-	}
 	if !hasPosition(r.cursors) {
 		r.startSender()
 		if message.Buckets, err = r.buildReceiverBuckets(ctx); err != nil {
@@ -364,9 +357,6 @@ func (r *receiver) acknowledge() error {
 		}
 		p.Pull.SetAside, p.Pull.SetAsideCount = ConvertSetAside(message.SetAside), len(r.checkpoint.setAside)
 	})
-	if settled && r.keptCodebookCount > 0 {
-		r.keptCodebookCount, _ = 0, r.options.Handle.DeleteStagedGroup(codebookGroup) // They expire if this fails.
-	}
 	if settled && r.lease != nil {
 		r.lease.markCaughtUp()
 	}

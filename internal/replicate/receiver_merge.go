@@ -13,7 +13,7 @@ import (
 )
 
 // resolveDocument matches a solicited reply with the oldest unanswered item, which supplies its ID
-// and basis, and unpacks a compressed transfer.
+// and basis.
 func (r *receiver) resolveDocument(document *protocol.Document, merge *frameMerge) (basis []byte, err error) {
 	if !merge.isUnsolicited {
 		index := slices.IndexFunc(r.requests[:r.sentRequestCount], (*pendingRequest).awaitsReplies)
@@ -24,11 +24,6 @@ func (r *receiver) resolveDocument(document *protocol.Document, merge *frameMerg
 		item := &request.items[request.answeredCount]
 		document.ID, basis, merge.requests = item.ID, item.Basis, append(merge.requests, request)
 		request.answeredCount++
-	}
-	if document.Kind == protocol.KindCompressedTransfer {
-		if document.Data, err = revtree.UnpackTransfer(revtree.PackedTransfer{Structure: document.Data, Verbatim: document.Verbatim}, basis); err != nil {
-			return nil, fmt.Errorf("%w: document %q: %w", protocol.ErrMalformed, document.ID, err)
-		}
 	}
 	return basis, nil
 }
@@ -46,14 +41,13 @@ func (r *receiver) convertDocument(document *protocol.Document) (store.Incoming,
 	if document.Kind == protocol.KindRemoval {
 		return store.Incoming{ID: document.ID, Removal: r.decodeRemoval(document)}, r.local.Subscribed || document.Discarded && followsDiscards(r.local)
 	}
-	return store.Incoming{ID: document.ID, Transfer: document.Data}, document.Kind == protocol.KindTransfer || document.Kind == protocol.KindCompressedTransfer
+	return store.Incoming{ID: document.ID, Transfer: document.Data}, document.Kind == protocol.KindTransfer
 }
 
 func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Documents) error {
 	count := len(message.Documents)
 	merge := &frameMerge{batch: r.newMergeBatch(), isUnsolicited: message.Unsolicited, requests: make([]*pendingRequest, 0, count), bases: make([][]byte, 0, count)}
 	merge.batch.Documents = make([]store.Incoming, 0, count)
-	expandedBytes := 0
 	for i := range message.Documents {
 		document := &message.Documents[i]
 		basis, err := r.resolveDocument(document, merge)
@@ -62,9 +56,6 @@ func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Docume
 		}
 		switch incoming, isMergeable := r.convertDocument(document); {
 		case isMergeable && (incoming.Removal == nil || !message.Unsolicited):
-			if incoming.Codebook, err = r.resolveCodebook(document, &expandedBytes); err != nil {
-				return err
-			}
 			merge.batch.Documents, merge.bases = append(merge.batch.Documents, incoming), append(merge.bases, basis)
 		case !message.Unsolicited:
 			merge.otherReplies = append(merge.otherReplies, otherReply{document, basis, len(merge.bases)})

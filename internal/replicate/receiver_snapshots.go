@@ -95,13 +95,8 @@ func (r *receiver) markStateCurrent(id string, digest uint64) {
 }
 
 // stageTransfer stores a reply as if it had arrived in a snapshot.
-func (r *receiver) stageTransfer(incoming *store.Incoming) (err error) {
+func (r *receiver) stageTransfer(incoming *store.Incoming) error {
 	document := protocol.Document{Kind: protocol.KindTransfer, Data: incoming.Transfer}
-	if incoming.Codebook != nil {
-		if document.Data, err = revtree.ConvertTransferBodies(nil, incoming.Transfer, incoming.Codebook.Decompress); err != nil {
-			return err
-		}
-	}
 	item, err := r.encodeSnapshot(false, new(protocol.Attestations), &protocol.Documents{Documents: []protocol.Document{document}})
 	if err != nil {
 		return err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
@@ -66,7 +65,6 @@ type sender struct {
 	delayedPage       *protocol.Offers
 	delayTimer        <-chan time.Time
 
-	codebookSlots                map[codebook.ID]*codebookSlot
 	requests                     [][]store.TransferRequest
 	queuedFrames                 []queuedFrame
 	segmentCount, requestedCount int

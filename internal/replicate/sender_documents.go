@@ -67,7 +67,7 @@ func (s *sender) queueReplies(ctx context.Context) error {
 		batchBytes *= bulkFrameFactor
 	}
 	batch := s.newDocumentBatch(maxTransferBytes)
-	if batch.usesCodebooks = true; s.canResume() && s.connection.compress {
+	if s.canResume() && s.connection.compress {
 		batch.inlineBytes = min(s.getPacing().inlineBytes, max(s.engine.tuning.FrameBytes, minInlineBytes))
 	}
 	if err := s.encodeDocuments(ctx, batch, s.requests[0], batchBytes); err != nil {
@@ -114,10 +114,10 @@ func (s *sender) readDocuments(batch *documentBatch, requests []store.TransferRe
 	segmentBytes := max(s.getPacing().segmentBytes, int(min(s.connection.bytesWritten.Load()/128, int64(batchBytes))))
 	batch.documents = make([]protocol.Document, 0, min(len(requests), 128))
 	return s.options.Handle.ReadTransfers(requests, scope, func(index int, transfer store.Transfer) bool {
-		document, err := s.convertTransfer(requests[index:], &transfer, batch)
+		document, err := s.convertTransfer(&requests[index], &transfer, batch)
 		if err != nil {
 			document = protocol.Document{Kind: protocol.KindFailure, Data: []byte(err.Error())}
-		} else if size := measureDocument(&document); size > batch.inlineBytes && document.Kind != protocol.KindCompressedTransfer {
+		} else if size := measureDocument(&document); size > batch.inlineBytes {
 			document = protocol.Document{Kind: protocol.KindOversized, Length: uint64(size)}
 		}
 		if document.ID = requests[index].ID; document.Kind == protocol.KindOversized {
@@ -178,8 +178,8 @@ func (s *sender) sendDocuments(ctx context.Context) error {
 	return s.writeBulkFrame(next.frame, s.isResumed && s.canResume())
 }
 
-// convertTransfer returns the reply to the first of requests. Its data is in batch.
-func (s *sender) convertTransfer(requests []store.TransferRequest, transfer *store.Transfer, batch *documentBatch) (protocol.Document, error) {
+// convertTransfer returns the reply to request. Its data is in batch.
+func (s *sender) convertTransfer(request *store.TransferRequest, transfer *store.Transfer, batch *documentBatch) (protocol.Document, error) {
 	switch {
 	case transfer.Err != nil:
 		return protocol.Document{}, transfer.Err
@@ -188,17 +188,12 @@ func (s *sender) convertTransfer(requests []store.TransferRequest, transfer *sto
 	case transfer.Discarded != nil && s.canReportDiscard():
 		return protocol.Document{Kind: protocol.KindRemoval, Summary: transfer.Discarded, Discarded: true}, nil
 	case transfer.Removal != nil:
-		return s.encodeRemoval(requests[0].ID, transfer), nil
+		return s.encodeRemoval(request.ID, transfer), nil
 	// A client without a checkpoint offers many states that are merely old.
-	case transfer.Data == nil, s.isClient && !s.local.Peer && revtree.IsSuperseded(requests[0].ID, transfer.Data, requests[0].Basis):
+	case transfer.Data == nil, s.isClient && !s.local.Peer && revtree.IsSuperseded(request.ID, transfer.Data, request.Basis):
 		return protocol.Document{Kind: protocol.KindAbsent}, nil
 	case len(transfer.Data) > batch.inlineBytes:
 		return protocol.Document{Kind: protocol.KindOversized, Length: uint64(len(transfer.Data))}, nil
-	case !batch.usesCodebooks:
-		return batch.addPlainTransfer(transfer)
-	}
-	if slot := s.selectCodebookSlot(transfer.Codebook, requests); slot != nil {
-		return batch.addCompressedTransfer(transfer, requests[0].Basis, slot)
 	}
 	return batch.addPlainTransfer(transfer)
 }

@@ -29,7 +29,6 @@ func (s *sender) handleSubscribe(m *protocol.Subscribe) {
 	s.awaitsPull = s.isClient && s.local.Receives && !s.local.Peer && !hasPosition(s.cursors) && s.local.DocumentCount > 0 &&
 		!s.isResumed && !s.hasUnsentEdits
 	s.expectsRequests = hasPosition(s.cursors) || s.peer.DocumentCount == 0
-	s.restoreCodebookSlots(m.CodebookIDs)
 }
 
 // canOffer keeps few pages ahead of the documents until the first acknowledgement, so that a
@@ -137,7 +136,7 @@ func (s *sender) scanOffers(ctx context.Context) error {
 		message.Horizon = max(message.Horizon, s.filter.horizon)
 	}
 	if !s.isResumed {
-		// Documents of one partition are adjacent on disk and share a codebook.
+		// Documents of one partition are adjacent on disk.
 		slices.SortFunc(page.Entries, func(a, b store.Entry) int {
 			return cmp.Or(cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.Sequence, b.Sequence))
 		})

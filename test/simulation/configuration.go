@@ -120,7 +120,7 @@ func drawConfiguration(variant Variant, random *rand.Rand) configuration {
 		c.ActionWeights[pickOne(random, actions...).name] = pickOne(random, 20, 40)
 	}
 	if drawPercent(random, 30) {
-		c.CodebookSampleCount, c.Tuning.CodebookRun = pickOne(random, 1, 1, 2), pickOne(random, 1, 1, 2)
+		c.CodebookSampleCount, _ = pickOne(random, 1, 1, 2), pickOne(random, 1, 1, 2)
 	}
 	c.HasBaseProtocolNodes = drawPercent(random, 15)
 	switch variant {
