@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"slices"
+
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // attestationPrefix is the metadata namespace of the signed attestations that this node keeps.
@@ -45,12 +47,12 @@ func (h *Handle) extendHistory(history channelHistory, attestations []Attestatio
 		for _, attestation := range attestations {
 			signer, attested := h.database.WithAccess(attestation.Signer), attestation.History
 			if history.exists {
-				attested = slices.DeleteFunc(slices.Clone(attested), func(channel string) bool { return !signer.write.contains([]byte(channel)) })
+				attested = slices.DeleteFunc(slices.Clone(attested), func(channel string) bool { return !signer.write.Contains([]byte(channel)) })
 			}
 			if signer.checkWriteRules(history, attested) != nil {
 				continue
 			}
-			channels := encodeChannelList(unionChannels(history.channels.getHistory(), attested), nil)
+			channels := layout.EncodeChannelList(layout.UnionChannels(history.channels.GetHistory(), attested), nil)
 			isExtended = isExtended || len(channels) > len(history.channels)
 			history.exists, history.channels = true, channels
 		}
@@ -60,34 +62,34 @@ func (h *Handle) extendHistory(history channelHistory, attestations []Attestatio
 
 // describeHistory sets the History of transfer if a node with an older state of the document, or
 // with none, might refuse it from h.
-func (h *Handle) describeHistory(transfer *Transfer, flags uint64, channels channelList) {
-	if transfer.IsReassigned = flags&flagReassigned != 0; !h.access.WriteAll && len(h.write) == 0 {
+func (h *Handle) describeHistory(transfer *Transfer, flags uint64, channels layout.ChannelList) {
+	if transfer.IsReassigned = flags&layout.FlagReassigned != 0; !h.access.WriteAll && len(h.write) == 0 {
 		return
 	}
-	for channel := range channels.all() {
-		if transfer.IsReassigned || !h.write.contains(channel) {
-			transfer.History = channels.getHistory()
+	for channel := range channels.All() {
+		if transfer.IsReassigned || !h.write.Contains(channel) {
+			transfer.History = channels.GetHistory()
 			return
 		}
 	}
 }
 
-// computeReassignedFlag returns flagReassigned if the history has ever grown on this node. It requires c.next.
+// computeReassignedFlag returns layout.FlagReassigned if the history has ever grown on this node. It requires c.next.
 func (c *change) computeReassignedFlag() uint64 {
-	if c.previous.exists() && len(c.next.channels) > len(c.previous.channels) {
-		return flagReassigned
+	if c.previous.Exists() && len(c.next.Channels) > len(c.previous.Channels) {
+		return layout.FlagReassigned
 	}
-	return c.previous.flags & flagReassigned
+	return c.previous.Flags & layout.FlagReassigned
 }
 
 func (d *Database) buildAttestationKey(id string) []byte {
-	return d.space.appendKey(nil, kindMetadata, attestationPrefix+id)
+	return d.space.AppendKey(nil, layout.KindMetadata, attestationPrefix+id)
 }
 
 func (r *reader) readAttestations(id string) (signed [][]byte, err error) {
 	value, err := r.readValue(r.database.buildAttestationKey(id))
-	for d := (decoder{data: bytes.Clone(value)}); len(d.data) > 0; {
-		signed = append(signed, d.readField())
+	for d := (layout.Decoder{Data: bytes.Clone(value)}); len(d.Data) > 0; {
+		signed = append(signed, d.ReadField())
 	}
 	return signed, err
 }
@@ -119,9 +121,9 @@ func (d *Database) UpdateAttestations(ids []string, update func(id string, store
 			}
 			var value []byte
 			for _, signed := range update(ids[index], stored) {
-				value = appendField(value, signed)
+				value = layout.AppendField(value, signed)
 			}
-			t.batch.set(d.buildAttestationKey(ids[index]), value)
+			t.batch.Set(d.buildAttestationKey(ids[index]), value)
 			return nil
 		})
 }

@@ -16,6 +16,8 @@ import (
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // A backup is backupMagic followed by one checksummed zstd stream of items, each led by its type.
@@ -36,7 +38,7 @@ func (s *Store) Backup(ctx context.Context, destination io.Writer) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := g.engine.closing.bindContext(ctx)
+	ctx, cancel := g.engine.Closing.BindContext(ctx)
 	defer cancel()
 	if _, err := io.WriteString(destination, backupMagic); err != nil {
 		return err
@@ -69,13 +71,13 @@ func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer) erro
 		}
 		var item []byte
 		verified := make(map[codebookKey]bool)
-		if err := snapshot.scan(keyRange{}, func(key, value []byte) error {
-			if key[keyPrefixLength-1] == kindRecord {
-				if err := snapshot.verifyRecord(decodeKeyspace(key), value, verified); err != nil {
-					return fmt.Errorf("record at sequence %d: %w", decodeKeySequence(key), err)
+		if err := snapshot.scan(kv.Range{}, func(key, value []byte) error {
+			if layout.DecodeKind(key) == layout.KindRecord {
+				if err := snapshot.verifyRecord(layout.DecodeKeyspace(key), value, verified); err != nil {
+					return fmt.Errorf("record at sequence %d: %w", layout.DecodeKeySequence(key), err)
 				}
 			}
-			item = appendField(appendField(append(item[:0], itemKey), key), value)
+			item = layout.AppendField(layout.AppendField(append(item[:0], itemKey), key), value)
 			_, err := encoder.Write(item)
 			return err
 		}); err != nil {
@@ -94,12 +96,12 @@ func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer) erro
 }
 
 // verifyRecord checks the checksum of a record, and that the snapshot has its codebook.
-func (r *reader) verifyRecord(space keyspace, value []byte, verified map[codebookKey]bool) error {
-	stored, err := decodeRecord(value)
-	if err != nil || stored.flags&(flagStub|flagWide) != 0 || !isCompressed(stored.payload) {
+func (r *reader) verifyRecord(space layout.Keyspace, value []byte, verified map[codebookKey]bool) error {
+	stored, err := layout.DecodeRecord(value)
+	if err != nil || stored.Flags&(layout.FlagStub|layout.FlagWide) != 0 || !isCompressed(stored.Payload) {
 		return err
 	}
-	key := codebookKey{space, codebook.ID(stored.payload[1:])}
+	key := codebookKey{space, codebook.ID(stored.Payload[1:])}
 	if verified[key] {
 		return nil
 	}
@@ -113,7 +115,7 @@ func (r *reader) verifyRecord(space keyspace, value []byte, verified map[codeboo
 
 // readSnapshot runs use on a durable snapshot of e and the databases in it, sorted by name.
 func (s *Store) readSnapshot(e *engine, use func(snapshot *reader, databases []*Database) error) error {
-	if err := e.acquire(); err != nil {
+	if err := e.Acquire(); err != nil {
 		return err
 	}
 	snapshot := new(reader)
@@ -121,17 +123,17 @@ func (s *Store) readSnapshot(e *engine, use func(snapshot *reader, databases []*
 	// Replacing the engine holds the semaphore while it waits for this reference.
 	select {
 	case s.catalogSemaphore <- struct{}{}:
-	case <-e.closing.done:
-		return e.closing.err
+	case <-e.Closing.Done():
+		return e.Closing.Err()
 	}
 	g := s.current.Load()
 	var err error
-	snapshot.pointers, err = e.openPointIterator()
+	snapshot.pointers, err = e.NewPointIterator()
 	<-s.catalogSemaphore
 	if err != nil {
 		return err
 	}
-	if err := e.pipeline.waitForAll(); err != nil {
+	if err := e.WaitForAll(); err != nil {
 		return err
 	}
 	var databases []*Database
@@ -174,7 +176,7 @@ func Restore(source io.Reader, options Options) error {
 	// Blobs beside a replacement are the remains of an interrupted Restore.
 	names, err := s.options.FS.List(options.Directory)
 	if err != nil && !isNotExist(err) {
-		return classifyError(err)
+		return kv.ClassifyError(err)
 	}
 	if slices.Contains(names, engineDirectoryName) || slices.Contains(names, damagedDirectoryName) ||
 		slices.Contains(names, blobDirectoryName) && !slices.Contains(names, replacementDirectoryName) {
@@ -201,7 +203,7 @@ func Restore(source io.Reader, options Options) error {
 	if err := s.renameDirectory(replacementDirectoryName, engineDirectoryName); err != nil {
 		return err
 	}
-	return classifyError(s.getDataDirectory().ReplaceFile(catalogFileName, sealedCatalogCopy))
+	return kv.ClassifyError(s.getDataDirectory().ReplaceFile(catalogFileName, sealedCatalogCopy))
 }
 
 func (s *Store) restoreItems(source *bufio.Reader, loader *keyLoader) error {
@@ -248,10 +250,10 @@ func readBackupField(source *bufio.Reader, field *bytes.Buffer) error {
 }
 
 func (s *Store) restoreKey(loader *keyLoader, key, value []byte) error {
-	if len(key) < keyPrefixLength {
+	if len(key) < layout.KeyPrefixLength {
 		return fmt.Errorf("key of %d bytes", len(key))
 	}
-	if key[keyPrefixLength-1] == kindSettings {
+	if layout.DecodeKind(key) == layout.KindSettings {
 		stored, err := decodeSettings(value)
 		if err != nil {
 			return err
@@ -259,12 +261,12 @@ func (s *Store) restoreKey(loader *keyLoader, key, value []byte) error {
 		stored.NeedsRecovery, stored.IncarnationID, stored.DamageScope, stored.RecoverySequence = true, 0, nil, nil
 		value = stored.encode()
 	}
-	if key[keyPrefixLength-1] == kindCodebook {
-		if err := s.ensureCodebookFile(decodeKeyspace(key), value); err != nil {
+	if layout.DecodeKind(key) == layout.KindCodebook {
+		if err := s.ensureCodebookFile(layout.DecodeKeyspace(key), value); err != nil {
 			return err
 		}
 	}
-	loader.batch.set(key, value)
+	loader.batch.Set(key, value)
 	return loader.flushIfFull()
 }
 
@@ -276,13 +278,13 @@ func (s *Store) restoreBlob(source *bufio.Reader) error {
 	if err := errors.Join(spaceError, shaError, lengthError); err != nil {
 		return err
 	}
-	blobs, err := s.openBlobs(keyspace(space))
+	blobs, err := s.openBlobs(layout.Keyspace(space))
 	if err != nil {
 		return err
 	}
 	info, release, err := blobs.Put(io.LimitReader(source, int64(min(length, blob.MaxLength))))
-	if errors.Is(err, errSystemDiskFull) {
-		return classifyError(err)
+	if errors.Is(err, kv.ErrSystemDiskFull) {
+		return kv.ClassifyError(err)
 	} else if err != nil {
 		return err
 	}

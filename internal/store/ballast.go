@@ -65,7 +65,7 @@ func (s *Store) adjustBallast() {
 	if s.options.Profile == ProfileServer || s.current.Load() == nil {
 		return
 	}
-	limit := min(s.countAttachmentBytes()/4, s.tuning.memtableBytes)
+	limit := min(s.countAttachmentBytes()/4, s.tuning.MemtableBytes)
 	if uint64(s.ballast.size.Load()) > 2*limit {
 		s.ballast.release()
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/store/kv"
 )
 
 const (
@@ -72,7 +73,7 @@ func (c *blobCollector) start() {
 }
 
 func (c *blobCollector) logFailure(message string, err error) {
-	if d := c.index.database; err != nil && d.closed.get() == nil && !errors.Is(err, ErrDiskFull) {
+	if d := c.index.database; err != nil && d.closed.Err() == nil && !errors.Is(err, ErrDiskFull) {
 		d.engine.store.options.Logger.Warn(message, "database", d.name, "error", err.Error())
 	}
 }
@@ -90,17 +91,17 @@ func (c *blobCollector) runPasses() {
 		}
 		if d.acquire() == nil {
 			d.engine.store.adjustBallast()
-			d.engine.release()
+			d.engine.Release()
 		}
 		select {
 		case <-c.index.wake:
 		case <-timer:
-		case <-d.closed.done:
+		case <-d.closed.Done():
 			return
 		}
 		select {
 		case <-time.After(collectionInterval):
-		case <-d.closed.done:
+		case <-d.closed.Done():
 			return
 		}
 	}
@@ -180,11 +181,8 @@ func (c *blobCollector) removeDueBlobs(due []dueBlob, sequence uint64) (err erro
 
 // waitForCandidates waits until the commits of all current candidates are durable.
 func (x *blobIndex) waitForCandidates() error {
-	p := &x.database.engine.pipeline
-	p.applyMutex.Lock()
-	ticket := p.startedTicket.Load()
-	p.applyMutex.Unlock()
-	return errors.Join(p.waitForTicket(ticket), p.engine.failure.get())
+	e := x.database.engine
+	return errors.Join(e.WaitForPrepared(), e.Failure.Err())
 }
 
 func (p collectionPolicy) computeLeaseDelay(key leaseKey, l lease) time.Duration {
@@ -260,11 +258,11 @@ func (c *blobCollector) removeBlobs(due []dueBlob) error {
 
 func (x *blobIndex) commitRemovals(resolved []dueBlob, removedBytes map[[32]byte]int64) error {
 	// A crash that undoes this commit only repeats the pass.
-	return x.database.applyKeys(publication{isLazy: true}, func(batch writeBatch) {
+	return x.database.applyKeys(kv.Commit{IsLazy: true}, func(batch kv.Batch) {
 		var totalBytes int64
 		for sha, fileBytes := range removedBytes {
 			totalBytes += fileBytes
-			batch.delete(x.database.space.appendBlobKey(nil, sectionFile, sha[:]))
+			batch.Delete(x.database.space.AppendBlobKey(nil, sectionFile, sha[:]))
 		}
 		x.addFileBytes(batch, -totalBytes)
 		for _, b := range resolved {
@@ -293,10 +291,10 @@ func (c *blobCollector) runMaintenance() {
 	for {
 		select {
 		case <-c.maintenanceWake:
-		case <-d.closed.done:
+		case <-d.closed.Done():
 			return
 		}
-		ctx, cancel := d.closed.bindContext(context.Background())
+		ctx, cancel := d.closed.BindContext(context.Background())
 		// Until a recovery ends, a file without a reference may belong to a document that is about to return.
 		c.logFailure("indexing attachments failed", c.index.rebuild(ctx, c.index.phase.Load(), !d.NeedsRecovery()))
 		c.logFailure("expiring staged data failed", d.expireStagedData(ctx))

@@ -19,6 +19,8 @@ import (
 	"github.com/portmere/coppice/internal/disktest"
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // waitForCollection requires a simulated clock.
@@ -127,12 +129,12 @@ func TestDroppedDocumentLeavesOnlyItsStub(t *testing.T) {
 		tablet.requireFiles()
 		requireEqual(t, "AttachmentBytes", tablet.db.AttachmentBytes(), 0)
 		var kinds []byte
-		lower, upper := tablet.db.space.getBounds()
-		require.NoError(t, tablet.db.scanPaged(keyRange{lower: lower, upper: upper}, func(key, _ []byte) error {
-			kinds = append(kinds, key[keyPrefixLength-1])
+		lower, upper := tablet.db.space.GetBounds()
+		require.NoError(t, tablet.db.scanPaged(kv.Range{Lower: lower, Upper: upper}, func(key, _ []byte) error {
+			kinds = append(kinds, layout.DecodeKind(key))
 			return nil
 		}))
-		expected := []byte{kindBlob, kindBlob, kindChannel, kindChannel, kindPointer, kindCounters, kindRecord, kindSettings}
+		expected := []byte{layout.KindBlob, layout.KindBlob, layout.KindChannel, layout.KindChannel, layout.KindPointer, layout.KindCounters, layout.KindRecord, layout.KindSettings}
 		requireEqual(t, "kinds of the remaining keys", string(kinds), string(expected))
 	})
 }

@@ -10,13 +10,13 @@ import (
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// The keys of kindBlob continue with a section. All of them can be rebuilt or done without, so a
+// The keys of layout.KindBlob continue with a section. All of them can be rebuilt or done without, so a
 // repair drops the whole kind. See journal/attachment-collection.md.
 const (
-	kindBlob = 'A'
-
 	sectionBytes     = 'b' // nothing -> the sum of sectionFile
 	sectionCandidate = 'c' // SHA-256 -> nothing
 	sectionFile      = 'f' // SHA-256 -> file size
@@ -26,13 +26,8 @@ const (
 	sectionStale     = 's' // id -> nothing, for a document that may have stale references
 )
 
-// appendBlobKey appends the key of section that ends with suffix.
-func (k keyspace) appendBlobKey(dst []byte, section byte, suffix []byte) []byte {
-	return append(append(k.appendPrefix(dst, kindBlob), section), suffix...)
-}
-
-func (k keyspace) buildReferenceKey(sha [32]byte, id string) []byte {
-	return append(k.appendBlobKey(make([]byte, 0, keyPrefixLength+1+len(sha)+len(id)), sectionReference, sha[:]), id...)
+func buildReferenceKey(space layout.Keyspace, sha [32]byte, id string) []byte {
+	return append(space.AppendBlobKey(make([]byte, 0, layout.KeyPrefixLength+1+len(sha)+len(id)), sectionReference, sha[:]), id...)
 }
 
 // A blobIndex records what keeps each blob of a database on disk. Its invariants:
@@ -46,7 +41,7 @@ type blobIndex struct {
 	database *Database
 	// locks serializes recordFile with the collection of the same blob.
 	locks lockTable
-	// fileBytes mirrors sectionBytes, and changes under applyMutex.
+	// fileBytes mirrors sectionBytes, and changes under the commit lock.
 	fileBytes atomic.Int64
 	// phase mirrors sectionPhase. Invariant 1 holds from phaseReferences on, and 2 from phaseFiles.
 	phase atomic.Uint32
@@ -55,7 +50,7 @@ type blobIndex struct {
 	// wake tells the collector that a candidate may have become removable.
 	wake chan struct{}
 
-	// mutex guards the fields below. candidates mirrors its keys, and changes only under applyMutex too.
+	// mutex guards the fields below. candidates mirrors its keys, and changes only under the commit lock too.
 	mutex      sync.Mutex
 	candidates map[[32]byte]*candidate
 	leases     leaseTable
@@ -71,16 +66,16 @@ type candidate struct {
 	// The other fields describe the document before the change that deleted a reference, if one did.
 	id       string
 	sequence uint64
-	channels channelList
+	channels layout.ChannelList
 	blobs    revtree.BlobCounts
 }
 
 func (x *blobIndex) load(d *Database) error {
 	x.database, x.wake, x.candidates = d, make(chan struct{}, 1), make(map[[32]byte]*candidate)
 	for _, section := range []byte{sectionBytes, sectionCandidate, sectionLease, sectionPhase} {
-		if err := scanRange(d.engine.db, newPrefixRange(d.space.appendBlobKey(nil, section, nil)), func(key, value []byte) error {
+		if err := d.engine.Scan(kv.NewPrefixRange(d.space.AppendBlobKey(nil, section, nil)), func(key, value []byte) error {
 			number, _ := binary.Uvarint(value)
-			switch suffix := key[keyPrefixLength+1:]; section {
+			switch suffix := key[layout.KeyPrefixLength+1:]; section {
 			case sectionBytes:
 				x.fileBytes.Store(int64(number))
 			case sectionPhase:
@@ -100,32 +95,32 @@ func (x *blobIndex) load(d *Database) error {
 	return nil
 }
 
-// setPhase, setCandidate, deleteCandidate and addFileBytes require applyMutex, and that batch is applied.
-func (x *blobIndex) setPhase(batch writeBatch, phase uint32) {
+// setPhase, setCandidate, deleteCandidate and addFileBytes require the commit lock, and that batch is applied.
+func (x *blobIndex) setPhase(batch kv.Batch, phase uint32) {
 	x.phase.Store(max(phase, x.phase.Load()))
-	batch.set(x.database.space.appendBlobKey(nil, sectionPhase, nil), []byte{byte(x.phase.Load())})
+	batch.Set(x.database.space.AppendBlobKey(nil, sectionPhase, nil), []byte{byte(x.phase.Load())})
 }
 
-func (x *blobIndex) setCandidate(batch writeBatch, sha [32]byte, c *candidate) {
+func (x *blobIndex) setCandidate(batch kv.Batch, sha [32]byte, c *candidate) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.candidates[sha] = c
-	batch.set(x.database.space.appendBlobKey(nil, sectionCandidate, sha[:]), nil)
+	batch.Set(x.database.space.AppendBlobKey(nil, sectionCandidate, sha[:]), nil)
 	notify.Send(x.wake)
 }
 
-func (x *blobIndex) deleteCandidate(batch writeBatch, sha [32]byte) {
+func (x *blobIndex) deleteCandidate(batch kv.Batch, sha [32]byte) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.candidates[sha] != nil {
 		delete(x.candidates, sha)
-		batch.delete(x.database.space.appendBlobKey(nil, sectionCandidate, sha[:]))
+		batch.Delete(x.database.space.AppendBlobKey(nil, sectionCandidate, sha[:]))
 	}
 }
 
-func (x *blobIndex) addFileBytes(batch writeBatch, delta int64) {
+func (x *blobIndex) addFileBytes(batch kv.Batch, delta int64) {
 	if delta != 0 {
-		batch.set(x.database.space.appendBlobKey(nil, sectionBytes, nil), binary.AppendUvarint(nil, uint64(x.fileBytes.Add(delta))))
+		batch.Set(x.database.space.AppendBlobKey(nil, sectionBytes, nil), binary.AppendUvarint(nil, uint64(x.fileBytes.Add(delta))))
 	}
 }
 
@@ -146,8 +141,8 @@ func (x *blobIndex) recordFile(sha [32]byte, fileBytes int64, c *candidate) erro
 	}); err != nil || recordedBytes == fileBytes && c == nil {
 		return err
 	}
-	return d.commitKeys(func(batch writeBatch) {
-		batch.set(d.space.appendBlobKey(nil, sectionFile, sha[:]), binary.AppendUvarint(nil, uint64(fileBytes)))
+	return d.commitKeys(func(batch kv.Batch) {
+		batch.Set(d.space.AppendBlobKey(nil, sectionFile, sha[:]), binary.AppendUvarint(nil, uint64(fileBytes)))
 		if x.addFileBytes(batch, fileBytes-recordedBytes); c != nil {
 			x.setCandidate(batch, sha, c)
 		}
@@ -156,17 +151,17 @@ func (x *blobIndex) recordFile(sha [32]byte, fileBytes int64, c *candidate) erro
 
 // readFileBytes returns 0 for a file that is not counted.
 func (r *reader) readFileBytes(sha [32]byte) (int64, error) {
-	value, err := r.readValue(r.database.space.appendBlobKey(nil, sectionFile, sha[:]))
+	value, err := r.readValue(r.database.space.AppendBlobKey(nil, sectionFile, sha[:]))
 	fileBytes, _ := binary.Uvarint(value)
 	return int64(fileBytes), err
 }
 
 // listReferences returns up to limit documents that refer to the blob.
 func (r *reader) listReferences(sha [32]byte, limit int) (ids []string, err error) {
-	prefix := r.database.space.buildReferenceKey(sha, "")
-	err = r.scan(newPrefixRange(prefix), func(key, _ []byte) error {
+	prefix := buildReferenceKey(r.database.space, sha, "")
+	err = r.scan(kv.NewPrefixRange(prefix), func(key, _ []byte) error {
 		if ids = append(ids, string(key[len(prefix):])); len(ids) == limit {
-			return errStopIteration
+			return kv.ErrStopIteration
 		}
 		return nil
 	})
@@ -195,28 +190,28 @@ func (t *transaction) writeReferences(c *change) {
 	for sha := range next {
 		if c.blobs.previous[sha] == 0 {
 			c.blobs.added = append(c.blobs.added, sha)
-			t.batch.set(space.buildReferenceKey(sha, c.id), nil)
+			t.batch.Set(buildReferenceKey(space, sha, c.id), nil)
 		}
 	}
 	for sha := range c.blobs.previous {
 		if next[sha] == 0 {
 			c.blobs.removed = append(c.blobs.removed, sha)
-			t.batch.delete(space.buildReferenceKey(sha, c.id))
+			t.batch.Delete(buildReferenceKey(space, sha, c.id))
 		}
 	}
 	if c.hasUnknownReferences() {
-		t.batch.set(space.appendBlobKey(nil, sectionStale, []byte(c.id)), nil)
+		t.batch.Set(space.AppendBlobKey(nil, sectionStale, []byte(c.id)), nil)
 	}
 }
 
 func (c *change) hasUnknownReferences() bool {
-	return c.loadError != nil && c.previous.flags&flagAttachments != 0
+	return c.loadError != nil && c.previous.Flags&layout.FlagAttachments != 0
 }
 
-// applyChange updates the candidates and the leases for the modified document c, under applyMutex.
+// applyChange updates the candidates and the leases for the modified document c, under the commit lock.
 func (x *blobIndex) applyChange(t *transaction, c *change) {
 	if len(c.blobs.removed) > 0 {
-		superseded := &candidate{time: time.Now(), id: strings.Clone(c.id), sequence: c.next.sequence, channels: c.previous.channels, blobs: c.blobs.previous}
+		superseded := &candidate{time: time.Now(), id: strings.Clone(c.id), sequence: c.next.Sequence, channels: c.previous.Channels, blobs: c.blobs.previous}
 		for _, sha := range c.blobs.removed {
 			x.setCandidate(t.batch, sha, superseded)
 		}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // A lease keeps a blob, or its partial file, on disk for the transfer of one document. It survives
@@ -59,9 +61,9 @@ func (k leaseKey) getTimeout() time.Duration {
 	return downloadLeaseTimeout
 }
 
-func (k leaseKey) encode(space keyspace) []byte {
-	key := append(space.appendBlobKey(nil, sectionLease, k.sha[:]), byte(k.kind))
-	return binary.AppendUvarint(appendField(appendField(key, k.name), k.id), uint64(k.length))
+func (k leaseKey) encode(space layout.Keyspace) []byte {
+	key := append(space.AppendBlobKey(nil, sectionLease, k.sha[:]), byte(k.kind))
+	return binary.AppendUvarint(layout.AppendField(layout.AppendField(key, k.name), k.id), uint64(k.length))
 }
 
 func (l lease) encode() []byte {
@@ -102,11 +104,11 @@ func (i *leaseIndex[Group]) remove(group Group, key leaseKey) {
 // restore ignores an entry that cannot be decoded.
 func (t *leaseTable) restore(keySuffix, value []byte) {
 	var key leaseKey
-	k, v := decoder{data: keySuffix}, decoder{data: value}
-	copy(key.sha[:], k.readBytes(uint64(len(key.sha))))
-	key.kind, key.name, key.id, key.length = leaseKind(k.readUvarint()), string(k.readField()), string(k.readField()), int64(k.readUvarint())
-	if lastUse := time.Unix(int64(v.readUvarint()), 0); !k.failed {
-		t.set(key, lease{lastUse: lastUse, isVerified: len(v.data) > 0})
+	k, v := layout.Decoder{Data: keySuffix}, layout.Decoder{Data: value}
+	copy(key.sha[:], k.ReadBytes(uint64(len(key.sha))))
+	key.kind, key.name, key.id, key.length = leaseKind(k.ReadUvarint()), string(k.ReadField()), string(k.ReadField()), int64(k.ReadUvarint())
+	if lastUse := time.Unix(int64(v.ReadUvarint()), 0); !k.Failed {
+		t.set(key, lease{lastUse: lastUse, isVerified: len(v.Data) > 0})
 	}
 }
 
@@ -150,7 +152,7 @@ func (t *leaseTable) containsLease(sha [32]byte, matches func(leaseKey, lease) b
 
 // endsLease reports whether the modification of c makes one of its leases unnecessary.
 func (c *change) endsLease(key leaseKey, _ lease) bool {
-	return c.next.isStub() || key.kind == leaseDownload &&
+	return c.next.IsStub() || key.kind == leaseDownload &&
 		(c.mergedBy != nil && c.mergedBy.getNamespace() == key.name || slices.Contains(c.blobs.added, key.sha))
 }
 
@@ -169,15 +171,15 @@ func (x *blobIndex) renewLeases(keys []leaseKey, isVerified bool) {
 		return
 	}
 	// A lease on a served blob matters only after a later commit has superseded it, so it needs no fsync.
-	_ = x.database.applyKeys(publication{isLazy: keys[0].kind == leaseServe}, func(batch writeBatch) {
+	_ = x.database.applyKeys(kv.Commit{IsLazy: keys[0].kind == leaseServe}, func(batch kv.Batch) {
 		for key, l := range renewed {
-			batch.set(key.encode(x.database.space), l.encode())
+			batch.Set(key.encode(x.database.space), l.encode())
 		}
 	})
 }
 
 // deleteLeases ends the leases that selectKeys returns. The result is for discardPartials.
-func (x *blobIndex) deleteLeases(batch writeBatch, selectKeys func(*leaseTable) []leaseKey) []blob.Partial {
+func (x *blobIndex) deleteLeases(batch kv.Batch, selectKeys func(*leaseTable) []leaseKey) []blob.Partial {
 	keys, partials := x.forgetLeases(selectKeys)
 	x.deleteLeaseKeys(batch, keys)
 	return partials
@@ -187,13 +189,13 @@ func (x *blobIndex) deleteLeases(batch writeBatch, selectKeys func(*leaseTable) 
 func (x *blobIndex) releaseLeases(selectKeys func(*leaseTable) []leaseKey) {
 	if keys, partials := x.forgetLeases(selectKeys); len(keys) > 0 {
 		x.discardPartials(partials)
-		_ = x.database.applyKeys(publication{isLazy: true}, func(batch writeBatch) { x.deleteLeaseKeys(batch, keys) })
+		_ = x.database.applyKeys(kv.Commit{IsLazy: true}, func(batch kv.Batch) { x.deleteLeaseKeys(batch, keys) })
 	}
 }
 
-func (x *blobIndex) deleteLeaseKeys(batch writeBatch, keys []leaseKey) {
+func (x *blobIndex) deleteLeaseKeys(batch kv.Batch, keys []leaseKey) {
 	for _, key := range keys {
-		batch.delete(key.encode(x.database.space))
+		batch.Delete(key.encode(x.database.space))
 	}
 }
 

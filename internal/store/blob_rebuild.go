@@ -8,6 +8,8 @@ import (
 
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // The phases of rebuilding a blobIndex. A directory of format 1 and a repaired one have completed none.
@@ -39,17 +41,17 @@ func (x *blobIndex) rebuild(ctx context.Context, completedPhase uint32, freesFil
 func (x *blobIndex) addMissingReferences(ctx context.Context) error {
 	d := x.database
 	var loadError error
-	err := d.scanPaged(newPrefixRange(d.space.appendPrefix(nil, kindAttached)), func(key, _ []byte) error {
-		return x.updateReferences(string(key[keyPrefixLength:]), func(t *transaction, c *change) error {
+	err := d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindAttached)), func(key, _ []byte) error {
+		return x.updateReferences(string(key[layout.KeyPrefixLength:]), func(t *transaction, c *change) error {
 			if c.loadError != nil {
 				loadError = c.loadError
 			}
 			for sha := range c.blobs.previous {
-				key := d.space.buildReferenceKey(sha, c.id)
+				key := buildReferenceKey(d.space, sha, c.id)
 				if exists, err := t.reader.containsKey(key); err != nil {
 					return err
 				} else if !exists {
-					t.batch.set(key, nil)
+					t.batch.Set(key, nil)
 				}
 			}
 			return ctx.Err()
@@ -66,7 +68,7 @@ func (x *blobIndex) completePhase(phase uint32) error {
 		return nil
 	}
 	defer notify.Send(x.wake)
-	return x.database.commitKeys(func(batch writeBatch) { x.setPhase(batch, phase) })
+	return x.database.commitKeys(func(batch kv.Batch) { x.setPhase(batch, phase) })
 }
 
 // updateReferences runs update on the loaded document id, under its lock.
@@ -85,14 +87,14 @@ func (x *blobIndex) updateReferences(id string, update func(*transaction, *chang
 func (x *blobIndex) deleteStaleReferences(ctx context.Context) error {
 	d := x.database
 	isStale := make(map[string]bool)
-	if err := d.scanPaged(newPrefixRange(d.space.appendBlobKey(nil, sectionStale, nil)), func(key, _ []byte) error {
-		isStale[string(key[keyPrefixLength+1:])] = true
+	if err := d.scanPaged(kv.NewPrefixRange(d.space.AppendBlobKey(nil, sectionStale, nil)), func(key, _ []byte) error {
+		isStale[string(key[layout.KeyPrefixLength+1:])] = true
 		return nil
 	}); err != nil || len(isStale) == 0 {
 		return err
 	}
-	prefix := d.space.appendBlobKey(nil, sectionReference, nil)
-	if err := d.scanPaged(newPrefixRange(prefix), func(key, _ []byte) error {
+	prefix := d.space.AppendBlobKey(nil, sectionReference, nil)
+	if err := d.scanPaged(kv.NewPrefixRange(prefix), func(key, _ []byte) error {
 		var sha [32]byte
 		id := key[len(prefix)+copy(sha[:], key[len(prefix):]):]
 		if !isStale[string(id)] {
@@ -102,17 +104,17 @@ func (x *blobIndex) deleteStaleReferences(ctx context.Context) error {
 			if c.loadError != nil || c.blobs.previous[sha] > 0 {
 				return c.loadError
 			}
-			return d.commitKeys(func(batch writeBatch) {
-				batch.delete(key)
+			return d.commitKeys(func(batch kv.Batch) {
+				batch.Delete(key)
 				x.setCandidate(batch, sha, new(candidate))
 			})
 		})
 	}); err != nil {
 		return err
 	}
-	return d.commitKeys(func(batch writeBatch) {
+	return d.commitKeys(func(batch kv.Batch) {
 		for id := range isStale {
-			batch.delete(d.space.appendBlobKey(nil, sectionStale, []byte(id)))
+			batch.Delete(d.space.AppendBlobKey(nil, sectionStale, []byte(id)))
 		}
 	})
 }
@@ -120,15 +122,15 @@ func (x *blobIndex) deleteStaleReferences(ctx context.Context) error {
 // addMissingCandidates makes each counted file without a reference a candidate, also one that no longer exists.
 func (x *blobIndex) addMissingCandidates(ctx context.Context) error {
 	d := x.database
-	prefix := d.space.appendBlobKey(nil, sectionFile, nil)
-	if err := d.scanPaged(newPrefixRange(prefix), func(key, _ []byte) error {
+	prefix := d.space.AppendBlobKey(nil, sectionFile, nil)
+	if err := d.scanPaged(kv.NewPrefixRange(prefix), func(key, _ []byte) error {
 		var sha [32]byte
 		copy(sha[:], key[len(prefix):])
 		isReferenced, err := x.isReferenced(sha)
 		if err := errors.Join(err, ctx.Err()); err != nil || isReferenced {
 			return err
 		}
-		return d.commitKeys(func(batch writeBatch) {
+		return d.commitKeys(func(batch kv.Batch) {
 			if x.findCandidate(sha) == nil {
 				x.setCandidate(batch, sha, x.newCandidate(time.Time{}))
 			}
@@ -166,14 +168,14 @@ func (c *blobCollector) sweepFiles(ctx context.Context) error {
 // checkReferences verifies invariant 1 of the blobIndex, once that is to hold.
 func (r *reader) checkReferences(id string, state *revtree.State) error {
 	for sha := range state.CountBlobs() {
-		exists, err := r.containsKey(r.database.space.buildReferenceKey(sha, id))
+		exists, err := r.containsKey(buildReferenceKey(r.database.space, sha, id))
 		if err != nil {
 			return err
 		}
 		if exists {
 			continue
 		}
-		if isIndexed, err := r.containsKey(r.database.space.appendBlobKey(nil, sectionPhase, nil)); !isIndexed {
+		if isIndexed, err := r.containsKey(r.database.space.AppendBlobKey(nil, sectionPhase, nil)); !isIndexed {
 			return err
 		}
 		return fmt.Errorf("the blob index has no reference to attachment %x", sha)

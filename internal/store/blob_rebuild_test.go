@@ -5,13 +5,15 @@ import (
 
 	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // reopenWithoutBlobIndex restarts the store as format 1 and a repair leave it.
 func (f *fixture) reopenWithoutBlobIndex() {
 	f.t.Helper()
-	bounds := newPrefixRange(f.db.space.appendPrefix(nil, kindBlob))
-	require.NoError(f.t, f.db.commitDurably(func(batch writeBatch) { batch.deleteRange(bounds.lower, bounds.upper) }))
+	bounds := kv.NewPrefixRange(f.db.space.AppendPrefix(nil, layout.KindBlob))
+	require.NoError(f.t, f.db.commitDurably(func(batch kv.Batch) { batch.DeleteRange(bounds.Lower, bounds.Upper) }))
 	f.reopen()
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // maxSearchedReferences bounds the search for a readable document that has a blob. Beyond it, the peer sends the content.
@@ -89,7 +90,7 @@ func (h *Handle) CheckDownloadSpace(attachments []revtree.Attachment) error {
 	// Only the open downloads of h count, so a credential cannot block others by declaring lengths.
 	openBytes, additionalBytes := h.database.blobs.EstimateGrowth(h.getNamespace(), partials)
 	err := h.database.engine.store.checkBlobSpace(openBytes+additionalBytes, spaceForDownloadStart)
-	if err = cmp.Or(err, h.database.engine.readOnlyCause); err == nil {
+	if err = cmp.Or(err, h.database.engine.ReadOnlyCause); err == nil {
 		return nil
 	}
 	largest := slices.MaxFunc(attachments, func(a, b revtree.Attachment) int { return cmp.Compare(a.Length, b.Length) })
@@ -158,7 +159,7 @@ func (h *Handle) releaseDownloads(id string, matches func(leaseKey, lease) bool)
 }
 
 func (h *Handle) buildServeHolder(peer string) leaseHolder {
-	return leaseHolder{leaseServe, string(appendField(nil, h.getNamespace())) + peer}
+	return leaseHolder{leaseServe, string(layout.AppendField(nil, h.getNamespace())) + peer}
 }
 
 // ServeAttachment is OpenAttachment for a peer that fetches the attachments of one state of id. All
@@ -210,7 +211,7 @@ func (h *Handle) leaseServedState(key leaseKey) error {
 		return nil
 	}
 	err := h.View(key.id, func(d *Document) error { return replaceLeases(d.State.CountBlobs()) })
-	if c := x.findCandidate(key.sha); errors.Is(err, ErrNotFound) && c != nil && c.id == key.id && h.read.meetsAudience(c.channels) {
+	if c := x.findCandidate(key.sha); errors.Is(err, ErrNotFound) && c != nil && c.id == key.id && h.read.MeetsAudience(c.channels) {
 		return replaceLeases(c.blobs)
 	}
 	return err

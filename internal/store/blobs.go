@@ -10,6 +10,8 @@ import (
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // A blobStore outlives engines, because it holds the pins of running uploads.
@@ -18,14 +20,14 @@ type blobStore struct {
 	ledger blobLedger
 }
 
-func (s *Store) openBlobs(space keyspace) (_ *blobStore, err error) {
+func (s *Store) openBlobs(space layout.Keyspace) (_ *blobStore, err error) {
 	if s.blobStores[space] == nil {
 		blobs := new(blobStore)
 		if blobs.Store, err = blob.Open(s.options.FS, s.joinPath(blobDirectoryName, space.String()), &blobs.ledger); err != nil {
-			return nil, classifyError(err)
+			return nil, kv.ClassifyError(err)
 		}
 		blobs.OnDamage = func(sha [32]byte, isRepaired bool) {
-			s.metrics.corruptionCount.Add(1)
+			s.metrics.CorruptionCount.Add(1)
 			s.RecordDamage(DamageEvent{Problem: fmt.Sprintf("attachment %x in %s/%s is damaged", sha, blobDirectoryName, space), IsLossless: isRepaired})
 		}
 		s.blobStores[space] = blobs
@@ -41,7 +43,7 @@ func (l *blobLedger) CheckSpace(byteCount int64) error {
 	if d == nil {
 		return nil
 	}
-	return cmp.Or(d.engine.store.checkBlobSpace(byteCount, spaceForBlobs), d.engine.readOnlyCause)
+	return cmp.Or(d.engine.store.checkBlobSpace(byteCount, spaceForBlobs), d.engine.ReadOnlyCause)
 }
 
 func (l *blobLedger) RecordBlob(sha [32]byte, fileBytes int64) error {
@@ -84,8 +86,8 @@ func (h *Handle) EstimateDiskBytes() uint64 {
 func (d *Database) PutBlob(content io.Reader) (info blob.Info, release func(), err error) {
 	info, release, err = d.blobs.Put(content)
 	// Any other error may be that of content, and is returned unchanged.
-	if errors.Is(err, errSystemDiskFull) || errors.Is(err, errSystemQuotaExceeded) {
-		err = classifyError(err)
+	if errors.Is(err, kv.ErrSystemDiskFull) || errors.Is(err, kv.ErrSystemQuotaExceeded) {
+		err = kv.ClassifyError(err)
 	}
 	return info, release, err
 }
@@ -110,7 +112,7 @@ func (h *Handle) readProtectedDocuments(ids []string, deferredBodies *compressed
 			return documents, releases, nil
 		}
 		releaseAll(releases)
-		if releases, err = nil, d.engine.failure.get(); err != nil {
+		if releases, err = nil, d.engine.Failure.Err(); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/store/kv"
 )
 
 func TestPutBlobReportsAFullDisk(t *testing.T) {
@@ -17,7 +18,7 @@ func TestPutBlobReportsAFullDisk(t *testing.T) {
 	availableBytes.Store(1 << 30)
 	f := openFixture(t, Options{FS: limitedFS{errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if failsWrites.Load() && op.Kind == errorfs.OpFileWriteAt {
-			return errSystemDiskFull
+			return kv.ErrSystemDiskFull
 		}
 		return nil
 	})), &availableBytes}})

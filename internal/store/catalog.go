@@ -6,22 +6,12 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strconv"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
-func (k keyspace) String() string { return strconv.FormatUint(uint64(k), 10) }
-
-func parseKeyspace(value []byte) (keyspace, error) {
-	number, err := strconv.ParseUint(string(value), 10, 32)
-	if err != nil {
-		return 0, fmt.Errorf("%w: database number: %w", ErrCorruption, err)
-	}
-	return keyspace(number), nil
-}
-
-// loadGeneration opens the engine and its databases. Unless readOnlyCause is set, it
+// loadGeneration opens the engine and its databases. Unless ReadOnlyCause is set, it
 // initializes or migrates the directory and starts an epoch in every database.
 func (s *Store) loadGeneration(readOnlyCause error) (*generation, error) {
 	e, err := s.openEngine(engineDirectoryName, readOnlyCause)
@@ -33,7 +23,7 @@ func (s *Store) loadGeneration(readOnlyCause error) (*generation, error) {
 		err = s.startEpochs(g)
 	}
 	if err != nil {
-		_ = e.close(err) // err is the cause of any error here
+		_ = e.Close(err) // err is the cause of any error here
 		return nil, err
 	}
 	// A check must change nothing, and the blob index of a damaged store may lack references.
@@ -50,12 +40,12 @@ func (s *Store) loadCatalog(e *engine) (*generation, error) {
 	if err := e.checkFormat(); err != nil {
 		return nil, err
 	}
-	uuid, err := e.getValue(catalog.appendPrefix(nil, kindUUID))
+	uuid, err := e.GetValue(layout.Catalog.AppendPrefix(nil, layout.KindUUID))
 	if err != nil {
 		return nil, err
 	}
 	g := &generation{engine: e, uuid: string(uuid), databases: make(map[string]*Database)}
-	return g, e.scanCatalog(func(name string, space keyspace) (err error) {
+	return g, e.scanCatalog(func(name string, space layout.Keyspace) (err error) {
 		if g.databases[name], err = s.loadDatabase(e, name, space); err != nil {
 			return fmt.Errorf("load database %q: %w", name, err)
 		}
@@ -63,13 +53,13 @@ func (s *Store) loadCatalog(e *engine) (*generation, error) {
 	})
 }
 
-func (e *engine) scanCatalog(visit func(name string, space keyspace) error) error {
-	return scanRange(e.db, newPrefixRange(catalog.appendPrefix(nil, kindDatabaseName)), func(key, value []byte) error {
-		space, err := parseKeyspace(value)
+func (e *engine) scanCatalog(visit func(name string, space layout.Keyspace) error) error {
+	return e.Scan(kv.NewPrefixRange(layout.Catalog.AppendPrefix(nil, layout.KindDatabaseName)), func(key, value []byte) error {
+		space, err := layout.ParseKeyspace(value)
 		if err != nil {
 			return err
 		}
-		return visit(string(key[keyPrefixLength:]), space)
+		return visit(string(key[layout.KeyPrefixLength:]), space)
 	})
 }
 
@@ -80,10 +70,10 @@ func (s *Store) startEpochs(g *generation) error {
 	if err := g.migrate(listMigrationSteps()); err != nil {
 		return err
 	}
-	batch := newWriteBatch(g.engine)
+	batch := g.engine.NewBatch()
 	if g.uuid == "" {
 		g.uuid = s.drawUUID()
-		batch.set(catalog.appendPrefix(nil, kindUUID), []byte(g.uuid))
+		batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindUUID), []byte(g.uuid))
 	}
 	for _, name := range slices.Sorted(maps.Keys(g.databases)) {
 		g.databases[name].startEpoch(batch)
@@ -102,26 +92,24 @@ func (s *Store) startEpochs(g *generation) error {
 	return nil
 }
 
-func (e *engine) commitCatalog(batch writeBatch) error {
-	defer batch.close()
-	e.pipeline.applyMutex.Lock()
-	ticket, err := e.pipeline.apply(batch.Batch, publication{})
-	e.pipeline.applyMutex.Unlock()
+func (e *engine) commitCatalog(batch kv.Batch) error {
+	defer batch.Close()
+	ticket, err := e.Apply(kv.Commit{Batch: batch})
 	if err != nil {
 		return err
 	}
-	return e.pipeline.waitForTicket(ticket)
+	return e.WaitForTicket(ticket)
 }
 
 // removeOrphanedBlobs removes the blobs of deleted databases. The next open retries after an error.
 func (s *Store) removeOrphanedBlobs(g *generation) {
 	names, _ := s.options.FS.List(s.joinPath(blobDirectoryName)) // absent until the first attachment
-	inUse := make(map[keyspace]bool, len(g.databases))
+	inUse := make(map[layout.Keyspace]bool, len(g.databases))
 	for _, d := range g.databases {
 		inUse[d.space] = true
 	}
 	for _, name := range names {
-		if space, err := parseKeyspace([]byte(name)); err == nil && !inUse[space] {
+		if space, err := layout.ParseKeyspace([]byte(name)); err == nil && !inUse[space] {
 			if err := s.options.FS.RemoveAll(s.joinPath(blobDirectoryName, name)); err != nil {
 				s.options.Logger.Warn("removing the blobs of a deleted database failed", "error", err.Error())
 			}
@@ -191,9 +179,9 @@ func (s *Store) CreateDatabase(name string) (*Database, error) {
 			return err
 		}
 		g.databases[name] = d
-		batch := newWriteBatch(g.engine)
-		batch.set(catalog.appendPrefix(nil, kindLastKeyspace), []byte(space.String()))
-		batch.set(catalog.appendKey(nil, kindDatabaseName, name), []byte(space.String()))
+		batch := g.engine.NewBatch()
+		batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindLastKeyspace), []byte(space.String()))
+		batch.Set(layout.Catalog.AppendKey(nil, layout.KindDatabaseName, name), []byte(space.String()))
 		d.startEpoch(batch)
 		if err := g.engine.commitCatalog(batch); err != nil {
 			return err
@@ -207,12 +195,12 @@ func (s *Store) CreateDatabase(name string) (*Database, error) {
 	return d, nil
 }
 
-func (e *engine) findUnusedKeyspace() (keyspace, error) {
-	value, err := e.getValue(catalog.appendPrefix(nil, kindLastKeyspace))
+func (e *engine) findUnusedKeyspace() (layout.Keyspace, error) {
+	value, err := e.GetValue(layout.Catalog.AppendPrefix(nil, layout.KindLastKeyspace))
 	if err != nil || value == nil {
-		return catalog + 1, err
+		return layout.Catalog + 1, err
 	}
-	last, err := parseKeyspace(value)
+	last, err := layout.ParseKeyspace(value)
 	if last == math.MaxUint32 {
 		return 0, fmt.Errorf("%w: %d databases were created in this directory", ErrLimitExceeded, last)
 	}
@@ -226,34 +214,21 @@ func (s *Store) DeleteDatabase(name string) error {
 		if err != nil {
 			return err
 		}
-		if g.engine.readOnlyCause != nil {
-			return g.engine.readOnlyCause
+		if g.engine.ReadOnlyCause != nil {
+			return g.engine.ReadOnlyCause
 		}
-		// Commits check closed under applyMutex, so none can follow the range deletion.
-		d.closed.set(fmt.Errorf("%w: %q", ErrDatabaseNotFound, name))
-		batch := newWriteBatch(g.engine)
-		batch.delete(catalog.appendKey(nil, kindDatabaseName, name))
-		batch.deleteRange(d.space.getBounds())
+		// Commits check closed under the commit lock, so none can follow the range deletion.
+		d.closed.Set(fmt.Errorf("%w: %q", ErrDatabaseNotFound, name))
+		batch := g.engine.NewBatch()
+		batch.Delete(layout.Catalog.AppendKey(nil, layout.KindDatabaseName, name))
+		batch.DeleteRange(d.space.GetBounds())
 		if err := g.engine.commitCatalog(batch); err != nil {
 			return err
 		}
-		g.engine.reclaimKeyspace(d.space)
+		g.engine.ReclaimRange(d.space.GetBounds())
 		delete(g.databases, name)
 		delete(s.blobStores, d.space)
 		s.removeOrphanedBlobs(g)
 		return nil
 	})
 }
-
-// writeBatch is a pebble.Batch without error results: only an indexed batch can fail to add a key.
-type writeBatch struct{ *pebble.Batch }
-
-func newWriteBatch(e *engine) writeBatch { return writeBatch{e.db.NewBatch()} }
-
-func (b writeBatch) set(key, value []byte)           { _ = b.Set(key, value, nil) }
-func (b writeBatch) delete(key []byte)               { _ = b.Delete(key, nil) }
-func (b writeBatch) deleteRange(lower, upper []byte) { _ = b.DeleteRange(lower, upper, nil) }
-func (b writeBatch) close()                          { _ = b.Close() }
-
-// singleDelete deletes a key that was set exactly once. The tombstone vanishes together with the value.
-func (b writeBatch) singleDelete(key []byte) { _ = b.SingleDelete(key, nil) }

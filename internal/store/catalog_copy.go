@@ -6,6 +6,9 @@ import (
 	"slices"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // catalogFileName holds a checksum and a catalogCopy.
@@ -24,8 +27,8 @@ var redundantMetadataKeys = []string{LinkSettingsKey, RenewedTokenKey}
 // A catalogCopy holds what a node needs to upload its salvaged edits, whichever table it loses. It is
 // written after the keys that it copies, so a crash can leave it one change behind until the next open.
 type catalogCopy struct {
-	NextKeyspace keyspace                  `json:"next_number"`
-	Databases    map[keyspace]databaseCopy `json:"databases"`
+	NextKeyspace layout.Keyspace                  `json:"next_number"`
+	Databases    map[layout.Keyspace]databaseCopy `json:"databases"`
 }
 
 type databaseCopy struct {
@@ -33,16 +36,16 @@ type databaseCopy struct {
 	Metadata map[string][]byte `json:"metadata"`
 }
 
-func (c *catalogCopy) isDeleted(space keyspace) bool {
+func (c *catalogCopy) isDeleted(space layout.Keyspace) bool {
 	_, isListed := c.Databases[space]
-	return !isListed && space != catalog && space < c.NextKeyspace
+	return !isListed && space != layout.Catalog && space < c.NextKeyspace
 }
 
 // readCatalogCopy returns an empty copy if the file is absent or damaged.
 func (s *Store) readCatalogCopy() (stored catalogCopy, isIntact bool, err error) {
 	sealed, err := s.getDataDirectory().ReadFile(catalogFileName)
-	if content, checksumError := verifyChecksum(sealed); checksumError != nil || json.Unmarshal(content, &stored) != nil {
-		return catalogCopy{}, false, classifyError(err)
+	if content, checksumError := layout.VerifyChecksum(sealed); checksumError != nil || json.Unmarshal(content, &stored) != nil {
+		return catalogCopy{}, false, kv.ClassifyError(err)
 	}
 	return stored, true, nil
 }
@@ -74,26 +77,26 @@ func (e *engine) saveCatalogCopy() error {
 	directory := e.store.getDataDirectory()
 	sealed, err := e.encodeCatalogCopy()
 	if previous, _ := directory.ReadFile(catalogFileName); err == nil && !bytes.Equal(previous, sealed) {
-		err = classifyError(directory.ReplaceFile(catalogFileName, sealed))
+		err = kv.ClassifyError(directory.ReplaceFile(catalogFileName, sealed))
 	}
 	if err != nil {
-		e.failure.set(err)
+		e.Failure.Set(err)
 	}
 	return err
 }
 
 func (e *engine) encodeCatalogCopy() ([]byte, error) {
-	iterator, err := e.db.NewIter(nil)
+	iterator, err := e.NewIterator()
 	if err != nil {
-		return nil, classifyError(err)
+		return nil, err
 	}
-	defer closeIterator(iterator)
+	defer iterator.Close()
 	next, err := e.findUnusedKeyspace()
-	current := catalogCopy{next, make(map[keyspace]databaseCopy)}
-	if err := errors.Join(err, e.scanCatalog(func(name string, space keyspace) error {
+	current := catalogCopy{next, make(map[layout.Keyspace]databaseCopy)}
+	if err := errors.Join(err, e.scanCatalog(func(name string, space layout.Keyspace) error {
 		current.Databases[space] = databaseCopy{name, make(map[string][]byte)}
-		return scanIterator(iterator, newPrefixRange(space.appendKey(nil, kindMetadata, linkMetadataPrefix)), func(key, value []byte) error {
-			if name := string(key[keyPrefixLength:]); slices.Contains(redundantMetadataKeys, name) {
+		return iterator.Scan(kv.NewPrefixRange(space.AppendKey(nil, layout.KindMetadata, linkMetadataPrefix)), func(key, value []byte) error {
+			if name := string(key[layout.KeyPrefixLength:]); slices.Contains(redundantMetadataKeys, name) {
 				current.Databases[space].Metadata[name] = bytes.Clone(value)
 			}
 			return nil
@@ -102,8 +105,8 @@ func (e *engine) encodeCatalogCopy() ([]byte, error) {
 		return nil, err
 	}
 	content, err := json.Marshal(current, json.Deterministic(true))
-	sealed := append(make([]byte, checksumLength), content...)
-	sealChecksum(sealed)
+	sealed := append(make([]byte, layout.ChecksumLength), content...)
+	layout.SealChecksum(sealed)
 	return sealed, err
 }
 

@@ -10,6 +10,8 @@ import (
 
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // maxProblemCount bounds Report.Problems.
@@ -50,7 +52,7 @@ type checker struct {
 	*reader
 	report            *Report
 	blobs             map[[32]byte]struct{}
-	counters          counters
+	counters          layout.Counters
 	onDamagedDocument func(d *Database, id string)
 	// expectedKeyCounts is indexed by kind.
 	expectedKeyCounts [256]int
@@ -68,33 +70,33 @@ func (c *checker) checkDatabase() {
 	c.addProblem("codebooks", c.checkCodebooks())
 
 	var keyCounts [256]int
-	var stored counters
-	lower, upper := space.getBounds()
-	err := c.scan(keyRange{lower: lower, upper: upper}, func(key, value []byte) (err error) {
-		kind := key[keyPrefixLength-1]
-		if keyCounts[kind]++; kind == kindCounters {
-			stored, err = decodeCounters(value)
+	var stored layout.Counters
+	lower, upper := space.GetBounds()
+	err := c.scan(kv.Range{Lower: lower, Upper: upper}, func(key, value []byte) (err error) {
+		kind := layout.DecodeKind(key)
+		if keyCounts[kind]++; kind == layout.KindCounters {
+			stored, err = layout.DecodeCounters(value)
 		}
 		return err
 	})
 	if c.addProblem("keys", err); err != nil {
 		return
 	}
-	for _, kind := range []byte{kindAttached, kindChannel, kindRecord, kindConflict} {
-		if keyCounts[kind] != c.expectedKeyCounts[kind] {
-			c.addProblem("indexes", fmt.Errorf("%d keys of kind %q, expected %d", keyCounts[kind], kind, c.expectedKeyCounts[kind]))
+	for kind, keyCount := range keyCounts {
+		if layout.GetKindProperties(byte(kind)).IsCounted && keyCount != c.expectedKeyCounts[kind] {
+			c.addProblem("indexes", fmt.Errorf("%d keys of kind %q, expected %d", keyCount, byte(kind), c.expectedKeyCounts[kind]))
 		}
 	}
 	// A rebuild keeps the last sequence even if it has lost that record.
 	if epochs := c.database.Epochs(); len(epochs) > 0 {
-		c.counters.sequence = max(c.counters.sequence, epochs[0].FirstSequence-1)
+		c.counters.Sequence = max(c.counters.Sequence, epochs[0].FirstSequence-1)
 	}
 	if stored != c.counters {
 		c.addProblem("counters", fmt.Errorf("stored %+v, expected %+v", stored, c.counters))
 	}
 	epochs := c.database.Epochs()
-	if len(epochs) == 0 || epochs[len(epochs)-1].FirstSequence > stored.sequence+1 {
-		c.addProblem("epochs", fmt.Errorf("log %v does not match the last sequence %d", epochs, stored.sequence))
+	if len(epochs) == 0 || epochs[len(epochs)-1].FirstSequence > stored.Sequence+1 {
+		c.addProblem("epochs", fmt.Errorf("log %v does not match the last sequence %d", epochs, stored.Sequence))
 	}
 }
 
@@ -102,15 +104,15 @@ func (c *checker) checkDatabase() {
 func (c *checker) checkDocuments() error {
 	type pointer struct {
 		id string
-		header
+		layout.Header
 	}
 	var group []pointer
 	checkGroup := func() {
 		slices.SortFunc(group, func(a, b pointer) int {
-			return cmp.Or(cmp.Compare(a.partition, b.partition), cmp.Compare(a.sequence, b.sequence))
+			return cmp.Or(cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.Sequence, b.Sequence))
 		})
 		for _, p := range group {
-			if err := c.checkDocument(p.id, p.header); err != nil {
+			if err := c.checkDocument(p.id, p.Header); err != nil {
 				c.addProblem(fmt.Sprintf("document %q", p.id), err)
 				c.onDamagedDocument(c.database, p.id)
 			}
@@ -118,28 +120,28 @@ func (c *checker) checkDocuments() error {
 		group = group[:0]
 	}
 	defer checkGroup()
-	return c.scan(newPrefixRange(c.database.space.appendPrefix(nil, kindPointer)), func(key, value []byte) error {
-		id := string(key[keyPrefixLength:])
-		if h, err := decodePointer(bytes.Clone(value)); err != nil {
+	return c.scan(kv.NewPrefixRange(c.database.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
+		id := string(key[layout.KeyPrefixLength:])
+		if h, err := layout.DecodePointer(bytes.Clone(value)); err != nil {
 			c.addProblem(fmt.Sprintf("document %q", id), err)
-		} else if group = append(group, pointer{id, h}); int64(len(group))*checkedPointerBytes >= c.database.engine.store.tuning.cacheBytes {
+		} else if group = append(group, pointer{id, h}); int64(len(group))*checkedPointerBytes >= c.database.engine.store.tuning.CacheBytes {
 			checkGroup()
 		}
 		return nil
 	})
 }
 
-func (c *checker) checkDocument(id string, h header) (err error) {
-	c.counters.add(&h, 1)
-	c.counters.sequence = max(c.counters.sequence, h.sequence)
-	c.expectedKeyCounts[kindRecord]++
+func (c *checker) checkDocument(id string, h layout.Header) (err error) {
+	c.counters.Add(&h, 1)
+	c.counters.Sequence = max(c.counters.Sequence, h.Sequence)
+	c.expectedKeyCounts[layout.KindRecord]++
 	visitChannels(&h, func(channel []byte, inAudience bool) {
 		err = errors.Join(err, c.checkChannel(id, &h, channel, inAudience))
 	})
-	if h.flags&flagAttachments != 0 {
-		err = errors.Join(err, c.requireKey("attachment index entry", c.database.space.appendKey(nil, kindAttached, id)))
+	if h.Flags&layout.FlagAttachments != 0 {
+		err = errors.Join(err, c.requireKey("attachment index entry", c.database.space.AppendKey(nil, layout.KindAttached, id)))
 	}
-	if h.isStub() {
+	if h.IsStub() {
 		_, witnessError := c.loadWitness(id, &h)
 		return errors.Join(err, witnessError)
 	}
@@ -148,36 +150,36 @@ func (c *checker) checkDocument(id string, h header) (err error) {
 }
 
 func (c *checker) requireKey(subject string, key []byte) error {
-	c.expectedKeyCounts[key[keyPrefixLength-1]]++
-	if !c.pointers.SeekPrefixGE(key) {
-		return errors.Join(fmt.Errorf("%s %q is missing", subject, key[keyPrefixLength:]), c.pointers.Error())
+	c.expectedKeyCounts[layout.DecodeKind(key)]++
+	if exists, err := c.pointers.Contains(key); !exists {
+		return errors.Join(fmt.Errorf("%s %q is missing", subject, key[layout.KeyPrefixLength:]), err)
 	}
 	return nil
 }
 
-func (c *checker) checkChannel(id string, h *header, channel []byte, inAudience bool) error {
-	c.expectedKeyCounts[kindChannel]++
-	if inAudience && h.flags&flagConflicted != 0 {
-		if err := c.requireKey("conflict entry", c.database.space.appendScopedKey(nil, kindConflict, string(channel), id)); err != nil {
+func (c *checker) checkChannel(id string, h *layout.Header, channel []byte, inAudience bool) error {
+	c.expectedKeyCounts[layout.KindChannel]++
+	if inAudience && h.Flags&layout.FlagConflicted != 0 {
+		if err := c.requireKey("conflict entry", c.database.space.AppendScopedKey(nil, layout.KindConflict, string(channel), id)); err != nil {
 			return err
 		}
 	}
-	key := c.database.space.appendChannelKey(nil, channel, h.sequence)
+	key := c.database.space.AppendChannelKey(nil, channel, h.Sequence)
 	value, err := c.readValue(key)
 	if err != nil {
 		return err
 	}
-	stored, storedID, origin, err := decodeEntry(key, value)
-	if len(stored.channels) > maxEntryChannelBytes && bytes.Equal(stored.channels, h.channels) {
-		value = stored.appendEntry(nil, string(storedID), origin, false) // format version 1 lists any number of channels
+	stored, storedID, origin, err := layout.DecodeEntry(key, value)
+	if len(stored.Channels) > layout.MaxEntryChannelBytes && bytes.Equal(stored.Channels, h.Channels) {
+		value = stored.AppendEntry(nil, string(storedID), origin, false) // format version 1 lists any number of channels
 	}
-	if err != nil || !bytes.Equal(value, h.appendEntry(nil, id, origin, inAudience)) {
-		return fmt.Errorf("entry of channel %q at sequence %d is missing or differs from the pointer", channel, h.sequence)
+	if err != nil || !bytes.Equal(value, h.AppendEntry(nil, id, origin, inAudience)) {
+		return fmt.Errorf("entry of channel %q at sequence %d is missing or differs from the pointer", channel, h.Sequence)
 	}
 	return nil
 }
 
-func (c *checker) checkState(id string, h *header) error {
+func (c *checker) checkState(id string, h *layout.Header) error {
 	state, err := c.loadPrivateState(id, h)
 	if err != nil {
 		return err
@@ -185,14 +187,14 @@ func (c *checker) checkState(id string, h *header) error {
 	if err := state.Validate(); err != nil {
 		return err
 	}
-	expected := buildHeader(state, unionChannels(state.ChannelHistory(), h.channels.getHistory()))
-	expected.sequence = h.sequence
-	expected.flags |= h.flags & flagRewritten
-	expected.addLocalFlags(h.flags)
-	if expected.flags&^h.flags&flagAmbiguousWinner != 0 { // format version 1, until reindexStaleWinners
-		expected.flags, expected.winner = expected.flags&^flagAmbiguousWinner, h.winner
+	expected := buildHeader(state, layout.UnionChannels(state.ChannelHistory(), h.Channels.GetHistory()))
+	expected.Sequence = h.Sequence
+	expected.Flags |= h.Flags & layout.FlagRewritten
+	expected.AddLocalFlags(h.Flags)
+	if expected.Flags&^h.Flags&layout.FlagAmbiguousWinner != 0 { // format version 1, until reindexStaleWinners
+		expected.Flags, expected.Winner = expected.Flags&^layout.FlagAmbiguousWinner, h.Winner
 	}
-	if !bytes.Equal(expected.appendPointer(nil), h.appendPointer(nil)) {
+	if !bytes.Equal(expected.AppendPointer(nil), h.AppendPointer(nil)) {
 		return errors.New("pointer differs from the state")
 	}
 	if err := c.checkReferences(id, state); err != nil {

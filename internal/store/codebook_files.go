@@ -11,6 +11,8 @@ import (
 
 	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/integrity"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // Each codebook also has a file, because the loss of its table would otherwise make the records in
@@ -18,7 +20,7 @@ import (
 // blobs of their database, and are deleted with them.
 const codebookDirectoryName = "codebooks"
 
-func (s *Store) getCodebookDirectory(space keyspace) string {
+func (s *Store) getCodebookDirectory(space layout.Keyspace) string {
 	return s.joinPath(blobDirectoryName, space.String(), codebookDirectoryName)
 }
 
@@ -28,12 +30,12 @@ func (s *Store) getCodebookPath(key codebookKey) string {
 
 // ensureCodebookFile durably writes the file of a codebook. An intact file may or may not be
 // durable, so it is overwritten in place.
-func (s *Store) ensureCodebookFile(space keyspace, encoding []byte) error {
+func (s *Store) ensureCodebookFile(space layout.Keyspace, encoding []byte) error {
 	key := codebookKey{space, codebook.ComputeID(encoding)}
 	fs, directory, path := s.options.FS, s.getCodebookDirectory(space), s.getCodebookPath(key)
 	defer s.pathLocks.unlock(s.pathLocks.lock([]string{path}))
-	if err := fs.MkdirAll(directory, directoryMode); err != nil {
-		return classifyError(err)
+	if err := fs.MkdirAll(directory, kv.DirectoryMode); err != nil {
+		return kv.ClassifyError(err)
 	}
 	var file vfs.File
 	var err error
@@ -43,14 +45,14 @@ func (s *Store) ensureCodebookFile(space keyspace, encoding []byte) error {
 		file, err = fs.Create(path, vfs.WriteCategoryUnspecified)
 	}
 	if err != nil {
-		return classifyError(err)
+		return kv.ClassifyError(err)
 	}
 	_, err = file.Write(bytes.Clone(encoding)) // A vfs.File may modify its argument.
 	err = errors.Join(err, file.Sync(), file.Close())
 	for _, ancestor := range []string{directory, fs.PathDir(directory), s.joinPath(blobDirectoryName), s.joinPath()} {
 		err = errors.Join(err, integrity.SyncDirectory(fs, ancestor))
 	}
-	return classifyError(err)
+	return kv.ClassifyError(err)
 }
 
 // readCodebookFile returns nil and no error if the file is absent or damaged.
@@ -59,16 +61,16 @@ func (s *Store) readCodebookFile(key codebookKey) ([]byte, error) {
 	if isNotExist(err) {
 		return nil, nil
 	} else if err != nil {
-		return nil, classifyError(err)
+		return nil, kv.ClassifyError(err)
 	}
 	encoding, err := io.ReadAll(file)
 	if err = errors.Join(err, file.Close()); err != nil || codebook.ComputeID(encoding) != key.id {
-		return nil, classifyError(err)
+		return nil, kv.ClassifyError(err)
 	}
 	return encoding, nil
 }
 
-func (s *Store) listCodebookFiles(space keyspace) (keys []codebookKey, err error) {
+func (s *Store) listCodebookFiles(space layout.Keyspace) (keys []codebookKey, err error) {
 	names, err := s.options.FS.List(s.getCodebookDirectory(space))
 	if isNotExist(err) {
 		return nil, nil
@@ -79,5 +81,5 @@ func (s *Store) listCodebookFiles(space keyspace) (keys []codebookKey, err error
 			keys = append(keys, codebookKey{space, codebook.ID(id)})
 		}
 	}
-	return keys, classifyError(err)
+	return keys, kv.ClassifyError(err)
 }

@@ -16,12 +16,13 @@ import (
 	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/integrity"
 	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/store/kv"
 )
 
 func TestCodebookFileIsDurableForEachConcurrentCaller(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		disk := vfs.NewCrashableMem()
-		require.NoError(t, disk.MkdirAll("/data", directoryMode))
+		require.NoError(t, disk.MkdirAll("/data", kv.DirectoryMode))
 		require.NoError(t, integrity.SyncDirectory(disk, "/"))
 		slowDisk := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileSync {
@@ -53,7 +54,7 @@ func TestCodebookFileIsDurableForEachConcurrentCaller(t *testing.T) {
 func TestCodebookFileIsDurableAfterFailedAttempt(t *testing.T) {
 	for firstFailedIndex := range 8 {
 		disk := vfs.NewCrashableMem()
-		require.NoError(t, disk.MkdirAll("/data", directoryMode))
+		require.NoError(t, disk.MkdirAll("/data", kv.DirectoryMode))
 		require.NoError(t, integrity.SyncDirectory(disk, "/"))
 		writeCount := 0
 		failingDisk := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -77,7 +78,7 @@ func TestCodebookFileIsDurableAfterFailedAttempt(t *testing.T) {
 func TestCompactionSyncsACodebookFileBeforeItRestoresTheKey(t *testing.T) {
 	f := newFixture(t)
 	fs, encoding := f.options.FS, codebook.Train([][]byte{[]byte("{}")}).Bytes()
-	require.NoError(t, fs.MkdirAll(f.store.getCodebookDirectory(f.db.space), directoryMode))
+	require.NoError(t, fs.MkdirAll(f.store.getCodebookDirectory(f.db.space), kv.DirectoryMode))
 	file, err := fs.Create(f.store.getCodebookPath(codebookKey{f.db.space, codebook.ComputeID(encoding)}), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = file.Write(encoding)

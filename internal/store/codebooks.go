@@ -9,6 +9,8 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/portmere/coppice/internal/codebook"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // A stored codebook never changes, and is deleted only with its database.
@@ -17,7 +19,7 @@ import (
 const loadedCodebookBytes = 96 << 10
 
 type codebookKey struct {
-	space keyspace
+	space layout.Keyspace
 	id    codebook.ID
 }
 
@@ -27,7 +29,7 @@ func newLRU[K comparable, V any](capacity int) *lru.Cache[K, V] {
 }
 
 func (k codebookKey) buildStorageKey() []byte {
-	return k.space.appendKey(nil, kindCodebook, string(k.id[:]))
+	return k.space.AppendKey(nil, layout.KindCodebook, string(k.id[:]))
 }
 
 // loadCodebook returns ErrCorruption if neither the key nor the file is intact.
@@ -36,11 +38,11 @@ func (d *Database) loadCodebook(id codebook.ID) (*codebook.Codebook, error) {
 	if book, found := cache.Get(key); found {
 		return book, nil
 	}
-	encoding, keyError := d.engine.getValue(key.buildStorageKey())
+	encoding, keyError := d.engine.GetValue(key.buildStorageKey())
 	if codebook.ComputeID(encoding) != id {
 		var fileError error
 		if encoding, fileError = d.engine.store.readCodebookFile(key); encoding == nil {
-			return nil, cmp.Or(keyError, fileError, d.closed.get(), newMissingCodebookError(id))
+			return nil, cmp.Or(keyError, fileError, d.closed.Err(), newMissingCodebookError(id))
 		}
 	}
 	book, err := codebook.Parse(encoding)
@@ -58,9 +60,9 @@ func newMissingCodebookError(id codebook.ID) error {
 // scanCodebooks visits the codebook keys in the snapshot.
 func (r *reader) scanCodebooks(visit func(key codebookKey, encoding []byte) error) error {
 	space := r.database.space
-	return r.scan(newPrefixRange(space.appendPrefix(nil, kindCodebook)), func(storageKey, value []byte) error {
+	return r.scan(kv.NewPrefixRange(space.AppendPrefix(nil, layout.KindCodebook)), func(storageKey, value []byte) error {
 		key := codebookKey{space: space}
-		copy(key.id[:], storageKey[keyPrefixLength:])
+		copy(key.id[:], storageKey[layout.KeyPrefixLength:])
 		return visit(key, value)
 	})
 }
@@ -127,7 +129,7 @@ func (d *Database) verifyCodebooks() {
 	if d.acquire() != nil {
 		return
 	}
-	defer d.engine.release()
+	defer d.engine.Release()
 	_, err := d.restoreCodebookFiles()
 	d.collector.logFailure("verifying codebooks failed", err)
 }
@@ -135,6 +137,6 @@ func (d *Database) verifyCodebooks() {
 // scrubCodebooks is a step of Compact.
 func (d *Database) scrubCodebooks(context.Context) error {
 	return d.restoreCodebooks(func(key, value []byte) error {
-		return d.commitKeys(func(batch writeBatch) { batch.set(key, value) })
+		return d.commitKeys(func(batch kv.Batch) { batch.Set(key, value) })
 	})
 }

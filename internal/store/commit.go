@@ -1,6 +1,11 @@
 package store
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
+)
 
 // commit encodes the changed documents, then assigns their sequences and applies them in one batch.
 func (t *transaction) commit(point *durabilityPoint) error {
@@ -18,7 +23,7 @@ func (t *transaction) commit(point *durabilityPoint) error {
 		}
 	}
 	// The documents of one partition share a codebook, which stays in the processor's cache.
-	for _, c := range t.sortChanges(func(a, b *change) int { return cmp.Compare(a.next.partition, b.next.partition) }) {
+	for _, c := range t.sortChanges(func(a, b *change) int { return cmp.Compare(a.next.Partition, b.next.Partition) }) {
 		if c.isModified || c.isRewritten {
 			var err error
 			if *buffer, err = t.encode(*buffer, c); err != nil {
@@ -40,7 +45,7 @@ func (t *transaction) commit(point *durabilityPoint) error {
 	}
 	point.ticket = ticket
 	// A document that was updated by itself is likely to be used again. Bulk loads would only evict.
-	if c := &t.changes[0]; len(t.changes) == 1 && c.record != nil && c.previous.exists() {
+	if c := &t.changes[0]; len(t.changes) == 1 && c.record != nil && c.previous.Exists() {
 		d.engine.documents.add(documentKey{d.space, c.id}, &c.next, c.payload, ticket)
 	}
 	return nil
@@ -53,11 +58,11 @@ func (t *transaction) prepareKeys(w *indexWriter) {
 		switch c := &t.changes[index]; {
 		case c.isModified:
 			sequence++
-			c.next.sequence = sequence
+			c.next.Sequence = sequence
 			w.deleteDocument(c.id, &c.previous)
 			w.addDocument(c.id, &c.next, c.origin, c.record)
 		case c.isRewritten:
-			c.next.sequence, c.next.flags = c.previous.sequence, c.next.flags|flagRewritten
+			c.next.Sequence, c.next.Flags = c.previous.Sequence, c.next.Flags|layout.FlagRewritten
 			w.setRecord(c.id, &c.next, c.record)
 		}
 	}
@@ -70,46 +75,57 @@ func (t *transaction) apply() (uint64, error) {
 	w := newIndexWriter(d.space)
 	defer w.release()
 	t.prepareKeys(w)
+	return d.engine.Apply(kv.Commit{Batch: t.batch, Prepare: func(ticket uint64) (kv.Publisher, error) { return t.assignSequences(w, ticket) }})
+}
 
-	p := &d.engine.pipeline
-	p.applyMutex.Lock()
-	defer p.applyMutex.Unlock()
-	if err := d.closed.get(); err != nil {
-		return 0, err
+// assignSequences completes the batch under the commit lock.
+func (t *transaction) assignSequences(w *indexWriter, ticket uint64) (kv.Publisher, error) {
+	d := t.database
+	if err := d.closed.Err(); err != nil {
+		return nil, err
 	}
-	effect := publication{counters: d.applied}
+	effect := &publication{database: d, counters: d.applied}
 	subscription := *d.subscription.Load()
 	for index := range t.changes {
 		c := &t.changes[index]
-		if c.record != nil && c.previous.exists() {
-			d.engine.documents.invalidate(documentKey{d.space, c.id}, p.startedTicket.Load()+1)
+		if c.record != nil && c.previous.Exists() {
+			d.engine.documents.invalidate(documentKey{d.space, c.id}, ticket)
 		}
 		if c.isModified {
-			c.next.sequence = resolveSequence(c.next.sequence, d.applied.sequence)
-			effect.counters.sequence = c.next.sequence
-			effect.counters.add(&c.previous, -1)
-			effect.counters.add(&c.next, 1)
-			effect.database, effect.channels = d, append(effect.channels, c.next.channels)
+			c.next.Sequence = resolveSequence(c.next.Sequence, d.applied.Sequence)
+			effect.counters.Sequence = c.next.Sequence
+			effect.counters.Add(&c.previous, -1)
+			effect.counters.Add(&c.next, 1)
+			effect.channels = append(effect.channels, c.next.Channels)
 			d.blobIndex.applyChange(t, c)
 		}
 		if c.affectsMarker(subscription) {
 			d.setRecheck(t.batch, c.id, c.computeMarker(d.rechecks.find(c.id), subscription))
 		}
 	}
-	w.flush(t.batch, d.applied.sequence)
-	if effect.database != nil {
-		key := w.take(d.space.appendPrefix(w.buffer, kindCounters))
-		t.batch.set(key, w.take(effect.counters.appendTo(w.buffer)))
+	w.flush(t.batch, d.applied.Sequence)
+	if len(effect.channels) == 0 {
+		return nil, nil
 	}
-	if t.batch.Empty() {
-		return 0, nil
-	}
-	d.startedSequence.Store(effect.counters.sequence)
-	ticket, err := p.apply(t.batch.Batch, effect)
-	if err != nil {
-		return 0, err
-	}
-	d.applied = effect.counters
-	d.appliedSequence.Store(effect.counters.sequence)
-	return ticket, nil
+	key := w.take(d.space.AppendPrefix(w.buffer, layout.KindCounters))
+	t.batch.Set(key, w.take(effect.counters.AppendTo(w.buffer)))
+	d.startedSequence.Store(effect.counters.Sequence)
+	return effect, nil
+}
+
+// A publication is the effect of one commit on a database.
+type publication struct {
+	database *Database
+	counters layout.Counters
+	channels []layout.ChannelList
+}
+
+func (p *publication) PublishApplied() {
+	p.database.applied = p.counters
+	p.database.appliedSequence.Store(p.counters.Sequence)
+}
+
+func (p *publication) PublishDurable() {
+	p.database.durable.Store(&p.counters)
+	p.database.watchers.notify(p.channels)
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // stagedBodyLifetime exceeds the three weeks that a tablet may stay offline.
@@ -23,7 +25,7 @@ func (d *Database) Compact(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	ctx, cancel := d.closed.bindContext(ctx)
+	ctx, cancel := d.closed.BindContext(ctx)
 	defer cancel()
 	for _, step := range []func(context.Context) error{d.collectBlobs, d.scrubCodebooks, d.expireStagedData, d.pruneDocuments} {
 		// A full disk refuses the small writes of one step, but the other steps can still free space.
@@ -41,11 +43,11 @@ func (d *Database) expireStagedData(ctx context.Context) error {
 	if err := d.expireStagedContent(ctx, stagedContentLifetime); err != nil {
 		return err
 	}
-	return d.scanPaged(newPrefixRange(d.space.appendPrefix(nil, kindStaged)), func(key, value []byte) error {
+	return d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindStaged)), func(key, value []byte) error {
 		if stagedAt, _, err := decodeStaged(value); err == nil && time.Since(stagedAt).Abs() < stagedBodyLifetime {
 			return ctx.Err()
 		}
-		return d.commitKeys(func(batch writeBatch) { batch.delete(key) })
+		return d.commitKeys(func(batch kv.Batch) { batch.Delete(key) })
 	})
 }
 
@@ -54,14 +56,14 @@ func (d *Database) pruneDocuments(ctx context.Context) error {
 		return nil
 	}
 	limit := d.RevsLimit()
-	err := d.scanPaged(newPrefixRange(d.space.appendPrefix(nil, kindPointer)), func(key, value []byte) error {
-		pointer, err := decodePointer(value)
+	err := d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
+		pointer, err := layout.DecodePointer(value)
 		var entry Entry
-		if err != nil || pointer.isStub() || pointer.fillEntry(&entry, true) != nil ||
+		if err != nil || pointer.IsStub() || fillEntry(&entry, &pointer, true) != nil ||
 			entry.LeafCount == 1 && entry.Winner.Generation() <= uint64(limit) {
 			return errors.Join(err, ctx.Err())
 		}
-		id := string(key[keyPrefixLength:])
+		id := string(key[layout.KeyPrefixLength:])
 		return d.update([]string{id}, new(durabilityPoint), func(t *transaction) error {
 			c := t.byID[id]
 			if err := t.load(c); err != nil {
@@ -87,8 +89,8 @@ func (d *Database) collectBlobs(ctx context.Context) error {
 	if d.engine.store.options.Profile == ProfileServer {
 		completedPhase = d.blobIndex.phase.Load()
 	}
-	if errors.Is(d.engine.readOnlyCause, ErrCorruption) {
-		return d.engine.readOnlyCause // The blob index of a damaged store may lack references.
+	if errors.Is(d.engine.ReadOnlyCause, ErrCorruption) {
+		return d.engine.ReadOnlyCause // The blob index of a damaged store may lack references.
 	}
 	if err := d.blobIndex.rebuild(ctx, completedPhase, true); err != nil && !errors.Is(err, ErrDiskFull) {
 		return err
@@ -107,8 +109,8 @@ func (d *Database) collectBlobs(ctx context.Context) error {
 
 // visitAttachments visits the attachments of every leaf in the snapshot.
 func (r *reader) visitAttachments(ctx context.Context, visit func(*revtree.Attachment)) error {
-	return r.scan(newPrefixRange(r.database.space.appendPrefix(nil, kindAttached)), func(key, _ []byte) error {
-		id := string(key[keyPrefixLength:])
+	return r.scan(kv.NewPrefixRange(r.database.space.AppendPrefix(nil, layout.KindAttached)), func(key, _ []byte) error {
+		id := string(key[layout.KeyPrefixLength:])
 		pointer, err := r.readHeader(id)
 		if err != nil {
 			return err

@@ -21,25 +21,25 @@ func TestCompactRangeMovesOldTablesWithoutAFlush(t *testing.T) {
 	updateAll()
 	require.NoError(t, f.db.Compact(t.Context()))
 	updateAll()
-	require.NoError(t, e.flushMemtable(t.Context()))
+	require.NoError(t, e.FlushMemtable(t.Context()))
 	uncompactedBytes := f.db.EstimateDiskBytes()
-	ranges, horizon, err := e.listCompactionRanges(f.db.space)
+	ranges, horizon, err := e.ListCompactionRanges(f.db.space.GetBounds())
 	require.NoError(t, err)
 	compactAll := func() *pebble.Metrics {
 		for _, bounds := range ranges {
-			require.NoError(t, e.compactRange(t.Context(), bounds, horizon))
+			require.NoError(t, e.CompactRange(t.Context(), bounds, horizon, f.store.runThrottled))
 		}
-		return e.db.Metrics()
+		return e.Metrics()
 	}
 
 	f.put("25", "only in the memtable", "crew")
-	flushCount := e.db.Metrics().Flush.Count
+	flushCount := e.Metrics().Flush.Count
 	metrics := compactAll()
 	requireEqual(t, "flush count", metrics.Flush.Count, flushCount)
 	requireEqual(t, "tables in level 0", metrics.Levels[0].TablesCount, 0)
 	requireEqual(t, "superseded records are gone", f.db.EstimateDiskBytes() < uncompactedBytes*2/3, true)
 
 	// A compaction that followed newer writes would never end under load.
-	require.NoError(t, e.flushMemtable(t.Context()))
+	require.NoError(t, e.FlushMemtable(t.Context()))
 	requireEqual(t, "tables newer than the horizon", compactAll().Levels[0].TablesCount, 1)
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 const testSampleCount = 16
@@ -79,7 +81,7 @@ func findCollidingChannels() (first, second string) {
 	names := make(map[uint32]string)
 	for index := 0; ; index++ {
 		audience := []string{fmt.Sprint("c", index)}
-		partition := encodeChannelList(audience, audience).computePartition()
+		partition := layout.EncodeChannelList(audience, audience).ComputePartition()
 		if names[partition] != "" {
 			return names[partition], audience[0]
 		}
@@ -156,7 +158,7 @@ func TestLostCodebookIsReportedAndItsDocumentsAreRepaired(t *testing.T) {
 	copyDocument(t, f.Handle, peer.Handle, "a-16", false)
 	key := codebookKey{f.db.space, id}
 	deleteKey := func() {
-		require.NoError(t, f.db.commitDurably(func(batch writeBatch) { batch.delete(key.buildStorageKey()) }))
+		require.NoError(t, f.db.commitDurably(func(batch kv.Batch) { batch.Delete(key.buildStorageKey()) }))
 		f.reopen()
 		require.ErrorIs(t, f.store.Backup(t.Context(), io.Discard), ErrCorruption)
 	}

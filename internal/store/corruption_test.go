@@ -19,6 +19,8 @@ import (
 
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // modifyFile flips two bits, which cannot be corrected, of the byte at the given fraction of the file's length.
@@ -35,7 +37,7 @@ func modifyFile(t *testing.T, fs vfs.FS, path string, fraction float64) {
 	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
 }
 
-func (f *fixture) getPointer(id string) header {
+func (f *fixture) getPointer(id string) layout.Header {
 	f.t.Helper()
 	h, err := f.db.engine.getHeader(f.db.space, id)
 	require.NoError(f.t, err)
@@ -46,13 +48,13 @@ func (f *fixture) getPointer(id string) header {
 func (f *fixture) damageRecord(id string) {
 	f.t.Helper()
 	h := f.getPointer(id)
-	key := f.db.space.appendRecordKey(nil, h.partition, h.sequence)
+	key := f.db.space.AppendRecordKey(nil, h.Partition, h.Sequence)
 	value, err := f.db.readDurableValue(key)
 	require.NoError(f.t, err)
 	value[len(value)-3]++
-	require.NoError(f.t, f.db.commitDurably(func(batch writeBatch) {
-		batch.delete(key)
-		batch.set(key, value)
+	require.NoError(f.t, f.db.commitDurably(func(batch kv.Batch) {
+		batch.Delete(key)
+		batch.Set(key, value)
 	}))
 }
 
@@ -126,17 +128,19 @@ func TestLostBlobIsRepairedByPeer(t *testing.T) {
 }
 
 func TestCheckFindsInconsistentIndexes(t *testing.T) {
-	for problem, damage := range map[string]func(keyspace, writeBatch){
-		`entry of channel "crew"`: func(k keyspace, b writeBatch) { b.delete(k.appendChannelKey(nil, []byte("crew"), 2)) },
-		`conflict entry`:          func(k keyspace, b writeBatch) { b.delete(k.appendScopedKey(nil, kindConflict, "", "a")) },
-		`2 keys of kind 'r'`:      func(k keyspace, b writeBatch) { b.set(k.appendRecordKey(nil, 0, 1), nil) },
-		`counters`:                func(k keyspace, b writeBatch) { b.set(k.appendPrefix(nil, kindCounters), []byte{2, 1, 0, 0}) },
+	for problem, damage := range map[string]func(layout.Keyspace, kv.Batch){
+		`entry of channel "crew"`: func(k layout.Keyspace, b kv.Batch) { b.Delete(k.AppendChannelKey(nil, []byte("crew"), 2)) },
+		`conflict entry`:          func(k layout.Keyspace, b kv.Batch) { b.Delete(k.AppendScopedKey(nil, layout.KindConflict, "", "a")) },
+		`2 keys of kind 'r'`:      func(k layout.Keyspace, b kv.Batch) { b.Set(k.AppendRecordKey(nil, 0, 1), nil) },
+		`counters`: func(k layout.Keyspace, b kv.Batch) {
+			b.Set(k.AppendPrefix(nil, layout.KindCounters), []byte{2, 1, 0, 0})
+		},
 	} {
 		f := newFixture(t)
 		f.isDamaged = true
 		f.addBranch("a", []string{"crew"}, "1-a")
 		f.addBranch("a", []string{"crew"}, "1-b")
-		require.NoError(t, f.db.commitDurably(func(batch writeBatch) { damage(f.db.space, batch) }))
+		require.NoError(t, f.db.commitDurably(func(batch kv.Batch) { damage(f.db.space, batch) }))
 		f.requireProblem(problem)
 	}
 	if _, err := Check(Options{Directory: "/absent", FS: vfs.NewMem()}); err == nil {
@@ -268,7 +272,7 @@ func TestUnreadableTableDuringCompaction(t *testing.T) {
 
 func (f *fixture) getLastLevelTablePath() string {
 	f.t.Helper()
-	levels, err := f.db.engine.db.SSTables()
+	levels, err := f.db.engine.ListTables()
 	require.NoError(f.t, err)
 	largest := slices.MaxFunc(levels[len(levels)-1], func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.Size, b.Size) })
 	return f.store.joinPath(engineDirectoryName, largest.BackingSSTNum.String()+".sst")
@@ -279,34 +283,34 @@ func TestOpenFinishesInterruptedRepair(t *testing.T) {
 	revision := f.put("a", "1")
 	require.NoError(t, f.store.Close())
 	require.NoError(t, f.store.renameDirectory(engineDirectoryName, replacementDirectoryName))
-	require.NoError(t, f.options.FS.MkdirAll(f.store.joinPath(damagedDirectoryName), directoryMode))
+	require.NoError(t, f.options.FS.MkdirAll(f.store.joinPath(damagedDirectoryName), kv.DirectoryMode))
 	f.open()
 	requireEqual(t, "leaves", f.getLeaves("a"), []revtree.RevisionID{revision})
 }
 
 // FuzzStoredValues decodes arbitrary bytes as each kind of stored value.
 func FuzzStoredValues(f *testing.F) {
-	h := header{sequence: 9, digest: 1, leafCount: 1, channels: encodeChannelList([]string{"a", "b"}, []string{"b"})}
-	f.Add(h.appendPointer(nil))
-	f.Add(h.appendEntry(nil, "id", 7, false))
-	f.Add(append(beginRecord(nil, "id", &h), "payload"...))
+	h := layout.Header{Sequence: 9, Digest: 1, LeafCount: 1, Channels: layout.EncodeChannelList([]string{"a", "b"}, []string{"b"})}
+	f.Add(h.AppendPointer(nil))
+	f.Add(h.AppendEntry(nil, "id", 7, false))
+	f.Add(append(layout.BeginRecord(nil, "id", &h), "payload"...))
 	f.Fuzz(func(t *testing.T, value []byte) {
-		if pointer, err := decodePointer(value); err == nil {
-			again, err := decodePointer(pointer.appendPointer(nil))
+		if pointer, err := layout.DecodePointer(value); err == nil {
+			again, err := layout.DecodePointer(pointer.AppendPointer(nil))
 			require.NoError(t, err)
 			requireEqual(t, "pointer", again, pointer)
-			requireEqual(t, "history fits its encoding", len(pointer.channels.getHistory()) <= len(value), true)
-			if err := pointer.fillEntry(new(Entry), true); err != nil {
+			requireEqual(t, "history fits its encoding", len(pointer.Channels.GetHistory()) <= len(value), true)
+			if err := fillEntry(new(Entry), &pointer, true); err != nil {
 				require.ErrorIs(t, err, ErrCorruption)
 			}
 		}
-		_, _, _, entryError := decodeEntry(make([]byte, 8), value)
-		_, countersError := decodeCounters(value)
+		_, _, _, entryError := layout.DecodeEntry(make([]byte, 8), value)
+		_, countersError := layout.DecodeCounters(value)
 		_, _, stagedError := decodeStaged(value)
-		sealed := append(make([]byte, checksumLength), value...)
-		sealChecksum(sealed)
-		stored, recordError := decodeRecord(sealed)
-		requireEqual(t, "the payload ends the record", bytes.HasSuffix(value, stored.payload), true)
+		sealed := append(make([]byte, layout.ChecksumLength), value...)
+		layout.SealChecksum(sealed)
+		stored, recordError := layout.DecodeRecord(sealed)
+		requireEqual(t, "the payload ends the record", bytes.HasSuffix(value, stored.Payload), true)
 		for _, err := range []error{entryError, countersError, stagedError, recordError} {
 			if err != nil {
 				require.ErrorIs(t, err, ErrCorruption)

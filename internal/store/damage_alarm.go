@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/portmere/coppice/internal/integrity"
+	"github.com/portmere/coppice/internal/store/kv"
 )
 
 const (
@@ -61,7 +62,7 @@ func (s *Store) getDataDirectory() integrity.Directory {
 func (s *Store) loadDamage() error {
 	content, err := s.getDataDirectory().ReadFile(damageFileName)
 	if err != nil || content == nil {
-		return classifyError(err)
+		return kv.ClassifyError(err)
 	}
 	damage := new(Damage)
 	if json.Unmarshal(content, damage, json.RejectUnknownMembers(true)) != nil || len(damage.Events) == 0 {
@@ -115,10 +116,10 @@ func (s *Store) AcknowledgeDamage() error {
 			s.options.FS.RemoveAll(s.joinPath(damagedDirectoryName)),
 			s.options.FS.RemoveAll(s.joinPath(damageFileName)),
 		); err != nil {
-			return classifyError(err)
+			return kv.ClassifyError(err)
 		}
 		s.alarm.current.Store(nil)
 		s.alarm.isUnsaved = false
-		return classifyError(integrity.SyncDirectory(s.options.FS, s.options.Directory))
+		return kv.ClassifyError(integrity.SyncDirectory(s.options.FS, s.options.Directory))
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/portmere/coppice/internal/integrity"
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
 )
 
 // A diskImage maps the paths below fixtureDirectory to their content.
@@ -44,7 +45,7 @@ func (image diskImage) buildOptions(t testing.TB) Options {
 	fs := vfs.NewCrashableMem()
 	for name, content := range image {
 		path := fs.PathJoin(fixtureDirectory, name)
-		require.NoError(t, fs.MkdirAll(fs.PathDir(path), directoryMode))
+		require.NoError(t, fs.MkdirAll(fs.PathDir(path), kv.DirectoryMode))
 		file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		_, err = file.Write(bytes.Clone(content))
@@ -118,8 +119,8 @@ func buildDamageScenarios(t *testing.T) map[string]*damageScenario {
 	for round := range imageRoundCount {
 		switch round {
 		case 1:
-			require.NoError(t, errors.Join(f.db.engine.db.Flush(), f.store.DeleteDatabase("deleted"), f.DeleteLocal("deleted")))
-			require.NoError(t, f.db.engine.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+			require.NoError(t, errors.Join(f.db.engine.FlushMemtable(t.Context()), f.store.DeleteDatabase("deleted"), f.DeleteLocal("deleted")))
+			require.NoError(t, f.db.engine.Compact(t.Context(), []byte{0}, []byte{0xff}))
 		case 2:
 			f.reopen()
 		}
@@ -202,7 +203,7 @@ func (s *damageScenario) countLostDocuments(f *fixture) (lostCount int) {
 		if !slices.Equal(f.getLeaves(id), []revtree.RevisionID{revision}) {
 			lostCount++
 			requireEqual(f.t, "MayBeDamaged("+id+")", f.db.MayBeDamaged(id), true)
-			requireEqual(f.t, id+" counts as written since the loss", f.getPointer(id).sequence > f.db.RecoverySequence(), false)
+			requireEqual(f.t, id+" counts as written since the loss", f.getPointer(id).Sequence > f.db.RecoverySequence(), false)
 		}
 	}
 	requireEqual(f.t, "DatabaseNames", f.store.DatabaseNames(), []string{"orders"})

@@ -17,6 +17,8 @@ import (
 	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/integrity"
 	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 var commonFileFaults = map[string]fileFault{
@@ -95,7 +97,7 @@ func TestRebuildKeepsWhatIsReadable(t *testing.T) {
 			}
 			requireEqual(t, "NeedsRecovery", f.db.NeedsRecovery(), true)
 			if lastID := fmt.Sprint(len(scenario.revisions) - 2); f.getLeaves(lastID) != nil {
-				requireEqual(t, "the last edit is known to be current", f.getPointer(lastID).sequence > f.db.RecoverySequence(), true)
+				requireEqual(t, "the last edit is known to be current", f.getPointer(lastID).Sequence > f.db.RecoverySequence(), true)
 			}
 			requireEqual(t, "MayHaveLostData", f.store.Damage().MayHaveLostData, true)
 			requireEqual(t, "MayBeDamaged of a new id", f.db.MayBeDamaged("new"), !test.isScopeExact)
@@ -167,7 +169,7 @@ func TestPowerLossAtAnyWriteRaisesNoAlarm(t *testing.T) {
 		f := openFixture(t, options)
 		for round := range 3 {
 			f.put("large", strings.Repeat(fmt.Sprint(round), 40_000))
-			require.NoError(t, f.db.engine.db.Flush())
+			require.NoError(t, f.db.engine.FlushMemtable(t.Context()))
 			if f.put("small", fmt.Sprint(round)); round == 1 {
 				f.reopen()
 			}
@@ -205,7 +207,7 @@ func TestDamagedLogOnFullDiskIsNotServed(t *testing.T) {
 	full := options
 	full.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileWrite {
-			return errSystemDiskFull
+			return kv.ErrSystemDiskFull
 		}
 		return nil
 	}))
@@ -288,7 +290,7 @@ func TestRebuildMarksDocumentsOutsideTheSubscription(t *testing.T) {
 	require.NoError(t, f.db.SetSubscription([]string{"crew"}))
 	f.put("inside", "1", "crew")
 	f.put("outside", "1", "other")
-	require.NoError(t, f.db.commitDurably(func(batch writeBatch) { f.db.setRecheck(batch, "outside", recheckMarker{}) }))
+	require.NoError(t, f.db.commitDurably(func(batch kv.Batch) { f.db.setRecheck(batch, "outside", recheckMarker{}) }))
 	f.put("lost", strings.Repeat("a", 8000), "crew")
 	require.NoError(t, f.store.Close())
 	modifyFile(t, f.options.FS, f.store.joinPath(readDiskImage(t, f.options.FS).listPaths(".log")[0]), 0.3)
@@ -300,7 +302,7 @@ func TestRebuildMarksDocumentsOutsideTheSubscription(t *testing.T) {
 func TestRebuildRefusesUnknownFormatVersion(t *testing.T) {
 	f := newFixture(t)
 	f.isDamaged = true
-	require.NoError(t, f.db.commitDurably(func(batch writeBatch) { batch.set(catalog.appendPrefix(nil, kindVersion), []byte("3")) }))
+	require.NoError(t, f.db.commitDurably(func(batch kv.Batch) { batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindVersion), []byte("3")) }))
 	f.put("a", strings.Repeat("a", 8000))
 	require.NoError(t, f.store.Close())
 	modifyFile(t, f.options.FS, f.store.joinPath(readDiskImage(t, f.options.FS).listPaths(".log")[0]), 0.5)

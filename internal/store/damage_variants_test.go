@@ -14,6 +14,7 @@ import (
 
 	"github.com/portmere/coppice/internal/integrity"
 	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/store/kv"
 )
 
 // TestCopyOfRunningStoreRaisesNoAlarm copies the files in the order of their names, as rsync does.
@@ -67,7 +68,7 @@ func (f shortWriteFile) Write(data []byte) (int, error) {
 		return f.File.Write(data)
 	}
 	count, err := f.File.Write(data[:len(data)/2])
-	return count, errors.Join(err, errSystemDiskFull)
+	return count, errors.Join(err, kv.ErrSystemDiskFull)
 }
 
 func TestShortWriteKeepsTheIncarnation(t *testing.T) {
@@ -86,7 +87,7 @@ func TestShortWriteKeepsTheIncarnation(t *testing.T) {
 func TestTornWriteChangesTheIncarnationOnlyAfterReboot(t *testing.T) {
 	setBootID := func(options Options, bootID string) Options {
 		directory := integrity.Directory{FS: options.FS, Path: options.FS.PathDir(integrity.BootIDPath)}
-		require.NoError(t, options.FS.MkdirAll(directory.Path, directoryMode))
+		require.NoError(t, options.FS.MkdirAll(directory.Path, kv.DirectoryMode))
 		require.NoError(t, directory.ReplaceFile(options.FS.PathBase(integrity.BootIDPath), []byte(bootID)))
 		return options
 	}
@@ -130,7 +131,7 @@ func TestRebuildRechecksDocumentWhoseHidingWasLost(t *testing.T) {
 	f.put("unmarked", "1", "crew")
 	hideDocument("unmarked")
 	f.rebuildAfterLosingCommit(func() { hideDocument("reverted") }, func() {
-		require.NoError(t, f.db.commitDurably(func(batch writeBatch) {
+		require.NoError(t, f.db.commitDurably(func(batch kv.Batch) {
 			f.db.setRecheck(batch, "reverted", recheckMarker{retainedAt: time.Now().Unix()})
 			f.db.setRecheck(batch, "unmarked", recheckMarker{})
 		}))

@@ -7,7 +7,10 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 const (
@@ -22,26 +25,26 @@ const (
 // A Database is one database during one epoch. All methods are safe for concurrent use.
 type Database struct {
 	name   string
-	space  keyspace
+	space  layout.Keyspace
 	engine *engine
 	blobs  *blobStore
-	closed *latch
+	closed *notify.Latch
 
 	// writer tags local edits. It is never stored, and must be read under the document's lock.
 	writer atomic.Uint64
 	locks  lockTable
 
-	// applied is guarded by pipeline.applyMutex.
-	applied counters
+	// applied is guarded by pipeline.the commit lock.
+	applied layout.Counters
 	// appliedSequence is visible to every new iterator, and no iterator has seen more than startedSequence.
 	appliedSequence, startedSequence atomic.Uint64
-	durable                          atomic.Pointer[counters]
+	durable                          atomic.Pointer[layout.Counters]
 
 	// settingsSemaphore serializes updates of settings.
 	settingsSemaphore chan struct{}
 	settings          atomic.Pointer[settings]
-	// subscription is the set form of settings.Subscription. It is replaced under applyMutex.
-	subscription atomic.Pointer[channelSet]
+	// subscription is the set form of settings.Subscription. It is replaced under the commit lock.
+	subscription atomic.Pointer[layout.ChannelSet]
 	rechecks     recheckSet
 	watchers     watcherRegistry
 	staged       stagedIndex
@@ -70,9 +73,9 @@ type settings struct {
 	IncarnationID uint64 `json:"incarnation_id,omitzero"`
 }
 
-func (s *Store) loadDatabase(e *engine, name string, space keyspace) (*Database, error) {
+func (s *Store) loadDatabase(e *engine, name string, space layout.Keyspace) (*Database, error) {
 	d := &Database{
-		name: name, space: space, engine: e, closed: newLatch(),
+		name: name, space: space, engine: e, closed: notify.NewLatch(),
 		settingsSemaphore: make(chan struct{}, 1), compactionSemaphore: make(chan struct{}, 1),
 	}
 	d.replaceWriter()
@@ -81,17 +84,17 @@ func (s *Store) loadDatabase(e *engine, name string, space keyspace) (*Database,
 		return nil, err
 	}
 	d.settings.Store(stored)
-	d.subscription.Store(new(newChannelSet(stored.Subscription, stored.Subscription == nil)))
+	d.subscription.Store(new(layout.NewChannelSet(stored.Subscription, stored.Subscription == nil)))
 
-	value, err := e.getValue(space.appendPrefix(nil, kindCounters))
+	value, err := e.GetValue(space.AppendPrefix(nil, layout.KindCounters))
 	if err == nil && value != nil {
-		d.applied, err = decodeCounters(value)
+		d.applied, err = layout.DecodeCounters(value)
 	}
 	if err != nil {
 		return nil, err
 	}
-	d.appliedSequence.Store(d.applied.sequence)
-	d.startedSequence.Store(d.applied.sequence)
+	d.appliedSequence.Store(d.applied.Sequence)
+	d.startedSequence.Store(d.applied.Sequence)
 	d.durable.Store(new(d.applied))
 
 	if d.blobs, err = s.openBlobs(space); err != nil {
@@ -104,8 +107,8 @@ func (s *Store) loadDatabase(e *engine, name string, space keyspace) (*Database,
 	return d, d.loadRechecks()
 }
 
-func (e *engine) loadSettings(space keyspace) (*settings, error) {
-	value, err := e.getValue(space.appendPrefix(nil, kindSettings))
+func (e *engine) loadSettings(space layout.Keyspace) (*settings, error) {
+	value, err := e.GetValue(space.AppendPrefix(nil, layout.KindSettings))
 	if err != nil {
 		return nil, err
 	}
@@ -132,21 +135,21 @@ func (s *settings) encode() []byte {
 }
 
 // startEpoch adds a new epoch to batch, which must be durable before d is used.
-func (d *Database) startEpoch(batch writeBatch) {
+func (d *Database) startEpoch(batch kv.Batch) {
 	next := *d.settings.Load()
 	next.Name = d.name
-	if len(next.Epochs) == 0 && d.applied.sequence == 0 {
+	if len(next.Epochs) == 0 && d.applied.Sequence == 0 {
 		d.blobIndex.setPhase(batch, phaseFiles) // a new database has nothing to index
 	}
 	kept := next.Epochs[max(0, len(next.Epochs)-maxEpochCount+1):]
-	next.Epochs = append(slices.Clone(kept), Epoch{ID: d.engine.store.drawID(), FirstSequence: d.applied.sequence + 1})
+	next.Epochs = append(slices.Clone(kept), Epoch{ID: d.engine.store.drawID(), FirstSequence: d.applied.Sequence + 1})
 	if next.IncarnationID == 0 || d.engine.store.hasTornTail {
 		next.IncarnationID = next.Epochs[len(kept)].ID
 	}
 	if next.NeedsRecovery && next.RecoverySequence == nil {
-		next.RecoverySequence = new(d.applied.sequence)
+		next.RecoverySequence = new(d.applied.Sequence)
 	}
-	batch.set(d.space.appendPrefix(nil, kindSettings), next.encode())
+	batch.Set(d.space.AppendPrefix(nil, layout.KindSettings), next.encode())
 	d.settings.Store(&next)
 }
 
@@ -160,9 +163,9 @@ func (d *Database) updateSettings(update func(*settings) error) error {
 	}
 	value := next.encode()
 	if slices.Equal(value, d.settings.Load().encode()) {
-		return d.closed.get()
+		return d.closed.Err()
 	}
-	if err := d.commitDurably(func(batch writeBatch) { batch.set(d.space.appendPrefix(nil, kindSettings), value) }); err != nil {
+	if err := d.commitDurably(func(batch kv.Batch) { batch.Set(d.space.AppendPrefix(nil, layout.KindSettings), value) }); err != nil {
 		return err
 	}
 	d.settings.Store(&next)
@@ -171,39 +174,37 @@ func (d *Database) updateSettings(update func(*settings) error) error {
 
 // acquire keeps the engine open until engine.release.
 func (d *Database) acquire() error {
-	if err := d.closed.get(); err != nil {
+	if err := d.closed.Err(); err != nil {
 		return err
 	}
-	return d.engine.acquire()
+	return d.engine.Acquire()
 }
 
-// commitKeys applies keys that are not part of a document, and may use the reserve. fill runs under applyMutex.
-func (d *Database) commitKeys(fill func(writeBatch)) error { return d.applyKeys(publication{}, fill) }
+// commitKeys applies keys that are not part of a document, and may use the reserve. fill runs under the commit lock.
+func (d *Database) commitKeys(fill func(kv.Batch)) error { return d.applyKeys(kv.Commit{}, fill) }
 
-func (d *Database) applyKeys(effect publication, fill func(writeBatch)) error {
+func (d *Database) applyKeys(commit kv.Commit, fill func(kv.Batch)) error {
 	if err := d.acquire(); err != nil {
 		return err
 	}
-	defer d.engine.release()
+	defer d.engine.Release()
 	if err := d.engine.checkReserveWritable(); err != nil {
 		return err
 	}
-	batch := newWriteBatch(d.engine)
-	defer batch.close()
-	p := &d.engine.pipeline
-	p.applyMutex.Lock()
-	defer p.applyMutex.Unlock()
-	if err := d.closed.get(); err != nil {
-		return err
+	commit.Batch = d.engine.NewBatch()
+	defer commit.Batch.Close()
+	commit.Prepare = func(uint64) (kv.Publisher, error) {
+		if err := d.closed.Err(); err != nil {
+			return nil, err
+		}
+		fill(commit.Batch)
+		return nil, nil
 	}
-	if fill(batch); batch.Empty() {
-		return nil
-	}
-	_, err := p.apply(batch.Batch, effect)
+	_, err := d.engine.Apply(commit)
 	return err
 }
 
-func (d *Database) commitDurably(fill func(writeBatch)) error {
+func (d *Database) commitDurably(fill func(kv.Batch)) error {
 	if err := d.commitKeys(fill); err != nil {
 		return err
 	}
@@ -213,10 +214,10 @@ func (d *Database) commitDurably(fill func(writeBatch)) error {
 // WaitUntilDurable waits until everything applied so far is durable.
 // After any loss of applied commits, it fails for the remaining life of d.
 func (d *Database) WaitUntilDurable() error {
-	if err := d.engine.pipeline.waitForAll(); err != nil {
+	if err := d.engine.WaitForAll(); err != nil {
 		return err
 	}
-	return d.closed.get()
+	return d.closed.Err()
 }
 
 // waitForSequence waits until a read that saw changes up to sequence may be shown.
@@ -225,7 +226,7 @@ func (d *Database) waitForSequence(sequence uint64) error {
 	if sequence > d.DurableSequence() {
 		return d.WaitUntilDurable()
 	}
-	return d.closed.get()
+	return d.closed.Err()
 }
 
 func (d *Database) getWriter() revtree.WriterID { return revtree.WriterID(d.writer.Load()) }
@@ -233,7 +234,7 @@ func (d *Database) replaceWriter()              { d.writer.Store(d.engine.store.
 
 // raiseAlarm reports a condition that only a bug, a hostile peer or a memory snapshot can cause.
 func (d *Database) raiseAlarm(message, id string) {
-	d.engine.store.metrics.alarmCount.Add(1)
+	d.engine.store.metrics.AlarmCount.Add(1)
 	d.engine.store.options.Logger.Error(message, "database", d.name, "document", id)
 }
 
@@ -242,10 +243,10 @@ func (d *Database) Name() string { return d.name }
 
 // Closed is closed when d becomes unusable: the database was deleted, the Store was closed,
 // or the Store reopened its engine after an I/O failure.
-func (d *Database) Closed() <-chan struct{} { return d.closed.done }
+func (d *Database) Closed() <-chan struct{} { return d.closed.Done() }
 
 // DurableSequence returns the end of the change feed.
-func (d *Database) DurableSequence() uint64 { return d.durable.Load().sequence }
+func (d *Database) DurableSequence() uint64 { return d.durable.Load().Sequence }
 
 // Epochs returns the newest 64 epochs, oldest first. The last one is the current epoch.
 func (d *Database) Epochs() []Epoch { return slices.Clone(d.settings.Load().Epochs) }
@@ -258,8 +259,8 @@ func (d *Database) IncarnationID() uint64 { return d.settings.Load().Incarnation
 func (d *Database) Info() Info {
 	c := d.durable.Load()
 	return Info{
-		DocumentCount: c.live, DeletedCount: c.deleted, ConflictCount: c.conflicted,
-		UpdateSequence: c.sequence, CompactRunning: len(d.compactionSemaphore) > 0,
+		DocumentCount: c.Live, DeletedCount: c.Deleted, ConflictCount: c.Conflicted,
+		UpdateSequence: c.Sequence, CompactRunning: len(d.compactionSemaphore) > 0,
 	}
 }
 
@@ -269,9 +270,8 @@ func (d *Database) EstimateDiskBytes() uint64 {
 	if d.acquire() != nil {
 		return 0
 	}
-	defer d.engine.release()
-	size, _ := d.engine.db.EstimateDiskUsage(d.space.getBounds()) // fails only for inverted bounds
-	return size
+	defer d.engine.Release()
+	return d.engine.EstimateDiskBytes(d.space.GetBounds())
 }
 
 // RevsLimit returns the number of revision ids kept per leaf.

@@ -13,6 +13,7 @@ import (
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/revtree/revtreetest"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 func (f *fixture) getDeviceHandle(name string) *Handle {
@@ -258,7 +259,7 @@ func TestFullDocumentRefusesOnlyTheCredentialThatFilledIt(t *testing.T) {
 			_, err := hub.Resolve("order", hub.getLeaves("order"), newEdit("order", revision, "resolved", "crew", "newer"))
 			require.NoError(t, err)
 			requireEqual(t, "live bodies", syncUntilUnchanged(t, hub, tablet, "order"), []string{"resolved"})
-			if _, byteCount := hub.measureKeys(kindChannel); byteCount > 1<<20 {
+			if _, byteCount := hub.measureKeys(layout.KindChannel); byteCount > 1<<20 {
 				t.Errorf("the feed entries occupy %d bytes, expected at most 1 MiB", byteCount)
 			}
 		})

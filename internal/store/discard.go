@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // Discard durably forgets the state of id, with the edits that no other node has, and marks id for
@@ -16,10 +17,10 @@ func (d *Database) Discard(id string, digest revtree.Digest) error {
 	var point durabilityPoint
 	if err := d.update([]string{id}, &point, func(t *transaction) error {
 		c := t.byID[id]
-		if !c.previous.isHeld() {
+		if !c.previous.IsHeld() {
 			return ErrNotFound
 		}
-		if c.previous.digest != digest {
+		if c.previous.Digest != digest {
 			return fmt.Errorf("%w: the document has changed since the export", ErrConflict)
 		}
 		if err := t.load(c); err != nil {
@@ -54,9 +55,9 @@ func (t *transaction) applyDiscard(c *change, discarded revtree.Summary, result 
 }
 
 // findDiscardedSummary returns Transfer.Discarded.
-func (s *transferSource) findDiscardedSummary(r *reader, request *TransferRequest, pointer *header) (revtree.Summary, error) {
+func (s *transferSource) findDiscardedSummary(r *reader, request *TransferRequest, pointer *layout.Header) (revtree.Summary, error) {
 	discarded := r.database.rechecks.find(request.ID).discarded
-	if len(discarded) == 0 || !s.handle.read.meetsHistory(pointer.channels) {
+	if len(discarded) == 0 || !s.handle.read.MeetsHistory(pointer.Channels) {
 		return nil, nil
 	}
 	// A malformed basis has no summary, and so no discarded edit.

@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 const (
@@ -38,7 +40,7 @@ type documentCacheShard struct {
 }
 
 type documentKey struct {
-	space keyspace
+	space layout.Keyspace
 	id    string
 }
 
@@ -67,19 +69,19 @@ func (s *documentCacheShard) remove(hash uint64) {
 }
 
 // find returns a header with its payload, or the zero header. Its slices must not be modified.
-func (c *documentCache) find(key documentKey) header {
+func (c *documentCache) find(key documentKey) layout.Header {
 	if c == nil {
-		return header{}
+		return layout.Header{}
 	}
 	shard, hash := c.lockShard(key)
-	entry := decoder{data: shard.entries[hash]}
+	entry := layout.Decoder{Data: shard.entries[hash]}
 	shard.mutex.Unlock()
-	if entry.data == nil || keyspace(entry.readUint32()) != key.space || string(entry.readField()) != key.id {
-		return header{}
+	if entry.Data == nil || layout.Keyspace(entry.ReadUint32()) != key.space || string(entry.ReadField()) != key.id {
+		return layout.Header{}
 	}
-	var h header
-	h.readPointer(&entry)
-	h.payload = slices.Clip(entry.data)
+	var h layout.Header
+	h.ReadPointer(&entry)
+	h.Payload = slices.Clip(entry.Data)
 	return h
 }
 
@@ -96,12 +98,12 @@ func (c *documentCache) invalidate(key documentKey, ticket uint64) {
 
 // add caches a copy of a narrow document that was current when the commit with the given ticket
 // had been applied. It does nothing if a later commit may have changed the document.
-func (c *documentCache) add(key documentKey, h *header, payload []byte, ticket uint64) {
-	if c == nil || h.flags&(flagWide|flagStub) != 0 || len(payload) > c.shardBytes/8 {
+func (c *documentCache) add(key documentKey, h *layout.Header, payload []byte, ticket uint64) {
+	if c == nil || h.Flags&(layout.FlagWide|layout.FlagStub) != 0 || len(payload) > c.shardBytes/8 {
 		return
 	}
 	prefix := binary.LittleEndian.AppendUint32(make([]byte, 0, 256), uint32(key.space))
-	entry := slices.Concat(h.appendPointer(appendField(prefix, key.id)), payload)
+	entry := slices.Concat(h.AppendPointer(layout.AppendField(prefix, key.id)), payload)
 	shard, hash := c.lockShard(key)
 	defer shard.mutex.Unlock()
 	if max(shard.lastTickets[hash>>56], shard.clearedTicket) > ticket {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 func TestDocumentCacheStaysWithinItsBudget(t *testing.T) {
@@ -15,13 +16,13 @@ func TestDocumentCacheStaysWithinItsBudget(t *testing.T) {
 	cache := newDocumentCache(budgetBytes)
 	buildPayload := func(index int) []byte { return bytes.Repeat(fmt.Appendf(nil, "%10d", index), 100) }
 	for index := range documentCount {
-		cache.add(documentKey{1, fmt.Sprint(index)}, &header{sequence: 1}, buildPayload(index), 0)
+		cache.add(documentKey{1, fmt.Sprint(index)}, &layout.Header{Sequence: 1}, buildPayload(index), 0)
 	}
 	heldBytes := 0
 	for index := range documentCount {
-		if h := cache.find(documentKey{1, fmt.Sprint(index)}); h.exists() {
-			requireEqual(t, "payload", h.payload, buildPayload(index))
-			heldBytes += len(h.payload)
+		if h := cache.find(documentKey{1, fmt.Sprint(index)}); h.Exists() {
+			requireEqual(t, "payload", h.Payload, buildPayload(index))
+			heldBytes += len(h.Payload)
 		}
 	}
 	if heldBytes < budgetBytes/2 || heldBytes > budgetBytes {
@@ -31,13 +32,13 @@ func TestDocumentCacheStaysWithinItsBudget(t *testing.T) {
 
 func TestDocumentCacheRefusesAnOutdatedAddition(t *testing.T) {
 	cache, key := newDocumentCache(4<<20), documentKey{1, "a"}
-	cache.add(key, &header{sequence: 1}, []byte("old"), 4)
-	requireEqual(t, "sequence in another database", cache.find(documentKey{2, "a"}).sequence, 0)
+	cache.add(key, &layout.Header{Sequence: 1}, []byte("old"), 4)
+	requireEqual(t, "sequence in another database", cache.find(documentKey{2, "a"}).Sequence, 0)
 	cache.invalidate(key, 5)
-	cache.add(key, &header{sequence: 1}, []byte("old"), 4)
-	requireEqual(t, "sequence after an outdated addition", cache.find(key).sequence, 0)
-	cache.add(key, &header{sequence: 2}, []byte("new"), 5)
-	requireEqual(t, "sequence after a current addition", cache.find(key).sequence, 2)
+	cache.add(key, &layout.Header{Sequence: 1}, []byte("old"), 4)
+	requireEqual(t, "sequence after an outdated addition", cache.find(key).Sequence, 0)
+	cache.add(key, &layout.Header{Sequence: 2}, []byte("new"), 5)
+	requireEqual(t, "sequence after a current addition", cache.find(key).Sequence, 2)
 }
 
 func TestMergeReusesTheRecordThatItsOfferRead(t *testing.T) {

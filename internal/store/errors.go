@@ -2,11 +2,9 @@ package store
 
 import (
 	"errors"
-	"fmt"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
 )
 
 // Errors returned by the store. They may be wrapped; test with errors.Is.
@@ -28,14 +26,16 @@ var (
 	// ErrInvalidArgument reports a malformed id, channel, path or setting.
 	ErrInvalidArgument = errors.New("invalid argument")
 	// ErrClosed reports use of a closed Store.
-	ErrClosed = errors.New("store is closed")
+	ErrClosed = kv.ErrClosed
 	// ErrDiskFull reports a write refused for lack of disk space.
-	ErrDiskFull = errors.New("disk is full")
+	ErrDiskFull = kv.ErrDiskFull
 	// ErrUnavailable reports an I/O failure. A write that returns it may or may not have been stored.
 	// The store reopens in the background; retry with a new Database from Store.Database.
-	ErrUnavailable = errors.New("storage is unavailable")
+	ErrUnavailable = kv.ErrUnavailable
 	// ErrCorruption reports stored data that fails a checksum or cannot be decoded.
-	ErrCorruption = errors.New("stored data is corrupt")
+	ErrCorruption = kv.ErrCorruption
+	// ErrInUse reports a data directory that is already open.
+	ErrInUse = kv.ErrInUse
 	// ErrLimitExceeded reports input beyond a documented limit.
 	ErrLimitExceeded = revtree.ErrLimitExceeded
 	// ErrMissingAttachment reports an attachment stub or digest with no stored content.
@@ -43,17 +43,3 @@ var (
 	// ErrUnsupportedFormat reports a data directory or backup with an unknown format version.
 	ErrUnsupportedFormat = errors.New("unsupported storage format")
 )
-
-// classifyError wraps an error from Pebble or the file system in the matching sentinel.
-func classifyError(err error) error {
-	switch {
-	case err == nil, errors.Is(err, ErrCorruption), errors.Is(err, ErrDiskFull), errors.Is(err, ErrUnavailable):
-		return err
-	case pebble.IsCorruptionError(err):
-		return fmt.Errorf("%w: %w", ErrCorruption, err)
-	case errors.Is(err, errSystemDiskFull), errors.Is(err, errSystemQuotaExceeded):
-		return fmt.Errorf("%w: %w", ErrDiskFull, err)
-	default:
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
-	}
-}

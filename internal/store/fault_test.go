@@ -20,6 +20,8 @@ import (
 	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 var (
@@ -170,7 +172,7 @@ func TestNothingIsShownBeforeFsync(t *testing.T) {
 				return f.ListDocuments(IDRange{}, func(Entry) bool { finished.Store("entry", nil); return true })
 			},
 			"ReadTransfers": func() error {
-				request := TransferRequest{ID: "a", Sequence: 2, Partition: uint64(encodeChannelList([]string{"crew"}, []string{"crew"}).computePartition())}
+				request := TransferRequest{ID: "a", Sequence: 2, Partition: uint64(layout.EncodeChannelList([]string{"crew"}, []string{"crew"}).ComputePartition())}
 				return f.ReadTransfers([]TransferRequest{request}, nil, func(int, Transfer) bool { finished.Store("transfer", nil); return true })
 			},
 		}
@@ -243,7 +245,7 @@ func runRandomIOErrors(t *testing.T, seed uint64) {
 		if isTableRead || !isActive.Load() || faults.IntN(period) != 0 {
 			return nil
 		}
-		return []error{syscall.EIO, errSystemDiskFull}[faults.IntN(2)]
+		return []error{syscall.EIO, kv.ErrSystemDiskFull}[faults.IntN(2)]
 	}))})
 	isActive.Store(true)
 	recorded, random := newHistory(), rand.New(rand.NewPCG(seed, 2))
@@ -284,7 +286,7 @@ func TestFullDisk(t *testing.T) {
 			availableBytes.Store(1 << 30)
 			f := openFixture(t, Options{FS: limitedFS{errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if isSudden && availableBytes.Load() == 0 && op.Kind == errorfs.OpFileWrite {
-					return errSystemDiskFull
+					return kv.ErrSystemDiskFull
 				}
 				return nil
 			})), &availableBytes}})
@@ -297,7 +299,7 @@ func TestWriteInterruptedByAFullDiskIsNotReportedAsRefused(t *testing.T) {
 	var isFull atomic.Bool
 	f := openFixture(t, Options{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") && isFull.Swap(false) {
-			return errSystemDiskFull
+			return kv.ErrSystemDiskFull
 		}
 		return nil
 	}))})
@@ -331,7 +333,7 @@ func TestFullDiskOnRealFileSystem(t *testing.T) {
 			}
 			checkFullDisk(t, f,
 				func() {
-					requireEqual(t, "ENOSPC", errors.Is(os.WriteFile(filler, make([]byte, size), fileMode), errSystemDiskFull), hasFiller)
+					requireEqual(t, "ENOSPC", errors.Is(os.WriteFile(filler, make([]byte, size), kv.FileMode), kv.ErrSystemDiskFull), hasFiller)
 				},
 				func() { require.NoError(t, os.Remove(filler)) })
 		})
@@ -356,7 +358,7 @@ func checkFullDisk(t *testing.T, f *fixture, fillDisk, freeDisk func()) {
 		if shouldRestart {
 			f.reopen()
 		}
-		require.WaitUntil(t, "the failed engine is replaced", func() bool { return f.store.current.Load().engine.failure.get() == nil })
+		require.WaitUntil(t, "the failed engine is replaced", func() bool { return f.store.current.Load().engine.Failure.Err() == nil })
 		f.bindDatabase()
 		recorded.verify(f)
 		requireEqual(t, "the feed lists the first document", slices.Contains(getIDs(scanAll(t, f.Handle, "")), "first"), true)

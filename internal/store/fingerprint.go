@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // Fingerprints are 64-bit hashes of the revision ids that this node pruned. They recognize a
@@ -16,13 +18,11 @@ import (
 // holds a descendant, so it commits with the state and is deleted with it. Losing one costs at most
 // an explicit conflict, so read errors count as no match. See journal/fingerprints.md.
 const (
-	kindFingerprints = 'F' // id, block, page path -> checksum, sequence of the last addition, fingerprints
-
 	// A block holds the fingerprints of consecutive generations of one document. It is a trie of pages:
 	// a fingerprint is stored in the first page on its path that was not full.
 	blockGenerations    = 64
 	maxPageFingerprints = 4 * blockGenerations
-	pageHeaderBytes     = checksumLength + 8
+	pageHeaderBytes     = layout.ChecksumLength + 8
 	// pageFanoutBits of the fingerprint select the child of a full page. Each level adds a byte to the key.
 	pageFanoutBits = 2
 )
@@ -38,10 +38,6 @@ func (d *Database) getFingerprintBudget() int64 {
 	default:
 		return 16 << 20
 	}
-}
-
-func (k keyspace) appendFingerprintKey(dst []byte, id string, block uint64) []byte {
-	return binary.AppendUvarint(k.appendScopedKey(dst, kindFingerprints, id, ""), block)
 }
 
 // prunedRevisions holds the fingerprints that a transaction has yet to write for one document.
@@ -83,7 +79,7 @@ func (c *change) addFingerprint(generation, fingerprint uint64) {
 // readFingerprintPage returns the encoded fingerprints of the page key, valid until the next readValue.
 func (r *reader) readFingerprintPage(key []byte) []byte {
 	if value, err := r.readValue(key); err == nil && len(value) >= pageHeaderBytes {
-		if _, err := verifyChecksum(value); err == nil {
+		if _, err := layout.VerifyChecksum(value); err == nil {
 			return value[pageHeaderBytes:]
 		}
 	}
@@ -108,7 +104,7 @@ func containsFingerprint(encoded []byte, fingerprint uint64) bool {
 
 func (r *reader) hasFingerprint(id string, revision revtree.RevisionID) bool {
 	fingerprint := revision.Fingerprint()
-	r.key = r.database.space.appendFingerprintKey(r.key[:0], id, revision.Generation()/blockGenerations)
+	r.key = r.database.space.AppendFingerprintKey(r.key[:0], id, revision.Generation()/blockGenerations)
 	for depth := 0; ; depth++ {
 		page := r.readFingerprintPage(r.key)
 		if found := containsFingerprint(page, fingerprint); found || !isPageFull(page) {
@@ -122,7 +118,7 @@ func (r *reader) hasFingerprint(id string, revision revtree.RevisionID) bool {
 func (t *transaction) wasPruned(c *change, revision revtree.RevisionID) bool {
 	entry := prunedRevision{revision.Generation() / blockGenerations, revision.Fingerprint()}
 	return len(c.getPrunedRevisions()) > 0 && c.pruned.contains(entry) ||
-		c.previous.isHeld() && !c.isReplaced && t.reader.hasFingerprint(c.id, revision)
+		c.previous.IsHeld() && !c.isReplaced && t.reader.hasFingerprint(c.id, revision)
 }
 
 // hasDurableFingerprint is wasPruned outside a transaction.
@@ -147,7 +143,7 @@ func (t *transaction) writeFingerprints(c *change) {
 		for count < len(entries) && entries[count].block == block {
 			count++
 		}
-		t.extendFingerprintPage(c, t.database.space.appendFingerprintKey(nil, c.id, block), 0, entries[:count])
+		t.extendFingerprintPage(c, t.database.space.AppendFingerprintKey(nil, c.id, block), 0, entries[:count])
 		entries = entries[count:]
 	}
 }
@@ -155,10 +151,10 @@ func (t *transaction) writeFingerprints(c *change) {
 // extendFingerprintPage adds entries to the page key at depth and, once it is full, to its descendants.
 func (t *transaction) extendFingerprintPage(c *change, key []byte, depth int, entries []prunedRevision) {
 	var stored []byte
-	if c.previous.isHeld() && !c.isReplaced {
+	if c.previous.IsHeld() && !c.isReplaced {
 		stored = t.reader.readFingerprintPage(key)
 	}
-	value := make([]byte, checksumLength, pageHeaderBytes+len(stored)+8)
+	value := make([]byte, layout.ChecksumLength, pageHeaderBytes+len(stored)+8)
 	value = append(binary.LittleEndian.AppendUint64(value, t.database.appliedSequence.Load()), stored...)
 	var overflow [1 << pageFanoutBits][]prunedRevision
 	for _, entry := range entries {
@@ -172,8 +168,8 @@ func (t *transaction) extendFingerprintPage(c *change, key []byte, depth int, en
 		}
 	}
 	if addedBytes := len(value) - pageHeaderBytes - len(stored); addedBytes > 0 {
-		sealChecksum(value)
-		if t.batch.set(key, value); stored == nil {
+		layout.SealChecksum(value)
+		if t.batch.Set(key, value); stored == nil {
 			addedBytes += len(key) + pageHeaderBytes
 		}
 		t.database.noteFingerprintGrowth(addedBytes)
@@ -187,14 +183,14 @@ func (t *transaction) extendFingerprintPage(c *change, key []byte, depth int, en
 
 // deleteFingerprints runs whatever the budget, since an earlier process may have written some.
 func (t *transaction) deleteFingerprints(id string) {
-	bounds := newPrefixRange(t.database.space.appendScopedKey(nil, kindFingerprints, id, ""))
+	bounds := kv.NewPrefixRange(t.database.space.AppendScopedKey(nil, layout.KindFingerprints, id, ""))
 	// Range deletions slow down reads, so write one only if there may be a key.
 	isEmpty := true
 	if err := t.reader.scan(bounds, func(_, _ []byte) error {
 		isEmpty = false
-		return errStopIteration
+		return kv.ErrStopIteration
 	}); err != nil || !isEmpty {
-		t.batch.deleteRange(bounds.lower, bounds.upper)
+		t.batch.DeleteRange(bounds.Lower, bounds.Upper)
 	}
 }
 
@@ -216,12 +212,12 @@ func (d *Database) noteFingerprintGrowth(addedBytes int) {
 		return // the database is closed permanently
 	}
 	go func() {
-		defer d.engine.release()
+		defer d.engine.Release()
 		defer usage.isEvicting.Store(false)
 		if err := d.evictFingerprints(); err != nil {
 			// Retrying at once would repeat the scan on every write.
 			usage.availableBytes.Store(d.getFingerprintBudget() / 4)
-			if !errors.Is(err, ErrClosed) && d.closed.get() == nil {
+			if !errors.Is(err, ErrClosed) && d.closed.Err() == nil {
 				d.engine.store.options.Logger.Warn("evict fingerprints", "database", d.name, "error", err.Error())
 			}
 		}
@@ -241,10 +237,10 @@ func (d *Database) evictFingerprints() error {
 	var ancestorIndexes []int
 	var totalBytes int64
 	previousAvailable := d.fingerprints.availableBytes.Load()
-	if err := d.scanPaged(newPrefixRange(d.space.appendPrefix(nil, kindFingerprints)), func(key, value []byte) error {
-		content := decoder{data: value}
-		content.readBytes(checksumLength)
-		page := pageUsage{string(key), content.readUint64(), int64(len(key) + len(value))}
+	if err := d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindFingerprints)), func(key, value []byte) error {
+		content := layout.Decoder{Data: value}
+		content.ReadBytes(layout.ChecksumLength)
+		page := pageUsage{string(key), content.ReadUint64(), int64(len(key) + len(value))}
 		ancestorIndexes = slices.DeleteFunc(ancestorIndexes, func(index int) bool { return !strings.HasPrefix(page.key, pages[index].key) })
 		for _, index := range ancestorIndexes {
 			pages[index].sequence = max(pages[index].sequence, page.sequence)
@@ -263,9 +259,9 @@ func (d *Database) evictFingerprints() error {
 		totalBytes -= pages[evictedCount].bytes
 	}
 	for evicted := range slices.Chunk(pages[:evictedCount], maxBatchDocuments) {
-		if err := d.commitKeys(func(batch writeBatch) {
+		if err := d.commitKeys(func(batch kv.Batch) {
 			for _, page := range evicted {
-				batch.delete([]byte(page.key))
+				batch.Delete([]byte(page.key))
 			}
 		}); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 func newFingerprintFixture(t testing.TB, budgetBytes int64) *fixture {
@@ -107,7 +108,7 @@ func TestOldestFingerprintsAreEvicted(t *testing.T) {
 			f.extendTrunk(fmt.Sprint("order", index), first, first+49)
 			require.WaitUntil(t, "eviction ends", func() bool { return !f.db.fingerprints.isEvicting.Load() })
 			// An eviction does not see the commit that started it.
-			if _, byteCount := f.measureKeys(kindFingerprints); byteCount > budgetBytes+1024 {
+			if _, byteCount := f.measureKeys(layout.KindFingerprints); byteCount > budgetBytes+1024 {
 				t.Fatalf("fingerprints occupy %d bytes, expected at most %d and one commit", byteCount, budgetBytes)
 			}
 		}
@@ -130,7 +131,7 @@ func TestFingerprintsOfManyBranchesAreKept(t *testing.T) {
 	}
 	requireEqual(t, "leaf count", len(f.getLeaves("order")), branchCount)
 	requireEqual(t, "new branch is missing", f.isMissing(newPathEdit(t, "order", "other", 5, 5)), true)
-	if _, byteCount := f.measureKeys(kindFingerprints); byteCount > 9*89*branchCount {
+	if _, byteCount := f.measureKeys(layout.KindFingerprints); byteCount > 9*89*branchCount {
 		t.Errorf("%d fingerprints occupy %d bytes, expected at most 9 each", 89*branchCount, byteCount)
 	}
 }
@@ -173,14 +174,14 @@ func BenchmarkFingerprints(b *testing.B) {
 			for range 100 {
 				editAll()
 			}
-			previousBytes := f.db.engine.db.Metrics().WAL.BytesIn
+			previousBytes := f.db.engine.Metrics().WAL.BytesIn
 			for b.Loop() {
 				editAll()
 			}
 			editCount := float64(b.N * len(edits))
-			_, byteCount := f.measureKeys(kindFingerprints)
+			_, byteCount := f.measureKeys(layout.KindFingerprints)
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/editCount, "ns/edit")
-			b.ReportMetric(float64(f.db.engine.db.Metrics().WAL.BytesIn-previousBytes)/editCount, "logged-B/edit")
+			b.ReportMetric(float64(f.db.engine.Metrics().WAL.BytesIn-previousBytes)/editCount, "logged-B/edit")
 			b.ReportMetric(float64(byteCount)/editCount, "stored-B/edit")
 		})
 	}

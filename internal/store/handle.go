@@ -3,6 +3,8 @@ package store
 import (
 	"fmt"
 	"slices"
+
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // A Handle performs document operations on a Database and enforces an Access.
@@ -13,7 +15,7 @@ import (
 type Handle struct {
 	database    *Database
 	access      Access
-	read, write channelSet
+	read, write layout.ChannelSet
 	// readsHidden is set by WithHidden, and omitsChannels by readmit.
 	readsHidden, omitsChannels bool
 	// findAttestations and listFormerAccess may be nil.
@@ -27,7 +29,7 @@ type Handle struct {
 func (d *Database) WithAccess(access Access) *Handle {
 	return &Handle{
 		database: d, access: access,
-		read: newChannelSet(access.Read, access.ReadAll), write: newChannelSet(access.Write, access.WriteAll),
+		read: layout.NewChannelSet(access.Read, access.ReadAll), write: layout.NewChannelSet(access.Write, access.WriteAll),
 	}
 }
 
@@ -47,19 +49,19 @@ func (h *Handle) getNamespace() string {
 	return "@" + h.access.Name
 }
 
-func (h *Handle) canRead(document *header) bool {
-	return document.exists() && !h.isRemoved(document) && h.read.meetsAudience(document.channels)
+func (h *Handle) canRead(document *layout.Header) bool {
+	return document.Exists() && !h.isRemoved(document) && h.read.MeetsAudience(document.Channels)
 }
 
 // channelHistory is what the write rules know about a document.
 type channelHistory struct {
 	id       string
 	exists   bool
-	channels channelList
+	channels layout.ChannelList
 }
 
 func (c *change) getStoredHistory() channelHistory {
-	return channelHistory{c.id, c.previous.exists(), c.previous.channels}
+	return channelHistory{c.id, c.previous.Exists(), c.previous.Channels}
 }
 
 // checkWriteRules decides on a write that routes a document to channels.
@@ -73,15 +75,15 @@ func (h *Handle) checkWriteRules(history channelHistory, channels []string) erro
 		return fmt.Errorf("%w: the credential has no write grant", ErrForbidden)
 	}
 	if len(channels) > 0 && len(history.channels) > 0 {
-		known := newChannelSet(history.channels.getHistory(), false)
-		channels = slices.DeleteFunc(slices.Clone(channels), func(channel string) bool { return known.contains([]byte(channel)) })
+		known := layout.NewChannelSet(history.channels.GetHistory(), false)
+		channels = slices.DeleteFunc(slices.Clone(channels), func(channel string) bool { return known.Contains([]byte(channel)) })
 	}
-	isForeign := history.exists && (!h.read.meetsHistory(history.channels) || !h.write.meetsHistory(history.channels))
+	isForeign := history.exists && (!h.read.MeetsHistory(history.channels) || !h.write.MeetsHistory(history.channels))
 	if isForeign && (!h.access.WriteAll || len(channels) > 0) {
 		return fmt.Errorf("%w: document %q is outside the granted channels", ErrForbidden, history.id)
 	}
 	for _, channel := range channels {
-		if !h.write.contains([]byte(channel)) {
+		if !h.write.Contains([]byte(channel)) {
 			return fmt.Errorf("%w: no write grant for channel %q", ErrForbidden, channel)
 		}
 	}
@@ -94,7 +96,7 @@ func (h *Handle) checkWriteRules(history channelHistory, channels []string) erro
 // isVerifiableChannel reports whether a document in channel is safe to take for new, although an upstream
 // may have its id. Either this node would know of it, or the upstream requires channel in its history.
 func (h *Handle) isVerifiableChannel(channel string) bool {
-	return h.database.subscription.Load().contains([]byte(channel)) || h.read.contains([]byte(channel))
+	return h.database.subscription.Load().Contains([]byte(channel)) || h.read.Contains([]byte(channel))
 }
 
 // checkChannels applies the write rules to the stored history, and if they refuse, to the attested one.
@@ -114,7 +116,7 @@ func (h *Handle) checkWrite(c *change) error { return h.checkChannels(c, nil) }
 
 // checkAddedChannels also requires a new document to have a channel.
 func (h *Handle) checkAddedChannels(c *change, channels []string) error {
-	if len(channels) == 0 && !h.access.WriteAll && len(c.previous.channels) == 0 && len(c.getHistory()) == 0 {
+	if len(channels) == 0 && !h.access.WriteAll && len(c.previous.Channels) == 0 && len(c.getHistory()) == 0 {
 		return fmt.Errorf("%w: new document %q needs a granted channel", ErrForbidden, c.id)
 	}
 	return h.checkChannels(c, channels)
@@ -126,7 +128,7 @@ func (h *Handle) expandChannel(channel string) ([]string, error) {
 	case channel == "" && h.read != nil:
 		// An empty name among the grants must not select the whole feed.
 		return slices.DeleteFunc(slices.Clone(h.access.Read), func(name string) bool { return name == "" }), nil
-	case !h.read.contains([]byte(channel)):
+	case !h.read.Contains([]byte(channel)):
 		return nil, fmt.Errorf("%w: no read grant for channel %q", ErrForbidden, channel)
 	default:
 		return []string{channel}, nil

@@ -1,6 +1,9 @@
 package store
 
-import "github.com/portmere/coppice/internal/revtree"
+import (
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/layout"
+)
 
 // A document is hidden from the moment an upstream reports that a state which covers it has left
 // the subscription, until it is safe to drop. Readers and this node's clients see a stub. The state
@@ -15,8 +18,8 @@ func (h *Handle) WithHidden() *Handle {
 }
 
 // isRemoved reports whether h sees document as a stub.
-func (h *Handle) isRemoved(document *header) bool {
-	return document.isStub() || document.isHidden() && !h.readsHidden
+func (h *Handle) isRemoved(document *layout.Header) bool {
+	return document.IsStub() || document.IsHidden() && !h.readsHidden
 }
 
 // setHidden enters a change of visibility into the feed. origin is that of the entry.

@@ -18,17 +18,15 @@ func (s *Store) ReleaseMemory(ctx context.Context) error {
 	if e == nil {
 		return g.err
 	}
-	if err := e.acquire(); err != nil {
+	if err := e.Acquire(); err != nil {
 		return err
 	}
-	defer e.release()
+	defer e.Release()
 	e.documents.clear()
 	e.compression.codebooks.Purge()
-	if e.blocks.Size() >= minReleasedBytes {
-		e.blocks.Reserve(int(e.blocks.MaxSize()))()
-	}
+	e.ClearBlockCache(minReleasedBytes)
 	if e.countWrittenBytes()-e.releasedWriteBytes.Load() >= minReleasedBytes && e.checkWritable() == nil {
-		if err := e.flushMemtable(ctx); err != nil {
+		if err := e.FlushMemtable(ctx); err != nil {
 			return err
 		}
 		e.releasedWriteBytes.Store(e.countWrittenBytes())
@@ -41,6 +39,6 @@ func (s *Store) ReleaseMemory(ctx context.Context) error {
 
 // countWrittenBytes grows whenever a memtable is filled, by commits or by the replay of a log.
 func (e *engine) countWrittenBytes() uint64 {
-	m := e.db.Metrics()
+	m := e.Metrics()
 	return m.WAL.BytesIn + m.Levels[0].TableBytesFlushed
 }

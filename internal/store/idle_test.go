@@ -10,6 +10,7 @@ import (
 
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 func TestReleaseMemoryKeepsConcurrentWrites(t *testing.T) {
@@ -42,8 +43,8 @@ func TestClearedDocumentCacheRefusesStaleDocument(t *testing.T) {
 	cache, key := newDocumentCache(1<<20), documentKey{id: "order"}
 	cache.invalidate(key, 7)
 	cache.clear()
-	cache.add(key, &header{sequence: 1}, []byte("stale"), 6)
-	requireEqual(t, "a document read before its last commit is cached", cache.find(key).sequence != 0, false)
-	cache.add(key, &header{sequence: 1}, []byte("current"), 7)
-	requireEqual(t, "a document read after its last commit is cached", cache.find(key).sequence != 0, true)
+	cache.add(key, &layout.Header{Sequence: 1}, []byte("stale"), 6)
+	requireEqual(t, "a document read before its last commit is cached", cache.find(key).Sequence != 0, false)
+	cache.add(key, &layout.Header{Sequence: 1}, []byte("current"), 7)
+	requireEqual(t, "a document read after its last commit is cached", cache.find(key).Sequence != 0, true)
 }

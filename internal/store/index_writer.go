@@ -5,13 +5,16 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // An indexWriter adds the keys of documents to a batch. It sorts them first, because the memtable
 // resumes each search from the previous key of the batch. Only flush needs the final sequences, so
-// everything else runs outside applyMutex.
+// everything else runs outside the commit lock.
 type indexWriter struct {
-	space      keyspace
+	space      layout.Keyspace
 	operations []indexOperation
 	// buffer holds the keys and the values, except for records.
 	buffer []byte
@@ -39,7 +42,7 @@ const (
 var indexWriters = sync.Pool{New: func() any { return new(indexWriter) }}
 
 // newIndexWriter returns a writer that is valid until release.
-func newIndexWriter(space keyspace) *indexWriter {
+func newIndexWriter(space layout.Keyspace) *indexWriter {
 	w := indexWriters.Get().(*indexWriter)
 	w.space = space
 	return w
@@ -56,7 +59,7 @@ func (w *indexWriter) sortOperations() {
 }
 
 // flush adds the operations to batch in order. Provisional sequences follow lastSequence.
-func (w *indexWriter) flush(batch writeBatch, lastSequence uint64) {
+func (w *indexWriter) flush(batch kv.Batch, lastSequence uint64) {
 	for index := 0; index < len(w.operations); index++ {
 		operation := &w.operations[index]
 		// Only a key without a value occurs twice: it is deleted and set again, and so stays as it is.
@@ -70,13 +73,13 @@ func (w *indexWriter) flush(batch writeBatch, lastSequence uint64) {
 			if sequence != operation.sequence {
 				binary.BigEndian.PutUint64(operation.key[len(operation.key)-8:], sequence)
 			}
-			batch.set(operation.key, operation.value)
+			batch.Set(operation.key, operation.value)
 		case operationSetPointer:
-			batch.set(operation.key, w.take(binary.AppendUvarint(append(w.buffer, operation.value...), sequence)))
+			batch.Set(operation.key, w.take(binary.AppendUvarint(append(w.buffer, operation.value...), sequence)))
 		case operationDelete:
-			batch.delete(operation.key)
+			batch.Delete(operation.key)
 		case operationSingleDelete:
-			batch.singleDelete(operation.key)
+			batch.SingleDelete(operation.key)
 		}
 	}
 }
@@ -100,51 +103,51 @@ func (w *indexWriter) add(kind operationKind, key, value []byte, sequence uint64
 }
 
 // visitChannels visits the index channels of h: the whole feed, then its history.
-func visitChannels(h *header, visit func(channel []byte, inAudience bool)) {
+func visitChannels(h *layout.Header, visit func(channel []byte, inAudience bool)) {
 	visit(nil, true)
-	for channel, inAudience := range h.channels.all() {
+	for channel, inAudience := range h.Channels.All() {
 		visit(channel, inAudience)
 	}
 }
 
 // deleteDocument deletes every key of h except its pointer.
-func (w *indexWriter) deleteDocument(id string, h *header) {
-	if !h.exists() {
+func (w *indexWriter) deleteDocument(id string, h *layout.Header) {
+	if !h.Exists() {
 		return
 	}
-	if h.flags&flagAttachments != 0 {
-		w.add(operationDelete, w.take(w.space.appendKey(w.buffer, kindAttached, id)), nil, 0)
+	if h.Flags&layout.FlagAttachments != 0 {
+		w.add(operationDelete, w.take(w.space.AppendKey(w.buffer, layout.KindAttached, id)), nil, 0)
 	}
 	kind := operationSingleDelete
-	if h.flags&flagRewritten != 0 {
+	if h.Flags&layout.FlagRewritten != 0 {
 		kind = operationDelete
 	}
-	w.add(kind, w.take(w.space.appendRecordKey(w.buffer, h.partition, h.sequence)), nil, 0)
+	w.add(kind, w.take(w.space.AppendRecordKey(w.buffer, h.Partition, h.Sequence)), nil, 0)
 	visitChannels(h, func(channel []byte, inAudience bool) {
-		w.add(operationSingleDelete, w.take(w.space.appendChannelKey(w.buffer, channel, h.sequence)), nil, 0)
-		if inAudience && h.flags&flagConflicted != 0 {
-			w.add(operationDelete, w.take(w.space.appendScopedKey(w.buffer, kindConflict, string(channel), id)), nil, 0)
+		w.add(operationSingleDelete, w.take(w.space.AppendChannelKey(w.buffer, channel, h.Sequence)), nil, 0)
+		if inAudience && h.Flags&layout.FlagConflicted != 0 {
+			w.add(operationDelete, w.take(w.space.AppendScopedKey(w.buffer, layout.KindConflict, string(channel), id)), nil, 0)
 		}
 	})
 }
 
 // addDocument keeps record until flush.
-func (w *indexWriter) addDocument(id string, h *header, origin uint64, record []byte) {
+func (w *indexWriter) addDocument(id string, h *layout.Header, origin uint64, record []byte) {
 	w.setRecord(id, h, record)
 	visitChannels(h, func(channel []byte, inAudience bool) {
-		key := w.take(w.space.appendChannelKey(w.buffer, channel, h.sequence))
-		w.add(operationSet, key, w.take(h.appendEntry(w.buffer, id, origin, inAudience)), h.sequence)
-		if inAudience && h.flags&flagConflicted != 0 {
-			w.add(operationSet, w.take(w.space.appendScopedKey(w.buffer, kindConflict, string(channel), id)), nil, 0)
+		key := w.take(w.space.AppendChannelKey(w.buffer, channel, h.Sequence))
+		w.add(operationSet, key, w.take(h.AppendEntry(w.buffer, id, origin, inAudience)), h.Sequence)
+		if inAudience && h.Flags&layout.FlagConflicted != 0 {
+			w.add(operationSet, w.take(w.space.AppendScopedKey(w.buffer, layout.KindConflict, string(channel), id)), nil, 0)
 		}
 	})
 }
 
-func (w *indexWriter) setRecord(id string, h *header, record []byte) {
-	w.add(operationSet, w.take(w.space.appendRecordKey(w.buffer, h.partition, h.sequence)), record, h.sequence)
-	if h.flags&flagAttachments != 0 {
-		w.add(operationSet, w.take(w.space.appendKey(w.buffer, kindAttached, id)), nil, 0)
+func (w *indexWriter) setRecord(id string, h *layout.Header, record []byte) {
+	w.add(operationSet, w.take(w.space.AppendRecordKey(w.buffer, h.Partition, h.Sequence)), record, h.Sequence)
+	if h.Flags&layout.FlagAttachments != 0 {
+		w.add(operationSet, w.take(w.space.AppendKey(w.buffer, layout.KindAttached, id)), nil, 0)
 	}
-	key := w.take(w.space.appendKey(w.buffer, kindPointer, id))
-	w.add(operationSetPointer, key, w.take(h.beginPointer(w.buffer)), h.sequence)
+	key := w.take(w.space.AppendKey(w.buffer, layout.KindPointer, id))
+	w.add(operationSetPointer, key, w.take(h.BeginPointer(w.buffer)), h.Sequence)
 }

@@ -5,10 +5,12 @@ import (
 	"fmt"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 func (h *Handle) buildLocalKey(id string) []byte {
-	return h.database.space.appendScopedKey(nil, kindLocal, h.getNamespace(), id)
+	return h.database.space.AppendScopedKey(nil, layout.KindLocal, h.getNamespace(), id)
 }
 
 // GetLocal returns a local document of this Handle's namespace, or ErrNotFound.
@@ -20,9 +22,9 @@ func (h *Handle) GetLocal(id string) (body []byte, version uint64, err error) {
 	if value == nil {
 		return nil, 0, ErrNotFound
 	}
-	d := decoder{data: value}
-	version = d.readUvarint()
-	return d.data, version, d.getError("local document")
+	d := layout.Decoder{Data: value}
+	version = d.ReadUvarint()
+	return d.Data, version, d.GetError("local document")
 }
 
 // PutLocal durably stores body under the given version. Like CouchDB, it checks for no conflict.
@@ -35,7 +37,7 @@ func (h *Handle) PutLocal(id string, body []byte, version uint64) error {
 	if err := h.database.engine.checkWritable(); err != nil {
 		return err
 	}
-	return h.database.commitDurably(func(batch writeBatch) { batch.set(h.buildLocalKey(id), value) })
+	return h.database.commitDurably(func(batch kv.Batch) { batch.Set(h.buildLocalKey(id), value) })
 }
 
 // DeleteLocal durably deletes a local document, or returns ErrNotFound.
@@ -43,5 +45,5 @@ func (h *Handle) DeleteLocal(id string) error {
 	if _, _, err := h.GetLocal(id); err != nil {
 		return err
 	}
-	return h.database.commitDurably(func(batch writeBatch) { batch.delete(h.buildLocalKey(id)) })
+	return h.database.commitDurably(func(batch kv.Batch) { batch.Delete(h.buildLocalKey(id)) })
 }

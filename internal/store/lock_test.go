@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/store/kv"
 )
 
 const lockedDirectoryVariable = "COPPICE_TEST_LOCKED_DIRECTORY"
@@ -17,8 +18,8 @@ func TestSecondOpenFailsUnderAnyPath(t *testing.T) {
 	if directory := os.Getenv(lockedDirectoryVariable); directory != "" {
 		_, err := Open(Options{Directory: directory})
 		require.ErrorIs(t, err, ErrInUse)
-		_, err = vfs.Default.Lock(filepath.Join(directory, engineDirectoryName, lockFileName))
-		require.ErrorIs(t, classifyLockError(err), ErrInUse)
+		_, err = vfs.Default.Lock(filepath.Join(directory, engineDirectoryName, kv.LockFileName))
+		require.ErrorIs(t, kv.ClassifyLockError(err), ErrInUse)
 		return
 	}
 	executable, err := os.Executable()

@@ -1,9 +1,7 @@
 package store
 
 import (
-	"bytes"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -13,28 +11,6 @@ import (
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 )
-
-func TestLogIsZeroFilledOnlyAheadOfSmallSyncs(t *testing.T) {
-	for syncBytes, expectsZeros := range map[int]bool{1001: true, smallSyncBytes + 1: false} {
-		fs := vfs.NewMem()
-		file, err := fs.Create("log", vfs.WriteCategoryUnspecified)
-		require.NoError(t, err)
-		log, written := &logFile{File: file}, []byte(nil)
-		for index := range 100 {
-			data := bytes.Repeat([]byte{byte(1 + index)}, syncBytes)
-			written = append(written, data...)
-			_, err := log.Write(data)
-			require.NoError(t, err)
-			require.NoError(t, log.SyncData())
-		}
-		file, err = fs.Open("log")
-		require.NoError(t, err)
-		content, err := io.ReadAll(file)
-		require.NoError(t, err)
-		requireEqual(t, "the log holds the written bytes", bytes.Equal(bytes.TrimRight(content, "\x00"), written), true)
-		requireEqual(t, "zeros follow them", len(content) > len(written), expectsZeros)
-	}
-}
 
 // Pebble tolerates an unfinished tail only in its last log, so the second crash matters.
 func TestZeroFilledAndRecycledLogsSurviveRepeatedCrashes(t *testing.T) {

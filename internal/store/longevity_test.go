@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/store/layout"
 	"github.com/portmere/coppice/internal/workload"
 )
 
@@ -54,7 +55,7 @@ func TestDiskUseLevelsOff(t *testing.T) {
 		interval := round * intervalCount / (*steadyEditCount / documentCount)
 		peakBytes[interval] = max(peakBytes[interval], measureDirectory(directory))
 	}
-	_, fingerprintBytes := f.measureKeys(kindFingerprints)
+	_, fingerprintBytes := f.measureKeys(layout.KindFingerprints)
 	t.Logf("peak directory bytes in each twentieth of the run: %v; fingerprints at the end: %d bytes", peakBytes, fingerprintBytes)
 	var early, late int64
 	for index := range intervalCount / 4 {

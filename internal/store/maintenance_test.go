@@ -159,7 +159,7 @@ func TestDeleteDatabaseFreesTables(t *testing.T) {
 	}
 	require.NoError(t, f.db.Compact(t.Context()))
 	require.NoError(t, f.store.DeleteDatabase("orders"))
-	require.WaitUntil(t, "the tables are gone", func() bool { return f.db.engine.db.Metrics().Total().TablesSize < 100_000 })
+	require.WaitUntil(t, "the tables are gone", func() bool { return f.db.engine.Metrics().Total().TablesSize < 100_000 })
 }
 
 func TestCompactKeepsBlobsOfCorruptDocument(t *testing.T) {

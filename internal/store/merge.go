@@ -60,7 +60,7 @@ func (h *Handle) mergeBatch(batch MergeBatch) ([]MergeResult, error) {
 			}
 			return nil
 		})
-	if errors.Is(err, ErrDiskFull) && batch.FromUpstream && h.database.engine.failure.get() == nil {
+	if errors.Is(err, ErrDiskFull) && batch.FromUpstream && h.database.engine.Failure.Err() == nil {
 		failChanges(results, processedCount, errBelowReserve)
 	} else if err != nil {
 		return nil, err
@@ -148,7 +148,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		return err
 	}
 	for _, key := range stagedKeys {
-		t.batch.delete(key)
+		t.batch.Delete(key)
 	}
 	if defersBodies {
 		c.storedBodies.deferBodies(c.state, received)
@@ -171,7 +171,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 			c.receivedBodies = received
 		}
 	}
-	isRestored := c.loadError != nil && c.state.Digest() == c.previous.digest
+	isRestored := c.loadError != nil && c.state.Digest() == c.previous.Digest
 	if c.state.LeafCount() > 0 && (batch.FromUpstream || isRestored) && coversAll(c.state, marker.announced, c.recheck.announced) {
 		c.recheck.action = recheckClear
 	}
@@ -205,7 +205,7 @@ func (h *Handle) admitLeaf(t *transaction, c *change, leaf *revtree.Leaf, result
 	if !h.trustsLeaves() {
 		if err := validateLeaf(leaf); err != nil {
 			if stagedKey != nil {
-				t.batch.delete(stagedKey)
+				t.batch.Delete(stagedKey)
 			}
 			return nil, fmt.Errorf("revision %s: %w", leaf.ID, err)
 		}

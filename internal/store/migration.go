@@ -6,6 +6,9 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // A format version identifies the key layout, the value encodings and the files. See docs/storage.md.
@@ -18,7 +21,7 @@ const (
 // writes through l, calling l.flushIfFull as it goes.
 //
 // A step must be idempotent and accept keys of both versions: every step runs again after a crash
-// during the migration, and after a repair that lost kindMigratedVersion. A read-only engine (Check,
+// during the migration, and after a repair that lost layout.KindMigratedVersion. A read-only engine (Check,
 // a full disk) does not migrate, so readers must accept the old keys too; see engine.isMigrated.
 type migrationStep func(d *Database, l *keyLoader) error
 
@@ -29,12 +32,12 @@ func listMigrationSteps() []migrationStep {
 
 // checkFormat accepts an engine that has a supported format version or no keys at all.
 func (e *engine) checkFormat() error {
-	value, err := e.getValue(catalog.appendPrefix(nil, kindVersion))
+	value, err := e.GetValue(layout.Catalog.AppendPrefix(nil, layout.KindVersion))
 	if err != nil {
 		return err
 	}
 	if value == nil {
-		return scanRange(e.db, keyRange{}, func(_, _ []byte) error {
+		return e.Scan(kv.Range{}, func(_, _ []byte) error {
 			return fmt.Errorf("%w: directory has data but no format version", ErrUnsupportedFormat)
 		})
 	}
@@ -46,7 +49,7 @@ func (e *engine) checkFormat() error {
 
 // isMigrated reports whether every migration step has finished. It is false only for a read-only engine.
 func (e *engine) isMigrated() (bool, error) {
-	value, err := e.getValue(catalog.appendPrefix(nil, kindMigratedVersion))
+	value, err := e.GetValue(layout.Catalog.AppendPrefix(nil, layout.KindMigratedVersion))
 	return string(value) == strconv.Itoa(formatVersion), err
 }
 
@@ -56,10 +59,10 @@ func (g *generation) migrate(steps []migrationStep) error {
 	if isMigrated, err := g.engine.isMigrated(); err != nil || isMigrated {
 		return err
 	}
-	l := &keyLoader{engine: g.engine, batch: newWriteBatch(g.engine)}
-	defer func() { l.batch.close() }()
+	l := &keyLoader{engine: g.engine, batch: g.engine.NewBatch()}
+	defer func() { l.batch.Close() }()
 	version := []byte(strconv.Itoa(formatVersion))
-	l.batch.set(catalog.appendPrefix(nil, kindVersion), version)
+	l.batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindVersion), version)
 	for _, name := range slices.Sorted(maps.Keys(g.databases)) {
 		for _, step := range steps {
 			if err := errors.Join(l.flush(), step(g.databases[name], l)); err != nil {
@@ -67,6 +70,6 @@ func (g *generation) migrate(steps []migrationStep) error {
 			}
 		}
 	}
-	l.batch.set(catalog.appendPrefix(nil, kindMigratedVersion), version)
+	l.batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindMigratedVersion), version)
 	return l.flush()
 }

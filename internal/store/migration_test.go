@@ -11,19 +11,21 @@ import (
 	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/disktest"
 	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 func (f *fixture) revertToFormatVersion1() {
 	f.t.Helper()
-	require.NoError(f.t, f.db.commitDurably(func(batch writeBatch) {
-		batch.set(catalog.appendPrefix(nil, kindVersion), []byte("1"))
-		batch.delete(catalog.appendPrefix(nil, kindMigratedVersion))
+	require.NoError(f.t, f.db.commitDurably(func(batch kv.Batch) {
+		batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindVersion), []byte("1"))
+		batch.Delete(layout.Catalog.AppendPrefix(nil, layout.KindMigratedVersion))
 	}))
 }
 
 func (f *fixture) requireFormat(expectedVersion string, expectedIsMigrated bool) {
 	f.t.Helper()
-	version, err := f.db.engine.getValue(catalog.appendPrefix(nil, kindVersion))
+	version, err := f.db.engine.GetValue(layout.Catalog.AppendPrefix(nil, layout.KindVersion))
 	require.NoError(f.t, err)
 	requireEqual(f.t, "version", string(version), expectedVersion)
 	isMigrated, err := f.db.engine.isMigrated()

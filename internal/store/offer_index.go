@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 const (
@@ -48,25 +49,25 @@ func (h *Handle) BuildOfferIndex(offers []Offer) (*OfferIndex, error) {
 // findCommonChannel returns the readable channel of the offers' partition that has the smallest
 // share of other partitions, or "".
 func (h *Handle) findCommonChannel(offers []Offer) (best string, err error) {
-	var held []header
+	var held []layout.Header
 	err = h.database.readHeaders(sampledOfferCount, func(index int) string { return offers[index*(len(offers)-1)/(sampledOfferCount-1)].ID },
-		func(_ *reader, _ int, pointer *header) error {
-			if pointer.isHeld() {
+		func(_ *reader, _ int, pointer *layout.Header) error {
+			if pointer.IsHeld() {
 				held = append(held, *pointer)
 			}
 			return nil
 		})
-	if err != nil || len(held) <= sampledOfferCount/2 || slices.ContainsFunc(held, func(pointer header) bool { return pointer.partition != held[0].partition }) {
+	if err != nil || len(held) <= sampledOfferCount/2 || slices.ContainsFunc(held, func(pointer layout.Header) bool { return pointer.Partition != held[0].Partition }) {
 		return "", err
 	}
-	channels := slices.DeleteFunc(held[0].channels.getHistory(), func(channel string) bool { return !h.read.contains([]byte(channel)) })
+	channels := slices.DeleteFunc(held[0].Channels.GetHistory(), func(channel string) bool { return !h.read.Contains([]byte(channel)) })
 	minOtherCount := sampledEntryCount
 	for _, channel := range channels[:min(len(channels), maxSampledChannels)] {
 		page, err := h.Scan(ScanOptions{Cursors: []Cursor{{Channel: channel}}, Limit: sampledEntryCount, SyncOnly: true})
 		if err != nil {
 			return "", err
 		}
-		others := slices.DeleteFunc(page.Entries, func(entry Entry) bool { return entry.Partition == uint64(held[0].partition) })
+		others := slices.DeleteFunc(page.Entries, func(entry Entry) bool { return entry.Partition == uint64(held[0].Partition) })
 		if len(others) < minOtherCount {
 			best, minOtherCount = channel, len(others)
 		}
@@ -129,9 +130,9 @@ func (x *OfferIndex) CompareOffers(offers []Offer) ([]Holding, error) {
 // findBasis returns nil if the entry's record was replaced, is unreadable, or is wide.
 func (r *reader) findBasis(id string, entry indexedEntry) []byte {
 	stored, found := r.findAdjacentRecord(id, entry.partition, entry.sequence)
-	if !found || stored.flags&flagWide != 0 {
+	if !found || stored.Flags&layout.FlagWide != 0 {
 		return nil
 	}
-	basis, _ := r.buildNarrowBasis(stored.payload) // The lookup by id reports the error.
+	basis, _ := r.buildNarrowBasis(stored.Payload) // The lookup by id reports the error.
 	return basis
 }

@@ -1,12 +1,16 @@
 package store
 
 import (
+	"cmp"
 	"crypto/rand"
 	"io"
 	"log/slog"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/store/kv"
 )
 
 // Profile selects the memory and concurrency budget of a Store.
@@ -44,7 +48,7 @@ type Options struct {
 
 func (o Options) withDefaults() Options {
 	if o.FS == nil || o.FS == vfs.Default {
-		o.FS = privateFS{vfs.Default}
+		o.FS = kv.PrivateFS{FS: vfs.Default}
 	}
 	if o.Random == nil {
 		o.Random = rand.Reader
@@ -53,4 +57,34 @@ func (o Options) withDefaults() Options {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
 	return o
+}
+
+// tuning holds the resource budget of a Profile. journal/storage-tuning.md has the measurements.
+type tuning struct {
+	kv.Tuning
+	documentCacheBytes int64
+	reserveDiskBytes   uint64
+	maxBatchBytes      int
+}
+
+func (o Options) getTuning() tuning {
+	t := tuning{reserveDiskBytes: 512 << 20, maxBatchBytes: 1 << 20, Tuning: kv.Tuning{
+		CacheBytes: 1 << 30, MemtableBytes: 128 << 20, TableBytes: 16 << 20, MaxOpenFiles: 4000, MaxCompactions: max(1, runtime.GOMAXPROCS(0)*3/4),
+	}}
+	switch o.Profile {
+	case ProfileServer:
+	case ProfileDepot:
+		t = tuning{reserveDiskBytes: 64 << 20, maxBatchBytes: 1 << 20, Tuning: kv.Tuning{
+			CacheBytes: 64 << 20, MemtableBytes: 8 << 20, TableBytes: 4 << 20, MaxOpenFiles: 500, MaxCompactions: 1,
+		}}
+	case ProfileTablet:
+		t = tuning{reserveDiskBytes: 16 << 20, maxBatchBytes: 256 << 10, Tuning: kv.Tuning{
+			CacheBytes: 4 << 20, MemtableBytes: 4 << 20, TableBytes: 16 << 20, MaxOpenFiles: 100, MaxCompactions: 1, IsSmall: true,
+		}}
+	}
+	t.CacheBytes = cmp.Or(o.CacheBytes, t.CacheBytes)
+	if !t.IsSmall {
+		t.documentCacheBytes = t.CacheBytes / 4
+	}
+	return t
 }

@@ -16,7 +16,7 @@ func (t *transaction) deleteOwnedData(c *change) error {
 	key := t.database.buildAttestationKey(c.id)
 	exists, err := t.reader.containsKey(key)
 	if exists {
-		t.batch.delete(key)
+		t.batch.Delete(key)
 	}
 	return err
 }

@@ -1,6 +1,10 @@
 package store
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/portmere/coppice/internal/store/layout"
+)
 
 // A Guard makes a Handle of an incomplete database refuse each answer that the missing data could
 // change. It always covers the documents for which MayBeDamaged holds, until they are written or
@@ -47,18 +51,18 @@ func (h *Handle) checkCurrent(id string, sequence uint64) error {
 	return nil
 }
 
-func (h *Handle) checkGuardedRead(id string, stored *header) error {
-	if h.guard == nil || h.guard.isCreating && !stored.isVisible() {
+func (h *Handle) checkGuardedRead(id string, stored *layout.Header) error {
+	if h.guard == nil || h.guard.isCreating && !stored.IsVisible() {
 		return nil
 	}
-	if h.guard.RefusesAbsence && !stored.isHeld() {
+	if h.guard.RefusesAbsence && !stored.IsHeld() {
 		return fmt.Errorf("document %q may exist on a server: %w", id, h.guard.Cause)
 	}
-	return h.checkCurrent(id, stored.sequence)
+	return h.checkCurrent(id, stored.Sequence)
 }
 
 func (h *Handle) checkGuardedEdit(c *change, edit *Edit) error {
-	if h.guard == nil || !c.previous.isVisible() && (edit.Parent.IsZero() || edit.Path != nil) {
+	if h.guard == nil || !c.previous.IsVisible() && (edit.Parent.IsZero() || edit.Path != nil) {
 		return nil
 	}
 	return h.checkGuardedRead(c.id, &c.previous)

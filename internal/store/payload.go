@@ -6,42 +6,44 @@ import (
 	"fmt"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // This file converts between a State and the payload of its record.
 //
-// A State of a document with flagWide is cached and shared. It is used only under that document's
+// A State of a document with layout.FlagWide is cached and shared. It is used only under that document's
 // lock, with a reader that was opened after locking; see wide.go. Any other State belongs to the
 // caller of loadState, and compression.go describes its payload.
 
 // loadState returns the state of the held document h. Damage gives ErrCorruption.
-func (r *reader) loadState(id string, h *header) (*revtree.State, error) {
-	if h.flags&flagWide != 0 {
+func (r *reader) loadState(id string, h *layout.Header) (*revtree.State, error) {
+	if h.Flags&layout.FlagWide != 0 {
 		return r.loadCachedState(id, h)
 	}
 	return r.loadPrivateState(id, h)
 }
 
 // loadPrivateState is loadState without the need for a lock: it decodes the reader's snapshot.
-func (r *reader) loadPrivateState(id string, h *header) (*revtree.State, error) {
+func (r *reader) loadPrivateState(id string, h *layout.Header) (*revtree.State, error) {
 	stored, err := r.readRecord(id, h)
 	if err != nil {
 		return nil, err
 	}
-	if h.flags&flagWide == 0 && (h.payload == nil || !r.isReadOnly) {
-		stored.payload = bytes.Clone(stored.payload)
+	if h.Flags&layout.FlagWide == 0 && (h.Payload == nil || !r.isReadOnly) {
+		stored.Payload = bytes.Clone(stored.Payload)
 	}
 	var state *revtree.State
-	if h.flags&flagWide != 0 {
-		if state, err = r.assembleState(id, stored.payload); err != nil {
+	if h.Flags&layout.FlagWide != 0 {
+		if state, err = r.assembleState(id, stored.Payload); err != nil {
 			return nil, err
 		}
-	} else if state, err = r.decodeNarrowState(stored.payload, r.deferredBodies); err != nil {
+	} else if state, err = r.decodeNarrowState(stored.Payload, r.deferredBodies); err != nil {
 		return nil, err
 	}
 	// A repair has no digest for a narrow state, which the checksum of its record covers.
-	if h.digest != 0 && state.Digest() != h.digest {
-		return nil, fmt.Errorf("%w: digest %016x, expected %016x", ErrCorruption, state.Digest(), h.digest)
+	if h.Digest != 0 && state.Digest() != h.Digest {
+		return nil, fmt.Errorf("%w: digest %016x, expected %016x", ErrCorruption, state.Digest(), h.Digest)
 	}
 	return state, nil
 }
@@ -79,9 +81,9 @@ func (t *transaction) appendPayload(dst []byte, c *change) ([]byte, error) {
 // deletePayload deletes the keys that appendPayload added for earlier states of c. It is called
 // before appendPayload if the stored state was dropped or is corrupt.
 func (t *transaction) deletePayload(c *change) {
-	if c.previous.flags&flagWide != 0 {
-		bounds := newPrefixRange(t.database.space.appendWidePrefix(nil, c.id))
-		t.batch.deleteRange(bounds.lower, bounds.upper)
+	if c.previous.Flags&layout.FlagWide != 0 {
+		bounds := kv.NewPrefixRange(t.database.space.AppendWidePrefix(nil, c.id))
+		t.batch.DeleteRange(bounds.Lower, bounds.Upper)
 	}
 	t.deleteFingerprints(c.id)
 }
@@ -91,7 +93,7 @@ func (t *transaction) deletePayload(c *change) {
 func (t *transaction) finishPayload(c *change, isStored bool) {
 	if isStored && c.state.IsWide() {
 		t.database.cacheWideState(c.id, c.state)
-	} else if c.previous.flags&flagWide != 0 && (c.isModified || c.isRewritten) {
+	} else if c.previous.Flags&layout.FlagWide != 0 && (c.isModified || c.isRewritten) {
 		t.database.evictWideState(c.id)
 	}
 }

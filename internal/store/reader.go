@@ -7,17 +7,17 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // A reader performs point reads on one snapshot of a database. What it returns may not be durable yet.
 type reader struct {
 	database *Database
 	// pointers and records share the snapshot. Separate iterators keep ascending seeks cheap in both ranges.
-	pointers, records *pebble.Iterator
+	pointers, records *kv.Iterator
 	key               []byte
 	// ticket is a commit that the snapshot includes.
 	ticket uint64
@@ -35,10 +35,10 @@ type reader struct {
 
 // read runs use with a reader, and keeps the engine open meanwhile.
 func (d *Database) read(use func(*reader) error) error {
-	if err := d.closed.get(); err != nil {
+	if err := d.closed.Err(); err != nil {
 		return err
 	}
-	if err := d.engine.acquire(); err != nil {
+	if err := d.engine.Acquire(); err != nil {
 		return err
 	}
 	r := &reader{database: d}
@@ -50,31 +50,17 @@ func (d *Database) read(use func(*reader) error) error {
 // that the documentCache answers take none.
 func (r *reader) openSnapshot() (err error) {
 	if r.pointers == nil {
-		r.ticket = r.database.engine.pipeline.durableTicket.Load()
-		r.pointers, err = r.database.engine.openPointIterator()
+		r.ticket = r.database.engine.DurableTicket()
+		// Most new ids are absent.
+		r.pointers, err = r.database.engine.NewPointIterator()
 	}
 	return err
 }
 
-func (e *engine) openPointIterator() (*pebble.Iterator, error) {
-	// Most new ids are absent, so filters pay off in the last level too.
-	iterator, err := e.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	return iterator, classifyError(err)
-}
-
 func (e *engine) closeReader(r *reader) {
-	closeIterator(r.records)
-	closeIterator(r.pointers)
-	e.release()
-}
-
-// seekValue returns the value of key, valid until iterator moves, or nil if key is absent.
-func seekValue(iterator *pebble.Iterator, key []byte) ([]byte, error) {
-	if !iterator.SeekPrefixGE(key) {
-		return nil, classifyError(iterator.Error())
-	}
-	value, err := iterator.ValueAndErr()
-	return value, classifyError(err)
+	r.records.Close()
+	r.pointers.Close()
+	e.Release()
 }
 
 // readValue returns the value of key, valid until the next readValue or readHeader, or nil.
@@ -82,7 +68,7 @@ func (r *reader) readValue(key []byte) ([]byte, error) {
 	if err := r.openSnapshot(); err != nil {
 		return nil, err
 	}
-	return seekValue(r.pointers, key)
+	return r.pointers.SeekValue(key)
 }
 
 // containsKey invalidates the result of readValue.
@@ -90,36 +76,35 @@ func (r *reader) containsKey(key []byte) (bool, error) {
 	if err := r.openSnapshot(); err != nil {
 		return false, err
 	}
-	exists := r.pointers.SeekPrefixGE(key)
-	return exists, classifyError(r.pointers.Error())
+	return r.pointers.Contains(key)
 }
 
 // scan visits a range of the snapshot.
-func (r *reader) scan(bounds keyRange, visit func(key, value []byte) error) error {
+func (r *reader) scan(bounds kv.Range, visit func(key, value []byte) error) error {
 	if err := r.openSnapshot(); err != nil {
 		return err
 	}
-	iterator, err := r.pointers.Clone(pebble.CloneOptions{})
+	iterator, err := r.pointers.Clone()
 	if err != nil {
-		return classifyError(err)
+		return err
 	}
-	defer closeIterator(iterator)
-	return scanIterator(iterator, bounds, visit)
+	defer iterator.Close()
+	return iterator.Scan(bounds, visit)
 }
 
 // readHeader returns the header of id, which is zero if id is absent.
-func (r *reader) readHeader(id string) (header, error) {
-	r.key = r.database.space.appendKey(r.key[:0], kindPointer, id)
+func (r *reader) readHeader(id string) (layout.Header, error) {
+	r.key = r.database.space.AppendKey(r.key[:0], layout.KindPointer, id)
 	value, err := r.readValue(r.key)
 	if err != nil || value == nil {
-		return header{}, err
+		return layout.Header{}, err
 	}
-	return decodePointer(bytes.Clone(value))
+	return layout.DecodePointer(bytes.Clone(value))
 }
 
 // readCachedHeader is readHeader, but the result may be newer than the snapshot.
-func (r *reader) readCachedHeader(id string) (header, error) {
-	if cached := r.database.engine.documents.find(documentKey{r.database.space, id}); cached.exists() {
+func (r *reader) readCachedHeader(id string) (layout.Header, error) {
+	if cached := r.database.engine.documents.find(documentKey{r.database.space, id}); cached.Exists() {
 		return cached, nil
 	}
 	return r.readHeader(id)
@@ -127,7 +112,7 @@ func (r *reader) readCachedHeader(id string) (header, error) {
 
 // readHeaders visits the headers of count documents in id order, which is the cheapest order to
 // read them in. It then waits until they are durable.
-func (d *Database) readHeaders(count int, getID func(index int) string, visit func(r *reader, index int, h *header) error) error {
+func (d *Database) readHeaders(count int, getID func(index int) string, visit func(r *reader, index int, h *layout.Header) error) error {
 	order := make([]int, count)
 	for index := range order {
 		order[index] = index
@@ -135,13 +120,13 @@ func (d *Database) readHeaders(count int, getID func(index int) string, visit fu
 	slices.SortFunc(order, func(a, b int) int { return strings.Compare(getID(a), getID(b)) })
 	var seenSequence uint64
 	if err := d.read(func(r *reader) error {
-		var h header
+		var h layout.Header
 		for _, index := range order {
 			var err error
 			if h, err = r.readHeader(getID(index)); err != nil {
 				return err
 			}
-			seenSequence = max(seenSequence, h.sequence)
+			seenSequence = max(seenSequence, h.Sequence)
 			if err := visit(r, index, &h); err != nil {
 				return err
 			}
@@ -158,46 +143,46 @@ func (r *reader) openRecords() (err error) {
 	r.isAtAdjacentRecord = false
 	if err = r.openSnapshot(); err == nil && r.records == nil {
 		// A record that a pointer names exists, so the filters of the last level are skipped.
-		r.records, err = r.pointers.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{}})
+		r.records, err = r.pointers.Clone()
 	}
-	return classifyError(err)
+	return err
 }
 
 // readRecord returns the verified record that h points to. It is valid until the next record is read.
-func (r *reader) readRecord(id string, h *header) (record, error) {
-	if h.payload != nil {
-		return record{channels: h.channels, payload: h.payload}, nil
+func (r *reader) readRecord(id string, h *layout.Header) (layout.Record, error) {
+	if h.Payload != nil {
+		return layout.Record{Channels: h.Channels, Payload: h.Payload}, nil
 	}
 	if err := r.openRecords(); err != nil {
-		return record{}, err
+		return layout.Record{}, err
 	}
-	r.key = r.database.space.appendRecordKey(r.key[:0], h.partition, h.sequence)
-	value, err := seekValue(r.records, r.key)
+	r.key = r.database.space.AppendRecordKey(r.key[:0], h.Partition, h.Sequence)
+	value, err := r.records.SeekValue(r.key)
 	if err != nil {
-		return record{}, err
+		return layout.Record{}, err
 	}
 	if value == nil {
-		return record{}, fmt.Errorf("%w: record at sequence %d is missing", ErrCorruption, h.sequence)
+		return layout.Record{}, fmt.Errorf("%w: record at sequence %d is missing", ErrCorruption, h.Sequence)
 	}
 	r.loadedBytes += len(value)
-	stored, err := decodeRecord(value)
-	if err == nil && string(stored.id) != id {
-		err = fmt.Errorf("%w: record at sequence %d belongs to another document", ErrCorruption, h.sequence)
+	stored, err := layout.DecodeRecord(value)
+	if err == nil && string(stored.ID) != id {
+		err = fmt.Errorf("%w: record at sequence %d belongs to another document", ErrCorruption, h.Sequence)
 	}
 	return stored, err
 }
 
 // readAndCacheRecord is readRecord for a document that is likely to be used again.
-func (r *reader) readAndCacheRecord(id string, h *header) (record, error) {
+func (r *reader) readAndCacheRecord(id string, h *layout.Header) (layout.Record, error) {
 	stored, err := r.readRecord(id, h)
-	if err == nil && h.payload == nil {
-		r.database.engine.documents.add(documentKey{r.database.space, id}, h, stored.payload, r.ticket)
+	if err == nil && h.Payload == nil {
+		r.database.engine.documents.add(documentKey{r.database.space, id}, h, stored.Payload, r.ticket)
 	}
 	return stored, err
 }
 
 // cacheState caches a narrow state with its bodies decompressed.
-func (r *reader) cacheState(id string, h *header, state *revtree.State) {
+func (r *reader) cacheState(id string, h *layout.Header, state *revtree.State) {
 	buffer := recordBuffers.Get().(*[]byte)
 	defer recordBuffers.Put(buffer)
 	if cache := r.database.engine.documents; cache != nil && r.loadedBytes <= cache.shardBytes {
@@ -208,29 +193,27 @@ func (r *reader) cacheState(id string, h *header, state *revtree.State) {
 
 // findAdjacentRecord is readRecord for records that are read in nearly ascending key order.
 // It returns false if the record was replaced or is unreadable.
-func (r *reader) findAdjacentRecord(id string, partition uint32, sequence uint64) (record, bool) {
+func (r *reader) findAdjacentRecord(id string, partition uint32, sequence uint64) (layout.Record, bool) {
 	wasAtAdjacentRecord := r.isAtAdjacentRecord
 	if r.openRecords() != nil {
-		return record{}, false
+		return layout.Record{}, false
 	}
 	// The limit keeps a miss from skipping over an unbounded run of deleted records.
-	r.key = append(r.database.space.appendRecordKey(r.key[:0], partition, sequence), 0)
+	r.key = append(r.database.space.AppendRecordKey(r.key[:0], partition, sequence), 0)
 	key := r.key[:len(r.key)-1]
-	isAtKey := func(state pebble.IterValidityState) bool {
-		return state == pebble.IterValid && bytes.Equal(r.records.Key(), key)
-	}
+	isAtKey := func(isValid bool) bool { return isValid && bytes.Equal(r.records.Key(), key) }
 	// A step advances one level, whereas a seek visits all of them.
-	canStep := wasAtAdjacentRecord && bytes.HasPrefix(r.records.Key(), key[:len(key)-8]) && decodeKeySequence(r.records.Key()) < sequence
-	r.isAtAdjacentRecord = canStep && isAtKey(r.records.NextWithLimit(r.key)) || isAtKey(r.records.SeekGEWithLimit(key, r.key))
+	canStep := wasAtAdjacentRecord && bytes.HasPrefix(r.records.Key(), key[:len(key)-8]) && layout.DecodeKeySequence(r.records.Key()) < sequence
+	r.isAtAdjacentRecord = canStep && isAtKey(r.records.NextWithLimit(r.key)) || isAtKey(r.records.SeekWithLimit(key, r.key))
 	if !r.isAtAdjacentRecord {
-		return record{}, false
+		return layout.Record{}, false
 	}
-	value, err := r.records.ValueAndErr()
+	value, err := r.records.Value()
 	if err != nil {
-		return record{}, false
+		return layout.Record{}, false
 	}
-	stored, err := decodeRecord(value)
-	return stored, err == nil && string(stored.id) == id
+	stored, err := layout.DecodeRecord(value)
+	return stored, err == nil && string(stored.ID) == id
 }
 
 // noteReadError reports err if it is corruption of the document id, and returns it.

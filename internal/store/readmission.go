@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // A transfer that the write rules refuse may still be legitimate. This file reconsiders it, so
@@ -75,7 +76,7 @@ func (h *Handle) tryFormerAccess(operation func(*Handle) error) error {
 
 // replaceWriteRules makes the write rules use access. h stays untrusted, and keeps its name.
 func (h *Handle) replaceWriteRules(access Access) {
-	h.read, h.write = newChannelSet(access.Read, access.ReadAll), newChannelSet(access.Write, access.WriteAll)
+	h.read, h.write = layout.NewChannelSet(access.Read, access.ReadAll), layout.NewChannelSet(access.Write, access.WriteAll)
 	h.access = Access{Name: h.access.Name, Write: access.Write, WriteAll: access.WriteAll, Tier: h.access.Tier}
 }
 
@@ -108,16 +109,16 @@ func (h *Handle) checkCoverage(incoming *Incoming) (isCovered, supersedesLeaf bo
 	if err != nil || len(transfer.Summary()) == 0 {
 		return false, false
 	}
-	err = h.database.readLocked(incoming.ID, func(r *reader, pointer *header) error {
-		known := newChannelSet(pointer.channels.getHistory(), false)
-		if !pointer.exists() || slices.ContainsFunc(transfer.ChannelHistory(), func(channel string) bool {
-			return h.read.contains([]byte(channel)) && !known.contains([]byte(channel))
+	err = h.database.readLocked(incoming.ID, func(r *reader, pointer *layout.Header) error {
+		known := layout.NewChannelSet(pointer.Channels.GetHistory(), false)
+		if !pointer.Exists() || slices.ContainsFunc(transfer.ChannelHistory(), func(channel string) bool {
+			return h.read.Contains([]byte(channel)) && !known.Contains([]byte(channel))
 		}) {
 			return nil
 		}
 		summary, err := r.loadSummary(incoming.ID, pointer)
 		isCovered = summary.Proves(incoming.ID, transfer.Summary())
-		if err != nil || !isCovered || pointer.isStub() {
+		if err != nil || !isCovered || pointer.IsStub() {
 			return err
 		}
 		state, err := r.loadState(incoming.ID, pointer)
@@ -130,15 +131,15 @@ func (h *Handle) checkCoverage(incoming *Incoming) (isCovered, supersedesLeaf bo
 // omitUngrantedChannels removes the channels that only superseded revisions had, and that h may not
 // add. They neither block the later revisions nor enter the history, where they would grant access.
 func (h *Handle) omitUngrantedChannels(c *change, transfer *revtree.Transfer) {
-	known := newChannelSet(h.findAttestedHistory(c).channels.getHistory(), false)
+	known := layout.NewChannelSet(h.findAttestedHistory(c).channels.GetHistory(), false)
 	transfer.OmitSupersededChannels(func(channel string) bool {
-		return !known.contains([]byte(channel)) && !h.write.contains([]byte(channel))
+		return !known.Contains([]byte(channel)) && !h.write.Contains([]byte(channel))
 	})
-	if len(transfer.ChannelHistory()) > 0 || c.previous.exists() || transfer.HasLiveLeaf() {
+	if len(transfer.ChannelHistory()) > 0 || c.previous.Exists() || transfer.HasLiveLeaf() {
 		return
 	}
 	// The document was created in an omitted channel and deleted. Its tombstone needs a channel.
-	index := slices.IndexFunc(h.access.Write, func(channel string) bool { return h.read.contains([]byte(channel)) })
+	index := slices.IndexFunc(h.access.Write, func(channel string) bool { return h.read.Contains([]byte(channel)) })
 	if index < 0 {
 		index = slices.IndexFunc(h.access.Write, h.isVerifiableChannel)
 	}

@@ -9,6 +9,8 @@ import (
 	"strconv"
 
 	"github.com/portmere/coppice/internal/integrity"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // SyncMetadataPrefix starts the metadata keys that claim that changes were received.
@@ -21,7 +23,7 @@ type rebuilder struct {
 	inspection  *integrity.Inspection
 	catalogCopy catalogCopy
 	// uncertainSequences holds the last sequence whose record a lost one may have superseded.
-	uncertainSequences map[keyspace]uint64
+	uncertainSequences map[layout.Keyspace]uint64
 }
 
 // rebuildEngine copies every readable record into loader. Each document is left at its current
@@ -32,11 +34,11 @@ func rebuildEngine(loader *keyLoader, inspection *integrity.Inspection) error {
 	if err != nil {
 		return err
 	}
-	l := &rebuilder{loader, inspection, stored, make(map[keyspace]uint64)}
+	l := &rebuilder{loader, inspection, stored, make(map[layout.Keyspace]uint64)}
 	if err := errors.Join(inspection.Salvage(l), l.flush()); err != nil {
-		return classifyError(err)
+		return kv.ClassifyError(err)
 	}
-	version, err := l.getValue(catalog.appendPrefix(nil, kindVersion))
+	version, err := l.GetValue(layout.Catalog.AppendPrefix(nil, layout.KindVersion))
 	if version != nil {
 		err = l.checkFormat()
 	}
@@ -48,10 +50,10 @@ func rebuildEngine(loader *keyLoader, inspection *integrity.Inspection) error {
 
 // rebuildCatalog repairs every database that has a name or any keys.
 func (l *rebuilder) rebuildCatalog() error {
-	names := make(map[keyspace]string)
-	if err := l.scanCatalog(func(name string, space keyspace) error {
+	names := make(map[layout.Keyspace]string)
+	if err := l.scanCatalog(func(name string, space layout.Keyspace) error {
 		if l.catalogCopy.isDeleted(space) {
-			l.batch.delete(catalog.appendKey(nil, kindDatabaseName, name))
+			l.batch.Delete(layout.Catalog.AppendKey(nil, layout.KindDatabaseName, name))
 		} else {
 			names[space] = name
 		}
@@ -60,7 +62,7 @@ func (l *rebuilder) rebuildCatalog() error {
 		return err
 	}
 	for space, database := range l.catalogCopy.Databases {
-		if l.mayHaveLost(catalog, kindDatabaseName) && !slices.Contains(slices.Collect(maps.Values(names)), database.Name) {
+		if l.mayHaveLost(layout.Catalog, layout.KindDatabaseName) && !slices.Contains(slices.Collect(maps.Values(names)), database.Name) {
 			names[space] = database.Name
 		}
 	}
@@ -73,24 +75,24 @@ func (l *rebuilder) rebuildCatalog() error {
 	}
 	for _, space := range slices.Sorted(maps.Keys(names)) {
 		next = max(next, space+1)
-		l.batch.set(catalog.appendKey(nil, kindDatabaseName, names[space]), []byte(space.String()))
+		l.batch.Set(layout.Catalog.AppendKey(nil, layout.KindDatabaseName, names[space]), []byte(space.String()))
 		if err := l.rebuildDatabase(names[space], space); err != nil {
 			return fmt.Errorf("rebuild database %q: %w", names[space], err)
 		}
 	}
-	l.batch.set(catalog.appendPrefix(nil, kindLastKeyspace), []byte((max(next, l.catalogCopy.NextKeyspace) - 1).String()))
-	l.batch.set(catalog.appendPrefix(nil, kindVersion), []byte(strconv.Itoa(formatVersion)))
+	l.batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindLastKeyspace), []byte((max(next, l.catalogCopy.NextKeyspace) - 1).String()))
+	l.batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindVersion), []byte(strconv.Itoa(formatVersion)))
 	return nil
 }
 
 // addUnlistedDatabases names each keyspace that has keys but lost its catalog entry.
-func (l *rebuilder) addUnlistedDatabases(names map[keyspace]string) error {
-	for space := catalog; ; {
-		_, start := space.getBounds()
+func (l *rebuilder) addUnlistedDatabases(names map[layout.Keyspace]string) error {
+	for space := layout.Catalog; ; {
+		_, start := space.GetBounds()
 		previous := space
-		if err := scanRange(l.db, keyRange{lower: start}, func(key, _ []byte) error {
-			space = decodeKeyspace(key)
-			return errStopIteration
+		if err := l.Scan(kv.Range{Lower: start}, func(key, _ []byte) error {
+			space = layout.DecodeKeyspace(key)
+			return kv.ErrStopIteration
 		}); err != nil || space == previous {
 			return err
 		}
@@ -108,7 +110,7 @@ func (l *rebuilder) addUnlistedDatabases(names map[keyspace]string) error {
 	}
 }
 
-func (l *rebuilder) rebuildDatabase(name string, space keyspace) error {
+func (l *rebuilder) rebuildDatabase(name string, space layout.Keyspace) error {
 	d, err := l.store.loadDatabase(l.engine, name, space)
 	if err != nil {
 		return err
@@ -117,32 +119,32 @@ func (l *rebuilder) rebuildDatabase(name string, space keyspace) error {
 	totals, err := l.rebuildIndexes(d, damaged)
 	if err == nil {
 		err = errors.Join(l.compareSalvagedPointers(space, damaged), l.deleteOrphanedParts(space), l.restoreRecheckMarkers(d), d.restoreCodebooks(func(key, value []byte) error {
-			l.batch.set(key, value)
+			l.batch.Set(key, value)
 			return l.flushIfFull()
 		}))
 	}
 	if err != nil {
 		return err
 	}
-	l.batch.set(space.appendPrefix(nil, kindCounters), totals.appendTo(nil))
+	l.batch.Set(space.AppendPrefix(nil, layout.KindCounters), totals.AppendTo(nil))
 	stored := *d.settings.Load()
-	stored.DamageScope, stored.RecoverySequence = l.computeDamageScope(space, &stored, damaged), new(min(totals.sequence, l.computeRecoverySequence(space, &stored)))
-	stored.Epochs, stored.NeedsRecovery = []Epoch{{ID: l.store.drawID(), FirstSequence: totals.sequence + 1}}, true
+	stored.DamageScope, stored.RecoverySequence = l.computeDamageScope(space, &stored, damaged), new(min(totals.Sequence, l.computeRecoverySequence(space, &stored)))
+	stored.Epochs, stored.NeedsRecovery = []Epoch{{ID: l.store.drawID(), FirstSequence: totals.Sequence + 1}}, true
 	stored.IncarnationID = 0
-	l.batch.set(space.appendPrefix(nil, kindSettings), stored.encode())
-	checkpoints := newPrefixRange(space.appendKey(nil, kindMetadata, SyncMetadataPrefix))
-	l.batch.deleteRange(checkpoints.lower, checkpoints.upper)
+	l.batch.Set(space.AppendPrefix(nil, layout.KindSettings), stored.encode())
+	checkpoints := kv.NewPrefixRange(space.AppendKey(nil, layout.KindMetadata, SyncMetadataPrefix))
+	l.batch.DeleteRange(checkpoints.Lower, checkpoints.Upper)
 	l.restoreRedundantMetadata(d)
 	return nil
 }
 
 // rebuildIndexes keeps the newest intact record of each document, and derives its other keys.
-func (l *rebuilder) rebuildIndexes(d *Database, damaged damagedIDs) (counters, error) {
-	totals := counters{sequence: d.applied.sequence}
+func (l *rebuilder) rebuildIndexes(d *Database, damaged damagedIDs) (layout.Counters, error) {
+	totals := layout.Counters{Sequence: d.applied.Sequence}
 	err := d.read(func(r *reader) error {
-		return r.scan(newPrefixRange(d.space.appendPrefix(nil, kindRecord)), func(key, value []byte) error {
+		return r.scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRecord)), func(key, value []byte) error {
 			id, h, err := r.deriveHeader(key, value)
-			var previous header
+			var previous layout.Header
 			if err == nil {
 				previous, err = l.getHeader(d.space, id)
 			}
@@ -153,19 +155,19 @@ func (l *rebuilder) rebuildIndexes(d *Database, damaged damagedIDs) (counters, e
 				// The id is empty if the record itself is corrupt.
 				damaged.add(id)
 			}
-			if err != nil || previous.sequence > h.sequence {
-				l.batch.delete(key)
+			if err != nil || previous.Sequence > h.Sequence {
+				l.batch.Delete(key)
 				return l.flush()
 			}
-			totals.sequence = max(totals.sequence, h.sequence)
-			totals.add(&previous, -1)
-			totals.add(&h, 1)
+			totals.Sequence = max(totals.Sequence, h.Sequence)
+			totals.Add(&previous, -1)
+			totals.Add(&h, 1)
 			w := newIndexWriter(d.space)
 			w.deleteDocument(id, &previous)
 			w.addDocument(id, &h, 0, value)
 			w.flush(l.batch, 0)
 			w.release()
-			return errors.Join(l.flush(), l.store.closing.get())
+			return errors.Join(l.flush(), l.store.closing.Err())
 		})
 	})
 	return totals, err
@@ -176,10 +178,10 @@ func (l *rebuilder) rebuildIndexes(d *Database, damaged damagedIDs) (counters, e
 // reverts to a visible state is not requested until its retention expires.
 func (l *rebuilder) restoreRecheckMarkers(d *Database) error {
 	subscription := *d.subscription.Load()
-	return scanRange(l.db, newPrefixRange(d.space.appendPrefix(nil, kindPointer)), func(key, value []byte) error {
-		h, err := decodePointer(value)
-		id := string(key[keyPrefixLength:])
-		if marker := d.rechecks.find(id); err == nil && (h.isOutside(subscription) || h.isHidden() || marker.retainedAt != 0) {
+	return l.Scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
+		h, err := layout.DecodePointer(value)
+		id := string(key[layout.KeyPrefixLength:])
+		if marker := d.rechecks.find(id); err == nil && (h.IsOutside(subscription) || h.IsHidden() || marker.retainedAt != 0) {
 			marker.isPending = true
 			d.setRecheck(l.batch, id, marker)
 		}
@@ -188,49 +190,49 @@ func (l *rebuilder) restoreRecheckMarkers(d *Database) error {
 }
 
 // deleteOrphanedParts deletes the remains of wide documents that were lost or reverted to a narrow state.
-func (l *rebuilder) deleteOrphanedParts(space keyspace) error {
-	return scanRange(l.db, newPrefixRange(space.appendPrefix(nil, kindWide)), func(key, _ []byte) error {
-		suffix := decoder{data: key[keyPrefixLength:]}
-		h, err := l.getHeader(space, string(suffix.readField()))
-		if err == nil && h.flags&flagWide == 0 {
-			l.batch.delete(key)
+func (l *rebuilder) deleteOrphanedParts(space layout.Keyspace) error {
+	return l.Scan(kv.NewPrefixRange(space.AppendPrefix(nil, layout.KindWide)), func(key, _ []byte) error {
+		suffix := layout.Decoder{Data: key[layout.KeyPrefixLength:]}
+		h, err := l.getHeader(space, string(suffix.ReadField()))
+		if err == nil && h.Flags&layout.FlagWide == 0 {
+			l.batch.Delete(key)
 		}
 		return errors.Join(err, l.flushIfFull())
 	})
 }
 
-func (e *engine) getHeader(space keyspace, id string) (header, error) {
-	value, err := e.getValue(space.appendKey(nil, kindPointer, id))
+func (e *engine) getHeader(space layout.Keyspace, id string) (layout.Header, error) {
+	value, err := e.GetValue(space.AppendKey(nil, layout.KindPointer, id))
 	if err != nil || value == nil {
-		return header{}, err
+		return layout.Header{}, err
 	}
-	return decodePointer(value)
+	return layout.DecodePointer(value)
 }
 
 // deriveHeader returns the id and the header of a record, after reading all of its state.
-func (r *reader) deriveHeader(key, value []byte) (string, header, error) {
-	stored, err := decodeRecord(value)
+func (r *reader) deriveHeader(key, value []byte) (string, layout.Header, error) {
+	stored, err := layout.DecodeRecord(value)
 	if err != nil {
-		return "", header{}, err
+		return "", layout.Header{}, err
 	}
-	id := string(stored.id)
-	h := header{
-		sequence: decodeKeySequence(key), partition: stored.channels.computePartition(),
-		flags: stored.flags, digest: stored.digest, channels: bytes.Clone(stored.channels),
+	id := string(stored.ID)
+	h := layout.Header{
+		Sequence: layout.DecodeKeySequence(key), Partition: stored.Channels.ComputePartition(),
+		Flags: stored.Flags, Digest: stored.Digest, Channels: bytes.Clone(stored.Channels),
 	}
-	if !h.isStub() {
+	if !h.IsStub() {
 		state, err := r.loadPrivateState(id, &h)
 		if err != nil {
-			return id, header{}, err
+			return id, layout.Header{}, err
 		}
 		for _, leaf := range state.Leaves() {
 			if _, err := r.loadBody(id, leaf); err != nil {
-				return id, header{}, err
+				return id, layout.Header{}, err
 			}
 		}
-		h = buildHeader(state, stored.channels.getHistory())
+		h = buildHeader(state, stored.Channels.GetHistory())
 	}
-	h.sequence, h.flags = decodeKeySequence(key), h.flags|flagRewritten
-	h.addLocalFlags(stored.flags)
+	h.Sequence, h.Flags = layout.DecodeKeySequence(key), h.Flags|layout.FlagRewritten
+	h.AddLocalFlags(stored.Flags)
 	return id, h, nil
 }

@@ -8,10 +8,12 @@ import (
 	"sync"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // recheckSet mirrors the recheck keys, so that a commit touches a key only if the marker changes.
-// It is modified under applyMutex.
+// It is modified under the commit lock.
 type recheckSet struct {
 	mutex sync.RWMutex
 	ids   map[string]recheckMarker
@@ -45,31 +47,31 @@ func (s *recheckSet) differs(id string, marker recheckMarker) bool {
 
 func (d *Database) loadRechecks() error {
 	d.rechecks.ids = make(map[string]recheckMarker)
-	return scanRange(d.engine.db, newPrefixRange(d.space.appendPrefix(nil, kindRecheck)), func(key, value []byte) error {
-		d.rechecks.ids[string(key[keyPrefixLength:])] = decodeRecheckMarker(value)
+	return d.engine.Scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRecheck)), func(key, value []byte) error {
+		d.rechecks.ids[string(key[layout.KeyPrefixLength:])] = decodeRecheckMarker(value)
 		return nil
 	})
 }
 
-// setRecheck adds the change of a marker to batch. The caller holds applyMutex and applies batch.
-func (d *Database) setRecheck(batch writeBatch, id string, marker recheckMarker) {
+// setRecheck adds the change of a marker to batch. The caller holds the commit lock and applies batch.
+func (d *Database) setRecheck(batch kv.Batch, id string, marker recheckMarker) {
 	if !d.rechecks.differs(id, marker) {
 		return
 	}
 	d.rechecks.mutex.Lock()
 	defer d.rechecks.mutex.Unlock()
-	if key := d.space.appendKey(nil, kindRecheck, id); marker.exists() {
+	if key := d.space.AppendKey(nil, layout.KindRecheck, id); marker.exists() {
 		d.rechecks.ids[strings.Clone(id)] = marker
-		batch.set(key, marker.encode())
+		batch.Set(key, marker.encode())
 	} else {
 		delete(d.rechecks.ids, id)
-		batch.delete(key)
+		batch.Delete(key)
 	}
 }
 
 // markPending makes the marker of id pending, outside a transaction.
 func (d *Database) markPending(id string) error {
-	return d.commitKeys(func(batch writeBatch) {
+	return d.commitKeys(func(batch kv.Batch) {
 		marker := d.rechecks.find(id)
 		marker.isPending = true
 		d.setRecheck(batch, id, marker)
@@ -82,15 +84,15 @@ func (d *Database) markPending(id string) error {
 func (d *Database) ListDueRechecks(epoch uint64, afterID string, limit int) ([]string, error) {
 	retention := d.getRetentionPolicy()
 	if !d.rechecks.hasDueMarker(epoch, retention) {
-		return nil, d.closed.get()
+		return nil, d.closed.Err()
 	}
-	bounds := newPrefixRange(d.space.appendPrefix(nil, kindRecheck))
-	bounds.lower = computeSuccessor(d.space.appendKey(nil, kindRecheck, afterID))
+	bounds := kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRecheck))
+	bounds.Lower = kv.ComputeSuccessor(d.space.AppendKey(nil, layout.KindRecheck, afterID))
 	var ids []string
 	err := d.scanPaged(bounds, func(key, value []byte) error {
 		if marker := decodeRecheckMarker(value); marker.isDue(epoch, retention) {
-			if ids = append(ids, string(key[keyPrefixLength:])); len(ids) == limit {
-				return errStopIteration
+			if ids = append(ids, string(key[layout.KeyPrefixLength:])); len(ids) == limit {
+				return kv.ErrStopIteration
 			}
 		}
 		return nil
@@ -104,7 +106,7 @@ func (d *Database) reportCorruptDocument(id string, err error) error {
 	if d.rechecks.contains(id) {
 		return err
 	}
-	d.engine.store.metrics.corruptionCount.Add(1)
+	d.engine.store.metrics.CorruptionCount.Add(1)
 	d.engine.store.RecordDamage(DamageEvent{Problem: fmt.Sprintf("database %q: %v", d.name, err)})
 	// If the marker cannot be written, the next read of the document tries again.
 	_ = d.markPending(id)
@@ -127,7 +129,7 @@ func (d *Database) SetSubscription(channels []string) error {
 		}
 	}
 	if channels != nil {
-		channels = unionChannels([]string{}, channels)
+		channels = layout.UnionChannels([]string{}, channels)
 	}
 	return d.updateSettings(func(s *settings) error {
 		if slices.Equal(s.Subscription, channels) && (s.Subscription == nil) == (channels == nil) {
@@ -135,9 +137,9 @@ func (d *Database) SetSubscription(channels []string) error {
 		}
 		// Commits mark their own documents from here on, and the scan covers all earlier ones.
 		// The settings are stored last, so an interrupted scan is repeated by the next call.
-		set, previous := newChannelSet(channels, channels == nil), d.subscription.Load()
-		err := d.commitKeys(func(writeBatch) { d.subscription.Store(&set) })
-		isWidened := *previous != nil && len(set.intersect(*previous)) < len(set) || set == nil
+		set, previous := layout.NewChannelSet(channels, channels == nil), d.subscription.Load()
+		err := d.commitKeys(func(kv.Batch) { d.subscription.Store(&set) })
+		isWidened := *previous != nil && len(set.Intersect(*previous)) < len(set) || set == nil
 		if err == nil {
 			err = d.markForSubscription(set, isWidened)
 		}
@@ -151,12 +153,12 @@ func (d *Database) SetSubscription(channels []string) error {
 
 // markForSubscription marks the documents outside subscription. If it gained channels, it also
 // marks every stub and hidden document: the checkpoint may be past the change that would bring it back.
-func (d *Database) markForSubscription(subscription channelSet, isWidened bool) error {
-	return d.scanPaged(newPrefixRange(d.space.appendPrefix(nil, kindPointer)), func(key, value []byte) error {
-		h, err := decodePointer(value)
-		if err != nil || !h.isVisible() && !isWidened || h.isVisible() && subscription.meetsAudience(h.channels) {
+func (d *Database) markForSubscription(subscription layout.ChannelSet, isWidened bool) error {
+	return d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
+		h, err := layout.DecodePointer(value)
+		if err != nil || !h.IsVisible() && !isWidened || h.IsVisible() && subscription.MeetsAudience(h.Channels) {
 			return err
 		}
-		return d.markPending(string(key[keyPrefixLength:]))
+		return d.markPending(string(key[layout.KeyPrefixLength:]))
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // maxAnsweredEpochs bounds recheckMarker.answeredEpochs. A forgotten epoch costs one more request.
@@ -76,16 +77,16 @@ func decodeRecheckMarker(value []byte) recheckMarker {
 	if err != nil {
 		return recheckMarker{isPending: true}
 	}
-	d := decoder{data: rest}
-	flags := d.readUvarint()
-	m := recheckMarker{isPending: flags&markerNotPending == 0, isRevived: flags&markerRevived != 0, announced: announced, retainedAt: int64(d.readUvarint())}
+	d := layout.Decoder{Data: rest}
+	flags := d.ReadUvarint()
+	m := recheckMarker{isPending: flags&markerNotPending == 0, isRevived: flags&markerRevived != 0, announced: announced, retainedAt: int64(d.ReadUvarint())}
 	if flags&markerDiscarded != 0 {
-		if m.discarded, d.data, err = revtree.DecodeSummary(d.data); err != nil {
+		if m.discarded, d.Data, err = revtree.DecodeSummary(d.Data); err != nil {
 			return recheckMarker{isPending: true}
 		}
 	}
-	for len(d.data) >= 8 {
-		m.answeredEpochs = append(m.answeredEpochs, d.readUint64())
+	for len(d.Data) >= 8 {
+		m.answeredEpochs = append(m.answeredEpochs, d.ReadUint64())
 	}
 	return m
 }
@@ -114,18 +115,14 @@ func (c *change) markForRecheck(announced revtree.Summary) {
 }
 
 // affectsMarker lets most commits skip computeMarker. It requires c.next.
-func (c *change) affectsMarker(subscription channelSet) bool {
-	return c.recheck.action != recheckKeep || c.recheck.answeredEpoch != 0 || c.isModified && c.next.isOutside(subscription)
-}
-
-func (h *header) isOutside(subscription channelSet) bool {
-	return h.isHeld() && !subscription.meetsAudience(h.channels)
+func (c *change) affectsMarker(subscription layout.ChannelSet) bool {
+	return c.recheck.action != recheckKeep || c.recheck.answeredEpoch != 0 || c.isModified && c.next.IsOutside(subscription)
 }
 
 // computeMarker returns the marker that replaces m when c commits. It requires c.next.
-func (c *change) computeMarker(m recheckMarker, subscription channelSet) recheckMarker {
+func (c *change) computeMarker(m recheckMarker, subscription layout.ChannelSet) recheckMarker {
 	update := &c.recheck
-	switch isOutside := c.next.isOutside(subscription); {
+	switch isOutside := c.next.IsOutside(subscription); {
 	case update.action == recheckRetain:
 		m.isPending, m.announced, m.retainedAt = false, m.announced.Union(update.announced), cmp.Or(m.retainedAt, time.Now().Unix())
 	case update.action == recheckMark, isOutside && (c.isModified || update.action == recheckClear):
@@ -138,8 +135,8 @@ func (c *change) computeMarker(m recheckMarker, subscription channelSet) recheck
 	if len(update.discarded) > 0 {
 		m.discarded = m.discarded.Union(update.discarded)
 	}
-	if update.isRevived || !c.next.isHeld() {
-		m.isRevived, m.answeredEpochs = c.next.isHeld(), nil
+	if update.isRevived || !c.next.IsHeld() {
+		m.isRevived, m.answeredEpochs = c.next.IsHeld(), nil
 	}
 	if known := m.answeredEpochs; m.isRevived && update.answeredEpoch != 0 && !slices.Contains(known, update.answeredEpoch) {
 		m.answeredEpochs = slices.Concat(known[max(0, len(known)+1-maxAnsweredEpochs):], []uint64{update.answeredEpoch})

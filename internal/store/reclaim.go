@@ -9,6 +9,7 @@ import (
 
 	"github.com/portmere/coppice/internal/integrity"
 	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/store/kv"
 )
 
 const (
@@ -36,7 +37,7 @@ func (s *Store) requestReclamation() {
 
 func (r *spaceReclaimer) runUntilClosed() {
 	d := r.database
-	ctx, cancel := d.closed.bindContext(context.Background())
+	ctx, cancel := d.closed.BindContext(context.Background())
 	defer cancel()
 	if d.engine.store.checkFreeSpace() != nil {
 		notify.Send(r.wake)
@@ -80,7 +81,7 @@ func (r *spaceReclaimer) reclaimSpace(ctx context.Context) error {
 
 // hasCompactionReserve is false for a small store, which rewrites all its live keys in one compaction.
 func (s *Store) hasCompactionReserve(level spaceLevel) bool {
-	return !s.tuning.isSmall && s.checkSpace(0, level) == nil
+	return !s.tuning.IsSmall && s.checkSpace(0, level) == nil
 }
 
 // removeOrphanedTables removes the output of interrupted compactions, which Pebble does only after it has
@@ -90,10 +91,10 @@ func (s *Store) removeOrphanedTables(readOnlyCause error) (hasRemoved bool) {
 	if err != nil {
 		return false
 	}
-	levels, err := e.db.SSTables()
+	levels, err := e.ListTables()
 	directory := s.joinPath(engineDirectoryName)
 	names, listError := s.options.FS.List(directory)
-	if errors.Join(err, listError, e.close(ErrClosed), s.syncLogs(), integrity.SyncDirectory(s.options.FS, directory)) != nil {
+	if errors.Join(err, listError, e.Close(ErrClosed), s.syncLogs(), integrity.SyncDirectory(s.options.FS, directory)) != nil {
 		return false
 	}
 	isLive := make(map[string]bool)
@@ -115,8 +116,8 @@ func (d *Database) hasSpaceForCompaction() bool {
 		return true
 	}
 	return d.read(func(r *reader) error {
-		requiredBytes := d.engine.db.Metrics().WAL.Size + compactionMarginBytes
-		return r.scan(keyRange{}, func(key, value []byte) error {
+		requiredBytes := d.engine.Metrics().WAL.Size + compactionMarginBytes
+		return r.scan(kv.Range{}, func(key, value []byte) error {
 			if requiredBytes += uint64(len(key) + len(value)); requiredBytes > freeBytes {
 				return ErrDiskFull
 			}

@@ -13,6 +13,8 @@ import (
 	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 func buildIncompressibleText(seed, byteCount int) string {
@@ -33,13 +35,13 @@ func TestFullDiskWithoutBlobIndexFreesUnusedFiles(t *testing.T) {
 		tablet, disk := newSmallTablet(t)
 		tablet.putAttachments("a", "crew", buildMebibytes("abc")...)
 		live := tablet.putAttachments("a", "crew", "live")
-		bounds := newPrefixRange(tablet.db.space.appendPrefix(nil, kindBlob))
-		require.NoError(t, tablet.db.commitDurably(func(batch writeBatch) { batch.deleteRange(bounds.lower, bounds.upper) }))
+		bounds := kv.NewPrefixRange(tablet.db.space.AppendPrefix(nil, layout.KindBlob))
+		require.NoError(t, tablet.db.commitDurably(func(batch kv.Batch) { batch.DeleteRange(bounds.Lower, bounds.Upper) }))
 		require.NoError(t, tablet.store.Close())
 		tablet.store.ballast.release()
 		disk.Fill(0)
 		tablet.open()
-		require.ErrorIs(t, tablet.db.engine.readOnlyCause, ErrDiskFull)
+		require.ErrorIs(t, tablet.db.engine.ReadOnlyCause, ErrDiskFull)
 
 		tablet.waitForReclamation()
 		tablet.requireFiles(live...)
@@ -162,7 +164,7 @@ func TestTabletRecoversFromACompactionLargerThanItsFreeSpace(t *testing.T) {
 		// The free space exceeds the reserve, but not the tables that these flushes make Pebble compact.
 		for index := range 20 {
 			tablet.put(fmt.Sprint("small", index), "text", "crew")
-			require.NoError(t, tablet.db.engine.flushMemtable(t.Context()))
+			require.NoError(t, tablet.db.engine.FlushMemtable(t.Context()))
 			tablet.waitForReclamation()
 		}
 		requireEqual(t, "ReopenCount", tablet.store.Statistics().ReopenCount, 1)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // OwnEditRetention is how long a node keeps a removed document with edits that it uploaded, if only
@@ -42,7 +43,7 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 		return err
 	}
 	history := c.getHistory()
-	extended := unionChannels(history, removal.Channels)
+	extended := layout.UnionChannels(history, removal.Channels)
 	if limit := revtree.MaxChannelHistory * revtree.MergeLimitFactor; len(extended) > limit {
 		return fmt.Errorf("%w: removal has %d channels, the limit is %d", ErrLimitExceeded, len(extended), limit)
 	}
@@ -94,38 +95,38 @@ func (t *transaction) mustRetain(c *change, removal *Removal) bool {
 
 // isPulledOnly reports whether every edit in the state of c came from an upstream.
 func (c *change) isPulledOnly() bool {
-	return !c.hasOwnEdit && (!c.previous.isHeld() || c.previous.flags&flagPulledOnly != 0)
+	return !c.hasOwnEdit && (!c.previous.IsHeld() || c.previous.Flags&layout.FlagPulledOnly != 0)
 }
 
 // computeRemovalFlags returns the flags of the next header that concern dropping.
-func (c *change) computeRemovalFlags(subscription channelSet) (flags uint64) {
+func (c *change) computeRemovalFlags(subscription layout.ChannelSet) (flags uint64) {
 	isHeld := c.state.LeafCount() > 0
 	if isHeld && c.isHidden {
-		flags |= flagHidden
+		flags |= layout.FlagHidden
 	}
 	if isHeld && subscription != nil && c.isPulledOnly() {
-		flags |= flagPulledOnly
+		flags |= layout.FlagPulledOnly
 	}
 	if !isHeld && c.isWitnessReplicated {
-		flags |= flagReplicated
+		flags |= layout.FlagReplicated
 	}
 	return flags
 }
 
 // relayConfirmation passes on the confirmation that this node has received for a stub or a hidden document.
-func (d *Database) relayConfirmation(id string, pointer *header, removal *Removal) {
-	removal.Confirmed = pointer.isStub() && len(removal.Summary) > 0 || pointer.isHidden() && d.rechecks.find(id).retainedAt != 0
-	removal.IsSingleCopy = removal.Confirmed && pointer.flags&flagReplicated == 0
+func (d *Database) relayConfirmation(id string, pointer *layout.Header, removal *Removal) {
+	removal.Confirmed = pointer.IsStub() && len(removal.Summary) > 0 || pointer.IsHidden() && d.rechecks.find(id).retainedAt != 0
+	removal.IsSingleCopy = removal.Confirmed && pointer.Flags&layout.FlagReplicated == 0
 }
 
 // isHeldOutsideRemoval reports whether a removal that covers state leaves it in the subscription
 // all the same, which happens if the sender serves only a part of the subscription.
 // A removal without channels follows a lost grant, and applies to every channel.
-func isHeldOutsideRemoval(state *revtree.State, subscription channelSet, removal *Removal) bool {
+func isHeldOutsideRemoval(state *revtree.State, subscription layout.ChannelSet, removal *Removal) bool {
 	if len(removal.Channels) == 0 || !removal.Summary.Dominates(state.Summary()) {
 		return false
 	}
 	return slices.ContainsFunc(state.Audience(), func(channel string) bool {
-		return subscription.contains([]byte(channel)) && !slices.Contains(removal.Channels, channel)
+		return subscription.Contains([]byte(channel)) && !slices.Contains(removal.Channels, channel)
 	})
 }

@@ -4,10 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"syscall"
 
 	"github.com/portmere/coppice/internal/integrity"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // damagedDirectoryName keeps the engine that the latest rebuild replaced, until AcknowledgeDamage.
@@ -23,11 +24,11 @@ func isNotExist(err error) bool { return errors.Is(err, fs.ErrNotExist) }
 // includesTables is set or a rebuild is needed anyway.
 func (s *Store) inspectFiles(includesTables bool, use func(*integrity.Inspection) error) (err error) {
 	// Programs of disk format 1 take only this lock.
-	lockPath := s.joinPath(engineDirectoryName, lockFileName)
+	lockPath := s.joinPath(engineDirectoryName, kv.LockFileName)
 	if _, statError := s.options.FS.Stat(lockPath); !isNotExist(statError) {
 		lock, lockError := s.options.FS.Lock(lockPath)
 		if lockError != nil {
-			return classifyError(classifyLockError(lockError))
+			return kv.ClassifyError(kv.ClassifyLockError(lockError))
 		}
 		defer func() { err = errors.Join(err, lock.Close()) }()
 	}
@@ -35,41 +36,41 @@ func (s *Store) inspectFiles(includesTables bool, use func(*integrity.Inspection
 	if err != nil {
 		return err
 	}
-	options := s.tuning.buildPebbleOptions(s.options.Logger)
+	options := s.tuning.BuildPebbleOptions(s.options.Logger)
 	options.EnsureDefaults()
 	inspection, err := integrity.Directory{
 		FS: s.options.FS, Path: s.joinPath(engineDirectoryName), Options: options, IsValid: isValidPair, MustExist: hasCatalogCopy,
 	}.Inspect()
 	if err == nil && (includesTables || inspection.NeedsSalvage()) {
-		err = inspection.InspectTables(s.closing.get)
+		err = inspection.InspectTables(s.closing.Err)
 	}
 	switch {
 	case errors.Is(err, integrity.ErrUnknownFormat):
 		return fmt.Errorf("%w: %w", ErrUnsupportedFormat, err)
 	case errors.Is(err, syscall.EIO):
-		return fmt.Errorf("%w; if this persists, 'coppice repair' keeps what is readable", classifyError(err))
+		return fmt.Errorf("%w; if this persists, 'coppice repair' keeps what is readable", kv.ClassifyError(err))
 	case err != nil:
-		return classifyError(err)
+		return kv.ClassifyError(err)
 	}
 	return use(inspection)
 }
 
 // isValidPair verifies what can be verified of a key and its value without any other key.
 func isValidPair(key, value []byte) bool {
-	if len(key) < keyPrefixLength {
+	if len(key) < layout.KeyPrefixLength {
 		return false
 	}
 	var err error
-	switch kind := key[keyPrefixLength-1]; {
-	case decodeKeyspace(key) == catalog:
-	case kind == kindRecord:
-		_, err = decodeRecord(value)
-	case kind == kindPointer:
-		_, err = decodePointer(value)
-	case kind == kindSettings:
+	switch kind := layout.DecodeKind(key); {
+	case layout.DecodeKeyspace(key) == layout.Catalog:
+	case kind == layout.KindRecord:
+		_, err = layout.DecodeRecord(value)
+	case kind == layout.KindPointer:
+		_, err = layout.DecodePointer(value)
+	case kind == layout.KindSettings:
 		_, err = decodeSettings(value)
-	case kind == kindCounters:
-		_, err = decodeCounters(value)
+	case kind == layout.KindCounters:
+		_, err = layout.DecodeCounters(value)
 	}
 	return err == nil
 }
@@ -79,23 +80,6 @@ func listDamageEvents(inspection *integrity.Inspection) (events []DamageEvent) {
 		events = append(events, DamageEvent{Problem: engineDirectoryName + "/" + problem.File + " " + problem.Description, IsLossless: problem.IsCorrectable()})
 	}
 	return events
-}
-
-// checkTableSizes finds a missing or truncated table without reading any.
-func (e *engine) checkTableSizes(directoryName string) error {
-	levels, err := e.db.SSTables()
-	if isNotExist(err) {
-		return fmt.Errorf("%w: %w", ErrCorruption, err)
-	}
-	for _, table := range slices.Concat(levels...) {
-		path := e.store.joinPath(directoryName, table.BackingSSTNum.String()+".sst")
-		if info, err := e.store.options.FS.Stat(path); err != nil {
-			return err
-		} else if uint64(info.Size()) != table.Size {
-			return fmt.Errorf("%w: %s has %d bytes, expected %d", ErrCorruption, path, info.Size(), table.Size)
-		}
-	}
-	return err
 }
 
 // repairFiles runs before Pebble opens the engine's directory. It raises the alarm first, so that a
@@ -110,8 +94,8 @@ func (s *Store) repairFiles() error {
 		}
 		s.ballast.release()
 		s.RecordDamage(listDamageEvents(inspection)...)
-		s.metrics.corruptionCount.Add(uint64(len(inspection.Problems)))
-		err := classifyError(inspection.Correct())
+		s.metrics.CorruptionCount.Add(uint64(len(inspection.Problems)))
+		err := kv.ClassifyError(inspection.Correct())
 		if needsInstallation = inspection.NeedsSalvage(); err == nil && needsInstallation {
 			err = s.buildReplacement(func(l *keyLoader) error { return rebuildEngine(l, inspection) })
 		}
@@ -137,10 +121,10 @@ func (s *Store) repairFiles() error {
 
 func (s *Store) installRebuiltEngine() error {
 	if err := errors.Join(
-		s.options.FS.MkdirAll(s.joinPath(engineDirectoryName), directoryMode),
+		s.options.FS.MkdirAll(s.joinPath(engineDirectoryName), kv.DirectoryMode),
 		s.options.FS.RemoveAll(s.joinPath(damagedDirectoryName)),
 	); err != nil {
-		return classifyError(err)
+		return kv.ClassifyError(err)
 	}
 	if err := s.renameDirectory(engineDirectoryName, damagedDirectoryName); err != nil {
 		return err
@@ -159,7 +143,7 @@ func (s *Store) finishRepair() error {
 	case !isNotExist(engineError) || isNotExist(damagedError) || isNotExist(replacementError):
 		return nil
 	case damagedError != nil || replacementError != nil:
-		return classifyError(errors.Join(damagedError, replacementError))
+		return kv.ClassifyError(errors.Join(damagedError, replacementError))
 	default:
 		return s.renameDirectory(replacementDirectoryName, engineDirectoryName)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/portmere/coppice/internal/integrity"
+	"github.com/portmere/coppice/internal/store/kv"
 )
 
 // replacementDirectoryName holds an engine that Restore or a repair is still building.
@@ -12,7 +13,7 @@ const replacementDirectoryName = "documents.new"
 // A keyLoader fills a new engine with batches of bounded size.
 type keyLoader struct {
 	*engine
-	batch writeBatch
+	batch kv.Batch
 }
 
 func (l *keyLoader) flushIfFull() error {
@@ -24,12 +25,10 @@ func (l *keyLoader) flushIfFull() error {
 
 func (l *keyLoader) flush() error {
 	defer func() {
-		l.batch.close()
-		l.batch = newWriteBatch(l.engine)
+		l.batch.Close()
+		l.batch = l.engine.NewBatch()
 	}()
-	l.pipeline.applyMutex.Lock()
-	defer l.pipeline.applyMutex.Unlock()
-	_, err := l.pipeline.apply(l.batch.Batch, publication{})
+	_, err := l.Apply(kv.Commit{Batch: l.batch})
 	return err
 }
 
@@ -37,19 +36,19 @@ func (l *keyLoader) flush() error {
 func (s *Store) buildReplacement(fill func(*keyLoader) error) error {
 	path := s.joinPath(replacementDirectoryName)
 	if err := s.options.FS.RemoveAll(path); err != nil {
-		return classifyError(err)
+		return kv.ClassifyError(err)
 	}
 	e, err := s.openEngine(replacementDirectoryName, nil)
 	if err == nil {
-		loader := &keyLoader{engine: e, batch: newWriteBatch(e)}
+		loader := &keyLoader{engine: e, batch: e.NewBatch()}
 		if err = fill(loader); err == nil {
 			err = loader.flush()
 		}
 		if err == nil {
 			err = e.checkFormat()
 		}
-		loader.batch.close()
-		err = errors.Join(err, e.close(ErrClosed), e.failure.get())
+		loader.batch.Close()
+		err = errors.Join(err, e.Close(ErrClosed), e.Failure.Err())
 	}
 	if err != nil {
 		return errors.Join(err, s.options.FS.RemoveAll(path))
@@ -60,7 +59,7 @@ func (s *Store) buildReplacement(fill func(*keyLoader) error) error {
 // renameDirectory durably renames an entry of the data directory.
 func (s *Store) renameDirectory(oldName, newName string) error {
 	if err := s.options.FS.Rename(s.joinPath(oldName), s.joinPath(newName)); err != nil {
-		return classifyError(err)
+		return kv.ClassifyError(err)
 	}
-	return classifyError(integrity.SyncDirectory(s.options.FS, s.options.Directory))
+	return kv.ClassifyError(integrity.SyncDirectory(s.options.FS, s.options.Directory))
 }

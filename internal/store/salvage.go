@@ -4,68 +4,68 @@ import (
 	"bytes"
 	"errors"
 	"math"
-	"slices"
+
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // Set implements integrity.Destination.
 func (l *rebuilder) Set(key, value []byte, followsLoss bool) error {
 	if key = l.mapSalvagedKey(key); key != nil {
-		if space := decodeKeyspace(key); !followsLoss && key[keyPrefixLength-1] == kindRecord {
-			l.uncertainSequences[space] = max(l.uncertainSequences[space], decodeKeySequence(key))
+		if space := layout.DecodeKeyspace(key); !followsLoss && layout.DecodeKind(key) == layout.KindRecord {
+			l.uncertainSequences[space] = max(l.uncertainSequences[space], layout.DecodeKeySequence(key))
 		}
-		l.batch.set(key, value)
+		l.batch.Set(key, value)
 	}
-	return errors.Join(l.flushIfFull(), l.store.closing.get())
+	return errors.Join(l.flushIfFull(), l.store.closing.Err())
 }
 
 // Delete implements integrity.Destination.
 func (l *rebuilder) Delete(key []byte) error {
 	if key = l.mapSalvagedKey(key); key != nil {
-		l.batch.delete(key)
+		l.batch.Delete(key)
 	}
 	return l.flushIfFull()
 }
 
 // DeleteRange implements integrity.Destination.
 func (l *rebuilder) DeleteRange(lower, upper []byte) error {
-	l.batch.deleteRange(lower, upper)
+	l.batch.DeleteRange(lower, upper)
 	return l.flushIfFull()
 }
 
 // mapSalvagedKey returns the key in the new engine, or nil to omit it.
 func (l *rebuilder) mapSalvagedKey(key []byte) []byte {
-	switch space := decodeKeyspace(key); {
+	switch space := layout.DecodeKeyspace(key); {
 	case l.catalogCopy.isDeleted(space):
 		return nil
-	case space != catalog && key[keyPrefixLength-1] == kindPointer:
+	case space != layout.Catalog && layout.DecodeKind(key) == layout.KindPointer:
 		key = bytes.Clone(key)
-		key[keyPrefixLength-1] = kindSalvagedPointer
+		key[layout.KeyPrefixLength-1] = layout.KindSalvagedPointer
 	case isDerivedKey(key):
 		return nil
 	}
 	return key
 }
 
-// isDerivedKey reports whether key depends on the records: an index, which rebuildIndexes
-// recreates, or a fingerprint, which is wrong for a document that reverts to an older state.
+// isDerivedKey reports whether a repair discards key; see layout.KindProperties.
 func isDerivedKey(key []byte) bool {
-	kind := key[keyPrefixLength-1]
-	return decodeKeyspace(key) != catalog && slices.Contains([]byte{kindAttached, kindBlob, kindChannel, kindPointer, kindConflict, kindFingerprints}, kind)
+	return layout.DecodeKeyspace(key) != layout.Catalog && layout.GetKindProperties(layout.DecodeKind(key)).IsDerived
 }
 
-func (l *rebuilder) mayHaveLost(space keyspace, kind byte) bool {
-	bounds := newPrefixRange(space.appendPrefix(nil, kind))
-	return l.inspection.MayHaveLost(bounds.lower, bounds.upper)
+func (l *rebuilder) mayHaveLost(space layout.Keyspace, kind byte) bool {
+	bounds := kv.NewPrefixRange(space.AppendPrefix(nil, kind))
+	return l.inspection.MayHaveLost(bounds.Lower, bounds.Upper)
 }
 
 // compareSalvagedPointers adds each document whose old pointer names a newer record than the one that was kept.
-func (l *rebuilder) compareSalvagedPointers(space keyspace, damaged damagedIDs) error {
-	bounds := newPrefixRange(space.appendPrefix(nil, kindSalvagedPointer))
-	defer l.batch.deleteRange(bounds.lower, bounds.upper)
-	return scanRange(l.db, bounds, func(key, value []byte) error {
-		id := string(key[keyPrefixLength:])
+func (l *rebuilder) compareSalvagedPointers(space layout.Keyspace, damaged damagedIDs) error {
+	bounds := kv.NewPrefixRange(space.AppendPrefix(nil, layout.KindSalvagedPointer))
+	defer l.batch.DeleteRange(bounds.Lower, bounds.Upper)
+	return l.Scan(bounds, func(key, value []byte) error {
+		id := string(key[layout.KeyPrefixLength:])
 		kept, err := l.getHeader(space, id)
-		if old, decodeError := decodePointer(value); decodeError != nil || old.sequence > kept.sequence {
+		if old, decodeError := layout.DecodePointer(value); decodeError != nil || old.Sequence > kept.Sequence {
 			damaged.add(id)
 		}
 		return err
@@ -73,10 +73,10 @@ func (l *rebuilder) compareSalvagedPointers(space keyspace, damaged damagedIDs) 
 }
 
 // computeDamageScope returns nil if a document may have lost both its record and its pointer, which leaves no trace of it.
-func (l *rebuilder) computeDamageScope(space keyspace, previous *settings, damaged damagedIDs) *damageScope {
-	hasLostRecords := len(damaged) > 0 || l.mayHaveLost(space, kindRecord)
+func (l *rebuilder) computeDamageScope(space layout.Keyspace, previous *settings, damaged damagedIDs) *damageScope {
+	hasLostRecords := len(damaged) > 0 || l.mayHaveLost(space, layout.KindRecord)
 	// Without its settings, the database may have been recovering already.
-	if hasLostRecords && l.mayHaveLost(space, kindPointer) || previous.Name == "" {
+	if hasLostRecords && l.mayHaveLost(space, layout.KindPointer) || previous.Name == "" {
 		return nil
 	}
 	if previous.NeedsRecovery {
@@ -87,7 +87,7 @@ func (l *rebuilder) computeDamageScope(space keyspace, previous *settings, damag
 
 func (l *rebuilder) restoreRedundantMetadata(d *Database) {
 	database, isListed := l.catalogCopy.Databases[d.space]
-	if !isListed || !l.mayHaveLost(d.space, kindMetadata) {
+	if !isListed || !l.mayHaveLost(d.space, layout.KindMetadata) {
 		return
 	}
 	for _, key := range redundantMetadataKeys {
@@ -95,7 +95,7 @@ func (l *rebuilder) restoreRedundantMetadata(d *Database) {
 	}
 }
 
-func (l *rebuilder) computeRecoverySequence(space keyspace, previous *settings) uint64 {
+func (l *rebuilder) computeRecoverySequence(space layout.Keyspace, previous *settings) uint64 {
 	switch {
 	case previous.RecoverySequence != nil:
 		return max(*previous.RecoverySequence, l.uncertainSequences[space])

@@ -2,17 +2,20 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // Scan returns the latest change of each document that changed after the cursors, in sequence
 // order, from one durable snapshot. It holds nothing between calls.
 func (h *Handle) Scan(options ScanOptions) (Page, error) {
-	s := feedScan{handle: h, space: h.database.space, options: options, channels: make(channelSet)}
+	s := feedScan{handle: h, space: h.database.space, options: options, channels: make(layout.ChannelSet)}
 	var cursors []Cursor
 	for _, cursor := range options.Cursors {
 		channels, err := h.expandChannel(cursor.Channel)
@@ -24,7 +27,7 @@ func (h *Handle) Scan(options ScanOptions) (Page, error) {
 			s.channels[channel] = struct{}{}
 		}
 	}
-	if s.channels.contains(nil) {
+	if s.channels.Contains(nil) {
 		s.channels = nil
 	}
 
@@ -32,7 +35,7 @@ func (h *Handle) Scan(options ScanOptions) (Page, error) {
 	if err := d.acquire(); err != nil {
 		return Page{}, err
 	}
-	defer d.engine.release()
+	defer d.engine.Release()
 	iterator, horizon, err := d.openFeedIterator()
 	if err != nil {
 		return Page{}, err
@@ -40,7 +43,7 @@ func (h *Handle) Scan(options ScanOptions) (Page, error) {
 	for index := 0; index < len(cursors) && err == nil; index++ {
 		err = s.addCursor(iterator, cursors[index])
 	}
-	closeIterator(iterator)
+	iterator.Close()
 	if err == nil {
 		// Wait for the horizon, not just for the returned entries: an update that is not yet durable
 		// hides the document's previous entry, which the caller would skip permanently after a power loss.
@@ -64,35 +67,35 @@ func (h *Handle) Scan(options ScanOptions) (Page, error) {
 }
 
 // openFeedIterator returns a snapshot and the last sequence in it.
-func (d *Database) openFeedIterator() (*pebble.Iterator, uint64, error) {
+func (d *Database) openFeedIterator() (*kv.Iterator, uint64, error) {
 	horizon := d.appliedSequence.Load()
-	iterator, err := d.engine.db.NewIter(nil)
+	iterator, err := d.engine.NewIterator()
 	if err != nil {
-		return nil, 0, classifyError(err)
+		return nil, 0, err
 	}
 	if d.startedSequence.Load() == horizon {
 		return iterator, horizon, nil
 	}
 	// A commit ran concurrently, and only the snapshot can tell whether it is included.
-	value, err := seekValue(iterator, d.space.appendPrefix(nil, kindCounters))
-	var stored counters
+	value, err := iterator.SeekValue(d.space.AppendPrefix(nil, layout.KindCounters))
+	var stored layout.Counters
 	if err == nil && value != nil {
-		stored, err = decodeCounters(value)
+		stored, err = layout.DecodeCounters(value)
 	}
 	if err != nil {
-		closeIterator(iterator)
+		iterator.Close()
 		return nil, 0, err
 	}
-	return iterator, stored.sequence, nil
+	return iterator, stored.Sequence, nil
 }
 
 // A feedScan merges channels one at a time. It keeps the first Limit+1 entries, and
 // reads each further channel only as far as the last of them.
 type feedScan struct {
 	handle   *Handle
-	space    keyspace
+	space    layout.Keyspace
 	options  ScanOptions
-	channels channelSet
+	channels layout.ChannelSet
 	entries  []Entry
 	ids      stringArena
 }
@@ -100,21 +103,21 @@ type feedScan struct {
 func (s *feedScan) isFull() bool { return s.options.Limit > 0 && len(s.entries) > s.options.Limit }
 
 // readChannels returns the channels of the document id in the snapshot of feed.
-func (s *feedScan) readChannels(feed *pebble.Iterator, id []byte) (channelList, error) {
-	iterator, err := feed.Clone(pebble.CloneOptions{IterOptions: new(pebble.IterOptions)})
-	if err != nil {
-		return nil, classifyError(err)
-	}
-	defer closeIterator(iterator)
-	value, err := seekValue(iterator, s.space.appendKey(nil, kindPointer, string(id)))
+func (s *feedScan) readChannels(feed *kv.Iterator, id []byte) (layout.ChannelList, error) {
+	iterator, err := feed.Clone()
 	if err != nil {
 		return nil, err
 	}
-	pointer, err := decodePointer(value)
-	return slices.Clone(pointer.channels), err
+	defer iterator.Close()
+	value, err := iterator.SeekValue(s.space.AppendKey(nil, layout.KindPointer, string(id)))
+	if err != nil {
+		return nil, err
+	}
+	pointer, err := layout.DecodePointer(value)
+	return slices.Clone(pointer.Channels), err
 }
 
-func (s *feedScan) addCursor(iterator *pebble.Iterator, cursor Cursor) error {
+func (s *feedScan) addCursor(iterator *kv.Iterator, cursor Cursor) error {
 	after, before := min(cursor.After, math.MaxUint64-1), uint64(math.MaxUint64)
 	if s.options.Descending && s.options.Before != 0 {
 		before = s.options.Before
@@ -126,22 +129,22 @@ func (s *feedScan) addCursor(iterator *pebble.Iterator, cursor Cursor) error {
 			before = last
 		}
 	}
-	bounds := keyRange{
-		lower:      s.space.appendChannelKey(nil, []byte(cursor.Channel), after+1),
-		upper:      s.space.appendChannelKey(nil, []byte(cursor.Channel), before),
-		descending: s.options.Descending,
+	bounds := kv.Range{
+		Lower:      s.space.AppendChannelKey(nil, []byte(cursor.Channel), after+1),
+		Upper:      s.space.AppendChannelKey(nil, []byte(cursor.Channel), before),
+		Descending: s.options.Descending,
 	}
 	var found []Entry
-	err := scanIterator(iterator, bounds, func(key, value []byte) error {
-		h, id, origin, err := decodeEntry(key, value)
-		if err == nil && h.flags&flagDeparted != 0 && len(h.channels) == 0 && len(s.channels) > 1 {
-			h.channels, err = s.readChannels(iterator, id)
+	err := iterator.Scan(bounds, func(key, value []byte) error {
+		h, id, origin, err := layout.DecodeEntry(key, value)
+		if err == nil && h.Flags&layout.FlagDeparted != 0 && len(h.Channels) == 0 && len(s.channels) > 1 {
+			h.Channels, err = s.readChannels(iterator, id)
 		}
 		if err != nil {
 			return err
 		}
-		if h.flags&flagDeparted != 0 && s.channels.meetsAudience(h.channels) {
-			h.flags &^= flagDeparted
+		if h.Flags&layout.FlagDeparted != 0 && s.channels.MeetsAudience(h.Channels) {
+			h.Flags &^= layout.FlagDeparted
 		}
 		if len(found) == cap(found) {
 			count := max(16, 3*len(found))
@@ -151,12 +154,12 @@ func (s *feedScan) addCursor(iterator *pebble.Iterator, cursor Cursor) error {
 			found = slices.Grow(found, count)
 		}
 		found = append(found, Entry{ID: s.ids.add(id), Origin: origin})
-		if err := h.fillEntry(&found[len(found)-1], !s.options.SyncOnly); err != nil {
+		if err := fillEntry(&found[len(found)-1], &h, !s.options.SyncOnly); err != nil {
 			return err
 		}
 		found[len(found)-1].Dropped = s.handle.isRemoved(&h)
 		if s.options.Limit > 0 && len(found) > s.options.Limit {
-			return errStopIteration
+			return kv.ErrStopIteration
 		}
 		return nil
 	})
@@ -212,14 +215,14 @@ func (h *Handle) ListDocuments(ids IDRange, visit func(Entry) bool) error {
 		return h.listGrantedDocuments(ids, visit)
 	}
 	d := h.database
-	return d.scanPaged(ids.toKeyRange(d.space.appendPrefix(nil, kindPointer)), func(key, value []byte) error {
-		pointer, err := decodePointer(value)
-		if err != nil || pointer.flags&(flagDeleted|flagStub|flagHidden) != 0 {
+	return d.scanPaged(ids.toKeyRange(d.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
+		pointer, err := layout.DecodePointer(value)
+		if err != nil || pointer.Flags&(layout.FlagDeleted|layout.FlagStub|layout.FlagHidden) != 0 {
 			return err
 		}
-		entry := Entry{ID: string(key[keyPrefixLength:])}
-		if err = pointer.fillEntry(&entry, true); err == nil && !visit(entry) {
-			return errStopIteration
+		entry := Entry{ID: string(key[layout.KeyPrefixLength:])}
+		if err = fillEntry(&entry, &pointer, true); err == nil && !visit(entry) {
+			return kv.ErrStopIteration
 		}
 		return err
 	})
@@ -231,10 +234,10 @@ func (h *Handle) listGrantedDocuments(ids IDRange, visit func(Entry) bool) error
 	if err != nil {
 		return err
 	}
-	prefix := string(h.database.space.appendPrefix(nil, kindPointer))
+	prefix := string(h.database.space.AppendPrefix(nil, layout.KindPointer))
 	bounds := ids.toKeyRange([]byte(prefix))
 	entries := slices.DeleteFunc(page.Entries, func(entry Entry) bool {
-		return entry.Deleted || entry.Departed || prefix+entry.ID < string(bounds.lower) || prefix+entry.ID >= string(bounds.upper)
+		return entry.Deleted || entry.Departed || prefix+entry.ID < string(bounds.Lower) || prefix+entry.ID >= string(bounds.Upper)
 	})
 	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.ID, b.ID) })
 	if ids.Descending {
@@ -264,13 +267,13 @@ func (h *Handle) ListConflicts(channel, afterID string, limit int) ([]Entry, err
 	err = d.read(func(r *reader) error {
 		// The scan and the pointers share a snapshot, so a page is short only at the end.
 		for _, name := range channels {
-			prefix := d.space.appendScopedKey(nil, kindConflict, name, "")
-			bounds := newPrefixRange(prefix)
-			bounds.lower = computeSuccessor(d.space.appendScopedKey(nil, kindConflict, name, afterID))
+			prefix := d.space.AppendScopedKey(nil, layout.KindConflict, name, "")
+			bounds := kv.NewPrefixRange(prefix)
+			bounds.Lower = kv.ComputeSuccessor(d.space.AppendScopedKey(nil, layout.KindConflict, name, afterID))
 			end := len(ids) + limit
 			if err := r.scan(bounds, func(key, _ []byte) error {
 				if ids = append(ids, string(key[len(prefix):])); len(ids) == end {
-					return errStopIteration
+					return kv.ErrStopIteration
 				}
 				return nil
 			}); err != nil {
@@ -286,7 +289,7 @@ func (h *Handle) ListConflicts(channel, afterID string, limit int) ([]Entry, err
 			pointer, err := r.readHeader(id)
 			if err == nil {
 				entries[index].ID = id
-				err = pointer.fillEntry(&entries[index], true)
+				err = fillEntry(&entries[index], &pointer, true)
 			}
 			if err != nil {
 				return err
@@ -301,22 +304,40 @@ func (h *Handle) ListConflicts(channel, afterID string, limit int) ([]Entry, err
 }
 
 // toKeyRange returns the keys that consist of prefix and an id in r.
-func (r IDRange) toKeyRange(prefix []byte) keyRange {
-	bounds := newPrefixRange(prefix)
-	bounds.descending = r.Descending
+func (r IDRange) toKeyRange(prefix []byte) kv.Range {
+	bounds := kv.NewPrefixRange(prefix)
+	bounds.Descending = r.Descending
 	low, high, excludeLow, excludeHigh := r.Start, r.End, false, r.ExclusiveEnd
 	if r.Descending {
 		low, high, excludeLow, excludeHigh = r.End, r.Start, r.ExclusiveEnd, false
 	}
 	if low != nil {
-		if bounds.lower = append(bytes.Clone(prefix), *low...); excludeLow {
-			bounds.lower = computeSuccessor(bounds.lower)
+		if bounds.Lower = append(bytes.Clone(prefix), *low...); excludeLow {
+			bounds.Lower = kv.ComputeSuccessor(bounds.Lower)
 		}
 	}
 	if high != nil {
-		if bounds.upper = append(bytes.Clone(prefix), *high...); !excludeHigh {
-			bounds.upper = computeSuccessor(bounds.upper)
+		if bounds.Upper = append(bytes.Clone(prefix), *high...); !excludeHigh {
+			bounds.Upper = kv.ComputeSuccessor(bounds.Upper)
 		}
 	}
 	return bounds
+}
+
+// fillEntry sets every field of entry except ID and Origin from h.
+func fillEntry(entry *Entry, h *layout.Header, decodeWinner bool) error {
+	entry.Sequence, entry.Digest, entry.Partition = h.Sequence, h.Digest, uint64(h.Partition)
+	entry.LeafCount = int(h.LeafCount)
+	entry.Deleted = h.Flags&layout.FlagDeleted != 0
+	entry.Departed = h.Flags&(layout.FlagDeparted|layout.FlagStub|layout.FlagHidden) != 0
+	entry.HasAmbiguousWinner = h.Flags&layout.FlagAmbiguousWinner != 0
+	entry.Dropped = !h.IsVisible()
+	if !decodeWinner || entry.Dropped {
+		return nil
+	}
+	var err error
+	if entry.Winner, _, err = revtree.DecodeRevisionID(h.Winner); err != nil {
+		return fmt.Errorf("%w: winner at sequence %d: %w", ErrCorruption, h.Sequence, err)
+	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/portmere/coppice/internal/integrity"
+	"github.com/portmere/coppice/internal/store/kv"
 )
 
 // Check verifies a data directory that no process has open, and changes nothing in it. Damage is
@@ -15,9 +16,9 @@ func Check(options Options) (report Report, err error) {
 	if err != nil {
 		return Report{}, err
 	}
-	lock, err := s.lockDirectory()
+	lock, err := kv.LockDirectory(s.options.FS, s.options.Directory)
 	if err != nil {
-		return Report{}, classifyError(err)
+		return Report{}, kv.ClassifyError(err)
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
 	problems := []string{}
@@ -41,7 +42,7 @@ func Check(options Options) (report Report, err error) {
 	if err := g.engine.checkCatalogCopy(); err != nil {
 		report.Problems = append(report.Problems, err.Error())
 	}
-	return report, errors.Join(err, g.engine.close(ErrClosed))
+	return report, errors.Join(err, g.engine.Close(ErrClosed))
 }
 
 // Repair opens a data directory, and repairs at once the damage that a running Store would repair
@@ -73,8 +74,8 @@ func (s *Store) scrubDatabases() error {
 	if err != nil {
 		return err
 	}
-	if g.engine.readOnlyCause != nil {
-		return g.engine.readOnlyCause
+	if g.engine.ReadOnlyCause != nil {
+		return g.engine.ReadOnlyCause
 	}
 	for _, name := range s.DatabaseNames() {
 		if err := g.databases[name].scrubCodebooks(context.Background()); err != nil {

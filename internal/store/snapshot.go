@@ -6,9 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
 )
 
 // snapshotTimeout bounds how long a retained Document keeps compaction from freeing overwritten keys.
@@ -54,13 +53,12 @@ func (d *Document) PinAttachments(leaves ...*revtree.Leaf) (unpin func()) {
 	}
 }
 
-// A bodySnapshot reads the bodies of a retained wide document. Unlike an iterator, a Pebble
-// snapshot keeps no memtable or table alive.
+// A bodySnapshot reads the bodies of a retained wide document.
 type bodySnapshot struct {
 	database *Database
 	mutex    sync.Mutex
 	// source is nil once the snapshot is closed.
-	source *pebble.Snapshot
+	source *kv.Snapshot
 }
 
 // openBodySnapshot returns a snapshot that also closes after snapshotTimeout, and with d.
@@ -68,17 +66,17 @@ func (d *Database) openBodySnapshot() (_ *bodySnapshot, closeSnapshot func(), er
 	if err := d.acquire(); err != nil {
 		return nil, nil, err
 	}
-	s := &bodySnapshot{database: d, source: d.engine.db.NewSnapshot()}
+	s := &bodySnapshot{database: d, source: d.engine.NewSnapshot()}
 	ctx, cancel := context.WithTimeout(context.Background(), snapshotTimeout)
 	go func() {
-		defer d.engine.release()
+		defer d.engine.Release()
 		select {
 		case <-ctx.Done():
-		case <-d.closed.done:
+		case <-d.closed.Done():
 		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		_ = s.source.Close() // always returns nil
+		s.source.Close()
 		s.source = nil
 	}()
 	return s, cancel, nil
@@ -93,8 +91,8 @@ func (s *bodySnapshot) loadBody(id string, leaf *revtree.Leaf) (body []byte, err
 		return d.loadCurrentBody(id, leaf.ID)
 	}
 	err = d.read(func(r *reader) (err error) {
-		if r.pointers, err = s.source.NewIter(nil); err != nil {
-			return classifyError(err)
+		if r.pointers, err = s.source.NewIterator(); err != nil {
+			return err
 		}
 		body, err = r.loadBody(id, leaf)
 		return d.noteReadError(id, err)

@@ -52,7 +52,7 @@ func TestSnapshotClosesOnReleaseTimeoutAndShutdown(t *testing.T) {
 		requireSnapshotCount := func(expected int) {
 			t.Helper()
 			synctest.Wait()
-			requireEqual(t, "snapshot count", f.db.engine.db.Metrics().Snapshots.Count, expected)
+			requireEqual(t, "snapshot count", f.db.engine.Metrics().Snapshots.Count, expected)
 		}
 		f.addBranches("wide", 20)
 		retained, _ := f.retainDocument("wide")

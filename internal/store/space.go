@@ -9,6 +9,7 @@ import (
 
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // A spaceLevel is the free space that a kind of write must leave, in eighths of the reserve.
@@ -90,12 +91,12 @@ func (s *Store) getOpenDatabases() map[string]*Database {
 // checkWritable refuses a write before the disk is really full, which leaves room for flushes
 // and compactions and keeps the engine open.
 func (e *engine) checkWritable() error {
-	if e.readOnlyCause != nil {
-		return e.readOnlyCause
+	if e.ReadOnlyCause != nil {
+		return e.ReadOnlyCause
 	}
 	now := time.Now()
 	if remaining := e.freeSpaceExpiry.Load() - now.UnixNano(); remaining > 0 && remaining <= int64(freeSpaceInterval) &&
-		e.uncheckedBytes.Load() < e.store.tuning.memtableBytes/8 {
+		e.CountCommittedBytes() < e.checkedCommitBytes.Load()+e.store.tuning.MemtableBytes/8 {
 		return nil
 	}
 	err := e.store.checkFreeSpace()
@@ -108,7 +109,7 @@ func (e *engine) checkWritable() error {
 		e.store.requestReclamation()
 		return err
 	}
-	e.uncheckedBytes.Store(0)
+	e.checkedCommitBytes.Store(e.CountCommittedBytes())
 	e.freeSpaceExpiry.Store(now.UnixNano() + int64(freeSpaceInterval))
 	return nil
 }
@@ -117,7 +118,7 @@ func (e *engine) checkWritable() error {
 // upload. Such a write may use the reserve.
 func (e *engine) checkReserveWritable() error {
 	s, err := e.store, e.checkWritable()
-	if err == nil || e.readOnlyCause == nil && (s.hasFreeBytes(minFreeBytes) || s.ballast.release() && s.hasFreeBytes(minFreeBytes)) {
+	if err == nil || e.ReadOnlyCause == nil && (s.hasFreeBytes(minFreeBytes) || s.ballast.release() && s.hasFreeBytes(minFreeBytes)) {
 		return nil
 	}
 	return err
@@ -152,19 +153,19 @@ func (e *engine) hasGainedSpace() bool {
 
 // enableCompactionsWithSpace waits for hasCompactionReserve, or for room for a second copy of the tables.
 func (e *engine) enableCompactionsWithSpace() {
-	for !e.scheduler.isEnabled.Load() {
+	for !e.AreCompactionsEnabled() {
 		select {
 		case <-time.After(maxReopenDelay):
-		case <-e.closing.done:
+		case <-e.Closing.Done():
 		}
-		if e.acquire() != nil {
+		if e.Acquire() != nil {
 			return
 		}
-		tableBytes := uint64(e.db.Metrics().Total().TablesSize)
+		tableBytes := uint64(e.Metrics().Total().TablesSize)
 		if e.store.hasCompactionReserve(spaceForDocuments) || e.store.hasFreeBytes(tableBytes+minFreeBytes) {
-			e.scheduler.enable()
+			e.EnableCompactions()
 		}
-		e.release()
+		e.Release()
 	}
 }
 
@@ -174,8 +175,8 @@ func (t *transaction) checkSpace(hasOtherKeys bool) error {
 	isGrowing := hasOtherKeys
 	for index := range t.changes {
 		c := &t.changes[index]
-		isDeletion := c.previous.isHeld() && c.next.flags&^c.previous.flags&flagDeleted != 0
-		isGrowing = isGrowing || c.isModified && !c.next.isStub() && (len(c.blobs.removed) == 0 && !isDeletion || len(c.blobs.added) > 0)
+		isDeletion := c.previous.IsHeld() && c.next.Flags&^c.previous.Flags&layout.FlagDeleted != 0
+		isGrowing = isGrowing || c.isModified && !c.next.IsStub() && (len(c.blobs.removed) == 0 && !isDeletion || len(c.blobs.added) > 0)
 	}
 	if isGrowing && !t.mayUseReserve {
 		return t.database.engine.checkWritable()
@@ -191,7 +192,7 @@ func (t *transaction) checkMergeSpace(c *change, added []*revtree.Leaf) error {
 	if len(added) == 0 || t.database.engine.checkWritable() == nil {
 		return nil
 	}
-	omitted, isDeletion := maps.Clone(c.blobs.previous), c.previous.isHeld() && c.previous.flags&flagDeleted == 0
+	omitted, isDeletion := maps.Clone(c.blobs.previous), c.previous.IsHeld() && c.previous.Flags&layout.FlagDeleted == 0
 	for _, leaf := range added {
 		isDeletion = isDeletion && leaf.Deleted
 		for _, attachment := range leaf.Attachments {
@@ -199,7 +200,7 @@ func (t *transaction) checkMergeSpace(c *change, added []*revtree.Leaf) error {
 		}
 	}
 	if len(omitted) == 0 && !isDeletion {
-		return cmp.Or(t.database.engine.readOnlyCause, errBelowReserve)
+		return cmp.Or(t.database.engine.ReadOnlyCause, errBelowReserve)
 	}
 	return nil
 }

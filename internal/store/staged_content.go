@@ -10,6 +10,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 const (
@@ -99,17 +102,17 @@ func (x *stagedIndex) selectItems(namespace string, isSelected func(StagedKey, s
 
 // buildStagedItemPrefix is followed by the offset of each value. The zero is not the start of a revision id.
 func (d *Database) buildStagedItemPrefix(namespace string, key StagedKey) []byte {
-	return appendField(appendField(append(d.buildStagedPrefix(key.ID, namespace), 0), key.Group), key.Name)
+	return layout.AppendField(layout.AppendField(append(d.buildStagedPrefix(key.ID, namespace), 0), key.Group), key.Name)
 }
 
 func decodeStagedItemKey(storageKey []byte) (namespace string, key StagedKey, offset int, isItem bool) {
-	d := decoder{data: storageKey[keyPrefixLength:]}
-	key.ID, namespace = string(d.readField()), string(d.readField())
-	isItem = d.readUvarint() == 0
-	if key.Group, key.Name = string(d.readField()), string(d.readField()); !isItem || len(d.data) != 8 {
+	d := layout.Decoder{Data: storageKey[layout.KeyPrefixLength:]}
+	key.ID, namespace = string(d.ReadField()), string(d.ReadField())
+	isItem = d.ReadUvarint() == 0
+	if key.Group, key.Name = string(d.ReadField()), string(d.ReadField()); !isItem || len(d.Data) != 8 {
 		return "", StagedKey{}, 0, false
 	}
-	return namespace, key, int(binary.BigEndian.Uint64(d.data)), true
+	return namespace, key, int(binary.BigEndian.Uint64(d.Data)), true
 }
 
 func (d *Database) loadStagedIndex() error {
@@ -117,7 +120,7 @@ func (d *Database) loadStagedIndex() error {
 		return nil
 	}
 	err := d.read(func(r *reader) error {
-		return r.scan(newPrefixRange(d.space.appendPrefix(nil, kindStaged)), func(storageKey, value []byte) error {
+		return r.scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindStaged)), func(storageKey, value []byte) error {
 			if namespace, key, offset, isItem := decodeStagedItemKey(storageKey); isItem {
 				writeTime, content, _ := decodeStaged(value) // A damaged value has the zero time, and so expires.
 				d.staged.growItem(namespace, key, offset+len(content), writeTime)
@@ -144,7 +147,7 @@ func (h *Handle) WriteStaged(key StagedKey, offset int, content []byte) error {
 			}
 		}
 		for piece := range slices.Chunk(content, maxStagedValueBytes) {
-			t.batch.set(binary.BigEndian.AppendUint64(d.buildStagedItemPrefix(namespace, key), uint64(offset)), encodeStaged(piece))
+			t.batch.Set(binary.BigEndian.AppendUint64(d.buildStagedItemPrefix(namespace, key), uint64(offset)), encodeStaged(piece))
 			offset += len(piece)
 		}
 		excessBytes = d.staged.growItem(namespace, key, offset, time.Now()) - MaxStagedBytes
@@ -166,11 +169,11 @@ func (h *Handle) ReadStaged(key StagedKey, maxBytes int) (content []byte, length
 		return nil, 0, err
 	}
 	err = d.read(func(r *reader) error {
-		return r.scan(newPrefixRange(d.buildStagedItemPrefix(namespace, key)), func(storageKey, value []byte) error {
+		return r.scan(kv.NewPrefixRange(d.buildStagedItemPrefix(namespace, key)), func(storageKey, value []byte) error {
 			_, _, offset, _ := decodeStagedItemKey(storageKey)
 			_, piece, err := decodeStaged(value)
 			if err != nil || offset > length {
-				return errStopIteration
+				return kv.ErrStopIteration
 			}
 			// Two sessions may have written overlapping values.
 			piece = piece[min(len(piece), length-offset):]
@@ -186,7 +189,7 @@ func (h *Handle) ReadStagedFrom(key StagedKey, offset int) (content []byte, err 
 	skippedBytes := offset % maxStagedValueBytes
 	storageKey := binary.BigEndian.AppendUint64(h.database.buildStagedItemPrefix(h.getNamespace(), key), uint64(offset-skippedBytes))
 	err = h.database.read(func(r *reader) error {
-		return r.scan(newPrefixRange(storageKey), func(_, value []byte) error {
+		return r.scan(kv.NewPrefixRange(storageKey), func(_, value []byte) error {
 			_, piece, _ := decodeStaged(value) // A damaged value is empty.
 			content = bytes.Clone(piece[min(len(piece), skippedBytes):])
 			return nil
@@ -218,7 +221,7 @@ func (d *Database) deleteStagedItems(namespace string, keys []StagedKey) error {
 		}
 		var storageKeys [][]byte
 		if err := d.read(func(r *reader) error {
-			return r.scan(newPrefixRange(d.buildStagedItemPrefix(namespace, key)), func(storageKey, _ []byte) error {
+			return r.scan(kv.NewPrefixRange(d.buildStagedItemPrefix(namespace, key)), func(storageKey, _ []byte) error {
 				storageKeys = append(storageKeys, bytes.Clone(storageKey))
 				return nil
 			})
@@ -226,9 +229,9 @@ func (d *Database) deleteStagedItems(namespace string, keys []StagedKey) error {
 			return err
 		}
 		// Unlike a transaction, this commit may use the disk's reserve.
-		if err := d.commitKeys(func(batch writeBatch) {
+		if err := d.commitKeys(func(batch kv.Batch) {
 			for _, storageKey := range storageKeys {
-				batch.delete(storageKey)
+				batch.Delete(storageKey)
 			}
 		}); err != nil {
 			return err

@@ -7,10 +7,12 @@ import (
 
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 func (d *Database) buildStagedPrefix(id, namespace string) []byte {
-	return appendField(d.space.appendScopedKey(nil, kindStaged, id, ""), namespace)
+	return layout.AppendField(d.space.AppendScopedKey(nil, layout.KindStaged, id, ""), namespace)
 }
 
 func (h *Handle) buildStagedKey(id string, revision revtree.RevisionID) []byte {
@@ -19,33 +21,33 @@ func (h *Handle) buildStagedKey(id string, revision revtree.RevisionID) []byte {
 
 // deleteStaged deletes the bodies and the content that any credential has staged for id.
 func (t *transaction) deleteStaged(id string) error {
-	return t.deleteStagedRange(t.database.space.appendScopedKey(nil, kindStaged, id, ""))
+	return t.deleteStagedRange(t.database.space.AppendScopedKey(nil, layout.KindStaged, id, ""))
 }
 
 func (t *transaction) deleteStagedRange(prefix []byte) error {
-	return t.reader.scan(newPrefixRange(prefix), func(storageKey, _ []byte) error {
+	return t.reader.scan(kv.NewPrefixRange(prefix), func(storageKey, _ []byte) error {
 		if namespace, key, _, isItem := decodeStagedItemKey(storageKey); isItem {
 			t.database.staged.removeItem(namespace, key)
 		}
-		t.batch.delete(storageKey)
+		t.batch.Delete(storageKey)
 		return nil
 	})
 }
 
 func encodeStaged(content []byte) []byte {
 	value := append(binary.AppendUvarint(make([]byte, 4, 16+len(content)), uint64(time.Now().Unix())), content...)
-	sealChecksum(value)
+	layout.SealChecksum(value)
 	return value
 }
 
 func decodeStaged(value []byte) (stagedAt time.Time, body []byte, err error) {
-	content, err := verifyChecksum(value)
+	content, err := layout.VerifyChecksum(value)
 	if err != nil {
 		return time.Time{}, nil, err
 	}
-	d := decoder{data: content}
-	stagedAt = time.Unix(int64(d.readUvarint()), 0)
-	return stagedAt, d.data, d.getError("staged body")
+	d := layout.Decoder{Data: content}
+	stagedAt = time.Unix(int64(d.ReadUvarint()), 0)
+	return stagedAt, d.Data, d.GetError("staged body")
 }
 
 // StageBodies durably keeps bodies for a later Merge of id by a Handle with the same Access.Name.
@@ -68,7 +70,7 @@ func (h *Handle) storeStagedBodies(id string, bodies []StagedBody) error {
 				return fmt.Errorf("%w: body of revision %s has %d bytes, the limit is %d",
 					ErrLimitExceeded, staged.Revision, len(staged.Body), document.MaxBodyBytes)
 			}
-			t.batch.set(h.buildStagedKey(id, staged.Revision), encodeStaged(staged.Body))
+			t.batch.Set(h.buildStagedKey(id, staged.Revision), encodeStaged(staged.Body))
 		}
 		return nil
 	}); err != nil {

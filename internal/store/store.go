@@ -19,6 +19,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/portmere/coppice/internal/integrity"
+	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // A Store is an open data directory. All methods are safe for concurrent use.
@@ -39,7 +42,7 @@ type Store struct {
 
 	// catalogSemaphore serializes changes to the set of databases and replacement of the engine.
 	catalogSemaphore chan struct{}
-	blobStores       map[keyspace]*blobStore
+	blobStores       map[layout.Keyspace]*blobStore
 	// blobCollection is a read-write lock: backups take one unit each, and blob collection takes all.
 	blobCollection *semaphore.Weighted
 	// collectionSemaphore makes collectors wait for each other, whereas they never wait for a backup.
@@ -58,7 +61,7 @@ type Store struct {
 	// hasRunOutOfSpace is set if the last engine that failed did so on a full disk.
 	hasRunOutOfSpace atomic.Bool
 
-	closing    *latch
+	closing    *notify.Latch
 	closed     chan struct{}
 	closeError error
 }
@@ -73,9 +76,8 @@ type generation struct {
 }
 
 type metrics struct {
-	transferReadCount                                          atomic.Uint64
-	fsyncCount, fsyncNanoseconds, commitCount, writeStallCount atomic.Uint64
-	corruptionCount, alarmCount, reopenCount, repairCount      atomic.Uint64
+	kv.Counters
+	transferReadCount, reopenCount, repairCount atomic.Uint64
 }
 
 func newStore(options Options) (*Store, error) {
@@ -89,8 +91,8 @@ func newStore(options Options) (*Store, error) {
 	}
 	return &Store{
 		options: options, tuning: options.getTuning(), random: rand.NewChaCha8(seed), ballast: newBallast(options.FS, options.Directory),
-		catalogSemaphore: make(chan struct{}, 1), collectionSemaphore: make(chan struct{}, 1), blobStores: make(map[keyspace]*blobStore),
-		blobCollection: semaphore.NewWeighted(math.MaxInt32), closing: newLatch(), closed: make(chan struct{}),
+		catalogSemaphore: make(chan struct{}, 1), collectionSemaphore: make(chan struct{}, 1), blobStores: make(map[layout.Keyspace]*blobStore),
+		blobCollection: semaphore.NewWeighted(math.MaxInt32), closing: notify.NewLatch(), closed: make(chan struct{}),
 		alarm: damageAlarm{semaphore: make(chan struct{}, 1)},
 	}, nil
 }
@@ -110,10 +112,10 @@ func Open(options Options) (*Store, error) {
 
 func (s *Store) open() (err error) {
 	if err := s.createDirectory(s.options.Directory); err != nil {
-		return classifyError(err)
+		return kv.ClassifyError(err)
 	}
-	if s.directoryLock, err = s.lockDirectory(); err != nil {
-		return classifyError(err)
+	if s.directoryLock, err = kv.LockDirectory(s.options.FS, s.options.Directory); err != nil {
+		return kv.ClassifyError(err)
 	}
 	var g *generation
 	if err = s.loadDamage(); err == nil {
@@ -134,7 +136,7 @@ func (s *Store) createDirectory(path string) error {
 	if _, err := fs.Stat(path); !isNotExist(err) || parent == path {
 		return err
 	}
-	if err := errors.Join(s.createDirectory(parent), fs.MkdirAll(path, directoryMode)); err != nil {
+	if err := errors.Join(s.createDirectory(parent), fs.MkdirAll(path, kv.DirectoryMode)); err != nil {
 		return err
 	}
 	return integrity.SyncDirectory(fs, parent)
@@ -142,7 +144,7 @@ func (s *Store) createDirectory(path string) error {
 
 // Close waits for running operations, makes all commits durable and releases the directory.
 func (s *Store) Close() error {
-	s.closing.set(ErrClosed)
+	s.closing.Set(ErrClosed)
 	<-s.closed
 	return s.closeError
 }
@@ -154,16 +156,16 @@ func (s *Store) UUID() string { return s.current.Load().uuid }
 func (s *Store) Statistics() Statistics {
 	g := s.current.Load()
 	statistics := Statistics{
-		FsyncCount: s.metrics.fsyncCount.Load(), FsyncTime: time.Duration(s.metrics.fsyncNanoseconds.Load()),
-		CommitCount: s.metrics.commitCount.Load(), WriteStallCount: s.metrics.writeStallCount.Load(),
-		CorruptionCount: s.metrics.corruptionCount.Load(), AlarmCount: s.metrics.alarmCount.Load(),
+		FsyncCount: s.metrics.FsyncCount.Load(), FsyncTime: time.Duration(s.metrics.FsyncNanoseconds.Load()),
+		CommitCount: s.metrics.CommitCount.Load(), WriteStallCount: s.metrics.WriteStallCount.Load(),
+		CorruptionCount: s.metrics.CorruptionCount.Load(), AlarmCount: s.metrics.AlarmCount.Load(),
 		ReopenCount: s.metrics.reopenCount.Load(), RepairCount: s.metrics.repairCount.Load(), Failure: g.err,
 	}
 	if e := g.engine; e != nil {
-		if statistics.Failure = e.acquire(); statistics.Failure == nil {
-			defer e.release()
-			statistics.Failure = errors.Join(e.failure.get(), e.checkWritable())
-			m := e.db.Metrics()
+		if statistics.Failure = e.Acquire(); statistics.Failure == nil {
+			defer e.Release()
+			statistics.Failure = errors.Join(e.Failure.Err(), e.checkWritable())
+			m := e.Metrics()
 			total := m.Total()
 			statistics.CompactionCount, statistics.CompactionDebtBytes = uint64(m.Compact.Count), m.Compact.EstimatedDebt
 			statistics.CompactedBytes, statistics.EngineBytes = total.TableBytesCompacted, m.DiskSpaceUsage()
@@ -175,14 +177,6 @@ func (s *Store) Statistics() Statistics {
 	statistics.DiskBytes = statistics.EngineBytes + statistics.AttachmentBytes + uint64(s.ballast.size.Load())
 	statistics.DiskFull = errors.Is(statistics.Failure, ErrDiskFull)
 	return statistics
-}
-
-func (s *Store) recordFsync(duration time.Duration) {
-	s.metrics.fsyncCount.Add(1)
-	s.metrics.fsyncNanoseconds.Add(uint64(duration))
-	if s.options.ObserveFsync != nil {
-		s.options.ObserveFsync(duration)
-	}
 }
 
 // drawID returns 64 random bits, never all zero.

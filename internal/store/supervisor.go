@@ -26,9 +26,9 @@ func (s *Store) superviseEngine() {
 		var failed <-chan struct{}
 		var retry <-chan time.Time
 		if g.engine != nil {
-			failed = g.engine.failure.done
+			failed = g.engine.Failure.Done()
 		}
-		if g.engine == nil || g.engine.readOnlyCause != nil {
+		if g.engine == nil || g.engine.ReadOnlyCause != nil {
 			retry = time.After(delay)
 			if g.engine != nil && s.needsRepair.Load() {
 				retry = time.After(repairRetryDelay)
@@ -36,13 +36,13 @@ func (s *Store) superviseEngine() {
 		}
 		var cause error
 		select {
-		case <-s.closing.done:
+		case <-s.closing.Done():
 			err := s.replaceEngine(ErrClosed, 0)
 			s.RecordDamage() // saves an alarm that was raised on a full disk
 			s.closeError = errors.Join(err, s.directoryLock.Close())
 			return
 		case <-failed:
-			cause = g.engine.failure.err
+			cause = g.engine.Failure.Err()
 			s.hasRunOutOfSpace.Store(errors.Is(cause, ErrDiskFull))
 			s.options.Logger.Error("storage failed; reopening", "error", cause.Error())
 		case <-retry:
@@ -75,11 +75,11 @@ func (s *Store) replaceEngine(cause error, pause time.Duration) error {
 	old := s.current.Load()
 	var closeError error
 	if old.engine != nil {
-		old.engine.closing.set(cause)
+		old.engine.Closing.Set(cause)
 		for _, d := range old.databases {
-			d.closed.set(cause)
+			d.closed.Set(cause)
 		}
-		closeError = old.engine.close(cause)
+		closeError = old.engine.Close(cause)
 	}
 	next := &generation{err: cause, uuid: old.uuid, databases: old.databases}
 	if !errors.Is(cause, ErrClosed) {
@@ -166,7 +166,7 @@ func (s *Store) syncLogs() error {
 // getGeneration returns the current generation. While the engine is being replaced, it waits.
 func (s *Store) getGeneration() (*generation, error) {
 	g := s.current.Load()
-	if g.engine != nil && g.engine.closing.get() != nil {
+	if g.engine != nil && g.engine.Closing.Err() != nil {
 		s.catalogSemaphore <- struct{}{}
 		g = s.current.Load()
 		<-s.catalogSemaphore
@@ -181,9 +181,9 @@ func (s *Store) RetryAfterReopen(operation func() error) error {
 	for attemptCount := 1; ; attemptCount++ {
 		g := s.current.Load()
 		err := operation()
-		if err == nil || g.engine == nil || g.engine.failure.get() == nil || attemptCount == maxAttemptCount {
+		if err == nil || g.engine == nil || g.engine.Failure.Err() == nil || attemptCount == maxAttemptCount {
 			return err
 		}
-		<-g.engine.closing.done // getGeneration now waits for the next engine
+		<-g.engine.Closing.Done() // getGeneration now waits for the next engine
 	}
 }

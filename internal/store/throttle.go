@@ -17,7 +17,7 @@ const (
 )
 
 func (s *Store) countOperations() uint64 {
-	return s.metrics.commitCount.Load() + s.metrics.transferReadCount.Load()
+	return s.metrics.CommitCount.Load() + s.metrics.transferReadCount.Load()
 }
 
 // runThrottled runs one step of a compaction, after the pause that the previous step earned.

@@ -14,6 +14,8 @@ import (
 
 	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // Each audience has its own codebooks, trained only on documents with exactly that audience.
@@ -44,7 +46,7 @@ type compressionState struct {
 }
 
 func newCompressionState(s *Store) *compressionState {
-	capacity := max(16, int(s.tuning.cacheBytes/2/loadedCodebookBytes))
+	capacity := max(16, int(s.tuning.CacheBytes/2/loadedCodebookBytes))
 	state := &compressionState{
 		codebooks: newLRU[codebookKey, *codebook.Codebook](capacity), audiences: newLRU[audienceKey, *audience](16 * capacity),
 		sampleCount: s.options.CodebookSampleCount, processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)),
@@ -57,23 +59,12 @@ func newCompressionState(s *Store) *compressionState {
 }
 
 type audienceKey struct {
-	space keyspace
+	space layout.Keyspace
 	hash  [sha256.Size]byte
 }
 
 func (k audienceKey) buildStorageKey() []byte {
-	return k.space.appendKey(nil, kindAudience, string(k.hash[:]))
-}
-
-// hashAudience is collision-resistant, unlike computePartition.
-func (l channelList) hashAudience() [sha256.Size]byte {
-	names := make([]byte, 0, 128)
-	for name, inAudience := range l.all() {
-		if inAudience {
-			names = appendField(names, name)
-		}
-	}
-	return sha256.Sum256(names)
+	return k.space.AppendKey(nil, layout.KindAudience, string(k.hash[:]))
 }
 
 type audience struct {
@@ -106,18 +97,18 @@ func (t *transaction) findAudience(c *change) (*audience, error) {
 	if state.trainingDebt.Load() > 0 {
 		state.trainingDebt.Add(-1)
 	}
-	key := audienceKey{t.database.space, c.next.channels.hashAudience()}
+	key := audienceKey{t.database.space, c.next.Channels.HashAudience()}
 	if cached, found := state.audiences.Get(key); found {
 		return cached, nil
 	}
-	value, err := t.database.engine.getValue(key.buildStorageKey())
+	value, err := t.database.engine.GetValue(key.buildStorageKey())
 	if err != nil {
 		return nil, err
 	}
 	// An absent or truncated value decodes to the choice of no codebook.
-	d, choice := decoder{data: value}, new(codebookChoice)
-	copy(choice.id[:], d.readBytes(uint64(len(choice.id))))
-	choice.maxPerMille, choice.trainingCount = d.readUvarint(), d.readUvarint()
+	d, choice := layout.Decoder{Data: value}, new(codebookChoice)
+	copy(choice.id[:], d.ReadBytes(uint64(len(choice.id))))
+	choice.maxPerMille, choice.trainingCount = d.ReadUvarint(), d.ReadUvarint()
 	loaded := &audience{key: key, training: semaphore.NewWeighted(1)}
 	loaded.choice.Store(choice)
 	if cached, found, _ := state.audiences.PeekOrAdd(key, loaded); found {
@@ -141,7 +132,7 @@ func (t *transaction) trainIfDue(a *audience, c *change) error {
 		return nil
 	}
 	if a.plainCount.Add(1); state.isTrainingDue(a, 0) && a.training.TryAcquire(1) {
-		if isStarted, err := t.startTraining(a, c.next.partition); !isStarted {
+		if isStarted, err := t.startTraining(a, c.next.Partition); !isStarted {
 			a.training.Release(1)
 			return err
 		}
@@ -168,7 +159,7 @@ func (t *transaction) startTraining(a *audience, partition uint32) (isStarted bo
 	}
 	state.trainingDebt.Add(writesPerTraining)
 	go func() {
-		defer d.engine.release()
+		defer d.engine.Release()
 		defer a.training.Release(1)
 		state.processors <- struct{}{}
 		defer func() { <-state.processors }()
@@ -214,9 +205,9 @@ func (d *Database) storeChoice(a *audience, next codebookChoice, book *codebook.
 	if err := d.engine.checkWritable(); err != nil {
 		return err
 	}
-	if err := d.commitKeys(func(batch writeBatch) {
-		if batch.set(a.key.buildStorageKey(), next.encode()); book != nil {
-			batch.set(codebookKey{d.space, next.id}.buildStorageKey(), book.Bytes())
+	if err := d.commitKeys(func(batch kv.Batch) {
+		if batch.Set(a.key.buildStorageKey(), next.encode()); book != nil {
+			batch.Set(codebookKey{d.space, next.id}.buildStorageKey(), book.Bytes())
 		}
 	}); err != nil {
 		return err
@@ -238,24 +229,24 @@ func (t *transaction) collectSamples(a *audience, partition uint32) (samples [][
 		}
 	}
 	for index := range slices.Backward(t.changes) {
-		if c := &t.changes[index]; c.isModified && !c.state.IsWide() && c.next.channels.hashAudience() == a.key.hash {
+		if c := &t.changes[index]; c.isModified && !c.state.IsWide() && c.next.Channels.HashAudience() == a.key.hash {
 			addSample(c.state)
 		}
 	}
-	prefix := d.space.appendRecordKey(nil, partition, 0)
-	bounds := newPrefixRange(prefix[:len(prefix)-8])
-	bounds.descending = true
+	prefix := d.space.AppendRecordKey(nil, partition, 0)
+	bounds := kv.NewPrefixRange(prefix[:len(prefix)-8])
+	bounds.Descending = true
 	// The transaction's snapshot may predate the writes that made the training due.
 	err = d.read(func(r *reader) error {
 		remainingCount := 4 * limit
 		return r.scan(bounds, func(_, value []byte) error {
 			if remainingCount -= 1 + len(value)/codebook.MaxBodyBytes; remainingCount < 0 || len(samples) == limit {
-				return errStopIteration
+				return kv.ErrStopIteration
 			}
 			// A damaged record is reported when its document is read.
-			stored, err := decodeRecord(value)
-			if err == nil && stored.flags&(flagStub|flagWide) == 0 && t.byID[string(stored.id)] == nil && stored.channels.hashAudience() == a.key.hash {
-				if state, err := r.decodeNarrowState(bytes.Clone(stored.payload), nil); err == nil {
+			stored, err := layout.DecodeRecord(value)
+			if err == nil && stored.Flags&(layout.FlagStub|layout.FlagWide) == 0 && t.byID[string(stored.ID)] == nil && stored.Channels.HashAudience() == a.key.hash {
+				if state, err := r.decodeNarrowState(bytes.Clone(stored.Payload), nil); err == nil {
 					addSample(state)
 				}
 			}

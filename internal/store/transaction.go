@@ -9,9 +9,11 @@ import (
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// maxBatchDocuments bounds how long one commit holds its locks and applyMutex.
+// maxBatchDocuments bounds how long one commit holds its locks and the commit lock.
 const maxBatchDocuments = 256
 
 // A transaction changes a set of locked documents in one atomic commit.
@@ -19,7 +21,7 @@ type transaction struct {
 	database *Database
 	reader   *reader
 	// batch receives additional keys that commit with the documents.
-	batch   writeBatch
+	batch   kv.Batch
 	changes []change
 	byID    map[string]*change
 	// unpins release the blobs that new leaves refer to.
@@ -34,7 +36,7 @@ type transaction struct {
 // A change is the working copy of one document.
 type change struct {
 	id             string
-	previous, next header
+	previous, next layout.Header
 	// loadError is set if the stored record is corrupt. state is then empty.
 	loadError error
 	// state is nil until transaction.load. It is empty for an absent document and for a stub.
@@ -46,7 +48,7 @@ type change struct {
 	// witness is the summary of a stub, and stubChannels extends its history.
 	witness      revtree.Summary
 	stubChannels []string
-	// isHidden and isWitnessReplicated are flagHidden and flagReplicated. hasOwnEdit is set by a
+	// IsHidden and isWitnessReplicated are layout.FlagHidden and layout.FlagReplicated. hasOwnEdit is set by a
 	// change that did not come from an upstream.
 	isHidden, isWitnessReplicated, hasOwnEdit bool
 
@@ -65,16 +67,16 @@ type change struct {
 	mergedBy *Handle
 }
 
-// getHistory returns the stored channel history together with that of the working copy.
+// GetHistory returns the stored channel history together with that of the working copy.
 func (c *change) getHistory() []string {
-	return unionChannels(unionChannels(c.state.ChannelHistory(), c.previous.channels.getHistory()), c.stubChannels)
+	return layout.UnionChannels(layout.UnionChannels(c.state.ChannelHistory(), c.previous.Channels.GetHistory()), c.stubChannels)
 }
 
 // A durabilityPoint is what a caller must wait for before it reveals the result of a transaction.
 type durabilityPoint struct{ ticket, seenSequence uint64 }
 
 func (d *Database) waitForPoint(point durabilityPoint) error {
-	if err := d.engine.pipeline.waitForTicket(point.ticket); err != nil {
+	if err := d.engine.WaitForTicket(point.ticket); err != nil {
 		return err
 	}
 	if point.seenSequence > d.DurableSequence() {
@@ -89,7 +91,7 @@ func (d *Database) update(ids []string, point *durabilityPoint, mutate func(*tra
 	keys := d.locks.lock(ids)
 	defer d.locks.unlock(keys)
 	return d.read(func(r *reader) (err error) {
-		t := &transaction{database: d, reader: r, batch: newWriteBatch(d.engine)}
+		t := &transaction{database: d, reader: r, batch: d.engine.NewBatch()}
 		defer func() { t.finish(err == nil) }()
 		if err := t.readHeaders(ids, point); err != nil {
 			return err
@@ -124,7 +126,7 @@ func (d *Database) updateInBatches(
 			return err
 		}
 	}
-	return d.closed.get()
+	return d.closed.Err()
 }
 
 // readHeaders creates one change per distinct id, and reads the pointers in key order.
@@ -141,7 +143,7 @@ func (t *transaction) readHeaders(ids []string, point *durabilityPoint) error {
 		if c.previous, err = t.reader.readCachedHeader(c.id); err != nil {
 			return fmt.Errorf("read document %q: %w", c.id, err)
 		}
-		point.seenSequence = max(point.seenSequence, c.previous.sequence)
+		point.seenSequence = max(point.seenSequence, c.previous.Sequence)
 	}
 	return nil
 }
@@ -162,11 +164,11 @@ func (t *transaction) load(c *change) error {
 	}
 	var err error
 	switch {
-	case c.previous.isHeld():
+	case c.previous.IsHeld():
 		t.reader.deferredBodies = &c.storedBodies
 		c.state, err = t.reader.loadState(c.id, &c.previous)
 		t.reader.deferredBodies = nil
-	case c.previous.isStub():
+	case c.previous.IsStub():
 		c.witness, err = t.reader.loadWitness(c.id, &c.previous)
 	}
 	if errors.Is(err, ErrCorruption) {
@@ -179,17 +181,17 @@ func (t *transaction) load(c *change) error {
 	} else if err == nil {
 		c.blobs.previous = c.state.CountBlobs()
 	}
-	c.isHidden, c.isWitnessReplicated = c.previous.isHidden() && c.loadError == nil, c.previous.flags&flagReplicated != 0
+	c.isHidden, c.isWitnessReplicated = c.previous.IsHidden() && c.loadError == nil, c.previous.Flags&layout.FlagReplicated != 0
 	return err
 }
 
 // loadWitness returns the summary of the stub h.
-func (r *reader) loadWitness(id string, h *header) (revtree.Summary, error) {
+func (r *reader) loadWitness(id string, h *layout.Header) (revtree.Summary, error) {
 	stored, err := r.readRecord(id, h)
 	if err != nil {
 		return nil, err
 	}
-	witness, _, err := revtree.DecodeSummary(stored.payload)
+	witness, _, err := revtree.DecodeSummary(stored.Payload)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
 	}
@@ -213,9 +215,9 @@ func (t *transaction) noteResult(c *change, result revtree.Result) {
 	c.isRewritten = c.isRewritten || result.PathsExtended
 	if result.Changed {
 		c.isModified, c.origin, c.receivedBodies = true, 0, compressedBodies{}
-		if c.previous.isStub() || c.isReplaced || c.isHidden {
+		if c.previous.IsStub() || c.isReplaced || c.isHidden {
 			c.markForRecheck(c.witness)
-			c.isHidden, c.recheck.isRevived = false, c.recheck.isRevived || c.previous.isStub()
+			c.isHidden, c.recheck.isRevived = false, c.recheck.isRevived || c.previous.IsStub()
 		}
 	}
 }
@@ -234,25 +236,25 @@ func (t *transaction) finish(isStored bool) {
 	}
 	releaseAll(t.unpins)
 	t.database.blobIndex.discardPartials(t.obsoletePartials)
-	t.batch.close()
+	t.batch.Close()
 }
 
 // recordBuffers holds the scratch space in which a transaction encodes its records.
 var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // buildNextHeader sets c.next, except for its sequence.
-func (c *change) buildNextHeader(subscription channelSet) {
+func (c *change) buildNextHeader(subscription layout.ChannelSet) {
 	if winner := c.state.Winner(); winner == nil {
-		c.next = header{flags: flagStub, channels: encodeChannelList(c.getHistory(), nil)}
+		c.next = layout.Header{Flags: layout.FlagStub, Channels: layout.EncodeChannelList(c.getHistory(), nil)}
 	} else {
 		c.next = buildHeader(c.state, c.getHistory())
 	}
-	c.next.addLocalFlags(c.computeReassignedFlag() | c.computeRemovalFlags(subscription))
+	c.next.AddLocalFlags(c.computeReassignedFlag() | c.computeRemovalFlags(subscription))
 }
 
 // encode appends the record of c to buffer.
 func (t *transaction) encode(buffer []byte, c *change) ([]byte, error) {
-	if c.next.isStub() {
+	if c.next.IsStub() {
 		if err := t.deleteOwnedData(c); err != nil {
 			return nil, err
 		}
@@ -263,41 +265,41 @@ func (t *transaction) encode(buffer []byte, c *change) ([]byte, error) {
 		t.writeReferences(c)
 	}
 	start := len(buffer)
-	buffer = beginRecord(buffer, c.id, &c.next)
+	buffer = layout.BeginRecord(buffer, c.id, &c.next)
 	payloadStart := len(buffer)
 	var err error
-	if c.next.isStub() {
+	if c.next.IsStub() {
 		buffer = revtree.AppendSummary(buffer, c.witness)
 	} else if buffer, err = t.appendPayload(buffer, c); err != nil {
 		return nil, err
 	}
 	c.record, c.payload = buffer[start:], buffer[payloadStart:]
-	sealChecksum(c.record)
+	layout.SealChecksum(c.record)
 	return buffer, nil
 }
 
 // buildHeader returns the header of a non-empty state, without a sequence.
-func buildHeader(state *revtree.State, history []string) header {
+func buildHeader(state *revtree.State, history []string) layout.Header {
 	winner := state.Winner()
-	h := header{
-		digest: state.Digest(), leafCount: uint64(state.LeafCount()),
-		winner:   revtree.AppendRevisionID(make([]byte, 0, 24), winner.ID),
-		channels: encodeChannelList(history, state.Audience()),
+	h := layout.Header{
+		Digest: state.Digest(), LeafCount: uint64(state.LeafCount()),
+		Winner:   revtree.AppendRevisionID(make([]byte, 0, 24), winner.ID),
+		Channels: layout.EncodeChannelList(history, state.Audience()),
 	}
-	h.partition = h.channels.computePartition()
+	h.Partition = h.Channels.ComputePartition()
 	if winner.Deleted {
-		h.flags |= flagDeleted
+		h.Flags |= layout.FlagDeleted
 	}
 	if state.LiveLeafCount() > 1 {
-		h.flags |= flagConflicted
+		h.Flags |= layout.FlagConflicted
 	}
 	if state.HasAmbiguousWinner() {
-		h.flags |= flagAmbiguousWinner
+		h.Flags |= layout.FlagAmbiguousWinner
 	}
 	if state.IsWide() {
-		h.flags |= flagWide | flagAttachments
-	} else if len(winner.Attachments) > 0 || h.leafCount > 1 && slices.ContainsFunc(state.Leaves(), hasAttachments) {
-		h.flags |= flagAttachments
+		h.Flags |= layout.FlagWide | layout.FlagAttachments
+	} else if len(winner.Attachments) > 0 || h.LeafCount > 1 && slices.ContainsFunc(state.Leaves(), hasAttachments) {
+		h.Flags |= layout.FlagAttachments
 	}
 	return h
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // MaxTransferBodyBytes is the most body data in a transfer with several bodies. A transfer
@@ -19,8 +20,8 @@ func (h *Handle) CompareOffers(offers []Offer) ([]Holding, error) {
 	d := h.database
 	holdings := make([]Holding, len(offers))
 	var wideIndexes []int
-	err := d.readHeaders(len(offers), func(index int) string { return offers[index].ID }, func(r *reader, index int, pointer *header) error {
-		if pointer.flags&flagWide != 0 && !d.matchesOffer(offers[index], pointer) {
+	err := d.readHeaders(len(offers), func(index int) string { return offers[index].ID }, func(r *reader, index int, pointer *layout.Header) error {
+		if pointer.Flags&layout.FlagWide != 0 && !d.matchesOffer(offers[index], pointer) {
 			wideIndexes = append(wideIndexes, index)
 			return nil
 		}
@@ -28,7 +29,7 @@ func (h *Handle) CompareOffers(offers []Offer) ([]Holding, error) {
 	})
 	for _, index := range wideIndexes {
 		if err == nil {
-			err = d.readLocked(offers[index].ID, func(r *reader, pointer *header) error {
+			err = d.readLocked(offers[index].ID, func(r *reader, pointer *layout.Header) error {
 				return h.compareOffer(r, offers[index], pointer, &holdings[index])
 			})
 		}
@@ -41,15 +42,15 @@ func (h *Handle) CompareOffers(offers []Offer) ([]Holding, error) {
 
 // matchesOffer reports whether the pointer alone proves that offer brings nothing.
 // The record of a document that is marked for recheck may be corrupt, and a hidden one may have returned.
-func (d *Database) matchesOffer(offer Offer, pointer *header) bool {
-	return offer.Digest == pointer.digest && !pointer.isHidden() && !d.rechecks.contains(offer.ID)
+func (d *Database) matchesOffer(offer Offer, pointer *layout.Header) bool {
+	return offer.Digest == pointer.Digest && !pointer.IsHidden() && !d.rechecks.contains(offer.ID)
 }
 
-func (h *Handle) compareOffer(r *reader, offer Offer, pointer *header, holding *Holding) error {
-	if !pointer.exists() || !h.read.meetsHistory(pointer.channels) && !h.write.meetsHistory(pointer.channels) {
+func (h *Handle) compareOffer(r *reader, offer Offer, pointer *layout.Header, holding *Holding) error {
+	if !pointer.Exists() || !h.read.MeetsHistory(pointer.Channels) && !h.write.MeetsHistory(pointer.Channels) {
 		return nil
 	}
-	if pointer.isStub() {
+	if pointer.IsStub() {
 		holding.Dropped = true
 		return nil
 	}
@@ -57,7 +58,7 @@ func (h *Handle) compareOffer(r *reader, offer Offer, pointer *header, holding *
 		*holding = Holding{Equal: true, Held: true}
 		return nil
 	}
-	if !h.read.meetsHistory(pointer.channels) {
+	if !h.read.MeetsHistory(pointer.Channels) {
 		return nil // a basis would reveal the revisions
 	}
 	basis, err := r.loadBasis(offer.ID, pointer)
@@ -66,7 +67,7 @@ func (h *Handle) compareOffer(r *reader, offer Offer, pointer *header, holding *
 		_ = h.database.reportCorruptDocument(offer.ID, err) // logged; the peer's copy repairs it
 	case err != nil:
 		return err
-	case offer.Digest == pointer.digest && !pointer.isHidden():
+	case offer.Digest == pointer.Digest && !pointer.IsHidden():
 		*holding = Holding{Equal: true, Held: true}
 	default:
 		*holding = Holding{Held: true, Basis: basis}
@@ -74,8 +75,8 @@ func (h *Handle) compareOffer(r *reader, offer Offer, pointer *header, holding *
 	return nil
 }
 
-func (r *reader) loadBasis(id string, pointer *header) ([]byte, error) {
-	if pointer.flags&flagWide != 0 {
+func (r *reader) loadBasis(id string, pointer *layout.Header) ([]byte, error) {
+	if pointer.Flags&layout.FlagWide != 0 {
 		state, err := r.loadState(id, pointer)
 		if err != nil {
 			return nil, err
@@ -91,7 +92,7 @@ func (r *reader) loadBasis(id string, pointer *header) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.buildNarrowBasis(stored.payload)
+	return r.buildNarrowBasis(stored.Payload)
 }
 
 func (r *reader) buildNarrowBasis(payload []byte) ([]byte, error) {
@@ -113,7 +114,7 @@ func (h *Handle) ReadTransfers(requests []TransferRequest, scope []string, visit
 	d := h.database
 	d.engine.store.metrics.transferReadCount.Add(1)
 	source := transferSource{
-		handle: h, scope: newChannelSet(scope, scope == nil).intersect(h.read), subscription: *d.subscription.Load(),
+		handle: h, scope: layout.NewChannelSet(scope, scope == nil).Intersect(h.read), subscription: *d.subscription.Load(),
 	}
 	err := d.read(func(r *reader) error {
 		for index := range requests {
@@ -130,13 +131,13 @@ func (h *Handle) ReadTransfers(requests []TransferRequest, scope []string, visit
 	if err != nil {
 		return err
 	}
-	return d.closed.get()
+	return d.closed.Err()
 }
 
 type transferSource struct {
 	handle *Handle
 	// scope is already limited to the read grants.
-	scope, subscription channelSet
+	scope, subscription layout.ChannelSet
 	buffer              []byte
 }
 
@@ -145,9 +146,9 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 	mayHoldDiscardedEdit := len(request.Basis) > 0 && len(d.rechecks.find(request.ID).discarded) > 0
 	if request.Sequence != 0 && request.Sequence <= d.DurableSequence() && !mayHoldDiscardedEdit {
 		stored, found := r.findAdjacentRecord(request.ID, uint32(request.Partition), request.Sequence)
-		if found && stored.flags&(flagStub|flagWide|flagHidden) == 0 && s.scope.meetsAudience(stored.channels) {
-			transfer = Transfer{Sequence: request.Sequence, Retained: s.subscription.meetsAudience(stored.channels)}
-			s.handle.describeHistory(&transfer, stored.flags, stored.channels)
+		if found && stored.Flags&(layout.FlagStub|layout.FlagWide|layout.FlagHidden) == 0 && s.scope.MeetsAudience(stored.Channels) {
+			transfer = Transfer{Sequence: request.Sequence, Retained: s.subscription.MeetsAudience(stored.Channels)}
+			s.handle.describeHistory(&transfer, stored.Flags, stored.Channels)
 			if s.encodeRecord(r, &stored, request, &transfer) == nil {
 				return transfer, nil
 			}
@@ -156,18 +157,18 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 
 	pointer, err := r.readHeader(request.ID)
 	if err == nil {
-		err = d.waitForSequence(pointer.sequence)
+		err = d.waitForSequence(pointer.Sequence)
 	}
-	if err == nil && pointer.flags&flagWide == 0 {
+	if err == nil && pointer.Flags&layout.FlagWide == 0 {
 		transfer, err = s.buildTransfer(r, request, &pointer)
 	} else if err == nil {
-		err = d.readLocked(request.ID, func(r *reader, pointer *header) (err error) {
+		err = d.readLocked(request.ID, func(r *reader, pointer *layout.Header) (err error) {
 			transfer, err = s.buildTransfer(r, request, pointer)
 			return err
 		})
 	}
 	if errors.Is(err, ErrCorruption) {
-		if err = d.reportCorruptDocument(request.ID, err); s.handle.read.meetsHistory(pointer.channels) {
+		if err = d.reportCorruptDocument(request.ID, err); s.handle.read.MeetsHistory(pointer.Channels) {
 			return Transfer{Err: err}, nil
 		}
 		return Transfer{}, nil
@@ -176,14 +177,14 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 }
 
 // encodeRecord sets the Data and Codebook of transfer, or its Err for a malformed basis.
-func (s *transferSource) encodeRecord(r *reader, stored *record, request *TransferRequest, transfer *Transfer) error {
+func (s *transferSource) encodeRecord(r *reader, stored *layout.Record, request *TransferRequest, transfer *Transfer) error {
 	basis := request.Basis
-	encodedState, book, err := r.splitPayload(stored.payload)
+	encodedState, book, err := r.splitPayload(stored.Payload)
 	if err != nil {
 		return err
 	}
 	if book != nil && revtree.IsSketch(basis) {
-		state, err := r.decodeNarrowState(stored.payload, nil)
+		state, err := r.decodeNarrowState(stored.Payload, nil)
 		if err != nil {
 			return err
 		}
@@ -197,23 +198,23 @@ func (s *transferSource) encodeRecord(r *reader, stored *record, request *Transf
 }
 
 // buildTransfer returns a malformed basis in Transfer.Err, and a failed read as its error.
-func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, pointer *header) (Transfer, error) {
-	if !pointer.exists() {
+func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, pointer *layout.Header) (Transfer, error) {
+	if !pointer.Exists() {
 		return Transfer{}, nil
 	}
-	transfer := Transfer{Sequence: pointer.sequence, Retained: pointer.isVisible() && s.subscription.meetsAudience(pointer.channels)}
+	transfer := Transfer{Sequence: pointer.Sequence, Retained: pointer.IsVisible() && s.subscription.MeetsAudience(pointer.Channels)}
 	var err error
 	if transfer.Discarded, err = s.findDiscardedSummary(r, request, pointer); err != nil {
 		return Transfer{}, err
 	}
-	if s.handle.isRemoved(pointer) || !s.scope.meetsAudience(pointer.channels) {
+	if s.handle.isRemoved(pointer) || !s.scope.MeetsAudience(pointer.Channels) {
 		if transfer.Removal, err = s.buildRemoval(r, request, pointer); transfer.Removal == nil {
 			return Transfer{}, err
 		}
 		return transfer, nil
 	}
-	s.handle.describeHistory(&transfer, pointer.flags, pointer.channels)
-	if pointer.flags&flagWide == 0 {
+	s.handle.describeHistory(&transfer, pointer.Flags, pointer.Channels)
+	if pointer.Flags&layout.FlagWide == 0 {
 		stored, err := r.readRecord(request.ID, pointer)
 		if err == nil {
 			err = s.encodeRecord(r, &stored, request, &transfer)
@@ -238,8 +239,8 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 }
 
 // buildRemoval returns nil if the requester may not learn that the document exists.
-func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, pointer *header) (*Removal, error) {
-	isKnown := s.handle.read.meetsHistory(pointer.channels)
+func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, pointer *layout.Header) (*Removal, error) {
+	isKnown := s.handle.read.MeetsHistory(pointer.Channels)
 	// A malformed basis has no summary, and so proves nothing.
 	claimed, _ := revtree.DecodeBasisSummary(request.Basis)
 	if !isKnown && len(claimed) == 0 {
@@ -254,7 +255,7 @@ func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, point
 	if !isKnown {
 		// Echoing the requester's own summary reveals nothing, and lets a device that lost a grant drop its copy.
 		if !summary.Proves(request.ID, claimed) {
-			if pointer.isStub() || !summary.Dominates(claimed) {
+			if pointer.IsStub() || !summary.Dominates(claimed) {
 				return nil, nil
 			}
 			// An inflated counter proves no edit, but the revision tree can.
@@ -264,8 +265,8 @@ func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, point
 		}
 		removal.Summary = claimed
 	}
-	for channel := range pointer.channels.all() {
-		if s.scope.contains(channel) {
+	for channel := range pointer.Channels.All() {
+		if s.scope.Contains(channel) {
 			removal.Channels = append(removal.Channels, string(channel))
 		}
 	}
@@ -273,8 +274,8 @@ func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, point
 }
 
 // loadSummary returns a copy of the summary of a state, or the witness of a stub.
-func (r *reader) loadSummary(id string, pointer *header) (revtree.Summary, error) {
-	if pointer.isStub() {
+func (r *reader) loadSummary(id string, pointer *layout.Header) (revtree.Summary, error) {
+	if pointer.IsStub() {
 		return r.loadWitness(id, pointer)
 	}
 	state, err := r.loadState(id, pointer)

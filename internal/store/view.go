@@ -7,6 +7,8 @@ import (
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // viewBatchCount bounds the documents that ViewMany reads from one snapshot.
@@ -48,13 +50,13 @@ func (d *Document) loadBody(leaf *revtree.Leaf) ([]byte, error) {
 }
 
 // readLocked runs use on the current, durable header of id, under the document's lock.
-func (d *Database) readLocked(id string, use func(*reader, *header) error) error {
+func (d *Database) readLocked(id string, use func(*reader, *layout.Header) error) error {
 	keys := d.locks.lock([]string{id})
 	defer d.locks.unlock(keys)
 	return d.read(func(r *reader) error {
 		h, err := r.readHeader(id)
 		if err == nil {
-			err = d.waitForSequence(h.sequence)
+			err = d.waitForSequence(h.Sequence)
 		}
 		if err != nil {
 			return err
@@ -91,7 +93,7 @@ func (h *Handle) viewMany(ids []string, deferredBodies *compressedBodies, visit 
 		}
 		start += len(documents)
 	}
-	return h.database.closed.get()
+	return h.database.closed.Err()
 }
 
 func (h *Handle) visitDocuments(start int, documents []Document, releases []func(), visit func(index int, d *Document) error) (err error) {
@@ -128,16 +130,16 @@ func (h *Handle) readDocuments(ids []string, deferredBodies *compressedBodies) (
 			if err != nil {
 				return err
 			}
-			seenSequence = max(seenSequence, pointer.sequence)
+			seenSequence = max(seenSequence, pointer.Sequence)
 			document := Document{ID: id, database: d}
 			if h.canRead(&pointer) {
-				document.Sequence = pointer.sequence
-				if pointer.flags&flagWide == 0 {
+				document.Sequence = pointer.Sequence
+				if pointer.Flags&layout.FlagWide == 0 {
 					if document.State, err = r.loadState(id, &pointer); err != nil {
 						return d.noteReadError(id, err)
 					}
 					// Only single reads fill the cache. Bulk reads would only evict.
-					if len(ids) == 1 && pointer.payload == nil && deferredBodies == nil {
+					if len(ids) == 1 && pointer.Payload == nil && deferredBodies == nil {
 						r.cacheState(id, &pointer, document.State)
 					}
 				}
@@ -153,7 +155,7 @@ func (h *Handle) readDocuments(ids []string, deferredBodies *compressedBodies) (
 }
 
 func (h *Handle) viewWide(id string, visit func(*Document) error) error {
-	return h.database.readLocked(id, func(r *reader, pointer *header) error {
+	return h.database.readLocked(id, func(r *reader, pointer *layout.Header) error {
 		if !h.canRead(pointer) {
 			return visit(nil)
 		}
@@ -161,7 +163,7 @@ func (h *Handle) viewWide(id string, visit func(*Document) error) error {
 		if err != nil {
 			return h.database.noteReadError(id, err)
 		}
-		return visit(&Document{ID: id, Sequence: pointer.sequence, State: state, database: h.database, reader: r})
+		return visit(&Document{ID: id, Sequence: pointer.Sequence, State: state, database: h.database, reader: r})
 	})
 }
 
@@ -173,7 +175,7 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 	var pendingIDs []string
 	var encoded []byte
 	err := h.database.readHeaders(len(requests), func(index int) string { return requests[index].ID },
-		func(_ *reader, index int, pointer *header) error {
+		func(_ *reader, index int, pointer *layout.Header) error {
 			request := &requests[index]
 			if !h.canRead(pointer) {
 				diffs[index].Missing = slices.Clone(request.Revisions)
@@ -184,7 +186,7 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 				return nil
 			}
 			if len(request.Revisions) == 1 {
-				if encoded = revtree.AppendRevisionID(encoded[:0], request.Revisions[0]); slices.Equal(encoded, pointer.winner) {
+				if encoded = revtree.AppendRevisionID(encoded[:0], request.Revisions[0]); slices.Equal(encoded, pointer.Winner) {
 					return nil
 				}
 			}
@@ -268,7 +270,7 @@ func (h *Handle) OpenAttachment(id string, sha [32]byte) (*blob.Reader, error) {
 	}
 	content, err := h.database.blobs.Open(sha)
 	if !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, blob.ErrCorruption) {
-		return content, classifyError(err)
+		return content, kv.ClassifyError(err)
 	}
 	// After a concurrent edit, the collector may have removed the blob legitimately.
 	if err := h.View(id, checkReference); err != nil {

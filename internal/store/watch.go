@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // A Watcher reports durable changes in a set of channels.
@@ -60,7 +61,7 @@ func (w *Watcher) Close() {
 }
 
 // notify signals the watchers of the channel histories in changes.
-func (r *watcherRegistry) notify(changes []channelList) {
+func (r *watcherRegistry) notify(changes []layout.ChannelList) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.byChannel) == 0 {
@@ -71,7 +72,7 @@ func (r *watcherRegistry) notify(changes []channelList) {
 	}
 	notified := make(map[string]struct{})
 	for _, list := range changes {
-		for name := range list.all() {
+		for name := range list.All() {
 			watchers := r.byChannel[string(name)]
 			if _, isRepeated := notified[string(name)]; isRepeated || watchers == nil {
 				continue

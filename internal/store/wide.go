@@ -5,22 +5,18 @@ import (
 	"fmt"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // A wide document (revtree.State.IsWide) keeps only its head in its record. Every leaf, body and
 // summary entry has a key of its own, so a change writes what it changed, in the record's batch.
 // See journal/wide-documents.md.
 const (
-	kindWide = 'W' // id, part, suffix -> checksummed value
-
 	partBody    = 'b' // revision -> body
 	partLeaf    = 'l' // revision -> leaf with its path
 	partSummary = 's' // writer -> counter
 )
-
-func (k keyspace) appendWidePrefix(dst []byte, id string) []byte {
-	return k.appendScopedKey(dst, kindWide, id, "")
-}
 
 // appendPartRevision sorts by descending revision, the order in which a transfer reads bodies.
 func appendPartRevision(dst []byte, part byte, revision revtree.RevisionID) []byte {
@@ -35,27 +31,21 @@ func appendPartRevision(dst []byte, part byte, revision revtree.RevisionID) []by
 
 // partWriter implements revtree.PartWriter on a batch.
 type partWriter struct {
-	batch writeBatch
+	batch kv.Batch
 	// prefix has spare capacity, in which each key is built.
 	prefix, value []byte
 }
 
 func newPartWriter(t *transaction, id string) *partWriter {
-	return &partWriter{batch: t.batch, prefix: t.database.space.appendWidePrefix(make([]byte, 0, len(id)+64), id)}
+	return &partWriter{batch: t.batch, prefix: t.database.space.AppendWidePrefix(make([]byte, 0, len(id)+64), id)}
 }
 
-// Reserve grows the batch once. Doubling would copy a whole document, and fault its pages in, twice.
-func (w *partWriter) Reserve(byteCount int) {
-	const minReservedBytes = 256 << 10
-	if data := w.batch.Repr(); byteCount >= max(minReservedBytes, cap(data)) {
-		_ = w.batch.SetRepr(append(make([]byte, 0, len(data)+byteCount), data...)) // a batch's own encoding is valid
-	}
-}
+func (w *partWriter) Reserve(byteCount int) { w.batch.Reserve(byteCount) }
 
 func (w *partWriter) setPart(key, content []byte) {
 	w.value = append(append(w.value[:0], 0, 0, 0, 0), content...)
-	sealChecksum(w.value)
-	w.batch.set(key, w.value)
+	layout.SealChecksum(w.value)
+	w.batch.Set(key, w.value)
 }
 
 func (w *partWriter) SetLeaf(revision revtree.RevisionID, encoded []byte) {
@@ -67,20 +57,20 @@ func (w *partWriter) SetBody(revision revtree.RevisionID, body []byte) {
 }
 
 func (w *partWriter) DeleteLeaf(revision revtree.RevisionID) {
-	w.batch.delete(appendPartRevision(w.prefix, partLeaf, revision))
-	w.batch.delete(appendPartRevision(w.prefix, partBody, revision))
+	w.batch.Delete(appendPartRevision(w.prefix, partLeaf, revision))
+	w.batch.Delete(appendPartRevision(w.prefix, partBody, revision))
 }
 
 // SetSummaryEntry needs no checksum: the digest covers the writer and the counter.
 func (w *partWriter) SetSummaryEntry(entry revtree.Dot) {
 	w.value = binary.AppendUvarint(w.value[:0], entry.Counter)
-	w.batch.set(binary.BigEndian.AppendUint64(append(w.prefix, partSummary), uint64(entry.Writer)), w.value)
+	w.batch.Set(binary.BigEndian.AppendUint64(append(w.prefix, partSummary), uint64(entry.Writer)), w.value)
 }
 
 // assembleState reads every part of id except the bodies.
 func (r *reader) assembleState(id string, head []byte) (*revtree.State, error) {
-	prefix := r.database.space.appendWidePrefix(nil, id)
-	bounds := keyRange{upper: computePrefixEnd(prefix), lower: append(r.database.space.appendWidePrefix(nil, id), partLeaf)}
+	prefix := r.database.space.AppendWidePrefix(nil, id)
+	bounds := kv.Range{Upper: kv.ComputePrefixEnd(prefix), Lower: append(r.database.space.AppendWidePrefix(nil, id), partLeaf)}
 	var assembler revtree.Assembler
 	err := r.scan(bounds, func(key, value []byte) error {
 		if suffix := key[len(prefix):]; len(suffix) == 9 && suffix[0] == partSummary {
@@ -88,7 +78,7 @@ func (r *reader) assembleState(id string, head []byte) (*revtree.State, error) {
 			assembler.AddSummaryEntry(revtree.Dot{Writer: revtree.WriterID(binary.BigEndian.Uint64(suffix[1:])), Counter: counter})
 			return nil
 		}
-		content, err := verifyChecksum(value)
+		content, err := layout.VerifyChecksum(value)
 		if err != nil {
 			return err
 		}
@@ -112,21 +102,21 @@ func (r *reader) readWideBody(id string, revision revtree.RevisionID) ([]byte, e
 	if err := r.openRecords(); err != nil {
 		return nil, err
 	}
-	r.key = appendPartRevision(r.database.space.appendWidePrefix(r.key[:0], id), partBody, revision)
-	value, err := seekValue(r.records, r.key)
+	r.key = appendPartRevision(r.database.space.AppendWidePrefix(r.key[:0], id), partBody, revision)
+	value, err := r.records.SeekValue(r.key)
 	if err != nil {
 		return nil, err
 	}
 	if value == nil {
 		return nil, fmt.Errorf("%w: body of revision %s is missing", ErrCorruption, revision)
 	}
-	return verifyChecksum(value)
+	return layout.VerifyChecksum(value)
 }
 
 // loadCachedState requires the document's lock.
-func (r *reader) loadCachedState(id string, h *header) (*revtree.State, error) {
+func (r *reader) loadCachedState(id string, h *layout.Header) (*revtree.State, error) {
 	d := r.database
-	if state := d.findWideState(id); state != nil && state.Digest() == h.digest {
+	if state := d.findWideState(id); state != nil && state.Digest() == h.Digest {
 		return state, nil
 	}
 	state, err := r.loadPrivateState(id, h)

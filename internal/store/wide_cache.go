@@ -55,7 +55,7 @@ func (d *Database) findWideState(id string) *revtree.State {
 // cacheWideState requires the document's lock, and that state equals the stored state.
 func (d *Database) cacheWideState(id string, state *revtree.State) {
 	entry := wideCacheEntry{state, int64(state.EstimateMemoryBytes())}
-	budget := max(d.engine.store.tuning.cacheBytes/2, minWideCacheBytes)
+	budget := max(d.engine.store.tuning.CacheBytes/2, minWideCacheBytes)
 	cache, key := d.lockWideCache(id)
 	defer cache.mutex.Unlock()
 	previous, _ := cache.entries.Peek(key)

@@ -14,6 +14,8 @@ import (
 
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // newPathEdit returns a replicated edit with generations tip down to root, all with the hash label.
@@ -43,7 +45,7 @@ func (f *fixture) addBranches(id string, count int) {
 // measureKeys returns the number of keys of one kind, and the size of their keys and values.
 func (f *fixture) measureKeys(kind byte) (keyCount, byteCount int) {
 	f.t.Helper()
-	require.NoError(f.t, f.db.scanPaged(newPrefixRange(f.db.space.appendPrefix(nil, kind)), func(key, value []byte) error {
+	require.NoError(f.t, f.db.scanPaged(kv.NewPrefixRange(f.db.space.AppendPrefix(nil, kind)), func(key, value []byte) error {
 		keyCount, byteCount = keyCount+1, byteCount+len(key)+len(value)
 		return nil
 	}))
@@ -68,7 +70,7 @@ func (f *fixture) describeDocument(id string) (lines []string) {
 
 func (f *fixture) checkWideKeyCount(id string) {
 	f.t.Helper()
-	keyCount, _ := f.measureKeys(kindWide)
+	keyCount, _ := f.measureKeys(layout.KindWide)
 	requireEqual(f.t, "wide key count", keyCount, 2*len(f.getLeaves(id))+len(f.getSummary(id)))
 }
 
@@ -129,10 +131,10 @@ func TestWideDocumentSurvivesRandomChanges(t *testing.T) {
 func TestWideEditWritesOneLeaf(t *testing.T) {
 	f := newFixture(t)
 	f.addBranches("wide", 2000)
-	previousBytes := f.db.engine.db.Metrics().WAL.BytesIn
+	previousBytes := f.db.engine.Metrics().WAL.BytesIn
 	f.put("wide", "edit", "crew")
 	f.apply(newPathEdit(t, "wide", "one more", 10, 5, "crew"))
-	if writtenBytes := f.db.engine.db.Metrics().WAL.BytesIn - previousBytes; writtenBytes == 0 || writtenBytes > 4096 {
+	if writtenBytes := f.db.engine.Metrics().WAL.BytesIn - previousBytes; writtenBytes == 0 || writtenBytes > 4096 {
 		t.Errorf("an edit and a new branch wrote %d bytes, expected 1 to 4096", writtenBytes)
 	}
 }
@@ -169,10 +171,10 @@ func TestDamagedWidePartIsRepairedFromPeer(t *testing.T) {
 			source, f := newFixture(t), newFixture(t)
 			source.addBranches("wide", 30)
 			copyWideDocument(t, source, f, "wide")
-			key := appendPartRevision(f.db.space.appendWidePrefix(nil, "wide"), part, f.getLeaves("wide")[3])
-			require.NoError(t, f.db.commitDurably(func(batch writeBatch) {
-				if batch.set(key, bytes.Repeat([]byte{1}, 40)); isDeleted {
-					batch.delete(key)
+			key := appendPartRevision(f.db.space.AppendWidePrefix(nil, "wide"), part, f.getLeaves("wide")[3])
+			require.NoError(t, f.db.commitDurably(func(batch kv.Batch) {
+				if batch.Set(key, bytes.Repeat([]byte{1}, 40)); isDeleted {
+					batch.Delete(key)
 				}
 			}))
 			f.reopen()
@@ -191,7 +193,7 @@ func TestDroppedWideDocumentLeavesNoParts(t *testing.T) {
 	require.NoError(t, f.db.SetSubscription([]string{"other"}))
 	removal := &Removal{Summary: f.getSummary("wide"), Channels: []string{"crew"}, Confirmed: true}
 	requireEqual(t, "Dropped", mergeIncoming(t, f.Handle, Incoming{ID: "wide", Removal: removal}, true).Dropped, true)
-	keyCount, _ := f.measureKeys(kindWide)
+	keyCount, _ := f.measureKeys(layout.KindWide)
 	requireEqual(t, "wide key count", keyCount, 0)
 	copyWideDocument(t, source, f, "wide")
 	requireEqual(t, "returned document", f.describeDocument("wide"), source.describeDocument("wide"))

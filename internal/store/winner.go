@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // Release d3e9d77 selects another winner than CouchDB among some hashes that are not 32 hexadecimal
@@ -54,14 +56,14 @@ func (d *Database) updateAmbiguousWinners(ids []string, mutate func(*transaction
 func listStaleWinners(d *Database, l *keyLoader) error {
 	return d.read(func(r *reader) error {
 		r.deferredBodies = new(compressedBodies)
-		return r.scan(newPrefixRange(d.space.appendPrefix(nil, kindPointer)), func(key, value []byte) error {
+		return r.scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
 			var state *revtree.State
-			pointer, err := decodePointer(value)
-			if err == nil && pointer.leafCount > 1 && pointer.flags&(flagConflicted|flagDeleted) != 0 {
-				state, err = r.loadPrivateState(string(key[keyPrefixLength:]), &pointer)
+			pointer, err := layout.DecodePointer(value)
+			if err == nil && pointer.LeafCount > 1 && pointer.Flags&(layout.FlagConflicted|layout.FlagDeleted) != 0 {
+				state, err = r.loadPrivateState(string(key[layout.KeyPrefixLength:]), &pointer)
 			}
 			if state != nil && state.HasAmbiguousWinner() {
-				l.batch.set(d.space.appendKey(nil, kindMetadata, staleWinnerPrefix+string(key[keyPrefixLength:])), nil)
+				l.batch.Set(d.space.AppendKey(nil, layout.KindMetadata, staleWinnerPrefix+string(key[layout.KeyPrefixLength:])), nil)
 				return l.flushIfFull()
 			}
 			if errors.Is(err, ErrCorruption) {
@@ -75,9 +77,9 @@ func listStaleWinners(d *Database, l *keyLoader) error {
 // reindexStaleWinners enters the documents that listStaleWinners found into the feed. It cannot be
 // part of the migration, because their sequences must belong to the new epoch.
 func (d *Database) reindexStaleWinners() error {
-	prefix := d.space.appendKey(nil, kindMetadata, staleWinnerPrefix)
+	prefix := d.space.AppendKey(nil, layout.KindMetadata, staleWinnerPrefix)
 	var ids []string
-	if err := d.scanPaged(newPrefixRange(prefix), func(key, _ []byte) error {
+	if err := d.scanPaged(kv.NewPrefixRange(prefix), func(key, _ []byte) error {
 		ids = append(ids, string(key[len(prefix):]))
 		return nil
 	}); err != nil || len(ids) == 0 {
@@ -86,5 +88,5 @@ func (d *Database) reindexStaleWinners() error {
 	if err := d.updateAmbiguousWinners(ids, func(_ *transaction, c *change) { c.isModified = true }); err != nil {
 		return err
 	}
-	return d.commitDurably(func(batch writeBatch) { batch.deleteRange(prefix, computePrefixEnd(prefix)) })
+	return d.commitDurably(func(batch kv.Batch) { batch.DeleteRange(prefix, kv.ComputePrefixEnd(prefix)) })
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // addAmbiguousLeaves returns the winners of CouchDB and of format version 1.
@@ -31,20 +33,20 @@ func TestDisambiguateWinners(t *testing.T) {
 func TestMigrationReindexesFormerWinners(t *testing.T) {
 	f := newFixture(t)
 	winner, formerWinner := f.addAmbiguousLeaves()
-	var pointer header
-	require.NoError(t, f.db.readLocked("order", func(_ *reader, stored *header) (err error) {
-		pointer, err = decodePointer(stored.appendPointer(nil))
+	var pointer layout.Header
+	require.NoError(t, f.db.readLocked("order", func(_ *reader, stored *layout.Header) (err error) {
+		pointer, err = layout.DecodePointer(stored.AppendPointer(nil))
 		return err
 	}))
-	pointer.winner, pointer.flags = revtree.AppendRevisionID(nil, formerWinner), pointer.flags&^flagAmbiguousWinner
-	require.NoError(t, f.db.commitDurably(func(batch writeBatch) {
-		batch.set(f.db.space.appendKey(nil, kindPointer, "order"), pointer.appendPointer(nil))
-		batch.delete(catalog.appendPrefix(nil, kindMigratedVersion))
+	pointer.Winner, pointer.Flags = revtree.AppendRevisionID(nil, formerWinner), pointer.Flags&^layout.FlagAmbiguousWinner
+	require.NoError(t, f.db.commitDurably(func(batch kv.Batch) {
+		batch.Set(f.db.space.AppendKey(nil, layout.KindPointer, "order"), pointer.AppendPointer(nil))
+		batch.Delete(layout.Catalog.AppendPrefix(nil, layout.KindMigratedVersion))
 	}))
 	for range 2 {
 		f.reopen()
 		entry := scanAll(t, f.Handle, "crew")[0]
-		requireEqual(t, "winner, flag and sequence", []any{entry.Winner, entry.HasAmbiguousWinner, entry.Sequence}, []any{winner, true, pointer.sequence + 1})
+		requireEqual(t, "winner, flag and sequence", []any{entry.Winner, entry.HasAmbiguousWinner, entry.Sequence}, []any{winner, true, pointer.Sequence + 1})
 	}
-	requireEqual(t, "first sequence of the second epoch", f.db.Epochs()[1].FirstSequence, pointer.sequence+1)
+	requireEqual(t, "first sequence of the second epoch", f.db.Epochs()[1].FirstSequence, pointer.Sequence+1)
 }

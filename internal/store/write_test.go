@@ -13,6 +13,8 @@ import (
 
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 func parsePath(t testing.TB, texts ...string) []revtree.RevisionID {
@@ -165,7 +167,7 @@ func TestKnownRevisionExtendsPathWithoutFeedEntry(t *testing.T) {
 	f.addBranch("b", nil, "3-c")
 	require.NoError(t, f.db.Compact(t.Context()))
 	f.addBranch("b", nil, "3-c", "2-b")
-	require.NoError(t, f.db.engine.db.Flush())
+	require.NoError(t, f.db.engine.FlushMemtable(t.Context()))
 	f.put("b", "next")
 	require.NoError(t, f.db.Compact(t.Context()))
 }
@@ -272,7 +274,7 @@ func TestCatalog(t *testing.T) {
 func TestOpenRefusesUnknownFormatVersion(t *testing.T) {
 	f := newFixture(t)
 	f.isDamaged = true
-	require.NoError(t, f.db.commitDurably(func(batch writeBatch) { batch.set(catalog.appendPrefix(nil, kindVersion), []byte("3")) }))
+	require.NoError(t, f.db.commitDurably(func(batch kv.Batch) { batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindVersion), []byte("3")) }))
 	require.NoError(t, f.store.Close())
 	_, err := Open(f.options)
 	require.ErrorIs(t, err, ErrUnsupportedFormat)

@@ -1,4 +1,4 @@
-package store
+package kv
 
 import (
 	"errors"
@@ -13,24 +13,24 @@ import (
 // process would exit. It is parked permanently instead, and the engine is abandoned: its directory is
 // frozen, and its memtables and open files are leaked. TestUnreadableTableDuringCompaction
 // detects a Pebble version in which the function name below has changed.
-func (e *engine) parkIfPebbleWouldPanic(err error) {
+func (e *Engine) parkIfPebbleWouldPanic(err error) {
 	callers := make([]uintptr, 64)
 	frames := runtime.CallersFrames(callers[:runtime.Callers(0, callers)])
 	for frame, more := frames.Next(); more; frame, more = frames.Next() {
 		if strings.HasSuffix(frame.Function, "/internal/compact.(*Iter).nextInStripe") {
 			// The repair either removes the cause or leaves the store read-only, so the leak does not repeat.
-			e.store.needsRepair.Store(true)
-			e.store.metrics.alarmCount.Add(1)
-			e.failure.set(classifyError(err))
-			e.abandoned.set(err)
+			e.options.RequestRepair()
+			e.options.Counters.AlarmCount.Add(1)
+			e.Failure.Set(ClassifyError(err))
+			e.abandoned.Set(err)
 			select {}
 		}
 	}
 }
 
 // closePebble closes the instance or, if it is abandoned, only releases its directory lock.
-func (e *engine) closePebble() (err error) {
-	defer func() { err = errors.Join(err, classifyError(e.recorder.Close())) }()
+func (e *Engine) closePebble() (err error) {
+	defer func() { err = errors.Join(err, ClassifyError(e.recorder.Close())) }()
 	if e.db == nil {
 		return nil
 	}
@@ -38,8 +38,8 @@ func (e *engine) closePebble() (err error) {
 	go func() { closed <- e.db.Close() }()
 	select {
 	case err := <-closed:
-		return classifyError(err)
-	case <-e.abandoned.done:
+		return ClassifyError(err)
+	case <-e.abandoned.Done():
 		return e.fs.directoryLock.Close()
 	}
 }

@@ -1,6 +1,6 @@
 //go:build unix
 
-package store
+package kv
 
 import (
 	"errors"
@@ -14,7 +14,7 @@ import (
 // process: a second one under another path succeeds, and closing either releases both.
 type directoryLock struct{ directory *os.File }
 
-func (privateFS) lockDirectory(path string) (io.Closer, error) {
+func (PrivateFS) lockDirectory(path string) (io.Closer, error) {
 	directory, err := os.Open(path)
 	if err != nil {
 		return nil, err

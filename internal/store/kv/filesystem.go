@@ -1,4 +1,4 @@
-package store
+package kv
 
 import (
 	"errors"
@@ -11,42 +11,44 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/integrity"
+	"github.com/portmere/coppice/internal/notify"
 )
 
+// The permissions of new directories and files.
 const (
-	directoryMode = 0o700
-	fileMode      = 0o600
+	DirectoryMode = 0o700
+	FileMode      = 0o600
 )
 
-// privateFS is the operating system's file system with owner-only permissions on new files.
-type privateFS struct{ vfs.FS }
+// PrivateFS is the operating system's file system with owner-only permissions on new files.
+type PrivateFS struct{ vfs.FS }
 
-func (fs privateFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs PrivateFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
 	return restrictMode(name, file, err)
 }
 
-func (fs privateFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (fs PrivateFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.OpenReadWrite(name, category, options...)
 	return restrictMode(name, file, err)
 }
 
-func (fs privateFS) Lock(name string) (io.Closer, error) {
+func (fs PrivateFS) Lock(name string) (io.Closer, error) {
 	lock, err := fs.FS.Lock(name)
 	return restrictMode(name, lock, err)
 }
 
-func (fs privateFS) MkdirAll(directory string, _ os.FileMode) error {
-	return fs.FS.MkdirAll(directory, directoryMode)
+func (fs PrivateFS) MkdirAll(directory string, _ os.FileMode) error {
+	return fs.FS.MkdirAll(directory, DirectoryMode)
 }
 
-func (fs privateFS) Unwrap() vfs.FS { return fs.FS }
+func (fs PrivateFS) Unwrap() vfs.FS { return fs.FS }
 
 func restrictMode[File io.Closer](name string, file File, err error) (File, error) {
 	if err != nil {
 		return file, err
 	}
-	if err := os.Chmod(name, fileMode); err != nil {
+	if err := os.Chmod(name, FileMode); err != nil {
 		var none File
 		return none, errors.Join(err, file.Close())
 	}
@@ -61,25 +63,25 @@ func restrictMode[File io.Closer](name string, file File, err error) (File, erro
 // A successful fsync therefore proves nothing unless failure is still unset afterwards.
 type failStopFS struct {
 	vfs.FS
-	failure *latch
+	failure *notify.Latch
 	overlay *vfs.MemFS
 	// onReadError runs before an error from opening or reading a file is returned.
 	onReadError   func(error)
 	directoryLock io.Closer
 }
 
-func newFailStopFS(fs vfs.FS, failure *latch, onReadError func(error)) *failStopFS {
+func newFailStopFS(fs vfs.FS, failure *notify.Latch, onReadError func(error)) *failStopFS {
 	return &failStopFS{FS: fs, failure: failure, overlay: vfs.NewMem(), onReadError: onReadError}
 }
 
 // mutate runs operation unless the directory is frozen, and reports whether it ran and succeeded.
 func (fs *failStopFS) mutate(operation func() error) bool {
-	if fs.failure.get() != nil {
+	if fs.failure.Err() != nil {
 		return false
 	}
 	err := operation()
 	if err != nil {
-		fs.failure.set(classifyError(err))
+		fs.failure.Set(ClassifyError(err))
 	}
 	return err == nil
 }
@@ -114,13 +116,13 @@ func (fs *failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWr
 }
 
 func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if fs.failure.get() != nil {
+	if fs.failure.Err() != nil {
 		if file, err := fs.overlay.Open(fs.PathBase(name)); err == nil {
 			return file, nil
 		}
 	}
 	file, err := fs.FS.Open(name, options...)
-	if isNotExist(err) && strings.HasSuffix(name, ".sst") && fs.failure.get() == nil {
+	if errors.Is(err, os.ErrNotExist) && strings.HasSuffix(name, ".sst") && fs.failure.Err() == nil {
 		err = fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
 	}
 	if err != nil {
@@ -132,7 +134,7 @@ func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 
 func (fs *failStopFS) Lock(name string) (_ io.Closer, err error) {
 	fs.directoryLock, err = fs.FS.Lock(name)
-	return fs.directoryLock, classifyLockError(err)
+	return fs.directoryLock, ClassifyLockError(err)
 }
 
 func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {
@@ -150,7 +152,7 @@ func (fs *failStopFS) Rename(oldName, newName string) error {
 
 // Remove passes errors through: an obsolete file that stays behind is harmless.
 func (fs *failStopFS) Remove(name string) error {
-	if fs.failure.get() != nil {
+	if fs.failure.Err() != nil {
 		return nil
 	}
 	return fs.FS.Remove(name)
@@ -160,7 +162,7 @@ func (fs *failStopFS) Remove(name string) error {
 func (fs *failStopFS) List(directory string) ([]string, error) {
 	names, err := fs.FS.List(directory)
 	if err != nil {
-		fs.failure.set(classifyError(err))
+		fs.failure.Set(ClassifyError(err))
 	}
 	return names, nil
 }
@@ -187,7 +189,7 @@ type failStopFile struct {
 func (f *failStopFile) mutate(operation func() error) error {
 	if !f.fs.mutate(operation) && f.tablePath != "" {
 		f.isIncomplete = true
-		return f.fs.failure.get()
+		return f.fs.failure.Err()
 	}
 	return nil
 }
@@ -232,7 +234,7 @@ func (f *failStopFile) Preallocate(_, _ int64) error { return nil }
 
 func (f *failStopFile) Close() error {
 	if err := f.File.Close(); err != nil {
-		f.fs.failure.set(classifyError(err))
+		f.fs.failure.Set(ClassifyError(err))
 	}
 	if f.isIncomplete {
 		// No manifest names the table, and it may hold the space that the next open needs.

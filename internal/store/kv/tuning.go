@@ -1,69 +1,45 @@
-package store
+package kv
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
-	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
-// tuning holds the resource budget of a Profile. journal/storage-tuning.md has the measurements.
-type tuning struct {
-	cacheBytes, documentCacheBytes, tableBytes  int64
-	memtableBytes, reserveDiskBytes             uint64
-	maxOpenFiles, maxCompactions, maxBatchBytes int
-	isSmall                                     bool
+// Tuning is the resource budget of an Engine. journal/storage-tuning.md has the measurements.
+type Tuning struct {
+	CacheBytes, TableBytes       int64
+	MemtableBytes                uint64
+	MaxOpenFiles, MaxCompactions int
+	// IsSmall selects the settings for a few megabytes of data.
+	IsSmall bool
 }
 
-func (o Options) getTuning() tuning {
-	t := tuning{
-		cacheBytes: 1 << 30, memtableBytes: 128 << 20, tableBytes: 16 << 20, reserveDiskBytes: 512 << 20,
-		maxOpenFiles: 4000, maxCompactions: max(1, runtime.GOMAXPROCS(0)*3/4), maxBatchBytes: 1 << 20,
-	}
-	switch o.Profile {
-	case ProfileServer:
-	case ProfileDepot:
-		t = tuning{
-			cacheBytes: 64 << 20, memtableBytes: 8 << 20, tableBytes: 4 << 20, reserveDiskBytes: 64 << 20,
-			maxOpenFiles: 500, maxCompactions: 1, maxBatchBytes: 1 << 20,
-		}
-	case ProfileTablet:
-		t = tuning{
-			cacheBytes: 4 << 20, memtableBytes: 4 << 20, tableBytes: 16 << 20, reserveDiskBytes: 16 << 20,
-			maxOpenFiles: 100, maxCompactions: 1, maxBatchBytes: 256 << 10, isSmall: true,
-		}
-	}
-	if t.cacheBytes = cmp.Or(o.CacheBytes, t.cacheBytes); !t.isSmall {
-		t.documentCacheBytes = t.cacheBytes / 4
-	}
-	return t
-}
-
-func (t tuning) buildPebbleOptions(logger *slog.Logger) *pebble.Options {
+// BuildPebbleOptions returns the options with which an Engine writes its files.
+func (t Tuning) BuildPebbleOptions(logger *slog.Logger) *pebble.Options {
 	const memtableCount = 3
 	options := &pebble.Options{
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             pebbleLogger{logger},
 		// Pebble charges memtables to the cache.
-		CacheSize:                   t.cacheBytes + 2*int64(t.memtableBytes),
-		MemTableSize:                t.memtableBytes,
+		CacheSize:                   t.CacheBytes + 2*int64(t.MemtableBytes),
+		MemTableSize:                t.MemtableBytes,
 		MemTableStopWritesThreshold: memtableCount,
-		MaxOpenFiles:                t.maxOpenFiles,
+		MaxOpenFiles:                t.MaxOpenFiles,
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       40,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, t.maxCompactions },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, t.MaxCompactions },
 	}
-	options.TargetFileSizes[0] = t.tableBytes
+	options.TargetFileSizes[0] = t.TableBytes
 	for index := range options.Levels {
 		options.Levels[index].FilterPolicy = bloom.FilterPolicy(10)
 	}
 	// Every update deletes keys, so these triggers would rewrite tables long before their levels are full.
 	options.Experimental.ReadSamplingMultiplier, options.Experimental.TombstoneDenseCompactionThreshold = -1, -1
-	if t.isSmall {
+	if t.IsSmall {
 		tuneForSmallStore(options)
 	} else {
 		t.tuneForLargeStore(options)
@@ -73,7 +49,7 @@ func (t tuning) buildPebbleOptions(logger *slog.Logger) *pebble.Options {
 
 // tuneForLargeStore keeps compactions small and independent, so that several run at once and level 0
 // stays shallow: a point read visits each of its sublevels. See journal/compaction-at-scale.md.
-func (t tuning) tuneForLargeStore(options *pebble.Options) {
+func (t Tuning) tuneForLargeStore(options *pebble.Options) {
 	// Most records are compressed already. Their blocks are stored as they are, and need no decoding.
 	compression := *sstable.FastestCompression
 	compression.MinReductionPercent = 25
@@ -81,7 +57,7 @@ func (t tuning) tuneForLargeStore(options *pebble.Options) {
 		level := &options.Levels[index]
 		level.BlockSize, level.IndexBlockSize = 16<<10, 256<<10
 		level.Compression = func() *sstable.CompressionProfile { return &compression }
-		options.TargetFileSizes[index] = t.tableBytes << (index / 3)
+		options.TargetFileSizes[index] = t.TableBytes << (index / 3)
 	}
 	// The last level compresses harder where samples show a gain, which is for records without a codebook.
 	dense := *sstable.MinLZCompression
@@ -89,8 +65,8 @@ func (t tuning) tuneForLargeStore(options *pebble.Options) {
 	last := &options.Levels[len(options.Levels)-1]
 	last.BlockSize, last.Compression = 32<<10, func() *sstable.CompressionProfile { return &dense }
 	// Each flush spans all keys, so every second one rewrites the whole base level.
-	options.LBaseMaxBytes = 2 * int64(t.memtableBytes)
-	options.FlushSplitBytes = t.tableBytes / 2
+	options.LBaseMaxBytes = 2 * int64(t.MemtableBytes)
+	options.FlushSplitBytes = t.TableBytes / 2
 	options.Experimental.LevelMultiplier = 6
 	options.Experimental.CompactionDebtConcurrency = 512 << 20
 }

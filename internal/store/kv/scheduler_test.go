@@ -1,4 +1,4 @@
-package store
+package kv
 
 import (
 	"context"
@@ -33,6 +33,8 @@ func TestCompactionsContinueAfterAPickedOneIsCancelled(t *testing.T) {
 		synctest.Wait()
 
 		require.NoError(t, db.Compact(t.Context(), []byte("a"), []byte("z"), false))
-		requireEqual(t, "tables in level 0", db.Metrics().Levels[0].TablesCount, 0)
+		if count := db.Metrics().Levels[0].TablesCount; count != 0 {
+			t.Errorf("level 0 has %d tables, expected 0", count)
+		}
 	})
 }

@@ -1,0 +1,211 @@
+package kv
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/portmere/coppice/internal/notify"
+)
+
+// unawaitedSyncDelay bounds how long a commit that no caller waits for stays unpublished.
+const unawaitedSyncDelay = 50 * time.Millisecond
+
+// The pipeline orders commits and shares fsyncs between them.
+//
+//  1. Commits are applied one at a time, without an fsync, and numbered by ticket. Ticket order is
+//     sequence order and log order, so both a snapshot and a crash leave a prefix of the commits.
+//  2. One goroutine syncs the log, then publishes the commits that preceded the fsync.
+//
+// Pebble shows a commit to readers before it is durable. A reader that may have seen such a
+// commit waits for it before it returns anything.
+type pipeline struct {
+	engine *Engine
+
+	// applyMutex serializes commits.
+	applyMutex sync.Mutex
+	// startedTicket is raised before a commit becomes visible, and durableTicket after its fsync.
+	startedTicket, durableTicket atomic.Uint64
+	committedBytes               atomic.Uint64
+
+	mutex           sync.Mutex
+	appliedTicket   uint64
+	requestedTicket uint64
+	publishers      []Publisher
+	// syncingTicket is the last commit covered by the current fsync.
+	syncingTicket uint64
+	// currentSync and nextSync are closed at the end of the respective fsync.
+	currentSync, nextSync chan struct{}
+	timer                 *time.Timer
+	isTimerArmed          bool
+
+	wake, stopping, stopped chan struct{}
+}
+
+// A Commit is one atomic write.
+type Commit struct {
+	Batch Batch
+	// IsLazy marks a commit that a crash may undo after it was read. It takes no ticket, and so causes no fsync.
+	IsLazy bool
+	// Prepare, if set, runs while no other commit is prepared or applied. It may add to Batch, and may
+	// return a Publisher unless IsLazy is set. ticket is the one that the commit will have.
+	Prepare func(ticket uint64) (Publisher, error)
+}
+
+// A Publisher shows the effects of one commit. Its methods are called in commit order, and must not block.
+type Publisher interface {
+	// PublishApplied is called when readers can see the commit, before the next one is prepared.
+	PublishApplied()
+	// PublishDurable is called after the fsync, before WaitForTicket returns.
+	PublishDurable()
+}
+
+func (p *pipeline) start(e *Engine) {
+	p.engine = e
+	p.nextSync = make(chan struct{})
+	p.wake, p.stopping, p.stopped = make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
+	p.timer = time.AfterFunc(unawaitedSyncDelay, func() { notify.Send(p.wake) })
+	p.timer.Stop()
+	go p.runSyncLoop()
+}
+
+func (p *pipeline) stop() {
+	close(p.stopping)
+	<-p.stopped
+	p.timer.Stop()
+}
+
+// Apply makes commit visible. It is not durable until WaitForTicket succeeds.
+// ticket is 0 if the commit is lazy or its batch is empty.
+func (p *pipeline) Apply(commit Commit) (ticket uint64, err error) {
+	p.applyMutex.Lock()
+	defer p.applyMutex.Unlock()
+	var publisher Publisher
+	if commit.Prepare != nil {
+		publisher, err = commit.Prepare(p.startedTicket.Load() + 1)
+	}
+	if err != nil || commit.Batch.Empty() {
+		return 0, err
+	}
+	if err := p.engine.Failure.Err(); err != nil {
+		return 0, err
+	}
+	p.committedBytes.Add(uint64(commit.Batch.Len()))
+	if !commit.IsLazy {
+		ticket = p.startedTicket.Add(1)
+	}
+	if err := p.engine.db.Apply(commit.Batch.batch, pebble.NoSync); err != nil {
+		p.engine.Failure.Set(ClassifyError(err))
+		return 0, p.engine.Failure.Err()
+	}
+	p.engine.options.Counters.CommitCount.Add(1)
+	if commit.IsLazy {
+		return 0, nil
+	}
+	if publisher != nil {
+		publisher.PublishApplied()
+	}
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.appliedTicket = ticket
+	if publisher != nil {
+		p.publishers = append(p.publishers, publisher)
+	}
+	if p.requestedTicket >= ticket {
+		notify.Send(p.wake)
+	} else if !p.isTimerArmed {
+		p.isTimerArmed = true
+		p.timer.Reset(unawaitedSyncDelay)
+	}
+	return ticket, nil
+}
+
+// WaitForAll waits until every commit that a reader can have seen so far is durable.
+func (p *pipeline) WaitForAll() error { return p.WaitForTicket(p.startedTicket.Load()) }
+
+// WaitForPrepared is WaitForAll that includes a commit whose Prepare is running.
+func (p *pipeline) WaitForPrepared() error {
+	p.applyMutex.Lock()
+	ticket := p.startedTicket.Load()
+	p.applyMutex.Unlock()
+	return p.WaitForTicket(ticket)
+}
+
+// DurableTicket returns the last durable commit.
+func (p *pipeline) DurableTicket() uint64 { return p.durableTicket.Load() }
+
+// CountCommittedBytes returns the total size of the batches applied so far.
+func (p *pipeline) CountCommittedBytes() uint64 { return p.committedBytes.Load() }
+
+// WaitForTicket waits until the commit with ticket is durable.
+func (p *pipeline) WaitForTicket(ticket uint64) error {
+	for p.durableTicket.Load() < ticket {
+		p.mutex.Lock()
+		synced := p.currentSync
+		if ticket > p.syncingTicket {
+			synced = p.nextSync
+			p.requestedTicket = max(p.requestedTicket, ticket)
+			notify.Send(p.wake)
+		}
+		p.mutex.Unlock()
+		select {
+		case <-synced:
+		case <-p.engine.Failure.Done():
+			return p.engine.Failure.Err()
+		}
+	}
+	return nil
+}
+
+func (p *pipeline) runSyncLoop() {
+	defer close(p.stopped)
+	for {
+		select {
+		case <-p.stopping:
+			return
+		case <-p.wake:
+		}
+		if err := p.syncApplied(); err != nil {
+			p.engine.Failure.Set(err)
+			return
+		}
+	}
+}
+
+func (p *pipeline) syncApplied() error {
+	p.mutex.Lock()
+	if p.appliedTicket == p.syncingTicket {
+		p.mutex.Unlock()
+		return nil
+	}
+	ticket, publishers, synced := p.appliedTicket, p.publishers, p.nextSync
+	p.syncingTicket, p.publishers = ticket, nil
+	p.currentSync, p.nextSync = synced, make(chan struct{})
+	p.isTimerArmed = false
+	p.timer.Stop()
+	p.mutex.Unlock()
+
+	start := time.Now()
+	if err := p.engine.db.LogData(nil, pebble.Sync); err != nil {
+		return ClassifyError(err)
+	}
+	if err := p.engine.Failure.Err(); err != nil {
+		return err
+	}
+	duration, options := time.Since(start), &p.engine.options
+	options.Counters.FsyncCount.Add(1)
+	options.Counters.FsyncNanoseconds.Add(uint64(duration))
+	if options.ObserveFsync != nil {
+		options.ObserveFsync(duration)
+	}
+
+	for _, publisher := range publishers {
+		publisher.PublishDurable()
+	}
+	p.durableTicket.Store(ticket)
+	close(synced)
+	return nil
+}

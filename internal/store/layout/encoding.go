@@ -1,0 +1,386 @@
+package layout
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+)
+
+// Flags of headers, entries and records.
+const (
+	FlagDeleted         = 1 << iota // the winner is a tombstone
+	FlagConflicted                  // there are several live leaves
+	FlagStub                        // the state was dropped, and the payload is a witness summary
+	FlagWide                        // the payload is not a whole state
+	FlagDeparted                    // entries only: the channel is not in the audience
+	FlagAttachments                 // a leaf may have attachments; always set for a wide document
+	FlagRewritten                   // headers only: the record key was set twice, which rules out SingleDelete
+	FlagReassigned                  // the channel history grew after this node first stored the document
+	FlagHidden                      // the document has left the subscription, but is not yet safe to drop
+	FlagPulledOnly                  // every edit came from an upstream; set only under a subscription
+	FlagReplicated                  // stubs only: two hubs held the witness summary
+	FlagAmbiguousWinner             // see revtree.State.HasAmbiguousWinner
+
+	// localFlags cannot be derived from the state, so the record stores them.
+	localFlags = FlagReassigned | FlagHidden | FlagPulledOnly | FlagReplicated
+)
+
+func AppendField[T string | []byte](dst []byte, field T) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(field))), field...)
+}
+
+// A Decoder consumes data from the front. After the first malformed value it returns zeros.
+type Decoder struct {
+	Data   []byte
+	Failed bool
+}
+
+func (d *Decoder) ReadBytes(length uint64) []byte {
+	if length > uint64(len(d.Data)) {
+		d.Data, d.Failed = nil, true
+		return nil
+	}
+	value := d.Data[:length:length]
+	d.Data = d.Data[length:]
+	return value
+}
+
+func (d *Decoder) ReadUvarint() uint64 {
+	value, length := binary.Uvarint(d.Data)
+	if length <= 0 {
+		d.Data, d.Failed = nil, true
+		return 0
+	}
+	d.Data = d.Data[length:]
+	return value
+}
+
+func (d *Decoder) ReadField() []byte { return d.ReadBytes(d.ReadUvarint()) }
+
+func (d *Decoder) ReadUint32() uint32 {
+	if value := d.ReadBytes(4); !d.Failed {
+		return binary.LittleEndian.Uint32(value)
+	}
+	return 0
+}
+
+func (d *Decoder) ReadUint64() uint64 {
+	if value := d.ReadBytes(8); !d.Failed {
+		return binary.LittleEndian.Uint64(value)
+	}
+	return 0
+}
+
+func (d *Decoder) GetError(subject string) error {
+	if d.Failed {
+		return fmt.Errorf("%w: truncated %s", kv.ErrCorruption, subject)
+	}
+	return nil
+}
+
+// A ChannelList is an encoded, sorted channel history in which the audience is marked.
+type ChannelList []byte
+
+// EncodeChannelList requires audience to be a subset of history, and both to be sorted.
+func EncodeChannelList(history, audience []string) ChannelList {
+	size := 0
+	for _, name := range history {
+		size += len(name) + 2
+	}
+	list := make([]byte, 0, size)
+	for _, name := range history {
+		tag := uint64(len(name)) << 1
+		if len(audience) > 0 && audience[0] == name {
+			tag, audience = tag|1, audience[1:]
+		}
+		list = append(binary.AppendUvarint(list, tag), name...)
+	}
+	return list
+}
+
+// All yields each channel of the history, and whether it is in the audience.
+func (l ChannelList) All() iter.Seq2[[]byte, bool] {
+	return func(yield func([]byte, bool) bool) {
+		for d := (Decoder{Data: l}); len(d.Data) > 0; {
+			tag := d.ReadUvarint()
+			if name := d.ReadBytes(tag >> 1); d.Failed || !yield(name, tag&1 != 0) {
+				return
+			}
+		}
+	}
+}
+
+func (l ChannelList) GetHistory() []string {
+	var history []string
+	for name := range l.All() {
+		history = append(history, string(name))
+	}
+	return history
+}
+
+// ComputePartition hashes the audience, so that documents with the same readers are adjacent.
+func (l ChannelList) ComputePartition() uint32 {
+	var hash uint64
+	for name, inAudience := range l.All() {
+		if inAudience {
+			hash = xxh3.HashSeed(name, hash)
+		}
+	}
+	return uint32(hash)
+}
+
+// A ChannelSet is a set of channel names. The nil set matches every document, even one without channels.
+type ChannelSet map[string]struct{}
+
+func NewChannelSet(names []string, everything bool) ChannelSet {
+	if everything {
+		return nil
+	}
+	set := make(ChannelSet, len(names))
+	for _, name := range names {
+		set[name] = struct{}{}
+	}
+	return set
+}
+
+func (s ChannelSet) Contains(name []byte) bool {
+	_, found := s[string(name)]
+	return found || s == nil
+}
+
+func (s ChannelSet) MeetsAudience(list ChannelList) bool { return s == nil || s.meets(list, true) }
+func (s ChannelSet) MeetsHistory(list ChannelList) bool  { return s == nil || s.meets(list, false) }
+
+func (s ChannelSet) meets(list ChannelList, audienceOnly bool) bool {
+	for name, inAudience := range list.All() {
+		if (inAudience || !audienceOnly) && s.Contains(name) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s ChannelSet) Intersect(other ChannelSet) ChannelSet {
+	if s == nil {
+		return other
+	}
+	result := make(ChannelSet)
+	for name := range s {
+		if other.Contains([]byte(name)) {
+			result[name] = struct{}{}
+		}
+	}
+	return result
+}
+
+// UnionChannels returns the sorted union of first and second. first must be sorted and distinct.
+func UnionChannels(first, second []string) []string {
+	if len(second) == 0 {
+		return first
+	}
+	union := slices.Concat(first, second)
+	slices.Sort(union)
+	return slices.Compact(union)
+}
+
+// A Header is what the indexes know about a document. The zero value is an absent document.
+type Header struct {
+	Sequence  uint64
+	Flags     uint64
+	Digest    revtree.Digest
+	Partition uint32
+	LeafCount uint64
+	Winner    []byte // encoded revision id; empty for a stub
+	Channels  ChannelList
+	// Payload is that of the record, possibly decompressed. Only a header from the documentCache has it.
+	Payload []byte
+}
+
+func (h *Header) Exists() bool { return h.Sequence != 0 }
+func (h *Header) IsStub() bool { return h.Flags&FlagStub != 0 }
+
+// IsHeld reports whether the document has a state.
+func (h *Header) IsHeld() bool { return h.Exists() && !h.IsStub() }
+
+func (h *Header) IsHidden() bool  { return h.Flags&FlagHidden != 0 }
+func (h *Header) IsVisible() bool { return h.IsHeld() && !h.IsHidden() }
+
+// AddLocalFlags adds the localFlags among flags. A hidden document is not listed as a conflict.
+func (h *Header) AddLocalFlags(flags uint64) {
+	if h.Flags |= flags & localFlags; h.IsHidden() {
+		h.Flags &^= FlagConflicted
+	}
+}
+
+// appendFields appends the part that pointers and entries share.
+func (h *Header) appendFields(dst []byte, flags uint64, channels ChannelList) []byte {
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(h.Digest))
+	dst = AppendField(dst, h.Winner)
+	dst = binary.AppendUvarint(dst, flags)
+	dst = binary.AppendUvarint(dst, h.LeafCount)
+	dst = binary.LittleEndian.AppendUint32(dst, h.Partition)
+	return AppendField(dst, []byte(channels))
+}
+
+func (h *Header) readFields(d *Decoder) {
+	h.Digest = revtree.Digest(d.ReadUint64())
+	h.Winner = d.ReadField()
+	h.Flags = d.ReadUvarint()
+	h.LeafCount = d.ReadUvarint()
+	h.Partition = d.ReadUint32()
+	h.Channels = d.ReadField()
+}
+
+// BeginPointer appends a pointer without its last field, the sequence.
+func (h *Header) BeginPointer(dst []byte) []byte { return h.appendFields(dst, h.Flags, h.Channels) }
+
+func (h *Header) AppendPointer(dst []byte) []byte {
+	return binary.AppendUvarint(h.BeginPointer(dst), h.Sequence)
+}
+
+func (h *Header) ReadPointer(d *Decoder) {
+	h.readFields(d)
+	h.Sequence = d.ReadUvarint()
+}
+
+// DecodePointer returns a header that aliases value.
+func DecodePointer(value []byte) (Header, error) {
+	var h Header
+	d := Decoder{Data: value}
+	h.ReadPointer(&d)
+	return h, d.GetError("document pointer")
+}
+
+// MaxEntryChannelBytes bounds the channels in an entry. Otherwise the entries of a document would
+// grow with the square of its channel history.
+const MaxEntryChannelBytes = 512
+
+// AppendEntry appends the value of a channel key. Only a departed entry lists the channels:
+// a scan of several channels needs them to tell whether the document is still in another one.
+// If the list is too long, the scan reads it from the pointer.
+func (h *Header) AppendEntry(dst []byte, id string, origin uint64, inAudience bool) []byte {
+	flags := h.Flags &^ FlagRewritten
+	switch {
+	case inAudience:
+		dst = h.appendFields(dst, flags, nil)
+	case len(h.Channels) > MaxEntryChannelBytes:
+		dst = h.appendFields(dst, flags|FlagDeparted, nil)
+	default:
+		dst = h.appendFields(dst, flags|FlagDeparted, h.Channels)
+	}
+	return append(binary.AppendUvarint(dst, origin), id...)
+}
+
+// DecodeEntry returns results that alias value.
+func DecodeEntry(key, value []byte) (h Header, id []byte, origin uint64, err error) {
+	d := Decoder{Data: value}
+	h.Sequence = DecodeKeySequence(key)
+	h.readFields(&d)
+	origin = d.ReadUvarint()
+	return h, d.Data, origin, d.GetError("feed entry")
+}
+
+// A Record holds everything about one document: all other keys of the document derive from it.
+type Record struct {
+	ID       []byte
+	Flags    uint64
+	Channels ChannelList
+	// Digest is stored only for a wide document, whose parts the checksum does not cover.
+	Digest  revtree.Digest
+	Payload []byte
+}
+
+const ChecksumLength = 4
+
+// BeginRecord appends a record without its payload. Append the payload, then call SealChecksum.
+func BeginRecord(dst []byte, id string, h *Header) []byte {
+	dst = AppendField(append(dst, 0, 0, 0, 0), id)
+	dst = binary.AppendUvarint(dst, h.Flags&(FlagStub|FlagWide|localFlags))
+	dst = AppendField(dst, []byte(h.Channels))
+	if h.Flags&FlagWide != 0 {
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(h.Digest))
+	}
+	return dst
+}
+
+// SealChecksum stores the checksum of value[ChecksumLength:] in value[:ChecksumLength].
+func SealChecksum(value []byte) {
+	binary.LittleEndian.PutUint32(value, uint32(xxh3.Hash(value[ChecksumLength:])))
+}
+
+// VerifyChecksum returns the content of a value sealed by SealChecksum.
+func VerifyChecksum(value []byte) ([]byte, error) {
+	d := Decoder{Data: value}
+	expected := d.ReadUint32()
+	if actual := uint32(xxh3.Hash(d.Data)); actual != expected {
+		return nil, fmt.Errorf("%w: checksum %08x, expected %08x", kv.ErrCorruption, actual, expected)
+	}
+	return d.Data, nil
+}
+
+// DecodeRecord verifies the checksum and returns a record that aliases value.
+func DecodeRecord(value []byte) (Record, error) {
+	content, err := VerifyChecksum(value)
+	if err != nil {
+		return Record{}, err
+	}
+	d := Decoder{Data: content}
+	r := Record{ID: d.ReadField(), Flags: d.ReadUvarint(), Channels: d.ReadField()}
+	if r.Flags&FlagWide != 0 {
+		r.Digest = revtree.Digest(d.ReadUint64())
+	}
+	r.Payload = d.Data
+	return r, d.GetError("record")
+}
+
+// counters are the totals of a database. Every commit that assigns a sequence stores them.
+type Counters struct{ Sequence, Live, Deleted, Conflicted uint64 }
+
+// Add counts the document h. delta is 1 or -1.
+func (c *Counters) Add(h *Header, delta int64) {
+	switch {
+	case !h.IsVisible():
+	case h.Flags&FlagDeleted != 0:
+		c.Deleted += uint64(delta)
+	case h.Flags&FlagConflicted != 0:
+		c.Conflicted += uint64(delta)
+		c.Live += uint64(delta)
+	default:
+		c.Live += uint64(delta)
+	}
+}
+
+func (c *Counters) AppendTo(dst []byte) []byte {
+	for _, value := range [...]uint64{c.Sequence, c.Live, c.Deleted, c.Conflicted} {
+		dst = binary.AppendUvarint(dst, value)
+	}
+	return dst
+}
+
+func DecodeCounters(value []byte) (Counters, error) {
+	d := Decoder{Data: value}
+	c := Counters{d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()}
+	return c, d.GetError("database counters")
+}
+
+func (h *Header) IsOutside(subscription ChannelSet) bool {
+	return h.IsHeld() && !subscription.MeetsAudience(h.Channels)
+}
+
+// HashAudience is collision-resistant, unlike ComputePartition.
+func (l ChannelList) HashAudience() [sha256.Size]byte {
+	names := make([]byte, 0, 128)
+	for name, inAudience := range l.All() {
+		if inAudience {
+			names = AppendField(names, name)
+		}
+	}
+	return sha256.Sum256(names)
+}

@@ -1,0 +1,67 @@
+package layout
+
+// Kinds of catalog keys.
+const (
+	KindDatabaseName    = 'd' // name -> keyspace
+	KindMigratedVersion = 'g' // the version whose migration has finished
+	KindLastKeyspace    = 'n'
+	KindUUID            = 'u'
+	KindVersion         = 'v'
+)
+
+// Kinds of database keys. Each has a row in databaseKinds.
+const (
+	KindBlob            = 'A' // section, suffix -> see the sections of the blob index
+	KindFingerprints    = 'F' // id, block, page path -> checksum, sequence of the last addition, fingerprints
+	KindWide            = 'W' // id, part, suffix -> checksummed value
+	KindAttached        = 'a' // id -> nothing, for each document with FlagAttachments
+	KindCodebook        = 'b' // codebook.ID -> codebook
+	KindChannel         = 'c' // channel, sequence -> entry; the empty channel is the whole feed
+	KindPointer         = 'i' // id -> header
+	KindSalvagedPointer = 'j' // a pointer of the damaged engine, only during a rebuild
+	KindRecheck         = 'k' // id -> summary
+	KindLocal           = 'l' // namespace, id -> version, body
+	KindMetadata        = 'm' // key -> value
+	KindCounters        = 'n'
+	KindRecord          = 'r' // partition, sequence -> record
+	KindSettings        = 's'
+	KindStaged          = 't' // namespace, id, revision -> time, body
+	KindAudience        = 'u' // hash of an audience -> codebookChoice
+	KindConflict        = 'x' // channel, id -> nothing; the empty channel lists every conflict
+)
+
+// KindProperties tell a repair and a check how to treat the database keys of one kind.
+type KindProperties struct {
+	// IsDerived keys depend on the records, and a repair discards them: it rebuilds an index, and a
+	// fingerprint is wrong for a document that reverts to an older state.
+	IsDerived bool
+	// IsCounted keys have a number that follows from the pointers, which a check verifies.
+	IsCounted bool
+}
+
+// databaseKinds has a row for every kind, so two kinds with the same byte do not compile.
+var databaseKinds = [256]KindProperties{
+	KindAttached:        {IsDerived: true, IsCounted: true},
+	KindAudience:        {},
+	KindBlob:            {IsDerived: true},
+	KindChannel:         {IsDerived: true, IsCounted: true},
+	KindCodebook:        {},
+	KindConflict:        {IsDerived: true, IsCounted: true},
+	KindCounters:        {},
+	KindFingerprints:    {IsDerived: true},
+	KindLocal:           {},
+	KindMetadata:        {},
+	KindPointer:         {IsDerived: true},
+	KindRecheck:         {},
+	KindRecord:          {IsCounted: true},
+	KindSalvagedPointer: {},
+	KindSettings:        {},
+	KindStaged:          {},
+	KindWide:            {},
+}
+
+// GetKindProperties returns the properties of a kind of database key.
+func GetKindProperties(kind byte) KindProperties { return databaseKinds[kind] }
+
+// DecodeKind returns the kind of key.
+func DecodeKind(key []byte) byte { return key[KeyPrefixLength-1] }
