@@ -6,7 +6,6 @@ import (
 	"io"
 	"testing"
 
-	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/require"
@@ -88,8 +87,7 @@ func TestDiscardOnADepotReachesItsTablets(t *testing.T) {
 }
 
 func TestDiscardOfARefusalBeyondTheListedOnes(t *testing.T) {
-	bubbletest.Run(t, func(t *testing.T) {
-		f := newFleet(t)
+	runFleetTest(t, func(t *testing.T, f *fleet) {
 		f.add("hub", node.RoleHub, node.Link{})
 		tablet := f.addCrewTablet("hub", true)
 		edits := make([]store.Edit, protocol.MaxListedRefusals+1)

@@ -165,15 +165,15 @@ func TestCatchUpFinishesOnShortConnections(t *testing.T) {
 			f.writeWorkOrders(source, 1, 500, 1)
 		},
 		"large body against documents": func(f *resumeFixture, source, target *member) {
-			f.writeDocuments(source, 1, 120_000, 0)
-			f.writeDocuments(target, 100, 800, 0)
+			f.writeDocuments(source, 1, 300_000, 0)
+			f.writeDocuments(target, 200, 800, 0)
 		},
-		"medium bodies":     func(f *resumeFixture, source, _ *member) { f.writeDocuments(source, 12, 15_000, 0) },
-		"small attachments": func(f *resumeFixture, source, _ *member) { f.writeDocuments(source, 100, 1000, 200) },
-		"large attachments": func(f *resumeFixture, source, _ *member) { f.writeDocuments(source, 1, 50_000, 100_000) },
+		"medium bodies":     func(f *resumeFixture, source, _ *member) { f.writeDocuments(source, 30, 15_000, 0) },
+		"small attachments": func(f *resumeFixture, source, _ *member) { f.writeDocuments(source, 150, 1000, 200) },
+		"large attachments": func(f *resumeFixture, source, _ *member) { f.writeDocuments(source, 2, 50_000, 150_000) },
 		"long paths":        func(f *resumeFixture, source, _ *member) { f.writeBranches(source, 700, 1, 10) },
 		"large basis": func(f *resumeFixture, source, _ *member) {
-			f.writeBranches(source, 2000, 1, 1)
+			f.writeBranches(source, 2500, 100, 2)
 			f.tablet.sync()
 			f.writeBranches(source, 100, 100, 2)
 		},
@@ -248,7 +248,7 @@ func TestSmallContentOvertakesLargeContent(t *testing.T) {
 }
 
 func TestContentThatIsReplacedFasterThanItTransfersAdvances(t *testing.T) {
-	for name, sizes := range map[string][2]int{"body": {50_000, 0}, "attachment": {100, 50_000}, "both": {30_000, 30_000}} {
+	for name, sizes := range map[string][2]int{"body": {100_000, 0}, "attachment": {100, 100_000}, "both": {60_000, 60_000}} {
 		runInBothDirections(t, name, func(t *testing.T, getEnds func(*resumeFixture) (*member, *member)) {
 			runResumeTest(t, func(f *resumeFixture) {
 				// The tablet alternates between the hubs, which take their snapshots at different times.
@@ -267,7 +267,7 @@ func TestContentThatIsReplacedFasterThanItTransfersAdvances(t *testing.T) {
 					}
 					done <- err
 				}()
-				for range 20 {
+				for range 40 {
 					time.Sleep(3 * time.Second)
 					f.writeDocument(source, "hot", sizes[0], sizes[1])
 				}

@@ -97,7 +97,7 @@ func TestSnapshotsBeyondTheMemoryBudgetAreSentFromTheStore(t *testing.T) {
 func TestStateWithMoreBodiesThanOneSnapshotResumes(t *testing.T) {
 	runResumeTest(t, func(f *resumeFixture) {
 		f.writeBranches(f.hub, 300, 45_000, 1)
-		link := &unreliableLink{bytesPerSecond: 1_000_000, roundTrip: 100 * time.Millisecond, budgetBytes: 7_000_000}
+		link := &unreliableLink{bytesPerSecond: 1_000_000, roundTrip: 100 * time.Millisecond, budgetBytes: 2_000_000}
 		f.link.Store(link)
 		f.tablet.sync()
 		f.requireConverged()
