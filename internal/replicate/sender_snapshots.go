@@ -98,13 +98,14 @@ func getLeaseKey(snapshotKey store.StagedKey) store.StagedKey {
 	return snapshotKey
 }
 
-// assembleBasis returns the basis of a fetch, or asks in chunk for its next part.
+// assembleBasis returns the basis of a fetch, or asks in chunk for its next part. It also serves a
+// document that the peer may not read: after a lost grant, only the basis entitles it to a removal.
 func (s *sender) assembleBasis(fetch *protocol.Fetch, chunk *protocol.Chunk) []byte {
 	if fetch.BasisRange == nil {
 		return fetch.Basis
 	}
-	if part := fetch.BasisRange; part.Length > maxBasisBytes || part.Offset+uint64(len(fetch.Basis)) > part.Length || !s.canReadDocument(fetch.ID) {
-		return nil // An empty basis is always correct.
+	if part := fetch.BasisRange; part.Length > maxBasisBytes || part.Offset+uint64(len(fetch.Basis)) > part.Length {
+		return nil
 	}
 	key := store.StagedKey{Group: s.getPeerGroup(), ID: fetch.ID, Name: basisItemName}
 	basis := s.readItem(key)
