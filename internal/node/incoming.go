@@ -86,7 +86,7 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 		options.Coverage = (*protocol.Coverage)(n.GetVerdict(name).Coverage)
 	}
 	options.OnHello, options.OnAcknowledgement, options.OnProgress = s.handleHello, s.handleAcknowledgement, s.handleProgress
-	options.OnSubscribe, options.StartNotices = s.handleSubscribe, s.startNotices
+	options.OnSubscribe, options.StartNotices, options.OnUnconfirmedRemovals = s.handleSubscribe, s.startNotices, s.handleUnconfirmedRemovals
 	n.addReplicas(&options)
 	options.Attestor = n.newServerAttestor(&options)
 	if s.link != nil {
@@ -159,6 +159,12 @@ func (s *incomingSession) startNotices(hello *protocol.Hello, send func(*protoco
 	}
 	s.notices = client
 	s.link.relay.addClient(client)
+}
+
+func (s *incomingSession) handleUnconfirmedRemovals(ids []string) {
+	if s.notices != nil {
+		s.link.relay.addRetainedDocuments(s.notices, ids)
+	}
 }
 
 func (s *incomingSession) handleSubscribe(position uint64) {

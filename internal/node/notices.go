@@ -43,10 +43,14 @@ type noticeClient struct {
 	// send does not block.
 	send func(*protocol.Notice)
 	sent *protocol.Notice
+	// retainedIDs holds documents outside the client's channels for which it has been sent an
+	// unconfirmed removal. It may be their author, and it already knows that they exist.
+	retainedIDs map[string]bool
 }
 
 func (c *noticeClient) canLearnOf(refusal *relayedRefusal) bool {
-	return slices.ContainsFunc(c.hello.Epochs, func(epoch protocol.Epoch) bool { return epoch.ID != 0 && epoch.ID == refusal.originEpoch }) ||
+	return c.retainedIDs[refusal.ID] ||
+		slices.ContainsFunc(c.hello.Epochs, func(epoch protocol.Epoch) bool { return epoch.ID != 0 && epoch.ID == refusal.originEpoch }) ||
 		c.access.ReadAll && c.hello.RequestedChannels == nil ||
 		slices.ContainsFunc(refusal.channelHistory, func(channel string) bool {
 			return (c.access.ReadAll || slices.Contains(c.access.Read, channel)) &&
@@ -63,7 +67,7 @@ func (c *noticeClient) sendIfChanged(refusals relayedRefusals) {
 			continue
 		}
 		byteCount += len(refusal.ID) + len(refusal.Reason)
-		if (acceptsLongList || byteCount <= maxNoticeListBytes) && len(notice.Refused) < protocol.MaxListedRefusals {
+		if (acceptsLongList || byteCount <= maxNoticeListBytes) && len(notice.Refused) < c.hello.GetRefusalLimit() {
 			notice.Refused = append(notice.Refused, protocol.SetAside(refusal.SetAside))
 		} else {
 			notice.UnlistedRefusalCount++
@@ -87,6 +91,22 @@ func (r *refusalRelay) addClient(client *noticeClient) {
 	}
 	r.clients[client] = struct{}{}
 	client.sendIfChanged(r.current)
+}
+
+// addRetainedDocuments extends client.retainedIDs, up to protocol.MaxSetAside.
+func (r *refusalRelay) addRetainedDocuments(client *noticeClient, ids []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if client.retainedIDs == nil {
+		client.retainedIDs = map[string]bool{}
+	}
+	previousCount := len(client.retainedIDs)
+	for _, id := range ids[:min(len(ids), protocol.MaxSetAside-previousCount)] {
+		client.retainedIDs[strings.Clone(id)] = true
+	}
+	if len(client.retainedIDs) > previousCount && len(r.current.listed) > 0 {
+		client.sendIfChanged(r.current)
+	}
 }
 
 func (r *refusalRelay) removeClient(client *noticeClient) {

@@ -17,6 +17,8 @@ const (
 	CapabilityCouchDBWinner
 	// CapabilityRecovery adds Hello.Coverage, and tells that a hub accepts POST /_withdrawals.
 	CapabilityRecovery
+	// CapabilityAllRefusals raises the lists in an Acknowledgement or a Notice for a depot to MaxSetAside.
+	CapabilityAllRefusals
 	capabilityLimit
 )
 

@@ -185,7 +185,7 @@ func (m *Acknowledgement) transcode(c *codec) {
 	c.transcodeVarint(&m.ChangedCount)
 	hasCounts, hasReport := m.Counts != nil, m.Report != nil
 	c.transcodeFlags(&m.Settled, &hasCounts, &m.FeedComplete, &hasReport)
-	transcodeList(c, &m.SetAside, MaxListedRefusals, transcodeSetAside)
+	transcodeList(c, &m.SetAside, MaxSetAside, transcodeSetAside)
 	c.transcodeVarint(&m.SetAsideCount)
 	transcodeOptional(c, &m.Counts, hasCounts, transcodeCounts)
 	transcodeOptional(c, &m.Report, hasReport, transcodeReplicaReport)

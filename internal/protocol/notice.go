@@ -3,6 +3,15 @@ package protocol
 // MaxListedRefusals bounds the list of an Acknowledgement under CapabilityNotices.
 const MaxListedRefusals = 4096
 
+// GetRefusalLimit returns the length of the longest list of refusals for the client that sent m. A depot
+// needs every ID: it cannot tell which of its clients an unlisted refusal concerns, and must tell all.
+func (m *Hello) GetRefusalLimit() int {
+	if m.Role == "depot" && m.Capabilities.Has(CapabilityAllRefusals) {
+		return MaxSetAside
+	}
+	return MaxListedRefusals
+}
+
 // Notice tells a client what keeps it from being caught up although its session is. It supersedes
 // earlier ones, and needs CapabilityNotices.
 type Notice struct {
@@ -22,7 +31,7 @@ func (*Notice) messageType() messageType { return typeNotice }
 
 func (m *Notice) transcode(c *codec) {
 	const maxRelayPathLength = 256
-	transcodeList(c, &m.Refused, MaxListedRefusals, transcodeSetAside)
+	transcodeList(c, &m.Refused, MaxSetAside, transcodeSetAside)
 	c.transcodeVarint(&m.UnlistedRefusalCount)
 	transcodeList(c, &m.RelayPath, maxRelayPathLength, (*codec).transcodeFixed64)
 	transcodeList(c, &m.UnsubscribedChannels, MaxChannels, (*codec).transcodeText)

@@ -13,11 +13,26 @@ type StatusCallbacks struct {
 	// StartNotices runs on a server whose client accepts notices, and must send the first before it
 	// returns. send does not block, and fails if the client has stopped reading.
 	StartNotices func(client *protocol.Hello, send func(*protocol.Notice) error)
+	// OnUnconfirmedRemovals reports, on a server, documents that the client must keep although they are
+	// outside its channels. A notice that it sends precedes the removals.
+	OnUnconfirmedRemovals func(ids []string)
 }
 
 func (s *session) startNotices() {
 	if s.options.StartNotices != nil && s.hasCapability(protocol.CapabilityNotices) {
 		s.options.StartNotices(s.peer, func(notice *protocol.Notice) error { return post(s.outbox, notice) })
+	}
+}
+
+func (s *session) reportUnconfirmedRemovals(replies []protocol.Document) {
+	var ids []string
+	for index := range replies {
+		if reply := &replies[index]; reply.Kind == protocol.KindRemoval && !reply.Confirmed {
+			ids = append(ids, reply.ID)
+		}
+	}
+	if len(ids) > 0 && s.options.OnUnconfirmedRemovals != nil {
+		s.options.OnUnconfirmedRemovals(ids)
 	}
 }
 

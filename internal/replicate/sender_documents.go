@@ -113,6 +113,7 @@ func (s *sender) readDocuments(batch *documentBatch, requests []store.TransferRe
 	// Each segment costs an entropy table, so a long transfer uses larger ones, of about 1% of what it has sent.
 	segmentBytes := max(s.getPacing().segmentBytes, int(min(s.connection.bytesWritten.Load()/128, int64(batchBytes))))
 	batch.documents = make([]protocol.Document, 0, min(len(requests), 128))
+	defer func() { s.reportUnconfirmedRemovals(batch.documents) }()
 	return s.options.Handle.ReadTransfers(requests, scope, func(index int, transfer store.Transfer) bool {
 		document, err := s.convertTransfer(&requests[index], &transfer, batch)
 		if err != nil {
@@ -165,7 +166,12 @@ func (s *sender) queueFrames(batch *documentBatch) (err error) {
 // sendDocuments writes the next frame of replies.
 func (s *sender) sendDocuments(ctx context.Context) error {
 	if len(s.queuedFrames) == 0 {
-		if err := s.queueReplies(ctx); err != nil {
+		err := s.queueReplies(ctx)
+		// A client may end the session after these replies, so a notice that they caused goes first.
+		for err == nil && len(s.outbox) > 0 {
+			err = s.forwardMessage(<-s.outbox)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -33,7 +33,7 @@ func (r *receiver) listChangedRefusals(isSettled bool) []protocol.SetAside {
 	if len(r.checkpoint.setAside) <= protocol.MaxReportedSetAside {
 		r.sentRefusals = nil
 	} else if isSettled && !r.isResumed && r.hasCapability(protocol.CapabilityNotices) {
-		if entries := r.checkpoint.listSetAside(protocol.MaxListedRefusals); !slices.Equal(entries, r.sentRefusals) {
+		if entries := r.checkpoint.listSetAside(r.peer.GetRefusalLimit()); !slices.Equal(entries, r.sentRefusals) {
 			r.sentRefusals = entries
 			return entries
 		}

@@ -125,7 +125,7 @@ func (l Ledger) AddAcknowledgement(epoch uint64, m *protocol.Acknowledgement) Le
 		// The list is sorted, so a truncated one says nothing of the refusals after its end.
 		for _, entry := range r.Unmerged {
 			isOmitted := len(m.SetAside) > 0 && entry.ID > m.SetAside[len(m.SetAside)-1].ID
-			if isOmitted && !entry.IsInTransfer() && len(unmerged) < min(count, protocol.MaxListedRefusals) {
+			if isOmitted && !entry.IsInTransfer() && len(unmerged) < min(count, protocol.MaxSetAside) {
 				unmerged = append(unmerged, entry)
 			}
 		}
