@@ -240,5 +240,5 @@ func (x *blobIndex) discardPartials(partials []blob.Partial) {
 
 // newCandidate returns a candidate that may replace the one of any change that is applied by now.
 func (x *blobIndex) newCandidate(since time.Time) *candidate {
-	return &candidate{time: since, sequence: x.database.startedSequence.Load()}
+	return &candidate{time: since, sequence: x.database.feed.startedSequence.Load()}
 }

@@ -162,7 +162,7 @@ func (c *blobCollector) sweepFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.removeDueBlobs(due, d.startedSequence.Load())
+	return c.removeDueBlobs(due, d.feed.startedSequence.Load())
 }
 
 // checkReferences verifies invariant 1 of the blobIndex, once that is to hold.

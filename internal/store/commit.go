@@ -84,7 +84,7 @@ func (t *transaction) assignSequences(w *indexWriter, ticket uint64) (kv.Publish
 	if err := d.closed.Err(); err != nil {
 		return nil, err
 	}
-	effect := &publication{database: d, counters: d.applied}
+	update := d.feed.beginUpdate()
 	subscription := *d.subscription.Load()
 	for index := range t.changes {
 		c := &t.changes[index]
@@ -92,40 +92,19 @@ func (t *transaction) assignSequences(w *indexWriter, ticket uint64) (kv.Publish
 			d.engine.documents.invalidate(documentKey{d.space, c.id}, ticket)
 		}
 		if c.isModified {
-			c.next.Sequence = resolveSequence(c.next.Sequence, d.applied.Sequence)
-			effect.counters.Sequence = c.next.Sequence
-			effect.counters.Add(&c.previous, -1)
-			effect.counters.Add(&c.next, 1)
-			effect.channels = append(effect.channels, c.next.Channels)
+			c.next.Sequence = resolveSequence(c.next.Sequence, d.feed.applied.Sequence)
+			update.addChange(&c.previous, &c.next)
 			d.blobIndex.applyChange(t, c)
 		}
 		if c.affectsMarker(subscription) {
 			d.setRecheck(t.batch, c.id, c.computeMarker(d.rechecks.find(c.id), subscription))
 		}
 	}
-	w.flush(t.batch, d.applied.Sequence)
-	if len(effect.channels) == 0 {
+	w.flush(t.batch, d.feed.applied.Sequence)
+	if len(update.channels) == 0 {
 		return nil, nil
 	}
 	key := w.take(d.space.AppendPrefix(w.buffer, layout.KindCounters))
-	t.batch.Set(key, w.take(effect.counters.AppendTo(w.buffer)))
-	d.startedSequence.Store(effect.counters.Sequence)
-	return effect, nil
-}
-
-// A publication is the effect of one commit on a database.
-type publication struct {
-	database *Database
-	counters layout.Counters
-	channels []layout.ChannelList
-}
-
-func (p *publication) PublishApplied() {
-	p.database.applied = p.counters
-	p.database.appliedSequence.Store(p.counters.Sequence)
-}
-
-func (p *publication) PublishDurable() {
-	p.database.durable.Store(&p.counters)
-	p.database.watchers.notify(p.channels)
+	t.batch.Set(key, w.take(update.counters.AppendTo(w.buffer)))
+	return update, nil
 }

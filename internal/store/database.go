@@ -34,11 +34,7 @@ type Database struct {
 	writer atomic.Uint64
 	locks  lockTable
 
-	// applied is guarded by pipeline.the commit lock.
-	applied layout.Counters
-	// appliedSequence is visible to every new iterator, and no iterator has seen more than startedSequence.
-	appliedSequence, startedSequence atomic.Uint64
-	durable                          atomic.Pointer[layout.Counters]
+	feed
 
 	// settingsSemaphore serializes updates of settings.
 	settingsSemaphore chan struct{}
@@ -46,7 +42,6 @@ type Database struct {
 	// subscription is the set form of settings.Subscription. It is replaced under the commit lock.
 	subscription atomic.Pointer[layout.ChannelSet]
 	rechecks     recheckSet
-	watchers     watcherRegistry
 	staged       stagedIndex
 	fingerprints fingerprintUsage
 	growth       growthLedger
@@ -87,15 +82,14 @@ func (s *Store) loadDatabase(e *engine, name string, space layout.Keyspace) (*Da
 	d.subscription.Store(new(layout.NewChannelSet(stored.Subscription, stored.Subscription == nil)))
 
 	value, err := e.GetValue(space.AppendPrefix(nil, layout.KindCounters))
+	var counters layout.Counters
 	if err == nil && value != nil {
-		d.applied, err = layout.DecodeCounters(value)
+		counters, err = layout.DecodeCounters(value)
 	}
 	if err != nil {
 		return nil, err
 	}
-	d.appliedSequence.Store(d.applied.Sequence)
-	d.startedSequence.Store(d.applied.Sequence)
-	d.durable.Store(new(d.applied))
+	d.feed.initialize(counters)
 
 	if d.blobs, err = s.openBlobs(space); err != nil {
 		return nil, err
@@ -138,16 +132,16 @@ func (s *settings) encode() []byte {
 func (d *Database) startEpoch(batch kv.Batch) {
 	next := *d.settings.Load()
 	next.Name = d.name
-	if len(next.Epochs) == 0 && d.applied.Sequence == 0 {
+	if len(next.Epochs) == 0 && d.feed.applied.Sequence == 0 {
 		d.blobIndex.setPhase(batch, phaseFiles) // a new database has nothing to index
 	}
 	kept := next.Epochs[max(0, len(next.Epochs)-maxEpochCount+1):]
-	next.Epochs = append(slices.Clone(kept), Epoch{ID: d.engine.store.drawID(), FirstSequence: d.applied.Sequence + 1})
+	next.Epochs = append(slices.Clone(kept), Epoch{ID: d.engine.store.drawID(), FirstSequence: d.feed.applied.Sequence + 1})
 	if next.IncarnationID == 0 || d.engine.store.hasTornTail {
 		next.IncarnationID = next.Epochs[len(kept)].ID
 	}
 	if next.NeedsRecovery && next.RecoverySequence == nil {
-		next.RecoverySequence = new(d.applied.Sequence)
+		next.RecoverySequence = new(d.feed.applied.Sequence)
 	}
 	batch.Set(d.space.AppendPrefix(nil, layout.KindSettings), next.encode())
 	d.settings.Store(&next)
@@ -172,7 +166,7 @@ func (d *Database) updateSettings(update func(*settings) error) error {
 	return nil
 }
 
-// acquire keeps the engine open until engine.release.
+// acquire keeps the engine open until engine.Release.
 func (d *Database) acquire() error {
 	if err := d.closed.Err(); err != nil {
 		return err
@@ -246,7 +240,7 @@ func (d *Database) Name() string { return d.name }
 func (d *Database) Closed() <-chan struct{} { return d.closed.Done() }
 
 // DurableSequence returns the end of the change feed.
-func (d *Database) DurableSequence() uint64 { return d.durable.Load().Sequence }
+func (d *Database) DurableSequence() uint64 { return d.feed.durable.Load().Sequence }
 
 // Epochs returns the newest 64 epochs, oldest first. The last one is the current epoch.
 func (d *Database) Epochs() []Epoch { return slices.Clone(d.settings.Load().Epochs) }
@@ -257,7 +251,7 @@ func (d *Database) IncarnationID() uint64 { return d.settings.Load().Incarnation
 
 // Info returns the durable counters.
 func (d *Database) Info() Info {
-	c := d.durable.Load()
+	c := d.feed.durable.Load()
 	return Info{
 		DocumentCount: c.Live, DeletedCount: c.Deleted, ConflictCount: c.Conflicted,
 		UpdateSequence: c.Sequence, CompactRunning: len(d.compactionSemaphore) > 0,
@@ -283,7 +277,7 @@ func (d *Database) SetRevsLimit(limit int) error {
 		return fmt.Errorf("%w: revs_limit is %d, expected 1 to %d", ErrInvalidArgument, limit, MaxRevsLimit)
 	}
 	return d.updateSettings(func(s *settings) error {
-		s.NeedsPruning = s.NeedsPruning || limit < s.RevsLimit && d.startedSequence.Load() > 0
+		s.NeedsPruning = s.NeedsPruning || limit < s.RevsLimit && d.feed.startedSequence.Load() > 0
 		s.RevsLimit = limit
 		return nil
 	})
@@ -302,7 +296,7 @@ func (d *Database) SetNeedsRecovery(needsRecovery bool) error {
 			s.IncarnationID += s.Epochs[len(s.Epochs)-1].ID // differs between copies of one disk
 		}
 		if s.NeedsRecovery, s.DamageScope, s.RecoverySequence = needsRecovery, nil, nil; needsRecovery {
-			s.RecoverySequence = new(d.startedSequence.Load())
+			s.RecoverySequence = new(d.feed.startedSequence.Load())
 		}
 		return nil
 	})

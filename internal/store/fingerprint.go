@@ -155,7 +155,7 @@ func (t *transaction) extendFingerprintPage(c *change, key []byte, depth int, en
 		stored = t.reader.readFingerprintPage(key)
 	}
 	value := make([]byte, layout.ChecksumLength, pageHeaderBytes+len(stored)+8)
-	value = append(binary.LittleEndian.AppendUint64(value, t.database.appliedSequence.Load()), stored...)
+	value = append(binary.LittleEndian.AppendUint64(value, t.database.feed.appliedSequence.Load()), stored...)
 	var overflow [1 << pageFanoutBits][]prunedRevision
 	for _, entry := range entries {
 		switch page := value[pageHeaderBytes:]; {

@@ -140,7 +140,7 @@ func (l *rebuilder) rebuildDatabase(name string, space layout.Keyspace) error {
 
 // rebuildIndexes keeps the newest intact record of each document, and derives its other keys.
 func (l *rebuilder) rebuildIndexes(d *Database, damaged damagedIDs) (layout.Counters, error) {
-	totals := layout.Counters{Sequence: d.applied.Sequence}
+	totals := layout.Counters{Sequence: d.feed.applied.Sequence}
 	err := d.read(func(r *reader) error {
 		return r.scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRecord)), func(key, value []byte) error {
 			id, h, err := r.deriveHeader(key, value)

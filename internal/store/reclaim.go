@@ -60,7 +60,7 @@ func (r *spaceReclaimer) runUntilClosed() {
 }
 
 func (r *spaceReclaimer) countChanges() uint64 {
-	return r.database.appliedSequence.Load() + r.database.staged.removalCount.Load()
+	return r.database.feed.appliedSequence.Load() + r.database.staged.removalCount.Load()
 }
 
 func (r *spaceReclaimer) reclaimSpace(ctx context.Context) error {

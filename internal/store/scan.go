@@ -13,7 +13,8 @@ import (
 )
 
 // Scan returns the latest change of each document that changed after the cursors, in sequence
-// order, from one durable snapshot. It holds nothing between calls.
+// order, from one durable snapshot. It holds nothing between calls, and waits only for commits that
+// changed the scanned channels.
 func (h *Handle) Scan(options ScanOptions) (Page, error) {
 	s := feedScan{handle: h, space: h.database.space, options: options, channels: make(layout.ChannelSet)}
 	var cursors []Cursor
@@ -40,14 +41,17 @@ func (h *Handle) Scan(options ScanOptions) (Page, error) {
 	if err != nil {
 		return Page{}, err
 	}
+	lastChange := d.feed.findLastChange(s.channels)
 	for index := 0; index < len(cursors) && err == nil; index++ {
 		err = s.addCursor(iterator, cursors[index])
 	}
 	iterator.Close()
 	if err == nil {
-		// Wait for the horizon, not just for the returned entries: an update that is not yet durable
-		// hides the document's previous entry, which the caller would skip permanently after a power loss.
-		err = d.waitForSequence(horizon)
+		// Wait for every change of the channels, not just for the returned entries: an update that is not yet
+		// durable hides the document's previous entry, which the caller would skip permanently after a power loss.
+		err = d.waitForSequence(min(horizon, lastChange))
+		// The rest of the snapshot changed only other channels.
+		horizon = min(horizon, d.DurableSequence())
 	}
 	if err == nil {
 		err = h.checkGuardedEntries(s.entries)
@@ -68,12 +72,12 @@ func (h *Handle) Scan(options ScanOptions) (Page, error) {
 
 // openFeedIterator returns a snapshot and the last sequence in it.
 func (d *Database) openFeedIterator() (*kv.Iterator, uint64, error) {
-	horizon := d.appliedSequence.Load()
+	horizon := d.feed.appliedSequence.Load()
 	iterator, err := d.engine.NewIterator()
 	if err != nil {
 		return nil, 0, err
 	}
-	if d.startedSequence.Load() == horizon {
+	if d.feed.startedSequence.Load() == horizon {
 		return iterator, horizon, nil
 	}
 	// A commit ran concurrently, and only the snapshot can tell whether it is included.

@@ -3,6 +3,17 @@
 // A Store owns the directory, a Database owns a change feed, and a Handle performs document
 // operations under an Access. Nothing is acknowledged or shown before it is durable.
 // docs/storage.md describes the format and the behaviour under failures.
+//
+// Locks are taken in this order:
+//
+//  1. Database.compactionSemaphore, Store.collectionSemaphore, Store.blobCollection.
+//  2. Store.catalogSemaphore, Database.settingsSemaphore.
+//  3. The locks of documents or of blobs. A lockTable sorts the keys of one call.
+//  4. The commit lock of kv.Engine.Apply, under which kv.Commit.Prepare runs.
+//  5. The mutexes of the caches, the markers, the blob index and the watchers.
+//
+// An engine is replaced under catalogSemaphore once its references are released, so a holder of a
+// reference that waits for the semaphore also selects on Engine.Closing.
 package store
 
 import (

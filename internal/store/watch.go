@@ -31,7 +31,7 @@ func (d *Database) Watch(channels []string) *Watcher {
 		channels = []string{""}
 	}
 	signals := make(chan struct{}, 1)
-	r := &d.watchers
+	r := &d.feed.watchers
 	w := &Watcher{C: signals, signals: signals, channels: slices.Clone(channels), registry: r}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
