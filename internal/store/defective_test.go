@@ -195,11 +195,11 @@ func buildSummary(firstWriter, writerCount int) revtree.Summary {
 	return summary
 }
 
-// growUntilRefused adds ever smaller counts, until grow refuses one below 16. It returns the total.
+// growUntilRefused adds ever smaller counts, until grow refuses even 1. It returns the total.
 func growUntilRefused(t *testing.T, count int, grow func(total, count int) error) (total int) {
 	for count > 0 {
 		if err := grow(total, count); errors.Is(err, ErrLimitExceeded) {
-			count /= 16
+			count /= 4
 		} else {
 			require.NoError(t, err)
 			total += count
@@ -216,20 +216,19 @@ func TestFullDocumentRefusesOnlyTheCredentialThatFilledIt(t *testing.T) {
 		"summary entries": {1 << 16, 2 * revtree.MaxSummaryEntries, func(f *fixture, device *Handle, total, count int) error {
 			return mergeIncoming(f.t, device, buildDefectiveTransfer(newPathEdit(f.t, "order", "defective", 1, 1, "crew"), buildSummary(100+total, count)), false).Err
 		}},
-		"channels": {1000, revtree.MaxChannelHistory, func(f *fixture, device *Handle, total, count int) error {
+		"channels": {256, revtree.MaxChannelHistory, func(f *fixture, device *Handle, total, count int) error {
 			channels := make([]string, count)
 			for index := range channels {
-				channels[index] = fmt.Sprint(total + index)
+				channels[index] = fmt.Sprintf("%0100d", total+index)
 			}
 			_, err := writeEdit(device, newPathEdit(f.t, "order", fmt.Sprint(total), 1, 1, channels...))
 			return err
 		}},
-		"attachment metadata": {500, revtree.MaxMetadataBytes / 8000, func(f *fixture, device *Handle, total, count int) error {
+		"attachment metadata": {1000, revtree.MaxMetadataBytes / 1000, func(f *fixture, device *Handle, total, count int) error {
 			edit := newPathEdit(f.t, "order", fmt.Sprint(total), 1, 1, "crew")
-			padding := strings.Repeat("a", 4000)
 			edit.Attachments = slices.Repeat([]revtree.Attachment{f.putBlob("", "content")}, count)
 			for index := range edit.Attachments {
-				edit.Attachments[index].Name, edit.Attachments[index].ContentType = fmt.Sprint(index, padding), padding
+				edit.Attachments[index].Name = fmt.Sprintf("%01000d", index)
 			}
 			_, err := writeEdit(device, edit)
 			return err
@@ -237,11 +236,8 @@ func TestFullDocumentRefusesOnlyTheCredentialThatFilledIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			// The memtable of a server holds the whole test.
-			buildOptions := func() Options { return Options{FS: vfs.NewMem(), Directory: fixtureDirectory} }
-			hub, tablet := openFixture(t, buildOptions()), openFixture(t, buildOptions())
-			hub.addBranches("order", 20) // a narrow state would be rewritten at each step
-			hub.apply(newPathEdit(t, "order", "trunk", 50, 1, "crew"))
+			hub, tablet := newFixture(t), newFixture(t)
+			hub.apply(newPathEdit(t, "order", "trunk", 5, 1, "crew"))
 			pullDocument(t, hub, tablet, "order")
 			total := growUntilRefused(t, test.firstCount, func(total, count int) error {
 				if total > test.maxTotal {
@@ -254,8 +250,7 @@ func TestFullDocumentRefusesOnlyTheCredentialThatFilledIt(t *testing.T) {
 			offline := newEdit("order", tablet.getLeaves("order")[0], "offline", "crew", "new")
 			offline.Attachments = []revtree.Attachment{tablet.putBlob(strings.Repeat("a", 1024), "content"), hub.putBlob(strings.Repeat("b", 1024), "content")}
 			revision := tablet.apply(offline)
-			upload := Incoming{ID: "order", Transfer: readTransfer(t, tablet.Handle, TransferRequest{ID: "order"}, nil).Data}
-			require.NoError(t, mergeIncoming(t, hub.db.WithAccess(Access{Name: "honest", ReadAll: true, WriteAll: true}), upload, false).Err)
+			require.NoError(t, copyDocument(t, tablet.Handle, hub.db.WithAccess(Access{Name: "honest", ReadAll: true, WriteAll: true}), "order", false).Err)
 			_, err := hub.Resolve("order", hub.getLeaves("order"), newEdit("order", revision, "resolved", "crew", "newer"))
 			require.NoError(t, err)
 			requireEqual(t, "live bodies", syncUntilUnchanged(t, hub, tablet, "order"), []string{"resolved"})

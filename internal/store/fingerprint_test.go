@@ -118,7 +118,7 @@ func TestOldestFingerprintsAreEvicted(t *testing.T) {
 }
 
 func TestFingerprintsOfManyBranchesAreKept(t *testing.T) {
-	const branchCount = 100
+	const branchCount = 300
 	f := newFingerprintFixture(t, 1<<20)
 	for index := range branchCount {
 		f.apply(newPathEdit(t, "order", fmt.Sprint("branch", index), 100, 2, "crew"))
