@@ -132,14 +132,18 @@ func (h *Handle) checkCoverage(incoming *Incoming) (isCovered, supersedesLeaf bo
 // add. They neither block the later revisions nor enter the history, where they would grant access.
 func (h *Handle) omitUngrantedChannels(c *change, transfer *revtree.Transfer) {
 	known := layout.NewChannelSet(h.findAttestedHistory(c).channels.GetHistory(), false)
-	transfer.OmitSupersededChannels(func(channel string) bool {
-		return !known.Contains([]byte(channel)) && !h.write.Contains([]byte(channel))
-	})
-	if len(transfer.ChannelHistory()) > 0 || c.previous.Exists() || transfer.HasLiveLeaf() {
+	isGranted := func(channel string) bool { return known.Contains([]byte(channel)) || h.write.Contains([]byte(channel)) }
+	isReadable := func(channel string) bool { return h.read.Contains([]byte(channel)) }
+	// A document that was created in an omitted channel and deleted needs another for its tombstone.
+	needsChannel := !c.previous.Exists() && !transfer.HasLiveLeaf() && !slices.ContainsFunc(transfer.ChannelHistory(), isGranted)
+	if needsChannel && (h.access.Tier != TierDevice || slices.ContainsFunc(transfer.ChannelHistory(), isReadable)) {
+		return // The sender may only forward the tombstone, which would reach another crew.
+	}
+	transfer.OmitSupersededChannels(func(channel string) bool { return !isGranted(channel) })
+	if !needsChannel || len(transfer.ChannelHistory()) > 0 {
 		return
 	}
-	// The document was created in an omitted channel and deleted. Its tombstone needs a channel.
-	index := slices.IndexFunc(h.access.Write, func(channel string) bool { return h.read.Contains([]byte(channel)) })
+	index := slices.IndexFunc(h.access.Write, isReadable)
 	if index < 0 {
 		index = slices.IndexFunc(h.access.Write, h.isVerifiableChannel)
 	}

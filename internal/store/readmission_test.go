@@ -93,3 +93,20 @@ func TestStateWithoutNewEditsSupersedesAPrunedAncestor(t *testing.T) {
 	require.NoError(t, copyDocument(t, server, tablet.Handle, "a", true).Err)
 	requireEqual(t, "digest", scanAll(t, tablet.Handle, "")[0].Digest, scanAll(t, hub.Handle, "")[0].Digest)
 }
+
+func TestForwardedTombstoneKeepsItsChannels(t *testing.T) {
+	for name, access := range map[string]Access{
+		"depot":  {Read: []string{"crew"}, Write: []string{"crew"}, Tier: TierDepot},
+		"reader": {Read: []string{"crew", "other"}, Write: []string{"crew"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hub, forwarder := newFixture(t), newFixture(t)
+			forwarder.apply(Edit{ID: "a", Parent: forwarder.put("a", "1", "other"), Deleted: true})
+			server := hub.db.WithAccess(access)
+			require.ErrorIs(t, copyDocument(t, forwarder.Handle, server, "a", false).Err, ErrForbidden)
+			require.NoError(t, copyDocument(t, forwarder.Handle, hub.db.WithAccess(buildAccess("other")), "a", false).Err)
+			requireEqual(t, "result once the author has uploaded it", copyDocument(t, forwarder.Handle, server, "a", false), MergeResult{})
+			requireEqual(t, "feed of the forwarder's channel", scanAll(t, hub.Handle, "crew"), nil)
+		})
+	}
+}
