@@ -154,3 +154,20 @@ func TestOwnEditsOutlastARestoreOfTheSingleHub(t *testing.T) {
 		tablet.requireHidden("own", false)
 	})
 }
+
+func TestOwnEditsOutlastAFullDiskAndARestoreOfTheSingleHub(t *testing.T) {
+	runFleetTest(t, func(_ *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		tablet := f.addTablet("tablet", "crew", "hub")
+		hub.edit("own", "crew")
+		tablet.sync()
+		backup := hub.copyDisk()
+		tablet.edit("own", "archive")
+		tablet.reportFreeBytes(17 << 20)
+		tablet.sync()
+		tablet.sync()
+		hub.restartFrom(backup)
+		tablet.sync()
+		hub.requireGenerations("own", 2)
+	})
+}

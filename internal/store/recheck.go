@@ -28,11 +28,11 @@ func (s *recheckSet) find(id string) recheckMarker {
 // contains reports whether id has a pending marker.
 func (s *recheckSet) contains(id string) bool { return s.find(id).isPending }
 
-func (s *recheckSet) hasDueMarker(epoch uint64, retention retentionPolicy) bool {
+func (s *recheckSet) hasDueMarker(epoch uint64) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, marker := range s.ids {
-		if marker.isDue(epoch, retention) {
+		if marker.isDue(epoch) {
 			return true
 		}
 	}
@@ -82,15 +82,14 @@ func (d *Database) markPending(id string) error {
 // from the upstream with epoch: documents outside the subscription, pending removals, documents
 // that replaced a stub, and corrupt documents. A limit of zero is unlimited.
 func (d *Database) ListDueRechecks(epoch uint64, afterID string, limit int) ([]string, error) {
-	retention := d.getRetentionPolicy()
-	if !d.rechecks.hasDueMarker(epoch, retention) {
+	if !d.rechecks.hasDueMarker(epoch) {
 		return nil, d.closed.Err()
 	}
 	bounds := kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRecheck))
 	bounds.Lower = kv.ComputeSuccessor(d.space.AppendKey(nil, layout.KindRecheck, afterID))
 	var ids []string
 	err := d.scanPaged(bounds, func(key, value []byte) error {
-		if marker := decodeRecheckMarker(value); marker.isDue(epoch, retention) {
+		if marker := decodeRecheckMarker(value); marker.isDue(epoch) {
 			if ids = append(ids, string(key[layout.KeyPrefixLength:])); len(ids) == limit {
 				return kv.ErrStopIteration
 			}

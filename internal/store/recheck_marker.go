@@ -35,8 +35,8 @@ func (m *recheckMarker) exists() bool {
 }
 
 // isDue reports whether the document must be requested from the upstream with epoch.
-func (m *recheckMarker) isDue(epoch uint64, retention retentionPolicy) bool {
-	return m.isPending || m.isRevived && !slices.Contains(m.answeredEpochs, epoch) || m.retainedAt != 0 && retention.hasExpired(m.retainedAt)
+func (m *recheckMarker) isDue(epoch uint64) bool {
+	return m.isPending || m.isRevived && !slices.Contains(m.answeredEpochs, epoch) || hasRetentionExpired(m.retainedAt)
 }
 
 // Flags of an encoded marker. Format 1 stored only the summary, which decodes as a pending marker.

@@ -11,22 +11,12 @@ import (
 
 // OwnEditRetention is how long a node keeps a removed document with edits that it uploaded, if only
 // one hub holds them. It is the age of the oldest backup whose restore loses none of those edits.
+// A full disk does not shorten it: a refused write is reported, and a lost edit is not.
 const OwnEditRetention = 30 * 24 * time.Hour
 
-// A retentionPolicy decides when OwnEditRetention ends. A full disk ends it early, because new
-// edits have no other copy at all.
-type retentionPolicy struct {
-	now        time.Time
-	isDiskFull bool
-}
-
-func (d *Database) getRetentionPolicy() retentionPolicy {
-	return retentionPolicy{time.Now(), d.engine.isOutOfSpace()}
-}
-
-// hasExpired takes a recheckMarker.retainedAt, which is 0 before the retention has begun.
-func (p retentionPolicy) hasExpired(retainedAt int64) bool {
-	return p.isDiskFull || retainedAt != 0 && p.now.Sub(time.Unix(retainedAt, 0)) >= OwnEditRetention
+// hasRetentionExpired takes a recheckMarker.retainedAt, which is 0 before the retention has begun.
+func hasRetentionExpired(retainedAt int64) bool {
+	return retainedAt != 0 && time.Since(time.Unix(retainedAt, 0)) >= OwnEditRetention
 }
 
 // applyRemoval drops c if that is safe. Otherwise it marks c for recheck, and hides it if removal
@@ -89,8 +79,7 @@ func (t *transaction) replaceWithStub(c *change) {
 
 // mustRetain reports whether a restore of the only hub could still need the state of c.
 func (t *transaction) mustRetain(c *change, removal *Removal) bool {
-	d := t.database
-	return removal.IsSingleCopy && !c.isPulledOnly() && !d.getRetentionPolicy().hasExpired(d.rechecks.find(c.id).retainedAt)
+	return removal.IsSingleCopy && !c.isPulledOnly() && !hasRetentionExpired(t.database.rechecks.find(c.id).retainedAt)
 }
 
 // isPulledOnly reports whether every edit in the state of c came from an upstream.

@@ -27,7 +27,7 @@ const (
 const (
 	// minFreeBytes is what a write that may use the reserve must find.
 	minFreeBytes = 64 << 10
-	// shortageDuration covers several of the rounds in which sync asks whether documents may be dropped.
+	// shortageDuration is how long a refused attachment keeps space reclamation urgent.
 	shortageDuration = 10 * time.Minute
 	// freeSpaceInterval is the longest time for which a free space reading is reused.
 	freeSpaceInterval = 100 * time.Millisecond

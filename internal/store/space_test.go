@@ -146,7 +146,7 @@ func TestCompactionThatFillsTheDiskIsNotRepeated(t *testing.T) {
 	})
 }
 
-func TestRefusedAttachmentEndsTheRetentionOfUploadedEdits(t *testing.T) {
+func TestShortageOfSpaceDoesNotEndTheRetentionOfUploadedEdits(t *testing.T) {
 	hub := newFixture(t)
 	tablet, _ := newSmallTablet(t)
 	tablet.putAttachments("a", "crew", buildMebibytes("abc")...)
@@ -155,8 +155,8 @@ func TestRefusedAttachmentEndsTheRetentionOfUploadedEdits(t *testing.T) {
 	removal := readTransfer(t, hub.Handle, TransferRequest{ID: "a", Basis: getBasis(t, tablet.Handle, "a")}, []string{"crew"}).Removal
 	removal.Confirmed, removal.IsSingleCopy = true, true
 	// Only the second would fit in place of the retained attachments.
-	for index, length := range []int64{smallDiskBytes, 4 << 20} {
+	for _, length := range []int64{smallDiskBytes, 4 << 20} {
 		require.ErrorIs(t, tablet.PrepareDownloads("b", []revtree.Attachment{{Name: "video", Length: length}}), ErrDiskFull)
-		requireEqual(t, "Dropped", mergeIncoming(t, tablet.Handle, Incoming{ID: "a", Removal: removal}, true).Dropped, index == 1)
+		requireEqual(t, "Dropped", mergeIncoming(t, tablet.Handle, Incoming{ID: "a", Removal: removal}, true).Dropped, false)
 	}
 }

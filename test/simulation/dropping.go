@@ -85,8 +85,7 @@ func (p *process) checkDrop(d *document, dropped model.Frontier) {
 // findRetainedEdit returns an edit of the replica's own that dropped covers, if store.OwnEditRetention surely applies to it.
 func (p *process) findRetainedEdit(d *document, dropped model.Frontier) *model.Revision {
 	f := p.fleet
-	if f.configuration.HubCount > 1 || p.hasLostDisk || p.isDamaged.Load() || time.Since(f.startTime) >= store.OwnEditRetention ||
-		f.configuration.HasSmallDisks || f.isActionEnabled("fill disk") || f.isActionEnabled("set wall clock") {
+	if f.configuration.HubCount > 1 || p.hasLostDisk || p.isDamaged.Load() || time.Since(f.startTime) >= store.OwnEditRetention || f.isActionEnabled("set wall clock") {
 		return nil
 	}
 	for _, revision := range d.Revisions {

@@ -190,6 +190,13 @@ func (w *diskWorkload) fillTablet() {
 	for _, d := range uploads.small {
 		w.editDocument(w.hub, d, pickOne(w.random, w.foreignChannels, w.foreignChannels, w.ownChannels, nil), nil)
 	}
+	if w.mayRetainDocument(w.tablet, w.documents[0]) {
+		// The tablet must keep the reassigned photos, as checkDrop verifies, until later revisions replace them.
+		w.waitUntil(w.tablet, "read the retained documents", func(p *process) bool { p.readDocuments(nil); return true })
+		for _, d := range uploads.small {
+			w.editDocument(w.hub, d, w.ownChannels, nil)
+		}
+	}
 	last, photo := w.documents[len(w.documents)-1], w.takePhoto()
 	w.waitUntil(w.tablet, "regain space for a photo", func(p *process) bool { return w.tryEdit(p, last, w.ownChannels, photo) })
 	w.waitUntilConverged()
