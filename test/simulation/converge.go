@@ -125,6 +125,9 @@ func (f *fleet) checkAgreement(state fleetState) error {
 		for _, r := range f.replicas[1:] {
 			switch actual := state[r][d.index]; {
 			case isRefused && r.role != node.RoleHub:
+				if err := f.checkDelivered(r, d, actual, expected); err != nil {
+					return err
+				}
 			case r.link.Channels != nil && !model.Intersects(r.link.Channels, computeAudience(expected)):
 				if actual.leaves != nil {
 					return fmt.Errorf("%s: %s subscribes to %v but keeps %v; hub0 has %v in %v", d.ID, r.name, r.link.Channels, actual.leaves, expected.leaves, expected.audience)
@@ -157,13 +160,19 @@ func computeAudience(o *observation) []string {
 
 // isPushForbidden reports whether the grants rightly keep the client's state from reaching the hub.
 func isPushForbidden(access store.Access, client, hub *observation) bool {
-	if access.ReadAll || client.leaves == nil || client.digest == hub.digest {
+	if access.ReadAll || len(hub.leaves.ListUncovered(client.hiddenLeaves)) == 0 && (client.leaves == nil || client.digest == hub.digest) {
 		return false
 	}
 	if hub.leaves != nil && !model.Intersects(hub.history, access.Read) {
 		return true
 	}
-	return !access.WriteAll && slices.ContainsFunc(client.leaves, func(leaf *model.Revision) bool {
+	leaves := client.listStoredLeaves()
+	// A server gives a channel only to a device's own tombstone.
+	isRoutable := func(leaf *model.Revision) bool { return !leaf.Deleted || leaf.IsInChannels(access.Write) }
+	if !access.WriteAll && access.Tier != store.TierDevice && hub.leaves == nil && !slices.ContainsFunc(leaves, isRoutable) && !model.Intersects(client.history, access.Write) {
+		return true
+	}
+	return !access.WriteAll && slices.ContainsFunc(leaves, func(leaf *model.Revision) bool {
 		return slices.ContainsFunc(leaf.Channels, func(channel string) bool {
 			return !slices.Contains(hub.history, channel) && !slices.Contains(access.Write, channel)
 		})
@@ -206,7 +215,7 @@ func (f *fleet) checkFinalState(state fleetState) {
 		for _, d := range f.documents {
 			var held model.Frontier
 			for _, r := range f.replicas {
-				held = held.Union(state[r][d.index].leaves).Union(state[r][d.index].hiddenLeaves)
+				held = held.Union(state[r][d.index].listStoredLeaves())
 			}
 			if lost := held.ListUncovered(d.dropped); len(lost) > 0 && f.lostServerDiskCount < f.getRequiredCopyCount() {
 				f.reportFailure("fleet", "%s: lost edit: %v was dropped, and no node holds it after the loss of %d server disks", d.ID, lost, f.lostServerDiskCount)

@@ -94,21 +94,15 @@ func encodeDefectiveTransfer(d *document, leaf revtree.Leaf, entries revtree.Sum
 	return revtreetest.EncodeTransfer(leaf, []revtree.RevisionID{leaf.ID}, options, entries)
 }
 
-// listDefectiveDocuments returns the ids of the documents that the defective device has written.
-func (f *fleet) listDefectiveDocuments() (ids []string) {
-	f.withLock(func() {
-		for _, d := range f.documents {
-			if d.HasDefectiveWriter {
-				ids = append(ids, d.ID)
-			}
-		}
-	})
-	return ids
-}
-
 // checkMergeAlarm fails the run unless the defective device has written the document id.
 func (p *process) checkMergeAlarm(id, message string) {
-	if !slices.Contains(p.fleet.listDefectiveDocuments(), id) {
-		p.fleet.reportFailure(p.name, "alarm: %s: %s", id, message)
+	f, isExpected := p.fleet, false
+	f.withLock(func() {
+		isExpected = slices.ContainsFunc(f.documents, func(d *document) bool { return d.ID == id && d.HasDefectiveWriter })
+	})
+	if isExpected {
+		p.expectedAlarmCount.Add(1)
+	} else {
+		p.reportFailure("alarm: %s: %s", id, message)
 	}
 }

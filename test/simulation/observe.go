@@ -23,6 +23,11 @@ type observation struct {
 	hiddenLeaves model.Frontier
 }
 
+// listStoredLeaves returns the leaves that the node keeps, whether or not it shows them.
+func (o *observation) listStoredLeaves() model.Frontier {
+	return slices.Concat(o.leaves, o.hiddenLeaves)
+}
+
 func (o *observation) listLiveLeaves() model.Frontier {
 	return slices.DeleteFunc(slices.Clone(o.leaves), func(r *model.Revision) bool { return r.Deleted })
 }
@@ -112,7 +117,7 @@ func (p *process) observeDocument(d *document) *observation {
 	}
 	p.checkAttachments(handle.WithHidden(), d, &o, added)
 	if isHidden {
-		return &observation{hiddenLeaves: o.leaves}
+		return &observation{hiddenLeaves: o.leaves, history: o.history}
 	}
 	return &o
 }

@@ -53,6 +53,8 @@ type process struct {
 	// clientCount is the number of running actions, and isSyncing tells that the convergence phase is in Sync.
 	clientCount atomic.Int32
 	isSyncing   atomic.Bool
+	// expectedAlarmCount counts the alarms that the defective device explains.
+	expectedAlarmCount atomic.Uint64
 	// linkMutex orders changes of the link.
 	linkMutex chan struct{}
 
@@ -321,7 +323,9 @@ func (p *process) shutDown() {
 	<-p.imageReady
 	p.cancel()
 	if p.node != nil {
-		p.checkAlarms()
+		statistics, damage := p.node.Store().Statistics(), p.node.Store().Damage()
+		// The store logs an alarm after it has counted it, and Close waits for that.
+		defer p.checkAlarms(statistics, damage)
 		if err := p.node.Close(); err != nil && !p.hasDiskFault.Load() && !p.isDamaged.Load() {
 			p.reportFailure("unexpected error: Close: %v", err)
 		}
@@ -331,9 +335,8 @@ func (p *process) shutDown() {
 }
 
 // checkAlarms fails on any alarm or corruption, unless a file was damaged: a parked compaction raises an alarm too.
-func (p *process) checkAlarms() {
-	statistics, damage := p.node.Store().Statistics(), p.node.Store().Damage()
-	hasAlarm := statistics.AlarmCount > 0 && len(p.fleet.listDefectiveDocuments()) == 0 // otherwise checkMergeAlarm decides
+func (p *process) checkAlarms(statistics store.Statistics, damage *store.Damage) {
+	hasAlarm := statistics.AlarmCount > p.expectedAlarmCount.Load()
 	isCorrected := damage != nil && !damage.MayHaveLostData && p.hasCorrectableDamage.Load()
 	if (hasAlarm || (statistics.CorruptionCount > 0 || damage != nil) && !isCorrected) && !p.isDamaged.Load() {
 		p.fleet.reportFailure(p.name, "alarm: AlarmCount %d, CorruptionCount %d, Damage %v, expected none", statistics.AlarmCount, statistics.CorruptionCount, damage)

@@ -40,12 +40,12 @@ func (p *process) mistypeChannel(random *rand.Rand) {
 }
 
 // mayRouteTombstone reports whether leaf is a tombstone of a document to which a server may have given
-// one of channels, because it omitted all those of the restricted replica that deleted it.
+// one of channels, because it omitted all those of the restricted tablet that deleted it.
 func (d *document) mayRouteTombstone(leaf *model.Revision, channels []string) bool {
 	return leaf.Deleted && slices.ContainsFunc(d.Revisions, func(revision *model.Revision) bool {
 		return revision.Deleted && slices.ContainsFunc(d.authors[revision], func(r *replica) bool {
 			isUngranted := r.losesGrants || revision.Parent != nil && revision.Parent.IsInChannels([]string{mistypedChannel})
-			return r.isRestricted && r.isWriteRestricted && isUngranted && model.Intersects(slices.Concat(r.subscriptions...), channels)
+			return r.role == node.RoleTablet && r.isRestricted && r.isWriteRestricted && isUngranted && model.Intersects(slices.Concat(r.subscriptions...), channels)
 		})
 	})
 }
@@ -109,7 +109,7 @@ func (r *replica) mayHaveExported(d *document) bool {
 func (r *replica) listFormerAccess() (former []store.Access) {
 	for _, channels := range r.subscriptions {
 		if r.isRestricted && r.losesGrants && r.hasFormerGrants && channels != nil && !slices.Equal(channels, r.link.Channels) {
-			former = append(former, store.Access{Name: r.name, Read: channels, Write: channels, WriteAll: !r.isWriteRestricted})
+			former = append(former, r.buildAccess(channels))
 		}
 	}
 	return former
@@ -118,4 +118,13 @@ func (r *replica) listFormerAccess() (former []store.Access) {
 // isRefused reports whether the replica's current and former grants all keep its state from the hub.
 func (r *replica) isRefused(client, hub *observation) bool {
 	return !slices.ContainsFunc(append(r.listFormerAccess(), r.getAccess()), func(access store.Access) bool { return !isPushForbidden(access, client, hub) })
+}
+
+// checkDelivered requires that a state which the replica's own grants allow has reached the hub, even if
+// its first upstream may not forward it. The base protocol does not report that to a client.
+func (f *fleet) checkDelivered(r *replica, d *document, actual, hub *observation) error {
+	if missing := hub.leaves.ListUncovered(actual.listStoredLeaves()); len(missing) > 0 && !r.isRefused(actual, hub) && !f.configuration.HasBaseProtocolNodes {
+		return fmt.Errorf("%s: %s may upload %v, but hub0 has %v", d.ID, r.name, missing, hub.leaves)
+	}
+	return nil
 }

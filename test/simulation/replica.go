@@ -157,13 +157,20 @@ func (r *replica) listSubscribedChannels() []string {
 // getAccess returns what the replica's credential grants on a server.
 func (r *replica) getAccess() store.Access {
 	if !r.isRestricted {
-		return store.FullAccess
+		return store.Access{Name: r.name, ReadAll: true, WriteAll: true, Tier: tiersByRole[r.role]}
 	}
 	channels := r.listSubscribedChannels()
 	if r.losesGrants || channels == nil {
 		channels = r.link.Channels
 	}
-	return store.Access{Name: r.name, Read: channels, Write: channels, WriteAll: !r.isWriteRestricted}
+	return r.buildAccess(channels)
+}
+
+var tiersByRole = map[node.Role]store.Tier{node.RoleHub: store.TierHub, node.RoleDepot: store.TierDepot, node.RoleTablet: store.TierDevice}
+
+// buildAccess returns the grants of the restricted replica for channels.
+func (r *replica) buildAccess(channels []string) store.Access {
+	return store.Access{Name: r.name, Read: channels, Write: channels, WriteAll: !r.isWriteRestricted, Tier: tiersByRole[r.role]}
 }
 
 // mayHaveDropped reports whether any of the replica's subscriptions has excluded a revision of d.

@@ -46,7 +46,7 @@ func (p *process) deriveStatus(state fleetState) expectedStatus {
 	f, expected := p.fleet, expectedStatus{link: p.link}
 	for _, d := range f.documents {
 		hub := state[f.replicas[0]][d.index]
-		if len(hub.leaves.ListUncovered(state[p.replica][d.index].leaves)) > 0 {
+		if len(hub.leaves.ListUncovered(state[p.replica][d.index].listStoredLeaves())) > 0 {
 			expected.refused = append(expected.refused, d.ID)
 			f.counters["status with a refusal"]++
 		}

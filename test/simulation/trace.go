@@ -59,7 +59,7 @@ func (t *trace) shiftStartTime(offset time.Duration) {
 	t.startTime = t.startTime.Add(offset)
 }
 
-// logHandler copies a live process's warnings and errors to the trace, and fails the run on a merge alarm.
+// logHandler copies a live process's warnings and errors to the trace, and checks every merge alarm.
 type logHandler struct {
 	process    *process
 	attributes []slog.Attr
@@ -68,9 +68,6 @@ type logHandler struct {
 func (h logHandler) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelWarn }
 
 func (h logHandler) Handle(_ context.Context, record slog.Record) error {
-	if h.process.isCrashed.Load() {
-		return nil
-	}
 	record.AddAttrs(h.attributes...)
 	var text strings.Builder
 	record.Attrs(func(attribute slog.Attr) bool {
@@ -81,7 +78,9 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 		text.WriteString(" " + attribute.String())
 		return true
 	})
-	h.process.logEvent("log: %s%.300s", record.Message, strings.ReplaceAll(text.String(), "\n", " "))
+	if !h.process.isCrashed.Load() {
+		h.process.logEvent("log: %s%.300s", record.Message, strings.ReplaceAll(text.String(), "\n", " "))
+	}
 	return nil
 }
 

@@ -75,12 +75,6 @@ func (f *fleet) checkBacklogs(random *rand.Rand) {
 	hotAttachments, smallAttachments := f.blobs.addDistinctBlobs(hotContentBytes, random), f.blobs.addDistinctBlobs(200, random)
 	f.waitUntilConverged()
 	for round := 0; round < 2 && !f.hasFailed(); round++ {
-		// sendWrites does not write to a node that awaits a catch-up; other checks cover that state.
-		tablet.runUntilSuccess("complete a first sync", func(p *process) bool {
-			p.startManualSync()
-			status, err := p.node.SyncStatus(databaseName)
-			return err == nil && !status.LastComplete.IsZero() && p.node.CheckReady(databaseName) == nil
-		})
 		unblock := f.blockRoutes([]*replica{tablet}, f.replicas, false)
 		done := make(chan struct{})
 		var tasks sync.WaitGroup
