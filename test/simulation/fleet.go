@@ -53,7 +53,21 @@ type fleet struct {
 
 // RunSeed simulates one fleet. It writes each event to traceOutput, if that is not nil, as it happens.
 // After a failure it calls report before the fleet shuts down, because the shutdown may hang.
+// It reports success only after every goroutine has ended, so that a leak fails this seed and not the next.
 func RunSeed(t *testing.T, seed uint64, variant Variant, traceOutput io.Writer, report func(outcome.Result)) {
+	t.Helper()
+	var result outcome.Result
+	simulateFleet(t, seed, variant, traceOutput, func(final outcome.Result) {
+		if result = final; result.Failure != "" {
+			report(result)
+		}
+	})
+	if result.Failure == "" {
+		report(result)
+	}
+}
+
+func simulateFleet(t *testing.T, seed uint64, variant Variant, traceOutput io.Writer, report func(outcome.Result)) {
 	t.Helper()
 	random := rand.New(rand.NewPCG(seed, 0x636f7070696365))
 	configuration := drawConfiguration(variant, random)
