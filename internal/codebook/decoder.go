@@ -68,11 +68,6 @@ func newDecoder(definition *definition) *decoder {
 }
 
 func (d *decoder) appendBody(dst, codes []byte, length int) ([]byte, error) {
-	if length >= minPrefetchBytes {
-		prefetch(d.contexts[:])
-		prefetch(d.symbols)
-		prefetch(d.text)
-	}
 	index, end := len(dst), len(dst)+length
 	dst = slices.Grow(dst, length+maxSymbolBytes)[:end+maxSymbolBytes]
 	var bitOffset uint

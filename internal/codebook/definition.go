@@ -38,27 +38,6 @@ func (d *definition) countCodes() (count int) {
 	return count
 }
 
-func (d *definition) encode() []byte {
-	encoding := binary.AppendUvarint(nil, uint64(len(d.symbols)-byteSymbolCount))
-	previous := ""
-	for _, symbol := range d.symbols[byteSymbolCount:] {
-		shared := 0
-		for shared < min(len(previous), len(symbol)) && previous[shared] == symbol[shared] {
-			shared++
-		}
-		encoding, previous = append(append(encoding, byte(shared), byte(len(symbol)-shared)), symbol[shared:]...), symbol
-	}
-	encoding = append(encoding, d.nextContexts...)
-	for _, lengths := range d.codeLengths {
-		var nextSymbol uint16
-		for _, length := range lengths {
-			encoding = binary.AppendUvarint(encoding, uint64(length.symbol-nextSymbol)<<4|uint64(length.bitCount))
-			nextSymbol = length.symbol + 1
-		}
-	}
-	return encoding
-}
-
 // A parser returns zeros after its first error.
 type parser struct {
 	data []byte

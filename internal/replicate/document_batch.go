@@ -2,7 +2,6 @@ package replicate
 
 import (
 	"github.com/portmere/coppice/internal/protocol"
-	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -64,18 +63,12 @@ func (b *documentBatch) listSegments() (messages []protocol.Documents, sent [][]
 	return messages, sent
 }
 
-// addPlainTransfer copies a transfer into the batch, unless it is owned, and decompresses its bodies.
-func (b *documentBatch) addPlainTransfer(transfer *store.Transfer) (_ protocol.Document, err error) {
+// addPlainTransfer copies a transfer into the batch, unless it is owned.
+func (b *documentBatch) addPlainTransfer(transfer *store.Transfer) (protocol.Document, error) {
 	if transfer.IsOwned {
 		return protocol.Document{Kind: protocol.KindTransfer, Data: transfer.Data}, nil
 	}
-	extended := b.data.Data
-	if transfer.Codebook == nil {
-		extended = append(extended, transfer.Data...)
-	} else if extended, err = revtree.ConvertTransferBodies(extended, transfer.Data, transfer.Codebook.Decompress); err != nil {
-		return protocol.Document{}, err
-	}
-	return protocol.Document{Kind: protocol.KindTransfer, Data: extendBuffer(b.data, extended)}, nil
+	return protocol.Document{Kind: protocol.KindTransfer, Data: extendBuffer(b.data, append(b.data.Data, transfer.Data...))}, nil
 }
 
 // extendBuffer stores the result of appending to buffer, and returns the appended part.

@@ -1,6 +1,7 @@
 package revtree
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -31,16 +32,11 @@ const (
 
 // AppendState appends the encoding of s, with the bodies that are loaded.
 func AppendState(dst []byte, s *State) []byte {
-	return AppendStateWithBodies(dst, s, func(leaf *Leaf) []byte { return leaf.Body })
-}
-
-// AppendStateWithBodies is AppendState with the bodies that getBody returns.
-func AppendStateWithBodies(dst []byte, s *State, getBody func(*Leaf) []byte) []byte {
 	branches := s.getSortedBranches()
 	dst = appendStateHeader(dst, s.summary, s.channelHistory, len(branches))
 	for _, b := range branches {
 		dst = appendLeafHeader(dst, &b.Leaf, s.getOmissionFlags(b))
-		dst = appendLeafPayload(dst, b.ancestors, getBody(&b.Leaf))
+		dst = appendLeafPayload(dst, b.ancestors, b.Body)
 	}
 	return dst
 }
@@ -149,35 +145,36 @@ func (d *decoder) readContent(content *Transfer) {
 
 // readBranch uses content only for the omission flags in allowedFlags.
 func (d *decoder) readBranch(b *branch, allowedFlags byte, content *Transfer) {
-	b.ID = d.readRevisionID()
-	flags := d.readByte()
-	if flags&^allowedFlags != 0 {
+	var leaf EncodedLeaf
+	d.readEncodedLeaf(&leaf)
+	if leaf.Flags&^allowedFlags != 0 {
 		d.reportInvalid("unknown leaf flag")
+	}
+	if d.err != nil {
 		return
 	}
-	b.Deleted = flags&flagDeleted != 0
-	if flags&flagDotsAreSummary != 0 {
+	b.ID, b.Deleted, b.ancestors, b.Body = leaf.ID, leaf.Flags&flagDeleted != 0, leaf.getPath().ancestors, leaf.Body
+	dots, fields := decoder{data: leaf.Dots}, decoder{data: leaf.Fields}
+	if leaf.Flags&flagDotsAreSummary != 0 {
 		b.Dots = slices.Clone(content.summary)
 	} else {
-		b.Dots = d.readDots(nil)
+		b.Dots = dots.readDots(nil)
 	}
-	if flags&flagChannelsAreHistory != 0 {
+	if leaf.Flags&flagChannelsAreHistory != 0 {
 		b.Channels = content.channelHistory
 	} else {
-		b.Channels = d.readChannels(MaxLeafChannels)
+		b.Channels = fields.readChannels(MaxLeafChannels)
+	}
+	if leaf.Flags&flagHasAttachments != 0 {
+		fields.readUvarint() // The section ends with the fields.
+		b.Attachments = fields.readAttachments()
+	}
+	if err := cmp.Or(dots.checkEnd(), fields.checkEnd()); err != nil {
+		d.setError(err)
 	}
 	if len(b.Dots) == 0 || len(b.Channels) > MaxLeafChannels {
 		d.reportInvalid("a leaf has no dot or too many channels")
 	}
-	if flags&flagHasAttachments != 0 {
-		section := decoder{data: d.readBytes(d.readUvarint())}
-		b.Attachments = section.readAttachments()
-		if err := section.checkEnd(); err != nil {
-			d.setError(err)
-		}
-	}
-	b.ancestors = d.readAncestors(b.ID.generation)
-	b.Body = d.readBody()
 }
 
 func (d *decoder) readChannels(limit int) []string {

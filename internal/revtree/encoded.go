@@ -5,21 +5,36 @@ import "encoding/binary"
 // The functions in this file work on the output of AppendState. For a narrow
 // state of few leaves, which most documents are, they allocate nothing.
 
-// encodedLeaf locates the fields of a leaf. All slices alias the encoding.
-type encodedLeaf struct {
-	header []byte // the encoding up to the ancestors
-	dots   []byte
-	path   path
-	body   []byte
+// EncodedState locates the sections of an encoded narrow state. Its slices alias the encoding.
+type EncodedState struct {
+	// Summary is the output of AppendSummary.
+	Summary []byte
+	// Fields is everything between the summary and the leaves. Other packages treat it as opaque.
+	Fields []byte
+	Leaves []EncodedLeaf
 }
 
-func (d *decoder) skipDots() []byte {
+// EncodedLeaf locates the sections of an encoded leaf.
+type EncodedLeaf struct {
+	ID    RevisionID
+	Flags byte
+	// Dots is the output of AppendSummary, or nil if Flags omits it.
+	Dots []byte
+	// Fields is everything between the dots and the ancestors. Other packages treat it as opaque.
+	Fields []byte
+	// Ancestors holds AncestorCount encoded hashes, parent first.
+	Ancestors     []byte
+	AncestorCount int
+	Body          []byte
+}
+
+func (d *decoder) skipDots(limit int) []byte {
 	start := d.data
-	for range d.readCount("summary entry", maxNarrowSummaryEntries, 9) {
+	for range d.readCount("summary entry", limit, 9) {
 		d.readBytes(8)
 		d.readUvarint()
 	}
-	return start[:len(start)-len(d.data)]
+	return d.getBytesSince(start)
 }
 
 func (d *decoder) skipChannels() {
@@ -28,62 +43,61 @@ func (d *decoder) skipChannels() {
 	}
 }
 
-// skipStateHeader reads up to the first leaf of a narrow state.
-func (d *decoder) skipStateHeader() (encodedSummary []byte, leafCount int) {
-	encodedSummary = d.skipDots()
-	d.skipChannels()
-	if leafCount = d.readCount("leaf", maxNarrowLeaves, 1); leafCount == 0 {
-		d.reportInvalid("a state without a leaf")
-	}
-	return encodedSummary, leafCount
-}
+// getBytesSince returns what d has consumed since its data was start.
+func (d *decoder) getBytesSince(start []byte) []byte { return start[:len(start)-len(d.data)] }
 
-func (d *decoder) skipTransferHeader() (leafCount int) {
-	if d.readByte() != transferWhole {
-		d.reportInvalid("expected the transfer of a whole state")
+// readEncodedLeaf is the only parser of a leaf's layout. It validates the id and the ancestors.
+func (d *decoder) readEncodedLeaf(leaf *EncodedLeaf) {
+	*leaf = EncodedLeaf{ID: d.readRevisionID(), Flags: d.readByte()}
+	if leaf.Flags&flagDotsAreSummary == 0 {
+		leaf.Dots = d.skipDots(MergeLimitFactor * MaxSummaryEntries)
 	}
-	_, leafCount = d.skipStateHeader()
-	return leafCount
-}
-
-// skipLeafFields reads from a leaf's flags up to its ancestors. It returns the encoded dots,
-// unless they are the summary.
-func (d *decoder) skipLeafFields() (dots []byte) {
-	flags := d.readByte()
-	if flags&flagDotsAreSummary == 0 {
-		dots = d.skipDots()
-	}
-	if flags&flagChannelsAreHistory == 0 {
+	start := d.data
+	if leaf.Flags&flagChannelsAreHistory == 0 {
 		d.skipChannels()
 	}
-	if flags&flagHasAttachments != 0 {
+	if leaf.Flags&flagHasAttachments != 0 {
 		d.readBytes(d.readUvarint())
 	}
-	return dots
+	leaf.Fields = d.getBytesSince(start)
+	ancestors := d.readAncestors(leaf.ID.generation)
+	leaf.Ancestors, leaf.AncestorCount, leaf.Body = ancestors.data, ancestors.count, d.readBody()
 }
 
-// locateLeaves appends the leaves of a narrow state to dst. header is the encoding before them.
-// It returns no leaves for any other state, and for malformed input.
-func locateLeaves(dst []encodedLeaf, encodedState []byte) (leaves []encodedLeaf, header, encodedSummary []byte) {
+// ParseState locates the sections of a narrow state, and reuses the capacity of leafBuffer.
+// It returns an error for any other state.
+func ParseState(leafBuffer []EncodedLeaf, encodedState []byte) (EncodedState, error) {
 	d := decoder{data: encodedState}
-	encodedSummary, leafCount := d.skipStateHeader()
-	header = encodedState[:len(encodedState)-len(d.data)]
-	for range leafCount {
-		dst = append(dst, encodedLeaf{})
-		leaf, start := &dst[len(dst)-1], d.data
-		leaf.path.tip = d.readRevisionID()
-		if leaf.dots = d.skipLeafFields(); leaf.dots == nil {
-			leaf.dots = encodedSummary
-		}
-		leaf.header = start[:len(start)-len(d.data)]
-		leaf.path.ancestors = d.readAncestors(leaf.path.tip.generation)
-		leaf.body = d.readBody()
+	summary := d.skipDots(maxNarrowSummaryEntries)
+	start := d.data
+	d.skipChannels()
+	fields, leaves := d.getBytesSince(start), leafBuffer[:0]
+	for index := range d.readCount("leaf", maxNarrowLeaves, 1) {
+		leaves = append(leaves, EncodedLeaf{})
+		d.readEncodedLeaf(&leaves[index])
 	}
-	if d.checkEnd() != nil {
-		return nil, nil, nil
+	if len(leaves) == 0 {
+		d.reportInvalid("a state without a leaf")
 	}
-	return dst, header, encodedSummary
+	return EncodedState{summary, fields, leaves}, d.checkEnd()
 }
+
+// AppendTo is the inverse of ParseState.
+func (s *EncodedState) AppendTo(dst []byte) []byte {
+	dst = binary.AppendUvarint(append(append(dst, s.Summary...), s.Fields...), uint64(len(s.Leaves)))
+	for index := range s.Leaves {
+		leaf := &s.Leaves[index]
+		dst = appendLeafPayload(leaf.AppendHeader(dst), leaf.getPath().ancestors, leaf.Body)
+	}
+	return dst
+}
+
+// AppendHeader appends the encoding of l up to its ancestors.
+func (l *EncodedLeaf) AppendHeader(dst []byte) []byte {
+	return append(append(append(AppendRevisionID(dst, l.ID), l.Flags), l.Dots...), l.Fields...)
+}
+
+func (l *EncodedLeaf) getPath() path { return path{l.ID, ancestorList{l.Ancestors, l.AncestorCount}} }
 
 // AppendEncodedTransfer is AppendTransfer for an encoded state.
 func AppendEncodedTransfer(dst, encodedState, encodedBasis []byte, options TransferOptions) ([]byte, error) {
@@ -107,38 +121,45 @@ func (o *TransferOptions) mayLimit(stateBytes int) bool {
 // appendNarrowTransfer returns false unless the state is narrow and has all its bodies, and the
 // basis is valid and not a sketch.
 func appendNarrowTransfer(dst, encodedState, encodedBasis []byte) ([]byte, bool) {
-	var leafBuffer [4]encodedLeaf
+	var leafBuffer [4]EncodedLeaf
 	var summaryBuffer [32]Dot
 	var dotBuffer [2]Dot
 	var leafIDBuffer [2]RevisionID
-	leaves, header, _ := locateLeaves(leafBuffer[:0], encodedState)
-	receiver, err := decodeBasis(encodedBasis, summaryBuffer[:0], leafIDBuffer[:0])
-	if len(leaves) == 0 || err != nil || receiver.sketch != nil {
+	s, stateError := ParseState(leafBuffer[:0], encodedState)
+	receiver, basisError := decodeBasis(encodedBasis, summaryBuffer[:0], leafIDBuffer[:0])
+	if stateError != nil || basisError != nil || receiver.sketch != nil {
 		return nil, false
 	}
-	dst = append(append(dst, transferWhole), header...)
-	for index := range leaves {
-		leaf := &leaves[index]
-		d := decoder{data: leaf.dots}
-		ancestors, needsBody := receiver.selectPayload(leaf.path, d.readDots(dotBuffer[:0]))
-		if d.err != nil || leaf.body == nil {
+	for index := range s.Leaves {
+		leaf := &s.Leaves[index]
+		d := decoder{data: s.GetDots(leaf)}
+		ancestors, needsBody := receiver.selectPayload(leaf.getPath(), d.readDots(dotBuffer[:0]))
+		if d.err != nil || leaf.Body == nil {
 			return nil, false
 		}
+		leaf.Ancestors, leaf.AncestorCount = ancestors.data, ancestors.count
 		if !needsBody {
-			leaf.body = nil
+			leaf.Body = nil
 		}
-		dst = appendLeafPayload(append(dst, leaf.header...), ancestors, leaf.body)
 	}
-	return dst, true
+	return s.AppendTo(append(dst, transferWhole)), true
+}
+
+// GetDots returns the encoded dots of a leaf of s.
+func (s *EncodedState) GetDots(leaf *EncodedLeaf) []byte {
+	if leaf.Dots == nil {
+		return s.Summary
+	}
+	return leaf.Dots
 }
 
 // AppendEncodedBasis is AppendBasis for an encoded state.
 func AppendEncodedBasis(dst, encodedState []byte) ([]byte, error) {
-	var leafBuffer [4]encodedLeaf
-	if leaves, _, encodedSummary := locateLeaves(leafBuffer[:0], encodedState); len(leaves) > 0 {
-		dst = binary.AppendUvarint(append(append(dst, basisLeaves), encodedSummary...), uint64(len(leaves)))
-		for index := range leaves {
-			dst = AppendRevisionID(dst, leaves[index].path.tip)
+	var leafBuffer [4]EncodedLeaf
+	if s, err := ParseState(leafBuffer[:0], encodedState); err == nil {
+		dst = binary.AppendUvarint(append(append(dst, basisLeaves), s.Summary...), uint64(len(s.Leaves)))
+		for index := range s.Leaves {
+			dst = AppendRevisionID(dst, s.Leaves[index].ID)
 		}
 		return dst, nil
 	}

@@ -66,13 +66,6 @@ func encodeTransfer(t testing.TB, source *State, encodedBasis []byte) []byte {
 			t.Fatalf("AppendEncodedTransfer = %x, %v; expected %x", direct, err, encoded)
 		}
 	}
-	if !source.IsWide() && source.LeafCount() > 0 && !IsSketch(encodedBasis) {
-		packed, packErr := PackTransfer(PackedTransfer{}, encoded, encodedBasis, func([]byte) {})
-		unpacked, err := UnpackTransfer(packed, encodedBasis)
-		if packErr != nil || err != nil || !slices.Equal(unpacked, encoded) {
-			t.Fatalf("UnpackTransfer = %x, %v after %v; expected %x", unpacked, err, packErr, encoded)
-		}
-	}
 	return encoded
 }
 

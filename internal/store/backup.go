@@ -14,7 +14,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/portmere/coppice/internal/blob"
-	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
@@ -70,15 +69,22 @@ func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer) erro
 			return err
 		}
 		var item []byte
-		verified := make(map[codebookKey]bool)
-		if err := snapshot.scan(kv.Range{}, func(key, value []byte) error {
-			if layout.DecodeKind(key) == layout.KindRecord {
-				if err := snapshot.verifyRecord(layout.DecodeKeyspace(key), value, verified); err != nil {
+		databasesBySpace := make(map[layout.Keyspace]*Database)
+		for _, d := range databases {
+			databasesBySpace[d.space] = d
+		}
+		if err := snapshot.scan(kv.Range{}, func(key, value []byte) (err error) {
+			switch d, kind := databasesBySpace[layout.DecodeKeyspace(key)], layout.DecodeKind(key); {
+			case d == nil:
+			case kind == layout.KindCodebook || kind == layout.KindAudience:
+				return nil
+			case kind == layout.KindRecord:
+				if value, err = snapshot.forDatabase(d).buildPlainRecord(value); err != nil {
 					return fmt.Errorf("record at sequence %d: %w", layout.DecodeKeySequence(key), err)
 				}
 			}
 			item = layout.AppendField(layout.AppendField(append(item[:0], itemKey), key), value)
-			_, err := encoder.Write(item)
+			_, err = encoder.Write(item)
 			return err
 		}); err != nil {
 			return err
@@ -95,22 +101,19 @@ func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer) erro
 	})
 }
 
-// verifyRecord checks the checksum of a record, and that the snapshot has its codebook.
-func (r *reader) verifyRecord(space layout.Keyspace, value []byte, verified map[codebookKey]bool) error {
+// buildPlainRecord verifies the checksum of a record, and returns an equivalent that needs no codebook.
+func (r *reader) buildPlainRecord(value []byte) ([]byte, error) {
 	stored, err := layout.DecodeRecord(value)
-	if err != nil || stored.Flags&(layout.FlagStub|layout.FlagWide) != 0 || !isCompressed(stored.Payload) {
-		return err
+	if _, isCompressed := findCodebookID(&stored); err != nil || !isCompressed {
+		return value, err
 	}
-	key := codebookKey{space, codebook.ID(stored.Payload[1:])}
-	if verified[key] {
-		return nil
+	head := value[:len(value)-len(stored.Payload)]
+	if err := r.expandRecord(&stored); err != nil {
+		return nil, err
 	}
-	verified[key] = true
-	encoding, err := r.readValue(key.buildStorageKey())
-	if err == nil && codebook.ComputeID(encoding) != key.id {
-		return newMissingCodebookError(key.id)
-	}
-	return err
+	value = slices.Concat(head, stored.Payload)
+	layout.SealChecksum(value)
+	return value, nil
 }
 
 // readSnapshot runs use on a durable snapshot of e and the databases in it, sorted by name.

@@ -93,11 +93,11 @@ func (d *Database) PutBlob(content io.Reader) (info blob.Info, release func(), e
 }
 
 // readProtectedDocuments is readDocuments, and keeps the blobs of the documents on disk until releaseAll(releases).
-func (h *Handle) readProtectedDocuments(ids []string, deferredBodies *compressedBodies) (documents []Document, releases []func(), err error) {
+func (h *Handle) readProtectedDocuments(ids []string, needsOnlyRevisions bool) (documents []Document, releases []func(), err error) {
 	d := h.database
 	for {
 		sequence := d.appliedSequence.Load()
-		if documents, err = h.readDocuments(ids, deferredBodies); err != nil || deferredBodies != nil {
+		if documents, err = h.readDocuments(ids, needsOnlyRevisions); err != nil || needsOnlyRevisions {
 			return documents, nil, err
 		}
 		for index := range documents {

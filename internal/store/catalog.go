@@ -30,7 +30,7 @@ func (s *Store) loadGeneration(readOnlyCause error) (*generation, error) {
 	if readOnlyCause == nil || errors.Is(readOnlyCause, ErrDiskFull) && !errors.Is(readOnlyCause, ErrCorruption) {
 		for _, name := range slices.Sorted(maps.Keys(g.databases)) {
 			g.databases[name].collector.start()
-			go g.databases[name].verifyCodebooks()
+			go g.databases[name].maintainOlderFormats()
 		}
 	}
 	return g, nil
@@ -67,7 +67,7 @@ func (s *Store) startEpochs(g *generation) error {
 	if err := g.engine.refreshCatalogCopy(); err != nil {
 		return err
 	}
-	if err := g.migrate(listMigrationSteps()); err != nil {
+	if err := g.migrate(); err != nil {
 		return err
 	}
 	batch := g.engine.NewBatch()
@@ -82,12 +82,6 @@ func (s *Store) startEpochs(g *generation) error {
 		return err
 	}
 	s.hasTornTail = false
-	for _, name := range slices.Sorted(maps.Keys(g.databases)) {
-		// After ErrDiskFull, the next open tries again.
-		if err := g.databases[name].reindexStaleWinners(); err != nil && !errors.Is(err, ErrDiskFull) {
-			return err
-		}
-	}
 	s.removeOrphanedBlobs(g)
 	return nil
 }

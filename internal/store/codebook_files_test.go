@@ -76,8 +76,9 @@ func TestCodebookFileIsDurableAfterFailedAttempt(t *testing.T) {
 
 // A failed fsync leaves an intact file that has no key and is not durable.
 func TestCompactionSyncsACodebookFileBeforeItRestoresTheKey(t *testing.T) {
-	f := newFixture(t)
-	fs, encoding := f.options.FS, codebook.Train([][]byte{[]byte("{}")}).Bytes()
+	f, sample := newFixture(t), readCompressedSample(t)
+	f.storeCompressedDocument(sample)
+	fs, encoding := f.options.FS, sample.codebook
 	require.NoError(t, fs.MkdirAll(f.store.getCodebookDirectory(f.db.space), kv.DirectoryMode))
 	file, err := fs.Create(f.store.getCodebookPath(codebookKey{f.db.space, codebook.ComputeID(encoding)}), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)

@@ -4,27 +4,37 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/portmere/coppice/internal/codebook"
+	"github.com/portmere/coppice/internal/integrity"
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// A stored codebook never changes, and is deleted only with its database.
+// Formats 1 and 2 stored most narrow payloads as compressedMarker, a codebook.ID and the state with
+// every body compressed. A reader expands them, and the next write stores the document plainly.
+// A codebook holds strings of other documents, so it never leaves the data directory.
+const (
+	compressedMarker      = 0 // No encoding of a non-empty state starts with it.
+	compressedHeaderBytes = 1 + len(codebook.ID{})
+)
 
 // loadedCodebookBytes is the typical memory of a codebook with its tables.
-const loadedCodebookBytes = 96 << 10
+const loadedCodebookBytes = 32 << 10
 
 type codebookKey struct {
 	space layout.Keyspace
 	id    codebook.ID
 }
 
-func newLRU[K comparable, V any](capacity int) *lru.Cache[K, V] {
-	cache, _ := lru.New[K, V](max(1, capacity)) // fails only for a capacity below 1
+func newCodebookCache(cacheBytes int64) *lru.Cache[codebookKey, *codebook.Codebook] {
+	cache, _ := lru.New[codebookKey, *codebook.Codebook](max(16, int(cacheBytes/2/loadedCodebookBytes))) // fails only for a capacity below 1
 	return cache
 }
 
@@ -32,17 +42,49 @@ func (k codebookKey) buildStorageKey() []byte {
 	return k.space.AppendKey(nil, layout.KindCodebook, string(k.id[:]))
 }
 
-// loadCodebook returns ErrCorruption if neither the key nor the file is intact.
-func (d *Database) loadCodebook(id codebook.ID) (*codebook.Codebook, error) {
-	cache, key := d.engine.compression.codebooks, codebookKey{d.space, id}
+// findCodebookID returns false unless the bodies of stored are compressed.
+func findCodebookID(stored *layout.Record) (id codebook.ID, isCompressed bool) {
+	if stored.Flags&(layout.FlagStub|layout.FlagWide) != 0 || len(stored.Payload) < compressedHeaderBytes || stored.Payload[0] != compressedMarker {
+		return id, false
+	}
+	return codebook.ID(stored.Payload[1:]), true
+}
+
+// expandRecord replaces a compressed payload with a plain one, which is valid until its next call.
+func (r *reader) expandRecord(stored *layout.Record) error {
+	id, isCompressed := findCodebookID(stored)
+	if !isCompressed {
+		return nil
+	}
+	book, err := r.loadCodebook(id)
+	if err != nil {
+		return err
+	}
+	state, err := revtree.ParseState(nil, stored.Payload[compressedHeaderBytes:])
+	for index := 0; index < len(state.Leaves) && err == nil; index++ {
+		state.Leaves[index].Body, err = book.Decompress([]byte{}, state.Leaves[index].Body)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrCorruption, err)
+	}
+	r.expandedPayload = state.AppendTo(r.expandedPayload[:0])
+	stored.Payload = r.expandedPayload
+	return nil
+}
+
+// loadCodebook reads the snapshot, in which every record has its codebook. It returns ErrCorruption
+// if neither the key nor the file is intact.
+func (r *reader) loadCodebook(id codebook.ID) (*codebook.Codebook, error) {
+	d := r.database
+	cache, key := d.engine.codebooks, codebookKey{d.space, id}
 	if book, found := cache.Get(key); found {
 		return book, nil
 	}
-	encoding, keyError := d.engine.GetValue(key.buildStorageKey())
+	encoding, keyError := r.readValue(key.buildStorageKey())
 	if codebook.ComputeID(encoding) != id {
 		var fileError error
 		if encoding, fileError = d.engine.store.readCodebookFile(key); encoding == nil {
-			return nil, cmp.Or(keyError, fileError, d.closed.Err(), newMissingCodebookError(id))
+			return nil, cmp.Or(keyError, fileError, d.closed.Err(), fmt.Errorf("%w: codebook %x is missing", ErrCorruption, id))
 		}
 	}
 	book, err := codebook.Parse(encoding)
@@ -51,10 +93,6 @@ func (d *Database) loadCodebook(id codebook.ID) (*codebook.Codebook, error) {
 	}
 	cache.Add(key, book)
 	return book, nil
-}
-
-func newMissingCodebookError(id codebook.ID) error {
-	return fmt.Errorf("%w: codebook %x is missing", ErrCorruption, id)
 }
 
 // scanCodebooks visits the codebook keys in the snapshot.
@@ -125,18 +163,61 @@ func (s *Store) restoreCodebookKey(key codebookKey, setKey func(key, value []byt
 }
 
 // verifyCodebooks runs once after each open, because nothing else reads the second copies.
-func (d *Database) verifyCodebooks() {
-	if d.acquire() != nil {
-		return
-	}
-	defer d.engine.Release()
+func (d *Database) verifyCodebooks() error {
+	defer d.lockCodebooks()()
 	_, err := d.restoreCodebookFiles()
-	d.collector.logFailure("verifying codebooks failed", err)
+	return err
 }
 
-// scrubCodebooks is a step of Compact.
-func (d *Database) scrubCodebooks(context.Context) error {
-	return d.restoreCodebooks(func(key, value []byte) error {
+// lockCodebooks keeps a repair from restoring a codebook that is being deleted.
+func (d *Database) lockCodebooks() (unlock func()) {
+	locks := &d.engine.store.pathLocks
+	keys := locks.lock([]string{d.engine.store.getCodebookDirectory(d.space)})
+	return func() { locks.unlock(keys) }
+}
+
+// scrubCodebooks restores lost copies, and deletes the codebooks that no record uses any more.
+func (d *Database) scrubCodebooks(ctx context.Context) error {
+	defer d.lockCodebooks()()
+	if err := d.restoreCodebooks(func(key, value []byte) error {
 		return d.commitKeys(func(batch kv.Batch) { batch.Set(key, value) })
+	}); err != nil {
+		return err
+	}
+	unused, err := d.listUnusedCodebooks(ctx)
+	if err != nil || len(unused) == 0 {
+		return err
+	}
+	// A key without its file would count as damage, so the keys go first.
+	if err := d.commitDurably(func(batch kv.Batch) {
+		choices := kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindAudience))
+		batch.DeleteRange(choices.Lower, choices.Upper)
+		for _, key := range unused {
+			batch.Delete(key.buildStorageKey())
+		}
+	}); err != nil {
+		return err
+	}
+	s := d.engine.store
+	for _, key := range unused {
+		err = errors.Join(err, s.options.FS.Remove(s.getCodebookPath(key)))
+	}
+	return kv.ClassifyError(errors.Join(err, integrity.SyncDirectory(s.options.FS, s.getCodebookDirectory(d.space))))
+}
+
+// listUnusedCodebooks reads every record of a database that has codebooks. An unused one stays unused.
+func (d *Database) listUnusedCodebooks(ctx context.Context) ([]codebookKey, error) {
+	keys, err := d.engine.store.listCodebookFiles(d.space)
+	if err != nil || len(keys) == 0 {
+		return nil, err
+	}
+	usedIDs := make(map[codebook.ID]bool)
+	err = d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRecord)), func(_, value []byte) error {
+		stored, _ := layout.DecodeRecord(value) // A damaged record needs no codebook.
+		if id, isCompressed := findCodebookID(&stored); isCompressed {
+			usedIDs[id] = true
+		}
+		return ctx.Err()
 	})
+	return slices.DeleteFunc(keys, func(key codebookKey) bool { return usedIDs[key.id] }), err
 }

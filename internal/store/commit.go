@@ -1,8 +1,6 @@
 package store
 
 import (
-	"cmp"
-
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
 )
@@ -16,15 +14,10 @@ func (t *transaction) commit(point *durabilityPoint) error {
 	hasOtherKeys := !t.batch.Empty()
 	hasWork, subscription := hasOtherKeys, *d.subscription.Load()
 	for index := range t.changes {
-		if c := &t.changes[index]; c.isModified || c.isRewritten {
-			c.buildNextHeader(subscription)
-		} else {
-			c.next = c.previous
-		}
-	}
-	// The documents of one partition share a codebook, which stays in the processor's cache.
-	for _, c := range t.sortChanges(func(a, b *change) int { return cmp.Compare(a.next.Partition, b.next.Partition) }) {
+		c := &t.changes[index]
+		c.next = c.previous
 		if c.isModified || c.isRewritten {
+			c.buildNextHeader(subscription)
 			var err error
 			if *buffer, err = t.encode(*buffer, c); err != nil {
 				return err

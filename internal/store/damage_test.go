@@ -271,7 +271,7 @@ func TestRunningStoreRepairsLostTable(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := openFixture(t, Options{Directory: t.TempDir(), Profile: ProfileTablet})
 			for index := range 20 {
-				f.put(fmt.Sprint(index), strings.Repeat("a", 8000))
+				f.put(fmt.Sprint(index), buildIncompressibleText(index, 8000))
 			}
 			require.NoError(t, f.db.Compact(t.Context()))
 			require.NoError(t, damageFile(f.getLastLevelTablePath()))
@@ -302,7 +302,7 @@ func TestRebuildMarksDocumentsOutsideTheSubscription(t *testing.T) {
 func TestRebuildRefusesUnknownFormatVersion(t *testing.T) {
 	f := newFixture(t)
 	f.isDamaged = true
-	require.NoError(t, f.db.commitDurably(func(batch kv.Batch) { batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindVersion), []byte("3")) }))
+	require.NoError(t, f.db.commitDurably(func(batch kv.Batch) { batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindVersion), []byte("99")) }))
 	f.put("a", strings.Repeat("a", 8000))
 	require.NoError(t, f.store.Close())
 	modifyFile(t, f.options.FS, f.store.joinPath(readDiskImage(t, f.options.FS).listPaths(".log")[0]), 0.5)

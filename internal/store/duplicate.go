@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 )
@@ -15,25 +14,8 @@ func verifyRevisionID(leaf *revtree.Leaf, parent revtree.RevisionID) bool {
 
 // loadHeldContent sets the body of a copy of a leaf of c, and returns its content hash.
 func (t *transaction) loadHeldContent(c *change, leaf *revtree.Leaf) (contentHash [16]byte, err error) {
-	if compressed := c.storedBodies.find(leaf); leaf.Body == nil && compressed != nil {
-		leaf.Body, err = c.storedBodies.codebook.Decompress([]byte{}, compressed)
-	} else {
-		leaf.Body, err = t.reader.loadBody(c.id, leaf)
-	}
-	if err != nil {
+	if leaf.Body, err = t.reader.loadBody(c.id, leaf); err != nil {
 		return contentHash, t.database.noteReadError(c.id, err)
-	}
-	return document.ComputeContentHash(leaf), nil
-}
-
-// loadReceivedContent is loadHeldContent for a leaf of a transfer with the codebook book, which may be nil.
-// admitLeaf completes and checks the leaf, and leaves its Body nil if it must be fetched.
-func (t *transaction) loadReceivedContent(leaf *revtree.Leaf, book *codebook.Codebook, admitLeaf func(*revtree.Leaf) error) (contentHash [16]byte, err error) {
-	if err = t.takeBody(&compressedBodies{codebook: book}, leaf, false); err == nil {
-		err = admitLeaf(leaf)
-	}
-	if err != nil || leaf.Body == nil {
-		return contentHash, err
 	}
 	return document.ComputeContentHash(leaf), nil
 }

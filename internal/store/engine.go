@@ -3,6 +3,9 @@ package store
 import (
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/store/kv"
 )
 
@@ -14,9 +17,9 @@ const (
 // An engine is a kv.Engine with the caches and the space accounting that end with it.
 type engine struct {
 	*kv.Engine
-	store       *Store
-	documents   *documentCache
-	compression *compressionState
+	store     *Store
+	documents *documentCache
+	codebooks *lru.Cache[codebookKey, *codebook.Codebook]
 	// freeSpaceExpiry is the Unix time in nanoseconds until which the disk counts as not full.
 	freeSpaceExpiry atomic.Int64
 	// checkedCommitBytes is the result of CountCommittedBytes at that reading.
@@ -41,7 +44,7 @@ func (s *Store) openEngine(directoryName string, readOnlyCause error) (*engine, 
 	}
 	e := &engine{
 		Engine: opened, store: s, lowestFreeBytes: s.measureFreeBytes(),
-		documents: newDocumentCache(s.tuning.documentCacheBytes), compression: newCompressionState(s),
+		documents: newDocumentCache(s.tuning.documentCacheBytes), codebooks: newCodebookCache(s.tuning.CacheBytes),
 	}
 	if defersCompactions {
 		go e.enableCompactionsWithSpace()

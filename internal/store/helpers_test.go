@@ -180,11 +180,6 @@ func readTransfer(t testing.TB, source *Handle, request TransferRequest, scope [
 		result.Data = slices.Clone(transfer.Data)
 		return true
 	}))
-	if result.Codebook != nil {
-		var err error
-		result.Data, err = revtree.ConvertTransferBodies(nil, result.Data, result.Codebook.Decompress)
-		require.NoError(t, err)
-	}
 	return result
 }
 

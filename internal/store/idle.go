@@ -23,7 +23,7 @@ func (s *Store) ReleaseMemory(ctx context.Context) error {
 	}
 	defer e.Release()
 	e.documents.clear()
-	e.compression.codebooks.Purge()
+	e.codebooks.Purge()
 	e.ClearBlockCache(minReleasedBytes)
 	if e.countWrittenBytes()-e.releasedWriteBytes.Load() >= minReleasedBytes && e.checkWritable() == nil {
 		if err := e.FlushMemtable(ctx); err != nil {

@@ -77,9 +77,6 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		h.omitUngrantedChannels(c, transfer)
 	}
 	var stagedKeys [][]byte
-	received := compressedBodies{codebook: incoming.Codebook}
-	// The bodies of a trusted sender are not parsed, and most are stored as received.
-	defersBodies := h.trustsLeaves() && !c.state.IsWide() && c.storedBodies.canHold(incoming.Codebook)
 	marker := t.database.rechecks.find(c.id)
 	removedSummary, isRecheckPending := c.findRemovedSummary(&marker), marker.isPending
 	admitLeaf := func(leaf *revtree.Leaf) error {
@@ -100,9 +97,6 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 			if leaf.IsTerminal() {
 				leaf.Body = []byte("{}")
 				continue
-			}
-			if err := t.takeBody(&received, leaf, defersBodies); err != nil {
-				return err
 			}
 			if err := admitLeaf(leaf); err != nil {
 				return err
@@ -125,10 +119,14 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		return nil
 	})
 	options.LoadContent = func(leaf *revtree.Leaf, isReceived bool) ([16]byte, error) {
-		if isReceived {
-			return t.loadReceivedContent(leaf, incoming.Codebook, admitLeaf)
+		if !isReceived {
+			return t.loadHeldContent(c, leaf)
 		}
-		return t.loadHeldContent(c, leaf)
+		// The body stays nil if it must be fetched.
+		if err := admitLeaf(leaf); err != nil || leaf.Body == nil {
+			return [16]byte{}, err
+		}
+		return document.ComputeContentHash(leaf), nil
 	}
 	if !h.trustsLeaves() {
 		options.VerifyID = verifyRevisionID
@@ -150,9 +148,6 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	for _, key := range stagedKeys {
 		t.batch.Delete(key)
 	}
-	if defersBodies {
-		c.storedBodies.deferBodies(c.state, received)
-	}
 	if batch.FromUpstream && t.database.isDownstream() && c.state.AdoptChannelHistory(transfer) {
 		// Another upstream may have kept the omitted channels.
 		merged.Changed, c.recheck.isRevived = true, true
@@ -167,9 +162,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		c.hasOwnEdit, c.isHidden = true, len(removedSummary) > 0 && removedSummary.Proves(c.id, c.state.Summary())
 	}
 	if result.Changed = merged.Changed; merged.Changed && c.state.Digest() == transfer.Digest() {
-		if c.origin = batch.Origin; received.codebook != nil && h.trustsLeaves() {
-			c.receivedBodies = received
-		}
+		c.origin = batch.Origin
 	}
 	isRestored := c.loadError != nil && c.state.Digest() == c.previous.Digest
 	if c.state.LeafCount() > 0 && (batch.FromUpstream || isRestored) && coversAll(c.state, marker.announced, c.recheck.announced) {

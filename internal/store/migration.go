@@ -1,7 +1,7 @@
 package store
 
 import (
-	"errors"
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,21 +14,8 @@ import (
 // A format version identifies the key layout, the value encodings and the files. See docs/storage.md.
 const (
 	oldestFormatVersion = 1
-	formatVersion       = 2
+	formatVersion       = 3
 )
-
-// A migrationStep converts one database to formatVersion, before the Store is used. It reads d and
-// writes through l, calling l.flushIfFull as it goes.
-//
-// A step must be idempotent and accept keys of both versions: every step runs again after a crash
-// during the migration, and after a repair that lost layout.KindMigratedVersion. A read-only engine (Check,
-// a full disk) does not migrate, so readers must accept the old keys too; see engine.isMigrated.
-type migrationStep func(d *Database, l *keyLoader) error
-
-// listMigrationSteps returns the steps in the order in which they run.
-func listMigrationSteps() []migrationStep {
-	return []migrationStep{listStaleWinners}
-}
 
 // checkFormat accepts an engine that has a supported format version or no keys at all.
 func (e *engine) checkFormat() error {
@@ -47,29 +34,40 @@ func (e *engine) checkFormat() error {
 	return nil
 }
 
-// isMigrated reports whether every migration step has finished. It is false only for a read-only engine.
+// isMigrated reports whether generation.migrate has run for formatVersion. It is false only for a read-only engine.
 func (e *engine) isMigrated() (bool, error) {
 	value, err := e.GetValue(layout.Catalog.AppendPrefix(nil, layout.KindMigratedVersion))
 	return string(value) == strconv.Itoa(formatVersion), err
 }
 
-// migrate converts g to formatVersion. A crash keeps a prefix of its commits: the first raises the
-// version, so that older programs refuse a partly converted directory, and the last records the end.
-func (g *generation) migrate(steps []migrationStep) error {
-	if isMigrated, err := g.engine.isMigrated(); err != nil || isMigrated {
+// migrate raises the version in one commit, so that older programs refuse the directory. It converts
+// nothing: readers accept the keys and values of every format, and writers replace them. A
+// conversion that must visit every document is only scheduled here, and runs in the background.
+func (g *generation) migrate() error {
+	key, version := layout.Catalog.AppendPrefix(nil, layout.KindMigratedVersion), []byte(strconv.Itoa(formatVersion))
+	migratedVersion, err := g.engine.GetValue(key)
+	if err != nil || bytes.Equal(migratedVersion, version) {
 		return err
 	}
-	l := &keyLoader{engine: g.engine, batch: g.engine.NewBatch()}
-	defer func() { l.batch.Close() }()
-	version := []byte(strconv.Itoa(formatVersion))
-	l.batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindVersion), version)
-	for _, name := range slices.Sorted(maps.Keys(g.databases)) {
-		for _, step := range steps {
-			if err := errors.Join(l.flush(), step(g.databases[name], l)); err != nil {
-				return fmt.Errorf("migrate database %q to format version %d: %w", name, formatVersion, err)
-			}
+	batch := g.engine.NewBatch()
+	batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindVersion), version)
+	batch.Set(key, version)
+	if migratedVersion == nil { // format 1, or a repair that lost the key
+		for _, name := range slices.Sorted(maps.Keys(g.databases)) {
+			batch.Set(g.databases[name].buildStaleWinnerPrefix(), nil)
 		}
 	}
-	l.batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindMigratedVersion), version)
-	return l.flush()
+	return g.engine.commitCatalog(batch)
+}
+
+// maintainOlderFormats does the background work for data of older formats. The next open retries a failure.
+func (d *Database) maintainOlderFormats() {
+	if d.acquire() != nil {
+		return
+	}
+	defer d.engine.Release()
+	d.collector.logFailure("verifying codebooks failed", d.verifyCodebooks())
+	if d.engine.ReadOnlyCause == nil {
+		d.collector.logFailure("reindexing the winners of format version 1 failed", d.reindexStaleWinners())
+	}
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -38,31 +37,8 @@ func TestOpenMigratesFormatVersion1(t *testing.T) {
 	f.put("a", "text")
 	f.revertToFormatVersion1()
 	f.reopen()
-	f.requireFormat("2", true)
+	f.requireFormat("3", true)
 	requireEqual(t, "leaf count", len(f.getLeaves("a")), 1)
-}
-
-func TestInterruptedMigrationRunsAgain(t *testing.T) {
-	f := newFixture(t)
-	f.revertToFormatVersion1()
-	g, errInterrupted, runCount := f.store.current.Load(), errors.New("interrupted"), 0
-	steps := []migrationStep{func(d *Database, l *keyLoader) error {
-		if runCount++; runCount == 1 {
-			return errInterrupted
-		}
-		d.addMetadata(l.batch, []MetadataEntry{{Key: "converted", Value: []byte("yes")}})
-		return nil
-	}}
-	require.ErrorIs(t, g.migrate(steps), errInterrupted)
-	f.requireFormat("2", false)
-	for range 2 {
-		require.NoError(t, g.migrate(steps))
-	}
-	f.requireFormat("2", true)
-	requireEqual(t, "runCount", runCount, 2)
-	value, err := f.db.GetMetadata("converted")
-	require.NoError(t, err)
-	requireEqual(t, "value", string(value), "yes")
 }
 
 // readFormatVersion1Image returns a hub's directory that a program of format 1 wrote, and its Report.
@@ -99,7 +75,7 @@ func TestPowerLossDuringMigration(t *testing.T) {
 	}) {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			f := openFixture(t, Options{FS: disk})
-			f.requireFormat("2", true)
+			f.requireFormat("3", true)
 			f.requireIntactContent(expected)
 		})
 	}
@@ -117,7 +93,7 @@ func TestMigrationOnFullDiskResumesWithSpace(t *testing.T) {
 			disk.Free()
 			time.Sleep(time.Minute)
 			f.bindDatabase()
-			f.requireFormat("2", true)
+			f.requireFormat("3", true)
 			f.requireIntactContent(expected)
 		})
 	}

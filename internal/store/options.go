@@ -39,9 +39,6 @@ type Options struct {
 	// FingerprintBytes is the per-database budget for fingerprints of pruned revision ids.
 	// Zero selects the profile's default, and a negative value disables fingerprints.
 	FingerprintBytes int64
-	// CodebookSampleCount is the number of documents from which an audience's bodies are stored
-	// compressed. Zero selects the profile's default.
-	CodebookSampleCount int
 	// ObserveFsync, if set, receives the duration of each group commit.
 	ObserveFsync func(time.Duration)
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 
 	"github.com/portmere/coppice/internal/revtree"
@@ -14,7 +13,7 @@ import (
 //
 // A State of a document with layout.FlagWide is cached and shared. It is used only under that document's
 // lock, with a reader that was opened after locking; see wide.go. Any other State belongs to the
-// caller of loadState, and compression.go describes its payload.
+// caller of loadState.
 
 // loadState returns the state of the held document h. Damage gives ErrCorruption.
 func (r *reader) loadState(id string, h *layout.Header) (*revtree.State, error) {
@@ -38,8 +37,8 @@ func (r *reader) loadPrivateState(id string, h *layout.Header) (*revtree.State, 
 		if state, err = r.assembleState(id, stored.Payload); err != nil {
 			return nil, err
 		}
-	} else if state, err = r.decodeNarrowState(stored.Payload, r.deferredBodies); err != nil {
-		return nil, err
+	} else if state, err = revtree.DecodeState(stored.Payload); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
 	}
 	// A repair has no digest for a narrow state, which the checksum of its record covers.
 	if h.Digest != 0 && state.Digest() != h.Digest {
@@ -64,14 +63,6 @@ func (r *reader) loadBody(id string, leaf *revtree.Leaf) ([]byte, error) {
 // c.next is complete except for its sequence.
 func (t *transaction) appendPayload(dst []byte, c *change) ([]byte, error) {
 	t.writeFingerprints(c)
-	if !c.state.IsWide() {
-		if extended, err := t.appendCompressedPayload(dst, c); !errors.Is(err, errUnsuitable) {
-			return extended, err
-		}
-	}
-	if _, err := c.storedBodies.decompressInto(c.state); err != nil {
-		return nil, err
-	}
 	if c.state.IsWide() {
 		return c.state.FlushParts(dst, newPartWriter(t, c.id)), nil
 	}

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/portmere/coppice/internal/codebook"
-	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
 )
@@ -21,16 +19,16 @@ type reader struct {
 	key               []byte
 	// ticket is a commit that the snapshot includes.
 	ticket uint64
-	// loadedBytes is the total size of the records that readRecord returned.
+	// loadedBytes is the total size of the payloads that readRecord returned.
 	loadedBytes int
 	// isAtAdjacentRecord is set while records is at the last result of findAdjacentRecord.
 	isAtAdjacentRecord bool
 	// isReadOnly is set if no loaded state will be modified, so that it may alias the documentCache.
 	isReadOnly bool
-	// codebook is the last one used.
-	codebook *codebook.Codebook
-	// deferredBodies, if set, receives the compressed bodies of the last state that was loaded.
-	deferredBodies *compressedBodies
+	// fillsCache makes readRecord add what it reads to the documentCache.
+	fillsCache bool
+	// expandedPayload belongs to expandRecord.
+	expandedPayload []byte
 }
 
 // read runs use with a reader, and keeps the engine open meanwhile.
@@ -164,31 +162,18 @@ func (r *reader) readRecord(id string, h *layout.Header) (layout.Record, error) 
 	if value == nil {
 		return layout.Record{}, fmt.Errorf("%w: record at sequence %d is missing", ErrCorruption, h.Sequence)
 	}
-	r.loadedBytes += len(value)
 	stored, err := layout.DecodeRecord(value)
 	if err == nil && string(stored.ID) != id {
 		err = fmt.Errorf("%w: record at sequence %d belongs to another document", ErrCorruption, h.Sequence)
 	}
-	return stored, err
-}
-
-// readAndCacheRecord is readRecord for a document that is likely to be used again.
-func (r *reader) readAndCacheRecord(id string, h *layout.Header) (layout.Record, error) {
-	stored, err := r.readRecord(id, h)
-	if err == nil && h.Payload == nil {
+	if err == nil {
+		err = r.expandRecord(&stored)
+	}
+	if err == nil && r.fillsCache {
 		r.database.engine.documents.add(documentKey{r.database.space, id}, h, stored.Payload, r.ticket)
 	}
+	r.loadedBytes += len(stored.Payload)
 	return stored, err
-}
-
-// cacheState caches a narrow state with its bodies decompressed.
-func (r *reader) cacheState(id string, h *layout.Header, state *revtree.State) {
-	buffer := recordBuffers.Get().(*[]byte)
-	defer recordBuffers.Put(buffer)
-	if cache := r.database.engine.documents; cache != nil && r.loadedBytes <= cache.shardBytes {
-		*buffer = revtree.AppendState((*buffer)[:0], state)
-		cache.add(documentKey{r.database.space, id}, h, *buffer, r.ticket)
-	}
 }
 
 // findAdjacentRecord is readRecord for records that are read in nearly ascending key order.
@@ -213,7 +198,7 @@ func (r *reader) findAdjacentRecord(id string, partition uint32, sequence uint64
 		return layout.Record{}, false
 	}
 	stored, err := layout.DecodeRecord(value)
-	return stored, err == nil && string(stored.ID) == id
+	return stored, err == nil && string(stored.ID) == id && r.expandRecord(&stored) == nil
 }
 
 // noteReadError reports err if it is corruption of the document id, and returns it.

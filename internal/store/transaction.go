@@ -25,8 +25,7 @@ type transaction struct {
 	changes []change
 	byID    map[string]*change
 	// unpins release the blobs that new leaves refer to.
-	unpins     []func()
-	bodyBuffer []byte
+	unpins []func()
 	// obsoletePartials are the downloads whose leases the commit ended.
 	obsoletePartials []blob.Partial
 	// mayUseReserve exempts the commit from the reserve of disk space.
@@ -41,10 +40,6 @@ type change struct {
 	loadError error
 	// state is nil until transaction.load. It is empty for an absent document and for a stub.
 	state *revtree.State
-	// storedBodies holds the bodies that a narrow state was loaded without.
-	storedBodies compressedBodies
-	// receivedBodies is set while state equals that of a trusted sender, and so has the same audience.
-	receivedBodies compressedBodies
 	// witness is the summary of a stub, and stubChannels extends its history.
 	witness      revtree.Summary
 	stubChannels []string
@@ -165,9 +160,7 @@ func (t *transaction) load(c *change) error {
 	var err error
 	switch {
 	case c.previous.IsHeld():
-		t.reader.deferredBodies = &c.storedBodies
 		c.state, err = t.reader.loadState(c.id, &c.previous)
-		t.reader.deferredBodies = nil
 	case c.previous.IsStub():
 		c.witness, err = t.reader.loadWitness(c.id, &c.previous)
 	}
@@ -214,7 +207,7 @@ func (t *transaction) noteResult(c *change, result revtree.Result) {
 	}
 	c.isRewritten = c.isRewritten || result.PathsExtended
 	if result.Changed {
-		c.isModified, c.origin, c.receivedBodies = true, 0, compressedBodies{}
+		c.isModified, c.origin = true, 0
 		if c.previous.IsStub() || c.isReplaced || c.isHidden {
 			c.markForRecheck(c.witness)
 			c.isHidden, c.recheck.isRevived = false, c.recheck.isRevived || c.previous.IsStub()

@@ -88,7 +88,8 @@ func (r *reader) loadBasis(id string, pointer *layout.Header) ([]byte, error) {
 		return revtree.AppendBasis(nil, state), nil
 	}
 	// The Merge that follows needs the same record.
-	stored, err := r.readAndCacheRecord(id, pointer)
+	r.fillsCache = true
+	stored, err := r.readRecord(id, pointer)
 	if err != nil {
 		return nil, err
 	}
@@ -96,11 +97,7 @@ func (r *reader) loadBasis(id string, pointer *layout.Header) ([]byte, error) {
 }
 
 func (r *reader) buildNarrowBasis(payload []byte) ([]byte, error) {
-	encodedState, _, err := r.splitPayload(payload)
-	if err != nil {
-		return nil, err
-	}
-	basis, err := revtree.AppendEncodedBasis(make([]byte, 0, 64), encodedState)
+	basis, err := revtree.AppendEncodedBasis(make([]byte, 0, 64), payload)
 	if err != nil {
 		return nil, errors.Join(ErrCorruption, err)
 	}
@@ -149,9 +146,8 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 		if found && stored.Flags&(layout.FlagStub|layout.FlagWide|layout.FlagHidden) == 0 && s.scope.MeetsAudience(stored.Channels) {
 			transfer = Transfer{Sequence: request.Sequence, Retained: s.subscription.MeetsAudience(stored.Channels)}
 			s.handle.describeHistory(&transfer, stored.Flags, stored.Channels)
-			if s.encodeRecord(r, &stored, request, &transfer) == nil {
-				return transfer, nil
-			}
+			s.encodeRecord(&stored, request, &transfer)
+			return transfer, nil
 		}
 	}
 
@@ -176,25 +172,12 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 	return transfer, err
 }
 
-// encodeRecord sets the Data and Codebook of transfer, or its Err for a malformed basis.
-func (s *transferSource) encodeRecord(r *reader, stored *layout.Record, request *TransferRequest, transfer *Transfer) error {
-	basis := request.Basis
-	encodedState, book, err := r.splitPayload(stored.Payload)
-	if err != nil {
-		return err
-	}
-	if book != nil && revtree.IsSketch(basis) {
-		state, err := r.decodeNarrowState(stored.Payload, nil)
-		if err != nil {
-			return err
-		}
-		encodedState, book = revtree.AppendState(nil, state), nil
-	}
-	data, err := revtree.AppendEncodedTransfer(s.buffer[:0], encodedState, basis, revtree.TransferOptions{MaxBodyBytes: request.getMaxBodyBytes()})
+// encodeRecord sets the Data of transfer, or its Err for a malformed basis.
+func (s *transferSource) encodeRecord(stored *layout.Record, request *TransferRequest, transfer *Transfer) {
+	data, err := revtree.AppendEncodedTransfer(s.buffer[:0], stored.Payload, request.Basis, revtree.TransferOptions{MaxBodyBytes: request.getMaxBodyBytes()})
 	if transfer.Err = err; err == nil {
-		transfer.Data, transfer.Codebook, s.buffer = data, book, data
+		transfer.Data, s.buffer = data, data
 	}
-	return nil
 }
 
 // buildTransfer returns a malformed basis in Transfer.Err, and a failed read as its error.
@@ -217,7 +200,7 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 	if pointer.Flags&layout.FlagWide == 0 {
 		stored, err := r.readRecord(request.ID, pointer)
 		if err == nil {
-			err = s.encodeRecord(r, &stored, request, &transfer)
+			s.encodeRecord(&stored, request, &transfer)
 		}
 		return transfer, err
 	}

@@ -3,7 +3,6 @@ package store
 import (
 	"time"
 
-	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -192,8 +191,6 @@ type Transfer struct {
 	// unless IsOwned is set, which avoids a copy of a wide document.
 	Data    []byte
 	IsOwned bool
-	// Codebook is set if the bodies in Data are compressed. It belongs to the document's audience.
-	Codebook *codebook.Codebook
 	// Removal replaces Data for a stub, and for a document whose audience misses the scope or the read grants.
 	Removal  *Removal
 	Sequence uint64
@@ -230,8 +227,6 @@ type Removal struct {
 type Incoming struct {
 	ID       string
 	Transfer []byte
-	// Codebook is set if the bodies in Transfer are compressed.
-	Codebook *codebook.Codebook
 	Removal  *Removal
 }
 

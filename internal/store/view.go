@@ -77,14 +77,14 @@ func (h *Handle) View(id string, visit func(*Document) error) error {
 
 // ViewMany calls visit for each id in order, with nil for a missing document, until visit fails.
 func (h *Handle) ViewMany(ids []string, visit func(index int, d *Document) error) error {
-	return h.viewMany(ids, nil, visit)
+	return h.viewMany(ids, false, visit)
 }
 
-// viewMany omits compressed bodies if deferredBodies is not nil.
-func (h *Handle) viewMany(ids []string, deferredBodies *compressedBodies, visit func(index int, d *Document) error) error {
+// viewMany neither fills the documentCache nor protects blobs if needsOnlyRevisions is set.
+func (h *Handle) viewMany(ids []string, needsOnlyRevisions bool, visit func(index int, d *Document) error) error {
 	for start := 0; start < len(ids); {
 		// No iterator is open during visit, which may block on a slow client.
-		documents, releases, err := h.readProtectedDocuments(ids[start:min(len(ids), start+viewBatchCount)], deferredBodies)
+		documents, releases, err := h.readProtectedDocuments(ids[start:min(len(ids), start+viewBatchCount)], needsOnlyRevisions)
 		if err != nil {
 			return err
 		}
@@ -113,12 +113,13 @@ func (h *Handle) visitDocuments(start int, documents []Document, releases []func
 
 // readDocuments reads a prefix of ids that fits the batch size. A missing document has no
 // Sequence, and a wide one has no State.
-func (h *Handle) readDocuments(ids []string, deferredBodies *compressedBodies) ([]Document, error) {
+func (h *Handle) readDocuments(ids []string, needsOnlyRevisions bool) ([]Document, error) {
 	d := h.database
 	documents := make([]Document, 0, len(ids))
 	var seenSequence uint64
 	err := d.read(func(r *reader) error {
-		r.deferredBodies, r.isReadOnly = deferredBodies, true
+		// Only single reads fill the cache. Bulk reads would only evict.
+		r.isReadOnly, r.fillsCache = true, len(ids) == 1 && !needsOnlyRevisions
 		for _, id := range ids {
 			if r.loadedBytes >= d.engine.store.tuning.maxBatchBytes {
 				break
@@ -137,10 +138,6 @@ func (h *Handle) readDocuments(ids []string, deferredBodies *compressedBodies) (
 				if pointer.Flags&layout.FlagWide == 0 {
 					if document.State, err = r.loadState(id, &pointer); err != nil {
 						return d.noteReadError(id, err)
-					}
-					// Only single reads fill the cache. Bulk reads would only evict.
-					if len(ids) == 1 && pointer.Payload == nil && deferredBodies == nil {
-						r.cacheState(id, &pointer, document.State)
 					}
 				}
 			}
@@ -206,7 +203,7 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 			return nil, err
 		}
 	}
-	return diffs, h.viewMany(pendingIDs, new(compressedBodies), func(pendingIndex int, d *Document) error {
+	return diffs, h.viewMany(pendingIDs, true, func(pendingIndex int, d *Document) error {
 		index := pendingIndexes[pendingIndex]
 		diffs[index] = diffRevisions(d, requests[index].Revisions)
 		return nil

@@ -1,18 +1,12 @@
 package store
 
 import (
-	"errors"
-
-	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // Release d3e9d77 selects another winner than CouchDB among some hashes that are not 32 hexadecimal
 // digits; see revtree.State.HasAmbiguousWinner. This file keeps a fleet with both versions on one winner.
-
-// staleWinnerPrefix is the metadata namespace of the documents whose indexes name the winner of format version 1.
-const staleWinnerPrefix = "stale-winner/"
 
 // DisambiguateWinners extends each ambiguous winner among entries with a copy of itself, which wins by
 // its generation on every version. It reports whether it wrote one. The writes are not yet durable.
@@ -52,41 +46,31 @@ func (d *Database) updateAmbiguousWinners(ids []string, mutate func(*transaction
 		})
 }
 
-// listStaleWinners is the migrationStep that finds the documents for reindexStaleWinners.
-func listStaleWinners(d *Database, l *keyLoader) error {
-	return d.read(func(r *reader) error {
-		r.deferredBodies = new(compressedBodies)
-		return r.scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
-			var state *revtree.State
-			pointer, err := layout.DecodePointer(value)
-			if err == nil && pointer.LeafCount > 1 && pointer.Flags&(layout.FlagConflicted|layout.FlagDeleted) != 0 {
-				state, err = r.loadPrivateState(string(key[layout.KeyPrefixLength:]), &pointer)
-			}
-			if state != nil && state.HasAmbiguousWinner() {
-				l.batch.Set(d.space.AppendKey(nil, layout.KindMetadata, staleWinnerPrefix+string(key[layout.KeyPrefixLength:])), nil)
-				return l.flushIfFull()
-			}
-			if errors.Is(err, ErrCorruption) {
-				return nil // the next read reports it
-			}
-			return err
-		})
-	})
+// buildStaleWinnerPrefix returns a prefix that has a key while indexes may name a winner of format version 1.
+func (d *Database) buildStaleWinnerPrefix() []byte {
+	return d.space.AppendKey(nil, layout.KindMetadata, "stale-winner/")
 }
 
-// reindexStaleWinners enters the documents that listStaleWinners found into the feed. It cannot be
-// part of the migration, because their sequences must belong to the new epoch.
+// reindexStaleWinners enters each document whose indexes name the winner of format version 1 into
+// the feed. It runs in the background after each open, until it has finished once.
 func (d *Database) reindexStaleWinners() error {
-	prefix := d.space.AppendKey(nil, layout.KindMetadata, staleWinnerPrefix)
-	var ids []string
-	if err := d.scanPaged(kv.NewPrefixRange(prefix), func(key, _ []byte) error {
-		ids = append(ids, string(key[len(prefix):]))
+	markers, isPending := kv.NewPrefixRange(d.buildStaleWinnerPrefix()), false
+	if err := d.scanPaged(markers, func(_, _ []byte) error {
+		isPending = true
 		return nil
-	}); err != nil || len(ids) == 0 {
+	}); err != nil || !isPending {
 		return err
 	}
-	if err := d.updateAmbiguousWinners(ids, func(_ *transaction, c *change) { c.isModified = true }); err != nil {
+	if err := d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
+		// The next read reports a damaged pointer.
+		if pointer, err := layout.DecodePointer(value); err != nil || pointer.LeafCount < 2 || pointer.Flags&(layout.FlagConflicted|layout.FlagDeleted) == 0 {
+			return nil
+		}
+		return d.updateAmbiguousWinners([]string{string(key[layout.KeyPrefixLength:])}, func(_ *transaction, c *change) {
+			c.isModified = c.previous.Flags&layout.FlagAmbiguousWinner == 0
+		})
+	}); err != nil {
 		return err
 	}
-	return d.commitDurably(func(batch kv.Batch) { batch.DeleteRange(prefix, kv.ComputePrefixEnd(prefix)) })
+	return d.commitDurably(func(batch kv.Batch) { batch.DeleteRange(markers.Lower, markers.Upper) })
 }

@@ -3,7 +3,9 @@ package store
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 
+	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
@@ -31,6 +33,10 @@ func TestDisambiguateWinners(t *testing.T) {
 }
 
 func TestMigrationReindexesFormerWinners(t *testing.T) {
+	bubbletest.Run(t, testMigrationReindexesFormerWinners)
+}
+
+func testMigrationReindexesFormerWinners(t *testing.T) {
 	f := newFixture(t)
 	winner, formerWinner := f.addAmbiguousLeaves()
 	var pointer layout.Header
@@ -45,6 +51,7 @@ func TestMigrationReindexesFormerWinners(t *testing.T) {
 	}))
 	for range 2 {
 		f.reopen()
+		synctest.Wait()
 		entry := scanAll(t, f.Handle, "crew")[0]
 		requireEqual(t, "winner, flag and sequence", []any{entry.Winner, entry.HasAmbiguousWinner, entry.Sequence}, []any{winner, true, pointer.Sequence + 1})
 	}

@@ -274,7 +274,7 @@ func TestCatalog(t *testing.T) {
 func TestOpenRefusesUnknownFormatVersion(t *testing.T) {
 	f := newFixture(t)
 	f.isDamaged = true
-	require.NoError(t, f.db.commitDurably(func(batch kv.Batch) { batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindVersion), []byte("3")) }))
+	require.NoError(t, f.db.commitDurably(func(batch kv.Batch) { batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindVersion), []byte("99")) }))
 	require.NoError(t, f.store.Close())
 	_, err := Open(f.options)
 	require.ErrorIs(t, err, ErrUnsupportedFormat)

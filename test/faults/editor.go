@@ -19,7 +19,7 @@ import (
 
 const (
 	documentCount = 240
-	// The documents from documentCount on are written once. They give each crew enough for a codebook.
+	// The documents from documentCount on are written once.
 	totalDocumentCount = documentCount + 600
 	// The ranks of the Zipf distribution move this often, which bounds the width of a hot document.
 	hotSetDuration = 6 * time.Second
@@ -83,7 +83,7 @@ func (e *editor) runStep(ctx context.Context) {
 	}
 }
 
-// buildEdit returns an edit with a unique body, which a codebook compresses better than zstd does.
+// buildEdit returns an edit with a unique body.
 func (e *editor) buildEdit(parent string, channels []string) history.Edit {
 	e.writeCount++
 	name := fmt.Sprintf("%s/%d", e.name, e.writeCount)

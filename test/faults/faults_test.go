@@ -14,7 +14,6 @@ import (
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/proxy"
-	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/faults/history"
 )
 
@@ -63,9 +62,6 @@ func TestPromisesUnderFaults(t *testing.T) {
 			t.Errorf("the run had no %s", name)
 		}
 	}
-	if countCompressedDocuments(t, options.Cluster.Nodes()[0]) == 0 {
-		t.Error("hub-1 stores no edited document compressed")
-	}
 	if t.Failed() {
 		for _, fault := range record.Faults {
 			t.Logf("%v: %s", fault.Time, fault.Description)
@@ -76,28 +72,6 @@ func TestPromisesUnderFaults(t *testing.T) {
 			t.Error(err)
 		}
 	}
-}
-
-// countCompressedDocuments stops n and opens its disk.
-func countCompressedDocuments(t *testing.T, n *cluster.Node) (count int) {
-	requireNoError(t, n.Kill())
-	s, err := store.Open(store.Options{Directory: n.Config.Data, Profile: store.ProfileDepot})
-	requireNoError(t, err)
-	defer s.Close()
-	d, err := s.Database(database)
-	requireNoError(t, err)
-	requests := make([]store.TransferRequest, documentCount)
-	for index := range requests {
-		requests[index].ID = formatDocumentID(index)
-	}
-	requireNoError(t, d.WithAccess(store.FullAccess).ReadTransfers(requests, nil, func(_ int, transfer store.Transfer) bool {
-		if transfer.Codebook != nil {
-			count++
-		}
-		return true
-	}))
-	t.Logf("%s stores %d of %d edited documents compressed", n.Name, count, documentCount)
-	return count
 }
 
 // In each case, a server moves a document and loses its disk before any other server or the former holder has the move.

@@ -44,8 +44,6 @@ type configuration struct {
 	HasWatchers      bool
 	MaximumRevsLimit int
 	FingerprintBytes int64
-	// CodebookSampleCount, if not zero, makes nodes store compressed bodies after so many documents.
-	CodebookSampleCount int
 
 	Network             simnet.Options
 	MaximumFsyncLatency time.Duration
@@ -118,9 +116,6 @@ func drawConfiguration(variant Variant, random *rand.Rand) configuration {
 	// Half of the seeds concentrate on a few actions, so that rare ones meet each other.
 	for range pickOne(random, 0, 0, 3, 5) {
 		c.ActionWeights[pickOne(random, actions...).name] = pickOne(random, 20, 40)
-	}
-	if drawPercent(random, 30) {
-		c.CodebookSampleCount, _ = pickOne(random, 1, 1, 2), pickOne(random, 1, 1, 2)
 	}
 	c.HasBaseProtocolNodes = drawPercent(random, 15)
 	switch variant {

@@ -205,7 +205,6 @@ func (f *fleet) checkFinalState(state fleetState) {
 				p.reportFailure("%s: %v", d.ID, err)
 			}
 			addToCounts(&expected, o)
-			p.countCompressedDocument(handle, d)
 		}
 		if info := handle.Database().Info(); info.DocumentCount != expected.DocumentCount || info.DeletedCount != expected.DeletedCount || info.ConflictCount != expected.ConflictCount {
 			p.reportFailure("wrong counts: %+v, expected %+v", info, expected)
@@ -222,17 +221,6 @@ func (f *fleet) checkFinalState(state fleetState) {
 			}
 		}
 	})
-}
-
-const compressedDocumentCounter = "compressed document"
-
-func (p *process) countCompressedDocument(handle *store.Handle, d *document) {
-	p.checkError("ReadTransfers", handle.ReadTransfers([]store.TransferRequest{{ID: d.ID}}, nil, func(_ int, transfer store.Transfer) bool {
-		if transfer.Codebook != nil {
-			p.fleet.withLock(func() { p.fleet.counters[compressedDocumentCounter]++ })
-		}
-		return true
-	}))
 }
 
 func addToCounts(info *store.Info, o *observation) {

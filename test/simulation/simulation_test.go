@@ -46,10 +46,8 @@ func runSeeds(t *testing.T, variant Variant, count uint64) {
 	if *printsTrace {
 		traceOutput = os.Stdout
 	}
-	compressedCount := 0
 	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		RunSeed(t, seed, variant, traceOutput, func(result outcome.Result) {
-			compressedCount += result.Counters[compressedDocumentCounter]
 			if *isWorker {
 				if result.Failure == "" {
 					result.Trace = nil
@@ -66,8 +64,5 @@ func runSeeds(t *testing.T, variant Variant, count uint64) {
 				os.Exit(1) // A fleet that has failed may never shut down.
 			}
 		})
-	}
-	if compressedCount == 0 && !*isWorker && count >= defaultSeedCount {
-		t.Errorf("none of %d seeds stored a compressed document", count)
 	}
 }

@@ -37,9 +37,6 @@ func (f *fleet) drawContent(random *rand.Rand, channels []string, isDeleted bool
 		textLength = 600_000
 	}
 	text := strings.Repeat("x", textLength)
-	if f.configuration.CodebookSampleCount > 0 && textLength < 1000 && drawPercent(random, 90) {
-		text = drawCompressibleText(random)
-	}
 	channelsMember := ""
 	if channels != nil {
 		channelsMember = `,"channels":["` + strings.Join(channels, `","`) + `"]`
@@ -50,16 +47,6 @@ func (f *fleet) drawContent(random *rand.Rand, channels []string, isDeleted bool
 		content.Attachments = f.blobs.drawAttachments(random)
 	}
 	return content
-}
-
-// drawCompressibleText returns text that a codebook compresses better than zstd. The rare alphabet
-// does not suit a codebook of the common one, and so causes retraining.
-func drawCompressibleText(random *rand.Rand) string {
-	alphabet, text := pickOne(random, "abcd", "abcd", "abcd", "abcd", "abcd", "1234"), make([]byte, 600)
-	for index := range text {
-		text[index] = alphabet[random.IntN(len(alphabet))]
-	}
-	return string(text)
 }
 
 // beginWrite enters w into the edit graph, because from now on it may take effect even if it fails.

@@ -50,7 +50,7 @@ func (t Tuning) BuildPebbleOptions(logger *slog.Logger) *pebble.Options {
 // tuneForLargeStore keeps compactions small and independent, so that several run at once and level 0
 // stays shallow: a point read visits each of its sublevels. See journal/compaction-at-scale.md.
 func (t Tuning) tuneForLargeStore(options *pebble.Options) {
-	// Most records are compressed already. Their blocks are stored as they are, and need no decoding.
+	// A block that shrinks little is stored as it is, and needs no decoding.
 	compression := *sstable.FastestCompression
 	compression.MinReductionPercent = 25
 	for index := range options.Levels {
@@ -59,7 +59,7 @@ func (t Tuning) tuneForLargeStore(options *pebble.Options) {
 		level.Compression = func() *sstable.CompressionProfile { return &compression }
 		options.TargetFileSizes[index] = t.TableBytes << (index / 3)
 	}
-	// The last level compresses harder where samples show a gain, which is for records without a codebook.
+	// The last level compresses harder where samples show a gain.
 	dense := *sstable.MinLZCompression
 	dense.DataBlocks.Level, dense.AdaptiveReductionCutoffPercent, dense.MinReductionPercent = 2, 7, compression.MinReductionPercent
 	last := &options.Levels[len(options.Levels)-1]
@@ -71,12 +71,12 @@ func (t Tuning) tuneForLargeStore(options *pebble.Options) {
 	options.Experimental.CompactionDebtConcurrency = 512 << 20
 }
 
-// tuneForSmallStore suits a few megabytes of records that arrive compressed: a catch-up reads
+// tuneForSmallStore suits a few megabytes of records: a catch-up reads
 // each block once, and ends before any flush starts. See journal/tablet-storage.md.
 func tuneForSmallStore(options *pebble.Options) {
 	for index := range options.Levels {
 		options.Levels[index].BlockSize = 16 << 10
-		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	}
 	options.L0CompactionThreshold, options.LBaseMaxBytes, options.FlushSplitBytes = 8, 64<<20, 64<<20
 }

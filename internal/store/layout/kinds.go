@@ -3,7 +3,7 @@ package layout
 // Kinds of catalog keys.
 const (
 	KindDatabaseName    = 'd' // name -> keyspace
-	KindMigratedVersion = 'g' // the version whose migration has finished
+	KindMigratedVersion = 'g' // the version for which generation.migrate has run
 	KindLastKeyspace    = 'n'
 	KindUUID            = 'u'
 	KindVersion         = 'v'
@@ -15,7 +15,7 @@ const (
 	KindFingerprints    = 'F' // id, block, page path -> checksum, sequence of the last addition, fingerprints
 	KindWide            = 'W' // id, part, suffix -> checksummed value
 	KindAttached        = 'a' // id -> nothing, for each document with FlagAttachments
-	KindCodebook        = 'b' // codebook.ID -> codebook
+	KindCodebook        = 'b' // codebook.ID -> codebook; only formats 1 and 2 add them
 	KindChannel         = 'c' // channel, sequence -> entry; the empty channel is the whole feed
 	KindPointer         = 'i' // id -> header
 	KindSalvagedPointer = 'j' // a pointer of the damaged engine, only during a rebuild
@@ -26,7 +26,7 @@ const (
 	KindRecord          = 'r' // partition, sequence -> record
 	KindSettings        = 's'
 	KindStaged          = 't' // namespace, id, revision -> time, body
-	KindAudience        = 'u' // hash of an audience -> codebookChoice
+	KindAudience        = 'u' // unused since format 3
 	KindConflict        = 'x' // channel, id -> nothing; the empty channel lists every conflict
 )
 
