@@ -128,7 +128,9 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		}
 		return document.ComputeContentHash(leaf), nil
 	}
-	if !h.trustsLeaves() {
+	// A node that only forwards the document leaves this to its upstream: it would drop its dot with
+	// the state, and add another at the sender's next push.
+	if !h.trustsLeaves() && len(removedSummary) == 0 && t.isInSubscription(c, transfer) {
 		options.VerifyID = verifyRevisionID
 	}
 	quota := h.newGrowthQuota(c, mergeLimitFactors[h.access.Tier])
@@ -172,6 +174,13 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		c.recheck.answeredEpoch = batch.Origin
 	}
 	return nil
+}
+
+// isInSubscription reports whether the history of c or of transfer has a channel that this node holds.
+func (t *transaction) isInSubscription(c *change, transfer *revtree.Transfer) bool {
+	subscription := *t.database.subscription.Load()
+	return subscription.MeetsHistory(c.previous.Channels) ||
+		slices.ContainsFunc(transfer.ChannelHistory(), func(channel string) bool { return subscription.Contains([]byte(channel)) })
 }
 
 // coversAll avoids State.Summary, which is O(writers), for the usual empty summaries.
