@@ -44,6 +44,8 @@ func TestSupersededUngrantedChannelBlocksNothingAndGrantsNothing(t *testing.T) {
 			hub.edit("deleted", "crew")
 			waitUntilQuiescent()
 			tablet := f.addCrewTablet(upstream, true)
+			// Only a hub can tell that the new tombstone is no other crew's.
+			require.NoError(t, tablet.SetLink(node.Link{Database: databaseName, Upstreams: slices.Compact(buildURLs(upstream, "hub")), Channels: []string{"crew"}, Token: "crew", Manual: true}))
 			tablet.sync()
 			generations := map[string]uint64{"corrected": 3, "deleted": 3, "new-corrected": 2, "new-deleted": 2}
 			for id := range generations {

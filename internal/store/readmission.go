@@ -133,21 +133,26 @@ func (h *Handle) checkCoverage(incoming *Incoming) (isCovered, supersedesLeaf bo
 func (h *Handle) omitUngrantedChannels(c *change, transfer *revtree.Transfer) {
 	known := layout.NewChannelSet(h.findAttestedHistory(c).channels.GetHistory(), false)
 	isGranted := func(channel string) bool { return known.Contains([]byte(channel)) || h.write.Contains([]byte(channel)) }
-	isReadable := func(channel string) bool { return h.read.Contains([]byte(channel)) }
 	// A document that was created in an omitted channel and deleted needs another for its tombstone.
 	needsChannel := !c.previous.Exists() && !transfer.HasLiveLeaf() && !slices.ContainsFunc(transfer.ChannelHistory(), isGranted)
-	if needsChannel && (h.access.Tier != TierDevice || slices.ContainsFunc(transfer.ChannelHistory(), isReadable)) {
-		return // The sender may only forward the tombstone, which would reach another crew.
+	if needsChannel && slices.ContainsFunc(transfer.ChannelHistory(), h.mayForwardChannel) {
+		return // Another crew's tombstone must not reach the sender's channels.
 	}
 	transfer.OmitSupersededChannels(func(channel string) bool { return !isGranted(channel) })
 	if !needsChannel || len(transfer.ChannelHistory()) > 0 {
 		return
 	}
-	index := slices.IndexFunc(h.access.Write, isReadable)
+	index := slices.IndexFunc(h.access.Write, func(channel string) bool { return h.read.Contains([]byte(channel)) })
 	if index < 0 {
 		index = slices.IndexFunc(h.access.Write, h.isVerifiableChannel)
 	}
 	if index >= 0 {
 		transfer.AddHistoryChannel(h.access.Write[index])
 	}
+}
+
+// mayForwardChannel reports whether the sender may have received, and not written, a document in channel that
+// this node lacks: from its own clients, under its read grant, or under a lost one for a channel not held here.
+func (h *Handle) mayForwardChannel(channel string) bool {
+	return h.access.Tier != TierDevice || h.read.Contains([]byte(channel)) || !h.database.subscription.Load().Contains([]byte(channel))
 }

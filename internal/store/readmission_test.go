@@ -110,3 +110,10 @@ func TestForwardedTombstoneKeepsItsChannels(t *testing.T) {
 		})
 	}
 }
+
+func TestDepotDoesNotRouteATombstoneOfALostGrant(t *testing.T) {
+	depot, tablet := newFixture(t), newFixture(t)
+	require.NoError(t, depot.db.SetSubscription([]string{"new"}))
+	tablet.apply(Edit{ID: "a", Parent: tablet.put("a", "1", "old"), Deleted: true})
+	require.ErrorIs(t, copyDocument(t, tablet.Handle, depot.db.WithAccess(buildAccess("new")), "a", false).Err, ErrForbidden)
+}
