@@ -66,10 +66,10 @@ func (c *blobCollector) start() {
 	}
 	c.logFailure("removing abandoned downloads failed", d.blobs.RetainPartials(partials))
 	c.requestMaintenance()
-	go c.runPasses()
-	go c.runMaintenance()
 	c.reclaimer.database = d
-	go c.reclaimer.runUntilClosed()
+	for _, task := range []func(){c.runPasses, c.runMaintenance, c.reclaimer.runUntilClosed} {
+		d.engine.store.collectors.Go(task)
+	}
 }
 
 func (c *blobCollector) logFailure(message string, err error) {

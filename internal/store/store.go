@@ -58,7 +58,9 @@ type Store struct {
 	blobCollection *semaphore.Weighted
 	// collectionSemaphore makes collectors wait for each other, whereas they never wait for a backup.
 	collectionSemaphore chan struct{}
-	current             atomic.Pointer[generation]
+	// collectors holds the goroutines of every blobCollector, which must end before the directory is unlocked.
+	collectors sync.WaitGroup
+	current    atomic.Pointer[generation]
 
 	// directoryLock is held from Open to Close.
 	directoryLock io.Closer
