@@ -26,7 +26,7 @@ import (
 
 func main() {
 	root := harness.NewCommandGroup("bench", "",
-		storm.Command, fleet.Command, connections.Command, api.Command, wide.Command, cli.Command, storage.Command, floor.Command, plot.Command)
+		storm.Command, storm.TransferCommand, fleet.Command, connections.Command, api.Command, wide.Command, cli.Command, storage.Command, floor.Command, plot.Command)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.Run(ctx, os.Args[1:])
 	stop()

@@ -20,18 +20,18 @@ func declareLoad(*flag.FlagSet) phase {
 		if s.Hub == notSelected {
 			return harness.Report{}, s.deployment.WaitUntilServersConverge(ctx)
 		}
-		s.deployment.Crews = slices.DeleteFunc(s.Topology.listAllCrews(), func(crew int) bool {
-			return s.Topology.Fleet.GetCrewHub(crew) != s.Hub
-		})
+		s.deployment.Crews = s.Topology.Fleet.ListCrews(func(crew int) bool { return s.Topology.Fleet.GetCrewHub(crew) == s.Hub })
 		return harness.Report{}, s.deployment.LoadDocuments(ctx)
 	}
 }
 
 func declarePrepare(*flag.FlagSet) phase {
 	return func(ctx context.Context, s *share) (harness.Report, error) {
-		return harness.Report{}, s.deployment.PrepareTablets(ctx, func(tablet workload.Tablet) bool {
-			return tablet.Index%cohortCount == s.Topology.DepotCohort
-		})
+		err := s.deployment.PrepareTablets(ctx, func(tablet workload.Tablet) bool { return tablet.Index%cohortCount == s.Topology.DepotCohort })
+		if err != nil {
+			return harness.Report{}, err
+		}
+		return harness.Report{}, s.deployment.WriteServerEdits(ctx)
 	}
 }
 
@@ -47,7 +47,7 @@ func declarePartitionEdit(*flag.FlagSet) phase {
 		if s.Hub == notSelected {
 			return harness.Report{}, nil
 		}
-		s.deployment.Crews = s.Topology.listAllCrews()
+		s.deployment.Crews = s.Topology.Fleet.ListCrews(nil)
 		return harness.Report{}, s.deployment.WritePartitionEdits(ctx, s.Hub)
 	}
 }
@@ -127,7 +127,7 @@ func declareVerify(flags *flag.FlagSet) phase {
 	return func(ctx context.Context, s *share) (report harness.Report, err error) {
 		isSite, isConverged := s.Hub == notSelected, *cohort == notSelected
 		if !isSite {
-			s.deployment.Crews = s.Topology.listAllCrews()
+			s.deployment.Crews = s.Topology.Fleet.ListCrews(nil)
 		}
 		verification := harness.Verification{
 			HasReturned: func(index int) bool { return isConverged || index%cohortCount <= *cohort },

@@ -41,30 +41,19 @@ func (t topology) validate() error {
 	return t.Fleet.Validate()
 }
 
-func (t topology) listCrews(site int) (crews []int) {
-	for crew := range t.Fleet.CrewCount {
-		if t.Fleet.GetDepot(crew)*t.SiteCount/t.Fleet.DepotCount == site {
-			crews = append(crews, crew)
-		}
-	}
-	return crews
-}
-
-func (t topology) listAllCrews() (crews []int) {
-	for crew := range t.Fleet.CrewCount {
-		crews = append(crews, crew)
-	}
-	return crews
+func (t topology) listCrews(site int) []int {
+	return t.Fleet.ListCrews(func(crew int) bool { return t.Fleet.GetDepot(crew)*t.SiteCount/t.Fleet.DepotCount == site })
 }
 
 func declarePlan(flags *flag.FlagSet) func(context.Context) error {
-	t := topology{Fleet: workload.Fleet{NewFraction: 0.01, NoCheckpointFraction: 0.1}}
+	t := topology{Fleet: workload.Fleet{NewFraction: 0.01, RoamingFraction: 0.1, BusyFraction: 0.05}}
 	directory := flags.String("plan", "fleet-plan", "output `directory`, to be copied to every machine")
 	hubs := flags.String("hubs", "", "comma-separated host:port addresses of the hubs")
 	tabletCount := flags.Int("tablets", 40000, "tablets, rounded down to crews of 10")
 	flags.IntVar(&t.Fleet.DepotCount, "depots", 300, "depots")
 	flags.IntVar(&t.SiteCount, "sites", 100, "machines that run depots and tablets")
 	flags.IntVar(&t.Fleet.MeanDocumentCount, "documents", 3000, "mean documents per crew")
+	flags.StringVar((*string)(&t.Fleet.Edits), "edits", string(workload.MemberEdits), "what an edit changes: members, one-member or rewrite, whose set-up is fastest")
 	flags.Uint64Var(&t.Fleet.Seed, "seed", 1, "seed of the workload")
 	flags.IntVar(&t.DepotCohort, "depot-cohort", 1, "the cohort, 0 to 4, that reconnects to its depots")
 	return func(context.Context) error {

@@ -16,6 +16,8 @@ import (
 type HubLoadOptions struct {
 	WritesPerSecond float64
 	IsCompacting    bool
+	// Duration, if not zero, ends the writes and compactions early, but not the measurement.
+	Duration time.Duration
 }
 
 // HubLoad runs and measures the background work of one hub.
@@ -38,11 +40,17 @@ func (l *HubLoad) Run(ctx, period context.Context) (report Report) {
 	if l.hub.ProcessID != 0 {
 		tasks.Go(func() { report.Hubs = []Usage{MonitorUsage(period, l.hub.ProcessID)} })
 	}
+	work := period
+	if l.options.Duration > 0 {
+		var cancel context.CancelFunc
+		work, cancel = context.WithTimeout(period, l.options.Duration)
+		defer cancel()
+	}
 	if l.options.WritesPerSecond > 0 {
-		tasks.Go(func() { report.Interactive = l.writer.Run(ctx, l.options.WritesPerSecond, period.Done()) })
+		tasks.Go(func() { report.Interactive = l.writer.Run(ctx, l.options.WritesPerSecond, work.Done()) })
 	}
 	if l.options.IsCompacting {
-		tasks.Go(func() { report.CompactionCount = runCompaction(period, l.hub, l.crewCount) })
+		tasks.Go(func() { report.CompactionCount = runCompaction(work, l.hub, l.crewCount) })
 	}
 	tasks.Wait()
 	return report

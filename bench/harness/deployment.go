@@ -21,6 +21,15 @@ type Deployment struct {
 	// Depots and Tablets are keyed by their index in Fleet.
 	Depots  map[int]*Node
 	Tablets map[int]Tablet
+	// Network is nil if the nodes use the machine's own network.
+	Network *Network
+}
+
+// SelectCrews returns a copy of d that drives those of the fleet's crews for which isSelected is true.
+func (d *Deployment) SelectCrews(isSelected func(crew int) bool) *Deployment {
+	selection := *d
+	selection.Crews = d.Fleet.ListCrews(isSelected)
+	return &selection
 }
 
 // RunParallel calls visit for every item, a bounded number at a time, and stops at the first error.
@@ -70,9 +79,11 @@ func (d *Deployment) listUpstreams(crew int, isThroughDepot bool) []*Node {
 
 // LoadDocuments writes each crew's initial revisions and waits until every server holds them.
 func (d *Deployment) LoadDocuments(ctx context.Context) error {
-	err := d.visitCrews(ctx, func(ctx context.Context, crew *workload.Crew) error {
-		return d.writeAtServers(ctx, crew, workload.AuthorLoad)
-	})
+	return d.writeAndConverge(ctx, workload.AuthorLoad)
+}
+
+func (d *Deployment) writeAndConverge(ctx context.Context, kind workload.AuthorKind) error {
+	err := d.visitCrews(ctx, func(ctx context.Context, crew *workload.Crew) error { return d.writeAtServers(ctx, crew, kind) })
 	if err != nil {
 		return err
 	}
@@ -80,17 +91,25 @@ func (d *Deployment) LoadDocuments(ctx context.Context) error {
 }
 
 // writeAtServers writes the revisions of AuthorLoad or AuthorServer at the crew's nearest server.
-// CouchDB hubs are each written directly, which is faster than their replication.
+// CouchDB hubs are each given the same replicated revisions, which is faster than their replication.
 func (d *Deployment) writeAtServers(ctx context.Context, crew *workload.Crew, kind workload.AuthorKind) error {
-	edits := crew.ListEdits(workload.Author{Kind: kind})
-	for index, server := range d.listServers(crew.Index) {
+	var ordinary, replicated []workload.Edit
+	servers := d.listServers(crew.Index)
+	for _, edit := range crew.ListEdits(workload.Author{Kind: kind}) {
+		if edit.Document.IsReplicated || servers[0].HasDatabasePerCrew {
+			replicated = append(replicated, edit)
+		} else {
+			ordinary = append(ordinary, edit)
+		}
+	}
+	for index, server := range servers {
 		if index == 0 || server.HasDatabasePerCrew {
-			if err := server.WriteReplicated(ctx, crew, edits); err != nil {
+			if err := server.WriteReplicated(ctx, crew, replicated); err != nil {
 				return err
 			}
 		}
 	}
-	return nil
+	return servers[0].WriteEdits(ctx, crew, ordinary)
 }
 
 // WritePartitionEdits edits the same documents of each crew at one hub. Two hubs that do so while
@@ -144,29 +163,23 @@ func waitForDifference(ctx context.Context, crew int, first, second *Node) (hasW
 	}
 }
 
-// PrepareTablets takes each crew from the loaded state to the start of the storm: the first sync,
-// then the edits of the offline period on both sides. Crews proceed independently, so the hubs
-// merge the edits of one while the tablets of the next sync.
+// WriteServerEdits makes the edits that the tablets miss, and waits until every server holds them.
+func (d *Deployment) WriteServerEdits(ctx context.Context) error {
+	return d.writeAndConverge(ctx, workload.AuthorServer)
+}
+
+// PrepareTablets gives each tablet but the new ones its first sync and its offline edits.
 func (d *Deployment) PrepareTablets(ctx context.Context, isThroughDepot func(workload.Tablet) bool) error {
-	err := d.visitCrews(ctx, func(ctx context.Context, crew *workload.Crew) error {
-		for _, tablet := range d.ListTablets(crew.Index) {
-			if tablet.IsNew {
-				continue
-			}
-			if err := d.syncFirst(ctx, crew, tablet, isThroughDepot(tablet)); err != nil {
-				return err
-			}
-			edits := crew.ListEdits(workload.Author{Kind: workload.AuthorTablet, Index: tablet.Index})
-			if err := d.Tablets[tablet.Index].WriteEdits(ctx, crew, edits); err != nil {
-				return err
-			}
+	return RunParallel(ctx, d.ListTablets(d.Crews...), func(ctx context.Context, tablet workload.Tablet) error {
+		if tablet.IsNew {
+			return nil
 		}
-		return d.writeAtServers(ctx, crew, workload.AuthorServer)
+		crew := d.Fleet.BuildCrew(tablet.Crew)
+		if err := d.syncFirst(ctx, crew, tablet, isThroughDepot(tablet)); err != nil {
+			return err
+		}
+		return d.Tablets[tablet.Index].WriteEdits(ctx, crew, crew.ListEdits(workload.Author{Kind: workload.AuthorTablet, Index: tablet.Index}))
 	})
-	if err != nil {
-		return err
-	}
-	return d.WaitUntilServersConverge(ctx)
 }
 
 // syncFirst gives the tablet the loaded documents from its nearest server and, unless it is meant
@@ -174,7 +187,7 @@ func (d *Deployment) PrepareTablets(ctx context.Context, isThroughDepot func(wor
 func (d *Deployment) syncFirst(ctx context.Context, crew *workload.Crew, tablet workload.Tablet, isThroughDepot bool) error {
 	servers, target := d.listServers(crew.Index), d.listUpstreams(crew.Index, isThroughDepot)[0]
 	sources := slices.Compact([]*Node{servers[0], target})
-	if tablet.HasNoCheckpoint {
+	if tablet.IsRoaming {
 		sources = slices.DeleteFunc(servers, func(server *Node) bool { return server == target })
 		if len(sources) == 0 {
 			return fmt.Errorf("tablet %d must have no checkpoint with %s, which is the only server", tablet.Index, target.Name)

@@ -124,10 +124,9 @@ func (w *InteractiveWriter) write(ctx context.Context, target *interactiveDocume
 		}
 	}
 	author := workload.Author{Kind: workload.AuthorInteractive, Index: w.hubIndex}
-	edit := workload.Edit{Document: target.document, Branch: workload.Branch{Author: author, Generation: parent.Generation() + 1}}
 	target.isUnknown = true
 	var result writeResult
-	if err := w.hub.Call(ctx, http.MethodPut, w.getPath(target), appendEdit(nil, target.crew, edit, parent.Revision), &result); err != nil {
+	if err := w.hub.Call(ctx, http.MethodPut, w.getPath(target), appendEdit(nil, target.crew.NewHistory(target.document, author), parent), &result); err != nil {
 		return err
 	}
 	target.acknowledged, target.isUnknown = workload.Leaf{Revision: result.Revision}, false

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/packetnet"
 )
 
 const adminUser = "admin"
@@ -64,7 +66,8 @@ type Process struct {
 	// ProcessID is zero for a node on another machine.
 	ProcessID int `json:"pid,omitzero"`
 	// Token is a tablet's device credential.
-	Token string `json:"token,omitempty"`
+	Token string          `json:"token,omitempty"`
+	Host  *packetnet.Host `json:"-"`
 }
 
 // Manifest lists the processes that one machine runs or uses.
@@ -73,17 +76,23 @@ type Manifest struct {
 	Hubs    []Process       `json:"hubs"`
 	Depots  map[int]Process `json:"depots"`
 	Tablets map[int]Process `json:"tablets"`
+	// Network is nil if the nodes use the machine's own network.
+	Network *Network `json:"-"`
 }
 
 // Connect returns the Deployment of the manifest's processes. It opens no connection.
 func (m Manifest) Connect(fleet workload.Fleet, secrets Secrets) (*Deployment, error) {
 	tlsConfig, err := secrets.TLS.LoadClientConfig()
 	connect := func(name string, process Process) *Node {
-		nodeClient, clientErr := client.New(client.Options{URL: process.URL, User: adminUser, Password: secrets.Password, TLS: tlsConfig})
+		options := client.Options{URL: process.URL, User: adminUser, Password: secrets.Password, TLS: tlsConfig}
+		if m.Network != nil {
+			options.DialContext = cmp.Or(process.Host, m.Network.controlHost).DialContext
+		}
+		nodeClient, clientErr := client.New(options)
 		err = errors.Join(err, clientErr)
-		return &Node{Client: nodeClient, Name: name, ProcessID: process.ProcessID}
+		return &Node{Client: nodeClient, Name: name, ProcessID: process.ProcessID, Host: process.Host}
 	}
-	deployment := &Deployment{Fleet: fleet, Crews: m.Crews, Depots: map[int]*Node{}, Tablets: map[int]Tablet{}}
+	deployment := &Deployment{Fleet: fleet, Crews: m.Crews, Depots: map[int]*Node{}, Tablets: map[int]Tablet{}, Network: m.Network}
 	for index, process := range m.Hubs {
 		deployment.Hubs = append(deployment.Hubs, connect(FormatHubName(index), process))
 	}
@@ -91,7 +100,7 @@ func (m Manifest) Connect(fleet workload.Fleet, secrets Secrets) (*Deployment, e
 		deployment.Depots[index] = connect(workload.FormatDepotChannel(index), process)
 	}
 	for index, process := range m.Tablets {
-		deployment.Tablets[index] = &CoppiceTablet{connect(FormatTabletName(index), process), index / workload.TabletsPerCrew, process.Token}
+		deployment.Tablets[index] = &CoppiceTablet{Node: connect(FormatTabletName(index), process), Crew: index / workload.TabletsPerCrew, Token: process.Token}
 	}
 	return deployment, err
 }
@@ -153,15 +162,19 @@ func (m *Manifest) StartSites(ctx context.Context, nodes *cluster.Cluster, fleet
 	for _, depot := range depots {
 		depot.Config.Links[0].Token = tokens[depot.Name]
 	}
+	hosts, err := m.Network.addSiteHosts(depots, tablets)
+	if err != nil {
+		return err
+	}
 	if err := nodes.Start(ctx); err != nil {
 		return err
 	}
 	m.Depots, m.Tablets = map[int]Process{}, map[int]Process{}
 	for index, depot := range depots {
-		m.Depots[index] = Process{URL: depot.URL(), ProcessID: depot.PID()}
+		m.Depots[index] = Process{URL: depot.URL(), ProcessID: depot.PID(), Host: hosts[depot]}
 	}
 	for index, tablet := range tablets {
-		m.Tablets[index] = Process{URL: tablet.URL(), ProcessID: tablet.PID(), Token: tokens[tablet.Name]}
+		m.Tablets[index] = Process{URL: tablet.URL(), ProcessID: tablet.PID(), Token: tokens[tablet.Name], Host: hosts[tablet]}
 	}
 	return nil
 }

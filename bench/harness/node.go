@@ -12,6 +12,7 @@ import (
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/packetnet"
 )
 
 // DatabaseName is the database that holds the work orders on every Coppice node.
@@ -23,6 +24,8 @@ type Node struct {
 	Name string
 	// ProcessID is zero for a node on another machine.
 	ProcessID int
+	// Host is nil unless the node is in a packet network, on this machine.
+	Host *packetnet.Host
 	// HasDatabasePerCrew selects CouchDB's best layout. Otherwise crews are channels of DatabaseName.
 	HasDatabasePerCrew bool
 }

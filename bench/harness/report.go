@@ -1,10 +1,8 @@
 package harness
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -20,15 +18,18 @@ import (
 
 // Report holds raw measurements. Reports from separate machines merge without loss.
 type Report struct {
-	CatchUps    []CatchUp         `json:"catch_ups,omitempty"`
-	Interactive InteractiveResult `json:"interactive,omitzero"`
+	CatchUps []CatchUp `json:"catch_ups,omitempty"`
+	// BareTransfers move bytes over the tablets' links with no database at either end.
+	BareTransfers []CatchUp `json:"bare_transfers,omitempty"`
+	// IsRateLimited excludes the new tablets, whose first sync is several times larger, from the headline classes.
+	IsRateLimited bool              `json:"rate_limited,omitzero"`
+	Interactive   InteractiveResult `json:"interactive,omitzero"`
 	// Hubs has each hub's processor time and peak memory during the storm.
 	Hubs []Usage `json:"hubs,omitempty"`
 	// Depots and Tablets are sums over those processes, with the memory at the end of the storm.
 	Depots          Usage             `json:"depots,omitzero"`
 	Tablets         Usage             `json:"tablets,omitzero"`
 	LinkBytes       int64             `json:"link_bytes,omitzero"`
-	LinkResetCount  int64             `json:"link_resets,omitzero"`
 	CompactionCount int               `json:"compactions,omitzero"`
 	Findings        workload.Findings `json:"findings,omitzero"`
 }
@@ -41,7 +42,8 @@ func (r *Report) Add(other Report) {
 	r.Depots = Usage{r.Depots.CPUSeconds + other.Depots.CPUSeconds, r.Depots.ResidentBytes + other.Depots.ResidentBytes}
 	r.Tablets = Usage{r.Tablets.CPUSeconds + other.Tablets.CPUSeconds, r.Tablets.ResidentBytes + other.Tablets.ResidentBytes}
 	r.LinkBytes += other.LinkBytes
-	r.LinkResetCount += other.LinkResetCount
+	r.IsRateLimited = r.IsRateLimited || other.IsRateLimited
+	r.BareTransfers = append(r.BareTransfers, other.BareTransfers...)
 	r.CompactionCount += other.CompactionCount
 	r.Findings.Add(other.Findings)
 }
@@ -75,17 +77,26 @@ func LoadJSON(path string, value any) error {
 
 // ListLatencies returns the latencies in seconds of the given classes, or by default of the
 // headline classes. A failed catch-up counts as infinite.
-func (r *Report) ListLatencies(classes ...Class) (latencies []float64) {
+func (r *Report) ListLatencies(classes ...Class) []float64 {
+	return listLatencies(r.selectClasses(r.CatchUps, classes...))
+}
+
+func (r *Report) selectClasses(catchUps []CatchUp, classes ...Class) []CatchUp {
 	if classes == nil {
-		classes = []Class{ClassCheckpoint, ClassNoCheckpoint, ClassNew}
-	}
-	for _, catchUp := range r.CatchUps {
-		if slices.Contains(classes, catchUp.Class) {
-			if catchUp.Error != "" {
-				catchUp.LatencySeconds = math.Inf(1)
-			}
-			latencies = append(latencies, catchUp.LatencySeconds)
+		classes = []Class{ClassCheckpoint, ClassRoaming, ClassBusy}
+		if !r.IsRateLimited {
+			classes = append(classes, ClassNew)
 		}
+	}
+	return slices.DeleteFunc(slices.Clone(catchUps), func(catchUp CatchUp) bool { return !slices.Contains(classes, catchUp.Class) })
+}
+
+func listLatencies(catchUps []CatchUp) (latencies []float64) {
+	for _, catchUp := range catchUps {
+		if catchUp.Error != "" {
+			catchUp.LatencySeconds = math.Inf(1)
+		}
+		latencies = append(latencies, catchUp.LatencySeconds)
 	}
 	return latencies
 }
@@ -110,9 +121,9 @@ func ComputeMilliseconds(durations []time.Duration, percent float64) float64 {
 // Check returns an error if a catch-up failed or verification found a violation that is not tolerated.
 func (r *Report) Check(toleratedViolations ...string) error {
 	var errs []error
-	failed := slices.DeleteFunc(slices.Clone(r.CatchUps), func(catchUp CatchUp) bool { return catchUp.Error == "" })
+	failed := slices.DeleteFunc(slices.Concat(r.CatchUps, r.BareTransfers), func(catchUp CatchUp) bool { return catchUp.Error == "" })
 	if len(failed) > 0 {
-		errs = append(errs, fmt.Errorf("%d of %d tablets did not catch up; the first: %s", len(failed), len(r.CatchUps), failed[0].Error))
+		errs = append(errs, fmt.Errorf("%d tablets did not catch up; the first: %s", len(failed), failed[0].Error))
 	}
 	for kind := range r.Findings.Violations {
 		if !slices.Contains(toleratedViolations, kind) {
@@ -121,109 +132,4 @@ func (r *Report) Check(toleratedViolations ...string) error {
 		}
 	}
 	return errors.Join(errs...)
-}
-
-// Format returns the summary for a terminal.
-func (r *Report) Format() string {
-	var text strings.Builder
-	if len(r.CatchUps) > 0 {
-		r.formatCatchUps(&text)
-	}
-	if writes := r.Interactive; len(writes.LatencySeconds)+writes.FailureCount > 0 {
-		printLine(&text, "interactive writes", "%s, %d failed %s", formatPercentiles(writes.LatencySeconds), writes.FailureCount, writes.FirstFailure)
-	}
-	if findings := r.Findings; findings.ReplicaCount > 0 {
-		printLine(&text, "verified", "%d replicas, %d documents, %d true conflicts, violations %v",
-			findings.ReplicaCount, findings.DocumentCount, findings.TrueConflictCount, findings.Violations)
-	}
-	return text.String()
-}
-
-func (r *Report) formatCatchUps(text io.Writer) {
-	count := float64(len(r.CatchUps))
-	last := slices.MaxFunc(r.CatchUps, func(a, b CatchUp) int {
-		return cmp.Compare(a.ScheduledSeconds+a.LatencySeconds, b.ScheduledSeconds+b.LatencySeconds)
-	})
-	endSeconds := last.ScheduledSeconds + last.LatencySeconds
-	printLine(text, "catch-up latency", "%s, all done after %.2f s", formatPercentiles(r.ListLatencies()), endSeconds)
-	for _, class := range []Class{ClassCheckpoint, ClassNoCheckpoint, ClassNew, ClassPhotos, ClassLarge, ClassStalled} {
-		if latencies := r.ListLatencies(class); len(latencies) > 0 {
-			printLine(text, "  "+string(class), "%s; %s", formatPercentiles(latencies), r.formatMeanTraffic(class))
-		}
-	}
-	if len(r.ListLatencies(ClassPhotos)) > 0 {
-		var latencies []float64
-		for _, catchUp := range r.CatchUps {
-			if catchUp.BytesReceived+catchUp.BytesSent >= workload.PhotoBytes {
-				catchUp.LatencySeconds -= catchUp.AttachmentSeconds
-			}
-			latencies = append(latencies, catchUp.LatencySeconds)
-		}
-		printLine(text, "documents only", "%s", formatPercentiles(latencies))
-	}
-	if r.LinkBytes > 0 {
-		printLine(text, "TCP payload", "%.3f MB per catch-up through the proxies", float64(r.LinkBytes)/count/1e6)
-	}
-	if r.LinkResetCount > 0 {
-		printLine(text, "resets", "%.1f per catch-up", float64(r.LinkResetCount)/count)
-	}
-	if len(r.Hubs) > 0 {
-		var total Usage
-		for _, hub := range r.Hubs {
-			total = Usage{total.CPUSeconds + hub.CPUSeconds, max(total.ResidentBytes, hub.ResidentBytes)}
-		}
-		printLine(text, "hubs", "%.2f ms CPU per catch-up (%.1f s in all), peak RSS %d MiB, %d compactions started",
-			1000*total.CPUSeconds/count, total.CPUSeconds, total.ResidentBytes>>20, r.CompactionCount)
-	}
-	if r.Depots.ResidentBytes > 0 {
-		printLine(text, "depots", "%.2f ms CPU per catch-up, RSS %d MiB in all", 1000*r.Depots.CPUSeconds/count, r.Depots.ResidentBytes>>20)
-	}
-	if r.Tablets.ResidentBytes > 0 {
-		printLine(text, "tablets", "%.2f ms CPU per catch-up, mean RSS %.1f MiB", 1000*r.Tablets.CPUSeconds/count, float64(r.Tablets.ResidentBytes)/count/(1<<20))
-	}
-	r.formatConcurrentWrites(text, endSeconds)
-}
-
-// formatConcurrentWrites omits the writes that hubs on other machines made after the last catch-up,
-// which would dilute the percentiles of a short storm.
-func (r *Report) formatConcurrentWrites(text io.Writer, endSeconds float64) {
-	writes := r.Interactive
-	if len(writes.ScheduledSeconds) == 0 || slices.Max(writes.ScheduledSeconds) < endSeconds+1 {
-		return
-	}
-	var latencies []float64
-	for index, scheduled := range writes.ScheduledSeconds {
-		if scheduled <= endSeconds {
-			latencies = append(latencies, writes.LatencySeconds[index])
-		}
-	}
-	printLine(text, "writes until done", "%s", formatPercentiles(latencies))
-}
-
-func (r *Report) formatMeanTraffic(class Class) string {
-	var count, received, sent, pulled, pushed, requests float64
-	for _, catchUp := range r.CatchUps {
-		if catchUp.Class == class {
-			count++
-			received += float64(catchUp.BytesReceived)
-			sent += float64(catchUp.BytesSent)
-			pulled += float64(catchUp.PulledCount)
-			pushed += float64(catchUp.PushedCount)
-			requests += float64(catchUp.RequestCount)
-		}
-	}
-	text := fmt.Sprintf("%.3f MB down, %.3f MB up, %.0f pulled, %.0f pushed", received/count/1e6, sent/count/1e6, pulled/count, pushed/count)
-	if requests > 0 {
-		text += fmt.Sprintf(", %.1f requests", requests/count)
-	}
-	return text
-}
-
-func formatPercentiles(seconds []float64) string {
-	getMilliseconds := func(percent float64) float64 { return 1000 * ComputePercentile(seconds, percent) }
-	return fmt.Sprintf("n=%d p50 %.1f p90 %.1f p99 %.1f max %.1f ms", len(seconds), getMilliseconds(50), getMilliseconds(90), getMilliseconds(99), getMilliseconds(100))
-}
-
-func printLine(text io.Writer, label, format string, arguments ...any) {
-	_, _ = fmt.Fprintf(text, "%-19s %s\n", label, strings.TrimSpace(fmt.Sprintf(format, arguments...)))
 }

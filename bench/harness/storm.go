@@ -8,6 +8,7 @@ import (
 
 	"github.com/portmere/coppice/internal/proxy"
 	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/packetnet"
 )
 
 const (
@@ -19,14 +20,15 @@ const (
 // Class separates the tablets whose latencies are reported apart.
 type Class string
 
-// The classes. The headline latency covers the first three.
+// The classes. The headline latency covers the first three, and on a link of unlimited rate the fourth.
 const (
-	ClassCheckpoint   Class = "checkpoint"
-	ClassNoCheckpoint Class = "no checkpoint"
-	ClassNew          Class = "new"
-	ClassPhotos       Class = "photos"
-	ClassLarge        Class = "large"
-	ClassStalled      Class = "stalled link"
+	ClassCheckpoint Class = "checkpoint"
+	ClassRoaming    Class = "roaming"
+	ClassBusy       Class = "500 edits"
+	ClassNew        Class = "new"
+	ClassPhotos     Class = "photos"
+	ClassLarge      Class = "large"
+	ClassStalled    Class = "stalled link"
 )
 
 // CatchUp is the record of one tablet's reconnect.
@@ -37,7 +39,11 @@ type CatchUp struct {
 	ScheduledSeconds float64 `json:"scheduled_s"`
 	LatencySeconds   float64 `json:"latency_s"`
 	Traffic
-	Error string `json:"error,omitempty"`
+	// Link is the traffic of the tablet's link in a packet network.
+	Link packetnet.Counters `json:"link,omitzero"`
+	// FirstPacketSeconds runs from the return of a continuous link's route.
+	FirstPacketSeconds float64 `json:"first_packet_s,omitzero"`
+	Error              string  `json:"error,omitempty"`
 }
 
 // StormOptions describes one storm.
@@ -46,8 +52,13 @@ type StormOptions struct {
 	// Duration is the interval within which all tablets reconnect.
 	Duration       time.Duration
 	IsThroughDepot bool
-	// Link is each tablet's link. The zero value connects directly.
-	Link proxy.Profile
+	// Link is each tablet's link. Outside a packet network, a TCP proxy models its delay and its rate.
+	Link packetnet.Profile
+	// OfflineDuration, if not zero, gives the tablets continuous links, and takes their network away for
+	// at least so long. The reconnect is then its return. It needs a packet network.
+	OfflineDuration time.Duration
+	// CallsOnline has the application report that return with PUT /_online.
+	CallsOnline bool
 	// Timeout is the latency after which a tablet counts as stalled.
 	Timeout time.Duration
 }
@@ -65,7 +76,7 @@ type proxyKey struct {
 	isStalled bool
 }
 
-// PrepareStorm configures the tablets. Its proxies run until ctx ends.
+// PrepareStorm configures the tablets and their links. Its proxies run until ctx ends.
 func (d *Deployment) PrepareStorm(ctx context.Context, options StormOptions) (*Storm, error) {
 	storm := &Storm{deployment: d, options: options, proxies: map[proxyKey]*proxy.Proxy{}, resume: make(chan struct{})}
 	upstreams := map[int][]string{}
@@ -78,13 +89,46 @@ func (d *Deployment) PrepareStorm(ctx context.Context, options StormOptions) (*S
 			upstreams[tablet.Index] = append(upstreams[tablet.Index], url)
 		}
 	}
-	return storm, RunParallel(ctx, options.Tablets, func(ctx context.Context, tablet workload.Tablet) error {
+	err := RunParallel(ctx, options.Tablets, func(ctx context.Context, tablet workload.Tablet) error {
+		if process := d.getNetworkTablet(tablet.Index); process != nil {
+			process.Host.SetProfile(options.Link)
+			if process.IsContinuous = options.OfflineDuration > 0; process.IsContinuous {
+				if err := process.Host.Detach(); err != nil {
+					return err
+				}
+			}
+		}
 		return d.Tablets[tablet.Index].SetUpstreams(ctx, upstreams[tablet.Index])
+	})
+	if err != nil {
+		return nil, err
+	}
+	return storm, Sleep(ctx, options.OfflineDuration)
+}
+
+// getNetworkTablet returns nil unless the tablet is in a packet network.
+func (d *Deployment) getNetworkTablet(index int) *CoppiceTablet {
+	if d.Network == nil {
+		return nil
+	}
+	return d.Tablets[index].(*CoppiceTablet)
+}
+
+// StopContinuousLinks leaves each tablet as the storm left it.
+func (s *Storm) StopContinuousLinks(ctx context.Context) error {
+	return RunParallel(ctx, s.options.Tablets, func(ctx context.Context, tablet workload.Tablet) error {
+		if process := s.deployment.getNetworkTablet(tablet.Index); process != nil && process.IsContinuous {
+			return process.SetOnline(ctx, false)
+		}
+		return nil
 	})
 }
 
 func (s *Storm) getURL(ctx context.Context, key proxyKey) (string, error) {
-	profile := s.options.Link
+	if s.deployment.Network != nil {
+		return key.server.URL(), nil
+	}
+	profile := proxy.Profile{RoundTrip: s.options.Link.RoundTrip, MegabitsPerSecond: s.options.Link.MegabitsPerSecond}
 	if key.isStalled {
 		profile.StallAfterBytes, profile.Resume = stallAfterBytes, s.resume
 	}
@@ -113,8 +157,10 @@ func (s *Storm) classify(tablet workload.Tablet) Class {
 		return ClassPhotos
 	case tablet.IsNew:
 		return ClassNew
-	case tablet.HasNoCheckpoint:
-		return ClassNoCheckpoint
+	case tablet.IsRoaming:
+		return ClassRoaming
+	case tablet.IsBusy:
+		return ClassBusy
 	}
 	return ClassCheckpoint
 }
@@ -133,11 +179,11 @@ func (s *Storm) Run(ctx context.Context, start time.Time, onFinished func()) Rep
 	}
 	initialDepots, initialTablets := ReadUsage(depotIDs...), ReadUsage(tabletIDs...)
 	report := Report{CatchUps: s.reconnectTablets(ctx, start, onFinished), Depots: ReadUsage(depotIDs...), Tablets: ReadUsage(tabletIDs...)}
+	report.IsRateLimited = s.options.Link.MegabitsPerSecond > 0
 	report.Depots.CPUSeconds -= initialDepots.CPUSeconds
 	report.Tablets.CPUSeconds -= initialTablets.CPUSeconds
 	for _, link := range s.proxies {
 		report.LinkBytes += link.ByteCount.Load()
-		report.LinkResetCount += link.ResetCount.Load()
 	}
 	return report
 }
@@ -153,23 +199,51 @@ func (s *Storm) reconnectTablets(ctx context.Context, start time.Time, onFinishe
 		if record.Class == ClassStalled {
 			group, timeout = &stalled, s.options.Duration+2*timeout
 		}
-		group.Go(func() {
-			scheduled := start.Add(offset)
-			ctx, cancel := context.WithDeadline(ctx, scheduled.Add(timeout))
-			defer cancel()
-			err := Sleep(ctx, time.Until(scheduled))
-			if err == nil {
-				record.Traffic, err = s.deployment.Tablets[tablet.Index].CatchUp(ctx)
-			}
-			record.LatencySeconds = time.Since(scheduled).Seconds()
-			if err != nil {
-				record.Error = err.Error()
-			}
-		})
+		group.Go(func() { record.measureLatency(ctx, start, timeout, s.catchUp) })
 	}
 	running.Wait()
 	onFinished()
 	close(s.resume)
 	stalled.Wait()
 	return catchUps
+}
+
+// measureLatency calls run at the scheduled time, and records its outcome.
+func (c *CatchUp) measureLatency(ctx context.Context, start time.Time, timeout time.Duration, run func(context.Context, *CatchUp) error) {
+	scheduled := start.Add(time.Duration(c.ScheduledSeconds * float64(time.Second)))
+	ctx, cancel := context.WithDeadline(ctx, scheduled.Add(timeout))
+	defer cancel()
+	err := Sleep(ctx, time.Until(scheduled))
+	if err == nil {
+		err = run(ctx, c)
+	}
+	c.LatencySeconds = time.Since(scheduled).Seconds()
+	if err != nil {
+		c.Error = err.Error()
+	}
+}
+
+func (s *Storm) catchUp(ctx context.Context, record *CatchUp) (err error) {
+	process := s.deployment.getNetworkTablet(record.Tablet)
+	if process == nil {
+		record.Traffic, err = s.deployment.Tablets[record.Tablet].CatchUp(ctx)
+		return err
+	}
+	process.Host.TakeCounters()
+	if !process.IsContinuous {
+		record.Traffic, err = process.CatchUp(ctx)
+		record.Link = process.Host.TakeCounters()
+		return err
+	}
+	err = process.Host.Attach()
+	returnTime := time.Now()
+	if err == nil && s.options.CallsOnline {
+		err = process.SetOnline(ctx, true)
+	}
+	if err == nil {
+		err = process.WaitUntilCaughtUp(ctx)
+	}
+	record.Link = process.Host.TakeCounters()
+	record.FirstPacketSeconds = max(time.Microsecond, record.Link.FirstPacketTime.Sub(returnTime)).Seconds()
+	return err
 }

@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/portmere/coppice/internal/workload"
 )
+
+const statusPollInterval = 25 * time.Millisecond
 
 // Tablet is a replica of one crew's documents that syncs on request.
 type Tablet interface {
@@ -32,17 +35,19 @@ type Traffic struct {
 	RequestCount int `json:"requests,omitzero"`
 }
 
-// CoppiceTablet is a Coppice process with a manual link.
+// CoppiceTablet is a Coppice process with a link to its crew's channel.
 type CoppiceTablet struct {
 	*Node
 	Crew int
 	// Token is the tablet's device credential.
 	Token string
+	// IsContinuous makes the next SetUpstreams start a link that connects by itself.
+	IsContinuous bool
 }
 
 // SetUpstreams implements Tablet.
 func (t *CoppiceTablet) SetUpstreams(ctx context.Context, urls []string) error {
-	link := map[string]any{"upstreams": urls, "channels": []string{workload.FormatCrewChannel(t.Crew)}, "token": t.Token, "manual": true}
+	link := map[string]any{"upstreams": urls, "channels": []string{workload.FormatCrewChannel(t.Crew)}, "token": t.Token, "manual": !t.IsContinuous}
 	return t.Call(ctx, http.MethodPut, "/"+DatabaseName+"/_link", link, nil)
 }
 
@@ -74,6 +79,22 @@ func (t *CoppiceTablet) CatchUp(ctx context.Context) (Traffic, error) {
 		BytesReceived: result.BytesReceived, BytesSent: result.BytesSent, PulledCount: result.Pull.Done, PushedCount: result.Push.Done,
 		AttachmentSeconds: result.Seconds - result.FeedSeconds,
 	}, err
+}
+
+// WaitUntilCaughtUp polls the status of a continuous link until both directions are durable.
+func (t *CoppiceTablet) WaitUntilCaughtUp(ctx context.Context) error {
+	for {
+		var status struct {
+			IsCaughtUp   bool `json:"caught_up"`
+			PendingCount int  `json:"pending_edits"`
+		}
+		if err := t.Call(ctx, http.MethodGet, "/"+DatabaseName+"/_sync_status", nil, &status); err != nil || status.IsCaughtUp && status.PendingCount == 0 {
+			return err
+		}
+		if err := Sleep(ctx, statusPollInterval); err != nil {
+			return fmt.Errorf("%s has status %+v: %w", t.Name, status, err)
+		}
+	}
 }
 
 // ReadReplica implements Tablet. It reads the whole feed, so another crew's document is noticed.

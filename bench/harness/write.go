@@ -25,10 +25,21 @@ type writeResult struct {
 	Reason   string `json:"reason"`
 }
 
+// postWhenReady repeats a request while the status is 503, which a new hub returns from its first
+// contact with a peer until it has caught up.
+func (n *Node) postWhenReady(ctx context.Context, path string, input, output any) error {
+	for {
+		err := n.Call(ctx, http.MethodPost, path, input, output)
+		if remote.GetStatusCode(err) != http.StatusServiceUnavailable || Sleep(ctx, 200*time.Millisecond) != nil {
+			return err
+		}
+	}
+}
+
 // sendBulkDocuments posts a _bulk_docs body and fails if any document was refused.
 func (n *Node) sendBulkDocuments(ctx context.Context, crew int, body []byte) ([]writeResult, error) {
 	var results []writeResult
-	if err := n.Call(ctx, http.MethodPost, n.GetDatabasePath(crew)+"/_bulk_docs", body, &results); err != nil {
+	if err := n.postWhenReady(ctx, n.GetDatabasePath(crew)+"/_bulk_docs", body, &results); err != nil {
 		return nil, err
 	}
 	for _, result := range results {
@@ -43,13 +54,7 @@ func (n *Node) sendBulkDocuments(ctx context.Context, crew int, body []byte) ([]
 // thus stands for the hundreds that a hot document takes, and revision ids are known in advance.
 func (n *Node) WriteReplicated(ctx context.Context, crew *workload.Crew, edits []workload.Edit) error {
 	for batch := range slices.Chunk(edits, writeBatchSize) {
-		body := encodeReplicated(crew, batch)
-		_, err := n.sendBulkDocuments(ctx, crew.Index, body)
-		// A new hub refuses clients from its first contact with a peer until it has caught up.
-		for remote.GetStatusCode(err) == http.StatusServiceUnavailable && Sleep(ctx, 200*time.Millisecond) == nil {
-			_, err = n.sendBulkDocuments(ctx, crew.Index, body)
-		}
-		if err != nil {
+		if _, err := n.sendBulkDocuments(ctx, crew.Index, encodeReplicated(crew, batch)); err != nil {
 			return err
 		}
 	}
@@ -66,58 +71,88 @@ func encodeReplicated(crew *workload.Crew, edits []workload.Edit) []byte {
 			body = append(appendSeparator(body, edit.Generation-generation), '"')
 			body = append(crew.AppendRevisionHash(body, edit.Document, edit.Author, generation), '"')
 		}
-		body = appendMembers(append(body, "]}"...), crew, edit)
+		body = appendMembers(append(body, "]}"...), crew.NewHistory(edit.Document, edit.Author), edit.Generation)
 	}
 	return append(body, "]}"...)
 }
 
-// WriteEdits makes every edit of each branch as an ordinary write on the preceding revision.
+// WriteEdits makes every edit of each branch as an ordinary write on the preceding revision. Each
+// request advances every unfinished branch by one generation.
 func (n *Node) WriteEdits(ctx context.Context, crew *workload.Crew, edits []workload.Edit) error {
-	parents := map[string]string{}
-	for depth := 1; ; depth++ {
-		body, documentCount := []byte(`{"docs":[`), 0
-		for _, edit := range edits {
-			document := edit.Document
-			if document.BaseGeneration+depth > edit.Generation {
-				continue
+	branches, err := n.openBranches(ctx, crew, edits)
+	for err == nil && len(branches) > 0 {
+		for batch := range slices.Chunk(branches, writeBatchSize) {
+			if err := n.advanceBranches(ctx, crew, batch); err != nil {
+				return err
 			}
-			if depth == 1 && !document.IsPhoto() {
-				parents[document.ID] = formatRevision(crew, getBaseEdit(document))
-			}
-			edit.Generation = document.BaseGeneration + depth
-			body = appendEdit(appendSeparator(body, documentCount), crew, edit, parents[document.ID])
-			documentCount++
 		}
-		if documentCount == 0 {
-			return nil
-		}
-		results, err := n.sendBulkDocuments(ctx, crew.Index, append(body, "]}"...))
-		if err != nil {
-			return err
-		}
-		for _, result := range results {
-			parents[result.ID] = result.Revision
-		}
+		branches = slices.DeleteFunc(branches, func(branch *openBranch) bool { return branch.leaf.Generation() == branch.Generation })
 	}
+	return err
 }
 
-// appendEdit appends the JSON document that writes the edit's revision as a child of parent.
-func appendEdit(dst []byte, crew *workload.Crew, edit workload.Edit, parent string) []byte {
-	dst = fmt.Appendf(dst, `{"_id":%q`, edit.Document.ID)
-	if parent != "" {
-		dst = fmt.Appendf(dst, `,"_rev":%q`, parent)
-	}
-	return appendMembers(dst, crew, edit)
+// openBranch is an edit of which the revisions up to leaf have been written.
+type openBranch struct {
+	workload.Edit
+	history *workload.History
+	leaf    workload.Leaf
 }
 
-// appendMembers completes an open JSON object with the edit's photo, if any, and the members of its body.
-func appendMembers(dst []byte, crew *workload.Crew, edit workload.Edit) []byte {
-	if edit.Document.IsPhoto() {
+// openBranches reads the revision that each edit starts from, which is the node's winner.
+func (n *Node) openBranches(ctx context.Context, crew *workload.Crew, edits []workload.Edit) (branches []*openBranch, err error) {
+	for batch := range slices.Chunk(edits, writeBatchSize) {
+		var ids []string
+		for _, edit := range batch {
+			ids = append(ids, edit.Document.ID)
+		}
+		var listing struct {
+			Rows []struct {
+				Value revisionReference `json:"value"`
+			} `json:"rows"`
+		}
+		if err := n.postWhenReady(ctx, n.GetDatabasePath(crew.Index)+"/_all_docs", map[string]any{"keys": ids}, &listing); err != nil {
+			return nil, err
+		}
+		for index, edit := range batch {
+			leaf := workload.Leaf{Revision: listing.Rows[index].Value.Revision}
+			if leaf.Generation() != edit.GetForkGeneration() {
+				return nil, fmt.Errorf("%s holds revision %q of %s, expected generation %d", n.Name, leaf.Revision, edit.Document.ID, edit.GetForkGeneration())
+			}
+			branches = append(branches, &openBranch{edit, crew.NewHistory(edit.Document, edit.Author), leaf})
+		}
+	}
+	return branches, nil
+}
+
+func (n *Node) advanceBranches(ctx context.Context, crew *workload.Crew, branches []*openBranch) error {
+	body := []byte(`{"docs":[`)
+	for index, branch := range branches {
+		body = appendEdit(appendSeparator(body, index), branch.history, branch.leaf)
+	}
+	results, err := n.sendBulkDocuments(ctx, crew.Index, append(body, "]}"...))
+	for index, result := range results {
+		branches[index].leaf.Revision = result.Revision
+	}
+	return err
+}
+
+// appendEdit appends the JSON document that writes the history's next revision as a child of parent.
+func appendEdit(dst []byte, history *workload.History, parent workload.Leaf) []byte {
+	dst = fmt.Appendf(dst, `{"_id":%q`, history.Document.ID)
+	if parent.Revision != "" {
+		dst = fmt.Appendf(dst, `,"_rev":%q`, parent.Revision)
+	}
+	return appendMembers(dst, history, parent.Generation()+1)
+}
+
+// appendMembers completes an open JSON object with the revision's photo, if any, and the members of its body.
+func appendMembers(dst []byte, history *workload.History, generation int) []byte {
+	if photo := history.GeneratePhoto(); photo != nil {
 		dst = append(dst, `,"_attachments":{"`+photoName+`":{"content_type":"image/jpeg","data":"`...)
-		dst = append(base64.StdEncoding.AppendEncode(dst, crew.GeneratePhoto(edit.Document)), `"}}`...)
+		dst = append(base64.StdEncoding.AppendEncode(dst, photo), `"}}`...)
 	}
 	braceOffset := len(dst)
-	dst = crew.AppendBody(dst, edit.Document, edit.Author, edit.Generation)
+	dst = history.AppendBody(dst, generation)
 	dst[braceOffset] = ','
 	return dst
 }

@@ -11,71 +11,114 @@ import (
 	"github.com/portmere/coppice/internal/cluster"
 )
 
-// coppiceSystem runs every hub, depot and tablet as a `coppice serve` process.
+// coppiceSystem runs this machine's hubs, depots and tablets as `coppice serve` processes.
 type coppiceSystem struct {
 	settings
 	cores    coreAssignment
+	secrets  harness.Secrets
+	manifest harness.Manifest
 	clusters []*cluster.Cluster
-	hubs     []*cluster.Node
+	// hubs is keyed by the hub's index.
+	hubs map[int]*cluster.Node
 }
 
-func (c *coppiceSystem) start(ctx context.Context) (*harness.Deployment, error) {
-	secretsDirectory := filepath.Join(c.Directory, "secrets")
-	if err := harness.CreateSecrets(secretsDirectory, nil); err != nil {
-		return nil, err
+func (c *coppiceSystem) start(ctx context.Context) (_ *harness.Deployment, err error) {
+	var serverAddresses []string
+	if !c.usesLoopback {
+		if c.manifest.Network, err = harness.NewNetwork(c.machines.getNetworkOptions(c.fleet.Seed), c.fleet.DepotCount, c.congestionControl); err != nil {
+			return nil, err
+		}
+		serverAddresses = c.manifest.Network.ListServerAddresses(c.fleet)
 	}
-	secrets, err := harness.LoadSecrets(secretsDirectory)
-	if err != nil {
+	if c.secrets, err = c.machines.shareSecrets(filepath.Join(c.Directory, "secrets"), serverAddresses); err != nil {
 		return nil, err
 	}
 	for _, directory := range []string{c.Directory, c.siteDirectory} {
-		nodes, err := cluster.New(cluster.Options{Binary: c.Binary, Directory: directory, AdminPassword: secrets.Password})
+		nodes, err := cluster.New(cluster.Options{Binary: c.Binary, Directory: directory, AdminPassword: c.secrets.Password})
 		if err != nil {
 			return nil, err
 		}
 		c.clusters = append(c.clusters, nodes)
 	}
-	hubNodes, siteNodes := c.clusters[0], c.clusters[1]
-	manifest := harness.Manifest{Crews: listCrews(c.fleet.CrewCount)}
-	for index := range c.fleet.HubCount {
-		hub, err := hubNodes.AddNode(harness.FormatHubName(index), "hub")
-		if err != nil {
-			return nil, err
-		}
-		hub.CommandPrefix = c.cores.buildCommandPrefix(index)
-		c.hubs, manifest.Hubs = append(c.hubs, hub), append(manifest.Hubs, harness.Process{URL: "https://" + hub.Config.Listen})
+	if err := c.startHubs(ctx, c.clusters[0]); err != nil {
+		return nil, err
 	}
-	for index, hub := range c.hubs {
-		if err := harness.ConfigureHub(hub, index, manifest.Hubs, secrets); err != nil {
+	if err := c.machines.waitForAll(); err != nil {
+		return nil, err
+	}
+	c.manifest.Crews = c.fleet.ListCrews(func(crew int) bool { return c.machines.runsShare(crew, c.fleet.HubCount) })
+	if len(c.manifest.Crews) > 0 {
+		if err := c.manifest.StartSites(ctx, c.clusters[1], c.fleet, c.secrets); err != nil {
 			return nil, err
 		}
 	}
-	if err := hubNodes.Start(ctx); err != nil {
-		return nil, err
+	return c.manifest.Connect(c.fleet, c.secrets)
+}
+
+func (c *coppiceSystem) startHubs(ctx context.Context, nodes *cluster.Cluster) error {
+	c.hubs, c.manifest.Hubs = map[int]*cluster.Node{}, make([]harness.Process, c.fleet.HubCount)
+	for index := range c.manifest.Hubs {
+		if err := c.addHub(nodes, index); err != nil {
+			return err
+		}
 	}
 	for index, hub := range c.hubs {
-		manifest.Hubs[index].ProcessID = hub.PID()
+		if err := harness.ConfigureHub(hub, index, c.manifest.Hubs, c.secrets); err != nil {
+			return err
+		}
 	}
-	if err := manifest.StartSites(ctx, siteNodes, c.fleet, secrets); err != nil {
-		return nil, err
+	err := nodes.Start(ctx)
+	for index, hub := range c.hubs {
+		c.manifest.Hubs[index].ProcessID = hub.PID()
 	}
-	return manifest.Connect(c.fleet, secrets)
+	return err
+}
+
+// addHub records the hub's address, and adds it to nodes if it runs on this machine.
+func (c *coppiceSystem) addHub(nodes *cluster.Cluster, index int) error {
+	process, network := &c.manifest.Hubs[index], c.manifest.Network
+	if !c.machines.runsHub(index) {
+		process.URL = "https://" + network.GetHubAddress(index).String()
+		return nil
+	}
+	hub, err := nodes.AddNode(harness.FormatHubName(index), "hub")
+	if err != nil {
+		return err
+	}
+	c.hubs[index], hub.CommandPrefix = hub, c.cores.buildCommandPrefix(index)
+	if network != nil {
+		if process.Host, err = network.AddServerHost(index); err != nil {
+			return err
+		}
+		harness.AssignHost(hub, process.Host)
+	}
+	process.URL = "https://" + hub.Config.Listen
+	return nil
 }
 
 // connectHubs has nothing to do, because the hubs are peers from their start.
 func (c *coppiceSystem) connectHubs(context.Context) error { return nil }
 
+// setHubFailed starts or ends the failure of the first hub, if this machine runs it.
+func (c *coppiceSystem) setHubFailed(ctx context.Context, isFailed bool) error {
+	switch {
+	case c.hubs[0] == nil:
+		return nil
+	case c.hubFailure == silentFailure:
+		c.manifest.Hubs[0].Host.SetSilent(isFailed)
+		return nil
+	case isFailed:
+		return c.hubs[0].Kill()
+	}
+	return c.hubs[0].Start(ctx)
+}
+
 func (c *coppiceSystem) stop() (err error) {
 	for _, nodes := range c.clusters {
 		err = errors.Join(err, nodes.Close())
 	}
-	return err
-}
-
-func listCrews(crewCount int) []int {
-	crews := make([]int, crewCount)
-	for index := range crews {
-		crews[index] = index
+	if c.manifest.Network != nil {
+		err = errors.Join(err, c.manifest.Network.Close())
 	}
-	return crews
+	return err
 }

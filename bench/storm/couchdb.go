@@ -29,7 +29,7 @@ type couchDBSystem struct {
 
 func (c *couchDBSystem) start(ctx context.Context) (*harness.Deployment, error) {
 	d := &c.deployment
-	*d = harness.Deployment{Fleet: c.fleet, Crews: listCrews(c.fleet.CrewCount), Tablets: map[int]harness.Tablet{}}
+	*d = harness.Deployment{Fleet: c.fleet, Crews: c.fleet.ListCrews(nil), Tablets: map[int]harness.Tablet{}}
 	credentials := client.Options{User: c.couchDBUser, Password: c.couchDBPassword}
 	urls := strings.Split(c.couchDB, ",")
 	isExternal := strings.Contains(c.couchDB, "://")

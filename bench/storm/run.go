@@ -31,14 +31,17 @@ type run struct {
 	cores      coreAssignment
 	system     system
 	deployment *harness.Deployment
-	hubLoads   []*harness.HubLoad
-	report     harness.Report
+	// hubLoads is keyed by the index of a hub on this machine.
+	hubLoads map[int]*harness.HubLoad
+	report   harness.Report
 }
 
 func runStorm(ctx context.Context, s settings) (_ harness.Report, err error) {
-	r := &run{settings: s}
-	if r.cores, err = assignCores(s.fleet.HubCount, s.hubCoreCount); err != nil {
-		return r.report, err
+	r := &run{settings: s, hubLoads: map[int]*harness.HubLoad{}}
+	if s.machines.isSingle() {
+		if r.cores, err = assignCores(s.fleet.HubCount, s.hubCoreCount); err != nil {
+			return r.report, err
+		}
 	}
 	if r.siteDirectory == "" {
 		r.siteDirectory = r.Directory
@@ -55,37 +58,49 @@ func runStorm(ctx context.Context, s settings) (_ harness.Report, err error) {
 		r.system = &coppiceSystem{settings: r.settings, cores: r.cores}
 	}
 	defer func() { err = errors.Join(err, r.system.stop()) }()
-	err = r.runPhases(ctx)
-	return r.report, err
+	if err := r.runPhases(ctx); err != nil {
+		return r.report, err
+	}
+	return r.machines.mergeReports(r.report)
 }
 
 func (r *run) runPhases(ctx context.Context) error {
 	var timings []string
-	defer func() { fmt.Printf("%-19s %s\n", "phases", strings.Join(timings, ", ")) }()
+	defer func() { r.machines.printf("%-19s %s\n", "phases", strings.Join(timings, ", ")) }()
 	for _, phase := range []struct {
 		name string
 		run  func(context.Context) error
 	}{
 		{"start", func(ctx context.Context) (err error) { r.deployment, err = r.system.start(ctx); return err }},
-		{"load", func(ctx context.Context) error { return r.deployment.LoadDocuments(ctx) }},
+		{"load", func(ctx context.Context) error { return r.selectHubCrews().LoadDocuments(ctx) }},
 		{"prepare", func(ctx context.Context) error {
 			return r.deployment.PrepareTablets(ctx, func(workload.Tablet) bool { return r.storm.IsThroughDepot })
 		}},
+		{"edit", func(ctx context.Context) error { return r.selectHubCrews().WriteServerEdits(ctx) }},
 		{"settle", r.settle},
 		{"storm", r.measure},
 		{"converge", r.converge},
 		{"verify", r.verify},
+		{"bare", r.measureBareTransfers},
 	} {
 		start := time.Now()
-		phaseContext, cancel := context.WithTimeout(ctx, r.storm.Duration+2*r.storm.Timeout)
+		phaseContext, cancel := context.WithTimeout(ctx, r.storm.OfflineDuration+r.storm.Duration+2*r.storm.Timeout)
 		err := phase.run(phaseContext)
 		cancel()
+		if err == nil {
+			err = r.machines.waitForAll()
+		}
 		timings = append(timings, fmt.Sprintf("%s %.1f s", phase.name, time.Since(start).Seconds()))
 		if err != nil {
 			return fmt.Errorf("%s: %w", phase.name, err)
 		}
 	}
 	return nil
+}
+
+// selectHubCrews returns the crews whose region's hub runs on this machine, which writes for them.
+func (r *run) selectHubCrews() *harness.Deployment {
+	return r.deployment.SelectCrews(func(crew int) bool { return r.machines.runsHub(r.fleet.GetCrewHub(crew)) })
 }
 
 // settle waits, for at most 20 s, until the background work that set-up caused has ended.
@@ -96,11 +111,14 @@ func (r *run) settle(ctx context.Context) error {
 	const interval, idleCoreCount = 250 * time.Millisecond, 0.2
 	var processIDs []int
 	for index, hub := range r.deployment.Hubs {
+		if !r.machines.runsHub(index) {
+			continue
+		}
 		load, err := r.deployment.PrepareHubLoad(ctx, index, r.hubLoad)
 		if err != nil {
 			return err
 		}
-		r.hubLoads, processIDs = append(r.hubLoads, load), append(processIDs, hub.ProcessID)
+		r.hubLoads[index], processIDs = load, append(processIDs, hub.ProcessID)
 	}
 	for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); {
 		initial := harness.ReadUsage(processIDs...)
@@ -117,19 +135,25 @@ func (r *run) settle(ctx context.Context) error {
 func (r *run) measure(ctx context.Context) (err error) {
 	r.storm.Tablets = r.deployment.ListTablets(r.deployment.Crews...)
 	storm, err := r.deployment.PrepareStorm(ctx, r.storm)
+	if err == nil {
+		err = r.machines.waitForAll()
+	}
 	if err != nil {
 		return err
 	}
 	// Set-up and verification may use the hubs' cores, but the storm may not.
 	processIDs := []int{os.Getpid()}
-	profiled := r.deployment.Hubs[:len(r.deployment.Hubs):len(r.deployment.Hubs)]
+	var profiled []*harness.Node
+	for index := range r.hubLoads {
+		profiled = append(profiled, r.deployment.Hubs[index])
+	}
 	for _, depot := range r.deployment.Depots {
 		processIDs = append(processIDs, depot.ProcessID)
 	}
 	for _, tablet := range r.deployment.Tablets {
 		if process, ok := tablet.(*harness.CoppiceTablet); ok {
 			processIDs = append(processIDs, process.ProcessID)
-			if len(profiled) < len(r.deployment.Hubs)+r.profiledTabletCount {
+			if len(profiled) < len(r.hubLoads)+r.profiledTabletCount {
 				profiled = append(profiled, process.Node)
 			}
 		}
@@ -143,7 +167,7 @@ func (r *run) measure(ctx context.Context) (err error) {
 	period, endPeriod := context.WithCancel(ctx)
 	defer endPeriod()
 	start := time.Now().Add(200 * time.Millisecond)
-	hubReports := make([]harness.Report, len(r.hubLoads))
+	hubReports := make([]harness.Report, r.fleet.HubCount)
 	for index, load := range r.hubLoads {
 		tasks.Go(func() error { hubReports[index] = load.Run(ctx, period); return nil })
 	}
@@ -152,15 +176,15 @@ func (r *run) measure(ctx context.Context) (err error) {
 			tasks.Go(func() error { return node.SaveCPUProfile(ctx, r.storm.Duration+time.Second, r.profileDirectory) })
 		}
 	}
-	if r.killsHub {
+	if r.hubFailure != "" {
 		tasks.Go(func() error {
-			return errors.Join(harness.Sleep(ctx, time.Until(start.Add(r.storm.Duration/2))), r.system.(*coppiceSystem).hubs[0].Kill())
+			return errors.Join(harness.Sleep(ctx, time.Until(start.Add(r.storm.Duration/2))), r.system.(*coppiceSystem).setHubFailed(ctx, true))
 		})
 	}
-	r.report = storm.Run(ctx, start, endPeriod)
-	err = tasks.Wait()
+	r.report = storm.Run(ctx, start, func() { err = r.machines.waitForAll(); endPeriod() })
+	err = errors.Join(err, tasks.Wait(), storm.StopContinuousLinks(ctx))
 	for index, report := range hubReports {
-		if writes := report.Interactive; writes.FailureCount > 0 && (!r.killsHub || index > 0) {
+		if writes := report.Interactive; writes.FailureCount > 0 && (r.hubFailure != killFailure || index > 0) {
 			err = errors.Join(err, fmt.Errorf("%d interactive writes failed; the first: %s", writes.FailureCount, writes.FirstFailure))
 		}
 		r.report.Add(report)
@@ -169,18 +193,24 @@ func (r *run) measure(ctx context.Context) (err error) {
 }
 
 func (r *run) converge(ctx context.Context) error {
-	if r.killsHub {
-		if err := r.system.(*coppiceSystem).hubs[0].Start(ctx); err != nil {
+	if r.hubFailure != "" {
+		if err := errors.Join(r.system.(*coppiceSystem).setHubFailed(ctx, false), r.machines.waitForAll()); err != nil {
 			return err
 		}
 	}
-	return r.deployment.WaitUntilServersConverge(ctx)
+	return r.selectHubCrews().WaitUntilServersConverge(ctx)
 }
 
 // verify reads each tablet as the storm left it, with no further sync.
 func (r *run) verify(ctx context.Context) error {
 	selectAll := func(int) bool { return true }
-	findings, err := r.deployment.Verify(ctx, harness.Verification{HasReturned: selectAll, IsChecked: selectAll})
+	deployment, isHubMachine := r.deployment, !r.machines.isSingle() && len(r.hubLoads) > 0
+	if isHubMachine {
+		deployment = deployment.SelectCrews(selectAll)
+	}
+	findings, err := deployment.Verify(ctx, harness.Verification{
+		HasReturned: selectAll, IsChecked: func(int) bool { return !isHubMachine }, IsLocal: !r.machines.isSingle(), SkipsRemoteServers: !isHubMachine,
+	})
 	r.report.Findings.Add(findings)
 	for _, load := range r.hubLoads {
 		findings, loadErr := load.Verify(ctx)
@@ -188,4 +218,24 @@ func (r *run) verify(ctx context.Context) error {
 		err = errors.Join(err, loadErr)
 	}
 	return err
+}
+
+// measureBareTransfers repeats the storm's bytes, links and schedule without the nodes.
+func (r *run) measureBareTransfers(ctx context.Context) (err error) {
+	if !r.hasBareTransfers {
+		return nil
+	}
+	secrets := r.system.(*coppiceSystem).secrets
+	for index := range r.hubLoads {
+		if err := harness.ServeBareTransfers(ctx, r.deployment.Hubs[index].Host, secrets); err != nil {
+			return err
+		}
+	}
+	if err := r.machines.waitForAll(); err != nil {
+		return err
+	}
+	if r.report.BareTransfers, err = harness.RunBareTransfers(ctx, r.deployment.ListBareTransfers(r.report.CatchUps), secrets, r.storm.Timeout); err != nil {
+		return err
+	}
+	return r.machines.waitForAll() // the servers stop with ctx
 }

@@ -7,36 +7,61 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/portmere/coppice/bench/harness"
-	"github.com/portmere/coppice/internal/proxy"
+	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/packetnet"
 )
 
-// scenarios change the settings that the flags gave.
-var scenarios = []struct {
+type scenario struct {
 	name, description string
 	apply             func(*settings)
-}{
+}
+
+// scenarios change the settings that the flags gave. A plus sign joins several into one.
+var scenarios = []scenario{
 	{"lan", "the standard storm", func(*settings) {}},
 	{"wan", "80 ms and 10 Mbit/s per tablet", func(s *settings) {
-		s.storm.Link = proxy.Profile{RoundTrip: 80 * time.Millisecond, MegabitsPerSecond: 10}
+		s.storm.Link = packetnet.Profile{RoundTrip: 80 * time.Millisecond, MegabitsPerSecond: 10}
 	}},
-	{"unreliable", "500 ms and 64 kbit/s, reset every 5 to 20 s; 5% of tablets bring 500 edits", func(s *settings) {
+	{"cellular", "300 ms, 1 Mbit/s and 2% loss each way", func(s *settings) {
+		s.storm.Link = packetnet.Profile{RoundTrip: 300 * time.Millisecond, MegabitsPerSecond: 1, LossFraction: 0.02}
+	}},
+	{"unreliable", "500 ms and 64 kbit/s, reset every 5 to 20 s", func(s *settings) { s.useUnreliableLink(0.064) }},
+	{"unreliable-silent", "the same, with silence instead of resets", func(s *settings) {
 		s.useUnreliableLink(0.064)
+		s.storm.Link.HasSilentBreaks = true
 	}},
-	{"oversized", "the same at 500 kbit/s, with photos, 7 MB bodies and 2,000 branches", func(s *settings) {
+	{"oversized", "unreliable at 500 kbit/s, with photos, 7 MB bodies and 2,000 branches", func(s *settings) {
 		s.useUnreliableLink(0.5)
 		s.fleet.PhotoFraction, s.fleet.HasOversizedEdits = 0.05, true
 	}},
+	{"continuous", "tablets have continuous links, and the clock starts when their network returns", func(s *settings) {
+		s.storm.OfflineDuration = s.offlineDuration
+	}},
+	{"continuous-online", "the same, and the application then calls PUT /_online", func(s *settings) {
+		s.storm.OfflineDuration, s.storm.CallsOnline = s.offlineDuration, true
+	}},
+	{"uniform", "every crew has the mean size, so that the classes of a small storm are comparable", func(s *settings) { s.fleet.HasEqualCrews = true }},
+	{"one-member", "an edit changes a timestamp and one member, not one to three", func(s *settings) { s.fleet.Edits = workload.SingleMemberEdits }},
+	{"rewrite", "an edit rewrites 70% of the body", func(s *settings) { s.fleet.Edits = workload.Rewrites }},
+	{"250B", "documents of 250 bytes", func(s *settings) { s.fleet.BodySize = workload.SmallBodies }},
+	{"50KB", "documents of 50 KB, and 300 of them in a mean crew", func(s *settings) {
+		s.fleet.BodySize, s.fleet.MeanDocumentCount = workload.LargeBodies, 300
+	}},
 	{"burst", "all tablets in one second", func(s *settings) { s.isBurst = true }},
-	{"kill-hub", "one hub is killed halfway", func(s *settings) { s.killsHub = true }},
+	{"kill-hub", "one hub is killed halfway", func(s *settings) { s.hubFailure = killFailure }},
+	{"silent-hub", "one hub's link drops every packet from halfway", func(s *settings) { s.hubFailure = silentFailure }},
 	{"depots", "tablets sync with their depots", func(s *settings) { s.storm.IsThroughDepot = true }},
-	{"large", "four 50,000-document first syncs and six stalled links as well", func(s *settings) { s.fleet.LargeDocumentCount = 50_000 }},
+	{"large", "four 50,000-document first syncs and six stalled links as well", func(s *settings) {
+		s.fleet.LargeDocumentCount, s.usesLoopback = 50_000, true
+	}},
 	{"photos", "5% of tablets upload ten 3 MB photos", func(s *settings) { s.fleet.PhotoFraction = 0.05 }},
 	{"checkpoint", "every tablet has a checkpoint; hubs do nothing else", func(s *settings) { s.isolateClass(0, 0) }},
-	{"no-checkpoint", "no tablet has a checkpoint; hubs do nothing else", func(s *settings) { s.isolateClass(0, 1) }},
+	{"roaming", "every tablet last synced with another hub; hubs do nothing else", func(s *settings) { s.isolateClass(0, 1) }},
 	{"new", "every tablet is empty; hubs do nothing else", func(s *settings) { s.isolateClass(1, 0) }},
 	{"unchanged", "nothing has changed; hubs do nothing else", func(s *settings) {
 		s.isolateClass(0, 0)
@@ -44,45 +69,50 @@ var scenarios = []struct {
 	}},
 	{"round-trips", "a round trip takes 1 s, so that latency counts them", func(s *settings) {
 		s.isolateClass(0, 0)
-		s.storm.Link = proxy.Profile{RoundTrip: time.Second}
+		s.storm.Link = packetnet.Profile{RoundTrip: time.Second}
 	}},
 }
 
 func (s *settings) useUnreliableLink(megabitsPerSecond float64) {
-	s.storm.Link = proxy.Profile{
-		RoundTrip: 500 * time.Millisecond, MegabitsPerSecond: megabitsPerSecond, MinimumLifetime: 5 * time.Second, MaximumLifetime: 20 * time.Second,
+	s.storm.Link = packetnet.Profile{
+		RoundTrip: 500 * time.Millisecond, MegabitsPerSecond: megabitsPerSecond, MinimumBreakInterval: 5 * time.Second, MaximumBreakInterval: 20 * time.Second,
 	}
-	s.fleet.BusyFraction = 0.05
 }
 
-func (s *settings) isolateClass(newFraction, noCheckpointFraction float64) {
-	s.fleet.NewFraction, s.fleet.NoCheckpointFraction, s.hubLoad = newFraction, noCheckpointFraction, harness.HubLoadOptions{}
+func (s *settings) isolateClass(newFraction, roamingFraction float64) {
+	s.fleet.NewFraction, s.fleet.RoamingFraction, s.hubLoad = newFraction, roamingFraction, harness.HubLoadOptions{}
+	s.fleet.BusyFraction = 0
 }
 
 func describeScenarios() string {
 	var text strings.Builder
 	for _, scenario := range scenarios {
-		fmt.Fprintf(&text, "  %-14s %s\n", scenario.name, scenario.description)
+		fmt.Fprintf(&text, "  %-18s %s\n", scenario.name, scenario.description)
 	}
 	return text.String()
 }
 
-func applyScenario(s settings, name string) (settings, error) {
-	for _, scenario := range scenarios {
-		if scenario.name != name {
-			continue
+func applyScenario(s settings, names string) (settings, error) {
+	s.scenario = names
+	for name := range strings.SplitSeq(names, "+") {
+		index := slices.IndexFunc(scenarios, func(candidate scenario) bool { return candidate.name == name })
+		if index < 0 {
+			return s, fmt.Errorf("unknown scenario %q, expected one of:\n%s", name, describeScenarios())
 		}
-		s.scenario = name
-		scenario.apply(&s)
-		if s.couchDB != "" && (s.killsHub || s.storm.IsThroughDepot || s.fleet.DepotCount > 0 || s.fleet.PhotoFraction > 0) {
-			return s, errors.New("the CouchDB tablet has no failover, depots or photos")
-		}
-		if s.killsHub && s.fleet.HubCount < 2 {
-			return s, fmt.Errorf("scenario %s needs at least 2 hubs", name)
-		}
-		return s, nil
+		scenarios[index].apply(&s)
 	}
-	return s, fmt.Errorf("unknown scenario %q, expected one of:\n%s", name, describeScenarios())
+	s.usesLoopback = s.usesLoopback || s.couchDB != ""
+	link, hasDepots := s.storm.Link, s.storm.IsThroughDepot || s.fleet.DepotCount > 0
+	needsPackets := link.LossFraction > 0 || link.MaximumBreakInterval > 0 || s.storm.OfflineDuration > 0 || s.hubFailure == silentFailure
+	switch {
+	case s.couchDB != "" && (s.hubFailure != "" || hasDepots || s.fleet.PhotoFraction > 0):
+		return s, errors.New("the CouchDB tablet has no failover, depots or photos")
+	case s.usesLoopback && (needsPackets || s.hasBareTransfers || !s.machines.isSingle()):
+		return s, fmt.Errorf("scenario %s runs on loopback, which has no loss, breaks, continuous links, silent hub, -bare or -machines", names)
+	case s.hubFailure != "" && s.fleet.HubCount < 2:
+		return s, fmt.Errorf("scenario %s needs at least 2 hubs", names)
+	}
+	return s, nil
 }
 
 // findHighestRate doubles or halves the arrival rate until p99 crosses latencyLimit, then bisects to within 20%.

@@ -1,7 +1,7 @@
 //go:build linux
 
-// Package storm measures the catch-up of returning tablets on one machine, on Coppice or CouchDB,
-// and verifies every replica against the true edit graph. docs/performance.md describes it.
+// Package storm measures the catch-up of returning tablets, on Coppice or CouchDB, and verifies every
+// replica against the true edit graph. docs/benchmarks.md describes it.
 package storm
 
 import (
@@ -9,8 +9,10 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
+	"text/tabwriter"
 	"time"
 
 	"github.com/portmere/coppice/bench/harness"
@@ -28,8 +30,17 @@ type settings struct {
 	rate    float64
 	storm   harness.StormOptions
 	hubLoad harness.HubLoadOptions
-	// isBurst puts all arrivals in one second; killsHub kills the first hub halfway through them.
-	isBurst, killsHub bool
+	// isBurst puts all arrivals in one second.
+	isBurst bool
+	// hubFailure, if not empty, is how the first hub fails halfway through the arrivals.
+	hubFailure      string
+	offlineDuration time.Duration
+
+	machines *machineGroup
+	// usesLoopback replaces the packet network with loopback and TCP proxies.
+	usesLoopback      bool
+	congestionControl string
+	hasBareTransfers  bool
 
 	harness.Workspace
 	couchDB, couchDBUser, couchDBPassword string
@@ -38,26 +49,36 @@ type settings struct {
 	profiledTabletCount                   int
 }
 
+// The values of settings.hubFailure.
+const killFailure, silentFailure = "kill", "silent"
+
 // ratePerHubCore scales 8,000 tablets in 120 s on two hubs of 8 cores.
 const ratePerHubCore = 8000.0 / 120 / 16
 
 // Command runs the benchmark.
-var Command = harness.Command{Name: "storm", Description: "time and verify the catch-up of returning tablets on one machine", Declare: declareFlags}
+var Command = harness.Command{Name: "storm", Description: "time and verify the catch-up of returning tablets", Declare: declareFlags}
 
 func declareFlags(flags *flag.FlagSet) harness.RunFunc {
-	var s settings
-	scenarioNames := flags.String("scenario", "lan", "comma-separated scenarios, each on a new fleet:\n"+describeScenarios())
-	repeatCount := flags.Int("repeat", 1, "runs of each scenario, with consecutive seeds")
+	s := settings{machines: &machineGroup{}}
+	s.machines.declareFlags(flags)
+	scenarioNames := flags.String("scenario", "lan", "comma-separated scenarios, each on a new fleet; a plus sign combines them:\n"+describeScenarios())
+	algorithms := flags.String("congestion", "cubic", "comma-separated default congestion control algorithms of the servers")
+	baselines := flags.String("baseline", "", "comma-separated coppice `executables` that alternate with -binary")
+	repeatCount := flags.Int("repeat", 1, "runs of each combination, with consecutive seeds")
 	latencyLimit := flags.Duration("find-rate", 0, "search for the highest arrival rate at which p99 stays below this `latency`")
 	flags.IntVar(&s.tabletCount, "tablets", 300, "tablets, rounded up to crews of 10; with -find-rate, the most in one run")
 	flags.Float64Var(&s.rate, "rate", 0, "arrivals per second (default 4.2 per hub core)")
 	flags.IntVar(&s.fleet.HubCount, "hubs", 2, "hubs, 1 to 4")
-	flags.IntVar(&s.hubCoreCount, "hub-cores", 4, "cores of each hub; the other available cores run everything else; 0 disables pinning")
+	flags.IntVar(&s.hubCoreCount, "hub-cores", 4, "cores of each hub; the other available cores run everything else; 0 disables pinning;\nwith -machines, it only sets the default -rate")
 	flags.IntVar(&s.fleet.DepotCount, "depots", 0, "depots")
 	flags.IntVar(&s.fleet.MeanDocumentCount, "documents", 3000, "mean documents per crew")
 	flags.Uint64Var(&s.fleet.Seed, "seed", 1, "seed of the workload")
 	flags.Float64Var(&s.fleet.NewFraction, "new", 0.01, "fraction of tablets that are empty")
-	flags.Float64Var(&s.fleet.NoCheckpointFraction, "no-checkpoint", 0.1, "fraction of tablets that have no checkpoint with their server")
+	flags.Float64Var(&s.fleet.RoamingFraction, "roaming", 0.1, "fraction of tablets that last synced with another server")
+	flags.Float64Var(&s.fleet.BusyFraction, "busy", 0.05, "fraction of tablets that bring 500 offline edits instead of 30")
+	flags.DurationVar(&s.offlineDuration, "offline", 70*time.Second, "least time for which a continuous link has had no network")
+	flags.BoolVar(&s.usesLoopback, "loopback", false, "use loopback and TCP proxies, which need no root, instead of a packet network")
+	flags.BoolVar(&s.hasBareTransfers, "bare", false, "afterwards, time bare TLS transfers of each tablet's bytes over its link")
 	flags.Float64Var(&s.hubLoad.WritesPerSecond, "writes", 50, "interactive writes per second on each hub")
 	flags.BoolVar(&s.hubLoad.IsCompacting, "compact", true, "compact the hubs throughout")
 	flags.DurationVar(&s.storm.Link.RoundTrip, "round-trip", 0, "round-trip time of each tablet's link")
@@ -71,33 +92,74 @@ func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 	flags.IntVar(&s.profiledTabletCount, "profile-tablets", 0, "with -profile, also profile this many tablets")
 	flags.StringVar(&s.outputDirectory, "output", "", "save each run's raw measurements as JSON in this `directory`")
 	return s.Declare(flags, func(ctx context.Context) error {
-		return runScenarios(ctx, s, *scenarioNames, *repeatCount, *latencyLimit)
-	})
-}
-
-func runScenarios(ctx context.Context, s settings, scenarioNames string, repeatCount int, latencyLimit time.Duration) (err error) {
-	var runs []settings
-	for repeat := range repeatCount {
-		for name := range strings.SplitSeq(scenarioNames, ",") {
-			run, err := applyScenario(s, name)
-			if err != nil {
-				return err
-			}
-			run.fleet.Seed += uint64(repeat)
-			runs = append(runs, run)
-		}
-	}
-	for _, run := range runs {
-		if latencyLimit > 0 {
-			err = findHighestRate(ctx, run, latencyLimit)
-		} else {
-			_, err = runAndPrint(ctx, run)
-		}
+		binaries := append(strings.FieldsFunc(*baselines, func(r rune) bool { return r == ',' }), s.Binary)
+		runs, err := listRuns(s, *repeatCount, strings.Split(*scenarioNames, ","), strings.Split(*algorithms, ","), binaries)
 		if err != nil {
 			return err
 		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if err := s.machines.join(ctx, s.fleet.HubCount); err != nil {
+			return err
+		}
+		return runAll(ctx, runs, *latencyLimit)
+	})
+}
+
+// listRuns returns every combination, in an order in which the binaries alternate.
+func listRuns(s settings, repeatCount int, scenarioNames, algorithms, binaries []string) (runs []settings, err error) {
+	for range repeatCount {
+		for _, name := range scenarioNames {
+			run, err := applyScenario(s, name)
+			if err != nil {
+				return nil, err
+			}
+			for _, run.congestionControl = range algorithms {
+				for _, run.Binary = range binaries {
+					runs = append(runs, run)
+				}
+			}
+		}
+		s.fleet.Seed++
+	}
+	return runs, nil
+}
+
+// runAll stops at the first run that fails, and then prints a table of those before it.
+func runAll(ctx context.Context, runs []settings, latencyLimit time.Duration) error {
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	for index, run := range runs {
+		if latencyLimit > 0 {
+			if err := findHighestRate(ctx, run, latencyLimit); err != nil {
+				return err
+			}
+			continue
+		}
+		report, err := runAndPrint(ctx, run)
+		if err != nil {
+			return err
+		}
+		if len(runs) > 1 && run.machines.index == 0 {
+			if index == 0 {
+				fmt.Fprintf(table, "== run\t%s\n", harness.SummaryHeader)
+			}
+			fmt.Fprintf(table, "%s\t%s\n", run.formatName(), report.FormatSummary())
+		}
 	}
 	return nil
+}
+
+// formatName joins the system, the scenario, the congestion control and the seed.
+func (s settings) formatName() string {
+	system, network := filepath.Base(s.Binary), s.congestionControl
+	if s.couchDB != "" {
+		system = "couchdb"
+	}
+	if s.usesLoopback {
+		network = "loopback"
+	}
+	return fmt.Sprintf("%s-%s-%s-%d", system, s.scenario, network, s.fleet.Seed)
 }
 
 func (s settings) getRate() float64 {
@@ -117,8 +179,11 @@ func runAndPrint(ctx context.Context, s settings) (harness.Report, error) {
 	if s.storm.IsThroughDepot && s.fleet.DepotCount == 0 {
 		s.fleet.DepotCount = min(crewCount, max(s.fleet.HubCount, (crewCount+12)/13))
 	}
-	if s.fleet.HubCount == 1 && s.fleet.DepotCount == 0 && s.fleet.NoCheckpointFraction > 0 && s.couchDB == "" {
+	if s.fleet.HubCount == 1 && s.fleet.DepotCount == 0 && s.fleet.RoamingFraction > 0 && s.couchDB == "" {
 		s.fleet.DepotCount = 1 // tablets without a checkpoint need another server for their first sync
+	}
+	if s.fleet.DepotCount > 0 && !s.machines.isSingle() {
+		return harness.Report{}, errors.New("-machines has no depots, which one hub needs for roaming tablets; bench fleet has them")
 	}
 	if err := s.fleet.Validate(); err != nil {
 		return harness.Report{}, err
@@ -127,21 +192,25 @@ func runAndPrint(ctx context.Context, s settings) (harness.Report, error) {
 	if s.isBurst {
 		s.storm.Duration = time.Second
 	}
-	system, toleratedViolations := "coppice", []string(nil)
+	if s.storm.Link.MegabitsPerSecond > 0 || s.storm.OfflineDuration > 0 {
+		// Otherwise the slowest tablet would set how much background work the hubs' processor time includes.
+		s.hubLoad.Duration = s.storm.Duration
+	}
+	var toleratedViolations []string
 	if s.couchDB != "" {
 		// CouchDB's merge rule cannot avoid these, so they are counted and reported.
-		system, toleratedViolations = "couchdb", []string{workload.FalseConflict}
+		toleratedViolations = []string{workload.FalseConflict}
 	}
-	fmt.Printf("== %s on %s, seed %d: %d tablets in %.1f s (%.1f/s), %d hubs of %d cores, %d depots\n", s.scenario, system, s.fleet.Seed,
+	s.machines.printf("== %s: %d tablets in %.1f s (%.1f/s), %d hubs of %d cores, %d depots\n", s.formatName(),
 		s.tabletCount, s.storm.Duration.Seconds(), float64(s.tabletCount)/s.storm.Duration.Seconds(), s.fleet.HubCount, s.hubCoreCount, s.fleet.DepotCount)
 	report, err := runStorm(ctx, s)
-	fmt.Print(report.Format())
+	s.machines.printf("%s", report.Format())
 	if s.storm.Link.RoundTrip > 0 && len(report.CatchUps) > 0 {
-		fmt.Printf("%-19s p50 is %.1f round-trip times, including the TCP, TLS and WebSocket handshakes\n", "round trips",
+		s.machines.printf("%-19s p50 is %.1f round-trip times, including all handshakes\n", "round trips",
 			harness.ComputePercentile(report.ListLatencies(), 50)/s.storm.Link.RoundTrip.Seconds())
 	}
-	if s.outputDirectory != "" {
-		err = errors.Join(err, report.Save(filepath.Join(s.outputDirectory, fmt.Sprintf("%s-%s-%d.json", system, s.scenario, s.fleet.Seed))))
+	if s.outputDirectory != "" && s.machines.index == 0 {
+		err = errors.Join(err, report.Save(filepath.Join(s.outputDirectory, s.formatName()+".json")))
 	}
 	return report, errors.Join(err, report.Check(toleratedViolations...))
 }

@@ -24,6 +24,8 @@ type Options struct {
 	User, Password string
 	Token          string // bearer credential; overrides the password
 	TLS            *tls.Config
+	// DialContext, if not nil, opens every connection, without a proxy.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Client is safe for concurrent use.
@@ -46,7 +48,7 @@ func New(options Options) (*Client, error) {
 		parsed.User = nil
 	}
 	options.URL = strings.TrimRight(parsed.String(), "/")
-	return &Client{options: options, httpClient: &http.Client{Transport: &http.Transport{
+	transport := &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         (&net.Dialer{Timeout: 30 * time.Second}).DialContext,
 		TLSClientConfig:     options.TLS,
@@ -54,7 +56,11 @@ func New(options Options) (*Client, error) {
 		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
-	}}}, nil
+	}
+	if options.DialContext != nil {
+		transport.Proxy, transport.DialContext = nil, options.DialContext
+	}
+	return &Client{options: options, httpClient: &http.Client{Transport: transport}}, nil
 }
 
 // URL returns the server's base URL, without credentials.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -23,6 +24,8 @@ type Node struct {
 	Binary        string   // overrides Options.Binary
 	Environment   []string // NAME=value pairs
 	CommandPrefix []string // a program that execs the node, such as {"taskset", "-c", "0-7"}
+	// DialContext, if not nil, reaches a node that CommandPrefix puts in another network namespace.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 
 	cluster        *Cluster
 	directory      string
@@ -101,7 +104,7 @@ func (n *Node) Launch() error {
 	if err != nil {
 		return err
 	}
-	if n.client, err = client.New(client.Options{URL: n.AdminURL(), TLS: tlsConfig}); err != nil {
+	if n.client, err = client.New(client.Options{URL: n.AdminURL(), TLS: tlsConfig, DialContext: n.DialContext}); err != nil {
 		return err
 	}
 	if err := n.Config.WriteFile(n.ConfigPath()); err != nil {

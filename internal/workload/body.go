@@ -20,7 +20,11 @@ const (
 	streamTablet
 	streamAttachment
 	streamRevisionID
+	streamMemberEdits
+	streamVisits
 )
+
+const firstUnixSecond, yearSeconds = 1767225600, 365 * 24 * 3600
 
 var (
 	statuses    = []string{"open", "scheduled", "in_progress", "on_hold", "awaiting_parts", "completed"}
@@ -43,13 +47,43 @@ func FormatDocumentID(seed, documentIndex uint64) string {
 // checklist and notes also depend on version, which stands for one edit. Channel names must need
 // no JSON escaping.
 func AppendBody(dst []byte, seed, documentIndex, version uint64, channels []string) []byte {
-	w := bodyWriter{buffer: dst, words: getWordTable(), random: newStream(seed, streamFixedFields, documentIndex)}
-	w.write(`{"type":"work_order","channels":[`)
-	for index, channel := range channels {
-		w.writeSeparator(index).write(`"`).write(channel).write(`"`)
+	return appendOrder(dst, MediumBodies, seed, documentIndex, version, channels)
+}
+
+// BodySize selects the shape of a work order. The zero value is MediumBodies.
+type BodySize string
+
+// The values of BodySize.
+const (
+	// SmallBodies have about 250 bytes: a title, a status, a timestamp and two checklist items.
+	SmallBodies  BodySize = "250B"
+	MediumBodies BodySize = "2KB"
+	// LargeBodies have about 50 KB: visitCount earlier work orders precede the members that are edited.
+	LargeBodies BodySize = "50KB"
+
+	visitCount = 24
+)
+
+func appendOrder(dst []byte, size BodySize, seed, documentIndex, version uint64, channels []string) []byte {
+	w := newBodyWriter(dst, newStream(seed, streamFixedFields, documentIndex))
+	w.writeHeader(channels)
+	if size == SmallBodies {
+		w.write(`,"title":"`).writeText(3, 6).write(`"`)
+		w.random = newStream(seed, streamEditedFields, documentIndex, version)
+		return w.writeStatus().writeChecklist(2).write(`}`).buffer
 	}
-	w.write(`]`)
 	w.writeFixedFields()
+	if size == LargeBodies {
+		w.random = newStream(seed, streamVisits, documentIndex)
+		w.write(`,"visits":[`)
+		for index := range visitCount {
+			w.writeSeparator(index).write(`{"visit":"`).writeUUID().write(`"`)
+			w.writeFixedFields()
+			w.writeEditedFields()
+			w.write(`}`)
+		}
+		w.write(`]`)
+	}
 	w.random = newStream(seed, streamEditedFields, documentIndex, version)
 	w.writeEditedFields()
 	return w.write(`}`).buffer
@@ -59,6 +93,20 @@ type bodyWriter struct {
 	buffer []byte
 	words  []string
 	random stream
+	// unixSecond, if not zero, is the value of every timestamp. Otherwise each is drawn from one year.
+	unixSecond int
+}
+
+func newBodyWriter(dst []byte, random stream) *bodyWriter {
+	return &bodyWriter{buffer: dst, words: getWordTable(), random: random}
+}
+
+func (w *bodyWriter) writeHeader(channels []string) *bodyWriter {
+	w.write(`{"type":"work_order","channels":[`)
+	for index, channel := range channels {
+		w.writeSeparator(index).write(`"`).write(channel).write(`"`)
+	}
+	return w.write(`]`)
 }
 
 func (w *bodyWriter) writeFixedFields() {
@@ -77,34 +125,49 @@ func (w *bodyWriter) writeFixedFields() {
 }
 
 func (w *bodyWriter) writeEditedFields() {
-	w.write(`,"status":"`).writeChoice(statuses)
-	w.write(`","updated_at":"`).writeTimestamp()
-	w.write(`","updated_by":"inspector-`).writeInteger(1, 40000)
+	w.writeStatus().write(`,"updated_by":"inspector-`).writeInteger(1, 40000)
 	w.write(`","readings":[`)
 	for index := range w.random.drawBetween(2, 8) {
-		kind := w.random.drawInt(len(measurands))
-		w.writeSeparator(index).write(`{"measurand":"`).write(measurands[kind])
-		w.write(`","value":`).writeDecimal(0, 900, 2)
-		w.write(`,"unit":"`).write(units[kind])
-		w.write(`","taken_at":"`).writeTimestamp().write(`"}`)
+		w.writeSeparator(index).writeReading()
 	}
-	w.write(`],"checklist":[`)
-	for index := range w.random.drawBetween(3, 8) {
-		w.writeSeparator(index).write(`{"item":"`).writeChoice(checkpoints)
-		w.write(`","result":"`).writeChoice(results).write(`"}`)
-	}
-	w.write(`],"parts":[`)
+	w.write(`]`).writeChecklist(w.random.drawBetween(3, 8))
+	w.write(`,"parts":[`)
 	for index := range w.random.drawBetween(0, 4) {
 		w.writeSeparator(index).write(`{"part_number":"P-`).writeInteger(10000, 99999)
 		w.write(`","quantity":`).writeInteger(1, 12).write(`}`)
 	}
 	w.write(`],"notes":[`)
 	for index := range w.random.drawBetween(1, 4) {
-		w.writeSeparator(index).write(`{"author":"inspector-`).writeInteger(1, 40000)
-		w.write(`","written_at":"`).writeTimestamp()
-		w.write(`","text":"`).writeText(8, 30).write(`"}`)
+		w.writeSeparator(index).writeNote()
 	}
 	w.write(`]`)
+}
+
+func (w *bodyWriter) writeStatus() *bodyWriter {
+	return w.write(`,"status":"`).writeChoice(statuses).write(`","updated_at":"`).writeTimestamp().write(`"`)
+}
+
+func (w *bodyWriter) writeChecklist(itemCount int) *bodyWriter {
+	w.write(`,"checklist":[`)
+	for index := range itemCount {
+		w.writeSeparator(index).write(`{"item":"`).writeChoice(checkpoints)
+		w.write(`","result":"`).writeChoice(results).write(`"}`)
+	}
+	return w.write(`]`)
+}
+
+func (w *bodyWriter) writeReading() *bodyWriter {
+	kind := w.random.drawInt(len(measurands))
+	w.write(`{"measurand":"`).write(measurands[kind])
+	w.write(`","value":`).writeDecimal(0, 900, 2)
+	w.write(`,"unit":"`).write(units[kind])
+	return w.write(`","taken_at":"`).writeTimestamp().write(`"}`)
+}
+
+func (w *bodyWriter) writeNote() *bodyWriter {
+	w.write(`{"author":"inspector-`).writeInteger(1, 40000)
+	w.write(`","written_at":"`).writeTimestamp()
+	return w.write(`","text":"`).writeText(8, 30).write(`"}`)
 }
 
 func (w *bodyWriter) write(text string) *bodyWriter {
@@ -153,9 +216,11 @@ func (w *bodyWriter) writeDecimal(low, high, fractionDigitCount int) *bodyWriter
 }
 
 func (w *bodyWriter) writeTimestamp() *bodyWriter {
-	const firstUnixSecond, rangeSeconds = 1767225600, 365 * 24 * 3600
-	moment := time.Unix(int64(firstUnixSecond+w.random.drawInt(rangeSeconds)), 0).UTC()
-	w.buffer = moment.AppendFormat(w.buffer, time.RFC3339)
+	unixSecond := w.unixSecond
+	if unixSecond == 0 {
+		unixSecond = firstUnixSecond + w.random.drawInt(yearSeconds)
+	}
+	w.buffer = time.Unix(int64(unixSecond), 0).UTC().AppendFormat(w.buffer, time.RFC3339)
 	return w
 }
 

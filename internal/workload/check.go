@@ -175,11 +175,8 @@ func (c *Crew) HashRevision(document *Document, author Author, generation int) u
 	key := newRevisionKey(document, author, generation)
 	hash, ok := c.hashes[key]
 	if !ok {
-		var photo []byte
-		if document.IsPhoto() {
-			photo = c.GeneratePhoto(document)
-		}
-		hash = HashContent(c.AppendBody(make([]byte, 0, 4096), document, author, generation)[1:], photo)
+		history := c.NewHistory(document, author)
+		hash = HashContent(history.AppendBody(nil, generation)[1:], history.GeneratePhoto())
 		if c.hashes == nil {
 			c.hashes = map[revisionKey]uint64{}
 		}

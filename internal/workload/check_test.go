@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-var fullFleet = Fleet{Seed: 1, HubCount: 2, DepotCount: 300, CrewCount: 4000, MeanDocumentCount: 3000, NewFraction: 0.01, NoCheckpointFraction: 0.1, PhotoFraction: 0.05}
+var fullFleet = Fleet{Seed: 1, HubCount: 2, DepotCount: 300, CrewCount: 4000, MeanDocumentCount: 3000, NewFraction: 0.01, RoamingFraction: 0.1, PhotoFraction: 0.05}
 
 func TestFullFleetHasTheConfiguredProportions(t *testing.T) {
 	counts := map[string]int{}
@@ -21,13 +21,13 @@ func TestFullFleetHasTheConfiguredProportions(t *testing.T) {
 	}
 	for index := range fullFleet.CrewCount * TabletsPerCrew {
 		tablet := fullFleet.GetTablet(index)
-		for name, isSet := range map[string]bool{"new": tablet.IsNew, "no checkpoint": tablet.HasNoCheckpoint, "photos": tablet.HasPhotos} {
+		for name, isSet := range map[string]bool{"new": tablet.IsNew, "roaming": tablet.IsRoaming, "photos": tablet.HasPhotos} {
 			if isSet {
 				counts[name]++
 			}
 		}
 	}
-	for name, expected := range map[string]float64{"documents": 12e6, "new": 400, "no checkpoint": 4000, "photos": 2000} {
+	for name, expected := range map[string]float64{"documents": 12e6, "new": 400, "roaming": 4000, "photos": 2000} {
 		if math.Abs(float64(counts[name])/expected-1) > 0.02 {
 			t.Errorf("%s count = %d, expected %.0f within 2%%", name, counts[name], expected)
 		}

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"encoding/base64"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -62,6 +61,10 @@ type Document struct {
 	BaseGeneration int
 	Branches       []Branch
 
+	// IsReplicated says that the revisions of AuthorLoad and AuthorServer are written with their paths
+	// and the ids of AppendRevisionHash. Otherwise each edit is an ordinary write.
+	IsReplicated bool
+
 	index uint64
 	// isOversized gives the revisions after the base a body of oversizedBodyBytes.
 	isOversized bool
@@ -91,7 +94,7 @@ type Crew struct {
 	// Documents are in descending order of edit frequency, followed by the oversized and the photo documents.
 	Documents []Document
 
-	seed        uint64
+	fleet       Fleet
 	loadedCount int
 	hashes      map[revisionKey]uint64
 }
@@ -101,7 +104,7 @@ func (f Fleet) BuildCrew(index int) *Crew {
 	crew := &Crew{
 		Index:       index,
 		Channels:    []string{FormatCrewChannel(index), FormatDepotChannel(f.GetDepot(index))},
-		seed:        f.Seed,
+		fleet:       f,
 		loadedCount: f.CountDocuments(index),
 	}
 	random := newStream(f.Seed, streamCrew, uint64(index))
@@ -146,7 +149,9 @@ func (c *Crew) GetInteractiveDocument(hub, slot int) *Document {
 
 func (c *Crew) addDocument(baseGeneration int) {
 	index := uint64(c.Index)<<20 | uint64(len(c.Documents))
-	c.Documents = append(c.Documents, Document{ID: FormatDocumentID(c.seed, index), BaseGeneration: baseGeneration, index: index})
+	c.Documents = append(c.Documents, Document{
+		ID: FormatDocumentID(c.fleet.Seed, index), BaseGeneration: baseGeneration, IsReplicated: c.fleet.Edits == Rewrites, index: index,
+	})
 }
 
 func (c *Crew) addBranch(rank int, author Author, editCount int) {
@@ -175,6 +180,7 @@ func (c *Crew) addOversizedBody(author Author) {
 func (c *Crew) addOversizedServerEdits() {
 	c.addOversizedBody(Author{Kind: AuthorServer})
 	c.addDocument(1)
+	c.Documents[len(c.Documents)-1].IsReplicated = true
 	for index := range oversizedBranchCount {
 		c.addBranch(len(c.Documents)-1, Author{AuthorServer, index}, 1)
 	}
@@ -190,7 +196,7 @@ func (c *Crew) addPhoto(author Author) {
 // twenty drawn uniformly, which stand for the tablet's own jobs. A busy tablet draws more of those.
 func (c *Crew) addOfflineEdits(tablet Tablet) {
 	author := Author{AuthorTablet, tablet.Index}
-	random := newStream(c.seed, streamOfflineEdits, uint64(tablet.Index))
+	random := newStream(c.fleet.Seed, streamOfflineEdits, uint64(tablet.Index))
 	editableCount := c.loadedCount - reservedDocumentCount
 	ranks := []int{random.drawInt(hotDocumentCount)}
 	c.addBranch(ranks[0], author, offlineHotBranchDepth)
@@ -221,10 +227,18 @@ type Edit struct {
 	Branch
 }
 
+// GetForkGeneration returns the generation of the revision that the edit starts from, or zero if it creates the document.
+func (e Edit) GetForkGeneration() int {
+	if e.Author.Kind == AuthorLoad {
+		return 0
+	}
+	return e.Document.BaseGeneration
+}
+
 // ListEdits returns the author's branches in the order of writing, which is unrelated to edit frequency.
 func (c *Crew) ListEdits(author Author) []Edit {
 	var edits []Edit
-	random := newStream(c.seed, streamServerEdits, uint64(c.Index), uint64(author.Kind))
+	random := newStream(c.fleet.Seed, streamServerEdits, uint64(c.Index), uint64(author.Kind))
 	for rank := range c.Documents {
 		if branch, ok := c.Documents[rank].GetBranch(author); ok {
 			edits = append(edits, Edit{&c.Documents[rank], branch})
@@ -250,31 +264,17 @@ func newRevisionKey(document *Document, author Author, generation int) revisionK
 	return revisionKey{document.index, uint64(author.Kind)<<56 | uint64(author.Index)<<32 | uint64(generation)}
 }
 
-// AppendBody appends the body of the revision at the given generation on the path to the author's branch.
-func (c *Crew) AppendBody(dst []byte, document *Document, author Author, generation int) []byte {
-	key := newRevisionKey(document, author, generation)
-	dst = AppendBody(dst, c.seed, key.documentIndex, key.version, c.Channels)
-	if document.isOversized && generation > document.BaseGeneration {
-		scan := c.generateBytes(document, base64.StdEncoding.DecodedLen(oversizedBodyBytes))
-		dst = append(base64.StdEncoding.AppendEncode(append(dst[:len(dst)-1], `,"scans":["`...), scan), `"]}`...)
-	}
-	return dst
-}
-
 // AppendRevisionHash appends the 32-digit hash that the revision has when it is written as a
 // replicated revision. A revision written as an ordinary edit gets its hash from the server.
 func (c *Crew) AppendRevisionHash(dst []byte, document *Document, author Author, generation int) []byte {
 	key := newRevisionKey(document, author, generation)
-	random := newStream(c.seed, streamRevisionID, key.documentIndex, key.version)
+	random := newStream(c.fleet.Seed, streamRevisionID, key.documentIndex, key.version)
 	return appendHex(appendHex(dst, random.next(), 16), random.next(), 16)
 }
 
-// GeneratePhoto returns the incompressible attachment of a photo document.
-func (c *Crew) GeneratePhoto(document *Document) []byte { return c.generateBytes(document, PhotoBytes) }
-
 // generateBytes returns length random bytes, rounded up to a multiple of 8.
 func (c *Crew) generateBytes(document *Document, length int) []byte {
-	random := newStream(c.seed, streamAttachment, document.index)
+	random := newStream(c.fleet.Seed, streamAttachment, document.index)
 	content := make([]byte, 0, length)
 	for len(content) < length {
 		content = binary.LittleEndian.AppendUint64(content, random.next())

@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"math"
+	"slices"
 )
 
 // Dimensions of the workload that do not scale with the fleet.
@@ -27,11 +28,15 @@ type Fleet struct {
 	CrewCount  int    `json:"crews"`
 	// MeanDocumentCount is the mean size of a crew. Sizes range from a third of it to twice it.
 	MeanDocumentCount int `json:"mean_documents"`
+	// HasEqualCrews gives every crew the mean size.
+	HasEqualCrews bool      `json:"equal_crews,omitzero"`
+	BodySize      BodySize  `json:"body_size,omitzero"`
+	Edits         EditStyle `json:"edits,omitzero"`
 	// LargeDocumentCount, if not zero, is the size of the last crew, whose tablets are all new.
-	LargeDocumentCount   int     `json:"large_documents,omitzero"`
-	NewFraction          float64 `json:"new_fraction"`
-	NoCheckpointFraction float64 `json:"no_checkpoint_fraction"`
-	PhotoFraction        float64 `json:"photo_fraction,omitzero"`
+	LargeDocumentCount int     `json:"large_documents,omitzero"`
+	NewFraction        float64 `json:"new_fraction"`
+	RoamingFraction    float64 `json:"roaming_fraction"`
+	PhotoFraction      float64 `json:"photo_fraction,omitzero"`
 	// BusyFraction of the tablets edit 500 documents offline, or as many as their crew has.
 	BusyFraction float64 `json:"busy_fraction,omitzero"`
 	// HasOversizedEdits adds to the server's edits of each crew a body of 7 MB, 2,000 branches of one
@@ -54,6 +59,10 @@ func (f Fleet) Validate() error {
 		return fmt.Errorf("mean document count is %d, expected %d to %d", f.MeanDocumentCount, minimumMeanDocumentCount, maximumDocumentCount/2)
 	case f.LargeDocumentCount != 0 && (f.LargeDocumentCount < minimumMeanDocumentCount || f.LargeDocumentCount > maximumDocumentCount):
 		return fmt.Errorf("large document count is %d, expected 0, or %d to %d", f.LargeDocumentCount, minimumMeanDocumentCount, maximumDocumentCount)
+	case !slices.Contains([]BodySize{"", SmallBodies, MediumBodies, LargeBodies}, f.BodySize):
+		return fmt.Errorf("body size is %q, expected %s, %s or %s", f.BodySize, SmallBodies, MediumBodies, LargeBodies)
+	case !slices.Contains([]EditStyle{"", MemberEdits, SingleMemberEdits, Rewrites}, f.Edits):
+		return fmt.Errorf("edit style is %q, expected %s, %s or %s", f.Edits, MemberEdits, SingleMemberEdits, Rewrites)
 	}
 	return nil
 }
@@ -63,8 +72,8 @@ type Tablet struct {
 	Index, Crew int
 	// IsNew tablets are empty when they first connect, and have no offline edits.
 	IsNew bool
-	// HasNoCheckpoint tablets reconnect to a server that they have never synced with.
-	HasNoCheckpoint   bool
+	// IsRoaming tablets last synced with another server, and never with the one that they reconnect to.
+	IsRoaming         bool
 	HasPhotos, IsBusy bool
 	// Arrival is the reconnect time as a fraction of the storm's duration, uniform in [0, 1).
 	Arrival float64
@@ -76,7 +85,7 @@ func (f Fleet) GetTablet(index int) Tablet {
 	tablet := Tablet{Index: index, Crew: index / TabletsPerCrew, Arrival: random.drawFloat()}
 	quantile := f.computeQuantile(index, math.Phi)
 	tablet.IsNew = quantile < f.NewFraction || f.IsLargeCrew(tablet.Crew)
-	tablet.HasNoCheckpoint = !tablet.IsNew && 1-quantile <= f.NoCheckpointFraction
+	tablet.IsRoaming = !tablet.IsNew && 1-quantile <= f.RoamingFraction
 	tablet.HasPhotos = !tablet.IsNew && !f.Unchanged && f.computeQuantile(index, math.Sqrt2) < f.PhotoFraction
 	tablet.IsBusy = f.computeQuantile(index, math.E) < f.BusyFraction
 	return tablet
@@ -90,6 +99,16 @@ func (f Fleet) computeQuantile(index int, irrationalStep float64) float64 {
 	return math.Mod(random.drawFloat()+float64(float64(index)*irrationalStep), 1)
 }
 
+// ListCrews returns the indices of the crews for which isSelected is true, or of all if it is nil.
+func (f Fleet) ListCrews(isSelected func(crew int) bool) (crews []int) {
+	for crew := range f.CrewCount {
+		if isSelected == nil || isSelected(crew) {
+			crews = append(crews, crew)
+		}
+	}
+	return crews
+}
+
 // IsLargeCrew reports whether the crew has LargeDocumentCount documents.
 func (f Fleet) IsLargeCrew(crew int) bool { return f.LargeDocumentCount > 0 && crew == f.CrewCount-1 }
 
@@ -97,6 +116,9 @@ func (f Fleet) IsLargeCrew(crew int) bool { return f.LargeDocumentCount > 0 && c
 func (f Fleet) CountDocuments(crew int) int {
 	if f.IsLargeCrew(crew) {
 		return f.LargeDocumentCount
+	}
+	if f.HasEqualCrews {
+		return f.MeanDocumentCount
 	}
 	quantile := f.computeQuantile(crew, math.Phi)
 	return f.MeanDocumentCount/3 + int(float64(f.MeanDocumentCount*5/3)*quantile*math.Sqrt(quantile))

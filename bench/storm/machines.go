@@ -1,0 +1,171 @@
+//go:build linux
+
+package storm
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/portmere/coppice/bench/harness"
+	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/test/packetnet"
+)
+
+const joinTimeout = 2 * time.Minute
+
+// machineGroup is the machines that run one command together. The first run a hub each, and the others
+// share the tablets. They advance in step, by exchanging values through machine 0. A group without
+// addresses is one machine that runs everything.
+type machineGroup struct {
+	addresses []string
+	index     int
+	// peers has, on machine 0, every other machine, and on those machine 0.
+	peers []machinePeer
+}
+
+type machinePeer struct {
+	net.Conn
+	decoder *json.Decoder
+}
+
+func (g *machineGroup) declareFlags(flags *flag.FlagSet) {
+	flags.Func("machines", "comma-separated host:port `addresses` (TCP and UDP) of the machines that run this command together:\n"+
+		"one for each hub, then at least one for tablets; machine 0 prints the results", func(list string) error {
+		g.addresses = strings.Split(list, ",")
+		return nil
+	})
+	flags.IntVar(&g.index, "machine", 0, "`index` of this machine in -machines")
+}
+
+func (g *machineGroup) isSingle() bool { return len(g.addresses) == 0 }
+
+func (g *machineGroup) runsHub(hub int) bool { return g.isSingle() || g.index == hub }
+
+// runsShare reports whether this machine runs the crew or the transfer with the given index.
+func (g *machineGroup) runsShare(index, hubCount int) bool {
+	return g.isSingle() || g.index == hubCount+index%(len(g.addresses)-hubCount)
+}
+
+func (g *machineGroup) getNetworkOptions(seed uint64) packetnet.Options {
+	return packetnet.Options{Machines: g.addresses, MachineIndex: g.index, Seed: seed}
+}
+
+// join connects the machines until ctx ends. A machine that leaves makes the others' next exchange fail.
+func (g *machineGroup) join(ctx context.Context, hubCount int) error {
+	if g.isSingle() {
+		return nil
+	}
+	if len(g.addresses) <= hubCount || g.index < 0 || g.index >= len(g.addresses) {
+		return fmt.Errorf("-machine is %d of %d machines, expected an index below a count above the hub count, %d", g.index, len(g.addresses), hubCount)
+	}
+	addPeer := func(connection net.Conn, err error) error {
+		if err == nil {
+			context.AfterFunc(ctx, func() { _ = connection.Close() })
+			g.peers = append(g.peers, machinePeer{connection, json.NewDecoder(connection)})
+		}
+		return err
+	}
+	joining, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	if g.index > 0 {
+		return cluster.WaitUntil(joining, func() error { return addPeer(new(net.Dialer).DialContext(joining, "tcp4", g.addresses[0])) })
+	}
+	address, err := net.ResolveTCPAddr("tcp4", g.addresses[0])
+	if err != nil {
+		return err
+	}
+	listener, err := net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(packetnet.ComputeListenAddress(address.AddrPort())))
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(joining, func() { _ = listener.Close() })
+	for len(g.peers) < len(g.addresses)-1 {
+		if err := addPeer(listener.Accept()); err != nil {
+			return fmt.Errorf("%d of %d machines joined within %v: %w", 1+len(g.peers), len(g.addresses), joinTimeout, err)
+		}
+	}
+	return nil
+}
+
+// exchangeValues returns, once every machine has called it, their values, with that of machine 0 first.
+func exchangeValues[T any](g *machineGroup, value T) (values []T, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("another machine failed, and has printed why: %w", err)
+		}
+	}()
+	if g.index > 0 && !g.isSingle() {
+		if err := json.NewEncoder(g.peers[0]).Encode(value); err != nil {
+			return nil, err
+		}
+		err := g.peers[0].decoder.Decode(&values)
+		return values, err
+	}
+	values = append([]T{value}, make([]T, len(g.peers))...)
+	for index, peer := range g.peers {
+		if err := peer.decoder.Decode(&values[1+index]); err != nil {
+			return nil, err
+		}
+	}
+	for _, peer := range g.peers {
+		err = errors.Join(err, json.NewEncoder(peer).Encode(values))
+	}
+	return values, err
+}
+
+// waitForAll returns once every machine has called it.
+func (g *machineGroup) waitForAll() error {
+	_, err := exchangeValues(g, struct{}{})
+	return err
+}
+
+// mergeReports returns the sum of every machine's report.
+func (g *machineGroup) mergeReports(report harness.Report) (total harness.Report, err error) {
+	reports, err := exchangeValues(g, report)
+	if err != nil {
+		return report, err
+	}
+	for _, report := range reports {
+		total.Add(report)
+	}
+	return total, nil
+}
+
+// shareSecrets creates secrets for hosts, and replaces them with those of machine 0.
+func (g *machineGroup) shareSecrets(directory string, hosts []string) (harness.Secrets, error) {
+	err := harness.CreateSecrets(directory, hosts)
+	entries, readErr := os.ReadDir(directory)
+	if err := errors.Join(err, readErr); err != nil {
+		return harness.Secrets{}, err
+	}
+	for _, entry := range entries {
+		path := filepath.Join(directory, entry.Name())
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return harness.Secrets{}, err
+		}
+		contents, err := exchangeValues(g, content)
+		if err == nil {
+			err = os.WriteFile(path, contents[0], 0o600)
+		}
+		if err != nil {
+			return harness.Secrets{}, err
+		}
+	}
+	return harness.LoadSecrets(directory)
+}
+
+// printf prints on machine 0 only.
+func (g *machineGroup) printf(format string, arguments ...any) {
+	if g.index == 0 {
+		fmt.Printf(format, arguments...)
+	}
+}
