@@ -104,3 +104,12 @@ The limits of a device cannot return to 4 times that of a write without raising 
 two hubs to a depot's limit, and its depot could no longer forward the document.
 
 `BenchmarkComputeRevisionID` went from 12.4-12.7 to 8.3-9.8 µs once it stopped searching validated bodies for duplicate names.
+
+## A dot that is dropped
+
+A depot added its dot to a roaming tablet's imported order, forwarded it, dropped it and replaced its writer id. The tablet's next
+sync pushed the order again, so every sync changed every such order on the hubs (small-disk seed 120 of 0583429).
+
+Letting only nodes without a subscription add dots is the simplest rule, but a hub does not verify what it pulls, or what a depot with
+full grants pushes. So a depot still adds its dot, except to a document that it has removed or whose history has none of its channels.
+In `TestRoamingTabletDoesNotRewriteImportedDocuments`, four syncs caused two or three changes on the hub before, and none after.

@@ -82,8 +82,7 @@ Dropping at once failed the simulation's new check in 113 of 4,000 seeds.
 
 Confirming when a backup has been taken would be exact, but the hub cannot know of disk snapshots, or which backups still exist.
 
-## A forwarded tombstone in the wrong channel
-
-Seed 3001405 at 17826e5, one of 20,000, is not fixed. A depot whose write grant is not `*` forwarded a tablet's tombstone, with a channel outside that grant, to a hub that lacked the document. `omitUngrantedChannels` took that channel for a typo and routed the tombstone to the depot's own. The deletion survived, but its tablet was told that the document had left.
-
-Refusing such a push from a depot passed that seed and 3,000 others. By reading, it also refuses a depot's own mistyped and then deleted document, so it was not kept. A fix must tell a forwarded tombstone from one that the depot wrote.
+At first a full disk ended the retention, on the argument that new edits have no copy at all. But a refused write is reported and can be
+repeated, while the dropped edit had been acknowledged, and one refused download sufficed to drop it. The exception is gone (60f8b8d), and
+with it the simulation's exemption of full and small disks. The cost: a tablet that is full of its own reassigned photos takes no more
+until the 30 days end, or the fleet gains a second hub.

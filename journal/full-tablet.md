@@ -40,7 +40,8 @@ program takes its space too, or if the unflushed log is larger. The store is the
 - A write into the reserve first required 320 KiB, one extension of the log. The simulation released a ballast of 512 KiB, kept
   294 KB after reopening, and never dropped anything. It requires 64 KiB now; a write that fails only reopens the store.
 - A tablet keeps its uploaded edits for a restore of a single hub unless its disk is full. Photos never take it below the
-  reserve, so it refused new ones while it kept the old. A refused attachment now ends that retention, if it would then fit.
+  reserve, so it refused new ones while it kept the old. Ending that retention for a refused attachment
+  lost edits, and was [undone](dropping.md#a-single-hub).
 - Retry rounds requested every refused document once a minute, only to refuse it again. A session now polls the free space,
   and repeats those requests when it has grown, or after 10 minutes.
 

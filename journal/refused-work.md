@@ -66,3 +66,19 @@ A list of refusals can be truncated. A discard then accepts any state that the s
 Review found two. The channel was also in the history that a roaming tablet attests, so the hub ignored the whole attestation and
 refused the corrected move. It now leaves out the channels that the signer may not write; the signer could have signed that subset.
 And a device that reads none of the channels that it writes had no channel for the tombstone.
+
+## Whose tombstone
+
+Giving a tombstone one of the pusher's channels assumed that the pusher wrote it. Three kinds of sender only carry one: a depot with a
+narrow write grant, a device that reads more than it writes, and a device that has lost a grant. In each case another crew read the
+tombstone and came to own its id. Nothing in a state names its author, since writer ids are random.
+
+| Option | Outcome |
+|---|---|
+| Reroute only for a device | Fixes the depot alone |
+| Reroute only an empty body | Still reveals the id and takes it from its crew |
+| The sender marks what it pulled | Exact, but needs a capability, and older tablets would keep leaking. Not built |
+| **Reroute only if the sender cannot have received it** | Chosen: it is a device, it does not read the channel, and this server would hold the document if it existed |
+
+So a depot refuses the tombstone of a new, mistyped document, and the tablet takes it to a hub. One case remains: a hub that lacks a
+tombstone, after a restore or while it lags, and gets it from a device that has since lost the grant and its former grants.

@@ -183,15 +183,31 @@ context, and a `select` on an expired timer fires it on its own thread. Eight go
 `time.After(0)` crashed 5 of 5 runs on four processors, and none of 5 on one. `internal/bubbletest` therefore runs bubbles
 on one processor in race builds, and CI runs the fleets once more in parallel without the detector.
 
-## Seeds that fail at bb2e2cc
+## Seeds that failed at bb2e2cc
 
-Of seeds 5000001 to 5020000, six fail. They replay only on that commit. None is fixed.
+Of seeds 5000001 to 5020000, six failed. They replay only on that commit.
 
-| Seed | Failure | What is known |
+| Seed | Failure | Cause |
 |---|---|---|
-| 5007754 | `lost edit`: a tablet drops its own tombstone | The tombstone of a mistyped document is on two hubs and two depots. Probably the rerouting described at the end of [dropping.md](dropping.md). |
-| 5007606 | A depot keeps hidden leaves for ever | Not traced. Seeds 740964 and 3014920 of earlier commits had this symptom; the first followed an inflated counter. |
-| 5014549 | A depot keeps a document that has left its channels | Not traced. The document has a leaf of the defective device. |
-| 5016462 | A tablet reports a pending, refused edit after convergence | Not traced. |
-| 5017529 | A hub's record of its peer is wrong after convergence | Not traced. |
-| 5006963 | A goroutine outlives the run | The attachment collector, in `waitForCandidates`. |
+| 5007754 | A tablet drops its own tombstone | A hub rerouted a forwarded tombstone; see [refused-work.md](refused-work.md#whose-tombstone) |
+| 5014549 | A depot keeps a document that has left its channels | A resumed session discarded a have set above 1,536 bytes if the client could not read the document. After a lost grant, that set is its only claim to a removal |
+| 5007606, 5016462 | Hidden leaves stay for ever; a refusal is pending at rest | The checker's error: it looked for forbidden pushes among visible leaves only. 5007606 also showed that a relayed refusal caused no failover |
+| 5017529 | A hub's record of its peer is wrong | Two concurrent handshakes of one peer updated two maps in different orders |
+| 5006963 | A goroutine outlives the run | `Close` did not wait for the attachment collector. The seed was really 5006962, whose success had been reported before its goroutines ended |
+
+Once the checker saw hidden leaves, seeds 1039, 5000003 and 5007438 of 0583429 failed: the author of a refused edit was caught up
+([true-status.md](true-status.md#who-learns-of-a-relayed-refusal)). A blind spot that causes false failures had also hidden true ones.
+
+## Checks that had been weakened
+
+Seven commits had eased a test without a review, mostly to save time. fcf22b3, eefed97 and f139921 restore them.
+
+| Commit | Restored | Result |
+|---|---|---|
+| ef83d94, db66062, d9b1826, 438b3fe | Connection budget, backlogs, hot edits, the small tuning, exact quotas, 300 branches | Pass |
+| a685258 | A backlog that begins during a first sync | 24 unreliable seeds pass |
+| 1366410 | The count of alarms in a fleet with a defective document | It had failed because a crashed process counted alarms that the checker no longer read. They are read now |
+| be9e64e | No second edit of one parent in a defective document | 2 of 2,000 seeds failed, rightly excused before: the parent had returned as a false conflict. 22e08c6 excuses one edit for each read that shows such a return, instead of the whole document |
+
+Depots and tablets now have their own tiers, also with full grants; before, every unrestricted node counted as a hub and every
+restricted one as a device. Attestations are still not simulated.

@@ -79,3 +79,28 @@ settles. Lag is now the age of the last acknowledged page that reached the end o
 At first a stored continuous replication also resumed after a restore. That revived one that had been cancelled since the
 backup, and let a test copy write to the original's target. `IncarnationID` cannot tell these cases from a restart: it
 also changes after a torn write, and a copied directory keeps it. The copy marker's time can, except in a block-level clone.
+
+## Who learns of a relayed refusal
+
+Three faults had one origin: a depot knows too little about whom a refusal concerns.
+
+**Too many clients.** Raising the list from 256 to 4,096 had only moved the point past which every client is told. Guessing the
+unlisted documents from the depot's feed was rejected on paper: an accepted edit looks the same there. A session cannot set aside more
+than 131,072 documents, so under `CapabilityAllRefusals` a depot gets that many, and nothing is unlisted. An older hub or a resumed
+session still sends a bare count, which goes to everybody because it might be anybody's.
+
+**Too few.** An author that does not read the document's channels was recognized by the origin of the feed entry, which any later
+change erases.
+
+| Option | Outcome |
+|---|---|
+| Tell every client that may write a channel | A write-only grant could then list other devices' ids |
+| Send hashes of the ids | Ids can be guessed, and the count leaks |
+| **Tell a client that this session has sent an unconfirmed removal** | Chosen. It asks about such a document in every session, and the removal has passed the access rules |
+
+The notice is written before the removal, or a one-shot sync could end between them. A device without a subscription gets no
+removals, so it still depends on the origin for a channel that it only writes.
+
+**No remedy.** A tablet whose grants are wider than its depot's saw the refusal, and stayed. It now moves to its next upstream, as after
+a direct refusal. Requiring `write=*` of depots would have widened grants and rejected existing fleets. The crew's other tablets move
+too, until the refusal ends, because a notice does not say who wrote the edit.
