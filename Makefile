@@ -18,7 +18,7 @@ test:
 # Runs whole fleets under simulated faults, one per seed; see docs/testing.md.
 simulate:
 	$(GO) run ./test/simulation/cmd/simulate -count $(SEED_COUNT)
-	$(GO) run ./test/simulation/cmd/simulate -small-disks -count 12
+	$(GO) run ./test/simulation/cmd/simulate -small-disks -count 48
 	$(GO) run ./test/simulation/cmd/simulate -unreliable -count 16
 	$(GO) run ./test/simulation/cmd/simulate -authentication -count 40
 
