@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -37,6 +38,21 @@ func (g *globalOptions) loadConfig() (config.Config, error) {
 	return config.Load(g.command.Flags(), func(name string) string { return cmp.Or(os.Getenv(name), g.environmentDefaults[name]) })
 }
 
+// clientVariables are the settings that select a server and authenticate to it.
+var clientVariables = []string{
+	"COPPICE_CONFIG", "COPPICE_DATA", "COPPICE_ADMIN_USER", "COPPICE_ADMIN_PASSWORD", "COPPICE_ADMIN_PASSWORD_FILE", "COPPICE_TLS_CA_FILE",
+}
+
+// loadClientConfig is loadConfig without the environment variables that only a node reads.
+func (g *globalOptions) loadClientConfig() (config.Config, error) {
+	return config.Load(g.command.Flags(), func(name string) string {
+		if slices.Contains(clientVariables, name) {
+			return os.Getenv(name)
+		}
+		return g.environmentDefaults[name]
+	})
+}
+
 func (g *globalOptions) getExplicitURL() string {
 	return cmp.Or(g.command.Flags().Lookup("url").Value.String(), os.Getenv("COPPICE_URL"))
 }
@@ -60,7 +76,7 @@ func (g *globalOptions) newClientCommand(command *cobra.Command, run clientRunne
 // newClient returns a client of the server at --url, or else of the node that
 // runs on the configured data directory.
 func (g *globalOptions) newClient() (*client.Client, error) {
-	settings, err := g.loadConfig()
+	settings, err := g.loadClientConfig()
 	if err != nil {
 		return nil, err
 	}

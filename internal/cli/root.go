@@ -69,8 +69,9 @@ func newRootCommand(g *globalOptions) *cobra.Command {
 				return err
 			}
 			g.command = command
+			// A misspelt setting could leave a node without TLS. Beside any other command it may belong to the caller's script.
 			unknownNames, err := config.CheckEnvironment(os.Environ())
-			if err != nil {
+			if err != nil && command.Name() == "serve" {
 				return err
 			}
 			if len(unknownNames) > 0 {

@@ -12,9 +12,9 @@ func formatVariable(key string) string {
 	return variablePrefix + strings.ToUpper(strings.NewReplacer(".", "_", "-", "_").Replace(key))
 }
 
-// CheckEnvironment examines the COPPICE_* names in environment, a list of NAME=value pairs, that are no
-// setting. One that resembles a setting is an *Error. The others are returned, because they may belong
-// to another program: Kubernetes defines COPPICE_PORT and more for a service named coppice.
+// CheckEnvironment returns the COPPICE_* names in environment, a list of NAME=value pairs, that are no
+// setting, and an *Error if one of them resembles a setting. The others may belong to another program:
+// Kubernetes defines COPPICE_PORT and more for a service named coppice.
 func CheckEnvironment(environment []string) (unknownNames []string, err error) {
 	settings := slices.Concat(new(Config).listSettings(), new(Link).listSettings(),
 		[]setting{{key: "config"}, {key: "url"}, {key: "token", flag: "token-file"}})
@@ -30,12 +30,12 @@ func CheckEnvironment(environment []string) (unknownNames []string, err error) {
 				similarNames = append(similarNames, formatVariable(s.key))
 			}
 		}
-		if similarNames != nil && !isServiceVariable(name, environment) {
-			return nil, newError(name, "unknown environment variable; expected %s", strings.Join(similarNames, " or "))
+		if err == nil && similarNames != nil && !isServiceVariable(name, environment) {
+			err = newError(name, "unknown environment variable; expected %s", strings.Join(similarNames, " or "))
 		}
 		unknownNames = append(unknownNames, name)
 	}
-	return unknownNames, nil
+	return unknownNames, err
 }
 
 // isServiceVariable reports whether Kubernetes has defined name for a service, such as coppice-http.

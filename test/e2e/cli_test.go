@@ -218,3 +218,12 @@ func TestExampleAppWorksOfflineAndSyncs(t *testing.T) {
 	runApp("first", "sync")
 	expectText(t, runApp("first", "list"), "from first", "from second", "0 orders are not uploaded")
 }
+
+func TestUnrelatedVariablesDoNotFailAClientCommand(t *testing.T) {
+	t.Parallel()
+	command := clustertest.NewCommand(t, "status", "--config", startHub(t).ConfigPath())
+	command.Env = append(command.Env, "COPPICE_DATA_DIR=x", "COPPICE_ADMIN_TOKEN=x", "COPPICE_LINK_TOKEN=x", "COPPICE_HTTP_MAX_CONNECTIONS=x")
+	output, err := command.CombinedOutput()
+	require.NoError(t, err)
+	expectText(t, string(output), "warning", "COPPICE_DATA_DIR", database)
+}
