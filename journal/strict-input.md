@@ -69,3 +69,25 @@ refused on purpose, because `rol` or `upstreams` cannot be told from `remarks`.
 | A writer with a wider write grant than read grant could not edit a document in a channel with a comma | The document's own channels count as used |
 | `import` skipped a document with `db_type`, `db_info` and a late `_id`, and took four times the CPU time for any late `_id` | Parse first, and decode members only without `_id` |
 | #3881 | Still refused: accepting would discard a member such as `caption` or `content-type` |
+
+## The rule was wrong for CouchDB's endpoints
+
+0.2.0 shipped the rule above and broke clients that we had not run. RxDB sends `"deleted":"ok"` to `_all_docs` and uploaded nothing.
+CouchDB's replicator repeats its options in the body of `_bulk_get`, and after the 400 silently fetched each document alone, so the
+interoperability tests passed. The guess at PouchDB's parameter order returned every channel for one order in 24.
+
+| Option | Outcome |
+|---|---|
+| Add each reported name to the table | The set is open: PouchDB and nano send whatever an app passes |
+| Ignore unknown input everywhere | `force=yes` and a misspelt grant would be silent again, on endpoints that no stock client calls |
+| Two tables: CouchDB's routes ignore, ours refuse (chosen) | The guess, the check of two values and the error for attachment members are deleted. A misspelt member of `_replicate` is named in `warnings` |
+
+About 150 unusual requests went to CouchDB 3.3.1 and to Coppice. They corrected these guesses:
+
+- The last value of a repeated parameter applies, and `key` sets both bounds at its position, so the query must be read in order.
+- For `_all_docs` the query overrides the body. For `doc_ids` the body overrides the query. `_changes` reads no other option from its body.
+- An invalid boolean is an error in `_all_docs`, and means the default everywhere else. Only `_changes` ignores the case of names.
+- An unmet `w` is a 202, not an error. `deleted=true` and `fields` change the answer, so they could not be ignored.
+
+Differences kept on purpose: attachments of a local document are refused, because accepting would acknowledge content and discard it;
+`limit=-1` stays an error; and `True` is true, since Python clients send it.

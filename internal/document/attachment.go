@@ -2,8 +2,8 @@ package document
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -27,9 +27,6 @@ type AttachmentInput struct {
 	Follows          bool       `json:"follows"`
 	Data             base64Data `json:"data"`
 }
-
-// attachmentMembers lists the JSON names of AttachmentInput.
-var attachmentMembers = []string{"content_type", "digest", "encoding", "length", "encoded_length", "revpos", "stub", "follows", "data"}
 
 // base64Data decodes base64 with white space in it, as MIME encoders write it.
 type base64Data []byte
@@ -67,45 +64,33 @@ func decodeAttachments(data []byte, parsed *Parsed) error {
 		if len(parsed.Attachments) == MaxAttachmentCount {
 			return newRuleError(KindBadRequest, "_attachments has more than %d members", MaxAttachmentCount)
 		}
-		attachment, unusedMember, err := decodeAttachment(string(unquoteString(quotedName)), value)
+		attachment, err := decodeAttachment(string(unquoteString(quotedName)), value)
 		parsed.Attachments = append(parsed.Attachments, attachment)
-		if unusedMember != "" {
-			parsed.UnusedMemberError = newError(KindBadRequest, "Attachment %.200q has %s", attachment.Name, unusedMember)
-		}
 		return err
 	})
 }
 
-// decodeAttachment also describes a member that has no effect, if there is one.
-func decodeAttachment(name string, value []byte) (attachment AttachmentInput, unusedMember string, err error) {
-	attachment.Name = name
-	if value[0] != '{' || json.Unmarshal(value, &attachment) != nil {
-		return attachment, "", newError(KindBadRequest, "Invalid attachment data for %.200s: expected an object with base64 `data`, a string `content_type` and an integer `length`", name)
+// decodeAttachment ignores unknown members, as CouchDB does.
+func decodeAttachment(name string, value []byte) (AttachmentInput, error) {
+	var decoded struct {
+		AttachmentInput
+		BackupContentType any `json:"contentType"` // as couchbackup writes it
 	}
-	_ = visitMembers(value, "", func(quotedName, value []byte, _ bool) error { // cannot fail for an object
-		switch member := string(unquoteString(quotedName)); {
-		case member == "contentType" && value[0] == '"' && attachment.ContentType == "": // as couchbackup writes it
-			attachment.ContentType = string(unquoteString(value))
-		case !slices.Contains(attachmentMembers, member):
-			unusedMember = fmt.Sprintf("the unknown member %.100q", member)
-		}
-		return nil
-	})
-	if attachment.ContentType == "" {
-		attachment.ContentType = DefaultContentType
+	if value[0] != '{' || json.Unmarshal(value, &decoded) != nil {
+		return AttachmentInput{}, newError(KindBadRequest, "Invalid attachment data for %.200s: expected an object with base64 `data`, a string `content_type` and an integer `length`", name)
 	}
-	if len(attachment.Data) > 0 && (attachment.Stub || attachment.Follows) {
-		unusedMember = "`data` together with `stub` or `follows`"
-	}
+	attachment := decoded.AttachmentInput
+	backupContentType, _ := decoded.BackupContentType.(string)
+	attachment.Name, attachment.ContentType = name, cmp.Or(attachment.ContentType, backupContentType, DefaultContentType)
 	switch {
 	case attachment.Stub:
 		attachment.Follows, attachment.Data = false, nil
 	case attachment.Follows:
 		attachment.Data = nil
 	case attachment.Data == nil:
-		return attachment, "", newError(KindBadRequest, "Invalid attachment data for %.200s: expected `data`, `stub` or `follows`", name)
+		return attachment, newError(KindBadRequest, "Invalid attachment data for %.200s: expected `data`, `stub` or `follows`", name)
 	default:
 		attachment.Length = int64(len(attachment.Data))
 	}
-	return attachment, unusedMember, ValidateAttachment(name, attachment.ContentType, attachment.Length)
+	return attachment, ValidateAttachment(name, attachment.ContentType, attachment.Length)
 }

@@ -24,9 +24,6 @@ type Parsed struct {
 	Body         []byte               // compact JSON object without special members
 	Channels     []string             // sorted and distinct
 	Attachments  []AttachmentInput    // in JSON key order
-	// UnusedMemberError names a member of an attachment that has no effect. A new edit is refused for
-	// it. A replicated one is not, because PouchDB stores such members and CouchDB discards them.
-	UnusedMemberError error
 }
 
 // Parse validates one JSON document. Every error is an *Error.
@@ -208,9 +205,6 @@ func (m *rawMembers) decode(parsed *Parsed, local bool) (err error) {
 	if m.revisions != nil {
 		if parsed.Path, err = decodePath(m.revisions); err != nil {
 			return err
-		}
-		if m.revision != nil && parsed.Revision != parsed.Path[0] {
-			return newRuleError(KindValidation, "_rev is %q, but _revisions begins with %q", parsed.Revision, parsed.Path[0])
 		}
 		parsed.Revision = parsed.Path[0]
 	}

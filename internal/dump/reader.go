@@ -270,8 +270,6 @@ func (r *reader) visitParsed(e element, parsed *document.Parsed, err error) erro
 		}
 	case document.IsLocalID(parsed.ID) || parsed.ID == "" && !parsed.Revision.IsZero():
 		err = fmt.Errorf("_id is %q, expected the id of a replicated document", parsed.ID)
-	case parsed.Revision.IsZero():
-		err = parsed.UnusedMemberError
 	}
 	if err != nil {
 		return &Error{e.line, err}

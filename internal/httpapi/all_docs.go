@@ -71,9 +71,6 @@ func (e *exchange) parseListing() (*listing, error) {
 	if err := e.decodeOptionalJSON(&body); err != nil {
 		return nil, err
 	}
-	if body.Keys != nil && e.query.Has("keys") {
-		return nil, newQueryError("`keys` is both in the query and in the body")
-	}
 	if err := e.setBodyParameters(body.Parameters); err != nil {
 		return nil, err
 	}
@@ -101,47 +98,21 @@ func (e *exchange) parseListing() (*listing, error) {
 
 // getRangeParameters returns the bounds of a listing in iteration order. nil is unbounded.
 func (e *exchange) getRangeParameters() (start, end *string) {
-	descending := e.getBooleanParameter("descending", false)
-	start, end = e.getBoundParameter("startkey", descending), e.getBoundParameter("endkey", !descending)
-	var key any
-	if !e.decodeParameter("key", &key, "a JSON string") {
-		return start, end
-	}
-	id, isString := key.(string)
-	if !isString {
-		e.rejectParameter("key", "a JSON string")
-	}
-	if start != nil && *start != id || end != nil && *end != id {
-		e.recordQueryError(newQueryError("`key` is incompatible with `start_key` and `end_key`"))
-	}
-	return &id, &id
+	return e.getBoundParameter("startkey"), e.getBoundParameter("endkey")
 }
 
-// getBoundParameter returns the id in the parameter name or in its _docid form, or nil. CouchDB ignores
-// a bound that is not a string. That is accepted where it is what the bound means: for null, and for
-// an upper bound that is an array or object, which collates after every string.
-func (e *exchange) getBoundParameter(name string, isUpperBound bool) (id *string) {
+// getBoundParameter returns the id in the parameter name, else that in its _docid form, else nil.
+// As in CouchDB, a key that is not a string is no bound.
+func (e *exchange) getBoundParameter(name string) *string {
 	var key any
 	e.decodeParameter(name, &key, "a JSON string")
-	switch key := key.(type) {
-	case nil:
-	case string:
-		id = &key
-	case []any, map[string]any:
-		if !isUpperBound {
-			e.rejectParameter(name, "a JSON string")
-		}
-	default:
-		e.rejectParameter(name, "a JSON string")
+	if id, isString := key.(string); isString {
+		return &id
 	}
-	documentID := e.query.Get(name + "_docid")
-	if documentID == "" {
-		return id
+	if id := e.query.Get(name + "_docid"); id != "" {
+		return &id
 	}
-	if id != nil && *id != documentID {
-		e.rejectParameter(name+"_docid", "the id in `"+name+"`, because the key of a row is its id")
-	}
-	return &documentID
+	return nil
 }
 
 func (l *listing) restrictRange(lowest, highest string) {

@@ -145,20 +145,18 @@ func (b *bulkRequest) decodeMember(name string) error {
 	if name == "docs" {
 		return b.decodeDocuments()
 	}
-	if name != "new_edits" && name != "all_or_nothing" {
-		return newUnknownMemberError("/" + name)
-	}
 	value, err := b.decoder.ReadValue()
 	switch {
 	case err != nil:
 		return describeDecoderError(err)
-	case value.Kind() != 't' && value.Kind() != 'f':
-		return newBadRequestError("`%s` parameter must be a boolean.", name)
+	case name == "new_edits" && value.Kind() != 't' && value.Kind() != 'f':
+		return newBadRequestError("`new_edits` parameter must be a boolean.")
 	case name == "new_edits":
 		b.newEdits = value.Kind() == 't'
-		return b.exchange.setBodyParameters(map[string]jsontext.Value{name: value})
-	case value.Kind() == 't':
+	case name == "all_or_nothing" && value.Kind() == 't':
 		return newUnimplementedError("Transactions (all_or_nothing)")
+	case name == "w" && value.Kind() == '0':
+		return b.exchange.setParameter(name, string(value), true)
 	}
 	return nil
 }
@@ -190,7 +188,7 @@ func (b *bulkRequest) addDocument(data jsontext.Value) error {
 			return parseError
 		}
 	}
-	b.firstParseError = cmp.Or(b.firstParseError, parseError, parsed.UnusedMemberError)
+	b.firstParseError = cmp.Or(b.firstParseError, parseError)
 	if cap(parsed.Body) > len(parsed.Body)+len(parsed.Body)/4+retainedBytesPerEntry {
 		parsed.Body = bytes.Clone(parsed.Body) // the capacity had room for _revisions and _attachments
 	}
@@ -321,5 +319,5 @@ func (b *bulkRequest) sendResults() error {
 			e.buffer = appendWriteResult(e.buffer, entry.edit.ID, entry.result.Revision)
 		}
 	}
-	return e.sendText(http.StatusCreated, "]\n")
+	return e.sendText(e.selectWriteStatus(http.StatusCreated), "]\n")
 }

@@ -5,10 +5,7 @@ import (
 	"errors"
 	"math"
 	"net/http"
-	"net/url"
-	"regexp"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -53,7 +50,7 @@ type changesOptions struct {
 	includeDocuments, removals bool
 	read                       readOptions
 
-	// At most one filter is set.
+	// A row must pass every filter that is set.
 	channels    []string
 	documentIDs map[string]bool
 	selector    *selector.Selector
@@ -81,9 +78,6 @@ func (e *exchange) parseChangesOptions() (changesOptions, error) {
 	} else if options.heartbeat = e.getDurationParameter("heartbeat", 0); options.heartbeat > 0 {
 		options.heartbeat = max(options.heartbeat, minHeartbeat)
 	}
-	if options.descending && options.since != "0" && options.since != "now" {
-		return options, newParameterError("since", options.since, "0 or now, because a descending feed starts at the end")
-	}
 	return options, e.parseChangesFilter(&options)
 }
 
@@ -93,89 +87,35 @@ func (e *exchange) getDurationParameter(name string, defaultValue time.Duration)
 	return time.Duration(min(int64(milliseconds), maxFeedWait.Milliseconds())) * time.Millisecond
 }
 
-// hasFilterArguments reports whether the query of _changes may hold arguments of a JavaScript filter:
-// of one in a design document, which is then refused itself, or of one that runs in the client.
-func hasFilterArguments(rawQuery string, query url.Values) bool {
-	switch filter := query.Get("filter"); filter {
-	case "", "_doc_ids", "_selector":
-		return query.Has("since") && (query.Has("limit") || query.Has("descending")) && clientFilterQuery().MatchString(rawQuery)
-	default:
-		return strings.Contains(filter, "/") && filter != channelFilterAlias
-	}
-}
-
-// clientFilterQuery matches the parameter order of PouchDB with a filter function. PouchDB runs that
-// function itself, but still sends its query_params, between include_docs and since.
-var clientFilterQuery = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`^(timeout=\d+&)?(style=\w+&)?include_docs=true&.*&(since|limit)=[^&]*(&_nonce=[^&]*)?$`)
-})
-
-// filterArguments is the body of _changes.
+// filterArguments is the body of _changes. As in CouchDB, the other options are read only from the query.
 type filterArguments struct {
 	DocumentIDs boundedList[string] `json:"doc_ids"`
-	Channels    boundedList[string] `json:"channels"`
+	Channels    jsontext.Value      `json:"channels"`
 	Selector    jsontext.Value      `json:"selector"`
+	Fields      jsontext.Value      `json:"fields"`
 }
 
-// selectFilter returns the filter that the request names or, failing that, has an argument of.
-// It refuses the argument of any other built-in filter.
-func (e *exchange) selectFilter(body *filterArguments) (string, error) {
-	filter, hasFunctionArguments := e.query.Get("filter"), hasFilterArguments(e.request.URL.RawQuery, e.query)
-	if filter == channelFilterAlias {
-		filter = "_channel"
-	}
-	for _, argument := range []struct {
-		name, filter string
-		isInBody     bool
-	}{
-		{"doc_ids", "_doc_ids", body.DocumentIDs != nil},
-		{"channels", "_channel", body.Channels != nil},
-		{"selector", "_selector", body.Selector != nil},
-		{"view", "_view", false},
-	} {
-		isRequired := filter == argument.filter && !argument.isInBody
-		switch isInQuery := e.query.Has(argument.name) && (isRequired || !hasFunctionArguments); {
-		case !isInQuery && !argument.isInBody:
-		case isInQuery && argument.isInBody:
-			return "", newQueryError("`%s` is both in the query and in the body", argument.name)
-		case filter != "" && filter != argument.filter:
-			return "", newBadRequestError("`%s` needs filter=%s, but the filter is %.100q; a feed has one filter.", argument.name, argument.filter, filter)
-		default:
-			filter = argument.filter
-		}
-	}
-	return filter, nil
-}
+func isPresent(value jsontext.Value) bool { return value != nil && value.Kind() != 'n' }
 
+// parseChangesFilter applies the filter that the request names and ignores the arguments of the others.
+// If it names none, every filter that it has an argument of applies.
 func (e *exchange) parseChangesFilter(options *changesOptions) error {
 	var body filterArguments
 	if err := e.decodeOptionalJSON(&body); err != nil {
 		return err
 	}
-	filter, err := e.selectFilter(&body)
-	if err != nil {
-		return err
-	}
-	switch filter {
+	switch filter := e.query.Get("filter"); filter {
 	case "":
+		return e.parseImplicitFilters(options, &body)
 	case "_design":
 		options.designOnly = true
+		return nil
 	case "_doc_ids":
-		if e.decodeParameter("doc_ids", &body.DocumentIDs, "a JSON array of ids"); body.DocumentIDs == nil {
-			e.recordQueryError(newBadRequestError("`doc_ids` filter parameter is not a list of doc ids."))
-		}
-		options.documentIDs = make(map[string]bool, len(body.DocumentIDs))
-		for _, id := range body.DocumentIDs {
-			options.documentIDs[id] = true
-		}
-		return e.queryError
+		return e.parseDocumentIDFilter(options, &body)
 	case "_selector":
-		if body.Selector == nil {
-			return newBadRequestError("Selector must be specified in POST payload")
-		}
-		options.selector, err = selector.Parse(body.Selector)
-	case "_channel":
-		options.channels, err = e.parseChannelFilter(body.Channels)
+		return parseSelectorFilter(options, &body)
+	case "_channel", channelFilterAlias:
+		return e.parseChannelFilter(options, &body)
 	case "_view":
 		if !strings.Contains(e.query.Get("view"), "/") {
 			return newBadRequestError("`view` filter parameter is not provided.")
@@ -187,6 +127,44 @@ func (e *exchange) parseChangesFilter(options *changesOptions) error {
 		}
 		return e.rejectFunction(filter, "filters")
 	}
+}
+
+func (e *exchange) parseImplicitFilters(options *changesOptions, body *filterArguments) error {
+	if body.DocumentIDs != nil || e.query.Has("doc_ids") {
+		e.recordQueryError(e.parseDocumentIDFilter(options, body))
+	}
+	if isPresent(body.Selector) {
+		e.recordQueryError(parseSelectorFilter(options, body))
+	}
+	if isPresent(body.Channels) || e.query.Has("channels") {
+		e.recordQueryError(e.parseChannelFilter(options, body))
+	}
+	return e.queryError
+}
+
+func (e *exchange) parseDocumentIDFilter(options *changesOptions, body *filterArguments) error {
+	ids := body.DocumentIDs
+	if ids == nil {
+		e.decodeParameter("doc_ids", &ids, "a JSON array of ids")
+	}
+	if ids == nil {
+		e.recordQueryError(newBadRequestError("`doc_ids` filter parameter is not a list of doc ids."))
+	}
+	options.documentIDs = make(map[string]bool, len(ids))
+	for _, id := range ids {
+		options.documentIDs[id] = true
+	}
+	return e.queryError
+}
+
+func parseSelectorFilter(options *changesOptions, body *filterArguments) (err error) {
+	if !isPresent(body.Selector) {
+		return newBadRequestError("Selector must be specified in POST payload")
+	}
+	if isPresent(body.Fields) && options.includeDocuments {
+		return newUnimplementedError("Projections (`fields`)")
+	}
+	options.selector, err = selector.Parse(body.Selector)
 	return err
 }
 
@@ -214,25 +192,44 @@ func (e *exchange) rejectFunction(path, section string) error {
 	return newUnimplementedError("JavaScript " + section + " (" + advice + ")")
 }
 
-func (e *exchange) parseChannelFilter(channels []string) ([]string, error) {
-	if e.query.Has("channels") {
-		var err error
-		if channels, err = e.parseChannelList(e.query.Get("channels")); err != nil {
-			return nil, err
+// parseChannelFilter selects the channels in the body, or else those of every `channels` parameter.
+func (e *exchange) parseChannelFilter(options *changesOptions, body *filterArguments) (err error) {
+	var channels boundedList[string]
+	lists := e.query["channels"]
+	if body.Channels.Kind() == '"' { // a client that repeats its query in the body
+		lists = []string{""}
+		err = json.Unmarshal(body.Channels, &lists[0])
+	} else if isPresent(body.Channels) {
+		lists, err = nil, json.Unmarshal(body.Channels, &channels)
+	}
+	if err != nil {
+		return newBadRequestError("`channels` must be an array of 1 to %d names.", document.MaxChannelCount)
+	}
+	for _, text := range lists {
+		names, err := e.parseChannelList(text)
+		if err != nil {
+			return err
+		}
+		channels = append(channels, names...)
+		if len(channels) > document.MaxChannelCount {
+			break
 		}
 	}
 	if len(channels) == 0 || len(channels) > document.MaxChannelCount {
-		return nil, newBadRequestError("The _channel filter needs 1 to %d `channels`, but has %d.", document.MaxChannelCount, len(channels))
+		return newBadRequestError("The _channel filter needs 1 to %d `channels`, but has %d.", document.MaxChannelCount, len(channels))
 	}
-	return node.NormalizeChannels(channels)
+	options.channels, err = node.NormalizeChannels(channels)
+	return err
 }
 
 // parseChannelList parses a JSON array, or names separated by commas. It refuses the second form if
 // the text is also the name of one channel, which replication can bring in.
 func (e *exchange) parseChannelList(text string) (channels []string, err error) {
 	if strings.HasPrefix(text, `["`) {
-		e.decodeParameter("channels", &channels, "a JSON array of names")
-		return channels, e.queryError
+		if json.Unmarshal([]byte(text), &channels) != nil {
+			return nil, newParameterError("channels", text, "a JSON array of names")
+		}
+		return channels, nil
 	}
 	for name := range strings.SplitSeq(text, ",") {
 		channels = append(channels, strings.TrimSpace(name))

@@ -55,7 +55,7 @@ func (f *changesFeed) appendAvailableRows(ctx context.Context) error {
 
 func (f *changesFeed) readPage() (store.Page, error) {
 	options := &f.options
-	if options.documentIDs != nil && !options.descending && !options.removals &&
+	if options.documentIDs != nil && options.channels == nil && !options.descending && !options.removals &&
 		f.handle.Database().DurableSequence()-f.position > entriesPerLookup*uint64(len(options.documentIDs)) {
 		return f.lookUpDocumentIDs()
 	}

@@ -94,9 +94,13 @@ func (e *exchange) buildResolution(request *resolveRequest) (resolution edit.Res
 	var parsed document.Parsed
 	if request.Document != nil {
 		parsed, err = document.Parse(request.Document)
-		if err = cmp.Or(err, parsed.UnusedMemberError, applyPathID(&parsed, e.documentID)); err != nil {
+		if err != nil {
 			return resolution, err
 		}
+		if parsed.ID != "" && parsed.ID != e.documentID {
+			return resolution, newBadRequestError("`_id` is %.200q, but the path names %.200q.", parsed.ID, e.documentID)
+		}
+		parsed.ID = e.documentID
 	}
 	leaves := slices.Compact(slices.SortedFunc(slices.Values(request.Leaves), revtree.RevisionID.Compare))
 	slices.Reverse(leaves)

@@ -92,13 +92,23 @@ func (e *exchange) putRevsLimit() error {
 
 func (e *exchange) getSecurity() error { return e.sendText(http.StatusOK, "{}\n") }
 
-// putSecurity accepts only the empty object, which is what getSecurity returns.
+type securityGroup struct {
+	Names []string `json:"names"`
+	Roles []string `json:"roles"`
+}
+
+// putSecurity accepts only an object that names nobody, which is equivalent to what getSecurity returns.
 func (e *exchange) putSecurity() error {
-	var security map[string]any
+	var security struct {
+		Admins  securityGroup `json:"admins"`
+		Members securityGroup `json:"members"`
+		// CouchDB stores and returns any other member.
+		Others map[string]any `json:",embed"`
+	}
 	if err := e.decodeJSON(&security); err != nil {
 		return err
 	}
-	if len(security) > 0 {
+	if len(security.Admins.Names)+len(security.Admins.Roles)+len(security.Members.Names)+len(security.Members.Roles)+len(security.Others) > 0 {
 		return newUnimplementedError("Security objects (use credentials with channel grants)")
 	}
 	return e.sendOK(http.StatusOK)

@@ -64,6 +64,9 @@ func (e *exchange) getDocument() error {
 	isCacheable := !options.conflicts && !options.deletedConflicts && !options.revisionsInfo && !options.localSequence
 	isUnmodified := false
 	err := e.handle.View(e.documentID, func(d *store.Document) error {
+		if revision.IsZero() && e.getBooleanParameter("deleted", false) {
+			revision = d.State.Winner().ID
+		}
 		leaf, err := selectLeaf(d.State, revision, latest)
 		if err != nil {
 			return err
@@ -141,9 +144,6 @@ func appendMissingRevision(dst []byte, revision revtree.RevisionID) []byte {
 }
 
 func (e *exchange) getOpenRevisions(options readOptions, latest bool) error {
-	if e.query.Has("rev") {
-		return newQueryError("`rev` is incompatible with `open_revs`")
-	}
 	all := e.query.Get("open_revs") == "all"
 	var requested []revtree.RevisionID
 	if !all {

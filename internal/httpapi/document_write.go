@@ -3,6 +3,7 @@ package httpapi
 import (
 	"crypto/rand"
 	"encoding/hex"
+	"errors"
 	"net/http"
 	"net/url"
 	"strings"
@@ -48,7 +49,8 @@ func (e *exchange) sendRevision(status int, id string, revision revtree.Revision
 	if err != nil {
 		return err
 	}
-	if e.query.Has("batch") {
+	status = e.selectWriteStatus(status)
+	if e.query.Get("batch") == "ok" {
 		status = http.StatusAccepted
 	}
 	e.setRevisionTag(revision)
@@ -87,19 +89,10 @@ func (e *exchange) putDocument() error {
 	if err != nil {
 		return err
 	}
-	if err := applyPathID(&parsed, e.documentID); err != nil {
-		return err
-	}
-	return e.writeDocument(&parsed, nextPart)
-}
-
-// applyPathID gives parsed the id in the request's path, and refuses an _id that differs from it.
-func applyPathID(parsed *document.Parsed, id string) error {
-	if parsed.ID != "" && parsed.ID != id {
-		return newBadRequestError("`_id` is %.200q, but the path names %.200q.", parsed.ID, id)
-	}
-	parsed.ID = id
-	return nil
+	// As in CouchDB, the path overrides _id. Clients rely on that to save a fetched document under a new id.
+	isCopy := parsed.ID != "" && parsed.ID != e.documentID
+	parsed.ID = e.documentID
+	return e.writeDocument(&parsed, nextPart, isCopy)
 }
 
 func (e *exchange) postDocument() error {
@@ -120,14 +113,12 @@ func (e *exchange) postDocument() error {
 	if parsed.ID == "" {
 		parsed.ID = generateUUID()
 	}
-	return e.writeDocument(&parsed, nil)
+	return e.writeDocument(&parsed, nil, false)
 }
 
-func (e *exchange) writeDocument(parsed *document.Parsed, nextPart partSource) (err error) {
+// writeDocument stores parsed. With isCopy, its _rev may be that of the document that it was copied from.
+func (e *exchange) writeDocument(parsed *document.Parsed, nextPart partSource, isCopy bool) (err error) {
 	target, newEdits := edit.Convert(parsed), e.getBooleanParameter("new_edits", true)
-	if newEdits && parsed.UnusedMemberError != nil {
-		return parsed.UnusedMemberError
-	}
 	if target.Parent, err = e.getParentRevision(parsed.Revision); err != nil {
 		return err
 	}
@@ -143,6 +134,10 @@ func (e *exchange) writeDocument(parsed *document.Parsed, nextPart partSource) (
 		return err
 	}
 	revision, err := e.newEditor().Put(target)
+	if isCopy && errors.Is(err, store.ErrConflict) && !parsed.Revision.IsZero() {
+		target.Parent = revtree.RevisionID{} // creates the document, or conflicts again
+		revision, err = e.newEditor().Put(target)
+	}
 	return e.sendRevision(http.StatusCreated, target.ID, revision, err)
 }
 

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"net/http"
 	"net/url"
@@ -17,12 +18,14 @@ import (
 const maxEmptyBodyBytes = 64 << 10
 
 // routeInput declares the input that a route accepts. Anything else is refused by name before the
-// handler runs. The zero value accepts no parameter and no body.
+// handler runs, unless ignoresUnknown is set. The zero value accepts no parameter and no body.
 type routeInput struct {
 	parameters parameterTypes
 	readsBody  bool
-	// acceptsUnknown, if set, reports whether query may have parameters that are not meant for this server.
-	acceptsUnknown func(rawQuery string, query url.Values) bool
+	// ignoresUnknown selects CouchDB's rules: undeclared parameters, members and bodies have no
+	// effect, and the last value of a repeated parameter applies.
+	ignoresUnknown  bool
+	ignoresNameCase bool
 }
 
 // parameterTypes holds the type of each query parameter, by name.
@@ -33,12 +36,14 @@ type parameterType struct {
 	expected string
 	isValid  func(value string) bool // nil if the handler parses the value
 	isJSON   bool
-	aliasOf  string // the name under which the handler reads the value, if it is another
+	aliasOf  []string // the names under which the handler reads the value, if they are others
 }
 
 var (
-	textType    = parameterType{}
-	jsonType    = parameterType{isJSON: true}
+	textType = parameterType{}
+	jsonType = parameterType{isJSON: true}
+	// flagType is a boolean for which any other value means the default, as in CouchDB.
+	flagType    = parameterType{}
 	booleanType = parameterType{expected: "true or false", isValid: func(value string) bool {
 		return strings.EqualFold(value, "true") || strings.EqualFold(value, "false")
 	}}
@@ -50,6 +55,11 @@ var (
 
 func newEnumType(values ...string) parameterType {
 	return parameterType{expected: strings.Join(values, " or "), isValid: func(value string) bool { return slices.Contains(values, value) }}
+}
+
+func newAliasType(valueType parameterType, names ...string) parameterType {
+	valueType.aliasOf = names
+	return valueType
 }
 
 func mergeParameters(groups ...parameterTypes) parameterTypes {
@@ -71,26 +81,12 @@ func newParameterError(name, value, expected string) error {
 	return newQueryError("Invalid value for `%s`: %.100q, expected %s", name, value, expected)
 }
 
-// parseInput sets query, and refuses the parameters and the body that the route does not declare.
+// parseInput sets query to the declared parameters, and checks the rest of the input.
 func (e *exchange) parseInput() error {
-	input := &e.input
-	if rawQuery := e.request.URL.RawQuery; rawQuery != "" {
-		// A semicolon is data, as in CouchDB; url.ParseQuery would refuse it.
-		query, err := url.ParseQuery(strings.ReplaceAll(rawQuery, ";", "%3B"))
-		if err != nil {
-			return newBadRequestError("Invalid query string: %v", err)
-		}
-		e.query = query
-		acceptsUnknown := input.acceptsUnknown != nil && input.acceptsUnknown(rawQuery, query)
-		for _, name := range slices.Sorted(maps.Keys(query)) {
-			if _, isDeclared := input.parameters[name]; !isDeclared && (acceptsUnknown || isCacheBuster(name)) {
-				delete(query, name)
-			} else if err := e.setParameter(name, query[name]...); err != nil {
-				return err
-			}
-		}
+	if err := e.parseQuery(); err != nil {
+		return err
 	}
-	if input.readsBody || e.request.ContentLength == 0 {
+	if e.input.ignoresUnknown || e.input.readsBody || e.request.ContentLength == 0 {
 		return nil
 	}
 	body, err := e.readBody(maxEmptyBodyBytes)
@@ -100,39 +96,63 @@ func (e *exchange) parseInput() error {
 	return e.unmarshalRequest(body, &struct{}{})
 }
 
-// setParameter validates values, which must equal each other and any earlier value, and stores one in query.
-func (e *exchange) setParameter(name string, values ...string) error {
-	declared := e.input.parameters
-	valueType, isDeclared := declared[name]
-	if !isDeclared {
-		expected := "no parameters"
-		if len(declared) > 0 {
-			expected = strings.Join(slices.Sorted(maps.Keys(declared)), ", ")
+// parseQuery differs from url.ParseQuery in that it keeps the order of aliases, and a semicolon is data, as in CouchDB.
+func (e *exchange) parseQuery() error {
+	for pair := range strings.SplitSeq(e.request.URL.RawQuery, "&") {
+		if pair == "" {
+			continue
 		}
-		return newQueryError("Unknown parameter `%.100s`; %s %s accepts %s.", strings.ToValidUTF8(name, "\uFFFD"), e.route.Method, e.route.Pattern, expected)
-	}
-	if valueType.aliasOf != "" {
-		return e.setParameter(valueType.aliasOf, values...)
-	}
-	for _, value := range values {
-		switch {
-		case valueType.isValid != nil && !valueType.isValid(value):
-			return newParameterError(name, value, valueType.expected)
-		case !e.query.Has(name):
-			e.query.Set(name, value)
-		case e.query.Get(name) != value:
-			return newQueryError("Parameter `%s` has two values: %.100q and %.100q", name, e.query.Get(name), value)
+		escapedName, escapedValue, _ := strings.Cut(pair, "=")
+		name, nameError := url.QueryUnescape(escapedName)
+		value, valueError := url.QueryUnescape(escapedValue)
+		if err := cmp.Or(nameError, valueError); err != nil {
+			return newBadRequestError("Invalid query string: %v", err)
+		}
+		if e.input.ignoresNameCase {
+			name = strings.ToLower(name)
+		}
+		if err := e.setParameter(name, value, true); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// setBodyParameters treats the members of a request body as query parameters.
-func (e *exchange) setBodyParameters(members map[string]jsontext.Value) error {
+// setParameter validates value and adds it to query. If the parameter has a value, overrides tells which one applies.
+func (e *exchange) setParameter(name, value string, overrides bool) error {
+	valueType, isDeclared := e.input.parameters[name]
+	switch {
+	case !isDeclared && (e.input.ignoresUnknown || isCacheBuster(name)):
+		return nil
+	case !isDeclared:
+		expected := cmp.Or(strings.Join(slices.Sorted(maps.Keys(e.input.parameters)), ", "), "no parameters")
+		return newQueryError("Unknown parameter `%.100s`; %s %s accepts %s.", strings.ToValidUTF8(name, "\uFFFD"), e.route.Method, e.route.Pattern, expected)
+	case valueType.isValid != nil && !valueType.isValid(value):
+		return newParameterError(name, value, valueType.expected)
+	case !e.input.ignoresUnknown && e.query.Has(name) && e.query.Get(name) != value:
+		return newQueryError("Parameter `%s` has two values: %.100q and %.100q", name, e.query.Get(name), value)
+	}
 	if e.query == nil {
 		e.query = url.Values{}
 	}
-	for name, value := range members {
+	names := valueType.aliasOf
+	if names == nil {
+		names = []string{name}
+	}
+	for _, name := range names {
+		values := append(e.query[name], value)
+		if overrides { // url.Values.Get returns the first
+			values[0], values[len(values)-1] = value, values[0]
+		}
+		e.query[name] = values
+	}
+	return nil
+}
+
+// setBodyParameters treats the members of a request body as the defaults of query parameters.
+func (e *exchange) setBodyParameters(members map[string]jsontext.Value) error {
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(members))) {
+		value := members[name]
 		text := string(value)
 		switch valueType, isDeclared := e.input.parameters[name]; {
 		case !isDeclared || valueType.isJSON:
@@ -141,7 +161,7 @@ func (e *exchange) setBodyParameters(members map[string]jsontext.Value) error {
 		case value.Kind() == '"':
 			_ = json.Unmarshal(value, &text) // cannot fail for a validated string
 		}
-		if err := e.setParameter(name, text); err != nil {
+		if err := e.setParameter(name, text, false); err != nil {
 			return err
 		}
 	}

@@ -1,12 +1,14 @@
 package httpapi
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 
@@ -21,36 +23,59 @@ func (r testResponse) checkReason(expectedPart string) {
 	}
 }
 
-func TestEveryRouteRefusesUnknownInputByName(t *testing.T) {
+func formatTestPath(route *Route) string {
+	return strings.NewReplacer("{db}", "db", "{id}", "a", "{attachment}", "f", "{path}", "").Replace(route.Pattern)
+}
+
+func TestEveryOwnRouteRefusesUnknownInputByName(t *testing.T) {
 	t.Parallel()
 	s := startTestServer(t)
-	// The bodies of these routes are documents, attachments, scalars or maps with arbitrary keys.
-	hasOpenBody := map[string]bool{
-		"POST /{db}": true, "PUT /{db}/{id}": true, "PUT /{db}/{id}/{attachment}": true, "PUT /{db}/_local/{id}": true,
-		"POST /{db}/_revs_diff": true, "POST /{db}/_missing_revs": true, "PUT /{db}/_security": true, "PUT /{db}/_revs_limit": true, "PUT /_online": true,
-	}
 	unusedInputs := maps.Clone(routeInputs)
+	maps.Copy(unusedInputs, couchDBInputs)
 	for _, route := range ListRoutes() {
-		key, input := route.Method+" "+route.Pattern, findRouteInput(&route)
+		key, input, path := route.Method+" "+route.Pattern, findRouteInput(&route), formatTestPath(&route)
 		delete(unusedInputs, key)
-		if input.acceptsUnknown != nil && input.acceptsUnknown("", nil) {
-			continue
-		}
-		path := strings.NewReplacer("{db}", "db", "{id}", "a", "{attachment}", "f", "{path}", "").Replace(route.Pattern)
-		s.expect(400, route.Method, path+"?colour=red", "").checkReason("`colour`")
-		if !hasOpenBody[key] {
-			s.expect(400, route.Method, path, `{"colour":"red"}`).checkReason("colour")
-		}
 		for name, valueType := range input.parameters {
 			if valueType.isValid != nil {
 				s.expect(400, route.Method, path+"?"+name+"=yes", "").checkReason("`" + name + "`")
 			}
 		}
+		if input.ignoresUnknown {
+			continue
+		}
+		s.expect(400, route.Method, path+"?colour=red", "").checkReason("`colour`")
+		if key != "PUT /_online" { // its body is a scalar
+			s.expect(400, route.Method, path, `{"colour":"red"}`).checkReason("colour")
+		}
 	}
 	for key := range unusedInputs {
-		t.Errorf("routeInputs has %q, which is no route", key)
+		t.Errorf("an input is declared for %q, which is no route", key)
 	}
+	s.expect(400, "GET", "/db/_conflicts?limit=1&limit=2", "").checkReason("`limit`")
+	s.get("/db/_conflicts?_nonce=1&_=2")
 	s.get("/db").check("doc_count", "0")
+}
+
+func TestEveryCouchDBRouteIgnoresUnknownInput(t *testing.T) {
+	t.Parallel()
+	plain, extended := startTestServer(t), startTestServer(t)
+	members := map[string]string{
+		"POST /{db}/_bulk_docs": `"docs":[]`, "POST /{db}/_bulk_get": `"docs":[]`,
+		"POST /_session":   `"name":"admin","password":"` + testAdminPassword + `"`,
+		"POST /_replicate": `"source":"db","target":"copy","create_target":true`,
+	}
+	for _, route := range ListRoutes() {
+		key, path := route.Method+" "+route.Pattern, formatTestPath(&route)
+		if _, isCouchDBRoute := couchDBInputs[key]; !isCouchDBRoute || key == "DELETE /{db}" {
+			continue
+		}
+		body, extendedBody := "{"+members[key]+"}", `{"colour":[],`+cmp.Or(members[key], `"size":[]`)+"}"
+		if key == "PUT /{db}/_security" { // CouchDB would store the member
+			extendedBody = body
+		}
+		extended.expect(plain.send(route.Method, path, body).status, route.Method, path+"?colour=red&colour=blue&1700000000&n=3&r=2", extendedBody)
+	}
+	extended.expect(200, "DELETE", "/db?colour=red", "text")
 }
 
 func TestListingBounds(t *testing.T) {
@@ -67,19 +92,23 @@ func TestListingBounds(t *testing.T) {
 		`startkey="b"&startkey_docid=b`:        "b c",
 		`end_key_doc_id=b&inclusive_end=false`: "a",
 		`limit=1&limit=1&_nonce=1&_=2`:         "a",
+		`limit=1&limit=2`:                      "a b",
+		`startkey="a"&start_key="b"`:           "b c",
+		`start_key="b"&startkey="a"`:           "a b c",
+		`startkey=5&endkey=true`:               "a b c",
+		`key=null`:                             "a b c",
+		`key="a"&endkey="b"`:                   "a b",
+		`endkey="b"&key="a"`:                   "a",
+		`startkey="a"&startkey_docid=b`:        "a b c",
 		`stale=ok&reduce=false&sorted=false`:   "a b c",
 	} {
 		s.get("/db/_all_docs?"+query).check("rows.*.id", expected)
 	}
 	s.expect(200, "POST", "/db/_all_docs", `{"start_key_doc_id":"b","end_key":"c","limit":1}`).check("rows.*.id", "b")
 	s.expect(200, "POST", "/db/_all_docs", `{"startkey_docid":null,"limit":null}`).check("rows.*.id", "a b c")
-	for query, name := range map[string]string{
-		`startkey=5`: "startkey", `startkey={}`: "startkey", `key=null`: "key", `key="a"&endkey="c"`: "key", `limit=1&limit=2`: "limit",
-		`startkey="a"&start_key="b"`: "startkey", `startkey="a"&startkey_docid=b`: "startkey_docid", `reduce=true`: "reduce",
-	} {
-		s.expect(400, "GET", "/db/_all_docs?"+query, "").checkReason("`" + name + "`")
-	}
-	s.expect(400, "POST", "/db/_all_docs?limit=1", `{"limit":2}`).checkReason("`limit`")
+	s.expect(400, "GET", "/db/_all_docs?reduce=true", "").checkReason("`reduce`")
+	s.expect(200, "POST", "/db/_all_docs?limit=1", `{"limit":2}`).check("rows.*.id", "a")
+	s.expect(200, "POST", `/db/_all_docs?keys=["a"]`, `{"keys":["b"],"include_docs":true,"deleted":"ok"}`).check("rows.*.doc._id", "a")
 	s.get(`/_all_dbs?endkey="db"&inclusive_end=false`).check("*", "")
 }
 
@@ -98,31 +127,96 @@ func TestChangesFilterArguments(t *testing.T) {
 	s.get("/db/_changes?channels=x").check("results.*.id", "a")
 	s.expect(200, "POST", "/db/_changes", `{"doc_ids":["b"]}`).check("results.*.id", "b")
 	s.expect(200, "POST", "/db/_changes", `{"selector":{"_id":"c"}}`).check("results.*.id", "c")
-	s.expect(400, "POST", channelFeed+"x", `{"doc_ids":["b"]}`).checkReason("`doc_ids`")
-	s.expect(400, "GET", "/db/_changes?descending=true&since=2", "").checkReason("`since`")
+	s.get("/db/_changes?channels=x&channels=y").check("results.*.id", "a b")
+	s.expect(200, "POST", "/db/_changes?channels=x,y", `{"doc_ids":["b","c"]}`).check("results.*.id", "b")
+	s.expect(200, "POST", "/db/_changes?channels=x", `{"channels":"x","since":"now","limit":0,"doc_ids":null,"selector":null}`).check("results.*.id", "a")
 
-	// PouchDB sends the query_params of a filter function that it runs itself.
-	s.get("/db/_changes?style=all_docs&include_docs=true&crew=7&channels=x&since=0&limit=100").check("results.*.id", "a b c")
-	s.get("/db/_changes?include_docs=true&since=0&limit=100&channels=x").check("results.*.id", "a")
-	s.get("/db/_changes?channels=x&include_docs=true&since=0&limit=100").check("results.*.id", "a")
-	s.get(`/db/_changes?include_docs=true&filter=_doc_ids&doc_ids=["b"]&since=0&limit=100`).check("results.*.id", "b")
-	s.expect(200, "POST", "/db/_changes?include_docs=true&crew=7&filter=_doc_ids&since=0&limit=25", `{"doc_ids":["b"]}`).check("results.*.id", "b")
-	s.get("/db/_changes?include_docs=true&descending=true&crew=7&since=0").check("results.*.id", "c b a")
-	s.expect(400, "GET", "/db/_changes?since=0&limit=100&include_docs=true&crew=7", "").checkReason("`crew`")
+	// The expected rows are those of CouchDB 3.3.1.
+	s.expect(200, "POST", `/db/_changes?filter=_doc_ids&doc_ids=["a"]&channels=x`, `{"doc_ids":["b"],"selector":{"_id":"c"}}`).check("results.*.id", "b")
+	s.get("/db/_changes?descending=true&since=2").check("results.*.id", "c b a")
+	s.get("/db/_changes?view=a/b&include_docs=1").check("results.*.id", "a b c").check("results.0.doc", "-")
+	s.get("/db/_changes?LIMIT=1").check("results.*.id", "a")
+	s.expect(501, "POST", "/db/_changes?filter=_selector&include_docs=true", `{"selector":{},"fields":["_id"]}`).checkReason("`fields`")
 	s.expect(404, "GET", "/db/_changes?filter=app/by_crew&crew=7", "").checkReason("app/by_crew")
+}
+
+func TestChangesFiltersInEveryParameterOrder(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	s.putPath("a", `"channels":["x"],`, "r")
+	s.putPath("b", `"channels":["y"],`, "r")
+	var visitOrders func(query string, remaining []string)
+	visitOrders = func(query string, remaining []string) {
+		if len(remaining) == 0 {
+			s.get("/db/_changes?"+query).check("results.*.id", "a")
+		}
+		for index, parameter := range remaining {
+			visitOrders(query+"&"+parameter, slices.Delete(slices.Clone(remaining), index, index+1))
+		}
+	}
+	for _, argument := range []string{"channels=x", `doc_ids=["a"]`} {
+		visitOrders("", []string{"include_docs=true", argument, "user=kim", "since=0", "limit=100"})
+	}
 }
 
 func TestReplicationMembers(t *testing.T) {
 	t.Parallel()
 	s := startTestServer(t)
-	const endpoints = `{"source":"db","target":"copy","create_target":true,`
-	s.expect(400, "POST", "/_replicate", endpoints+`"docids":["a"]}`).checkReason("docids")
-	s.expect(400, "POST", "/_replicate", `{"source":{"url":"db","heders":{}},"target":"copy"}`).checkReason("heders")
+	const endpoints = `{"source":{"url":"db","label":"a"},"target":"copy","create_target":true,`
 	s.expect(501, "POST", "/_replicate", endpoints+`"use_checkpoints":false}`).checkReason("use_checkpoints")
 	s.expect(501, "POST", "/_replicate", endpoints+`"create_target_params":{"partitioned":true}}`).checkReason("partitioned")
 	s.expect(404, "GET", "/copy", "")
-	s.expect(200, "POST", "/_replicate", endpoints+`"create_target_params":{"q":8,"n":"1","partitioned":false},"query_params":{},"worker_processes":4}`).
-		check("warnings.*", "`worker_processes` tunes CouchDB's replicator and has no effect in Coppice")
+	s.expect(200, "POST", "/_replicate", endpoints+`"create_target_params":{"q":8,"n":3,"partitioned":false},"since_seq":0,"docids":["a"]}`).
+		check("warnings.*", "`docids` has no effect in Coppice")
+	s.expect(200, "POST", "/_replicate", endpoints+`"_id":"job","user_ctx":{"name":"admin"},"owner":"admin","query_params":{"a":1}}`)
+}
+
+func TestWriteAndReadOptionsOfCouchDB(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	s.expect(201, "PUT", "/db/a?w=1&batch=no&new_edits=maybe", "{}")
+	s.expect(202, "PUT", "/db/b?w=2", "{}")
+	s.expect(202, "POST", "/db/_bulk_docs", `{"docs":[{"_id":"c"}],"w":2}`)
+	s.expect(201, "POST", "/db/_bulk_docs?new_edits=true", `{"docs":[{"_id":"d","_rev":"1-a","_deleted":true}],"new_edits":false}`).check("*", "")
+	s.get("/db/d?deleted=true").check("_deleted", "true")
+	s.get("/db/a?rev=1-z&open_revs=all").check("*.ok._id", "a")
+	s.expect(200, "POST", "/db/_bulk_get?revs=true", `{"docs":[{"id":"a","key":"a","value":{"rev":"1-z"}}],"revs":true}`).
+		check("results.0.docs.0.ok._revisions.start", "1")
+	s.expect(200, "PUT", "/db/_security", `{"admins":{"names":[],"roles":[]},"members":{}}`)
+	s.expect(501, "PUT", "/db/_security", `{"members":{"roles":["crew"]}}`)
+}
+
+func TestFetchedDocumentIsSavedUnderNewID(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	original := s.put("/db/a", `{"n":1}`)
+	fetched := s.get("/db/a").body
+	copied := s.put("/db/b", strings.Replace(fetched, `"n":1`, `"n":2`, 1))
+	s.expect(409, "PUT", "/db/b", fetched)
+	s.put("/db/b", `{"_id":"a","_rev":"`+copied+`","n":3}`)
+	s.get("/db/_all_docs?include_docs=true").check("rows.*.doc.n", "1 3").check("rows.0.value.rev", original)
+	s.expect(409, "PUT", "/db/c", `{"_rev":"`+original+`"}`)
+	s.expect(201, "PUT", "/db/_local/b", `{"_id":"_local/a"}`).check("id", "_local/b")
+}
+
+func TestSessionRedirectsStayOnTheServer(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	for _, test := range []struct{ query, password, expectedLocation string }{
+		{"next=" + url.QueryEscape("/app?a=1#b"), testAdminPassword, "/app?a=1#b"},
+		{"next=" + url.QueryEscape(`/\/app`), testAdminPassword, "/app"},
+		{"next=/app&fail=/login", "wrong", "/login"},
+	} {
+		// Go's client would follow the redirect.
+		request := httptest.NewRequest(http.MethodPost, "/_session?"+test.query, strings.NewReader("name=admin&submit=Go&password="+test.password))
+		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+		recorder := httptest.NewRecorder()
+		s.server.ServeHTTP(recorder, request)
+		expectEqual(t, "status", recorder.Code, http.StatusFound)
+		expectEqual(t, "Location", recorder.Header().Get("Location"), test.expectedLocation)
+		expectEqual(t, "has a cookie", recorder.Header().Get("Set-Cookie") != "", test.password == testAdminPassword)
+	}
+	s.expect(400, "DELETE", "/_session?next="+url.QueryEscape("/\t/app"), "").checkReason("`next`")
 }
 
 func TestLocalDocumentHasEntityTag(t *testing.T) {
@@ -165,19 +259,13 @@ func TestDocumentMembersAreReadOrRefused(t *testing.T) {
 	s.put("/db/a", `{"_attachments":{"f":{"contentType":"text/plain","data":"aGVs\r\n bG8=\t\n"}}}`)
 	attachment := s.get("/db/a/f")
 	expectEqual(t, "attachment", attachment.header.Get("Content-Type")+" "+attachment.body, "text/plain hello")
-	for body, expected := range map[string]string{
-		`{"_id":"other"}`: "`_id`",
-		`{"_rev":"1-a","_revisions":{"start":1,"ids":["b"]}}`:        "_revisions",
-		`{"_attachments":{"f":{"type":"image/jpeg","data":"aGk="}}}`: `"type"`,
-		`{"_attachments":{"f":{"stub":true,"data":"aGk="}}}`:         "`stub`",
-		`{"channels":["Harbour, West"]}`:                             "comma",
-	} {
-		s.expect(400, "PUT", "/db/b", body).checkReason(expected)
-	}
+	s.expect(400, "PUT", "/db/b", `{"channels":["Harbour, West"]}`).checkReason("comma")
 	s.expect(400, "PUT", "/db/b", "--x\r\n\r\n{}\r\n--x\r\n\r\nphoto\r\n--x--", "Content-Type", "multipart/related; boundary=x").checkReason("more parts")
 	s.expect(404, "GET", "/db/b", "")
-	// PouchDB replicates whatever members an app has put in an attachment.
-	s.putPath("b", `"_attachments":{"f":{"type":"image/jpeg","data":"aGk="}},`, "r")
+	// The expected results are those of CouchDB 3.3.1.
+	s.put("/db/b", `{"_attachments":{"f":{"type":"image/jpeg","data":"aGk="}}}`)
+	s.get("/db/b").check("_attachments.f.type", "-").check("_attachments.f.length", "2")
+	expectEqual(t, "revision", s.put("/db/c?new_edits=false", `{"_rev":"1-a","_revisions":{"start":1,"ids":["b"]}}`), "1-b")
 }
 
 func TestInvalidRevisionFailsOnlyItsDocument(t *testing.T) {

@@ -66,12 +66,7 @@ func (e *exchange) putLocalDocument() error {
 	if err != nil {
 		return err
 	}
-	if parsed.ID == e.documentID { // the prefix is optional
-		parsed.ID = ""
-	}
-	if err := applyPathID(&parsed, document.LocalPrefix+e.documentID); err != nil {
-		return err
-	}
+	parsed.ID = document.LocalPrefix + e.documentID
 	if e.query.Has("rev") {
 		if parsed.LocalVersion, err = document.ParseLocalVersion(e.query.Get("rev")); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,10 +26,8 @@ func (e *exchange) rejectParameter(name, expected string) {
 }
 
 func (e *exchange) getBooleanParameter(name string, defaultValue bool) bool {
-	if !e.query.Has(name) {
-		return defaultValue
-	}
-	return strings.EqualFold(e.query.Get(name), "true")
+	value := e.query.Get(name)
+	return strings.EqualFold(value, "true") || defaultValue && !strings.EqualFold(value, "false")
 }
 
 func (e *exchange) getIntegerParameter(name string, defaultValue int) int {
@@ -63,6 +62,14 @@ func (e *exchange) getRevisionsParameter(name string) []revtree.RevisionID {
 		e.recordQueryError(newBadRequestError("Invalid rev format"))
 	}
 	return revisions
+}
+
+// selectWriteStatus returns status, or 202 if the request asks for more copies than the one that a node stores, as CouchDB does.
+func (e *exchange) selectWriteStatus(status int) int {
+	if e.getIntegerParameter("w", 1) > 1 {
+		return http.StatusAccepted
+	}
+	return status
 }
 
 // getParentRevision returns the revision named by the body, ?rev= and If-Match, which must agree.

@@ -35,27 +35,17 @@ type replicationBody struct {
 	SourceProxy      string              `json:"source_proxy"`
 	TargetProxy      string              `json:"target_proxy"`
 	UseCheckpoints   *bool               `json:"use_checkpoints"`
-	FilterArguments  map[string]any      `json:"query_params"`
 	TargetParameters map[string]any      `json:"create_target_params"`
-	// Others holds the remaining members, of which only replicatorTuningOptions are accepted.
-	Others map[string]jsontext.Value `json:",embed"`
+	// Ignored holds the remaining members. None of them changes what CouchDB's replicator copies.
+	Ignored map[string]jsontext.Value `json:",embed"`
 }
 
-// replicatorTuningOptions configure CouchDB's replicator and do not change what a replication copies.
-var replicatorTuningOptions = []string{
-	"checkpoint_interval", "connection_timeout", "http_connections", "retries_per_request", "socket_options",
-	"use_bulk_get", "worker_batch_size", "worker_processes",
-}
-
-// checkOtherMembers refuses unknown members, and returns a warning for each tuning option.
-func (b *replicationBody) checkOtherMembers() (warnings []string, err error) {
-	for _, name := range slices.Sorted(maps.Keys(b.Others)) {
-		if !slices.Contains(replicatorTuningOptions, name) {
-			return nil, newUnknownMemberError("/" + name)
-		}
-		warnings = append(warnings, "`"+name+"` tunes CouchDB's replicator and has no effect in Coppice")
+// listWarnings names the ignored members, so that a misspelt filter does not go unnoticed.
+func (b *replicationBody) listWarnings() (warnings []string) {
+	for _, name := range slices.Sorted(maps.Keys(b.Ignored)) {
+		warnings = append(warnings, fmt.Sprintf("`%.100s` has no effect in Coppice", name))
 	}
-	return warnings, nil
+	return warnings
 }
 
 // replicationEndpoint is a database name, a URL, or {"url","headers","auth":{"basic"}}.
@@ -98,25 +88,21 @@ func (b *replicationBody) convertToRequest() (node.ReplicationRequest, error) {
 		return request, newBadRequestError("`source` and `target` are required.")
 	case b.Filter != "":
 		return request, newUnimplementedError("JavaScript filters (use channels, selector or doc_ids)")
-	case len(b.FilterArguments) > 0:
-		return request, newBadRequestError("`query_params` needs `filter`; use channels, selector or doc_ids.")
-	case b.WinningRevsOnly, b.SinceSequence != nil:
+	case b.WinningRevsOnly, b.SinceSequence != nil && fmt.Sprint(b.SinceSequence) != "0":
 		return request, newUnimplementedError("The options winning_revs_only and since_seq")
 	case b.UseCheckpoints != nil && !*b.UseCheckpoints:
 		return request, newUnimplementedError("Replications without checkpoints (use_checkpoints)")
-	case !b.Cancel && b.ReplicationID+b.LocalID != "":
-		return request, newBadRequestError("`replication_id` and `_local_id` need `cancel`.")
 	case b.Proxy != "" || b.SourceProxy != "" || b.TargetProxy != "":
 		return request, newUnimplementedError("Per-replication proxies (set HTTPS_PROXY for the server)")
 	}
 	for name, value := range b.TargetParameters {
-		// q and n=1 change nothing in a local database. They are not forwarded to a remote one, where they could.
+		// Sharding and placement change nothing in a local database. They are not forwarded to a remote one, where they could.
 		parameter, isLocal := fmt.Sprintf("%.100s=%.100s", name, fmt.Sprint(value)), !strings.Contains(b.Target.URL, "://")
-		if isDefault := parameter == "partitioned=false" || isLocal && (name == "q" || parameter == "n=1"); !isDefault {
+		if isDefault := parameter == "partitioned=false" || isLocal && name != "partitioned"; b.CreateTarget && !isDefault {
 			return request, newUnimplementedError("Values of create_target_params such as " + parameter)
 		}
 	}
-	if b.Selector != nil && b.Selector.Kind() != 'n' {
+	if isPresent(b.Selector) {
 		if _, err := selector.Parse(b.Selector); err != nil {
 			return request, err
 		}
@@ -128,10 +114,6 @@ func (b *replicationBody) convertToRequest() (node.ReplicationRequest, error) {
 func (e *exchange) postReplication() error {
 	var body replicationBody
 	if err := e.decodeJSON(&body); err != nil {
-		return err
-	}
-	warnings, err := body.checkOtherMembers()
-	if err != nil {
 		return err
 	}
 	if id := cmp.Or(body.ReplicationID, body.LocalID); body.Cancel && id != "" {
@@ -151,7 +133,7 @@ func (e *exchange) postReplication() error {
 	if err != nil {
 		return classifySyncError(err)
 	}
-	result.Warnings = append(warnings, result.Warnings...)
+	result.Warnings = append(body.listWarnings(), result.Warnings...)
 	if request.Continuous {
 		return e.sendJSON(http.StatusAccepted, struct {
 			OK       bool     `json:"ok"`

@@ -146,7 +146,7 @@ func (e *exchange) requireJSON() error {
 }
 
 // decodeJSON decodes the request body into target.
-func (e *exchange) decodeJSON(target any, options ...json.Options) error {
+func (e *exchange) decodeJSON(target any) error {
 	if err := e.requireJSON(); err != nil {
 		return err
 	}
@@ -154,7 +154,7 @@ func (e *exchange) decodeJSON(target any, options ...json.Options) error {
 	if err != nil {
 		return err
 	}
-	return e.unmarshalRequest(data, target, options...)
+	return e.unmarshalRequest(data, target)
 }
 
 // decodeOptionalJSON is decodeJSON for a read-only request, whose body may be empty and of any type.
@@ -166,12 +166,13 @@ func (e *exchange) decodeOptionalJSON(target any) error {
 	return e.unmarshalRequest(data, target)
 }
 
-// unmarshalRequest decodes every JSON request body that is not a document. It refuses unknown members.
-func (e *exchange) unmarshalRequest(data []byte, target any, options ...json.Options) error {
+// unmarshalRequest decodes every JSON request body that is not a document. Only
+// a route of CouchDB accepts unknown and repeated members.
+func (e *exchange) unmarshalRequest(data []byte, target any) error {
 	if err := e.reserveMemory(decodedJSONFactor * int64(len(data))); err != nil {
 		return err
 	}
-	err := json.Unmarshal(data, target, append(options, json.RejectUnknownMembers(true))...)
+	err := json.Unmarshal(data, target, json.RejectUnknownMembers(!e.input.ignoresUnknown), jsontext.AllowDuplicateNames(e.input.ignoresUnknown))
 	if known, ok := errors.AsType[*apiError](err); ok {
 		return known
 	}
@@ -181,7 +182,7 @@ func (e *exchange) unmarshalRequest(data []byte, target any, options ...json.Opt
 	if mismatch, ok := errors.AsType[*json.SemanticError](err); ok {
 		// The library's text names Go types and may quote the value, which can be a secret.
 		if errors.Is(err, json.ErrUnknownName) {
-			return newUnknownMemberError(string(mismatch.JSONPointer))
+			return newBadRequestError("Unknown member %.200q in the request body.", mismatch.JSONPointer)
 		}
 		if mismatch.JSONPointer == "" {
 			return newBadRequestError("The request body has the wrong JSON type.")
@@ -192,10 +193,6 @@ func (e *exchange) unmarshalRequest(data []byte, target any, options ...json.Opt
 		return newBadRequestError("invalid UTF-8 JSON: %.300v", err)
 	}
 	return nil
-}
-
-func newUnknownMemberError(pointer string) error {
-	return newBadRequestError("Unknown member %.200q in the request body.", pointer)
 }
 
 func checkBatchLength(name string, length int) error {

@@ -53,7 +53,7 @@ func TestInvalidRequestsChangeNothing(t *testing.T) {
 		{400, "bad_request", "POST", "/_replicate", `{"source":"db"}`},
 		{400, "bad_request", "PUT", "/db/_link", `{"upstreams":["http://127.0.0.1:1"],"chanels":["a"]}`},
 		{400, "query_parse_error", "GET", "/db/_changes?limit=-1", ""},
-		{400, "query_parse_error", "GET", "/db/a?revs=1", ""},
+		{400, "query_parse_error", "GET", "/db/_all_docs?include_docs=1", ""},
 		{400, "illegal_database_name", "PUT", "/DB", ""},
 		{400, "illegal_database_name", "PUT", "/_private", ""},
 		{404, "not_found", "GET", "/absent/a", ""},

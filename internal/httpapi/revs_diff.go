@@ -48,7 +48,7 @@ func (d *revisionsDiff) appendMissing(dst []byte) []byte {
 // diffRevisions answers a body of the form {id: [revisions]}. It returns the documents that lack a revision, in id order.
 func (e *exchange) diffRevisions() ([]revisionsDiff, error) {
 	var revisionsByID map[string]offeredRevisions
-	if err := e.decodeJSON(&revisionsByID, jsontext.AllowDuplicateNames(true)); err != nil {
+	if err := e.decodeJSON(&revisionsByID); err != nil {
 		return nil, err
 	}
 	if err := checkBatchLength("the request body", len(revisionsByID)); err != nil {

@@ -2,9 +2,10 @@ package httpapi
 
 import (
 	"cmp"
-	"maps"
+	"errors"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -64,13 +65,10 @@ func (e *exchange) decodeLogin() (login loginRequest, err error) {
 		return login, err
 	case "application/x-www-form-urlencoded":
 		form, err := url.ParseQuery(string(body))
-		login = loginRequest{form.Get("name"), form.Get("username"), form.Get("password")}
-		maps.DeleteFunc(form, func(name string, _ []string) bool { return name == "name" || name == "username" || name == "password" })
-		// An unknown field is not named either: it can be the rest of a password with an unescaped "&".
-		if err != nil || len(form) > 0 {
-			return login, newBadRequestError("The request body must be a percent-encoded form with only the fields name and password.")
+		if err != nil {
+			return login, newBadRequestError("The request body must be a percent-encoded form with the fields name and password.")
 		}
-		return login, nil
+		return loginRequest{form.Get("name"), form.Get("username"), form.Get("password")}, nil
 	}
 	return login, newError(http.StatusUnsupportedMediaType, "bad_content_type", "Content-Type must be application/json or application/x-www-form-urlencoded")
 }
@@ -88,14 +86,44 @@ func (e *exchange) postSession() error {
 	})
 	if err != nil {
 		e.writer.Header().Del("Set-Cookie")
+		if errors.Is(err, auth.ErrUnauthorized) && e.query.Has("fail") {
+			return e.sendSessionResult("fail", map[string]any{"error": "unauthorized", "reason": "Name or password is incorrect."})
+		}
 		return err
 	}
 	result := describeUser(principal)
 	result["ok"] = true
-	return e.sendJSON(http.StatusOK, result)
+	return e.sendSessionResult("next", result)
 }
 
 func (e *exchange) deleteSession() error {
 	e.writer.Header().Del("Set-Cookie") // a refreshed cookie
-	return e.confirmAuthChange(e.server.options.Authenticator.LogOut(e.writer, e.request))
+	if err := e.server.options.Authenticator.LogOut(e.writer, e.request); err != nil {
+		return err
+	}
+	return e.sendSessionResult("next", map[string]any{"ok": true})
+}
+
+// redirectType is a path on this server.
+var redirectType = parameterType{expected: "a path that starts with /", isValid: func(value string) bool {
+	_, err := parseRedirectPath(value)
+	return err == nil && strings.HasPrefix(value, "/")
+}}
+
+// parseRedirectPath keeps one leading slash, because browsers read //name and /\name as another host.
+func parseRedirectPath(path string) (*url.URL, error) {
+	return url.Parse("/" + strings.TrimLeft(path, `/\`))
+}
+
+// sendSessionResult sends result, as a redirect if the request has the parameter redirectName.
+func (e *exchange) sendSessionResult(redirectName string, result map[string]any) error {
+	if !e.query.Has(redirectName) {
+		return e.sendJSON(http.StatusOK, result)
+	}
+	location, err := parseRedirectPath(e.query.Get(redirectName))
+	if err != nil {
+		return err
+	}
+	e.writer.Header().Set("Location", location.String())
+	return e.sendJSON(http.StatusFound, result)
 }
