@@ -10,7 +10,8 @@ import (
 
 // Change is the latest change of one document, made locally or by a sync.
 type Change struct {
-	// Sequence orders the changes of this database. It means nothing on another node.
+	// Sequence is the position after this change, for a later call of [DB.Changes] or [DB.Watch].
+	// It increases along the feed, not by 1, and means nothing on another node.
 	Sequence uint64
 	ID       string
 	// Revision is the winner, or "" if Removed is set.
@@ -23,7 +24,8 @@ type Change struct {
 }
 
 // Changes iterates over the documents changed after the sequence number since, oldest
-// first, and ends at the present. Zero starts at the beginning. An error ends the iteration.
+// first, and ends at the present. Zero starts at the beginning, and so does a sequence that the
+// database may have lost, as in a restore. An error ends the iteration.
 func (db *DB) Changes(since uint64) iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
 		cursor := since
@@ -81,14 +83,15 @@ func (db *DB) readChanges(cursor *uint64) (changes []Change, isAtEnd bool, err e
 	if err != nil {
 		return nil, true, err
 	}
-	page, err := handle.Scan(store.ScanOptions{Cursors: []store.Cursor{{After: *cursor}}, Limit: pageSize})
+	codec := newSequenceCodec(handle.Database())
+	page, err := handle.Scan(store.ScanOptions{Cursors: []store.Cursor{{After: codec.decodeSequence(*cursor)}}, Limit: pageSize})
 	if err != nil {
 		return nil, true, err
 	}
-	*cursor = page.Through
+	*cursor = codec.encodeSequence(page.Through)
 	changes = make([]Change, len(page.Entries))
 	for index, entry := range page.Entries {
-		changes[index] = Change{Sequence: entry.Sequence, ID: entry.ID, Removed: entry.Dropped}
+		changes[index] = Change{Sequence: codec.encodeSequence(entry.Sequence), ID: entry.ID, Removed: entry.Dropped}
 		if !entry.Dropped {
 			changes[index].Revision, changes[index].Deleted = entry.Winner.String(), entry.Deleted
 		}
