@@ -11,16 +11,20 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/store"
 )
 
 // A depot or tablet generates its own attestation key, and registers the public half under its
-// credential. The private half never leaves its data directory.
+// credential. The private half is never sent. A credential takes one key, so a copy of its token cannot sign.
 
 // AttestationKeyPath is the endpoint that takes an AttestationKeyRequest.
 const AttestationKeyPath = "/_attestation_key"
 
-// maxEarlierAttestationKeys bounds the keys of replaced disks whose attestations stay valid.
+// maxEarlierAttestationKeys bounds the other keys of a record, which concurrent or older hubs accepted.
 const maxEarlierAttestationKeys = 7
+
+// ErrKeyRegistered reports a credential that has another attestation key. It wraps store.ErrForbidden.
+var ErrKeyRegistered = fmt.Errorf("%w: the credential has another attestation key, so its token was copied or the key was lost; replace the credential", store.ErrForbidden)
 
 // AttestationKeyRequest registers an Ed25519 key for the credential that authenticates the request.
 type AttestationKeyRequest struct {
@@ -44,6 +48,14 @@ func (r credentialRecord) addAttestationKey(key []byte) credentialRecord {
 		r.AttestationKey, r.EarlierAttestationKeys = key, earlier[:min(len(earlier), maxEarlierAttestationKeys)]
 	}
 	return r
+}
+
+// acceptsAttestationKey tells whether r has no key, or only the one inside token, which every copy of token has too.
+func (r credentialRecord) acceptsAttestationKey(token *claims) bool {
+	if len(token.AttestationSeed) != ed25519.SeedSize || len(r.listAttestationKeys()) != 1 {
+		return len(r.listAttestationKeys()) == 0
+	}
+	return r.hasAttestationKey(ed25519.NewKeyFromSeed(token.AttestationSeed)[ed25519.SeedSize:])
 }
 
 // RegisterAttestationKey records publicKey for the principal's credential. A node that is not a hub
@@ -73,6 +85,10 @@ func (a *Authenticator) RegisterAttestationKey(principal *Principal, publicKey [
 	}
 	var batch recordBatch
 	if !stored.value.hasAttestationKey(publicKey) {
+		if !stored.value.acceptsAttestationKey(token) {
+			a.options.Logger.Warn("refused a second attestation key", "name", token.Subject)
+			return ErrKeyRegistered
+		}
 		addUpdate(&batch, stored, stored.value.addAttestationKey(publicKey))
 	}
 	return a.replica.commit(&batch)
@@ -84,7 +100,9 @@ func RequestKeyRegistration(ctx context.Context, client *http.Client, serverURL,
 	if err == nil {
 		err = callServer(ctx, client, http.MethodPost, serverURL, AttestationKeyPath, buildBearerHeader(token), body, new(struct{}))
 	}
-	if err != nil {
+	if remote.GetStatusCode(err) == http.StatusForbidden {
+		return ErrKeyRegistered
+	} else if err != nil {
 		return fmt.Errorf("register attestation key at %s: %w", remote.RedactURL(serverURL), err)
 	}
 	return nil

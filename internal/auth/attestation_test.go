@@ -107,6 +107,8 @@ func TestTokenWithSeedSignsAndRenewsWithoutIt(t *testing.T) {
 
 	_, _, err = hub.VerifyAttestation("orders", signHistory(t, NewAttestationSigner(token, nil), "crew-1"))
 	require.NoError(t, err)
+	registerSigner(t, hub, token) // The device replaces the key inside its token, once.
+	require.ErrorIs(t, hub.RegisterAttestationKey(requireValidToken(t, hub, token), make([]byte, ed25519.PublicKeySize), nil), ErrKeyRegistered)
 	renewed, err := hub.Renew(t.Context(), requireValidToken(t, hub, token))
 	require.NoError(t, err)
 	if NewAttestationSigner(renewed.Token, nil) != nil {
@@ -114,11 +116,36 @@ func TestTokenWithSeedSignsAndRenewsWithoutIt(t *testing.T) {
 	}
 }
 
+func TestCopiedTokenCannotRegisterASecondKey(t *testing.T) {
+	first, second, depot := openAuthenticator(t, Options{}), openAuthenticator(t, Options{}), openAuthenticator(t, Options{Role: RoleDepot})
+	token := issueToken(t, first, "tablet-1")
+	device := registerSigner(t, first, token)
+	replicateRecords(t, first, second)
+	replicateRecords(t, first, depot)
+	renewed, err := second.Renew(t.Context(), requireValidToken(t, second, token))
+	require.NoError(t, err)
+	replicateRecords(t, second, first)
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	for _, hub := range []*Authenticator{first, second} {
+		register := func(token string) error {
+			return hub.RegisterAttestationKey(requireValidToken(t, hub, token), publicKey, nil)
+		}
+		require.ErrorIs(t, register(token), ErrKeyRegistered)
+		require.ErrorIs(t, register(renewed.Token), ErrKeyRegistered)
+		require.ErrorIs(t, depot.RegisterAttestationKey(requireValidToken(t, depot, token), publicKey, register), ErrKeyRegistered)
+		requireInvalidAttestation(t, hub, "orders", signHistory(t, NewAttestationSigner(token, privateKey), "crew-1"))
+		require.NoError(t, hub.RegisterAttestationKey(requireValidToken(t, hub, token), device.privateKey[ed25519.SeedSize:], nil))
+	}
+	require.NoError(t, first.Revoke("tablet-1", false))
+	registerSigner(t, first, issueToken(t, first, "tablet-1"))
+}
+
 func TestKeysRegisteredOnTwoHubsBothVerify(t *testing.T) {
 	first, second := openAuthenticator(t, Options{}), openAuthenticator(t, Options{})
 	token := issueToken(t, first, "tablet-1")
 	replicateRecords(t, first, second)
-	signers := []*AttestationSigner{registerSigner(t, first, token), registerSigner(t, first, token), registerSigner(t, second, token)}
+	signers := []*AttestationSigner{registerSigner(t, first, token), registerSigner(t, second, token)}
 	replicateRecords(t, first, second)
 	for _, signer := range signers {
 		_, _, err := second.VerifyAttestation("orders", signHistory(t, signer, "crew-1"))

@@ -1,17 +1,20 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/privatefile"
 )
 
 const (
@@ -38,8 +41,8 @@ type keyRegistration struct {
 	isRunning               atomic.Bool
 }
 
-// findAttestationSeed returns the seed that any database stores, or a new one. The links of a node
-// share it, because a credential keeps only a few keys.
+// findAttestationSeed returns the seed that any database stores, that of Options.AttestationKeyPath,
+// or a new one. The links of a node share it, because a credential takes one key.
 func (n *Node) findAttestationSeed() [ed25519.SeedSize]byte {
 	var key storedAttestationKey
 	for _, name := range n.store.DatabaseNames() {
@@ -49,8 +52,22 @@ func (n *Node) findAttestationSeed() [ed25519.SeedSize]byte {
 			}
 		}
 	}
+	if saved, _ := os.ReadFile(n.options.AttestationKeyPath); len(saved) == ed25519.SeedSize {
+		return [ed25519.SeedSize]byte(saved)
+	}
 	_, _ = rand.Read(key.Seed[:]) // Read never fails.
 	return key.Seed
+}
+
+// saveAttestationSeed lets the node sign again after the loss of its data directory.
+func (n *Node) saveAttestationSeed(seed []byte) {
+	path := n.options.AttestationKeyPath
+	if saved, _ := os.ReadFile(path); path == "" || bytes.Equal(saved, seed) {
+		return
+	}
+	if err := privatefile.Write(path, seed); err != nil {
+		n.logger.Warn("the attestation key is only in the data directory, and is lost with it", "error", err)
+	}
 }
 
 // attestationSeed caches the result of findAttestationSeed.
@@ -126,12 +143,17 @@ func (l *link) registerKey(token string, key storedAttestationKey) (isRegistered
 	defer state.isRunning.Store(false)
 	err := l.requestKeyRegistration(l.lifetime, token, ed25519.NewKeyFromSeed(key.Seed[:])[ed25519.SeedSize:])
 	if key.RegisteredToken = sha256.Sum256([]byte(token)); err == nil {
+		l.node.saveAttestationSeed(key.Seed[:])
 		err = l.database.PutMetadata(encodeMetadata(attestationKeyKey, key))
 	}
 	if state.hasRegistered.Store(err == nil); err == nil {
 		state.retryDelay.Store(0)
 	} else if l.lifetime.Err() == nil && !errors.Is(err, ErrOffline) {
 		delay := min(max(2*time.Duration(state.retryDelay.Load()), minRenewalInterval), maxRegistrationDelay)
+		if errors.Is(err, auth.ErrKeyRegistered) {
+			delay = maxRegistrationDelay
+			l.node.logger.Warn("this node's attestations are invalid", "database", l.settings.Database, "error", auth.ErrKeyRegistered)
+		}
 		state.retryDelay.Store(int64(delay))
 		state.nextAttempt.Store(time.Now().Add(delay).UnixNano())
 		l.node.logger.Debug("the attestation key is not registered yet", "database", l.settings.Database, "error", err)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ import (
 
 // openRegisteringTablet returns a tablet with a manual link for each of databaseCount databases. Its
 // sessions reach a hub through the last of upstreams, and its HTTP requests reach upstreams themselves.
-func openRegisteringTablet(t *testing.T, databaseCount int, upstreams ...string) *node.Node {
+func openRegisteringTablet(t *testing.T, databaseCount int, keyPath string, upstreams ...string) *node.Node {
 	t.Helper()
 	hub, err := node.Open(node.Options{Store: store.Options{Directory: "data", FS: vfs.NewMem()}})
 	require.NoError(t, err)
@@ -29,7 +30,7 @@ func openRegisteringTablet(t *testing.T, databaseCount int, upstreams ...string)
 		"sub": "tablet", "role": "tablet", "iat": time.Now().Unix(), "exp": time.Now().Add(time.Hour).Unix(),
 	}).SignedString([]byte("key"))
 	require.NoError(t, err)
-	options := node.Options{Store: store.Options{Directory: "data", FS: vfs.NewMem()}, Role: node.RoleTablet}
+	options := node.Options{Store: store.Options{Directory: "data", FS: vfs.NewMem()}, Role: node.RoleTablet, AttestationKeyPath: keyPath}
 	for index := range databaseCount {
 		database, err := hub.Store().CreateDatabase(fmt.Sprint("orders-", index))
 		require.NoError(t, err)
@@ -62,11 +63,11 @@ func startRegistrationServer(t *testing.T, handleRequest func(ctx context.Contex
 	return server.URL
 }
 
-// A credential keeps 8 keys, so a key per database would evict the node's own.
+// A credential takes one key.
 func TestAllLinksRegisterOneKeyAtTheServerThatAnswered(t *testing.T) {
 	const databaseCount = 9
 	bodies := make(chan string, databaseCount)
-	tablet := openRegisteringTablet(t, databaseCount,
+	tablet := openRegisteringTablet(t, databaseCount, "",
 		startRegistrationServer(t, func(context.Context, string) { bodies <- "" }),
 		startRegistrationServer(t, func(_ context.Context, body string) { bodies <- body }))
 	requestCounts := map[string]int{}
@@ -83,7 +84,7 @@ func TestAllLinksRegisterOneKeyAtTheServerThatAnswered(t *testing.T) {
 func TestSyncReturnsWhileAKeyRegistrationIsUnanswered(t *testing.T) {
 	t.Parallel()
 	requests := make(chan context.Context, 1)
-	tablet := openRegisteringTablet(t, 1, startRegistrationServer(t, func(ctx context.Context, _ string) {
+	tablet := openRegisteringTablet(t, 1, "", startRegistrationServer(t, func(ctx context.Context, _ string) {
 		requests <- ctx
 		<-ctx.Done()
 	}))
@@ -93,5 +94,17 @@ func TestSyncReturnsWhileAKeyRegistrationIsUnanswered(t *testing.T) {
 	case <-(<-requests).Done():
 		t.Error("Sync returned only after the registration had timed out")
 	case <-time.After(100 * time.Millisecond):
+	}
+}
+
+func TestAttestationKeySurvivesTheLossOfTheStore(t *testing.T) {
+	bodies, keyPath := make(chan string, 2), filepath.Join(t.TempDir(), "token.key")
+	serverURL := startRegistrationServer(t, func(_ context.Context, body string) { bodies <- body })
+	for range 2 {
+		_, err := openRegisteringTablet(t, 1, keyPath, serverURL).Sync(t.Context(), "orders-0", nil)
+		require.NoError(t, err)
+	}
+	if first, second := <-bodies, <-bodies; first != second {
+		t.Errorf("the new store registered %s, expected %s", second, first)
 	}
 }

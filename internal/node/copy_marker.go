@@ -4,35 +4,103 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/portmere/coppice/internal/privatefile"
 	"github.com/portmere/coppice/internal/store"
 )
 
 // A tablet that reaches nobody has one sign that its disk may be old: its files are copies. No tool
-// that copies files can set a file's creation or change time, so each linked database stores that of
-// a file that is never written again.
+// that copies files can set a file's creation or change time, so the directory keeps its id only
+// while a marker file has the recorded time. A restore over the directory keeps existing files, so
+// each start and stop replaces the marker, and no earlier record matches it.
 const (
-	copyMarkerFileName = "copy-marker"
-	markerTimeKey      = "link/marker-time"
+	copyMarkerFileName  = "copy-marker"
+	directoryIDFileName = "directory-id"
+	// directoryIDKey holds the id of the directory in which the database's link last started.
+	directoryIDKey = "link/marker-time"
 	// copiedKey holds the sequence at which the database was found copied, until it has caught up.
 	copiedKey = "link/copied"
 )
 
-// readMarkerTime creates the marker if it is absent. It returns 0 on an injected file system.
-func (n *Node) readMarkerTime() (int64, error) {
+// directoryRecord is the content of directoryIDFileName.
+type directoryRecord struct {
+	ID         int64 `json:"id"`
+	MarkerTime int64 `json:"marker_time"`
+	// UsesAlternate selects one of two marker names, so that the recorded marker exists during its replacement.
+	UsesAlternate bool `json:"uses_alternate"`
+}
+
+func (r directoryRecord) getMarkerPath(directory string) string {
+	if r.UsesAlternate {
+		return filepath.Join(directory, copyMarkerFileName+".alternate")
+	}
+	return filepath.Join(directory, copyMarkerFileName)
+}
+
+// readDirectoryRecord returns a record with a new ID if directory is new, copied or restored.
+func readDirectoryRecord(directory string) (record directoryRecord, err error) {
+	content, err := os.ReadFile(filepath.Join(directory, directoryIDFileName))
+	hasRecord := !errors.Is(err, fs.ErrNotExist)
+	if hasRecord && err != nil {
+		return record, err
+	} else if json.Unmarshal(content, &record) != nil {
+		record = directoryRecord{}
+	}
+	markerTime, err := readChangeTime(record.getMarkerPath(directory))
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return record, err
+	case err == nil && !hasRecord: // In disk format 2, the marker's time is the id.
+		record.ID = markerTime
+	case err != nil || markerTime != record.MarkerTime:
+		record.ID = time.Now().UnixNano()
+	}
+	return record, nil
+}
+
+// replaceMarker stores r with a new marker. After an error or a crash, the stored record still matches its marker.
+func (r *directoryRecord) replaceMarker(directory string) (err error) {
+	next := directoryRecord{ID: r.ID, UsesAlternate: !r.UsesAlternate}
+	if err := privatefile.Write(next.getMarkerPath(directory), nil); err != nil {
+		return err
+	}
+	if next.MarkerTime, err = readChangeTime(next.getMarkerPath(directory)); err != nil {
+		return err
+	}
+	content, _ := json.Marshal(next) // It has only numbers and a boolean.
+	if err := privatefile.Write(filepath.Join(directory, directoryIDFileName), content); err != nil {
+		return err
+	}
+	_ = os.Remove(r.getMarkerPath(directory)) // The next replacement overwrites it.
+	*r = next
+	return nil
+}
+
+// loadDirectoryID leaves the id 0 on an injected file system.
+func (n *Node) loadDirectoryID() (err error) {
 	if n.options.Store.FS != nil {
-		return 0, nil
+		return nil
 	}
-	path := filepath.Join(n.options.Store.Directory, copyMarkerFileName)
-	changeTime, err := readChangeTime(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = privatefile.Write(path, nil); err == nil {
-			changeTime, err = readChangeTime(path)
-		}
+	if n.directory, err = readDirectoryRecord(n.options.Store.Directory); err == nil {
+		n.directoryID = n.directory.ID
+		n.replaceCopyMarker()
 	}
-	return changeTime, err
+	return err
+}
+
+// replaceCopyMarker only logs a failure, because a node must start and stop on a full disk.
+func (n *Node) replaceCopyMarker() {
+	if n.options.Store.FS != nil {
+		return
+	}
+	if err := n.directory.replaceMarker(n.options.Store.Directory); err != nil {
+		n.logger.Warn("cannot replace the copy marker, so a restore over the data directory may go unnoticed", "error", err)
+	}
 }
 
 // detectCopy tells whether database has been copied and has not caught up since.
@@ -40,14 +108,13 @@ func (n *Node) detectCopy(database *store.Database) (isCopy bool, err error) {
 	if n.options.Role != RoleTablet || n.options.Store.FS != nil {
 		return false, nil
 	}
-	changeTime, err := n.readMarkerTime()
-	storedTime, timeError := database.GetMetadata(markerTimeKey)
+	storedID, idError := database.GetMetadata(directoryIDKey)
 	copied, copiedError := database.GetMetadata(copiedKey)
-	entry := encodeMetadata(markerTimeKey, changeTime)
-	switch err = errors.Join(err, timeError, copiedError); {
-	case err != nil || bytes.Equal(storedTime, entry.Value):
+	entry := encodeMetadata(directoryIDKey, n.directoryID)
+	switch err = errors.Join(idError, copiedError); {
+	case err != nil || bytes.Equal(storedID, entry.Value):
 		return copied != nil, err
-	case storedTime == nil:
+	case storedID == nil:
 		return copied != nil, database.PutMetadata(entry)
 	}
 	return true, database.PutMetadata(entry, encodeMetadata(copiedKey, getEpochStart(database)))

@@ -65,8 +65,10 @@ type Options struct {
 	Transport http.RoundTripper
 	// SaveToken keeps the renewed token of a database's link outside the store.
 	SaveToken func(database, token string) error
-	Tuning    replicate.Tuning
-	Logger    *slog.Logger
+	// AttestationKeyPath, if not empty, keeps the registered attestation key outside the store.
+	AttestationKeyPath string
+	Tuning             replicate.Tuning
+	Logger             *slog.Logger
 	// ObserveSession reports each incoming session when it first settles in both directions.
 	ObserveSession func(replicate.Result)
 }
@@ -79,6 +81,10 @@ type Node struct {
 	httpClient *remote.SyncClient
 	logger     *slog.Logger
 	instanceID string
+	// directoryID changes when the data directory is copied or restored. Only Open and Close use directory.
+	directoryID int64
+	directory   directoryRecord
+	closeOnce   sync.Once
 	// authenticator is nil in a node that accepts no sessions over HTTP.
 	authenticator atomic.Pointer[auth.Authenticator]
 
@@ -164,6 +170,9 @@ func startOnStore(options Options, s *store.Store) (*Node, error) {
 	if options.Transport != nil {
 		n.httpClient.Transport = options.Transport
 	}
+	if err := n.loadDirectoryID(); err != nil {
+		return nil, fmt.Errorf("identify the data directory: %w", err)
+	}
 	n.lifetime, n.shutDown = context.WithCancelCause(context.Background())
 	n.online, n.goOffline = context.WithCancelCause(n.lifetime)
 	n.tasks.Go(n.runFlushes)
@@ -182,6 +191,7 @@ func startOnStore(options Options, s *store.Store) (*Node, error) {
 // Close ends all sessions and closes the store.
 func (n *Node) Close() error {
 	n.stopTasks()
+	n.closeOnce.Do(n.replaceCopyMarker) // Only the first call holds the lock of the directory.
 	return n.store.Close()
 }
 

@@ -27,11 +27,11 @@ var (
 	errSuspended = errors.New("the replication is suspended because the data directory was restored or copied; repeat its request or cancel it")
 )
 
-// storedReplication resumes only in the data directory whose copy marker has MarkerTime. A copy may
+// storedReplication resumes only in the data directory that has DirectoryID. A copy may
 // predate a cancellation, or be a test system that must not write to the original's target.
 type storedReplication struct {
 	ReplicationRequest
-	MarkerTime int64 `json:"marker_time"`
+	DirectoryID int64 `json:"marker_time"`
 }
 
 // addContinuousReplication stores request and starts it, unless the same request is running.
@@ -43,12 +43,8 @@ func (n *Node) addContinuousReplication(ctx context.Context, request Replication
 		return err
 	}
 	defer n.lockConfiguration()()
-	markerTime, err := n.readMarkerTime()
-	if err != nil {
-		return err
-	}
 	// An empty filter differs from none.
-	encoded, err := json.Marshal(storedReplication{request, markerTime}, json.FormatNilSliceAsNull(true), json.FormatNilMapAsNull(true))
+	encoded, err := json.Marshal(storedReplication{request, n.directoryID}, json.FormatNilSliceAsNull(true), json.FormatNilMapAsNull(true))
 	if err != nil {
 		return fmt.Errorf("%w: the replication request is not valid UTF-8", ErrInvalidRequest)
 	}
@@ -91,8 +87,8 @@ func (n *Node) resumeReplications() error {
 		// The decoder's error may quote a credential.
 		if json.Unmarshal(value, &stored) != nil {
 			n.logger.Error("a stored replication is unreadable and was not started", "key", key)
-		} else if markerTime, err := n.readMarkerTime(); err != nil || markerTime != stored.MarkerTime {
-			n.addSuspendedReplication(stored.ReplicationRequest, errors.Join(errSuspended, err))
+		} else if stored.DirectoryID != n.directoryID {
+			n.addSuspendedReplication(stored.ReplicationRequest, errSuspended)
 		} else {
 			n.startContinuousReplication(stored.ReplicationRequest)
 		}

@@ -136,8 +136,9 @@ func BuildNodeOptions(settings config.Config, logger *slog.Logger) (options node
 			FingerprintBytes: convertFingerprintBudget(settings.Storage.FingerprintMiB),
 		},
 		Name: settings.Name, Role: node.Role(settings.Role), Logger: logger,
-		SaveToken: func(database, token string) error { return saveRenewedToken(settings.Links, database, token) },
-		Tuning:    replicate.Tuning{CountIdleProcessors: scheduler.CountIdleProcessors},
+		AttestationKeyPath: findAttestationKeyPath(settings.Links),
+		SaveToken:          func(database, token string) error { return saveRenewedToken(settings.Links, database, token) },
+		Tuning:             replicate.Tuning{CountIdleProcessors: scheduler.CountIdleProcessors},
 	}
 	for _, link := range settings.Links {
 		token, err := readLatestToken(link)

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/privatefile"
@@ -10,6 +12,16 @@ import (
 // which a node can still catch up after the loss of its data directory. The token file itself
 // belongs to the operator, who may be replacing it.
 const renewedTokenSuffix = ".renewed"
+
+// attestationKeySuffix names a file beside the first token file. A credential takes no second key.
+const attestationKeySuffix = ".key"
+
+func findAttestationKeyPath(links []config.Link) string {
+	if index := slices.IndexFunc(links, usesTokenFile); index >= 0 {
+		return links[index].TokenFile + attestationKeySuffix
+	}
+	return ""
+}
 
 func usesTokenFile(link config.Link) bool { return link.Token == "" && link.TokenFile != "" }
 
