@@ -108,3 +108,19 @@ func TestFullServerDoesNotFinishCatchingUp(t *testing.T) {
 		}
 	})
 }
+
+func TestChangedLinkStartsOnAFullDisk(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		link := node.Link{Database: databaseName, Upstreams: buildURLs("hub"), Channels: []string{"crew"}}
+		tablet := f.add("tablet", node.RoleTablet, link)
+		waitUntilQuiescent()
+		tablet.SetOnline(false)
+		tablet.edit("offline", "crew")
+		tablet.reportFreeBytes(0)
+		link.Token, f.grants["renewed"] = "renewed", store.FullAccess
+		tablet.restartFrom(tablet.disk, link)
+		waitUntilQuiescent()
+		hub.requireDocumentCount(1)
+	})
+}

@@ -99,7 +99,7 @@ func (n *Node) lockConfiguration() (unlock func()) {
 func (n *Node) startLinks() error {
 	defer n.lockConfiguration()()
 	for _, settings := range n.options.Links {
-		if err := n.replaceLink(settings); err != nil {
+		if err := n.replaceLink(settings, n.storeConfiguredLink); err != nil {
 			return err
 		}
 	}
@@ -140,12 +140,12 @@ func (n *Node) startLinks() error {
 // a narrowed subscription are dropped once upstreams confirm that they keep them.
 func (n *Node) SetLink(settings Link) error {
 	defer n.lockConfiguration()()
-	err := n.replaceLink(settings)
+	err := n.replaceLink(settings, storeLink)
 	return cmp.Or(err, n.updateAuthLink())
 }
 
 // replaceLink requires configurationMutex.
-func (n *Node) replaceLink(settings Link) error {
+func (n *Node) replaceLink(settings Link, persist func(*store.Database, Link) error) error {
 	settings, err := settings.normalize()
 	if err != nil {
 		return err
@@ -162,13 +162,13 @@ func (n *Node) replaceLink(settings Link) error {
 	if current := n.getLink(settings.Database); current != nil && current.database == database && reflect.DeepEqual(current.settings, settings) {
 		return nil
 	}
-	if err := storeLink(database, settings); err != nil {
+	if err := persist(database, settings); err != nil {
 		return err
 	}
 	return n.startLink(database, settings)
 }
 
-// storeLink writes nothing if the settings are unchanged, so that a node starts on a full disk.
+// storeLink writes nothing if the settings are unchanged.
 func storeLink(database *store.Database, settings Link) error {
 	encoded, err := json.Marshal(settings)
 	if err != nil {
@@ -178,6 +178,17 @@ func storeLink(database *store.Database, settings Link) error {
 		return err
 	}
 	return database.PutMetadata(store.MetadataEntry{Key: linkKey, Value: encoded})
+}
+
+// storeConfiguredLink is storeLink for Options.Links, which the next start supplies again. On a full
+// disk it keeps an earlier link, whose token may have been renewed since.
+func (n *Node) storeConfiguredLink(database *store.Database, settings Link) error {
+	err := storeLink(database, settings)
+	if stored, _ := database.GetMetadata(linkKey); stored == nil || !errors.Is(err, store.ErrDiskFull) {
+		return err
+	}
+	n.logger.Warn("the configured link runs, but is not stored", "database", settings.Database, "error", err)
+	return nil
 }
 
 // isSingleHub tells whether the database holds everything and has no upstream or peer.
