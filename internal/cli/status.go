@@ -74,13 +74,18 @@ func newStatusCommand(g *globalOptions) *cobra.Command {
 		}
 		var server struct {
 			damageStatus
-			Auth *node.AuthStatus `json:"auth"`
+			Auth     *node.AuthStatus `json:"auth"`
+			DiskFull bool             `json:"disk_full"`
 		}
 		if err := c.DoJSON(ctx, http.MethodGet, "/_status", nil, &server); err != nil {
 			return err
 		}
-		return g.printResult(g.command, map[string]any{"url": c.URL(), "databases": statuses, "damage": server.Damage, "auth": server.Auth}, func(w io.Writer) {
+		result := map[string]any{"url": c.URL(), "databases": statuses, "damage": server.Damage, "auth": server.Auth, "disk_full": server.DiskFull}
+		return g.printResult(g.command, result, func(w io.Writer) {
 			fmt.Fprintf(w, "Server %s\n", c.URL())
+			if server.DiskFull {
+				fmt.Fprintln(w, "The disk is full: writes are refused until space is freed.")
+			}
 			printDamage(w, server.Damage)
 			printAuthStatus(w, server.Auth)
 			for _, status := range statuses {
