@@ -22,6 +22,9 @@ const (
 	withdrawalPrefix = "withdrawal:"
 )
 
+// MayWithdrawAccess tells whether a server that lacks a change of the record id could accept a credential that it must refuse.
+func MayWithdrawAccess(id string) bool { return !strings.HasPrefix(id, credentialPrefix) }
+
 // record is the body of a document in DatabaseName. Hubs write concurrently, so
 // a document can have several live leaves. mergeConflict folds a losing leaf
 // into the winner such that a withdrawal of access always prevails. For the same

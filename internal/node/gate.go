@@ -53,6 +53,7 @@ func (n *Node) startGate(lifetime context.Context, database *store.Database, l *
 		blockReason, _ := database.GetMetadata(blockKey)
 		config.BlockReason = string(blockReason)
 	}
+	config.HasEmptyDisk = config.IsEmpty && l != nil && len(l.settings.Peers) > 0 && n.lacksCredentials()
 	var err error
 	if config.IsCopy, err = n.detectCopy(database); err != nil {
 		n.logger.Warn("cannot record whether the data directory is a copy", "error", err)
@@ -65,6 +66,17 @@ func (n *Node) startGate(lifetime context.Context, database *store.Database, l *
 	n.gates.putGate(g)
 	g.reportEvent(readiness.Started{})
 	return g
+}
+
+// lacksCredentials tells whether authDatabase is absent or counts as empty. That of a hub that
+// fleet init prepared, or that ran before it had a link, does not.
+func (n *Node) lacksCredentials() bool {
+	database, err := n.store.Database(authDatabase)
+	if err != nil {
+		return true
+	}
+	emptyMarker, _ := database.GetMetadata(emptyKey)
+	return emptyMarker != nil || database.DurableSequence() == 0
 }
 
 func (l *link) startGate() *gate {

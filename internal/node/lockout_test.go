@@ -53,7 +53,10 @@ func TestRejectionByARemovedPeerDoesNotBlockTheNextLink(t *testing.T) {
 func TestFirstHubOfANewFleetStaysReadyWhenTheSecondStarts(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		f := newFleet(t)
-		first := f.add("first", node.RoleHub, node.Link{Peers: buildURLs("second")})
+		// As after fleet init, the first hub has signing keys before it has a link.
+		first := f.add("first", node.RoleHub, node.Link{})
+		first.startAuthentication()
+		first.restartFrom(first.disk, node.Link{Database: databaseName, Peers: buildURLs("second")})
 		first.startAuthentication()
 		require.NoError(t, first.WaitUntilReady(t.Context(), ""))
 		first.edit("a", "crew")

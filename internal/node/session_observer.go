@@ -152,8 +152,8 @@ func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 		return
 	}
 	unapplied := ""
-	if l.settings.Database == authDatabase && len(pull.SetAside) > 0 {
-		unapplied = fmt.Sprintf("record %q is set aside: %s", pull.SetAside[0].ID, pull.SetAside[0].Reason)
+	if l.settings.Database == authDatabase {
+		unapplied = describeUnappliedRecords(pull.SetAside, pull.SetAsideCount)
 	} else if slices.ContainsFunc(pull.SetAside, o.lacksSpace) {
 		return
 	}
@@ -165,6 +165,20 @@ func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 		l.node.logger.Warn("cannot store the end of the backfill", "database", l.settings.Database, "error", err)
 	}
 	l.gate.reportEvent(session.delivery)
+}
+
+// describeUnappliedRecords returns "" if none of totalCount records, of which listed are some, may withdraw access.
+func describeUnappliedRecords(listed []replicate.SetAside, totalCount int) string {
+	relevant := slices.DeleteFunc(slices.Clone(listed), func(entry replicate.SetAside) bool { return !auth.MayWithdrawAccess(entry.ID) })
+	count := len(relevant) + max(0, totalCount-len(listed))
+	if count == 0 {
+		return ""
+	}
+	description := fmt.Sprintf("%d records are set aside", count)
+	if examples := slices.Concat(relevant, listed); len(examples) > 0 {
+		description += fmt.Sprintf(", such as %q: %s", examples[0].ID, examples[0].Reason)
+	}
+	return description
 }
 
 // describeFailure gives a Reason that any client may see. It names no server, and does not quote an

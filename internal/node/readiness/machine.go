@@ -48,6 +48,8 @@ type Config struct {
 	IsNew bool
 	// IsEmpty tells that it was new when its link first started, and has not caught up since.
 	IsEmpty bool
+	// HasEmptyDisk tells that IsEmpty also holds for the credentials, on a hub with peers.
+	HasEmptyDisk bool
 	// IsCopy tells that its files were copied, and that it has not caught up since.
 	IsCopy       bool
 	IsRecovering bool
@@ -188,6 +190,10 @@ func (m *Machine) setBlock(reason string) {
 }
 
 func (Started) apply(m *Machine) {
+	// A hub that lost its disk looks like a new one, so only a peer can tell that a document is absent.
+	if m.phase == phaseChecking && m.config.HasEmptyDisk {
+		m.beginRecovery(StoreRecovery{})
+	}
 	if m.phase == phaseChecking && len(m.sources) > 0 {
 		m.addAction(StartTimer{TimerDelivery, deliveryTimeout})
 		m.addAction(StartTimer{TimerRetry, retryTimeout})
@@ -230,6 +236,8 @@ func (e Answered) apply(m *Machine) {
 func (e Delivered) apply(m *Machine) {
 	s := m.sources[e.Source]
 	s.contact, s.round, s.isFollowing = contactDelivered, round{sawSession: true}, s.isFollowing || e.IsContinuous
+	m.isOverridden = m.isOverridden && e.Unapplied != "" && e.Unapplied == s.unapplied
+	s.unapplied = e.Unapplied
 	switch {
 	case e.IsShared && m.phase == phaseRecovering:
 	case e.Coverage == nil:
@@ -237,7 +245,6 @@ func (e Delivered) apply(m *Machine) {
 	default:
 		s.coverages[e.Server] = *e.Coverage
 	}
-	m.isOverridden = m.isOverridden && e.Unapplied != ""
 	m.setBlock(e.Unapplied)
 }
 
@@ -321,7 +328,7 @@ func (DepotsReported) apply(m *Machine) {
 	}
 }
 
-// The override of a block lasts until a source delivers or the link restarts.
+// The override of a block lasts until a source delivers, with other unapplied records or none, or the link restarts.
 func (Overridden) apply(m *Machine) {
 	m.complete()
 	if m.blockReason != "" {

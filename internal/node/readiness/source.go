@@ -18,6 +18,8 @@ type source struct {
 	contact                  contact
 	hasAnswered, isFollowing bool
 	failureReason            string
+	// unapplied is that of the latest Delivered.
+	unapplied string
 	// round describes the running pass over the servers, and previousRound the one before it.
 	round, previousRound round
 	// resetRoundCount is the number of rounds that have seen CauseReset.

@@ -66,8 +66,9 @@ var Ready = Verdict{Documents: ServeAll, Credentials: AdmitAll, IsUp: true}
 func (m *Machine) Verdict() Verdict {
 	verdict := Verdict{
 		Documents: m.chooseService(), Credentials: m.chooseAdmission(), IsUp: m.isUp(),
-		IsFollowing: m.isFollowing() && m.blockReason == "", Reason: m.explainRefusal(),
+		Reason: m.explainRefusal(),
 	}
+	verdict.IsFollowing = m.blockReason == "" && m.hasSource(func(s *source) bool { return s.isFollowing && s.unapplied == "" })
 	verdict.RefusesAbsence = m.isCopy || m.isEmpty && verdict.Documents == ServeCurrent
 	if m.config.Role == RoleHub {
 		verdict.Coverage = m.announceCoverage()
