@@ -61,6 +61,38 @@ linters:
           files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,workload,server,httpapi,console,config,node,replicate,couchclient,auth,edit,store}/**"]
           deny:
             - pkg: github.com/portmere/coppice/internal/store
+        storage-internals:
+          files: ["${config-path}/{*.go,internal/**}", "!$test", "!${config-path}/internal/store/**"]
+          deny:
+            - pkg: github.com/portmere/coppice/internal/store/
+        layout:
+          files: ["${config-path}/internal/store/layout/*.go", "!$test"]
+          deny:
+            - pkg: github.com/portmere/coppice/internal/store$
+            - pkg: os
+            - pkg: time
+        kv:
+          files: ["${config-path}/internal/store/kv/*.go", "!$test"]
+          deny:
+            - pkg: github.com/portmere/coppice/internal/store
+            - pkg: github.com/portmere/coppice/internal/revtree
+        pebble:
+          # Other packages use only its file system interface.
+          list-mode: lax
+          files: ["${config-path}/{*.go,internal/**}", "!$test", "!${config-path}/internal/{store/kv,integrity}/**"]
+          allow:
+            - github.com/cockroachdb/pebble/v2/vfs
+          deny:
+            - pkg: github.com/cockroachdb/pebble
+        sync-internals:
+          files: ["${config-path}/internal/replicate/{transport,scheduler}/*.go", "!$test"]
+          deny:
+            - pkg: github.com/portmere/coppice/internal/replicate$
+            - pkg: github.com/portmere/coppice/internal/store
+        node-parts:
+          files: ["${config-path}/internal/node/*/*.go", "!$test"]
+          deny:
+            - pkg: github.com/portmere/coppice/internal/node$
         top:
           files: ["${config-path}/{*.go,internal/**}", "!$test"]
           deny:

@@ -59,4 +59,6 @@ type Failure struct {
 	ID       string `json:"id"`
 	Revision string `json:"rev"`
 	Reason   string `json:"reason"`
+	// isDiskFull tells that the local disk refused the revision. It is not stored: every session retries first.
+	isDiskFull bool
 }

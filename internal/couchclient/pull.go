@@ -83,7 +83,7 @@ func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) 
 		if data == nil {
 			// A revision that is still absent in a later session was purged, or superseded by a later change.
 			if !source.retry || cause.Kind != "not_found" {
-				result.addFailure(reference.ID, reference.Revision, "the source cannot supply the revision: "+cause.Kind+": "+cause.Reason)
+				result.addFailure(reference.ID, reference.Revision, errors.New("the source cannot supply the revision: "+cause.Kind+": "+cause.Reason))
 			}
 			return nil
 		}
@@ -92,7 +92,7 @@ func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) 
 			return fmt.Errorf("_bulk_get of %s answered document %q with %q and %d ids in _revisions", p.remote.url, reference.ID, parsed.ID, len(parsed.Path))
 		}
 		if err != nil {
-			result.addFailure(reference.ID, reference.Revision, err.Error())
+			result.addFailure(reference.ID, reference.Revision, err)
 			return nil
 		}
 		batch = append(batch, parsed)
@@ -116,7 +116,7 @@ func (p *puller) findMissingRevisions(changes []change, result *pageResult) ([]r
 		for _, text := range entry.revisions {
 			revision, err := revtree.ParseRevisionID(text)
 			if err = errors.Join(err, document.ValidateID(entry.id)); err != nil {
-				result.addFailure(entry.id, text, err.Error())
+				result.addFailure(entry.id, text, err)
 				continue
 			}
 			diffRequest.Revisions = append(diffRequest.Revisions, revision)

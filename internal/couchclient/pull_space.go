@@ -3,12 +3,10 @@ package couchclient
 import (
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/internal/store"
 )
 
 // minGainedBytes is the growth of the free space after which a continuous pull retries.
@@ -38,7 +36,6 @@ func (r *recorder) hasSpaceForRetry() bool {
 	}
 	freeBytes := r.Local.Database().MeasureFreeBytes()
 	r.lowestFreeBytes = min(r.lowestFreeBytes, freeBytes)
-	return freeBytes-r.lowestFreeBytes >= minGainedBytes && slices.ContainsFunc(r.statistics.Failures, func(failure Failure) bool {
-		return strings.Contains(failure.Reason, store.ErrDiskFull.Error())
-	})
+	return freeBytes-r.lowestFreeBytes >= minGainedBytes &&
+		slices.ContainsFunc(r.statistics.Failures, func(failure Failure) bool { return failure.isDiskFull })
 }

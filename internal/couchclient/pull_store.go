@@ -56,7 +56,7 @@ func (p *puller) writeEdits(edits []store.Edit, result *pageResult) error {
 	}
 	for index, outcome := range outcomes {
 		if outcome.Err != nil {
-			result.addFailure(edits[index].ID, edits[index].Path[0].String(), outcome.Err.Error())
+			result.addFailure(edits[index].ID, edits[index].Path[0].String(), outcome.Err)
 		} else {
 			result.addWritten(1)
 		}

@@ -133,7 +133,7 @@ func (p *pusher) copyPage(ctx context.Context, source page, result *pageResult) 
 		return err
 	}
 	for id, revisions := range unconfirmed {
-		result.addFailure(id, revisions[0], "the target accepted the revision but reports it as missing; the credential may lack a read grant")
+		result.addFailure(id, revisions[0], errors.New("the target accepted the revision but reports it as missing; the credential may lack a read grant"))
 	}
 	return nil
 }

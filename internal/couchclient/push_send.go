@@ -41,7 +41,7 @@ func (p *pusher) sendRevisions(ctx context.Context, revisions []*outgoingRevisio
 			result.addWritten(1)
 		case isContentRefusal(err), remote.GetStatusCode(err) == http.StatusForbidden, remote.GetStatusCode(err) == http.StatusUnauthorized,
 			errors.Is(err, store.ErrCorruption), errors.Is(err, blob.ErrCorruption):
-			result.addFailure(revision.id, revision.leaf.ID.String(), err.Error())
+			result.addFailure(revision.id, revision.leaf.ID.String(), err)
 		default:
 			return err
 		}
@@ -72,7 +72,7 @@ func (p *pusher) sendBulk(ctx context.Context, revisions []*outgoingRevision, re
 	err := p.remote.exchangeJSON(ctx, request{method: http.MethodPost, path: "/_bulk_docs", needsQuorum: true}.withJSON(body), nil, &rows)
 	switch {
 	case isContentRefusal(err) && len(revisions) == 1:
-		result.addFailure(revisions[0].id, revisions[0].leaf.ID.String(), err.Error())
+		result.addFailure(revisions[0].id, revisions[0].leaf.ID.String(), err)
 		return nil
 	case isContentRefusal(err):
 		if err := p.sendBulk(ctx, revisions[:len(revisions)/2], result); err != nil {
@@ -86,7 +86,7 @@ func (p *pusher) sendBulk(ctx context.Context, revisions []*outgoingRevision, re
 	for _, row := range rows {
 		if row.Kind != "" {
 			writtenCount--
-			result.addFailure(row.ID, row.Revision, row.Kind+": "+row.Reason)
+			result.addFailure(row.ID, row.Revision, errors.New(row.Kind+": "+row.Reason))
 		}
 	}
 	result.addWritten(writtenCount)

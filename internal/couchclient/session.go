@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/portmere/coppice/internal/store"
 )
 
 const (
@@ -81,11 +83,12 @@ func (r *pageResult) addWritten(count int) {
 	r.writtenCount += count
 }
 
-func (r *pageResult) addFailure(id, revision, reason string) {
+func (r *pageResult) addFailure(id, revision string, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	reason := err.Error()
 	reason = strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "")
-	r.failures = append(r.failures, Failure{ID: id, Revision: revision, Reason: reason})
+	r.failures = append(r.failures, Failure{ID: id, Revision: revision, Reason: reason, isDiskFull: errors.Is(err, store.ErrDiskFull)})
 }
 
 // runSession replicates from the shared checkpoint until the feed ends or an error occurs.
@@ -164,7 +167,7 @@ func (r *pageResult) recordRefusal(id, revision string, err error) error {
 	if _, ok := errors.AsType[refusalError](err); !ok {
 		return err
 	}
-	r.addFailure(id, revision, err.Error())
+	r.addFailure(id, revision, err)
 	return nil
 }
 

@@ -96,7 +96,7 @@ func (d *Database) PutBlob(content io.Reader) (info blob.Info, release func(), e
 func (h *Handle) readProtectedDocuments(ids []string, needsOnlyRevisions bool) (documents []Document, releases []func(), err error) {
 	d := h.database
 	for {
-		sequence := d.appliedSequence.Load()
+		sequence := d.feed.appliedSequence.Load()
 		if documents, err = h.readDocuments(ids, needsOnlyRevisions); err != nil || needsOnlyRevisions {
 			return documents, nil, err
 		}

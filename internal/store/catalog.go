@@ -11,7 +11,7 @@ import (
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// loadGeneration opens the engine and its databases. Unless ReadOnlyCause is set, it
+// loadGeneration opens the engine and its databases. Unless readOnlyCause is set, it
 // initializes or migrates the directory and starts an epoch in every database.
 func (s *Store) loadGeneration(readOnlyCause error) (*generation, error) {
 	e, err := s.openEngine(engineDirectoryName, readOnlyCause)

@@ -34,7 +34,7 @@ type Database struct {
 	writer atomic.Uint64
 	locks  lockTable
 
-	feed
+	feed feed
 
 	// settingsSemaphore serializes updates of settings.
 	settingsSemaphore chan struct{}

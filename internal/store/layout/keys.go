@@ -20,6 +20,7 @@ const Catalog Keyspace = 0
 // KeyPrefixLength covers the keyspace and the kind.
 const KeyPrefixLength = 5
 
+// AppendPrefix appends what all keys of kind start with.
 func (k Keyspace) AppendPrefix(dst []byte, kind byte) []byte {
 	return append(binary.BigEndian.AppendUint32(dst, uint32(k)), kind)
 }
@@ -34,10 +35,12 @@ func (k Keyspace) AppendScopedKey(dst []byte, kind byte, scope, suffix string) [
 	return append(AppendField(k.AppendPrefix(dst, kind), scope), suffix...)
 }
 
+// AppendChannelKey appends the key of a feed entry. The empty channel is the whole feed.
 func (k Keyspace) AppendChannelKey(dst, channel []byte, sequence uint64) []byte {
 	return binary.BigEndian.AppendUint64(AppendField(k.AppendPrefix(dst, KindChannel), channel), sequence)
 }
 
+// AppendRecordKey appends the key of a record.
 func (k Keyspace) AppendRecordKey(dst []byte, partition uint32, sequence uint64) []byte {
 	dst = binary.BigEndian.AppendUint32(k.AppendPrefix(dst, KindRecord), partition)
 	return binary.BigEndian.AppendUint64(dst, sequence)
@@ -48,6 +51,7 @@ func (k Keyspace) GetBounds() (lower, upper []byte) {
 	return k.AppendPrefix(nil, 0), k.AppendPrefix(nil, 0xff)
 }
 
+// DecodeKeyspace returns the keyspace of key.
 func DecodeKeyspace(key []byte) Keyspace { return Keyspace(binary.BigEndian.Uint32(key)) }
 
 // DecodeKeySequence returns the sequence that ends a channel key or a record key.
@@ -57,6 +61,7 @@ func DecodeKeySequence(key []byte) uint64 {
 
 func (k Keyspace) String() string { return strconv.FormatUint(uint64(k), 10) }
 
+// ParseKeyspace is the inverse of Keyspace.String.
 func ParseKeyspace(value []byte) (Keyspace, error) {
 	number, err := strconv.ParseUint(string(value), 10, 32)
 	if err != nil {
@@ -70,10 +75,12 @@ func (k Keyspace) AppendBlobKey(dst []byte, section byte, suffix []byte) []byte 
 	return append(append(k.AppendPrefix(dst, KindBlob), section), suffix...)
 }
 
+// AppendFingerprintKey appends the key of the root page of a block of fingerprints.
 func (k Keyspace) AppendFingerprintKey(dst []byte, id string, block uint64) []byte {
 	return binary.AppendUvarint(k.AppendScopedKey(dst, KindFingerprints, id, ""), block)
 }
 
+// AppendWidePrefix appends what the keys of all parts of a wide document start with.
 func (k Keyspace) AppendWidePrefix(dst []byte, id string) []byte {
 	return k.AppendScopedKey(dst, KindWide, id, "")
 }
