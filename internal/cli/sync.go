@@ -108,7 +108,11 @@ func (g *globalOptions) syncDataDirectory(ctx context.Context, database string, 
 	// A misspelled name must not create a database.
 	settings.Links = slices.DeleteFunc(settings.Links, func(link config.Link) bool { return len(link.Upstreams)+len(link.Peers) == 0 })
 	settings.Log.Level = "error"
-	options, err := server.BuildNodeOptions(settings, server.NewLogger(settings.Log, g.command.ErrOrStderr()))
+	clientConfig, err := settings.TLS.LoadClientConfig()
+	if err != nil {
+		return result, err
+	}
+	options, err := server.BuildNodeOptions(settings, clientConfig, server.NewLogger(settings.Log, g.command.ErrOrStderr()))
 	if err != nil {
 		return result, err
 	}

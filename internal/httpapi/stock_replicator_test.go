@@ -42,7 +42,11 @@ func TestKnownDataLossInvalidatesCheckpoints(t *testing.T) {
 		database, err := s.node.Store().Database("db")
 		require.NoError(t, err)
 		for _, needsRecovery := range []bool{false, true, false} {
-			require.NoError(t, database.SetNeedsRecovery(needsRecovery))
+			if needsRecovery {
+				require.NoError(t, database.MarkRolledBack(database.DurableSequence()))
+			} else {
+				require.NoError(t, database.MarkRecovered())
+			}
 		}
 	})
 	s.get("/db/_local/preferences").check("session_id", "a")

@@ -126,7 +126,7 @@ func (g *gate) storeAction(action readiness.Action) error {
 		if err := g.database.PutMetadata(store.MetadataEntry{Key: emptyKey}, store.MetadataEntry{Key: copiedKey}); err != nil {
 			return err
 		}
-		return g.database.SetNeedsRecovery(false)
+		return g.database.MarkRecovered()
 	case readiness.StoreBlock:
 		entry := store.MetadataEntry{Key: blockKey}
 		if action.Reason != "" {

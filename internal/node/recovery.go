@@ -116,5 +116,5 @@ func (n *Node) clearRecovery(name string) error {
 		return err
 	}
 	n.logger.Warn("serving a database that may be old or empty", "database", name)
-	return database.SetNeedsRecovery(false)
+	return database.MarkRecovered()
 }

@@ -21,7 +21,7 @@ func TestFingerprintBudgetReachesTheStore(t *testing.T) {
 			require.NoError(t, flags.Parse([]string{argument}))
 			settings, err := config.Load(flags, func(string) string { return "" })
 			require.NoError(t, err)
-			options, err := BuildNodeOptions(settings, nil)
+			options, err := BuildNodeOptions(settings, nil, nil)
 			if err != nil || options.Store.FingerprintBytes != expectedBytes {
 				t.Errorf("%s with %s: FingerprintBytes = %d, %v, expected %d", argument, value, options.Store.FingerprintBytes, err, expectedBytes)
 			}

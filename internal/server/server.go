@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -40,7 +41,8 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 	defer signal.Stop(reloadSignals)
 	metrics := httpapi.NewMetrics()
 	certificates := &certificates{settings: settings.TLS, metrics: metrics}
-	if _, err := certificates.loadFiles(); err != nil {
+	clientConfig, err := certificates.loadFiles()
+	if err != nil {
 		return err
 	}
 	options := httpOptions{logger: logger, tlsConfig: certificates.buildListenerConfig()}
@@ -51,7 +53,7 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 	if err != nil {
 		return err
 	}
-	nodeOptions, err := BuildNodeOptions(settings, logger)
+	nodeOptions, err := BuildNodeOptions(settings, clientConfig, logger)
 	if err != nil {
 		return err
 	}
@@ -127,15 +129,15 @@ func NewLogger(settings config.Log, output io.Writer) *slog.Logger {
 	return slog.New(slog.NewTextHandler(output, options))
 }
 
-// BuildNodeOptions converts validated settings and reads the files that they name.
-func BuildNodeOptions(settings config.Config, logger *slog.Logger) (options node.Options, err error) {
+// BuildNodeOptions converts validated settings and reads the tokens that they name. clientConfig is for outgoing connections.
+func BuildNodeOptions(settings config.Config, clientConfig *tls.Config, logger *slog.Logger) (options node.Options, err error) {
 	options = node.Options{
 		Store: store.Options{
 			Directory:        settings.Data,
 			CacheBytes:       int64(settings.Storage.CacheMiB) << 20,
 			FingerprintBytes: convertFingerprintBudget(settings.Storage.FingerprintMiB),
 		},
-		Name: settings.Name, Role: node.Role(settings.Role), Logger: logger,
+		Name: settings.Name, Role: node.Role(settings.Role), TLS: clientConfig, Logger: logger,
 		AttestationKeyPath: findAttestationKeyPath(settings.Links),
 		SaveToken:          func(database, token string) error { return saveRenewedToken(settings.Links, database, token) },
 		Tuning:             replicate.Tuning{CountIdleProcessors: scheduler.CountIdleProcessors},
@@ -152,8 +154,7 @@ func BuildNodeOptions(settings config.Config, logger *slog.Logger) (options node
 			})
 		}
 	}
-	options.TLS, err = settings.TLS.LoadClientConfig()
-	return options, err
+	return options, nil
 }
 
 // convertFingerprintBudget returns store.Options.FingerprintBytes, in which 0 is the default and a negative value is none.

@@ -24,7 +24,7 @@ func TestRenewedTokenIsUsedUntilTheCredentialIsReplaced(t *testing.T) {
 	original, renewed, replacement := buildToken(1, time.Hour), buildToken(1, 2*time.Hour), buildToken(2, time.Hour)
 	for index, step := range []struct{ configured, expected string }{{original, original}, {original, renewed}, {replacement, replacement}} {
 		require.NoError(t, os.WriteFile(path, []byte(step.configured+"\n"), 0o600))
-		options, err := BuildNodeOptions(settings, nil)
+		options, err := BuildNodeOptions(settings, nil, nil)
 		require.NoError(t, err)
 		if options.Links[0].Token != step.expected {
 			t.Errorf("start %d uses the token %q, expected %q", index, options.Links[0].Token, step.expected)

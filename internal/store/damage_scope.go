@@ -41,19 +41,3 @@ func (s *damageScope) extend(ids damagedIDs) *damageScope {
 	slices.Sort(hashes)
 	return &damageScope{slices.Compact(hashes)}
 }
-
-// MayBeDamaged reports whether the state of id at RecoverySequence, or its absence, may be older
-// than one that the database has had. It is false unless NeedsRecovery.
-func (d *Database) MayBeDamaged(id string) bool {
-	stored := d.settings.Load()
-	return stored.NeedsRecovery && stored.DamageScope.contains(id)
-}
-
-// RecoverySequence returns the last sequence before the latest loss, while NeedsRecovery. A document
-// with a higher sequence was written or received since.
-func (d *Database) RecoverySequence() uint64 {
-	if sequence := d.settings.Load().RecoverySequence; sequence != nil {
-		return *sequence
-	}
-	return d.DurableSequence() // a read-only engine has started no epoch
-}

@@ -282,22 +282,3 @@ func (d *Database) SetRevsLimit(limit int) error {
 		return nil
 	})
 }
-
-// NeedsRecovery reports whether the database is known to lack changes that it once had.
-func (d *Database) NeedsRecovery() bool { return d.settings.Load().NeedsRecovery }
-
-// SetNeedsRecovery durably sets the flag that NeedsRecovery reports.
-func (d *Database) SetNeedsRecovery(needsRecovery bool) error {
-	if d.blobIndex.phase.Load() < phaseFiles {
-		defer d.collector.requestMaintenance()
-	}
-	return d.updateSettings(func(s *settings) error {
-		if needsRecovery && !s.NeedsRecovery {
-			s.IncarnationID += s.Epochs[len(s.Epochs)-1].ID // differs between copies of one disk
-		}
-		if s.NeedsRecovery, s.DamageScope, s.RecoverySequence = needsRecovery, nil, nil; needsRecovery {
-			s.RecoverySequence = new(d.feed.startedSequence.Load())
-		}
-		return nil
-	})
-}

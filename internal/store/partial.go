@@ -77,33 +77,3 @@ func (h *Handle) checkGuardedEntries(entries []Entry) error {
 	}
 	return nil
 }
-
-// MarkIncomplete sets NeedsRecovery for a database that lacks documents, but has lost none.
-func (d *Database) MarkIncomplete() error {
-	return d.updateSettings(func(s *settings) error {
-		if !s.NeedsRecovery {
-			s.beginRecovery(new(damageScope), 0)
-		}
-		return nil
-	})
-}
-
-// MarkRolledBack sets NeedsRecovery for a database that may have lost a later state of any document
-// that it stored up to sequence. It keeps an earlier finding that covers every document.
-func (d *Database) MarkRolledBack(sequence uint64) error {
-	return d.updateSettings(func(s *settings) error {
-		if !s.NeedsRecovery || s.DamageScope != nil {
-			s.beginRecovery(nil, sequence)
-		}
-		return nil
-	})
-}
-
-func (s *settings) beginRecovery(scope *damageScope, sequence uint64) {
-	if !s.NeedsRecovery {
-		s.IncarnationID += s.Epochs[len(s.Epochs)-1].ID // differs between copies of one disk
-	} else if s.RecoverySequence != nil {
-		sequence = max(sequence, *s.RecoverySequence)
-	}
-	s.NeedsRecovery, s.DamageScope, s.RecoverySequence = true, scope, &sequence
-}

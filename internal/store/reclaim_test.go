@@ -54,7 +54,7 @@ func TestFilesOfLostDocumentsAreRemovedIfRecoveryNeedsTheirSpace(t *testing.T) {
 		tablet, _ := newSmallTablet(t)
 		tablet.putAttachments("a", "crew", buildMebibytes("abc")...)
 		live := tablet.putAttachments("a", "crew", "live")
-		require.NoError(t, tablet.db.SetNeedsRecovery(true))
+		require.NoError(t, tablet.db.MarkRolledBack(tablet.db.DurableSequence()))
 		tablet.reopenWithoutBlobIndex()
 		waitForCollection()
 		requireEqual(t, "AttachmentBytes in MiB during the recovery", tablet.db.AttachmentBytes()>>20, 3)

@@ -26,7 +26,7 @@ func (l *keyLoader) flushIfFull() error {
 func (l *keyLoader) flush() error {
 	defer func() {
 		l.batch.Close()
-		l.batch = l.engine.NewBatch()
+		l.batch = l.NewBatch()
 	}()
 	_, err := l.Apply(kv.Commit{Batch: l.batch})
 	return err

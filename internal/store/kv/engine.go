@@ -107,7 +107,7 @@ func Open(settings Options) (*Engine, error) {
 		_ = e.closePebble() // err is the cause of any error here
 		return nil, fmt.Errorf("open %s: %w", settings.Directory, ClassifyError(err))
 	}
-	e.pipeline.start(e)
+	e.startSyncLoop(e)
 	return e, nil
 }
 
@@ -162,7 +162,7 @@ func (e *Engine) Close(cause error) error {
 	e.Release()
 	<-e.drained.Done()
 	syncError := e.WaitForAll()
-	e.pipeline.stop()
+	e.stopSyncLoop()
 	return errors.Join(syncError, e.closePebble())
 }
 

@@ -62,7 +62,7 @@ type Publisher interface {
 	PublishDurable()
 }
 
-func (p *pipeline) start(e *Engine) {
+func (p *pipeline) startSyncLoop(e *Engine) {
 	p.engine = e
 	p.nextSync = make(chan struct{})
 	p.wake, p.stopping, p.stopped = make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
@@ -71,7 +71,7 @@ func (p *pipeline) start(e *Engine) {
 	go p.runSyncLoop()
 }
 
-func (p *pipeline) stop() {
+func (p *pipeline) stopSyncLoop() {
 	close(p.stopping)
 	<-p.stopped
 	p.timer.Stop()

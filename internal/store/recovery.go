@@ -1,0 +1,61 @@
+package store
+
+// NeedsRecovery reports whether the database is known to lack changes that it once had.
+func (d *Database) NeedsRecovery() bool { return d.settings.Load().NeedsRecovery }
+
+// MarkIncomplete sets NeedsRecovery for a database that lacks documents, but has lost none.
+func (d *Database) MarkIncomplete() error {
+	return d.updateSettings(func(s *settings) error {
+		if !s.NeedsRecovery {
+			s.beginRecovery(new(damageScope), 0)
+		}
+		return nil
+	})
+}
+
+// MarkRolledBack sets NeedsRecovery for a database that may have lost a later state of any document
+// that it stored up to sequence. It keeps an earlier finding that covers every document.
+func (d *Database) MarkRolledBack(sequence uint64) error {
+	return d.updateSettings(func(s *settings) error {
+		if !s.NeedsRecovery || s.DamageScope != nil {
+			s.beginRecovery(nil, sequence)
+		}
+		return nil
+	})
+}
+
+func (s *settings) beginRecovery(scope *damageScope, sequence uint64) {
+	if !s.NeedsRecovery {
+		s.IncarnationID += s.Epochs[len(s.Epochs)-1].ID // differs between copies of one disk
+	} else if s.RecoverySequence != nil {
+		sequence = max(sequence, *s.RecoverySequence)
+	}
+	s.NeedsRecovery, s.DamageScope, s.RecoverySequence = true, scope, &sequence
+}
+
+// MarkRecovered durably clears NeedsRecovery.
+func (d *Database) MarkRecovered() error {
+	if d.blobIndex.phase.Load() < phaseFiles {
+		defer d.collector.requestMaintenance()
+	}
+	return d.updateSettings(func(s *settings) error {
+		s.NeedsRecovery, s.DamageScope, s.RecoverySequence = false, nil, nil
+		return nil
+	})
+}
+
+// MayBeDamaged reports whether the state of id at RecoverySequence, or its absence, may be older
+// than one that the database has had. It is false unless NeedsRecovery.
+func (d *Database) MayBeDamaged(id string) bool {
+	stored := d.settings.Load()
+	return stored.NeedsRecovery && stored.DamageScope.contains(id)
+}
+
+// RecoverySequence returns the last sequence before the latest loss, while NeedsRecovery. A document
+// with a higher sequence was written or received since.
+func (d *Database) RecoverySequence() uint64 {
+	if sequence := d.settings.Load().RecoverySequence; sequence != nil {
+		return *sequence
+	}
+	return d.DurableSequence() // a read-only engine has started no epoch
+}
