@@ -163,7 +163,7 @@ func (s *deviceSession) setCaughtUpLocked(isCaughtUp bool) {
 func (s *deviceSession) recordProgress(progress replicate.Progress) {
 	s.update(func(device *Device) {
 		s.setCaughtUpLocked(progress.CaughtUp)
-		if completeTime := progress.GetCompleteTime(device.LastContact); completeTime.After(device.LastCaughtUp) {
+		if completeTime := progress.GetCompleteTime(); completeTime.After(device.LastCaughtUp) {
 			device.LastCaughtUp = completeTime
 		}
 		_, pullCount := progress.Pull.ListRefusals()

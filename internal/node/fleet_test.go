@@ -46,6 +46,8 @@ type fleet struct {
 	// credentialReadDelay is the time.Duration that each read of a client of auth.DatabaseName takes.
 	credentialReadDelay       atomic.Int64
 	areCredentialsUnreachable atomic.Bool
+	// wrapConnection, if set, replaces the client's end of each connection.
+	wrapConnection func(net.Conn) net.Conn
 	// dialError, if set, is the result of every dial.
 	dialError atomic.Pointer[error]
 }
@@ -108,6 +110,9 @@ func (f *fleet) dial(_ context.Context, serverURL, database, token string) (net.
 	}
 	if delay := time.Duration(f.credentialReadDelay.Load()); delay > 0 && database == auth.DatabaseName {
 		client = delayedConn{client, delay}
+	}
+	if f.wrapConnection != nil {
+		client = f.wrapConnection(client)
 	}
 	return &limitedConn{Conn: client, limit: f.byteLimit.Load()}, nil
 }

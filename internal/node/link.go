@@ -55,7 +55,7 @@ type link struct {
 	replicaTracker replicaTracker
 	// settledLedger is the ledger as of the latest settled acknowledgement, which has no transient refusal.
 	settledLedger uploads.Ledger
-	peerSessions  map[uint64]*peerSession // by the peer's epoch
+	peerSessions  map[uint64][]*peerSession // by the peer's epoch; several only until all but one have been superseded
 }
 
 // serverGroup is a list of interchangeable servers. link.mutex guards the mutable fields.
@@ -97,7 +97,7 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 		return err
 	}
 	l := &link{node: n, database: database, settings: settings, syncMutex: make(chan struct{}, 1), startTime: time.Now()}
-	l.connections, l.peerSessions = make(chan struct{}, 1), map[uint64]*peerSession{}
+	l.connections, l.peerSessions = make(chan struct{}, 1), map[uint64][]*peerSession{}
 	if settings.Database == authDatabase && n.options.Role == RoleDepot {
 		l.withdrawalTargets = make(chan string, 1)
 		// The first upstream that works may itself be cut off from a revocation that another has.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/notify"
@@ -17,13 +18,15 @@ type peerSession struct {
 
 func (l *link) addPeerSession(peer *protocol.Hello, device *deviceSession) *peerSession {
 	session := &peerSession{uploadRecorder: uploadRecorder{link: l}, device: device}
-	session.recordHello("", peer, func() { l.peerSessions[session.epoch] = session })
+	session.recordHello("", peer, func() { l.peerSessions[session.epoch] = append(l.peerSessions[session.epoch], session) })
 	return session
 }
 
 func (l *link) removePeerSession(session *peerSession) {
 	l.updateProgress(func() {
-		if l.peerSessions[session.epoch] == session {
+		remaining := slices.DeleteFunc(l.peerSessions[session.epoch], func(other *peerSession) bool { return other == session })
+		l.peerSessions[session.epoch] = remaining
+		if len(remaining) == 0 {
 			delete(l.peerSessions, session.epoch)
 		}
 	})
@@ -65,14 +68,15 @@ func (l *link) getProgressLocked(group *serverGroup) replicate.Progress {
 }
 
 func (l *link) findReverseSessionLocked(group *serverGroup) *peerSession {
-	if !group.isPeer || !group.connected || group.continuous != nil || l.isManual() {
+	sessions := l.peerSessions[group.epoch]
+	if !group.isPeer || !group.connected || group.continuous != nil || l.isManual() || len(sessions) == 0 {
 		return nil
 	}
-	return l.peerSessions[group.epoch]
+	return sessions[len(sessions)-1]
 }
 
-// updateProgress applies change between two readings of the clock, because an idle session is
-// caught up until the moment of its next change.
+// updateProgress applies change between two updates of the complete times, because heartbeats
+// advance those of an idle session without a report.
 func (l *link) updateProgress(change func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -80,7 +84,8 @@ func (l *link) updateProgress(change func()) {
 	change()
 	l.advanceCompletionLocked()
 	l.markDirtyLocked()
-	for _, reverse := range l.peerSessions {
+	for _, sessions := range l.peerSessions {
+		reverse := sessions[len(sessions)-1]
 		progress := reverse.progress
 		for _, group := range l.groups {
 			if l.findReverseSessionLocked(group) == reverse {
@@ -103,10 +108,11 @@ func (l *link) recordCompletionLocked(group *serverGroup, progress replicate.Pro
 	if progress.Pull.Settled {
 		l.stored.SetAside, l.stored.SetAsideCount = progress.Pull.SetAside, progress.Pull.SetAsideCount
 	}
-	// A clock that was set back must not freeze the times.
-	if completeTime := progress.GetCompleteTime(time.Now()); progress.CaughtUp || completeTime.After(group.completeTime) {
-		if group.completeTime = completeTime; progress.CaughtUp || completeTime.After(l.stored.LastComplete) {
-			l.stored.LastComplete = completeTime
+	completeTime := progress.GetCompleteTime()
+	for _, recorded := range []*time.Time{&group.completeTime, &l.stored.LastComplete} {
+		// A clock that was set back must not freeze the times.
+		if completeTime.After(*recorded) || !completeTime.IsZero() && recorded.After(time.Now()) {
+			*recorded = completeTime
 		}
 	}
 }

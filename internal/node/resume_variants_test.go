@@ -14,9 +14,11 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// The receiver leaves offers unanswered while it has more than 2,048 downloads.
+// The receiver leaves offers unanswered while it has more than Tuning.QueuedDownloads downloads.
 func TestResumedSessionWithManyDownloadsKeepsSendingChunks(t *testing.T) {
 	runResumeTest(t, func(f *resumeFixture) {
+		f.tuning.QueuedDownloads = 2048
+		f.tablet.restartFrom(f.tablet.disk)
 		f.writeSharedAttachment(f.hub, 2100, 1_000_000)
 		f.link.Store(&unreliableLink{bytesPerSecond: 100_000, roundTrip: 100 * time.Millisecond, budgetBytes: 700_000})
 		link := f.link.Load()

@@ -35,7 +35,7 @@ type observedSession struct {
 	serverURL string
 	conn      net.Conn
 	hasHello  bool
-	// delivery is reported when the pull first settles, and again if its Unapplied changes.
+	// delivery is reported when the pull first has the changes that preceded the session, and again if its Unapplied changes.
 	delivery     readiness.Delivered
 	hasDelivered bool
 	// hasUnmergedDocuments tells that requested documents are outstanding.
@@ -148,13 +148,14 @@ func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 		return
 	}
 	session.hasUnmergedDocuments = pull.Done < pull.Total
-	if !pull.Settled || len(progress.MissingChannels) > 0 {
+	if !pull.HasInitialChanges() || len(progress.MissingChannels) > 0 {
 		return
 	}
 	unapplied := ""
+	failures, failureCount := pull.ListFailures()
 	if l.settings.Database == authDatabase {
-		unapplied = describeUnappliedRecords(pull.SetAside, pull.SetAsideCount)
-	} else if slices.ContainsFunc(pull.SetAside, o.lacksSpace) {
+		unapplied = describeUnappliedRecords(failures, failureCount)
+	} else if slices.ContainsFunc(failures, o.lacksSpace) {
 		return
 	}
 	if session.hasDelivered && unapplied == session.delivery.Unapplied {

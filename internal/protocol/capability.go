@@ -19,6 +19,8 @@ const (
 	CapabilityRecovery
 	// CapabilityAllRefusals raises the lists in an Acknowledgement or a Notice for a depot to MaxSetAside.
 	CapabilityAllRefusals
+	// CapabilityDelivery adds Acknowledgement.Delivery.
+	CapabilityDelivery
 	capabilityLimit
 )
 

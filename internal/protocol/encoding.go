@@ -183,12 +183,16 @@ func (m *Acknowledgement) transcode(c *codec) {
 	c.transcodeVarint(&m.PageCount)
 	c.transcodeVarint(&m.Through)
 	c.transcodeVarint(&m.ChangedCount)
-	hasCounts, hasReport := m.Counts != nil, m.Report != nil
-	c.transcodeFlags(&m.Settled, &hasCounts, &m.FeedComplete, &hasReport)
+	hasCounts, hasReport, hasDelivery := m.Counts != nil, m.Report != nil, m.Delivery != nil
+	c.transcodeFlags(&m.Settled, &hasCounts, &m.FeedComplete, &hasReport, &hasDelivery)
 	transcodeList(c, &m.SetAside, MaxSetAside, transcodeSetAside)
 	c.transcodeVarint(&m.SetAsideCount)
 	transcodeOptional(c, &m.Counts, hasCounts, transcodeCounts)
 	transcodeOptional(c, &m.Report, hasReport, transcodeReplicaReport)
+	transcodeOptional(c, &m.Delivery, hasDelivery, func(c *codec, delivery *Delivery) {
+		c.transcodeVarint(&delivery.Through)
+		c.transcodeVarint(&delivery.RefusedCount)
+	})
 }
 
 func (m *Heartbeat) transcode(c *codec) { c.transcodeVarint(&m.IntervalSeconds) }
@@ -202,13 +206,18 @@ func (m *Checkpoint) transcode(c *codec) {
 	c.transcodeVarint(&m.Horizon)
 	transcodeList(c, &m.Cursors, MaxChannels, transcodeCursor)
 	transcodeList(c, &m.SetAside, MaxSetAside, transcodeSetAside)
-	if c.hasTrailer(len(m.StagedStates) > 0 || m.RetryPosition != "") {
+	hasDelivery := m.FeedEnd > 0 || len(m.Delivered) > 0
+	if c.hasTrailer(len(m.StagedStates) > 0 || m.RetryPosition != "" || hasDelivery) {
 		transcodeList(c, &m.StagedStates, MaxSetAside, func(c *codec, state *Offer) {
 			c.transcodeText(&state.ID)
 			c.transcodeFixed64(&state.Digest)
 		})
 		c.transcodeText(&m.RetryPosition)
 		c.transcodeVarint(&m.RetryTime)
+	}
+	if c.hasTrailer(hasDelivery) {
+		c.transcodeVarint(&m.FeedEnd)
+		transcodeList(c, &m.Delivered, MaxSetAside, (*codec).transcodeVarint)
 	}
 }
 

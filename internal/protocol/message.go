@@ -134,6 +134,16 @@ type Acknowledgement struct {
 	// FeedComplete tells that Through was the end of the feed. It and Report need CapabilityReplicas.
 	FeedComplete bool
 	Report       *ReplicaReport
+	// Delivery needs CapabilityDelivery. It is absent until the refusals of earlier sessions have been retried.
+	Delivery *Delivery
+}
+
+// Delivery tells how far a receiver is complete while documents are in transfer.
+type Delivery struct {
+	// Every change up to Through is merged or refused.
+	Through uint64
+	// RefusedCount is the part of SetAsideCount that is not in transfer.
+	RefusedCount uint64
 }
 
 // Heartbeat shows that the connection is alive. With IntervalSeconds, a client that has caught
@@ -172,4 +182,8 @@ type Checkpoint struct {
 	RetryPosition string
 	// RetryTime is when RetryPosition last changed, in Unix seconds.
 	RetryTime uint64
+	// FeedEnd is the last merged position that was the end of the feed. Delivered holds, for each of
+	// SetAside that is in transfer, the position up to which its changes are merged.
+	FeedEnd   uint64
+	Delivered []uint64
 }

@@ -40,6 +40,7 @@ type checkpoint struct {
 	hasNewContent bool
 	// isChanged tells that a later session would repeat work unless the checkpoint is saved.
 	isChanged bool
+	saveTime  time.Time
 
 	horizon   uint64
 	positions map[string]uint64
@@ -48,6 +49,7 @@ type checkpoint struct {
 	// stagedStates maps a document in setAside to the digest of a staged snapshot, if merging that
 	// snapshot completes the document. Any other is requested again afterwards.
 	stagedStates map[string]uint64
+	delivery     deliveryWatermark
 
 	retryPosition string
 	retryTime     time.Time
@@ -58,6 +60,18 @@ func (c *checkpoint) setStagedState(id string, digest uint64) {
 	c.isChanged = c.isChanged || c.stagedStates[id] != digest
 	if c.stagedStates[id] = digest; digest == 0 {
 		delete(c.stagedStates, id)
+	}
+}
+
+// markPending precedes each transfer of id that outlasts its request. Of a refused document,
+// no change is known to have arrived.
+func (c *checkpoint) markPending(id string) {
+	switch {
+	case c.delivery.isPending(id):
+	case c.setAside[id] != "":
+		c.delivery.setPending(id, 0)
+	default:
+		c.delivery.setPending(id, c.delivery.feedEnd)
 	}
 }
 
@@ -100,8 +114,17 @@ func (s *session) loadCheckpoint() (*checkpoint, error) {
 			for _, cursor := range stored.Cursors {
 				c.positions[cursor.Channel] = cursor.After
 			}
+			c.delivery.feedEnd = stored.FeedEnd
 			for _, entry := range stored.SetAside {
 				c.setAside[entry.ID] = entry.Reason
+				if SetAside(entry).IsInTransfer() {
+					c.delivery.setPending(entry.ID, 0)
+				}
+			}
+			for index, through := range stored.Delivered[:min(len(stored.Delivered), len(stored.SetAside))] {
+				if id := stored.SetAside[index].ID; c.delivery.isPending(id) {
+					c.delivery.setPending(id, through)
+				}
 			}
 			for _, state := range stored.StagedStates {
 				c.stagedStates[state.ID] = state.Digest
@@ -130,11 +153,15 @@ func (c *checkpoint) listSetAside(limit int) []protocol.SetAside {
 // A checkpoint that a one-shot client moved past nothing but empty pages shares the server's next
 // fsync instead. If a crash loses it, the client scans those pages again.
 //
-// The previous checkpoint stays if more than maxSetAsideCount documents are set aside, or the disk is full.
-func (s *session) saveCheckpoint(c *checkpoint, maxSetAsideCount int) error {
+// The previous checkpoint stays if the disk is full. Unless isFinal, a large one is also stored only
+// at intervals that grow with its size.
+func (s *session) saveCheckpoint(c *checkpoint, isFinal bool) error {
+	const intervalPerDocument = time.Millisecond
 	var entries []store.MetadataEntry
-	if len(c.setAside) <= maxSetAsideCount {
-		entries = s.encodeCheckpoint(c)
+	count := len(c.setAside)
+	isDue := isFinal || count <= protocol.MaxStoredSetAside || time.Since(c.saveTime) >= time.Duration(count)*intervalPerDocument
+	if isDue && count <= maxSetAside {
+		entries, c.saveTime = s.encodeCheckpoint(c), time.Now()
 		c.isChanged = c.isChanged && len(entries) > 0
 	}
 	put := s.database.PutMetadata
@@ -158,7 +185,10 @@ func (s *session) saveCheckpoint(c *checkpoint, maxSetAsideCount int) error {
 
 // encodeCheckpoint returns the entries that bring the store up to date, the checkpoint's own first.
 func (s *session) encodeCheckpoint(c *checkpoint) []store.MetadataEntry {
-	record := protocol.Checkpoint{Horizon: c.horizon, SetAside: c.listSetAside(maxSetAside)}
+	record := protocol.Checkpoint{Horizon: c.horizon, SetAside: c.listSetAside(maxSetAside), FeedEnd: c.delivery.feedEnd}
+	for _, entry := range record.SetAside {
+		record.Delivered = append(record.Delivered, c.delivery.pending[entry.ID])
+	}
 	record.RetryPosition, record.RetryTime = c.retryPosition, uint64(max(0, c.retryTime.Unix()))
 	for _, id := range slices.Sorted(maps.Keys(c.stagedStates)) {
 		record.StagedStates = append(record.StagedStates, protocol.Offer{ID: id, Digest: c.stagedStates[id]})

@@ -3,41 +3,29 @@ package replicate
 import (
 	"slices"
 	"time"
-
-	"github.com/portmere/coppice/internal/protocol"
 )
 
-// completePage is the oldest unacknowledged page that reached the end of the feed, or zero.
-type completePage struct {
-	number   uint64
-	sendTime time.Time
-}
-
-// recordAcknowledgement advances the complete time of push if m covers the page.
-func (c *completePage) recordAcknowledgement(m *protocol.Acknowledgement, push *Direction) {
-	if c.number == 0 || m.PageCount < c.number {
-		return
-	}
-	if c.number = 0; m.SetAsideCount == 0 {
-		push.completeTime = c.sendTime
-	}
-}
-
-// getCompleteTime returns the latest time at which the receiver had everything, or zero.
-func (d *Direction) getCompleteTime(now time.Time) time.Time {
-	if d.Settled && d.SetAsideCount == 0 {
-		return now
-	}
-	return d.completeTime
-}
-
 // GetCompleteTime returns the time before which every change of either side has reached the other,
-// or zero. It advances under continuous writes, when CaughtUp may never be set.
-func (p Progress) GetCompleteTime(now time.Time) time.Time {
-	if len(p.MissingChannels) > 0 {
+// or zero. It advances under continuous writes, when CaughtUp may never be set. In an idle session it
+// advances with each heartbeat.
+func (p Progress) GetCompleteTime() time.Time {
+	if len(p.MissingChannels) > 0 || p.contact == nil {
 		return time.Time{}
 	}
-	return slices.MinFunc([]time.Time{p.Pull.getCompleteTime(now), p.Push.getCompleteTime(now)}, time.Time.Compare)
+	completeTime := p.contact.getTime()
+	for _, d := range []*Direction{&p.Pull, &p.Push} {
+		if (!d.Settled || d.SetAsideCount > 0) && d.completeTime.Before(completeTime) {
+			completeTime = d.completeTime
+		}
+	}
+	return completeTime
+}
+
+// HasInitialChanges tells that a pull has merged or refused every change that preceded its session.
+// Unless it has also settled, SetAside then lists every refusal.
+func (d *Direction) HasInitialChanges() bool {
+	listed, _ := d.ListRefusals()
+	return d.Settled || d.hasInitialChanges && len(listed) == d.refusedCount
 }
 
 // CombineWithReverse returns the progress of the two sessions between a pair of hubs. Each direction
@@ -62,4 +50,13 @@ func (d *Direction) addConcurrent(other *Direction, isSettled bool) {
 
 func (p *Progress) updateCaughtUp() {
 	p.CaughtUp = p.Pull.Settled && p.Push.Settled && p.Pull.SetAsideCount+p.Push.SetAsideCount+len(p.MissingChannels) == 0
+}
+
+// ListFailures returns some of the count documents that are set aside and that no transfer in progress will deliver.
+func (d *Direction) ListFailures() (listed []SetAside, count int) {
+	if d.Settled {
+		return d.SetAside, d.SetAsideCount
+	}
+	listed, _ = d.ListRefusals()
+	return listed, d.refusedCount
 }

@@ -39,6 +39,8 @@ type Tuning struct {
 	FrameBytes int
 	// ReconcileThreshold is the document count from which range digests are exchanged.
 	ReconcileThreshold int
+	// QueuedDownloads is the number of unfinished downloads above which a receiver takes no more offers.
+	QueuedDownloads int
 	// DisabledCapabilities are not announced, as on a node of an earlier version.
 	DisabledCapabilities protocol.Capabilities
 	// RequiredCapabilities are those without which a peer is refused. This version needs none.
@@ -71,6 +73,9 @@ func NewEngine(tuning Tuning) *Engine {
 	}
 	if tuning.ReconcileThreshold <= 0 {
 		tuning.ReconcileThreshold = defaultReconcileThreshold
+	}
+	if tuning.QueuedDownloads <= 0 {
+		tuning.QueuedDownloads = defaultQueuedDownloads
 	}
 	e := &Engine{
 		tuning:         tuning,

@@ -73,20 +73,26 @@ type Client struct {
 	// total is the state of the latest session, with the counts of the earlier ones.
 	total  Progress
 	marker *interruptionMarker
-	// initialBacklogs is nil in a continuous run.
-	initialBacklogs map[uint64]*initialBacklog
+	// serverStates parallels Servers, and lasts for one run.
+	serverStates []serverState
 	// repeatCount is the number of sessions that the current server still gets.
 	repeatCount   int
 	timeoutCount  int
 	fallbackCount int // sessions on a partial server since the last complete one
 }
 
+// serverState is what a Client carries from one session with a server to the next.
+type serverState struct {
+	// deliveries is valid for the server's epoch.
+	deliveries *deliveries
+	epoch      uint64
+}
+
 // RunOnce returns when the changes that preceded the call are durable on both sides. It resumes interrupted sessions.
 func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 	startTime := time.Now()
 	var total Result
-	c.total, c.initialBacklogs = Progress{}, make(map[uint64]*initialBacklog)
-	defer func() { c.initialBacklogs = nil }()
+	c.total, c.serverStates = Progress{}, make([]serverState, len(c.Servers))
 	for failedRounds := 0; ; {
 		var failures []error
 		var partial *Result
@@ -129,6 +135,7 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 
 // RunContinuously returns only when ctx ends or Prepare fails.
 func (c *Client) RunContinuously(ctx context.Context) error {
+	c.serverStates = make([]serverState, len(c.Servers))
 	for failedRounds := 0; ; failedRounds++ {
 		worked, err := c.runRound(ctx)
 		if worked {
@@ -277,7 +284,7 @@ func (c *Client) dialAndRun(ctx context.Context, server Server, options ClientOp
 	}
 	serverIndex := slices.IndexFunc(c.Servers, func(candidate Server) bool { return candidate.Name == server.Name })
 	s.isResumed = c.marker.isSet(serverIndex)
-	s.local.Resumed, s.initialBacklogs = s.isResumed, c.initialBacklogs
+	s.local.Resumed, s.server = s.isResumed, &c.serverStates[serverIndex]
 	hello, err := c.Engine.framer.AppendFrame(nil, s.local, false)
 	if err != nil {
 		return Result{}, err
@@ -361,12 +368,14 @@ func checkComplete(result Result) error {
 	if len(result.MissingChannels) > 0 {
 		return fmt.Errorf("%w: no server holds and grants channels %q", ErrIncomplete, result.MissingChannels)
 	}
-	for _, direction := range []Direction{result.Push, result.Pull} {
-		if len(direction.SetAside) > 0 && !result.hasOnlyLaterChanges {
-			first := direction.SetAside[0]
-			return fmt.Errorf("%w: %d documents are set aside, such as %q: %s",
-				ErrIncomplete, result.Push.SetAsideCount+result.Pull.SetAsideCount, first.ID, first.Reason)
-		}
+	pushed, pushCount := result.Push.ListFailures()
+	pulled, pullCount := result.Pull.ListFailures()
+	if pushCount+pullCount == 0 {
+		return nil
 	}
-	return nil
+	example := ""
+	if listed := slices.Concat(pushed, pulled); len(listed) > 0 {
+		example = fmt.Sprintf(", such as %q: %s", listed[0].ID, listed[0].Reason)
+	}
+	return fmt.Errorf("%w: %d documents are set aside%s", ErrIncomplete, pushCount+pullCount, example)
 }

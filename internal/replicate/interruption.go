@@ -15,7 +15,8 @@ import (
 const (
 	interruptionPrefix = store.SyncMetadataPrefix + "interrupted/"
 	// A catch-up that takes longer than markDelay is marked in advance, in case the process is killed.
-	markDelay = 2 * time.Second
+	// Like any other progress, the marker stays in memory for no longer than flushInterval.
+	markDelay = flushInterval
 )
 
 // interruptionMarker is a client's durable record that a catch-up has begun and not finished.

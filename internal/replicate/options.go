@@ -81,6 +81,7 @@ type Progress struct {
 	// settledWork measures what was done when both directions were last settled, if hasSettled.
 	settledWork        int64
 	hasSettled, isPeer bool
+	contact            *contactClock
 }
 
 // needsOtherServer tells whether another server may do what this one could not. A server that
@@ -104,7 +105,7 @@ type Result struct {
 	// UnsubscribedChannels lists granted channels that the link does not subscribe to. The node sets it.
 	UnsubscribedChannels []string `json:"unsubscribed_channels,omitempty"`
 
-	hasAdvanced, hasOnlyLaterChanges bool
+	hasAdvanced bool
 }
 
 // Duration returns Seconds as a duration.

@@ -30,8 +30,13 @@ type Direction struct {
 	lacksTotal bool
 	// unreportedCount counts the documents that the latest session sent, but that Done does not include.
 	unreportedCount int64
-	// completeTime is when the receiver last had the whole feed, although it may not have settled.
+	// Every change before completeTime has arrived, although the direction may never have settled.
 	completeTime time.Time
+	// refusedCount is the part of SetAsideCount that is not in transfer.
+	refusedCount int
+	// hasInitialChanges tells that the changes from before the session have arrived, and
+	// hasOnlyLaterChanges that a one-shot sync need not wait for the rest.
+	hasInitialChanges, hasOnlyLaterChanges bool
 }
 
 func (d *Direction) measureDone() int64  { return d.Done*documentWorkBytes + d.DoneBytes }

@@ -26,7 +26,7 @@ func (s *session) readMessages(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("sync handshake: %w", err)
 	}
-	s.selectInitialBacklog()
+	s.selectDeliveries()
 	close(s.established)
 	r := &reader{session: s}
 	handle := func(message protocol.Message, isLarge bool) error { return r.handleFrame(ctx, message, isLarge) }
@@ -48,6 +48,8 @@ type reader struct {
 }
 
 func (r *reader) handleFrame(ctx context.Context, message protocol.Message, isLarge bool) error {
+	// The peer sends at least two heartbeats within the timeout.
+	r.contact.recordArrival(time.Now(), time.Duration(r.connection.readTimeout.Load())/2)
 	switch m := message.(type) {
 	case *protocol.Segment:
 		if !r.segments.HasPending() {
@@ -158,11 +160,6 @@ func (s *session) passToSender(ctx context.Context, message protocol.Message) er
 		if m.Counts != nil {
 			s.recordPushCounts(m.Counts)
 		}
-		// A repeated acknowledgement does not make later merges durable.
-		if m.PageCount > s.acknowledgedPageCount || m.SetAsideCount == 0 {
-			s.acknowledgedPageCount = m.PageCount
-			s.backlog.recordPushAcknowledgement(m)
-		}
 		s.latestAcknowledgement.Store(m)
 		notify.Send(s.senderWake)
 		return nil
@@ -186,11 +183,9 @@ func (s *session) passToSender(ctx context.Context, message protocol.Message) er
 	case *protocol.Request:
 		for _, item := range m.Items {
 			s.queuedBytes.Add(int64(len(item.Basis)))
-			s.backlog.recordBasis(s.options.Handle, item.ID, item.Basis)
 		}
 	case *protocol.Fetch:
 		s.queuedBytes.Add(measureFetch(m))
-		s.backlog.recordBasis(s.options.Handle, m.ID, m.Basis)
 	default:
 		return newUnexpectedError(message)
 	}

@@ -51,6 +51,10 @@ type receiver struct {
 	position protocol.Acknowledgement
 	// feedComplete tells that the page at position reached the end of the peer's feed.
 	feedComplete, feedAcknowledged bool
+	// firstFeedEnd is the position of the first such page of the session, or nil.
+	firstFeedEnd *uint64
+	// deliveredThrough is the highest delivered position that was acknowledged.
+	deliveredThrough uint64
 	// sent is the last acknowledgement, and dirty tells that the checkpoint changed since.
 	sent     protocol.Acknowledgement
 	sendTime time.Time
@@ -58,8 +62,11 @@ type receiver struct {
 
 	flushTimer <-chan time.Time
 
-	peerID    uint64
-	downloads map[string]*download
+	peerID           uint64
+	downloads        map[string]*download
+	queuedStateBytes int64
+	// unrestoredIDs lists the documents that an earlier session left in transfer.
+	unrestoredIDs []string
 	// fetchedDownloads lists the downloads that have no fetch left.
 	fetchedDownloads []*download
 	fetches          fetchQueue
@@ -144,6 +151,10 @@ func (r *receiver) subscribe(ctx context.Context) (err error) {
 		r.updateProgress(func(p *Progress) { p.expectedCount = int64(r.peer.DocumentCount - r.local.DocumentCount) })
 	}
 	r.cursors = buildCursors(r.peer.SentChannels, r.checkpoint.positions)
+	for _, cursor := range r.cursors {
+		// A channel that is new to the session has not reached the stored end of the feed.
+		r.checkpoint.delivery.feedEnd = min(r.checkpoint.delivery.feedEnd, cursor.After)
+	}
 	r.peerID = r.computePeerID()
 	message := &protocol.Subscribe{Cursors: encodeCursors(r.cursors)}
 	if !hasPosition(r.cursors) {
@@ -160,7 +171,7 @@ func (r *receiver) subscribe(ctx context.Context) (err error) {
 		return err
 	}
 	r.startSender()
-	if err := r.resumeRetries(ctx); err != nil {
+	if err := cmp.Or(r.resumeRetries(), r.restoreDownloads(ctx)); err != nil {
 		return err
 	}
 	return r.advance(ctx)
@@ -185,8 +196,10 @@ func (r *receiver) waitForEvent(ctx context.Context) error {
 		return r.repeatReport()
 	case <-r.fetches.busyTimer:
 		r.fetches.requeueBusyFetches()
+	case <-r.getRestoreSignal():
+		return r.restoreDownloads(ctx)
 	case <-r.flushTimer:
-		return r.flushProgress(protocol.MaxStoredSetAside)
+		return r.flushProgress(false)
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
@@ -202,16 +215,16 @@ func (r *receiver) finishWork() error {
 		return err
 	}
 	r.completeRequests()
-	return r.flushProgress(maxSetAside)
+	return r.flushProgress(true)
 }
 
 // flushProgress stores the work that no acknowledgement has covered yet.
-func (r *receiver) flushProgress(maxSetAsideCount int) error {
+func (r *receiver) flushProgress(isFinal bool) error {
 	r.flushTimer = nil
 	if r.flushFetches(); !r.checkpoint.isChanged {
 		return nil
 	}
-	return r.saveCheckpoint(r.checkpoint, maxSetAsideCount)
+	return r.saveCheckpoint(r.checkpoint, isFinal)
 }
 
 func (r *receiver) handleMessage(ctx context.Context, message protocol.Message) error {
@@ -257,6 +270,9 @@ func (r *receiver) comparePage(ctx context.Context, offers []store.Offer) ([]sto
 func (r *receiver) handleOffers(ctx context.Context, page *protocol.Offers) error {
 	if r.receivedPageCount++; r.receivedPageCount-r.sent.PageCount > pageWindow {
 		return errWindow
+	}
+	if page.Complete {
+		r.deliveries.recordFeedEnd(&r.deliveries.pull, page.Through, r.contact.getTime())
 	}
 	r.checkpoint.hasNewContent = r.checkpoint.hasNewContent || len(page.Offers) > 0
 	r.unofferedCount = min(page.RemainingCount, math.MaxInt32)
@@ -322,19 +338,26 @@ func (r *receiver) advance(ctx context.Context) error {
 	return err
 }
 
-// acknowledge stores the checkpoint and reports it, if a page was completed or the direction
-// has settled. It withholds the acknowledgement, and so further offers, while too many downloads are queued.
+// acknowledge stores the checkpoint and reports it, if a page was completed, the delivered position
+// has advanced or the direction has settled. It withholds the acknowledgement, and so further offers, while too many downloads are queued.
 func (r *receiver) acknowledge() error {
-	settled := r.feedComplete && len(r.requests) == 0 && len(r.downloads) == 0 && !r.hasQueuedRetries()
+	settled := r.feedComplete && len(r.requests) == 0 && len(r.downloads)+len(r.unrestoredIDs) == 0 && !r.hasQueuedRetries()
+	if !r.isRoundInProgress() {
+		r.hasFinishedRound = true
+		r.scheduleRetryRound()
+	}
 	if settled {
 		r.finishRetryRound()
 	}
+	delivery := r.getDelivery()
+	// An acknowledgement without a merged page of this session would report no position.
+	hasDelivered := delivery != nil && delivery.Through > r.deliveredThrough && r.position.PageCount > 0
 	newlySettled := settled && (r.dirty || !r.sent.Settled)
 	hasStaleCount := uint64(len(r.checkpoint.setAside)) < r.sent.SetAsideCount && time.Since(r.sendTime) >= countRefreshInterval
-	if r.position.PageCount == r.sent.PageCount && !newlySettled && !hasStaleCount || len(r.downloads) > maxQueuedDownloads {
+	if r.position.PageCount == r.sent.PageCount && !newlySettled && !hasStaleCount && !hasDelivered || r.isDownloadQueueFull() {
 		return nil
 	}
-	if err := r.saveCheckpoint(r.checkpoint, protocol.MaxStoredSetAside); err != nil {
+	if err := r.saveCheckpoint(r.checkpoint, false); err != nil {
 		return err
 	}
 	if r.feedComplete && !r.feedAcknowledged {
@@ -346,21 +369,26 @@ func (r *receiver) acknowledge() error {
 	message.SetAside = r.listReportedSetAside(settled)
 	message.SetAsideCount = uint64(len(r.checkpoint.setAside))
 	r.addReplicaReport(&message)
+	if r.hasCapability(protocol.CapabilityDelivery) {
+		message.Delivery = delivery
+	}
+	if hasDelivered {
+		r.deliveredThrough = delivery.Through
+	}
+	hasInitialChanges := delivery != nil && r.firstFeedEnd != nil && delivery.Through >= *r.firstFeedEnd
 	r.sent, r.sendTime, r.dirty = message, time.Now(), false
 	// The acknowledgement is queued first, because a settled pull lets the sender end the session.
 	if err := post(r.outbox, new(message)); err != nil {
 		return err
 	}
 	r.updateProgress(func(p *Progress) {
-		if p.Pull.Settled = settled; r.feedComplete && len(r.checkpoint.setAside) == 0 {
-			p.Pull.completeTime = time.Now()
-		}
+		p.Pull.Settled, p.Pull.hasInitialChanges = settled, hasInitialChanges
+		r.deliveries.recordDelivery(&r.deliveries.pull, &p.Pull, delivery)
 		p.Pull.SetAside, p.Pull.SetAsideCount = ConvertSetAside(message.SetAside), len(r.checkpoint.setAside)
 	})
-	if settled && r.lease != nil {
+	if (settled || hasInitialChanges && delivery.RefusedCount == 0) && r.lease != nil {
 		r.lease.markCaughtUp()
 	}
-	r.backlog.recordPullAcknowledgement(&message)
 	notify.Send(r.senderWake)
 	return nil
 }
@@ -385,7 +413,7 @@ func (r *receiver) listReportedSetAside(isSettled bool) []protocol.SetAside {
 
 // publishCounts reports the progress of the pull, if it has changed.
 func (r *receiver) publishCounts() {
-	pendingCount := len(r.downloads) + len(r.retryQueue) + len(r.roundQueue)
+	pendingCount := len(r.downloads) + len(r.unrestoredIDs) + len(r.retryQueue) + len(r.roundQueue)
 	awaitsChanges := false
 	for _, request := range r.requests {
 		awaitsChanges = awaitsChanges || request.page != nil && len(request.items) > request.mergedCount
@@ -415,6 +443,7 @@ func (r *receiver) setAside(id, reason string) {
 func (r *receiver) clearSetAside(id string) {
 	if _, found := r.checkpoint.setAside[id]; found {
 		delete(r.checkpoint.setAside, id)
+		r.checkpoint.delivery.removePending(id)
 		r.discardDownload(id)
 		r.options.Handle.ReleaseDownloads(id)
 		r.dirty, r.checkpoint.isChanged = true, true

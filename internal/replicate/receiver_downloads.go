@@ -3,13 +3,20 @@ package replicate
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
 
-// Above maxQueuedDownloads documents, the receiver stops taking offers until they drain.
-const maxQueuedDownloads = 2048
+const (
+	// defaultQueuedDownloads leaves half of maxSetAside to refusals.
+	defaultQueuedDownloads = maxSetAside / 2
+	// maxQueuedStateBytes keeps the store from evicting the staged states of queued downloads.
+	maxQueuedStateBytes = store.MaxStagedBytes / 2
+	// restoreBatchSize bounds the downloads of earlier sessions that are restored between two messages.
+	restoreBatchSize = 256
+)
 
 // download is a document that one reply could not deliver. Its state is staged, having come with
 // the reply or as a snapshot. Then the attachments and bodies of that state are fetched, and it is
@@ -17,6 +24,7 @@ const maxQueuedDownloads = 2048
 type download struct {
 	id         string
 	fetchCount int
+	stateBytes int64
 	failure    error
 	// missingBodies lists the bodies that no fetch has asked for yet.
 	missingBodies []revtree.RevisionID
@@ -32,6 +40,7 @@ func (r *receiver) startDownload(id string) *download {
 	if r.downloads[id] != nil {
 		return nil
 	}
+	r.checkpoint.markPending(id)
 	r.setAside(id, reasonIncomplete)
 	return r.addDownload(id)
 }
@@ -42,6 +51,22 @@ func (r *receiver) addDownload(id string) *download {
 	}
 	r.downloads[id] = &download{id: id}
 	return r.downloads[id]
+}
+
+func (r *receiver) setStateBytes(d *download, byteCount int64) {
+	r.queuedStateBytes, d.stateBytes = r.queuedStateBytes+byteCount-d.stateBytes, byteCount
+}
+
+func (r *receiver) removeDownload(id string) {
+	if d := r.downloads[id]; d != nil {
+		r.setStateBytes(d, 0)
+		delete(r.downloads, id)
+	}
+}
+
+// isDownloadQueueFull tells that the receiver takes no more offers until downloads finish.
+func (r *receiver) isDownloadQueueFull() bool {
+	return len(r.downloads) > r.engine.tuning.QueuedDownloads || r.queuedStateBytes > maxQueuedStateBytes
 }
 
 // fetchState downloads a state of about length bytes.
@@ -57,6 +82,7 @@ func (r *receiver) deferTransfer(incoming *store.Incoming, basis []byte, result 
 		r.fetchState(incoming.ID, basis, store.MaxTransferBodyBytes) // A snapshot has room for more bodies.
 	} else if d := r.startDownload(incoming.ID); d != nil {
 		d.failure = r.stageTransfer(incoming)
+		r.setStateBytes(d, int64(len(incoming.Transfer)))
 		r.fetchMissing(d, result)
 	}
 }
@@ -65,7 +91,7 @@ func (r *receiver) deferTransfer(incoming *store.Incoming, basis []byte, result 
 func (r *receiver) fetchMissing(d *download, result *store.MergeResult) {
 	if d.hasFetchedMissing || len(result.MissingBodies)+len(result.MissingBlobs) == 0 {
 		// The transfer only listed the bodies, or one of them is no longer that of a leaf.
-		delete(r.downloads, d.id)
+		r.removeDownload(d.id)
 		r.retryNow(d.id, reasonStaleBasis, func(a *attempt) {
 			if len(result.MissingBlobs) == 0 {
 				a.staged = result.Summary
@@ -84,11 +110,40 @@ func (r *receiver) fetchMissing(d *download, result *store.MergeResult) {
 	}
 }
 
+// restoreDownloads continues the next of the downloads of earlier sessions.
+func (r *receiver) restoreDownloads(ctx context.Context) error {
+	count := min(len(r.unrestoredIDs), restoreBatchSize)
+	ids := r.unrestoredIDs[:count]
+	r.unrestoredIDs = r.unrestoredIDs[count:]
+	for _, id := range ids {
+		if r.downloads[id] != nil || !r.checkpoint.delivery.isPending(id) {
+			continue // A later offer has replaced it.
+		}
+		isRestored, err := r.restoreDownload(ctx, id)
+		if err != nil {
+			return err
+		}
+		if !isRestored {
+			r.retryQueue = append(r.retryQueue, id)
+		}
+	}
+	return nil
+}
+
+// getRestoreSignal returns a channel that is ready while restoreDownloads has work.
+func (r *receiver) getRestoreSignal() <-chan time.Time {
+	if len(r.unrestoredIDs) == 0 {
+		return nil
+	}
+	return time.After(0)
+}
+
 // restoreDownload continues the download of an earlier session, or returns false.
 func (r *receiver) restoreDownload(ctx context.Context, id string) (bool, error) {
 	_, state := r.findSnapshot(id, stateItemName)
 	if (state.PeerID == r.peerID || state.getDigest() == r.checkpoint.stagedStates[id]) && state.Length > 0 && uint64(state.storedBytes) == state.Length {
 		d := r.addDownload(id)
+		r.setStateBytes(d, int64(state.Length))
 		d.isRestored, r.fetchedDownloads = true, append(r.fetchedDownloads, d)
 		return true, nil
 	}
@@ -181,19 +236,14 @@ func (r *receiver) abandonDownload(d *download, cause error) {
 	if _, state := r.findSnapshot(d.id, stateItemName); state.Length <= firstSegmentBytes || errors.Is(cause, store.ErrDiskFull) {
 		r.discardDownload(d.id)
 	}
-	delete(r.downloads, d.id)
+	r.removeDownload(d.id)
 	r.checkpoint.setStagedState(d.id, 0)
 }
 
-// discardDownload deletes what is staged for id, except another peer's different state.
+// discardDownload deletes what is staged of the peer's state of id.
 func (r *receiver) discardDownload(id string) {
-	keys := []store.StagedKey{r.buildPeerKey(id, basisItemName)}
-	for _, name := range []string{stateItemName, bodiesItemName} {
-		if key, item := r.findSnapshot(id, name); item.PeerID == r.peerID || item.getDigest() == r.checkpoint.stagedStates[id] {
-			keys = append(keys, key)
-		}
-	}
-	_ = r.options.Handle.DeleteStaged(keys...) // They expire if this fails.
-	delete(r.downloads, id)
+	// The items expire if this fails.
+	_ = r.options.Handle.DeleteStaged(r.buildPeerKey(id, basisItemName), r.buildPeerKey(id, stateItemName), r.buildPeerKey(id, bodiesItemName))
+	r.removeDownload(id)
 	r.checkpoint.setStagedState(id, 0)
 }

@@ -165,6 +165,7 @@ func (r *receiver) handleRefusal(id string, err error) {
 func (r *receiver) refuseDocument(id, reason string) {
 	r.setAside(id, reason)
 	r.checkpoint.setStagedState(id, 0)
+	r.checkpoint.delivery.removePending(id)
 	r.doneCount++
 }
 

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/portmere/coppice/internal/notify"
@@ -61,7 +62,7 @@ func (r *receiver) sendRequests() error {
 	for unansweredBytes, index := 0, 0; index < len(r.requests); index++ {
 		request := r.requests[index]
 		isWindowFull := unansweredBytes >= resumedControlCount*computeControlBytes(r.requestedBytes) ||
-			index >= pageWindow+requestWindow || len(r.downloads) > maxQueuedDownloads
+			index >= pageWindow+requestWindow || r.isDownloadQueueFull()
 		if index == r.sentRequestCount && (!r.isResumed || !isWindowFull) {
 			if err := r.sendRequest(request); err != nil {
 				return err
@@ -113,6 +114,10 @@ func (r *receiver) completeRequests() {
 			r.movePosition(page.Through, page.Horizon)
 			r.position.PageCount++
 			r.position.Through, r.feedComplete = page.Through, page.Complete
+			if page.Complete {
+				r.checkpoint.delivery.feedEnd = page.Through
+				r.firstFeedEnd = cmp.Or(r.firstFeedEnd, &page.Through)
+			}
 		}
 	}
 	if r.feedComplete && !notify.IsClosed(r.feedPulled) {

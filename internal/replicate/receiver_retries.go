@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -40,6 +41,8 @@ type retries struct {
 	// isRoundResumed tells that an earlier session began the round.
 	isRoundResumed    bool
 	retryRequestCount int
+	// hasFinishedRound tells that the session has retried every refusal of earlier sessions.
+	hasFinishedRound bool
 	// attempts holds what the current round has learned about a document.
 	attempts map[string]attempt
 
@@ -60,7 +63,7 @@ type attempt struct {
 }
 
 // resumeRetries continues the transfers of earlier sessions and, after an interruption, their round.
-func (r *receiver) resumeRetries(ctx context.Context) error {
+func (r *receiver) resumeRetries() error {
 	c := r.checkpoint
 	if r.isRoundResumed = r.isResumed && c.retryPosition != ""; !r.isRoundResumed {
 		c.retryPosition = ""
@@ -71,12 +74,12 @@ func (r *receiver) resumeRetries(ctx context.Context) error {
 			if setAsidePrefix+entry.ID > c.retryPosition {
 				r.roundQueue = append(r.roundQueue, entry.ID)
 			}
-		} else if isRestored, err := r.restoreDownload(ctx, entry.ID); err != nil {
-			return err
-		} else if !isRestored {
-			r.retryQueue = append(r.retryQueue, entry.ID)
+		} else {
+			r.unrestoredIDs = append(r.unrestoredIDs, entry.ID)
 		}
 	}
+	// The oldest go first, or documents that keep arriving could overtake them in every session.
+	slices.SortStableFunc(r.unrestoredIDs, func(a, b string) int { return cmp.Compare(c.delivery.pending[a], c.delivery.pending[b]) })
 	r.retryDelay, r.roundSize = minRetryDelay, len(r.roundQueue)
 	if r.isRoundResumed && r.local.Continuous {
 		// Rounds must go on even if the link never lets a session settle.
@@ -98,7 +101,7 @@ func (r *receiver) resumeRetries(ctx context.Context) error {
 func (r *receiver) startRetryRound() {
 	r.retryTimer = nil
 	r.retryDelay = min(max(2*r.retryDelay, minRetryDelay), maxRetryDelay)
-	if r.hasQueuedRetries() || r.retryRequestCount > 0 {
+	if r.hasQueuedRetries() || r.retryRequestCount > 0 || len(r.unrestoredIDs) > 0 {
 		return
 	}
 	isDownloading := func(id string) bool { return r.downloads[id] != nil }
@@ -111,13 +114,18 @@ func (r *receiver) startRetryRound() {
 // finishRetryRound runs when the direction has settled. A round that needed several connections
 // keeps its position, or the two directions might never be settled in the same session.
 func (r *receiver) finishRetryRound() {
-	if r.scheduleRetryRound(); !r.isRoundResumed {
+	if !r.isRoundResumed {
 		r.checkpoint.retryPosition = ""
 	}
 }
 
 func (r *receiver) hasQueuedRetries() bool {
 	return len(r.retryQueue)+len(r.roundQueue) > 0 || r.listsRechecks
+}
+
+// isRoundInProgress tells that a document of the current round has not been answered.
+func (r *receiver) isRoundInProgress() bool {
+	return len(r.roundQueue) > 0 || r.listsRechecks || slices.ContainsFunc(r.requests, func(p *pendingRequest) bool { return p.roundPrefix != "" })
 }
 
 // scheduleRetryRound starts the timer of the next round, unless it already expires earlier.
@@ -144,6 +152,7 @@ func (r *receiver) retrySoon() {
 
 // retryNow requests a document again in this round, unless it has used up its attempts. update may be nil.
 func (r *receiver) retryNow(id, reason string, update func(*attempt)) {
+	r.checkpoint.markPending(id)
 	r.setAside(id, reason)
 	r.checkpoint.setStagedState(id, 0)
 	if r.attempts == nil {
@@ -155,6 +164,8 @@ func (r *receiver) retryNow(id, reason string, update func(*attempt)) {
 	}
 	if r.attempts[id] = current; current.count <= maxAttempts {
 		r.retryQueue = append(r.retryQueue, id)
+	} else {
+		r.checkpoint.delivery.removePending(id)
 	}
 }
 
@@ -164,7 +175,7 @@ func (r *receiver) queueRetries(ctx context.Context) error {
 	if r.isResumed {
 		batchSize, window = resumedRetryBatchSize*computeControlBytes(r.requestedBytes)/resumedControlBytes, requestWindow/2
 	}
-	for r.retryRequestCount < window && r.hasQueuedRetries() && len(r.downloads) <= maxQueuedDownloads {
+	for r.retryRequestCount < window && r.hasQueuedRetries() && !r.isDownloadQueueFull() {
 		queue, template := &r.retryQueue, pendingRequest{}
 		if len(*queue) == 0 {
 			queue, template.roundPrefix = &r.roundQueue, r.roundPrefix

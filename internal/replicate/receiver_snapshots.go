@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	incomingGroup                 = "in"
+	incomingGroup                 = "incoming"
 	stateItemName, bodiesItemName = "state", "bodies"
 
 	basisPartBytes = 8 << 10
@@ -43,15 +43,10 @@ func (r *receiver) buildPeerKey(id, name string) store.StagedKey {
 	return store.StagedKey{Group: incomingGroup, ID: id, Name: formatKey(name+"/", r.peerID)}
 }
 
-// findSnapshot describes the staged snapshot that the peer is most likely to continue. Peers share
-// one key, because two hubs with equal states produce equal snapshots. A peer whose snapshot differs
-// gets a key of its own, or a client that alternates between them would finish neither.
+// findSnapshot describes the snapshot that is staged for the peer. Only that peer's sessions write or
+// delete its key, so concurrent downloads of one document are independent.
 func (r *receiver) findSnapshot(id, name string) (store.StagedKey, stagedItem) {
 	key := r.buildPeerKey(id, name)
-	if item := r.readItemPrefix(key, 0); item.Length > 0 {
-		return key, item
-	}
-	key.Name = name
 	return key, r.readItemPrefix(key, 0)
 }
 
@@ -62,7 +57,7 @@ func (r *receiver) openSnapshot(id, name string) *incomingSnapshot {
 
 // restartSnapshot makes snapshot receive other content from its start.
 func (r *receiver) restartSnapshot(snapshot *incomingSnapshot, sha [32]byte, length uint64) {
-	snapshot.header = itemHeader{SHA256: sha, Length: length, PeerID: r.peerID, Epoch: getCurrentEpoch(r.peer)}
+	snapshot.header = itemHeader{SHA256: sha, Length: length, PeerID: r.peerID, Epoch: getCurrentEpoch(r.peer), FeedEnd: r.checkpoint.delivery.feedEnd}
 	snapshot.storedBytes, snapshot.unstored = 0, nil
 }
 
@@ -76,22 +71,9 @@ func (r *receiver) flushSnapshot(snapshot *incomingSnapshot) error {
 			return err
 		}
 	}
-	if snapshot.storedBytes == 0 {
-		// Another session may have taken the shared key since the fetch was queued.
-		defer r.engine.lockSnapshotKeys(snapshot.key.ID)()
-		if stored := r.readItemPrefix(snapshot.key, 0); stored.Length > 0 && stored.PeerID != r.peerID {
-			snapshot.key = r.buildPeerKey(snapshot.key.ID, snapshot.name)
-		}
-	}
 	err := r.writeItem(snapshot.key, &snapshot.header, snapshot.storedBytes, snapshot.unstored)
 	snapshot.storedBytes, snapshot.unstored = snapshot.storedBytes+len(snapshot.unstored), snapshot.unstored[:0]
 	return err
-}
-
-// markStateCurrent follows the arrival of a state, or of its first bytes, that the sender has just read.
-func (r *receiver) markStateCurrent(id string, digest uint64) {
-	r.checkpoint.setStagedState(id, digest)
-	r.backlog.recordFreshState(id, digest)
 }
 
 // stageTransfer stores a reply as if it had arrived in a snapshot.
@@ -103,7 +85,7 @@ func (r *receiver) stageTransfer(incoming *store.Incoming) error {
 	}
 	snapshot := r.openSnapshot(incoming.ID, stateItemName)
 	r.restartSnapshot(snapshot, item.SHA256, item.Length)
-	r.markStateCurrent(incoming.ID, item.getDigest())
+	r.checkpoint.setStagedState(incoming.ID, item.getDigest())
 	snapshot.unstored = item.content
 	return r.flushSnapshot(snapshot)
 }
@@ -166,7 +148,7 @@ func (r *receiver) storeSnapshotChunk(ctx context.Context, f *fetch, chunk *prot
 		}
 		if snapshot.name == stateItemName {
 			if f.download.isRestored = chunk.IsRetained; !chunk.IsRetained {
-				r.markStateCurrent(f.download.id, snapshot.header.getDigest())
+				r.checkpoint.setStagedState(f.download.id, snapshot.header.getDigest())
 			}
 		}
 		r.fetches.setRemainingBytes(f, int64(content.Length-content.Offset))
@@ -261,8 +243,10 @@ func (r *receiver) mergeStagedState(ctx context.Context, id string) (result stor
 			if err != nil {
 				return err
 			}
-			if result = results[0]; result.Err == nil && !result.IsIncomplete {
-				r.backlog.recordMergedState(id, header.getDigest())
+			result = results[0]
+			isOwnPosition := header.PeerID == r.peerID && header.Epoch == getCurrentEpoch(r.peer)
+			if watermark := &r.checkpoint.delivery; result.Err == nil && !result.IsIncomplete && isOwnPosition && watermark.isPending(id) {
+				watermark.setPending(id, max(watermark.pending[id], header.FeedEnd))
 			}
 			return nil
 		})

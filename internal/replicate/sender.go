@@ -58,7 +58,6 @@ type sender struct {
 	unansweredPages   [][]store.Entry
 	sentPageCount     uint64
 	lastOfferingPage  uint64 // the number of the last page that had offers
-	completePage      completePage
 	firstCompletePage uint64 // the number of the first page that reached the end of the feed
 	acknowledgement   protocol.Acknowledgement
 	repliedSinceOffer bool
@@ -160,7 +159,7 @@ func (s *sender) runStep(ctx context.Context) error {
 			return err
 		}
 	}
-	if s.backlog.hasOnlyLaterChanges() && s.latestAcknowledgement.Load() == nil {
+	if s.isClient && !s.local.Continuous && s.getProgress().hasOnlyLaterChanges() {
 		return errFinished
 	}
 	if s.awaitsPull && notify.IsClosed(s.feedPulled) {
@@ -322,7 +321,7 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 	}
 	s.acknowledgement = *m
 	s.updateProgress(func(p *Progress) {
-		s.completePage.recordAcknowledgement(m, &p.Push)
+		s.deliveries.recordDelivery(&s.deliveries.push, &p.Push, s.inferDelivery(m))
 		p.Push.Changed = int64(m.ChangedCount)
 		if p.Push.Settled = m.Settled && m.PageCount >= s.lastOfferingPage; m.Counts == nil {
 			p.Push.estimateCounts(s.requestedCount, len(s.unsentEntries)+s.unscannedCount)

@@ -198,8 +198,8 @@ func (s *sender) sendPage(message *protocol.Offers, entries []store.Entry) error
 	if s.sentPageCount++; message.Complete && s.firstCompletePage == 0 {
 		s.firstCompletePage = s.sentPageCount
 	}
-	if message.Complete && s.completePage.number == 0 {
-		s.completePage = completePage{s.sentPageCount, time.Now()}
+	if message.Complete {
+		s.deliveries.recordFeedEnd(&s.deliveries.push, message.Through, s.scanTime)
 	}
 	if len(entries) > 0 || !message.Complete {
 		s.lastOfferingPage = s.sentPageCount

@@ -48,9 +48,10 @@ type session struct {
 	startTime  time.Time
 	// isResumed selects the pacing. On a server it is set before established is closed.
 	isResumed bool
-	// initialBacklogs, by server epoch, belongs to Client.RunOnce. backlog is set before established is closed.
-	initialBacklogs map[uint64]*initialBacklog
-	backlog         *initialBacklog
+	// server is what a Client remembers of the peer, or nil. It may replace deliveries before established is closed.
+	server     *serverState
+	deliveries *deliveries
+	contact    *contactClock
 
 	// local and peer are immutable once established is closed.
 	local, peer *protocol.Hello
@@ -82,8 +83,6 @@ type session struct {
 	hasAdvanced       atomic.Bool
 	sentDocumentCount atomic.Int64
 	scannedEntryCount atomic.Int64
-	// acknowledgedPageCount belongs to the reader.
-	acknowledgedPageCount uint64
 	// offeredThrough bounds what the peer may acknowledge.
 	offeredThrough atomic.Uint64
 	// feedPulled is closed once the peer's feed has been merged to its end. From then on
@@ -100,7 +99,10 @@ type session struct {
 }
 
 func newSession(engine *Engine, options ClientOptions) *session {
+	contact := new(contactClock)
 	return &session{
+		deliveries:      new(deliveries),
+		contact:         contact,
 		engine:          engine,
 		connection:      newConnection(engine, options.Handle.Database().Blobs(), !options.Uncompressed),
 		database:        options.Handle.Database(),
@@ -115,12 +117,13 @@ func newSession(engine *Engine, options ClientOptions) *session {
 		receiverWake:    make(chan struct{}, 1),
 		feedPulled:      make(chan struct{}),
 		caughtUp:        make(chan struct{}),
-		progress:        Progress{Pull: Direction{lacksTotal: true}, Push: Direction{lacksTotal: true}},
+		progress:        Progress{Pull: Direction{lacksTotal: true}, Push: Direction{lacksTotal: true}, contact: contact},
 	}
 }
 
 func (s *session) run(parent context.Context, conn net.Conn) (Result, error) {
 	s.connection.conn, s.startTime = conn, time.Now()
+	s.contact.start(s.startTime)
 	ctx, cancel := context.WithCancelCause(parent)
 	var group sync.WaitGroup
 	for _, task := range []func(context.Context) error{s.readMessages, newSender(s).run, newReceiver(s).run} {
@@ -152,7 +155,6 @@ func (s *session) run(parent context.Context, conn net.Conn) (Result, error) {
 	if result.hasAdvanced = s.hasAdvanced.Load(); s.peer != nil {
 		result.Peer = s.peer.Name
 	}
-	result.hasOnlyLaterChanges = s.backlog.hasOnlyLaterChanges()
 	var reason *peerCloseError
 	endedByClient := errors.Is(err, io.EOF) || errors.As(err, &reason) && reason.Code == protocol.CloseNormal
 	if errors.Is(err, errFinished) || !s.isClient && endedByClient {

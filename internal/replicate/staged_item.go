@@ -18,9 +18,11 @@ type itemHeader struct {
 	Length uint64
 	// PeerID and Epoch identify the peer from which the content came.
 	PeerID, Epoch uint64
+	// A received state includes every change up to FeedEnd in the feed of that peer.
+	FeedEnd uint64
 }
 
-const itemHeaderBytes = 32 + 3*8
+const itemHeaderBytes = 32 + 4*8
 
 func (h *itemHeader) getDigest() uint64 { return binary.LittleEndian.Uint64(h.SHA256[:]) }
 
