@@ -65,8 +65,10 @@ after that token had expired.
 | A certificate from the hub inside each attestation | d3e9d77 cannot verify it, and what was signed before the first contact with a hub stays invalid |
 | **The device generates the key, and registers the public half in its credential's record** | Chosen |
 
-A valid token can register another key, because a device with a new disk must be able to. That gives its holder nothing
-that pushing with the token does not. Pinning the first key would need an operator for every replaced disk.
+At first any valid token could register another key, so that a device with a new disk needed no operator. The guess that this gave a
+thief nothing was wrong: the key outlived the token's expiry, and eight registrations evicted the device's own. The first key is now
+pinned, and a copy beside the token file covers the replaced disk. Proving possession of the old key would not have covered it.
+Two hubs that accept different first keys concurrently keep both, since neither can tell which is the device's.
 
 A wrong guess: that an attestation signed before the registration simply becomes valid later. A depot stored only those that it
 could verify, so it threw them away, and the test of a replaced credential hung. It now also keeps the client's own.

@@ -38,3 +38,30 @@ A review suspected that an empty hub, restarted before its first sync, could acc
 Storing the recovery marker at every start would be simpler and was rejected: a depot whose link failed just after the handshake would refuse its crews for the whole outage.
 
 These rules later became a [state machine](readiness-machine.md), which also keeps incomplete hubs from completing each other.
+
+## An empty hub that reaches nobody
+
+It served, and so answered 404 for the whole fleet's documents. Its disk looks exactly like that of a new hub.
+
+| Option | Outcome |
+|---|---|
+| Every empty database of a hub waits for a peer | Not built. The first hub of a new fleet could not start alone, and a new database would stop a hub whose peer is down |
+| Wait only if the link has a token, which proves that a fleet exists | Not built. Hubs that use passwords keep the wrong 404 |
+| **Wait if `_auth` is empty too** | Chosen. `fleet init` stores the first hub's keys. New hubs without it must be started together |
+
+Every database enters the stored recovery at its start. Letting only `_auth` wait would not do: it can catch up seconds before another
+link retries.
+
+## A restore over the directory
+
+`cp -a` and `rsync` keep an existing empty file, and so its creation time. Each start and stop now replaces the marker. The databases
+store an id of the directory instead of the marker's time, so that a replacement is one atomic rename and not a write to each of them.
+The marker alternates between two names, because renaming it would change its change time on systems without a creation time.
+A backup of a running node that is then killed and restored in place still goes unnoticed.
+
+## Sequences in the Go API
+
+`Changes` takes a `uint64`, so the [token of the HTTP feed](changes-sequence.md) does not fit. The low 24 bits now tag the incarnation and
+the epoch of the read. In the high bits, a tag would break the order. A tag of the epoch that wrote the change would be stable, but
+leaves the log of 64 epochs while the change stays, and its reader would start again for ever. A lost sequence passes with a
+probability of at most 64 in 2^24.
