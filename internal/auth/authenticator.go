@@ -26,7 +26,7 @@ import (
 )
 
 // DatabaseName is the system database of public keys, credentials, revocations and users.
-const DatabaseName = "_auth"
+const DatabaseName = store.AuthDatabaseName
 
 var (
 	// ErrUnauthorized marks every failure to authenticate. The message never contains a secret.

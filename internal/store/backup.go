@@ -31,7 +31,8 @@ const (
 const maxBackupFieldBytes = 1 << 31
 
 // Backup writes one consistent, durable snapshot of all databases and their blobs to destination.
-// The store stays online. A document or blob that fails verification fails the backup.
+// The store stays online. A document or blob that fails verification fails the backup, which
+// then raises the alarm for every damaged document and starts its repair.
 func (s *Store) Backup(ctx context.Context, destination io.Writer) error {
 	g, err := s.getGeneration()
 	if err != nil {
@@ -54,6 +55,10 @@ func (s *Store) Backup(ctx context.Context, destination io.Writer) error {
 	source.CloseWithError(err)
 	cancel()
 	<-finished
+	if errors.Is(err, ErrCorruption) || errors.Is(err, blob.ErrCorruption) || errors.Is(err, blob.ErrNotFound) {
+		_, scrubError := s.checkInvariants((*Database).rereadDocument)
+		return errors.Join(err, scrubError)
+	}
 	return err
 }
 

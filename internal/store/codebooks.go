@@ -124,8 +124,8 @@ func (d *Database) restoreCodebookFiles() (map[codebookKey]bool, error) {
 			if isIntact[key] = codebook.ComputeID(encoding) == key.id; !isIntact[key] {
 				return nil
 			}
-			if content, _ := s.readCodebookFile(key); content != nil {
-				return nil // It was synced before its key was stored.
+			if content, err := s.readCodebookFile(key); content != nil || err != nil {
+				return err // An intact file was synced before its key was stored.
 			}
 			s.RecordDamage(DamageEvent{Problem: fmt.Sprintf("database %q: the file of codebook %x is missing or damaged", d.name, key.id), IsLossless: true})
 			return s.ensureCodebookFile(key.space, encoding)

@@ -17,6 +17,8 @@ import (
 type recheckSet struct {
 	mutex sync.RWMutex
 	ids   map[string]recheckMarker
+	// lost starts with every pending id, because a marker does not tell its cause.
+	lost lostAttachmentSet
 }
 
 func (s *recheckSet) find(id string) recheckMarker {
@@ -48,7 +50,10 @@ func (s *recheckSet) differs(id string, marker recheckMarker) bool {
 func (d *Database) loadRechecks() error {
 	d.rechecks.ids = make(map[string]recheckMarker)
 	return d.engine.Scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRecheck)), func(key, value []byte) error {
-		d.rechecks.ids[string(key[layout.KeyPrefixLength:])] = decodeRecheckMarker(value)
+		id, marker := string(key[layout.KeyPrefixLength:]), decodeRecheckMarker(value)
+		if d.rechecks.ids[id] = marker; marker.isPending {
+			d.rechecks.lost.addCandidate(id)
+		}
 		return nil
 	})
 }

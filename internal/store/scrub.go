@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/integrity"
 	"github.com/portmere/coppice/internal/store/kv"
 )
@@ -87,7 +88,7 @@ func (s *Store) scrubDatabases() error {
 }
 
 // rereadDocument reads all of a damaged document. That corrects an attachment if possible, and otherwise
-// raises the alarm and marks the document to be requested from the upstream, so errors need no handling.
+// raises the alarm and marks the document to be requested from other nodes, so errors need no handling.
 func (d *Database) rereadDocument(id string) {
 	handle := d.WithAccess(FullAccess).WithHidden()
 	var digests [][32]byte
@@ -105,8 +106,8 @@ func (d *Database) rereadDocument(id string) {
 	})
 	for _, sha := range digests {
 		if content, err := handle.OpenAttachment(id, sha); err == nil {
-			if _, err := io.Copy(io.Discard, content); err != nil {
-				_ = d.reportCorruptDocument(id, err)
+			if _, err := io.Copy(io.Discard, content); errors.Is(err, blob.ErrCorruption) {
+				_ = d.reportLostAttachment(id, err)
 			}
 			_ = content.Close()
 		}

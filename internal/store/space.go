@@ -24,6 +24,9 @@ const (
 	spaceForDownloadStart spaceLevel = 10
 )
 
+// AuthDatabaseName is the system database of keys, users and revocations.
+const AuthDatabaseName = "_auth"
+
 const (
 	// minFreeBytes is what a write that may use the reserve must find.
 	minFreeBytes = 64 << 10
@@ -105,13 +108,31 @@ func (e *engine) checkWritable() error {
 			notify.Send(d.blobIndex.wake)
 		}
 	}
-	if err != nil {
+	if e.store.logFullness(err); err != nil {
 		e.store.requestReclamation()
 		return err
 	}
 	e.checkedCommitBytes.Store(e.CountCommittedBytes())
 	e.freeSpaceExpiry.Store(now.UnixNano() + int64(freeSpaceInterval))
 	return nil
+}
+
+// logFullness logs each change between the results of checkFreeSpace.
+func (s *Store) logFullness(err error) {
+	switch wasFull := s.isBelowReserve.Swap(err != nil); {
+	case err != nil && !wasFull:
+		s.options.Logger.Error("refusing writes until disk space is freed", "error", err.Error())
+	case err == nil && wasFull:
+		s.options.Logger.Info("the disk has space again; accepting writes")
+	}
+}
+
+// checkDocumentWritable lets AuthDatabaseName use the reserve: a server that cannot store a revocation must refuse every credential.
+func (d *Database) checkDocumentWritable() error {
+	if d.name == AuthDatabaseName {
+		return d.engine.checkReserveWritable()
+	}
+	return d.engine.checkWritable()
 }
 
 // checkReserveWritable is checkWritable for a write that frees space or that sync needs in order to
@@ -179,7 +200,7 @@ func (t *transaction) checkSpace(hasOtherKeys bool) error {
 		isGrowing = isGrowing || c.isModified && !c.next.IsStub() && (len(c.blobs.removed) == 0 && !isDeletion || len(c.blobs.added) > 0)
 	}
 	if isGrowing && !t.mayUseReserve {
-		return t.database.engine.checkWritable()
+		return t.database.checkDocumentWritable()
 	}
 	return t.database.engine.checkReserveWritable()
 }
@@ -189,7 +210,7 @@ var errBelowReserve = fmt.Errorf("%w: the free space is below the reserve", ErrD
 // checkMergeSpace refuses a transfer that adds leaves to c below the reserve, unless they delete it or omit one of
 // its attachments. It lets the other documents of a batch free space.
 func (t *transaction) checkMergeSpace(c *change, added []*revtree.Leaf) error {
-	if len(added) == 0 || t.database.engine.checkWritable() == nil {
+	if len(added) == 0 || t.database.checkDocumentWritable() == nil {
 		return nil
 	}
 	omitted, isDeletion := maps.Clone(c.blobs.previous), c.previous.IsHeld() && c.previous.Flags&layout.FlagDeleted == 0

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -159,4 +161,22 @@ func TestShortageOfSpaceDoesNotEndTheRetentionOfUploadedEdits(t *testing.T) {
 		require.ErrorIs(t, tablet.PrepareDownloads("b", []revtree.Attachment{{Name: "video", Length: length}}), ErrDiskFull)
 		requireEqual(t, "Dropped", mergeIncoming(t, tablet.Handle, Incoming{ID: "a", Removal: removal}, true).Dropped, false)
 	}
+}
+
+func TestOnlyCredentialRecordsUseTheReserve(t *testing.T) {
+	var log bytes.Buffer
+	disk := disktest.NewFS(vfs.NewMem(), smallDiskBytes)
+	f := openFixture(t, Options{FS: disk, Logger: slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelError}))})
+	records, err := f.store.CreateDatabase(AuthDatabaseName)
+	require.NoError(t, err)
+	upstream := newFixture(t)
+	upstream.put("pulled", "text")
+	disk.Fill(1 << 20)
+	time.Sleep(freeSpaceInterval)
+	for handle, expected := range map[*Handle]error{f.Handle: ErrDiskFull, records.WithAccess(FullAccess): nil} {
+		_, err := writeEdit(handle, Edit{ID: "written"})
+		require.ErrorIs(t, err, expected)
+		require.ErrorIs(t, copyDocument(t, upstream.Handle, handle, "pulled", true).Err, expected)
+	}
+	requireEqual(t, "log entries about the disk", strings.Count(log.String(), ErrDiskFull.Error()), 1)
 }

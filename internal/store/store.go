@@ -71,6 +71,8 @@ type Store struct {
 	needsRepair atomic.Bool
 	// lastShortage belongs to isOutOfSpace.
 	lastShortage atomic.Pointer[time.Time]
+	// isBelowReserve belongs to logFullness.
+	isBelowReserve atomic.Bool
 	// hasRunOutOfSpace is set if the last engine that failed did so on a full disk.
 	hasRunOutOfSpace atomic.Bool
 

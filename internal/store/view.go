@@ -273,5 +273,5 @@ func (h *Handle) OpenAttachment(id string, sha [32]byte) (*blob.Reader, error) {
 	if err := h.View(id, checkReference); err != nil {
 		return nil, err
 	}
-	return nil, h.database.reportCorruptDocument(id, fmt.Errorf("%w: attachment %x: %w", ErrCorruption, sha, err))
+	return nil, h.database.reportLostAttachment(id, fmt.Errorf("%w: attachment %x: %w", ErrCorruption, sha, err))
 }

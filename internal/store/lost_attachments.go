@@ -1,0 +1,122 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/layout"
+)
+
+// A client may hold the only other copy of an attachment. Any client that reads the document may
+// supply it, because its SHA-256 proves the content.
+
+// lostAttachmentSet holds the documents that may lack the file of an attachment. Its zero value is empty.
+type lostAttachmentSet struct {
+	mutex sync.Mutex
+	// reportCounts lets a removal detect a report that followed its own check.
+	reportCounts map[string]int
+	added        chan struct{}
+}
+
+func (s *lostAttachmentSet) addCandidate(id string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.reportCounts == nil {
+		s.reportCounts = map[string]int{}
+	}
+	if s.reportCounts[id]++; s.reportCounts[id] == 1 && s.added != nil {
+		close(s.added)
+		s.added = nil
+	}
+}
+
+func (s *lostAttachmentSet) getReportCount(id string) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.reportCounts[id]
+}
+
+func (s *lostAttachmentSet) removeCandidate(id string, reportCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.reportCounts[id] == reportCount {
+		delete(s.reportCounts, id)
+	}
+}
+
+// watchCandidates returns the ids, and a channel that is closed when one is added.
+func (s *lostAttachmentSet) watchCandidates() (ids []string, added <-chan struct{}) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.added == nil {
+		s.added = make(chan struct{})
+	}
+	return slices.Sorted(maps.Keys(s.reportCounts)), s.added
+}
+
+// reportLostAttachment is reportCorruptDocument for a document whose attachment is absent or quarantined.
+func (d *Database) reportLostAttachment(id string, err error) error {
+	d.rechecks.lost.addCandidate(strings.Clone(id))
+	return d.reportCorruptDocument(id, err)
+}
+
+// WatchLostAttachments returns the documents that h may read and that lack an attachment's content,
+// and a channel that is closed when there may be another. The sync layer requests them from a client.
+func (h *Handle) WatchLostAttachments() (ids []string, changed <-chan struct{}) {
+	candidates, changed := h.database.rechecks.lost.watchCandidates()
+	return slices.DeleteFunc(candidates, func(id string) bool {
+		lost, _ := h.findLostAttachments(id)
+		return len(lost) == 0
+	}), changed
+}
+
+// findLostAttachments also returns the digest of the state that has them. It finds none after a
+// failed read, which has its own repair, and forgets a candidate that proves to be complete.
+func (h *Handle) findLostAttachments(id string) (lost []revtree.Attachment, digest revtree.Digest) {
+	d := h.database
+	reportCount, isComplete := d.rechecks.lost.getReportCount(id), false
+	if reportCount == 0 {
+		return nil, digest
+	}
+	err := d.readLocked(id, func(r *reader, pointer *layout.Header) error {
+		if isComplete = !pointer.IsVisible() || pointer.Flags&layout.FlagAttachments == 0; isComplete || !h.canRead(pointer) {
+			return nil
+		}
+		state, err := r.loadState(id, pointer)
+		if err != nil {
+			return err
+		}
+		isListed := map[[32]byte]bool{}
+		for _, leaf := range state.Leaves() {
+			for _, attachment := range leaf.Attachments {
+				if !isListed[attachment.SHA256] && d.blobs.IsAbsent(attachment.SHA256) {
+					isListed[attachment.SHA256], lost = true, append(lost, attachment)
+				}
+			}
+		}
+		isComplete, digest = len(lost) == 0, state.Digest()
+		return nil
+	})
+	if isComplete && err == nil {
+		d.rechecks.lost.removeCandidate(id, reportCount)
+	}
+	return lost, digest
+}
+
+// requestLostAttachments marks as incomplete each merged document that lacks content which its sender holds.
+func (h *Handle) requestLostAttachments(batch MergeBatch, results []MergeResult) {
+	for index, incoming := range batch.Documents {
+		result := &results[index]
+		if result.Err != nil || result.IsIncomplete || incoming.Removal != nil {
+			continue
+		}
+		if lost, digest := h.findLostAttachments(incoming.ID); len(lost) > 0 {
+			if transfer, err := revtree.DecodeTransfer(incoming.Transfer); err == nil && transfer.Digest() == digest {
+				result.IsIncomplete, result.MissingBlobs, result.Summary = true, lost, transfer.Summary()
+			}
+		}
+	}
+}
