@@ -79,10 +79,10 @@ type BareTransfer struct {
 	Model CatchUp
 }
 
-// ListBareTransfers returns, for each catch-up, a transfer of the same bytes at the same time over
-// the same link, with the hub of the tablet's region.
-func (d *Deployment) ListBareTransfers(catchUps []CatchUp) (transfers []BareTransfer) {
-	for _, catchUp := range catchUps {
+// ListBareTransfers returns, for each catch-up of the headline classes, a transfer of the same bytes
+// at the same time over the same link, with the hub of the tablet's region.
+func (d *Deployment) ListBareTransfers(report *Report) (transfers []BareTransfer) {
+	for _, catchUp := range report.selectClasses() {
 		tablet := d.getNetworkTablet(catchUp.Tablet)
 		transfers = append(transfers, BareTransfer{tablet.Host, d.Network.GetHubAddress(d.Fleet.GetCrewHub(tablet.Crew)).Addr(), catchUp})
 	}

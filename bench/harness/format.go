@@ -16,7 +16,7 @@ func (r *Report) Format() string {
 	if len(r.CatchUps) > 0 {
 		r.formatCatchUps(&text)
 	}
-	if transfers := r.selectClasses(r.BareTransfers); len(transfers) > 0 {
+	if transfers := r.BareTransfers; len(transfers) > 0 {
 		printLine(&text, "bare transfer", "%s; %s", formatPercentiles(listLatencies(transfers)), formatMeanTraffic(transfers))
 	}
 	if writes := r.Interactive; len(writes.LatencySeconds)+writes.FailureCount > 0 {
@@ -37,7 +37,7 @@ func (r *Report) formatCatchUps(text io.Writer) {
 	endSeconds := last.ScheduledSeconds + last.LatencySeconds
 	printLine(text, "catch-up latency", "%s, all done after %.2f s", formatPercentiles(r.ListLatencies()), endSeconds)
 	for _, class := range []Class{ClassCheckpoint, ClassRoaming, ClassBusy, ClassNew, ClassPhotos, ClassLarge, ClassStalled} {
-		if catchUps := r.selectClasses(r.CatchUps, class); len(catchUps) > 0 {
+		if catchUps := r.selectClasses(class); len(catchUps) > 0 {
 			printLine(text, "  "+string(class), "%s; %s", formatPercentiles(listLatencies(catchUps)), formatMeanTraffic(catchUps))
 		}
 	}
@@ -158,12 +158,12 @@ func (r *Report) FormatSummary() string {
 		addCell("%.3f", ComputePercentile(r.ListLatencies(), percent))
 	}
 	for _, class := range []Class{ClassCheckpoint, ClassRoaming, ClassNew} {
-		down, up := computeMeanKilobytes(r.selectClasses(r.CatchUps, class))
+		down, up := computeMeanKilobytes(r.selectClasses(class))
 		addCell("%.1f", down+up)
 	}
 	addCell("%.1f", 1000*r.sumHubUsage().CPUSeconds/float64(len(r.CatchUps)))
 	for _, percent := range []float64{50, 99} {
-		addCell("%.3f", ComputePercentile(listLatencies(r.selectClasses(r.BareTransfers)), percent))
+		addCell("%.3f", ComputePercentile(listLatencies(r.BareTransfers), percent))
 	}
 	return strings.Join(cells, "\t")
 }

@@ -46,6 +46,7 @@ type documentDigest struct {
 
 type documentHeader struct {
 	Revision  string `json:"_rev"`
+	IsDeleted bool   `json:"_deleted"`
 	Revisions struct {
 		Start  int      `json:"start"`
 		Hashes []string `json:"ids"`
@@ -53,29 +54,40 @@ type documentHeader struct {
 	Attachments map[string]struct{} `json:"_attachments"`
 }
 
-// UnmarshalJSONFrom splits the document textually, which is several times faster than decoding it.
-// Generated bodies start with "type" and contain no member whose name starts with an underscore;
-// any other body gets a hash that matches no revision.
+// UnmarshalJSONFrom separates the members whose names start with an underscore from the others, whose
+// exact text it hashes.
 func (d *documentDigest) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
-	value, err := decoder.ReadValue()
-	start := bytes.Index(value, []byte(`"type":`))
-	if err != nil || start < 0 {
+	if token, err := decoder.ReadToken(); err != nil || token.Kind() == 'n' {
 		return err
 	}
-	end := len(value) - 1
-	if offset := bytes.Index(value[start:], []byte(`],"_`)); offset >= 0 {
-		end = start + offset + 1
+	header, members := []byte("{"), make([]byte, 0, 4096)
+	for decoder.PeekKind() != '}' {
+		name, err := decoder.ReadValue()
+		if err != nil {
+			return err
+		}
+		target := &members
+		if name[1] == '_' {
+			target = &header
+		}
+		*target = append(append(*target, name...), ':')
+		value, err := decoder.ReadValue()
+		if err != nil {
+			return err
+		}
+		*target = append(append(*target, value...), ',')
 	}
-	if err := json.Unmarshal(slices.Concat(value[:start], []byte(`"":0`), value[end:]), &d.documentHeader); err != nil {
+	closeObject := func(object []byte) []byte { return append(bytes.TrimSuffix(object, []byte(",")), '}') }
+	if err := json.Unmarshal(closeObject(header), &d.documentHeader); err != nil {
 		return err
 	}
-	members := slices.Concat(value[start:end], []byte("}"))
 	if len(d.Attachments) > 0 {
-		d.members = members
+		d.members = closeObject(members)
 	} else {
-		d.contentHash = workload.HashContent(members, nil)
+		d.contentHash = workload.HashContent(closeObject(members), nil)
 	}
-	return nil
+	_, err := decoder.ReadToken()
+	return err
 }
 
 // listChanges reads the feed with every leaf. With isFiltered, it selects the crew's channel.
@@ -164,7 +176,7 @@ func (n *Node) recordContent(ctx context.Context, crew int, replica workload.Rep
 	}
 	for index, leaf := range replica[id] {
 		if leaf.Revision == document.Revision {
-			replica[id][index].ContentHash = document.contentHash
+			replica[id][index].ContentHash, replica[id][index].IsDeleted = document.contentHash, document.IsDeleted
 		}
 	}
 	return nil

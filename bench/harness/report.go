@@ -78,17 +78,17 @@ func LoadJSON(path string, value any) error {
 // ListLatencies returns the latencies in seconds of the given classes, or by default of the
 // headline classes. A failed catch-up counts as infinite.
 func (r *Report) ListLatencies(classes ...Class) []float64 {
-	return listLatencies(r.selectClasses(r.CatchUps, classes...))
+	return listLatencies(r.selectClasses(classes...))
 }
 
-func (r *Report) selectClasses(catchUps []CatchUp, classes ...Class) []CatchUp {
+func (r *Report) selectClasses(classes ...Class) []CatchUp {
 	if classes == nil {
 		classes = []Class{ClassCheckpoint, ClassRoaming, ClassBusy}
 		if !r.IsRateLimited {
 			classes = append(classes, ClassNew)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(catchUps), func(catchUp CatchUp) bool { return !slices.Contains(classes, catchUp.Class) })
+	return slices.DeleteFunc(slices.Clone(r.CatchUps), func(catchUp CatchUp) bool { return !slices.Contains(classes, catchUp.Class) })
 }
 
 func listLatencies(catchUps []CatchUp) (latencies []float64) {

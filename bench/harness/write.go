@@ -82,7 +82,7 @@ func (n *Node) WriteEdits(ctx context.Context, crew *workload.Crew, edits []work
 	branches, err := n.openBranches(ctx, crew, edits)
 	for err == nil && len(branches) > 0 {
 		for batch := range slices.Chunk(branches, writeBatchSize) {
-			if err := n.advanceBranches(ctx, crew, batch); err != nil {
+			if err := n.advanceBranches(ctx, crew.Index, batch); err != nil {
 				return err
 			}
 		}
@@ -124,16 +124,24 @@ func (n *Node) openBranches(ctx context.Context, crew *workload.Crew, edits []wo
 	return branches, nil
 }
 
-func (n *Node) advanceBranches(ctx context.Context, crew *workload.Crew, branches []*openBranch) error {
+// advanceBranches writes the next revision of each branch, and any conflict that it resolves.
+func (n *Node) advanceBranches(ctx context.Context, crew int, branches []*openBranch) error {
 	body := []byte(`{"docs":[`)
+	var forks []*openBranch
 	for index, branch := range branches {
 		body = appendEdit(appendSeparator(body, index), branch.history, branch.leaf)
+		if branch.ResolvesConflict(branch.leaf.Generation() + 1) {
+			forks = append(forks, new(*branch))
+		}
 	}
-	results, err := n.sendBulkDocuments(ctx, crew.Index, append(body, "]}"...))
+	results, err := n.sendBulkDocuments(ctx, crew, append(body, "]}"...))
 	for index, result := range results {
 		branches[index].leaf.Revision = result.Revision
 	}
-	return err
+	if err != nil || len(forks) == 0 {
+		return err
+	}
+	return n.writeResolvedConflicts(ctx, forks)
 }
 
 // appendEdit appends the JSON document that writes the history's next revision as a child of parent.

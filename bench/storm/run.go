@@ -72,6 +72,7 @@ func (r *run) runPhases(ctx context.Context) error {
 		run  func(context.Context) error
 	}{
 		{"start", func(ctx context.Context) (err error) { r.deployment, err = r.system.start(ctx); return err }},
+		{"age", r.age},
 		{"load", func(ctx context.Context) error { return r.selectHubCrews().LoadDocuments(ctx) }},
 		{"prepare", func(ctx context.Context) error {
 			return r.deployment.PrepareTablets(ctx, func(workload.Tablet) bool { return r.storm.IsThroughDepot })
@@ -90,7 +91,9 @@ func (r *run) runPhases(ctx context.Context) error {
 		if err == nil {
 			err = r.machines.waitForAll()
 		}
-		timings = append(timings, fmt.Sprintf("%s %.1f s", phase.name, time.Since(start).Seconds()))
+		if seconds := time.Since(start).Seconds(); seconds >= 0.05 {
+			timings = append(timings, fmt.Sprintf("%s %.1f s", phase.name, seconds))
+		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", phase.name, err)
 		}
@@ -101,6 +104,19 @@ func (r *run) runPhases(ctx context.Context) error {
 // selectHubCrews returns the crews whose region's hub runs on this machine, which writes for them.
 func (r *run) selectHubCrews() *harness.Deployment {
 	return r.deployment.SelectCrews(func(crew int) bool { return r.machines.runsHub(r.fleet.GetCrewHub(crew)) })
+}
+
+// age runs one writer for all the crews of this machine's hubs.
+func (r *run) age(ctx context.Context) error {
+	deployment := r.selectHubCrews()
+	if r.fleet.AgeDays == 0 || len(deployment.Crews) == 0 {
+		return nil
+	}
+	system := r.system.(*coppiceSystem)
+	if err := deployment.AgeHotDocuments(ctx, system.clusters[1], deployment.Hubs[r.machines.index], system.secrets); err != nil {
+		return err
+	}
+	return deployment.WaitUntilServersConverge(ctx)
 }
 
 // settle waits, for at most 20 s, until the background work that set-up caused has ended.
@@ -234,7 +250,7 @@ func (r *run) measureBareTransfers(ctx context.Context) (err error) {
 	if err := r.machines.waitForAll(); err != nil {
 		return err
 	}
-	if r.report.BareTransfers, err = harness.RunBareTransfers(ctx, r.deployment.ListBareTransfers(r.report.CatchUps), secrets, r.storm.Timeout); err != nil {
+	if r.report.BareTransfers, err = harness.RunBareTransfers(ctx, r.deployment.ListBareTransfers(&r.report), secrets, r.storm.Timeout); err != nil {
 		return err
 	}
 	return r.machines.waitForAll() // the servers stop with ctx

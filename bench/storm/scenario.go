@@ -52,6 +52,7 @@ var scenarios = []scenario{
 	{"50KB", "documents of 50 KB, and 300 of them in a mean crew", func(s *settings) {
 		s.fleet.BodySize, s.fleet.MeanDocumentCount = workload.LargeBodies, 300
 	}},
+	{"aged", "after -age days of writer ids, resolved conflicts, and deleted and reassigned documents", func(s *settings) { s.fleet.AgeDays = s.ageDays }},
 	{"burst", "all tablets in one second", func(s *settings) { s.isBurst = true }},
 	{"kill-hub", "one hub is killed halfway", func(s *settings) { s.hubFailure = killFailure }},
 	{"silent-hub", "one hub's link drops every packet from halfway", func(s *settings) { s.hubFailure = silentFailure }},
@@ -105,8 +106,8 @@ func applyScenario(s settings, names string) (settings, error) {
 	link, hasDepots := s.storm.Link, s.storm.IsThroughDepot || s.fleet.DepotCount > 0
 	needsPackets := link.LossFraction > 0 || link.MaximumBreakInterval > 0 || s.storm.OfflineDuration > 0 || s.hubFailure == silentFailure
 	switch {
-	case s.couchDB != "" && (s.hubFailure != "" || hasDepots || s.fleet.PhotoFraction > 0):
-		return s, errors.New("the CouchDB tablet has no failover, depots or photos")
+	case s.couchDB != "" && (s.hubFailure != "" || hasDepots || s.fleet.PhotoFraction > 0 || s.fleet.AgeDays > 0):
+		return s, errors.New("the CouchDB tablet has no failover, depots, photos or age")
 	case s.usesLoopback && (needsPackets || s.hasBareTransfers || !s.machines.isSingle()):
 		return s, fmt.Errorf("scenario %s runs on loopback, which has no loss, breaks, continuous links, silent hub, -bare or -machines", names)
 	case s.hubFailure != "" && s.fleet.HubCount < 2:

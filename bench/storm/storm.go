@@ -33,8 +33,10 @@ type settings struct {
 	// isBurst puts all arrivals in one second.
 	isBurst bool
 	// hubFailure, if not empty, is how the first hub fails halfway through the arrivals.
-	hubFailure      string
+	hubFailure string
+	// offlineDuration and ageDays take effect in the scenarios that use them.
 	offlineDuration time.Duration
+	ageDays         int
 
 	machines *machineGroup
 	// usesLoopback replaces the packet network with loopback and TCP proxies.
@@ -77,8 +79,11 @@ func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 	flags.Float64Var(&s.fleet.RoamingFraction, "roaming", 0.1, "fraction of tablets that last synced with another server")
 	flags.Float64Var(&s.fleet.BusyFraction, "busy", 0.05, "fraction of tablets that bring 500 offline edits instead of 30")
 	flags.DurationVar(&s.offlineDuration, "offline", 70*time.Second, "least time for which a continuous link has had no network")
+	flags.IntVar(&s.ageDays, "age", 365, "age of the aged fleet in `days`")
+	corpusDirectory := flags.String("corpus", "", "replay the history of the JSON files in this Git `repository` instead of generating bodies")
+	corpusPathspec := flags.String("corpus-files", "*.json", "Git `pathspec` of the files of -corpus")
 	flags.BoolVar(&s.usesLoopback, "loopback", false, "use loopback and TCP proxies, which need no root, instead of a packet network")
-	flags.BoolVar(&s.hasBareTransfers, "bare", false, "afterwards, time bare TLS transfers of each tablet's bytes over its link")
+	flags.BoolVar(&s.hasBareTransfers, "bare", false, "afterwards, time bare TLS transfers of each headline tablet's bytes over its link")
 	flags.Float64Var(&s.hubLoad.WritesPerSecond, "writes", 50, "interactive writes per second on each hub")
 	flags.BoolVar(&s.hubLoad.IsCompacting, "compact", true, "compact the hubs throughout")
 	flags.DurationVar(&s.storm.Link.RoundTrip, "round-trip", 0, "round-trip time of each tablet's link")
@@ -91,7 +96,12 @@ func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 	flags.StringVar(&s.profileDirectory, "profile", "", "save each hub's CPU profile in this `directory`")
 	flags.IntVar(&s.profiledTabletCount, "profile-tablets", 0, "with -profile, also profile this many tablets")
 	flags.StringVar(&s.outputDirectory, "output", "", "save each run's raw measurements as JSON in this `directory`")
-	return s.Declare(flags, func(ctx context.Context) error {
+	return s.Declare(flags, func(ctx context.Context) (err error) {
+		if *corpusDirectory != "" {
+			if s.fleet.Corpus, err = workload.LoadCorpus(ctx, *corpusDirectory, *corpusPathspec); err != nil {
+				return err
+			}
+		}
 		binaries := append(strings.FieldsFunc(*baselines, func(r rune) bool { return r == ',' }), s.Binary)
 		runs, err := listRuns(s, *repeatCount, strings.Split(*scenarioNames, ","), strings.Split(*algorithms, ","), binaries)
 		if err != nil {

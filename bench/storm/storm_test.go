@@ -57,13 +57,13 @@ func runSmallStorm(t *testing.T, machineCount int, arguments ...string) (report 
 func TestSmallStormsVerify(t *testing.T) {
 	binary, err := cluster.BuildBinary(t.Context(), t.TempDir())
 	require.NoError(t, err)
-	for _, arguments := range []string{"wan+rewrite -loopback", "kill-hub -loopback", "depots+one-member", "silent-hub+250B", "continuous-online -offline 100ms"} {
+	for _, arguments := range []string{"wan+rewrite -loopback", "kill-hub -loopback", "depots+one-member", "aged -age 3", "silent-hub+250B", "continuous-online -offline 100ms"} {
 		t.Run(arguments, func(t *testing.T) {
 			runSmallStorm(t, 1, append([]string{"-binary", binary, "-scenario"}, strings.Fields(arguments)...)...)
 		})
 	}
-	t.Run("wan on four machines", func(t *testing.T) {
-		report := runSmallStorm(t, 4, "-binary", binary, "-scenario", "wan", "-bare")
+	t.Run("delay on four machines", func(t *testing.T) {
+		report := runSmallStorm(t, 4, "-binary", binary, "-scenario", "lan", "-round-trip", "80ms", "-bare")
 		if len(report.Hubs) != 2 || len(report.BareTransfers) != 20 {
 			t.Fatalf("%d hubs and %d bare transfers were measured, expected 2 and 20", len(report.Hubs), len(report.BareTransfers))
 		}

@@ -14,6 +14,7 @@ type Leaf struct {
 	Revision string
 	// ContentHash is the result of HashContent, or zero if the replica returned no body.
 	ContentHash uint64
+	IsDeleted   bool
 }
 
 // Generation returns the number before the hyphen in Revision, or zero if there is none.
@@ -94,7 +95,8 @@ func (f *Findings) Add(other Findings) {
 
 // Check compares a replica with the edit graph. The replica must hold the last revision of every
 // Required branch, may hold that of any Optional one, and holds the base revision if and only if it
-// holds no branch. Leaves are matched by generation and content, so the check shares no code with
+// holds no branch. It holds every losing tombstone, and no live leaf of a former document. Leaves
+// are matched by generation and content, so the check shares no code with
 // the system under test.
 func (c *Crew) Check(replicaName string, replica Replica, getPresence func(Author) Presence) Findings {
 	findings := Findings{ReplicaCount: 1, DocumentCount: len(replica)}
@@ -107,10 +109,10 @@ func (c *Crew) Check(replicaName string, replica Replica, getPresence func(Autho
 		}
 		kinds := c.checkDocument(document, leaves, getPresence)
 		for _, kind := range kinds {
-			findings.Record(kind, fmt.Sprintf("%s holds %v of %s in %s, which has base generation %d and branches %v",
-				replicaName, leaves, document.ID, c.Channels[0], document.BaseGeneration, document.Branches))
+			findings.Record(kind, fmt.Sprintf("%s holds %d leaves, starting with %v, of %s in %s, which has base generation %d and branches %v",
+				replicaName, len(leaves), leaves[:min(len(leaves), TabletsPerCrew)], document.ID, c.Channels[0], document.BaseGeneration, document.Branches))
 		}
-		if len(kinds) == 0 && len(leaves) > 1 {
+		if len(kinds) == 0 && len(leaves)-c.countLosingTombstones(document) > 1 {
 			findings.TrueConflictCount++
 		}
 	}
@@ -120,7 +122,19 @@ func (c *Crew) Check(replicaName string, replica Replica, getPresence func(Autho
 	return findings
 }
 
-func (c *Crew) checkDocument(document *Document, leaves []Leaf, getPresence func(Author) Presence) (kinds []string) {
+func (c *Crew) checkDocument(document *Document, allLeaves []Leaf, getPresence func(Author) Presence) (kinds []string) {
+	leaves := slices.DeleteFunc(slices.Clone(allLeaves), func(leaf Leaf) bool { return leaf.IsDeleted })
+	tombstoneCount := len(allLeaves) - len(leaves)
+	switch expectedCount := c.countLosingTombstones(document); {
+	case document.fate != 0 && len(leaves) > 0:
+		return []string{UnexpectedLeaf}
+	case document.fate != 0: // A replica may or may not hold the tombstone of a document that it never held live.
+		return nil
+	case tombstoneCount < expectedCount:
+		kinds = append(kinds, LostEdit)
+	case tombstoneCount > expectedCount:
+		kinds = append(kinds, UnexpectedLeaf)
+	}
 	var heldAuthors []Author
 	for _, leaf := range leaves {
 		author, kind := c.identifyLeaf(document, leaf)
@@ -146,7 +160,7 @@ func (c *Crew) checkDocument(document *Document, leaves []Leaf, getPresence func
 	case len(heldAuthors) > 1 && slices.Contains(heldAuthors, Author{}):
 		kinds = append(kinds, FalseConflict)
 	}
-	if len(leaves) > 1 && slices.MaxFunc(leaves, Leaf.Compare) != leaves[0] {
+	if len(leaves) > 0 && slices.MaxFunc(leaves, Leaf.Compare) != allLeaves[0] {
 		kinds = append(kinds, WrongWinner)
 	}
 	return kinds

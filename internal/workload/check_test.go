@@ -56,11 +56,11 @@ func TestCrewHasTheConfiguredEdits(t *testing.T) {
 
 func newLeaf(crew *Crew, document *Document, branch Branch) Leaf {
 	hash := crew.AppendRevisionHash(nil, document, branch.Author, branch.Generation)
-	return Leaf{strconv.Itoa(branch.Generation) + "-" + string(hash), crew.HashRevision(document, branch.Author, branch.Generation)}
+	return Leaf{Revision: strconv.Itoa(branch.Generation) + "-" + string(hash), ContentHash: crew.HashRevision(document, branch.Author, branch.Generation)}
 }
 
 func TestCheckDetectsEachViolation(t *testing.T) {
-	fleet := Fleet{Seed: 1, HubCount: 2, CrewCount: 1, MeanDocumentCount: 300}
+	fleet := Fleet{Seed: 1, HubCount: 2, CrewCount: 1, MeanDocumentCount: 300, AgeDays: 2}
 	crew := fleet.BuildCrew(0)
 	getPresence := func(author Author) Presence {
 		if author.Kind == AuthorServer || author.Kind == AuthorTablet {
@@ -72,6 +72,9 @@ func TestCheckDetectsEachViolation(t *testing.T) {
 	var conflicted *Document
 	for rank := range crew.Documents {
 		document := &crew.Documents[rank]
+		if document.fate != 0 {
+			continue
+		}
 		var leaves []Leaf
 		for _, branch := range document.Branches {
 			if getPresence(branch.Author) == Required {
@@ -84,24 +87,30 @@ func TestCheckDetectsEachViolation(t *testing.T) {
 			conflicted = document
 		}
 		slices.SortFunc(leaves, func(a, b Leaf) int { return b.Compare(a) })
+		for index := range crew.countLosingTombstones(document) {
+			leaves = append(leaves, Leaf{Revision: "9999-" + strconv.Itoa(index), IsDeleted: true})
+		}
 		correct[document.ID] = leaves
 	}
 	if findings := crew.Check("replica", correct, getPresence); len(findings.Violations) > 0 || findings.TrueConflictCount == 0 {
 		t.Fatalf("findings for a correct replica = %+v, expected true conflicts and no violation", findings)
 	}
-	leaves := slices.Clip(correct[conflicted.ID])
+	leaves := correct[conflicted.ID]
 	unedited := crew.GetInteractiveDocument(3, 0)
 	partitioned := &crew.Documents[crew.loadedCount-reservedDocumentCount]
 	for _, test := range []struct {
 		name, kind, id string
 		leaves         []Leaf
 	}{
-		{"missing branch", LostEdit, conflicted.ID, leaves[:1]},
+		{"missing branch", LostEdit, conflicted.ID, slices.Delete(slices.Clone(leaves), 1, 2)},
+		{"missing tombstone", LostEdit, conflicted.ID, leaves[:len(leaves)-1]},
+		{"extra tombstone", UnexpectedLeaf, conflicted.ID, append(slices.Clone(leaves), Leaf{Revision: "1-a", IsDeleted: true})},
+		{"live former document", UnexpectedLeaf, crew.Documents[crew.loadedCount].ID, leaves[:1]},
 		{"missing document", LostEdit, unedited.ID, nil},
-		{"superseded base", FalseConflict, conflicted.ID, append(leaves, newLeaf(crew, conflicted, Branch{Generation: 60}))},
-		{"repeated leaf", DuplicateLeaf, conflicted.ID, append(leaves, leaves[1])},
-		{"no body", BodylessLeaf, conflicted.ID, append(leaves, Leaf{Revision: "1-a"})},
-		{"wrong body", UnexpectedLeaf, unedited.ID, []Leaf{{correct[unedited.ID][0].Revision, 1}}},
+		{"superseded base", FalseConflict, conflicted.ID, append(slices.Clone(leaves), newLeaf(crew, conflicted, Branch{Generation: conflicted.BaseGeneration}))},
+		{"repeated leaf", DuplicateLeaf, conflicted.ID, append(slices.Clone(leaves), leaves[1])},
+		{"no body", BodylessLeaf, conflicted.ID, append(slices.Clone(leaves), Leaf{Revision: "1-a"})},
+		{"wrong body", UnexpectedLeaf, unedited.ID, []Leaf{{Revision: correct[unedited.ID][0].Revision, ContentHash: 1}}},
 		{"absent author", UnexpectedLeaf, partitioned.ID, []Leaf{newLeaf(crew, partitioned, partitioned.Branches[0])}},
 		{"other crew's document", UnexpectedLeaf, "other", leaves},
 		{"loser first", WrongWinner, conflicted.ID, append(slices.Clone(leaves[1:]), leaves[0])},

@@ -60,12 +60,17 @@ type Document struct {
 	// BaseGeneration is zero for a photo document, which a tablet creates offline.
 	BaseGeneration int
 	Branches       []Branch
+	// AgedGeneration is the last generation that an aged fleet wrote before AuthorLoad, or zero.
+	AgedGeneration int
 
 	// IsReplicated says that the revisions of AuthorLoad and AuthorServer are written with their paths
 	// and the ids of AppendRevisionHash. Otherwise each edit is an ordinary write.
 	IsReplicated bool
 
 	index uint64
+	fate  fate
+	// file is nil unless the bodies come from a corpus.
+	file *corpusFile
 	// isOversized gives the revisions after the base a body of oversizedBodyBytes.
 	isOversized bool
 }
@@ -91,7 +96,7 @@ type Crew struct {
 	Index int
 	// Channels are those of every document: the crew's, then the depot's.
 	Channels []string
-	// Documents are in descending order of edit frequency, followed by the oversized and the photo documents.
+	// Documents are in descending order of edit frequency, followed by the former, oversized and photo documents.
 	Documents []Document
 
 	fleet       Fleet
@@ -107,14 +112,8 @@ func (f Fleet) BuildCrew(index int) *Crew {
 		fleet:       f,
 		loadedCount: f.CountDocuments(index),
 	}
-	random := newStream(f.Seed, streamCrew, uint64(index))
-	for rank := range crew.loadedCount {
-		generation := random.drawBetween(1, 4)
-		if rank < hotDocumentCount {
-			generation = hotBaseGeneration
-		}
-		crew.addDocument(generation)
-	}
+	crew.addLoadedDocuments()
+	crew.addFormerDocuments()
 	for hub := range f.HubCount {
 		for slot := range InteractiveDocumentCount {
 			document := crew.GetInteractiveDocument(hub, slot)
@@ -147,11 +146,29 @@ func (c *Crew) GetInteractiveDocument(hub, slot int) *Document {
 	return &c.Documents[c.loadedCount-1-hub*InteractiveDocumentCount-slot]
 }
 
-func (c *Crew) addDocument(baseGeneration int) {
+func (c *Crew) addLoadedDocuments() {
+	if c.fleet.Corpus != nil {
+		for _, file := range c.fleet.listCorpusFiles(c.Index) {
+			c.addDocument(len(file.base)).file = &file
+		}
+		return
+	}
+	random := newStream(c.fleet.Seed, streamCrew, uint64(c.Index))
+	agedGeneration := c.fleet.CountWriterIDs() * GenerationsPerWriterID
+	for rank := range c.loadedCount {
+		if document := c.addDocument(random.drawBetween(1, maximumBaseGeneration)); rank < hotDocumentCount {
+			document.AgedGeneration, document.BaseGeneration = agedGeneration, agedGeneration+hotBaseGeneration
+		}
+	}
+}
+
+// addDocument returns a pointer that is valid until the next call.
+func (c *Crew) addDocument(baseGeneration int) *Document {
 	index := uint64(c.Index)<<20 | uint64(len(c.Documents))
 	c.Documents = append(c.Documents, Document{
 		ID: FormatDocumentID(c.fleet.Seed, index), BaseGeneration: baseGeneration, IsReplicated: c.fleet.Edits == Rewrites, index: index,
 	})
+	return &c.Documents[len(c.Documents)-1]
 }
 
 func (c *Crew) addBranch(rank int, author Author, editCount int) {
@@ -167,20 +184,23 @@ func (c *Crew) addServerEdits() {
 		if rank < hotDocumentCount {
 			editCount = 840 - 60*rank
 		}
-		c.addBranch(rank, Author{Kind: AuthorServer}, editCount)
+		if file := c.Documents[rank].file; file != nil {
+			editCount = len(file.missed)
+		}
+		if editCount > 0 {
+			c.addBranch(rank, Author{Kind: AuthorServer}, editCount)
+		}
 	}
 }
 
 func (c *Crew) addOversizedBody(author Author) {
-	c.addDocument(1)
+	c.addDocument(1).isOversized = true
 	c.addBranch(len(c.Documents)-1, author, 1)
-	c.Documents[len(c.Documents)-1].isOversized = true
 }
 
 func (c *Crew) addOversizedServerEdits() {
 	c.addOversizedBody(Author{Kind: AuthorServer})
-	c.addDocument(1)
-	c.Documents[len(c.Documents)-1].IsReplicated = true
+	c.addDocument(1).IsReplicated = true
 	for index := range oversizedBranchCount {
 		c.addBranch(len(c.Documents)-1, Author{AuthorServer, index}, 1)
 	}
@@ -230,7 +250,7 @@ type Edit struct {
 // GetForkGeneration returns the generation of the revision that the edit starts from, or zero if it creates the document.
 func (e Edit) GetForkGeneration() int {
 	if e.Author.Kind == AuthorLoad {
-		return 0
+		return e.Document.AgedGeneration
 	}
 	return e.Document.BaseGeneration
 }

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -18,6 +19,8 @@ const (
 
 	minimumMeanDocumentCount = 300
 	maximumDocumentCount     = 1 << 19
+	// maximumAgedDocumentDays keeps a crew of twice the mean size within its range of document indices.
+	maximumAgedDocumentDays = 5_000_000
 )
 
 // Fleet holds the parameters from which everything else is derived.
@@ -32,6 +35,10 @@ type Fleet struct {
 	HasEqualCrews bool      `json:"equal_crews,omitzero"`
 	BodySize      BodySize  `json:"body_size,omitzero"`
 	Edits         EditStyle `json:"edits,omitzero"`
+	// Corpus, if not nil, replaces the generated bodies and the server's edits. Crews have equal shares of it.
+	Corpus Corpus `json:"-"`
+	// AgeDays is for how long the fleet has collected writer ids, resolved conflicts and former documents.
+	AgeDays int `json:"age_days,omitzero"`
 	// LargeDocumentCount, if not zero, is the size of the last crew, whose tablets are all new.
 	LargeDocumentCount int     `json:"large_documents,omitzero"`
 	NewFraction        float64 `json:"new_fraction"`
@@ -63,6 +70,12 @@ func (f Fleet) Validate() error {
 		return fmt.Errorf("body size is %q, expected %s, %s or %s", f.BodySize, SmallBodies, MediumBodies, LargeBodies)
 	case !slices.Contains([]EditStyle{"", MemberEdits, SingleMemberEdits, Rewrites}, f.Edits):
 		return fmt.Errorf("edit style is %q, expected %s, %s or %s", f.Edits, MemberEdits, SingleMemberEdits, Rewrites)
+	case f.AgeDays < 0 || f.AgeDays > 0 && (f.Edits == Rewrites || max(f.MeanDocumentCount, f.LargeDocumentCount)*f.AgeDays > maximumAgedDocumentDays):
+		return fmt.Errorf("age is %d days, expected 0, or member edits and at most %d days times documents in a crew", f.AgeDays, maximumAgedDocumentDays)
+	case f.Corpus != nil && (f.AgeDays > 0 || f.HasOversizedEdits || f.LargeDocumentCount > 0):
+		return errors.New("a corpus cannot be aged, and has no oversized edits or large crew")
+	case f.Corpus != nil && f.CountDocuments(0) < minimumMeanDocumentCount:
+		return fmt.Errorf("the corpus has %d files, expected at least %d for each of %d crews", len(f.Corpus), minimumMeanDocumentCount, f.CrewCount)
 	}
 	return nil
 }
@@ -116,6 +129,9 @@ func (f Fleet) IsLargeCrew(crew int) bool { return f.LargeDocumentCount > 0 && c
 func (f Fleet) CountDocuments(crew int) int {
 	if f.IsLargeCrew(crew) {
 		return f.LargeDocumentCount
+	}
+	if f.Corpus != nil {
+		return min(f.MeanDocumentCount, len(f.Corpus)/f.CrewCount)
 	}
 	if f.HasEqualCrews {
 		return f.MeanDocumentCount

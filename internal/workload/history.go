@@ -45,10 +45,15 @@ func (c *Crew) NewHistory(document *Document, author Author) *History {
 // AppendBody appends the body at the given generation, which must not be below that of an earlier call.
 func (h *History) AppendBody(dst []byte, generation int) []byte {
 	fleet, document := &h.crew.fleet, h.Document
-	if fleet.Edits == Rewrites {
+	switch {
+	case document.file != nil:
+		return h.appendCorpusBody(dst, generation)
+	case document.fate == fateDeleted && generation > 1:
+		return append(dst, `{"_deleted":true}`...)
+	case fleet.Edits == Rewrites:
 		version := newRevisionKey(document, h.author, generation).version
 		dst = appendOrder(dst, fleet.BodySize, fleet.Seed, document.index, version, h.crew.Channels)
-	} else {
+	default:
 		h.advanceTo(generation)
 		dst = append(dst, h.body...)
 	}
@@ -70,13 +75,16 @@ func (h *History) GeneratePhoto() []byte {
 func (h *History) advanceTo(generation int) {
 	fleet := &h.crew.fleet
 	if h.body == nil {
-		h.body, h.generation = appendOrder(nil, fleet.BodySize, fleet.Seed, h.Document.index, 0, h.crew.Channels), 1
+		h.body, h.generation = appendOrder(nil, fleet.BodySize, fleet.Seed, h.Document.index, 0, h.crew.Channels), h.Document.AgedGeneration+1
 	}
 	for h.generation < generation {
 		h.generation++
 		w := newBodyWriter(nil, newStream(fleet.Seed, streamMemberEdits, h.Document.index, newRevisionKey(h.Document, h.author, h.generation).version))
 		w.unixSecond = h.drawEditTime(&w.random)
 		h.editOrder(w)
+		if h.Document.fate == fateReassigned && h.generation == h.Document.BaseGeneration {
+			h.body = bytes.Replace(h.body, []byte(`["crew-`), []byte(`["other-crew-`), 1)
+		}
 	}
 }
 
