@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -349,7 +348,10 @@ func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)
 	if result.Peer != "" {
 		l.renewTokenIfDue(ctx)
 	}
-	err = cmp.Or(err, l.checkNotices(&result))
+	// A relayed refusal makes the sync try the other upstreams, whose failures must not hide it.
+	if noticeError := l.checkNotices(&result); err == nil || result.CaughtUp {
+		err = errors.Join(noticeError, err)
+	}
 	result.CaughtUp = result.CaughtUp && err == nil
 	return result, err
 }

@@ -89,3 +89,26 @@ func TestDeletionOfAMistypedDocumentUploadsWithAWriteOnlyGrant(t *testing.T) {
 		hub.requireHistory("report", "reports")
 	})
 }
+
+func TestEditThatADepotCannotForwardReachesTheHub(t *testing.T) {
+	for _, isManual := range []bool{false, true} {
+		runFleetTest(t, func(t *testing.T, f *fleet) {
+			crew := []string{"crew"}
+			hub := f.add("hub", node.RoleHub, node.Link{})
+			depot := f.addSubscriber("depot", node.RoleDepot, "hub", []string{"crew", "other"}, []string{"other"})
+			f.setGrant("tablet", crew, crew)
+			waitUntilQuiescent()
+			tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("depot", "hub"), Channels: crew, Token: "tablet", Manual: isManual})
+			tablet.edit("order", "crew")
+			if isManual {
+				_, _ = tablet.Sync(t.Context(), databaseName, nil) // The hub's refusal may arrive before or after its end.
+				waitUntilQuiescent()
+				tablet.sync()
+			}
+			waitUntilQuiescent()
+			hub.requireGenerations("order", 1)
+			depot.requireBacklog(0, 0)
+			tablet.requireBacklog(0, 0)
+		})
+	}
+}

@@ -43,6 +43,7 @@ func (s *session) handleNotice(m *protocol.Notice) error {
 	if s.options.OnNotice != nil {
 		s.options.OnNotice(m)
 	}
+	s.updateProgress(func(p *Progress) { p.hasRelayedRefusals = len(m.Refused) > 0 || m.UnlistedRefusalCount > 0 })
 	return nil
 }
 

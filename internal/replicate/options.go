@@ -75,7 +75,7 @@ type Progress struct {
 	// CaughtUp tells that both directions are settled, with nothing set aside or missing.
 	CaughtUp bool `json:"caught_up"`
 
-	isServerPartial bool
+	isServerPartial, hasRelayedRefusals bool
 	// expectedCount is a lower bound of the documents to pull, known before they are requested.
 	expectedCount int64
 	// settledWork measures what was done when both directions were last settled, if hasSettled.
@@ -85,9 +85,10 @@ type Progress struct {
 }
 
 // needsOtherServer tells whether another server may do what this one could not. A server that
-// holds only some channels refuses documents that it cannot tell the client once had.
+// holds only some channels refuses documents that it cannot tell the client once had, and
+// one with narrower grants than the client cannot forward all that it accepts.
 func (p Progress) needsOtherServer() bool {
-	return len(p.MissingChannels) > 0 || p.isServerPartial && p.Push.SetAsideCount > 0
+	return len(p.MissingChannels) > 0 || p.hasRelayedRefusals || p.isServerPartial && p.Push.SetAsideCount > 0
 }
 
 // AllChannels appears in Progress.MissingChannels.
