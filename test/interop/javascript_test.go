@@ -35,6 +35,10 @@ func TestNano(t *testing.T) {
 	forEachServer(t, func(t *testing.T, s *server) { runJavaScriptTests(t, s, "nano.test.js") })
 }
 
+func TestRxDB(t *testing.T) {
+	forEachServer(t, func(t *testing.T, s *server) { runJavaScriptTests(t, s, "rxdb.test.js") })
+}
+
 // These cases go beyond CouchDB, so they run against Coppice only.
 func TestPouchDBWithPrunedHistoryAndChannels(t *testing.T) {
 	t.Parallel()

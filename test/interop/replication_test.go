@@ -3,10 +3,14 @@ package interop
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/portmere/coppice/internal/document"
@@ -45,6 +49,34 @@ func TestMigrationPreservesLeavesAndWinners(t *testing.T) {
 		}
 		require.NoError(t, compareDatabases(t.Context(), source, target, documentCount))
 	})
+}
+
+// If _bulk_get fails, CouchDB's replicator silently sends one GET for each document.
+func TestCouchDBReplicatorUsesBulkGet(t *testing.T) {
+	t.Parallel()
+	const documentCount = 1000
+	source, target := coppice.createDatabase(t), couchDB.createDatabase(t)
+	source.writeDocuments(t, true, generateWorkOrders(t, 0, documentCount)...)
+	sourceURL, err := url.Parse(coppice.url)
+	require.NoError(t, err)
+	var requestCount, bulkGetCount atomic.Int64
+	proxy := httputil.NewSingleHostReverseProxy(sourceURL)
+	proxy.ModifyResponse = func(response *http.Response) error {
+		requestCount.Add(1)
+		if strings.HasSuffix(response.Request.URL.Path, "/_bulk_get") && response.StatusCode == http.StatusOK {
+			bulkGetCount.Add(1)
+		}
+		return nil
+	}
+	listener := httptest.NewServer(proxy)
+	defer listener.Close()
+	proxied := &server{name: "proxy", url: strings.Replace(listener.URL, "://", "://"+sourceURL.User.String()+"@", 1)}
+	couchDB.replicate(t, database{proxied, source.name}, target, nil)
+	require.NoError(t, compareDatabases(t.Context(), source, target, documentCount))
+	t.Logf("%d requests, %d of them _bulk_get", requestCount.Load(), bulkGetCount.Load())
+	if bulkGetCount.Load() == 0 || requestCount.Load() > documentCount/10 {
+		t.Errorf("expected _bulk_get and at most %d requests", documentCount/10)
+	}
 }
 
 func TestConcurrentEditsConvergeOnOneWinner(t *testing.T) {

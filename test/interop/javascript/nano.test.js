@@ -41,6 +41,13 @@ test("documents, bulk writes and listings", async () => {
   assert.deepEqual(fetched.rows.map((row) => row.doc?.status ?? row.value?.deleted ?? row.error), ["open", true, "not_found"]);
 });
 
+test("a fetched document is saved under a new id", async () => {
+  const { database } = await createDatabase();
+  await database.insert({ status: "open" }, "template");
+  await database.insert({ ...(await database.get("template")), _rev: undefined }, "order");
+  assert.equal((await database.get("order")).status, "open");
+});
+
 test("streamed and multipart attachments", async () => {
   const { database } = await createDatabase();
   const [front, rear] = [randomBytes(500_000), randomBytes(100)];

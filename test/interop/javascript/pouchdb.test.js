@@ -59,6 +59,8 @@ test("attachments survive a push, an edit and a pull", async () => {
 for (const [name, options] of Object.entries({
   doc_ids: { doc_ids: ["order-7", "order-207"] },
   selector: { selector: { urgent: true } },
+  "doc_ids with query_params": { doc_ids: ["order-7", "order-207"], query_params: { user: "kim" } },
+  "selector with query_params": { selector: { urgent: true }, query_params: { user: "kim" } },
   function: { filter: (document) => document.urgent },
   "function with query_params": { filter: (document, request) => document[request.query.member], query_params: { member: "urgent" } },
 })) {
@@ -78,4 +80,13 @@ test("live sync delivers changes made on either side", async (context) => {
   await waitUntil(() => remote.get("order"));
   await editDocument(remote, "order", { status: "closed" });
   await waitUntil(async () => assert.equal((await local.get("order")).status, "closed"));
+});
+
+test("bulkGet accepts the rows of allDocs, and a descending feed accepts since", async () => {
+  const remote = openRemote();
+  await remote.bulkDocs([{ _id: "a" }, { _id: "b" }]);
+  const { results } = await remote.bulkGet({ docs: (await remote.allDocs()).rows });
+  assert.deepEqual(results.map((result) => result.docs[0].ok._id), ["a", "b"]);
+  const changes = await remote.changes({ descending: true, since: (await remote.info()).update_seq });
+  assert.deepEqual(changes.results.map((row) => row.id).sort(), ["a", "b"]);
 });
