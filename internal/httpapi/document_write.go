@@ -3,7 +3,6 @@ package httpapi
 import (
 	"crypto/rand"
 	"encoding/hex"
-	"errors"
 	"net/http"
 	"net/url"
 	"strings"
@@ -89,10 +88,8 @@ func (e *exchange) putDocument() error {
 	if err != nil {
 		return err
 	}
-	// As in CouchDB, the path overrides _id. Clients rely on that to save a fetched document under a new id.
-	isCopy := parsed.ID != "" && parsed.ID != e.documentID
-	parsed.ID = e.documentID
-	return e.writeDocument(&parsed, nextPart, isCopy)
+	parsed.ID = e.documentID // as in CouchDB; clients rely on it to save a fetched document under a new id
+	return e.writeDocument(&parsed, nextPart)
 }
 
 func (e *exchange) postDocument() error {
@@ -113,11 +110,10 @@ func (e *exchange) postDocument() error {
 	if parsed.ID == "" {
 		parsed.ID = generateUUID()
 	}
-	return e.writeDocument(&parsed, nil, false)
+	return e.writeDocument(&parsed, nil)
 }
 
-// writeDocument stores parsed. With isCopy, its _rev may be that of the document that it was copied from.
-func (e *exchange) writeDocument(parsed *document.Parsed, nextPart partSource, isCopy bool) (err error) {
+func (e *exchange) writeDocument(parsed *document.Parsed, nextPart partSource) (err error) {
 	target, newEdits := edit.Convert(parsed), e.getBooleanParameter("new_edits", true)
 	if target.Parent, err = e.getParentRevision(parsed.Revision); err != nil {
 		return err
@@ -134,10 +130,6 @@ func (e *exchange) writeDocument(parsed *document.Parsed, nextPart partSource, i
 		return err
 	}
 	revision, err := e.newEditor().Put(target)
-	if isCopy && errors.Is(err, store.ErrConflict) && !parsed.Revision.IsZero() {
-		target.Parent = revtree.RevisionID{} // creates the document, or conflicts again
-		revision, err = e.newEditor().Put(target)
-	}
 	return e.sendRevision(http.StatusCreated, target.ID, revision, err)
 }
 

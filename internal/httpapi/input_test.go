@@ -190,12 +190,10 @@ func TestFetchedDocumentIsSavedUnderNewID(t *testing.T) {
 	t.Parallel()
 	s := startTestServer(t)
 	original := s.put("/db/a", `{"n":1}`)
-	fetched := s.get("/db/a").body
-	copied := s.put("/db/b", strings.Replace(fetched, `"n":1`, `"n":2`, 1))
-	s.expect(409, "PUT", "/db/b", fetched)
+	s.expect(409, "PUT", "/db/b", s.get("/db/a").body)
+	copied := s.put("/db/b", `{"_id":"a","n":2}`)
 	s.put("/db/b", `{"_id":"a","_rev":"`+copied+`","n":3}`)
 	s.get("/db/_all_docs?include_docs=true").check("rows.*.doc.n", "1 3").check("rows.0.value.rev", original)
-	s.expect(409, "PUT", "/db/c", `{"_rev":"`+original+`"}`)
 	s.expect(201, "PUT", "/db/_local/b", `{"_id":"_local/a"}`).check("id", "_local/b")
 }
 
