@@ -37,3 +37,10 @@ A withdrawal cannot be verified if its key is newer than the backup. The hub log
 ## Found in review
 
 A token is valid without its credential's record, but `--replace` revoked only if the record was active. After a restore, replacing a credential issued since the backup left the old token valid. A replacement now always writes a revocation.
+
+## A replacement looks like a revocation
+
+A depot returns the withdrawal of a replaced token, but not the record of its successor, so a restored hub listed the name as revoked
+while the new token worked. A flag in the withdrawal would be refused by 0.2.0 as an unknown member, and could not cover a revocation
+that is followed by a new credential. Rebuilding the record from a presented token leaves the listing wrong until the device connects.
+So a hub signs a second withdrawal, `reissue:NAME`, with the successor's enrolment time. Earlier versions store and return it unread.

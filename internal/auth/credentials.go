@@ -111,23 +111,26 @@ func (a *Authenticator) Issue(request IssueRequest) ([]IssuedCredential, error) 
 type enrolment struct {
 	credential versioned[credentialRecord]
 	revocation versioned[revocationRecord]
+	// enrolledAt is that of the latest credential, or 0. It exceeds that of the record if a restore lost the latest one.
+	enrolledAt int64
 }
 
 func readEnrolment(handle *store.Handle, name string) (enrolment, error) {
 	credential, credentialErr := readRecord[credentialRecord](handle, credentialPrefix+name)
 	revocation, revocationErr := readRecord[revocationRecord](handle, revocationPrefix+name)
-	return enrolment{credential, revocation}, errors.Join(credentialErr, revocationErr)
+	reissue, reissueErr := readRecord[Withdrawal](handle, withdrawalPrefix+reissuePrefix+name)
+	return enrolment{credential, revocation, max(credential.value.EnrolledAt, reissue.value.Before)}, errors.Join(credentialErr, revocationErr, reissueErr)
 }
 
 func (e enrolment) isActive() bool {
-	return e.credential.exists() && e.credential.value.EnrolledAt >= e.revocation.value.EnrolledBefore
+	return e.enrolledAt > 0 && e.enrolledAt >= e.revocation.value.EnrolledBefore
 }
 
 // addRevocation revokes everything enrolled so far and returns the cut-off time.
 // The recorded times take precedence over the clock, so a revocation covers every
 // credential that this hub knows of even if the clocks of the hubs disagree.
 func (a *Authenticator) addRevocation(batch *recordBatch, e enrolment, isFinal bool) int64 {
-	cutoff := max(time.Now().UnixMilli()+1, e.credential.value.EnrolledAt+1, e.revocation.value.EnrolledBefore)
+	cutoff := max(time.Now().UnixMilli()+1, e.enrolledAt+1, e.revocation.value.EnrolledBefore)
 	addUpdate(batch, e.revocation, revocationRecord{cutoff, isFinal})
 	a.addWithdrawal(batch, e.revocation.id, cutoff)
 	return cutoff
@@ -149,11 +152,16 @@ func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, 
 			return claims{}, fmt.Errorf("%w: %q already has a credential; replace or revoke it", ErrNameInUse, credential.Name)
 		}
 		enrolledAt = a.addRevocation(batch, previous, false)
-		former = previous.credential.value.listReplacedGrants(credential.Grants, enrolledAt)
+		if previous.enrolledAt == previous.credential.value.EnrolledAt {
+			former = previous.credential.value.listReplacedGrants(credential.Grants, enrolledAt)
+		}
 	} else if replace {
 		// A token is valid without its record, which a restore may have lost or another hub may hold.
 		addUpdate(batch, previous.revocation, revocationRecord{EnrolledBefore: enrolledAt})
 		a.addWithdrawal(batch, previous.revocation.id, enrolledAt)
+	}
+	if previous.enrolledAt > 0 {
+		a.addWithdrawal(batch, reissuePrefix+credential.Name, enrolledAt)
 	}
 	addUpdate(batch, previous.credential, credentialRecord{
 		Role: credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt,
@@ -181,7 +189,7 @@ func (a *Authenticator) Revoke(name string, force bool) error {
 	if err != nil {
 		return err
 	}
-	if !previous.credential.exists() && !force {
+	if previous.enrolledAt == 0 && !force {
 		return fmt.Errorf("credential %q: %w; if another hub issued it recently, force the revocation", name, ErrNotFound)
 	}
 	var batch recordBatch
@@ -198,6 +206,8 @@ type CredentialInfo struct {
 	Credential
 	EnrolledAt time.Time `json:"enrolled_at"`
 	Revoked    bool      `json:"revoked"`
+	// IsRecordLost tells that a restore lost the grants. The token holds them, and stays valid.
+	IsRecordLost bool `json:"record_lost,omitzero"`
 }
 
 // ListCredentials returns the credentials of all hubs, by name.
@@ -207,11 +217,15 @@ func (a *Authenticator) ListCredentials() ([]CredentialInfo, error) {
 	}
 	credentials := []CredentialInfo{}
 	err := listRecords(a.replica.handle.Load(), credentialPrefix, func(name string, stored credentialRecord) {
-		credentials = append(credentials, CredentialInfo{
-			Credential: Credential{Name: name, Role: stored.Role, Grants: stored.Grants},
-			EnrolledAt: time.UnixMilli(stored.EnrolledAt).UTC(),
-			Revoked:    a.replica.isRevoked(name, stored.EnrolledAt),
-		})
+		enrolledAt := max(stored.EnrolledAt, a.replica.withdrawals.getCutoff(reissuePrefix+name))
+		info := CredentialInfo{
+			Credential: Credential{Name: name, Role: stored.Role}, EnrolledAt: time.UnixMilli(enrolledAt).UTC(),
+			Revoked: a.replica.isRevoked(name, enrolledAt), IsRecordLost: enrolledAt > stored.EnrolledAt,
+		}
+		if !info.IsRecordLost {
+			info.Grants = stored.Grants
+		}
+		credentials = append(credentials, info)
 	})
 	return credentials, err
 }

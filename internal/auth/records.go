@@ -18,6 +18,9 @@ const (
 	credentialPrefix = "credential:"
 	revocationPrefix = "revocation:"
 	userPrefix       = "user:"
+	// reissuePrefix names no record, only a withdrawal: its Before is the enrolment time of a credential that
+	// follows a revocation. A depot thus tells a restored hub that the revoked credential is not the latest.
+	reissuePrefix = "reissue:"
 	// withdrawalPrefix is followed by the id of another record.
 	withdrawalPrefix = "withdrawal:"
 )

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,6 +56,39 @@ func TestDepotReturnsOnlyTheBucketsThatARestoredHubLacks(t *testing.T) {
 		t.Errorf("the depot sent %d withdrawals again, expected 0", count)
 	}
 	requireValidToken(t, restored, issueToken(t, restored, "revoked"))
+}
+
+func TestRestoredHubListsOnlyUnusableCredentialsAsRevoked(t *testing.T) {
+	hub := openAuthenticator(t, Options{})
+	tokens := map[string]string{}
+	for _, name := range []string{"revoked", "replaced", "reissued", "replaced-then-revoked"} {
+		tokens[name] = issueToken(t, hub, name)
+	}
+	restored := copyNode(t, hub, RoleHub)
+	require.NoError(t, errors.Join(hub.Revoke("revoked", false), hub.Revoke("reissued", false)))
+	for _, name := range []string{"replaced", "reissued", "replaced-then-revoked"} {
+		tokens[name] = issueToken(t, hub, name)
+	}
+	require.NoError(t, hub.Revoke("replaced-then-revoked", false))
+	returnWithdrawals(t, copyNode(t, hub, RoleDepot), restored)
+
+	credentials, err := restored.ListCredentials()
+	require.NoError(t, err)
+	for _, credential := range credentials {
+		isRevoked, isRecordLost := strings.HasSuffix(credential.Name, "revoked"), credential.Name != "revoked"
+		if credential.Revoked != isRevoked || credential.IsRecordLost != isRecordLost || (credential.Grants == nil) != isRecordLost {
+			t.Errorf("listed %+v, expected Revoked=%t and IsRecordLost=%t", credential, isRevoked, isRecordLost)
+		}
+		if !isRevoked {
+			requireValidToken(t, restored, tokens[credential.Name])
+			require.NoError(t, restored.Revoke(credential.Name, false))
+		}
+		requireInvalidToken(t, restored, tokens[credential.Name])
+		delete(tokens, credential.Name)
+	}
+	if len(tokens) > 0 {
+		t.Errorf("%d credentials are not listed", len(tokens))
+	}
 }
 
 func TestDepotReturnsARevokedKeyAndWhatItSignedBefore(t *testing.T) {

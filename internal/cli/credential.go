@@ -130,7 +130,11 @@ func newCredentialListCommand(g *globalOptions) *cobra.Command {
 		Use: "list", Short: "List the credentials of the fleet, without their tokens", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return printRows(g, command, "/_credentials", "credentials", []any{"NAME", "ROLE", "ENROLLED", "REVOKED", "GRANTS"}, func(row auth.CredentialInfo) []any {
-				return []any{row.Name, row.Role, row.EnrolledAt.Format(time.DateOnly), row.Revoked, formatGrants(row.Grants)}
+				grants := formatGrants(row.Grants)
+				if row.IsRecordLost {
+					grants = "unknown: issued after the restored backup"
+				}
+				return []any{row.Name, row.Role, row.EnrolledAt.Format(time.DateOnly), row.Revoked, grants}
 			})
 		},
 	}
