@@ -43,6 +43,30 @@ The comparison matters: without it, repeating an interrupted import gave every d
 the next edit from a device. An older revision on a device still conflicts, because nothing links it; the command counts
 those documents. A line with `_revisions` is compared too, so that an edit of it is refused instead of ignored.
 
+## An edited line in another database
+
+Export, edit, import into a staging database, replicate back: the staging database stored the edit under the exported `_rev`, the
+origin knew that id as an ancestor, and the edit vanished. 0.1.0 removed `_rev`, and so kept the edit as a conflict.
+
+| Option | Failure |
+|---|---|
+| Verify the id against the content | The hash covers the parent, which the line lacks, and an id from a stock peer never verifies |
+| Store every line as a child of its `_rev` | Safe, but each unedited line conflicts with the origin's next edit |
+| A new member such as `_checksum` | CouchDB and earlier versions refuse the line |
+| A checksum inside `_revs_info`, which all of them ignore; on a mismatch, store a child (chosen) | Other tools' exports have none, so an edit of those is still undetectable |
+
+The checksum is the id that the line would get as an edit of its revision, so the child needs no second hash. Numbers count by their
+text: a tool that rewrites `1.50` causes a needless revision, whereas comparing floats would miss an edit of a large integer.
+
+## Rows of a feed, and resumed backups
+
+A continuous feed repeats an id. Consecutive rows became two leaves, and other repeats were refused, which kept the oldest. Linking the
+rows as parent and child would invent ancestry: the later row may be another branch, and the invented path would erase the first on
+every replica. So only the last row is stored. A stream cannot be read twice, so rows wait in a temporary file.
+
+couchbackup writes its resume marker directly after the interrupted line, possibly inside a string. The decoder then fails at the marker,
+after it, or not at all, depending on the offset. The marker is therefore found in the bytes, before the decoder, which is then reset.
+
 ## Cost
 
 100,000 documents of 1.9 KB with `_rev`, from a file into an empty database on loopback; three alternating runs on a busy

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/dump"
 )
 
 func newExportCommand(g *globalOptions) *cobra.Command {
@@ -114,9 +115,7 @@ func (e *exporter) copyDocuments(ctx context.Context, method, path string, reque
 				return fmt.Errorf("read the response after %d lines: %w", e.lineCount, err)
 			}
 			if value.Kind() == '{' {
-				e.lineCount++
-				_, _ = e.output.Write(value) // the error is sticky
-				if err := e.output.WriteByte('\n'); err != nil {
+				if err := e.writeDocument(value); err != nil {
 					return err
 				}
 			}
@@ -126,4 +125,14 @@ func (e *exporter) copyDocuments(ctx context.Context, method, path string, reque
 			}
 		}
 	}
+}
+
+func (e *exporter) writeDocument(text []byte) error {
+	line, err := dump.AppendWithChecksum(e.output.AvailableBuffer(), text)
+	if err != nil {
+		return fmt.Errorf("the document after %d lines: %w", e.lineCount, err)
+	}
+	e.lineCount++
+	_, err = e.output.Write(append(line, '\n'))
+	return err
 }

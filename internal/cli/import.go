@@ -17,10 +17,12 @@ import (
 type importResult struct {
 	Imported int `json:"imported"`
 	Refused  int `json:"refused"`
-	// Unchanged and WithoutHistory are parts of Imported.
+	// Unchanged, Edited and WithoutHistory are parts of Imported.
 	Unchanged      int `json:"unchanged,omitzero"`
+	Edited         int `json:"edited,omitzero"`
 	WithoutHistory int `json:"without_history,omitzero"`
 	Omitted        int `json:"omitted,omitzero"`
+	Superseded     int `json:"superseded,omitzero"`
 }
 
 func newImportCommand(g *globalOptions) *cobra.Command {
@@ -32,9 +34,9 @@ func newImportCommand(g *globalOptions) *cobra.Command {
 an array, the output of couchbackup or pouchdb-dump, or a body of _all_docs, _changes, _find,
 _bulk_get or _bulk_docs.
 
-A document that is new to the database keeps its _rev. Otherwise _rev names the revision that it
-replaces, unless the content is the same. A document with _revisions is merged as a replicated
-revision. One without _id gets a generated id.
+A document that is new to the database keeps its _rev, unless it was edited after "coppice export".
+Otherwise _rev names the revision that it replaces, unless the content is the same. A document
+with _revisions is merged as a replicated revision. One without _id gets a generated id.
 
 A file is validated first, so invalid input changes nothing. A stream stops at invalid input.
 Documents that the server refuses are reported, and the others are written.`,
@@ -54,12 +56,12 @@ Documents that the server refuses are reported, and the others are written.`,
 		}
 		writer := &importWriter{client: c, database: arguments[0], diagnostics: g.command.ErrOrStderr()}
 		summary := dump.Summary{IsReplicated: validated.IsReplicated} // new_edits may follow the documents
-		err = readImport(ctx, input, &summary, func(record dump.Record) error { return writer.add(ctx, record, summary.IsReplicated) })
+		err = readImport(ctx, dump.ReadLatest, input, &summary, func(record dump.Record) error { return writer.add(ctx, record, summary.IsReplicated) })
 		if err := errors.Join(err, writer.finish(ctx)); err != nil {
 			return fmt.Errorf("%w; %d documents were imported", err, writer.result.Imported)
 		}
 		result := writer.result
-		result.Omitted = summary.OmittedCount
+		result.Omitted, result.Superseded = summary.OmittedCount, summary.SupersededCount
 		err = g.printResult(g.command, result, result.printText)
 		if err == nil && result.Refused > 0 {
 			return newExitError(writer.exitCode, "%d documents were refused", result.Refused)
@@ -73,16 +75,25 @@ func (r importResult) printText(w io.Writer) {
 	if r.Unchanged > 0 {
 		fmt.Fprintf(w, "%d of them were already stored with the same content.\n", r.Unchanged)
 	}
+	if r.Edited > 0 {
+		fmt.Fprintf(w, "%d of them were edited after the export, and have a new revision.\n", r.Edited)
+	}
 	if r.WithoutHistory > 0 {
 		fmt.Fprintf(w, "%d of them have no _revisions, so an older revision on a device will conflict with them.\n", r.WithoutHistory)
+	}
+	if r.Superseded > 0 {
+		fmt.Fprintf(w, "Skipped %d rows of _changes that a later row supersedes.\n", r.Superseded)
 	}
 	if r.Omitted > 0 {
 		fmt.Fprintf(w, "The input names %d other revisions, such as conflicts, without their content. They were not imported.\n", r.Omitted)
 	}
 }
 
-func readImport(ctx context.Context, input io.Reader, summary *dump.Summary, visit func(dump.Record) error) error {
-	err := dump.Read(config.NewTextReader(input), summary, func(record dump.Record) error {
+// dumpReader is dump.Read or dump.ReadLatest.
+type dumpReader func(io.Reader, *dump.Summary, func(dump.Record) error) error
+
+func readImport(ctx context.Context, read dumpReader, input io.Reader, summary *dump.Summary, visit func(dump.Record) error) error {
+	err := read(config.NewTextReader(input), summary, func(record dump.Record) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -103,7 +114,7 @@ func validateImportFile(ctx context.Context, input io.Reader) (summary dump.Summ
 	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
 		return summary, err
 	}
-	if err = readImport(ctx, file, &summary, func(dump.Record) error { return nil }); err == nil {
+	if err = readImport(ctx, dump.Read, file, &summary, func(dump.Record) error { return nil }); err == nil {
 		_, err = file.Seek(0, io.SeekStart)
 	}
 	return summary, err

@@ -33,7 +33,9 @@ type importEntry struct {
 	// isReplicated stores Revision as it is. Otherwise Revision is the parent of a new edit.
 	isReplicated bool
 	isUnchanged  bool
-	refusal      client.WriteResult
+	// isEdited is set if the document was changed after its export, and so is stored as a child of its _rev.
+	isEdited bool
+	refusal  client.WriteResult
 }
 
 func (e *importEntry) hasValidationFunction() bool {
@@ -88,6 +90,7 @@ func (b *importBatch) send(ctx context.Context) error {
 		switch {
 		case entry.isUnchanged, entry.refusal.Error != "":
 		case entry.isReplicated:
+			entry.Record, entry.isEdited = dump.ConvertEdit(entry.Record)
 			replicated = append(replicated, entry)
 		case entry.hasValidationFunction(): // would fail the whole request
 			entry.refusal = client.WriteResult{Error: "not_implemented", Reason: edit.ErrValidationFunction.Error()}

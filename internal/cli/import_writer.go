@@ -86,9 +86,12 @@ func (w *importWriter) collectOldestBatch() error {
 			continue
 		}
 		w.result.Imported++
+		if entry.isEdited {
+			w.result.Edited++
+		}
 		if entry.isUnchanged {
 			w.result.Unchanged++
-		} else if entry.isReplicated && !entry.HasHistory && entry.Revision.Generation() > 1 {
+		} else if entry.isReplicated && !entry.HasHistory && entry.Revision.Generation() > 1 && (!entry.isEdited || entry.Revision.Generation() > 2) {
 			w.result.WithoutHistory++
 		}
 		if entry.hasValidationFunction() {

@@ -5,7 +5,6 @@
 package dump
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
@@ -36,12 +35,16 @@ type Record struct {
 	Revision revtree.RevisionID
 	// HasHistory tells that the document has _revisions.
 	HasHistory bool
+	// IsFeedRow tells that the document is from a row of _changes, which a later row of its id supersedes.
+	IsFeedRow bool
 }
 
 // Summary describes an export as a whole.
 type Summary struct {
 	// OmittedCount is the number of revisions that the export names but does not hold.
 	OmittedCount int
+	// SupersededCount is the number of rows that ReadLatest has skipped.
+	SupersededCount int
 	// IsReplicated tells that a wrapper has "new_edits":false.
 	IsReplicated bool
 }
@@ -56,27 +59,6 @@ func (e *Error) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Cau
 
 func (e *Error) Unwrap() error { return e.Cause }
 
-// source counts the line breaks of an input, and bounds the bytes read between two resets of byteCount.
-type source struct {
-	input                     *bufio.Reader
-	lineBreakCount, byteCount int
-	err                       error
-}
-
-func (s *source) Read(buffer []byte) (length int, err error) {
-	if s.byteCount > MaxDocumentBytes {
-		s.err = errTooLarge
-	}
-	if s.err == nil {
-		length, s.err = s.input.Read(buffer[:min(len(buffer), max(s.byteCount, minReadBytes), maxReadBytes)])
-	}
-	s.byteCount += length
-	s.lineBreakCount += countLineBreaks(buffer[:length])
-	return length, s.err
-}
-
-func countLineBreaks(data []byte) int { return bytes.Count(data, []byte{'\n'}) }
-
 type reader struct {
 	source  source
 	decoder *jsontext.Decoder
@@ -85,6 +67,7 @@ type reader struct {
 	// hasReadWrapper is set after the first wrapper.
 	hasReadWrapper bool
 	depth          int // of the wrappers around the current element
+	isInFeedRow    bool
 }
 
 // element is a JSON value and the line on which it begins.
@@ -96,7 +79,7 @@ type element struct {
 // Read visits the documents of input, which is UTF-8, in order and updates summary as it goes. It stops
 // at the first invalid one with an *Error. Its memory is bounded by the largest document.
 func Read(input io.Reader, summary *Summary, visit func(Record) error) error {
-	r := &reader{source: source{input: bufio.NewReaderSize(input, maxReadBytes)}, summary: summary, visit: visit}
+	r := &reader{source: newSource(input), summary: summary, visit: visit}
 	r.decoder = jsontext.NewDecoder(&r.source)
 	for {
 		var err error
@@ -113,6 +96,9 @@ func Read(input io.Reader, summary *Summary, visit func(Record) error) error {
 		}
 		if err == io.EOF { //nolint:errorlint // only an unwrapped io.EOF is the end of the input
 			return nil
+		} else if errors.Is(err, errResumed) {
+			r.source.byteCount, r.source.err = 0, nil
+			r.decoder.Reset(&r.source)
 		} else if err != nil {
 			return err
 		}
@@ -125,6 +111,9 @@ func (r *reader) getLine() int {
 
 // locateError converts an error of the decoder.
 func (r *reader) locateError(err error) error {
+	if errors.Is(err, errResumed) {
+		return errResumed
+	}
 	unread := r.decoder.UnreadBuffer()
 	if errors.Is(err, errTooLarge) {
 		return &Error{1 + r.source.lineBreakCount - countLineBreaks(bytes.TrimLeft(unread, ", \t\r\n")), errTooLarge}
@@ -277,5 +266,5 @@ func (r *reader) visitParsed(e element, parsed *document.Parsed, err error) erro
 	if bytes.Contains(e.value, []byte(`_conflicts"`)) {
 		r.summary.OmittedCount += len(decodeArray(decodeMembers(e.value)["_conflicts"]))
 	}
-	return r.visit(Record{Line: e.line, Text: e.value.Clone(), ID: parsed.ID, Revision: parsed.Revision, HasHistory: parsed.Path != nil})
+	return r.visit(Record{Line: e.line, Text: e.value.Clone(), ID: parsed.ID, Revision: parsed.Revision, HasHistory: parsed.Path != nil, IsFeedRow: r.isInFeedRow})
 }

@@ -161,3 +161,16 @@ func TestDocumentsAreVisitedInOrderUpToTheFirstInvalidOne(t *testing.T) {
 		}
 	}
 }
+
+func TestResumedBackupAtEveryInterruption(t *testing.T) {
+	const interrupted = `[{"_id":"b","_rev":"1-x","é":[1.5,{"marker":"@cloudant/couchbackup:resume"},true,"\""]}]` + "\n"
+	for _, padding := range []int{0, minReadBytes - 100, maxReadBytes} {
+		for length := range len(interrupted) + 1 {
+			input := `[{"_id":"a","_rev":"1-x"}]` + strings.Repeat("\n", padding+1) + interrupted[:length] + resumeMarker + "\n" + interrupted + resumeMarker
+			actual, _, err := describeRecords(iotest.HalfReader(strings.NewReader(input)))
+			if err != nil || actual != "a@1-x b@1-x" && actual != "a@1-x b@1-x b@1-x" {
+				t.Fatalf("interruption after %d bytes: records = %q, %v, expected a and b", length, actual, err)
+			}
+		}
+	}
+}

@@ -87,12 +87,13 @@ func init() {
 		{required: "ok", matches: func(_ *reader, m members) bool { return m.holdsDocuments(1) }, unwrap: (*reader).unwrapRow},
 		{required: "error", matches: func(_ *reader, m members) bool { return decodeMembers(m["error"])["rev"] != nil }, unwrap: (*reader).countOmission},
 		{required: "missing", matches: func(_ *reader, m members) bool { return isRevision(m["missing"]) }, unwrap: (*reader).countOmission},
-		// The header and the checkpoints of pouchdb-dump, and the header of couchbackup.
+		// The header and the checkpoints of pouchdb-dump, and the header and a reformatted resumeMarker of couchbackup.
 		{required: "db_type db_info", optional: "*"},
 		{required: "seq", matches: func(r *reader, _ members) bool { return r.hasReadWrapper }},
 		{required: "name", optional: "*", matches: func(_ *reader, m members) bool {
 			return decodeString(m["name"]) == "@cloudant/couchbackup"
 		}},
+		{required: "marker", matches: func(_ *reader, m members) bool { return decodeString(m["marker"]) == "@cloudant/couchbackup:resume" }},
 		{required: "error reason", optional: "ref", unwrap: func(_ *reader, o *object) error {
 			return o.newError("the input is a server's error response: %.100s: %.300s", o.members["error"], o.members["reason"])
 		}},
@@ -240,7 +241,9 @@ func (r *reader) unwrapRow(o *object) error {
 	}
 	// The document's _conflicts are among the other leaves.
 	omittedCount := r.summary.OmittedCount + len(changes) - 1
+	r.isInFeedRow = m["changes"] != nil
 	err := r.visitDocument(element{o.line, value})
+	r.isInFeedRow = false
 	r.summary.OmittedCount = max(r.summary.OmittedCount, omittedCount)
 	return err
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -50,4 +51,49 @@ func TestImportKeepsTheRevisionsOfAnExport(t *testing.T) {
 
 	expectText(t, importText(1, `[{"_id":"c","_rev":"1-a","_attachments":{"p.jpg":{"stub":true}}},{"_id":"_design/new","validate_doc_update":"f"},{"_id":"d"}]`),
 		`"imported":1,"refused":2`, "export with attachments", "not_implemented")
+}
+
+func TestEditedExportSurvivesReplicationToItsOrigin(t *testing.T) {
+	t.Parallel()
+	hub := startHub(t)
+	for name, flags := range map[string][]string{"winners": nil, "history": {"--history"}} {
+		origin, staging := name+"-origin", name+"-staging"
+		runOnNode(t, hub, 0, "create", origin)
+		runOnNode(t, hub, 0, "create", staging)
+		// The revision ids are those of a stock peer, so they say nothing about the content.
+		writeRevisions := func(revisions, photo string) {
+			body := `{"new_edits":false,"docs":[{"_id":"body",` + revisions + `,"due":"june"},{"_id":"unedited",` + revisions + `,"b":"<","a":1},
+				{"_id":"photo",` + revisions + `,"_attachments":{"p":{"data":"` + photo + `"}}}]}`
+			require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPost, "/"+origin+"/_bulk_docs", []byte(body), nil))
+		}
+		writeRevisions(`"_revisions":{"start":2,"ids":["b","a"]}`, "aGk=")
+		exported := runOnNode(t, hub, 0, append([]string{"export", origin}, flags...)...)
+		writeRevisions(`"_revisions":{"start":3,"ids":["c","b","a"]}`, "aGk=")
+
+		edited := strings.NewReplacer("june", "july", "aGk=", "aG8=", `"b":"<","a":1`, `"a": 1, "b": "\u003c"`).Replace(exported)
+		expectText(t, runOnNode(t, hub, 0, "import", staging, writeTemporaryFile(t, edited), "--json"), `"imported":3`, `"edited":2`)
+		require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPost, "/_replicate", map[string]string{"source": staging, "target": origin}, nil))
+		leaves := runOnNode(t, hub, 0, "export", origin, "--history")
+		expectText(t, leaves, "june", "july", "aGk=", "aG8=")
+		if leafCount := strings.Count(leaves, "\n") + 1; leafCount != 5 {
+			t.Errorf("%s has %d leaves, expected a conflict only for the 2 edited documents:\n%s", origin, leafCount, leaves)
+		}
+	}
+}
+
+func TestImportStoresTheLastRowOfEachDocumentInAFeed(t *testing.T) {
+	t.Parallel()
+	hub := startHub(t)
+	var feed strings.Builder
+	for index, id := range []string{"a", "a", "b", "a", "c", "c"} {
+		fmt.Fprintf(&feed, `{"seq":%[1]d,"id":%[2]q,"changes":[{"rev":"%[1]d-x"}],"doc":{"_id":%[2]q,"_rev":"%[1]d-x"}}`+"\n", index+1, id)
+	}
+	feed.WriteString(`{"seq":7,"id":"b","changes":[{"rev":"7-x"}],"deleted":true}`)
+	stdout, _ := runCLI(t, 0, feed.String(), "import", database, "--json", "--config", hub.ConfigPath())
+	expectText(t, stdout, `"imported":3`, `"superseded":4`)
+	leaves := runOnNode(t, hub, 0, "export", database, "--history")
+	expectText(t, leaves, `"a","_rev":"4-x"`, `"c","_rev":"6-x"`, `"b","_rev":"7-x","_deleted":true`)
+	if leafCount := strings.Count(leaves, "\n") + 1; leafCount != 3 {
+		t.Errorf("the database has %d leaves, expected 3:\n%s", leafCount, leaves)
+	}
 }
