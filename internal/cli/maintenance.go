@@ -55,7 +55,7 @@ func (g *globalOptions) newOfflineCommand(command *cobra.Command, run func(optio
 		if err != nil {
 			return err
 		}
-		err = run(store.Options{Directory: settings.Data}, arguments)
+		err = run(store.Options{Directory: settings.Data, ObserveMigration: g.reportMigration}, arguments)
 		switch {
 		case errors.Is(err, store.ErrCorruption):
 			return &exitError{exitCorruption, err}
@@ -168,4 +168,8 @@ Clients may read stale documents, and their edits to those become explicit confl
 		}
 		return g.printResult(g.command, map[string]string{"database": arguments[0]}, func(io.Writer) {})
 	})
+}
+
+func (g *globalOptions) reportMigration(formatVersion int) {
+	g.command.PrintErrf("coppice: migrated the data directory to format %d; earlier versions of Coppice cannot open it\n", formatVersion)
 }

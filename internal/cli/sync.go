@@ -119,7 +119,7 @@ func (g *globalOptions) syncDataDirectory(ctx context.Context, database string, 
 	if _, err := os.Stat(settings.Data); err != nil && len(options.Links) == 0 {
 		return result, newExitError(exitUsage, "%w; a new data directory needs --upstream", err)
 	}
-	options.ManualOnly = true
+	options.ManualOnly, options.Store.ObserveMigration = true, g.reportMigration
 	n, err := node.Open(options)
 	if err != nil {
 		return result, fmt.Errorf("open data directory %s: %w", settings.Data, err)

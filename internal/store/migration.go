@@ -57,7 +57,15 @@ func (g *generation) migrate() error {
 			batch.Set(g.databases[name].buildStaleWinnerPrefix(), nil)
 		}
 	}
-	return g.engine.commitCatalog(batch)
+	if err := g.engine.commitCatalog(batch); err != nil || g.uuid == "" { // a new directory has no UUID yet
+		return err
+	}
+	options := &g.engine.store.options
+	options.Logger.Warn("migrated the data directory; earlier versions cannot open it", "directory", options.Directory, "format", formatVersion)
+	if options.ObserveMigration != nil {
+		options.ObserveMigration(formatVersion)
+	}
+	return nil
 }
 
 // maintainOlderFormats does the background work for data of older formats. The next open retries a failure.

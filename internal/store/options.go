@@ -41,6 +41,8 @@ type Options struct {
 	FingerprintBytes int64
 	// ObserveFsync, if set, receives the duration of each group commit.
 	ObserveFsync func(time.Duration)
+	// ObserveMigration, if set, is called once an existing directory has become unreadable for earlier versions.
+	ObserveMigration func(formatVersion int)
 }
 
 func (o Options) withDefaults() Options {
