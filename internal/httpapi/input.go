@@ -140,11 +140,11 @@ func (e *exchange) setParameter(name, value string, overrides bool) error {
 		names = []string{name}
 	}
 	for _, name := range names {
-		values := append(e.query[name], value)
+		e.query[name] = append(e.query[name], value)
+		values := e.query[name]
 		if overrides { // url.Values.Get returns the first
 			values[0], values[len(values)-1] = value, values[0]
 		}
-		e.query[name] = values
 	}
 	return nil
 }
