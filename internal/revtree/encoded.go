@@ -142,7 +142,7 @@ func appendNarrowTransfer(dst, encodedState, encodedBasis []byte) ([]byte, bool)
 			leaf.Body = nil
 		}
 	}
-	return s.AppendTo(append(dst, transferWhole)), true
+	return s.AppendTransfer(dst), true
 }
 
 // GetDots returns the encoded dots of a leaf of s.

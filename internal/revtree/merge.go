@@ -30,6 +30,9 @@ func (s *State) Merge(remote *State, options Options) (Result, error) {
 // MergeTransfer joins the sender's state into s. s then aliases the bytes of transfer.
 // A new leaf whose body neither the transfer nor Options.Admit supplies is ErrMissingBody.
 func (s *State) MergeTransfer(transfer *Transfer, options Options) (Result, error) {
+	if transfer.isConditional && s.Digest() != transfer.expectedDigest && s.Digest() != transfer.Digest() {
+		return Result{}, ErrStaleBasis
+	}
 	m := merger{state: s, options: options, summary: transfer.summary, channelHistory: transfer.channelHistory}
 	m.incoming, m.isListing = slices.Clone(transfer.branches), transfer.kind == transferListing
 	if transfer.kind == transferDelta || transfer.kind == transferRefused {

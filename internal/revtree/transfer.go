@@ -13,11 +13,13 @@ import (
 //	                 the receiver has, and a state of those that only the sender has
 //	transferRefused: nothing; the states differ by more than a sketch can list
 //	transferListing: transferWhole without any body or ancestor; it only names the bodies to stage
+//	transferConditional: a digest and a transferWhole; never sent, see AppendConditionalTransfer
 const (
 	transferWhole = iota
 	transferDelta
 	transferRefused
 	transferListing
+	transferConditional
 )
 
 // DefaultMaxPathBytes holds 20,000 disjoint paths of 100 ids.
@@ -44,6 +46,9 @@ type Transfer struct {
 
 	baseSum     uint64 // transferDelta only
 	removedKeys []uint64
+
+	isConditional  bool
+	expectedDigest Digest
 }
 
 // outgoingLeaf is a leaf with the payload that the receiver needs.
@@ -161,6 +166,10 @@ func limitPaths(leaves []outgoingLeaf, maxBytes int) {
 func DecodeTransfer(data []byte) (*Transfer, error) {
 	d := decoder{data: data}
 	transfer := &Transfer{kind: d.readByte()}
+	if transfer.kind == transferConditional {
+		transfer.isConditional, transfer.expectedDigest = true, Digest(d.readUint64())
+		transfer.kind = d.readByte()
+	}
 	switch transfer.kind {
 	case transferDelta:
 		transfer.baseSum = d.readUint64()

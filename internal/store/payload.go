@@ -13,7 +13,7 @@ import (
 //
 // A State of a document with layout.FlagWide is cached and shared. It is used only under that document's
 // lock, with a reader that was opened after locking; see wide.go. Any other State belongs to the
-// caller of loadState.
+// caller of loadState, and stamps.go describes its payload.
 
 // loadState returns the state of the held document h. Damage gives ErrCorruption.
 func (r *reader) loadState(id string, h *layout.Header) (*revtree.State, error) {
@@ -32,12 +32,13 @@ func (r *reader) loadPrivateState(id string, h *layout.Header) (*revtree.State, 
 	if h.Flags&layout.FlagWide == 0 && (h.Payload == nil || !r.isReadOnly) {
 		stored.Payload = bytes.Clone(stored.Payload)
 	}
+	r.loadedPayload = stored.Payload
 	var state *revtree.State
 	if h.Flags&layout.FlagWide != 0 {
 		if state, err = r.assembleState(id, stored.Payload); err != nil {
 			return nil, err
 		}
-	} else if state, err = revtree.DecodeState(stored.Payload); err != nil {
+	} else if state, err = revtree.DecodeState(getEncodedState(stored.Payload)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
 	}
 	// A repair has no digest for a narrow state, which the checksum of its record covers.
@@ -66,7 +67,7 @@ func (t *transaction) appendPayload(dst []byte, c *change) ([]byte, error) {
 	if c.state.IsWide() {
 		return c.state.FlushParts(dst, newPartWriter(t, c.id)), nil
 	}
-	return revtree.AppendState(dst, c.state), nil
+	return c.appendNarrowPayload(dst), nil
 }
 
 // deletePayload deletes the keys that appendPayload added for earlier states of c. It is called

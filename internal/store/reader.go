@@ -27,6 +27,8 @@ type reader struct {
 	isReadOnly bool
 	// fillsCache makes readRecord add what it reads to the documentCache.
 	fillsCache bool
+	// loadedPayload is what the last narrow state that was loaded aliases.
+	loadedPayload []byte
 	// expandedPayload belongs to expandRecord.
 	expandedPayload []byte
 }

@@ -40,6 +40,8 @@ type change struct {
 	loadError error
 	// state is nil until transaction.load. It is empty for an absent document and for a stub.
 	state *revtree.State
+	// previousPayload is set if state was loaded from a narrow record.
+	previousPayload []byte
 	// witness is the summary of a stub, and stubChannels extends its history.
 	witness      revtree.Summary
 	stubChannels []string
@@ -161,6 +163,9 @@ func (t *transaction) load(c *change) error {
 	switch {
 	case c.previous.IsHeld():
 		c.state, err = t.reader.loadState(c.id, &c.previous)
+		if err == nil && !c.state.IsWide() {
+			c.previousPayload = t.reader.loadedPayload
+		}
 	case c.previous.IsStub():
 		c.witness, err = t.reader.loadWitness(c.id, &c.previous)
 	}

@@ -97,7 +97,7 @@ func (r *reader) loadBasis(id string, pointer *layout.Header) ([]byte, error) {
 }
 
 func (r *reader) buildNarrowBasis(payload []byte) ([]byte, error) {
-	basis, err := revtree.AppendEncodedBasis(make([]byte, 0, 64), payload)
+	basis, err := revtree.AppendEncodedBasis(make([]byte, 0, 64), getEncodedState(payload))
 	if err != nil {
 		return nil, errors.Join(ErrCorruption, err)
 	}
@@ -109,10 +109,7 @@ func (r *reader) buildNarrowBasis(payload []byte) ([]byte, error) {
 // Requests that are sorted by Partition, then by Sequence, are the fastest to read.
 func (h *Handle) ReadTransfers(requests []TransferRequest, scope []string, visit func(index int, t Transfer) (more bool)) error {
 	d := h.database
-	d.engine.store.metrics.transferReadCount.Add(1)
-	source := transferSource{
-		handle: h, scope: layout.NewChannelSet(scope, scope == nil).Intersect(h.read), subscription: *d.subscription.Load(),
-	}
+	source := h.newTransferSource(scope)
 	err := d.read(func(r *reader) error {
 		for index := range requests {
 			transfer, err := source.readTransfer(r, &requests[index])
@@ -138,14 +135,30 @@ type transferSource struct {
 	buffer              []byte
 }
 
+func (h *Handle) newTransferSource(scope []string) transferSource {
+	h.database.engine.store.metrics.transferReadCount.Add(1)
+	return transferSource{handle: h, scope: layout.NewChannelSet(scope, scope == nil).Intersect(h.read), subscription: *h.database.subscription.Load()}
+}
+
+// isPlainRecord reports whether stored is a narrow, visible state inside the scope.
+func (s *transferSource) isPlainRecord(stored *layout.Record) bool {
+	return stored.Flags&(layout.FlagStub|layout.FlagWide|layout.FlagHidden) == 0 && s.scope.MeetsAudience(stored.Channels)
+}
+
+// describeRecord returns the Transfer of a record that isPlainRecord, without its Data.
+func (s *transferSource) describeRecord(stored *layout.Record, sequence uint64) Transfer {
+	transfer := Transfer{Sequence: sequence, Retained: s.subscription.MeetsAudience(stored.Channels)}
+	s.handle.describeHistory(&transfer, stored.Flags, stored.Channels)
+	return transfer
+}
+
 func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (transfer Transfer, err error) {
 	d := s.handle.database
 	mayHoldDiscardedEdit := len(request.Basis) > 0 && len(d.rechecks.find(request.ID).discarded) > 0
 	if request.Sequence != 0 && request.Sequence <= d.DurableSequence() && !mayHoldDiscardedEdit {
 		stored, found := r.findAdjacentRecord(request.ID, uint32(request.Partition), request.Sequence)
-		if found && stored.Flags&(layout.FlagStub|layout.FlagWide|layout.FlagHidden) == 0 && s.scope.MeetsAudience(stored.Channels) {
-			transfer = Transfer{Sequence: request.Sequence, Retained: s.subscription.MeetsAudience(stored.Channels)}
-			s.handle.describeHistory(&transfer, stored.Flags, stored.Channels)
+		if found && s.isPlainRecord(&stored) {
+			transfer = s.describeRecord(&stored, request.Sequence)
 			s.encodeRecord(&stored, request, &transfer)
 			return transfer, nil
 		}
@@ -174,7 +187,7 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 
 // encodeRecord sets the Data of transfer, or its Err for a malformed basis.
 func (s *transferSource) encodeRecord(stored *layout.Record, request *TransferRequest, transfer *Transfer) {
-	data, err := revtree.AppendEncodedTransfer(s.buffer[:0], stored.Payload, request.Basis, revtree.TransferOptions{MaxBodyBytes: request.getMaxBodyBytes()})
+	data, err := revtree.AppendEncodedTransfer(s.buffer[:0], getEncodedState(stored.Payload), request.Basis, revtree.TransferOptions{MaxBodyBytes: request.getMaxBodyBytes()})
 	if transfer.Err = err; err == nil {
 		transfer.Data, s.buffer = data, data
 	}

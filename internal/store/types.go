@@ -227,7 +227,9 @@ type Removal struct {
 type Incoming struct {
 	ID       string
 	Transfer []byte
-	Removal  *Removal
+	// Digest is that of the sender's state. Only ExpandDeltas sets it.
+	Digest  revtree.Digest
+	Removal *Removal
 }
 
 // MergeResult is the outcome of one Incoming.

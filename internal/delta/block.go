@@ -1,0 +1,109 @@
+package delta
+
+import (
+	"errors"
+	"math/bits"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// A Block holds entries, one for each document, in columns. It depends on no other block.
+// Structure and Text compress well, and best apart. Verbatim does not compress.
+//
+// Below, [t] marks a field in Text and [v] one in Verbatim. Other integers are uvarints in Structure.
+//
+//	block:   width of a reference, length of all ids, the ids [t], entries
+//	entry:   entry flags + leaf count × entryLeafUnit, id length or reference [v], dots, [fields], leaves, [check [v]]
+//	dots:    count; for each, 1 + the index of its writer in the block, or 0 and a new writer; abridged counter
+//	leaf:    leaf flags, generation, then the id's fingerprint [v] for a leaf that the receiver holds, or else
+//	         hash [v], revtree flags, leaf dots, [fields], path, body, [check [v]]
+//	leaf dots: count; for each, 1 + its index in the entry's dots, or 0 and a dot
+//	path:    count, then the fingerprints [v], or a length and the encoded hashes [v]
+//	body:    copy count; for each copy, the text before it [t], its length, [anchor [v]]; the last text [t]
+//
+// A text ends with a zero byte. Only an entry without a sent leaf has its own check.
+type Block struct{ Structure, Text, Verbatim []byte }
+
+// Entry flags.
+const (
+	// entryIsStandalone marks an entry that refers to nothing of the receiver's state, and has no checks.
+	entryIsStandalone = 1 << iota
+	entryHasID
+	// Without entryHasWholeSummary, the dots replace or extend the receiver's summary.
+	entryHasWholeSummary
+	entryHasFields
+	entryLeafUnit
+)
+
+// Leaf flags.
+const (
+	leafIsSent = 1 << iota
+	leafHasFields
+	// leafPathIsComplete marks a path that reaches the sender's oldest retained ancestor.
+	leafPathIsComplete
+	leafPathHasFingerprints
+	// leafHashIsOpaque marks a hash that is a length and its text.
+	leafHashIsOpaque
+	leafFlagLimit
+)
+
+const (
+	checkBytes, fingerprintBytes, writerBytes, hashBytes, maxReferenceBytes = 8, 2, 8, 16, 4
+
+	// An Encoder is full at any of these limits.
+	maxEntryCount, fullCopyCount, fullStateBytes = 1024, 1 << 16, 1 << 20
+
+	maxLeafCount, maxDotCount = 16, 128
+	maxBlockCopyCount         = fullCopyCount + maxLeafCount*maxRunCount
+	maxCopyBytes              = 1 << 30
+
+	// MaxExpandedBytes is the size of states after which a receiver may fail the remaining entries of a block.
+	MaxExpandedBytes = 8 * fullStateBytes
+)
+
+// ErrMalformed marks a Block that no Encoder has produced.
+var ErrMalformed = errors.New("malformed delta block")
+
+// A Reference is a short hash of a document id.
+type Reference struct {
+	hash      uint32
+	byteCount int
+}
+
+// ComputeReference returns the reference of id that has the width of r.
+func (r Reference) ComputeReference(id string) Reference {
+	return Reference{uint32(xxh3.HashString(id) & (1<<(8*r.byteCount) - 1)), r.byteCount}
+}
+
+// selectReferenceBytes returns a width at which at most one reference in 16 also matches another document.
+func selectReferenceBytes(documentCount uint64) int {
+	if byteCount := (bits.Len64(documentCount) + 4 + 7) / 8; documentCount > 0 && byteCount <= maxReferenceBytes {
+		return max(2, byteCount)
+	}
+	return 0
+}
+
+// A checker computes the checks of one entry. Each covers the document id, the summary, the fields
+// and the leaves that the receiver holds; that of a sent leaf also covers its header and body.
+type checker struct {
+	stateCheck uint64
+	buffer     []byte
+}
+
+func (c *checker) start(id string, state *revtree.EncodedState) {
+	c.buffer = append(append(appendCount(append(appendCount(c.buffer[:0], len(id)), id...), len(state.Leaves)), state.Summary...), state.Fields...)
+	c.stateCheck = xxh3.Hash(c.buffer)
+}
+
+func (c *checker) computeHeaderCheck(leaf *revtree.EncodedLeaf) uint64 {
+	c.buffer = leaf.AppendHeader(c.buffer[:0])
+	return xxh3.HashSeed(c.buffer, c.stateCheck)
+}
+
+func (c *checker) addHeldLeaf(leaf *revtree.EncodedLeaf) { c.stateCheck = c.computeHeaderCheck(leaf) }
+
+func computeLeafCheck(headerCheck uint64, body []byte) uint64 {
+	return xxh3.HashSeed(body, headerCheck)
+}

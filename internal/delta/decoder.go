@@ -1,0 +1,155 @@
+package delta
+
+import (
+	"fmt"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// An Entry is the decoded change of one document. It aliases its Block.
+type Entry struct {
+	// ID is empty if the entry has a Reference instead.
+	ID        string
+	Reference Reference
+
+	flags  int
+	dots   []abridgedDot
+	fields []byte
+	leaves []entryLeaf
+	// check is set only if no leaf is sent.
+	check uint64
+}
+
+type abridgedDot struct {
+	writer revtree.WriterID
+	code   uint64
+}
+
+type entryLeaf struct {
+	flags int
+	// generation and fingerprint identify a leaf that is not sent.
+	generation  uint64
+	fingerprint uint16
+
+	// encoded lacks the dots and the body.
+	encoded revtree.EncodedLeaf
+	dots    []abridgedDot
+	// pathLength counts the ancestors in encoded or in ancestorFingerprints.
+	pathLength           int
+	ancestorFingerprints []byte
+	patch                patch
+	check                uint64
+}
+
+type blockDecoder struct {
+	structure, ids, text, verbatim     reader
+	writers                            []revtree.WriterID
+	referenceBytes, remainingCopyCount int
+}
+
+// Decode parses an untrusted block, in time and memory proportional to its length.
+func Decode(block Block) (entries []Entry, err error) {
+	d := blockDecoder{structure: reader{data: block.Structure}, text: reader{data: block.Text}, verbatim: reader{data: block.Verbatim}, remainingCopyCount: maxBlockCopyCount}
+	d.referenceBytes = d.structure.readCount(maxReferenceBytes)
+	d.ids.data = d.text.readBytes(d.structure.readCount(len(block.Text)))
+	for len(d.structure.data) > 0 && len(entries) < maxEntryCount {
+		entries = append(entries, d.readEntry())
+	}
+	if !d.structure.isConsumed() || !d.ids.isConsumed() || !d.text.isConsumed() || !d.verbatim.isConsumed() {
+		return nil, fmt.Errorf("%w: a column is truncated, too long or past a limit at entry %d", ErrMalformed, len(entries))
+	}
+	return entries, nil
+}
+
+func (d *blockDecoder) readEntry() (e Entry) {
+	header := d.structure.readCount((maxLeafCount+1)*entryLeafUnit - 1)
+	e.flags, e.leaves = header%entryLeafUnit, make([]entryLeaf, header/entryLeafUnit)
+	if e.flags&entryHasID != 0 {
+		e.ID = string(d.ids.readBytes(d.structure.readCount(len(d.ids.data))))
+	} else {
+		e.Reference = Reference{uint32(d.verbatim.readFixed(d.referenceBytes)), d.referenceBytes}
+	}
+	e.dots = make([]abridgedDot, d.structure.readCount(min(maxDotCount, len(d.structure.data))))
+	for index := range e.dots {
+		e.dots[index] = d.readDot()
+	}
+	if e.flags&entryHasFields != 0 {
+		e.fields = d.structure.readField()
+	}
+	hasSentLeaf := false
+	for index := range e.leaves {
+		d.readLeaf(&e, &e.leaves[index])
+		hasSentLeaf = hasSentLeaf || e.leaves[index].flags&leafIsSent != 0
+	}
+	if !hasSentLeaf {
+		e.check = d.verbatim.readFixed(checkBytes)
+	}
+	const standaloneFlags = entryIsStandalone | entryHasID | entryHasWholeSummary | entryHasFields
+	if len(e.leaves) == 0 || e.ID == "" && e.Reference.byteCount == 0 || e.isStandalone() && e.flags != standaloneFlags {
+		d.structure.fail()
+	}
+	return e
+}
+
+func (e *Entry) isStandalone() bool { return e.flags&entryIsStandalone != 0 }
+
+func (d *blockDecoder) readDot() abridgedDot {
+	number := d.structure.readCount(len(d.writers))
+	if number == 0 {
+		d.writers = append(d.writers, revtree.WriterID(d.structure.readFixed(writerBytes)))
+		number = len(d.writers)
+	}
+	return abridgedDot{d.writers[number-1], d.structure.readUvarint()}
+}
+
+func (d *blockDecoder) readLeaf(e *Entry, l *entryLeaf) {
+	l.flags, l.generation = d.structure.readCount(leafFlagLimit-1), d.structure.readUvarint()
+	if l.flags&leafIsSent == 0 {
+		l.fingerprint = uint16(d.verbatim.readFixed(fingerprintBytes))
+	} else {
+		d.readSentLeaf(e, l)
+	}
+	if e.isStandalone() && (l.flags&leafIsSent == 0 || l.needsSource()) {
+		d.structure.fail()
+	}
+}
+
+func (l *entryLeaf) needsSource() bool { return l.flags&leafHasFields == 0 || len(l.patch.copies) > 0 }
+
+func (d *blockDecoder) readSentLeaf(e *Entry, l *entryLeaf) {
+	l.encoded.ID, l.encoded.Flags = d.readRevisionID(l), byte(d.structure.readFixed(1))
+	l.dots = make([]abridgedDot, d.structure.readCount(min(maxDotCount, len(d.structure.data))))
+	for index := range l.dots {
+		if number := d.structure.readCount(len(e.dots)); number > 0 {
+			l.dots[index] = e.dots[number-1]
+		} else {
+			l.dots[index] = d.readDot()
+		}
+	}
+	if l.flags&leafHasFields != 0 {
+		l.encoded.Fields = d.structure.readField()
+	}
+	l.pathLength = d.structure.readCount(revtree.MaxPathLength)
+	if l.flags&leafPathHasFingerprints != 0 {
+		l.ancestorFingerprints = d.verbatim.readBytes(l.pathLength * fingerprintBytes)
+	} else if l.pathLength > 0 {
+		l.encoded.AncestorCount, l.encoded.Ancestors = l.pathLength, d.verbatim.readBytes(d.structure.readCount(len(d.verbatim.data)))
+	}
+	l.patch = d.readPatch()
+	if !e.isStandalone() {
+		l.check = d.verbatim.readFixed(checkBytes)
+	}
+}
+
+func (d *blockDecoder) readRevisionID(l *entryLeaf) revtree.RevisionID {
+	if l.flags&leafHashIsOpaque == 0 {
+		var hash [hashBytes]byte
+		copy(hash[:], d.verbatim.readBytes(hashBytes))
+		return revtree.NewHashedRevisionID(l.generation, hash)
+	}
+	id, err := revtree.NewRevisionID(l.generation, string(d.verbatim.readField()))
+	if err != nil {
+		d.verbatim.fail()
+	}
+	return id
+}

@@ -1,0 +1,259 @@
+package delta
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// Options describe the receiver of an entry. Wrong values cost bytes or make the entry fail.
+type Options struct {
+	// Base is a sequence of the sender, at which the receiver held what the sender held. 0 assumes nothing.
+	Base uint64
+	// OmitsPaths sends no ancestors. Otherwise a path reaches the revision that was held at Base.
+	OmitsPaths bool
+	// IsWhole refers to nothing that the receiver holds, because it has edited the document. With
+	// OmitsPaths, fingerprints of the ancestors prove that its edit is not one of them.
+	IsWhole bool
+	// OmitAfter, unless 0, tells that the leaves which arrived after this sequence came from the
+	// receiver. The other leaves are then compared with those.
+	OmitAfter uint64
+	// PeerDocumentCount, unless 0, replaces the id of a document that the receiver holds with a
+	// Reference. The first entry of a block decides.
+	PeerDocumentCount uint64
+	// MaxEntryBytes, unless 0, limits the entry before compression.
+	MaxEntryBytes int
+}
+
+// An Encoder builds one Block at a time. The zero value is ready.
+type Encoder struct {
+	columns                                           Block
+	ids                                               []byte
+	writers                                           []revtree.WriterID
+	writerIndexes                                     map[revtree.WriterID]int
+	referenceBytes, entryCount, copyCount, stateBytes int
+
+	// The remaining fields are scratch space.
+	finished           Block
+	state              stampedState
+	sentDots, leafDots []revtree.Dot
+	encodedID          []byte
+	patch              patch
+	checker            checker
+	differ             differ
+}
+
+// Len returns the size of the unfinished block before compression. It is 0 only without entries.
+func (e *Encoder) Len() int {
+	return len(e.columns.Structure) + len(e.columns.Text) + len(e.columns.Verbatim) + len(e.ids)
+}
+
+// IsFull reports whether the block must be finished before the next entry.
+func (e *Encoder) IsFull() bool {
+	return e.entryCount >= maxEntryCount || e.copyCount >= fullCopyCount || e.stateBytes >= fullStateBytes
+}
+
+// Finish returns the block, which is valid until the next call, and starts another.
+func (e *Encoder) Finish() Block {
+	block := &e.finished
+	block.Structure = append(appendCount(appendCount(block.Structure[:0], e.referenceBytes), len(e.ids)), e.columns.Structure...)
+	block.Text = append(append(block.Text[:0], e.ids...), e.columns.Text...)
+	block.Verbatim = append(block.Verbatim[:0], e.columns.Verbatim...)
+	e.truncate(position{})
+	e.entryCount, e.stateBytes = 0, 0
+	return *block
+}
+
+// A position holds the lengths of what an entry appends to.
+type position struct{ structure, text, verbatim, ids, writers, copies int }
+
+func (e *Encoder) truncate(p position) {
+	for _, writer := range e.writers[p.writers:] {
+		delete(e.writerIndexes, writer)
+	}
+	e.columns = Block{e.columns.Structure[:p.structure], e.columns.Text[:p.text], e.columns.Verbatim[:p.verbatim]}
+	e.ids, e.writers, e.copyCount = e.ids[:p.ids], e.writers[:p.writers], p.copies
+}
+
+// AppendEntry adds document to the block. It adds nothing and returns false if the block is full,
+// the entry is too large, or the state is not narrow.
+func (e *Encoder) AppendEntry(document *Document, options *Options) bool {
+	if e.IsFull() || e.state.load(document) != nil || len(e.state.Leaves) > maxLeafCount || len(e.state.summary) > maxDotCount {
+		return false
+	}
+	if e.entryCount == 0 {
+		e.referenceBytes = selectReferenceBytes(options.PeerDocumentCount)
+	}
+	start := position{len(e.columns.Structure), len(e.columns.Text), len(e.columns.Verbatim), len(e.ids), len(e.writers), e.copyCount}
+	maxLength := e.Len() + options.MaxEntryBytes
+	if !e.appendState(document, options) || options.MaxEntryBytes > 0 && e.Len() > maxLength {
+		e.truncate(start)
+		return false
+	}
+	e.entryCount, e.stateBytes = e.entryCount+1, e.stateBytes+len(document.State)
+	return true
+}
+
+func (e *Encoder) appendState(document *Document, options *Options) bool {
+	s, columns, id := &e.state, &e.columns, document.ID
+	// No stamp is 0, so with that base everything is sent.
+	base := options.Base
+	if options.IsWhole || base < s.floor {
+		base = 0
+	}
+	if base > 0 && options.OmitAfter > 0 {
+		e.rebaseStamps(base, options.OmitAfter)
+	}
+	e.sentDots = e.sentDots[:0]
+	for index, entry := range s.summary {
+		if s.summaryStamps[index] > base {
+			e.sentDots = append(e.sentDots, entry)
+		}
+	}
+	flags := selectFlag(entryIsStandalone, base == 0) | selectFlag(entryHasID, base == 0 || e.referenceBytes == 0) |
+		selectFlag(entryHasWholeSummary, len(e.sentDots) == len(s.summary)) | selectFlag(entryHasFields, s.fieldsStamp > base)
+	columns.Structure = appendCount(columns.Structure, flags+len(s.Leaves)*entryLeafUnit)
+	if flags&entryHasID != 0 {
+		columns.Structure, e.ids = appendCount(columns.Structure, len(id)), append(e.ids, id...)
+	} else {
+		columns.Verbatim = appendFixed(columns.Verbatim, uint64(Reference{byteCount: e.referenceBytes}.ComputeReference(id).hash), e.referenceBytes)
+	}
+	columns.Structure = appendCount(columns.Structure, len(e.sentDots))
+	for _, dot := range e.sentDots {
+		e.appendDot(id, dot)
+	}
+	if flags&entryHasFields != 0 {
+		columns.Structure = appendField(columns.Structure, s.Fields)
+	}
+
+	e.checker.start(id, &s.EncodedState)
+	heldCount := 0
+	for index := range s.Leaves {
+		if s.leafStamps[index].header <= base {
+			e.checker.addHeldLeaf(&s.Leaves[index])
+			heldCount++
+		}
+	}
+	for index := range s.Leaves {
+		if leaf := &s.Leaves[index]; s.leafStamps[index].header <= base {
+			columns.Structure = binary.AppendUvarint(append(columns.Structure, 0), leaf.ID.Generation())
+			columns.Verbatim = appendFixed(columns.Verbatim, leaf.ID.Fingerprint(), fingerprintBytes)
+		} else if !e.appendLeaf(id, leaf, &s.leafStamps[index], base, options) {
+			return false
+		}
+	}
+	if heldCount == len(s.Leaves) {
+		columns.Verbatim = appendFixed(columns.Verbatim, e.checker.stateCheck, checkBytes)
+	}
+	return true
+}
+
+func selectFlag(flag int, isSet bool) int {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
+func (e *Encoder) appendDot(id string, dot revtree.Dot) {
+	index, isKnown := e.writerIndexes[dot.Writer]
+	if isKnown {
+		e.columns.Structure = appendCount(e.columns.Structure, index+1)
+	} else {
+		if e.writerIndexes == nil {
+			e.writerIndexes = make(map[revtree.WriterID]int)
+		}
+		e.writerIndexes[dot.Writer], e.writers = len(e.writers), append(e.writers, dot.Writer)
+		e.columns.Structure = appendFixed(append(e.columns.Structure, 0), uint64(dot.Writer), writerBytes)
+	}
+	e.columns.Structure = binary.AppendUvarint(e.columns.Structure, revtree.AbridgeCounter(id, dot))
+}
+
+func (e *Encoder) appendLeaf(id string, leaf *revtree.EncodedLeaf, stamps *leafStamps, base uint64, options *Options) bool {
+	columns, ancestorCount := &e.columns, 0
+	if !options.OmitsPaths || options.IsWhole {
+		ancestorCount = stamps.countNewAncestors(leaf, options.Base)
+	}
+	hasFingerprints := options.OmitsPaths && ancestorCount > 0
+	flags := leafIsSent | selectFlag(leafHasFields, stamps.fields > base) | selectFlag(leafHashIsOpaque, leaf.ID.IsOpaque()) |
+		selectFlag(leafPathIsComplete, ancestorCount == leaf.AncestorCount) | selectFlag(leafPathHasFingerprints, hasFingerprints)
+	columns.Structure = binary.AppendUvarint(appendCount(columns.Structure, flags), leaf.ID.Generation())
+	if leaf.ID.IsOpaque() {
+		columns.Verbatim = appendField(columns.Verbatim, []byte(leaf.ID.Hash()))
+	} else {
+		e.encodedID = revtree.AppendRevisionID(e.encodedID[:0], leaf.ID)
+		columns.Verbatim = append(columns.Verbatim, e.encodedID[len(e.encodedID)-hashBytes:]...)
+	}
+	columns.Structure = append(columns.Structure, leaf.Flags)
+	if !e.appendLeafDots(id, leaf) {
+		return false
+	}
+	if flags&leafHasFields != 0 {
+		columns.Structure = appendField(columns.Structure, leaf.Fields)
+	}
+	columns.Structure = appendCount(columns.Structure, ancestorCount)
+	if hasFingerprints {
+		columns.Verbatim = leaf.AppendAncestorFingerprints(columns.Verbatim, ancestorCount)
+	} else if ancestors := leaf.GetNewestAncestors(ancestorCount); ancestorCount > 0 {
+		columns.Structure, columns.Verbatim = appendCount(columns.Structure, len(ancestors)), append(columns.Verbatim, ancestors...)
+	}
+	e.patch.build(leaf.Body, stamps.runs, base)
+	e.copyCount += len(e.patch.copies)
+	isValid := e.patch.appendTo(columns)
+	if base > 0 {
+		columns.Verbatim = appendFixed(columns.Verbatim, computeLeafCheck(e.checker.computeHeaderCheck(leaf), leaf.Body), checkBytes)
+	}
+	return isValid
+}
+
+func (e *Encoder) appendLeafDots(id string, leaf *revtree.EncodedLeaf) bool {
+	var err error
+	e.leafDots = e.leafDots[:0]
+	if leaf.Dots != nil {
+		e.leafDots, err = revtree.DecodeDots(e.leafDots, leaf.Dots)
+	}
+	e.columns.Structure = appendCount(e.columns.Structure, len(e.leafDots))
+	for _, dot := range e.leafDots {
+		index := slices.Index(e.sentDots, dot)
+		e.columns.Structure = appendCount(e.columns.Structure, index+1)
+		if index < 0 {
+			e.appendDot(id, dot)
+		}
+	}
+	return err == nil && len(e.leafDots) <= maxDotCount
+}
+
+// rebaseStamps implements Options.OmitAfter. The receiver has replaced the state that it held at
+// base, so only the bodies that it has sent are known to be there.
+func (e *Encoder) rebaseStamps(base, omitAfter uint64) {
+	s := &e.state
+	var source []byte
+	hasOwnLeaf := false
+	for index := range s.Leaves {
+		if s.leafStamps[index].getArrival() <= omitAfter {
+			hasOwnLeaf = true
+		} else if body := s.Leaves[index].Body; len(body) > len(source) {
+			source = body
+		}
+	}
+	if source == nil || !hasOwnLeaf {
+		return
+	}
+	s.fieldsStamp = pendingSequence
+	for index := range s.summaryStamps {
+		s.summaryStamps[index] = pendingSequence
+	}
+	for index := range s.Leaves {
+		leaf, stamps := &s.Leaves[index], &s.leafStamps[index]
+		switch arrival := stamps.getArrival(); {
+		case arrival > omitAfter:
+			stamps.runs, stamps.marks = append(stamps.runs[:0], run{len(leaf.Body), base, 0}), append(stamps.marks[:0], mark{base, leaf.ID.Generation()})
+		case arrival > base:
+			stamps.runs = spliceRuns(stamps.runs[:0], []run{{len(source), base, 0}}, e.differ.findMatches(source, leaf.Body), pendingSequence)
+		default:
+			continue
+		}
+		stamps.fields = pendingSequence
+	}
+}

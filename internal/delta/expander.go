@@ -1,0 +1,189 @@
+package delta
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// Local is what the receiver holds of a document.
+type Local struct {
+	// Digest is 0 if it holds nothing.
+	Digest revtree.Digest
+	// State is the output of revtree.AppendState, or nil if the state is wide, damaged or not readable by the sender.
+	State []byte
+}
+
+// An Expander turns entries into transfers. It holds scratch space, and the zero value is ready.
+type Expander struct {
+	local, result               revtree.EncodedState
+	localSummary, summary, dots revtree.Summary
+	// encodedDots and bodies hold the buffers of result.Leaves.
+	encodedDots, bodies [][]byte
+	checker             checker
+}
+
+// Expand returns a new transfer with the sender's exact state of the document id, or nil if local
+// lacks something that entry refers to, or if merging it without its paths could add a false conflict.
+// The transfer is as untrusted as the entry.
+func (x *Expander) Expand(entry *Entry, id string, local Local) []byte {
+	hasLocal := x.parseLocal(local.State)
+	if !hasLocal && !entry.isStandalone() || !x.buildHeader(entry, id) || !x.findHeldLeaves(entry) {
+		return nil
+	}
+	size, hasSentLeaf, hasAllPaths := len(x.result.Summary)+len(x.result.Fields), false, true
+	for index := range entry.leaves {
+		l, leaf := &entry.leaves[index], &x.result.Leaves[index]
+		if l.flags&leafIsSent != 0 {
+			if !x.buildLeaf(entry, id, index) {
+				return nil
+			}
+			hasSentLeaf, hasAllPaths = true, hasAllPaths && l.flags&(leafPathIsComplete|leafPathHasFingerprints) == leafPathIsComplete
+		}
+		const leafOverheadBytes = 48
+		size += leafOverheadBytes + len(leaf.Dots) + len(leaf.Fields) + len(leaf.Ancestors) + len(leaf.Body)
+	}
+	switch {
+	case !hasSentLeaf && x.checker.stateCheck != entry.check:
+		return nil
+	case hasAllPaths:
+		return x.result.AppendTransfer(make([]byte, 0, size))
+	case !hasLocal && local.Digest != 0 || x.mayOmitLocalAncestor(entry, id):
+		return nil
+	}
+	return x.result.AppendConditionalTransfer(make([]byte, 0, size), local.Digest)
+}
+
+func (x *Expander) parseLocal(encodedState []byte) bool {
+	if encodedState != nil {
+		state, stateError := revtree.ParseState(x.local.Leaves, encodedState)
+		summary, summaryError := revtree.DecodeDots(x.localSummary, state.Summary)
+		if stateError == nil && summaryError == nil {
+			x.local, x.localSummary = state, summary
+			return true
+		}
+	}
+	x.local, x.localSummary = revtree.EncodedState{Leaves: x.local.Leaves[:0]}, x.localSummary[:0]
+	return false
+}
+
+func appendExpandedDots(dst []revtree.Dot, id string, dots []abridgedDot) []revtree.Dot {
+	for _, dot := range dots {
+		dst = append(dst, revtree.ExpandCounter(id, dot.writer, dot.code))
+	}
+	return dst
+}
+
+// buildHeader sets the summary and the fields of the result. It returns false for an invalid summary.
+func (x *Expander) buildHeader(entry *Entry, id string) bool {
+	x.dots, x.summary = appendExpandedDots(x.dots[:0], id, entry.dots), x.summary[:0]
+	inherited := x.localSummary
+	if entry.flags&entryHasWholeSummary != 0 {
+		inherited = nil
+	}
+	for index, dot := range x.dots {
+		if index > 0 && x.dots[index-1].Writer >= dot.Writer {
+			return false
+		}
+		for ; len(inherited) > 0 && inherited[0].Writer <= dot.Writer; inherited = inherited[1:] {
+			if inherited[0].Writer < dot.Writer {
+				x.summary = append(x.summary, inherited[0])
+			}
+		}
+		x.summary = append(x.summary, dot)
+	}
+	x.summary = append(x.summary, inherited...)
+	x.result.Summary, x.result.Fields = revtree.AppendSummary(x.result.Summary[:0], x.summary), x.local.Fields
+	if entry.flags&entryHasFields != 0 {
+		x.result.Fields = entry.fields
+	}
+	leafCount := len(entry.leaves)
+	x.result.Leaves, x.encodedDots, x.bodies = resize(x.result.Leaves, leafCount), resize(x.encodedDots, leafCount), resize(x.bodies, leafCount)
+	x.checker.start(id, &x.result)
+	return true
+}
+
+// findHeldLeaves copies the headers of the leaves that are not sent from the local state.
+func (x *Expander) findHeldLeaves(entry *Entry) bool {
+	for index := range entry.leaves {
+		l, leaf := &entry.leaves[index], &x.result.Leaves[index]
+		*leaf = l.encoded
+		if l.flags&leafIsSent != 0 {
+			continue
+		}
+		localIndex := slices.IndexFunc(x.local.Leaves, func(local revtree.EncodedLeaf) bool {
+			return local.ID.Generation() == l.generation && uint16(local.ID.Fingerprint()) == l.fingerprint
+		})
+		if localIndex < 0 {
+			return false
+		}
+		held := &x.local.Leaves[localIndex]
+		*leaf = revtree.EncodedLeaf{ID: held.ID, Flags: held.Flags, Dots: held.Dots, Fields: held.Fields}
+		x.checker.addHeldLeaf(leaf)
+	}
+	return true
+}
+
+// buildLeaf completes a sent leaf of the result from the first local leaf that gives its check.
+func (x *Expander) buildLeaf(entry *Entry, id string, index int) bool {
+	l, leaf := &entry.leaves[index], &x.result.Leaves[index]
+	if len(l.dots) > 0 {
+		x.dots = appendExpandedDots(x.dots[:0], id, l.dots)
+		x.encodedDots[index] = revtree.AppendSummary(x.encodedDots[index][:0], x.dots)
+		leaf.Dots = x.encodedDots[index]
+	}
+	if !l.needsSource() {
+		leaf.Body = l.patch.lastText
+		return entry.isStandalone() || computeLeafCheck(x.checker.computeHeaderCheck(leaf), leaf.Body) == l.check
+	}
+	// The source is most likely the leaf itself, or one that the sender no longer has.
+	for _, isLikely := range [...]bool{true, false} {
+		for sourceIndex := range x.local.Leaves {
+			source := &x.local.Leaves[sourceIndex]
+			if isLikely != (source.ID == leaf.ID || findLeaf(x.result.Leaves, source.ID) < 0) {
+				continue
+			}
+			if l.flags&leafHasFields == 0 {
+				leaf.Fields = source.Fields
+			}
+			body, isFound := l.patch.apply(x.bodies[index], source.Body, x.checker.computeHeaderCheck(leaf), l.check)
+			x.bodies[index], leaf.Body = body, body
+			if isFound {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayOmitLocalAncestor reports whether a local leaf would survive the merge although the sender's
+// path could show that it has a descendant. One revision can have unrelated dots on two nodes.
+func (x *Expander) mayOmitLocalAncestor(entry *Entry, id string) bool {
+	for index := range x.local.Leaves {
+		local := &x.local.Leaves[index]
+		var err error
+		x.dots, err = revtree.DecodeDots(x.dots, x.local.GetDots(local))
+		if findLeaf(x.result.Leaves, local.ID) >= 0 || err == nil && x.summary.Proves(id, x.dots) {
+			continue
+		}
+		for leafIndex := range entry.leaves {
+			if l := &entry.leaves[leafIndex]; l.flags&leafIsSent != 0 && findLeaf(x.local.Leaves, l.encoded.ID) < 0 && l.mayOmitAncestor(local.ID) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayOmitAncestor reports whether id may be on the sender's path of l, but not on the received one.
+func (l *entryLeaf) mayOmitAncestor(id revtree.RevisionID) bool {
+	if id.Generation() >= l.generation {
+		return false
+	}
+	index := l.generation - id.Generation() - 1
+	if index >= uint64(l.pathLength) {
+		return l.flags&leafPathIsComplete == 0
+	}
+	return l.flags&leafPathHasFingerprints != 0 && binary.LittleEndian.Uint16(l.ancestorFingerprints[index*fingerprintBytes:]) == uint16(id.Fingerprint())
+}

@@ -1,0 +1,175 @@
+package delta
+
+import (
+	"encoding/binary"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// A Document is a stored narrow state.
+type Document struct {
+	ID string
+	// Sequence is that of the last change.
+	Sequence uint64
+	// State is the output of revtree.AppendState.
+	State []byte
+	// Stamps is the output of Stamper.AppendStamps. If it is empty or invalid, everything is stamped with Sequence.
+	Stamps []byte
+}
+
+// A stampedState is a parsed Document. A stamp is the sequence at which a part last changed.
+type stampedState struct {
+	revtree.EncodedState
+	summary revtree.Summary
+
+	// floor is the lowest stamp. A receiver that is older may not hold the document.
+	floor, fieldsStamp uint64
+	summaryStamps      []uint64
+	leafStamps         []leafStamps
+}
+
+type leafStamps struct {
+	// header covers the id, flags, dots, fields and body.
+	header, fields uint64
+	// marks ascend, and the last is the arrival of the leaf.
+	marks []mark
+	runs  []run
+}
+
+// A mark tells that a receiver which has sequence holds the leaf's ancestor of generation.
+type mark struct{ sequence, generation uint64 }
+
+const maxMarkCount = 8
+
+func (l *leafStamps) getArrival() uint64 { return l.marks[len(l.marks)-1].sequence }
+
+// parse replaces s with a state whose stamps are unset.
+func (s *stampedState) parse(encodedState []byte) (err error) {
+	if s.EncodedState, err = revtree.ParseState(s.Leaves, encodedState); err != nil {
+		return err
+	}
+	s.summary, err = revtree.DecodeDots(s.summary, s.Summary)
+	s.summaryStamps, s.leafStamps = resize(s.summaryStamps, len(s.summary)), resize(s.leafStamps, len(s.Leaves))
+	return err
+}
+
+func (s *stampedState) load(document *Document) error {
+	if err := s.parse(document.State); err != nil || s.readStamps(document) {
+		return err
+	}
+	sequence := document.Sequence
+	s.floor, s.fieldsStamp = sequence, sequence
+	for index := range s.summaryStamps {
+		s.summaryStamps[index] = sequence
+	}
+	for index := range s.leafStamps {
+		l, leaf := &s.leafStamps[index], &s.Leaves[index]
+		*l = leafStamps{sequence, sequence, append(l.marks[:0], mark{sequence, leaf.ID.Generation()}), append(l.runs[:0], run{len(leaf.Body), sequence, 0})}
+	}
+	return nil
+}
+
+// The encoding of stamps, in uvarints. The state gives the number of summary entries and leaves.
+//
+//	stamps: reference, reference - floor, fields stamp, a stamp per summary entry, leaves
+//	leaf:   header stamp, fields stamp, mark count, marks, runs up to the length of the body
+//	mark:   stamp, leaf generation - generation
+//	run:    2 × length + 1 if a cut follows, stamp, [cut]
+//
+// A stamp is one of these codes, or codeOffset plus its distance below the reference.
+const (
+	// codeCurrent is Document.Sequence, which is assigned only after the stamps are encoded.
+	codeCurrent = iota
+	codeFloor
+	codeRepeated // the last stamp that had an offset
+	codeOffset
+)
+
+// A stampCodec converts between stamps and codes. reference is the highest stamp below current.
+type stampCodec struct{ current, reference, floor, repeated uint64 }
+
+func (c *stampCodec) appendStamp(dst []byte, stamp uint64) []byte {
+	switch stamp {
+	case c.current:
+		return append(dst, codeCurrent)
+	case c.floor:
+		return append(dst, codeFloor)
+	case c.repeated:
+		return append(dst, codeRepeated)
+	}
+	c.repeated = stamp
+	return binary.AppendUvarint(dst, codeOffset+c.reference-stamp)
+}
+
+func (c *stampCodec) readStamp(r *reader) uint64 {
+	switch code := r.readUvarint(); {
+	case code == codeCurrent:
+		return c.current
+	case code == codeFloor:
+		return c.floor
+	case code == codeRepeated:
+	case code-codeOffset <= c.reference-c.floor:
+		c.repeated = c.reference - (code - codeOffset)
+	default:
+		r.fail()
+	}
+	return max(c.repeated, c.floor)
+}
+
+func (s *stampedState) appendStamps(dst []byte, c stampCodec) []byte {
+	dst = c.appendStamp(binary.AppendUvarint(binary.AppendUvarint(dst, c.reference), c.reference-c.floor), s.fieldsStamp)
+	for _, stamp := range s.summaryStamps {
+		dst = c.appendStamp(dst, stamp)
+	}
+	for index := range s.leafStamps {
+		l := &s.leafStamps[index]
+		dst = appendCount(c.appendStamp(c.appendStamp(dst, l.header), l.fields), len(l.marks))
+		for _, m := range l.marks {
+			dst = binary.AppendUvarint(c.appendStamp(dst, m.sequence), s.Leaves[index].ID.Generation()-m.generation)
+		}
+		for _, r := range l.runs {
+			dst = c.appendStamp(appendCount(dst, 2*r.length+int(min(r.cut, 1))), r.stamp)
+			if r.cut != 0 {
+				dst = c.appendStamp(dst, r.cut)
+			}
+		}
+	}
+	return dst
+}
+
+// readStamps returns false unless document.Stamps fit the parsed state.
+func (s *stampedState) readStamps(document *Document) bool {
+	r := reader{data: document.Stamps}
+	c := stampCodec{current: document.Sequence, reference: r.readUvarint()}
+	c.floor = c.reference - r.readUvarint()
+	if r.hasFailed || c.reference >= c.current || c.floor > c.reference {
+		return false
+	}
+	s.floor, s.fieldsStamp = c.floor, c.readStamp(&r)
+	for index := range s.summaryStamps {
+		s.summaryStamps[index] = c.readStamp(&r)
+	}
+	for index := range s.leafStamps {
+		l, leaf := &s.leafStamps[index], &s.Leaves[index]
+		l.header, l.fields, l.runs = c.readStamp(&r), c.readStamp(&r), l.runs[:0]
+		l.marks = resize(l.marks, r.readCount(maxMarkCount))
+		for markIndex := range l.marks {
+			l.marks[markIndex] = mark{c.readStamp(&r), leaf.ID.Generation() - min(r.readUvarint(), leaf.ID.Generation())}
+		}
+		for remainingBytes := len(leaf.Body); remainingBytes > 0; {
+			code := r.readCount(2*remainingBytes + 1)
+			next := run{length: code / 2, stamp: c.readStamp(&r)}
+			if code%2 != 0 {
+				next.cut = c.readStamp(&r)
+			}
+			if next.length == 0 || len(l.runs) == maxRunCount {
+				return false
+			}
+			l.runs, remainingBytes = append(l.runs, next), remainingBytes-next.length
+		}
+		if len(l.marks) == 0 {
+			return false
+		}
+	}
+	return r.isConsumed()
+}

@@ -1,0 +1,72 @@
+package revtree
+
+import "encoding/binary"
+
+// The functions in this file serve an encoding that omits what its receiver can derive.
+
+// DecodeDots decodes the output of AppendSummary, and reuses the capacity of buffer.
+func DecodeDots(buffer []Dot, encoded []byte) (Summary, error) {
+	d := decoder{data: encoded}
+	dots := d.readDots(buffer[:0])
+	return dots, d.checkEnd()
+}
+
+// AbridgeCounter returns a code for the counter of dot, which is small if ExpandCounter can derive its checksum.
+func AbridgeCounter(documentID string, dot Dot) (code uint64) {
+	if classifyCounter(documentID, dot) == counterOriginal {
+		return dot.Ordinal() << 1
+	}
+	return dot.Counter<<1 | 1
+}
+
+// ExpandCounter is the inverse of AbridgeCounter.
+func ExpandCounter(documentID string, writer WriterID, code uint64) Dot {
+	if code&1 != 0 {
+		return Dot{writer, code >> 1}
+	}
+	ordinal := code>>1 + minCheckedCounter>>counterChecksumBits
+	return Dot{writer, ordinal<<counterChecksumBits | computeCounterChecksum(documentID, writer, ordinal)}
+}
+
+// GetNewestAncestors returns the first count hashes of l.Ancestors.
+func (l *EncodedLeaf) GetNewestAncestors(count int) []byte {
+	return l.getPath().ancestors.takeNewest(count).data
+}
+
+// AppendAncestorFingerprints appends the low 16 bits of RevisionID.Fingerprint for the first count ancestors.
+func (l *EncodedLeaf) AppendAncestorFingerprints(dst []byte, count int) []byte {
+	for generation, encodedHash := range (path{l.ID, l.getPath().ancestors.takeNewest(count)}).iterateAncestors() {
+		dst = binary.LittleEndian.AppendUint16(dst, uint16(computeFingerprint(generation, encodedHash)))
+	}
+	return dst
+}
+
+// FindForkGeneration returns the generation of the newest ancestor of l that the path of other includes, or 0.
+func (l *EncodedLeaf) FindForkGeneration(other *EncodedLeaf) uint64 {
+	var buffer [1 + MaxHashLength]byte
+	otherGeneration, otherHash, remaining := other.ID.generation, other.ID.appendEncodedHash(buffer[:0]), other.Ancestors
+	for generation, encodedHash := range l.getPath().iterateAncestors() {
+		for ; otherGeneration > generation; otherGeneration-- {
+			if len(remaining) == 0 {
+				return 0
+			}
+			length := getEncodedHashLength(remaining[0])
+			otherHash, remaining = remaining[:length], remaining[length:]
+		}
+		if otherGeneration == generation && string(otherHash) == string(encodedHash) {
+			return generation
+		}
+	}
+	return 0
+}
+
+// AppendTransfer appends s as the transfer of a whole state.
+func (s *EncodedState) AppendTransfer(dst []byte) []byte {
+	return s.AppendTo(append(dst, transferWhole))
+}
+
+// AppendConditionalTransfer is AppendTransfer for paths that suffice only for a receiver with the
+// digest expected. MergeTransfer returns ErrStaleBasis for any other state but s itself.
+func (s *EncodedState) AppendConditionalTransfer(dst []byte, expected Digest) []byte {
+	return s.AppendTransfer(binary.LittleEndian.AppendUint64(append(dst, transferConditional), uint64(expected)))
+}

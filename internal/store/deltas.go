@@ -1,0 +1,174 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/portmere/coppice/internal/delta"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
+)
+
+// DeltaRequest asks for the entry of one document.
+type DeltaRequest struct {
+	ID string
+	// Partition and Sequence are as in TransferRequest.
+	Partition, Sequence uint64
+	// IsWhole and OmitAfter are as in delta.Options.
+	IsWhole   bool
+	OmitAfter uint64
+}
+
+// DeltaOptions applies to all requests of one ReadDeltas.
+type DeltaOptions struct {
+	// Scope is as in ReadTransfers. The other fields are as in delta.Options.
+	Scope                   []string
+	Base, PeerDocumentCount uint64
+	OmitsPaths              bool
+	MaxEntryBytes           int
+}
+
+// ReadDeltas appends an entry to encoder for each request in order, from durable states, until
+// visit returns false. visit may finish the block, must do so when it is full, and must not block.
+//
+// A document that is absent, outside the scope, wide, damaged or too large has no entry, and is
+// left to ReadTransfers. For any other, t is as in ReadTransfers, but has no Data.
+func (h *Handle) ReadDeltas(encoder *delta.Encoder, requests []DeltaRequest, options DeltaOptions, visit func(index int, t Transfer, isEncoded bool) (more bool)) error {
+	source := h.newTransferSource(options.Scope)
+	entryOptions := delta.Options{Base: options.Base, OmitsPaths: options.OmitsPaths, PeerDocumentCount: options.PeerDocumentCount, MaxEntryBytes: options.MaxEntryBytes}
+	err := h.database.read(func(r *reader) error {
+		for index := range requests {
+			request := &requests[index]
+			stored, sequence, err := source.findPlainRecord(r, request)
+			if err != nil {
+				return err
+			}
+			var transfer Transfer
+			document := splitPayload(request.ID, sequence, stored.Payload)
+			entryOptions.IsWhole, entryOptions.OmitAfter = request.IsWhole, request.OmitAfter
+			isEncoded := sequence != 0 && encoder.AppendEntry(&document, &entryOptions)
+			if isEncoded {
+				transfer = source.describeRecord(&stored, sequence)
+			}
+			if !visit(index, transfer, isEncoded) {
+				break
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return h.database.closed.Err()
+}
+
+// findPlainRecord returns the durable record of a document that isPlainRecord, or else the sequence 0.
+func (s *transferSource) findPlainRecord(r *reader, request *DeltaRequest) (stored layout.Record, sequence uint64, err error) {
+	d := s.handle.database
+	if len(d.rechecks.find(request.ID).discarded) > 0 {
+		return stored, 0, nil
+	}
+	isFound := false
+	if sequence = request.Sequence; sequence != 0 && sequence <= d.DurableSequence() {
+		stored, isFound = r.findAdjacentRecord(request.ID, uint32(request.Partition), sequence)
+	}
+	if !isFound {
+		pointer, err := r.readHeader(request.ID)
+		if err == nil && pointer.Exists() {
+			stored, err = r.readRecord(request.ID, &pointer)
+		}
+		if errors.Is(err, ErrCorruption) || err == nil && !pointer.Exists() {
+			return layout.Record{}, 0, nil // ReadTransfers reports the damage.
+		}
+		if err == nil {
+			err = d.waitForSequence(pointer.Sequence)
+		}
+		if err != nil {
+			return layout.Record{}, 0, err
+		}
+		sequence = pointer.Sequence
+	}
+	if !s.isPlainRecord(&stored) {
+		return layout.Record{}, 0, nil
+	}
+	return stored, sequence, nil
+}
+
+// ExpandDeltas returns an Incoming for each entry of one block. Its Transfer is nil if the entry
+// failed, and then its ID is empty unless the entry has one. The document must then be requested.
+//
+// An entry refers only to a state that the Access of h may read, so its success reveals nothing.
+// A transfer that is safe only for the current state fails a later Merge with revtree.ErrStaleBasis.
+func (h *Handle) ExpandDeltas(entries []delta.Entry) ([]Incoming, error) {
+	documents := make([]Incoming, len(entries))
+	var expander delta.Expander
+	err := h.database.read(func(r *reader) error {
+		candidates, err := h.resolveReferences(r, entries)
+		// The Merge that follows needs the same records.
+		r.fillsCache = true
+		for index := range entries {
+			entry, incoming := &entries[index], &documents[index]
+			ids := []string{entry.ID}
+			if incoming.ID = entry.ID; entry.ID == "" {
+				ids = candidates[entry.Reference]
+			}
+			for ; len(ids) > 0 && incoming.Transfer == nil && err == nil && r.loadedBytes < delta.MaxExpandedBytes; ids = ids[1:] {
+				err = h.expandDelta(r, &expander, entry, ids[0], incoming)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return documents, nil
+}
+
+// expandDelta sets incoming if entry applies to the document id.
+func (h *Handle) expandDelta(r *reader, expander *delta.Expander, entry *delta.Entry, id string, incoming *Incoming) error {
+	var stored layout.Record
+	pointer, err := r.readCachedHeader(id)
+	if err == nil && pointer.IsHeld() && pointer.Flags&layout.FlagWide == 0 && h.read.MeetsAudience(pointer.Channels) {
+		stored, err = r.readRecord(id, &pointer)
+	}
+	if errors.Is(err, ErrCorruption) {
+		return nil // The request that follows reports and repairs it.
+	} else if err != nil {
+		return err
+	}
+	data := expander.Expand(entry, id, delta.Local{Digest: pointer.Digest, State: getEncodedState(stored.Payload)})
+	if data == nil {
+		return nil
+	}
+	r.loadedBytes += len(data)
+	if transfer, err := revtree.DecodeTransfer(data); err == nil {
+		*incoming = Incoming{ID: id, Transfer: data, Digest: transfer.Digest()}
+	}
+	return nil
+}
+
+// MaxReferencedDocuments is the size of the largest database that resolves references, which scans its ids.
+const MaxReferencedDocuments = 1 << 16
+
+// resolveReferences returns the ids that match each reference of entries. Only a peer with full access may cause the scan.
+func (h *Handle) resolveReferences(r *reader, entries []delta.Entry) (map[delta.Reference][]string, error) {
+	const maxCandidateCount = 8
+	candidates := make(map[delta.Reference][]string)
+	var sample delta.Reference
+	for index := range entries {
+		if entry := &entries[index]; entry.ID == "" {
+			sample, candidates[entry.Reference] = entry.Reference, nil
+		}
+	}
+	if info := h.database.Info(); len(candidates) == 0 || !h.isTrusted() || info.DocumentCount+info.DeletedCount > MaxReferencedDocuments {
+		return nil, nil
+	}
+	return candidates, r.scan(kv.NewPrefixRange(h.database.space.AppendPrefix(nil, layout.KindPointer)), func(key, _ []byte) error {
+		id := key[layout.KeyPrefixLength:]
+		reference := sample.ComputeReference(string(id))
+		if ids, isSought := candidates[reference]; isSought && len(ids) < maxCandidateCount {
+			candidates[reference] = append(ids, string(id))
+		}
+		return nil
+	})
+}
