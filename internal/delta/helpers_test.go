@@ -21,23 +21,24 @@ type replica struct {
 	state    *revtree.State
 	document Document
 	writer   revtree.WriterID
+	// sequenceStep stands for the changes of other documents between two commits.
+	sequenceStep uint64
 }
 
 func newReplica(t testing.TB, writer revtree.WriterID) *replica {
-	return &replica{t: t, state: new(revtree.State), document: Document{ID: testID}, writer: writer}
+	return &replica{t: t, state: new(revtree.State), document: Document{ID: testID}, writer: writer, sequenceStep: 1000}
 }
 
 func (r *replica) clone(writer revtree.WriterID) *replica {
-	return &replica{r.t, r.state.Clone(), r.document, writer}
+	return &replica{r.t, r.state.Clone(), r.document, writer, r.sequenceStep}
 }
 
 func (r *replica) getOptions() revtree.Options {
-	return revtree.Options{DocumentID: testID, Writer: r.writer, RevsLimit: 100}
+	return revtree.Options{DocumentID: r.document.ID, Writer: r.writer, RevsLimit: 100}
 }
 
-// commit leaves gaps between sequences, as other documents do.
 func (r *replica) commit() {
-	next := Document{ID: testID, Sequence: r.document.Sequence + 1000, State: revtree.AppendState(nil, r.state)}
+	next := Document{ID: r.document.ID, Sequence: r.document.Sequence + r.sequenceStep, State: revtree.AppendState(nil, r.state)}
 	next.Stamps = new(Stamper).AppendStamps(nil, &r.document, next.State)
 	r.document = next
 }
