@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -50,12 +49,12 @@ Documents that the server refuses are reported, and the others are written.`,
 			return err
 		}
 		defer input.Close()
-		validated, err := validateImportFile(ctx, input)
+		isReplicated, err := validateImportFile(ctx, input)
 		if err != nil {
 			return fmt.Errorf("%w; nothing was imported", err)
 		}
 		writer := &importWriter{client: c, database: arguments[0], diagnostics: g.command.ErrOrStderr()}
-		summary := dump.Summary{IsReplicated: validated.IsReplicated} // new_edits may follow the documents
+		summary := dump.Summary{IsReplicated: isReplicated} // new_edits may follow the documents
 		err = readImport(ctx, dump.ReadLatest, input, &summary, func(record dump.Record) error { return writer.add(ctx, record, summary.IsReplicated) })
 		if err := errors.Join(err, writer.finish(ctx)); err != nil {
 			return fmt.Errorf("%w; %d documents were imported", err, writer.result.Imported)
@@ -103,19 +102,4 @@ func readImport(ctx context.Context, read dumpReader, input io.Reader, summary *
 		return &exitError{exitUsage, err}
 	}
 	return err
-}
-
-// validateImportFile reads all of input if it is a regular file, and rewinds it.
-func validateImportFile(ctx context.Context, input io.Reader) (summary dump.Summary, err error) {
-	file, ok := input.(*os.File)
-	if !ok {
-		return summary, nil
-	}
-	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
-		return summary, err
-	}
-	if err = readImport(ctx, dump.Read, file, &summary, func(dump.Record) error { return nil }); err == nil {
-		_, err = file.Seek(0, io.SeekStart)
-	}
-	return summary, err
 }
