@@ -201,14 +201,26 @@ func TestEmptyServerThatReachesNoServerDoesNotRejectValidCredentials(t *testing.
 	servers := []*cluster.Node{f.depot, f.hub2}
 	f.killNodes()
 	for _, server := range servers {
-		require.NoError(t, errors.Join(os.RemoveAll(server.Config.Data), server.Start(t.Context())))
+		require.NoError(t, errors.Join(os.RemoveAll(server.Config.Data), server.Launch()))
+		wrongPasswordStatus := http.StatusUnauthorized
+		if server == f.hub2 {
+			wrongPasswordStatus = http.StatusServiceUnavailable // It judges no credential until it reaches a peer.
+			f.waitForLogin(server, credentials[0], http.StatusServiceUnavailable)
+			for _, path := range []string{"/_up", "/orders/absent"} {
+				if err := server.Client().DoJSON(t.Context(), http.MethodGet, path, nil, nil); remote.GetStatusCode(err) != http.StatusServiceUnavailable {
+					t.Errorf("the empty hub answered %v to its admin's GET %s, expected status 503", err, path)
+				}
+			}
+		} else {
+			require.NoError(t, server.WaitUntilReady(t.Context()))
+		}
 		for _, credential := range credentials {
 			err := f.newClient(server, credential).DoJSON(t.Context(), http.MethodGet, "/orders", nil, nil)
 			if remote.GetStatusCode(err) != http.StatusServiceUnavailable {
 				t.Errorf("%s answered %v to a valid credential, expected status 503", server.Name, err)
 			}
 		}
-		f.waitForLogin(server, client.Options{User: "admin", Password: "wrong-password"}, http.StatusUnauthorized)
+		f.waitForLogin(server, client.Options{User: "admin", Password: "wrong-password"}, wrongPasswordStatus)
 	}
 	require.NoError(t, f.hub1.Start(t.Context()))
 	for _, server := range servers {
