@@ -54,3 +54,11 @@ document while its recheck marker stayed deleted, so it was never dropped. The r
 Damage to a block that holds a large body is slow to report. Pebble computes the block's checksum up to 327,680 times:
 10 s or more for a 600 KB body, and longer in proportion to its size. The request that meets the damage waits for that. To
 measure it, run `go test ./internal/store -run FlippedBitInLargeBody -v -flip-offset 300000`.
+
+## A lost attachment that only a client has
+
+Rechecks went only to upstreams, so a single hub lost a photo that a tablet still held. Sending every recheck to clients too would
+request a depot's thousands of pending removals from each tablet. A separate set in memory holds only the documents whose file is
+absent, and wakes the open sessions when it grows. It needs no new key: a start fills it from the pending markers, and the first
+session discards those that prove complete. The content is requested only from a client with the same state, because one that
+lacked it would report the failed fetch as a refused edit. A read grant suffices, since the SHA-256 proves the content.

@@ -190,6 +190,8 @@ func (r *receiver) waitForEvent(ctx context.Context) error {
 		r.retrySoon()
 	case <-r.space.pollTimer:
 		r.pollFreeSpace()
+	case <-r.lostAttachments:
+		r.requestLostAttachments()
 	case <-r.retryTimer:
 		r.startRetryRound()
 	case <-r.reportTimer:

@@ -51,6 +51,9 @@ type retries struct {
 	recheckPosition string
 	roundSize       int
 
+	// lostAttachments is closed when the database may have lost another attachment.
+	lostAttachments <-chan struct{}
+
 	retryTimer <-chan time.Time
 	retryTime  time.Time
 	retryDelay time.Duration
@@ -80,6 +83,9 @@ func (r *receiver) resumeRetries() error {
 	}
 	// The oldest go first, or documents that keep arriving could overtake them in every session.
 	slices.SortStableFunc(r.unrestoredIDs, func(a, b string) int { return cmp.Compare(c.delivery.pending[a], c.delivery.pending[b]) })
+	if !r.fromUpstream {
+		r.requestLostAttachments()
+	}
 	r.retryDelay, r.roundSize = minRetryDelay, len(r.roundQueue)
 	if r.isRoundResumed && r.local.Continuous {
 		// Rounds must go on even if the link never lets a session settle.
@@ -95,6 +101,14 @@ func (r *receiver) resumeRetries() error {
 		r.recheckPosition = afterID
 	}
 	return err
+}
+
+// requestLostAttachments queues the documents whose attachments a client may still hold. The
+// rechecks request them from an upstream.
+func (r *receiver) requestLostAttachments() {
+	var ids []string
+	ids, r.lostAttachments = r.options.Handle.WatchLostAttachments()
+	r.retryQueue = append(r.retryQueue, slices.DeleteFunc(ids, func(id string) bool { return r.checkpoint.setAside[id] != "" })...)
 }
 
 // startRetryRound queues the documents that are set aside or marked for a recheck.

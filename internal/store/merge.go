@@ -28,6 +28,7 @@ func (h *Handle) Merge(batch MergeBatch) ([]MergeResult, error) {
 	if err != nil {
 		return nil, err
 	}
+	h.requestLostAttachments(batch, results)
 	return results, nil
 }
 
