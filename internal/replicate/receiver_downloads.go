@@ -32,6 +32,8 @@ type download struct {
 	hasFetchedMissing bool
 	// isRestored tells that the state is from an earlier session.
 	isRestored bool
+	// isFirstAttempt tells that the document was not set aside before.
+	isFirstAttempt bool
 }
 
 // startDownload returns nil if id has a download already, whose state may now be out of date.
@@ -40,9 +42,11 @@ func (r *receiver) startDownload(id string) *download {
 	if r.downloads[id] != nil {
 		return nil
 	}
+	d := r.addDownload(id)
+	d.isFirstAttempt = r.checkpoint.setAside[id] == ""
 	r.checkpoint.markPending(id)
 	r.setAside(id, reasonIncomplete)
-	return r.addDownload(id)
+	return d
 }
 
 func (r *receiver) addDownload(id string) *download {

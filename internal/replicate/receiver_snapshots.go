@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
@@ -47,12 +48,31 @@ func (r *receiver) buildPeerKey(id, name string) store.StagedKey {
 // delete its key, so concurrent downloads of one document are independent.
 func (r *receiver) findSnapshot(id, name string) (store.StagedKey, stagedItem) {
 	key := r.buildPeerKey(id, name)
-	return key, r.readItemPrefix(key, 0)
+	return key, readStagedItem(r.options.Handle, key, 0)
 }
 
 func (r *receiver) openSnapshot(id, name string) *incomingSnapshot {
 	key, item := r.findSnapshot(id, name)
 	return &incomingSnapshot{name: name, key: key, header: item.itemHeader, storedBytes: item.storedBytes, basisOffset: -1}
+}
+
+// adoptSnapshot copies what another peer has sent of the state of id, if that is more of the same
+// bytes or isFirstAttempt. A later attempt could bring back a state that was merged already.
+// Hubs with equal states produce equal snapshots, so a download continues after a failover. If they
+// differ, the first chunk restarts it.
+func (r *receiver) adoptSnapshot(id string, isFirstAttempt bool) {
+	ownKey, own := r.findSnapshot(id, stateItemName)
+	keys, _ := r.options.Handle.ListStagedDocument(id) // The download starts at 0 if this fails.
+	for _, key := range keys {
+		if key == ownKey || key.Group != incomingGroup || !strings.HasPrefix(key.Name, stateItemName) {
+			continue
+		}
+		other := r.readItem(key)
+		isLonger := other.storedBytes > own.storedBytes && (isFirstAttempt || other.SHA256 == own.SHA256)
+		if isLonger && r.writeItem(ownKey, &other.itemHeader, 0, other.content) == nil {
+			own = other
+		}
+	}
 }
 
 // restartSnapshot makes snapshot receive other content from its start.
@@ -100,6 +120,7 @@ func (r *receiver) queueStateFetch(d *download, basis []byte, length int64) {
 	if stored := r.readItem(key); stored.Length != request.Length || len(stored.content) < len(request.content) {
 		_ = r.writeItem(key, &request.itemHeader, 0, request.content) // The document is requested again if this fails.
 	}
+	r.adoptSnapshot(d.id, d.isFirstAttempt)
 	f := &fetch{download: d, snapshot: r.openSnapshot(d.id, stateItemName)}
 	f.snapshot.basis = basis
 	if r.queueFetch(f, length); f.snapshot.storedBytes > 0 {

@@ -156,6 +156,12 @@ func (s *sender) renewLease(f *outgoingFetch) {
 	}
 }
 
+// isPeerSettled also considers an acknowledgement that the end of the session has overtaken.
+func (s *sender) isPeerSettled() bool {
+	latest := cmp.Or(s.latestAcknowledgement.Load(), &s.acknowledgement)
+	return latest.Settled && latest.PageCount == s.sentPageCount
+}
+
 // finishFetch precedes the write of the last chunk of f.
 func (s *sender) finishFetch(f *outgoingFetch) {
 	if f.attachment != nil {
@@ -164,7 +170,11 @@ func (s *sender) finishFetch(f *outgoingFetch) {
 	if f.snapshot != nil {
 		s.engine.heldSnapshots.Release(f.snapshot.heldBytes)
 	}
-	if f.snapshot != nil && f.snapshot.isStored {
+	switch {
+	case f.snapshot == nil || !f.snapshot.isStored:
+	case s.isPeerSettled():
+		s.deleteReference(f.snapshot.key) // The peer has merged a later state, and sends no further acknowledgement.
+	default:
 		if s.sentSnapshots == nil {
 			s.sentSnapshots = make(map[store.StagedKey]int64)
 		}

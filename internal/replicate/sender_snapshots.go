@@ -14,13 +14,14 @@ const (
 	// A session that is not resumed stores a snapshot only if it takes this long to send.
 	retentionDelay = time.Second
 
-	snapshotItemName, basisItemName = "snapshot", "basis"
+	basisItemName = "basis"
 )
 
 // outgoingSnapshot is the reply to a fetch of a state or of bodies. A later session rebuilds the
 // same bytes if the document is unchanged, and otherwise needs the stored copy.
 type outgoingSnapshot struct {
 	stagedItem
+	// key is the peer's reference to the retained copy.
 	key       store.StagedKey
 	startTime time.Time
 	// isStored tells that retainSnapshot has run, with the result storeError.
@@ -46,15 +47,13 @@ func (s *sender) canReadDocument(id string) bool {
 
 // openSnapshot sets the content of f and describes it in chunk, unless chunk must ask for the basis.
 func (s *sender) openSnapshot(f *outgoingFetch, chunk *protocol.Chunk) (err error) {
-	snapshot := &outgoingSnapshot{key: store.StagedKey{Group: s.getPeerGroup(), ID: f.ID, Name: snapshotItemName}, startTime: time.Now()}
+	snapshot := &outgoingSnapshot{startTime: time.Now()}
 	if f.Offset > 0 && s.canReadDocument(f.ID) {
-		snapshot.stagedItem = s.readItem(snapshot.key)
-		snapshot.isStored = snapshot.SHA256 == f.SHA256 && snapshot.isComplete()
+		s.loadRetainedSnapshot(f, snapshot)
 	}
 	switch chunk.IsRetained = snapshot.isStored; {
 	case snapshot.isStored:
 		delete(s.sentSnapshots, snapshot.key)
-		f.leasedBlob = s.readItem(getLeaseKey(snapshot.key)).SHA256
 	case len(f.Revisions) > 0:
 		snapshot.stagedItem, err = s.buildBodySnapshot(f.Fetch)
 	default:
@@ -84,18 +83,12 @@ func (s *sender) openSnapshot(f *outgoingFetch, chunk *protocol.Chunk) (err erro
 // readSnapshotChunk sets the data of chunk to the next bytes of snapshot.
 func (s *sender) readSnapshotChunk(snapshot *outgoingSnapshot, chunk *protocol.Chunk) (err error) {
 	if len(snapshot.unsent) == 0 && uint64(snapshot.sentBytes) < snapshot.Length {
-		snapshot.unsent, err = s.options.Handle.ReadStagedFrom(snapshot.key, itemHeaderBytes+snapshot.sentBytes)
+		snapshot.unsent, err = s.getRetentionHandle().ReadStagedFrom(getContentKey(snapshot.key), itemHeaderBytes+snapshot.sentBytes)
 	}
 	size := min(len(snapshot.unsent), s.computeChunkBytes(), int(snapshot.Length)-snapshot.sentBytes)
 	chunk.Data, snapshot.unsent, snapshot.sentBytes = snapshot.unsent[:size], snapshot.unsent[size:], snapshot.sentBytes+size
 	chunk.Last = uint64(snapshot.sentBytes) == snapshot.Length
 	return err
-}
-
-// getLeaseKey names the item that remembers one attachment of a stored snapshot, whose lease keeps them all.
-func getLeaseKey(snapshotKey store.StagedKey) store.StagedKey {
-	snapshotKey.Name = "lease"
-	return snapshotKey
 }
 
 // assembleBasis returns the basis of a fetch, or asks in chunk for its next part. It also serves a
@@ -157,34 +150,4 @@ func (s *sender) buildBodySnapshot(fetch *protocol.Fetch) (stagedItem, error) {
 		return stagedItem{}, err
 	}
 	return s.encodeSnapshot(s.connection.compress, &protocol.Fetch{Revisions: fetch.Revisions[:len(bodies)]}, &protocol.Chunk{Bodies: bodies})
-}
-
-// retainSnapshot stores the snapshot of f, if it has one. A full disk must not stop the sender, so it may fail.
-func (s *sender) retainSnapshot(f *outgoingFetch) {
-	if snapshot := f.snapshot; snapshot != nil && !snapshot.isStored {
-		snapshot.isStored = true
-		delete(s.sentSnapshots, snapshot.key)
-		snapshot.storeError = s.writeItem(snapshot.key, &snapshot.itemHeader, 0, snapshot.content)
-		if f.leasedBlob != [32]byte{} {
-			_ = s.writeItem(getLeaseKey(snapshot.key), &itemHeader{SHA256: f.leasedBlob}, 0, nil)
-		}
-	}
-}
-
-// releaseSnapshots deletes the stored snapshots that ended in the first receivedBytes of the connection.
-func (s *sender) releaseSnapshots(receivedBytes int64) {
-	for key, offset := range s.sentSnapshots {
-		if offset < receivedBytes {
-			delete(s.sentSnapshots, key)
-			_ = s.options.Handle.DeleteStaged(key, getLeaseKey(key)) // They expire if this fails.
-		}
-	}
-}
-
-// releasePeerContent frees what was kept for a peer that now has no transfer in progress.
-func (s *sender) releasePeerContent() {
-	if s.isResumed || s.peerGroup != "" {
-		s.options.Handle.ReleaseServedAttachments(s.getPeerGroup())
-		_ = s.options.Handle.DeleteStagedGroup(s.getPeerGroup()) // They expire if this fails.
-	}
 }

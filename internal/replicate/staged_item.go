@@ -45,14 +45,13 @@ func (i *stagedItem) isComplete() bool {
 	return uint64(len(i.content)) == i.Length && sha256.Sum256(i.content) == i.SHA256
 }
 
-// readItem returns the zero item if key is absent or unreadable.
 func (s *session) readItem(key store.StagedKey) stagedItem {
-	return s.readItemPrefix(key, store.MaxStagedBytes)
+	return readStagedItem(s.options.Handle, key, store.MaxStagedBytes)
 }
 
-// readItemPrefix is readItem for at most maxBytes of the content.
-func (s *session) readItemPrefix(key store.StagedKey, maxBytes int) (item stagedItem) {
-	stored, length, _ := s.options.Handle.ReadStaged(key, itemHeaderBytes+maxBytes)
+// readStagedItem reads at most maxBytes of the content. It returns the zero item if key is absent or unreadable.
+func readStagedItem(handle *store.Handle, key store.StagedKey, maxBytes int) (item stagedItem) {
+	stored, length, _ := handle.ReadStaged(key, itemHeaderBytes+maxBytes)
 	if _, err := binary.Decode(stored, binary.LittleEndian, &item.itemHeader); err != nil || uint64(length-itemHeaderBytes) > item.Length {
 		return stagedItem{}
 	}
@@ -60,16 +59,20 @@ func (s *session) readItemPrefix(key store.StagedKey, maxBytes int) (item staged
 	return item
 }
 
-// writeItem stores content at offset. Offset 0 replaces the item.
 func (s *session) writeItem(key store.StagedKey, header *itemHeader, offset int, content []byte) error {
-	if offset > 0 {
-		return s.options.Handle.WriteStaged(key, itemHeaderBytes+offset, content)
-	}
-	encoded, _ := binary.Append(nil, binary.LittleEndian, header) // The header has a fixed size.
-	return s.options.Handle.WriteStaged(key, 0, append(encoded, content...))
+	return writeStagedItem(s.options.Handle, key, header, offset, content)
 }
 
-// lockSnapshotKeys makes the choice of a key for a snapshot of id and its first write atomic.
+// writeStagedItem stores content at offset. Offset 0 replaces the item.
+func writeStagedItem(handle *store.Handle, key store.StagedKey, header *itemHeader, offset int, content []byte) error {
+	if offset > 0 {
+		return handle.WriteStaged(key, itemHeaderBytes+offset, content)
+	}
+	encoded, _ := binary.Append(nil, binary.LittleEndian, header) // The header has a fixed size.
+	return handle.WriteStaged(key, 0, append(encoded, content...))
+}
+
+// lockSnapshotKeys guards the retained snapshots of id and their references.
 func (e *Engine) lockSnapshotKeys(id string) (unlock func()) {
 	mutex := e.snapshotLocks[xxh3.HashString(id)%snapshotLockCount]
 	mutex <- struct{}{}

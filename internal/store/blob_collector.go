@@ -288,7 +288,7 @@ func (c *blobCollector) noteWrite(now time.Time) {
 // runMaintenance does the work that may take long: it completes the index, and expires staged bodies and leases.
 func (c *blobCollector) runMaintenance() {
 	d := c.index.database
-	for {
+	for isStart := true; ; isStart = false {
 		select {
 		case <-c.maintenanceWake:
 		case <-d.closed.Done():
@@ -297,7 +297,11 @@ func (c *blobCollector) runMaintenance() {
 		ctx, cancel := d.closed.BindContext(context.Background())
 		// Until a recovery ends, a file without a reference may belong to a document that is about to return.
 		c.logFailure("indexing attachments failed", c.index.rebuild(ctx, c.index.phase.Load(), !d.NeedsRecovery()))
-		c.logFailure("expiring staged data failed", d.expireStagedData(ctx))
+		c.logFailure("expiring staged content failed", d.expireStagedContent(ctx, stagedContentLifetime))
+		// The cost of a start must not grow with the unfinished transfers.
+		if !isStart || d.staged.isEmpty() {
+			c.logFailure("expiring staged bodies failed", d.sweepStagedValues(ctx))
+		}
 		cancel()
 		if c.index.hasEntries() || d.AttachmentBytes() > 0 {
 			notify.Send(c.index.wake)

@@ -78,27 +78,9 @@ func (l lease) encode() []byte {
 type leaseTable struct {
 	count      atomic.Int64
 	entries    map[leaseKey]lease
-	byDocument leaseIndex[string]
-	byBlob     leaseIndex[[32]byte]
-	byHolder   leaseIndex[leaseHolder]
-}
-
-type leaseIndex[Group comparable] map[Group]map[leaseKey]struct{}
-
-func (i *leaseIndex[Group]) add(group Group, key leaseKey) {
-	if *i == nil {
-		*i = make(leaseIndex[Group])
-	}
-	if (*i)[group] == nil {
-		(*i)[group] = make(map[leaseKey]struct{})
-	}
-	(*i)[group][key] = struct{}{}
-}
-
-func (i *leaseIndex[Group]) remove(group Group, key leaseKey) {
-	if delete((*i)[group], key); len((*i)[group]) == 0 {
-		delete(*i, group)
-	}
+	byDocument keySets[string, leaseKey]
+	byBlob     keySets[[32]byte, leaseKey]
+	byHolder   keySets[leaseHolder, leaseKey]
 }
 
 // restore ignores an entry that cannot be decoded.

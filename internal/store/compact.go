@@ -40,15 +40,7 @@ func (d *Database) Compact(ctx context.Context) error {
 }
 
 func (d *Database) expireStagedData(ctx context.Context) error {
-	if err := d.expireStagedContent(ctx, stagedContentLifetime); err != nil {
-		return err
-	}
-	return d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindStaged)), func(key, value []byte) error {
-		if stagedAt, _, err := decodeStaged(value); err == nil && time.Since(stagedAt).Abs() < stagedBodyLifetime {
-			return ctx.Err()
-		}
-		return d.commitKeys(func(batch kv.Batch) { batch.Delete(key) })
-	})
+	return errors.Join(d.expireStagedContent(ctx, stagedContentLifetime), d.sweepStagedValues(ctx))
 }
 
 func (d *Database) pruneDocuments(ctx context.Context) error {

@@ -7,8 +7,6 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/portmere/coppice/internal/store/kv"
@@ -33,73 +31,6 @@ type StagedKey struct {
 	Group, ID, Name string
 }
 
-// stagedIndex lists the staged items in memory, so that looking for an absent one reads nothing.
-type stagedIndex struct {
-	isLoaded     atomic.Bool
-	removalCount atomic.Uint64
-	mutex        sync.Mutex
-	owners       map[string]*stagedOwner // by namespace
-}
-
-type stagedOwner struct {
-	items     map[StagedKey]stagedItem
-	byteCount int
-}
-
-type stagedItem struct {
-	byteCount int
-	writeTime time.Time
-}
-
-// growItem records that an item has at least length bytes, and returns the total of its owner.
-func (x *stagedIndex) growItem(namespace string, key StagedKey, length int, writeTime time.Time) (ownerBytes int) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	if x.owners == nil {
-		x.owners = make(map[string]*stagedOwner)
-	}
-	if x.owners[namespace] == nil {
-		x.owners[namespace] = &stagedOwner{items: make(map[StagedKey]stagedItem)}
-	}
-	owner := x.owners[namespace]
-	previousBytes := owner.items[key].byteCount
-	item := stagedItem{max(previousBytes, length+stagedItemOverhead), writeTime}
-	owner.items[key], owner.byteCount = item, owner.byteCount+item.byteCount-previousBytes
-	return owner.byteCount
-}
-
-func (x *stagedIndex) removeItem(namespace string, key StagedKey) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	if owner := x.owners[namespace]; owner != nil {
-		x.removalCount.Add(1)
-		owner.byteCount -= owner.items[key].byteCount
-		if delete(owner.items, key); len(owner.items) == 0 {
-			delete(x.owners, namespace)
-		}
-	}
-}
-
-func (x *stagedIndex) containsItem(namespace string, key StagedKey) bool {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	return x.owners[namespace] != nil && x.owners[namespace].items[key].byteCount > 0
-}
-
-// selectItems passes the items of namespace to isSelected, oldest first.
-func (x *stagedIndex) selectItems(namespace string, isSelected func(StagedKey, stagedItem) bool) []StagedKey {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	owner := x.owners[namespace]
-	if owner == nil {
-		return nil
-	}
-	keys := slices.SortedFunc(maps.Keys(owner.items), func(a, b StagedKey) int {
-		return cmp.Or(owner.items[a].writeTime.Compare(owner.items[b].writeTime), cmp.Compare(a.ID, b.ID))
-	})
-	return slices.DeleteFunc(keys, func(key StagedKey) bool { return !isSelected(key, owner.items[key]) })
-}
-
 // buildStagedItemPrefix is followed by the offset of each value. The zero is not the start of a revision id.
 func (d *Database) buildStagedItemPrefix(namespace string, key StagedKey) []byte {
 	return layout.AppendField(layout.AppendField(append(d.buildStagedPrefix(key.ID, namespace), 0), key.Group), key.Name)
@@ -115,23 +46,6 @@ func decodeStagedItemKey(storageKey []byte) (namespace string, key StagedKey, of
 	return namespace, key, int(binary.BigEndian.Uint64(d.Data)), true
 }
 
-func (d *Database) loadStagedIndex() error {
-	if d.staged.isLoaded.Load() {
-		return nil
-	}
-	err := d.read(func(r *reader) error {
-		return r.scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindStaged)), func(storageKey, value []byte) error {
-			if namespace, key, offset, isItem := decodeStagedItemKey(storageKey); isItem {
-				writeTime, content, _ := decodeStaged(value) // A damaged value has the zero time, and so expires.
-				d.staged.growItem(namespace, key, offset+len(content), writeTime)
-			}
-			return nil
-		})
-	})
-	d.staged.isLoaded.Store(err == nil)
-	return err
-}
-
 // WriteStaged stores content at offset in an item; offset 0 replaces the item. Like a Merge, it
 // becomes durable with the next fsync.
 func (h *Handle) WriteStaged(key StagedKey, offset int, content []byte) error {
@@ -141,7 +55,7 @@ func (h *Handle) WriteStaged(key StagedKey, offset int, content []byte) error {
 	}
 	excessBytes := 0
 	if err := d.update([]string{key.ID}, new(durabilityPoint), func(t *transaction) error {
-		if offset == 0 && d.staged.containsItem(namespace, key) {
+		if offset == 0 {
 			if err := t.deleteStagedRange(d.buildStagedItemPrefix(namespace, key)); err != nil {
 				return err
 			}
@@ -150,7 +64,9 @@ func (h *Handle) WriteStaged(key StagedKey, offset int, content []byte) error {
 			t.batch.Set(binary.BigEndian.AppendUint64(d.buildStagedItemPrefix(namespace, key), uint64(offset)), encodeStaged(piece))
 			offset += len(piece)
 		}
-		excessBytes = d.staged.growItem(namespace, key, offset, time.Now()) - MaxStagedBytes
+		length, ownerBytes := d.staged.growItem(namespace, key, offset, time.Now())
+		t.batch.Set(d.buildStagedIndexKey(namespace, key), encodeStagedLength(length))
+		excessBytes = ownerBytes - MaxStagedBytes
 		return nil
 	}); err != nil || excessBytes <= 0 {
 		return err
@@ -206,12 +122,22 @@ func (h *Handle) DeleteStaged(keys ...StagedKey) error {
 	return cmp.Or(h.database.loadStagedIndex(), h.database.deleteStagedItems(h.getNamespace(), keys))
 }
 
+// ListStagedGroup returns the keys of the items of group.
+func (h *Handle) ListStagedGroup(group string) ([]StagedKey, error) {
+	err := h.database.loadStagedIndex()
+	return h.database.staged.listItems(h.getNamespace(), func(owner *stagedOwner) map[StagedKey]struct{} { return owner.byGroup[group] }), err
+}
+
+// ListStagedDocument returns the keys of the items of the document id.
+func (h *Handle) ListStagedDocument(id string) ([]StagedKey, error) {
+	err := h.database.loadStagedIndex()
+	return h.database.staged.listItems(h.getNamespace(), func(owner *stagedOwner) map[StagedKey]struct{} { return owner.byID[id] }), err
+}
+
 // DeleteStagedGroup deletes every item of group.
 func (h *Handle) DeleteStagedGroup(group string) error {
-	if err := h.database.loadStagedIndex(); err != nil {
-		return err
-	}
-	return h.DeleteStaged(h.database.staged.selectItems(h.getNamespace(), func(key StagedKey, _ stagedItem) bool { return key.Group == group })...)
+	keys, err := h.ListStagedGroup(group)
+	return cmp.Or(err, h.DeleteStaged(keys...))
 }
 
 func (d *Database) deleteStagedItems(namespace string, keys []StagedKey) error {
@@ -219,7 +145,7 @@ func (d *Database) deleteStagedItems(namespace string, keys []StagedKey) error {
 		if !d.staged.containsItem(namespace, key) {
 			continue
 		}
-		var storageKeys [][]byte
+		storageKeys := [][]byte{d.buildStagedIndexKey(namespace, key)}
 		if err := d.read(func(r *reader) error {
 			return r.scan(kv.NewPrefixRange(d.buildStagedItemPrefix(namespace, key)), func(storageKey, _ []byte) error {
 				storageKeys = append(storageKeys, bytes.Clone(storageKey))
@@ -258,4 +184,24 @@ func (d *Database) expireStagedContent(ctx context.Context, lifetime time.Durati
 		}
 	}
 	return nil
+}
+
+// sweepStagedValues deletes expired staged bodies, and content that belongs to no item, as that of
+// disk format 2 does. It reads all staged content.
+func (d *Database) sweepStagedValues(ctx context.Context) error {
+	if err := d.loadStagedIndex(); err != nil {
+		return err
+	}
+	return d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindStaged)), func(storageKey, value []byte) error {
+		stagedAt, _, err := decodeStaged(value)
+		isLive := err == nil && time.Since(stagedAt).Abs() < stagedBodyLifetime
+		if namespace, key, _, isItem := decodeStagedItemKey(storageKey); isItem {
+			isLive = d.staged.containsItem(namespace, key)
+		}
+		if isLive {
+			return ctx.Err()
+		}
+		d.staged.removalCount.Add(1)
+		return d.commitKeys(func(batch kv.Batch) { batch.Delete(storageKey) })
+	})
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 func requireStaged(t *testing.T, h *Handle, key StagedKey, expected string) {
@@ -49,5 +51,37 @@ func TestStagedContentIsBoundedAndExpires(t *testing.T) {
 		time.Sleep(stagedContentLifetime)
 		require.NoError(t, f.db.expireStagedContent(t.Context(), stagedContentLifetime))
 		requireStaged(t, tablet, StagedKey{ID: "b"}, "")
+	})
+}
+
+// Disk format 2 has content without the keys of layout.KindStagedItem.
+func TestStagedContentIsNotReadAtStartAndExpiresUnasked(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		indexed, unindexed := StagedKey{Group: "in", ID: "a"}, StagedKey{Group: "in", ID: "b"}
+		require.NoError(t, f.WriteStaged(indexed, 0, []byte("x")))
+		require.NoError(t, f.WriteStaged(unindexed, 0, []byte("y")))
+		require.NoError(t, f.db.commitDurably(func(batch kv.Batch) { batch.Delete(f.db.buildStagedIndexKey("", unindexed)) }))
+		f.reopen()
+		requireStaged(t, f.Handle, unindexed, "")
+		countValues := func() (count int) {
+			require.NoError(t, f.db.scanPaged(kv.NewPrefixRange(f.db.space.AppendPrefix(nil, layout.KindStaged)), func(_, _ []byte) error {
+				count++
+				return nil
+			}))
+			return count
+		}
+		waitForCollection()
+		requireEqual(t, "staged values after the start", countValues(), 2)
+		runMaintenance := func(delay time.Duration) {
+			time.Sleep(delay)
+			f.put("c", "text", "crew")
+			waitForCollection()
+		}
+		runMaintenance(maintenanceInterval)
+		requireStaged(t, f.Handle, indexed, "x")
+		requireEqual(t, "staged values after a later pass", countValues(), 1)
+		runMaintenance(stagedContentLifetime)
+		requireEqual(t, "staged values after their lifetime", countValues(), 0)
 	})
 }

@@ -28,6 +28,7 @@ func (t *transaction) deleteStagedRange(prefix []byte) error {
 	return t.reader.scan(kv.NewPrefixRange(prefix), func(storageKey, _ []byte) error {
 		if namespace, key, _, isItem := decodeStagedItemKey(storageKey); isItem {
 			t.database.staged.removeItem(namespace, key)
+			t.batch.Delete(t.database.buildStagedIndexKey(namespace, key))
 		}
 		t.batch.Delete(storageKey)
 		return nil

@@ -13,6 +13,7 @@ const (
 const (
 	KindBlob            = 'A' // section, suffix -> see the sections of the blob index
 	KindFingerprints    = 'F' // id, block, page path -> checksum, sequence of the last addition, fingerprints
+	KindStagedItem      = 'T' // id, namespace, group, name -> time, length of the content under KindStaged
 	KindWide            = 'W' // id, part, suffix -> checksummed value
 	KindAttached        = 'a' // id -> nothing, for each document with FlagAttachments
 	KindCodebook        = 'b' // codebook.ID -> codebook; only formats 1 and 2 add them
@@ -57,6 +58,7 @@ var databaseKinds = [256]KindProperties{
 	KindSalvagedPointer: {},
 	KindSettings:        {},
 	KindStaged:          {},
+	KindStagedItem:      {},
 	KindWide:            {},
 }
 

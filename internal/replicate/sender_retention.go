@@ -1,0 +1,102 @@
+package replicate
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/portmere/coppice/internal/store"
+)
+
+// A sender retains the snapshot of an unfinished fetch, so that an edit does not restart it. Peers
+// that fetch the same bytes share one copy, named by its SHA-256. Each has a reference with that
+// name, which entitles it to the copy, and whose header names one attachment of the state: its lease
+// keeps them all. The last reference deletes the copy.
+
+const contentGroup = "content"
+
+// getRetentionHandle returns the owner of all copies and references, which share store.MaxStagedBytes.
+func (s *sender) getRetentionHandle() *store.Handle {
+	return s.database.WithAccess(store.Access{Name: "retained snapshots"})
+}
+
+func (s *sender) getReferenceGroup() string {
+	return fmt.Sprintf("%q/%s", s.options.Handle.Access().Name, s.getPeerGroup())
+}
+
+func (s *sender) buildReferenceKey(id string, sha [32]byte) store.StagedKey {
+	return store.StagedKey{Group: s.getReferenceGroup(), ID: id, Name: string(sha[:])}
+}
+
+func getContentKey(reference store.StagedKey) store.StagedKey {
+	reference.Group = contentGroup
+	return reference
+}
+
+// loadRetainedSnapshot fills snapshot if the peer has a reference to the content that f continues.
+func (s *sender) loadRetainedSnapshot(f *outgoingFetch, snapshot *outgoingSnapshot) {
+	handle, key := s.getRetentionHandle(), s.buildReferenceKey(f.ID, f.SHA256)
+	if keys, _ := handle.ListStagedGroup(key.Group); !slices.Contains(keys, key) {
+		return
+	}
+	if item := readStagedItem(handle, getContentKey(key), store.MaxStagedBytes); item.isComplete() {
+		snapshot.stagedItem, snapshot.key, snapshot.isStored = item, key, true
+		f.leasedBlob = readStagedItem(handle, key, 0).SHA256
+	}
+}
+
+// retainSnapshot stores the snapshot of f, if it has one, in place of the peer's earlier one of the
+// same document. A full disk must not stop the sender, so it may fail.
+func (s *sender) retainSnapshot(f *outgoingFetch) {
+	snapshot := f.snapshot
+	if snapshot == nil || snapshot.isStored {
+		return
+	}
+	handle, key := s.getRetentionHandle(), s.buildReferenceKey(f.ID, snapshot.SHA256)
+	snapshot.key, snapshot.isStored = key, true
+	delete(s.sentSnapshots, key)
+	keys, _ := handle.ListStagedDocument(f.ID)
+	for _, earlier := range keys {
+		if earlier.Group == key.Group && earlier != key {
+			s.deleteReference(earlier)
+		}
+	}
+	defer s.engine.lockSnapshotKeys(f.ID)()
+	snapshot.storeError = writeStagedItem(handle, key, &itemHeader{SHA256: f.leasedBlob}, 0, nil)
+	if snapshot.storeError == nil && readStagedItem(handle, getContentKey(key), 0).storedBytes != len(snapshot.content) {
+		snapshot.storeError = writeStagedItem(handle, getContentKey(key), &snapshot.itemHeader, 0, snapshot.content)
+	}
+}
+
+// deleteReference also deletes the copy, if no other reference remains. Both expire if that fails.
+func (s *sender) deleteReference(reference store.StagedKey) {
+	defer s.engine.lockSnapshotKeys(reference.ID)()
+	handle := s.getRetentionHandle()
+	_ = handle.DeleteStaged(reference)
+	keys, _ := handle.ListStagedDocument(reference.ID)
+	if !slices.ContainsFunc(keys, func(key store.StagedKey) bool { return key.Name == reference.Name && key.Group != contentGroup }) {
+		_ = handle.DeleteStaged(getContentKey(reference))
+	}
+}
+
+// releaseSnapshots releases the retained snapshots that ended in the first receivedBytes of the connection.
+func (s *sender) releaseSnapshots(receivedBytes int64) {
+	for key, offset := range s.sentSnapshots {
+		if offset < receivedBytes {
+			delete(s.sentSnapshots, key)
+			s.deleteReference(key)
+		}
+	}
+}
+
+// releasePeerContent frees what was kept for a peer that now has no transfer in progress.
+func (s *sender) releasePeerContent() {
+	if !s.isResumed && s.peerGroup == "" {
+		return
+	}
+	s.options.Handle.ReleaseServedAttachments(s.getPeerGroup())
+	_ = s.options.Handle.DeleteStagedGroup(s.getPeerGroup()) // They expire if this fails.
+	references, _ := s.getRetentionHandle().ListStagedGroup(s.getReferenceGroup())
+	for _, reference := range references {
+		s.deleteReference(reference)
+	}
+}
