@@ -27,7 +27,7 @@ func (l *link) recordPacket(d direction, p packet, now time.Time) *flow {
 	key := flowKey{isTCP: p.isTCP()}
 	key.senders[d], key.senders[1-d] = p.getSource(), p.getDestination()
 	f := l.flows[key]
-	if f == nil || f.isBroken.Load() && p.hasFlag(flagSYN) && !p.hasFlag(flagACK) {
+	if f == nil || f.isBroken.Load() && p.opensConnection() {
 		f = &flow{}
 		l.flows[key] = f
 		l.counters.FlowCount++
@@ -35,7 +35,7 @@ func (l *link) recordPacket(d direction, p packet, now time.Time) *flow {
 	volume := &l.counters.Down
 	if d == upstream {
 		volume = &l.counters.Up
-		if l.counters.FirstPacketTime.IsZero() {
+		if l.counters.FirstPacketTime.IsZero() && (!p.isTCP() || p.hasFlag(flagSYN)) {
 			l.counters.FirstPacketTime = now
 		}
 	}

@@ -55,7 +55,8 @@ type Counters struct {
 	// FlowCount counts TCP connection attempts and pairs of UDP ports.
 	FlowCount  int `json:"flows"`
 	BreakCount int `json:"breaks,omitzero"`
-	// FirstPacketTime is when the host first sent a packet.
+	// FirstPacketTime is when the host first sent a SYN or a UDP packet. The remains of an earlier
+	// TCP connection do not count.
 	FirstPacketTime time.Time `json:"-"`
 }
 

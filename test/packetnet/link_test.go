@@ -53,3 +53,18 @@ func TestLinkLosesTheConfiguredFraction(t *testing.T) {
 		}
 	})
 }
+
+func TestBrokenUDPFlowResumesWithAQUICInitialPacket(t *testing.T) {
+	deliveredCount := 0
+	l := newLink(rand.New(rand.NewPCG(1, 1)), func(packet) { deliveredCount++ }, nil)
+	defer l.close()
+	shortHeader, initial := buildDatagram(), buildDatagram()
+	shortHeader[ipHeaderBytes+udpHeaderBytes], initial[ipHeaderBytes+udpHeaderBytes] = 0x40, 0xc0
+	l.sendPacket(upstream, initial)
+	l.breakFlows()
+	for index, p := range []packet{shortHeader, initial, shortHeader} {
+		if l.sendPacket(upstream, p); deliveredCount != index+1 {
+			t.Errorf("%d packets were delivered after packet %d of the broken flow, expected %d", deliveredCount, index, index+1)
+		}
+	}
+}

@@ -44,6 +44,16 @@ func (p packet) countPayloadBytes() int {
 
 func (p packet) hasFlag(flag byte) bool { return p.isTCP() && p[ipHeaderBytes+13]&flag != 0 }
 
+// opensConnection reports whether p is a first SYN, or a QUIC version 1 Initial packet (RFC 9000,
+// section 17.2.2), whose sender may reuse a UDP port.
+func (p packet) opensConnection() bool {
+	if p.isTCP() {
+		return p.hasFlag(flagSYN) && !p.hasFlag(flagACK)
+	}
+	const formAndTypeMask, longInitialHeader = 0xb0, 0x80
+	return p.countPayloadBytes() > 0 && p[ipHeaderBytes+udpHeaderBytes]&formAndTypeMask == longInitialHeader
+}
+
 func (p packet) getSequence() uint32 { return binary.BigEndian.Uint32(p[ipHeaderBytes+4:]) }
 
 func (p packet) getAcknowledgement() uint32 { return binary.BigEndian.Uint32(p[ipHeaderBytes+8:]) }
