@@ -1,0 +1,100 @@
+package lzp
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/workload"
+)
+
+func requireRoundTrip(t testing.TB, e *Encoder, segments ...[]byte) (compressedBytes int) {
+	t.Helper()
+	e.Reset()
+	d := new(Decoder)
+	for index, plain := range segments {
+		compressed := e.AppendSegment([]byte{0xff}, plain)
+		actual, err := d.DecodeSegment(compressed[1:], len(plain))
+		if err != nil || !bytes.Equal(actual, plain) || compressed[0] != 0xff {
+			t.Fatalf("segment %d: DecodeSegment = %.40q, %v; expected %.40q", index, actual, err, plain)
+		}
+		compressedBytes += len(compressed) - 1
+	}
+	return compressedBytes
+}
+
+func generateOrders(count uint64) (text []byte) {
+	for index := range count {
+		text = workload.AppendBody(text, 1, index, 0, nil)
+	}
+	return text
+}
+
+func TestAnySegmentsRoundTrip(t *testing.T) {
+	e := new(Encoder)
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		segments, alphabetSize := make([][]byte, 1+random.IntN(5)), 1+random.IntN(1<<random.IntN(9))
+		for index := range segments {
+			for range random.IntN(1 << random.IntN(15)) {
+				segments[index] = append(segments[index], byte(255-random.IntN(alphabetSize)))
+			}
+		}
+		requireRoundTrip(t, e, segments...)
+	}
+}
+
+func TestOrdersAreSmallerThanWithZstd(t *testing.T) {
+	text := generateOrders(100)
+	reference, err := zstd.NewWriter(nil)
+	require.NoError(t, err)
+	limit := len(reference.EncodeAll(text, nil)) * 85 / 100
+	if size := requireRoundTrip(t, new(Encoder), slices.Collect(slices.Chunk(text, 16<<10))...); size > limit {
+		t.Errorf("%d bytes were compressed to %d, expected at most %d", len(text), size, limit)
+	}
+}
+
+func TestWrongLengthIsRefused(t *testing.T) {
+	text := generateOrders(2)
+	compressed := new(Encoder).AppendSegment(nil, text)
+	for _, damaged := range [][]byte{nil, compressed[:len(compressed)/8*4], append(compressed, 0, 0, 0, 0)} {
+		_, err := new(Decoder).DecodeSegment(damaged, len(text))
+		require.ErrorIs(t, err, ErrMalformed)
+	}
+}
+
+func FuzzSegments(f *testing.F) {
+	f.Add([]byte(`{"a":1},{"a":2}`), uint16(7))
+	f.Add(new(Encoder).AppendSegment(nil, make([]byte, 1000)), uint16(1000))
+	e := new(Encoder)
+	f.Fuzz(func(t *testing.T, data []byte, length uint16) {
+		if plain, err := new(Decoder).DecodeSegment(data, int(length)); err == nil && len(plain) != int(length) {
+			t.Errorf("DecodeSegment returned %d bytes, expected %d", len(plain), length)
+		}
+		split := min(int(length), len(data))
+		requireRoundTrip(t, e, data[:split], data[split:])
+	})
+}
+
+func BenchmarkOrders(b *testing.B) {
+	text, e := generateOrders(150), new(Encoder)
+	compressed := e.AppendSegment(nil, text)
+	b.Run("encode", func(b *testing.B) {
+		b.SetBytes(int64(len(text)))
+		for b.Loop() {
+			e.Reset()
+			compressed = e.AppendSegment(compressed[:0], text)
+		}
+	})
+	b.Run("decode", func(b *testing.B) {
+		b.SetBytes(int64(len(text)))
+		for b.Loop() {
+			_, err := new(Decoder).DecodeSegment(compressed, len(text))
+			require.NoError(b, err)
+		}
+	})
+}
