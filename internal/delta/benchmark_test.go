@@ -116,16 +116,18 @@ func BenchmarkCatchUp(b *testing.B) {
 	run("120-writers", 120, func() []editHistory { return listWorkloadHistories(workload.Fleet{}) })
 	run("250B", 1, func() []editHistory { return listWorkloadHistories(workload.Fleet{BodySize: workload.SmallBodies}) })
 	if *corpusPath != "" {
-		run("corpus", 1, func() (histories []editHistory) {
-			content, err := os.ReadFile(*corpusPath)
-			require.NoError(b, err)
-			for line := range bytes.Lines(content) {
-				histories = append(histories, editHistory{})
-				require.NoError(b, json.Unmarshal(line, &histories[len(histories)-1]))
-			}
-			return histories
-		})
+		run("corpus", 1, func() []editHistory { return readCorpus(b) })
 	}
+}
+
+func readCorpus(t testing.TB) (histories []editHistory) {
+	content, err := os.ReadFile(*corpusPath)
+	require.NoError(t, err)
+	for line := range bytes.Lines(content) {
+		histories = append(histories, editHistory{})
+		require.NoError(t, json.Unmarshal(line, &histories[len(histories)-1]))
+	}
+	return histories
 }
 
 func benchmarkCatchUp(b *testing.B, c catchUp) {
