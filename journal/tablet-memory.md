@@ -67,11 +67,25 @@ Idle RSS in MiB of plain `serve` with 3,000 documents. Ranges are three runs, an
 With `--role tablet`, after a catch-up, it is 27.1-27.9 without cgo and **33.6-34.3** just linked. A busy node has 37 to
 47 MiB. An idle one uses 3 to 4 ms of CPU in 10 s.
 
+## Third round: after large documents
+
+A tablet that had exchanged three pairs of 7 MB documents stayed large in a cgo build. glibc raises its `mmap` threshold to the
+largest block that was freed, and keeps later blocks of that size in its heap. Idle RSS in MiB after each pair; 36 before the first.
+
+| Build | RSS |
+|---|---|
+| cgo, two runs | 49, 57, 76; 51, 73, 75 |
+| No cgo, as released | 41, 45, 47 |
+| cgo, threshold fixed at 128 KiB | 43, 46, 48 |
+| **cgo, threshold fixed at 1 MiB** with `mallopt`, for `--role tablet`; three runs | 43-45, 45-48, 45-51 |
+
+A heap profile attributes 8 MiB of the rest to one buffer that Pebble allocated for a batch and still references.
+
 ## Not done
 
 - **glibc keeps 3 to 5 MiB of what Pebble frees,** which is the miss after a catch-up. `malloc_trim` alone returned about
-  1 MiB. Together with a fixed `M_MMAP_THRESHOLD` it gave 30.1-31.0 MiB against 33.3-34.5, at equal CPU. Both need a
-  cgo file, and Coppice has none.
+  1 MiB. Together with a fixed `M_MMAP_THRESHOLD` it gave 30.1-31.0 MiB against 33.3-34.5, at equal CPU. The threshold
+  is now fixed; `malloc_trim` is not called.
 - **Setting glibc's options through the environment,** for which the process would have to execute itself again. Idle RSS over
   the four cases of `bench/cli`, just linked, one run each: 29.7-31.8 MiB by default, 29.7-31.0 with `MALLOC_ARENA_MAX=1`,
   30.9-32.0 with an `mmap` threshold of 128 KiB, 29.9-31.3 with both, and 29.9-31.3 with a threshold of 4 KiB. None reaches 30,
