@@ -124,6 +124,25 @@ Each was found by reading. The tests are in `internal/node/resume_variants_test.
 Pulling 20,000 branches takes 2.3 s against 1.7 s on d3e9d77 (one run each). Fetching their bodies without snapshots on a
 clean link did not help: 2.6 s, and 14.0 MB instead of 12.9 MB.
 
+## Stalls that remained in 0.2.0
+
+Real processes, one run each.
+
+| Stall | Cause | Change | Result |
+|---|---|---|---|
+| Two hubs that send one large document to a third never finish | They shared the key of equal snapshots, and one deleted it under the other | A key per peer. After a failover the client copies the other server's prefix | Both edits in 20 s |
+| A tablet that is killed 1.5 s after each start never uploads its photo | The resume flag was stored after 2 s, so each session resent 128 KiB of offline edits | Stored after 250 ms | Done in 6 starts |
+| 3,000 pending photos block small edits | Offers waited above 2,048 downloads | The limit is 65,536. A checkpoint above 4,096 entries is stored every 1 ms per entry instead of only at the end, and downloads are restored 256 at a time | 30 of 30 edits arrive while 133 photos do |
+| 30 interrupted tablets keep 30 copies of one document on the hub | The copy was keyed by credential | Keyed by SHA-256, with a reference per peer and one quota | 1.0 copies |
+| Each start reads all staged content | The index was rebuilt from the values, and the expiry read them again | A small key per item | 0.3 MB read with 59 MB staged |
+
+- **Copying a prefix on every attempt was wrong.** Two sessions copied a nearly complete, outdated snapshot from each other,
+  finished it, merged it and asked again, for 45 s. Now only a document's first attempt may adopt other bytes.
+- **Every second restart of that 59 MB store still reads all of it.** Each start flushes a table of 1 KB that spans the key range,
+  and Pebble compacts two of them into the only level, whatever that holds.
+- **Tablets with different have sets get different snapshots,** and so still a copy each, within the quota. Retaining a snapshot only
+  after an edit has restarted it would store nothing for unchanged documents, but wastes up to one transfer; it was not built.
+
 ## The sizes
 
 | | Ordinary | Resumed |
