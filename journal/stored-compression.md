@@ -1,5 +1,7 @@
 # Bodies stored ready to send
 
+Replaced in 0.3.0; see [delta-compression.md](delta-compression.md).
+
 ## Problem
 
 A catch-up cost a hub 38-49 ms and 0.82 MB, against targets of 17-22 ms and 0.6 MB. In a profile of the whole storm (23.5 s), zstd on send took 7.1 s, and MinLZ in flushes, compactions and block reads 4.2 s. The same bodies were compressed again for every tablet and at every level of the store.
