@@ -67,7 +67,7 @@ func (s *settings) runTablets(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			conn, err := transport.DialWebSocket(ctx, client, plan.HubURL, harness.DatabaseName, header, hello)
+			conn, err := transport.DialWebSocket(ctx, client, plan.HubURL, harness.DatabaseName, header, transport.EarlyData{Hello: hello})
 			if err != nil {
 				return err
 			}

@@ -36,7 +36,7 @@ func openRegisteringTablet(t *testing.T, databaseCount int, keyPath string, upst
 		require.NoError(t, err)
 		options.Links = append(options.Links, node.Link{Database: database.Name(), Upstreams: upstreams, Token: token, Manual: true})
 	}
-	options.Dial = func(_ context.Context, serverURL, name, _ string) (net.Conn, error) {
+	options.Dial = func(_ context.Context, serverURL, name, _ string, _ []byte) (net.Conn, error) {
 		database, err := hub.Store().Database(name)
 		if err != nil || serverURL != upstreams[len(upstreams)-1] {
 			return nil, net.ErrClosed

@@ -81,7 +81,7 @@ func buildURLs(names ...string) []string {
 	return urls
 }
 
-func (f *fleet) dial(_ context.Context, serverURL, database, token string) (net.Conn, error) {
+func (f *fleet) dial(_ context.Context, serverURL, database, token string, preface []byte) (net.Conn, error) {
 	if err := f.dialError.Load(); err != nil {
 		return nil, *err
 	}
@@ -105,6 +105,9 @@ func (f *fleet) dial(_ context.Context, serverURL, database, token string) (net.
 	}
 	target, access := m.Node, f.grants[token]
 	go func() { _ = target.ServeSync(context.Background(), server, d.WithAccess(access)) }()
+	if len(preface) > 0 {
+		_, _ = client.Write(preface) // The session reports a failure.
+	}
 	if delay := time.Duration(f.readDelay.Load()); delay > 0 {
 		client = delayedConn{client, delay}
 	}

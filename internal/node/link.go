@@ -14,6 +14,7 @@ import (
 	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -253,7 +254,7 @@ func (l *link) listServers(urls []string) (servers []replicate.Server) {
 	for _, serverURL := range urls {
 		servers = append(servers, replicate.Server{
 			Name: remote.RedactURL(serverURL),
-			Dial: func(ctx context.Context, earlyData []byte) (net.Conn, error) {
+			Dial: func(ctx context.Context, earlyData transport.EarlyData) (net.Conn, error) {
 				conn, err := l.node.dial(ctx, serverURL, l.settings.Database, l.getToken(), earlyData)
 				return conn, explainNotFound(err, serverURL)
 			},

@@ -36,6 +36,7 @@ func (l *link) removePeerSession(session *peerSession) {
 func (l *link) recordSession(options *replicate.ClientOptions, group *serverGroup, server string, onProgress func(replicate.Progress)) {
 	recorder := &uploadRecorder{link: l}
 	options.OnSubscribe, options.OnAcknowledgement = recorder.recordSubscribe, recorder.recordAcknowledgement
+	options.OnUploaded = recorder.recordUploadedSequence
 	options.OnNotice = func(m *protocol.Notice) {
 		l.mutex.Lock()
 		isDuplicate := group.continuous != nil && group.continuous.connected && group.continuous.epoch == recorder.epoch

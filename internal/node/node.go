@@ -299,9 +299,9 @@ func (n *Node) runWheneverOnline(ctx context.Context, work func(context.Context)
 	}
 }
 
-func (n *Node) dial(ctx context.Context, serverURL, database, token string, earlyData []byte) (net.Conn, error) {
+func (n *Node) dial(ctx context.Context, serverURL, database, token string, earlyData transport.EarlyData) (net.Conn, error) {
 	if n.options.Dial != nil {
-		return n.options.Dial(ctx, serverURL, database, token)
+		return n.options.Dial(ctx, serverURL, database, token, earlyData.Preface)
 	}
 	n.httpClient.Clock.ObserveIssueTime(auth.GetIssueTime(token))
 	return transport.DialWebSocket(ctx, n.httpClient.Client, serverURL, database, buildTokenHeader(token), earlyData)

@@ -139,7 +139,7 @@ func (n *Node) transferNatively(ctx context.Context, handle *store.Handle, other
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	client.Servers = []replicate.Server{{Name: other.redact(), Dial: func(ctx context.Context, earlyData []byte) (net.Conn, error) {
+	client.Servers = []replicate.Server{{Name: other.redact(), Dial: func(ctx context.Context, earlyData transport.EarlyData) (net.Conn, error) {
 		if other.local != nil {
 			return n.dialLocal(other.local), nil
 		}

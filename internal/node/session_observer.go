@@ -15,6 +15,7 @@ import (
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -50,7 +51,7 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 		link: l, source: slices.Index(l.groups, cmp.Or(group.continuous, group)), isAdditional: group.continuous != nil, isPeer: group.isPeer,
 	}
 	for index, server := range client.Servers {
-		client.Servers[index].Dial = func(ctx context.Context, earlyData []byte) (net.Conn, error) {
+		client.Servers[index].Dial = func(ctx context.Context, earlyData transport.EarlyData) (net.Conn, error) {
 			conn, err := server.Dial(ctx, earlyData)
 			o.session.serverURL, o.session.conn = urls[index], conn
 			return conn, err

@@ -81,13 +81,14 @@ func TestUpstreamWithoutCheckpointMovesOnlyTheDifference(t *testing.T) {
 		a, _ := f.addHubPair()
 		tablet := f.addTablet("tablet", "crew", "hub-a", "hub-b")
 		a.editMany("crew", 200)
+		waitUntilQuiescent()
 		tablet.sync()
 		a.editMany("crew", 30)
 		waitUntilQuiescent()
 		a.stop()
 		tablet.edit("crew-0100", "crew")
-		if result := tablet.sync(); result.Peer != "hub-b" || result.Pull.Total != 30 || result.Push.Total != 1 {
-			t.Fatalf("result %+v, expected 30 pulled and 1 pushed through hub-b", result)
+		if result := tablet.sync(); result.Peer != "hub-b" || result.Pull.Total != 31 || result.Pull.Changed != 30 || result.Push.Total != 1 {
+			t.Fatalf("result %+v, expected 30 pulled, the edited one compared, and 1 pushed through hub-b", result)
 		}
 	})
 }

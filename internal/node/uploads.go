@@ -72,6 +72,10 @@ func (r *uploadRecorder) recordAcknowledgement(m *protocol.Acknowledgement) {
 	})
 }
 
+func (r *uploadRecorder) recordUploadedSequence(sequence uint64) {
+	r.update(func(stored *storedStatus) { stored.UploadedSequence = max(stored.UploadedSequence, sequence) })
+}
+
 func (r *uploadRecorder) recordNotice(m *protocol.Notice) {
 	r.update(func(stored *storedStatus) {
 		var refusals uploads.Refusals

@@ -21,6 +21,8 @@ const (
 	CapabilityAllRefusals
 	// CapabilityDelivery adds Acknowledgement.Delivery.
 	CapabilityDelivery
+	// CapabilityChanges adds Proposal, Subscribe.Push, Changes and Resend.
+	CapabilityChanges
 	capabilityLimit
 )
 

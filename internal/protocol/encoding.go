@@ -37,6 +37,12 @@ const (
 	typeReceipt
 	typeStreamFetch
 	typeNotice
+	typeProposal
+	typePushSubscribe
+	typeChanges
+	typeChangesSegment
+	typeLastChangesSegment
+	typeResend
 )
 
 func newMessage(t messageType) (Message, error) {
@@ -65,6 +71,16 @@ func newMessage(t messageType) (Message, error) {
 		return new(Attestations), nil
 	case typeSegment, typeLastSegment:
 		return &Segment{IsLast: t == typeLastSegment}, nil
+	case typeChangesSegment, typeLastChangesSegment:
+		return &Segment{IsLast: t == typeLastChangesSegment, HasChanges: true}, nil
+	case typeProposal:
+		return new(Proposal), nil
+	case typePushSubscribe:
+		return &Subscribe{Push: new(PushRequest)}, nil
+	case typeChanges:
+		return new(Changes), nil
+	case typeResend:
+		return new(Resend), nil
 	case typeNotice:
 		return new(Notice), nil
 	case typeReceipt:
@@ -76,7 +92,6 @@ func newMessage(t messageType) (Message, error) {
 }
 
 func (*Hello) messageType() messageType           { return typeHello }
-func (*Subscribe) messageType() messageType       { return typeSubscribe }
 func (*Offers) messageType() messageType          { return typeOffers }
 func (*Request) messageType() messageType         { return typeRequest }
 func (*Documents) messageType() messageType       { return typeDocuments }
@@ -98,7 +113,7 @@ func (m *Hello) transcode(c *codec) {
 	var codebookSlotCount uint64
 	c.transcodeVarint(&codebookSlotCount)
 	hasCoverage := m.Coverage != nil
-	bits := c.transcodeBits(uint64(m.Capabilities)<<capabilityShift, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed, &hasCoverage, &m.SendsRequested)
+	bits := c.transcodeBits(uint64(m.Capabilities)<<capabilityShift, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed, &hasCoverage, &m.SendsRequested, &m.AcceptsProposal)
 	if c.decoding {
 		m.Capabilities = Capabilities(bits >> capabilityShift)
 	}
@@ -116,7 +131,17 @@ func transcodeCursor(c *codec, cursor *Cursor) {
 	c.transcodeVarint(&cursor.After)
 }
 
+func (m *Subscribe) messageType() messageType {
+	if m.Push != nil {
+		return typePushSubscribe
+	}
+	return typeSubscribe
+}
+
 func (m *Subscribe) transcode(c *codec) {
+	if m.Push != nil {
+		transcodePushRequest(c, m.Push)
+	}
 	transcodeList(c, &m.Cursors, MaxChannels, transcodeCursor)
 	transcodeList(c, &m.Buckets, MaxBuckets, (*codec).transcodeFixed64)
 	if c.hasTrailer(false) {
@@ -132,13 +157,17 @@ func (c *codec) hasTrailer(isSet bool) bool {
 }
 
 // Identifiers compress better without the digests between them.
-func (m *Offers) transcode(c *codec) {
-	transcodeList(c, &m.Offers, MaxPageOffers, func(c *codec, offer *Offer) { c.transcodeText(&offer.ID) })
+func transcodeOffers(c *codec, offers *[]Offer) {
+	transcodeList(c, offers, MaxPageOffers, func(c *codec, offer *Offer) { c.transcodeText(&offer.ID) })
 	c.useVerbatim(func() {
-		for i := range m.Offers {
-			c.transcodeFixed64(&m.Offers[i].Digest)
+		for i := range *offers {
+			c.transcodeFixed64(&(*offers)[i].Digest)
 		}
 	})
+}
+
+func (m *Offers) transcode(c *codec) {
+	transcodeOffers(c, &m.Offers)
 	c.transcodeVarint(&m.Through)
 	c.transcodeVarint(&m.Horizon)
 	isExtended := len(m.Sequences) > 0 || m.RemainingCount > 0

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/portmere/coppice/internal/delta"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -40,6 +41,13 @@ func buildSampleMessages() []Message {
 		&Fetch{ID: "a", Stream: 3, IsState: true, Basis: []byte{1}, BasisRange: &ContentRange{[32]byte{2}, 9, 8}},
 		&Chunk{Data: body, Stream: 3, Snapshot: &ContentRange{[32]byte{2}, 9000, 8}, IsRetained: true},
 		&Chunk{Last: true, Stream: 1, NeedsBasis: true, BasisOffset: 4096},
+		&Changes{
+			Block: delta.Block{Structure: []byte{1}, Text: body, Verbatim: []byte{2}}, Offers: []Offer{{"a", 1}}, Through: 4, Horizon: 5, RemainingCount: 6,
+			EndsPage: true, Complete: true, Conflicts: []uint64{3, 1 << 31}, SkippedSum: 7, Hints: []Source{{8, 9, 9}},
+		},
+		&Resend{EntryNumbers: []uint64{0, 70}},
+		&Subscribe{Push: &PushRequest{Base: 1, Hint: 2, Edits: []uint64{3, 4}, OmitsPaths: true}},
+		&Proposal{Request: PushRequest{AcceptsReferences: true}, Positions: []ProposedPosition{{Source{1, 2, 3}, 4, []Cursor{{"crew-1", 4}}}}},
 		&Attestations{Signed: [][]byte{body}},
 		&Heartbeat{IntervalSeconds: 20},
 		&Notice{Refused: []SetAside{{"a", "forbidden"}}, UnlistedRefusalCount: 2, RelayPath: []uint64{7}, UnsubscribedChannels: []string{"b"}, UnsubscribedCount: 3},
@@ -152,7 +160,10 @@ func FuzzReadMessage(f *testing.F) {
 		if segment, ok := message.(*Segment); ok && err == nil {
 			var decoder SegmentDecoder
 			if err = decoder.AddSegment(segment); err == nil {
-				message, err = decoder.DecodePending(framer)
+				var messages []Message
+				if messages, err = decoder.DecodePending(framer); err == nil {
+					message = messages[0]
+				}
 			}
 		}
 		if err != nil {

@@ -46,6 +46,8 @@ type Hello struct {
 	Resumed bool
 	// SendsRequested, from a server under CapabilityResume, replaces SentChannels with the client's RequestedChannels.
 	SendsRequested bool
+	// AcceptsProposal, from a server, tells that the client's Proposal has taken the place of its Subscribe.
+	AcceptsProposal bool
 
 	// RequestedChannels is what the client pulls.
 	RequestedChannels []string
@@ -72,6 +74,8 @@ type Subscribe struct {
 	Cursors []Cursor
 	// Buckets holds the receiver's range digests, if it has no checkpoint and many documents.
 	Buckets []uint64
+	// Push needs CapabilityChanges.
+	Push *PushRequest
 }
 
 // Offer announces the state of one document. Digest 0 means that the document has left the

@@ -7,7 +7,7 @@ import (
 )
 
 // With CapabilityResume, a batch of documents may travel as several frames, called segments. Each
-// holds a Documents message, and together they form one zstd stream that is flushed after each. So
+// holds a Documents message, or each a Changes message, and together they form one zstd stream that is flushed after each. So
 // any prefix of the batch can be merged, and the batch compresses almost as well as one frame.
 
 // MaxSegmentedBytes limits the segments of one batch together, both as sent and after decompression.
@@ -15,7 +15,7 @@ const MaxSegmentedBytes = 2 << 20
 
 // Segment is a frame that only a SegmentDecoder can decode. Only AppendSegments encodes it.
 type Segment struct {
-	IsLast               bool
+	IsLast, HasChanges   bool
 	verbatim, compressed []byte
 	plainLength          int
 }
@@ -24,26 +24,31 @@ func (*Segment) messageType() messageType { return typeSegment }
 func (*Segment) transcode(*codec)         {}
 
 // AppendSegments appends one segment for each of parts to dst, and returns where each ends.
-func (f *Framer) AppendSegments(dst []byte, parts []Documents) (_ []byte, ends []int, err error) {
-	encoder, err := f.getEncoder()
+func (f *Framer) AppendSegments(dst []byte, parts []Message, level Level) (_ []byte, ends []int, err error) {
+	encoder, err := f.getEncoder(level)
 	if err != nil {
 		return nil, nil, err
 	}
-	defer f.encoders.Put(encoder)
+	defer f.encoders[level].Put(encoder)
 	var output bytes.Buffer
 	encoder.Reset(&output)
-	compress := func(dst, plain []byte) ([]byte, error) {
-		output.Reset()
-		_, err := encoder.Write(plain)
-		err = cmp.Or(err, encoder.Flush())
-		return append(dst, output.Bytes()...), err
-	}
-	for index := range parts {
-		kind := typeSegment
-		if index == len(parts)-1 {
-			kind = typeLastSegment
+	for index, part := range parts {
+		kind, textBytes := typeSegment, 0
+		if changes, isChanges := part.(*Changes); isChanges {
+			kind, textBytes = typeChangesSegment, len(changes.Block.Text)
 		}
-		if dst, err = f.appendFrame(dst, kind, &parts[index], 0, compress); err != nil {
+		if index == len(parts)-1 {
+			kind++
+		}
+		compress := func(dst, plain []byte) (_ []byte, err error) {
+			output.Reset()
+			for _, block := range [][]byte{plain[:len(plain)-textBytes], plain[len(plain)-textBytes:]} {
+				_, writeError := encoder.Write(block)
+				err = cmp.Or(err, writeError, encoder.Flush())
+			}
+			return append(dst, output.Bytes()...), err
+		}
+		if dst, err = f.appendFrame(dst, kind, part, 0, compress); err != nil {
 			return nil, nil, err
 		}
 		ends = append(ends, len(dst))
@@ -72,9 +77,9 @@ func (d *SegmentDecoder) AddSegment(segment *Segment) error {
 // HasPending tells whether DecodePending has anything to return.
 func (d *SegmentDecoder) HasPending() bool { return len(d.pending) > 0 }
 
-// DecodePending joins the segments added since the last call into one message. It decompresses
-// the batch from its start, so that a waiting session holds no decompressor.
-func (d *SegmentDecoder) DecodePending(f *Framer) (*Documents, error) {
+// DecodePending returns the messages of the segments added since the last call, with Documents joined
+// into one. It decompresses the batch from its start, so that a waiting session holds no decompressor.
+func (d *SegmentDecoder) DecodePending(f *Framer) ([]Message, error) {
 	// An empty raw block with Last_Block set ends the stream (RFC 8878, section 3.1.1.2).
 	const finalBlock = "\x01\x00\x00"
 	plain, err := f.decompress(append(d.compressed, finalBlock...), d.plainLength)
@@ -88,17 +93,31 @@ func (d *SegmentDecoder) DecodePending(f *Framer) (*Documents, error) {
 	for _, segment := range pending {
 		offset -= segment.plainLength
 	}
-	joined := new(Documents)
+	messages := make([]Message, len(pending))
 	for index, segment := range pending {
-		var part Documents
-		if err := decode(plain[offset:][:segment.plainLength], segment.verbatim, part.transcode); err != nil {
+		if messages[index] = new(Documents); segment.HasChanges {
+			messages[index] = new(Changes)
+		}
+		if err := decode(plain[offset:][:segment.plainLength], segment.verbatim, messages[index].transcode); err != nil {
 			return nil, err
 		}
-		if index > 0 && part.Unsolicited != joined.Unsolicited || len(joined.Documents)+len(part.Documents) > MaxPageOffers {
-			return nil, fmt.Errorf("%w: the segments of a batch do not form one Documents message", ErrMalformed)
-		}
-		joined.Unsolicited, joined.Documents = part.Unsolicited, append(joined.Documents, part.Documents...)
 		offset += segment.plainLength
 	}
-	return joined, nil
+	return joinDocuments(messages)
+}
+
+// joinDocuments returns messages unchanged unless the first is Documents.
+func joinDocuments(messages []Message) ([]Message, error) {
+	joined, isDocuments := messages[0].(*Documents)
+	if !isDocuments {
+		return messages, nil
+	}
+	for _, message := range messages[1:] {
+		part, isDocuments := message.(*Documents)
+		if !isDocuments || part.Unsolicited != joined.Unsolicited || len(joined.Documents)+len(part.Documents) > MaxPageOffers {
+			return nil, fmt.Errorf("%w: the segments of a batch do not form one Documents message", ErrMalformed)
+		}
+		joined.Documents = append(joined.Documents, part.Documents...)
+	}
+	return messages[:1], nil
 }

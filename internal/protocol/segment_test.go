@@ -7,12 +7,13 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/portmere/coppice/internal/delta"
 	"github.com/portmere/coppice/internal/require"
 )
 
-func encodeSegments(t *testing.T, framer *Framer, parts []Documents) (segments []*Segment) {
+func encodeSegments(t *testing.T, framer *Framer, parts []Message) (segments []*Segment) {
 	t.Helper()
-	frames, ends, err := framer.AppendSegments(nil, parts)
+	frames, ends, err := framer.AppendSegments(nil, parts, LevelFast)
 	require.NoError(t, err)
 	start := 0
 	for _, end := range ends {
@@ -24,12 +25,12 @@ func encodeSegments(t *testing.T, framer *Framer, parts []Documents) (segments [
 }
 
 func TestEveryPrefixOfABatchDecodes(t *testing.T) {
-	var parts []Documents
+	var parts []Message
 	var expected []Document
 	for index := range 7 {
 		data := bytes.Repeat(fmt.Appendf(nil, `{"reading":%d}`, index), 1+index*index*300)
 		expected = append(expected, Document{Kind: KindTransfer, Data: data})
-		parts = append(parts, Documents{Documents: expected[index:]})
+		parts = append(parts, &Documents{Documents: expected[index:]})
 	}
 	var framer Framer
 	var decoder SegmentDecoder
@@ -37,9 +38,9 @@ func TestEveryPrefixOfABatchDecodes(t *testing.T) {
 		var actual []Document
 		for index, segment := range encodeSegments(t, &framer, parts) {
 			if require.NoError(t, decoder.AddSegment(segment)); (index+1)%interval == 0 || segment.IsLast {
-				message, err := decoder.DecodePending(&framer)
+				messages, err := decoder.DecodePending(&framer)
 				require.NoError(t, err)
-				if actual = append(actual, message.Documents...); !reflect.DeepEqual(actual, expected[:index+1]) {
+				if actual = append(actual, messages[0].(*Documents).Documents...); !reflect.DeepEqual(actual, expected[:index+1]) {
 					t.Fatalf("decoding every %d segments, the first %d differ from what was encoded", interval, index+1)
 				}
 			}
@@ -47,8 +48,28 @@ func TestEveryPrefixOfABatchDecodes(t *testing.T) {
 	}
 }
 
+func TestSegmentsOfChangesStaySeparateMessages(t *testing.T) {
+	var expected, actual []Message
+	for index := range uint64(5) {
+		text := bytes.Repeat(fmt.Appendf(nil, `"reading":%d`, index), int(index*200))
+		expected = append(expected, &Changes{Block: delta.Block{Structure: []byte{1}, Text: append([]byte(nil), text...), Verbatim: []byte{2}}, Through: index})
+	}
+	var framer Framer
+	var decoder SegmentDecoder
+	for index, segment := range encodeSegments(t, &framer, expected) {
+		if require.NoError(t, decoder.AddSegment(segment)); index%2 == 0 {
+			messages, err := decoder.DecodePending(&framer)
+			require.NoError(t, err)
+			actual = append(actual, messages...)
+		}
+	}
+	if !reflect.DeepEqual(actual, expected) {
+		t.Errorf("decoded %+v, expected %+v", actual, expected)
+	}
+}
+
 func TestEndlessBatchIsRefused(t *testing.T) {
-	segment := encodeSegments(t, new(Framer), []Documents{{}, {}})[0]
+	segment := encodeSegments(t, new(Framer), []Message{new(Documents), new(Documents)})[0]
 	var decoder SegmentDecoder
 	for range MaxSegmentedBytes / headerBytes {
 		if err := decoder.AddSegment(segment); errors.Is(err, ErrMalformed) {

@@ -31,13 +31,13 @@ type SentDocument struct {
 	HasBasis bool
 }
 
-func (s *sender) appendSentDocument(documents []SentDocument, request *store.TransferRequest, transfer *store.Transfer) []SentDocument {
-	if s.options.Attestor == nil || transfer.Data == nil || !s.isClient && transfer.History == nil {
+func (s *sender) appendSentDocument(documents []SentDocument, id string, transfer *store.Transfer, hasBasis bool) []SentDocument {
+	if s.options.Attestor == nil || !s.isClient && transfer.History == nil {
 		return documents
 	}
 	return append(documents, SentDocument{
-		ID: request.ID, Sequence: transfer.Sequence, History: transfer.History, IsReassigned: transfer.IsReassigned,
-		HasBasis: len(request.Basis) > 0,
+		ID: id, Sequence: transfer.Sequence, History: transfer.History, IsReassigned: transfer.IsReassigned,
+		HasBasis: hasBasis,
 	})
 }
 

@@ -83,57 +83,70 @@ func (c *checkpoint) restrictPositions(cursors []store.Cursor) {
 	}
 }
 
-// isInLog tells whether the epoch at index still includes sequence. If not, the source was
-// rolled back to before that sequence number.
-func isInLog(epochs []protocol.Epoch, index int, sequence uint64) bool {
-	return index == len(epochs)-1 || sequence < epochs[index+1].FirstSequence
+func (s *session) newCheckpoint() *checkpoint {
+	c := &checkpoint{positions: map[string]uint64{}, setAside: map[string]string{}, stagedStates: map[string]uint64{}}
+	c.prefix = checkpointPrefix + getNamespace(s.options.Handle.Access())
+	if s.local.Subscribed {
+		c.prefix = checkpointPrefix + subscribedNamespace
+	}
+	return c
 }
 
 // loadCheckpoint returns the checkpoint of the source's newest epoch that has one, or an empty
 // one. The horizon decides validity, not the positions: an entry below a position was never
 // offered if a change up to the horizon had replaced it, and a rollback brings that entry back.
 func (s *session) loadCheckpoint() (*checkpoint, error) {
-	c := &checkpoint{positions: map[string]uint64{}, setAside: map[string]string{}, stagedStates: map[string]uint64{}}
-	c.prefix = checkpointPrefix + getNamespace(s.options.Handle.Access())
-	if s.local.Subscribed {
-		c.prefix = checkpointPrefix + subscribedNamespace
-	}
-	for index, epoch := range slices.Backward(s.peer.Epochs) {
-		key := formatKey(c.prefix, epoch.ID)
-		value, err := s.database.GetMetadata(key)
-		if err != nil {
+	empty := s.newCheckpoint()
+	for _, epoch := range slices.Backward(s.peer.Epochs) {
+		switch c, err := s.readCheckpoint(epoch.ID); {
+		case err != nil:
 			return nil, err
+		case c.storedKey == "":
+		case protocol.ContainsSequence(s.peer.Epochs, epoch.ID, c.horizon):
+			return c, nil
+		default:
+			empty.storedKey, empty.storedValue = c.storedKey, c.storedValue
+			return empty, nil
 		}
-		if value == nil {
-			continue
-		}
-		c.storedKey, c.storedValue = key, value
-		// An undecodable checkpoint costs a reconciliation, like an invalid one.
-		if stored, err := protocol.DecodeCheckpoint(value); err == nil && isInLog(s.peer.Epochs, index, stored.Horizon) {
-			c.horizon = stored.Horizon
-			for _, cursor := range stored.Cursors {
-				c.positions[cursor.Channel] = cursor.After
-			}
-			c.delivery.feedEnd = stored.FeedEnd
-			for _, entry := range stored.SetAside {
-				c.setAside[entry.ID] = entry.Reason
-				if SetAside(entry).IsInTransfer() {
-					c.delivery.setPending(entry.ID, 0)
-				}
-			}
-			for index, through := range stored.Delivered[:min(len(stored.Delivered), len(stored.SetAside))] {
-				if id := stored.SetAside[index].ID; c.delivery.isPending(id) {
-					c.delivery.setPending(id, through)
-				}
-			}
-			for _, state := range stored.StagedStates {
-				c.stagedStates[state.ID] = state.Digest
-			}
-			c.retryPosition, c.retryTime = stored.RetryPosition, time.Unix(int64(stored.RetryTime), 0)
-		}
-		break
+	}
+	return empty, nil
+}
+
+// readCheckpoint returns what is stored under epochID. An undecodable checkpoint is empty, and costs a reconciliation.
+func (s *session) readCheckpoint(epochID uint64) (*checkpoint, error) {
+	c := s.newCheckpoint()
+	key := formatKey(c.prefix, epochID)
+	value, err := s.database.GetMetadata(key)
+	if err != nil || value == nil {
+		return c, err
+	}
+	c.storedKey, c.storedValue = key, value
+	if stored, err := protocol.DecodeCheckpoint(value); err == nil {
+		c.restore(stored)
 	}
 	return c, nil
+}
+
+func (c *checkpoint) restore(stored *protocol.Checkpoint) {
+	c.horizon, c.delivery.feedEnd = stored.Horizon, stored.FeedEnd
+	for _, cursor := range stored.Cursors {
+		c.positions[cursor.Channel] = cursor.After
+	}
+	for _, entry := range stored.SetAside {
+		c.setAside[entry.ID] = entry.Reason
+		if SetAside(entry).IsInTransfer() {
+			c.delivery.setPending(entry.ID, 0)
+		}
+	}
+	for index, through := range stored.Delivered[:min(len(stored.Delivered), len(stored.SetAside))] {
+		if id := stored.SetAside[index].ID; c.delivery.isPending(id) {
+			c.delivery.setPending(id, through)
+		}
+	}
+	for _, state := range stored.StagedStates {
+		c.stagedStates[state.ID] = state.Digest
+	}
+	c.retryPosition, c.retryTime = stored.RetryPosition, time.Unix(int64(stored.RetryTime), 0)
 }
 
 func formatKey(prefix string, id uint64) string { return fmt.Sprintf("%s%016x", prefix, id) }
@@ -199,10 +212,11 @@ func (s *session) encodeCheckpoint(c *checkpoint) []store.MetadataEntry {
 	}
 	epoch := getCurrentEpoch(s.peer)
 	key, value := formatKey(c.prefix, epoch), record.Encode()
-	if key == c.storedKey && bytes.Equal(value, c.storedValue) {
+	sourceEntries := s.proposal.listChangedEntries()
+	if key == c.storedKey && bytes.Equal(value, c.storedValue) && len(sourceEntries) == 0 {
 		return nil
 	}
-	entries := []store.MetadataEntry{{Key: key, Value: value}}
+	entries := append([]store.MetadataEntry{{Key: key, Value: value}}, sourceEntries...)
 	if c.storedKey != "" && c.storedKey != key {
 		entries = append(entries, store.MetadataEntry{Key: c.storedKey})
 	}
@@ -228,12 +242,11 @@ func (s *session) detectRollback() (bool, error) {
 		return false, err
 	}
 	epochID, horizon := binary.BigEndian.Uint64(observed), binary.BigEndian.Uint64(observed[8:])
-	index := slices.IndexFunc(s.peer.Epochs, func(epoch protocol.Epoch) bool { return epoch.ID == epochID })
-	if index < 0 {
+	if !slices.ContainsFunc(s.peer.Epochs, func(epoch protocol.Epoch) bool { return epoch.ID == epochID }) {
 		// A full list may have lost the epoch to truncation.
 		return len(s.peer.Epochs) < protocol.MaxEpochs, nil
 	}
-	return !isInLog(s.peer.Epochs, index, horizon), nil
+	return !protocol.ContainsSequence(s.peer.Epochs, epochID, horizon), nil
 }
 
 // DeleteSubscriptionCheckpoints forgets the positions in all upstreams' feeds. It must precede

@@ -7,10 +7,8 @@ import (
 
 // documentBatch holds outgoing documents that are read and compressed together.
 type documentBatch struct {
-	isUnsolicited bool
 	// A larger reply than inlineBytes is replaced by its length.
-	inlineBytes  int
-	hasOversized bool
+	inlineBytes int
 
 	documents []protocol.Document
 	sent      []SentDocument
@@ -54,10 +52,10 @@ func (b *documentBatch) appendDocument(document *protocol.Document, maxSegmentBy
 }
 
 // listSegments returns the message of each segment, and what an Attestor needs to know about it.
-func (b *documentBatch) listSegments() (messages []protocol.Documents, sent [][]SentDocument) {
+func (b *documentBatch) listSegments() (messages []protocol.Message, sent [][]SentDocument) {
 	var start segmentBoundary
 	for _, end := range append(b.boundaries, segmentBoundary{len(b.documents), len(b.sent)}) {
-		messages = append(messages, protocol.Documents{Unsolicited: b.isUnsolicited, Documents: b.documents[start.documentIndex:end.documentIndex]})
+		messages = append(messages, &protocol.Documents{Documents: b.documents[start.documentIndex:end.documentIndex]})
 		sent, start = append(sent, b.sent[start.sentIndex:end.sentIndex]), end
 	}
 	return messages, sent

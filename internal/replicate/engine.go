@@ -1,7 +1,7 @@
 // Package replicate runs native sync sessions over a net.Conn.
 //
-// A session has two independent directions. In each, a sender offers pages of its feed, and a
-// receiver requests the states that it lacks, merges them, and stores a checkpoint. Both nodes
+// A session has two independent directions. In each, a sender pushes or offers pages of its feed,
+// and a receiver merges them, requests the states that it still lacks, and stores a checkpoint. Both nodes
 // run the same sender and receiver; docs/protocol.md describes the exchange.
 package replicate
 
@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/portmere/coppice/internal/delta"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate/scheduler"
 )
@@ -55,6 +56,8 @@ type Engine struct {
 	framer                        protocol.Framer
 	scheduler                     *scheduler.Scheduler
 	pacer                         pacer
+	hints                         hintRegistry
+	deltaEncoders                 sync.Pool
 	largeFrames, arrivingFrames   *semaphore.Weighted
 	largeSnapshots, heldSnapshots *semaphore.Weighted
 	snapshotLocks                 [snapshotLockCount]chan struct{}
@@ -79,6 +82,7 @@ func NewEngine(tuning Tuning) *Engine {
 	}
 	e := &Engine{
 		tuning:         tuning,
+		hints:          hintRegistry{byDatabase: make(map[string]*sourceList)},
 		scheduler:      scheduler.New(max(scheduler.MinSlotCount, runtime.GOMAXPROCS(0)-1), tuning.CountIdleProcessors),
 		largeFrames:    semaphore.NewWeighted(largeFrameBudget),
 		arrivingFrames: semaphore.NewWeighted(arrivingFrameBudget),
@@ -90,6 +94,13 @@ func NewEngine(tuning Tuning) *Engine {
 		e.snapshotLocks[index] = make(chan struct{}, 1)
 	}
 	return e
+}
+
+func (e *Engine) getDeltaEncoder() *delta.Encoder {
+	if encoder, isPooled := e.deltaEncoders.Get().(*delta.Encoder); isPooled {
+		return encoder
+	}
+	return new(delta.Encoder)
 }
 
 // QueueDepth returns the number of units of sync work that wait for a processor.

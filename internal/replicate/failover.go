@@ -50,7 +50,7 @@ type Server struct {
 	// Name appears in errors and must hold no secret.
 	Name string
 	// Dial passes earlyData to transport.DialWebSocket, or ignores it.
-	Dial func(ctx context.Context, earlyData []byte) (net.Conn, error)
+	Dial func(ctx context.Context, earlyData transport.EarlyData) (net.Conn, error)
 }
 
 // Client runs sessions against the first of its servers that works. It is not safe for
@@ -86,6 +86,8 @@ type serverState struct {
 	// deliveries is valid for the server's epoch.
 	deliveries *deliveries
 	epoch      uint64
+	// pushPosition is the server's checkpoint of this node's feed when the last session began.
+	pushPosition uint64
 }
 
 // RunOnce returns when the changes that preceded the call are durable on both sides. It resumes interrupted sessions.
@@ -260,6 +262,11 @@ func (c *Client) runSession(ctx context.Context, server Server, options ClientOp
 		options.OnProgress = func(p Progress) { onProgress(p.addEarlier(&earlier)) }
 	}
 	result, err = c.dialAndRun(ctx, server, options)
+	if errors.Is(err, errWrongHint) {
+		first := result.Progress
+		result, err = c.dialAndRun(ctx, server, options)
+		result.Progress = result.addEarlier(&first)
+	}
 	c.total = result.addEarlier(&c.total)
 	result.Progress = c.total
 	c.updateRepeatCount(result, err)
@@ -285,16 +292,16 @@ func (c *Client) dialAndRun(ctx context.Context, server Server, options ClientOp
 	serverIndex := slices.IndexFunc(c.Servers, func(candidate Server) bool { return candidate.Name == server.Name })
 	s.isResumed = c.marker.isSet(serverIndex)
 	s.local.Resumed, s.server = s.isResumed, &c.serverStates[serverIndex]
-	hello, err := c.Engine.framer.AppendFrame(nil, s.local, false)
+	earlyData, err := s.buildEarlyData(ctx, server.Name)
 	if err != nil {
 		return Result{}, err
 	}
-	conn, err := dialServer(ctx, server, hello, options.StallTimeout)
+	conn, err := dialServer(ctx, server, earlyData, options.StallTimeout)
 	if err != nil {
 		return Result{Progress: s.getProgress()}, err
 	}
 	if s.isHelloSent = transport.HasSentEarlyData(conn); s.isHelloSent {
-		s.connection.bytesWritten.Add(int64(len(hello)))
+		s.connection.bytesWritten.Add(int64(len(earlyData.Hello)))
 	}
 	finish := c.marker.watchSession(s, serverIndex)
 	result, err := s.run(ctx, conn)
@@ -303,7 +310,7 @@ func (c *Client) dialAndRun(ctx context.Context, server Server, options ClientOp
 }
 
 // dialServer applies timeout to each of the TCP, TLS and HTTP handshakes.
-func dialServer(ctx context.Context, server Server, earlyData []byte, timeout time.Duration) (net.Conn, error) {
+func dialServer(ctx context.Context, server Server, earlyData transport.EarlyData, timeout time.Duration) (net.Conn, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("%w: no handshake within %v", ErrStalled, timeout)) })

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -15,7 +16,11 @@ import (
 // once both directions are settled, which Result.CaughtUp distinguishes from complete success.
 // A continuous session returns only with an error.
 func (e *Engine) RunClient(ctx context.Context, conn net.Conn, options ClientOptions) (Result, error) {
-	return e.newClientSession(options).run(ctx, conn)
+	s := e.newClientSession(options)
+	if err := s.prepareClient(ctx, ""); err != nil {
+		return Result{}, errors.Join(err, conn.Close())
+	}
+	return s.run(ctx, conn)
 }
 
 func (e *Engine) newClientSession(options ClientOptions) *session {
@@ -65,7 +70,7 @@ func (e *Engine) buildHello(options *Options) *protocol.Hello {
 }
 
 // acceptHello validates the peer's Hello and, on a server, answers it.
-func (s *session) acceptHello(message protocol.Message) error {
+func (s *session) acceptHello(message protocol.Message, proposal *protocol.Proposal) error {
 	if reason, ok := message.(*protocol.Close); ok {
 		return (*peerCloseError)(reason)
 	}
@@ -94,7 +99,7 @@ func (s *session) acceptHello(message protocol.Message) error {
 	}
 	s.peer = peer
 	if !s.isClient {
-		if err := s.answerHello(); err != nil {
+		if err := s.answerHello(proposal); err != nil {
 			return err
 		}
 	}
@@ -108,7 +113,7 @@ func (s *session) acceptHello(message protocol.Message) error {
 	return nil
 }
 
-func (s *session) answerHello() error {
+func (s *session) answerHello(proposal *protocol.Proposal) error {
 	local, peer := s.local, s.peer
 	local.Sends, local.Receives = peer.Receives, peer.Sends
 	local.Continuous, local.Peer = peer.Continuous, peer.Peer
@@ -119,6 +124,12 @@ func (s *session) answerHello() error {
 	var err error
 	if local.RolledBack, err = s.detectRollback(); err != nil {
 		return err
+	}
+	if subscribe := s.acceptProposal(proposal); subscribe != nil {
+		local.AcceptsProposal, s.hasHint = true, subscribe.Push.Hint > 0
+		if err := s.queueSubscribe(subscribe); err != nil {
+			return err
+		}
 	}
 	s.startNotices()
 	hello := *local

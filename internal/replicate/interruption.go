@@ -80,7 +80,7 @@ func (m *interruptionMarker) watchSession(s *session, serverIndex int) (finish f
 		close(ended)
 		<-done
 		// A server that gives a reason was not cut off.
-		if hasCaughtUp := notify.IsClosed(s.caughtUp); hasCaughtUp || !errors.As(err, new(*peerCloseError)) {
+		if hasCaughtUp := notify.IsClosed(s.caughtUp); hasCaughtUp || !errors.As(err, new(*peerCloseError)) && !errors.Is(err, errWrongHint) {
 			m.setValue(serverIndex, !hasCaughtUp)
 		}
 	}

@@ -50,8 +50,10 @@ type ClientOptions struct {
 	// SavesPower asks for rare heartbeats once caught up, at the cost of noticing a dead link later.
 	SavesPower bool
 	// UploadedSequence is the sequence number up to which an upstream has acknowledged the
-	// feed. A linked session sends later local edits without waiting for a round trip.
+	// feed. Later local edits are the offline edits of a linked session.
 	UploadedSequence uint64
+	// OnUploaded reports a later UploadedSequence, for which a one-shot session awaits no acknowledgement.
+	OnUploaded func(sequence uint64)
 	// StallTimeout bounds silence from the server until the session has caught up.
 	// Zero selects the long timeout of an idle session.
 	StallTimeout time.Duration

@@ -12,6 +12,8 @@ import (
 type pacing struct {
 	// segmentBytes bounds a segment of documents, before compression.
 	segmentBytes int
+	// A segment may exceed that up to the bytes already sent, divided by segmentDivisor.
+	segmentDivisor int64
 	// A larger reply than inlineBytes is fetched as a snapshot.
 	inlineBytes                  int
 	minChunkBytes, maxChunkBytes int
@@ -20,7 +22,6 @@ type pacing struct {
 }
 
 const (
-	resumedBatchBytes = 64 << 10
 	// A resumed session sends offers and requests in messages of about resumedControlBytes, and
 	// starts with resumedControlCount of each in flight.
 	resumedControlBytes = 1200
@@ -33,9 +34,9 @@ const (
 
 func (s *session) getPacing() pacing {
 	if s.isResumed {
-		return pacing{segmentBytes: 8 << 10, inlineBytes: 8 << 10, minChunkBytes: 4 << 10, maxChunkBytes: 8 << 10, windowBytes: 8 << 10, receiptBytes: 2 << 10}
+		return pacing{segmentBytes: 8 << 10, segmentDivisor: 64, inlineBytes: 8 << 10, minChunkBytes: 4 << 10, maxChunkBytes: 8 << 10, windowBytes: 16 << 10, receiptBytes: 2 << 10}
 	}
-	return pacing{segmentBytes: 32 << 10, inlineBytes: 256 << 10, minChunkBytes: 16 << 10, maxChunkBytes: 128 << 10, windowBytes: 96 << 10, receiptBytes: 16 << 10}
+	return pacing{segmentBytes: 32 << 10, segmentDivisor: 32, inlineBytes: 256 << 10, minChunkBytes: 16 << 10, maxChunkBytes: 128 << 10, windowBytes: 96 << 10, receiptBytes: 16 << 10}
 }
 
 func (s *session) canResume() bool { return s.hasCapability(protocol.CapabilityResume) }

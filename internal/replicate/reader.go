@@ -17,12 +17,14 @@ const (
 	maxQueuedBytes = 64 << 20
 	// revisionBytes is an upper bound of the memory of a decoded revision ID.
 	revisionBytes = 192
+	// minDispatchInterval bounds how often a batch of pushed segments is decompressed from its start.
+	minDispatchInterval = 5 * time.Millisecond
 )
 
 // readMessages dispatches messages until the peer ends the session. The receiver reports that
 // end, after it has handled the messages that came before.
 func (s *session) readMessages(ctx context.Context) error {
-	err := s.connection.readMessage(ctx, func(message protocol.Message, _ bool) error { return s.acceptHello(message) })
+	err := s.readHandshake(ctx)
 	if err != nil {
 		return fmt.Errorf("sync handshake: %w", err)
 	}
@@ -38,12 +40,28 @@ func (s *session) readMessages(ctx context.Context) error {
 	return nil
 }
 
+// readHandshake reads the peer's Hello, which a client's Proposal may precede.
+func (s *session) readHandshake(ctx context.Context) (err error) {
+	var proposal *protocol.Proposal
+	for err == nil && s.peer == nil {
+		err = s.connection.readMessage(ctx, func(message protocol.Message, _ bool) error {
+			if m, isProposal := message.(*protocol.Proposal); isProposal && proposal == nil && !s.isClient {
+				proposal = m
+				return nil
+			}
+			return s.acceptHello(message, proposal)
+		})
+	}
+	return err
+}
+
 // reader joins segments, so that a fast link merges whole batches, and confirms bulk data.
 type reader struct {
 	*session
 	segments protocol.SegmentDecoder
 	// segmentTime is the arrival of the oldest pending segment.
 	segmentTime    time.Time
+	dispatchTime   time.Time
 	confirmedBytes int64
 }
 
@@ -60,13 +78,13 @@ func (r *reader) handleFrame(ctx context.Context, message protocol.Message, isLa
 		}
 		if r.isResumed || time.Since(r.segmentTime) >= flushInterval {
 			defer r.queueReceipt()
-		} else if !m.IsLast {
+		} else if !m.IsLast && (!m.HasChanges || time.Since(r.dispatchTime) < minDispatchInterval) {
 			return nil
 		}
 		return r.dispatchSegments(ctx)
 	case *protocol.Chunk:
 		defer r.queueReceipt()
-	case *protocol.Documents:
+	case *protocol.Documents, *protocol.Changes:
 		if r.isResumed {
 			defer r.queueReceipt()
 		}
@@ -81,11 +99,12 @@ func (r *reader) dispatchSegments(ctx context.Context) error {
 	if !r.segments.HasPending() {
 		return nil
 	}
-	message, err := r.segments.DecodePending(&r.engine.framer)
-	if err != nil {
-		return err
+	messages, err := r.segments.DecodePending(&r.engine.framer)
+	for index := 0; index < len(messages) && err == nil; index++ {
+		err = r.dispatch(ctx, messages[index], false)
 	}
-	return r.dispatch(ctx, message, false)
+	r.dispatchTime = time.Now()
+	return err
 }
 
 func (r *reader) queueReceipt() {
@@ -104,7 +123,7 @@ func (s *session) dispatch(ctx context.Context, message protocol.Message, isLarg
 		return s.handleNotice(m)
 	case *protocol.Heartbeat:
 		return s.handleHeartbeat(m)
-	case *protocol.Offers, *protocol.Attestations, *protocol.Documents, *protocol.Chunk:
+	case *protocol.Offers, *protocol.Changes, *protocol.Attestations, *protocol.Documents, *protocol.Chunk:
 		if s.local.Receives {
 			if err := s.passToReceiver(ctx, message); err != nil || !isLarge {
 				return err
@@ -148,6 +167,21 @@ func (s *session) waitForReceiver(ctx context.Context) error {
 	return cmp.Or(s.passToReceiver(ctx, nil), s.passToReceiver(ctx, nil))
 }
 
+func (s *session) queueSubscribe(m *protocol.Subscribe) error {
+	if s.subscribed.Swap(true) {
+		return newUnexpectedError(m)
+	}
+	s.reportSubscribe(m)
+	if s.server != nil && len(m.Cursors) > 0 {
+		// A reset may have lost every report of the progress that this position shows.
+		if position := m.Cursors[0].After; position > s.server.pushPosition && s.server.pushPosition > 0 {
+			s.hasAdvanced.Store(true)
+		}
+		s.server.pushPosition = m.Cursors[0].After
+	}
+	return post(s.senderMailbox, m)
+}
+
 func (s *session) passToSender(ctx context.Context, message protocol.Message) error {
 	switch m := message.(type) {
 	case *protocol.Acknowledgement:
@@ -170,16 +204,14 @@ func (s *session) passToSender(ctx context.Context, message protocol.Message) er
 		notify.Send(s.senderWake)
 		return nil
 	case *protocol.Subscribe:
-		if s.subscribed.Swap(true) {
-			return newUnexpectedError(m)
-		}
-		s.reportSubscribe(m)
-		// The client's offline edits are merged first, so that the offers include the results.
-		if !s.isClient && !s.local.Peer {
+		// The offline edits that a client before 0.3.0 sends ahead are merged first, so that the offers include the results.
+		if !s.isClient && !s.local.Peer && m.Push == nil {
 			if err := s.waitForReceiver(ctx); err != nil {
 				return err
 			}
 		}
+		return s.queueSubscribe(m)
+	case *protocol.Resend:
 	case *protocol.Request:
 		for _, item := range m.Items {
 			s.queuedBytes.Add(int64(len(item.Basis)))

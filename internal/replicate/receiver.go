@@ -9,7 +9,6 @@ import (
 
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
-	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -18,8 +17,6 @@ const (
 	maxSetAside = protocol.MaxSetAside
 	// countRefreshInterval bounds the age of the peer's count of pending edits while downloads finish.
 	countRefreshInterval = 3 * time.Second
-	// maxKnownDigests bounds session.peerDigests.
-	maxKnownDigests = 1 << 15
 )
 
 // receiver requests what the peer offers, merges it, and keeps the checkpoint.
@@ -38,9 +35,10 @@ type receiver struct {
 	requestsAll bool
 	// offerIndex serves the pages from the first large one to the end of the feed.
 	offerIndex *store.OfferIndex
-	// mergedDigests holds the states that arrived unsolicited and were merged.
-	mergedDigests map[string]uint64
-	attestations  map[string][]store.Attestation // by document id
+	pushed     incomingChanges
+	// hint is nil unless the pull started from one that is not verified yet.
+	hint         *unverifiedHint
+	attestations map[string][]store.Attestation // by document id
 
 	// requests holds the unfinished requests in the order of their replies. The first sentRequestCount are sent.
 	requests          []*pendingRequest
@@ -142,7 +140,8 @@ func (r *receiver) waitForLease(ctx context.Context, key leaseKey) (err error) {
 }
 
 func (r *receiver) subscribe(ctx context.Context) (err error) {
-	if r.checkpoint, err = r.loadCheckpoint(); err != nil {
+	var push *protocol.PushRequest
+	if r.checkpoint, push, err = r.selectCheckpoint(); err != nil {
 		return err
 	}
 	r.fromUpstream = r.options.Linked || r.local.Peer
@@ -156,18 +155,7 @@ func (r *receiver) subscribe(ctx context.Context) (err error) {
 		r.checkpoint.delivery.feedEnd = min(r.checkpoint.delivery.feedEnd, cursor.After)
 	}
 	r.peerID = r.computePeerID()
-	message := &protocol.Subscribe{Cursors: encodeCursors(r.cursors)}
-	if !hasPosition(r.cursors) {
-		r.startSender()
-		if message.Buckets, err = r.buildReceiverBuckets(ctx); err != nil {
-			return err
-		}
-		r.requestsAll = r.database.DurableSequence() == 0
-		if r.recordsDigests = r.isClient && r.local.Sends && !r.local.Peer && r.local.DocumentCount > 0; r.recordsDigests {
-			r.peerDigests = make(map[string]uint64)
-		}
-	}
-	if err := post(r.outbox, message); err != nil {
+	if err := r.startFeed(ctx, &protocol.Subscribe{Cursors: encodeCursors(r.cursors), Push: push}); err != nil {
 		return err
 	}
 	r.startSender()
@@ -175,6 +163,32 @@ func (r *receiver) subscribe(ctx context.Context) (err error) {
 		return err
 	}
 	return r.advance(ctx)
+}
+
+// startFeed completes message, and sends it unless the server has accepted the Proposal.
+func (r *receiver) startFeed(ctx context.Context, message *protocol.Subscribe) (err error) {
+	if push := message.Push; push != nil {
+		r.pushed.acceptsReferences = push.AcceptsReferences
+		if push.Hint > 0 {
+			r.hasHint = true
+		}
+	}
+	if r.hasHint || !hasPosition(r.cursors) {
+		r.requestsAll = r.database.DurableSequence() == 0
+		if r.recordsDigests = r.isClient && r.local.Sends && !r.local.Peer && r.local.DocumentCount > 0; r.recordsDigests {
+			r.peerDigests = make(map[string]uint64)
+		}
+	}
+	switch {
+	case r.hasHint && r.isClient:
+		err = r.startVerification(ctx, message.Push)
+	case !r.hasHint && !hasPosition(r.cursors) && !r.peer.AcceptsProposal:
+		message.Buckets, err = r.buildReceiverBuckets(ctx)
+	}
+	if err != nil || r.isClient && r.peer.AcceptsProposal {
+		return err
+	}
+	return post(r.outbox, message)
 }
 
 func (r *receiver) waitForEvent(ctx context.Context) error {
@@ -216,8 +230,10 @@ func (r *receiver) finishWork() error {
 	if err := r.finishMerges(); err != nil || r.checkpoint == nil {
 		return err
 	}
+	err := r.completeSegments()
+	err = cmp.Or(err, r.sendRequests())
 	r.completeRequests()
-	return r.flushProgress(true)
+	return cmp.Or(r.flushProgress(true), err)
 }
 
 // flushProgress stores the work that no acknowledgement has covered yet.
@@ -226,6 +242,7 @@ func (r *receiver) flushProgress(isFinal bool) error {
 	if r.flushFetches(); !r.checkpoint.isChanged {
 		return nil
 	}
+	r.recordSources()
 	return r.saveCheckpoint(r.checkpoint, isFinal)
 }
 
@@ -235,6 +252,8 @@ func (r *receiver) handleMessage(ctx context.Context, message protocol.Message) 
 		return r.finishMerges()
 	case *protocol.Offers:
 		return r.handleOffers(ctx, m)
+	case *protocol.Changes:
+		return r.handleChanges(ctx, m)
 	case *protocol.Attestations:
 		return r.handleAttestations(ctx, m)
 	case *protocol.Documents:
@@ -269,44 +288,43 @@ func (r *receiver) comparePage(ctx context.Context, offers []store.Offer) ([]sto
 	return r.compareOffers(ctx, offers)
 }
 
-func (r *receiver) handleOffers(ctx context.Context, page *protocol.Offers) error {
-	if r.receivedPageCount++; r.receivedPageCount-r.sent.PageCount > pageWindow {
+// admitPage counts a page whose last message has arrived.
+func (r *receiver) admitPage(through uint64, isComplete bool) error {
+	r.receivedPageCount++
+	if r.receivedPageCount-r.sent.PageCount > pageWindow {
 		return errWindow
 	}
-	if page.Complete {
-		r.deliveries.recordFeedEnd(&r.deliveries.pull, page.Through, r.contact.getTime())
+	if isComplete {
+		r.deliveries.recordFeedEnd(&r.deliveries.pull, through, r.contact.getTime())
+	}
+	return nil
+}
+
+func (r *receiver) handleOffers(ctx context.Context, page *protocol.Offers) error {
+	if len(r.pushed.segments) > 0 {
+		// Pages are acknowledged in order.
+		if err := cmp.Or(r.finishMerges(), r.completeSegments()); err != nil {
+			return err
+		}
+	}
+	if !r.pushed.isIdle() || r.hint != nil {
+		return newUnexpectedError(page)
+	}
+	if err := r.admitPage(page.Through, page.Complete); err != nil {
+		return err
 	}
 	r.checkpoint.hasNewContent = r.checkpoint.hasNewContent || len(page.Offers) > 0
 	r.unofferedCount = min(page.RemainingCount, math.MaxInt32)
 	r.hasTotal = r.hasTotal || page.Complete || page.RemainingCount > 0 || !r.canResume() || r.local.Peer
-	offers, indexes := make([]store.Offer, 0, len(page.Offers)), make([]uint64, 0, len(page.Offers))
-	for i, offer := range page.Offers {
-		if err := r.finishMergeOf(offer.ID); err != nil {
-			return err
-		}
-		if r.recordsDigests && len(r.peerDigests) < maxKnownDigests {
-			r.peerDigests[offer.ID] = offer.Digest
-		}
-		if digest, merged := r.mergedDigests[offer.ID]; !merged || digest != offer.Digest {
-			offers, indexes = append(offers, store.Offer{ID: offer.ID, Digest: revtree.Digest(offer.Digest)}), append(indexes, uint64(i))
-		}
-	}
-	holdings, err := r.comparePage(ctx, offers)
+	items, err := r.selectRequestItems(ctx, page.Offers, r.comparePage)
 	if err != nil {
 		return err
 	}
 	if page.Offers = nil; page.Complete {
-		r.requestsAll, r.mergedDigests, r.offerIndex = false, nil, nil
-	}
-	items := make([]protocol.RequestItem, 0, len(offers))
-	for i, holding := range holdings {
-		if holding.Equal || holding.Dropped && offers[i].Digest == 0 {
-			r.clearSetAside(offers[i].ID)
-			continue
-		}
-		items = append(items, protocol.RequestItem{Index: indexes[i], ID: offers[i].ID, Basis: holding.Basis})
+		r.requestsAll, r.offerIndex = false, nil
 	}
 	r.queueRequests(pendingRequest{page: page}, items)
+	r.raisePullStage(conflictsMerged)
 	return nil
 }
 
@@ -319,7 +337,7 @@ func (r *receiver) advance(ctx context.Context) error {
 		if err := r.mergeDownloads(ctx); err != nil {
 			return err
 		}
-		if err := cmp.Or(r.queueRetries(ctx), r.sendRequests()); err != nil {
+		if err := cmp.Or(r.queueRetries(ctx), r.sendResend(), r.completeSegments(), r.sendRequests()); err != nil {
 			return err
 		}
 		requestCount := len(r.requests)
@@ -334,7 +352,7 @@ func (r *receiver) advance(ctx context.Context) error {
 		return fmt.Errorf("%w: more than %d documents are set aside", store.ErrLimitExceeded, maxSetAside)
 	}
 	err := r.acknowledge()
-	if r.flushTimer == nil && (r.checkpoint.isChanged && len(r.requests) > 0 || len(r.downloads) > 0) {
+	if r.flushTimer == nil && (r.checkpoint.isChanged && (len(r.requests) > 0 || !r.pushed.isIdle()) || len(r.downloads) > 0) {
 		r.flushTimer = time.After(flushInterval)
 	}
 	return err
@@ -343,7 +361,7 @@ func (r *receiver) advance(ctx context.Context) error {
 // acknowledge stores the checkpoint and reports it, if a page was completed, the delivered position
 // has advanced or the direction has settled. It withholds the acknowledgement, and so further offers, while too many downloads are queued.
 func (r *receiver) acknowledge() error {
-	settled := r.feedComplete && len(r.requests) == 0 && len(r.downloads)+len(r.unrestoredIDs) == 0 && !r.hasQueuedRetries()
+	settled := r.feedComplete && len(r.requests) == 0 && len(r.downloads)+len(r.unrestoredIDs) == 0 && !r.hasQueuedRetries() && r.pushed.isIdle()
 	if !r.isRoundInProgress() {
 		r.hasFinishedRound = true
 		r.scheduleRetryRound()
@@ -356,9 +374,10 @@ func (r *receiver) acknowledge() error {
 	hasDelivered := delivery != nil && delivery.Through > r.deliveredThrough && r.position.PageCount > 0
 	newlySettled := settled && (r.dirty || !r.sent.Settled)
 	hasStaleCount := uint64(len(r.checkpoint.setAside)) < r.sent.SetAsideCount && time.Since(r.sendTime) >= countRefreshInterval
-	if r.position.PageCount == r.sent.PageCount && !newlySettled && !hasStaleCount && !hasDelivered || r.isDownloadQueueFull() {
+	if r.position.PageCount == r.sent.PageCount && !newlySettled && !hasStaleCount && !hasDelivered || r.isDownloadQueueFull() || len(r.retryQueue) > maxQueuedRetries {
 		return nil
 	}
+	r.recordSources()
 	if err := r.saveCheckpoint(r.checkpoint, false); err != nil {
 		return err
 	}
@@ -416,7 +435,9 @@ func (r *receiver) listReportedSetAside(isSettled bool) []protocol.SetAside {
 // publishCounts reports the progress of the pull, if it has changed.
 func (r *receiver) publishCounts() {
 	pendingCount := len(r.downloads) + len(r.unrestoredIDs) + len(r.retryQueue) + len(r.roundQueue)
-	awaitsChanges := false
+	mergingCount := r.pushed.countPendingItems()
+	pendingCount += mergingCount
+	awaitsChanges := mergingCount > 0 || r.pushed.isInPage || len(r.checkpoint.delivery.pending) > 0
 	for _, request := range r.requests {
 		awaitsChanges = awaitsChanges || request.page != nil && len(request.items) > request.mergedCount
 		pendingCount += len(request.items) - request.mergedCount

@@ -100,6 +100,9 @@ func (r *receiver) recordResults(merge *frameMerge) {
 			r.handleResult(&merge.batch.Documents[i], merge.bases[i], &merge.results[i])
 		}
 	}
+	if merge.segment != nil {
+		r.recordMergedSegment(merge.segment)
+	}
 	if r.countChanges(merge.results); r.retryRequestCount == 0 {
 		r.retrySoon()
 	}
@@ -107,7 +110,7 @@ func (r *receiver) recordResults(merge *frameMerge) {
 }
 
 func (r *receiver) countChanges(results []store.MergeResult) {
-	r.checkpoint.hasNewContent = true
+	r.checkpoint.hasNewContent = r.checkpoint.hasNewContent || len(results) > 0
 	for i := range results {
 		if results[i].Changed || results[i].Dropped {
 			r.position.ChangedCount++
@@ -119,23 +122,10 @@ func (r *receiver) countChanges(results []store.MergeResult) {
 	}
 }
 
-// recordUnsolicited avoids the lookup, or a second transfer, when the same state is offered later.
-// A document that failed is handled then.
+// recordUnsolicited leaves a document that failed to its offer, which follows.
 func (r *receiver) recordUnsolicited(document *store.Incoming, result *store.MergeResult) {
-	if result.Err != nil || len(r.mergedDigests) >= maxOfflineEdits {
-		return
-	}
-	transfer, err := revtree.DecodeTransfer(document.Transfer)
-	if err != nil {
-		return
-	}
-	if r.mergedDigests == nil {
-		r.mergedDigests = make(map[string]uint64)
-	}
-	if r.mergedDigests[document.ID] = uint64(transfer.Digest()); result.IsIncomplete {
-		r.deferTransfer(document, nil, result)
-	} else {
-		r.finishDocument(document.ID)
+	if result.Err == nil {
+		r.handleResult(document, nil, result)
 	}
 }
 

@@ -17,10 +17,11 @@ type mergePipeline struct {
 	mergeError error
 }
 
-// frameMerge is the merge of one Documents message.
+// frameMerge is the merge of one Documents message, or of one segment of a pushed page.
 type frameMerge struct {
 	batch         store.MergeBatch
 	isUnsolicited bool
+	segment       *incomingSegment
 	// requests lists the request of each reply, and bases the basis of each document in batch.
 	requests     []*pendingRequest
 	bases        [][]byte
@@ -39,7 +40,7 @@ func (r *receiver) startMerge(ctx context.Context, merge *frameMerge) error {
 			return err
 		}
 	}
-	if len(r.runningMerges) == 0 && !slices.ContainsFunc(r.requests, (*pendingRequest).awaitsReplies) {
+	if expectsSegment := merge.segment != nil && !merge.segment.Complete; len(r.runningMerges) == 0 && !expectsSegment && !slices.ContainsFunc(r.requests, (*pendingRequest).awaitsReplies) {
 		return r.mergeInParts(ctx, merge)
 	}
 	if r.mergingIDs == nil {

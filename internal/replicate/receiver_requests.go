@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 )
 
@@ -17,6 +16,8 @@ type pendingRequest struct {
 	// and the last one completes it.
 	page                       *protocol.Offers
 	answersPage, completesPage bool
+	// isPushed marks the end of a pushed page, which has no items.
+	isPushed bool
 	// roundPrefix is set if the request is part of a round of retries.
 	roundPrefix string
 	// isFetched marks one item with a large basis. It is not sent, and becomes a download in its turn.
@@ -29,6 +30,9 @@ type pendingRequest struct {
 }
 
 func (p *pendingRequest) awaitsReplies() bool { return !p.isFetched && p.answeredCount < len(p.items) }
+
+// holdsPosition tells that the checkpoint must not pass the request's page before the request is complete.
+func (p *pendingRequest) holdsPosition() bool { return p.page != nil && !p.isPushed }
 
 // queueRequests queues requests for items that are like template. A resumed session makes them
 // small, and only the first names documents by their index in the page.
@@ -88,11 +92,7 @@ func (r *receiver) sendRequest(request *pendingRequest) error {
 	if r.sentRequestCount++; !request.answersPage && !request.awaitsReplies() {
 		return nil
 	}
-	err := post(r.outbox, &protocol.Request{ForPage: request.answersPage, Items: request.items})
-	if page := request.page; page != nil && (page.Through > 0 || page.Complete) && !r.hasRequestedFeed.Swap(true) {
-		notify.Send(r.senderWake)
-	}
-	return err
+	return post(r.outbox, &protocol.Request{ForPage: request.answersPage, Items: request.items})
 }
 
 // completeRequests moves the checkpoint past the leading items that are merged.
@@ -120,10 +120,8 @@ func (r *receiver) completeRequests() {
 			}
 		}
 	}
-	if r.feedComplete && !notify.IsClosed(r.feedPulled) {
-		r.recordsDigests = false
-		close(r.feedPulled)
-		notify.Send(r.senderWake)
+	if r.feedComplete {
+		r.finishPull()
 	}
 }
 
@@ -143,6 +141,10 @@ func (r *receiver) recordMergedItems(request *pendingRequest) {
 // movePosition takes the horizon of the scan that covered through, even if through is inside its page.
 func (r *receiver) movePosition(through, horizon uint64) {
 	c := r.checkpoint
+	if r.hint != nil {
+		c.isChanged, r.hint.position = c.isChanged || through > r.hint.position, max(r.hint.position, through)
+		return
+	}
 	advanceCursors(r.cursors, through)
 	for _, cursor := range r.cursors {
 		c.isChanged = c.isChanged || c.positions[cursor.Channel] != cursor.After

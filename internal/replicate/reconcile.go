@@ -23,10 +23,10 @@ func locateBucket(id string, bucketCount int) int {
 func isReconcilable(entry *store.Entry) bool { return !entry.Departed && !entry.Dropped }
 
 // scanChannels visits the feed of channels from its start and returns its last page.
-func (s *session) scanChannels(ctx context.Context, channels []string, visit func(*store.Entry)) (store.Page, error) {
+func (s *session) scanChannels(ctx context.Context, handle *store.Handle, channels []string, visit func(*store.Entry)) (store.Page, error) {
 	cursors := buildCursors(channels, nil)
 	for ctx.Err() == nil {
-		page, err := s.scanPage(ctx, cursors)
+		page, err := s.scanPage(ctx, handle, cursors)
 		for i := range page.Entries {
 			if isReconcilable(&page.Entries[i]) {
 				visit(&page.Entries[i])
@@ -41,30 +41,31 @@ func (s *session) scanChannels(ctx context.Context, channels []string, visit fun
 
 func (s *session) sumBuckets(ctx context.Context, channels []string, bucketCount int) (buckets []uint64, documentCount int, last store.Page, err error) {
 	buckets = make([]uint64, bucketCount)
-	last, err = s.scanChannels(ctx, channels, func(entry *store.Entry) {
-		buckets[locateBucket(entry.ID, bucketCount)] += xxh3.HashStringSeed(entry.ID, uint64(entry.Digest))
+	last, err = s.scanChannels(ctx, s.options.Handle, channels, func(entry *store.Entry) {
+		buckets[locateBucket(entry.ID, bucketCount)] += hashState(entry.ID, uint64(entry.Digest))
 		documentCount++
 	})
 	return buckets, documentCount, last, err
 }
 
 // buildReceiverBuckets returns nil where plain offers are cheaper.
-func (s *session) buildReceiverBuckets(ctx context.Context) ([]uint64, error) {
-	expectedCount := min(s.local.DocumentCount, s.peer.DocumentCount)
-	channels := s.peer.SentChannels
+func (r *receiver) buildReceiverBuckets(ctx context.Context) ([]uint64, error) {
+	expectedCount := min(r.local.DocumentCount, r.peer.DocumentCount)
+	channels := r.peer.SentChannels
 	if channels == nil {
-		channels = s.peer.HeldChannels
+		channels = r.peer.HeldChannels
 	}
-	threshold := s.engine.tuning.ReconcileThreshold
-	muchLarger := channels == nil && s.local.DocumentCount/documentsPerBucket > s.peer.DocumentCount
+	threshold := r.engine.tuning.ReconcileThreshold
+	muchLarger := channels == nil && r.local.DocumentCount/documentsPerBucket > r.peer.DocumentCount
 	if expectedCount < uint64(threshold) || muchLarger {
 		return nil, nil
 	}
+	r.startSender() // The scan takes long.
 	bucketCount := int(min(expectedCount/documentsPerBucket+1, protocol.MaxBuckets))
-	if s.isResumed {
+	if r.isResumed {
 		bucketCount = min(bucketCount, maxResumedBuckets)
 	}
-	buckets, documentCount, _, err := s.sumBuckets(ctx, restrictChannels(channels, s.options.Handle.Access()), bucketCount)
+	buckets, documentCount, _, err := r.sumBuckets(ctx, restrictChannels(channels, r.options.Handle.Access()), bucketCount)
 	if documentCount < threshold {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/notify"
@@ -36,32 +37,35 @@ type sender struct {
 	// scanTimer, if not nil, sets scanNeeded when the pacer's delay after scanTime has passed.
 	scanTimer <-chan time.Time
 	scanTime  time.Time
-	// awaitsPull postpones offers until the peer's offers have shown what it holds.
-	awaitsPull bool
+	// feedStage, unless 0, is the pullStage from which the feed is scanned. editStage is the last one that followPull has handled.
+	feedStage, editStage pullStage
 	// peerBuckets is replaced by filter before the first page.
 	peerBuckets []uint64
 	filter      *bucketFilter
-	// knownDigests holds states that the peer offered in this session.
+	// knownDigests holds states that the peer has, or that this session has pushed ahead of the feed.
 	knownDigests map[string]uint64
 
-	// unsentPage is the rest of a scan, which may take several pages.
-	unsentPage    *protocol.Offers
-	unsentEntries []store.Entry
+	unsentPage *outgoingPage
 	// unscannedCount estimates the offers beyond cursors.
 	unscannedCount int
 	offeredBytes   int
-	// expectsRequests tells that the peer lacks most of what is offered: it has a checkpoint, or is empty.
-	expectsRequests bool
-	// hasUnsentEdits tells that sendOfflineEdits has left some to the offers.
-	hasUnsentEdits bool
 
-	unansweredPages   [][]store.Entry
+	// push is nil if the peer takes only offers. isPushing tells that it lacks most of what the feed holds after cursors.
+	push             *protocol.PushRequest
+	isPushing        bool
+	skippedSum       uint64
+	hintTime         time.Time
+	pushedPages      []pushedPage
+	pushedEntryCount uint64
+	resentPages      []*outgoingPage
+
+	unansweredPages   [][]pageEntry
 	sentPageCount     uint64
 	lastOfferingPage  uint64 // the number of the last page that had offers
 	firstCompletePage uint64 // the number of the first page that reached the end of the feed
 	acknowledgement   protocol.Acknowledgement
 	repliedSinceOffer bool
-	delayedPage       *protocol.Offers
+	delayedPage       *outgoingPage
 	delayTimer        <-chan time.Time
 
 	requests                     [][]store.TransferRequest
@@ -88,8 +92,8 @@ func newSender(s *session) *sender { return &sender{session: s} }
 
 func (s *sender) run(ctx context.Context) error {
 	defer s.releaseResources()
-	if s.isClient {
-		if err := s.openSession(ctx); err != nil {
+	if s.isClient && !s.isHelloSent {
+		if err := s.connection.writeAndFlush(s.local); err != nil {
 			return err
 		}
 	}
@@ -102,21 +106,6 @@ func (s *sender) run(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-// openSession sends what a client can send before it has read the server's Hello.
-func (s *sender) openSession(ctx context.Context) error {
-	if s.isHelloSent {
-		// The server's Hello follows its upgrade response at once, so no flush is needed yet.
-		return s.sendOfflineEdits(ctx)
-	}
-	if err := s.connection.writeAndFlush(s.local); err != nil {
-		return err
-	}
-	if err := s.sendOfflineEdits(ctx); err != nil {
-		return err
-	}
-	return s.connection.flush()
 }
 
 func (s *sender) releaseResources() {
@@ -162,11 +151,14 @@ func (s *sender) runStep(ctx context.Context) error {
 	if s.isClient && !s.local.Continuous && s.getProgress().hasOnlyLaterChanges() {
 		return errFinished
 	}
-	if s.awaitsPull && notify.IsClosed(s.feedPulled) {
-		s.awaitsPull, s.knownDigests = false, s.peerDigests
+	if err := s.followPull(ctx); err != nil {
+		return err
 	}
-	if s.canOffer() {
-		return s.offerPage(ctx)
+	if s.canScan() {
+		return s.scanFeed(ctx)
+	}
+	if s.unsentPage != nil && !s.unsentPage.isPushed && s.canOffer() {
+		return s.sendOffers()
 	}
 	if hasSent, err := s.sendBulk(ctx); hasSent {
 		return err
@@ -189,7 +181,7 @@ func (s *sender) runStep(ctx context.Context) error {
 	case <-s.scanTimer:
 		s.scanNeeded, s.scanTimer = true, nil
 	case <-s.delayTimer:
-		return s.sendDelayedPage()
+		s.unsentPage, s.delayedPage, s.delayTimer = s.delayedPage, nil, nil
 	case <-s.senderWake:
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -213,9 +205,7 @@ func (s *sender) sendBulk(ctx context.Context) (hasSent bool, err error) {
 		windowBytes += int(s.connection.bytesRead.Load() - s.receiptOffset)
 	}
 	isOpen := s.window.isOpen(windowBytes)
-	// A request that followed many offline edits into the socket would wait for all of them.
-	awaitsRequest := s.hasUnsentEdits && s.local.Receives && (!s.hasRequestedFeed.Load() || len(s.outbox) > 0)
-	hasDocuments := len(s.requests)+len(s.queuedFrames) > 0 && (isOpen || !s.isResumed) && !awaitsRequest
+	hasDocuments := (len(s.requests)+len(s.queuedFrames) > 0 || s.selectPushedPage() != nil) && (isOpen || !s.isResumed)
 	// A receiver with many downloads answers no page, so chunks yield only while a receipt is due.
 	expectsDocuments := s.isResumed && s.connection.bytesWritten.Load() < startBytes && len(s.unansweredPages) > 0 &&
 		s.window.unconfirmedBytes >= s.getPacing().receiptBytes
@@ -268,7 +258,10 @@ func (s *sender) advanceClient() (advanced bool, err error) {
 	}
 	if s.closing {
 		acknowledged := s.lastOfferingPage <= s.acknowledgement.PageCount && s.acknowledgement.Settled
-		if !s.local.Continuous && (!s.local.Sends || acknowledged && !s.scanNeeded) {
+		if !s.local.Continuous && (!s.local.Sends || acknowledged && !s.scanNeeded && !s.hasUnsentPage()) {
+			if s.options.OnUploaded != nil && s.local.Sends {
+				s.options.OnUploaded(s.offeredThrough.Load())
+			}
 			s.updateProgress(func(p *Progress) { p.Pull.Settled, p.Push.Settled = true, true })
 			return true, errFinished
 		}
@@ -296,8 +289,9 @@ func (s *sender) advanceClient() (advanced bool, err error) {
 func (s *sender) handleMessage(message protocol.Message) error {
 	switch m := message.(type) {
 	case *protocol.Subscribe:
-		s.handleSubscribe(m)
-		return nil
+		return s.handleSubscribe(m)
+	case *protocol.Resend:
+		return s.handleResend(m)
 	case *protocol.Request:
 		return s.handleRequest(m)
 	case *protocol.Fetch:
@@ -320,11 +314,16 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 		s.releasePeerContent()
 	}
 	s.acknowledgement = *m
+	s.pushedPages = slices.DeleteFunc(s.pushedPages, func(page pushedPage) bool { return page.number <= m.PageCount })
+	unsentCount := s.unscannedCount
+	if s.unsentPage != nil {
+		unsentCount += len(s.unsentPage.entries)
+	}
 	s.updateProgress(func(p *Progress) {
 		s.deliveries.recordDelivery(&s.deliveries.push, &p.Push, s.inferDelivery(m))
 		p.Push.Changed = int64(m.ChangedCount)
 		if p.Push.Settled = m.Settled && m.PageCount >= s.lastOfferingPage; m.Counts == nil {
-			p.Push.estimateCounts(s.requestedCount, len(s.unsentEntries)+s.unscannedCount)
+			p.Push.estimateCounts(s.requestedCount, unsentCount)
 		}
 		p.Push.SetAside, p.Push.SetAsideCount = ConvertSetAside(m.SetAside), int(min(m.SetAsideCount, maxSetAside))
 	})

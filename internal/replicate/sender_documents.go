@@ -28,7 +28,7 @@ func (s *sender) handleRequest(m *protocol.Request) error {
 	if len(s.requests) >= pageWindow+requestWindow || m.ForPage && len(s.unansweredPages) == 0 {
 		return errWindow
 	}
-	var entries []store.Entry
+	var entries []pageEntry
 	if m.ForPage {
 		entries, s.unansweredPages[0] = s.unansweredPages[0], nil
 		s.unansweredPages = s.unansweredPages[1:]
@@ -42,7 +42,7 @@ func (s *sender) handleRequest(m *protocol.Request) error {
 		case !m.ForPage:
 			requests[i].ID = item.ID
 		case item.Index < uint64(len(entries)):
-			requests[i] = buildTransferRequest(&entries[item.Index])
+			requests[i] = store.TransferRequest{ID: entries[item.Index].ID, Partition: entries[item.Index].Partition, Sequence: entries[item.Index].Sequence}
 		default:
 			return fmt.Errorf("%w: index %d in a page of %d offers", protocol.ErrMalformed, item.Index, len(entries))
 		}
@@ -53,24 +53,27 @@ func (s *sender) handleRequest(m *protocol.Request) error {
 	return nil
 }
 
-func buildTransferRequest(entry *store.Entry) store.TransferRequest {
-	return store.TransferRequest{ID: entry.ID, Partition: entry.Partition, Sequence: entry.Sequence}
-}
-
 // queueReplies encodes one batch of replies.
 func (s *sender) queueReplies(ctx context.Context) error {
-	batchBytes := s.engine.tuning.FrameBytes
-	if s.isResumed {
-		batchBytes = min(batchBytes, resumedBatchBytes)
-	} else if s.connection.bytesWritten.Load() > priorityBytes && s.peer.Role != tabletRole {
-		// A server merges a larger batch on more processors.
-		batchBytes *= bulkFrameFactor
-	}
 	batch := s.newDocumentBatch(maxTransferBytes)
+	defer batch.releaseBuffers(&s.engine.framer)
 	if s.canResume() && s.connection.compress {
-		batch.inlineBytes = min(s.getPacing().inlineBytes, max(s.engine.tuning.FrameBytes, minInlineBytes))
+		batch.inlineBytes = s.computeInlineBytes()
 	}
-	if err := s.encodeDocuments(ctx, batch, s.requests[0], batchBytes); err != nil {
+	err := s.schedule(ctx, func() error {
+		if err := s.readDocuments(batch, s.requests[0], s.computeBatchBytes()); err != nil {
+			return err
+		}
+		s.sentDocumentCount.Add(int64(len(batch.documents)))
+		messages, sent := batch.listSegments()
+		if !s.isResumed && (!s.canResume() || !s.connection.compress) {
+			messages, sent = []protocol.Message{&protocol.Documents{Documents: batch.documents}}, [][]SentDocument{batch.sent}
+		}
+		return s.queueSegments(messages, sent, protocol.LevelFast)
+	})
+	// A session is cancelled before the subscription changes. What was read after that could be
+	// the removal of a channel that the Hello still vouched for.
+	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 		return err
 	}
 	for _, request := range s.requests[0][:len(batch.documents)] {
@@ -89,32 +92,46 @@ type queuedFrame struct {
 	sent  []SentDocument
 }
 
-// encodeDocuments queues the frames for the first of requests, and releases the buffers of batch.
-func (s *sender) encodeDocuments(ctx context.Context, batch *documentBatch, requests []store.TransferRequest, batchBytes int) error {
-	defer batch.releaseBuffers(&s.engine.framer)
-	err := s.schedule(ctx, func() error {
-		if err := s.readDocuments(batch, requests, batchBytes); err != nil {
-			return err
-		}
-		return s.queueFrames(batch)
-	})
-	// A session is cancelled before the subscription changes. What was read after that could be
-	// the removal of a channel that the Hello still vouched for.
-	return cmp.Or(err, context.Cause(ctx))
+// getScope returns nil except for a subscriber, which gets removals in place of documents that it may read.
+func (s *sender) getScope() []string {
+	if !s.isClient && s.peer.Subscribed {
+		return s.local.SentChannels
+	}
+	return nil
+}
+
+// computeBatchBytes returns the size, before compression, of the documents that are read and compressed together.
+func (s *sender) computeBatchBytes() int {
+	switch batchBytes := s.engine.tuning.FrameBytes; {
+	case s.isResumed:
+		// Replies wait for the batch before them, which must leave room in a short connection.
+		return min(batchBytes, s.getPacing().windowBytes+int(s.connection.bytesWritten.Load()))
+	case s.connection.bytesWritten.Load() > priorityBytes && s.peer.Role != tabletRole:
+		return batchBytes * bulkFrameFactor // A server merges a larger batch on more processors.
+	default:
+		return batchBytes
+	}
+}
+
+// computeInlineBytes returns the size above which a state is fetched as a snapshot.
+func (s *sender) computeInlineBytes() int {
+	return min(s.getPacing().inlineBytes, max(s.engine.tuning.FrameBytes, minInlineBytes))
+}
+
+// computeSegmentBytes returns the size, before compression, of the segment that follows index others in the next
+// batch. The first segments of a session are the smallest, in case it is a short one. Each segment costs an entropy
+// table and a commit, so a long transfer uses larger ones, of a small share of what it has sent.
+func (s *sender) computeSegmentBytes(index int) int {
+	sizes := s.getPacing()
+	size := max(sizes.segmentBytes, int(min(s.connection.bytesWritten.Load()/sizes.segmentDivisor, int64(s.computeBatchBytes()))))
+	return min(size, firstSegmentBytes*(1+s.segmentCount+index))
 }
 
 // readDocuments adds replies to batch until it has batchBytes, and at least one.
 func (s *sender) readDocuments(batch *documentBatch, requests []store.TransferRequest, batchBytes int) error {
-	// Only a subscriber gets removals in place of documents that it may read.
-	var scope []string
-	if !s.isClient && s.peer.Subscribed {
-		scope = s.local.SentChannels
-	}
-	// Each segment costs an entropy table, so a long transfer uses larger ones, of about 1% of what it has sent.
-	segmentBytes := max(s.getPacing().segmentBytes, int(min(s.connection.bytesWritten.Load()/128, int64(batchBytes))))
 	batch.documents = make([]protocol.Document, 0, min(len(requests), 128))
 	defer func() { s.reportUnconfirmedRemovals(batch.documents) }()
-	return s.options.Handle.ReadTransfers(requests, scope, func(index int, transfer store.Transfer) bool {
+	return s.options.Handle.ReadTransfers(requests, s.getScope(), func(index int, transfer store.Transfer) bool {
 		document, err := s.convertTransfer(&requests[index], &transfer, batch)
 		if err != nil {
 			document = protocol.Document{Kind: protocol.KindFailure, Data: []byte(err.Error())}
@@ -122,36 +139,31 @@ func (s *sender) readDocuments(batch *documentBatch, requests []store.TransferRe
 			document = protocol.Document{Kind: protocol.KindOversized, Length: uint64(size)}
 		}
 		if document.ID = requests[index].ID; document.Kind == protocol.KindOversized {
-			if batch.hasOversized, transfer.Data = true, nil; batch.isUnsolicited {
-				document.Kind = protocol.KindAbsent
-			}
+			transfer.Data = nil
 		}
-		// The first segments of a session are the smallest, in case it is a short one.
-		batch.appendDocument(&document, min(segmentBytes, firstSegmentBytes*(1+s.segmentCount+len(batch.boundaries))))
-		batch.sent = s.appendSentDocument(batch.sent, &requests[index], &transfer)
+		batch.appendDocument(&document, s.computeSegmentBytes(len(batch.boundaries)))
+		if transfer.Data != nil {
+			batch.sent = s.appendSentDocument(batch.sent, requests[index].ID, &transfer, len(requests[index].Basis) > 0)
+		}
 		return batch.plainBytes < batchBytes
 	})
 }
 
-func (s *sender) queueFrames(batch *documentBatch) (err error) {
+// queueSegments queues the frames of one batch. sent parallels messages.
+func (s *sender) queueSegments(messages []protocol.Message, sent [][]SentDocument, level protocol.Level) (err error) {
 	framer := &s.engine.framer
-	messages, sent := batch.listSegments()
 	s.segmentCount += len(messages)
-	s.sentDocumentCount.Add(int64(len(batch.documents)))
 	frame, ends := framer.GetBuffer(), []int(nil)
-	if isPeerKnown := !batch.isUnsolicited || s.isHelloSent; isPeerKnown && s.canResume() && s.connection.compress && len(messages) > 1 {
-		frame.Data, ends, err = framer.AppendSegments(frame.Data, messages)
+	if s.canResume() && s.connection.compress && len(messages) > 1 {
+		frame.Data, ends, err = framer.AppendSegments(frame.Data, messages, level)
 	} else {
-		if !s.isResumed && !batch.isUnsolicited {
-			messages = []protocol.Documents{{Documents: batch.documents}}
-		}
 		for index := 0; index < len(messages) && err == nil; index++ {
-			frame.Data, err = framer.AppendFrame(frame.Data, &messages[index], s.connection.compress)
+			frame.Data, err = framer.AppendFrame(frame.Data, messages[index], s.connection.compress)
 			ends = append(ends, len(frame.Data))
 		}
 	}
 	if err != nil || !s.isResumed {
-		s.queuedFrames = append(s.queuedFrames, queuedFrame{frame, batch.sent})
+		s.queuedFrames = append(s.queuedFrames, queuedFrame{frame, slices.Concat(sent...)})
 		return err
 	}
 	start := 0
@@ -163,10 +175,15 @@ func (s *sender) queueFrames(batch *documentBatch) (err error) {
 	return nil
 }
 
-// sendDocuments writes the next frame of replies.
+// sendDocuments writes the next frame of documents. Replies go before pushed pages, because they complete earlier ones.
 func (s *sender) sendDocuments(ctx context.Context) error {
 	if len(s.queuedFrames) == 0 {
-		err := s.queueReplies(ctx)
+		var err error
+		if len(s.requests) > 0 {
+			err = s.queueReplies(ctx)
+		} else {
+			err = s.queueChanges(ctx, s.selectPushedPage())
+		}
 		// A client may end the session after these replies, so a notice that they caused goes first.
 		for err == nil && len(s.outbox) > 0 {
 			err = s.forwardMessage(<-s.outbox)

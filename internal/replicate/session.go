@@ -56,6 +56,11 @@ type session struct {
 	// local and peer are immutable once established is closed.
 	local, peer *protocol.Hello
 	established chan struct{}
+	// A client sets edits and proposal before it dials. proposal may be nil.
+	edits    offlineEdits
+	proposal *proposal
+	// hasHint tells that the client's pull starts from a hint. It is set before senderStart is closed.
+	hasHint bool
 	// isHelloSent tells that the dial delivered the client's Hello.
 	isHelloSent bool
 	// The receiver closes senderStart, after established, when it has queued its Subscribe or
@@ -77,17 +82,16 @@ type session struct {
 	latestReceipt         atomic.Pointer[protocol.Receipt]
 	// unsentReceipt is the byte count that the sender must confirm to the peer, or 0.
 	unsentReceipt atomic.Int64
-	// hasRequestedFeed tells that the requests for the peer's first scan are in the outbox, or sent.
-	hasRequestedFeed atomic.Bool
 	// hasAdvanced tells that the session has done work that the next one need not repeat.
 	hasAdvanced       atomic.Bool
 	sentDocumentCount atomic.Int64
 	scannedEntryCount atomic.Int64
 	// offeredThrough bounds what the peer may acknowledge.
 	offeredThrough atomic.Uint64
-	// feedPulled is closed once the peer's feed has been merged to its end. From then on
-	// peerDigests, the digests offered by a peer without a checkpoint, belongs to the sender.
-	feedPulled  chan struct{}
+	// The receiver raises pullStage, which passes conflicts and then peerDigests to the sender.
+	// peerDigests holds the states that a peer without a checkpoint is known to have.
+	pullStage   atomic.Int32
+	conflicts   idHashes
 	peerDigests map[string]uint64
 
 	mutex    sync.Mutex
@@ -115,7 +119,6 @@ func newSession(engine *Engine, options ClientOptions) *session {
 		outbox:          make(chan protocol.Message, mailboxCapacity),
 		senderWake:      make(chan struct{}, 1),
 		receiverWake:    make(chan struct{}, 1),
-		feedPulled:      make(chan struct{}),
 		caughtUp:        make(chan struct{}),
 		progress:        Progress{Pull: Direction{lacksTotal: true}, Push: Direction{lacksTotal: true}, contact: contact},
 	}
@@ -172,7 +175,7 @@ func (s *session) describeEnd(parent context.Context, err error) *protocol.Close
 		return (*protocol.Close)(refusal)
 	case errors.As(err, &reason), errors.Is(err, io.EOF), errors.Is(err, ErrStalled):
 		return nil
-	case errors.Is(err, errFinished), s.isClient && parent.Err() != nil:
+	case errors.Is(err, errFinished), errors.Is(err, errWrongHint), s.isClient && parent.Err() != nil:
 		return &protocol.Close{Code: protocol.CloseNormal}
 	}
 	return &protocol.Close{Code: protocol.CloseFailure, Reason: err.Error()}

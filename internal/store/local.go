@@ -47,3 +47,12 @@ func (h *Handle) DeleteLocal(id string) error {
 	}
 	return h.database.commitDurably(func(batch kv.Batch) { batch.Delete(h.buildLocalKey(id)) })
 }
+
+// HasLocalDocuments tells whether any namespace has a local document.
+func (d *Database) HasLocalDocuments() (isFound bool, err error) {
+	err = d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindLocal)), func(_, _ []byte) error {
+		isFound = true
+		return kv.ErrStopIteration
+	})
+	return isFound, err
+}

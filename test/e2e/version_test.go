@@ -51,7 +51,7 @@ func TestOtherProtocolVersionIsExplainedOnBothSides(t *testing.T) {
 	require.WaitUntil(t, "the tablet logs the cause", func() bool { return strings.Contains(tablet.ReadLogTail(), cause) })
 	expectText(t, runOnNode(t, tablet, 0, "status"), cause, "upgrade the older one")
 
-	conn, err := transport.DialWebSocket(t.Context(), http.DefaultClient, hub.AdminURL(), database, nil, encodeFutureHello())
+	conn, err := transport.DialWebSocket(t.Context(), http.DefaultClient, hub.AdminURL(), database, nil, transport.EarlyData{Hello: encodeFutureHello()})
 	require.NoError(t, err)
 	defer conn.Close()
 	reply, _ := io.ReadAll(conn) // The hub closes without a closing handshake.

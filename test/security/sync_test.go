@@ -36,7 +36,7 @@ func buildHello() *protocol.Hello {
 
 func dialRawSession(t *testing.T, client *http.Client, serverURL, database, token string) *rawSession {
 	t.Helper()
-	conn, err := transport.DialWebSocket(t.Context(), client, serverURL, database, buildBearerHeader(token), nil)
+	conn, err := transport.DialWebSocket(t.Context(), client, serverURL, database, buildBearerHeader(token), transport.EarlyData{})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	require.NoError(t, conn.SetDeadline(time.Now().Add(rawSessionTimeout)))
@@ -242,7 +242,7 @@ func TestForgedCheckpointAffectsOnlyItsSender(t *testing.T) {
 func TestSystemDatabaseOverSync(t *testing.T) {
 	t.Parallel()
 	f := startHub(t)
-	_, err := transport.DialWebSocket(t.Context(), f.server.Client(), f.server.URL, auth.DatabaseName, f.getHeader("tablet"), nil)
+	_, err := transport.DialWebSocket(t.Context(), f.server.Client(), f.server.URL, auth.DatabaseName, f.getHeader("tablet"), transport.EarlyData{})
 	if status, ok := errors.AsType[*remote.StatusError](err); !ok || status.StatusCode != http.StatusForbidden {
 		t.Errorf("a tablet's session on %s: %v, expected 403", auth.DatabaseName, err)
 	}

@@ -50,6 +50,7 @@ type process struct {
 	isCrashed atomic.Bool
 	// hasDiskFault is set permanently by the first injected I/O error. It excuses errors, never wrong answers.
 	hasDiskFault atomic.Bool
+	dialCount    atomic.Int64
 	// clientCount is the number of running actions, and isSyncing tells that the convergence phase is in Sync.
 	clientCount atomic.Int32
 	isSyncing   atomic.Bool
@@ -240,7 +241,7 @@ func (p *process) startClient(client func()) {
 }
 
 // dialServer is the node's transport.DialFunc. It stands in for the HTTP layer and authentication.
-func (p *process) dialServer(ctx context.Context, serverURL, database, _ string) (net.Conn, error) {
+func (p *process) dialServer(ctx context.Context, serverURL, database, _ string, preface []byte) (net.Conn, error) {
 	server := p.fleet.findReplica(serverURL)
 	clientEnd, serverEnd, err := p.host.Dial(ctx, server.name)
 	if err != nil {
@@ -255,6 +256,10 @@ func (p *process) dialServer(ctx context.Context, serverURL, database, _ string)
 	}
 	if serverProcess == nil || !serverProcess.startTask(func() { serverProcess.serveSession(serverEnd, database, access, former) }) {
 		return nil, errors.Join(syscall.ECONNREFUSED, clientEnd.Close(), serverEnd.Close())
+	}
+	// One dial in four stands for a proxy that strips the preface. A failed write ends the session.
+	if len(preface) > 0 && p.dialCount.Add(1)%4 != 0 {
+		_, _ = clientEnd.Write(preface)
 	}
 	return clientEnd, nil
 }

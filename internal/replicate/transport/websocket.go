@@ -21,8 +21,10 @@ import (
 )
 
 // The first bytes of a client's stream travel in its upgrade request, which saves a round trip.
-// The server confirms that they arrived by selecting earlyDataProtocol.
+// The server confirms that the Hello arrived by selecting earlyDataProtocol.
 const (
+	prefaceHeader     = "Coppice-Preface"
+	maxPrefaceBytes   = 4 << 10
 	earlyDataHeader   = "Coppice-Early-Data"
 	earlyDataProtocol = "coppice-early-data"
 	// maxEarlyDataBytes keeps the header well below the 8 KiB that proxies commonly accept.
@@ -32,21 +34,32 @@ const (
 // productHeader is the server's counterpart of User-Agent. Proxies replace the Server header.
 const productHeader = "Coppice-Product"
 
-// DialFunc opens a connection to the sync endpoint of a database. The context bounds only the
-// dial. Without a token, the credentials are those of serverURL.
-type DialFunc func(ctx context.Context, serverURL, database, token string) (net.Conn, error)
+// EarlyData is the start of a client's stream, which a dial tries to deliver. Either part may be nil.
+type EarlyData struct {
+	// Preface precedes Hello. It is optional, and must not reach a server of version 0.2.0 or earlier.
+	Preface []byte
+	// Hello is the caller's to send unless HasSentEarlyData.
+	Hello []byte
+}
 
-// DialWebSocket opens GET /{database}/_sync on a server. It tries to deliver earlyData, which
-// may be nil, as the start of the stream.
-func DialWebSocket(ctx context.Context, client *http.Client, serverURL, database string, header http.Header, earlyData []byte) (net.Conn, error) {
+// DialFunc opens a connection to the sync endpoint of a database. The context bounds only the
+// dial. Without a token, the credentials are those of serverURL. It may write preface to the
+// connection; see EarlyData.
+type DialFunc func(ctx context.Context, serverURL, database, token string, preface []byte) (net.Conn, error)
+
+// DialWebSocket opens GET /{database}/_sync on a server.
+func DialWebSocket(ctx context.Context, client *http.Client, serverURL, database string, header http.Header, earlyData EarlyData) (net.Conn, error) {
 	address, header, err := remote.SplitCredentials(serverURL, header)
 	if err != nil {
 		return nil, err
 	}
 	header.Set("User-Agent", version.FormatProduct())
 	options := &websocket.DialOptions{HTTPClient: client, HTTPHeader: header}
-	if len(earlyData) > 0 && len(earlyData) <= maxEarlyDataBytes {
-		header.Set(earlyDataHeader, base64.StdEncoding.EncodeToString(earlyData))
+	if len(earlyData.Preface) > 0 && len(earlyData.Preface) <= maxPrefaceBytes {
+		header.Set(prefaceHeader, base64.StdEncoding.EncodeToString(earlyData.Preface))
+	}
+	if len(earlyData.Hello) > 0 && len(earlyData.Hello) <= maxEarlyDataBytes {
+		header.Set(earlyDataHeader, base64.StdEncoding.EncodeToString(earlyData.Hello))
 		options.Subprotocols = []string{earlyDataProtocol}
 	}
 	var transport net.Conn
@@ -76,7 +89,7 @@ func explainRefusedUpgrade(response *http.Response) error {
 	return err
 }
 
-// HasSentEarlyData tells whether the dial that returned conn delivered its early data.
+// HasSentEarlyData tells whether the dial that returned conn delivered EarlyData.Hello.
 func HasSentEarlyData(conn net.Conn) bool {
 	c, isSocket := conn.(*socketConn)
 	return isSocket && c.socket.Subprotocol() == earlyDataProtocol
@@ -96,8 +109,11 @@ func AcceptWebSocket(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
 		return nil, err
 	}
 	conn := newSocketConn(socket, recorder.conn, version.ParseProduct(r.UserAgent()))
+	if preface, err := base64.StdEncoding.DecodeString(r.Header.Get(prefaceHeader)); err == nil {
+		conn.earlyData = preface
+	}
 	if socket.Subprotocol() == earlyDataProtocol {
-		conn.earlyData = earlyData
+		conn.earlyData = append(conn.earlyData, earlyData...)
 	}
 	return conn, nil
 }

@@ -15,6 +15,7 @@ func TestEarlyDataArrivesExactlyIfConfirmed(t *testing.T) {
 	}{
 		"delivered":                 {"hello", "", true},
 		"too large for a header":    {strings.Repeat("x", maxEarlyDataBytes+1), "", false},
+		"proxy strips the preface":  {"hello", prefaceHeader, true},
 		"proxy strips the data":     {"hello", earlyDataHeader, false},
 		"proxy strips the protocol": {"hello", "Sec-WebSocket-Protocol", false},
 	} {
@@ -29,7 +30,7 @@ func TestEarlyDataArrivesExactlyIfConfirmed(t *testing.T) {
 				}
 			}))
 			defer server.Close()
-			conn, err := DialWebSocket(t.Context(), server.Client(), server.URL, "orders", nil, []byte(test.earlyData))
+			conn, err := DialWebSocket(t.Context(), server.Client(), server.URL, "orders", nil, EarlyData{Preface: []byte("preface"), Hello: []byte(test.earlyData)})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -40,6 +41,9 @@ func TestEarlyDataArrivesExactlyIfConfirmed(t *testing.T) {
 			expected := "rest"
 			if test.isDelivered {
 				expected = test.earlyData + expected
+			}
+			if test.strippedHeader != prefaceHeader {
+				expected = "preface" + expected
 			}
 			if stream := <-received; stream != expected || HasSentEarlyData(conn) != test.isDelivered {
 				t.Errorf("stream = %q and confirmation = %v, expected %q and %v", stream, HasSentEarlyData(conn), expected, test.isDelivered)
@@ -57,7 +61,7 @@ func TestRefusedUpgradeNamesTheProxy(t *testing.T) {
 			w.Header().Set("Server", "gateway/1.0")
 			w.WriteHeader(status)
 		}))
-		_, err := DialWebSocket(t.Context(), server.Client(), server.URL, "orders", nil, nil)
+		_, err := DialWebSocket(t.Context(), server.Client(), server.URL, "orders", nil, EarlyData{})
 		if server.Close(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("status %d: error = %v, expected one with %q", status, err, expected)
 		}

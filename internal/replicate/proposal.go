@@ -1,0 +1,177 @@
+package replicate
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/replicate/transport"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const (
+	// sourcesPrefix holds, for a link and for each ad hoc server, the epochs that the next server may have.
+	sourcesPrefix = checkpointPrefix + "sources/"
+	linkSources   = subscribedNamespace
+	// maxProposedCursors keeps a Proposal within a request header.
+	maxProposedCursors = 64
+)
+
+// proposal is what a client knows of its pull before it knows which server answers.
+type proposal struct {
+	message protocol.Proposal
+	// checkpoints has the stored checkpoint of each position in message, or nil for a hint.
+	checkpoints []*checkpoint
+	sources     sourceList
+}
+
+// sourceList is the stored list of the servers that a client has pulled from or heard of, latest first.
+// A lost or outdated list costs a round trip or bytes.
+type sourceList struct {
+	key             string
+	sources, stored []protocol.Source
+}
+
+// setSource replaces the elements that have one of epochs.
+func (l *sourceList) setSource(source protocol.Source, epochs []protocol.Epoch) {
+	others := slices.DeleteFunc(slices.Clone(l.sources), func(other protocol.Source) bool {
+		return other.EpochID == source.EpochID || slices.ContainsFunc(epochs, func(epoch protocol.Epoch) bool { return epoch.ID == other.EpochID })
+	})
+	l.sources = append([]protocol.Source{source}, others[:min(len(others), protocol.MaxSources-1)]...)
+}
+
+// listChangedEntries returns what brings the stored sources up to date. p may be nil.
+func (p *proposal) listChangedEntries() []store.MetadataEntry {
+	if p == nil || slices.Equal(p.sources.sources, p.sources.stored) {
+		return nil
+	}
+	p.sources.stored = p.sources.sources
+	return []store.MetadataEntry{{Key: p.sources.key, Value: protocol.EncodeSources(p.sources.sources)}}
+}
+
+// prepareClient reads what the first flight needs. serverName is ignored for a link.
+func (s *session) prepareClient(ctx context.Context, serverName string) (err error) {
+	if s.options.Linked && s.options.Push && !s.options.Peer {
+		if s.edits, err = s.listOfflineEdits(ctx); err != nil {
+			return err
+		}
+	}
+	if !s.options.Pull || s.options.Peer || !s.local.Capabilities.Has(protocol.CapabilityChanges) {
+		return nil
+	}
+	p := &proposal{sources: sourceList{key: formatKey(sourcesPrefix+getNamespace(s.options.Handle.Access()), xxh3.HashString(serverName))}}
+	if s.options.Linked {
+		p.sources.key = checkpointPrefix + linkSources + "sources"
+	}
+	if p.message.Request, err = s.buildPushRequest(); err != nil {
+		return err
+	}
+	value, err := s.database.GetMetadata(p.sources.key)
+	if err != nil {
+		return err
+	}
+	if sources, err := protocol.DecodeSources(value); err == nil {
+		p.sources.sources, p.sources.stored = sources, sources
+	}
+	for _, source := range p.sources.sources {
+		if err := s.proposeSource(p, source); err != nil {
+			return err
+		}
+	}
+	if len(p.sources.sources) == 0 && s.database.DurableSequence() == 0 {
+		p.message.Positions, p.checkpoints = make([]protocol.ProposedPosition, 1), make([]*checkpoint, 1)
+	}
+	s.proposal = p
+	return nil
+}
+
+func (s *session) buildPushRequest() (protocol.PushRequest, error) {
+	request := protocol.PushRequest{Edits: s.edits.listHashes()}
+	if !s.options.Linked || s.local.Role != tabletRole {
+		return request, nil
+	}
+	// An entry that fails can be deferred only if it has its ID, which short connections need for progress.
+	request.AcceptsReferences = !s.isResumed && s.local.DocumentCount <= store.MaxReferencedDocuments/2
+	// A stock peer links revisions by their paths, and keeps its checkpoint in a local document.
+	hasStockPeer, err := s.database.HasLocalDocuments()
+	request.OmitsPaths = !hasStockPeer
+	return request, err
+}
+
+// proposeSource adds the checkpoint of source to p, or its hint if that is further.
+func (s *session) proposeSource(p *proposal, source protocol.Source) error {
+	c, err := s.readCheckpoint(source.EpochID)
+	if err != nil {
+		return err
+	}
+	if source.Hint > c.horizon && s.canVerifyHint() {
+		p.message.Positions, p.checkpoints = append(p.message.Positions, protocol.ProposedPosition{Source: source, Horizon: source.Hint}), append(p.checkpoints, nil)
+		return nil
+	}
+	position := protocol.ProposedPosition{Source: protocol.Source{EpochID: source.EpochID, Base: c.delivery.feedEnd}, Horizon: c.horizon}
+	if channels := s.local.RequestedChannels; channels != nil {
+		position.Cursors = encodeCursors(buildCursors(channels, c.positions))
+	} else {
+		// The server's grants decide the channels, so no position may stand for unlisted ones.
+		for _, channel := range slices.Sorted(maps.Keys(c.positions)) {
+			position.Cursors = append(position.Cursors, protocol.Cursor{Channel: channel, After: c.positions[channel]})
+		}
+	}
+	if c.horizon > 0 && len(position.Cursors) <= maxProposedCursors {
+		p.message.Positions, p.checkpoints = append(p.message.Positions, position), append(p.checkpoints, c)
+	}
+	return nil
+}
+
+// buildEarlyData prepares the session, and encodes its Hello and a Proposal that names a position.
+func (s *session) buildEarlyData(ctx context.Context, serverName string) (data transport.EarlyData, err error) {
+	if err := s.prepareClient(ctx, serverName); err != nil {
+		return data, err
+	}
+	if s.proposal != nil && len(s.proposal.message.Positions) > 0 {
+		if data.Preface, err = s.engine.framer.AppendFrame(nil, &s.proposal.message, false); err != nil {
+			return data, err
+		}
+	}
+	data.Hello, err = s.engine.framer.AppendFrame(nil, s.local, false)
+	return data, err
+}
+
+// selectCheckpoint returns the receiver's checkpoint, and the request for pushed pages if the peer can serve one.
+func (s *session) selectCheckpoint() (c *checkpoint, request *protocol.PushRequest, err error) {
+	if !s.hasCapability(protocol.CapabilityChanges) {
+		c, err = s.loadCheckpoint()
+		return c, nil, err
+	}
+	request, index := new(protocol.PushRequest), -1
+	if p := s.proposal; p != nil {
+		*request, index = p.message.Request, p.message.Select(s.peer.Epochs)
+	}
+	if index >= 0 {
+		// The server may be sending from this position already, so a newer stored one must not replace it.
+		c, request = s.proposal.checkpoints[index], s.proposal.message.BuildSubscribe(index).Push
+	} else if s.peer.AcceptsProposal {
+		return nil, nil, newUnexpectedError(s.peer)
+	}
+	if c == nil {
+		c, err = s.loadCheckpoint()
+	}
+	if err == nil && request.Hint == 0 {
+		request.Base = c.delivery.feedEnd
+	}
+	return c, request, err
+}
+
+// acceptProposal returns the Subscribe that the client's Proposal stands for on this server, or nil.
+func (s *session) acceptProposal(m *protocol.Proposal) *protocol.Subscribe {
+	if m == nil || !s.peer.Receives || !s.hasCapability(protocol.CapabilityChanges) {
+		return nil
+	}
+	if index := m.Select(s.local.Epochs); index >= 0 {
+		return m.BuildSubscribe(index)
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// A client that has pulled all of one server's feed probably holds what that server had pulled from
+// another. The first server's position in the other's feed is therefore a hint, from which the other
+// pushes as from a checkpoint. It sums the states that it skips, and the client sums those that it
+// holds and that the server does not mention. Only equal sums turn the hint into a checkpoint, and
+// they also prove that the server holds those states, so the client need not offer them.
+
+const (
+	// hintInterval is the least time between two lists of hints in a continuous session.
+	hintInterval = time.Minute
+	// maxKnownDigests bounds session.peerDigests.
+	maxKnownDigests = 1 << 17
+)
+
+var errWrongHint = errors.New("the states that the server skipped differ from this node's")
+
+func hashState(id string, digest uint64) uint64 { return xxh3.HashStringSeed(id, digest) }
+
+// hintRegistry holds each database's latest positions in the feeds of its peers and upstreams.
+type hintRegistry struct {
+	mutex      sync.Mutex
+	byDatabase map[string]*sourceList
+}
+
+func (h *hintRegistry) recordPosition(database *store.Database, epochs []protocol.Epoch, position uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.byDatabase[database.Name()] == nil {
+		h.byDatabase[database.Name()] = new(sourceList)
+	}
+	h.byDatabase[database.Name()].setSource(protocol.Source{EpochID: epochs[len(epochs)-1].ID, Hint: position, Base: position}, epochs)
+}
+
+// listHints leaves room in a client's list for the server that gives them.
+func (h *hintRegistry) listHints(database *store.Database) []protocol.Source {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if list := h.byDatabase[database.Name()]; list != nil {
+		return list.sources[:min(len(list.sources), protocol.MaxSources-1)]
+	}
+	return nil
+}
+
+// listDueHints must precede the scan whose page carries the result.
+func (s *sender) listDueHints() []protocol.Source {
+	if s.isClient || s.local.Peer || s.peer.ReplicaID == 0 || s.push == nil || !s.hintTime.IsZero() && time.Since(s.hintTime) < hintInterval {
+		return nil
+	}
+	return s.engine.hints.listHints(s.database)
+}
+
+// recordSources updates what this node proposes in its next session, and the hints that it gives.
+func (r *receiver) recordSources() {
+	feedEnd := r.checkpoint.delivery.feedEnd
+	if (r.local.Peer || r.options.Linked && r.local.Role != tabletRole) && feedEnd > 0 {
+		r.engine.hints.recordPosition(r.database, r.peer.Epochs, feedEnd)
+	}
+	if r.proposal == nil {
+		return
+	}
+	list, source := &r.proposal.sources, protocol.Source{EpochID: getCurrentEpoch(r.peer)}
+	if r.hint != nil && !r.hint.isWrong {
+		source.Hint, source.Base = r.hint.position, r.hint.base
+	}
+	if r.feedComplete {
+		for _, hint := range slices.Backward(r.pushed.hints) {
+			list.setSource(hint, nil)
+		}
+		r.pushed.hints = nil
+	}
+	list.setSource(source, r.peer.Epochs)
+}
+
+func (s *session) canVerifyHint() bool {
+	return s.options.Linked && !s.edits.isPartial && s.local.DocumentCount <= maxKnownDigests
+}
+
+// unverifiedHint takes the position of a pull in place of its checkpoint.
+type unverifiedHint struct {
+	position, base uint64
+	// unmentioned holds the digests of the local states that the server must have skipped.
+	unmentioned map[string]uint64
+	isWrong     bool
+}
+
+// startVerification must precede every merge of the session.
+func (r *receiver) startVerification(ctx context.Context, request *protocol.PushRequest) error {
+	r.hint = &unverifiedHint{position: request.Hint, base: request.Base, unmentioned: make(map[string]uint64)}
+	// This handle omits hidden documents, which have left the channels on the server.
+	handle := r.database.WithAccess(r.options.Handle.Access())
+	_, err := r.scanChannels(ctx, handle, r.peer.SentChannels, func(entry *store.Entry) {
+		if !idHashes(request.Edits).contains(entry.ID) {
+			r.hint.unmentioned[entry.ID] = uint64(entry.Digest)
+		}
+	})
+	return err
+}
+
+// recordMention notes a state of the peer. The digest of a state that could not be rebuilt is 0.
+func (r *receiver) recordMention(id string, digest uint64) {
+	if r.hint != nil {
+		delete(r.hint.unmentioned, id)
+	}
+	if r.recordsDigests && len(r.peerDigests) < maxKnownDigests {
+		r.peerDigests[id] = digest
+	}
+}
+
+// verifyHint runs when the last segment of the feed is merged. A wrong hint stays, so that it keeps
+// the checkpoint from moving while the session ends.
+func (r *receiver) verifyHint(skippedSum uint64) error {
+	hint := r.hint
+	for id, digest := range hint.unmentioned {
+		skippedSum -= hashState(id, digest)
+	}
+	if hint.isWrong, r.checkpoint.isChanged = skippedSum != 0, true; hint.isWrong {
+		return errWrongHint
+	}
+	r.hint = nil
+	for id, digest := range hint.unmentioned {
+		r.recordMention(id, digest)
+	}
+	r.finishPull()
+	return nil
+}
