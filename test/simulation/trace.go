@@ -8,11 +8,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // trace records the events of one run with their simulated time.
 type trace struct {
+	corruptReadCount atomic.Uint64
+
 	mutex     sync.Mutex
 	startTime time.Time
 	output    io.Writer // optional
@@ -59,6 +62,8 @@ func (t *trace) shiftStartTime(offset time.Duration) {
 	t.startTime = t.startTime.Add(offset)
 }
 
+const maxInstantCorruptReads, corruptReadDuration = 1000, 10 * time.Millisecond
+
 // logHandler copies a live process's warnings and errors to the trace, and checks every merge alarm.
 type logHandler struct {
 	process    *process
@@ -68,6 +73,11 @@ type logHandler struct {
 func (h logHandler) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelWarn }
 
 func (h logHandler) Handle(_ context.Context, record slog.Record) error {
+	// Pebble rereads a corrupt table without a pause until it is closed. That would stop the simulated
+	// clock, and with it the fsync that the close awaits.
+	if record.Message == "corrupt storage file" && h.process.fleet.corruptReadCount.Add(1) > maxInstantCorruptReads {
+		time.Sleep(corruptReadDuration)
+	}
 	record.AddAttrs(h.attributes...)
 	var text strings.Builder
 	record.Attrs(func(attribute slog.Attr) bool {
