@@ -53,7 +53,7 @@ origin knew that id as an ancestor, and the edit vanished. 0.1.0 removed `_rev`,
 | Verify the id against the content | The hash covers the parent, which the line lacks, and an id from a stock peer never verifies |
 | Store every line as a child of its `_rev` | Safe, but each unedited line conflicts with the origin's next edit |
 | A new member such as `_checksum` | CouchDB and earlier versions refuse the line |
-| A checksum inside `_revs_info`, which all of them ignore; on a mismatch, store a child (chosen) | Other tools' exports have none, so an edit of those is still undetectable |
+| A checksum as the value of `_revs_info`, which all of them ignore; on a mismatch, store a child (chosen) | Other tools' exports have none, so an edit of those is still undetectable |
 
 The checksum is the id that the line would get as an edit of its revision, so the child needs no second hash. Numbers count by their
 text: a tool that rewrites `1.50` causes a needless revision, whereas comparing floats would miss an edit of a large integer.
@@ -79,3 +79,24 @@ after it, or not at all, depending on the offset. The marker is therefore found 
 | One JSON stream | `_all_docs` on one line, 202 MB | 4.39, 4.40, 4.39 | 6.94, 7.02, 7.02 | 73 |
 
 A JSON stream cannot be split without parsing it, so JSON Lines take 27% longer. One reader for all formats was worth that.
+
+## Regaining the speed of 0.1.0
+
+The sentence above was wrong: a stream can be split optimistically. An export is a sequence of values, so if the sections between some
+line breaks are each valid, the whole is. If one is not, a serial pass decides and finds the line number. Only the validation is split.
+
+100,000 documents of 1.7 KB without `_rev`, in memory, 8 processors each for client and server; three alternating runs on a 32-core
+machine with a load of 28. `_bulk_docs` has four clients with 500 documents a request.
+
+| Build | Import, wall s | Its client CPU, s | `_bulk_docs`, wall s | Its server CPU, s |
+|---|---|---|---|---|
+| 0.1.0 | 4.34, 2.94, 2.43 | 5.3, 5.3, 5.1 | 1.99, 2.29, 1.77 | 10.6, 11.6, 10.2 |
+| 0.2.0 | 8.00, 4.27, 3.92 | 5.9, 4.5, 4.3 | 3.47, 2.31, 2.16 | 14.3, 12.8, 11.9 |
+| 0.3.0 without codebooks, serial validation | 6.25, 3.27, 3.51 | 5.7, 4.0, 4.3 | 3.68, 1.71, 1.65 | 9.4, 7.4, 7.0 |
+| The same, parallel validation | 3.00, 2.55, 2.47 | 4.9, 4.9, 4.7 | 2.27, 1.66, 1.66 | 8.7, 7.4, 7.3 |
+
+The plan for `_bulk_docs` was to restore our own canonical JSON, whose removal cost 14%. Without codebooks the server already takes 0.64
+to 0.82 of the CPU time of 0.1.0, so those 158 lines stay deleted.
+
+The checksum makes `export` parse and hash each line: 3.1 s of CPU instead of 0.65, and 3.2 s of wall time instead of 2.4. In concurrent
+batches it takes 4.2 s of CPU and 2.1 to 2.3 s, against 2.1 to 2.7 s for 0.2.0 in the same runs, because the server is then the limit.

@@ -15,7 +15,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/portmere/coppice/internal/client"
-	"github.com/portmere/coppice/internal/dump"
 )
 
 func newExportCommand(g *globalOptions) *cobra.Command {
@@ -33,7 +32,7 @@ An export is no snapshot of a database that is being written; a backup is.`,
 		path := getArgument(arguments, 1)
 		e := exporter{client: c, database: arguments[0]}
 		err := writeOutput(g.command, path, func(w io.Writer) error {
-			e.output = bufio.NewWriterSize(w, 256<<10)
+			e.output = &exportWriter{output: w}
 			export := e.exportWinners
 			if withHistory {
 				export = e.exportLeaves
@@ -41,7 +40,7 @@ An export is no snapshot of a database that is being written; a backup is.`,
 			if err := export(ctx); err != nil {
 				return err
 			}
-			return e.output.Flush()
+			return e.output.flush(0)
 		})
 		if err != nil || path == "-" {
 			return err
@@ -55,7 +54,7 @@ An export is no snapshot of a database that is being written; a backup is.`,
 type exporter struct {
 	client    *client.Client
 	database  string
-	output    *bufio.Writer
+	output    *exportWriter
 	lineCount int
 }
 
@@ -115,7 +114,8 @@ func (e *exporter) copyDocuments(ctx context.Context, method, path string, reque
 				return fmt.Errorf("read the response after %d lines: %w", e.lineCount, err)
 			}
 			if value.Kind() == '{' {
-				if err := e.writeDocument(value); err != nil {
+				e.lineCount++
+				if err := e.output.add(value); err != nil {
 					return err
 				}
 			}
@@ -125,14 +125,4 @@ func (e *exporter) copyDocuments(ctx context.Context, method, path string, reque
 			}
 		}
 	}
-}
-
-func (e *exporter) writeDocument(text []byte) error {
-	line, err := dump.AppendWithChecksum(e.output.AvailableBuffer(), text)
-	if err != nil {
-		return fmt.Errorf("the document after %d lines: %w", e.lineCount, err)
-	}
-	e.lineCount++
-	_, err = e.output.Write(append(line, '\n'))
-	return err
 }

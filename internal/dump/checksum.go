@@ -15,6 +15,7 @@ import (
 // A revision id must never name two bodies: a replica that knows the id would discard the second. The id
 // cannot prove its content, since it also covers the parent and stock peers hash differently. So an
 // exported document carries a checksum, in _revs_info, which CouchDB, PouchDB and Coppice ignore in a write.
+const checksumPrefix = "checksum-"
 
 // computeChild returns the id that the content of parsed has as a new edit of its revision.
 func computeChild(parsed *document.Parsed) revtree.RevisionID {
@@ -26,14 +27,17 @@ func computeChild(parsed *document.Parsed) revtree.RevisionID {
 	return document.ComputeRevisionID(parsed.Revision, parsed.Deleted, parsed.Body, attachments)
 }
 
-// AppendWithChecksum appends text, a validated document with _rev and without _revs_info, and adds its checksum.
-func AppendWithChecksum(dst, text []byte) ([]byte, error) {
+// AppendWithChecksum appends text, a document as a node renders it, with its checksum after _rev.
+// A document that Read would refuse gets none.
+func AppendWithChecksum(dst, text []byte) []byte {
 	parsed, err := document.ParseValue(text)
-	if err != nil {
-		return dst, err
+	revisionMember := document.AppendRevision([]byte(`"_rev":`), parsed.Revision)
+	head, tail, found := bytes.Cut(text, revisionMember)
+	if err != nil || !found {
+		return append(dst, text...)
 	}
-	dst = document.AppendRevision(append(append(dst, text[:len(text)-1]...), `,"_revs_info":[{"rev":`...), parsed.Revision)
-	return append(computeChild(&parsed).AppendHash(append(dst, `,"checksum":"`...)), `"}]}`...), nil
+	dst = append(append(append(dst, head...), revisionMember...), `,"_revs_info":"`+checksumPrefix...)
+	return append(append(computeChild(&parsed).AppendHash(dst), '"'), tail...)
 }
 
 // ConvertEdit returns record unchanged, unless it has a checksum and was edited since. It then
@@ -42,11 +46,10 @@ func ConvertEdit(record Record) (converted Record, isEdited bool) {
 	if !bytes.Contains(record.Text, []byte(`"_revs_info"`)) {
 		return record, false
 	}
-	m := decodeMembers(record.Text)
-	checksum := decodeString(decodeMembers(append(decodeArray(m["_revs_info"]), nil)[0])["checksum"])
+	checksum, hasChecksum := strings.CutPrefix(decodeString(decodeMembers(record.Text)["_revs_info"]), checksumPrefix)
 	parsed, _ := document.ParseValue(record.Text) // Read has validated it
 	child := computeChild(&parsed)
-	if checksum == "" || checksum == child.Hash() {
+	if !hasChecksum || checksum == child.Hash() {
 		return record, false
 	}
 	path := []revtree.RevisionID{child, parsed.Revision}
