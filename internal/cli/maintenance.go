@@ -35,7 +35,8 @@ FILE must not exist, and appears only when it is complete. "-" is standard outpu
 		})
 		// A response that has begun cannot carry the cause of its failure.
 		var server damageStatus
-		if errors.Is(err, io.ErrUnexpectedEOF) && c.DoJSON(ctx, http.MethodGet, "/_status", nil, &server) == nil && server.Damage != nil {
+		isTruncated := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+		if isTruncated && c.DoJSON(ctx, http.MethodGet, "/_status", nil, &server) == nil && server.Damage != nil {
 			return fmt.Errorf("the backup failed after %d bytes, and the server reports damaged storage (%s); repeat it once the server has repaired that", byteCount, server.Damage)
 		}
 		if err != nil || arguments[0] == "-" {
