@@ -25,6 +25,8 @@ type Attestation struct {
 	Database   string   `json:"database"`
 	DocumentID string   `json:"id"`
 	History    []string `json:"history"`
+	// AssignmentNumber is that of the signer's state; see revtree.Assignment.
+	AssignmentNumber uint64 `json:"assignment,omitzero"`
 }
 
 // IsSignedBy reports whether Signer is the credential name. It verifies nothing.
@@ -58,8 +60,8 @@ func NewAttestationSigner(token string, privateKey ed25519.PrivateKey) *Attestat
 func (a *Authenticator) GetAttestationSigner() *AttestationSigner { return a.attestationSigner.Load() }
 
 // SignHistory returns a signed Attestation.
-func (s *AttestationSigner) SignHistory(database, documentID string, history []string) ([]byte, error) {
-	claims := attestationClaims{Attestation: Attestation{s.recordID, database, documentID, history}}
+func (s *AttestationSigner) SignHistory(database, documentID string, history []string, assignmentNumber uint64) ([]byte, error) {
+	claims := attestationClaims{Attestation: Attestation{s.recordID, database, documentID, history, assignmentNumber}}
 	signed, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, &claims).SignedString(s.privateKey)
 	return []byte(signed), err
 }

@@ -95,7 +95,9 @@ func (a serverAttestor) AcceptAttestations(signed [][]byte, isSetAside func(id s
 			return nil, err
 		}
 		for _, signer := range append(former, access) {
-			accepted[attestation.DocumentID] = append(accepted[attestation.DocumentID], store.Attestation{Signer: signer, History: attestation.History})
+			accepted[attestation.DocumentID] = append(accepted[attestation.DocumentID], store.Attestation{
+				Signer: signer, History: attestation.History, AssignmentNumber: attestation.AssignmentNumber,
+			})
 		}
 		valid = append(valid, candidate)
 	}
@@ -128,7 +130,11 @@ func (n *Node) signHistories(database *store.Database, documents []replicate.Sen
 	}
 	signed = make([][]byte, len(documents))
 	for index, document := range documents {
-		if signed[index], err = signer.SignHistory(database.Name(), document.ID, document.History); err != nil {
+		number, err := database.ReadAssignmentNumber(document.ID, document.Sequence)
+		if err != nil && !errors.Is(err, store.ErrCorruption) {
+			return nil, err
+		}
+		if signed[index], err = signer.SignHistory(database.Name(), document.ID, document.History, number); err != nil {
 			return nil, err
 		}
 	}

@@ -46,9 +46,10 @@ func TestReassignmentDropsOnlyWhenTwoHubsKeepTheDocument(t *testing.T) {
 		waitUntilQuiescent()
 		tablet.sync()
 		tablet.requireHidden("moved", false)
-		for _, m := range []*member{a, b, depot, tablet} {
-			m.requireGenerations("edited", 2, 2)
-		}
+		a.requireGenerations("edited", 2, 2)
+		b.requireGenerations("edited", 2, 2)
+		depot.requireHidden("edited", false)
+		tablet.requireHidden("edited", false)
 
 		a.edit("moved", "crew")
 		waitUntilQuiescent()

@@ -14,7 +14,7 @@ func (m *merger) admitChanges() (newChannels []string, err error) {
 	if m.isWrite && len(added) > 0 {
 		m.channelHistory = added[0].Channels
 	}
-	newChannels = subtractChannels(m.channelHistory, s.channelHistory)
+	newChannels = SubtractChannels(m.channelHistory, s.channelHistory)
 	if err := m.findDuplicates(); err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ func (t *Transfer) OmitSupersededChannels(shouldOmit func(channel string) bool) 
 
 // AddHistoryChannel adds channel to the history of t.
 func (t *Transfer) AddHistoryChannel(channel string) {
-	t.channelHistory = unionChannels(t.channelHistory, []string{channel})
+	t.channelHistory = UnionChannels(t.channelHistory, []string{channel})
 }
 
 // HasLiveLeaf reports whether t carries a leaf that is not a tombstone.
@@ -37,9 +37,9 @@ func (t *Transfer) HasLiveLeaf() bool {
 func (s *State) AdoptChannelHistory(transfer *Transfer) bool {
 	history := transfer.channelHistory
 	if len(history) >= len(s.channelHistory) || computeDigest(s.elementSum, history) != transfer.Digest() ||
-		slices.ContainsFunc(s.branches, func(b *branch) bool { return len(subtractChannels(b.Channels, history)) > 0 }) {
+		slices.ContainsFunc(s.branches, func(b *branch) bool { return len(SubtractChannels(b.Channels, history)) > 0 }) {
 		return false
 	}
-	s.channelHistory = subtractChannels(s.channelHistory, subtractChannels(s.channelHistory, history))
+	s.channelHistory = SubtractChannels(s.channelHistory, SubtractChannels(s.channelHistory, history))
 	return true
 }

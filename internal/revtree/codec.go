@@ -137,7 +137,7 @@ func (d *decoder) readContent(content *Transfer) {
 			d.reportInvalid("leaves are not in descending order")
 		case isWhole && !content.summary.Dominates(b.Dots):
 			d.reportInvalid("the summary does not cover the dots of a leaf")
-		case len(subtractChannels(b.Channels, content.channelHistory)) > 0:
+		case len(SubtractChannels(b.Channels, content.channelHistory)) > 0:
 			d.reportInvalid("the channel history lacks a channel of a leaf")
 		}
 	}

@@ -82,7 +82,7 @@ func (m *merger) run() (Result, error) {
 	}
 	previousSum := s.elementSum
 	m.applyChanges()
-	s.channelHistory = unionChannels(s.channelHistory, newChannels)
+	s.channelHistory = UnionChannels(s.channelHistory, newChannels)
 	m.clearOutcomes()
 	m.splitDuplicates()
 	m.result.Changed = s.elementSum != previousSum || len(newChannels) > 0

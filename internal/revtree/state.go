@@ -169,10 +169,9 @@ func (s *State) Revisions() iter.Seq2[RevisionID, RevisionID] {
 	}
 }
 
-// Audience returns the sorted channels whose subscribers hold the document: those
-// of the live leaves. With no live leaf it is those of the tombstones, or the
-// channel history if a tombstone has none.
-func (s *State) Audience() []string {
+// LeafChannels returns the sorted channels of the live leaves. With no live leaf it is those of the
+// tombstones, or the channel history if a tombstone has none. Releases up to 0.2.0 route by it.
+func (s *State) LeafChannels() []string {
 	if s.index != nil {
 		return s.index.channels.getAudience(s)
 	}
@@ -183,7 +182,7 @@ func (s *State) Audience() []string {
 		case b.Deleted && len(b.Channels) == 0:
 			return s.channelHistory
 		default:
-			audience = unionChannels(audience, b.Channels)
+			audience = UnionChannels(audience, b.Channels)
 		}
 	}
 	return audience
@@ -250,8 +249,8 @@ func (s *State) getSortedBranches() []*branch {
 // compareBranchIDs defines the encoding order: descending id.
 func compareBranchIDs(left, right *branch) int { return right.ID.Compare(left.ID) }
 
-// subtractChannels returns the members of channels that are not in the sorted list excluded.
-func subtractChannels(channels, excluded []string) (difference []string) {
+// SubtractChannels returns the members of channels that are not in the sorted list excluded.
+func SubtractChannels(channels, excluded []string) (difference []string) {
 	for _, channel := range channels {
 		if _, found := slices.BinarySearch(excluded, channel); !found {
 			difference = append(difference, channel)
@@ -260,12 +259,12 @@ func subtractChannels(channels, excluded []string) (difference []string) {
 	return difference
 }
 
-// unionChannels returns the union of two sorted lists, which may be one of them.
-func unionChannels(left, right []string) []string {
+// UnionChannels returns the union of two sorted lists, which may be one of them.
+func UnionChannels(left, right []string) []string {
 	if len(left) == 0 {
 		return right
 	}
-	added := subtractChannels(right, left)
+	added := SubtractChannels(right, left)
 	if len(added) == 0 {
 		return left
 	}

@@ -19,6 +19,8 @@ const MaxDocumentAttestations = 32
 type Attestation struct {
 	Signer  Access
 	History []string
+	// AssignmentNumber is that of the signer's state.
+	AssignmentNumber uint64
 	// IsUnverified marks a placeholder for attestations that are verified only after a refusal.
 	IsUnverified bool
 }
@@ -74,9 +76,9 @@ func (h *Handle) describeHistory(transfer *Transfer, flags uint64, channels layo
 	}
 }
 
-// computeReassignedFlag returns layout.FlagReassigned if the history has ever grown on this node. It requires c.next.
+// computeReassignedFlag returns layout.FlagReassigned if the channels have ever changed on this node. It requires c.next.
 func (c *change) computeReassignedFlag() uint64 {
-	if c.previous.Exists() && len(c.next.Channels) > len(c.previous.Channels) {
+	if c.previous.Exists() && !bytes.Equal(c.next.Channels, c.previous.Channels) {
 		return layout.FlagReassigned
 	}
 	return c.previous.Flags & layout.FlagReassigned

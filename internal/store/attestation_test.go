@@ -49,7 +49,7 @@ func TestAttestationCountsOnlyWithinItsSignersGrants(t *testing.T) {
 func TestTransferHasAHistoryOnlyIfTheRequesterCouldNotWriteIt(t *testing.T) {
 	f := newFixture(t)
 	f.put("ordinary", "1", "crew", "depot")
-	f.put("ordinary", "2", "crew")
+	f.put("ordinary", "2", "crew", "depot")
 	f.put("shared", "1", "crew", "office")
 	f.put("assigned", "1", "depot")
 	f.put("assigned", "2", "crew", "depot")

@@ -188,6 +188,10 @@ func (c *checker) checkState(id string, h *layout.Header) error {
 		return err
 	}
 	expected := buildHeader(state, layout.UnionChannels(state.ChannelHistory(), h.Channels.GetHistory()))
+	adoptStoredRouting(&expected, state, h.Channels)
+	if state.LiveLeafCount() == 1 { // an earlier release does not list a delete conflict
+		expected.Flags &^= layout.FlagConflicted &^ h.Flags
+	}
 	expected.Sequence = h.Sequence
 	expected.Flags |= h.Flags & layout.FlagRewritten
 	expected.AddLocalFlags(h.Flags)

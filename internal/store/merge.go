@@ -77,6 +77,10 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	if h.omitsChannels {
 		h.omitUngrantedChannels(c, transfer)
 	}
+	routing, err := h.beginMerge(c, transfer, batch)
+	if err != nil {
+		return err
+	}
 	var stagedKeys [][]byte
 	marker := t.database.rechecks.find(c.id)
 	removedSummary, isRecheckPending := c.findRemovedSummary(&marker), marker.isPending
@@ -151,6 +155,9 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	for _, key := range stagedKeys {
 		t.batch.Delete(key)
 	}
+	if merged.Changed {
+		routing.Finish(c.state, c.isPulledOnly())
+	}
 	if batch.FromUpstream && t.database.isDownstream() && c.state.AdoptChannelHistory(transfer) {
 		// Another upstream may have kept the omitted channels.
 		merged.Changed, c.recheck.isRevived = true, true
@@ -162,7 +169,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	}
 	if merged.Changed && !batch.FromUpstream {
 		// A client's stale copy does not make a removed document visible again.
-		c.hasOwnEdit, c.isHidden = true, len(removedSummary) > 0 && removedSummary.Proves(c.id, c.state.Summary())
+		c.hasOwnEdit, c.isFromClient, c.isHidden = true, true, len(removedSummary) > 0 && removedSummary.Proves(c.id, c.state.Summary())
 	}
 	if result.Changed = merged.Changed; merged.Changed && c.state.Digest() == transfer.Digest() {
 		c.origin = batch.Origin

@@ -231,6 +231,7 @@ func (r *reader) deriveHeader(key, value []byte) (string, layout.Header, error) 
 			}
 		}
 		h = buildHeader(state, stored.Channels.GetHistory())
+		adoptStoredRouting(&h, state, bytes.Clone(stored.Channels))
 	}
 	h.Sequence, h.Flags = layout.DecodeKeySequence(key), h.Flags|layout.FlagRewritten
 	h.AddLocalFlags(stored.Flags)

@@ -37,11 +37,10 @@ func TestScanAndListDocumentsMatchModel(t *testing.T) {
 		for step := range rapid.IntRange(0, 30).Draw(r, "steps") {
 			next := modelDocument{id: rapid.SampledFrom(ids).Draw(r, "id"), sequence: uint64(step + 1)}
 			if index := slices.IndexFunc(model, func(d modelDocument) bool { return d.id == next.id }); index >= 0 {
-				next.history, next.isDeleted = model[index].history, rapid.IntRange(0, 3).Draw(r, "delete") == 0
+				next.audience, next.history, next.isDeleted = model[index].audience, model[index].history, rapid.IntRange(0, 3).Draw(r, "delete") == 0
 				model = slices.Delete(model, index, index+1)
 			}
 			if next.isDeleted {
-				next.audience = next.history
 				f.apply(Edit{ID: next.id, Parent: f.getLeaves(next.id)[0], Deleted: true})
 			} else {
 				next.audience = rapid.SliceOfNDistinct(rapid.SampledFrom(channels), 0, 3, rapid.ID).Draw(r, "channels")

@@ -48,6 +48,8 @@ type change struct {
 	// IsHidden and isWitnessReplicated are layout.FlagHidden and layout.FlagReplicated. hasOwnEdit is set by a
 	// change that did not come from an upstream.
 	isHidden, isWitnessReplicated, hasOwnEdit bool
+	// isFromClient is set by a change that a client has replicated.
+	isFromClient bool
 
 	// isModified gives the document a new sequence. isRewritten only replaces its record,
 	// for a change of paths that leaves the digest as it was.
@@ -247,7 +249,9 @@ func (c *change) buildNextHeader(subscription layout.ChannelSet) {
 	} else {
 		c.next = buildHeader(c.state, c.getHistory())
 	}
-	c.next.AddLocalFlags(c.computeReassignedFlag() | c.computeRemovalFlags(subscription))
+	c.next.AddLocalFlags(c.computeReassignedFlag() | c.computeRemovalFlags(subscription) | c.computeForwardedFlag(subscription))
+	// The indexes of a record from a release without the register may disagree with its state.
+	c.isModified = c.isModified || !slices.Equal(c.next.Channels, c.previous.Channels) || (c.next.Flags^c.previous.Flags)&layout.FlagConflicted != 0
 }
 
 // encode appends the record of c to buffer.
@@ -288,7 +292,7 @@ func buildHeader(state *revtree.State, history []string) layout.Header {
 	if winner.Deleted {
 		h.Flags |= layout.FlagDeleted
 	}
-	if state.LiveLeafCount() > 1 {
+	if state.IsConflicted() {
 		h.Flags |= layout.FlagConflicted
 	}
 	if state.HasAmbiguousWinner() {

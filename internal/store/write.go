@@ -26,7 +26,7 @@ func (h *Handle) Write(edits []Edit) ([]WriteResult, error) {
 			if err := t.load(c); err != nil {
 				return err
 			}
-			result.Revision, result.Err = h.applyEdit(t, c, &edits[index])
+			result.Revision, result.Err = h.applyRoutedEdit(t, c, &edits[index])
 			return nil
 		})
 	if err == nil {
@@ -77,12 +77,19 @@ func (h *Handle) Resolve(id string, expectedLiveLeaves []revtree.RevisionID, edi
 		if !slices.Contains(expected, edit.Parent) || !hasLiveLeaves(c.state, expected) {
 			return ErrConflict
 		}
-		var err error
+		err := t.checkForwardedEdit(c, &edit)
+		if err != nil {
+			return err
+		}
+		write := h.beginWrite(c, &edit)
 		revision, err = h.applyEdit(t, c, &edit)
 		for index := 0; index < len(expected) && err == nil; index++ {
 			if expected[index] != edit.Parent {
 				_, err = h.applyEdit(t, c, &Edit{Parent: expected[index], Deleted: true})
 			}
+		}
+		if err == nil {
+			write.FinishResolution(c.state, revision)
 		}
 		return err
 	})

@@ -160,7 +160,7 @@ func (p *process) resolveConflict(random *rand.Rand) {
 		return
 	}
 	revisionID, err := handle.Resolve(d.ID, expectedLeaves, edit)
-	if errors.Is(err, store.ErrConflict) || errors.Is(err, store.ErrNotFound) {
+	if errors.Is(err, store.ErrConflict) || errors.Is(err, store.ErrNotFound) || p.isForwardingRefusal(err) {
 		p.withLiveLock(func() {
 			for _, w := range writes {
 				p.recordRefusal(w)

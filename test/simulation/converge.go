@@ -145,17 +145,13 @@ func (f *fleet) checkAgreement(state fleetState) error {
 	return nil
 }
 
-// computeAudience derives the channels of a live document from the model. A deleted one follows its history.
+// computeAudience derives the channels of a document without a conflict from the model. Those of
+// any other depend on the order of events; checkReassignment verifies them.
 func computeAudience(o *observation) []string {
-	live := o.listLiveLeaves()
-	if len(live) == 0 {
-		return o.audience
+	if live := o.listLiveLeaves(); len(live) == 1 && !o.isForced && !o.hasDeleteConflict {
+		return live[0].Channels
 	}
-	var audience []string
-	for _, leaf := range live {
-		audience = unionChannels(audience, leaf.Channels)
-	}
-	return audience
+	return o.audience
 }
 
 // isPushForbidden reports whether the grants rightly keep the client's state from reaching the hub.
@@ -225,7 +221,7 @@ func (f *fleet) checkFinalState(state fleetState) {
 
 func addToCounts(info *store.Info, o *observation) {
 	liveCount := len(o.listLiveLeaves())
-	if liveCount > 1 {
+	if liveCount > 1 || o.hasDeleteConflict {
 		info.ConflictCount++
 	}
 	if liveCount > 0 {

@@ -98,7 +98,5 @@ func (d *document) hasCreationOutside(subscription []string) bool {
 
 // canDrop reports whether one of the replica's subscriptions permits it to drop a state that holds revision.
 func (r *replica) canDrop(d *document, revision *model.Revision) bool {
-	return r.mayHaveDiscarded(d, revision) || slices.ContainsFunc(r.subscriptions, func(subscription []string) bool {
-		return d.CanLeave(subscription) && (d.hasCreationOutside(subscription) || d.HasDescendantOutside(revision, subscription))
-	})
+	return r.mayHaveDiscarded(d, revision) || slices.ContainsFunc(r.subscriptions, d.CanLeave)
 }

@@ -20,7 +20,8 @@ type observation struct {
 	history, audience []string
 	bodies            []string // indexed like leaves
 	// hiddenLeaves are those of a missing document whose state the node still keeps.
-	hiddenLeaves model.Frontier
+	hiddenLeaves                model.Frontier
+	isForced, hasDeleteConflict bool
 }
 
 // listStoredLeaves returns the leaves that the node keeps, whether or not it shows them.
@@ -36,7 +37,7 @@ func readState(handle *store.Handle, id string) (o observation, leaves []model.L
 	err = handle.View(id, func(stored *store.Document) error {
 		state := stored.State
 		o = observation{sequence: stored.Sequence, digest: state.Digest(), history: cloneStrings(state.ChannelHistory()), audience: cloneStrings(state.Audience())}
-		leaves = nil
+		o.isForced, o.hasDeleteConflict, leaves = state.Assignment().IsForced, state.HasDeleteConflict(), nil
 		for _, leaf := range state.Leaves() {
 			loaded, err := stored.LoadLeaf(leaf)
 			if err != nil {

@@ -119,6 +119,10 @@ func (p *process) finishWrite(w *write, result store.WriteResult) bool {
 		}
 		return false
 	}
+	if p.isForwardingRefusal(result.Err) {
+		p.withLiveLock(func() { p.recordRefusal(w) })
+		return false
+	}
 	if !p.checkError("write "+d.ID, result.Err) {
 		return false
 	}
@@ -130,6 +134,11 @@ func (p *process) finishWrite(w *write, result store.WriteResult) bool {
 		p.reportFailure("%s: %v", d.ID, err)
 	}
 	return err == nil
+}
+
+// isForwardingRefusal reports whether err refuses a new channel for a document that the node only forwards.
+func (p *process) isForwardingRefusal(err error) bool {
+	return p.fleet.configuration.HasSubscriptions && errors.Is(err, store.ErrForbidden) && strings.Contains(err.Error(), "only forwards")
 }
 
 func (p *process) recordRefusal(w *write) {

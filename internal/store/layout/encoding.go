@@ -16,20 +16,21 @@ import (
 // Flags of headers, entries and records.
 const (
 	FlagDeleted         = 1 << iota // the winner is a tombstone
-	FlagConflicted                  // there are several live leaves
+	FlagConflicted                  // see revtree.State.IsConflicted
 	FlagStub                        // the state was dropped, and the payload is a witness summary
 	FlagWide                        // the payload is not a whole state
 	FlagDeparted                    // entries only: the channel is not in the audience
 	FlagAttachments                 // a leaf may have attachments; always set for a wide document
 	FlagRewritten                   // headers only: the record key was set twice, which rules out SingleDelete
-	FlagReassigned                  // the channel history grew after this node first stored the document
+	FlagReassigned                  // the channels changed after this node first stored the document
 	FlagHidden                      // the document has left the subscription, but is not yet safe to drop
 	FlagPulledOnly                  // every edit came from an upstream; set only under a subscription
 	FlagReplicated                  // stubs only: two hubs held the witness summary
 	FlagAmbiguousWinner             // see revtree.State.HasAmbiguousWinner
+	FlagForwarded                   // a client has pushed the document, which was never in the subscription
 
 	// localFlags cannot be derived from the state, so the record stores them.
-	localFlags = FlagReassigned | FlagHidden | FlagPulledOnly | FlagReplicated
+	localFlags = FlagReassigned | FlagHidden | FlagPulledOnly | FlagReplicated | FlagForwarded
 )
 
 func AppendField[T string | []byte](dst []byte, field T) []byte {

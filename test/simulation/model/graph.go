@@ -128,13 +128,6 @@ func (d *Document) CanLeave(subscription []string) bool {
 	})
 }
 
-// HasDescendantOutside reports whether revision or a descendant is a tombstone or outside subscription.
-func (d *Document) HasDescendantOutside(revision *Revision, subscription []string) bool {
-	return slices.ContainsFunc(d.Revisions, func(r *Revision) bool {
-		return r.AttemptCount > 0 && (r.Deleted || !r.IsInChannels(subscription)) && r.DescendsFrom(revision)
-	})
-}
-
 // CheckVisibility returns an error if no state with leaf routes to channels, so that its body must not
 // reach a node that may read only those.
 func (d *Document) CheckVisibility(leaf *Revision, channels []string) error {

@@ -1,0 +1,430 @@
+package residency
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// This file runs random histories of one document on real states, with the sync layer reduced to feed
+// positions and whole transfers.
+
+var historyCount = flag.Int("histories", 1000, "number of random histories per test")
+
+type plantedFault string
+
+const (
+	faultOneHub     plantedFault = "one hub confirms a removal"
+	faultNoCoverage plantedFault = "a removal need not cover the state"
+	faultNoAnswer   plantedFault = "an offer gets no removal"
+	faultNoRules    plantedFault = "no node maintains the register"
+)
+
+type modelRole uint8
+
+const (
+	roleHub modelRole = iota
+	roleDepot
+	roleTablet
+)
+
+// A modelNode may read exactly its subscription, and write everything.
+type modelNode struct {
+	name         string
+	role         modelRole
+	subscription []string
+	// isOld is set for release 0.2.0, which carries the register but neither writes nor reads it.
+	isOld bool
+
+	state                   *revtree.State
+	location                Location
+	writer                  revtree.WriterID
+	epoch, sequence, origin uint64
+	pushed, pulled          map[uint64]uint64 // by the server's epoch
+	// history routes the feed, and dropped is the summary of the removals that the node has followed.
+	history                       []string
+	dropped, replicated, everHeld revtree.Summary
+	// attested holds the highest assignment number that each server has signed for the node.
+	attested map[*modelNode]uint64
+}
+
+type modelFleet struct {
+	random                       *rand.Rand
+	fault                        plantedFault
+	nodes                        []*modelNode // two hubs, two depots, four tablets
+	lastID                       uint64
+	edits                        revtree.Summary
+	trace                        []string
+	violation                    error
+	hasLostDisk, hasAttestations bool
+	secretLeaves                 map[revtree.RevisionID]bool
+}
+
+func newModelFleet(seed uint64, fault plantedFault) *modelFleet {
+	f := &modelFleet{random: rand.New(rand.NewPCG(seed, 1)), fault: fault, secretLeaves: map[revtree.RevisionID]bool{}}
+	for index, channels := range []string{"abc", "abc", "ab", "ac", "a", "a", "b", "c"} {
+		n := &modelNode{role: min(modelRole(index/2), roleTablet), subscription: strings.Split(channels, "")}
+		n.name = fmt.Sprint([]string{"hub", "depot", "tablet"}[n.role], index)
+		n.isOld = fault == faultNoRules || n.role == roleTablet && f.random.IntN(3) == 0
+		f.eraseDisk(n)
+		f.nodes = append(f.nodes, n)
+	}
+	return f
+}
+
+func (f *modelFleet) generateID() uint64 {
+	f.lastID++
+	return f.lastID
+}
+
+func (f *modelFleet) reportViolation(format string, arguments ...any) {
+	if f.violation == nil {
+		f.violation = fmt.Errorf(format, arguments...)
+	}
+}
+
+func (f *modelFleet) eraseDisk(n *modelNode) {
+	*n = modelNode{
+		name: n.name, role: n.role, subscription: n.subscription, isOld: n.isOld, everHeld: n.everHeld,
+		state: new(revtree.State), writer: revtree.WriterID(f.generateID()), epoch: f.generateID(),
+		pushed: map[uint64]uint64{}, pulled: map[uint64]uint64{}, attested: map[*modelNode]uint64{},
+	}
+}
+
+func (n *modelNode) getOptions() revtree.Options {
+	return revtree.Options{DocumentID: "order", Writer: n.writer, RevsLimit: 2}
+}
+
+func (n *modelNode) getAudience() []string {
+	if n.isOld {
+		return n.state.LeafChannels()
+	}
+	return n.state.Audience()
+}
+
+func meetsChannels(first, second []string) bool {
+	return len(revtree.SubtractChannels(first, second)) < len(first)
+}
+
+// isSentTo reports whether client gets the state of n, and not a removal.
+func (n *modelNode) isSentTo(client *modelNode) bool {
+	return n.location == Visible && (client.role == roleHub || meetsChannels(n.getAudience(), client.subscription))
+}
+
+func (f *modelFleet) recordChange(n *modelNode, location Location, origin uint64, cause string) {
+	n.location, n.origin, n.sequence = location, origin, n.sequence+1
+	n.history, n.everHeld = revtree.UnionChannels(n.history, n.state.ChannelHistory()), n.everHeld.Union(n.state.Summary())
+	f.trace = append(f.trace, fmt.Sprintf("%s (old: %v) %s: location %d, %s", n.name, n.isOld, cause, location, describeState(n.state)))
+	for _, leaf := range n.state.Leaves() {
+		if f.secretLeaves[leaf.ID] && n.role == roleTablet && !slices.Contains(n.subscription, "b") {
+			f.reportViolation("leak: %s holds %s", n.name, leaf.ID)
+		}
+	}
+}
+
+// writeLeaf extends parent, which may be nil, on the node n.
+func (f *modelFleet) writeLeaf(n *modelNode, parent *revtree.Leaf, isDeleted bool, channels []string) revtree.RevisionID {
+	path := []revtree.RevisionID{newRevisionID(1, f.generateID())}
+	if parent != nil {
+		path = []revtree.RevisionID{newRevisionID(parent.ID.Generation()+1, f.generateID()), parent.ID}
+	}
+	write := BeginWrite(n.state, Author{IsReader: true, IsServer: n.role != roleTablet}, path[1:])
+	if _, err := n.state.AddPath(revtree.Leaf{ID: path[0], Deleted: isDeleted, Channels: channels, Body: []byte("{}")}, path, n.getOptions()); err != nil {
+		f.reportViolation("write: %w", err)
+	}
+	if !n.isOld && n.location != Hidden {
+		write.Finish(n.state, path[0])
+	}
+	f.edits = f.edits.Union(n.state.Leaf(path[0]).Dots)
+	f.recordChange(n, Visible, 0, "writes")
+	return path[0]
+}
+
+// pickLeaf returns a live leaf, or the winning tombstone, or nil if the document reads as missing.
+func (f *modelFleet) pickLeaf(n *modelNode) *revtree.Leaf {
+	if n.location != Visible {
+		return nil
+	}
+	return n.state.Leaves()[f.random.IntN(max(1, n.state.LiveLeafCount()))]
+}
+
+func (f *modelFleet) writeRandomLeaf(n *modelNode, candidates string) {
+	switch parent, action := f.pickLeaf(n), f.random.IntN(10); {
+	case parent == nil || parent.Deleted || action < 3:
+		f.writeLeaf(n, parent, false, []string{string(candidates[f.random.IntN(len(candidates))])})
+	case action < 5:
+		f.writeLeaf(n, parent, true, nil)
+	default:
+		f.writeLeaf(n, parent, false, parent.Channels)
+	}
+}
+
+func (f *modelFleet) mergeState(target, source *modelNode, sender Sender) error {
+	previousDigest, transfer := target.state.Digest(), encodeTransfer(source.state)
+	merge, err := BeginMerge(target.state, transfer, sender)
+	if err != nil && !target.isOld {
+		return err
+	}
+	result, err := target.state.MergeTransfer(transfer, target.getOptions())
+	if err != nil {
+		f.reportViolation("merge: %w", err)
+	}
+	if result.Changed && !target.isOld {
+		merge.Finish(target.state, false)
+	}
+	if target.state.Digest() == previousDigest && (target.location == Visible || sender != SenderUpstream) {
+		return nil
+	}
+	location, origin := Visible, uint64(0)
+	if sender != SenderUpstream && target.dropped.Dominates(target.state.Summary()) {
+		location = Hidden
+	}
+	if target.state.Digest() == source.state.Digest() {
+		origin = source.epoch
+	}
+	f.recordChange(target, location, origin, "merges from "+source.name)
+	return nil
+}
+
+// classifyClient returns the highest authority among client and the signers of its newer assignments.
+func classifyClient(client, server *modelNode) Sender {
+	sender := classifyCredential(client, server)
+	for signer, number := range client.attested {
+		if number > server.state.Assignment().Number {
+			sender = min(sender, max(SenderReader, classifyCredential(signer, server)))
+		}
+	}
+	return sender
+}
+
+func classifyCredential(client, server *modelNode) Sender {
+	switch {
+	case client.role == roleHub:
+		return SenderHub
+	case meetsChannels(server.getAudience(), client.subscription):
+		return SenderReader
+	case client.role == roleDepot:
+		return SenderForeignDepot
+	default:
+		return SenderForeignDevice
+	}
+}
+
+func (f *modelFleet) pushChanges(client, server *modelNode) {
+	if client.location == Absent || client.pushed[server.epoch] == client.sequence {
+		return
+	}
+	if client.origin != server.epoch {
+		if err := f.mergeState(server, client, classifyClient(client, server)); errors.Is(err, ErrUnprovenAssignment) {
+			return
+		}
+		if client.role != roleHub && !server.isSentTo(client) && f.fault != faultNoAnswer {
+			server.sequence++
+		}
+	}
+	client.pushed[server.epoch] = client.sequence
+	if client.role == roleHub {
+		client.replicated = slices.Clone(client.state.Summary())
+	}
+}
+
+func (f *modelFleet) pullChanges(client, server *modelNode) {
+	if client.role == roleDepot && server.replicated.Dominates(client.state.Summary()) {
+		client.replicated = client.replicated.Union(client.state.Summary())
+	}
+	isDue := client.location == Hidden || client.location == Visible && !client.isSentTo(client)
+	isOffered := client.pulled[server.epoch] < server.sequence && meetsChannels(server.history, client.subscription)
+	client.pulled[server.epoch] = server.sequence
+	switch {
+	case client.role == roleHub || !isDue && !isOffered:
+	case server.isSentTo(client):
+		_ = f.mergeState(client, server, SenderUpstream) // An upstream is never refused.
+		if f.hasAttestations {
+			client.attested[server] = max(client.attested[server], server.state.Assignment().Number)
+		}
+	default:
+		f.applyRemoval(client, server)
+	}
+}
+
+func (f *modelFleet) applyRemoval(client, server *modelNode) {
+	summary, isDurable := server.dropped, true
+	if server.location != Absent {
+		summary = server.state.Summary()
+		isDurable = server.replicated.Dominates(summary) || f.fault == faultOneHub && server.role == roleHub
+	}
+	location := client.location.ApplyRemoval(Removal{
+		CoversState: summary.Dominates(client.state.Summary()) || f.fault == faultNoCoverage && len(summary) > 0,
+		IsComplete:  containsAll(server.subscription, client.subscription), IsDurable: isDurable,
+	})
+	if location == client.location {
+		return
+	}
+	if location == Absent {
+		for _, hub := range f.nodes[:2] {
+			if !hub.everHeld.Dominates(client.state.Summary()) {
+				f.reportViolation("%s dropped a state that %s has never held", client.name, hub.name)
+			}
+		}
+		client.state, client.writer, client.dropped = new(revtree.State), revtree.WriterID(f.generateID()), client.dropped.Union(summary)
+	}
+	f.recordChange(client, location, server.epoch, "follows a removal by "+server.name)
+}
+
+// listServers returns the nodes that n may sync with. A settled one is a hub, or a depot with all its channels.
+func (f *modelFleet) listServers(n *modelNode, isSettled bool) []*modelNode {
+	return slices.DeleteFunc(slices.Clone(f.nodes[:4]), func(server *modelNode) bool {
+		isPartial := n.role == roleDepot || !containsAll(server.subscription, n.subscription)
+		return server == n || server.role == roleDepot && (n.role == roleHub || isSettled && isPartial)
+	})
+}
+
+func (f *modelFleet) pickNode(nodes []*modelNode) *modelNode { return nodes[f.random.IntN(len(nodes))] }
+
+func (f *modelFleet) syncRandomly(n *modelNode) {
+	if server := f.pickNode(f.listServers(n, false)); f.random.IntN(2) == 0 {
+		f.pushChanges(n, server)
+	} else {
+		f.pullChanges(n, server)
+	}
+}
+
+// converge keeps each node with one server until nothing changes, and checks the result.
+func (f *modelFleet) converge() {
+	const maxRoundCount = 40
+	servers := map[*modelNode]*modelNode{}
+	for _, n := range f.nodes {
+		servers[n] = f.pickNode(f.listServers(n, true))
+	}
+	for round, idleCount := 0, 0; idleCount < 3; round++ {
+		eventCount := len(f.trace)
+		for _, n := range f.nodes {
+			f.pushChanges(n, servers[n])
+			f.pullChanges(n, servers[n])
+		}
+		if idleCount++; len(f.trace) > eventCount {
+			idleCount = 0
+		}
+		if round == maxRoundCount {
+			f.reportViolation("states still change after %d rounds", maxRoundCount)
+			return
+		}
+	}
+	if hub := f.nodes[0].state; hub.Digest() != f.nodes[1].state.Digest() || !hub.Summary().Dominates(f.edits) {
+		f.reportViolation("an edit did not reach both hubs")
+	}
+	if slices.ContainsFunc(f.nodes[:4], func(n *modelNode) bool { return !slices.Equal(n.getAudience(), n.state.Audience()) }) {
+		return // An old server routes this conflict to more channels than a new one.
+	}
+	for _, n := range f.nodes[2:] {
+		if isExpected := servers[n].isSentTo(n); isExpected && (n.location != Visible || n.state.Digest() != f.nodes[0].state.Digest()) {
+			f.reportViolation("%s lacks the hubs' state", n.name)
+		} else if !isExpected && n.location != Absent {
+			f.reportViolation("%s keeps a reassigned document", n.name)
+		}
+	}
+}
+
+// runArbitraryHistory lets every node write anything, change its subscription, and one server lose its disk.
+func (f *modelFleet) runArbitraryHistory() {
+	f.hasAttestations = true
+	for range []int{20, 60, 200}[f.random.IntN(3)] {
+		switch n, action := f.pickNode(f.nodes), f.random.IntN(100); {
+		case action < 15:
+			f.writeRandomLeaf(n, "abc")
+		case action < 17 && n.role == roleTablet:
+			n.subscription, n.pulled = []string{string("abc"[f.random.IntN(3)])}, map[uint64]uint64{}
+		case action < 17 && !f.hasLostDisk:
+			f.hasLostDisk, f.edits = true, nil
+			f.eraseDisk(n)
+			for _, other := range f.nodes {
+				f.edits = f.edits.Union(other.state.Summary())
+			}
+		default:
+			f.syncRandomly(n)
+		}
+	}
+	f.converge()
+}
+
+// runReassignment moves the document from a to b on a hub. The tablets of a and c write anything,
+// before and after. The nodes that read b extend the leaves of b, which no other tablet may receive.
+func (f *modelFleet) runReassignment() {
+	hub := f.nodes[0]
+	f.hasAttestations = f.random.IntN(2) == 0
+	f.writeLeaf(hub, nil, false, []string{"a"})
+	f.converge()
+	stepCount := []int{20, 60, 200}[f.random.IntN(3)]
+	reassignmentStep := f.random.IntN(stepCount)
+	for step := range stepCount {
+		n, isWrite := f.pickNode(f.nodes), f.random.IntN(100) < 30
+		switch leaf := f.pickLeaf(n); {
+		case step == reassignmentStep:
+			f.secretLeaves[f.writeLeaf(hub, f.pickLeaf(hub), false, []string{"b"})] = true
+		case !isWrite:
+			f.syncRandomly(n)
+		case !slices.Contains(n.subscription, "b") && n.role == roleTablet:
+			f.writeRandomLeaf(n, "ac")
+		case leaf != nil && !leaf.Deleted && f.secretLeaves[leaf.ID] && n.state.LiveLeafCount() == 1 && f.random.IntN(5) == 0:
+			f.secretLeaves[f.writeLeaf(n, leaf, true, nil)] = true
+		case leaf != nil && !leaf.Deleted && f.secretLeaves[leaf.ID]:
+			f.secretLeaves[f.writeLeaf(n, leaf, false, leaf.Channels)] = true
+		}
+	}
+	if f.converge(); !slices.Equal(hub.getAudience(), []string{"b"}) {
+		f.reportViolation("the audience is %v, expected [b]", hub.getAudience())
+	}
+}
+
+// findViolation returns the violation with the shortest trace in historyCount histories.
+func findViolation(fault plantedFault, runHistory func(*modelFleet)) (shortest error) {
+	for seed := range uint64(*historyCount) {
+		f := newModelFleet(seed, fault)
+		if runHistory(f); f.violation == nil {
+			continue
+		}
+		if err := fmt.Errorf("seed %d: %w\n%s", seed, f.violation, strings.Join(f.trace, "\n")); shortest == nil || len(err.Error()) < len(shortest.Error()) {
+			shortest = err
+		}
+	}
+	return shortest
+}
+
+func TestRandomHistories(t *testing.T) {
+	for name, runHistory := range map[string]func(*modelFleet){
+		"arbitrary writes converge": (*modelFleet).runArbitraryHistory,
+		"a reassignment holds":      (*modelFleet).runReassignment,
+		"old servers converge": func(f *modelFleet) {
+			for _, n := range f.nodes[:4] {
+				n.isOld = f.random.IntN(2) == 0
+			}
+			f.runArbitraryHistory()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := findViolation("", runHistory); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+func TestModelDetectsPlantedFaults(t *testing.T) {
+	for fault, expected := range map[plantedFault]string{
+		faultOneHub: "dropped a state", faultNoCoverage: "dropped a state", faultNoAnswer: "keeps a reassigned document", faultNoRules: "leak",
+	} {
+		runHistory := (*modelFleet).runArbitraryHistory
+		if fault == faultNoRules {
+			runHistory = (*modelFleet).runReassignment
+		}
+		if err := findViolation(fault, runHistory); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("with the fault %q, the violation is %.200v, expected %q", fault, err, expected)
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package residency
+
+import (
+	"slices"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// An Author describes who writes a revision.
+type Author struct {
+	// IsReader is set if the credential may read the stored document.
+	IsReader bool
+	// IsServer is set for a write that originates on a hub or depot.
+	IsServer bool
+}
+
+// A Write applies the rules to the addition of one revision, or to one resolution.
+type Write struct {
+	snapshot
+	author Author
+	// parent is the leaf that the write extends. Its ID is zero if the write starts a branch.
+	parent revtree.Leaf
+}
+
+// BeginWrite precedes the mutation of state. ancestors lists the known ancestors of the new revision, newest first.
+func BeginWrite(state *revtree.State, author Author, ancestors []revtree.RevisionID) Write {
+	w := Write{snapshot: takeSnapshot(state), author: author}
+	for _, id := range ancestors {
+		if leaf := state.Leaf(id); leaf != nil {
+			w.parent = *leaf
+			break
+		}
+	}
+	return w
+}
+
+// DetectDeleteConflict follows the addition of a revision that a stock peer has replicated, and
+// precedes Finish. Such a peer sends the leaves of a resolved conflict one by one, so wasDeleted
+// must describe the state before its whole batch.
+func (w *Write) DetectDeleteConflict(state *revtree.State, path []revtree.RevisionID, wasDeleted bool) {
+	leaf := state.Leaf(path[0])
+	if leaf == nil || !w.parent.ID.IsZero() || state.LiveLeafCount() != 1 {
+		return
+	}
+	revivesDocument := !leaf.Deleted && wasDeleted
+	deletesAncestorOfWinner := leaf.Deleted && len(path) > 1 && slices.Contains(state.Path(state.Winner().ID), path[1])
+	if revivesDocument || deletesAncestorOfWinner {
+		openDeleteConflict(state)
+	}
+}
+
+// Finish follows the addition of the revision id to state.
+func (w *Write) Finish(state *revtree.State, id revtree.RevisionID) {
+	leaf := state.Leaf(id)
+	if leaf == nil || w.leafCount == 0 {
+		return
+	}
+	hasParent, hasLiveLeaf := !w.parent.ID.IsZero(), state.LiveLeafCount() > 0
+	if w.author.IsReader && !hasLiveLeaf {
+		closeDeleteConflict(state)
+	}
+	switch {
+	case !w.author.IsReader:
+		if w.liveLeafCount == 0 && hasLiveLeaf {
+			openDeleteConflict(state)
+		}
+		w.keepAudience(state)
+	case !hasParent:
+		w.routeNewBranch(state, leaf)
+	case leaf.Deleted && hasLiveLeaf:
+		w.routeRemainingLeaves(state)
+	case !leaf.Deleted && w.liveLeafCount == 0:
+		w.recordRecreation(state)
+		w.reassign(state, leaf.Channels, w.author.IsServer)
+	case slices.Equal(leaf.Channels, w.parent.Channels), leaf.Deleted && len(leaf.Channels) == 0:
+		w.keepAudience(state)
+	default:
+		w.reassign(state, leaf.Channels, w.author.IsServer)
+	}
+}
+
+// FinishResolution replaces Finish after a reader has extended a live leaf with the revision id, and deleted all others.
+func (w *Write) FinishResolution(state *revtree.State, id revtree.RevisionID) {
+	closeDeleteConflict(state)
+	if leaf := state.Leaf(id); leaf.Deleted && len(leaf.Channels) == 0 {
+		w.keepAudience(state)
+	} else {
+		w.reassign(state, leaf.Channels, w.author.IsServer)
+	}
+}
+
+// routeNewBranch handles a revision from a stock peer, which does not tell whether its branch has
+// changed channels. A channel that is new to the document joins the audience; a former one does not.
+func (w *Write) routeNewBranch(state *revtree.State, leaf *revtree.Leaf) {
+	switch {
+	case w.liveLeafCount == 0 && state.IsRoutedByWinner():
+		w.reassign(state, leaf.Channels, w.author.IsServer)
+	case containsAll(w.history, leaf.Channels), leaf.Deleted && state.LiveLeafCount() > 0:
+		w.keepAudience(state)
+	default:
+		w.reassign(state, revtree.UnionChannels(w.audience, leaf.Channels), w.author.IsServer)
+	}
+}
+
+// routeRemainingLeaves handles the deletion of one leaf of a conflict, which is how a stock client
+// resolves it. If only leaves outside the audience remain, it is a cancellation that they conflict with.
+func (w *Write) routeRemainingLeaves(state *revtree.State) {
+	channels, hasRoutingLeaf := w.computeRemainingAudience(state)
+	switch {
+	case w.parent.Deleted:
+		w.keepAudience(state)
+	case hasRoutingLeaf:
+		closeDeleteConflict(state)
+		w.reassign(state, channels, w.author.IsServer)
+	default:
+		openDeleteConflict(state)
+		w.keepAudience(state)
+	}
+}
+
+// computeRemainingAudience returns the channels of the live leaves that are within the previous audience.
+func (w *Write) computeRemainingAudience(state *revtree.State) (channels []string, hasRoutingLeaf bool) {
+	if slices.Equal(state.LeafChannels(), w.audience) {
+		return w.audience, true
+	}
+	for _, leaf := range state.Leaves() {
+		if !leaf.Deleted && containsAll(w.audience, leaf.Channels) {
+			channels, hasRoutingLeaf = revtree.UnionChannels(channels, leaf.Channels), true
+		}
+	}
+	return channels, hasRoutingLeaf
+}
+
+// recordRecreation tells a node that holds only one of the remaining tombstones that the new leaf follows it.
+func (w *Write) recordRecreation(state *revtree.State) {
+	if state.LeafCount() > 1 {
+		openDeleteConflict(state)
+	}
+	closeDeleteConflict(state)
+}

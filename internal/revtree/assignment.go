@@ -1,0 +1,172 @@
+package revtree
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// The assignment register and the delete conflict counter are summary entries under reserved writer
+// ids, which no leaf has as a dot. So they merge by maximum, are part of the digest, and pass through
+// nodes that do not interpret them. Each channel's entry is the number of its latest assignment.
+// Package residency decides when they change; see journal/residency.md.
+const (
+	// unassignedNumber is the entry of a channel that entered the history without being assigned.
+	unassignedNumber = 1
+	// MinAssignmentNumber and MaxAssignmentNumber bound Assignment.Number, unless it is 0.
+	MinAssignmentNumber = unassignedNumber + 1
+	MaxAssignmentNumber = minCheckedCounter - 1
+
+	// These names are not valid UTF-8, and so are no channels.
+	entryNoChannel      = "\xffnone"
+	entryForced         = "\xffforced"
+	entryDeleteConflict = "\xffdelete"
+)
+
+// Assignment is the value of the register. The highest Number wins a merge, and equal ones unite.
+type Assignment struct {
+	// Number is 0 if the document was never reassigned.
+	Number   uint64
+	Channels []string // sorted; a subset of the channel history
+	// IsForced makes Channels the audience whatever the leaves name.
+	IsForced bool
+}
+
+// findReservedEntry returns the entry for name, whose Counter may be 0. It skips a writer id whose
+// counter a defective device has inflated.
+func (s Summary) findReservedEntry(name string) Dot {
+	const firstSeed = 0x6173736967
+	for seed := uint64(firstSeed); ; seed++ {
+		writer := WriterID(xxh3.HashStringSeed(name, seed))
+		if counter := s.Counter(writer); counter <= MaxAssignmentNumber {
+			return Dot{writer, counter}
+		}
+	}
+}
+
+func (s Summary) readAssignment(channelHistory []string) Assignment {
+	assignment := Assignment{Number: s.findReservedEntry(entryNoChannel).Counter}
+	for _, channel := range channelHistory {
+		switch number := s.findReservedEntry(channel).Counter; {
+		case number < max(assignment.Number, MinAssignmentNumber):
+		case number > assignment.Number:
+			assignment.Number, assignment.Channels = number, []string{channel}
+		default:
+			assignment.Channels = append(assignment.Channels, channel)
+		}
+	}
+	assignment.IsForced = assignment.Number > 0 && s.findReservedEntry(entryForced).Counter == assignment.Number
+	return assignment
+}
+
+// GetChannelNumber returns the number of the latest assignment of channel. It is 0 if the register has no entry for it.
+func (s Summary) GetChannelNumber(channel string) uint64 { return s.findReservedEntry(channel).Counter }
+
+// Assignment returns the value of the register.
+func (s *State) Assignment() Assignment { return s.summary.readAssignment(s.channelHistory) }
+
+// Assignment returns the sender's register. The reply to a sketch has only the entries that differ from the receiver's.
+func (t *Transfer) Assignment() Assignment { return t.summary.readAssignment(t.channelHistory) }
+
+func (s *State) raiseReservedEntry(name string, counter uint64) {
+	s.raiseSummary(Summary{{s.summary.findReservedEntry(name).Writer, min(counter, MaxAssignmentNumber)}})
+	s.buildIndexIfWide()
+}
+
+// Assign merges assignment into the register.
+func (s *State) Assign(assignment Assignment) {
+	for _, channel := range assignment.Channels {
+		s.raiseReservedEntry(channel, assignment.Number)
+	}
+	if len(assignment.Channels) == 0 {
+		s.raiseReservedEntry(entryNoChannel, assignment.Number)
+	}
+	if assignment.IsForced {
+		s.raiseReservedEntry(entryForced, assignment.Number)
+	}
+}
+
+// MarkUnassigned gives each of channels an entry in the register, without assigning it.
+func (s *State) MarkUnassigned(channels []string) {
+	for _, channel := range channels {
+		s.raiseReservedEntry(channel, unassignedNumber)
+	}
+}
+
+// DeleteConflictCounter is odd from the merge of a deletion with a concurrent edit until its resolution.
+func (s *State) DeleteConflictCounter() uint64 {
+	return s.summary.findReservedEntry(entryDeleteConflict).Counter
+}
+
+// RaiseDeleteConflictCounter sets DeleteConflictCounter to counter, unless it is higher.
+func (s *State) RaiseDeleteConflictCounter(counter uint64) {
+	s.raiseReservedEntry(entryDeleteConflict, counter)
+}
+
+// HasDeleteConflict reports whether a live leaf is concurrent with a deletion of the document, and no write has resolved that.
+func (s *State) HasDeleteConflict() bool {
+	return s.liveLeafCount > 0 && s.DeleteConflictCounter()%2 == 1
+}
+
+// IsConflicted reports whether the document has several live leaves or a delete conflict.
+func (s *State) IsConflicted() bool { return s.liveLeafCount > 1 || s.HasDeleteConflict() }
+
+// IsRoutedByWinner reports whether the audience is the winner's channels, whatever is assigned.
+func (s *State) IsRoutedByWinner() bool {
+	isSoleWinner := s.liveLeafCount == 1 && !s.HasDeleteConflict() ||
+		s.liveLeafCount == 0 && len(s.branches) == 1 && len(s.branches[0].Channels) > 0
+	return isSoleWinner && (s.summary.findReservedEntry(entryForced).Counter == 0 || !s.Assignment().IsForced)
+}
+
+// Audience returns the sorted channels whose subscribers hold and read the document. Without a
+// conflict they are the winner's, and otherwise the assigned ones. It is LeafChannels if the register
+// is empty, or if a node that does not maintain it has moved the live leaves elsewhere.
+func (s *State) Audience() []string {
+	if s.IsRoutedByWinner() {
+		return s.Winner().Channels
+	}
+	assignment, leafChannels := s.Assignment(), s.LeafChannels()
+	dependsOnLeaves := s.liveLeafCount > 0 && !assignment.IsForced && !s.HasDeleteConflict()
+	if assignment.Number == 0 || dependsOnLeaves && len(SubtractChannels(assignment.Channels, leafChannels)) > 0 {
+		return leafChannels
+	}
+	return assignment.Channels
+}
+
+// IsWhole reports whether t lists every leaf and summary entry of the sender.
+func (t *Transfer) IsWhole() bool { return t.kind != transferDelta && t.kind != transferRefused }
+
+// Leaves yields the leaves that t carries. They may lack their bodies.
+func (t *Transfer) Leaves() iter.Seq[*Leaf] {
+	return func(yield func(*Leaf) bool) {
+		for index := range t.branches {
+			if !yield(&t.branches[index].Leaf) {
+				return
+			}
+		}
+	}
+}
+
+// IsRelated reports whether s and the sender's state share a writer or a revision. Otherwise two
+// nodes have created the same document id independently.
+func (s *State) IsRelated(t *Transfer) bool {
+	isSharedWriter := func(entry Dot) bool {
+		return s.summary.Counter(entry.Writer) > 0 && (entry.Counter > MaxAssignmentNumber || !t.isReservedWriter(entry.Writer))
+	}
+	if !t.IsWhole() || slices.ContainsFunc(t.summary, isSharedWriter) {
+		return true
+	}
+	for index := range t.branches {
+		p := t.branches[index].getPath()
+		if s.Contains(p.tip) || s.Contains(p.getRoot()) || s.Winner() != nil && p.hasAncestor(s.Winner().ID) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Transfer) isReservedWriter(writer WriterID) bool {
+	isEntryOf := func(name string) bool { return t.summary.findReservedEntry(name).Writer == writer }
+	return slices.ContainsFunc(t.channelHistory, isEntryOf) || isEntryOf(entryNoChannel) || isEntryOf(entryForced) || isEntryOf(entryDeleteConflict)
+}

@@ -1,0 +1,131 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/portmere/coppice/internal/residency"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/layout"
+)
+
+// This file derives the inputs of package residency from a Handle and a stored document.
+
+// isReader reports whether h could read c before the transaction, or c had no state.
+func (h *Handle) isReader(c *change) bool {
+	return !c.previous.IsHeld() || h.read.MeetsAudience(c.previous.Channels)
+}
+
+func (h *Handle) beginWrite(c *change, edit *Edit) residency.Write {
+	// A stock device has made a replicated edit, possibly offline.
+	isServer := h.database.engine.store.options.Profile != ProfileTablet && (edit.Path == nil || h.access.Tier != TierDevice)
+	author := residency.Author{IsReader: h.isReader(c), IsServer: isServer}
+	if len(edit.Path) > 0 {
+		return residency.BeginWrite(c.state, author, edit.Path[1:])
+	}
+	var ancestors []revtree.RevisionID
+	if parent, _ := c.resolveParent(edit.Parent); parent != nil { // applyEdit reports the error.
+		ancestors = []revtree.RevisionID{parent.ID}
+	}
+	return residency.BeginWrite(c.state, author, ancestors)
+}
+
+// applyRoutedEdit is applyEdit with its effect on the audience. A write to a hidden document has
+// none, because its author has not seen the state.
+func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit) (revtree.RevisionID, error) {
+	if err := t.checkForwardedEdit(c, edit); err != nil {
+		return revtree.RevisionID{}, err
+	}
+	write, wasHidden, previousDigest := h.beginWrite(c, edit), c.isHidden, c.state.Digest()
+	revision, err := h.applyEdit(t, c, edit)
+	if err != nil || wasHidden || c.state.Digest() == previousDigest {
+		return revision, err
+	}
+	if edit.Path != nil && c.previous.IsHeld() {
+		write.DetectDeleteConflict(c.state, edit.Path, c.previous.Flags&layout.FlagDeleted != 0)
+	}
+	write.Finish(c.state, revision)
+	c.isFromClient = c.isFromClient || edit.Path != nil
+	return revision, nil
+}
+
+// checkForwardedEdit refuses a new channel for a document that this node only forwards. Its upstream
+// would refuse the whole state, and with it the edits of the document's holders.
+func (t *transaction) checkForwardedEdit(c *change, edit *Edit) error {
+	if edit.Path != nil || c.previous.Flags&layout.FlagForwarded == 0 {
+		return nil
+	}
+	if added := revtree.SubtractChannels(edit.Channels, c.state.ChannelHistory()); len(added) > 0 {
+		return fmt.Errorf("%w: this node only forwards document %q, so it cannot add the channel %q", ErrForbidden, c.id, added[0])
+	}
+	return nil
+}
+
+// computeForwardedFlag requires c.next.
+func (c *change) computeForwardedFlag(subscription layout.ChannelSet) uint64 {
+	isForwarded := c.previous.Flags&layout.FlagForwarded != 0 || c.isFromClient && !c.previous.IsHeld()
+	if isForwarded && !c.next.IsStub() && !subscription.MeetsHistory(c.next.Channels) {
+		return layout.FlagForwarded
+	}
+	return 0
+}
+
+// beginMerge returns an error that wraps ErrForbidden if transfer cannot be routed yet.
+func (h *Handle) beginMerge(c *change, transfer *revtree.Transfer, batch *MergeBatch) (residency.Merge, error) {
+	sender := residency.SenderForeignDevice
+	switch {
+	case batch.FromUpstream && h.database.isDownstream():
+		sender = residency.SenderUpstream
+	case h.access.Tier == TierHub:
+		sender = residency.SenderHub
+	case h.isReader(c) || h.isReassignmentAttested(c, transfer, func(signer *Handle) bool { return signer.isReader(c) }):
+		sender = residency.SenderReader
+	case h.awaitsVerification(c.id) && residency.MayReroute(c.state, transfer):
+		return residency.Merge{}, fmt.Errorf("%w: the attestations of document %q are not verified yet", ErrForbidden, c.id)
+	case h.isDepot() || h.isReassignmentAttested(c, transfer, (*Handle).isDepot):
+		sender = residency.SenderForeignDepot
+	}
+	merge, err := residency.BeginMerge(c.state, transfer, sender)
+	if err != nil {
+		return merge, fmt.Errorf("%w: %w", ErrForbidden, err)
+	}
+	return merge, nil
+}
+
+func (h *Handle) isDepot() bool { return h.access.Tier == TierDepot }
+
+// isReassignmentAttested reports whether a signer that satisfies isAccepted has attested an assignment or a channel that c lacks.
+func (h *Handle) isReassignmentAttested(c *change, transfer *revtree.Transfer, isAccepted func(signer *Handle) bool) bool {
+	if h.findAttestations == nil {
+		return false
+	}
+	stored, received := c.state.Assignment().Number, transfer.Assignment().Number
+	return slices.ContainsFunc(h.findAttestations(c.id), func(a Attestation) bool {
+		isTie := stored > 0 && a.AssignmentNumber == stored && received == stored
+		isNew := a.AssignmentNumber > stored || isTie || len(revtree.SubtractChannels(a.History, c.state.ChannelHistory())) > 0
+		return isNew && isAccepted(h.database.WithAccess(a.Signer))
+	})
+}
+
+// ReadAssignmentNumber returns the number in the register of id, or 0 unless its state is still that of sequence.
+func (d *Database) ReadAssignmentNumber(id string, sequence uint64) (number uint64, err error) {
+	err = d.readLocked(id, func(r *reader, pointer *layout.Header) error {
+		if !pointer.IsHeld() || pointer.Sequence != sequence {
+			return nil
+		}
+		state, err := r.loadState(id, pointer)
+		if err == nil {
+			number = state.Assignment().Number
+		}
+		return d.noteReadError(id, err)
+	})
+	return number, err
+}
+
+// adoptStoredRouting gives h, which buildHeader returned, the channels of a record that a release
+// without the register has written. The document's next change applies the register.
+func adoptStoredRouting(h *layout.Header, state *revtree.State, stored layout.ChannelList) {
+	if slices.Equal(stored, layout.EncodeChannelList(stored.GetHistory(), state.LeafChannels())) {
+		h.Channels, h.Partition = stored, stored.ComputePartition()
+	}
+}
