@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/portmere/coppice/internal/client"
-	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/node/devices"
 )
 
 func newDevicesCommand(g *globalOptions) *cobra.Command {
@@ -24,7 +24,7 @@ func newDevicesCommand(g *globalOptions) *cobra.Command {
 		Args:    validateDatabaseArguments(1, 1),
 	}, func(ctx context.Context, c *client.Client, arguments []string) error {
 		var response struct {
-			Devices []node.Device `json:"devices"`
+			Devices []devices.Device `json:"devices"`
 		}
 		path := fmt.Sprintf("%s?older_than=%d", client.JoinPath(arguments[0], "_devices"), staleDays*24*60*60)
 		if err := c.DoJSON(ctx, http.MethodGet, path, nil, &response); err != nil {

@@ -14,6 +14,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/node/devices"
+	"github.com/portmere/coppice/internal/node/tasks"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -37,7 +39,7 @@ type overview struct {
 	DiskBytes uint64            `json:"disk_bytes"`
 	Sync      node.Statistics   `json:"sync"`
 	Databases []databaseSummary `json:"databases"`
-	Tasks     []node.Task       `json:"tasks"`
+	Tasks     []tasks.Task      `json:"tasks"`
 }
 
 type databaseSummary struct {
@@ -90,7 +92,7 @@ func listStorageProblems(storage store.Statistics) (problems []string) {
 // deviceStates lists the states of a device, from the most to the least recent contact.
 var deviceStates = []string{"connected", "day", "week", "three_weeks", "stale"}
 
-func classifyDevice(device node.Device, now time.Time) string {
+func classifyDevice(device devices.Device, now time.Time) string {
 	const day = 24 * time.Hour
 	switch age := now.Sub(device.LastContact); {
 	case device.Connected:
@@ -115,16 +117,16 @@ type devicePage struct {
 }
 
 type deviceRow struct {
-	node.Device
+	devices.Device
 	State string `json:"state"`
 }
 
 // selectDevices returns one page of the devices whose name contains search and, unless state is
 // empty, that are in that state.
-func selectDevices(devices []node.Device, now time.Time, state, search string, skip int) devicePage {
+func selectDevices(known []devices.Device, now time.Time, state, search string, skip int) devicePage {
 	page := devicePage{Time: now, Counts: map[string]int{}, PageLength: devicePageLength}
 	search = strings.ToLower(search)
-	for _, device := range devices {
+	for _, device := range known {
 		row := deviceRow{device, classifyDevice(device, now)}
 		page.Counts[row.State]++
 		if (state != "" && state != row.State) || !strings.Contains(strings.ToLower(device.Name), search) {
@@ -145,13 +147,13 @@ func serveDevices(w http.ResponseWriter, r *http.Request, n *node.Node) {
 		writeError(w, http.StatusBadRequest, "bad_request", "skip must be a non-negative integer, and state one of "+strings.Join(deviceStates, ", "))
 		return
 	}
-	switch devices, err := n.Devices(query.Get("database")); {
+	switch known, err := n.Devices(query.Get("database")); {
 	case errors.Is(err, store.ErrDatabaseNotFound), errors.Is(err, store.ErrIllegalDatabaseName):
 		writeError(w, http.StatusNotFound, "not_found", "Database does not exist.")
 	case err != nil:
 		writeError(w, http.StatusInternalServerError, "internal_server_error", err.Error())
 	default:
-		writeJSON(w, http.StatusOK, selectDevices(devices, time.Now(), state, query.Get("search"), int(skip)))
+		writeJSON(w, http.StatusOK, selectDevices(known, time.Now(), state, query.Get("search"), int(skip)))
 	}
 }
 

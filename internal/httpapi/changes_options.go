@@ -11,9 +11,9 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/edit"
-	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/selector"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -218,7 +218,7 @@ func (e *exchange) parseChannelFilter(options *changesOptions, body *filterArgum
 	if len(channels) == 0 || len(channels) > document.MaxChannelCount {
 		return newBadRequestError("The _channel filter needs 1 to %d `channels`, but has %d.", document.MaxChannelCount, len(channels))
 	}
-	options.channels, err = node.NormalizeChannels(channels)
+	options.channels, err = auth.NormalizeChannels(channels)
 	return err
 }
 

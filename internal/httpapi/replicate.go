@@ -12,7 +12,8 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/node/adhoc"
+	"github.com/portmere/coppice/internal/node/tasks"
 	"github.com/portmere/coppice/internal/selector"
 )
 
@@ -49,7 +50,7 @@ func (b *replicationBody) listWarnings() (warnings []string) {
 }
 
 // replicationEndpoint is a database name, a URL, or {"url","headers","auth":{"basic"}}.
-type replicationEndpoint node.Endpoint
+type replicationEndpoint adhoc.Endpoint
 
 func (r *replicationEndpoint) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	if decoder.PeekKind() != '{' {
@@ -78,9 +79,9 @@ func (r *replicationEndpoint) UnmarshalJSONFrom(decoder *jsontext.Decoder) error
 	return nil
 }
 
-func (b *replicationBody) convertToRequest() (node.ReplicationRequest, error) {
-	request := node.ReplicationRequest{
-		Source: node.Endpoint(b.Source), Target: node.Endpoint(b.Target), Continuous: b.Continuous, CreateTarget: b.CreateTarget,
+func (b *replicationBody) convertToRequest() (adhoc.Request, error) {
+	request := adhoc.Request{
+		Source: adhoc.Endpoint(b.Source), Target: adhoc.Endpoint(b.Target), Continuous: b.Continuous, CreateTarget: b.CreateTarget,
 		Channels: b.Channels, DocumentIDs: b.DocumentIDs,
 	}
 	switch {
@@ -129,7 +130,7 @@ func (e *exchange) postReplication() error {
 	}
 	ctx, cancel := e.bindContext()
 	defer cancel()
-	result, err := e.server.node.Replicate(ctx, request)
+	result, err := e.server.node.Replications().Run(ctx, request)
 	if err != nil {
 		return classifySyncError(err)
 	}
@@ -142,14 +143,14 @@ func (e *exchange) postReplication() error {
 		}{true, result.ID, result.Warnings})
 	}
 	return e.sendJSON(http.StatusOK, struct {
-		OK      bool                     `json:"ok"`
-		Result  node.ReplicationResult   `json:",embed"`
-		History []node.ReplicationResult `json:"history"` // where CouchDB reports the counts
-	}{true, result, []node.ReplicationResult{result}})
+		OK      bool           `json:"ok"`
+		Result  tasks.Result   `json:",embed"`
+		History []tasks.Result `json:"history"` // where CouchDB reports the counts
+	}{true, result, []tasks.Result{result}})
 }
 
 func (e *exchange) cancelReplication(id string) error {
-	if err := e.server.node.CancelReplication(id); err != nil {
+	if err := e.server.node.Replications().Cancel(id); err != nil {
 		return err
 	}
 	return e.sendJSON(http.StatusOK, map[string]any{"ok": true, "_local_id": id})

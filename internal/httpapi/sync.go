@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/node/devices"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 )
@@ -81,13 +82,13 @@ func (e *exchange) getSyncStatus() error {
 func (e *exchange) listDevices() error {
 	skip, limit := e.getIntegerParameter("skip", 0), e.getIntegerParameter("limit", math.MaxInt)
 	minAgeSeconds, prefix := float64(e.getIntegerParameter("older_than", 0)), e.query.Get("prefix")
-	devices, err := e.server.node.Devices(e.databaseName)
+	listed, err := e.server.node.Devices(e.databaseName)
 	if err != nil {
 		return err
 	}
-	devices = slices.DeleteFunc(devices, func(device node.Device) bool {
+	listed = slices.DeleteFunc(listed, func(device devices.Device) bool {
 		return minAgeSeconds > 0 && time.Since(device.LastContact).Seconds() < minAgeSeconds || !strings.HasPrefix(device.Name, prefix)
 	})
-	page := devices[min(skip, len(devices)):]
-	return e.sendJSON(http.StatusOK, map[string]any{"total": len(devices), "devices": page[:min(limit, len(page))]})
+	page := listed[min(skip, len(listed)):]
+	return e.sendJSON(http.StatusOK, map[string]any{"total": len(listed), "devices": page[:min(limit, len(page))]})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/privatefile"
+	"github.com/portmere/coppice/internal/store"
 )
 
 const (
@@ -47,7 +48,7 @@ func (n *Node) findAttestationSeed() [ed25519.SeedSize]byte {
 	var key storedAttestationKey
 	for _, name := range n.store.DatabaseNames() {
 		if database, err := n.store.Database(name); err == nil {
-			if found, err := readJSON(database, attestationKeyKey, &key); found && err == nil {
+			if found, err := database.DecodeMetadata(attestationKeyKey, &key); found && err == nil {
 				return key.Seed
 			}
 		}
@@ -78,13 +79,13 @@ type attestationSeed struct {
 
 // loadAttestationKey stores the node's key for a link with a token, unless it has one.
 func (l *link) loadAttestationKey() (key storedAttestationKey, err error) {
-	if found, err := readJSON(l.database, attestationKeyKey, &key); found || err != nil {
+	if found, err := l.database.DecodeMetadata(attestationKeyKey, &key); found || err != nil {
 		return key, err
 	}
 	seed := &l.node.attestationSeed
 	seed.once.Do(func() { seed.value = l.node.findAttestationSeed() })
 	key.Seed = seed.value
-	return key, l.database.PutMetadata(encodeMetadata(attestationKeyKey, key))
+	return key, l.database.PutMetadata(store.EncodeMetadata(attestationKeyKey, key))
 }
 
 // getAttestationSigner returns nil if the link has no token, or no key can be stored. What it signs
@@ -116,14 +117,14 @@ func (l *link) registerKeyIfDue(ctx context.Context, token string) (isRegistered
 	if err == nil && key.RegisteredToken == digest && (state.hasRegistered.Load() || !state.hasSigned.Load()) {
 		return true
 	}
-	if err != nil || state.isRunning.Swap(true) || l.node.beginTask() != nil {
+	if err != nil || state.isRunning.Swap(true) || l.node.supervisor.BeginTask() != nil {
 		return false
 	}
 	result := make(chan bool)
 	ctx, cancel := context.WithTimeout(ctx, maxRegistrationWait)
 	defer cancel()
 	go func() {
-		defer l.node.tasks.Done()
+		defer l.node.supervisor.EndTask()
 		select {
 		case result <- l.registerKey(token, key):
 		case <-ctx.Done():
@@ -144,7 +145,7 @@ func (l *link) registerKey(token string, key storedAttestationKey) (isRegistered
 	err := l.requestKeyRegistration(l.lifetime, token, ed25519.NewKeyFromSeed(key.Seed[:])[ed25519.SeedSize:])
 	if key.RegisteredToken = sha256.Sum256([]byte(token)); err == nil {
 		l.node.saveAttestationSeed(key.Seed[:])
-		err = l.database.PutMetadata(encodeMetadata(attestationKeyKey, key))
+		err = l.database.PutMetadata(store.EncodeMetadata(attestationKeyKey, key))
 	}
 	if state.hasRegistered.Store(err == nil); err == nil {
 		state.retryDelay.Store(0)

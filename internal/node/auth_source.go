@@ -95,7 +95,7 @@ func (n *Node) updateAuthLink() error {
 		}
 		return n.startUnlinkedAuthGate()
 	}
-	database, err := n.openOrCreateDatabase(authDatabase)
+	database, err := n.store.OpenOrCreateDatabase(authDatabase)
 	if err != nil {
 		return err
 	}
@@ -124,23 +124,23 @@ func (n *Node) startUnlinkedAuthGate() error {
 	if current := n.gates.getGates()[authDatabase]; current != nil && current.database == database {
 		return nil
 	}
-	if err := n.beginTask(); err != nil {
+	if err := n.supervisor.BeginTask(); err != nil {
 		return err
 	}
-	go n.superviseUnlinkedGate(n.startGate(n.lifetime, database, nil, readiness.Config{}))
+	go n.superviseUnlinkedGate(n.startGate(n.supervisor.Lifetime(), database, nil, readiness.Config{}))
 	return nil
 }
 
 // superviseUnlinkedGate replaces g when the store reopens.
 func (n *Node) superviseUnlinkedGate(g *gate) {
-	defer n.tasks.Done()
+	defer n.supervisor.EndTask()
 	select {
 	case <-g.database.Closed():
-	case <-n.lifetime.Done():
+	case <-n.supervisor.Lifetime().Done():
 		return
 	}
 	for n.refreshAuthLink() != nil {
-		if !sleepUnlessDone(n.lifetime, restartDelay) {
+		if !sleepUnlessDone(n.supervisor.Lifetime(), restartDelay) {
 			return
 		}
 	}

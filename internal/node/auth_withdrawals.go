@@ -39,7 +39,7 @@ func (l *link) runWithdrawalReturns() {
 		if authenticator == nil {
 			continue // Links start before it is set.
 		}
-		err := l.node.runOnline(l.lifetime, func(ctx context.Context) error {
+		err := l.node.supervisor.RunOnline(l.lifetime, func(ctx context.Context) error {
 			ctx, cancel := context.WithTimeout(ctx, withdrawalTimeout)
 			defer cancel()
 			return authenticator.ReturnWithdrawals(ctx, l.node.httpClient.Client, hubURL, buildTokenHeader(l.getToken()))

@@ -110,18 +110,17 @@ func (n *Node) detectCopy(database *store.Database) (isCopy bool, err error) {
 	}
 	storedID, idError := database.GetMetadata(directoryIDKey)
 	copied, copiedError := database.GetMetadata(copiedKey)
-	entry := encodeMetadata(directoryIDKey, n.directoryID)
+	entry := store.EncodeMetadata(directoryIDKey, n.directoryID)
 	switch err = errors.Join(idError, copiedError); {
 	case err != nil || bytes.Equal(storedID, entry.Value):
 		return copied != nil, err
 	case storedID == nil:
 		return copied != nil, database.PutMetadata(entry)
 	}
-	return true, database.PutMetadata(entry, encodeMetadata(copiedKey, getEpochStart(database)))
+	return true, database.PutMetadata(entry, store.EncodeMetadata(copiedKey, getEpochStart(database)))
 }
 
 // getEpochStart returns the last sequence before the current epoch.
 func getEpochStart(database *store.Database) uint64 {
-	epochs := database.Epochs()
-	return epochs[len(epochs)-1].FirstSequence - 1
+	return database.CurrentEpoch().FirstSequence - 1
 }

@@ -8,7 +8,7 @@ func (n *Node) EnsureDatabase(name string, revsLimit int) (*store.Database, erro
 	if err := store.ValidateUserDatabaseName(name); err != nil {
 		return nil, err
 	}
-	database, err := n.openOrCreateDatabase(name)
+	database, err := n.store.OpenOrCreateDatabase(name)
 	if err == nil && revsLimit != 0 && revsLimit != database.RevsLimit() {
 		err = database.SetRevsLimit(revsLimit)
 	}

@@ -17,13 +17,13 @@ func (n *Node) runFlushes() {
 	for {
 		select {
 		case <-n.flush:
-		case <-n.lifetime.Done():
+		case <-n.supervisor.Lifetime().Done():
 			return
 		}
 		select {
 		case <-time.After(flushDelay):
 			n.flushStatus()
-		case <-n.lifetime.Done():
+		case <-n.supervisor.Lifetime().Done():
 			return
 		}
 	}
@@ -36,5 +36,5 @@ func (n *Node) flushStatus() {
 	for _, l := range links {
 		l.flushStatus()
 	}
-	n.flushDevices()
+	n.devices.Flush()
 }

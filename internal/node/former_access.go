@@ -19,7 +19,7 @@ func (n *Node) listFormerAccess(database *store.Database, current store.Access) 
 		return nil, 0, err
 	}
 	var endedThrough int64
-	if _, err := readJSON(database, formerAccessPrefix+current.Name, &endedThrough); err != nil {
+	if _, err := database.DecodeMetadata(formerAccessPrefix+current.Name, &endedThrough); err != nil {
 		return nil, 0, err
 	}
 	for _, access := range former {
@@ -46,7 +46,7 @@ func (n *Node) endFormerAccess(handle *store.Handle) {
 	database, name := handle.Database(), handle.Access().Name
 	former, replacedAt, err := n.listFormerAccess(database, handle.Access())
 	if len(former) > 0 {
-		err = database.PutMetadata(encodeMetadata(formerAccessPrefix+name, replacedAt))
+		err = database.PutMetadata(store.EncodeMetadata(formerAccessPrefix+name, replacedAt))
 	}
 	if err != nil {
 		n.logger.Warn("cannot store the end of the former grants; the next session tries again", "database", database.Name(), "name", name, "error", err)

@@ -141,7 +141,7 @@ func (g *gate) storeAction(action readiness.Action) error {
 func (g *gate) recordRollback() error {
 	// The disk was replaced when it was found copied, or else before this process started.
 	sequence := getEpochStart(g.database)
-	if _, err := readJSON(g.database, copiedKey, &sequence); err != nil {
+	if _, err := g.database.DecodeMetadata(copiedKey, &sequence); err != nil {
 		return err
 	}
 	if err := g.database.MarkRolledBack(sequence); err != nil {
@@ -151,7 +151,7 @@ func (g *gate) recordRollback() error {
 	g.node.counters.rollbacks.Add(1)
 	g.link.mutex.Lock()
 	defer g.link.mutex.Unlock()
-	g.link.stored.ReplicaID = getCurrentEpoch(g.database)
+	g.link.stored.ReplicaID = g.database.CurrentEpoch().ID
 	g.link.markDirtyLocked()
 	return nil
 }
@@ -161,7 +161,7 @@ func (g *gate) startAction(action readiness.Action) {
 	authenticator := g.node.authenticator.Load()
 	switch action := action.(type) {
 	case readiness.StartTimer:
-		if g.node.beginTask() == nil {
+		if g.node.supervisor.BeginTask() == nil {
 			go g.runTimer(action)
 		}
 	case readiness.Pull:
@@ -180,7 +180,7 @@ func (g *gate) startAction(action readiness.Action) {
 }
 
 func (g *gate) runTimer(timer readiness.StartTimer) {
-	defer g.node.tasks.Done()
+	defer g.node.supervisor.EndTask()
 	if sleepUnlessDone(g.lifetime, timer.Duration) {
 		g.reportEvent(readiness.TimerExpired{Timer: timer.Timer})
 	}
@@ -194,9 +194,4 @@ func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
 	case <-ctx.Done():
 		return false
 	}
-}
-
-func getCurrentEpoch(database *store.Database) uint64 {
-	epochs := database.Epochs()
-	return epochs[len(epochs)-1].ID
 }

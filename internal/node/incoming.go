@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +8,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/portmere/coppice/internal/node/devices"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/replicate/transport"
@@ -43,7 +44,7 @@ type incomingSession struct {
 	key                   incomingKey
 	peer                  *protocol.Hello
 	peerName              string
-	device                *deviceSession
+	device                *devices.Session
 	observed, hasUploaded bool
 	traffic               sessionTraffic
 	// reverse is set if the client is a peer hub, and notices if it accepts them. Both need link.
@@ -63,11 +64,11 @@ func (n *Node) AcceptSync(ctx context.Context, w http.ResponseWriter, r *http.Re
 
 // ServeSync runs the accepting side of a session and closes conn. Cancelling ctx ends it.
 func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handle) error {
-	if err := n.beginTask(); err != nil {
+	if err := n.supervisor.BeginTask(); err != nil {
 		return errors.Join(err, conn.Close())
 	}
-	defer n.tasks.Done()
-	ctx, cancel := bindContext(ctx, n.lifetime)
+	defer n.supervisor.EndTask()
+	ctx, cancel := notify.BindContext(ctx, n.supervisor.Lifetime())
 	defer cancel(nil)
 
 	name := handle.Database().Name()
@@ -123,11 +124,16 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 		}
 	}
 	s.peer = peer
-	s.key = incomingKey{database, access.Name, peer.Epochs[len(peer.Epochs)-1].ID, peer.Continuous, peer.Peer}
+	s.key = incomingKey{database, access.Name, peer.GetCurrentEpochID(), peer.Continuous, peer.Peer}
 	if s.peerName = access.Name; trusted {
 		s.peerName = peer.Name
 	}
-	if s.device = n.connectDevice(database, s.peerName, peer.Role, s.peerVersion); !trusted && s.device.countSessions() > maxCredentialSessions {
+	role := peer.Role
+	if _, isKnown := profiles[Role(role)]; !isKnown {
+		role = ""
+	}
+	s.device = n.devices.Connect(database, s.peerName, role, s.peerVersion)
+	if !trusted && s.device.CountSessions() > maxCredentialSessions {
 		return fmt.Errorf("%w: credential %q has more than %d sync sessions", store.ErrLimitExceeded, access.Name, maxCredentialSessions)
 	}
 	if s.link != nil && peer.Peer {
@@ -177,7 +183,7 @@ func (s *incomingSession) handleAcknowledgement(m *protocol.Acknowledgement) {
 	if s.reverse != nil {
 		s.reverse.recordAcknowledgement(m)
 	}
-	s.device.update(func(device *Device) { device.AcknowledgedSequence = cmp.Or(m.Through, device.AcknowledgedSequence) })
+	s.device.RecordAcknowledgement(m.Through)
 }
 
 func (s *incomingSession) handleProgress(progress replicate.Progress) {
@@ -185,7 +191,7 @@ func (s *incomingSession) handleProgress(progress replicate.Progress) {
 	if s.node.counters.addTraffic(&s.traffic, &progress); s.reverse != nil {
 		s.link.updateProgress(func() { s.reverse.progress = progress })
 	} else {
-		s.device.recordProgress(progress)
+		s.device.RecordProgress(progress)
 	}
 	if !s.hasUploaded && progress.Pull.Settled && progress.Pull.SetAsideCount == 0 && s.peer.Sends && s.peer.ReplicaID != 0 {
 		s.hasUploaded = true
@@ -209,7 +215,7 @@ func (s *incomingSession) finish() {
 		s.link.relay.removeClient(s.notices)
 	}
 	if s.device != nil {
-		s.device.disconnect()
+		s.device.Disconnect()
 	}
 	s.node.mutex.Lock()
 	defer s.node.mutex.Unlock()

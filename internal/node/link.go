@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node/uploads"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/replicate/transport"
@@ -93,7 +94,7 @@ func (n *Node) getLink(name string) *link {
 // it had no link.
 func (n *Node) startLink(database *store.Database, settings Link) error {
 	n.stopLink(settings.Database)
-	if err := n.beginTask(); err != nil {
+	if err := n.supervisor.BeginTask(); err != nil {
 		return err
 	}
 	l := &link{node: n, database: database, settings: settings, syncMutex: make(chan struct{}, 1), startTime: time.Now()}
@@ -110,7 +111,7 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 	for _, peer := range settings.Peers {
 		l.groups = append(l.groups, &serverGroup{urls: []string{peer}, isPeer: true})
 	}
-	l.lifetime, l.stop = context.WithCancelCause(n.lifetime)
+	l.lifetime, l.stop = context.WithCancelCause(n.supervisor.Lifetime())
 	err := n.applySubscription(database, settings.Channels)
 	if err == nil {
 		err = l.loadStatus(database)
@@ -150,7 +151,7 @@ func (l *link) startSessions() {
 // supervise holds Node.Close until the link's sessions have ended. If the database closes, it
 // was either deleted, which ends the link, or reopened after an I/O failure, which restarts it.
 func (l *link) supervise(hasFailed bool) {
-	defer l.node.tasks.Done()
+	defer l.node.supervisor.EndTask()
 	select {
 	case <-l.lifetime.Done():
 	case <-l.database.Closed():
@@ -162,7 +163,7 @@ func (l *link) supervise(hasFailed bool) {
 	}
 	for hasFailed || l.restart() != nil {
 		hasFailed = false
-		if !sleepUnlessDone(l.node.lifetime, restartDelay) {
+		if !sleepUnlessDone(l.node.supervisor.Lifetime(), restartDelay) {
 			return
 		}
 	}
@@ -228,7 +229,7 @@ func (n *Node) deleteLink(name string) {
 func (l *link) runContinuously(group *serverGroup) {
 	client := l.newClient(group, true, nil)
 	run := func(ctx context.Context) error { return l.runWithReconnects(ctx, client, group) }
-	err := l.node.runWheneverOnline(l.lifetime, run, func() { l.recordDisconnection(group) })
+	err := l.node.supervisor.RunWheneverOnline(l.lifetime, run, func() { l.recordDisconnection(group) })
 	if l.lifetime.Err() == nil {
 		l.node.logger.Error("link stopped", "database", l.settings.Database, "error", err)
 	}
@@ -279,7 +280,7 @@ func explainNotFound(err error, serverURL string) error {
 func (n *Node) newClient(database *store.Database, prepare func(replicate.Server) (replicate.ClientOptions, error)) *replicate.Client {
 	return &replicate.Client{
 		Engine: n.engine, Prepare: prepare, MaxBackoff: maxServerBackoff,
-		Random: rand.New(rand.NewPCG(getCurrentEpoch(database), 0)),
+		Random: rand.New(rand.NewPCG(database.CurrentEpoch().ID, 0)),
 	}
 }
 
@@ -323,7 +324,7 @@ func (n *Node) Sync(ctx context.Context, database string, onProgress func(replic
 }
 
 func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)) (result replicate.Result, err error) {
-	ctx, cancel := bindContext(ctx, l.lifetime)
+	ctx, cancel := notify.BindContext(ctx, l.lifetime)
 	defer cancel(nil)
 	select {
 	case l.syncMutex <- struct{}{}:
@@ -331,7 +332,7 @@ func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)
 	case <-ctx.Done():
 		return result, context.Cause(ctx)
 	}
-	err = l.node.runOnline(ctx, func(ctx context.Context) error {
+	err = l.node.supervisor.RunOnline(ctx, func(ctx context.Context) error {
 		var failures []error
 		for _, group := range l.groups {
 			if !l.isManual() {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/portmere/coppice/internal/node/devices"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
@@ -13,10 +14,10 @@ import (
 type peerSession struct {
 	uploadRecorder
 	progress replicate.Progress
-	device   *deviceSession
+	device   *devices.Session
 }
 
-func (l *link) addPeerSession(peer *protocol.Hello, device *deviceSession) *peerSession {
+func (l *link) addPeerSession(peer *protocol.Hello, device *devices.Session) *peerSession {
 	session := &peerSession{uploadRecorder: uploadRecorder{link: l}, device: device}
 	session.recordHello("", peer, func() { l.peerSessions[session.epoch] = append(l.peerSessions[session.epoch], session) })
 	return session
@@ -93,7 +94,7 @@ func (l *link) updateProgress(change func()) {
 				progress = l.getProgressLocked(group)
 			}
 		}
-		reverse.device.recordProgress(progress)
+		reverse.device.RecordProgress(progress)
 	}
 }
 

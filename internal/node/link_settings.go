@@ -58,7 +58,7 @@ func (l Link) Redact() Link {
 func (l Link) normalize() (Link, error) {
 	l.Upstreams, l.Peers = append([]string(nil), l.Upstreams...), append([]string(nil), l.Peers...)
 	var problem error
-	l.Channels, problem = NormalizeChannels(l.Channels)
+	l.Channels, problem = auth.NormalizeChannels(l.Channels)
 	for _, serverURL := range slices.Concat(l.Upstreams, l.Peers) {
 		if address, err := remote.ParseURL(serverURL); err != nil {
 			problem = err
@@ -80,17 +80,6 @@ func (l Link) normalize() (Link, error) {
 	return l, nil
 }
 
-func readJSON(database *store.Database, key string, value any) (found bool, err error) {
-	data, err := database.GetMetadata(key)
-	if err != nil || data == nil {
-		return false, err
-	}
-	if err := json.Unmarshal(data, value); err != nil {
-		return false, fmt.Errorf("read %s of database %q: %w: %w", key, database.Name(), store.ErrCorruption, err)
-	}
-	return true, nil
-}
-
 func (n *Node) lockConfiguration() (unlock func()) {
 	n.configurationMutex <- struct{}{}
 	return func() { <-n.configurationMutex }
@@ -109,7 +98,7 @@ func (n *Node) startLinks() error {
 			return err
 		}
 		var settings Link
-		found, err := readJSON(database, linkKey, &settings)
+		found, err := database.DecodeMetadata(linkKey, &settings)
 		// A repair may have renamed the database, whose link then belongs to its successor.
 		if err == nil && found && settings.Database == name && n.getLink(name) == nil {
 			if valid, invalidError := settings.normalize(); invalidError != nil {
@@ -155,7 +144,7 @@ func (n *Node) replaceLink(settings Link, persist func(*store.Database, Link) er
 			return fmt.Errorf("%w: the links of databases %q and %q both set auth_source", ErrInvalidRequest, other.Database, settings.Database)
 		}
 	}
-	database, err := n.openOrCreateDatabase(settings.Database)
+	database, err := n.store.OpenOrCreateDatabase(settings.Database)
 	if err != nil {
 		return err
 	}

@@ -3,9 +3,6 @@ package node
 import (
 	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
-
 	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
@@ -47,7 +44,7 @@ func (s *format1Status) convert() storedStatus {
 
 func (l *link) loadStatus(database *store.Database) error {
 	var stored format1Status
-	if _, err := readJSON(database, statusKey, &stored); err != nil {
+	if _, err := database.DecodeMetadata(statusKey, &stored); err != nil {
 		return err
 	}
 	if l.stored = stored.convert(); l.stored.ReplicaID != 0 {
@@ -59,18 +56,12 @@ func (l *link) loadStatus(database *store.Database) error {
 		return nil
 	}
 	// The ID must be durable before a peer sees it.
-	l.stored.ReplicaID = getCurrentEpoch(database)
-	entries := []store.MetadataEntry{encodeMetadata(statusKey, l.stored)}
+	l.stored.ReplicaID = database.CurrentEpoch().ID
+	entries := []store.MetadataEntry{store.EncodeMetadata(statusKey, l.stored)}
 	if database.DurableSequence() == 0 {
-		entries = append(entries, encodeMetadata(emptyKey, true))
+		entries = append(entries, store.EncodeMetadata(emptyKey, true))
 	}
 	return database.PutMetadata(entries...)
-}
-
-// encodeMetadata replaces invalid UTF-8, which a peer may have supplied; nothing else can fail.
-func encodeMetadata(key string, value any) store.MetadataEntry {
-	encoded, _ := json.Marshal(value, jsontext.AllowInvalidUTF8(true))
-	return store.MetadataEntry{Key: key, Value: encoded}
 }
 
 func (l *link) markDirtyLocked() {
@@ -87,7 +78,7 @@ func (l *link) flushStatus() {
 		return
 	}
 	l.relayRefusals()
-	if err := l.database.PutMetadata(encodeMetadata(statusKey, stored)); err != nil {
+	if err := l.database.PutMetadata(store.EncodeMetadata(statusKey, stored)); err != nil {
 		l.node.logger.Warn("cannot store the sync status", "database", l.settings.Database, "error", err)
 	}
 }

@@ -15,7 +15,10 @@ import (
 	"sync/atomic"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/node/adhoc"
+	"github.com/portmere/coppice/internal/node/devices"
 	"github.com/portmere/coppice/internal/node/readiness"
+	"github.com/portmere/coppice/internal/node/supervisor"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/replicate/transport"
@@ -25,10 +28,10 @@ import (
 // Expected outcomes of node operations.
 var (
 	ErrNotReady            = errors.New("node is not ready")
-	ErrOffline             = errors.New("node is offline")
+	ErrOffline             = supervisor.ErrOffline
 	ErrNoLink              = errors.New("database has no upstream or peer")
-	ErrInvalidRequest      = errors.New("invalid sync request")
-	ErrReplicationNotFound = errors.New("replication not found")
+	ErrInvalidRequest      = adhoc.ErrInvalidRequest
+	ErrReplicationNotFound = adhoc.ErrNotFound
 	ErrIncomplete          = replicate.ErrIncomplete
 )
 
@@ -88,10 +91,8 @@ type Node struct {
 	// authenticator is nil in a node that accepts no sessions over HTTP.
 	authenticator atomic.Pointer[auth.Authenticator]
 
-	// lifetime ends at Close, which then waits for tasks.
-	lifetime context.Context
-	shutDown context.CancelCauseFunc
-	tasks    sync.WaitGroup
+	supervisor   *supervisor.Supervisor
+	replications *adhoc.Manager
 
 	// configurationMutex serializes changes of links. It is a channel because it is held while
 	// sessions end.
@@ -100,12 +101,7 @@ type Node struct {
 	linksStarted chan struct{}
 
 	mutex sync.Mutex
-	// online ends when the node goes offline; onlineAgain is closed when it comes back.
-	online       context.Context
-	goOffline    context.CancelCauseFunc
-	onlineAgain  chan struct{}
-	links        map[string]*link
-	replications map[string]*replication
+	links map[string]*link
 	// sessions holds all incoming sessions, and incoming the latest one of each client's link.
 	sessions map[*incomingSession]struct{}
 	incoming map[incomingKey]*incomingSession
@@ -113,7 +109,7 @@ type Node struct {
 	completeChannels map[string]cachedChannels
 
 	gates    *gateRegistry
-	devices  *deviceRegistry
+	devices  *devices.Registry
 	flush    chan struct{}
 	counters counters
 
@@ -159,10 +155,9 @@ func startOnStore(options Options, s *store.Store) (*Node, error) {
 		configurationMutex: make(chan struct{}, 1),
 		linksStarted:       make(chan struct{}),
 		links:              make(map[string]*link),
-		replications:       make(map[string]*replication),
+		supervisor:         supervisor.New(),
 		incoming:           make(map[incomingKey]*incomingSession),
 		sessions:           make(map[*incomingSession]struct{}),
-		devices:            newDeviceRegistry(),
 		completeChannels:   make(map[string]cachedChannels),
 		gates:              newGateRegistry(),
 		flush:              make(chan struct{}, 1),
@@ -173,15 +168,22 @@ func startOnStore(options Options, s *store.Store) (*Node, error) {
 	if err := n.loadDirectoryID(); err != nil {
 		return nil, fmt.Errorf("identify the data directory: %w", err)
 	}
-	n.lifetime, n.shutDown = context.WithCancelCause(context.Background())
-	n.online, n.goOffline = context.WithCancelCause(n.lifetime)
-	n.tasks.Go(n.runFlushes)
-	if err := errors.Join(n.deleteRelayDatabases(), n.startLinks()); err != nil {
+	n.devices = devices.NewRegistry(n.requestFlush, n.logger)
+	n.replications = adhoc.NewManager(adhoc.Options{
+		Store: s, Engine: n.engine, Supervisor: n.supervisor, HTTPClient: n.httpClient.Client, Logger: n.logger, InstanceID: n.instanceID,
+		CheckReady: n.CheckReady, DirectoryID: n.directoryID, BuildSessionOptions: n.buildSessionOptions, NewClient: n.newClient,
+		NewAttestor: func(database *store.Database) replicate.Attestor { return clientAttestor{n, database} },
+	})
+	n.supervisor.Go(n.runFlushes)
+	if err := errors.Join(n.replications.DeleteExpiredRelays(), n.startLinks()); err != nil {
 		n.stopTasks()
 		return nil, err
 	}
 	close(n.linksStarted)
-	if err := n.resumeReplications(); err != nil {
+	if options.ManualOnly {
+		return n, nil
+	}
+	if err := n.replications.Resume(); err != nil {
 		n.stopTasks()
 		return nil, err
 	}
@@ -196,10 +198,7 @@ func (n *Node) Close() error {
 }
 
 func (n *Node) stopTasks() {
-	n.mutex.Lock()
-	n.shutDown(store.ErrClosed)
-	n.mutex.Unlock()
-	n.tasks.Wait()
+	n.supervisor.Stop()
 	n.flushStatus()
 	n.httpClient.CloseIdleConnections()
 }
@@ -217,86 +216,21 @@ func (n *Node) Role() Role { return n.options.Role }
 func (n *Node) InstanceID() string { return n.instanceID }
 
 // SetOnline ends all outgoing sessions and prevents new ones, or allows them again.
-func (n *Node) SetOnline(online bool) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	switch isOnline := n.onlineAgain == nil; {
-	case online && !isOnline:
-		n.online, n.goOffline = context.WithCancelCause(n.lifetime)
-		close(n.onlineAgain)
-		n.onlineAgain = nil
-	case !online && isOnline:
-		n.goOffline(ErrOffline)
-		n.onlineAgain = make(chan struct{})
-	}
-}
+func (n *Node) SetOnline(online bool) { n.supervisor.SetOnline(online) }
 
 // IsOnline tells whether outgoing sessions are allowed.
-func (n *Node) IsOnline() bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.onlineAgain == nil
-}
+func (n *Node) IsOnline() bool { return n.supervisor.IsOnline() }
 
-// bindContext returns a context that also ends, with the same cause, when owner does.
-func bindContext(ctx, owner context.Context) (context.Context, context.CancelCauseFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	if owner.Err() != nil {
-		cancel(context.Cause(owner))
-	}
-	stop := context.AfterFunc(owner, func() { cancel(context.Cause(owner)) })
-	return ctx, func(cause error) {
-		stop()
-		cancel(cause)
-	}
-}
+// Replications runs the node's ad hoc replications.
+func (n *Node) Replications() *adhoc.Manager { return n.replications }
 
-// beginTask registers work that Close must wait for. The caller must call n.tasks.Done.
-func (n *Node) beginTask() error {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if n.lifetime.Err() != nil {
-		return store.ErrClosed
+// Devices returns every node that has synced the database with this one, least recently seen first.
+func (n *Node) Devices(name string) ([]devices.Device, error) {
+	database, err := n.store.Database(name)
+	if err != nil {
+		return nil, err
 	}
-	n.tasks.Add(1)
-	return nil
-}
-
-// runOnline runs work until it returns, the node goes offline, or the node closes.
-func (n *Node) runOnline(ctx context.Context, work func(context.Context) error) error {
-	if err := n.beginTask(); err != nil {
-		return err
-	}
-	defer n.tasks.Done()
-	n.mutex.Lock()
-	online := n.online
-	n.mutex.Unlock()
-	ctx, cancel := bindContext(ctx, online)
-	defer cancel(nil)
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return work(ctx)
-}
-
-// runWheneverOnline restarts work each time that the node comes back online.
-func (n *Node) runWheneverOnline(ctx context.Context, work func(context.Context) error, onOffline func()) error {
-	for {
-		if err := n.runOnline(ctx, work); !errors.Is(err, ErrOffline) {
-			return err
-		}
-		onOffline()
-		n.mutex.Lock()
-		onlineAgain := n.onlineAgain
-		n.mutex.Unlock()
-		if onlineAgain != nil {
-			select {
-			case <-onlineAgain:
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
-		}
-	}
+	return n.devices.List(database)
 }
 
 func (n *Node) dial(ctx context.Context, serverURL, database, token string, earlyData transport.EarlyData) (net.Conn, error) {
@@ -319,12 +253,4 @@ func buildTokenHeader(token string) http.Header {
 
 func (n *Node) buildSessionOptions(handle *store.Handle) replicate.Options {
 	return replicate.Options{Handle: handle, Name: n.options.Name, Role: string(n.options.Role)}
-}
-
-func (n *Node) openOrCreateDatabase(name string) (*store.Database, error) {
-	database, err := n.store.CreateDatabase(name)
-	if errors.Is(err, store.ErrDatabaseExists) {
-		return n.store.Database(name)
-	}
-	return database, err
 }

@@ -89,7 +89,7 @@ func (n *Node) WaitUntilReady(ctx context.Context, database string) error {
 		case <-changed:
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", err, context.Cause(ctx))
-		case <-n.lifetime.Done():
+		case <-n.supervisor.Lifetime().Done():
 			return store.ErrClosed
 		}
 	}

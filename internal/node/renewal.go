@@ -124,7 +124,7 @@ func (l *link) requestRenewal(ctx context.Context, token string) (renewed string
 
 // callServers runs call for the link's servers in order, until it succeeds.
 func (l *link) callServers(ctx context.Context, call func(ctx context.Context, serverURL string) error) error {
-	return l.node.runOnline(ctx, func(ctx context.Context) error {
+	return l.node.supervisor.RunOnline(ctx, func(ctx context.Context) error {
 		var failures []error
 		for _, serverURL := range l.listServerURLs() {
 			attempt, cancel := context.WithTimeout(ctx, renewalTimeout)

@@ -43,7 +43,7 @@ func (t *replicaTracker) advance(isLocalHolder bool, peer *protocol.Hello, m *pr
 	}
 
 	upstream := &m.Report.Replicas
-	newest := replicaCandidate{replicas, peer.Epochs[len(peer.Epochs)-1].ID, m.Report.StoredSequence}
+	newest := replicaCandidate{replicas, peer.GetCurrentEpochID(), m.Report.StoredSequence}
 	switch {
 	case newest.storedSequence <= upstream.Sequence:
 		t.pending = replicaCandidate{}

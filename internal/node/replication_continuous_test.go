@@ -9,6 +9,7 @@ import (
 
 	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/node/adhoc"
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -16,7 +17,7 @@ import (
 func TestContinuousReplicationIsSuspendedInCopiedDirectory(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		original, restored, copied := t.TempDir(), t.TempDir(), t.TempDir()
-		request := node.ReplicationRequest{Source: node.Endpoint{URL: databaseName}, Target: node.Endpoint{URL: "target"}, Continuous: true, CreateTarget: true}
+		request := adhoc.Request{Source: adhoc.Endpoint{URL: databaseName}, Target: adhoc.Endpoint{URL: "target"}, Continuous: true, CreateTarget: true}
 		hub := &member{fleet: newFleet(t)}
 		defer hub.stop()
 		openDirectory := func(directory string) {
@@ -38,7 +39,7 @@ func TestContinuousReplicationIsSuspendedInCopiedDirectory(t *testing.T) {
 		}
 		openDirectory(original)
 		_, createError := hub.EnsureDatabase(databaseName, 0)
-		_, err := hub.Replicate(t.Context(), request)
+		_, err := hub.Replications().Run(t.Context(), request)
 		var backup bytes.Buffer
 		require.NoError(t, errors.Join(createError, err, hub.Store().Backup(t.Context(), &backup)))
 		hub.stop()
@@ -51,7 +52,7 @@ func TestContinuousReplicationIsSuspendedInCopiedDirectory(t *testing.T) {
 		requireRunning(false, "after-restore")
 		openDirectory(restored)
 		requireRunning(false, "after-restart")
-		_, err = hub.Replicate(t.Context(), request)
+		_, err = hub.Replications().Run(t.Context(), request)
 		require.NoError(t, err)
 		requireRunning(true, "after-request")
 		openDirectory(restored)
@@ -59,7 +60,7 @@ func TestContinuousReplicationIsSuspendedInCopiedDirectory(t *testing.T) {
 
 		openDirectory(copied)
 		requireRunning(false, "after-copy")
-		require.NoError(t, hub.CancelReplication(request.ID()))
+		require.NoError(t, hub.Replications().Cancel(request.ID()))
 		if openDirectory(copied); len(hub.Tasks()) != 0 {
 			t.Errorf("tasks after the cancellation are %+v, expected none", hub.Tasks())
 		}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"slices"
-	"strings"
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node/readiness"
@@ -224,8 +223,8 @@ func (o *sessionObserver) isPeerMissingKey(response *remote.StatusError) bool {
 // lacksSpace tells whether entry was set aside because the disk is full. A tablet does not wait for
 // an attachment that may never fit.
 func (o *sessionObserver) lacksSpace(entry replicate.SetAside) bool {
-	index := strings.Index(entry.Reason, store.ErrDiskFull.Error())
-	return index == 0 || index > 0 && o.link.node.options.Role != RoleTablet
+	cause := replicate.ParseDeferralCause(entry.Reason)
+	return cause == replicate.DeferredDiskFull || cause == replicate.DeferredAttachmentSpace && o.link.node.options.Role != RoleTablet
 }
 
 func (l *link) observeDisconnection(group *serverGroup) {
@@ -262,7 +261,7 @@ func (l *link) pullOnce(continuous *serverGroup, serverURL string) {
 	})
 	client.Servers = l.listServers(group.urls)
 	l.observeSessions(client, group, group.urls)
-	_ = l.node.runOnline(l.lifetime, func(ctx context.Context) error {
+	_ = l.node.supervisor.RunOnline(l.lifetime, func(ctx context.Context) error {
 		_, err := client.RunOnce(ctx)
 		return err
 	})

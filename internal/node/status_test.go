@@ -13,6 +13,7 @@ import (
 
 	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/node/adhoc"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/require"
@@ -282,7 +283,7 @@ func TestTaskOfDisconnectedDepotCountsEdits(t *testing.T) {
 func TestContinuousReplicationSurvivesRestart(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		hub := newFleet(t).add("hub", node.RoleHub, node.Link{})
-		request := node.ReplicationRequest{Source: node.Endpoint{URL: databaseName}, Target: node.Endpoint{URL: "copy"}, Continuous: true, CreateTarget: true}
+		request := adhoc.Request{Source: adhoc.Endpoint{URL: databaseName}, Target: adhoc.Endpoint{URL: "copy"}, Continuous: true, CreateTarget: true}
 		requireTasksAfterCrash := func(disk *vfs.MemFS, expectedCount int) {
 			t.Helper()
 			hub.restartFrom(disk)
@@ -292,7 +293,7 @@ func TestContinuousReplicationSurvivesRestart(t *testing.T) {
 		}
 		for _, header := range []http.Header{nil, nil, {"Authorization": {"Bearer new"}}} {
 			request.Target.Headers = header
-			_, err := hub.Replicate(t.Context(), request)
+			_, err := hub.Replications().Run(t.Context(), request)
 			require.NoError(t, err)
 			requireTasksAfterCrash(hub.copyDisk(), 1)
 		}
@@ -302,10 +303,10 @@ func TestContinuousReplicationSurvivesRestart(t *testing.T) {
 		if target, err := hub.Store().Database("copy"); err != nil || target.Info().DocumentCount != 1 {
 			t.Fatalf("the target lacks the document; error: %v", err)
 		}
-		require.NoError(t, hub.CancelReplication(request.ID()))
+		require.NoError(t, hub.Replications().Cancel(request.ID()))
 		requireTasksAfterCrash(hub.copyDisk(), 0)
 
-		_, err := hub.Replicate(t.Context(), request)
+		_, err := hub.Replications().Run(t.Context(), request)
 		require.NoError(t, errors.Join(err, hub.Store().DeleteDatabase(databaseName)))
 		waitUntilQuiescent()
 		requireTasksAfterCrash(hub.copyDisk(), 0)

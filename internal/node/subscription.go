@@ -19,7 +19,7 @@ var errHoldingsChanged = errors.New("the channels that the server holds have cha
 
 // readCompleteChannels returns nil if the whole subscription is complete.
 func readCompleteChannels(database *store.Database) (channels []string, err error) {
-	_, err = readJSON(database, completeKey, &channels)
+	_, err = database.DecodeMetadata(completeKey, &channels)
 	return channels, err
 }
 
@@ -30,7 +30,7 @@ type cachedChannels struct {
 
 // getCompleteChannels is readCompleteChannels for the session with ctx, which is in Node.sessions.
 func (n *Node) getCompleteChannels(ctx context.Context, database *store.Database) ([]string, error) {
-	epoch := getCurrentEpoch(database)
+	epoch := database.CurrentEpoch().ID
 	n.mutex.Lock()
 	cached := n.completeChannels[database.Name()]
 	n.mutex.Unlock()
@@ -66,7 +66,7 @@ func (n *Node) applySubscription(database *store.Database, channels []string) er
 	}
 	isRemoved := func(channel string) bool { return channels != nil && !slices.Contains(channels, channel) }
 	complete = slices.DeleteFunc(append([]string{}, complete...), isRemoved)
-	if err := database.PutMetadata(encodeMetadata(completeKey, complete)); err != nil {
+	if err := database.PutMetadata(store.EncodeMetadata(completeKey, complete)); err != nil {
 		return err
 	}
 	n.endIncomingSessions(database)

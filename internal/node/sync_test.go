@@ -13,6 +13,7 @@ import (
 
 	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/node/adhoc"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
@@ -222,19 +223,19 @@ func TestLocalReplicationFiltersAndCancels(t *testing.T) {
 		hub := f.add("hub", node.RoleHub, node.Link{})
 		hub.editMany("crew", 20)
 		hub.editMany("other", 20)
-		request := node.ReplicationRequest{
-			Source: node.Endpoint{URL: databaseName}, Target: node.Endpoint{URL: "copy"}, CreateTarget: true, Channels: []string{"crew"},
+		request := adhoc.Request{
+			Source: adhoc.Endpoint{URL: databaseName}, Target: adhoc.Endpoint{URL: "copy"}, CreateTarget: true, Channels: []string{"crew"},
 		}
-		result, err := hub.Replicate(t.Context(), request)
+		result, err := hub.Replications().Run(t.Context(), request)
 		if err != nil || result.DocumentsWritten != 20 {
 			t.Fatalf("result %+v, %v; expected 20 documents written", result, err)
 		}
 		request.Continuous = true
-		_, err = hub.Replicate(t.Context(), request)
+		_, err = hub.Replications().Run(t.Context(), request)
 		require.NoError(t, err)
 		hub.edit("before", "crew")
 		waitUntilQuiescent()
-		require.NoError(t, hub.CancelReplication(request.ID()))
+		require.NoError(t, hub.Replications().Cancel(request.ID()))
 		hub.edit("after", "crew")
 		waitUntilQuiescent()
 		copied, err := hub.Store().Database("copy")

@@ -33,7 +33,7 @@ func (r *uploadRecorder) update(change func(*storedStatus)) {
 // runs under the same lock, because another session may discard the record of a disconnected server.
 func (r *uploadRecorder) recordHello(serverURL string, peer *protocol.Hello, markConnected func()) {
 	l := r.link
-	r.peer, r.epoch = peer, peer.Epochs[len(peer.Epochs)-1].ID
+	r.peer, r.epoch = peer, peer.GetCurrentEpochID()
 	l.updateProgress(func() {
 		l.stored.Ledger = l.stored.Ledger.AddHello(serverURL, peer.Epochs, l.describeServersLocked())
 		if !(peer.Capabilities &^ l.node.options.Tuning.DisabledCapabilities).Has(protocol.CapabilityNotices) {
@@ -80,7 +80,7 @@ func (r *uploadRecorder) recordNotice(m *protocol.Notice) {
 	r.update(func(stored *storedStatus) {
 		var refusals uploads.Refusals
 		// RelayPath holds epochs, because a cloned disk shares the ReplicaID of its source.
-		if !slices.Contains(m.RelayPath, getCurrentEpoch(r.link.database)) {
+		if !slices.Contains(m.RelayPath, r.link.database.CurrentEpoch().ID) {
 			refusals = uploads.ConvertNotice(m)
 		}
 		stored.Ledger = stored.Ledger.AddRelayedRefusals(r.epoch, refusals)
@@ -106,7 +106,7 @@ func (l *link) relayRefusals() {
 	l.mutex.Unlock()
 	refusals, err := ledger.ListRefusals(l.getUploadHandle())
 	if err == nil {
-		err = l.relay.publish(l.getUploadHandle(), getCurrentEpoch(l.database), refusals)
+		err = l.relay.publish(l.getUploadHandle(), l.database.CurrentEpoch().ID, refusals)
 	}
 	if err != nil {
 		l.node.logger.Warn("cannot read the documents that the upstream refused", "database", l.settings.Database, "error", err)

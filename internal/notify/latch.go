@@ -1,48 +1,30 @@
 package notify
 
-import (
-	"context"
-	"sync"
-)
+import "context"
 
 // A Latch records the first error given to Set.
 type Latch struct {
-	once sync.Once
-	done chan struct{}
-	err  error
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 }
 
 // NewLatch returns a latch that is not set.
-func NewLatch() *Latch { return &Latch{done: make(chan struct{})} }
+func NewLatch() *Latch {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	return &Latch{ctx, cancel}
+}
 
 // Set records err, which is not nil, unless the latch is already set.
-func (l *Latch) Set(err error) {
-	l.once.Do(func() {
-		l.err = err
-		close(l.done)
-	})
-}
+func (l *Latch) Set(err error) { l.cancel(err) }
 
 // Done is closed when the latch is set.
-func (l *Latch) Done() <-chan struct{} { return l.done }
+func (l *Latch) Done() <-chan struct{} { return l.ctx.Done() }
 
 // Err returns the recorded error, or nil.
-func (l *Latch) Err() error {
-	if !IsClosed(l.done) {
-		return nil
-	}
-	return l.err
-}
+func (l *Latch) Err() error { return context.Cause(l.ctx) }
 
 // BindContext returns a context that is also cancelled, with the latch's error as its cause, when l is set.
 func (l *Latch) BindContext(parent context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(parent)
-	go func() {
-		select {
-		case <-l.done:
-			cancel(l.err)
-		case <-ctx.Done():
-		}
-	}()
+	ctx, cancel := BindContext(parent, l.ctx)
 	return ctx, func() { cancel(nil) }
 }

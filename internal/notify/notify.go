@@ -1,5 +1,7 @@
-// Package notify holds the non-blocking operations on Go channels that carry no value.
+// Package notify signals events between goroutines, through channels that carry no value and through contexts.
 package notify
+
+import "context"
 
 // Send wakes the receiver of channel, which has a buffer of one. It does nothing if a
 // notification is already pending.
@@ -17,5 +19,18 @@ func IsClosed(channel <-chan struct{}) bool {
 		return true
 	default:
 		return false
+	}
+}
+
+// BindContext returns a context that also ends, with the same cause, when owner does.
+func BindContext(ctx, owner context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	if owner.Err() != nil {
+		cancel(context.Cause(owner))
+	}
+	stop := context.AfterFunc(owner, func() { cancel(context.Cause(owner)) })
+	return ctx, func(cause error) {
+		stop()
+		cancel(cause)
 	}
 }

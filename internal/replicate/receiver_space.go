@@ -1,10 +1,7 @@
 package replicate
 
 import (
-	"strings"
 	"time"
-
-	"github.com/portmere/coppice/internal/store"
 )
 
 const (
@@ -25,15 +22,13 @@ type spaceWait struct {
 	minDuration time.Duration
 }
 
-func isSpaceReason(reason string) bool { return strings.Contains(reason, store.ErrDiskFull.Error()) }
-
 func (r *receiver) isWaitingForSpace(id string) bool {
-	return r.space.pollTimer != nil && isSpaceReason(r.checkpoint.setAside[id])
+	return r.space.pollTimer != nil && ParseDeferralCause(r.checkpoint.setAside[id]).NeedsSpace()
 }
 
 // startSpaceWait follows each document that is set aside.
 func (r *receiver) startSpaceWait(reason string) {
-	if r.local.Continuous && r.space.pollTimer == nil && isSpaceReason(reason) {
+	if r.local.Continuous && r.space.pollTimer == nil && ParseDeferralCause(reason).NeedsSpace() {
 		r.space = spaceWait{
 			pollTimer: time.After(spacePollInterval), startTime: time.Now(), lowestFreeBytes: r.database.MeasureFreeBytes(),
 			minDuration: min(max(2*r.space.minDuration, minRetryDelay), maxRetryDelay-spacePollInterval),

@@ -2,8 +2,10 @@ package replicate
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/store"
 )
 
 // The reasons of documents that are set aside only until their transfer ends. Peers of every
@@ -13,10 +15,39 @@ const (
 	reasonStaleBasis = "it changed while it was being transferred"
 )
 
-// IsInTransfer tells that the receiver has not refused the document, but does not have all of it yet.
-func (s SetAside) IsInTransfer() bool {
-	return s.Reason == reasonIncomplete || s.Reason == reasonStaleBasis
+// A DeferralCause tells why a document is set aside.
+type DeferralCause int
+
+// The causes. Only DeferredInTransfer is not a refusal.
+const (
+	DeferredOther DeferralCause = iota
+	DeferredInTransfer
+	// DeferredDiskFull is for the document itself, and DeferredAttachmentSpace for one of its attachments.
+	DeferredDiskFull
+	DeferredAttachmentSpace
+)
+
+// ParseDeferralCause decodes a reason. Checkpoints and peers of every version carry only the text.
+func ParseDeferralCause(reason string) DeferralCause {
+	switch diskFull := store.ErrDiskFull.Error(); {
+	case reason == reasonIncomplete, reason == reasonStaleBasis:
+		return DeferredInTransfer
+	case strings.HasPrefix(reason, diskFull):
+		return DeferredDiskFull
+	case strings.Contains(reason, diskFull):
+		return DeferredAttachmentSpace
+	default:
+		return DeferredOther
+	}
 }
+
+// NeedsSpace tells whether the document is retried once the free space has grown.
+func (c DeferralCause) NeedsSpace() bool {
+	return c == DeferredDiskFull || c == DeferredAttachmentSpace
+}
+
+// IsInTransfer tells that the receiver has not refused the document, but does not have all of it yet.
+func (s SetAside) IsInTransfer() bool { return ParseDeferralCause(s.Reason) == DeferredInTransfer }
 
 // ListRefusals returns some of the count documents that are set aside and not in transfer. Until the
 // direction has settled, it counts only those that it lists.

@@ -245,6 +245,11 @@ func (d *Database) DurableSequence() uint64 { return d.feed.durable.Load().Seque
 // Epochs returns the newest 64 epochs, oldest first. The last one is the current epoch.
 func (d *Database) Epochs() []Epoch { return slices.Clone(d.settings.Load().Epochs) }
 
+// CurrentEpoch returns the last of Epochs.
+func (d *Database) CurrentEpoch() Epoch { return d.settings.Load().getCurrentEpoch() }
+
+func (s *settings) getCurrentEpoch() Epoch { return s.Epochs[len(s.Epochs)-1] }
+
 // IncarnationID survives restarts, and changes whenever the database is known to have lost
 // changes: when it is recreated, restored, repaired, marked as needing recovery, or opened after a torn write.
 func (d *Database) IncarnationID() uint64 { return d.settings.Load().IncarnationID }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -32,4 +33,13 @@ func ValidateUserDatabaseName(name string) error {
 		return fmt.Errorf("%w %.250q: names that start with an underscore are reserved", ErrIllegalDatabaseName, name)
 	}
 	return ValidateDatabaseName(name)
+}
+
+// OpenOrCreateDatabase returns the database called name, which it creates if it is absent.
+func (s *Store) OpenOrCreateDatabase(name string) (*Database, error) {
+	d, err := s.CreateDatabase(name)
+	if errors.Is(err, ErrDatabaseExists) {
+		return s.Database(name)
+	}
+	return d, err
 }

@@ -26,7 +26,7 @@ func (d *Database) MarkRolledBack(sequence uint64) error {
 
 func (s *settings) beginRecovery(scope *damageScope, sequence uint64) {
 	if !s.NeedsRecovery {
-		s.IncarnationID += s.Epochs[len(s.Epochs)-1].ID // differs between copies of one disk
+		s.IncarnationID += s.getCurrentEpoch().ID // differs between copies of one disk
 	} else if s.RecoverySequence != nil {
 		sequence = max(sequence, *s.RecoverySequence)
 	}

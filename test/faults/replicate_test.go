@@ -10,7 +10,7 @@ import (
 
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/cluster/clustertest"
-	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/node/tasks"
 	"github.com/portmere/coppice/internal/proxy"
 	"github.com/portmere/coppice/internal/remote"
 )
@@ -77,7 +77,7 @@ func (f *replicationFixture) checkDelivery(step string) {
 
 func (f *replicationFixture) waitForTaskError() {
 	clustertest.WaitUntil(f.t, func() error {
-		var tasks []node.Task
+		var tasks []tasks.Task
 		err := f.runner.Client().DoJSON(f.t.Context(), http.MethodGet, "/_active_tasks", nil, &tasks)
 		if err == nil && (len(tasks) != 1 || tasks[0].Error == "") {
 			err = fmt.Errorf("tasks = %+v, expected one with an error", tasks)

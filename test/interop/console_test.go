@@ -11,7 +11,7 @@ import (
 
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/config"
-	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/node/devices"
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -38,7 +38,7 @@ func storeDevices(t *testing.T, directory, databaseName string, deviceCount int)
 			hours += 2 * 24
 		}
 		contact := time.Now().Add(-time.Duration(hours) * time.Hour)
-		device := node.Device{Name: fmt.Sprintf("tablet-%05d", index), Role: "tablet", FirstContact: contact, LastContact: contact, LastCaughtUp: contact}
+		device := devices.Device{Name: fmt.Sprintf("tablet-%05d", index), Role: "tablet", FirstContact: contact, LastContact: contact, LastCaughtUp: contact}
 		entries[index].Key = "device/" + device.Name
 		entries[index].Value, err = json.Marshal(device)
 		require.NoError(t, err)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/node/devices"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
@@ -89,12 +90,12 @@ func (p *process) watchUploadToEmptyHub(random *rand.Rand) {
 }
 
 // findDevice returns the process's record of a client, or the zero Device.
-func (p *process) findDevice(name string) node.Device {
-	devices, _ := p.node.Devices(databaseName)
-	if index := slices.IndexFunc(devices, func(device node.Device) bool { return device.Name == name }); index >= 0 {
-		return devices[index]
+func (p *process) findDevice(name string) devices.Device {
+	known, _ := p.node.Devices(databaseName)
+	if index := slices.IndexFunc(known, func(device devices.Device) bool { return device.Name == name }); index >= 0 {
+		return known[index]
 	}
-	return node.Device{}
+	return devices.Device{}
 }
 
 // diffRevision is _revs_diff. A stock peer never sends a revision that is not reported missing, so the

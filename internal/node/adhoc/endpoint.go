@@ -1,4 +1,4 @@
-package node
+package adhoc
 
 import (
 	"context"
@@ -36,11 +36,11 @@ func isPermanent(err error) bool {
 		errors.Is(err, store.ErrDatabaseNotFound) || errors.Is(err, store.ErrIllegalDatabaseName)
 }
 
-func (n *Node) resolveEndpoints(ctx context.Context, request ReplicationRequest) (source, target resolvedEndpoint, err error) {
-	if source, err = n.resolveEndpoint(ctx, request.Source, false); err != nil {
+func (m *Manager) resolveEndpoints(ctx context.Context, request Request) (source, target resolvedEndpoint, err error) {
+	if source, err = m.resolveEndpoint(ctx, request.Source, false); err != nil {
 		return source, target, fmt.Errorf("source %s: %w", request.Source.redact(), err)
 	}
-	if target, err = n.resolveEndpoint(ctx, request.Target, request.CreateTarget); err != nil {
+	if target, err = m.resolveEndpoint(ctx, request.Target, request.CreateTarget); err != nil {
 		return source, target, fmt.Errorf("target %s: %w", request.Target.redact(), err)
 	}
 	if source.local != nil && source.local == target.local {
@@ -49,13 +49,13 @@ func (n *Node) resolveEndpoints(ctx context.Context, request ReplicationRequest)
 	return source, target, err
 }
 
-func (n *Node) resolveEndpoint(ctx context.Context, endpoint Endpoint, create bool) (resolved resolvedEndpoint, err error) {
+func (m *Manager) resolveEndpoint(ctx context.Context, endpoint Endpoint, create bool) (resolved resolvedEndpoint, err error) {
 	resolved = resolvedEndpoint{Endpoint: endpoint, name: endpoint.URL}
 	if endpoint.isRemote() {
 		if err := resolved.parseURL(); err != nil {
 			return resolved, err
 		}
-		if isSelf, err := n.probeServer(ctx, &resolved, create); err != nil || !isSelf {
+		if isSelf, err := m.probeServer(ctx, &resolved, create); err != nil || !isSelf {
 			return resolved, err
 		}
 	}
@@ -63,12 +63,12 @@ func (n *Node) resolveEndpoint(ctx context.Context, endpoint Endpoint, create bo
 	case store.IsSystemDatabase(resolved.name):
 		err = fmt.Errorf("%w: system database %q cannot be replicated", ErrInvalidRequest, resolved.name)
 	case create:
-		resolved.local, err = n.openOrCreateDatabase(resolved.name)
+		resolved.local, err = m.options.Store.OpenOrCreateDatabase(resolved.name)
 	default:
-		resolved.local, err = n.store.Database(resolved.name)
+		resolved.local, err = m.options.Store.Database(resolved.name)
 	}
 	if err == nil {
-		err = n.CheckReady(resolved.name)
+		err = m.options.CheckReady(resolved.name)
 	}
 	return resolved, err
 }
@@ -88,9 +88,9 @@ func (e *resolvedEndpoint) parseURL() error {
 
 // assumeEndpoint is resolveEndpoint without network requests. It assumes that the database
 // exists and that a remote server is Coppice.
-func (n *Node) assumeEndpoint(ctx context.Context, endpoint Endpoint) (resolvedEndpoint, error) {
+func (m *Manager) assumeEndpoint(ctx context.Context, endpoint Endpoint) (resolvedEndpoint, error) {
 	if !endpoint.isRemote() {
-		return n.resolveEndpoint(ctx, endpoint, false)
+		return m.resolveEndpoint(ctx, endpoint, false)
 	}
 	resolved := resolvedEndpoint{Endpoint: endpoint, isCoppice: true, isAssumed: true}
 	err := resolved.parseURL()
@@ -99,7 +99,7 @@ func (n *Node) assumeEndpoint(ctx context.Context, endpoint Endpoint) (resolvedE
 
 // probeServer finds out what kind of server holds the endpoint, and checks that the database
 // exists and accepts the credentials.
-func (n *Node) probeServer(ctx context.Context, e *resolvedEndpoint, create bool) (isSelf bool, err error) {
+func (m *Manager) probeServer(ctx context.Context, e *resolvedEndpoint, create bool) (isSelf bool, err error) {
 	escapedName := remote.EscapeSegment(e.name)
 	var welcome struct {
 		Instance string `json:"instance"`
@@ -108,20 +108,20 @@ func (n *Node) probeServer(ctx context.Context, e *resolvedEndpoint, create bool
 		} `json:"vendor"`
 	}
 	// A proxy may expose only the database; it is then treated as CouchDB.
-	if err := n.callServer(ctx, e, http.MethodGet, "", &welcome); err != nil && !replicate.IsRefusal(err) {
+	if err := m.callServer(ctx, e, http.MethodGet, "", &welcome); err != nil && !replicate.IsRefusal(err) {
 		return false, err
 	}
 	e.isCoppice = welcome.Vendor.Name == "Coppice"
-	err = n.callServer(ctx, e, http.MethodGet, escapedName, new(struct{}))
+	err = m.callServer(ctx, e, http.MethodGet, escapedName, new(struct{}))
 	if create && remote.GetStatusCode(err) == http.StatusNotFound {
-		if err = n.callServer(ctx, e, http.MethodPut, escapedName, new(struct{})); remote.GetStatusCode(err) == http.StatusPreconditionFailed {
+		if err = m.callServer(ctx, e, http.MethodPut, escapedName, new(struct{})); remote.GetStatusCode(err) == http.StatusPreconditionFailed {
 			err = nil
 		}
 	}
-	return welcome.Instance == n.instanceID, err
+	return welcome.Instance == m.options.InstanceID, err
 }
 
-func (n *Node) callServer(ctx context.Context, e *resolvedEndpoint, method, escapedPath string, reply any) error {
+func (m *Manager) callServer(ctx context.Context, e *resolvedEndpoint, method, escapedPath string, reply any) error {
 	address, header, err := remote.SplitCredentials(e.serverURL, e.Headers)
 	if err != nil {
 		return err
@@ -133,7 +133,7 @@ func (n *Node) callServer(ctx context.Context, e *resolvedEndpoint, method, esca
 		return err
 	}
 	request.Header = header
-	response, err := n.httpClient.Do(request)
+	response, err := m.options.HTTPClient.Do(request)
 	if err != nil {
 		return err
 	}

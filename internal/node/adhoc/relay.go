@@ -1,4 +1,4 @@
-package node
+package adhoc
 
 import (
 	"cmp"
@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/portmere/coppice/internal/node/tasks"
+	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -27,22 +29,22 @@ const (
 )
 
 // runRelay copies from source into a temporary database, and from that to target.
-func (n *Node) runRelay(ctx context.Context, source, target resolvedEndpoint, r *replication) error {
-	relay, isResumable, err := n.openRelay(r.request)
+func (m *Manager) runRelay(ctx context.Context, source, target resolvedEndpoint, r *replication) error {
+	relay, isResumable, err := m.openRelay(r.request)
 	if err != nil {
 		return err
 	}
-	var pull, push Task // guarded by r.mutex
+	var pull, push tasks.Task // guarded by r.mutex
 	var earlierWrittenCount int64
-	newUpdate := func(half *Task) func(func(*Task)) {
-		return func(change func(*Task)) {
-			r.update(func(task *Task) {
+	newUpdate := func(half *tasks.Task) func(func(*tasks.Task)) {
+		return func(change func(*tasks.Task)) {
+			r.update(func(task *tasks.Task) {
 				change(half)
 				task.Warnings = push.Warnings
 				task.DocumentsRead, task.DocumentsWritten = pull.DocumentsRead, earlierWrittenCount+push.DocumentsWritten
 				task.WriteFailures, task.SetAside = pull.WriteFailures+push.WriteFailures, slices.Concat(pull.SetAside, push.SetAside)
-				if task.backlogs, task.Error = nil, cmp.Or(pull.Error, push.Error); pull.backlogs != nil && push.backlogs != nil {
-					task.backlogs = slices.Concat(pull.backlogs, push.backlogs)
+				if task.Backlogs, task.Error = nil, cmp.Or(pull.Error, push.Error); pull.Backlogs != nil && push.Backlogs != nil {
+					task.Backlogs = slices.Concat(pull.Backlogs, push.Backlogs)
 				}
 			})
 		}
@@ -50,7 +52,7 @@ func (n *Node) runRelay(ctx context.Context, source, target resolvedEndpoint, r 
 	group, ctx := errgroup.WithContext(ctx)
 	pulled := make(chan struct{})
 	group.Go(func() error {
-		err := n.transfer(ctx, source, relay, r.request, newUpdate(&pull))
+		err := m.transfer(ctx, source, relay, r.request, newUpdate(&pull))
 		if err == nil {
 			close(pulled)
 		}
@@ -64,18 +66,20 @@ func (n *Node) runRelay(ctx context.Context, source, target resolvedEndpoint, r 
 					return err
 				}
 			}
-			err = n.transfer(ctx, relay, target, ReplicationRequest{Continuous: r.request.Continuous, CreateTarget: r.request.CreateTarget}, newUpdate(&push))
+			err = m.transfer(ctx, relay, target, Request{Continuous: r.request.Continuous, CreateTarget: r.request.CreateTarget}, newUpdate(&push))
 			if isLast || isPermanent(err) {
 				return err
 			}
-			r.update(func(*Task) { earlierWrittenCount, push.DocumentsWritten = earlierWrittenCount+push.DocumentsWritten, 0 })
+			r.update(func(*tasks.Task) {
+				earlierWrittenCount, push.DocumentsWritten = earlierWrittenCount+push.DocumentsWritten, 0
+			})
 		}
 	})
 	err = group.Wait()
-	if isResumable && err != nil && !isPermanent(err) && !errors.Is(err, errCancelled) && !errors.Is(err, ErrIncomplete) {
+	if isResumable && err != nil && !isPermanent(err) && !errors.Is(err, errCancelled) && !errors.Is(err, replicate.ErrIncomplete) {
 		return errors.Join(err, markRelayUse(relay.local))
 	}
-	return errors.Join(err, n.store.DeleteDatabase(relay.name))
+	return errors.Join(err, m.options.Store.DeleteDatabase(relay.name))
 }
 
 // waitForRelayPush returns when the pull has finished or, if isPeriodic, after relayPushInterval.
@@ -96,26 +100,26 @@ func waitForRelayPush(ctx context.Context, pulled <-chan struct{}, isPeriodic bo
 
 // openRelay returns the database that an interrupted run of the same request, with the same
 // credentials, has left. Beside a concurrent run it returns a private one, which is not resumable.
-func (n *Node) openRelay(request ReplicationRequest) (relay resolvedEndpoint, isResumable bool, err error) {
+func (m *Manager) openRelay(request Request) (relay resolvedEndpoint, isResumable bool, err error) {
 	identity := fmt.Append(nil, request.Source)
-	if isResumable = n.countReplications(request.ID()) <= 1; !isResumable {
+	if isResumable = m.countReplications(request.ID()) <= 1; !isResumable {
 		identity = []byte(rand.Text())
 	}
 	relay.name = fmt.Sprintf("%s%s_%.8x", relayPrefix, request.ID(), sha256.Sum256(identity))
-	if relay.local, err = n.openOrCreateDatabase(relay.name); err == nil && isResumable {
+	if relay.local, err = m.options.Store.OpenOrCreateDatabase(relay.name); err == nil && isResumable {
 		err = markRelayUse(relay.local)
 	}
-	return relay, isResumable, cmp.Or(err, n.deleteRelayDatabases())
+	return relay, isResumable, cmp.Or(err, m.DeleteExpiredRelays())
 }
 
 func markRelayUse(database *store.Database) error {
-	return database.PutMetadata(encodeMetadata(relayUseKey, time.Now()))
+	return database.PutMetadata(store.EncodeMetadata(relayUseKey, time.Now()))
 }
 
-func (n *Node) countReplications(id string) (count int) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	for key := range n.replications {
+func (m *Manager) countReplications(id string) (count int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for key := range m.replications {
 		if strings.HasPrefix(key, id) {
 			count++
 		}
@@ -123,21 +127,21 @@ func (n *Node) countReplications(id string) (count int) {
 	return count
 }
 
-// deleteRelayDatabases deletes those that no replication has used for relayLifetime.
-func (n *Node) deleteRelayDatabases() error {
-	for _, name := range n.store.DatabaseNames() {
+// DeleteExpiredRelays deletes the temporary databases that no replication has used for relayLifetime.
+func (m *Manager) DeleteExpiredRelays() error {
+	for _, name := range m.options.Store.DatabaseNames() {
 		suffix, isRelay := strings.CutPrefix(name, relayPrefix)
-		if id, _, _ := strings.Cut(suffix, "_"); !isRelay || n.countReplications(id) > 0 {
+		if id, _, _ := strings.Cut(suffix, "_"); !isRelay || m.countReplications(id) > 0 {
 			continue
 		}
 		var useTime time.Time
-		if database, err := n.store.Database(name); err == nil {
-			_, _ = readJSON(database, relayUseKey, &useTime) // An unreadable one is deleted.
+		if database, err := m.options.Store.Database(name); err == nil {
+			_, _ = database.DecodeMetadata(relayUseKey, &useTime) // An unreadable one is deleted.
 		}
 		if time.Since(useTime).Abs() < relayLifetime {
 			continue
 		}
-		if err := n.store.DeleteDatabase(name); err != nil && !errors.Is(err, store.ErrDatabaseNotFound) {
+		if err := m.options.Store.DeleteDatabase(name); err != nil && !errors.Is(err, store.ErrDatabaseNotFound) {
 			return err
 		}
 	}

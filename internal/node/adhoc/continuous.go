@@ -1,4 +1,4 @@
-package node
+package adhoc
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/portmere/coppice/internal/node/tasks"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -30,113 +31,114 @@ var (
 // storedReplication resumes only in the data directory that has DirectoryID. A copy may
 // predate a cancellation, or be a test system that must not write to the original's target.
 type storedReplication struct {
-	ReplicationRequest
+	Request
 	DirectoryID int64 `json:"marker_time"`
 }
 
 // addContinuousReplication stores request and starts it, unless the same request is running.
-func (n *Node) addContinuousReplication(ctx context.Context, request ReplicationRequest) error {
+func (m *Manager) addContinuousReplication(ctx context.Context, request Request) error {
 	// A request that is wrong fails now. A server that is merely unreachable is retried.
 	ctx, cancel := context.WithTimeout(ctx, validationTimeout)
 	defer cancel()
-	if _, _, err := n.resolveEndpoints(ctx, request); err != nil && isPermanent(err) {
+	if _, _, err := m.resolveEndpoints(ctx, request); err != nil && isPermanent(err) {
 		return err
 	}
-	defer n.lockConfiguration()()
+	defer m.lockConfiguration()()
 	// An empty filter differs from none.
-	encoded, err := json.Marshal(storedReplication{request, n.directoryID}, json.FormatNilSliceAsNull(true), json.FormatNilMapAsNull(true))
+	encoded, err := json.Marshal(storedReplication{request, m.options.DirectoryID}, json.FormatNilSliceAsNull(true), json.FormatNilMapAsNull(true))
 	if err != nil {
 		return fmt.Errorf("%w: the replication request is not valid UTF-8", ErrInvalidRequest)
 	}
 	id := request.ID()
-	n.mutex.Lock()
-	running := n.replications[id]
-	n.mutex.Unlock()
+	m.mutex.Lock()
+	running := m.replications[id]
+	m.mutex.Unlock()
 	if running != nil && !running.isSuspended && reflect.DeepEqual(running.request, request) {
 		return nil
 	}
-	if err := n.storeReplication(id, encoded); err != nil {
+	if err := m.storeReplication(id, encoded); err != nil {
 		return err
 	}
 	if running != nil {
 		running.stop(errReplaced)
 	}
-	n.startContinuousReplication(request)
+	m.startContinuousReplication(request)
 	return nil
 }
 
 // storeReplication deletes the request if encoded is nil. It requires configurationMutex.
-func (n *Node) storeReplication(id string, encoded []byte) error {
-	database, err := n.openOrCreateDatabase(replicationsDatabase)
+func (m *Manager) storeReplication(id string, encoded []byte) error {
+	database, err := m.options.Store.OpenOrCreateDatabase(replicationsDatabase)
 	if err != nil {
 		return err
 	}
 	return database.PutMetadata(store.MetadataEntry{Key: replicationPrefix + id, Value: encoded})
 }
 
-func (n *Node) resumeReplications() error {
-	database, err := n.store.Database(replicationsDatabase)
-	if errors.Is(err, store.ErrDatabaseNotFound) || n.options.ManualOnly {
+// Resume starts the stored continuous replications.
+func (m *Manager) Resume() error {
+	database, err := m.options.Store.Database(replicationsDatabase)
+	if errors.Is(err, store.ErrDatabaseNotFound) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	defer n.lockConfiguration()()
+	defer m.lockConfiguration()()
 	return database.ScanMetadata(replicationPrefix, func(key string, value []byte) error {
 		var stored storedReplication
 		// The decoder's error may quote a credential.
 		if json.Unmarshal(value, &stored) != nil {
-			n.logger.Error("a stored replication is unreadable and was not started", "key", key)
-		} else if stored.DirectoryID != n.directoryID {
-			n.addSuspendedReplication(stored.ReplicationRequest, errSuspended)
+			m.options.Logger.Error("a stored replication is unreadable and was not started", "key", key)
+		} else if stored.DirectoryID != m.options.DirectoryID {
+			m.addSuspendedReplication(stored.Request, errSuspended)
 		} else {
-			n.startContinuousReplication(stored.ReplicationRequest)
+			m.startContinuousReplication(stored.Request)
 		}
 		return nil
 	})
 }
 
 // addSuspendedReplication lists request among the tasks, with cause as its error. It requires configurationMutex.
-func (n *Node) addSuspendedReplication(request ReplicationRequest, cause error) {
-	n.logger.Warn("continuous replication was not resumed", "source", request.Source.redact(), "target", request.Target.redact(), "error", cause)
-	ctx, r, unregister := n.registerReplication(n.lifetime, request)
+func (m *Manager) addSuspendedReplication(request Request, cause error) {
+	m.options.Logger.Warn("continuous replication was not resumed", "source", request.Source.redact(), "target", request.Target.redact(), "error", cause)
+	ctx, r, unregister := m.registerReplication(m.options.Supervisor.Lifetime(), request)
 	r.isSuspended = true
-	r.update(func(task *Task) { task.recordFailure(cause.Error()) })
+	r.update(func(task *tasks.Task) { task.RecordFailure(cause.Error()) })
 	context.AfterFunc(ctx, unregister)
 }
 
-func (n *Node) startContinuousReplication(request ReplicationRequest) {
-	ctx, r, unregister := n.registerReplication(n.lifetime, request)
-	logger := n.logger.With("source", request.Source.redact(), "target", request.Target.redact())
+func (m *Manager) startContinuousReplication(request Request) {
+	ctx, r, unregister := m.registerReplication(m.options.Supervisor.Lifetime(), request)
+	logger := m.options.Logger.With("source", request.Source.redact(), "target", request.Target.redact())
 	logger.Info("continuous replication started")
-	n.tasks.Go(func() {
+	m.options.Supervisor.Go(func() {
 		defer unregister()
-		err := n.runWheneverOnline(ctx, func(ctx context.Context) error { return n.runContinuousReplication(ctx, r) }, func() {})
+		err := m.options.Supervisor.RunWheneverOnline(ctx, func(ctx context.Context) error { return m.runContinuousReplication(ctx, r) }, func() {})
 		// A caller that cancels the replication holds configurationMutex until it has ended.
 		select {
 		case <-ctx.Done():
-		case n.configurationMutex <- struct{}{}:
+		case m.configurationMutex <- struct{}{}:
 			if ctx.Err() == nil && isPermanent(err) {
-				logger.Warn("continuous replication ended", "error", errors.Join(err, n.storeReplication(request.ID(), nil)))
+				logger.Warn("continuous replication ended", "error", errors.Join(err, m.storeReplication(request.ID(), nil)))
 			}
 			unregister()
-			<-n.configurationMutex
+			<-m.configurationMutex
 		}
 	})
 }
 
 // runContinuousReplication repeats the steps that precede a session, such as finding out what
 // kind of server an endpoint is. A deleted local database ends the replication.
-func (n *Node) runContinuousReplication(ctx context.Context, r *replication) error {
+func (m *Manager) runContinuousReplication(ctx context.Context, r *replication) error {
 	for {
-		err := n.runReplication(ctx, r)
+		err := m.runReplication(ctx, r)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 		if isPermanent(err) && !replicate.IsRefusal(err) {
 			return err
 		}
-		r.update(func(task *Task) { task.recordFailure(fmt.Sprint(err)) })
+		r.update(func(task *tasks.Task) { task.RecordFailure(fmt.Sprint(err)) })
 		select {
 		case <-time.After(time.Second):
 		case <-ctx.Done():

@@ -1,7 +1,9 @@
-package node
+// Package devices records the nodes that sync with a server.
+package devices
 
 import (
 	"cmp"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -48,8 +50,11 @@ type deviceKey struct {
 	name     string
 }
 
-// deviceRegistry holds the devices that are connected or not yet stored.
-type deviceRegistry struct {
+// Registry holds the devices that are connected or not yet stored.
+type Registry struct {
+	requestFlush func()
+	logger       *slog.Logger
+
 	mutex   sync.Mutex
 	entries map[deviceKey]*deviceConnection
 	dirty   map[deviceKey]*deviceConnection
@@ -63,14 +68,18 @@ type storedDeviceKey struct {
 	name  string
 }
 
-func newDeviceRegistry() *deviceRegistry {
+// NewRegistry returns a registry that calls requestFlush, which must not block, when it has records for Flush.
+func NewRegistry(requestFlush func(), logger *slog.Logger) *Registry {
 	stored, _ := lru.New[storedDeviceKey, Device](maxCachedDevices) // fails only if the size is not positive
-	return &deviceRegistry{entries: map[deviceKey]*deviceConnection{}, dirty: map[deviceKey]*deviceConnection{}, stored: stored}
+	return &Registry{
+		requestFlush: requestFlush, logger: logger, stored: stored,
+		entries: map[deviceKey]*deviceConnection{}, dirty: map[deviceKey]*deviceConnection{},
+	}
 }
 
-// deviceConnection is guarded by deviceRegistry.mutex.
+// deviceConnection is guarded by Registry.mutex.
 type deviceConnection struct {
-	node         *Node
+	registry     *Registry
 	key          deviceKey
 	device       Device
 	sessionCount int
@@ -79,8 +88,8 @@ type deviceConnection struct {
 	refresh       *time.Timer
 }
 
-// deviceSession is one session of a device. deviceRegistry.mutex guards it.
-type deviceSession struct {
+// Session is one session of a device. Registry.mutex guards it.
+type Session struct {
 	*deviceConnection
 	isCaughtUp bool
 }
@@ -89,21 +98,21 @@ func truncateText(text string) string {
 	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), maxDeviceTextBytes)], "?"))
 }
 
-func (n *Node) connectDevice(database *store.Database, name, role, version string) *deviceSession {
+// Connect records a session until its Disconnect. An empty role keeps the recorded one.
+func (r *Registry) Connect(database *store.Database, name, role, version string) *Session {
 	key := deviceKey{database, truncateText(name)}
-	device, isCached := n.devices.stored.Get(storedDeviceKey{getCurrentEpoch(database), key.name})
+	device, isCached := r.stored.Get(storedDeviceKey{database.CurrentEpoch().ID, key.name})
 	if !isCached {
 		device = Device{Name: key.name, FirstContact: time.Now()}
 		// An unreadable record is replaced: it is informational and must not block the sync.
-		_, _ = readJSON(database, devicePrefix+key.name, &device)
+		_, _ = database.DecodeMetadata(devicePrefix+key.name, &device)
 	}
 
-	r := n.devices
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	c := r.entries[key]
 	if c == nil {
-		c = &deviceConnection{node: n, key: key, device: device}
+		c = &deviceConnection{registry: r, key: key, device: device}
 		r.entries[key] = c
 	}
 	if c.sessionCount++; c.sessionCount == 1 {
@@ -116,17 +125,15 @@ func (n *Node) connectDevice(database *store.Database, name, role, version strin
 			})
 		})
 	}
-	if _, known := profiles[Role(role)]; known {
-		c.device.Role = role
-	}
+	c.device.Role = cmp.Or(role, c.device.Role)
 	c.device.Version = version
 	c.markDirtyLocked()
-	return &deviceSession{deviceConnection: c}
+	return &Session{deviceConnection: c}
 }
 
 func (c *deviceConnection) markDirtyLocked() {
-	c.node.devices.dirty[c.key] = c
-	c.node.requestFlush()
+	c.registry.dirty[c.key] = c
+	c.registry.requestFlush()
 }
 
 // getDeviceLocked brings the times of a connected device up to now.
@@ -140,17 +147,18 @@ func (c *deviceConnection) getDeviceLocked() Device {
 }
 
 func (c *deviceConnection) update(change func(*Device)) {
-	c.node.devices.mutex.Lock()
-	defer c.node.devices.mutex.Unlock()
+	c.registry.mutex.Lock()
+	defer c.registry.mutex.Unlock()
 	change(&c.device)
 }
 
-func (c *deviceConnection) countSessions() (count int) {
+// CountSessions returns the number of open sessions of the device.
+func (c *deviceConnection) CountSessions() (count int) {
 	c.update(func(*Device) { count = c.sessionCount })
 	return count
 }
 
-func (s *deviceSession) setCaughtUpLocked(isCaughtUp bool) {
+func (s *Session) setCaughtUpLocked(isCaughtUp bool) {
 	s.getDeviceLocked()
 	if s.isCaughtUp {
 		s.caughtUpCount--
@@ -160,7 +168,13 @@ func (s *deviceSession) setCaughtUpLocked(isCaughtUp bool) {
 	}
 }
 
-func (s *deviceSession) recordProgress(progress replicate.Progress) {
+// RecordAcknowledgement records how far the device has stored the feed, unless sequence is 0.
+func (s *Session) RecordAcknowledgement(sequence uint64) {
+	s.update(func(device *Device) { device.AcknowledgedSequence = cmp.Or(sequence, device.AcknowledgedSequence) })
+}
+
+// RecordProgress records whether the session is caught up, and its refusals.
+func (s *Session) RecordProgress(progress replicate.Progress) {
 	s.update(func(device *Device) {
 		s.setCaughtUpLocked(progress.CaughtUp)
 		if completeTime := progress.GetCompleteTime(); completeTime.After(device.LastCaughtUp) {
@@ -172,7 +186,8 @@ func (s *deviceSession) recordProgress(progress replicate.Progress) {
 	})
 }
 
-func (s *deviceSession) disconnect() {
+// Disconnect ends the session.
+func (s *Session) Disconnect() {
 	s.update(func(*Device) {
 		s.setCaughtUpLocked(false)
 		if s.sessionCount--; s.sessionCount == 0 {
@@ -182,8 +197,8 @@ func (s *deviceSession) disconnect() {
 	})
 }
 
-func (n *Node) flushDevices() {
-	r := n.devices
+// Flush stores the records that have changed.
+func (r *Registry) Flush() {
 	r.mutex.Lock()
 	flushed := slices.Collect(maps.Values(r.dirty))
 	clear(r.dirty)
@@ -196,12 +211,12 @@ func (n *Node) flushDevices() {
 	entries := make(map[*store.Database][]store.MetadataEntry)
 	for i, c := range flushed {
 		devices[i].Connected = false
-		r.stored.Add(storedDeviceKey{getCurrentEpoch(c.key.database), c.key.name}, devices[i])
-		entries[c.key.database] = append(entries[c.key.database], encodeMetadata(devicePrefix+c.key.name, devices[i]))
+		r.stored.Add(storedDeviceKey{c.key.database.CurrentEpoch().ID, c.key.name}, devices[i])
+		entries[c.key.database] = append(entries[c.key.database], store.EncodeMetadata(devicePrefix+c.key.name, devices[i]))
 	}
 	for database, batch := range entries {
 		if err := database.PutMetadata(batch...); err != nil {
-			n.logger.Debug("cannot store device records", "database", database.Name(), "error", err)
+			r.logger.Debug("cannot store device records", "database", database.Name(), "error", err)
 		}
 	}
 
@@ -214,21 +229,17 @@ func (n *Node) flushDevices() {
 	}
 }
 
-// Devices returns every node that has synced the database with this one, least recently seen first.
-func (n *Node) Devices(name string) ([]Device, error) {
-	database, err := n.store.Database(name)
-	if err != nil {
-		return nil, err
-	}
+// List returns every node that has synced database with this one, least recently seen first.
+func (r *Registry) List(database *store.Database) ([]Device, error) {
 	byName := make(map[string]Device)
-	n.devices.mutex.Lock()
-	for key, c := range n.devices.entries {
+	r.mutex.Lock()
+	for key, c := range r.entries {
 		if key.database == database {
 			byName[key.name] = c.getDeviceLocked()
 		}
 	}
-	n.devices.mutex.Unlock()
-	err = database.ScanMetadata(devicePrefix, func(key string, value []byte) error {
+	r.mutex.Unlock()
+	err := database.ScanMetadata(devicePrefix, func(key string, value []byte) error {
 		var device Device
 		if _, found := byName[strings.TrimPrefix(key, devicePrefix)]; !found && json.Unmarshal(value, &device) == nil {
 			byName[device.Name] = device

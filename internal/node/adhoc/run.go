@@ -1,4 +1,4 @@
-package node
+package adhoc
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/portmere/coppice/internal/couchclient"
+	"github.com/portmere/coppice/internal/node/tasks"
 	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
@@ -25,61 +26,61 @@ var errProbeNeeded = errors.New("the endpoints must be probed")
 
 // transferWithoutProbe saves the two round trips of probeServer when the remote database exists
 // on a Coppice server. If it does not, probeServer finds the cause.
-func (n *Node) transferWithoutProbe(ctx context.Context, r *replication) error {
+func (m *Manager) transferWithoutProbe(ctx context.Context, r *replication) error {
 	if r.request.Source.isRemote() == r.request.Target.isRemote() || r.request.needsDocumentFilter() {
 		return errProbeNeeded
 	}
-	source, sourceErr := n.assumeEndpoint(ctx, r.request.Source)
-	target, targetErr := n.assumeEndpoint(ctx, r.request.Target)
+	source, sourceErr := m.assumeEndpoint(ctx, r.request.Source)
+	target, targetErr := m.assumeEndpoint(ctx, r.request.Target)
 	if sourceErr != nil || targetErr != nil {
 		return errProbeNeeded
 	}
-	return n.transfer(ctx, source, target, r.request, r.update)
+	return m.transfer(ctx, source, target, r.request, r.update)
 }
 
-func (n *Node) runReplication(ctx context.Context, r *replication) error {
-	if err := n.transferWithoutProbe(ctx, r); !errors.Is(err, errProbeNeeded) {
+func (m *Manager) runReplication(ctx context.Context, r *replication) error {
+	if err := m.transferWithoutProbe(ctx, r); !errors.Is(err, errProbeNeeded) {
 		return err
 	}
-	source, target, err := n.resolveEndpoints(ctx, r.request)
+	source, target, err := m.resolveEndpoints(ctx, r.request)
 	if err != nil {
 		return err
 	}
 	if source.local != nil || target.local != nil {
-		return n.transfer(ctx, source, target, r.request, r.update)
+		return m.transfer(ctx, source, target, r.request, r.update)
 	}
 
-	return n.runRelay(ctx, source, target, r)
+	return m.runRelay(ctx, source, target, r)
 }
 
 // transfer moves documents between a local database and any other, with the filters of request.
-func (n *Node) transfer(ctx context.Context, source, target resolvedEndpoint, request ReplicationRequest, update func(func(*Task))) error {
+func (m *Manager) transfer(ctx context.Context, source, target resolvedEndpoint, request Request, update func(func(*tasks.Task))) error {
 	needsFilter := request.needsDocumentFilter()
 	local, other, push := target, source, false
 	if target.local == nil || !source.isRemote() {
 		local, other, push = source, target, true
 	}
 	if isRelay := strings.HasPrefix(target.name, relayPrefix); !isRelay && (target.local != nil || target.isCoppice) {
-		defer n.reportWarnings(cmp.Or(target.local, source.local), update)()
+		defer m.reportWarnings(cmp.Or(target.local, source.local), update)()
 	} else {
-		update(func(task *Task) { task.Warnings = nil }) // an attempt that assumed Coppice may have set them
+		update(func(task *tasks.Task) { task.Warnings = nil }) // an attempt that assumed Coppice may have set them
 	}
 	handle := local.local.WithAccess(store.FullAccess)
 	if !needsFilter && (other.local != nil || other.isCoppice) {
-		return n.transferNatively(ctx, handle, other, push, request, update)
+		return m.transferNatively(ctx, handle, other, push, request, update)
 	}
 	if !other.isRemote() {
 		return fmt.Errorf("%w: doc_ids and selector need the source or the target to be given as a URL", ErrInvalidRequest)
 	}
 	record := func(statistics couchclient.Statistics) {
-		update(func(task *Task) {
+		update(func(task *tasks.Task) {
 			task.DocumentsRead, task.DocumentsWritten, task.WriteFailures = statistics.DocumentsRead, statistics.DocumentsWritten, statistics.WriteFailures
-			task.Error, task.SetAside, task.backlogs = "", nil, []taskBacklog{{remoteCount: statistics.PendingCount}}
+			task.Error, task.SetAside, task.Backlogs = "", nil, []tasks.Backlog{{RemoteCount: statistics.PendingCount}}
 			if through, err := strconv.ParseUint(statistics.LastSequence, 10, 64); push && err == nil {
-				task.backlogs = []taskBacklog{{source: handle, channels: request.Channels, ledger: uploads.Ledger{{Through: through}}}}
+				task.Backlogs = []tasks.Backlog{{Source: handle, Channels: request.Channels, Ledger: uploads.Ledger{{Through: through}}}}
 			}
 			if statistics.LastError != "" {
-				task.recordFailure(statistics.LastError)
+				task.RecordFailure(statistics.LastError)
 			}
 			for _, failure := range statistics.Failures {
 				task.SetAside = append(task.SetAside, replicate.SetAside{ID: failure.ID, Reason: failure.Reason})
@@ -87,41 +88,41 @@ func (n *Node) transfer(ctx context.Context, source, target resolvedEndpoint, re
 		})
 	}
 	statistics, err := couchclient.Replicate(ctx, couchclient.Options{
-		Local: handle, LocalID: n.store.UUID(), RemoteURL: other.URL, Headers: other.Headers, Client: n.httpClient.Client,
+		Local: handle, LocalID: m.options.Store.UUID(), RemoteURL: other.URL, Headers: other.Headers, Client: m.options.HTTPClient,
 		Push: push, Continuous: request.Continuous, CreateTarget: request.CreateTarget,
 		Channels: request.Channels, DocumentIDs: request.DocumentIDs, Selector: request.Selector,
-		OnProgress: record, Logger: n.logger,
+		OnProgress: record, Logger: m.options.Logger,
 	})
 	record(statistics)
 	return err
 }
 
-func (n *Node) transferNatively(ctx context.Context, handle *store.Handle, other resolvedEndpoint, push bool, request ReplicationRequest, update func(func(*Task))) error {
+func (m *Manager) transferNatively(ctx context.Context, handle *store.Handle, other resolvedEndpoint, push bool, request Request, update func(func(*tasks.Task))) error {
 	record := func(progress replicate.Progress) {
-		update(func(task *Task) {
+		update(func(task *tasks.Task) {
 			if task.Error = ""; push {
-				task.recordDirection(progress.Push)
-			} else if task.recordDirection(progress.Pull); progress.Pull.Settled || progress.Pull.Total > 0 {
-				task.backlogs = []taskBacklog{{remoteCount: countUnpulled(progress.Pull)}}
+				task.RecordDirection(progress.Push)
+			} else if task.RecordDirection(progress.Pull); progress.Pull.Settled || progress.Pull.Total > 0 {
+				task.Backlogs = []tasks.Backlog{{RemoteCount: tasks.CountUnpulled(progress.Pull)}}
 			}
 		})
 	}
-	options := replicate.ClientOptions{Options: n.buildSessionOptions(handle), Push: push, Pull: !push, Continuous: request.Continuous}
+	options := replicate.ClientOptions{Options: m.options.BuildSessionOptions(handle), Push: push, Pull: !push, Continuous: request.Continuous}
 	options.PushChannels, options.PullChannels = request.Channels, request.Channels
 	options.OnProgress, options.Uncompressed = record, other.local != nil
-	options.Attestor = clientAttestor{n, handle.Database()}
+	options.Attestor = m.options.NewAttestor(handle.Database())
 	var targetEpoch uint64
 	options.OnHello = func(peer *protocol.Hello) error {
-		targetEpoch = peer.Epochs[len(peer.Epochs)-1].ID
+		targetEpoch = peer.GetCurrentEpochID()
 		return nil
 	}
-	options.OnAcknowledgement = func(m *protocol.Acknowledgement) {
-		backlog := taskBacklog{source: handle, channels: request.Channels, ledger: uploads.Ledger{}.AddAcknowledgement(targetEpoch, m)}
-		update(func(task *Task) { task.backlogs = []taskBacklog{backlog} })
+	options.OnAcknowledgement = func(acknowledgement *protocol.Acknowledgement) {
+		backlog := tasks.Backlog{Source: handle, Channels: request.Channels, Ledger: uploads.Ledger{}.AddAcknowledgement(targetEpoch, acknowledgement)}
+		update(func(task *tasks.Task) { task.Backlogs = []tasks.Backlog{backlog} })
 	}
 
 	var lastFailure error
-	client := n.newClient(handle.Database(), func(replicate.Server) (replicate.ClientOptions, error) {
+	client := m.options.NewClient(handle.Database(), func(replicate.Server) (replicate.ClientOptions, error) {
 		// The caller resolves the endpoints again, which recreates a target that has lost its disk.
 		if remote.GetStatusCode(lastFailure) == http.StatusNotFound {
 			return options, lastFailure
@@ -135,15 +136,15 @@ func (n *Node) transferNatively(ctx context.Context, handle *store.Handle, other
 	})
 	client.OnFailure = func(err error) {
 		lastFailure = err
-		update(func(task *Task) { task.recordFailure(err.Error()) })
+		update(func(task *tasks.Task) { task.RecordFailure(err.Error()) })
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	client.Servers = []replicate.Server{{Name: other.redact(), Dial: func(ctx context.Context, earlyData transport.EarlyData) (net.Conn, error) {
 		if other.local != nil {
-			return n.dialLocal(other.local), nil
+			return m.dialLocal(other.local), nil
 		}
-		conn, err := transport.DialWebSocket(ctx, n.httpClient.Client, other.serverURL, other.name, other.Headers, earlyData)
+		conn, err := transport.DialWebSocket(ctx, m.options.HTTPClient, other.serverURL, other.name, other.Headers, earlyData)
 		if err != nil && other.isAssumed {
 			cancel(errProbeNeeded)
 		}
@@ -160,11 +161,11 @@ func (n *Node) transferNatively(ctx context.Context, handle *store.Handle, other
 
 // dialLocal connects to a database of this node. The caller holds a task, and the session ends
 // when the caller closes the connection.
-func (n *Node) dialLocal(database *store.Database) net.Conn {
+func (m *Manager) dialLocal(database *store.Database) net.Conn {
 	client, server := net.Pipe()
-	options := n.buildSessionOptions(database.WithAccess(store.FullAccess))
+	options := m.options.BuildSessionOptions(database.WithAccess(store.FullAccess))
 	options.Uncompressed = true
 	// The client side reports every failure.
-	n.tasks.Go(func() { _, _ = n.engine.RunServer(n.lifetime, server, options) })
+	m.options.Supervisor.Go(func() { _, _ = m.options.Engine.RunServer(m.options.Supervisor.Lifetime(), server, options) })
 	return client
 }

@@ -1,0 +1,73 @@
+// Package adhoc runs the replications that POST /_replicate requests: between local databases, Coppice
+// servers and CouchDB servers. It stores the continuous ones, and resumes them after a restart.
+package adhoc
+
+import (
+	"errors"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/portmere/coppice/internal/node/supervisor"
+	"github.com/portmere/coppice/internal/node/tasks"
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// Expected outcomes of Run and Cancel.
+var (
+	ErrInvalidRequest = errors.New("invalid sync request")
+	ErrNotFound       = errors.New("replication not found")
+)
+
+// Options is what a Manager needs of its node. Every field is required.
+type Options struct {
+	Store      *store.Store
+	Engine     *replicate.Engine
+	Supervisor *supervisor.Supervisor
+	HTTPClient *http.Client
+	Logger     *slog.Logger
+	// InstanceID identifies a URL that names this node.
+	InstanceID string
+	// CheckReady fails for a database that does not serve yet.
+	CheckReady func(name string) error
+	// DirectoryID differs between copies of the data directory.
+	DirectoryID         int64
+	BuildSessionOptions func(*store.Handle) replicate.Options
+	NewAttestor         func(*store.Database) replicate.Attestor
+	NewClient           func(database *store.Database, prepare func(replicate.Server) (replicate.ClientOptions, error)) *replicate.Client
+}
+
+// A Manager holds the running replications. It is safe for concurrent use.
+type Manager struct {
+	options Options
+	// configurationMutex serializes changes of the continuous replications. It is a channel because it
+	// is held while sessions end.
+	configurationMutex chan struct{}
+
+	mutex        sync.Mutex
+	replications map[string]*replication
+}
+
+// NewManager returns a manager without replications; see Resume.
+func NewManager(options Options) *Manager {
+	return &Manager{options: options, configurationMutex: make(chan struct{}, 1), replications: make(map[string]*replication)}
+}
+
+func (m *Manager) lockConfiguration() (unlock func()) {
+	m.configurationMutex <- struct{}{}
+	return func() { <-m.configurationMutex }
+}
+
+// ListTasks describes the running replications.
+func (m *Manager) ListTasks() (list []tasks.Task) {
+	m.mutex.Lock()
+	running := slices.Collect(maps.Values(m.replications))
+	m.mutex.Unlock()
+	for _, r := range running {
+		list = append(list, r.getTask())
+	}
+	return list
+}

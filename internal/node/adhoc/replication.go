@@ -1,0 +1,163 @@
+package adhoc
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/node/tasks"
+	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/remote"
+)
+
+var errCancelled = errors.New("replication was cancelled")
+
+// Endpoint is one side of an ad hoc replication.
+type Endpoint struct {
+	// URL is the URL of a database, or the name of a local one.
+	URL     string      `json:"url"`
+	Headers http.Header `json:"headers"`
+}
+
+func (e Endpoint) isRemote() bool { return strings.Contains(e.URL, "://") }
+
+func (e Endpoint) redact() string {
+	if e.isRemote() {
+		return strings.TrimSuffix(remote.RedactURL(e.URL), "/")
+	}
+	return e.URL
+}
+
+// Request describes an ad hoc replication, which never drops a document.
+type Request struct {
+	Source       Endpoint `json:"source"`
+	Target       Endpoint `json:"target"`
+	Continuous   bool     `json:"continuous"`
+	CreateTarget bool     `json:"create_target"`
+	// Channels, DocumentIDs and Selector filter the source; nil selects everything.
+	Channels    []string `json:"channels"`
+	DocumentIDs []string `json:"doc_ids"`
+	Selector    []byte   `json:"selector"`
+}
+
+// needsDocumentFilter rules out the native protocol, which filters by channel only.
+func (r Request) needsDocumentFilter() bool {
+	return r.DocumentIDs != nil || r.Selector != nil
+}
+
+// ID identifies the replication by its endpoints and filters. Credentials do not affect it.
+func (r Request) ID() string {
+	channels, err := auth.NormalizeChannels(r.Channels)
+	if err != nil {
+		channels = r.Channels // no running replication has them
+	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %#v %q", r.Source.redact(), r.Target.redact(),
+		channels, r.DocumentIDs, r.Selector))
+	return hex.EncodeToString(sum[:16])
+}
+
+// replication is a running ad hoc replication.
+type replication struct {
+	request Request
+	cancel  context.CancelCauseFunc
+	done    chan struct{}
+	// isSuspended is guarded by Manager.configurationMutex.
+	isSuspended bool
+
+	mutex sync.Mutex
+	task  tasks.Task
+}
+
+func (r *replication) update(change func(*tasks.Task)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	change(&r.task)
+	r.task.UpdatedOn = time.Now().Unix()
+}
+
+func (r *replication) getTask() tasks.Task {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.task
+}
+
+func (r *replication) stop(cause error) {
+	r.cancel(cause)
+	<-r.done
+}
+
+// Run runs a one-shot replication until the data is durable on the target, or starts a
+// continuous one, which reconnects by itself and resumes after a restart until it is cancelled.
+func (m *Manager) Run(ctx context.Context, request Request) (tasks.Result, error) {
+	if request.Channels != nil && len(request.Channels) == 0 {
+		return tasks.Result{}, fmt.Errorf("%w: channels must list at least one channel", ErrInvalidRequest)
+	}
+	var err error
+	if request.Channels, err = auth.NormalizeChannels(request.Channels); err != nil {
+		return tasks.Result{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	if err := m.options.Supervisor.BeginTask(); err != nil {
+		return tasks.Result{}, err
+	}
+	defer m.options.Supervisor.EndTask()
+	if request.Continuous {
+		return tasks.Result{ID: request.ID()}, m.addContinuousReplication(ctx, request)
+	}
+	ctx, r, unregister := m.registerReplication(ctx, request)
+	defer unregister()
+	err = m.options.Supervisor.RunOnline(ctx, func(ctx context.Context) error { return m.runReplication(ctx, r) })
+	return r.getTask().Result, err
+}
+
+// registerReplication lists request among the tasks until unregister, which is idempotent.
+func (m *Manager) registerReplication(ctx context.Context, request Request) (_ context.Context, r *replication, unregister func()) {
+	key := request.ID()
+	r = &replication{request: request, done: make(chan struct{}), task: tasks.Task{
+		Result: tasks.Result{ID: key},
+		Type:   "replication", Source: request.Source.redact(), Target: request.Target.redact(),
+		Continuous: request.Continuous, StartedOn: time.Now().Unix(),
+	}}
+	if !request.Continuous {
+		key = fmt.Sprintf("%s %p", key, r)
+	}
+	ctx, r.cancel = notify.BindContext(ctx, m.options.Supervisor.Lifetime())
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.replications[key] = r
+	return ctx, r, sync.OnceFunc(func() {
+		r.cancel(nil)
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		delete(m.replications, key)
+		close(r.done)
+	})
+}
+
+// Cancel returns once the replications with the given ID have stopped for good.
+func (m *Manager) Cancel(id string) error {
+	defer m.lockConfiguration()()
+	m.mutex.Lock()
+	running := slices.Collect(maps.Values(m.replications))
+	m.mutex.Unlock()
+	if running = slices.DeleteFunc(running, func(r *replication) bool { return r.getTask().ID != id }); len(running) == 0 {
+		return fmt.Errorf("%w: %q", ErrNotFound, id)
+	}
+	for _, r := range running {
+		if r.request.Continuous {
+			if err := m.storeReplication(id, nil); err != nil {
+				return err
+			}
+		}
+		r.stop(errCancelled)
+	}
+	return nil
+}
