@@ -3,7 +3,6 @@
 package rawconn
 
 import (
-	"context"
 	"crypto/tls"
 	"net"
 	"sync/atomic"
@@ -40,13 +39,4 @@ func Find(conn net.Conn) *Conn {
 		return c.getConn()
 	}
 	return &Conn{Conn: conn}
-}
-
-// Dial is net.Dialer.DialContext for a Conn.
-func Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	return &Conn{Conn: conn}, nil
 }

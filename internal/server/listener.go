@@ -29,6 +29,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		openCount := l.openCount.Add(1)
 		c := &connection{Conn: rawconn.Conn{Conn: accepted}, listener: l, isOverLimit: openCount > l.maxConnections}
 		if openCount <= l.maxConnections+refusalConnections {
+			rawconn.SelectBBR(accepted)
 			return c, nil
 		}
 		c.Close()
