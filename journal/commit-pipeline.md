@@ -3,7 +3,7 @@
 **Problem.** Nothing may be shown before it is durable, but Pebble makes a batch visible before its fsync, even with `Sync`.
 An fsync takes 0.5 ms, so writers must share it, and a hot document must not hold its lock across one.
 
-**Design** (`pipeline.go`, `commit.go`).
+**Design** (`kv/pipeline.go`, `commit.go`).
 
 1. Lock the documents, read them, compute and encode the new states. This runs in parallel.
 2. Under one mutex, assign sequences and apply the batch without an fsync. Release all locks.
@@ -24,7 +24,7 @@ These were rejected by reasoning, and not built. The last one is the remaining h
 
 **A trap in the feed.** It is not enough to return only durable entries. An update that is not yet durable has already
 deleted the document's previous entry. A scan that skipped it would advance the reader's checkpoint, and after a power loss the old
-entry would be back, behind that checkpoint. So a scan waits for everything in its snapshot, and a 409 waits for the state
+entry would be back, behind that checkpoint. So a scan waits for [every change of its channels](package-layout.md#a-scan-waits-only-for-its-own-channels) in its snapshot, and a 409 waits for the state
 that caused it. `TestNothingIsShownBeforeFsync` blocks the fsync and requires every kind of read to block.
 
 ## Figures

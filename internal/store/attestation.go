@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
@@ -54,7 +55,7 @@ func (h *Handle) extendHistory(history channelHistory, attestations []Attestatio
 			if signer.checkWriteRules(history, attested) != nil {
 				continue
 			}
-			channels := layout.EncodeChannelList(layout.UnionChannels(history.channels.GetHistory(), attested), nil)
+			channels := layout.EncodeChannelList(revtree.UnionChannels(history.channels.GetHistory(), sortChannels(attested)), nil)
 			isExtended = isExtended || len(channels) > len(history.channels)
 			history.exists, history.channels = true, channels
 		}

@@ -187,7 +187,7 @@ func (c *checker) checkState(id string, h *layout.Header) error {
 	if err := state.Validate(); err != nil {
 		return err
 	}
-	expected := buildHeader(state, layout.UnionChannels(state.ChannelHistory(), h.Channels.GetHistory()))
+	expected := buildHeader(state, revtree.UnionChannels(state.ChannelHistory(), h.Channels.GetHistory()))
 	adoptStoredRouting(&expected, state, h.Channels)
 	if state.LiveLeafCount() == 1 { // an earlier release does not list a delete conflict
 		expected.Flags &^= layout.FlagConflicted &^ h.Flags

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,9 +8,6 @@ import (
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 )
-
-// errIncomplete aborts a merge whose MergeResult lists missing bodies or blobs.
-var errIncomplete = errors.New("bodies or blobs are missing")
 
 // Merge merges each document whole or not at all. The result is applied but not yet durable:
 // follow it with Database.PutMetadata or Database.WaitUntilDurable.
@@ -81,78 +77,31 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	if err != nil {
 		return err
 	}
-	var stagedKeys [][]byte
 	marker := t.database.rechecks.find(c.id)
 	removedSummary, isRecheckPending := c.findRemovedSummary(&marker), marker.isPending
-	admitLeaf := func(leaf *revtree.Leaf) error {
-		stagedKey, err := h.admitLeaf(t, c, leaf, result)
-		if stagedKey != nil {
-			stagedKeys = append(stagedKeys, stagedKey)
-		}
-		return err
-	}
-	options := t.buildOptions(c, func(added []*revtree.Leaf, newChannels []string) error {
-		if err := validateChannels(newChannels); err != nil {
-			return err
-		}
-		if err := h.checkAddedChannels(c, newChannels); err != nil {
-			return err
-		}
-		for _, leaf := range added {
-			if leaf.IsTerminal() {
-				leaf.Body = []byte("{}")
-				continue
-			}
-			if err := admitLeaf(leaf); err != nil {
-				return err
-			}
-		}
-		if isRecheckPending && batch.FromUpstream && transfer.Digest() == c.state.Digest() {
-			// The marker may stand for a damaged blob, which this sender holds.
-			for _, leaf := range c.state.Leaves() {
-				result.MissingBlobs = t.pinBlobs(result.MissingBlobs, leaf.Attachments)
-			}
-		}
-		if batch.FromUpstream && len(result.MissingBlobs) == 0 { // otherwise PrepareDownloads names the file
-			if err := t.checkMergeSpace(c, added); err != nil {
-				return err
-			}
-		}
-		if len(result.MissingBodies) > 0 || len(result.MissingBlobs) > 0 {
-			return errIncomplete
-		}
-		return nil
+	admitter := h.newLeafAdmitter(t, c, mergeLimitFactors[h.access.Tier])
+	options := admitter.buildOptions(func(added []*revtree.Leaf) error {
+		// The marker may stand for a damaged blob, which this sender holds.
+		includesHeldBlobs := isRecheckPending && batch.FromUpstream && transfer.Digest() == c.state.Digest()
+		return admitter.admitReceivedLeaves(added, batch.FromUpstream, includesHeldBlobs)
 	})
-	options.LoadContent = func(leaf *revtree.Leaf, isReceived bool) ([16]byte, error) {
-		if !isReceived {
-			return t.loadHeldContent(c, leaf)
-		}
-		// The body stays nil if it must be fetched.
-		if err := admitLeaf(leaf); err != nil || leaf.Body == nil {
-			return [16]byte{}, err
-		}
-		return document.ComputeContentHash(leaf), nil
-	}
+	options.LoadContent = admitter.loadContent
 	// A node that only forwards the document leaves this to its upstream: it would drop its dot with
 	// the state, and add another at the sender's next push.
 	if !h.trustsLeaves() && len(removedSummary) == 0 && t.isInSubscription(c, transfer) {
 		options.VerifyID = verifyRevisionID
 	}
-	quota := h.newGrowthQuota(c, mergeLimitFactors[h.access.Tier])
-	options.MaxSize = quota.maxSize
 	merged, err := c.state.MergeTransfer(transfer, options)
-	quota.chargeGrowth(c.state.Size())
+	admitter.chargeGrowth()
 	if errors.Is(err, errIncomplete) || errors.Is(err, revtree.ErrPathsOmitted) {
-		slices.SortFunc(result.MissingBlobs, func(a, b revtree.Attachment) int { return bytes.Compare(a.SHA256[:], b.SHA256[:]) })
-		result.MissingBlobs = slices.CompactFunc(result.MissingBlobs, func(a, b revtree.Attachment) bool { return a.SHA256 == b.SHA256 })
+		result.MissingBodies, result.MissingBlobs = admitter.missingBodies, admitter.listMissingBlobs()
 		result.IsIncomplete, result.Summary = true, transfer.Summary()
 		return nil
 	}
 	if err != nil {
-		*result = MergeResult{}
 		return err
 	}
-	for _, key := range stagedKeys {
+	for _, key := range admitter.stagedKeys {
 		t.batch.Delete(key)
 	}
 	if merged.Changed {
@@ -194,56 +143,4 @@ func (t *transaction) isInSubscription(c *change, transfer *revtree.Transfer) bo
 // coversAll avoids State.Summary, which is O(writers), for the usual empty summaries.
 func coversAll(state *revtree.State, first, second revtree.Summary) bool {
 	return len(first)+len(second) == 0 || state.Summary().Dominates(first.Union(second))
-}
-
-// admitLeaf completes and checks a leaf that a transfer adds, and lists what it lacks in result.
-// If the body came from staging, it returns the key of that body.
-func (h *Handle) admitLeaf(t *transaction, c *change, leaf *revtree.Leaf, result *MergeResult) (stagedKey []byte, err error) {
-	if leaf.Body == nil {
-		stagedKey = h.buildStagedKey(c.id, leaf.ID)
-		value, err := t.reader.readValue(stagedKey)
-		if err != nil {
-			return nil, err
-		}
-		// A damaged body counts as missing, so that it is fetched again.
-		if _, body, err := decodeStaged(value); err == nil && len(body) > 0 {
-			leaf.Body = bytes.Clone(body)
-		} else {
-			result.MissingBodies = append(result.MissingBodies, leaf.ID)
-		}
-	}
-	if !h.trustsLeaves() {
-		if err := validateLeaf(leaf); err != nil {
-			if stagedKey != nil {
-				t.batch.Delete(stagedKey)
-			}
-			return nil, fmt.Errorf("revision %s: %w", leaf.ID, err)
-		}
-		limitRevisionPositions(leaf.Attachments, leaf.ID.Generation())
-	}
-	result.MissingBlobs, err = h.pinMergedBlobs(t, c, result.MissingBlobs, leaf.Attachments)
-	return stagedKey, err
-}
-
-// trustsLeaves is false for a device even if it has every grant, because it may be defective.
-func (h *Handle) trustsLeaves() bool { return h.isTrusted() && h.access.Tier != TierDevice }
-
-// validateLeaf checks a leaf from an untrusted peer. The body is checked only if it is present.
-func validateLeaf(leaf *revtree.Leaf) error {
-	if len(leaf.Attachments) > document.MaxAttachmentCount {
-		return fmt.Errorf("%w: %d attachments, the limit is %d", ErrLimitExceeded, len(leaf.Attachments), document.MaxAttachmentCount)
-	}
-	for _, attachment := range leaf.Attachments {
-		if err := document.ValidateAttachment(attachment.Name, attachment.ContentType, attachment.Length); err != nil {
-			return err
-		}
-	}
-	if leaf.Body == nil {
-		return nil
-	}
-	channels, err := document.ValidateBody(leaf.Body)
-	if err == nil && !slices.Equal(channels, leaf.Channels) {
-		err = fmt.Errorf("%w: the declared channels differ from those in the body", ErrInvalidArgument)
-	}
-	return err
 }

@@ -133,7 +133,7 @@ func (d *Database) SetSubscription(channels []string) error {
 		}
 	}
 	if channels != nil {
-		channels = layout.UnionChannels([]string{}, channels)
+		channels = append([]string{}, sortChannels(channels)...) // an empty subscription is not nil
 	}
 	return d.updateSettings(func(s *settings) error {
 		if slices.Equal(s.Subscription, channels) && (s.Subscription == nil) == (channels == nil) {

@@ -33,7 +33,7 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 		return err
 	}
 	history := c.getHistory()
-	extended := layout.UnionChannels(history, removal.Channels)
+	extended := revtree.UnionChannels(history, sortChannels(removal.Channels))
 	if limit := revtree.MaxChannelHistory * revtree.MergeLimitFactor; len(extended) > limit {
 		return fmt.Errorf("%w: removal has %d channels, the limit is %d", ErrLimitExceeded, len(extended), limit)
 	}

@@ -9,7 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/portmere/coppice/internal/require"
-	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/internal/revtree"
 )
 
 // A modelDocument is what the feed must say about a document with one leaf.
@@ -44,7 +44,7 @@ func TestScanAndListDocumentsMatchModel(t *testing.T) {
 				f.apply(Edit{ID: next.id, Parent: f.getLeaves(next.id)[0], Deleted: true})
 			} else {
 				next.audience = rapid.SliceOfNDistinct(rapid.SampledFrom(channels), 0, 3, rapid.ID).Draw(r, "channels")
-				next.history = layout.UnionChannels(next.history, next.audience)
+				next.history = revtree.UnionChannels(next.history, sortChannels(next.audience))
 				f.put(next.id, fmt.Sprint(step), next.audience...)
 			}
 			model = append(model, next)

@@ -45,7 +45,7 @@ type change struct {
 	// witness is the summary of a stub, and stubChannels extends its history.
 	witness      revtree.Summary
 	stubChannels []string
-	// IsHidden and isWitnessReplicated are layout.FlagHidden and layout.FlagReplicated. hasOwnEdit is set by a
+	// isHidden and isWitnessReplicated are layout.FlagHidden and layout.FlagReplicated. hasOwnEdit is set by a
 	// change that did not come from an upstream.
 	isHidden, isWitnessReplicated, hasOwnEdit bool
 	// isFromClient is set by a change that a client has replicated.
@@ -66,9 +66,9 @@ type change struct {
 	mergedBy *Handle
 }
 
-// GetHistory returns the stored channel history together with that of the working copy.
+// getHistory returns the stored channel history together with that of the working copy.
 func (c *change) getHistory() []string {
-	return layout.UnionChannels(layout.UnionChannels(c.state.ChannelHistory(), c.previous.Channels.GetHistory()), c.stubChannels)
+	return revtree.UnionChannels(revtree.UnionChannels(c.state.ChannelHistory(), c.previous.Channels.GetHistory()), c.stubChannels)
 }
 
 // A durabilityPoint is what a caller must wait for before it reveals the result of a transaction.

@@ -123,18 +123,9 @@ func (h *Handle) applyEdit(t *transaction, c *change, edit *Edit) (revtree.Revis
 	if len(leaf.Body) == 0 {
 		leaf.Body = []byte("{}")
 	}
-	options := t.buildOptions(c, func(added []*revtree.Leaf, newChannels []string) error {
-		if err := h.checkAddedChannels(c, newChannels); err != nil || len(added) == 0 {
-			return err
-		}
-		if missing := t.pinBlobs(nil, edit.Attachments); len(missing) > 0 {
-			return fmt.Errorf("%w: content of %q is not stored", ErrMissingAttachment, missing[0].Name)
-		}
-		return nil
-	})
-	quota := h.newGrowthQuota(c, writeLimitFactor)
-	options.MaxSize = quota.maxSize
-	defer func() { quota.chargeGrowth(c.state.Size()) }()
+	admitter := h.newLeafAdmitter(t, c, writeLimitFactor)
+	options := admitter.buildOptions(func(added []*revtree.Leaf) error { return admitter.admitWrittenLeaves(added, edit) })
+	defer admitter.chargeGrowth()
 	if edit.Path != nil {
 		return edit.Path[0], t.addPath(c, edit, leaf, options)
 	}
@@ -210,15 +201,6 @@ func validateEdit(id string, edit *Edit) error {
 	return validateChannels(edit.Channels)
 }
 
-func validateChannels(channels []string) error {
-	for _, channel := range channels {
-		if err := document.ValidateChannel(channel); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // buildAttachments returns the sorted attachments of a new leaf. A stub is taken from one of
 // ancestors or, if it has a digest, from any of leaves.
 func buildAttachments(edit *Edit, generation uint64, ancestors, leaves []*revtree.Leaf) ([]revtree.Attachment, error) {
@@ -264,18 +246,4 @@ func FindStub(stub AttachmentStub, leaves []*revtree.Leaf) (revtree.Attachment, 
 		}
 	}
 	return revtree.Attachment{}, false
-}
-
-// pinBlobs pins attachments until the transaction ends, and appends the absent ones to missing.
-func (t *transaction) pinBlobs(missing, attachments []revtree.Attachment) []revtree.Attachment {
-	for _, attachment := range attachments {
-		info, unpin, isPresent := t.database.blobs.Pin(attachment.SHA256)
-		if isPresent {
-			t.unpins = append(t.unpins, unpin)
-		}
-		if !isPresent || info.Length != attachment.Length {
-			missing = append(missing, attachment)
-		}
-	}
-	return missing
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -181,16 +180,6 @@ func (s ChannelSet) Intersect(other ChannelSet) ChannelSet {
 	return result
 }
 
-// UnionChannels returns the sorted union of first and second. first must be sorted and distinct.
-func UnionChannels(first, second []string) []string {
-	if len(second) == 0 {
-		return first
-	}
-	union := slices.Concat(first, second)
-	slices.Sort(union)
-	return slices.Compact(union)
-}
-
 // A Header is what the indexes know about a document. The zero value is an absent document.
 type Header struct {
 	Sequence  uint64
@@ -341,7 +330,7 @@ func DecodeRecord(value []byte) (Record, error) {
 	return r, d.GetError("record")
 }
 
-// counters are the totals of a database. Every commit that assigns a sequence stores them.
+// Counters are the totals of a database. Every commit that assigns a sequence stores them.
 type Counters struct{ Sequence, Live, Deleted, Conflicted uint64 }
 
 // Add counts the document h. delta is 1 or -1.
