@@ -113,3 +113,6 @@ sync pushed the order again, so every sync changed every such order on the hubs 
 Letting only nodes without a subscription add dots is the simplest rule, but a hub does not verify what it pulls, or what a depot with
 full grants pushes. So a depot still adds its dot, except to a document that it has removed or whose history has none of its channels.
 In `TestRoamingTabletDoesNotRewriteImportedDocuments`, four syncs caused two or three changes on the hub before, and none after.
+
+Seed 7219915 of bc1046f found another way to lose that dot: the device inflates the server's own counter, and the unproven dot gives way
+to the device's. On two servers that left equal digests over different bodies. A server that loses a dot so now adds a new one.

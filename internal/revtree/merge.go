@@ -321,6 +321,10 @@ func (m *merger) mergeShared(local, incoming *branch) {
 		m.mergeTerminal(local, incoming)
 	} else if len(incoming.Dots) > 0 && !slices.Equal(local.Dots, incoming.Dots) {
 		if dots := m.mergeSharedDots(local.Dots, incoming.Dots); !slices.Equal(dots, local.Dots) {
+			// The dot that an inflated counter displaces may be all that told two contents apart.
+			if m.options.VerifyID != nil && !m.verifier.provesAll(m.state.summary, local.Dots) {
+				dots = m.addOwnDot(dots)
+			}
 			m.state.setDots(local, dots)
 		}
 	}
@@ -335,10 +339,15 @@ func (m *merger) assignDots(b *branch) {
 	case m.isWrite:
 		b.Dots = s.issueDot(&m.options, counterOriginal)
 	case m.options.VerifyID != nil && !m.options.VerifyID(&b.Leaf, b.getPath().getParent()):
-		kind := counterOriginal
-		if slices.ContainsFunc(b.Dots, m.isReissuedDot) {
-			kind = counterReissued // mergeSharedDots would discard a dot of a lower rank
-		}
-		b.Dots = unionLeafDots(b.Dots, s.issueDot(&m.options, kind))
+		b.Dots = m.addOwnDot(b.Dots)
 	}
+}
+
+// addOwnDot returns dots with a new one, which makes every other holder of the leaf compare its content.
+func (m *merger) addOwnDot(dots []Dot) []Dot {
+	kind := counterOriginal
+	if slices.ContainsFunc(dots, m.isReissuedDot) {
+		kind = counterReissued // mergeSharedDots would discard a dot of a lower rank
+	}
+	return unionLeafDots(dots, m.state.issueDot(&m.options, kind))
 }

@@ -365,3 +365,19 @@ func TestInflatedCounterDoesNotBlockTheRemovalOfAnUploadedEdit(t *testing.T) {
 	removal := readTransfer(t, hub.db.WithAccess(buildAccess("other")), request, nil).Removal
 	requireEqual(t, "Removal", removal, &Removal{Summary: tablet.getSummary("order")})
 }
+
+func TestContentsAreComparedAfterTheCountersOfTheServersAreInflated(t *testing.T) {
+	// For one writer id in 32,768, the checksum of the inflated counter would be valid.
+	var hubs []*fixture
+	for index, text := range []string{"a", "b"} {
+		hub := openFixture(t, Options{FS: vfs.NewMem(), Random: rand.NewChaCha8([32]byte{byte(index)})})
+		edit := newPathEdit(t, "order", "same", 1, 1, "crew")
+		edit.Body = newEdit("order", noParent, text, "crew").Body
+		require.NoError(t, mergeIncoming(t, hub.getDeviceHandle("defective"), buildDefectiveTransfer(edit, nil), false).Err)
+		inflated := slices.DeleteFunc(hub.getSummary("order"), func(dot revtree.Dot) bool { return dot.Writer == 7 })
+		inflated[0].Counter = 1 << 62
+		require.NoError(t, mergeIncoming(t, hub.getDeviceHandle("defective"), buildDefectiveTransfer(edit, inflated), false).Err)
+		hubs = append(hubs, hub)
+	}
+	requireEqual(t, "live bodies", syncUntilUnchanged(t, hubs[0], hubs[1], "order"), []string{"a", "b"})
+}
