@@ -207,7 +207,15 @@ Seven commits had eased a test without a review, mostly to save time. fcf22b3, e
 | ef83d94, db66062, d9b1826, 438b3fe | Connection budget, backlogs, hot edits, the small tuning, exact quotas, 300 branches | Pass |
 | a685258 | A backlog that begins during a first sync | 24 unreliable seeds pass |
 | 1366410 | The count of alarms in a fleet with a defective document | It had failed because a crashed process counted alarms that the checker no longer read. They are read now |
-| be9e64e | No second edit of one parent in a defective document | 2 of 2,000 seeds failed, rightly excused before: the parent had returned as a false conflict. 22e08c6 excuses one edit for each read that shows such a return, instead of the whole document |
+| be9e64e | No second edit of one parent in a defective document | 2 of 2,000 seeds failed, rightly excused before: the parent had returned as a false conflict. 22e08c6 excused one edit for each read that shows such a return, but 1 seed in 20,000 had a return between two reads. Now only a defective revision, or a document in which a guard has reissued a leaf, is excused |
 
 Depots and tablets now have their own tiers, also with full grants; before, every unrestricted node counted as a hub and every
 restricted one as a device. Attestations are still not simulated.
+
+## Seeds that failed at bc1046f
+
+Of seeds 7200001 to 7220000, three failed: 7208779 (the double-extension check above), 7219915
+([a displaced dot](defective-devices.md#a-dot-that-is-dropped)) and 7214981, in which Pebble reread a corrupt table without a pause and so
+stopped the simulated clock. With those fixed, one of seeds 7300001 to 7307000 failed, and is **not fixed**. In 7300731 a hub loses its log
+and reverts to a leaf whose attachment it had collected. A defective device's counter then keeps that leaf as a false conflict, and its
+attachment stays unreadable, probably because no node has it any more.

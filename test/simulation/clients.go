@@ -110,11 +110,6 @@ func (f *fleet) pickShownRevision(d *document, random *rand.Rand) *model.Revisio
 // editStaleRevision names a parent without reading: it may be superseded, pruned or unknown to this node.
 func (p *process) editStaleRevision(random *rand.Rand) {
 	d := p.fleet.pickDocument(random)
-	isDefective := false
-	p.fleet.withLock(func() { isDefective = d.HasDefectiveWriter })
-	if isDefective {
-		p.observeDocument(d) // The revision may have returned as a leaf.
-	}
 	p.sendAndRead(p.drawExtension(d, p.fleet.pickShownRevision(d, random), random), random)
 }
 

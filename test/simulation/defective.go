@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	productdocument "github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
@@ -98,11 +99,23 @@ func encodeDefectiveTransfer(d *document, leaf revtree.Leaf, entries revtree.Sum
 func (p *process) checkMergeAlarm(id, message string) {
 	f, isExpected := p.fleet, false
 	f.withLock(func() {
-		isExpected = slices.ContainsFunc(f.documents, func(d *document) bool { return d.ID == id && d.HasDefectiveWriter })
+		for _, d := range f.documents {
+			if d.ID == id && d.HasDefectiveWriter {
+				isExpected, d.hasReissuedLeaf = true, d.hasReissuedLeaf || strings.HasSuffix(message, "the leaf was kept")
+			}
+		}
 	})
 	if isExpected {
 		p.expectedAlarmCount.Add(1)
 	} else {
 		p.reportFailure("alarm: %s: %s", id, message)
 	}
+}
+
+// canReturnAsLeaf reports whether revision may be a leaf again after a node has extended it: it has entered the
+// fleet twice, the defective device or a split has written it, or a guard may have given it a new dot.
+func (d *document) canReturnAsLeaf(revision *model.Revision) bool {
+	isDefective := func(r *model.Revision) bool { return r != nil && len(r.AlternativeBodies) > 0 }
+	return revision.AttemptCount > 1 || d.hasReissuedLeaf || isDefective(revision) ||
+		isDefective(revision.Parent) && slices.Contains(revision.Parent.AlternativeBodies, revision.Body)
 }

@@ -21,6 +21,8 @@ type document struct {
 	exporters          []*replica
 	// defectiveRoot is the last revision that the defective device has written.
 	defectiveRoot *model.Revision
+	// hasReissuedLeaf is set once a guard has kept a covered leaf, which may be one that another node has extended.
+	hasReissuedLeaf bool
 }
 
 type creation struct {

@@ -95,7 +95,6 @@ func (p *process) observeDocument(d *document) *observation {
 		if o.leaves, err = d.CheckLeaves(leaves); err != nil {
 			return
 		}
-		p.recordReturnedLeaves(d, required, o.leaves)
 		shown := &p.history.shown[d.index]
 		missing, added = o.leaves.ListUncovered(required), shown.ListUncovered(o.leaves)
 		if len(missing)+len(added) > 0 {
@@ -122,16 +121,6 @@ func (p *process) observeDocument(d *document) *observation {
 		return &observation{hiddenLeaves: o.leaves, history: o.history}
 	}
 	return &o
-}
-
-// recordReturnedLeaves allows one more edit of each leaf that a defective device has brought back as a false
-// conflict. required is what the disk had shown before the read of leaves.
-func (p *process) recordReturnedLeaves(d *document, required, leaves model.Frontier) {
-	for _, leaf := range leaves {
-		if d.HasDefectiveWriter && required.Covers(leaf) && !slices.Contains(required, leaf) {
-			delete(p.history.extended, leaf)
-		}
-	}
 }
 
 // checkMissingLeaves requires a reason for each revision that the disk had shown and no longer covers.
