@@ -236,7 +236,7 @@ func (c *Client) runUntilIncomplete(ctx context.Context, server Server, options 
 		if p.Pull.Settled && p.Push.Settled && p.needsOtherServer() {
 			if len(c.Servers) > 1 {
 				cancel(errPartialServer)
-			} else {
+			} else if len(p.MissingChannels) > 0 { // Otherwise the session has delivered, and keeps doing so.
 				c.reportRoundEnd(true)
 			}
 		}
