@@ -34,11 +34,9 @@ type Merge struct {
 	keepsAudience bool
 	// derivesRouting is set if both registers are equal, so that only the leaves can tell of a
 	// reassignment by a node that does not maintain the register.
-	derivesRouting bool
-	// unregisteredChannels are in the local history only, and have no entry in the register.
-	unregisteredChannels  []string
-	isUpstream, isRelated bool
-	// concurrentDeletions are the tombstones of a side without a live leaf that the other side lacks.
+	derivesRouting                       bool
+	isUpstream, isRelated, addsTombstone bool
+	// concurrentDeletions are the tombstones of a deleted side that the other side lacks.
 	concurrentDeletions []revtree.RevisionID
 	winner              revtree.RevisionID
 }
@@ -50,17 +48,14 @@ func MayReroute(state *revtree.State, transfer *revtree.Transfer) bool {
 		!containsAll(state.ChannelHistory(), transfer.ChannelHistory())
 }
 
-// BeginMerge precedes the merge of transfer into state. Its error is ErrUnprovenAssignment.
-func BeginMerge(state *revtree.State, transfer *revtree.Transfer, sender Sender) (Merge, error) {
+// BeginMerge precedes the merge of transfer into state, on a hub if isHub. Its error is ErrUnprovenAssignment.
+func BeginMerge(state *revtree.State, transfer *revtree.Transfer, sender Sender, isHub bool) (Merge, error) {
 	if state.LeafCount() == 0 {
 		return Merge{}, nil
 	}
 	m := Merge{snapshot: takeSnapshot(state), transfer: transfer, isUpstream: sender == SenderUpstream, isRelated: state.IsRelated(transfer)}
 	m.stored, m.received = state.Assignment(), transfer.Assignment()
 	m.winner, m.concurrentDeletions = state.Winner().ID, listConcurrentDeletions(state, transfer)
-	if len(m.history) > 0 && !containsAll(transfer.ChannelHistory(), m.history) {
-		m.unregisteredChannels = listUnregisteredChannels(state.Summary(), revtree.SubtractChannels(m.history, transfer.ChannelHistory()))
-	}
 	if m.isUpstream {
 		return m, nil
 	}
@@ -68,10 +63,14 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, sender Sender)
 	if !transfer.IsWhole() && received.Number == 0 {
 		received = stored
 	}
+	for leaf := range transfer.Leaves() {
+		m.addsTombstone = m.addsTombstone || leaf.Deleted && state.Leaf(leaf.ID) == nil
+	}
 	m.derivesRouting = isEqualAssignment(received, stored)
 	switch {
 	case sender == SenderHub:
-	case !m.isRelated:
+	case isHub && !m.isRelated:
+		// A depot takes an id that it lacks for a new document. Only a hub knows which creation came first.
 		m.keepsAudience = len(m.history) > 0 || m.liveLeafCount > 0
 	case sender == SenderReader, supersedesContent(transfer, state):
 	case received.Number/serverIncrement <= stored.Number/serverIncrement, m.isConcurrentWithServer():
@@ -102,22 +101,22 @@ func (m *Merge) isConcurrentWithServer() bool {
 	return m.stored.Number%serverIncrement == 0 && slices.ContainsFunc(m.stored.Channels, isUnseen)
 }
 
-func listUnregisteredChannels(summary revtree.Summary, channels []string) []string {
-	return slices.DeleteFunc(channels, func(channel string) bool { return summary.GetChannelNumber(channel) > 0 })
-}
-
+// listConcurrentDeletions includes the tombstones of an open delete conflict, which the other side's
+// resolution of a different one would otherwise close.
 func listConcurrentDeletions(state *revtree.State, transfer *revtree.Transfer) (deletions []revtree.RevisionID) {
-	switch {
-	case !transfer.IsWhole():
-	case state.LiveLeafCount() == 0:
+	if !transfer.IsWhole() {
+		return nil
+	}
+	if state.LiveLeafCount() == 0 || state.HasDeleteConflict() {
 		for _, leaf := range state.Leaves() {
-			if !transfer.Summary().CoversAny(leaf.Dots) {
+			if leaf.Deleted && !transfer.Summary().CoversAny(leaf.Dots) {
 				deletions = append(deletions, leaf.ID)
 			}
 		}
-	case !transfer.HasLiveLeaf():
+	}
+	if !transfer.HasLiveLeaf() || transfer.HasDeleteConflict() {
 		for leaf := range transfer.Leaves() {
-			if state.Leaf(leaf.ID) == nil {
+			if leaf.Deleted && state.Leaf(leaf.ID) == nil {
 				deletions = append(deletions, leaf.ID)
 			}
 		}
@@ -133,16 +132,14 @@ func (m *Merge) Finish(state *revtree.State, isPulledOnly bool) {
 	}
 	m.restoreInflatedEntries(state)
 	m.updateDeleteConflict(state)
-	switch assignment := state.Assignment(); {
+	switch {
 	case m.keepsAudience:
 		m.keepAudience(state)
+	case m.isUpstream, !isEqualAssignment(state.Assignment(), m.stored):
+	case m.cancelsAssignedLeaves(state):
+		openDeleteConflict(state)
+		m.keepAudience(state)
 	case state.IsRoutedByWinner():
-	case assignment.Number > m.stored.Number || m.isUpstream && !m.isRelated:
-		// The local leaves have lost, and the next node must not take their channels for a reassignment.
-		state.MarkUnassigned(m.unregisteredChannels)
-	case m.isUpstream:
-	case !isEqualAssignment(assignment, m.stored):
-		state.MarkUnassigned(m.listNewChannels(state))
 	case m.derivesRouting:
 		m.deriveRouting(state)
 	default:
@@ -173,27 +170,51 @@ func (m *Merge) updateDeleteConflict(state *revtree.State) {
 	}
 }
 
-// deriveRouting takes a channel that is in one history only, and not in the register, for a reassignment on that side.
+// cancelsAssignedLeaves reports whether a sender that does not maintain the register has deleted the
+// last of its leaves in the audience, so that only stale ones remain.
+func (m *Merge) cancelsAssignedLeaves(state *revtree.State) bool {
+	if !m.addsTombstone || !m.derivesRouting || m.stored.Number == 0 || m.stored.IsForced || !m.transfer.IsWhole() || len(state.ChannelHistory()) > len(m.history) {
+		return false
+	}
+	_, hasAssignedLeaf := m.listMovedChannels(state, m.audience)
+	return m.transfer.HasLiveLeaf() && !hasAssignedLeaf && !m.transfer.HasDeleteConflict()
+}
+
+// deriveRouting routes a conflict of two states with one register. A sender that does not maintain
+// it has moved the document if none of its live leaves is still in the assigned channels.
 func (m *Merge) deriveRouting(state *revtree.State) {
-	received := listUnregisteredChannels(state.Summary(), m.listNewChannels(state))
-	if len(received) == 0 {
-		if !containsAll(m.audience, state.Audience()) || state.LiveLeafCount() > 0 {
-			m.keepAudience(state)
-		}
-		return
+	assigned, hasLocalMove := m.stored.Channels, !slices.Equal(m.audience, m.stored.Channels)
+	if m.stored.Number == 0 {
+		assigned, hasLocalMove = m.audience, !containsAll(m.transfer.ChannelHistory(), m.history)
 	}
-	var channels []string
+	moved, hasAssignedLeaf := m.listMovedChannels(state, assigned)
+	isExplained := hasAssignedLeaf || m.stored.IsForced || m.transfer.HasDeleteConflict() || !m.transfer.IsWhole()
+	switch {
+	case len(moved) == 0, isExplained && m.stored.Number > 0:
+		m.keepAudience(state)
+	case hasAssignedLeaf, hasLocalMove, !m.isRelated:
+		m.reassign(state, revtree.UnionChannels(m.audience, moved), false)
+	default:
+		m.reassign(state, moved, false)
+	}
+}
+
+// listMovedChannels returns the channels to which the sender may have moved the document, and whether it has a live leaf within assigned.
+func (m *Merge) listMovedChannels(state *revtree.State, assigned []string) (moved []string, hasAssignedLeaf bool) {
+	newChannels := revtree.SubtractChannels(state.ChannelHistory(), m.history)
+	if state.LiveLeafCount() == 0 && len(newChannels) > 0 && m.stored.Number == 0 {
+		return newChannels, true // A tombstone does not name the last channels.
+	}
 	for leaf := range m.transfer.Leaves() {
-		isCurrent := state.Leaf(leaf.ID) != nil && (!leaf.Deleted || state.LiveLeafCount() == 0)
-		if isCurrent && len(revtree.SubtractChannels(leaf.Channels, received)) < len(leaf.Channels) {
-			channels = revtree.UnionChannels(channels, leaf.Channels)
+		switch {
+		case leaf.Deleted:
+		case containsAll(assigned, leaf.Channels):
+			hasAssignedLeaf = true
+		case state.Leaf(leaf.ID) == nil:
+		// Without a register, a former channel is more likely that of a stale edit.
+		case !containsAll(m.history, leaf.Channels), len(newChannels) == 0 && m.stored.Number > 0:
+			moved = revtree.UnionChannels(moved, leaf.Channels)
 		}
 	}
-	if len(channels) == 0 && state.LiveLeafCount() == 0 {
-		channels = revtree.UnionChannels(m.audience, received) // The tombstone does not name the last channels.
-	}
-	if len(channels) == 0 || len(m.unregisteredChannels) > 0 || !m.isRelated {
-		channels = revtree.UnionChannels(m.audience, channels)
-	}
-	m.reassign(state, channels, false)
+	return moved, hasAssignedLeaf
 }

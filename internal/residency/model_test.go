@@ -167,7 +167,7 @@ func (f *modelFleet) writeRandomLeaf(n *modelNode, candidates string) {
 
 func (f *modelFleet) mergeState(target, source *modelNode, sender Sender) error {
 	previousDigest, transfer := target.state.Digest(), encodeTransfer(source.state)
-	merge, err := BeginMerge(target.state, transfer, sender)
+	merge, err := BeginMerge(target.state, transfer, sender, target.role == roleHub)
 	if err != nil && !target.isOld {
 		return err
 	}
@@ -371,9 +371,11 @@ func (f *modelFleet) runReassignment() {
 			f.syncRandomly(n)
 		case !slices.Contains(n.subscription, "b") && n.role == roleTablet:
 			f.writeRandomLeaf(n, "ac")
-		case leaf != nil && !leaf.Deleted && f.secretLeaves[leaf.ID] && n.state.LiveLeafCount() == 1 && f.random.IntN(5) == 0:
+		case leaf == nil || leaf.Deleted || !f.secretLeaves[leaf.ID]:
+		// A server that lacks the stale leaf cannot tell an old tablet's deletion from a move to that leaf's channels.
+		case !n.isOld && f.random.IntN(5) == 0:
 			f.secretLeaves[f.writeLeaf(n, leaf, true, nil)] = true
-		case leaf != nil && !leaf.Deleted && f.secretLeaves[leaf.ID]:
+		default:
 			f.secretLeaves[f.writeLeaf(n, leaf, false, leaf.Channels)] = true
 		}
 	}

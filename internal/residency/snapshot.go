@@ -24,36 +24,21 @@ func takeSnapshot(state *revtree.State) snapshot {
 	}
 }
 
-// listNewChannels returns the channels that the mutation has added to the history of state.
-func (s *snapshot) listNewChannels(state *revtree.State) []string {
-	if len(state.ChannelHistory()) == len(s.history) {
-		return nil
-	}
-	return revtree.SubtractChannels(state.ChannelHistory(), s.history)
-}
-
 // keepAudience reverts the effect of the mutation on the audience of state.
-func (s *snapshot) keepAudience(state *revtree.State) {
-	if !slices.Equal(state.Audience(), s.audience) {
-		assign(state, s.audience, false)
-	}
-	// Otherwise the next node would take these channels for a reassignment by an older version.
-	state.MarkUnassigned(s.listNewChannels(state))
-}
+func (s *snapshot) keepAudience(state *revtree.State) { s.reassign(state, s.audience, false) }
 
 // reassign makes channels the audience of state.
 func (s *snapshot) reassign(state *revtree.State, channels []string, isServer bool) {
-	if slices.Equal(channels, s.audience) {
-		s.keepAudience(state)
-		return
+	if !slices.Equal(channels, s.audience) {
+		assign(state, channels, isServer)
+	} else if !slices.Equal(channels, state.Audience()) {
+		assign(state, channels, false)
 	}
-	assign(state, channels, isServer)
-	state.MarkUnassigned(s.listNewChannels(state))
 }
 
 func assign(state *revtree.State, channels []string, isServer bool) {
 	previous := state.Assignment().Number
-	assignment := revtree.Assignment{Number: max(previous+1, revtree.MinAssignmentNumber), Channels: channels}
+	assignment := revtree.Assignment{Number: previous + 1, Channels: channels}
 	if isServer {
 		assignment.Number = (previous/serverIncrement + 1) * serverIncrement
 	}

@@ -12,10 +12,7 @@ import (
 // nodes that do not interpret them. Each channel's entry is the number of its latest assignment.
 // Package residency decides when they change; see journal/residency.md.
 const (
-	// unassignedNumber is the entry of a channel that entered the history without being assigned.
-	unassignedNumber = 1
-	// MinAssignmentNumber and MaxAssignmentNumber bound Assignment.Number, unless it is 0.
-	MinAssignmentNumber = unassignedNumber + 1
+	// MaxAssignmentNumber bounds Assignment.Number. Every release accepts such a counter without a checksum.
 	MaxAssignmentNumber = minCheckedCounter - 1
 
 	// These names are not valid UTF-8, and so are no channels.
@@ -49,7 +46,7 @@ func (s Summary) readAssignment(channelHistory []string) Assignment {
 	assignment := Assignment{Number: s.findReservedEntry(entryNoChannel).Counter}
 	for _, channel := range channelHistory {
 		switch number := s.findReservedEntry(channel).Counter; {
-		case number < max(assignment.Number, MinAssignmentNumber):
+		case number < max(assignment.Number, 1):
 		case number > assignment.Number:
 			assignment.Number, assignment.Channels = number, []string{channel}
 		default:
@@ -87,13 +84,6 @@ func (s *State) Assign(assignment Assignment) {
 	}
 }
 
-// MarkUnassigned gives each of channels an entry in the register, without assigning it.
-func (s *State) MarkUnassigned(channels []string) {
-	for _, channel := range channels {
-		s.raiseReservedEntry(channel, unassignedNumber)
-	}
-}
-
 // DeleteConflictCounter is odd from the merge of a deletion with a concurrent edit until its resolution.
 func (s *State) DeleteConflictCounter() uint64 {
 	return s.summary.findReservedEntry(entryDeleteConflict).Counter
@@ -107,6 +97,11 @@ func (s *State) RaiseDeleteConflictCounter(counter uint64) {
 // HasDeleteConflict reports whether a live leaf is concurrent with a deletion of the document, and no write has resolved that.
 func (s *State) HasDeleteConflict() bool {
 	return s.liveLeafCount > 0 && s.DeleteConflictCounter()%2 == 1
+}
+
+// HasDeleteConflict is State.HasDeleteConflict for a sender with a live leaf.
+func (t *Transfer) HasDeleteConflict() bool {
+	return t.summary.findReservedEntry(entryDeleteConflict).Counter%2 == 1
 }
 
 // IsConflicted reports whether the document has several live leaves or a delete conflict.

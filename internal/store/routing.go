@@ -85,7 +85,7 @@ func (h *Handle) beginMerge(c *change, transfer *revtree.Transfer, batch *MergeB
 	case h.isDepot() || h.isReassignmentAttested(c, transfer, (*Handle).isDepot):
 		sender = residency.SenderForeignDepot
 	}
-	merge, err := residency.BeginMerge(c.state, transfer, sender)
+	merge, err := residency.BeginMerge(c.state, transfer, sender, !h.database.isDownstream())
 	if err != nil {
 		return merge, fmt.Errorf("%w: %w", ErrForbidden, err)
 	}
