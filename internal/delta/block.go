@@ -66,15 +66,19 @@ const (
 // ErrMalformed marks a Block that no Encoder has produced.
 var ErrMalformed = errors.New("malformed delta block")
 
-// A Reference is a short hash of a document id.
+// A Reference holds the high bytes of the HashID of a document.
 type Reference struct {
-	hash      uint32
+	prefix    uint32
 	byteCount int
 }
 
-// ComputeReference returns the reference of id that has the width of r.
-func (r Reference) ComputeReference(id string) Reference {
-	return Reference{uint32(xxh3.HashString(id) & (1<<(8*r.byteCount) - 1)), r.byteCount}
+// HashID returns the hash of a document id.
+func HashID(id string) uint32 { return uint32(xxh3.HashString(id)) }
+
+// GetHashRange returns the hashes that r matches, both included.
+func (r Reference) GetHashRange() (minHash, maxHash uint32) {
+	omittedBits := 8 * (maxReferenceBytes - r.byteCount)
+	return r.prefix << omittedBits, r.prefix<<omittedBits | (1<<omittedBits - 1)
 }
 
 // selectReferenceBytes returns a width at which at most one reference in 16 also matches another document.

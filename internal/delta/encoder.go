@@ -95,6 +95,9 @@ func (e *Encoder) AppendEntry(document *Document, options *Options) bool {
 	return true
 }
 
+// WasHeld reports whether a receiver at base held the document of the last entry.
+func (e *Encoder) WasHeld(base uint64) bool { return e.state.floor <= base }
+
 func (e *Encoder) appendState(document *Document, options *Options) bool {
 	s, columns, id := &e.state, &e.columns, document.ID
 	// No stamp is 0, so with that base everything is sent.
@@ -117,7 +120,7 @@ func (e *Encoder) appendState(document *Document, options *Options) bool {
 	if flags&entryHasID != 0 {
 		columns.Structure, e.ids = appendCount(columns.Structure, len(id)), append(e.ids, id...)
 	} else {
-		columns.Verbatim = appendFixed(columns.Verbatim, uint64(Reference{byteCount: e.referenceBytes}.ComputeReference(id).hash), e.referenceBytes)
+		columns.Verbatim = appendFixed(columns.Verbatim, uint64(HashID(id)>>(8*(maxReferenceBytes-e.referenceBytes))), e.referenceBytes)
 	}
 	columns.Structure = appendCount(columns.Structure, len(e.sentDots))
 	for _, dot := range e.sentDots {

@@ -20,8 +20,11 @@ type Decoder struct {
 	readCount   int
 }
 
+// Reset starts another stream.
+func (d *Decoder) Reset() { d.model.history = d.model.history[:0] }
+
 // DecodeSegment returns the plainLength bytes of an untrusted segment, in time linear in plainLength.
-// The result stays valid, and must not be modified. An error ends the stream.
+// The result is valid until Reset, and must not be modified. An error ends the stream.
 func (d *Decoder) DecodeSegment(compressed []byte, plainLength int) ([]byte, error) {
 	m := &d.model
 	if len(m.history) == 0 {

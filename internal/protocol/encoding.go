@@ -43,6 +43,8 @@ const (
 	typeChangesSegment
 	typeLastChangesSegment
 	typeResend
+	typeDenseSegment
+	typeLastDenseSegment
 )
 
 func newMessage(t messageType) (Message, error) {
@@ -73,6 +75,8 @@ func newMessage(t messageType) (Message, error) {
 		return &Segment{IsLast: t == typeLastSegment}, nil
 	case typeChangesSegment, typeLastChangesSegment:
 		return &Segment{IsLast: t == typeLastChangesSegment, HasChanges: true}, nil
+	case typeDenseSegment, typeLastDenseSegment:
+		return &Segment{IsLast: t == typeLastDenseSegment, HasChanges: true, isDense: true}, nil
 	case typeProposal:
 		return new(Proposal), nil
 	case typePushSubscribe:

@@ -56,18 +56,8 @@ func computeChecksum(data []byte) uint32 {
 // Framer converts between messages and frames. Every frame is compressed independently, so a
 // session holds no compression state. The zero value is ready and safe for concurrent use.
 type Framer struct {
-	encoders          [2]sync.Pool // by Level
-	decoders, buffers sync.Pool
+	encoders, denseEncoders, decoders, denseDecoders, buffers sync.Pool
 }
-
-// Level selects the effort of compression.
-type Level int
-
-// The values of Level.
-const (
-	LevelFast Level = iota
-	LevelDense
-)
 
 // Buffer is a pooled byte slice.
 type Buffer struct {
@@ -146,11 +136,11 @@ func (f *Framer) appendFrame(dst []byte, t messageType, message Message, minPlai
 }
 
 func (f *Framer) compress(dst, plain []byte) ([]byte, error) {
-	encoder, err := f.getEncoder(LevelFast)
+	encoder, err := f.getEncoder()
 	if err != nil {
 		return nil, err
 	}
-	defer f.encoders[LevelFast].Put(encoder)
+	defer f.encoders.Put(encoder)
 	if len(plain) > maxPooledBytes {
 		// Growing by appends would touch five times the result's size. Unused capacity is never touched.
 		dst = append(make([]byte, 0, len(dst)+encoder.MaxEncodedSize(len(plain))), dst...)
@@ -173,12 +163,11 @@ func (f *Framer) decompress(compressed []byte, plainLength int) ([]byte, error) 
 	return plain, nil
 }
 
-func (f *Framer) getEncoder(level Level) (*zstd.Encoder, error) {
-	if encoder, ok := f.encoders[level].Get().(*zstd.Encoder); ok {
+func (f *Framer) getEncoder() (*zstd.Encoder, error) {
+	if encoder, ok := f.encoders.Get().(*zstd.Encoder); ok {
 		return encoder, nil
 	}
-	speed := [...]zstd.EncoderLevel{LevelFast: zstd.SpeedFastest, LevelDense: zstd.SpeedDefault}[level]
-	return zstd.NewWriter(nil, zstd.WithEncoderLevel(speed), zstd.WithEncoderConcurrency(1),
+	return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 		zstd.WithWindowSize(compressionWindow), zstd.WithEncoderCRC(false))
 }
 

@@ -4,11 +4,26 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"sync"
+
+	"github.com/portmere/coppice/internal/lzp"
 )
 
 // With CapabilityResume, a batch of documents may travel as several frames, called segments. Each
-// holds a Documents message, or each a Changes message, and together they form one zstd stream that is flushed after each. So
-// any prefix of the batch can be merged, and the batch compresses almost as well as one frame.
+// holds a Documents message, or each a Changes message, and together they form one compressed stream
+// that is flushed after each. So any prefix of the batch can be merged, and the batch compresses almost
+// as well as one frame.
+
+// Level selects the compression of a batch.
+type Level int
+
+// The values of Level.
+const (
+	// LevelFast is zstd.
+	LevelFast Level = iota
+	// LevelDense is package lzp. It applies only to Changes.
+	LevelDense
+)
 
 // MaxSegmentedBytes limits the segments of one batch together, both as sent and after decompression.
 const MaxSegmentedBytes = 2 << 20
@@ -16,6 +31,7 @@ const MaxSegmentedBytes = 2 << 20
 // Segment is a frame that only a SegmentDecoder can decode. Only AppendSegments encodes it.
 type Segment struct {
 	IsLast, HasChanges   bool
+	isDense              bool
 	verbatim, compressed []byte
 	plainLength          int
 }
@@ -23,32 +39,53 @@ type Segment struct {
 func (*Segment) messageType() messageType { return typeSegment }
 func (*Segment) transcode(*codec)         {}
 
-// AppendSegments appends one segment for each of parts to dst, and returns where each ends.
+// AppendSegments appends one segment for each of parts, which is not empty, to dst, and returns where each ends.
 func (f *Framer) AppendSegments(dst []byte, parts []Message, level Level) (_ []byte, ends []int, err error) {
-	encoder, err := f.getEncoder(level)
+	if level == LevelDense {
+		encoder := getPooled[lzp.Encoder](&f.denseEncoders)
+		defer f.denseEncoders.Put(encoder)
+		encoder.Reset()
+		return f.appendSegments(dst, parts, typeDenseSegment, func(dst, plain []byte, _ Message) ([]byte, error) { return encoder.AppendSegment(dst, plain), nil })
+	}
+	encoder, err := f.getEncoder()
 	if err != nil {
 		return nil, nil, err
 	}
-	defer f.encoders[level].Put(encoder)
+	defer f.encoders.Put(encoder)
 	var output bytes.Buffer
 	encoder.Reset(&output)
-	for index, part := range parts {
-		kind, textBytes := typeSegment, 0
+	kind := typeSegment
+	if _, isChanges := parts[0].(*Changes); isChanges {
+		kind = typeChangesSegment
+	}
+	return f.appendSegments(dst, parts, kind, func(dst, plain []byte, part Message) (_ []byte, err error) {
+		output.Reset()
+		textStart := len(plain)
 		if changes, isChanges := part.(*Changes); isChanges {
-			kind, textBytes = typeChangesSegment, len(changes.Block.Text)
+			textStart -= len(changes.Block.Text)
 		}
+		for _, block := range [][]byte{plain[:textStart], plain[textStart:]} {
+			_, writeError := encoder.Write(block)
+			err = cmp.Or(err, writeError, encoder.Flush())
+		}
+		return append(dst, output.Bytes()...), err
+	})
+}
+
+func getPooled[T any](pool *sync.Pool) *T {
+	if value, isPooled := pool.Get().(*T); isPooled {
+		return value
+	}
+	return new(T)
+}
+
+// appendSegments gives the last of parts the type that follows kind.
+func (f *Framer) appendSegments(dst []byte, parts []Message, kind messageType, compress func(dst, plain []byte, part Message) ([]byte, error)) (_ []byte, ends []int, err error) {
+	for index, part := range parts {
 		if index == len(parts)-1 {
 			kind++
 		}
-		compress := func(dst, plain []byte) (_ []byte, err error) {
-			output.Reset()
-			for _, block := range [][]byte{plain[:len(plain)-textBytes], plain[len(plain)-textBytes:]} {
-				_, writeError := encoder.Write(block)
-				err = cmp.Or(err, writeError, encoder.Flush())
-			}
-			return append(dst, output.Bytes()...), err
-		}
-		if dst, err = f.appendFrame(dst, kind, part, 0, compress); err != nil {
+		if dst, err = f.appendFrame(dst, kind, part, 0, func(dst, plain []byte) ([]byte, error) { return compress(dst, plain, part) }); err != nil {
 			return nil, nil, err
 		}
 		ends = append(ends, len(dst))
@@ -62,15 +99,23 @@ type SegmentDecoder struct {
 	compressed              []byte
 	plainLength, batchBytes int
 	pending                 []*Segment
+	// isDense marks a batch of LevelDense, and dense has decoded its earlier segments.
+	isDense bool
+	dense   *lzp.Decoder
 }
 
 // AddSegment queues a segment for DecodePending, which must follow the last one of each batch.
 func (d *SegmentDecoder) AddSegment(segment *Segment) error {
+	if d.batchBytes == 0 {
+		d.isDense = segment.isDense
+	}
+	if segment.isDense != d.isDense {
+		return fmt.Errorf("%w: the segments of one batch differ in their compression", ErrMalformed)
+	}
 	if d.batchBytes += headerBytes + len(segment.verbatim) + max(segment.plainLength, len(segment.compressed)); d.batchBytes > MaxSegmentedBytes {
 		return fmt.Errorf("%w: the segments of one batch exceed %d bytes", ErrMalformed, MaxSegmentedBytes)
 	}
-	d.compressed, d.pending = append(d.compressed, segment.compressed...), append(d.pending, segment)
-	d.plainLength += segment.plainLength
+	d.pending = append(d.pending, segment)
 	return nil
 }
 
@@ -78,32 +123,62 @@ func (d *SegmentDecoder) AddSegment(segment *Segment) error {
 func (d *SegmentDecoder) HasPending() bool { return len(d.pending) > 0 }
 
 // DecodePending returns the messages of the segments added since the last call, with Documents joined
-// into one. It decompresses the batch from its start, so that a waiting session holds no decompressor.
+// into one.
 func (d *SegmentDecoder) DecodePending(f *Framer) ([]Message, error) {
-	// An empty raw block with Last_Block set ends the stream (RFC 8878, section 3.1.1.2).
-	const finalBlock = "\x01\x00\x00"
-	plain, err := f.decompress(append(d.compressed, finalBlock...), d.plainLength)
-	pending, offset := d.pending, d.plainLength
+	plain, err := d.decompressPending(f)
+	pending := d.pending
 	if d.pending = nil; pending[len(pending)-1].IsLast {
 		*d = SegmentDecoder{}
 	}
-	if err != nil || len(plain) != offset {
-		return nil, cmp.Or(err, fmt.Errorf("%w: segments expand to %d bytes, expected %d", ErrMalformed, len(plain), offset))
-	}
-	for _, segment := range pending {
-		offset -= segment.plainLength
+	if err != nil {
+		return nil, err
 	}
 	messages := make([]Message, len(pending))
 	for index, segment := range pending {
 		if messages[index] = new(Documents); segment.HasChanges {
 			messages[index] = new(Changes)
 		}
-		if err := decode(plain[offset:][:segment.plainLength], segment.verbatim, messages[index].transcode); err != nil {
+		if err := decode(plain[:segment.plainLength], segment.verbatim, messages[index].transcode); err != nil {
 			return nil, err
 		}
-		offset += segment.plainLength
+		plain = plain[segment.plainLength:]
 	}
 	return joinDocuments(messages)
+}
+
+// decompressPending decompresses a zstd batch from its start, so that a waiting session holds no decompressor.
+func (d *SegmentDecoder) decompressPending(f *Framer) (plain []byte, err error) {
+	if d.isDense {
+		return d.decompressDense(f)
+	}
+	start := d.plainLength
+	for _, segment := range d.pending {
+		d.compressed, d.plainLength = append(d.compressed, segment.compressed...), d.plainLength+segment.plainLength
+	}
+	// An empty raw block with Last_Block set ends the stream (RFC 8878, section 3.1.1.2).
+	const finalBlock = "\x01\x00\x00"
+	if plain, err = f.decompress(append(d.compressed, finalBlock...), d.plainLength); err != nil || len(plain) != d.plainLength {
+		return nil, cmp.Or(err, fmt.Errorf("%w: segments expand to %d bytes, expected %d", ErrMalformed, len(plain), d.plainLength))
+	}
+	return plain[start:], nil
+}
+
+func (d *SegmentDecoder) decompressDense(f *Framer) (plain []byte, _ error) {
+	if d.dense == nil {
+		d.dense = getPooled[lzp.Decoder](&f.denseDecoders)
+		d.dense.Reset()
+	}
+	for _, segment := range d.pending {
+		part, err := d.dense.DecodeSegment(segment.compressed, segment.plainLength)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+		}
+		plain = append(plain, part...)
+	}
+	if d.pending[len(d.pending)-1].IsLast {
+		f.denseDecoders.Put(d.dense)
+	}
+	return plain, nil
 }
 
 // joinDocuments returns messages unchanged unless the first is Documents.

@@ -11,9 +11,9 @@ import (
 	"github.com/portmere/coppice/internal/require"
 )
 
-func encodeSegments(t *testing.T, framer *Framer, parts []Message) (segments []*Segment) {
+func encodeSegments(t *testing.T, framer *Framer, parts []Message, level Level) (segments []*Segment) {
 	t.Helper()
-	frames, ends, err := framer.AppendSegments(nil, parts, LevelFast)
+	frames, ends, err := framer.AppendSegments(nil, parts, level)
 	require.NoError(t, err)
 	start := 0
 	for _, end := range ends {
@@ -36,7 +36,7 @@ func TestEveryPrefixOfABatchDecodes(t *testing.T) {
 	var decoder SegmentDecoder
 	for interval := 1; interval <= len(parts); interval++ {
 		var actual []Document
-		for index, segment := range encodeSegments(t, &framer, parts) {
+		for index, segment := range encodeSegments(t, &framer, parts, LevelFast) {
 			if require.NoError(t, decoder.AddSegment(segment)); (index+1)%interval == 0 || segment.IsLast {
 				messages, err := decoder.DecodePending(&framer)
 				require.NoError(t, err)
@@ -49,6 +49,20 @@ func TestEveryPrefixOfABatchDecodes(t *testing.T) {
 }
 
 func TestSegmentsOfChangesStaySeparateMessages(t *testing.T) {
+	t.Run("fast", func(t *testing.T) { checkSegmentsOfChanges(t, LevelFast) })
+	t.Run("dense", func(t *testing.T) { checkSegmentsOfChanges(t, LevelDense) })
+}
+
+func TestBatchOfMixedLevelsIsRefused(t *testing.T) {
+	for _, levels := range [][2]Level{{LevelFast, LevelDense}, {LevelDense, LevelFast}} {
+		var decoder SegmentDecoder
+		parts := []Message{new(Changes), new(Changes)}
+		require.NoError(t, decoder.AddSegment(encodeSegments(t, new(Framer), parts, levels[0])[0]))
+		require.ErrorIs(t, decoder.AddSegment(encodeSegments(t, new(Framer), parts, levels[1])[1]), ErrMalformed)
+	}
+}
+
+func checkSegmentsOfChanges(t *testing.T, level Level) {
 	var expected, actual []Message
 	for index := range uint64(5) {
 		text := bytes.Repeat(fmt.Appendf(nil, `"reading":%d`, index), int(index*200))
@@ -56,7 +70,7 @@ func TestSegmentsOfChangesStaySeparateMessages(t *testing.T) {
 	}
 	var framer Framer
 	var decoder SegmentDecoder
-	for index, segment := range encodeSegments(t, &framer, expected) {
+	for index, segment := range encodeSegments(t, &framer, expected, level) {
 		if require.NoError(t, decoder.AddSegment(segment)); index%2 == 0 {
 			messages, err := decoder.DecodePending(&framer)
 			require.NoError(t, err)
@@ -69,7 +83,7 @@ func TestSegmentsOfChangesStaySeparateMessages(t *testing.T) {
 }
 
 func TestEndlessBatchIsRefused(t *testing.T) {
-	segment := encodeSegments(t, new(Framer), []Message{new(Documents), new(Documents)})[0]
+	segment := encodeSegments(t, new(Framer), []Message{new(Documents), new(Documents)}, LevelFast)[0]
 	var decoder SegmentDecoder
 	for range MaxSegmentedBytes / headerBytes {
 		if err := decoder.AddSegment(segment); errors.Is(err, ErrMalformed) {

@@ -16,6 +16,18 @@ import (
 // keeps them, which spares the receiver a lookup of all its IDs, and a gap in its history.
 const minAbridgedEntries = 32
 
+// selectLevel spends the time of the denser compression on deltas, which mostly cross slow links. It is
+// bounded by the number of entries, and is not spent on the few bytes of a live update.
+func (s *sender) selectLevel(b *changesBuilder) protocol.Level {
+	const minDenseBytes, baseDenseBytes, denseBytesPerEntry = 2 << 10, 128 << 10, 768
+	if s.isDeltaPage(b.page) && b.plainBytes >= minDenseBytes && b.plainBytes <= baseDenseBytes+denseBytesPerEntry*b.entryCount {
+		return protocol.LevelDense
+	}
+	return protocol.LevelFast
+}
+
+func (s *sender) isDeltaPage(page *outgoingPage) bool { return page.base > 0 && !s.local.Peer }
+
 // pushedPage keeps the entries of a page that has references, until it is acknowledged.
 type pushedPage struct {
 	number, firstEntryNumber uint64
@@ -121,11 +133,7 @@ func (s *sender) queueChanges(ctx context.Context, page *outgoingPage) error {
 			messages[i] = segment
 		}
 		s.sentDocumentCount.Add(int64(len(b.encoded)))
-		if page.base > 0 && !s.local.Peer {
-			// Deltas are few bytes on slow links, which makes the denser compression worth its time.
-			return s.queueSegments(messages, b.sent, protocol.LevelDense)
-		}
-		return s.queueSegments(messages, b.sent, protocol.LevelFast)
+		return s.queueSegments(messages, b.sent, s.selectLevel(b))
 	})
 	// As in queueReplies, nothing that was read after a cancellation may be sent.
 	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
@@ -163,6 +171,10 @@ func (s *sender) readChanges(b *changesBuilder, options store.DeltaOptions) erro
 		}
 	}
 	batchBytes := s.computeBatchBytes()
+	if s.isDeltaPage(b.page) && !s.isResumed {
+		// The compressor learns within a batch, so a usual catch-up should be one.
+		batchBytes = s.engine.tuning.FrameBytes * bulkFrameFactor
+	}
 	// addOffers takes the entries before end that are only offered, and tells whether the batch has room for more.
 	addOffers := func(end int) bool {
 		for b.entryCount < end && b.plainBytes < batchBytes {
@@ -176,7 +188,7 @@ func (s *sender) readChanges(b *changesBuilder, options store.DeltaOptions) erro
 	}
 	return s.options.Handle.ReadDeltas(b.encoder, requests, options, func(index int, transfer store.Transfer, isEncoded bool) bool {
 		if isEncoded {
-			b.nextSent = s.appendSentDocument(b.nextSent, requests[index].ID, &transfer, false)
+			b.nextSent = s.appendSentDocument(b.nextSent, requests[index].ID, &transfer, transfer.IsDelta)
 		}
 		b.addEntry(isEncoded)
 		return addOffers(indexes[index+1])

@@ -154,7 +154,7 @@ func (s *sender) queueSegments(messages []protocol.Message, sent [][]SentDocumen
 	framer := &s.engine.framer
 	s.segmentCount += len(messages)
 	frame, ends := framer.GetBuffer(), []int(nil)
-	if s.canResume() && s.connection.compress && len(messages) > 1 {
+	if s.canResume() && s.connection.compress && (len(messages) > 1 || level == protocol.LevelDense) {
 		frame.Data, ends, err = framer.AppendSegments(frame.Data, messages, level)
 	} else {
 		for index := 0; index < len(messages) && err == nil; index++ {

@@ -47,6 +47,7 @@ type Database struct {
 	growth       growthLedger
 	blobIndex    blobIndex
 	collector    *blobCollector
+	references   atomic.Pointer[referenceIndex]
 
 	compactionSemaphore chan struct{}
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/portmere/coppice/internal/delta"
 	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
@@ -49,6 +48,7 @@ func (h *Handle) ReadDeltas(encoder *delta.Encoder, requests []DeltaRequest, opt
 			isEncoded := sequence != 0 && encoder.AppendEntry(&document, &entryOptions)
 			if isEncoded {
 				transfer = source.describeRecord(&stored, sequence)
+				transfer.IsDelta = encoder.WasHeld(options.Base)
 			}
 			if !visit(index, transfer, isEncoded) {
 				break
@@ -103,20 +103,28 @@ func (h *Handle) ExpandDeltas(entries []delta.Entry) ([]Incoming, error) {
 	documents := make([]Incoming, len(entries))
 	var expander delta.Expander
 	err := h.database.read(func(r *reader) error {
-		candidates, err := h.resolveReferences(r, entries)
 		// The Merge that follows needs the same records.
 		r.fillsCache = true
+		references := referenceResolver{handle: h, reader: r}
 		for index := range entries {
 			entry, incoming := &entries[index], &documents[index]
-			ids := []string{entry.ID}
-			if incoming.ID = entry.ID; entry.ID == "" {
-				ids = candidates[entry.Reference]
+			expand := func(id string) (isExpanded bool, err error) {
+				if r.loadedBytes < delta.MaxExpandedBytes {
+					err = h.expandDelta(r, &expander, entry, id, incoming)
+				}
+				return incoming.Transfer != nil, err
 			}
-			for ; len(ids) > 0 && incoming.Transfer == nil && err == nil && r.loadedBytes < delta.MaxExpandedBytes; ids = ids[1:] {
-				err = h.expandDelta(r, &expander, entry, ids[0], incoming)
+			var err error
+			if incoming.ID = entry.ID; entry.ID != "" {
+				_, err = expand(entry.ID)
+			} else {
+				err = references.visitMatches(entry.Reference, expand)
+			}
+			if err != nil {
+				return err
 			}
 		}
-		return err
+		return nil
 	})
 	if err != nil {
 		return nil, err
@@ -145,30 +153,4 @@ func (h *Handle) expandDelta(r *reader, expander *delta.Expander, entry *delta.E
 		*incoming = Incoming{ID: id, Transfer: data, Digest: transfer.Digest()}
 	}
 	return nil
-}
-
-// MaxReferencedDocuments is the size of the largest database that resolves references, which scans its ids.
-const MaxReferencedDocuments = 1 << 16
-
-// resolveReferences returns the ids that match each reference of entries. Only a peer with full access may cause the scan.
-func (h *Handle) resolveReferences(r *reader, entries []delta.Entry) (map[delta.Reference][]string, error) {
-	const maxCandidateCount = 8
-	candidates := make(map[delta.Reference][]string)
-	var sample delta.Reference
-	for index := range entries {
-		if entry := &entries[index]; entry.ID == "" {
-			sample, candidates[entry.Reference] = entry.Reference, nil
-		}
-	}
-	if info := h.database.Info(); len(candidates) == 0 || !h.isTrusted() || info.DocumentCount+info.DeletedCount > MaxReferencedDocuments {
-		return nil, nil
-	}
-	return candidates, r.scan(kv.NewPrefixRange(h.database.space.AppendPrefix(nil, layout.KindPointer)), func(key, _ []byte) error {
-		id := key[layout.KeyPrefixLength:]
-		reference := sample.ComputeReference(string(id))
-		if ids, isSought := candidates[reference]; isSought && len(ids) < maxCandidateCount {
-			candidates[reference] = append(ids, string(id))
-		}
-		return nil
-	})
 }

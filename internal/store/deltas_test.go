@@ -116,3 +116,15 @@ func TestDeltaAppliesOnlyToWhatItsSenderMayRead(t *testing.T) {
 		requireEqual(t, name+": the entry is expanded", documents[0].Transfer != nil, test.isExpanded)
 	}
 }
+
+func TestReferenceFindsDocumentThatArrivedAfterTheLastOne(t *testing.T) {
+	hub, tablet := newFixture(t), newFixture(t)
+	for _, id := range []string{"first", "second"} {
+		for _, text := range []string{"created", "edited"} {
+			base := hub.db.DurableSequence()
+			hub.put(id, text, "crew")
+			mergeDeltas(t, hub, tablet, DeltaOptions{Base: base, PeerDocumentCount: 1})
+		}
+		requireEqual(t, "bodies", tablet.listLiveTexts(id), []string{"edited"})
+	}
+}

@@ -194,6 +194,8 @@ type Transfer struct {
 	// Removal replaces Data for a stub, and for a document whose audience misses the scope or the read grants.
 	Removal  *Removal
 	Sequence uint64
+	// IsDelta is set by ReadDeltas if the receiver held the document at the base.
+	IsDelta bool
 	// Retained is set if the document is inside this node's own subscription.
 	Retained bool
 	// History is the channel history, if the requester may need an Attestation to push the document
