@@ -98,6 +98,7 @@ func drawConfiguration(variant Variant, random *rand.Rand) configuration {
 			ReconcileThreshold: pickOne(random, 0, 1),
 		},
 	}
+	c.Tuning.QueuedDownloads = c.Tuning.PageOffers
 	c.HasRestrictedAccess = c.HasSubscriptions && drawPercent(random, 40)
 	if c.HasAttachments || c.HasLargeBodies {
 		// A 512-byte window or 1-byte frames would not move them within the convergence timeout.

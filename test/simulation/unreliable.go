@@ -37,7 +37,7 @@ func (c *configuration) makeLinksUnreliable(random *rand.Rand) {
 	c.HubCount, c.DepotCount, c.TabletCount = min(c.HubCount, 2), min(c.DepotCount, 1), 1
 	c.DocumentCount, c.StepCount = pickOne(random, 40, 200, 600), min(c.StepCount, 40)
 	c.MeanFaultDuration = min(c.MeanFaultDuration, 5*time.Second)
-	c.Tuning.PageOffers, c.Tuning.FrameBytes = 0, 0
+	c.Tuning.PageOffers, c.Tuning.FrameBytes, c.Tuning.QueuedDownloads = 0, 0, 0
 	c.Network.BytesPerSecond, c.Network.WindowBytes = 8000, pickOne(random, 64<<10, 1<<20)
 	if drawPercent(random, 50) {
 		c.Network.MaximumLatency = 250 * time.Millisecond
