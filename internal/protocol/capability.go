@@ -23,6 +23,8 @@ const (
 	CapabilityDelivery
 	// CapabilityChanges adds Proposal, Subscribe.Push, Changes and Resend.
 	CapabilityChanges
+	// CapabilityChannelDigest adds Hello.HasChannelDigest, and cursors without names in Subscribe.
+	CapabilityChannelDigest
 	capabilityLimit
 )
 

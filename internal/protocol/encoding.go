@@ -117,7 +117,7 @@ func (m *Hello) transcode(c *codec) {
 	var codebookSlotCount uint64
 	c.transcodeVarint(&codebookSlotCount)
 	hasCoverage := m.Coverage != nil
-	bits := c.transcodeBits(uint64(m.Capabilities)<<capabilityShift, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed, &hasCoverage, &m.SendsRequested, &m.AcceptsProposal)
+	bits := c.transcodeBits(uint64(m.Capabilities)<<capabilityShift, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed, &hasCoverage, &m.SendsRequested, &m.AcceptsProposal, &m.HasChannelDigest)
 	if c.decoding {
 		m.Capabilities = Capabilities(bits >> capabilityShift)
 	}

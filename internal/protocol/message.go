@@ -48,6 +48,9 @@ type Hello struct {
 	SendsRequested bool
 	// AcceptsProposal, from a server, tells that the client's Proposal has taken the place of its Subscribe.
 	AcceptsProposal bool
+	// HasChannelDigest tells that RequestedChannels holds, in hexadecimal, the SHA-256 of a Hello frame
+	// with the three lists. The peer may fetch that frame before it sends any other message.
+	HasChannelDigest bool
 
 	// RequestedChannels is what the client pulls.
 	RequestedChannels []string
@@ -71,6 +74,7 @@ type Cursor struct {
 
 // Subscribe starts the flow of offers toward its sender.
 type Subscribe struct {
+	// Several Cursors that all lack a channel follow the order of the peer's SentChannels.
 	Cursors []Cursor
 	// Buckets holds the receiver's range digests, if it has no checkpoint and many documents.
 	Buckets []uint64

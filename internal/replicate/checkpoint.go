@@ -275,11 +275,12 @@ func buildCursors(channels []string, positions map[string]uint64) []store.Cursor
 	return cursors
 }
 
+const maxListedCursors = 16
+
 // encodeCursors is the inverse of buildCursors. Many channels are described by their lowest position
 // and the exceptions, so that a Subscribe stays small.
 func encodeCursors(cursors []store.Cursor) (encoded []protocol.Cursor) {
-	const maxListedCount = 16
-	if len(cursors) > maxListedCount {
+	if len(cursors) > maxListedCursors {
 		lowest := slices.MinFunc(cursors, func(a, b store.Cursor) int { return cmp.Compare(a.After, b.After) }).After
 		cursors = append(slices.DeleteFunc(slices.Clone(cursors), func(c store.Cursor) bool { return c.After == lowest }), store.Cursor{After: lowest})
 	}

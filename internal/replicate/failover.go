@@ -88,6 +88,8 @@ type serverState struct {
 	epoch      uint64
 	// pushPosition is the server's checkpoint of this node's feed when the last session began.
 	pushPosition uint64
+	// needsChannelLists tells that the server lacks CapabilityChannelDigest.
+	needsChannelLists bool
 }
 
 // RunOnce returns when the changes that preceded the call are durable on both sides. It resumes interrupted sessions.
@@ -306,6 +308,10 @@ func (c *Client) dialAndRun(ctx context.Context, server Server, options ClientOp
 	finish := c.marker.watchSession(s, serverIndex)
 	result, err := s.run(ctx, conn)
 	finish(err)
+	if errors.Is(err, errChannelDigest) {
+		s.server.needsChannelLists = true
+		return c.dialAndRun(ctx, server, options)
+	}
 	return result, err
 }
 

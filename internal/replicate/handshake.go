@@ -28,7 +28,7 @@ func (e *Engine) newClientSession(options ClientOptions) *session {
 		options.Handle = options.Handle.WithHidden()
 	}
 	s := newSession(e, options)
-	s.isClient = true
+	s.isClient, s.clientHello = true, s.local
 	if options.StallTimeout > 0 {
 		s.connection.readTimeout.Store(int64(options.StallTimeout))
 	}
@@ -70,10 +70,7 @@ func (e *Engine) buildHello(options *Options) *protocol.Hello {
 }
 
 // acceptHello validates the peer's Hello and, on a server, answers it.
-func (s *session) acceptHello(message protocol.Message, proposal *protocol.Proposal) error {
-	if reason, ok := message.(*protocol.Close); ok {
-		return (*peerCloseError)(reason)
-	}
+func (s *session) acceptHello(ctx context.Context, message protocol.Message, proposal *protocol.Proposal) error {
 	peer, ok := message.(*protocol.Hello)
 	if !ok || len(peer.Epochs) == 0 || getCurrentEpoch(peer) == 0 {
 		return fmt.Errorf("%w: the first message must be a Hello with an epoch", protocol.ErrMalformed)
@@ -83,6 +80,9 @@ func (s *session) acceptHello(message protocol.Message, proposal *protocol.Propo
 	}
 	if getCurrentEpoch(peer) == getCurrentEpoch(s.local) {
 		return fmt.Errorf("database %q cannot sync with itself", s.database.Name())
+	}
+	if err := s.expandHello(ctx, peer); err != nil {
+		return err
 	}
 	if s.isClient && peer.SendsRequested {
 		peer.SentChannels = s.local.RequestedChannels
@@ -99,7 +99,7 @@ func (s *session) acceptHello(message protocol.Message, proposal *protocol.Propo
 	}
 	s.peer = peer
 	if !s.isClient {
-		if err := s.answerHello(proposal); err != nil {
+		if err := s.answerHello(ctx, proposal); err != nil {
 			return err
 		}
 	}
@@ -113,7 +113,7 @@ func (s *session) acceptHello(message protocol.Message, proposal *protocol.Propo
 	return nil
 }
 
-func (s *session) answerHello(proposal *protocol.Proposal) error {
+func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) error {
 	local, peer := s.local, s.peer
 	local.Sends, local.Receives = peer.Receives, peer.Sends
 	local.Continuous, local.Peer = peer.Continuous, peer.Peer
@@ -137,7 +137,16 @@ func (s *session) answerHello(proposal *protocol.Proposal) error {
 	if s.isResumed = peer.Resumed && s.canResume(); s.isResumed && len(hello.SentChannels) > 0 && slices.Equal(hello.SentChannels, peer.RequestedChannels) {
 		hello.SendsRequested, hello.SentChannels = true, []string{}
 	}
-	return s.connection.writeMessage(&hello)
+	sent := &hello
+	if s.isResumed && s.hasCapability(protocol.CapabilityChannelDigest) {
+		if sent, err = s.abbreviateHello(sent); err != nil {
+			return err
+		}
+	}
+	if err := s.connection.writeMessage(sent); err != nil || !sent.HasChannelDigest {
+		return err
+	}
+	return s.serveChannelLists(ctx)
 }
 
 // hasCapability tells whether both sides announced capability. The session must be established.

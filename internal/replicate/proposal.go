@@ -136,7 +136,12 @@ func (s *session) buildEarlyData(ctx context.Context, serverName string) (data t
 			return data, err
 		}
 	}
-	data.Hello, err = s.engine.framer.AppendFrame(nil, s.local, false)
+	if s.isResumed && s.local.Capabilities.Has(protocol.CapabilityChannelDigest) && !s.server.needsChannelLists {
+		if s.clientHello, err = s.abbreviateHello(s.local); err != nil {
+			return data, err
+		}
+	}
+	data.Hello, err = s.engine.framer.AppendFrame(nil, s.clientHello, false)
 	return data, err
 }
 

@@ -44,13 +44,15 @@ func (s *session) readMessages(ctx context.Context) error {
 func (s *session) readHandshake(ctx context.Context) (err error) {
 	var proposal *protocol.Proposal
 	for err == nil && s.peer == nil {
-		err = s.connection.readMessage(ctx, func(message protocol.Message, _ bool) error {
-			if m, isProposal := message.(*protocol.Proposal); isProposal && proposal == nil && !s.isClient {
-				proposal = m
-				return nil
-			}
-			return s.acceptHello(message, proposal)
-		})
+		var message protocol.Message
+		if message, err = s.readHandshakeMessage(ctx); err != nil {
+			return err
+		}
+		if m, isProposal := message.(*protocol.Proposal); isProposal && proposal == nil && !s.isClient {
+			proposal = m
+		} else {
+			err = s.acceptHello(ctx, message, proposal)
+		}
 	}
 	return err
 }

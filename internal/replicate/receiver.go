@@ -155,7 +155,7 @@ func (r *receiver) subscribe(ctx context.Context) (err error) {
 		r.checkpoint.delivery.feedEnd = min(r.checkpoint.delivery.feedEnd, cursor.After)
 	}
 	r.peerID = r.computePeerID()
-	if err := r.startFeed(ctx, &protocol.Subscribe{Cursors: encodeCursors(r.cursors), Push: push}); err != nil {
+	if err := r.startFeed(ctx, &protocol.Subscribe{Cursors: r.encodeSubscribeCursors(), Push: push}); err != nil {
 		return err
 	}
 	r.startSender()

@@ -93,7 +93,7 @@ func newSender(s *session) *sender { return &sender{session: s} }
 func (s *sender) run(ctx context.Context) error {
 	defer s.releaseResources()
 	if s.isClient && !s.isHelloSent {
-		if err := s.connection.writeAndFlush(s.local); err != nil {
+		if err := s.connection.writeAndFlush(s.clientHello); err != nil {
 			return err
 		}
 	}

@@ -55,10 +55,7 @@ func (s *sender) handleSubscribe(m *protocol.Subscribe) error {
 	if m.Push != nil && !s.hasCapability(protocol.CapabilityChanges) {
 		return newUnexpectedError(m)
 	}
-	positions := make(map[string]uint64, len(m.Cursors))
-	for _, cursor := range m.Cursors {
-		positions[cursor.Channel] = cursor.After
-	}
+	positions := s.decodeSubscribeCursors(m.Cursors)
 	if s.push = m.Push; s.push != nil {
 		slices.Sort(s.push.Edits)
 		if s.push.Hint > 0 {

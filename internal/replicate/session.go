@@ -61,6 +61,9 @@ type session struct {
 	proposal *proposal
 	// hasHint tells that the client's pull starts from a hint. It is set before senderStart is closed.
 	hasHint bool
+	// clientHello is local as a client sends it. channelLists is what the Hello of this node replaced with a digest, or nil.
+	clientHello  *protocol.Hello
+	channelLists *stagedItem
 	// isHelloSent tells that the dial delivered the client's Hello.
 	isHelloSent bool
 	// The receiver closes senderStart, after established, when it has queued its Subscribe or
