@@ -126,7 +126,7 @@ clean link did not help: 2.6 s, and 14.0 MB instead of 12.9 MB.
 
 ## Stalls that remained in 0.2.0
 
-Real processes, one run each.
+Real processes unless stated, one run each.
 
 | Stall | Cause | Change | Result |
 |---|---|---|---|
@@ -134,6 +134,7 @@ Real processes, one run each.
 | A tablet that is killed 1.5 s after each start never uploads its photo | The resume flag was stored after 2 s, so each session resent 128 KiB of offline edits | Stored after 250 ms | Done in 6 starts |
 | 3,000 pending photos block small edits | Offers waited above 2,048 downloads | The limit is 65,536. A checkpoint above 4,096 entries is stored every 1 ms per entry instead of only at the end, and downloads are restored 256 at a time | 30 of 30 edits arrive while 133 photos do |
 | 30 interrupted tablets keep 30 copies of one document on the hub | The copy was keyed by credential | Keyed by SHA-256, with a reference per peer and one quota | 1.0 copies |
+| 5,000 random channel names never fit a 32 KB connection | Each `Hello` repeated them | A resumed `Hello` has their digest, and the peer fetches and stages them once, in either direction. `Subscribe` omits the names | Finishes, in simulated time |
 | Each start reads all staged content | The index was rebuilt from the values, and the expiry read them again | A small key per item | 0.3 MB read with 59 MB staged |
 
 - **Copying a prefix on every attempt was wrong.** Two sessions copied a nearly complete, outdated snapshot from each other,
