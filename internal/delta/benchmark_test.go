@@ -96,7 +96,7 @@ func (c catchUp) countFailures(t testing.TB, blocks []Block) (failureCount int) 
 		entries, err := Decode(block)
 		require.NoError(t, err)
 		for index := range entries {
-			if r := receivers[index]; expander.Expand(&entries[index], r.document.ID, Local{r.state.Digest(), r.document.State}) == nil {
+			if r := receivers[index]; expander.Expand(&entries[index], r.document.ID, r.getLocal()) == nil {
 				failureCount++
 			}
 		}

@@ -168,10 +168,9 @@ func TestPathlessEntryAddsNoFalseConflict(t *testing.T) {
 		isApplied bool
 	}{
 		"no path":                       {tablet, Options{OmitsPaths: true}, false},
-		"fingerprints of an ancestor":   {tablet, Options{Base: base, OmitsPaths: true, IsWhole: true}, false},
-		"fingerprints of true conflict": {concurrent, Options{Base: base, OmitsPaths: true, IsWhole: true}, true},
+		"fingerprints of an ancestor":   {tablet, Options{Base: base, OmitsPaths: true, IsConflict: true}, false},
+		"fingerprints of true conflict": {concurrent, Options{Base: base, OmitsPaths: true, IsConflict: true}, true},
 		"path":                          {tablet, Options{Base: base}, true},
-		"whole with path":               {tablet, Options{Base: base, IsWhole: true}, true},
 	} {
 		if isApplied := test.receiver.clone(4).apply(hub.encode(test.options), hub); isApplied != test.isApplied {
 			t.Errorf("%s: applied = %t, expected %t", name, isApplied, test.isApplied)
@@ -225,10 +224,29 @@ func TestRefusedEntryLeavesBlockUnchanged(t *testing.T) {
 	}
 }
 
+func TestReverseDeltaRebuildsEarlierBytes(t *testing.T) {
+	var stamper Stamper
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 8))
+		earlier := drawBody(random, random.IntN(3000))
+		current := earlier
+		for range random.IntN(10) {
+			current = drawEdit(random, current)
+		}
+		reverse := stamper.AppendReverse(nil, []byte(current), []byte(earlier))
+		if actual := ApplyReverse([]byte(current), reverse); string(actual) != earlier {
+			t.Fatalf("seed %d: ApplyReverse = %q, expected %q", seed, actual, earlier)
+		}
+		if actual := ApplyReverse([]byte(current[1:]), reverse); actual != nil {
+			t.Fatalf("seed %d: ApplyReverse = %q for shorter bytes, expected nil", seed, actual)
+		}
+	}
+}
+
 func FuzzBlock(f *testing.F) {
 	history := buildHistory(f, rand.New(rand.NewPCG(7, 7)), 30)
 	hub, held := history[len(history)-1], history[len(history)/2]
-	for _, options := range []Options{{}, {Base: held.document.Sequence}, {Base: held.document.Sequence, OmitsPaths: true, PeerDocumentCount: 9}, {Base: 1000, OmitsPaths: true, IsWhole: true}} {
+	for _, options := range []Options{{}, {Base: held.document.Sequence}, {Base: held.document.Sequence, OmitsPaths: true, PeerDocumentCount: 9}, {Base: 1000, OmitsPaths: true, IsConflict: true}} {
 		block := hub.encode(options)
 		f.Add(block.Structure, block.Text, block.Verbatim)
 	}
@@ -237,7 +255,7 @@ func FuzzBlock(f *testing.F) {
 		entries, _ := Decode(block)
 		var expander Expander
 		for index := range entries {
-			data := expander.Expand(&entries[index], testID, Local{held.state.Digest(), held.document.State})
+			data := expander.Expand(&entries[index], testID, held.getLocal())
 			if limit := 20*measureBlock(block) + maxLeafCount*len(held.document.State); len(data) > limit {
 				t.Errorf("the transfer has %d bytes, expected at most %d", len(data), limit)
 			}

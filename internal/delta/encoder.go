@@ -13,9 +13,9 @@ type Options struct {
 	Base uint64
 	// OmitsPaths sends no ancestors. Otherwise a path reaches the revision that was held at Base.
 	OmitsPaths bool
-	// IsWhole refers to nothing that the receiver holds, because it has edited the document. With
-	// OmitsPaths, fingerprints of the ancestors prove that its edit is not one of them.
-	IsWhole bool
+	// IsConflict tells that the receiver has edited the document. With OmitsPaths, fingerprints of the
+	// ancestors prove that its edit is not one of them.
+	IsConflict bool
 	// OmitAfter, unless 0, tells that the leaves which arrived after this sequence came from the
 	// receiver. The other leaves are then compared with those.
 	OmitAfter uint64
@@ -102,7 +102,7 @@ func (e *Encoder) appendState(document *Document, options *Options) bool {
 	s, columns, id := &e.state, &e.columns, document.ID
 	// No stamp is 0, so with that base everything is sent.
 	base := options.Base
-	if options.IsWhole || base < s.floor {
+	if base < s.floor {
 		base = 0
 	}
 	if base > 0 && options.OmitAfter > 0 {
@@ -175,7 +175,7 @@ func (e *Encoder) appendDot(id string, dot revtree.Dot) {
 
 func (e *Encoder) appendLeaf(id string, leaf *revtree.EncodedLeaf, stamps *leafStamps, base uint64, options *Options) bool {
 	columns, ancestorCount := &e.columns, 0
-	if !options.OmitsPaths || options.IsWhole {
+	if !options.OmitsPaths || options.IsConflict {
 		ancestorCount = stamps.countNewAncestors(leaf, options.Base)
 	}
 	hasFingerprints := options.OmitsPaths && ancestorCount > 0

@@ -13,6 +13,8 @@ type Local struct {
 	Digest revtree.Digest
 	// State is the output of revtree.AppendState, or nil if the state is wide, damaged or not readable by the sender.
 	State []byte
+	// Fork, if not nil, is the state that the receiver held before edits that the sender may lack.
+	Fork []byte
 }
 
 // An Expander turns entries into transfers. It holds scratch space, and the zero value is ready.
@@ -28,31 +30,41 @@ type Expander struct {
 // lacks something that entry refers to, or if merging it without its paths could add a false conflict.
 // The transfer is as untrusted as the entry.
 func (x *Expander) Expand(entry *Entry, id string, local Local) []byte {
-	hasLocal := x.parseLocal(local.State)
-	if !hasLocal && !entry.isStandalone() || !x.buildHeader(entry, id) || !x.findHeldLeaves(entry) {
+	if (local.Fork == nil || !x.buildResult(entry, id, local.Fork)) && !x.buildResult(entry, id, local.State) {
 		return nil
 	}
-	size, hasSentLeaf, hasAllPaths := len(x.result.Summary)+len(x.result.Fields), false, true
+	size, hasAllPaths := len(x.result.Summary)+len(x.result.Fields), true
 	for index := range entry.leaves {
-		l, leaf := &entry.leaves[index], &x.result.Leaves[index]
-		if l.flags&leafIsSent != 0 {
-			if !x.buildLeaf(entry, id, index) {
-				return nil
-			}
-			hasSentLeaf, hasAllPaths = true, hasAllPaths && l.flags&(leafPathIsComplete|leafPathHasFingerprints) == leafPathIsComplete
-		}
 		const leafOverheadBytes = 48
+		flags, leaf := entry.leaves[index].flags, &x.result.Leaves[index]
 		size += leafOverheadBytes + len(leaf.Dots) + len(leaf.Fields) + len(leaf.Ancestors) + len(leaf.Body)
+		hasAllPaths = hasAllPaths && (flags&leafIsSent == 0 || flags&(leafPathIsComplete|leafPathHasFingerprints) == leafPathIsComplete)
 	}
-	switch {
-	case !hasSentLeaf && x.checker.stateCheck != entry.check:
-		return nil
-	case hasAllPaths:
+	if hasAllPaths {
 		return x.result.AppendTransfer(make([]byte, 0, size))
-	case !hasLocal && local.Digest != 0 || x.mayOmitLocalAncestor(entry, id):
+	}
+	if !x.parseLocal(local.State) && local.Digest != 0 || x.mayOmitLocalAncestor(entry, id) {
 		return nil
 	}
 	return x.result.AppendConditionalTransfer(make([]byte, 0, size), local.Digest)
+}
+
+// buildResult reports whether entry applies to encodedState, which may be nil.
+func (x *Expander) buildResult(entry *Entry, id string, encodedState []byte) bool {
+	if !x.parseLocal(encodedState) && !entry.isStandalone() || !x.buildHeader(entry, id) || !x.findHeldLeaves(entry) {
+		return false
+	}
+	hasSentLeaf := false
+	for index := range entry.leaves {
+		if entry.leaves[index].flags&leafIsSent == 0 {
+			continue
+		}
+		if !x.buildLeaf(entry, id, index) {
+			return false
+		}
+		hasSentLeaf = true
+	}
+	return hasSentLeaf || x.checker.stateCheck == entry.check
 }
 
 func (x *Expander) parseLocal(encodedState []byte) bool {

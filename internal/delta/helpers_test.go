@@ -78,11 +78,13 @@ func (r *replica) encode(options Options) Block {
 	return e.Finish()
 }
 
+func (r *replica) getLocal() Local { return Local{Digest: r.state.Digest(), State: r.document.State} }
+
 func (r *replica) expand(block Block) *revtree.Transfer {
 	r.t.Helper()
 	entries, err := Decode(block)
 	require.NoError(r.t, err)
-	data := new(Expander).Expand(&entries[0], testID, Local{r.state.Digest(), r.document.State})
+	data := new(Expander).Expand(&entries[0], testID, r.getLocal())
 	if data == nil {
 		return nil
 	}

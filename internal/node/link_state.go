@@ -47,7 +47,9 @@ func (l *link) loadStatus(database *store.Database) error {
 	if _, err := database.DecodeMetadata(statusKey, &stored); err != nil {
 		return err
 	}
-	if l.stored = stored.convert(); l.stored.ReplicaID != 0 {
+	l.stored = stored.convert()
+	l.announceUploadedSequence()
+	if l.stored.ReplicaID != 0 {
 		for _, group := range l.groups {
 			group.completeTime = l.stored.LastComplete
 		}

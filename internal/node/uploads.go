@@ -65,7 +65,7 @@ func (l *link) describeServersLocked() uploads.Servers {
 func (r *uploadRecorder) recordAcknowledgement(m *protocol.Acknowledgement) {
 	r.link.recordReplicas(r.peer, m)
 	r.update(func(stored *storedStatus) {
-		stored.UploadedSequence = max(stored.UploadedSequence, m.Through)
+		r.raiseUploadedSequence(stored, m.Through)
 		if stored.Ledger = stored.Ledger.AddAcknowledgement(r.epoch, m); m.Settled {
 			r.link.settledLedger = stored.Ledger
 		}
@@ -73,7 +73,19 @@ func (r *uploadRecorder) recordAcknowledgement(m *protocol.Acknowledgement) {
 }
 
 func (r *uploadRecorder) recordUploadedSequence(sequence uint64) {
-	r.update(func(stored *storedStatus) { stored.UploadedSequence = max(stored.UploadedSequence, sequence) })
+	r.update(func(stored *storedStatus) { r.raiseUploadedSequence(stored, sequence) })
+}
+
+func (r *uploadRecorder) raiseUploadedSequence(stored *storedStatus, sequence uint64) {
+	stored.UploadedSequence = max(stored.UploadedSequence, sequence)
+	r.link.announceUploadedSequence()
+}
+
+// announceUploadedSequence lets the store keep what unacknowledged edits replace. Hubs name no conflicts to each other.
+func (l *link) announceUploadedSequence() {
+	if len(l.settings.Upstreams) > 0 {
+		l.database.SetUploadedSequence(l.stored.UploadedSequence)
+	}
 }
 
 func (r *uploadRecorder) recordNotice(m *protocol.Notice) {

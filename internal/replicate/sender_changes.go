@@ -163,7 +163,7 @@ func (s *sender) readChanges(b *changesBuilder, options store.DeltaOptions) erro
 	requests, indexes := make([]store.DeltaRequest, 0, len(entries)), make([]int, 0, len(entries))
 	for index := range entries {
 		if entry := &entries[index]; entry.isPushed {
-			request := store.DeltaRequest{ID: entry.ID, Partition: entry.Partition, Sequence: entry.Sequence, IsWhole: entry.isWhole}
+			request := store.DeltaRequest{ID: entry.ID, Partition: entry.Partition, Sequence: entry.Sequence, IsConflict: entry.isWhole}
 			if s.isClient && s.pullStage.Load() >= conflictsMerged && s.conflicts.contains(entry.ID) {
 				request.OmitAfter = s.edits.horizon
 			}

@@ -27,7 +27,7 @@ func (d *Database) Compact(ctx context.Context) error {
 	}
 	ctx, cancel := d.closed.BindContext(ctx)
 	defer cancel()
-	for _, step := range []func(context.Context) error{d.collectBlobs, d.scrubCodebooks, d.expireStagedData, d.pruneDocuments} {
+	for _, step := range []func(context.Context) error{d.collectBlobs, d.scrubCodebooks, d.expireStagedData, d.pruneDocuments, d.dropForks} {
 		// A full disk refuses the small writes of one step, but the other steps can still free space.
 		if err := step(ctx); ctx.Err() != nil {
 			return context.Cause(ctx)

@@ -48,6 +48,8 @@ type Database struct {
 	blobIndex    blobIndex
 	collector    *blobCollector
 	references   atomic.Pointer[referenceIndex]
+	// firstUnacknowledged follows SetUploadedSequence, and is 0 without an upstream.
+	firstUnacknowledged atomic.Uint64
 
 	compactionSemaphore chan struct{}
 }

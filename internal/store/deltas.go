@@ -13,9 +13,9 @@ type DeltaRequest struct {
 	ID string
 	// Partition and Sequence are as in TransferRequest.
 	Partition, Sequence uint64
-	// IsWhole and OmitAfter are as in delta.Options.
-	IsWhole   bool
-	OmitAfter uint64
+	// IsConflict and OmitAfter are as in delta.Options.
+	IsConflict bool
+	OmitAfter  uint64
 }
 
 // DeltaOptions applies to all requests of one ReadDeltas.
@@ -43,8 +43,8 @@ func (h *Handle) ReadDeltas(encoder *delta.Encoder, requests []DeltaRequest, opt
 				return err
 			}
 			var transfer Transfer
-			document := splitPayload(request.ID, sequence, stored.Payload)
-			entryOptions.IsWhole, entryOptions.OmitAfter = request.IsWhole, request.OmitAfter
+			document := splitPayload(stored.Payload).getDocument(request.ID, sequence)
+			entryOptions.IsConflict, entryOptions.OmitAfter = request.IsConflict, request.OmitAfter
 			isEncoded := sequence != 0 && encoder.AppendEntry(&document, &entryOptions)
 			if isEncoded {
 				transfer = source.describeRecord(&stored, sequence)
@@ -144,7 +144,12 @@ func (h *Handle) expandDelta(r *reader, expander *delta.Expander, entry *delta.E
 	} else if err != nil {
 		return err
 	}
-	data := expander.Expand(entry, id, delta.Local{Digest: pointer.Digest, State: getEncodedState(stored.Payload)})
+	payload := splitPayload(stored.Payload)
+	local := delta.Local{Digest: pointer.Digest, State: payload.state}
+	if h.isTrusted() { // Others may not have been able to read the fork.
+		local.Fork, _ = payload.decodeFork(pointer.Sequence)
+	}
+	data := expander.Expand(entry, id, local)
 	if data == nil {
 		return nil
 	}

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,7 +18,7 @@ func sendDeltas(t *testing.T, source, target *Handle, options DeltaOptions) (_ [
 	var requests []DeltaRequest
 	for _, entry := range scanAll(t, source, "") {
 		if entry.Sequence > options.Base {
-			requests = append(requests, DeltaRequest{ID: entry.ID, Partition: entry.Partition, Sequence: entry.Sequence})
+			requests = append(requests, DeltaRequest{ID: entry.ID, Partition: entry.Partition, Sequence: entry.Sequence, IsConflict: entry.ID == "conflict"})
 		}
 	}
 	var encoder delta.Encoder
@@ -87,8 +89,8 @@ func TestWrongStampFailsOnlyItsEntry(t *testing.T) {
 	hub.put("intact", "2"+text+"2", "crew")
 	// The earlier stamps fit the body, but omit the last edit.
 	_, stored := hub.readStoredRecord("planted")
-	stampsOffset := len(stored.Payload) - len(splitPayload("", 0, stored.Payload).Stamps)
-	hub.replacePayload("planted", append(stored.Payload[:stampsOffset], splitPayload("", 0, earlier.Payload).Stamps...))
+	stampsOffset := len(stored.Payload) - len(splitPayload(stored.Payload).stamps)
+	hub.replacePayload("planted", append(stored.Payload[:stampsOffset], splitPayload(earlier.Payload).stamps...))
 
 	documents, _ := sendDeltas(t, hub.Handle, tablet.Handle, DeltaOptions{Base: base})
 	requireEqual(t, "entry with the wrong stamp", documents[0], Incoming{ID: "planted"})
@@ -127,4 +129,46 @@ func TestReferenceFindsDocumentThatArrivedAfterTheLastOne(t *testing.T) {
 		}
 		requireEqual(t, "bodies", tablet.listLiveTexts(id), []string{"edited"})
 	}
+}
+
+func TestDeltaAppliesToTheStateBeforeUnacknowledgedEdits(t *testing.T) {
+	hub, tablet, text := newFixture(t), newFixture(t), buildIncompressibleText(1, 500)
+	tablet.db.SetUploadedSequence(0)
+	hub.put("conflict", "a"+text+"a", "crew")
+	mergeDeltas(t, hub, tablet, DeltaOptions{})
+	tablet.put("conflict", "acknowledged"+text+"a", "crew")
+	require.NoError(t, copyDocument(t, tablet.Handle, hub.Handle, "conflict", false).Err)
+	require.NoError(t, hub.db.WaitUntilDurable())
+	tablet.db.SetUploadedSequence(tablet.db.DurableSequence())
+	options := DeltaOptions{Base: hub.db.DurableSequence(), OmitsPaths: true}
+
+	tablet.put("conflict", "offline"+text+"a", "crew")
+	tablet.put("conflict", "again"+text+"a", "crew")
+	// The later deltas follow a pull that was interrupted before the push.
+	for _, ending := range []string{"b", "c", "d", "e"} {
+		hub.put("conflict", "acknowledged"+text+ending, "crew")
+		documents, byteCount := sendDeltas(t, hub.Handle, tablet.Handle, options)
+		requireEqual(t, "the entry is a small delta", byteCount < 100, true)
+		require.NoError(t, mergeIncoming(t, tablet.Handle, documents[0], true).Err)
+		requireEqual(t, "bodies", slices.Sorted(slices.Values(tablet.listLiveTexts("conflict"))), []string{"acknowledged" + text + ending, "again" + text + "a"})
+	}
+}
+
+func TestDeletionAndCompactionEraseTheFork(t *testing.T) {
+	f := newFixture(t)
+	f.db.SetUploadedSequence(0)
+	requireSecret := func(id string, expected bool) {
+		t.Helper()
+		_, stored := f.readStoredRecord(id)
+		requireEqual(t, id+" has the replaced text", bytes.Contains(stored.Payload, []byte("secret")), expected)
+	}
+	for _, id := range []string{"edited", "deleted"} {
+		f.put(id, "secret", "crew")
+		f.put(id, "-", "crew")
+		requireSecret(id, true)
+	}
+	f.apply(Edit{ID: "deleted", Parent: f.readWinner("deleted").ID, Deleted: true})
+	requireSecret("deleted", false)
+	require.NoError(t, f.db.Compact(t.Context()))
+	requireSecret("edited", false)
 }

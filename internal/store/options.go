@@ -39,6 +39,8 @@ type Options struct {
 	// FingerprintBytes is the per-database budget for fingerprints of pruned revision ids.
 	// Zero selects the profile's default, and a negative value disables fingerprints.
 	FingerprintBytes int64
+	// AlterStamps, if set, may overwrite the delta stamps of a record before it is stored. It injects faults.
+	AlterStamps func(stamps []byte)
 	// ObserveFsync, if set, receives the duration of each group commit.
 	ObserveFsync func(time.Duration)
 	// ObserveMigration, if set, is called once an existing directory has become unreadable for earlier versions.

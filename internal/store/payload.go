@@ -67,7 +67,7 @@ func (t *transaction) appendPayload(dst []byte, c *change) ([]byte, error) {
 	if c.state.IsWide() {
 		return c.state.FlushParts(dst, newPartWriter(t, c.id)), nil
 	}
-	return c.appendNarrowPayload(dst), nil
+	return t.appendNarrowPayload(dst, c), nil
 }
 
 // deletePayload deletes the keys that appendPayload added for earlier states of c. It is called

@@ -2,49 +2,130 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/binary"
 	"sync"
 
 	"github.com/portmere/coppice/internal/delta"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// The payload of a narrow state is its encoding, or else stampedMarker, the length of its encoding
-// as 32 bits, its encoding, and its stamps. The marker is an overlong varint, with which no state starts.
+// The payload of a narrow state is its encoding, or else stampedMarker, the length of its encoding as
+// 32 bits, its encoding, its fork as a field, and its stamps. The marker is an overlong varint, with
+// which no state starts.
 const (
 	stampedMarker      = "\x80\x00"
 	stampedHeaderBytes = len(stampedMarker) + 4
 )
 
-var stampers = sync.Pool{New: func() any { return new(delta.Stamper) }}
-
-// splitPayload returns a document that aliases a narrow payload.
-func splitPayload(id string, sequence uint64, payload []byte) delta.Document {
-	document := delta.Document{ID: id, Sequence: sequence, State: payload}
-	if len(payload) >= stampedHeaderBytes && bytes.HasPrefix(payload, []byte(stampedMarker)) {
-		content := payload[stampedHeaderBytes:]
-		length := min(uint64(binary.LittleEndian.Uint32(payload[len(stampedMarker):])), uint64(len(content)))
-		document.State, document.Stamps = content[:length:length], content[length:]
-	}
-	return document
+// A narrowPayload aliases a payload.
+type narrowPayload struct {
+	state, stamps []byte
+	// fork, on a node with a link, gives the state that the first unacknowledged edit replaced, to which
+	// a delta from an upstream still applies. It is the sequence of the last such edit, or 0 for the
+	// record's own, and a reverse delta.
+	fork []byte
 }
 
-func getEncodedState(narrowPayload []byte) []byte { return splitPayload("", 0, narrowPayload).State }
+var stampers = sync.Pool{New: func() any { return new(delta.Stamper) }}
+
+func splitPayload(payload []byte) narrowPayload {
+	if len(payload) < stampedHeaderBytes || !bytes.HasPrefix(payload, []byte(stampedMarker)) {
+		return narrowPayload{state: payload}
+	}
+	d := layout.Decoder{Data: payload[len(stampedMarker):]}
+	state, fork := d.ReadBytes(uint64(d.ReadUint32())), d.ReadField()
+	return narrowPayload{state: state, fork: fork, stamps: d.Data}
+}
+
+func getEncodedState(payload []byte) []byte { return splitPayload(payload).state }
+
+func (p narrowPayload) getDocument(id string, sequence uint64) delta.Document {
+	return delta.Document{ID: id, Sequence: sequence, State: p.state, Stamps: p.stamps}
+}
+
+// decodeFork returns a nil state if the record with recordSequence has no fork.
+func (p narrowPayload) decodeFork(recordSequence uint64) (state []byte, editSequence uint64) {
+	if len(p.fork) == 0 {
+		return nil, 0
+	}
+	d := layout.Decoder{Data: p.fork}
+	editSequence = cmp.Or(d.ReadUvarint(), recordSequence)
+	return delta.ApplyReverse(p.state, d.Data), editSequence
+}
+
+// SetUploadedSequence tells that the database has an upstream, which has acknowledged its edits up
+// to sequence. Later edits keep what they replace. A wrong value costs only bytes of a sync.
+func (d *Database) SetUploadedSequence(sequence uint64) { d.firstUnacknowledged.Store(sequence + 1) }
+
+// selectFork returns the fork of the next record, or a nil state. A deletion keeps nothing.
+func (t *transaction) selectFork(c *change, previous narrowPayload) (state []byte, editSequence uint64) {
+	firstUnacknowledged := t.database.firstUnacknowledged.Load()
+	if firstUnacknowledged == 0 || c.next.Flags&layout.FlagDeleted != 0 {
+		return nil, 0
+	}
+	state, editSequence = previous.decodeFork(c.previous.Sequence)
+	if editSequence < firstUnacknowledged {
+		state = nil
+	}
+	switch {
+	case !c.hasOwnEdit:
+		return state, editSequence
+	case state == nil:
+		return previous.state, 0
+	default:
+		return state, 0
+	}
+}
 
 // appendNarrowPayload stores no stamps for a document that some of its readers have not held before,
 // so that everything counts as changed by this commit.
-func (c *change) appendNarrowPayload(dst []byte) []byte {
-	previous := splitPayload(c.id, c.previous.Sequence, c.previousPayload)
-	if c.previousPayload == nil || c.isReplaced || c.next.Partition != c.previous.Partition || !c.isModified && previous.Stamps == nil {
+func (t *transaction) appendNarrowPayload(dst []byte, c *change) []byte {
+	previous := splitPayload(c.previousPayload)
+	if c.previousPayload == nil || c.isReplaced || c.next.Partition != c.previous.Partition || !c.isModified && previous.stamps == nil {
 		return revtree.AppendState(dst, c.state)
 	}
 	start := len(dst) + stampedHeaderBytes
 	dst = revtree.AppendState(append(append(dst, stampedMarker...), 0, 0, 0, 0), c.state)
-	binary.LittleEndian.PutUint32(dst[start-4:], uint32(len(dst)-start))
+	state := dst[start:]
+	binary.LittleEndian.PutUint32(dst[start-4:], uint32(len(state)))
 	if !c.isModified {
-		return append(dst, previous.Stamps...) // Only paths have changed.
+		return append(layout.AppendField(dst, ""), previous.stamps...) // A rewrite changes no leaf, and drops the fork.
 	}
 	stamper := stampers.Get().(*delta.Stamper)
 	defer stampers.Put(stamper)
-	return stamper.AppendStamps(dst, &previous, dst[start:])
+	var fork []byte
+	if forkState, editSequence := t.selectFork(c, previous); forkState != nil {
+		fork = stamper.AppendReverse(binary.AppendUvarint(nil, editSequence), state, forkState)
+	}
+	dst = layout.AppendField(dst, fork)
+	stampsStart, document := len(dst), previous.getDocument(c.id, c.previous.Sequence)
+	dst = stamper.AppendStamps(dst, &document, state)
+	if alter := t.database.engine.store.options.AlterStamps; alter != nil {
+		alter(dst[stampsStart:])
+	}
+	return dst
+}
+
+// dropForks is the step of Compact that erases the content of replaced revisions.
+func (d *Database) dropForks(ctx context.Context) error {
+	if d.firstUnacknowledged.Load() == 0 && !d.isDownstream() {
+		return nil
+	}
+	return d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRecord)), func(_, value []byte) error {
+		stored, _ := layout.DecodeRecord(value) // A damaged record is reported when it is read.
+		if stored.Flags&(layout.FlagStub|layout.FlagWide) != 0 || len(splitPayload(stored.Payload).fork) == 0 {
+			return ctx.Err()
+		}
+		id := string(stored.ID)
+		return d.update([]string{id}, new(durabilityPoint), func(t *transaction) error {
+			c := t.byID[id]
+			err := t.load(c)
+			c.isRewritten = len(splitPayload(c.previousPayload).fork) > 0
+			return err
+		})
+	})
 }
