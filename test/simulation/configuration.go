@@ -40,6 +40,8 @@ type configuration struct {
 	HasSmallDisks bool
 	// HasBaseProtocolNodes makes half of the processes announce no capability.
 	HasBaseProtocolNodes bool
+	// HasWrongStamps makes nodes store wrong delta stamps for half of their changes.
+	HasWrongStamps bool
 	// HasWatchers checks a node after each change, instead of only when a client reads.
 	HasWatchers      bool
 	MaximumRevsLimit int
@@ -119,6 +121,7 @@ func drawConfiguration(variant Variant, random *rand.Rand) configuration {
 		c.ActionWeights[pickOne(random, actions...).name] = pickOne(random, 20, 40)
 	}
 	c.HasBaseProtocolNodes = drawPercent(random, 15)
+	c.HasWrongStamps = drawPercent(random, 30)
 	switch variant {
 	case VariantUnreliableLinks:
 		c.makeLinksUnreliable(random)

@@ -36,7 +36,7 @@ func (f *fleet) drawContent(random *rand.Rand, channels []string, isDeleted bool
 	if f.configuration.HasLargeBodies && drawPercent(random, 10) {
 		textLength = 600_000
 	}
-	text := strings.Repeat("x", textLength)
+	text := buildText(textLength, editNumber)
 	channelsMember := ""
 	if channels != nil {
 		channelsMember = `,"channels":["` + strings.Join(channels, `","`) + `"]`
