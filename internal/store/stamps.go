@@ -112,7 +112,7 @@ func (t *transaction) appendNarrowPayload(dst []byte, c *change) []byte {
 
 // dropForks is the step of Compact that erases the content of replaced revisions.
 func (d *Database) dropForks(ctx context.Context) error {
-	if d.firstUnacknowledged.Load() == 0 && !d.isDownstream() {
+	if d.firstUnacknowledged.Load() == 0 {
 		return nil
 	}
 	return d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRecord)), func(_, value []byte) error {
