@@ -95,7 +95,7 @@ Three groups of AMD EPYC VMs, one for each seed, each with two hubs of 4 cores a
 | BBR | 0.1.0 | 9.3 (9.1-9.6) | 18.9 (18.9-20.2) | 7.9; 15.1 | 817; 881; 1,219 | 20 s | 57 |
 | BBR | 0.2.0 | 9.5 (9.4-9.6) | 15.8 (15.6-17.7) | 7.8; 14.6 | 813; 882; 1,153 | 21 s | 70 |
 
-The releases' median is within 8-22% of a bare transfer's, so only fewer bytes or another transport can help much. The tail is the crews of up to 6,000 documents, and under CUBIC the connections that lose packets early. Two sets of 891 bare transfers that differ by 4% in bytes have a p99 of 47 and 36 s, so a CUBIC p99 is good to about a quarter.
+The releases' median is within 8-22% of a bare transfer's, so only fewer bytes or another transport can help much. The tail is the larger crews, of up to 6,000 documents. Two sets of 891 bare transfers that differ by 4% in bytes have a p99 of 47 and 36 s, so a CUBIC p99 is good to about a quarter.
 
 ### The releases in the other scenarios
 
