@@ -337,7 +337,7 @@ func (r *receiver) advance(ctx context.Context) error {
 		if err := r.mergeDownloads(ctx); err != nil {
 			return err
 		}
-		if err := cmp.Or(r.queueRetries(ctx), r.sendResend(), r.completeSegments(), r.sendRequests()); err != nil {
+		if err := cmp.Or(r.requestStaleStates(ctx), r.queueRetries(ctx), r.sendResend(), r.completeSegments(), r.sendRequests()); err != nil {
 			return err
 		}
 		requestCount := len(r.requests)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/portmere/coppice/internal/delta"
 	"github.com/portmere/coppice/internal/protocol"
@@ -223,8 +224,10 @@ func (r *receiver) selectRequestItems(ctx context.Context, offers []protocol.Off
 		return nil, err
 	}
 	var items []protocol.RequestItem
+	getRequestedIDs := sync.OnceValue(r.listRequestedIDs)
 	for i, holding := range holdings {
-		if holding.Equal || holding.Dropped && offers[i].Digest == 0 {
+		isRemovalOfAbsent := offers[i].Digest == 0 && !holding.Held && !r.requestsAll && !getRequestedIDs()[offers[i].ID]
+		if holding.Equal || isRemovalOfAbsent {
 			r.clearSetAside(offers[i].ID)
 		} else {
 			items = append(items, protocol.RequestItem{Index: uint64(i), ID: offers[i].ID, Basis: holding.Basis})

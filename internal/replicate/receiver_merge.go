@@ -83,7 +83,11 @@ func (r *receiver) handleOtherReply(reply *otherReply) {
 }
 
 // recordResults handles the replies of a frame in their order.
-func (r *receiver) recordResults(merge *frameMerge) {
+func (r *receiver) recordResults(merge *frameMerge) error {
+	if err := r.answerStaleStates(merge); err != nil {
+		return err
+	}
+	hasRemoval := r.followRemovals(merge)
 	for _, request := range merge.requests {
 		request.mergedCount++
 	}
@@ -103,10 +107,12 @@ func (r *receiver) recordResults(merge *frameMerge) {
 	if merge.segment != nil {
 		r.recordMergedSegment(merge.segment)
 	}
-	if r.countChanges(merge.results); r.retryRequestCount == 0 {
+	r.countChanges(merge.results)
+	if r.retryRequestCount == 0 && (hasRemoval || len(r.checkpoint.setAside) > 0) {
 		r.retrySoon()
 	}
 	r.publishCounts()
+	return nil
 }
 
 func (r *receiver) countChanges(results []store.MergeResult) {

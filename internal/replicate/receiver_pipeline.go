@@ -77,10 +77,10 @@ func (r *receiver) mergeInParts(ctx context.Context, merge *frameMerge) (err err
 		part.Documents = documents
 		return r.options.Handle.Merge(part)
 	})
-	if err == nil {
-		r.recordResults(merge)
+	if err != nil {
+		return err
 	}
-	return err
+	return r.recordResults(merge)
 }
 
 // getOldestMergeDone returns nil if no merge is running.
@@ -101,7 +101,7 @@ func (r *receiver) finishOldestMerge() error {
 		r.mergingIDs = nil
 	}
 	if r.mergeError = cmp.Or(r.mergeError, merge.err); r.mergeError == nil {
-		r.recordResults(merge)
+		r.mergeError = r.recordResults(merge)
 	}
 	return r.mergeError
 }

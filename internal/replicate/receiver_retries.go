@@ -54,6 +54,12 @@ type retries struct {
 	// lostAttachments is closed when the database may have lost another attachment.
 	lostAttachments <-chan struct{}
 
+	// removalRepeatCounts belongs to repeatRemovals.
+	removalRepeatCounts map[string]int
+	// probeTime and probeDelay belong to probeRemovals.
+	probeTime  time.Time
+	probeDelay time.Duration
+
 	retryTimer <-chan time.Time
 	retryTime  time.Time
 	retryDelay time.Duration
@@ -77,6 +83,8 @@ func (r *receiver) resumeRetries() error {
 			if setAsidePrefix+entry.ID > c.retryPosition {
 				r.roundQueue = append(r.roundQueue, entry.ID)
 			}
+		} else if omitsPastRemovals(r.local, r.cursors) {
+			r.retryQueue = append(r.retryQueue, entry.ID) // No offer would tell that a staged state has left the channels.
 		} else {
 			r.unrestoredIDs = append(r.unrestoredIDs, entry.ID)
 		}
@@ -85,7 +93,11 @@ func (r *receiver) resumeRetries() error {
 	slices.SortStableFunc(r.unrestoredIDs, func(a, b string) int { return cmp.Compare(c.delivery.pending[a], c.delivery.pending[b]) })
 	if !r.fromUpstream {
 		r.requestLostAttachments()
+	} else if r.peer.Role != "hub" {
+		// A depot relays a hub's refusal of a hidden document to the sessions that request it.
+		r.database.ReleaseUnconfirmedRemovals()
 	}
+	r.probeRemovals()
 	r.retryDelay, r.roundSize = minRetryDelay, len(r.roundQueue)
 	if r.isRoundResumed && r.local.Continuous {
 		// Rounds must go on even if the link never lets a session settle.
@@ -118,6 +130,7 @@ func (r *receiver) startRetryRound() {
 	if r.hasQueuedRetries() || r.retryRequestCount > 0 || len(r.unrestoredIDs) > 0 {
 		return
 	}
+	r.probeRemovals()
 	isDownloading := func(id string) bool { return r.downloads[id] != nil }
 	r.roundQueue = slices.DeleteFunc(slices.Sorted(maps.Keys(r.checkpoint.setAside)), func(id string) bool { return isDownloading(id) || r.isWaitingForSpace(id) })
 	maps.DeleteFunc(r.attempts, func(id string, _ attempt) bool { return !isDownloading(id) })

@@ -275,5 +275,8 @@ func (r *receiver) mergeStagedState(ctx context.Context, id string) (result stor
 	if errors.Is(err, errSnapshotDamaged) {
 		return store.MergeResult{Err: err}, false, nil
 	}
+	if err == nil && r.servesSubscriber() && isStaleState(&result) {
+		err = r.repeatRemovals([]string{id})
+	}
 	return result, isCurrent, err
 }

@@ -39,6 +39,52 @@ func (r *receiver) decodeRemoval(document *protocol.Document) *store.Removal {
 	}
 }
 
+// listRequestedIDs returns the documents whose replies are outstanding. Each may be older than a removal that is offered now.
+func (r *receiver) listRequestedIDs() map[string]bool {
+	ids := make(map[string]bool)
+	for _, request := range r.requests {
+		for _, item := range request.items[request.mergedCount:] {
+			ids[item.ID] = true
+		}
+	}
+	return ids
+}
+
+// probeRemovals lets the next round request one hidden document. Its backoff is its own, because every edit restarts that of the rounds.
+func (r *receiver) probeRemovals() {
+	if r.fromUpstream && time.Since(r.probeTime) >= r.probeDelay {
+		r.probeTime, r.probeDelay = time.Now(), min(max(2*r.probeDelay, minRetryDelay/2), maxRetryDelay/2)
+		r.database.ProbeUnconfirmedRemoval()
+	}
+}
+
+// followRemovals requests the other hidden documents in this round, once the removal of one is confirmed.
+func (r *receiver) followRemovals(merge *frameMerge) (hasRemoval bool) {
+	isConfirmed := false
+	for i := range merge.results {
+		removal := merge.batch.Documents[i].Removal
+		switch hasRemoval = hasRemoval || removal != nil; {
+		case removal == nil:
+		case !removal.Confirmed && merge.results[i].Changed:
+			r.probeDelay = 0
+		case removal.Confirmed:
+			isConfirmed = true
+		}
+	}
+	if !isConfirmed {
+		return hasRemoval
+	}
+	if releasedCount := r.database.ReleaseUnconfirmedRemovals(); releasedCount > 0 {
+		r.listsRechecks, r.recheckPosition = true, ""
+	}
+	return true
+}
+
+// omitsPastRemovals tells that the feed of client need not list the documents that have left its channels.
+func omitsPastRemovals(client *protocol.Hello, cursors []store.Cursor) bool {
+	return client.Subscribed && client.DocumentCount == 0 && !client.Resumed && !hasPosition(cursors)
+}
+
 // Bounds of the doubling interval at which a server compares its Replicas with the last report.
 const (
 	minReportDelay = 100 * time.Millisecond

@@ -32,6 +32,8 @@ type sender struct {
 	// cursors is nil until the peer subscribes.
 	cursors []store.Cursor
 	watcher *store.Watcher
+	// feedHandle is the handle that cursors scan.
+	feedHandle *store.Handle
 	// scanNeeded tells that the feed may hold entries after cursors.
 	scanNeeded bool
 	// scanTimer, if not nil, sets scanNeeded when the pacer's delay after scanTime has passed.
@@ -253,7 +255,7 @@ func (s *sender) requestScan() {
 // continuous client goes idle. A one-shot client scans once more, to move the server's
 // checkpoint past what it pulled, and waits for an acknowledgement only if that scan had offers.
 func (s *sender) advanceClient() (advanced bool, err error) {
-	if !s.isClient {
+	if !s.isClient || s.stale.isPending.Load() {
 		return false, nil
 	}
 	if s.closing {

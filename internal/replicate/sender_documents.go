@@ -94,7 +94,7 @@ type queuedFrame struct {
 
 // getScope returns nil except for a subscriber, which gets removals in place of documents that it may read.
 func (s *sender) getScope() []string {
-	if !s.isClient && s.peer.Subscribed {
+	if s.servesSubscriber() {
 		return s.local.SentChannels
 	}
 	return nil
@@ -203,6 +203,7 @@ func (s *sender) sendDocuments(ctx context.Context) error {
 
 // convertTransfer returns the reply to request. Its data is in batch.
 func (s *sender) convertTransfer(request *store.TransferRequest, transfer *store.Transfer, batch *documentBatch) (protocol.Document, error) {
+	s.recordStaleState(request, transfer)
 	switch {
 	case transfer.Err != nil:
 		return protocol.Document{}, transfer.Err

@@ -63,6 +63,10 @@ func (s *sender) handleSubscribe(m *protocol.Subscribe) error {
 		}
 	}
 	s.cursors = buildCursors(s.local.SentChannels, positions)
+	s.feedHandle = s.options.Handle
+	if omitsPastRemovals(s.peer, s.cursors) {
+		s.feedHandle = s.feedHandle.WithoutPastRemovals()
+	}
 	if s.local.Continuous {
 		s.watcher = s.database.Watch(s.local.SentChannels)
 	}
@@ -132,7 +136,7 @@ func (s *sender) computeScanLimit() int {
 
 // extendPage adds the result of one scan to page.
 func (s *sender) extendPage(ctx context.Context, page *outgoingPage) error {
-	scanned, err := s.scanPage(ctx, s.options.Handle, s.cursors)
+	scanned, err := s.scanPage(ctx, s.feedHandle, s.cursors)
 	if err != nil {
 		return err
 	}
@@ -243,7 +247,7 @@ func (s *sender) countUnscannedOffers(ctx context.Context) error {
 	}
 	cursors := slices.Clone(s.cursors)
 	for range maxCountedPages {
-		page, err := s.scanPage(ctx, s.options.Handle, cursors)
+		page, err := s.scanPage(ctx, s.feedHandle, cursors)
 		for i := range page.Entries {
 			if _, isOffered := s.selectDigest(&page.Entries[i]); isOffered && !s.isSkipped(&page.Entries[i]) {
 				s.unscannedCount++

@@ -75,6 +75,7 @@ type session struct {
 	outbox          chan protocol.Message // from the receiver to the peer
 	senderWake      chan struct{}
 	receiverWake    chan struct{}
+	stale           staleStates
 	peerEnd         error // written before receiverMailbox is closed
 
 	// queuedBytes measures the requests and fetches that the

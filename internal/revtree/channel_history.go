@@ -36,10 +36,15 @@ func (t *Transfer) HasLiveLeaf() bool {
 // and has omitted the other channels.
 func (s *State) AdoptChannelHistory(transfer *Transfer) bool {
 	history := transfer.channelHistory
-	if len(history) >= len(s.channelHistory) || computeDigest(s.elementSum, history) != transfer.Digest() ||
+	if !transfer.LacksOnlyChannels(s) ||
 		slices.ContainsFunc(s.branches, func(b *branch) bool { return len(SubtractChannels(b.Channels, history)) > 0 }) {
 		return false
 	}
 	s.channelHistory = SubtractChannels(s.channelHistory, SubtractChannels(s.channelHistory, history))
 	return true
+}
+
+// LacksOnlyChannels reports whether the sender's state is s with a shorter history.
+func (t *Transfer) LacksOnlyChannels(s *State) bool {
+	return len(t.channelHistory) < len(s.channelHistory) && computeDigest(s.elementSum, t.channelHistory) == t.Digest()
 }

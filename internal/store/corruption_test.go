@@ -90,9 +90,9 @@ func TestCorruptRecordIsNeverServedAndIsRepairedByPeer(t *testing.T) {
 	holdings, err := f.CompareOffers([]Offer{{ID: "a", Digest: entry.Digest}})
 	require.NoError(t, err)
 	requireEqual(t, "holding", holdings[0], Holding{})
-	writer := f.db.getWriter()
+	writer := f.db.getWriter("a")
 	copyDocument(t, peer.Handle, f.Handle, "a", false)
-	requireEqual(t, "writer was replaced", f.db.getWriter() != writer, true)
+	requireEqual(t, "writer was replaced", f.db.getWriter("a") != writer, true)
 	requireEqual(t, "leaves", f.getLeaves("a"), []revtree.RevisionID{revision})
 	f.requireRechecks()
 }

@@ -30,9 +30,8 @@ type Database struct {
 	blobs  *blobStore
 	closed *notify.Latch
 
-	// writer tags local edits. It is never stored, and must be read under the document's lock.
-	writer atomic.Uint64
-	locks  lockTable
+	writers writerIDs
+	locks   lockTable
 
 	feed feed
 
@@ -225,9 +224,6 @@ func (d *Database) waitForSequence(sequence uint64) error {
 	}
 	return d.closed.Err()
 }
-
-func (d *Database) getWriter() revtree.WriterID { return revtree.WriterID(d.writer.Load()) }
-func (d *Database) replaceWriter()              { d.writer.Store(d.engine.store.drawID()) }
 
 // raiseAlarm reports a condition that only a bug, a hostile peer or a memory snapshot can cause.
 func (d *Database) raiseAlarm(message, id string) {

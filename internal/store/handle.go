@@ -18,6 +18,8 @@ type Handle struct {
 	read, write layout.ChannelSet
 	// readsHidden is set by WithHidden, and omitsChannels by readmit.
 	readsHidden, omitsChannels bool
+	// omitsRemovalsThrough is set by WithoutPastRemovals.
+	omitsRemovalsThrough uint64
 	// findAttestations and listFormerAccess may be nil.
 	listFormerAccess func() ([]Access, error)
 	findAttestations func(id string) []Attestation

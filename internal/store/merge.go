@@ -51,7 +51,6 @@ func (h *Handle) mergeBatch(batch MergeBatch) ([]MergeResult, error) {
 				result.Err = h.mergeTransfer(t, c, incoming, &batch, result)
 			case batch.FromUpstream:
 				result.Err = t.applyRemoval(c, incoming.Removal, batch.Origin, result)
-				c.recheck.answeredEpoch = batch.Origin
 			default:
 				result.Err = fmt.Errorf("%w: only an upstream may remove a document", ErrForbidden)
 			}
@@ -108,8 +107,10 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		routing.Finish(c.state, c.isPulledOnly())
 	}
 	if batch.FromUpstream && t.database.isDownstream() && c.state.AdoptChannelHistory(transfer) {
-		// Another upstream may have kept the omitted channels.
-		merged.Changed, c.recheck.isRevived = true, true
+		merged.Changed = true
+	}
+	if !merged.Changed && !batch.FromUpstream && transfer.LacksOnlyChannels(c.state) {
+		c.isModified = true // The client has adopted another upstream's history, and must be offered this one again.
 	}
 	// An upstream that sends a state contradicts the removal that hid c.
 	merged.Changed = merged.Changed || c.isHidden && batch.FromUpstream
@@ -126,9 +127,6 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	isRestored := c.loadError != nil && c.state.Digest() == c.previous.Digest
 	if c.state.LeafCount() > 0 && (batch.FromUpstream || isRestored) && coversAll(c.state, marker.announced, c.recheck.announced) {
 		c.recheck.action = recheckClear
-	}
-	if batch.FromUpstream {
-		c.recheck.answeredEpoch = batch.Origin
 	}
 	return nil
 }

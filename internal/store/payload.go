@@ -94,10 +94,10 @@ func (t *transaction) finishPayload(c *change, isStored bool) {
 func (t *transaction) buildOptions(c *change, admit func(added []*revtree.Leaf, newChannels []string) error) revtree.Options {
 	d := t.database
 	options := revtree.Options{
-		DocumentID: c.id, Writer: d.getWriter(), RevsLimit: d.RevsLimit(), Admit: admit,
+		DocumentID: c.id, Writer: d.getWriter(c.id), RevsLimit: d.RevsLimit(), Admit: admit,
 		ReplaceWriter: func() revtree.WriterID {
 			d.replaceWriter()
-			return d.getWriter()
+			return d.getWriter(c.id)
 		},
 	}
 	if d.getFingerprintBudget() > 0 {

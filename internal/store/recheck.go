@@ -18,7 +18,9 @@ type recheckSet struct {
 	mutex sync.RWMutex
 	ids   map[string]recheckMarker
 	// lost starts with every pending id, because a marker does not tell its cause.
-	lost lostAttachmentSet
+	lost        lostAttachmentSet
+	unconfirmed unconfirmedQueue
+	repeated    repeatedRemovals
 }
 
 func (s *recheckSet) find(id string) recheckMarker {
@@ -33,8 +35,8 @@ func (s *recheckSet) contains(id string) bool { return s.find(id).isPending }
 func (s *recheckSet) hasDueMarker(epoch uint64) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	for _, marker := range s.ids {
-		if marker.isDue(epoch) {
+	for id, marker := range s.ids {
+		if marker.isDue() && !s.unconfirmed.contains(id, epoch) {
 			return true
 		}
 	}
@@ -76,6 +78,7 @@ func (d *Database) setRecheck(batch kv.Batch, id string, marker recheckMarker) {
 
 // markPending makes the marker of id pending, outside a transaction.
 func (d *Database) markPending(id string) error {
+	d.rechecks.unconfirmed.remove(id)
 	return d.commitKeys(func(batch kv.Batch) {
 		marker := d.rechecks.find(id)
 		marker.isPending = true
@@ -84,8 +87,8 @@ func (d *Database) markPending(id string) error {
 }
 
 // ListDueRechecks returns up to limit ids above afterID, in order, that the sync layer must request
-// from the upstream with epoch: documents outside the subscription, pending removals, documents
-// that replaced a stub, and corrupt documents. A limit of zero is unlimited.
+// from the upstream with epoch: documents outside the subscription, pending removals and corrupt
+// documents. It omits the unconfirmedQueue. A limit of zero is unlimited.
 func (d *Database) ListDueRechecks(epoch uint64, afterID string, limit int) ([]string, error) {
 	if !d.rechecks.hasDueMarker(epoch) {
 		return nil, d.closed.Err()
@@ -94,8 +97,8 @@ func (d *Database) ListDueRechecks(epoch uint64, afterID string, limit int) ([]s
 	bounds.Lower = kv.ComputeSuccessor(d.space.AppendKey(nil, layout.KindRecheck, afterID))
 	var ids []string
 	err := d.scanPaged(bounds, func(key, value []byte) error {
-		if marker := decodeRecheckMarker(value); marker.isDue(epoch) {
-			if ids = append(ids, string(key[layout.KeyPrefixLength:])); len(ids) == limit {
+		if id, marker := string(key[layout.KeyPrefixLength:]), decodeRecheckMarker(value); marker.isDue() && !d.rechecks.unconfirmed.contains(id, epoch) {
+			if ids = append(ids, id); len(ids) == limit {
 				return kv.ErrStopIteration
 			}
 		}

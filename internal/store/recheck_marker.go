@@ -3,17 +3,13 @@ package store
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// maxAnsweredEpochs bounds recheckMarker.answeredEpochs. A forgotten epoch costs one more request.
-const maxAnsweredEpochs = 4
-
-// A recheckMarker says from which upstreams a document must be requested by id. The zero value is no marker.
+// A recheckMarker says whether a document must be requested by id. The zero value is no marker.
 type recheckMarker struct {
 	// isPending requests the document from every upstream.
 	isPending bool
@@ -22,27 +18,20 @@ type recheckMarker struct {
 	announced revtree.Summary
 	// retainedAt, in Unix seconds, is set while a single hub has confirmed the hidden state.
 	retainedAt int64
-	// isRevived requests the document once from each upstream epoch. A stub ignores the offers of
-	// further removals, so after a state replaces it, any checkpoint may be past a removal of that state.
-	isRevived      bool
-	answeredEpochs []uint64
 	// discarded covers the states that this node has discarded, which its clients may still hold. It requests nothing.
 	discarded revtree.Summary
 }
 
 func (m *recheckMarker) exists() bool {
-	return m.isPending || m.isRevived || m.retainedAt != 0 || len(m.discarded) > 0
+	return m.isPending || m.retainedAt != 0 || len(m.discarded) > 0
 }
 
-// isDue reports whether the document must be requested from the upstream with epoch.
-func (m *recheckMarker) isDue(epoch uint64) bool {
-	return m.isPending || m.isRevived && !slices.Contains(m.answeredEpochs, epoch) || hasRetentionExpired(m.retainedAt)
-}
+func (m *recheckMarker) isDue() bool { return m.isPending || hasRetentionExpired(m.retainedAt) }
 
 // Flags of an encoded marker. Format 1 stored only the summary, which decodes as a pending marker.
 const (
 	markerNotPending = 1 << iota
-	markerRevived
+	markerRevived    // format 2 only: the document has replaced a stub, and epochs follow
 	markerDiscarded
 )
 
@@ -55,18 +44,12 @@ func (m *recheckMarker) encode() []byte {
 	if !m.isPending {
 		flags |= markerNotPending
 	}
-	if m.isRevived {
-		flags |= markerRevived
-	}
 	if len(m.discarded) > 0 {
 		flags |= markerDiscarded
 	}
 	value := binary.AppendUvarint(binary.AppendUvarint(revtree.AppendSummary(nil, m.announced), flags), uint64(m.retainedAt))
 	if len(m.discarded) > 0 {
 		value = revtree.AppendSummary(value, m.discarded)
-	}
-	for _, epoch := range m.answeredEpochs {
-		value = binary.LittleEndian.AppendUint64(value, epoch)
 	}
 	return value
 }
@@ -79,14 +62,11 @@ func decodeRecheckMarker(value []byte) recheckMarker {
 	}
 	d := layout.Decoder{Data: rest}
 	flags := d.ReadUvarint()
-	m := recheckMarker{isPending: flags&markerNotPending == 0, isRevived: flags&markerRevived != 0, announced: announced, retainedAt: int64(d.ReadUvarint())}
+	m := recheckMarker{isPending: flags&markerNotPending == 0 || flags&markerRevived != 0, announced: announced, retainedAt: int64(d.ReadUvarint())}
 	if flags&markerDiscarded != 0 {
-		if m.discarded, d.Data, err = revtree.DecodeSummary(d.Data); err != nil {
+		if m.discarded, _, err = revtree.DecodeSummary(d.Data); err != nil {
 			return recheckMarker{isPending: true}
 		}
-	}
-	for len(d.Data) >= 8 {
-		m.answeredEpochs = append(m.answeredEpochs, d.ReadUint64())
 	}
 	return m
 }
@@ -105,9 +85,6 @@ type recheckUpdate struct {
 	action    recheckAction
 	announced revtree.Summary
 	discarded revtree.Summary
-	isRevived bool
-	// answeredEpoch, if not 0, is the upstream epoch whose state or removal was applied.
-	answeredEpoch uint64
 }
 
 func (c *change) markForRecheck(announced revtree.Summary) {
@@ -116,7 +93,7 @@ func (c *change) markForRecheck(announced revtree.Summary) {
 
 // affectsMarker lets most commits skip computeMarker. It requires c.next.
 func (c *change) affectsMarker(subscription layout.ChannelSet) bool {
-	return c.recheck.action != recheckKeep || c.recheck.answeredEpoch != 0 || c.isModified && c.next.IsOutside(subscription)
+	return c.recheck.action != recheckKeep || c.isModified && c.next.IsOutside(subscription)
 }
 
 // computeMarker returns the marker that replaces m when c commits. It requires c.next.
@@ -134,12 +111,6 @@ func (c *change) computeMarker(m recheckMarker, subscription layout.ChannelSet) 
 	}
 	if len(update.discarded) > 0 {
 		m.discarded = m.discarded.Union(update.discarded)
-	}
-	if update.isRevived || !c.next.IsHeld() {
-		m.isRevived, m.answeredEpochs = c.next.IsHeld(), nil
-	}
-	if known := m.answeredEpochs; m.isRevived && update.answeredEpoch != 0 && !slices.Contains(known, update.answeredEpoch) {
-		m.answeredEpochs = slices.Concat(known[max(0, len(known)+1-maxAnsweredEpochs):], []uint64{update.answeredEpoch})
 	}
 	return m
 }

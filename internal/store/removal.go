@@ -1,10 +1,9 @@
 package store
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
+	"github.com/portmere/coppice/internal/residency"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
 )
@@ -19,61 +18,84 @@ func hasRetentionExpired(retainedAt int64) bool {
 	return retainedAt != 0 && time.Since(time.Unix(retainedAt, 0)) >= OwnEditRetention
 }
 
-// applyRemoval drops c if that is safe. Otherwise it marks c for recheck, and hides it if removal
-// covers it. origin is the sender's epoch.
+// applyRemoval follows residency.Location.ApplyRemoval. origin is the sender's epoch.
 func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, result *MergeResult) error {
-	if removal.IsDiscarded {
+	switch {
+	case removal.IsDiscarded:
 		return t.applyDiscard(c, removal.Summary, result)
-	}
-	subscription := *t.database.subscription.Load()
-	if subscription == nil {
+	case *t.database.subscription.Load() == nil:
+		return nil
+	case c.state.LeafCount() == 0:
+		result.Changed = t.updateStub(c, removal)
 		return nil
 	}
-	if err := validateChannels(removal.Channels); err != nil {
-		return err
-	}
-	history := c.getHistory()
-	extended := revtree.UnionChannels(history, sortChannels(removal.Channels))
-	if limit := revtree.MaxChannelHistory * revtree.MergeLimitFactor; len(extended) > limit {
-		return fmt.Errorf("%w: removal has %d channels, the limit is %d", ErrLimitExceeded, len(extended), limit)
-	}
-
-	isHeld := c.state.LeafCount() > 0
-	if isHeld {
-		t.noteOwnEdit(c, c.state.ReissueUnproven(removal.Summary, t.buildOptions(c, nil)))
-	}
-	switch {
-	case len(removal.Summary) == 0:
-		if isHeld && !c.isHidden {
-			return ErrDiscardedUpstream
+	t.noteOwnEdit(c, c.state.ReissueUnproven(removal.Summary, t.buildOptions(c, nil)))
+	if len(removal.Summary) == 0 {
+		if c.isHidden {
+			return nil
 		}
-	case isHeld && isHeldOutsideRemoval(c.state, subscription, removal):
-	case !isHeld && c.loadError == nil && len(extended) == len(history) && (len(history) == 0 || c.witness.Dominates(removal.Summary)):
-		// The stub already says as much, or there is no channel to announce the removal in.
-		c.recheck.action = recheckClear
-	case !removal.Confirmed && !removal.IsComplete || isHeld && !removal.Summary.Dominates(c.state.Summary()):
-		c.markForRecheck(removal.Summary)
-	case !removal.Confirmed || isHeld && t.mustRetain(c, removal):
-		if c.markForRecheck(removal.Summary); removal.Confirmed {
-			c.recheck.action = recheckRetain
-		}
-		result.Changed = c.setHidden(isHeld, origin)
-	default:
-		c.isWitnessReplicated = !removal.IsSingleCopy && (c.isWitnessReplicated || removal.Summary.Dominates(c.witness))
-		c.witness, c.stubChannels, c.recheck.action = c.witness.Union(removal.Summary), extended, recheckClear
-		result.Changed, result.Dropped = true, isHeld
-		t.replaceWithStub(c)
+		return ErrDiscardedUpstream
+	}
+	covers, isComplete := removal.Summary.Dominates(c.state.Summary()), removal.IsComplete || removal.Confirmed
+	location := c.getLocation().ApplyRemoval(residency.Removal{
+		CoversState: covers, IsComplete: isComplete, IsDurable: removal.Confirmed && !t.mustRetain(c, removal),
+	})
+	if location == residency.Absent {
+		result.Changed, result.Dropped = true, true
+		t.storeRemoval(c, removal)
+		return nil
+	}
+	c.markForRecheck(removal.Summary)
+	result.Changed = c.setHidden(location == residency.Hidden, origin)
+	if covers && removal.Confirmed {
+		c.recheck.action = recheckRetain
+	} else if covers && isComplete {
+		t.database.rechecks.unconfirmed.add(c.id, origin)
 	}
 	return nil
+}
+
+func (c *change) getLocation() residency.Location {
+	switch {
+	case c.state.LeafCount() == 0:
+		return residency.Absent
+	case c.isHidden:
+		return residency.Hidden
+	default:
+		return residency.Visible
+	}
+}
+
+// updateStub records removal in a stub or a corrupt record, for this node's clients. A document that
+// the node has never held leaves no record.
+func (t *transaction) updateStub(c *change, removal *Removal) (isChanged bool) {
+	switch {
+	case len(removal.Summary) == 0:
+	case !c.previous.Exists(), c.loadError == nil && c.witness.Dominates(removal.Summary):
+		c.recheck.action = recheckClear
+	case removal.Confirmed:
+		t.storeRemoval(c, removal)
+		return true
+	default:
+		c.markForRecheck(removal.Summary)
+	}
+	return false
+}
+
+// storeRemoval replaces c with a stub that passes the confirmed removal on.
+func (t *transaction) storeRemoval(c *change, removal *Removal) {
+	c.isWitnessReplicated = !removal.IsSingleCopy && (c.isWitnessReplicated || removal.Summary.Dominates(c.witness))
+	c.witness, c.recheck.action = c.witness.Union(removal.Summary), recheckClear
+	t.replaceWithStub(c)
 }
 
 // replaceWithStub deletes the state of c, if it has one.
 func (t *transaction) replaceWithStub(c *change) {
 	if c.state.LeafCount() > 0 {
-		// The dropped summary holds this writer's counter, so the writer must never edit again.
-		t.database.replaceWriter()
+		t.database.retireWriter(c.id, c.state.Summary())
 		c.state, c.isReplaced = new(revtree.State), true
 	}
+	t.database.rechecks.unconfirmed.remove(c.id)
 	c.isModified, c.isHidden, c.origin = true, false, 0
 }
 
@@ -106,16 +128,4 @@ func (c *change) computeRemovalFlags(subscription layout.ChannelSet) (flags uint
 func (d *Database) relayConfirmation(id string, pointer *layout.Header, removal *Removal) {
 	removal.Confirmed = pointer.IsStub() && len(removal.Summary) > 0 || pointer.IsHidden() && d.rechecks.find(id).retainedAt != 0
 	removal.IsSingleCopy = removal.Confirmed && pointer.Flags&layout.FlagReplicated == 0
-}
-
-// isHeldOutsideRemoval reports whether a removal that covers state leaves it in the subscription
-// all the same, which happens if the sender serves only a part of the subscription.
-// A removal without channels follows a lost grant, and applies to every channel.
-func isHeldOutsideRemoval(state *revtree.State, subscription layout.ChannelSet, removal *Removal) bool {
-	if len(removal.Channels) == 0 || !removal.Summary.Dominates(state.Summary()) {
-		return false
-	}
-	return slices.ContainsFunc(state.Audience(), func(channel string) bool {
-		return subscription.Contains([]byte(channel)) && !slices.Contains(removal.Channels, channel)
-	})
 }

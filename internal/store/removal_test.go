@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/portmere/coppice/internal/require"
@@ -78,24 +79,59 @@ func TestStalePushDoesNotMakeARemovedDocumentVisible(t *testing.T) {
 	}
 }
 
-func TestRevivedDocumentIsRecheckedOnceWithEachUpstreamEpoch(t *testing.T) {
-	hub := newFixture(t)
+func TestRemovalOfADocumentThatWasNeverHeldLeavesNoRecord(t *testing.T) {
+	hub, tablet := newFixture(t), newFixture(t)
+	require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))
 	hub.put("a", "1", "crew")
-	tablet := newSubscriber(t, hub, "crew")
 	hub.put("a", "2", "other")
-	sendRemoval(t, hub.Handle, tablet, true)
-	hub.put("a", "3", "crew")
-	copyDocument(t, hub.Handle, tablet.Handle, "a", true)
-	tablet.reopen()
-	tablet.requireRechecks()
-	for _, expected := range [][]string{{"a"}, nil} {
-		ids, err := tablet.db.ListDueRechecks(8, "", 0)
-		require.NoError(t, err)
-		requireEqual(t, "rechecks with another epoch", ids, expected)
-		incoming := Incoming{ID: "a", Transfer: readTransfer(t, hub.Handle, TransferRequest{ID: "a"}, nil).Data}
-		_, err = tablet.Merge(MergeBatch{Origin: 8, FromUpstream: true, Documents: []Incoming{incoming}})
-		require.NoError(t, err)
+	for _, isConfirmed := range []bool{false, true} {
+		requireEqual(t, "result", sendRemoval(t, hub.Handle, tablet, isConfirmed), MergeResult{})
 	}
+	tablet.requireRechecks()
+	requireEqual(t, "Info", tablet.db.Info(), Info{})
+}
+
+func TestDropReplacesOnlyTheWriterOfItsDocument(t *testing.T) {
+	hub, tablet := newFixture(t), newFixture(t)
+	require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))
+	for index := range 3 {
+		tablet.put("hot", fmt.Sprint(index), "crew")
+		tablet.put("a", fmt.Sprint(index), "other")
+		copyDocument(t, tablet.Handle, hub.Handle, "a", false)
+		requireEqual(t, "Dropped", sendRemoval(t, hub.Handle, tablet, true).Dropped, true)
+	}
+	requireEqual(t, "leaf count of the dropped document", len(hub.getLeaves("a")), 3)
+	requireEqual(t, "writer count of the dropped document", len(hub.getSummary("a")), 3)
+	requireEqual(t, "writer count of another document", len(tablet.getSummary("hot")), 1)
+}
+
+func TestRoundOfRechecksRequestsOneUnconfirmedRemoval(t *testing.T) {
+	hub, tablet := newFixture(t), newFixture(t)
+	require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))
+	hide := func(id string) {
+		mergeIncoming(t, tablet.Handle, Incoming{ID: id, Removal: &Removal{Summary: hub.getSummary(id), IsComplete: true}}, true)
+	}
+	for _, id := range []string{"b", "a", "c"} {
+		hub.put(id, "1", "crew")
+		copyDocument(t, hub.Handle, tablet.Handle, id, true)
+		hide(id)
+	}
+	for _, id := range []string{"b", "a", "c", "b"} {
+		tablet.requireRechecks()
+		tablet.db.ProbeUnconfirmedRemoval()
+		tablet.requireRechecks(id)
+		hide(id)
+	}
+	ids, err := tablet.db.ListDueRechecks(8, "", 0)
+	require.NoError(t, err)
+	requireEqual(t, "rechecks with another upstream", ids, []string{"a", "b", "c"})
+	requireEqual(t, "ReleaseUnconfirmedRemovals", tablet.db.ReleaseUnconfirmedRemovals(), 3)
+	tablet.requireRechecks("a", "b", "c")
+}
+
+func TestRevivedMarkerOfFormat2IsPending(t *testing.T) {
+	value := append(revtree.AppendSummary(nil, nil), markerNotPending|markerRevived, 0, 7, 0, 0, 0, 0, 0, 0, 0)
+	requireEqual(t, "marker", decodeRecheckMarker(value), recheckMarker{isPending: true})
 }
 
 func TestRecheckMarkerOfFormat1IsPending(t *testing.T) {

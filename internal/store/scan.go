@@ -150,6 +150,9 @@ func (s *feedScan) addCursor(iterator *kv.Iterator, cursor Cursor) error {
 		if h.Flags&layout.FlagDeparted != 0 && s.channels.MeetsAudience(h.Channels) {
 			h.Flags &^= layout.FlagDeparted
 		}
+		if h.Flags&layout.FlagDeparted != 0 && h.Sequence <= s.handle.omitsRemovalsThrough {
+			return nil
+		}
 		if len(found) == cap(found) {
 			count := max(16, 3*len(found))
 			if s.options.Limit > 0 {

@@ -42,9 +42,8 @@ type change struct {
 	state *revtree.State
 	// previousPayload is set if state was loaded from a narrow record.
 	previousPayload []byte
-	// witness is the summary of a stub, and stubChannels extends its history.
-	witness      revtree.Summary
-	stubChannels []string
+	// witness is the summary of a stub.
+	witness revtree.Summary
 	// isHidden and isWitnessReplicated are layout.FlagHidden and layout.FlagReplicated. hasOwnEdit is set by a
 	// change that did not come from an upstream.
 	isHidden, isWitnessReplicated, hasOwnEdit bool
@@ -68,7 +67,7 @@ type change struct {
 
 // getHistory returns the stored channel history together with that of the working copy.
 func (c *change) getHistory() []string {
-	return revtree.UnionChannels(revtree.UnionChannels(c.state.ChannelHistory(), c.previous.Channels.GetHistory()), c.stubChannels)
+	return revtree.UnionChannels(c.state.ChannelHistory(), c.previous.Channels.GetHistory())
 }
 
 // A durabilityPoint is what a caller must wait for before it reveals the result of a transaction.
@@ -217,7 +216,8 @@ func (t *transaction) noteResult(c *change, result revtree.Result) {
 		c.isModified, c.origin = true, 0
 		if c.previous.IsStub() || c.isReplaced || c.isHidden {
 			c.markForRecheck(c.witness)
-			c.isHidden, c.recheck.isRevived = false, c.recheck.isRevived || c.previous.IsStub()
+			c.isHidden = false
+			t.database.rechecks.unconfirmed.remove(c.id)
 		}
 	}
 }

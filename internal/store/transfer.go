@@ -207,6 +207,7 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 		if transfer.Removal, err = s.buildRemoval(r, request, pointer); transfer.Removal == nil {
 			return Transfer{}, err
 		}
+		transfer.Sequence = r.database.rechecks.repeated.findFirstSequence(request.ID, pointer)
 		return transfer, nil
 	}
 	s.handle.describeHistory(&transfer, pointer.Flags, pointer.Channels)

@@ -89,7 +89,7 @@ func (p *process) findRetainedEdit(d *document, dropped model.Frontier) *model.R
 		return nil
 	}
 	for _, revision := range d.Revisions {
-		if slices.Equal(d.authors[revision], []*replica{p.replica}) && !revision.IsImported && dropped.Covers(revision) {
+		if slices.Equal(d.authors[revision], []*replica{p.replica}) && !revision.IsImported && !p.mayHaveDiscarded(d, revision) && dropped.Covers(revision) {
 			return revision
 		}
 	}

@@ -1,0 +1,94 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// reassignMany moves count new documents from crew to other, and calls between after their creation.
+func (m *member) reassignMany(count int, between func()) {
+	for _, channel := range []string{"crew", "other"} {
+		for index := range count {
+			m.edit(fmt.Sprint("moved-", index), channel)
+		}
+		if waitUntilQuiescent(); channel == "crew" {
+			between()
+		}
+	}
+}
+
+func TestFirstSyncPaysNothingForReassignedDocuments(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		a, _ := f.addHubPair()
+		a.edit("order", "crew")
+		waitUntilQuiescent()
+		baseline := f.addTablet("first", "crew", "hub-a").sync().BytesReceived
+		a.reassignMany(300, func() {})
+		tablet := f.addTablet("second", "crew", "hub-a")
+		if actual := tablet.sync().BytesReceived; actual > baseline+100 {
+			t.Errorf("BytesReceived = %d, expected about %d as without the reassigned documents", actual, baseline)
+		}
+		a.edit("moved-0", "other")
+		tablet.sync()
+		if sequence := tablet.getDatabase().DurableSequence(); sequence != 1 {
+			t.Errorf("DurableSequence() = %d, expected 1 for the only document of the crew", sequence)
+		}
+	})
+}
+
+func TestCatchUpDoesNotRequestEveryHiddenDocument(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		a, b := f.addHubPair()
+		tablet := f.addTablet("tablet", "crew", "hub-a")
+		measureEdit := func() int64 {
+			tablet.sync()
+			a.edit("order", "crew")
+			return tablet.sync().BytesSent
+		}
+		var baseline int64
+		a.reassignMany(200, func() {
+			baseline = measureEdit()
+			b.stop()
+		})
+		if actual := measureEdit(); actual > baseline+200 {
+			t.Errorf("BytesSent = %d, expected about %d as without hidden documents", actual, baseline)
+		}
+		tablet.requireHidden("moved-199", true)
+
+		b.start()
+		waitUntilQuiescent()
+		tablet.sync()
+		for index := range 200 {
+			tablet.requireHidden(fmt.Sprint("moved-", index), false)
+		}
+	})
+}
+
+func TestStaleCopyOfADocumentThatWasNeverHeldIsRemoved(t *testing.T) {
+	for _, isManual := range []bool{false, true} {
+		runFleetTest(t, func(t *testing.T, f *fleet) {
+			a, b := f.addHubPair()
+			a.edit("order", "crew")
+			waitUntilQuiescent()
+			b.stop()
+			a.edit("order", "other")
+			tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub-a", "hub-b"), Channels: []string{"crew"}, Manual: isManual})
+			tablet.sync()
+
+			a.stop()
+			b.start()
+			waitUntilQuiescent()
+			tablet.sync()
+			tablet.requireGenerations("order", 1)
+			b.stop()
+			a.start()
+			waitUntilQuiescent()
+			tablet.sync()
+			require.ErrorIs(t, tablet.getHandle().View("order", func(*store.Document) error { return nil }), store.ErrNotFound)
+		})
+	}
+}

@@ -1,0 +1,117 @@
+package replicate
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// A subscriber keeps no record of a document that it does not hold. So a stale upstream can give it
+// a state whose removal it has already passed in another upstream's feed. It offers that state to the
+// other upstream, which then repeats the removal.
+
+const (
+	// maxRemovalRepeats bounds how often a session repeats the removal of one document. Two depots that
+	// are each other's clients could otherwise answer each other without end.
+	maxRemovalRepeats = 8
+	maxStaleStates    = 256
+)
+
+// answerStaleStates precedes the recording of merge, so that no checkpoint passes an unanswered state.
+func (r *receiver) answerStaleStates(merge *frameMerge) error {
+	if !r.servesSubscriber() {
+		return nil
+	}
+	var ids []string
+	for i := range merge.results {
+		if isStaleState(&merge.results[i]) {
+			ids = append(ids, merge.batch.Documents[i].ID)
+		}
+	}
+	for _, reply := range merge.otherReplies {
+		if reply.Kind == protocol.KindAbsent {
+			ids = append(ids, reply.ID)
+		}
+	}
+	return r.repeatRemovals(ids)
+}
+
+func (s *session) servesSubscriber() bool { return !s.isClient && s.peer.Subscribed }
+
+func isStaleState(result *store.MergeResult) bool {
+	return result.Err == nil && !result.Changed && !result.IsIncomplete
+}
+
+func (r *receiver) repeatRemovals(ids []string) error {
+	ids = slices.DeleteFunc(ids, func(id string) bool { return r.removalRepeatCounts[id] >= maxRemovalRepeats })
+	if len(ids) == 0 {
+		return nil
+	}
+	repeated, err := r.options.Handle.RepeatRemovals(ids, r.local.SentChannels)
+	if r.removalRepeatCounts == nil || len(r.removalRepeatCounts) > maxSetAside {
+		r.removalRepeatCounts = make(map[string]int)
+	}
+	for _, id := range repeated {
+		r.removalRepeatCounts[id]++
+	}
+	return err
+}
+
+// staleStates lists the states of a client that its server has superseded. The client requests them
+// in the same session, because a one-shot server has finished its feed when it repeats a removal.
+type staleStates struct {
+	mutex  sync.Mutex
+	offers []store.Offer
+	// isPending is set until the receiver has the replies for all offers.
+	isPending atomic.Bool
+}
+
+// recordStaleState notes the state in transfer if the basis of request includes it and more.
+func (s *sender) recordStaleState(request *store.TransferRequest, transfer *store.Transfer) {
+	if !s.local.Subscribed || s.local.Continuous || len(request.Basis) == 0 {
+		return
+	}
+	// A malformed basis has no summary, and a removal no state.
+	held, _ := revtree.DecodeBasisSummary(request.Basis)
+	state, err := revtree.DecodeTransfer(transfer.Data)
+	if err != nil || !held.Dominates(state.Summary()) || state.Summary().Dominates(held) {
+		return
+	}
+	s.stale.mutex.Lock()
+	defer s.stale.mutex.Unlock()
+	if len(s.stale.offers) < maxStaleStates {
+		s.stale.offers = append(s.stale.offers, store.Offer{ID: request.ID, Digest: state.Digest()})
+		s.stale.isPending.Store(true)
+		notify.Send(s.receiverWake)
+	}
+}
+
+// requestStaleStates queues the stale states that the server's feed has not replaced.
+func (r *receiver) requestStaleStates(ctx context.Context) error {
+	if !r.feedComplete || !r.stale.isPending.Load() {
+		return nil
+	}
+	r.stale.mutex.Lock()
+	offers := r.stale.offers
+	r.stale.offers = nil
+	r.stale.isPending.Store(len(offers)+len(r.retryQueue)+r.retryRequestCount > 0)
+	r.stale.mutex.Unlock()
+	if len(offers) == 0 {
+		notify.Send(r.senderWake)
+		return nil
+	}
+	holdings, err := r.compareOffers(ctx, offers)
+	for index, holding := range holdings {
+		if id := offers[index].ID; holding.Equal && r.checkpoint.setAside[id] == "" {
+			r.retryQueue = append(r.retryQueue, id)
+		}
+	}
+	notify.Send(r.receiverWake)
+	return err
+}

@@ -1,0 +1,79 @@
+package store
+
+import (
+	"strings"
+	"sync"
+
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/layout"
+)
+
+// WithoutPastRemovals returns a Handle whose scans omit the entries that are Departed now. It serves
+// a subscriber that holds no document: RepeatRemovals corrects any stale state that it gets later.
+func (h *Handle) WithoutPastRemovals() *Handle {
+	extended := *h
+	extended.omitsRemovalsThrough = h.database.DurableSequence()
+	return &extended
+}
+
+// RepeatRemovals answers a subscriber of scope that has offered old states of ids. It enters those
+// that have left scope into the feed again, because the subscriber's checkpoint may be past their
+// removal, and returns them. The change is durable no later than any write that follows.
+func (h *Handle) RepeatRemovals(ids, scope []string) (repeated []string, err error) {
+	d, channels := h.database, layout.NewChannelSet(scope, scope == nil).Intersect(h.read)
+	isRemoved := func(pointer *layout.Header) bool {
+		return pointer.Exists() && channels.MeetsHistory(pointer.Channels) && (!pointer.IsVisible() || !channels.MeetsAudience(pointer.Channels))
+	}
+	err = d.readHeaders(len(ids), func(index int) string { return ids[index] }, func(_ *reader, index int, pointer *layout.Header) error {
+		if isRemoved(pointer) {
+			repeated = append(repeated, ids[index])
+			d.rechecks.repeated.add(ids[index], pointer)
+		}
+		return nil
+	})
+	if err != nil || len(repeated) == 0 {
+		return nil, err
+	}
+	return repeated, d.updateInBatches(len(repeated), new(durabilityPoint),
+		func(index int) (string, int) { return repeated[index], 0 },
+		func(t *transaction, index int) error {
+			c := t.byID[repeated[index]]
+			err := t.load(c)
+			c.isModified = err == nil && c.loadError == nil && isRemoved(&c.previous)
+			return err
+		})
+}
+
+// repeatedRemovals remembers the sequence that a state had before RepeatRemovals, so that the hubs'
+// acknowledgement of it still confirms the removal. A forgotten entry delays that until the next one.
+type repeatedRemovals struct {
+	mutex sync.Mutex
+	byID  map[string]repeatedState
+}
+
+type repeatedState struct {
+	digest   revtree.Digest
+	sequence uint64
+}
+
+func (r *repeatedRemovals) add(id string, pointer *layout.Header) {
+	const maxCount = 4096
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.byID == nil || len(r.byID) == maxCount {
+		r.byID = make(map[string]repeatedState)
+	}
+	if r.byID[id].digest != pointer.Digest {
+		r.byID[strings.Clone(id)] = repeatedState{pointer.Digest, pointer.Sequence}
+	}
+}
+
+// findFirstSequence returns the lowest known sequence of the state of pointer.
+func (r *repeatedRemovals) findFirstSequence(id string, pointer *layout.Header) uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if state, found := r.byID[id]; found && state.digest == pointer.Digest {
+		return state.sequence
+	}
+	return pointer.Sequence
+}
