@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/portmere/coppice/internal/backoff"
 	"github.com/portmere/coppice/internal/workload"
 )
 
@@ -149,7 +150,8 @@ func waitForDifference(ctx context.Context, crew int, first, second *Node) (hasW
 	if err != nil || id == "" {
 		return false, err
 	}
-	for delay := 20 * time.Millisecond; ; delay = min(2*delay, time.Second) {
+	delays := backoff.Backoff{Min: 20 * time.Millisecond, Max: time.Second}
+	for delay := delays.Min; ; delay = delays.Double(delay) {
 		if err := Sleep(ctx, delay); err != nil {
 			return true, fmt.Errorf("document %s still differs: %w", id, err)
 		}

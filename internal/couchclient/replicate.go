@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"time"
 
+	"github.com/portmere/coppice/internal/backoff"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -95,8 +95,8 @@ func (r *replication) runSessions(ctx context.Context) error {
 		}
 		r.statistics.LastError = err.Error()
 		r.reportProgress()
-		delay := min(minRetryDelay<<min(attemptCount-1, 10), maxRetryDelay)
-		delay = delay/2 + rand.N(delay/2)
+		delay := backoff.Backoff{Min: minRetryDelay, Max: maxRetryDelay}.ComputeDelay(attemptCount - 1)
+		delay = delay/2 + backoff.DrawJitter(nil, delay/2)
 		r.Logger.Warn("replication session failed", "error", err, "retry_delay", delay)
 		select {
 		case <-time.After(delay):

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/backoff"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/privatefile"
 	"github.com/portmere/coppice/internal/store"
@@ -150,7 +151,7 @@ func (l *link) registerKey(token string, key storedAttestationKey) (isRegistered
 	if state.hasRegistered.Store(err == nil); err == nil {
 		state.retryDelay.Store(0)
 	} else if l.lifetime.Err() == nil && !errors.Is(err, ErrOffline) {
-		delay := min(max(2*time.Duration(state.retryDelay.Load()), minRenewalInterval), maxRegistrationDelay)
+		delay := backoff.Backoff{Min: minRenewalInterval, Max: maxRegistrationDelay}.Double(time.Duration(state.retryDelay.Load()))
 		if errors.Is(err, auth.ErrKeyRegistered) {
 			delay = maxRegistrationDelay
 			l.node.logger.Warn("this node's attestations are invalid", "database", l.settings.Database, "error", auth.ErrKeyRegistered)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/portmere/coppice/internal/backoff"
 	"github.com/portmere/coppice/internal/node/readiness"
 	"github.com/portmere/coppice/internal/replicate"
 )
@@ -26,7 +27,8 @@ func (l *link) requestWithdrawalReturn(hubURL string) {
 func (l *link) runWithdrawalReturns() {
 	var hubURL string
 	var retry <-chan time.Time
-	for delay := restartDelay; ; delay = min(2*delay, maxServerBackoff) {
+	delays := backoff.Backoff{Min: restartDelay, Max: maxServerBackoff}
+	for delay := restartDelay; ; delay = delays.Double(delay) {
 		select {
 		case hubURL = <-l.withdrawalTargets:
 			delay = restartDelay

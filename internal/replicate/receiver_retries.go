@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/portmere/coppice/internal/backoff"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
@@ -126,7 +127,7 @@ func (r *receiver) requestLostAttachments() {
 // startRetryRound queues the documents that are set aside or marked for a recheck.
 func (r *receiver) startRetryRound() {
 	r.retryTimer = nil
-	r.retryDelay = min(max(2*r.retryDelay, minRetryDelay), maxRetryDelay)
+	r.retryDelay = backoff.Backoff{Min: minRetryDelay, Max: maxRetryDelay}.Double(r.retryDelay)
 	if r.hasQueuedRetries() || r.retryRequestCount > 0 || len(r.unrestoredIDs) > 0 {
 		return
 	}

@@ -2,6 +2,8 @@ package replicate
 
 import (
 	"time"
+
+	"github.com/portmere/coppice/internal/backoff"
 )
 
 const (
@@ -31,7 +33,7 @@ func (r *receiver) startSpaceWait(reason string) {
 	if r.local.Continuous && r.space.pollTimer == nil && ParseDeferralCause(reason).NeedsSpace() {
 		r.space = spaceWait{
 			pollTimer: time.After(spacePollInterval), startTime: time.Now(), lowestFreeBytes: r.database.MeasureFreeBytes(),
-			minDuration: min(max(2*r.space.minDuration, minRetryDelay), maxRetryDelay-spacePollInterval),
+			minDuration: backoff.Backoff{Min: minRetryDelay, Max: maxRetryDelay - spacePollInterval}.Double(r.space.minDuration),
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"time"
 
+	"github.com/portmere/coppice/internal/backoff"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -120,7 +121,8 @@ func (r *receiver) scheduleReport(sent *protocol.ReplicaReport, delay time.Durat
 // repeatReport sends the last acknowledgement again if the Replicas have changed.
 func (r *receiver) repeatReport() error {
 	report := &protocol.ReplicaReport{StoredSequence: r.sent.Report.StoredSequence, Replicas: r.options.GetReplicas()}
-	if r.scheduleReport(report, min(2*r.reportDelay, maxReportDelay)); reflect.DeepEqual(report, r.sent.Report) {
+	delay := backoff.Backoff{Min: minReportDelay, Max: maxReportDelay}.Double(r.reportDelay)
+	if r.scheduleReport(report, delay); reflect.DeepEqual(report, r.sent.Report) {
 		return nil
 	}
 	r.sent.Report = report

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/portmere/coppice/internal/backoff"
 )
 
 // Bounds of the delay between attempts to reopen the engine for writing.
@@ -12,6 +14,8 @@ const (
 	minReopenDelay = 100 * time.Millisecond
 	maxReopenDelay = 5 * time.Second
 )
+
+var reopenBackoff = backoff.Backoff{Min: minReopenDelay, Max: maxReopenDelay}
 
 // repairRetryDelay is long because a repair copies the whole store and interrupts reads.
 const repairRetryDelay = 10 * time.Minute
@@ -56,7 +60,7 @@ func (s *Store) superviseEngine() {
 		var pause time.Duration
 		if time.Since(lastReopen) > 2*maxReopenDelay {
 			delay = minReopenDelay
-		} else if delay = min(2*delay, maxReopenDelay); retry == nil {
+		} else if delay = reopenBackoff.Double(delay); retry == nil {
 			pause = minReopenDelay
 		}
 		if !errors.Is(cause, ErrUnavailable) {

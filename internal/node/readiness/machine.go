@@ -1,6 +1,10 @@
 package readiness
 
-import "time"
+import (
+	"time"
+
+	"github.com/portmere/coppice/internal/backoff"
+)
 
 const (
 	// A server can miss a rollback, for example if the lost writes went to another upstream. So a
@@ -159,7 +163,9 @@ func (m *Machine) complete() {
 func (m *Machine) requestPulls() {
 	for index, s := range m.sources {
 		if (m.phase != phaseServing || m.isEmpty || !m.hasCaughtUp) && s.contact == contactDelivered && !s.isComplete && !s.isPulling && !m.config.IsManual {
-			m.addAction(Pull{index, min(minPullDelay*(1<<min(s.pullCount, 16)-1), maxPullDelay)})
+			// The first pull has no delay.
+			delays := backoff.Backoff{Min: minPullDelay, Max: minPullDelay + maxPullDelay}
+			m.addAction(Pull{index, delays.ComputeDelay(s.pullCount) - minPullDelay})
 			s.isPulling = true
 			s.pullCount++
 		}
