@@ -49,10 +49,10 @@ func TestEditsCostTheirOwnBytes(t *testing.T) {
 
 func TestManyScatteredEditsOfLargeBody(t *testing.T) {
 	random, hub := rand.New(rand.NewPCG(2, 2)), newReplica(t, 1)
-	body := []byte(`{"text":"` + drawText(random, 1<<20) + `"}`)
+	body := []byte(`{"text":"` + drawText(random, 4<<20) + `"}`)
 	hub.write(string(body))
 	tablet, base := hub.clone(2), hub.document.Sequence
-	for offset := 100; offset < len(body)-100; offset += 1000 {
+	for offset := 100; offset < 1<<20; offset += 1000 {
 		body[offset] = '!'
 	}
 	hub.write(string(body))
@@ -150,6 +150,23 @@ func TestWrongStampsAndBasesOnlyFailEntries(t *testing.T) {
 	}
 	if failureCount == 0 {
 		t.Error("no entry failed, expected wrong stamps to fail some")
+	}
+}
+
+func TestEntryWithoutBaseAppliesWhateverItsStamps(t *testing.T) {
+	hub := newReplica(t, 1)
+	hub.sequenceStep = 1
+	hub.write(`{"text":"first"}`)
+	hub.write(`{"text":"second"}`)
+	for index := range hub.document.Stamps {
+		for value := range byte(8) {
+			sender := hub.clone(1)
+			sender.document.Stamps = bytes.Clone(hub.document.Stamps)
+			sender.document.Stamps[index] = value
+			if !newReplica(t, 2).apply(sender.encode(Options{}), hub) {
+				t.Errorf("the entry failed with the stamps %x, expected it to apply", sender.document.Stamps)
+			}
+		}
 	}
 }
 
@@ -281,6 +298,11 @@ func FuzzStamps(f *testing.F) {
 		hub.write(wrap(newText))
 		if !tablet.apply(hub.encode(Options{Base: tablet.document.Sequence}), hub) && len(oldText) < anchorEndBytes {
 			t.Error("the entry failed, expected it to apply")
+		}
+		// Every block must decode, and apply checks its result.
+		hub.document.Stamps = stamps
+		for _, base := range []uint64{0, 1, hub.document.Sequence - 1} {
+			tablet.clone(2).apply(hub.encode(Options{Base: base, OmitAfter: base}), hub)
 		}
 	})
 }

@@ -90,8 +90,10 @@ func (p *patch) appendTo(block *Block) bool {
 func (d *blockDecoder) readPatch() (p patch) {
 	p.copies = make([]patchCopy, d.structure.readCount(min(d.remainingCopyCount, maxRunCount, len(d.text.data))))
 	d.remainingCopyCount -= len(p.copies)
+	remainingBytes := maxCopyBytes
 	for index := range p.copies {
-		p.copies[index] = patchCopy{text: d.text.readText(), length: d.structure.readCount(maxCopyBytes / len(p.copies))}
+		p.copies[index] = patchCopy{text: d.text.readText(), length: d.structure.readCount(remainingBytes)}
+		remainingBytes -= p.copies[index].length
 	}
 	p.lastText = d.text.readText()
 	anchorBytes := p.getAnchorBytes()

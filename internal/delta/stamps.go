@@ -142,7 +142,7 @@ func (s *stampedState) readStamps(document *Document) bool {
 	r := reader{data: document.Stamps}
 	c := stampCodec{current: document.Sequence, reference: r.readUvarint()}
 	c.floor = c.reference - r.readUvarint()
-	if r.hasFailed || c.reference >= c.current || c.floor > c.reference {
+	if r.hasFailed || c.reference >= c.current || c.floor > c.reference || c.floor == 0 {
 		return false
 	}
 	s.floor, s.fieldsStamp = c.floor, c.readStamp(&r)
