@@ -69,9 +69,9 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, sender Sender,
 	m.derivesRouting = isEqualAssignment(received, stored)
 	switch {
 	case sender == SenderHub:
-	case isHub && !m.isRelated:
+	case isHub && !m.isRelated && m.liveLeafCount > 0:
 		// A depot takes an id that it lacks for a new document. Only a hub knows which creation came first.
-		m.keepsAudience = len(m.history) > 0 || m.liveLeafCount > 0
+		m.keepsAudience = true
 	case sender == SenderReader, supersedesContent(transfer, state):
 	case received.Number/serverIncrement <= stored.Number/serverIncrement, m.isConcurrentWithServer():
 		m.keepsAudience = true
@@ -192,6 +192,8 @@ func (m *Merge) deriveRouting(state *revtree.State) {
 	switch {
 	case len(moved) == 0, isExplained && m.stored.Number > 0:
 		m.keepAudience(state)
+	case m.liveLeafCount == 0 && !m.isRelated && m.stored.Number == 0:
+		// A creation that reuses the id of a deleted document is routed by its own channels.
 	case hasAssignedLeaf, hasLocalMove, !m.isRelated:
 		m.reassign(state, revtree.UnionChannels(m.audience, moved), false)
 	default:
