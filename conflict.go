@@ -9,8 +9,8 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 )
 
-// Conflicts iterates over the ids of the documents that have more than one live leaf, in id
-// order. A channel other than "" or "*" selects its documents. The loop may resolve them.
+// Conflicts iterates over the ids of the documents that have more than one live leaf or a delete
+// conflict, in id order. A channel other than "" or "*" selects its documents. The loop may resolve them.
 func (db *DB) Conflicts(channel string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		afterID := ""

@@ -19,8 +19,11 @@ type Document struct {
 	// Body is a JSON object. Its numbers are exactly as they were written.
 	Body        json.RawMessage
 	Attachments []Attachment
-	// HasConflicts tells that the document has other live leaves; see [DB.GetLeaves].
+	// HasConflicts tells that the document has other live leaves, see [DB.GetLeaves], or a delete conflict.
 	HasConflicts bool
+	// HasDeleteConflict tells that one node deleted the document while another edited it. It lasts
+	// until [DB.Resolve] keeps the edit or [DB.Delete] repeats the deletion.
+	HasDeleteConflict bool
 }
 
 // Decode unmarshals the body into value with encoding/json.
@@ -37,7 +40,8 @@ func loadDocument(stored *store.Document, leaf *revtree.Leaf) (Document, error) 
 	}
 	return Document{
 		ID: stored.ID, Revision: leaf.ID.String(), Body: bytes.Clone(leaf.Body),
-		Attachments: convertAttachments(leaf.Attachments), HasConflicts: stored.State.LiveLeafCount() > 1,
+		Attachments:  convertAttachments(leaf.Attachments),
+		HasConflicts: stored.State.IsConflicted(), HasDeleteConflict: stored.State.HasDeleteConflict(),
 	}, nil
 }
 
@@ -60,7 +64,7 @@ func (db *DB) Get(id string) (Document, error) {
 }
 
 // GetLeaves returns the live leaves of a document, winner first, or [ErrNotFound].
-// More than one leaf is a conflict.
+// More than one leaf is a conflict. A delete conflict may have only one.
 func (db *DB) GetLeaves(id string) ([]Document, error) {
 	var leaves []Document
 	err := db.viewDocument(id, func(stored *store.Document) error {

@@ -17,9 +17,10 @@ import (
 )
 
 type conflictRow struct {
-	ID        string   `json:"id"`
-	Winner    string   `json:"rev"`
-	Conflicts []string `json:"conflicts"`
+	ID             string   `json:"id"`
+	Winner         string   `json:"rev"`
+	Conflicts      []string `json:"conflicts"`
+	DeleteConflict bool     `json:"delete_conflict,omitzero"`
 }
 
 func newConflictsCommand(g *globalOptions) *cobra.Command {
@@ -28,7 +29,7 @@ func newConflictsCommand(g *globalOptions) *cobra.Command {
 		Use:     "conflicts DATABASE",
 		GroupID: groupDocuments,
 		Short:   "List the documents that have conflicts",
-		Long:    "Print one line for each document with conflicts: its id, its winner and its other live leaves.",
+		Long:    "Print one line for each document with conflicts: its id, its winner and its other live leaves.\nA fourth column, \"delete-conflict\", marks a document that one node deleted while another edited it.",
 		Example: "  coppice conflicts orders --channel crew-1",
 		Args:    validateDatabaseArguments(1, 1),
 	}, func(ctx context.Context, c *client.Client, arguments []string) error {
@@ -43,7 +44,11 @@ func newConflictsCommand(g *globalOptions) *cobra.Command {
 			}
 			for _, row := range page.Rows {
 				err := g.printResult(g.command, row, func(w io.Writer) {
-					fmt.Fprintf(w, "%s\t%s\t%s\n", quoteIfNeeded(row.ID), quoteIfNeeded(row.Winner), quoteIfNeeded(strings.Join(row.Conflicts, ",")))
+					columns := []string{quoteIfNeeded(row.ID), quoteIfNeeded(row.Winner), quoteIfNeeded(strings.Join(row.Conflicts, ","))}
+					if row.DeleteConflict {
+						columns = append(columns, "delete-conflict")
+					}
+					fmt.Fprintln(w, strings.Join(columns, "\t"))
 				})
 				if err != nil {
 					return err
@@ -69,6 +74,7 @@ func newResolveCommand(g *globalOptions) *cobra.Command {
 		Short:   "End a conflict: extend one leaf and delete the others, atomically",
 		Long: `Extend the --keep leaf with the merged JSON, or else with its own content, and delete the --discard leaves.
 If the document has any other live leaf, nothing is written and the exit code is 4.
+To keep an edit that conflicts only with a deletion, pass --discard-all; to drop it, delete the document.
 
 The new revision has the attachments of every leaf. Of two with one name and different content,
 the kept leaf's keeps the name and the other is renamed, as in pump-1a2b3c4d.jpg.`,

@@ -22,7 +22,8 @@ type revisionTree struct {
 		Revision revtree.RevisionID `json:"rev"`
 		Deleted  bool               `json:"deleted"`
 	} `json:"leaves"`
-	Revisions []struct {
+	DeleteConflict bool `json:"delete_conflict"`
+	Revisions      []struct {
 		Revision revtree.RevisionID `json:"rev"`
 		Parent   revtree.RevisionID `json:"parent"`
 	} `json:"revisions"`
@@ -63,6 +64,8 @@ func (t *revisionTree) draw(w io.Writer, showAll bool) {
 		switch {
 		case leaf.Deleted:
 			labels[leaf.Revision] = "  (deleted)"
+		case index == 0 && t.DeleteConflict:
+			labels[leaf.Revision] = "  (winner, in conflict with a deletion)"
 		case index == 0:
 			labels[leaf.Revision] = "  (winner)"
 		default:

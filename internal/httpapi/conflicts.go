@@ -19,7 +19,7 @@ const (
 	maxConflictPageLength     = 10_000
 )
 
-// listConflicts sends {"rows":[{"id","rev","conflicts"}],"next"}; next is the following page's `after`, or null.
+// listConflicts sends {"rows":[{"id","rev","conflicts","delete_conflict"}],"next"}; next is the following page's `after`, or null.
 func (e *exchange) listConflicts() error {
 	limit := e.getIntegerParameter("limit", defaultConflictPageLength)
 	if limit == 0 || limit > maxConflictPageLength {
@@ -36,7 +36,7 @@ func (e *exchange) listConflicts() error {
 	ids, rowCount := listEntryIDs(entries[:min(limit, len(entries))]), 0
 	e.appendText(`{"rows":[`)
 	err = e.viewDocuments(ids, func(_ int, d *store.Document) (err error) {
-		if d == nil || d.State.LiveLeafCount() < 2 {
+		if d == nil || !d.State.IsConflicted() {
 			return nil // resolved since the index was read
 		}
 		winner := d.State.Winner()
@@ -45,6 +45,9 @@ func (e *exchange) listConflicts() error {
 		e.buffer = document.AppendString(append(e.buffer, "\n{\"id\":"...), d.ID)
 		e.buffer = document.AppendRevision(append(e.buffer, `,"rev":`...), winner.ID)
 		e.buffer = document.AppendRevisions(append(e.buffer, `,"conflicts":`...), listOtherLeaves(d.State, winner.ID, false))
+		if d.State.HasDeleteConflict() {
+			e.appendText(`,"delete_conflict":true`)
+		}
 		if includeDocuments {
 			e.appendText(`,"doc":`)
 			err = e.appendDocument(d, winner, &readOptions{})

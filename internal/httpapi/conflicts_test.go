@@ -53,3 +53,41 @@ func TestResolutionSelectsAttachments(t *testing.T) {
 		expectEqual(t, "attachments of "+id, actual, test.expected)
 	}
 }
+
+func TestEditAgainstDeleteIsListedUntilResolved(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	for _, id := range []string{"deleted-first", "edited-first", "resolved"} {
+		s.putPath(id, `"channels":["x"],`, "r")
+	}
+	s.expect(200, "DELETE", "/db/deleted-first?rev=1-r", "")
+	s.putPath("deleted-first", `"channels":["x"],`, "e", "r")
+	s.putPath("edited-first", `"channels":["x"],`, "e", "r")
+	s.putPath("edited-first", `"_deleted":true,`, "d", "r")
+	s.putPath("resolved", `"channels":["x"],`, "w", "r")
+	s.putPath("resolved", `"_deleted":true,`, "d", "l", "r")
+	s.get("/db/_conflicts?channel=x").check("rows.*.id", "deleted-first edited-first").
+		check("rows.1", `{"conflicts":[],"delete_conflict":true,"id":"edited-first","rev":"2-e"}`)
+	s.get("/db/_tree/deleted-first").check("delete_conflict", "true").check("winner", "2-e").check("summary.*.counter", "3")
+	s.get("/db/deleted-first?conflicts=true").check("_rev", "2-e").check("_conflicts", "-")
+
+	revision := s.expect(201, "PUT", "/db/edited-first", `{"_rev":"2-e","channels":["x"],"n":1}`).query("rev")
+	s.get("/db").check("conflict_count", "2")
+	s.expect(201, "POST", "/db/_resolve/edited-first", `{"leaves":["`+revision+`"]}`)
+	s.expect(200, "DELETE", "/db/deleted-first?rev=2-e", "")
+	s.expect(201, "PUT", "/db/deleted-first", `{"channels":["x"]}`)
+	s.get("/db").check("conflict_count", "0").check("doc_count", "3")
+}
+
+func TestFormerHolderWritesDoNotReturnADocument(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	former, current := s.withChannels("former", "x"), s.withChannels("current", "y")
+	s.putPath("a", `"channels":["x"],`, "r")
+	s.putPath("a", `"channels":["y"],`, "m", "r")
+	for _, path := range [][]string{{"s3", "s2", "s1", "r"}, {"other-root"}, {"n", "m", "r"}} {
+		former.putPath("a", `"channels":["x"],`, path...)
+		former.expect(404, "GET", "/db/a", "")
+		current.get("/db/_tree/a").check("channels", `["y"]`).check("winner", "4-s3")
+	}
+}

@@ -32,7 +32,10 @@ type treeResponse struct {
 	Leaves         []treeLeaf         `json:"leaves"` // winner first
 	Revisions      []treeRevision     `json:"revisions"`
 	Summary        []treeDot          `json:"summary"`
-	ChannelHistory []string           `json:"channel_history,omitempty"`
+	DeleteConflict bool               `json:"delete_conflict,omitzero"`
+	// Channels is the audience, which in a conflict need not be the winner's channels.
+	Channels       []string `json:"channels"`
+	ChannelHistory []string `json:"channel_history,omitempty"`
 }
 
 func convertDots(dots []revtree.Dot) []treeDot {
@@ -45,7 +48,10 @@ func convertDots(dots []revtree.Dot) []treeDot {
 
 func (e *exchange) getTree() error {
 	err := e.handle.View(e.documentID, func(d *store.Document) error {
-		tree := treeResponse{ID: d.ID, Winner: d.State.Winner().ID, Summary: convertDots(d.State.Summary())}
+		tree := treeResponse{
+			ID: d.ID, Winner: d.State.Winner().ID, Summary: convertDots(d.State.ListWriterEntries()),
+			DeleteConflict: d.State.HasDeleteConflict(), Channels: d.State.Audience(),
+		}
 		if e.access.ReadAll {
 			tree.ChannelHistory = d.State.ChannelHistory()
 		}

@@ -147,7 +147,7 @@ func (t *Transfer) Leaves() iter.Seq[*Leaf] {
 // nodes have created the same document id independently.
 func (s *State) IsRelated(t *Transfer) bool {
 	isSharedWriter := func(entry Dot) bool {
-		return s.summary.Counter(entry.Writer) > 0 && (entry.Counter > MaxAssignmentNumber || !t.isReservedWriter(entry.Writer))
+		return s.summary.Counter(entry.Writer) > 0 && !t.summary.isReserved(entry, t.channelHistory)
 	}
 	if !t.IsWhole() || slices.ContainsFunc(t.summary, isSharedWriter) {
 		return true
@@ -161,7 +161,14 @@ func (s *State) IsRelated(t *Transfer) bool {
 	return false
 }
 
-func (t *Transfer) isReservedWriter(writer WriterID) bool {
-	isEntryOf := func(name string) bool { return t.summary.findReservedEntry(name).Writer == writer }
-	return slices.ContainsFunc(t.channelHistory, isEntryOf) || isEntryOf(entryNoChannel) || isEntryOf(entryForced) || isEntryOf(entryDeleteConflict)
+// isReserved reports whether entry belongs to the register or the delete conflict counter.
+func (s Summary) isReserved(entry Dot, channelHistory []string) bool {
+	isEntryOf := func(name string) bool { return s.findReservedEntry(name) == entry }
+	return entry.Counter <= MaxAssignmentNumber &&
+		(slices.ContainsFunc(channelHistory, isEntryOf) || isEntryOf(entryNoChannel) || isEntryOf(entryForced) || isEntryOf(entryDeleteConflict))
+}
+
+// ListWriterEntries returns a copy of the summary without the reserved entries.
+func (s *State) ListWriterEntries() Summary {
+	return slices.DeleteFunc(slices.Clone(s.summary), func(entry Dot) bool { return s.summary.isReserved(entry, s.channelHistory) })
 }

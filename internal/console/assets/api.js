@@ -13,7 +13,7 @@ import { formatQuery } from "./route.js";
  *   lag_seconds: number, set_aside_count: number}} Device
  * @typedef {{time: string, counts: Record<string, number>, match_count: number, page_length: number, devices: Device[]}} DevicePage
  * @typedef {{rev: string, deleted: boolean}} Leaf
- * @typedef {{leaves: Leaf[], revisions: {rev: string, parent?: string}[]}} Tree leaves are in winner order
+ * @typedef {{leaves: Leaf[], revisions: {rev: string, parent?: string}[], delete_conflict?: boolean}} Tree leaves are in winner order
  */
 
 /** An error response of the server. */
@@ -92,7 +92,7 @@ export async function fetchDocumentRows(database, startID, limit) {
 /**
  * @param {string} database
  * @param {{channel?: string, after?: string, limit: number}} query
- * @returns {Promise<{rows: {id: string, rev: string, conflicts: string[]}[], next: string | null}>}
+ * @returns {Promise<{rows: {id: string, rev: string, conflicts: string[], delete_conflict?: boolean}[], next: string | null}>}
  */
 export async function fetchConflicts(database, query) {
   return (await sendRequest(formatURL([database, "_conflicts"], query))).json();

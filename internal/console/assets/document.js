@@ -29,8 +29,10 @@ export async function renderDocument({ database, parameters }) {
   const fetchVersion = async (revision) => ({ revision, body: extractBody(await fetchRevisionText(database, id, revision)) });
   const version = await fetchVersion(selected.rev);
   const comparable = selected !== winner && !selected.deleted;
+  const hasOnlyDeleteConflict = tree.delete_conflict && liveRevisions.length === 1;
   return [
     createTreeCard(tree, liveRevisions.length, skip, selected.rev),
+    ...(hasOnlyDeleteConflict ? [createDeleteConflictCard(database, id, selected === winner ? version : await fetchVersion(winner.rev))] : []),
     comparable ? createResolutionCard(database, id, liveRevisions, await fetchVersion(winner.rev), version) : createBodyCard(database, id, version),
   ];
 }
@@ -46,7 +48,8 @@ function createTreeCard(tree, liveCount, skip, selectedRevision) {
   const [winner, ...others] = tree.leaves;
   const shown = others.slice(skip, skip + leavesPerPage);
   const parents = new Map(tree.revisions.map(({ rev, parent }) => [rev, parent]));
-  const badge = liveCount > 1 ? createBadge(`${formatCount(liveCount)} live leaves`, "warning") : createBadge(liveCount ? "no conflict" : "deleted", liveCount ? "good" : "neutral");
+  const conflicts = [liveCount > 1 && `${formatCount(liveCount)} live leaves`, tree.delete_conflict && "edit against delete"].filter(Boolean).join(", ");
+  const badge = conflicts ? createBadge(conflicts, "warning") : createBadge(liveCount ? "no conflict" : "deleted", liveCount ? "good" : "neutral");
   const formatPageLink = (/** @type {number} */ start) => formatChangedLink({ skip: start, revision: undefined });
   const lastSkip = Math.floor((others.length - 1) / leavesPerPage) * leavesPerPage;
   return createCard("Revision tree", badge,
@@ -56,6 +59,27 @@ function createTreeCard(tree, liveCount, skip, selectedRevision) {
       Next: skip < lastSkip ? formatPageLink(skip + leavesPerPage) : undefined,
       Last: skip < lastSkip ? formatPageLink(lastSkip) : undefined,
     }));
+}
+
+/**
+ * @param {string} database
+ * @param {string} id
+ * @param {Version} winner the only live leaf
+ * @returns {HTMLElement}
+ */
+function createDeleteConflictCard(database, id, winner) {
+  const errorOutput = createErrorOutput();
+  /** @type {(label: string, body: string) => HTMLElement} */
+  const createButton = (label, body) => createElement("button", {
+    click: createActionListener(errorOutput, async () => {
+      await resolveConflict(database, id, [winner.revision], winner.revision, body, true);
+      openLink(formatLink("document", { id }));
+    }),
+  }, label);
+  return createCard("Edited and deleted", null,
+    createElement("div", { class: "resolution" }, errorOutput, createElement("footer", {},
+      createElement("span", { class: "muted" }, "One node deleted this document while another edited it, so it is live again."),
+      createButton("Delete again", '{"_deleted":true}'), createButton("Keep the edit", winner.body))));
 }
 
 /**

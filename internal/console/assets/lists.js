@@ -42,9 +42,10 @@ export async function renderConflicts({ overview, database, parameters }) {
   const { channel = "", after } = parameters;
   const { rows, next } = await fetchConflicts(database, { channel, after, limit: pageLength });
   const total = overview.databases.find((entry) => entry.name === database)?.conflict_count ?? 0;
-  return [createCard("Documents with more than one live leaf", createSearch("Channel", channel, (value) => formatLink("conflicts", { channel: value })),
-    createTable(["Id", "Winning revision", "#Live leaves"], rows.map((row) =>
-      [createDocumentLink(row.id), createElement("code", {}, abbreviateRevision(row.rev)), formatCount(row.conflicts.length + 1)]), "No conflicts."),
+  return [createCard("Documents with more than one live leaf, or edited and deleted", createSearch("Channel", channel, (value) => formatLink("conflicts", { channel: value })),
+    createTable(["Id", "Winning revision", "Kind", "#Live leaves"], rows.map((row) =>
+      [createDocumentLink(row.id), createElement("code", {}, abbreviateRevision(row.rev)),
+        row.delete_conflict ? "edit against delete" : "edit against edit", formatCount(row.conflicts.length + 1)]), "No conflicts."),
     createPager(`${formatCount(total)} in the database`, {
       First: after && formatChangedLink({ after: undefined }),
       Next: next ? formatChangedLink({ after: next }) : undefined,

@@ -133,6 +133,22 @@ test("a conflict across a pruned gap is drawn, compared and resolved", async () 
   assert.deepEqual([stored.status, stored._conflicts], ["failed", undefined]);
 });
 
+test("an edit against a delete is listed, and either side resolves it", async () => {
+  for (const [id, button, result] of [["cancelled-1", "Keep the edit", "no conflict"], ["cancelled-2", "Delete again", "deleted"]]) {
+    for (const [hash, members] of [["d", { _deleted: true }], ["e", { channels: ["cancelled"] }]]) {
+      await callServer("POST", formatPath("_bulk_docs"), { new_edits: false, docs: [{ _id: id, _revisions: { start: 2, ids: [hash, "r"] }, ...members }] });
+    }
+    await clickLink("Conflicts");
+    await submitSearch("Channel", "cancelled");
+    await waitForText("edit against delete");
+    await clickLink(id);
+    await waitForText("Edited and deleted");
+    await saveScreenshot("delete-conflict");
+    await clickButton(button);
+    await page.locator("header .badge", { hasText: result }).waitFor();
+  }
+});
+
 test("a resolution is refused if its body is invalid or a leaf has appeared", async () => {
   await writeLeaves("contended", { a: { by: "a" }, b: { by: "b" } });
   await openDocument("contended");

@@ -1,0 +1,154 @@
+package residency
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// A file in testdata holds scenarios that blank lines separate. Each line is a comment or a command:
+//
+//	write NODE LEAF PARENT CHANNELS   PARENT is "-" for a root; CHANNELS is "a,b", "-" or "deleted"
+//	import NODE LEAF PARENT CHANNELS  the same revision from a stock device
+//	foreign NODE LEAF PARENT CHANNELS the same from a stock device that may not read the document
+//	resolve NODE LEAF PARENT CHANNELS
+//	pull CLIENT SERVER
+//	push CLIENT SERVER SENDER [refused]
+//	expect NODE AUDIENCE [conflict | delete-conflict]
+//
+// The name of a node gives its role. With the prefix "old-" it runs release 0.2.0.
+type scenario struct {
+	states map[string]*revtree.State
+	// writers has the id of each node, and paths the path of each named revision.
+	writers map[string]revtree.WriterID
+	paths   map[string][]revtree.RevisionID
+}
+
+var sendersByName = map[string]Sender{
+	"hub": SenderHub, "reader": SenderReader, "foreign-depot": SenderForeignDepot, "foreign-device": SenderForeignDevice,
+}
+
+func (s *scenario) getNode(name string) (*revtree.State, revtree.Options) {
+	if s.states[name] == nil {
+		s.states[name], s.writers[name] = new(revtree.State), revtree.WriterID(len(s.writers)+1)
+	}
+	return s.states[name], revtree.Options{DocumentID: "order", Writer: s.writers[name]}
+}
+
+func parseChannels(text string) []string {
+	if text == "-" || text == "deleted" {
+		return nil
+	}
+	return strings.Split(text, ",")
+}
+
+func (s *scenario) addLeaf(node, name string, ancestors []revtree.RevisionID, channels string) error {
+	state, options := s.getNode(node)
+	if s.paths[name] == nil {
+		s.paths[name] = slices.Concat([]revtree.RevisionID{newRevisionID(uint64(len(ancestors)+1), uint64(len(s.paths)))}, ancestors)
+	}
+	leaf := revtree.Leaf{ID: s.paths[name][0], Deleted: channels == "deleted", Channels: parseChannels(channels), Body: []byte("{}")}
+	_, err := state.AddPath(leaf, s.paths[name], options)
+	return err
+}
+
+func (s *scenario) writeLeaf(command, node, name, parent, channels string) error {
+	state, _ := s.getNode(node)
+	isReplicated, wasDeleted := command == "import" || command == "foreign", state.LeafCount() > 0 && state.LiveLeafCount() == 0
+	write := BeginWrite(state, Author{IsReader: command != "foreign", IsServer: !isReplicated && !strings.Contains(node, "tablet")}, s.paths[parent])
+	err := s.addLeaf(node, name, s.paths[parent], channels)
+	for _, leaf := range state.Leaves() {
+		if command == "resolve" && !leaf.Deleted && leaf.ID != s.paths[name][0] {
+			err = errors.Join(err, s.addLeaf(node, "deletion of "+leaf.ID.String(), state.Path(leaf.ID), "deleted"))
+		}
+	}
+	switch {
+	case strings.HasPrefix(node, "old-"):
+	case command == "resolve":
+		write.FinishResolution(state, s.paths[name][0])
+	case isReplicated:
+		write.DetectDeleteConflict(state, s.paths[name], wasDeleted)
+		write.Finish(state, s.paths[name][0])
+	default:
+		write.Finish(state, s.paths[name][0])
+	}
+	return err
+}
+
+func (s *scenario) mergeState(target, source string, sender Sender) error {
+	state, options := s.getNode(target)
+	transfer, isOld := encodeTransfer(s.states[source]), strings.HasPrefix(target, "old-")
+	merge, err := BeginMerge(state, transfer, sender, strings.Contains(target, "hub"))
+	if err != nil && !isOld {
+		return err
+	}
+	result, err := state.MergeTransfer(transfer, options)
+	if result.Changed && !isOld {
+		merge.Finish(state, false)
+	}
+	return err
+}
+
+func (s *scenario) checkState(node string, expected []string) error {
+	state := s.states[node]
+	actual := []string{strings.Join(state.Audience(), ",")}
+	if len(state.Audience()) == 0 {
+		actual[0] = "-"
+	}
+	if state.HasDeleteConflict() {
+		actual = append(actual, "delete-conflict")
+	} else if state.IsConflicted() {
+		actual = append(actual, "conflict")
+	}
+	if !slices.Equal(actual, expected) {
+		return fmt.Errorf("actual %v: %s", actual, describeState(state))
+	}
+	return state.Validate()
+}
+
+func (s *scenario) runCommand(fields []string) error {
+	switch command := fields[0]; command {
+	case "write", "import", "foreign", "resolve":
+		return s.writeLeaf(command, fields[1], fields[2], fields[3], fields[4])
+	case "pull":
+		return s.mergeState(fields[1], fields[2], SenderUpstream)
+	case "push":
+		err := s.mergeState(fields[2], fields[1], sendersByName[fields[3]])
+		if isRefused := len(fields) > 4; isRefused != errors.Is(err, ErrUnprovenAssignment) || !isRefused && err != nil {
+			return errors.Join(errors.New("unexpected outcome of the merge"), err)
+		}
+		return nil
+	case "expect":
+		return s.checkState(fields[1], fields[2:])
+	default:
+		return fmt.Errorf("unknown command %q", command)
+	}
+}
+
+func TestScenarios(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.txt")
+	require.NoError(t, err)
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		var s *scenario
+		for index, line := range strings.Split(string(text), "\n") {
+			if s == nil || line == "" {
+				s = &scenario{map[string]*revtree.State{}, map[string]revtree.WriterID{}, map[string][]revtree.RevisionID{}}
+			}
+			if line == "" || line[0] == '#' {
+				continue
+			}
+			if err := s.runCommand(strings.Fields(line)); err != nil {
+				t.Errorf("%s:%d: %s: %v", path, index+1, line, err)
+			}
+		}
+	}
+}
