@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -174,4 +175,30 @@ func TestCatchUpAfterAResetIsAlmostAsFastAsACleanOne(t *testing.T) {
 			f.t.Errorf("the catch-up took %.2f s after a reset, expected at most 1.3 times the clean %.2f s", seconds[1], seconds[0])
 		}
 	})
+}
+
+// The tablet holds a branch of its own that no server accepts, so no delta applies to it and no reference resolves.
+func TestDeltasThatDoNotApplyAreSentAgain(t *testing.T) {
+	for _, budgetBytes := range []int64{0, connectionBudgetBytes} {
+		runResumeTest(t, func(f *resumeFixture) {
+			const refusedCount = 50
+			f.createOrders()
+			f.tablet.sync()
+			f.grants["token"] = store.Access{Name: "tablet", Read: crewChannels}
+			var edits []store.Edit
+			for index := range refusedCount {
+				edits = append(edits, f.drawEdit(f.tablet, formatOrderID(10*index), 100, 0))
+			}
+			f.writeEdits(f.tablet, edits...)
+			if _, err := f.syncFor(time.Hour, nil); !errors.Is(err, node.ErrIncomplete) {
+				f.t.Fatalf("Sync() = %v, expected ErrIncomplete", err)
+			}
+			f.editOrders(f.hub, "hub", 0, changedCount)
+			f.grants["token"] = store.Access{Name: "tablet", Read: crewChannels, Write: crewChannels}
+			f.useSlowLink(budgetBytes)
+			f.tablet.sync()
+			f.requireConverged()
+			f.tablet.requireGenerations(formatOrderID(10), 2, 2)
+		})
+	}
 }

@@ -45,6 +45,6 @@ func (s *session) canResume() bool { return s.hasCapability(protocol.CapabilityR
 // completedBytes, the size of those that have served their purpose, so that a link which has
 // recovered reaches its full speed.
 func computeControlBytes(completedBytes int) int {
-	const growthDivisor = 32 * resumedControlCount
+	const growthDivisor = 2 * resumedControlCount
 	return resumedControlBytes + completedBytes/growthDivisor
 }

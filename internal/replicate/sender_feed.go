@@ -265,6 +265,10 @@ func (s *session) scanPage(ctx context.Context, handle *store.Handle, cursors []
 	if len(cursors) == 0 {
 		return store.Page{Complete: true}, nil
 	}
+	// A scan would wait for the fsync of merges in progress, which a later scan covers.
+	if end := s.database.DurableSequence(); !slices.ContainsFunc(cursors, func(cursor store.Cursor) bool { return cursor.After < end }) {
+		return store.Page{Through: end, Horizon: end, Complete: true}, nil
+	}
 	err = s.schedule(ctx, func() error {
 		page, err = handle.Scan(store.ScanOptions{Cursors: cursors, Limit: s.engine.tuning.PageOffers, SyncOnly: true})
 		return err
