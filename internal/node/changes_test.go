@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -177,26 +176,27 @@ func TestCatchUpAfterAResetIsAlmostAsFastAsACleanOne(t *testing.T) {
 	})
 }
 
-// The tablet holds a branch of its own that no server accepts, so no delta applies to it and no reference resolves.
+// Another server has replaced bodies on the tablet, so no delta of the hub applies to them and no reference resolves.
 func TestDeltasThatDoNotApplyAreSentAgain(t *testing.T) {
 	for _, budgetBytes := range []int64{0, connectionBudgetBytes} {
 		runResumeTest(t, func(f *resumeFixture) {
-			const refusedCount = 50
+			const replacedCount = 50
 			f.createOrders()
 			f.tablet.sync()
-			f.grants["token"] = store.Access{Name: "tablet", Read: crewChannels}
+			second := f.add("second", node.RoleHub, node.Link{})
 			var edits []store.Edit
-			for index := range refusedCount {
-				edits = append(edits, f.drawEdit(f.tablet, formatOrderID(10*index), 100, 0))
+			for index := range replacedCount {
+				edits = append(edits, f.drawEdit(second, formatOrderID(10*index), 1000, 0))
 			}
-			f.writeEdits(f.tablet, edits...)
-			if _, err := f.syncFor(time.Hour, nil); !errors.Is(err, node.ErrIncomplete) {
-				f.t.Fatalf("Sync() = %v, expected ErrIncomplete", err)
-			}
+			f.unreachable = "hub"
+			f.tablet.sync()
+			f.writeEdits(second, edits...)
+			f.tablet.sync()
+			f.unreachable = "second"
 			f.editOrders(f.hub, "hub", 0, changedCount)
-			f.grants["token"] = store.Access{Name: "tablet", Read: crewChannels, Write: crewChannels}
 			f.useSlowLink(budgetBytes)
 			f.tablet.sync()
+			f.tablet.sync() // The hub has added its dot to each leaf whose parent the tablet does not know.
 			f.requireConverged()
 			f.tablet.requireGenerations(formatOrderID(10), 2, 2)
 		})
