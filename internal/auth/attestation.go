@@ -53,7 +53,12 @@ func NewAttestationSigner(token string, privateKey ed25519.PrivateKey) *Attestat
 	if !ok || privateKey == nil {
 		return nil
 	}
-	return &AttestationSigner{credentialPrefix + parsed.Subject, privateKey}
+	return NewCredentialSigner(parsed.Subject, privateKey)
+}
+
+// NewCredentialSigner returns the signer of the credential name.
+func NewCredentialSigner(name string, privateKey ed25519.PrivateKey) *AttestationSigner {
+	return &AttestationSigner{credentialPrefix + name, privateKey}
 }
 
 // GetAttestationSigner returns the signer with this hub's current key, or nil if the node has none.

@@ -18,6 +18,12 @@ import (
 // the earlier ones, unless the signer's disk was replaced in between.
 const maxSignerAttestations = 4
 
+// AttestationKeys signs and verifies attestations. auth.Authenticator implements it.
+type AttestationKeys interface {
+	GetAttestationSigner() *auth.AttestationSigner
+	VerifyAttestation(database string, signed []byte) (auth.Attestation, store.Access, error)
+}
+
 // clientAttestor is the replicate.Attestor of a session that this node opened.
 type clientAttestor struct {
 	node     *Node
@@ -42,19 +48,22 @@ func (a clientAttestor) AcceptAttestations(signed [][]byte, _ func(string) bool)
 
 // serverAttestor is the replicate.Attestor of a session with a client that has restricted grants.
 type serverAttestor struct {
-	node          *Node
-	database      *store.Database
-	authenticator *auth.Authenticator
-	clientName    string
+	node       *Node
+	database   *store.Database
+	keys       AttestationKeys
+	clientName string
 }
 
 // newServerAttestor returns nil if the session needs none.
 func (n *Node) newServerAttestor(options *replicate.Options) replicate.Attestor {
-	authenticator := n.authenticator.Load()
-	if authenticator == nil || options.Handle.Access().IsFull() {
+	keys := n.options.AttestationKeys
+	if authenticator := n.authenticator.Load(); keys == nil && authenticator != nil {
+		keys = authenticator
+	}
+	if keys == nil || options.Handle.Access().IsFull() {
 		return nil
 	}
-	return serverAttestor{n, options.Handle.Database(), authenticator, options.Handle.Access().Name}
+	return serverAttestor{n, options.Handle.Database(), keys, options.Handle.Access().Name}
 }
 
 // ListAttestations signs the states that the hubs may lack. The new holder of a reassigned
@@ -80,7 +89,7 @@ func (a serverAttestor) AcceptAttestations(signed [][]byte, isSetAside func(id s
 			accepted[claimed.DocumentID] = []store.Attestation{{IsUnverified: true}}
 			continue
 		}
-		attestation, access, err := a.authenticator.VerifyAttestation(a.database.Name(), candidate)
+		attestation, access, err := a.keys.VerifyAttestation(a.database.Name(), candidate)
 		if errors.Is(err, auth.ErrUnauthorized) {
 			// The client's own key may have yet to reach this depot.
 			if claimed.IsSignedBy(a.clientName) {
@@ -109,6 +118,9 @@ func (a serverAttestor) AcceptAttestations(signed [][]byte, isSetAside func(id s
 
 // findSigner returns a hub's key, or else that of the link's credential, or nil.
 func (n *Node) findSigner(database *store.Database) *auth.AttestationSigner {
+	if keys := n.options.AttestationKeys; keys != nil {
+		return keys.GetAttestationSigner()
+	}
 	if authenticator := n.authenticator.Load(); authenticator != nil && n.options.Role == RoleHub {
 		return authenticator.GetAttestationSigner()
 	}

@@ -70,8 +70,10 @@ type Options struct {
 	SaveToken func(database, token string) error
 	// AttestationKeyPath, if not empty, keeps the registered attestation key outside the store.
 	AttestationKeyPath string
-	Tuning             replicate.Tuning
-	Logger             *slog.Logger
+	// AttestationKeys replaces the authenticator and the links' credentials for attestations.
+	AttestationKeys AttestationKeys
+	Tuning          replicate.Tuning
+	Logger          *slog.Logger
 	// ObserveSession reports each incoming session when it first settles in both directions.
 	ObserveSession func(replicate.Result)
 }

@@ -59,26 +59,24 @@ func (r *receiver) probeRemovals() {
 	}
 }
 
-// followRemovals requests the other hidden documents in this round, once the removal of one is confirmed.
+// followRemovals requests the other hidden documents in this round, once one is dropped.
 func (r *receiver) followRemovals(merge *frameMerge) (hasRemoval bool) {
-	isConfirmed := false
-	for i := range merge.results {
-		removal := merge.batch.Documents[i].Removal
-		switch hasRemoval = hasRemoval || removal != nil; {
-		case removal == nil:
-		case !removal.Confirmed && merge.results[i].Changed:
+	for i, result := range merge.results {
+		if merge.batch.Documents[i].Removal == nil {
+			continue
+		}
+		hasRemoval = true
+		if result.Changed {
 			r.probeDelay = 0
-		case removal.Confirmed:
-			isConfirmed = true
+		}
+		if !result.Dropped {
+			continue
+		}
+		if releasedCount := r.database.ReleaseUnconfirmedRemovals(); releasedCount > 0 {
+			r.listsRechecks, r.recheckPosition = true, ""
 		}
 	}
-	if !isConfirmed {
-		return hasRemoval
-	}
-	if releasedCount := r.database.ReleaseUnconfirmedRemovals(); releasedCount > 0 {
-		r.listsRechecks, r.recheckPosition = true, ""
-	}
-	return true
+	return hasRemoval
 }
 
 // omitsPastRemovals tells that the feed of client need not list the documents that have left its channels.

@@ -36,7 +36,7 @@ func (t *Transfer) HasLiveLeaf() bool {
 // and has omitted the other channels.
 func (s *State) AdoptChannelHistory(transfer *Transfer) bool {
 	history := transfer.channelHistory
-	if !transfer.LacksOnlyChannels(s) ||
+	if len(history) >= len(s.channelHistory) || !transfer.DiffersOnlyInHistory(s) ||
 		slices.ContainsFunc(s.branches, func(b *branch) bool { return len(SubtractChannels(b.Channels, history)) > 0 }) {
 		return false
 	}
@@ -44,7 +44,7 @@ func (s *State) AdoptChannelHistory(transfer *Transfer) bool {
 	return true
 }
 
-// LacksOnlyChannels reports whether the sender's state is s with a shorter history.
-func (t *Transfer) LacksOnlyChannels(s *State) bool {
-	return len(t.channelHistory) < len(s.channelHistory) && computeDigest(s.elementSum, t.channelHistory) == t.Digest()
+// DiffersOnlyInHistory reports whether the sender's state is s with another channel history.
+func (t *Transfer) DiffersOnlyInHistory(s *State) bool {
+	return !slices.Equal(t.channelHistory, s.channelHistory) && computeDigest(s.elementSum, t.channelHistory) == t.Digest()
 }

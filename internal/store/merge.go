@@ -69,6 +69,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	if err != nil {
 		return err
 	}
+	differsOnlyInHistory := !batch.FromUpstream && transfer.DiffersOnlyInHistory(c.state)
 	if h.omitsChannels {
 		h.omitUngrantedChannels(c, transfer)
 	}
@@ -109,8 +110,8 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	if batch.FromUpstream && t.database.isDownstream() && c.state.AdoptChannelHistory(transfer) {
 		merged.Changed = true
 	}
-	if !merged.Changed && !batch.FromUpstream && transfer.LacksOnlyChannels(c.state) {
-		c.isModified = true // The client has adopted another upstream's history, and must be offered this one again.
+	if !merged.Changed && differsOnlyInHistory {
+		c.isModified = true // The client has another node's history, and must be offered this one again.
 	}
 	// An upstream that sends a state contradicts the removal that hid c.
 	merged.Changed = merged.Changed || c.isHidden && batch.FromUpstream

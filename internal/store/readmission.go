@@ -27,11 +27,11 @@ func (h *Handle) readmit(batch MergeBatch, results []MergeResult) (err error) {
 		if !errors.Is(results[index].Err, ErrForbidden) || incoming.Removal != nil || h.awaitsVerification(incoming.ID) {
 			continue
 		}
-		isCovered, supersedesLeaf := h.checkCoverage(&incoming)
+		isCovered, needsMerge := h.checkCoverage(&incoming)
 		if isCovered {
 			covered = append(covered, index)
 		}
-		if !isCovered || supersedesLeaf {
+		if !isCovered || needsMerge {
 			refused = append(refused, index)
 		}
 	}
@@ -103,8 +103,8 @@ func (h *Handle) awaitsVerification(id string) bool {
 
 // checkCoverage reports whether this node has every edit of incoming. isCovered is false if the sender
 // expects the document in a channel whose feed here would never list it. A covered transfer can
-// still supersede a leaf: the sender may know that it is a pruned ancestor of another.
-func (h *Handle) checkCoverage(incoming *Incoming) (isCovered, supersedesLeaf bool) {
+// still need a merge: the sender may know that a leaf is a pruned ancestor of another, or have omitted channels.
+func (h *Handle) checkCoverage(incoming *Incoming) (isCovered, needsMerge bool) {
 	transfer, err := revtree.DecodeTransfer(incoming.Transfer)
 	if err != nil || len(transfer.Summary()) == 0 {
 		return false, false
@@ -122,10 +122,10 @@ func (h *Handle) checkCoverage(incoming *Incoming) (isCovered, supersedesLeaf bo
 			return err
 		}
 		state, err := r.loadState(incoming.ID, pointer)
-		supersedesLeaf = err == nil && transfer.SupersedesLeaf(state)
+		needsMerge = err == nil && (transfer.SupersedesLeaf(state) || transfer.DiffersOnlyInHistory(state))
 		return err
 	})
-	return err == nil && isCovered, supersedesLeaf
+	return err == nil && isCovered, needsMerge
 }
 
 // omitUngrantedChannels removes the channels that only superseded revisions had, and that h may not

@@ -49,6 +49,7 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 	result.Changed = c.setHidden(location == residency.Hidden, origin)
 	if covers && removal.Confirmed {
 		c.recheck.action = recheckRetain
+		t.database.ReleaseUnconfirmedRemovals()
 	} else if covers && isComplete {
 		t.database.rechecks.unconfirmed.add(c.id, origin)
 	}

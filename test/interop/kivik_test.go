@@ -132,7 +132,7 @@ func TestKivikReplicates(t *testing.T) {
 			newBranch("conflict", "a", 1, 3, object{"by": "a"}),
 			newBranch("conflict", "b", 1, 3, object{"by": "b"}),
 			newBranch("deleted", "a", 1, 2, object{"_deleted": true}))
-		_, err := kivik.Replications().Run(t.Context(), target, source)
+		_, err := kivik.Replicate(t.Context(), target, source)
 		require.NoError(t, err)
 		require.NoError(t, compareDatabases(t.Context(), database{s, source.Name()}, database{s, target.Name()}, 2))
 	})

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/model"
@@ -19,7 +20,9 @@ func (f *fleet) pickDocument(random *rand.Rand) *document {
 func (p *process) drawWritableChannels(random *rand.Rand) []string {
 	candidates := allChannels
 	p.fleet.withLock(func() {
-		if access := p.getAccess(); !access.WriteAll {
+		if p.fleet.restrictsWrites && p.role == node.RoleHub {
+			candidates = newCrewChannels
+		} else if access := p.getAccess(); !access.WriteAll {
 			candidates = access.Write
 		} else if p.link.Channels != nil && drawPercent(random, 50) {
 			candidates = p.link.Channels
@@ -145,6 +148,9 @@ func (p *process) resolveConflict(random *rand.Rand) {
 		writes = append(writes, &write{document: d, parent: leaf, content: plainTombstone})
 	}
 	writes[0] = p.drawExtension(d, writes[0].parent, random)
+	if !p.isResolutionAllowed(writes[0]) {
+		return
+	}
 	edit, release, err := p.buildEdit(handle, writes[0])
 	defer release()
 	if !p.checkError("store attachment", err) || isClosed(p.fleet.healed) || !p.withLiveLock(func() {

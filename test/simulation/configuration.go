@@ -33,7 +33,9 @@ type configuration struct {
 	MeanFaultDuration                 time.Duration
 
 	HasSubscriptions, HasRestrictedAccess bool
-	HasAttachments, HasLargeBodies        bool
+	// HasAttestations lets nodes sign channel histories. HasReassignmentWorkload restricts the writes; see reassignment.go.
+	HasAttestations, HasReassignmentWorkload bool
+	HasAttachments, HasLargeBodies           bool
 	// HasUnreliableLinks gives every connection a budget; see unreliable.go.
 	HasUnreliableLinks bool
 	// HasSmallDisks limits every disk; see small_disks.go.
@@ -122,7 +124,13 @@ func drawConfiguration(variant Variant, random *rand.Rand) configuration {
 	}
 	c.HasBaseProtocolNodes = drawPercent(random, 15)
 	c.HasWrongStamps = drawPercent(random, 30)
+	c.HasAttestations = c.HasRestrictedAccess && drawPercent(random, 70)
 	switch variant {
+	case VariantDefault:
+		if drawPercent(random, 15) {
+			c.selectReassignmentWorkload()
+			c.HasRestrictedAccess = drawPercent(random, 80)
+		}
 	case VariantUnreliableLinks:
 		c.makeLinksUnreliable(random)
 	case VariantSmallDisks:

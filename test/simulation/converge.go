@@ -120,6 +120,9 @@ func (f *fleet) observeFleet() (fleetState, error) {
 // checkAgreement requires the first hub's state on every node that subscribes to it, and nothing on the others.
 func (f *fleet) checkAgreement(state fleetState) error {
 	for _, d := range f.documents {
+		if err := f.checkReassignment(d, state); err != nil {
+			return err
+		}
 		expected := state[f.replicas[0]][d.index]
 		isRefused := slices.ContainsFunc(f.replicas, func(r *replica) bool { return r.isRefused(state[r][d.index], expected) })
 		for _, r := range f.replicas[1:] {

@@ -47,8 +47,10 @@ type fleet struct {
 	lostServerDiskCount int
 	// hasAdHocSessions is set once documents may have moved regardless of subscriptions.
 	hasAdHocSessions bool
-	wallClockOffset  time.Duration
-	counters         map[string]int
+	// restrictsWrites is set once the documents of HasReassignmentWorkload exist.
+	restrictsWrites bool
+	wallClockOffset time.Duration
+	counters        map[string]int
 }
 
 // RunSeed simulates one fleet. It writes each event to traceOutput, if that is not nil, as it happens.
@@ -102,6 +104,9 @@ func simulateFleet(t *testing.T, seed uint64, variant Variant, traceOutput io.Wr
 		}
 		if configuration.HasSmallDisks {
 			f.checkSmallDisks(random)
+		}
+		if configuration.HasReassignmentWorkload {
+			f.createDocuments(random)
 		}
 		f.runSteps(random)
 		f.removeFaults()

@@ -102,7 +102,8 @@ func (p *process) observeDocument(d *document) *observation {
 		}
 		remaining := slices.DeleteFunc(slices.Clone(*shown), func(r *model.Revision) bool { return slices.Contains(missing, r) })
 		*shown, p.everHeld[d.index] = remaining.Union(o.leaves), p.everHeld[d.index].Union(o.leaves)
-		err = errors.Join(p.checkMissingLeaves(d, missing, o.leaves), p.checkVisibility(d, added), p.checkOmittedChannel(&o), p.checkFingerprints(d, &o), p.checkRefusals(d, refused, o.leaves))
+		err = errors.Join(p.checkMissingLeaves(d, missing, o.leaves), p.checkVisibility(d, added), p.checkSecrecy(o.leaves),
+			p.checkOmittedChannel(&o), p.checkFingerprints(d, &o), p.checkRefusals(d, refused, o.leaves))
 		if isHidden && err == nil {
 			err = p.checkHidden(d, o.leaves)
 		}

@@ -103,6 +103,9 @@ func startProcess(r *replica, random *rand.Rand) *process {
 	if c.HasBaseProtocolNodes && drawPercent(random, 50) {
 		options.Tuning.DisabledCapabilities = protocol.AllCapabilities
 	}
+	if c.HasAttestations {
+		options.AttestationKeys = attestationKeys{r}
+	}
 	var link node.Link
 	f.withLock(func() {
 		p.disk, p.history, link = simdisk.New(r.image, random.Uint64(), c.MaximumFsyncLatency), r.history, r.link

@@ -78,7 +78,7 @@ func (p *process) buildEdit(handle *store.Handle, w *write) (edit store.Edit, re
 // sendWrites sends writes in one call and checks each answer. It reports whether all were acknowledged.
 func (p *process) sendWrites(writes ...*write) bool {
 	handle := p.getReadyHandle()
-	if handle == nil {
+	if handle == nil || !p.areWritesAllowed(writes...) {
 		return false
 	}
 	edits := make([]store.Edit, len(writes))
