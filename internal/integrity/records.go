@@ -36,8 +36,8 @@ type recordFormat struct {
 
 var manifestFormat = recordFormat{headerLength: 7, firstChunkType: 1}
 
-// detectLogFormat returns the format of the first intact chunk. Pebble creates the first log of a
-// directory before it raises its format version, so that log's headers have no synced length.
+// detectLogFormat returns the format of the first intact or correctable chunk. Pebble creates the first
+// log of a directory before it raises its format version, so that log's headers have no synced length.
 func (d Directory) detectLogFormat(number uint64) (recordFormat, error) {
 	formats := [...]recordFormat{{19, 9, uint32(number)}, {chunkSyncedLengthOffset, 5, uint32(number)}}
 	detected := formats[1]
@@ -45,6 +45,12 @@ func (d Directory) detectLogFormat(number uint64) (recordFormat, error) {
 		return visitBlocks(source, 0, func(data []byte, _ int64) (isDone bool) {
 			for _, format := range formats {
 				if format.findChunk(data) < len(data) {
+					detected = format
+					return true
+				}
+			}
+			for _, format := range formats {
+				if _, isCorrected := format.correctChunk(data); isCorrected {
 					detected = format
 					return true
 				}

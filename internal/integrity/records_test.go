@@ -70,6 +70,20 @@ func TestEveryFlippedBitOfALogIsCorrected(t *testing.T) {
 	}
 }
 
+func TestFormatIsDetectedDespiteAFlippedBitInTheOnlyChunk(t *testing.T) {
+	for _, hasSyncedLengths := range []bool{false, true} {
+		content, expected := writeLog(t, hasSyncedLengths, generateRecords(syncRecordLength))
+		for index := range 8 * (len(content) - logTrailerLength) {
+			d, damaged := Directory{FS: vfs.NewMem()}, bytes.Clone(content)
+			bitFlip{index / 8, 1 << (index % 8)}.toggle(damaged)
+			require.NoError(t, d.ReplaceFile(logFiles.formatName(testLogNumber), damaged))
+			if actual, err := d.detectLogFormat(testLogNumber); err != nil || actual != expected {
+				t.Fatalf("bit %d: format = %+v, %v, expected %+v", index, actual, err, expected)
+			}
+		}
+	}
+}
+
 func TestScannerFollowsPebbleAcrossBlockBoundaries(t *testing.T) {
 	for _, hasSyncedLengths := range []bool{false, true} {
 		for length := recordBlockLength - 45; length <= recordBlockLength; length++ {
