@@ -86,6 +86,10 @@ func (x *blobIndex) updateReferences(id string, update func(*transaction, *chang
 // That reads every reference, and is needed only after damage.
 func (x *blobIndex) deleteStaleReferences(ctx context.Context) error {
 	d := x.database
+	// The commit that requested this run may not be applied yet.
+	if err := x.waitForCandidates(); err != nil {
+		return err
+	}
 	isStale := make(map[string]bool)
 	if err := d.scanPaged(kv.NewPrefixRange(d.space.AppendBlobKey(nil, sectionStale, nil)), func(key, _ []byte) error {
 		isStale[string(key[layout.KeyPrefixLength+1:])] = true
