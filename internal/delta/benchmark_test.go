@@ -65,6 +65,7 @@ func replayHistories(t testing.TB, histories []editHistory, writerCount int) (c 
 
 // encode returns blocks of about 32 KiB.
 func (c catchUp) encode(e *Encoder, options Options, visit func(Block)) {
+	e.Reset()
 	for index, sender := range c.senders {
 		if e.AppendEntry(&sender.document, &options); e.Len() >= 32<<10 || e.IsFull() || index == len(c.senders)-1 {
 			visit(e.Finish())
@@ -90,10 +91,11 @@ func (c catchUp) measure(t testing.TB, options Options) (structureBytes, textByt
 }
 
 func (c catchUp) countFailures(t testing.TB, blocks []Block) (failureCount int) {
+	var decoder Decoder
 	var expander Expander
 	receivers := c.receivers
 	for _, block := range blocks {
-		entries, err := Decode(block)
+		entries, err := decoder.Decode(block)
 		require.NoError(t, err)
 		for index := range entries {
 			if r := receivers[index]; expander.Expand(&entries[index], r.document.ID, r.getLocal()) == nil {

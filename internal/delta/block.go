@@ -9,14 +9,16 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 )
 
-// A Block holds entries, one for each document, in columns. It depends on no other block.
+// A Block holds entries, one for each document, in columns. The blocks since an Encoder.Reset share a
+// table of writers, so one Decoder must see them in order.
 // Structure and Text compress well, and best apart. Verbatim does not compress.
 //
 // Below, [t] marks a field in Text and [v] one in Verbatim. Other integers are uvarints in Structure.
 //
-//	block:   width of a reference, length of all ids, the ids [t], entries
+//	block:   2 × the width of a reference + 1 if it continues the table of writers,
+//	         length of all ids, the ids [t], entries
 //	entry:   entry flags + leaf count × entryLeafUnit, id length or reference [v], dots, [fields], leaves, [check [v]]
-//	dots:    count; for each, 1 + the index of its writer in the block, or 0 and a new writer; abridged counter
+//	dots:    count; for each, 1 + the index of its writer in the table, or 0 and a new writer; abridged counter
 //	leaf:    leaf flags, generation, then the id's fingerprint [v] for a leaf that the receiver holds, or else
 //	         hash [v], revtree flags, leaf dots, [fields], path, body, [check [v]]
 //	leaf dots: count; for each, 1 + its index in the entry's dots, or 0 and a dot
@@ -54,6 +56,9 @@ const (
 
 	// An Encoder is full at any of these limits.
 	maxEntryCount, fullCopyCount, fullStateBytes = 1024, 1 << 16, 1 << 20
+
+	// maxSharedWriterCount is the size above which a table of writers ends with its block.
+	maxSharedWriterCount = 4096
 
 	maxLeafCount, maxDotCount = 16, 128
 	maxBlockCopyCount         = fullCopyCount + maxLeafCount*maxRunCount

@@ -47,13 +47,24 @@ type blockDecoder struct {
 	referenceBytes, remainingCopyCount int
 }
 
+// A Decoder decodes the blocks of one sender in order. The zero value is ready.
+type Decoder struct{ writers []revtree.WriterID }
+
 // Decode parses an untrusted block, in time and memory proportional to its length.
-func Decode(block Block) (entries []Entry, err error) {
+func (decoder *Decoder) Decode(block Block) (entries []Entry, err error) {
 	d := blockDecoder{structure: reader{data: block.Structure}, text: reader{data: block.Text}, verbatim: reader{data: block.Verbatim}, remainingCopyCount: maxBlockCopyCount}
-	d.referenceBytes = d.structure.readCount(maxReferenceBytes)
+	header := d.structure.readCount(2*maxReferenceBytes + 1)
+	d.referenceBytes = header / 2
+	if header%2 != 0 {
+		d.writers = decoder.writers
+	}
 	d.ids.data = d.text.readBytes(d.structure.readCount(len(block.Text)))
 	for len(d.structure.data) > 0 && len(entries) < maxEntryCount {
 		entries = append(entries, d.readEntry())
+	}
+	decoder.writers = nil
+	if len(d.writers) <= maxSharedWriterCount {
+		decoder.writers = d.writers
 	}
 	if !d.structure.isConsumed() || !d.ids.isConsumed() || !d.text.isConsumed() || !d.verbatim.isConsumed() {
 		return nil, fmt.Errorf("%w: a column is truncated, too long or past a limit at entry %d", ErrMalformed, len(entries))

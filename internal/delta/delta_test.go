@@ -235,9 +235,30 @@ func TestRefusedEntryLeavesBlockUnchanged(t *testing.T) {
 			t.Errorf("entry %d: AppendEntry = %t, expected %t", index, actual, expected)
 		}
 	}
-	entries, err := Decode(e.Finish())
+	entries, err := new(Decoder).Decode(e.Finish())
 	if err != nil || len(entries) != 2 || entries[1].dots[0].writer != 2 {
 		t.Errorf("Decode = %+v, %v; expected the two accepted entries", entries, err)
+	}
+}
+
+func TestBlocksShareTheirWritersUpToALimit(t *testing.T) {
+	var e Encoder
+	var d Decoder
+	for writer := range revtree.WriterID(2 * maxSharedWriterCount) {
+		sender := newReplica(t, writer)
+		sender.write("{}")
+		var sizes [2]int
+		for index := range sizes {
+			e.AppendEntry(&sender.document, &Options{})
+			block := e.Finish()
+			entries, err := d.Decode(block)
+			if sizes[index] = measureBlock(block); err != nil || entries[0].dots[0].writer != writer || len(d.writers) > maxSharedWriterCount {
+				t.Fatalf("Decode = %+v, %v with %d writers; expected the writer %d", entries, err, len(d.writers), writer)
+			}
+		}
+		if sizes[1] >= sizes[0] && writer != maxSharedWriterCount {
+			t.Fatalf("writer %d: the blocks have %d bytes, expected the second to be smaller", writer, sizes)
+		}
 	}
 }
 
@@ -269,7 +290,7 @@ func FuzzBlock(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, structure, text, verbatim []byte) {
 		block := Block{structure, text, verbatim}
-		entries, _ := Decode(block)
+		entries, _ := new(Decoder).Decode(block)
 		var expander Expander
 		for index := range entries {
 			data := expander.Expand(&entries[index], testID, held.getLocal())

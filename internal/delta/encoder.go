@@ -33,6 +33,8 @@ type Encoder struct {
 	writers                                           []revtree.WriterID
 	writerIndexes                                     map[revtree.WriterID]int
 	referenceBytes, entryCount, copyCount, stateBytes int
+	// sharedWriterCount counts the writers of earlier blocks.
+	sharedWriterCount int
 
 	// The remaining fields are scratch space.
 	finished           Block
@@ -57,12 +59,22 @@ func (e *Encoder) IsFull() bool {
 // Finish returns the block, which is valid until the next call, and starts another.
 func (e *Encoder) Finish() Block {
 	block := &e.finished
-	block.Structure = append(appendCount(appendCount(block.Structure[:0], e.referenceBytes), len(e.ids)), e.columns.Structure...)
+	block.Structure = append(appendCount(appendCount(block.Structure[:0], 2*e.referenceBytes+min(e.sharedWriterCount, 1)), len(e.ids)), e.columns.Structure...)
 	block.Text = append(append(block.Text[:0], e.ids...), e.columns.Text...)
 	block.Verbatim = append(block.Verbatim[:0], e.columns.Verbatim...)
-	e.truncate(position{})
-	e.entryCount, e.stateBytes = 0, 0
+	if len(e.writers) > maxSharedWriterCount {
+		e.Reset()
+	}
+	e.startBlock(len(e.writers))
 	return *block
+}
+
+// Reset discards any entries. The next block depends on no earlier one.
+func (e *Encoder) Reset() { e.startBlock(0) }
+
+func (e *Encoder) startBlock(sharedWriterCount int) {
+	e.truncate(position{writers: sharedWriterCount})
+	e.entryCount, e.stateBytes, e.sharedWriterCount = 0, 0, sharedWriterCount
 }
 
 // A position holds the lengths of what an entry appends to.

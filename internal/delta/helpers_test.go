@@ -82,7 +82,7 @@ func (r *replica) getLocal() Local { return Local{Digest: r.state.Digest(), Stat
 
 func (r *replica) expand(block Block) *revtree.Transfer {
 	r.t.Helper()
-	entries, err := Decode(block)
+	entries, err := new(Decoder).Decode(block)
 	require.NoError(r.t, err)
 	data := new(Expander).Expand(&entries[0], testID, r.getLocal())
 	if data == nil {

@@ -98,6 +98,7 @@ func NewEngine(tuning Tuning) *Engine {
 
 func (e *Engine) getDeltaEncoder() *delta.Encoder {
 	if encoder, isPooled := e.deltaEncoders.Get().(*delta.Encoder); isPooled {
+		encoder.Reset()
 		return encoder
 	}
 	return new(delta.Encoder)

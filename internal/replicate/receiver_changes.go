@@ -22,6 +22,7 @@ const (
 
 // incomingChanges follows the segments of pushed pages from their arrival until the checkpoint has passed them.
 type incomingChanges struct {
+	decoder  delta.Decoder
 	segments []*incomingSegment
 	// entryCount numbers the entries of all pages. pageItemCount counts the entries and offers of the unfinished page.
 	entryCount               uint64
@@ -82,7 +83,7 @@ func (r *receiver) admitSegment(m *protocol.Changes, itemCount int) error {
 
 func (r *receiver) handleChanges(ctx context.Context, m *protocol.Changes) error {
 	c := &r.pushed
-	entries, err := delta.Decode(m.Block)
+	entries, err := c.decoder.Decode(m.Block)
 	if err != nil {
 		return fmt.Errorf("%w: %w", protocol.ErrMalformed, err)
 	}

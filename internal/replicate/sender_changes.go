@@ -76,7 +76,7 @@ func (b *changesBuilder) finishSegment() {
 	}
 	b.segments = append(b.segments, &protocol.Changes{
 		Block: block, Offers: b.nextOffers, Through: b.page.computeThrough(rest), Horizon: b.page.horizon, RemainingCount: uint64(len(rest)),
-		IsResent: b.page.isResent, HasMoreConflicts: b.page.conflicts != nil && len(rest) > 0 && rest[0].isWhole,
+		IsResent: b.page.isResent, HasMoreConflicts: b.page.conflicts != nil && len(rest) > 0 && rest[0].isConflict,
 	})
 	b.sent, b.nextOffers, b.nextSent, b.offerBytes = append(b.sent, b.nextSent), nil, nil, 0
 }
@@ -163,7 +163,7 @@ func (s *sender) readChanges(b *changesBuilder, options store.DeltaOptions) erro
 	requests, indexes := make([]store.DeltaRequest, 0, len(entries)), make([]int, 0, len(entries))
 	for index := range entries {
 		if entry := &entries[index]; entry.isPushed {
-			request := store.DeltaRequest{ID: entry.ID, Partition: entry.Partition, Sequence: entry.Sequence, IsConflict: entry.isWhole}
+			request := store.DeltaRequest{ID: entry.ID, Partition: entry.Partition, Sequence: entry.Sequence, IsConflict: entry.isConflict}
 			if s.isClient && s.pullStage.Load() >= conflictsMerged && s.conflicts.contains(entry.ID) {
 				request.OmitAfter = s.edits.horizon
 			}

@@ -38,8 +38,8 @@ type pageEntry struct {
 	store.Entry
 	// digest is what an offer of the entry says.
 	digest uint64
-	// isPushed tells that the peer probably lacks the state, and isWhole that it has edited the document.
-	isPushed, isWhole bool
+	// isPushed tells that the peer probably lacks the state, and isConflict that it has edited the document.
+	isPushed, isConflict bool
 }
 
 // computeThrough returns the position that the page has reached while rest is unsent.
@@ -158,8 +158,8 @@ func (s *sender) extendPage(ctx context.Context, page *outgoingPage) error {
 			}
 		} else if digest, isOffered := s.selectDigest(entry); isOffered {
 			isPushed := page.isPushed && digest != 0 && s.isLackedByPeer(entry)
-			isWhole := isPushed && idHashes(s.push.Edits).contains(entry.ID)
-			page.entries = append(page.entries, pageEntry{Entry: *entry, digest: digest, isPushed: isPushed, isWhole: isWhole})
+			isConflict := isPushed && idHashes(s.push.Edits).contains(entry.ID)
+			page.entries = append(page.entries, pageEntry{Entry: *entry, digest: digest, isPushed: isPushed, isConflict: isConflict})
 		}
 	}
 	return nil
@@ -173,14 +173,14 @@ func (s *sender) sortEntries(page *outgoingPage) {
 	// Documents of one partition are adjacent on disk.
 	slices.SortFunc(page.entries, func(a, b pageEntry) int {
 		switch {
-		case a.isWhole == b.isWhole:
+		case a.isConflict == b.isConflict:
 			return cmp.Or(cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.Sequence, b.Sequence))
-		case a.isWhole:
+		case a.isConflict:
 			return -1
 		}
 		return 1
 	})
-	for i := 0; i < min(len(page.entries), protocol.MaxEdits) && page.entries[i].isWhole && s.sentPageCount == 0; i++ {
+	for i := 0; i < min(len(page.entries), protocol.MaxEdits) && page.entries[i].isConflict && s.sentPageCount == 0; i++ {
 		page.conflicts = append(page.conflicts, hashID(page.entries[i].ID))
 	}
 	slices.Sort(page.conflicts)

@@ -24,7 +24,7 @@ func sendDeltas(t *testing.T, source, target *Handle, options DeltaOptions) (_ [
 	var encoder delta.Encoder
 	require.NoError(t, source.ReadDeltas(&encoder, requests, options, func(int, Transfer, bool) bool { return true }))
 	byteCount = encoder.Len()
-	entries, err := delta.Decode(encoder.Finish())
+	entries, err := new(delta.Decoder).Decode(encoder.Finish())
 	require.NoError(t, err)
 	documents, err := target.ExpandDeltas(entries)
 	require.NoError(t, err)
