@@ -32,6 +32,8 @@ Rewriting those records in the background would let the codebooks go sooner, but
 
 Removing the codebook costs half as much disk again, and 4.5 ms for a crew that is not in the cache. Deltas need plain bodies, so keeping it would have cost about as much in decoding (4-6 µs per body), on every read. Loading and compacting take the same CPU as before. A tablet's blocks are now compressed too.
 
+A first sync now has 15% more bytes than in 0.1.0 (2,055 against 1,789 KB), and the hub compresses them for every tablet. On a busy machine, with compactions included, that took twice the hub CPU (156 against 79 ms, one run each).
+
 ## The texts of deltas
 
 Text is 73% of a pull. bzip2 made it 35% smaller than zstd, which showed that the bytes go into match offsets and into literals without context, not into information. Times are the best of 7 to 25 runs on a busy machine, for the 365 KB of the first column.

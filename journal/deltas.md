@@ -58,6 +58,14 @@ The decision is made before the document is locked. The transfer therefore names
 
 What remains: a tablet that holds a pathless leaf cannot recognize an ancestor with unrelated dots that a lagging server offers. It shows a conflict until a server that has the path has merged both.
 
+## Conflicts
+
+A delta cannot apply to a body that the tablet has edited offline. The first version sent such documents whole, and about half of a tablet's 30 edits are conflicts. Now an edit on a node with an upstream keeps the state that it replaces, as an exact reverse delta in the same record, and an entry is tried against that first. The fork survives merges until the edit is acknowledged, so a pull that is repeated after a break still applies.
+
+The push has no such remedy: the hub has lost the bytes that its own edits replaced. The tablet therefore pushes a conflict after merging the hub's leaf, as a diff against that leaf, for about 470 B of text instead of 2 KB.
+
+A crewmate's conflicting leaf is stamped against the hub's leaf, so it resends old bytes that the receiver may hold. Stamps relative to the fork would be right only for receivers with exactly that revision, and were not built.
+
 ## Results
 
 `go test ./internal/delta -bench CatchUp`, one pull with zstd, all metadata included:
@@ -73,6 +81,27 @@ What remains: a tablet that holds a pathless leaf cannot recognize an ancestor w
 No entry failed. In 3,000 entries from random histories with conflicts and deletions, one did. [delta-compression.md](delta-compression.md) takes a further 28 KB off the first column.
 
 On a busy machine, encoding 900 orders takes 1.5 ms and allocates nothing, and expanding them takes 6 ms. Stamping three weeks of edits as one change takes 11 µs per order, and 21 µs for `rewrite`.
+
+The same on running nodes (`bench storm -scenario lan+uniform`), both directions with TLS, 30 offline edits and the crewmates' edits. Each row adds one change:
+
+| KB | |
+|---|---|
+| Release 0.1.0 | 757 |
+| Deltas with references, zstd | 185 |
+| `lzp` for batches of small entries | 160 |
+| One batch for the whole pull, and `lzp` for the push | 147 |
+| Forks | 141 |
+
+| KB, 10 to 20 tablets | 1 member | `rewrite` | 250 B | 50 KB | Chains | MDN | First sync |
+|---|---|---|---|---|---|---|---|
+| Release 0.1.0 | 691 | 597 | 187 | 3,077 | 111 | 396 | 1,789 |
+| Now | 105 | 421 | 51 | 75 | 39 | 96 | 2,055 |
+
+Sharing the table of writers between the blocks of a batch saves a further 2.2 KB with 120 writers. Resolving references by a scan of the ids took half of the time of expanding, so the index is kept between blocks.
+
+## Wrong stamps
+
+The simulation alters a stamp in half of the changes of 30% of its seeds. That found one fault: a stamp of 0 made the encoder emit an entry that the decoder refused, which ended every session. Looking for others of that kind found a long copy among thousands, which exceeded a limit of the decoder. Both are fixed, and a fuzzer requires that every encoded block decodes.
 
 ## What did not pay
 

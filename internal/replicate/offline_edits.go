@@ -11,10 +11,10 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// A delta applies only to a body that both sides hold, so it fails in both directions for a document
-// that both have changed. The client therefore names its offline edits in advance. The server sends
-// those that it has changed first, and whole. The client pushes the others meanwhile, and each
-// conflict once it has merged the server's side, against which it can then compute a delta.
+// A server no longer has the body that an offline edit replaced if it has changed the document too.
+// The client therefore names its offline edits in advance. The server sends those that it has changed
+// first, with proof that they conflict. The client pushes the others meanwhile, and each conflict once
+// it has merged the server's side, against which it can then compute a delta.
 
 // offlineEdits lists the local edits that no upstream has acknowledged.
 type offlineEdits struct {
