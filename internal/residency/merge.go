@@ -143,7 +143,20 @@ func (m *Merge) Finish(state *revtree.State, isPulledOnly bool) {
 	case m.derivesRouting:
 		m.deriveRouting(state)
 	default:
+		m.preventWidening(state)
+	}
+}
+
+// preventWidening is keepAudience, except that it lets go of the channels which the live leaves have left.
+func (m *Merge) preventWidening(state *revtree.State) {
+	if slices.Equal(state.Audience(), m.audience) {
+		return
+	}
+	channels, hasRoutingLeaf := m.computeRemainingAudience(state)
+	if !hasRoutingLeaf || state.LiveLeafCount() == 0 || state.HasDeleteConflict() {
 		m.keepAudience(state)
+	} else if !slices.Equal(state.Audience(), channels) {
+		assign(state, channels, false)
 	}
 }
 
@@ -191,7 +204,7 @@ func (m *Merge) deriveRouting(state *revtree.State) {
 	isExplained := hasAssignedLeaf || m.stored.IsForced || m.transfer.HasDeleteConflict() || !m.transfer.IsWhole()
 	switch {
 	case len(moved) == 0, isExplained && m.stored.Number > 0:
-		m.keepAudience(state)
+		m.preventWidening(state)
 	case m.liveLeafCount == 0 && !m.isRelated && m.stored.Number == 0:
 		// A creation that reuses the id of a deleted document is routed by its own channels.
 	case hasAssignedLeaf, hasLocalMove, !m.isRelated:

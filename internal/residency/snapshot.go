@@ -36,6 +36,19 @@ func (s *snapshot) reassign(state *revtree.State, channels []string, isServer bo
 	}
 }
 
+// computeRemainingAudience returns the channels of the live leaves that are within the previous audience.
+func (s *snapshot) computeRemainingAudience(state *revtree.State) (channels []string, hasRoutingLeaf bool) {
+	if slices.Equal(state.LeafChannels(), s.audience) {
+		return s.audience, true
+	}
+	for _, leaf := range state.Leaves() {
+		if !leaf.Deleted && containsAll(s.audience, leaf.Channels) {
+			channels, hasRoutingLeaf = revtree.UnionChannels(channels, leaf.Channels), true
+		}
+	}
+	return channels, hasRoutingLeaf
+}
+
 func assign(state *revtree.State, channels []string, isServer bool) {
 	previous := state.Assignment().Number
 	assignment := revtree.Assignment{Number: previous + 1, Channels: channels}

@@ -118,19 +118,6 @@ func (w *Write) routeRemainingLeaves(state *revtree.State) {
 	}
 }
 
-// computeRemainingAudience returns the channels of the live leaves that are within the previous audience.
-func (w *Write) computeRemainingAudience(state *revtree.State) (channels []string, hasRoutingLeaf bool) {
-	if slices.Equal(state.LeafChannels(), w.audience) {
-		return w.audience, true
-	}
-	for _, leaf := range state.Leaves() {
-		if !leaf.Deleted && containsAll(w.audience, leaf.Channels) {
-			channels, hasRoutingLeaf = revtree.UnionChannels(channels, leaf.Channels), true
-		}
-	}
-	return channels, hasRoutingLeaf
-}
-
 // recordRecreation tells a node that holds only one of the remaining tombstones that the new leaf follows it.
 func (w *Write) recordRecreation(state *revtree.State) {
 	if state.LeafCount() > 1 {

@@ -99,6 +99,7 @@ func TestFixtures(t *testing.T) {
 			t.Parallel()
 			checkWholeContent(t, directory)
 			checkResumedSync(t, directory)
+			checkStoredReassignmentHolds(t, directory)
 		})
 	}
 }
@@ -169,5 +170,21 @@ func checkResumedSync(t *testing.T, fixtureDirectory string) {
 		if len(hubLeaves) != expectedCount || !reflect.DeepEqual(hubLeaves, tabletLeaves) {
 			t.Errorf("leaves of %s are %v on the hub and %v on the tablet, expected the same %d", id, hubLeaves, tabletLeaves, expectedCount)
 		}
+	}
+}
+
+// The fixture's reassignment has no register, because releases up to 0.2.0 wrote none.
+func checkStoredReassignmentHolds(t *testing.T, fixtureDirectory string) {
+	hub, tablet := copyFixture(t, fixtureDirectory)
+	resumeSync(t, hub, tablet)
+	sendRequest(t, tablet, http.MethodPut, "/reassigned", map[string]any{"channels": []string{channel}})
+	syncTablet(t, tablet)
+	syncTablet(t, tablet)
+	tree := sendRequest(t, hub, http.MethodGet, "/_tree/reassigned", nil)
+	if expected := map[string]any{"channels": []any{"crew-2"}, "leaves": []any{map[string]any{}, map[string]any{}}}; !containsValue(tree, expected) {
+		t.Errorf("tree on the hub = %v, expected two leaves in crew-2", tree)
+	}
+	if err := tablet.Client().DoJSON(t.Context(), http.MethodGet, "/"+database+"/reassigned", nil, new(any)); err == nil {
+		t.Error("the tablet reads the document that it has created again, expected a removal")
 	}
 }

@@ -100,7 +100,11 @@ func (f *fleet) checkReassignment(d *document, state fleetState) error {
 	hub := state[f.replicas[0]][d.index]
 	for _, r := range f.replicas {
 		leaves := state[r][d.index].listStoredLeaves()
-		if !f.restrictsWrites || !slices.ContainsFunc(leaves, isSecret) || r.role != node.RoleHub && f.lostServerDiskCount > 1 {
+		// A depot without the write grant "*" may have accepted a channel that it cannot forward.
+		hasUngrantedLeaf := r.isRestricted && r.isWriteRestricted && slices.ContainsFunc(leaves, func(leaf *model.Revision) bool {
+			return !isSecret(leaf) && slices.ContainsFunc(leaf.Channels, func(channel string) bool { return !slices.Contains(hub.history, channel) })
+		})
+		if !f.restrictsWrites || !slices.ContainsFunc(leaves, isSecret) || hasUngrantedLeaf || r.role != node.RoleHub && f.lostServerDiskCount > 1 {
 			continue
 		}
 		f.counters["checked reassignment"]++
