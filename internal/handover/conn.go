@@ -1,14 +1,13 @@
 // Package handover provides a byte stream that starts on QUIC and continues on TLS over TCP.
 //
-// QUIC delivers the first bytes one round trip earlier, and with three times the initial congestion
-// window. TCP with BBR keeps its rate under random loss, and costs less CPU and memory. Each
-// direction ends its QUIC stream and continues on a TCP connection that has joined meanwhile, so
-// the receiver reads one after the other. See journal/transport.md.
+// QUIC delivers the first bytes one round trip earlier, with three times the initial congestion
+// window. TCP with BBR keeps its rate under random loss, and costs less CPU and memory. So each
+// direction soon ends its QUIC stream and continues on a TCP connection that has joined meanwhile,
+// and the receiver reads one after the other. See journal/transport.md.
 package handover
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"io"
 	"net"
@@ -16,148 +15,86 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quic-go/quic-go"
-
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/rawconn"
 )
 
+// After the join, a client writes to TCP at once. A server stays on QUIC while its congestion window
+// has not fallen below the initial one, up to these limits.
 const (
-	chunkBytes = 8 << 10
-	// lingerTimeout bounds the delivery of the QUIC stream's remainder after Close.
-	lingerTimeout = 15 * time.Second
-)
-
-var (
-	// queuedChunkCount chunks wait for QUIC's congestion window, and fill the link while TCP is in slow start.
-	QueuedChunkCount = 6
-	// After the join, a direction moves to TCP once it has put quotaBytes on QUIC, or after maxHandoverDelay.
-	QuotaBytes       = 88 << 10
-	ClientQuotaBytes = 0
+	maxQUICBytes     = 256 << 10
 	maxHandoverDelay = time.Second
-	ProbeInterval    time.Duration
-	MinWindow        int
-	NoJoin           = false
-	DuplicateCount   = 0
-	DuplicateSkip    = 0
-	PacketSize       = 0
 )
 
-// Conn is the stream. One goroutine may read while others write. A write timeout is final.
+// Conn is the stream. It implements net.Conn, except that a write timeout is final.
 type Conn struct {
 	localAddress, remoteAddress net.Addr
-	quotaBytes                  int
-	session                     *quic.Conn
-	// awaitsJoin is true for a client, which may see the QUIC stream end before the join is confirmed.
-	awaitsJoin bool
+	isClient                    bool
 	// joinEnded is closed when the join has succeeded or failed, and closed by Close.
 	joinEnded, closed chan struct{}
-	// readEnded is closed when no more is read from QUIC, and writeFailed after writeError is set.
-	readEnded, writeFailed chan struct{}
-	writeError             error
-	endRead, close         func()
 
-	writeMutex sync.Mutex
-	// chunks is nil once writes go to TCP.
-	chunks      chan []byte
-	queuedBytes int
+	// A leg is nil once its direction has left QUIC.
+	readMutex, writeMutex sync.Mutex
+	readLeg, writeLeg     *quicLeg
 
 	mutex sync.Mutex
-	// stream is nil once the QUIC connection has done its work, and tcp until the join.
-	stream                      *quic.Stream
+	// leg is nil once the QUIC connection has ended, and tcp until the join.
+	leg                         *quicLeg
 	tcp                         net.Conn
 	readDeadline, writeDeadline time.Time
-	readTimeout                 time.Duration
 }
 
-// newConn owns session. It calls onEnd when session is closed, with whether it delivered both directions.
-func newConn(session *quic.Conn, stream *quic.Stream, isClient bool) *Conn {
-	c := &Conn{
-		localAddress: session.LocalAddr(), remoteAddress: session.RemoteAddr(), awaitsJoin: isClient, stream: stream, session: session,
-		joinEnded: make(chan struct{}), closed: make(chan struct{}), readEnded: make(chan struct{}), writeFailed: make(chan struct{}),
-		chunks: make(chan []byte, QueuedChunkCount), quotaBytes: QuotaBytes,
-	}
-	if isClient {
-		c.quotaBytes = ClientQuotaBytes
-	}
-	c.endRead, c.close = sync.OnceFunc(func() { close(c.readEnded) }), sync.OnceFunc(func() { close(c.closed) })
-	go c.sendChunks(session, stream, c.chunks)
-	go c.closeSession(session)
-	return c
-}
-
-func (c *Conn) sendChunks(session *quic.Conn, stream *quic.Stream, chunks <-chan []byte) {
-	for chunk := range chunks {
-		if _, c.writeError = stream.Write(chunk); c.writeError != nil {
-			close(c.writeFailed)
-			return
-		}
-	}
-	_ = stream.Close() // The reader reports a failed connection.
-	for index := 0; ProbeInterval > 0 && index < 20; index++ {
-		if time.Sleep(ProbeInterval); session.SendDatagram(nil) != nil {
-			return
-		}
+// newConn returns a stream on leg, for which the caller must call runLeg.
+func newConn(leg *quicLeg, isClient bool) *Conn {
+	return &Conn{
+		localAddress: leg.session.LocalAddr(), remoteAddress: leg.session.RemoteAddr(), isClient: isClient,
+		joinEnded: make(chan struct{}), closed: make(chan struct{}), leg: leg, readLeg: leg, writeLeg: leg,
 	}
 }
 
-// closeSession ends session when neither side reads from it any more. Closing it discards what is
-// in flight, so each side announces the end of its reading with an empty unidirectional stream.
-func (c *Conn) closeSession(session *quic.Conn) {
-	<-c.readEnded
-	if announcement, err := session.OpenUniStream(); err == nil {
-		_ = announcement.Close()
-	}
-	ctx, cancel := context.WithCancel(session.Context())
-	defer cancel()
-	go func() {
-		select {
-		case <-c.closed:
-			time.AfterFunc(lingerTimeout, cancel)
-		case <-ctx.Done():
-		}
-	}()
-	_, _ = session.AcceptUniStream(ctx)
-	_ = session.CloseWithError(0, "")
+// runLeg returns when the QUIC connection has ended, and tells whether all of the peer's bytes arrived on it.
+func (c *Conn) runLeg(leg *quicLeg) (isComplete bool) {
+	isComplete = leg.run(c.isClient, c.closed, &c.readMutex)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.stream = nil
+	c.leg = nil
+	return isComplete
 }
 
-// attach makes tcp the continuation, unless c is closed or has one.
+// attach makes tcp the continuation of c, unless c is closed.
 func (c *Conn) attach(tcp net.Conn) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.tcp != nil || isClosed(c.closed) {
+	if notify.IsClosed(c.closed) {
 		return false
 	}
 	c.tcp = tcp
-	_, _ = tcp.SetReadDeadline(c.readDeadline), tcp.SetWriteDeadline(c.writeDeadline)
-	rawconn.Find(tcp).SetReadTimeout(c.readTimeout)
+	_, _ = tcp.SetReadDeadline(c.readDeadline), tcp.SetWriteDeadline(c.writeDeadline) // Read and Write report a closed connection.
 	return true
 }
 
-// endJoin lets writes move to the attached connection, if there is one. It must be called once at most.
+// endJoin lets writes move to the attached connection, if there is one. It must not be called twice.
 func (c *Conn) endJoin() {
 	close(c.joinEnded)
-	if c.getTCP() != nil {
-		delay := maxHandoverDelay
-		if c.quotaBytes == 0 {
-			delay = 0
-		}
-		time.AfterFunc(delay, c.endQUICWrites)
+	switch {
+	case c.getTCP() == nil:
+	case c.isClient:
+		c.endQUICWrites()
+	default:
+		time.AfterFunc(maxHandoverDelay, c.endQUICWrites)
 	}
 }
 
 func (c *Conn) endQUICWrites() {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	c.closeChunks()
+	c.endQUICWritesLocked()
 }
 
-func (c *Conn) closeChunks() {
-	if c.chunks != nil {
-		close(c.chunks)
-		c.chunks = nil
+func (c *Conn) endQUICWritesLocked() {
+	if c.writeLeg != nil {
+		close(c.writeLeg.chunks)
+		c.writeLeg = nil
 	}
 }
 
@@ -167,39 +104,24 @@ func (c *Conn) getTCP() net.Conn {
 	return c.tcp
 }
 
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
-	}
-}
-
 func (c *Conn) Read(buffer []byte) (int, error) {
-	c.mutex.Lock()
-	stream, deadline := c.stream, c.readDeadline
-	c.mutex.Unlock()
-	if !isClosed(c.readEnded) {
-		count, err := stream.Read(buffer)
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	if notify.IsClosed(c.closed) {
+		return 0, net.ErrClosed
+	}
+	if leg := c.readLeg; leg != nil {
+		count, err := leg.stream.Read(buffer)
 		if !errors.Is(err, io.EOF) {
-			return count, err
+			return count, c.replaceErrorIfClosed(err)
 		}
-		if c.endRead(); count > 0 {
+		close(leg.readEnded)
+		if c.readLeg = nil; count > 0 {
 			return count, nil
 		}
 	}
-	if c.awaitsJoin && !isClosed(c.joinEnded) {
-		var timeout <-chan time.Time
-		if !deadline.IsZero() {
-			timeout = time.After(time.Until(deadline))
-		}
-		select {
-		case <-c.joinEnded:
-		case <-c.closed:
-		case <-timeout:
-			return 0, os.ErrDeadlineExceeded
-		}
+	if err := c.waitForJoin(); err != nil {
+		return 0, err
 	}
 	if tcp := c.getTCP(); tcp != nil {
 		return tcp.Read(buffer)
@@ -207,91 +129,132 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	return 0, io.EOF
 }
 
+// replaceErrorIfClosed hides the timeout with which Close interrupts a read.
+func (c *Conn) replaceErrorIfClosed(err error) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err != nil && notify.IsClosed(c.closed) {
+		return net.ErrClosed
+	}
+	return err
+}
+
+// waitForJoin is for a client, which may see the end of the QUIC stream before the join's confirmation.
+func (c *Conn) waitForJoin() error {
+	if !c.isClient || notify.IsClosed(c.joinEnded) {
+		return nil
+	}
+	var timeout <-chan time.Time
+	c.mutex.Lock()
+	if !c.readDeadline.IsZero() {
+		timeout = time.After(time.Until(c.readDeadline))
+	}
+	c.mutex.Unlock()
+	select {
+	case <-c.joinEnded:
+		return nil
+	case <-c.closed:
+		return net.ErrClosed
+	case <-timeout:
+		return os.ErrDeadlineExceeded
+	}
+}
+
 func (c *Conn) Write(data []byte) (count int, err error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	for joinEnded := c.joinEnded; c.chunks != nil && count < len(data); {
-		if isClosed(joinEnded) {
-			if c.getTCP() == nil {
-				joinEnded = nil
-			} else if c.queuedBytes >= c.quotaBytes || MinWindow == 0 && len(c.chunks) == cap(c.chunks) || c.session.ConnectionStats().CongestionWindow < uint64(MinWindow) {
-				c.closeChunks()
-				break
-			} else {
-				joinEnded = nil
-				continue
-			}
-		} else if joinEnded == nil && c.getTCP() != nil && (c.queuedBytes >= c.quotaBytes || MinWindow == 0 && len(c.chunks) == cap(c.chunks) || c.session.ConnectionStats().CongestionWindow < uint64(MinWindow)) {
-			c.closeChunks()
+	for joinEnded := c.joinEnded; c.writeLeg != nil && count < len(data); {
+		leg, chunk := c.writeLeg, data[count:min(count+chunkBytes, len(data))]
+		if c.isHandoverDue(leg) {
+			c.endQUICWritesLocked()
 			break
 		}
-		chunk := bytes.Clone(data[count:min(count+chunkBytes, len(data))])
 		select {
-		case c.chunks <- chunk:
-			count, c.queuedBytes = count+len(chunk), c.queuedBytes+len(chunk)
+		case leg.chunks <- bytes.Clone(chunk):
+			count, leg.queuedBytes = count+len(chunk), leg.queuedBytes+len(chunk)
 		case <-joinEnded:
-		case <-c.writeFailed:
-			return count, c.writeError
+			joinEnded = nil
+		case <-leg.writeFailure.Done():
+			return count, leg.writeFailure.Err()
 		case <-c.closed:
 			return count, net.ErrClosed
 		}
 	}
 	if count == len(data) {
 		return count, nil
-	}
-	if isClosed(c.closed) {
+	} else if notify.IsClosed(c.closed) {
 		return count, net.ErrClosed
 	}
-	written, err := c.getTCP().Write(data[count:])
-	return count + written, err
+	tcpCount, err := c.getTCP().Write(data[count:])
+	return count + tcpCount, err
 }
 
-// Close returns at once. What was written is still delivered, on QUIC for up to lingerTimeout.
+func (c *Conn) isHandoverDue(leg *quicLeg) bool {
+	return notify.IsClosed(c.joinEnded) && c.getTCP() != nil && (c.isClient || leg.queuedBytes >= maxQUICBytes || leg.isCongested())
+}
+
+// Close does not wait for the peer. What was written is still delivered, on QUIC for up to lingerTimeout.
 func (c *Conn) Close() (err error) {
 	c.mutex.Lock()
-	c.close()
-	if c.stream != nil {
-		_ = c.stream.SetReadDeadline(time.Unix(1, 0))
-	}
-	if c.tcp != nil {
-		err = rawconn.Find(c.tcp).Close()
+	if !notify.IsClosed(c.closed) {
+		if c.leg != nil {
+			_ = c.leg.stream.SetReadDeadline(time.Unix(1, 0))
+		}
+		close(c.closed)
+		if c.tcp != nil {
+			err = rawconn.Find(c.tcp).Close() // The closing alert of TLS could block.
+		}
 	}
 	c.mutex.Unlock()
-	c.endRead()
 	c.endQUICWrites()
 	return err
 }
 
-func (c *Conn) LocalAddr() net.Addr  { return c.localAddress }
+// LocalAddr returns that of the QUIC connection.
+func (c *Conn) LocalAddr() net.Addr { return c.localAddress }
+
+// RemoteAddr returns that of the QUIC connection.
 func (c *Conn) RemoteAddr() net.Addr { return c.remoteAddress }
 
+// SetDeadline implements net.Conn.
 func (c *Conn) SetDeadline(deadline time.Time) error {
 	return errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
 }
 
+// SetReadDeadline implements net.Conn.
 func (c *Conn) SetReadDeadline(deadline time.Time) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if isClosed(c.closed) {
-		return net.ErrClosed
-	}
-	if c.readDeadline = deadline; c.stream != nil {
-		_ = c.stream.SetReadDeadline(deadline)
-	}
-	if c.tcp != nil {
-		return c.tcp.SetReadDeadline(deadline)
-	}
-	return nil
+	return c.setDeadline(&c.readDeadline, deadline, deadlineSetter.SetReadDeadline)
 }
 
+// SetWriteDeadline implements net.Conn.
 func (c *Conn) SetWriteDeadline(deadline time.Time) error {
+	return c.setDeadline(&c.writeDeadline, deadline, deadlineSetter.SetWriteDeadline)
+}
+
+type deadlineSetter interface {
+	SetReadDeadline(time.Time) error
+	SetWriteDeadline(time.Time) error
+}
+
+func (c *Conn) setDeadline(field *time.Time, deadline time.Time, set func(deadlineSetter, time.Time) error) (err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.writeDeadline = deadline; c.stream != nil {
-		_ = c.stream.SetWriteDeadline(deadline)
+	if notify.IsClosed(c.closed) {
+		return net.ErrClosed
+	}
+	if *field = deadline; c.leg != nil {
+		err = set(c.leg.stream, deadline)
 	}
 	if c.tcp != nil {
-		return c.tcp.SetWriteDeadline(deadline)
+		err = set(c.tcp, deadline)
+	}
+	return err
+}
+
+// GetContinuation returns the connection below TLS once it has joined, or nil. See rawconn.Conn.
+func (c *Conn) GetContinuation() *rawconn.Conn {
+	if tcp := c.getTCP(); tcp != nil {
+		return rawconn.Find(tcp)
 	}
 	return nil
 }

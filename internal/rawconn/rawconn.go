@@ -16,7 +16,19 @@ type Conn struct {
 }
 
 // SetReadTimeout makes the arrival of any byte move the read deadline to timeout after it.
-func (c *Conn) SetReadTimeout(timeout time.Duration) { c.readTimeout.Store(int64(timeout)) }
+func (c *Conn) SetReadTimeout(timeout time.Duration) {
+	for ; c != nil; c = c.getContinuation() {
+		c.readTimeout.Store(int64(timeout))
+	}
+}
+
+// getContinuation returns the Conn below TLS on which a stream that started on QUIC continues, or nil.
+func (c *Conn) getContinuation() *Conn {
+	if stream, isStream := c.Conn.(interface{ GetContinuation() *Conn }); isStream {
+		return stream.GetContinuation()
+	}
+	return nil
+}
 
 func (c *Conn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)

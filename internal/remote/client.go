@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/portmere/coppice/internal/handover"
 	"github.com/portmere/coppice/internal/rawconn"
 )
 
@@ -24,47 +25,73 @@ type SyncClient struct {
 	*http.Client
 	Clock Clock
 
-	transport atomic.Pointer[http.Transport]
+	transports atomic.Pointer[transportPair]
+	dialer     handover.Dialer
+}
+
+type transportPair struct {
+	request *http.Transport
+	// upgrade opens the connections of sync sessions, which may start on QUIC. It reuses none.
+	upgrade *http.Transport
 }
 
 // NewSyncClient returns a client that uses tlsConfig, which may be nil.
 func NewSyncClient(tlsConfig *tls.Config) *SyncClient {
 	c := new(SyncClient)
 	c.Client = &http.Client{Transport: c, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	c.transport.Store(c.newTransport(tlsConfig))
+	c.transports.Store(c.newTransports(tlsConfig))
 	return c
 }
 
-func (c *SyncClient) newTransport(tlsConfig *tls.Config) *http.Transport {
+func (c *SyncClient) newTransports(tlsConfig *tls.Config) *transportPair {
 	// The transport's own TLS dialer omits ALPN for a WebSocket request.
+	buildConfig := func(address string) *tls.Config {
+		config := cmp.Or(tlsConfig.Clone(), new(tls.Config))
+		host, _, _ := net.SplitHostPort(address) // The dial reports a malformed address.
+		config.ServerName, config.NextProtos = cmp.Or(config.ServerName, host), []string{"http/1.1", SyncProtocolID}
+		c.Clock.tolerateSlowClock(config)
+		return config
+	}
 	dialTLS := func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := rawconn.Dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		config := cmp.Or(tlsConfig.Clone(), new(tls.Config))
-		host, _, _ := net.SplitHostPort(address) // Dial has parsed it.
-		config.ServerName, config.NextProtos = cmp.Or(config.ServerName, host), []string{"http/1.1", SyncProtocolID}
-		c.Clock.tolerateSlowClock(config)
-		return tls.Client(conn, config), nil
+		return tls.Client(conn, buildConfig(address)), nil
 	}
-	return &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: rawconn.Dial, DialTLSContext: dialTLS, TLSClientConfig: tlsConfig,
-		MaxIdleConnsPerHost: 32, IdleConnTimeout: idleConnectionTimeout,
+	return &transportPair{
+		request: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, DialContext: rawconn.Dial, DialTLSContext: dialTLS, TLSClientConfig: tlsConfig,
+			MaxIdleConnsPerHost: 32, IdleConnTimeout: idleConnectionTimeout,
+		},
+		upgrade: &http.Transport{
+			DialContext: rawconn.Dial, DisableKeepAlives: true,
+			DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				return c.dialer.Dial(ctx, address, buildConfig(address))
+			},
+		},
 	}
+}
+
+// selectTransport keeps QUIC from bypassing a configured proxy.
+func (t *transportPair) selectTransport(request *http.Request) *http.Transport {
+	if proxy, err := t.request.Proxy(request); proxy != nil || err != nil || request.Header.Get("Upgrade") == "" {
+		return t.request
+	}
+	return t.upgrade
 }
 
 // SetTLS applies tlsConfig to later connections.
 func (c *SyncClient) SetTLS(tlsConfig *tls.Config) {
-	c.transport.Swap(c.newTransport(tlsConfig)).CloseIdleConnections()
+	c.transports.Swap(c.newTransports(tlsConfig)).request.CloseIdleConnections()
 }
 
 // CloseIdleConnections releases pooled connections. The client remains usable.
-func (c *SyncClient) CloseIdleConnections() { c.transport.Load().CloseIdleConnections() }
+func (c *SyncClient) CloseIdleConnections() { c.transports.Load().request.CloseIdleConnections() }
 
 // RoundTrip implements http.RoundTripper.
 func (c *SyncClient) RoundTrip(request *http.Request) (*http.Response, error) {
-	transport := c.transport.Load()
+	transport := c.transports.Load().selectTransport(request)
 	response, err := transport.RoundTrip(request)
 	if err == nil {
 		c.Clock.observeResponse(response)

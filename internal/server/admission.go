@@ -45,14 +45,16 @@ func isSyncUpgrade(r *http.Request) bool {
 
 func (c *connection) acquireSetUpSlot() {
 	select {
-	case c.listener.setUpSlots <- struct{}{}:
+	case c.limits.setUpSlots <- struct{}{}:
 		// Without a queue there is no timer, which would wake another thread.
 		c.holdsSetUpSlot.Store(true)
 		return
 	default:
 	}
+	c.limits.waitingCount.Add(1)
+	defer c.limits.waitingCount.Add(-1)
 	select {
-	case c.listener.setUpSlots <- struct{}{}:
+	case c.limits.setUpSlots <- struct{}{}:
 		c.holdsSetUpSlot.Store(true)
 		time.AfterFunc(maxSetUpDuration, c.releaseSetUpSlot)
 	case <-time.After(maxSetUpWait):
@@ -61,7 +63,7 @@ func (c *connection) acquireSetUpSlot() {
 
 func (c *connection) releaseSetUpSlot() {
 	if c.holdsSetUpSlot.Swap(false) {
-		<-c.listener.setUpSlots
+		<-c.limits.setUpSlots
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/portmere/coppice/internal/handover"
 )
 
 const (
@@ -25,16 +27,18 @@ const (
 
 type httpOptions struct {
 	handler        http.Handler
-	tlsConfig      *tls.Config // nil for plain HTTP
+	tlsConfig      *tls.Config        // nil for plain HTTP
+	quicEndpoint   *handover.Endpoint // nil without QUIC
 	maxConnections int
 	logger         *slog.Logger
 }
 
 type connectionKey struct{}
 
-// serveHTTP serves HTTP/1.1 on listener until ctx ends, then shuts down gracefully.
+// serveHTTP serves HTTP/1.1 on listener, and sync on options.quicEndpoint, until ctx ends, then shuts down gracefully.
 func serveHTTP(ctx context.Context, listener net.Listener, options httpOptions) error {
-	listener = &limitedListener{Listener: listener, maxConnections: int64(options.maxConnections), setUpSlots: newSetUpSlots()}
+	limits := &connectionLimits{maxConnections: int64(options.maxConnections), setUpSlots: newSetUpSlots()}
+	listener = &limitedListener{listener, limits}
 	if options.tlsConfig != nil {
 		listener = tls.NewListener(listener, limitSyncHandshakes(options.tlsConfig))
 	}
@@ -50,6 +54,15 @@ func serveHTTP(ctx context.Context, listener net.Listener, options httpOptions) 
 		ConnContext:       attachConnection,
 	}
 	served := make(chan error, 1)
+	if options.quicEndpoint != nil {
+		quicListener, err := options.quicEndpoint.Listen(options.tlsConfig, limits.hasCapacityForQUIC)
+		if err != nil {
+			options.logger.Warn(noQUICWarning, "error", err)
+		} else {
+			// Its failure leaves TCP.
+			go func() { _ = server.Serve(&limitedListener{quicListener, limits}) }()
+		}
+	}
 	go func() { served <- server.Serve(listener) }()
 	select {
 	case err := <-served:
@@ -76,6 +89,12 @@ func attachConnection(ctx context.Context, c net.Conn) context.Context {
 
 func (o *httpOptions) serveRequest(w http.ResponseWriter, r *http.Request) {
 	c := r.Context().Value(connectionKey{}).(*connection)
+	if o.quicEndpoint != nil && handover.IsJoinRequest(r) {
+		if o.quicEndpoint.ServeJoin(w, r) {
+			c.stopCounting()
+		}
+		return
+	}
 	if c.isOverLimit {
 		// net/http drains the request body; the deadline bounds that.
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(time.Second))
@@ -89,6 +108,10 @@ func (o *httpOptions) serveRequest(w http.ResponseWriter, r *http.Request) {
 	if isSyncUpgrade(r) {
 		c.acquireSetUpSlot()
 		defer c.releaseSetUpSlot()
+	} else if _, isOnQUIC := c.Conn.Conn.(*handover.Conn); isOnQUIC {
+		w.Header().Set("Connection", "close")
+		http.Error(w, "QUIC serves only GET /{database}/_sync", http.StatusMisdirectedRequest)
+		return
 	}
 	o.handler.ServeHTTP(w, r)
 }

@@ -12,12 +12,19 @@ import (
 // with 503. Any further one is closed unanswered.
 const refusalConnections = 128
 
-// limitedListener bounds the number of open connections.
-type limitedListener struct {
-	net.Listener
+// connectionLimits is shared by the listeners of a server.
+type connectionLimits struct {
 	maxConnections int64
 	openCount      atomic.Int64
 	setUpSlots     chan struct{}
+	// waitingCount is the length of the queue for setUpSlots.
+	waitingCount atomic.Int64
+}
+
+// limitedListener bounds the number of open connections.
+type limitedListener struct {
+	net.Listener
+	*connectionLimits
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -27,7 +34,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		openCount := l.openCount.Add(1)
-		c := &connection{Conn: rawconn.Conn{Conn: accepted}, listener: l, isOverLimit: openCount > l.maxConnections}
+		c := &connection{Conn: rawconn.Conn{Conn: accepted}, limits: l.connectionLimits, isOverLimit: openCount > l.maxConnections}
 		if openCount <= l.maxConnections+refusalConnections {
 			rawconn.SelectBBR(accepted)
 			return c, nil
@@ -36,12 +43,12 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	}
 }
 
-// connection counts toward its listener's limit until it is closed.
+// connection counts toward the limit until it is closed, or has joined another.
 type connection struct {
 	rawconn.Conn
-	listener       *limitedListener
+	limits         *connectionLimits
 	isOverLimit    bool
-	isClosed       atomic.Bool
+	isUncounted    atomic.Bool
 	holdsSetUpSlot atomic.Bool
 }
 
@@ -55,8 +62,12 @@ func (c *connection) CloseWrite() error {
 
 func (c *connection) Close() error {
 	c.releaseSetUpSlot()
-	if !c.isClosed.Swap(true) {
-		c.listener.openCount.Add(-1)
-	}
+	c.stopCounting()
 	return c.Conn.Close()
+}
+
+func (c *connection) stopCounting() {
+	if !c.isUncounted.Swap(true) {
+		c.limits.openCount.Add(-1)
+	}
 }

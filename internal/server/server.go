@@ -63,6 +63,14 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 		return err
 	}
 	defer listener.Close()
+	// A server behind a proxy trusts forwarded addresses, so it must not be reachable beside the proxy.
+	if options.tlsConfig != nil && !settings.TLS.ProxyTerminated {
+		if options.quicEndpoint, err = openQUICEndpoint(listener.Addr().(*net.TCPAddr), certificates.server.Load(), settings.Data); err != nil {
+			logger.Warn(noQUICWarning, "error", err)
+		} else {
+			defer options.quicEndpoint.Close() // after the node, whose sessions send their last messages
+		}
+	}
 
 	nodeOptions.Store.ObserveFsync, nodeOptions.ObserveSession = metrics.ObserveFsync, metrics.ObserveSession
 	n, err := node.Open(nodeOptions)

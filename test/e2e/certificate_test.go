@@ -25,12 +25,17 @@ import (
 	"github.com/portmere/coppice/internal/require"
 )
 
+func nameCertificateFiles(t *testing.T) config.TLS {
+	directory := t.TempDir()
+	return config.TLS{CAFile: filepath.Join(directory, "ca.pem"), Certificate: filepath.Join(directory, "server.pem"), Key: filepath.Join(directory, "server.key")}
+}
+
 // writeCertificates replaces the files with those of a new authority, and returns the server's expiry.
-func writeCertificates(t *testing.T, files config.TLS) time.Time {
+func writeCertificates(t *testing.T, files config.TLS, host string) time.Time {
 	t.Helper()
 	authority, err := certificate.NewAuthority("fleet")
 	require.NoError(t, err)
-	pair, err := authority.Issue([]string{"127.0.0.1"})
+	pair, err := authority.Issue([]string{host})
 	require.NoError(t, err)
 	for path, content := range map[string][]byte{files.CAFile: authority.CertificatePEM, files.Certificate: pair.CertificatePEM, files.Key: pair.KeyPEM} {
 		require.NoError(t, os.WriteFile(path, content, 0o600))
@@ -49,9 +54,8 @@ func checkLog(n *cluster.Node, expected string) error {
 
 func TestSIGHUPReloadsCertificates(t *testing.T) {
 	t.Parallel()
-	directory := t.TempDir()
-	files := config.TLS{CAFile: filepath.Join(directory, "ca.pem"), Certificate: filepath.Join(directory, "server.pem"), Key: filepath.Join(directory, "server.key")}
-	writeCertificates(t, files)
+	files := nameCertificateFiles(t)
+	writeCertificates(t, files, "127.0.0.1")
 	c, fleet := addFleet(t, 1, 0, 1)
 	hub, tablet := fleet.Hubs[0], fleet.Tablets[0]
 	hub.Config.TLS, tablet.Config.TLS.CAFile = files, files.CAFile
@@ -69,7 +73,7 @@ func TestSIGHUPReloadsCertificates(t *testing.T) {
 	reload(hub, "the previous ones stay in use")
 	require.NoError(t, runSync())
 
-	expiry := writeCertificates(t, files)
+	expiry := writeCertificates(t, files, "127.0.0.1")
 	reload(hub, "reloaded the certificates")
 	if err := runSync(); err == nil || !strings.Contains(err.Error(), "unknown authority") {
 		t.Fatalf("sync error = %v, expected the tablet to refuse the new authority", err)

@@ -1,0 +1,157 @@
+package handover
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"maps"
+	"net"
+	"net/http/httptrace"
+	"sync"
+	"time"
+
+	"github.com/quic-go/quic-go"
+
+	"github.com/portmere/coppice/internal/rawconn"
+)
+
+const (
+	// QUIC is not tried if TCP connects within tcpHeadStart, since it could save only that much.
+	tcpHeadStart = 10 * time.Millisecond
+	// maxQUICLag is how long after TCP has connected the QUIC handshake may end. A later one means that
+	// UDP is blocked, or that the link is too slow for QUIC's initial window.
+	maxQUICLag = 300 * time.Millisecond
+	// suspensionDuration is how long a path on which QUIC has failed uses TCP alone.
+	suspensionDuration = 5 * time.Minute
+)
+
+var errSuspended = errors.New("QUIC is suspended on this path")
+
+// Dialer opens streams. The zero value is ready and safe for concurrent use.
+type Dialer struct {
+	mutex sync.Mutex
+	// suspensionEnds has the paths whose latest QUIC connection has not ended well, or not yet.
+	suspensionEnds map[path]time.Time
+}
+
+// path includes the local address, so that another network gets another attempt.
+type path struct{ localHost, remoteAddress string }
+
+// Dial races QUIC against TLS over TCP, and never delays the latter. It returns a *tls.Conn, whose
+// handshake may not have begun, or a rawconn.Conn on a Conn. ctx bounds only the dial.
+func (d *Dialer) Dial(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
+	return d.dialWith(ctx, rawconn.Dial, address, config)
+}
+
+func (d *Dialer) dialWith(ctx context.Context, dialTCP dialFunc, address string, config *tls.Config) (_ net.Conn, err error) {
+	tcp := startTCP(ctx, dialTCP, address, config)
+	defer func() {
+		if err != nil {
+			tcp.abort()
+		}
+	}()
+	// QUIC goes to the first address that TCP has resolved and tried.
+	var resolvedAddress string
+	for headStart := (<-chan time.Time)(nil); ; {
+		select {
+		case resolvedAddress = <-tcp.firstAddress:
+			headStart = time.After(tcpHeadStart)
+		case <-headStart:
+			return d.raceHandshakes(ctx, tcp, resolvedAddress, config)
+		case <-tcp.connected:
+			tcp.cancel()
+			if tcp.conn == nil {
+				return nil, tcp.err
+			}
+			return tcp.conn, nil
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func (d *Dialer) raceHandshakes(ctx context.Context, tcp *tcpAttempt, address string, config *tls.Config) (net.Conn, error) {
+	go tcp.runHandshake(httptrace.ContextClientTrace(ctx))
+	quicContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		select {
+		case <-tcp.connected:
+			defer time.AfterFunc(maxQUICLag, func() { cancel(errSuspended) }).Stop()
+		case <-quicContext.Done():
+		}
+		select {
+		case <-tcp.secured:
+			cancel(nil)
+		case <-quicContext.Done():
+		}
+	}()
+	if leg, quicPath, err := d.dialQUIC(quicContext, address, config); err == nil {
+		conn := newConn(leg, true)
+		go d.runConn(conn, leg, quicPath, tcp)
+		return &rawconn.Conn{Conn: conn}, nil
+	}
+	select {
+	case <-tcp.secured:
+		tcp.cancel()
+		if tcp.err != nil {
+			return nil, tcp.err
+		}
+		return tcp.conn, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// dialQUIC suspends the path if it succeeds, or if ctx ends with errSuspended.
+func (d *Dialer) dialQUIC(ctx context.Context, address string, config *tls.Config) (*quicLeg, path, error) {
+	socket, err := net.Dial("udp", address) //nolint:noctx // It does not block, and must not fire the trace of ctx.
+	if err != nil {
+		return nil, path{}, err
+	}
+	quicPath := path{socket.LocalAddr().(*net.UDPAddr).IP.String(), address}
+	var session *quic.Conn
+	if err = errSuspended; !d.isSuspended(quicPath) {
+		session, err = quic.Dial(ctx, &clientSocket{Conn: socket}, socket.RemoteAddr(), adaptTLSConfig(config), newQUICConfig(-1))
+		if err == nil || errors.Is(err, errSuspended) {
+			d.setSuspension(quicPath, suspensionDuration)
+		}
+	}
+	if err != nil {
+		return nil, quicPath, errors.Join(err, socket.Close())
+	}
+	context.AfterFunc(session.Context(), func() { _ = socket.Close() })
+	stream, err := session.OpenStream()
+	if err != nil {
+		return nil, quicPath, errors.Join(err, session.CloseWithError(0, ""))
+	}
+	return newQUICLeg(session, stream), quicPath, nil
+}
+
+// runConn joins tcp to conn, and ends the suspension of quicPath if both legs have worked.
+func (d *Dialer) runConn(conn *Conn, leg *quicLeg, quicPath path, tcp *tcpAttempt) {
+	joined := make(chan error, 1)
+	go func() {
+		defer conn.endJoin()
+		joined <- tcp.join(conn, leg)
+	}()
+	if isComplete := conn.runLeg(leg); isComplete && !errors.Is(<-joined, errJoinRefused) {
+		d.setSuspension(quicPath, 0)
+	}
+}
+
+func (d *Dialer) isSuspended(quicPath path) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return time.Now().Before(d.suspensionEnds[quicPath])
+}
+
+func (d *Dialer) setSuspension(quicPath path, duration time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.suspensionEnds == nil {
+		d.suspensionEnds = map[path]time.Time{}
+	}
+	d.suspensionEnds[quicPath] = time.Now().Add(duration)
+	maps.DeleteFunc(d.suspensionEnds, func(_ path, end time.Time) bool { return !time.Now().Before(end) })
+}
