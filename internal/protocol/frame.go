@@ -168,7 +168,7 @@ func (f *Framer) getEncoder() (*zstd.Encoder, error) {
 		return encoder, nil
 	}
 	return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithWindowSize(compressionWindow), zstd.WithEncoderCRC(false))
+		zstd.WithWindowSize(compressionWindow), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
 }
 
 func (f *Framer) getDecoder() (*zstd.Decoder, error) {

@@ -3,7 +3,9 @@ package protocol
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
+	"math/rand/v2"
 	"reflect"
 	"runtime"
 	"strings"
@@ -184,5 +186,14 @@ func TestSubscribeAcceptsCodebookListOfEarlierVersion(t *testing.T) {
 	actual, err := decodeFrame(new(Framer), sealFrame(byte(typeSubscribe), payload, uint32(len(payload))))
 	if expected := (&Subscribe{Cursors: []Cursor{{After: 7}}}); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
+	}
+}
+
+func TestTextWithoutRepeatsIsCompressed(t *testing.T) {
+	content := make([]byte, 4000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content) // never fails
+	text := hex.AppendEncode(nil, content)
+	if size, limit := len(encodeFrame(t, &Documents{Documents: []Document{{Data: text}}}, true)), len(text)*6/10; size > limit {
+		t.Errorf("%d hexadecimal digits take %d bytes, expected at most %d", len(text), size, limit)
 	}
 }
