@@ -16,9 +16,9 @@ import (
 // with their SHA-256. The peer fetches the part that it has not staged yet, before any other message.
 
 const (
-	maxInlineListBytes = 2 << 10
-	listPartBytes      = 8 << 10
-	channelListGroup   = "channels"
+	defaultInlineListBytes = 2 << 10
+	listPartBytes          = 8 << 10
+	channelListGroup       = "channels"
 )
 
 var errChannelDigest = errors.New("the server does not accept a digest in place of the channel lists")
@@ -30,11 +30,12 @@ func (s *session) abbreviateHello(hello *protocol.Hello) (*protocol.Hello, error
 	for _, channel := range slices.Concat(hello.RequestedChannels, hello.SentChannels, hello.HeldChannels) {
 		byteCount += len(channel)
 	}
-	if byteCount <= maxInlineListBytes {
+	inlineBytes := s.engine.tuning.InlineListBytes
+	if byteCount <= inlineBytes {
 		return hello, nil
 	}
 	lists, err := s.encodeSnapshot(true, &protocol.Hello{RequestedChannels: hello.RequestedChannels, SentChannels: hello.SentChannels, HeldChannels: hello.HeldChannels})
-	if err != nil || lists.Length <= maxInlineListBytes {
+	if err != nil || lists.Length <= uint64(inlineBytes) {
 		return hello, err
 	}
 	abbreviated := *hello
@@ -116,6 +117,7 @@ func (s *session) expandHello(ctx context.Context, peer *protocol.Hello) error {
 		return err
 	}
 	peer.RequestedChannels, peer.SentChannels, peer.HeldChannels = lists.RequestedChannels, lists.SentChannels, lists.HeldChannels
+	s.countEvent(EventChannelDigest)
 	if !s.isClient {
 		return nil
 	}

@@ -6,6 +6,7 @@
 package replicate
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 
@@ -42,12 +43,18 @@ type Tuning struct {
 	ReconcileThreshold int
 	// QueuedDownloads is the number of unfinished downloads above which a receiver takes no more offers.
 	QueuedDownloads int
+	// AbridgedEntries is the size of a scan from which its entries omit paths and IDs.
+	AbridgedEntries int
+	// InlineListBytes is the size of channel lists above which a resumed Hello has their digest.
+	InlineListBytes int
 	// DisabledCapabilities are not announced, as on a node of an earlier version.
 	DisabledCapabilities protocol.Capabilities
 	// RequiredCapabilities are those without which a peer is refused. This version needs none.
 	RequiredCapabilities protocol.Capabilities
 	// CountIdleProcessors lets the scheduler adapt to the load. It is nil in deterministic tests.
 	CountIdleProcessors func() int
+	// CountEvent may be nil.
+	CountEvent func(Event)
 }
 
 // Engine holds what the sessions of one node share.
@@ -80,6 +87,8 @@ func NewEngine(tuning Tuning) *Engine {
 	if tuning.QueuedDownloads <= 0 {
 		tuning.QueuedDownloads = defaultQueuedDownloads
 	}
+	tuning.AbridgedEntries = cmp.Or(tuning.AbridgedEntries, defaultAbridgedEntries)
+	tuning.InlineListBytes = cmp.Or(tuning.InlineListBytes, defaultInlineListBytes)
 	e := &Engine{
 		tuning:         tuning,
 		hints:          hintRegistry{byDatabase: make(map[string]*sourceList)},

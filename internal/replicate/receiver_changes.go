@@ -136,10 +136,14 @@ func (r *receiver) expandEntries(ctx context.Context, entries []delta.Entry, seg
 			c.unresolvedNumbers, segment.resendNumber = append(c.unresolvedNumbers, c.entryCount+uint64(index)), c.sentResendCount+1
 		case incoming.Transfer == nil:
 			r.recordMention(incoming.ID, 0)
+			r.countEvent(EventFailedDelta)
 			segment.deferredIDs = append(segment.deferredIDs, incoming.ID)
 		default:
 			r.recordMention(incoming.ID, uint64(incoming.Digest))
 			documents = append(documents, incoming)
+			if entries[index].ID == "" {
+				r.countEvent(EventReference)
+			}
 		}
 	}
 	if !segment.IsResent {

@@ -128,8 +128,10 @@ func (r *receiver) verifyHint(skippedSum uint64) error {
 		skippedSum -= hashState(id, digest)
 	}
 	if hint.isWrong, r.checkpoint.isChanged = skippedSum != 0, true; hint.isWrong {
+		r.countEvent(EventWrongHint)
 		return errWrongHint
 	}
+	r.countEvent(EventVerifiedHint)
 	r.hint = nil
 	for id, digest := range hint.unmentioned {
 		r.recordMention(id, digest)

@@ -12,9 +12,9 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// minAbridgedEntries is the size of a scan from which the bytes of paths and IDs matter. A smaller one
+// defaultAbridgedEntries is the size of a scan from which the bytes of paths and IDs matter. A smaller one
 // keeps them, which spares the receiver a lookup of all its IDs, and a gap in its history.
-const minAbridgedEntries = 32
+const defaultAbridgedEntries = 32
 
 // selectLevel spends the time of the denser compression on deltas, which mostly cross slow links. It is
 // bounded by the number of entries, and is not spent on the few bytes of a live update.
@@ -139,6 +139,9 @@ func (s *sender) queueChanges(ctx context.Context, page *outgoingPage) error {
 	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 		return err
 	}
+	if options.OmitsPaths && len(b.encoded) > 0 {
+		s.countEvent(EventOmittedPaths)
+	}
 	if page.isResent {
 		if len(page.entries) == 0 {
 			s.resentPages = slices.Delete(s.resentPages, 0, 1)
@@ -211,5 +214,6 @@ func (s *sender) handleResend(m *protocol.Resend) error {
 		return newUnexpectedError(m)
 	}
 	s.resentPages = append(s.resentPages, page)
+	s.countEvent(EventResend)
 	return nil
 }

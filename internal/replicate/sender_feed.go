@@ -112,7 +112,7 @@ func (s *sender) scanFeed(ctx context.Context) error {
 	s.scanNeeded, s.scanTime = !page.isComplete, time.Now()
 	s.sortEntries(page)
 	if s.unscannedCount = max(0, s.unscannedCount-len(page.entries)); s.push != nil {
-		page.base, page.isAbridged = s.push.Base, len(page.entries) >= minAbridgedEntries
+		page.base, page.isAbridged = s.push.Base, len(page.entries) >= s.engine.tuning.AbridgedEntries
 	}
 	if page.isComplete {
 		s.finishFeed(page)

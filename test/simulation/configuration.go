@@ -136,6 +136,7 @@ func drawConfiguration(variant Variant, random *rand.Rand) configuration {
 	case VariantSmallDisks:
 		c.makeDisksSmall()
 	}
+	c.Tuning.AbridgedEntries, c.Tuning.InlineListBytes = pickOne(random, 0, 1, 1, 3), pickOne(random, 0, 1)
 	return c
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/simdisk"
 	"github.com/portmere/coppice/test/simulation/simnet"
@@ -100,6 +101,7 @@ func startProcess(r *replica, random *rand.Rand) *process {
 	}
 	p.lifetime, p.cancel = context.WithCancel(context.Background())
 	options := node.Options{Name: r.name, Role: r.role, Dial: p.dialServer, Tuning: c.Tuning, Logger: slog.New(logHandler{process: p})}
+	options.Tuning.CountEvent = func(event replicate.Event) { f.countEvent(string(event)) }
 	if c.HasBaseProtocolNodes && drawPercent(random, 50) {
 		options.Tuning.DisabledCapabilities = protocol.AllCapabilities
 	}

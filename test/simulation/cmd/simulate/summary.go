@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/test/simulation/outcome"
 )
 
@@ -85,6 +86,21 @@ func (s *summary) printReport() error {
 	}
 	if len(s.failedSeeds) > 0 {
 		return fmt.Errorf("%d of %d seeds failed; print a trace with -replay %d", len(s.failedSeeds), seedCount, slices.Min(s.failedSeeds))
+	}
+	return s.checkCoverage()
+}
+
+// checkCoverage requires that a long run of the default variant reaches every optional step of the protocol.
+func (s *summary) checkCoverage() error {
+	const minSeedCount, seedsPerEvent = 500, 50
+	seedCount := len(s.traceHashes)
+	if seedCount < minSeedCount || s.hasUnreliableLinks || s.hasSmallDisks || s.authenticates {
+		return nil
+	}
+	for _, event := range replicate.AllEvents {
+		if count := s.counters[string(event)]; count < seedCount/seedsPerEvent {
+			return fmt.Errorf("event %q occurred %d times in %d seeds, expected at least %d", event, count, seedCount, seedCount/seedsPerEvent)
+		}
 	}
 	return nil
 }

@@ -1,0 +1,24 @@
+package replicate
+
+// An Event is a step that only some sessions take. Tests count them to know that they reach each one.
+type Event string
+
+// The values of Event.
+const (
+	EventVerifiedHint  Event = "verified hint"
+	EventWrongHint     Event = "wrong hint"
+	EventReference     Event = "resolved reference"
+	EventResend        Event = "resend"
+	EventFailedDelta   Event = "failed delta"
+	EventOmittedPaths  Event = "omitted paths"
+	EventChannelDigest Event = "channel digest"
+)
+
+// AllEvents lists every Event.
+var AllEvents = []Event{EventVerifiedHint, EventWrongHint, EventReference, EventResend, EventFailedDelta, EventOmittedPaths, EventChannelDigest}
+
+func (s *session) countEvent(event Event) {
+	if count := s.engine.tuning.CountEvent; count != nil {
+		count(event)
+	}
+}
