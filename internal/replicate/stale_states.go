@@ -64,7 +64,8 @@ func (r *receiver) repeatRemovals(ids []string) error {
 }
 
 // staleStates lists the states of a client that its server has superseded. The client requests them
-// in the same session, because a one-shot server has finished its feed when it repeats a removal.
+// in the same session, because a one-shot server has finished its feed when it repeats a removal,
+// and a server of release 0.2.0 repeats none.
 type staleStates struct {
 	mutex  sync.Mutex
 	offers []store.Offer
@@ -74,7 +75,7 @@ type staleStates struct {
 
 // recordStaleState notes the state in transfer if the basis of request includes it and more.
 func (s *sender) recordStaleState(request *store.TransferRequest, transfer *store.Transfer) {
-	if !s.local.Subscribed || s.local.Continuous || len(request.Basis) == 0 {
+	if !s.local.Subscribed || len(request.Basis) == 0 {
 		return
 	}
 	// A malformed basis has no summary, and a removal no state.

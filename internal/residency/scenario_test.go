@@ -74,7 +74,7 @@ func (s *scenario) writeLeaf(command, node, name, parent, channels string) error
 	case command == "resolve":
 		write.FinishResolution(state, s.paths[name][0])
 	case isReplicated:
-		write.DetectDeleteConflict(state, s.paths[name], wasDeleted)
+		write.DetectDeleteConflict(state, s.paths[name][0], wasDeleted)
 		write.Finish(state, s.paths[name][0])
 	default:
 		write.Finish(state, s.paths[name][0])

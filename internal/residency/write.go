@@ -35,18 +35,34 @@ func BeginWrite(state *revtree.State, author Author, ancestors []revtree.Revisio
 }
 
 // DetectDeleteConflict follows the addition of a revision that a stock peer has replicated, and
-// precedes Finish. Such a peer sends the leaves of a resolved conflict one by one, so wasDeleted
-// must describe the state before its whole batch.
-func (w *Write) DetectDeleteConflict(state *revtree.State, path []revtree.RevisionID, wasDeleted bool) {
-	leaf := state.Leaf(path[0])
+// precedes Finish. Such a peer sends the leaves of a resolved conflict one by one, so the caller omits
+// this for a document that the peer's batch has created or changed in an earlier commit.
+func (w *Write) DetectDeleteConflict(state *revtree.State, id revtree.RevisionID, wasDeleted bool) {
+	leaf := state.Leaf(id)
 	if leaf == nil || !w.parent.ID.IsZero() || state.LiveLeafCount() != 1 {
 		return
 	}
-	revivesDocument := !leaf.Deleted && wasDeleted
-	deletesAncestorOfWinner := leaf.Deleted && len(path) > 1 && slices.Contains(state.Path(state.Winner().ID), path[1])
-	if revivesDocument || deletesAncestorOfWinner {
+	tombstones := []*revtree.Leaf{leaf}
+	if !leaf.Deleted {
+		tombstones = state.Leaves()[1:]
+	}
+	winnerPath := state.Path(state.Winner().ID)
+	deletesAncestorOfWinner := func(tombstone *revtree.Leaf) bool {
+		ancestors := state.Path(tombstone.ID)[1:]
+		return len(ancestors) > 0 && slices.Contains(winnerPath, ancestors[0])
+	}
+	if !leaf.Deleted && wasDeleted && hasSupersededEdit(state) || slices.ContainsFunc(tombstones, deletesAncestorOfWinner) {
 		openDeleteConflict(state)
 	}
+}
+
+// hasSupersededEdit is false for a document whose leaves were only imported, and so for one that was never live.
+func hasSupersededEdit(state *revtree.State) bool {
+	var editCount uint64
+	for _, entry := range state.ListWriterEntries() {
+		editCount += entry.Ordinal()
+	}
+	return editCount > uint64(state.LeafCount())
 }
 
 // Finish follows the addition of the revision id to state.

@@ -31,8 +31,8 @@ func (h *Handle) beginWrite(c *change, edit *Edit) residency.Write {
 }
 
 // applyRoutedEdit is applyEdit with its effect on the audience. A write to a hidden document has
-// none, because its author has not seen the state.
-func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit) (revtree.RevisionID, error) {
+// none, because its author has not seen the state. startSequence precedes the caller's whole batch.
+func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit, startSequence uint64) (revtree.RevisionID, error) {
 	if err := t.checkForwardedEdit(c, edit); err != nil {
 		return revtree.RevisionID{}, err
 	}
@@ -41,8 +41,8 @@ func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit) (revtree
 	if err != nil || wasHidden || c.state.Digest() == previousDigest {
 		return revision, err
 	}
-	if edit.Path != nil && c.previous.IsHeld() {
-		write.DetectDeleteConflict(c.state, edit.Path, c.previous.Flags&layout.FlagDeleted != 0)
+	if edit.Path != nil && c.previous.IsHeld() && c.previous.Sequence <= startSequence {
+		write.DetectDeleteConflict(c.state, revision, c.previous.Flags&layout.FlagDeleted != 0)
 	}
 	write.Finish(c.state, revision)
 	c.isFromClient = c.isFromClient || edit.Path != nil

@@ -47,11 +47,7 @@ func (d *Database) matchesOffer(offer Offer, pointer *layout.Header) bool {
 }
 
 func (h *Handle) compareOffer(r *reader, offer Offer, pointer *layout.Header, holding *Holding) error {
-	if !pointer.Exists() || !h.read.MeetsHistory(pointer.Channels) && !h.write.MeetsHistory(pointer.Channels) {
-		return nil
-	}
-	if pointer.IsStub() {
-		holding.Dropped = true
+	if !pointer.IsHeld() || !h.read.MeetsHistory(pointer.Channels) && !h.write.MeetsHistory(pointer.Channels) {
 		return nil
 	}
 	if h.database.matchesOffer(offer, pointer) {

@@ -171,8 +171,8 @@ type Offer struct {
 
 // Holding answers an Offer. Basis is set if the document is Held and not Equal.
 type Holding struct {
-	Equal, Held, Dropped bool
-	Basis                []byte
+	Equal, Held bool
+	Basis       []byte
 }
 
 // TransferRequest asks for the state of a document, relative to Basis.

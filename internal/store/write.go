@@ -14,7 +14,7 @@ import (
 // Write applies edits in order, and returns once they are durable. Ids may repeat.
 // Each edit succeeds or fails alone. After an overall error, any prefix of the edits may be stored.
 func (h *Handle) Write(edits []Edit) ([]WriteResult, error) {
-	results := make([]WriteResult, len(edits))
+	results, startSequence := make([]WriteResult, len(edits)), h.database.feed.appliedSequence.Load()
 	var point durabilityPoint
 	err := h.database.updateInBatches(len(edits), &point,
 		func(index int) (string, int) { return edits[index].ID, len(edits[index].Body) },
@@ -26,7 +26,7 @@ func (h *Handle) Write(edits []Edit) ([]WriteResult, error) {
 			if err := t.load(c); err != nil {
 				return err
 			}
-			result.Revision, result.Err = h.applyRoutedEdit(t, c, &edits[index])
+			result.Revision, result.Err = h.applyRoutedEdit(t, c, &edits[index], startSequence)
 			return nil
 		})
 	if err == nil {
