@@ -96,16 +96,27 @@ func (s *sender) computeFeedStage() pullStage {
 // followPull queues the offline edits that the stage of the pull admits, and starts the feed once it may.
 func (s *sender) followPull(ctx context.Context) error {
 	stage := s.pullStage.Load()
-	if s.feedStage == 0 || stage == s.editStage || s.hasUnsentPage() || !s.isPageWindowOpen() {
+	if s.feedStage == 0 || s.hasUnsentPage() || !s.isPageWindowOpen() {
 		return nil
 	}
-	if s.editStage = stage; stage >= s.feedStage {
+	// A feed that is only offered would take a round trip more for the edits.
+	if editStage := min(stage, conflictsMerged); editStage > s.editStage && (stage < s.feedStage || !s.isPushing) {
+		s.editStage = editStage
+		if err := s.queueOfflineEdits(ctx, editStage); err != nil || s.unsentPage != nil {
+			return err
+		}
+	}
+	if stage >= s.feedStage {
 		if s.feedStage == feedPulled {
 			s.addKnownDigests(s.peerDigests)
 		}
 		s.feedStage = 0
-		return nil
 	}
+	return nil
+}
+
+// queueOfflineEdits sets unsentPage if stage admits edits that are not sent yet.
+func (s *sender) queueOfflineEdits(ctx context.Context, stage pullStage) error {
 	edits := s.edits
 	if stage == conflictsMerged && len(s.conflicts) > 0 {
 		var err error
