@@ -134,6 +134,25 @@ func TestRoamingTabletPullsDeltasFromAHint(t *testing.T) {
 	})
 }
 
+func TestRoamingOnShortConnectionsKeepsItsHint(t *testing.T) {
+	runRoamingTest(t, func(f *resumeFixture, second *member) {
+		const editCount, conflictCount = 200, 10
+		f.editOrders(f.hub, "hub", 0, orderCount-editCount+conflictCount)
+		f.editOrders(f.tablet, "tablet", orderCount-editCount, orderCount)
+		time.Sleep(5 * time.Second)
+		f.hub.stop()
+		f.hub = second
+		link := f.useSlowLink(connectionBudgetBytes)
+		f.tablet.sync()
+		f.requireConverged()
+		// Without the hint, the offers of either direction alone take 30 bytes for each order.
+		byteCount, maxByteCount := link.deliveredBytes.Load(), int64(orderCount*maxDeltaBytes+conflictCount*2400)
+		if f.t.Logf("%d bytes on %d connections", byteCount, link.connectionCount.Load()); byteCount > maxByteCount {
+			f.t.Errorf("the catch-up took %d bytes, expected at most %d", byteCount, maxByteCount)
+		}
+	})
+}
+
 func TestStatesThatTheHintedServerLacksAreUploaded(t *testing.T) {
 	runRoamingTest(t, func(f *resumeFixture, second *member) {
 		disk := second.copyDisk()

@@ -29,7 +29,7 @@ const (
 	// Snapshots that are being sent share the memory of this many frames. The others are read from the store.
 	heldSnapshotFrameCount = 256
 
-	defaultReconcileThreshold = 8192
+	defaultReconcileThreshold = 512
 )
 
 // Tuning overrides sizes that affect speed but never results. Tests lower them to reach

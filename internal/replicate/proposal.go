@@ -108,6 +108,12 @@ func (s *session) proposeSource(p *proposal, source protocol.Source) error {
 		return err
 	}
 	if source.Hint > c.horizon && s.canVerifyHint() {
+		// The server must mention the documents that an interrupted pull has deferred, as it does the edited ones.
+		edits := &p.message.Request.Edits
+		for _, entry := range c.listSetAside(protocol.MaxEdits - len(*edits)) {
+			*edits = append(*edits, hashID(entry.ID))
+		}
+		slices.Sort(*edits)
 		p.message.Positions, p.checkpoints = append(p.message.Positions, protocol.ProposedPosition{Source: source, Horizon: source.Hint}), append(p.checkpoints, nil)
 		return nil
 	}

@@ -41,6 +41,7 @@ type sender struct {
 	scanTime  time.Time
 	// feedStage, unless 0, is the pullStage from which the feed is scanned. editStage is the last one that followPull has handled.
 	feedStage, editStage pullStage
+	editPages            []editPage
 	// peerBuckets is replaced by filter before the first page.
 	peerBuckets []uint64
 	filter      *bucketFilter
@@ -317,6 +318,7 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 		s.releasePeerContent()
 	}
 	s.acknowledgement = *m
+	s.reportUploadedEdits()
 	s.pushedPages = slices.DeleteFunc(s.pushedPages, func(page pushedPage) bool { return page.number <= m.PageCount })
 	unsentCount := s.unscannedCount
 	if s.unsentPage != nil {

@@ -15,8 +15,9 @@ const (
 	// A session that is resumed or older than countDelay counts up to maxCountedPages of its feed in advance.
 	countDelay      = 2 * time.Second
 	maxCountedPages = 32
-	// maxFirstScanPages bounds the part of the feed in which a server looks for conflicts before it sends anything.
-	maxFirstScanPages = 4
+	// A page joins up to maxScanCount scans while it is empty, or while a server looks for conflicts among
+	// fewer than maxConflictPages of entries.
+	maxScanCount, maxConflictPages = 64, 3
 )
 
 // outgoingPage is the unsent rest of a scan, which may take several pages of the protocol.
@@ -102,12 +103,13 @@ func (s *sender) scanFeed(ctx context.Context) error {
 		s.filter, s.peerBuckets = filter, nil
 	}
 	page := &outgoingPage{isPushed: s.isPushing, hints: s.listDueHints()}
-	for hasMore := true; hasMore; {
+	for scanCount, hasMore := 1, true; hasMore; scanCount++ {
 		if err := s.extendPage(ctx, page); err != nil {
 			return err
 		}
-		hasMore = !page.isComplete && s.isPushing && (s.push.Hint > 0 || s.sentPageCount == 0 && len(s.push.Edits) > 0) &&
-			len(page.entries) < s.computeScanLimit()
+		seeksConflicts := s.isPushing && !s.isResumed && s.sentPageCount == 0 && len(s.push.Edits) > 0
+		hasMore = !page.isComplete && scanCount < maxScanCount &&
+			(len(page.entries) == 0 || seeksConflicts && len(page.entries) < maxConflictPages*s.engine.tuning.PageOffers)
 	}
 	s.scanNeeded, s.scanTime = !page.isComplete, time.Now()
 	s.sortEntries(page)
@@ -125,13 +127,6 @@ func (s *sender) scanFeed(ctx context.Context) error {
 	}
 	s.unsentPage, s.delayedPage, s.delayTimer = page, nil, nil
 	return s.countUnscannedOffers(ctx)
-}
-
-func (s *sender) computeScanLimit() int {
-	if s.isResumed {
-		return 1
-	}
-	return (maxFirstScanPages - 1) * s.engine.tuning.PageOffers
 }
 
 // extendPage adds the result of one scan to page.
@@ -280,6 +275,9 @@ func (s *session) scanPage(ctx context.Context, handle *store.Handle, cursors []
 
 // recordPage counts a page of entryCount entries that is written or queued, and releases unsentPage after its last.
 func (s *sender) recordPage(entryCount int, through uint64, isComplete bool) {
+	if s.feedStage != 0 && s.isResumed {
+		s.recordEditPage()
+	}
 	if len(s.unsentPage.entries) == 0 {
 		s.unsentPage = nil
 	}
