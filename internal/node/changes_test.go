@@ -146,7 +146,7 @@ func TestRoamingOnShortConnectionsKeepsItsHint(t *testing.T) {
 		f.tablet.sync()
 		f.requireConverged()
 		// Without the hint, the offers of either direction alone take 30 bytes for each order.
-		byteCount, maxByteCount := link.deliveredBytes.Load(), int64(orderCount*maxDeltaBytes+conflictCount*2400)
+		byteCount, maxByteCount := link.deliveredBytes.Load(), orderCount*maxDeltaBytes+(link.connectionCount.Load()-1)*maxWasteBytes
 		if f.t.Logf("%d bytes on %d connections", byteCount, link.connectionCount.Load()); byteCount > maxByteCount {
 			f.t.Errorf("the catch-up took %d bytes, expected at most %d", byteCount, maxByteCount)
 		}
