@@ -288,7 +288,7 @@ func (p *pusher) readRevisions(id string, present map[string]bool, targetLeaves 
 			if p.selector != nil && !p.selector.Matches(document.AppendJSON(nil, id, leaf, document.RenderOptions{})) {
 				continue
 			}
-			revision := &outgoingRevision{id: id, path: stored.State.Path(leaf.ID), unpin: stored.PinAttachments(leaf), leaf: revtree.Leaf{
+			revision := &outgoingRevision{id: id, path: stored.BuildPath(leaf.ID), unpin: stored.PinAttachments(leaf), leaf: revtree.Leaf{
 				ID: leaf.ID, Deleted: leaf.Deleted, Body: slices.Clone(leaf.Body), Attachments: slices.Clone(leaf.Attachments),
 			}}
 			if len(leaf.Attachments) > 0 {

@@ -175,10 +175,10 @@ func listOtherLeaves(state *revtree.State, except revtree.RevisionID, deleted bo
 func buildRenderOptions(d *store.Document, leaf *revtree.Leaf, options *readOptions) document.RenderOptions {
 	var render document.RenderOptions
 	if options.revisions {
-		render.Path = d.State.Path(leaf.ID)
+		render.Path = d.BuildPath(leaf.ID)
 	}
 	if options.revisionsInfo {
-		render.RevisionsInfo = d.State.Path(leaf.ID)
+		render.RevisionsInfo = d.BuildPath(leaf.ID)
 	}
 	if options.conflicts {
 		render.Conflicts = listOtherLeaves(d.State, leaf.ID, false)
@@ -190,7 +190,7 @@ func buildRenderOptions(d *store.Document, leaf *revtree.Leaf, options *readOpti
 		render.LocalSequence = d.Sequence
 	}
 	if options.attachments && len(leaf.Attachments) > 0 {
-		heldGeneration := findHeldGeneration(d.State.Path(leaf.ID), options.attachmentsSince)
+		heldGeneration := findHeldGeneration(d.BuildPath(leaf.ID), options.attachmentsSince)
 		render.IncludeData = func(attachment revtree.Attachment) bool {
 			return heldGeneration == 0 || attachment.RevisionPosition > heldGeneration
 		}

@@ -43,21 +43,7 @@ func (l *EncodedLeaf) AppendAncestorFingerprints(dst []byte, count int) []byte {
 
 // FindForkGeneration returns the generation of the newest ancestor of l that the path of other includes, or 0.
 func (l *EncodedLeaf) FindForkGeneration(other *EncodedLeaf) uint64 {
-	var buffer [1 + MaxHashLength]byte
-	otherGeneration, otherHash, remaining := other.ID.generation, other.ID.appendEncodedHash(buffer[:0]), other.Ancestors
-	for generation, encodedHash := range l.getPath().iterateAncestors() {
-		for ; otherGeneration > generation; otherGeneration-- {
-			if len(remaining) == 0 {
-				return 0
-			}
-			length := getEncodedHashLength(remaining[0])
-			otherHash, remaining = remaining[:length], remaining[length:]
-		}
-		if otherGeneration == generation && string(otherHash) == string(encodedHash) {
-			return generation
-		}
-	}
-	return 0
+	return l.getPath().findForkGeneration(other.getPath())
 }
 
 // AppendTransfer appends s as the transfer of a whole state.

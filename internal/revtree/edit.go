@@ -32,7 +32,7 @@ type Options struct {
 	// it is compared with every version that entered the fleet elsewhere.
 	VerifyID func(leaf *Leaf, parent RevisionID) bool
 	// WasPruned, if set, reports whether id is known to have had a descendant. It
-	// is called only for a revision that would otherwise become a conflict.
+	// is called for a revision that would otherwise become a conflict, and to find a tombstone's fork.
 	WasPruned func(id RevisionID) bool
 	// OnPrune, if set, receives the generation and fingerprint of each superseded
 	// id that leaves a path. Another path may still hold that id.
@@ -88,7 +88,9 @@ func (s *State) Edit(parent RevisionID, leaf Leaf, options Options) error {
 	} else if leaf.ID.generation != 1 {
 		return fmt.Errorf("%w: %q has no parent and is not of generation 1", ErrInvalidRevision, leaf.ID)
 	}
-	options.WasPruned = nil
+	if parentLeaf == nil {
+		options.WasPruned = nil // merger.wasPruned skips the child of a leaf.
+	}
 	_, err = s.AddPath(leaf, revisions, options)
 	return err
 }
@@ -108,8 +110,13 @@ func (s *State) AddPath(leaf Leaf, revisions []RevisionID, options Options) (Res
 	return m.run()
 }
 
-// Prune shortens every path to options.RevsLimit, and reports whether one changed.
+// Prune shortens every path to options.RevsLimit and every losing tombstone's to its fork, and reports whether one changed.
 func (s *State) Prune(options Options) (pruned bool) {
+	pruned = s.pruneToLimit(&options)
+	return s.pruneAllToForks(&options) || pruned
+}
+
+func (s *State) pruneToLimit(options *Options) (pruned bool) {
 	maxAncestors := options.getMaxAncestors()
 	for _, b := range s.branches {
 		if b.ancestors.count > maxAncestors {

@@ -64,7 +64,7 @@ func (m *merger) measureSurvivors(maxCovered uint64) (maxGeneration, maxRootGene
 			if predecessor := m.state.findBranch(p.getRoot()); predecessor != nil {
 				p = predecessor.getPath()
 			}
-			maxGeneration, maxRootGeneration = max(maxGeneration, b.ID.generation), max(maxRootGeneration, p.getRootGeneration())
+			maxGeneration, maxRootGeneration = max(maxGeneration, b.ID.generation), max(maxRootGeneration, m.state.findRootGeneration(p, b.Deleted))
 		}
 	}
 	for _, b := range m.state.branches {
@@ -72,10 +72,20 @@ func (m *merger) measureSurvivors(maxCovered uint64) (maxGeneration, maxRootGene
 			break
 		}
 		if !b.isRemoved() {
-			maxGeneration, maxRootGeneration = max(maxGeneration, b.ID.generation), max(maxRootGeneration, b.getPath().getRootGeneration())
+			maxGeneration, maxRootGeneration = max(maxGeneration, b.ID.generation), max(maxRootGeneration, m.state.findRootGeneration(b.getPath(), b.Deleted))
 		}
 	}
 	return maxGeneration, maxRootGeneration
+}
+
+// findRootGeneration continues the path of a tombstone along the winner's, to which it may have left its older ids.
+func (s *State) findRootGeneration(p path, isTombstone bool) uint64 {
+	if isTombstone && len(s.branches) > 0 {
+		if trunk := s.branches[0].getPath(); trunk.hasAncestor(p.getRoot()) {
+			return trunk.getRootGeneration()
+		}
+	}
+	return p.getRootGeneration()
 }
 
 func (m *merger) isReissuedDot(dot Dot) bool {

@@ -78,10 +78,11 @@ func (m *merger) extendLocalPath(local *branch, source path, maxAncestors int) {
 		source.getRootGeneration() >= p.getRootGeneration() || source.tip.generation < p.getRootGeneration() {
 		return
 	}
-	if root := p.getRoot(); root == source.tip || source.hasAncestor(root) {
+	if root := p.getRoot(); (root == source.tip || source.hasAncestor(root)) && !m.state.endsAtFork(local, source.getRootGeneration(), maxAncestors) {
 		m.state.setAncestors(local, p.joinAncestors(source, maxAncestors))
 		m.joinableBytes -= len(local.ancestors.data) - len(p.ancestors.data)
 		m.result.PathsExtended = true
+		m.noteChangedPath(local)
 	}
 }
 

@@ -15,8 +15,8 @@ type hotDocument struct {
 	depot     State
 	trunk     RevisionID
 	conflicts []RevisionID
-	// tombstoneLimit is the rejected design: a shorter path for tombstones.
-	tombstoneLimit int
+	// fingerprints supplies the depot's OnPrune and WasPruned.
+	fingerprints Options
 
 	// stockPeer merges paths only, and syncs once a day.
 	stockPeer State
@@ -25,7 +25,7 @@ type hotDocument struct {
 }
 
 func (d *hotDocument) drawOptions() Options {
-	return Options{Writer: WriterID(d.random.Uint64()), RevsLimit: 100}
+	return Options{Writer: WriterID(d.random.Uint64()), RevsLimit: 100, OnPrune: d.fingerprints.OnPrune, WasPruned: d.fingerprints.WasPruned}
 }
 
 // editOffline makes a geometric number of edits, 3 on average, as one new writer.
@@ -64,11 +64,6 @@ func (d *hotDocument) simulateDay() {
 			d.trunk = extendLeaf(d.t, &d.depot, d.trunk, "trunk", options)
 		}
 	}
-	for _, b := range d.depot.branches {
-		if b.Deleted && b.ancestors.count >= d.tombstoneLimit {
-			d.depot.setAncestors(b, b.ancestors.takeNewest(d.tombstoneLimit-1))
-		}
-	}
 	for _, leaf := range d.depot.Leaves() {
 		if !d.stockPeer.Contains(leaf.ID) {
 			if _, err := d.stockPeer.AddPath(*leaf, d.depot.Path(leaf.ID), Options{RevsLimit: 100}); err != nil {
@@ -88,37 +83,30 @@ func (d *hotDocument) measureMetadata() (byteCount int) {
 }
 
 func TestYearOfHotDocument(t *testing.T) {
-	for _, tombstoneLimit := range []int{100, 20, 10, 5, 2} {
-		t.Run(fmt.Sprint("tombstone_limit=", tombstoneLimit), func(t *testing.T) {
-			if tombstoneLimit != 100 && !testing.Verbose() {
-				t.Skip("only reports figures; run with -v")
-			}
-			t.Parallel()
-			d := hotDocument{t: t, random: rand.New(rand.NewPCG(1, 1)), tombstoneLimit: tombstoneLimit}
-			for day := 1; day <= 365; day++ {
-				if d.simulateDay(); day == 30 || day == 365 {
-					t.Logf("day %d: generation %d, %d leaves, %d summary entries in %d bytes, %d bytes of metadata", day, d.trunk.generation,
-						d.depot.LeafCount(), len(d.depot.Summary()), len(AppendSummary(nil, d.depot.Summary())), d.measureMetadata())
-				}
-			}
-			var unresolvedCount, staleTrunkCount int
-			for _, id := range d.branchRevisions {
-				if d.stockPeer.Leaf(id) != nil && d.depot.Leaf(id) == nil {
-					unresolvedCount++
-				}
-			}
-			for _, leaf := range d.stockPeer.Leaves() {
-				if leaf.ID != d.trunk && leaf.ID == newTestID(leaf.ID.generation, "trunk") {
-					staleTrunkCount++
-				}
-			}
-			t.Logf("false leaves on the stock peer: %d of %d resolved branches, and %d on the trunk", unresolvedCount, len(d.branchRevisions), staleTrunkCount)
-			if bound := d.depot.LeafCount()*(17*100+32) + 11*len(d.depot.Summary()); d.measureMetadata() > bound {
-				t.Errorf("metadata = %d bytes, expected at most %d", d.measureMetadata(), bound)
-			}
-			if tombstoneLimit == 100 && unresolvedCount > 0 {
-				t.Errorf("%d resolved branches stayed live on the stock peer, expected none", unresolvedCount)
-			}
-		})
+	t.Parallel()
+	d := hotDocument{t: t, random: rand.New(rand.NewPCG(1, 1)), fingerprints: withFingerprints(Options{})}
+	for day := 1; day <= 365; day++ {
+		if d.simulateDay(); day == 30 || day == 365 {
+			t.Logf("day %d: generation %d, %d leaves, %d summary entries in %d bytes, %d bytes of metadata", day, d.trunk.generation,
+				d.depot.LeafCount(), len(d.depot.Summary()), len(AppendSummary(nil, d.depot.Summary())), d.measureMetadata())
+		}
+	}
+	var unresolvedCount, staleTrunkCount int
+	for _, id := range d.branchRevisions {
+		if d.stockPeer.Leaf(id) != nil && d.depot.Leaf(id) == nil {
+			unresolvedCount++
+		}
+	}
+	for _, leaf := range d.stockPeer.Leaves() {
+		if leaf.ID != d.trunk && leaf.ID == newTestID(leaf.ID.generation, "trunk") {
+			staleTrunkCount++
+		}
+	}
+	t.Logf("false leaves on the stock peer: %d of %d resolved branches, and %d on the trunk", unresolvedCount, len(d.branchRevisions), staleTrunkCount)
+	if bound := 200 * d.depot.LeafCount(); d.measureMetadata() > bound {
+		t.Errorf("metadata = %d bytes, expected at most %d", d.measureMetadata(), bound)
+	}
+	if unresolvedCount > 0 {
+		t.Errorf("%d resolved branches stayed live on the stock peer, expected none", unresolvedCount)
 	}
 }

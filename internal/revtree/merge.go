@@ -67,6 +67,8 @@ type merger struct {
 	result     Result
 	// joinableBytes is what remains of maxJoinedPathBytes.
 	joinableBytes int
+	// changedTombstones are the local tombstones that were added or got a longer path.
+	changedTombstones []*branch
 }
 
 func (m *merger) run() (Result, error) {
@@ -308,11 +310,19 @@ func (m *merger) applyChanges() {
 			}
 			s.addBranch(b)
 			s.buildIndexIfWide()
+			m.noteChangedPath(b)
 		}
 	}
 	s.buildIndexIfWide()
 	if len(s.branches) <= maxNarrowLeaves {
-		s.Prune(m.options)
+		s.pruneToLimit(&m.options)
+	}
+	m.pruneChangedTombstones()
+}
+
+func (m *merger) noteChangedPath(b *branch) {
+	if b.Deleted {
+		m.changedTombstones = append(m.changedTombstones, b)
 	}
 }
 

@@ -118,6 +118,13 @@ func (p path) iterateAncestors() iter.Seq2[uint64, []byte] {
 	}
 }
 
+func (p path) appendAncestorIDs(ids []RevisionID) []RevisionID {
+	for generation, encodedHash := range p.iterateAncestors() {
+		ids = append(ids, newDecodedRevisionID(generation, encodedHash))
+	}
+	return ids
+}
+
 // iterateFingerprints yields the generation and fingerprint of the tip and each ancestor.
 func (p path) iterateFingerprints() iter.Seq2[uint64, uint64] {
 	return func(yield func(uint64, uint64) bool) {

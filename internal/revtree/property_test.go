@@ -164,17 +164,7 @@ func TestRepeatedEditsLoseNothing(t *testing.T) {
 			f.widenDocument()
 		}
 		if seed%2 == 1 {
-			for _, r := range f.replicas {
-				// The fingerprints belong to one state, and go with it on a restore.
-				pruned := make(map[*State]map[uint64]bool)
-				r.options.WasPruned = func(id RevisionID) bool { return pruned[r.state][id.Fingerprint()] }
-				r.options.OnPrune = func(_, fingerprint uint64) {
-					if pruned[r.state] == nil {
-						pruned[r.state] = make(map[uint64]bool)
-					}
-					pruned[r.state][fingerprint] = true
-				}
-			}
+			f.enableFingerprints()
 		}
 		checkNoLoss := func(r *replica) {
 			checkValid(t, r.state)
@@ -201,7 +191,7 @@ func TestPathFragmentsJoinInAnyOrder(t *testing.T) {
 		}
 		var fragments [][]RevisionID
 		for id := range source.state.Revisions() {
-			revisions := source.state.Path(id)
+			revisions := source.state.CompletePath(id, DefaultRevsLimit)
 			fragments = append(fragments, revisions[:min(len(revisions), 2+f.random.IntN(3))], revisions[:1])
 		}
 		f.random.Shuffle(len(fragments), func(i, j int) { fragments[i], fragments[j] = fragments[j], fragments[i] })
@@ -213,7 +203,7 @@ func TestPathFragmentsJoinInAnyOrder(t *testing.T) {
 		target.known = source.known
 		f.checkExactLeaves(target)
 		for id := range source.known {
-			if actual, expected := target.state.Path(id), source.state.Path(id); !slices.Equal(actual, expected) || len(actual) != int(id.generation) {
+			if actual, expected := target.state.CompletePath(id, DefaultRevsLimit), source.state.CompletePath(id, DefaultRevsLimit); !slices.Equal(actual, expected) || len(actual) != int(id.generation) {
 				t.Fatalf("Path(%s) = %v, expected %v", id, actual, expected)
 			}
 		}

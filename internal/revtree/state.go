@@ -33,6 +33,8 @@ type State struct {
 	index *wideIndex // nil until the state is first wide
 	// needsLeafBasis is set when a sketch was insufficient; see AppendBasis.
 	needsLeafBasis bool
+	// isPrunedToForks is set once pruneAllToForks has run.
+	isPrunedToForks bool
 }
 
 // branch is a leaf with its path.
@@ -118,14 +120,11 @@ func (s *State) Path(id RevisionID) []RevisionID {
 		return nil
 	}
 	p := path{id, holder.ancestors.skipNewest(int(holder.ID.generation - id.generation))}
-	ids := append(make([]RevisionID, 0, 1+p.ancestors.count), id)
-	for generation, encodedHash := range p.iterateAncestors() {
-		ids = append(ids, newDecodedRevisionID(generation, encodedHash))
-	}
-	return ids
+	return p.appendAncestorIDs(append(make([]RevisionID, 0, 1+p.ancestors.count), id))
 }
 
-// DescendantLeaves returns the leaves whose retained path includes id, in CompareLeaves order.
+// DescendantLeaves returns the leaves whose retained path includes id, in CompareLeaves order. The
+// path of a tombstone counts as in CompletePath.
 func (s *State) DescendantLeaves(id RevisionID) []*Leaf {
 	holder := s.findHolder(id)
 	if holder == nil {
@@ -136,7 +135,7 @@ func (s *State) DescendantLeaves(id RevisionID) []*Leaf {
 	}
 	var leaves []*Leaf
 	for _, b := range s.branches {
-		if b.getPath().hasAncestor(id) {
+		if s.descendsFrom(b, id) {
 			leaves = append(leaves, &b.Leaf)
 		}
 	}
@@ -209,12 +208,12 @@ func (s *State) findBranch(id RevisionID) *branch {
 	return nil
 }
 
-// findDescendant returns a branch that has id as a retained ancestor, or nil.
+// findDescendant returns a branch that has id as a retained ancestor, or nil. It prefers the winner.
 func (s *State) findDescendant(id RevisionID) *branch {
 	switch {
 	case id.generation >= s.maxGeneration:
 		return nil
-	case len(s.branches) > maxNarrowLeaves:
+	case len(s.branches) > maxNarrowLeaves && !s.branches[0].getPath().hasAncestor(id):
 		return s.index.ancestors.findDescendant(s.branches, id)
 	default:
 		return scanForDescendant(s.branches, id)

@@ -16,7 +16,7 @@ import (
 const stagedBodyLifetime = 30 * 24 * time.Hour
 
 // Compact reclaims space while the database stays online. It prunes documents to a lowered
-// revs_limit, expires staged bodies, removes unreferenced blobs and rewrites the tables at a
+// revs_limit and losing tombstones to their forks, expires staged bodies, removes unreferenced blobs and rewrites the tables at a
 // limited rate. Concurrent calls run one after another.
 func (d *Database) Compact(ctx context.Context) error {
 	select {
@@ -44,15 +44,12 @@ func (d *Database) expireStagedData(ctx context.Context) error {
 }
 
 func (d *Database) pruneDocuments(ctx context.Context) error {
-	if !d.settings.Load().NeedsPruning {
-		return nil
-	}
-	limit := d.RevsLimit()
+	isLimitLowered, limit := d.settings.Load().NeedsPruning, d.RevsLimit()
 	err := d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
 		pointer, err := layout.DecodePointer(value)
 		var entry Entry
 		if err != nil || pointer.IsStub() || fillEntry(&entry, &pointer, true) != nil ||
-			entry.LeafCount == 1 && entry.Winner.Generation() <= uint64(limit) {
+			entry.LeafCount == 1 && (!isLimitLowered || entry.Winner.Generation() <= uint64(limit)) {
 			return errors.Join(err, ctx.Err())
 		}
 		id := string(key[layout.KeyPrefixLength:])
@@ -65,7 +62,7 @@ func (d *Database) pruneDocuments(ctx context.Context) error {
 			return ctx.Err()
 		})
 	})
-	if err != nil {
+	if err != nil || !isLimitLowered {
 		return err
 	}
 	return d.updateSettings(func(s *settings) error {

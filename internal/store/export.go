@@ -50,7 +50,7 @@ func (d *Document) exportLeaf(output io.Writer, leaf *revtree.Leaf) error {
 		return err
 	}
 	rest := document.AppendJSON(nil, d.ID, leaf, document.RenderOptions{
-		Path:        d.State.Path(leaf.ID),
+		Path:        d.BuildPath(leaf.ID),
 		IncludeData: func(revtree.Attachment) bool { return true },
 		AppendData: func(rendered []byte, attachment revtree.Attachment) []byte {
 			if _, writeError := output.Write(rendered); err == nil {

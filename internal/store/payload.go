@@ -107,6 +107,11 @@ func (t *transaction) buildOptions(c *change, admit func(added []*revtree.Leaf, 
 	return options
 }
 
+// BuildPath returns revision and its ancestors, newest first, as a stock peer expects them.
+func (d *Document) BuildPath(revision revtree.RevisionID) []revtree.RevisionID {
+	return d.State.CompletePath(revision, d.database.RevsLimit())
+}
+
 // knowsRevision reports whether revision is a leaf of the document or an ancestor of one.
 func (d *Document) knowsRevision(revision revtree.RevisionID) bool {
 	return d.State.Contains(revision) ||
@@ -121,7 +126,7 @@ func (d *Document) ListPossibleDescendants(revision revtree.RevisionID) []*revtr
 		return leaves
 	}
 	for _, leaf := range d.State.Leaves() {
-		if path := d.State.Path(leaf.ID); path[len(path)-1].Generation() > revision.Generation() {
+		if path := d.BuildPath(leaf.ID); path[len(path)-1].Generation() > revision.Generation() {
 			leaves = append(leaves, leaf)
 		}
 	}
