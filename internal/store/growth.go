@@ -3,6 +3,7 @@ package store
 import (
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/portmere/coppice/internal/revtree"
 )
@@ -27,6 +28,9 @@ const (
 	writeLimitFactor = 1
 	// The last 1/quotaDivisor of a limit is the quota.
 	quotaDivisor = 64
+	// quotaPeriod renews a quota, because writer ids grow for as long as a document is edited. One
+	// device needs 34 years to reach the size that nothing may exceed.
+	quotaPeriod = 30 * 24 * time.Hour
 )
 
 var mergeLimitFactors = [...]int{TierDevice: 2, TierDepot: 8, TierHub: 12}
@@ -34,7 +38,23 @@ var mergeLimitFactors = [...]int{TierDevice: 2, TierDepot: 8, TierHub: 12}
 // growthLedger records the used quotas. It has entries only for documents near a limit, and is not stored.
 type growthLedger struct {
 	mutex sync.Mutex
-	used  map[growthKey]revtree.Size
+	used  map[growthKey]growthUsage
+}
+
+// growthUsage is the growth that was charged in the period from startTime.
+type growthUsage struct {
+	size      revtree.Size
+	startTime time.Time
+}
+
+// getUsage returns the zero value once the period has ended.
+func (l *growthLedger) getUsage(key growthKey) growthUsage {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if usage := l.used[key]; time.Since(usage.startTime) < quotaPeriod {
+		return usage
+	}
+	return growthUsage{}
 }
 
 type growthKey struct {
@@ -47,7 +67,8 @@ type growthQuota struct {
 	ledger *growthLedger
 	key    growthKey
 	// Growth beyond freeSize is charged, and growth beyond maxSize is refused.
-	freeSize, maxSize, used revtree.Size
+	freeSize, maxSize revtree.Size
+	used              growthUsage
 }
 
 func (h *Handle) newGrowthQuota(c *change, limitFactor int) growthQuota {
@@ -56,13 +77,11 @@ func (h *Handle) newGrowthQuota(c *change, limitFactor int) growthQuota {
 	for quantity, limit := range limits {
 		threshold := limit - limit/quotaDivisor
 		if q.freeSize[quantity] = max(current[quantity], threshold); current[quantity] > threshold {
-			q.ledger.mutex.Lock()
-			q.used = q.ledger.used[q.key]
-			q.ledger.mutex.Unlock()
+			q.used = q.ledger.getUsage(q.key)
 		}
 	}
 	for quantity, limit := range limits {
-		q.maxSize[quantity] = q.freeSize[quantity] + max(0, limit/quotaDivisor-q.used[quantity])
+		q.maxSize[quantity] = q.freeSize[quantity] + max(0, limit/quotaDivisor-q.used.size[quantity])
 	}
 	return q
 }
@@ -70,16 +89,19 @@ func (h *Handle) newGrowthQuota(c *change, limitFactor int) growthQuota {
 // chargeGrowth records the size that the mutation has left.
 func (q *growthQuota) chargeGrowth(size revtree.Size) {
 	used := q.used
-	for quantity := range used {
-		used[quantity] += max(0, size[quantity]-q.freeSize[quantity])
+	for quantity := range used.size {
+		used.size[quantity] += max(0, size[quantity]-q.freeSize[quantity])
 	}
 	if used == q.used {
 		return
 	}
+	if used.startTime.IsZero() {
+		used.startTime = time.Now()
+	}
 	q.ledger.mutex.Lock()
 	defer q.ledger.mutex.Unlock()
 	if q.ledger.used == nil {
-		q.ledger.used = make(map[growthKey]revtree.Size)
+		q.ledger.used = make(map[growthKey]growthUsage)
 	}
 	key := q.key
 	key.id = strings.Clone(key.id)
