@@ -56,10 +56,13 @@ func (db *DB) viewDocument(id string, visit func(*store.Document) error) error {
 // Get returns the winning revision of a document, or [ErrNotFound].
 func (db *DB) Get(id string) (Document, error) {
 	var winner Document
-	err := db.viewDocument(id, func(stored *store.Document) (err error) {
-		winner, err = loadDocument(stored, stored.State.Winner())
-		return err
-	})
+	handle, err := db.getHandle()
+	if err == nil {
+		err = handle.ViewWinner(id, func(stored *store.Document) (err error) {
+			winner, err = loadDocument(stored, stored.State.Winner())
+			return err
+		})
+	}
 	return winner, wrapDocumentError("get", id, err)
 }
 

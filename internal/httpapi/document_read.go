@@ -62,8 +62,11 @@ func (e *exchange) getDocument() error {
 	}
 	// These members can change while the revision stays the same, so it is no validator for them.
 	isCacheable := !options.conflicts && !options.deletedConflicts && !options.revisionsInfo && !options.localSequence
-	isUnmodified := false
-	err := e.handle.View(e.documentID, func(d *store.Document) error {
+	isUnmodified, view := false, e.handle.View
+	if revision.IsZero() && !options.deletedConflicts && !options.revisions && !options.revisionsInfo && !options.attachments {
+		view = e.handle.ViewWinner
+	}
+	err := view(e.documentID, func(d *store.Document) error {
 		if revision.IsZero() && e.getBooleanParameter("deleted", false) {
 			revision = d.State.Winner().ID
 		}

@@ -19,7 +19,7 @@ func (s *State) computeDelta(receiver *basis) (result delta, ok bool) {
 	if index == nil {
 		index = newWideIndex(s)
 	}
-	keys, ok := index.sketch.listDifference(receiver.sketch)
+	keys, ok := index.listDifference(receiver.sketch)
 	if !ok {
 		return delta{}, false
 	}
@@ -50,7 +50,7 @@ func (s *State) computeDelta(receiver *basis) (result delta, ok bool) {
 			leaf.needsBody = result.summary.CoversAny(b.Dots) && !receiver.staged.CoversAny(b.Dots)
 			continue
 		}
-		ancestorCount := b.ancestors.count
+		ancestorCount := receiver.selectUnlinkedAncestors(b.ancestors).count
 		for generation, fingerprint := range b.getPath().iterateFingerprints() {
 			if receiverLeafIDs[fingerprint&leafIDMask] {
 				ancestorCount = int(b.ID.generation - generation)

@@ -16,6 +16,8 @@ type wideIndex struct {
 	ancestors    ancestorIndex
 	undoLog      []undoRecord // the most recent element changes, oldest first
 	pathBytes    int
+	summarySum   uint64 // of the keys of the summary entries
+	changeNumber uint64 // of the current or last merge
 
 	// The elements changed since the last FlushParts. Both are nil if no part is stored yet.
 	dirtyLeaves  map[RevisionID]struct{}
@@ -24,8 +26,9 @@ type wideIndex struct {
 
 // element is a leaf if branch is set, otherwise the summary entry of writer.
 type element struct {
-	branch *branch
-	writer WriterID
+	branch       *branch
+	writer       WriterID
+	changeNumber uint64 // of a summary entry
 }
 
 // rootUsage describes the paths that end at one id.
@@ -105,10 +108,12 @@ func (w *wideIndex) replaceSummaryEntry(previous, entry Dot) {
 	if previous.Counter > 0 {
 		key := computeSummaryKey(previous)
 		delete(w.elements, key)
+		w.summarySum -= key
 		w.sketch.toggleKey(key)
 	}
 	key := computeSummaryKey(entry)
-	w.elements[key] = element{writer: entry.Writer}
+	w.elements[key] = element{writer: entry.Writer, changeNumber: w.changeNumber}
+	w.summarySum += key
 	w.sketch.toggleKey(key)
 	if w.dirtyWriters != nil {
 		w.dirtyWriters[entry.Writer] = struct{}{}

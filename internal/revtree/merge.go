@@ -288,6 +288,9 @@ func (m *merger) applyChanges() {
 	if m.result.WriterReused && m.options.ReplaceWriter != nil {
 		m.options.Writer = m.options.ReplaceWriter()
 	}
+	if s.index != nil {
+		s.index.changeNumber++
+	}
 	m.joinPaths()
 	s.raiseSummary(m.summary)
 	for _, b := range m.decided {

@@ -58,6 +58,7 @@ func (s *State) addBranch(b *branch) {
 	b.key, b.outcome = computeLeafKey(b.ID, b.Dots), outcomeUndecided
 	if s.index != nil {
 		s.index.recordUndo(undoRecord{elementSum: s.elementSum, leaf: b.ID})
+		b.changeNumber = s.index.changeNumber
 		s.index.addBranch(b)
 	}
 	heap.Push(&s.branches, b)

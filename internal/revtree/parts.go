@@ -3,13 +3,16 @@ package revtree
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
 )
 
 // A wide state is stored as a head, one part per leaf, one per body and one per
-// summary entry, so that a change writes only the parts that it affects.
+// summary entry, so that a change writes only the parts that it affects. The part of a leaf or
+// summary entry ends with its change number, and the head with the sum of the summary's keys,
+// except in releases up to 0.2.0.
 
 // PartWriter receives the parts of a wide state. Arguments are valid only during the call.
 type PartWriter interface {
@@ -19,7 +22,7 @@ type PartWriter interface {
 	SetBody(id RevisionID, body []byte)
 	// DeleteLeaf deletes a leaf and its body, which may never have been set.
 	DeleteLeaf(id RevisionID)
-	SetSummaryEntry(entry Dot)
+	SetSummaryEntry(writer WriterID, encoded []byte)
 }
 
 // FlushParts writes the parts of the wide state s that changed since it was
@@ -28,20 +31,24 @@ type PartWriter interface {
 func (s *State) FlushParts(dst []byte, writer PartWriter) []byte {
 	w := s.index
 	var leafIDs []RevisionID
+	var encoded []byte
+	setSummaryEntry := func(entry Dot) {
+		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded[:0], entry.Counter), w.elements[computeSummaryKey(entry)].changeNumber)
+		writer.SetSummaryEntry(entry.Writer, encoded)
+	}
 	if w.dirtyLeaves == nil {
 		leafIDs = slices.Collect(maps.Keys(w.branchesByID))
 		for _, entry := range s.summary {
-			writer.SetSummaryEntry(entry)
+			setSummaryEntry(entry)
 		}
 	} else {
 		leafIDs = slices.Collect(maps.Keys(w.dirtyLeaves))
 		for _, writerID := range slices.Sorted(maps.Keys(w.dirtyWriters)) {
-			writer.SetSummaryEntry(Dot{writerID, s.summary.Counter(writerID)})
+			setSummaryEntry(Dot{writerID, s.summary.Counter(writerID)})
 		}
 	}
 	slices.SortFunc(leafIDs, RevisionID.Compare)
 	writer.Reserve(w.estimatePartBytes(leafIDs))
-	var encoded []byte
 	for _, id := range leafIDs {
 		b := w.branchesByID[id]
 		if b == nil {
@@ -49,6 +56,7 @@ func (s *State) FlushParts(dst []byte, writer PartWriter) []byte {
 			continue
 		}
 		encoded = appendLeafPayload(appendLeafHeader(encoded[:0], &b.Leaf, 0), b.ancestors, nil)
+		encoded = binary.AppendUvarint(encoded, b.changeNumber)
 		writer.SetLeaf(id, encoded)
 		if b.Body != nil {
 			writer.SetBody(id, b.Body)
@@ -56,7 +64,7 @@ func (s *State) FlushParts(dst []byte, writer PartWriter) []byte {
 		b.Body, b.ancestors.data = nil, bytes.Clone(b.ancestors.data)
 	}
 	w.markAllStored()
-	return appendChannels(dst, s.channelHistory)
+	return binary.LittleEndian.AppendUint64(appendChannels(dst, s.channelHistory), w.summarySum)
 }
 
 func (w *wideIndex) estimatePartBytes(leafIDs []RevisionID) (byteCount int) {
@@ -76,7 +84,12 @@ func (w *wideIndex) markAllStored() {
 // Assembler rebuilds a state from its stored parts, given in any order. It copies its input.
 type Assembler struct {
 	branches []branch
-	summary  Summary
+	entries  []storedEntry
+}
+
+type storedEntry struct {
+	Dot
+	changeNumber uint64
 }
 
 // AddLeaf adds a part that PartWriter.SetLeaf received.
@@ -84,28 +97,87 @@ func (a *Assembler) AddLeaf(encoded []byte) error {
 	var b branch
 	d := decoder{data: bytes.Clone(encoded)}
 	d.readBranch(&b, standaloneLeafFlags, nil)
+	b.changeNumber = d.readChangeNumber()
 	a.branches = append(a.branches, b)
 	return d.checkEnd()
 }
 
 // AddSummaryEntry adds a part that PartWriter.SetSummaryEntry received.
-func (a *Assembler) AddSummaryEntry(entry Dot) { a.summary = append(a.summary, entry) }
+func (a *Assembler) AddSummaryEntry(writer WriterID, encoded []byte) error {
+	d := decoder{data: encoded}
+	a.entries = append(a.entries, storedEntry{Dot{writer, d.readUvarint()}, d.readChangeNumber()})
+	return d.checkEnd()
+}
+
+func (d *decoder) readChangeNumber() uint64 {
+	if len(d.data) == 0 {
+		return 0
+	}
+	return d.readUvarint()
+}
 
 // BuildState returns the wide state with this head, without bodies. The caller
 // compares its digest with the stored one to detect a missing or extra part.
 func (a *Assembler) BuildState(head []byte) (*State, error) {
-	d := decoder{data: head}
-	channelHistory := d.readChannels(MergeLimitFactor * MaxChannelHistory)
-	if err := d.checkEnd(); err != nil {
+	channelHistory, _, err := decodeHead(head)
+	if err != nil {
 		return nil, fmt.Errorf("head of a wide state: %w", err)
 	}
-	slices.SortFunc(a.summary, func(left, right Dot) int { return cmp.Compare(left.Writer, right.Writer) })
-	s := newState(a.branches, a.summary, channelHistory)
+	return a.buildState(channelHistory), nil
+}
+
+// BuildWinnerState returns a state that omits its losing tombstones, from the summary and the only
+// live leaf, which must have the highest id. digest and leafCount are those of the whole state.
+// It returns nil if a has other parts, or if head does not confirm the summary.
+//
+// The state supports reads of its winner and summary, an Edit of the winner that keeps it live, and FlushParts.
+func (a *Assembler) BuildWinnerState(head []byte, digest Digest, leafCount int) *State {
+	channelHistory, summarySum, err := decodeHead(head)
+	// The digest 1 has two element sums.
+	if err != nil || len(a.branches) != 1 || a.branches[0].Deleted || digest <= 1 {
+		return nil
+	}
+	s := a.buildState(channelHistory)
+	if s.index.summarySum != summarySum {
+		return nil
+	}
+	s.elementSum += uint64(digest - s.Digest())
+	s.omittedLeafCount = leafCount - 1
+	return s
+}
+
+// OmitsTombstones reports whether s came from BuildWinnerState, and lacks a leaf.
+func (s *State) OmitsTombstones() bool { return s.omittedLeafCount > 0 }
+
+func decodeHead(head []byte) (channelHistory []string, summarySum uint64, err error) {
+	d := decoder{data: head}
+	if channelHistory = d.readChannels(MergeLimitFactor * MaxChannelHistory); len(d.data) > 0 {
+		summarySum = d.readUint64()
+	}
+	return channelHistory, summarySum, d.checkEnd()
+}
+
+func (a *Assembler) buildState(channelHistory []string) *State {
+	slices.SortFunc(a.entries, func(left, right storedEntry) int { return cmp.Compare(left.Writer, right.Writer) })
+	summary := make(Summary, len(a.entries))
+	for index, entry := range a.entries {
+		summary[index] = entry.Dot
+	}
+	s := newState(a.branches, summary, channelHistory)
 	if s.index == nil {
 		s.index = newWideIndex(s)
 	}
+	for _, entry := range a.entries {
+		if entry.changeNumber > 0 {
+			s.index.elements[computeSummaryKey(entry.Dot)] = element{writer: entry.Writer, changeNumber: entry.changeNumber}
+			s.index.changeNumber = max(s.index.changeNumber, entry.changeNumber)
+		}
+	}
+	for _, b := range s.branches {
+		s.index.changeNumber = max(s.index.changeNumber, b.changeNumber)
+	}
 	s.index.markAllStored()
-	return s, nil
+	return s
 }
 
 // EstimateMemoryBytes approximates the heap that a flushed wide state retains.

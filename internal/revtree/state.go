@@ -30,6 +30,9 @@ type State struct {
 	generationSum                                 uint64 // sum of capGeneration over the leaves
 	maxGeneration                                 uint64 // never decreases: a leaf is removed only in favour of a higher one
 
+	// omittedLeafCount is 0 except after BuildWinnerState. elementSum includes those leaves.
+	omittedLeafCount int
+
 	index *wideIndex // nil until the state is first wide
 	// needsLeafBasis is set when a sketch was insufficient; see AppendBasis.
 	needsLeafBasis bool
@@ -42,6 +45,8 @@ type branch struct {
 	Leaf
 	ancestors ancestorList
 	key       uint64 // computeLeafKey
+
+	changeNumber uint64 // see recent.go; 0 unless the leaf was changed in a wide state
 
 	heapIndex int
 	slot      int32 // index into ancestorIndex.slots
@@ -88,7 +93,7 @@ func (s *State) Leaves() []*Leaf {
 }
 
 // LeafCount returns the number of leaves, tombstones included.
-func (s *State) LeafCount() int { return len(s.branches) }
+func (s *State) LeafCount() int { return len(s.branches) + s.omittedLeafCount }
 
 // LiveLeafCount returns the number of leaves that are not tombstones.
 func (s *State) LiveLeafCount() int { return s.liveLeafCount }

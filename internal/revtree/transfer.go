@@ -33,6 +33,8 @@ type TransferOptions struct {
 	// MaxPathBytes shortens the paths when their total is larger, which never
 	// affects the leaves of a merge between summaries. 0 means DefaultMaxPathBytes.
 	MaxPathBytes int
+	// OmitsPaths sends a path of a wide state only if a leaf of the receiver is on it.
+	OmitsPaths bool
 	// LoadBody returns the body of a leaf whose Body is nil.
 	LoadBody func(leaf *Leaf) ([]byte, error)
 }
@@ -65,6 +67,7 @@ func AppendTransfer(dst []byte, s *State, encodedBasis []byte, options TransferO
 	if err != nil {
 		return dst, err
 	}
+	receiver.omitsPaths = options.OmitsPaths && s.IsWide()
 	if receiver.sketch != nil && len(s.branches) > 0 {
 		if delta, ok := s.computeDelta(&receiver); ok {
 			encoded := binary.LittleEndian.AppendUint64(append(dst, transferDelta), receiver.elementSum)

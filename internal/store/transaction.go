@@ -36,6 +36,8 @@ type transaction struct {
 type change struct {
 	id             string
 	previous, next layout.Header
+	// isRepeated is set if the transaction was given the id more than once.
+	isRepeated bool
 	// loadError is set if the stored record is corrupt. state is then empty.
 	loadError error
 	// state is nil until transaction.load. It is empty for an absent document and for a stub.
@@ -131,7 +133,9 @@ func (d *Database) updateInBatches(
 func (t *transaction) readHeaders(ids []string, point *durabilityPoint) error {
 	t.changes, t.byID = make([]change, 0, len(ids)), make(map[string]*change, len(ids))
 	for _, id := range ids {
-		if t.byID[id] == nil {
+		if c := t.byID[id]; c != nil {
+			c.isRepeated = true
+		} else {
 			t.changes = append(t.changes, change{id: id})
 			t.byID[id] = &t.changes[len(t.changes)-1]
 		}
@@ -175,13 +179,19 @@ func (t *transaction) load(c *change) error {
 		t.database.replaceWriter()
 		c.loadError, c.isReplaced, err = t.database.reportCorruptDocument(c.id, err), true, nil
 	}
-	if err == nil && c.state == nil {
-		c.state = new(revtree.State)
-	} else if err == nil {
-		c.blobs.previous = c.state.CountBlobs()
+	if err != nil {
+		return err
 	}
+	if c.state == nil {
+		c.state = new(revtree.State)
+	}
+	c.setLoadedState(c.state)
+	return nil
+}
+
+func (c *change) setLoadedState(state *revtree.State) {
+	c.state, c.blobs.previous = state, state.CountBlobs()
 	c.isHidden, c.isWitnessReplicated = c.previous.IsHidden() && c.loadError == nil, c.previous.Flags&layout.FlagReplicated != 0
-	return err
 }
 
 // loadWitness returns the summary of the stub h.

@@ -67,7 +67,21 @@ func (d *Database) readLocked(id string, use func(*reader, *layout.Header) error
 
 // View calls visit with the document id, or returns ErrNotFound. A deleted document is found.
 func (h *Handle) View(id string, visit func(*Document) error) error {
-	return h.ViewMany([]string{id}, func(_ int, d *Document) error {
+	return h.viewOne(id, viewAll, visit)
+}
+
+// A viewScope tells which parts of a document a visit uses.
+type viewScope uint8
+
+const (
+	viewAll viewScope = iota
+	// viewRevisions neither fills the documentCache nor protects blobs.
+	viewRevisions
+	viewWinner
+)
+
+func (h *Handle) viewOne(id string, scope viewScope, visit func(*Document) error) error {
+	return h.viewMany([]string{id}, scope, func(_ int, d *Document) error {
 		if d == nil {
 			return ErrNotFound
 		}
@@ -77,18 +91,17 @@ func (h *Handle) View(id string, visit func(*Document) error) error {
 
 // ViewMany calls visit for each id in order, with nil for a missing document, until visit fails.
 func (h *Handle) ViewMany(ids []string, visit func(index int, d *Document) error) error {
-	return h.viewMany(ids, false, visit)
+	return h.viewMany(ids, viewAll, visit)
 }
 
-// viewMany neither fills the documentCache nor protects blobs if needsOnlyRevisions is set.
-func (h *Handle) viewMany(ids []string, needsOnlyRevisions bool, visit func(index int, d *Document) error) error {
+func (h *Handle) viewMany(ids []string, scope viewScope, visit func(index int, d *Document) error) error {
 	for start := 0; start < len(ids); {
 		// No iterator is open during visit, which may block on a slow client.
-		documents, releases, err := h.readProtectedDocuments(ids[start:min(len(ids), start+viewBatchCount)], needsOnlyRevisions)
+		documents, releases, err := h.readProtectedDocuments(ids[start:min(len(ids), start+viewBatchCount)], scope == viewRevisions)
 		if err != nil {
 			return err
 		}
-		if err := h.visitDocuments(start, documents, releases, visit); err != nil {
+		if err := h.visitDocuments(start, scope, documents, releases, visit); err != nil {
 			return err
 		}
 		start += len(documents)
@@ -96,14 +109,14 @@ func (h *Handle) viewMany(ids []string, needsOnlyRevisions bool, visit func(inde
 	return h.database.closed.Err()
 }
 
-func (h *Handle) visitDocuments(start int, documents []Document, releases []func(), visit func(index int, d *Document) error) (err error) {
+func (h *Handle) visitDocuments(start int, scope viewScope, documents []Document, releases []func(), visit func(index int, d *Document) error) (err error) {
 	defer releaseAll(releases)
 	for offset := 0; offset < len(documents) && err == nil; offset++ {
 		switch d := &documents[offset]; {
 		case d.Sequence == 0:
 			err = visit(start+offset, nil)
 		case d.State == nil:
-			err = h.viewWide(d.ID, func(d *Document) error { return visit(start+offset, d) })
+			err = h.viewWide(d.ID, scope, func(d *Document) error { return visit(start+offset, d) })
 		default:
 			err = visit(start+offset, d)
 		}
@@ -151,16 +164,22 @@ func (h *Handle) readDocuments(ids []string, needsOnlyRevisions bool) ([]Documen
 	return documents, d.waitForSequence(seenSequence)
 }
 
-func (h *Handle) viewWide(id string, visit func(*Document) error) error {
+func (h *Handle) viewWide(id string, scope viewScope, visit func(*Document) error) error {
 	return h.database.readLocked(id, func(r *reader, pointer *layout.Header) error {
 		if !h.canRead(pointer) {
 			return visit(nil)
 		}
-		state, err := r.loadState(id, pointer)
-		if err != nil {
-			return h.database.noteReadError(id, err)
+		d := &Document{ID: id, Sequence: pointer.Sequence, database: h.database, reader: r}
+		if scope == viewWinner {
+			d.State = r.loadWinnerState(id, pointer)
 		}
-		return visit(&Document{ID: id, Sequence: pointer.Sequence, State: state, database: h.database, reader: r})
+		if d.State == nil {
+			var err error
+			if d.State, err = r.loadState(id, pointer); err != nil {
+				return h.database.noteReadError(id, err)
+			}
+		}
+		return visit(d)
 	})
 }
 
@@ -203,7 +222,7 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 			return nil, err
 		}
 	}
-	return diffs, h.viewMany(pendingIDs, true, func(pendingIndex int, d *Document) error {
+	return diffs, h.viewMany(pendingIDs, viewRevisions, func(pendingIndex int, d *Document) error {
 		index := pendingIndexes[pendingIndex]
 		diffs[index] = diffRevisions(d, requests[index].Revisions)
 		return nil

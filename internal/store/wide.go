@@ -62,9 +62,8 @@ func (w *partWriter) DeleteLeaf(revision revtree.RevisionID) {
 }
 
 // SetSummaryEntry needs no checksum: the digest covers the writer and the counter.
-func (w *partWriter) SetSummaryEntry(entry revtree.Dot) {
-	w.value = binary.AppendUvarint(w.value[:0], entry.Counter)
-	w.batch.Set(binary.BigEndian.AppendUint64(append(w.prefix, partSummary), uint64(entry.Writer)), w.value)
+func (w *partWriter) SetSummaryEntry(writer revtree.WriterID, encoded []byte) {
+	w.batch.Set(binary.BigEndian.AppendUint64(append(w.prefix, partSummary), uint64(writer)), encoded)
 }
 
 // assembleState reads every part of id except the bodies.
@@ -72,29 +71,33 @@ func (r *reader) assembleState(id string, head []byte) (*revtree.State, error) {
 	prefix := r.database.space.AppendWidePrefix(nil, id)
 	bounds := kv.Range{Upper: kv.ComputePrefixEnd(prefix), Lower: append(r.database.space.AppendWidePrefix(nil, id), partLeaf)}
 	var assembler revtree.Assembler
-	err := r.scan(bounds, func(key, value []byte) error {
-		if suffix := key[len(prefix):]; len(suffix) == 9 && suffix[0] == partSummary {
-			counter, _ := binary.Uvarint(value)
-			assembler.AddSummaryEntry(revtree.Dot{Writer: revtree.WriterID(binary.BigEndian.Uint64(suffix[1:])), Counter: counter})
-			return nil
+	if err := r.readParts(&assembler, len(prefix), bounds); err != nil {
+		return nil, err
+	}
+	state, err := assembler.BuildState(head)
+	return state, markCorrupt(err)
+}
+
+// readParts adds the leaves and summary entries within bounds to assembler.
+func (r *reader) readParts(assembler *revtree.Assembler, prefixLength int, bounds kv.Range) error {
+	return r.scan(bounds, func(key, value []byte) error {
+		if suffix := key[prefixLength:]; len(suffix) == 9 && suffix[0] == partSummary {
+			return markCorrupt(assembler.AddSummaryEntry(revtree.WriterID(binary.BigEndian.Uint64(suffix[1:])), value))
 		}
 		content, err := layout.VerifyChecksum(value)
 		if err != nil {
 			return err
 		}
-		if err := assembler.AddLeaf(content); err != nil {
-			return fmt.Errorf("%w: %w", ErrCorruption, err)
-		}
-		return nil
+		return markCorrupt(assembler.AddLeaf(content))
 	})
+}
+
+// markCorrupt wraps the error of decoding a stored part, unless it is nil.
+func markCorrupt(err error) error {
 	if err != nil {
-		return nil, err
+		return fmt.Errorf("%w: %w", ErrCorruption, err)
 	}
-	state, err := assembler.BuildState(head)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
-	}
-	return state, nil
+	return nil
 }
 
 // readWideBody returns a verified body that is valid until the next record or body is read.
@@ -116,7 +119,7 @@ func (r *reader) readWideBody(id string, revision revtree.RevisionID) ([]byte, e
 // loadCachedState requires the document's lock.
 func (r *reader) loadCachedState(id string, h *layout.Header) (*revtree.State, error) {
 	d := r.database
-	if state := d.findWideState(id); state != nil && state.Digest() == h.Digest {
+	if state := d.findWideState(id); state != nil && state.Digest() == h.Digest && !state.OmitsTombstones() {
 		return state, nil
 	}
 	state, err := r.loadPrivateState(id, h)

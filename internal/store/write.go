@@ -23,7 +23,7 @@ func (h *Handle) Write(edits []Edit) ([]WriteResult, error) {
 			if result.Err = cmp.Or(h.checkWrite(c), h.checkGuardedEdit(c, &edits[index])); result.Err != nil {
 				return nil
 			}
-			if err := t.load(c); err != nil {
+			if err := t.loadForEdit(c, &edits[index]); err != nil {
 				return err
 			}
 			result.Revision, result.Err = h.applyRoutedEdit(t, c, &edits[index], startSequence)
