@@ -172,10 +172,12 @@ func TestCatchUpFinishesOnShortConnections(t *testing.T) {
 		"small attachments": func(f *resumeFixture, source, _ *member) { f.writeDocuments(source, 150, 1000, 200) },
 		"large attachments": func(f *resumeFixture, source, _ *member) { f.writeDocuments(source, 2, 50_000, 150_000) },
 		"long paths":        func(f *resumeFixture, source, _ *member) { f.writeBranches(source, 700, 1, 10) },
-		"large basis": func(f *resumeFixture, source, _ *member) {
+		"large basis": func(f *resumeFixture, source, target *member) {
 			f.writeBranches(source, 2500, 100, 2)
 			f.tablet.sync()
+			// A sketch fails only if its receiver has many changes too.
 			f.writeBranches(source, 100, 100, 2)
+			f.writeBranches(target, 100, 100, 2)
 		},
 	} {
 		runInBothDirections(t, name, func(t *testing.T, getEnds func(*resumeFixture) (*member, *member)) {
