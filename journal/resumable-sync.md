@@ -146,6 +146,8 @@ Real processes unless stated, one run each.
 
 ## The sizes
 
+These are the sizes of 0.2.0. [Pushed pages](pushed-pages.md#after-an-interruption) replaced the unsolicited documents and changed the windows.
+
 | | Ordinary | Resumed |
 |---|---|---|
 | Offers in flight | 2,048, then 8 such pages | 4.8 KB, plus 1/32 of those sent |
