@@ -101,10 +101,15 @@ func (l *Load) compareNodes(ctx context.Context, isFinal bool) error {
 			failures[nodeIndex] = l.readNode(ctx, admin, &leaves[nodeIndex], &l.feedSequences[nodeIndex], isFinal)
 		})
 	}
+	var currentChannels [totalDocumentCount][]string
+	for index := range currentChannels {
+		currentChannels[index] = l.admins[0].readCurrentChannels(ctx, formatDocumentID(index))
+	}
 	readers.Wait()
 	for nodeIndex, admin := range l.admins {
 		for index := range totalDocumentCount {
-			if err := history.DescribeDivergence(leaves[0][index], leaves[nodeIndex][index], admin.node.Channels); err != nil {
+			hub := history.HubState{Leaves: leaves[0][index], Channels: currentChannels[index]}
+			if err := l.GetRecord().DescribeDivergence(hub, leaves[nodeIndex][index], admin.node.Channels); err != nil {
 				failures[nodeIndex] = errors.Join(failures[nodeIndex], fmt.Errorf("%s on %s: %w", formatDocumentID(index), admin.node.Name, err))
 				break
 			}

@@ -18,8 +18,7 @@ import (
 )
 
 const (
-	documentCount = 240
-	// The documents from documentCount on are written once.
+	documentCount      = 240
 	totalDocumentCount = documentCount + 600
 	// The ranks of the Zipf distribution move this often, which bounds the width of a hot document.
 	hotSetDuration = 6 * time.Second
@@ -119,9 +118,7 @@ func (e *editor) editDocument(ctx context.Context, index int, live []history.Lea
 		edits[0].Body = "{}" // as DELETE writes it
 	}
 	if !edits[0].Deleted && e.drawPercent(40) {
-		for _, loser := range live[1:] {
-			edits = append(edits, history.Edit{Parent: loser.Revision, Content: history.Content{Deleted: true, Body: "{}"}})
-		}
+		edits = append(edits, buildTombstones(live[1:])...)
 	}
 	keepsAll := len(edits) > 1 && e.drawPercent(75) && e.addLeafAttachments(&edits[0], live)
 	revision := e.sendEdits(ctx, id, edits, uploads, keepsAll)
@@ -136,6 +133,13 @@ func (e *editor) editDocument(ctx context.Context, index int, live []history.Lea
 	if e.drawPercent(10) {
 		e.writeEdits(ctx, id, []history.Edit{e.buildEdit(parent.Revision, channels)}, nil) // stale
 	}
+}
+
+func buildTombstones(losers []history.Leaf) (edits []history.Edit) {
+	for _, loser := range losers {
+		edits = append(edits, history.Edit{Parent: loser.Revision, Content: history.Content{Deleted: true, Body: "{}"}})
+	}
+	return edits
 }
 
 // addLeafAttachments gives edit the attachments of every leaf, as a resolution does by default. A name

@@ -22,6 +22,8 @@ var (
 	duration        = flag.Duration("duration", 25*time.Second, "minimum time under load and faults")
 	thinkTime       = flag.Duration("think-time", 20*time.Millisecond, "mean interval between the steps of one client")
 	outputDirectory = flag.String("output-directory", "", "receives the record and the nodes' logs")
+	previousBinary  = flag.String("previous-binary", "", "executable of an earlier release")
+	previousNodes   = flag.String("previous-nodes", "", "comma-separated names of the nodes that run -previous-binary")
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -36,7 +38,10 @@ func newOptions(t *testing.T) Options {
 		}
 		return nil
 	}
-	return Options{Cluster: clustertest.New(t), RunCLI: runCLI, Directory: directory, Seed: *seed, Duration: *duration, ThinkTime: *thinkTime}
+	return Options{
+		Cluster: clustertest.New(t), RunCLI: runCLI, Directory: directory, Seed: *seed, Duration: *duration, ThinkTime: *thinkTime,
+		PreviousBinary: *previousBinary, PreviousNodes: strings.Split(*previousNodes, ","),
+	}
 }
 
 func TestPromisesUnderFaults(t *testing.T) {
@@ -54,10 +59,14 @@ func TestPromisesUnderFaults(t *testing.T) {
 	if len(report.Violations) > 0 {
 		t.Errorf("seed %d: %d violations", *seed, len(report.Violations))
 	}
-	for _, name := range []string{
+	requiredCounts := []string{
 		history.CountAcknowledgedWrites, history.CountRefusedStaleWrites, history.CountConflictReads,
 		history.CountPrunedReads, history.CountAttachments, history.CountDrops,
-	} {
+	}
+	if !record.HasServerThatRoutesByLeaves() {
+		requiredCounts = append(requiredCounts, history.CountFormerHolderReads, history.CountHeldReassignments)
+	}
+	for _, name := range requiredCounts {
 		if report.Counts[name] == 0 {
 			t.Errorf("the run had no %s", name)
 		}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"time"
@@ -25,17 +26,20 @@ type diskImage struct {
 
 // injector applies faults to a local fleet, one call at a time.
 type injector struct {
-	options Options
-	random  *rand.Rand
-	load    *Load
-	nodes   []*cluster.Node
-	proxies []*proxy.Proxy
-	paused  []*cluster.Node
-	images  map[*cluster.Node][]diskImage
+	options               Options
+	random, catchUpRandom *rand.Rand
+	load                  *Load
+	nodes                 []*cluster.Node
+	proxies               []*proxy.Proxy
+	paused                []*cluster.Node
+	images                map[*cluster.Node][]diskImage
 }
 
 func newInjector(options Options) *injector {
-	return &injector{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), images: map[*cluster.Node][]diskImage{}}
+	return &injector{
+		options: options, images: map[*cluster.Node][]diskImage{},
+		random: rand.New(rand.NewPCG(options.Seed, 0)), catchUpRandom: rand.New(rand.NewPCG(0, options.Seed)),
+	}
 }
 
 func (f *injector) recordFault(format string, arguments ...any) {
@@ -47,7 +51,7 @@ func (f *injector) recordFault(format string, arguments ...any) {
 // chooseNode selects a server more often than a tablet.
 func (f *injector) chooseNode() *cluster.Node {
 	if f.random.IntN(2) == 0 {
-		return f.nodes[f.random.IntN(4)]
+		return f.nodes[f.random.IntN(serverCount)]
 	}
 	return f.nodes[f.random.IntN(len(f.nodes))]
 }
@@ -141,7 +145,18 @@ func (f *injector) takeBackup(n *cluster.Node) error {
 	f.recordFault("back up %s", n.Name)
 	image := f.newImage(n, true)
 	f.images[n] = append(f.images[n], image)
-	return f.options.RunCLI("", "backup", image.path, "--config", n.ConfigPath())
+	return f.runOnNode(n, "backup", image.path)
+}
+
+// runOnNode runs a command of the release that n runs.
+func (f *injector) runOnNode(n *cluster.Node, arguments ...string) error {
+	if arguments = append(arguments, "--config", n.ConfigPath()); n.Binary == "" {
+		return f.options.RunCLI("", arguments...)
+	}
+	if output, err := exec.Command(n.Binary, arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %v: %w\n%s", n.Binary, arguments, err, output)
+	}
+	return nil
 }
 
 // repairFleet ends every fault and waits until the nodes are ready. It leaves excluded, which may be nil, stopped.
@@ -174,7 +189,7 @@ func (f *injector) replaceDisk(ctx context.Context, n *cluster.Node, image diskI
 	loss.End = f.load.recorder.getTime()
 	f.load.recorder.update(func(record *history.Record) { record.DiskLosses = append(record.DiskLosses, loss) })
 	if image.isBackup {
-		err = errors.Join(err, f.options.RunCLI("", "restore", image.path, "--config", n.ConfigPath()))
+		err = errors.Join(err, f.runOnNode(n, "restore", image.path))
 	} else if image.path != "" {
 		err = errors.Join(err, os.CopyFS(n.Config.Data, os.DirFS(image.path)))
 	}

@@ -28,6 +28,7 @@ type Load struct {
 	// feedSequences has each node's feed position, which is kept across all faults.
 	feedSequences       []string
 	attachmentsByDigest sync.Map
+	movedOrders         sync.Map // by index
 	stop                context.CancelFunc
 	clients             sync.WaitGroup
 }
@@ -97,9 +98,9 @@ func (l *Load) RevokeStolenDevice(ctx context.Context) error {
 
 // Start runs the clients until Stop. Each editor waits for thinkTime, on average, between steps.
 func (l *Load) Start(ctx context.Context, seed uint64, thinkTime time.Duration) {
-	creator := &editor{caller: l.admins[0], name: "creator"}
+	creator := &editor{caller: l.admins[0], name: "creator", random: rand.New(rand.NewPCG(seed, 0))}
 	for index := documentCount; index < totalDocumentCount; index++ {
-		creator.writeEdits(ctx, formatDocumentID(index), []history.Edit{creator.buildEdit("", listHomeChannels(index))}, nil)
+		creator.createOrder(ctx, index)
 	}
 	// Stop lets requests finish, so that no write can be applied after it.
 	running, stop := context.WithCancel(ctx)
@@ -132,6 +133,16 @@ func (l *Load) Start(ctx context.Context, seed uint64, thinkTime time.Duration) 
 					admin.send(running, "", "", http.MethodPost, client.JoinPath(database, "_compact"), nil, nil)
 				}
 			}
+		})
+	}
+	for index, c := range slices.Concat(l.admins, l.devices) {
+		interval := thinkTime
+		if index >= hubCount {
+			interval *= 4 // Frequent conflicts would make the orders too wide for deltas.
+		}
+		repeat(interval, func(random *rand.Rand) func() {
+			e := &editor{caller: c, load: l, name: fmt.Sprint(c.node.Name, "/", clientCount), random: random}
+			return func() { e.runFieldStep(ctx) }
 		})
 	}
 }

@@ -24,9 +24,12 @@ type Options struct {
 	Directory string // receives the data directories and disk images
 	// Seed determines the sequence of faults and each client's choices, but not their interleaving.
 	Seed uint64
-	// Duration is the minimum time under load. The last round of faults runs to its end.
+	// Duration is the minimum time of the rounds of faults, each of which a round of catch-ups follows.
 	Duration  time.Duration
 	ThinkTime time.Duration
+	// PreviousNodes run PreviousBinary, an earlier release. They must not include the first hub.
+	PreviousBinary string
+	PreviousNodes  []string
 }
 
 // RunLocal runs a fleet on loopback under load and faults until it converges. Once the load has
@@ -40,8 +43,12 @@ func RunLocal(ctx context.Context, options Options) (*history.Record, error) {
 	}
 	f.load.Start(ctx, options.Seed, options.ThinkTime)
 	var err error
-	for start := time.Now(); err == nil && time.Since(start) < options.Duration; {
-		err = f.runRound(ctx)
+	for remaining := options.Duration; err == nil && remaining > 0; {
+		start := time.Now()
+		if err = f.runRound(ctx); err == nil {
+			remaining -= time.Since(start)
+			err = f.runCatchUpRound(ctx)
+		}
 	}
 	f.load.Stop()
 	f.recordFault("load stopped")
@@ -69,7 +76,9 @@ func (f *injector) startFleet(ctx context.Context) error {
 		return err
 	}
 	for index, n := range f.nodes {
-		n.Config = configs[index]
+		if n.Config = configs[index]; slices.Contains(f.options.PreviousNodes, n.Name) {
+			n.Binary, target.Nodes[index].RoutesByLeaves = f.options.PreviousBinary, index < serverCount
+		}
 		for _, urls := range [][]string{n.Config.Links[0].Upstreams, n.Config.Links[0].Peers} {
 			for urlIndex, url := range urls {
 				address := strings.TrimPrefix(url, "https://")
@@ -90,7 +99,7 @@ func (f *injector) startFleet(ctx context.Context) error {
 		return fmt.Errorf("start the fleet: %w", err)
 	}
 	// These backups lack the revocation.
-	for _, server := range f.nodes[:4] {
+	for _, server := range f.nodes[:serverCount] {
 		err = errors.Join(err, f.takeBackup(server))
 	}
 	return errors.Join(err, f.load.RevokeStolenDevice(ctx))

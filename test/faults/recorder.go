@@ -169,6 +169,17 @@ func (c *caller) readWinner(ctx context.Context, id string) {
 	c.recorder.addOperation(operation)
 }
 
+// readCurrentChannels returns nil if the node lacks the document or does not answer.
+func (c *caller) readCurrentChannels(ctx context.Context, id string) []string {
+	var tree struct {
+		Channels []string `json:"channels"`
+	}
+	operation := c.send(ctx, history.KindReadChannels, id, http.MethodGet, client.JoinPath(database, "_tree", id), nil, &tree)
+	operation.Channels = tree.Channels
+	c.recorder.addOperation(operation)
+	return tree.Channels
+}
+
 // writeEdits sends one edit, or resolves a conflict if there are several. uploads has the data of new attachments by name.
 // It returns the new revision, or "" unless the write was acknowledged.
 func (c *caller) writeEdits(ctx context.Context, id string, edits []history.Edit, uploads map[string][]byte) string {

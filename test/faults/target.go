@@ -21,6 +21,8 @@ const (
 	// privateChannel is in no device's grant.
 	privateChannel = "office"
 	crewCount      = 3
+	// NodeNames starts with hubCount hubs, which are among its first serverCount servers.
+	hubCount, serverCount = 2, 4
 )
 
 // NodeNames lists the fleet, hubs first.
@@ -110,7 +112,7 @@ func GenerateFleet(runCLI CLI, directory, adminPassword string, addresses []stri
 		}
 		for _, url := range slices.Concat(link.Upstreams, link.Peers) {
 			serverIndex := slices.Index(addresses, strings.TrimPrefix(url, "https://"))
-			if serverIndex < 2 || slices.Contains(target.Nodes[serverIndex].Channels, link.Channels[0]) {
+			if serverIndex < hubCount || slices.Contains(target.Nodes[serverIndex].Channels, link.Channels[0]) {
 				node.Servers = append(node.Servers, NodeNames[serverIndex])
 			} else {
 				target.Nodes[serverIndex].ForwardsForeignDocuments = true

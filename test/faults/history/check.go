@@ -31,6 +31,8 @@ const (
 	CountPrunedReads        = "reads with a pruned path"
 	CountAttachments        = "attachment downloads verified"
 	CountDrops              = "drops observed"
+	CountFormerHolderReads  = "reads of a reassigned document outside its new channels"
+	CountHeldReassignments  = "reassignments that held against a conflict"
 )
 
 // String lists the counts, and the first violations of each rule.
@@ -63,6 +65,7 @@ type documentChecker struct {
 	id         string
 	operations []*Operation // in order of Start
 	graph      *graph
+	onlyMove   *revision               // see findOnlyMove; nil if a reassignment need not hold
 	shown      map[*Operation]frontier // what each reply proves that its node holds
 }
 
@@ -96,6 +99,9 @@ func Check(record *Record) *Report {
 	for _, id := range slices.Sorted(maps.Keys(byDocument)) {
 		d := &documentChecker{checker: c, id: id, operations: byDocument[id], shown: map[*Operation]frontier{}}
 		d.graph = buildGraph(d.operations, d.listShownIDs())
+		if !record.HasServerThatRoutesByLeaves() {
+			d.onlyMove = d.graph.findOnlyMove()
+		}
 		d.checkReplies()
 		d.checkOrder()
 		d.checkFinalState()

@@ -5,9 +5,9 @@ import (
 	"slices"
 )
 
-// listAudience returns the channels that hold a document: those of its live leaves, or else of its tombstones.
-// If such a tombstone names no channel, the audience is the channel history, which leaves do not show.
-func listAudience(leaves []Leaf) (channels []string, isHistory bool) {
+// listLeafChannels returns the channels by which a server that RoutesByLeaves routes a document: those of its live leaves, or else of its tombstones.
+// If such a tombstone names no channel, they are the channel history, which leaves do not show.
+func listLeafChannels(leaves []Leaf) (channels []string, isHistory bool) {
 	hasLiveLeaf := slices.ContainsFunc(leaves, func(leaf Leaf) bool { return !leaf.Deleted })
 	for _, leaf := range leaves {
 		if !leaf.Deleted || !hasLiveLeaf {
@@ -18,19 +18,29 @@ func listAudience(leaves []Leaf) (channels []string, isHistory bool) {
 	return channels, isHistory
 }
 
-// DescribeDivergence returns nil if a node that subscribes to channels has converged on a hub's state of a
-// document. It accepts absence where only the channel history can decide, which Check then does.
-func DescribeDivergence(hubLeaves, leaves []Leaf, channels []string) error {
-	expected := hubLeaves
-	if audience, isHistory := listAudience(hubLeaves); len(channels) > 0 && !intersects(audience, channels) && (len(leaves) == 0 || !isHistory) {
-		expected = nil
+// HubState is a document as the first hub shows it.
+type HubState struct {
+	Leaves   []Leaf
+	Channels []string // the current channels
+}
+
+// DescribeDivergence returns nil if a node that subscribes to channels has converged on hub. Where
+// its servers may route the document differently, it may hold or lack it.
+func (r *Record) DescribeDivergence(hub HubState, leaves []Leaf, channels []string) error {
+	isHeld := len(channels) == 0 || intersects(hub.Channels, channels)
+	if leafChannels, isHistory := listLeafChannels(hub.Leaves); len(channels) > 0 && r.HasServerThatRoutesByLeaves() && isHeld != (isHistory || intersects(leafChannels, channels)) {
+		isHeld = len(leaves) > 0
+	}
+	var expected []Leaf
+	if isHeld {
+		expected = hub.Leaves
 	}
 	actualIDs, expectedIDs := listRevisions(leaves), listRevisions(expected)
 	if slices.Equal(actualIDs, expectedIDs) {
 		return nil
 	}
 	return fmt.Errorf("%d leaves, expected %d of the hub's %d; extra %.10s, missing %.10s",
-		len(leaves), len(expected), len(hubLeaves), subtract(actualIDs, expectedIDs), subtract(expectedIDs, actualIDs))
+		len(leaves), len(expected), len(hub.Leaves), subtract(actualIDs, expectedIDs), subtract(expectedIDs, actualIDs))
 }
 
 func subtract(first, second []string) []string {
@@ -65,25 +75,33 @@ func (d *documentChecker) findLast(kind Kind, nodeName string) *Operation {
 
 // checkFinalState compares every node with the first, which is a hub.
 func (d *documentChecker) checkFinalState() {
-	var hubRead *Operation
-	for _, node := range d.record.Nodes {
+	var hub HubState
+	for index, node := range d.record.Nodes {
 		read := d.findLast(KindRead, node.Name)
 		if read == nil || read.Start < d.record.FinalReadsStart || !isObservation(read) {
 			d.reportViolation("no convergence", &Operation{Kind: KindRead, Node: node.Name, Document: d.id}, "the node answered no final read")
 			return
 		}
-		if hubRead == nil {
-			hubRead = read
-			d.checkSurvival(hubRead)
+		if index == 0 {
+			hub = d.checkHubState(read)
 		}
 		leaves := d.record.ListLeaves(read)
-		if err := DescribeDivergence(d.record.ListLeaves(hubRead), leaves, node.Channels); err != nil {
+		if err := d.record.DescribeDivergence(hub, leaves, node.Channels); err != nil {
 			d.reportViolation("no convergence", read, "%v", err)
-		} else if _, isHistory := listAudience(d.record.ListLeaves(hubRead)); isHistory && len(leaves) == 0 && d.hasHadChannel(d.shown[hubRead], node.Channels) {
-			d.reportViolation("no convergence", read, "the tombstones of a document that was in %v are absent", node.Channels)
 		}
 		d.checkFinalListings(read, leaves)
 	}
+}
+
+// checkHubState checks the final read of the first hub against the edit graph.
+func (d *documentChecker) checkHubState(read *Operation) HubState {
+	d.checkSurvival(read)
+	hub := HubState{Leaves: d.record.ListLeaves(read)}
+	if channelsRead := d.findLast(KindReadChannels, read.Node); channelsRead != nil && len(hub.Leaves) > 0 {
+		hub.Channels = channelsRead.Channels
+		d.checkCurrentChannels(channelsRead, d.shown[read])
+	}
+	return hub
 }
 
 func (d *documentChecker) hasHadChannel(leaves frontier, channels []string) bool {

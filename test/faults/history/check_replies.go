@@ -32,8 +32,9 @@ func (d *documentChecker) checkReplies() {
 		}
 		if len(leaves) > 0 {
 			d.checkLeafSet(operation, leaves)
-			d.checkVisibility(operation, leaves)
 			d.shown[operation] = frontier{}.add(leaves...)
+			d.checkVisibility(operation, d.shown[operation])
+			d.checkSecrecy(operation, d.shown[operation])
 		}
 	}
 }
@@ -135,11 +136,11 @@ func hasLiveLeafIn(leaves []*revision, channels []string) bool {
 	return slices.ContainsFunc(leaves, func(r *revision) bool { return !r.Deleted && (len(channels) == 0 || intersects(r.channels, channels)) })
 }
 
-func (d *documentChecker) checkVisibility(operation *Operation, leaves []*revision) {
+func (d *documentChecker) checkVisibility(operation *Operation, leaves frontier) {
 	if operation.Credential != "" {
 		d.report.Counts["device reads answered"]++
-		if grant := d.credentials[operation.Credential].Read; countLive(leaves) > 0 && !hasLiveLeafIn(leaves, grant) {
-			d.reportViolation("leak", operation, "no live leaf of %v is in the grant %v", leaves, grant)
+		if grant := d.credentials[operation.Credential].Read; !d.mayRouteTo(leaves, grant) {
+			d.reportViolation("leak", operation, "the leaves %v cannot be routed to the grant %v", leaves, grant)
 		}
 	}
 	node := d.nodes[operation.Node]

@@ -69,14 +69,23 @@ func (b *builder) addDiskLoss(node string, imageTime Time, mustCatchUp bool) {
 	b.DiskLosses = append(b.DiskLosses, DiskLoss{Node: node, Start: b.now, End: b.now + 5, ImageTime: imageTime, MustCatchUp: mustCatchUp})
 }
 
-// addFinalReads shows revisions, the winner first, on both hubs, and on the tablet if one is in its channel.
+// addFinalReads is addRoutedReads for the winner's channels.
 func (b *builder) addFinalReads(revisions ...string) {
+	winner := b.written[revisions[0]]
+	b.addRoutedReads(winner.ListChannels(), revisions...)
+}
+
+// addMoveWithConflict returns a reassignment of parent, and a longer branch of the former holder.
+func (b *builder) addMoveWithConflict(parent string) (move, stale string) {
+	return b.addWrite("hub-1", parent, "crew-2"), b.addWrite("tablet", b.addWrite("tablet", parent, "crew-1"), "crew-1")
+}
+
+// addRoutedReads shows revisions, the winner first, on both hubs, and on the tablet if it holds one of channels.
+func (b *builder) addRoutedReads(channels []string, revisions ...string) {
 	b.FinalReadsStart = b.now + 6
+	b.addOperation(KindReadChannels, "hub-1", http.StatusOK).Channels = channels
 	for _, node := range b.Nodes {
-		if node.Channels != nil && !slices.ContainsFunc(revisions, func(id string) bool {
-			leaf := b.written[id]
-			return intersects(leaf.ListChannels(), node.Channels)
-		}) {
+		if node.Channels != nil && !intersects(channels, node.Channels) {
 			revisions = nil
 		}
 		for _, kind := range []Kind{KindRead, KindReadWinner, KindFeedRow} {
@@ -114,7 +123,24 @@ func TestCheck(t *testing.T) {
 			b.addFinalReads(tombstone)
 			b.addReply(KindRead, "tablet", tombstone)
 		}},
-		{"plain tombstone misses a former holder", "no convergence", func() { b.addFinalReads(b.addDeletion(b.addWrite("hub-1", child, "crew-2"), "{}")) }},
+		{"plain tombstone misses a holder", "no convergence", func() {
+			b.addRoutedReads([]string{"crew-1"}, b.addDeletion(child, "{}"))
+			b.addReply(KindRead, "tablet")
+		}},
+		{"plain tombstone has no channel", "wrong channels", func() { b.addFinalReads(b.addDeletion(child, "{}")) }},
+		{"only leaf is routed elsewhere", "wrong channels", func() { b.addRoutedReads([]string{"crew-1"}, b.addWrite("hub-1", child, "crew-2")) }},
+		{"reassignment holds", "", func() { move, stale := b.addMoveWithConflict(child); b.addRoutedReads([]string{"crew-2"}, stale, move) }},
+		{"stale edit returns the document", "wrong channels", func() { move, stale := b.addMoveWithConflict(child); b.addFinalReads(stale, move) }},
+		{"former holder receives the conflict", "leak", func() {
+			move, stale := b.addMoveWithConflict(child)
+			b.addReply(KindRead, "tablet", stale, move)
+			b.addRoutedReads([]string{"crew-2"}, stale, move)
+		}},
+		{"former holder's credential reads the conflict", "leak", func() {
+			move, stale := b.addMoveWithConflict(child)
+			b.addReply(KindRead, "hub-1", stale, move).Credential = "device"
+			b.addRoutedReads([]string{"crew-2"}, stale, move)
+		}},
 		{"offline edit is dropped", "lost edit", func() {
 			b.addWrite("tablet", root, "crew-1")
 			b.addFinalReads(b.addWrite("hub-1", child, "crew-2"))

@@ -140,10 +140,10 @@ func (g *graph) canLeave(channels []string, deadline Time) bool {
 }
 
 // canDrop reports whether a node that subscribes to channels may have dropped r before deadline: the
-// document can leave, and r or a descendant is no live revision in channels.
+// document can leave, and some revision that is not a proper ancestor of r is no live revision in channels.
 func (g *graph) canDrop(r *revision, channels []string, deadline Time) bool {
-	return g.canLeave(channels, deadline) && slices.ContainsFunc(g.preorder[r.index:r.subtreeEnd], func(d *revision) bool {
-		return (d.Deleted || d.isOutside(channels)) && d.attempts[0].Start < deadline
+	return g.canLeave(channels, deadline) && slices.ContainsFunc(g.preorder, func(d *revision) bool {
+		return (d.Deleted || d.isOutside(channels)) && !d.isAncestorOf(r) && d.attempts[0].Start < deadline
 	})
 }
 

@@ -28,6 +28,8 @@ type Node struct {
 	Servers []string
 	// ForwardsForeignDocuments is set if tablets push documents outside Channels through this node.
 	ForwardsForeignDocuments bool `json:",omitzero"`
+	// RoutesByLeaves is set for a server of 0.2.0 or older, which routes a conflict by all live leaves.
+	RoutesByLeaves bool `json:",omitzero"`
 }
 
 // Credential is a device's grant.
@@ -67,15 +69,16 @@ type Kind string
 
 // The kinds of operation.
 const (
-	KindRead       Kind = "read"        // every leaf with its body; 404 if the node lacks the document
-	KindReadWinner Kind = "read_winner" // leaf ids, the winner first; 404 also if the document is deleted
-	KindFeedRow    Kind = "feed_row"    // leaf ids from the change feed; 404 for a removal
-	KindWrite      Kind = "write"       // one edit
-	KindResolve    Kind = "resolve"     // one edit, then the tombstones of the other live leaves
-	KindSync       Kind = "sync"        // POST /{db}/_sync
-	KindRefusal    Kind = "refusal"     // the node's upstream persistently refuses Document
-	KindRevoke     Kind = "revoke"      // every server has stored the revocation of Credential
-	KindAlarm      Kind = "alarm"       // the node reported a violated invariant or corruption
+	KindRead         Kind = "read"          // every leaf with its body; 404 if the node lacks the document
+	KindReadWinner   Kind = "read_winner"   // leaf ids, the winner first; 404 also if the document is deleted
+	KindReadChannels Kind = "read_channels" // the current channels
+	KindFeedRow      Kind = "feed_row"      // leaf ids from the change feed; 404 for a removal
+	KindWrite        Kind = "write"         // one edit
+	KindResolve      Kind = "resolve"       // one edit, then the tombstones of the other live leaves
+	KindSync         Kind = "sync"          // POST /{db}/_sync
+	KindRefusal      Kind = "refusal"       // the node's upstream persistently refuses Document
+	KindRevoke       Kind = "revoke"        // every server has stored the revocation of Credential
+	KindAlarm        Kind = "alarm"         // the node reported a violated invariant or corruption
 )
 
 // Operation is one request and its reply.
@@ -85,11 +88,12 @@ type Operation struct {
 	Credential string `json:",omitempty"` // empty for the administrator
 	Document   string `json:",omitempty"`
 	Start, End Time
-	Status     int     // 0 if no reply arrived
-	Error      string  `json:",omitempty"`
-	Edits      []Edit  `json:",omitempty"`
-	Revision   string  `json:",omitempty"` // of an acknowledged write
-	Leaves     []int32 `json:",omitempty"` // indexes in Record.Leaves
+	Status     int      // 0 if no reply arrived
+	Error      string   `json:",omitempty"`
+	Edits      []Edit   `json:",omitempty"`
+	Revision   string   `json:",omitempty"` // of an acknowledged write
+	Leaves     []int32  `json:",omitempty"` // indexes in Record.Leaves
+	Channels   []string `json:",omitempty"`
 }
 
 // IsSuccessful reports whether the reply had a 2xx status.
@@ -128,6 +132,11 @@ type Record struct {
 	// FinalReadsStart is the start of the last pass over every document of every node, which follows
 	// all writes and faults.
 	FinalReadsStart Time
+}
+
+// HasServerThatRoutesByLeaves reports whether a reassignment need not hold.
+func (r *Record) HasServerThatRoutesByLeaves() bool {
+	return slices.ContainsFunc(r.Nodes, func(node Node) bool { return node.RoutesByLeaves })
 }
 
 // WriteFile stores the record as gzip-compressed JSON.

@@ -1,0 +1,75 @@
+package history
+
+import (
+	"slices"
+)
+
+// With concurrent reassignments, the current channels of a conflict depend on the order of events. The
+// checker then takes them from a hub, bounds them by the edit graph, and requires that every node follows them.
+
+// findOnlyMove returns the revision that reassigns the document, if no other write can affect its channels.
+func (g *graph) findOnlyMove() (move *revision) {
+	for _, r := range g.preorder {
+		switch {
+		case r.parent == nil && r.index > 0, r.Deleted && r.attempts[0].Kind != KindResolve:
+			return nil
+		case r.parent == nil, r.Deleted, slices.Equal(r.channels, r.parent.channels):
+		case move != nil:
+			return nil
+		default:
+			move = r
+		}
+	}
+	if move == nil {
+		return nil
+	}
+	for _, r := range g.preorder[move.index:move.subtreeEnd] {
+		for _, attempt := range r.attempts {
+			if kept := g.byID[computeRevision(attempt.Edits[0])]; kept != move && !move.isAncestorOf(kept) {
+				return nil // A resolution has returned the document.
+			}
+		}
+	}
+	return move
+}
+
+// checkSecrecy requires that only the new holders are shown the only reassignment, or any revision after it.
+func (d *documentChecker) checkSecrecy(operation *Operation, leaves frontier) {
+	node := d.nodes[operation.Node]
+	channels := node.Channels
+	if operation.Credential != "" {
+		channels = d.credentials[operation.Credential].Read
+	} else if len(channels) == 0 || node.ForwardsForeignDocuments {
+		return
+	}
+	if move := d.onlyMove; move != nil && move.isOutside(channels) && (move.attempts[0].Node != node.Name || operation.Credential != "") {
+		if d.report.Counts[CountFormerHolderReads]++; leaves.covers(move) {
+			d.reportViolation("leak", operation, "%v follows the reassignment %s, which is outside %v", leaves.findCovering(move), describeWrite(move), channels)
+		}
+	}
+}
+
+// mayRouteTo reports whether the current channels of a state with leaves can meet channels. Only in a
+// conflict, resolved or not, can they be those of an ancestor.
+func (d *documentChecker) mayRouteTo(leaves frontier, channels []string) bool {
+	return hasLiveLeafIn(leaves, channels) || (len(leaves) > 1 || countLive(leaves) == 0) && d.hasHadChannel(leaves, channels)
+}
+
+// checkCurrentChannels checks what a hub has reported for its final leaves.
+func (d *documentChecker) checkCurrentChannels(operation *Operation, leaves frontier) {
+	var expected []string
+	switch move := d.onlyMove; {
+	case len(leaves) == 1 && len(leaves[0].channels) > 0:
+		expected = leaves[0].channels
+	case move != nil && leaves.covers(move):
+		d.report.Counts[CountHeldReassignments]++
+		expected = move.channels
+	}
+	isUnexplained := func(channel string) bool { return !d.hasHadChannel(leaves, []string{channel}) }
+	switch actual := operation.Channels; {
+	case expected != nil && !slices.Equal(actual, slices.Sorted(slices.Values(expected))):
+		d.reportViolation("wrong channels", operation, "%v for the leaves %v, expected %v", actual, leaves, expected)
+	case len(actual) == 0 || slices.ContainsFunc(actual, isUnexplained):
+		d.reportViolation("wrong channels", operation, "%v for the leaves %v, expected channels of their revisions", actual, leaves)
+	}
+}
