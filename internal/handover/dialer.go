@@ -112,7 +112,7 @@ func (d *Dialer) dialQUIC(ctx context.Context, address string, config *tls.Confi
 	quicPath := path{socket.LocalAddr().(*net.UDPAddr).IP.String(), address}
 	var session *quic.Conn
 	if err = errSuspended; !d.isSuspended(quicPath) {
-		session, err = quic.Dial(ctx, &clientSocket{Conn: socket}, socket.RemoteAddr(), adaptTLSConfig(config), newQUICConfig(-1))
+		session, err = quic.Dial(ctx, &clientSocket{Conn: socket}, socket.RemoteAddr(), adaptTLSConfig(config), newQUICConfig(true))
 		if err == nil || errors.Is(err, errSuspended) {
 			d.setSuspension(quicPath, suspensionDuration)
 		}

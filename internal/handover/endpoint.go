@@ -59,7 +59,7 @@ func (e *Endpoint) Listen(config *tls.Config, hasCapacity func() bool) (net.List
 		context.AfterFunc(ctx, func() { e.sessionSlots.Release(1) })
 		return ctx, nil
 	}
-	quicListener, err := e.transport.Listen(adaptTLSConfig(config), newQUICConfig(1))
+	quicListener, err := e.transport.Listen(adaptTLSConfig(config), newQUICConfig(false))
 	if err != nil {
 		return nil, err
 	}

@@ -34,13 +34,17 @@ const (
 	maxTailProbeCount = 10
 )
 
-// newQUICConfig lets the peer open maxStreamCount bidirectional streams; -1 is none.
-func newQUICConfig(maxStreamCount int64) *quic.Config {
+func newQUICConfig(isClient bool) *quic.Config {
+	// A server's window bounds what an unauthenticated peer can make it buffer. Only a client opens a stream.
+	windowBytes, maxStreamCount := uint64(3*initialWindowBytes), int64(1)
+	if isClient {
+		windowBytes, maxStreamCount = 2*maxQUICBytes, -1
+	}
 	return &quic.Config{
 		Versions: []quic.Version{quic.Version1}, EnableDatagrams: true, InitialPacketSize: packetBytes, DisablePathMTUDiscovery: true,
 		MaxIncomingStreams: maxStreamCount, MaxIncomingUniStreams: 1,
-		InitialStreamReceiveWindow: 2 * maxQUICBytes, MaxStreamReceiveWindow: 2 * maxQUICBytes,
-		InitialConnectionReceiveWindow: 2 * maxQUICBytes, MaxConnectionReceiveWindow: 2 * maxQUICBytes,
+		InitialStreamReceiveWindow: windowBytes, MaxStreamReceiveWindow: windowBytes,
+		InitialConnectionReceiveWindow: windowBytes, MaxConnectionReceiveWindow: windowBytes,
 		// Only a connection that TCP cannot join lives this long. A NAT may drop a UDP mapping after 30 s.
 		KeepAlivePeriod: 25 * time.Second, MaxIdleTimeout: time.Minute,
 	}

@@ -22,8 +22,7 @@ const (
 	blockingSyncRequest = "GET /blocking/_sync HTTP/1.1\r\nHost: test\r\n\r\n"
 )
 
-// startTLSServer returns a function that opens a connection whose handshake has not begun.
-func startTLSServer(t *testing.T) (connect func(protocols ...string) *tls.Conn) {
+func createTLSConfigs(t *testing.T) (server, client *tls.Config) {
 	authority, err := certificate.NewAuthority("test")
 	require.NoError(t, err)
 	pair, err := authority.Issue([]string{"test"})
@@ -32,8 +31,14 @@ func startTLSServer(t *testing.T) (connect func(protocols ...string) *tls.Conn) 
 	require.NoError(t, err)
 	authorities := x509.NewCertPool()
 	authorities.AppendCertsFromPEM(authority.CertificatePEM)
+	return &tls.Config{Certificates: []tls.Certificate{keyPair}}, &tls.Config{RootCAs: authorities, ServerName: "test"}
+}
+
+// startTLSServer returns a function that opens a connection whose handshake has not begun.
+func startTLSServer(t *testing.T) (connect func(protocols ...string) *tls.Conn) {
+	serverConfig, clientConfig := createTLSConfigs(t)
 	send, _ := startServerWithOptions(t, httpOptions{
-		maxConnections: 1000, tlsConfig: &tls.Config{Certificates: []tls.Certificate{keyPair}},
+		maxConnections: 1000, tlsConfig: serverConfig,
 		handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == "/blocking/_sync" {
 				<-r.Context().Done()
@@ -43,7 +48,7 @@ func startTLSServer(t *testing.T) (connect func(protocols ...string) *tls.Conn) 
 		}),
 	})
 	return func(protocols ...string) *tls.Conn {
-		return tls.Client(send(""), &tls.Config{RootCAs: authorities, ServerName: "test", NextProtos: protocols})
+		return tls.Client(send(""), &tls.Config{RootCAs: clientConfig.RootCAs, ServerName: "test", NextProtos: protocols})
 	}
 }
 
