@@ -1,46 +1,48 @@
 package revtree
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/portmere/coppice/test/editgraph"
 )
 
-// editGraph is the reference: every revision ever written, never pruned.
+// editGraph holds every revision ever written, never pruned.
 type editGraph struct {
 	parents map[RevisionID]RevisionID
 	leaves  map[RevisionID]Leaf
 }
 
-// listLeaves returns, winner first, the members of known without a child in known.
-func (g *editGraph) listLeaves(known map[RevisionID]bool) (ids []RevisionID) {
-	hasChild := make(map[RevisionID]bool)
+// graphRevision implements editgraph.Revision.
+type graphRevision struct {
+	graph *editGraph
+	id    RevisionID
+}
+
+func (r graphRevision) GetID() string      { return r.id.String() }
+func (r graphRevision) GetGeneration() int { return int(r.id.generation) }
+
+func (r graphRevision) GetParent() (parent graphRevision) {
+	if id := r.graph.parents[r.id]; !id.IsZero() {
+		parent = graphRevision{r.graph, id}
+	}
+	return parent
+}
+
+// listLeaves returns, winner first, the members of known without a descendant in known.
+func (g *editGraph) listLeaves(known map[RevisionID]bool) []RevisionID {
+	var revisions editgraph.Frontier[graphRevision]
 	for id := range known {
-		hasChild[g.parents[id]] = true
+		revisions = append(revisions, graphRevision{g, id})
 	}
-	for id := range known {
-		if !hasChild[id] {
-			ids = append(ids, id)
-		}
+	leaves := make(map[RevisionID]editgraph.Leaf)
+	for _, r := range revisions.Union(nil) {
+		leaves[r.id] = editgraph.Leaf{ID: r.GetID(), IsDeleted: g.leaves[r.id].Deleted}
 	}
-	rank := func(id RevisionID) string {
-		// CouchDB compares 32 hexadecimal digits as 16 bytes, and any other hash as text.
-		return fmt.Sprintf("%t %020d %s", !g.leaves[id].Deleted, id.Generation(), cmp.Or(id.text, string(id.hash[:])))
-	}
-	ranks := make(map[RevisionID]string)
-	for _, id := range ids {
-		ranks[id] = rank(id)
-	}
-	slices.SortFunc(ids, func(left, right RevisionID) int {
-		if ranks[left] > ranks[right] {
-			return -1
-		}
-		return 1
-	})
-	return ids
+	return slices.SortedFunc(maps.Keys(leaves), func(left, right RevisionID) int { return editgraph.CompareWinners(leaves[left], leaves[right]) })
 }
 
 // replica pairs a State with the revisions that an unpruned replica would know.

@@ -173,7 +173,7 @@ func (p *process) recordAcknowledgement(w *write, revisionID string) error {
 	case parent == nil && len(w.shownBefore) > 0:
 		return fmt.Errorf("stale write accepted: new root %v, but the document had leaves %v", revision, w.shownBefore)
 	case parent == nil:
-	case w.shownBefore.FindSuperseding(parent) != nil || p.history.extended[parent] && !d.canReturnAsLeaf(parent):
+	case parent.FindSuperseding(w.shownBefore) != nil || p.history.extended[parent] && !d.canReturnAsLeaf(parent):
 		return fmt.Errorf("stale write accepted: parent %v of %v had been extended; leaves were %v", parent, revision, w.shownBefore)
 	default:
 		p.history.extended[parent] = true

@@ -1,12 +1,12 @@
-// Package model is the simulation's reference: the unpruned graph of every edit that a client attempted,
-// and the rules that a node's state must satisfy against it. It imports no product code, and knows nothing
-// of dots, summaries or pruning. It is not safe for concurrent use.
+// Package model records every edit that a simulated client attempted as an edit graph, and has the rules that
+// a node's state must satisfy against it. It imports no product code, and is not safe for concurrent use.
 package model
 
 import (
 	"fmt"
 	"slices"
-	"strings"
+
+	"github.com/portmere/coppice/test/editgraph"
 )
 
 // Attachment identifies an attachment by name and content.
@@ -42,25 +42,27 @@ type Revision struct {
 	document *Document
 }
 
-// String abbreviates the revision id and marks a tombstone with †.
+// GetID implements editgraph.Revision.
+func (r *Revision) GetID() string { return r.ID }
+
+// GetParent implements editgraph.Revision.
+func (r *Revision) GetParent() *Revision { return r.Parent }
+
+// GetGeneration implements editgraph.Revision.
+func (r *Revision) GetGeneration() int { return r.Generation }
+
+func (r *Revision) toLeaf() editgraph.Leaf { return editgraph.Leaf{ID: r.ID, IsDeleted: r.Deleted} }
+
+// String accepts nil.
 func (r *Revision) String() string {
 	if r == nil {
 		return "none"
 	}
-	text := r.ID[:min(len(r.ID), strings.IndexByte(r.ID, '-')+7)]
-	if r.Deleted {
-		text += "†"
-	}
-	return text
+	return r.toLeaf().String()
 }
 
 // DescendsFrom reports whether ancestor is r or one of its ancestors.
-func (r *Revision) DescendsFrom(ancestor *Revision) bool {
-	for r != nil && r.Generation > ancestor.Generation {
-		r = r.Parent
-	}
-	return r == ancestor
-}
+func (r *Revision) DescendsFrom(ancestor *Revision) bool { return editgraph.DescendsFrom(r, ancestor) }
 
 // HasSeveralOrigins reports whether r may have entered the fleet more than once, or under a new dot
 // that protects it from a defective device.
@@ -139,34 +141,14 @@ func (d *Document) CheckVisibility(leaf *Revision, channels []string) error {
 	return fmt.Errorf("leak: received %v of channels %v, but may read only %v", leaf, leaf.Channels, channels)
 }
 
-// Frontier is a set of revisions that stands for them and all their ancestors. It is immutable.
-type Frontier []*Revision
+// Frontier is a set of revisions that stands for them and all their ancestors.
+type Frontier = editgraph.Frontier[*Revision]
 
-// Covers reports whether f holds revision or a descendant of it.
-func (f Frontier) Covers(revision *Revision) bool {
-	return slices.Contains(f, revision) || slices.ContainsFunc(f, func(r *Revision) bool { return r.DescendsFrom(revision) })
-}
-
-// ListUncovered returns the elements of required that f does not cover.
-func (f Frontier) ListUncovered(required Frontier) Frontier {
-	return slices.DeleteFunc(slices.Clone(required), f.Covers)
-}
-
-// Union returns the smallest frontier that covers f and other.
-func (f Frontier) Union(other Frontier) Frontier {
-	for _, revision := range other {
-		if !f.Covers(revision) {
-			f = append(slices.DeleteFunc(slices.Clone(f), revision.DescendsFrom), revision)
-		}
-	}
-	return f
-}
-
-// FindSuperseding returns an element of f that must supersede revision, or nil.
-func (f Frontier) FindSuperseding(revision *Revision) *Revision {
-	for _, r := range f {
-		if r.MustSupersede(revision) {
-			return r
+// FindSuperseding returns an element of f that must supersede r, or nil.
+func (r *Revision) FindSuperseding(f Frontier) *Revision {
+	for _, descendant := range f {
+		if descendant.MustSupersede(r) {
+			return descendant
 		}
 	}
 	return nil

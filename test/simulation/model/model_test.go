@@ -59,14 +59,3 @@ func TestCheckLeaves(t *testing.T) {
 		})
 	}
 }
-
-func TestFrontierUnionKeepsOnlyLeaves(t *testing.T) {
-	d := buildGraph()
-	union := Frontier{d.GetRevision("1-a")}.Union(d.Revisions)
-	if len(union) != 2 || len(union.ListUncovered(d.Revisions)) != 0 {
-		t.Errorf("Union() = %v, expected [3-c 2-d]", union)
-	}
-	if uncovered := (Frontier{d.GetRevision("3-c")}).ListUncovered(union); len(uncovered) != 1 || uncovered[0].ID != "2-d" {
-		t.Errorf("ListUncovered() = %v, expected [2-d]", uncovered)
-	}
-}

@@ -1,11 +1,10 @@
 package model
 
 import (
-	"cmp"
-	"encoding/hex"
 	"fmt"
 	"slices"
-	"strings"
+
+	"github.com/portmere/coppice/test/editgraph"
 )
 
 // Leaf is a leaf as a node returned it.
@@ -31,7 +30,7 @@ func (d *Document) CheckLeaves(leaves []Leaf) (Frontier, error) {
 		return nil, fmt.Errorf("wrong winner order: %v", revisions)
 	}
 	for _, revision := range revisions {
-		if descendant := revisions.FindSuperseding(revision); descendant != nil {
+		if descendant := revision.FindSuperseding(revisions); descendant != nil {
 			return nil, fmt.Errorf("false conflict: leaf %v is an ancestor of leaf %v", revision, descendant)
 		}
 		for _, leaf := range leaves {
@@ -53,34 +52,14 @@ func (d *Document) checkLeaf(leaf Leaf) (*Revision, error) {
 		!slices.Equal(leaf.Channels, revision.Channels) || !slices.Equal(leaf.Attachments, revision.Attachments) {
 		return nil, fmt.Errorf("wrong content of leaf %v: %.200v, expected %.200v", revision, leaf.Content, revision.Content)
 	}
-	ancestor := revision
-	for _, id := range leaf.Path {
-		if ancestor == nil || ancestor.ID != id {
-			return nil, fmt.Errorf("wrong path of leaf %v: has %s, expected %v", revision, id, ancestor)
-		}
-		ancestor = ancestor.Parent
+	if !editgraph.HasPath(revision, leaf.Path) {
+		return nil, fmt.Errorf("wrong path of leaf %v: %.10s", revision, leaf.Path)
 	}
 	return revision, nil
 }
 
-// compareWinners is CouchDB's order: live before deleted, then highest generation, then highest hash.
 func compareWinners(first, second *Revision) int {
-	if first.Deleted != second.Deleted {
-		if second.Deleted {
-			return -1
-		}
-		return 1
-	}
-	return cmp.Or(cmp.Compare(second.Generation, first.Generation), strings.Compare(decodeHash(second), decodeHash(first)))
-}
-
-// decodeHash returns the bytes that CouchDB compares.
-func decodeHash(r *Revision) string {
-	_, hash, _ := strings.Cut(r.ID, "-")
-	if decoded, err := hex.DecodeString(hash); err == nil && len(decoded) == 16 {
-		return string(decoded)
-	}
-	return hash
+	return editgraph.CompareWinners(first.toLeaf(), second.toLeaf())
 }
 
 // CanBeAmbiguousWinner reports whether r wins over a revision whose id is greater as text.
