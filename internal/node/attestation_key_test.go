@@ -15,6 +15,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -36,14 +37,14 @@ func openRegisteringTablet(t *testing.T, databaseCount int, keyPath string, upst
 		require.NoError(t, err)
 		options.Links = append(options.Links, node.Link{Database: database.Name(), Upstreams: upstreams, Token: token, Manual: true})
 	}
-	options.Dial = func(_ context.Context, serverURL, name, _ string, _ []byte) (net.Conn, error) {
+	options.Connect = func(_ context.Context, serverURL, name, _ string) (transport.Connection, error) {
 		database, err := hub.Store().Database(name)
 		if err != nil || serverURL != upstreams[len(upstreams)-1] {
-			return nil, net.ErrClosed
+			return transport.Connection{}, net.ErrClosed
 		}
 		client, server := net.Pipe()
 		go func() { _ = hub.ServeSync(t.Context(), server, database.WithAccess(store.FullAccess)) }()
-		return client, nil
+		return transport.WrapStream(client), nil
 	}
 	tablet, err := node.Open(options)
 	require.NoError(t, err)

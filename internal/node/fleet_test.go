@@ -17,6 +17,7 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
@@ -50,6 +51,8 @@ type fleet struct {
 	wrapConnection func(net.Conn) net.Conn
 	// dialError, if set, is the result of every dial.
 	dialError atomic.Pointer[error]
+	// replacedConnect, if set, takes the place of connect and of the options above.
+	replacedConnect transport.ConnectFunc
 }
 
 type member struct {
@@ -81,7 +84,18 @@ func buildURLs(names ...string) []string {
 	return urls
 }
 
-func (f *fleet) dial(_ context.Context, serverURL, database, token string, preface []byte) (net.Conn, error) {
+func (f *fleet) connect(ctx context.Context, serverURL, database, token string) (transport.Connection, error) {
+	if f.replacedConnect != nil {
+		return f.replacedConnect(ctx, serverURL, database, token)
+	}
+	conn, err := f.dial(ctx, serverURL, database, token)
+	if err != nil {
+		return transport.Connection{}, err
+	}
+	return transport.WrapStream(conn), nil
+}
+
+func (f *fleet) dial(_ context.Context, serverURL, database, token string) (net.Conn, error) {
 	if err := f.dialError.Load(); err != nil {
 		return nil, *err
 	}
@@ -105,9 +119,6 @@ func (f *fleet) dial(_ context.Context, serverURL, database, token string, prefa
 	}
 	target, access := m.Node, f.grants[token]
 	go func() { _ = target.ServeSync(context.Background(), server, d.WithAccess(access)) }()
-	if len(preface) > 0 {
-		_, _ = client.Write(preface) // The session reports a failure.
-	}
 	if delay := time.Duration(f.readDelay.Load()); delay > 0 {
 		client = delayedConn{client, delay}
 	}
@@ -171,7 +182,7 @@ func (m *member) start(links ...node.Link) {
 	m.fleet.t.Helper()
 	n, err := node.Open(node.Options{
 		Store: store.Options{Directory: "data", FS: delaySyncs(m.disk, m.syncDelay)}, Name: m.name, Role: m.role, Links: links,
-		Dial: m.fleet.dial, Tuning: m.fleet.tuning,
+		Connect: m.fleet.connect, Tuning: m.fleet.tuning,
 	})
 	require.NoError(m.fleet.t, err)
 	m.fleet.mutex.Lock()

@@ -22,7 +22,7 @@ const maxCredentialSessions = 32
 var errSuperseded = errors.New("the same link opened a newer session")
 
 // incomingKey identifies the link of a client. A link has one session of each kind at a time,
-// so a newer one proves that the older one is half-open.
+// so a newer one proves that the older one is abandoned.
 type incomingKey struct {
 	database   *store.Database
 	principal  string
@@ -125,6 +125,9 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 	}
 	s.peer = peer
 	s.key = incomingKey{database, access.Name, peer.GetCurrentEpochID(), peer.Continuous, peer.Peer}
+	if err := s.supersedeOlderSession(); err != nil {
+		return err
+	}
 	if s.peerName = access.Name; trusted {
 		s.peerName = peer.Name
 	}
@@ -139,14 +142,24 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 	if s.link != nil && peer.Peer {
 		s.reverse = s.link.addPeerSession(peer, s.device)
 	}
-	if peer.ReplicaID != 0 {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		if previous := n.incoming[s.key]; previous != nil {
-			previous.cancel(errSuperseded)
-		}
-		n.incoming[s.key] = s
+	return nil
+}
+
+// supersedeOlderSession ends the other session of the same link. If that is the newer one, the
+// Hello of s was delayed on a connection that the client has abandoned, and it returns errSuperseded.
+func (s *incomingSession) supersedeOlderSession() error {
+	if s.peer.ReplicaID == 0 {
+		return nil
 	}
+	n := s.node
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if other := n.incoming[s.key]; other != nil && s.peer.Precedes(other.peer) {
+		return errSuperseded
+	} else if other != nil {
+		other.cancel(errSuperseded)
+	}
+	n.incoming[s.key] = s
 	return nil
 }
 

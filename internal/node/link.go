@@ -45,10 +45,10 @@ type link struct {
 	gate      *gate
 	// withdrawalTargets is nil except for a depot's authDatabase. It holds the URL of a hub that has answered.
 	withdrawalTargets chan string
-	// connections tells runRenewals that a server has answered.
-	connections  chan struct{}
-	registration keyRegistration
-	relay        refusalRelay
+	// connections tells runRenewals that a server has answered, and disconnections tells runEditWakeups that a session has failed.
+	connections, disconnections chan struct{}
+	registration                keyRegistration
+	relay                       refusalRelay
 
 	mutex          sync.Mutex
 	stored         storedStatus
@@ -66,6 +66,8 @@ type serverGroup struct {
 	// continuous is set in the copy that a one-shot sync uses beside a continuous session, whose
 	// status it must not overwrite.
 	continuous *serverGroup
+	// wakeups reaches the continuous client. Its channels are nil in the copy.
+	wakeups replicate.Wakeups
 
 	connected bool
 	server    string
@@ -98,18 +100,18 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 		return err
 	}
 	l := &link{node: n, database: database, settings: settings, syncMutex: make(chan struct{}, 1), startTime: time.Now()}
-	l.connections, l.peerSessions = make(chan struct{}, 1), map[uint64][]*peerSession{}
+	l.connections, l.disconnections, l.peerSessions = make(chan struct{}, 1), make(chan struct{}, 1), map[uint64][]*peerSession{}
 	if settings.Database == authDatabase && n.options.Role == RoleDepot {
 		l.withdrawalTargets = make(chan string, 1)
 		// The first upstream that works may itself be cut off from a revocation that another has.
 		for _, upstream := range settings.Upstreams {
-			l.groups = append(l.groups, &serverGroup{urls: []string{upstream}})
+			l.groups = append(l.groups, newServerGroup([]string{upstream}, false))
 		}
 	} else if len(settings.Upstreams) > 0 {
-		l.groups = append(l.groups, &serverGroup{urls: settings.Upstreams})
+		l.groups = append(l.groups, newServerGroup(settings.Upstreams, false))
 	}
 	for _, peer := range settings.Peers {
-		l.groups = append(l.groups, &serverGroup{urls: []string{peer}, isPeer: true})
+		l.groups = append(l.groups, newServerGroup([]string{peer}, true))
 	}
 	l.lifetime, l.stop = context.WithCancelCause(n.supervisor.Lifetime())
 	err := n.applySubscription(database, settings.Channels)
@@ -143,6 +145,9 @@ func (l *link) startSessions() {
 		for source, group := range l.groups {
 			l.sessions.Go(func() { l.runContinuously(group) })
 			l.sessions.Go(func() { l.runPulls(source) })
+			if l.node.options.Role == RoleTablet && !group.isPeer {
+				l.sessions.Go(func() { l.runEditWakeups(group) })
+			}
 		}
 		l.sessions.Go(func() { l.runRenewals(l.connections) })
 	}
@@ -228,6 +233,7 @@ func (n *Node) deleteLink(name string) {
 
 func (l *link) runContinuously(group *serverGroup) {
 	client := l.newClient(group, true, nil)
+	client.Wakeups = group.wakeups
 	run := func(ctx context.Context) error { return l.runWithReconnects(ctx, client, group) }
 	err := l.node.supervisor.RunWheneverOnline(l.lifetime, run, func() { l.recordDisconnection(group) })
 	if l.lifetime.Err() == nil {
@@ -255,9 +261,9 @@ func (l *link) listServers(urls []string) (servers []replicate.Server) {
 	for _, serverURL := range urls {
 		servers = append(servers, replicate.Server{
 			Name: remote.RedactURL(serverURL),
-			Dial: func(ctx context.Context, earlyData transport.EarlyData) (net.Conn, error) {
-				conn, err := l.node.dial(ctx, serverURL, l.settings.Database, l.getToken(), earlyData)
-				return conn, explainNotFound(err, serverURL)
+			Connect: func(ctx context.Context) (transport.Connection, error) {
+				connection, err := l.node.connect(ctx, serverURL, l.settings.Database, l.getToken())
+				return connection.ObserveUpgrade(func(_ net.Conn, err error) error { return explainNotFound(err, serverURL) }), err
 			},
 		})
 	}
@@ -343,6 +349,9 @@ func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)
 			failures = append(failures, err)
 			if l.isManual() {
 				l.recordDisconnection(group)
+			} else if result.Peer != "" {
+				// Before the sync, both sessions would have transferred the same documents.
+				notify.Send(group.continuous.wakeups.Checks)
 			}
 		}
 		return errors.Join(failures...)

@@ -142,6 +142,7 @@ func (l *link) recordFailure(group *serverGroup, err error) {
 	l.mutex.Unlock()
 	if wasConnected {
 		l.updateProgress(func() { group.connected = false })
+		notify.Send(l.disconnections)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -62,10 +61,10 @@ type Options struct {
 	ManualOnly bool
 	// TLS configures outgoing connections.
 	TLS *tls.Config
-	// Dial replaces the WebSocket dialer of links.
-	Dial transport.DialFunc
+	// Connect replaces the WebSocket dialer of links.
+	Connect transport.ConnectFunc
 	// Transport replaces the network for every other request.
-	Transport http.RoundTripper
+	Transport *http.Transport
 	// SaveToken keeps the renewed token of a database's link outside the store.
 	SaveToken func(database, token string) error
 	// AttestationKeyPath, if not empty, keeps the registered attestation key outside the store.
@@ -165,14 +164,14 @@ func startOnStore(options Options, s *store.Store) (*Node, error) {
 		flush:              make(chan struct{}, 1),
 	}
 	if options.Transport != nil {
-		n.httpClient.Transport = options.Transport
+		n.httpClient.SetTransport(options.Transport)
 	}
 	if err := n.loadDirectoryID(); err != nil {
 		return nil, fmt.Errorf("identify the data directory: %w", err)
 	}
 	n.devices = devices.NewRegistry(n.requestFlush, n.logger)
 	n.replications = adhoc.NewManager(adhoc.Options{
-		Store: s, Engine: n.engine, Supervisor: n.supervisor, HTTPClient: n.httpClient.Client, Logger: n.logger, InstanceID: n.instanceID,
+		Store: s, Engine: n.engine, Supervisor: n.supervisor, HTTPClient: n.httpClient, Logger: n.logger, InstanceID: n.instanceID,
 		CheckReady: n.CheckReady, DirectoryID: n.directoryID, BuildSessionOptions: n.buildSessionOptions, NewClient: n.newClient,
 		NewAttestor: func(database *store.Database) replicate.Attestor { return clientAttestor{n, database} },
 	})
@@ -217,9 +216,6 @@ func (n *Node) Role() Role { return n.options.Role }
 // InstanceID identifies this run of the node. Unlike the store's UUID, no copy of the disk shares it.
 func (n *Node) InstanceID() string { return n.instanceID }
 
-// SetOnline ends all outgoing sessions and prevents new ones, or allows them again.
-func (n *Node) SetOnline(online bool) { n.supervisor.SetOnline(online) }
-
 // IsOnline tells whether outgoing sessions are allowed.
 func (n *Node) IsOnline() bool { return n.supervisor.IsOnline() }
 
@@ -235,12 +231,12 @@ func (n *Node) Devices(name string) ([]devices.Device, error) {
 	return n.devices.List(database)
 }
 
-func (n *Node) dial(ctx context.Context, serverURL, database, token string, earlyData transport.EarlyData) (net.Conn, error) {
-	if n.options.Dial != nil {
-		return n.options.Dial(ctx, serverURL, database, token, earlyData.Preface)
+func (n *Node) connect(ctx context.Context, serverURL, database, token string) (transport.Connection, error) {
+	if n.options.Connect != nil {
+		return n.options.Connect(ctx, serverURL, database, token)
 	}
 	n.httpClient.Clock.ObserveIssueTime(auth.GetIssueTime(token))
-	return transport.DialWebSocket(ctx, n.httpClient.Client, serverURL, database, buildTokenHeader(token), earlyData)
+	return transport.ConnectWebSocket(ctx, n.httpClient, serverURL, database, buildTokenHeader(token))
 }
 
 // SetTLS replaces Options.TLS for later connections.

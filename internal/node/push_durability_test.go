@@ -35,7 +35,7 @@ func TestPushOfSeveralPagesSurvivesAPowerLoss(t *testing.T) {
 	hub.syncDelay = 2 * time.Millisecond
 	for round := range uint64(50) {
 		tablet.editMany(fmt.Sprint("crew-", round), documentsPerPush)
-		conn, err := f.dial(t.Context(), "https://hub", databaseName, "", nil)
+		conn, err := f.dial(t.Context(), "https://hub", databaseName, "")
 		require.NoError(t, err)
 		options := replicate.ClientOptions{Options: replicate.Options{Handle: tablet.getHandle()}, Push: true}
 		_, err = replicate.NewEngine(f.tuning).RunClient(t.Context(), conn, options)

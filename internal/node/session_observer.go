@@ -50,10 +50,12 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 		link: l, source: slices.Index(l.groups, cmp.Or(group.continuous, group)), isAdditional: group.continuous != nil, isPeer: group.isPeer,
 	}
 	for index, server := range client.Servers {
-		client.Servers[index].Dial = func(ctx context.Context, earlyData transport.EarlyData) (net.Conn, error) {
-			conn, err := server.Dial(ctx, earlyData)
-			o.session.serverURL, o.session.conn = urls[index], conn
-			return conn, err
+		client.Servers[index].Connect = func(ctx context.Context) (transport.Connection, error) {
+			connection, err := server.Connect(ctx)
+			return connection.ObserveUpgrade(func(conn net.Conn, err error) error {
+				o.session.serverURL, o.session.conn = urls[index], conn
+				return err
+			}), err
 		}
 	}
 	prepare, onFailure := client.Prepare, client.OnFailure

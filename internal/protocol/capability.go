@@ -25,6 +25,8 @@ const (
 	CapabilityChanges
 	// CapabilityChannelDigest adds Hello.HasChannelDigest, and cursors without names in Subscribe.
 	CapabilityChannelDigest
+	// CapabilityHeartbeats adds Heartbeat.ReconnectMilliseconds, and bounds the silence of a busy server more tightly.
+	CapabilityHeartbeats
 	capabilityLimit
 )
 
@@ -34,6 +36,12 @@ const AllCapabilities = capabilityLimit - 1
 // capabilityShift is the position of the capabilities in the flags of Hello, whose unknown bits
 // every version ignores.
 const capabilityShift = 14
+
+// sessionNumberShift is the position of Hello.SessionNumber in the same flags.
+const sessionNumberShift = 40
+
+// MaxSessionNumber is followed by 0.
+const MaxSessionNumber = 1<<(64-sessionNumberShift) - 1
 
 // Has tells whether the set includes all of required.
 func (c Capabilities) Has(required Capabilities) bool { return c&required == required }

@@ -117,9 +117,9 @@ func (m *Hello) transcode(c *codec) {
 	var codebookSlotCount uint64
 	c.transcodeVarint(&codebookSlotCount)
 	hasCoverage := m.Coverage != nil
-	bits := c.transcodeBits(uint64(m.Capabilities)<<capabilityShift, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed, &hasCoverage, &m.SendsRequested, &m.AcceptsProposal, &m.HasChannelDigest)
+	bits := c.transcodeBits(uint64(m.SessionNumber)<<sessionNumberShift|uint64(m.Capabilities)<<capabilityShift, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed, &hasCoverage, &m.SendsRequested, &m.AcceptsProposal, &m.HasChannelDigest)
 	if c.decoding {
-		m.Capabilities = Capabilities(bits >> capabilityShift)
+		m.Capabilities, m.SessionNumber = Capabilities(bits%(1<<sessionNumberShift)>>capabilityShift), uint32(bits>>sessionNumberShift)
 	}
 	c.transcodeChannels(&m.RequestedChannels)
 	c.transcodeChannels(&m.SentChannels)
@@ -228,7 +228,12 @@ func (m *Acknowledgement) transcode(c *codec) {
 	})
 }
 
-func (m *Heartbeat) transcode(c *codec) { c.transcodeVarint(&m.IntervalSeconds) }
+func (m *Heartbeat) transcode(c *codec) {
+	c.transcodeVarint(&m.IntervalSeconds)
+	if c.hasTrailer(m.ReconnectMilliseconds > 0) {
+		c.transcodeVarint(&m.ReconnectMilliseconds)
+	}
+}
 
 func (m *Close) transcode(c *codec) {
 	c.transcodeVarint(&m.Code)

@@ -19,7 +19,7 @@ func buildSampleMessages() []Message {
 	body := bytes.Repeat([]byte(`{"reading":12.50}`), 100)
 	return []Message{
 		&Hello{
-			Name: "tablet-1", Role: "tablet", ReplicaID: 7, Epochs: []Epoch{{1, 1}, {2, 90}}, DocumentCount: 3000, Capabilities: AllCapabilities | 1<<40,
+			Name: "tablet-1", Role: "tablet", ReplicaID: 7, Epochs: []Epoch{{1, 1}, {2, 90}}, DocumentCount: 3000, Capabilities: AllCapabilities | 1<<25, SessionNumber: MaxSessionNumber,
 			Sends: true, Continuous: true, Subscribed: true, RequestedChannels: []string{"crew-1"}, HeldChannels: []string{},
 		},
 		&Subscribe{Cursors: []Cursor{{"crew-1", 5}, {"", 9}}, Buckets: []uint64{1, 1 << 63}},
@@ -52,6 +52,7 @@ func buildSampleMessages() []Message {
 		&Proposal{Request: PushRequest{AcceptsReferences: true}, Positions: []ProposedPosition{{Source{1, 2, 3}, 4, []Cursor{{"crew-1", 4}}}}},
 		&Attestations{Signed: [][]byte{body}},
 		&Heartbeat{IntervalSeconds: 20},
+		&Heartbeat{ReconnectMilliseconds: 8000},
 		&Notice{Refused: []SetAside{{"a", "forbidden"}}, UnlistedRefusalCount: 2, RelayPath: []uint64{7}, UnsubscribedChannels: []string{"b"}, UnsubscribedCount: 3},
 		&Close{Code: CloseNotReady, Reason: "catching up"},
 	}

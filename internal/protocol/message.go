@@ -32,6 +32,8 @@ type Hello struct {
 	DocumentCount uint64
 	// Capabilities may include bits that this version does not know.
 	Capabilities Capabilities
+	// SessionNumber orders the sessions that a client opens in one epoch; see Precedes. It is 0 before 0.3.0.
+	SessionNumber uint32
 
 	// Sends and Receives tell which directions the sender of the message takes part in.
 	Sends, Receives bool
@@ -60,6 +62,12 @@ type Hello struct {
 	HeldChannels []string
 	// Coverage is sent to a hub by a hub whose database is incomplete.
 	Coverage *Coverage
+}
+
+// Precedes tells whether the client sent m before other. Both must have the same current epoch.
+func (m *Hello) Precedes(other *Hello) bool {
+	distance := (other.SessionNumber - m.SessionNumber) & MaxSessionNumber
+	return distance > 0 && distance <= MaxSessionNumber/2
 }
 
 // Coverage names the hubs whose data an incomplete hub holds: Closed those that had the data of all
@@ -158,6 +166,9 @@ type Delivery struct {
 // up asks for heartbeats at that interval, and the server confirms it.
 type Heartbeat struct {
 	IntervalSeconds uint64
+	// ReconnectMilliseconds, from a server under CapabilityHeartbeats, is the time over which its clients
+	// should spread their move to another server if they lose it.
+	ReconnectMilliseconds uint64
 }
 
 // CloseCode tells why a session ends.

@@ -13,6 +13,7 @@ import (
 type Conn struct {
 	net.Conn
 	readTimeout atomic.Int64
+	arrivalTime atomic.Pointer[time.Time]
 }
 
 // SetReadTimeout makes the arrival of any byte move the read deadline to timeout after it.
@@ -33,9 +34,21 @@ func (c *Conn) getContinuation() *Conn {
 func (c *Conn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	if timeout := time.Duration(c.readTimeout.Load()); timeout > 0 && err == nil {
-		_ = c.SetReadDeadline(time.Now().Add(timeout)) // The next Read reports a closed connection.
+		now := time.Now()
+		c.arrivalTime.Store(&now)
+		_ = c.SetReadDeadline(now.Add(timeout)) // The next Read reports a closed connection.
 	}
 	return count, err
+}
+
+// GetArrivalTime returns when the last byte since SetReadTimeout was read, or zero.
+func (c *Conn) GetArrivalTime() (latest time.Time) {
+	for ; c != nil; c = c.getContinuation() {
+		if arrivalTime := c.arrivalTime.Load(); arrivalTime != nil && arrivalTime.After(latest) {
+			latest = *arrivalTime
+		}
+	}
+	return latest
 }
 
 // getConn lets Find recognize a type that embeds Conn.

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"net/url"
 	"sync/atomic"
 	"time"
 
@@ -38,7 +39,7 @@ type transportPair struct {
 // NewSyncClient returns a client that uses tlsConfig, which may be nil.
 func NewSyncClient(tlsConfig *tls.Config) *SyncClient {
 	c := new(SyncClient)
-	c.Client = &http.Client{Transport: c, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	c.Client = &http.Client{Transport: c, CheckRedirect: refuseRedirect}
 	c.transports.Store(c.newTransports(tlsConfig))
 	return c
 }
@@ -74,11 +75,20 @@ func (c *SyncClient) newTransports(tlsConfig *tls.Config) *transportPair {
 }
 
 // selectTransport keeps QUIC from bypassing a configured proxy.
-func (t *transportPair) selectTransport(request *http.Request) *http.Transport {
-	if proxy, err := t.request.Proxy(request); proxy != nil || err != nil || request.Header.Get("Upgrade") == "" {
-		return t.request
+func (t *transportPair) selectTransport(address *url.URL) *http.Transport {
+	if t.request.Proxy != nil {
+		if proxy, err := t.request.Proxy(&http.Request{URL: address}); proxy != nil || err != nil {
+			return t.request
+		}
 	}
 	return t.upgrade
+}
+
+func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+
+// SetTransport replaces the network of later connections.
+func (c *SyncClient) SetTransport(transport *http.Transport) {
+	c.transports.Store(&transportPair{request: transport, upgrade: transport})
 }
 
 // SetTLS applies tlsConfig to later connections.
@@ -91,7 +101,7 @@ func (c *SyncClient) CloseIdleConnections() { c.transports.Load().request.CloseI
 
 // RoundTrip implements http.RoundTripper.
 func (c *SyncClient) RoundTrip(request *http.Request) (*http.Response, error) {
-	transport := c.transports.Load().selectTransport(request)
+	transport := c.transports.Load().request
 	response, err := transport.RoundTrip(request)
 	if err == nil {
 		c.Clock.observeResponse(response)

@@ -3,13 +3,16 @@
 package remote
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 )
@@ -75,6 +78,8 @@ type StatusError struct {
 	StatusCode int    `json:"-"`
 	Kind       string `json:"error"`
 	Reason     string `json:"reason"`
+	// RetryAfter is the delay that the header of that name asks for, or 0.
+	RetryAfter time.Duration `json:"-"`
 }
 
 func (e *StatusError) Error() string {
@@ -88,7 +93,22 @@ func (e *StatusError) Error() string {
 func ReadStatusError(response *http.Response) *StatusError {
 	statusError := &StatusError{StatusCode: response.StatusCode, Kind: http.StatusText(response.StatusCode)}
 	_ = json.UnmarshalRead(io.LimitReader(response.Body, maxErrorBytes), statusError)
+	statusError.RetryAfter = parseRetryAfter(response.Header)
 	return statusError
+}
+
+// parseRetryAfter accepts seconds, or a date on the clock of the response's Date header.
+func parseRetryAfter(header http.Header) time.Duration {
+	value := header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	retryTime, err := http.ParseTime(value)
+	if err != nil {
+		return 0
+	}
+	responseTime, _ := http.ParseTime(header.Get("Date"))
+	return max(0, retryTime.Sub(cmp.Or(responseTime, time.Now())))
 }
 
 // GetStatusCode returns the HTTP status of a *StatusError in err's chain, or 0.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"os"
 	"slices"
@@ -24,12 +23,7 @@ var ErrStalled = errors.New("connection stalled")
 var errWrite = errors.New("write sync frame")
 
 const (
-	// A server sends heartbeats at the short interval until the client has caught up, so
-	// that the client can fail over quickly. Clients always use the long one.
-	shortHeartbeatInterval  = time.Second
-	mediumHeartbeatInterval = 4 * time.Second
-	longHeartbeatInterval   = 20 * time.Second
-	idleTimeout             = 50 * time.Second
+	idleTimeout = 50 * time.Second
 
 	// The peer must accept writeChunkBytes within writeTimeout.
 	writeChunkBytes = 160 << 10
@@ -51,9 +45,10 @@ type connection struct {
 	writeLock chan struct{}
 	buffered  *protocol.Buffer
 
-	readTimeout       atomic.Int64
-	heartbeatInterval atomic.Int64
-	lastWrite         atomic.Int64 // Unix nanoseconds
+	readTimeout atomic.Int64
+	heartbeater heartbeater
+	// monitor is nil except in the session of a Client.
+	monitor *silenceMonitor
 
 	bytesRead, bytesWritten atomic.Int64
 }
@@ -61,7 +56,7 @@ type connection struct {
 func newConnection(engine *Engine, blobs *blob.Store, compress bool) *connection {
 	c := &connection{engine: engine, blobs: blobs, compress: compress, writeLock: make(chan struct{}, 1)}
 	c.readTimeout.Store(int64(idleTimeout))
-	c.heartbeatInterval.Store(int64(longHeartbeatInterval))
+	c.heartbeater.interval = longHeartbeatInterval
 	return c
 }
 
@@ -72,7 +67,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	_ = c.conn.SetReadDeadline(time.Now().Add(timeout))
 	// TLS and WebSocket return only whole records and buffers, which a slow link takes longer to fill.
 	rawconn.Find(c.conn).SetReadTimeout(timeout)
+	c.monitor.beginRead()
 	count, err := c.conn.Read(buffer)
+	c.monitor.endRead()
 	c.bytesRead.Add(int64(count))
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		err = fmt.Errorf("%w: nothing received for %v", ErrStalled, timeout)
@@ -88,6 +85,9 @@ func (c *connection) readMessage(ctx context.Context, handle func(message protoc
 	if err != nil {
 		return err
 	}
+	h := &c.heartbeater
+	h.update(func() { h.frameTime = time.Now() })
+	defer h.update(func() { h.frameTime = time.Time{} })
 	isLarge := header.MemoryBytes() > largeFrameBytes
 	handlePayload := func(payload io.Reader) error {
 		if isLarge {
@@ -100,6 +100,8 @@ func (c *connection) readMessage(ctx context.Context, handle func(message protoc
 		if err != nil {
 			return err
 		}
+		h.recordMessage(message)
+		c.monitor.recordMessage(message)
 		return handle(message, isLarge)
 	}
 	if !isLarge {
@@ -130,9 +132,10 @@ func (c *connection) encodeFrame(message protocol.Message) (*protocol.Buffer, er
 
 // writeFrame buffers a small frame until the next flush, so that it shares a packet and a system
 // call with those that follow.
-func (c *connection) writeFrame(frame *protocol.Buffer) error {
+func (c *connection) writeFrame(frame *protocol.Buffer, isHeartbeat bool) error {
 	c.writeLock <- struct{}{}
 	defer func() { <-c.writeLock }()
+	c.heartbeater.update(func() { c.heartbeater.recordFrame(isHeartbeat) })
 	c.bytesWritten.Add(int64(len(frame.Data)))
 	if c.buffered != nil && len(frame.Data) < maxBufferedBytes {
 		c.buffered.Data = append(c.buffered.Data, frame.Data...)
@@ -163,12 +166,13 @@ func (c *connection) flushLocked() error {
 	c.buffered = nil
 	defer c.engine.framer.PutBuffer(frames)
 	for chunk := range slices.Chunk(frames.Data, writeChunkBytes) {
-		now := time.Now()
-		c.lastWrite.Store(now.UnixNano())
-		_ = c.conn.SetWriteDeadline(now.Add(writeTimeout))
+		c.heartbeater.beginWrite()
+		c.monitor.recordWrite()
+		_ = c.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
 		if _, err := c.conn.Write(chunk); err != nil {
 			return fmt.Errorf("%w: %w", errWrite, err)
 		}
+		c.heartbeater.endWrite()
 	}
 	return nil
 }
@@ -178,7 +182,12 @@ func (c *connection) writeMessage(message protocol.Message) error {
 	if err != nil {
 		return err
 	}
-	return c.writeFrame(frame)
+	switch message.(type) {
+	case *protocol.Offers, *protocol.Changes:
+		c.monitor.expectAnswer()
+	}
+	_, isHeartbeat := message.(*protocol.Heartbeat)
+	return c.writeFrame(frame, isHeartbeat)
 }
 
 func (c *connection) writeAndFlush(message protocol.Message) error {
@@ -186,27 +195,6 @@ func (c *connection) writeAndFlush(message protocol.Message) error {
 		return err
 	}
 	return c.flush()
-}
-
-// startHeartbeats sends heartbeats until stop is called or a write fails, which the reader then reports.
-func (c *connection) startHeartbeats() (stop func()) {
-	var isStopped atomic.Bool
-	var timer *time.Timer
-	timer = time.AfterFunc(math.MaxInt64, func() {
-		interval := time.Duration(c.heartbeatInterval.Load())
-		switch elapsed := time.Since(time.Unix(0, c.lastWrite.Load())); {
-		case isStopped.Load():
-		case elapsed >= 0 && elapsed < interval:
-			timer.Reset(interval - elapsed)
-		case c.writeAndFlush(&protocol.Heartbeat{}) == nil:
-			timer.Reset(interval)
-		}
-	})
-	timer.Reset(time.Duration(c.heartbeatInterval.Load()))
-	return func() {
-		isStopped.Store(true)
-		timer.Stop()
-	}
 }
 
 // close sends reason, unless it is nil or the peer does not accept it within closeTimeout,

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -68,6 +69,11 @@ type Engine struct {
 	largeFrames, arrivingFrames   *semaphore.Weighted
 	largeSnapshots, heldSnapshots *semaphore.Weighted
 	snapshotLocks                 [snapshotLockCount]chan struct{}
+
+	// sessionNumber is that of the latest session that this node has opened.
+	sessionNumber atomic.Uint32
+	// continuousCount counts the continuous sessions that this node serves.
+	continuousCount atomic.Int64
 
 	mutex  sync.Mutex
 	leases map[leaseKey]*lease

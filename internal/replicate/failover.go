@@ -1,394 +1,166 @@
 package replicate
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
-	"math/rand/v2"
-	"net"
-	"net/http"
-	"net/http/httptrace"
 	"slices"
 	"time"
 
-	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/backoff"
 	"github.com/portmere/coppice/internal/remote"
-	"github.com/portmere/coppice/internal/replicate/transport"
-	"github.com/portmere/coppice/internal/store"
-)
-
-// ErrIncomplete tells that a sync moved all that it could, but has not caught up.
-var ErrIncomplete = errors.New("sync is incomplete")
-
-var (
-	errPartialServer = errors.New("the server holds too few channels to complete the sync")
-	errFailBack      = errors.New("returning to the preferred server")
 )
 
 const (
-	// With another server to turn to, silence is noticed early. The timeout doubles each time
-	// it expires, so that a slow link or an overloaded server is still usable.
-	failoverTimeout = 3 * time.Second
-	singleTimeout   = 12 * time.Second
-
 	minBackoff = 200 * time.Millisecond
+	// localRetryInterval bounds the delay after dials that no server has seen.
+	localRetryInterval = time.Second
 
-	// A one-shot sync gives up after maxFailedRounds passes over its servers without progress.
-	maxFailedRounds = 4
-
-	// After one to two times failBackDelay on a later or a partial server, the list is tried again
-	// from its start, so that a fleet spreads out again after an outage.
-	failBackDelay = 3 * time.Minute
-	// A partial server leaves the client behind, so there the delay starts at minFallbackDelay and doubles.
-	minFallbackDelay = 2 * time.Second
+	// maxDeferral bounds a Retry-After header. A one-shot sync waits only for one below maxAwaitedDeferral.
+	maxDeferral        = 10 * time.Minute
+	maxAwaitedDeferral = 10 * time.Second
 )
 
-// Server is one candidate of a Client.
-type Server struct {
-	// Name appears in errors and must hold no secret.
-	Name string
-	// Dial passes earlyData to transport.DialWebSocket, or ignores it.
-	Dial func(ctx context.Context, earlyData transport.EarlyData) (net.Conn, error)
-}
-
-// Client runs sessions against the first of its servers that works. It is not safe for
-// concurrent use.
-type Client struct {
-	Engine  *Engine
-	Servers []Server
-	// Prepare returns the options of the next session. An error is final.
-	Prepare func(server Server) (ClientOptions, error)
-	// MaxBackoff bounds the delay between passes over the servers.
-	MaxBackoff time.Duration
-	// Random provides the jitter.
-	Random *rand.Rand
-	// OnFailure, if set, reports each failed session.
-	OnFailure func(error)
-	// OnRoundEnd, if set, reports that every server was tried and none was complete. It tells
-	// whether one of them delivered the channels that it holds.
-	OnRoundEnd func(partial bool)
-
-	// total is the state of the latest session, with the counts of the earlier ones.
-	total  Progress
-	marker *interruptionMarker
-	// serverStates parallels Servers, and lasts for one run.
-	serverStates []serverState
+// failoverState decides which server a Client tries next, and when. A round tries each server once.
+type failoverState struct {
+	// untried lists the servers that the round has left, without that of the current session.
+	untried []int
+	// replacement is the connection with which a watchdog has ended the last session, or nil.
+	replacement *dialResult
 	// repeatCount is the number of sessions that the current server still gets.
-	repeatCount   int
-	timeoutCount  int
+	repeatCount int
+	// hasOnlyLocalFailures tells that no packet of the round has reached a server.
+	hasOnlyLocalFailures bool
+
+	// lostServer has ended a session that had caught up. If it fails again, failoverDelay precedes the others.
+	lostServer    int
+	failoverDelay time.Duration
+
 	fallbackCount int // sessions on a partial server since the last complete one
+	failBackTime  time.Time
 }
 
-// serverState is what a Client carries from one session with a server to the next.
-type serverState struct {
-	// deliveries is valid for the server's epoch.
-	deliveries *deliveries
-	epoch      uint64
-	// pushPosition is the server's checkpoint of this node's feed when the last session began.
-	pushPosition uint64
-	// needsChannelLists tells that the server lacks CapabilityChannelDigest.
-	needsChannelLists bool
+// listServersFrom returns firstIndex, and then the other servers in order of preference.
+func (c *Client) listServersFrom(firstIndex int) []int {
+	indexes := []int{firstIndex}
+	for index := range c.Servers {
+		if index != firstIndex {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
-// RunOnce returns when the changes that preceded the call are durable on both sides. It resumes interrupted sessions.
-func (c *Client) RunOnce(ctx context.Context) (Result, error) {
-	startTime := time.Now()
-	var total Result
-	c.total, c.serverStates = Progress{}, make([]serverState, len(c.Servers))
-	for failedRounds := 0; ; {
-		var failures []error
-		var partial *Result
-		progressed, retryable := false, false
-		for _, server := range c.iterateServers(ctx) {
-			options, err := c.Prepare(server)
-			if err != nil {
-				return total, err
-			}
-			result, err := c.runSession(ctx, server, options)
-			total = extendDuration(result, startTime)
-			switch {
-			case ctx.Err() != nil:
-				return total, context.Cause(ctx)
-			case err == nil && !result.needsOtherServer():
-				return total, checkComplete(total)
-			case err == nil:
-				partial = new(total)
-			default:
-				failures = append(failures, err)
-				retryable = retryable || !IsRefusal(err)
-				progressed = progressed || hasProgressed(result, err)
-			}
-		}
-		c.reportRoundEnd(partial != nil)
-		if failedRounds++; progressed {
-			failedRounds = 0
-		}
-		if partial != nil && !progressed {
-			return *partial, errors.Join(append(failures, checkComplete(*partial))...)
-		}
-		if !retryable || failedRounds >= maxFailedRounds {
-			return total, errors.Join(failures...)
-		}
-		if err := c.backOff(ctx, failedRounds); err != nil {
-			return total, err
-		}
+// recordLoss spreads the tablets that lose a server together. One that has only lost its connection
+// returns to the same server at once, and one that a watchdog has moved was spread by that.
+func (c *Client) recordLoss(serverIndex int, result Result, options ClientOptions) {
+	if options.SavesPower && c.replacement == nil {
+		c.lostServer, c.failoverDelay = serverIndex, backoff.DrawJitter(c.Random, result.reconnectWindow)
 	}
 }
 
-// RunContinuously returns only when ctx ends or Prepare fails.
-func (c *Client) RunContinuously(ctx context.Context) error {
-	c.serverStates = make([]serverState, len(c.Servers))
-	for failedRounds := 0; ; failedRounds++ {
-		worked, err := c.runRound(ctx)
-		if worked {
-			failedRounds = 0
-		}
-		if err == nil {
-			err = c.backOff(ctx, failedRounds)
-		}
-		if err != nil {
-			return err
-		}
+func (c *Client) selectFirstServer() int {
+	if c.failoverDelay > 0 {
+		return c.lostServer
 	}
+	return 0
 }
 
-// runRound uses each server in turn for as long as it works. If none is complete, it falls back
-// to the first that delivered anything.
-func (c *Client) runRound(ctx context.Context) (worked bool, err error) {
-	var fallback *Server
-	for i, server := range c.iterateServers(ctx) {
-		options, err := c.Prepare(server)
-		if err != nil {
-			return worked, err
-		}
-		result, err := c.runUntilIncomplete(ctx, server, options, i > 0)
-		switch {
-		case ctx.Err() != nil:
-			return worked, context.Cause(ctx)
-		case errors.Is(err, errFailBack):
-			c.fallbackCount = 0
-			return true, nil
-		case errors.Is(err, errPartialServer):
-			fallback = cmp.Or(fallback, &c.Servers[i])
-		case result.Pull.Settled && result.Push.Settled:
-			// The failures of earlier servers are as old as this session, so they justify no fallback.
-			worked, fallback, c.fallbackCount = true, nil, 0
-		default:
-			worked = worked || hasProgressed(result, err)
-		}
-	}
-	c.reportRoundEnd(fallback != nil)
-	if fallback == nil {
-		return worked, nil
-	}
-	options, err := c.Prepare(*fallback)
-	if err == nil {
-		ctx, cancel := c.limitToFailBack(ctx, min(minFallbackDelay<<min(c.fallbackCount, 16), failBackDelay))
-		defer cancel()
-		c.fallbackCount++
-		_, _ = c.runSession(ctx, *fallback, options)
-	}
-	return worked, err
-}
-
-// iterateServers yields each server in turn, and repeats one whose catch-up is advancing between
-// resets: the next one would have to compare again everything that has arrived.
-func (c *Client) iterateServers(ctx context.Context) iter.Seq2[int, Server] {
-	return func(yield func(int, Server) bool) {
-		for index, server := range c.Servers {
-			for c.repeatCount = 0; ; _ = c.backOff(ctx, 0) {
-				if !yield(index, server) {
+// iterateRound yields a connection to each of servers, or its failure. The caller passes each to
+// runSession. It repeats a server whose catch-up is advancing between breaks, because the next one
+// would have to compare again everything that has arrived.
+func (c *Client) iterateRound(ctx context.Context, servers []int) iter.Seq[dialResult] {
+	return func(yield func(dialResult) bool) {
+		c.untried, c.repeatCount, c.hasOnlyLocalFailures = servers, 0, true
+		for previousIndex := -1; len(c.untried) > 0 && ctx.Err() == nil; {
+			failoverDelay := c.failoverDelay
+			for dial := range c.iterateDials(ctx) {
+				if dial.serverIndex != previousIndex {
+					previousIndex, c.repeatCount = dial.serverIndex, 0
+				}
+				c.untried = slices.DeleteFunc(c.untried, func(index int) bool { return index == dial.serverIndex })
+				if c.failoverDelay = 0; !yield(dial) {
 					return
-				} else if c.repeatCount <= 0 {
-					break
 				}
 			}
+			if c.repeatCount > 0 {
+				c.untried = slices.Insert(c.untried, 0, previousIndex)
+				c.pause(ctx, backoff.DrawJitter(c.Random, minBackoff))
+			} else if failoverDelay > 0 && !c.hasOnlyLocalFailures {
+				c.pause(ctx, failoverDelay)
+			}
 		}
 	}
 }
 
-// updateRepeatCount lets one connection be too short for progress before the server is left.
-func (c *Client) updateRepeatCount(result Result, err error) {
+// iterateDials yields the replacement, or else the results of a race between the untried servers.
+func (c *Client) iterateDials(ctx context.Context) iter.Seq[dialResult] {
+	replacement, candidates := c.replacement, slices.Clone(c.untried)
+	if c.replacement = nil; replacement != nil && slices.Contains(candidates, replacement.serverIndex) {
+		return slices.Values([]dialResult{*replacement})
+	}
+	if replacement.close(); c.failoverDelay > 0 {
+		candidates = candidates[:1]
+	}
+	return c.dialer.iterateResults(ctx, candidates, minHedgeDelay, c.Wakeups)
+}
+
+// recordOutcome follows each session and each failed dial.
+func (c *Client) recordOutcome(dial dialResult, result Result, err error) {
+	c.hasOnlyLocalFailures = c.hasOnlyLocalFailures && remote.IsLocalFailure(dial.err)
+	if result.hasSettled || hasProgressed(result, err) {
+		c.dialer.timeoutCount = 0
+	} else if errors.Is(err, ErrStalled) {
+		c.dialer.timeoutCount++
+	}
+	response, isResponse := errors.AsType[*remote.StatusError](err)
+	if isResponse && response.RetryAfter > 0 && !dial.isDeferred {
+		delay := min(response.RetryAfter, maxDeferral)
+		c.dialer.deferrals[dial.serverIndex] = deferral{err, time.Now().Add(delay + backoff.DrawJitter(c.Random, delay))}
+	}
 	switch {
-	case err == nil, result.Seconds == 0, result.hasSettled, result.needsOtherServer(), errors.Is(err, ErrStalled), errors.As(err, new(*peerCloseError)):
+	case err == nil, dial.err != nil, isResponse, result.hasSettled, result.needsOtherServer(), errors.As(err, new(*peerCloseError)):
 		c.repeatCount = 0
 	case hasProgressed(result, err):
-		c.repeatCount = 2
+		c.repeatCount = 2 // One connection may be too short for progress.
 	default:
 		c.repeatCount--
 	}
 }
 
-func (c *Client) limitToFailBack(ctx context.Context, delay time.Duration) (context.Context, context.CancelFunc) {
-	return context.WithTimeoutCause(ctx, delay+time.Duration(c.Random.Int64N(int64(delay))), errFailBack)
-}
-
-// runUntilIncomplete ends a session that has settled but needs another server, if there are
-// other servers to try.
-func (c *Client) runUntilIncomplete(ctx context.Context, server Server, options ClientOptions, failsBack bool) (Result, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	onProgress := options.OnProgress
-	options.OnProgress = func(p Progress) {
-		if onProgress != nil {
-			onProgress(p)
-		}
-		if p.Pull.Settled && p.Push.Settled && p.needsOtherServer() {
-			if len(c.Servers) > 1 {
-				cancel(errPartialServer)
-			} else if len(p.MissingChannels) > 0 { // Otherwise the session has delivered, and keeps doing so.
-				c.reportRoundEnd(true)
-			}
+// computeDeferralDelay returns the time until the first deferral ends, or 0 if there is none.
+func (c *Client) computeDeferralDelay() (earliest time.Duration) {
+	for _, deferral := range c.dialer.deferrals {
+		if delay := time.Until(deferral.endTime); delay > 0 && (earliest == 0 || delay < earliest) {
+			earliest = delay
 		}
 	}
-	if failsBack {
-		limited, stop := c.limitToFailBack(ctx, failBackDelay)
-		defer stop()
-		ctx = limited
-	}
-	return c.runSession(ctx, server, options)
+	return earliest
 }
 
-func (c *Client) runSession(ctx context.Context, server Server, options ClientOptions) (result Result, err error) {
-	timeout := singleTimeout
-	if len(c.Servers) > 1 {
-		timeout = failoverTimeout
-	}
-	options.StallTimeout = min(timeout<<min(c.timeoutCount, 5), idleTimeout)
-	if options.Continuous && c.total.Pull.Settled && (c.total.Push.Settled || options.Peer) {
-		c.total = Progress{}
-	}
-	if onProgress, earlier := options.OnProgress, c.total; onProgress != nil {
-		options.OnProgress = func(p Progress) { onProgress(p.addEarlier(&earlier)) }
-	}
-	result, err = c.dialAndRun(ctx, server, options)
-	if errors.Is(err, errWrongHint) {
-		first := result.Progress
-		result, err = c.dialAndRun(ctx, server, options)
-		result.Progress = result.addEarlier(&first)
-	}
-	c.total = result.addEarlier(&c.total)
-	result.Progress = c.total
-	c.updateRepeatCount(result, err)
-	if result.Pull.Settled && result.Push.Settled {
-		c.timeoutCount = 0
-	} else if errors.Is(err, ErrStalled) {
-		c.timeoutCount++
-	}
-	if err != nil {
-		err = fmt.Errorf("sync with %s: %w", server.Name, err)
-		if c.OnFailure != nil && ctx.Err() == nil {
-			c.OnFailure(err)
-		}
-	}
-	return result, err
+func (c *Client) isEveryServerDeferred(minDelay time.Duration) bool {
+	return !slices.ContainsFunc(c.dialer.deferrals, func(d deferral) bool { return time.Until(d.endTime) <= minDelay })
 }
 
-func (c *Client) dialAndRun(ctx context.Context, server Server, options ClientOptions) (Result, error) {
-	s := c.Engine.newClientSession(options)
-	if c.marker == nil {
-		c.marker = loadInterruptionMarker(c.Servers, &options)
+// drawBackoff returns the delay before the next round. After a failed one it also waits for a
+// deferred server, unless that would keep the others waiting for long.
+func (c *Client) drawBackoff(failedRounds int) time.Duration {
+	delay := backoff.DrawJitter(c.Random, backoff.Backoff{Min: minBackoff, Max: c.MaxBackoff}.ComputeDelay(failedRounds))
+	if failedRounds == 0 {
+		return delay
 	}
-	serverIndex := slices.IndexFunc(c.Servers, func(candidate Server) bool { return candidate.Name == server.Name })
-	s.isResumed = c.marker.isSet(serverIndex)
-	s.local.Resumed, s.server = s.isResumed, &c.serverStates[serverIndex]
-	earlyData, err := s.buildEarlyData(ctx, server.Name)
-	if err != nil {
-		return Result{}, err
-	}
-	conn, err := dialServer(ctx, server, earlyData, options.StallTimeout)
-	if err != nil {
-		return Result{Progress: s.getProgress()}, err
-	}
-	if s.isHelloSent = transport.HasSentEarlyData(conn); s.isHelloSent {
-		s.connection.bytesWritten.Add(int64(len(earlyData.Hello)))
-	}
-	finish := c.marker.watchSession(s, serverIndex)
-	result, err := s.run(ctx, conn)
-	finish(err)
-	if errors.Is(err, errChannelDigest) {
-		s.server.needsChannelLists = true
-		return c.dialAndRun(ctx, server, options)
-	}
-	return result, err
+	return max(delay, min(c.computeDeferralDelay(), maxAwaitedDeferral))
 }
 
-// dialServer applies timeout to each of the TCP, TLS and HTTP handshakes.
-func dialServer(ctx context.Context, server Server, earlyData transport.EarlyData, timeout time.Duration) (net.Conn, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("%w: no handshake within %v", ErrStalled, timeout)) })
-	defer timer.Stop()
-	conn, err := server.Dial(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		TLSHandshakeStart: func() { timer.Reset(timeout) },
-		GotConn:           func(httptrace.GotConnInfo) { timer.Reset(timeout) },
-	}), earlyData)
-	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
+// pause returns early at a wakeup or the end of ctx, and at once if a connection is waiting.
+func (c *Client) pause(ctx context.Context, delay time.Duration) {
+	if c.replacement != nil {
+		return
 	}
-	return conn, nil
-}
-
-func (c *Client) reportRoundEnd(partial bool) {
-	if c.OnRoundEnd != nil {
-		c.OnRoundEnd(partial)
-	}
-}
-
-func (c *Client) backOff(ctx context.Context, failedRounds int) error {
-	limit := min(minBackoff<<min(failedRounds, 16), c.MaxBackoff)
 	select {
-	case <-time.After(limit/4 + time.Duration(c.Random.Int64N(int64(limit-limit/4)))):
-		return nil
+	case <-time.After(delay):
+	case <-c.Wakeups.Edits:
+	case <-c.Wakeups.Checks:
 	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
-}
-
-// IsRefusal tells whether a server rejected the request itself, so that repeating it is futile.
-func IsRefusal(err error) bool {
-	status := remote.GetStatusCode(err)
-	return IsIncompatible(err) ||
-		status != 0 && status < http.StatusInternalServerError && status != http.StatusTooManyRequests && status != http.StatusRequestTimeout
-}
-
-// IsNotReady tells whether a server answered that it is catching up itself.
-func IsNotReady(err error) bool {
-	var reason *peerCloseError
-	return remote.GetStatusCode(err) == http.StatusServiceUnavailable ||
-		errors.As(err, &reason) && reason.Code == protocol.CloseNotReady
-}
-
-// hasProgressed tells whether a session was cut off after it had done work that the next one need not repeat.
-func hasProgressed(result Result, err error) bool {
-	var reason *peerCloseError
-	if errors.As(err, &reason) || errors.Is(err, store.ErrDiskFull) {
-		return false
-	}
-	return result.hasAdvanced
-}
-
-// extendDuration makes the times of the latest session count from startTime.
-func extendDuration(latest Result, startTime time.Time) Result {
-	elapsed := time.Since(startTime).Seconds()
-	latest.Seconds, latest.FeedSeconds = elapsed, elapsed-latest.Seconds+latest.FeedSeconds
-	return latest
-}
-
-func checkComplete(result Result) error {
-	if len(result.MissingChannels) > 0 {
-		return fmt.Errorf("%w: no server holds and grants channels %q", ErrIncomplete, result.MissingChannels)
-	}
-	pushed, pushCount := result.Push.ListFailures()
-	pulled, pullCount := result.Pull.ListFailures()
-	if pushCount+pullCount == 0 {
-		return nil
-	}
-	example := ""
-	if listed := slices.Concat(pushed, pulled); len(listed) > 0 {
-		example = fmt.Sprintf(", such as %q: %s", listed[0].ID, listed[0].Reason)
-	}
-	return fmt.Errorf("%w: %d documents are set aside%s", ErrIncomplete, pushCount+pullCount, example)
 }

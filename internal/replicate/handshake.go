@@ -29,6 +29,7 @@ func (e *Engine) newClientSession(options ClientOptions) *session {
 	}
 	s := newSession(e, options)
 	s.isClient, s.clientHello = true, s.local
+	s.local.SessionNumber = e.sessionNumber.Add(1)
 	if options.StallTimeout > 0 {
 		s.connection.readTimeout.Store(int64(options.StallTimeout))
 	}
@@ -45,8 +46,11 @@ func (e *Engine) newClientSession(options ClientOptions) *session {
 func (e *Engine) RunServer(ctx context.Context, conn net.Conn, options Options) (Result, error) {
 	e.pacer.recordArrival(time.Now())
 	s := newSession(e, ClientOptions{Options: options})
-	s.connection.heartbeatInterval.Store(int64(shortHeartbeatInterval))
-	return s.run(ctx, conn)
+	result, err := s.run(ctx, conn)
+	if s.peer != nil && s.peer.Continuous {
+		e.continuousCount.Add(-1)
+	}
+	return result, err
 }
 
 func (e *Engine) buildHello(options *Options) *protocol.Hello {
@@ -98,7 +102,10 @@ func (s *session) acceptHello(ctx context.Context, message protocol.Message, pro
 		}
 	}
 	s.peer = peer
-	if !s.isClient {
+	if s.negotiateHeartbeats(); !s.isClient {
+		if peer.Continuous {
+			s.engine.continuousCount.Add(1)
+		}
 		if err := s.answerHello(ctx, proposal); err != nil {
 			return err
 		}

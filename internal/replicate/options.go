@@ -109,6 +109,8 @@ type Result struct {
 	UnsubscribedChannels []string `json:"unsubscribed_channels,omitempty"`
 
 	hasAdvanced bool
+	// reconnectWindow is the server's last Heartbeat.ReconnectMilliseconds.
+	reconnectWindow time.Duration
 }
 
 // Duration returns Seconds as a duration.

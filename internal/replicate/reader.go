@@ -124,7 +124,8 @@ func (s *session) dispatch(ctx context.Context, message protocol.Message, isLarg
 	case *protocol.Notice:
 		return s.handleNotice(m)
 	case *protocol.Heartbeat:
-		return s.handleHeartbeat(m)
+		s.handleHeartbeat(m)
+		return nil
 	case *protocol.Offers, *protocol.Changes, *protocol.Attestations, *protocol.Documents, *protocol.Chunk:
 		if s.local.Receives {
 			if err := s.passToReceiver(ctx, message); err != nil || !isLarge {
@@ -138,20 +139,6 @@ func (s *session) dispatch(ctx context.Context, message protocol.Message, isLarg
 		}
 	}
 	return newUnexpectedError(message)
-}
-
-func (s *session) handleHeartbeat(m *protocol.Heartbeat) error {
-	if m.IntervalSeconds == 0 {
-		return nil
-	}
-	interval := time.Duration(min(m.IntervalSeconds, uint64(longHeartbeatInterval/time.Second))) * time.Second
-	if s.isClient {
-		s.connection.readTimeout.Store(int64(max(interval*5/2, s.options.StallTimeout)))
-		return nil
-	}
-	s.connection.heartbeatInterval.Store(int64(interval))
-	// The reply ends the client's pending read, which has the short timeout.
-	return post(s.outbox, m)
 }
 
 func (s *session) passToReceiver(ctx context.Context, message protocol.Message) error {

@@ -232,7 +232,8 @@ func (s *sender) writeBulkFrame(frame *protocol.Buffer, isConfirmed bool) error 
 		}
 		s.window.recordWrite(s.connection.bytesWritten.Load(), len(frame.Data))
 	}
-	if err := s.connection.writeFrame(frame); err != nil || !s.isResumed {
+	s.connection.monitor.expectAnswer()
+	if err := s.connection.writeFrame(frame, false); err != nil || !s.isResumed {
 		return err
 	}
 	return s.connection.flush() // A TLS record that is cut off is lost whole.

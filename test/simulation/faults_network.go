@@ -61,6 +61,15 @@ func (f *fleet) makeConnectionHalfOpen(random *rand.Rand) {
 	}
 }
 
+// switchNetworks silences the node's outgoing connections. Its application may or may not report that.
+func (p *process) switchNetworks(random *rand.Rand) {
+	isReported := drawPercent(random, 50)
+	p.logEvent("switch networks, reported %v", isReported)
+	if p.fleet.network.SilenceConnections(p.name); isReported && p.node.IsOnline() {
+		p.node.SetOnline(true)
+	}
+}
+
 func (f *fleet) limitConnectionBytes(random *rand.Rand) {
 	limit := pickOne(random, 300, 2000, 50_000)
 	f.logEvent("network", "new connections fail within %d bytes", limit)

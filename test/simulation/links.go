@@ -107,7 +107,7 @@ func (p *process) syncAdHoc(random *rand.Rand) {
 	p.fleet.withLock(func() { p.fleet.hasAdHocSessions = true })
 	ctx, cancel := context.WithTimeout(p.lifetime, syncTimeout)
 	defer cancel()
-	conn, err := p.dialServer(ctx, server.name, databaseName, "", nil)
+	conn, err := p.dialServer(ctx, server.name, databaseName)
 	if err == nil {
 		_, err = replicate.NewEngine(p.fleet.configuration.Tuning).RunClient(ctx, conn, options)
 	}

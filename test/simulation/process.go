@@ -16,6 +16,7 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/simdisk"
 	"github.com/portmere/coppice/test/simulation/simnet"
@@ -100,7 +101,7 @@ func startProcess(r *replica, random *rand.Rand) *process {
 		stopping: make(chan struct{}), imageReady: make(chan struct{}), linkMutex: make(chan struct{}, 1),
 	}
 	p.lifetime, p.cancel = context.WithCancel(context.Background())
-	options := node.Options{Name: r.name, Role: r.role, Dial: p.dialServer, Tuning: c.Tuning, Logger: slog.New(logHandler{process: p})}
+	options := node.Options{Name: r.name, Role: r.role, Connect: p.connectServer, Tuning: c.Tuning, Logger: slog.New(logHandler{process: p})}
 	options.Tuning.CountEvent = func(event replicate.Event) { f.countEvent(string(event)) }
 	if c.HasBaseProtocolNodes && drawPercent(random, 50) {
 		options.Tuning.DisabledCapabilities = protocol.AllCapabilities
@@ -245,8 +246,22 @@ func (p *process) startClient(client func()) {
 	})
 }
 
-// dialServer is the node's transport.DialFunc. It stands in for the HTTP layer and authentication.
-func (p *process) dialServer(ctx context.Context, serverURL, database, _ string, preface []byte) (net.Conn, error) {
+// connectServer is the node's transport.ConnectFunc.
+func (p *process) connectServer(ctx context.Context, serverURL, database, _ string) (transport.Connection, error) {
+	conn, err := p.dialServer(ctx, serverURL, database)
+	if err != nil {
+		return transport.Connection{}, err
+	}
+	connection := transport.WrapStream(conn)
+	// One connection in four stands for a proxy that strips the preface.
+	if p.dialCount.Add(1)%4 == 0 {
+		connection.Upgrade = func(context.Context, transport.EarlyData) (net.Conn, error) { return conn, nil }
+	}
+	return connection, nil
+}
+
+// dialServer stands in for the HTTP layer and authentication.
+func (p *process) dialServer(ctx context.Context, serverURL, database string) (net.Conn, error) {
 	server := p.fleet.findReplica(serverURL)
 	clientEnd, serverEnd, err := p.host.Dial(ctx, server.name)
 	if err != nil {
@@ -261,10 +276,6 @@ func (p *process) dialServer(ctx context.Context, serverURL, database, _ string,
 	}
 	if serverProcess == nil || !serverProcess.startTask(func() { serverProcess.serveSession(serverEnd, database, access, former) }) {
 		return nil, errors.Join(syscall.ECONNREFUSED, clientEnd.Close(), serverEnd.Close())
-	}
-	// One dial in four stands for a proxy that strips the preface. A failed write ends the session.
-	if len(preface) > 0 && p.dialCount.Add(1)%4 != 0 {
-		_, _ = clientEnd.Write(preface)
 	}
 	return clientEnd, nil
 }

@@ -42,6 +42,7 @@ func (c *configuration) makeLinksUnreliable(random *rand.Rand) {
 	if drawPercent(random, 50) {
 		c.Network.MaximumLatency = 250 * time.Millisecond
 		c.Network.Budget = simnet.Budget{MinimumLifetime: 5 * time.Second, MaximumLifetime: pickOne(random, 10*time.Second, 20*time.Second)}
+		c.Network.Budget.SilentPercent = pickOne(random, 0, 50, 100)
 	} else {
 		// The first kilobyte is for the handshake.
 		c.Network.Budget = simnet.Budget{MinimumBytes: 33_000, MaximumBytes: pickOne(random, 33_000, 100_000)}

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 
 	"github.com/portmere/coppice/internal/node/supervisor"
 	"github.com/portmere/coppice/internal/node/tasks"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -27,7 +27,7 @@ type Options struct {
 	Store      *store.Store
 	Engine     *replicate.Engine
 	Supervisor *supervisor.Supervisor
-	HTTPClient *http.Client
+	HTTPClient *remote.SyncClient
 	Logger     *slog.Logger
 	// InstanceID identifies a URL that names this node.
 	InstanceID string

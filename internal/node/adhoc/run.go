@@ -88,7 +88,7 @@ func (m *Manager) transfer(ctx context.Context, source, target resolvedEndpoint,
 		})
 	}
 	statistics, err := couchclient.Replicate(ctx, couchclient.Options{
-		Local: handle, LocalID: m.options.Store.UUID(), RemoteURL: other.URL, Headers: other.Headers, Client: m.options.HTTPClient,
+		Local: handle, LocalID: m.options.Store.UUID(), RemoteURL: other.URL, Headers: other.Headers, Client: m.options.HTTPClient.Client,
 		Push: push, Continuous: request.Continuous, CreateTarget: request.CreateTarget,
 		Channels: request.Channels, DocumentIDs: request.DocumentIDs, Selector: request.Selector,
 		OnProgress: record, Logger: m.options.Logger,
@@ -134,22 +134,24 @@ func (m *Manager) transferNatively(ctx context.Context, handle *store.Handle, ot
 		}
 		return options, nil
 	})
-	client.OnFailure = func(err error) {
-		lastFailure = err
-		update(func(task *tasks.Task) { task.RecordFailure(err.Error()) })
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	client.Servers = []replicate.Server{{Name: other.redact(), Dial: func(ctx context.Context, earlyData transport.EarlyData) (net.Conn, error) {
-		if other.local != nil {
-			return m.dialLocal(other.local), nil
-		}
-		conn, err := transport.DialWebSocket(ctx, m.options.HTTPClient, other.serverURL, other.name, other.Headers, earlyData)
-		if err != nil && other.isAssumed {
+	client.OnFailure = func(err error) {
+		if lastFailure = err; other.isAssumed {
 			cancel(errProbeNeeded)
+			return
 		}
-		other.isAssumed = false
-		return conn, err
+		update(func(task *tasks.Task) { task.RecordFailure(err.Error()) })
+	}
+	client.Servers = []replicate.Server{{Name: other.redact(), IsInProcess: other.local != nil, Connect: func(ctx context.Context) (transport.Connection, error) {
+		if other.local != nil {
+			return transport.WrapStream(m.dialLocal(other.local)), nil
+		}
+		connection, err := transport.ConnectWebSocket(ctx, m.options.HTTPClient, other.serverURL, other.name, other.Headers)
+		return connection.ObserveUpgrade(func(_ net.Conn, err error) error {
+			other.isAssumed = other.isAssumed && err != nil
+			return err
+		}), err
 	}}}
 	if request.Continuous {
 		return client.RunContinuously(ctx)

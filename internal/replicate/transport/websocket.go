@@ -42,11 +42,6 @@ type EarlyData struct {
 	Hello []byte
 }
 
-// DialFunc opens a connection to the sync endpoint of a database. The context bounds only the
-// dial. Without a token, the credentials are those of serverURL. It may write preface to the
-// connection; see EarlyData.
-type DialFunc func(ctx context.Context, serverURL, database, token string, preface []byte) (net.Conn, error)
-
 // DialWebSocket opens GET /{database}/_sync on a server.
 func DialWebSocket(ctx context.Context, client *http.Client, serverURL, database string, header http.Header, earlyData EarlyData) (net.Conn, error) {
 	address, header, err := remote.SplitCredentials(serverURL, header)

@@ -215,6 +215,11 @@ func (c *Conn) MakeHalfOpen(failsPeer bool) {
 	})
 }
 
+// Silence discards all bytes in both directions permanently, and tells neither end.
+func (c *Conn) Silence() {
+	c.update(func() { c.inbound.isLost, c.peer.inbound.isLost = true, true })
+}
+
 // SetDeadline implements net.Conn.
 func (c *Conn) SetDeadline(deadline time.Time) error {
 	c.update(func() { c.readDeadline, c.writeDeadline = deadline, deadline })

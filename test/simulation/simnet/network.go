@@ -17,7 +17,8 @@ const connectTimeout = 30 * time.Second
 // Options describes every link of a Network.
 type Options struct {
 	Seed           uint64
-	MaximumLatency time.Duration // each connection draws its one-way latency below this
+	MinimumLatency time.Duration
+	MaximumLatency time.Duration // each connection draws its one-way latency up to this
 	BytesPerSecond int           // 0 = unlimited
 	WindowBytes    int           // unread bytes at which Write blocks
 	Budget         Budget
@@ -28,6 +29,8 @@ type Options struct {
 type Budget struct {
 	MinimumLifetime, MaximumLifetime time.Duration
 	MinimumBytes, MaximumBytes       int
+	// SilentPercent is the share of the lifetimes that end in silence instead of a reset.
+	SilentPercent int
 }
 
 type route struct{ source, destination string }
@@ -98,7 +101,7 @@ func (h *Host) Detach(sendsReset bool) {
 func (h *Host) Dial(ctx context.Context, destination string) (client, server *Conn, err error) {
 	n := h.network
 	n.mutex.Lock()
-	latency := time.Duration(n.random.Int64N(int64(n.options.MaximumLatency) + 1))
+	latency := max(n.options.MinimumLatency, time.Duration(n.random.Int64N(int64(n.options.MaximumLatency)+1)))
 	delay := 2 * latency
 	if n.isSeparated(h.name, destination) {
 		delay = connectTimeout
@@ -134,7 +137,11 @@ func (h *Host) Dial(ctx context.Context, destination string) (client, server *Co
 		server.readBudget = client.readBudget
 	}
 	if budget.MaximumLifetime > 0 {
-		time.AfterFunc(budget.MinimumLifetime+time.Duration(n.random.Int64N(int64(budget.MaximumLifetime-budget.MinimumLifetime)+1)), client.Reset)
+		end := client.Reset
+		if n.random.IntN(100) < budget.SilentPercent {
+			end = client.Silence
+		}
+		time.AfterFunc(budget.MinimumLifetime+time.Duration(n.random.Int64N(int64(budget.MaximumLifetime-budget.MinimumLifetime)+1)), end)
 	}
 	n.connections = slices.DeleteFunc(n.connections, func(c *Conn) bool { return c.err != nil && c.peer.err != nil })
 	n.connections = append(n.connections, client)
@@ -167,6 +174,18 @@ func (n *Network) SetByteLimit(limit int) {
 	n.byteLimit = limit
 	for _, client := range n.connections {
 		client.inbound.remainingBytes, client.peer.inbound.remainingBytes = 0, 0
+	}
+}
+
+// SilenceConnections silences every connection that the host named source has opened, as a change of networks does.
+func (n *Network) SilenceConnections(source string) {
+	n.mutex.Lock()
+	connections := slices.Clone(n.connections)
+	n.mutex.Unlock()
+	for _, client := range connections {
+		if client.host.name == source {
+			client.Silence()
+		}
 	}
 }
 

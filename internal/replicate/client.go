@@ -1,0 +1,184 @@
+package replicate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/portmere/coppice/internal/rawconn"
+	"github.com/portmere/coppice/internal/replicate/transport"
+)
+
+// Server is one candidate of a Client.
+type Server struct {
+	// Name appears in errors and must hold no secret.
+	Name string
+	// Connect may run concurrently with itself and with a session. It reports the server's first
+	// packet to the httptrace hook ConnectDone, if further handshakes follow.
+	Connect func(ctx context.Context) (transport.Connection, error)
+	// IsInProcess tells that a connection cannot break silently.
+	IsInProcess bool
+}
+
+// Wakeups carries events that make waiting pointless. Neither overrides a Retry-After header. A
+// channel has a buffer of one, or is nil.
+type Wakeups struct {
+	// Edits ends a backoff.
+	Edits chan struct{}
+	// Checks also replaces a connection that no longer works.
+	Checks chan struct{}
+}
+
+// Client runs one session at a time, with the first of its servers that works. It is not safe for
+// concurrent use.
+type Client struct {
+	Engine  *Engine
+	Servers []Server
+	// Prepare returns the options of the next session, and also precedes OnFailure for a failed dial. An error is final.
+	Prepare func(server Server) (ClientOptions, error)
+	// MaxBackoff bounds the delay between passes over the servers.
+	MaxBackoff time.Duration
+	// Random provides the jitter.
+	Random *rand.Rand
+	// OnFailure, if set, reports each failed session.
+	OnFailure func(error)
+	// OnRoundEnd, if set, reports that every server was tried and none was complete. It tells
+	// whether one of them delivered the channels that it holds.
+	OnRoundEnd func(partial bool)
+
+	Wakeups Wakeups
+
+	// total is the state of the latest session, with the counts of the earlier ones.
+	total  Progress
+	marker *interruptionMarker
+	// serverStates parallels Servers, and lasts for one run.
+	serverStates []serverState
+	dialer       dialer
+	failoverState
+}
+
+// serverState is what a Client carries from one session with a server to the next.
+type serverState struct {
+	// deliveries is valid for the server's epoch.
+	deliveries *deliveries
+	epoch      uint64
+	// pushPosition is the server's checkpoint of this node's feed when the last session began.
+	pushPosition uint64
+	// needsChannelLists tells that the server lacks CapabilityChannelDigest.
+	needsChannelLists bool
+}
+
+// beginRun returns the function that ends the run.
+func (c *Client) beginRun() (end func()) {
+	c.serverStates, c.failoverState = make([]serverState, len(c.Servers)), failoverState{}
+	c.dialer = dialer{servers: c.Servers, deferrals: make([]deferral, len(c.Servers)), roundTrip: c.dialer.roundTrip}
+	return func() { c.replacement.close() }
+}
+
+// runSession runs a session on the connection of dial, or reports its failure.
+func (c *Client) runSession(ctx context.Context, dial dialResult, options ClientOptions) (result Result, err error) {
+	options.StallTimeout = c.dialer.computeTimeout()
+	if options.Continuous && c.total.Pull.Settled && (c.total.Push.Settled || options.Peer) {
+		c.total = Progress{}
+	}
+	if onProgress, earlier := options.OnProgress, c.total; onProgress != nil {
+		options.OnProgress = func(p Progress) { onProgress(p.addEarlier(&earlier)) }
+	}
+	result, err = c.upgradeAndRun(ctx, dial, options)
+	// The next session with the server avoids each of these errors.
+	for _, avoidable := range []error{errChannelDigest, errWrongHint} {
+		if !errors.Is(err, avoidable) {
+			continue
+		}
+		first := result.Progress
+		for dial = range c.dialer.iterateResults(ctx, []int{dial.serverIndex}, minHedgeDelay, c.Wakeups) {
+			result, err = c.upgradeAndRun(ctx, dial, options)
+			result.Progress = result.addEarlier(&first)
+		}
+	}
+	c.total = result.addEarlier(&c.total)
+	result.Progress = c.total
+	if c.recordOutcome(dial, result, err); err != nil {
+		err = fmt.Errorf("sync with %s: %w", c.Servers[dial.serverIndex].Name, err)
+		if c.OnFailure != nil && ctx.Err() == nil {
+			c.OnFailure(err)
+		}
+	}
+	return result, err
+}
+
+func (c *Client) upgradeAndRun(ctx context.Context, dial dialResult, options ClientOptions) (result Result, err error) {
+	s, serverIndex := c.Engine.newClientSession(options), dial.serverIndex
+	if result.Progress = s.getProgress(); dial.err != nil {
+		return result, dial.err
+	}
+	if c.marker == nil {
+		c.marker = loadInterruptionMarker(c.Servers, &options)
+	}
+	s.isResumed = c.marker.isSet(serverIndex)
+	s.local.Resumed, s.server = s.isResumed, &c.serverStates[serverIndex]
+	earlyData, err := s.buildEarlyData(ctx, c.Servers[serverIndex].Name)
+	if err != nil {
+		dial.close()
+		return result, err
+	}
+
+	watched, stopWatchdog := c.startWatchdog(ctx, s, serverIndex)
+	defer stopWatchdog()
+	conn, err := s.upgrade(watched, dial.connection, earlyData)
+	if err != nil {
+		return result, err
+	}
+	// Unlike the end of ctx, the end of conn lets the receiver store what has arrived.
+	defer context.AfterFunc(watched, func() {
+		if errors.Is(context.Cause(watched), ErrStalled) {
+			_ = conn.Close()
+		}
+	})()
+	finish := c.marker.watchSession(s, serverIndex)
+	result, err = s.run(ctx, conn)
+	if cause := context.Cause(watched); err != nil && errors.Is(cause, ErrStalled) {
+		err = cause
+	}
+	finish(err)
+	s.server.needsChannelLists = s.server.needsChannelLists || errors.Is(err, errChannelDigest)
+	result.reconnectWindow = s.connection.monitor.getSilence().reconnectWindow
+	return result, err
+}
+
+// startWatchdog returns a context that ends with ErrStalled when the connection of s is found dead.
+func (c *Client) startWatchdog(ctx context.Context, s *session, serverIndex int) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	s.connection.monitor = newSilenceMonitor()
+	var running sync.WaitGroup
+	if w := (&watchdog{client: c, session: s, serverIndex: serverIndex}); !c.Servers[serverIndex].IsInProcess {
+		running.Go(func() { cancel(w.run(ctx)) })
+	}
+	return ctx, func() {
+		cancel(nil)
+		running.Wait()
+	}
+}
+
+func (s *session) upgrade(ctx context.Context, connection transport.Connection, earlyData transport.EarlyData) (net.Conn, error) {
+	ctx, timer := limitHandshake(ctx, s.options.StallTimeout)
+	defer timer.Stop()
+	startTime := time.Now()
+	conn, err := connection.Upgrade(ctx, earlyData)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	var responseDelay time.Duration
+	if s.isHelloSent = transport.HasSentEarlyData(conn); s.isHelloSent {
+		s.connection.bytesWritten.Add(int64(len(earlyData.Hello)))
+		responseDelay = time.Since(startTime)
+	}
+	m := s.connection.monitor
+	m.update(func() { m.raw, m.waitTime, m.responseDelay = rawconn.Find(conn), time.Now(), responseDelay })
+	return conn, nil
+}

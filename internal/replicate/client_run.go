@@ -1,0 +1,189 @@
+package replicate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/portmere/coppice/internal/backoff"
+)
+
+var (
+	errPartialServer = errors.New("the server holds too few channels to complete the sync")
+	errFailBack      = errors.New("returning to the preferred server")
+)
+
+const (
+	// A one-shot sync gives up after maxFailedRounds passes over its servers without progress.
+	maxFailedRounds = 4
+
+	// After one to two times failBackDelay on a later or a partial server, the list is tried again
+	// from its start, so that a fleet spreads out again after an outage.
+	failBackDelay = 3 * time.Minute
+	// A partial server leaves the client behind, so there the delay starts at minFallbackDelay and doubles.
+	minFallbackDelay = 2 * time.Second
+)
+
+// RunOnce returns when the changes that preceded the call are durable on both sides. It resumes interrupted sessions.
+func (c *Client) RunOnce(ctx context.Context) (Result, error) {
+	defer c.beginRun()()
+	startTime := time.Now()
+	var total Result
+	c.total = Progress{}
+	for failedRounds := 0; ; {
+		var failures []error
+		var partial *Result
+		progressed, retryable := false, false
+		for dial := range c.iterateRound(ctx, c.listServersFrom(0)) {
+			options, err := c.prepareSession(dial)
+			if err != nil {
+				return total, err
+			}
+			result, err := c.runSession(ctx, dial, options)
+			total = extendDuration(result, startTime)
+			switch {
+			case ctx.Err() != nil:
+				return total, context.Cause(ctx)
+			case err == nil && !result.needsOtherServer():
+				return total, checkComplete(total)
+			case err == nil:
+				partial = new(total)
+			default:
+				failures = append(failures, err)
+				retryable = retryable || !IsRefusal(err)
+				progressed = progressed || hasProgressed(result, err)
+			}
+		}
+		if ctx.Err() != nil {
+			return total, context.Cause(ctx)
+		}
+		c.reportRoundEnd(partial != nil)
+		if failedRounds++; progressed {
+			failedRounds = 0
+		}
+		if partial != nil && !progressed {
+			return *partial, errors.Join(append(failures, checkComplete(*partial))...)
+		}
+		if !retryable || failedRounds >= maxFailedRounds || c.isEveryServerDeferred(maxAwaitedDeferral) {
+			return total, errors.Join(failures...)
+		}
+		c.pause(ctx, c.drawBackoff(failedRounds))
+	}
+}
+
+// RunContinuously returns only when ctx ends or Prepare fails.
+func (c *Client) RunContinuously(ctx context.Context) error {
+	defer c.beginRun()()
+	for failedRounds := 0; ; failedRounds++ {
+		worked, err := c.runRound(ctx)
+		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+			return err
+		}
+		if worked || c.hasOnlyLocalFailures {
+			failedRounds = 0
+		}
+		if c.hasOnlyLocalFailures {
+			c.pause(ctx, localRetryInterval/2+backoff.DrawJitter(c.Random, localRetryInterval/2))
+		} else {
+			c.pause(ctx, c.drawBackoff(failedRounds))
+		}
+	}
+}
+
+// runRound tries each server, until one has caught up and failed. If none is complete, it falls back
+// to the first that delivered anything.
+func (c *Client) runRound(ctx context.Context) (worked bool, err error) {
+	var fallbacks []int
+	for dial := range c.iterateRound(ctx, c.listServersFrom(c.selectFirstServer())) {
+		options, err := c.prepareSession(dial)
+		if err != nil {
+			return worked, err
+		}
+		result, err := c.runUntilIncomplete(ctx, dial, options)
+		switch {
+		case ctx.Err() != nil:
+		case errors.Is(err, errFailBack):
+			c.fallbackCount, c.failBackTime = 0, time.Time{}
+			return true, nil
+		case errors.Is(err, errPartialServer):
+			fallbacks = append(fallbacks, dial.serverIndex)
+		case result.Pull.Settled && result.Push.Settled, result.hasSettled && errors.Is(err, ErrStalled):
+			// The failures of earlier servers are as old as this session, so they justify no fallback.
+			if c.fallbackCount = 0; len(c.untried) == 0 {
+				c.reportRoundEnd(false)
+			}
+			c.recordLoss(dial.serverIndex, result, options)
+			return true, nil
+		default:
+			worked = worked || hasProgressed(result, err)
+		}
+	}
+	if ctx.Err() != nil {
+		return worked, nil
+	}
+	if c.reportRoundEnd(len(fallbacks) > 0); len(fallbacks) == 0 {
+		return worked, nil
+	}
+	return worked, c.runFallback(ctx, slices.Min(fallbacks))
+}
+
+// runFallback follows a partial server for a limited time.
+func (c *Client) runFallback(ctx context.Context, serverIndex int) error {
+	delay := backoff.Backoff{Min: minFallbackDelay, Max: failBackDelay}.ComputeDelay(c.fallbackCount)
+	c.fallbackCount++
+	for dial := range c.iterateRound(ctx, []int{serverIndex}) {
+		options, err := c.prepareSession(dial)
+		if err == nil {
+			ctx, cancel := context.WithTimeoutCause(ctx, delay+backoff.DrawJitter(c.Random, delay), errFailBack)
+			_, _ = c.runSession(ctx, dial, options)
+			cancel()
+		}
+		return err
+	}
+	return nil
+}
+
+func (c *Client) prepareSession(dial dialResult) (ClientOptions, error) {
+	options, err := c.Prepare(c.Servers[dial.serverIndex])
+	if err != nil {
+		dial.close()
+	}
+	return options, err
+}
+
+// runUntilIncomplete ends a session that has settled but needs another server, if there are
+// other servers to try.
+func (c *Client) runUntilIncomplete(ctx context.Context, dial dialResult, options ClientOptions) (Result, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	onProgress := options.OnProgress
+	options.OnProgress = func(p Progress) {
+		if onProgress != nil {
+			onProgress(p)
+		}
+		if p.Pull.Settled && p.Push.Settled && p.needsOtherServer() {
+			if len(c.Servers) > 1 {
+				cancel(errPartialServer)
+			} else if len(p.MissingChannels) > 0 { // Otherwise the session has delivered, and keeps doing so.
+				c.reportRoundEnd(true)
+			}
+		}
+	}
+	if dial.serverIndex > 0 && dial.err == nil {
+		if !time.Now().Before(c.failBackTime) {
+			c.failBackTime = time.Now().Add(failBackDelay + backoff.DrawJitter(c.Random, failBackDelay))
+		}
+		limited, stop := context.WithDeadlineCause(ctx, c.failBackTime, errFailBack)
+		defer stop()
+		ctx = limited
+	}
+	return c.runSession(ctx, dial, options)
+}
+
+func (c *Client) reportRoundEnd(partial bool) {
+	if c.OnRoundEnd != nil {
+		c.OnRoundEnd(partial)
+	}
+}

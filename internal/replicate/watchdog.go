@@ -1,0 +1,135 @@
+package replicate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/portmere/coppice/internal/backoff"
+	"github.com/portmere/coppice/internal/remote"
+)
+
+const (
+	// A byte is overdue once it is late by marginRoundTrips, and by at least minMargin.
+	minMargin        = 250 * time.Millisecond
+	marginRoundTrips = 3
+	// arrivalPollInterval bounds how long a probe continues after the session has heard its server.
+	arrivalPollInterval = 50 * time.Millisecond
+)
+
+// A watchdog replaces a connection that has broken silently. When a byte is overdue it probes with a
+// new connection, and ends the session only if that completes its handshakes first. The probe waits in
+// the same queues as the session, so neither a slow link nor a busy server loses a session to it.
+type watchdog struct {
+	client      *Client
+	session     *session
+	serverIndex int
+	// lateness is the longest by which a byte has been late and has still arrived.
+	lateness time.Duration
+}
+
+// run returns nil when ctx ends, and otherwise the error that ends the session. It may leave a
+// connection in Client.replacement.
+func (w *watchdog) run(ctx context.Context) error {
+	monitor, wakeups := w.session.connection.monitor, w.client.Wakeups
+	// Tablets that have connected together expect their heartbeats together.
+	jitterFraction := w.client.Random.Float64()
+	for {
+		current := monitor.getSilence()
+		deadline := current.dueTime.Add(w.computeMargin(current))
+		if current.isRoutine {
+			deadline = deadline.Add(setUpDelay + time.Duration(jitterFraction*float64(current.reconnectWindow)))
+		}
+		if time.Now().Before(deadline) {
+			select {
+			case <-time.After(time.Until(deadline)):
+				continue
+			case <-monitor.changed:
+				continue
+			case <-wakeups.Edits: // The session sends the edit.
+				continue
+			case <-ctx.Done():
+				return nil
+			case <-wakeups.Checks:
+				if current.idleInterval > 0 {
+					h := &w.session.connection.heartbeater
+					h.update(func() { h.requestedInterval = current.idleInterval }) // The server confirms it.
+					current.dueTime = time.Now()
+					deadline = current.dueTime.Add(w.computeMargin(current))
+				}
+			}
+		}
+		if err := w.probe(ctx, current, deadline); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+func (w *watchdog) computeMargin(current silence) time.Duration {
+	d := &w.client.dialer
+	// The first packet of a connection may have waited behind the last ones of its predecessor.
+	roundTrip := min(d.roundTrip, cmp.Or(current.responseDelay, d.roundTrip))
+	margin := max(minMargin, marginRoundTrips*roundTrip, max(w.lateness, current.responseDelay)*3/2)
+	if progress := w.session.getProgress(); progress.hasSettled || w.session.hasAdvanced.Load() {
+		return margin
+	}
+	// Replacing connections has not helped so far.
+	return backoff.Backoff{Min: margin, Max: idleTimeout}.ComputeDelay(2 * d.timeoutCount)
+}
+
+// probe returns nil once the silence or ctx has ended. It ends no session before deadline.
+func (w *watchdog) probe(ctx context.Context, current silence, deadline time.Time) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isSilent := func() bool { return w.session.connection.monitor.getSilence().startTime.Equal(current.startTime) }
+	go func() {
+		defer cancel()
+		for isSilent() && sleep(ctx, arrivalPollInterval) {
+		}
+	}()
+	// Only the session's own server can show by its failure that the session is dead.
+	candidates, result := w.listCandidates(current), (*dialResult)(nil)
+	for latest := range w.client.dialer.iterateResults(ctx, candidates, minProbeHedgeDelay, w.client.Wakeups) {
+		if latest.err == nil || latest.serverIndex == w.serverIndex {
+			result = &latest
+		}
+	}
+	if result == nil {
+		<-ctx.Done()
+	} else if result.err != nil && !remote.IsLocalFailure(result.err) {
+		deadline = deadline.Add(setUpDelay) // A server may refuse new connections and keep the others.
+	}
+	if !sleep(ctx, time.Until(deadline)) || !isSilent() {
+		if result.close(); !current.isRoutine {
+			w.lateness = max(w.lateness, time.Since(current.dueTime))
+		}
+		return nil
+	}
+	if result.err == nil {
+		w.client.replacement = result
+	}
+	return fmt.Errorf("%w: nothing received for %v", ErrStalled, time.Since(current.startTime).Round(time.Millisecond))
+}
+
+// listCandidates returns the servers that the client would try if the session ended now.
+func (w *watchdog) listCandidates(current silence) []int {
+	c, s := w.client, w.session
+	if s.local.Continuous && s.getProgress().hasSettled {
+		return c.listServersFrom(w.serverIndex)
+	}
+	if s.hasAdvanced.Load() || c.repeatCount > 1 || current.hasHello && len(c.untried) == 0 {
+		return slices.Insert(slices.Clone(c.untried), 0, w.serverIndex)
+	}
+	return c.untried
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
