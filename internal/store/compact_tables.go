@@ -24,7 +24,7 @@ func (d *Database) compactTables(ctx context.Context, isExhaustive bool) error {
 		return fmt.Errorf("%w: the free space cannot hold the output of a compaction", ErrDiskFull)
 	}
 	if isDeferred || isExhaustive || e.Metrics().WAL.Size*kv.RewriteThresholdDivisor > d.EstimateDiskBytes() {
-		if err := e.store.runThrottled(ctx, func() error { return e.FlushMemtable(ctx) }); err != nil {
+		if err := e.store.throttle.RunStep(ctx, func() error { return e.FlushMemtable(ctx) }); err != nil {
 			return kv.ClassifyError(err)
 		}
 	}
@@ -33,7 +33,7 @@ func (d *Database) compactTables(ctx context.Context, isExhaustive bool) error {
 	for index := 0; index < len(ranges) && err == nil; index++ {
 		var isWorthwhile bool
 		if isWorthwhile, err = e.IsWorthRewriting(ranges[index]); err == nil && (isWorthwhile || isExhaustive) {
-			err = e.CompactRange(ctx, ranges[index], horizon, e.store.runThrottled)
+			err = e.CompactRange(ctx, ranges[index], horizon, &e.store.throttle)
 		}
 	}
 	return kv.ClassifyError(err)

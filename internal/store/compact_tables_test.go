@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"testing"
@@ -27,7 +28,7 @@ func TestCompactRangeMovesOldTablesWithoutAFlush(t *testing.T) {
 	require.NoError(t, err)
 	compactAll := func() *pebble.Metrics {
 		for _, bounds := range ranges {
-			require.NoError(t, e.CompactRange(t.Context(), bounds, horizon, f.store.runThrottled))
+			require.NoError(t, e.CompactRange(t.Context(), bounds, horizon, &f.store.throttle))
 		}
 		return e.Metrics()
 	}
@@ -42,4 +43,40 @@ func TestCompactRangeMovesOldTablesWithoutAFlush(t *testing.T) {
 	// A compaction that followed newer writes would never end under load.
 	require.NoError(t, e.FlushMemtable(t.Context()))
 	requireEqual(t, "tables newer than the horizon", compactAll().Levels[0].TablesCount, 1)
+}
+
+// blockingThrottle pauses a compaction until its pacing ends.
+type blockingThrottle struct{ paused chan struct{} }
+
+func (blockingThrottle) RunStep(_ context.Context, step func() error) error { return step() }
+
+func (b blockingThrottle) Yield(ctx context.Context) {
+	close(b.paused)
+	<-ctx.Done()
+}
+
+func TestPausedCompactionResumesForOtherWork(t *testing.T) {
+	for name, interrupt := range map[string]func(*fixture) error{
+		"flush":   func(f *fixture) error { return f.db.engine.FlushMemtable(t.Context()) },
+		"Compact": func(f *fixture) error { return f.db.engine.Compact(t.Context(), []byte{0xfe}, []byte{0xff}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			e := f.db.engine
+			f.put("order", "first", "crew")
+			require.NoError(t, f.db.Compact(t.Context()))
+			f.put("order", "second", "crew")
+			require.NoError(t, e.FlushMemtable(t.Context()))
+			ranges, horizon, err := e.ListCompactionRanges(f.db.space.GetBounds())
+			require.NoError(t, err)
+
+			throttle, result := blockingThrottle{make(chan struct{})}, make(chan error)
+			go func() { result <- e.CompactRange(t.Context(), ranges[0], horizon, throttle) }()
+			<-throttle.paused
+			f.put("order", "third", "crew")
+			requireEqual(t, "running compactions", e.Metrics().Compact.NumInProgress, 1)
+			require.NoError(t, interrupt(f))
+			require.NoError(t, <-result)
+		})
+	}
 }

@@ -21,6 +21,8 @@ type reader struct {
 	ticket uint64
 	// loadedBytes is the total size of the payloads that readRecord returned.
 	loadedBytes int
+	// adjacentCount counts the calls of findAdjacentRecord.
+	adjacentCount uint64
 	// isAtAdjacentRecord is set while records is at the last result of findAdjacentRecord.
 	isAtAdjacentRecord bool
 	// isReadOnly is set if no loaded state will be modified, so that it may alias the documentCache.
@@ -58,6 +60,9 @@ func (r *reader) openSnapshot() (err error) {
 }
 
 func (e *engine) closeReader(r *reader) {
+	if r.adjacentCount >= recordsPerOperation {
+		e.store.metrics.transferReadCount.Add(r.adjacentCount / recordsPerOperation)
+	}
 	r.records.Close()
 	r.pointers.Close()
 	e.Release()
@@ -182,6 +187,7 @@ func (r *reader) readRecord(id string, h *layout.Header) (layout.Record, error) 
 // It returns false if the record was replaced or is unreadable.
 func (r *reader) findAdjacentRecord(id string, partition uint32, sequence uint64) (layout.Record, bool) {
 	wasAtAdjacentRecord := r.isAtAdjacentRecord
+	r.adjacentCount++
 	if r.openRecords() != nil {
 		return layout.Record{}, false
 	}

@@ -45,8 +45,7 @@ type Store struct {
 	wideCache wideCache
 	// pathLocks holds a codebook's file from its creation until it is durable.
 	pathLocks lockTable
-	// compactionResumeTime is when the next step of a manual compaction may start.
-	compactionResumeTime atomic.Pointer[time.Time]
+	throttle  throttle
 
 	randomMutex sync.Mutex
 	random      *rand.ChaCha8
@@ -104,12 +103,14 @@ func newStore(options Options) (*Store, error) {
 	if _, err := io.ReadFull(options.Random, seed[:]); err != nil {
 		return nil, fmt.Errorf("read Options.Random: %w", err)
 	}
-	return &Store{
+	s := &Store{
 		options: options, tuning: options.getTuning(), random: rand.NewChaCha8(seed), ballast: newBallast(options.FS, options.Directory),
 		catalogSemaphore: make(chan struct{}, 1), collectionSemaphore: make(chan struct{}, 1), blobStores: make(map[layout.Keyspace]*blobStore),
 		blobCollection: semaphore.NewWeighted(math.MaxInt32), closing: notify.NewLatch(), closed: make(chan struct{}),
 		alarm: damageAlarm{semaphore: make(chan struct{}, 1)},
-	}, nil
+	}
+	s.throttle.metrics = &s.metrics
+	return s, nil
 }
 
 // Open opens or creates the data directory, and repairs damaged files; see Store.Damage. On a full disk

@@ -29,6 +29,11 @@ func (e *Engine) EstimateDiskBytes(lower, upper []byte) uint64 {
 
 // Compact compacts [lower, upper) in one step.
 func (e *Engine) Compact(ctx context.Context, lower, upper []byte) error {
+	e.scheduler.pacing.Load().end()
+	return e.compact(ctx, lower, upper)
+}
+
+func (e *Engine) compact(ctx context.Context, lower, upper []byte) error {
 	return errors.Join(e.db.Compact(ctx, lower, upper, false), e.Failure.Err())
 }
 
@@ -79,7 +84,7 @@ func (e *Engine) IsWorthRewriting(bounds Range) (bool, error) {
 }
 
 // CompactRange moves the writes up to horizon in bounds to the last level, one table per step, highest level first.
-func (e *Engine) CompactRange(ctx context.Context, bounds Range, horizon pebble.SeqNum, runThrottled func(ctx context.Context, step func() error) error) error {
+func (e *Engine) CompactRange(ctx context.Context, bounds Range, horizon pebble.SeqNum, throttle Throttle) error {
 	for ctx.Err() == nil {
 		levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(bounds.Lower, bounds.Upper))
 		if err != nil {
@@ -93,7 +98,7 @@ func (e *Engine) CompactRange(ctx context.Context, bounds Range, horizon pebble.
 		// Pebble flushes a memtable that has any key in the requested range, and every second flush, however
 		// small, makes it rewrite the whole base level. One key selects the table, and is rarely in a memtable.
 		key := slices.MaxFunc([][]byte{bounds.Lower, tables[index].Smallest.UserKey}, bytes.Compare)
-		if err := runThrottled(ctx, func() error { return e.Compact(ctx, key, ComputeSuccessor(key)) }); err != nil {
+		if err := e.runPacedStep(ctx, throttle, func() error { return e.compact(ctx, key, ComputeSuccessor(key)) }); err != nil {
 			return err
 		}
 	}

@@ -92,6 +92,7 @@ func Open(settings Options) (*Engine, error) {
 			// Pebble retries failed background work without any backoff.
 			e.Failure.Set(ClassifyError(err))
 		},
+		FlushEnd:        func(pebble.FlushInfo) { e.scheduler.pacing.Load().end() },
 		DataCorruption:  e.reportCorruptFile,
 		WriteStallBegin: func(pebble.WriteStallBeginInfo) { settings.Counters.WriteStallCount.Add(1) },
 	}

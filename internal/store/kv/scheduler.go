@@ -16,6 +16,7 @@ type compactionScheduler struct {
 	db           pebble.DBForCompaction
 	runningCount atomic.Int64
 	isEnabled    atomic.Bool
+	pacing       atomic.Pointer[pacing]
 	wake         chan struct{}
 	stop         chan struct{}
 	stopped      chan struct{}
@@ -99,9 +100,13 @@ type compactionGrant struct {
 	scheduler *compactionScheduler
 }
 
-func (g *compactionGrant) Started()                                          {}
-func (g *compactionGrant) MeasureCPU(pebble.CompactionGoroutineKind)         {}
-func (g *compactionGrant) CumulativeStats(pebble.CompactionGrantHandleStats) {}
+func (g *compactionGrant) Started()                                  {}
+func (g *compactionGrant) MeasureCPU(pebble.CompactionGoroutineKind) {}
+
+// CumulativeStats may block, by the contract of pebble.CompactionGrantHandle.
+func (g *compactionGrant) CumulativeStats(pebble.CompactionGrantHandleStats) {
+	g.scheduler.pacing.Load().yield()
+}
 
 func (g *compactionGrant) Done() {
 	g.scheduler.runningCount.Add(-1)

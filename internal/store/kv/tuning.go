@@ -18,6 +18,8 @@ type Tuning struct {
 	IsSmall bool
 }
 
+const l0CompactionThreshold = 4
+
 // BuildPebbleOptions returns the options with which an Engine writes its files.
 func (t Tuning) BuildPebbleOptions(logger *slog.Logger) *pebble.Options {
 	const memtableCount = 3
@@ -29,7 +31,7 @@ func (t Tuning) BuildPebbleOptions(logger *slog.Logger) *pebble.Options {
 		MemTableSize:                t.MemtableBytes,
 		MemTableStopWritesThreshold: memtableCount,
 		MaxOpenFiles:                t.MaxOpenFiles,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       l0CompactionThreshold,
 		L0StopWritesThreshold:       40,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, t.MaxCompactions },
 	}
