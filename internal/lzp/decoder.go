@@ -26,32 +26,50 @@ func (d *Decoder) Reset() { d.model.history = d.model.history[:0] }
 // DecodeSegment returns the plainLength bytes of an untrusted segment, in time linear in plainLength.
 // The result is valid until Reset, and must not be modified. An error ends the stream.
 func (d *Decoder) DecodeSegment(compressed []byte, plainLength int) ([]byte, error) {
+	textStart, prefixBytes := binary.Uvarint(compressed)
+	if prefixBytes <= 0 || textStart > uint64(plainLength) {
+		return nil, fmt.Errorf("%w: the text starts outside the segment of %d bytes", ErrMalformed, plainLength)
+	}
 	m := &d.model
-	if len(m.history) == 0 {
-		m.reset()
-	}
-	start := len(m.history)
-	m.history, d.input, d.readCount = slices.Grow(m.history, plainLength)[:start+plainLength], compressed, 0
+	start := m.extendHistory(plainLength)
+	d.input, d.readCount = compressed, prefixBytes
 	d.code, d.width = d.readWord()<<32|d.readWord(), math.MaxUint64
-	// The decoder is one word ahead of the encoder.
-	expectedReadCount := len(compressed) + wordBytes
-	for index := start; index < len(m.history) && d.readCount <= expectedReadCount; index++ {
-		if flag := m.predict(index); flag != nil && d.decodeFlag(flag) {
-			m.history[index] = m.history[m.match]
-			m.extendMatch()
-			continue
-		}
-		literal := m.endMatch(index)
-		high := d.decodeNibble(&literal.high)
-		m.history[index] = high<<4 | d.decodeNibble(&literal.low[high])
-	}
-	if d.readCount != expectedReadCount {
+	isValid := d.decodeColumn(&structureColumn, start, start+int(textStart)) && d.decodeColumn(&textColumn, start+int(textStart), start+plainLength)
+	if !isValid || d.readCount != d.getExpectedReadCount() {
 		return nil, fmt.Errorf("%w: %d bytes do not decode to %d bytes", ErrMalformed, len(compressed), plainLength)
 	}
 	return slices.Clip(m.history[start:]), nil
 }
 
+// decodeColumn returns false if a match passes end.
+func (d *Decoder) decodeColumn(c *column, index, end int) bool {
+	m := &d.model
+	for ; index < end && d.readCount <= d.getExpectedReadCount(); index++ {
+		context, source := m.predict(c, getRecentBytes(m.history, index), index)
+		symbol := d.decodeSymbol(context, matchSymbol)
+		if symbol == matchSymbol {
+			length := d.decodeLength(getLengthContext(m.history, index, source), end-index)
+			if length > end-index {
+				return false
+			}
+			// A match may overlap its source.
+			for matchEnd := index + length; index < matchEnd; {
+				index += copy(m.history[index:matchEnd], m.history[source:index])
+			}
+			if index == end {
+				break
+			}
+			symbol = d.decodeSymbol(m.endMatch(c, index, source+length, length), matchSymbol)
+		}
+		m.history[index] = byte(symbol)
+	}
+	return true
+}
+
 const wordBytes = 4
+
+// getExpectedReadCount includes the word by which the decoder is ahead of the encoder.
+func (d *Decoder) getExpectedReadCount() int { return len(d.input) + wordBytes }
 
 func (d *Decoder) readWord() uint64 {
 	d.readCount += wordBytes
@@ -61,33 +79,35 @@ func (d *Decoder) readWord() uint64 {
 	return uint64(binary.BigEndian.Uint32(d.input[d.readCount-wordBytes:]))
 }
 
-func (d *Decoder) decodeFlag(flag *flagModel) (isRight bool) {
-	split := d.width >> probabilityBits * uint64(flag.probability)
-	if isRight = d.code < split; isRight {
-		d.narrow(0, split)
-	} else {
-		d.narrow(split, d.width-split)
+// decodeLength stops once the length exceeds limit.
+func (d *Decoder) decodeLength(context uint32, limit int) int {
+	length := minMatchLength
+	for symbol := uint(maxLengthSymbol); symbol == maxLengthSymbol && length <= limit; context = continuationContext {
+		symbol = d.decodeSymbol(context, lengthSymbolCount)
+		length += int(symbol)
 	}
-	flag.update(isRight)
-	return isRight
+	return length
 }
 
-func (d *Decoder) decodeNibble(nibble *nibbleModel) (value uint8) {
+// decodeSymbol returns a symbol below searchedCount, which is a power of four, or matchSymbol if it is that.
+func (d *Decoder) decodeSymbol(context uint32, searchedCount uint) (symbol uint) {
+	distribution := d.model.contexts.findDistribution(context)
+	if distribution.remainingCount == 0 {
+		distribution = d.model.contexts.prepareDistribution(context)
+	}
 	unit := d.width >> probabilityBits
-	for step := uint8(8); step > 0; step /= 2 {
-		if nibble.getEnd(value+step-1)*unit <= d.code {
-			value += step
+	value := min(d.code/unit, 1<<probabilityBits)
+	if searchedCount == matchSymbol && distribution.countAbove(matchSymbol, value) == 0 {
+		symbol = matchSymbol
+	} else {
+		// Branches would be mispredicted, and the three loads of a step do not wait for each other.
+		for step := searchedCount / 4; step > 0; step /= 4 {
+			symbol += step * (3 - distribution.countAbove(symbol+step, value) - distribution.countAbove(symbol+2*step, value) - distribution.countAbove(symbol+3*step, value))
 		}
 	}
-	start, size := nibble.getInterval(value)
-	d.narrow(start*unit, size*unit)
-	nibble.update(value)
-	return value
-}
-
-func (d *Decoder) narrow(offset, width uint64) {
-	d.code, d.width = d.code-offset, width
-	if width < minWidth {
-		d.code, d.width = d.code<<32|d.readWord(), width<<32
+	start, size := distribution.takeInterval(symbol)
+	if d.code, d.width = d.code-start*unit, size*unit; d.width < minWidth {
+		d.code, d.width = d.code<<32|d.readWord(), d.width<<32
 	}
+	return symbol
 }

@@ -17,7 +17,7 @@ func requireRoundTrip(t testing.TB, e *Encoder, segments ...[]byte) (compressedB
 	e.Reset()
 	d := new(Decoder)
 	for index, plain := range segments {
-		compressed := e.AppendSegment([]byte{0xff}, plain)
+		compressed := e.AppendSegment([]byte{0xff}, plain, min(len(plain), index%3*len(plain)/64+index))
 		actual, err := d.DecodeSegment(compressed[1:], len(plain))
 		if err != nil || !bytes.Equal(actual, plain) || compressed[0] != 0xff {
 			t.Fatalf("segment %d: DecodeSegment = %.40q, %v; expected %.40q", index, actual, err, plain)
@@ -58,9 +58,18 @@ func TestOrdersAreSmallerThanWithZstd(t *testing.T) {
 	}
 }
 
+func TestContextsBeyondTheLimitRoundTrip(t *testing.T) {
+	e, plain := new(Encoder), make([]byte, 200<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(plain)
+	size := requireRoundTrip(t, e, plain, generateOrders(10))
+	if count := e.model.contexts.distributionCount; count != maxDistributionCount || size > len(plain)*3/2 {
+		t.Errorf("%d distributions and %d bytes, expected %d and at most %d", count, size, maxDistributionCount, len(plain)*3/2)
+	}
+}
+
 func TestWrongLengthIsRefused(t *testing.T) {
 	text := generateOrders(2)
-	compressed := new(Encoder).AppendSegment(nil, text)
+	compressed := new(Encoder).AppendSegment(nil, text, 0)
 	for _, damaged := range [][]byte{nil, compressed[:len(compressed)/8*4], append(compressed, 0, 0, 0, 0)} {
 		_, err := new(Decoder).DecodeSegment(damaged, len(text))
 		require.ErrorIs(t, err, ErrMalformed)
@@ -69,7 +78,7 @@ func TestWrongLengthIsRefused(t *testing.T) {
 
 func FuzzSegments(f *testing.F) {
 	f.Add([]byte(`{"a":1},{"a":2}`), uint16(7))
-	f.Add(new(Encoder).AppendSegment(nil, make([]byte, 1000)), uint16(1000))
+	f.Add(new(Encoder).AppendSegment(nil, make([]byte, 1000), 10), uint16(1000))
 	e := new(Encoder)
 	f.Fuzz(func(t *testing.T, data []byte, length uint16) {
 		if plain, err := new(Decoder).DecodeSegment(data, int(length)); err == nil && len(plain) != int(length) {
@@ -82,12 +91,12 @@ func FuzzSegments(f *testing.F) {
 
 func BenchmarkOrders(b *testing.B) {
 	text, e := generateOrders(150), new(Encoder)
-	compressed := e.AppendSegment(nil, text)
+	compressed := e.AppendSegment(nil, text, 0)
 	b.Run("encode", func(b *testing.B) {
 		b.SetBytes(int64(len(text)))
 		for b.Loop() {
 			e.Reset()
-			compressed = e.AppendSegment(compressed[:0], text)
+			compressed = e.AppendSegment(compressed[:0], text, 0)
 		}
 	})
 	b.Run("decode", func(b *testing.B) {

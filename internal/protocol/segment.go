@@ -45,7 +45,9 @@ func (f *Framer) AppendSegments(dst []byte, parts []Message, level Level) (_ []b
 		encoder := getPooled[lzp.Encoder](&f.denseEncoders)
 		defer f.denseEncoders.Put(encoder)
 		encoder.Reset()
-		return f.appendSegments(dst, parts, typeDenseSegment, func(dst, plain []byte, _ Message) ([]byte, error) { return encoder.AppendSegment(dst, plain), nil })
+		return f.appendSegments(dst, parts, typeDenseSegment, func(dst, plain []byte, part Message) ([]byte, error) {
+			return encoder.AppendSegment(dst, plain, findTextStart(plain, part)), nil
+		})
 	}
 	encoder, err := f.getEncoder()
 	if err != nil {
@@ -60,16 +62,21 @@ func (f *Framer) AppendSegments(dst []byte, parts []Message, level Level) (_ []b
 	}
 	return f.appendSegments(dst, parts, kind, func(dst, plain []byte, part Message) (_ []byte, err error) {
 		output.Reset()
-		textStart := len(plain)
-		if changes, isChanges := part.(*Changes); isChanges {
-			textStart -= len(changes.Block.Text)
-		}
+		textStart := findTextStart(plain, part)
 		for _, block := range [][]byte{plain[:textStart], plain[textStart:]} {
 			_, writeError := encoder.Write(block)
 			err = cmp.Or(err, writeError, encoder.Flush())
 		}
 		return append(dst, output.Bytes()...), err
 	})
+}
+
+// findTextStart returns the index of Block.Text in plain, which encodes part, or else the length of plain.
+func findTextStart(plain []byte, part Message) int {
+	if changes, isChanges := part.(*Changes); isChanges {
+		return len(plain) - len(changes.Block.Text)
+	}
+	return len(plain)
 }
 
 func getPooled[T any](pool *sync.Pool) *T {
