@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 
 	"github.com/portmere/coppice/internal/delta"
@@ -156,6 +157,17 @@ func (h *Handle) expandDelta(r *reader, expander *delta.Expander, entry *delta.E
 	r.loadedBytes += len(data)
 	if transfer, err := revtree.DecodeTransfer(data); err == nil {
 		*incoming = Incoming{ID: id, Transfer: data, Digest: transfer.Digest()}
+		if pointer.Payload == nil && h.database.engine.documents == nil {
+			incoming.source.sequence, incoming.source.payload = pointer.Sequence, bytes.Clone(stored.Payload)
+		}
 	}
 	return nil
+}
+
+// reuseSource lets c load the record that incoming was expanded from, if that is still current.
+// Only a rewrite changes a record without a new sequence.
+func (c *change) reuseSource(incoming *Incoming) {
+	if source := &incoming.source; source.payload != nil && source.sequence == c.previous.Sequence && c.previous.Flags&layout.FlagRewritten == 0 {
+		c.previous.Payload = source.payload
+	}
 }

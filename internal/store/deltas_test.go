@@ -172,3 +172,15 @@ func TestDeletionAndCompactionEraseTheFork(t *testing.T) {
 	require.NoError(t, f.db.Compact(t.Context()))
 	requireSecret("edited", false)
 }
+
+func TestEditBetweenExpansionAndMergeSurvives(t *testing.T) {
+	hub, tablet, text := newFixture(t), newFixture(t), buildIncompressibleText(1, 500)
+	hub.put("order", text, "crew")
+	mergeDeltas(t, hub, tablet, DeltaOptions{})
+	options := DeltaOptions{Base: hub.db.DurableSequence()}
+	hub.put("order", text+"hub", "crew")
+	documents, _ := sendDeltas(t, hub.Handle, tablet.Handle, options)
+	tablet.put("order", text+"tablet", "crew")
+	require.NoError(t, mergeIncoming(t, tablet.Handle, documents[0], true).Err)
+	requireEqual(t, "bodies", slices.Sorted(slices.Values(tablet.listLiveTexts("order"))), []string{text + "hub", text + "tablet"})
+}

@@ -43,6 +43,7 @@ func (h *Handle) mergeBatch(batch MergeBatch) ([]MergeResult, error) {
 			if result.Err != nil {
 				return nil
 			}
+			c.reuseSource(incoming)
 			if err := t.load(c); err != nil {
 				return err
 			}

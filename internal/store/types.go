@@ -232,6 +232,11 @@ type Incoming struct {
 	// Digest is that of the sender's state. Only ExpandDeltas sets it.
 	Digest  revtree.Digest
 	Removal *Removal
+	// source is the record that ExpandDeltas read, which spares Merge a second read.
+	source struct {
+		sequence uint64
+		payload  []byte
+	}
 }
 
 // MergeResult is the outcome of one Incoming.
