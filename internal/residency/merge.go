@@ -73,6 +73,8 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, sender Sender,
 		// A depot takes an id that it lacks for a new document. Only a hub knows which creation came first.
 		m.keepsAudience = true
 	case sender == SenderReader, supersedesContent(transfer, state):
+	case sender == SenderForeignDepot && !isHub && received.Number >= max(stored.Number, 1):
+		// Two depots that are each other's clients would overrule each other without end.
 	case received.Number/serverIncrement <= stored.Number/serverIncrement, m.isConcurrentWithServer():
 		m.keepsAudience = true
 	case sender == SenderForeignDevice:
@@ -183,14 +185,17 @@ func (m *Merge) updateDeleteConflict(state *revtree.State) {
 	}
 }
 
-// cancelsAssignedLeaves reports whether a sender that does not maintain the register has deleted the
-// last of its leaves in the audience, so that only stale ones remain.
+// cancelsAssignedLeaves reports whether deletions have left only stale leaves, unknown to their writers: those
+// of a sender that does not maintain the register, or concurrent ones of different leaves.
 func (m *Merge) cancelsAssignedLeaves(state *revtree.State) bool {
-	if !m.addsTombstone || !m.derivesRouting || m.stored.Number == 0 || m.stored.IsForced || !m.transfer.IsWhole() || len(state.ChannelHistory()) > len(m.history) {
+	if !m.addsTombstone || m.stored.Number == 0 || m.stored.IsForced || !m.transfer.IsWhole() || !m.transfer.HasLiveLeaf() || m.transfer.HasDeleteConflict() {
 		return false
 	}
-	_, hasAssignedLeaf := m.listMovedChannels(state, m.audience)
-	return m.transfer.HasLiveLeaf() && !hasAssignedLeaf && !m.transfer.HasDeleteConflict()
+	if _, hasAssignedLeaf := m.listMovedChannels(state, m.audience); !hasAssignedLeaf {
+		return m.derivesRouting && len(state.ChannelHistory()) == len(m.history)
+	}
+	_, hasRoutingLeaf := m.computeRemainingAudience(state)
+	return !hasRoutingLeaf && state.LiveLeafCount() > 0
 }
 
 // deriveRouting routes a conflict of two states with one register. A sender that does not maintain

@@ -350,7 +350,22 @@ func (f *modelFleet) runArbitraryHistory() {
 			f.syncRandomly(n)
 		}
 	}
+	f.checkDepotCycle()
 	f.converge()
+}
+
+// checkDepotCycle requires that two depots which reach only each other stop changing the document.
+func (f *modelFleet) checkDepotCycle() {
+	const roundCount = 10
+	var eventCount int
+	for range roundCount {
+		eventCount = len(f.trace)
+		f.pushChanges(f.nodes[2], f.nodes[3])
+		f.pushChanges(f.nodes[3], f.nodes[2])
+	}
+	if len(f.trace) > eventCount {
+		f.reportViolation("the depots still change the state after %d rounds", roundCount)
+	}
 }
 
 // runReassignment moves the document from a to b on a hub. The tablets of a and c write anything,
@@ -384,7 +399,7 @@ func (f *modelFleet) runReassignment() {
 	}
 }
 
-// findViolation returns the violation with the shortest trace in historyCount histories.
+// findViolation returns the violation with the shortest trace in historyCount histories, or the first of a planted fault.
 func findViolation(fault plantedFault, runHistory func(*modelFleet)) (shortest error) {
 	for seed := range uint64(*historyCount) {
 		f := newModelFleet(seed, fault)
@@ -393,6 +408,9 @@ func findViolation(fault plantedFault, runHistory func(*modelFleet)) (shortest e
 		}
 		if err := fmt.Errorf("seed %d: %w\n%s", seed, f.violation, strings.Join(f.trace, "\n")); shortest == nil || len(err.Error()) < len(shortest.Error()) {
 			shortest = err
+		}
+		if fault != "" {
+			break
 		}
 	}
 	return shortest

@@ -58,6 +58,7 @@ var actions = []action{
 
 	{name: "partition", weight: 2, seedPercent: 50, runOnFleet: (*fleet).partitionNetwork},
 	{name: "reassign without hubs", weight: 1, seedPercent: 25, runOnFleet: (*fleet).reassignWithoutHubs},
+	{name: "lose reassignment", weight: 1, seedPercent: 40, runOnFleet: (*fleet).loseReassignment},
 	{name: "reset connection", weight: 2, seedPercent: 40, runOnFleet: (*fleet).resetConnection},
 	{name: "stall connection", weight: 2, seedPercent: 30, runOnFleet: (*fleet).stallConnection},
 	{name: "half-open connection", weight: 1, seedPercent: 30, runOnFleet: (*fleet).makeConnectionHalfOpen},

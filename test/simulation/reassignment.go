@@ -25,6 +25,7 @@ func (c *configuration) selectReassignmentWorkload() {
 	c.HasReassignmentWorkload, c.HasSubscriptions, c.HasAttestations = true, true, true
 	c.DepotCount, c.TabletCount = max(c.DepotCount, 1), 3
 	c.ActionWeights["reassign"] = max(c.ActionWeights["reassign"], 12)
+	c.ActionWeights["lose reassignment"] *= 4
 	// These copy a revision without its register, change who may read it, or let a hub meet another creation first.
 	for _, name := range append([]string{"receive defective state", "sync ad hoc", "change subscription", "use empty disk", "mistype channel"}, copyingActions...) {
 		delete(c.ActionWeights, name)
@@ -44,6 +45,32 @@ func (f *fleet) createDocuments(random *rand.Rand) {
 	}
 	f.waitUntilConverged()
 	f.withLock(func() { f.restrictsWrites = true })
+}
+
+// loseReassignment lets a hub reassign documents while it reaches only tablets, and then restores its disk.
+func (f *fleet) loseReassignment(random *rand.Rand) {
+	const failoverDuration = 90 * time.Second
+	hub := pickOne(random, f.listReplicas(node.RoleHub)...)
+	p, isEligible := hub.getProcess(), false
+	f.withLock(func() { isEligible = f.restrictsWrites && f.lostServerDiskCount == 0 })
+	if p == nil || !isEligible {
+		return
+	}
+	isConnected := func(r *replica) bool { return r == hub || r.role == node.RoleTablet }
+	others := slices.DeleteFunc(slices.Clone(f.replicas), isConnected)
+	f.logEvent("network", "partition %s and the tablets from %v", hub.name, listURLs(others))
+	defer f.blockRoutes(append(f.listReplicas(node.RoleTablet), hub), others, false)()
+	hubRandom := forkRandom(random)
+	p.startClient(func() {
+		p.takeSnapshot(hubRandom)
+		for range f.documents {
+			p.reassignDocument(hubRandom)
+		}
+		if p.sleep(failoverDuration) {
+			p.useOldDisk(hubRandom)
+		}
+	})
+	time.Sleep(failoverDuration + time.Second)
 }
 
 func (r *replica) isFormerCrew() bool {
