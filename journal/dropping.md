@@ -1,5 +1,7 @@
 # Dropping reassigned documents
 
+This entry describes the rules of 0.2.0. [residency.md](residency.md) replaces its stubs of documents that were never held, and its routing of conflicts.
+
 ## Problem
 
 A work order that leaves a tablet's channels must leave the tablet, but a copy that is dropped too early may be the last copy of an edit. Depots must pass the news on without holding the document, and stale peers keep offering it.
