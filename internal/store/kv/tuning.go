@@ -73,14 +73,13 @@ func (t Tuning) tuneForLargeStore(options *pebble.Options) {
 	options.Experimental.CompactionDebtConcurrency = 512 << 20
 }
 
-// tuneForSmallStore suits a few megabytes of records. A catch-up reads a third of them, in random
-// order, so blocks are small, and compressed only below level 0. See journal/hub-cpu.md.
+// tuneForSmallStore suits a few megabytes of records: a catch-up reads
+// each block once, and ends before any flush starts. See journal/tablet-storage.md.
 func tuneForSmallStore(options *pebble.Options) {
 	for index := range options.Levels {
-		options.Levels[index].BlockSize = 4 << 10
+		options.Levels[index].BlockSize = 16 << 10
 		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	}
-	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	options.L0CompactionThreshold, options.LBaseMaxBytes, options.FlushSplitBytes = 8, 64<<20, 64<<20
 }
 
