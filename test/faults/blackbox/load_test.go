@@ -68,7 +68,7 @@ func (m *model) drawEdit(random *rand.Rand, documentIndex int, parent *edit, isD
 	e.bodyHash = sha256.Sum256(document.Body)
 	m.withLock(func() {
 		if e.index, m.edits = len(m.edits), append(m.edits, e); parent != nil {
-			parent.isExtended, document.Revision = true, parent.revision
+			document.Revision = parent.revision
 		}
 	})
 	document.EditIndex = e.index

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/portmere/coppice/test/editgraph"
 )
 
 // An edit is one attempted write. Its index in model.edits is in its body, so the model needs no revision hash.
@@ -22,35 +24,20 @@ type edit struct {
 	attachment                       []byte
 
 	// model.mutex guards these.
-	revision              string // empty until a reply names it
-	isRefused, isExtended bool
+	revision  string // empty until a reply names it
+	isRefused bool
 }
 
 func (e *edit) String() string { return fmt.Sprintf("edit %d (%s)", e.index, e.revision) }
 
-func (e *edit) isAncestorOf(other *edit) bool {
-	if !e.isExtended || other.generation <= e.generation {
-		return false
-	}
-	for other.generation > e.generation {
-		other = other.parent
-	}
-	return other == e
-}
+func (e *edit) GetID() string      { return e.revision }
+func (e *edit) GetParent() *edit   { return e.parent }
+func (e *edit) GetGeneration() int { return e.generation }
 
-func (e *edit) isCoveredBy(leaves []*edit) bool {
-	return slices.Contains(leaves, e) || slices.ContainsFunc(leaves, e.isAncestorOf)
-}
+type frontier = editgraph.Frontier[*edit]
 
 // mergeLeaves modifies neither argument.
-func mergeLeaves(leaves, added []*edit) []*edit {
-	for _, e := range added {
-		if !e.isCoveredBy(leaves) {
-			leaves = append(slices.DeleteFunc(slices.Clone(leaves), func(leaf *edit) bool { return leaf.isAncestorOf(e) }), e)
-		}
-	}
-	return leaves
-}
+func mergeLeaves(leaves, added frontier) frontier { return leaves.Union(added) }
 
 // holdings has, by document index, the newest edits that replies prove a disk to hold.
 type holdings [documentCount][]*edit
@@ -91,20 +78,13 @@ func (m *model) recordRevision(e *edit, revision string) {
 }
 
 // checkLeaves compares all leaves of one read with what the replica held before the request.
-func (m *model) checkLeaves(location string, leaves, required []*edit) {
+func (m *model) checkLeaves(location string, leaves, required frontier) {
 	m.counts[countReads]++
-	for index, leaf := range leaves {
-		if slices.Contains(leaves[:index], leaf) {
-			m.reportViolation("duplicate leaf", "%s shows %v twice", location, leaf)
-		}
-		if slices.ContainsFunc(leaves, leaf.isAncestorOf) {
-			m.reportViolation("false conflict", "%s shows %v beside a descendant: %v", location, leaf, leaves)
-		}
+	if len(leaves.Union(nil)) < len(leaves) {
+		m.reportViolation("false conflict or duplicate leaf", "%s shows a leaf beside itself or a descendant: %v", location, leaves)
 	}
-	for _, e := range required {
-		if !e.isCoveredBy(leaves) {
-			m.reportViolation("lost edit", "%s held %v, but shows %v", location, e, leaves)
-		}
+	for _, e := range leaves.ListUncovered(required) {
+		m.reportViolation("lost edit", "%s held %v, but shows %v", location, e, leaves)
 	}
 	if len(leaves) > 1 {
 		m.counts[countConflictReads]++
@@ -114,7 +94,7 @@ func (m *model) checkLeaves(location string, leaves, required []*edit) {
 // listLiveRevisions returns the winner first, by CouchDB's rule.
 func listLiveRevisions(leaves []*edit) (revisions []string) {
 	for _, leaf := range slices.SortedFunc(slices.Values(leaves), func(a, b *edit) int {
-		return cmp.Or(cmp.Compare(b.generation, a.generation), strings.Compare(b.revision, a.revision))
+		return editgraph.CompareWinners(editgraph.Leaf{ID: a.revision}, editgraph.Leaf{ID: b.revision})
 	}) {
 		if !leaf.isDeleted {
 			revisions = append(revisions, leaf.revision)

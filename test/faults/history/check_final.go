@@ -105,7 +105,7 @@ func (d *documentChecker) checkHubState(read *Operation) HubState {
 }
 
 func (d *documentChecker) hasHadChannel(leaves frontier, channels []string) bool {
-	return slices.ContainsFunc(d.graph.preorder, func(r *revision) bool { return intersects(r.channels, channels) && leaves.covers(r) })
+	return slices.ContainsFunc(d.graph.preorder, func(r *revision) bool { return intersects(r.channels, channels) && leaves.Covers(r) })
 }
 
 // checkFinalListings requires that the conflict list and the last row of the feed agree with the final read.
@@ -134,7 +134,7 @@ func (d *documentChecker) checkFinalListings(read *Operation, leaves []Leaf) {
 func (d *documentChecker) checkSurvival(hubRead *Operation) {
 	isCounted := map[*revision]bool{}
 	for _, operation := range d.operations {
-		for _, r := range d.shown[hubRead].listUncovered(d.shown[operation]) {
+		for _, r := range d.shown[hubRead].ListUncovered(d.shown[operation]) {
 			if !d.mayHaveLostOnlyCopy(operation) {
 				d.reportViolation("lost edit", operation, "showed %s, which the final state %v lacks", describeWrite(r), d.shown[hubRead])
 				return

@@ -37,7 +37,7 @@ func (d *documentChecker) checkOrder() {
 			if index == 0 {
 				common = replicas[server].held
 			}
-			common = common.intersect(replicas[server].held)
+			common = common.Intersect(replicas[server].held)
 		}
 		return common
 	}
@@ -54,7 +54,7 @@ func (d *documentChecker) checkOrder() {
 		var pulled frontier
 		events = append(events,
 			event{operation.Start, func() { pulled = intersectServers(operation.Node) }},
-			event{operation.End, func() { replicas[operation.Node].held = replicas[operation.Node].held.add(pulled...) }})
+			event{operation.End, func() { replicas[operation.Node].held = replicas[operation.Node].held.Union(pulled) }})
 	}
 	for _, loss := range d.record.DiskLosses {
 		var image frontier
@@ -62,7 +62,7 @@ func (d *documentChecker) checkOrder() {
 			event{loss.ImageTime, func() { image = replicas[loss.Node].held }},
 			event{loss.Start, func() {
 				if loss.MustCatchUp {
-					image = image.add(intersectServers(loss.Node)...)
+					image = image.Union(intersectServers(loss.Node))
 				}
 				replicas[loss.Node] = newReplica(image)
 			}})
@@ -85,11 +85,11 @@ func (d *documentChecker) applyReply(state *replica, operation *Operation, requi
 			state.rejections[parent] = operation
 		}
 	}
-	state.held = state.held.add(d.shown[operation]...)
+	state.held = state.held.Union(d.shown[operation])
 }
 
 func (d *documentChecker) checkCoverage(state *replica, operation *Operation, required frontier) {
-	missing := d.shown[operation].listUncovered(required)
+	missing := d.shown[operation].ListUncovered(required)
 	channels := d.nodes[operation.Node].Channels
 	if operation.Credential != "" && operation.Status == http.StatusNotFound {
 		channels = d.credentials[operation.Credential].Read
@@ -127,7 +127,7 @@ func (d *documentChecker) checkParents(state *replica, operation *Operation, req
 		if parent == nil || len(parent.attempts) > 1 {
 			continue
 		}
-		if successor := required.findCovering(parent); successor != nil && successor != parent && !d.graph.canDrop(successor, channels, operation.End) {
+		if successor := required.FindCovering(parent); successor != nil && successor != parent && !d.graph.canDrop(successor, channels, operation.End) {
 			d.reportViolation("stale write accepted", operation, "parent %v was superseded by %s", parent, describeWrite(successor))
 		} else if earlier := state.extensions[parent]; earlier != nil && !d.graph.canDrop(parent, channels, operation.End) {
 			d.reportViolation("stale write accepted", operation, "parent %v was also extended by the write at %v", parent, earlier.Start)

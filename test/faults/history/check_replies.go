@@ -3,6 +3,8 @@ package history
 import (
 	"fmt"
 	"slices"
+
+	"github.com/portmere/coppice/test/editgraph"
 )
 
 // checkReplies checks each reply by itself, and fills d.shown.
@@ -32,7 +34,7 @@ func (d *documentChecker) checkReplies() {
 		}
 		if len(leaves) > 0 {
 			d.checkLeafSet(operation, leaves)
-			d.shown[operation] = frontier{}.add(leaves...)
+			d.shown[operation] = frontier{}.Union(leaves)
 			d.checkVisibility(operation, d.shown[operation])
 			d.checkSecrecy(operation, d.shown[operation])
 		}
@@ -51,7 +53,7 @@ func (d *documentChecker) checkAcknowledgement(operation *Operation) {
 		d.report.Counts["branches resolved"]++
 		revisions = append(revisions, d.graph.byID[computeRevision(edit)])
 	}
-	d.shown[operation] = frontier{}.add(revisions...)
+	d.shown[operation] = frontier{}.Union(revisions)
 	if operation.Credential == "" {
 		return
 	}
@@ -86,12 +88,8 @@ func (d *documentChecker) checkLeaf(operation *Operation, leaf *Leaf) *revision 
 	if leaf.Deleted != r.Deleted || leaf.Body != r.Body || !slices.EqualFunc(leaf.Attachments, r.Attachments, isSameAttachment) {
 		d.reportViolation("wrong content", operation, "%v is %v, expected %v", r, leaf.Content, r.Content)
 	}
-	ancestor := r
-	for _, id := range leaf.Ancestors {
-		if ancestor = ancestor.parent; ancestor == nil || ancestor.id != id {
-			d.reportViolation("wrong path", operation, "%v has the ancestors %v", r, leaf.Ancestors)
-			break
-		}
+	if !editgraph.HasPath(r.parent, leaf.Ancestors) {
+		d.reportViolation("wrong path", operation, "%v has the ancestors %v", r, leaf.Ancestors)
 	}
 	return r
 }

@@ -43,8 +43,8 @@ func (d *documentChecker) checkSecrecy(operation *Operation, leaves frontier) {
 		return
 	}
 	if move := d.onlyMove; move != nil && move.isOutside(channels) && (move.attempts[0].Node != node.Name || operation.Credential != "") {
-		if d.report.Counts[CountFormerHolderReads]++; leaves.covers(move) {
-			d.reportViolation("leak", operation, "%v follows the reassignment %s, which is outside %v", leaves.findCovering(move), describeWrite(move), channels)
+		if d.report.Counts[CountFormerHolderReads]++; leaves.Covers(move) {
+			d.reportViolation("leak", operation, "%v follows the reassignment %s, which is outside %v", leaves.FindCovering(move), describeWrite(move), channels)
 		}
 	}
 }
@@ -61,7 +61,7 @@ func (d *documentChecker) checkCurrentChannels(operation *Operation, leaves fron
 	switch move := d.onlyMove; {
 	case len(leaves) == 1 && len(leaves[0].channels) > 0:
 		expected = leaves[0].channels
-	case move != nil && leaves.covers(move):
+	case move != nil && leaves.Covers(move):
 		d.report.Counts[CountHeldReassignments]++
 		expected = move.channels
 	}

@@ -1,14 +1,13 @@
 package history
 
 import (
-	"cmp"
 	"encoding/hex"
 	"slices"
-	"sort"
 	"strings"
 
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/editgraph"
 )
 
 // AttachmentContentType is the content type of every attachment in a record.
@@ -41,14 +40,14 @@ type revision struct {
 	index, subtreeEnd int
 }
 
-func (r *revision) String() string {
-	text := r.id[:strings.IndexByte(r.id, '-')+7]
-	if r.Deleted {
-		return text + "(deleted)"
-	}
-	return text
-}
+func (r *revision) GetID() string        { return r.id }
+func (r *revision) GetParent() *revision { return r.parent }
+func (r *revision) GetGeneration() int   { return r.generation }
+func (r *revision) String() string       { return r.toLeaf().String() }
 
+func (r *revision) toLeaf() editgraph.Leaf { return editgraph.Leaf{ID: r.id, IsDeleted: r.Deleted} }
+
+// isAncestorOf takes constant time, for the checks that test every revision of a graph.
 func (r *revision) isAncestorOf(other *revision) bool {
 	return r.index < other.index && other.index < r.subtreeEnd
 }
@@ -58,15 +57,8 @@ func (r *revision) isOutside(channels []string) bool {
 	return len(r.channels) > 0 && !intersects(r.channels, channels)
 }
 
-// compareWinners is CouchDB's order: live before deleted, then highest generation, then highest hash.
 func compareWinners(first, second *revision) int {
-	if first.Deleted != second.Deleted {
-		if second.Deleted {
-			return -1
-		}
-		return 1
-	}
-	return cmp.Or(cmp.Compare(second.generation, first.generation), strings.Compare(second.id, first.id))
+	return editgraph.CompareWinners(first.toLeaf(), second.toLeaf())
 }
 
 // graph is the unpruned forest of every write to one document that may have been stored.
@@ -147,58 +139,8 @@ func (g *graph) canDrop(r *revision, channels []string, deadline Time) bool {
 	})
 }
 
-// frontier stands for its revisions and all their ancestors. It is in preorder, and immutable.
-type frontier []*revision
+type frontier = editgraph.Frontier[*revision]
 
 func sortPreorder(revisions []*revision) []*revision {
 	return slices.SortedFunc(slices.Values(revisions), func(a, b *revision) int { return a.index - b.index })
-}
-
-// findCovering returns r or a descendant of r from f, or nil.
-func (f frontier) findCovering(r *revision) *revision {
-	if index := sort.Search(len(f), func(i int) bool { return f[i].index >= r.index }); index < len(f) && f[index].index < r.subtreeEnd {
-		return f[index]
-	}
-	return nil
-}
-
-func (f frontier) covers(r *revision) bool { return f.findCovering(r) != nil }
-
-func (f frontier) listUncovered(required frontier) (uncovered frontier) {
-	for _, r := range required {
-		if !f.covers(r) {
-			uncovered = append(uncovered, r)
-		}
-	}
-	return uncovered
-}
-
-// add returns the smallest frontier that covers f and revisions.
-func (f frontier) add(revisions ...*revision) frontier {
-	added := f.listUncovered(revisions)
-	if len(added) == 0 {
-		return f
-	}
-	sorted := slices.Compact(sortPreorder(slices.Concat(f, added)))
-	var union frontier
-	for index, r := range sorted {
-		if index+1 == len(sorted) || !r.isAncestorOf(sorted[index+1]) {
-			union = append(union, r)
-		}
-	}
-	return union
-}
-
-// intersect returns the frontier of the revisions that both f and other cover.
-func (f frontier) intersect(other frontier) frontier {
-	var common []*revision
-	for _, r := range f {
-		for r != nil && !other.covers(r) {
-			r = r.parent
-		}
-		if r != nil {
-			common = append(common, r)
-		}
-	}
-	return frontier{}.add(common...)
 }
