@@ -54,7 +54,7 @@ func (r *receiver) listRequestedIDs() map[string]bool {
 // probeRemovals lets the next round request one hidden document. Its backoff is its own, because every edit restarts that of the rounds.
 func (r *receiver) probeRemovals() {
 	if r.fromUpstream && time.Since(r.probeTime) >= r.probeDelay {
-		r.probeTime, r.probeDelay = time.Now(), min(max(2*r.probeDelay, minRetryDelay/2), maxRetryDelay/2)
+		r.probeTime, r.probeDelay = time.Now(), backoff.Backoff{Min: minRetryDelay / 2, Max: maxRetryDelay / 2}.Double(r.probeDelay)
 		r.database.ProbeUnconfirmedRemoval()
 	}
 }

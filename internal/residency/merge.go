@@ -206,7 +206,7 @@ func (m *Merge) deriveRouting(state *revtree.State) {
 		assigned, hasLocalMove = m.audience, !containsAll(m.transfer.ChannelHistory(), m.history)
 	}
 	moved, hasAssignedLeaf := m.listMovedChannels(state, assigned)
-	isExplained := hasAssignedLeaf || m.stored.IsForced || state.HasDeleteConflict() || !m.transfer.IsWhole()
+	isExplained := hasAssignedLeaf || m.stored.IsForced || state.HasDeleteConflict() || m.transfer.HasDeleteConflict() || !m.transfer.IsWhole()
 	switch {
 	case len(moved) == 0, isExplained && m.stored.Number > 0:
 		m.preventWidening(state)

@@ -1,0 +1,103 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+func newServerFixture(t *testing.T, profile Profile) *fixture {
+	return openFixture(t, Options{Directory: fixtureDirectory, FS: vfs.NewCrashableMem(), Profile: profile})
+}
+
+func (f *fixture) requireAudience(id string, expected ...string) {
+	f.t.Helper()
+	require.NoError(f.t, f.View(id, func(d *Document) error {
+		requireEqual(f.t, "Audience", d.State.Audience(), expected)
+		return nil
+	}))
+}
+
+func buildCrewAccess(channel string) Access {
+	return Access{Name: channel, Read: []string{channel}, Write: []string{channel}}
+}
+
+func TestFormerHolderReadsNothingAfterItsPush(t *testing.T) {
+	hub := newServerFixture(t, ProfileServer)
+	hub.put("a", "1", "crew")
+	tablet, former := newSubscriber(t, hub, "crew"), hub.db.WithAccess(buildCrewAccess("crew"))
+	hub.put("a", "secret", "other")
+	for _, text := range []string{"offline 1", "offline 2"} {
+		tablet.put("a", text, "crew")
+	}
+	require.NoError(t, copyDocument(t, tablet.Handle, former, "a", false).Err)
+	requireEqual(t, "winner", hub.getLeaves("a")[0], tablet.getLeaves("a")[0])
+	require.ErrorIs(t, former.View("a", nil), ErrNotFound)
+	requireEqual(t, "Dropped", sendRemoval(t, former, tablet, true).Dropped, true)
+	conflicts, err := hub.db.WithAccess(buildCrewAccess("other")).ListConflicts("", "", 0)
+	require.NoError(t, err)
+	requireEqual(t, "conflicts of the new crew", getIDs(conflicts), []string{"a"})
+}
+
+// The survivor has the channel in its history, so only the number tells a lost move from a former holder's.
+func TestLostMoveToAFormerChannelNeedsAnAttestation(t *testing.T) {
+	lost, survivor := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer)
+	lost.put("a", "1", "crew")
+	lost.put("a", "2", "other")
+	copyDocument(t, lost.Handle, survivor.Handle, "a", true)
+	survivor.put("a", "concurrent", "other")
+	lost.put("a", "3", "crew")
+	tablet := newSubscriber(t, lost, "crew")
+	number, err := lost.db.ReadAssignmentNumber("a", lost.db.DurableSequence())
+	require.NoError(t, err)
+
+	history := []string{"crew", "other"}
+	for _, test := range []struct {
+		attestation Attestation
+		expected    error
+		audience    string
+	}{
+		{Attestation{IsUnverified: true}, ErrForbidden, "other"},
+		{Attestation{Signer: buildCrewAccess("crew"), History: history, AssignmentNumber: number}, ErrForbidden, "other"},
+		{Attestation{Signer: FullAccess, History: history, AssignmentNumber: number - 256}, ErrForbidden, "other"},
+		{Attestation{Signer: FullAccess, History: history, AssignmentNumber: number}, nil, "crew"},
+	} {
+		h := survivor.db.WithAccess(buildCrewAccess("crew")).WithAttestations(func(string) []Attestation { return []Attestation{test.attestation} })
+		require.ErrorIs(t, copyDocument(t, tablet.Handle, h, "a", false).Err, test.expected)
+		survivor.requireAudience("a", test.audience)
+	}
+}
+
+func TestDepotAddsNoChannelToADocumentThatItForwards(t *testing.T) {
+	depot, tablet := newServerFixture(t, ProfileDepot), newFixture(t)
+	require.NoError(t, depot.db.SetSubscription([]string{"site"}))
+	tablet.put("a", "roaming", "crew")
+	copyDocument(t, tablet.Handle, depot.Handle, "a", false)
+	depot.reopen()
+	parent := depot.put("a", "same channels", "crew")
+	_, err := writeEdit(depot.Handle, newEdit("a", parent, "claimed", "site"))
+	require.ErrorIs(t, err, ErrForbidden)
+	_, err = depot.Resolve("a", []revtree.RevisionID{parent}, newEdit("a", parent, "claimed", "site"))
+	require.ErrorIs(t, err, ErrForbidden)
+
+	depot.put("own", "mistyped", "sight")
+	depot.put("own", "corrected", "site")
+	depot.requireAudience("own", "site")
+}
+
+func TestRegisterHoldsInAWideDocument(t *testing.T) {
+	hub := newServerFixture(t, ProfileServer)
+	for _, hash := range "0123456789abcdefghijklmnopqrstuvwxyz" {
+		hub.addBranch("a", []string{"crew"}, "1-"+string(hash))
+	}
+	tablet := newSubscriber(t, hub, "crew")
+	hub.put("a", "moved", "other")
+	hub.reopen()
+	tablet.put("a", "offline", "crew")
+	require.NoError(t, copyDocument(t, tablet.Handle, hub.db.WithAccess(buildCrewAccess("crew")), "a", false).Err)
+	hub.requireAudience("a", "other")
+	requireEqual(t, "leaf count", len(hub.getLeaves("a")), 37)
+}
