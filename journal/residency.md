@@ -114,4 +114,6 @@ has finished its feed by then, so the client also requests a state by id when th
 - A tombstone whose only channel was mistyped still gets one of its device's. The register does not replace that: without a channel in its history, its author could not use the id again.
 - If an old tablet of the new crew deletes its leaf, and the server has never seen the stale leaf that remains, that looks like a move to the stale leaf's channels.
 - If two hubs are partitioned and one lacks a document, an unrelated creation on that hub wins against the real one that a client brings.
+- If the only hub loses a move after a tablet has dropped the document, and the tablet then stays with a depot that never saw the move, nobody offers it again
+  (one simulation seed). Only the tablet knows. Asking again would bring reassigned orders back from every depot that is merely stale.
 - A number saturates after 65,535 reassignments on servers. Later ones tie and unite.

@@ -131,7 +131,9 @@ func (f *fleet) checkReassignment(d *document, state fleetState) error {
 		hasUngrantedLeaf := r.isRestricted && r.isWriteRestricted && slices.ContainsFunc(leaves, func(leaf *model.Revision) bool {
 			return !isSecret(leaf) && slices.ContainsFunc(leaf.Channels, func(channel string) bool { return !slices.Contains(hub.history, channel) })
 		})
-		if !f.restrictsWrites || !slices.ContainsFunc(leaves, isSecret) || hasUngrantedLeaf || r.role != node.RoleHub && f.lostServerDiskCount > 1 {
+		// A tablet with full access gets no attestation, and the base protocol does not tell it that its depot needs one.
+		mayLackAttestation := f.lostServerDiskCount > 1 || f.lostServerDiskCount > 0 && f.configuration.HasBaseProtocolNodes
+		if !f.restrictsWrites || !slices.ContainsFunc(leaves, isSecret) || hasUngrantedLeaf || r.role != node.RoleHub && mayLackAttestation {
 			continue
 		}
 		f.counters["checked reassignment"]++
