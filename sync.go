@@ -38,7 +38,8 @@ func (db *DB) SetLink(link Link) error {
 func (db *DB) RemoveLink() error { return db.node.RemoveLink(db.name) }
 
 // SetOnline(false) ends all connections and opens none until SetOnline(true), for example on a
-// metered network. A database starts online.
+// metered network. A database starts online. Call SetOnline(true) also whenever the device gains or
+// changes its network: the link then dials at once, and replaces a connection that no longer works.
 func (db *DB) SetOnline(online bool) { db.node.SetOnline(online) }
 
 // Progress describes one sync.

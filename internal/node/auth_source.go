@@ -9,6 +9,7 @@ import (
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node/readiness"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -140,7 +141,7 @@ func (n *Node) superviseUnlinkedGate(g *gate) {
 		return
 	}
 	for n.refreshAuthLink() != nil {
-		if !sleepUnlessDone(n.supervisor.Lifetime(), restartDelay) {
+		if !notify.Sleep(n.supervisor.Lifetime(), restartDelay) {
 			return
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node/readiness"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -181,17 +182,7 @@ func (g *gate) startAction(action readiness.Action) {
 
 func (g *gate) runTimer(timer readiness.StartTimer) {
 	defer g.node.supervisor.EndTask()
-	if sleepUnlessDone(g.lifetime, timer.Duration) {
+	if notify.Sleep(g.lifetime, timer.Duration) {
 		g.reportEvent(readiness.TimerExpired{Timer: timer.Timer})
-	}
-}
-
-// sleepUnlessDone returns false if ctx ends first.
-func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

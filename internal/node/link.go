@@ -168,7 +168,7 @@ func (l *link) supervise(hasFailed bool) {
 	}
 	for hasFailed || l.restart() != nil {
 		hasFailed = false
-		if !sleepUnlessDone(l.node.supervisor.Lifetime(), restartDelay) {
+		if !notify.Sleep(l.node.supervisor.Lifetime(), restartDelay) {
 			return
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node/readiness"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
@@ -240,7 +241,7 @@ func (l *link) runPulls(source int) {
 		case <-l.lifetime.Done():
 			return
 		case delay := <-l.gate.pullDelays[source]:
-			if !sleepUnlessDone(l.lifetime, delay) {
+			if !notify.Sleep(l.lifetime, delay) {
 				return
 			}
 		}

@@ -58,7 +58,7 @@ func (l *link) runEditWakeups(group *serverGroup) {
 		hasEdit := l.hasLocalEdit(scannedSequence)
 		if scannedSequence = latestSequence; hasEdit {
 			notify.Send(group.wakeups.Edits)
-			sleepUnlessDone(l.lifetime, minEditWakeInterval)
+			notify.Sleep(l.lifetime, minEditWakeInterval)
 		}
 	}
 }

@@ -1,7 +1,10 @@
 // Package notify signals events between goroutines, through channels that carry no value and through contexts.
 package notify
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // Send wakes the receiver of channel, which has a buffer of one. It does nothing if a
 // notification is already pending.
@@ -20,6 +23,15 @@ func IsClosed(channel <-chan struct{}) bool {
 	default:
 		return false
 	}
+}
+
+// Sleep returns false if ctx ends within duration.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }
 
 // BindContext returns a context that also ends, with the same cause, when owner does.

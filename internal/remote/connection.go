@@ -61,10 +61,10 @@ func (c *Connection) Close() error { return c.client.Close() }
 
 // Winsock reports these numbers in place of the POSIX ones.
 const (
-	winsockAddressUnavailable syscall.Errno = 10049
-	winsockNetworkDown        syscall.Errno = 10050
-	winsockNetworkUnreachable syscall.Errno = 10051
-	winsockHostUnreachable    syscall.Errno = 10065
+	errWinsockAddressUnavailable syscall.Errno = 10049
+	errWinsockNetworkDown        syscall.Errno = 10050
+	errWinsockNetworkUnreachable syscall.Errno = 10051
+	errWinsockHostUnreachable    syscall.Errno = 10065
 )
 
 // IsLocalFailure tells whether a dial failed for lack of a route, an address or a name server, so
@@ -72,7 +72,7 @@ const (
 func IsLocalFailure(err error) bool {
 	switch code, _ := errors.AsType[syscall.Errno](err); code {
 	case syscall.EADDRNOTAVAIL, syscall.ENETDOWN, syscall.ENETUNREACH, syscall.EHOSTUNREACH,
-		winsockAddressUnavailable, winsockNetworkDown, winsockNetworkUnreachable, winsockHostUnreachable:
+		errWinsockAddressUnavailable, errWinsockNetworkDown, errWinsockNetworkUnreachable, errWinsockHostUnreachable:
 		return true
 	}
 	return errors.As(err, new(*net.DNSError))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/backoff"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/remote"
 )
 
@@ -26,7 +27,7 @@ type watchdog struct {
 	client      *Client
 	session     *session
 	serverIndex int
-	// lateness is the longest by which a byte has been late and has still arrived.
+	// lateness is the longest by which a byte has been late and has still arrived. It decays while the session is idle.
 	lateness time.Duration
 }
 
@@ -40,6 +41,7 @@ func (w *watchdog) run(ctx context.Context) error {
 		current := monitor.getSilence()
 		deadline := current.dueTime.Add(w.computeMargin(current))
 		if current.isRoutine {
+			w.lateness /= 2
 			deadline = deadline.Add(setUpDelay + time.Duration(jitterFraction*float64(current.reconnectWindow)))
 		}
 		if time.Now().Before(deadline) {
@@ -86,7 +88,7 @@ func (w *watchdog) probe(ctx context.Context, current silence, deadline time.Tim
 	isSilent := func() bool { return w.session.connection.monitor.getSilence().startTime.Equal(current.startTime) }
 	go func() {
 		defer cancel()
-		for isSilent() && sleep(ctx, arrivalPollInterval) {
+		for isSilent() && notify.Sleep(ctx, arrivalPollInterval) {
 		}
 	}()
 	// Only the session's own server can show by its failure that the session is dead.
@@ -101,7 +103,7 @@ func (w *watchdog) probe(ctx context.Context, current silence, deadline time.Tim
 	} else if result.err != nil && !remote.IsLocalFailure(result.err) {
 		deadline = deadline.Add(setUpDelay) // A server may refuse new connections and keep the others.
 	}
-	if !sleep(ctx, time.Until(deadline)) || !isSilent() {
+	if !notify.Sleep(ctx, time.Until(deadline)) || !isSilent() {
 		if result.close(); !current.isRoutine {
 			w.lateness = max(w.lateness, time.Since(current.dueTime))
 		}
@@ -123,13 +125,4 @@ func (w *watchdog) listCandidates(current silence) []int {
 		return slices.Insert(slices.Clone(c.untried), 0, w.serverIndex)
 	}
 	return c.untried
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -16,7 +16,7 @@ import (
 // so never while it waits for the network. Other connections take none. See journal/connection-burst.md.
 const (
 	processorsPerSetUpSlot = 4
-	// After maxSetUpWait a connection proceeds without a slot, because its client fails over at 3 s.
+	// After maxSetUpWait a connection proceeds without a slot, because its client dials again after 2 s.
 	maxSetUpWait = 1500 * time.Millisecond
 	// maxSetUpDuration keeps a slow holder, such as a password hash, from stalling a queue.
 	maxSetUpDuration = 20 * time.Millisecond

@@ -49,7 +49,7 @@ func serveHTTP(ctx context.Context, listener net.Listener, options httpOptions) 
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(options.logger.Handler(), slog.LevelWarn),
+		ErrorLog:          slog.NewLogLogger(httpErrorHandler{options.logger.Handler()}, slog.LevelWarn),
 		BaseContext:       func(net.Listener) context.Context { return requestContext },
 		ConnContext:       attachConnection,
 	}
