@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net"
 	"net/http/httptrace"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -21,21 +22,19 @@ const (
 	// maxQUICLag is how long after TCP has connected the QUIC handshake may end. A later one means that
 	// UDP is blocked, or that the link is too slow for QUIC's initial window.
 	maxQUICLag = 300 * time.Millisecond
-	// suspensionDuration is how long a path on which QUIC has failed uses TCP alone.
+	// suspensionDuration is how long a network on which QUIC has failed uses TCP alone.
 	suspensionDuration = 5 * time.Minute
 )
 
-var errSuspended = errors.New("QUIC is suspended on this path")
+var errSuspended = errors.New("QUIC is suspended on this network")
 
 // Dialer opens streams. The zero value is ready and safe for concurrent use.
 type Dialer struct {
 	mutex sync.Mutex
-	// suspensionEnds has the paths whose latest QUIC connection has not ended well, or not yet.
-	suspensionEnds map[path]time.Time
+	// suspensionEnds has the local addresses whose latest QUIC connection has not ended well, or not yet.
+	// The cause is usually the local network, so a suspension covers every server.
+	suspensionEnds map[netip.Addr]time.Time
 }
-
-// path includes the local address, so that another network gets another attempt.
-type path struct{ localHost, remoteAddress string }
 
 // Dial races QUIC against TLS over TCP, and never delays the latter. It returns a *tls.Conn, whose
 // handshake may not have begun, or a rawconn.Conn on a Conn. ctx bounds only the dial.
@@ -86,9 +85,9 @@ func (d *Dialer) raceHandshakes(ctx context.Context, tcp *tcpAttempt, address st
 		case <-quicContext.Done():
 		}
 	}()
-	if leg, quicPath, err := d.dialQUIC(quicContext, address, config); err == nil {
+	if leg, localAddress, err := d.dialQUIC(quicContext, address, config); err == nil {
 		conn := newConn(leg, true)
-		go d.runConn(conn, leg, quicPath, tcp)
+		go d.runConn(conn, leg, localAddress, tcp)
 		return &rawconn.Conn{Conn: conn}, nil
 	}
 	select {
@@ -103,55 +102,55 @@ func (d *Dialer) raceHandshakes(ctx context.Context, tcp *tcpAttempt, address st
 	}
 }
 
-// dialQUIC suspends the path if it succeeds, or if ctx ends with errSuspended.
-func (d *Dialer) dialQUIC(ctx context.Context, address string, config *tls.Config) (*quicLeg, path, error) {
+// dialQUIC returns the local address, which it suspends if it succeeds, or if ctx ends with errSuspended.
+func (d *Dialer) dialQUIC(ctx context.Context, address string, config *tls.Config) (*quicLeg, netip.Addr, error) {
 	socket, err := net.Dial("udp", address) //nolint:noctx // It does not block, and must not fire the trace of ctx.
 	if err != nil {
-		return nil, path{}, err
+		return nil, netip.Addr{}, err
 	}
-	quicPath := path{socket.LocalAddr().(*net.UDPAddr).IP.String(), address}
+	localAddress := socket.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
 	var session *quic.Conn
-	if err = errSuspended; !d.isSuspended(quicPath) {
+	if err = errSuspended; !d.isSuspended(localAddress) {
 		session, err = quic.Dial(ctx, &clientSocket{Conn: socket}, socket.RemoteAddr(), adaptTLSConfig(config), newQUICConfig(true))
 		if err == nil || errors.Is(err, errSuspended) {
-			d.setSuspension(quicPath, suspensionDuration)
+			d.setSuspension(localAddress, suspensionDuration)
 		}
 	}
 	if err != nil {
-		return nil, quicPath, errors.Join(err, socket.Close())
+		return nil, localAddress, errors.Join(err, socket.Close())
 	}
 	context.AfterFunc(session.Context(), func() { _ = socket.Close() })
 	stream, err := session.OpenStream()
 	if err != nil {
-		return nil, quicPath, errors.Join(err, session.CloseWithError(0, ""))
+		return nil, localAddress, errors.Join(err, session.CloseWithError(0, ""))
 	}
-	return newQUICLeg(session, stream), quicPath, nil
+	return newQUICLeg(session, stream), localAddress, nil
 }
 
-// runConn joins tcp to conn, and ends the suspension of quicPath if both legs have worked.
-func (d *Dialer) runConn(conn *Conn, leg *quicLeg, quicPath path, tcp *tcpAttempt) {
+// runConn joins tcp to conn, and ends the suspension of localAddress if both legs have worked.
+func (d *Dialer) runConn(conn *Conn, leg *quicLeg, localAddress netip.Addr, tcp *tcpAttempt) {
 	joined := make(chan error, 1)
 	go func() {
 		defer conn.endJoin()
 		joined <- tcp.join(conn, leg)
 	}()
 	if isComplete := conn.runLeg(leg); isComplete && !errors.Is(<-joined, errJoinRefused) {
-		d.setSuspension(quicPath, 0)
+		d.setSuspension(localAddress, 0)
 	}
 }
 
-func (d *Dialer) isSuspended(quicPath path) bool {
+func (d *Dialer) isSuspended(localAddress netip.Addr) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return time.Now().Before(d.suspensionEnds[quicPath])
+	return time.Now().Before(d.suspensionEnds[localAddress])
 }
 
-func (d *Dialer) setSuspension(quicPath path, duration time.Duration) {
+func (d *Dialer) setSuspension(localAddress netip.Addr, duration time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.suspensionEnds == nil {
-		d.suspensionEnds = map[path]time.Time{}
+		d.suspensionEnds = map[netip.Addr]time.Time{}
 	}
-	d.suspensionEnds[quicPath] = time.Now().Add(duration)
-	maps.DeleteFunc(d.suspensionEnds, func(_ path, end time.Time) bool { return !time.Now().Before(end) })
+	d.suspensionEnds[localAddress] = time.Now().Add(duration)
+	maps.DeleteFunc(d.suspensionEnds, func(_ netip.Addr, end time.Time) bool { return !time.Now().Before(end) })
 }

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,6 +21,8 @@ import (
 	"github.com/portmere/coppice/internal/rawconn"
 	"github.com/portmere/coppice/internal/require"
 )
+
+var loopbackAddress = netip.MustParseAddr("127.0.0.1")
 
 // fixture is a server whose TCP side the test connects when it chooses.
 type fixture struct {
@@ -129,7 +132,7 @@ func (f *fixture) connect() (client, server net.Conn, startTCP func()) {
 }
 
 func (f *fixture) isSuspended() bool {
-	return f.dialer.isSuspended(path{"127.0.0.1", f.socket.LocalAddr().String()})
+	return f.dialer.isSuspended(loopbackAddress)
 }
 
 // expectTCP requires a dial to give a working TLS connection over TCP.

@@ -144,9 +144,9 @@ func TestDialUsesTCPWithoutQUIC(t *testing.T) {
 	}
 }
 
-func TestSuspendedPathUsesTCP(t *testing.T) {
+func TestSuspendedNetworkUsesTCP(t *testing.T) {
 	f := newFixture(t)
-	f.dialer.setSuspension(path{"127.0.0.1", f.socket.LocalAddr().String()}, suspensionDuration)
+	f.dialer.setSuspension(loopbackAddress, suspensionDuration)
 	if f.expectTCP(); f.socket.sentBytes.Load() > 0 {
 		t.Errorf("the server sent %d bytes of UDP, expected none", f.socket.sentBytes.Load())
 	}
