@@ -46,12 +46,14 @@ func (s *sender) handleRequest(m *protocol.Request) error {
 		default:
 			return fmt.Errorf("%w: index %d in a page of %d offers", protocol.ErrMalformed, item.Index, len(entries))
 		}
-		requests[i].Basis = item.Basis
+		requests[i].Basis, requests[i].OmitsPaths = item.Basis, s.omitsPaths()
 	}
 	s.requests = append(s.requests, requests)
 	s.requestedCount += len(requests)
 	return nil
 }
+
+func (s *sender) omitsPaths() bool { return s.push != nil && s.push.OmitsPaths }
 
 // queueReplies encodes one batch of replies.
 func (s *sender) queueReplies(ctx context.Context) error {

@@ -121,7 +121,7 @@ func (s *sender) assembleBasis(fetch *protocol.Fetch, chunk *protocol.Chunk) []b
 }
 
 func (s *sender) buildStateSnapshot(f *outgoingFetch, basis []byte) (stagedItem, error) {
-	requests := []store.TransferRequest{{ID: f.ID, Basis: basis, MaxBodyBytes: maxSnapshotBodyBytes}}
+	requests := []store.TransferRequest{{ID: f.ID, Basis: basis, MaxBodyBytes: maxSnapshotBodyBytes, OmitsPaths: s.omitsPaths()}}
 	batch := s.newDocumentBatch(maxTransferBytes)
 	defer batch.releaseBuffers(&s.engine.framer)
 	if err := s.readDocuments(batch, requests, 0); err != nil {

@@ -16,6 +16,9 @@ type Options struct {
 	RevsLimit int
 	// MaxSize, if not zero, refuses a mutation that increases a quantity beyond it.
 	MaxSize Size
+	// RepeatsSketch lets the basis stay a sketch after one ErrStaleBasis. It suits a sender that is
+	// pulling this state meanwhile, and will then differ from it only by its own changes.
+	RepeatsSketch bool
 	// ReplaceWriter, if set, draws the node's next writer id. A merge calls it
 	// when the sender shows a counter of Writer that this state never issued.
 	ReplaceWriter func() WriterID

@@ -38,13 +38,14 @@ func (s *State) MergeTransfer(transfer *Transfer, options Options) (Result, erro
 	if transfer.kind == transferDelta || transfer.kind == transferRefused {
 		var err error
 		if m.delta, err = s.newDeltaView(transfer); err != nil {
-			s.needsLeafBasis = true
+			s.needsLeafBasis = s.needsLeafBasis || s.hasFailedSketch || !options.RepeatsSketch
+			s.hasFailedSketch = true
 			return Result{}, err
 		}
 	}
 	result, err := m.run()
-	if err == nil && transfer.kind == transferWhole {
-		s.needsLeafBasis = false
+	if err == nil {
+		s.hasFailedSketch, s.needsLeafBasis = false, s.needsLeafBasis && transfer.kind != transferWhole
 	}
 	return result, err
 }

@@ -1,6 +1,7 @@
 package revtree
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -140,6 +141,20 @@ func TestOmittedPathsKeepLinkToReceiverLeaf(t *testing.T) {
 		}
 		if _, err := mergeEncoded(t, tablet, encoded, Options{Writer: 2}); err != nil || !slices.Equal(listLeafIDs(tablet), listLeafIDs(hub)) {
 			t.Errorf("merge = %v with leaves %v, expected %v", err, listLeafIDs(tablet), listLeafIDs(hub))
+		}
+	}
+}
+
+func TestSketchIsRepeatedOnce(t *testing.T) {
+	hub, options := new(State), Options{Writer: 1, RevsLimit: 100, RepeatsSketch: true}
+	addTestPath(t, hub, newTestPath("trunk", 100, 100, 1), options)
+	addResolvedConflicts(t, hub, rand.New(rand.NewPCG(1, 0)), 20)
+	tablet := hub.Clone()
+	addResolvedConflicts(t, hub, rand.New(rand.NewPCG(2, 0)), 100)
+	for _, expectedKind := range []byte{basisSketch, basisLeaves} {
+		_, err := mergeEncoded(t, hub, encodeTransfer(t, tablet, AppendBasis(nil, hub)), options)
+		if kind := AppendBasis(nil, hub)[0]; !errors.Is(err, ErrStaleBasis) || kind != expectedKind {
+			t.Fatalf("merge = %v and the next basis has kind %d, expected ErrStaleBasis and %d", err, kind, expectedKind)
 		}
 	}
 }

@@ -34,8 +34,8 @@ type State struct {
 	omittedLeafCount int
 
 	index *wideIndex // nil until the state is first wide
-	// needsLeafBasis is set when a sketch was insufficient; see AppendBasis.
-	needsLeafBasis bool
+	// needsLeafBasis is set when a sketch was insufficient; see AppendBasis. hasFailedSketch lasts until the next merge.
+	needsLeafBasis, hasFailedSketch bool
 	// isPrunedToForks is set once pruneAllToForks has run.
 	isPrunedToForks bool
 }

@@ -86,7 +86,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		includesHeldBlobs := isRecheckPending && batch.FromUpstream && transfer.Digest() == c.state.Digest()
 		return admitter.admitReceivedLeaves(added, batch.FromUpstream, includesHeldBlobs)
 	})
-	options.LoadContent = admitter.loadContent
+	options.LoadContent, options.RepeatsSketch = admitter.loadContent, !batch.FromUpstream
 	// A node that only forwards the document leaves this to its upstream: it would drop its dot with
 	// the state, and add another at the sender's next push.
 	if !h.trustsLeaves() && len(removedSummary) == 0 && t.isInSubscription(c, transfer) {

@@ -219,7 +219,7 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 		return Transfer{}, err
 	}
 	data, encodeError := revtree.AppendTransfer(nil, state, request.Basis, revtree.TransferOptions{
-		MaxBodyBytes: request.getMaxBodyBytes(),
+		MaxBodyBytes: request.getMaxBodyBytes(), OmitsPaths: request.OmitsPaths,
 		LoadBody: func(leaf *revtree.Leaf) (body []byte, _ error) {
 			body, err = r.loadBody(request.ID, leaf)
 			return body, err

@@ -183,6 +183,8 @@ type TransferRequest struct {
 	Basis               []byte
 	// MaxBodyBytes, unless 0, replaces MaxTransferBodyBytes.
 	MaxBodyBytes int
+	// OmitsPaths is as in revtree.TransferOptions.
+	OmitsPaths bool
 }
 
 // Transfer answers a TransferRequest.

@@ -1,0 +1,53 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const hotDocumentCount = 4
+
+// editHotDocuments edits the winner of each hot document on m.
+func (f *resumeFixture) editHotDocuments(m *member) {
+	for index := range hotDocumentCount {
+		f.writeDocument(m, fmt.Sprint("hot", index), 10, 0)
+	}
+}
+
+// resolveConflicts adds count deleted branches of five edits to each hot document of the hub.
+func (f *resumeFixture) resolveConflicts(count int) {
+	for range count {
+		var deletions []store.Edit
+		for index := range hotDocumentCount {
+			id := fmt.Sprint("hot", index)
+			path := f.hub.listLeaves(id)[:1]
+			for range 6 {
+				path = append([]revtree.RevisionID{revtree.NewHashedRevisionID(path[0].Generation()+1, [16]byte(f.drawBytes(16)))}, path...)
+			}
+			deletions = append(deletions, store.Edit{ID: id, Path: path, Deleted: true})
+		}
+		f.editHotDocuments(f.hub)
+		results, err := f.hub.getHandle().Write(deletions)
+		require.NoError(f.t, err)
+		for _, result := range results {
+			require.NoError(f.t, result.Err)
+		}
+	}
+}
+
+func TestAgedDocumentsCostOnlyTheirNewTombstones(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		const oldCount, newCount, maxTombstoneBytes, maxDocumentBytes = 300, 80, 32, 5500
+		f.editHotDocuments(f.hub)
+		f.resolveConflicts(oldCount)
+		f.requireCatchUpCost(4, hotDocumentCount*(oldCount*maxTombstoneBytes+maxDocumentBytes))
+		f.resolveConflicts(newCount)
+		f.editHotDocuments(f.tablet)
+		f.requireCatchUpCost(5, hotDocumentCount*(newCount*maxTombstoneBytes+maxDocumentBytes))
+		f.requireConverged()
+	})
+}
