@@ -80,9 +80,10 @@ func (e *Engine) lockSnapshotKeys(id string) (unlock func()) {
 }
 
 // computePeerID identifies the peer's feed and subscription across restarts. A link's one-shot and
-// continuous sessions may overlap, so they differ. A collision costs only repeated bytes.
+// continuous sessions may overlap, so they differ. So do the two sessions of servers that are each
+// other's upstreams, which take no lease. Sessions with one id would overwrite each other's snapshots.
 func (s *session) computePeerID() uint64 {
-	return xxh3.Hash(fmt.Append(nil, s.peer.Name, s.peer.ReplicaID, s.peer.SentChannels, s.local.SentChannels, s.local.Continuous))
+	return xxh3.Hash(fmt.Append(nil, s.peer.Name, s.peer.ReplicaID, s.peer.SentChannels, s.local.SentChannels, s.local.Continuous, s.isClient && !s.local.Peer))
 }
 
 // encodeSnapshot concatenates the frames of messages: Attestations and the Documents with one
