@@ -35,7 +35,7 @@ func (r *uploadRecorder) recordHello(serverURL string, peer *protocol.Hello, mar
 	l := r.link
 	r.peer, r.epoch = peer, peer.GetCurrentEpochID()
 	l.updateProgress(func() {
-		l.stored.Ledger = l.stored.Ledger.AddHello(serverURL, peer.Epochs, l.describeServersLocked())
+		l.stored.Ledger = l.stored.Ledger.AddHello(serverURL, peer.Epochs, l.describeServersLocked()).SetHub(r.epoch, peer.Role == string(RoleHub))
 		if !(peer.Capabilities &^ l.node.options.Tuning.DisabledCapabilities).Has(protocol.CapabilityNotices) {
 			l.stored.Ledger = l.stored.Ledger.AddRelayedRefusals(r.epoch, uploads.Refusals{})
 		}

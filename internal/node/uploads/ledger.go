@@ -21,6 +21,8 @@ type Record struct {
 	Epoch uint64 `json:"epoch"`
 	// URL is empty if this node has not dialed the server.
 	URL string `json:"url,omitempty"`
+	// IsHub tells that the server needs no upstream to accept what it holds.
+	IsHub bool `json:"hub,omitzero"`
 	// IsUnverified tells that the server has restarted since its acknowledgement, perhaps on another disk.
 	IsUnverified bool   `json:"unverified,omitzero"`
 	Through      uint64 `json:"through"`
@@ -94,6 +96,11 @@ func (l Ledger) AddHello(url string, epochs []protocol.Epoch, servers Servers) L
 	}), isPredecessor)
 }
 
+// SetHub records whether the server of epoch is a hub.
+func (l Ledger) SetHub(epoch uint64, isHub bool) Ledger {
+	return l.updateRecord(epoch, func(r *Record) { r.IsHub = isHub })
+}
+
 // AddCheckpoint takes the position from which a server subscribes.
 //
 // A position below the server's acknowledgement shows that it was restored, repaired or replaced.
@@ -153,10 +160,11 @@ func (l Ledger) ReplaceRelayedRefusals(refusals Refusals) Ledger {
 	return l
 }
 
-// GetNewest returns the record that covers the most of the feed, or the zero Record.
+// GetNewest returns the record that covers the most of the feed, or the zero Record. A hub that
+// covers as much makes the refusals that another server has relayed obsolete.
 func (l Ledger) GetNewest() (newest Record) {
 	for _, r := range l {
-		if r.Through >= newest.Through {
+		if isObsolete := newest.IsHub && r.Relayed.Count() > 0; r.Through > newest.Through || r.Through == newest.Through && !isObsolete {
 			newest = r
 		}
 	}

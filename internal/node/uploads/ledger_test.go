@@ -53,3 +53,15 @@ func TestUnsettledAcknowledgementAfterSettledAcknowledgement(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAHubMakesARelayedRefusalObsolete(t *testing.T) {
+	const firstEpoch, depotEpoch = 1, 2
+	acknowledgement := &protocol.Acknowledgement{Through: 7, Settled: true}
+	for isHub, expectedCount := range map[bool]int{true: 0, false: 1} {
+		ledger := Ledger{}.SetHub(firstEpoch, isHub).AddAcknowledgement(firstEpoch, acknowledgement)
+		ledger = ledger.AddAcknowledgement(depotEpoch, acknowledgement).AddRelayedRefusals(depotEpoch, Refusals{UnlistedCount: 1})
+		if count := ledger.GetNewest().Relayed.Count(); count != expectedCount {
+			t.Errorf("isHub = %t: %d relayed refusals, expected %d", isHub, count, expectedCount)
+		}
+	}
+}
