@@ -15,7 +15,7 @@ import (
 )
 
 // Pebble searches the first 40 KiB of a damaged block for the flipped bit, with one checksum of the whole
-// block per candidate. An offset beyond them makes each read perform the whole search; see docs/storage.md.
+// block per candidate. An offset beyond them makes each read perform the whole search; see docs/limits.md.
 var flipOffset = flag.Int("flip-offset", 1000, "offset of the flipped bit in the large body")
 
 func TestFlippedBitInLargeBodyIsNeverServedAndIsRepaired(t *testing.T) {

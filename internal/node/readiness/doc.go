@@ -14,5 +14,5 @@
 // In any phase, the credentials are also blocked from when a source can be reached but its
 // revocations cannot be applied, until a source delivers them.
 //
-// docs/architecture.md gives the rules in prose, and testdata holds them as scenarios.
+// docs/recovery.md gives the rules in prose, and testdata holds them as scenarios.
 package readiness
