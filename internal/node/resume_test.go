@@ -171,11 +171,7 @@ func TestCatchUpFinishesOnShortConnections(t *testing.T) {
 		"medium bodies":     func(f *resumeFixture, source, _ *member) { f.writeDocuments(source, 30, 15_000, 0) },
 		"small attachments": func(f *resumeFixture, source, _ *member) { f.writeDocuments(source, 150, 1000, 200) },
 		"large attachments": func(f *resumeFixture, source, _ *member) { f.writeDocuments(source, 2, 50_000, 150_000) },
-		"long paths": func(f *resumeFixture, source, _ *member) {
-			// A tablet receives paths only if it may have a stock peer.
-			require.NoError(f.t, f.tablet.getHandle().PutLocal("checkpoint", []byte("{}"), 1))
-			f.writeBranches(source, 700, 1, 10)
-		},
+		"long paths":        func(f *resumeFixture, source, _ *member) { f.writeBranches(source, 700, 1, 10) },
 		"large basis": func(f *resumeFixture, source, target *member) {
 			f.writeBranches(source, 2500, 100, 2)
 			f.tablet.sync()

@@ -25,8 +25,6 @@ type basis struct {
 	elementSum uint64
 
 	staged Summary
-	// omitsPaths is TransferOptions.OmitsPaths.
-	omitsPaths bool
 }
 
 // AppendBasis appends the basis of s. For a wide state it is a sketch of constant
@@ -119,25 +117,17 @@ func (b *basis) holdsLeaf(id RevisionID) bool {
 	return found
 }
 
-// selectUnlinkedAncestors returns what the receiver needs of a path that includes none of its leaves.
-func (b *basis) selectUnlinkedAncestors(ancestors ancestorList) ancestorList {
-	if b.omitsPaths {
-		return ancestorList{}
-	}
-	return ancestors
-}
-
 // selectPayload returns the part of a leaf that the receiver needs. The path stops
-// at the oldest receiver leaf on it, since the receiver holds the rest.
-func (b *basis) selectPayload(p path, dots []Dot) (ancestors ancestorList, needsBody bool) {
+// at the oldest receiver leaf on it, since the receiver holds the rest. omitsPath applies if there is none.
+func (b *basis) selectPayload(p path, dots []Dot, omitsPath bool) (ancestors ancestorList, needsBody bool) {
 	if b.holdsLeaf(p.tip) {
 		// The receiver compares the contents of a revision that entered the fleet twice.
 		return ancestorList{}, !b.summary.Dominates(dots) && !b.staged.CoversAny(dots)
 	}
 	// Without a higher generation the receiver has no descendant, whatever its summary says.
 	isCovered := len(b.leafIDs) > 0 && b.leafIDs[0].generation > p.tip.generation && b.summary.CoversAny(dots)
-	if !isCovered {
-		ancestors = b.selectUnlinkedAncestors(p.ancestors)
+	if !isCovered && !omitsPath {
+		ancestors = p.ancestors
 	}
 	if len(b.leafIDs) > 0 && b.leafIDs[0].generation >= p.getRootGeneration() {
 		minGeneration, offset := b.leafIDs[len(b.leafIDs)-1].generation, 0

@@ -14,7 +14,7 @@ type delta struct {
 }
 
 // computeDelta fails if the difference cannot be listed or does not add up to the element sum.
-func (s *State) computeDelta(receiver *basis) (result delta, ok bool) {
+func (s *State) computeDelta(receiver *basis, omitsPaths bool) (result delta, ok bool) {
 	index := s.index
 	if index == nil {
 		index = newWideIndex(s)
@@ -50,7 +50,10 @@ func (s *State) computeDelta(receiver *basis) (result delta, ok bool) {
 			leaf.needsBody = result.summary.CoversAny(b.Dots) && !receiver.staged.CoversAny(b.Dots)
 			continue
 		}
-		ancestorCount := receiver.selectUnlinkedAncestors(b.ancestors).count
+		ancestorCount := b.ancestors.count
+		if omitsPaths {
+			ancestorCount = 0
+		}
 		for generation, fingerprint := range b.getPath().iterateFingerprints() {
 			if receiverLeafIDs[fingerprint&leafIDMask] {
 				ancestorCount = int(b.ID.generation - generation)

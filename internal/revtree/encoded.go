@@ -133,7 +133,7 @@ func appendNarrowTransfer(dst, encodedState, encodedBasis []byte) ([]byte, bool)
 	for index := range s.Leaves {
 		leaf := &s.Leaves[index]
 		d := decoder{data: s.GetDots(leaf)}
-		ancestors, needsBody := receiver.selectPayload(leaf.getPath(), d.readDots(dotBuffer[:0]))
+		ancestors, needsBody := receiver.selectPayload(leaf.getPath(), d.readDots(dotBuffer[:0]), false)
 		if d.err != nil || leaf.Body == nil {
 			return nil, false
 		}

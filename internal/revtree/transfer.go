@@ -33,7 +33,8 @@ type TransferOptions struct {
 	// MaxPathBytes shortens the paths when their total is larger, which never
 	// affects the leaves of a merge between summaries. 0 means DefaultMaxPathBytes.
 	MaxPathBytes int
-	// OmitsPaths sends a path of a wide state only if a leaf of the receiver is on it.
+	// OmitsPaths omits the paths of a wide state that include no leaf of the receiver: all of
+	// them in the reply to a sketch, and otherwise those of the losing tombstones.
 	OmitsPaths bool
 	// LoadBody returns the body of a leaf whose Body is nil.
 	LoadBody func(leaf *Leaf) ([]byte, error)
@@ -67,9 +68,9 @@ func AppendTransfer(dst []byte, s *State, encodedBasis []byte, options TransferO
 	if err != nil {
 		return dst, err
 	}
-	receiver.omitsPaths = options.OmitsPaths && s.IsWide()
+	omitsPaths := options.OmitsPaths && s.IsWide()
 	if receiver.sketch != nil && len(s.branches) > 0 {
-		if delta, ok := s.computeDelta(&receiver); ok {
+		if delta, ok := s.computeDelta(&receiver, omitsPaths); ok {
 			encoded := binary.LittleEndian.AppendUint64(append(dst, transferDelta), receiver.elementSum)
 			encoded = binary.AppendUvarint(encoded, uint64(len(delta.removedKeys)))
 			for _, key := range delta.removedKeys {
@@ -87,7 +88,7 @@ func AppendTransfer(dst []byte, s *State, encodedBasis []byte, options TransferO
 	leaves := make([]outgoingLeaf, len(s.branches))
 	for index, b := range s.getSortedBranches() {
 		leaves[index].branch = b
-		leaves[index].ancestors, leaves[index].needsBody = receiver.selectPayload(b.getPath(), b.Dots)
+		leaves[index].ancestors, leaves[index].needsBody = receiver.selectPayload(b.getPath(), b.Dots, omitsPaths && b.Deleted && b != s.branches[0])
 	}
 	omitsBodies, err := loadBodies(leaves, options)
 	if err != nil {
