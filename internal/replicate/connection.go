@@ -200,6 +200,8 @@ func (c *connection) writeAndFlush(message protocol.Message) error {
 // close sends reason, unless it is nil or the peer does not accept it within closeTimeout,
 // and closes the connection.
 func (c *connection) close(reason *protocol.Close) {
+	c.heartbeater.stop()
+	defer c.heartbeater.callbacks.Wait()
 	if reason != nil {
 		timer := time.AfterFunc(closeTimeout, func() { _ = c.conn.Close() })
 		defer timer.Stop()

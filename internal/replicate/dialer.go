@@ -75,6 +75,7 @@ type race struct {
 	hedgeDelay time.Duration
 	answers    chan *dialAttempt
 	outcomes   chan dialOutcome
+	running    sync.WaitGroup
 }
 
 type dialAttempt struct {
@@ -96,6 +97,7 @@ func (a *dialAttempt) getStepTime() time.Time { return cmp.Or(a.answerTime, a.st
 func (d *dialer) iterateResults(ctx context.Context, candidates []int, minDelay time.Duration, wakeups Wakeups) iter.Seq[dialResult] {
 	return func(yield func(dialResult) bool) {
 		r := &race{dialer: d, hedgeDelay: max(minDelay, 2*d.roundTrip), answers: make(chan *dialAttempt), outcomes: make(chan dialOutcome)}
+		defer r.running.Wait()
 		defer r.cancelAttempts(func(*dialAttempt) bool { return true })
 		for _, index := range candidates {
 			if deferral := d.deferrals[index]; !time.Now().Before(deferral.endTime) {
@@ -208,7 +210,7 @@ func (r *race) startAttempt(ctx context.Context, serverIndex int) {
 	attempt, timeout := &dialAttempt{serverIndex: serverIndex, cancel: cancel, startTime: time.Now()}, r.computeTimeout()
 	r.attempts = append(r.attempts, attempt)
 	connect := r.servers[serverIndex].Connect
-	go func() {
+	r.running.Go(func() {
 		limited, timer := limitHandshake(ctx, timeout)
 		defer timer.Stop()
 		reportAnswer := sync.OnceFunc(func() {
@@ -232,7 +234,7 @@ func (r *race) startAttempt(ctx context.Context, serverIndex int) {
 		case <-ctx.Done():
 			outcome.close()
 		}
-	}()
+	})
 }
 
 // limitHandshake returns a context that ends with ErrStalled when timer expires. The caller ends ctx.

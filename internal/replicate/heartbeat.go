@@ -59,6 +59,9 @@ type heartbeater struct {
 	// timer is nil unless the heartbeater runs. It expires at wakeTime.
 	timer    *time.Timer
 	wakeTime time.Time
+	// callbacks counts the expirations of timer that are pending or running.
+	callbacks sync.WaitGroup
+	isStopped bool
 	// frameTime is the start of the frame that is being read or handled. requestTime is the arrival of
 	// the first frame since writeTime that needs an answer. Both are zero if there is none.
 	writeTime, frameTime, requestTime time.Time
@@ -75,7 +78,9 @@ func (h *heartbeater) update(change func()) {
 	change()
 	if due := h.computeDueTime(); h.timer != nil && due.Before(h.wakeTime) {
 		h.wakeTime = due
-		h.timer.Reset(time.Until(due))
+		if h.callbacks.Add(1); h.timer.Reset(time.Until(due)) {
+			h.callbacks.Done()
+		}
 	}
 }
 
@@ -127,21 +132,34 @@ func (h *heartbeater) takeDueHeartbeat(window time.Duration) *protocol.Heartbeat
 func (c *connection) startHeartbeats() (stop func()) {
 	h := &c.heartbeater
 	h.update(func() {
+		if h.isStopped {
+			return
+		}
 		h.writeTime, h.wakeTime = time.Now(), time.Now().Add(longHeartbeatInterval)
-		h.timer = time.AfterFunc(longHeartbeatInterval, func() {
-			window := min(time.Duration(c.engine.continuousCount.Load())*reconnectSpacing, maxReconnectWindow)
-			if heartbeat := h.takeDueHeartbeat(window); heartbeat == nil || c.writeAndFlush(heartbeat) == nil {
-				// No heartbeat is due later than this, so update sets the timer.
-				h.update(func() { h.wakeTime = time.Now().Add(2 * longHeartbeatInterval) })
-			}
-		})
+		h.callbacks.Add(1)
+		h.timer = time.AfterFunc(longHeartbeatInterval, c.sendDueHeartbeat)
 	})
-	return func() {
-		h.update(func() {
-			h.timer.Stop()
-			h.timer = nil
-		})
+	return h.stop
+}
+
+func (c *connection) sendDueHeartbeat() {
+	h := &c.heartbeater
+	defer h.callbacks.Done()
+	window := min(time.Duration(c.engine.continuousCount.Load())*reconnectSpacing, maxReconnectWindow)
+	if heartbeat := h.takeDueHeartbeat(window); heartbeat == nil || c.writeAndFlush(heartbeat) == nil {
+		// No heartbeat is due later than this, so update sets the timer.
+		h.update(func() { h.wakeTime = time.Now().Add(2 * longHeartbeatInterval) })
 	}
+}
+
+// stop may be called repeatedly. A callback may still be writing until the connection is closed.
+func (h *heartbeater) stop() {
+	h.update(func() {
+		if h.timer != nil && h.timer.Stop() {
+			h.callbacks.Done()
+		}
+		h.timer, h.isStopped = nil, true
+	})
 }
 
 // negotiateHeartbeats follows the peer's Hello.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/portmere/coppice/internal/backoff"
@@ -83,14 +84,16 @@ func (w *watchdog) computeMargin(current silence) time.Duration {
 
 // probe returns nil once the silence or ctx has ended. It ends no session before deadline.
 func (w *watchdog) probe(ctx context.Context, current silence, deadline time.Time) error {
+	var polling sync.WaitGroup
+	defer polling.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	isSilent := func() bool { return w.session.connection.monitor.getSilence().startTime.Equal(current.startTime) }
-	go func() {
+	polling.Go(func() {
 		defer cancel()
 		for isSilent() && notify.Sleep(ctx, arrivalPollInterval) {
 		}
-	}()
+	})
 	// Only the session's own server can show by its failure that the session is dead.
 	candidates, result := w.listCandidates(current), (*dialResult)(nil)
 	for latest := range w.client.dialer.iterateResults(ctx, candidates, minProbeHedgeDelay, w.client.Wakeups) {

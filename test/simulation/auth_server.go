@@ -17,6 +17,7 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/httpapi"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/simdisk"
 	"github.com/portmere/coppice/test/simulation/simnet"
@@ -80,8 +81,10 @@ func (s *authServer) startProcess() {
 	}
 	options := node.Options{
 		Name: s.name, Role: s.role, Tuning: f.configuration.Tuning, Store: s.buildStoreOptions(p.disk.FS()),
-		Transport: &http.Transport{DisableKeepAlives: true, DialTLSContext: func(_ context.Context, _, address string) (net.Conn, error) {
-			return f.dialServer(ctx, p.host, strings.TrimSuffix(address, ":443"))
+		Transport: &http.Transport{DisableKeepAlives: true, DialTLSContext: func(dialContext context.Context, _, address string) (net.Conn, error) {
+			dialContext, cancel := notify.BindContext(dialContext, ctx)
+			defer cancel(nil)
+			return f.dialServer(dialContext, p.host, strings.TrimSuffix(address, ":443"))
 		}},
 	}
 	if s.link.Token != "" {
