@@ -14,7 +14,7 @@ and cannot repeat one. The simulation (`test/simulation`) runs the production `n
 | Clock | `testing/synctest` |
 | Network | `simnet`: byte streams with latency, bandwidth and a send window, so frames are cut anywhere and both ends can block in `Write` |
 | Disk | `simdisk`: Pebble's crashable memory file system behind `errorfs` |
-| Reference | `model`: the unpruned graph of every attempted edit. It imports no product code and knows nothing of dots |
+| Reference | `model`, on `test/editgraph`: the unpruned graph of every attempted edit. It imports no product code and knows nothing of dots |
 | Variation | Each seed switches each of 40 actions on or off and draws its weight, then the topology, latencies, page sizes and budgets. Half of the seeds make three or five random actions dominant |
 
 **A crash** marks the process dead, cuts its network and takes the disk image, in that order, from inside the
@@ -148,6 +148,38 @@ commit passes them all. At 80 ms a seed, the slowest of the first six is caught 
 The last one was missed: a refusal was checked against the next read only, and that read waited for the fsync. A
 refusal now obliges the disk for good, and a stalled fsync starts concurrent edits. With that (a28eb14) the bug fails
 12 seeds, the first being 202.
+
+## One edit graph for all checkers
+
+Ancestry, frontiers or the winner order were written five times: in `model`, the tests of `revtree`, `test/faults/history`, `test/faults/blackbox` and the
+benchmark's workload. Two of the fault tests compared all hashes as text, which is right only for the ids that they happened to write.
+Four of the five now use `test/editgraph`, which imports no product code. Each keeps its own vertex type and its own rules, because what a checker may excuse
+depends on what it can observe.
+
+| Option | Verdict |
+|---|---|
+| One vertex type and one `CheckLeaves` | Not built. The simulation knows each attempt before it happens, the history checker only afterwards, and the ad hoc test learns an id from a reply. The union of their exceptions would weaken each |
+| The simulation's frontier, which tests every pair | Not used: quadratic, and one test has 2,200 branches |
+| The history checker's, a binary search in preorder | Not used: the numbering needs the finished graph |
+| **Mark the ancestors of a set, down to its lowest generation** | Linear, and works while the graph grows. A property test compares it with plain sets of ancestors |
+
+The workload's check stays apart. It builds no graph: it computes each expected leaf from the seed, which is what lets it verify 12 million documents.
+The checkers lost about 120 lines and the package has 174, so the gain is one definition, not less code.
+
+The first six bugs were planted again, each alone, in commit b065102, which passes seeds 1 to 1,000. The checkpoint now moves in two places, so that bug has two forms.
+"Before" is the same product code with the earlier `model`.
+
+| Planted bug | Seeds | First failed | Failed, before | Failed, now | Most common failure |
+|---|---|---|---|---|---|
+| No fsync | 300 | 1 | 99 | 99 | `feed moved backwards` |
+| Writer id from disk: that of the first epoch | 1,000 | 33 | 38 | 38 | The product's alarm (35), `unsafe drop` |
+| Version vector merged without one leaf | 300 | 1 | 112 | 113 | Alarm, `lost edit` |
+| Feed ahead of the durable watermark | 1,000 | 30 | 18 | 17 | `feed moved backwards` |
+| Checkpoint stored when offers arrive | 1,000 | 42 | 10 | 10 | `no convergence` |
+| Checkpoint stored when a pushed segment arrives | 1,000 | 137 | 14 | 14 | `no convergence`, `lost edit` |
+| Echo skipped after a local edit | 300 | 1 | 92 | 91 | `no convergence`, `lost edit` |
+
+Three seeds failed only before. Replayed alone, two fail under both models. In the third the runs differ from an early write on, whose revision id is another.
 
 ## Review of changed fault tests
 
