@@ -15,6 +15,8 @@ type Local struct {
 	State []byte
 	// Fork, if not nil, is the state that the receiver held before edits that the sender may lack.
 	Fork []byte
+	// NeedsPaths fails an entry that replaces a leaf without the path to it. A stock peer could not link the two.
+	NeedsPaths bool
 }
 
 // An Expander turns entries into transfers. It holds scratch space, and the zero value is ready.
@@ -43,7 +45,7 @@ func (x *Expander) Expand(entry *Entry, id string, local Local) []byte {
 	if hasAllPaths {
 		return x.result.AppendTransfer(make([]byte, 0, size))
 	}
-	if !x.parseLocal(local.State) && local.Digest != 0 || x.mayOmitLocalAncestor(entry, id) {
+	if !x.parseLocal(local.State) && local.Digest != 0 || x.mayOmitLocalAncestor(entry, id, local.NeedsPaths) {
 		return nil
 	}
 	return x.result.AppendConditionalTransfer(make([]byte, 0, size), local.Digest)
@@ -169,14 +171,14 @@ func (x *Expander) buildLeaf(entry *Entry, id string, index int) bool {
 	return false
 }
 
-// mayOmitLocalAncestor reports whether a local leaf would survive the merge although the sender's
-// path could show that it has a descendant. One revision can have unrelated dots on two nodes.
-func (x *Expander) mayOmitLocalAncestor(entry *Entry, id string) bool {
+// mayOmitLocalAncestor reports whether a local leaf may be on an omitted part of the sender's paths.
+// Unless needsPaths, that matters only if it would survive the merge: one revision can have unrelated dots on two nodes.
+func (x *Expander) mayOmitLocalAncestor(entry *Entry, id string, needsPaths bool) bool {
 	for index := range x.local.Leaves {
 		local := &x.local.Leaves[index]
 		var err error
 		x.dots, err = revtree.DecodeDots(x.dots, x.local.GetDots(local))
-		if findLeaf(x.result.Leaves, local.ID) >= 0 || err == nil && x.summary.Proves(id, x.dots) {
+		if findLeaf(x.result.Leaves, local.ID) >= 0 || !needsPaths && err == nil && x.summary.Proves(id, x.dots) || entry.listsAncestor(local.ID) {
 			continue
 		}
 		for leafIndex := range entry.leaves {
@@ -186,6 +188,11 @@ func (x *Expander) mayOmitLocalAncestor(entry *Entry, id string) bool {
 		}
 	}
 	return false
+}
+
+// listsAncestor reports whether the received path of a leaf includes id.
+func (e *Entry) listsAncestor(id revtree.RevisionID) bool {
+	return slices.ContainsFunc(e.leaves, func(l entryLeaf) bool { return l.encoded.ListsAncestor(id) })
 }
 
 // mayOmitAncestor reports whether id may be on the sender's path of l, but not on the received one.

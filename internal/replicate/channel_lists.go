@@ -17,8 +17,10 @@ import (
 
 const (
 	defaultInlineListBytes = 2 << 10
-	listPartBytes          = 8 << 10
-	channelListGroup       = "channels"
+	// maxListBytes bounds what a session loads before its Hello is admitted. Longer lists are sent whole.
+	maxListBytes     = 1 << 20
+	listPartBytes    = 8 << 10
+	channelListGroup = "channels"
 )
 
 var errChannelDigest = errors.New("the server does not accept a digest in place of the channel lists")
@@ -35,7 +37,7 @@ func (s *session) abbreviateHello(hello *protocol.Hello) (*protocol.Hello, error
 		return hello, nil
 	}
 	lists, err := s.encodeSnapshot(true, &protocol.Hello{RequestedChannels: hello.RequestedChannels, SentChannels: hello.SentChannels, HeldChannels: hello.HeldChannels})
-	if err != nil || lists.Length <= uint64(inlineBytes) {
+	if err != nil || lists.Length <= uint64(inlineBytes) || lists.Length > maxListBytes {
 		return hello, err
 	}
 	abbreviated := *hello
@@ -138,7 +140,7 @@ func (s *session) fetchChannelLists(ctx context.Context, sha [32]byte) ([]byte, 
 			return nil, err
 		}
 		chunk, isChunk := message.(*protocol.Chunk)
-		if !isChunk || chunk.Snapshot == nil || chunk.Snapshot.Length > protocol.MaxControlBytes || len(chunk.Data) == 0 {
+		if !isChunk || chunk.Snapshot == nil || chunk.Snapshot.Length > maxListBytes || len(chunk.Data) == 0 || len(chunk.Data) > listPartBytes {
 			return nil, newUnexpectedError(message)
 		}
 		item.SHA256, item.Length, item.content = sha, chunk.Snapshot.Length, append(item.content, chunk.Data...)

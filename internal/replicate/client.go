@@ -71,6 +71,8 @@ type serverState struct {
 	pushPosition uint64
 	// needsChannelLists tells that the server lacks CapabilityChannelDigest.
 	needsChannelLists bool
+	// hintWaitCount counts the consecutive resumed sessions from a hint.
+	hintWaitCount int
 }
 
 // beginRun returns the function that ends the run.

@@ -12,9 +12,10 @@ func (p Progress) GetCompleteTime() time.Time {
 	if len(p.MissingChannels) > 0 || p.contact == nil {
 		return time.Time{}
 	}
-	completeTime := p.contact.getTime()
+	contactTime := p.contact.getTime()
+	completeTime := contactTime
 	for _, d := range []*Direction{&p.Pull, &p.Push} {
-		if (!d.Settled || d.SetAsideCount > 0) && d.completeTime.Before(completeTime) {
+		if (!d.Settled || d.SetAsideCount > 0 || contactTime.Before(d.drainTime)) && d.completeTime.Before(completeTime) {
 			completeTime = d.completeTime
 		}
 	}
@@ -44,7 +45,7 @@ func (d *Direction) addConcurrent(other *Direction, isSettled bool) {
 	d.TotalBytes, d.DoneBytes, d.lacksTotal = d.TotalBytes+other.TotalBytes, d.DoneBytes+other.DoneBytes, d.lacksTotal && other.lacksTotal
 	d.Settled, d.SetAside, d.SetAsideCount = isSettled, slices.Concat(d.SetAside, other.SetAside), d.SetAsideCount+other.SetAsideCount
 	if other.completeTime.After(d.completeTime) {
-		d.completeTime = other.completeTime
+		d.completeTime, d.drainTime = other.completeTime, other.drainTime
 	}
 }
 

@@ -80,10 +80,18 @@ const (
 )
 
 // computeFeedStage returns the stage of the pull from which this client scans its feed. Until then it
-// pushes only offline edits, which move no checkpoint, so a resumed session waits only for a hint.
+// pushes only offline edits, which move no checkpoint, so a resumed session waits only for a hint, and only a few in a row do.
 func (s *sender) computeFeedStage() pullStage {
+	const maxWaitCount = 3
+	mayWait := !s.isResumed
+	if s.isClient && s.isResumed && s.hasHint {
+		s.server.hintWaitCount++
+		mayWait = s.server.hintWaitCount <= maxWaitCount
+	} else if s.server != nil {
+		s.server.hintWaitCount = 0
+	}
 	switch {
-	case !s.isClient || !s.local.Receives || s.local.Peer || s.isResumed && !s.hasHint || s.edits.isPartial:
+	case !s.isClient || !s.local.Receives || s.local.Peer || !mayWait || s.edits.isPartial:
 		return 0
 	case s.hasHint || !hasPosition(s.cursors) && s.local.DocumentCount > 0:
 		return feedPulled // The pull shows what the server holds.
@@ -139,27 +147,6 @@ func (s *sender) queueOfflineEdits(ctx context.Context, stage pullStage) error {
 		s.unsentPage = page
 	}
 	return nil
-}
-
-// editPage is a page of offline edits, whose acknowledgement covers every local edit up to through.
-type editPage struct{ number, through uint64 }
-
-// recordEditPage lets the next session continue after the page that is being sent. In a resumed
-// session, the edits are in the order of the feed.
-func (s *sender) recordEditPage() {
-	page := editPage{s.sentPageCount + 1, s.edits.horizon}
-	if rest := s.unsentPage.entries; len(rest) > 0 {
-		page.through = rest[0].Sequence - 1
-	}
-	s.editPages = append(s.editPages, page)
-}
-
-func (s *sender) reportUploadedEdits() {
-	for ; len(s.editPages) > 0 && s.editPages[0].number <= s.acknowledgement.PageCount; s.editPages = s.editPages[1:] {
-		if s.options.OnUploaded != nil {
-			s.options.OnUploaded(s.editPages[0].through)
-		}
-	}
 }
 
 func (r *receiver) raisePullStage(stage pullStage) {

@@ -168,7 +168,7 @@ func (r *receiver) subscribe(ctx context.Context) (err error) {
 // startFeed completes message, and sends it unless the server has accepted the Proposal.
 func (r *receiver) startFeed(ctx context.Context, message *protocol.Subscribe) (err error) {
 	if push := message.Push; push != nil {
-		r.pushed.acceptsReferences = push.AcceptsReferences
+		r.pushed.acceptsReferences, r.pushed.omitsPaths = push.AcceptsReferences, push.OmitsPaths
 		if push.Hint > 0 {
 			r.hasHint = true
 		}
@@ -295,7 +295,9 @@ func (r *receiver) admitPage(through uint64, isComplete bool) error {
 		return errWindow
 	}
 	if isComplete {
-		r.deliveries.recordFeedEnd(&r.deliveries.pull, through, r.contact.getTime())
+		// The peer scanned a pushed page before its first segment, which may be long before its last.
+		r.deliveries.recordFeedEnd(&r.deliveries.pull, through, cmp.Or(r.pushed.startTime, r.contact.getTime()))
+		r.pushed.startTime = time.Time{}
 	}
 	return nil
 }
@@ -403,7 +405,7 @@ func (r *receiver) acknowledge() error {
 		return err
 	}
 	r.updateProgress(func(p *Progress) {
-		p.Pull.Settled, p.Pull.hasInitialChanges = settled, hasInitialChanges
+		p.Pull.Settled, p.Pull.hasInitialChanges, p.Pull.drainTime = settled, hasInitialChanges, time.Now().Add(bufferDrainDelay)
 		r.deliveries.recordDelivery(&r.deliveries.pull, &p.Pull, delivery)
 		p.Pull.SetAside, p.Pull.SetAsideCount = ConvertSetAside(message.SetAside), len(r.checkpoint.setAside)
 	})

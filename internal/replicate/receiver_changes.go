@@ -6,8 +6,10 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/portmere/coppice/internal/delta"
+	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
@@ -20,6 +22,9 @@ const (
 	maxQueuedRetries = protocol.MaxPageOffers
 )
 
+// errLongID bounds the memory of the documents that are set aside.
+var errLongID = fmt.Errorf("%w: a document ID exceeds the limit of %d bytes", protocol.ErrMalformed, document.MaxIDBytes)
+
 // incomingChanges follows the segments of pushed pages from their arrival until the checkpoint has passed them.
 type incomingChanges struct {
 	decoder  delta.Decoder
@@ -28,7 +33,10 @@ type incomingChanges struct {
 	entryCount               uint64
 	pageItemCount            int
 	isInPage, followsFeedEnd bool
-	acceptsReferences        bool
+	// acceptsReferences and omitsPaths are as this node requested.
+	acceptsReferences, omitsPaths bool
+	// startTime, unless zero, is the arrival of the first segment since the last end of the feed.
+	startTime time.Time
 
 	// unresolvedNumbers lists the entries that the next Resend names.
 	unresolvedNumbers                    []uint64
@@ -73,6 +81,9 @@ func (r *receiver) admitSegment(m *protocol.Changes, itemCount int) error {
 	if c.pageItemCount += max(1, itemCount); c.pageItemCount > protocol.MaxPageOffers {
 		return errWindow
 	}
+	if c.startTime.IsZero() {
+		c.startTime = r.contact.getTime()
+	}
 	r.unofferedCount, r.hasTotal = min(m.RemainingCount, math.MaxInt32), true
 	if c.isInPage = !m.EndsPage; c.isInPage {
 		return nil
@@ -99,7 +110,7 @@ func (r *receiver) handleChanges(ctx context.Context, m *protocol.Changes) error
 			return err
 		}
 	}
-	c.followsFeedEnd = m.Complete
+	c.followsFeedEnd, r.requestsAll = m.Complete, false
 	items, err := r.selectRequestItems(ctx, m.Offers, r.compareOffers)
 	if err != nil {
 		return err
@@ -121,7 +132,12 @@ func (r *receiver) handleChanges(ctx context.Context, m *protocol.Changes) error
 // expandEntries returns the transfers that it could rebuild, and notes the other entries in segment.
 func (r *receiver) expandEntries(ctx context.Context, entries []delta.Entry, segment *incomingSegment) ([]store.Incoming, error) {
 	c := &r.pushed
-	expanded, err := scheduleParts(ctx, r.session, entries, max(1, len(entries)), r.options.Handle.ExpandDeltas)
+	if slices.ContainsFunc(entries, func(entry delta.Entry) bool { return len(entry.ID) > document.MaxIDBytes }) {
+		return nil, errLongID
+	}
+	expanded, err := scheduleParts(ctx, r.session, entries, max(1, len(entries)), func(entries []delta.Entry) ([]store.Incoming, error) {
+		return r.options.Handle.ExpandDeltas(entries, c.omitsPaths)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -218,6 +234,9 @@ type compareFunc func(context.Context, []store.Offer) ([]store.Holding, error)
 func (r *receiver) selectRequestItems(ctx context.Context, offers []protocol.Offer, compare compareFunc) ([]protocol.RequestItem, error) {
 	compared := make([]store.Offer, len(offers))
 	for i, offer := range offers {
+		if len(offer.ID) > document.MaxIDBytes {
+			return nil, errLongID
+		}
 		if err := r.finishMergeOf(offer.ID); err != nil {
 			return nil, err
 		}

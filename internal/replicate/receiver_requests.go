@@ -142,7 +142,7 @@ func (r *receiver) recordMergedItems(request *pendingRequest) {
 func (r *receiver) movePosition(through, horizon uint64) {
 	c := r.checkpoint
 	if r.hint != nil {
-		c.isChanged, r.hint.position = c.isChanged || through > r.hint.position, max(r.hint.position, through)
+		r.moveHint(through)
 		return
 	}
 	advanceCursors(r.cursors, through)

@@ -84,8 +84,10 @@ func (r *receiver) resumeRetries() error {
 			if setAsidePrefix+entry.ID > c.retryPosition {
 				r.roundQueue = append(r.roundQueue, entry.ID)
 			}
-		} else if omitsPastRemovals(r.local, r.cursors) {
-			r.retryQueue = append(r.retryQueue, entry.ID) // No offer would tell that a staged state has left the channels.
+		} else if omitsPastRemovals(r.local, r.cursors) || r.hint != nil {
+			// No offer would tell that a staged state has been replaced, or has left the channels.
+			c.setStagedState(entry.ID, 0)
+			r.retryQueue = append(r.retryQueue, entry.ID)
 		} else {
 			r.unrestoredIDs = append(r.unrestoredIDs, entry.ID)
 		}

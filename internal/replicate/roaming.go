@@ -73,7 +73,7 @@ func (r *receiver) recordSources() {
 		return
 	}
 	list, source := &r.proposal.sources, protocol.Source{EpochID: getCurrentEpoch(r.peer)}
-	if r.hint != nil && !r.hint.isWrong {
+	if r.hint != nil && !r.hint.isWrong && !r.hint.isStalled {
 		source.Hint, source.Base = r.hint.position, r.hint.base
 	}
 	if r.feedComplete {
@@ -93,8 +93,11 @@ func (s *session) canVerifyHint() bool {
 type unverifiedHint struct {
 	position, base uint64
 	// unmentioned holds the digests of the local states that the server must have skipped.
-	unmentioned map[string]uint64
-	isWrong     bool
+	unmentioned       map[string]uint64
+	isWrong, hasMoved bool
+	// isStalled tells that a resumed session has received only the offers of edited and deferred documents,
+	// which every session from a hint repeats. If it ends now, the next one starts without the hint.
+	isStalled bool
 }
 
 // startVerification must precede every merge of the session.
@@ -108,6 +111,13 @@ func (r *receiver) startVerification(ctx context.Context, request *protocol.Push
 		}
 	})
 	return err
+}
+
+// moveHint is movePosition while the hint is unverified.
+func (r *receiver) moveHint(through uint64) {
+	hint := r.hint
+	hint.hasMoved, hint.position = hint.hasMoved || through > hint.position, max(hint.position, through)
+	hint.isStalled, r.checkpoint.isChanged = r.isResumed && !hint.hasMoved, true
 }
 
 // recordMention notes a state of the peer. The digest of a state that could not be rebuilt is 0.

@@ -41,7 +41,6 @@ type sender struct {
 	scanTime  time.Time
 	// feedStage, unless 0, is the pullStage from which the feed is scanned. editStage is the last one that followPull has handled.
 	feedStage, editStage pullStage
-	editPages            []editPage
 	// peerBuckets is replaced by filter before the first page.
 	peerBuckets []uint64
 	filter      *bucketFilter
@@ -318,8 +317,10 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 	if _, hasFetches := s.selectStream(); m.Settled && !hasFetches {
 		s.releasePeerContent()
 	}
+	if m.Settled && s.push != nil {
+		s.push.OmitsPaths = false // The peer may get a stock peer of its own during a long session.
+	}
 	s.acknowledgement = *m
-	s.reportUploadedEdits()
 	s.pushedPages = slices.DeleteFunc(s.pushedPages, func(page pushedPage) bool { return page.number <= m.PageCount })
 	unsentCount := s.unscannedCount
 	if s.unsentPage != nil {

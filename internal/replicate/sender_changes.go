@@ -206,9 +206,12 @@ func (s *sender) handleResend(m *protocol.Resend) error {
 	for _, number := range m.EntryNumbers {
 		index := slices.IndexFunc(s.pushedPages, func(p pushedPage) bool { return number-p.firstEntryNumber < uint64(len(p.entries)) })
 		if index < 0 {
-			return fmt.Errorf("%w: entry %d is in no unacknowledged page with references", protocol.ErrMalformed, number)
+			return fmt.Errorf("%w: entry %d is out of order, or in no unacknowledged page with references", protocol.ErrMalformed, number)
 		}
-		page.entries = append(page.entries, s.pushedPages[index].entries[number-s.pushedPages[index].firstEntryNumber])
+		pushed := &s.pushedPages[index]
+		rest := pushed.entries[number-pushed.firstEntryNumber:]
+		// Each entry is resent at most once, which bounds resentPages.
+		page.entries, pushed.entries, pushed.firstEntryNumber = append(page.entries, rest[0]), rest[1:], number+1
 	}
 	if len(page.entries) == 0 {
 		return newUnexpectedError(m)

@@ -72,7 +72,7 @@ func (s *sender) handleSubscribe(m *protocol.Subscribe) error {
 		s.watcher = s.database.Watch(s.local.SentChannels)
 	}
 	s.scanNeeded, s.peerBuckets = true, m.Buckets
-	s.isPushing = s.push != nil && (hasPosition(s.cursors) && !s.hasHint || s.push.Hint > 0 || s.peer.DocumentCount == 0)
+	s.isPushing = s.push != nil && (hasPosition(s.cursors) && (!s.hasHint || s.isResumed) || s.push.Hint > 0 || s.peer.DocumentCount == 0)
 	s.feedStage = s.computeFeedStage()
 	return nil
 }
@@ -115,6 +115,9 @@ func (s *sender) scanFeed(ctx context.Context) error {
 	s.sortEntries(page)
 	if s.unscannedCount = max(0, s.unscannedCount-len(page.entries)); s.push != nil {
 		page.base, page.isAbridged = s.push.Base, len(page.entries) >= s.engine.tuning.AbridgedEntries
+		if page.base == 0 && s.peer.DocumentCount > 0 && !s.local.Peer {
+			page.base = s.options.UploadedSequence // as in isLackedByPeer
+		}
 	}
 	if page.isComplete {
 		s.finishFeed(page)
@@ -275,9 +278,6 @@ func (s *session) scanPage(ctx context.Context, handle *store.Handle, cursors []
 
 // recordPage counts a page of entryCount entries that is written or queued, and releases unsentPage after its last.
 func (s *sender) recordPage(entryCount int, through uint64, isComplete bool) {
-	if s.feedStage != 0 && s.isResumed {
-		s.recordEditPage()
-	}
 	if len(s.unsentPage.entries) == 0 {
 		s.unsentPage = nil
 	}

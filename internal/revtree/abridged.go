@@ -1,6 +1,9 @@
 package revtree
 
-import "encoding/binary"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // The functions in this file serve an encoding that omits what its receiver can derive.
 
@@ -31,6 +34,19 @@ func ExpandCounter(documentID string, writer WriterID, code uint64) Dot {
 // GetNewestAncestors returns the first count hashes of l.Ancestors.
 func (l *EncodedLeaf) GetNewestAncestors(count int) []byte {
 	return l.getPath().ancestors.takeNewest(count).data
+}
+
+// ListsAncestor reports whether id is among l.Ancestors, which may be malformed.
+func (l *EncodedLeaf) ListsAncestor(id RevisionID) bool {
+	if id.generation >= l.ID.generation {
+		return false
+	}
+	remaining := l.Ancestors
+	for generation := l.ID.generation - 1; generation > id.generation && len(remaining) > 0; generation-- {
+		remaining = remaining[min(getEncodedHashLength(remaining[0]), len(remaining)):]
+	}
+	var buffer [1 + MaxHashLength]byte
+	return bytes.HasPrefix(remaining, id.appendEncodedHash(buffer[:0]))
 }
 
 // AppendAncestorFingerprints appends the low 16 bits of RevisionID.Fingerprint for the first count ancestors.

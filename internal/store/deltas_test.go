@@ -26,7 +26,7 @@ func sendDeltas(t *testing.T, source, target *Handle, options DeltaOptions) (_ [
 	byteCount = encoder.Len()
 	entries, err := new(delta.Decoder).Decode(encoder.Finish())
 	require.NoError(t, err)
-	documents, err := target.ExpandDeltas(entries)
+	documents, err := target.ExpandDeltas(entries, options.OmitsPaths)
 	require.NoError(t, err)
 	return documents, byteCount
 }

@@ -50,7 +50,15 @@ func (h *Handle) DeleteLocal(id string) error {
 
 // HasLocalDocuments tells whether any namespace has a local document.
 func (d *Database) HasLocalDocuments() (isFound bool, err error) {
-	err = d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindLocal)), func(_, _ []byte) error {
+	err = d.read(func(r *reader) (err error) {
+		isFound, err = r.hasLocalDocuments()
+		return err
+	})
+	return isFound, err
+}
+
+func (r *reader) hasLocalDocuments() (isFound bool, err error) {
+	err = r.scan(kv.NewPrefixRange(r.database.space.AppendPrefix(nil, layout.KindLocal)), func(_, _ []byte) error {
 		isFound = true
 		return kv.ErrStopIteration
 	})

@@ -91,7 +91,7 @@ func TestLimitsUnderAMemoryCap(t *testing.T) {
 	for name, check := range map[string]func(t *testing.T, hub *cluster.Node, token string){
 		"HTTP": checkHTTPLimits, "concurrent requests": checkConcurrentRequests,
 		"sync frames": checkFrameLimits, "concurrent frames": checkConcurrentFrames, "unread sync replies": checkQueuedRequestLimit,
-		"document state": checkStateLimits, "failed logins": checkLoginLimit,
+		"pushed ids": checkPushedIDLimit, "channel lists": checkChannelListLimit, "document state": checkStateLimits, "failed logins": checkLoginLimit,
 	} {
 		t.Run(name, func(t *testing.T) {
 			hub, token := startCappedHub(t, binaryPath)
@@ -196,6 +196,36 @@ func checkQueuedRequestLimit(t *testing.T, hub *cluster.Node, token string) {
 		t.Error("the server did not end the session")
 	}
 	require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodGet, "/_up", nil, nil))
+}
+
+// checkPushedIDLimit pushes entries that fail, whose ids fill a frame and compress to almost nothing.
+func checkPushedIDLimit(t *testing.T, hub *cluster.Node, token string) {
+	s := dialRawSession(t, http.DefaultClient, hub.URL(), databaseName, token)
+	s.send(buildPushingHello())
+	for index := range 100 {
+		changes := buildChanges(t, fmt.Sprint(index, strings.Repeat("x", protocol.MaxControlBytes-4096)), buildState(t, 1, "{}"), true)
+		changes.EndsPage, changes.Complete = false, false
+		frame, err := s.framer.AppendFrame(nil, changes, true)
+		require.NoError(t, err)
+		if _, err := s.conn.Write(frame); err != nil {
+			break // The server has closed the connection.
+		}
+	}
+	_, _ = io.Copy(io.Discard, s.conn)
+}
+
+// checkChannelListLimit stages most of a long list once, and then names it in the Hello of many sessions.
+func checkChannelListLimit(t *testing.T, hub *cluster.Node, token string) {
+	hello := buildPushingHello()
+	hello.HasChannelDigest, hello.RequestedChannels = true, []string{strings.Repeat("00", 32)}
+	for index := range 128 {
+		s := dialRawSession(t, http.DefaultClient, hub.URL(), databaseName, token)
+		s.send(hello)
+		if receiveMessage[*protocol.Fetch](s); index == 0 {
+			s.send(&protocol.Chunk{Snapshot: &protocol.ContentRange{Length: protocol.MaxControlBytes}, Data: make([]byte, protocol.MaxControlBytes-1)})
+			receiveMessage[protocol.Message](s)
+		}
+	}
 }
 
 // checkConcurrentRequests sends more large requests at once than fit under the cap.

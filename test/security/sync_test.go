@@ -23,9 +23,10 @@ const rawSessionTimeout = 2 * time.Minute
 
 // rawSession speaks the sync protocol directly, so that it can send what a correct node never does.
 type rawSession struct {
-	t      *testing.T
-	conn   net.Conn
-	framer protocol.Framer
+	t        *testing.T
+	conn     net.Conn
+	framer   protocol.Framer
+	segments protocol.SegmentDecoder
 	// transcript holds every received message, encoded without compression.
 	transcript []byte
 }
@@ -68,6 +69,12 @@ func receiveMessage[M protocol.Message](s *rawSession) M {
 		require.NoError(s.t, err)
 		message, err := s.framer.ReadMessage(s.conn, header)
 		require.NoError(s.t, err)
+		if segment, isSegment := message.(*protocol.Segment); isSegment {
+			require.NoError(s.t, s.segments.AddSegment(segment))
+			messages, err := s.segments.DecodePending(&s.framer)
+			require.NoError(s.t, err)
+			message = messages[0]
+		}
 		s.transcript, err = s.framer.AppendFrame(s.transcript, message, false)
 		require.NoError(s.t, err)
 		if expected, ok := message.(M); ok {
@@ -99,8 +106,8 @@ func (s *rawSession) push(id string, document protocol.Document) (reason string)
 	return ""
 }
 
-// buildTransfer returns a state whose only leaf is new and whose summary covers the first edits of writer.
-func buildTransfer(t *testing.T, writer revtree.WriterID, body string, channels ...string) protocol.Document {
+// buildState returns a state whose only leaf is new and whose summary covers the first edits of writer.
+func buildState(t *testing.T, writer revtree.WriterID, body string, channels ...string) *revtree.State {
 	t.Helper()
 	var state revtree.State
 	var parent revtree.RevisionID
@@ -109,7 +116,12 @@ func buildTransfer(t *testing.T, writer revtree.WriterID, body string, channels 
 		require.NoError(t, state.Edit(parent, leaf, revtree.Options{Writer: writer}))
 		parent = leaf.ID
 	}
-	data, err := revtree.AppendTransfer(nil, &state, nil, revtree.TransferOptions{})
+	return &state
+}
+
+func buildTransfer(t *testing.T, writer revtree.WriterID, body string, channels ...string) protocol.Document {
+	t.Helper()
+	data, err := revtree.AppendTransfer(nil, buildState(t, writer, body, channels...), nil, revtree.TransferOptions{})
 	require.NoError(t, err)
 	return protocol.Document{Kind: protocol.KindTransfer, Data: data}
 }
@@ -175,13 +187,19 @@ func TestSyncRefusesForgedDocuments(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startHub(t)
 			verifyUnchanged := f.guardForeignDocuments()
-			document := buildTransfer(t, f.loadState("own").Summary()[0].Writer, test.body, test.channels...)
+			writer := f.loadState("own").Summary()[0].Writer
+			document := buildTransfer(t, writer, test.body, test.channels...)
 			s := f.openSession(test.credential, databaseName, buildHello())
 			document.ID = test.id
 			s.send(&protocol.Documents{Unsolicited: true, Documents: []protocol.Document{document}})
 			if reason := s.push(test.id, document); !strings.Contains(reason, test.expectedReason) {
 				t.Errorf("set aside with reason %q, expected %q", reason, test.expectedReason)
 			}
+			pushing, changes := f.openSession(test.credential, databaseName, buildPushingHello()), buildChanges(t, test.id, buildState(t, writer, test.body, test.channels...), false)
+			if reason := pushing.pushChanges(changes, document); !strings.Contains(reason, test.expectedReason) {
+				t.Errorf("the pushed entry was set aside with reason %q, expected %q", reason, test.expectedReason)
+			}
+			pushing.requireNoMarker()
 			verifyUnchanged("the transfer")
 			f.requireStatus(404, f.admin, "GET", "/orders/new", "")
 			s.requireNoMarker()
