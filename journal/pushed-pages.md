@@ -83,3 +83,4 @@ Dropping the window altogether was rejected: a photo's first `Fetch` would wait 
   range digests start at 512 documents instead of 8,192, so that a wrong hint is cheap.
 - **Two fsyncs in sequence.** The tablet's first scan of its own feed waited for the pull's first merges. A feed without a durable change is no longer
   scanned. With offline edits the scan is needed, and a fast link still sees two.
+  The resume flag, stored after 250 ms, added another on a disk with a 200 ms fsync. Uploads no longer need it for progress, so it waits 1 s.

@@ -15,8 +15,8 @@ import (
 const (
 	interruptionPrefix = store.SyncMetadataPrefix + "interrupted/"
 	// A catch-up that takes longer than markDelay is marked in advance, in case the process is killed.
-	// Like any other progress, the marker stays in memory for no longer than flushInterval.
-	markDelay = flushInterval
+	// A shorter one would end with the marker's fsync after that of its checkpoint.
+	markDelay = time.Second
 )
 
 // interruptionMarker is a client's durable record that a catch-up has begun and not finished.
