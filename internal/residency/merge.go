@@ -56,15 +56,15 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, sender Sender,
 	m := Merge{snapshot: takeSnapshot(state), transfer: transfer, isUpstream: sender == SenderUpstream, isRelated: state.IsRelated(transfer)}
 	m.stored, m.received = state.Assignment(), transfer.Assignment()
 	m.winner, m.concurrentDeletions = state.Winner().ID, listConcurrentDeletions(state, transfer)
+	for leaf := range transfer.Leaves() {
+		m.addsTombstone = m.addsTombstone || leaf.Deleted && state.Leaf(leaf.ID) == nil
+	}
 	if m.isUpstream {
 		return m, nil
 	}
 	stored, received := m.stored, m.received
 	if !transfer.IsWhole() && received.Number == 0 {
 		received = stored
-	}
-	for leaf := range transfer.Leaves() {
-		m.addsTombstone = m.addsTombstone || leaf.Deleted && state.Leaf(leaf.ID) == nil
 	}
 	m.derivesRouting = isEqualAssignment(received, stored)
 	switch {
@@ -137,11 +137,11 @@ func (m *Merge) Finish(state *revtree.State, isPulledOnly bool) {
 	switch {
 	case m.keepsAudience:
 		m.keepAudience(state)
-	case m.isUpstream, !isEqualAssignment(state.Assignment(), m.stored):
+	case !isEqualAssignment(state.Assignment(), m.stored):
 	case m.cancelsAssignedLeaves(state):
 		openDeleteConflict(state)
 		m.keepAudience(state)
-	case state.IsRoutedByWinner():
+	case m.isUpstream, state.IsRoutedByWinner():
 	case m.derivesRouting:
 		m.deriveRouting(state)
 	default:
