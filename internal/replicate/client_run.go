@@ -46,7 +46,7 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 			switch {
 			case ctx.Err() != nil:
 				return total, context.Cause(ctx)
-			case err == nil && !result.needsOtherServer():
+			case (err == nil || result.hasOnlyLaterChanges()) && !result.needsOtherServer():
 				return total, checkComplete(total)
 			case err == nil:
 				partial = new(total)

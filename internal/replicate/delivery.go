@@ -120,8 +120,9 @@ func (d *deliveries) recordDelivery(tracker *deliveryTracker, direction *Directi
 	if delivery.RefusedCount == 0 && delivery.Through >= tracker.delivered.through {
 		direction.completeTime = tracker.delivered.time
 	}
-	// A second delivery lets a one-shot sync include what was written during the first.
-	direction.hasOnlyLaterChanges = tracker.deliveryCount >= 2
+	// Each further delivery includes what was written during the one before, which usually ends a one-shot sync.
+	const minDeliveryCount = 3
+	direction.hasOnlyLaterChanges = tracker.deliveryCount >= minDeliveryCount
 }
 
 // getDelivery returns nil until the refusals of earlier sessions have been retried.
@@ -154,6 +155,7 @@ func (s *session) selectDeliveries() {
 }
 
 // hasOnlyLaterChanges tells that documents are in transfer, but for no change that preceded a one-shot sync.
+// Such a sync does not reconnect, because every session would find further changes.
 func (p Progress) hasOnlyLaterChanges() bool {
 	isDone := func(d *Direction) bool { return d.Settled || d.hasOnlyLaterChanges }
 	isInTransfer := func(d *Direction) bool { return !d.Settled && d.SetAsideCount > d.refusedCount }

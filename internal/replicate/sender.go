@@ -151,9 +151,6 @@ func (s *sender) runStep(ctx context.Context) error {
 			return err
 		}
 	}
-	if s.isClient && !s.local.Continuous && s.getProgress().hasOnlyLaterChanges() {
-		return errFinished
-	}
 	if err := s.followPull(ctx); err != nil {
 		return err
 	}
