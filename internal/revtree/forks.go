@@ -1,6 +1,9 @@
 package revtree
 
-import "sort"
+import (
+	"math"
+	"sort"
+)
 
 // A losing tombstone keeps only the ids of its own branch and the fork, which is what a stock peer
 // needs to link it to the leaf that it holds. Older ids belong to the winner's path, and are pruned
@@ -75,8 +78,25 @@ func (s *State) pruneToFork(b *branch, options *Options) (isPruned bool) {
 		return false
 	}
 	options.reportPruned(p, min(forkGeneration, trunk.getRootGeneration()))
-	s.setAncestors(b, b.ancestors.takeNewest(int(b.ID.generation-forkGeneration)))
+	s.setFinalAncestors(b, b.ancestors.takeNewest(int(b.ID.generation-forkGeneration)))
 	return true
+}
+
+// setFinalAncestors is setAncestors for a path that gives extendWidePaths no reason to scan the leaves.
+// Otherwise each deletion of a sibling would extend and shorten all earlier tombstones again.
+func (s *State) setFinalAncestors(b *branch, ancestors ancestorList) {
+	if s.index == nil {
+		s.setAncestors(b, ancestors)
+		return
+	}
+	root := path{b.ID, ancestors}.getRoot().Fingerprint()
+	usage, found := s.index.roots[root]
+	if !found {
+		usage.minAncestors = math.MaxInt
+	}
+	s.setAncestors(b, ancestors)
+	usage.pathCount++
+	s.index.roots[root] = usage
 }
 
 // pruneAllToForks shortens the paths that an older release has stored, or whose fork was not evident.

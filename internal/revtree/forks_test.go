@@ -220,3 +220,27 @@ func TestShortenedPathIncludesOwnBranch(t *testing.T) {
 		f.checkConvergence(syncByRandomMethod)
 	})
 }
+
+func TestResolutionOfAWideStateShortensEachTombstoneOnce(t *testing.T) {
+	const siblingCount, maxLookupsPerSibling = 200, 20
+	s, options := new(State), withFingerprints(Options{Writer: 1, RevsLimit: 100})
+	extendLeaf(t, s, RevisionID{}, "trunk", options)
+	extendTrunk(t, s, 900, options)
+	for index := range siblingCount {
+		addTestPath(t, s, newTestPath(fmt.Sprint("sibling", index), 201, 200, 102), options)
+	}
+	lookupCount, wasPruned := 0, options.WasPruned
+	options.WasPruned = func(id RevisionID) bool {
+		lookupCount++
+		return wasPruned(id)
+	}
+	for index := range siblingCount {
+		if path := s.Path(deleteLeaf(t, s, newTestID(201, fmt.Sprint("sibling", index)), options)); len(path) != 3 {
+			t.Fatalf("tombstone %d has a path of %d ids, expected 3", index, len(path))
+		}
+	}
+	if lookupCount > siblingCount*maxLookupsPerSibling {
+		t.Errorf("%d calls of WasPruned, expected at most %d", lookupCount, siblingCount*maxLookupsPerSibling)
+	}
+	checkValid(t, s)
+}

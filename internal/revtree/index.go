@@ -34,7 +34,7 @@ type element struct {
 // rootUsage describes the paths that end at one id.
 type rootUsage struct {
 	pathCount    int
-	minAncestors int // a lower bound
+	minAncestors int // a lower bound, except for tombstones that pruneToFork has shortened
 }
 
 // undoRecord holds the previous value of one element: a leaf (leafKey 0 if it was
