@@ -34,7 +34,7 @@ type TransferOptions struct {
 	// affects the leaves of a merge between summaries. 0 means DefaultMaxPathBytes.
 	MaxPathBytes int
 	// OmitsPaths omits the paths of a wide state that include no leaf of the receiver: all of
-	// them in the reply to a sketch, and otherwise those of the losing tombstones.
+	// them in the reply to a sketch or if one leaf is live, and otherwise those of the losing tombstones.
 	OmitsPaths bool
 	// LoadBody returns the body of a leaf whose Body is nil.
 	LoadBody func(leaf *Leaf) ([]byte, error)
@@ -88,7 +88,7 @@ func AppendTransfer(dst []byte, s *State, encodedBasis []byte, options TransferO
 	leaves := make([]outgoingLeaf, len(s.branches))
 	for index, b := range s.getSortedBranches() {
 		leaves[index].branch = b
-		leaves[index].ancestors, leaves[index].needsBody = receiver.selectPayload(b.getPath(), b.Dots, omitsPaths && b.Deleted && b != s.branches[0])
+		leaves[index].ancestors, leaves[index].needsBody = receiver.selectPayload(b.getPath(), b.Dots, omitsPaths && (s.liveLeafCount == 1 || b.Deleted && b != s.branches[0]))
 	}
 	omitsBodies, err := loadBodies(leaves, options)
 	if err != nil {
