@@ -51,3 +51,24 @@ func TestAgedDocumentsCostOnlyTheirNewTombstones(t *testing.T) {
 		f.requireConverged()
 	})
 }
+
+func TestChangesOfReassignedDocumentsCostAHashEach(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		const formerCount, movedCount, maxHashBytes, maxRemovalBytes = orderCount - 20, 10, 5, 100
+		reassign := func(count int) {
+			for index := range count {
+				f.hub.edit(formatOrderID(index), "other")
+			}
+		}
+		f.createOrders()
+		f.tablet.sync()
+		reassign(formerCount)
+		f.tablet.sync()
+		// The tablet still holds the last movedCount of these.
+		reassign(formerCount + movedCount)
+		f.requireCatchUpCost(4, 3000+formerCount*maxHashBytes+movedCount*maxRemovalBytes)
+		if actual, expected := f.tablet.getDatabase().Info().DocumentCount, uint64(1+orderCount-formerCount-movedCount); actual != expected {
+			f.t.Errorf("the tablet shows %d documents, expected %d", actual, expected)
+		}
+	})
+}

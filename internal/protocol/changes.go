@@ -14,6 +14,8 @@ type Changes struct {
 	Block delta.Block
 	// Offers names the documents that the receiver must request by ID unless it holds them.
 	Offers []Offer
+	// RemovalHashes is ascending, and stands for offers with the digest 0. It requires PushRequest.AcceptsReferences.
+	RemovalHashes []uint64
 	// Through is the sequence number up to which this segment and the earlier ones cover the feed.
 	// Horizon, Complete and RemainingCount are as in Offers.
 	Through, Horizon, RemainingCount uint64
@@ -60,6 +62,7 @@ func (m *Changes) transcode(c *codec) {
 	c.transcodeAscending(&m.Conflicts, MaxEdits)
 	transcodeList(c, &m.Hints, MaxSources, transcodeSource)
 	transcodeOffers(c, &m.Offers)
+	c.transcodeAscending(&m.RemovalHashes, MaxPageOffers)
 	c.useVerbatim(func() { c.transcodeBytes(&m.Block.Verbatim) })
 	c.transcodeBytes(&m.Block.Structure)
 	c.transcodeBytes(&m.Block.Text)

@@ -45,7 +45,7 @@ func buildSampleMessages() []Message {
 		&Chunk{Last: true, Stream: 1, NeedsBasis: true, BasisOffset: 4096},
 		&Changes{
 			Block: delta.Block{Structure: []byte{1}, Text: body, Verbatim: []byte{2}}, Offers: []Offer{{"a", 1}}, Through: 4, Horizon: 5, RemainingCount: 6,
-			EndsPage: true, Complete: true, Conflicts: []uint64{3, 1 << 31}, SkippedSum: 7, Hints: []Source{{8, 9, 9}},
+			EndsPage: true, Complete: true, Conflicts: []uint64{3, 1 << 31}, RemovalHashes: []uint64{2, 1 << 35}, SkippedSum: 7, Hints: []Source{{8, 9, 9}},
 		},
 		&Resend{EntryNumbers: []uint64{0, 70}},
 		&Subscribe{Push: &PushRequest{Base: 1, Hint: 2, Edits: []uint64{3, 4}, OmitsPaths: true}},

@@ -8,6 +8,7 @@ const (
 	EventVerifiedHint  Event = "verified hint"
 	EventWrongHint     Event = "wrong hint"
 	EventReference     Event = "resolved reference"
+	EventRemovalHash   Event = "resolved removal hash"
 	EventResend        Event = "resend"
 	EventFailedDelta   Event = "failed delta"
 	EventOmittedPaths  Event = "omitted paths"
@@ -15,7 +16,7 @@ const (
 )
 
 // AllEvents lists every Event.
-var AllEvents = []Event{EventVerifiedHint, EventWrongHint, EventReference, EventResend, EventFailedDelta, EventOmittedPaths, EventChannelDigest}
+var AllEvents = []Event{EventVerifiedHint, EventWrongHint, EventReference, EventRemovalHash, EventResend, EventFailedDelta, EventOmittedPaths, EventChannelDigest}
 
 func (s *session) countEvent(event Event) {
 	if count := s.engine.tuning.CountEvent; count != nil {

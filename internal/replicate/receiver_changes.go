@@ -98,8 +98,8 @@ func (r *receiver) handleChanges(ctx context.Context, m *protocol.Changes) error
 	if err != nil {
 		return fmt.Errorf("%w: %w", protocol.ErrMalformed, err)
 	}
-	segment := &incomingSegment{Changes: *m, itemCount: len(entries) + len(m.Offers)}
-	segment.Block, segment.Offers = delta.Block{}, nil
+	segment := &incomingSegment{Changes: *m, itemCount: len(entries) + len(m.Offers) + len(m.RemovalHashes)}
+	segment.Block, segment.Offers, segment.RemovalHashes = delta.Block{}, nil, nil
 	if err := r.admitSegment(m, segment.itemCount); err != nil {
 		return err
 	}
@@ -111,6 +111,9 @@ func (r *receiver) handleChanges(ctx context.Context, m *protocol.Changes) error
 		}
 	}
 	c.followsFeedEnd, r.requestsAll = m.Complete, false
+	if segment.deferredIDs, err = r.resolveRemovals(ctx, m.RemovalHashes); err != nil {
+		return err
+	}
 	items, err := r.selectRequestItems(ctx, m.Offers, r.compareOffers)
 	if err != nil {
 		return err

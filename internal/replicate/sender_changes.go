@@ -130,6 +130,7 @@ func (s *sender) queueChanges(ctx context.Context, page *outgoingPage) error {
 		messages := make([]protocol.Message, len(b.segments))
 		for i, segment := range b.segments {
 			segment.RemainingCount += uint64(s.unscannedCount)
+			s.hashRemovals(segment)
 			messages[i] = segment
 		}
 		s.sentDocumentCount.Add(int64(len(b.encoded)))

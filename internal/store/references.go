@@ -56,19 +56,39 @@ func (x *referenceResolver) visitMatches(reference delta.Reference, visit func(i
 }
 
 func (x *referenceResolver) rebuildIndex() error {
-	var index referenceIndex
 	d := x.handle.database
-	if err := x.reader.scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
-		if pointer, err := layout.DecodePointer(value); err == nil && pointer.IsHeld() {
-			id := string(key[layout.KeyPrefixLength:])
-			index = append(index, hashedID{delta.HashID(id), id})
-		}
-		return nil
-	}); err != nil {
+	ids, err := x.reader.listHeldIDs(func(string) bool { return true })
+	if err != nil {
 		return err
+	}
+	index := make(referenceIndex, len(ids))
+	for position, id := range ids {
+		index[position] = hashedID{delta.HashID(id), id}
 	}
 	slices.SortFunc(index, func(a, b hashedID) int { return cmp.Compare(a.hash, b.hash) })
 	d.references.Store(&index)
 	x.isCurrent = true
 	return nil
+}
+
+// ListHeldIDs scans all ids, and returns those with a state, hidden or not, for which isSelected holds.
+func (d *Database) ListHeldIDs(isSelected func(id string) bool) (ids []string, err error) {
+	err = d.read(func(r *reader) (err error) {
+		ids, err = r.listHeldIDs(isSelected)
+		return err
+	})
+	return ids, err
+}
+
+// listHeldIDs counts a damaged pointer as held.
+func (r *reader) listHeldIDs(isSelected func(id string) bool) (ids []string, err error) {
+	err = r.scan(kv.NewPrefixRange(r.database.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
+		if id := string(key[layout.KeyPrefixLength:]); isSelected(id) {
+			if pointer, err := layout.DecodePointer(value); err != nil || pointer.IsHeld() {
+				ids = append(ids, id)
+			}
+		}
+		return nil
+	})
+	return ids, err
 }

@@ -1,0 +1,71 @@
+package replicate
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/portmere/coppice/internal/protocol"
+)
+
+// A document that has left a channel enters that channel's feed at each later change, and most
+// subscribers no longer hold it. Many such offers travel as hashes, for which the receiver scans its
+// IDs. A false match costs a request, and at worst a roaming hint.
+
+const (
+	removalHashBits = 36
+	// removalShareDivisor of a page is the number of removals that is worth the receiver's scan.
+	removalShareDivisor = 16
+)
+
+func hashRemoval(id string) uint64 { return xxh3.HashString(id) >> (64 - removalHashBits) }
+
+// hashRemovals moves the removals among the offers of segment to its RemovalHashes, if they are many.
+func (s *sender) hashRemovals(segment *protocol.Changes) {
+	var hashes []uint64
+	for _, offer := range segment.Offers {
+		if offer.Digest == 0 {
+			hashes = append(hashes, hashRemoval(offer.ID))
+		}
+	}
+	if !s.push.AcceptsReferences || len(hashes) <= s.engine.tuning.PageOffers/removalShareDivisor {
+		return
+	}
+	slices.Sort(hashes)
+	segment.RemovalHashes = hashes
+	segment.Offers = slices.DeleteFunc(segment.Offers, func(offer protocol.Offer) bool { return offer.Digest == 0 })
+}
+
+// resolveRemovals returns the documents with one of hashes that this node holds or is receiving.
+func (r *receiver) resolveRemovals(ctx context.Context, hashes []uint64) (ids []string, err error) {
+	if len(hashes) == 0 {
+		return nil, nil
+	}
+	if !r.pushed.acceptsReferences {
+		return nil, newUnexpectedError(&protocol.Changes{})
+	}
+	if err := r.finishMerges(); err != nil {
+		return nil, err
+	}
+	isListed := func(id string) bool {
+		_, found := slices.BinarySearch(hashes, hashRemoval(id))
+		return found
+	}
+	if err := r.schedule(ctx, func() (err error) {
+		ids, err = r.database.ListHeldIDs(isListed)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	ids = slices.AppendSeq(slices.AppendSeq(ids, maps.Keys(r.checkpoint.setAside)), maps.Keys(r.listRequestedIDs()))
+	ids = slices.DeleteFunc(ids, func(id string) bool { return !isListed(id) })
+	slices.Sort(ids)
+	ids = slices.Compact(ids)
+	for _, id := range ids {
+		r.recordMention(id, 0)
+		r.countEvent(EventRemovalHash)
+	}
+	return ids, nil
+}
