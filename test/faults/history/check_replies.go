@@ -147,7 +147,8 @@ func (d *documentChecker) checkVisibility(operation *Operation, leaves frontier)
 	}
 	// A live leaf in other channels arrives only beside a leaf in the node's own.
 	for _, leaf := range leaves {
-		if !leaf.Deleted && leaf.isOutside(node.Channels) && !hasLiveLeafIn(leaves, node.Channels) && !d.mayReceive(node, leaf, operation.End) {
+		if !leaf.Deleted && leaf.isOutside(node.Channels) && !hasLiveLeafIn(leaves, node.Channels) && !d.mayReceive(node, leaf, operation.End) &&
+			(len(leaves) == 1 || !d.hasIneffectiveMove(leaf, node.Channels)) {
 			d.reportViolation("leak", operation, "%v of channels %v was never in a state of the subscription %v", leaf, leaf.channels, node.Channels)
 		}
 	}
@@ -163,6 +164,17 @@ func (d *documentChecker) mayReceive(node Node, leaf *revision, deadline Time) b
 	return slices.ContainsFunc(d.graph.preorder, func(r *revision) bool {
 		return intersects(r.channels, node.Channels) && !r.isAncestorOf(leaf) && r.attempts[0].Start < deadline
 	})
+}
+
+// hasIneffectiveMove reports whether leaf has left channels through a write by a node that does not
+// read them. Such a write changes no current channels once another node has edited the document.
+func (d *documentChecker) hasIneffectiveMove(leaf *revision, channels []string) bool {
+	r := leaf
+	for r.parent != nil && !intersects(r.parent.channels, channels) {
+		r = r.parent
+	}
+	writerChannels := d.nodes[r.attempts[0].Node].Channels
+	return r.parent != nil && len(writerChannels) > 0 && r.parent.isOutside(writerChannels)
 }
 
 func describeWrite(r *revision) string {
