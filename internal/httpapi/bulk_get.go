@@ -70,7 +70,7 @@ func selectBulkGetLeaves(d *store.Document, entry *bulkGetEntry, latest bool) ([
 	case revision.IsZero():
 		return d.State.Leaves(), nil
 	}
-	leaves := resolveOfferedRevision(d, revision, latest)
+	leaves, _ := findLeaves(d, []revtree.RevisionID{revision}, latest)
 	if len(leaves) == 0 {
 		return nil, errMissing
 	}

@@ -128,34 +128,31 @@ func resolveRevision(state *revtree.State, revision revtree.RevisionID, latest b
 	return nil
 }
 
-// resolveOfferedRevision is resolveRevision for a replicator. The revision that it took from the feed may
-// have been pruned since, and CouchDB's replicator fails if that is reported as missing.
-func resolveOfferedRevision(d *store.Document, revision revtree.RevisionID, latest bool) []*revtree.Leaf {
-	if latest {
-		return d.ListPossibleDescendants(revision)
-	}
-	return resolveRevision(d.State, revision, false)
-}
-
-// findLeaves resolves each of revisions. It returns every leaf once.
+// findLeaves resolves revisions for a replicator, and returns every leaf and missing revision once. A revision
+// from the feed may have been pruned since, and CouchDB's replicator fails if latest reports that as missing.
 func findLeaves(d *store.Document, revisions []revtree.RevisionID, latest bool) (found []*revtree.Leaf, missing []revtree.RevisionID) {
-	requested, returned := map[revtree.RevisionID]bool{}, map[revtree.RevisionID]bool{}
+	if latest {
+		found, missing = d.ListPossibleDescendants(revisions...)
+		return removeDuplicates(found), removeDuplicates(missing)
+	}
 	for _, revision := range revisions {
-		if requested[revision] {
-			continue
-		}
-		requested[revision] = true
-		leaves := resolveOfferedRevision(d, revision, latest)
-		if len(leaves) == 0 {
+		if leaf := d.State.Leaf(revision); leaf != nil {
+			found = append(found, leaf)
+		} else {
 			missing = append(missing, revision)
 		}
-		for _, leaf := range leaves {
-			if !returned[leaf.ID] {
-				returned[leaf.ID], found = true, append(found, leaf)
-			}
-		}
 	}
-	return found, missing
+	return removeDuplicates(found), removeDuplicates(missing)
+}
+
+// removeDuplicates keeps the first occurrence of each value, in place.
+func removeDuplicates[T comparable](values []T) []T {
+	seen := map[T]bool{}
+	return slices.DeleteFunc(values, func(value T) bool {
+		isDuplicate := seen[value]
+		seen[value] = true
+		return isDuplicate
+	})
 }
 
 // listOtherLeaves returns the live or deleted leaves except one, in winner order.

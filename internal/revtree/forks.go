@@ -138,16 +138,17 @@ func (s *State) findContinuation(p path) (older path, found bool) {
 	return path{}, false
 }
 
-// descendsFrom reports whether id is on the path of b or, for a tombstone, on a continuation of it.
-func (s *State) descendsFrom(b *branch, id RevisionID) bool {
-	p := b.getPath()
-	for found := b.Deleted; found && id.generation < p.getRootGeneration(); {
-		var older path
-		if older, found = s.findContinuation(p); found {
-			p = older
+// descendsFrom reports whether one of ancestors is on the path of b or, for a tombstone, on a continuation of it.
+func (s *State) descendsFrom(b *branch, ancestors *ancestorSet) bool {
+	for p, found := b.getPath(), true; found; p, found = s.findContinuation(p) {
+		if ancestors.intersects(p) {
+			return true
+		}
+		if !b.Deleted || p.getRootGeneration() <= ancestors.minGeneration {
+			break
 		}
 	}
-	return p.hasAncestor(id)
+	return false
 }
 
 // CompletePath is Path, continued along the other paths up to revsLimit ids. For a losing tombstone

@@ -128,24 +128,25 @@ func (s *State) Path(id RevisionID) []RevisionID {
 	return p.appendAncestorIDs(append(make([]RevisionID, 0, 1+p.ancestors.count), id))
 }
 
-// DescendantLeaves returns the leaves whose retained path includes id, in CompareLeaves order. The
-// path of a tombstone counts as in CompletePath.
-func (s *State) DescendantLeaves(id RevisionID) []*Leaf {
-	holder := s.findHolder(id)
-	if holder == nil {
-		return nil
-	}
-	if holder.ID == id {
-		return []*Leaf{&holder.Leaf}
-	}
+// DescendantLeaves returns the leaves whose retained path includes any of ids, in CompareLeaves order.
+// The path of a tombstone counts as in CompletePath. Each path is read once, whatever the number of ids.
+func (s *State) DescendantLeaves(ids ...RevisionID) []*Leaf {
 	var leaves []*Leaf
-	for _, b := range s.branches {
-		if s.descendsFrom(b, id) {
+	ancestors := newAncestorSet()
+	for _, id := range ids {
+		if b := s.findBranch(id); b != nil {
+			leaves = append(leaves, &b.Leaf)
+		} else if s.findDescendant(id) != nil {
+			ancestors.add(id)
+		}
+	}
+	for index := 0; len(ancestors.members) > 0 && index < len(s.branches); index++ {
+		if b := s.branches[index]; s.descendsFrom(b, ancestors) {
 			leaves = append(leaves, &b.Leaf)
 		}
 	}
 	slices.SortFunc(leaves, CompareLeaves)
-	return leaves
+	return slices.Compact(leaves)
 }
 
 // Revisions yields every retained id once, with its parent, or the zero id for a root.

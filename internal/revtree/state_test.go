@@ -52,6 +52,17 @@ func TestDescendantLeaves(t *testing.T) {
 	}
 }
 
+func TestDescendantLeavesOfManyIDsIsTheUnion(t *testing.T) {
+	s := buildWideState(t, 30, branchShapes[1].getPath)
+	ids := []RevisionID{s.Winner().ID, newTestID(100, "trunk"), newTestID(110, "trunk"), newTestID(400, "trunk"), newTestID(250, "other")}
+	expected := slices.DeleteFunc(s.Leaves(), func(leaf *Leaf) bool {
+		return !slices.ContainsFunc(s.Path(leaf.ID), func(id RevisionID) bool { return slices.Contains(ids, id) })
+	})
+	if leaves := s.DescendantLeaves(ids...); !slices.Equal(leaves, expected) {
+		t.Errorf("DescendantLeaves() returned %d leaves, expected the %d whose paths include an id, in order", len(leaves), len(expected))
+	}
+}
+
 func TestRefusedMutationChangesNothing(t *testing.T) {
 	s := buildWideState(t, 3, branchShapes[0].getPath)
 	original, parent := AppendState(nil, s), s.Winner().ID

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"math"
 
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
@@ -118,17 +119,41 @@ func (d *Document) knowsRevision(revision revtree.RevisionID) bool {
 		revision.Generation() < d.State.MaxGeneration() && d.database.hasDurableFingerprint(d.ID, revision)
 }
 
-// ListPossibleDescendants returns the leaves whose retained path includes revision. For a revision
-// that this node has pruned, it returns every leaf whose retained path begins at a later generation.
-func (d *Document) ListPossibleDescendants(revision revtree.RevisionID) []*revtree.Leaf {
-	leaves := d.State.DescendantLeaves(revision)
-	if len(leaves) > 0 || !d.knowsRevision(revision) {
-		return leaves
+// ListPossibleDescendants returns the leaves whose retained path includes one of revisions, and the
+// revisions that are unknown. For a revision that this node has pruned, it returns every leaf whose
+// retained path begins at a later generation. A leaf may occur more than once. The cost is linear in
+// the size of the state plus the number of revisions.
+func (d *Document) ListPossibleDescendants(revisions ...revtree.RevisionID) (leaves []*revtree.Leaf, missing []revtree.RevisionID) {
+	var ancestors, pruned []revtree.RevisionID
+	minPrunedGeneration := uint64(math.MaxUint64)
+	for _, revision := range revisions {
+		switch leaf := d.State.Leaf(revision); {
+		case leaf != nil:
+			leaves = append(leaves, leaf)
+		case d.State.Contains(revision):
+			ancestors = append(ancestors, revision)
+		case d.knowsRevision(revision):
+			pruned, minPrunedGeneration = append(pruned, revision), min(minPrunedGeneration, revision.Generation())
+		default:
+			missing = append(missing, revision)
+		}
 	}
+	leaves = append(leaves, d.State.DescendantLeaves(ancestors...)...)
+	if len(pruned) == 0 {
+		return leaves, missing
+	}
+	var maxRootGeneration uint64
 	for _, leaf := range d.State.Leaves() {
-		if path := d.BuildPath(leaf.ID); path[len(path)-1].Generation() > revision.Generation() {
+		path := d.BuildPath(leaf.ID)
+		rootGeneration := path[len(path)-1].Generation()
+		if maxRootGeneration = max(maxRootGeneration, rootGeneration); rootGeneration > minPrunedGeneration {
 			leaves = append(leaves, leaf)
 		}
 	}
-	return leaves
+	for _, revision := range pruned {
+		if revision.Generation() >= maxRootGeneration {
+			missing = append(missing, revision)
+		}
+	}
+	return leaves, missing
 }
