@@ -19,7 +19,8 @@ type feed struct {
 	// appliedSequence is visible to every new iterator, and no iterator has seen more than startedSequence.
 	appliedSequence, startedSequence atomic.Uint64
 	durable                          atomic.Pointer[layout.Counters]
-	// channelSequences holds, by hash of a channel, the last started sequence that added or deleted an entry of it.
+	// channelSequences holds, by hash of a channel, the last started sequence that added or deleted an entry of it,
+	// or else the last sequence before initialize.
 	channelSequences [channelSlotCount]atomic.Uint64
 	watchers         watcherRegistry
 }
@@ -30,6 +31,14 @@ func (f *feed) initialize(stored layout.Counters) {
 	f.appliedSequence.Store(stored.Sequence)
 	f.startedSequence.Store(stored.Sequence)
 	f.durable.Store(&stored)
+	for index := range f.channelSequences {
+		f.channelSequences[index].Store(stored.Sequence)
+	}
+}
+
+// mayHaveChanged is false only if no existing iterator has an entry after cursor.
+func (f *feed) mayHaveChanged(cursor Cursor) bool {
+	return cursor.Channel == "" || f.channelSequences[xxh3.HashString(cursor.Channel)%channelSlotCount].Load() > cursor.After
 }
 
 // findLastChange returns an upper bound of the last started sequence that changed any of channels.

@@ -1,7 +1,7 @@
 package store
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -16,8 +16,8 @@ import (
 // order, from one durable snapshot. It holds nothing between calls, and waits only for commits that
 // changed the scanned channels.
 func (h *Handle) Scan(options ScanOptions) (Page, error) {
-	s := feedScan{handle: h, space: h.database.space, options: options, channels: make(layout.ChannelSet)}
-	var cursors []Cursor
+	s := feedScan{handle: h, space: h.database.space, options: options, channels: make(layout.ChannelSet, len(options.Cursors))}
+	cursors := make([]Cursor, 0, len(options.Cursors))
 	for _, cursor := range options.Cursors {
 		channels, err := h.expandChannel(cursor.Channel)
 		if err != nil {
@@ -43,9 +43,12 @@ func (h *Handle) Scan(options ScanOptions) (Page, error) {
 	}
 	lastChange := d.feed.findLastChange(s.channels)
 	for index := 0; index < len(cursors) && err == nil; index++ {
-		err = s.addCursor(iterator, cursors[index])
+		if d.feed.mayHaveChanged(cursors[index]) {
+			err = s.addCursor(iterator, cursors[index])
+		}
 	}
 	iterator.Close()
+	s.mergePending()
 	if err == nil {
 		// Wait for every change of the channels, not just for the returned entries: an update that is not yet
 		// durable hides the document's previous entry, which the caller would skip permanently after a power loss.
@@ -101,7 +104,9 @@ type feedScan struct {
 	options  ScanOptions
 	channels layout.ChannelSet
 	entries  []Entry
-	ids      stringArena
+	// pending collects channels until they exceed Limit, so that many short ones do not each copy entries.
+	pending []Entry
+	ids     stringArena
 }
 
 func (s *feedScan) isFull() bool { return s.options.Limit > 0 && len(s.entries) > s.options.Limit }
@@ -138,7 +143,7 @@ func (s *feedScan) addCursor(iterator *kv.Iterator, cursor Cursor) error {
 		Upper:      s.space.AppendChannelKey(nil, []byte(cursor.Channel), before),
 		Descending: s.options.Descending,
 	}
-	var found []Entry
+	found, startIndex := s.pending, len(s.pending)
 	err := iterator.Scan(bounds, func(key, value []byte) error {
 		h, id, origin, err := layout.DecodeEntry(key, value)
 		if err == nil && h.Flags&layout.FlagDeparted != 0 && len(h.Channels) == 0 && len(s.channels) > 1 {
@@ -156,7 +161,7 @@ func (s *feedScan) addCursor(iterator *kv.Iterator, cursor Cursor) error {
 		if len(found) == cap(found) {
 			count := max(16, 3*len(found))
 			if s.options.Limit > 0 {
-				count = min(count, s.options.Limit-len(found)) + 1
+				count = min(count, startIndex+s.options.Limit-len(found)) + 1
 			}
 			found = slices.Grow(found, count)
 		}
@@ -165,15 +170,28 @@ func (s *feedScan) addCursor(iterator *kv.Iterator, cursor Cursor) error {
 			return err
 		}
 		found[len(found)-1].Dropped = s.handle.isRemoved(&h)
-		if s.options.Limit > 0 && len(found) > s.options.Limit {
+		if s.options.Limit > 0 && len(found)-startIndex > s.options.Limit {
 			return kv.ErrStopIteration
 		}
 		return nil
 	})
-	if s.entries = mergeEntries(s.entries, found, s.options.Descending); s.isFull() {
-		s.entries = s.entries[:s.options.Limit+1]
+	if s.pending = found; s.options.Limit > 0 && len(found) > s.options.Limit {
+		s.mergePending()
 	}
 	return err
+}
+
+func (s *feedScan) mergePending() {
+	slices.SortFunc(s.pending, func(a, b Entry) int {
+		if s.options.Descending {
+			return cmp.Compare(b.Sequence, a.Sequence)
+		}
+		return cmp.Compare(a.Sequence, b.Sequence)
+	})
+	found := slices.CompactFunc(s.pending, func(a, b Entry) bool { return a.Sequence == b.Sequence })
+	if s.entries, s.pending = mergeEntries(s.entries, found, s.options.Descending), nil; s.isFull() {
+		s.entries = s.entries[:s.options.Limit+1]
+	}
 }
 
 // mergeEntries merges two ordered lists. Entries with equal sequences are the same change.
@@ -210,52 +228,6 @@ func (a *stringArena) add(text []byte) string {
 	start := a.block.Len()
 	a.block.Write(text)
 	return a.block.String()[start:]
-}
-
-// ListDocuments visits the readable live documents in id order, until visit returns false.
-// The listing is not a snapshot, and Entry.Origin is not set.
-func (h *Handle) ListDocuments(ids IDRange, visit func(Entry) bool) error {
-	if err := h.CheckListing(); err != nil {
-		return err
-	}
-	if h.read != nil {
-		return h.listGrantedDocuments(ids, visit)
-	}
-	d := h.database
-	return d.scanPaged(ids.toKeyRange(d.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
-		pointer, err := layout.DecodePointer(value)
-		if err != nil || pointer.Flags&(layout.FlagDeleted|layout.FlagStub|layout.FlagHidden) != 0 {
-			return err
-		}
-		entry := Entry{ID: string(key[layout.KeyPrefixLength:])}
-		if err = fillEntry(&entry, &pointer, true); err == nil && !visit(entry) {
-			return kv.ErrStopIteration
-		}
-		return err
-	})
-}
-
-// listGrantedDocuments reads the channel index, so its cost does not depend on the database's size.
-func (h *Handle) listGrantedDocuments(ids IDRange, visit func(Entry) bool) error {
-	page, err := h.Scan(ScanOptions{Cursors: []Cursor{{}}})
-	if err != nil {
-		return err
-	}
-	prefix := string(h.database.space.AppendPrefix(nil, layout.KindPointer))
-	bounds := ids.toKeyRange([]byte(prefix))
-	entries := slices.DeleteFunc(page.Entries, func(entry Entry) bool {
-		return entry.Deleted || entry.Departed || prefix+entry.ID < string(bounds.Lower) || prefix+entry.ID >= string(bounds.Upper)
-	})
-	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.ID, b.ID) })
-	if ids.Descending {
-		slices.Reverse(entries)
-	}
-	for _, entry := range entries {
-		if entry.Origin = 0; !visit(entry) {
-			break
-		}
-	}
-	return nil
 }
 
 // ListConflicts returns up to limit documents above afterID, in id order, that have several live
@@ -308,27 +280,6 @@ func (h *Handle) ListConflicts(channel, afterID string, limit int) ([]Entry, err
 		return nil, err
 	}
 	return entries, nil
-}
-
-// toKeyRange returns the keys that consist of prefix and an id in r.
-func (r IDRange) toKeyRange(prefix []byte) kv.Range {
-	bounds := kv.NewPrefixRange(prefix)
-	bounds.Descending = r.Descending
-	low, high, excludeLow, excludeHigh := r.Start, r.End, false, r.ExclusiveEnd
-	if r.Descending {
-		low, high, excludeLow, excludeHigh = r.End, r.Start, r.ExclusiveEnd, false
-	}
-	if low != nil {
-		if bounds.Lower = append(bytes.Clone(prefix), *low...); excludeLow {
-			bounds.Lower = kv.ComputeSuccessor(bounds.Lower)
-		}
-	}
-	if high != nil {
-		if bounds.Upper = append(bytes.Clone(prefix), *high...); !excludeHigh {
-			bounds.Upper = kv.ComputeSuccessor(bounds.Upper)
-		}
-	}
-	return bounds
 }
 
 // fillEntry sets every field of entry except ID and Origin from h.
