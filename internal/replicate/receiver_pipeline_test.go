@@ -11,6 +11,7 @@ import (
 
 	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/replicate/scheduler"
 	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -139,10 +140,10 @@ func TestEarlierMergeDoesNotClearALaterFailure(t *testing.T) {
 func TestReaderWaitsForRunningMerges(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		f := offerPages(t, "a", "b")
-		scheduler := f.engine.scheduler
-		for range scheduler.GetInitialSlotCount() {
-			require.NoError(t, scheduler.Acquire(t.Context(), time.Time{}))
-			time.AfterFunc(time.Second, scheduler.Release)
+		slots := f.engine.scheduler
+		for range slots.GetInitialSlotCount() {
+			require.NoError(t, slots.Acquire(t.Context(), scheduler.CatchUp, time.Time{}))
+			time.AfterFunc(time.Second, slots.Release)
 		}
 		f.deliverTransfer("a")
 		f.peerEnd = io.EOF

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/replicate/scheduler"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -22,7 +23,7 @@ const (
 	// mailboxCapacity exceeds what a peer that respects the windows can have in flight.
 	mailboxCapacity = 128
 
-	// A session is scheduled by its start time until it has moved, scanned or waited this much.
+	// A catch-up is scheduled by its start time until it has moved, scanned or waited this much.
 	// After that each unit of work queues again, so large transfers yield to small ones.
 	priorityBytes    = 4 << 20
 	priorityEntries  = 4 * protocol.MaxPageOffers
@@ -224,19 +225,25 @@ func (s *session) schedule(ctx context.Context, work func() error) error {
 	if s.local.Peer {
 		return work()
 	}
-	if err := s.engine.scheduler.Acquire(ctx, s.computePriority(time.Now())); err != nil {
+	class, priority := s.computePriority(time.Now())
+	if err := s.engine.scheduler.Acquire(ctx, class, priority); err != nil {
 		return err
 	}
 	defer s.engine.scheduler.Release()
 	return work()
 }
 
-func (s *session) computePriority(now time.Time) time.Time {
+func (s *session) computePriority(now time.Time) (scheduler.Class, time.Time) {
+	select {
+	case <-s.caughtUp:
+		return scheduler.Live, now
+	default:
+	}
 	movedBytes := s.connection.bytesRead.Load() + s.connection.bytesWritten.Load()
 	if movedBytes < priorityBytes && s.scannedEntryCount.Load() < priorityEntries && now.Sub(s.startTime) < priorityDuration {
-		return s.startTime
+		return scheduler.CatchUp, s.startTime
 	}
-	return now
+	return scheduler.CatchUp, now
 }
 
 // computePartLimit returns the number of processors that the session may use now.

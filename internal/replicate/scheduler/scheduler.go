@@ -17,7 +17,18 @@ const (
 	adjustInterval = 2 * time.Millisecond
 )
 
-// Scheduler admits a bounded number of units of work, earliest priority time first.
+// A Class has its own queue. While both have waiters they get slots alternately, so the backlog of one does not delay the other.
+type Class int
+
+const (
+	// CatchUp is the work of a session that has not been caught up yet.
+	CatchUp Class = iota
+	// Live is the work that keeps a connected session up to date.
+	Live
+	classCount
+)
+
+// Scheduler admits a bounded number of units of work, earliest priority time first within a Class.
 // A slot is held for one scan, merge or frame, never across network I/O. With few units
 // runnable, interactive requests do not queue behind a storm.
 //
@@ -29,7 +40,8 @@ type Scheduler struct {
 
 	mutex                    sync.Mutex
 	slotCount, usedSlotCount int
-	waiters                  waiterHeap
+	waiters                  [classCount]waiterHeap
+	nextClass                Class
 	isAdjusting              bool
 }
 
@@ -44,8 +56,8 @@ type waiter struct {
 	index    int // in the heap; -1 once admitted
 }
 
-// Acquire blocks until a slot is free and no earlier priority waits. Release must follow a nil result.
-func (s *Scheduler) Acquire(ctx context.Context, priority time.Time) error {
+// Acquire blocks until a slot is free and no earlier priority of class waits. Release must follow a nil result.
+func (s *Scheduler) Acquire(ctx context.Context, class Class, priority time.Time) error {
 	s.mutex.Lock()
 	if s.usedSlotCount < s.slotCount {
 		s.usedSlotCount++
@@ -53,7 +65,7 @@ func (s *Scheduler) Acquire(ctx context.Context, priority time.Time) error {
 		return nil
 	}
 	w := &waiter{priority: priority, admitted: make(chan struct{})}
-	heap.Push(&s.waiters, w)
+	heap.Push(&s.waiters[class], w)
 	if !s.isAdjusting && s.countIdleProcessors != nil {
 		s.isAdjusting = true
 		time.AfterFunc(adjustInterval, s.adjustSlotCount)
@@ -68,7 +80,7 @@ func (s *Scheduler) Acquire(ctx context.Context, priority time.Time) error {
 	s.mutex.Lock()
 	admitted := w.index < 0
 	if !admitted {
-		heap.Remove(&s.waiters, w.index)
+		heap.Remove(&s.waiters[class], w.index)
 	}
 	s.mutex.Unlock()
 	if admitted {
@@ -85,17 +97,22 @@ func (s *Scheduler) Release() {
 }
 
 func (s *Scheduler) admitWaitersLocked() {
-	for ; s.usedSlotCount < s.slotCount && len(s.waiters) > 0; s.usedSlotCount++ {
-		close(s.waiters[0].admitted)
-		heap.Pop(&s.waiters)
+	for ; s.usedSlotCount < s.slotCount && s.countWaitersLocked() > 0; s.nextClass = (s.nextClass + 1) % classCount {
+		if queue := &s.waiters[s.nextClass]; len(*queue) > 0 {
+			close((*queue)[0].admitted)
+			heap.Pop(queue)
+			s.usedSlotCount++
+		}
 	}
 }
+
+func (s *Scheduler) countWaitersLocked() int { return len(s.waiters[CatchUp]) + len(s.waiters[Live]) }
 
 func (s *Scheduler) adjustSlotCount() {
 	step := cmp.Compare(s.countIdleProcessors(), 1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isAdjusting = len(s.waiters) > 0; !s.isAdjusting {
+	if s.isAdjusting = s.countWaitersLocked() > 0; !s.isAdjusting {
 		s.slotCount = s.initialSlotCount
 		return
 	}
@@ -116,7 +133,7 @@ func (s *Scheduler) CountFreeSlots() int {
 func (s *Scheduler) CountWaiters() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.waiters)
+	return s.countWaitersLocked()
 }
 
 type waiterHeap []*waiter

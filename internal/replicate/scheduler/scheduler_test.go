@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,7 +16,7 @@ import (
 func TestSchedulerAdmitsTheEarliestWaiterAndSkipsCancelledOnes(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		s := New(1, nil)
-		if err := s.Acquire(t.Context(), time.Now()); err != nil {
+		if err := s.Acquire(t.Context(), CatchUp, time.Now()); err != nil {
 			t.Fatal(err)
 		}
 		cancelled, cancel := context.WithCancel(t.Context())
@@ -26,7 +27,7 @@ func TestSchedulerAdmitsTheEarliestWaiterAndSkipsCancelledOnes(t *testing.T) {
 				ctx = cancelled
 			}
 			go func() {
-				if err := s.Acquire(ctx, time.Unix(int64(second), 0)); !errors.Is(err, context.Canceled) {
+				if err := s.Acquire(ctx, CatchUp, time.Unix(int64(second), 0)); !errors.Is(err, context.Canceled) {
 					admitted = append(admitted, second)
 					s.Release()
 				}
@@ -54,7 +55,7 @@ func TestSchedulerFollowsTheIdleProcessors(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		for range unitCount {
 			go func() {
-				for s.Acquire(ctx, time.Now()) == nil && ctx.Err() == nil {
+				for s.Acquire(ctx, CatchUp, time.Now()) == nil && ctx.Err() == nil {
 					runningCount.Add(1)
 					time.Sleep(adjustInterval)
 					runningCount.Add(-1)
@@ -73,4 +74,35 @@ func TestSchedulerFollowsTheIdleProcessors(t *testing.T) {
 		cancel()
 		time.Sleep(2 * adjustInterval)
 	})
+}
+
+func TestBacklogOfOneClassDoesNotDelayTheOther(t *testing.T) {
+	for overloaded, other := range map[Class]Class{CatchUp: Live, Live: CatchUp} {
+		bubbletest.Run(t, func(t *testing.T) {
+			const unitDuration, backlogCount = time.Millisecond, 1000
+			s := New(1, nil)
+			runUnit := func(class Class, priority time.Time) {
+				if err := s.Acquire(t.Context(), class, priority); err != nil {
+					t.Error(err)
+					return
+				}
+				time.Sleep(unitDuration)
+				s.Release()
+			}
+			var backlog sync.WaitGroup
+			for range backlogCount {
+				backlog.Go(func() { runUnit(overloaded, time.Time{}) })
+			}
+			synctest.Wait()
+			for range 10 {
+				startTime := time.Now()
+				runUnit(other, startTime)
+				// The running unit, one more of the backlog, and the unit itself.
+				if latency := time.Since(startTime); latency > 3*unitDuration {
+					t.Errorf("a unit of class %d took %v, expected at most %v", other, latency, 3*unitDuration)
+				}
+			}
+			backlog.Wait()
+		})
+	}
 }
