@@ -138,6 +138,9 @@ func (m *Merge) Finish(state *revtree.State, isPulledOnly bool) {
 	case m.keepsAudience:
 		m.keepAudience(state)
 	case !isEqualAssignment(state.Assignment(), m.stored):
+		if m.hasMissedCancellation(state) {
+			openDeleteConflict(state)
+		}
 	case m.cancelsAssignedLeaves(state):
 		openDeleteConflict(state)
 		m.keepAudience(state)
@@ -196,6 +199,16 @@ func (m *Merge) cancelsAssignedLeaves(state *revtree.State) bool {
 	}
 	_, hasRoutingLeaf := m.computeRemainingAudience(state)
 	return !hasRoutingLeaf && state.LiveLeafCount() > 0
+}
+
+// hasMissedCancellation reports whether the transfer has brought a reassignment together with the
+// deletion of its leaves, so that the remaining leaf would keep the document in the stale audience.
+func (m *Merge) hasMissedCancellation(state *revtree.State) bool {
+	if m.isUpstream || !m.addsTombstone || m.liveLeafCount == 0 || state.LiveLeafCount() != 1 || !state.IsRoutedByWinner() {
+		return false
+	}
+	channels := state.Winner().Channels
+	return containsAll(m.audience, channels) && !containsAll(state.Assignment().Channels, channels)
 }
 
 // deriveRouting routes a conflict of two states with one register. A sender that does not maintain
