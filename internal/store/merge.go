@@ -71,6 +71,10 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		return err
 	}
 	differsOnlyInHistory := !batch.FromUpstream && transfer.DiffersOnlyInHistory(c.state)
+	if differsOnlyInHistory && h.access.Tier == TierDepot && t.database.isDownstream() {
+		// Two depots that are each other's clients would otherwise offer the document in turn without end.
+		differsOnlyInHistory = len(transfer.ChannelHistory()) > len(c.state.ChannelHistory())
+	}
 	if h.omitsChannels {
 		h.omitUngrantedChannels(c, transfer)
 	}

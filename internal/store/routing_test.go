@@ -101,3 +101,16 @@ func TestRegisterHoldsInAWideDocument(t *testing.T) {
 	hub.requireAudience("a", "other")
 	requireEqual(t, "leaf count", len(hub.getLeaves("a")), 37)
 }
+
+// Only one of two depots that are each other's clients may offer the document again, or neither would stop.
+func TestDepotIgnoresAShorterHistoryFromAnotherDepot(t *testing.T) {
+	first, second := newServerFixture(t, ProfileDepot), newServerFixture(t, ProfileDepot)
+	first.put("a", "1", "former")
+	first.put("a", "2", "crew")
+	access := buildCrewAccess("crew")
+	access.Tier = TierDepot
+	require.NoError(t, copyDocument(t, first.Handle, second.db.WithAccess(access), "a", false).Err)
+	sequence := first.db.DurableSequence()
+	require.NoError(t, copyDocument(t, second.Handle, first.db.WithAccess(access), "a", false).Err)
+	requireEqual(t, "DurableSequence", first.db.DurableSequence(), sequence)
+}
