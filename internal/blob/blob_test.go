@@ -159,6 +159,31 @@ func TestUploadResumesAtExactOffsetAfterPowerLoss(t *testing.T) {
 	requireContent(t, store, content)
 }
 
+func TestUploadInShortStepsAdvancesAfterATornWrite(t *testing.T) {
+	const stepBytes = 20_000
+	content, sha := generateContent(8, 3*chunkBytes+9)
+	partial := Partial{SHA256: sha, Length: int64(len(content))}
+	for _, tornBytes := range []int{50_000, storedChunkBytes, 2*storedChunkBytes + 50_000} {
+		store := openStore(t, vfs.NewMem())
+		file, err := store.openIncoming(partial.getName(), func(path string) (vfs.File, error) { return store.fs.Create(path, writeCategory) })
+		require.NoError(t, err)
+		_, err = file.WriteAt(make([]byte, tornBytes), 0)
+		require.NoError(t, errors.Join(err, file.Close()))
+		file.release(true)
+		for offset := 0; offset < len(content); offset += stepBytes {
+			upload, err := store.ResumePartial(partial)
+			require.NoError(t, err)
+			if upload.Offset() != int64(offset) {
+				t.Fatalf("after %d torn bytes, Offset() = %d, expected %d", tornBytes, upload.Offset(), offset)
+			}
+			_, err = upload.Write(content[offset:min(len(content), offset+stepBytes)])
+			require.NoError(t, errors.Join(err, upload.Close()))
+		}
+		require.NoError(t, uploadContent(store, content))
+		requireContent(t, store, content)
+	}
+}
+
 func TestUploadRefusesWrongContent(t *testing.T) {
 	content, sha := generateContent(4, 1000)
 	store := openStore(t, vfs.NewMem())

@@ -66,6 +66,18 @@ func readChunk(file vfs.File, buffer []byte, index, length int64) ([]byte, error
 	return stored[:size], nil
 }
 
+// findIntactPrefix returns the longest short chunk that stored, the bytes at chunk index, begins with.
+// It may match by chance, which the digest of the whole blob reveals.
+func findIntactPrefix(index int64, stored []byte) (content []byte) {
+	checksum, table := computeChecksum(index, nil), crc32.MakeTable(crc32.Castagnoli)
+	for length := 1; length < min(chunkBytes, len(stored)-checksumBytes+1); length++ {
+		if checksum = crc32.Update(checksum, table, stored[length-1:length]); checksum == binary.BigEndian.Uint32(stored[length:]) {
+			content = stored[:length]
+		}
+	}
+	return content
+}
+
 // copyChunks writes the verified content of the chunks of file to destination.
 func copyChunks(destination io.Writer, file vfs.File, length int64) error {
 	buffer := newChunkBuffer(length)

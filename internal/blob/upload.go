@@ -62,7 +62,10 @@ func (u *Upload) skipValidChunks() error {
 	for u.Offset() < storedLength {
 		content, err := readChunk(u.writer.file, buffer, u.writer.index, storedLength)
 		if errors.Is(err, ErrCorruption) {
-			break // a torn write
+			// The file keeps the size that a torn write gave it, so later uploads may have ended before its end.
+			stored := buffer[:min(chunkBytes, storedLength-u.Offset())+checksumBytes]
+			u.writer.pending = findIntactPrefix(u.writer.index, stored)
+			break
 		}
 		if err != nil {
 			return err
