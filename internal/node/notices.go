@@ -33,7 +33,7 @@ type relayedRefusals struct {
 type relayedRefusal struct {
 	replicate.SetAside
 	channelHistory []string
-	originEpoch    uint64
+	origin         uint64
 }
 
 // noticeClient is an incoming session that receives notices.
@@ -50,7 +50,9 @@ type noticeClient struct {
 
 func (c *noticeClient) canLearnOf(refusal *relayedRefusal) bool {
 	return c.retainedIDs[refusal.ID] ||
-		slices.ContainsFunc(c.hello.Epochs, func(epoch protocol.Epoch) bool { return epoch.ID != 0 && epoch.ID == refusal.originEpoch }) ||
+		slices.ContainsFunc(c.hello.Epochs, func(epoch protocol.Epoch) bool {
+			return epoch.ID != 0 && c.access.DeriveOrigin(epoch.ID) == refusal.origin
+		}) ||
 		c.access.ReadAll && c.hello.RequestedChannels == nil ||
 		slices.ContainsFunc(refusal.channelHistory, func(channel string) bool {
 			return (c.access.ReadAll || slices.Contains(c.access.Read, channel)) &&
@@ -152,7 +154,7 @@ func readRelayedRefusal(handle *store.Handle, entry replicate.SetAside) (relayed
 	}
 	page, err := handle.Scan(store.ScanOptions{Cursors: []store.Cursor{{After: sequence - 1}}, Limit: 1, SyncOnly: true})
 	if len(page.Entries) > 0 && page.Entries[0].ID == entry.ID {
-		refusal.originEpoch = page.Entries[0].Origin
+		refusal.origin = page.Entries[0].Origin
 	}
 	return refusal, err
 }

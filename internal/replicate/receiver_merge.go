@@ -29,7 +29,7 @@ func (r *receiver) resolveDocument(document *protocol.Document, merge *frameMerg
 }
 
 func (r *receiver) newMergeBatch() store.MergeBatch {
-	return store.MergeBatch{Origin: getCurrentEpoch(r.peer), FromUpstream: r.fromUpstream}
+	return store.MergeBatch{Origin: r.options.Handle.Access().DeriveOrigin(getCurrentEpoch(r.peer)), FromUpstream: r.fromUpstream}
 }
 
 // convertDocument returns false if the reply has nothing to merge.

@@ -259,7 +259,7 @@ func (r *receiver) mergeStagedState(ctx context.Context, id string) (result stor
 		}
 		return r.schedule(ctx, func() error {
 			batch := r.newMergeBatch()
-			batch.Origin, batch.Documents = header.Epoch, []store.Incoming{incoming}
+			batch.Origin, batch.Documents = r.options.Handle.Access().DeriveOrigin(header.Epoch), []store.Incoming{incoming}
 			results, err := r.options.Handle.Merge(batch)
 			if err != nil {
 				return err

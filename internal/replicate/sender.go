@@ -44,6 +44,8 @@ type sender struct {
 	// peerBuckets is replaced by filter before the first page.
 	peerBuckets []uint64
 	filter      *bucketFilter
+	// peerOrigins has the store.Entry.Origin of each epoch of the peer.
+	peerOrigins []uint64
 	// knownDigests holds states that the peer has, or that this session has pushed ahead of the feed.
 	knownDigests map[string]uint64
 

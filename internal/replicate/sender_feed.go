@@ -64,6 +64,9 @@ func (s *sender) handleSubscribe(m *protocol.Subscribe) error {
 		}
 	}
 	s.cursors = buildCursors(s.local.SentChannels, positions)
+	for _, epoch := range s.peer.Epochs {
+		s.peerOrigins = append(s.peerOrigins, s.options.Handle.Access().DeriveOrigin(epoch.ID))
+	}
 	s.feedHandle = s.options.Handle
 	if omitsPastRemovals(s.peer, s.cursors) {
 		s.feedHandle = s.feedHandle.WithoutPastRemovals()
@@ -209,7 +212,7 @@ func (s *sender) selectDigest(entry *store.Entry) (digest uint64, isOffered bool
 		return 0, false
 	case s.peer.Subscribed, s.push != nil && s.push.Hint > 0:
 		// The peer may have dropped a state that it sent, so its own states are offered too.
-	case entry.Origin == getCurrentEpoch(s.peer), s.knownDigests[entry.ID] == digest:
+	case entry.Origin == s.peerOrigins[len(s.peerOrigins)-1], s.knownDigests[entry.ID] == digest:
 		return 0, false
 	}
 	return digest, s.filter == nil || !s.filter.isHeld(entry)
@@ -218,7 +221,7 @@ func (s *sender) selectDigest(entry *store.Entry) (digest uint64, isOffered bool
 // isLackedByPeer guesses whether the state of entry is worth sending unasked.
 func (s *sender) isLackedByPeer(entry *store.Entry) bool {
 	switch {
-	case entry.Sequence <= s.push.Hint, slices.ContainsFunc(s.peer.Epochs, func(epoch protocol.Epoch) bool { return epoch.ID == entry.Origin }):
+	case entry.Sequence <= s.push.Hint, slices.Contains(s.peerOrigins, entry.Origin):
 		return false
 	case !s.options.Linked || s.local.Peer || s.peer.DocumentCount == 0:
 		return true

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"time"
 
 	"github.com/portmere/coppice/internal/revtree"
@@ -62,6 +64,16 @@ type Access struct {
 // IsFull reports whether a may read and write every channel.
 func (a Access) IsFull() bool { return a.ReadAll && a.WriteAll }
 
+// DeriveOrigin returns the Entry.Origin of what a peer with a has sent during its epoch epochID. A peer
+// chooses its epoch, so without full access it must not be able to name another's.
+func (a Access) DeriveOrigin(epochID uint64) uint64 {
+	if a.IsFull() {
+		return epochID
+	}
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(a.Name), epochID))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
 // FullAccess grants everything.
 var FullAccess = Access{ReadAll: true, WriteAll: true, Tier: TierHub}
 
@@ -120,7 +132,7 @@ type Entry struct {
 	// Winner is zero for a stub, and may be zero with ScanOptions.SyncOnly.
 	Winner    revtree.RevisionID
 	LeafCount int
-	// Origin is the epoch of the peer whose transfer had exactly this digest,
+	// Origin is the MergeBatch.Origin of the peer whose transfer had exactly this digest,
 	// or 0 after a local edit or a merge that differs from the transfer.
 	Origin  uint64
 	Deleted bool
@@ -257,7 +269,7 @@ type MergeResult struct {
 
 // MergeBatch is the input of Handle.Merge.
 type MergeBatch struct {
-	// Origin is the sender's current epoch id.
+	// Origin is Access.DeriveOrigin of the sender's current epoch.
 	Origin       uint64
 	FromUpstream bool
 	Documents    []Incoming

@@ -2,6 +2,7 @@ package security_test
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -130,5 +131,23 @@ func TestMalformedPushedPagesEndTheSession(t *testing.T) {
 				t.Errorf("the session ended with %q, expected %q", reason, test.expectedReason)
 			}
 		})
+	}
+}
+
+// A server omits the states that came from a peer's epoch, which every client of that peer knows.
+func TestClaimedEpochHidesNothingFromItsOwner(t *testing.T) {
+	t.Parallel()
+	f := startHub(t)
+	var state revtree.State
+	leaf := revtree.Leaf{Body: []byte(`{"channels":["crew-1"]}`), Channels: []string{"crew-1"}}
+	leaf.ID = document.ComputeRevisionID(revtree.RevisionID{}, false, leaf.Body, nil)
+	require.NoError(t, state.Edit(revtree.RevisionID{}, leaf, revtree.Options{DocumentID: "new", Writer: 5}))
+	if reason := f.openSession("tablet", databaseName, buildPushingHello()).pushChanges(buildChanges(t, "new", &state, false), protocol.Document{}); reason != "" {
+		t.Fatalf("the tablet's own document was set aside: %s", reason)
+	}
+	s := f.openSession("hub", databaseName, buildHello())
+	s.send(&protocol.Subscribe{Cursors: []protocol.Cursor{{}}})
+	if offers := receiveMessage[*protocol.Offers](s).Offers; !slices.ContainsFunc(offers, func(offer protocol.Offer) bool { return offer.ID == "new" }) {
+		t.Errorf("offers = %v, expected them to include the document new", offers)
 	}
 }
