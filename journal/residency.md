@@ -54,11 +54,14 @@ Each row is a rule that seemed right on paper.
 | A new channel without an entry is an old node's move; other channels get an entry that says "not assigned" | Three paths each missed the entry, the last on a pull, where a read-only tablet may add none | No such entries. A sender has moved the document if no live leaf of it is still assigned |
 | A merge that extends a tombstone closes the delete conflict | It closed another conflict with the same counter | Only writes close one, and a merge opens it again for a tombstone that the other side has not seen |
 | Only a side without a live leaf has cancelled | Two hubs deleted different leaves of the new crew; 1 history in 30,000 | The merged state decides |
+| Only a push can cancel the assigned leaves | The same on a pull; 1 history in 150,000 | So can a pull into a state with a local edit |
 
 The simulation found what the model left out:
 
 - An inflated counter of a defective device overwrote an entry, and three hubs overruled each other without end. A channel now moves to its next hash, and the merge restores its number.
 - Two depots that were each other's clients did the same while no hub was reachable (1 seed in 16,000). Only a hub now overrules a depot, and the model has that cycle.
+- Two such depots also offered each other a document without end if only its channel history differed (1 seed in 35,000). Only the one with the shorter history offers it again.
+- A restored hub learned of a reassignment and its cancellation in one push, and its stale leaf routed the document. That is now a delete conflict.
 - A confirmed removal that did not cover the local state restarted the round of rechecks for ever.
 
 ## Edit against delete

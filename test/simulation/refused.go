@@ -39,11 +39,11 @@ func (p *process) mistypeChannel(random *rand.Rand) {
 	}
 }
 
-// mayRouteTombstone reports whether leaf is a tombstone of a document to which a server may have given
-// one of channels, because it omitted all those of the restricted tablet that deleted it.
+// mayRouteTombstone reports whether leaf is, or conflicts with, a tombstone of a document to which a server
+// may have given one of channels, because it omitted all those of the restricted tablet that deleted it.
 func (d *document) mayRouteTombstone(leaf *model.Revision, channels []string) bool {
-	return leaf.Deleted && slices.ContainsFunc(d.Revisions, func(revision *model.Revision) bool {
-		return revision.Deleted && slices.ContainsFunc(d.authors[revision], func(r *replica) bool {
+	return slices.ContainsFunc(d.Revisions, func(revision *model.Revision) bool {
+		return revision.Deleted && (leaf.Deleted || !leaf.MustSupersede(revision)) && slices.ContainsFunc(d.authors[revision], func(r *replica) bool {
 			isUngranted := r.losesGrants || revision.Parent != nil && revision.Parent.IsInChannels([]string{mistypedChannel})
 			return r.role == node.RoleTablet && r.isRestricted && r.isWriteRestricted && isUngranted && model.Intersects(slices.Concat(r.subscriptions...), channels)
 		})
