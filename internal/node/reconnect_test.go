@@ -176,6 +176,22 @@ func TestSlowLinkKeepsItsSession(t *testing.T) {
 	}
 }
 
+func TestBreakBeforeAnyProgressKeepsTheHub(t *testing.T) {
+	for name, breakConnection := range map[string]func(*simnet.Conn){"reset": (*simnet.Conn).Reset, "silence": (*simnet.Conn).Silence} {
+		t.Run(name, func(t *testing.T) {
+			options := simnet.Options{BytesPerSecond: 8000, Budget: simnet.Budget{MinimumLifetime: time.Hour, MaximumLifetime: time.Hour}}
+			runNetworkTest(t, 500*time.Millisecond, options, func(t *testing.T, n *tabletNetwork) {
+				n.hubA.writeIncompressible("order-", 100)
+				time.AfterFunc(2*time.Second, func() { breakConnection(n.network.PickConnection()) })
+				if result := n.addTablet("tablet", "crew", "hub-a", "hub-b").sync(); result.Peer != "hub-a" {
+					t.Fatalf("synced with %s, expected hub-a", result.Peer)
+				}
+				n.requireUpgradeCount(2)
+			})
+		})
+	}
+}
+
 func TestSilentBreaksCostLittleMoreThanResets(t *testing.T) {
 	durations := map[int]time.Duration{}
 	for _, silentPercent := range []int{0, 100} {

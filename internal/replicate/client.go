@@ -98,7 +98,7 @@ func (c *Client) runSession(ctx context.Context, dial dialResult, options Client
 			continue
 		}
 		first := result.Progress
-		for dial = range c.dialer.iterateResults(ctx, []int{dial.serverIndex}, minHedgeDelay, c.Wakeups) {
+		for dial = range c.dialer.iterateResults(ctx, []int{dial.serverIndex}, firstDial, c.Wakeups) {
 			result, err = c.upgradeAndRun(ctx, dial, options)
 			result.Progress = result.addEarlier(&first)
 		}

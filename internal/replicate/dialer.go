@@ -16,11 +16,6 @@ import (
 
 // journal/hedging.md explains these values.
 const (
-	// The next server is dialled when a step of the handshakes has taken two round trips, and at least
-	// minHedgeDelay, which exceeds the round trip of a cellular link.
-	minHedgeDelay = 400 * time.Millisecond
-	// minProbeHedgeDelay takes its place while the server is suspect and the round trip is freshly measured.
-	minProbeHedgeDelay = 100 * time.Millisecond
 	// setUpDelay is the time that a busy server may take for a TLS handshake, an upgrade or its Hello.
 	setUpDelay = 2 * time.Second
 
@@ -28,6 +23,21 @@ const (
 	// doubles each time that it expires without progress, so that an overloaded server is still usable.
 	failoverTimeout = 3 * time.Second
 	singleTimeout   = 12 * time.Second
+)
+
+// dialPolicy selects when a race starts another attempt.
+type dialPolicy struct {
+	// The next server is dialled after minHedgeDelay, and after two round trips without the first packet or four without the rest.
+	minHedgeDelay time.Duration
+	// redials allows a second connection to one server, on a link that has just broken a connection.
+	redials bool
+}
+
+var (
+	// The delay of a first dial exceeds the round trip of a cellular link, which is not measured yet.
+	firstDial  = dialPolicy{minHedgeDelay: 400 * time.Millisecond}
+	repeatDial = dialPolicy{minHedgeDelay: firstDial.minHedgeDelay, redials: true}
+	probeDial  = dialPolicy{minHedgeDelay: 100 * time.Millisecond, redials: true}
 )
 
 // A dialer connects to the first of several servers that answers. It sends no request, so a server
@@ -73,6 +83,7 @@ type race struct {
 	// attempts lists the dials in progress, oldest first.
 	attempts   []*dialAttempt
 	hedgeDelay time.Duration
+	redials    bool
 	answers    chan *dialAttempt
 	outcomes   chan dialOutcome
 	running    sync.WaitGroup
@@ -94,9 +105,9 @@ func (a *dialAttempt) getStepTime() time.Time { return cmp.Or(a.answerTime, a.st
 
 // iterateResults yields the failure of each candidate until one connects, which it yields last. It
 // yields nothing once ctx has ended. A signal of wakeups abandons the dials that are overdue.
-func (d *dialer) iterateResults(ctx context.Context, candidates []int, minDelay time.Duration, wakeups Wakeups) iter.Seq[dialResult] {
+func (d *dialer) iterateResults(ctx context.Context, candidates []int, policy dialPolicy, wakeups Wakeups) iter.Seq[dialResult] {
 	return func(yield func(dialResult) bool) {
-		r := &race{dialer: d, hedgeDelay: max(minDelay, 2*d.roundTrip), answers: make(chan *dialAttempt), outcomes: make(chan dialOutcome)}
+		r := &race{dialer: d, redials: policy.redials, hedgeDelay: max(policy.minHedgeDelay, 2*d.roundTrip), answers: make(chan *dialAttempt), outcomes: make(chan dialOutcome)}
 		defer r.running.Wait()
 		defer r.cancelAttempts(func(*dialAttempt) bool { return true })
 		for _, index := range candidates {
@@ -159,7 +170,7 @@ func (r *race) selectNextAttempt() (serverIndex int, startTime time.Time) {
 	}
 	// A connection may break silently during its handshake, so one server that has answered is dialled twice.
 	for _, attempt := range r.attempts {
-		if len(r.attempts) == len(r.candidates) && !attempt.answerTime.IsZero() {
+		if r.redials && len(r.attempts) == len(r.candidates) && !attempt.answerTime.IsZero() {
 			return attempt.serverIndex, startTime.Add(setUpDelay)
 		}
 	}
@@ -172,7 +183,7 @@ func (r *race) recordAnswer(attempt *dialAttempt) {
 		return
 	}
 	attempt.answerTime = time.Now()
-	r.hedgeDelay = max(r.hedgeDelay, 2*attempt.answerTime.Sub(attempt.startTime))
+	r.hedgeDelay = max(r.hedgeDelay, 4*attempt.answerTime.Sub(attempt.startTime))
 	r.cancelAttempts(func(other *dialAttempt) bool {
 		return other.answerTime.IsZero() && other.startTime.After(attempt.startTime)
 	})

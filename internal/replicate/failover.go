@@ -94,15 +94,16 @@ func (c *Client) iterateRound(ctx context.Context, servers []int) iter.Seq[dialR
 }
 
 // iterateDials yields the replacement, or else the results of a race between the untried servers.
+// A server that the client returns to has no competitor.
 func (c *Client) iterateDials(ctx context.Context) iter.Seq[dialResult] {
 	replacement, candidates := c.replacement, slices.Clone(c.untried)
 	if c.replacement = nil; replacement != nil && slices.Contains(candidates, replacement.serverIndex) {
 		return slices.Values([]dialResult{*replacement})
 	}
-	if replacement.close(); c.failoverDelay > 0 {
-		candidates = candidates[:1]
+	if replacement.close(); c.failoverDelay > 0 || c.repeatCount > 0 {
+		return c.dialer.iterateResults(ctx, candidates[:1], repeatDial, c.Wakeups)
 	}
-	return c.dialer.iterateResults(ctx, candidates, minHedgeDelay, c.Wakeups)
+	return c.dialer.iterateResults(ctx, candidates, firstDial, c.Wakeups)
 }
 
 // recordOutcome follows each session and each failed dial.
@@ -123,6 +124,8 @@ func (c *Client) recordOutcome(dial dialResult, result Result, err error) {
 		c.repeatCount = 0
 	case hasProgressed(result, err):
 		c.repeatCount = 2 // One connection may be too short for progress.
+	case c.repeatCount == 0 && result.Peer != "":
+		c.repeatCount = 1 // So may the first.
 	default:
 		c.repeatCount--
 	}

@@ -96,7 +96,7 @@ func (w *watchdog) probe(ctx context.Context, current silence, deadline time.Tim
 	})
 	// Only the session's own server can show by its failure that the session is dead.
 	candidates, result := w.listCandidates(current), (*dialResult)(nil)
-	for latest := range w.client.dialer.iterateResults(ctx, candidates, minProbeHedgeDelay, w.client.Wakeups) {
+	for latest := range w.client.dialer.iterateResults(ctx, candidates, probeDial, w.client.Wakeups) {
 		if latest.err == nil || latest.serverIndex == w.serverIndex {
 			result = &latest
 		}
@@ -124,7 +124,7 @@ func (w *watchdog) listCandidates(current silence) []int {
 	if s.local.Continuous && s.getProgress().hasSettled {
 		return c.listServersFrom(w.serverIndex)
 	}
-	if s.hasAdvanced.Load() || c.repeatCount > 1 || current.hasHello && len(c.untried) == 0 {
+	if s.hasAdvanced.Load() || c.repeatCount > 1 || current.hasHello && (c.repeatCount == 0 || len(c.untried) == 0) {
 		return slices.Insert(slices.Clone(c.untried), 0, w.serverIndex)
 	}
 	return c.untried
