@@ -27,6 +27,8 @@ func (d *Database) compactTables(ctx context.Context, isExhaustive bool) error {
 		if err := e.store.throttle.RunStep(ctx, func() error { return e.FlushMemtable(ctx) }); err != nil {
 			return kv.ClassifyError(err)
 		}
+		// The flush may have started an automatic compaction, which is throttled only during a step of this one.
+		isExhaustive = isExhaustive || e.IsLevelZeroDue()
 	}
 	e.EnableCompactions()
 	ranges, horizon, err := e.ListCompactionRanges(d.space.GetBounds())

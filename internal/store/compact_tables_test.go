@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -78,5 +79,20 @@ func TestPausedCompactionResumesForOtherWork(t *testing.T) {
 			require.NoError(t, interrupt(f))
 			require.NoError(t, <-result)
 		})
+	}
+}
+
+func TestCompactIncludesTheCompactionThatItsFlushStarts(t *testing.T) {
+	f := newFixture(t)
+	e := f.db.engine
+	for index := range 40 {
+		f.put(fmt.Sprint(index), buildIncompressibleText(1, 25_000)+rand.Text(), "crew")
+	}
+	require.NoError(t, f.db.Compact(t.Context()))
+	// Each edit is large in the log, and too small in a table to be worth a rewrite.
+	for round := range 4 {
+		f.put("repetitive", strings.Repeat(fmt.Sprint(round), 200_000), "crew")
+		require.NoError(t, f.db.Compact(t.Context()))
+		requireEqual(t, "tables in level 0", int(e.Metrics().Levels[0].TablesCount), (round+1)%4)
 	}
 }

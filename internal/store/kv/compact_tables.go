@@ -18,6 +18,11 @@ func (e *Engine) EnableCompactions() { e.scheduler.enable() }
 // AreCompactionsEnabled reports whether EnableCompactions was called.
 func (e *Engine) AreCompactionsEnabled() bool { return e.scheduler.isEnabled.Load() }
 
+// IsLevelZeroDue reports whether Pebble compacts level 0 by itself, which it does from half its threshold of sublevels on.
+func (e *Engine) IsLevelZeroDue() bool {
+	return 2*int(e.Metrics().Levels[0].Sublevels) >= e.options.Tuning.getL0CompactionThreshold()
+}
+
 // ListTables returns the tables of each level.
 func (e *Engine) ListTables() ([][]pebble.SSTableInfo, error) { return e.db.SSTables() }
 

@@ -25,7 +25,7 @@ func (e *Engine) runPacedStep(ctx context.Context, throttle Throttle, step func(
 	p.ctx, p.cancel = context.WithCancel(ctx)
 	defer p.cancel()
 	e.scheduler.pacing.Swap(p).end()
-	if e.Metrics().Levels[0].Sublevels >= l0CompactionThreshold {
+	if int(e.Metrics().Levels[0].Sublevels) >= e.options.Tuning.getL0CompactionThreshold() {
 		p.end()
 	}
 	return throttle.RunStep(ctx, step)

@@ -18,7 +18,12 @@ type Tuning struct {
 	IsSmall bool
 }
 
-const l0CompactionThreshold = 4
+func (t Tuning) getL0CompactionThreshold() int {
+	if t.IsSmall {
+		return 8
+	}
+	return 4
+}
 
 // BuildPebbleOptions returns the options with which an Engine writes its files.
 func (t Tuning) BuildPebbleOptions(logger *slog.Logger) *pebble.Options {
@@ -31,7 +36,7 @@ func (t Tuning) BuildPebbleOptions(logger *slog.Logger) *pebble.Options {
 		MemTableSize:                t.MemtableBytes,
 		MemTableStopWritesThreshold: memtableCount,
 		MaxOpenFiles:                t.MaxOpenFiles,
-		L0CompactionThreshold:       l0CompactionThreshold,
+		L0CompactionThreshold:       t.getL0CompactionThreshold(),
 		L0StopWritesThreshold:       40,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, t.MaxCompactions },
 	}
@@ -80,7 +85,7 @@ func tuneForSmallStore(options *pebble.Options) {
 		options.Levels[index].BlockSize = 16 << 10
 		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	}
-	options.L0CompactionThreshold, options.LBaseMaxBytes, options.FlushSplitBytes = 8, 64<<20, 64<<20
+	options.LBaseMaxBytes, options.FlushSplitBytes = 64<<20, 64<<20
 }
 
 // pebbleLogger sends Pebble's output to a slog.Logger.
