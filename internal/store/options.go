@@ -41,6 +41,8 @@ type Options struct {
 	FingerprintBytes int64
 	// AlterStamps, if set, may overwrite the delta stamps of a record before it is stored. It injects faults.
 	AlterStamps func(stamps []byte)
+	// EvictsWideState, if set, tells whether the state of a wide document is evicted before a lookup. It injects faults.
+	EvictsWideState func() bool
 	// ObserveFsync, if set, receives the duration of each group commit.
 	ObserveFsync func(time.Duration)
 	// ObserveMigration, if set, is called once an existing directory has become unreadable for earlier versions.

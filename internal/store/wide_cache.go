@@ -46,6 +46,9 @@ func (d *Database) lockWideCache(id string) (*wideCache, wideCacheKey) {
 }
 
 func (d *Database) findWideState(id string) *revtree.State {
+	if evicts := d.engine.store.options.EvictsWideState; evicts != nil && evicts() {
+		d.evictWideState(id)
+	}
 	cache, key := d.lockWideCache(id)
 	defer cache.mutex.Unlock()
 	entry, _ := cache.entries.Get(key)

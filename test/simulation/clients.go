@@ -69,7 +69,10 @@ func (p *process) editDocument(random *rand.Rand) {
 
 // editRepeatedly extends one branch past revs_limit.
 func (p *process) editRepeatedly(random *rand.Rand) {
-	w := p.prepareEdit(p.fleet.pickDocument(random), random)
+	p.extendRepeatedly(p.prepareEdit(p.fleet.pickDocument(random), random), random)
+}
+
+func (p *process) extendRepeatedly(w *write, random *rand.Rand) {
 	for range 2 + random.IntN(10) {
 		if w == nil || w.parent == nil || !p.sendWrites(w) {
 			return
@@ -134,9 +137,12 @@ func (p *process) deleteDocument(random *rand.Rand) {
 	}
 }
 
-// resolveConflict extends one live leaf and tombstones the others, atomically.
 func (p *process) resolveConflict(random *rand.Rand) {
-	d := p.fleet.pickDocument(random)
+	p.resolveDocument(p.fleet.pickDocument(random), random)
+}
+
+// resolveDocument extends one live leaf and tombstones the others, atomically.
+func (p *process) resolveDocument(d *document, random *rand.Rand) {
 	o, handle := p.observeDocument(d), p.getReadyHandle()
 	if o == nil || handle == nil || len(o.listLiveLeaves()) < 2 {
 		return

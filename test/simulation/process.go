@@ -90,7 +90,7 @@ func (r *replica) buildStoreOptions(fs vfs.FS, random *rand.Rand) store.Options 
 	}
 	return store.Options{
 		Directory: dataDirectory, FS: fs, Random: newLockedReader(random),
-		AlterStamps: r.fleet.alterStamps, CacheBytes: cacheBytes, FingerprintBytes: r.fleet.configuration.FingerprintBytes,
+		AlterStamps: r.fleet.alterStamps, EvictsWideState: r.evictsWideState, CacheBytes: cacheBytes, FingerprintBytes: r.fleet.configuration.FingerprintBytes,
 	}
 }
 

@@ -22,6 +22,9 @@ const restartDelay = 5 * time.Second
 
 // replica is one machine. It outlives its processes and its disks.
 type replica struct {
+	// coldEditCount counts the running calls of editAgedDocument.
+	coldEditCount atomic.Int32
+
 	fleet *fleet
 	name  string
 	role  node.Role

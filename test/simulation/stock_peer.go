@@ -58,6 +58,9 @@ func (p *process) importManyBranches(random *rand.Rand) {
 		revisions = append(revisions, p.addForeignRevision(d, p.fleet.pickImportableRevision(d, random), random))
 	}
 	p.importRevisions(d, random, revisions...)
+	if drawPercent(random, 50) {
+		p.editAgedDocument(d, random)
+	}
 }
 
 func (p *process) importRevisions(d *document, random *rand.Rand, revisions ...*model.Revision) {
