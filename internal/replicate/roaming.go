@@ -30,6 +30,34 @@ var errWrongHint = errors.New("the states that the server skipped differ from th
 
 func hashState(id string, digest uint64) uint64 { return xxh3.HashStringSeed(id, digest) }
 
+// skippedStates sums the states that a hint excludes. A document that changes between two scans of
+// the feed is mentioned after all, and must leave the sum.
+type skippedStates struct {
+	sum uint64
+	// hashes holds up to maxKnownDigests terms of sum, by the hash of their ID.
+	hashes map[uint64]uint64
+}
+
+func (k *skippedStates) add(entry *store.Entry, mayRecur bool) {
+	hash := hashState(entry.ID, uint64(entry.Digest))
+	k.sum += hash
+	if !mayRecur || len(k.hashes) >= maxKnownDigests {
+		return
+	}
+	if k.hashes == nil {
+		k.hashes = make(map[uint64]uint64)
+	}
+	k.hashes[xxh3.HashString(entry.ID)] = hash
+}
+
+func (k *skippedStates) remove(id string) {
+	if len(k.hashes) > 0 {
+		key := xxh3.HashString(id)
+		k.sum -= k.hashes[key]
+		delete(k.hashes, key)
+	}
+}
+
 // hintRegistry holds each database's latest positions in the feeds of its peers and upstreams.
 type hintRegistry struct {
 	mutex      sync.Mutex

@@ -57,7 +57,7 @@ type sender struct {
 	// push is nil if the peer takes only offers. isPushing tells that it lacks most of what the feed holds after cursors.
 	push             *protocol.PushRequest
 	isPushing        bool
-	skippedSum       uint64
+	skipped          skippedStates
 	hintTime         time.Time
 	pushedPages      []pushedPage
 	pushedEntryCount uint64

@@ -153,9 +153,10 @@ func (s *sender) extendPage(ctx context.Context, page *outgoingPage) error {
 	}
 	for i := range scanned.Entries {
 		entry := &scanned.Entries[i]
+		s.skipped.remove(entry.ID)
 		if s.isSkipped(entry) {
 			if isReconcilable(entry) {
-				s.skippedSum += hashState(entry.ID, uint64(entry.Digest))
+				s.skipped.add(entry, !scanned.Complete)
 			}
 		} else if digest, isOffered := s.selectDigest(entry); isOffered {
 			isPushed := page.isPushed && digest != 0 && s.isLackedByPeer(entry)
@@ -193,7 +194,7 @@ func (s *sender) finishFeed(page *outgoingPage) {
 	if s.push == nil {
 		return
 	}
-	page.skippedSum, s.skippedSum = s.skippedSum, 0
+	page.skippedSum, s.skipped = s.skipped.sum, skippedStates{}
 	s.push.Base, s.push.Hint, s.push.Edits, s.isPushing = page.through, 0, nil, true
 }
 
