@@ -9,12 +9,12 @@ const (
 	// A node is busy while it has accepted busySessionCount sessions within busyWindow.
 	busySessionCount = 8
 	busyWindow       = 3 * time.Second
-	// busyScanInterval is the least time between two scans for a server on a busy node.
+	// busyScanInterval is the least time between two scans of a continuous session on a busy node.
 	busyScanInterval = 250 * time.Millisecond
 )
 
-// pacer lets the changes of many catch-ups share one exchange, and one fsync, with each connected
-// server. It delays no session with a tablet, and nothing on a node that is not busy.
+// pacer lets the changes of many catch-ups share one exchange, and one fsync, with each continuous
+// peer. On a node that is not busy, it delays nothing.
 type pacer struct {
 	mutex sync.Mutex
 	// arrivals is a ring of the latest session start times, of which oldestIndex is the earliest.

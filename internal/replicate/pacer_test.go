@@ -3,8 +3,6 @@ package replicate
 import (
 	"testing"
 	"time"
-
-	"github.com/portmere/coppice/internal/protocol"
 )
 
 func TestPacerDelaysOnlyWhileSessionsArrive(t *testing.T) {
@@ -24,19 +22,4 @@ func TestPacerDelaysOnlyWhileSessionsArrive(t *testing.T) {
 	checkDelay(time.Second, 0)
 	now = now.Add(2 * busyWindow)
 	checkDelay(0, 0)
-}
-
-func TestPacerDelaysServersButNotTablets(t *testing.T) {
-	engine := NewEngine(Tuning{})
-	// Times in the future keep the node busy however slowly the test runs.
-	busyTime := time.Now().Add(time.Hour)
-	for range busySessionCount {
-		engine.pacer.recordArrival(busyTime)
-	}
-	for role, expected := range map[string]bool{tabletRole: true, "depot": false, "hub": false} {
-		s := sender{session: &session{engine: engine, peer: &protocol.Hello{Role: role}}, scanTime: busyTime}
-		if s.requestScan(); s.scanNeeded != expected || (s.scanTimer == nil) != expected {
-			t.Errorf("scanNeeded for a %s = %v with timer %v, expected %v", role, s.scanNeeded, s.scanTimer, expected)
-		}
-	}
 }

@@ -245,7 +245,7 @@ func (s *sender) getChanges() <-chan struct{} {
 }
 
 func (s *sender) requestScan() {
-	if delay := s.engine.pacer.computeDelay(time.Now(), s.scanTime); delay > 0 && s.peer.Role != tabletRole {
+	if delay := s.engine.pacer.computeDelay(time.Now(), s.scanTime); delay > 0 {
 		s.scanTimer = time.After(delay)
 	} else {
 		s.scanNeeded = true
