@@ -251,14 +251,28 @@ func (r *receiver) selectRequestItems(ctx context.Context, offers []protocol.Off
 		return nil, err
 	}
 	var items []protocol.RequestItem
-	getRequestedIDs := sync.OnceValue(r.listRequestedIDs)
+	getRequestedIDs, getRetriedIDs := sync.OnceValue(r.listRequestedIDs), sync.OnceValue(r.listRetriedIDs)
 	for i, holding := range holdings {
 		isRemovalOfAbsent := offers[i].Digest == 0 && !holding.Held && !r.requestsAll && !getRequestedIDs()[offers[i].ID]
 		if holding.Equal || isRemovalOfAbsent {
 			r.clearSetAside(offers[i].ID)
-		} else {
+		} else if !r.checkpoint.delivery.isPending(offers[i].ID) || !getRetriedIDs()[offers[i].ID] {
 			items = append(items, protocol.RequestItem{Index: uint64(i), ID: offers[i].ID, Basis: holding.Basis})
 		}
 	}
 	return items, nil
+}
+
+// listRetriedIDs returns the documents whose unanswered retry also answers an offer that has arrived.
+// A sender with CapabilityChanges scans only while no reply is queued, so it reads that reply after the scan.
+func (r *receiver) listRetriedIDs() map[string]bool {
+	ids := make(map[string]bool)
+	for _, request := range r.requests {
+		if request.page == nil && request.awaitsReplies() && r.hasCapability(protocol.CapabilityChanges) {
+			for _, item := range request.items[request.answeredCount:] {
+				ids[item.ID] = true
+			}
+		}
+	}
+	return ids
 }
