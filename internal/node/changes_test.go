@@ -145,10 +145,11 @@ func TestRoamingOnShortConnectionsKeepsItsHint(t *testing.T) {
 		link := f.useSlowLink(connectionBudgetBytes)
 		f.tablet.sync()
 		f.requireConverged()
-		// Without the hint, the offers of either direction alone take 30 bytes for each order.
-		byteCount, maxByteCount := link.deliveredBytes.Load(), orderCount*maxDeltaBytes+(link.connectionCount.Load()-1)*maxWasteBytes
-		if f.t.Logf("%d bytes on %d connections", byteCount, link.connectionCount.Load()); byteCount > maxByteCount {
-			f.t.Errorf("the catch-up took %d bytes, expected at most %d", byteCount, maxByteCount)
+		// Without the hint, the catch-up takes 13 connections and 400,000 bytes.
+		const maxConnectionCount, maxByteCount = 5, 135_000
+		connectionCount, byteCount := link.connectionCount.Load(), link.deliveredBytes.Load()
+		if f.t.Logf("%d bytes on %d connections", byteCount, connectionCount); connectionCount > maxConnectionCount || byteCount > maxByteCount {
+			f.t.Errorf("the catch-up took %d connections and %d bytes, expected at most %d and %d", connectionCount, byteCount, maxConnectionCount, maxByteCount)
 		}
 	})
 }

@@ -87,6 +87,9 @@ func (s *sender) computeFeedStage() pullStage {
 	if s.isClient && s.isResumed && s.hasHint {
 		s.server.hintWaitCount++
 		mayWait = s.server.hintWaitCount <= maxWaitCount
+		if s.server.hintWaitCount > 1 {
+			s.editStage = conflictsMerged // The previous session has pushed the same edits.
+		}
 	} else if s.server != nil {
 		s.server.hintWaitCount = 0
 	}
