@@ -24,6 +24,8 @@ the leaf limit after about 70 years at this rate. It does not slow edits or incr
 
 ## A shorter path for losing tombstones
 
+A cut at the fork has since replaced this decision; see [aged-history.md](aged-history.md).
+
 Native sync does not need those ids. A stock peer does: it removes a branch only if the tombstone's path reaches
 the leaf that it holds. The same test truncates tombstone paths and feeds a paths-only peer once a day. One
 branch in five is edited further before it is resolved.
@@ -40,7 +42,7 @@ A limit of 20 looks free here, and was still rejected. The zero comes from the m
 that a partitioned depot extends 20 times before it is resolved, which is under two hours for a hot document,
 would stay on every stock peer as a conflict that CouchDB itself would have removed, and can be the winner there.
 That is a wrong answer, against a saving of 1 MB per hot document and year. An operator who wants the saving can
-lower `revs_limit`. The variant remains in the test. (In every row the stock peer also has 191 false leaves on the
+lower `revs_limit`. The variant was in the test until 8befaf7. (In every row the stock peer also has 191 false leaves on the
 trunk, from syncing less often than every 100 edits. That is CouchDB's rule, and no tombstone affects it.)
 
 A first attempt applied the limit only when the tombstone was written, and saved much less (477 KB at 20): the

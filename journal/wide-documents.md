@@ -54,7 +54,8 @@ state keeps an undo log of at least 1,024 element changes, from which it reconst
 `TestDelayedTransferEqualsWholeMerge` checks that the result equals a merge of the sender's whole state.
 
 The cost: beyond about 50 differences the table cannot be listed, and the receiver spends one more round trip to send its
-leaf list. A tablet that was away for three weeks from a document with two resolved conflicts a day takes that route.
+leaf list. A tablet that was away for three weeks from a document with two resolved conflicts a day took that route,
+until [aged-history.md](aged-history.md).
 
 About one benchmark run in eleven moved the body plus 77 KB after one edit. That run was not traced, but its frequency
 matches a collision of two keys in all three tables, which also forces the leaf list. Failures per million random
