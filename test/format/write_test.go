@@ -23,7 +23,7 @@ const (
 	revsLimit      = 5
 	wideLeafCount  = 70
 	unchangedCount = 250
-	// The last readings follow the training of a codebook.
+	// In disk formats 1 and 2, the last readings follow the training of a codebook.
 	readingCount = 450
 )
 
