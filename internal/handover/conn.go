@@ -19,19 +19,16 @@ import (
 	"github.com/portmere/coppice/internal/rawconn"
 )
 
-// After the join, a client writes to TCP at once. A server stays on QUIC while its congestion window
-// has not fallen below the initial one, up to these limits.
-const (
-	maxQUICBytes     = 256 << 10
-	maxHandoverDelay = time.Second
-)
+// After the join, a client writes to TCP at once, and a server after serverHandoverDelay, in which a fast
+// link finishes a catch-up on QUIC.
+const serverHandoverDelay = 100 * time.Millisecond
 
 // Conn is the stream. It implements net.Conn, except that a write timeout is final.
 type Conn struct {
 	localAddress, remoteAddress net.Addr
 	isClient                    bool
-	// joinEnded is closed when the join has succeeded or failed, and closed by Close.
-	joinEnded, closed chan struct{}
+	// joinEnded is closed when the join has succeeded or failed, handoverDue only once tcp is set, and closed by Close.
+	joinEnded, handoverDue, closed chan struct{}
 
 	// A leg is nil once its direction has left QUIC.
 	readMutex, writeMutex sync.Mutex
@@ -48,7 +45,8 @@ type Conn struct {
 func newConn(leg *quicLeg, isClient bool) *Conn {
 	return &Conn{
 		localAddress: leg.session.LocalAddr(), remoteAddress: leg.session.RemoteAddr(), isClient: isClient,
-		joinEnded: make(chan struct{}), closed: make(chan struct{}), leg: leg, readLeg: leg, writeLeg: leg,
+		joinEnded: make(chan struct{}), handoverDue: make(chan struct{}), closed: make(chan struct{}),
+		leg: leg, readLeg: leg, writeLeg: leg,
 	}
 }
 
@@ -79,10 +77,16 @@ func (c *Conn) endJoin() {
 	switch {
 	case c.getTCP() == nil:
 	case c.isClient:
-		c.endQUICWrites()
+		c.handOver()
 	default:
-		time.AfterFunc(maxHandoverDelay, c.endQUICWrites)
+		time.AfterFunc(serverHandoverDelay, c.handOver)
 	}
+}
+
+// handOver moves writes to TCP, including the rest of one that is blocked.
+func (c *Conn) handOver() {
+	close(c.handoverDue)
+	c.endQUICWrites()
 }
 
 func (c *Conn) endQUICWrites() {
@@ -163,17 +167,13 @@ func (c *Conn) waitForJoin() error {
 func (c *Conn) Write(data []byte) (count int, err error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	for joinEnded := c.joinEnded; c.writeLeg != nil && count < len(data); {
+	for c.writeLeg != nil && count < len(data) {
 		leg, chunk := c.writeLeg, data[count:min(count+chunkBytes, len(data))]
-		if c.isHandoverDue(leg) {
-			c.endQUICWritesLocked()
-			break
-		}
 		select {
 		case leg.chunks <- bytes.Clone(chunk):
-			count, leg.queuedBytes = count+len(chunk), leg.queuedBytes+len(chunk)
-		case <-joinEnded:
-			joinEnded = nil
+			count += len(chunk)
+		case <-c.handoverDue:
+			c.endQUICWritesLocked()
 		case <-leg.writeFailure.Done():
 			return count, leg.writeFailure.Err()
 		case <-c.closed:
@@ -187,10 +187,6 @@ func (c *Conn) Write(data []byte) (count int, err error) {
 	}
 	tcpCount, err := c.getTCP().Write(data[count:])
 	return count + tcpCount, err
-}
-
-func (c *Conn) isHandoverDue(leg *quicLeg) bool {
-	return notify.IsClosed(c.joinEnded) && c.getTCP() != nil && (c.isClient || leg.queuedBytes >= maxQUICBytes || leg.isCongested())
 }
 
 // Close does not wait for the peer. What was written is still delivered, on QUIC for up to lingerTimeout.

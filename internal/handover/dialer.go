@@ -19,9 +19,9 @@ import (
 const (
 	// QUIC is not tried if TCP connects within tcpHeadStart, since it could save only that much.
 	tcpHeadStart = 10 * time.Millisecond
-	// maxQUICLag is how long after TCP has connected the QUIC handshake may end. A later one means that
-	// UDP is blocked, or that the link is too slow for QUIC's initial window.
-	maxQUICLag = 300 * time.Millisecond
+	// maxQUICLag is how long after TCP has connected the QUIC handshake may end. That allows for
+	// a lost packet, but not for a link that is too slow for QUIC's initial window.
+	maxQUICLag = 500 * time.Millisecond
 	// suspensionDuration is how long a network on which QUIC has failed uses TCP alone.
 	suspensionDuration = 5 * time.Minute
 )
@@ -36,8 +36,8 @@ type Dialer struct {
 	suspensionEnds map[netip.Addr]time.Time
 }
 
-// Dial races QUIC against TLS over TCP, and never delays the latter. It returns a *tls.Conn, whose
-// handshake may not have begun, or a rawconn.Conn on a Conn. ctx bounds only the dial.
+// Dial races QUIC against TLS over TCP, which it delays only for a server that answers on UDP. It returns
+// a *tls.Conn, whose handshake may not have begun, or a rawconn.Conn on a Conn. ctx bounds only the dial.
 func (d *Dialer) Dial(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
 	return d.dialWith(ctx, rawconn.Dial, address, config)
 }
@@ -71,21 +71,7 @@ func (d *Dialer) dialWith(ctx context.Context, dialTCP dialFunc, address string,
 
 func (d *Dialer) raceHandshakes(ctx context.Context, tcp *tcpAttempt, address string, config *tls.Config) (net.Conn, error) {
 	go tcp.runHandshake(httptrace.ContextClientTrace(ctx))
-	quicContext, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() {
-		select {
-		case <-tcp.connected:
-			defer time.AfterFunc(maxQUICLag, func() { cancel(errSuspended) }).Stop()
-		case <-quicContext.Done():
-		}
-		select {
-		case <-tcp.secured:
-			cancel(nil)
-		case <-quicContext.Done():
-		}
-	}()
-	if leg, localAddress, err := d.dialQUIC(quicContext, address, config); err == nil {
+	if leg, localAddress, err := d.dialQUIC(ctx, tcp, address, config); err == nil {
 		conn := newConn(leg, true)
 		go d.runConn(conn, leg, localAddress, tcp)
 		return &rawconn.Conn{Conn: conn}, nil
@@ -102,8 +88,8 @@ func (d *Dialer) raceHandshakes(ctx context.Context, tcp *tcpAttempt, address st
 	}
 }
 
-// dialQUIC returns the local address, which it suspends if it succeeds, or if ctx ends with errSuspended.
-func (d *Dialer) dialQUIC(ctx context.Context, address string, config *tls.Config) (*quicLeg, netip.Addr, error) {
+// dialQUIC returns the local address, which it suspends if it succeeds or exceeds maxQUICLag.
+func (d *Dialer) dialQUIC(ctx context.Context, tcp *tcpAttempt, address string, config *tls.Config) (*quicLeg, netip.Addr, error) {
 	socket, err := net.Dial("udp", address) //nolint:noctx // It does not block, and must not fire the trace of ctx.
 	if err != nil {
 		return nil, netip.Addr{}, err
@@ -111,7 +97,11 @@ func (d *Dialer) dialQUIC(ctx context.Context, address string, config *tls.Confi
 	localAddress := socket.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
 	var session *quic.Conn
 	if err = errSuspended; !d.isSuspended(localAddress) {
-		session, err = quic.Dial(ctx, &clientSocket{Conn: socket}, socket.RemoteAddr(), adaptTLSConfig(config), newQUICConfig(true))
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		packetConn := &clientSocket{Conn: socket}
+		go cancelLateHandshake(ctx, cancel, tcp, packetConn)
+		session, err = quic.Dial(ctx, packetConn, socket.RemoteAddr(), adaptTLSConfig(config), newQUICConfig(true))
 		if err == nil || errors.Is(err, errSuspended) {
 			d.setSuspension(localAddress, suspensionDuration)
 		}
@@ -125,6 +115,29 @@ func (d *Dialer) dialQUIC(ctx context.Context, address string, config *tls.Confi
 		return nil, localAddress, errors.Join(err, session.CloseWithError(0, ""))
 	}
 	return newQUICLeg(session, stream), localAddress, nil
+}
+
+// cancelLateHandshake ends ctx, that of a QUIC handshake on socket, when tcp is the better choice.
+func cancelLateHandshake(ctx context.Context, cancel context.CancelCauseFunc, tcp *tcpAttempt, socket *clientSocket) {
+	startTime := time.Now()
+	select {
+	case <-tcp.connected:
+		defer time.AfterFunc(maxQUICLag, func() { cancel(errSuspended) }).Stop()
+	case <-ctx.Done():
+	}
+	select {
+	case <-tcp.secured:
+	case <-ctx.Done():
+		return
+	}
+	if tcp.err == nil && socket.hasReceived.Load() {
+		// QUIC's initial window is worth a third of a round trip, of which TCP has taken two.
+		select {
+		case <-time.After(time.Since(startTime) / 6):
+		case <-ctx.Done():
+		}
+	}
+	cancel(nil)
 }
 
 // runConn joins tcp to conn, and ends the suspension of localAddress if both legs have worked.

@@ -86,7 +86,7 @@ func TestDeadlineAndCloseInterruptBlockedCalls(t *testing.T) {
 
 	failures := make(chan error)
 	go func() { _, err := client.Read(make([]byte, 1)); failures <- err }()
-	go func() { _, err := client.Write(make([]byte, 8*maxQUICBytes)); failures <- err }()
+	go func() { _, err := client.Write(make([]byte, 4*clientWindowBytes)); failures <- err }()
 	_, err = server.Read(make([]byte, 1))
 	require.NoError(t, errors.Join(err, client.Close()))
 	require.ErrorIs(t, <-failures, net.ErrClosed)
@@ -96,7 +96,7 @@ func TestDeadlineAndCloseInterruptBlockedCalls(t *testing.T) {
 func TestWriteTimesOutOnQUIC(t *testing.T) {
 	client, _, _ := newFixture(t).connect()
 	require.NoError(t, client.SetWriteDeadline(time.Now().Add(50*time.Millisecond)))
-	_, err := client.Write(make([]byte, 8*maxQUICBytes))
+	_, err := client.Write(make([]byte, 4*clientWindowBytes))
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 }
 
@@ -105,8 +105,8 @@ func TestStreamStaysOnQUICIfTCPReachesAnotherServer(t *testing.T) {
 	f.refusesJoins.Store(true)
 	client, server, startTCP := f.connect()
 	startTCP()
-	transferBytes(t, server, client, 1, 4*maxQUICBytes)
-	transferBytes(t, client, server, 2, 4*maxQUICBytes)
+	transferBytes(t, server, client, 1, 2*clientWindowBytes)
+	transferBytes(t, client, server, 2, 2*clientWindowBytes)
 }
 
 func TestJoinNeedsTheKey(t *testing.T) {

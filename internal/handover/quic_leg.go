@@ -21,8 +21,8 @@ const (
 	queuedChunkCount = 4
 	// packetBytes fits an MTU of 1400, which is common on cellular networks. A smaller one leaves TCP.
 	packetBytes = 1350
-	// initialWindowBytes is the initial congestion window of quic-go.
-	initialWindowBytes = 32 * packetBytes
+	// The server's receive window bounds what an unauthenticated peer can make it buffer.
+	serverWindowBytes, clientWindowBytes = 128 << 10, 512 << 10
 	// lingerTimeout bounds the life of a QUIC connection after Conn.Close.
 	lingerTimeout = 15 * time.Second
 	// serverCloseTimeout is how long a client whose stream is confirmed waits for the server to close.
@@ -35,10 +35,10 @@ const (
 )
 
 func newQUICConfig(isClient bool) *quic.Config {
-	// A server's window bounds what an unauthenticated peer can make it buffer. Only a client opens a stream.
-	windowBytes, maxStreamCount := uint64(3*initialWindowBytes), int64(1)
+	// Only a client opens a stream.
+	windowBytes, maxStreamCount := uint64(serverWindowBytes), int64(1)
 	if isClient {
-		windowBytes, maxStreamCount = 2*maxQUICBytes, -1
+		windowBytes, maxStreamCount = clientWindowBytes, -1
 	}
 	return &quic.Config{
 		Versions: []quic.Version{quic.Version1}, EnableDatagrams: true, InitialPacketSize: packetBytes, DisablePathMTUDiscovery: true,
@@ -61,9 +61,8 @@ func adaptTLSConfig(config *tls.Config) *tls.Config {
 type quicLeg struct {
 	session *quic.Conn
 	stream  *quic.Stream
-	// chunks is sent in order, and closing it ends the stream. queuedBytes counts what was put in it.
+	// chunks is sent in order, and closing it ends the stream.
 	chunks       chan []byte
-	queuedBytes  int
 	writeFailure *notify.Latch
 	// readEnded is closed by the reader of stream at its end.
 	readEnded chan struct{}
@@ -81,10 +80,6 @@ func (l *quicLeg) exportJoinKey() (string, error) {
 	state := l.session.ConnectionState().TLS
 	key, err := state.ExportKeyingMaterial("EXPERIMENTAL "+protocolID, nil, 24)
 	return base64.StdEncoding.EncodeToString(key), err
-}
-
-func (l *quicLeg) isCongested() bool {
-	return l.session.ConnectionStats().CongestionWindow < initialWindowBytes
 }
 
 // run sends the chunks, and returns when the connection has ended. Closing discards what is in flight,
