@@ -69,7 +69,8 @@ CPU. A fixed 100 ms does the same with less code and a fifth fewer bytes on UDP.
 which identifies such a link. A limit of 300 ms also cancelled handshakes that had lost one packet: 3.7% of cellular catch-ups ran on TCP alone, and made
 up half of the slowest. With 500 ms, and a third of a round trip of grace once the server has answered on UDP, 2.4% do. An absolute limit was rejected,
 because a radio that wakes up delays both handshakes. Suspending QUIC for each server wasted 94 KB on the unreliable link, since hedged dials tried it again;
-suspending it for the local address wastes 31 KB.
+suspending it for the local address wasted 31 KB. A hedged dial that repeated the QUIC handshake still delayed a sync at 64 kbit/s by 0.9 s, so only one
+attempt runs at a time. The comparison above predates that last rule.
 
 **Packet size.** 1,452 bytes gain 50 ms, but fail on cellular networks with a smaller MTU. 1,350 fit one of 1,400.
 
@@ -86,11 +87,11 @@ An unchanged tablet, without loss; median of 10.
 
 | | 300 ms, 1 Mbit/s | 500 ms, 64 kbit/s |
 |---|---|---|
-| QUIC disabled | 1.32 s, 5 KB | 2.81 s, 5 KB |
-| UDP blocked, or no listener | 1.27 s, 11 KB | 2.95 s, 13 KB |
-| QUIC available | 0.99 s, 20 KB | 3.12 s, 22 KB |
+| QUIC disabled | 1.28 s, 5 KB | 2.76 s, 5 KB |
+| UDP blocked | 1.26 s, 13 KB | 2.95 s, 13 KB |
+| QUIC available | 0.99 s, 20 KB | 3.13 s, 22 KB |
 
-At 64 kbit/s the attempt misses the goal of 100 ms, once in five minutes. On the unreliable link the median was 51 s against 47 s (40 tablets, one run).
+At 64 kbit/s the attempt misses the goal of 100 ms, once in five minutes. On the unreliable link the median was 51 s against 47 s (40 tablets, one run, also before that rule).
 The two handshakes and their repeats quadruple the bytes of an empty sync. A link on which TCP connects within 10 ms sends no UDP.
 
 ## What remains

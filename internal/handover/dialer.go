@@ -31,7 +31,7 @@ var errSuspended = errors.New("QUIC is suspended on this network")
 // Dialer opens streams. The zero value is ready and safe for concurrent use.
 type Dialer struct {
 	mutex sync.Mutex
-	// suspensionEnds has the local addresses whose latest QUIC connection has not ended well, or not yet.
+	// suspensionEnds has the local addresses whose latest QUIC attempt has not ended well, or not yet.
 	// The cause is usually the local network, so a suspension covers every server.
 	suspensionEnds map[netip.Addr]time.Time
 }
@@ -88,7 +88,8 @@ func (d *Dialer) raceHandshakes(ctx context.Context, tcp *tcpAttempt, address st
 	}
 }
 
-// dialQUIC returns the local address, which it suspends if it succeeds or exceeds maxQUICLag.
+// dialQUIC returns the local address, which stays suspended if it succeeds or exceeds maxQUICLag.
+// Concurrent dials use TCP alone, because each handshake takes 300 ms of a slow link.
 func (d *Dialer) dialQUIC(ctx context.Context, tcp *tcpAttempt, address string, config *tls.Config) (*quicLeg, netip.Addr, error) {
 	socket, err := net.Dial("udp", address) //nolint:noctx // It does not block, and must not fire the trace of ctx.
 	if err != nil {
@@ -96,14 +97,14 @@ func (d *Dialer) dialQUIC(ctx context.Context, tcp *tcpAttempt, address string, 
 	}
 	localAddress := socket.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
 	var session *quic.Conn
-	if err = errSuspended; !d.isSuspended(localAddress) {
+	if err = errSuspended; d.trySuspend(localAddress) {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		packetConn := &clientSocket{Conn: socket}
 		go cancelLateHandshake(ctx, cancel, tcp, packetConn)
 		session, err = quic.Dial(ctx, packetConn, socket.RemoteAddr(), adaptTLSConfig(config), newQUICConfig(true))
-		if err == nil || errors.Is(err, errSuspended) {
-			d.setSuspension(localAddress, suspensionDuration)
+		if err != nil && !errors.Is(err, errSuspended) {
+			d.endSuspension(localAddress)
 		}
 	}
 	if err != nil {
@@ -148,22 +149,26 @@ func (d *Dialer) runConn(conn *Conn, leg *quicLeg, localAddress netip.Addr, tcp 
 		joined <- tcp.join(conn, leg)
 	}()
 	if isComplete := conn.runLeg(leg); isComplete && !errors.Is(<-joined, errJoinRefused) {
-		d.setSuspension(localAddress, 0)
+		d.endSuspension(localAddress)
 	}
 }
 
-func (d *Dialer) isSuspended(localAddress netip.Addr) bool {
+// trySuspend returns false if localAddress is suspended already.
+func (d *Dialer) trySuspend(localAddress netip.Addr) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return time.Now().Before(d.suspensionEnds[localAddress])
-}
-
-func (d *Dialer) setSuspension(localAddress netip.Addr, duration time.Duration) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.suspensionEnds == nil {
+	maps.DeleteFunc(d.suspensionEnds, func(_ netip.Addr, end time.Time) bool { return !time.Now().Before(end) })
+	if _, isSuspended := d.suspensionEnds[localAddress]; isSuspended {
+		return false
+	} else if d.suspensionEnds == nil {
 		d.suspensionEnds = map[netip.Addr]time.Time{}
 	}
-	d.suspensionEnds[localAddress] = time.Now().Add(duration)
-	maps.DeleteFunc(d.suspensionEnds, func(_ netip.Addr, end time.Time) bool { return !time.Now().Before(end) })
+	d.suspensionEnds[localAddress] = time.Now().Add(suspensionDuration)
+	return true
+}
+
+func (d *Dialer) endSuspension(localAddress netip.Addr) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.suspensionEnds, localAddress)
 }

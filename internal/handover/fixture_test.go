@@ -99,8 +99,12 @@ func (f *fixture) startEndpoint(address string) {
 
 // dial lets TCP connect when tcpStart yields.
 func (f *fixture) dial(tcpStart <-chan time.Time) (net.Conn, error) {
+	return f.dialUntil(f.t.Context(), tcpStart)
+}
+
+func (f *fixture) dialUntil(ctx context.Context, tcpStart <-chan time.Time) (net.Conn, error) {
 	address := f.socket.LocalAddr().String()
-	conn, err := f.dialer.dialWith(f.t.Context(), func(ctx context.Context, network, _ string) (net.Conn, error) {
+	conn, err := f.dialer.dialWith(ctx, func(ctx context.Context, network, _ string) (net.Conn, error) {
 		httptrace.ContextClientTrace(ctx).ConnectStart(network, address)
 		select {
 		case <-tcpStart:
@@ -132,7 +136,9 @@ func (f *fixture) connect() (client, server net.Conn, startTCP func()) {
 }
 
 func (f *fixture) isSuspended() bool {
-	return f.dialer.isSuspended(loopbackAddress)
+	f.dialer.mutex.Lock()
+	defer f.dialer.mutex.Unlock()
+	return len(f.dialer.suspensionEnds) > 0
 }
 
 // expectTCP requires a dial to give a working TLS connection over TCP.

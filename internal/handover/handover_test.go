@@ -146,10 +146,21 @@ func TestDialUsesTCPWithoutQUIC(t *testing.T) {
 
 func TestSuspendedNetworkUsesTCP(t *testing.T) {
 	f := newFixture(t)
-	f.dialer.setSuspension(loopbackAddress, suspensionDuration)
+	f.dialer.trySuspend(loopbackAddress)
 	if f.expectTCP(); f.socket.sentBytes.Load() > 0 {
 		t.Errorf("the server sent %d bytes of UDP, expected none", f.socket.sentBytes.Load())
 	}
+}
+
+func TestCancelledAttemptSuspendsQUICOnlyWhileItLasts(t *testing.T) {
+	f := newFixture(t)
+	f.socket.lossPercent.Store(100)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() { _, _ = f.dialUntil(ctx, nil) }()
+	require.WaitUntil(t, "the attempt", f.isSuspended)
+	cancel()
+	require.WaitUntil(t, "the end of the suspension", func() bool { return !f.isSuspended() })
 }
 
 func TestDialVerifiesTheCertificateOnBothTransports(t *testing.T) {
