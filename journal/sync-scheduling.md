@@ -44,6 +44,22 @@ Two more changes came from the full-size fleet:
 - A page of offers was compared in one goroutine. Split over the free slots (abefd07), replicating 30,000 updates went from 25,800-30,900 to 39,800-45,400 a second on 8 cores. A session between hubs may use half the processors even if no slot is free.
 - Depots that fail over reconcile by scanning and move few bytes, so they kept their priority over every later tablet. It now also ends after 8,192 scanned entries (846afab; not measured alone).
 
+## Connected sessions under overload
+
+A session older than a minute ranked by the time of its request, and so behind the whole backlog of catch-ups, once for each unit. At three times the sustainable arrival rate, connected tablets waited 55 s. A fixed head start would fail again when the backlog outgrew it, and strict priority could starve the catch-ups. So sessions that have caught up have their own queue, and the two queues get slots alternately (8a8b85f). In the scheduler's test, a unit behind a backlog of 1,000 in the other queue waits for at most two. The overload was not run again on processes.
+
+## Exempting tablets from the pacer
+
+The pacer also delays an edit to a connected tablet, if the session scanned less than 250 ms before. Latency is that of a crew with an edit every 0-200 ms on a hub that keeps accepting sessions. CPU is from `bench storm -scenario continuous-online+uniform` with 40 or 60 tablets, relative to the run with the same seed, on a busy machine.
+
+| Interval for tablets | Edit to tablet p50, ms | p90, ms | Hub CPU per catch-up |
+|---|---|---|---|
+| 250 ms | 164, 165, 163 | 241, 247, 244 | 1 |
+| 50 ms | 63, 7, 9 | 826, 44, 49 | 1.13, 1.05, 0.99, 1.09 |
+| None ("Exempt tablets from the pacer", abf895b) | 6, 10, 4 | 11, 23, 9 | 1.04, 1.29, 1.06, 1.01, 1.18, 1.10, 1.21 |
+
+**Wrong guess:** that only the exchanges between servers matter. The exemption cost CPU in all seven pairs, a tenth in the median, probably because each frame of a catch-up then reaches every connected crew member separately. The pacer stays as it was: catch-ups per CPU-second come first, and an isolated edit is not delayed. These storms bring a whole crew back within 5 s, so a longer one may lose less.
+
 ## Memory
 
 A review found that a device which stops reading could queue 76 messages of 128 MiB each, from a few kilobytes of zstd, and that two slow connections could hold the whole budget for large frames. Control messages now have a 12 MiB limit, queued bases have a budget per session, and a large frame is charged only from when it has arrived until it is merged.
@@ -56,6 +72,6 @@ Hubs list each other, so there are two connections, and a rebuild would transfer
 
 ## The resulting rules
 
-- A node runs one unit of sync work (a scan, a merge or a frame) per processor, less one that stays free for interactive requests. While units queue, a server adjusts that number every 2 ms so that one processor is in fact idle. The oldest session goes first, until it has moved 4 MiB or scanned 8,192 entries; after that it queues anew for each unit. No slot or snapshot is held across network I/O, so a stalled link costs one frame of memory. Sessions between hubs bypass the queue.
+- A node runs one unit of sync work (a scan, a merge or a frame) per processor, less one that stays free for interactive requests. While units queue, a server adjusts that number every 2 ms so that one processor is in fact idle. The oldest session goes first, until it has moved 4 MiB or scanned 8,192 entries; after that it queues anew for each unit. No slot or snapshot is held across network I/O, so a stalled link costs one frame of memory. Sessions that have caught up get every second slot, and sessions between hubs bypass the queue.
 - A receiver merges up to 8 consecutive frames at once, and one while other work queues. An offer or a reply waits for the running merge of its document. Between hubs it uses half the processors or more, up to 6. A page counts for the checkpoint once its frames and all earlier ones are merged.
 - A continuous session offers a change at once. On a node that has accepted 8 sessions in the last 3 s, it offers changes at most every 250 ms.
