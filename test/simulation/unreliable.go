@@ -60,7 +60,8 @@ type backlog struct {
 }
 
 // checkBacklogs makes a tablet and a hub write while they are separated, and requires that each receives the
-// other's work while edits and crashes continue. In the second round both hold older states of every document.
+// other's work while edits and crashes continue. In the second round both hold older states of every document,
+// and a tablet without a depot has moved to another hub.
 func (f *fleet) checkBacklogs(random *rand.Rand) {
 	hub, tablet := f.replicas[0], f.listReplicas(node.RoleTablet)[0]
 	channels := append(slices.Clone(tablet.link.Channels), allChannels[0])[:1]
@@ -74,8 +75,16 @@ func (f *fleet) checkBacklogs(random *rand.Rand) {
 		})
 	}
 	hotAttachments, smallAttachments := f.blobs.addDistinctBlobs(hotContentBytes, random), f.blobs.addDistinctBlobs(200, random)
+	hubs := f.listReplicas(node.RoleHub)
+	isRoaming := len(hubs) > 1 && f.configuration.DepotCount == 0
+	if isRoaming {
+		tablet.roamTo(hub)
+	}
 	f.waitUntilConverged()
 	for round := 0; round < 2 && !f.hasFailed(); round++ {
+		if round > 0 && isRoaming {
+			tablet.roamTo(hubs[1])
+		}
 		unblock := f.blockRoutes([]*replica{tablet}, f.replicas, false)
 		done := make(chan struct{})
 		var tasks sync.WaitGroup
@@ -111,6 +120,14 @@ func (f *fleet) checkBacklogs(random *rand.Rand) {
 		close(done)
 		tasks.Wait()
 	}
+}
+
+// roamTo makes hub the only upstream.
+func (r *replica) roamTo(hub *replica) {
+	r.runUntilSuccess("roam", func(p *process) bool {
+		p.updateLink(func() { p.link.Upstreams = listURLs([]*replica{hub}) })
+		return !p.isCrashed.Load()
+	})
 }
 
 // addDistinctBlobs adds so many blobs of byteCount bytes that a backlog rarely repeats one. No action draws them.
