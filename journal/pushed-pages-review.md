@@ -8,6 +8,7 @@ followed as they landed. All fault tests passed at the time. Each finding below 
 
 | Finding | Before | Fix |
 |---|---|---|
+| **An edit could be skipped for good.** An offer was ignored while a retry of its document was unanswered. If the download of an earlier state then completed the document and the connection broke, the checkpoint had passed the offer | The hub acknowledged a state that it lacked | Such an offer defers the document again, and saves only the request |
 | **Roaming stalled on 32 KB connections.** Every session from a hint repeats the offers of the tablet's edits, which move no position | With 1,000 edits, no progress; `Sync` gave up | A resumed session that does not move its hint drops it. 67 connections |
 | **A roaming push waited for the pull.** A page of offline edits counted only with its acknowledgement, which queued behind the pull's window | 40 edits of 3 KB beside 600 photos: none acknowledged in 102 connections | Three resumed sessions in a row may wait for a hint. Later ones push their feed, which moves the server's checkpoint. 20 connections. The acknowledged edit pages are gone |
 | **A wrong base left a gap in a server's history.** The path was cut at a revision that the server lacked, the delta applied anyway, and the version vector removed the old leaf. A stock peer could not link the two | Path `[6, 5]` on a hub that had held generation 2 | An entry fails if it would replace a leaf without the path to it, unless the receiver asked for no paths |
@@ -15,7 +16,7 @@ followed as they landed. All fault tests passed at the time. Each finding below 
 | **A hint completed the download of a removed document.** The hint skipped the removal, and the sums agreed because the state was only staged | The tablet kept a foreign document for good | A session from a hint requests its unfinished documents again |
 | **`last_complete` was the end of a long pull,** although the server had scanned at its start | 74 s after a write that had not arrived | A page is dated by its first segment, and contact counts only 1 s after the pull settles |
 | **Entry ids had no limit,** and were kept while deferred | 100 small frames ended a hub with 1 GiB | Ids above 2,048 bytes end the session |
-| **A staged channel list of 12 MiB** was loaded for every Hello that named it, before the limit on sessions | 128 Hellos ended that hub | 1 MiB. Longer lists are sent whole |
+| **A staged channel list of 12 MiB** was loaded for every Hello that named it, before the limit on sessions | At most 128 Hellos ended that hub | 1 MiB. Longer lists are sent whole |
 | **`Resend` could repeat entries** without end | Accepted | Each entry is resent once |
 | **A device could claim a hub's epoch,** which hints tell it. Its writes then counted as that hub's own, and were never sent there. This is also in 0.2.0 | The hubs diverged | The origin of a restricted peer is a hash of its credential and its epoch |
 
@@ -48,7 +49,7 @@ resends, 2,850 failed deltas, 3,099 pages without paths and 321 digests.
 | An unverified hint moves the checkpoint | 1,994 |
 | An entry without its path may leave a local ancestor | none in 2,000 |
 
-The last one adds only conflicts that the guarantees allow, between revisions with unrelated dots. The tests of package `delta` and `node` cover it.
+The last one adds only conflicts that the guarantees allow, between revisions with unrelated dots. A test of package `delta` catches it.
 
 ## Read without a finding
 

@@ -175,9 +175,7 @@ func (r *receiver) expandEntries(ctx context.Context, entries []delta.Entry, seg
 // aside, so that the checkpoint moves on although the replies queue behind the rest of the page.
 func (r *receiver) recordMergedSegment(segment *incomingSegment) {
 	for _, id := range segment.deferredIDs {
-		r.checkpoint.markPending(id)
-		r.setAside(id, reasonIncomplete)
-		r.checkpoint.setStagedState(id, 0)
+		r.deferDocument(id)
 	}
 	r.retryQueue, segment.isMerged = append(r.retryQueue, segment.deferredIDs...), true
 	if segment.IsResent && segment.EndsPage {
@@ -191,6 +189,13 @@ func (r *receiver) recordMergedSegment(segment *incomingSegment) {
 	} else {
 		r.raisePullStage(conflictsMerged)
 	}
+}
+
+// deferDocument lets the checkpoint pass a change of id that a retry will bring. No earlier state completes id.
+func (r *receiver) deferDocument(id string) {
+	r.checkpoint.markPending(id)
+	r.setAside(id, reasonIncomplete)
+	r.checkpoint.setStagedState(id, 0)
 }
 
 func (r *receiver) sendResend() error {
@@ -253,11 +258,18 @@ func (r *receiver) selectRequestItems(ctx context.Context, offers []protocol.Off
 	var items []protocol.RequestItem
 	getRequestedIDs, getRetriedIDs := sync.OnceValue(r.listRequestedIDs), sync.OnceValue(r.listRetriedIDs)
 	for i, holding := range holdings {
-		isRemovalOfAbsent := offers[i].Digest == 0 && !holding.Held && !r.requestsAll && !getRequestedIDs()[offers[i].ID]
-		if holding.Equal || isRemovalOfAbsent {
-			r.clearSetAside(offers[i].ID)
-		} else if !r.checkpoint.delivery.isPending(offers[i].ID) || !getRetriedIDs()[offers[i].ID] {
-			items = append(items, protocol.RequestItem{Index: uint64(i), ID: offers[i].ID, Basis: holding.Basis})
+		id := offers[i].ID
+		switch isRemovalOfAbsent := offers[i].Digest == 0 && !holding.Held && !r.requestsAll && !getRequestedIDs()[id]; {
+		case holding.Equal || isRemovalOfAbsent:
+			r.clearSetAside(id)
+		case r.checkpoint.delivery.isPending(id) && getRetriedIDs()[id]:
+			// An earlier reply that is still being merged could complete the document.
+			if err := r.finishMerges(); err != nil {
+				return nil, err
+			}
+			r.deferDocument(id)
+		default:
+			items = append(items, protocol.RequestItem{Index: uint64(i), ID: id, Basis: holding.Basis})
 		}
 	}
 	return items, nil

@@ -1,6 +1,9 @@
 package security_test
 
 import (
+	"crypto/md5" //nolint:gosec // CouchDB's digest
+	"crypto/sha256"
+	"io"
 	"math"
 	"slices"
 	"strings"
@@ -149,5 +152,45 @@ func TestClaimedEpochHidesNothingFromItsOwner(t *testing.T) {
 	s.send(&protocol.Subscribe{Cursors: []protocol.Cursor{{}}})
 	if offers := receiveMessage[*protocol.Offers](s).Offers; !slices.ContainsFunc(offers, func(offer protocol.Offer) bool { return offer.ID == "new" }) {
 		t.Errorf("offers = %v, expected them to include the document new", offers)
+	}
+}
+
+// An unanswered retry stands for a later offer only while the session lasts.
+func TestOfferOutlastsTheDownloadOfAnEarlierState(t *testing.T) {
+	t.Parallel()
+	f := startHub(t)
+	content := []byte("an attachment")
+	var state revtree.State
+	leaf := revtree.Leaf{ID: revtree.NewHashedRevisionID(1, [16]byte{1}), Body: []byte(`{"channels":["crew-1"]}`), Channels: []string{"crew-1"}}
+	leaf.Attachments = []revtree.Attachment{{Name: "photo", ContentType: "text/plain", Length: int64(len(content)), SHA256: sha256.Sum256(content), MD5: md5.Sum(content), RevisionPosition: 1}} //nolint:gosec // CouchDB's digest
+	require.NoError(t, state.Edit(revtree.RevisionID{}, leaf, revtree.Options{DocumentID: "new", Writer: 5}))
+	transfer, err := revtree.AppendTransfer(nil, &state, nil, revtree.TransferOptions{})
+	require.NoError(t, err)
+
+	s, failing := f.openSession("tablet", databaseName, buildPushingHello()), buildChanges(t, "new", &state, true)
+	for range 2 {
+		s.send(failing)
+		receiveMessage[*protocol.Request](s)
+	}
+	s.send(&protocol.Documents{Documents: []protocol.Document{{Kind: protocol.KindTransfer, Data: transfer}}})
+	fetch := receiveMessage[*protocol.Fetch](s)
+	s.send(&protocol.Changes{Block: new(delta.Encoder).Finish(), Offers: []protocol.Offer{{ID: "new", Digest: 2}}, Through: 9, Horizon: 9, EndsPage: true, Complete: true})
+	s.send(&protocol.Chunk{Stream: fetch.Stream, Data: content, Last: true})
+	s.send(&protocol.Close{Code: protocol.CloseNormal})
+	_, _ = io.Copy(io.Discard, s.conn)
+	f.requireStatus(200, f.admin, "GET", "/orders/new", "")
+
+	s = f.openSession("tablet", databaseName, buildPushingHello())
+	if position := receiveMessage[*protocol.Subscribe](s).Cursors[0].After; position != 9 {
+		t.Fatalf("the checkpoint is at %d, expected 9", position)
+	}
+	s.send(&protocol.Changes{Block: new(delta.Encoder).Finish(), Through: 9, Horizon: 9, EndsPage: true, Complete: true})
+	for isRequested := false; !isRequested; {
+		switch m := receiveMessage[protocol.Message](s).(type) {
+		case *protocol.Request:
+			isRequested = true
+		case *protocol.Acknowledgement:
+			t.Fatalf("the hub sent %+v, expected it to request the offered state first", m)
+		}
 	}
 }
