@@ -31,8 +31,10 @@ func (r *receiver) isWaitingForSpace(id string) bool {
 // startSpaceWait follows each document that is set aside.
 func (r *receiver) startSpaceWait(reason string) {
 	if r.local.Continuous && r.space.pollTimer == nil && ParseDeferralCause(reason).NeedsSpace() {
+		// The space may have returned since the refusal.
+		freeBytes := min(r.database.MeasureFreeBytes(), r.database.GetFreeBytesAtRefusal())
 		r.space = spaceWait{
-			pollTimer: time.After(spacePollInterval), startTime: time.Now(), lowestFreeBytes: r.database.MeasureFreeBytes(),
+			pollTimer: time.After(spacePollInterval), startTime: time.Now(), lowestFreeBytes: freeBytes,
 			minDuration: backoff.Backoff{Min: minRetryDelay, Max: maxRetryDelay - spacePollInterval}.Double(r.space.minDuration),
 		}
 	}

@@ -40,17 +40,16 @@ const (
 func (s *Store) checkSpace(byteCount int64, level spaceLevel) error {
 	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
 	reservedBytes := min(s.tuning.reserveDiskBytes, usage.TotalBytes/4) / 8 * uint64(level)
-	switch {
-	case err != nil, usage.AvailBytes >= reservedBytes+uint64(byteCount):
-		// Without a reading, the write itself reports a full disk.
-		return nil
-	case byteCount == 0:
-		return fmt.Errorf("%w: %d bytes are available, and writes need %d", ErrDiskFull, usage.AvailBytes, reservedBytes)
-	default:
-		// Whole numbers keep the text stable, which sync stores as the reason for deferring a document.
-		return fmt.Errorf("%w: %d MiB are needed beyond a reserve of %d MiB, and the free space is %d MiB",
-			ErrDiskFull, (byteCount+1<<20-1)>>20, (reservedBytes+1<<20-1)>>20, usage.AvailBytes>>20)
+	if err != nil || usage.AvailBytes >= reservedBytes+uint64(byteCount) {
+		return nil // Without a reading, the write itself reports a full disk.
 	}
+	s.freeBytesAtRefusal.Store(new(usage.AvailBytes))
+	if byteCount == 0 {
+		return fmt.Errorf("%w: %d bytes are available, and writes need %d", ErrDiskFull, usage.AvailBytes, reservedBytes)
+	}
+	// Whole numbers keep the text stable, which sync stores as the reason for deferring a document.
+	return fmt.Errorf("%w: %d MiB are needed beyond a reserve of %d MiB, and the free space is %d MiB",
+		ErrDiskFull, (byteCount+1<<20-1)>>20, (reservedBytes+1<<20-1)>>20, usage.AvailBytes>>20)
 }
 
 // checkFreeSpace returns ErrDiskFull if less than the reserve is available.
@@ -156,6 +155,14 @@ func (s *Store) measureFreeBytes() uint64 {
 
 // MeasureFreeBytes returns the free space of the database's disk, the reserve included.
 func (d *Database) MeasureFreeBytes() uint64 { return d.engine.store.measureFreeBytes() }
+
+// GetFreeBytesAtRefusal returns the reading on which the latest check of space failed, or math.MaxUint64 if none has.
+func (d *Database) GetFreeBytesAtRefusal() uint64 {
+	if freeBytes := d.engine.store.freeBytesAtRefusal.Load(); freeBytes != nil {
+		return *freeBytes
+	}
+	return math.MaxUint64
+}
 
 // CheckDocumentSpace returns ErrDiskFull unless byteCount bytes of documents or staged content fit.
 func (d *Database) CheckDocumentSpace(byteCount int64) error {

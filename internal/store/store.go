@@ -70,6 +70,8 @@ type Store struct {
 	needsRepair atomic.Bool
 	// lastShortage belongs to isOutOfSpace.
 	lastShortage atomic.Pointer[time.Time]
+	// freeBytesAtRefusal belongs to checkSpace.
+	freeBytesAtRefusal atomic.Pointer[uint64]
 	// isBelowReserve belongs to logFullness.
 	isBelowReserve atomic.Bool
 	// hasRunOutOfSpace is set if the last engine that failed did so on a full disk.
