@@ -225,3 +225,60 @@ Nodes had up to 17 unreferenced attachment files 8 s after convergence, which le
 **Review of the tests.** No check in `test/faults` is weaker than at d3e9d77, and `history` is unchanged. `FuzzReadMessage` failed within a second of fuzzing, because it re-encoded a raw `Segment` and did not accept `ErrIncompatible`; `make fuzz` now runs it. Finding 17 changed two tests, which expected `ErrDiskFull` from the interrupted write.
 
 Not covered: a real power loss or `fsync` (the data was on tmpfs), read errors, separate machines, wrong clocks, refused edits and discards, defective devices, stock replicators, and the bounds of 32 KB and 16 KB on progress.
+
+## The check after deltas and the assignment register
+
+A model that had written none of the product repeated the check.
+
+**New promises.** A delta rebuilds the exact body or falls back. A tablet that returns to any upstream misses nothing, whatever its hint.
+A reassignment holds against offline edits, and a former holder sees no later revision. Nodes of 0.2.0 sync in every role.
+
+**The checker was wrong after the register.** It routed a conflict by all live leaves, and reported 229 violations on a correct run.
+With concurrent reassignments the right channels depend on the order of events, which a client cannot see. So 2d8d8f0 checks two things:
+
+| Documents | Rule |
+|---|---|
+| All | The first hub's current channels must be those of its only leaf, or of revisions in its history. Every node must hold the document exactly if it subscribes to one |
+| Those that a server reassigns once | The move holds, and no former holder or its credential is ever shown it or a descendant |
+
+On a reassignable document the checker now excuses a drop after any concurrent move, and a device's read of a conflict that was ever in its
+grant. Both are weaker than before, because the product's promise changed. The second rule is stronger: a build that routes by all leaves had 45 violations.
+8b0ac8c corrects one more false report, for a tablet that moved an order back after it had lost the right to read it.
+
+**The load did not take the new path.** Each edit replaced a whole body of 300 bytes. Now 600 orders of 2 KB get small edits, and between rounds of faults
+all tablets go offline for 2.5 s and return to a random upstream, with a reset or `kill -9` during the catch-up. An instrumented run of seed 2011 counted
+80,105 deltas, 5,248 that failed, 18,039 references, 173 resends, 328 pages without paths, 28 verified hints and 52 wrong ones. So under continuing edits
+and faults most hints fail, which costs only bytes. A build that accepts every hint passed one run, because later edits repair what it skips. The
+simulation caught that build in 12 of 396 seeds.
+
+Loopback connects too fast for QUIC to start. A temporary build delayed each TCP dial by 20 to 220 ms and forwarded UDP through the faulty links:
+264 connections began on QUIC, and 250 moved to TCP.
+
+Process runs found no violation by the product. New simulation seeds and a flaky test found these:
+
+| | Finding | Evidence | Fixed in |
+|---|---|---|---|
+| 20 | A flipped bit in a log's only record raised a loss alarm, because the log's format was detected from intact records alone | Seed 12010824 | d072754 |
+| 21 | The collector was woken before the commit that it had to read, so the files of a replaced corrupt document stayed | 3% of the runs of `TestBlobsOfCorruptDocumentStayUntilItIsReplaced`; 0 of 1,600 afterwards | 2f3adce |
+| 22 | Hubs that are each other's upstreams staged one document under one key in two sessions. Each spoiled the other's snapshot 16 times, and the empty hub then served without it | Seed 12170721 | 780146a |
+| 23 | A depot reported a relayed refusal for ever, although a hub had acknowledged everything | Seed 25011175 | d8a9311 |
+| 24 | After a torn write, a partial attachment resumed at the same offset for ever if no connection carried as much as the torn tail. 0.2.0 has this too | `-unreliable` seed 12030026: about one run in five; 0 of 30 afterwards | d19a8a2 |
+| 25 | A document waited 10 minutes for space that had returned just before it was set aside | Seed 26017092 | cc76629 |
+| 26 | A continuous session claimed an empty database while a one-shot session filled it, so the server omitted a removal and the client kept the document | Seed 12730980 | ca86e41 |
+
+Seed 12030026 does not replay exactly, probably because the collector runs at the memory limit and empties `sync.Pool`s. Three directed fleet tests
+failed to reproduce 22; its test checks only the keys, and the seed passed with the fix. Finding 25 has only its seed. Seeds 12010020, 12451144 and 12531182
+showed a later body to a former holder; see [residency](residency.md).
+
+**Open.**
+
+- Seed 12370459: the only hub reassigns a document, a tablet drops it, and the hub is restored. If the tablet then follows a depot that never saw the move,
+  it lacks the document until its next change, and is `caught_up`.
+- Seed 26006551: after the only hub loses its disk, a tablet that retains a hidden edit does not hear that the hub refuses its depot's copy. Asking about every
+  retained document in each session would fix that, at a cost to every catch-up. Nothing is lost, and the depot reports the refusal.
+- A recovering node serves once every other document has arrived, even if one has used up its attempts, as in 22.
+
+**Review of the tests.** The changes of existing fault tests since 0.2.0 are as strict or stricter, with these exceptions. 0679662 gives a tablet a hub to reach, since a depot now
+refuses its tombstone. 4d0bebd let a byte limit grow with the number of resets; 8cbba15 made it absolute, and without hints it fails by a factor of 12.
+0517ad2 and a5513c5 narrow the new check of reassignments to what attestations can restore. d38e912 excuses a body that reaches the crew to which a hub
+has routed a tombstone of the same id.

@@ -58,6 +58,11 @@ origin knew that id as an ancestor, and the edit vanished. 0.1.0 removed `_rev`,
 The checksum is the id that the line would get as an edit of its revision, so the child needs no second hash. Numbers count by their
 text: a tool that rewrites `1.50` causes a needless revision, whereas comparing floats would miss an edit of a large integer.
 
+An edited line without a checksum is safe wherever its revision is still a leaf: `import` stores a child or refuses, and replication keeps both
+contents. It is lost only if the origin has extended that revision. No rule can close that case: an id that does not match its content is
+either an edit or any revision of CouchDB, and the hash has no mark that tells them apart. Guessing from the file's other lines would give each
+unedited stock revision a child, and so a false conflict with every offline edit of it.
+
 ## Rows of a feed, and resumed backups
 
 A continuous feed repeats an id. Consecutive rows became two leaves, and other repeats were refused, which kept the oldest. Linking the

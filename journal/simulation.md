@@ -250,4 +250,6 @@ Of seeds 7200001 to 7220000, three failed: 7208779 (the double-extension check a
 ([a displaced dot](defective-devices.md#a-dot-that-is-dropped)) and 7214981, in which Pebble reread a corrupt table without a pause and so
 stopped the simulated clock. With those fixed, one of seeds 7300001 to 7307000 failed, and is **not fixed**. In 7300731 a hub loses its log
 and reverts to a leaf whose attachment it had collected. A defective device's counter then keeps that leaf as a false conflict, and its
-attachment stays unreadable, probably because no node has it any more.
+attachment stays unreadable, because no node has it any more. That seed has fingerprints turned off; with them it passes, since a peer
+that remembers the pruned id discards the leaf without fetching it. Without them no evidence of ancestry remains, and the rule is then to keep the
+leaf. Dropping a leaf whose attachment is absent would lose an edit whose file was merely damaged. Status names the document until it is resolved.
