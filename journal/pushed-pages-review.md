@@ -54,7 +54,7 @@ The last one adds only conflicts that the guarantees allow, between revisions wi
 ## Read without a finding
 
 The order of merge, checkpoint, fsync and acknowledgement; the wait of a scan; what a delta, reference, sum or hint tells a restricted credential;
-the references of shared snapshots; the format migration; the dialer and watchdog; the handover; the `lzp` decoder.
+the references of shared snapshots; the format migration; the dialer and watchdog; the handover; the `lzp` decoder; removal hashes; granted listings.
 
 ## Left as it is
 
@@ -66,3 +66,5 @@ the references of shared snapshots; the format migration; the dialer and watchdo
 - Deferred ids are bounded by count, so one session can hold 131,072 ids of 2 KiB, as in 0.2.0.
 - A device's first sync omits past removals. If a concurrent session delivers a document just before its removal and then breaks, nothing repeats
   that removal. This was not reproduced.
+- One of 3,000 seeds met the limit in [residency](residency.md): the only hub loses a move, and the tablet stays with a depot that never saw it. The
+  simulation does not excuse that. Deleting a tablet's other checkpoints at each such drop would close it, at the price of a reconciliation per failover.
