@@ -62,6 +62,7 @@ The simulation found what the model left out:
 - Two depots that were each other's clients did the same while no hub was reachable (1 seed in 16,000). Only a hub now overrules a depot, and the model has that cycle.
 - Two such depots also offered each other a document without end if only its channel history differed (1 seed in 35,000). Only the one with the shorter history offers it again.
 - A restored hub learned of a reassignment and its cancellation in one push, and its stale leaf routed the document. That is now a delete conflict.
+- Of two overlapping first syncs with one server, the earlier delivered a document and the later omitted its removal. The server now remembers where the first began.
 - A confirmed removal that did not cover the local state restarted the round of rechecks for ever.
 
 ## Edit against delete
@@ -118,5 +119,6 @@ has finished its feed by then, so the client also requests a state by id when th
 - If an old tablet of the new crew deletes its leaf, and the server has never seen the stale leaf that remains, that looks like a move to the stale leaf's channels.
 - If two hubs are partitioned and one lacks a document, an unrelated creation on that hub wins against the real one that a client brings.
 - If the only hub loses a move after a tablet has dropped the document, and the tablet then stays with a depot that never saw the move, nobody offers it again
-  (one simulation seed). Only the tablet knows. Asking again would bring reassigned orders back from every depot that is merely stale.
+  (about 1 seed in 10,000, which still fails). Only the tablet knows. Asking again would bring reassigned orders back from every depot that is merely stale.
+- If a tablet moves a document while a hub overrules another's re-creation of its id, both take the same number. The former crew keeps it until the conflict is resolved (seed 27011062 at a4c33ce).
 - A number saturates after 65,535 reassignments on servers. Later ones tie and unite.

@@ -69,7 +69,7 @@ func (s *sender) handleSubscribe(m *protocol.Subscribe) error {
 	}
 	s.feedHandle = s.options.Handle
 	if omitsPastRemovals(s.peer, s.cursors) {
-		s.feedHandle = s.feedHandle.WithoutPastRemovals()
+		s.feedHandle = s.feedHandle.WithoutPastRemovals(getCurrentEpoch(s.peer))
 	}
 	if s.local.Continuous {
 		s.watcher = s.database.Watch(s.local.SentChannels)

@@ -41,6 +41,7 @@ type Database struct {
 	// subscription is the set form of settings.Subscription. It is replaced under the commit lock.
 	subscription atomic.Pointer[layout.ChannelSet]
 	rechecks     recheckSet
+	firstSyncs   firstSyncs
 	staged       stagedIndex
 	fingerprints fingerprintUsage
 	growth       growthLedger

@@ -114,3 +114,12 @@ func TestDepotIgnoresAShorterHistoryFromAnotherDepot(t *testing.T) {
 	require.NoError(t, copyDocument(t, second.Handle, first.db.WithAccess(access), "a", false).Err)
 	requireEqual(t, "DurableSequence", first.db.DurableSequence(), sequence)
 }
+
+func TestOverlappingFirstSyncListsALaterRemoval(t *testing.T) {
+	hub := newServerFixture(t, ProfileServer)
+	hub.put("a", "1", "crew")
+	requireEqual(t, "entry count of the first session", len(scanAll(t, hub.WithoutPastRemovals(1), "crew")), 1)
+	hub.put("a", "2", "other")
+	requireEqual(t, "entry count of the second session", len(scanAll(t, hub.WithoutPastRemovals(1), "crew")), 1)
+	requireEqual(t, "entry count of another subscriber", len(scanAll(t, hub.WithoutPastRemovals(2), "crew")), 0)
+}

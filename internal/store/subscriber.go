@@ -8,11 +8,31 @@ import (
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// WithoutPastRemovals returns a Handle whose scans omit the entries that are Departed now. It serves
-// a subscriber that holds no document: RepeatRemovals corrects any stale state that it gets later.
-func (h *Handle) WithoutPastRemovals() *Handle {
+const maxFirstSyncCount = 1 << 16
+
+// firstSyncs maps the epoch of a subscriber to the sequence at which it was first seen without a document.
+type firstSyncs struct {
+	mutex     sync.Mutex
+	sequences map[uint64]uint64
+}
+
+// WithoutPastRemovals returns a Handle whose scans omit the entries that were Departed at the first call
+// for subscriberEpoch: an overlapping session of that subscriber may have delivered the later ones. It serves
+// a subscriber that holds no document. RepeatRemovals corrects any stale state that it gets from other nodes.
+func (h *Handle) WithoutPastRemovals(subscriberEpoch uint64) *Handle {
+	syncs := &h.database.firstSyncs
+	syncs.mutex.Lock()
+	defer syncs.mutex.Unlock()
+	sequence, exists := syncs.sequences[subscriberEpoch]
+	if !exists {
+		if syncs.sequences == nil || len(syncs.sequences) == maxFirstSyncCount {
+			syncs.sequences = make(map[uint64]uint64)
+		}
+		sequence = h.database.DurableSequence()
+		syncs.sequences[subscriberEpoch] = sequence
+	}
 	extended := *h
-	extended.omitsRemovalsThrough = h.database.DurableSequence()
+	extended.omitsRemovalsThrough = sequence
 	return &extended
 }
 
