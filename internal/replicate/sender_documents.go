@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
@@ -104,18 +102,13 @@ func (s *sender) getScope() []string {
 	return nil
 }
 
-// isBulkTransfer tells that processor time limits the session more than its link does.
-func (s *sender) isBulkTransfer() bool {
-	return !s.isResumed && s.connection.bytesWritten.Load() > priorityBytes && s.peer.Role != tabletRole
-}
-
 // computeBatchBytes returns the size, before compression, of the documents that are read and compressed together.
 func (s *sender) computeBatchBytes() int {
 	switch batchBytes := s.engine.tuning.FrameBytes; {
 	case s.isResumed:
 		// Replies wait for the batch before them, which must leave room in a short connection.
 		return min(batchBytes, s.getPacing().windowBytes+int(s.connection.bytesWritten.Load()))
-	case s.isBulkTransfer():
+	case s.connection.bytesWritten.Load() > priorityBytes && s.peer.Role != tabletRole:
 		return batchBytes * bulkFrameFactor // A server merges a larger batch on more processors.
 	default:
 		return batchBytes
@@ -132,7 +125,7 @@ func (s *sender) computeInlineBytes() int {
 // table and a commit, so a long transfer uses larger ones, of a small share of what it has sent.
 func (s *sender) computeSegmentBytes(index int) int {
 	sizes := s.getPacing()
-	size := max(sizes.segmentBytes, int(min(s.connection.bytesWritten.Load()/sizes.segmentDivisor, int64(min(s.computeBatchBytes(), s.engine.tuning.FrameBytes)))))
+	size := max(sizes.segmentBytes, int(min(s.connection.bytesWritten.Load()/sizes.segmentDivisor, int64(s.computeBatchBytes()))))
 	return min(size, firstSegmentBytes*(1+s.segmentCount+index))
 }
 
@@ -163,12 +156,9 @@ func (s *sender) queueSegments(messages []protocol.Message, sent [][]SentDocumen
 	framer := &s.engine.framer
 	s.segmentCount += len(messages)
 	frame, ends := framer.GetBuffer(), []int(nil)
-	switch {
-	case s.isBulkTransfer() && level != protocol.LevelDense:
-		frame.Data, err = s.appendFramesConcurrently(frame.Data, messages)
-	case s.canResume() && s.connection.compress && (len(messages) > 1 || level == protocol.LevelDense):
+	if s.canResume() && s.connection.compress && (len(messages) > 1 || level == protocol.LevelDense) {
 		frame.Data, ends, err = framer.AppendSegments(frame.Data, messages, level)
-	default:
+	} else {
 		for index := 0; index < len(messages) && err == nil; index++ {
 			frame.Data, err = framer.AppendFrame(frame.Data, messages[index], s.connection.compress)
 			ends = append(ends, len(frame.Data))
@@ -185,25 +175,6 @@ func (s *sender) queueSegments(messages []protocol.Message, sent [][]SentDocumen
 	}
 	framer.PutBuffer(frame)
 	return nil
-}
-
-// appendFramesConcurrently compresses each of messages by itself, on the processors that are idle.
-func (s *sender) appendFramesConcurrently(dst []byte, messages []protocol.Message) ([]byte, error) {
-	var group errgroup.Group
-	group.SetLimit(s.computePartLimit())
-	frames := make([]*protocol.Buffer, len(messages))
-	for index, message := range messages {
-		group.Go(func() (err error) {
-			frames[index], err = s.connection.encodeFrame(message)
-			return err
-		})
-	}
-	err := group.Wait()
-	for _, frame := range frames {
-		dst = append(dst, frame.Data...)
-		s.engine.framer.PutBuffer(frame)
-	}
-	return dst, err
 }
 
 // sendDocuments writes the next frame of documents. Replies go before pushed pages, because they complete earlier ones.
