@@ -101,3 +101,8 @@ The floor is about 26 ms, so this design cannot reach half of 0.1.0. The rest of
 A first sync and a full replication now compress every body as they send it. One goroutine reads and compresses in turn, which probably bounds the replication.
 
 These checks also found that resolving 2,000 siblings took 77 s instead of 0.05. Each deletion extended all earlier tombstones below their fork, and shortened them again (fixed by c925b3d).
+
+Compressing the frames of a bulk transfer concurrently made a replication inside one node slower: 35,000 documents a second against 47,000-55,000
+(0.1.0: 87,000-96,000; two alternating runs on a busy machine; "Compress the frames of a bulk transfer concurrently", then reverted). That case compresses
+nothing, so it measured only the smaller segments and the copy. Its profile has the sender reading records on one goroutine for 1.3 s of 2.1, so the read
+is what must become concurrent.
