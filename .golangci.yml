@@ -30,35 +30,32 @@ linters:
       # One rule per layer of docs/architecture.md: only that layer and those above it may import it.
       rules:
         tools:
-          files: ["${config-path}/{*.go,internal/**}", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,workload}/**"]
+          files: ["${config-path}/{*.go,internal/**}", "!$test", "!${config-path}/internal/{cli,demo,cluster,client}/**"]
           deny:
             - pkg: github.com/portmere/coppice/internal/cli
             - pkg: github.com/portmere/coppice/internal/demo
             - pkg: github.com/portmere/coppice/internal/cluster
             - pkg: github.com/portmere/coppice/internal/client
-            - pkg: github.com/portmere/coppice/internal/workload
-            - pkg: github.com/portmere/coppice/internal/require
-            - pkg: github.com/portmere/coppice/internal/proxy
         server:
-          files: ["${config-path}/{*.go,internal/**}", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,workload,server,httpapi,console,config}/**"]
+          files: ["${config-path}/{*.go,internal/**}", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,server,httpapi,console,config}/**"]
           deny:
             - pkg: github.com/portmere/coppice/internal/server
             - pkg: github.com/portmere/coppice/internal/httpapi
             - pkg: github.com/portmere/coppice/internal/console
             - pkg: github.com/portmere/coppice/internal/config
         node:
-          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,workload,server,httpapi,console,config,node}/**"]
+          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,server,httpapi,console,config,node}/**"]
           deny:
             - pkg: github.com/portmere/coppice/internal/node
         sync:
-          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,workload,server,httpapi,console,config,node,replicate,couchclient,auth,edit}/**"]
+          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,server,httpapi,console,config,node,replicate,couchclient,auth,edit}/**"]
           deny:
             - pkg: github.com/portmere/coppice/internal/replicate
             - pkg: github.com/portmere/coppice/internal/couchclient
             - pkg: github.com/portmere/coppice/internal/auth
             - pkg: github.com/portmere/coppice/internal/edit
         store:
-          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,workload,server,httpapi,console,config,node,replicate,couchclient,auth,edit,store}/**"]
+          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,server,httpapi,console,config,node,replicate,couchclient,auth,edit,store}/**"]
           deny:
             - pkg: github.com/portmere/coppice/internal/store
         storage-internals:

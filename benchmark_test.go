@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 func buildEdits(count int) (edits []coppice.Edit) {

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func listConflicts(t *testing.T, db *coppice.DB) (ids []string) {

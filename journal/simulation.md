@@ -212,7 +212,7 @@ failing read took 34 s and the rebuild another 34 s. With the stricter checks, s
 
 One CI run died inside ThreadSanitizer while a timer fired. Go 1.26 gives all timers of a `synctest` bubble one race
 context, and a `select` on an expired timer fires it on its own thread. Eight goroutines that receive from
-`time.After(0)` crashed 5 of 5 runs on four processors, and none of 5 on one. `internal/bubbletest` therefore runs bubbles
+`time.After(0)` crashed 5 of 5 runs on four processors, and none of 5 on one. `test/bubbletest` therefore runs bubbles
 on one processor in race builds, and CI runs the fleets once more in parallel without the detector.
 
 ## Seeds that failed at bb2e2cc

@@ -16,7 +16,7 @@ import (
 	"github.com/portmere/coppice/bench/harness"
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 func (b *benchmark) loadDocuments(ctx context.Context, name string) (result, error) {

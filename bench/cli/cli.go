@@ -22,7 +22,7 @@ import (
 	"github.com/portmere/coppice/bench/harness"
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/config"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 const idleDuration = 10 * time.Second

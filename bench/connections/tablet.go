@@ -24,7 +24,7 @@ import (
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"github.com/portmere/coppice/bench/harness"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 const (

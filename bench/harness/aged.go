@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 // AgeHotDocuments creates the hot documents of d.Crews as Fleet.AgeDays leave them, on an extra node

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 // HubLoadOptions describes what a hub does during a storm besides serving catch-ups.

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/portmere/coppice/internal/backoff"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 // Deployment is the part of a running fleet that one program drives: some crews, their tablets

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 // Format returns the summary for a terminal.

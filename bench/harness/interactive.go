@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 // maximumInteractiveCrewCount bounds the edit graphs that an InteractiveWriter keeps in memory.

@@ -16,8 +16,8 @@ import (
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/config"
-	"github.com/portmere/coppice/internal/workload"
 	"github.com/portmere/coppice/test/packetnet"
+	"github.com/portmere/coppice/test/workload"
 )
 
 const adminUser = "admin"

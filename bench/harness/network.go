@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/workload"
 	"github.com/portmere/coppice/test/packetnet"
+	"github.com/portmere/coppice/test/workload"
 )
 
 const (

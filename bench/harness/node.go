@@ -11,8 +11,8 @@ import (
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/remote"
-	"github.com/portmere/coppice/internal/workload"
 	"github.com/portmere/coppice/test/packetnet"
+	"github.com/portmere/coppice/test/workload"
 )
 
 // DatabaseName is the database that holds the work orders on every Coppice node.

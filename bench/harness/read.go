@@ -10,7 +10,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 type revisionReference struct {

@@ -4,7 +4,7 @@ import (
 	"math"
 	"testing"
 
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 func TestMergedReportKeepsFailuresInPercentiles(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/portmere/coppice/internal/proxy"
-	"github.com/portmere/coppice/internal/workload"
 	"github.com/portmere/coppice/test/packetnet"
+	"github.com/portmere/coppice/test/proxy"
+	"github.com/portmere/coppice/test/workload"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 const statusPollInterval = 25 * time.Millisecond

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 // Verification selects the replicas that Verify reads and what they must hold.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/remote"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"github.com/portmere/coppice/bench/harness"
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 // couchDBSystem has CouchDB hubs with one single-shard database per crew and plain HTTP, and

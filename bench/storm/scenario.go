@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/bench/harness"
-	"github.com/portmere/coppice/internal/workload"
 	"github.com/portmere/coppice/test/packetnet"
+	"github.com/portmere/coppice/test/workload"
 )
 
 type scenario struct {

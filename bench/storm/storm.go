@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/bench/harness"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 // settings describes one run.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/portmere/coppice/bench/harness"
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 // runSmallStorm runs 20 tablets on machineCount machines, all on loopback, and returns the verified report.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/bench/harness"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/workload"
 )
 
 // TransferCommand measures the floor of a catch-up on TCP.

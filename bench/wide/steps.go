@@ -15,7 +15,7 @@ import (
 
 	"github.com/portmere/coppice/bench/harness"
 	"github.com/portmere/coppice/internal/client"
-	"github.com/portmere/coppice/internal/proxy"
+	"github.com/portmere/coppice/test/proxy"
 )
 
 // A run measures one system with one shape and branch count.

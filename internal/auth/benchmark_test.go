@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 const stormTabletCount = 8000

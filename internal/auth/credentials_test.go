@@ -3,7 +3,7 @@ package auth
 import (
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestReissueKeepsTheRole(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/portmere/coppice/internal/bubbletest"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestReplacementKeepsFormerGrantsForALimitedTime(t *testing.T) {

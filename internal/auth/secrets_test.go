@@ -7,7 +7,7 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestDamagedSecretsAreReportedAndReplaced(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 // copyNode returns a node with the records that source has now, and with secrets of its own.

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 // Release 0.2.0 trained the codebook and compressed the body.

@@ -13,9 +13,9 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/couchclient"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestReplicateCopiesLeavesAndResumes(t *testing.T) {

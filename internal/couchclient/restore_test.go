@@ -11,8 +11,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
 )
 
 // restorableRemote logs every write to the remote database, so that each prefix of the log is a backup.

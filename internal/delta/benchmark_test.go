@@ -12,9 +12,9 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/require"
+	"github.com/portmere/coppice/test/workload"
 )
 
 var corpusPath = flag.String("corpus", "", "a file with one editHistory per line, in JSON, for BenchmarkCatchUp")

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestEditsCostTheirOwnBytes(t *testing.T) {

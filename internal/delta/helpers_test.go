@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/require"
 )
 
 const testID = "order-1"

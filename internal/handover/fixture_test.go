@@ -19,7 +19,7 @@ import (
 
 	"github.com/portmere/coppice/internal/certificate"
 	"github.com/portmere/coppice/internal/rawconn"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 var loopbackAddress = netip.MustParseAddr("127.0.0.1")

@@ -20,7 +20,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/document"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 var attachmentBytes = flag.Int64("attachment-bytes", 48<<20, "size of the attachment in TestAttachmentsAreStreamed")

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/auth"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func (r testResponse) checkReason(expectedPart string) {

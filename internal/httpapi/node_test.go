@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestServerEndpoints(t *testing.T) {

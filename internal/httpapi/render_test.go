@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestLargeResponseShowsOneVersionDespiteEdits(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/document"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestInvalidRequestsChangeNothing(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/document"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestKnownDataLossInvalidatesCheckpoints(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/portmere/coppice/internal/require"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/require"
+	"github.com/portmere/coppice/test/workload"
 )
 
 func requireRoundTrip(t testing.TB, e *Encoder, segments ...[]byte) (compressedBytes int) {

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
 )
 
 const hotDocumentCount = 4

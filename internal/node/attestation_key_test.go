@@ -16,8 +16,8 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate/transport"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
 )
 
 // openRegisteringTablet returns a tablet with a manual link for each of databaseCount databases. Its

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestFurtherLinksDoNotReplaceTheSourceOfRevocations(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
 )
 
 // requireAncestor fails unless the path of the winner reaches ancestor, without which a stock peer that holds ancestor gets a false conflict.

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/require"
+	"github.com/portmere/coppice/test/workload"
 )
 
 // Two large crews alternate in the feed, and the third is small.

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestMarkerTimeChangesWithACopyButNotWithChmod(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
 )
 
 // runNode opens and closes a node, and returns the id that it gave directory.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 // Each byteLimit admits the handshake and cuts the catch-up at another offset. The larger ones let it

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestInvalidStoredLinkLeavesDocumentsAccessible(t *testing.T) {

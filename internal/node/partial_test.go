@@ -8,11 +8,11 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/auth"
-	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/httpapi"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestTabletWorksOverHTTPAfterAnInterruptedFirstSync(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
 )
 
 // reassignMany moves count new documents from crew to other, and calls between after their creation.

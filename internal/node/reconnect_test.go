@@ -12,7 +12,7 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 	"github.com/portmere/coppice/test/simulation/simnet"
 )
 

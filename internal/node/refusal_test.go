@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
 )
 
 // addCrewTablet adds a tablet that may read and write only the channel "crew".

@@ -12,13 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/require"
+	"github.com/portmere/coppice/test/workload"
 )
 
 const connectionBudgetBytes, maxWasteBytes = 32_000, 16_000

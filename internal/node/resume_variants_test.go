@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
 )
 
 // The receiver leaves offers unanswered while it has more than Tuning.QueuedDownloads downloads.

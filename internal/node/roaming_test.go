@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
 )
 
 // The id of an imported revision is not the hash of its content, so a server cannot verify it.

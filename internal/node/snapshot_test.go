@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
 )
 
 func (m *member) measureRetainedBytes(id string) (byteCount int) {

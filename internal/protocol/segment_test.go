@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/delta"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func encodeSegments(t *testing.T, framer *Framer, parts []Message, level Level) (segments []*Segment) {

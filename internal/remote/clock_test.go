@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/remote"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func addDays(dayCount int) time.Time { return time.Now().AddDate(0, 0, dayCount) }

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestConnectionSendsNothingBeforeItsRequest(t *testing.T) {

@@ -3,8 +3,8 @@ package residency
 import (
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/require"
 )
 
 // BenchmarkOrdinaryMerge measures what the rules add to the merge of a document that was never reassigned.

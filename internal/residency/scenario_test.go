@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/require"
 )
 
 // A file in testdata holds scenarios that blank lines separate. Each line is a comment or a command:

@@ -11,10 +11,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/certificate"
 	"github.com/portmere/coppice/internal/remote"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/require"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestAbandonedHandshakeIsNotLogged(t *testing.T) {

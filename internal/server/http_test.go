@@ -12,7 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/portmere/coppice/internal/bubbletest"
+	"github.com/portmere/coppice/test/bubbletest"
 )
 
 // pipeListener accepts in-memory connections, so that timeouts run on synctest's clock.

@@ -9,7 +9,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/portmere/coppice/internal/config"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestRenewedTokenIsUsedUntilTheCredentialIsReplaced(t *testing.T) {

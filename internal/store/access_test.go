@@ -3,8 +3,8 @@ package store
 import (
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/require"
 )
 
 var crewAccess = Access{Name: "tablet", Read: []string{"crew"}, Write: []string{"crew", "depot"}}

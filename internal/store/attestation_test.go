@@ -3,7 +3,7 @@ package store
 import (
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestAttestationCountsOnlyWithinItsSignersGrants(t *testing.T) {

@@ -15,12 +15,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/portmere/coppice/internal/bubbletest"
-	"github.com/portmere/coppice/internal/disktest"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/disktest"
+	"github.com/portmere/coppice/test/require"
 )
 
 // waitForCollection requires a simulated clock.

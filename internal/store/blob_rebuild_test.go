@@ -3,10 +3,10 @@ package store
 import (
 	"testing"
 
-	"github.com/portmere/coppice/internal/bubbletest"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/require"
 )
 
 // reopenWithoutBlobIndex restarts the store as format 1 and a repair leave it.

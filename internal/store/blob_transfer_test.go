@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/blob"
-	"github.com/portmere/coppice/internal/bubbletest"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/require"
 )
 
 // downloadAttachment continues a download up to endOffset, and returns the offset at which it

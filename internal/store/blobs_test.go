@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestPutBlobReportsAFullDisk(t *testing.T) {

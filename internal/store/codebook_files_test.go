@@ -12,11 +12,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/codebook"
 	"github.com/portmere/coppice/internal/integrity"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestCodebookFileIsDurableForEachConcurrentCaller(t *testing.T) {

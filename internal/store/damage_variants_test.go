@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/integrity"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/test/require"
 )
 
 // TestCopyOfRunningStoreRaisesNoAlarm copies the files in the order of their names, as rsync does.

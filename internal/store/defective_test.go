@@ -10,10 +10,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/internal/revtree/revtreetest"
 	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/test/require"
+	"github.com/portmere/coppice/test/revtreetest"
 )
 
 func (f *fixture) getDeviceHandle(name string) *Handle {

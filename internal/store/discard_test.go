@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestDiscardedDotsAreNeitherReusedNorCovered(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/test/require"
 )
 
 func newFingerprintFixture(t testing.TB, budgetBytes int64) *fixture {

@@ -3,8 +3,8 @@ package store
 import (
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/require"
 )
 
 // buildWriterTransfer returns a state whose summary has writerCount ids from firstWriter, and one edit under the last.

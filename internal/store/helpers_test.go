@@ -11,8 +11,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/portmere/coppice/internal/document"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/require"
 )
 
 const fixtureDirectory = "/data"

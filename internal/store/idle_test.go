@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestReleaseMemoryKeepsConcurrentWrites(t *testing.T) {

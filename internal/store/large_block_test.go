@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 // Pebble searches the first 40 KiB of a damaged block for the flipped bit, with one checksum of the whole

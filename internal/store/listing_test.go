@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/require"
 )
 
 // measureAllocatedBytes is a measure of cost that does not depend on the machine's load.

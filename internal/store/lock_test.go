@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/test/require"
 )
 
 const lockedDirectoryVariable = "COPPICE_TEST_LOCKED_DIRECTORY"

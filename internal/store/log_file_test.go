@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/require"
 )
 
 // Pebble tolerates an unfinished tail only in its last log, so the second crash matters.

@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store/layout"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/require"
+	"github.com/portmere/coppice/test/workload"
 )
 
 var steadyEditCount = flag.Int("steady-edits", 0, "edits in TestDiskUseLevelsOff; 0 skips it")

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/portmere/coppice/internal/bubbletest"
-	"github.com/portmere/coppice/internal/disktest"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/disktest"
+	"github.com/portmere/coppice/test/require"
 )
 
 func (f *fixture) revertToFormatVersion1() {

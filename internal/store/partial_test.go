@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestGuardRefusesOnlyWhatTheDamageTouched(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/require"
 )
 
 // hideDocument delivers the hub's unconfirmed removal of "a" from the channel "crew".

@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/test/require"
 )
 
 // addAgedDocument writes a winner of generation 20 and 30 losing tombstones.

@@ -13,10 +13,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/portmere/coppice/internal/bubbletest"
-	"github.com/portmere/coppice/internal/disktest"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/disktest"
+	"github.com/portmere/coppice/test/require"
 )
 
 // A small tablet has a reserve of 2 MiB, and starts downloads up to 5.5 MiB.

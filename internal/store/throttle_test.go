@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/portmere/coppice/internal/bubbletest"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/require"
 )
 
 // newLoadedThrottle returns a throttle whose store commits once per interval until ctx ends.

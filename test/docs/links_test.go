@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 var (

@@ -16,9 +16,9 @@ import (
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/remote"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/clustertest"
+	"github.com/portmere/coppice/test/require"
 )
 
 // photoWriter creates numbered documents with one attachment each, one after another.

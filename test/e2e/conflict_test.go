@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/client"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestCommandsListAndResolveADeleteConflict(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 // Exports of 0.2.0 and of CouchDB have no checksum, so only a stored leaf can show that a line was edited.

@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/config"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/clustertest"
 	"github.com/portmere/coppice/test/packetnet"
+	"github.com/portmere/coppice/test/require"
 )
 
 // distantFleet is a hub with TLS and a tablet, on hosts with a long round trip between them.

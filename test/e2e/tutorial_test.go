@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/portmere/coppice/internal/cluster/clustertest"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/clustertest"
+	"github.com/portmere/coppice/test/require"
 )
 
 // tutorialStepPattern matches a block of commands and, if one follows directly, the block of its output.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate/transport"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/version"
+	"github.com/portmere/coppice/test/require"
 )
 
 // encodeFutureHello returns the frame of a Hello that ends after the next protocol version.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/proxy"
+	"github.com/portmere/coppice/test/proxy"
 )
 
 const (

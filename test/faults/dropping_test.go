@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/test/clustertest"
 )
 
 // waitForWinner waits until "order" has the winner expected on n, or is missing if that is "".

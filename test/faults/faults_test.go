@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/cluster/clustertest"
-	"github.com/portmere/coppice/internal/proxy"
+	"github.com/portmere/coppice/test/clustertest"
 	"github.com/portmere/coppice/test/faults/history"
+	"github.com/portmere/coppice/test/proxy"
 )
 
 var (

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/proxy"
 	"github.com/portmere/coppice/test/faults/history"
+	"github.com/portmere/coppice/test/proxy"
 )
 
 // diskImage is a backup file or a copy of a data directory. The zero value is an empty disk.

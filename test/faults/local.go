@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/proxy"
 	"github.com/portmere/coppice/test/faults/history"
+	"github.com/portmere/coppice/test/proxy"
 )
 
 // recoveryTimeout bounds start-up, the recovery after each round of faults, and the final convergence.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/cluster/clustertest"
-	"github.com/portmere/coppice/internal/proxy"
+	"github.com/portmere/coppice/test/clustertest"
+	"github.com/portmere/coppice/test/proxy"
 )
 
 func TestRelayedReplicationContinuesAfterResetsAndACrash(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/node/tasks"
-	"github.com/portmere/coppice/internal/proxy"
 	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/test/clustertest"
+	"github.com/portmere/coppice/test/proxy"
 )
 
 // replicationFixture is one continuous POST /_replicate between processes that have no link.

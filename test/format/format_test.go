@@ -12,11 +12,11 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/replicate"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/clustertest"
+	"github.com/portmere/coppice/test/require"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/cluster/clustertest"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/clustertest"
+	"github.com/portmere/coppice/test/require"
 )
 
 var outputDirectory = flag.String("write-fixture", "", "write a fixture of the current disk format to this new `directory`")

@@ -10,8 +10,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/portmere/coppice/internal/require"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/require"
+	"github.com/portmere/coppice/test/workload"
 )
 
 func generateBytes(seed byte, length int) []byte {

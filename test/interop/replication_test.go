@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/document"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 // forEachRoute runs test for both directions, each started from both sides.

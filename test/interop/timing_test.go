@@ -25,7 +25,7 @@ import (
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 // The benchmarks take one sample per run, Coppice and CouchDB in turn, and verify what arrived:

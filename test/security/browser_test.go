@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 const appOrigin = "https://app.example.com"

@@ -13,8 +13,8 @@ import (
 	"github.com/portmere/coppice/internal/delta"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/protocol"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/require"
 )
 
 func buildPushingHello() *protocol.Hello {

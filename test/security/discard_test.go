@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice"
-	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/remote"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/clustertest"
+	"github.com/portmere/coppice/test/require"
 )
 
 func requireExport(t *testing.T, path string, expected ...string) {

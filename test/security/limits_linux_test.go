@@ -20,9 +20,9 @@ import (
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/httpapi"
 	"github.com/portmere/coppice/internal/protocol"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/internal/revtree/revtreetest"
+	"github.com/portmere/coppice/test/require"
+	"github.com/portmere/coppice/test/revtreetest"
 )
 
 // memoryCapKiB is the server's RLIMIT_DATA. An allocation beyond it ends the process.

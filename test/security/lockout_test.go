@@ -7,7 +7,7 @@ import (
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestEmptyPeerWithoutALinkDoesNotBlockAHealthyHub(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/remote"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func isCaughtUp(status node.SyncStatus) bool { return status.CaughtUp && len(status.Refused) == 0 }

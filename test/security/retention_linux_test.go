@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/cluster/clustertest"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/clustertest"
+	"github.com/portmere/coppice/test/require"
 )
 
 var heapAllocPattern = regexp.MustCompile(`(?m)^# HeapAlloc = (\d+)$`)

@@ -17,9 +17,9 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/cluster/clustertest"
 	"github.com/portmere/coppice/internal/remote"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/clustertest"
+	"github.com/portmere/coppice/test/require"
 )
 
 // readResponse returns the body of a response, or the text of its error.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
-	"github.com/portmere/coppice/internal/bubbletest"
+	"github.com/portmere/coppice/test/bubbletest"
 )
 
 // quietTime exceeds every timeout of readiness and every delay between connections.

@@ -9,8 +9,8 @@ import (
 
 	productdocument "github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/internal/revtree/revtreetest"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/revtreetest"
 	"github.com/portmere/coppice/test/simulation/model"
 )
 

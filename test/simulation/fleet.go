@@ -17,8 +17,8 @@ import (
 	"testing/cryptotest"
 	"time"
 
-	"github.com/portmere/coppice/internal/bubbletest"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/simulation/model"
 	"github.com/portmere/coppice/test/simulation/outcome"
 	"github.com/portmere/coppice/test/simulation/scheduler"

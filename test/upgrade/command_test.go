@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/version"
+	"github.com/portmere/coppice/test/require"
 )
 
 func runCommand(binary string, n *cluster.Node, arguments ...string) (string, error) {

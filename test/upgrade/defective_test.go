@@ -10,7 +10,7 @@ import (
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 // Each hub accepts one revision while they are apart. The repair of the upgraded hub reaches every node.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 // The release reassigns a document that a tablet edits offline. Only hub-1 is upgraded when the two meet.

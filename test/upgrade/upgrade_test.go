@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/require"
 	"github.com/portmere/coppice/internal/version"
+	"github.com/portmere/coppice/test/require"
 )
 
 // upgradeNode replaces the binary of n while it holds edits that no other node has.

@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/portmere/coppice/internal/bubbletest"
+	"github.com/portmere/coppice/test/bubbletest"
 )
 
 func TestSchedulerAdmitsTheEarliestWaiterAndSkipsCancelledOnes(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/portmere/coppice/internal/proxy"
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/proxy"
+	"github.com/portmere/coppice/test/require"
 )
 
 // diskImage is a copy of a data directory. The zero value is an empty disk.

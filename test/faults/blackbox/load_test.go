@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/portmere/coppice/internal/require"
-	"github.com/portmere/coppice/internal/workload"
+	"github.com/portmere/coppice/test/require"
+	"github.com/portmere/coppice/test/workload"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/portmere/coppice/internal/require"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestLoadCorpusSplitsTheHistoryWhereEnoughFilesChange(t *testing.T) {
