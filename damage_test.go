@@ -39,7 +39,8 @@ func TestEditsUploadAfterTheLossOfATable(t *testing.T) {
 	if db.Damage() == nil {
 		t.Error("Damage() = nil before AcknowledgeDamage")
 	}
-	if must(0, db.AcknowledgeDamage()); db.Damage() != nil {
+	must(0, db.AcknowledgeDamage())
+	if db.Damage() != nil {
 		t.Errorf("Damage() = %v after AcknowledgeDamage", db.Damage())
 	}
 }

@@ -63,7 +63,8 @@ func (db *DB) Write(edits []Edit) (results []WriteResult, err error) {
 	prepared, indexes := make([]store.Edit, 0, len(edits)), make([]int, 0, len(edits))
 	for index, requested := range edits {
 		storeEdit, err := prepareEdit(editor, requested)
-		if results[index].Err = wrapDocumentError("write", requested.ID, err); err == nil {
+		results[index].Err = wrapDocumentError("write", requested.ID, err)
+		if err == nil {
 			prepared, indexes = append(prepared, storeEdit), append(indexes, index)
 		}
 	}

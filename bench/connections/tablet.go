@@ -102,7 +102,8 @@ func runSession(conn net.Conn, tabletIndex int) error {
 		case *protocol.Request:
 			err = sendMessages(conn, documents)
 		case *protocol.Acknowledgement:
-			if isPushed = m.Settled; m.SetAsideCount > 0 {
+			isPushed = m.Settled
+			if m.SetAsideCount > 0 {
 				err = fmt.Errorf("the hub refused documents: %v", m.SetAside)
 			}
 		case *protocol.Close:

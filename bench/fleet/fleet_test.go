@@ -116,7 +116,8 @@ func TestAllPhasesOnLoopback(t *testing.T) {
 				run(ctx, append([]string{arguments[0], "-directory", directory, "-output", path}, arguments[1:]...)...)
 			})
 		}
-		if group.Wait(); t.Failed() {
+		group.Wait()
+		if t.Failed() {
 			return
 		}
 		if line == "partition-edit" {

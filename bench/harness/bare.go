@@ -58,7 +58,8 @@ func serveBareTransfer(connection net.Conn) {
 	var download sync.WaitGroup
 	download.Go(func() { _ = writeZeros(connection, header.DownloadBytes) })
 	_, err := io.CopyN(io.Discard, connection, header.UploadBytes)
-	if download.Wait(); err == nil {
+	download.Wait()
+	if err == nil {
 		_ = writeZeros(connection, 1)
 	}
 }

@@ -92,7 +92,8 @@ func (d *Deployment) PrepareStorm(ctx context.Context, options StormOptions) (*S
 	err := RunParallel(ctx, options.Tablets, func(ctx context.Context, tablet workload.Tablet) error {
 		if process := d.getNetworkTablet(tablet.Index); process != nil {
 			process.Host.SetProfile(options.Link)
-			if process.IsContinuous = options.OfflineDuration > 0; process.IsContinuous {
+			process.IsContinuous = options.OfflineDuration > 0
+			if process.IsContinuous {
 				if err := process.Host.Detach(); err != nil {
 					return err
 				}

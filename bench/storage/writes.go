@@ -179,7 +179,8 @@ func (b *benchmark) measureSteadyEditing() error {
 			if err := group.Wait(); err != nil {
 				return err
 			}
-			if peakBytes = max(peakBytes, s.Statistics().DiskBytes); round%roundsPerSample == 0 {
+			peakBytes = max(peakBytes, s.Statistics().DiskBytes)
+			if round%roundsPerSample == 0 {
 				fmt.Printf(" %d edits: peak %d MB;", round, peakBytes/1e6)
 				peakBytes = 0
 			}

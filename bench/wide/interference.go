@@ -44,7 +44,8 @@ func (r *run) measureEditInterference(ctx context.Context) error {
 	for _, kind := range []string{"ordinary", "hot", wideID} {
 		ids, revisions, bodies := make([]string, clientCount), make([]string, clientCount), make([][]byte, clientCount)
 		for index := range clientCount {
-			switch ids[index] = kind; kind {
+			ids[index] = kind
+			switch kind {
 			case wideID:
 				revisions[index] = wideRevisions[index]
 			case "ordinary":

@@ -112,7 +112,8 @@ func (r *run) measureAdding(ctx context.Context) error {
 	}
 	for ; r.nextBranch < r.branchCount && total < r.stepTimeout; r.nextBranch++ {
 		elapsed, err := r.injectBranch(ctx, r.database, wideID, r.nextBranch)
-		if total += elapsed; err != nil {
+		total += elapsed
+		if err != nil {
 			return err
 		}
 	}

@@ -81,7 +81,8 @@ func (r *sessionRegistry) loadLogouts(database *store.Database) error {
 		if err := json.Unmarshal(value, &record); err != nil {
 			return fmt.Errorf("read %s: %w: %w", key, store.ErrCorruption, err)
 		}
-		if record.Sessions = slices.DeleteFunc(record.Sessions, endedSession.isExpired); len(record.Sessions) == 0 {
+		record.Sessions = slices.DeleteFunc(record.Sessions, endedSession.isExpired)
+		if len(record.Sessions) == 0 {
 			expired = append(expired, store.MetadataEntry{Key: key})
 			return nil
 		}

@@ -133,8 +133,11 @@ func (a *Authenticator) verifySession(value string) (*Principal, error) {
 		principal = Principal{Name: parsed.Subject, Role: parsed.Role, grants: parsed.Grants, claims: parsed}
 	} else if user := a.findAccount(cookie.name); user == nil {
 		return nil, missingRecordError{errSessionInvalid}
-	} else if principal = *user.principal; cookie.PasswordTag != a.computePasswordTag(user) {
-		return nil, errSessionInvalid
+	} else {
+		principal = *user.principal
+		if cookie.PasswordTag != a.computePasswordTag(user) {
+			return nil, errSessionInvalid
+		}
 	}
 	principal.sessionID, principal.sessionExpiry = cookie.SessionID, time.Unix(cookie.ExpirySeconds, 0)
 	if err := a.checkPrincipal(&principal); err != nil {

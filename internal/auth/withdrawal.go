@@ -49,7 +49,8 @@ func (a *Authenticator) addWithdrawal(batch *recordBatch, recordID string, befor
 // addSignedWithdrawal adds nothing if a stored withdrawal covers this one.
 func (a *Authenticator) addSignedWithdrawal(batch *recordBatch, withdrawal Withdrawal) {
 	stored, err := readRecord[Withdrawal](a.replica.handle.Load(), withdrawalPrefix+withdrawal.RecordID)
-	if batch.err = errors.Join(batch.err, err); stored.value.Before < withdrawal.Before {
+	batch.err = errors.Join(batch.err, err)
+	if stored.value.Before < withdrawal.Before {
 		addUpdate(batch, stored, withdrawal)
 	}
 }
@@ -92,12 +93,14 @@ func (a *Authenticator) restoreWithdrawals(withdrawals []Withdrawal) error {
 		switch id := withdrawal.RecordID; {
 		case strings.HasPrefix(id, revocationPrefix):
 			revocation, err := readRecord[revocationRecord](handle, id)
-			if batch.err = errors.Join(batch.err, err); revocation.value.EnrolledBefore < withdrawal.Before {
+			batch.err = errors.Join(batch.err, err)
+			if revocation.value.EnrolledBefore < withdrawal.Before {
 				addUpdate(&batch, revocation, revocationRecord{EnrolledBefore: withdrawal.Before})
 			}
 		case strings.HasPrefix(id, keyPrefix):
 			key, err := readRecord[keyRecord](handle, id)
-			if batch.err = errors.Join(batch.err, err); key.exists() && !key.value.Revoked {
+			batch.err = errors.Join(batch.err, err)
+			if key.exists() && !key.value.Revoked {
 				key.value.Revoked = true
 				addUpdate(&batch, key, key.value)
 			}

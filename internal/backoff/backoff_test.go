@@ -14,7 +14,8 @@ func TestDelayDoublesUpToMaxWithoutOverflow(t *testing.T) {
 		if actual := b.ComputeDelay(count); actual != expected || doubled != expected {
 			t.Fatalf("after %d doublings, ComputeDelay = %v and Double = %v, expected %v", count, actual, doubled, expected)
 		}
-		if expected += expected; expected > b.Max {
+		expected += expected
+		if expected > b.Max {
 			expected = b.Max
 		}
 	}

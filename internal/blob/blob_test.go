@@ -244,7 +244,8 @@ func TestFullDiskAtEveryOperation(t *testing.T) {
 			for failingIndex := 0; ; failingIndex++ {
 				fs, operationCount := vfs.NewCrashableMem(), 0
 				store := openStore(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
-					if operationCount++; operationCount-1 == failingIndex {
+					operationCount++
+					if operationCount-1 == failingIndex {
 						return syscall.ENOSPC
 					}
 					return nil

@@ -54,7 +54,8 @@ func (f *incomingFile) release(isKept bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	entry := s.incoming[f.name]
-	if entry.isOpen = false; !isKept || entry.isDiscarded {
+	entry.isOpen = false
+	if !isKept || entry.isDiscarded {
 		_ = s.discardIncoming(f.name) // RetainPartials removes the file if this fails.
 	}
 }
@@ -113,7 +114,8 @@ func (s *Store) discardIncoming(name string) error {
 	if entry == nil {
 		return nil
 	}
-	if entry.isDiscarded = true; entry.isOpen {
+	entry.isDiscarded = true
+	if entry.isOpen {
 		return nil
 	}
 	s.incomingBytes.Add(-entry.size)
@@ -169,7 +171,8 @@ func (s *Store) EstimateGrowth(owner string, partials []Partial) (openBytes, add
 func (s *Store) addRemainingBytes(owner string, delta int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.remainingBytes[owner] += delta; s.remainingBytes[owner] == 0 {
+	s.remainingBytes[owner] += delta
+	if s.remainingBytes[owner] == 0 {
 		delete(s.remainingBytes, owner)
 	}
 }

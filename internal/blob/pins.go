@@ -43,7 +43,8 @@ func (t *pinTable) remove(sha [32]byte) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	p := t.pins[sha]
-	if p.count--; p.count > 0 {
+	p.count--
+	if p.count > 0 {
 		return false
 	}
 	delete(t.pins, sha)

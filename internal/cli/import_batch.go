@@ -122,7 +122,8 @@ func (b *importBatch) classifyRevisions(ctx context.Context) error {
 	}
 	var heldKeys []revisionKey
 	for key, entry := range b.byRevision {
-		if entry.isReplicated = b.isReplicated || !isHeld[key.ID] || entry.isSibling; isHeld[key.ID] {
+		entry.isReplicated = b.isReplicated || !isHeld[key.ID] || entry.isSibling
+		if isHeld[key.ID] {
 			heldKeys = append(heldKeys, key)
 		}
 	}

@@ -105,7 +105,8 @@ func (w *importWriter) reportRefusal(entry *importEntry) {
 	kind, advice, exitCode := entry.refusal.Error, "", exitFailure
 	switch kind {
 	case "conflict":
-		if exitCode = exitConflict; !entry.Revision.IsZero() {
+		exitCode = exitConflict
+		if !entry.Revision.IsZero() {
 			advice = " (its _rev is not current here; to merge two databases, export with _revisions)"
 		}
 	case "forbidden":
@@ -114,7 +115,8 @@ func (w *importWriter) reportRefusal(entry *importEntry) {
 		advice = " (the input lacks its data; export with attachments)"
 	}
 	fmt.Fprintf(w.diagnostics, "line %d: document %q: %s: %s%s\n", entry.Line, entry.ID, kind, quoteIfNeeded(entry.refusal.Reason), advice)
-	if w.result.Refused++; w.result.Refused == 1 {
+	w.result.Refused++
+	if w.result.Refused == 1 {
 		w.exitCode = exitCode
 	}
 }

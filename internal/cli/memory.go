@@ -70,7 +70,8 @@ func releaseMemoryWhenIdle(ctx context.Context, n *node.Node) {
 		case allocatedBytes-previousBytes >= idleAllocationBytes:
 			interval = idleInterval
 			if incoming := n.Statistics(); incoming.Sessions+incoming.ActiveSessions > 0 {
-				if interval = upstreamIdleInterval; !isTablet {
+				interval = upstreamIdleInterval
+				if !isTablet {
 					headroomBytes = upstreamHeapHeadroomBytes
 				}
 			}

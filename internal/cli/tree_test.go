@@ -30,7 +30,8 @@ func TestDrawTree(t *testing.T) {
 * 9-z  (winner)
 `
 	var output strings.Builder
-	if tree.draw(&output, false); output.String() != expected {
+	tree.draw(&output, false)
+	if output.String() != expected {
 		t.Errorf("draw() =\n%s\nexpected\n%s", &output, expected)
 	}
 }

@@ -81,7 +81,8 @@ func (d *decoder) appendBody(dst, codes []byte, length int) ([]byte, error) {
 			break
 		}
 		symbol = d.symbols[context.offsets[bitCount]+uint16(word>>((64-bitCount)%64))]
-		if bitOffset += bitCount; symbol.length == 0 {
+		bitOffset += bitCount
+		if symbol.length == 0 {
 			number := word << bitCount >> (64 - symbolBits)
 			if number >= d.symbolCount {
 				break

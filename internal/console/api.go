@@ -132,7 +132,8 @@ func selectDevices(known []devices.Device, now time.Time, state, search string, 
 		if (state != "" && state != row.State) || !strings.Contains(strings.ToLower(device.Name), search) {
 			continue
 		}
-		if page.MatchCount++; page.MatchCount > skip && len(page.Devices) < devicePageLength {
+		page.MatchCount++
+		if page.MatchCount > skip && len(page.Devices) < devicePageLength {
 			page.Devices = append(page.Devices, row)
 		}
 	}

@@ -134,7 +134,8 @@ func (r *replication) loadCheckpoints(ctx context.Context) (c *checkpointer, sta
 	shared := findSharedHistory(findSharedHistory(local.History, c.stored[0].History), c.stored[1].History)
 	// The failures of earlier sessions are no longer listed, and a rollback may have undone their retries.
 	c.previous = slices.DeleteFunc(shared, func(p position) bool { return p.HasFailures && p.SessionID != local.History[0].SessionID })
-	if c.history = c.previous; len(c.previous) == 0 {
+	c.history = c.previous
+	if len(c.previous) == 0 {
 		return c, newCursor(startSequence), nil, nil
 	}
 	return c, c.previous[0].Cursor, local.Failures, nil

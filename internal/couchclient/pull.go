@@ -96,7 +96,8 @@ func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) 
 			return nil
 		}
 		batch = append(batch, parsed)
-		if batchBytes += len(data); batchBytes < maxBatchBytes {
+		batchBytes += len(data)
+		if batchBytes < maxBatchBytes {
 			return nil
 		}
 		err = p.storeRevisions(ctx, batch, result)

@@ -73,7 +73,8 @@ func TestPushSurvivesRemovalOfAttachment(t *testing.T) {
 			f.setInterceptor(func(_ http.ResponseWriter, r *http.Request, _ http.Handler) bool {
 				if strings.HasSuffix(r.URL.Path, "_bulk_docs") {
 					once.Do(func() {
-						if writeEdits(t, f.source, store.Edit{ID: "order", Parent: parent}); compacts {
+						writeEdits(t, f.source, store.Edit{ID: "order", Parent: parent})
+						if compacts {
 							require.NoError(t, f.source.Database().Compact(t.Context()))
 						}
 					})

@@ -50,7 +50,8 @@ func newRestorableRemote(f *fixture, intercept func(*restorableRemote, http.Resp
 				replayed := httptest.NewRequestWithContext(f.t.Context(), method, target, bytes.NewReader(body))
 				replayed.Header, replayed.RemoteAddr = header, "127.0.0.1:1"
 				recorder := httptest.NewRecorder()
-				if next.ServeHTTP(recorder, replayed); recorder.Code != http.StatusCreated {
+				next.ServeHTTP(recorder, replayed)
+				if recorder.Code != http.StatusCreated {
 					f.t.Errorf("replay of %s %s: status %d, expected 201", method, target, recorder.Code)
 				}
 			})
@@ -130,7 +131,8 @@ func replicateWithRestore(f *fixture, requestIndex, lostWriteCount int) (restore
 			remote.writeSourceLocked("after-restore-", 1)
 			restored = true
 		}
-		if requestCount++; isActive && strings.HasSuffix(r.URL.Path, "_changes") {
+		requestCount++
+		if isActive && strings.HasSuffix(r.URL.Path, "_changes") {
 			remote.writeSourceLocked(fmt.Sprintf("request-%d-", requestCount), 1)
 		}
 		return false

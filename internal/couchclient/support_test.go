@@ -65,7 +65,8 @@ func newFixture(t *testing.T, push bool) *fixture {
 	localNode, f.local = openDatabase(t)
 	remoteNode, f.remote = openDatabase(t)
 	f.localStore, f.remoteStore = localNode.Store(), remoteNode.Store()
-	if f.source, f.target = f.remote, f.local; push {
+	f.source, f.target = f.remote, f.local
+	if push {
 		f.source, f.target = f.local, f.remote
 	}
 	authenticator, err := auth.New(auth.Options{Store: remoteNode.Store(), AdminUser: "admin", AdminPassword: password})

@@ -67,7 +67,8 @@ func replayHistories(t testing.TB, histories []editHistory, writerCount int) (c 
 func (c catchUp) encode(e *Encoder, options Options, visit func(Block)) {
 	e.Reset()
 	for index, sender := range c.senders {
-		if e.AppendEntry(&sender.document, &options); e.Len() >= 32<<10 || e.IsFull() || index == len(c.senders)-1 {
+		e.AppendEntry(&sender.document, &options)
+		if e.Len() >= 32<<10 || e.IsFull() || index == len(c.senders)-1 {
 			visit(e.Finish())
 		}
 	}

@@ -99,13 +99,15 @@ func TestEntryAppliesToEveryStateFromItsBaseOn(t *testing.T) {
 			baseIndex := random.IntN(len(history))
 			held := history[baseIndex+random.IntN(len(history)-baseIndex)*random.IntN(2)]
 			block := hub.encode(Options{Base: history[baseIndex].document.Sequence, OmitsPaths: random.IntN(2) == 0})
-			if totalCount++; !held.clone(2).apply(block, hub) {
+			totalCount++
+			if !held.clone(2).apply(block, hub) {
 				failureCount++
 			}
 		}
 	}
 	// A leaf that has inherited its stamps from another branch may refer to bytes that the receiver lacks.
-	if t.Logf("%d of %d entries failed", failureCount, totalCount); failureCount > totalCount/50 {
+	t.Logf("%d of %d entries failed", failureCount, totalCount)
+	if failureCount > totalCount/50 {
 		t.Error("expected at most 2% of the entries to fail")
 	}
 }
@@ -252,7 +254,8 @@ func TestBlocksShareTheirWritersUpToALimit(t *testing.T) {
 			e.AppendEntry(&sender.document, &Options{})
 			block := e.Finish()
 			entries, err := d.Decode(block)
-			if sizes[index] = measureBlock(block); err != nil || entries[0].dots[0].writer != writer || len(d.writers) > maxSharedWriterCount {
+			sizes[index] = measureBlock(block)
+			if err != nil || entries[0].dots[0].writer != writer || len(d.writers) > maxSharedWriterCount {
 				t.Fatalf("Decode = %+v, %v with %d writers; expected the writer %d", entries, err, len(d.writers), writer)
 			}
 		}

@@ -64,7 +64,8 @@ func (r *replica) extend(parent revtree.RevisionID, leaf revtree.Leaf) {
 func (r *replica) merge(other *replica) {
 	r.t.Helper()
 	result, err := r.state.Merge(other.state, r.getOptions())
-	if require.NoError(r.t, err); result.Changed {
+	require.NoError(r.t, err)
+	if result.Changed {
 		r.commit()
 	}
 }

@@ -58,7 +58,8 @@ func (s *Stamper) stampLeaf(leaf *revtree.EncodedLeaf, stamps *leafStamps) {
 	stamps.runs = spliceRuns(stamps.runs[:0], inherited.runs, s.differ.findMatches(source.Body, leaf.Body), pendingSequence)
 	stamps.marks = stamps.marks[:0]
 	for _, m := range inherited.marks {
-		if m.generation = min(m.generation, forkGeneration); m.generation > 0 {
+		m.generation = min(m.generation, forkGeneration)
+		if m.generation > 0 {
 			stamps.marks = append(stamps.marks, m)
 		}
 	}

@@ -189,7 +189,8 @@ func (d *demo) reconnect(ctx context.Context, result *Result) error {
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		if doneCount++; doneCount*4/total > (doneCount-1)*4/total {
+		doneCount++
+		if doneCount*4/total > (doneCount-1)*4/total {
 			filled := doneCount * 20 / total
 			d.printDetail("[%s%s] %d of %d caught up after %d ms",
 				strings.Repeat("#", filled), strings.Repeat(".", 20-filled), doneCount, total, time.Since(start).Milliseconds())

@@ -177,7 +177,8 @@ func (m *rawMembers) decode(parsed *Parsed, local bool) (err error) {
 		local = local || IsLocalID(parsed.ID)
 	}
 	if m.deleted != nil {
-		if parsed.Deleted = m.deleted[0] == 't'; !parsed.Deleted && m.deleted[0] != 'f' {
+		parsed.Deleted = m.deleted[0] == 't'
+		if !parsed.Deleted && m.deleted[0] != 'f' {
 			return newError(KindValidation, "Bad special document member: _deleted")
 		}
 	}

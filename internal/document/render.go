@@ -101,7 +101,8 @@ func appendPath(dst []byte, path []revtree.RevisionID) []byte {
 	dst = strconv.AppendUint(append(dst, `,"_revisions":{"start":`...), path[0].Generation(), 10)
 	dst = append(dst, `,"ids":[`...)
 	for index, revision := range path {
-		if dst = appendSeparator(dst, index); revision.IsOpaque() {
+		dst = appendSeparator(dst, index)
+		if revision.IsOpaque() {
 			dst = AppendString(dst, revision.Hash())
 		} else {
 			dst = append(revision.AppendHash(append(dst, '"')), '"')

@@ -41,7 +41,8 @@ func findValueEnd(data []byte, offset int) (end int, isCompact bool) {
 			depth++
 			isCompact = isCompact && depth < MaxDepth
 		case '}', ']':
-			if depth--; depth < 0 {
+			depth--
+			if depth < 0 {
 				return offset, isCompact
 			}
 		case ',', ' ', '\t', '\r', '\n':
@@ -94,7 +95,8 @@ func appendCompact(body, value []byte) ([]byte, error) {
 		case '"':
 			offset = findStringEnd(value, offset) - 1
 		case '{', '[':
-			if depth++; depth > MaxDepth {
+			depth++
+			if depth > MaxDepth {
 				return nil, newDepthError()
 			}
 		case '}', ']':

@@ -214,7 +214,8 @@ func (r *reader) readList(head element, name string) (elements []element, isStre
 			return r.unwrapElement(e, name)
 		}
 		elements = append(elements, element{e.line, e.value.Clone()})
-		if byteCount += len(e.value) + len(","); byteCount <= document.MaxBodyBytes {
+		byteCount += len(e.value) + len(",")
+		if byteCount <= document.MaxBodyBytes {
 			return nil
 		}
 		pending := elements

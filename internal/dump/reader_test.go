@@ -151,7 +151,8 @@ func TestDocumentsAreVisitedInOrderUpToTheFirstInvalidOne(t *testing.T) {
 		}
 		visitedCount := 0
 		err := Read(strings.NewReader(input.String()), new(Summary), func(record Record) error {
-			if visitedCount++; record.Line != visitedCount || record.ID != fmt.Sprint(visitedCount) {
+			visitedCount++
+			if record.Line != visitedCount || record.ID != fmt.Sprint(visitedCount) {
 				return fmt.Errorf("visit %d has line %d with id %q", visitedCount, record.Line, record.ID)
 			}
 			return nil

@@ -178,7 +178,8 @@ func mayBeWrapper(value jsontext.Value) bool {
 func (r *reader) unwrapObject(o object) error {
 	o.members = decodeMembers(o.value)
 	if format := r.findFormat(o.members); format != nil && o.members["_id"] == nil {
-		if r.hasReadWrapper = true; format.unwrap == nil {
+		r.hasReadWrapper = true
+		if format.unwrap == nil {
 			return nil
 		}
 		if r.depth == maxWrapperDepth {

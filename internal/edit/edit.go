@@ -53,7 +53,8 @@ func (e Editor) Write(edits []store.Edit) ([]store.WriteResult, error) {
 	}
 	results := make([]store.WriteResult, len(edits))
 	for index := range results {
-		if results[index].Err = refusals[index]; refusals[index] == nil {
+		results[index].Err = refusals[index]
+		if refusals[index] == nil {
 			results[index], written = written[0], written[1:]
 		}
 	}

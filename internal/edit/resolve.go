@@ -66,7 +66,8 @@ func (e Editor) Resolve(r Resolution) (revision revtree.RevisionID, err error) {
 func (r *Resolution) buildEdit(d *store.Document) (edit store.Edit, err error) {
 	leaves := make([]*revtree.Leaf, len(r.Leaves))
 	for index, revision := range r.Leaves {
-		if leaves[index] = d.State.Leaf(revision); leaves[index] == nil {
+		leaves[index] = d.State.Leaf(revision)
+		if leaves[index] == nil {
 			return edit, store.ErrConflict
 		}
 	}

@@ -120,7 +120,8 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 			return count, c.replaceErrorIfClosed(err)
 		}
 		close(leg.readEnded)
-		if c.readLeg = nil; count > 0 {
+		c.readLeg = nil
+		if count > 0 {
 			return count, nil
 		}
 	}
@@ -238,7 +239,8 @@ func (c *Conn) setDeadline(field *time.Time, deadline time.Time, set func(deadli
 	if notify.IsClosed(c.closed) {
 		return net.ErrClosed
 	}
-	if *field = deadline; c.leg != nil {
+	*field = deadline
+	if c.leg != nil {
 		err = set(c.leg.stream, deadline)
 	}
 	if c.tcp != nil {

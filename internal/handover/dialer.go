@@ -97,7 +97,8 @@ func (d *Dialer) dialQUIC(ctx context.Context, tcp *tcpAttempt, address string, 
 	}
 	localAddress := socket.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
 	var session *quic.Conn
-	if err = errSuspended; d.trySuspend(localAddress) {
+	err = errSuspended
+	if d.trySuspend(localAddress) {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		packetConn := &clientSocket{Conn: socket}

@@ -166,7 +166,8 @@ func transferBytes(t *testing.T, writer io.Writer, reader io.Reader, seed byte, 
 		random := rand.New(rand.NewPCG(uint64(seed), 0))
 		for rest := expected; len(rest) > 0; {
 			count, err := writer.Write(rest[:min(len(rest), 1+random.IntN(5*chunkBytes))])
-			if rest = rest[count:]; err != nil {
+			rest = rest[count:]
+			if err != nil {
 				return
 			}
 		}

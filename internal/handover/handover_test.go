@@ -147,7 +147,8 @@ func TestDialUsesTCPWithoutQUIC(t *testing.T) {
 func TestSuspendedNetworkUsesTCP(t *testing.T) {
 	f := newFixture(t)
 	f.dialer.trySuspend(loopbackAddress)
-	if f.expectTCP(); f.socket.sentBytes.Load() > 0 {
+	f.expectTCP()
+	if f.socket.sentBytes.Load() > 0 {
 		t.Errorf("the server sent %d bytes of UDP, expected none", f.socket.sentBytes.Load())
 	}
 }

@@ -107,7 +107,8 @@ func (l *quicLeg) run(isClient bool, closed <-chan struct{}, readMutex sync.Lock
 	if confirmation, err := l.session.OpenUniStream(); err == nil {
 		_ = confirmation.Close()
 	}
-	if <-confirmed; isClient {
+	<-confirmed
+	if isClient {
 		select {
 		case <-ctx.Done():
 		case <-time.After(serverCloseTimeout):

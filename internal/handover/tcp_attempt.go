@@ -46,7 +46,8 @@ func startTCP(ctx context.Context, dial dialFunc, address string, config *tls.Co
 // runHandshake reports its start to trace, which may be nil, as net/http would.
 func (a *tcpAttempt) runHandshake(trace *httptrace.ClientTrace) {
 	defer close(a.secured)
-	if <-a.connected; a.conn == nil {
+	<-a.connected
+	if a.conn == nil {
 		return
 	}
 	if trace != nil && trace.TLSHandshakeStart != nil {
@@ -57,7 +58,8 @@ func (a *tcpAttempt) runHandshake(trace *httptrace.ClientTrace) {
 
 func (a *tcpAttempt) abort() {
 	a.cancel()
-	if <-a.connected; a.conn != nil {
+	<-a.connected
+	if a.conn != nil {
 		_ = a.conn.NetConn().Close()
 	}
 }
@@ -67,7 +69,8 @@ func (a *tcpAttempt) join(conn *Conn, leg *quicLeg) error {
 	key, err := leg.exportJoinKey()
 	requested := make(chan error, 1)
 	go func() {
-		if <-a.secured; err != nil || a.err != nil {
+		<-a.secured
+		if err != nil || a.err != nil {
 			requested <- errors.Join(err, a.err)
 		} else {
 			requested <- requestJoin(a.conn, a.address, key)

@@ -42,7 +42,8 @@ func findAttachment(state *revtree.State, revision revtree.RevisionID, name stri
 
 func (e *exchange) getAttachment() error {
 	revision := e.getRevisionParameter("rev")
-	if e.recordQueryError(document.ValidateID(e.documentID)); e.queryError != nil {
+	e.recordQueryError(document.ValidateID(e.documentID))
+	if e.queryError != nil {
 		return e.queryError
 	}
 	var reader *blob.Reader

@@ -170,7 +170,8 @@ func TestDiskUseIncludesAttachments(t *testing.T) {
 	s.put("/db/d/photo", strings.Repeat("x", length), "Content-Type", "image/jpeg")
 	for path, pattern := range map[string]string{"/db": `"file":(\d+)`, "/_status": `"disk_bytes":(\d+)`, "/metrics": `\ncoppice_disk_bytes (\S+)`} {
 		reported, err := strconv.ParseFloat(regexp.MustCompile(pattern).FindStringSubmatch(s.get(path).body)[1], 64)
-		if require.NoError(t, err); reported < length || reported > 2*length {
+		require.NoError(t, err)
+		if reported < length || reported > 2*length {
 			t.Errorf("%s reports %.0f bytes, expected %d to %d", path, reported, length, 2*length)
 		}
 	}

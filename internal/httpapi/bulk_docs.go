@@ -192,10 +192,12 @@ func (b *bulkRequest) addDocument(data jsontext.Value) error {
 	if cap(parsed.Body) > len(parsed.Body)+len(parsed.Body)/4+retainedBytesPerEntry {
 		parsed.Body = bytes.Clone(parsed.Body) // the capacity had room for _revisions and _attachments
 	}
-	if b.bodyBytes += countTextBytes(&parsed) + len(refusedRevision); b.bodyBytes > MaxDocumentRequestBytes {
+	b.bodyBytes += countTextBytes(&parsed) + len(refusedRevision)
+	if b.bodyBytes > MaxDocumentRequestBytes {
 		return newTooLargeError("The documents, without their attachment data, exceed the limit of %d bytes per request.", MaxDocumentRequestBytes)
 	}
-	if b.itemCount += len(parsed.Path) + len(parsed.Attachments); b.itemCount > maxBulkItemCount {
+	b.itemCount += len(parsed.Path) + len(parsed.Attachments)
+	if b.itemCount > maxBulkItemCount {
 		return newTooLargeError("The ids in `_revisions` and the members of `_attachments` exceed the limit of %d per request.", maxBulkItemCount)
 	}
 	if err := checkBatchLength("docs", len(b.entries)+1); err != nil {

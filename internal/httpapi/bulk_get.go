@@ -44,7 +44,8 @@ func (e *exchange) postBulkGet() error {
 			e.buffer = append(appendBulkGetError(e.buffer, entry, classifyError(err)), "]}"...)
 			return nil
 		}
-		if options.attachmentsSince = entry.AttachmentsSince; !isAttachmentsExplicit {
+		options.attachmentsSince = entry.AttachmentsSince
+		if !isAttachmentsExplicit {
 			options.attachments = entry.AttachmentsSince != nil
 		}
 		encoder.count = 0

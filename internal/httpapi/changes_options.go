@@ -75,8 +75,11 @@ func (e *exchange) parseChangesOptions() (changesOptions, error) {
 	}
 	if e.query.Get("heartbeat") == "true" {
 		options.heartbeat = defaultFeedTimeout
-	} else if options.heartbeat = e.getDurationParameter("heartbeat", 0); options.heartbeat > 0 {
-		options.heartbeat = max(options.heartbeat, minHeartbeat)
+	} else {
+		options.heartbeat = e.getDurationParameter("heartbeat", 0)
+		if options.heartbeat > 0 {
+			options.heartbeat = max(options.heartbeat, minHeartbeat)
+		}
 	}
 	return options, e.parseChangesFilter(&options)
 }

@@ -36,10 +36,12 @@ func (f *changesFeed) appendAvailableRows(ctx context.Context) error {
 		if consumedCount > 0 {
 			f.position = page.Entries[consumedCount-1].Sequence
 		}
-		if f.complete = false; consumedCount < len(page.Entries) {
+		f.complete = false
+		if consumedCount < len(page.Entries) {
 			return nil
 		}
-		if f.complete = page.Complete; !f.options.descending {
+		f.complete = page.Complete
+		if !f.options.descending {
 			f.position = max(f.position, page.Through)
 		} else if !page.Complete {
 			f.position = page.Through
@@ -198,7 +200,8 @@ func (f *changesFeed) matchesSelector(d *store.Document, leaves []*revtree.Leaf)
 		if err != nil {
 			return false, err
 		}
-		if f.scratch = document.AppendJSON(f.scratch[:0], d.ID, leaf, document.RenderOptions{}); f.options.selector.Matches(f.scratch) {
+		f.scratch = document.AppendJSON(f.scratch[:0], d.ID, leaf, document.RenderOptions{})
+		if f.options.selector.Matches(f.scratch) {
 			return true, nil
 		}
 	}

@@ -54,7 +54,8 @@ func selectLeaf(state *revtree.State, revision revtree.RevisionID, latest bool) 
 
 func (e *exchange) getDocument() error {
 	options, revision, latest := e.getReadOptions(), e.getRevisionParameter("rev"), e.getBooleanParameter("latest", false)
-	if e.recordQueryError(document.ValidateID(e.documentID)); e.queryError != nil {
+	e.recordQueryError(document.ValidateID(e.documentID))
+	if e.queryError != nil {
 		return e.queryError
 	}
 	if e.query.Has("open_revs") {
@@ -150,7 +151,8 @@ func (e *exchange) getOpenRevisions(options readOptions, latest bool) error {
 	all := e.query.Get("open_revs") == "all"
 	var requested []revtree.RevisionID
 	if !all {
-		if requested = e.getRevisionsParameter("open_revs"); e.queryError != nil {
+		requested = e.getRevisionsParameter("open_revs")
+		if e.queryError != nil {
 			return e.queryError
 		}
 	}

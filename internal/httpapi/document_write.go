@@ -31,7 +31,8 @@ func applyEditMode(target *store.Edit, path []revtree.RevisionID, newEdits bool)
 		if target.Parent.IsZero() {
 			return newBadRequestError("When `new_edits: false`, the document needs `_rev` or `_revisions` specified")
 		}
-		if target.Path = path; path == nil {
+		target.Path = path
+		if path == nil {
 			target.Path = []revtree.RevisionID{target.Parent}
 		}
 		maxRevisionPosition = target.Parent.Generation()

@@ -95,7 +95,8 @@ func (s *testServer) openRequest(method, path string, body io.Reader, headers ..
 	s.t.Helper()
 	request, err := http.NewRequestWithContext(s.t.Context(), method, s.url+path, body)
 	require.NoError(s.t, err)
-	if request.SetBasicAuth(testAdminUser, testAdminPassword); s.token != "" {
+	request.SetBasicAuth(testAdminUser, testAdminPassword)
+	if s.token != "" {
 		request.Header.Set("Authorization", "Bearer "+s.token)
 	}
 	request.Header.Set("Content-Type", "application/json")

@@ -315,7 +315,8 @@ func TestReplicatedValidationFunctionIsReported(t *testing.T) {
 	s.expect(200, "POST", "/_replicate", `{"source":"db","target":"`+other.getAdminURL()+`/db"}`).check("warnings.*", warning)
 	s.expect(200, "DELETE", "/db/_design/rules?rev=1-r", "")
 	s.expect(200, "POST", "/_replicate", `{"source":"db","target":"`+other.getAdminURL()+`/db"}`).check("warnings", "-")
-	if s.stop(); !strings.Contains(log.String(), warning) {
+	s.stop()
+	if !strings.Contains(log.String(), warning) {
 		t.Errorf("log = %q, expected it to contain %q", log.String(), warning)
 	}
 }

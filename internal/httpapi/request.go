@@ -50,7 +50,8 @@ func (r *deadlineReader) Read(buffer []byte) (int, error) {
 	e.setReadDeadline(start.Add(e.stallTimeout - r.windowTime))
 	length, err := e.request.Body.Read(buffer)
 	r.windowTime += time.Since(start)
-	if r.windowBytes += length; r.windowBytes >= stallWindowBytes {
+	r.windowBytes += length
+	if r.windowBytes >= stallWindowBytes {
 		r.windowBytes, r.windowTime = 0, 0
 	}
 	switch {
@@ -76,7 +77,8 @@ type limitedReader struct {
 
 func (r *limitedReader) Read(buffer []byte) (int, error) {
 	length, err := r.source.Read(buffer[:min(int64(len(buffer)), max(r.limit-r.count, 0)+1)])
-	if r.count += int64(length); r.count > r.limit {
+	r.count += int64(length)
+	if r.count > r.limit {
 		return 0, newTooLargeError("%s exceeds the limit of %d bytes.", r.description, r.limit)
 	}
 	if err != nil && err != io.EOF { //nolint:errorlint // only an unwrapped io.EOF is a clean end
@@ -216,7 +218,8 @@ func (l *boundedList[T]) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	}
 	for *l = (boundedList[T]{}); decoder.PeekKind() != ']'; {
 		var element T
-		if *l = append(*l, element); len(*l) > MaxBatchLength {
+		*l = append(*l, element)
+		if len(*l) > MaxBatchLength {
 			return checkBatchLength(name, len(*l))
 		}
 		if err := json.UnmarshalDecode(decoder, &(*l)[len(*l)-1]); err != nil {

@@ -144,7 +144,8 @@ func (e *exchange) findRoute() error {
 		method = http.MethodGet
 	}
 	matched := endpoints[method]
-	if e.route, e.input = matched.route, matched.input; e.route == nil {
+	e.route, e.input = matched.route, matched.input
+	if e.route == nil {
 		allowed := strings.Join(slices.Sorted(maps.Keys(endpoints)), ",")
 		allowed = strings.Replace(allowed, "GET", "GET,HEAD", 1)
 		e.writer.Header().Set("Allow", allowed)

@@ -78,7 +78,8 @@ func (e *exchange) postSession() error {
 	if err != nil {
 		return err
 	}
-	if login.Name = cmp.Or(login.Name, login.Username); login.Username != "" && login.Username != login.Name {
+	login.Name = cmp.Or(login.Name, login.Username)
+	if login.Username != "" && login.Username != login.Name {
 		return newBadRequestError("`name` and `username` have different values.")
 	}
 	principal, err := e.authenticateIfCurrent(func() (*auth.Principal, error) {

@@ -146,7 +146,8 @@ func (i *Inspection) readMarker(markerName string) (value string, names []string
 		if suffix, isMatch := strings.CutPrefix(name, "marker."+markerName+"."); isMatch {
 			digits, text, _ := strings.Cut(suffix, ".")
 			iteration, isNumber := fileKind{}.parseName(digits)
-			if names, isMalformed = append(names, name), isMalformed || !isNumber; iteration >= highestIteration {
+			names, isMalformed = append(names, name), isMalformed || !isNumber
+			if iteration >= highestIteration {
 				highestIteration, value = iteration, text
 			}
 		}

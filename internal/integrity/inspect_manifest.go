@@ -117,7 +117,8 @@ func (i *Inspection) inspectManifest() error {
 		return nil
 	// Nothing depends on a record until the mirror has it too.
 	case len(manifest.content) >= durableLength && (!manifest.isDamaged || len(mirror.content) > 0 && !mirror.isDamaged):
-		if i.manifest = manifest; len(mirror.content) < mirroredLength || mirror.isDamaged {
+		i.manifest = manifest
+		if len(mirror.content) < mirroredLength || mirror.isDamaged {
 			i.addProblem(mirrorName, restoreFile(mirrorName), "is missing or damaged from offset %d", len(mirror.content))
 		}
 	case len(mirror.content) >= durableLength && !mirror.isDamaged:

@@ -83,7 +83,8 @@ func (i *Inspection) inspectTable(table *liveTable) error {
 		return err
 	}
 	layout, deletions, err := file.readMetadata()
-	if table.deletions = deletions; err != nil || !file.hasIntactAuxiliaryBlocks(layout) {
+	table.deletions = deletions
+	if err != nil || !file.hasIntactAuxiliaryBlocks(layout) {
 		i.addProblem(name, nil, "is truncated, or has a damaged footer, index or filter")
 	}
 	var handles []block.Handle

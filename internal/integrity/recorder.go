@@ -93,7 +93,8 @@ func (r *Recorder) Close() error {
 	if needsSync {
 		r.syncWatermark()
 	}
-	if r.pendingSyncs.Wait(); file == nil {
+	r.pendingSyncs.Wait()
+	if file == nil {
 		return nil
 	}
 	return file.Close()

@@ -23,7 +23,8 @@ func BenchmarkCommit(b *testing.B) {
 			// Overwriting is what a zero-filled or recycled log does.
 			for data := make([]byte, 1024); err == nil && b.Loop(); {
 				_, err = log.WriteAt(data, 0)
-				if err = errors.Join(err, log.SyncData()); design == "second fsync" {
+				err = errors.Join(err, log.SyncData())
+				if design == "second fsync" {
 					err = errors.Join(err, recorder.file.SyncData())
 				}
 			}

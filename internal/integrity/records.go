@@ -125,7 +125,8 @@ func (f recordFormat) correctChunk(data []byte) (flip bitFlip, isCorrected bool)
 		candidates = append(candidates, flip)
 	}
 	for _, flip := range candidates {
-		if flip.toggle(data); f.hasChunk(data) {
+		flip.toggle(data)
+		if f.hasChunk(data) {
 			return flip, true
 		}
 		flip.toggle(data)
@@ -239,7 +240,8 @@ func (s *recordScanner) addChunk(chunk []byte, offset int64) {
 	if !s.isInRecord {
 		return
 	}
-	if s.record = append(s.record, chunk[s.format.headerLength:]...); position == chunkFirst || position == chunkMiddle {
+	s.record = append(s.record, chunk[s.format.headerLength:]...)
+	if position == chunkFirst || position == chunkMiddle {
 		return
 	}
 	s.end = offset + int64(len(chunk))

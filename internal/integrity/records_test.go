@@ -63,7 +63,8 @@ func TestEveryFlippedBitOfALogIsCorrected(t *testing.T) {
 			if len(scanner.defects) != 1 || !scanner.defects[0].isBitFlip || !slices.EqualFunc(records, expected, bytes.Equal) {
 				t.Fatalf("bit %d: %d records and defects %+v, expected all records and one bit flip", index, len(records), scanner.defects)
 			}
-			if copy(damaged[scanner.defects[0].patchOffset:], scanner.defects[0].patch); !bytes.Equal(damaged, content) {
+			copy(damaged[scanner.defects[0].patchOffset:], scanner.defects[0].patch)
+			if !bytes.Equal(damaged, content) {
 				t.Fatalf("bit %d: the patch does not restore the log", index)
 			}
 		}

@@ -20,7 +20,8 @@ type column struct{ last, secondLast [256]uint16 }
 // textColumn has the classes that JSON, numbers and words depend on.
 var textColumn = func() (c column) {
 	for value := range 256 {
-		if c.last[value] = uint16(value); value < ' ' || value > '~' {
+		c.last[value] = uint16(value)
+		if value < ' ' || value > '~' {
 			c.secondLast[value] = (wrongPredictionClass - 1) << classShift
 		}
 	}
@@ -88,7 +89,8 @@ func (s *contextSet) findDistribution(context uint32) *distribution {
 func (s *contextSet) prepareDistribution(context uint32) *distribution {
 	index := &s.indexes[context]
 	if *index == 0 {
-		if *index = getKind(context); s.distributionCount < maxDistributionCount {
+		*index = getKind(context)
+		if s.distributionCount < maxDistributionCount {
 			s.distributions[s.distributionCount] = initialDistributions[*index]
 			*index, s.distributionCount = s.distributionCount, s.distributionCount+1
 		}

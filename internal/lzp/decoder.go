@@ -106,7 +106,8 @@ func (d *Decoder) decodeSymbol(context uint32, searchedCount uint) (symbol uint)
 		}
 	}
 	start, size := distribution.takeInterval(symbol)
-	if d.code, d.width = d.code-start*unit, size*unit; d.width < minWidth {
+	d.code, d.width = d.code-start*unit, size*unit
+	if d.width < minWidth {
 		d.code, d.width = d.code<<32|d.readWord(), d.width<<32
 	}
 	return symbol

@@ -54,7 +54,8 @@ func (e *Encoder) parse(c *column, index, end int) {
 		for rest := length - minMatchLength; rest >= 0; rest -= maxLengthSymbol {
 			tokens, context = append(tokens, token(context<<tokenSymbolBits|uint32(min(rest, maxLengthSymbol)))), continuationContext
 		}
-		if index += length; index < end {
+		index += length
+		if index < end {
 			tokens = append(tokens, token(m.endMatch(c, index, source+length, length)<<tokenSymbolBits|uint32(history[index])))
 			index++
 		}
@@ -92,9 +93,11 @@ func (e *Encoder) appendTokens(dst []byte) []byte {
 
 // addOffset carries into output. A carry never passes the start of the segment, whose value is below 1.
 func addOffset(output []byte, low, offset uint64) uint64 {
-	if low += offset; low < offset {
+	low += offset
+	if low < offset {
 		for index := len(output) - 1; ; index-- {
-			if output[index]++; output[index] != 0 {
+			output[index]++
+			if output[index] != 0 {
 				break
 			}
 		}

@@ -144,11 +144,13 @@ func (l *link) registerKey(token string, key storedAttestationKey) (isRegistered
 	state := &l.registration
 	defer state.isRunning.Store(false)
 	err := l.requestKeyRegistration(l.lifetime, token, ed25519.NewKeyFromSeed(key.Seed[:])[ed25519.SeedSize:])
-	if key.RegisteredToken = sha256.Sum256([]byte(token)); err == nil {
+	key.RegisteredToken = sha256.Sum256([]byte(token))
+	if err == nil {
 		l.node.saveAttestationSeed(key.Seed[:])
 		err = l.database.PutMetadata(store.EncodeMetadata(attestationKeyKey, key))
 	}
-	if state.hasRegistered.Store(err == nil); err == nil {
+	state.hasRegistered.Store(err == nil)
+	if err == nil {
 		state.retryDelay.Store(0)
 	} else if l.lifetime.Err() == nil && !errors.Is(err, ErrOffline) {
 		delay := backoff.Backoff{Min: minRenewalInterval, Max: maxRegistrationDelay}.Double(time.Duration(state.retryDelay.Load()))

@@ -127,7 +127,8 @@ func TestRoamingPushDoesNotWaitForThePullOnShortConnections(t *testing.T) {
 		}
 		f.tablet.sync()
 		f.requireConverged()
-		if f.t.Logf("%d connections", waitingCount.Load()); waitingCount.Load() > editCount {
+		f.t.Logf("%d connections", waitingCount.Load())
+		if waitingCount.Load() > editCount {
 			f.t.Errorf("%d edits took %d of %d connections, expected at most one each", editCount, waitingCount.Load(), link.connectionCount.Load())
 		}
 	})

@@ -61,7 +61,8 @@ func (f *resumeFixture) measureCatchUp() (roundTripCount float64, byteCount int6
 func (f *resumeFixture) requireCatchUpCost(maxRoundTripCount float64, maxByteCount int64) {
 	f.t.Helper()
 	roundTripCount, byteCount := f.measureCatchUp()
-	if f.t.Logf("%.2f round trips, %d bytes", roundTripCount, byteCount); roundTripCount > maxRoundTripCount+0.1 || byteCount > maxByteCount {
+	f.t.Logf("%.2f round trips, %d bytes", roundTripCount, byteCount)
+	if roundTripCount > maxRoundTripCount+0.1 || byteCount > maxByteCount {
 		f.t.Errorf("the catch-up took %.2f round trips and %d bytes, expected at most %v and %d", roundTripCount, byteCount, maxRoundTripCount, maxByteCount)
 	}
 }
@@ -148,7 +149,8 @@ func TestRoamingOnShortConnectionsKeepsItsHint(t *testing.T) {
 		// Without the hint, the catch-up takes 13 connections and 400,000 bytes.
 		const maxConnectionCount, maxByteCount = 5, 135_000
 		connectionCount, byteCount := link.connectionCount.Load(), link.deliveredBytes.Load()
-		if f.t.Logf("%d bytes on %d connections", byteCount, connectionCount); connectionCount > maxConnectionCount || byteCount > maxByteCount {
+		f.t.Logf("%d bytes on %d connections", byteCount, connectionCount)
+		if connectionCount > maxConnectionCount || byteCount > maxByteCount {
 			f.t.Errorf("the catch-up took %d connections and %d bytes, expected at most %d and %d", connectionCount, byteCount, maxConnectionCount, maxByteCount)
 		}
 	})
@@ -190,7 +192,8 @@ func TestCatchUpAfterAResetIsAlmostAsFastAsACleanOne(t *testing.T) {
 			seconds[resetCount] = f.tablet.sync().Seconds + 0.6
 			f.requireConverged()
 		}
-		if f.t.Logf("seconds: %.2f", seconds); seconds[1] > 1.3*seconds[0] {
+		f.t.Logf("seconds: %.2f", seconds)
+		if seconds[1] > 1.3*seconds[0] {
 			f.t.Errorf("the catch-up took %.2f s after a reset, expected at most 1.3 times the clean %.2f s", seconds[1], seconds[0])
 		}
 	})

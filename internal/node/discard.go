@@ -116,12 +116,14 @@ func (l *link) runWithReconnects(ctx context.Context, client *replicate.Client, 
 	for isRestart := false; ; isRestart = true {
 		attempt, interrupt := context.WithCancelCause(ctx)
 		l.mutex.Lock()
-		if group.interrupt = interrupt; isRestart {
+		group.interrupt = interrupt
+		if isRestart {
 			group.progress = replicate.Progress{}
 		}
 		l.mutex.Unlock()
 		err := client.RunContinuously(attempt)
-		if interrupt(nil); !errors.Is(err, errReconnect) {
+		interrupt(nil)
+		if !errors.Is(err, errReconnect) {
 			return err
 		}
 	}

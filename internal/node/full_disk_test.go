@@ -103,7 +103,8 @@ func TestFullServerDoesNotFinishCatchingUp(t *testing.T) {
 		}
 		depot.reportFreeBytes(60 << 20)
 		waitUntilQuiescent()
-		if depot.requireDocumentCount(3); depot.CheckReady(databaseName) != nil {
+		depot.requireDocumentCount(3)
+		if depot.CheckReady(databaseName) != nil {
 			t.Fatalf("CheckReady() = %v, expected nil", depot.CheckReady(databaseName))
 		}
 	})

@@ -128,7 +128,8 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 	if err := s.supersedeOlderSession(); err != nil {
 		return err
 	}
-	if s.peerName = access.Name; trusted {
+	s.peerName = access.Name
+	if trusted {
 		s.peerName = peer.Name
 	}
 	role := peer.Role
@@ -201,7 +202,8 @@ func (s *incomingSession) handleAcknowledgement(m *protocol.Acknowledgement) {
 
 func (s *incomingSession) handleProgress(progress replicate.Progress) {
 	settled := progress.Pull.Settled && progress.Push.Settled
-	if s.node.counters.addTraffic(&s.traffic, &progress); s.reverse != nil {
+	s.node.counters.addTraffic(&s.traffic, &progress)
+	if s.reverse != nil {
 		s.link.updateProgress(func() { s.reverse.progress = progress })
 	} else {
 		s.device.RecordProgress(progress)

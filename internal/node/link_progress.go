@@ -55,7 +55,8 @@ func (l *link) recordSession(options *replicate.ClientOptions, group *serverGrou
 		return nil
 	}
 	options.OnProgress = func(progress replicate.Progress) {
-		if l.recordProgress(group, progress); onProgress != nil {
+		l.recordProgress(group, progress)
+		if onProgress != nil {
 			onProgress(progress)
 		}
 	}
@@ -123,7 +124,8 @@ func (l *link) recordProgress(group *serverGroup, progress replicate.Progress) {
 	l.updateProgress(func() {
 		group.progress = progress
 		if continuous := group.continuous; continuous != nil {
-			if l.recordCompletionLocked(continuous, progress); progress.CaughtUp && !continuous.connected {
+			l.recordCompletionLocked(continuous, progress)
+			if progress.CaughtUp && !continuous.connected {
 				continuous.server, continuous.progress = group.server, progress
 			}
 		}

@@ -37,7 +37,8 @@ func TestTabletWorksOverHTTPAfterAnInterruptedFirstSync(t *testing.T) {
 				request, recorder := httptest.NewRequestWithContext(t.Context(), parts[0], parts[1], strings.NewReader(parts[2])), httptest.NewRecorder()
 				request.Header.Set("Content-Type", "application/json")
 				request.SetBasicAuth("admin", "password")
-				if handler.ServeHTTP(recorder, request); recorder.Code != expected {
+				handler.ServeHTTP(recorder, request)
+				if recorder.Code != expected {
 					t.Errorf("%s: %d %s, expected %d", text, recorder.Code, recorder.Body, expected)
 				}
 			}

@@ -15,7 +15,8 @@ func (m *member) reassignMany(count int, between func()) {
 		for index := range count {
 			m.edit(fmt.Sprint("moved-", index), channel)
 		}
-		if waitUntilQuiescent(); channel == "crew" {
+		waitUntilQuiescent()
+		if channel == "crew" {
 			between()
 		}
 	}

@@ -52,7 +52,8 @@ func TestOnlyLocalFailuresAreRetriedEachSecond(t *testing.T) {
 		}
 		n.connectError.Store(new(error(syscall.ECONNREFUSED)))
 		n.dialCount.Store(0)
-		if time.Sleep(10 * time.Minute); n.dialCount.Load() > 2*60 {
+		time.Sleep(10 * time.Minute)
+		if n.dialCount.Load() > 2*60 {
 			t.Fatalf("%d refused dials in 10 minutes, expected at most 60 to each hub", n.dialCount.Load())
 		}
 	})
@@ -84,7 +85,8 @@ func TestWorkingConnectionIsKept(t *testing.T) {
 	runCellularTest(t, func(t *testing.T, n *tabletNetwork) {
 		tablet := n.addContinuousTablet()
 		n.writeCount.Store(0)
-		if time.Sleep(10 * time.Minute); n.writeCount.Load() > 2*30 || n.dialCount.Load() != 1 {
+		time.Sleep(10 * time.Minute)
+		if n.writeCount.Load() > 2*30 || n.dialCount.Load() != 1 {
 			t.Fatalf("%d writes and %d dials in 10 idle minutes, expected one write in 20 s from each side and the first dial", n.writeCount.Load(), n.dialCount.Load())
 		}
 		for range 20 {
@@ -200,7 +202,8 @@ func TestSilentBreaksCostLittleMoreThanResets(t *testing.T) {
 			durations[silentPercent] += duration
 		}
 	}
-	if t.Log(durations); durations[100] > durations[0]*3/2 {
+	t.Log(durations)
+	if durations[100] > durations[0]*3/2 {
 		t.Fatalf("the syncs took %v with silent breaks, expected at most 1.5 times the %v with resets", durations[100], durations[0])
 	}
 }

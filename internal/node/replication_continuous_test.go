@@ -61,7 +61,8 @@ func TestContinuousReplicationIsSuspendedInCopiedDirectory(t *testing.T) {
 		openDirectory(copied)
 		requireRunning(false, "after-copy")
 		require.NoError(t, hub.Replications().Cancel(request.ID()))
-		if openDirectory(copied); len(hub.Tasks()) != 0 {
+		openDirectory(copied)
+		if len(hub.Tasks()) != 0 {
 			t.Errorf("tasks after the cancellation are %+v, expected none", hub.Tasks())
 		}
 	})

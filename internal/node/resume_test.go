@@ -194,7 +194,8 @@ func TestCatchUpFinishesOnShortConnections(t *testing.T) {
 			}
 			resetCount, cleanBytes := links[1].connectionCount.Load()-1, links[0].deliveredBytes.Load()
 			wasteBytes := (links[1].deliveredBytes.Load() - cleanBytes) / resetCount
-			if t.Logf("%d bytes without resets; %d resets waste %d bytes each", cleanBytes, resetCount, wasteBytes); wasteBytes > maxWasteBytes {
+			t.Logf("%d bytes without resets; %d resets waste %d bytes each", cleanBytes, resetCount, wasteBytes)
+			if wasteBytes > maxWasteBytes {
 				t.Errorf("a reset wastes %d bytes, expected at most %d", wasteBytes, maxWasteBytes)
 			}
 		})
@@ -296,7 +297,8 @@ func TestTransferContinuesAcrossCrashesOfEitherEnd(t *testing.T) {
 					disks <- func() { victim.restartFrom(disk) }
 				})
 				_, err := f.syncFor(8*time.Second+time.Millisecond, nil)
-				if (<-disks)(); err == nil {
+				(<-disks)()
+				if err == nil {
 					break
 				}
 			}

@@ -71,7 +71,8 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 			return onHello(peer)
 		}
 		options.OnProgress = func(progress replicate.Progress) {
-			if o.observeProgress(progress); onProgress != nil {
+			o.observeProgress(progress)
+			if onProgress != nil {
 				onProgress(progress)
 			}
 		}

@@ -67,7 +67,8 @@ func (n *Node) SyncStatus(name string) (SyncStatus, error) {
 		if status.CaughtUp || !progress.CaughtUp {
 			status.Server, status.Progress, status.CaughtUp = group.server, progress, progress.CaughtUp
 		}
-		if status.Connected = status.Connected || group.connected; !group.connected || !progress.CaughtUp {
+		status.Connected = status.Connected || group.connected
+		if !group.connected || !progress.CaughtUp {
 			status.Lag = max(status.Lag, time.Since(cmp.Or(group.completeTime, l.startTime)))
 		}
 		if group.lastError != "" {
@@ -82,7 +83,8 @@ func (n *Node) SyncStatus(name string) (SyncStatus, error) {
 	var hasNewGrant bool
 	status.UnsubscribedChannels, hasNewGrant = stored.Unsubscribed.list(l.settings.Channels)
 	status.CaughtUp = status.CaughtUp && err == nil && status.PendingEdits == 0 && !hasNewGrant
-	if status.Percent = status.Progress.Percent(); !status.CaughtUp {
+	status.Percent = status.Progress.Percent()
+	if !status.CaughtUp {
 		status.Percent = min(status.Percent, 99)
 	}
 	return status, err

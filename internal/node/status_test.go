@@ -343,7 +343,8 @@ func TestConnectedTabletIsNotCaughtUpDuringDownload(t *testing.T) {
 		_, err := hub.getHandle().Write([]store.Edit{{ID: "large", Channels: []string{"a"}, Body: append(body, `"}`...)}})
 		require.NoError(t, err)
 		time.Sleep(2 * time.Second)
-		if tablet.requireDocumentCount(0); tablet.getStatus().CaughtUp {
+		tablet.requireDocumentCount(0)
+		if tablet.getStatus().CaughtUp {
 			t.Error("the tablet is caught up while it downloads a document")
 		}
 		tablet.requirePendingChanges(1)

@@ -276,7 +276,8 @@ func TestReconciliationOffersOnlyTheRangesThatDiffer(t *testing.T) {
 			a.stop()
 			b.editMany("crew", 3)
 			result := tablet.sync()
-			if receivedBytes[threshold] = result.BytesReceived + result.BytesSent; result.Pull.Changed != 3 {
+			receivedBytes[threshold] = result.BytesReceived + result.BytesSent
+			if result.Pull.Changed != 3 {
 				t.Fatalf("result %+v, expected 3 changed documents", result)
 			}
 		})

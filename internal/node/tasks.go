@@ -50,7 +50,8 @@ func (l *link) listTasks() (list []tasks.Task) {
 			// Each peer needs every change, whereas one upstream suffices.
 			ledger = slices.DeleteFunc(slices.Clone(ledger), func(r uploads.Record) bool { return r.URL != server && r.Epoch != group.epoch })
 		}
-		if task.Backlogs = []tasks.Backlog{{Source: l.getUploadHandle(), Ledger: ledger}}; group.connected {
+		task.Backlogs = []tasks.Backlog{{Source: l.getUploadHandle(), Ledger: ledger}}
+		if group.connected {
 			task.Backlogs = append(task.Backlogs, tasks.Backlog{RemoteCount: tasks.CountUnpulled(progress.Pull)})
 		}
 		list = append(list, task)

@@ -20,7 +20,8 @@ type unreliableLink struct {
 
 // relayConnection returns a connection that reaches server through the link.
 func (l *unreliableLink) relayConnection(server net.Conn) net.Conn {
-	if l.connectionCount.Add(1); l.onConnection != nil {
+	l.connectionCount.Add(1)
+	if l.onConnection != nil {
 		l.onConnection()
 	}
 	client, relay := net.Pipe()

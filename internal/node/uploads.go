@@ -66,7 +66,8 @@ func (r *uploadRecorder) recordAcknowledgement(m *protocol.Acknowledgement) {
 	r.link.recordReplicas(r.peer, m)
 	r.update(func(stored *storedStatus) {
 		r.raiseUploadedSequence(stored, m.Through)
-		if stored.Ledger = stored.Ledger.AddAcknowledgement(r.epoch, m); m.Settled {
+		stored.Ledger = stored.Ledger.AddAcknowledgement(r.epoch, m)
+		if m.Settled {
 			r.link.settledLedger = stored.Ledger
 		}
 	})

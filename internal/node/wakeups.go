@@ -21,7 +21,8 @@ func newServerGroup(urls []string, isPeer bool) *serverGroup {
 // again. On a node that is online, it ends every backoff and replaces connections that no longer work.
 func (n *Node) SetOnline(online bool) {
 	wasOnline := n.supervisor.IsOnline()
-	if n.supervisor.SetOnline(online); !online || !wasOnline {
+	n.supervisor.SetOnline(online)
+	if !online || !wasOnline {
 		return
 	}
 	n.httpClient.CloseIdleConnections()
@@ -56,7 +57,8 @@ func (l *link) runEditWakeups(group *serverGroup) {
 		}
 		latestSequence := l.database.DurableSequence()
 		hasEdit := l.hasLocalEdit(scannedSequence)
-		if scannedSequence = latestSequence; hasEdit {
+		scannedSequence = latestSequence
+		if hasEdit {
 			notify.Send(group.wakeups.Edits)
 			notify.Sleep(l.lifetime, minEditWakeInterval)
 		}

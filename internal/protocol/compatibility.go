@@ -12,7 +12,8 @@ var ErrIncompatible = errors.New("incompatible versions")
 // same in every Version, so that any two nodes can tell each other why they cannot sync.
 func (c *codec) transcodeVersion() {
 	version := uint64(Version)
-	if c.transcodeVarint(&version); version != Version {
+	c.transcodeVarint(&version)
+	if version != Version {
 		c.err = fmt.Errorf("%w: the peer speaks protocol version %d, expected %d", ErrIncompatible, version, Version)
 		c.data, c.verbatim = nil, nil
 	}

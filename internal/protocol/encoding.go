@@ -175,12 +175,14 @@ func (m *Offers) transcode(c *codec) {
 	c.transcodeVarint(&m.Through)
 	c.transcodeVarint(&m.Horizon)
 	isExtended := len(m.Sequences) > 0 || m.RemainingCount > 0
-	if c.transcodeFlags(&m.Complete, &isExtended); !isExtended {
+	c.transcodeFlags(&m.Complete, &isExtended)
+	if !isExtended {
 		return
 	}
 	var previous uint64
 	transcodeList(c, &m.Sequences, MaxPageOffers, func(c *codec, sequence *uint64) { c.transcodeStep(sequence, &previous) })
-	if c.transcodeVarint(&m.RemainingCount); len(m.Sequences) != 0 && len(m.Sequences) != len(m.Offers) {
+	c.transcodeVarint(&m.RemainingCount)
+	if len(m.Sequences) != 0 && len(m.Sequences) != len(m.Offers) {
 		c.fail("%d sequence numbers for %d offers", len(m.Sequences), len(m.Offers))
 	}
 }
@@ -188,7 +190,8 @@ func (m *Offers) transcode(c *codec) {
 // transcodeStep encodes value as its difference from previous, which it then replaces.
 func (c *codec) transcodeStep(value, previous *uint64) {
 	step := *value - *previous
-	if c.transcodeVarint(&step); c.decoding {
+	c.transcodeVarint(&step)
+	if c.decoding {
 		*value = *previous + step
 	}
 	*previous = *value

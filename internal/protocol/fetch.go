@@ -94,7 +94,8 @@ func (m *Chunk) transcode(c *codec) {
 }
 
 func transcodeStream(c *codec, stream *uint64) {
-	if c.transcodeVarint(stream); *stream == 0 || *stream >= StreamCount {
+	c.transcodeVarint(stream)
+	if *stream == 0 || *stream >= StreamCount {
 		c.fail("stream %d, expected 1 to %d", *stream, StreamCount-1)
 	}
 }
@@ -102,7 +103,8 @@ func transcodeStream(c *codec, stream *uint64) {
 func transcodeContentRange(c *codec, content *ContentRange) {
 	c.transcodeArray(content.SHA256[:])
 	c.transcodeVarint(&content.Length)
-	if c.transcodeVarint(&content.Offset); c.decoding && (content.Offset > content.Length || content.Length > MaxMessageBytes+MaxControlBytes) {
+	c.transcodeVarint(&content.Offset)
+	if c.decoding && (content.Offset > content.Length || content.Length > MaxMessageBytes+MaxControlBytes) {
 		c.fail("offset %d in content of %d bytes", content.Offset, content.Length)
 	}
 }

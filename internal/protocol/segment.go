@@ -119,7 +119,8 @@ func (d *SegmentDecoder) AddSegment(segment *Segment) error {
 	if segment.isDense != d.isDense {
 		return fmt.Errorf("%w: the segments of one batch differ in their compression", ErrMalformed)
 	}
-	if d.batchBytes += headerBytes + len(segment.verbatim) + max(segment.plainLength, len(segment.compressed)); d.batchBytes > MaxSegmentedBytes {
+	d.batchBytes += headerBytes + len(segment.verbatim) + max(segment.plainLength, len(segment.compressed))
+	if d.batchBytes > MaxSegmentedBytes {
 		return fmt.Errorf("%w: the segments of one batch exceed %d bytes", ErrMalformed, MaxSegmentedBytes)
 	}
 	d.pending = append(d.pending, segment)
@@ -134,7 +135,8 @@ func (d *SegmentDecoder) HasPending() bool { return len(d.pending) > 0 }
 func (d *SegmentDecoder) DecodePending(f *Framer) ([]Message, error) {
 	plain, err := d.decompressPending(f)
 	pending := d.pending
-	if d.pending = nil; pending[len(pending)-1].IsLast {
+	d.pending = nil
+	if pending[len(pending)-1].IsLast {
 		*d = SegmentDecoder{}
 	}
 	if err != nil {
@@ -142,7 +144,8 @@ func (d *SegmentDecoder) DecodePending(f *Framer) ([]Message, error) {
 	}
 	messages := make([]Message, len(pending))
 	for index, segment := range pending {
-		if messages[index] = new(Documents); segment.HasChanges {
+		messages[index] = new(Documents)
+		if segment.HasChanges {
 			messages[index] = new(Changes)
 		}
 		if err := decode(plain[:segment.plainLength], segment.verbatim, messages[index].transcode); err != nil {

@@ -37,7 +37,8 @@ func TestEveryPrefixOfABatchDecodes(t *testing.T) {
 	for interval := 1; interval <= len(parts); interval++ {
 		var actual []Document
 		for index, segment := range encodeSegments(t, &framer, parts, LevelFast) {
-			if require.NoError(t, decoder.AddSegment(segment)); (index+1)%interval == 0 || segment.IsLast {
+			require.NoError(t, decoder.AddSegment(segment))
+			if (index+1)%interval == 0 || segment.IsLast {
 				messages, err := decoder.DecodePending(&framer)
 				require.NoError(t, err)
 				if actual = append(actual, messages[0].(*Documents).Documents...); !reflect.DeepEqual(actual, expected[:index+1]) {
@@ -71,7 +72,8 @@ func checkSegmentsOfChanges(t *testing.T, level Level) {
 	var framer Framer
 	var decoder SegmentDecoder
 	for index, segment := range encodeSegments(t, &framer, expected, level) {
-		if require.NoError(t, decoder.AddSegment(segment)); index%2 == 0 {
+		require.NoError(t, decoder.AddSegment(segment))
+		if index%2 == 0 {
 			messages, err := decoder.DecodePending(&framer)
 			require.NoError(t, err)
 			actual = append(actual, messages...)

@@ -65,7 +65,8 @@ func TestVerificationWithAWrongClock(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			authority := createCertificate(t, nil, loopback, test.authorityDays)
 			config := &tls.Config{RootCAs: x509.NewCertPool(), Time: func() time.Time { return test.localTime }}
-			if config.RootCAs.AddCert(authority.Leaf); test.isForeign {
+			config.RootCAs.AddCert(authority.Leaf)
+			if test.isForeign {
 				authority = createCertificate(t, nil, loopback, test.authorityDays)
 			}
 			server := httptest.NewUnstartedServer(http.NotFoundHandler())

@@ -65,7 +65,8 @@ func (s *sender) listAttestations(documents []SentDocument) (*protocol.Attestati
 	all, err := s.options.Attestor.ListAttestations(documents)
 	totalBytes := 0
 	for _, signed := range all[:min(len(all), protocol.MaxAttestations)] {
-		if totalBytes += len(signed); totalBytes <= maxAttestationBytes {
+		totalBytes += len(signed)
+		if totalBytes <= maxAttestationBytes {
 			message.Signed = append(message.Signed, signed)
 		}
 	}

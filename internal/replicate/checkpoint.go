@@ -58,7 +58,8 @@ type checkpoint struct {
 // setStagedState removes the entry of id if digest is 0.
 func (c *checkpoint) setStagedState(id string, digest uint64) {
 	c.isChanged = c.isChanged || c.stagedStates[id] != digest
-	if c.stagedStates[id] = digest; digest == 0 {
+	c.stagedStates[id] = digest
+	if digest == 0 {
 		delete(c.stagedStates, id)
 	}
 }
@@ -180,8 +181,11 @@ func (s *session) saveCheckpoint(c *checkpoint, isFinal bool) error {
 	put := s.database.PutMetadata
 	if !c.hasNewContent && len(c.setAside) == 0 && !s.isClient && !s.local.Continuous {
 		put = s.database.PutMetadataLazily
-	} else if c.hasNewContent = false; len(entries) == 0 {
-		return s.database.WaitUntilDurable()
+	} else {
+		c.hasNewContent = false
+		if len(entries) == 0 {
+			return s.database.WaitUntilDurable()
+		}
 	}
 	err := put(entries...)
 	if errors.Is(err, store.ErrDiskFull) && s.isClient {

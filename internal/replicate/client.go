@@ -105,7 +105,8 @@ func (c *Client) runSession(ctx context.Context, dial dialResult, options Client
 	}
 	c.total = result.addEarlier(&c.total)
 	result.Progress = c.total
-	if c.recordOutcome(dial, result, err); err != nil {
+	c.recordOutcome(dial, result, err)
+	if err != nil {
 		err = fmt.Errorf("sync with %s: %w", c.Servers[dial.serverIndex].Name, err)
 		if c.OnFailure != nil && ctx.Err() == nil {
 			c.OnFailure(err)
@@ -124,7 +125,8 @@ func (c *Client) upgradeAndRun(ctx context.Context, dial dialResult, options Cli
 		defer release()
 	}
 	s, serverIndex := c.Engine.newClientSession(options), dial.serverIndex
-	if result.Progress = s.getProgress(); dial.err != nil {
+	result.Progress = s.getProgress()
+	if dial.err != nil {
 		return result, dial.err
 	}
 	if c.marker == nil {
@@ -184,7 +186,8 @@ func (s *session) upgrade(ctx context.Context, connection transport.Connection, 
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	var responseDelay time.Duration
-	if s.isHelloSent = transport.HasSentEarlyData(conn); s.isHelloSent {
+	s.isHelloSent = transport.HasSentEarlyData(conn)
+	if s.isHelloSent {
 		s.connection.bytesWritten.Add(int64(len(earlyData.Hello)))
 		responseDelay = time.Since(startTime)
 	}

@@ -60,7 +60,8 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 			return total, context.Cause(ctx)
 		}
 		c.reportRoundEnd(partial != nil)
-		if failedRounds++; progressed {
+		failedRounds++
+		if progressed {
 			failedRounds = 0
 		}
 		if partial != nil && !progressed {
@@ -111,7 +112,8 @@ func (c *Client) runRound(ctx context.Context) (worked bool, err error) {
 			fallbacks = append(fallbacks, dial.serverIndex)
 		case result.Pull.Settled && result.Push.Settled, result.hasSettled && errors.Is(err, ErrStalled):
 			// The failures of earlier servers are as old as this session, so they justify no fallback.
-			if c.fallbackCount = 0; len(c.untried) == 0 {
+			c.fallbackCount = 0
+			if len(c.untried) == 0 {
 				c.reportRoundEnd(false)
 			}
 			c.recordLoss(dial.serverIndex, result, options)
@@ -123,7 +125,8 @@ func (c *Client) runRound(ctx context.Context) (worked bool, err error) {
 	if ctx.Err() != nil {
 		return worked, nil
 	}
-	if c.reportRoundEnd(len(fallbacks) > 0); len(fallbacks) == 0 {
+	c.reportRoundEnd(len(fallbacks) > 0)
+	if len(fallbacks) == 0 {
 		return worked, nil
 	}
 	return worked, c.runFallback(ctx, slices.Min(fallbacks))

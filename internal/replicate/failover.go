@@ -79,7 +79,8 @@ func (c *Client) iterateRound(ctx context.Context, servers []int) iter.Seq[dialR
 					previousIndex, c.repeatCount = dial.serverIndex, 0
 				}
 				c.untried = slices.DeleteFunc(c.untried, func(index int) bool { return index == dial.serverIndex })
-				if c.failoverDelay = 0; !yield(dial) {
+				c.failoverDelay = 0
+				if !yield(dial) {
 					return
 				}
 			}
@@ -97,10 +98,12 @@ func (c *Client) iterateRound(ctx context.Context, servers []int) iter.Seq[dialR
 // A server that the client returns to has no competitor.
 func (c *Client) iterateDials(ctx context.Context) iter.Seq[dialResult] {
 	replacement, candidates := c.replacement, slices.Clone(c.untried)
-	if c.replacement = nil; replacement != nil && slices.Contains(candidates, replacement.serverIndex) {
+	c.replacement = nil
+	if replacement != nil && slices.Contains(candidates, replacement.serverIndex) {
 		return slices.Values([]dialResult{*replacement})
 	}
-	if replacement.close(); c.failoverDelay > 0 || c.repeatCount > 0 {
+	replacement.close()
+	if c.failoverDelay > 0 || c.repeatCount > 0 {
 		return c.dialer.iterateResults(ctx, candidates[:1], repeatDial, c.Wakeups)
 	}
 	return c.dialer.iterateResults(ctx, candidates, firstDial, c.Wakeups)

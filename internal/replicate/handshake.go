@@ -102,7 +102,8 @@ func (s *session) acceptHello(ctx context.Context, message protocol.Message, pro
 		}
 	}
 	s.peer = peer
-	if s.negotiateHeartbeats(); !s.isClient {
+	s.negotiateHeartbeats()
+	if !s.isClient {
 		if peer.Continuous {
 			s.engine.continuousCount.Add(1)
 		}
@@ -141,7 +142,8 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 	s.startNotices()
 	hello := *local
 	// Repeating a long list could use up a short connection.
-	if s.isResumed = peer.Resumed && s.canResume(); s.isResumed && len(hello.SentChannels) > 0 && slices.Equal(hello.SentChannels, peer.RequestedChannels) {
+	s.isResumed = peer.Resumed && s.canResume()
+	if s.isResumed && len(hello.SentChannels) > 0 && slices.Equal(hello.SentChannels, peer.RequestedChannels) {
 		hello.SendsRequested, hello.SentChannels = true, []string{}
 	}
 	sent := &hello

@@ -47,7 +47,8 @@ func (s *heartbeatSchedule) computeInterval() time.Duration {
 }
 
 func (s *heartbeatSchedule) recordFrame(isHeartbeat bool) {
-	if s.runLength++; !isHeartbeat {
+	s.runLength++
+	if !isHeartbeat {
 		s.runLength = 0
 	}
 }
@@ -78,7 +79,8 @@ func (h *heartbeater) update(change func()) {
 	change()
 	if due := h.computeDueTime(); h.timer != nil && due.Before(h.wakeTime) {
 		h.wakeTime = due
-		if h.callbacks.Add(1); h.timer.Reset(time.Until(due)) {
+		h.callbacks.Add(1)
+		if h.timer.Reset(time.Until(due)) {
 			h.callbacks.Done()
 		}
 	}
@@ -122,7 +124,8 @@ func (h *heartbeater) takeDueHeartbeat(window time.Duration) *protocol.Heartbeat
 		return nil
 	}
 	heartbeat := &protocol.Heartbeat{IntervalSeconds: uint64(h.requestedInterval / time.Second)}
-	if h.requestedInterval = 0; h.isPrompt && window > minBackoff {
+	h.requestedInterval = 0
+	if h.isPrompt && window > minBackoff {
 		h.announcedWindow, heartbeat.ReconnectMilliseconds = window, uint64(window.Milliseconds())
 	}
 	return heartbeat

@@ -57,7 +57,8 @@ func (d *Direction) addEarlier(earlier *Direction) {
 // estimateCounts serves the push to a peer that reports no counts.
 func (d *Direction) estimateCounts(requestedCount, unofferedCount int) {
 	d.Total, d.lacksTotal = int64(requestedCount+unofferedCount), false
-	if d.Done = max(d.Done, min(d.Changed, d.Total)); d.Settled {
+	d.Done = max(d.Done, min(d.Changed, d.Total))
+	if d.Settled {
 		d.Done = d.Total
 	}
 }

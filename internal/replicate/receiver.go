@@ -175,7 +175,8 @@ func (r *receiver) startFeed(ctx context.Context, message *protocol.Subscribe) (
 	}
 	if r.hasHint || !hasPosition(r.cursors) {
 		r.requestsAll = r.database.DurableSequence() == 0
-		if r.recordsDigests = r.isClient && r.local.Sends && !r.local.Peer && r.local.DocumentCount > 0; r.recordsDigests {
+		r.recordsDigests = r.isClient && r.local.Sends && !r.local.Peer && r.local.DocumentCount > 0
+		if r.recordsDigests {
 			r.peerDigests = make(map[string]uint64)
 		}
 	}
@@ -239,7 +240,8 @@ func (r *receiver) finishWork() error {
 // flushProgress stores the work that no acknowledgement has covered yet.
 func (r *receiver) flushProgress(isFinal bool) error {
 	r.flushTimer = nil
-	if r.flushFetches(); !r.checkpoint.isChanged {
+	r.flushFetches()
+	if !r.checkpoint.isChanged {
 		return nil
 	}
 	r.recordSources()
@@ -322,7 +324,8 @@ func (r *receiver) handleOffers(ctx context.Context, page *protocol.Offers) erro
 	if err != nil {
 		return err
 	}
-	if page.Offers = nil; page.Complete {
+	page.Offers = nil
+	if page.Complete {
 		r.requestsAll, r.offerIndex = false, nil
 	}
 	r.queueRequests(pendingRequest{page: page}, items)
@@ -427,7 +430,8 @@ func (r *receiver) listReportedSetAside(isSettled bool) []protocol.SetAside {
 	}
 	for index := 0; index < len(entries) && r.isResumed; index++ {
 		// Reasons repeat, so compression leaves little of them.
-		if remainingBytes -= len(entries[index].ID); remainingBytes < 0 {
+		remainingBytes -= len(entries[index].ID)
+		if remainingBytes < 0 {
 			return entries[:index+1]
 		}
 	}

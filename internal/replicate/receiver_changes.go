@@ -78,14 +78,16 @@ func (r *receiver) admitSegment(m *protocol.Changes, itemCount int) error {
 		return nil
 	}
 	// An empty segment counts as one item, which bounds the segments of a page.
-	if c.pageItemCount += max(1, itemCount); c.pageItemCount > protocol.MaxPageOffers {
+	c.pageItemCount += max(1, itemCount)
+	if c.pageItemCount > protocol.MaxPageOffers {
 		return errWindow
 	}
 	if c.startTime.IsZero() {
 		c.startTime = r.contact.getTime()
 	}
 	r.unofferedCount, r.hasTotal = min(m.RemainingCount, math.MaxInt32), true
-	if c.isInPage = !m.EndsPage; c.isInPage {
+	c.isInPage = !m.EndsPage
+	if c.isInPage {
 		return nil
 	}
 	c.pageItemCount = 0

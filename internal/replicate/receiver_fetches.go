@@ -90,7 +90,8 @@ func (r *receiver) startFetches() error {
 			stream.queued[0], stream.queued = nil, stream.queued[1:]
 			switch message := r.buildFetch(f); {
 			case errors.Is(f.failure, blob.ErrBusy):
-				if f.failure, r.fetches.busy = nil, append(r.fetches.busy, f); r.fetches.busyTimer == nil {
+				f.failure, r.fetches.busy = nil, append(r.fetches.busy, f)
+				if r.fetches.busyTimer == nil {
 					r.fetches.busyTimer = time.After(busyPollInterval)
 				}
 			case message == nil:
@@ -110,7 +111,8 @@ func (r *receiver) startFetches() error {
 func measureFetches(fetches []*fetch) (byteCount int) {
 	const encodedRevisionBytes = 18
 	for _, f := range fetches {
-		if byteCount += len(f.download.id) + len(f.revisions)*encodedRevisionBytes; f.snapshot != nil {
+		byteCount += len(f.download.id) + len(f.revisions)*encodedRevisionBytes
+		if f.snapshot != nil {
 			byteCount += len(f.snapshot.basis)
 		}
 	}
@@ -126,7 +128,8 @@ func (r *receiver) buildFetch(f *fetch) *protocol.Fetch {
 	case f.snapshot != nil:
 		f.snapshot.describeFetch(message, r.isResumed)
 	case len(f.revisions) == 0:
-		if f.upload, f.failure = r.options.Handle.ResumeDownload(f.download.id, f.attachment); f.upload == nil {
+		f.upload, f.failure = r.options.Handle.ResumeDownload(f.download.id, f.attachment)
+		if f.upload == nil {
 			return nil
 		}
 		message.Offset, f.syncTime = uint64(f.upload.Offset()), time.Now()
@@ -143,16 +146,19 @@ func (r *receiver) handleChunk(ctx context.Context, chunk *protocol.Chunk) error
 	}
 	f := stream.active[0]
 	if f.failure == nil && r.downloads[f.download.id] == f.download {
-		if f.failure = r.storeChunk(ctx, f, chunk); f.failure == nil {
+		f.failure = r.storeChunk(ctx, f, chunk)
+		if f.failure == nil {
 			r.hasAdvanced.Store(true)
 			r.fetches.receivedBytes += int64(len(chunk.Data))
 			r.fetches.setRemainingBytes(f, max(0, f.remainingBytes-int64(len(chunk.Data))))
 		}
 	}
-	if f.revisions = f.revisions[len(chunk.Bodies):]; !chunk.Last {
+	f.revisions = f.revisions[len(chunk.Bodies):]
+	if !chunk.Last {
 		return nil
 	}
-	if stream.active = slices.Delete(stream.active, 0, 1); chunk.NeedsBasis && f.snapshot != nil && f.failure == nil {
+	stream.active = slices.Delete(stream.active, 0, 1)
+	if chunk.NeedsBasis && f.snapshot != nil && f.failure == nil {
 		r.fetches.requeueFetch(f)
 		return nil
 	}
@@ -208,7 +214,8 @@ func (r *receiver) finishFetch(f *fetch) {
 	} else if f.revisions != nil && r.downloads[d.id] == d && d.failure == nil {
 		r.queueBodyFetch(d)
 	}
-	if d.fetchCount--; d.fetchCount == 0 {
+	d.fetchCount--
+	if d.fetchCount == 0 {
 		r.fetchedDownloads = append(r.fetchedDownloads, d)
 	}
 }

@@ -97,10 +97,12 @@ func (r *receiver) finishOldestMerge() error {
 	for i := range merge.batch.Documents {
 		delete(r.mergingIDs, merge.batch.Documents[i].ID)
 	}
-	if r.runningMerges = slices.Delete(r.runningMerges, 0, 1); len(r.runningMerges) == 0 {
+	r.runningMerges = slices.Delete(r.runningMerges, 0, 1)
+	if len(r.runningMerges) == 0 {
 		r.mergingIDs = nil
 	}
-	if r.mergeError = cmp.Or(r.mergeError, merge.err); r.mergeError == nil {
+	r.mergeError = cmp.Or(r.mergeError, merge.err)
+	if r.mergeError == nil {
 		r.mergeError = r.recordResults(merge)
 	}
 	return r.mergeError

@@ -132,7 +132,8 @@ func TestEarlierMergeDoesNotClearALaterFailure(t *testing.T) {
 	f := offerPages(t, "a", "a")
 	f.deliverTransfer("a")
 	f.deliverMessage(&protocol.Documents{Documents: []protocol.Document{{Kind: protocol.KindFailure}}})
-	if require.NoError(t, f.finishMerges()); f.checkpoint.setAside["a"] == "" {
+	require.NoError(t, f.finishMerges())
+	if f.checkpoint.setAside["a"] == "" {
 		t.Error("the document is not set aside, expected a retry of its second state")
 	}
 }

@@ -45,7 +45,8 @@ func (r *receiver) queueRequests(template pendingRequest, items []protocol.Reque
 		return r.requests[len(r.requests)-1]
 	}
 	last := addRequest()
-	if last.answersPage = template.page != nil; !r.isResumed {
+	last.answersPage = template.page != nil
+	if !r.isResumed {
 		last.items, items = items, nil
 	}
 	for _, item := range items {
@@ -89,7 +90,8 @@ func (r *receiver) sendRequest(request *pendingRequest) error {
 			basisBytes += size
 		}
 	}
-	if r.sentRequestCount++; !request.answersPage && !request.awaitsReplies() {
+	r.sentRequestCount++
+	if !request.answersPage && !request.awaitsReplies() {
 		return nil
 	}
 	return post(r.outbox, &protocol.Request{ForPage: request.answersPage, Items: request.items})
@@ -103,7 +105,8 @@ func (r *receiver) completeRequests() {
 			r.fetchState(request.items[0].ID, request.items[0].Basis, int64(len(request.items[0].Basis)))
 			request.mergedCount = 1
 		}
-		if r.recordMergedItems(request); request.mergedCount < len(request.items) {
+		r.recordMergedItems(request)
+		if request.mergedCount < len(request.items) {
 			break
 		}
 		r.requests[0], r.requests = nil, r.requests[1:]

@@ -75,7 +75,8 @@ type attempt struct {
 // resumeRetries continues the transfers of earlier sessions and, after an interruption, their round.
 func (r *receiver) resumeRetries() error {
 	c := r.checkpoint
-	if r.isRoundResumed = r.isResumed && c.retryPosition != ""; !r.isRoundResumed {
+	r.isRoundResumed = r.isResumed && c.retryPosition != ""
+	if !r.isRoundResumed {
 		c.retryPosition = ""
 	}
 	r.roundPrefix, r.listsRechecks = setAsidePrefix, r.fromUpstream
@@ -189,10 +190,12 @@ func (r *receiver) retryNow(id, reason string, update func(*attempt)) {
 		r.attempts = make(map[string]attempt)
 	}
 	current := r.attempts[id]
-	if current.count++; update != nil {
+	current.count++
+	if update != nil {
 		update(&current)
 	}
-	if r.attempts[id] = current; current.count <= maxAttempts {
+	r.attempts[id] = current
+	if current.count <= maxAttempts {
 		r.retryQueue = append(r.retryQueue, id)
 	} else {
 		r.checkpoint.delivery.removePending(id)
@@ -215,7 +218,8 @@ func (r *receiver) queueRetries(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if r.listsRechecks = len(ids) == retryBatchSize; len(ids) > 0 {
+			r.listsRechecks = len(ids) == retryBatchSize
+			if len(ids) > 0 {
 				r.roundQueue, r.roundPrefix, r.recheckPosition = ids, recheckPrefix, ids[len(ids)-1]
 				r.roundSize += len(ids)
 			}

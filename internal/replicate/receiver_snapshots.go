@@ -123,7 +123,8 @@ func (r *receiver) queueStateFetch(d *download, basis []byte, length int64) {
 	r.adoptSnapshot(d.id, d.isFirstAttempt)
 	f := &fetch{download: d, snapshot: r.openSnapshot(d.id, stateItemName)}
 	f.snapshot.basis = basis
-	if r.queueFetch(f, length); f.snapshot.storedBytes > 0 {
+	r.queueFetch(f, length)
+	if f.snapshot.storedBytes > 0 {
 		r.fetches.setRemainingBytes(f, int64(f.snapshot.header.Length)-int64(f.snapshot.storedBytes))
 	}
 }
@@ -137,7 +138,8 @@ func (r *receiver) queueBodyFetch(d *download) {
 		count = min(count, resumedFetchRevisionCount)
 	}
 	f, length := &fetch{download: d, revisions: d.missingBodies[:count:count]}, max(store.MaxTransferBodyBytes, len(d.missingBodies)*documentWorkBytes)
-	if d.missingBodies = d.missingBodies[count:]; r.canResume() {
+	d.missingBodies = d.missingBodies[count:]
+	if r.canResume() {
 		f.snapshot = r.openSnapshot(d.id, bodiesItemName)
 	}
 	r.queueFetch(f, int64(length))
@@ -145,7 +147,8 @@ func (r *receiver) queueBodyFetch(d *download) {
 
 func (s *incomingSnapshot) describeFetch(message *protocol.Fetch, splitsBasis bool) {
 	message.SHA256, message.Offset = s.header.SHA256, uint64(s.storedBytes)
-	if message.IsState, message.Basis = s.name == stateItemName, s.basis; !splitsBasis || len(s.basis) <= maxInlineBasisBytes {
+	message.IsState, message.Basis = s.name == stateItemName, s.basis
+	if !splitsBasis || len(s.basis) <= maxInlineBasisBytes {
 		return
 	}
 	message.Basis, message.BasisRange = nil, &protocol.ContentRange{SHA256: sha256.Sum256(s.basis), Length: uint64(len(s.basis))}
@@ -168,7 +171,8 @@ func (r *receiver) storeSnapshotChunk(ctx context.Context, f *fetch, chunk *prot
 			r.restartSnapshot(snapshot, content.SHA256, content.Length)
 		}
 		if snapshot.name == stateItemName {
-			if f.download.isRestored = chunk.IsRetained; !chunk.IsRetained {
+			f.download.isRestored = chunk.IsRetained
+			if !chunk.IsRetained {
 				r.checkpoint.setStagedState(f.download.id, snapshot.header.getDigest())
 			}
 		}
@@ -177,7 +181,8 @@ func (r *receiver) storeSnapshotChunk(ctx context.Context, f *fetch, chunk *prot
 	if length := uint64(snapshot.storedBytes + len(snapshot.unstored) + len(chunk.Data)); length > snapshot.header.Length {
 		return fmt.Errorf("%w: %d bytes of a snapshot of %d", protocol.ErrMalformed, length, snapshot.header.Length)
 	}
-	if snapshot.unstored = append(snapshot.unstored, chunk.Data...); !chunk.Last && !r.isResumed && len(snapshot.unstored) < maxUnstoredBytes {
+	snapshot.unstored = append(snapshot.unstored, chunk.Data...)
+	if !chunk.Last && !r.isResumed && len(snapshot.unstored) < maxUnstoredBytes {
 		return nil
 	}
 	if err := r.flushSnapshot(snapshot); err != nil || !chunk.Last || snapshot.name == stateItemName {
@@ -240,12 +245,14 @@ func (r *receiver) stageSnapshotBodies(ctx context.Context, f *fetch) error {
 // mergeStagedState also tells whether that state includes every change that the peer has offered.
 func (r *receiver) mergeStagedState(ctx context.Context, id string) (result store.MergeResult, isCurrent bool, err error) {
 	err = useSnapshot(ctx, r, id, stateItemName, func(header *itemHeader, attestations *protocol.Attestations, message *protocol.Documents) error {
-		if isCurrent = header.getDigest() == r.checkpoint.stagedStates[id]; len(message.Documents) != 1 {
+		isCurrent = header.getDigest() == r.checkpoint.stagedStates[id]
+		if len(message.Documents) != 1 {
 			result.Err = fmt.Errorf("%w: a snapshot of %d documents", protocol.ErrMalformed, len(message.Documents))
 			return nil
 		}
 		document := &message.Documents[0]
-		if document.ID = id; document.Kind == protocol.KindFailure {
+		document.ID = id
+		if document.Kind == protocol.KindFailure {
 			result.Err = &senderError{string(document.Data)}
 		}
 		incoming, isMergeable := r.convertDocument(document)

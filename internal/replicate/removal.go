@@ -120,7 +120,8 @@ func (r *receiver) scheduleReport(sent *protocol.ReplicaReport, delay time.Durat
 func (r *receiver) repeatReport() error {
 	report := &protocol.ReplicaReport{StoredSequence: r.sent.Report.StoredSequence, Replicas: r.options.GetReplicas()}
 	delay := backoff.Backoff{Min: minReportDelay, Max: maxReportDelay}.Double(r.reportDelay)
-	if r.scheduleReport(report, delay); reflect.DeepEqual(report, r.sent.Report) {
+	r.scheduleReport(report, delay)
+	if reflect.DeepEqual(report, r.sent.Report) {
 		return nil
 	}
 	r.sent.Report = report

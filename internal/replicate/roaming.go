@@ -165,7 +165,8 @@ func (r *receiver) verifyHint(skippedSum uint64) error {
 	for id, digest := range hint.unmentioned {
 		skippedSum -= hashState(id, digest)
 	}
-	if hint.isWrong, r.checkpoint.isChanged = skippedSum != 0, true; hint.isWrong {
+	hint.isWrong, r.checkpoint.isChanged = skippedSum != 0, true
+	if hint.isWrong {
 		r.countEvent(EventWrongHint)
 		return errWrongHint
 	}

@@ -328,7 +328,8 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 	s.updateProgress(func(p *Progress) {
 		s.deliveries.recordDelivery(&s.deliveries.push, &p.Push, s.inferDelivery(m))
 		p.Push.Changed = int64(m.ChangedCount)
-		if p.Push.Settled = m.Settled && m.PageCount >= s.lastOfferingPage; m.Counts == nil {
+		p.Push.Settled = m.Settled && m.PageCount >= s.lastOfferingPage
+		if m.Counts == nil {
 			p.Push.estimateCounts(s.requestedCount, unsentCount)
 		}
 		p.Push.SetAside, p.Push.SetAsideCount = ConvertSetAside(m.SetAside), int(min(m.SetAsideCount, maxSetAside))

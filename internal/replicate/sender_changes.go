@@ -88,7 +88,8 @@ func (b *changesBuilder) finishBatch() {
 	}
 	page, last := b.page, b.segments[len(b.segments)-1]
 	page.entries = page.entries[b.entryCount:]
-	if b.segments[0].Conflicts = page.conflicts; page.conflicts != nil {
+	b.segments[0].Conflicts = page.conflicts
+	if page.conflicts != nil {
 		page.conflicts = idHashes{}
 	}
 	// The answer to a Resend ends only once.

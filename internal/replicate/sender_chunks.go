@@ -139,7 +139,8 @@ func (s *sender) readAttachmentChunk(f *outgoingFetch, chunk *protocol.Chunk, bu
 	size := s.computeChunkBytes()
 	buffer.Data = slices.Grow(buffer.Data, size)[:size]
 	count, err := io.ReadFull(f.attachment, buffer.Data)
-	if chunk.Data = buffer.Data[:count]; errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+	chunk.Data = buffer.Data[:count]
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		chunk.Last, err = true, nil
 	}
 	return err

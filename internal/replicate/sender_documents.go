@@ -81,7 +81,8 @@ func (s *sender) queueReplies(ctx context.Context) error {
 	for _, request := range s.requests[0][:len(batch.documents)] {
 		s.queuedBytes.Add(-int64(len(request.Basis)))
 	}
-	if s.requests[0] = s.requests[0][len(batch.documents):]; len(s.requests[0]) == 0 {
+	s.requests[0] = s.requests[0][len(batch.documents):]
+	if len(s.requests[0]) == 0 {
 		s.requests[0], s.requests = nil, s.requests[1:]
 	}
 	s.repliedSinceOffer = true
@@ -140,7 +141,8 @@ func (s *sender) readDocuments(batch *documentBatch, requests []store.TransferRe
 		} else if size := measureDocument(&document); size > batch.inlineBytes {
 			document = protocol.Document{Kind: protocol.KindOversized, Length: uint64(size)}
 		}
-		if document.ID = requests[index].ID; document.Kind == protocol.KindOversized {
+		document.ID = requests[index].ID
+		if document.Kind == protocol.KindOversized {
 			transfer.Data = nil
 		}
 		batch.appendDocument(&document, s.computeSegmentBytes(len(batch.boundaries)))

@@ -57,7 +57,8 @@ func (s *sender) handleSubscribe(m *protocol.Subscribe) error {
 		return newUnexpectedError(m)
 	}
 	positions := s.decodeSubscribeCursors(m.Cursors)
-	if s.push = m.Push; s.push != nil {
+	s.push = m.Push
+	if s.push != nil {
 		slices.Sort(s.push.Edits)
 		if s.push.Hint > 0 {
 			positions = nil
@@ -116,7 +117,8 @@ func (s *sender) scanFeed(ctx context.Context) error {
 	}
 	s.scanNeeded, s.scanTime = !page.isComplete, time.Now()
 	s.sortEntries(page)
-	if s.unscannedCount = max(0, s.unscannedCount-len(page.entries)); s.push != nil {
+	s.unscannedCount = max(0, s.unscannedCount-len(page.entries))
+	if s.push != nil {
 		page.base, page.isAbridged = s.push.Base, len(page.entries) >= s.engine.tuning.AbridgedEntries
 		if page.base == 0 && s.peer.DocumentCount > 0 && !s.local.Peer {
 			page.base = s.options.UploadedSequence // as in isLackedByPeer
@@ -126,7 +128,8 @@ func (s *sender) scanFeed(ctx context.Context) error {
 		s.finishFeed(page)
 	}
 	if len(page.entries) == 0 && page.isComplete && s.local.Continuous && s.acknowledgement.Settled && s.acknowledgement.PageCount == s.sentPageCount && s.firstCompletePage > 0 {
-		if s.delayedPage = page; s.delayTimer == nil {
+		s.delayedPage = page
+		if s.delayTimer == nil {
 			s.delayTimer = time.After(emptyPageDelay)
 		}
 		return nil
@@ -148,7 +151,8 @@ func (s *sender) extendPage(ctx context.Context, page *outgoingPage) error {
 		}
 		scanned.Complete = scanned.Complete && !isChanged
 	}
-	if page.through, page.horizon, page.isComplete = scanned.Through, scanned.Horizon, scanned.Complete; s.filter != nil {
+	page.through, page.horizon, page.isComplete = scanned.Through, scanned.Horizon, scanned.Complete
+	if s.filter != nil {
 		page.horizon = max(page.horizon, s.filter.horizon)
 	}
 	for i := range scanned.Entries {
@@ -285,7 +289,8 @@ func (s *sender) recordPage(entryCount int, through uint64, isComplete bool) {
 	if len(s.unsentPage.entries) == 0 {
 		s.unsentPage = nil
 	}
-	if s.sentPageCount++; isComplete {
+	s.sentPageCount++
+	if isComplete {
 		s.firstCompletePage = cmp.Or(s.firstCompletePage, s.sentPageCount)
 		s.deliveries.recordFeedEnd(&s.deliveries.push, through, s.scanTime)
 	}

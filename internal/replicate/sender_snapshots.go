@@ -51,7 +51,8 @@ func (s *sender) openSnapshot(f *outgoingFetch, chunk *protocol.Chunk) (err erro
 	if f.Offset > 0 && s.canReadDocument(f.ID) {
 		s.loadRetainedSnapshot(f, snapshot)
 	}
-	switch chunk.IsRetained = snapshot.isStored; {
+	chunk.IsRetained = snapshot.isStored
+	switch {
 	case snapshot.isStored:
 		delete(s.sentSnapshots, snapshot.key)
 	case len(f.Revisions) > 0:

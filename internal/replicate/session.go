@@ -160,7 +160,8 @@ func (s *session) run(parent context.Context, conn net.Conn) (Result, error) {
 
 	result := Result{Progress: s.getProgress(), Seconds: time.Since(s.startTime).Seconds(), FeedSeconds: s.feedDuration.Seconds()}
 	result.Push.unreportedCount = s.sentDocumentCount.Load() - result.Push.Done
-	if result.hasAdvanced = s.hasAdvanced.Load(); s.peer != nil {
+	result.hasAdvanced = s.hasAdvanced.Load()
+	if s.peer != nil {
 		result.Peer = s.peer.Name
 	}
 	var reason *peerCloseError
@@ -287,8 +288,10 @@ func (s *session) updateProgress(update func(*Progress)) {
 	p.BytesReceived, p.BytesSent = s.connection.bytesRead.Load(), s.connection.bytesWritten.Load()
 	p.updateCaughtUp()
 	// A hub may receive through its own session, and never subscribe to this one.
-	if p.isPeer = s.local.Peer; p.Pull.Settled && (p.Push.Settled || p.isPeer && !s.subscribed.Load()) {
-		if p.settledWork = p.Pull.measureDone() + p.Push.measureDone(); !p.hasSettled {
+	p.isPeer = s.local.Peer
+	if p.Pull.Settled && (p.Push.Settled || p.isPeer && !s.subscribed.Load()) {
+		p.settledWork = p.Pull.measureDone() + p.Push.measureDone()
+		if !p.hasSettled {
 			p.hasSettled = true
 			close(s.caughtUp)
 		}

@@ -52,7 +52,8 @@ func (s SetAside) IsInTransfer() bool { return ParseDeferralCause(s.Reason) == D
 // ListRefusals returns some of the count documents that are set aside and not in transfer. Until the
 // direction has settled, it counts only those that it lists.
 func (d *Direction) ListRefusals() (listed []SetAside, count int) {
-	if listed = slices.DeleteFunc(slices.Clone(d.SetAside), SetAside.IsInTransfer); d.Settled {
+	listed = slices.DeleteFunc(slices.Clone(d.SetAside), SetAside.IsInTransfer)
+	if d.Settled {
 		return listed, d.SetAsideCount
 	}
 	return listed, len(listed)

@@ -81,8 +81,11 @@ func (m *silenceMonitor) computeSilence() silence {
 		s.idleInterval = m.interval
 		if m.isInFrame {
 			s.dueTime = s.startTime.Add(delay)
-		} else if s.isRoutine = m.requestTime.IsZero(); !s.isRoutine {
-			s.dueTime = selectLater(s.startTime, m.requestTime).Add(delay)
+		} else {
+			s.isRoutine = m.requestTime.IsZero()
+			if !s.isRoutine {
+				s.dueTime = selectLater(s.startTime, m.requestTime).Add(delay)
+			}
 		}
 	}
 	return s
@@ -114,7 +117,8 @@ func (m *silenceMonitor) endRead() {
 func (m *silenceMonitor) recordMessage(message protocol.Message) {
 	m.update(func() {
 		heartbeat, isHeartbeat := message.(*protocol.Heartbeat)
-		if m.recordFrame(isHeartbeat); isHeartbeat {
+		m.recordFrame(isHeartbeat)
+		if isHeartbeat {
 			m.interval = cmp.Or(decodeInterval(heartbeat), m.interval)
 			m.reconnectWindow = time.Duration(min(heartbeat.ReconnectMilliseconds, uint64(maxReconnectWindow.Milliseconds()))) * time.Millisecond
 		}

@@ -32,7 +32,8 @@ func (c *connection) startTailProbes(isCaughtUp func() bool) (stop func()) {
 		if writtenBytes := c.bytesWritten.Load(); writtenBytes-probedBytes >= minProbedBytes {
 			probedBytes, remainingCount = writtenBytes, maxTailProbeCount
 		}
-		if remainingCount--; remainingCount < 0 || c.writeAndFlush(&protocol.Heartbeat{}) == nil {
+		remainingCount--
+		if remainingCount < 0 || c.writeAndFlush(&protocol.Heartbeat{}) == nil {
 			timer.Reset(tailProbeInterval)
 		}
 	})

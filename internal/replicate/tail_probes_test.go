@@ -42,7 +42,8 @@ func TestTailProbesFollowOnlyATransferOfACatchUp(t *testing.T) {
 				defer writer.startTailProbes(func() bool { return time.Since(startTime) > test.catchUpTime })()
 				time.Sleep(test.writeDelay)
 				require.NoError(t, writer.writeAndFlush(&protocol.Chunk{Data: make([]byte, test.byteCount)}))
-				if time.Sleep(2 * tailProbePeriod); heartbeatCount.Load() != int64(test.expectedCount) {
+				time.Sleep(2 * tailProbePeriod)
+				if heartbeatCount.Load() != int64(test.expectedCount) {
 					t.Errorf("%d probes, expected %d", heartbeatCount.Load(), test.expectedCount)
 				}
 			})

@@ -107,7 +107,8 @@ func (w *watchdog) probe(ctx context.Context, current silence, deadline time.Tim
 		deadline = deadline.Add(setUpDelay) // A server may refuse new connections and keep the others.
 	}
 	if !notify.Sleep(ctx, time.Until(deadline)) || !isSilent() {
-		if result.close(); !current.isRoutine {
+		result.close()
+		if !current.isRoutine {
 			w.lateness = max(w.lateness, time.Since(current.dueTime))
 		}
 		return nil

@@ -308,7 +308,8 @@ func (f *modelFleet) converge() {
 			f.pushChanges(n, servers[n])
 			f.pullChanges(n, servers[n])
 		}
-		if idleCount++; len(f.trace) > eventCount {
+		idleCount++
+		if len(f.trace) > eventCount {
 			idleCount = 0
 		}
 		if round == maxRoundCount {
@@ -394,7 +395,8 @@ func (f *modelFleet) runReassignment() {
 			f.secretLeaves[f.writeLeaf(n, leaf, false, leaf.Channels)] = true
 		}
 	}
-	if f.converge(); !slices.Equal(hub.getAudience(), []string{"b"}) {
+	f.converge()
+	if !slices.Equal(hub.getAudience(), []string{"b"}) {
 		f.reportViolation("the audience is %v, expected [b]", hub.getAudience())
 	}
 }
@@ -403,7 +405,8 @@ func (f *modelFleet) runReassignment() {
 func findViolation(fault plantedFault, runHistory func(*modelFleet)) (shortest error) {
 	for seed := range uint64(*historyCount) {
 		f := newModelFleet(seed, fault)
-		if runHistory(f); f.violation == nil {
+		runHistory(f)
+		if f.violation == nil {
 			continue
 		}
 		if err := fmt.Errorf("seed %d: %w\n%s", seed, f.violation, strings.Join(f.trace, "\n")); shortest == nil || len(err.Error()) < len(shortest.Error()) {

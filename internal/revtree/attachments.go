@@ -11,7 +11,8 @@ func (c *BlobCounts) adjust(attachments []Attachment, delta int) {
 			*c = make(BlobCounts)
 		}
 		sha := attachments[index].SHA256
-		if (*c)[sha] += delta; (*c)[sha] == 0 {
+		(*c)[sha] += delta
+		if (*c)[sha] == 0 {
 			delete(*c, sha)
 		}
 	}

@@ -223,7 +223,8 @@ func TestInflatedCounterOutweighsOtherDots(t *testing.T) {
 	pullWithFetches(t, &honest, &identical, Options{Writer: 1})
 	addTestPath(t, &release, newTestPath("other", 50, 1, 50), Options{Writer: 3})
 	release.raiseSummary(honest.summary.Union(Summary{{1, maxCounter}}))
-	if pullWithFetches(t, &honest, &release, Options{Writer: 4}); honest.LeafCount() != 2 {
+	pullWithFetches(t, &honest, &release, Options{Writer: 4})
+	if honest.LeafCount() != 2 {
 		t.Errorf("leaves = %v, expected 2", listLeafIDs(&honest))
 	}
 }
@@ -310,7 +311,8 @@ func TestContentsUnderOneReissuedDotAreCompared(t *testing.T) {
 		pullWithFetches(t, &hubs[index], newState([]branch{{Leaf: leaf}}, slices.Clone(leaf.Dots), nil), options)
 	}
 	pullWithFetches(t, &hubs[1], &hubs[0], Options{Writer: 2})
-	if pullWithFetches(t, &hubs[0], &hubs[1], Options{Writer: 1}); hubs[0].LeafCount() != 2 {
+	pullWithFetches(t, &hubs[0], &hubs[1], Options{Writer: 1})
+	if hubs[0].LeafCount() != 2 {
 		t.Errorf("leaves = %v, expected one for each of 2 contents", listLeafIDs(&hubs[0]))
 	}
 }

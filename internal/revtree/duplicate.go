@@ -86,7 +86,8 @@ func hasOtherOrigin(held Summary, received []Dot) bool {
 func (m *merger) addDuplicate(b *branch, isReceived bool) error {
 	child := b.Leaf
 	contentHash, err := m.options.LoadContent(&child, isReceived)
-	if child.ID = NewSplitChildID(b.ID, contentHash); b.ID.IsExhausted() {
+	child.ID = NewSplitChildID(b.ID, contentHash)
+	if b.ID.IsExhausted() {
 		child.ID.generation = 1
 	}
 	m.duplicates = append(m.duplicates, duplicate{b.ID, child})
@@ -125,7 +126,8 @@ func (m *merger) splitDuplicates() {
 // addGeneratedLeaf adds a valid child of parent, or a root if that is zero, without any check that could refuse it.
 func (s *State) addGeneratedLeaf(leaf Leaf, parent RevisionID, options Options) {
 	b := branch{Leaf: leaf}
-	if b.Dots = nil; !parent.IsZero() {
+	b.Dots = nil
+	if !parent.IsZero() {
 		b.ancestors = ancestorList{parent.appendEncodedHash(nil), 1}
 	}
 	m := merger{state: s, options: options, isWrite: true, incoming: []branch{b}}

@@ -99,7 +99,8 @@ func TestDeletedDocumentKeepsTrunk(t *testing.T) {
 	addTestPath(t, s, newTestPath("branch", 70, 50, 50), options)
 	deleteLeaf(t, s, newTestID(70, "branch"), options)
 	tombstone := deleteLeaf(t, s, newTestID(55, "trunk"), options)
-	if s.Prune(options); len(s.Path(tombstone)) != 56 {
+	s.Prune(options)
+	if len(s.Path(tombstone)) != 56 {
 		t.Errorf("path of the last tombstone has %d ids, expected 56", len(s.Path(tombstone)))
 	}
 }

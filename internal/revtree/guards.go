@@ -122,7 +122,8 @@ func unionLeafDots(left, right []Dot) []Dot {
 // does. Afterwards remote dominates the summary of s only if it proves every leaf.
 func (s *State) ReissueUnproven(remote Summary, options Options) (result Result) {
 	verifier := counterVerifier{options.DocumentID, minCheckedCounter}
-	if result.WriterReused = remote.Counter(options.Writer) > s.summary.Counter(options.Writer); result.WriterReused && options.ReplaceWriter != nil {
+	result.WriterReused = remote.Counter(options.Writer) > s.summary.Counter(options.Writer)
+	if result.WriterReused && options.ReplaceWriter != nil {
 		options.Writer = options.ReplaceWriter()
 	}
 	for _, b := range slices.Clone(s.getSortedBranches()) {

@@ -148,7 +148,8 @@ func (c *channelCounts) adjustCounts(b *branch, delta int) {
 		}
 	}
 	for _, channel := range b.Channels {
-		if counts[channel] += delta; counts[channel] == 0 {
+		counts[channel] += delta
+		if counts[channel] == 0 {
 			delete(counts, channel)
 		}
 	}

@@ -16,7 +16,8 @@ const (
 func (m *merger) joinPaths() {
 	s := m.state
 	maxAncestors := m.options.getMaxAncestors()
-	if m.joinableBytes = maxJoinedPathBytes; s.index != nil {
+	m.joinableBytes = maxJoinedPathBytes
+	if s.index != nil {
 		m.joinableBytes -= s.index.pathBytes
 	}
 	for index := range m.incoming {

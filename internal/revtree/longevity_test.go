@@ -86,7 +86,8 @@ func TestYearOfHotDocument(t *testing.T) {
 	t.Parallel()
 	d := hotDocument{t: t, random: rand.New(rand.NewPCG(1, 1)), fingerprints: withFingerprints(Options{})}
 	for day := 1; day <= 365; day++ {
-		if d.simulateDay(); day == 30 || day == 365 {
+		d.simulateDay()
+		if day == 30 || day == 365 {
 			t.Logf("day %d: generation %d, %d leaves, %d summary entries in %d bytes, %d bytes of metadata", day, d.trunk.generation,
 				d.depot.LeafCount(), len(d.depot.Summary()), len(AppendSummary(nil, d.depot.Summary())), d.measureMetadata())
 		}

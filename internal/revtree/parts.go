@@ -151,7 +151,8 @@ func (s *State) OmitsTombstones() bool { return s.omittedLeafCount > 0 }
 
 func decodeHead(head []byte) (channelHistory []string, summarySum uint64, err error) {
 	d := decoder{data: head}
-	if channelHistory = d.readChannels(MergeLimitFactor * MaxChannelHistory); len(d.data) > 0 {
+	channelHistory = d.readChannels(MergeLimitFactor * MaxChannelHistory)
+	if len(d.data) > 0 {
 		summarySum = d.readUint64()
 	}
 	return channelHistory, summarySum, d.checkEnd()

@@ -42,7 +42,8 @@ func (w *wideIndex) listDifference(encodedSketch []byte) (keys []uint64, ok bool
 	}
 	older, recentKeys := w.sketch, w.listKeysByRecency()
 	for index, key := range recentKeys {
-		if older.toggleKey(key); index%recentKeyStep != recentKeyStep-1 {
+		older.toggleKey(key)
+		if index%recentKeyStep != recentKeyStep-1 {
 			continue
 		}
 		if keys, ok = older.listDifference(encodedSketch); ok {

@@ -129,7 +129,8 @@ func loadBodies(leaves []outgoingLeaf, options TransferOptions) (omitsBodies boo
 		if !leaf.needsBody {
 			continue
 		}
-		if leaf.body = leaf.branch.Body; leaf.body == nil && options.LoadBody != nil {
+		leaf.body = leaf.branch.Body
+		if leaf.body == nil && options.LoadBody != nil {
 			if leaf.body, err = options.LoadBody(&leaf.branch.Leaf); err != nil {
 				return false, err
 			}

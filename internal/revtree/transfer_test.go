@@ -82,7 +82,8 @@ func TestBodiesOverBudgetAreStaged(t *testing.T) {
 		}
 		return nil
 	}})
-	if checkValid(t, target); err != nil || target.Digest() != source.Digest() {
+	checkValid(t, target)
+	if err != nil || target.Digest() != source.Digest() {
 		t.Fatalf("merge with staged bodies = %v, digest %x; expected %x", err, target.Digest(), source.Digest())
 	}
 }
@@ -108,7 +109,8 @@ func TestAttachmentsTransferWithoutAncestors(t *testing.T) {
 	if _, err := source.AddPath(leaf, []RevisionID{leaf.ID}, Options{}); err != nil {
 		t.Fatal(err)
 	}
-	if pullState(t, target, source, Options{Writer: 1}); !reflect.DeepEqual(target.Winner(), source.Winner()) {
+	pullState(t, target, source, Options{Writer: 1})
+	if !reflect.DeepEqual(target.Winner(), source.Winner()) {
 		t.Errorf("leaf = %+v, expected %+v", target.Winner(), source.Winner())
 	}
 }

@@ -29,7 +29,8 @@ func TestWinnerIsThatOfCouchDB(t *testing.T) {
 			}
 			addTestPath(t, &s, []RevisionID{id}, Options{})
 		}
-		if checkValid(t, &s); s.Winner().ID.Hash() != test.winner || s.HasAmbiguousWinner() != test.isAmbiguous {
+		checkValid(t, &s)
+		if s.Winner().ID.Hash() != test.winner || s.HasAmbiguousWinner() != test.isAmbiguous {
 			t.Errorf("Winner() = %s and HasAmbiguousWinner() = %t, expected %+v", s.Winner().ID, s.HasAmbiguousWinner(), test)
 		}
 	}

@@ -58,7 +58,8 @@ type scope struct {
 }
 
 func compileCondition(condition value, current scope) (predicate, error) {
-	if current.depth++; current.depth > MaxDepth {
+	current.depth++
+	if current.depth > MaxDepth {
 		return nil, fmt.Errorf("nesting exceeds the limit of %d levels", MaxDepth)
 	}
 	if condition.kind != kindObject || len(condition.names) == 0 && len(current.path) > 0 {

@@ -30,7 +30,8 @@ func (c *certificates) loadFiles() (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.server.Store(server); server != nil {
+	c.server.Store(server)
+	if server != nil {
 		c.metrics.SetCertificateExpiry("server", server.Leaf.NotAfter)
 	}
 	if len(authorities) > 0 {

@@ -66,7 +66,8 @@ func (h *Handle) extendHistory(history channelHistory, attestations []Attestatio
 // describeHistory sets the History of transfer if a node with an older state of the document, or
 // with none, might refuse it from h.
 func (h *Handle) describeHistory(transfer *Transfer, flags uint64, channels layout.ChannelList) {
-	if transfer.IsReassigned = flags&layout.FlagReassigned != 0; !h.access.WriteAll && len(h.write) == 0 {
+	transfer.IsReassigned = flags&layout.FlagReassigned != 0
+	if !h.access.WriteAll && len(h.write) == 0 {
 		return
 	}
 	for channel := range channels.All() {

@@ -121,7 +121,8 @@ func (c *blobCollector) tryCollect(policy collectionPolicy) time.Duration {
 	}
 	defer lock.Release(math.MaxInt32)
 	delay, err := c.collect(policy)
-	if c.logFailure("removing attachments failed", err); err != nil {
+	c.logFailure("removing attachments failed", err)
+	if err != nil {
 		return collectionRetryDelay
 	}
 	return delay

@@ -191,7 +191,8 @@ func TestCollectionTouchesOnlyTheChangedFile(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		var blobOperationCount, operationCount atomic.Int64
 		f := openFixture(t, Options{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if operationCount.Add(1); strings.Contains(op.Path, blobDirectoryName) {
+			operationCount.Add(1)
+			if strings.Contains(op.Path, blobDirectoryName) {
 				blobOperationCount.Add(1)
 			}
 			return nil

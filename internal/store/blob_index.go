@@ -143,7 +143,8 @@ func (x *blobIndex) recordFile(sha [32]byte, fileBytes int64, c *candidate) erro
 	}
 	return d.commitKeys(func(batch kv.Batch) {
 		batch.Set(d.space.AppendBlobKey(nil, sectionFile, sha[:]), binary.AppendUvarint(nil, uint64(fileBytes)))
-		if x.addFileBytes(batch, fileBytes-recordedBytes); c != nil {
+		x.addFileBytes(batch, fileBytes-recordedBytes)
+		if c != nil {
 			x.setCandidate(batch, sha, c)
 		}
 	})

@@ -19,7 +19,8 @@ import (
 func downloadAttachment(t testing.TB, source, target *Handle, id string, attachment revtree.Attachment, endOffset int64) int64 {
 	t.Helper()
 	upload, err := target.ResumeDownload(id, attachment)
-	if require.NoError(t, err); upload == nil {
+	require.NoError(t, err)
+	if upload == nil {
 		return -1
 	}
 	content, err := source.OpenAttachment(id, attachment.SHA256)

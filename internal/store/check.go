@@ -74,12 +74,14 @@ func (c *checker) checkDatabase() {
 	lower, upper := space.GetBounds()
 	err := c.scan(kv.Range{Lower: lower, Upper: upper}, func(key, value []byte) (err error) {
 		kind := layout.DecodeKind(key)
-		if keyCounts[kind]++; kind == layout.KindCounters {
+		keyCounts[kind]++
+		if kind == layout.KindCounters {
 			stored, err = layout.DecodeCounters(value)
 		}
 		return err
 	})
-	if c.addProblem("keys", err); err != nil {
+	c.addProblem("keys", err)
+	if err != nil {
 		return
 	}
 	for kind, keyCount := range keyCounts {

@@ -59,7 +59,8 @@ func TestCodebookFileIsDurableAfterFailedAttempt(t *testing.T) {
 		writeCount := 0
 		failingDisk := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-				if writeCount++; writeCount > firstFailedIndex {
+				writeCount++
+				if writeCount > firstFailedIndex {
 					return errorfs.ErrInjected
 				}
 			}

@@ -121,7 +121,8 @@ func (d *Database) restoreCodebookFiles() (map[codebookKey]bool, error) {
 	s, isIntact := d.engine.store, make(map[codebookKey]bool)
 	return isIntact, d.read(func(r *reader) error {
 		return r.scanCodebooks(func(key codebookKey, encoding []byte) error {
-			if isIntact[key] = codebook.ComputeID(encoding) == key.id; !isIntact[key] {
+			isIntact[key] = codebook.ComputeID(encoding) == key.id
+			if !isIntact[key] {
 				return nil
 			}
 			if content, err := s.readCodebookFile(key); content != nil || err != nil {

@@ -100,7 +100,8 @@ func (s *Store) RecordDamage(events ...DamageEvent) {
 	if err == nil {
 		err = s.getDataDirectory().ReplaceFile(damageFileName, append(content, '\n'))
 	}
-	if s.alarm.isUnsaved = err != nil; err != nil {
+	s.alarm.isUnsaved = err != nil
+	if err != nil {
 		s.options.Logger.Error("saving the damage alarm failed; closing the store retries", "error", err.Error())
 	}
 }

@@ -170,7 +170,8 @@ func TestPowerLossAtAnyWriteRaisesNoAlarm(t *testing.T) {
 		for round := range 3 {
 			f.put("large", strings.Repeat(fmt.Sprint(round), 40_000))
 			require.NoError(t, f.db.engine.FlushMemtable(t.Context()))
-			if f.put("small", fmt.Sprint(round)); round == 1 {
+			f.put("small", fmt.Sprint(round))
+			if round == 1 {
 				f.reopen()
 			}
 		}

@@ -113,7 +113,8 @@ func TestTwoContentsUnderOneIDAreBothKept(t *testing.T) {
 				for index, hub := range hubs {
 					hub.putBlob("photo", "content")
 					edit := newPathEdit(t, "order", "same", 1, 1, "crew")
-					if edit.Body = []byte(`{"channels":["crew"],"n":1.0,"text":"a"}`); index == 1 {
+					edit.Body = []byte(`{"channels":["crew"],"n":1.0,"text":"a"}`)
+					if index == 1 {
 						test.modify(hub, &edit)
 					} else if route == "write to a wide document" {
 						for branch := range 20 {

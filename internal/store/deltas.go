@@ -123,7 +123,8 @@ func (h *Handle) ExpandDeltas(entries []delta.Entry, acceptsGaps bool) ([]Incomi
 				}
 				return incoming.Transfer != nil, err
 			}
-			if incoming.ID = entry.ID; entry.ID != "" {
+			incoming.ID = entry.ID
+			if entry.ID != "" {
 				_, err = expand(entry.ID)
 			} else {
 				err = references.visitMatches(entry.Reference, expand)

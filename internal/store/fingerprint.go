@@ -169,7 +169,8 @@ func (t *transaction) extendFingerprintPage(c *change, key []byte, depth int, en
 	}
 	if addedBytes := len(value) - pageHeaderBytes - len(stored); addedBytes > 0 {
 		layout.SealChecksum(value)
-		if t.batch.Set(key, value); stored == nil {
+		t.batch.Set(key, value)
+		if stored == nil {
 			addedBytes += len(key) + pageHeaderBytes
 		}
 		t.database.noteFingerprintGrowth(addedBytes)

@@ -76,7 +76,8 @@ func (h *Handle) newGrowthQuota(c *change, limitFactor int) growthQuota {
 	current, limits := c.state.Size(), revtree.ScaleLimits(limitFactor)
 	for quantity, limit := range limits {
 		threshold := limit - limit/quotaDivisor
-		if q.freeSize[quantity] = max(current[quantity], threshold); current[quantity] > threshold {
+		q.freeSize[quantity] = max(current[quantity], threshold)
+		if current[quantity] > threshold {
 			q.used = q.ledger.getUsage(q.key)
 		}
 	}

@@ -36,7 +36,8 @@ func (h *Handle) ListDocuments(ids IDRange, visit func(Entry) bool) error {
 			if !l.isRemaining(entry.ID) {
 				continue
 			}
-			if l.lastID = entry.ID; !visit(entry) {
+			l.lastID = entry.ID
+			if !visit(entry) {
 				return nil
 			}
 		}
@@ -86,7 +87,8 @@ func (l *listing) scanPointers() (completed *grantSearch, err error) {
 			}
 			return err
 		}
-		if skippedCount++; h.read == nil || skippedCount%grantPageLength != 0 {
+		skippedCount++
+		if h.read == nil || skippedCount%grantPageLength != 0 {
 			return nil
 		}
 		isComplete, err := search.readPage()
@@ -115,7 +117,8 @@ func (s *grantSearch) readPage() (isComplete bool, err error) {
 	}
 	s.cursor.After = page.Through
 	for _, entry := range page.Entries {
-		if entry.Origin = 0; !entry.Deleted && !entry.Departed && s.ids.contains(entry.ID) {
+		entry.Origin = 0
+		if !entry.Deleted && !entry.Departed && s.ids.contains(entry.ID) {
 			s.candidates = append(s.candidates, entry)
 		}
 	}
@@ -156,12 +159,14 @@ func (r IDRange) toKeyRange(prefix []byte) kv.Range {
 		low, high, excludeLow, excludeHigh = r.End, r.Start, r.ExclusiveEnd, false
 	}
 	if low != nil {
-		if bounds.Lower = append(bytes.Clone(prefix), *low...); excludeLow {
+		bounds.Lower = append(bytes.Clone(prefix), *low...)
+		if excludeLow {
 			bounds.Lower = kv.ComputeSuccessor(bounds.Lower)
 		}
 	}
 	if high != nil {
-		if bounds.Upper = append(bytes.Clone(prefix), *high...); !excludeHigh {
+		bounds.Upper = append(bytes.Clone(prefix), *high...)
+		if !excludeHigh {
 			bounds.Upper = kv.ComputeSuccessor(bounds.Upper)
 		}
 	}

@@ -80,7 +80,8 @@ func TestGrantedListingIsCompleteAndCostsTheCheaperIndex(t *testing.T) {
 		access := Access{Read: []string{channel}}
 		ascending := listIDs(access, IDRange{Start: new("00001"), End: new("18001"), ExclusiveEnd: true}, documentCount)
 		descending := listIDs(access, IDRange{Start: new("18000"), End: new("00001"), Descending: true}, documentCount)
-		if slices.Reverse(descending); !slices.Equal(ascending, expected) || !slices.Equal(descending, expected) {
+		slices.Reverse(descending)
+		if !slices.Equal(ascending, expected) || !slices.Equal(descending, expected) {
 			t.Errorf("channel %q lists %d ids ascending and %d descending, expected the same %d", channel, len(ascending), len(descending), len(expected))
 		}
 	}

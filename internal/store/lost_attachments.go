@@ -27,7 +27,8 @@ func (s *lostAttachmentSet) addCandidate(id string) {
 	if s.reportCounts == nil {
 		s.reportCounts = map[string]int{}
 	}
-	if s.reportCounts[id]++; s.reportCounts[id] == 1 && s.added != nil {
+	s.reportCounts[id]++
+	if s.reportCounts[id] == 1 && s.added != nil {
 		close(s.added)
 		s.added = nil
 	}

@@ -44,7 +44,8 @@ func TestBackupUnderWritesAndCompactionIsConsistent(t *testing.T) {
 	go func() {
 		defer close(finished)
 		for step := range 200 {
-			if f.replaceAttachment(fmt.Sprint(step%5), fmt.Sprint("pixels", step)); step%10 == 0 {
+			f.replaceAttachment(fmt.Sprint(step%5), fmt.Sprint("pixels", step))
+			if step%10 == 0 {
 				if err := f.db.Compact(t.Context()); err != nil {
 					t.Errorf("Compact() = %v", err)
 				}

@@ -120,14 +120,16 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	}
 	// An upstream that sends a state contradicts the removal that hid c.
 	merged.Changed = merged.Changed || c.isHidden && batch.FromUpstream
-	if t.noteResult(c, merged); merged.Changed {
+	t.noteResult(c, merged)
+	if merged.Changed {
 		c.mergedBy = h
 	}
 	if merged.Changed && !batch.FromUpstream {
 		// A client's stale copy does not make a removed document visible again.
 		c.hasOwnEdit, c.isFromClient, c.isHidden = true, true, len(removedSummary) > 0 && removedSummary.Proves(c.id, c.state.Summary())
 	}
-	if result.Changed = merged.Changed; merged.Changed && c.state.Digest() == transfer.Digest() {
+	result.Changed = merged.Changed
+	if merged.Changed && c.state.Digest() == transfer.Digest() {
 		c.origin = batch.Origin
 	}
 	isRestored := c.loadError != nil && c.state.Digest() == c.previous.Digest

@@ -146,7 +146,8 @@ func (d *Document) ListPossibleDescendants(revisions ...revtree.RevisionID) (lea
 	for _, leaf := range d.State.Leaves() {
 		path := d.BuildPath(leaf.ID)
 		rootGeneration := path[len(path)-1].Generation()
-		if maxRootGeneration = max(maxRootGeneration, rootGeneration); rootGeneration > minPrunedGeneration {
+		maxRootGeneration = max(maxRootGeneration, rootGeneration)
+		if rootGeneration > minPrunedGeneration {
 			leaves = append(leaves, leaf)
 		}
 	}

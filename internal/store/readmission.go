@@ -44,7 +44,8 @@ func (h *Handle) readmit(batch MergeBatch, results []MergeResult) (err error) {
 	// The current grants come last, so that a refusal names what they lack.
 	for index := 0; index <= len(former) && len(refused) > 0 && err == nil; index++ {
 		lenient := *h
-		if lenient.omitsChannels = true; index < len(former) {
+		lenient.omitsChannels = true
+		if index < len(former) {
 			lenient.replaceWriteRules(former[index])
 		}
 		refused, err = lenient.mergeAgain(batch.Documents, refused, results)
@@ -89,7 +90,8 @@ func (h *Handle) mergeAgain(documents []Incoming, indexes []int, results []Merge
 	}
 	repeated, err := h.mergeBatch(batch)
 	for offset, result := range repeated {
-		if results[indexes[offset]] = result; errors.Is(result.Err, ErrForbidden) {
+		results[indexes[offset]] = result
+		if errors.Is(result.Err, ErrForbidden) {
 			refused = append(refused, indexes[offset])
 		}
 	}

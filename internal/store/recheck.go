@@ -53,7 +53,8 @@ func (d *Database) loadRechecks() error {
 	d.rechecks.ids = make(map[string]recheckMarker)
 	return d.engine.Scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRecheck)), func(key, value []byte) error {
 		id, marker := string(key[layout.KeyPrefixLength:]), decodeRecheckMarker(value)
-		if d.rechecks.ids[id] = marker; marker.isPending {
+		d.rechecks.ids[id] = marker
+		if marker.isPending {
 			d.rechecks.lost.addCandidate(id)
 		}
 		return nil

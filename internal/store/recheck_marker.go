@@ -103,7 +103,8 @@ func (c *change) computeMarker(m recheckMarker, subscription layout.ChannelSet) 
 	case update.action == recheckRetain:
 		m.isPending, m.announced, m.retainedAt = false, m.announced.Union(update.announced), cmp.Or(m.retainedAt, time.Now().Unix())
 	case update.action == recheckMark, isOutside && (c.isModified || update.action == recheckClear):
-		if m.isPending, m.announced = true, m.announced.Union(update.announced); c.isModified {
+		m.isPending, m.announced = true, m.announced.Union(update.announced)
+		if c.isModified {
 			m.retainedAt = 0
 		}
 	case update.action == recheckClear:

@@ -118,7 +118,8 @@ func (d *Database) hasSpaceForCompaction() bool {
 	return d.read(func(r *reader) error {
 		requiredBytes := d.engine.Metrics().WAL.Size + compactionMarginBytes
 		return r.scan(kv.Range{}, func(key, value []byte) error {
-			if requiredBytes += uint64(len(key) + len(value)); requiredBytes > freeBytes {
+			requiredBytes += uint64(len(key) + len(value))
+			if requiredBytes > freeBytes {
 				return ErrDiskFull
 			}
 			return nil

@@ -148,7 +148,8 @@ func TestTabletRecoversFromACompactionLargerThanItsFreeSpace(t *testing.T) {
 		const documentCount = 16
 		tablet, disk := newSmallTablet(t)
 		for index := range documentCount {
-			if tablet.put(fmt.Sprint(index), buildIncompressibleText(index, 200_000), "crew"); index%8 == 7 {
+			tablet.put(fmt.Sprint(index), buildIncompressibleText(index, 200_000), "crew")
+			if index%8 == 7 {
 				tablet.reopen()
 			}
 		}

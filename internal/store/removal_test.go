@@ -66,7 +66,8 @@ func TestStalePushDoesNotMakeARemovedDocumentVisible(t *testing.T) {
 		depot := newSubscriber(t, hub, "crew")
 		hub.put("a", "2", "crew")
 		tablet := newSubscriber(t, hub, "crew")
-		if hub.put("a", "3", "other"); isDropped {
+		hub.put("a", "3", "other")
+		if isDropped {
 			sendRemoval(t, hub.Handle, depot, true)
 		} else {
 			hideDocument(t, hub, depot)
@@ -148,7 +149,8 @@ func TestInflatedCounterInARemovalDoesNotHideALaterEdit(t *testing.T) {
 	sendRemoval(t, hub.Handle, depot, true)
 	inflated := tablet.getSummary("a")
 	// One counter in 32,768 has a valid checksum.
-	if inflated[0].Counter = 1 << 40; inflated.Proves("a", tablet.getSummary("a")) {
+	inflated[0].Counter = 1 << 40
+	if inflated.Proves("a", tablet.getSummary("a")) {
 		inflated[0].Counter++
 	}
 	mergeIncoming(t, depot.Handle, Incoming{ID: "a", Removal: &Removal{Summary: hub.getSummary("a").Union(inflated), Confirmed: true}}, true)

@@ -175,7 +175,8 @@ func (s *feedScan) addCursor(iterator *kv.Iterator, cursor Cursor) error {
 		}
 		return nil
 	})
-	if s.pending = found; s.options.Limit > 0 && len(found) > s.options.Limit {
+	s.pending = found
+	if s.options.Limit > 0 && len(found) > s.options.Limit {
 		s.mergePending()
 	}
 	return err
@@ -189,7 +190,8 @@ func (s *feedScan) mergePending() {
 		return cmp.Compare(a.Sequence, b.Sequence)
 	})
 	found := slices.CompactFunc(s.pending, func(a, b Entry) bool { return a.Sequence == b.Sequence })
-	if s.entries, s.pending = mergeEntries(s.entries, found, s.options.Descending), nil; s.isFull() {
+	s.entries, s.pending = mergeEntries(s.entries, found, s.options.Descending), nil
+	if s.isFull() {
 		s.entries = s.entries[:s.options.Limit+1]
 	}
 }
@@ -259,7 +261,8 @@ func (h *Handle) ListConflicts(channel, afterID string, limit int) ([]Entry, err
 				return err
 			}
 			slices.Sort(ids)
-			if ids = slices.Compact(ids); limit > 0 {
+			ids = slices.Compact(ids)
+			if limit > 0 {
 				ids = ids[:min(limit, len(ids))]
 			}
 		}

@@ -84,7 +84,8 @@ func readPages(f *fixture, options ScanOptions) (entries []string) {
 			return entries
 		}
 		requireEqual(f.t, "length of an incomplete page", len(page.Entries), options.Limit)
-		if options.Before = page.Through; !options.Descending {
+		options.Before = page.Through
+		if !options.Descending {
 			for index := range options.Cursors {
 				options.Cursors[index].After = max(options.Cursors[index].After, page.Through)
 			}
@@ -105,7 +106,8 @@ func checkListing(r *rapid.T, f *fixture, model []modelDocument, ids []string) {
 			expected = append(expected, d.id)
 		}
 	}
-	if slices.Sort(expected); selected.Descending {
+	slices.Sort(expected)
+	if selected.Descending {
 		slices.Reverse(expected)
 	}
 	require.NoError(f.t, f.db.WithAccess(access).ListDocuments(selected, func(entry Entry) bool {

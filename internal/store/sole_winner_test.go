@@ -74,7 +74,8 @@ func TestEditsWithoutTombstonesEqualWholeEdits(t *testing.T) {
 			case 4:
 				edits[0].Parent = leaves[len(leaves)-1]
 			}
-			if cold.db.evictWideState("aged"); random.IntN(2) == 0 {
+			cold.db.evictWideState("aged")
+			if random.IntN(2) == 0 {
 				winner, _ := cold.viewWinner("aged")
 				requireEqual(t, "winner", winner, leaves[0])
 			}

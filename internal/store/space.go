@@ -103,11 +103,13 @@ func (e *engine) checkWritable() error {
 	}
 	err := e.store.checkFreeSpace()
 	for _, d := range e.store.getOpenDatabases() {
-		if d.collector.noteWrite(now); err != nil && d.blobIndex.hasEntries() {
+		d.collector.noteWrite(now)
+		if err != nil && d.blobIndex.hasEntries() {
 			notify.Send(d.blobIndex.wake)
 		}
 	}
-	if e.store.logFullness(err); err != nil {
+	e.store.logFullness(err)
+	if err != nil {
 		e.store.requestReclamation()
 		return err
 	}

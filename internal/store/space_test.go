@@ -102,7 +102,8 @@ func TestFullTabletFreesAttachments(t *testing.T) {
 					hub.putAttachments("a", "crew", buildMebibytes("abc")...)
 					syncDocument(t, hub.Handle, tablet.Handle, "a")
 					waitForCollection()
-					if disk.Fill(0); restarts {
+					disk.Fill(0)
+					if restarts {
 						_ = tablet.store.Close() // closing writes too
 						disk.Fill(0)
 						tablet.open()

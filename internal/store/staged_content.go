@@ -40,7 +40,8 @@ func decodeStagedItemKey(storageKey []byte) (namespace string, key StagedKey, of
 	d := layout.Decoder{Data: storageKey[layout.KeyPrefixLength:]}
 	key.ID, namespace = string(d.ReadField()), string(d.ReadField())
 	isItem = d.ReadUvarint() == 0
-	if key.Group, key.Name = string(d.ReadField()), string(d.ReadField()); !isItem || len(d.Data) != 8 {
+	key.Group, key.Name = string(d.ReadField()), string(d.ReadField())
+	if !isItem || len(d.Data) != 8 {
 		return "", StagedKey{}, 0, false
 	}
 	return namespace, key, int(binary.BigEndian.Uint64(d.Data)), true

@@ -180,7 +180,8 @@ func (s *Store) Statistics() Statistics {
 		ReopenCount: s.metrics.reopenCount.Load(), RepairCount: s.metrics.repairCount.Load(), Failure: g.err,
 	}
 	if e := g.engine; e != nil {
-		if statistics.Failure = e.Acquire(); statistics.Failure == nil {
+		statistics.Failure = e.Acquire()
+		if statistics.Failure == nil {
 			defer e.Release()
 			statistics.Failure = errors.Join(e.Failure.Err(), e.checkWritable())
 			m := e.Metrics()

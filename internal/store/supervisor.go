@@ -60,8 +60,11 @@ func (s *Store) superviseEngine() {
 		var pause time.Duration
 		if time.Since(lastReopen) > 2*maxReopenDelay {
 			delay = minReopenDelay
-		} else if delay = reopenBackoff.Double(delay); retry == nil {
-			pause = minReopenDelay
+		} else {
+			delay = reopenBackoff.Double(delay)
+			if retry == nil {
+				pause = minReopenDelay
+			}
 		}
 		if !errors.Is(cause, ErrUnavailable) {
 			cause = fmt.Errorf("%w: %w", ErrUnavailable, cause)

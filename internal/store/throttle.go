@@ -39,7 +39,8 @@ func (t *throttle) RunStep(ctx context.Context, step func() error) error {
 	t.mutex.Lock()
 	t.sliceStart, t.sampleTime, t.sampleCount = time.Time{}, time.Now(), t.metrics.countOperations()
 	t.mutex.Unlock()
-	if t.Yield(ctx); ctx.Err() != nil {
+	t.Yield(ctx)
+	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	defer t.endSlice(0)
@@ -62,7 +63,8 @@ func (t *throttle) Yield(ctx context.Context) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.sliceStart = time.Now(); ctx.Err() == nil {
+	t.sliceStart = time.Now()
+	if ctx.Err() == nil {
 		t.resumeTime = t.sliceStart
 	}
 }

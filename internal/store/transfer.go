@@ -173,7 +173,8 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 		})
 	}
 	if errors.Is(err, ErrCorruption) {
-		if err = d.reportCorruptDocument(request.ID, err); s.handle.read.MeetsHistory(pointer.Channels) {
+		err = d.reportCorruptDocument(request.ID, err)
+		if s.handle.read.MeetsHistory(pointer.Channels) {
 			return Transfer{Err: err}, nil
 		}
 		return Transfer{}, nil
@@ -184,7 +185,8 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 // encodeRecord sets the Data of transfer, or its Err for a malformed basis.
 func (s *transferSource) encodeRecord(stored *layout.Record, request *TransferRequest, transfer *Transfer) {
 	data, err := revtree.AppendEncodedTransfer(s.buffer[:0], getEncodedState(stored.Payload), request.Basis, revtree.TransferOptions{MaxBodyBytes: request.getMaxBodyBytes()})
-	if transfer.Err = err; err == nil {
+	transfer.Err = err
+	if err == nil {
 		transfer.Data, s.buffer = data, data
 	}
 }
@@ -200,7 +202,8 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 		return Transfer{}, err
 	}
 	if s.handle.isRemoved(pointer) || !s.scope.MeetsAudience(pointer.Channels) {
-		if transfer.Removal, err = s.buildRemoval(r, request, pointer); transfer.Removal == nil {
+		transfer.Removal, err = s.buildRemoval(r, request, pointer)
+		if transfer.Removal == nil {
 			return Transfer{}, err
 		}
 		transfer.Sequence = r.database.rechecks.repeated.findFirstSequence(request.ID, pointer)
@@ -225,7 +228,8 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 			return body, err
 		},
 	})
-	if transfer.Err = encodeError; encodeError == nil {
+	transfer.Err = encodeError
+	if encodeError == nil {
 		transfer.Data, transfer.IsOwned = data, true
 	}
 	return transfer, err

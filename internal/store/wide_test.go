@@ -173,7 +173,8 @@ func TestDamagedWidePartIsRepairedFromPeer(t *testing.T) {
 			copyWideDocument(t, source, f, "wide")
 			key := appendPartRevision(f.db.space.AppendWidePrefix(nil, "wide"), part, f.getLeaves("wide")[3])
 			require.NoError(t, f.db.commitDurably(func(batch kv.Batch) {
-				if batch.Set(key, bytes.Repeat([]byte{1}, 40)); isDeleted {
+				batch.Set(key, bytes.Repeat([]byte{1}, 40))
+				if isDeleted {
 					batch.Delete(key)
 				}
 			}))

@@ -25,7 +25,8 @@ func (d *Database) DisambiguateWinners(entries []Entry) (isChanged bool, err err
 				Parent: winner.ID, Deleted: winner.Deleted, Body: winner.Body, Channels: winner.Channels, Attachments: winner.Attachments,
 			})
 		}
-		if isChanged = isChanged || err == nil; err != nil && !c.isHidden {
+		isChanged = isChanged || err == nil
+		if err != nil && !c.isHidden {
 			d.raiseAlarm("a peer of an older version selects another winner: "+err.Error(), c.id)
 		}
 	})

@@ -179,7 +179,8 @@ func (t *transaction) addPath(c *change, edit *Edit, leaf revtree.Leaf, options 
 	if err != nil {
 		return err
 	}
-	if t.noteOwnEdit(c, result); isRepeated {
+	t.noteOwnEdit(c, result)
+	if isRepeated {
 		t.checkRepeatedWrite(c, *held, leaf)
 	}
 	return nil

@@ -17,13 +17,15 @@ var (
 func limitProcessors() (restore func()) {
 	mutex.Lock()
 	defer mutex.Unlock()
-	if bubbleCount++; bubbleCount == 1 {
+	bubbleCount++
+	if bubbleCount == 1 {
 		previousProcessorCount = runtime.GOMAXPROCS(1)
 	}
 	return func() {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if bubbleCount--; bubbleCount == 0 {
+		bubbleCount--
+		if bubbleCount == 0 {
 			runtime.GOMAXPROCS(previousProcessorCount)
 		}
 	}

@@ -112,7 +112,8 @@ func (e *editor) editDocument(ctx context.Context, index int, live []history.Lea
 		channels = listCrewChannels(e.random.IntN(crewCount))
 	}
 	edits, uploads := []history.Edit{e.buildEdit(parent.Revision, channels)}, map[string][]byte{}
-	if edits[0].Deleted = e.drawPercent(3); !edits[0].Deleted {
+	edits[0].Deleted = e.drawPercent(3)
+	if !edits[0].Deleted {
 		edits[0].Attachments = e.chooseAttachments(parent.Attachments, uploads)
 	} else if e.drawPercent(40) {
 		edits[0].Body = "{}" // as DELETE writes it

@@ -150,7 +150,8 @@ func (f *injector) takeBackup(n *cluster.Node) error {
 
 // runOnNode runs a command of the release that n runs.
 func (f *injector) runOnNode(n *cluster.Node, arguments ...string) error {
-	if arguments = append(arguments, "--config", n.ConfigPath()); n.Binary == "" {
+	arguments = append(arguments, "--config", n.ConfigPath())
+	if n.Binary == "" {
 		return f.options.RunCLI("", arguments...)
 	}
 	if output, err := exec.Command(n.Binary, arguments...).CombinedOutput(); err != nil {

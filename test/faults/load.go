@@ -47,7 +47,8 @@ func NewLoad(target *Target) (*Load, error) {
 	for index := range target.Nodes {
 		node := &target.Nodes[index]
 		l.recorder.record.Nodes, l.feedSequences = append(l.recorder.record.Nodes, node.Node), append(l.feedSequences, "0")
-		if addCaller(&l.admins, node, Device{}); node.Role != "tablet" {
+		addCaller(&l.admins, node, Device{})
+		if node.Role != "tablet" {
 			addCaller(&l.devices, node, target.findDevice([]string{"tablet-1", "tablet-3", "tablet-2", "tablet-3"}[index]))
 			addCaller(&l.devices, node, target.findDevice(stolenDevice))
 		}
@@ -129,7 +130,8 @@ func (l *Load) Start(ctx context.Context, seed uint64, thinkTime time.Duration) 
 		repeat(8*time.Second, func(*rand.Rand) func() { return func() { _ = admin.runSync(running) } })
 		repeat(time.Second, func(random *rand.Rand) func() {
 			return func() {
-				if admin.recordAlarms(running); random.IntN(8) == 0 {
+				admin.recordAlarms(running)
+				if random.IntN(8) == 0 {
 					admin.send(running, "", "", http.MethodPost, client.JoinPath(database, "_compact"), nil, nil)
 				}
 			}

@@ -76,7 +76,8 @@ func (f *injector) startFleet(ctx context.Context) error {
 		return err
 	}
 	for index, n := range f.nodes {
-		if n.Config = configs[index]; slices.Contains(f.options.PreviousNodes, n.Name) {
+		n.Config = configs[index]
+		if slices.Contains(f.options.PreviousNodes, n.Name) {
 			n.Binary, target.Nodes[index].RoutesByLeaves = f.options.PreviousBinary, index < serverCount
 		}
 		for _, urls := range [][]string{n.Config.Links[0].Upstreams, n.Config.Links[0].Peers} {

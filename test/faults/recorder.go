@@ -133,7 +133,8 @@ func (c *caller) send(ctx context.Context, kind history.Kind, id, method, path s
 	err := c.client.DoJSON(ctx, method, path, request, response)
 	operation.End, operation.Status = c.recorder.getTime(), http.StatusOK
 	if err != nil {
-		if operation.Status = remote.GetStatusCode(err); operation.Status != http.StatusNotFound && operation.Status != http.StatusConflict {
+		operation.Status = remote.GetStatusCode(err)
+		if operation.Status != http.StatusNotFound && operation.Status != http.StatusConflict {
 			operation.Error = err.Error()
 		}
 	}
@@ -152,7 +153,8 @@ func (c *caller) readLeaves(ctx context.Context, id string, withAttachmentData b
 			operation.Leaves = append(operation.Leaves, c.recorder.internLeaf(row.Document, func() history.Leaf { return parseLeaf(row.Document, withAttachmentData) }))
 		}
 	}
-	if c.recorder.addOperation(operation); operation.Error != "" {
+	c.recorder.addOperation(operation)
+	if operation.Error != "" {
 		return nil, errors.New(operation.Error)
 	}
 	return c.recorder.listLeaves(&operation), nil
@@ -206,7 +208,8 @@ func (c *caller) sendEdits(ctx context.Context, id string, edits []history.Edit,
 		request := map[string]any{"leaves": parents, "doc": document, "discard_attachments": !keepsAll}
 		operation = c.send(ctx, history.KindResolve, id, http.MethodPost, client.JoinPath(database, "_resolve", id), request, &result)
 	}
-	if operation.Edits = edits; operation.IsSuccessful() {
+	operation.Edits = edits
+	if operation.IsSuccessful() {
 		operation.Revision = result.Revision
 	}
 	c.recorder.addOperation(operation)
@@ -233,7 +236,8 @@ func (c *caller) readFeed(ctx context.Context, since *string) error {
 	}
 	for _, row := range page.Rows {
 		operation := request
-		if operation.Document = row.ID; row.Removed {
+		operation.Document = row.ID
+		if row.Removed {
 			operation.Status = http.StatusNotFound
 		}
 		for _, change := range row.Changes {
@@ -247,7 +251,8 @@ func (c *caller) readFeed(ctx context.Context, since *string) error {
 
 func (c *caller) runSync(ctx context.Context) error {
 	operation := c.send(ctx, history.KindSync, "", http.MethodPost, client.JoinPath(database, "_sync"), nil, nil)
-	if c.recorder.addOperation(operation); !operation.IsSuccessful() {
+	c.recorder.addOperation(operation)
+	if !operation.IsSuccessful() {
 		return fmt.Errorf("sync %s: status %d: %s", c.node.Name, operation.Status, operation.Error)
 	}
 	return nil

@@ -63,7 +63,8 @@ func TestBrokenUDPFlowResumesWithAQUICInitialPacket(t *testing.T) {
 	l.sendPacket(upstream, initial)
 	l.breakFlows()
 	for index, p := range []packet{shortHeader, initial, shortHeader} {
-		if l.sendPacket(upstream, p); deliveredCount != index+1 {
+		l.sendPacket(upstream, p)
+		if deliveredCount != index+1 {
 			t.Errorf("%d packets were delivered after packet %d of the broken flow, expected %d", deliveredCount, index, index+1)
 		}
 	}

@@ -126,7 +126,8 @@ func TestMalformedPushedPagesEndTheSession(t *testing.T) {
 			s.t = t
 			require.NoError(t, s.conn.SetDeadline(time.Now().Add(rawSessionTimeout/4)))
 			for _, message := range test.messages {
-				if s.send(message); message == subscribe {
+				s.send(message)
+				if message == subscribe {
 					receiveMessage[*protocol.Changes](s)
 				}
 			}

@@ -152,7 +152,8 @@ func (f *securedFleet) waitForLeaves(n *cluster.Node, id string, expected ...str
 				actual = append(actual, leaf.Revision)
 			}
 		}
-		if slices.Sort(actual); !slices.Equal(actual, expected) {
+		slices.Sort(actual)
+		if !slices.Equal(actual, expected) {
 			return fmt.Errorf("%s has the leaves %v of %s, expected %v", n.Name, actual, id, expected)
 		}
 		return nil

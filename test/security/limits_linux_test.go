@@ -192,7 +192,8 @@ func checkQueuedRequestLimit(t *testing.T, hub *cluster.Node, token string) {
 	require.NoError(t, err)
 	_, _ = s.conn.Write(bytes.Repeat(frame, 100)) // The server may close the connection first.
 	start := time.Now()
-	if _, _ = io.Copy(io.Discard, s.conn); time.Since(start) > rawSessionTimeout/2 {
+	_, _ = io.Copy(io.Discard, s.conn)
+	if time.Since(start) > rawSessionTimeout/2 {
 		t.Error("the server did not end the session")
 	}
 	require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodGet, "/_up", nil, nil))
@@ -221,7 +222,8 @@ func checkChannelListLimit(t *testing.T, hub *cluster.Node, token string) {
 	for index := range 128 {
 		s := dialRawSession(t, http.DefaultClient, hub.URL(), databaseName, token)
 		s.send(hello)
-		if receiveMessage[*protocol.Fetch](s); index == 0 {
+		receiveMessage[*protocol.Fetch](s)
+		if index == 0 {
 			s.send(&protocol.Chunk{Snapshot: &protocol.ContentRange{Length: protocol.MaxControlBytes}, Data: make([]byte, protocol.MaxControlBytes-1)})
 			receiveMessage[protocol.Message](s)
 		}

@@ -177,7 +177,8 @@ func (s *authServer) takeBackup() {
 func (s *authServer) sendRequest(token, method, path, body string) (status int, reply string) {
 	request, recorder := httptest.NewRequestWithContext(context.Background(), method, path, strings.NewReader(body)), httptest.NewRecorder()
 	request.Header.Set("Content-Type", "application/json")
-	if request.SetBasicAuth("admin", adminPassword); token != "" {
+	request.SetBasicAuth("admin", adminPassword)
+	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
 	s.process.server.Handler.ServeHTTP(recorder, request)

@@ -22,7 +22,8 @@ func runAuthScenario(t *testing.T, hubCount int, scenario func(t *testing.T, f *
 		f := newAuthFleet(newFleet(configuration{HubCount: hubCount, DepotCount: 1, HubTopology: peerMesh}, random), random)
 		defer f.stopServers()
 		f.startServers()
-		if f.waitUntilServersAgree(); f.hasFailed() {
+		f.waitUntilServersAgree()
+		if f.hasFailed() {
 			t.Fatal(f.failure)
 		}
 		scenario(t, f, f.servers[hubCount])

@@ -37,7 +37,8 @@ func (p *process) drawExtension(d *document, parent *model.Revision, random *ran
 		return &write{document: d, parent: parent, content: p.fleet.drawContent(random, p.drawWritableChannels(random), false)}
 	}
 	w := &write{document: d, parent: parent, content: p.fleet.drawContent(random, parent.Channels, false)}
-	if w.keepsAttachments = w.content.Attachments == nil && drawPercent(random, 70); w.keepsAttachments {
+	w.keepsAttachments = w.content.Attachments == nil && drawPercent(random, 70)
+	if w.keepsAttachments {
 		w.content.Attachments = parent.Attachments
 	}
 	return w

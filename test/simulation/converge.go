@@ -46,7 +46,8 @@ func (f *fleet) waitUntilConverged() time.Duration {
 		}
 		if err == nil {
 			time.Sleep(stableDuration)
-			if previous = current; !f.hasFailed() {
+			previous = current
+			if !f.hasFailed() {
 				if current, err = f.observeFleet(); err == nil {
 					err = f.checkUnchanged(previous, current)
 				}
@@ -103,7 +104,8 @@ func (f *fleet) observeFleet() (fleetState, error) {
 		p.readFeed(nil)
 		for _, d := range f.documents {
 			o := p.observeDocument(d)
-			if state[r] = append(state[r], o); o == nil {
+			state[r] = append(state[r], o)
+			if o == nil {
 				problems = append(problems, fmt.Errorf("%s cannot read %s", r.name, d.ID))
 			} else if handle, err := p.getHandle(); err != nil || !p.checkAttachments(handle, d, o, o.leaves) {
 				problems = append(problems, fmt.Errorf("%s cannot read an attachment of %s", r.name, d.ID))

@@ -65,7 +65,8 @@ func (f *fleet) makeConnectionHalfOpen(random *rand.Rand) {
 func (p *process) switchNetworks(random *rand.Rand) {
 	isReported := drawPercent(random, 50)
 	p.logEvent("switch networks, reported %v", isReported)
-	if p.fleet.network.SilenceConnections(p.name); isReported && p.node.IsOnline() {
+	p.fleet.network.SilenceConnections(p.name)
+	if isReported && p.node.IsOnline() {
 		p.node.SetOnline(true)
 	}
 }

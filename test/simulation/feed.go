@@ -23,7 +23,8 @@ func (c *feedConsumer) addPage(after uint64, page store.Page) error {
 		if entry.Sequence <= after || entry.Sequence > page.Through {
 			return fmt.Errorf("feed out of order: sequence %d after %d in a page through %d", entry.Sequence, after, page.Through)
 		}
-		if after = entry.Sequence; entry.Sequence > c.entries[entry.ID].Sequence {
+		after = entry.Sequence
+		if entry.Sequence > c.entries[entry.ID].Sequence {
 			c.entries[entry.ID] = entry
 		}
 	}

@@ -175,7 +175,8 @@ func (p *process) checkFingerprints(d *document, o *observation) error {
 			return fmt.Errorf("false conflict: superseded leaf %v returned despite its fingerprint; leaves are %v", leaf, o.leaves)
 		}
 	}
-	if p.history.latest[d] = o; previous != nil {
+	p.history.latest[d] = o
+	if previous != nil {
 		for _, leaf := range previous.leaves {
 			p.history.superseded[leaf] = true
 		}

@@ -34,7 +34,8 @@ func (t *trace) appendLine(source, text string) {
 		return
 	}
 	line := fmt.Sprintf("%11.6f %-8s %s", time.Since(t.startTime).Seconds(), source, text)
-	if t.lines = append(t.lines, line); t.output != nil {
+	t.lines = append(t.lines, line)
+	if t.output != nil {
 		_, _ = fmt.Fprintln(t.output, line)
 	}
 }

@@ -157,7 +157,8 @@ func (r *replica) runUntilSuccess(operation string, attempt func(*process) bool)
 	for startTime := time.Now(); !r.fleet.hasFailed(); time.Sleep(time.Second) {
 		if p := r.getProcess(); p != nil && p.beginTask() {
 			hasSucceeded := attempt(p)
-			if p.tasks.Done(); hasSucceeded {
+			p.tasks.Done()
+			if hasSucceeded {
 				return
 			}
 		}

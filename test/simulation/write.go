@@ -85,7 +85,8 @@ func (p *process) sendWrites(writes ...*write) bool {
 	for index, w := range writes {
 		edit, release, err := p.buildEdit(handle, w)
 		defer release()
-		if edits[index] = edit; !p.checkError("store attachment", err) {
+		edits[index] = edit
+		if !p.checkError("store attachment", err) {
 			return false
 		}
 	}

@@ -48,7 +48,8 @@ func LoadCorpus(ctx context.Context, directory, pathspec string) (corpus Corpus,
 	var blobIDs []string
 	for index, versions := range histories {
 		baseCount := countVersionsUntil(versions, offlineIndex)
-		if histories[index] = versions[max(0, baseCount-maximumBaseGeneration):]; baseCount > 0 {
+		histories[index] = versions[max(0, baseCount-maximumBaseGeneration):]
+		if baseCount > 0 {
 			for _, version := range histories[index] {
 				blobIDs = append(blobIDs, version.blobID)
 			}
@@ -66,7 +67,8 @@ func LoadCorpus(ctx context.Context, directory, pathspec string) (corpus Corpus,
 			if value == nil || bytes.Equal(value, previous) {
 				continue
 			}
-			if previous = value; version.commitIndex <= offlineIndex {
+			previous = value
+			if version.commitIndex <= offlineIndex {
 				file.base = append(file.base, value)
 			} else {
 				file.missed = append(file.missed, value)

@@ -43,7 +43,8 @@ func (m *Manager) runRelay(ctx context.Context, source, target resolvedEndpoint,
 				task.Warnings = push.Warnings
 				task.DocumentsRead, task.DocumentsWritten = pull.DocumentsRead, earlierWrittenCount+push.DocumentsWritten
 				task.WriteFailures, task.SetAside = pull.WriteFailures+push.WriteFailures, slices.Concat(pull.SetAside, push.SetAside)
-				if task.Backlogs, task.Error = nil, cmp.Or(pull.Error, push.Error); pull.Backlogs != nil && push.Backlogs != nil {
+				task.Backlogs, task.Error = nil, cmp.Or(pull.Error, push.Error)
+				if pull.Backlogs != nil && push.Backlogs != nil {
 					task.Backlogs = slices.Concat(pull.Backlogs, push.Backlogs)
 				}
 			})

@@ -100,10 +100,14 @@ func (m *Manager) transfer(ctx context.Context, source, target resolvedEndpoint,
 func (m *Manager) transferNatively(ctx context.Context, handle *store.Handle, other resolvedEndpoint, push bool, request Request, update func(func(*tasks.Task))) error {
 	record := func(progress replicate.Progress) {
 		update(func(task *tasks.Task) {
-			if task.Error = ""; push {
+			task.Error = ""
+			if push {
 				task.RecordDirection(progress.Push)
-			} else if task.RecordDirection(progress.Pull); progress.Pull.Settled || progress.Pull.Total > 0 {
-				task.Backlogs = []tasks.Backlog{{RemoteCount: tasks.CountUnpulled(progress.Pull)}}
+			} else {
+				task.RecordDirection(progress.Pull)
+				if progress.Pull.Settled || progress.Pull.Total > 0 {
+					task.Backlogs = []tasks.Backlog{{RemoteCount: tasks.CountUnpulled(progress.Pull)}}
+				}
 			}
 		})
 	}
@@ -137,7 +141,8 @@ func (m *Manager) transferNatively(ctx context.Context, handle *store.Handle, ot
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	client.OnFailure = func(err error) {
-		if lastFailure = err; other.isAssumed {
+		lastFailure = err
+		if other.isAssumed {
 			cancel(errProbeNeeded)
 			return
 		}

@@ -115,7 +115,8 @@ func (r *Registry) Connect(database *store.Database, name, role, version string)
 		c = &deviceConnection{registry: r, key: key, device: device}
 		r.entries[key] = c
 	}
-	if c.sessionCount++; c.sessionCount == 1 {
+	c.sessionCount++
+	if c.sessionCount == 1 {
 		c.refresh = time.AfterFunc(deviceRefreshInterval, func() {
 			c.update(func(*Device) {
 				if c.sessionCount > 0 {
@@ -138,8 +139,10 @@ func (c *deviceConnection) markDirtyLocked() {
 
 // getDeviceLocked brings the times of a connected device up to now.
 func (c *deviceConnection) getDeviceLocked() Device {
-	if c.device.Connected = c.sessionCount > 0; c.device.Connected {
-		if c.device.LastContact = time.Now(); c.caughtUpCount > 0 {
+	c.device.Connected = c.sessionCount > 0
+	if c.device.Connected {
+		c.device.LastContact = time.Now()
+		if c.caughtUpCount > 0 {
 			c.device.LastCaughtUp, c.device.SetAsideCount = c.device.LastContact, 0
 		}
 	}
@@ -163,7 +166,8 @@ func (s *Session) setCaughtUpLocked(isCaughtUp bool) {
 	if s.isCaughtUp {
 		s.caughtUpCount--
 	}
-	if s.isCaughtUp = isCaughtUp; isCaughtUp {
+	s.isCaughtUp = isCaughtUp
+	if isCaughtUp {
 		s.caughtUpCount++
 	}
 }
@@ -190,7 +194,8 @@ func (s *Session) RecordProgress(progress replicate.Progress) {
 func (s *Session) Disconnect() {
 	s.update(func(*Device) {
 		s.setCaughtUpLocked(false)
-		if s.sessionCount--; s.sessionCount == 0 {
+		s.sessionCount--
+		if s.sessionCount == 0 {
 			s.refresh.Stop()
 		}
 		s.markDirtyLocked()

@@ -28,7 +28,8 @@ func TestRestoredHubsServeExactlyWhenTheyHoldEveryDisk(t *testing.T) {
 			for _, offset := range slices.Compact([]int{0, random.IntN(len(hubs)-1) * random.IntN(2)}) {
 				hub.sources, config.ServerCounts = append(hub.sources, (index+1+offset)%len(hubs)), append(config.ServerCounts, 1)
 			}
-			if hub.heldDisks = 1 << index; random.IntN(6) > 0 {
+			hub.heldDisks = 1 << index
+			if random.IntN(6) > 0 {
 				hub.machine = readiness.New(config)
 			}
 		}

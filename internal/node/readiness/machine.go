@@ -323,7 +323,8 @@ func (DiskRolledBack) apply(m *Machine) {
 }
 
 func (e TimerExpired) apply(m *Machine) {
-	if m.expiredTimers[e.Timer] = true; e.Timer == TimerDepots {
+	m.expiredTimers[e.Timer] = true
+	if e.Timer == TimerDepots {
 		DepotsReported{}.apply(m)
 	}
 }

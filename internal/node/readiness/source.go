@@ -41,7 +41,8 @@ type round struct {
 }
 
 func (s *source) markUnreachable() {
-	if s.isFollowing = false; s.contact != contactDelivered {
+	s.isFollowing = false
+	if s.contact != contactDelivered {
 		s.contact = contactUnreachable
 	}
 }

@@ -137,7 +137,8 @@ func (l Ledger) AddAcknowledgement(epoch uint64, m *protocol.Acknowledgement) Le
 			}
 		}
 		r.IsUnverified, r.isSettled, r.Through, r.Unmerged, r.UnmergedCount = false, m.Settled, m.Through, unmerged, count
-		if r.UnlistedRefusalCount = min(r.UnlistedRefusalCount, count-len(unmerged)); m.Settled {
+		r.UnlistedRefusalCount = min(r.UnlistedRefusalCount, count-len(unmerged))
+		if m.Settled {
 			r.UnlistedRefusalCount = count - len(unmerged)
 		}
 	})

@@ -112,7 +112,8 @@ func (s *Scheduler) adjustSlotCount() {
 	step := cmp.Compare(s.countIdleProcessors(), 1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isAdjusting = s.countWaitersLocked() > 0; !s.isAdjusting {
+	s.isAdjusting = s.countWaitersLocked() > 0
+	if !s.isAdjusting {
 		s.slotCount = s.initialSlotCount
 		return
 	}

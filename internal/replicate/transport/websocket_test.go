@@ -62,7 +62,8 @@ func TestRefusedUpgradeNamesTheProxy(t *testing.T) {
 			w.WriteHeader(status)
 		}))
 		_, err := DialWebSocket(t.Context(), server.Client(), server.URL, "orders", nil, EarlyData{})
-		if server.Close(); err == nil || !strings.Contains(err.Error(), expected) {
+		server.Close()
+		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("status %d: error = %v, expected one with %q", status, err, expected)
 		}
 	}

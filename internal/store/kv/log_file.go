@@ -29,7 +29,8 @@ func (f *logFile) Write(data []byte) (int, error) {
 }
 
 func (f *logFile) SyncData() error {
-	if f.smallSyncCount++; f.writtenBytes-f.syncedBytes > smallSyncBytes {
+	f.smallSyncCount++
+	if f.writtenBytes-f.syncedBytes > smallSyncBytes {
 		f.smallSyncCount = 0
 	}
 	f.syncedBytes = f.writtenBytes
@@ -47,7 +48,8 @@ func (f *logFile) appendZeros() error {
 		return err
 	}
 	// A recycled log has blocks beyond writtenBytes.
-	if f.filledBytes = info.Size(); f.filledBytes > f.writtenBytes {
+	f.filledBytes = info.Size()
+	if f.filledBytes > f.writtenBytes {
 		return nil
 	}
 	count, err := f.WriteAt(zeroBytes[:min(f.writtenBytes, maxZeroFillBytes)], f.writtenBytes)

@@ -204,7 +204,8 @@ func (h *Header) IsVisible() bool { return h.IsHeld() && !h.IsHidden() }
 
 // AddLocalFlags adds the localFlags among flags. A hidden document is not listed as a conflict.
 func (h *Header) AddLocalFlags(flags uint64) {
-	if h.Flags |= flags & localFlags; h.IsHidden() {
+	h.Flags |= flags & localFlags
+	if h.IsHidden() {
 		h.Flags &^= FlagConflicted
 	}
 }

@@ -132,7 +132,8 @@ func (s *session) checkDocuments() error {
 		} else if remote.GetStatusCode(err) != http.StatusNotFound {
 			return err
 		}
-		if s.withLock(func() { expected = listLiveRevisions(leaves) }); !slices.Equal(shown, expected) {
+		s.withLock(func() { expected = listLiveRevisions(leaves) })
+		if !slices.Equal(shown, expected) {
 			return fmt.Errorf("wrong winner or conflict list: %v/%s shows %v, expected %v", s.replica, formatDocumentID(index), shown, expected)
 		}
 	}

@@ -67,7 +67,8 @@ func (m *model) drawEdit(random *rand.Rand, documentIndex int, parent *edit, isD
 	}
 	e.bodyHash = sha256.Sum256(document.Body)
 	m.withLock(func() {
-		if e.index, m.edits = len(m.edits), append(m.edits, e); parent != nil {
+		e.index, m.edits = len(m.edits), append(m.edits, e)
+		if parent != nil {
 			document.Revision = parent.revision
 		}
 	})

@@ -61,7 +61,8 @@ func (m *model) withLock(use func()) {
 // The remaining methods require m.mutex.
 
 func (m *model) reportViolation(rule, format string, arguments ...any) {
-	if m.counts["violation: "+rule]++; m.counts["violation: "+rule] <= 5 {
+	m.counts["violation: "+rule]++
+	if m.counts["violation: "+rule] <= 5 {
 		m.t.Errorf("%s: %s: %.2000s", formatTime(), rule, fmt.Sprintf(format, arguments...))
 	}
 }

@@ -110,7 +110,8 @@ func (s *session) readLeaves(documentIndex int) (leaves []*edit, err error) {
 				continue
 			}
 			s.recordRevision(e, shown.Revision)
-			if leaves = append(leaves, e); e.attachment != nil {
+			leaves = append(leaves, e)
+			if e.attachment != nil {
 				s.counts[countAttachments]++
 			}
 		}
@@ -141,7 +142,8 @@ func (s *session) readFeed() (*holdings, error) {
 	})
 	for index := 0; index < documentCount && err == nil; index++ {
 		// Only its body identifies an edit that has had no reply.
-		if shown[index] = leavesByID[formatDocumentID(index)]; slices.Contains(shown[index], nil) {
+		shown[index] = leavesByID[formatDocumentID(index)]
+		if slices.Contains(shown[index], nil) {
 			shown[index], err = s.readLeaves(index)
 		} else {
 			s.withLock(func() { s.recordLeaves(index, shown[index], required[index]) })
@@ -173,14 +175,17 @@ func (s *session) writeEdits(documents ...wireDocument) (isAcknowledged bool) {
 	var refused []*edit
 	s.withLock(func() {
 		for index, e := range edits {
-			if e.isRefused = results[index].Error != ""; e.isRefused {
-				if refused = append(refused, e); e.revision != "" {
+			e.isRefused = results[index].Error != ""
+			if e.isRefused {
+				refused = append(refused, e)
+				if e.revision != "" {
 					s.reportViolation("refused write stored", "%v", e)
 				}
 				s.counts[countRefusedWrites]++
 				continue
 			}
-			if s.recordRevision(e, results[index].Revision); isStale[index] {
+			s.recordRevision(e, results[index].Revision)
+			if isStale[index] {
 				s.reportViolation("stale write accepted", "%v accepted %v on %v", s.replica, e, e.parent)
 			}
 			s.held[e.documentIndex] = mergeLeaves(s.held[e.documentIndex], []*edit{e})

@@ -44,7 +44,8 @@ func (r *Report) String() string {
 	fmt.Fprintf(&text, "%9d violations\n", len(r.Violations))
 	countByRule := map[string]int{}
 	for _, violation := range r.Violations {
-		if countByRule[violation.Rule]++; countByRule[violation.Rule] <= 8 {
+		countByRule[violation.Rule]++
+		if countByRule[violation.Rule] <= 8 {
 			fmt.Fprintf(&text, "%s: %s: %.600s\n", violation.Rule, violation.Document, violation.Message)
 		}
 	}
@@ -134,7 +135,8 @@ func (c *checker) checkStatus(operation *Operation, revocationTimes map[string]T
 	case status == 0 || status == http.StatusServiceUnavailable:
 		c.report.Counts["requests with no reply or 503"]++
 	case isRevoked && revocationTime < operation.Start:
-		if c.report.Counts["replies to a revoked credential"]++; status != http.StatusUnauthorized {
+		c.report.Counts["replies to a revoked credential"]++
+		if status != http.StatusUnauthorized {
 			c.reportViolation("revoked credential accepted", operation, "revoked at %v", revocationTime)
 		}
 	case status == http.StatusConflict:

@@ -43,7 +43,8 @@ func (d *documentChecker) checkSecrecy(operation *Operation, leaves frontier) {
 		return
 	}
 	if move := d.onlyMove; move != nil && move.isOutside(channels) && (move.attempts[0].Node != node.Name || operation.Credential != "") {
-		if d.report.Counts[CountFormerHolderReads]++; leaves.Covers(move) {
+		d.report.Counts[CountFormerHolderReads]++
+		if leaves.Covers(move) {
 			d.reportViolation("leak", operation, "%v follows the reassignment %s, which is outside %v", leaves.FindCovering(move), describeWrite(move), channels)
 		}
 	}

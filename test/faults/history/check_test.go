@@ -208,7 +208,8 @@ func TestCheck(t *testing.T) {
 			b = newBuilder()
 			root = b.addWrite("hub-1", "", "crew-1")
 			child = b.addWrite("hub-1", root, "crew-1")
-			if test.extendRecord(); b.FinalReadsStart == 0 {
+			test.extendRecord()
+			if b.FinalReadsStart == 0 {
 				b.addFinalReads(child)
 			}
 			path := filepath.Join(t.TempDir(), "record.json.gz")

@@ -77,7 +77,8 @@ func buildGraph(operations []*Operation, shownIDs map[string]bool) *graph {
 		r := g.byID[id]
 		if r == nil {
 			r = &revision{Edit: edit, id: id, channels: edit.ListChannels()}
-			if g.byID[id] = r; r.Deleted {
+			g.byID[id] = r
+			if r.Deleted {
 				tombstones = append(tombstones, r)
 			}
 		}
@@ -88,7 +89,8 @@ func buildGraph(operations []*Operation, shownIDs map[string]bool) *graph {
 			continue
 		}
 		for _, edit := range operation.Edits {
-			if addAttempt(edit, operation); edit.Parent == "" {
+			addAttempt(edit, operation)
+			if edit.Parent == "" {
 				creations = append(creations, operation)
 			}
 		}
@@ -103,7 +105,8 @@ func buildGraph(operations []*Operation, shownIDs map[string]bool) *graph {
 	}
 	var roots []*revision
 	for _, r := range g.byID {
-		if r.parent = g.byID[r.Parent]; r.parent != nil {
+		r.parent = g.byID[r.Parent]
+		if r.parent != nil {
 			r.parent.children = append(r.parent.children, r)
 		} else {
 			roots = append(roots, r)

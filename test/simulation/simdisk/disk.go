@@ -115,7 +115,8 @@ func (d *Disk) injectFault(operation errorfs.Op) error {
 
 	d.mutex.Lock()
 	var trigger func(string)
-	if d.triggerCountdown--; d.triggerCountdown == 0 {
+	d.triggerCountdown--
+	if d.triggerCountdown == 0 {
 		trigger = d.trigger
 	}
 	var err error

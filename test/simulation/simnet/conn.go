@@ -117,11 +117,13 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		byteCount := copy(buffer, head.data)
 		if c.readBudget > 0 {
 			byteCount = min(byteCount, c.readBudget)
-			if c.readBudget -= byteCount; c.readBudget == 0 {
+			c.readBudget -= byteCount
+			if c.readBudget == 0 {
 				c.err, c.peer.err = syscall.ECONNRESET, syscall.ECONNRESET
 			}
 		}
-		if head.data = head.data[byteCount:]; len(head.data) == 0 {
+		head.data = head.data[byteCount:]
+		if len(head.data) == 0 {
 			in.segments = in.segments[1:]
 		}
 		in.bufferedBytes -= byteCount
@@ -159,7 +161,8 @@ func (c *Conn) Write(data []byte) (int, error) {
 		}
 		if out.remainingBytes > 0 {
 			byteCount = min(byteCount, out.remainingBytes)
-			if out.remainingBytes -= byteCount; out.remainingBytes == 0 {
+			out.remainingBytes -= byteCount
+			if out.remainingBytes == 0 {
 				out.endErr, c.inbound.endErr = syscall.ECONNRESET, syscall.ECONNRESET
 			}
 		}

@@ -119,7 +119,8 @@ func newCheckCommand() *cobra.Command {
 			printTrace(command.OutOrStdout(), record, *documentID)
 		}
 		report := history.Check(record)
-		if fmt.Fprint(command.OutOrStdout(), report); len(report.Violations) > 0 {
+		fmt.Fprint(command.OutOrStdout(), report)
+		if len(report.Violations) > 0 {
 			return fmt.Errorf("%d violations", len(report.Violations))
 		}
 		return nil
@@ -158,7 +159,8 @@ func printTrace(output io.Writer, record *history.Record, documentID string) {
 			fmt.Fprintf(output, " parent=%.10s deleted=%t %v", edit.Parent, edit.Deleted, edit.ListChannels())
 		}
 		for _, leaf := range record.ListLeaves(&operation) {
-			if fmt.Fprintf(output, " %.10s", leaf.Revision); leaf.Body != "" && !leaf.Deleted {
+			fmt.Fprintf(output, " %.10s", leaf.Revision)
+			if leaf.Body != "" && !leaf.Deleted {
 				fmt.Fprint(output, leaf.ListChannels())
 			}
 		}
