@@ -91,7 +91,7 @@ type Status struct {
 	Server    string
 	Connected bool
 	Progress  Progress
-	// Refused lists documents that the server or its own upstream did not accept, and SetAside those
+	// Refused lists documents that the server or its own upstream did not accept, and Deferred those
 	// that this device did not. A long list is truncated; the counts are not.
 	Refused, SetAside           []SetAside
 	RefusedCount, SetAsideCount int
@@ -116,15 +116,15 @@ func (db *DB) Status() (Status, error) {
 	}
 	status := Status{
 		PendingEdits: s.PendingEdits, CaughtUp: s.CaughtUp, LastComplete: s.LastComplete, Server: s.Server, Connected: s.Connected,
-		Progress: convertProgress(s.Progress), Refused: convertSetAside(s.Refused), SetAside: convertSetAside(s.SetAside),
-		RefusedCount: s.RefusedCount, SetAsideCount: s.SetAsideCount, UnsubscribedChannels: slices.Clone(s.UnsubscribedChannels),
+		Progress: convertProgress(s.Progress), Refused: convertDeferred(s.Refused), SetAside: convertDeferred(s.Deferred),
+		RefusedCount: s.RefusedCount, SetAsideCount: s.DeferredCount, UnsubscribedChannels: slices.Clone(s.UnsubscribedChannels),
 		MissingChannels: s.Progress.MissingChannels, LastError: s.LastError,
 	}
 	status.Progress.Percent = s.Percent
 	return status, err
 }
 
-func convertSetAside(entries []replicate.SetAside) []SetAside {
+func convertDeferred(entries []replicate.Deferral) []SetAside {
 	var converted []SetAside
 	for _, entry := range entries {
 		converted = append(converted, SetAside(entry))

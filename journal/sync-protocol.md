@@ -53,7 +53,7 @@ For 3,000 documents of which 3 differ, range digests move 4.8 KB and plain offer
 
 ## The checkpoint's horizon
 
-The design's checkpoint was (epoch, sequence), valid while that sequence is in the source's log. That skips changes. A document at sequence 5 is edited again at 100; a paged scan passes 50 without seeing it; the source is restored to 60. The checkpoint looks valid and the document is never sent. So the checkpoint also holds the highest sequence that its scans could have seen, and that must be in the log. `TestRestoreBelowTheHorizonInvalidatesTheCheckpoint` fails with the design's rule. The same argument applies to an edit that is not yet durable, so a scan waits for its horizon.
+The design's checkpoint was (epoch, sequence), valid while that sequence is in the source's log. That skips changes. A document at sequence 5 is edited again at 100; a paged scan passes 50 without seeing it; the source is restored to 60. The checkpoint looks valid and the document is never sent. So the checkpoint also holds the highest sequence that its scans could have seen, and that must be in the log. `TestRestoreBelowTheHighWatermarkInvalidatesTheCheckpoint` fails with the design's rule. The same argument applies to an edit that is not yet durable, so a scan waits for its horizon.
 
 The design also stores the checkpoint in the same batch as the data. It is a later batch in the same ordered log, which gives the same guarantee and keeps the store ignorant of sync.
 

@@ -114,8 +114,8 @@ func (b *benchmark) newZipfReader() step {
 	}
 }
 
-// drawDocuments returns count distinct documents, chosen uniformly.
-func (b *benchmark) drawDocuments(random *rand.Rand, count int) []*storedDocument {
+// generateDocuments returns count distinct documents, chosen uniformly.
+func (b *benchmark) generateDocuments(random *rand.Rand, count int) []*storedDocument {
 	drawn, seen := make([]*storedDocument, 0, count), make(map[int]bool, count)
 	for len(drawn) < count {
 		if index := random.IntN(len(b.documents)); !seen[index] {
@@ -127,7 +127,7 @@ func (b *benchmark) drawDocuments(random *rand.Rand, count int) []*storedDocumen
 
 func (b *benchmark) diffRevisions(c *connection) (int, error) {
 	const missingCount = bulkLength * 3 / 10
-	documents, request := b.drawDocuments(c.random, bulkLength), []byte("{")
+	documents, request := b.generateDocuments(c.random, bulkLength), []byte("{")
 	for index, document := range documents {
 		revision := document.revision
 		if index < missingCount {
@@ -155,7 +155,7 @@ func (b *benchmark) diffRevisions(c *connection) (int, error) {
 }
 
 func (b *benchmark) getBulk(c *connection) (int, error) {
-	return checkBulkGet(c, databasePath, b.drawDocuments(c.random, bulkGetLength))
+	return checkBulkGet(c, databasePath, b.generateDocuments(c.random, bulkGetLength))
 }
 
 func checkBulkGet(c *connection, path string, documents []*storedDocument) (int, error) {

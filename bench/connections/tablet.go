@@ -103,8 +103,8 @@ func runSession(conn net.Conn, tabletIndex int) error {
 			err = sendMessages(conn, documents)
 		case *protocol.Acknowledgement:
 			isPushed = m.Settled
-			if m.SetAsideCount > 0 {
-				err = fmt.Errorf("the hub refused documents: %v", m.SetAside)
+			if m.DeferredCount > 0 {
+				err = fmt.Errorf("the hub refused documents: %v", m.Deferred)
 			}
 		case *protocol.Close:
 			err = errors.New(m.Reason)
@@ -116,7 +116,7 @@ func runSession(conn net.Conn, tabletIndex int) error {
 func buildPush(tabletIndex int) (*protocol.Offers, *protocol.Documents, error) {
 	leaf := revtree.Leaf{Body: fmt.Appendf(nil, `{"channels":[%q]}`, pushChannel), Channels: []string{pushChannel}}
 	leaf.ID = document.ComputeRevisionID(revtree.RevisionID{}, false, leaf.Body, nil)
-	offers, documents := &protocol.Offers{Through: 1, Horizon: 1, Complete: true}, new(protocol.Documents)
+	offers, documents := &protocol.Offers{Through: 1, HighWatermark: 1, Complete: true}, new(protocol.Documents)
 	for index := range pushedDocumentCount {
 		var state revtree.State
 		id := fmt.Sprintf("report-%d-%d", tabletIndex, index)

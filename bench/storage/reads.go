@@ -24,7 +24,7 @@ func (b *benchmark) readChanges(crew int, after uint64, expectedCount int, visit
 	page, err := b.handle.Scan(store.ScanOptions{Cursors: []store.Cursor{{Channel: scope[0], After: after}}, SyncOnly: true})
 	requests := make([]store.TransferRequest, len(page.Entries))
 	for index, entry := range page.Entries {
-		requests[index] = store.TransferRequest{ID: entry.ID, Partition: entry.Partition, Sequence: entry.Sequence}
+		requests[index] = store.TransferRequest{ID: entry.ID, LocalityKey: entry.LocalityKey, Sequence: entry.Sequence}
 	}
 	count := 0
 	for start := 0; start < len(requests) && err == nil; start += transfersPerCall {

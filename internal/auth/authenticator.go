@@ -92,7 +92,7 @@ type Authenticator struct {
 	forwardedNames    sync.Map // credentials whose renewal is being forwarded
 
 	sessions sessionRegistry
-	// reportedDepots holds the names that have returned their withdrawals, and unreportedDepot one that had not.
+	// reportedDepots holds the names that have returned their signed revocations, and unreportedDepot one that had not.
 	reportedDepots  sync.Map
 	unreportedDepot atomic.Pointer[string]
 
@@ -161,7 +161,7 @@ func New(options Options) (*Authenticator, error) {
 		// A node with a full disk must still start; Issue tries again.
 		if err := a.prepareSigningKeys(); err != nil {
 			options.Logger.Error("signing keys are not published", "error", err)
-		} else if err := a.signMissingWithdrawals(); err != nil {
+		} else if err := a.signMissingSignedRevocations(); err != nil {
 			options.Logger.Error("some revocations are unsigned, so depots cannot return them after a restore", "error", err)
 		}
 	}

@@ -118,7 +118,7 @@ type enrolment struct {
 func readEnrolment(handle *store.Handle, name string) (enrolment, error) {
 	credential, credentialErr := readRecord[credentialRecord](handle, credentialPrefix+name)
 	revocation, revocationErr := readRecord[revocationRecord](handle, revocationPrefix+name)
-	reissue, reissueErr := readRecord[Withdrawal](handle, withdrawalPrefix+reissuePrefix+name)
+	reissue, reissueErr := readRecord[SignedRevocation](handle, signedRevocationPrefix+reissuePrefix+name)
 	return enrolment{credential, revocation, max(credential.value.EnrolledAt, reissue.value.Before)}, errors.Join(credentialErr, revocationErr, reissueErr)
 }
 
@@ -132,7 +132,7 @@ func (e enrolment) isActive() bool {
 func (a *Authenticator) addRevocation(batch *recordBatch, e enrolment, isFinal bool) int64 {
 	cutoff := max(time.Now().UnixMilli()+1, e.enrolledAt+1, e.revocation.value.EnrolledBefore)
 	addUpdate(batch, e.revocation, revocationRecord{cutoff, isFinal})
-	a.addWithdrawal(batch, e.revocation.id, cutoff)
+	a.addSignedRevocation(batch, e.revocation.id, cutoff)
 	return cutoff
 }
 
@@ -158,10 +158,10 @@ func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, 
 	} else if replace {
 		// A token is valid without its record, which a restore may have lost or another hub may hold.
 		addUpdate(batch, previous.revocation, revocationRecord{EnrolledBefore: enrolledAt})
-		a.addWithdrawal(batch, previous.revocation.id, enrolledAt)
+		a.addSignedRevocation(batch, previous.revocation.id, enrolledAt)
 	}
 	if previous.enrolledAt > 0 {
-		a.addWithdrawal(batch, reissuePrefix+credential.Name, enrolledAt)
+		a.addSignedRevocation(batch, reissuePrefix+credential.Name, enrolledAt)
 	}
 	addUpdate(batch, previous.credential, credentialRecord{
 		Role: credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt,
@@ -217,7 +217,7 @@ func (a *Authenticator) ListCredentials() ([]CredentialInfo, error) {
 	}
 	credentials := []CredentialInfo{}
 	err := listRecords(a.replica.handle.Load(), credentialPrefix, func(name string, stored credentialRecord) {
-		enrolledAt := max(stored.EnrolledAt, a.replica.withdrawals.getCutoff(reissuePrefix+name))
+		enrolledAt := max(stored.EnrolledAt, a.replica.signedRevocations.getCutoff(reissuePrefix+name))
 		info := CredentialInfo{
 			Credential: Credential{Name: name, Role: stored.Role}, EnrolledAt: time.UnixMilli(enrolledAt).UTC(),
 			Revoked: a.replica.isRevoked(name, enrolledAt), IsRecordLost: enrolledAt > stored.EnrolledAt,

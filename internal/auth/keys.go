@@ -108,7 +108,7 @@ func (a *Authenticator) updateKey(keyID string, update func(*keyRecord)) error {
 	var batch recordBatch
 	addUpdate(&batch, key, key.value)
 	if key.value.Revoked {
-		a.addWithdrawal(&batch, key.id, time.Now().UnixMilli())
+		a.addSignedRevocation(&batch, key.id, time.Now().UnixMilli())
 	}
 	if err := a.replica.commit(&batch); err != nil {
 		return err

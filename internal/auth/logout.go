@@ -45,7 +45,7 @@ type sessionRegistry struct {
 	logouts  map[string]logoutRecord
 }
 
-func (r *sessionRegistry) drawID() sessionID {
+func (r *sessionRegistry) generateID() sessionID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.latestID = max(r.latestID+1, sessionID(time.Now().UnixNano()))

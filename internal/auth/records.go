@@ -18,11 +18,11 @@ const (
 	credentialPrefix = "credential:"
 	revocationPrefix = "revocation:"
 	userPrefix       = "user:"
-	// reissuePrefix names no record, only a withdrawal: its Before is the enrolment time of a credential that
+	// reissuePrefix names no record, only a signed revocation: its Before is the enrolment time of a credential that
 	// follows a revocation. A depot thus tells a restored hub that the revoked credential is not the latest.
 	reissuePrefix = "reissue:"
-	// withdrawalPrefix is followed by the id of another record.
-	withdrawalPrefix = "withdrawal:"
+	// signedRevocationPrefix is followed by the id of another record.
+	signedRevocationPrefix = "withdrawal:"
 )
 
 // MayWithdrawAccess tells whether a server that lacks a change of the record id could accept a credential that it must refuse.
@@ -30,7 +30,7 @@ func MayWithdrawAccess(id string) bool { return !strings.HasPrefix(id, credentia
 
 // record is the body of a document in DatabaseName. Hubs write concurrently, so
 // a document can have several live leaves. mergeConflict folds a losing leaf
-// into the winner such that a withdrawal of access always prevails. For the same
+// into the winner such that a signed revocation of access always prevails. For the same
 // reason access is withdrawn by a field, never by a tombstone, which would lose.
 type record[R any] interface{ mergeConflict(loser R) R }
 
@@ -96,16 +96,16 @@ type userRecord struct {
 	Removed      bool   `json:"removed,omitzero"`
 	// UpdatedAt orders concurrent changes; it exceeds that of the record it replaced.
 	UpdatedAt int64 `json:"updated_at_ms"`
-	// KnownWithdrawal is the latest Withdrawal.Before of this user that the writing hub knew.
-	KnownWithdrawal int64 `json:"known_withdrawal_ms,omitzero"`
+	// KnownSignedRevocation is the latest SignedRevocation.Before of this user that the writing hub knew.
+	KnownSignedRevocation int64 `json:"known_withdrawal_ms,omitzero"`
 }
 
 func (r userRecord) mergeConflict(loser userRecord) userRecord {
-	// A depot can keep a removal of which a restored hub has only the withdrawal.
-	if loser.UpdatedAt <= r.KnownWithdrawal {
+	// A depot can keep a removal of which a restored hub has only the signed revocation.
+	if loser.UpdatedAt <= r.KnownSignedRevocation {
 		return r
 	}
-	if r.UpdatedAt <= loser.KnownWithdrawal || !r.Removed && (loser.Removed || loser.UpdatedAt > r.UpdatedAt) {
+	if r.UpdatedAt <= loser.KnownSignedRevocation || !r.Removed && (loser.Removed || loser.UpdatedAt > r.UpdatedAt) {
 		return loser
 	}
 	return r

@@ -36,15 +36,15 @@ type replica struct {
 	keys          map[string]keyRecord
 	revokedBefore map[string]int64
 	accounts      map[string]*account
-	// withdrawals overrides the three maps.
-	withdrawals withdrawalSet
+	// signedRevocations overrides the three maps.
+	signedRevocations signedRevocationSet
 }
 
 func newReplica(logger *slog.Logger, onChange func()) *replica {
 	return &replica{
 		logger: logger, onChange: onChange, refreshMutex: make(chan struct{}, 1),
-		withdrawals: withdrawalSet{byRecordID: map[string]Withdrawal{}},
-		keys:        map[string]keyRecord{}, revokedBefore: map[string]int64{}, accounts: map[string]*account{},
+		signedRevocations: signedRevocationSet{byRecordID: map[string]SignedRevocation{}},
+		keys:              map[string]keyRecord{}, revokedBefore: map[string]int64{}, accounts: map[string]*account{},
 	}
 }
 
@@ -179,9 +179,9 @@ func (r *replica) applyRecords(handle *store.Handle, ids []string) error {
 
 // applyRecord loads one document. An unreadable one fails closed until it is rewritten or repaired.
 func (r *replica) applyRecord(handle *store.Handle, id string) (isApplied bool, err error) {
-	if strings.HasPrefix(id, withdrawalPrefix) {
-		withdrawal, err := readRecord[Withdrawal](handle, id)
-		r.withdrawals.addWithdrawal(withdrawal.value)
+	if strings.HasPrefix(id, signedRevocationPrefix) {
+		signedRevocation, err := readRecord[SignedRevocation](handle, id)
+		r.signedRevocations.addSignedRevocation(signedRevocation.value)
 		return true, err
 	}
 	if keyID, ok := strings.CutPrefix(id, keyPrefix); ok {
@@ -222,14 +222,14 @@ func (r *replica) getKey(id string) (keyRecord, bool) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	key, ok := r.keys[id]
-	key.Revoked = key.Revoked || r.withdrawals.getCutoff(keyPrefix+id) > 0
+	key.Revoked = key.Revoked || r.signedRevocations.getCutoff(keyPrefix+id) > 0
 	return key, ok
 }
 
 func (r *replica) isRevoked(name string, enrolledAt int64) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return enrolledAt < max(r.revokedBefore[name], r.withdrawals.getCutoff(revocationPrefix+name))
+	return enrolledAt < max(r.revokedBefore[name], r.signedRevocations.getCutoff(revocationPrefix+name))
 }
 
 func (r *replica) getAccount(name string) *account {
@@ -242,5 +242,5 @@ func (r *replica) getAccount(name string) *account {
 }
 
 func (r *replica) isUserActive(name string, user userRecord) bool {
-	return !user.Removed && user.UpdatedAt >= r.withdrawals.getCutoff(userPrefix+name)
+	return !user.Removed && user.UpdatedAt >= r.signedRevocations.getCutoff(userPrefix+name)
 }

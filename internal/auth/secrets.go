@@ -68,7 +68,7 @@ func CheckSecrets(directory string) error {
 	return err
 }
 
-// RepairSecrets raises the alarm of s if the secrets in directory are damaged, and sets them aside.
+// RepairSecrets raises the alarm of s if the secrets in directory are damaged, and defers them.
 func RepairSecrets(s *store.Store, directory string) error {
 	if err := CheckSecrets(directory); !errors.Is(err, ErrDamagedSecrets) {
 		return err

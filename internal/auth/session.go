@@ -42,7 +42,7 @@ func (a *Authenticator) LogIn(writer http.ResponseWriter, request *http.Request,
 	if err != nil {
 		return nil, err
 	}
-	a.setSessionCookie(writer, request, principal, a.sessions.drawID())
+	a.setSessionCookie(writer, request, principal, a.sessions.generateID())
 	return principal, nil
 }
 

@@ -94,12 +94,12 @@ func (a *Authenticator) updateUser(name string, update func(previous userRecord,
 	if err != nil {
 		return err
 	}
-	updated.KnownWithdrawal = a.replica.withdrawals.getCutoff(previous.id)
-	updated.UpdatedAt = max(time.Now().UnixMilli(), previous.value.UpdatedAt+1, updated.KnownWithdrawal+1)
+	updated.KnownSignedRevocation = a.replica.signedRevocations.getCutoff(previous.id)
+	updated.UpdatedAt = max(time.Now().UnixMilli(), previous.value.UpdatedAt+1, updated.KnownSignedRevocation+1)
 	var batch recordBatch
 	addUpdate(&batch, previous, updated)
 	if exists && !updated.keepsAccessOf(previous.value) {
-		a.addWithdrawal(&batch, previous.id, updated.UpdatedAt)
+		a.addSignedRevocation(&batch, previous.id, updated.UpdatedAt)
 	}
 	if err := a.replica.commit(&batch); err != nil {
 		return err

@@ -22,9 +22,9 @@ func (b Backoff) ComputeDelay(doublingCount int) time.Duration {
 	return b.Min << doublingCount
 }
 
-// DrawJitter returns a uniformly random delay below limit, or 0 if limit is not positive. This
+// GenerateJitter returns a uniformly random delay below limit, or 0 if limit is not positive. This
 // full jitter spreads clients that failed together. A nil random selects the global source.
-func DrawJitter(random *rand.Rand, limit time.Duration) time.Duration {
+func GenerateJitter(random *rand.Rand, limit time.Duration) time.Duration {
 	switch {
 	case limit <= 0:
 		return 0

@@ -25,14 +25,14 @@ func TestJitterCoversTheWholeRange(t *testing.T) {
 	var counts [10]int
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 10_000 {
-		counts[DrawJitter(random, 10*time.Second)/time.Second]++
+		counts[GenerateJitter(random, 10*time.Second)/time.Second]++
 	}
 	for second, count := range counts {
 		if count < 900 || count > 1100 {
 			t.Errorf("%d delays are in second %d, expected about 1000", count, second)
 		}
 	}
-	if actual := DrawJitter(random, 0); actual != 0 {
-		t.Errorf("DrawJitter(0) = %v, expected 0", actual)
+	if actual := GenerateJitter(random, 0); actual != 0 {
+		t.Errorf("GenerateJitter(0) = %v, expected 0", actual)
 	}
 }

@@ -34,7 +34,7 @@ func newDevicesCommand(g *globalOptions) *cobra.Command {
 			rows := [][]any{{"NAME", "ROLE", "VERSION", "CONNECTED", "LAST CONTACT", "LAG", "SET ASIDE"}}
 			for _, d := range response.Devices {
 				lag := time.Duration(d.LagSeconds) * time.Second
-				rows = append(rows, []any{d.Name, d.Role, cmp.Or(d.Version, "unknown"), d.Connected, formatTime(d.LastContact), lag, d.SetAsideCount})
+				rows = append(rows, []any{d.Name, d.Role, cmp.Or(d.Version, "unknown"), d.Connected, formatTime(d.LastContact), lag, d.DeferredCount})
 			}
 			printTable(w, rows)
 		})

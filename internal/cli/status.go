@@ -187,7 +187,7 @@ func (d databaseStatus) listRows() (rows [][]any) {
 	addRow("last error", s.LastError)
 	addRow("missing channels", strings.Join(s.Progress.MissingChannels, ", "))
 	addRow("granted but not subscribed", strings.Join(s.UnsubscribedChannels, ", "))
-	addDocuments := func(name string, entries []replicate.SetAside, count int) {
+	addDocuments := func(name string, entries []replicate.Deferral, count int) {
 		for _, entry := range entries {
 			addRow(name, entry.ID+": "+entry.Reason)
 		}
@@ -196,6 +196,6 @@ func (d databaseStatus) listRows() (rows [][]any) {
 		}
 	}
 	addDocuments("refused by the server", s.Refused, s.RefusedCount)
-	addDocuments("set aside here", s.SetAside, s.SetAsideCount)
+	addDocuments("set aside here", s.Deferred, s.DeferredCount)
 	return rows
 }

@@ -84,8 +84,8 @@ func (t *revisionTree) draw(w io.Writer, showAll bool) {
 		}
 	}
 
-	var drawBranch func(revision revtree.RevisionID, connector, indent string)
-	drawBranch = func(revision revtree.RevisionID, connector, indent string) {
+	var generateBranch func(revision revtree.RevisionID, connector, indent string)
+	generateBranch = func(revision revtree.RevisionID, connector, indent string) {
 		for {
 			fmt.Fprintf(output, "%s* %s%s\n", connector, quoteIfNeeded(revision.String()), labels[revision])
 			next := children[revision]
@@ -93,7 +93,7 @@ func (t *revisionTree) draw(w io.Writer, showAll bool) {
 				return
 			}
 			for _, child := range next[1:] {
-				drawBranch(child, indent+"|-", indent+"| ")
+				generateBranch(child, indent+"|-", indent+"| ")
 			}
 			revision, connector = next[0], indent
 			end, runLength := revision, 0
@@ -111,6 +111,6 @@ func (t *revisionTree) draw(w io.Writer, showAll bool) {
 		if root.Generation() > 1 {
 			fmt.Fprintf(output, "~ pruned below generation %d\n", root.Generation())
 		}
-		drawBranch(root, "", "")
+		generateBranch(root, "", "")
 	}
 }

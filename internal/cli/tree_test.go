@@ -7,7 +7,7 @@ import (
 	"github.com/go-json-experiment/json"
 )
 
-func TestDrawTree(t *testing.T) {
+func TestGenerateTree(t *testing.T) {
 	var tree revisionTree
 	if err := json.Unmarshal([]byte(`{
 		"leaves": [{"rev":"9-z"}, {"rev":"5-a"}, {"rev":"3-c"}, {"rev":"2-b","deleted":true}],

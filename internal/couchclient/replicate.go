@@ -96,7 +96,7 @@ func (r *replication) runSessions(ctx context.Context) error {
 		r.statistics.LastError = err.Error()
 		r.reportProgress()
 		delay := backoff.Backoff{Min: minRetryDelay, Max: maxRetryDelay}.ComputeDelay(attemptCount - 1)
-		delay = delay/2 + backoff.DrawJitter(nil, delay/2)
+		delay = delay/2 + backoff.GenerateJitter(nil, delay/2)
 		r.Logger.Warn("replication session failed", "error", err, "retry_delay", delay)
 		select {
 		case <-time.After(delay):

@@ -33,8 +33,8 @@ const (
 	// entryIsStandalone marks an entry that refers to nothing of the receiver's state, and has no checks.
 	entryIsStandalone = 1 << iota
 	entryHasID
-	// Without entryHasWholeSummary, the dots replace or extend the receiver's summary.
-	entryHasWholeSummary
+	// Without entryHasWholeVersionVector, the dots replace or extend the receiver's version vector.
+	entryHasWholeVersionVector
 	entryHasFields
 	entryLeafUnit
 )
@@ -94,7 +94,7 @@ func selectReferenceBytes(documentCount uint64) int {
 	return 0
 }
 
-// A checker computes the checks of one entry. Each covers the document id, the summary, the fields
+// A checker computes the checks of one entry. Each covers the document id, the version vector, the fields
 // and the leaves that the receiver holds; that of a sent leaf also covers its header and body.
 type checker struct {
 	stateCheck uint64
@@ -102,7 +102,7 @@ type checker struct {
 }
 
 func (c *checker) start(id string, state *revtree.EncodedState) {
-	c.buffer = append(append(appendCount(append(appendCount(c.buffer[:0], len(id)), id...), len(state.Leaves)), state.Summary...), state.Fields...)
+	c.buffer = append(append(appendCount(append(appendCount(c.buffer[:0], len(id)), id...), len(state.Leaves)), state.VersionVector...), state.Fields...)
 	c.stateCheck = xxh3.Hash(c.buffer)
 }
 

@@ -95,7 +95,7 @@ func (d *blockDecoder) readEntry() (e Entry) {
 	if !hasSentLeaf {
 		e.check = d.verbatim.readFixed(checkBytes)
 	}
-	const standaloneFlags = entryIsStandalone | entryHasID | entryHasWholeSummary | entryHasFields
+	const standaloneFlags = entryIsStandalone | entryHasID | entryHasWholeVersionVector | entryHasFields
 	if len(e.leaves) == 0 || e.ID == "" && e.Reference.byteCount == 0 || e.isStandalone() && e.flags != standaloneFlags {
 		d.structure.fail()
 	}

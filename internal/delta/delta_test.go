@@ -12,13 +12,13 @@ import (
 
 func TestEditsCostTheirOwnBytes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	padding, prose := drawBody(random, 1000), drawText(random, 3000)
+	padding, prose := generateBody(random, 1000), generateText(random, 3000)
 	order := `{"status":"open","a":` + padding + `,"site":{"name":"north","depth":1.0},"notes":["first"],"b":` + padding + `,"at":"12:00"}`
 	replace := func(body string, pairs ...string) [2]string {
 		return [2]string{body, strings.NewReplacer(pairs...).Replace(body)}
 	}
 	wrap := func(byteCount int) [2]string {
-		return replace(`{"status":"open","all":`+drawBody(random, byteCount)+`,"at":"12:00"}`, "open", "closed", "12:00", "13:30")
+		return replace(`{"status":"open","all":`+generateBody(random, byteCount)+`,"at":"12:00"}`, "open", "closed", "12:00", "13:30")
 	}
 	zeros := strings.Repeat("0,", 1000)
 	for name, bodies := range map[string][2]string{
@@ -49,7 +49,7 @@ func TestEditsCostTheirOwnBytes(t *testing.T) {
 
 func TestManyScatteredEditsOfLargeBody(t *testing.T) {
 	random, hub := rand.New(rand.NewPCG(2, 2)), newReplica(t, 1)
-	body := []byte(`{"text":"` + drawText(random, 4<<20) + `"}`)
+	body := []byte(`{"text":"` + generateText(random, 4<<20) + `"}`)
 	hub.write(string(body))
 	tablet, base := hub.clone(2), hub.document.Sequence
 	for offset := 100; offset < 1<<20; offset += 1000 {
@@ -65,7 +65,7 @@ func TestManyScatteredEditsOfLargeBody(t *testing.T) {
 // buildHistory returns copies of a hub after each of its changes, which include conflicts, deletions and attachments.
 func buildHistory(t testing.TB, random *rand.Rand, changeCount int) (history []*replica) {
 	hub := newReplica(t, 1)
-	hub.write(drawBody(random, 100+random.IntN(3000)))
+	hub.write(generateBody(random, 100+random.IntN(3000)))
 	for history = append(history, hub.clone(1)); len(history) < changeCount && hub.state.LeafCount() < 6; history = append(history, hub.clone(1)) {
 		author := history[len(history)-1]
 		if random.IntN(10) == 0 {
@@ -75,7 +75,7 @@ func buildHistory(t testing.TB, random *rand.Rand, changeCount int) (history []*
 		for range 1 + random.IntN(2) {
 			leaves := author.state.Leaves()
 			parent := leaves[random.IntN(len(leaves))*random.IntN(2)]
-			leaf := revtree.Leaf{Body: []byte(drawEdit(random, string(parent.Body))), Attachments: parent.Attachments}
+			leaf := revtree.Leaf{Body: []byte(generateEdit(random, string(parent.Body))), Attachments: parent.Attachments}
 			switch random.IntN(30) {
 			case 0:
 				leaf = revtree.Leaf{Body: []byte("{}"), Deleted: true}
@@ -116,8 +116,8 @@ func TestEntryOfOneBranchAlwaysApplies(t *testing.T) {
 	for seed := range uint64(100) {
 		random, hub := rand.New(rand.NewPCG(seed, 4)), newReplica(t, 1)
 		var history []*replica
-		for body := drawBody(random, 2000); len(history) < 150; history = append(history, hub.clone(2)) {
-			body = drawEdit(random, body)
+		for body := generateBody(random, 2000); len(history) < 150; history = append(history, hub.clone(2)) {
+			body = generateEdit(random, body)
 			hub.write(body)
 		}
 		for range 10 {
@@ -206,11 +206,11 @@ func TestPathlessTransferIsStaleAfterLocalEdit(t *testing.T) {
 	transfer := tablet.expand(hub.encode(Options{Base: base, OmitsPaths: true}))
 	tablet.write(`{"a":1}`)
 	_, err := tablet.state.MergeTransfer(transfer, tablet.getOptions())
-	require.ErrorIs(t, err, revtree.ErrStaleBasis)
+	require.ErrorIs(t, err, revtree.ErrStaleHaveSet)
 }
 
 func TestConflictingEditIsComparedWithThePeersLeaf(t *testing.T) {
-	hub, body := newReplica(t, 1), `{"a":0,"all":`+drawBody(rand.New(rand.NewPCG(6, 6)), 2000)+`,"b":0}`
+	hub, body := newReplica(t, 1), `{"a":0,"all":`+generateBody(rand.New(rand.NewPCG(6, 6)), 2000)+`,"b":0}`
 	hub.write(body)
 	tablet := hub.clone(2)
 	options := Options{Base: tablet.document.Sequence}
@@ -269,10 +269,10 @@ func TestReverseDeltaRebuildsEarlierBytes(t *testing.T) {
 	var stamper Stamper
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 8))
-		earlier := drawBody(random, random.IntN(3000))
+		earlier := generateBody(random, random.IntN(3000))
 		current := earlier
 		for range random.IntN(10) {
-			current = drawEdit(random, current)
+			current = generateEdit(random, current)
 		}
 		reverse := stamper.AppendReverse(nil, []byte(current), []byte(earlier))
 		if actual := ApplyReverse([]byte(current), reverse); string(actual) != earlier {

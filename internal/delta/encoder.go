@@ -91,7 +91,7 @@ func (e *Encoder) truncate(p position) {
 // AppendEntry adds document to the block. It adds nothing and returns false if the block is full,
 // the entry is too large, or the state is not narrow.
 func (e *Encoder) AppendEntry(document *Document, options *Options) bool {
-	if e.IsFull() || e.state.load(document) != nil || len(e.state.Leaves) > maxLeafCount || len(e.state.summary) > maxDotCount {
+	if e.IsFull() || e.state.load(document) != nil || len(e.state.Leaves) > maxLeafCount || len(e.state.versionVector) > maxDotCount {
 		return false
 	}
 	if e.entryCount == 0 {
@@ -121,13 +121,13 @@ func (e *Encoder) appendState(document *Document, options *Options) bool {
 		e.rebaseStamps(base, options.OmitAfter)
 	}
 	e.sentDots = e.sentDots[:0]
-	for index, entry := range s.summary {
-		if s.summaryStamps[index] > base {
+	for index, entry := range s.versionVector {
+		if s.versionVectorStamps[index] > base {
 			e.sentDots = append(e.sentDots, entry)
 		}
 	}
 	flags := selectFlag(entryIsStandalone, base == 0) | selectFlag(entryHasID, base == 0 || e.referenceBytes == 0) |
-		selectFlag(entryHasWholeSummary, len(e.sentDots) == len(s.summary)) | selectFlag(entryHasFields, s.fieldsStamp > base)
+		selectFlag(entryHasWholeVersionVector, len(e.sentDots) == len(s.versionVector)) | selectFlag(entryHasFields, s.fieldsStamp > base)
 	columns.Structure = appendCount(columns.Structure, flags+len(s.Leaves)*entryLeafUnit)
 	if flags&entryHasID != 0 {
 		columns.Structure, e.ids = appendCount(columns.Structure, len(id)), append(e.ids, id...)
@@ -256,8 +256,8 @@ func (e *Encoder) rebaseStamps(base, omitAfter uint64) {
 		return
 	}
 	s.fieldsStamp = pendingSequence
-	for index := range s.summaryStamps {
-		s.summaryStamps[index] = pendingSequence
+	for index := range s.versionVectorStamps {
+		s.versionVectorStamps[index] = pendingSequence
 	}
 	for index := range s.Leaves {
 		leaf, stamps := &s.Leaves[index], &s.leafStamps[index]

@@ -21,8 +21,8 @@ type Local struct {
 
 // An Expander turns entries into transfers. It holds scratch space, and the zero value is ready.
 type Expander struct {
-	local, result               revtree.EncodedState
-	localSummary, summary, dots revtree.Summary
+	local, result                           revtree.EncodedState
+	localVersionVector, versionVector, dots revtree.VersionVector
 	// encodedDots and bodies hold the buffers of result.Leaves.
 	encodedDots, bodies [][]byte
 	checker             checker
@@ -35,7 +35,7 @@ func (x *Expander) Expand(entry *Entry, id string, local Local) []byte {
 	if (local.Fork == nil || !x.buildResult(entry, id, local.Fork)) && !x.buildResult(entry, id, local.State) {
 		return nil
 	}
-	size, hasAllPaths := len(x.result.Summary)+len(x.result.Fields), true
+	size, hasAllPaths := len(x.result.VersionVector)+len(x.result.Fields), true
 	for index := range entry.leaves {
 		const leafOverheadBytes = 48
 		flags, leaf := entry.leaves[index].flags, &x.result.Leaves[index]
@@ -72,13 +72,13 @@ func (x *Expander) buildResult(entry *Entry, id string, encodedState []byte) boo
 func (x *Expander) parseLocal(encodedState []byte) bool {
 	if encodedState != nil {
 		state, stateError := revtree.ParseState(x.local.Leaves, encodedState)
-		summary, summaryError := revtree.DecodeDots(x.localSummary, state.Summary)
-		if stateError == nil && summaryError == nil {
-			x.local, x.localSummary = state, summary
+		versionVector, versionVectorError := revtree.DecodeDots(x.localVersionVector, state.VersionVector)
+		if stateError == nil && versionVectorError == nil {
+			x.local, x.localVersionVector = state, versionVector
 			return true
 		}
 	}
-	x.local, x.localSummary = revtree.EncodedState{Leaves: x.local.Leaves[:0]}, x.localSummary[:0]
+	x.local, x.localVersionVector = revtree.EncodedState{Leaves: x.local.Leaves[:0]}, x.localVersionVector[:0]
 	return false
 }
 
@@ -89,11 +89,11 @@ func appendExpandedDots(dst []revtree.Dot, id string, dots []abridgedDot) []revt
 	return dst
 }
 
-// buildHeader sets the summary and the fields of the result. It returns false for an invalid summary.
+// buildHeader sets the version vector and the fields of the result. It returns false for an invalid version vector.
 func (x *Expander) buildHeader(entry *Entry, id string) bool {
-	x.dots, x.summary = appendExpandedDots(x.dots[:0], id, entry.dots), x.summary[:0]
-	inherited := x.localSummary
-	if entry.flags&entryHasWholeSummary != 0 {
+	x.dots, x.versionVector = appendExpandedDots(x.dots[:0], id, entry.dots), x.versionVector[:0]
+	inherited := x.localVersionVector
+	if entry.flags&entryHasWholeVersionVector != 0 {
 		inherited = nil
 	}
 	for index, dot := range x.dots {
@@ -102,13 +102,13 @@ func (x *Expander) buildHeader(entry *Entry, id string) bool {
 		}
 		for ; len(inherited) > 0 && inherited[0].Writer <= dot.Writer; inherited = inherited[1:] {
 			if inherited[0].Writer < dot.Writer {
-				x.summary = append(x.summary, inherited[0])
+				x.versionVector = append(x.versionVector, inherited[0])
 			}
 		}
-		x.summary = append(x.summary, dot)
+		x.versionVector = append(x.versionVector, dot)
 	}
-	x.summary = append(x.summary, inherited...)
-	x.result.Summary, x.result.Fields = revtree.AppendSummary(x.result.Summary[:0], x.summary), x.local.Fields
+	x.versionVector = append(x.versionVector, inherited...)
+	x.result.VersionVector, x.result.Fields = revtree.AppendVersionVector(x.result.VersionVector[:0], x.versionVector), x.local.Fields
 	if entry.flags&entryHasFields != 0 {
 		x.result.Fields = entry.fields
 	}
@@ -144,7 +144,7 @@ func (x *Expander) buildLeaf(entry *Entry, id string, index int) bool {
 	l, leaf := &entry.leaves[index], &x.result.Leaves[index]
 	if len(l.dots) > 0 {
 		x.dots = appendExpandedDots(x.dots[:0], id, l.dots)
-		x.encodedDots[index] = revtree.AppendSummary(x.encodedDots[index][:0], x.dots)
+		x.encodedDots[index] = revtree.AppendVersionVector(x.encodedDots[index][:0], x.dots)
 		leaf.Dots = x.encodedDots[index]
 	}
 	if !l.needsSource() {
@@ -178,7 +178,7 @@ func (x *Expander) mayOmitLocalAncestor(entry *Entry, id string, needsPaths bool
 		local := &x.local.Leaves[index]
 		var err error
 		x.dots, err = revtree.DecodeDots(x.dots, x.local.GetDots(local))
-		if findLeaf(x.result.Leaves, local.ID) >= 0 || !needsPaths && err == nil && x.summary.Proves(id, x.dots) || entry.listsAncestor(local.ID) {
+		if findLeaf(x.result.Leaves, local.ID) >= 0 || !needsPaths && err == nil && x.versionVector.Proves(id, x.dots) || entry.listsAncestor(local.ID) {
 			continue
 		}
 		for leafIndex := range entry.leaves {

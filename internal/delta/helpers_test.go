@@ -119,7 +119,7 @@ func measureBlock(block Block) int {
 	return len(block.Structure) + len(block.Text) + len(block.Verbatim)
 }
 
-func drawText(random *rand.Rand, length int) string {
+func generateText(random *rand.Rand, length int) string {
 	text := make([]byte, length)
 	for index := range text {
 		text[index] = byte('a' + random.IntN(26))
@@ -127,31 +127,31 @@ func drawText(random *rand.Rand, length int) string {
 	return string(text)
 }
 
-func drawElement(random *rand.Rand) string {
+func generateElement(random *rand.Rand) string {
 	return fmt.Sprintf(`{"sensor":"pressure-inlet","value":%d,"unit":"kilopascal","isChecked":%t}`, random.IntN(1000), random.IntN(2) == 0)
 }
 
-// drawBody returns about byteCount bytes of similar array elements.
-func drawBody(random *rand.Rand, byteCount int) string {
+// generateBody returns about byteCount bytes of similar array elements.
+func generateBody(random *rand.Rand, byteCount int) string {
 	var elements []string
 	for range byteCount / 80 {
-		elements = append(elements, drawElement(random))
+		elements = append(elements, generateElement(random))
 	}
 	return `{"readings":[` + strings.Join(elements, ",") + `]}`
 }
 
-// drawEdit replaces, inserts, removes or moves a range between the braces of body.
-func drawEdit(random *rand.Rand, body string) string {
+// generateEdit replaces, inserts, removes or moves a range between the braces of body.
+func generateEdit(random *rand.Rand, body string) string {
 	start := 1 + random.IntN(len(body)-1)
 	end := min(start+random.IntN(1+random.IntN(200)), len(body)-1)
 	switch random.IntN(5) {
 	case 0:
 		return body[:start] + body[end:]
 	case 1:
-		return body[:start] + drawElement(random) + body[start:]
+		return body[:start] + generateElement(random) + body[start:]
 	case 2:
 		return "{" + body[start:end] + body[1:start] + body[end:]
 	default:
-		return body[:start] + drawText(random, 1+random.IntN(12)) + body[min(start+random.IntN(12), len(body)-1):]
+		return body[:start] + generateText(random, 1+random.IntN(12)) + body[min(start+random.IntN(12), len(body)-1):]
 	}
 }

@@ -26,13 +26,13 @@ func (s *Stamper) AppendStamps(dst []byte, previous *Document, nextState []byte)
 	}
 	next.fieldsStamp = selectStamp(bytes.Equal(old.Fields, next.Fields), old.fieldsStamp)
 	oldIndex := 0
-	for index, entry := range next.summary {
-		for oldIndex < len(old.summary)-1 && old.summary[oldIndex].Writer < entry.Writer {
+	for index, entry := range next.versionVector {
+		for oldIndex < len(old.versionVector)-1 && old.versionVector[oldIndex].Writer < entry.Writer {
 			oldIndex++
 		}
-		next.summaryStamps[index] = pendingSequence
-		if oldIndex < len(old.summary) && old.summary[oldIndex] == entry {
-			next.summaryStamps[index] = old.summaryStamps[oldIndex]
+		next.versionVectorStamps[index] = pendingSequence
+		if oldIndex < len(old.versionVector) && old.versionVector[oldIndex] == entry {
+			next.versionVectorStamps[index] = old.versionVectorStamps[oldIndex]
 		}
 	}
 	for index := range next.Leaves {

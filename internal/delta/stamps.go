@@ -20,12 +20,12 @@ type Document struct {
 // A stampedState is a parsed Document. A stamp is the sequence at which a part last changed.
 type stampedState struct {
 	revtree.EncodedState
-	summary revtree.Summary
+	versionVector revtree.VersionVector
 
 	// floor is the lowest stamp. A receiver that is older may not hold the document.
-	floor, fieldsStamp uint64
-	summaryStamps      []uint64
-	leafStamps         []leafStamps
+	floor, fieldsStamp  uint64
+	versionVectorStamps []uint64
+	leafStamps          []leafStamps
 }
 
 type leafStamps struct {
@@ -48,8 +48,8 @@ func (s *stampedState) parse(encodedState []byte) (err error) {
 	if s.EncodedState, err = revtree.ParseState(s.Leaves, encodedState); err != nil {
 		return err
 	}
-	s.summary, err = revtree.DecodeDots(s.summary, s.Summary)
-	s.summaryStamps, s.leafStamps = resize(s.summaryStamps, len(s.summary)), resize(s.leafStamps, len(s.Leaves))
+	s.versionVector, err = revtree.DecodeDots(s.versionVector, s.VersionVector)
+	s.versionVectorStamps, s.leafStamps = resize(s.versionVectorStamps, len(s.versionVector)), resize(s.leafStamps, len(s.Leaves))
 	return err
 }
 
@@ -59,8 +59,8 @@ func (s *stampedState) load(document *Document) error {
 	}
 	sequence := document.Sequence
 	s.floor, s.fieldsStamp = sequence, sequence
-	for index := range s.summaryStamps {
-		s.summaryStamps[index] = sequence
+	for index := range s.versionVectorStamps {
+		s.versionVectorStamps[index] = sequence
 	}
 	for index := range s.leafStamps {
 		l, leaf := &s.leafStamps[index], &s.Leaves[index]
@@ -69,9 +69,9 @@ func (s *stampedState) load(document *Document) error {
 	return nil
 }
 
-// The encoding of stamps, in uvarints. The state gives the number of summary entries and leaves.
+// The encoding of stamps, in uvarints. The state gives the number of version vector entries and leaves.
 //
-//	stamps: reference, reference - floor, fields stamp, a stamp per summary entry, leaves
+//	stamps: reference, reference - floor, fields stamp, a stamp per version vector entry, leaves
 //	leaf:   header stamp, fields stamp, mark count, marks, runs up to the length of the body
 //	mark:   stamp, leaf generation - generation
 //	run:    2 × length + 1 if a cut follows, stamp, [cut]
@@ -118,7 +118,7 @@ func (c *stampCodec) readStamp(r *reader) uint64 {
 
 func (s *stampedState) appendStamps(dst []byte, c stampCodec) []byte {
 	dst = c.appendStamp(binary.AppendUvarint(binary.AppendUvarint(dst, c.reference), c.reference-c.floor), s.fieldsStamp)
-	for _, stamp := range s.summaryStamps {
+	for _, stamp := range s.versionVectorStamps {
 		dst = c.appendStamp(dst, stamp)
 	}
 	for index := range s.leafStamps {
@@ -146,8 +146,8 @@ func (s *stampedState) readStamps(document *Document) bool {
 		return false
 	}
 	s.floor, s.fieldsStamp = c.floor, c.readStamp(&r)
-	for index := range s.summaryStamps {
-		s.summaryStamps[index] = c.readStamp(&r)
+	for index := range s.versionVectorStamps {
+		s.versionVectorStamps[index] = c.readStamp(&r)
 	}
 	for index := range s.leafStamps {
 		l, leaf := &s.leafStamps[index], &s.Leaves[index]

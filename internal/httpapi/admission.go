@@ -34,7 +34,7 @@ func (e *exchange) authenticateIfCurrent(authenticate func() (*auth.Principal, e
 // isAdmitted tells whether an authenticated principal gets its ordinary access.
 func (e *exchange) isAdmitted(principal *auth.Principal, verdict *readiness.Verdict) bool {
 	return verdict.Credentials.AdmitsClients() || e.server.options.Authenticator.IsNodeAdmin(principal) ||
-		verdict.Credentials == readiness.AdmitDepots && principal.Role == auth.RoleDepot && (e.isCredentialSession() || e.route.Pattern == auth.WithdrawalsPath)
+		verdict.Credentials == readiness.AdmitDepots && principal.Role == auth.RoleDepot && (e.isCredentialSession() || e.route.Pattern == auth.SignedRevocationsPath)
 }
 
 func (e *exchange) isCredentialSession() bool {

@@ -15,12 +15,12 @@ type changesFeed struct {
 	options changesOptions
 	codec   sequenceCodec
 
-	position uint64 // the feed has been read through this sequence (down to it, if descending)
-	horizon  uint64
-	suffix   string // of the tokens for horizon
-	complete bool   // position was the end of the feed
-	rowCount int
-	scratch  []byte // the document that a selector is evaluated on
+	position      uint64 // the feed has been read through this sequence (down to it, if descending)
+	highWatermark uint64
+	suffix        string // of the tokens for high watermark
+	complete      bool   // position was the end of the feed
+	rowCount      int
+	scratch       []byte // the document that a selector is evaluated on
 }
 
 func (e *exchange) getChanges() error {
@@ -171,7 +171,7 @@ func (f *changesFeed) estimatePending() uint64 {
 	if f.complete {
 		return 0
 	}
-	remaining := f.horizon - min(f.position, f.horizon)
+	remaining := f.highWatermark - min(f.position, f.highWatermark)
 	if f.options.descending && f.position > 0 {
 		remaining = f.position - 1
 	}

@@ -26,8 +26,8 @@ func (f *changesFeed) appendAvailableRows(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if f.suffix == "" || page.Horizon != f.horizon {
-			f.horizon, f.suffix = page.Horizon, f.codec.formatSuffix(page.Horizon)
+		if f.suffix == "" || page.HighWatermark != f.highWatermark {
+			f.highWatermark, f.suffix = page.HighWatermark, f.codec.formatSuffix(page.HighWatermark)
 		}
 		consumedCount, err := f.appendEntries(page.Entries)
 		if err != nil {
@@ -97,7 +97,7 @@ func (f *changesFeed) lookUpDocumentIDs() (store.Page, error) {
 	for index := range page.Entries {
 		page.Entries[index].Sequence = min(page.Entries[index].Sequence, page.Through)
 	}
-	page.Horizon = f.handle.Database().DurableSequence()
+	page.HighWatermark = f.handle.Database().DurableSequence()
 	return page, err
 }
 

@@ -164,7 +164,7 @@ func (c nodeCollector) collectDatabase(sink metricSink, name string) {
 	if status, err := c.node.SyncStatus(name); err == nil {
 		sink.addFlag("link_connected", "1 if the link has a session.", status.Connected)
 		sink.addGauge("link_pending_edits", "Documents whose state no upstream or peer is known to hold.", float64(status.PendingEdits))
-		sink.addGauge("link_set_aside_documents", "Documents that either side of the link has set aside.", float64(status.SetAsideCount+status.RefusedCount))
+		sink.addGauge("link_set_aside_documents", "Documents that either side of the link has set aside.", float64(status.DeferredCount+status.RefusedCount))
 		sink.addGauge("link_lag_seconds", "Time since the upstream, or the peer that is furthest behind, was caught up.", status.Lag.Seconds())
 	}
 	if devices, err := c.node.Devices(name); err == nil {

@@ -12,9 +12,9 @@ import (
 
 // A sequence token is "<sequence>-<epoch>-<horizon>", opaque to clients.
 //
-// The horizon is the end of the feed when the token was issued. A reader at sequence has skipped
-// the documents whose earlier entries were replaced by entries up to horizon, so the token is
-// usable only while the database still has its history through horizon. Otherwise (a restored or
+// The high watermark is the end of the feed when the token was issued. A reader at sequence has skipped
+// the documents whose earlier entries were replaced by entries up to high watermark, so the token is
+// usable only while the database still has its history through high watermark. Otherwise (a restored or
 // recreated database, another server) the feed restarts from 0, which costs time but skips nothing.
 // The epoch is masked with the reader's grants, so that a change of grants also restarts the feed.
 
@@ -33,20 +33,20 @@ func newSequenceCodec(handle *store.Handle) sequenceCodec {
 }
 
 // formatSuffix returns the part of a token that follows the sequence. It names the epoch that wrote
-// horizon, so a restart without writes leaves update_seq unchanged.
-func (c sequenceCodec) formatSuffix(horizon uint64) string {
+// high watermark, so a restart without writes leaves update_seq unchanged.
+func (c sequenceCodec) formatSuffix(highWatermark uint64) string {
 	epochs := c.database.Epochs()
 	owner := epochs[len(epochs)-1]
 	for _, epoch := range epochs {
-		if epoch.FirstSequence <= horizon {
+		if epoch.FirstSequence <= highWatermark {
 			owner = epoch
 		}
 	}
-	return "-" + strconv.FormatUint(owner.ID^c.grantMask, 36) + "-" + strconv.FormatUint(horizon, 10)
+	return "-" + strconv.FormatUint(owner.ID^c.grantMask, 36) + "-" + strconv.FormatUint(highWatermark, 10)
 }
 
-func (c sequenceCodec) formatToken(sequence, horizon uint64) string {
-	return strconv.FormatUint(sequence, 10) + c.formatSuffix(horizon)
+func (c sequenceCodec) formatToken(sequence, highWatermark uint64) string {
+	return strconv.FormatUint(sequence, 10) + c.formatSuffix(highWatermark)
 }
 
 // parseToken returns the sequence after which the feed resumes. It also accepts "now" and a bare integer.
@@ -67,13 +67,13 @@ func (c sequenceCodec) parseToken(token string) (uint64, error) {
 }
 
 func (c sequenceCodec) isInHistory(suffix string, durable uint64) bool {
-	epochText, horizonText, _ := strings.Cut(suffix, "-")
+	epochText, highWatermarkText, _ := strings.Cut(suffix, "-")
 	maskedID, epochError := strconv.ParseUint(epochText, 36, 64)
-	horizon, horizonError := strconv.ParseUint(horizonText, 10, 64)
-	if epochError != nil || horizonError != nil || horizon > durable {
+	highWatermark, highWatermarkError := strconv.ParseUint(highWatermarkText, 10, 64)
+	if epochError != nil || highWatermarkError != nil || highWatermark > durable {
 		return false
 	}
 	epochs := c.database.Epochs()
 	index := slices.IndexFunc(epochs, func(epoch store.Epoch) bool { return epoch.ID == maskedID^c.grantMask })
-	return index >= 0 && (index == len(epochs)-1 || horizon < epochs[index+1].FirstSequence)
+	return index >= 0 && (index == len(epochs)-1 || highWatermark < epochs[index+1].FirstSequence)
 }

@@ -50,7 +50,7 @@ func (e *exchange) getTree() error {
 	err := e.handle.View(e.documentID, func(d *store.Document) error {
 		tree := treeResponse{
 			ID: d.ID, Winner: d.State.Winner().ID, Summary: convertDots(d.State.ListWriterEntries()),
-			DeleteConflict: d.State.HasDeleteConflict(), Channels: d.State.Audience(),
+			DeleteConflict: d.State.HasDeleteConflict(), Channels: d.State.CurrentChannels(),
 		}
 		if e.access.ReadAll {
 			tree.ChannelHistory = d.State.ChannelHistory()

@@ -26,7 +26,7 @@ func (f *resumeFixture) resolveConflicts(count int) {
 			id := fmt.Sprint("hot", index)
 			path := f.hub.listLeaves(id)[:1]
 			for range 6 {
-				path = append([]revtree.RevisionID{revtree.NewHashedRevisionID(path[0].Generation()+1, [16]byte(f.drawBytes(16)))}, path...)
+				path = append([]revtree.RevisionID{revtree.NewHashedRevisionID(path[0].Generation()+1, [16]byte(f.generateBytes(16)))}, path...)
 			}
 			deletions = append(deletions, store.Edit{ID: id, Path: path, Deleted: true})
 		}

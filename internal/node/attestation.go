@@ -71,13 +71,13 @@ func (n *Node) newServerAttestor(options *replicate.Options) replicate.Attestor 
 func (a serverAttestor) ListAttestations(documents []replicate.SentDocument) ([][]byte, error) {
 	replicas := a.node.getReplicas(a.database)
 	return a.node.signHistories(a.database, slices.DeleteFunc(documents, func(document replicate.SentDocument) bool {
-		return (document.HasBasis || !document.IsReassigned) && replicas.Covers(document.ID, document.Sequence)
+		return (document.HasHaveSet || !document.IsReassigned) && replicas.Covers(document.ID, document.Sequence)
 	}))
 }
 
 // AcceptAttestations ignores invalid ones. A depot stores the rest, because it may accept a document
 // as new and must then forward it. A hub skips the verification unless it has refused the document.
-func (a serverAttestor) AcceptAttestations(signed [][]byte, isSetAside func(id string) bool) (map[string][]store.Attestation, error) {
+func (a serverAttestor) AcceptAttestations(signed [][]byte, isDeferred func(id string) bool) (map[string][]store.Attestation, error) {
 	accepted, isHub := make(map[string][]store.Attestation), a.node.options.Role == RoleHub
 	var valid [][]byte
 	for _, candidate := range signed {
@@ -85,7 +85,7 @@ func (a serverAttestor) AcceptAttestations(signed [][]byte, isSetAside func(id s
 		if err != nil || len(accepted[claimed.DocumentID]) >= store.MaxDocumentAttestations {
 			continue
 		}
-		if isHub && !isSetAside(claimed.DocumentID) {
+		if isHub && !isDeferred(claimed.DocumentID) {
 			accepted[claimed.DocumentID] = []store.Attestation{{IsUnverified: true}}
 			continue
 		}

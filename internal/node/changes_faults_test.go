@@ -92,7 +92,7 @@ func TestRoamingWithManyEditsFinishesOnShortConnections(t *testing.T) {
 		const editCount, newCount = 1000, 100
 		edits := make([]store.Edit, editCount)
 		for index := range edits {
-			edits[index] = f.drawEdit(f.hub, fmt.Sprintf("%x", f.drawBytes(16)), 0, 0)
+			edits[index] = f.generateEdit(f.hub, fmt.Sprintf("%x", f.generateBytes(16)), 0, 0)
 		}
 		f.writeEdits(f.hub, edits...)
 		waitUntilQuiescent()

@@ -26,7 +26,7 @@ func formatOrderID(index int) string {
 func (f *resumeFixture) createOrders() {
 	edits := make([]store.Edit, orderCount)
 	for index := range edits {
-		body := bytes.Replace(f.drawBody(1000), []byte(`"text"`), []byte(`"hub":0,"text"`), 1)
+		body := bytes.Replace(f.generateBody(1000), []byte(`"text"`), []byte(`"hub":0,"text"`), 1)
 		edits[index] = store.Edit{ID: formatOrderID(index), Body: append(body[:len(body)-1], `,"tablet":0}`...)}
 	}
 	f.writeEdits(f.hub, edits...)
@@ -209,7 +209,7 @@ func TestDeltasThatDoNotApplyAreSentAgain(t *testing.T) {
 			second := f.add("second", node.RoleHub, node.Link{})
 			var edits []store.Edit
 			for index := range replacedCount {
-				edits = append(edits, f.drawEdit(second, formatOrderID(10*index), 1000, 0))
+				edits = append(edits, f.generateEdit(second, formatOrderID(10*index), 1000, 0))
 			}
 			f.unreachable = "hub"
 			f.tablet.sync()

@@ -11,10 +11,10 @@ import (
 	"github.com/portmere/coppice/test/require"
 )
 
-func (f *resumeFixture) drawChannels(count int) []string {
+func (f *resumeFixture) generateChannels(count int) []string {
 	channels := slices.Clone(crewChannels)
 	for range count {
-		channels = append(channels, fmt.Sprintf("c-%x", f.drawBytes(8)))
+		channels = append(channels, fmt.Sprintf("c-%x", f.generateBytes(8)))
 	}
 	return channels
 }
@@ -42,7 +42,7 @@ func TestChannelListLargerThanAConnection(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runResumeTest(t, func(f *resumeFixture) {
-				granted := f.drawChannels(5000)
+				granted := f.generateChannels(5000)
 				f.grants["wide"] = store.Access{Name: "wide", Read: granted, Write: granted}
 				f.hub.edit("backfilled", granted[len(granted)-1])
 				f.tablet = addClient(f, granted)
@@ -62,7 +62,7 @@ func TestServerWithoutChannelDigestGetsTheList(t *testing.T) {
 		f.tuning.DisabledCapabilities = protocol.CapabilityChannelDigest
 		f.hub.restartFrom(f.hub.disk)
 		f.tuning.DisabledCapabilities = 0
-		granted := f.drawChannels(500)
+		granted := f.generateChannels(500)
 		f.grants["wide"] = store.Access{Name: "wide", Read: granted, Write: granted}
 		f.tablet = f.add("wide", node.RoleTablet, buildWideLink(granted))
 		f.writeDocuments(f.hub, 100, 800, 0)

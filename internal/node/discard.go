@@ -31,9 +31,9 @@ func (n *Node) findRefused(database, id string) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	isRefused := slices.ContainsFunc(status.Refused, func(entry replicate.SetAside) bool { return entry.ID == id }) ||
-		slices.Contains(status.SetAside, replicate.SetAside{ID: id, Reason: store.ErrDiscardedUpstream.Error()})
-	isTruncated := status.RefusedCount > len(status.Refused) || status.SetAsideCount > len(status.SetAside)
+	isRefused := slices.ContainsFunc(status.Refused, func(entry replicate.Deferral) bool { return entry.ID == id }) ||
+		slices.Contains(status.Deferred, replicate.Deferral{ID: id, Reason: store.ErrDiscardedUpstream.Error()})
+	isTruncated := status.RefusedCount > len(status.Refused) || status.DeferredCount > len(status.Deferred)
 	if l := n.getLink(database); l != nil && (isRefused || isTruncated && l.isAnswered(id)) {
 		return l, nil
 	}
@@ -80,8 +80,8 @@ func (n *Node) DiscardRefused(ctx context.Context, database, id, digest string) 
 	n.logger.Info("discarded a refused document", "database", database, "document", id)
 	_, _ = l.syncOnce(ctx, nil) // The link records a failure, and the discard stands.
 	l.reconnect(ctx)
-	holdings, err := l.database.WithAccess(store.FullAccess).CompareOffers([]store.Offer{{ID: id, Digest: revtree.Digest(exported)}})
-	if err == nil && holdings[0].Equal {
+	comparisons, err := l.database.WithAccess(store.FullAccess).CompareOffers([]store.Offer{{ID: id, Digest: revtree.Digest(exported)}})
+	if err == nil && comparisons[0].Equal {
 		return fmt.Errorf("%w: the upstream holds the discarded state and has returned it; discard it there first", ErrIncomplete)
 	}
 	return err

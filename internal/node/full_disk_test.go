@@ -34,8 +34,8 @@ func TestFullTabletUploads(t *testing.T) {
 		tablet.SetOnline(true)
 		waitUntilQuiescent()
 		hub.requireDocumentCount(602)
-		if status := tablet.getStatus(); status.PendingEdits != 0 || status.CaughtUp || !status.Connected || len(status.SetAside) != 1 {
-			t.Fatalf("status = %+v, expected a connection with no pending edit and one document set aside", status)
+		if status := tablet.getStatus(); status.PendingEdits != 0 || status.CaughtUp || !status.Connected || len(status.Deferred) != 1 {
+			t.Fatalf("status = %+v, expected a connection with no pending edit and one document deferred", status)
 		}
 	})
 }
@@ -50,14 +50,14 @@ func TestAttachmentThatDoesNotFitIsNamedAndWaitsForSpace(t *testing.T) {
 		time.Sleep(time.Minute)
 		tablet.requireDocumentCount(1)
 		status := tablet.getStatus()
-		if len(status.SetAside) != 1 || !strings.Contains(status.SetAside[0].Reason, `"photo" of 2097152 bytes`) ||
-			!strings.Contains(status.SetAside[0].Reason, "free space is 21 MiB") {
-			t.Fatalf("SetAside = %+v, expected the name and size of the attachment and the free space", status.SetAside)
+		if len(status.Deferred) != 1 || !strings.Contains(status.Deferred[0].Reason, `"photo" of 2097152 bytes`) ||
+			!strings.Contains(status.Deferred[0].Reason, "free space is 21 MiB") {
+			t.Fatalf("Deferred = %+v, expected the name and size of the attachment and the free space", status.Deferred)
 		}
 		// The reason changes only if the document is transferred again.
 		tablet.reportFreeBytes(20 << 20)
 		waitUntilQuiescent()
-		if reason := tablet.getStatus().SetAside[0].Reason; reason != status.SetAside[0].Reason {
+		if reason := tablet.getStatus().Deferred[0].Reason; reason != status.Deferred[0].Reason {
 			t.Fatalf("reason = %q, expected no retry without more space", reason)
 		}
 		tablet.reportFreeBytes(30 << 20)
@@ -79,8 +79,8 @@ func TestDocumentThatDoesNotFitIsNotStaged(t *testing.T) {
 		hub.edit("small", "crew")
 		time.Sleep(time.Minute)
 		tablet.requireDocumentCount(1)
-		if entries := tablet.getStatus().SetAside; len(entries) != 1 || !strings.Contains(entries[0].Reason, "free space is 20 MiB") {
-			t.Fatalf("SetAside = %+v, expected the large document and the free space", entries)
+		if entries := tablet.getStatus().Deferred; len(entries) != 1 || !strings.Contains(entries[0].Reason, "free space is 20 MiB") {
+			t.Fatalf("Deferred = %+v, expected the large document and the free space", entries)
 		}
 		tablet.reportFreeBytes(40 << 20)
 		time.Sleep(time.Minute)

@@ -208,7 +208,7 @@ func (s *incomingSession) handleProgress(progress replicate.Progress) {
 	} else {
 		s.device.RecordProgress(progress)
 	}
-	if !s.hasUploaded && progress.Pull.Settled && progress.Pull.SetAsideCount == 0 && s.peer.Sends && s.peer.ReplicaID != 0 {
+	if !s.hasUploaded && progress.Pull.Settled && progress.Pull.DeferredCount == 0 && s.peer.Sends && s.peer.ReplicaID != 0 {
 		s.hasUploaded = true
 		s.node.endFormerAccess(s.handle)
 	}

@@ -43,8 +43,8 @@ type link struct {
 	syncMutex chan struct{}
 	startTime time.Time
 	gate      *gate
-	// withdrawalTargets is nil except for a depot's authDatabase. It holds the URL of a hub that has answered.
-	withdrawalTargets chan string
+	// signedRevocationTargets is nil except for a depot's authDatabase. It holds the URL of a hub that has answered.
+	signedRevocationTargets chan string
 	// connections tells runRenewals that a server has answered, and disconnections tells runEditWakeups that a session has failed.
 	connections, disconnections chan struct{}
 	registration                keyRegistration
@@ -102,7 +102,7 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 	l := &link{node: n, database: database, settings: settings, syncMutex: make(chan struct{}, 1), startTime: time.Now()}
 	l.connections, l.disconnections, l.peerSessions = make(chan struct{}, 1), make(chan struct{}, 1), map[uint64][]*peerSession{}
 	if settings.Database == authDatabase && n.options.Role == RoleDepot {
-		l.withdrawalTargets = make(chan string, 1)
+		l.signedRevocationTargets = make(chan string, 1)
 		// The first upstream that works may itself be cut off from a revocation that another has.
 		for _, upstream := range settings.Upstreams {
 			l.groups = append(l.groups, newServerGroup([]string{upstream}, false))
@@ -138,8 +138,8 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 }
 
 func (l *link) startSessions() {
-	if l.withdrawalTargets != nil {
-		l.sessions.Go(l.runWithdrawalReturns)
+	if l.signedRevocationTargets != nil {
+		l.sessions.Go(l.runSignedRevocationReturns)
 	}
 	if !l.isManual() {
 		for source, group := range l.groups {
@@ -299,7 +299,7 @@ func (l *link) prepareSession(group *serverGroup, continuous bool) replicate.Cli
 		Push:       l.settings.Database != authDatabase || l.node.options.Role == RoleHub,
 		Pull:       true,
 		Continuous: continuous, Linked: true,
-		// A one-shot session must not wait for the lease that a continuous one holds.
+		// A one-shot session must not wait for the receive lock that a continuous one holds.
 		Peer:             group.isPeer && continuous,
 		SavesPower:       l.node.options.Role == RoleTablet,
 		PullChannels:     l.settings.Channels,

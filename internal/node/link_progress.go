@@ -109,7 +109,7 @@ func (l *link) advanceCompletionLocked() {
 
 func (l *link) recordCompletionLocked(group *serverGroup, progress replicate.Progress) {
 	if progress.Pull.Settled {
-		l.stored.SetAside, l.stored.SetAsideCount = progress.Pull.SetAside, progress.Pull.SetAsideCount
+		l.stored.Deferred, l.stored.DeferredCount = progress.Pull.Deferred, progress.Pull.DeferredCount
 	}
 	completeTime := progress.GetCompleteTime()
 	for _, recorded := range []*time.Time{&group.completeTime, &l.stored.LastComplete} {

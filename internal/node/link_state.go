@@ -20,9 +20,9 @@ type storedStatus struct {
 	Ledger           uploads.Ledger `json:"ledger"`
 	// Replicas decides which removals this node confirms.
 	Replicas protocol.Replicas `json:"replicas"`
-	// SetAside lists some of the SetAsideCount documents that this node has not merged.
-	SetAside      []replicate.SetAside `json:"set_aside"`
-	SetAsideCount int                  `json:"set_aside_count"`
+	// Deferred lists some of the DeferredCount documents that this node has not merged.
+	Deferred      []replicate.Deferral `json:"set_aside"`
+	DeferredCount int                  `json:"set_aside_count"`
 	Unsubscribed  unsubscribedChannels `json:"unsubscribed"`
 	LastComplete  time.Time            `json:"last_complete"`
 }
@@ -30,7 +30,7 @@ type storedStatus struct {
 // format1Status adds the members that disk format 1 has in place of a ledger.
 type format1Status struct {
 	storedStatus
-	Refused        []replicate.SetAside `json:"refused"`
+	Refused        []replicate.Deferral `json:"refused"`
 	UpstreamEpochs []uint64             `json:"upstream_epochs"`
 }
 
@@ -38,7 +38,7 @@ func (s *format1Status) convert() storedStatus {
 	for _, epoch := range s.UpstreamEpochs {
 		s.Ledger = append(s.Ledger, uploads.Record{Epoch: epoch, IsUnverified: true, Through: s.UploadedSequence, Unmerged: s.Refused, UnmergedCount: len(s.Refused)})
 	}
-	s.SetAsideCount = max(s.SetAsideCount, len(s.SetAside))
+	s.DeferredCount = max(s.DeferredCount, len(s.Deferred))
 	return s.storedStatus
 }
 

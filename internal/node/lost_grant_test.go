@@ -16,7 +16,7 @@ func TestLostGrantRemovesADocumentWithManyLeavesInAResumedSession(t *testing.T) 
 		f.hub.edit("aged", "crew")
 		tombstones := make([]store.Edit, 150)
 		for index := range tombstones {
-			tombstones[index] = store.Edit{ID: "aged", Deleted: true, Path: []revtree.RevisionID{revtree.NewHashedRevisionID(2, [16]byte(f.drawBytes(16)))}}
+			tombstones[index] = store.Edit{ID: "aged", Deleted: true, Path: []revtree.RevisionID{revtree.NewHashedRevisionID(2, [16]byte(f.generateBytes(16)))}}
 		}
 		_, err := f.hub.getHandle().Write(tombstones)
 		require.NoError(f.t, err)

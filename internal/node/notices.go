@@ -31,7 +31,7 @@ type relayedRefusals struct {
 
 // relayedRefusal holds what decides which clients may learn of the document.
 type relayedRefusal struct {
-	replicate.SetAside
+	replicate.Deferral
 	channelHistory []string
 	origin         uint64
 }
@@ -70,7 +70,7 @@ func (c *noticeClient) sendIfChanged(refusals relayedRefusals) {
 		}
 		byteCount += len(refusal.ID) + len(refusal.Reason)
 		if (acceptsLongList || byteCount <= maxNoticeListBytes) && len(notice.Refused) < c.hello.GetRefusalLimit() {
-			notice.Refused = append(notice.Refused, protocol.SetAside(refusal.SetAside))
+			notice.Refused = append(notice.Refused, protocol.Deferral(refusal.Deferral))
 		} else {
 			notice.UnlistedRefusalCount++
 		}
@@ -95,7 +95,7 @@ func (r *refusalRelay) addClient(client *noticeClient) {
 	client.sendIfChanged(r.current)
 }
 
-// addRetainedDocuments extends client.retainedIDs, up to protocol.MaxSetAside.
+// addRetainedDocuments extends client.retainedIDs, up to protocol.MaxDeferred.
 func (r *refusalRelay) addRetainedDocuments(client *noticeClient, ids []string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -103,7 +103,7 @@ func (r *refusalRelay) addRetainedDocuments(client *noticeClient, ids []string) 
 		client.retainedIDs = map[string]bool{}
 	}
 	previousCount := len(client.retainedIDs)
-	for _, id := range ids[:min(len(ids), protocol.MaxSetAside-previousCount)] {
+	for _, id := range ids[:min(len(ids), protocol.MaxDeferred-previousCount)] {
 		client.retainedIDs[strings.Clone(id)] = true
 	}
 	if len(client.retainedIDs) > previousCount && len(r.current.listed) > 0 {
@@ -139,9 +139,9 @@ func (r *refusalRelay) publish(handle *store.Handle, epoch uint64, refusals uplo
 	return nil
 }
 
-func readRelayedRefusal(handle *store.Handle, entry replicate.SetAside) (relayedRefusal, error) {
+func readRelayedRefusal(handle *store.Handle, entry replicate.Deferral) (relayedRefusal, error) {
 	const prefix = "refused by the server's upstream: "
-	refusal := relayedRefusal{SetAside: replicate.SetAside{ID: entry.ID, Reason: prefix + strings.TrimPrefix(entry.Reason, prefix)}}
+	refusal := relayedRefusal{Deferral: replicate.Deferral{ID: entry.ID, Reason: prefix + strings.TrimPrefix(entry.Reason, prefix)}}
 	var sequence uint64
 	if err := handle.View(entry.ID, func(document *store.Document) error {
 		sequence = document.Sequence

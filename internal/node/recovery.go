@@ -53,7 +53,7 @@ func (n *Node) CheckReady(database string) error {
 func (n *Node) OpenClientHandle(database *store.Database, access store.Access) (*store.Handle, error) {
 	handle, verdict := database.WithAccess(access), n.GetVerdict(database.Name())
 	if verdict.Documents == readiness.ServeCurrent || verdict.Documents == readiness.ServeHeld {
-		return handle.WithGuard(store.Guard{
+		return handle.WithStaleReadPolicy(store.StaleReadPolicy{
 			Cause: newNotReadyError(database.Name(), verdict), RefusesAbsence: verdict.RefusesAbsence, RefusesListings: verdict.Documents.AwaitsCatchUp(),
 		}), nil
 	}

@@ -95,7 +95,7 @@ func TestEmptyNodeWaitsForAnUpstreamThatIsCatchingUp(t *testing.T) {
 
 // The tablet's position is inside the restored log, but the first document was never offered to
 // it, because a change that the restore undoes had moved that document to the end of the feed.
-func TestRestoreBelowTheHorizonInvalidatesTheCheckpoint(t *testing.T) {
+func TestRestoreBelowTheHighWatermarkInvalidatesTheCheckpoint(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		f := newFleet(t)
 		f.tuning = replicate.Tuning{PageOffers: 5}

@@ -19,7 +19,7 @@ func (m *member) setLink(channel string, upstreams ...string) {
 	require.NoError(m.fleet.t, m.SetLink(link))
 }
 
-func TestDepotsThatListEachOtherAreNoHolders(t *testing.T) {
+func TestDepotsThatListEachOtherAreNoFullReplicas(t *testing.T) {
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		a, b := f.addHubPair()
 		wide := f.add("wide", node.RoleDepot, node.Link{Upstreams: buildURLs("hub-a"), Channels: []string{"crew", "other"}})

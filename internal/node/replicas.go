@@ -9,10 +9,10 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// Only a holder, which is a hub without a subscription, counts as a copy that permits a drop. Any
+// Only a full replica, which is a hub without a subscription, counts as a copy that permits a drop. Any
 // other node may drop the document itself, on the strength of a confirmation that counted it.
 
-func isHolder(role Role, channels []string) bool { return role == RoleHub && channels == nil }
+func isFullReplica(role Role, channels []string) bool { return role == RoleHub && channels == nil }
 
 // A replicaCandidate is a watermark that is valid once the upstream with epoch reports that the
 // hubs hold its storedSequence.
@@ -27,19 +27,19 @@ type replicaTracker struct {
 	pending replicaCandidate
 }
 
-// advance returns the Replicas that m, an acknowledgement from peer, proves. isLocalHolder describes this node.
-func (t *replicaTracker) advance(isLocalHolder bool, peer *protocol.Hello, m *protocol.Acknowledgement) (_ protocol.Replicas, isProven bool) {
+// advance returns the Replicas that m, an acknowledgement from peer, proves. isLocalFullReplica describes this node.
+func (t *replicaTracker) advance(isLocalFullReplica bool, peer *protocol.Hello, m *protocol.Acknowledgement) (_ protocol.Replicas, isProven bool) {
 	// Before the end of the feed, a document that has changed again was not offered in any state.
-	if !m.FeedComplete && !m.Settled || m.SetAsideCount > uint64(len(m.SetAside)) {
+	if !m.FeedComplete && !m.Settled || m.DeferredCount > uint64(len(m.Deferred)) {
 		return protocol.Replicas{}, false
 	}
 	replicas := protocol.Replicas{Sequence: m.Through}
-	for _, entry := range m.SetAside {
+	for _, entry := range m.Deferred {
 		replicas.Excluded = append(replicas.Excluded, entry.ID)
 	}
-	if isPeerHolder := isHolder(Role(peer.Role), peer.HeldChannels); isLocalHolder && isPeerHolder || m.Report == nil {
-		replicas.IsSingleCopy = !isLocalHolder
-		return replicas, isPeerHolder
+	if isPeerFullReplica := isFullReplica(Role(peer.Role), peer.HeldChannels); isLocalFullReplica && isPeerFullReplica || m.Report == nil {
+		replicas.IsSingleCopy = !isLocalFullReplica
+		return replicas, isPeerFullReplica
 	}
 
 	upstream := &m.Report.Replicas
@@ -58,14 +58,14 @@ func (t *replicaTracker) advance(isLocalHolder bool, peer *protocol.Hello, m *pr
 	// Sorting keeps the list from growing on its way around a cycle of depots.
 	replicas.Excluded = slices.Compact(slices.Sorted(slices.Values(slices.Concat(replicas.Excluded, upstream.Excluded))))
 	replicas.IsSingleCopy = upstream.IsSingleCopy
-	return replicas, len(replicas.Excluded) <= protocol.MaxReportedSetAside
+	return replicas, len(replicas.Excluded) <= protocol.MaxReportedDeferred
 }
 
 // recordReplicas takes an acknowledgement from an upstream or a peer.
 func (l *link) recordReplicas(peer *protocol.Hello, m *protocol.Acknowledgement) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	replicas, isProven := l.replicaTracker.advance(isHolder(l.node.options.Role, l.settings.Channels), peer, m)
+	replicas, isProven := l.replicaTracker.advance(isFullReplica(l.node.options.Role, l.settings.Channels), peer, m)
 	if isProven && replicas.Sequence >= l.stored.Replicas.Sequence {
 		l.stored.Replicas = replicas
 		l.markDirtyLocked()

@@ -24,7 +24,7 @@ func TestReplicasAdvanceBehindABusyHub(t *testing.T) {
 	} {
 		hub := &protocol.Hello{Role: string(RoleHub), Epochs: []protocol.Epoch{{ID: step.epoch}}}
 		actual, isProven := tracker.advance(false, hub, &protocol.Acknowledgement{
-			Through: step.through, FeedComplete: step.isFeedComplete, SetAside: []protocol.SetAside{{ID: "refused"}}, SetAsideCount: 1,
+			Through: step.through, FeedComplete: step.isFeedComplete, Deferred: []protocol.Deferral{{ID: "refused"}}, DeferredCount: 1,
 			Report: &protocol.ReplicaReport{StoredSequence: step.stored, Replicas: protocol.Replicas{Sequence: step.replicated, Excluded: []string{"deferred"}}},
 		})
 		expected := protocol.Replicas{Sequence: step.expected, Excluded: []string{"deferred", "refused"}}

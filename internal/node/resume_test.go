@@ -58,14 +58,14 @@ func (f *resumeFixture) syncFor(timeout time.Duration, onProgress func(replicate
 	return f.tablet.Sync(ctx, databaseName, onProgress)
 }
 
-func (f *resumeFixture) drawBytes(length int) []byte {
+func (f *resumeFixture) generateBytes(length int) []byte {
 	content := make([]byte, length)
 	_, _ = f.random.Read(content)
 	return content
 }
 
-func (f *resumeFixture) drawBody(entropyBytes int) []byte {
-	return fmt.Appendf(nil, `{"channels":["crew"],"text":"%s"}`, base64.StdEncoding.EncodeToString(f.drawBytes(entropyBytes)))
+func (f *resumeFixture) generateBody(entropyBytes int) []byte {
+	return fmt.Appendf(nil, `{"channels":["crew"],"text":"%s"}`, base64.StdEncoding.EncodeToString(f.generateBytes(entropyBytes)))
 }
 
 func (f *resumeFixture) writeEdits(m *member, edits ...store.Edit) {
@@ -85,10 +85,10 @@ func (f *resumeFixture) writeEdits(m *member, edits ...store.Edit) {
 	}
 }
 
-func (f *resumeFixture) drawEdit(m *member, id string, bodyBytes, attachmentBytes int) store.Edit {
-	edit := store.Edit{ID: id, Body: f.drawBody(bodyBytes)}
+func (f *resumeFixture) generateEdit(m *member, id string, bodyBytes, attachmentBytes int) store.Edit {
+	edit := store.Edit{ID: id, Body: f.generateBody(bodyBytes)}
 	if attachmentBytes > 0 {
-		info, release, err := m.getDatabase().PutBlob(bytes.NewReader(f.drawBytes(attachmentBytes)))
+		info, release, err := m.getDatabase().PutBlob(bytes.NewReader(f.generateBytes(attachmentBytes)))
 		require.NoError(f.t, err)
 		f.releases = append(f.releases, release)
 		edit.Attachments = []revtree.Attachment{{Name: "photo", ContentType: "image/jpeg", Length: info.Length, SHA256: info.SHA256, MD5: info.MD5}}
@@ -97,13 +97,13 @@ func (f *resumeFixture) drawEdit(m *member, id string, bodyBytes, attachmentByte
 }
 
 func (f *resumeFixture) writeDocument(m *member, id string, bodyBytes, attachmentBytes int) {
-	f.writeEdits(m, f.drawEdit(m, id, bodyBytes, attachmentBytes))
+	f.writeEdits(m, f.generateEdit(m, id, bodyBytes, attachmentBytes))
 }
 
 func (f *resumeFixture) writeDocuments(m *member, count, bodyBytes, attachmentBytes int) {
 	edits := make([]store.Edit, count)
 	for index := range edits {
-		edits[index] = f.drawEdit(m, fmt.Sprintf("wo-%x", f.drawBytes(10)), bodyBytes, attachmentBytes)
+		edits[index] = f.generateEdit(m, fmt.Sprintf("wo-%x", f.generateBytes(10)), bodyBytes, attachmentBytes)
 	}
 	f.writeEdits(m, edits...)
 }
@@ -118,9 +118,9 @@ func (f *resumeFixture) writeBranches(m *member, count, bodyBytes, pathLength in
 	f.grants["token"] = store.FullAccess // These revision ids are not hashes of their content.
 	edits := make([]store.Edit, count)
 	for index := range edits {
-		edits[index] = store.Edit{ID: "wide", Body: f.drawBody(bodyBytes)}
+		edits[index] = store.Edit{ID: "wide", Body: f.generateBody(bodyBytes)}
 		for generation := pathLength; generation > 0; generation-- {
-			edits[index].Path = append(edits[index].Path, revtree.NewHashedRevisionID(uint64(generation), [16]byte(f.drawBytes(16))))
+			edits[index].Path = append(edits[index].Path, revtree.NewHashedRevisionID(uint64(generation), [16]byte(f.generateBytes(16))))
 		}
 	}
 	f.writeEdits(m, edits...)
@@ -318,8 +318,8 @@ func TestRefusedDocumentsDoNotRestartWithEachConnection(t *testing.T) {
 		f.writeDocuments(f.tablet, count, 1500, 0)
 		f.useSlowLink(connectionBudgetBytes)
 		for range 2 {
-			if result, err := f.syncFor(time.Hour, nil); !errors.Is(err, node.ErrIncomplete) || result.Push.SetAsideCount != count {
-				f.t.Fatalf("Sync() = %v with %d documents set aside, expected ErrIncomplete with %d", err, result.Push.SetAsideCount, count)
+			if result, err := f.syncFor(time.Hour, nil); !errors.Is(err, node.ErrIncomplete) || result.Push.DeferredCount != count {
+				f.t.Fatalf("Sync() = %v with %d documents deferred, expected ErrIncomplete with %d", err, result.Push.DeferredCount, count)
 			}
 		}
 		f.grants["token"] = store.Access{Name: "tablet", Read: crewChannels, Write: crewChannels}

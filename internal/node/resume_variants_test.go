@@ -30,7 +30,7 @@ func TestResumedSessionWithManyDownloadsKeepsSendingChunks(t *testing.T) {
 }
 
 func (f *resumeFixture) writeSharedAttachment(m *member, documentCount, attachmentBytes int) {
-	edits := slices.Repeat([]store.Edit{f.drawEdit(m, "", 1, attachmentBytes)}, documentCount)
+	edits := slices.Repeat([]store.Edit{f.generateEdit(m, "", 1, attachmentBytes)}, documentCount)
 	for index := range edits {
 		edits[index].ID = strconv.Itoa(index)
 	}
@@ -134,7 +134,7 @@ func TestLongChannelListLeavesRoomForDocuments(t *testing.T) {
 	runResumeTest(t, func(f *resumeFixture) {
 		channels := slices.Clone(crewChannels)
 		for range 1000 {
-			channels = append(channels, fmt.Sprintf("c-%x", f.drawBytes(8)))
+			channels = append(channels, fmt.Sprintf("c-%x", f.generateBytes(8)))
 		}
 		f.grants["wide"] = store.Access{Name: "wide", Read: channels, Write: channels}
 		f.tablet = f.add("wide", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: channels, Token: "wide", Manual: true})

@@ -102,8 +102,8 @@ func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 			return err
 		}
 	}
-	if l.withdrawalTargets != nil && peer.Role == string(RoleHub) && peer.Capabilities.Has(protocol.CapabilityRecovery) {
-		l.requestWithdrawalReturn(o.session.serverURL)
+	if l.signedRevocationTargets != nil && peer.Role == string(RoleHub) && peer.Capabilities.Has(protocol.CapabilityRecovery) {
+		l.requestSignedRevocationReturn(o.session.serverURL)
 	}
 	evidence := l.collectEvidence(peer)
 	// A server that lacks a channel cannot tell that this database is complete.
@@ -173,8 +173,8 @@ func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 }
 
 // describeUnappliedRecords returns "" if none of totalCount records, of which listed are some, may withdraw access.
-func describeUnappliedRecords(listed []replicate.SetAside, totalCount int) string {
-	relevant := slices.DeleteFunc(slices.Clone(listed), func(entry replicate.SetAside) bool { return !auth.MayWithdrawAccess(entry.ID) })
+func describeUnappliedRecords(listed []replicate.Deferral, totalCount int) string {
+	relevant := slices.DeleteFunc(slices.Clone(listed), func(entry replicate.Deferral) bool { return !auth.MayWithdrawAccess(entry.ID) })
 	count := len(relevant) + max(0, totalCount-len(listed))
 	if count == 0 {
 		return ""
@@ -224,9 +224,9 @@ func (o *sessionObserver) isPeerMissingKey(response *remote.StatusError) bool {
 	return o.isPeer && l.settings.Database == authDatabase && auth.IsServerMissingKey(l.database, l.getToken(), response.Reason)
 }
 
-// lacksSpace tells whether entry was set aside because the disk is full. A tablet does not wait for
+// lacksSpace tells whether entry was deferred because the disk is full. A tablet does not wait for
 // an attachment that may never fit.
-func (o *sessionObserver) lacksSpace(entry replicate.SetAside) bool {
+func (o *sessionObserver) lacksSpace(entry replicate.Deferral) bool {
 	cause := replicate.ParseDeferralCause(entry.Reason)
 	return cause == replicate.DeferredDiskFull || cause == replicate.DeferredAttachmentSpace && o.link.node.options.Role != RoleTablet
 }

@@ -30,12 +30,12 @@ type SyncStatus struct {
 	CaughtUp bool               `json:"caught_up"`
 	Percent  int                `json:"percent"`
 	Progress replicate.Progress `json:"progress"`
-	// Refused lists some of the RefusedCount documents that a server has refused, and SetAside some
-	// of the SetAsideCount that this node has.
-	Refused       []replicate.SetAside `json:"refused"`
+	// Refused lists some of the RefusedCount documents that a server has refused, and Deferred some
+	// of the DeferredCount that this node has.
+	Refused       []replicate.Deferral `json:"refused"`
 	RefusedCount  int                  `json:"refused_count"`
-	SetAside      []replicate.SetAside `json:"set_aside"`
-	SetAsideCount int                  `json:"set_aside_count"`
+	Deferred      []replicate.Deferral `json:"set_aside"`
+	DeferredCount int                  `json:"set_aside_count"`
 	// UnsubscribedChannels lists channels that the credential names and the subscription lacks.
 	UnsubscribedChannels []string `json:"unsubscribed_channels"`
 	LastError            string   `json:"last_error,omitempty"`
@@ -77,7 +77,7 @@ func (n *Node) SyncStatus(name string) (SyncStatus, error) {
 	}
 	l.mutex.Unlock()
 	status.LastError = strings.Join(failures, "; ")
-	status.LastComplete, status.SetAside, status.SetAsideCount = stored.LastComplete, stored.SetAside, stored.SetAsideCount
+	status.LastComplete, status.Deferred, status.DeferredCount = stored.LastComplete, stored.Deferred, stored.DeferredCount
 	backlog, err := stored.Ledger.MeasureBacklog(database.WithAccess(store.FullAccess).WithHidden(), nil)
 	status.PendingEdits, status.Refused, status.RefusedCount = backlog.Count, backlog.Refusals.Listed, backlog.Refusals.Count()
 	var hasNewGrant bool

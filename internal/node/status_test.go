@@ -110,8 +110,8 @@ func TestFailoverKeepsAcknowledgedEdits(t *testing.T) {
 }
 
 func TestRefusalsPastTheListLimit(t *testing.T) {
-	const count = protocol.MaxReportedSetAside + 44
-	for disabled, listedCount := range map[protocol.Capabilities]int{0: count, protocol.AllCapabilities: protocol.MaxReportedSetAside} {
+	const count = protocol.MaxReportedDeferred + 44
+	for disabled, listedCount := range map[protocol.Capabilities]int{0: count, protocol.AllCapabilities: protocol.MaxReportedDeferred} {
 		bubbletest.Run(t, func(t *testing.T) {
 			f := newFleet(t)
 			f.tuning.DisabledCapabilities = disabled

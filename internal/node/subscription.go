@@ -15,7 +15,7 @@ import (
 // the backfill. Either change ends the incoming sessions, which announced the previous list.
 const completeKey = "link/complete"
 
-var errHoldingsChanged = errors.New("the channels that the server holds have changed")
+var errComparisonsChanged = errors.New("the channels that the server holds have changed")
 
 // readCompleteChannels returns nil if the whole subscription is complete.
 func readCompleteChannels(database *store.Database) (channels []string, err error) {
@@ -97,7 +97,7 @@ func (n *Node) endIncomingSessions(database *store.Database) {
 	delete(n.completeChannels, database.Name())
 	for s := range n.sessions {
 		if s.handle.Database() == database {
-			s.cancel(errHoldingsChanged)
+			s.cancel(errComparisonsChanged)
 		}
 	}
 }

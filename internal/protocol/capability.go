@@ -7,7 +7,7 @@ type Capabilities uint64
 
 // The bit of a capability is part of the wire format: append new ones, and never reuse one.
 const (
-	// CapabilityResume adds segments, receipts, fetch streams, snapshots and positions inside a page.
+	// CapabilityResume adds segments, receipts, fetch streams, staged transfers and positions inside a page.
 	CapabilityResume Capabilities = 1 << iota
 	// CapabilityReplicas adds Replicated and Discarded to Document, and FeedComplete and Report to Acknowledgement.
 	CapabilityReplicas
@@ -17,7 +17,7 @@ const (
 	CapabilityCouchDBWinner
 	// CapabilityRecovery adds Hello.Coverage, and tells that a hub accepts POST /_withdrawals.
 	CapabilityRecovery
-	// CapabilityAllRefusals raises the lists in an Acknowledgement or a Notice for a depot to MaxSetAside.
+	// CapabilityAllRefusals raises the lists in an Acknowledgement or a Notice for a depot to MaxDeferred.
 	CapabilityAllRefusals
 	// CapabilityDelivery adds Acknowledgement.Delivery.
 	CapabilityDelivery

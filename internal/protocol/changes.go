@@ -17,9 +17,9 @@ type Changes struct {
 	// RemovalHashes is ascending, and stands for offers with the digest 0. It requires PushRequest.AcceptsReferences.
 	RemovalHashes []uint64
 	// Through is the sequence number up to which this segment and the earlier ones cover the feed.
-	// Horizon, Complete and RemainingCount are as in Offers.
-	Through, Horizon, RemainingCount uint64
-	EndsPage, Complete               bool
+	// HighWatermark, Complete and RemainingCount are as in Offers.
+	Through, HighWatermark, RemainingCount uint64
+	EndsPage, Complete                     bool
 	// IsResent marks the answer to a Resend. It covers no part of the feed and counts as no page.
 	IsResent bool
 
@@ -54,7 +54,7 @@ func (m *Changes) transcode(c *codec) {
 	hasSkippedSum := m.SkippedSum != 0
 	c.transcodeFlags(&m.EndsPage, &m.Complete, &m.IsResent, &m.HasMoreConflicts, &hasSkippedSum)
 	c.transcodeVarint(&m.Through)
-	c.transcodeVarint(&m.Horizon)
+	c.transcodeVarint(&m.HighWatermark)
 	c.transcodeVarint(&m.RemainingCount)
 	if hasSkippedSum {
 		c.transcodeFixed64(&m.SkippedSum)

@@ -30,11 +30,11 @@ type Document struct {
 	Length uint64
 
 	// The remaining fields belong to KindRemoval.
-	Summary  revtree.Summary
-	Channels []string
-	// Confirmed permits a drop, and Replicated adds that two hubs hold Summary.
+	VersionVector revtree.VersionVector
+	Channels      []string
+	// Confirmed permits a drop, and Replicated adds that two hubs hold VersionVector.
 	Confirmed, Replicated bool
-	// Discarded tells that Summary covers states that the sender has discarded, and that the requester has one of their edits.
+	// Discarded tells that VersionVector covers states that the sender has discarded, and that the requester has one of their edits.
 	Discarded bool
 }
 
@@ -55,7 +55,7 @@ func (m *Documents) transcode(c *codec) {
 		case KindTransfer, KindFailure:
 			c.transcodeBytes(&document.Data)
 		case KindRemoval:
-			transcodeWith(c, &document.Summary, revtree.AppendSummary, revtree.DecodeSummary)
+			transcodeWith(c, &document.VersionVector, revtree.AppendVersionVector, revtree.DecodeVersionVector)
 			c.transcodeChannels(&document.Channels)
 			c.transcodeFlags(&document.Confirmed, &document.Replicated, &document.Discarded)
 		case KindOversized:

@@ -11,9 +11,9 @@ const (
 	MaxEpochs           = 64
 	MaxBuckets          = 1 << 20
 	MaxFetchRevisions   = 1 << 14
-	MaxReportedSetAside = 256
-	MaxStoredSetAside   = 4096
-	MaxSetAside         = 1 << 17
+	MaxReportedDeferred = 256
+	MaxStoredDeferred   = 4096
+	MaxDeferred         = 1 << 17
 
 	maxTextBytes = 8192
 )
@@ -173,7 +173,7 @@ func transcodeOffers(c *codec, offers *[]Offer) {
 func (m *Offers) transcode(c *codec) {
 	transcodeOffers(c, &m.Offers)
 	c.transcodeVarint(&m.Through)
-	c.transcodeVarint(&m.Horizon)
+	c.transcodeVarint(&m.HighWatermark)
 	isExtended := len(m.Sequences) > 0 || m.RemainingCount > 0
 	c.transcodeFlags(&m.Complete, &isExtended)
 	if !isExtended {
@@ -206,11 +206,11 @@ func (m *Request) transcode(c *codec) {
 		} else {
 			c.transcodeText(&item.ID)
 		}
-		c.transcodeBytes(&item.Basis)
+		c.transcodeBytes(&item.HaveSet)
 	})
 }
 
-func transcodeSetAside(c *codec, entry *SetAside) {
+func transcodeDeferred(c *codec, entry *Deferral) {
 	c.transcodeText(&entry.ID)
 	c.transcodeText(&entry.Reason)
 }
@@ -221,8 +221,8 @@ func (m *Acknowledgement) transcode(c *codec) {
 	c.transcodeVarint(&m.ChangedCount)
 	hasCounts, hasReport, hasDelivery := m.Counts != nil, m.Report != nil, m.Delivery != nil
 	c.transcodeFlags(&m.Settled, &hasCounts, &m.FeedComplete, &hasReport, &hasDelivery)
-	transcodeList(c, &m.SetAside, MaxSetAside, transcodeSetAside)
-	c.transcodeVarint(&m.SetAsideCount)
+	transcodeList(c, &m.Deferred, MaxDeferred, transcodeDeferred)
+	c.transcodeVarint(&m.DeferredCount)
 	transcodeOptional(c, &m.Counts, hasCounts, transcodeCounts)
 	transcodeOptional(c, &m.Report, hasReport, transcodeReplicaReport)
 	transcodeOptional(c, &m.Delivery, hasDelivery, func(c *codec, delivery *Delivery) {
@@ -244,12 +244,12 @@ func (m *Close) transcode(c *codec) {
 }
 
 func (m *Checkpoint) transcode(c *codec) {
-	c.transcodeVarint(&m.Horizon)
+	c.transcodeVarint(&m.HighWatermark)
 	transcodeList(c, &m.Cursors, MaxChannels, transcodeCursor)
-	transcodeList(c, &m.SetAside, MaxSetAside, transcodeSetAside)
+	transcodeList(c, &m.Deferred, MaxDeferred, transcodeDeferred)
 	hasDelivery := m.FeedEnd > 0 || len(m.Delivered) > 0
 	if c.hasTrailer(len(m.StagedStates) > 0 || m.RetryPosition != "" || hasDelivery) {
-		transcodeList(c, &m.StagedStates, MaxSetAside, func(c *codec, state *Offer) {
+		transcodeList(c, &m.StagedStates, MaxDeferred, func(c *codec, state *Offer) {
 			c.transcodeText(&state.ID)
 			c.transcodeFixed64(&state.Digest)
 		})
@@ -258,7 +258,7 @@ func (m *Checkpoint) transcode(c *codec) {
 	}
 	if c.hasTrailer(hasDelivery) {
 		c.transcodeVarint(&m.FeedEnd)
-		transcodeList(c, &m.Delivered, MaxSetAside, (*codec).transcodeVarint)
+		transcodeList(c, &m.Delivered, MaxDeferred, (*codec).transcodeVarint)
 	}
 }
 

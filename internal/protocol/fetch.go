@@ -10,8 +10,8 @@ const StreamCount = 8
 // document's state if IsState is set, else the attachment with the given SHA256. Replies keep the
 // order of fetches within each Stream.
 //
-// Outside stream 0, bodies and states are sent as a snapshot: a sequence of frames that stays the
-// same while the document changes. SHA256 then names the snapshot to continue, if any.
+// Outside stream 0, bodies and states are sent as a staged transfer: a sequence of frames that stays the
+// same while the document changes. SHA256 then names the staged transfer to continue, if any.
 type Fetch struct {
 	ID        string
 	Revisions []revtree.RevisionID
@@ -20,9 +20,9 @@ type Fetch struct {
 
 	Stream  uint64
 	IsState bool
-	// Basis is the receiver's basis or, with BasisRange, a part of it.
-	Basis      []byte
-	BasisRange *ContentRange
+	// HaveSet is the receiver's have set or, with HaveSetRange, a part of it.
+	HaveSet      []byte
+	HaveSetRange *ContentRange
 }
 
 // ContentRange locates bytes in content that travels in several messages.
@@ -31,7 +31,7 @@ type ContentRange struct {
 	Length, Offset uint64
 }
 
-// Chunk is part of the reply to a Fetch: bytes of an attachment or a snapshot or, in stream 0, the
+// Chunk is part of the reply to a Fetch: bytes of an attachment or a staged transfer or, in stream 0, the
 // bodies of the next revisions, where an empty body means that the revision is no longer a leaf.
 type Chunk struct {
 	Data   []byte
@@ -41,13 +41,13 @@ type Chunk struct {
 	Failure string
 
 	Stream uint64
-	// Snapshot is set in the first chunk of a snapshot. IsRetained tells that an earlier Fetch
+	// StagedTransfer is set in the first chunk of a staged transfer. IsRetained tells that an earlier Fetch
 	// took it, so that the document may have changed since.
-	Snapshot   *ContentRange
-	IsRetained bool
-	// NeedsBasis asks for the same Fetch with the basis from BasisOffset on.
-	NeedsBasis  bool
-	BasisOffset uint64
+	StagedTransfer *ContentRange
+	IsRetained     bool
+	// NeedsHaveSet asks for the same Fetch with the have set from HaveSetOffset on.
+	NeedsHaveSet  bool
+	HaveSetOffset uint64
 
 	buffer *Buffer // set by ReadMessage
 }
@@ -72,24 +72,24 @@ func (m *Fetch) transcode(c *codec) {
 		return
 	}
 	transcodeStream(c, &m.Stream)
-	hasRange := m.BasisRange != nil
+	hasRange := m.HaveSetRange != nil
 	c.transcodeFlags(&m.IsState, &hasRange)
-	c.transcodeBytes(&m.Basis)
-	transcodeOptional(c, &m.BasisRange, hasRange, transcodeContentRange)
+	c.transcodeBytes(&m.HaveSet)
+	transcodeOptional(c, &m.HaveSetRange, hasRange, transcodeContentRange)
 }
 
 func (m *Chunk) transcode(c *codec) {
 	c.transcodeBytes(&m.Data)
 	transcodeList(c, &m.Bodies, MaxFetchRevisions, (*codec).transcodeBytes)
-	hasStream, hasSnapshot := m.Stream != 0, m.Snapshot != nil
-	c.transcodeFlags(&m.Last, &hasStream, &hasSnapshot, &m.IsRetained, &m.NeedsBasis)
+	hasStream, hasStagedTransfer := m.Stream != 0, m.StagedTransfer != nil
+	c.transcodeFlags(&m.Last, &hasStream, &hasStagedTransfer, &m.IsRetained, &m.NeedsHaveSet)
 	c.transcodeText(&m.Failure)
 	if hasStream {
 		transcodeStream(c, &m.Stream)
 	}
-	transcodeOptional(c, &m.Snapshot, hasSnapshot, transcodeContentRange)
-	if m.NeedsBasis {
-		c.transcodeVarint(&m.BasisOffset)
+	transcodeOptional(c, &m.StagedTransfer, hasStagedTransfer, transcodeContentRange)
+	if m.NeedsHaveSet {
+		c.transcodeVarint(&m.HaveSetOffset)
 	}
 }
 

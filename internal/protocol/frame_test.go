@@ -23,28 +23,28 @@ func buildSampleMessages() []Message {
 			Sends: true, Continuous: true, Subscribed: true, RequestedChannels: []string{"crew-1"}, HeldChannels: []string{},
 		},
 		&Subscribe{Cursors: []Cursor{{"crew-1", 5}, {"", 9}}, Buckets: []uint64{1, 1 << 63}},
-		&Offers{Offers: []Offer{{"a", 1}, {"b", 0}}, Through: 10, Horizon: 12, Complete: true},
-		&Request{ForPage: true, Items: []RequestItem{{Index: 1, Basis: []byte{1, 2}}, {Index: 4}}},
+		&Offers{Offers: []Offer{{"a", 1}, {"b", 0}}, Through: 10, HighWatermark: 12, Complete: true},
+		&Request{ForPage: true, Items: []RequestItem{{Index: 1, HaveSet: []byte{1, 2}}, {Index: 4}}},
 		&Request{Items: []RequestItem{{ID: "a"}}},
 		&Documents{Documents: []Document{
 			{Kind: KindTransfer, Data: body},
-			{Kind: KindRemoval, Summary: revtree.Summary{{Writer: 3, Counter: 4}}, Channels: []string{"crew-1"}, Confirmed: true},
+			{Kind: KindRemoval, VersionVector: revtree.VersionVector{{Writer: 3, Counter: 4}}, Channels: []string{"crew-1"}, Confirmed: true},
 			{Kind: KindAbsent},
 			{Kind: KindFailure, Data: []byte("corrupt")},
 		}},
 		&Documents{Unsolicited: true, Documents: []Document{{ID: "a", Data: body}}},
-		&Acknowledgement{PageCount: 2, Through: 10, ChangedCount: 3, Settled: true, SetAside: []SetAside{{"a", "forbidden"}}, SetAsideCount: 1},
+		&Acknowledgement{PageCount: 2, Through: 10, ChangedCount: 3, Settled: true, Deferred: []Deferral{{"a", "forbidden"}}, DeferredCount: 1},
 		&Fetch{ID: "a", Revisions: []revtree.RevisionID{revtree.NewHashedRevisionID(3, [16]byte{9})}, SHA256: [32]byte{1}, Offset: 5},
 		&Chunk{Data: body, Bodies: [][]byte{body, nil}, Last: true, Failure: "gone"},
 		&Offers{Offers: []Offer{{"a", 1}, {"b", 0}}, Sequences: []uint64{4, 9}, RemainingCount: 70},
 		&Documents{Documents: []Document{{Kind: KindOversized, Length: 7_000_000}}},
 		&Acknowledgement{Counts: &Counts{Done: 1, Total: 2}},
 		&Receipt{ByteCount: 9, Counts: Counts{DoneBytes: 3, TotalBytes: 4, HasTotal: true}},
-		&Fetch{ID: "a", Stream: 3, IsState: true, Basis: []byte{1}, BasisRange: &ContentRange{[32]byte{2}, 9, 8}},
-		&Chunk{Data: body, Stream: 3, Snapshot: &ContentRange{[32]byte{2}, 9000, 8}, IsRetained: true},
-		&Chunk{Last: true, Stream: 1, NeedsBasis: true, BasisOffset: 4096},
+		&Fetch{ID: "a", Stream: 3, IsState: true, HaveSet: []byte{1}, HaveSetRange: &ContentRange{[32]byte{2}, 9, 8}},
+		&Chunk{Data: body, Stream: 3, StagedTransfer: &ContentRange{[32]byte{2}, 9000, 8}, IsRetained: true},
+		&Chunk{Last: true, Stream: 1, NeedsHaveSet: true, HaveSetOffset: 4096},
 		&Changes{
-			Block: delta.Block{Structure: []byte{1}, Text: body, Verbatim: []byte{2}}, Offers: []Offer{{"a", 1}}, Through: 4, Horizon: 5, RemainingCount: 6,
+			Block: delta.Block{Structure: []byte{1}, Text: body, Verbatim: []byte{2}}, Offers: []Offer{{"a", 1}}, Through: 4, HighWatermark: 5, RemainingCount: 6,
 			EndsPage: true, Complete: true, Conflicts: []uint64{3, 1 << 31}, RemovalHashes: []uint64{2, 1 << 35}, SkippedSum: 7, Hints: []Source{{8, 9, 9}},
 		},
 		&Resend{EntryNumbers: []uint64{0, 70}},
@@ -53,7 +53,7 @@ func buildSampleMessages() []Message {
 		&Attestations{Signed: [][]byte{body}},
 		&Heartbeat{IntervalSeconds: 20},
 		&Heartbeat{ReconnectMilliseconds: 8000},
-		&Notice{Refused: []SetAside{{"a", "forbidden"}}, UnlistedRefusalCount: 2, RelayPath: []uint64{7}, UnsubscribedChannels: []string{"b"}, UnsubscribedCount: 3},
+		&Notice{Refused: []Deferral{{"a", "forbidden"}}, UnlistedRefusalCount: 2, RelayPath: []uint64{7}, UnsubscribedChannels: []string{"b"}, UnsubscribedCount: 3},
 		&Close{Code: CloseNotReady, Reason: "catching up"},
 	}
 }
@@ -101,7 +101,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 }
 
 func TestCheckpointRoundTrips(t *testing.T) {
-	expected := &Checkpoint{Horizon: 9, Cursors: []Cursor{{"crew-1", 8}}, SetAside: []SetAside{{"a", "too large"}}}
+	expected := &Checkpoint{HighWatermark: 9, Cursors: []Cursor{{"crew-1", 8}}, Deferred: []Deferral{{"a", "too large"}}}
 	if actual, err := DecodeCheckpoint(expected.Encode()); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
 	}

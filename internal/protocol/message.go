@@ -102,8 +102,8 @@ type Offers struct {
 	Offers []Offer
 	// Through is the sequence number up to which the feed has been offered.
 	Through uint64
-	// Horizon is the highest sequence number that the scan could have observed.
-	Horizon uint64
+	// HighWatermark is the highest sequence number that the scan could have observed.
+	HighWatermark uint64
 	// Complete tells that Through was the end of the feed.
 	Complete bool
 	// Sequences, if not empty, holds the ascending sequence number of each offer. The feed has been
@@ -115,9 +115,9 @@ type Offers struct {
 
 // RequestItem names a document by its index in a page of offers, or else by its ID.
 type RequestItem struct {
-	Index uint64
-	ID    string
-	Basis []byte
+	Index   uint64
+	ID      string
+	HaveSet []byte
 }
 
 // Request asks for document states. Replies keep the order of requests and of their items.
@@ -127,8 +127,8 @@ type Request struct {
 	Items   []RequestItem
 }
 
-// SetAside names a document that the receiver has not merged, although its checkpoint is past it.
-type SetAside struct {
+// Deferral names a document that the receiver has not merged, although its checkpoint is past it.
+type Deferral struct {
 	ID     string
 	Reason string
 }
@@ -141,10 +141,10 @@ type Acknowledgement struct {
 	ChangedCount uint64
 	// Settled tells that the last page was complete and that no transfer is in progress.
 	Settled bool
-	// SetAside lists the first of SetAsideCount documents by ID: at most MaxReportedSetAside, or
+	// Deferred lists the first of DeferredCount documents by ID: at most MaxReportedDeferred, or
 	// MaxListedRefusals under CapabilityNotices.
-	SetAside      []SetAside
-	SetAsideCount uint64
+	Deferred      []Deferral
+	DeferredCount uint64
 	// Counts needs CapabilityResume.
 	Counts *Counts
 	// FeedComplete tells that Through was the end of the feed. It and Report need CapabilityReplicas.
@@ -158,7 +158,7 @@ type Acknowledgement struct {
 type Delivery struct {
 	// Every change up to Through is merged or refused.
 	Through uint64
-	// RefusedCount is the part of SetAsideCount that is not in transfer.
+	// RefusedCount is the part of DeferredCount that is not in transfer.
 	RefusedCount uint64
 }
 
@@ -191,18 +191,18 @@ type Close struct {
 // Checkpoint is a receiver's stored position in the feed of one source epoch. It is never
 // sent; it shares the encoding of messages.
 type Checkpoint struct {
-	Horizon  uint64
-	Cursors  []Cursor
-	SetAside []SetAside
-	// StagedStates names the documents of SetAside whose staged state includes every change up to
-	// Cursors. The digest is a prefix of that snapshot's SHA-256.
+	HighWatermark uint64
+	Cursors       []Cursor
+	Deferred      []Deferral
+	// StagedStates names the documents of Deferred whose staged state includes every change up to
+	// Cursors. The digest is a prefix of that staged transfer's SHA-256.
 	StagedStates []Offer
 	// RetryPosition is where an interrupted round of retries continues.
 	RetryPosition string
 	// RetryTime is when RetryPosition last changed, in Unix seconds.
 	RetryTime uint64
 	// FeedEnd is the last merged position that was the end of the feed. Delivered holds, for each of
-	// SetAside that is in transfer, the position up to which its changes are merged.
+	// Deferred that is in transfer, the position up to which its changes are merged.
 	FeedEnd   uint64
 	Delivered []uint64
 }

@@ -7,7 +7,7 @@ const MaxListedRefusals = 4096
 // needs every ID: it cannot tell which of its clients an unlisted refusal concerns, and must tell all.
 func (m *Hello) GetRefusalLimit() int {
 	if m.Role == "depot" && m.Capabilities.Has(CapabilityAllRefusals) {
-		return MaxSetAside
+		return MaxDeferred
 	}
 	return MaxListedRefusals
 }
@@ -17,7 +17,7 @@ func (m *Hello) GetRefusalLimit() int {
 type Notice struct {
 	// Refused lists documents that the server accepted and its own upstream refused. There may be
 	// UnlistedRefusalCount more.
-	Refused              []SetAside
+	Refused              []Deferral
 	UnlistedRefusalCount uint64
 	// RelayPath holds the epochs of the nodes that relayed the refusals, so that none circulates.
 	RelayPath []uint64
@@ -31,7 +31,7 @@ func (*Notice) messageType() messageType { return typeNotice }
 
 func (m *Notice) transcode(c *codec) {
 	const maxRelayPathLength = 256
-	transcodeList(c, &m.Refused, MaxSetAside, transcodeSetAside)
+	transcodeList(c, &m.Refused, MaxDeferred, transcodeDeferred)
 	c.transcodeVarint(&m.UnlistedRefusalCount)
 	transcodeList(c, &m.RelayPath, maxRelayPathLength, (*codec).transcodeFixed64)
 	transcodeList(c, &m.UnsubscribedChannels, MaxChannels, (*codec).transcodeText)

@@ -29,11 +29,11 @@ type Proposal struct {
 }
 
 // ProposedPosition is a checkpoint, or a hint, that is valid while the server's epochs contain
-// Horizon. An EpochID of 0 matches every server.
+// HighWatermark. An EpochID of 0 matches every server.
 type ProposedPosition struct {
 	Source
-	Horizon uint64
-	Cursors []Cursor
+	HighWatermark uint64
+	Cursors       []Cursor
 }
 
 func (*Proposal) messageType() messageType { return typeProposal }
@@ -49,7 +49,7 @@ func (m *Proposal) transcode(c *codec) {
 	transcodePushRequest(c, &m.Request)
 	transcodeList(c, &m.Positions, MaxSources, func(c *codec, position *ProposedPosition) {
 		transcodeSource(c, &position.Source)
-		c.transcodeVarint(&position.Horizon)
+		c.transcodeVarint(&position.HighWatermark)
 		transcodeList(c, &position.Cursors, MaxChannels, transcodeCursor)
 	})
 }
@@ -60,8 +60,8 @@ func (m *Proposal) Select(epochs []Epoch) int {
 	selected := -1
 	for index := range m.Positions {
 		position := &m.Positions[index]
-		isValid := position.EpochID == 0 || ContainsSequence(epochs, position.EpochID, position.Horizon)
-		if isValid && (selected < 0 || position.Horizon > m.Positions[selected].Horizon) {
+		isValid := position.EpochID == 0 || ContainsSequence(epochs, position.EpochID, position.HighWatermark)
+		if isValid && (selected < 0 || position.HighWatermark > m.Positions[selected].HighWatermark) {
 			selected = index
 		}
 	}

@@ -27,5 +27,5 @@ func transcodeReplicaReport(c *codec, r *ReplicaReport) {
 	c.transcodeVarint(&r.StoredSequence)
 	c.transcodeVarint(&r.Replicas.Sequence)
 	c.transcodeFlags(&r.Replicas.IsSingleCopy)
-	transcodeList(c, &r.Replicas.Excluded, MaxReportedSetAside, (*codec).transcodeText)
+	transcodeList(c, &r.Replicas.Excluded, MaxReportedDeferred, (*codec).transcodeText)
 }

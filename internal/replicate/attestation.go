@@ -16,8 +16,8 @@ type Attestor interface {
 	// ListAttestations returns what to send ahead of documents.
 	ListAttestations(documents []SentDocument) (signed [][]byte, err error)
 	// AcceptAttestations returns, by document id, those that the write rules may rely on.
-	// A refused document is set aside and requested again at once.
-	AcceptAttestations(signed [][]byte, isSetAside func(id string) bool) (map[string][]store.Attestation, error)
+	// A refused document is deferred and requested again at once.
+	AcceptAttestations(signed [][]byte, isDeferred func(id string) bool) (map[string][]store.Attestation, error)
 }
 
 // SentDocument describes a transfer to an Attestor. A server describes only those with a History.
@@ -27,17 +27,17 @@ type SentDocument struct {
 	Sequence     uint64
 	History      []string
 	IsReassigned bool
-	// HasBasis tells that the peer already holds the document.
-	HasBasis bool
+	// HasHaveSet tells that the peer already holds the document.
+	HasHaveSet bool
 }
 
-func (s *sender) appendSentDocument(documents []SentDocument, id string, transfer *store.Transfer, hasBasis bool) []SentDocument {
+func (s *sender) appendSentDocument(documents []SentDocument, id string, transfer *store.Transfer, hasHaveSet bool) []SentDocument {
 	if s.options.Attestor == nil || !s.isClient && transfer.History == nil {
 		return documents
 	}
 	return append(documents, SentDocument{
 		ID: id, Sequence: transfer.Sequence, History: transfer.History, IsReassigned: transfer.IsReassigned,
-		HasBasis: hasBasis,
+		HasHaveSet: hasHaveSet,
 	})
 }
 
@@ -82,7 +82,7 @@ func (r *receiver) handleAttestations(ctx context.Context, message *protocol.Att
 		return err
 	}
 	return r.schedule(ctx, func() error {
-		accepted, err := r.options.Attestor.AcceptAttestations(message.Signed, func(id string) bool { return r.checkpoint.setAside[id] != "" })
+		accepted, err := r.options.Attestor.AcceptAttestations(message.Signed, func(id string) bool { return r.checkpoint.deferred[id] != "" })
 		if r.attestations == nil {
 			r.attestations = make(map[string][]store.Attestation)
 		}

@@ -36,7 +36,7 @@ func (s *session) abbreviateHello(hello *protocol.Hello) (*protocol.Hello, error
 	if byteCount <= inlineBytes {
 		return hello, nil
 	}
-	lists, err := s.encodeSnapshot(true, &protocol.Hello{RequestedChannels: hello.RequestedChannels, SentChannels: hello.SentChannels, HeldChannels: hello.HeldChannels})
+	lists, err := s.encodeStagedTransfer(true, &protocol.Hello{RequestedChannels: hello.RequestedChannels, SentChannels: hello.SentChannels, HeldChannels: hello.HeldChannels})
 	if err != nil || lists.Length <= uint64(inlineBytes) || lists.Length > maxListBytes {
 		return hello, err
 	}
@@ -66,8 +66,8 @@ func (s *session) readHandshakeMessage(ctx context.Context) (next protocol.Messa
 			s.hasAdvanced.Store(true)
 		}
 		if err := s.connection.writeAndFlush(&protocol.Chunk{
-			Snapshot: &protocol.ContentRange{SHA256: lists.SHA256, Length: lists.Length, Offset: fetch.Offset},
-			Data:     lists.content[fetch.Offset:min(fetch.Offset+listPartBytes, lists.Length)],
+			StagedTransfer: &protocol.ContentRange{SHA256: lists.SHA256, Length: lists.Length, Offset: fetch.Offset},
+			Data:           lists.content[fetch.Offset:min(fetch.Offset+listPartBytes, lists.Length)],
 		}); err != nil {
 			return nil, err
 		}
@@ -108,7 +108,7 @@ func (s *session) expandHello(ctx context.Context, peer *protocol.Hello) error {
 	}
 	reservedBytes := int64(0)
 	defer func() { s.engine.largeFrames.Release(reservedBytes) }()
-	lists, err := readSnapshotFrame[*protocol.Hello](&s.engine.framer, bytes.NewReader(content), func(byteCount int64) error {
+	lists, err := readStagedTransferFrame[*protocol.Hello](&s.engine.framer, bytes.NewReader(content), func(byteCount int64) error {
 		err := s.engine.largeFrames.Acquire(ctx, byteCount)
 		if err == nil {
 			reservedBytes = byteCount
@@ -140,10 +140,10 @@ func (s *session) fetchChannelLists(ctx context.Context, sha [32]byte) ([]byte, 
 			return nil, err
 		}
 		chunk, isChunk := message.(*protocol.Chunk)
-		if !isChunk || chunk.Snapshot == nil || chunk.Snapshot.Length > maxListBytes || len(chunk.Data) == 0 || len(chunk.Data) > listPartBytes {
+		if !isChunk || chunk.StagedTransfer == nil || chunk.StagedTransfer.Length > maxListBytes || len(chunk.Data) == 0 || len(chunk.Data) > listPartBytes {
 			return nil, newUnexpectedError(message)
 		}
-		item.SHA256, item.Length, item.content = sha, chunk.Snapshot.Length, append(item.content, chunk.Data...)
+		item.SHA256, item.Length, item.content = sha, chunk.StagedTransfer.Length, append(item.content, chunk.Data...)
 		if s.writeItem(key, &item.itemHeader, offset, chunk.Data) == nil { // On a full disk, each session fetches the lists.
 			s.hasAdvanced.Store(true)
 		}

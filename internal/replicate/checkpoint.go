@@ -30,7 +30,7 @@ func getNamespace(access store.Access) string {
 }
 
 // checkpoint is the receiver's position: every entry of a channel up to its position has been
-// merged or is listed in setAside.
+// merged or is listed in deferred.
 type checkpoint struct {
 	prefix string
 	// storedKey and storedValue are what the store holds; the key may be of an earlier epoch.
@@ -42,12 +42,12 @@ type checkpoint struct {
 	isChanged bool
 	saveTime  time.Time
 
-	horizon   uint64
-	positions map[string]uint64
-	// setAside maps a document ID to the reason why it is not merged.
-	setAside map[string]string
-	// stagedStates maps a document in setAside to the digest of a staged snapshot, if merging that
-	// snapshot completes the document. Any other is requested again afterwards.
+	highWatermark uint64
+	positions     map[string]uint64
+	// deferred maps a document ID to the reason why it is not merged.
+	deferred map[string]string
+	// stagedStates maps a document in deferred to the digest of a staged transfer, if merging that
+	// staged transfer completes the document. Any other is requested again afterwards.
 	stagedStates map[string]uint64
 	delivery     deliveryWatermark
 
@@ -69,7 +69,7 @@ func (c *checkpoint) setStagedState(id string, digest uint64) {
 func (c *checkpoint) markPending(id string) {
 	switch {
 	case c.delivery.isPending(id):
-	case c.setAside[id] != "":
+	case c.deferred[id] != "":
 		c.delivery.setPending(id, 0)
 	default:
 		c.delivery.setPending(id, c.delivery.feedEnd)
@@ -85,7 +85,7 @@ func (c *checkpoint) restrictPositions(cursors []store.Cursor) {
 }
 
 func (s *session) newCheckpoint() *checkpoint {
-	c := &checkpoint{positions: map[string]uint64{}, setAside: map[string]string{}, stagedStates: map[string]uint64{}}
+	c := &checkpoint{positions: map[string]uint64{}, deferred: map[string]string{}, stagedStates: map[string]uint64{}}
 	c.prefix = checkpointPrefix + getNamespace(s.options.Handle.Access())
 	if s.local.Subscribed {
 		c.prefix = checkpointPrefix + subscribedNamespace
@@ -94,8 +94,8 @@ func (s *session) newCheckpoint() *checkpoint {
 }
 
 // loadCheckpoint returns the checkpoint of the source's newest epoch that has one, or an empty
-// one. The horizon decides validity, not the positions: an entry below a position was never
-// offered if a change up to the horizon had replaced it, and a rollback brings that entry back.
+// one. The high watermark decides validity, not the positions: an entry below a position was never
+// offered if a change up to the high watermark had replaced it, and a rollback brings that entry back.
 func (s *session) loadCheckpoint() (*checkpoint, error) {
 	empty := s.newCheckpoint()
 	for _, epoch := range slices.Backward(s.peer.Epochs) {
@@ -103,7 +103,7 @@ func (s *session) loadCheckpoint() (*checkpoint, error) {
 		case err != nil:
 			return nil, err
 		case c.storedKey == "":
-		case protocol.ContainsSequence(s.peer.Epochs, epoch.ID, c.horizon):
+		case protocol.ContainsSequence(s.peer.Epochs, epoch.ID, c.highWatermark):
 			return c, nil
 		default:
 			empty.storedKey, empty.storedValue = c.storedKey, c.storedValue
@@ -129,18 +129,18 @@ func (s *session) readCheckpoint(epochID uint64) (*checkpoint, error) {
 }
 
 func (c *checkpoint) restore(stored *protocol.Checkpoint) {
-	c.horizon, c.delivery.feedEnd = stored.Horizon, stored.FeedEnd
+	c.highWatermark, c.delivery.feedEnd = stored.HighWatermark, stored.FeedEnd
 	for _, cursor := range stored.Cursors {
 		c.positions[cursor.Channel] = cursor.After
 	}
-	for _, entry := range stored.SetAside {
-		c.setAside[entry.ID] = entry.Reason
-		if SetAside(entry).IsInTransfer() {
+	for _, entry := range stored.Deferred {
+		c.deferred[entry.ID] = entry.Reason
+		if Deferral(entry).IsInTransfer() {
 			c.delivery.setPending(entry.ID, 0)
 		}
 	}
-	for index, through := range stored.Delivered[:min(len(stored.Delivered), len(stored.SetAside))] {
-		if id := stored.SetAside[index].ID; c.delivery.isPending(id) {
+	for index, through := range stored.Delivered[:min(len(stored.Delivered), len(stored.Deferred))] {
+		if id := stored.Deferred[index].ID; c.delivery.isPending(id) {
 			c.delivery.setPending(id, through)
 		}
 	}
@@ -152,11 +152,11 @@ func (c *checkpoint) restore(stored *protocol.Checkpoint) {
 
 func formatKey(prefix string, id uint64) string { return fmt.Sprintf("%s%016x", prefix, id) }
 
-func (c *checkpoint) listSetAside(limit int) []protocol.SetAside {
-	ids := slices.Sorted(maps.Keys(c.setAside))
-	var entries []protocol.SetAside
+func (c *checkpoint) listDeferred(limit int) []protocol.Deferral {
+	ids := slices.Sorted(maps.Keys(c.deferred))
+	var entries []protocol.Deferral
 	for _, id := range ids[:min(len(ids), limit)] {
-		entries = append(entries, protocol.SetAside{ID: id, Reason: c.setAside[id]})
+		entries = append(entries, protocol.Deferral{ID: id, Reason: c.deferred[id]})
 	}
 	return entries
 }
@@ -172,14 +172,14 @@ func (c *checkpoint) listSetAside(limit int) []protocol.SetAside {
 func (s *session) saveCheckpoint(c *checkpoint, isFinal bool) error {
 	const intervalPerDocument = time.Millisecond
 	var entries []store.MetadataEntry
-	count := len(c.setAside)
-	isDue := isFinal || count <= protocol.MaxStoredSetAside || time.Since(c.saveTime) >= time.Duration(count)*intervalPerDocument
-	if isDue && count <= maxSetAside {
+	count := len(c.deferred)
+	isDue := isFinal || count <= protocol.MaxStoredDeferred || time.Since(c.saveTime) >= time.Duration(count)*intervalPerDocument
+	if isDue && count <= maxDeferred {
 		entries, c.saveTime = s.encodeCheckpoint(c), time.Now()
 		c.isChanged = c.isChanged && len(entries) > 0
 	}
 	put := s.database.PutMetadata
-	if !c.hasNewContent && len(c.setAside) == 0 && !s.isClient && !s.local.Continuous {
+	if !c.hasNewContent && len(c.deferred) == 0 && !s.isClient && !s.local.Continuous {
 		put = s.database.PutMetadataLazily
 	} else {
 		c.hasNewContent = false
@@ -202,8 +202,8 @@ func (s *session) saveCheckpoint(c *checkpoint, isFinal bool) error {
 
 // encodeCheckpoint returns the entries that bring the store up to date, the checkpoint's own first.
 func (s *session) encodeCheckpoint(c *checkpoint) []store.MetadataEntry {
-	record := protocol.Checkpoint{Horizon: c.horizon, SetAside: c.listSetAside(maxSetAside), FeedEnd: c.delivery.feedEnd}
-	for _, entry := range record.SetAside {
+	record := protocol.Checkpoint{HighWatermark: c.highWatermark, Deferred: c.listDeferred(maxDeferred), FeedEnd: c.delivery.feedEnd}
+	for _, entry := range record.Deferred {
 		record.Delivered = append(record.Delivered, c.delivery.pending[entry.ID])
 	}
 	record.RetryPosition, record.RetryTime = c.retryPosition, uint64(max(0, c.retryTime.Unix()))
@@ -214,7 +214,7 @@ func (s *session) encodeCheckpoint(c *checkpoint) []store.MetadataEntry {
 	for _, channel := range channels[:min(len(channels), protocol.MaxChannels)] {
 		record.Cursors = append(record.Cursors, protocol.Cursor{Channel: channel, After: c.positions[channel]})
 	}
-	epoch := getCurrentEpoch(s.peer)
+	epoch := s.peer.GetCurrentEpochID()
 	key, value := formatKey(c.prefix, epoch), record.Encode()
 	sourceEntries := s.proposal.listChangedEntries()
 	if key == c.storedKey && bytes.Equal(value, c.storedValue) && len(sourceEntries) == 0 {
@@ -224,8 +224,8 @@ func (s *session) encodeCheckpoint(c *checkpoint) []store.MetadataEntry {
 	if c.storedKey != "" && c.storedKey != key {
 		entries = append(entries, store.MetadataEntry{Key: c.storedKey})
 	}
-	if s.peer.ReplicaID != 0 && c.horizon > 0 {
-		observed := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, epoch), c.horizon)
+	if s.peer.ReplicaID != 0 && c.highWatermark > 0 {
+		observed := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, epoch), c.highWatermark)
 		entries = append(entries, store.MetadataEntry{Key: s.getReplicaKey(), Value: observed})
 	}
 	return entries
@@ -245,12 +245,12 @@ func (s *session) detectRollback() (bool, error) {
 	if err != nil || len(observed) != 16 {
 		return false, err
 	}
-	epochID, horizon := binary.BigEndian.Uint64(observed), binary.BigEndian.Uint64(observed[8:])
+	epochID, highWatermark := binary.BigEndian.Uint64(observed), binary.BigEndian.Uint64(observed[8:])
 	if !slices.ContainsFunc(s.peer.Epochs, func(epoch protocol.Epoch) bool { return epoch.ID == epochID }) {
 		// A full list may have lost the epoch to truncation.
 		return len(s.peer.Epochs) < protocol.MaxEpochs, nil
 	}
-	return !protocol.ContainsSequence(s.peer.Epochs, epochID, horizon), nil
+	return !protocol.ContainsSequence(s.peer.Epochs, epochID, highWatermark), nil
 }
 
 // DeleteSubscriptionCheckpoints forgets the positions in all upstreams' feeds. It must precede

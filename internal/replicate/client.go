@@ -55,7 +55,7 @@ type Client struct {
 
 	// total is the state of the latest session, with the counts of the earlier ones.
 	total  Progress
-	marker *interruptionMarker
+	marker *resumeFlag
 	// serverStates parallels Servers, and lasts for one run.
 	serverStates []serverState
 	dialer       dialer
@@ -130,7 +130,7 @@ func (c *Client) upgradeAndRun(ctx context.Context, dial dialResult, options Cli
 		return result, dial.err
 	}
 	if c.marker == nil {
-		c.marker = loadInterruptionMarker(c.Servers, &options)
+		c.marker = loadResumeFlag(c.Servers, &options)
 	}
 	s.isResumed = c.marker.isSet(serverIndex)
 	s.local.Resumed, s.server = s.isResumed, &c.serverStates[serverIndex]

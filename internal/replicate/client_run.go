@@ -70,7 +70,7 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 		if !retryable || failedRounds >= maxFailedRounds || c.isEveryServerDeferred(maxAwaitedDeferral) {
 			return total, errors.Join(failures...)
 		}
-		c.pause(ctx, c.drawBackoff(failedRounds))
+		c.pause(ctx, c.generateBackoff(failedRounds))
 	}
 }
 
@@ -86,9 +86,9 @@ func (c *Client) RunContinuously(ctx context.Context) error {
 			failedRounds = 0
 		}
 		if c.hasOnlyLocalFailures {
-			c.pause(ctx, localRetryInterval/2+backoff.DrawJitter(c.Random, localRetryInterval/2))
+			c.pause(ctx, localRetryInterval/2+backoff.GenerateJitter(c.Random, localRetryInterval/2))
 		} else {
-			c.pause(ctx, c.drawBackoff(failedRounds))
+			c.pause(ctx, c.generateBackoff(failedRounds))
 		}
 	}
 }
@@ -139,7 +139,7 @@ func (c *Client) runFallback(ctx context.Context, serverIndex int) error {
 	for dial := range c.iterateRound(ctx, []int{serverIndex}) {
 		options, err := c.prepareSession(dial)
 		if err == nil {
-			ctx, cancel := context.WithTimeoutCause(ctx, delay+backoff.DrawJitter(c.Random, delay), errFailBack)
+			ctx, cancel := context.WithTimeoutCause(ctx, delay+backoff.GenerateJitter(c.Random, delay), errFailBack)
 			_, _ = c.runSession(ctx, dial, options)
 			cancel()
 		}
@@ -176,7 +176,7 @@ func (c *Client) runUntilIncomplete(ctx context.Context, dial dialResult, option
 	}
 	if dial.serverIndex > 0 && dial.err == nil {
 		if !time.Now().Before(c.failBackTime) {
-			c.failBackTime = time.Now().Add(failBackDelay + backoff.DrawJitter(c.Random, failBackDelay))
+			c.failBackTime = time.Now().Add(failBackDelay + backoff.GenerateJitter(c.Random, failBackDelay))
 		}
 		limited, stop := context.WithDeadlineCause(ctx, c.failBackTime, errFailBack)
 		defer stop()

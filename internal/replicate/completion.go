@@ -15,7 +15,7 @@ func (p Progress) GetCompleteTime() time.Time {
 	contactTime := p.contact.getTime()
 	completeTime := contactTime
 	for _, d := range []*Direction{&p.Pull, &p.Push} {
-		if (!d.Settled || d.SetAsideCount > 0 || contactTime.Before(d.drainTime)) && d.completeTime.Before(completeTime) {
+		if (!d.Settled || d.DeferredCount > 0 || contactTime.Before(d.drainTime)) && d.completeTime.Before(completeTime) {
 			completeTime = d.completeTime
 		}
 	}
@@ -23,7 +23,7 @@ func (p Progress) GetCompleteTime() time.Time {
 }
 
 // HasInitialChanges tells that a pull has merged or refused every change that preceded its session.
-// Unless it has also settled, SetAside then lists every refusal.
+// Unless it has also settled, Deferred then lists every refusal.
 func (d *Direction) HasInitialChanges() bool {
 	listed, _ := d.ListRefusals()
 	return d.Settled || d.hasInitialChanges && len(listed) == d.refusedCount
@@ -43,20 +43,20 @@ func (p Progress) CombineWithReverse(reverse Progress) Progress {
 func (d *Direction) addConcurrent(other *Direction, isSettled bool) {
 	d.Total, d.Done, d.Changed = d.Total+other.Total, d.Done+other.Done, d.Changed+other.Changed
 	d.TotalBytes, d.DoneBytes, d.lacksTotal = d.TotalBytes+other.TotalBytes, d.DoneBytes+other.DoneBytes, d.lacksTotal && other.lacksTotal
-	d.Settled, d.SetAside, d.SetAsideCount = isSettled, slices.Concat(d.SetAside, other.SetAside), d.SetAsideCount+other.SetAsideCount
+	d.Settled, d.Deferred, d.DeferredCount = isSettled, slices.Concat(d.Deferred, other.Deferred), d.DeferredCount+other.DeferredCount
 	if other.completeTime.After(d.completeTime) {
 		d.completeTime, d.drainTime = other.completeTime, other.drainTime
 	}
 }
 
 func (p *Progress) updateCaughtUp() {
-	p.CaughtUp = p.Pull.Settled && p.Push.Settled && p.Pull.SetAsideCount+p.Push.SetAsideCount+len(p.MissingChannels) == 0
+	p.CaughtUp = p.Pull.Settled && p.Push.Settled && p.Pull.DeferredCount+p.Push.DeferredCount+len(p.MissingChannels) == 0
 }
 
-// ListFailures returns some of the count documents that are set aside and that no transfer in progress will deliver.
-func (d *Direction) ListFailures() (listed []SetAside, count int) {
+// ListFailures returns some of the count documents that are deferred and that no transfer in progress will deliver.
+func (d *Direction) ListFailures() (listed []Deferral, count int) {
 	if d.Settled {
-		return d.SetAside, d.SetAsideCount
+		return d.Deferred, d.DeferredCount
 	}
 	listed, _ = d.ListRefusals()
 	return listed, d.refusedCount

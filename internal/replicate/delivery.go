@@ -115,7 +115,7 @@ func (d *deliveries) recordDelivery(tracker *deliveryTracker, direction *Directi
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	tracker.recordDelivery(delivery.Through)
-	direction.refusedCount = int(min(delivery.RefusedCount, maxSetAside))
+	direction.refusedCount = int(min(delivery.RefusedCount, maxDeferred))
 	// The position falls while a refused document is transferred again.
 	if delivery.RefusedCount == 0 && delivery.Through >= tracker.delivered.through {
 		direction.completeTime = tracker.delivered.time
@@ -131,14 +131,14 @@ func (r *receiver) getDelivery() *protocol.Delivery {
 		return nil
 	}
 	c := r.checkpoint
-	return &protocol.Delivery{Through: c.delivery.getThrough(), RefusedCount: uint64(len(c.setAside) - len(c.delivery.pending))}
+	return &protocol.Delivery{Through: c.delivery.getThrough(), RefusedCount: uint64(len(c.deferred) - len(c.delivery.pending))}
 }
 
 // inferDelivery also serves a peer without CapabilityDelivery, while that has nothing in transfer.
 func (s *sender) inferDelivery(m *protocol.Acknowledgement) *protocol.Delivery {
 	hasReachedEnd := s.firstCompletePage > 0 && m.PageCount >= s.firstCompletePage
-	if m.Delivery == nil && hasReachedEnd && (m.SetAsideCount == 0 || m.Settled) {
-		return &protocol.Delivery{Through: m.Through, RefusedCount: m.SetAsideCount}
+	if m.Delivery == nil && hasReachedEnd && (m.DeferredCount == 0 || m.Settled) {
+		return &protocol.Delivery{Through: m.Through, RefusedCount: m.DeferredCount}
 	}
 	return m.Delivery
 }
@@ -148,7 +148,7 @@ func (s *session) selectDeliveries() {
 	if s.server == nil {
 		return
 	}
-	if epoch := getCurrentEpoch(s.peer); s.server.deliveries == nil || s.server.epoch != epoch {
+	if epoch := s.peer.GetCurrentEpochID(); s.server.deliveries == nil || s.server.epoch != epoch {
 		s.server.deliveries, s.server.epoch = s.deliveries, epoch
 	}
 	s.deliveries = s.server.deliveries
@@ -158,6 +158,6 @@ func (s *session) selectDeliveries() {
 // Such a sync does not reconnect, because every session would find further changes.
 func (p Progress) hasOnlyLaterChanges() bool {
 	isDone := func(d *Direction) bool { return d.Settled || d.hasOnlyLaterChanges }
-	isInTransfer := func(d *Direction) bool { return !d.Settled && d.SetAsideCount > d.refusedCount }
+	isInTransfer := func(d *Direction) bool { return !d.Settled && d.DeferredCount > d.refusedCount }
 	return isDone(&p.Pull) && isDone(&p.Push) && (isInTransfer(&p.Pull) || isInTransfer(&p.Push))
 }

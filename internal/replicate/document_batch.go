@@ -32,7 +32,7 @@ func (b *documentBatch) releaseBuffers(framer *protocol.Framer) { framer.PutBuff
 
 func measureDocument(document *protocol.Document) int {
 	const dotBytes = 10
-	size := len(document.Data) + dotBytes*len(document.Summary)
+	size := len(document.Data) + dotBytes*len(document.VersionVector)
 	for _, channel := range document.Channels {
 		size += len(channel)
 	}

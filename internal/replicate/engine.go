@@ -24,11 +24,11 @@ const (
 	largeFrameBudget = 2 * protocol.MaxMessageBytes
 	// arrivingFrameBudget bounds their bytes as received, which the first budget does not cover.
 	arrivingFrameBudget = 64 << 20
-	// largeSnapshotCount bounds the snapshots above largeFrameBytes that are in memory to be merged.
-	largeSnapshotCount = 2
-	snapshotLockCount  = 64
-	// Snapshots that are being sent share the memory of this many frames. The others are read from the store.
-	heldSnapshotFrameCount = 256
+	// largeStagedTransferCount bounds the staged transfers above largeFrameBytes that are in memory to be merged.
+	largeStagedTransferCount = 2
+	stagedTransferLockCount  = 64
+	// Staged transfers that are being sent share the memory of this many frames. The others are read from the store.
+	heldStagedTransferFrameCount = 256
 
 	defaultReconcileThreshold = 512
 )
@@ -60,23 +60,23 @@ type Tuning struct {
 
 // Engine holds what the sessions of one node share.
 type Engine struct {
-	tuning                        Tuning
-	framer                        protocol.Framer
-	scheduler                     *scheduler.Scheduler
-	pacer                         pacer
-	hints                         hintRegistry
-	deltaEncoders                 sync.Pool
-	largeFrames, arrivingFrames   *semaphore.Weighted
-	largeSnapshots, heldSnapshots *semaphore.Weighted
-	snapshotLocks                 [snapshotLockCount]chan struct{}
+	tuning                                    Tuning
+	framer                                    protocol.Framer
+	scheduler                                 *scheduler.Scheduler
+	scanLimiter                               scanLimiter
+	hints                                     hintRegistry
+	deltaEncoders                             sync.Pool
+	largeFrames, arrivingFrames               *semaphore.Weighted
+	largeStagedTransfers, heldStagedTransfers *semaphore.Weighted
+	stagedTransferLocks                       [stagedTransferLockCount]chan struct{}
 
 	// sessionNumber is that of the latest session that this node has opened.
 	sessionNumber atomic.Uint32
 	// continuousCount counts the continuous sessions that this node serves.
 	continuousCount atomic.Int64
 
-	mutex  sync.Mutex
-	leases map[leaseKey]*lease
+	mutex        sync.Mutex
+	receiveLocks map[receiveLockKey]*receiveLock
 }
 
 // NewEngine returns an engine that leaves one processor free of sync work, if there are more than two.
@@ -96,17 +96,17 @@ func NewEngine(tuning Tuning) *Engine {
 	tuning.AbridgedEntries = cmp.Or(tuning.AbridgedEntries, defaultAbridgedEntries)
 	tuning.InlineListBytes = cmp.Or(tuning.InlineListBytes, defaultInlineListBytes)
 	e := &Engine{
-		tuning:         tuning,
-		hints:          hintRegistry{byDatabase: make(map[string]*sourceList)},
-		scheduler:      scheduler.New(max(scheduler.MinSlotCount, runtime.GOMAXPROCS(0)-1), tuning.CountIdleProcessors),
-		largeFrames:    semaphore.NewWeighted(largeFrameBudget),
-		arrivingFrames: semaphore.NewWeighted(arrivingFrameBudget),
-		largeSnapshots: semaphore.NewWeighted(largeSnapshotCount),
-		heldSnapshots:  semaphore.NewWeighted(int64(heldSnapshotFrameCount * tuning.FrameBytes)),
-		leases:         make(map[leaseKey]*lease),
+		tuning:               tuning,
+		hints:                hintRegistry{byDatabase: make(map[string]*sourceList)},
+		scheduler:            scheduler.New(max(scheduler.MinSlotCount, runtime.GOMAXPROCS(0)-1), tuning.CountIdleProcessors),
+		largeFrames:          semaphore.NewWeighted(largeFrameBudget),
+		arrivingFrames:       semaphore.NewWeighted(arrivingFrameBudget),
+		largeStagedTransfers: semaphore.NewWeighted(largeStagedTransferCount),
+		heldStagedTransfers:  semaphore.NewWeighted(int64(heldStagedTransferFrameCount * tuning.FrameBytes)),
+		receiveLocks:         make(map[receiveLockKey]*receiveLock),
 	}
-	for index := range e.snapshotLocks {
-		e.snapshotLocks[index] = make(chan struct{}, 1)
+	for index := range e.stagedTransferLocks {
+		e.stagedTransferLocks[index] = make(chan struct{}, 1)
 	}
 	return e
 }

@@ -55,7 +55,7 @@ func (c *Client) listServersFrom(firstIndex int) []int {
 // returns to the same server at once, and one that a watchdog has moved was spread by that.
 func (c *Client) recordLoss(serverIndex int, result Result, options ClientOptions) {
 	if options.SavesPower && c.replacement == nil {
-		c.lostServer, c.failoverDelay = serverIndex, backoff.DrawJitter(c.Random, result.reconnectWindow)
+		c.lostServer, c.failoverDelay = serverIndex, backoff.GenerateJitter(c.Random, result.reconnectWindow)
 	}
 }
 
@@ -86,7 +86,7 @@ func (c *Client) iterateRound(ctx context.Context, servers []int) iter.Seq[dialR
 			}
 			if c.repeatCount > 0 {
 				c.untried = slices.Insert(c.untried, 0, previousIndex)
-				c.pause(ctx, backoff.DrawJitter(c.Random, minBackoff))
+				c.pause(ctx, backoff.GenerateJitter(c.Random, minBackoff))
 			} else if failoverDelay > 0 && !c.hasOnlyLocalFailures {
 				c.pause(ctx, failoverDelay)
 			}
@@ -120,7 +120,7 @@ func (c *Client) recordOutcome(dial dialResult, result Result, err error) {
 	response, isResponse := errors.AsType[*remote.StatusError](err)
 	if isResponse && response.RetryAfter > 0 && !dial.isDeferred {
 		delay := min(response.RetryAfter, maxDeferral)
-		c.dialer.deferrals[dial.serverIndex] = deferral{err, time.Now().Add(delay + backoff.DrawJitter(c.Random, delay))}
+		c.dialer.deferrals[dial.serverIndex] = deferral{err, time.Now().Add(delay + backoff.GenerateJitter(c.Random, delay))}
 	}
 	switch {
 	case err == nil, dial.err != nil, isResponse, result.hasSettled, result.needsOtherServer(), errors.As(err, new(*peerCloseError)):
@@ -148,10 +148,10 @@ func (c *Client) isEveryServerDeferred(minDelay time.Duration) bool {
 	return !slices.ContainsFunc(c.dialer.deferrals, func(d deferral) bool { return time.Until(d.endTime) <= minDelay })
 }
 
-// drawBackoff returns the delay before the next round. After a failed one it also waits for a
+// generateBackoff returns the delay before the next round. After a failed one it also waits for a
 // deferred server, unless that would keep the others waiting for long.
-func (c *Client) drawBackoff(failedRounds int) time.Duration {
-	delay := backoff.DrawJitter(c.Random, backoff.Backoff{Min: minBackoff, Max: c.MaxBackoff}.ComputeDelay(failedRounds))
+func (c *Client) generateBackoff(failedRounds int) time.Duration {
+	delay := backoff.GenerateJitter(c.Random, backoff.Backoff{Min: minBackoff, Max: c.MaxBackoff}.ComputeDelay(failedRounds))
 	if failedRounds == 0 {
 		return delay
 	}

@@ -15,11 +15,11 @@ func (e *Engine) awaitFirstPull(ctx context.Context, options *ClientOptions) (re
 	if info := database.Info(); !options.Linked || !options.Pull || database.Subscription() == nil || info.DocumentCount+info.DeletedCount > 0 {
 		return func() {}, nil
 	}
-	key := leaseKey{database: database} // No epoch has the id 0.
-	if _, err := e.acquireLease(ctx, key, nil, func() {}); err != nil {
+	key := receiveLockKey{database: database} // No epoch has the id 0.
+	if _, err := e.acquireReceiveLock(ctx, key, nil, func() {}); err != nil {
 		return nil, err
 	}
-	release = sync.OnceFunc(func() { e.releaseLease(key) })
+	release = sync.OnceFunc(func() { e.releaseReceiveLock(key) })
 	// The Hello counts durable documents.
 	if err := database.WaitUntilDurable(); err != nil {
 		release()

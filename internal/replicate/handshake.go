@@ -44,7 +44,7 @@ func (e *Engine) newClientSession(options ClientOptions) *session {
 // RunServer runs the accepting side of a session and closes conn. It returns nil when the
 // client ends the session normally.
 func (e *Engine) RunServer(ctx context.Context, conn net.Conn, options Options) (Result, error) {
-	e.pacer.recordArrival(time.Now())
+	e.scanLimiter.recordArrival(time.Now())
 	s := newSession(e, ClientOptions{Options: options})
 	result, err := s.run(ctx, conn)
 	if s.peer != nil && s.peer.Continuous {
@@ -76,13 +76,13 @@ func (e *Engine) buildHello(options *Options) *protocol.Hello {
 // acceptHello validates the peer's Hello and, on a server, answers it.
 func (s *session) acceptHello(ctx context.Context, message protocol.Message, proposal *protocol.Proposal) error {
 	peer, ok := message.(*protocol.Hello)
-	if !ok || len(peer.Epochs) == 0 || getCurrentEpoch(peer) == 0 {
+	if !ok || len(peer.Epochs) == 0 || peer.GetCurrentEpochID() == 0 {
 		return fmt.Errorf("%w: the first message must be a Hello with an epoch", protocol.ErrMalformed)
 	}
 	if err := peer.Capabilities.Require(s.engine.tuning.RequiredCapabilities); err != nil {
 		return err
 	}
-	if getCurrentEpoch(peer) == getCurrentEpoch(s.local) {
+	if peer.GetCurrentEpochID() == s.local.GetCurrentEpochID() {
 		return fmt.Errorf("database %q cannot sync with itself", s.database.Name())
 	}
 	if err := s.expandHello(ctx, peer); err != nil {
@@ -162,8 +162,6 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 func (s *session) hasCapability(capability protocol.Capabilities) bool {
 	return (s.local.Capabilities & s.peer.Capabilities).Has(capability)
 }
-
-func getCurrentEpoch(hello *protocol.Hello) uint64 { return hello.Epochs[len(hello.Epochs)-1].ID }
 
 // normalizeChannels returns a sorted copy without duplicates or the empty name. It keeps nil.
 func normalizeChannels(channels []string) []string {

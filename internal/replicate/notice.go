@@ -20,7 +20,7 @@ type StatusCallbacks struct {
 
 func (s *session) startNotices() {
 	if s.options.StartNotices != nil && s.hasCapability(protocol.CapabilityNotices) {
-		s.options.StartNotices(s.peer, func(notice *protocol.Notice) error { return post(s.outbox, notice) })
+		s.options.StartNotices(s.peer, func(notice *protocol.Notice) error { return tryEnqueue(s.outbox, notice) })
 	}
 }
 

@@ -21,8 +21,8 @@ type offlineEdits struct {
 	entries []store.Entry
 	// isPartial tells that there may be more than entries.
 	isPartial bool
-	// horizon is the last sequence number that the list could include.
-	horizon uint64
+	// highWatermark is the last sequence number that the list could include.
+	highWatermark uint64
 }
 
 // IsLocalEdit tells whether the entry's state was produced on this node, so that no peer is
@@ -38,7 +38,7 @@ func (s *session) listOfflineEdits(ctx context.Context) (edits offlineEdits, _ e
 			return edits, err
 		}
 		edits.entries = append(edits.entries, slices.DeleteFunc(page.Entries, func(entry store.Entry) bool { return !IsLocalEdit(&entry) })...)
-		edits.horizon, edits.isPartial = page.Horizon, !page.Complete || len(edits.entries) > protocol.MaxEdits
+		edits.highWatermark, edits.isPartial = page.HighWatermark, !page.Complete || len(edits.entries) > protocol.MaxEdits
 		if page.Complete || len(edits.entries) > protocol.MaxEdits {
 			break
 		}
@@ -135,7 +135,7 @@ func (s *sender) queueOfflineEdits(ctx context.Context, stage pullStage) error {
 			return err
 		}
 	}
-	page, digests := &outgoingPage{horizon: edits.horizon, isPushed: s.push != nil}, make(map[string]uint64)
+	page, digests := &outgoingPage{highWatermark: edits.highWatermark, isPushed: s.push != nil}, make(map[string]uint64)
 	if page.isPushed {
 		page.base = max(s.push.Base, s.options.UploadedSequence)
 	}

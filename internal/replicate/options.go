@@ -59,8 +59,8 @@ type ClientOptions struct {
 	StallTimeout time.Duration
 }
 
-// SetAside names a document that was offered but not merged.
-type SetAside struct {
+// Deferral names a document that was offered but not merged.
+type Deferral struct {
 	ID     string `json:"id"`
 	Reason string `json:"reason"`
 }
@@ -74,7 +74,7 @@ type Progress struct {
 	MissingChannels []string `json:"missing_channels"`
 	BytesReceived   int64    `json:"bytes_received"`
 	BytesSent       int64    `json:"bytes_sent"`
-	// CaughtUp tells that both directions are settled, with nothing set aside or missing.
+	// CaughtUp tells that both directions are settled, with nothing deferred or missing.
 	CaughtUp bool `json:"caught_up"`
 
 	isServerPartial, hasRelayedRefusals bool
@@ -90,7 +90,7 @@ type Progress struct {
 // holds only some channels refuses documents that it cannot tell the client once had, and
 // one with narrower grants than the client cannot forward all that it accepts.
 func (p Progress) needsOtherServer() bool {
-	return len(p.MissingChannels) > 0 || p.hasRelayedRefusals || p.isServerPartial && p.Push.SetAsideCount > 0
+	return len(p.MissingChannels) > 0 || p.hasRelayedRefusals || p.isServerPartial && p.Push.DeferredCount > 0
 }
 
 // AllChannels appears in Progress.MissingChannels.
@@ -116,11 +116,11 @@ type Result struct {
 // Duration returns Seconds as a duration.
 func (r Result) Duration() time.Duration { return time.Duration(r.Seconds * float64(time.Second)) }
 
-// ConvertSetAside converts the wire form of the list.
-func ConvertSetAside(entries []protocol.SetAside) []SetAside {
-	var converted []SetAside
+// ConvertDeferred converts the wire form of the list.
+func ConvertDeferred(entries []protocol.Deferral) []Deferral {
+	var converted []Deferral
 	for _, entry := range entries {
-		converted = append(converted, SetAside(entry))
+		converted = append(converted, Deferral(entry))
 	}
 	return converted
 }

@@ -58,5 +58,5 @@ func checkComplete(result Result) error {
 	if listed := slices.Concat(pushed, pulled); len(listed) > 0 {
 		example = fmt.Sprintf(", such as %q: %s", listed[0].ID, listed[0].Reason)
 	}
-	return fmt.Errorf("%w: %d documents are set aside%s", ErrIncomplete, pushCount+pullCount, example)
+	return fmt.Errorf("%w: %d documents are deferred%s", ErrIncomplete, pushCount+pullCount, example)
 }

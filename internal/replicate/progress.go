@@ -22,9 +22,9 @@ type Direction struct {
 	Changed int64 `json:"changed"`
 	// Settled tells that the direction has reached the end of the feed, durably.
 	Settled bool `json:"settled"`
-	// SetAside lists some of the SetAsideCount documents that the receiver has not merged.
-	SetAside      []SetAside `json:"set_aside"`
-	SetAsideCount int        `json:"set_aside_count"`
+	// Deferred lists some of the DeferredCount documents that the receiver has not merged.
+	Deferred      []Deferral `json:"set_aside"`
+	DeferredCount int        `json:"set_aside_count"`
 
 	// lacksTotal is set until the receiver knows how much is offered.
 	lacksTotal bool
@@ -34,7 +34,7 @@ type Direction struct {
 	completeTime time.Time
 	// A message that arrives before drainTime may have waited behind the documents of the pull.
 	drainTime time.Time
-	// refusedCount is the part of SetAsideCount that is not in transfer.
+	// refusedCount is the part of DeferredCount that is not in transfer.
 	refusedCount int
 	// hasInitialChanges tells that the changes from before the session have arrived, and
 	// hasOnlyLaterChanges that a one-shot sync need not wait for the rest.

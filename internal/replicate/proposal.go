@@ -107,17 +107,17 @@ func (s *session) proposeSource(p *proposal, source protocol.Source) error {
 	if err != nil {
 		return err
 	}
-	if source.Hint > c.horizon && s.canVerifyHint() {
+	if source.Hint > c.highWatermark && s.canVerifyHint() {
 		// The server must mention the documents that an interrupted pull has deferred, as it does the edited ones.
 		edits := &p.message.Request.Edits
-		for _, entry := range c.listSetAside(protocol.MaxEdits - len(*edits)) {
+		for _, entry := range c.listDeferred(protocol.MaxEdits - len(*edits)) {
 			*edits = append(*edits, hashID(entry.ID))
 		}
 		slices.Sort(*edits)
-		p.message.Positions, p.checkpoints = append(p.message.Positions, protocol.ProposedPosition{Source: source, Horizon: source.Hint}), append(p.checkpoints, nil)
+		p.message.Positions, p.checkpoints = append(p.message.Positions, protocol.ProposedPosition{Source: source, HighWatermark: source.Hint}), append(p.checkpoints, nil)
 		return nil
 	}
-	position := protocol.ProposedPosition{Source: protocol.Source{EpochID: source.EpochID, Base: c.delivery.feedEnd}, Horizon: c.horizon}
+	position := protocol.ProposedPosition{Source: protocol.Source{EpochID: source.EpochID, Base: c.delivery.feedEnd}, HighWatermark: c.highWatermark}
 	if channels := s.local.RequestedChannels; channels != nil {
 		position.Cursors = encodeCursors(buildCursors(channels, c.positions))
 	} else {
@@ -126,7 +126,7 @@ func (s *session) proposeSource(p *proposal, source protocol.Source) error {
 			position.Cursors = append(position.Cursors, protocol.Cursor{Channel: channel, After: c.positions[channel]})
 		}
 	}
-	if c.horizon > 0 && len(position.Cursors) <= maxProposedCursors {
+	if c.highWatermark > 0 && len(position.Cursors) <= maxProposedCursors {
 		p.message.Positions, p.checkpoints = append(p.message.Positions, position), append(p.checkpoints, c)
 	}
 	return nil

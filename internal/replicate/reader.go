@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// maxBasisBytes bounds the bases of one request. With the windows, it keeps a correct peer
+	// maxHaveSetBytes bounds the have sets of one request. With the windows, it keeps a correct peer
 	// below maxQueuedBytes.
-	maxBasisBytes  = 2560 << 10
-	maxQueuedBytes = 64 << 20
+	maxHaveSetBytes = 2560 << 10
+	maxQueuedBytes  = 64 << 20
 	// revisionBytes is an upper bound of the memory of a decoded revision ID.
 	revisionBytes = 192
 	// minDispatchInterval bounds how often a batch of pushed segments is decompressed from its start.
@@ -110,7 +110,7 @@ func (r *reader) dispatchSegments(ctx context.Context) error {
 }
 
 func (r *reader) queueReceipt() {
-	if byteCount := r.connection.bytesRead.Load(); r.canResume() && byteCount-r.confirmedBytes >= int64(r.getPacing().receiptBytes) {
+	if byteCount := r.connection.bytesRead.Load(); r.canResume() && byteCount-r.confirmedBytes >= int64(r.getTransferLimits().receiptBytes) {
 		r.confirmedBytes = byteCount
 		r.unsentReceipt.Store(byteCount)
 		notify.Send(r.senderWake)
@@ -168,7 +168,7 @@ func (s *session) queueSubscribe(m *protocol.Subscribe) error {
 		}
 		s.server.pushPosition = m.Cursors[0].After
 	}
-	return post(s.senderMailbox, m)
+	return tryEnqueue(s.senderMailbox, m)
 }
 
 func (s *session) passToSender(ctx context.Context, message protocol.Message) error {
@@ -203,7 +203,7 @@ func (s *session) passToSender(ctx context.Context, message protocol.Message) er
 	case *protocol.Resend:
 	case *protocol.Request:
 		for _, item := range m.Items {
-			s.queuedBytes.Add(int64(len(item.Basis)))
+			s.queuedBytes.Add(int64(len(item.HaveSet)))
 		}
 	case *protocol.Fetch:
 		s.queuedBytes.Add(measureFetch(m))
@@ -213,5 +213,5 @@ func (s *session) passToSender(ctx context.Context, message protocol.Message) er
 	if s.queuedBytes.Load() > maxQueuedBytes {
 		return errWindow
 	}
-	return post(s.senderMailbox, message)
+	return tryEnqueue(s.senderMailbox, message)
 }

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxSetAside bounds the memory of a session whose documents are all refused.
-	maxSetAside = protocol.MaxSetAside
+	// maxDeferred bounds the memory of a session whose documents are all refused.
+	maxDeferred = protocol.MaxDeferred
 	// countRefreshInterval bounds the age of the peer's count of pending edits while downloads finish.
 	countRefreshInterval = 3 * time.Second
 )
@@ -22,10 +22,10 @@ const (
 // receiver requests what the peer offers, merges it, and keeps the checkpoint.
 type receiver struct {
 	*session
-	checkpoint *checkpoint
-	cursors    []store.Cursor
-	lease      *lease
-	// fromUpstream tells that the peer may answer rechecks and confirm removals.
+	checkpoint  *checkpoint
+	cursors     []store.Cursor
+	receiveLock *receiveLock
+	// fromUpstream tells that the peer may answer refetches and confirm removals.
 	fromUpstream bool
 	// trustsRemovals is false if the peer lacks a subscribed channel, into which a document
 	// that it reports as removed may have moved.
@@ -76,8 +76,8 @@ type receiver struct {
 
 	space spaceWait
 
-	// sentRefusals is the last list that exceeded protocol.MaxReportedSetAside.
-	sentRefusals []protocol.SetAside
+	// sentRefusals is the last list that exceeded protocol.MaxReportedDeferred.
+	sentRefusals []protocol.Deferral
 
 	mergePipeline
 	retries
@@ -99,11 +99,11 @@ func (r *receiver) run(ctx context.Context) error {
 	defer func() { _ = r.finishWork() }() // The session has ended for another reason.
 	if r.local.Receives && r.local.Peer {
 		r.startSender()
-		key := leaseKey{r.database, getCurrentEpoch(r.peer)}
-		if err := r.waitForLease(ctx, key); err != nil {
+		key := receiveLockKey{r.database, r.peer.GetCurrentEpochID()}
+		if err := r.waitForReceiveLock(ctx, key); err != nil {
 			return err
 		}
-		defer r.engine.releaseLease(key)
+		defer r.engine.releaseReceiveLock(key)
 	}
 	if r.local.Receives {
 		if err := r.subscribe(ctx); err != nil {
@@ -127,9 +127,9 @@ func (r *receiver) startSender() {
 	}
 }
 
-// waitForLease also ends when the peer does: before Subscribe it sends the receiver nothing.
-func (r *receiver) waitForLease(ctx context.Context, key leaseKey) (err error) {
-	r.lease, err = r.engine.acquireLease(ctx, key, r.receiverMailbox, func() {
+// waitForReceiveLock also ends when the peer does: before Subscribe it sends the receiver nothing.
+func (r *receiver) waitForReceiveLock(ctx context.Context, key receiveLockKey) (err error) {
+	r.receiveLock, err = r.engine.acquireReceiveLock(ctx, key, r.receiverMailbox, func() {
 		r.updateProgress(func(p *Progress) { p.Pull.Settled = true })
 		notify.Send(r.senderWake)
 	})
@@ -189,7 +189,7 @@ func (r *receiver) startFeed(ctx context.Context, message *protocol.Subscribe) (
 	if err != nil || r.isClient && r.peer.AcceptsProposal {
 		return err
 	}
-	return post(r.outbox, message)
+	return tryEnqueue(r.outbox, message)
 }
 
 func (r *receiver) waitForEvent(ctx context.Context) error {
@@ -266,7 +266,7 @@ func (r *receiver) handleMessage(ctx context.Context, message protocol.Message) 
 	return newUnexpectedError(message)
 }
 
-func (r *receiver) compareOffers(ctx context.Context, offers []store.Offer) ([]store.Holding, error) {
+func (r *receiver) compareOffers(ctx context.Context, offers []store.Offer) ([]store.OfferComparison, error) {
 	const minPartOffers, minIndexedPartOffers = 128, 1024
 	if r.offerIndex != nil && !r.offerIndex.IsEmpty() {
 		return scheduleParts(ctx, r.session, offers, minIndexedPartOffers, r.offerIndex.CompareOffers)
@@ -275,9 +275,9 @@ func (r *receiver) compareOffers(ctx context.Context, offers []store.Offer) ([]s
 }
 
 // comparePage is compareOffers for a page of the feed.
-func (r *receiver) comparePage(ctx context.Context, offers []store.Offer) ([]store.Holding, error) {
+func (r *receiver) comparePage(ctx context.Context, offers []store.Offer) ([]store.OfferComparison, error) {
 	if r.requestsAll {
-		return make([]store.Holding, len(offers)), nil
+		return make([]store.OfferComparison, len(offers)), nil
 	}
 	if r.offerIndex == nil && len(offers) > r.engine.tuning.PageOffers/8 {
 		if err := r.schedule(ctx, func() (err error) {
@@ -353,8 +353,8 @@ func (r *receiver) advance(ctx context.Context) error {
 		hasWork = len(r.fetchedDownloads) > 0 || len(r.requests) < requestCount
 	}
 	r.publishCounts()
-	if len(r.checkpoint.setAside) > maxSetAside {
-		return fmt.Errorf("%w: more than %d documents are set aside", store.ErrLimitExceeded, maxSetAside)
+	if len(r.checkpoint.deferred) > maxDeferred {
+		return fmt.Errorf("%w: more than %d documents are deferred", store.ErrLimitExceeded, maxDeferred)
 	}
 	err := r.acknowledge()
 	if r.flushTimer == nil && (r.checkpoint.isChanged && (len(r.requests) > 0 || !r.pushed.isIdle()) || len(r.downloads) > 0) {
@@ -378,7 +378,7 @@ func (r *receiver) acknowledge() error {
 	// An acknowledgement without a merged page of this session would report no position.
 	hasDelivered := delivery != nil && delivery.Through > r.deliveredThrough && r.position.PageCount > 0
 	newlySettled := settled && (r.dirty || !r.sent.Settled)
-	hasStaleCount := uint64(len(r.checkpoint.setAside)) < r.sent.SetAsideCount && time.Since(r.sendTime) >= countRefreshInterval
+	hasStaleCount := uint64(len(r.checkpoint.deferred)) < r.sent.DeferredCount && time.Since(r.sendTime) >= countRefreshInterval
 	if r.position.PageCount == r.sent.PageCount && !newlySettled && !hasStaleCount && !hasDelivered || r.isDownloadQueueFull() || len(r.retryQueue) > maxQueuedRetries {
 		return nil
 	}
@@ -392,8 +392,8 @@ func (r *receiver) acknowledge() error {
 	}
 	message := r.position
 	message.Settled = settled
-	message.SetAside = r.listReportedSetAside(settled)
-	message.SetAsideCount = uint64(len(r.checkpoint.setAside))
+	message.Deferred = r.listReportedDeferred(settled)
+	message.DeferredCount = uint64(len(r.checkpoint.deferred))
 	r.addReplicaReport(&message)
 	if r.hasCapability(protocol.CapabilityDelivery) {
 		message.Delivery = delivery
@@ -404,27 +404,27 @@ func (r *receiver) acknowledge() error {
 	hasInitialChanges := delivery != nil && r.firstFeedEnd != nil && delivery.Through >= *r.firstFeedEnd
 	r.sent, r.sendTime, r.dirty = message, time.Now(), false
 	// The acknowledgement is queued first, because a settled pull lets the sender end the session.
-	if err := post(r.outbox, new(message)); err != nil {
+	if err := tryEnqueue(r.outbox, new(message)); err != nil {
 		return err
 	}
 	r.updateProgress(func(p *Progress) {
 		p.Pull.Settled, p.Pull.hasInitialChanges, p.Pull.drainTime = settled, hasInitialChanges, time.Now().Add(bufferDrainDelay)
 		r.deliveries.recordDelivery(&r.deliveries.pull, &p.Pull, delivery)
-		p.Pull.SetAside, p.Pull.SetAsideCount = ConvertSetAside(message.SetAside), len(r.checkpoint.setAside)
+		p.Pull.Deferred, p.Pull.DeferredCount = ConvertDeferred(message.Deferred), len(r.checkpoint.deferred)
 	})
-	if (settled || hasInitialChanges && delivery.RefusedCount == 0) && r.lease != nil {
-		r.lease.markCaughtUp()
+	if (settled || hasInitialChanges && delivery.RefusedCount == 0) && r.receiveLock != nil {
+		r.receiveLock.markCaughtUp()
 	}
 	notify.Send(r.senderWake)
 	return nil
 }
 
-// listReportedSetAside keeps the acknowledgements of a resumed session small. Only a settled one is not repeated.
-func (r *receiver) listReportedSetAside(isSettled bool) []protocol.SetAside {
+// listReportedDeferred keeps the acknowledgements of a resumed session small. Only a settled one is not repeated.
+func (r *receiver) listReportedDeferred(isSettled bool) []protocol.Deferral {
 	if entries := r.listChangedRefusals(isSettled); entries != nil {
 		return entries
 	}
-	entries, remainingBytes := r.checkpoint.listSetAside(protocol.MaxReportedSetAside), resumedControlBytes/4
+	entries, remainingBytes := r.checkpoint.listDeferred(protocol.MaxReportedDeferred), resumedControlBytes/4
 	if isSettled {
 		remainingBytes = firstSegmentBytes
 	}
@@ -461,17 +461,17 @@ func (r *receiver) publishCounts() {
 	}
 }
 
-func (r *receiver) setAside(id, reason string) {
+func (r *receiver) deferred(id, reason string) {
 	const maxReasonBytes = 512
 	r.startSpaceWait(reason)
-	if reason = reason[:min(len(reason), maxReasonBytes)]; r.checkpoint.setAside[id] != reason {
-		r.checkpoint.setAside[id], r.dirty, r.checkpoint.isChanged = reason, true, true
+	if reason = reason[:min(len(reason), maxReasonBytes)]; r.checkpoint.deferred[id] != reason {
+		r.checkpoint.deferred[id], r.dirty, r.checkpoint.isChanged = reason, true, true
 	}
 }
 
-func (r *receiver) clearSetAside(id string) {
-	if _, found := r.checkpoint.setAside[id]; found {
-		delete(r.checkpoint.setAside, id)
+func (r *receiver) clearDeferred(id string) {
+	if _, found := r.checkpoint.deferred[id]; found {
+		delete(r.checkpoint.deferred, id)
 		r.checkpoint.delivery.removePending(id)
 		r.discardDownload(id)
 		r.options.Handle.ReleaseDownloads(id)

@@ -22,7 +22,7 @@ const (
 	maxQueuedRetries = protocol.MaxPageOffers
 )
 
-// errLongID bounds the memory of the documents that are set aside.
+// errLongID bounds the memory of the documents that are deferred.
 var errLongID = fmt.Errorf("%w: a document ID exceeds the limit of %d bytes", protocol.ErrMalformed, document.MaxIDBytes)
 
 // incomingChanges follows the segments of pushed pages from their arrival until the checkpoint has passed them.
@@ -127,7 +127,7 @@ func (r *receiver) handleChanges(ctx context.Context, m *protocol.Changes) error
 	if merge.batch.Documents, err = r.expandEntries(ctx, entries, segment); err != nil {
 		return err
 	}
-	merge.bases = make([][]byte, len(merge.batch.Documents))
+	merge.haveSets = make([][]byte, len(merge.batch.Documents))
 	if !m.IsResent {
 		c.segments = append(c.segments, segment)
 	}
@@ -196,7 +196,7 @@ func (r *receiver) recordMergedSegment(segment *incomingSegment) {
 // deferDocument lets the checkpoint pass a change of id that a retry will bring. No earlier state completes id.
 func (r *receiver) deferDocument(id string) {
 	r.checkpoint.markPending(id)
-	r.setAside(id, reasonIncomplete)
+	r.deferred(id, reasonIncomplete)
 	r.checkpoint.setStagedState(id, 0)
 }
 
@@ -208,7 +208,7 @@ func (r *receiver) sendResend() error {
 	message := &protocol.Resend{EntryNumbers: c.unresolvedNumbers}
 	c.unresolvedNumbers = nil
 	c.sentResendCount++
-	return post(r.outbox, message)
+	return tryEnqueue(r.outbox, message)
 }
 
 // completeSegments moves the checkpoint past the leading segments that are merged. The end of a page
@@ -224,13 +224,13 @@ func (r *receiver) completeSegments() error {
 		}
 		c.segments[0], c.segments = nil, c.segments[1:]
 		if !slices.ContainsFunc(r.requests, (*pendingRequest).holdsPosition) {
-			r.movePosition(segment.Through, segment.Horizon)
+			r.movePosition(segment.Through, segment.HighWatermark)
 		}
 		if len(segment.Hints) > 0 {
 			c.hints = segment.Hints
 		}
 		if segment.EndsPage {
-			page := &protocol.Offers{Through: segment.Through, Horizon: segment.Horizon, Complete: segment.Complete}
+			page := &protocol.Offers{Through: segment.Through, HighWatermark: segment.HighWatermark, Complete: segment.Complete}
 			r.requests = append(r.requests, &pendingRequest{page: page, completesPage: true, isPushed: true})
 		}
 	}
@@ -238,7 +238,7 @@ func (r *receiver) completeSegments() error {
 }
 
 // compareFunc compares offers with the local states.
-type compareFunc func(context.Context, []store.Offer) ([]store.Holding, error)
+type compareFunc func(context.Context, []store.Offer) ([]store.OfferComparison, error)
 
 // selectRequestItems returns an item for each of offers that this node does not hold.
 func (r *receiver) selectRequestItems(ctx context.Context, offers []protocol.Offer, compare compareFunc) ([]protocol.RequestItem, error) {
@@ -253,17 +253,17 @@ func (r *receiver) selectRequestItems(ctx context.Context, offers []protocol.Off
 		r.recordMention(offer.ID, offer.Digest)
 		compared[i] = store.Offer{ID: offer.ID, Digest: revtree.Digest(offer.Digest)}
 	}
-	holdings, err := compare(ctx, compared)
+	comparisons, err := compare(ctx, compared)
 	if err != nil {
 		return nil, err
 	}
 	var items []protocol.RequestItem
 	getRequestedIDs, getRetriedIDs := sync.OnceValue(r.listRequestedIDs), sync.OnceValue(r.listRetriedIDs)
-	for i, holding := range holdings {
+	for i, comparison := range comparisons {
 		id := offers[i].ID
-		switch isRemovalOfAbsent := offers[i].Digest == 0 && !holding.Held && !r.requestsAll && !getRequestedIDs()[id]; {
-		case holding.Equal || isRemovalOfAbsent:
-			r.clearSetAside(id)
+		switch isRemovalOfAbsent := offers[i].Digest == 0 && !comparison.Held && !r.requestsAll && !getRequestedIDs()[id]; {
+		case comparison.Equal || isRemovalOfAbsent:
+			r.clearDeferred(id)
 		case r.checkpoint.delivery.isPending(id) && getRetriedIDs()[id]:
 			// An earlier reply that is still being merged could complete the document.
 			if err := r.finishMerges(); err != nil {
@@ -271,7 +271,7 @@ func (r *receiver) selectRequestItems(ctx context.Context, offers []protocol.Off
 			}
 			r.deferDocument(id)
 		default:
-			items = append(items, protocol.RequestItem{Index: uint64(i), ID: id, Basis: holding.Basis})
+			items = append(items, protocol.RequestItem{Index: uint64(i), ID: id, HaveSet: comparison.HaveSet})
 		}
 	}
 	return items, nil

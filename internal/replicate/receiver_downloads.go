@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// defaultQueuedDownloads leaves half of maxSetAside to refusals.
-	defaultQueuedDownloads = maxSetAside / 2
+	// defaultQueuedDownloads leaves half of maxDeferred to refusals.
+	defaultQueuedDownloads = maxDeferred / 2
 	// maxQueuedStateBytes keeps the store from evicting the staged states of queued downloads.
 	maxQueuedStateBytes = store.MaxStagedBytes / 2
 	// restoreBatchSize bounds the downloads of earlier sessions that are restored between two messages.
@@ -19,8 +19,8 @@ const (
 )
 
 // download is a document that one reply could not deliver. Its state is staged, having come with
-// the reply or as a snapshot. Then the attachments and bodies of that state are fetched, and it is
-// merged, however old it has become. The document is set aside meanwhile.
+// the reply or as a staged transfer. Then the attachments and bodies of that state are fetched, and it is
+// merged, however old it has become. The document is deferred meanwhile.
 type download struct {
 	id         string
 	fetchCount int
@@ -32,7 +32,7 @@ type download struct {
 	hasFetchedMissing bool
 	// isRestored tells that the state is from an earlier session.
 	isRestored bool
-	// isFirstAttempt tells that the document was not set aside before.
+	// isFirstAttempt tells that the document was not deferred before.
 	isFirstAttempt bool
 }
 
@@ -43,9 +43,9 @@ func (r *receiver) startDownload(id string) *download {
 		return nil
 	}
 	d := r.addDownload(id)
-	d.isFirstAttempt = r.checkpoint.setAside[id] == ""
+	d.isFirstAttempt = r.checkpoint.deferred[id] == ""
 	r.checkpoint.markPending(id)
-	r.setAside(id, reasonIncomplete)
+	r.deferred(id, reasonIncomplete)
 	return d
 }
 
@@ -74,16 +74,16 @@ func (r *receiver) isDownloadQueueFull() bool {
 }
 
 // fetchState downloads a state of about length bytes.
-func (r *receiver) fetchState(id string, basis []byte, length int64) {
+func (r *receiver) fetchState(id string, haveSet []byte, length int64) {
 	if d := r.startDownload(id); d != nil {
-		r.queueStateFetch(d, basis, length)
+		r.queueStateFetch(d, haveSet, length)
 	}
 }
 
 // deferTransfer keeps a reply that lacks attachments or bodies.
-func (r *receiver) deferTransfer(incoming *store.Incoming, basis []byte, result *store.MergeResult) {
+func (r *receiver) deferTransfer(incoming *store.Incoming, haveSet []byte, result *store.MergeResult) {
 	if len(result.MissingBodies) > 0 && r.canResume() {
-		r.fetchState(incoming.ID, basis, store.MaxTransferBodyBytes) // A snapshot has room for more bodies.
+		r.fetchState(incoming.ID, haveSet, store.MaxTransferBodyBytes) // A staged transfer has room for more bodies.
 	} else if d := r.startDownload(incoming.ID); d != nil {
 		d.failure = r.stageTransfer(incoming)
 		r.setStateBytes(d, int64(len(incoming.Transfer)))
@@ -96,9 +96,9 @@ func (r *receiver) fetchMissing(d *download, result *store.MergeResult) {
 	if d.hasFetchedMissing || len(result.MissingBodies)+len(result.MissingBlobs) == 0 {
 		// The transfer only listed the bodies, or one of them is no longer that of a leaf.
 		r.removeDownload(d.id)
-		r.retryNow(d.id, reasonStaleBasis, func(a *attempt) {
+		r.retryNow(d.id, reasonStaleHaveSet, func(a *attempt) {
 			if len(result.MissingBlobs) == 0 {
-				a.staged = result.Summary
+				a.staged = result.VersionVector
 			}
 		})
 		return
@@ -144,23 +144,23 @@ func (r *receiver) getRestoreSignal() <-chan time.Time {
 
 // restoreDownload continues the download of an earlier session, or returns false.
 func (r *receiver) restoreDownload(ctx context.Context, id string) (bool, error) {
-	_, state := r.findSnapshot(id, stateItemName)
+	_, state := r.findStagedTransfer(id, stateItemName)
 	if (state.PeerID == r.peerID || state.getDigest() == r.checkpoint.stagedStates[id]) && state.Length > 0 && uint64(state.storedBytes) == state.Length {
 		d := r.addDownload(id)
 		r.setStateBytes(d, int64(state.Length))
 		d.isRestored, r.fetchedDownloads = true, append(r.fetchedDownloads, d)
 		return true, nil
 	}
-	request := r.readItem(r.buildPeerKey(id, basisItemName))
+	request := r.readItem(r.buildPeerKey(id, haveSetItemName))
 	if request.Length == 0 {
 		return false, nil
 	}
 	if len(request.content) == 0 {
-		holdings, err := r.compareOffers(ctx, []store.Offer{{ID: id}})
+		comparisons, err := r.compareOffers(ctx, []store.Offer{{ID: id}})
 		if err != nil {
 			return false, err
 		}
-		request.content = holdings[0].Basis
+		request.content = comparisons[0].HaveSet
 	}
 	r.queueStateFetch(r.addDownload(id), request.content, int64(request.Length))
 	return true, nil
@@ -203,13 +203,13 @@ func (r *receiver) mergeDownload(ctx context.Context, d *download) error {
 		if result.Changed && r.local.Continuous {
 			delete(r.attempts, d.id)
 		}
-		r.retryNow(d.id, reasonStaleBasis, nil)
-	case isCurrent || errors.Is(result.Err, revtree.ErrStaleBasis):
+		r.retryNow(d.id, reasonStaleHaveSet, nil)
+	case isCurrent || errors.Is(result.Err, revtree.ErrStaleHaveSet):
 		r.abandonDownload(d, result.Err)
 		r.handleRefusal(d.id, result.Err)
 	default:
 		r.abandonDownload(d, result.Err)
-		r.retryNow(d.id, reasonStaleBasis, nil)
+		r.retryNow(d.id, reasonStaleHaveSet, nil)
 	}
 	return nil
 }
@@ -229,7 +229,7 @@ func (r *receiver) failDownload(d *download, err error) {
 	case !errors.As(err, new(*senderError)):
 		r.refuseDocument(d.id, reason)
 	case isOutdated:
-		r.retryNow(d.id, reasonStaleBasis, nil)
+		r.retryNow(d.id, reasonStaleHaveSet, nil)
 	default:
 		r.retryNow(d.id, reason, func(a *attempt) { a.count += maxAttempts / 4 })
 	}
@@ -237,7 +237,7 @@ func (r *receiver) failDownload(d *download, err error) {
 
 // abandonDownload keeps a large state, which the next retry then need not transfer again.
 func (r *receiver) abandonDownload(d *download, cause error) {
-	if _, state := r.findSnapshot(d.id, stateItemName); state.Length <= firstSegmentBytes || errors.Is(cause, store.ErrDiskFull) {
+	if _, state := r.findStagedTransfer(d.id, stateItemName); state.Length <= firstSegmentBytes || errors.Is(cause, store.ErrDiskFull) {
 		r.discardDownload(d.id)
 	}
 	r.removeDownload(d.id)
@@ -247,7 +247,7 @@ func (r *receiver) abandonDownload(d *download, cause error) {
 // discardDownload deletes what is staged of the peer's state of id.
 func (r *receiver) discardDownload(id string) {
 	// The items expire if this fails.
-	_ = r.options.Handle.DeleteStaged(r.buildPeerKey(id, basisItemName), r.buildPeerKey(id, stateItemName), r.buildPeerKey(id, bodiesItemName))
+	_ = r.options.Handle.DeleteStaged(r.buildPeerKey(id, haveSetItemName), r.buildPeerKey(id, stateItemName), r.buildPeerKey(id, bodiesItemName))
 	r.removeDownload(id)
 	r.checkpoint.setStagedState(id, 0)
 }

@@ -44,18 +44,18 @@ type fetchQueue struct {
 	receivedBytes, remainingBytes int64
 }
 
-// fetch is for a snapshot, for revisions in stream 0, or else for an attachment.
+// fetch is for a staged transfer, for revisions in stream 0, or else for an attachment.
 type fetch struct {
 	download       *download
 	stream         uint64
 	remainingBytes int64
 	failure        error
 
-	snapshot   *incomingSnapshot
-	revisions  []revtree.RevisionID
-	attachment revtree.Attachment
-	upload     *blob.Upload
-	syncTime   time.Time
+	stagedTransfer *incomingStagedTransfer
+	revisions      []revtree.RevisionID
+	attachment     revtree.Attachment
+	upload         *blob.Upload
+	syncTime       time.Time
 }
 
 func (q *fetchQueue) setRemainingBytes(f *fetch, byteCount int64) {
@@ -98,7 +98,7 @@ func (r *receiver) startFetches() error {
 				r.finishFetch(f)
 			default:
 				stream.active = append(stream.active, f)
-				if err := post(r.outbox, message); err != nil {
+				if err := tryEnqueue(r.outbox, message); err != nil {
 					return err
 				}
 			}
@@ -112,8 +112,8 @@ func measureFetches(fetches []*fetch) (byteCount int) {
 	const encodedRevisionBytes = 18
 	for _, f := range fetches {
 		byteCount += len(f.download.id) + len(f.revisions)*encodedRevisionBytes
-		if f.snapshot != nil {
-			byteCount += len(f.snapshot.basis)
+		if f.stagedTransfer != nil {
+			byteCount += len(f.stagedTransfer.haveSet)
 		}
 	}
 	return byteCount
@@ -125,8 +125,8 @@ func (r *receiver) buildFetch(f *fetch) *protocol.Fetch {
 	switch {
 	case r.downloads[f.download.id] != f.download || f.download.failure != nil:
 		return nil
-	case f.snapshot != nil:
-		f.snapshot.describeFetch(message, r.isResumed)
+	case f.stagedTransfer != nil:
+		f.stagedTransfer.describeFetch(message, r.isResumed)
 	case len(f.revisions) == 0:
 		f.upload, f.failure = r.options.Handle.ResumeDownload(f.download.id, f.attachment)
 		if f.upload == nil {
@@ -158,7 +158,7 @@ func (r *receiver) handleChunk(ctx context.Context, chunk *protocol.Chunk) error
 		return nil
 	}
 	stream.active = slices.Delete(stream.active, 0, 1)
-	if chunk.NeedsBasis && f.snapshot != nil && f.failure == nil {
+	if chunk.NeedsHaveSet && f.stagedTransfer != nil && f.failure == nil {
 		r.fetches.requeueFetch(f)
 		return nil
 	}
@@ -171,8 +171,8 @@ func (r *receiver) storeChunk(ctx context.Context, f *fetch, chunk *protocol.Chu
 	switch {
 	case chunk.Failure != "":
 		return &senderError{chunk.Failure}
-	case f.snapshot != nil:
-		return r.storeSnapshotChunk(ctx, f, chunk)
+	case f.stagedTransfer != nil:
+		return r.storeStagedTransferChunk(ctx, f, chunk)
 	case f.upload == nil:
 		return r.stageBodies(f.download.id, f.revisions, chunk.Bodies)
 	}
@@ -220,14 +220,14 @@ func (r *receiver) finishFetch(f *fetch) {
 	}
 }
 
-// flushFetches stores the received parts of snapshots.
+// flushFetches stores the received parts of staged transfers.
 func (r *receiver) flushFetches() {
 	for _, stream := range r.fetches.streams {
 		if len(stream.active) == 0 {
 			continue
 		}
-		if f := stream.active[0]; f.snapshot != nil && f.failure == nil && r.downloads[f.download.id] == f.download {
-			f.failure = r.flushSnapshot(f.snapshot)
+		if f := stream.active[0]; f.stagedTransfer != nil && f.failure == nil && r.downloads[f.download.id] == f.download {
+			f.failure = r.flushStagedTransfer(f.stagedTransfer)
 		}
 	}
 }

@@ -13,8 +13,8 @@ import (
 )
 
 // resolveDocument matches a solicited reply with the oldest unanswered item, which supplies its ID
-// and basis.
-func (r *receiver) resolveDocument(document *protocol.Document, merge *frameMerge) (basis []byte, err error) {
+// and haveSet.
+func (r *receiver) resolveDocument(document *protocol.Document, merge *frameMerge) (haveSet []byte, err error) {
 	if !merge.isUnsolicited {
 		index := slices.IndexFunc(r.requests[:r.sentRequestCount], (*pendingRequest).awaitsReplies)
 		if index < 0 {
@@ -22,19 +22,19 @@ func (r *receiver) resolveDocument(document *protocol.Document, merge *frameMerg
 		}
 		request := r.requests[index]
 		item := &request.items[request.answeredCount]
-		document.ID, basis, merge.requests = item.ID, item.Basis, append(merge.requests, request)
+		document.ID, haveSet, merge.requests = item.ID, item.HaveSet, append(merge.requests, request)
 		request.answeredCount++
 	}
-	return basis, nil
+	return haveSet, nil
 }
 
 func (r *receiver) newMergeBatch() store.MergeBatch {
-	return store.MergeBatch{Origin: r.options.Handle.Access().DeriveOrigin(getCurrentEpoch(r.peer)), FromUpstream: r.fromUpstream}
+	return store.MergeBatch{Origin: r.options.Handle.Access().DeriveOrigin(r.peer.GetCurrentEpochID()), FromUpstream: r.fromUpstream}
 }
 
 // convertDocument returns false if the reply has nothing to merge.
 func (r *receiver) convertDocument(document *protocol.Document) (store.Incoming, bool) {
-	if isWithheld := document.Kind == protocol.KindAbsent || document.Kind == protocol.KindRemoval; isWithheld && r.isClient && r.checkpoint.setAside[document.ID] != "" {
+	if isWithheld := document.Kind == protocol.KindAbsent || document.Kind == protocol.KindRemoval; isWithheld && r.isClient && r.checkpoint.deferred[document.ID] != "" {
 		// The document leaves the checkpoint unmerged. It may be in a channel that the server sends again later.
 		r.checkpoint.restrictPositions(r.cursors)
 	}
@@ -46,19 +46,19 @@ func (r *receiver) convertDocument(document *protocol.Document) (store.Incoming,
 
 func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Documents) error {
 	count := len(message.Documents)
-	merge := &frameMerge{batch: r.newMergeBatch(), isUnsolicited: message.Unsolicited, requests: make([]*pendingRequest, 0, count), bases: make([][]byte, 0, count)}
+	merge := &frameMerge{batch: r.newMergeBatch(), isUnsolicited: message.Unsolicited, requests: make([]*pendingRequest, 0, count), haveSets: make([][]byte, 0, count)}
 	merge.batch.Documents = make([]store.Incoming, 0, count)
 	for i := range message.Documents {
 		document := &message.Documents[i]
-		basis, err := r.resolveDocument(document, merge)
+		haveSet, err := r.resolveDocument(document, merge)
 		if err = cmp.Or(err, r.finishMergeOf(document.ID)); err != nil {
 			return err
 		}
 		switch incoming, isMergeable := r.convertDocument(document); {
 		case isMergeable && (incoming.Removal == nil || !message.Unsolicited):
-			merge.batch.Documents, merge.bases = append(merge.batch.Documents, incoming), append(merge.bases, basis)
+			merge.batch.Documents, merge.haveSets = append(merge.batch.Documents, incoming), append(merge.haveSets, haveSet)
 		case !message.Unsolicited:
-			merge.otherReplies = append(merge.otherReplies, otherReply{document, basis, len(merge.bases)})
+			merge.otherReplies = append(merge.otherReplies, otherReply{document, haveSet, len(merge.haveSets)})
 		}
 	}
 	return r.startMerge(ctx, merge)
@@ -67,14 +67,14 @@ func (r *receiver) handleDocuments(ctx context.Context, message *protocol.Docume
 // otherReply is a reply with nothing to merge. It follows precedingCount documents of its frame's batch.
 type otherReply struct {
 	*protocol.Document
-	basis          []byte
+	haveSet        []byte
 	precedingCount int
 }
 
 func (r *receiver) handleOtherReply(reply *otherReply) {
 	switch reply.Kind {
 	case protocol.KindOversized:
-		r.fetchState(reply.ID, reply.basis, int64(min(reply.Length, protocol.MaxMessageBytes)))
+		r.fetchState(reply.ID, reply.haveSet, int64(min(reply.Length, protocol.MaxMessageBytes)))
 	case protocol.KindFailure:
 		r.refuseDocument(reply.ID, (&senderError{string(reply.Data)}).Error())
 	default:
@@ -101,14 +101,14 @@ func (r *receiver) recordResults(merge *frameMerge) error {
 		case merge.isUnsolicited:
 			r.recordUnsolicited(&merge.batch.Documents[i], &merge.results[i])
 		default:
-			r.handleResult(&merge.batch.Documents[i], merge.bases[i], &merge.results[i])
+			r.handleResult(&merge.batch.Documents[i], merge.haveSets[i], &merge.results[i])
 		}
 	}
 	if merge.segment != nil {
 		r.recordMergedSegment(merge.segment)
 	}
 	r.countChanges(merge.results)
-	if r.retryRequestCount == 0 && (hasRemoval || len(r.checkpoint.setAside) > 0) {
+	if r.retryRequestCount == 0 && (hasRemoval || len(r.checkpoint.deferred) > 0) {
 		r.retrySoon()
 	}
 	r.publishCounts()
@@ -135,10 +135,10 @@ func (r *receiver) recordUnsolicited(document *store.Incoming, result *store.Mer
 	}
 }
 
-func (r *receiver) handleResult(incoming *store.Incoming, basis []byte, result *store.MergeResult) {
+func (r *receiver) handleResult(incoming *store.Incoming, haveSet []byte, result *store.MergeResult) {
 	switch {
 	case result.IsIncomplete:
-		r.deferTransfer(incoming, basis, result)
+		r.deferTransfer(incoming, haveSet, result)
 	case result.Err != nil:
 		r.handleRefusal(incoming.ID, result.Err)
 	default:
@@ -147,11 +147,11 @@ func (r *receiver) handleResult(incoming *store.Incoming, basis []byte, result *
 }
 
 func (r *receiver) handleRefusal(id string, err error) {
-	switch previous := r.checkpoint.setAside[id]; {
-	case errors.Is(err, revtree.ErrStaleBasis):
-		r.retryNow(id, reasonStaleBasis, func(a *attempt) { a.staleBasisCount++ })
+	switch previous := r.checkpoint.deferred[id]; {
+	case errors.Is(err, revtree.ErrStaleHaveSet):
+		r.retryNow(id, reasonStaleHaveSet, func(a *attempt) { a.staleHaveSetCount++ })
 	case errors.Is(err, store.ErrForbidden) && r.attempts[id].count == 0 && (previous == "" || previous == reasonIncomplete):
-		r.retryNow(id, err.Error(), nil) // A hub verifies attestations only for a document that is set aside.
+		r.retryNow(id, err.Error(), nil) // A hub verifies attestations only for a document that is deferred.
 	default:
 		r.refuseDocument(id, err.Error())
 	}
@@ -159,14 +159,14 @@ func (r *receiver) handleRefusal(id string, err error) {
 
 // refuseDocument sets a document aside until the next round of retries.
 func (r *receiver) refuseDocument(id, reason string) {
-	r.setAside(id, reason)
+	r.deferred(id, reason)
 	r.checkpoint.setStagedState(id, 0)
 	r.checkpoint.delivery.removePending(id)
 	r.doneCount++
 }
 
 func (r *receiver) finishDocument(id string) {
-	r.clearSetAside(id)
+	r.clearDeferred(id)
 	r.doneCount++
 	delete(r.attempts, id)
 }

@@ -22,9 +22,9 @@ type frameMerge struct {
 	batch         store.MergeBatch
 	isUnsolicited bool
 	segment       *incomingSegment
-	// requests lists the request of each reply, and bases the basis of each document in batch.
+	// requests lists the request of each reply, and have sets the have set of each document in batch.
 	requests     []*pendingRequest
-	bases        [][]byte
+	haveSets     [][]byte
 	otherReplies []otherReply
 
 	// A background merge closes done once it has set results and err.

@@ -58,7 +58,7 @@ func (f *pipelineFixture) deliverMessage(message protocol.Message) {
 
 func (f *pipelineFixture) offerPage(offer protocol.Offer) {
 	sequence := f.receivedPageCount + 1
-	f.deliverMessage(&protocol.Offers{Offers: []protocol.Offer{offer}, Through: sequence, Horizon: sequence})
+	f.deliverMessage(&protocol.Offers{Offers: []protocol.Offer{offer}, Through: sequence, HighWatermark: sequence})
 }
 
 func (f *pipelineFixture) deliverTransfer(id string) {
@@ -133,8 +133,8 @@ func TestEarlierMergeDoesNotClearALaterFailure(t *testing.T) {
 	f.deliverTransfer("a")
 	f.deliverMessage(&protocol.Documents{Documents: []protocol.Document{{Kind: protocol.KindFailure}}})
 	require.NoError(t, f.finishMerges())
-	if f.checkpoint.setAside["a"] == "" {
-		t.Error("the document is not set aside, expected a retry of its second state")
+	if f.checkpoint.deferred["a"] == "" {
+		t.Error("the document is not deferred, expected a retry of its second state")
 	}
 }
 

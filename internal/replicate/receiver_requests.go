@@ -7,8 +7,8 @@ import (
 	"github.com/portmere/coppice/internal/protocol"
 )
 
-// maxInlineBasisBytes holds a sketch. A resumed session sends a larger basis in parts, with a Fetch.
-const maxInlineBasisBytes = 1536
+// maxInlineHaveSetBytes holds a sketch. A resumed session sends a larger have set in parts, with a Fetch.
+const maxInlineHaveSetBytes = 1536
 
 // pendingRequest is a request that is not fully answered and merged.
 type pendingRequest struct {
@@ -20,7 +20,7 @@ type pendingRequest struct {
 	isPushed bool
 	// roundPrefix is set if the request is part of a round of retries.
 	roundPrefix string
-	// isFetched marks one item with a large basis. It is not sent, and becomes a download in its turn.
+	// isFetched marks one item with a large have set. It is not sent, and becomes a download in its turn.
 	isFetched bool
 
 	// Each of items has its ID. The first answeredCount are answered, and the first mergedCount merged.
@@ -50,11 +50,11 @@ func (r *receiver) queueRequests(template pendingRequest, items []protocol.Reque
 		last.items, items = items, nil
 	}
 	for _, item := range items {
-		isFetched := len(item.Basis) > maxInlineBasisBytes && r.canResume()
+		isFetched := len(item.HaveSet) > maxInlineHaveSetBytes && r.canResume()
 		if isFetched || last.isFetched || last.byteCount >= computeControlBytes(r.requestedBytes) {
 			last = addRequest()
 		}
-		last.items, last.isFetched, last.byteCount = append(last.items, item), isFetched, last.byteCount+len(item.Basis)
+		last.items, last.isFetched, last.byteCount = append(last.items, item), isFetched, last.byteCount+len(item.HaveSet)
 		if !last.answersPage {
 			last.byteCount += len(item.ID)
 		}
@@ -81,20 +81,20 @@ func (r *receiver) sendRequests() error {
 }
 
 func (r *receiver) sendRequest(request *pendingRequest) error {
-	// An empty basis is always correct; it only makes the reply larger.
-	basisBytes := 0
+	// An empty have set is always correct; it only makes the reply larger.
+	haveSetBytes := 0
 	for i := range request.items {
-		if size := len(request.items[i].Basis); basisBytes+size > maxBasisBytes {
-			request.items[i].Basis = nil
+		if size := len(request.items[i].HaveSet); haveSetBytes+size > maxHaveSetBytes {
+			request.items[i].HaveSet = nil
 		} else {
-			basisBytes += size
+			haveSetBytes += size
 		}
 	}
 	r.sentRequestCount++
 	if !request.answersPage && !request.awaitsReplies() {
 		return nil
 	}
-	return post(r.outbox, &protocol.Request{ForPage: request.answersPage, Items: request.items})
+	return tryEnqueue(r.outbox, &protocol.Request{ForPage: request.answersPage, Items: request.items})
 }
 
 // completeRequests moves the checkpoint past the leading items that are merged.
@@ -102,7 +102,7 @@ func (r *receiver) completeRequests() {
 	for r.sentRequestCount > 0 {
 		request := r.requests[0]
 		if request.isFetched {
-			r.fetchState(request.items[0].ID, request.items[0].Basis, int64(len(request.items[0].Basis)))
+			r.fetchState(request.items[0].ID, request.items[0].HaveSet, int64(len(request.items[0].HaveSet)))
 			request.mergedCount = 1
 		}
 		r.recordMergedItems(request)
@@ -114,7 +114,7 @@ func (r *receiver) completeRequests() {
 		if page := request.page; page == nil {
 			r.retryRequestCount--
 		} else if request.completesPage {
-			r.movePosition(page.Through, page.Horizon)
+			r.movePosition(page.Through, page.HighWatermark)
 			r.position.PageCount++
 			r.position.Through, r.feedComplete = page.Through, page.Complete
 			if page.Complete {
@@ -135,14 +135,14 @@ func (r *receiver) recordMergedItems(request *pendingRequest) {
 	}
 	last, c := &request.items[request.mergedCount-1], r.checkpoint
 	if request.page != nil && len(request.page.Sequences) > 0 {
-		r.movePosition(request.page.Sequences[last.Index], request.page.Horizon)
+		r.movePosition(request.page.Sequences[last.Index], request.page.HighWatermark)
 	} else if request.roundPrefix != "" && r.isResumed && c.retryPosition < request.roundPrefix+last.ID {
 		c.retryPosition, c.retryTime, c.isChanged = request.roundPrefix+last.ID, time.Now(), true
 	}
 }
 
-// movePosition takes the horizon of the scan that covered through, even if through is inside its page.
-func (r *receiver) movePosition(through, horizon uint64) {
+// movePosition takes the high watermark of the scan that covered through, even if through is inside its page.
+func (r *receiver) movePosition(through, highWatermark uint64) {
 	c := r.checkpoint
 	if r.hint != nil {
 		r.moveHint(through)
@@ -153,5 +153,5 @@ func (r *receiver) movePosition(through, horizon uint64) {
 		c.isChanged = c.isChanged || c.positions[cursor.Channel] != cursor.After
 		c.positions[cursor.Channel] = cursor.After
 	}
-	c.horizon = max(c.horizon, horizon)
+	c.highWatermark = max(c.highWatermark, highWatermark)
 }

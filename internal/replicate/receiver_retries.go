@@ -17,9 +17,9 @@ import (
 const (
 	retryBatchSize, resumedRetryBatchSize = 512, 16
 
-	// A round requests the documents that are set aside, then the rechecks, each in the order of
+	// A round requests the documents that are deferred, then the refetches, each in the order of
 	// their IDs. Its position is one of these prefixes and the last ID that was answered.
-	setAsidePrefix, recheckPrefix = "a", "r"
+	deferredPrefix, refetchPrefix = "a", "r"
 
 	// A round of retries runs at the start of every session. A continuous session repeats it
 	// with a delay that doubles while nothing happens.
@@ -30,8 +30,8 @@ const (
 
 	// maxAttempts bounds the requests for one document in one round.
 	maxAttempts = 16
-	// After this many stale bases, the whole state is requested.
-	maxStaleBases = 3
+	// After this many stale have sets, the whole state is requested.
+	maxStaleHaveSets = 3
 )
 
 // retries holds the documents that are requested by ID.
@@ -47,9 +47,9 @@ type retries struct {
 	// attempts holds what the current round has learned about a document.
 	attempts map[string]attempt
 
-	// While listsRechecks is set, rechecks after recheckPosition are still to be requested.
-	listsRechecks   bool
-	recheckPosition string
+	// While listsRefetches is set, refetches after refetchPosition are still to be requested.
+	listsRefetches  bool
+	refetchPosition string
 	roundSize       int
 
 	// lostAttachments is closed when the database may have lost another attachment.
@@ -67,9 +67,9 @@ type retries struct {
 }
 
 type attempt struct {
-	count, staleBasisCount int
+	count, staleHaveSetCount int
 	// staged covers the leaves whose bodies have been staged.
-	staged revtree.Summary
+	staged revtree.VersionVector
 }
 
 // resumeRetries continues the transfers of earlier sessions and, after an interruption, their round.
@@ -79,10 +79,10 @@ func (r *receiver) resumeRetries() error {
 	if !r.isRoundResumed {
 		c.retryPosition = ""
 	}
-	r.roundPrefix, r.listsRechecks = setAsidePrefix, r.fromUpstream
-	for _, entry := range ConvertSetAside(c.listSetAside(maxSetAside)) {
+	r.roundPrefix, r.listsRefetches = deferredPrefix, r.fromUpstream
+	for _, entry := range ConvertDeferred(c.listDeferred(maxDeferred)) {
 		if !entry.IsInTransfer() {
-			if setAsidePrefix+entry.ID > c.retryPosition {
+			if deferredPrefix+entry.ID > c.retryPosition {
 				r.roundQueue = append(r.roundQueue, entry.ID)
 			}
 		} else if omitsPastRemovals(r.local, r.cursors) || r.hint != nil {
@@ -107,27 +107,27 @@ func (r *receiver) resumeRetries() error {
 		// Rounds must go on even if the link never lets a session settle.
 		r.startRetryTimer(maxRetryDelay - time.Since(c.retryTime).Abs())
 	}
-	afterID, isInRechecks := strings.CutPrefix(c.retryPosition, recheckPrefix)
-	if !isInRechecks {
+	afterID, isInRefetches := strings.CutPrefix(c.retryPosition, refetchPrefix)
+	if !isInRefetches {
 		return nil
 	}
-	// A few rechecks are cheap to repeat, and may be newer than the position.
-	ids, err := r.database.ListDueRechecks(getCurrentEpoch(r.peer), "", resumedRetryBatchSize)
+	// A few refetches are cheap to repeat, and may be newer than the position.
+	ids, err := r.database.ListDueRefetches(r.peer.GetCurrentEpochID(), "", resumedRetryBatchSize)
 	if len(ids) == resumedRetryBatchSize {
-		r.recheckPosition = afterID
+		r.refetchPosition = afterID
 	}
 	return err
 }
 
 // requestLostAttachments queues the documents whose attachments a client may still hold. The
-// rechecks request them from an upstream.
+// refetches request them from an upstream.
 func (r *receiver) requestLostAttachments() {
 	var ids []string
 	ids, r.lostAttachments = r.options.Handle.WatchLostAttachments()
-	r.retryQueue = append(r.retryQueue, slices.DeleteFunc(ids, func(id string) bool { return r.checkpoint.setAside[id] != "" })...)
+	r.retryQueue = append(r.retryQueue, slices.DeleteFunc(ids, func(id string) bool { return r.checkpoint.deferred[id] != "" })...)
 }
 
-// startRetryRound queues the documents that are set aside or marked for a recheck.
+// startRetryRound queues the documents that are deferred or marked for a refetch.
 func (r *receiver) startRetryRound() {
 	r.retryTimer = nil
 	r.retryDelay = backoff.Backoff{Min: minRetryDelay, Max: maxRetryDelay}.Double(r.retryDelay)
@@ -136,10 +136,10 @@ func (r *receiver) startRetryRound() {
 	}
 	r.probeRemovals()
 	isDownloading := func(id string) bool { return r.downloads[id] != nil }
-	r.roundQueue = slices.DeleteFunc(slices.Sorted(maps.Keys(r.checkpoint.setAside)), func(id string) bool { return isDownloading(id) || r.isWaitingForSpace(id) })
+	r.roundQueue = slices.DeleteFunc(slices.Sorted(maps.Keys(r.checkpoint.deferred)), func(id string) bool { return isDownloading(id) || r.isWaitingForSpace(id) })
 	maps.DeleteFunc(r.attempts, func(id string, _ attempt) bool { return !isDownloading(id) })
-	r.listsRechecks, r.recheckPosition, r.roundSize = r.fromUpstream, "", len(r.roundQueue)
-	r.roundPrefix, r.isRoundResumed, r.checkpoint.retryPosition = setAsidePrefix, false, ""
+	r.listsRefetches, r.refetchPosition, r.roundSize = r.fromUpstream, "", len(r.roundQueue)
+	r.roundPrefix, r.isRoundResumed, r.checkpoint.retryPosition = deferredPrefix, false, ""
 }
 
 // finishRetryRound runs when the direction has settled. A round that needed several connections
@@ -151,17 +151,17 @@ func (r *receiver) finishRetryRound() {
 }
 
 func (r *receiver) hasQueuedRetries() bool {
-	return len(r.retryQueue)+len(r.roundQueue) > 0 || r.listsRechecks
+	return len(r.retryQueue)+len(r.roundQueue) > 0 || r.listsRefetches
 }
 
 // isRoundInProgress tells that a document of the current round has not been answered.
 func (r *receiver) isRoundInProgress() bool {
-	return len(r.roundQueue) > 0 || r.listsRechecks || slices.ContainsFunc(r.requests, func(p *pendingRequest) bool { return p.roundPrefix != "" })
+	return len(r.roundQueue) > 0 || r.listsRefetches || slices.ContainsFunc(r.requests, func(p *pendingRequest) bool { return p.roundPrefix != "" })
 }
 
 // scheduleRetryRound starts the timer of the next round, unless it already expires earlier.
 func (r *receiver) scheduleRetryRound() {
-	if !r.local.Continuous || !r.fromUpstream && len(r.checkpoint.setAside) == 0 {
+	if !r.local.Continuous || !r.fromUpstream && len(r.checkpoint.deferred) == 0 {
 		return
 	}
 	r.startRetryTimer(max(r.retryDelay, time.Duration(r.roundSize)*retryDelayPerDocument))
@@ -173,7 +173,7 @@ func (r *receiver) startRetryTimer(delay time.Duration) {
 	}
 }
 
-// retrySoon follows an event after which a recheck may succeed.
+// retrySoon follows an event after which a refetch may succeed.
 func (r *receiver) retrySoon() {
 	if r.local.Subscribed && (!r.isResumed || r.feedAcknowledged) {
 		r.retryDelay = minRetryDelay
@@ -184,7 +184,7 @@ func (r *receiver) retrySoon() {
 // retryNow requests a document again in this round, unless it has used up its attempts. update may be nil.
 func (r *receiver) retryNow(id, reason string, update func(*attempt)) {
 	r.checkpoint.markPending(id)
-	r.setAside(id, reason)
+	r.deferred(id, reason)
 	r.checkpoint.setStagedState(id, 0)
 	if r.attempts == nil {
 		r.attempts = make(map[string]attempt)
@@ -214,13 +214,13 @@ func (r *receiver) queueRetries(ctx context.Context) error {
 			queue, template.roundPrefix = &r.roundQueue, r.roundPrefix
 		}
 		if len(*queue) == 0 {
-			ids, err := r.database.ListDueRechecks(getCurrentEpoch(r.peer), r.recheckPosition, retryBatchSize)
+			ids, err := r.database.ListDueRefetches(r.peer.GetCurrentEpochID(), r.refetchPosition, retryBatchSize)
 			if err != nil {
 				return err
 			}
-			r.listsRechecks = len(ids) == retryBatchSize
+			r.listsRefetches = len(ids) == retryBatchSize
 			if len(ids) > 0 {
-				r.roundQueue, r.roundPrefix, r.recheckPosition = ids, recheckPrefix, ids[len(ids)-1]
+				r.roundQueue, r.roundPrefix, r.refetchPosition = ids, refetchPrefix, ids[len(ids)-1]
 				r.roundSize += len(ids)
 			}
 			continue
@@ -240,20 +240,20 @@ func (r *receiver) requestByID(ctx context.Context, template pendingRequest, ids
 	for i, id := range ids {
 		offers[i].ID = id
 	}
-	holdings, err := r.compareOffers(ctx, offers)
+	comparisons, err := r.compareOffers(ctx, offers)
 	if err != nil {
 		return err
 	}
 	items := make([]protocol.RequestItem, len(ids))
 	for i, id := range ids {
-		basis, previous := holdings[i].Basis, r.attempts[id]
-		if previous.staleBasisCount >= maxStaleBases {
-			basis = nil
+		haveSet, previous := comparisons[i].HaveSet, r.attempts[id]
+		if previous.staleHaveSetCount >= maxStaleHaveSets {
+			haveSet = nil
 		}
 		if previous.staged != nil {
-			basis = revtree.AppendStagedBasis(nil, basis, previous.staged)
+			haveSet = revtree.AppendStagedHaveSet(nil, haveSet, previous.staged)
 		}
-		items[i] = protocol.RequestItem{ID: id, Basis: basis}
+		items[i] = protocol.RequestItem{ID: id, HaveSet: haveSet}
 	}
 	r.queueRequests(template, items)
 	return nil

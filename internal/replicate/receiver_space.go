@@ -25,10 +25,10 @@ type spaceWait struct {
 }
 
 func (r *receiver) isWaitingForSpace(id string) bool {
-	return r.space.pollTimer != nil && ParseDeferralCause(r.checkpoint.setAside[id]).NeedsSpace()
+	return r.space.pollTimer != nil && ParseDeferralCause(r.checkpoint.deferred[id]).NeedsSpace()
 }
 
-// startSpaceWait follows each document that is set aside.
+// startSpaceWait follows each document that is deferred.
 func (r *receiver) startSpaceWait(reason string) {
 	if r.local.Continuous && r.space.pollTimer == nil && ParseDeferralCause(reason).NeedsSpace() {
 		// The space may have returned since the refusal.

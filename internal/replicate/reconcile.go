@@ -75,13 +75,13 @@ func (r *receiver) buildReceiverBuckets(ctx context.Context) ([]uint64, error) {
 // bucketFilter tells which entries the receiver is known to hold.
 type bucketFilter struct {
 	equal []bool
-	// through and horizon belong to the scan that produced the sums. Later entries are offered.
-	through, horizon uint64
+	// through and highWatermark belong to the scan that produced the sums. Later entries are offered.
+	through, highWatermark uint64
 }
 
 func (s *session) buildBucketFilter(ctx context.Context, channels []string, peerBuckets []uint64) (*bucketFilter, error) {
 	buckets, _, last, err := s.sumBuckets(ctx, channels, len(peerBuckets))
-	filter := &bucketFilter{equal: make([]bool, len(buckets)), through: last.Through, horizon: last.Horizon}
+	filter := &bucketFilter{equal: make([]bool, len(buckets)), through: last.Through, highWatermark: last.HighWatermark}
 	for i, sum := range buckets {
 		filter.equal[i] = sum == peerBuckets[i]
 	}

@@ -17,7 +17,7 @@ func (s *session) encodeRemoval(documentID string, transfer *store.Transfer) pro
 		removal.Confirmed, removal.IsSingleCopy = replicas.Covers(documentID, transfer.Sequence), replicas.IsSingleCopy
 	}
 	return protocol.Document{
-		Kind: protocol.KindRemoval, Summary: removal.Summary, Channels: removal.Channels, Confirmed: removal.Confirmed,
+		Kind: protocol.KindRemoval, VersionVector: removal.VersionVector, Channels: removal.Channels, Confirmed: removal.Confirmed,
 		Replicated: removal.Confirmed && !removal.IsSingleCopy && s.hasCapability(protocol.CapabilityReplicas),
 	}
 }
@@ -35,7 +35,7 @@ func (s *session) canReportDiscard() bool {
 // decodeRemoval takes a confirmation in the base protocol for a single copy: it may have counted a depot.
 func (r *receiver) decodeRemoval(document *protocol.Document) *store.Removal {
 	return &store.Removal{
-		Summary: document.Summary, Channels: document.Channels, IsDiscarded: document.Discarded,
+		VersionVector: document.VersionVector, Channels: document.Channels, IsDiscarded: document.Discarded,
 		Confirmed: document.Confirmed && r.trustsRemovals, IsSingleCopy: !document.Replicated, IsComplete: r.trustsRemovals,
 	}
 }
@@ -73,7 +73,7 @@ func (r *receiver) followRemovals(merge *frameMerge) (hasRemoval bool) {
 			continue
 		}
 		if releasedCount := r.database.ReleaseUnconfirmedRemovals(); releasedCount > 0 {
-			r.listsRechecks, r.recheckPosition = true, ""
+			r.listsRefetches, r.refetchPosition = true, ""
 		}
 	}
 	return hasRemoval
@@ -125,5 +125,5 @@ func (r *receiver) repeatReport() error {
 		return nil
 	}
 	r.sent.Report = report
-	return post(r.outbox, new(r.sent))
+	return tryEnqueue(r.outbox, new(r.sent))
 }

@@ -59,7 +59,7 @@ func (r *receiver) resolveRemovals(ctx context.Context, hashes []uint64) (ids []
 	}); err != nil {
 		return nil, err
 	}
-	ids = slices.AppendSeq(slices.AppendSeq(ids, maps.Keys(r.checkpoint.setAside)), maps.Keys(r.listRequestedIDs()))
+	ids = slices.AppendSeq(slices.AppendSeq(ids, maps.Keys(r.checkpoint.deferred)), maps.Keys(r.listRequestedIDs()))
 	ids = slices.DeleteFunc(ids, func(id string) bool { return !isListed(id) })
 	slices.Sort(ids)
 	ids = slices.Compact(ids)

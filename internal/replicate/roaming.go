@@ -100,7 +100,7 @@ func (r *receiver) recordSources() {
 	if r.proposal == nil {
 		return
 	}
-	list, source := &r.proposal.sources, protocol.Source{EpochID: getCurrentEpoch(r.peer)}
+	list, source := &r.proposal.sources, protocol.Source{EpochID: r.peer.GetCurrentEpochID()}
 	if r.hint != nil && !r.hint.isWrong && !r.hint.isStalled {
 		source.Hint, source.Base = r.hint.position, r.hint.base
 	}

@@ -36,7 +36,7 @@ type sender struct {
 	feedHandle *store.Handle
 	// scanNeeded tells that the feed may hold entries after cursors.
 	scanNeeded bool
-	// scanTimer, if not nil, sets scanNeeded when the pacer's delay after scanTime has passed.
+	// scanTimer, if not nil, sets scanNeeded when the scan limiter's delay after scanTime has passed.
 	scanTimer <-chan time.Time
 	scanTime  time.Time
 	// feedStage, unless 0, is the pullStage from which the feed is scanned. editStage is the last one that followPull has handled.
@@ -85,8 +85,8 @@ type sender struct {
 	chunkCredit int
 	// peerGroup names what the store keeps for the peer. It is empty until it is needed.
 	peerGroup string
-	// sentSnapshots maps each stored snapshot to the position of its last chunk in the connection.
-	sentSnapshots map[store.StagedKey]int64
+	// sentStagedTransfers maps each stored staged transfer to the position of its last chunk in the connection.
+	sentStagedTransfers map[store.StagedKey]int64
 
 	// closing is set once a client has seen both directions settled.
 	closing bool
@@ -119,7 +119,7 @@ func (s *sender) releaseResources() {
 	}
 	for _, fetches := range s.fetches {
 		if len(fetches) > 0 {
-			s.retainSnapshot(fetches[0])
+			s.retainStagedTransfer(fetches[0])
 			s.finishFetch(fetches[0])
 		}
 	}
@@ -146,7 +146,7 @@ func (s *sender) runStep(ctx context.Context) error {
 	if receipt := s.latestReceipt.Swap(nil); receipt != nil {
 		s.receiptOffset = s.connection.bytesRead.Load()
 		s.window.recordReceipt(int64(receipt.ByteCount))
-		s.releaseSnapshots(int64(receipt.ByteCount))
+		s.releaseStagedTransfers(int64(receipt.ByteCount))
 	}
 	if acknowledgement := s.latestAcknowledgement.Swap(nil); acknowledgement != nil {
 		if err := s.handleAcknowledgement(acknowledgement); err != nil {
@@ -201,7 +201,7 @@ func (s *sender) forwardMessage(message protocol.Message) error {
 
 // sendBulk sends one frame of documents or one chunk, unless none waits or the window is full.
 func (s *sender) sendBulk(ctx context.Context) (hasSent bool, err error) {
-	windowBytes := s.getPacing().windowBytes
+	windowBytes := s.getTransferLimits().windowBytes
 	if !s.isResumed {
 		// Receipts may be queued behind all the peer's documents, so chunks keep up with those.
 		windowBytes += int(s.connection.bytesRead.Load() - s.receiptOffset)
@@ -210,7 +210,7 @@ func (s *sender) sendBulk(ctx context.Context) (hasSent bool, err error) {
 	hasDocuments := (len(s.requests)+len(s.queuedFrames) > 0 || s.selectPushedPage() != nil) && (isOpen || !s.isResumed)
 	// A receiver with many downloads answers no page, so chunks yield only while a receipt is due.
 	expectsDocuments := s.isResumed && s.connection.bytesWritten.Load() < startBytes && len(s.unansweredPages) > 0 &&
-		s.window.unconfirmedBytes >= s.getPacing().receiptBytes
+		s.window.unconfirmedBytes >= s.getTransferLimits().receiptBytes
 	switch stream, hasFetches := s.selectStream(); {
 	case isOpen && len(s.fetches[smallStream]) > 0:
 		return true, s.sendChunk(ctx, smallStream)
@@ -245,7 +245,7 @@ func (s *sender) getChanges() <-chan struct{} {
 }
 
 func (s *sender) requestScan() {
-	if delay := s.engine.pacer.computeDelay(time.Now(), s.scanTime); delay > 0 {
+	if delay := s.engine.scanLimiter.computeDelay(time.Now(), s.scanTime); delay > 0 {
 		s.scanTimer = time.After(delay)
 	} else {
 		s.scanNeeded = true
@@ -310,7 +310,7 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 	if s.acknowledgement.PageCount < s.firstCompletePage && s.firstCompletePage <= m.PageCount {
 		s.recordFeedEnd()
 	}
-	if s.acknowledgement.PageCount < min(m.PageCount, s.lastOfferingPage) && (s.canResume() || m.SetAsideCount <= protocol.MaxStoredSetAside) {
+	if s.acknowledgement.PageCount < min(m.PageCount, s.lastOfferingPage) && (s.canResume() || m.DeferredCount <= protocol.MaxStoredDeferred) {
 		s.hasAdvanced.Store(true)
 	}
 	if _, hasFetches := s.selectStream(); m.Settled && !hasFetches {
@@ -332,7 +332,7 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 		if m.Counts == nil {
 			p.Push.estimateCounts(s.requestedCount, unsentCount)
 		}
-		p.Push.SetAside, p.Push.SetAsideCount = ConvertSetAside(m.SetAside), int(min(m.SetAsideCount, maxSetAside))
+		p.Push.Deferred, p.Push.DeferredCount = ConvertDeferred(m.Deferred), int(min(m.DeferredCount, maxDeferred))
 	})
 	// What the peer now holds may allow this node to drop documents.
 	notify.Send(s.receiverWake)

@@ -75,7 +75,7 @@ func (b *changesBuilder) finishSegment() {
 		*part = extendBuffer(b.data, append(b.data.Data, *part...))
 	}
 	b.segments = append(b.segments, &protocol.Changes{
-		Block: block, Offers: b.nextOffers, Through: b.page.computeThrough(rest), Horizon: b.page.horizon, RemainingCount: uint64(len(rest)),
+		Block: block, Offers: b.nextOffers, Through: b.page.computeThrough(rest), HighWatermark: b.page.highWatermark, RemainingCount: uint64(len(rest)),
 		IsResent: b.page.isResent, HasMoreConflicts: b.page.conflicts != nil && len(rest) > 0 && rest[0].isConflict,
 	})
 	b.sent, b.nextOffers, b.nextSent, b.offerBytes = append(b.sent, b.nextSent), nil, nil, 0
@@ -168,9 +168,9 @@ func (s *sender) readChanges(b *changesBuilder, options store.DeltaOptions) erro
 	requests, indexes := make([]store.DeltaRequest, 0, len(entries)), make([]int, 0, len(entries))
 	for index := range entries {
 		if entry := &entries[index]; entry.isPushed {
-			request := store.DeltaRequest{ID: entry.ID, Partition: entry.Partition, Sequence: entry.Sequence, IsConflict: entry.isConflict}
+			request := store.DeltaRequest{ID: entry.ID, LocalityKey: entry.LocalityKey, Sequence: entry.Sequence, IsConflict: entry.isConflict}
 			if s.isClient && s.pullStage.Load() >= conflictsMerged && s.conflicts.contains(entry.ID) {
-				request.OmitAfter = s.edits.horizon
+				request.OmitAfter = s.edits.highWatermark
 			}
 			requests, indexes = append(requests, request), append(indexes, index)
 		}

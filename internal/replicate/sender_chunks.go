@@ -21,16 +21,16 @@ const leaseRenewalInterval = time.Minute
 type outgoingFetch struct {
 	*protocol.Fetch
 	// queuedBytes is its share of session.queuedBytes.
-	queuedBytes int64
-	attachment  io.ReadSeekCloser
-	snapshot    *outgoingSnapshot
+	queuedBytes    int64
+	attachment     io.ReadSeekCloser
+	stagedTransfer *outgoingStagedTransfer
 	// leasedBlob, unless zero, is an attachment of the state that the peer is fetching.
 	leasedBlob [32]byte
 	leaseTime  time.Time
 }
 
 func measureFetch(m *protocol.Fetch) int64 {
-	return int64(len(m.Revisions)*revisionBytes + len(m.Basis))
+	return int64(len(m.Revisions)*revisionBytes + len(m.HaveSet))
 }
 
 func (s *sender) handleFetch(m *protocol.Fetch) error {
@@ -73,8 +73,8 @@ func (s *sender) sendChunk(ctx context.Context, stream uint64) error {
 		return err
 	}
 	s.renewLease(f)
-	if s.isResumed && !chunk.Last || f.snapshot != nil && time.Since(f.snapshot.startTime) > retentionDelay {
-		s.retainSnapshot(f)
+	if s.isResumed && !chunk.Last || f.stagedTransfer != nil && time.Since(f.stagedTransfer.startTime) > retentionDelay {
+		s.retainStagedTransfer(f)
 	}
 	if chunk.Last {
 		s.finishFetch(f)
@@ -97,18 +97,18 @@ func (s *sender) readChunk(f *outgoingFetch, chunk *protocol.Chunk, buffer *prot
 		f.Revisions = f.Revisions[len(chunk.Bodies):]
 		chunk.Last = len(f.Revisions) == 0 || len(chunk.Bodies) == 0
 		return err
-	case f.snapshot == nil:
-		if err := s.openSnapshot(f, chunk); err != nil || chunk.NeedsBasis {
+	case f.stagedTransfer == nil:
+		if err := s.openStagedTransfer(f, chunk); err != nil || chunk.NeedsHaveSet {
 			chunk.Last = true
 			return err
 		}
 	}
-	return s.readSnapshotChunk(f.snapshot, chunk)
+	return s.readStagedTransferChunk(f.stagedTransfer, chunk)
 }
 
 // computeChunkBytes follows the measured rate, because small chunks cost processor time.
 func (s *sender) computeChunkBytes() int {
-	limits := s.getPacing()
+	limits := s.getTransferLimits()
 	size := limits.maxChunkBytes
 	if s.canResume() {
 		size = min(size, max(limits.minChunkBytes, s.window.confirmedBytes/16))
@@ -168,18 +168,18 @@ func (s *sender) finishFetch(f *outgoingFetch) {
 	if f.attachment != nil {
 		_ = f.attachment.Close()
 	}
-	if f.snapshot != nil {
-		s.engine.heldSnapshots.Release(f.snapshot.heldBytes)
+	if f.stagedTransfer != nil {
+		s.engine.heldStagedTransfers.Release(f.stagedTransfer.heldBytes)
 	}
 	switch {
-	case f.snapshot == nil || !f.snapshot.isStored:
+	case f.stagedTransfer == nil || !f.stagedTransfer.isStored:
 	case s.isPeerSettled():
-		s.deleteReference(f.snapshot.key) // The peer has merged a later state, and sends no further acknowledgement.
+		s.deleteReference(f.stagedTransfer.key) // The peer has merged a later state, and sends no further acknowledgement.
 	default:
-		if s.sentSnapshots == nil {
-			s.sentSnapshots = make(map[store.StagedKey]int64)
+		if s.sentStagedTransfers == nil {
+			s.sentStagedTransfers = make(map[store.StagedKey]int64)
 		}
-		s.sentSnapshots[f.snapshot.key] = s.connection.bytesWritten.Load()
+		s.sentStagedTransfers[f.stagedTransfer.key] = s.connection.bytesWritten.Load()
 	}
 	s.queuedBytes.Add(-f.queuedBytes)
 	s.fetches[f.Stream] = slices.Delete(s.fetches[f.Stream], 0, 1)

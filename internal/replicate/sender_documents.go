@@ -42,11 +42,11 @@ func (s *sender) handleRequest(m *protocol.Request) error {
 		case !m.ForPage:
 			requests[i].ID = item.ID
 		case item.Index < uint64(len(entries)):
-			requests[i] = store.TransferRequest{ID: entries[item.Index].ID, Partition: entries[item.Index].Partition, Sequence: entries[item.Index].Sequence}
+			requests[i] = store.TransferRequest{ID: entries[item.Index].ID, LocalityKey: entries[item.Index].LocalityKey, Sequence: entries[item.Index].Sequence}
 		default:
 			return fmt.Errorf("%w: index %d in a page of %d offers", protocol.ErrMalformed, item.Index, len(entries))
 		}
-		requests[i].Basis, requests[i].OmitsPaths = item.Basis, s.omitsPaths()
+		requests[i].HaveSet, requests[i].OmitsPaths = item.HaveSet, s.omitsPaths()
 	}
 	s.requests = append(s.requests, requests)
 	s.requestedCount += len(requests)
@@ -79,7 +79,7 @@ func (s *sender) queueReplies(ctx context.Context) error {
 		return err
 	}
 	for _, request := range s.requests[0][:len(batch.documents)] {
-		s.queuedBytes.Add(-int64(len(request.Basis)))
+		s.queuedBytes.Add(-int64(len(request.HaveSet)))
 	}
 	s.requests[0] = s.requests[0][len(batch.documents):]
 	if len(s.requests[0]) == 0 {
@@ -108,7 +108,7 @@ func (s *sender) computeBatchBytes() int {
 	switch batchBytes := s.engine.tuning.FrameBytes; {
 	case s.isResumed:
 		// Replies wait for the batch before them, which must leave room in a short connection.
-		return min(batchBytes, s.getPacing().windowBytes+int(s.connection.bytesWritten.Load()))
+		return min(batchBytes, s.getTransferLimits().windowBytes+int(s.connection.bytesWritten.Load()))
 	case s.connection.bytesWritten.Load() > priorityBytes && s.peer.Role != tabletRole:
 		return batchBytes * bulkFrameFactor // A server merges a larger batch on more processors.
 	default:
@@ -116,16 +116,16 @@ func (s *sender) computeBatchBytes() int {
 	}
 }
 
-// computeInlineBytes returns the size above which a state is fetched as a snapshot.
+// computeInlineBytes returns the size above which a state is fetched as a staged transfer.
 func (s *sender) computeInlineBytes() int {
-	return min(s.getPacing().inlineBytes, max(s.engine.tuning.FrameBytes, minInlineBytes))
+	return min(s.getTransferLimits().inlineBytes, max(s.engine.tuning.FrameBytes, minInlineBytes))
 }
 
 // computeSegmentBytes returns the size, before compression, of the segment that follows index others in the next
 // batch. The first segments of a session are the smallest, in case it is a short one. Each segment costs an entropy
 // table and a commit, so a long transfer uses larger ones, of a small share of what it has sent.
 func (s *sender) computeSegmentBytes(index int) int {
-	sizes := s.getPacing()
+	sizes := s.getTransferLimits()
 	size := max(sizes.segmentBytes, int(min(s.connection.bytesWritten.Load()/sizes.segmentDivisor, int64(s.computeBatchBytes()))))
 	return min(size, firstSegmentBytes*(1+s.segmentCount+index))
 }
@@ -147,7 +147,7 @@ func (s *sender) readDocuments(batch *documentBatch, requests []store.TransferRe
 		}
 		batch.appendDocument(&document, s.computeSegmentBytes(len(batch.boundaries)))
 		if transfer.Data != nil {
-			batch.sent = s.appendSentDocument(batch.sent, requests[index].ID, &transfer, len(requests[index].Basis) > 0)
+			batch.sent = s.appendSentDocument(batch.sent, requests[index].ID, &transfer, len(requests[index].HaveSet) > 0)
 		}
 		return batch.plainBytes < batchBytes
 	})
@@ -214,11 +214,11 @@ func (s *sender) convertTransfer(request *store.TransferRequest, transfer *store
 	case len(transfer.Data) > maxTransferBytes:
 		return protocol.Document{}, fmt.Errorf("state of %d bytes exceeds the limit of %d", len(transfer.Data), maxTransferBytes)
 	case transfer.Discarded != nil && s.canReportDiscard():
-		return protocol.Document{Kind: protocol.KindRemoval, Summary: transfer.Discarded, Discarded: true}, nil
+		return protocol.Document{Kind: protocol.KindRemoval, VersionVector: transfer.Discarded, Discarded: true}, nil
 	case transfer.Removal != nil:
 		return s.encodeRemoval(request.ID, transfer), nil
 	// A client without a checkpoint offers many states that are merely old.
-	case transfer.Data == nil, s.isClient && !s.local.Peer && revtree.IsSuperseded(request.ID, transfer.Data, request.Basis):
+	case transfer.Data == nil, s.isClient && !s.local.Peer && revtree.IsSuperseded(request.ID, transfer.Data, request.HaveSet):
 		return protocol.Document{Kind: protocol.KindAbsent}, nil
 	case len(transfer.Data) > batch.inlineBytes:
 		return protocol.Document{Kind: protocol.KindOversized, Length: uint64(len(transfer.Data))}, nil

@@ -24,8 +24,8 @@ const (
 type outgoingPage struct {
 	entries []pageEntry
 	// through is 0 if the entries are no contiguous part of the feed.
-	through, horizon uint64
-	isComplete       bool
+	through, highWatermark uint64
+	isComplete             bool
 
 	// The remaining fields are those of protocol.Changes, which carries the page if isPushed.
 	isPushed, isResent, isAbridged bool
@@ -70,7 +70,7 @@ func (s *sender) handleSubscribe(m *protocol.Subscribe) error {
 	}
 	s.feedHandle = s.options.Handle
 	if omitsPastRemovals(s.peer, s.cursors) {
-		s.feedHandle = s.feedHandle.WithoutPastRemovals(getCurrentEpoch(s.peer))
+		s.feedHandle = s.feedHandle.WithoutPastRemovals(s.peer.GetCurrentEpochID())
 	}
 	if s.local.Continuous {
 		s.watcher = s.database.Watch(s.local.SentChannels)
@@ -151,9 +151,9 @@ func (s *sender) extendPage(ctx context.Context, page *outgoingPage) error {
 		}
 		scanned.Complete = scanned.Complete && !isChanged
 	}
-	page.through, page.horizon, page.isComplete = scanned.Through, scanned.Horizon, scanned.Complete
+	page.through, page.highWatermark, page.isComplete = scanned.Through, scanned.HighWatermark, scanned.Complete
 	if s.filter != nil {
-		page.horizon = max(page.horizon, s.filter.horizon)
+		page.highWatermark = max(page.highWatermark, s.filter.highWatermark)
 	}
 	for i := range scanned.Entries {
 		entry := &scanned.Entries[i]
@@ -176,11 +176,11 @@ func (s *sender) sortEntries(page *outgoingPage) {
 	if s.isResumed {
 		return
 	}
-	// Documents of one partition are adjacent on disk.
+	// Documents of one locality key are adjacent on disk.
 	slices.SortFunc(page.entries, func(a, b pageEntry) int {
 		switch {
 		case a.isConflict == b.isConflict:
-			return cmp.Or(cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.Sequence, b.Sequence))
+			return cmp.Or(cmp.Compare(a.LocalityKey, b.LocalityKey), cmp.Compare(a.Sequence, b.Sequence))
 		case a.isConflict:
 			return -1
 		}
@@ -273,7 +273,7 @@ func (s *session) scanPage(ctx context.Context, handle *store.Handle, cursors []
 	}
 	// A scan would wait for the fsync of merges in progress, which a later scan covers.
 	if end := s.database.DurableSequence(); !slices.ContainsFunc(cursors, func(cursor store.Cursor) bool { return cursor.After < end }) {
-		return store.Page{Through: end, Horizon: end, Complete: true}, nil
+		return store.Page{Through: end, HighWatermark: end, Complete: true}, nil
 	}
 	err = s.schedule(ctx, func() error {
 		page, err = handle.Scan(store.ScanOptions{Cursors: cursors, Limit: s.engine.tuning.PageOffers, SyncOnly: true})

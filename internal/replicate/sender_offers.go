@@ -20,7 +20,7 @@ func (s *sender) sendOffers() error {
 	entries := page.entries[:count]
 	page.entries = page.entries[count:]
 	message := &protocol.Offers{
-		Offers: make([]protocol.Offer, count), Through: page.computeThrough(page.entries), Horizon: page.horizon,
+		Offers: make([]protocol.Offer, count), Through: page.computeThrough(page.entries), HighWatermark: page.highWatermark,
 		Complete: page.isComplete && len(page.entries) == 0,
 	}
 	for i := range entries {

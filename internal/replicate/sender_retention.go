@@ -7,7 +7,7 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// A sender retains the snapshot of an unfinished fetch, so that an edit does not restart it. Peers
+// A sender retains the staged transfer of an unfinished fetch, so that an edit does not restart it. Peers
 // that fetch the same bytes share one copy, named by its SHA-256. Each has a reference with that
 // name, which entitles it to the copy, and whose header names one attachment of the state: its lease
 // keeps them all. The last reference deletes the copy.
@@ -32,44 +32,44 @@ func getContentKey(reference store.StagedKey) store.StagedKey {
 	return reference
 }
 
-// loadRetainedSnapshot fills snapshot if the peer has a reference to the content that f continues.
-func (s *sender) loadRetainedSnapshot(f *outgoingFetch, snapshot *outgoingSnapshot) {
+// loadRetainedStagedTransfer fills staged transfer if the peer has a reference to the content that f continues.
+func (s *sender) loadRetainedStagedTransfer(f *outgoingFetch, stagedTransfer *outgoingStagedTransfer) {
 	handle, key := s.getRetentionHandle(), s.buildReferenceKey(f.ID, f.SHA256)
 	if keys, _ := handle.ListStagedGroup(key.Group); !slices.Contains(keys, key) {
 		return
 	}
 	if item := readStagedItem(handle, getContentKey(key), store.MaxStagedBytes); item.isComplete() {
-		snapshot.stagedItem, snapshot.key, snapshot.isStored = item, key, true
+		stagedTransfer.stagedItem, stagedTransfer.key, stagedTransfer.isStored = item, key, true
 		f.leasedBlob = readStagedItem(handle, key, 0).SHA256
 	}
 }
 
-// retainSnapshot stores the snapshot of f, if it has one, in place of the peer's earlier one of the
+// retainStagedTransfer stores the staged transfer of f, if it has one, in place of the peer's earlier one of the
 // same document. A full disk must not stop the sender, so it may fail.
-func (s *sender) retainSnapshot(f *outgoingFetch) {
-	snapshot := f.snapshot
-	if snapshot == nil || snapshot.isStored {
+func (s *sender) retainStagedTransfer(f *outgoingFetch) {
+	stagedTransfer := f.stagedTransfer
+	if stagedTransfer == nil || stagedTransfer.isStored {
 		return
 	}
-	handle, key := s.getRetentionHandle(), s.buildReferenceKey(f.ID, snapshot.SHA256)
-	snapshot.key, snapshot.isStored = key, true
-	delete(s.sentSnapshots, key)
+	handle, key := s.getRetentionHandle(), s.buildReferenceKey(f.ID, stagedTransfer.SHA256)
+	stagedTransfer.key, stagedTransfer.isStored = key, true
+	delete(s.sentStagedTransfers, key)
 	keys, _ := handle.ListStagedDocument(f.ID)
 	for _, earlier := range keys {
 		if earlier.Group == key.Group && earlier != key {
 			s.deleteReference(earlier)
 		}
 	}
-	defer s.engine.lockSnapshotKeys(f.ID)()
-	snapshot.storeError = writeStagedItem(handle, key, &itemHeader{SHA256: f.leasedBlob}, 0, nil)
-	if snapshot.storeError == nil && readStagedItem(handle, getContentKey(key), 0).storedBytes != len(snapshot.content) {
-		snapshot.storeError = writeStagedItem(handle, getContentKey(key), &snapshot.itemHeader, 0, snapshot.content)
+	defer s.engine.lockStagedTransferKeys(f.ID)()
+	stagedTransfer.storeError = writeStagedItem(handle, key, &itemHeader{SHA256: f.leasedBlob}, 0, nil)
+	if stagedTransfer.storeError == nil && readStagedItem(handle, getContentKey(key), 0).storedBytes != len(stagedTransfer.content) {
+		stagedTransfer.storeError = writeStagedItem(handle, getContentKey(key), &stagedTransfer.itemHeader, 0, stagedTransfer.content)
 	}
 }
 
 // deleteReference also deletes the copy, if no other reference remains. Both expire if that fails.
 func (s *sender) deleteReference(reference store.StagedKey) {
-	defer s.engine.lockSnapshotKeys(reference.ID)()
+	defer s.engine.lockStagedTransferKeys(reference.ID)()
 	handle := s.getRetentionHandle()
 	_ = handle.DeleteStaged(reference)
 	keys, _ := handle.ListStagedDocument(reference.ID)
@@ -78,11 +78,11 @@ func (s *sender) deleteReference(reference store.StagedKey) {
 	}
 }
 
-// releaseSnapshots releases the retained snapshots that ended in the first receivedBytes of the connection.
-func (s *sender) releaseSnapshots(receivedBytes int64) {
-	for key, offset := range s.sentSnapshots {
+// releaseStagedTransfers releases the retained staged transfers that ended in the first receivedBytes of the connection.
+func (s *sender) releaseStagedTransfers(receivedBytes int64) {
+	for key, offset := range s.sentStagedTransfers {
 		if offset < receivedBytes {
-			delete(s.sentSnapshots, key)
+			delete(s.sentStagedTransfers, key)
 			s.deleteReference(key)
 		}
 	}

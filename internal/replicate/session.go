@@ -210,8 +210,8 @@ func newUnexpectedError(message protocol.Message) error {
 	return fmt.Errorf("%w: unexpected %T", protocol.ErrMalformed, message)
 }
 
-// post never blocks: a full mailbox means that the peer ignores the windows.
-func post(mailbox chan<- protocol.Message, message protocol.Message) error {
+// tryEnqueue never blocks: a full mailbox means that the peer ignores the windows.
+func tryEnqueue(mailbox chan<- protocol.Message, message protocol.Message) error {
 	select {
 	case mailbox <- message:
 		return nil

@@ -12,7 +12,7 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// itemHeader precedes the content of every staged item: a snapshot or a large basis.
+// itemHeader precedes the content of every staged item: a staged transfer or a large have set.
 type itemHeader struct {
 	SHA256 [32]byte
 	Length uint64
@@ -72,23 +72,23 @@ func writeStagedItem(handle *store.Handle, key store.StagedKey, header *itemHead
 	return handle.WriteStaged(key, 0, append(encoded, content...))
 }
 
-// lockSnapshotKeys guards the retained snapshots of id and their references.
-func (e *Engine) lockSnapshotKeys(id string) (unlock func()) {
-	mutex := e.snapshotLocks[xxh3.HashString(id)%snapshotLockCount]
+// lockStagedTransferKeys guards the retained staged transfers of id and their references.
+func (e *Engine) lockStagedTransferKeys(id string) (unlock func()) {
+	mutex := e.stagedTransferLocks[xxh3.HashString(id)%stagedTransferLockCount]
 	mutex <- struct{}{}
 	return func() { <-mutex }
 }
 
 // computePeerID identifies the peer's feed and subscription across restarts. A link's one-shot and
 // continuous sessions may overlap, so they differ. So do the two sessions of servers that are each
-// other's upstreams, which take no lease. Sessions with one id would overwrite each other's snapshots.
+// other's upstreams, which take no lease. Sessions with one id would overwrite each other's staged transfers.
 func (s *session) computePeerID() uint64 {
 	return xxh3.Hash(fmt.Append(nil, s.peer.Name, s.peer.ReplicaID, s.peer.SentChannels, s.local.SentChannels, s.local.Continuous, s.isClient && !s.local.Peer))
 }
 
-// encodeSnapshot concatenates the frames of messages: Attestations and the Documents with one
+// encodeStagedTransfer concatenates the frames of messages: Attestations and the Documents with one
 // state, or a Fetch that lists revisions and the Chunk with their bodies.
-func (s *session) encodeSnapshot(compress bool, messages ...protocol.Message) (_ stagedItem, err error) {
+func (s *session) encodeStagedTransfer(compress bool, messages ...protocol.Message) (_ stagedItem, err error) {
 	var content []byte
 	for _, message := range messages {
 		if content, err = s.engine.framer.AppendFrame(content, message, compress); err != nil {
@@ -98,11 +98,11 @@ func (s *session) encodeSnapshot(compress bool, messages ...protocol.Message) (_
 	return newStagedItem(content), nil
 }
 
-// readSnapshotFrame decodes the next frame of a snapshot. reserve is called first with the memory that this takes.
-func readSnapshotFrame[M protocol.Message](framer *protocol.Framer, content *bytes.Reader, reserve func(byteCount int64) error) (typed M, _ error) {
+// readStagedTransferFrame decodes the next frame of a staged transfer. reserve is called first with the memory that this takes.
+func readStagedTransferFrame[M protocol.Message](framer *protocol.Framer, content *bytes.Reader, reserve func(byteCount int64) error) (typed M, _ error) {
 	header, err := protocol.ReadHeader(content)
 	if err != nil {
-		return typed, fmt.Errorf("%w: snapshot: %s", protocol.ErrMalformed, err.Error()) // io.EOF would end the session normally.
+		return typed, fmt.Errorf("%w: staged transfer: %s", protocol.ErrMalformed, err.Error()) // io.EOF would end the session normally.
 	}
 	if err := reserve(header.MemoryBytes()); err != nil {
 		return typed, err

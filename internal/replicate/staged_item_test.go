@@ -6,7 +6,7 @@ import (
 	"github.com/portmere/coppice/internal/protocol"
 )
 
-func TestOnlySessionsThatShareALeaseShareTheirSnapshots(t *testing.T) {
+func TestOnlySessionsThatShareALeaseShareTheirStagedTransfers(t *testing.T) {
 	for _, isPeer := range []bool{false, true} {
 		local, peer := &protocol.Hello{Continuous: true, Peer: isPeer}, &protocol.Hello{Name: "hub-2", Continuous: true, Peer: isPeer}
 		outgoing, incoming := &session{local: local, peer: peer, isClient: true}, &session{local: local, peer: peer}

@@ -54,7 +54,7 @@ func (r *receiver) repeatRemovals(ids []string) error {
 		return nil
 	}
 	repeated, err := r.options.Handle.RepeatRemovals(ids, r.local.SentChannels)
-	if r.removalRepeatCounts == nil || len(r.removalRepeatCounts) > maxSetAside {
+	if r.removalRepeatCounts == nil || len(r.removalRepeatCounts) > maxDeferred {
 		r.removalRepeatCounts = make(map[string]int)
 	}
 	for _, id := range repeated {
@@ -73,15 +73,15 @@ type staleStates struct {
 	isPending atomic.Bool
 }
 
-// recordStaleState notes the state in transfer if the basis of request includes it and more.
+// recordStaleState notes the state in transfer if the have set of request includes it and more.
 func (s *sender) recordStaleState(request *store.TransferRequest, transfer *store.Transfer) {
-	if !s.local.Subscribed || len(request.Basis) == 0 {
+	if !s.local.Subscribed || len(request.HaveSet) == 0 {
 		return
 	}
-	// A malformed basis has no summary, and a removal no state.
-	held, _ := revtree.DecodeBasisSummary(request.Basis)
+	// A malformed have set has no version vector, and a removal no state.
+	held, _ := revtree.DecodeHaveSetVersionVector(request.HaveSet)
 	state, err := revtree.DecodeTransfer(transfer.Data)
-	if err != nil || !held.Dominates(state.Summary()) || state.Summary().Dominates(held) {
+	if err != nil || !held.Dominates(state.VersionVector()) || state.VersionVector().Dominates(held) {
 		return
 	}
 	s.stale.mutex.Lock()
@@ -107,9 +107,9 @@ func (r *receiver) requestStaleStates(ctx context.Context) error {
 		notify.Send(r.senderWake)
 		return nil
 	}
-	holdings, err := r.compareOffers(ctx, offers)
-	for index, holding := range holdings {
-		if id := offers[index].ID; holding.Equal && r.checkpoint.setAside[id] == "" {
+	comparisons, err := r.compareOffers(ctx, offers)
+	for index, comparison := range comparisons {
+		if id := offers[index].ID; comparison.Equal && r.checkpoint.deferred[id] == "" {
 			r.retryQueue = append(r.retryQueue, id)
 		}
 	}

@@ -3,8 +3,8 @@
 // It performs no I/O. See docs/dropping.md.
 //
 // Invariants:
-//   - Only a write that changes channels, or that resolves a conflict, changes the audience.
-//   - A credential that may not read a document cannot change its audience, unless it has seen and
+//   - Only a write that changes channels, or that resolves a conflict, changes the current channel set.
+//   - A credential that may not read a document cannot change its current channel set, unless it has seen and
 //     superseded all of its content.
-//   - Every decision only raises summary entries, so states still merge as a join.
+//   - Every decision only raises version vector entries, so states still merge as a join.
 package residency

@@ -36,5 +36,5 @@ func describeState(state *revtree.State) string {
 		leaves = append(leaves, text)
 	}
 	return fmt.Sprintf("leaves %s, audience %v, register %v, delete conflict counter %d",
-		strings.Join(leaves, " "), state.Audience(), state.Assignment(), state.DeleteConflictCounter())
+		strings.Join(leaves, " "), state.CurrentChannels(), state.Assignment(), state.DeleteConflictCounter())
 }

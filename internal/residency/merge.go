@@ -30,8 +30,8 @@ type Merge struct {
 	snapshot
 	transfer         *revtree.Transfer
 	stored, received revtree.Assignment
-	// keepsAudience is set if the transfer must route nothing.
-	keepsAudience bool
+	// keepsCurrentChannels is set if the transfer must route nothing.
+	keepsCurrentChannels bool
 	// derivesRouting is set if both registers are equal, so that only the leaves can tell of a
 	// reassignment by a node that does not maintain the register.
 	derivesRouting                       bool
@@ -71,17 +71,17 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, sender Sender,
 	case sender == SenderHub:
 	case isHub && !m.isRelated && m.liveLeafCount > 0:
 		// A depot takes an id that it lacks for a new document. Only a hub knows which creation came first.
-		m.keepsAudience = true
+		m.keepsCurrentChannels = true
 	case sender == SenderReader, supersedesContent(transfer, state):
 	case sender == SenderForeignDepot && !isHub && received.Number >= max(stored.Number, 1):
 		// Two depots that are each other's clients would overrule each other without end.
 	case received.Number/serverIncrement <= stored.Number/serverIncrement, m.isConcurrentWithServer():
-		m.keepsAudience = true
+		m.keepsCurrentChannels = true
 	case sender == SenderForeignDevice:
 		// This node may be stale, and overruling the sender would then revert a server's reassignment.
 		return m, ErrUnprovenAssignment
 	}
-	if m.keepsAudience && received.Number == revtree.MaxAssignmentNumber && stored.Number < received.Number {
+	if m.keepsCurrentChannels && received.Number == revtree.MaxAssignmentNumber && stored.Number < received.Number {
 		return m, ErrUnprovenAssignment
 	}
 	return m, nil
@@ -94,12 +94,14 @@ func supersedesContent(transfer *revtree.Transfer, state *revtree.State) bool {
 			return false
 		}
 	}
-	return transfer.IsWhole() && transfer.Summary().Dominates(state.Summary())
+	return transfer.IsWhole() && transfer.VersionVector().Dominates(state.VersionVector())
 }
 
 // isConcurrentWithServer reports whether the stored assignment is a server's, and the sender has not seen it.
 func (m *Merge) isConcurrentWithServer() bool {
-	isUnseen := func(channel string) bool { return m.transfer.Summary().GetChannelNumber(channel) < m.stored.Number }
+	isUnseen := func(channel string) bool {
+		return m.transfer.VersionVector().GetChannelNumber(channel) < m.stored.Number
+	}
 	return m.stored.Number%serverIncrement == 0 && slices.ContainsFunc(m.stored.Channels, isUnseen)
 }
 
@@ -111,7 +113,7 @@ func listConcurrentDeletions(state *revtree.State, transfer *revtree.Transfer) (
 	}
 	if state.LiveLeafCount() == 0 || state.HasDeleteConflict() {
 		for _, leaf := range state.Leaves() {
-			if leaf.Deleted && !transfer.Summary().CoversAny(leaf.Dots) {
+			if leaf.Deleted && !transfer.VersionVector().CoversAny(leaf.Dots) {
 				deletions = append(deletions, leaf.ID)
 			}
 		}
@@ -135,15 +137,15 @@ func (m *Merge) Finish(state *revtree.State, isPulledOnly bool) {
 	m.restoreInflatedEntries(state)
 	m.updateDeleteConflict(state)
 	switch {
-	case m.keepsAudience:
-		m.keepAudience(state)
+	case m.keepsCurrentChannels:
+		m.keepCurrentChannels(state)
 	case !isEqualAssignment(state.Assignment(), m.stored):
 		if m.hasMissedCancellation(state) {
 			openDeleteConflict(state)
 		}
 	case m.cancelsAssignedLeaves(state):
 		openDeleteConflict(state)
-		m.keepAudience(state)
+		m.keepCurrentChannels(state)
 	case m.isUpstream, state.IsRoutedByWinner():
 	case m.derivesRouting:
 		m.deriveRouting(state)
@@ -152,15 +154,15 @@ func (m *Merge) Finish(state *revtree.State, isPulledOnly bool) {
 	}
 }
 
-// preventWidening is keepAudience, except that it lets go of the channels which the live leaves have left.
+// preventWidening is keepCurrentChannels, except that it lets go of the channels which the live leaves have left.
 func (m *Merge) preventWidening(state *revtree.State) {
-	if slices.Equal(state.Audience(), m.audience) {
+	if slices.Equal(state.CurrentChannels(), m.currentChannels) {
 		return
 	}
-	channels, hasRoutingLeaf := m.computeRemainingAudience(state)
+	channels, hasRoutingLeaf := m.computeRemainingCurrentChannels(state)
 	if !hasRoutingLeaf || state.LiveLeafCount() == 0 || state.HasDeleteConflict() {
-		m.keepAudience(state)
-	} else if !slices.Equal(state.Audience(), channels) {
+		m.keepCurrentChannels(state)
+	} else if !slices.Equal(state.CurrentChannels(), channels) {
 		assign(state, channels, false)
 	}
 }
@@ -194,29 +196,29 @@ func (m *Merge) cancelsAssignedLeaves(state *revtree.State) bool {
 	if !m.addsTombstone || m.stored.Number == 0 || m.stored.IsForced || !m.transfer.IsWhole() || !m.transfer.HasLiveLeaf() || m.transfer.HasDeleteConflict() {
 		return false
 	}
-	if _, hasAssignedLeaf := m.listMovedChannels(state, m.audience); !hasAssignedLeaf {
+	if _, hasAssignedLeaf := m.listMovedChannels(state, m.currentChannels); !hasAssignedLeaf {
 		return m.derivesRouting && len(state.ChannelHistory()) == len(m.history)
 	}
-	_, hasRoutingLeaf := m.computeRemainingAudience(state)
+	_, hasRoutingLeaf := m.computeRemainingCurrentChannels(state)
 	return !hasRoutingLeaf && state.LiveLeafCount() > 0
 }
 
 // hasMissedCancellation reports whether the transfer has brought a reassignment together with the
-// deletion of its leaves, so that the remaining leaf would keep the document in the stale audience.
+// deletion of its leaves, so that the remaining leaf would keep the document in the stale current channel set.
 func (m *Merge) hasMissedCancellation(state *revtree.State) bool {
 	if m.isUpstream || !m.addsTombstone || m.liveLeafCount == 0 || state.LiveLeafCount() != 1 || !state.IsRoutedByWinner() {
 		return false
 	}
 	channels := state.Winner().Channels
-	return containsAll(m.audience, channels) && !containsAll(state.Assignment().Channels, channels)
+	return containsAll(m.currentChannels, channels) && !containsAll(state.Assignment().Channels, channels)
 }
 
 // deriveRouting routes a conflict of two states with one register. A sender that does not maintain
 // it has moved the document if none of its live leaves is still in the assigned channels.
 func (m *Merge) deriveRouting(state *revtree.State) {
-	assigned, hasLocalMove := m.stored.Channels, !slices.Equal(m.audience, m.stored.Channels)
+	assigned, hasLocalMove := m.stored.Channels, !slices.Equal(m.currentChannels, m.stored.Channels)
 	if m.stored.Number == 0 {
-		assigned, hasLocalMove = m.audience, !containsAll(m.transfer.ChannelHistory(), m.history)
+		assigned, hasLocalMove = m.currentChannels, !containsAll(m.transfer.ChannelHistory(), m.history)
 	}
 	moved, hasAssignedLeaf := m.listMovedChannels(state, assigned)
 	isExplained := hasAssignedLeaf || m.stored.IsForced || state.HasDeleteConflict() || m.transfer.HasDeleteConflict() || !m.transfer.IsWhole()
@@ -226,7 +228,7 @@ func (m *Merge) deriveRouting(state *revtree.State) {
 	case m.liveLeafCount == 0 && !m.isRelated && m.stored.Number == 0:
 		// A creation that reuses the id of a deleted document is routed by its own channels.
 	case hasAssignedLeaf, hasLocalMove, !m.isRelated:
-		m.reassign(state, revtree.UnionChannels(m.audience, moved), false)
+		m.reassign(state, revtree.UnionChannels(m.currentChannels, moved), false)
 	default:
 		m.reassign(state, moved, false)
 	}

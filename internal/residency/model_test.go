@@ -47,9 +47,9 @@ type modelNode struct {
 	writer                  revtree.WriterID
 	epoch, sequence, origin uint64
 	pushed, pulled          map[uint64]uint64 // by the server's epoch
-	// history routes the feed, and dropped is the summary of the removals that the node has followed.
+	// history routes the feed, and dropped is the version vector of the removals that the node has followed.
 	history                       []string
-	dropped, replicated, everHeld revtree.Summary
+	dropped, replicated, everHeld revtree.VersionVector
 	// attested holds the highest assignment number that each server has signed for the node.
 	attested map[*modelNode]uint64
 }
@@ -59,7 +59,7 @@ type modelFleet struct {
 	fault                        plantedFault
 	nodes                        []*modelNode // two hubs, two depots, four tablets
 	lastID                       uint64
-	edits                        revtree.Summary
+	edits                        revtree.VersionVector
 	trace                        []string
 	violation                    error
 	hasLostDisk, hasAttestations bool
@@ -101,11 +101,11 @@ func (n *modelNode) getOptions() revtree.Options {
 	return revtree.Options{DocumentID: "order", Writer: n.writer, RevsLimit: 2}
 }
 
-func (n *modelNode) getAudience() []string {
+func (n *modelNode) getCurrentChannels() []string {
 	if n.isOld {
 		return n.state.LeafChannels()
 	}
-	return n.state.Audience()
+	return n.state.CurrentChannels()
 }
 
 func meetsChannels(first, second []string) bool {
@@ -114,12 +114,12 @@ func meetsChannels(first, second []string) bool {
 
 // isSentTo reports whether client gets the state of n, and not a removal.
 func (n *modelNode) isSentTo(client *modelNode) bool {
-	return n.location == Visible && (client.role == roleHub || meetsChannels(n.getAudience(), client.subscription))
+	return n.location == Visible && (client.role == roleHub || meetsChannels(n.getCurrentChannels(), client.subscription))
 }
 
 func (f *modelFleet) recordChange(n *modelNode, location Location, origin uint64, cause string) {
 	n.location, n.origin, n.sequence = location, origin, n.sequence+1
-	n.history, n.everHeld = revtree.UnionChannels(n.history, n.state.ChannelHistory()), n.everHeld.Union(n.state.Summary())
+	n.history, n.everHeld = revtree.UnionChannels(n.history, n.state.ChannelHistory()), n.everHeld.Union(n.state.VersionVector())
 	f.trace = append(f.trace, fmt.Sprintf("%s (old: %v) %s: location %d, %s", n.name, n.isOld, cause, location, describeState(n.state)))
 	for _, leaf := range n.state.Leaves() {
 		if f.secretLeaves[leaf.ID] && n.role == roleTablet && !slices.Contains(n.subscription, "b") {
@@ -182,7 +182,7 @@ func (f *modelFleet) mergeState(target, source *modelNode, sender Sender) error 
 		return nil
 	}
 	location, origin := Visible, uint64(0)
-	if sender != SenderUpstream && target.dropped.Dominates(target.state.Summary()) {
+	if sender != SenderUpstream && target.dropped.Dominates(target.state.VersionVector()) {
 		location = Hidden
 	}
 	if target.state.Digest() == source.state.Digest() {
@@ -207,7 +207,7 @@ func classifyCredential(client, server *modelNode) Sender {
 	switch {
 	case client.role == roleHub:
 		return SenderHub
-	case meetsChannels(server.getAudience(), client.subscription):
+	case meetsChannels(server.getCurrentChannels(), client.subscription):
 		return SenderReader
 	case client.role == roleDepot:
 		return SenderForeignDepot
@@ -230,13 +230,13 @@ func (f *modelFleet) pushChanges(client, server *modelNode) {
 	}
 	client.pushed[server.epoch] = client.sequence
 	if client.role == roleHub {
-		client.replicated = slices.Clone(client.state.Summary())
+		client.replicated = slices.Clone(client.state.VersionVector())
 	}
 }
 
 func (f *modelFleet) pullChanges(client, server *modelNode) {
-	if client.role == roleDepot && server.replicated.Dominates(client.state.Summary()) {
-		client.replicated = client.replicated.Union(client.state.Summary())
+	if client.role == roleDepot && server.replicated.Dominates(client.state.VersionVector()) {
+		client.replicated = client.replicated.Union(client.state.VersionVector())
 	}
 	isDue := client.location == Hidden || client.location == Visible && !client.isSentTo(client)
 	isOffered := client.pulled[server.epoch] < server.sequence && meetsChannels(server.history, client.subscription)
@@ -254,13 +254,13 @@ func (f *modelFleet) pullChanges(client, server *modelNode) {
 }
 
 func (f *modelFleet) applyRemoval(client, server *modelNode) {
-	summary, isDurable := server.dropped, true
+	versionVector, isDurable := server.dropped, true
 	if server.location != Absent {
-		summary = server.state.Summary()
-		isDurable = server.replicated.Dominates(summary) || f.fault == faultOneHub && server.role == roleHub
+		versionVector = server.state.VersionVector()
+		isDurable = server.replicated.Dominates(versionVector) || f.fault == faultOneHub && server.role == roleHub
 	}
 	location := client.location.ApplyRemoval(Removal{
-		CoversState: summary.Dominates(client.state.Summary()) || f.fault == faultNoCoverage && len(summary) > 0,
+		CoversState: versionVector.Dominates(client.state.VersionVector()) || f.fault == faultNoCoverage && len(versionVector) > 0,
 		IsComplete:  containsAll(server.subscription, client.subscription), IsDurable: isDurable,
 	})
 	if location == client.location {
@@ -268,11 +268,11 @@ func (f *modelFleet) applyRemoval(client, server *modelNode) {
 	}
 	if location == Absent {
 		for _, hub := range f.nodes[:2] {
-			if !hub.everHeld.Dominates(client.state.Summary()) {
+			if !hub.everHeld.Dominates(client.state.VersionVector()) {
 				f.reportViolation("%s dropped a state that %s has never held", client.name, hub.name)
 			}
 		}
-		client.state, client.writer, client.dropped = new(revtree.State), revtree.WriterID(f.generateID()), client.dropped.Union(summary)
+		client.state, client.writer, client.dropped = new(revtree.State), revtree.WriterID(f.generateID()), client.dropped.Union(versionVector)
 	}
 	f.recordChange(client, location, server.epoch, "follows a removal by "+server.name)
 }
@@ -317,10 +317,10 @@ func (f *modelFleet) converge() {
 			return
 		}
 	}
-	if hub := f.nodes[0].state; hub.Digest() != f.nodes[1].state.Digest() || !hub.Summary().Dominates(f.edits) {
+	if hub := f.nodes[0].state; hub.Digest() != f.nodes[1].state.Digest() || !hub.VersionVector().Dominates(f.edits) {
 		f.reportViolation("an edit did not reach both hubs")
 	}
-	if slices.ContainsFunc(f.nodes[:4], func(n *modelNode) bool { return !slices.Equal(n.getAudience(), n.state.Audience()) }) {
+	if slices.ContainsFunc(f.nodes[:4], func(n *modelNode) bool { return !slices.Equal(n.getCurrentChannels(), n.state.CurrentChannels()) }) {
 		return // An old server routes this conflict to more channels than a new one.
 	}
 	for _, n := range f.nodes[2:] {
@@ -345,7 +345,7 @@ func (f *modelFleet) runArbitraryHistory() {
 			f.hasLostDisk, f.edits = true, nil
 			f.eraseDisk(n)
 			for _, other := range f.nodes {
-				f.edits = f.edits.Union(other.state.Summary())
+				f.edits = f.edits.Union(other.state.VersionVector())
 			}
 		default:
 			f.syncRandomly(n)
@@ -396,8 +396,8 @@ func (f *modelFleet) runReassignment() {
 		}
 	}
 	f.converge()
-	if !slices.Equal(hub.getAudience(), []string{"b"}) {
-		f.reportViolation("the audience is %v, expected [b]", hub.getAudience())
+	if !slices.Equal(hub.getCurrentChannels(), []string{"b"}) {
+		f.reportViolation("the audience is %v, expected [b]", hub.getCurrentChannels())
 	}
 }
 

@@ -4,7 +4,7 @@ package residency
 type Location uint8
 
 const (
-	// Absent: the node has no state. It may keep the summary of one that it has dropped.
+	// Absent: the node has no state. It may keep the version vector of one that it has dropped.
 	Absent Location = iota
 	// Visible: the node reads and serves the state.
 	Visible

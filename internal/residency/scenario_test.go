@@ -98,8 +98,8 @@ func (s *scenario) mergeState(target, source string, sender Sender) error {
 
 func (s *scenario) checkState(node string, expected []string) error {
 	state := s.states[node]
-	actual := []string{strings.Join(state.Audience(), ",")}
-	if len(state.Audience()) == 0 {
+	actual := []string{strings.Join(state.CurrentChannels(), ",")}
+	if len(state.CurrentChannels()) == 0 {
 		actual[0] = "-"
 	}
 	if state.HasDeleteConflict() {

@@ -12,37 +12,39 @@ const serverIncrement = 256
 
 // A snapshot holds the properties of a state before a mutation. Its slices are immutable.
 type snapshot struct {
-	audience, history        []string
+	currentChannels, history []string
 	leafCount, liveLeafCount int
 	deleteConflictCounter    uint64
 }
 
 func takeSnapshot(state *revtree.State) snapshot {
 	return snapshot{
-		audience: state.Audience(), history: state.ChannelHistory(), leafCount: state.LeafCount(),
+		currentChannels: state.CurrentChannels(), history: state.ChannelHistory(), leafCount: state.LeafCount(),
 		liveLeafCount: state.LiveLeafCount(), deleteConflictCounter: state.DeleteConflictCounter(),
 	}
 }
 
-// keepAudience reverts the effect of the mutation on the audience of state.
-func (s *snapshot) keepAudience(state *revtree.State) { s.reassign(state, s.audience, false) }
+// keepCurrentChannels reverts the effect of the mutation on the current channel set of state.
+func (s *snapshot) keepCurrentChannels(state *revtree.State) {
+	s.reassign(state, s.currentChannels, false)
+}
 
-// reassign makes channels the audience of state.
+// reassign makes channels the current channel set of state.
 func (s *snapshot) reassign(state *revtree.State, channels []string, isServer bool) {
-	if !slices.Equal(channels, s.audience) {
+	if !slices.Equal(channels, s.currentChannels) {
 		assign(state, channels, isServer)
-	} else if !slices.Equal(channels, state.Audience()) {
+	} else if !slices.Equal(channels, state.CurrentChannels()) {
 		assign(state, channels, false)
 	}
 }
 
-// computeRemainingAudience returns the channels of the live leaves that are within the previous audience.
-func (s *snapshot) computeRemainingAudience(state *revtree.State) (channels []string, hasRoutingLeaf bool) {
-	if slices.Equal(state.LeafChannels(), s.audience) {
-		return s.audience, true
+// computeRemainingCurrentChannels returns the channels of the live leaves that are within the previous current channel set.
+func (s *snapshot) computeRemainingCurrentChannels(state *revtree.State) (channels []string, hasRoutingLeaf bool) {
+	if slices.Equal(state.LeafChannels(), s.currentChannels) {
+		return s.currentChannels, true
 	}
 	for _, leaf := range state.Leaves() {
-		if !leaf.Deleted && containsAll(s.audience, leaf.Channels) {
+		if !leaf.Deleted && containsAll(s.currentChannels, leaf.Channels) {
 			channels, hasRoutingLeaf = revtree.UnionChannels(channels, leaf.Channels), true
 		}
 	}
@@ -56,7 +58,7 @@ func assign(state *revtree.State, channels []string, isServer bool) {
 		assignment.Number = (previous/serverIncrement + 1) * serverIncrement
 	}
 	state.Assign(assignment)
-	if !slices.Equal(state.Audience(), channels) {
+	if !slices.Equal(state.CurrentChannels(), channels) {
 		assignment.IsForced = true
 		state.Assign(assignment)
 	}

@@ -80,7 +80,7 @@ func (w *Write) Finish(state *revtree.State, id revtree.RevisionID) {
 		if w.liveLeafCount == 0 && hasLiveLeaf {
 			openDeleteConflict(state)
 		}
-		w.keepAudience(state)
+		w.keepCurrentChannels(state)
 	case !hasParent:
 		w.routeNewBranch(state, leaf)
 	case leaf.Deleted && hasLiveLeaf:
@@ -89,7 +89,7 @@ func (w *Write) Finish(state *revtree.State, id revtree.RevisionID) {
 		w.recordRecreation(state)
 		w.reassign(state, leaf.Channels, w.author.IsServer)
 	case slices.Equal(leaf.Channels, w.parent.Channels), leaf.Deleted && len(leaf.Channels) == 0:
-		w.keepAudience(state)
+		w.keepCurrentChannels(state)
 	default:
 		w.reassign(state, leaf.Channels, w.author.IsServer)
 	}
@@ -99,38 +99,38 @@ func (w *Write) Finish(state *revtree.State, id revtree.RevisionID) {
 func (w *Write) FinishResolution(state *revtree.State, id revtree.RevisionID) {
 	closeDeleteConflict(state)
 	if leaf := state.Leaf(id); leaf.Deleted && len(leaf.Channels) == 0 {
-		w.keepAudience(state)
+		w.keepCurrentChannels(state)
 	} else {
 		w.reassign(state, leaf.Channels, w.author.IsServer)
 	}
 }
 
 // routeNewBranch handles a revision from a stock peer, which does not tell whether its branch has
-// changed channels. A channel that is new to the document joins the audience; a former one does not.
+// changed channels. A channel that is new to the document joins the current channel set; a former one does not.
 func (w *Write) routeNewBranch(state *revtree.State, leaf *revtree.Leaf) {
 	switch {
 	case w.liveLeafCount == 0 && state.IsRoutedByWinner():
 		w.reassign(state, leaf.Channels, w.author.IsServer)
 	case containsAll(w.history, leaf.Channels), leaf.Deleted && state.LiveLeafCount() > 0:
-		w.keepAudience(state)
+		w.keepCurrentChannels(state)
 	default:
-		w.reassign(state, revtree.UnionChannels(w.audience, leaf.Channels), w.author.IsServer)
+		w.reassign(state, revtree.UnionChannels(w.currentChannels, leaf.Channels), w.author.IsServer)
 	}
 }
 
 // routeRemainingLeaves handles the deletion of one leaf of a conflict, which is how a stock client
-// resolves it. If only leaves outside the audience remain, it is a cancellation that they conflict with.
+// resolves it. If only leaves outside the current channel set remain, it is a cancellation that they conflict with.
 func (w *Write) routeRemainingLeaves(state *revtree.State) {
-	channels, hasRoutingLeaf := w.computeRemainingAudience(state)
+	channels, hasRoutingLeaf := w.computeRemainingCurrentChannels(state)
 	switch {
 	case w.parent.Deleted:
-		w.keepAudience(state)
+		w.keepCurrentChannels(state)
 	case hasRoutingLeaf:
 		closeDeleteConflict(state)
 		w.reassign(state, channels, w.author.IsServer)
 	default:
 		openDeleteConflict(state)
-		w.keepAudience(state)
+		w.keepCurrentChannels(state)
 	}
 }
 

@@ -7,8 +7,8 @@ import (
 
 // The functions in this file serve an encoding that omits what its receiver can derive.
 
-// DecodeDots decodes the output of AppendSummary, and reuses the capacity of buffer.
-func DecodeDots(buffer []Dot, encoded []byte) (Summary, error) {
+// DecodeDots decodes the output of AppendVersionVector, and reuses the capacity of buffer.
+func DecodeDots(buffer []Dot, encoded []byte) (VersionVector, error) {
 	d := decoder{data: encoded}
 	dots := d.readDots(buffer[:0])
 	return dots, d.checkEnd()
@@ -68,7 +68,7 @@ func (s *EncodedState) AppendTransfer(dst []byte) []byte {
 }
 
 // AppendConditionalTransfer is AppendTransfer for paths that suffice only for a receiver with the
-// digest expected. MergeTransfer returns ErrStaleBasis for any other state but s itself.
+// digest expected. MergeTransfer returns ErrStaleHaveSet for any other state but s itself.
 func (s *EncodedState) AppendConditionalTransfer(dst []byte, expected Digest) []byte {
 	return s.AppendTransfer(binary.LittleEndian.AppendUint64(append(dst, transferConditional), uint64(expected)))
 }

@@ -48,14 +48,14 @@ func mergeWithLostLeaf(f *fleet, target, source *replica) {
 	mergeStates(f, target, partial)
 }
 
-// mergeWithCappedSummary keeps the entries that leaves refer to, and others up to four in all.
-func mergeWithCappedSummary(f *fleet, target, source *replica) {
+// mergeWithCappedVersionVector keeps the entries that leaves refer to, and others up to four in all.
+func mergeWithCappedVersionVector(f *fleet, target, source *replica) {
 	mergeStates(f, target, source)
 	s := target.state
-	excess := len(s.summary) - 4
-	s.summary = slices.DeleteFunc(s.summary, func(entry Dot) bool {
+	excess := len(s.versionVector) - 4
+	s.versionVector = slices.DeleteFunc(s.versionVector, func(entry Dot) bool {
 		isReferenced := entry.Writer == target.options.Writer || slices.ContainsFunc(s.branches, func(b *branch) bool {
-			return Summary(b.Dots).Counter(entry.Writer) > 0
+			return VersionVector(b.Dots).Counter(entry.Writer) > 0
 		})
 		if isReferenced || excess <= 0 {
 			return false
@@ -78,7 +78,7 @@ func TestAlternativeRules(t *testing.T) {
 		{name: "generation guess", syncStates: mergeByGenerationGuess, expectsLoss: true},
 		{name: "stored writer id", syncStates: mergeStates, keepsWriter: true, expectsLoss: true},
 		{name: "partial merge", syncStates: mergeWithLostLeaf, expectsLoss: true},
-		{name: "capped summary", syncStates: mergeWithCappedSummary, expectsFalseConflicts: true},
+		{name: "capped summary", syncStates: mergeWithCappedVersionVector, expectsFalseConflicts: true},
 		{name: "summary", syncStates: mergeStates},
 		{name: "summary with identical edits", syncStates: mergeStates, repeatsEdits: true, expectsFalseConflicts: true},
 	} {

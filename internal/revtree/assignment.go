@@ -7,7 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// The assignment register and the delete conflict counter are summary entries under reserved writer
+// The assignment register and the delete conflict counter are version vector entries under reserved writer
 // ids, which no leaf has as a dot. So they merge by maximum, are part of the digest, and pass through
 // nodes that do not interpret them. Each channel's entry is the number of its latest assignment.
 // Package residency decides when they change; see journal/residency.md.
@@ -26,13 +26,13 @@ type Assignment struct {
 	// Number is 0 if the document was never reassigned.
 	Number   uint64
 	Channels []string // sorted; a subset of the channel history
-	// IsForced makes Channels the audience whatever the leaves name.
+	// IsForced makes Channels the current channel set whatever the leaves name.
 	IsForced bool
 }
 
 // findReservedEntry returns the entry for name, whose Counter may be 0. It skips a writer id whose
 // counter a defective device has inflated.
-func (s Summary) findReservedEntry(name string) Dot {
+func (s VersionVector) findReservedEntry(name string) Dot {
 	const firstSeed = 0x6173736967
 	for seed := uint64(firstSeed); ; seed++ {
 		writer := WriterID(xxh3.HashStringSeed(name, seed))
@@ -42,7 +42,7 @@ func (s Summary) findReservedEntry(name string) Dot {
 	}
 }
 
-func (s Summary) readAssignment(channelHistory []string) Assignment {
+func (s VersionVector) readAssignment(channelHistory []string) Assignment {
 	assignment := Assignment{Number: s.findReservedEntry(entryNoChannel).Counter}
 	for _, channel := range channelHistory {
 		switch number := s.findReservedEntry(channel).Counter; {
@@ -58,16 +58,18 @@ func (s Summary) readAssignment(channelHistory []string) Assignment {
 }
 
 // GetChannelNumber returns the number of the latest assignment of channel. It is 0 if the register has no entry for it.
-func (s Summary) GetChannelNumber(channel string) uint64 { return s.findReservedEntry(channel).Counter }
+func (s VersionVector) GetChannelNumber(channel string) uint64 {
+	return s.findReservedEntry(channel).Counter
+}
 
 // Assignment returns the value of the register.
-func (s *State) Assignment() Assignment { return s.summary.readAssignment(s.channelHistory) }
+func (s *State) Assignment() Assignment { return s.versionVector.readAssignment(s.channelHistory) }
 
 // Assignment returns the sender's register. The reply to a sketch has only the entries that differ from the receiver's.
-func (t *Transfer) Assignment() Assignment { return t.summary.readAssignment(t.channelHistory) }
+func (t *Transfer) Assignment() Assignment { return t.versionVector.readAssignment(t.channelHistory) }
 
 func (s *State) raiseReservedEntry(name string, counter uint64) {
-	s.raiseSummary(Summary{{s.summary.findReservedEntry(name).Writer, min(counter, MaxAssignmentNumber)}})
+	s.raiseVersionVector(VersionVector{{s.versionVector.findReservedEntry(name).Writer, min(counter, MaxAssignmentNumber)}})
 	s.buildIndexIfWide()
 }
 
@@ -86,7 +88,7 @@ func (s *State) Assign(assignment Assignment) {
 
 // DeleteConflictCounter is odd from the merge of a deletion with a concurrent edit until its resolution.
 func (s *State) DeleteConflictCounter() uint64 {
-	return s.summary.findReservedEntry(entryDeleteConflict).Counter
+	return s.versionVector.findReservedEntry(entryDeleteConflict).Counter
 }
 
 // RaiseDeleteConflictCounter sets DeleteConflictCounter to counter, unless it is higher.
@@ -101,23 +103,23 @@ func (s *State) HasDeleteConflict() bool {
 
 // HasDeleteConflict is State.HasDeleteConflict for a sender with a live leaf.
 func (t *Transfer) HasDeleteConflict() bool {
-	return t.summary.findReservedEntry(entryDeleteConflict).Counter%2 == 1
+	return t.versionVector.findReservedEntry(entryDeleteConflict).Counter%2 == 1
 }
 
 // IsConflicted reports whether the document has several live leaves or a delete conflict.
 func (s *State) IsConflicted() bool { return s.liveLeafCount > 1 || s.HasDeleteConflict() }
 
-// IsRoutedByWinner reports whether the audience is the winner's channels, whatever is assigned.
+// IsRoutedByWinner reports whether the current channel set is the winner's channels, whatever is assigned.
 func (s *State) IsRoutedByWinner() bool {
 	isSoleWinner := s.liveLeafCount == 1 && !s.HasDeleteConflict() ||
 		s.liveLeafCount == 0 && len(s.branches) == 1 && len(s.branches[0].Channels) > 0
-	return isSoleWinner && (s.summary.findReservedEntry(entryForced).Counter == 0 || !s.Assignment().IsForced)
+	return isSoleWinner && (s.versionVector.findReservedEntry(entryForced).Counter == 0 || !s.Assignment().IsForced)
 }
 
-// Audience returns the sorted channels whose subscribers hold and read the document. Without a
+// CurrentChannels returns the sorted channels whose subscribers hold and read the document. Without a
 // conflict they are the winner's, and otherwise the assigned ones. It is LeafChannels if the register
 // is empty, or if a node that does not maintain it has moved the live leaves elsewhere.
-func (s *State) Audience() []string {
+func (s *State) CurrentChannels() []string {
 	if s.IsRoutedByWinner() {
 		return s.Winner().Channels
 	}
@@ -129,8 +131,8 @@ func (s *State) Audience() []string {
 	return assignment.Channels
 }
 
-// IsWhole reports whether t lists every leaf and summary entry of the sender.
-func (t *Transfer) IsWhole() bool { return t.kind != transferDelta && t.kind != transferRefused }
+// IsWhole reports whether t lists every leaf and version vector entry of the sender.
+func (t *Transfer) IsWhole() bool { return t.kind != transferDifference && t.kind != transferRefused }
 
 // Leaves yields the leaves that t carries. They may lack their bodies.
 func (t *Transfer) Leaves() iter.Seq[*Leaf] {
@@ -147,9 +149,9 @@ func (t *Transfer) Leaves() iter.Seq[*Leaf] {
 // nodes have created the same document id independently.
 func (s *State) IsRelated(t *Transfer) bool {
 	isSharedWriter := func(entry Dot) bool {
-		return s.summary.Counter(entry.Writer) > 0 && !t.summary.isReserved(entry, t.channelHistory)
+		return s.versionVector.Counter(entry.Writer) > 0 && !t.versionVector.isReserved(entry, t.channelHistory)
 	}
-	if !t.IsWhole() || slices.ContainsFunc(t.summary, isSharedWriter) {
+	if !t.IsWhole() || slices.ContainsFunc(t.versionVector, isSharedWriter) {
 		return true
 	}
 	for index := range t.branches {
@@ -162,13 +164,13 @@ func (s *State) IsRelated(t *Transfer) bool {
 }
 
 // isReserved reports whether entry belongs to the register or the delete conflict counter.
-func (s Summary) isReserved(entry Dot, channelHistory []string) bool {
+func (s VersionVector) isReserved(entry Dot, channelHistory []string) bool {
 	isEntryOf := func(name string) bool { return s.findReservedEntry(name) == entry }
 	return entry.Counter <= MaxAssignmentNumber &&
 		(slices.ContainsFunc(channelHistory, isEntryOf) || isEntryOf(entryNoChannel) || isEntryOf(entryForced) || isEntryOf(entryDeleteConflict))
 }
 
-// ListWriterEntries returns a copy of the summary without the reserved entries.
-func (s *State) ListWriterEntries() Summary {
-	return slices.DeleteFunc(slices.Clone(s.summary), func(entry Dot) bool { return s.summary.isReserved(entry, s.channelHistory) })
+// ListWriterEntries returns a copy of the version vector without the reserved entries.
+func (s *State) ListWriterEntries() VersionVector {
+	return slices.DeleteFunc(slices.Clone(s.versionVector), func(entry Dot) bool { return s.versionVector.isReserved(entry, s.channelHistory) })
 }

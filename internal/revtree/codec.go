@@ -10,7 +10,7 @@ import (
 
 // The encoding of a state, on disk and inside a transfer. Integers are uvarints.
 //
-//	state:       summary, channel history, leaf count, leaves by descending id
+//	state:       version vector, channel history, leaf count, leaves by descending id
 //	leaf:        id, flags, [dots], [channels], [attachments], ancestors, body
 //	ancestors:   count, byte length, encoded hashes
 //	attachments: byte length, count, attachments
@@ -20,11 +20,11 @@ const (
 	flagHasAttachments
 	// The last two flags omit a list. Only the sole leaf of a state may use them,
 	// so that decoding never expands its input.
-	flagDotsAreSummary
+	flagDotsAreVersionVector
 	flagChannelsAreHistory
 
 	standaloneLeafFlags = flagDeleted | flagHasAttachments
-	soleLeafFlags       = standaloneLeafFlags | flagDotsAreSummary | flagChannelsAreHistory
+	soleLeafFlags       = standaloneLeafFlags | flagDotsAreVersionVector | flagChannelsAreHistory
 
 	minLeafBytes       = 7
 	minAttachmentBytes = 52
@@ -33,7 +33,7 @@ const (
 // AppendState appends the encoding of s, with the bodies that are loaded.
 func AppendState(dst []byte, s *State) []byte {
 	branches := s.getSortedBranches()
-	dst = appendStateHeader(dst, s.summary, s.channelHistory, len(branches))
+	dst = appendStateHeader(dst, s.versionVector, s.channelHistory, len(branches))
 	for _, b := range branches {
 		dst = appendLeafHeader(dst, &b.Leaf, s.getOmissionFlags(b))
 		dst = appendLeafPayload(dst, b.ancestors, b.Body)
@@ -49,12 +49,12 @@ func DecodeState(data []byte) (*State, error) {
 	if err := d.checkEnd(); err != nil {
 		return nil, err
 	}
-	return newState(content.branches, content.summary, content.channelHistory), nil
+	return newState(content.branches, content.versionVector, content.channelHistory), nil
 }
 
 func (s *State) getOmissionFlags(b *branch) (flags byte) {
-	if len(s.branches) == 1 && slices.Equal(b.Dots, s.summary) {
-		flags |= flagDotsAreSummary
+	if len(s.branches) == 1 && slices.Equal(b.Dots, s.versionVector) {
+		flags |= flagDotsAreVersionVector
 	}
 	if len(s.branches) == 1 && slices.Equal(b.Channels, s.channelHistory) {
 		flags |= flagChannelsAreHistory
@@ -62,8 +62,8 @@ func (s *State) getOmissionFlags(b *branch) (flags byte) {
 	return flags
 }
 
-func appendStateHeader(dst []byte, summary Summary, channelHistory []string, leafCount int) []byte {
-	return binary.AppendUvarint(appendChannels(AppendSummary(dst, summary), channelHistory), uint64(leafCount))
+func appendStateHeader(dst []byte, versionVector VersionVector, channelHistory []string, leafCount int) []byte {
+	return binary.AppendUvarint(appendChannels(AppendVersionVector(dst, versionVector), channelHistory), uint64(leafCount))
 }
 
 func appendText(dst []byte, text string) []byte {
@@ -87,8 +87,8 @@ func appendLeafHeader(dst []byte, leaf *Leaf, flags byte) []byte {
 		flags |= flagHasAttachments
 	}
 	dst = append(AppendRevisionID(dst, leaf.ID), flags)
-	if flags&flagDotsAreSummary == 0 {
-		dst = AppendSummary(dst, leaf.Dots)
+	if flags&flagDotsAreVersionVector == 0 {
+		dst = AppendVersionVector(dst, leaf.Dots)
 	}
 	if flags&flagChannelsAreHistory == 0 {
 		dst = appendChannels(dst, leaf.Channels)
@@ -117,12 +117,12 @@ func appendLeafPayload(dst []byte, ancestors ancestorList, body []byte) []byte {
 // readContent reads a state's encoding into content and checks the invariants
 // that need no path search. content.kind must be set.
 func (d *decoder) readContent(content *Transfer) {
-	content.summary = d.readDots(nil)
+	content.versionVector = d.readDots(nil)
 	content.channelHistory = d.readChannels(MergeLimitFactor * MaxChannelHistory)
 	leafCount := d.readCount("leaf", MergeLimitFactor*MaxLeaves, minLeafBytes)
-	isWhole := content.kind != transferDelta
-	if isWhole && leafCount == 0 && len(content.summary)+len(content.channelHistory) > 0 {
-		d.reportInvalid("a summary or channel history without a leaf")
+	isWhole := content.kind != transferDifference
+	if isWhole && leafCount == 0 && len(content.versionVector)+len(content.channelHistory) > 0 {
+		d.reportInvalid("a version vector or channel history without a leaf")
 	}
 	allowedFlags := byte(standaloneLeafFlags)
 	if isWhole && leafCount == 1 {
@@ -135,8 +135,8 @@ func (d *decoder) readContent(content *Transfer) {
 		switch {
 		case index > 0 && compareBranchIDs(&content.branches[index-1], b) >= 0:
 			d.reportInvalid("leaves are not in descending order")
-		case isWhole && !content.summary.Dominates(b.Dots):
-			d.reportInvalid("the summary does not cover the dots of a leaf")
+		case isWhole && !content.versionVector.Dominates(b.Dots):
+			d.reportInvalid("the version vector does not cover the dots of a leaf")
 		case len(SubtractChannels(b.Channels, content.channelHistory)) > 0:
 			d.reportInvalid("the channel history lacks a channel of a leaf")
 		}
@@ -155,8 +155,8 @@ func (d *decoder) readBranch(b *branch, allowedFlags byte, content *Transfer) {
 	}
 	b.ID, b.Deleted, b.ancestors, b.Body = leaf.ID, leaf.Flags&flagDeleted != 0, leaf.getPath().ancestors, leaf.Body
 	dots, fields := decoder{data: leaf.Dots}, decoder{data: leaf.Fields}
-	if leaf.Flags&flagDotsAreSummary != 0 {
-		b.Dots = slices.Clone(content.summary)
+	if leaf.Flags&flagDotsAreVersionVector != 0 {
+		b.Dots = slices.Clone(content.versionVector)
 	} else {
 		b.Dots = dots.readDots(nil)
 	}
@@ -241,7 +241,7 @@ func (s *State) Validate() error {
 		return err
 	}
 	if decoded.Digest() != s.Digest() || decoded.liveLeafCount != s.liveLeafCount || decoded.maxGeneration != s.maxGeneration ||
-		!slices.Equal(decoded.Audience(), s.Audience()) || len(s.branches) > 0 && decoded.Winner().ID != s.Winner().ID {
+		!slices.Equal(decoded.CurrentChannels(), s.CurrentChannels()) || len(s.branches) > 0 && decoded.Winner().ID != s.Winner().ID {
 		return fmt.Errorf("%w: derived fields disagree with the leaves", ErrInvalidEncoding)
 	}
 	for _, b := range s.branches {

@@ -61,7 +61,7 @@ func (d Dot) Ordinal() uint64 {
 	return (d.Counter - minCheckedCounter) >> counterChecksumBits
 }
 
-// A counterVerifier decides whether a summary entry is evidence that its state has seen a dot.
+// A counterVerifier decides whether a version vector entry is evidence that its state has seen a dot.
 type counterVerifier struct {
 	documentID string
 	// maxUnchecked bounds a counter without a checksum: a writer has made no more edits than the
@@ -69,7 +69,7 @@ type counterVerifier struct {
 	maxUnchecked uint64
 }
 
-// provesDot reports whether counter, a summary's entry for dot.Writer, is dot or credibly follows it.
+// provesDot reports whether counter, a version vector's entry for dot.Writer, is dot or credibly follows it.
 func (v counterVerifier) provesDot(counter uint64, dot Dot) bool {
 	switch {
 	case counter <= dot.Counter:
@@ -83,19 +83,19 @@ func (v counterVerifier) provesDot(counter uint64, dot Dot) bool {
 
 // Proves is Dominates for a decision that discards or acknowledges the edits of other without merging
 // them: a counter with a wrong checksum includes no earlier one.
-func (s Summary) Proves(documentID string, other Summary) bool {
+func (s VersionVector) Proves(documentID string, other VersionVector) bool {
 	return counterVerifier{documentID, minCheckedCounter}.provesAll(s, other)
 }
 
-// provesAll reports whether summary proves each of dots.
-func (v counterVerifier) provesAll(summary Summary, dots []Dot) bool {
-	return !slices.ContainsFunc(dots, func(dot Dot) bool { return !v.provesDot(summary.Counter(dot.Writer), dot) })
+// provesAll reports whether versionVector proves each of dots.
+func (v counterVerifier) provesAll(versionVector VersionVector, dots []Dot) bool {
+	return !slices.ContainsFunc(dots, func(dot Dot) bool { return !v.provesDot(versionVector.Counter(dot.Writer), dot) })
 }
 
-// provesAny reports whether summary proves a leaf with these dots.
-func (v counterVerifier) provesAny(summary Summary, dots []Dot) bool {
+// provesAny reports whether versionVector proves a leaf with these dots.
+func (v counterVerifier) provesAny(versionVector VersionVector, dots []Dot) bool {
 	for _, dot := range dots {
-		if v.provesDot(summary.Counter(dot.Writer), dot) {
+		if v.provesDot(versionVector.Counter(dot.Writer), dot) {
 			return true
 		}
 	}

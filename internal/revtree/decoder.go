@@ -129,7 +129,7 @@ func (d *decoder) readRevisionID() RevisionID {
 
 // readDots appends a list of dots to dst, which must be empty.
 func (d *decoder) readDots(dst []Dot) []Dot {
-	count := d.readCount("summary entry", MergeLimitFactor*MaxSummaryEntries, 9)
+	count := d.readCount("version vector entry", MergeLimitFactor*MaxVersionVectorEntries, 9)
 	dst = slices.Grow(dst, count)
 	for index := range count {
 		dot := Dot{WriterID(d.readUint64()), d.readUvarint()}

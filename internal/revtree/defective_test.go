@@ -41,7 +41,7 @@ func syncWithFetches(f *fleet, target, source *replica) {
 
 // inflateCounters raises some counters of s as an arithmetic error, a flipped bit or a mix-up of documents would.
 func (f *fleet) inflateCounters(s *State) {
-	inflated := slices.Clone(s.summary)
+	inflated := slices.Clone(s.versionVector)
 	for index, entry := range inflated {
 		inflated[index].Counter = min(maxCounter, []uint64{
 			entry.Counter, entry.Counter + 1, entry.Counter + 1000<<counterChecksumBits, entry.Counter | 1<<f.random.IntN(62), maxCounter,
@@ -51,7 +51,7 @@ func (f *fleet) inflateCounters(s *State) {
 			inflated[index] = entry // one wrong counter in 32,768 has a valid checksum
 		}
 	}
-	s.raiseSummary(inflated)
+	s.raiseVersionVector(inflated)
 }
 
 func TestInflatedCountersLoseNoEdit(t *testing.T) {
@@ -181,14 +181,14 @@ func TestDefectiveLeavesLeaveDocumentWritable(t *testing.T) {
 }
 
 // buildUncheckedState returns a state with one leaf and the bare ordinals of release d3e9d77.
-func buildUncheckedState(t *testing.T, revisions []RevisionID, dot Dot, summary ...Dot) *State {
+func buildUncheckedState(t *testing.T, revisions []RevisionID, dot Dot, versionVector ...Dot) *State {
 	ancestors, err := newAncestorList(revisions[0], revisions)
 	if err != nil {
 		t.Fatal(err)
 	}
 	leaf := newTestLeaf(revisions[0], false)
 	leaf.Dots = []Dot{dot}
-	return newState([]branch{{Leaf: leaf, ancestors: ancestors}}, Summary(summary).Union(leaf.Dots), nil)
+	return newState([]branch{{Leaf: leaf, ancestors: ancestors}}, VersionVector(versionVector).Union(leaf.Dots), nil)
 }
 
 func TestGuardsProtectUncheckedCounters(t *testing.T) {
@@ -215,14 +215,14 @@ func TestGuardsProtectUncheckedCounters(t *testing.T) {
 	}
 }
 
-// Release d3e9d77 drops a leaf for an inflated counter, and its summary then covers the leaf's other dots.
+// Release d3e9d77 drops a leaf for an inflated counter, and its version vector then covers the leaf's other dots.
 func TestInflatedCounterOutweighsOtherDots(t *testing.T) {
 	var honest, identical, release State
 	addTestPath(t, &honest, newTestPath("honest", 3, 1, 1), Options{Writer: 1})
 	addTestPath(t, &identical, newTestPath("honest", 3, 1, 1), Options{Writer: 2})
 	pullWithFetches(t, &honest, &identical, Options{Writer: 1})
 	addTestPath(t, &release, newTestPath("other", 50, 1, 50), Options{Writer: 3})
-	release.raiseSummary(honest.summary.Union(Summary{{1, maxCounter}}))
+	release.raiseVersionVector(honest.versionVector.Union(VersionVector{{1, maxCounter}}))
 	pullWithFetches(t, &honest, &release, Options{Writer: 4})
 	if honest.LeafCount() != 2 {
 		t.Errorf("leaves = %v, expected 2", listLeafIDs(&honest))
@@ -267,9 +267,9 @@ func TestJumpOfOwnCounterLosesNoEdit(t *testing.T) {
 	runSeeds(t, *historyCount, func(t *testing.T, seed uint64) {
 		f := newFleet(t, seed, selectSmallRevsLimit)
 		f.runHistory(80, syncWithFetches, func(r *replica) {
-			if counter := r.state.summary.Counter(r.options.Writer); counter > 0 && f.random.IntN(5) == 0 {
+			if counter := r.state.versionVector.Counter(r.options.Writer); counter > 0 && f.random.IntN(5) == 0 {
 				jumped := Dot{r.options.Writer, counter + 1<<(20+f.random.IntN(30))}
-				r.state.raiseSummary(Summary{{jumped.Writer, computeNextCounter("", jumped, counterOriginal)}})
+				r.state.raiseVersionVector(VersionVector{{jumped.Writer, computeNextCounter("", jumped, counterOriginal)}})
 			}
 			if lostEdit, _ := f.compareWithGraph(r); lostEdit {
 				t.Fatalf("leaves = %v, expected at least %v", listLeafIDs(r.state), f.graph.listLeaves(r.known))
@@ -291,7 +291,7 @@ func TestGuardsStopInflatedCounterWithValidChecksum(t *testing.T) {
 		var author, hub State
 		addTestPath(t, &author, newTestPath("honest", 6, 1, 1), Options{Writer: 1})
 		addTestPath(t, &hub, newTestPath("other", test.generation, 1, test.rootGeneration), Options{Writer: 2})
-		hub.raiseSummary(Summary{{1, computeNextCounter("", Dot{1, 1 << 40}, counterOriginal)}})
+		hub.raiseVersionVector(VersionVector{{1, computeNextCounter("", Dot{1, 1 << 40}, counterOriginal)}})
 		for range 2 {
 			pullWithFetches(t, &hub, &author, Options{Writer: 3})
 			pullWithFetches(t, &author, &hub, Options{Writer: test.authorWriter, ReplaceWriter: func() WriterID { return 5 }})

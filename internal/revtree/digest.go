@@ -6,7 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// An element is a leaf with its dots, or a summary entry. Its key is a 64-bit
+// An element is a leaf with its dots, or a version vector entry. Its key is a 64-bit
 // hash. The digest adds the keys, so one change updates it in constant time.
 
 // leafIDMask selects the bits of a leaf key that depend on the id alone. They let
@@ -22,7 +22,7 @@ func computeLeafKey(id RevisionID, dots []Dot) uint64 {
 	return fingerprint&leafIDMask | dotHash&^leafIDMask
 }
 
-func computeSummaryKey(entry Dot) uint64 { return hashDot(entry, 0) }
+func computeVersionVectorKey(entry Dot) uint64 { return hashDot(entry, 0) }
 
 func hashDot(dot Dot, seed uint64) uint64 {
 	var buffer [16]byte

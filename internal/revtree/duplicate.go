@@ -79,7 +79,7 @@ func (m *merger) findDuplicates() error {
 }
 
 // hasOtherOrigin reports whether received has a dot that held lacks.
-func hasOtherOrigin(held Summary, received []Dot) bool {
+func hasOtherOrigin(held VersionVector, received []Dot) bool {
 	return slices.ContainsFunc(received, func(dot Dot) bool { return held.Counter(dot.Writer) != dot.Counter })
 }
 

@@ -16,7 +16,7 @@ type Options struct {
 	RevsLimit int
 	// MaxSize, if not zero, refuses a mutation that increases a quantity beyond it.
 	MaxSize Size
-	// RepeatsSketch lets the basis stay a sketch after one ErrStaleBasis. It suits a sender that is
+	// RepeatsSketch lets the have set stay a sketch after one ErrStaleHaveSet. It suits a sender that is
 	// pulling this state meanwhile, and will then differ from it only by its own changes.
 	RepeatsSketch bool
 	// ReplaceWriter, if set, draws the node's next writer id. A merge calls it
@@ -55,7 +55,7 @@ type Result struct {
 	Changed bool
 	// PathsExtended is set if an existing leaf learned older ancestors.
 	PathsExtended bool
-	// ReissuedLeaves counts the leaves that a summary covered without a possible
+	// ReissuedLeaves counts the leaves that a version vector covered without a possible
 	// descendant, and that were kept under a new dot. The store raises an alarm if it is nonzero.
 	ReissuedLeaves int
 	// WriterReused is set if the sender showed a counter of Options.Writer that

@@ -7,9 +7,9 @@ import "encoding/binary"
 
 // EncodedState locates the sections of an encoded narrow state. Its slices alias the encoding.
 type EncodedState struct {
-	// Summary is the output of AppendSummary.
-	Summary []byte
-	// Fields is everything between the summary and the leaves. Other packages treat it as opaque.
+	// VersionVector is the output of AppendVersionVector.
+	VersionVector []byte
+	// Fields is everything between the version vector and the leaves. Other packages treat it as opaque.
 	Fields []byte
 	Leaves []EncodedLeaf
 }
@@ -18,7 +18,7 @@ type EncodedState struct {
 type EncodedLeaf struct {
 	ID    RevisionID
 	Flags byte
-	// Dots is the output of AppendSummary, or nil if Flags omits it.
+	// Dots is the output of AppendVersionVector, or nil if Flags omits it.
 	Dots []byte
 	// Fields is everything between the dots and the ancestors. Other packages treat it as opaque.
 	Fields []byte
@@ -30,7 +30,7 @@ type EncodedLeaf struct {
 
 func (d *decoder) skipDots(limit int) []byte {
 	start := d.data
-	for range d.readCount("summary entry", limit, 9) {
+	for range d.readCount("version vector entry", limit, 9) {
 		d.readBytes(8)
 		d.readUvarint()
 	}
@@ -49,8 +49,8 @@ func (d *decoder) getBytesSince(start []byte) []byte { return start[:len(start)-
 // readEncodedLeaf is the only parser of a leaf's layout. It validates the id and the ancestors.
 func (d *decoder) readEncodedLeaf(leaf *EncodedLeaf) {
 	*leaf = EncodedLeaf{ID: d.readRevisionID(), Flags: d.readByte()}
-	if leaf.Flags&flagDotsAreSummary == 0 {
-		leaf.Dots = d.skipDots(MergeLimitFactor * MaxSummaryEntries)
+	if leaf.Flags&flagDotsAreVersionVector == 0 {
+		leaf.Dots = d.skipDots(MergeLimitFactor * MaxVersionVectorEntries)
 	}
 	start := d.data
 	if leaf.Flags&flagChannelsAreHistory == 0 {
@@ -68,7 +68,7 @@ func (d *decoder) readEncodedLeaf(leaf *EncodedLeaf) {
 // It returns an error for any other state.
 func ParseState(leafBuffer []EncodedLeaf, encodedState []byte) (EncodedState, error) {
 	d := decoder{data: encodedState}
-	summary := d.skipDots(maxNarrowSummaryEntries)
+	versionVector := d.skipDots(maxNarrowVersionVectorEntries)
 	start := d.data
 	d.skipChannels()
 	fields, leaves := d.getBytesSince(start), leafBuffer[:0]
@@ -79,12 +79,12 @@ func ParseState(leafBuffer []EncodedLeaf, encodedState []byte) (EncodedState, er
 	if len(leaves) == 0 {
 		d.reportInvalid("a state without a leaf")
 	}
-	return EncodedState{summary, fields, leaves}, d.checkEnd()
+	return EncodedState{versionVector, fields, leaves}, d.checkEnd()
 }
 
 // AppendTo is the inverse of ParseState.
 func (s *EncodedState) AppendTo(dst []byte) []byte {
-	dst = binary.AppendUvarint(append(append(dst, s.Summary...), s.Fields...), uint64(len(s.Leaves)))
+	dst = binary.AppendUvarint(append(append(dst, s.VersionVector...), s.Fields...), uint64(len(s.Leaves)))
 	for index := range s.Leaves {
 		leaf := &s.Leaves[index]
 		dst = appendLeafPayload(leaf.AppendHeader(dst), leaf.getPath().ancestors, leaf.Body)
@@ -100,9 +100,9 @@ func (l *EncodedLeaf) AppendHeader(dst []byte) []byte {
 func (l *EncodedLeaf) getPath() path { return path{l.ID, ancestorList{l.Ancestors, l.AncestorCount}} }
 
 // AppendEncodedTransfer is AppendTransfer for an encoded state.
-func AppendEncodedTransfer(dst, encodedState, encodedBasis []byte, options TransferOptions) ([]byte, error) {
+func AppendEncodedTransfer(dst, encodedState, encodedHaveSet []byte, options TransferOptions) ([]byte, error) {
 	if !options.mayLimit(len(encodedState)) {
-		if transfer, ok := appendNarrowTransfer(dst, encodedState, encodedBasis); ok {
+		if transfer, ok := appendNarrowTransfer(dst, encodedState, encodedHaveSet); ok {
 			return transfer, nil
 		}
 	}
@@ -110,7 +110,7 @@ func AppendEncodedTransfer(dst, encodedState, encodedBasis []byte, options Trans
 	if err != nil {
 		return dst, err
 	}
-	return AppendTransfer(dst, s, encodedBasis, options)
+	return AppendTransfer(dst, s, encodedHaveSet, options)
 }
 
 // mayLimit reports whether a limit could apply to a narrow state of stateBytes.
@@ -119,15 +119,15 @@ func (o *TransferOptions) mayLimit(stateBytes int) bool {
 }
 
 // appendNarrowTransfer returns false unless the state is narrow and has all its bodies, and the
-// basis is valid and not a sketch.
-func appendNarrowTransfer(dst, encodedState, encodedBasis []byte) ([]byte, bool) {
+// have set is valid and not a sketch.
+func appendNarrowTransfer(dst, encodedState, encodedHaveSet []byte) ([]byte, bool) {
 	var leafBuffer [4]EncodedLeaf
-	var summaryBuffer [32]Dot
+	var versionVectorBuffer [32]Dot
 	var dotBuffer [2]Dot
 	var leafIDBuffer [2]RevisionID
 	s, stateError := ParseState(leafBuffer[:0], encodedState)
-	receiver, basisError := decodeBasis(encodedBasis, summaryBuffer[:0], leafIDBuffer[:0])
-	if stateError != nil || basisError != nil || receiver.sketch != nil {
+	receiver, haveSetError := decodeHaveSet(encodedHaveSet, versionVectorBuffer[:0], leafIDBuffer[:0])
+	if stateError != nil || haveSetError != nil || receiver.sketch != nil {
 		return nil, false
 	}
 	for index := range s.Leaves {
@@ -148,16 +148,16 @@ func appendNarrowTransfer(dst, encodedState, encodedBasis []byte) ([]byte, bool)
 // GetDots returns the encoded dots of a leaf of s.
 func (s *EncodedState) GetDots(leaf *EncodedLeaf) []byte {
 	if leaf.Dots == nil {
-		return s.Summary
+		return s.VersionVector
 	}
 	return leaf.Dots
 }
 
-// AppendEncodedBasis is AppendBasis for an encoded state.
-func AppendEncodedBasis(dst, encodedState []byte) ([]byte, error) {
+// AppendEncodedHaveSet is AppendHaveSet for an encoded state.
+func AppendEncodedHaveSet(dst, encodedState []byte) ([]byte, error) {
 	var leafBuffer [4]EncodedLeaf
 	if s, err := ParseState(leafBuffer[:0], encodedState); err == nil {
-		dst = binary.AppendUvarint(append(append(dst, basisLeaves), s.Summary...), uint64(len(s.Leaves)))
+		dst = binary.AppendUvarint(append(append(dst, haveSetLeaves), s.VersionVector...), uint64(len(s.Leaves)))
 		for index := range s.Leaves {
 			dst = AppendRevisionID(dst, s.Leaves[index].ID)
 		}
@@ -167,5 +167,5 @@ func AppendEncodedBasis(dst, encodedState []byte) ([]byte, error) {
 	if err != nil {
 		return dst, err
 	}
-	return AppendBasis(dst, s), nil
+	return AppendHaveSet(dst, s), nil
 }

@@ -117,7 +117,7 @@ func buildUnprunedTombstones(trunkGeneration uint64, forks ...uint64) *State {
 		branches[index].Dots = []Dot{{9, uint64(index + 1)}}
 		branches[index].ancestors, _ = newAncestorList(revisions[0], revisions)
 	}
-	return newState(branches, Summary{{9, uint64(len(paths))}}, nil)
+	return newState(branches, VersionVector{{9, uint64(len(paths))}}, nil)
 }
 
 func TestStoredTombstonesShrinkLazily(t *testing.T) {

@@ -54,15 +54,15 @@ func FuzzDecodeState(f *testing.F) {
 		f.Add(AppendState(nil, s))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		encodedBasis, basisErr := AppendEncodedBasis(nil, data)
-		_, _ = AppendEncodedTransfer(nil, data, encodedBasis, TransferOptions{})
+		encodedHaveSet, haveSetErr := AppendEncodedHaveSet(nil, data)
+		_, _ = AppendEncodedTransfer(nil, data, encodedHaveSet, TransferOptions{})
 		s, err := DecodeState(data)
 		if err != nil {
 			return
 		}
 		encoded := AppendState(nil, s)
-		if encodedBasis, _ = AppendEncodedBasis(nil, encoded); basisErr != nil || !slices.Equal(encodedBasis, AppendBasis(nil, s)) {
-			t.Fatalf("AppendEncodedBasis = %x, %v; expected %x", encodedBasis, basisErr, AppendBasis(nil, s))
+		if encodedHaveSet, _ = AppendEncodedHaveSet(nil, encoded); haveSetErr != nil || !slices.Equal(encodedHaveSet, AppendHaveSet(nil, s)) {
+			t.Fatalf("AppendEncodedHaveSet = %x, %v; expected %x", encodedHaveSet, haveSetErr, AppendHaveSet(nil, s))
 		}
 		if decoded := reloadState(t, s); decoded.Digest() != s.Digest() || !slices.Equal(AppendState(nil, decoded), encoded) {
 			t.Fatal("the state changed in an encoding round trip")
@@ -70,18 +70,18 @@ func FuzzDecodeState(f *testing.F) {
 	})
 }
 
-func FuzzBasis(f *testing.F) {
+func FuzzHaveSet(f *testing.F) {
 	states := buildSeedStates(f)
 	for _, s := range states {
-		f.Add(AppendBasis(nil, s))
-		f.Add(AppendStagedBasis(nil, AppendBasis(nil, s), states[2].Summary()))
+		f.Add(AppendHaveSet(nil, s))
+		f.Add(AppendStagedHaveSet(nil, AppendHaveSet(nil, s), states[2].VersionVector()))
 	}
-	f.Fuzz(func(t *testing.T, encodedBasis []byte) {
-		if _, err := DecodeBasisSummary(encodedBasis); err != nil {
+	f.Fuzz(func(t *testing.T, encodedHaveSet []byte) {
+		if _, err := DecodeHaveSetVersionVector(encodedHaveSet); err != nil {
 			return
 		}
 		for _, s := range states {
-			transfer, err := DecodeTransfer(encodeTransfer(t, s, encodedBasis))
+			transfer, err := DecodeTransfer(encodeTransfer(t, s, encodedHaveSet))
 			if err != nil || transfer.kind != transferRefused && transfer.Digest() != s.Digest() {
 				t.Fatalf("DecodeTransfer = %+v, %v; expected digest %x", transfer, err, s.Digest())
 			}
@@ -94,7 +94,7 @@ func FuzzMergeTransfer(f *testing.F) {
 	states := buildSeedStates(f)
 	for _, source := range states {
 		for _, target := range states {
-			f.Add(encodeTransfer(f, source, AppendBasis(nil, target)))
+			f.Add(encodeTransfer(f, source, AppendHaveSet(nil, target)))
 		}
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -104,11 +104,11 @@ func FuzzMergeTransfer(f *testing.F) {
 		}
 		for _, original := range states {
 			s := original.Clone()
-			options := Options{Writer: states[1].summary[0].Writer, RevsLimit: 4, ReplaceWriter: func() WriterID { return 0x5eed_0f_fe_57 }}
+			options := Options{Writer: states[1].versionVector[0].Writer, RevsLimit: 4, ReplaceWriter: func() WriterID { return 0x5eed_0f_fe_57 }}
 			if _, err := s.MergeTransfer(transfer, options); err != nil && !slices.Equal(AppendState(nil, s), AppendState(nil, original)) {
 				t.Fatalf("a merge that failed with %v changed the state", err)
 			}
-			if err := s.Validate(); err != nil || !s.Summary().Dominates(original.Summary()) || s.MaxGeneration() < original.MaxGeneration() {
+			if err := s.Validate(); err != nil || !s.VersionVector().Dominates(original.VersionVector()) || s.MaxGeneration() < original.MaxGeneration() {
 				t.Fatalf("after the merge: %v, leaves %v, originally %v", err, listLeafIDs(s), listLeafIDs(original))
 			}
 		}

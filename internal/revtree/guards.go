@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// The guards keep a leaf that a summary covers although the state of that summary holds no descendant
-// of it. The leaf gets a new dot, which no wrong summary covers, so that every other node accepts it.
+// The guards keep a leaf that a version vector covers although the state of that version vector holds no descendant
+// of it. The leaf gets a new dot, which no wrong version vector covers, so that every other node accepts it.
 
 // iterateCovered yields the incoming and the local leaves whose outcome is outcomeCovered.
 func (m *merger) iterateCovered() iter.Seq[*branch] {
@@ -92,12 +92,12 @@ func (m *merger) isReissuedDot(dot Dot) bool {
 	return classifyCounter(m.options.DocumentID, dot) == counterReissued
 }
 
-// mergeSharedDots returns the dots of a leaf that both sides hold, once the summaries are joined.
+// mergeSharedDots returns the dots of a leaf that both sides hold, once the version vectors are joined.
 // It keeps only those of the highest rank, so that a dot which a guard has replaced does not return.
 func (m *merger) mergeSharedDots(held, received []Dot) []Dot {
 	computeRank := func(dot Dot) int {
 		switch {
-		case !m.verifier.provesDot(m.state.summary.Counter(dot.Writer), dot):
+		case !m.verifier.provesDot(m.state.versionVector.Counter(dot.Writer), dot):
 			return 0
 		case m.isReissuedDot(dot):
 			return 2
@@ -118,11 +118,11 @@ func unionLeafDots(left, right []Dot) []Dot {
 	return mergeDots(left, right, func(left, right uint64) uint64 { return min(left, right) })
 }
 
-// ReissueUnproven applies the guards to a summary that arrived without its leaves, as that of a removal
-// does. Afterwards remote dominates the summary of s only if it proves every leaf.
-func (s *State) ReissueUnproven(remote Summary, options Options) (result Result) {
+// ReissueUnproven applies the guards to a version vector that arrived without its leaves, as that of a removal
+// does. Afterwards remote dominates the version vector of s only if it proves every leaf.
+func (s *State) ReissueUnproven(remote VersionVector, options Options) (result Result) {
 	verifier := counterVerifier{options.DocumentID, minCheckedCounter}
-	result.WriterReused = remote.Counter(options.Writer) > s.summary.Counter(options.Writer)
+	result.WriterReused = remote.Counter(options.Writer) > s.versionVector.Counter(options.Writer)
 	if result.WriterReused && options.ReplaceWriter != nil {
 		options.Writer = options.ReplaceWriter()
 	}

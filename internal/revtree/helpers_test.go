@@ -54,14 +54,14 @@ func listLeafIDs(s *State) (ids []RevisionID) {
 }
 
 // encodeTransfer also checks that the encoded-state functions agree with the State functions.
-func encodeTransfer(t testing.TB, source *State, encodedBasis []byte) []byte {
+func encodeTransfer(t testing.TB, source *State, encodedHaveSet []byte) []byte {
 	t.Helper()
-	encoded, err := AppendTransfer(nil, source, encodedBasis, TransferOptions{})
+	encoded, err := AppendTransfer(nil, source, encodedHaveSet, TransferOptions{})
 	if err != nil {
 		t.Fatalf("AppendTransfer: %v", err)
 	}
 	if !source.IsWide() {
-		direct, err := AppendEncodedTransfer(nil, AppendState(nil, source), encodedBasis, TransferOptions{})
+		direct, err := AppendEncodedTransfer(nil, AppendState(nil, source), encodedHaveSet, TransferOptions{})
 		if err != nil || !slices.Equal(direct, encoded) {
 			t.Fatalf("AppendEncodedTransfer = %x, %v; expected %x", direct, err, encoded)
 		}
@@ -82,18 +82,18 @@ func mergeEncoded(t testing.TB, target *State, encoded []byte, options Options) 
 func pullState(t testing.TB, target, source *State, options Options) (result Result, byteCount int) {
 	t.Helper()
 	for attempt := range 2 {
-		encodedBasis := AppendBasis(nil, target)
-		encoded := encodeTransfer(t, source, encodedBasis)
-		byteCount += len(encodedBasis) + len(encoded)
+		encodedHaveSet := AppendHaveSet(nil, target)
+		encoded := encodeTransfer(t, source, encodedHaveSet)
+		byteCount += len(encodedHaveSet) + len(encoded)
 		result, err := mergeEncoded(t, target, encoded, options)
 		if err == nil {
 			return result, byteCount
 		}
-		if !errors.Is(err, ErrStaleBasis) {
+		if !errors.Is(err, ErrStaleHaveSet) {
 			t.Fatalf("MergeTransfer, attempt %d: %v", attempt, err)
 		}
 	}
-	t.Fatal("MergeTransfer returned ErrStaleBasis for a leaf basis")
+	t.Fatal("MergeTransfer returned ErrStaleHaveSet for a leaf have set")
 	return Result{}, 0
 }
 

@@ -7,28 +7,28 @@ import (
 
 // wideIndex makes the cost of one change independent of the number of leaves.
 type wideIndex struct {
-	branchesByID map[RevisionID]*branch
-	elements     map[uint64]element // by key
-	sketch       sketch
-	roots        map[uint64]rootUsage // by fingerprint of the oldest retained id
-	channels     channelCounts
-	blobs        BlobCounts
-	ancestors    ancestorIndex
-	undoLog      []undoRecord // the most recent element changes, oldest first
-	pathBytes    int
-	summarySum   uint64 // of the keys of the summary entries
-	changeNumber uint64 // of the current or last merge
+	branchesByID     map[RevisionID]*branch
+	elements         map[uint64]element // by key
+	sketch           sketch
+	roots            map[uint64]rootUsage // by fingerprint of the oldest retained id
+	channels         channelCounts
+	blobs            BlobCounts
+	ancestors        ancestorIndex
+	undoLog          []undoRecord // the most recent element changes, oldest first
+	pathBytes        int
+	versionVectorSum uint64 // of the keys of the version vector entries
+	changeNumber     uint64 // of the current or last merge
 
 	// The elements changed since the last FlushParts. Both are nil if no part is stored yet.
 	dirtyLeaves  map[RevisionID]struct{}
 	dirtyWriters map[WriterID]struct{}
 }
 
-// element is a leaf if branch is set, otherwise the summary entry of writer.
+// element is a leaf if branch is set, otherwise the version vector entry of writer.
 type element struct {
 	branch       *branch
 	writer       WriterID
-	changeNumber uint64 // of a summary entry
+	changeNumber uint64 // of a version vector entry
 }
 
 // rootUsage describes the paths that end at one id.
@@ -38,7 +38,7 @@ type rootUsage struct {
 }
 
 // undoRecord holds the previous value of one element: a leaf (leafKey 0 if it was
-// absent), or a summary entry (Counter 0 if it was absent) when leaf is zero.
+// absent), or a version vector entry (Counter 0 if it was absent) when leaf is zero.
 type undoRecord struct {
 	elementSum uint64 // of the state before the change
 	leaf       RevisionID
@@ -53,15 +53,15 @@ const minUndoRecords = 1024
 func newWideIndex(s *State) *wideIndex {
 	index := &wideIndex{
 		branchesByID: make(map[RevisionID]*branch, len(s.branches)),
-		elements:     make(map[uint64]element, len(s.branches)+len(s.summary)),
+		elements:     make(map[uint64]element, len(s.branches)+len(s.versionVector)),
 		roots:        make(map[uint64]rootUsage),
 		channels:     channelCounts{live: make(map[string]int), deleted: make(map[string]int)},
 	}
 	for _, b := range s.branches {
 		index.addBranch(b)
 	}
-	for _, entry := range s.summary {
-		index.replaceSummaryEntry(Dot{}, entry)
+	for _, entry := range s.versionVector {
+		index.replaceVersionVectorEntry(Dot{}, entry)
 	}
 	return index
 }
@@ -104,16 +104,16 @@ func (w *wideIndex) removeBranch(b *branch) {
 	}
 }
 
-func (w *wideIndex) replaceSummaryEntry(previous, entry Dot) {
+func (w *wideIndex) replaceVersionVectorEntry(previous, entry Dot) {
 	if previous.Counter > 0 {
-		key := computeSummaryKey(previous)
+		key := computeVersionVectorKey(previous)
 		delete(w.elements, key)
-		w.summarySum -= key
+		w.versionVectorSum -= key
 		w.sketch.toggleKey(key)
 	}
-	key := computeSummaryKey(entry)
+	key := computeVersionVectorKey(entry)
 	w.elements[key] = element{writer: entry.Writer, changeNumber: w.changeNumber}
-	w.summarySum += key
+	w.versionVectorSum += key
 	w.sketch.toggleKey(key)
 	if w.dirtyWriters != nil {
 		w.dirtyWriters[entry.Writer] = struct{}{}
@@ -155,7 +155,7 @@ func (c *channelCounts) adjustCounts(b *branch, delta int) {
 	}
 }
 
-func (c *channelCounts) getAudience(s *State) []string {
+func (c *channelCounts) getCurrentChannels(s *State) []string {
 	switch {
 	case s.liveLeafCount > 0:
 		return slices.Sorted(maps.Keys(c.live))

@@ -22,15 +22,15 @@ const (
 
 // Limits on one document. Options.MaxSize allows a mutation some multiple of them.
 const (
-	MaxLeaves         = 50_000
-	MaxSummaryEntries = 100_000
-	MaxChannelHistory = 4096
+	MaxLeaves               = 50_000
+	MaxVersionVectorEntries = 100_000
+	MaxChannelHistory       = 4096
 	// MaxMetadataBytes limits the channels, attachment metadata and dots of all leaves.
 	MaxMetadataBytes = 8 << 20
 
 	// MergeLimitFactor times each limit is the largest state that can be decoded.
 	MergeLimitFactor = 16
-	// ceilingFactor caps Options.MaxSize. It leaves room for the summary entries that no limit refuses.
+	// ceilingFactor caps Options.MaxSize. It leaves room for the version vector entries that no limit refuses.
 	ceilingFactor = MergeLimitFactor - 1
 )
 
@@ -44,14 +44,14 @@ var (
 	ErrConflict = errors.New("document update conflict")
 	// ErrLimitExceeded reports a write or merge beyond one of this package's limits.
 	ErrLimitExceeded = errors.New("limit exceeded")
-	// ErrInvalidEncoding reports bytes that are not a valid state, basis or transfer.
+	// ErrInvalidEncoding reports bytes that are not a valid state, have set or transfer.
 	ErrInvalidEncoding = errors.New("invalid encoding")
 	// ErrMissingBody reports a new leaf without a body.
 	ErrMissingBody = errors.New("missing revision body")
 	// ErrPathsOmitted reports a transfer without bodies and paths, of which no body is missing.
-	// The receiver requests the document again with AppendStagedBasis.
+	// The receiver requests the document again with AppendStagedHaveSet.
 	ErrPathsOmitted = errors.New("the transfer omits its paths")
-	// ErrStaleBasis reports a transfer that cannot be applied to the receiver's
-	// current state. The receiver requests the document again with a new basis.
-	ErrStaleBasis = errors.New("stale basis")
+	// ErrStaleHaveSet reports a transfer that cannot be applied to the receiver's
+	// current state. The receiver requests the document again with a new have set.
+	ErrStaleHaveSet = errors.New("stale have set")
 )

@@ -24,13 +24,13 @@ type hotDocument struct {
 	branchRevisions []RevisionID
 }
 
-func (d *hotDocument) drawOptions() Options {
+func (d *hotDocument) generateOptions() Options {
 	return Options{Writer: WriterID(d.random.Uint64()), RevsLimit: 100, OnPrune: d.fingerprints.OnPrune, WasPruned: d.fingerprints.WasPruned}
 }
 
 // editOffline makes a geometric number of edits, 3 on average, as one new writer.
 func (d *hotDocument) editOffline(tablet *State, parent RevisionID) RevisionID {
-	options, label := d.drawOptions(), fmt.Sprint(d.random.Uint64())
+	options, label := d.generateOptions(), fmt.Sprint(d.random.Uint64())
 	for ok := true; ok; ok = d.random.IntN(3) > 0 {
 		parent = extendLeaf(d.t, tablet, parent, label, options)
 	}
@@ -38,7 +38,7 @@ func (d *hotDocument) editOffline(tablet *State, parent RevisionID) RevisionID {
 }
 
 func (d *hotDocument) simulateDay() {
-	options := d.drawOptions()
+	options := d.generateOptions()
 	for _, conflict := range d.conflicts {
 		if d.random.IntN(5) == 0 {
 			conflict = d.editOffline(&d.depot, conflict)
@@ -54,7 +54,7 @@ func (d *hotDocument) simulateDay() {
 			fork := d.depot.Path(d.trunk)
 			d.trunk = extendLeaf(d.t, &d.depot, d.trunk, "trunk", options)
 			first := newTestID(fork[0].generation+1, fmt.Sprint(d.random.Uint64()))
-			tabletOptions := d.drawOptions()
+			tabletOptions := d.generateOptions()
 			addTestPath(d.t, &d.depot, append([]RevisionID{first}, fork...), tabletOptions)
 			for d.random.IntN(3) > 0 {
 				first = extendLeaf(d.t, &d.depot, first, first.Hash(), tabletOptions)
@@ -88,8 +88,8 @@ func TestYearOfHotDocument(t *testing.T) {
 	for day := 1; day <= 365; day++ {
 		d.simulateDay()
 		if day == 30 || day == 365 {
-			t.Logf("day %d: generation %d, %d leaves, %d summary entries in %d bytes, %d bytes of metadata", day, d.trunk.generation,
-				d.depot.LeafCount(), len(d.depot.Summary()), len(AppendSummary(nil, d.depot.Summary())), d.measureMetadata())
+			t.Logf("day %d: generation %d, %d leaves, %d version vector entries in %d bytes, %d bytes of metadata", day, d.trunk.generation,
+				d.depot.LeafCount(), len(d.depot.VersionVector()), len(AppendVersionVector(nil, d.depot.VersionVector())), d.measureMetadata())
 		}
 	}
 	var unresolvedCount, staleTrunkCount int

@@ -13,14 +13,14 @@ const (
 	outcomeAdded                     // an incoming leaf is new
 	outcomeShared                    // both sides hold the leaf
 	outcomeSuperseded                // a path proves that it has a child
-	outcomeCovered                   // the other side's summary covers it
+	outcomeCovered                   // the other side's version vector covers it
 	outcomeReissued                  // covered, but kept by a guard under a new dot
 )
 
 // Merge joins remote into s. remote is not modified, and afterwards shares its
 // bodies and paths with s.
 func (s *State) Merge(remote *State, options Options) (Result, error) {
-	transfer := Transfer{summary: remote.summary, channelHistory: remote.channelHistory}
+	transfer := Transfer{versionVector: remote.versionVector, channelHistory: remote.channelHistory}
 	for _, b := range remote.getSortedBranches() {
 		transfer.branches = append(transfer.branches, branch{Leaf: b.Leaf, ancestors: b.ancestors})
 	}
@@ -31,21 +31,21 @@ func (s *State) Merge(remote *State, options Options) (Result, error) {
 // A new leaf whose body neither the transfer nor Options.Admit supplies is ErrMissingBody.
 func (s *State) MergeTransfer(transfer *Transfer, options Options) (Result, error) {
 	if transfer.isConditional && s.Digest() != transfer.expectedDigest && s.Digest() != transfer.Digest() {
-		return Result{}, ErrStaleBasis
+		return Result{}, ErrStaleHaveSet
 	}
-	m := merger{state: s, options: options, summary: transfer.summary, channelHistory: transfer.channelHistory}
+	m := merger{state: s, options: options, versionVector: transfer.versionVector, channelHistory: transfer.channelHistory}
 	m.incoming, m.isListing = slices.Clone(transfer.branches), transfer.kind == transferListing
-	if transfer.kind == transferDelta || transfer.kind == transferRefused {
+	if transfer.kind == transferDifference || transfer.kind == transferRefused {
 		var err error
-		if m.delta, err = s.newDeltaView(transfer); err != nil {
-			s.needsLeafBasis = s.needsLeafBasis || s.hasFailedSketch || !options.RepeatsSketch
+		if m.difference, err = s.newDifferenceView(transfer); err != nil {
+			s.needsLeafHaveSet = s.needsLeafHaveSet || s.hasFailedSketch || !options.RepeatsSketch
 			s.hasFailedSketch = true
 			return Result{}, err
 		}
 	}
 	result, err := m.run()
 	if err == nil {
-		s.hasFailedSketch, s.needsLeafBasis = false, s.needsLeafBasis && transfer.kind != transferWhole
+		s.hasFailedSketch, s.needsLeafHaveSet = false, s.needsLeafHaveSet && transfer.kind != transferWhole
 	}
 	return result, err
 }
@@ -55,12 +55,12 @@ type merger struct {
 	state   *State
 	options Options
 
-	incoming       []branch // in encoding order; owned by the merger
-	summary        Summary  // the sender's entries; with delta, only those that differ
+	incoming       []branch      // in encoding order; owned by the merger
+	versionVector  VersionVector // the sender's entries; with set difference, only those that differ
 	channelHistory []string
-	delta          *deltaView // nil if incoming lists every leaf of the sender
-	isWrite        bool       // incoming is one revision without dots
-	isListing      bool       // incoming has no paths, and is admitted but never applied
+	difference     *differenceView // nil if incoming lists every leaf of the sender
+	isWrite        bool            // incoming is one revision without dots
+	isListing      bool            // incoming has no paths, and is admitted but never applied
 
 	verifier   counterVerifier
 	decided    []*branch // the local branches whose outcome is not outcomeUndecided
@@ -94,9 +94,9 @@ func (m *merger) run() (Result, error) {
 
 func (m *merger) decideOutcomes() {
 	s := m.state
-	m.result.WriterReused = m.summary.Counter(m.options.Writer) > s.summary.Counter(m.options.Writer)
-	m.result.HasInvalidCounter = slices.ContainsFunc(m.summary, func(entry Dot) bool {
-		return !s.summary.Covers(entry) && classifyCounter(m.options.DocumentID, entry) == counterInvalid
+	m.result.WriterReused = m.versionVector.Counter(m.options.Writer) > s.versionVector.Counter(m.options.Writer)
+	m.result.HasInvalidCounter = slices.ContainsFunc(m.versionVector, func(entry Dot) bool {
+		return !s.versionVector.Covers(entry) && classifyCounter(m.options.DocumentID, entry) == counterInvalid
 	})
 	m.verifier = counterVerifier{m.options.DocumentID, s.generationSum}
 	for index := range m.incoming {
@@ -194,7 +194,7 @@ func (m *merger) markSuperseded() {
 func (m *merger) decideByCoverage(dots []Dot, isLocal bool) outcome {
 	decision, hasReissuedDot := outcomeUndecided, len(dots) > 1 && slices.ContainsFunc(dots, m.isReissuedDot)
 	for _, dot := range dots {
-		counter := m.state.summary.Counter(dot.Writer)
+		counter := m.state.versionVector.Counter(dot.Writer)
 		if isLocal {
 			counter = m.getSenderCounter(dot.Writer)
 		}
@@ -216,9 +216,9 @@ func (m *merger) decideByCoverage(dots []Dot, isLocal bool) outcome {
 }
 
 func (m *merger) getSenderCounter(writer WriterID) uint64 {
-	counter := m.summary.Counter(writer)
-	if counter == 0 && m.delta != nil {
-		return m.delta.getSharedCounter(writer)
+	counter := m.versionVector.Counter(writer)
+	if counter == 0 && m.difference != nil {
+		return m.difference.getSharedCounter(writer)
 	}
 	return counter
 }
@@ -264,8 +264,8 @@ func (m *merger) decideLocal() {
 		return
 	}
 	candidates := []*branch(m.state.branches)
-	if m.delta != nil {
-		candidates = m.delta.unsharedBranches
+	if m.difference != nil {
+		candidates = m.difference.unsharedBranches
 	}
 	for _, b := range candidates {
 		if b.outcome == outcomeUndecided {
@@ -293,7 +293,7 @@ func (m *merger) applyChanges() {
 		s.index.changeNumber++
 	}
 	m.joinPaths()
-	s.raiseSummary(m.summary)
+	s.raiseVersionVector(m.versionVector)
 	for _, b := range m.decided {
 		if b.isRemoved() {
 			s.removeBranch(b)
@@ -336,7 +336,7 @@ func (m *merger) mergeShared(local, incoming *branch) {
 	} else if len(incoming.Dots) > 0 && !slices.Equal(local.Dots, incoming.Dots) {
 		if dots := m.mergeSharedDots(local.Dots, incoming.Dots); !slices.Equal(dots, local.Dots) {
 			// The dot that an inflated counter displaces may be all that told two contents apart.
-			if m.options.VerifyID != nil && !m.verifier.provesAll(m.state.summary, local.Dots) {
+			if m.options.VerifyID != nil && !m.verifier.provesAll(m.state.versionVector, local.Dots) {
 				dots = m.addOwnDot(dots)
 			}
 			m.state.setDots(local, dots)

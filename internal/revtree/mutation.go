@@ -36,10 +36,10 @@ func (h *branchHeap) Pop() any {
 }
 
 // newState takes ownership of its arguments.
-func newState(branches []branch, summary Summary, channelHistory []string) *State {
-	s := &State{branches: make(branchHeap, 0, len(branches)), summary: summary, channelHistory: channelHistory}
-	for _, entry := range summary {
-		s.elementSum += computeSummaryKey(entry)
+func newState(branches []branch, versionVector VersionVector, channelHistory []string) *State {
+	s := &State{branches: make(branchHeap, 0, len(branches)), versionVector: versionVector, channelHistory: channelHistory}
+	for _, entry := range versionVector {
+		s.elementSum += computeVersionVectorKey(entry)
 	}
 	for index := range branches {
 		s.addBranch(&branches[index])
@@ -119,42 +119,42 @@ func (s *State) setAncestors(b *branch, ancestors ancestorList) {
 	b.ancestors = ancestors
 }
 
-// raiseSummary sets the summary to its pointwise maximum with entries.
-func (s *State) raiseSummary(entries Summary) {
-	var newEntries Summary
+// raiseVersionVector sets the version vector to its pointwise maximum with entries.
+func (s *State) raiseVersionVector(entries VersionVector) {
+	var newEntries VersionVector
 	for _, entry := range entries {
 		previous := Dot{Writer: entry.Writer}
-		index, found := s.summary.findWriter(entry.Writer)
+		index, found := s.versionVector.findWriter(entry.Writer)
 		if found {
-			previous = s.summary[index]
+			previous = s.versionVector[index]
 		}
 		if previous.Counter >= entry.Counter {
 			continue
 		}
 		if s.index != nil {
 			s.index.recordUndo(undoRecord{elementSum: s.elementSum, entry: previous})
-			s.index.replaceSummaryEntry(previous, entry)
+			s.index.replaceVersionVectorEntry(previous, entry)
 		}
-		s.elementSum += computeSummaryKey(entry)
+		s.elementSum += computeVersionVectorKey(entry)
 		if found {
-			s.elementSum -= computeSummaryKey(previous)
-			s.summary[index] = entry
+			s.elementSum -= computeVersionVectorKey(previous)
+			s.versionVector[index] = entry
 		} else {
 			newEntries = append(newEntries, entry)
 		}
 	}
 	if len(newEntries) == 1 {
-		index, _ := s.summary.findWriter(newEntries[0].Writer)
-		s.summary = slices.Insert(s.summary, index, newEntries[0])
+		index, _ := s.versionVector.findWriter(newEntries[0].Writer)
+		s.versionVector = slices.Insert(s.versionVector, index, newEntries[0])
 	} else if len(newEntries) > 1 {
-		s.summary = s.summary.Union(newEntries)
+		s.versionVector = s.versionVector.Union(newEntries)
 	}
 }
 
 // issueDot advances the counter of options.Writer.
 func (s *State) issueDot(options *Options, kind counterKind) []Dot {
-	previous := Dot{options.Writer, s.summary.Counter(options.Writer)}
+	previous := Dot{options.Writer, s.versionVector.Counter(options.Writer)}
 	dots := []Dot{{options.Writer, computeNextCounter(options.DocumentID, previous, kind)}}
-	s.raiseSummary(dots)
+	s.raiseVersionVector(dots)
 	return dots
 }

@@ -10,8 +10,8 @@ import (
 )
 
 // A wide state is stored as a head, one part per leaf, one per body and one per
-// summary entry, so that a change writes only the parts that it affects. The part of a leaf or
-// summary entry ends with its change number, and the head with the sum of the summary's keys,
+// version vector entry, so that a change writes only the parts that it affects. The part of a leaf or
+// version vector entry ends with its change number, and the head with the sum of the version vector's keys,
 // except in releases up to 0.2.0.
 
 // PartWriter receives the parts of a wide state. Arguments are valid only during the call.
@@ -22,7 +22,7 @@ type PartWriter interface {
 	SetBody(id RevisionID, body []byte)
 	// DeleteLeaf deletes a leaf and its body, which may never have been set.
 	DeleteLeaf(id RevisionID)
-	SetSummaryEntry(writer WriterID, encoded []byte)
+	SetVersionVectorEntry(writer WriterID, encoded []byte)
 }
 
 // FlushParts writes the parts of the wide state s that changed since it was
@@ -32,19 +32,19 @@ func (s *State) FlushParts(dst []byte, writer PartWriter) []byte {
 	w := s.index
 	var leafIDs []RevisionID
 	var encoded []byte
-	setSummaryEntry := func(entry Dot) {
-		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded[:0], entry.Counter), w.elements[computeSummaryKey(entry)].changeNumber)
-		writer.SetSummaryEntry(entry.Writer, encoded)
+	setVersionVectorEntry := func(entry Dot) {
+		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded[:0], entry.Counter), w.elements[computeVersionVectorKey(entry)].changeNumber)
+		writer.SetVersionVectorEntry(entry.Writer, encoded)
 	}
 	if w.dirtyLeaves == nil {
 		leafIDs = slices.Collect(maps.Keys(w.branchesByID))
-		for _, entry := range s.summary {
-			setSummaryEntry(entry)
+		for _, entry := range s.versionVector {
+			setVersionVectorEntry(entry)
 		}
 	} else {
 		leafIDs = slices.Collect(maps.Keys(w.dirtyLeaves))
 		for _, writerID := range slices.Sorted(maps.Keys(w.dirtyWriters)) {
-			setSummaryEntry(Dot{writerID, s.summary.Counter(writerID)})
+			setVersionVectorEntry(Dot{writerID, s.versionVector.Counter(writerID)})
 		}
 	}
 	slices.SortFunc(leafIDs, RevisionID.Compare)
@@ -64,7 +64,7 @@ func (s *State) FlushParts(dst []byte, writer PartWriter) []byte {
 		b.Body, b.ancestors.data = nil, bytes.Clone(b.ancestors.data)
 	}
 	w.markAllStored()
-	return binary.LittleEndian.AppendUint64(appendChannels(dst, s.channelHistory), w.summarySum)
+	return binary.LittleEndian.AppendUint64(appendChannels(dst, s.channelHistory), w.versionVectorSum)
 }
 
 func (w *wideIndex) estimatePartBytes(leafIDs []RevisionID) (byteCount int) {
@@ -102,8 +102,8 @@ func (a *Assembler) AddLeaf(encoded []byte) error {
 	return d.checkEnd()
 }
 
-// AddSummaryEntry adds a part that PartWriter.SetSummaryEntry received.
-func (a *Assembler) AddSummaryEntry(writer WriterID, encoded []byte) error {
+// AddVersionVectorEntry adds a part that PartWriter.SetVersionVectorEntry received.
+func (a *Assembler) AddVersionVectorEntry(writer WriterID, encoded []byte) error {
 	d := decoder{data: encoded}
 	a.entries = append(a.entries, storedEntry{Dot{writer, d.readUvarint()}, d.readChangeNumber()})
 	return d.checkEnd()
@@ -126,19 +126,19 @@ func (a *Assembler) BuildState(head []byte) (*State, error) {
 	return a.buildState(channelHistory), nil
 }
 
-// BuildWinnerState returns a state that omits its losing tombstones, from the summary and the only
+// BuildWinnerState returns a state that omits its losing tombstones, from the version vector and the only
 // live leaf, which must have the highest id. digest and leafCount are those of the whole state.
-// It returns nil if a has other parts, or if head does not confirm the summary.
+// It returns nil if a has other parts, or if head does not confirm the version vector.
 //
-// The state supports reads of its winner and summary, an Edit of the winner that keeps it live, and FlushParts.
+// The state supports reads of its winner and version vector, an Edit of the winner that keeps it live, and FlushParts.
 func (a *Assembler) BuildWinnerState(head []byte, digest Digest, leafCount int) *State {
-	channelHistory, summarySum, err := decodeHead(head)
+	channelHistory, versionVectorSum, err := decodeHead(head)
 	// The digest 1 has two element sums.
 	if err != nil || len(a.branches) != 1 || a.branches[0].Deleted || digest <= 1 {
 		return nil
 	}
 	s := a.buildState(channelHistory)
-	if s.index.summarySum != summarySum {
+	if s.index.versionVectorSum != versionVectorSum {
 		return nil
 	}
 	s.elementSum += uint64(digest - s.Digest())
@@ -149,28 +149,28 @@ func (a *Assembler) BuildWinnerState(head []byte, digest Digest, leafCount int) 
 // OmitsTombstones reports whether s came from BuildWinnerState, and lacks a leaf.
 func (s *State) OmitsTombstones() bool { return s.omittedLeafCount > 0 }
 
-func decodeHead(head []byte) (channelHistory []string, summarySum uint64, err error) {
+func decodeHead(head []byte) (channelHistory []string, versionVectorSum uint64, err error) {
 	d := decoder{data: head}
 	channelHistory = d.readChannels(MergeLimitFactor * MaxChannelHistory)
 	if len(d.data) > 0 {
-		summarySum = d.readUint64()
+		versionVectorSum = d.readUint64()
 	}
-	return channelHistory, summarySum, d.checkEnd()
+	return channelHistory, versionVectorSum, d.checkEnd()
 }
 
 func (a *Assembler) buildState(channelHistory []string) *State {
 	slices.SortFunc(a.entries, func(left, right storedEntry) int { return cmp.Compare(left.Writer, right.Writer) })
-	summary := make(Summary, len(a.entries))
+	versionVector := make(VersionVector, len(a.entries))
 	for index, entry := range a.entries {
-		summary[index] = entry.Dot
+		versionVector[index] = entry.Dot
 	}
-	s := newState(a.branches, summary, channelHistory)
+	s := newState(a.branches, versionVector, channelHistory)
 	if s.index == nil {
 		s.index = newWideIndex(s)
 	}
 	for _, entry := range a.entries {
 		if entry.changeNumber > 0 {
-			s.index.elements[computeSummaryKey(entry.Dot)] = element{writer: entry.Writer, changeNumber: entry.changeNumber}
+			s.index.elements[computeVersionVectorKey(entry.Dot)] = element{writer: entry.Writer, changeNumber: entry.changeNumber}
 			s.index.changeNumber = max(s.index.changeNumber, entry.changeNumber)
 		}
 	}
@@ -183,7 +183,7 @@ func (a *Assembler) buildState(channelHistory []string) *State {
 
 // EstimateMemoryBytes approximates the heap that a flushed wide state retains.
 func (s *State) EstimateMemoryBytes() int {
-	const stateBytes, leafBytes, summaryEntryBytes, hintBytes, undoRecordBytes = 4096, 512, 64, 8, 72
-	return stateBytes + leafBytes*len(s.branches) + summaryEntryBytes*len(s.summary) + s.index.pathBytes +
+	const stateBytes, leafBytes, versionVectorEntryBytes, hintBytes, undoRecordBytes = 4096, 512, 64, 8, 72
+	return stateBytes + leafBytes*len(s.branches) + versionVectorEntryBytes*len(s.versionVector) + s.index.pathBytes +
 		hintBytes*len(s.index.ancestors.hints) + undoRecordBytes*cap(s.index.undoLog)
 }

@@ -67,8 +67,8 @@ func (f *fleet) checkConvergence(syncStates syncFunc) {
 		f.t.Fatal("leaf sets differ after all pairs synced")
 	}
 	for _, r := range f.replicas {
-		if first := f.replicas[0].state; r.state.Digest() != first.Digest() || !slices.Equal(r.state.Audience(), first.Audience()) {
-			f.t.Fatalf("digest %x and audience %v, expected %x and %v", r.state.Digest(), r.state.Audience(), first.Digest(), first.Audience())
+		if first := f.replicas[0].state; r.state.Digest() != first.Digest() || !slices.Equal(r.state.CurrentChannels(), first.CurrentChannels()) {
+			f.t.Fatalf("digest %x and current channel set %v, expected %x and %v", r.state.Digest(), r.state.CurrentChannels(), first.Digest(), first.CurrentChannels())
 		}
 	}
 }
@@ -108,7 +108,7 @@ func TestWideLeavesMatchUnprunedGraph(t *testing.T) {
 	})
 }
 
-// The receiver keeps changing between its basis and the reply. The result must
+// The receiver keeps changing between its have set and the reply. The result must
 // equal a merge of the sender's whole state.
 func TestDelayedTransferEqualsWholeMerge(t *testing.T) {
 	runSeeds(t, *historyCount/5, func(t *testing.T, seed uint64) {
@@ -119,7 +119,7 @@ func TestDelayedTransferEqualsWholeMerge(t *testing.T) {
 		}
 		appliedCount := 0
 		f.runHistory(80, func(f *fleet, target, source *replica) {
-			encoded := encodeTransfer(t, source.state, AppendBasis(nil, target.state))
+			encoded := encodeTransfer(t, source.state, AppendHaveSet(nil, target.state))
 			for range f.random.IntN(3) {
 				f.editRandomLeaf(target)
 				if other := f.selectReplica(); other != target {
@@ -131,7 +131,7 @@ func TestDelayedTransferEqualsWholeMerge(t *testing.T) {
 				t.Fatalf("Merge: %v", err)
 			}
 			_, err := mergeEncoded(t, target.state, encoded, target.options)
-			if errors.Is(err, ErrStaleBasis) || f.repeatsEdits && errors.Is(err, ErrMissingBody) {
+			if errors.Is(err, ErrStaleHaveSet) || f.repeatsEdits && errors.Is(err, ErrMissingBody) {
 				pullState(t, target.state, source.state, target.options)
 				return
 			}
@@ -139,7 +139,7 @@ func TestDelayedTransferEqualsWholeMerge(t *testing.T) {
 			if transfer, _ := DecodeTransfer(encoded); err != nil || transfer.Digest() != source.state.Digest() {
 				t.Fatalf("MergeTransfer: %v; transfer digest %x, expected %x", err, transfer.Digest(), source.state.Digest())
 			}
-			// With repeated edits, a path that the transfer omitted can prove more than the summaries do.
+			// With repeated edits, a path that the transfer omitted can prove more than the version vectors do.
 			for _, leaf := range expected.Leaves() {
 				if target.state.Leaf(leaf.ID) == nil {
 					t.Fatalf("leaves = %v, expected %v", listLeafIDs(target.state), listLeafIDs(expected))

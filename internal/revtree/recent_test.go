@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-// storedParts is a PartWriter that keeps the leaves and summary entries.
+// storedParts is a PartWriter that keeps the leaves and version vector entries.
 type storedParts struct {
 	head    []byte
 	leaves  map[RevisionID][]byte
@@ -20,7 +20,7 @@ func (*storedParts) Reserve(int)                             {}
 func (*storedParts) SetBody(RevisionID, []byte)              {}
 func (p *storedParts) SetLeaf(id RevisionID, encoded []byte) { p.leaves[id] = slices.Clone(encoded) }
 func (p *storedParts) DeleteLeaf(id RevisionID)              { delete(p.leaves, id) }
-func (p *storedParts) SetSummaryEntry(writer WriterID, encoded []byte) {
+func (p *storedParts) SetVersionVectorEntry(writer WriterID, encoded []byte) {
 	p.entries[writer] = slices.Clone(encoded)
 }
 
@@ -36,8 +36,8 @@ func reloadFromParts(t testing.TB, s *State) *State {
 		}
 	}
 	for writer, encoded := range parts.entries {
-		if err := assembler.AddSummaryEntry(writer, encoded); err != nil {
-			t.Fatalf("AddSummaryEntry(%x): %v", writer, err)
+		if err := assembler.AddVersionVectorEntry(writer, encoded); err != nil {
+			t.Fatalf("AddVersionVectorEntry(%x): %v", writer, err)
 		}
 	}
 	assembled, err := assembler.BuildState(parts.head)
@@ -79,14 +79,14 @@ func TestSketchListsManyRecentChanges(t *testing.T) {
 		if _, err := expected.Merge(hub, options); err != nil {
 			t.Fatalf("Merge: %v", err)
 		}
-		encoded, err := AppendTransfer(nil, reloadFromParts(t, hub), AppendBasis(nil, tablet), TransferOptions{OmitsPaths: true})
+		encoded, err := AppendTransfer(nil, reloadFromParts(t, hub), AppendHaveSet(nil, tablet), TransferOptions{OmitsPaths: true})
 		if err != nil {
 			t.Fatalf("AppendTransfer: %v", err)
 		}
 		if _, err := mergeEncoded(t, tablet, encoded, options); err != nil || tablet.Digest() != expected.Digest() {
 			t.Fatalf("merge = %v with digest %x, expected %x", err, tablet.Digest(), expected.Digest())
 		}
-		// A conflict has a leaf with a test body of 53 bytes, and three summary entries.
+		// A conflict has a leaf with a test body of 53 bytes, and three version vector entries.
 		if maxBytes := 140 * conflictCount; len(encoded) > maxBytes {
 			t.Errorf("the transfer has %d bytes, expected at most %d", len(encoded), maxBytes)
 		}
@@ -99,7 +99,7 @@ func TestWideLeavesMatchGraphWithoutPaths(t *testing.T) {
 		f := newFleet(t, seed, selectSmallRevsLimit)
 		f.widenDocument()
 		syncWithoutPaths := func(f *fleet, target, source *replica) {
-			encoded, err := AppendTransfer(nil, source.state, AppendBasis(nil, target.state), TransferOptions{OmitsPaths: true})
+			encoded, err := AppendTransfer(nil, source.state, AppendHaveSet(nil, target.state), TransferOptions{OmitsPaths: true})
 			if err != nil {
 				t.Fatalf("AppendTransfer: %v", err)
 			}
@@ -135,7 +135,7 @@ func TestOmittedPathsKeepLinkToReceiverLeaf(t *testing.T) {
 		addResolvedConflicts(t, hub, rand.New(rand.NewPCG(2, 0)), 20)
 		addTestPath(t, tablet, newTestPath("stock", 62, 60, 60), Options{Writer: 2})
 		addTestPath(t, hub, newTestPath("stock", 65, 60, 60), options)
-		encoded, err := AppendTransfer(nil, hub, AppendBasis(nil, tablet), TransferOptions{OmitsPaths: true})
+		encoded, err := AppendTransfer(nil, hub, AppendHaveSet(nil, tablet), TransferOptions{OmitsPaths: true})
 		if err != nil {
 			t.Fatalf("AppendTransfer: %v", err)
 		}
@@ -151,10 +151,10 @@ func TestSketchIsRepeatedOnce(t *testing.T) {
 	addResolvedConflicts(t, hub, rand.New(rand.NewPCG(1, 0)), 20)
 	tablet := hub.Clone()
 	addResolvedConflicts(t, hub, rand.New(rand.NewPCG(2, 0)), 100)
-	for _, expectedKind := range []byte{basisSketch, basisLeaves} {
-		_, err := mergeEncoded(t, hub, encodeTransfer(t, tablet, AppendBasis(nil, hub)), options)
-		if kind := AppendBasis(nil, hub)[0]; !errors.Is(err, ErrStaleBasis) || kind != expectedKind {
-			t.Fatalf("merge = %v and the next basis has kind %d, expected ErrStaleBasis and %d", err, kind, expectedKind)
+	for _, expectedKind := range []byte{haveSetSketch, haveSetLeaves} {
+		_, err := mergeEncoded(t, hub, encodeTransfer(t, tablet, AppendHaveSet(nil, hub)), options)
+		if kind := AppendHaveSet(nil, hub)[0]; !errors.Is(err, ErrStaleHaveSet) || kind != expectedKind {
+			t.Fatalf("merge = %v and the next have set has kind %d, expected ErrStaleHaveSet and %d", err, kind, expectedKind)
 		}
 	}
 }

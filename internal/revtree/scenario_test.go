@@ -22,8 +22,8 @@ import (
 //	path NODE TIP ROOT [FORK] add a path without dots; unlabelled from generation FORK down
 //	sync NODE NODE...         sync all pairs in both directions until nothing changes
 //	pull NODE SOURCE          sync one direction
-//	request NODE              keep the node's basis for a later reply
-//	reply NODE SOURCE         merge the answer to that basis
+//	request NODE              keep the node's have set for a later reply
+//	reply NODE SOURCE         merge the answer to that have set
 //	restore NODE SOURCE       copy a disk, and draw a new writer id
 //	revert NODE SOURCE        copy a disk, and keep the writer id
 //	changed true|false        the last path, pull or reply changed the digest
@@ -42,19 +42,19 @@ type scenario struct {
 type scenarioNode struct {
 	state   *State
 	options Options
-	basis   []byte
+	haveSet []byte
 }
 
-func (s *scenario) drawWriter() WriterID {
+func (s *scenario) generateWriter() WriterID {
 	s.lastWriter++
 	return s.lastWriter
 }
 
 func (s *scenario) getNode(name string) *scenarioNode {
 	if s.nodes[name] == nil {
-		node := &scenarioNode{state: new(State), options: Options{Writer: s.drawWriter(), RevsLimit: 100}}
+		node := &scenarioNode{state: new(State), options: Options{Writer: s.generateWriter(), RevsLimit: 100}}
 		node.options.ReplaceWriter = func() WriterID {
-			node.options.Writer = s.drawWriter()
+			node.options.Writer = s.generateWriter()
 			return node.options.Writer
 		}
 		s.nodes[name] = node
@@ -157,13 +157,13 @@ func (s *scenario) runCommand(command string, arguments []string) {
 		result, _ := pullState(t, node.state, s.getNode(arguments[1]).state, node.options)
 		s.recordResult(result)
 	case "request":
-		node.basis = AppendBasis(nil, node.state)
+		node.haveSet = AppendHaveSet(nil, node.state)
 	case "reply":
 		var result Result
-		result, err = mergeEncoded(t, node.state, encodeTransfer(t, s.getNode(arguments[1]).state, node.basis), node.options)
+		result, err = mergeEncoded(t, node.state, encodeTransfer(t, s.getNode(arguments[1]).state, node.haveSet), node.options)
 		s.recordResult(result)
 	case "restore":
-		node.state, node.options.Writer = reloadState(t, s.getNode(arguments[1]).state), s.drawWriter()
+		node.state, node.options.Writer = reloadState(t, s.getNode(arguments[1]).state), s.generateWriter()
 	case "revert":
 		node.state = reloadState(t, s.getNode(arguments[1]).state)
 	case "changed":

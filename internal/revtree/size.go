@@ -8,22 +8,22 @@ type Size [quantityCount]int
 // The indexes of a Size.
 const (
 	quantityLeaves = iota
-	quantitySummaryEntries
+	quantityVersionVectorEntries
 	quantityChannels
 	quantityMetadataBytes
 	quantityCount
 )
 
-var quantityNames = [quantityCount]string{"leaves", "summary entries", "channels in its history", "bytes of leaf metadata"}
+var quantityNames = [quantityCount]string{"leaves", "version vector entries", "channels in its history", "bytes of leaf metadata"}
 
 // ScaleLimits returns factor times each limit on one document.
 func ScaleLimits(factor int) Size {
-	return Size{factor * MaxLeaves, factor * MaxSummaryEntries, factor * MaxChannelHistory, factor * MaxMetadataBytes}
+	return Size{factor * MaxLeaves, factor * MaxVersionVectorEntries, factor * MaxChannelHistory, factor * MaxMetadataBytes}
 }
 
 // Size returns the current quantities of s.
 func (s *State) Size() Size {
-	return Size{len(s.branches), len(s.summary), len(s.channelHistory), s.metadataBytes}
+	return Size{len(s.branches), len(s.versionVector), len(s.channelHistory), s.metadataBytes}
 }
 
 const typicalDotBytes = 12
@@ -40,7 +40,7 @@ func (l *Leaf) measureMetadata() int {
 	return byteCount
 }
 
-// computeGrowth returns the change of the state's size. It omits the summary entry of the node's own
+// computeGrowth returns the change of the state's size. It omits the version vector entry of the node's own
 // writer, so that an edit which adds nothing else is never refused.
 func (m *merger) computeGrowth(newChannelCount int) (growth Size) {
 	growth[quantityChannels] = newChannelCount
@@ -62,11 +62,11 @@ func (m *merger) computeGrowth(newChannelCount int) (growth Size) {
 		growth[quantityLeaves]++
 		growth[quantityMetadataBytes] += d.child.measureMetadata()
 	}
-	growth[quantitySummaryEntries] = countNewWriters(m.state.summary, m.summary)
+	growth[quantityVersionVectorEntries] = countNewWriters(m.state.versionVector, m.versionVector)
 	return growth
 }
 
-func countNewWriters(known Summary, dots []Dot) (count int) {
+func countNewWriters(known VersionVector, dots []Dot) (count int) {
 	for _, dot := range dots {
 		if known.Counter(dot.Writer) == 0 {
 			count++

@@ -5,10 +5,10 @@ import (
 	"slices"
 )
 
-// A state above either threshold is wide: it keeps an index, and its basis is a sketch.
+// A state above either threshold is wide: it keeps an index, and its have set is a sketch.
 const (
-	maxNarrowLeaves         = 16
-	maxNarrowSummaryEntries = 128
+	maxNarrowLeaves               = 16
+	maxNarrowVersionVectorEntries = 128
 )
 
 // State is the replicated state of one document. Its zero value is empty. A
@@ -17,14 +17,14 @@ const (
 // leaves must not be modified, and are valid until the next mutation.
 //
 // Each leaf stores its own path, so there are no parent pointers to repair.
-// Invariants: no leaf is on another leaf's path; the summary covers every dot;
+// Invariants: no leaf is on another leaf's path; the version vector covers every dot;
 // the channel history includes every leaf's channels.
 type State struct {
 	branches       branchHeap
-	summary        Summary
+	versionVector  VersionVector
 	channelHistory []string // sorted; replaced, never modified
 
-	elementSum                                    uint64 // sum of the keys of all leaves and summary entries
+	elementSum                                    uint64 // sum of the keys of all leaves and version vector entries
 	liveLeafCount, textLeafCount, opaqueLeafCount int
 	metadataBytes                                 int    // sum of Leaf.measureMetadata
 	generationSum                                 uint64 // sum of capGeneration over the leaves
@@ -34,8 +34,8 @@ type State struct {
 	omittedLeafCount int
 
 	index *wideIndex // nil until the state is first wide
-	// needsLeafBasis is set when a sketch was insufficient; see AppendBasis. hasFailedSketch lasts until the next merge.
-	needsLeafBasis, hasFailedSketch bool
+	// needsLeafHaveSet is set when a sketch was insufficient; see AppendHaveSet. hasFailedSketch lasts until the next merge.
+	needsLeafHaveSet, hasFailedSketch bool
 	// isPrunedToForks is set once pruneAllToForks has run.
 	isPrunedToForks bool
 }
@@ -63,7 +63,7 @@ func (b *branch) getPath() path { return path{b.ID, b.ancestors} }
 func (s *State) IsWide() bool { return s.index != nil }
 
 func (s *State) exceedsNarrowLimits() bool {
-	return len(s.branches) > maxNarrowLeaves || len(s.summary) > maxNarrowSummaryEntries
+	return len(s.branches) > maxNarrowLeaves || len(s.versionVector) > maxNarrowVersionVectorEntries
 }
 
 // Winner returns the first leaf in CompareLeaves order, or nil for the empty state.
@@ -101,8 +101,8 @@ func (s *State) LiveLeafCount() int { return s.liveLeafCount }
 // MaxGeneration returns the highest generation of any leaf, or 0.
 func (s *State) MaxGeneration() uint64 { return s.maxGeneration }
 
-// Summary returns the history summary.
-func (s *State) Summary() Summary { return s.summary }
+// VersionVector returns the history version vector.
+func (s *State) VersionVector() VersionVector { return s.versionVector }
 
 // ChannelHistory returns every channel that the document has had, sorted.
 func (s *State) ChannelHistory() []string { return s.channelHistory }
@@ -178,19 +178,19 @@ func (s *State) Revisions() iter.Seq2[RevisionID, RevisionID] {
 // tombstones, or the channel history if a tombstone has none. Releases up to 0.2.0 route by it.
 func (s *State) LeafChannels() []string {
 	if s.index != nil {
-		return s.index.channels.getAudience(s)
+		return s.index.channels.getCurrentChannels(s)
 	}
-	var audience []string
+	var currentChannels []string
 	for _, b := range s.branches {
 		switch {
 		case b.Deleted && s.liveLeafCount > 0:
 		case b.Deleted && len(b.Channels) == 0:
 			return s.channelHistory
 		default:
-			audience = UnionChannels(audience, b.Channels)
+			currentChannels = UnionChannels(currentChannels, b.Channels)
 		}
 	}
-	return audience
+	return currentChannels
 }
 
 // Clone returns an independent copy. It shares the immutable bodies and paths.
@@ -199,7 +199,7 @@ func (s *State) Clone() *State {
 	for index, b := range s.branches {
 		branches[index] = branch{Leaf: b.Leaf, ancestors: b.ancestors}
 	}
-	return newState(branches, slices.Clone(s.summary), s.channelHistory)
+	return newState(branches, slices.Clone(s.versionVector), s.channelHistory)
 }
 
 func (s *State) findBranch(id RevisionID) *branch {

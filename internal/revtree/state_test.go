@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestAudience(t *testing.T) {
+func TestCurrentChannels(t *testing.T) {
 	for _, padding := range []int{0, maxNarrowLeaves} {
 		s := new(State)
 		addLeaf := func(label string, deleted bool, channels ...string) RevisionID {
@@ -22,23 +22,23 @@ func TestAudience(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		checkAudience := func(expected ...string) {
+		checkCurrentChannels := func(expected ...string) {
 			t.Helper()
-			if !slices.Equal(s.Audience(), expected) {
-				t.Errorf("with %d more tombstones, Audience() = %v, expected %v", padding, s.Audience(), expected)
+			if !slices.Equal(s.CurrentChannels(), expected) {
+				t.Errorf("with %d more tombstones, CurrentChannels() = %v, expected %v", padding, s.CurrentChannels(), expected)
 			}
 		}
 		for index := range 1 + padding {
 			addLeaf(fmt.Sprint(index), true, "t")
 		}
 		first, second := addLeaf("first", false, "a", "b"), addLeaf("second", false, "b", "c")
-		checkAudience("a", "b", "c")
+		checkCurrentChannels("a", "b", "c")
 		deleteLeaf(first, "d")
-		checkAudience("b", "c")
+		checkCurrentChannels("b", "c")
 		deleteLeaf(second, "c")
-		checkAudience("c", "d", "t")
+		checkCurrentChannels("c", "d", "t")
 		deleteLeaf(s.Winner().ID)
-		checkAudience("a", "b", "c", "d", "t")
+		checkCurrentChannels("a", "b", "c", "d", "t")
 	}
 }
 
@@ -125,20 +125,20 @@ func TestShortPathsDoNotExpandWithoutBound(t *testing.T) {
 	}
 }
 
-func TestSummaryLimit(t *testing.T) {
+func TestVersionVectorLimit(t *testing.T) {
 	t.Parallel()
 	buildState := func(firstWriter, writerCount int) *State {
-		summary := make(Summary, writerCount)
-		for index := range summary {
-			summary[index] = Dot{WriterID(firstWriter + index), 1}
+		versionVector := make(VersionVector, writerCount)
+		for index := range versionVector {
+			versionVector[index] = Dot{WriterID(firstWriter + index), 1}
 		}
 		leaf := newTestLeaf(newTestID(1, fmt.Sprint(firstWriter)), false)
-		leaf.Dots = slices.Clone(summary[:1])
-		return newState([]branch{{Leaf: leaf}}, summary, nil)
+		leaf.Dots = slices.Clone(versionVector[:1])
+		return newState([]branch{{Leaf: leaf}}, versionVector, nil)
 	}
-	s := buildState(1, MaxSummaryEntries)
+	s := buildState(1, MaxVersionVectorEntries)
 	extendLeaf(t, s, s.Winner().ID, "new writer", Options{Writer: 0, MaxSize: ScaleLimits(1)})
-	if _, err := s.Merge(buildState(1e6, MaxSummaryEntries), Options{MaxSize: ScaleLimits(2)}); !errors.Is(err, ErrLimitExceeded) || s.LeafCount() != 1 {
+	if _, err := s.Merge(buildState(1e6, MaxVersionVectorEntries), Options{MaxSize: ScaleLimits(2)}); !errors.Is(err, ErrLimitExceeded) || s.LeafCount() != 1 {
 		t.Errorf("Merge = %v with %d leaves, expected ErrLimitExceeded and no change", err, s.LeafCount())
 	}
 }

@@ -6,17 +6,17 @@ import (
 	"slices"
 )
 
-// A transfer answers a basis. It is a kind byte and:
+// A transfer answers a have set. It is a kind byte and:
 //
 //	transferWhole:   a state, without the bodies and ancestors that the receiver holds
-//	transferDelta:   the receiver's element sum, the keys of the elements that only
+//	transferDifference:   the receiver's element sum, the keys of the elements that only
 //	                 the receiver has, and a state of those that only the sender has
 //	transferRefused: nothing; the states differ by more than a sketch can list
 //	transferListing: transferWhole without any body or ancestor; it only names the bodies to stage
 //	transferConditional: a digest and a transferWhole; never sent, see AppendConditionalTransfer
 const (
 	transferWhole = iota
-	transferDelta
+	transferDifference
 	transferRefused
 	transferListing
 	transferConditional
@@ -31,7 +31,7 @@ type TransferOptions struct {
 	// A state with many leaves then omits its paths too; see ErrPathsOmitted.
 	MaxBodyBytes int
 	// MaxPathBytes shortens the paths when their total is larger, which never
-	// affects the leaves of a merge between summaries. 0 means DefaultMaxPathBytes.
+	// affects the leaves of a merge between version vectors. 0 means DefaultMaxPathBytes.
 	MaxPathBytes int
 	// OmitsPaths omits the paths of a wide state that include no leaf of the receiver: all of
 	// them in the reply to a sketch or if one leaf is live, and otherwise those of the losing tombstones.
@@ -43,11 +43,11 @@ type TransferOptions struct {
 // Transfer is a decoded transfer. Merging does not modify it.
 type Transfer struct {
 	kind           byte
-	summary        Summary
+	versionVector  VersionVector
 	channelHistory []string
 	branches       []branch
 
-	baseSum     uint64 // transferDelta only
+	baseSum     uint64 // transferDifference only
 	removedKeys []uint64
 
 	isConditional  bool
@@ -62,24 +62,24 @@ type outgoingLeaf struct {
 	body      []byte
 }
 
-// AppendTransfer appends what a receiver with encodedBasis needs in order to merge s.
-func AppendTransfer(dst []byte, s *State, encodedBasis []byte, options TransferOptions) ([]byte, error) {
-	receiver, err := decodeBasis(encodedBasis, nil, nil)
+// AppendTransfer appends what a receiver with encodedHaveSet needs in order to merge s.
+func AppendTransfer(dst []byte, s *State, encodedHaveSet []byte, options TransferOptions) ([]byte, error) {
+	receiver, err := decodeHaveSet(encodedHaveSet, nil, nil)
 	if err != nil {
 		return dst, err
 	}
 	omitsPaths := options.OmitsPaths && s.IsWide()
 	if receiver.sketch != nil && len(s.branches) > 0 {
-		if delta, ok := s.computeDelta(&receiver, omitsPaths); ok {
-			encoded := binary.LittleEndian.AppendUint64(append(dst, transferDelta), receiver.elementSum)
-			encoded = binary.AppendUvarint(encoded, uint64(len(delta.removedKeys)))
-			for _, key := range delta.removedKeys {
+		if difference, ok := s.computeDifference(&receiver, omitsPaths); ok {
+			encoded := binary.LittleEndian.AppendUint64(append(dst, transferDifference), receiver.elementSum)
+			encoded = binary.AppendUvarint(encoded, uint64(len(difference.removedKeys)))
+			for _, key := range difference.removedKeys {
 				encoded = binary.LittleEndian.AppendUint64(encoded, key)
 			}
-			if _, err := loadBodies(delta.leaves, options); err != nil {
+			if _, err := loadBodies(difference.leaves, options); err != nil {
 				return dst, err
 			}
-			return s.appendContent(encoded, delta.summary, delta.leaves, false, options.MaxPathBytes), nil
+			return s.appendContent(encoded, difference.versionVector, difference.leaves, false, options.MaxPathBytes), nil
 		}
 		if len(s.branches) > maxNarrowLeaves {
 			return append(dst, transferRefused), nil
@@ -101,17 +101,17 @@ func AppendTransfer(dst []byte, s *State, encodedBasis []byte, options TransferO
 			leaves[index].ancestors = ancestorList{}
 		}
 	}
-	return s.appendContent(append(dst, kind), s.summary, leaves, true, options.MaxPathBytes), nil
+	return s.appendContent(append(dst, kind), s.versionVector, leaves, true, options.MaxPathBytes), nil
 }
 
-func (s *State) appendContent(dst []byte, summary Summary, leaves []outgoingLeaf, isWhole bool, maxPathBytes int) []byte {
+func (s *State) appendContent(dst []byte, versionVector VersionVector, leaves []outgoingLeaf, isWhole bool, maxPathBytes int) []byte {
 	limitPaths(leaves, maxPathBytes)
 	const typicalLeafHeaderBytes = 64
 	size := 0
 	for _, leaf := range leaves {
 		size += typicalLeafHeaderBytes + len(leaf.ancestors.data) + len(leaf.body)
 	}
-	dst = appendStateHeader(slices.Grow(dst, size+10*len(summary)), summary, s.channelHistory, len(leaves))
+	dst = appendStateHeader(slices.Grow(dst, size+10*len(versionVector)), versionVector, s.channelHistory, len(leaves))
 	for _, leaf := range leaves {
 		var flags byte
 		if isWhole {
@@ -176,7 +176,7 @@ func DecodeTransfer(data []byte) (*Transfer, error) {
 		transfer.kind = d.readByte()
 	}
 	switch transfer.kind {
-	case transferDelta:
+	case transferDifference:
 		transfer.baseSum = d.readUint64()
 		transfer.removedKeys = make([]uint64, d.readCount("removed key", 2*sketchCellCount, 8))
 		for index := range transfer.removedKeys {
@@ -197,15 +197,15 @@ func DecodeTransfer(data []byte) (*Transfer, error) {
 
 // Digest returns the digest of the sender's state, or 0 if the transfer has none.
 func (t *Transfer) Digest() Digest {
-	if t.kind != transferDelta && len(t.branches) == 0 {
+	if t.kind != transferDifference && len(t.branches) == 0 {
 		return 0
 	}
 	elementSum := t.baseSum
 	for _, key := range t.removedKeys {
 		elementSum -= key
 	}
-	for _, entry := range t.summary {
-		elementSum += computeSummaryKey(entry)
+	for _, entry := range t.versionVector {
+		elementSum += computeVersionVectorKey(entry)
 	}
 	for index := range t.branches {
 		elementSum += computeLeafKey(t.branches[index].ID, t.branches[index].Dots)
@@ -213,16 +213,16 @@ func (t *Transfer) Digest() Digest {
 	return computeDigest(elementSum, t.channelHistory)
 }
 
-// Summary returns the sender's summary. The reply to a sketch has only the entries
+// VersionVector returns the sender's version vector. The reply to a sketch has only the entries
 // that differ from the receiver's, which cover every leaf that is new to the receiver.
-func (t *Transfer) Summary() Summary { return t.summary }
+func (t *Transfer) VersionVector() VersionVector { return t.versionVector }
 
-// SupersedesLeaf reports whether the sender's summary covers a leaf of s that the sender does not hold.
+// SupersedesLeaf reports whether the sender's version vector covers a leaf of s that the sender does not hold.
 // It returns false for the reply to a sketch, which does not list every leaf.
 func (t *Transfer) SupersedesLeaf(s *State) bool {
-	return t.kind != transferDelta && slices.ContainsFunc(s.branches, func(local *branch) bool {
+	return t.kind != transferDifference && slices.ContainsFunc(s.branches, func(local *branch) bool {
 		_, isHeld := slices.BinarySearchFunc(t.branches, local.ID, func(b branch, id RevisionID) int { return id.Compare(b.ID) })
-		return !isHeld && t.summary.CoversAny(local.Dots)
+		return !isHeld && t.versionVector.CoversAny(local.Dots)
 	})
 }
 

@@ -8,8 +8,8 @@ import (
 	"testing"
 )
 
-// buildHotState returns a state at generation 900, and the basis of a copy taken at basisGeneration.
-func buildHotState(t testing.TB, basisGeneration uint64) (s *State, encodedBasis []byte) {
+// buildHotState returns a state at generation 900, and the have set of a copy taken at haveSetGeneration.
+func buildHotState(t testing.TB, haveSetGeneration uint64) (s *State, encodedHaveSet []byte) {
 	s = new(State)
 	var parent RevisionID
 	for parent.generation < 900 {
@@ -17,21 +17,21 @@ func buildHotState(t testing.TB, basisGeneration uint64) (s *State, encodedBasis
 		if err := s.Edit(parent, leaf, Options{Writer: WriterID(parent.generation % 3), RevsLimit: 100}); err != nil {
 			t.Fatal(err)
 		}
-		if parent = leaf.ID; parent.generation == basisGeneration {
-			encodedBasis = AppendBasis(nil, s)
+		if parent = leaf.ID; parent.generation == haveSetGeneration {
+			encodedHaveSet = AppendHaveSet(nil, s)
 		}
 	}
-	return s, encodedBasis
+	return s, encodedHaveSet
 }
 
 func TestTransferOmitsWhatTheReceiverHolds(t *testing.T) {
 	for _, test := range []struct {
-		basisGeneration   uint64
+		haveSetGeneration uint64
 		expectedAncestors int
 		expectsBody       bool
 	}{{0, 99, true}, {60, 99, true}, {895, 5, true}, {900, 0, false}} {
-		s, encodedBasis := buildHotState(t, test.basisGeneration)
-		transfer, err := DecodeTransfer(encodeTransfer(t, s, encodedBasis))
+		s, encodedHaveSet := buildHotState(t, test.haveSetGeneration)
+		transfer, err := DecodeTransfer(encodeTransfer(t, s, encodedHaveSet))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -42,13 +42,13 @@ func TestTransferOmitsWhatTheReceiverHolds(t *testing.T) {
 }
 
 func TestSingleLeafPathsDoNotAllocate(t *testing.T) {
-	s, encodedBasis := buildHotState(t, 895)
+	s, encodedHaveSet := buildHotState(t, 895)
 	encoded, buffer := AppendState(nil, s), make([]byte, 0, 4096)
 	allocations := testing.AllocsPerRun(10, func() {
-		_, transferErr := AppendEncodedTransfer(buffer, encoded, encodedBasis, TransferOptions{})
-		_, basisErr := AppendEncodedBasis(buffer, encoded)
-		if transferErr != nil || basisErr != nil {
-			t.Fatal(transferErr, basisErr)
+		_, transferErr := AppendEncodedTransfer(buffer, encoded, encodedHaveSet, TransferOptions{})
+		_, haveSetErr := AppendEncodedHaveSet(buffer, encoded)
+		if transferErr != nil || haveSetErr != nil {
+			t.Fatal(transferErr, haveSetErr)
 		}
 	})
 	if allocations != 0 {
@@ -63,12 +63,12 @@ func TestBodiesOverBudgetAreStaged(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := mergeEncoded(t, target, encoded, Options{}); !errors.Is(err, ErrMissingBody) || target.LeafCount()+len(target.Summary()) != 0 {
+	if _, err := mergeEncoded(t, target, encoded, Options{}); !errors.Is(err, ErrMissingBody) || target.LeafCount()+len(target.VersionVector()) != 0 {
 		t.Fatalf("merge without bodies = %v and %d leaves, expected ErrMissingBody and none", err, target.LeafCount())
 	}
 	staged := source.Clone()
 	newID := extendLeaf(t, source, source.Winner().ID, "later", Options{Writer: 99})
-	if encoded, err = AppendTransfer(nil, source, AppendStagedBasis(nil, nil, staged.Summary()), budget); err != nil {
+	if encoded, err = AppendTransfer(nil, source, AppendStagedHaveSet(nil, nil, staged.VersionVector()), budget); err != nil {
 		t.Fatal(err)
 	}
 	_, err = mergeEncoded(t, target, encoded, Options{Admit: func(added []*Leaf, _ []string) error {
@@ -145,13 +145,13 @@ func TestWideSyncCostsOneBodyPlus4KB(t *testing.T) {
 
 func TestDeltaForAnotherStateIsStale(t *testing.T) {
 	source := buildWideState(t, 40, branchShapes[0].getPath)
-	encodedBasis := AppendBasis(nil, source)
+	encodedHaveSet := AppendHaveSet(nil, source)
 	extendLeaf(t, source, source.Winner().ID, "edit", Options{Writer: 99})
-	encoded := encodeTransfer(t, source, encodedBasis)
+	encoded := encodeTransfer(t, source, encodedHaveSet)
 	for _, branchCount := range []int{0, 1, 39} {
 		target := buildWideState(t, branchCount, branchShapes[0].getPath)
-		if _, err := mergeEncoded(t, target, encoded, Options{}); !errors.Is(err, ErrStaleBasis) || target.LeafCount() != branchCount {
-			t.Errorf("merge into %d branches = %v and %d leaves, expected ErrStaleBasis and no change", branchCount, err, target.LeafCount())
+		if _, err := mergeEncoded(t, target, encoded, Options{}); !errors.Is(err, ErrStaleHaveSet) || target.LeafCount() != branchCount {
+			t.Errorf("merge into %d branches = %v and %d leaves, expected ErrStaleHaveSet and no change", branchCount, err, target.LeafCount())
 		}
 	}
 }
@@ -168,15 +168,15 @@ func TestTruncatedTransferIsRejected(t *testing.T) {
 }
 
 func BenchmarkEncodedTransfer(b *testing.B) {
-	hot, hotBasis := buildHotState(b, 895)
+	hot, hotHaveSet := buildHotState(b, 895)
 	ordinary := new(State)
 	parent := extendLeaf(b, ordinary, RevisionID{}, "trunk", Options{Writer: 1})
-	ordinaryBasis := AppendBasis(nil, ordinary)
+	ordinaryHaveSet := AppendHaveSet(nil, ordinary)
 	leaf := Leaf{ID: newTestID(2, "trunk"), Channels: []string{"crew-1", "depot-1"}, Body: make([]byte, 2000)}
 	if err := ordinary.Edit(parent, leaf, Options{Writer: 2}); err != nil {
 		b.Fatal(err)
 	}
-	for name, input := range map[string][2][]byte{"ordinary": {AppendState(nil, ordinary), ordinaryBasis}, "hot": {AppendState(nil, hot), hotBasis}} {
+	for name, input := range map[string][2][]byte{"ordinary": {AppendState(nil, ordinary), ordinaryHaveSet}, "hot": {AppendState(nil, hot), hotHaveSet}} {
 		b.Run(name, func(b *testing.B) {
 			buffer := make([]byte, 0, 8192)
 			for b.Loop() {
@@ -201,10 +201,10 @@ func TestStagedWideStateSendsItsPathsOnce(t *testing.T) {
 	if err != nil || len(listing) > 50*64 {
 		t.Fatalf("first transfer has %d bytes, error %v; expected at most 64 per leaf", len(listing), err)
 	}
-	if _, err := mergeEncoded(t, target, listing, options); !errors.Is(err, ErrPathsOmitted) || target.LeafCount()+len(target.Summary()) != 0 {
+	if _, err := mergeEncoded(t, target, listing, options); !errors.Is(err, ErrPathsOmitted) || target.LeafCount()+len(target.VersionVector()) != 0 {
 		t.Fatalf("merge with every body staged = %v and %d leaves, expected ErrPathsOmitted and none", err, target.LeafCount())
 	}
-	encoded, err := AppendTransfer(nil, source, AppendStagedBasis(nil, nil, source.Summary()), budget)
+	encoded, err := AppendTransfer(nil, source, AppendStagedHaveSet(nil, nil, source.VersionVector()), budget)
 	if err == nil {
 		_, err = mergeEncoded(t, target, encoded, options)
 	}
@@ -221,8 +221,8 @@ func TestOnlyAnAncestorIsSuperseded(t *testing.T) {
 	extendLeaf(t, sibling, parent, "branch", Options{Writer: 2})
 	for senderIndex, sender := range []*State{old, newer, sibling} {
 		for receiverIndex, receiver := range []*State{old, newer, sibling, new(State)} {
-			encodedBasis := AppendBasis(nil, receiver)
-			if actual := IsSuperseded("", encodeTransfer(t, sender, encodedBasis), encodedBasis); actual != (sender == old && (receiver == newer || receiver == sibling)) {
+			encodedHaveSet := AppendHaveSet(nil, receiver)
+			if actual := IsSuperseded("", encodeTransfer(t, sender, encodedHaveSet), encodedHaveSet); actual != (sender == old && (receiver == newer || receiver == sibling)) {
 				t.Errorf("IsSuperseded = %v for sender %d and receiver %d", actual, senderIndex, receiverIndex)
 			}
 		}

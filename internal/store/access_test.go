@@ -32,9 +32,9 @@ func TestUnreadableDocumentLooksMissing(t *testing.T) {
 	diffs, err := h.DiffRevisions([]RevisionsRequest{{ID: "secret", Revisions: revisions}})
 	require.NoError(t, err)
 	requireEqual(t, "diff", diffs[0], RevisionsDiff{Missing: revisions})
-	holdings, err := h.CompareOffers([]Offer{{ID: "secret"}})
+	comparisons, err := h.CompareOffers([]Offer{{ID: "secret"}})
 	require.NoError(t, err)
-	requireEqual(t, "holding", holdings[0], Holding{})
+	requireEqual(t, "holding", comparisons[0], OfferComparison{})
 	require.NoError(t, h.ReadBodies("secret", revisions, func(_ revtree.RevisionID, body []byte) bool {
 		requireEqual(t, "body", body, nil)
 		return true
@@ -43,7 +43,7 @@ func TestUnreadableDocumentLooksMissing(t *testing.T) {
 	f.put("own", "1", "crew")
 	for _, id := range []string{"secret", "absent"} {
 		for _, scope := range [][]string{nil, {"depot"}} {
-			request := TransferRequest{ID: id, Partition: entry.Partition, Sequence: entry.Sequence}
+			request := TransferRequest{ID: id, LocalityKey: entry.LocalityKey, Sequence: entry.Sequence}
 			requireEqual(t, "transfer", readTransfer(t, h, request, scope), Transfer{})
 		}
 	}

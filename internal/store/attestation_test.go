@@ -56,7 +56,7 @@ func TestTransferHasAHistoryOnlyIfTheRequesterCouldNotWriteIt(t *testing.T) {
 	f.put("assigned", "3", "crew", "depot")
 	expected := map[string][]string{"shared": {"crew", "office"}, "assigned": {"crew", "depot"}}
 	for _, entry := range scanAll(t, f.Handle, "crew") {
-		for _, request := range []TransferRequest{{ID: entry.ID}, {ID: entry.ID, Partition: entry.Partition, Sequence: entry.Sequence}} {
+		for _, request := range []TransferRequest{{ID: entry.ID}, {ID: entry.ID, LocalityKey: entry.LocalityKey, Sequence: entry.Sequence}} {
 			requireEqual(t, "History of "+entry.ID, readTransfer(t, f.db.WithAccess(crewAccess), request, nil).History, expected[entry.ID])
 		}
 	}

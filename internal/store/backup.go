@@ -34,7 +34,7 @@ const maxBackupFieldBytes = 1 << 31
 // The store stays online. A document or blob that fails verification fails the backup, which
 // then raises the alarm for every damaged document and starts its repair.
 func (s *Store) Backup(ctx context.Context, destination io.Writer) error {
-	g, err := s.getGeneration()
+	g, err := s.getCatalogSnapshot()
 	if err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer) erro
 		if err := snapshot.scan(kv.Range{}, func(key, value []byte) (err error) {
 			switch d, kind := databasesBySpace[layout.DecodeKeyspace(key)], layout.DecodeKind(key); {
 			case d == nil:
-			case kind == layout.KindCodebook || kind == layout.KindAudience:
+			case kind == layout.KindCodebook || kind == layout.KindCurrentChannels:
 				return nil
 			case kind == layout.KindRecord:
 				if value, err = snapshot.forDatabase(d).buildPlainRecord(value); err != nil {

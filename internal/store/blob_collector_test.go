@@ -108,7 +108,7 @@ func TestBlobsOfWideDocumentAreCollected(t *testing.T) {
 	})
 }
 
-func TestDroppedDocumentLeavesOnlyItsStub(t *testing.T) {
+func TestDroppedDocumentLeavesOnlyItsEvictionMarker(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		hub := newFixture(t)
 		hub.putAttachments("a", "crew", "pixels")

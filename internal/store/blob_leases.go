@@ -134,7 +134,7 @@ func (t *leaseTable) containsLease(sha [32]byte, matches func(leaseKey, lease) b
 
 // endsLease reports whether the modification of c makes one of its leases unnecessary.
 func (c *change) endsLease(key leaseKey, _ lease) bool {
-	return c.next.IsStub() || key.kind == leaseDownload &&
+	return c.next.IsEvicted() || key.kind == leaseDownload &&
 		(c.mergedBy != nil && c.mergedBy.getNamespace() == key.name || slices.Contains(c.blobs.added, key.sha))
 }
 

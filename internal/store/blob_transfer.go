@@ -211,7 +211,7 @@ func (h *Handle) leaseServedState(key leaseKey) error {
 		return nil
 	}
 	err := h.View(key.id, func(d *Document) error { return replaceLeases(d.State.CountBlobs()) })
-	if c := x.findCandidate(key.sha); errors.Is(err, ErrNotFound) && c != nil && c.id == key.id && h.read.MeetsAudience(c.channels) {
+	if c := x.findCandidate(key.sha); errors.Is(err, ErrNotFound) && c != nil && c.id == key.id && h.read.MeetsCurrentChannels(c.channels) {
 		return replaceLeases(c.blobs)
 	}
 	return err

@@ -11,9 +11,9 @@ import (
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// loadGeneration opens the engine and its databases. Unless readOnlyCause is set, it
+// loadCatalogSnapshot opens the engine and its databases. Unless readOnlyCause is set, it
 // initializes or migrates the directory and starts an epoch in every database.
-func (s *Store) loadGeneration(readOnlyCause error) (*generation, error) {
+func (s *Store) loadCatalogSnapshot(readOnlyCause error) (*catalogSnapshot, error) {
 	e, err := s.openEngine(engineDirectoryName, readOnlyCause)
 	if err != nil {
 		return nil, err
@@ -36,7 +36,7 @@ func (s *Store) loadGeneration(readOnlyCause error) (*generation, error) {
 	return g, nil
 }
 
-func (s *Store) loadCatalog(e *engine) (*generation, error) {
+func (s *Store) loadCatalog(e *engine) (*catalogSnapshot, error) {
 	if err := e.checkFormat(); err != nil {
 		return nil, err
 	}
@@ -44,7 +44,7 @@ func (s *Store) loadCatalog(e *engine) (*generation, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &generation{engine: e, uuid: string(uuid), databases: make(map[string]*Database)}
+	g := &catalogSnapshot{engine: e, uuid: string(uuid), databases: make(map[string]*Database)}
 	return g, e.scanCatalog(func(name string, space layout.Keyspace) (err error) {
 		if g.databases[name], err = s.loadDatabase(e, name, space); err != nil {
 			return fmt.Errorf("load database %q: %w", name, err)
@@ -63,7 +63,7 @@ func (e *engine) scanCatalog(visit func(name string, space layout.Keyspace) erro
 	})
 }
 
-func (s *Store) startEpochs(g *generation) error {
+func (s *Store) startEpochs(g *catalogSnapshot) error {
 	if err := g.engine.refreshCatalogCopy(); err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (s *Store) startEpochs(g *generation) error {
 	}
 	batch := g.engine.NewBatch()
 	if g.uuid == "" {
-		g.uuid = s.drawUUID()
+		g.uuid = s.generateUUID()
 		batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindUUID), []byte(g.uuid))
 	}
 	for _, name := range slices.Sorted(maps.Keys(g.databases)) {
@@ -88,15 +88,15 @@ func (s *Store) startEpochs(g *generation) error {
 
 func (e *engine) commitCatalog(batch kv.Batch) error {
 	defer batch.Close()
-	ticket, err := e.Apply(kv.Commit{Batch: batch})
+	commitIndex, err := e.Apply(kv.Commit{Batch: batch})
 	if err != nil {
 		return err
 	}
-	return e.WaitForTicket(ticket)
+	return e.WaitForCommitIndex(commitIndex)
 }
 
 // removeOrphanedBlobs removes the blobs of deleted databases. The next open retries after an error.
-func (s *Store) removeOrphanedBlobs(g *generation) {
+func (s *Store) removeOrphanedBlobs(g *catalogSnapshot) {
 	names, _ := s.options.FS.List(s.joinPath(blobDirectoryName)) // absent until the first attachment
 	inUse := make(map[layout.Keyspace]bool, len(g.databases))
 	for _, d := range g.databases {
@@ -114,14 +114,14 @@ func (s *Store) removeOrphanedBlobs(g *generation) {
 // Database returns the database called name. The result stays usable until its Closed channel is
 // closed, which also happens after an I/O failure: long-lived callers must then call Database again.
 func (s *Store) Database(name string) (*Database, error) {
-	g, err := s.getGeneration()
+	g, err := s.getCatalogSnapshot()
 	if err != nil {
 		return nil, err
 	}
 	return g.findDatabase(name)
 }
 
-func (g *generation) findDatabase(name string) (*Database, error) {
+func (g *catalogSnapshot) findDatabase(name string) (*Database, error) {
 	if d := g.databases[name]; d != nil {
 		return d, nil
 	}
@@ -136,8 +136,8 @@ func (s *Store) DatabaseNames() []string {
 	return slices.Sorted(maps.Keys(s.current.Load().databases))
 }
 
-// updateCatalog runs update on a copy of the current generation, and installs the copy on success.
-func (s *Store) updateCatalog(update func(*generation) error) error {
+// updateCatalog runs update on a copy of the current catalog snapshot, and installs the copy on success.
+func (s *Store) updateCatalog(update func(*catalogSnapshot) error) error {
 	s.catalogSemaphore <- struct{}{}
 	defer func() { <-s.catalogSemaphore }()
 	next := *s.current.Load()
@@ -156,7 +156,7 @@ func (s *Store) updateCatalog(update func(*generation) error) error {
 // CreateDatabase durably creates an empty database.
 func (s *Store) CreateDatabase(name string) (*Database, error) {
 	var d *Database
-	err := s.updateCatalog(func(g *generation) error {
+	err := s.updateCatalog(func(g *catalogSnapshot) error {
 		if _, err := g.findDatabase(name); err == nil {
 			return fmt.Errorf("%w: %q", ErrDatabaseExists, name)
 		} else if !errors.Is(err, ErrDatabaseNotFound) {
@@ -203,7 +203,7 @@ func (e *engine) findUnusedKeyspace() (layout.Keyspace, error) {
 
 // DeleteDatabase durably deletes a database with its blobs. It may use the reserved disk space.
 func (s *Store) DeleteDatabase(name string) error {
-	return s.updateCatalog(func(g *generation) error {
+	return s.updateCatalog(func(g *catalogSnapshot) error {
 		d, err := g.findDatabase(name)
 		if err != nil {
 			return err

@@ -114,7 +114,7 @@ func (e *engine) encodeCatalogCopy() ([]byte, error) {
 func (d *Database) copyRedundantMetadata(entries []MetadataEntry) error {
 	for _, entry := range entries {
 		if slices.Contains(redundantMetadataKeys, entry.Key) {
-			return d.engine.store.updateCatalog(func(*generation) error { return nil })
+			return d.engine.store.updateCatalog(func(*catalogSnapshot) error { return nil })
 		}
 	}
 	return nil

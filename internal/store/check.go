@@ -26,7 +26,7 @@ func (s *Store) CheckInvariants() (Report, error) {
 }
 
 func (s *Store) checkInvariants(onDamagedDocument func(d *Database, id string)) (Report, error) {
-	g, err := s.getGeneration()
+	g, err := s.getCatalogSnapshot()
 	if err != nil {
 		return Report{}, err
 	}
@@ -111,7 +111,7 @@ func (c *checker) checkDocuments() error {
 	var group []pointer
 	checkGroup := func() {
 		slices.SortFunc(group, func(a, b pointer) int {
-			return cmp.Or(cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.Sequence, b.Sequence))
+			return cmp.Or(cmp.Compare(a.LocalityKey, b.LocalityKey), cmp.Compare(a.Sequence, b.Sequence))
 		})
 		for _, p := range group {
 			if err := c.checkDocument(p.id, p.Header); err != nil {
@@ -137,15 +137,15 @@ func (c *checker) checkDocument(id string, h layout.Header) (err error) {
 	c.counters.Add(&h, 1)
 	c.counters.Sequence = max(c.counters.Sequence, h.Sequence)
 	c.expectedKeyCounts[layout.KindRecord]++
-	visitChannels(&h, func(channel []byte, inAudience bool) {
-		err = errors.Join(err, c.checkChannel(id, &h, channel, inAudience))
+	visitChannels(&h, func(channel []byte, isCurrent bool) {
+		err = errors.Join(err, c.checkChannel(id, &h, channel, isCurrent))
 	})
 	if h.Flags&layout.FlagAttachments != 0 {
 		err = errors.Join(err, c.requireKey("attachment index entry", c.database.space.AppendKey(nil, layout.KindAttached, id)))
 	}
-	if h.IsStub() {
-		_, witnessError := c.loadWitness(id, &h)
-		return errors.Join(err, witnessError)
+	if h.IsEvicted() {
+		_, evictedVersionError := c.loadEvictedVersion(id, &h)
+		return errors.Join(err, evictedVersionError)
 	}
 	c.report.DocumentCount++
 	return errors.Join(err, c.checkState(id, &h))
@@ -159,9 +159,9 @@ func (c *checker) requireKey(subject string, key []byte) error {
 	return nil
 }
 
-func (c *checker) checkChannel(id string, h *layout.Header, channel []byte, inAudience bool) error {
+func (c *checker) checkChannel(id string, h *layout.Header, channel []byte, isCurrent bool) error {
 	c.expectedKeyCounts[layout.KindChannel]++
-	if inAudience && h.Flags&layout.FlagConflicted != 0 {
+	if isCurrent && h.Flags&layout.FlagConflicted != 0 {
 		if err := c.requireKey("conflict entry", c.database.space.AppendScopedKey(nil, layout.KindConflict, string(channel), id)); err != nil {
 			return err
 		}
@@ -175,7 +175,7 @@ func (c *checker) checkChannel(id string, h *layout.Header, channel []byte, inAu
 	if len(stored.Channels) > layout.MaxEntryChannelBytes && bytes.Equal(stored.Channels, h.Channels) {
 		value = stored.AppendEntry(nil, string(storedID), origin, false) // format version 1 lists any number of channels
 	}
-	if err != nil || !bytes.Equal(value, h.AppendEntry(nil, id, origin, inAudience)) {
+	if err != nil || !bytes.Equal(value, h.AppendEntry(nil, id, origin, isCurrent)) {
 		return fmt.Errorf("entry of channel %q at sequence %d is missing or differs from the pointer", channel, h.Sequence)
 	}
 	return nil

@@ -44,7 +44,7 @@ func (k codebookKey) buildStorageKey() []byte {
 
 // findCodebookID returns false unless the bodies of stored are compressed.
 func findCodebookID(stored *layout.Record) (id codebook.ID, isCompressed bool) {
-	if stored.Flags&(layout.FlagStub|layout.FlagWide) != 0 || len(stored.Payload) < compressedHeaderBytes || stored.Payload[0] != compressedMarker {
+	if stored.Flags&(layout.FlagEvicted|layout.FlagWide) != 0 || len(stored.Payload) < compressedHeaderBytes || stored.Payload[0] != compressedMarker {
 		return id, false
 	}
 	return codebook.ID(stored.Payload[1:]), true
@@ -191,7 +191,7 @@ func (d *Database) scrubCodebooks(ctx context.Context) error {
 	}
 	// A key without its file would count as damage, so the keys go first.
 	if err := d.commitDurably(func(batch kv.Batch) {
-		choices := kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindAudience))
+		choices := kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindCurrentChannels))
 		batch.DeleteRange(choices.Lower, choices.Upper)
 		for _, key := range unused {
 			batch.Delete(key.buildStorageKey())

@@ -27,7 +27,7 @@ type compressedSample struct {
 func (f *fixture) readStoredRecord(id string) (key []byte, stored layout.Record) {
 	f.t.Helper()
 	require.NoError(f.t, f.db.readLocked(id, func(r *reader, pointer *layout.Header) error {
-		key = f.db.space.AppendRecordKey(nil, pointer.Partition, pointer.Sequence)
+		key = f.db.space.AppendRecordKey(nil, pointer.LocalityKey, pointer.Sequence)
 		value, err := r.readValue(key)
 		if err == nil {
 			stored, err = layout.DecodeRecord(bytes.Clone(value))
@@ -146,12 +146,12 @@ func TestLostCodebookIsReportedAndItsDocumentsAreRepaired(t *testing.T) {
 	deleteFile()
 	require.ErrorIs(t, f.store.Backup(t.Context(), io.Discard), ErrCorruption)
 	entry := scanAll(t, f.Handle, "")[0]
-	require.ErrorIs(t, readTransfer(t, f.Handle, TransferRequest{ID: entry.ID, Partition: entry.Partition, Sequence: entry.Sequence}, nil).Err, ErrCorruption)
+	require.ErrorIs(t, readTransfer(t, f.Handle, TransferRequest{ID: entry.ID, LocalityKey: entry.LocalityKey, Sequence: entry.Sequence}, nil).Err, ErrCorruption)
 	require.ErrorIs(t, f.View(compressedID, nil), ErrCorruption)
-	f.requireRechecks(compressedID)
+	f.requireRefetches(compressedID)
 	require.NoError(t, mergeIncoming(t, f.Handle, Incoming{ID: compressedID, Transfer: sample.transfer}, false).Err)
 	requireEqual(t, "body", f.readWinner(compressedID).Body, sample.body)
-	f.requireRechecks()
+	f.requireRefetches()
 }
 
 // The record is in a newer table, and is readable only with a codebook from the damaged one.

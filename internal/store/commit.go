@@ -23,7 +23,7 @@ func (t *transaction) commit(point *durabilityPoint) error {
 				return err
 			}
 		}
-		hasWork = hasWork || c.record != nil || c.affectsMarker(subscription) && d.rechecks.differs(c.id, c.computeMarker(d.rechecks.find(c.id), subscription))
+		hasWork = hasWork || c.record != nil || c.affectsMarker(subscription) && d.refetches.differs(c.id, c.computeMarker(d.refetches.find(c.id), subscription))
 	}
 	if !hasWork {
 		return nil
@@ -32,14 +32,14 @@ func (t *transaction) commit(point *durabilityPoint) error {
 		return err
 	}
 
-	ticket, err := t.apply()
-	if err != nil || ticket == 0 {
+	commitIndex, err := t.apply()
+	if err != nil || commitIndex == 0 {
 		return err
 	}
-	point.ticket = ticket
+	point.commitIndex = commitIndex
 	// A document that was updated by itself is likely to be used again. Bulk loads would only evict.
 	if c := &t.changes[0]; len(t.changes) == 1 && c.record != nil && c.previous.Exists() {
-		d.engine.documents.add(documentKey{d.space, c.id}, &c.next, c.payload, ticket)
+		d.engine.documents.add(documentKey{d.space, c.id}, &c.next, c.payload, commitIndex)
 	}
 	return nil
 }
@@ -62,17 +62,17 @@ func (t *transaction) prepareKeys(w *indexWriter) {
 	w.sortOperations()
 }
 
-// apply returns the ticket of the commit, or 0 if there was nothing to write.
+// apply returns the commit index of the commit, or 0 if there was nothing to write.
 func (t *transaction) apply() (uint64, error) {
 	d := t.database
 	w := newIndexWriter(d.space)
 	defer w.release()
 	t.prepareKeys(w)
-	return d.engine.Apply(kv.Commit{Batch: t.batch, Prepare: func(ticket uint64) (kv.Publisher, error) { return t.assignSequences(w, ticket) }})
+	return d.engine.Apply(kv.Commit{Batch: t.batch, Prepare: func(commitIndex uint64) (kv.Publisher, error) { return t.assignSequences(w, commitIndex) }})
 }
 
 // assignSequences completes the batch under the commit lock.
-func (t *transaction) assignSequences(w *indexWriter, ticket uint64) (kv.Publisher, error) {
+func (t *transaction) assignSequences(w *indexWriter, commitIndex uint64) (kv.Publisher, error) {
 	d := t.database
 	if err := d.closed.Err(); err != nil {
 		return nil, err
@@ -82,7 +82,7 @@ func (t *transaction) assignSequences(w *indexWriter, ticket uint64) (kv.Publish
 	for index := range t.changes {
 		c := &t.changes[index]
 		if c.record != nil && c.previous.Exists() {
-			d.engine.documents.invalidate(documentKey{d.space, c.id}, ticket)
+			d.engine.documents.invalidate(documentKey{d.space, c.id}, commitIndex)
 		}
 		if c.isModified {
 			c.next.Sequence = resolveSequence(c.next.Sequence, d.feed.applied.Sequence)
@@ -90,7 +90,7 @@ func (t *transaction) assignSequences(w *indexWriter, ticket uint64) (kv.Publish
 			d.blobIndex.applyChange(t, c)
 		}
 		if c.affectsMarker(subscription) {
-			d.setRecheck(t.batch, c.id, c.computeMarker(d.rechecks.find(c.id), subscription))
+			d.setRefetch(t.batch, c.id, c.computeMarker(d.refetches.find(c.id), subscription))
 		}
 	}
 	w.flush(t.batch, d.feed.applied.Sequence)

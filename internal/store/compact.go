@@ -48,7 +48,7 @@ func (d *Database) pruneDocuments(ctx context.Context) error {
 	err := d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
 		pointer, err := layout.DecodePointer(value)
 		var entry Entry
-		if err != nil || pointer.IsStub() || fillEntry(&entry, &pointer, true) != nil ||
+		if err != nil || pointer.IsEvicted() || fillEntry(&entry, &pointer, true) != nil ||
 			entry.LeafCount == 1 && (!isLimitLowered || entry.Winner.Generation() <= uint64(limit)) {
 			return errors.Join(err, ctx.Err())
 		}

@@ -31,11 +31,11 @@ func (d *Database) compactTables(ctx context.Context, isExhaustive bool) error {
 		isExhaustive = isExhaustive || e.IsLevelZeroDue()
 	}
 	e.EnableCompactions()
-	ranges, horizon, err := e.ListCompactionRanges(d.space.GetBounds())
+	ranges, highWatermark, err := e.ListCompactionRanges(d.space.GetBounds())
 	for index := 0; index < len(ranges) && err == nil; index++ {
 		var isWorthwhile bool
 		if isWorthwhile, err = e.IsWorthRewriting(ranges[index]); err == nil && (isWorthwhile || isExhaustive) {
-			err = e.CompactRange(ctx, ranges[index], horizon, &e.store.throttle)
+			err = e.CompactRange(ctx, ranges[index], highWatermark, &e.store.throttle)
 		}
 	}
 	return kv.ClassifyError(err)

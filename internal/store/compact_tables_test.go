@@ -25,11 +25,11 @@ func TestCompactRangeMovesOldTablesWithoutAFlush(t *testing.T) {
 	updateAll()
 	require.NoError(t, e.FlushMemtable(t.Context()))
 	uncompactedBytes := f.db.EstimateDiskBytes()
-	ranges, horizon, err := e.ListCompactionRanges(f.db.space.GetBounds())
+	ranges, highWatermark, err := e.ListCompactionRanges(f.db.space.GetBounds())
 	require.NoError(t, err)
 	compactAll := func() *pebble.Metrics {
 		for _, bounds := range ranges {
-			require.NoError(t, e.CompactRange(t.Context(), bounds, horizon, &f.store.throttle))
+			require.NoError(t, e.CompactRange(t.Context(), bounds, highWatermark, &f.store.throttle))
 		}
 		return e.Metrics()
 	}
@@ -68,11 +68,11 @@ func TestPausedCompactionResumesForOtherWork(t *testing.T) {
 			require.NoError(t, f.db.Compact(t.Context()))
 			f.put("order", "second", "crew")
 			require.NoError(t, e.FlushMemtable(t.Context()))
-			ranges, horizon, err := e.ListCompactionRanges(f.db.space.GetBounds())
+			ranges, highWatermark, err := e.ListCompactionRanges(f.db.space.GetBounds())
 			require.NoError(t, err)
 
 			throttle, result := blockingThrottle{make(chan struct{})}, make(chan error)
-			go func() { result <- e.CompactRange(t.Context(), ranges[0], horizon, throttle) }()
+			go func() { result <- e.CompactRange(t.Context(), ranges[0], highWatermark, throttle) }()
 			<-throttle.paused
 			f.put("order", "third", "crew")
 			requireEqual(t, "running compactions", e.Metrics().Compact.NumInProgress, 1)

@@ -48,7 +48,7 @@ func (f *fixture) getPointer(id string) layout.Header {
 func (f *fixture) damageRecord(id string) {
 	f.t.Helper()
 	h := f.getPointer(id)
-	key := f.db.space.AppendRecordKey(nil, h.Partition, h.Sequence)
+	key := f.db.space.AppendRecordKey(nil, h.LocalityKey, h.Sequence)
 	value, err := f.db.readDurableValue(key)
 	require.NoError(f.t, err)
 	value[len(value)-3]++
@@ -77,7 +77,7 @@ func TestCorruptRecordIsNeverServedAndIsRepairedByPeer(t *testing.T) {
 	f.damageRecord("a")
 	f.requireProblem(`document "a": stored data is corrupt: checksum`)
 
-	transfer := readTransfer(t, f.Handle, TransferRequest{ID: "a", Partition: entry.Partition, Sequence: entry.Sequence}, nil)
+	transfer := readTransfer(t, f.Handle, TransferRequest{ID: "a", LocalityKey: entry.LocalityKey, Sequence: entry.Sequence}, nil)
 	require.ErrorIs(t, transfer.Err, ErrCorruption)
 	requireEqual(t, "Data", transfer.Data, nil)
 	require.ErrorIs(t, f.View("a", nil), ErrCorruption)
@@ -85,16 +85,16 @@ func TestCorruptRecordIsNeverServedAndIsRepairedByPeer(t *testing.T) {
 	_, err := writeEdit(f.Handle, newEdit("a", noParent, "overwrite"))
 	require.ErrorIs(t, err, ErrCorruption)
 	requireEqual(t, "CorruptionCount", f.store.Statistics().CorruptionCount, 1)
-	f.requireRechecks("a")
+	f.requireRefetches("a")
 
-	holdings, err := f.CompareOffers([]Offer{{ID: "a", Digest: entry.Digest}})
+	comparisons, err := f.CompareOffers([]Offer{{ID: "a", Digest: entry.Digest}})
 	require.NoError(t, err)
-	requireEqual(t, "holding", holdings[0], Holding{})
+	requireEqual(t, "holding", comparisons[0], OfferComparison{})
 	writer := f.db.getWriter("a")
 	copyDocument(t, peer.Handle, f.Handle, "a", false)
 	requireEqual(t, "writer was replaced", f.db.getWriter("a") != writer, true)
 	requireEqual(t, "leaves", f.getLeaves("a"), []revtree.RevisionID{revision})
-	f.requireRechecks()
+	f.requireRefetches()
 }
 
 func TestCorruptRecordIsRepairedByReplicatedEdit(t *testing.T) {
@@ -121,10 +121,10 @@ func TestLostBlobIsRepairedByPeer(t *testing.T) {
 	_, err := f.OpenAttachment("a", photo.SHA256)
 	require.ErrorIs(t, err, ErrCorruption)
 	requireEqual(t, "missing blob count", len(copyDocument(t, peer.Handle, f.Handle, "a", true).MissingBlobs), 1)
-	f.requireRechecks("a")
+	f.requireRefetches("a")
 	f.putBlob("photo", "pixels")
 	copyDocument(t, peer.Handle, f.Handle, "a", true)
-	f.requireRechecks()
+	f.requireRefetches()
 }
 
 func TestCheckFindsInconsistentIndexes(t *testing.T) {

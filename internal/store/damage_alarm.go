@@ -109,7 +109,7 @@ func (s *Store) RecordDamage(events ...DamageEvent) {
 // AcknowledgeDamage durably clears the alarm, and deletes the engine files that repairs have replaced.
 func (s *Store) AcknowledgeDamage() error {
 	// A repair holds catalogSemaphore, and an interrupted one needs both directories.
-	return s.updateCatalog(func(*generation) error {
+	return s.updateCatalog(func(*catalogSnapshot) error {
 		s.alarm.semaphore <- struct{}{}
 		defer func() { <-s.alarm.semaphore }()
 		if err := errors.Join(

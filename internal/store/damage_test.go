@@ -122,7 +122,7 @@ func TestRepairRequestsDamagedAttachment(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := scenario.repair(t, scenario.applyFault(t, commonFileFaults[name], scenario.findNewestPath(blobDirectoryName)))
 			f.isDamaged = true
-			f.requireRechecks("photo")
+			f.requireRefetches("photo")
 			requireEqual(t, "lost document count", scenario.countLostDocuments(f), 0)
 		})
 	}
@@ -291,13 +291,13 @@ func TestRebuildMarksDocumentsOutsideTheSubscription(t *testing.T) {
 	require.NoError(t, f.db.SetSubscription([]string{"crew"}))
 	f.put("inside", "1", "crew")
 	f.put("outside", "1", "other")
-	require.NoError(t, f.db.commitDurably(func(batch kv.Batch) { f.db.setRecheck(batch, "outside", recheckMarker{}) }))
+	require.NoError(t, f.db.commitDurably(func(batch kv.Batch) { f.db.setRefetch(batch, "outside", refetchRequest{}) }))
 	f.put("lost", strings.Repeat("a", 8000), "crew")
 	require.NoError(t, f.store.Close())
 	modifyFile(t, f.options.FS, f.store.joinPath(readDiskImage(t, f.options.FS).listPaths(".log")[0]), 0.3)
 	f.open()
 	requireEqual(t, "NeedsRecovery", f.db.NeedsRecovery(), true)
-	f.requireRechecks("outside")
+	f.requireRefetches("outside")
 }
 
 func TestRebuildRefusesUnknownFormatVersion(t *testing.T) {

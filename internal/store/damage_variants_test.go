@@ -118,7 +118,7 @@ func (f *fixture) rebuildAfterLosingCommit(commit, runLater func()) {
 	requireEqual(f.t, "NeedsRecovery", f.db.NeedsRecovery(), true)
 }
 
-func TestRebuildRechecksDocumentWhoseHidingWasLost(t *testing.T) {
+func TestRebuildRefetchesDocumentWhoseHidingWasLost(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.db.SetSubscription([]string{"crew"}))
 	hideDocument := func(id string) {
@@ -132,12 +132,12 @@ func TestRebuildRechecksDocumentWhoseHidingWasLost(t *testing.T) {
 	hideDocument("unmarked")
 	f.rebuildAfterLosingCommit(func() { hideDocument("reverted") }, func() {
 		require.NoError(t, f.db.commitDurably(func(batch kv.Batch) {
-			f.db.setRecheck(batch, "reverted", recheckMarker{retainedAt: time.Now().Unix()})
-			f.db.setRecheck(batch, "unmarked", recheckMarker{})
+			f.db.setRefetch(batch, "reverted", refetchRequest{retainedAt: time.Now().Unix()})
+			f.db.setRefetch(batch, "unmarked", refetchRequest{})
 		}))
 	})
 	requireEqual(t, "visible leaf count", len(f.getLeaves("reverted")), 1)
-	f.requireRechecks("reverted", "unmarked")
+	f.requireRefetches("reverted", "unmarked")
 }
 
 func TestRebuildKeepsRenewedToken(t *testing.T) {

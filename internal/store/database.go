@@ -40,7 +40,7 @@ type Database struct {
 	settings          atomic.Pointer[settings]
 	// subscription is the set form of settings.Subscription. It is replaced under the commit lock.
 	subscription atomic.Pointer[layout.ChannelSet]
-	rechecks     recheckSet
+	refetches    refetchSet
 	firstSyncs   firstSyncs
 	staged       stagedIndex
 	fingerprints fingerprintUsage
@@ -101,7 +101,7 @@ func (s *Store) loadDatabase(e *engine, name string, space layout.Keyspace) (*Da
 		return nil, err
 	}
 	d.collector = newBlobCollector(&d.blobIndex)
-	return d, d.loadRechecks()
+	return d, d.loadRefetches()
 }
 
 func (e *engine) loadSettings(space layout.Keyspace) (*settings, error) {
@@ -139,7 +139,7 @@ func (d *Database) startEpoch(batch kv.Batch) {
 		d.blobIndex.setPhase(batch, phaseFiles) // a new database has nothing to index
 	}
 	kept := next.Epochs[max(0, len(next.Epochs)-maxEpochCount+1):]
-	next.Epochs = append(slices.Clone(kept), Epoch{ID: d.engine.store.drawID(), FirstSequence: d.feed.applied.Sequence + 1})
+	next.Epochs = append(slices.Clone(kept), Epoch{ID: d.engine.store.generateID(), FirstSequence: d.feed.applied.Sequence + 1})
 	if next.IncarnationID == 0 || d.engine.store.hasTornTail {
 		next.IncarnationID = next.Epochs[len(kept)].ID
 	}

@@ -20,8 +20,8 @@ func (f *fixture) getDeviceHandle(name string) *Handle {
 	return f.db.WithAccess(Access{Name: name, Read: []string{"crew"}, WriteAll: true})
 }
 
-// buildDefectiveTransfer returns a whole state with the revision of edit, a dot of writer 7, and entries in its summary.
-func buildDefectiveTransfer(edit Edit, entries revtree.Summary) Incoming {
+// buildDefectiveTransfer returns a whole state with the revision of edit, a dot of writer 7, and entries in its version vector.
+func buildDefectiveTransfer(edit Edit, entries revtree.VersionVector) Incoming {
 	leaf := revtree.Leaf{ID: edit.Path[0], Deleted: edit.Deleted, Body: edit.Body, Channels: edit.Channels, Attachments: edit.Attachments}
 	return Incoming{ID: edit.ID, Transfer: revtreetest.EncodeTransfer(leaf, edit.Path, revtree.Options{DocumentID: edit.ID, Writer: 7}, entries)}
 }
@@ -30,7 +30,7 @@ func buildDefectiveTransfer(edit Edit, entries revtree.Summary) Incoming {
 func pullDocument(t testing.TB, source, target *fixture, id string) (isChanged bool) {
 	t.Helper()
 	result := copyDocument(t, source.Handle, target.Handle, id, false)
-	if errors.Is(result.Err, revtree.ErrStaleBasis) {
+	if errors.Is(result.Err, revtree.ErrStaleHaveSet) {
 		result = copyDocument(t, source.Handle, target.Handle, id, false)
 	}
 	if result.IsIncomplete {
@@ -79,7 +79,7 @@ func TestInflatedCounterErasesNoLaterEdit(t *testing.T) {
 		hub, tablet := newFixture(t), openFixture(t, Options{FS: vfs.NewMem(), Random: rand.NewChaCha8([32]byte{})})
 		tablet.put("order", "first", "crew")
 		pullDocument(t, tablet, hub, "order")
-		inflated := hub.getSummary("order")
+		inflated := hub.getVersionVector("order")
 		inflated[0].Counter = 1 << 62
 		mergeIncoming(t, hub.getDeviceHandle("defective"), buildDefectiveTransfer(newPathEdit(t, "order", "defective", 5000, 5000, "crew"), inflated), false)
 		requireEqual(t, "alarm", hub.store.Statistics().AlarmCount > 0, true)
@@ -87,7 +87,7 @@ func TestInflatedCounterErasesNoLaterEdit(t *testing.T) {
 		tablet.reopen()
 		if isRemoval {
 			require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))
-			removal := &Removal{Summary: hub.getSummary("order"), Channels: []string{"crew"}, Confirmed: true}
+			removal := &Removal{VersionVector: hub.getVersionVector("order"), Channels: []string{"crew"}, Confirmed: true}
 			requireEqual(t, "Dropped", mergeIncoming(t, tablet.Handle, Incoming{ID: "order", Removal: removal}, true).Dropped, false)
 		}
 		requireEqual(t, "live bodies", syncUntilUnchanged(t, tablet, hub, "order"), []string{"defective", "later"})
@@ -188,12 +188,12 @@ func TestExhaustedGenerationLeavesDocumentWritable(t *testing.T) {
 	}
 }
 
-func buildSummary(firstWriter, writerCount int) revtree.Summary {
-	summary := make(revtree.Summary, writerCount)
-	for index := range summary {
-		summary[index] = revtree.Dot{Writer: revtree.WriterID(firstWriter + index), Counter: 1}
+func buildVersionVector(firstWriter, writerCount int) revtree.VersionVector {
+	versionVector := make(revtree.VersionVector, writerCount)
+	for index := range versionVector {
+		versionVector[index] = revtree.Dot{Writer: revtree.WriterID(firstWriter + index), Counter: 1}
 	}
-	return summary
+	return versionVector
 }
 
 // growUntilRefused adds ever smaller counts, until grow refuses even 1. It returns the total.
@@ -214,8 +214,8 @@ func TestFullDocumentRefusesOnlyTheCredentialThatFilledIt(t *testing.T) {
 		firstCount, maxTotal int
 		grow                 func(f *fixture, device *Handle, total, count int) error
 	}{
-		"summary entries": {1 << 16, 2 * revtree.MaxSummaryEntries, func(f *fixture, device *Handle, total, count int) error {
-			return mergeIncoming(f.t, device, buildDefectiveTransfer(newPathEdit(f.t, "order", "defective", 1, 1, "crew"), buildSummary(100+total, count)), false).Err
+		"version vector entries": {1 << 16, 2 * revtree.MaxVersionVectorEntries, func(f *fixture, device *Handle, total, count int) error {
+			return mergeIncoming(f.t, device, buildDefectiveTransfer(newPathEdit(f.t, "order", "defective", 1, 1, "crew"), buildVersionVector(100+total, count)), false).Err
 		}},
 		"channels": {256, revtree.MaxChannelHistory, func(f *fixture, device *Handle, total, count int) error {
 			channels := make([]string, count)
@@ -325,13 +325,13 @@ func TestTombstoneThatCannotBeReplacedKeepsNoBody(t *testing.T) {
 	}))
 }
 
-// newInflatedFleet returns a subscriber with an unsent edit of "order", and a hub whose summary covers it by an inflated counter.
+// newInflatedFleet returns a subscriber with an unsent edit of "order", and a hub whose version vector covers it by an inflated counter.
 func newInflatedFleet(t *testing.T) (hub, tablet *fixture) {
 	hub, tablet = newFixture(t), openFixture(t, Options{FS: vfs.NewMem(), Random: rand.NewChaCha8([32]byte{})})
 	require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))
 	tablet.put("order", "first", "crew")
 	pullDocument(t, tablet, hub, "order")
-	inflated := hub.getSummary("order")
+	inflated := hub.getVersionVector("order")
 	inflated[0].Counter = 1 << 62
 	require.NoError(t, mergeIncoming(t, hub.getDeviceHandle("defective"), buildDefectiveTransfer(newPathEdit(t, "order", "defective", 5000, 5000, "crew"), inflated), false).Err)
 	tablet.put("order", "later", "crew")
@@ -343,7 +343,7 @@ func TestInflatedCounterRemovesNoEditAfterLostGrant(t *testing.T) {
 	hub, tablet := newInflatedFleet(t)
 	request := TransferRequest{ID: "order"}
 	require.NoError(t, tablet.View("order", func(d *Document) error {
-		request.Basis = revtree.AppendBasis(nil, d.State)
+		request.HaveSet = revtree.AppendHaveSet(nil, d.State)
 		return nil
 	}))
 	requireEqual(t, "transfer", readTransfer(t, hub.db.WithAccess(buildAccess("other")), request, nil), Transfer{})
@@ -362,9 +362,9 @@ func TestInflatedCounterAcknowledgesNoUnmergedEdit(t *testing.T) {
 func TestInflatedCounterDoesNotBlockTheRemovalOfAnUploadedEdit(t *testing.T) {
 	hub, tablet := newInflatedFleet(t)
 	pullDocument(t, tablet, hub, "order")
-	request := TransferRequest{ID: "order", Basis: getBasis(t, tablet.Handle, "order")}
+	request := TransferRequest{ID: "order", HaveSet: getHaveSet(t, tablet.Handle, "order")}
 	removal := readTransfer(t, hub.db.WithAccess(buildAccess("other")), request, nil).Removal
-	requireEqual(t, "Removal", removal, &Removal{Summary: tablet.getSummary("order")})
+	requireEqual(t, "Removal", removal, &Removal{VersionVector: tablet.getVersionVector("order")})
 }
 
 func TestContentsAreComparedAfterTheCountersOfTheServersAreInflated(t *testing.T) {
@@ -375,7 +375,7 @@ func TestContentsAreComparedAfterTheCountersOfTheServersAreInflated(t *testing.T
 		edit := newPathEdit(t, "order", "same", 1, 1, "crew")
 		edit.Body = newEdit("order", noParent, text, "crew").Body
 		require.NoError(t, mergeIncoming(t, hub.getDeviceHandle("defective"), buildDefectiveTransfer(edit, nil), false).Err)
-		inflated := slices.DeleteFunc(hub.getSummary("order"), func(dot revtree.Dot) bool { return dot.Writer == 7 })
+		inflated := slices.DeleteFunc(hub.getVersionVector("order"), func(dot revtree.Dot) bool { return dot.Writer == 7 })
 		inflated[0].Counter = 1 << 62
 		require.NoError(t, mergeIncoming(t, hub.getDeviceHandle("defective"), buildDefectiveTransfer(edit, inflated), false).Err)
 		hubs = append(hubs, hub)

@@ -12,8 +12,8 @@ import (
 // DeltaRequest asks for the entry of one document.
 type DeltaRequest struct {
 	ID string
-	// Partition and Sequence are as in TransferRequest.
-	Partition, Sequence uint64
+	// LocalityKey and Sequence are as in TransferRequest.
+	LocalityKey, Sequence uint64
 	// IsConflict and OmitAfter are as in delta.Options.
 	IsConflict bool
 	OmitAfter  uint64
@@ -66,12 +66,12 @@ func (h *Handle) ReadDeltas(encoder *delta.Encoder, requests []DeltaRequest, opt
 // findPlainRecord returns the durable record of a document that isPlainRecord, or else the sequence 0.
 func (s *transferSource) findPlainRecord(r *reader, request *DeltaRequest) (stored layout.Record, sequence uint64, err error) {
 	d := s.handle.database
-	if len(d.rechecks.find(request.ID).discarded) > 0 {
+	if len(d.refetches.find(request.ID).discarded) > 0 {
 		return stored, 0, nil
 	}
 	isFound := false
 	if sequence = request.Sequence; sequence != 0 && sequence <= d.DurableSequence() {
-		stored, isFound = r.findAdjacentRecord(request.ID, uint32(request.Partition), sequence)
+		stored, isFound = r.findAdjacentRecord(request.ID, uint32(request.LocalityKey), sequence)
 	}
 	if !isFound {
 		pointer, err := r.readHeader(request.ID)
@@ -99,7 +99,7 @@ func (s *transferSource) findPlainRecord(r *reader, request *DeltaRequest) (stor
 // failed, and then its ID is empty unless the entry has one. The document must then be requested.
 //
 // An entry refers only to a state that the Access of h may read, so its success reveals nothing.
-// A transfer that is safe only for the current state fails a later Merge with revtree.ErrStaleBasis.
+// A transfer that is safe only for the current state fails a later Merge with revtree.ErrStaleHaveSet.
 //
 // An entry may leave a gap in a path only if acceptsGaps, and while the database has no stock peer.
 func (h *Handle) ExpandDeltas(entries []delta.Entry, acceptsGaps bool) ([]Incoming, error) {
@@ -145,7 +145,7 @@ func (h *Handle) ExpandDeltas(entries []delta.Entry, acceptsGaps bool) ([]Incomi
 func (h *Handle) expandDelta(r *reader, expander *delta.Expander, entry *delta.Entry, id string, needsPaths bool, incoming *Incoming) error {
 	var stored layout.Record
 	pointer, err := r.readCachedHeader(id)
-	if err == nil && pointer.IsHeld() && pointer.Flags&layout.FlagWide == 0 && h.read.MeetsAudience(pointer.Channels) {
+	if err == nil && pointer.IsHeld() && pointer.Flags&layout.FlagWide == 0 && h.read.MeetsCurrentChannels(pointer.Channels) {
 		stored, err = r.readRecord(id, &pointer)
 	}
 	if errors.Is(err, ErrCorruption) {

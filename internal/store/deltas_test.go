@@ -18,7 +18,7 @@ func sendDeltas(t *testing.T, source, target *Handle, options DeltaOptions) (_ [
 	var requests []DeltaRequest
 	for _, entry := range scanAll(t, source, "") {
 		if entry.Sequence > options.Base {
-			requests = append(requests, DeltaRequest{ID: entry.ID, Partition: entry.Partition, Sequence: entry.Sequence, IsConflict: entry.ID == "conflict"})
+			requests = append(requests, DeltaRequest{ID: entry.ID, LocalityKey: entry.LocalityKey, Sequence: entry.Sequence, IsConflict: entry.ID == "conflict"})
 		}
 	}
 	var encoder delta.Encoder

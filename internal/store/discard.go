@@ -9,9 +9,9 @@ import (
 )
 
 // Discard durably forgets the state of id, with the edits that no other node has, and marks id for
-// recheck so that an upstream's state replaces it. It returns ErrConflict unless the state has digest.
+// refetch so that an upstream's state replaces it. It returns ErrConflict unless the state has digest.
 //
-// The stub has an empty witness. So no summary covers the discarded dots, and if another node has
+// The eviction marker has an empty evicted version. So no version vector covers the discarded dots, and if another node has
 // them after all, they return as ordinary edits.
 func (d *Database) Discard(id string, digest revtree.Digest) error {
 	var point durabilityPoint
@@ -35,34 +35,34 @@ func (d *Database) Discard(id string, digest revtree.Digest) error {
 }
 
 func (t *transaction) discardState(c *change) {
-	c.recheck.discarded = slices.Clone(c.state.Summary())
-	t.replaceWithStub(c)
-	c.markForRecheck(nil)
+	c.refetch.discarded = slices.Clone(c.state.VersionVector())
+	t.replaceWithEvictionMarker(c)
+	c.markForRefetch(nil)
 }
 
 // applyDiscard follows an upstream that has discarded the edits in discarded. A state with an edit
 // that the upstream did not supply stays until the user exports it. After discarding c, it returns
-// revtree.ErrStaleBasis, so that the session requests the upstream's state.
-func (t *transaction) applyDiscard(c *change, discarded revtree.Summary, result *MergeResult) error {
+// revtree.ErrStaleHaveSet, so that the session requests the upstream's state.
+func (t *transaction) applyDiscard(c *change, discarded revtree.VersionVector, result *MergeResult) error {
 	if c.state.LeafCount() > 0 {
-		if !c.isPulledOnly() || !discarded.Proves(c.id, c.state.Summary()) {
+		if !c.isPulledOnly() || !discarded.Proves(c.id, c.state.VersionVector()) {
 			return ErrDiscardedUpstream
 		}
 		t.discardState(c)
 		result.Changed = true
 	}
-	return revtree.ErrStaleBasis
+	return revtree.ErrStaleHaveSet
 }
 
-// findDiscardedSummary returns Transfer.Discarded.
-func (s *transferSource) findDiscardedSummary(r *reader, request *TransferRequest, pointer *layout.Header) (revtree.Summary, error) {
-	discarded := r.database.rechecks.find(request.ID).discarded
+// findDiscardedVersionVector returns Transfer.Discarded.
+func (s *transferSource) findDiscardedVersionVector(r *reader, request *TransferRequest, pointer *layout.Header) (revtree.VersionVector, error) {
+	discarded := r.database.refetches.find(request.ID).discarded
 	if len(discarded) == 0 || !s.handle.read.MeetsHistory(pointer.Channels) {
 		return nil, nil
 	}
-	// A malformed basis has no summary, and so no discarded edit.
-	claimed, _ := revtree.DecodeBasisSummary(request.Basis)
-	current, err := r.loadSummary(request.ID, pointer)
+	// A malformed have set has no version vector, and so no discarded edit.
+	claimed, _ := revtree.DecodeHaveSetVersionVector(request.HaveSet)
+	current, err := r.loadVersionVector(request.ID, pointer)
 	hasDiscardedEdit := slices.ContainsFunc(discarded, func(dot revtree.Dot) bool {
 		return current.Counter(dot.Writer) < min(dot.Counter, claimed.Counter(dot.Writer))
 	})

@@ -19,10 +19,10 @@ func TestDiscardedDotsAreNeitherReusedNorCovered(t *testing.T) {
 	require.ErrorIs(t, tablet.db.Discard("a", digest+1), ErrConflict)
 	require.NoError(t, tablet.db.Discard("a", digest))
 	require.ErrorIs(t, tablet.db.Discard("a", digest), ErrNotFound)
-	tablet.requireRechecks("a")
+	tablet.requireRefetches("a")
 
 	copyDocument(t, hub.Handle, tablet.Handle, "a", true)
-	tablet.requireRechecks()
+	tablet.requireRefetches()
 	tablet.put("a", "2", "crew")
 	later := tablet.put("a", "3", "crew")
 	copyDocument(t, tablet.Handle, hub.Handle, "a", false)

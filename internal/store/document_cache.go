@@ -32,11 +32,11 @@ type documentCacheShard struct {
 	// entries maps the hash of a key to its keyspace, id, pointer and payload. An entry is immutable.
 	entries    map[uint64][]byte
 	totalBytes int
-	// lastTickets holds the latest commit that changed any document with the slot as its index.
-	// With one ticket per shard, concurrent bulk writes would block nearly every addition.
-	lastTickets *[256]uint64
-	// clearedTicket replaces the lastTickets that clear discarded.
-	clearedTicket uint64
+	// lastCommitIndexes holds the latest commit that changed any document with the slot as its index.
+	// With one commit index per shard, concurrent bulk writes would block nearly every addition.
+	lastCommitIndexes *[256]uint64
+	// clearedCommitIndex replaces the lastCommitIndexes that clear discarded.
+	clearedCommitIndex uint64
 }
 
 type documentKey struct {
@@ -56,7 +56,7 @@ func (c *documentCache) lockShard(key documentKey) (_ *documentCacheShard, hash 
 	shard := &c.shards[hash%documentCacheShardCount]
 	shard.mutex.Lock()
 	if shard.entries == nil {
-		shard.entries, shard.lastTickets = make(map[uint64][]byte), new([256]uint64)
+		shard.entries, shard.lastCommitIndexes = make(map[uint64][]byte), new([256]uint64)
 	}
 	return shard, hash
 }
@@ -85,28 +85,28 @@ func (c *documentCache) find(key documentKey) layout.Header {
 	return h
 }
 
-// invalidate must be called before the commit with the given ticket becomes visible.
-func (c *documentCache) invalidate(key documentKey, ticket uint64) {
+// invalidate must be called before the commit with the given commit index becomes visible.
+func (c *documentCache) invalidate(key documentKey, commitIndex uint64) {
 	if c == nil {
 		return
 	}
 	shard, hash := c.lockShard(key)
 	defer shard.mutex.Unlock()
 	shard.remove(hash)
-	shard.lastTickets[hash>>56] = ticket
+	shard.lastCommitIndexes[hash>>56] = commitIndex
 }
 
-// add caches a copy of a narrow document that was current when the commit with the given ticket
+// add caches a copy of a narrow document that was current when the commit with the given commit index
 // had been applied. It does nothing if a later commit may have changed the document.
-func (c *documentCache) add(key documentKey, h *layout.Header, payload []byte, ticket uint64) {
-	if c == nil || h.Flags&(layout.FlagWide|layout.FlagStub) != 0 || len(payload) > c.shardBytes/8 {
+func (c *documentCache) add(key documentKey, h *layout.Header, payload []byte, commitIndex uint64) {
+	if c == nil || h.Flags&(layout.FlagWide|layout.FlagEvicted) != 0 || len(payload) > c.shardBytes/8 {
 		return
 	}
 	prefix := binary.LittleEndian.AppendUint32(make([]byte, 0, 256), uint32(key.space))
 	entry := slices.Concat(h.AppendPointer(layout.AppendField(prefix, key.id)), payload)
 	shard, hash := c.lockShard(key)
 	defer shard.mutex.Unlock()
-	if max(shard.lastTickets[hash>>56], shard.clearedTicket) > ticket {
+	if max(shard.lastCommitIndexes[hash>>56], shard.clearedCommitIndex) > commitIndex {
 		return
 	}
 	shard.remove(hash)
@@ -129,8 +129,8 @@ func (c *documentCache) clear() {
 		shard := &c.shards[index]
 		shard.mutex.Lock()
 		if shard.entries != nil {
-			shard.clearedTicket = max(shard.clearedTicket, slices.Max(shard.lastTickets[:]))
-			shard.entries, shard.totalBytes, shard.lastTickets = nil, 0, nil
+			shard.clearedCommitIndex = max(shard.clearedCommitIndex, slices.Max(shard.lastCommitIndexes[:]))
+			shard.entries, shard.totalBytes, shard.lastCommitIndexes = nil, 0, nil
 		}
 		shard.mutex.Unlock()
 	}

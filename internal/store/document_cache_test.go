@@ -45,7 +45,7 @@ func TestMergeReusesTheRecordThatItsOfferRead(t *testing.T) {
 	f := openFixture(t, Options{FS: vfs.NewCrashableMem(), Directory: fixtureDirectory, Profile: ProfileDepot})
 	f.put("cold", "text", "crew")
 	f.reopen()
-	getBasis(t, f.Handle, "cold")
+	getHaveSet(t, f.Handle, "cold")
 	require.NoError(t, f.db.update([]string{"cold"}, new(durabilityPoint), func(merge *transaction) error {
 		err := merge.load(merge.byID["cold"])
 		requireEqual(t, "opened an iterator", merge.reader.pointers != nil, false)

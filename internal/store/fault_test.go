@@ -172,7 +172,7 @@ func TestNothingIsShownBeforeFsync(t *testing.T) {
 				return f.ListDocuments(IDRange{}, func(Entry) bool { finished.Store("entry", nil); return true })
 			},
 			"ReadTransfers": func() error {
-				request := TransferRequest{ID: "a", Sequence: 2, Partition: uint64(layout.EncodeChannelList([]string{"crew"}, []string{"crew"}).ComputePartition())}
+				request := TransferRequest{ID: "a", Sequence: 2, LocalityKey: uint64(layout.EncodeChannelList([]string{"crew"}, []string{"crew"}).ComputeLocalityKey())}
 				return f.ReadTransfers([]TransferRequest{request}, nil, func(int, Transfer) bool { finished.Store("transfer", nil); return true })
 			},
 		}
@@ -212,7 +212,7 @@ func TestFailedFsyncIsNeverAcknowledged(t *testing.T) {
 	<-old.Closed()
 	f.bindDatabase()
 	f.put("a", "3")
-	requireEqual(t, "writer count", len(f.getSummary("a")), 2)
+	requireEqual(t, "writer count", len(f.getVersionVector("a")), 2)
 	requireEqual(t, "epoch count", len(f.db.Epochs()), 2)
 	// A checkpoint must not be stored past merges that the failure may have lost.
 	require.ErrorIs(t, old.PutMetadata(MetadataEntry{Key: "checkpoint", Value: []byte("1")}), ErrUnavailable)

@@ -48,7 +48,7 @@ func TestScanWaitsOnlyForTheFsyncOfItsChannels(t *testing.T) {
 
 		for channel, expectedSequence := range map[string]uint64{"unrelated": 2, "former": 3, "current": 3, "": 3} {
 			page := <-pages[channel]
-			requireEqual(t, "Through and Horizon of channel "+channel, []uint64{page.Through, page.Horizon}, []uint64{expectedSequence, expectedSequence})
+			requireEqual(t, "Through and Horizon of channel "+channel, []uint64{page.Through, page.HighWatermark}, []uint64{expectedSequence, expectedSequence})
 			requireEqual(t, "channel "+channel+" has entries", len(page.Entries) > 0, true)
 		}
 		synctest.Wait()

@@ -90,7 +90,7 @@ func TestDropDeletesFingerprints(t *testing.T) {
 		f.options.FingerprintBytes = budgetBytes
 		f.reopen()
 		require.NoError(t, f.db.SetSubscription([]string{"other"}))
-		removal := &Removal{Summary: f.getSummary("order"), Channels: []string{"crew"}, Confirmed: true}
+		removal := &Removal{VersionVector: f.getVersionVector("order"), Channels: []string{"crew"}, Confirmed: true}
 		requireEqual(t, "Dropped", mergeIncoming(t, f.Handle, Incoming{ID: "order", Removal: removal}, true).Dropped, true)
 		f.options.FingerprintBytes = 0
 		f.reopen()

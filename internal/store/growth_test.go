@@ -7,7 +7,7 @@ import (
 	"github.com/portmere/coppice/test/require"
 )
 
-// buildWriterTransfer returns a state whose summary has writerCount ids from firstWriter, and one edit under the last.
+// buildWriterTransfer returns a state whose version vector has writerCount ids from firstWriter, and one edit under the last.
 func buildWriterTransfer(t testing.TB, firstWriter, writerCount int) []byte {
 	t.Helper()
 	var state revtree.State
@@ -16,13 +16,13 @@ func buildWriterTransfer(t testing.TB, firstWriter, writerCount int) []byte {
 	require.NoError(t, err)
 	encoded, err := revtree.ParseState(nil, revtree.AppendState(nil, &state))
 	require.NoError(t, err)
-	summary := make(revtree.Summary, writerCount)
-	for index := range summary {
-		summary[index] = revtree.Dot{Writer: revtree.WriterID(firstWriter + index), Counter: 1}
+	versionVector := make(revtree.VersionVector, writerCount)
+	for index := range versionVector {
+		versionVector[index] = revtree.Dot{Writer: revtree.WriterID(firstWriter + index), Counter: 1}
 	}
-	summary[writerCount-1] = state.Summary()[0]
-	encoded.Leaves[0].Flags, encoded.Leaves[0].Dots = encoded.Leaves[0].Flags&^4, encoded.Summary // 4 omits the dots
-	encoded.Summary = revtree.AppendSummary(nil, summary)
+	versionVector[writerCount-1] = state.VersionVector()[0]
+	encoded.Leaves[0].Flags, encoded.Leaves[0].Dots = encoded.Leaves[0].Flags&^4, encoded.VersionVector // 4 omits the dots
+	encoded.VersionVector = revtree.AppendVersionVector(nil, versionVector)
 	return encoded.AppendTransfer(nil)
 }
 
@@ -36,7 +36,7 @@ func TestGrowthQuotaIsRenewed(t *testing.T) {
 		nextWriter += count
 		return err
 	}
-	require.NoError(t, addWriters(device, 2*revtree.MaxSummaryEntries-10))
+	require.NoError(t, addWriters(device, 2*revtree.MaxVersionVectorEntries-10))
 	for range 3 {
 		require.ErrorIs(t, addWriters(device, 3000), revtree.ErrLimitExceeded)
 		for key, usage := range f.db.growth.used {

@@ -10,21 +10,21 @@ import (
 // A Handle performs document operations on a Database and enforces an Access.
 // All methods are safe for concurrent use.
 //
-// A document is readable if its audience meets the Read channels; any other document is
+// A document is readable if its current channel set meets the Read channels; any other document is
 // indistinguishable from a missing one. checkWriteRules holds the write rules.
 type Handle struct {
 	database    *Database
 	access      Access
 	read, write layout.ChannelSet
-	// readsHidden is set by WithHidden, and omitsChannels by readmit.
+	// readsHidden is set by WithHidden, and omitsChannels by retryWithFormerGrants.
 	readsHidden, omitsChannels bool
 	// omitsRemovalsThrough is set by WithoutPastRemovals.
 	omitsRemovalsThrough uint64
 	// findAttestations and listFormerAccess may be nil.
 	listFormerAccess func() ([]Access, error)
 	findAttestations func(id string) []Attestation
-	// guard is nil unless the database is incomplete.
-	guard *Guard
+	// staleReadPolicy is nil unless the database is incomplete.
+	staleReadPolicy *StaleReadPolicy
 }
 
 // WithAccess returns a Handle that is limited to access.
@@ -52,7 +52,7 @@ func (h *Handle) getNamespace() string {
 }
 
 func (h *Handle) canRead(document *layout.Header) bool {
-	return document.Exists() && !h.isRemoved(document) && h.read.MeetsAudience(document.Channels)
+	return document.Exists() && !h.isRemoved(document) && h.read.MeetsCurrentChannels(document.Channels)
 }
 
 // channelHistory is what the write rules know about a document.

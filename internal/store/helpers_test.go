@@ -136,13 +136,13 @@ func (f *fixture) getLeaves(id string) []revtree.RevisionID {
 	return leaves
 }
 
-func (f *fixture) getSummary(id string) (summary revtree.Summary) {
+func (f *fixture) getVersionVector(id string) (versionVector revtree.VersionVector) {
 	f.t.Helper()
 	require.NoError(f.t, f.View(id, func(d *Document) error {
-		summary = slices.Clone(d.State.Summary())
+		versionVector = slices.Clone(d.State.VersionVector())
 		return nil
 	}))
-	return summary
+	return versionVector
 }
 
 // putBlob returns an attachment whose blob is stored and not pinned.
@@ -183,11 +183,11 @@ func readTransfer(t testing.TB, source *Handle, request TransferRequest, scope [
 	return result
 }
 
-func getBasis(t testing.TB, h *Handle, id string) []byte {
+func getHaveSet(t testing.TB, h *Handle, id string) []byte {
 	t.Helper()
-	holdings, err := h.CompareOffers([]Offer{{ID: id}})
+	comparisons, err := h.CompareOffers([]Offer{{ID: id}})
 	require.NoError(t, err)
-	return holdings[0].Basis
+	return comparisons[0].HaveSet
 }
 
 func mergeIncoming(t testing.TB, target *Handle, incoming Incoming, fromUpstream bool) MergeResult {
@@ -201,7 +201,7 @@ func mergeIncoming(t testing.TB, target *Handle, incoming Incoming, fromUpstream
 // copyDocument transfers id from source to target, as the sync layer does.
 func copyDocument(t testing.TB, source, target *Handle, id string, fromUpstream bool) MergeResult {
 	t.Helper()
-	transfer := readTransfer(t, source, TransferRequest{ID: id, Basis: getBasis(t, target, id)}, nil)
+	transfer := readTransfer(t, source, TransferRequest{ID: id, HaveSet: getHaveSet(t, target, id)}, nil)
 	require.NoError(t, transfer.Err)
 	return mergeIncoming(t, target, Incoming{ID: id, Transfer: transfer.Data, Removal: transfer.Removal}, fromUpstream)
 }

@@ -17,9 +17,9 @@ func (h *Handle) WithHidden() *Handle {
 	return &extended
 }
 
-// isRemoved reports whether h sees document as a stub.
+// isRemoved reports whether h sees document as an eviction marker.
 func (h *Handle) isRemoved(document *layout.Header) bool {
-	return document.IsStub() || document.IsHidden() && !h.readsHidden
+	return document.IsEvicted() || document.IsHidden() && !h.readsHidden
 }
 
 // setHidden enters a change of visibility into the feed. origin is that of the entry.
@@ -31,14 +31,14 @@ func (c *change) setHidden(isHidden bool, origin uint64) (isChanged bool) {
 	return true
 }
 
-// findRemovedSummary returns the summary with which c is known to have left the subscription, or
+// findRemovedVersionVector returns the version vector with which c is known to have left the subscription, or
 // nil if c is visible or absent.
-func (c *change) findRemovedSummary(marker *recheckMarker) revtree.Summary {
+func (c *change) findRemovedVersionVector(marker *refetchRequest) revtree.VersionVector {
 	switch {
 	case c.isHidden:
-		return marker.announced.Union(c.recheck.announced)
+		return marker.announced.Union(c.refetch.announced)
 	case c.state.LeafCount() == 0:
-		return c.witness
+		return c.evictedVersion
 	default:
 		return nil
 	}

@@ -103,10 +103,10 @@ func (w *indexWriter) add(kind operationKind, key, value []byte, sequence uint64
 }
 
 // visitChannels visits the index channels of h: the whole feed, then its history.
-func visitChannels(h *layout.Header, visit func(channel []byte, inAudience bool)) {
+func visitChannels(h *layout.Header, visit func(channel []byte, isCurrent bool)) {
 	visit(nil, true)
-	for channel, inAudience := range h.Channels.All() {
-		visit(channel, inAudience)
+	for channel, isCurrent := range h.Channels.All() {
+		visit(channel, isCurrent)
 	}
 }
 
@@ -122,10 +122,10 @@ func (w *indexWriter) deleteDocument(id string, h *layout.Header) {
 	if h.Flags&layout.FlagRewritten != 0 {
 		kind = operationDelete
 	}
-	w.add(kind, w.take(w.space.AppendRecordKey(w.buffer, h.Partition, h.Sequence)), nil, 0)
-	visitChannels(h, func(channel []byte, inAudience bool) {
+	w.add(kind, w.take(w.space.AppendRecordKey(w.buffer, h.LocalityKey, h.Sequence)), nil, 0)
+	visitChannels(h, func(channel []byte, isCurrent bool) {
 		w.add(operationSingleDelete, w.take(w.space.AppendChannelKey(w.buffer, channel, h.Sequence)), nil, 0)
-		if inAudience && h.Flags&layout.FlagConflicted != 0 {
+		if isCurrent && h.Flags&layout.FlagConflicted != 0 {
 			w.add(operationDelete, w.take(w.space.AppendScopedKey(w.buffer, layout.KindConflict, string(channel), id)), nil, 0)
 		}
 	})
@@ -134,17 +134,17 @@ func (w *indexWriter) deleteDocument(id string, h *layout.Header) {
 // addDocument keeps record until flush.
 func (w *indexWriter) addDocument(id string, h *layout.Header, origin uint64, record []byte) {
 	w.setRecord(id, h, record)
-	visitChannels(h, func(channel []byte, inAudience bool) {
+	visitChannels(h, func(channel []byte, isCurrent bool) {
 		key := w.take(w.space.AppendChannelKey(w.buffer, channel, h.Sequence))
-		w.add(operationSet, key, w.take(h.AppendEntry(w.buffer, id, origin, inAudience)), h.Sequence)
-		if inAudience && h.Flags&layout.FlagConflicted != 0 {
+		w.add(operationSet, key, w.take(h.AppendEntry(w.buffer, id, origin, isCurrent)), h.Sequence)
+		if isCurrent && h.Flags&layout.FlagConflicted != 0 {
 			w.add(operationSet, w.take(w.space.AppendScopedKey(w.buffer, layout.KindConflict, string(channel), id)), nil, 0)
 		}
 	})
 }
 
 func (w *indexWriter) setRecord(id string, h *layout.Header, record []byte) {
-	w.add(operationSet, w.take(w.space.AppendRecordKey(w.buffer, h.Partition, h.Sequence)), record, h.Sequence)
+	w.add(operationSet, w.take(w.space.AppendRecordKey(w.buffer, h.LocalityKey, h.Sequence)), record, h.Sequence)
 	if h.Flags&layout.FlagAttachments != 0 {
 		w.add(operationSet, w.take(w.space.AppendKey(w.buffer, layout.KindAttached, id)), nil, 0)
 	}

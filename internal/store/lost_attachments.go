@@ -60,14 +60,14 @@ func (s *lostAttachmentSet) watchCandidates() (ids []string, added <-chan struct
 
 // reportLostAttachment is reportCorruptDocument for a document whose attachment is absent or quarantined.
 func (d *Database) reportLostAttachment(id string, err error) error {
-	d.rechecks.lost.addCandidate(strings.Clone(id))
+	d.refetches.lost.addCandidate(strings.Clone(id))
 	return d.reportCorruptDocument(id, err)
 }
 
 // WatchLostAttachments returns the documents that h may read and that lack an attachment's content,
 // and a channel that is closed when there may be another. The sync layer requests them from a client.
 func (h *Handle) WatchLostAttachments() (ids []string, changed <-chan struct{}) {
-	candidates, changed := h.database.rechecks.lost.watchCandidates()
+	candidates, changed := h.database.refetches.lost.watchCandidates()
 	return slices.DeleteFunc(candidates, func(id string) bool {
 		lost, _ := h.findLostAttachments(id)
 		return len(lost) == 0
@@ -78,7 +78,7 @@ func (h *Handle) WatchLostAttachments() (ids []string, changed <-chan struct{}) 
 // failed read, which has its own repair, and forgets a candidate that proves to be complete.
 func (h *Handle) findLostAttachments(id string) (lost []revtree.Attachment, digest revtree.Digest) {
 	d := h.database
-	reportCount, isComplete := d.rechecks.lost.getReportCount(id), false
+	reportCount, isComplete := d.refetches.lost.getReportCount(id), false
 	if reportCount == 0 {
 		return nil, digest
 	}
@@ -102,7 +102,7 @@ func (h *Handle) findLostAttachments(id string) (lost []revtree.Attachment, dige
 		return nil
 	})
 	if isComplete && err == nil {
-		d.rechecks.lost.removeCandidate(id, reportCount)
+		d.refetches.lost.removeCandidate(id, reportCount)
 	}
 	return lost, digest
 }
@@ -116,7 +116,7 @@ func (h *Handle) requestLostAttachments(batch MergeBatch, results []MergeResult)
 		}
 		if lost, digest := h.findLostAttachments(incoming.ID); len(lost) > 0 {
 			if transfer, err := revtree.DecodeTransfer(incoming.Transfer); err == nil && transfer.Digest() == digest {
-				result.IsIncomplete, result.MissingBlobs, result.Summary = true, lost, transfer.Summary()
+				result.IsIncomplete, result.MissingBlobs, result.VersionVector = true, lost, transfer.VersionVector()
 			}
 		}
 	}

@@ -19,7 +19,7 @@ import (
 func (h *Handle) Merge(batch MergeBatch) ([]MergeResult, error) {
 	results, err := h.mergeBatch(batch)
 	if err == nil && !h.isTrusted() {
-		err = h.readmit(batch, results)
+		err = h.retryWithFormerGrants(batch, results)
 	}
 	if err != nil {
 		return nil, err
@@ -82,25 +82,25 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	if err != nil {
 		return err
 	}
-	marker := t.database.rechecks.find(c.id)
-	removedSummary, isRecheckPending := c.findRemovedSummary(&marker), marker.isPending
+	marker := t.database.refetches.find(c.id)
+	removedVersionVector, isRefetchPending := c.findRemovedVersionVector(&marker), marker.isPending
 	admitter := h.newLeafAdmitter(t, c, mergeLimitFactors[h.access.Tier])
 	options := admitter.buildOptions(func(added []*revtree.Leaf) error {
 		// The marker may stand for a damaged blob, which this sender holds.
-		includesHeldBlobs := isRecheckPending && batch.FromUpstream && transfer.Digest() == c.state.Digest()
+		includesHeldBlobs := isRefetchPending && batch.FromUpstream && transfer.Digest() == c.state.Digest()
 		return admitter.admitReceivedLeaves(added, batch.FromUpstream, includesHeldBlobs)
 	})
 	options.LoadContent, options.RepeatsSketch = admitter.loadContent, !batch.FromUpstream
 	// A node that only forwards the document leaves this to its upstream: it would drop its dot with
 	// the state, and add another at the sender's next push.
-	if !h.trustsLeaves() && len(removedSummary) == 0 && t.isInSubscription(c, transfer) {
+	if !h.trustsLeaves() && len(removedVersionVector) == 0 && t.isInSubscription(c, transfer) {
 		options.VerifyID = verifyRevisionID
 	}
 	merged, err := c.state.MergeTransfer(transfer, options)
 	admitter.chargeGrowth()
 	if errors.Is(err, errIncomplete) || errors.Is(err, revtree.ErrPathsOmitted) {
 		result.MissingBodies, result.MissingBlobs = admitter.missingBodies, admitter.listMissingBlobs()
-		result.IsIncomplete, result.Summary = true, transfer.Summary()
+		result.IsIncomplete, result.VersionVector = true, transfer.VersionVector()
 		return nil
 	}
 	if err != nil {
@@ -126,15 +126,15 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	}
 	if merged.Changed && !batch.FromUpstream {
 		// A client's stale copy does not make a removed document visible again.
-		c.hasOwnEdit, c.isFromClient, c.isHidden = true, true, len(removedSummary) > 0 && removedSummary.Proves(c.id, c.state.Summary())
+		c.hasOwnEdit, c.isFromClient, c.isHidden = true, true, len(removedVersionVector) > 0 && removedVersionVector.Proves(c.id, c.state.VersionVector())
 	}
 	result.Changed = merged.Changed
 	if merged.Changed && c.state.Digest() == transfer.Digest() {
 		c.origin = batch.Origin
 	}
 	isRestored := c.loadError != nil && c.state.Digest() == c.previous.Digest
-	if c.state.LeafCount() > 0 && (batch.FromUpstream || isRestored) && coversAll(c.state, marker.announced, c.recheck.announced) {
-		c.recheck.action = recheckClear
+	if c.state.LeafCount() > 0 && (batch.FromUpstream || isRestored) && coversAll(c.state, marker.announced, c.refetch.announced) {
+		c.refetch.action = refetchClear
 	}
 	return nil
 }
@@ -146,7 +146,7 @@ func (t *transaction) isInSubscription(c *change, transfer *revtree.Transfer) bo
 		slices.ContainsFunc(transfer.ChannelHistory(), func(channel string) bool { return subscription.Contains([]byte(channel)) })
 }
 
-// coversAll avoids State.Summary, which is O(writers), for the usual empty summaries.
-func coversAll(state *revtree.State, first, second revtree.Summary) bool {
-	return len(first)+len(second) == 0 || state.Summary().Dominates(first.Union(second))
+// coversAll avoids State.VersionVector, which is O(writers), for the usual empty version vectors.
+func coversAll(state *revtree.State, first, second revtree.VersionVector) bool {
+	return len(first)+len(second) == 0 || state.VersionVector().Dominates(first.Union(second))
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/portmere/coppice/test/require"
 )
 
-func (f *fixture) requireRechecks(expected ...string) {
+func (f *fixture) requireRefetches(expected ...string) {
 	f.t.Helper()
-	ids, err := f.db.ListDueRechecks(7, "", 0)
+	ids, err := f.db.ListDueRefetches(7, "", 0)
 	require.NoError(f.t, err)
 	requireEqual(f.t, "rechecks", ids, expected)
 }
@@ -27,7 +27,7 @@ func newSubscriber(t *testing.T, hub *fixture, channels ...string) *fixture {
 // sendRemoval delivers the source's removal of "a" from the channel "crew".
 func sendRemoval(t *testing.T, source *Handle, target *fixture, isConfirmed bool) MergeResult {
 	t.Helper()
-	removal := readTransfer(t, source, TransferRequest{ID: "a", Basis: getBasis(t, target.Handle, "a")}, []string{"crew"}).Removal
+	removal := readTransfer(t, source, TransferRequest{ID: "a", HaveSet: getHaveSet(t, target.Handle, "a")}, []string{"crew"}).Removal
 	removal.Confirmed = removal.Confirmed || isConfirmed
 	result := mergeIncoming(t, target.Handle, Incoming{ID: "a", Removal: removal}, true)
 	require.NoError(t, result.Err)
@@ -41,9 +41,9 @@ func TestOriginIsSetOnlyForAnExactCopy(t *testing.T) {
 	entry := scanAll(t, tablet.Handle, "")[0]
 	requireEqual(t, "Origin of a copy", entry.Origin, 7)
 	requireEqual(t, "repeated merge", copyDocument(t, hub.Handle, tablet.Handle, "a", true), MergeResult{})
-	holdings, err := hub.CompareOffers([]Offer{{ID: "b", Digest: 1}, {ID: "a", Digest: entry.Digest}})
+	comparisons, err := hub.CompareOffers([]Offer{{ID: "b", Digest: 1}, {ID: "a", Digest: entry.Digest}})
 	require.NoError(t, err)
-	requireEqual(t, "holdings", holdings, []Holding{{}, {Equal: true, Held: true}})
+	requireEqual(t, "holdings", comparisons, []OfferComparison{{}, {Equal: true, Held: true}})
 
 	tablet.put("a", "offline")
 	requireEqual(t, "Origin of an edit", scanAll(t, tablet.Handle, "")[0].Origin, 0)
@@ -56,7 +56,7 @@ func TestStaleHintReturnsCurrentState(t *testing.T) {
 	f := newFixture(t)
 	f.put("a", "1", "crew")
 	entry := scanAll(t, f.Handle, "")[0]
-	request := TransferRequest{ID: "a", Partition: entry.Partition, Sequence: entry.Sequence}
+	request := TransferRequest{ID: "a", LocalityKey: entry.LocalityKey, Sequence: entry.Sequence}
 	requireEqual(t, "transfer", readTransfer(t, f.Handle, request, nil), readTransfer(t, f.Handle, TransferRequest{ID: "a"}, nil))
 	f.put("a", "2", "crew")
 	requireEqual(t, "Sequence", readTransfer(t, f.Handle, request, nil).Sequence, 2)
@@ -71,7 +71,7 @@ func TestMergeWaitsForBodiesAndBlobs(t *testing.T) {
 	}
 	result := copyDocument(t, source.Handle, target.Handle, "a", true)
 	requireEqual(t, "missing bodies and blobs", []int{len(result.MissingBodies), len(result.MissingBlobs)}, []int{3, 1})
-	requireEqual(t, "Summary", result.Summary, source.getSummary("a"))
+	requireEqual(t, "Summary", result.VersionVector, source.getVersionVector("a"))
 
 	var bodies []StagedBody
 	require.NoError(t, source.ReadBodies("a", result.MissingBodies, func(revision revtree.RevisionID, body []byte) bool {
@@ -100,18 +100,18 @@ func TestDropNeedsConfirmedRemovalThatCoversLocalEdits(t *testing.T) {
 	tablet := newSubscriber(t, hub, "crew")
 	hub.put("a", "2", "other")
 	requireEqual(t, "unconfirmed removal", sendRemoval(t, hub.Handle, tablet, false), MergeResult{})
-	tablet.requireRechecks("a")
+	tablet.requireRefetches("a")
 
 	offline := tablet.put("a", "offline", "crew")
 	requireEqual(t, "removal that misses an edit", sendRemoval(t, hub.Handle, tablet, true), MergeResult{})
 	tablet.reopen()
-	tablet.requireRechecks("a")
+	tablet.requireRefetches("a")
 
 	copyDocument(t, tablet.Handle, hub.Handle, "a", false)
 	hub.apply(Edit{ID: "a", Parent: offline, Deleted: true})
 	requireEqual(t, "covering removal", sendRemoval(t, hub.Handle, tablet, true), MergeResult{Changed: true, Dropped: true})
 	requireEqual(t, "repeated removal", sendRemoval(t, hub.Handle, tablet, true), MergeResult{})
-	tablet.requireRechecks()
+	tablet.requireRefetches()
 	requireEqual(t, "leaves", tablet.getLeaves("a"), nil)
 	requireEqual(t, "Info", tablet.db.Info(), Info{UpdateSequence: 3})
 	requireEqual(t, "feed", scanAll(t, tablet.Handle, "crew"), []Entry{{ID: "a", Sequence: 3, Departed: true, Dropped: true}})
@@ -119,10 +119,10 @@ func TestDropNeedsConfirmedRemovalThatCoversLocalEdits(t *testing.T) {
 	hub.put("a", "returned", "crew")
 	copyDocument(t, hub.Handle, tablet.Handle, "a", true)
 	requireEqual(t, "leaves", tablet.getLeaves("a"), hub.getLeaves("a"))
-	tablet.requireRechecks()
+	tablet.requireRefetches()
 }
 
-func TestDepotForwardsRemovalAndRechecksStaleState(t *testing.T) {
+func TestDepotForwardsRemovalAndRefetchesStaleState(t *testing.T) {
 	hub := newFixture(t)
 	hub.put("a", "1", "crew")
 	depot, tablet := newSubscriber(t, hub, "crew"), newSubscriber(t, hub, "crew")
@@ -132,11 +132,11 @@ func TestDepotForwardsRemovalAndRechecksStaleState(t *testing.T) {
 	requireEqual(t, "Dropped", sendRemoval(t, depot.Handle, tablet, false).Dropped, true)
 
 	copyDocument(t, stale.Handle, depot.Handle, "a", false)
-	depot.requireRechecks("a")
+	depot.requireRefetches("a")
 	requireEqual(t, "Dropped", sendRemoval(t, hub.Handle, depot, true).Dropped, true)
 }
 
-func TestStaleUpstreamDoesNotClearRecheck(t *testing.T) {
+func TestStaleUpstreamDoesNotClearRefetch(t *testing.T) {
 	for _, isConfirmed := range []bool{false, true} {
 		hub, staleHub := newFixture(t), newFixture(t)
 		hub.put("a", "1", "crew")
@@ -146,14 +146,14 @@ func TestStaleUpstreamDoesNotClearRecheck(t *testing.T) {
 		sendRemoval(t, hub.Handle, tablet, isConfirmed)
 		tablet.reopen()
 		copyDocument(t, staleHub.Handle, tablet.Handle, "a", true)
-		tablet.requireRechecks("a")
+		tablet.requireRefetches("a")
 		hub.put("a", "returned", "crew")
 		copyDocument(t, hub.Handle, tablet.Handle, "a", true)
-		tablet.requireRechecks()
+		tablet.requireRefetches()
 	}
 }
 
-func TestWidenedSubscriptionMarksStubs(t *testing.T) {
+func TestWidenedSubscriptionRefetchesEvictedDocuments(t *testing.T) {
 	for _, subscription := range [][]string{nil, {"crew", "other"}} {
 		hub := newFixture(t)
 		hub.put("a", "1", "crew")
@@ -161,9 +161,9 @@ func TestWidenedSubscriptionMarksStubs(t *testing.T) {
 		hub.put("a", "2", "other")
 		sendRemoval(t, hub.Handle, tablet, true)
 		require.NoError(t, tablet.db.SetSubscription(subscription))
-		tablet.requireRechecks("a")
+		tablet.requireRefetches("a")
 		copyDocument(t, hub.Handle, tablet.Handle, "a", true)
-		tablet.requireRechecks()
+		tablet.requireRefetches()
 	}
 }
 
@@ -189,16 +189,16 @@ func TestRemovalIsIgnoredOutsideItsScope(t *testing.T) {
 	}
 }
 
-func TestLostGrantEchoesOnlyTheRequestersSummary(t *testing.T) {
+func TestLostGrantEchoesOnlyTheRequestersVersionVector(t *testing.T) {
 	hub := newFixture(t)
 	hub.put("a", "1", "crew")
 	tablet := newSubscriber(t, hub, "crew")
 	hub.put("a", "2", "crew")
 	revoked := hub.db.WithAccess(Access{Read: []string{"new"}})
-	request := TransferRequest{ID: "a", Basis: getBasis(t, tablet.Handle, "a")}
-	requireEqual(t, "Removal", *readTransfer(t, revoked, request, nil).Removal, Removal{Summary: tablet.getSummary("a")})
+	request := TransferRequest{ID: "a", HaveSet: getHaveSet(t, tablet.Handle, "a")}
+	requireEqual(t, "Removal", *readTransfer(t, revoked, request, nil).Removal, Removal{VersionVector: tablet.getVersionVector("a")})
 	tablet.put("a", "offline", "crew")
-	request.Basis = getBasis(t, tablet.Handle, "a")
+	request.HaveSet = getHaveSet(t, tablet.Handle, "a")
 	requireEqual(t, "transfer", readTransfer(t, revoked, request, nil), Transfer{})
 }
 
@@ -207,9 +207,9 @@ func TestSubscriptionMarksDocumentsOutsideIt(t *testing.T) {
 	f.put("inside", "1", "crew")
 	f.put("outside", "1", "other")
 	require.NoError(t, f.db.SetSubscription([]string{"crew", "crew"}))
-	f.requireRechecks("outside")
+	f.requireRefetches("outside")
 	f.put("inside", "2", "other")
-	f.requireRechecks("inside", "outside")
+	f.requireRefetches("inside", "outside")
 	requireEqual(t, "Retained", readTransfer(t, f.Handle, TransferRequest{ID: "inside"}, nil).Retained, false)
 	for _, subscription := range [][]string{{"crew"}, {}, nil} {
 		require.NoError(t, f.db.SetSubscription(subscription))

@@ -43,7 +43,7 @@ func (e *engine) isMigrated() (bool, error) {
 // migrate raises the version in one commit, so that older programs refuse the directory. It converts
 // nothing: readers accept the keys and values of every format, and writers replace them. A
 // conversion that must visit every document is only scheduled here, and runs in the background.
-func (g *generation) migrate() error {
+func (g *catalogSnapshot) migrate() error {
 	key, version := layout.Catalog.AppendPrefix(nil, layout.KindMigratedVersion), []byte(strconv.Itoa(formatVersion))
 	migratedVersion, err := g.engine.GetValue(key)
 	if err != nil || bytes.Equal(migratedVersion, version) {

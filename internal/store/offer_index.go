@@ -23,13 +23,13 @@ type OfferIndex struct {
 }
 
 type indexedEntry struct {
-	digest    revtree.Digest
-	sequence  uint64
-	partition uint32
+	digest      revtree.Digest
+	sequence    uint64
+	localityKey uint32
 }
 
 // BuildOfferIndex returns an empty index unless a sample of offers, which must not be empty, is
-// held in one partition.
+// held in one locality key.
 func (h *Handle) BuildOfferIndex(offers []Offer) (*OfferIndex, error) {
 	index := &OfferIndex{handle: h}
 	channel, err := h.findCommonChannel(offers)
@@ -40,14 +40,14 @@ func (h *Handle) BuildOfferIndex(offers []Offer) (*OfferIndex, error) {
 	index.entries = make(map[string]indexedEntry, len(page.Entries))
 	for i := range page.Entries {
 		if entry := &page.Entries[i]; !entry.Departed {
-			index.entries[entry.ID] = indexedEntry{entry.Digest, entry.Sequence, uint32(entry.Partition)}
+			index.entries[entry.ID] = indexedEntry{entry.Digest, entry.Sequence, uint32(entry.LocalityKey)}
 		}
 	}
 	return index, err
 }
 
-// findCommonChannel returns the readable channel of the offers' partition that has the smallest
-// share of other partitions, or "".
+// findCommonChannel returns the readable channel of the offers' locality key that has the smallest
+// share of other locality keys, or "".
 func (h *Handle) findCommonChannel(offers []Offer) (best string, err error) {
 	var held []layout.Header
 	err = h.database.readHeaders(sampledOfferCount, func(index int) string { return offers[index*(len(offers)-1)/(sampledOfferCount-1)].ID },
@@ -57,7 +57,7 @@ func (h *Handle) findCommonChannel(offers []Offer) (best string, err error) {
 			}
 			return nil
 		})
-	if err != nil || len(held) <= sampledOfferCount/2 || slices.ContainsFunc(held, func(pointer layout.Header) bool { return pointer.Partition != held[0].Partition }) {
+	if err != nil || len(held) <= sampledOfferCount/2 || slices.ContainsFunc(held, func(pointer layout.Header) bool { return pointer.LocalityKey != held[0].LocalityKey }) {
 		return "", err
 	}
 	channels := slices.DeleteFunc(held[0].Channels.GetHistory(), func(channel string) bool { return !h.read.Contains([]byte(channel)) })
@@ -67,7 +67,7 @@ func (h *Handle) findCommonChannel(offers []Offer) (best string, err error) {
 		if err != nil {
 			return "", err
 		}
-		others := slices.DeleteFunc(page.Entries, func(entry Entry) bool { return entry.Partition == uint64(held[0].Partition) })
+		others := slices.DeleteFunc(page.Entries, func(entry Entry) bool { return entry.LocalityKey == uint64(held[0].LocalityKey) })
 		if len(others) < minOtherCount {
 			best, minOtherCount = channel, len(others)
 		}
@@ -80,9 +80,9 @@ func (x *OfferIndex) IsEmpty() bool { return len(x.entries) == 0 }
 
 // CompareOffers is Handle.CompareOffers, except that a state which was held when the index was
 // built still counts as Equal.
-func (x *OfferIndex) CompareOffers(offers []Offer) ([]Holding, error) {
+func (x *OfferIndex) CompareOffers(offers []Offer) ([]OfferComparison, error) {
 	d := x.handle.database
-	holdings := make([]Holding, len(offers))
+	comparisons := make([]OfferComparison, len(offers))
 	type differingEntry struct {
 		indexedEntry
 		offerIndex int
@@ -90,9 +90,9 @@ func (x *OfferIndex) CompareOffers(offers []Offer) ([]Holding, error) {
 	var differing []differingEntry
 	for index, offer := range offers {
 		switch entry, found := x.entries[offer.ID]; {
-		case !found || d.rechecks.contains(offer.ID):
+		case !found || d.refetches.contains(offer.ID):
 		case entry.digest == offer.Digest:
-			holdings[index] = Holding{Equal: true, Held: true}
+			comparisons[index] = OfferComparison{Equal: true, Held: true}
 		default:
 			differing = append(differing, differingEntry{entry, index})
 		}
@@ -100,8 +100,8 @@ func (x *OfferIndex) CompareOffers(offers []Offer) ([]Holding, error) {
 	slices.SortFunc(differing, func(a, b differingEntry) int { return cmp.Compare(a.sequence, b.sequence) })
 	if err := d.read(func(r *reader) error {
 		for _, entry := range differing {
-			if basis := r.findBasis(offers[entry.offerIndex].ID, entry.indexedEntry); basis != nil {
-				holdings[entry.offerIndex] = Holding{Held: true, Basis: basis}
+			if haveSet := r.findHaveSet(offers[entry.offerIndex].ID, entry.indexedEntry); haveSet != nil {
+				comparisons[entry.offerIndex] = OfferComparison{Held: true, HaveSet: haveSet}
 			}
 		}
 		return nil
@@ -111,7 +111,7 @@ func (x *OfferIndex) CompareOffers(offers []Offer) ([]Holding, error) {
 
 	var remaining []Offer
 	for index := range offers {
-		if !holdings[index].Held {
+		if !comparisons[index].Held {
 			remaining = append(remaining, offers[index])
 		}
 	}
@@ -119,20 +119,20 @@ func (x *OfferIndex) CompareOffers(offers []Offer) ([]Holding, error) {
 	if err != nil {
 		return nil, err
 	}
-	for index := range holdings {
-		if !holdings[index].Held {
-			holdings[index], compared = compared[0], compared[1:]
+	for index := range comparisons {
+		if !comparisons[index].Held {
+			comparisons[index], compared = compared[0], compared[1:]
 		}
 	}
-	return holdings, nil
+	return comparisons, nil
 }
 
-// findBasis returns nil if the entry's record was replaced, is unreadable, or is wide.
-func (r *reader) findBasis(id string, entry indexedEntry) []byte {
-	stored, found := r.findAdjacentRecord(id, entry.partition, entry.sequence)
+// findHaveSet returns nil if the entry's record was replaced, is unreadable, or is wide.
+func (r *reader) findHaveSet(id string, entry indexedEntry) []byte {
+	stored, found := r.findAdjacentRecord(id, entry.localityKey, entry.sequence)
 	if !found || stored.Flags&layout.FlagWide != 0 {
 		return nil
 	}
-	basis, _ := r.buildNarrowBasis(stored.Payload) // The lookup by id reports the error.
-	return basis
+	haveSet, _ := r.buildNarrowHaveSet(stored.Payload) // The lookup by id reports the error.
+	return haveSet
 }

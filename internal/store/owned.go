@@ -3,7 +3,7 @@ package store
 // deleteOwnedData deletes what a document owns besides its record, when that becomes a stub. Whatever
 // is stored by document id must be deleted here, or else it outlives every dropped document.
 //
-// The rest follows from the change itself: indexWriter replaces the index entries, the recheck
+// The rest follows from the change itself: indexWriter replaces the index entries, the refetch
 // marker is cleared, and blobIndex.applyChange frees the attachments and the partial downloads.
 func (t *transaction) deleteOwnedData(c *change) error {
 	if c.isReplaced {
@@ -12,7 +12,7 @@ func (t *transaction) deleteOwnedData(c *change) error {
 	if err := t.deleteStaged(c.id); err != nil {
 		return err
 	}
-	// Most stubs are of documents that this node never held, and need no tombstone.
+	// Most eviction markers are of documents that this node never held, and need no tombstone.
 	key := t.database.buildAttestationKey(c.id)
 	exists, err := t.reader.containsKey(key)
 	if exists {

@@ -6,10 +6,10 @@ import (
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// A Guard makes a Handle of an incomplete database refuse each answer that the missing data could
+// A StaleReadPolicy makes a Handle of an incomplete database refuse each answer that the missing data could
 // change. It always covers the documents for which MayBeDamaged holds, until they are written or
 // received again. A document that the database does not hold can always be created.
-type Guard struct {
+type StaleReadPolicy struct {
 	// Cause is wrapped by every refusal.
 	Cause error
 	// RefusesAbsence covers every document that the database does not hold.
@@ -19,58 +19,58 @@ type Guard struct {
 	isCreating bool
 }
 
-// WithGuard returns a copy of h that applies guard.
-func (h *Handle) WithGuard(guard Guard) *Handle {
+// WithStaleReadPolicy returns a copy of h that applies guard.
+func (h *Handle) WithStaleReadPolicy(staleReadPolicy StaleReadPolicy) *Handle {
 	guarded := *h
-	guarded.guard = &guard
+	guarded.staleReadPolicy = &staleReadPolicy
 	return &guarded
 }
 
-// ViewBeforeCreation is View for a caller that creates id if it is absent, which no Guard refuses.
+// ViewBeforeCreation is View for a caller that creates id if it is absent, which no StaleReadPolicy refuses.
 func (h *Handle) ViewBeforeCreation(id string, visit func(*Document) error) error {
-	if h.guard != nil {
-		h = h.WithGuard(*h.guard)
-		h.guard.isCreating = true
+	if h.staleReadPolicy != nil {
+		h = h.WithStaleReadPolicy(*h.staleReadPolicy)
+		h.staleReadPolicy.isCreating = true
 	}
 	return h.View(id, visit)
 }
 
 // CheckListing fails if a result that claims to be complete could lack a document.
 func (h *Handle) CheckListing() error {
-	if h.guard != nil && h.guard.RefusesListings {
-		return fmt.Errorf("a listing could be incomplete: %w", h.guard.Cause)
+	if h.staleReadPolicy != nil && h.staleReadPolicy.RefusesListings {
+		return fmt.Errorf("a listing could be incomplete: %w", h.staleReadPolicy.Cause)
 	}
 	return nil
 }
 
 // checkCurrent decides on the state of id that was stored at sequence, which is 0 if there is none.
 func (h *Handle) checkCurrent(id string, sequence uint64) error {
-	if h.guard != nil && h.database.MayBeDamaged(id) && sequence <= h.database.RecoverySequence() {
-		return fmt.Errorf("document %q may be out of date or missing here: %w", id, h.guard.Cause)
+	if h.staleReadPolicy != nil && h.database.MayBeDamaged(id) && sequence <= h.database.RecoverySequence() {
+		return fmt.Errorf("document %q may be out of date or missing here: %w", id, h.staleReadPolicy.Cause)
 	}
 	return nil
 }
 
-func (h *Handle) checkGuardedRead(id string, stored *layout.Header) error {
-	if h.guard == nil || h.guard.isCreating && !stored.IsVisible() {
+func (h *Handle) checkStaleRead(id string, stored *layout.Header) error {
+	if h.staleReadPolicy == nil || h.staleReadPolicy.isCreating && !stored.IsVisible() {
 		return nil
 	}
-	if h.guard.RefusesAbsence && !stored.IsHeld() {
-		return fmt.Errorf("document %q may exist on a server: %w", id, h.guard.Cause)
+	if h.staleReadPolicy.RefusesAbsence && !stored.IsHeld() {
+		return fmt.Errorf("document %q may exist on a server: %w", id, h.staleReadPolicy.Cause)
 	}
 	return h.checkCurrent(id, stored.Sequence)
 }
 
-func (h *Handle) checkGuardedEdit(c *change, edit *Edit) error {
-	if h.guard == nil || !c.previous.IsVisible() && (edit.Parent.IsZero() || edit.Path != nil) {
+func (h *Handle) checkStaleEdit(c *change, edit *Edit) error {
+	if h.staleReadPolicy == nil || !c.previous.IsVisible() && (edit.Parent.IsZero() || edit.Path != nil) {
 		return nil
 	}
-	return h.checkGuardedRead(c.id, &c.previous)
+	return h.checkStaleRead(c.id, &c.previous)
 }
 
-// checkGuardedEntries refuses a whole page, because a reader of the feed must skip no entry.
-func (h *Handle) checkGuardedEntries(entries []Entry) error {
-	for index := 0; h.guard != nil && index < len(entries); index++ {
+// checkStaleEntries refuses a whole page, because a reader of the feed must skip no entry.
+func (h *Handle) checkStaleEntries(entries []Entry) error {
+	for index := 0; h.staleReadPolicy != nil && index < len(entries); index++ {
 		if err := h.checkCurrent(entries[index].ID, entries[index].Sequence); err != nil {
 			return err
 		}

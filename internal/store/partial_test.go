@@ -7,7 +7,7 @@ import (
 	"github.com/portmere/coppice/test/require"
 )
 
-func TestGuardRefusesOnlyWhatTheDamageTouched(t *testing.T) {
+func TestStaleReadPolicyRefusesOnlyWhatTheDamageTouched(t *testing.T) {
 	f, cause := newFixture(t), errors.New("not ready")
 	intact, reverted := f.put("intact", "body", "1"), f.put("reverted", "body", "1")
 	ids := damagedIDs{}
@@ -17,7 +17,7 @@ func TestGuardRefusesOnlyWhatTheDamageTouched(t *testing.T) {
 		s.beginRecovery(new(damageScope).extend(ids), f.db.DurableSequence())
 		return nil
 	}))
-	guarded := f.WithGuard(Guard{Cause: cause})
+	guarded := f.WithStaleReadPolicy(StaleReadPolicy{Cause: cause})
 	requireReads := func(expected map[string]error) {
 		t.Helper()
 		for id, err := range expected {

@@ -17,8 +17,8 @@ type reader struct {
 	// pointers and records share the snapshot. Separate iterators keep ascending seeks cheap in both ranges.
 	pointers, records *kv.Iterator
 	key               []byte
-	// ticket is a commit that the snapshot includes.
-	ticket uint64
+	// commitIndex is a commit that the snapshot includes.
+	commitIndex uint64
 	// loadedBytes is the total size of the payloads that readRecord returned.
 	loadedBytes int
 	// adjacentCount counts the calls of findAdjacentRecord.
@@ -52,7 +52,7 @@ func (d *Database) read(use func(*reader) error) error {
 // that the documentCache answers take none.
 func (r *reader) openSnapshot() (err error) {
 	if r.pointers == nil {
-		r.ticket = r.database.engine.DurableTicket()
+		r.commitIndex = r.database.engine.DurableCommitIndex()
 		// Most new ids are absent.
 		r.pointers, err = r.database.engine.NewPointIterator()
 	}
@@ -161,7 +161,7 @@ func (r *reader) readRecord(id string, h *layout.Header) (layout.Record, error) 
 	if err := r.openRecords(); err != nil {
 		return layout.Record{}, err
 	}
-	r.key = r.database.space.AppendRecordKey(r.key[:0], h.Partition, h.Sequence)
+	r.key = r.database.space.AppendRecordKey(r.key[:0], h.LocalityKey, h.Sequence)
 	value, err := r.records.SeekValue(r.key)
 	if err != nil {
 		return layout.Record{}, err
@@ -177,7 +177,7 @@ func (r *reader) readRecord(id string, h *layout.Header) (layout.Record, error) 
 		err = r.expandRecord(&stored)
 	}
 	if err == nil && r.fillsCache {
-		r.database.engine.documents.add(documentKey{r.database.space, id}, h, stored.Payload, r.ticket)
+		r.database.engine.documents.add(documentKey{r.database.space, id}, h, stored.Payload, r.commitIndex)
 	}
 	r.loadedBytes += len(stored.Payload)
 	return stored, err
@@ -185,14 +185,14 @@ func (r *reader) readRecord(id string, h *layout.Header) (layout.Record, error) 
 
 // findAdjacentRecord is readRecord for records that are read in nearly ascending key order.
 // It returns false if the record was replaced or is unreadable.
-func (r *reader) findAdjacentRecord(id string, partition uint32, sequence uint64) (layout.Record, bool) {
+func (r *reader) findAdjacentRecord(id string, localityKey uint32, sequence uint64) (layout.Record, bool) {
 	wasAtAdjacentRecord := r.isAtAdjacentRecord
 	r.adjacentCount++
 	if r.openRecords() != nil {
 		return layout.Record{}, false
 	}
 	// The limit keeps a miss from skipping over an unbounded run of deleted records.
-	r.key = append(r.database.space.AppendRecordKey(r.key[:0], partition, sequence), 0)
+	r.key = append(r.database.space.AppendRecordKey(r.key[:0], localityKey, sequence), 0)
 	key := r.key[:len(r.key)-1]
 	isAtKey := func(isValid bool) bool { return isValid && bytes.Equal(r.records.Key(), key) }
 	// A step advances one level, whereas a seek visits all of them.

@@ -118,7 +118,7 @@ func (l *rebuilder) rebuildDatabase(name string, space layout.Keyspace) error {
 	damaged := make(damagedIDs)
 	totals, err := l.rebuildIndexes(d, damaged)
 	if err == nil {
-		err = errors.Join(l.compareSalvagedPointers(space, damaged), l.deleteOrphanedParts(space), l.restoreRecheckMarkers(d), d.restoreCodebooks(func(key, value []byte) error {
+		err = errors.Join(l.compareSalvagedPointers(space, damaged), l.deleteOrphanedParts(space), l.restoreRefetchRequests(d), d.restoreCodebooks(func(key, value []byte) error {
 			l.batch.Set(key, value)
 			return l.flushIfFull()
 		}))
@@ -129,7 +129,7 @@ func (l *rebuilder) rebuildDatabase(name string, space layout.Keyspace) error {
 	l.batch.Set(space.AppendPrefix(nil, layout.KindCounters), totals.AppendTo(nil))
 	stored := *d.settings.Load()
 	stored.DamageScope, stored.RecoverySequence = l.computeDamageScope(space, &stored, damaged), new(min(totals.Sequence, l.computeRecoverySequence(space, &stored)))
-	stored.Epochs, stored.NeedsRecovery = []Epoch{{ID: l.store.drawID(), FirstSequence: totals.Sequence + 1}}, true
+	stored.Epochs, stored.NeedsRecovery = []Epoch{{ID: l.store.generateID(), FirstSequence: totals.Sequence + 1}}, true
 	stored.IncarnationID = 0
 	l.batch.Set(space.AppendPrefix(nil, layout.KindSettings), stored.encode())
 	checkpoints := kv.NewPrefixRange(space.AppendKey(nil, layout.KindMetadata, SyncMetadataPrefix))
@@ -173,17 +173,17 @@ func (l *rebuilder) rebuildIndexes(d *Database, damaged damagedIDs) (layout.Coun
 	return totals, err
 }
 
-// restoreRecheckMarkers makes the marker of each departed document pending. A record and its marker
+// restoreRefetchRequests makes the marker of each departed document pending. A record and its marker
 // may revert separately: without a marker the document is never dropped, and a retained one that
 // reverts to a visible state is not requested until its retention expires.
-func (l *rebuilder) restoreRecheckMarkers(d *Database) error {
+func (l *rebuilder) restoreRefetchRequests(d *Database) error {
 	subscription := *d.subscription.Load()
 	return l.Scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
 		h, err := layout.DecodePointer(value)
 		id := string(key[layout.KeyPrefixLength:])
-		if marker := d.rechecks.find(id); err == nil && (h.IsOutside(subscription) || h.IsHidden() || marker.retainedAt != 0) {
+		if marker := d.refetches.find(id); err == nil && (h.IsOutside(subscription) || h.IsHidden() || marker.retainedAt != 0) {
 			marker.isPending = true
-			d.setRecheck(l.batch, id, marker)
+			d.setRefetch(l.batch, id, marker)
 		}
 		return errors.Join(err, l.flushIfFull())
 	})
@@ -217,10 +217,10 @@ func (r *reader) deriveHeader(key, value []byte) (string, layout.Header, error) 
 	}
 	id := string(stored.ID)
 	h := layout.Header{
-		Sequence: layout.DecodeKeySequence(key), Partition: stored.Channels.ComputePartition(),
+		Sequence: layout.DecodeKeySequence(key), LocalityKey: stored.Channels.ComputeLocalityKey(),
 		Flags: stored.Flags, Digest: stored.Digest, Channels: bytes.Clone(stored.Channels),
 	}
-	if !h.IsStub() {
+	if !h.IsEvicted() {
 		state, err := r.loadPrivateState(id, &h)
 		if err != nil {
 			return id, layout.Header{}, err

@@ -71,7 +71,7 @@ func TestTabletFullOfDocumentsRegainsSpace(t *testing.T) {
 	for name, removeDocument := range map[string]func(t *testing.T, hub, tablet *fixture, id string){
 		"drop": func(t *testing.T, hub, tablet *fixture, id string) {
 			hub.put(id, "reassigned", "other")
-			removal := readTransfer(t, hub.Handle, TransferRequest{ID: id, Basis: getBasis(t, tablet.Handle, id)}, []string{"crew"}).Removal
+			removal := readTransfer(t, hub.Handle, TransferRequest{ID: id, HaveSet: getHaveSet(t, tablet.Handle, id)}, []string{"crew"}).Removal
 			removal.Confirmed = true
 			requireEqual(t, "Dropped", mergeIncoming(t, tablet.Handle, Incoming{ID: id, Removal: removal}, true).Dropped, true)
 		},

@@ -13,7 +13,7 @@ import (
 // A full disk does not shorten it: a refused write is reported, and a lost edit is not.
 const OwnEditRetention = 30 * 24 * time.Hour
 
-// hasRetentionExpired takes a recheckMarker.retainedAt, which is 0 before the retention has begun.
+// hasRetentionExpired takes a refetchRequest.retainedAt, which is 0 before the retention has begun.
 func hasRetentionExpired(retainedAt int64) bool {
 	return retainedAt != 0 && time.Since(time.Unix(retainedAt, 0)) >= OwnEditRetention
 }
@@ -22,21 +22,21 @@ func hasRetentionExpired(retainedAt int64) bool {
 func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, result *MergeResult) error {
 	switch {
 	case removal.IsDiscarded:
-		return t.applyDiscard(c, removal.Summary, result)
+		return t.applyDiscard(c, removal.VersionVector, result)
 	case *t.database.subscription.Load() == nil:
 		return nil
 	case c.state.LeafCount() == 0:
 		result.Changed = t.updateStub(c, removal)
 		return nil
 	}
-	t.noteOwnEdit(c, c.state.ReissueUnproven(removal.Summary, t.buildOptions(c, nil)))
-	if len(removal.Summary) == 0 {
+	t.noteOwnEdit(c, c.state.ReissueUnproven(removal.VersionVector, t.buildOptions(c, nil)))
+	if len(removal.VersionVector) == 0 {
 		if c.isHidden {
 			return nil
 		}
 		return ErrDiscardedUpstream
 	}
-	covers, isComplete := removal.Summary.Dominates(c.state.Summary()), removal.IsComplete || removal.Confirmed
+	covers, isComplete := removal.VersionVector.Dominates(c.state.VersionVector()), removal.IsComplete || removal.Confirmed
 	location := c.getLocation().ApplyRemoval(residency.Removal{
 		CoversState: covers, IsComplete: isComplete, IsDurable: removal.Confirmed && !t.mustRetain(c, removal),
 	})
@@ -45,13 +45,13 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 		t.storeRemoval(c, removal)
 		return nil
 	}
-	c.markForRecheck(removal.Summary)
+	c.markForRefetch(removal.VersionVector)
 	result.Changed = c.setHidden(location == residency.Hidden, origin)
 	if covers && removal.Confirmed {
-		c.recheck.action = recheckRetain
+		c.refetch.action = refetchRetain
 		t.database.ReleaseUnconfirmedRemovals()
 	} else if covers && isComplete {
-		t.database.rechecks.unconfirmed.add(c.id, origin)
+		t.database.refetches.unconfirmed.add(c.id, origin)
 	}
 	return nil
 }
@@ -67,42 +67,42 @@ func (c *change) getLocation() residency.Location {
 	}
 }
 
-// updateStub records removal in a stub or a corrupt record, for this node's clients. A document that
+// updateStub records removal in an eviction marker or a corrupt record, for this node's clients. A document that
 // the node has never held leaves no record.
 func (t *transaction) updateStub(c *change, removal *Removal) (isChanged bool) {
 	switch {
-	case len(removal.Summary) == 0:
-	case !c.previous.Exists(), c.loadError == nil && c.witness.Dominates(removal.Summary):
-		c.recheck.action = recheckClear
+	case len(removal.VersionVector) == 0:
+	case !c.previous.Exists(), c.loadError == nil && c.evictedVersion.Dominates(removal.VersionVector):
+		c.refetch.action = refetchClear
 	case removal.Confirmed:
 		t.storeRemoval(c, removal)
 		return true
 	default:
-		c.markForRecheck(removal.Summary)
+		c.markForRefetch(removal.VersionVector)
 	}
 	return false
 }
 
-// storeRemoval replaces c with a stub that passes the confirmed removal on.
+// storeRemoval replaces c with an eviction marker that passes the confirmed removal on.
 func (t *transaction) storeRemoval(c *change, removal *Removal) {
-	c.isWitnessReplicated = !removal.IsSingleCopy && (c.isWitnessReplicated || removal.Summary.Dominates(c.witness))
-	c.witness, c.recheck.action = c.witness.Union(removal.Summary), recheckClear
-	t.replaceWithStub(c)
+	c.isEvictedVersionReplicated = !removal.IsSingleCopy && (c.isEvictedVersionReplicated || removal.VersionVector.Dominates(c.evictedVersion))
+	c.evictedVersion, c.refetch.action = c.evictedVersion.Union(removal.VersionVector), refetchClear
+	t.replaceWithEvictionMarker(c)
 }
 
-// replaceWithStub deletes the state of c, if it has one.
-func (t *transaction) replaceWithStub(c *change) {
+// replaceWithEvictionMarker deletes the state of c, if it has one.
+func (t *transaction) replaceWithEvictionMarker(c *change) {
 	if c.state.LeafCount() > 0 {
-		t.database.retireWriter(c.id, c.state.Summary())
+		t.database.retireWriter(c.id, c.state.VersionVector())
 		c.state, c.isReplaced = new(revtree.State), true
 	}
-	t.database.rechecks.unconfirmed.remove(c.id)
+	t.database.refetches.unconfirmed.remove(c.id)
 	c.isModified, c.isHidden, c.origin = true, false, 0
 }
 
 // mustRetain reports whether a restore of the only hub could still need the state of c.
 func (t *transaction) mustRetain(c *change, removal *Removal) bool {
-	return removal.IsSingleCopy && !c.isPulledOnly() && !hasRetentionExpired(t.database.rechecks.find(c.id).retainedAt)
+	return removal.IsSingleCopy && !c.isPulledOnly() && !hasRetentionExpired(t.database.refetches.find(c.id).retainedAt)
 }
 
 // isPulledOnly reports whether every edit in the state of c came from an upstream.
@@ -119,14 +119,14 @@ func (c *change) computeRemovalFlags(subscription layout.ChannelSet) (flags uint
 	if isHeld && subscription != nil && c.isPulledOnly() {
 		flags |= layout.FlagPulledOnly
 	}
-	if !isHeld && c.isWitnessReplicated {
+	if !isHeld && c.isEvictedVersionReplicated {
 		flags |= layout.FlagReplicated
 	}
 	return flags
 }
 
-// relayConfirmation passes on the confirmation that this node has received for a stub or a hidden document.
+// relayConfirmation passes on the confirmation that this node has received for an eviction marker or a hidden document.
 func (d *Database) relayConfirmation(id string, pointer *layout.Header, removal *Removal) {
-	removal.Confirmed = pointer.IsStub() && len(removal.Summary) > 0 || pointer.IsHidden() && d.rechecks.find(id).retainedAt != 0
+	removal.Confirmed = pointer.IsEvicted() && len(removal.VersionVector) > 0 || pointer.IsHidden() && d.refetches.find(id).retainedAt != 0
 	removal.IsSingleCopy = removal.Confirmed && pointer.Flags&layout.FlagReplicated == 0
 }

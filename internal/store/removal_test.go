@@ -88,7 +88,7 @@ func TestRemovalOfADocumentThatWasNeverHeldLeavesNoRecord(t *testing.T) {
 	for _, isConfirmed := range []bool{false, true} {
 		requireEqual(t, "result", sendRemoval(t, hub.Handle, tablet, isConfirmed), MergeResult{})
 	}
-	tablet.requireRechecks()
+	tablet.requireRefetches()
 	requireEqual(t, "Info", tablet.db.Info(), Info{})
 }
 
@@ -102,15 +102,15 @@ func TestDropReplacesOnlyTheWriterOfItsDocument(t *testing.T) {
 		requireEqual(t, "Dropped", sendRemoval(t, hub.Handle, tablet, true).Dropped, true)
 	}
 	requireEqual(t, "leaf count of the dropped document", len(hub.getLeaves("a")), 3)
-	requireEqual(t, "writer count of the dropped document", len(hub.getSummary("a")), 3)
-	requireEqual(t, "writer count of another document", len(tablet.getSummary("hot")), 1)
+	requireEqual(t, "writer count of the dropped document", len(hub.getVersionVector("a")), 3)
+	requireEqual(t, "writer count of another document", len(tablet.getVersionVector("hot")), 1)
 }
 
-func TestRoundOfRechecksRequestsOneUnconfirmedRemoval(t *testing.T) {
+func TestRoundOfRefetchesRequestsOneUnconfirmedRemoval(t *testing.T) {
 	hub, tablet := newFixture(t), newFixture(t)
 	require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))
 	hide := func(id string) {
-		mergeIncoming(t, tablet.Handle, Incoming{ID: id, Removal: &Removal{Summary: hub.getSummary(id), IsComplete: true}}, true)
+		mergeIncoming(t, tablet.Handle, Incoming{ID: id, Removal: &Removal{VersionVector: hub.getVersionVector(id), IsComplete: true}}, true)
 	}
 	for _, id := range []string{"b", "a", "c"} {
 		hub.put(id, "1", "crew")
@@ -118,26 +118,26 @@ func TestRoundOfRechecksRequestsOneUnconfirmedRemoval(t *testing.T) {
 		hide(id)
 	}
 	for _, id := range []string{"b", "a", "c", "b"} {
-		tablet.requireRechecks()
+		tablet.requireRefetches()
 		tablet.db.ProbeUnconfirmedRemoval()
-		tablet.requireRechecks(id)
+		tablet.requireRefetches(id)
 		hide(id)
 	}
-	ids, err := tablet.db.ListDueRechecks(8, "", 0)
+	ids, err := tablet.db.ListDueRefetches(8, "", 0)
 	require.NoError(t, err)
 	requireEqual(t, "rechecks with another upstream", ids, []string{"a", "b", "c"})
 	requireEqual(t, "ReleaseUnconfirmedRemovals", tablet.db.ReleaseUnconfirmedRemovals(), 3)
-	tablet.requireRechecks("a", "b", "c")
+	tablet.requireRefetches("a", "b", "c")
 }
 
 func TestRevivedMarkerOfFormat2IsPending(t *testing.T) {
-	value := append(revtree.AppendSummary(nil, nil), markerNotPending|markerRevived, 0, 7, 0, 0, 0, 0, 0, 0, 0)
-	requireEqual(t, "marker", decodeRecheckMarker(value), recheckMarker{isPending: true})
+	value := append(revtree.AppendVersionVector(nil, nil), markerNotPending|markerRevived, 0, 7, 0, 0, 0, 0, 0, 0, 0)
+	requireEqual(t, "marker", decodeRefetchRequest(value), refetchRequest{isPending: true})
 }
 
-func TestRecheckMarkerOfFormat1IsPending(t *testing.T) {
-	announced := revtree.Summary{{Writer: 5, Counter: 2}}
-	requireEqual(t, "marker", decodeRecheckMarker(revtree.AppendSummary(nil, announced)), recheckMarker{isPending: true, announced: announced})
+func TestRefetchRequestOfFormat1IsPending(t *testing.T) {
+	announced := revtree.VersionVector{{Writer: 5, Counter: 2}}
+	requireEqual(t, "marker", decodeRefetchRequest(revtree.AppendVersionVector(nil, announced)), refetchRequest{isPending: true, announced: announced})
 }
 
 func TestInflatedCounterInARemovalDoesNotHideALaterEdit(t *testing.T) {
@@ -147,13 +147,13 @@ func TestInflatedCounterInARemovalDoesNotHideALaterEdit(t *testing.T) {
 	depot := newSubscriber(t, hub, "crew")
 	hub.put("a", "2", "other")
 	sendRemoval(t, hub.Handle, depot, true)
-	inflated := tablet.getSummary("a")
+	inflated := tablet.getVersionVector("a")
 	// One counter in 32,768 has a valid checksum.
 	inflated[0].Counter = 1 << 40
-	if inflated.Proves("a", tablet.getSummary("a")) {
+	if inflated.Proves("a", tablet.getVersionVector("a")) {
 		inflated[0].Counter++
 	}
-	mergeIncoming(t, depot.Handle, Incoming{ID: "a", Removal: &Removal{Summary: hub.getSummary("a").Union(inflated), Confirmed: true}}, true)
+	mergeIncoming(t, depot.Handle, Incoming{ID: "a", Removal: &Removal{VersionVector: hub.getVersionVector("a").Union(inflated), Confirmed: true}}, true)
 
 	edited := tablet.put("a", "offline", "crew")
 	copyDocument(t, tablet.Handle, depot.Handle, "a", false)

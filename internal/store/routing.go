@@ -13,7 +13,7 @@ import (
 
 // isReader reports whether h could read c before the transaction, or c had no state.
 func (h *Handle) isReader(c *change) bool {
-	return !c.previous.IsHeld() || h.read.MeetsAudience(c.previous.Channels)
+	return !c.previous.IsHeld() || h.read.MeetsCurrentChannels(c.previous.Channels)
 }
 
 func (h *Handle) beginWrite(c *change, edit *Edit) residency.Write {
@@ -30,7 +30,7 @@ func (h *Handle) beginWrite(c *change, edit *Edit) residency.Write {
 	return residency.BeginWrite(c.state, author, ancestors)
 }
 
-// applyRoutedEdit is applyEdit with its effect on the audience. A write to a hidden document has
+// applyRoutedEdit is applyEdit with its effect on the current channel set. A write to a hidden document has
 // none, because its author has not seen the state. startSequence precedes the caller's whole batch.
 func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit, startSequence uint64) (revtree.RevisionID, error) {
 	if err := t.checkForwardedEdit(c, edit); err != nil {
@@ -64,7 +64,7 @@ func (t *transaction) checkForwardedEdit(c *change, edit *Edit) error {
 // computeForwardedFlag requires c.next.
 func (c *change) computeForwardedFlag(subscription layout.ChannelSet) uint64 {
 	isForwarded := c.previous.Flags&layout.FlagForwarded != 0 || c.isFromClient && !c.previous.IsHeld()
-	if isForwarded && !c.next.IsStub() && !subscription.MeetsHistory(c.next.Channels) {
+	if isForwarded && !c.next.IsEvicted() && !subscription.MeetsHistory(c.next.Channels) {
 		return layout.FlagForwarded
 	}
 	return 0
@@ -126,6 +126,6 @@ func (d *Database) ReadAssignmentNumber(id string, sequence uint64) (number uint
 // without the register has written. The document's next change applies the register.
 func adoptStoredRouting(h *layout.Header, state *revtree.State, stored layout.ChannelList) {
 	if slices.Equal(stored, layout.EncodeChannelList(stored.GetHistory(), state.LeafChannels())) {
-		h.Channels, h.Partition = stored, stored.ComputePartition()
+		h.Channels, h.LocalityKey = stored, stored.ComputeLocalityKey()
 	}
 }

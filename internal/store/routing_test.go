@@ -13,10 +13,10 @@ func newServerFixture(t *testing.T, profile Profile) *fixture {
 	return openFixture(t, Options{Directory: fixtureDirectory, FS: vfs.NewCrashableMem(), Profile: profile})
 }
 
-func (f *fixture) requireAudience(id string, expected ...string) {
+func (f *fixture) requireCurrentChannels(id string, expected ...string) {
 	f.t.Helper()
 	require.NoError(f.t, f.View(id, func(d *Document) error {
-		requireEqual(f.t, "Audience", d.State.Audience(), expected)
+		requireEqual(f.t, "Audience", d.State.CurrentChannels(), expected)
 		return nil
 	}))
 }
@@ -56,9 +56,9 @@ func TestLostMoveToAFormerChannelNeedsAnAttestation(t *testing.T) {
 
 	history := []string{"crew", "other"}
 	for _, test := range []struct {
-		attestation Attestation
-		expected    error
-		audience    string
+		attestation     Attestation
+		expected        error
+		currentChannels string
 	}{
 		{Attestation{IsUnverified: true}, ErrForbidden, "other"},
 		{Attestation{Signer: buildCrewAccess("crew"), History: history, AssignmentNumber: number}, ErrForbidden, "other"},
@@ -67,7 +67,7 @@ func TestLostMoveToAFormerChannelNeedsAnAttestation(t *testing.T) {
 	} {
 		h := survivor.db.WithAccess(buildCrewAccess("crew")).WithAttestations(func(string) []Attestation { return []Attestation{test.attestation} })
 		require.ErrorIs(t, copyDocument(t, tablet.Handle, h, "a", false).Err, test.expected)
-		survivor.requireAudience("a", test.audience)
+		survivor.requireCurrentChannels("a", test.currentChannels)
 	}
 }
 
@@ -85,7 +85,7 @@ func TestDepotAddsNoChannelToADocumentThatItForwards(t *testing.T) {
 
 	depot.put("own", "mistyped", "sight")
 	depot.put("own", "corrected", "site")
-	depot.requireAudience("own", "site")
+	depot.requireCurrentChannels("own", "site")
 }
 
 func TestRegisterHoldsInAWideDocument(t *testing.T) {
@@ -98,7 +98,7 @@ func TestRegisterHoldsInAWideDocument(t *testing.T) {
 	hub.reopen()
 	tablet.put("a", "offline", "crew")
 	require.NoError(t, copyDocument(t, tablet.Handle, hub.db.WithAccess(buildCrewAccess("crew")), "a", false).Err)
-	hub.requireAudience("a", "other")
+	hub.requireCurrentChannels("a", "other")
 	requireEqual(t, "leaf count", len(hub.getLeaves("a")), 37)
 }
 

@@ -37,7 +37,7 @@ func (h *Handle) Scan(options ScanOptions) (Page, error) {
 		return Page{}, err
 	}
 	defer d.engine.Release()
-	iterator, horizon, err := d.openFeedIterator()
+	iterator, highWatermark, err := d.openFeedIterator()
 	if err != nil {
 		return Page{}, err
 	}
@@ -52,36 +52,36 @@ func (h *Handle) Scan(options ScanOptions) (Page, error) {
 	if err == nil {
 		// Wait for every change of the channels, not just for the returned entries: an update that is not yet
 		// durable hides the document's previous entry, which the caller would skip permanently after a power loss.
-		err = d.waitForSequence(min(horizon, lastChange))
+		err = d.waitForSequence(min(highWatermark, lastChange))
 		// The rest of the snapshot changed only other channels.
-		horizon = min(horizon, d.DurableSequence())
+		highWatermark = min(highWatermark, d.DurableSequence())
 	}
 	if err == nil {
-		err = h.checkGuardedEntries(s.entries)
+		err = h.checkStaleEntries(s.entries)
 	}
 	if err != nil {
 		return Page{}, err
 	}
 
-	page := Page{Entries: s.entries, Horizon: horizon, Complete: !s.isFull()}
+	page := Page{Entries: s.entries, HighWatermark: highWatermark, Complete: !s.isFull()}
 	if !page.Complete {
 		page.Entries = page.Entries[:options.Limit]
 		page.Through = page.Entries[options.Limit-1].Sequence
 	} else if !options.Descending {
-		page.Through = horizon
+		page.Through = highWatermark
 	}
 	return page, nil
 }
 
 // openFeedIterator returns a snapshot and the last sequence in it.
 func (d *Database) openFeedIterator() (*kv.Iterator, uint64, error) {
-	horizon := d.feed.appliedSequence.Load()
+	highWatermark := d.feed.appliedSequence.Load()
 	iterator, err := d.engine.NewIterator()
 	if err != nil {
 		return nil, 0, err
 	}
-	if d.feed.startedSequence.Load() == horizon {
-		return iterator, horizon, nil
+	if d.feed.startedSequence.Load() == highWatermark {
+		return iterator, highWatermark, nil
 	}
 	// A commit ran concurrently, and only the snapshot can tell whether it is included.
 	value, err := iterator.SeekValue(d.space.AppendPrefix(nil, layout.KindCounters))
@@ -152,7 +152,7 @@ func (s *feedScan) addCursor(iterator *kv.Iterator, cursor Cursor) error {
 		if err != nil {
 			return err
 		}
-		if h.Flags&layout.FlagDeparted != 0 && s.channels.MeetsAudience(h.Channels) {
+		if h.Flags&layout.FlagDeparted != 0 && s.channels.MeetsCurrentChannels(h.Channels) {
 			h.Flags &^= layout.FlagDeparted
 		}
 		if h.Flags&layout.FlagDeparted != 0 && h.Sequence <= s.handle.omitsRemovalsThrough {
@@ -233,7 +233,7 @@ func (a *stringArena) add(text []byte) string {
 }
 
 // ListConflicts returns up to limit documents above afterID, in id order, that have several live
-// leaves and channel in their audience. The empty channel is everything readable, and a limit of zero is unlimited.
+// leaves and channel in their current channel set. The empty channel is everything readable, and a limit of zero is unlimited.
 func (h *Handle) ListConflicts(channel, afterID string, limit int) ([]Entry, error) {
 	if err := h.CheckListing(); err != nil {
 		return nil, err
@@ -287,10 +287,10 @@ func (h *Handle) ListConflicts(channel, afterID string, limit int) ([]Entry, err
 
 // fillEntry sets every field of entry except ID and Origin from h.
 func fillEntry(entry *Entry, h *layout.Header, decodeWinner bool) error {
-	entry.Sequence, entry.Digest, entry.Partition = h.Sequence, h.Digest, uint64(h.Partition)
+	entry.Sequence, entry.Digest, entry.LocalityKey = h.Sequence, h.Digest, uint64(h.LocalityKey)
 	entry.LeafCount = int(h.LeafCount)
 	entry.Deleted = h.Flags&layout.FlagDeleted != 0
-	entry.Departed = h.Flags&(layout.FlagDeparted|layout.FlagStub|layout.FlagHidden) != 0
+	entry.Departed = h.Flags&(layout.FlagDeparted|layout.FlagEvicted|layout.FlagHidden) != 0
 	entry.HasAmbiguousWinner = h.Flags&layout.FlagAmbiguousWinner != 0
 	entry.Dropped = !h.IsVisible()
 	if !decodeWinner || entry.Dropped {

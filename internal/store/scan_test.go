@@ -14,10 +14,10 @@ import (
 
 // A modelDocument is what the feed must say about a document with one leaf.
 type modelDocument struct {
-	id                string
-	sequence          uint64
-	isDeleted         bool
-	audience, history []string
+	id                       string
+	sequence                 uint64
+	isDeleted                bool
+	currentChannels, history []string
 }
 
 func meetsAny(channels []string, cursors []Cursor, after func(Cursor) bool) bool {
@@ -37,15 +37,15 @@ func TestScanAndListDocumentsMatchModel(t *testing.T) {
 		for step := range rapid.IntRange(0, 30).Draw(r, "steps") {
 			next := modelDocument{id: rapid.SampledFrom(ids).Draw(r, "id"), sequence: uint64(step + 1)}
 			if index := slices.IndexFunc(model, func(d modelDocument) bool { return d.id == next.id }); index >= 0 {
-				next.audience, next.history, next.isDeleted = model[index].audience, model[index].history, rapid.IntRange(0, 3).Draw(r, "delete") == 0
+				next.currentChannels, next.history, next.isDeleted = model[index].currentChannels, model[index].history, rapid.IntRange(0, 3).Draw(r, "delete") == 0
 				model = slices.Delete(model, index, index+1)
 			}
 			if next.isDeleted {
 				f.apply(Edit{ID: next.id, Parent: f.getLeaves(next.id)[0], Deleted: true})
 			} else {
-				next.audience = rapid.SliceOfNDistinct(rapid.SampledFrom(channels), 0, 3, rapid.ID).Draw(r, "channels")
-				next.history = revtree.UnionChannels(next.history, sortChannels(next.audience))
-				f.put(next.id, fmt.Sprint(step), next.audience...)
+				next.currentChannels = rapid.SliceOfNDistinct(rapid.SampledFrom(channels), 0, 3, rapid.ID).Draw(r, "channels")
+				next.history = revtree.UnionChannels(next.history, sortChannels(next.currentChannels))
+				f.put(next.id, fmt.Sprint(step), next.currentChannels...)
 			}
 			model = append(model, next)
 		}
@@ -59,7 +59,7 @@ func TestScanAndListDocumentsMatchModel(t *testing.T) {
 		var expected []string
 		for _, d := range model {
 			if meetsAny(d.history, options.Cursors, func(c Cursor) bool { return d.sequence > c.After }) {
-				isDeparted := !meetsAny(d.audience, options.Cursors, func(Cursor) bool { return true })
+				isDeparted := !meetsAny(d.currentChannels, options.Cursors, func(Cursor) bool { return true })
 				expected = append(expected, fmt.Sprint(d.id, d.sequence, d.isDeleted, isDeparted))
 			}
 		}
@@ -80,7 +80,7 @@ func readPages(f *fixture, options ScanOptions) (entries []string) {
 			entries = append(entries, fmt.Sprint(entry.ID, entry.Sequence, entry.Deleted, entry.Departed))
 		}
 		if page.Complete {
-			requireEqual(f.t, "Horizon", page.Horizon, f.db.DurableSequence())
+			requireEqual(f.t, "Horizon", page.HighWatermark, f.db.DurableSequence())
 			return entries
 		}
 		requireEqual(f.t, "length of an incomplete page", len(page.Entries), options.Limit)
@@ -100,7 +100,7 @@ func checkListing(r *rapid.T, f *fixture, model []modelDocument, ids []string) {
 	precedes := func(first, second string) bool { return first != second && (first < second) != selected.Descending }
 	var expected, actual []string
 	for _, d := range model {
-		if !d.isDeleted && (access.ReadAll || slices.Contains(d.audience, "a") || slices.Contains(d.audience, "c")) &&
+		if !d.isDeleted && (access.ReadAll || slices.Contains(d.currentChannels, "a") || slices.Contains(d.currentChannels, "c")) &&
 			(selected.Start == nil || !precedes(d.id, *selected.Start)) &&
 			(selected.End == nil || precedes(d.id, *selected.End) || d.id == *selected.End && !selected.ExclusiveEnd) {
 			expected = append(expected, d.id)
@@ -136,7 +136,7 @@ func TestScanUnderWritesReturnsEveryAcknowledgedDocument(t *testing.T) {
 		require.NoError(t, err)
 		requireEqual(t, "entry count", len(page.Entries), documentCount)
 		requireEqual(t, "Through", page.Through, page.Entries[documentCount-1].Sequence)
-		requireEqual(t, "Horizon is durable", page.Horizon <= f.db.DurableSequence(), true)
+		requireEqual(t, "Horizon is durable", page.HighWatermark <= f.db.DurableSequence(), true)
 	}
 }
 

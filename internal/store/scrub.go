@@ -32,7 +32,7 @@ func Check(options Options) (report Report, err error) {
 		// Pebble would fail, or show another state than the one that a repair leads to.
 		return Report{Problems: problems[:min(len(problems), maxProblemCount)]}, err
 	}
-	g, err := s.loadGeneration(errors.New("the store is open for checking"))
+	g, err := s.loadCatalogSnapshot(errors.New("the store is open for checking"))
 	if errors.Is(err, ErrCorruption) {
 		return Report{Problems: []string{err.Error()}}, nil
 	} else if err != nil {
@@ -71,7 +71,7 @@ func Repair(options Options, furtherSteps ...func(*Store) error) (*Damage, error
 }
 
 func (s *Store) scrubDatabases() error {
-	g, err := s.getGeneration()
+	g, err := s.getCatalogSnapshot()
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ func (h *Handle) ViewWinner(id string, visit func(*Document) error) error {
 // any damage to loadState, and requires the document's lock.
 func (r *reader) loadWinnerState(id string, h *layout.Header) *revtree.State {
 	d := r.database
-	if h.Flags&(layout.FlagWide|layout.FlagConflicted|layout.FlagDeleted|layout.FlagHidden) != layout.FlagWide || d.rechecks.contains(id) {
+	if h.Flags&(layout.FlagWide|layout.FlagConflicted|layout.FlagDeleted|layout.FlagHidden) != layout.FlagWide || d.refetches.contains(id) {
 		return nil
 	}
 	if state := d.findWideState(id); state != nil && state.Digest() == h.Digest {
@@ -35,7 +35,7 @@ func (r *reader) loadWinnerState(id string, h *layout.Header) *revtree.State {
 	winnerKey := appendPartRevision(prefix, partLeaf, winner)
 	// The first range has no other key if the winner is the highest leaf.
 	if r.readParts(&assembler, len(prefix), kv.Range{Lower: append(prefix, partLeaf), Upper: kv.ComputeSuccessor(winnerKey)}) != nil ||
-		r.readParts(&assembler, len(prefix), kv.NewPrefixRange(append(prefix, partSummary))) != nil {
+		r.readParts(&assembler, len(prefix), kv.NewPrefixRange(append(prefix, partVersionVector))) != nil {
 		return nil
 	}
 	stored, err := r.readRecord(id, h)

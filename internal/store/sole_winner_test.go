@@ -94,9 +94,9 @@ func TestEditsWithoutTombstonesEqualWholeEdits(t *testing.T) {
 func TestEditWithoutTombstonesDetectsLostCounter(t *testing.T) {
 	f := newFixture(t)
 	f.addAgedDocument("aged")
-	winner, writer := f.getLeaves("aged")[0], f.getSummary("aged")[0].Writer
+	winner, writer := f.getLeaves("aged")[0], f.getVersionVector("aged")[0].Writer
 	require.NoError(t, f.db.commitDurably(func(batch kv.Batch) {
-		batch.Set(binary.BigEndian.AppendUint64(append(f.db.space.AppendWidePrefix(nil, "aged"), partSummary), uint64(writer)), []byte{1})
+		batch.Set(binary.BigEndian.AppendUint64(append(f.db.space.AppendWidePrefix(nil, "aged"), partVersionVector), uint64(writer)), []byte{1})
 	}))
 	f.db.evictWideState("aged")
 	_, err := writeEdit(f.Handle, newEdit("aged", winner, "edit", "crew"))

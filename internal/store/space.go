@@ -206,7 +206,7 @@ func (t *transaction) checkSpace(hasOtherKeys bool) error {
 	for index := range t.changes {
 		c := &t.changes[index]
 		isDeletion := c.previous.IsHeld() && c.next.Flags&^c.previous.Flags&layout.FlagDeleted != 0
-		isGrowing = isGrowing || c.isModified && !c.next.IsStub() && (len(c.blobs.removed) == 0 && !isDeletion || len(c.blobs.added) > 0)
+		isGrowing = isGrowing || c.isModified && !c.next.IsEvicted() && (len(c.blobs.removed) == 0 && !isDeletion || len(c.blobs.added) > 0)
 	}
 	if isGrowing && !t.mayUseReserve {
 		return t.database.checkDocumentWritable()

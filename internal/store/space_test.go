@@ -155,7 +155,7 @@ func TestShortageOfSpaceDoesNotEndTheRetentionOfUploadedEdits(t *testing.T) {
 	tablet.putAttachments("a", "crew", buildMebibytes("abc")...)
 	syncDocument(t, tablet.Handle, hub.Handle, "a")
 	hub.put("a", "reassigned", "other")
-	removal := readTransfer(t, hub.Handle, TransferRequest{ID: "a", Basis: getBasis(t, tablet.Handle, "a")}, []string{"crew"}).Removal
+	removal := readTransfer(t, hub.Handle, TransferRequest{ID: "a", HaveSet: getHaveSet(t, tablet.Handle, "a")}, []string{"crew"}).Removal
 	removal.Confirmed, removal.IsSingleCopy = true, true
 	// Only the second would fit in place of the retained attachments.
 	for _, length := range []int64{smallDiskBytes, 4 << 20} {

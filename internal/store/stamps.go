@@ -85,7 +85,7 @@ func (t *transaction) selectFork(c *change, previous narrowPayload) (state []byt
 // so that everything counts as changed by this commit.
 func (t *transaction) appendNarrowPayload(dst []byte, c *change) []byte {
 	previous := splitPayload(c.previousPayload)
-	if c.previousPayload == nil || c.isReplaced || c.next.Partition != c.previous.Partition || !c.isModified && previous.stamps == nil {
+	if c.previousPayload == nil || c.isReplaced || c.next.LocalityKey != c.previous.LocalityKey || !c.isModified && previous.stamps == nil {
 		return revtree.AppendState(dst, c.state)
 	}
 	start := len(dst) + stampedHeaderBytes
@@ -117,7 +117,7 @@ func (d *Database) dropForks(ctx context.Context) error {
 	}
 	return d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRecord)), func(_, value []byte) error {
 		stored, _ := layout.DecodeRecord(value) // A damaged record is reported when it is read.
-		if stored.Flags&(layout.FlagStub|layout.FlagWide) != 0 || len(splitPayload(stored.Payload).fork) == 0 {
+		if stored.Flags&(layout.FlagEvicted|layout.FlagWide) != 0 || len(splitPayload(stored.Payload).fork) == 0 {
 			return ctx.Err()
 		}
 		id := string(stored.ID)

@@ -59,7 +59,7 @@ type Store struct {
 	collectionSemaphore chan struct{}
 	// collectors holds the goroutines of every blobCollector, which must end before the directory is unlocked.
 	collectors sync.WaitGroup
-	current    atomic.Pointer[generation]
+	current    atomic.Pointer[catalogSnapshot]
 
 	// directoryLock is held from Open to Close.
 	directoryLock io.Closer
@@ -82,8 +82,8 @@ type Store struct {
 	closeError error
 }
 
-// A generation is an immutable view of the open engine and its databases.
-type generation struct {
+// A catalogSnapshot is an immutable view of the open engine and its databases.
+type catalogSnapshot struct {
 	// engine is nil if the store is closed or could not reopen; err then holds the reason.
 	engine    *engine
 	err       error
@@ -135,9 +135,9 @@ func (s *Store) open() (err error) {
 	if s.directoryLock, err = kv.LockDirectory(s.options.FS, s.options.Directory); err != nil {
 		return kv.ClassifyError(err)
 	}
-	var g *generation
+	var g *catalogSnapshot
 	if err = s.loadDamage(); err == nil {
-		g, err = s.openGeneration()
+		g, err = s.openCatalogSnapshot()
 	}
 	if err != nil {
 		return errors.Join(err, s.directoryLock.Close())
@@ -198,8 +198,8 @@ func (s *Store) Statistics() Statistics {
 	return statistics
 }
 
-// drawID returns 64 random bits, never all zero.
-func (s *Store) drawID() uint64 {
+// generateID returns 64 random bits, never all zero.
+func (s *Store) generateID() uint64 {
 	s.randomMutex.Lock()
 	defer s.randomMutex.Unlock()
 	for {
@@ -209,8 +209,8 @@ func (s *Store) drawID() uint64 {
 	}
 }
 
-func (s *Store) drawUUID() string {
-	return fmt.Sprintf("%x", binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.drawID()), s.drawID()))
+func (s *Store) generateUUID() string {
+	return fmt.Sprintf("%x", binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.generateID()), s.generateID()))
 }
 
 func (s *Store) joinPath(elements ...string) string {

@@ -42,12 +42,12 @@ func (h *Handle) WithoutPastRemovals(subscriberEpoch uint64) *Handle {
 func (h *Handle) RepeatRemovals(ids, scope []string) (repeated []string, err error) {
 	d, channels := h.database, layout.NewChannelSet(scope, scope == nil).Intersect(h.read)
 	isRemoved := func(pointer *layout.Header) bool {
-		return pointer.Exists() && channels.MeetsHistory(pointer.Channels) && (!pointer.IsVisible() || !channels.MeetsAudience(pointer.Channels))
+		return pointer.Exists() && channels.MeetsHistory(pointer.Channels) && (!pointer.IsVisible() || !channels.MeetsCurrentChannels(pointer.Channels))
 	}
 	err = d.readHeaders(len(ids), func(index int) string { return ids[index] }, func(_ *reader, index int, pointer *layout.Header) error {
 		if isRemoved(pointer) {
 			repeated = append(repeated, ids[index])
-			d.rechecks.repeated.add(ids[index], pointer)
+			d.refetches.repeated.add(ids[index], pointer)
 		}
 		return nil
 	})

@@ -89,11 +89,11 @@ func (s *Store) replaceEngine(cause error, pause time.Duration) error {
 		}
 		closeError = old.engine.Close(cause)
 	}
-	next := &generation{err: cause, uuid: old.uuid, databases: old.databases}
+	next := &catalogSnapshot{err: cause, uuid: old.uuid, databases: old.databases}
 	if !errors.Is(cause, ErrClosed) {
 		time.Sleep(pause)
 		s.metrics.reopenCount.Add(1)
-		if opened, err := s.openGeneration(); err == nil {
+		if opened, err := s.openCatalogSnapshot(); err == nil {
 			next = opened
 		} else {
 			s.options.Logger.Error("reopening storage failed", "error", err.Error())
@@ -105,19 +105,19 @@ func (s *Store) replaceEngine(cause error, pause time.Duration) error {
 }
 
 // repairAndLoad opens the engine for writing, once its files are known to be complete.
-func (s *Store) repairAndLoad() (*generation, error) {
+func (s *Store) repairAndLoad() (*catalogSnapshot, error) {
 	if err := s.finishRepair(); err != nil {
 		return nil, err
 	}
 	if err := s.repairFiles(); err != nil {
 		return nil, err
 	}
-	g, err := s.loadGeneration(nil)
+	g, err := s.loadCatalogSnapshot(nil)
 	if errors.Is(err, ErrDiskFull) && s.removeOrphanedTables(err) {
-		g, err = s.loadGeneration(nil)
+		g, err = s.loadCatalogSnapshot(nil)
 	}
 	if errors.Is(err, ErrDiskFull) && s.ballast.release() {
-		g, err = s.loadGeneration(nil)
+		g, err = s.loadCatalogSnapshot(nil)
 	}
 	if errors.Is(err, ErrCorruption) {
 		s.needsRepair.Store(true)
@@ -126,9 +126,9 @@ func (s *Store) repairAndLoad() (*generation, error) {
 	return g, err
 }
 
-// openGeneration opens the engine for writing, after a repair if one is needed.
+// openCatalogSnapshot opens the engine for writing, after a repair if one is needed.
 // If the disk is full or the repair of a table fails, it opens the engine for reading.
-func (s *Store) openGeneration() (*generation, error) {
+func (s *Store) openCatalogSnapshot() (*catalogSnapshot, error) {
 	verifiesTables := s.needsRepair.Load()
 	g, err := s.repairAndLoad()
 	// Loading reads tables, so it may be what finds the damage.
@@ -142,7 +142,7 @@ func (s *Store) openGeneration() (*generation, error) {
 	if syncError := s.syncLogs(); syncError != nil {
 		return nil, errors.Join(err, syncError)
 	}
-	g, readError := s.loadGeneration(err)
+	g, readError := s.loadCatalogSnapshot(err)
 	if readError != nil {
 		return nil, errors.Join(err, readError)
 	}
@@ -171,8 +171,8 @@ func (s *Store) syncLogs() error {
 	return nil
 }
 
-// getGeneration returns the current generation. While the engine is being replaced, it waits.
-func (s *Store) getGeneration() (*generation, error) {
+// getCatalogSnapshot returns the current catalog snapshot. While the engine is being replaced, it waits.
+func (s *Store) getCatalogSnapshot() (*catalogSnapshot, error) {
 	g := s.current.Load()
 	if g.engine != nil && g.engine.Closing.Err() != nil {
 		s.catalogSemaphore <- struct{}{}
@@ -192,6 +192,6 @@ func (s *Store) RetryAfterReopen(operation func() error) error {
 		if err == nil || g.engine == nil || g.engine.Failure.Err() == nil || attemptCount == maxAttemptCount {
 			return err
 		}
-		<-g.engine.Closing.Done() // getGeneration now waits for the next engine
+		<-g.engine.Closing.Done() // getCatalogSnapshot now waits for the next engine
 	}
 }

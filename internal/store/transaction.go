@@ -40,15 +40,15 @@ type change struct {
 	isRepeated bool
 	// loadError is set if the stored record is corrupt. state is then empty.
 	loadError error
-	// state is nil until transaction.load. It is empty for an absent document and for a stub.
+	// state is nil until transaction.load. It is empty for an absent document and for an eviction marker.
 	state *revtree.State
 	// previousPayload is set if state was loaded from a narrow record.
 	previousPayload []byte
-	// witness is the summary of a stub.
-	witness revtree.Summary
-	// isHidden and isWitnessReplicated are layout.FlagHidden and layout.FlagReplicated. hasOwnEdit is set by a
+	// evictedVersion is the version vector of an eviction marker.
+	evictedVersion revtree.VersionVector
+	// isHidden and isEvictedVersionReplicated are layout.FlagHidden and layout.FlagReplicated. hasOwnEdit is set by a
 	// change that did not come from an upstream.
-	isHidden, isWitnessReplicated, hasOwnEdit bool
+	isHidden, isEvictedVersionReplicated, hasOwnEdit bool
 	// isFromClient is set by a change that a client has replicated.
 	isFromClient bool
 
@@ -58,7 +58,7 @@ type change struct {
 	// isReplaced is set if the stored state is discarded instead of extended.
 	isReplaced bool
 	origin     uint64
-	recheck    recheckUpdate
+	refetch    refetchUpdate
 	// record is the encoded result, and payload is its end.
 	record, payload []byte
 	pruned          prunedRevisions
@@ -73,10 +73,10 @@ func (c *change) getHistory() []string {
 }
 
 // A durabilityPoint is what a caller must wait for before it reveals the result of a transaction.
-type durabilityPoint struct{ ticket, seenSequence uint64 }
+type durabilityPoint struct{ commitIndex, seenSequence uint64 }
 
 func (d *Database) waitForPoint(point durabilityPoint) error {
-	if err := d.engine.WaitForTicket(point.ticket); err != nil {
+	if err := d.engine.WaitForCommitIndex(point.commitIndex); err != nil {
 		return err
 	}
 	if point.seenSequence > d.DurableSequence() {
@@ -171,8 +171,8 @@ func (t *transaction) load(c *change) error {
 		if err == nil && !c.state.IsWide() {
 			c.previousPayload = t.reader.loadedPayload
 		}
-	case c.previous.IsStub():
-		c.witness, err = t.reader.loadWitness(c.id, &c.previous)
+	case c.previous.IsEvicted():
+		c.evictedVersion, err = t.reader.loadEvictedVersion(c.id, &c.previous)
 	}
 	if errors.Is(err, ErrCorruption) {
 		// The lost state may have held counters of the current writer.
@@ -191,20 +191,20 @@ func (t *transaction) load(c *change) error {
 
 func (c *change) setLoadedState(state *revtree.State) {
 	c.state, c.blobs.previous = state, state.CountBlobs()
-	c.isHidden, c.isWitnessReplicated = c.previous.IsHidden() && c.loadError == nil, c.previous.Flags&layout.FlagReplicated != 0
+	c.isHidden, c.isEvictedVersionReplicated = c.previous.IsHidden() && c.loadError == nil, c.previous.Flags&layout.FlagReplicated != 0
 }
 
-// loadWitness returns the summary of the stub h.
-func (r *reader) loadWitness(id string, h *layout.Header) (revtree.Summary, error) {
+// loadEvictedVersion returns the version vector of the eviction marker h.
+func (r *reader) loadEvictedVersion(id string, h *layout.Header) (revtree.VersionVector, error) {
 	stored, err := r.readRecord(id, h)
 	if err != nil {
 		return nil, err
 	}
-	witness, _, err := revtree.DecodeSummary(stored.Payload)
+	evictedVersion, _, err := revtree.DecodeVersionVector(stored.Payload)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
 	}
-	return witness, nil
+	return evictedVersion, nil
 }
 
 // noteResult records the outcome of a successful mutation of c.state.
@@ -224,10 +224,10 @@ func (t *transaction) noteResult(c *change, result revtree.Result) {
 	c.isRewritten = c.isRewritten || result.PathsExtended
 	if result.Changed {
 		c.isModified, c.origin = true, 0
-		if c.previous.IsStub() || c.isReplaced || c.isHidden {
-			c.markForRecheck(c.witness)
+		if c.previous.IsEvicted() || c.isReplaced || c.isHidden {
+			c.markForRefetch(c.evictedVersion)
 			c.isHidden = false
-			t.database.rechecks.unconfirmed.remove(c.id)
+			t.database.refetches.unconfirmed.remove(c.id)
 		}
 	}
 }
@@ -255,7 +255,7 @@ var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // buildNextHeader sets c.next, except for its sequence.
 func (c *change) buildNextHeader(subscription layout.ChannelSet) {
 	if winner := c.state.Winner(); winner == nil {
-		c.next = layout.Header{Flags: layout.FlagStub, Channels: layout.EncodeChannelList(c.getHistory(), nil)}
+		c.next = layout.Header{Flags: layout.FlagEvicted, Channels: layout.EncodeChannelList(c.getHistory(), nil)}
 	} else {
 		c.next = buildHeader(c.state, c.getHistory())
 	}
@@ -266,7 +266,7 @@ func (c *change) buildNextHeader(subscription layout.ChannelSet) {
 
 // encode appends the record of c to buffer.
 func (t *transaction) encode(buffer []byte, c *change) ([]byte, error) {
-	if c.next.IsStub() {
+	if c.next.IsEvicted() {
 		if err := t.deleteOwnedData(c); err != nil {
 			return nil, err
 		}
@@ -280,8 +280,8 @@ func (t *transaction) encode(buffer []byte, c *change) ([]byte, error) {
 	buffer = layout.BeginRecord(buffer, c.id, &c.next)
 	payloadStart := len(buffer)
 	var err error
-	if c.next.IsStub() {
-		buffer = revtree.AppendSummary(buffer, c.witness)
+	if c.next.IsEvicted() {
+		buffer = revtree.AppendVersionVector(buffer, c.evictedVersion)
 	} else if buffer, err = t.appendPayload(buffer, c); err != nil {
 		return nil, err
 	}
@@ -296,9 +296,9 @@ func buildHeader(state *revtree.State, history []string) layout.Header {
 	h := layout.Header{
 		Digest: state.Digest(), LeafCount: uint64(state.LeafCount()),
 		Winner:   revtree.AppendRevisionID(make([]byte, 0, 24), winner.ID),
-		Channels: layout.EncodeChannelList(history, state.Audience()),
+		Channels: layout.EncodeChannelList(history, state.CurrentChannels()),
 	}
-	h.Partition = h.Channels.ComputePartition()
+	h.LocalityKey = h.Channels.ComputeLocalityKey()
 	if winner.Deleted {
 		h.Flags |= layout.FlagDeleted
 	}

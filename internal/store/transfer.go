@@ -15,73 +15,73 @@ const MaxTransferBodyBytes = 4 << 20
 func (r *TransferRequest) getMaxBodyBytes() int { return cmp.Or(r.MaxBodyBytes, MaxTransferBodyBytes) }
 
 // CompareOffers returns what this node holds of each offered document. A zero Digest always returns
-// the basis. A corrupt document counts as not held, so that the peer sends it whole.
-func (h *Handle) CompareOffers(offers []Offer) ([]Holding, error) {
+// the have set. A corrupt document counts as not held, so that the peer sends it whole.
+func (h *Handle) CompareOffers(offers []Offer) ([]OfferComparison, error) {
 	d := h.database
-	holdings := make([]Holding, len(offers))
+	comparisons := make([]OfferComparison, len(offers))
 	var wideIndexes []int
 	err := d.readHeaders(len(offers), func(index int) string { return offers[index].ID }, func(r *reader, index int, pointer *layout.Header) error {
 		if pointer.Flags&layout.FlagWide != 0 && !d.matchesOffer(offers[index], pointer) {
 			wideIndexes = append(wideIndexes, index)
 			return nil
 		}
-		return h.compareOffer(r, offers[index], pointer, &holdings[index])
+		return h.compareOffer(r, offers[index], pointer, &comparisons[index])
 	})
 	for _, index := range wideIndexes {
 		if err == nil {
 			err = d.readLocked(offers[index].ID, func(r *reader, pointer *layout.Header) error {
-				return h.compareOffer(r, offers[index], pointer, &holdings[index])
+				return h.compareOffer(r, offers[index], pointer, &comparisons[index])
 			})
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	return holdings, nil
+	return comparisons, nil
 }
 
 // matchesOffer reports whether the pointer alone proves that offer brings nothing.
-// The record of a document that is marked for recheck may be corrupt, and a hidden one may have returned.
+// The record of a document that is marked for refetch may be corrupt, and a hidden one may have returned.
 func (d *Database) matchesOffer(offer Offer, pointer *layout.Header) bool {
-	return offer.Digest == pointer.Digest && !pointer.IsHidden() && !d.rechecks.contains(offer.ID)
+	return offer.Digest == pointer.Digest && !pointer.IsHidden() && !d.refetches.contains(offer.ID)
 }
 
-func (h *Handle) compareOffer(r *reader, offer Offer, pointer *layout.Header, holding *Holding) error {
+func (h *Handle) compareOffer(r *reader, offer Offer, pointer *layout.Header, comparison *OfferComparison) error {
 	if !pointer.IsHeld() || !h.read.MeetsHistory(pointer.Channels) && !h.write.MeetsHistory(pointer.Channels) {
 		return nil
 	}
 	if h.database.matchesOffer(offer, pointer) {
-		*holding = Holding{Equal: true, Held: true}
+		*comparison = OfferComparison{Equal: true, Held: true}
 		return nil
 	}
 	if !h.read.MeetsHistory(pointer.Channels) {
-		return nil // a basis would reveal the revisions
+		return nil // a have set would reveal the revisions
 	}
-	basis, err := r.loadBasis(offer.ID, pointer)
+	haveSet, err := r.loadHaveSet(offer.ID, pointer)
 	switch {
 	case errors.Is(err, ErrCorruption):
 		_ = h.database.reportCorruptDocument(offer.ID, err) // logged; the peer's copy repairs it
 	case err != nil:
 		return err
 	case offer.Digest == pointer.Digest && !pointer.IsHidden():
-		*holding = Holding{Equal: true, Held: true}
+		*comparison = OfferComparison{Equal: true, Held: true}
 	default:
-		*holding = Holding{Held: true, Basis: basis}
+		*comparison = OfferComparison{Held: true, HaveSet: haveSet}
 	}
 	return nil
 }
 
-func (r *reader) loadBasis(id string, pointer *layout.Header) ([]byte, error) {
+func (r *reader) loadHaveSet(id string, pointer *layout.Header) ([]byte, error) {
 	if pointer.Flags&layout.FlagWide != 0 {
 		state, err := r.loadState(id, pointer)
 		if err != nil {
 			return nil, err
 		}
-		if r.database.rechecks.contains(id) {
-			// A sketch has no summary, which the upstream needs to echo a removal after a lost grant.
-			return revtree.AppendLeafBasis(nil, state), nil
+		if r.database.refetches.contains(id) {
+			// A sketch has no version vector, which the upstream needs to echo a removal after a lost grant.
+			return revtree.AppendLeafHaveSet(nil, state), nil
 		}
-		return revtree.AppendBasis(nil, state), nil
+		return revtree.AppendHaveSet(nil, state), nil
 	}
 	// The Merge that follows needs the same record.
 	r.fillsCache = true
@@ -89,20 +89,20 @@ func (r *reader) loadBasis(id string, pointer *layout.Header) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.buildNarrowBasis(stored.Payload)
+	return r.buildNarrowHaveSet(stored.Payload)
 }
 
-func (r *reader) buildNarrowBasis(payload []byte) ([]byte, error) {
-	basis, err := revtree.AppendEncodedBasis(make([]byte, 0, 64), getEncodedState(payload))
+func (r *reader) buildNarrowHaveSet(payload []byte) ([]byte, error) {
+	haveSet, err := revtree.AppendEncodedHaveSet(make([]byte, 0, 64), getEncodedState(payload))
 	if err != nil {
 		return nil, errors.Join(ErrCorruption, err)
 	}
-	return basis, nil
+	return haveSet, nil
 }
 
 // ReadTransfers answers requests in order from durable states, until visit returns false.
 // A nil scope is everything readable. visit runs with an iterator open, and must not block.
-// Requests that are sorted by Partition, then by Sequence, are the fastest to read.
+// Requests that are sorted by LocalityKey, then by Sequence, are the fastest to read.
 func (h *Handle) ReadTransfers(requests []TransferRequest, scope []string, visit func(index int, t Transfer) (more bool)) error {
 	d := h.database
 	source := h.newTransferSource(scope)
@@ -138,21 +138,21 @@ func (h *Handle) newTransferSource(scope []string) transferSource {
 
 // isPlainRecord reports whether stored is a narrow, visible state inside the scope.
 func (s *transferSource) isPlainRecord(stored *layout.Record) bool {
-	return stored.Flags&(layout.FlagStub|layout.FlagWide|layout.FlagHidden) == 0 && s.scope.MeetsAudience(stored.Channels)
+	return stored.Flags&(layout.FlagEvicted|layout.FlagWide|layout.FlagHidden) == 0 && s.scope.MeetsCurrentChannels(stored.Channels)
 }
 
 // describeRecord returns the Transfer of a record that isPlainRecord, without its Data.
 func (s *transferSource) describeRecord(stored *layout.Record, sequence uint64) Transfer {
-	transfer := Transfer{Sequence: sequence, Retained: s.subscription.MeetsAudience(stored.Channels)}
+	transfer := Transfer{Sequence: sequence, Retained: s.subscription.MeetsCurrentChannels(stored.Channels)}
 	s.handle.describeHistory(&transfer, stored.Flags, stored.Channels)
 	return transfer
 }
 
 func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (transfer Transfer, err error) {
 	d := s.handle.database
-	mayHoldDiscardedEdit := len(request.Basis) > 0 && len(d.rechecks.find(request.ID).discarded) > 0
+	mayHoldDiscardedEdit := len(request.HaveSet) > 0 && len(d.refetches.find(request.ID).discarded) > 0
 	if request.Sequence != 0 && request.Sequence <= d.DurableSequence() && !mayHoldDiscardedEdit {
-		stored, found := r.findAdjacentRecord(request.ID, uint32(request.Partition), request.Sequence)
+		stored, found := r.findAdjacentRecord(request.ID, uint32(request.LocalityKey), request.Sequence)
 		if found && s.isPlainRecord(&stored) {
 			transfer = s.describeRecord(&stored, request.Sequence)
 			s.encodeRecord(&stored, request, &transfer)
@@ -182,31 +182,31 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 	return transfer, err
 }
 
-// encodeRecord sets the Data of transfer, or its Err for a malformed basis.
+// encodeRecord sets the Data of transfer, or its Err for a malformed have set.
 func (s *transferSource) encodeRecord(stored *layout.Record, request *TransferRequest, transfer *Transfer) {
-	data, err := revtree.AppendEncodedTransfer(s.buffer[:0], getEncodedState(stored.Payload), request.Basis, revtree.TransferOptions{MaxBodyBytes: request.getMaxBodyBytes()})
+	data, err := revtree.AppendEncodedTransfer(s.buffer[:0], getEncodedState(stored.Payload), request.HaveSet, revtree.TransferOptions{MaxBodyBytes: request.getMaxBodyBytes()})
 	transfer.Err = err
 	if err == nil {
 		transfer.Data, s.buffer = data, data
 	}
 }
 
-// buildTransfer returns a malformed basis in Transfer.Err, and a failed read as its error.
+// buildTransfer returns a malformed have set in Transfer.Err, and a failed read as its error.
 func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, pointer *layout.Header) (Transfer, error) {
 	if !pointer.Exists() {
 		return Transfer{}, nil
 	}
-	transfer := Transfer{Sequence: pointer.Sequence, Retained: pointer.IsVisible() && s.subscription.MeetsAudience(pointer.Channels)}
+	transfer := Transfer{Sequence: pointer.Sequence, Retained: pointer.IsVisible() && s.subscription.MeetsCurrentChannels(pointer.Channels)}
 	var err error
-	if transfer.Discarded, err = s.findDiscardedSummary(r, request, pointer); err != nil {
+	if transfer.Discarded, err = s.findDiscardedVersionVector(r, request, pointer); err != nil {
 		return Transfer{}, err
 	}
-	if s.handle.isRemoved(pointer) || !s.scope.MeetsAudience(pointer.Channels) {
+	if s.handle.isRemoved(pointer) || !s.scope.MeetsCurrentChannels(pointer.Channels) {
 		transfer.Removal, err = s.buildRemoval(r, request, pointer)
 		if transfer.Removal == nil {
 			return Transfer{}, err
 		}
-		transfer.Sequence = r.database.rechecks.repeated.findFirstSequence(request.ID, pointer)
+		transfer.Sequence = r.database.refetches.repeated.findFirstSequence(request.ID, pointer)
 		return transfer, nil
 	}
 	s.handle.describeHistory(&transfer, pointer.Flags, pointer.Channels)
@@ -221,7 +221,7 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 	if err != nil {
 		return Transfer{}, err
 	}
-	data, encodeError := revtree.AppendTransfer(nil, state, request.Basis, revtree.TransferOptions{
+	data, encodeError := revtree.AppendTransfer(nil, state, request.HaveSet, revtree.TransferOptions{
 		MaxBodyBytes: request.getMaxBodyBytes(), OmitsPaths: request.OmitsPaths,
 		LoadBody: func(leaf *revtree.Leaf) (body []byte, _ error) {
 			body, err = r.loadBody(request.ID, leaf)
@@ -238,29 +238,29 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 // buildRemoval returns nil if the requester may not learn that the document exists.
 func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, pointer *layout.Header) (*Removal, error) {
 	isKnown := s.handle.read.MeetsHistory(pointer.Channels)
-	// A malformed basis has no summary, and so proves nothing.
-	claimed, _ := revtree.DecodeBasisSummary(request.Basis)
+	// A malformed have set has no version vector, and so proves nothing.
+	claimed, _ := revtree.DecodeHaveSetVersionVector(request.HaveSet)
 	if !isKnown && len(claimed) == 0 {
 		return nil, nil
 	}
-	summary, err := r.loadSummary(request.ID, pointer)
+	versionVector, err := r.loadVersionVector(request.ID, pointer)
 	if err != nil {
 		return nil, err
 	}
-	removal := &Removal{Summary: summary}
+	removal := &Removal{VersionVector: versionVector}
 	r.database.relayConfirmation(request.ID, pointer, removal)
 	if !isKnown {
-		// Echoing the requester's own summary reveals nothing, and lets a device that lost a grant drop its copy.
-		if !summary.Proves(request.ID, claimed) {
-			if pointer.IsStub() || !summary.Dominates(claimed) {
+		// Echoing the requester's own version vector reveals nothing, and lets a device that lost a grant drop its copy.
+		if !versionVector.Proves(request.ID, claimed) {
+			if pointer.IsEvicted() || !versionVector.Dominates(claimed) {
 				return nil, nil
 			}
 			// An inflated counter proves no edit, but the revision tree can.
-			if state, err := r.loadState(request.ID, pointer); err != nil || !state.ContainsBasisLeaves(request.Basis) {
+			if state, err := r.loadState(request.ID, pointer); err != nil || !state.ContainsHaveSetLeaves(request.HaveSet) {
 				return nil, err
 			}
 		}
-		removal.Summary = claimed
+		removal.VersionVector = claimed
 	}
 	for channel := range pointer.Channels.All() {
 		if s.scope.Contains(channel) {
@@ -270,14 +270,14 @@ func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, point
 	return removal, nil
 }
 
-// loadSummary returns a copy of the summary of a state, or the witness of a stub.
-func (r *reader) loadSummary(id string, pointer *layout.Header) (revtree.Summary, error) {
-	if pointer.IsStub() {
-		return r.loadWitness(id, pointer)
+// loadVersionVector returns a copy of the version vector of a state, or the evicted version of an eviction marker.
+func (r *reader) loadVersionVector(id string, pointer *layout.Header) (revtree.VersionVector, error) {
+	if pointer.IsEvicted() {
+		return r.loadEvictedVersion(id, pointer)
 	}
 	state, err := r.loadState(id, pointer)
 	if err != nil {
 		return nil, err
 	}
-	return append(revtree.Summary(nil), state.Summary()...), nil
+	return append(revtree.VersionVector(nil), state.VersionVector()...), nil
 }

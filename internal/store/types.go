@@ -125,11 +125,11 @@ type IDRange struct {
 
 // Entry describes the latest change of a document.
 type Entry struct {
-	ID        string
-	Sequence  uint64
-	Digest    revtree.Digest
-	Partition uint64
-	// Winner is zero for a stub, and may be zero with ScanOptions.SyncOnly.
+	ID          string
+	Sequence    uint64
+	Digest      revtree.Digest
+	LocalityKey uint64
+	// Winner is zero for an eviction marker, and may be zero with ScanOptions.SyncOnly.
 	Winner    revtree.RevisionID
 	LeafCount int
 	// Origin is the MergeBatch.Origin of the peer whose transfer had exactly this digest,
@@ -138,7 +138,7 @@ type Entry struct {
 	Deleted bool
 	// HasAmbiguousWinner is set if a peer of an older version needs Database.DisambiguateWinners.
 	HasAmbiguousWinner bool
-	// Departed is set if no scanned channel is in the audience any more. It is always set for a stub.
+	// Departed is set if no scanned channel is in the current channel set any more. It is always set for an eviction marker.
 	Departed bool
 	// Dropped marks a document that this node has dropped or hidden, or of whose removal it only heard.
 	Dropped bool
@@ -169,8 +169,8 @@ type Page struct {
 	// Through is the next cursor: every entry up to it was returned. In a descending scan,
 	// every entry down to it was returned, and it is the next value of Before.
 	Through uint64
-	// Horizon is the durable end of the feed.
-	Horizon uint64
+	// HighWatermark is the durable end of the feed.
+	HighWatermark uint64
 	// Complete is set if no entries remain.
 	Complete bool
 }
@@ -181,18 +181,18 @@ type Offer struct {
 	Digest revtree.Digest
 }
 
-// Holding answers an Offer. Basis is set if the document is Held and not Equal.
-type Holding struct {
+// OfferComparison answers an Offer. HaveSet is set if the document is Held and not Equal.
+type OfferComparison struct {
 	Equal, Held bool
-	Basis       []byte
+	HaveSet     []byte
 }
 
-// TransferRequest asks for the state of a document, relative to Basis.
+// TransferRequest asks for the state of a document, relative to HaveSet.
 type TransferRequest struct {
 	ID string
-	// Partition and Sequence are a hint from an Entry. A zero Sequence looks the document up by id.
-	Partition, Sequence uint64
-	Basis               []byte
+	// LocalityKey and Sequence are a hint from an Entry. A zero Sequence looks the document up by id.
+	LocalityKey, Sequence uint64
+	HaveSet               []byte
 	// MaxBodyBytes, unless 0, replaces MaxTransferBodyBytes.
 	MaxBodyBytes int
 	// OmitsPaths is as in revtree.TransferOptions.
@@ -205,7 +205,7 @@ type Transfer struct {
 	// unless IsOwned is set, which avoids a copy of a wide document.
 	Data    []byte
 	IsOwned bool
-	// Removal replaces Data for a stub, and for a document whose audience misses the scope or the read grants.
+	// Removal replaces Data for an eviction marker, and for a document whose current channel set misses the scope or the read grants.
 	Removal  *Removal
 	Sequence uint64
 	// IsDelta is set by ReadDeltas if the receiver held the document at the base.
@@ -216,26 +216,26 @@ type Transfer struct {
 	// to another node. IsReassigned is set if the history has grown on this node.
 	History      []string
 	IsReassigned bool
-	// Discarded covers the states that this node has discarded. It is set if the basis has one of their
+	// Discarded covers the states that this node has discarded. It is set if the have set has one of their
 	// edits that the current state lacks.
-	Discarded revtree.Summary
+	Discarded revtree.VersionVector
 	// Err concerns this document only.
 	Err error
 }
 
 // Removal tells a subscriber that a document has left its channels.
 type Removal struct {
-	// Summary is empty if the sender has discarded the document.
-	Summary revtree.Summary
+	// VersionVector is empty if the sender has discarded the document.
+	VersionVector revtree.VersionVector
 	// Channels is the channel history within the scope and the read grants.
 	Channels []string
-	// Confirmed is set if two hubs hold Summary durably or, with IsSingleCopy, the only hub does.
+	// Confirmed is set if two hubs hold VersionVector durably or, with IsSingleCopy, the only hub does.
 	// The store sets them only to relay an upstream's confirmation.
 	Confirmed, IsSingleCopy bool
 	// IsComplete is set if the sender holds every subscribed channel, so that the document has moved
 	// into none of them. Confirmed implies it.
 	IsComplete bool
-	// IsDiscarded tells that Summary is a Transfer.Discarded. The other fields then have no meaning.
+	// IsDiscarded tells that VersionVector is a Transfer.Discarded. The other fields then have no meaning.
 	IsDiscarded bool
 }
 
@@ -257,12 +257,12 @@ type Incoming struct {
 type MergeResult struct {
 	Changed, Dropped bool
 	// If IsIncomplete is set, nothing was stored. The caller stages what is missing, which may be
-	// nothing, and requests the document again with Summary as the staged summary.
+	// nothing, and requests the document again with VersionVector as the staged version vector.
 	IsIncomplete  bool
 	MissingBodies []revtree.RevisionID
 	MissingBlobs  []revtree.Attachment
-	// Summary is the sender's summary. It is set together with IsIncomplete.
-	Summary revtree.Summary
+	// VersionVector is the sender's version vector. It is set together with IsIncomplete.
+	VersionVector revtree.VersionVector
 	// Err concerns this document only.
 	Err error
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // An unconfirmedQueue holds the hidden documents whose removal one upstream epoch has not confirmed.
-// The hubs replicate in feed order, so the oldest stands for all: a round of rechecks requests only
+// The hubs replicate in feed order, so the oldest stands for all: a round of refetches requests only
 // that one, until a confirmation releases the others. It is in memory, and losing it costs requests.
 type unconfirmedQueue struct {
 	mutex sync.Mutex
@@ -43,7 +43,7 @@ func (q *unconfirmedQueue) contains(id string, epoch uint64) bool {
 
 // ProbeUnconfirmedRemoval makes the oldest hidden document due. It rejoins the queue at the end if its removal is still unconfirmed.
 func (d *Database) ProbeUnconfirmedRemoval() {
-	q := &d.rechecks.unconfirmed
+	q := &d.refetches.unconfirmed
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	index := slices.IndexFunc(q.order, func(id string) bool { return q.members[id] })
@@ -57,7 +57,7 @@ func (d *Database) ProbeUnconfirmedRemoval() {
 
 // ReleaseUnconfirmedRemovals makes every hidden document due once more, and returns how many were not.
 func (d *Database) ReleaseUnconfirmedRemovals() int {
-	q := &d.rechecks.unconfirmed
+	q := &d.refetches.unconfirmed
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	count := len(q.members)

@@ -139,7 +139,7 @@ func (h *Handle) readDocuments(ids []string, needsOnlyRevisions bool) ([]Documen
 			}
 			pointer, err := r.readCachedHeader(id)
 			if err == nil {
-				err = h.checkGuardedRead(id, &pointer)
+				err = h.checkStaleRead(id, &pointer)
 			}
 			if err != nil {
 				return err
@@ -197,7 +197,7 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 				diffs[index].Missing = slices.Clone(request.Revisions)
 				return nil
 			}
-			if h.database.rechecks.contains(request.ID) {
+			if h.database.refetches.contains(request.ID) {
 				markedIndexes = append(markedIndexes, index)
 				return nil
 			}

@@ -10,12 +10,12 @@ import (
 )
 
 // A wide document (revtree.State.IsWide) keeps only its head in its record. Every leaf, body and
-// summary entry has a key of its own, so a change writes what it changed, in the record's batch.
+// version vector entry has a key of its own, so a change writes what it changed, in the record's batch.
 // See journal/wide-documents.md.
 const (
-	partBody    = 'b' // revision -> body
-	partLeaf    = 'l' // revision -> leaf with its path
-	partSummary = 's' // writer -> counter
+	partBody          = 'b' // revision -> body
+	partLeaf          = 'l' // revision -> leaf with its path
+	partVersionVector = 's' // writer -> counter
 )
 
 // appendPartRevision sorts by descending revision, the order in which a transfer reads bodies.
@@ -61,9 +61,9 @@ func (w *partWriter) DeleteLeaf(revision revtree.RevisionID) {
 	w.batch.Delete(appendPartRevision(w.prefix, partBody, revision))
 }
 
-// SetSummaryEntry needs no checksum: the digest covers the writer and the counter.
-func (w *partWriter) SetSummaryEntry(writer revtree.WriterID, encoded []byte) {
-	w.batch.Set(binary.BigEndian.AppendUint64(append(w.prefix, partSummary), uint64(writer)), encoded)
+// SetVersionVectorEntry needs no checksum: the digest covers the writer and the counter.
+func (w *partWriter) SetVersionVectorEntry(writer revtree.WriterID, encoded []byte) {
+	w.batch.Set(binary.BigEndian.AppendUint64(append(w.prefix, partVersionVector), uint64(writer)), encoded)
 }
 
 // assembleState reads every part of id except the bodies.
@@ -78,11 +78,11 @@ func (r *reader) assembleState(id string, head []byte) (*revtree.State, error) {
 	return state, markCorrupt(err)
 }
 
-// readParts adds the leaves and summary entries within bounds to assembler.
+// readParts adds the leaves and version vector entries within bounds to assembler.
 func (r *reader) readParts(assembler *revtree.Assembler, prefixLength int, bounds kv.Range) error {
 	return r.scan(bounds, func(key, value []byte) error {
-		if suffix := key[prefixLength:]; len(suffix) == 9 && suffix[0] == partSummary {
-			return markCorrupt(assembler.AddSummaryEntry(revtree.WriterID(binary.BigEndian.Uint64(suffix[1:])), value))
+		if suffix := key[prefixLength:]; len(suffix) == 9 && suffix[0] == partVersionVector {
+			return markCorrupt(assembler.AddVersionVectorEntry(revtree.WriterID(binary.BigEndian.Uint64(suffix[1:])), value))
 		}
 		content, err := layout.VerifyChecksum(value)
 		if err != nil {
@@ -128,7 +128,7 @@ func (r *reader) loadCachedState(id string, h *layout.Header) (*revtree.State, e
 	}
 	// A damaged body evicts the state and marks the document. Failing here then makes the whole
 	// document count as corrupt, so that a peer's copy replaces it.
-	if d.rechecks.contains(id) {
+	if d.refetches.contains(id) {
 		for _, leaf := range state.Leaves() {
 			if _, err := r.readWideBody(id, leaf.ID); err != nil {
 				return nil, err

@@ -71,13 +71,13 @@ func (f *fixture) describeDocument(id string) (lines []string) {
 func (f *fixture) checkWideKeyCount(id string) {
 	f.t.Helper()
 	keyCount, _ := f.measureKeys(layout.KindWide)
-	requireEqual(f.t, "wide key count", keyCount, 2*len(f.getLeaves(id))+len(f.getSummary(id)))
+	requireEqual(f.t, "wide key count", keyCount, 2*len(f.getLeaves(id))+len(f.getVersionVector(id)))
 }
 
 func copyWideDocument(t testing.TB, source, target *fixture, id string) {
 	t.Helper()
 	result := copyDocument(t, source.Handle, target.Handle, id, true)
-	if errors.Is(result.Err, revtree.ErrStaleBasis) {
+	if errors.Is(result.Err, revtree.ErrStaleHaveSet) {
 		result = copyDocument(t, source.Handle, target.Handle, id, true)
 	}
 	require.NoError(t, result.Err)
@@ -143,7 +143,7 @@ func TestWideStateDoesNotAliasTransfer(t *testing.T) {
 	source, target := newFixture(t), newFixture(t)
 	source.addBranches("wide", 30)
 	for range 2 {
-		transfer := readTransfer(t, source.Handle, TransferRequest{ID: "wide", Basis: getBasis(t, target.Handle, "wide")}, nil)
+		transfer := readTransfer(t, source.Handle, TransferRequest{ID: "wide", HaveSet: getHaveSet(t, target.Handle, "wide")}, nil)
 		require.NoError(t, mergeIncoming(t, target.Handle, Incoming{ID: "wide", Transfer: transfer.Data}, true).Err)
 		clear(transfer.Data)
 		requireEqual(t, "document", target.describeDocument("wide"), source.describeDocument("wide"))
@@ -192,7 +192,7 @@ func TestDroppedWideDocumentLeavesNoParts(t *testing.T) {
 	source.addBranches("wide", 30)
 	copyWideDocument(t, source, f, "wide")
 	require.NoError(t, f.db.SetSubscription([]string{"other"}))
-	removal := &Removal{Summary: f.getSummary("wide"), Channels: []string{"crew"}, Confirmed: true}
+	removal := &Removal{VersionVector: f.getVersionVector("wide"), Channels: []string{"crew"}, Confirmed: true}
 	requireEqual(t, "Dropped", mergeIncoming(t, f.Handle, Incoming{ID: "wide", Removal: removal}, true).Dropped, true)
 	keyCount, _ := f.measureKeys(layout.KindWide)
 	requireEqual(t, "wide key count", keyCount, 0)

@@ -20,7 +20,7 @@ func (h *Handle) Write(edits []Edit) ([]WriteResult, error) {
 		func(index int) (string, int) { return edits[index].ID, len(edits[index].Body) },
 		func(t *transaction, index int) error {
 			c, result := t.byID[edits[index].ID], &results[index]
-			if result.Err = cmp.Or(h.checkWrite(c), h.checkGuardedEdit(c, &edits[index])); result.Err != nil {
+			if result.Err = cmp.Or(h.checkWrite(c), h.checkStaleEdit(c, &edits[index])); result.Err != nil {
 				return nil
 			}
 			if err := t.loadForEdit(c, &edits[index]); err != nil {
@@ -59,7 +59,7 @@ func (h *Handle) Resolve(id string, expectedLiveLeaves []revtree.RevisionID, edi
 	var point durabilityPoint
 	err := h.database.update([]string{id}, &point, func(t *transaction) error {
 		c := t.byID[id]
-		if err := h.checkGuardedRead(id, &c.previous); err != nil {
+		if err := h.checkStaleRead(id, &c.previous); err != nil {
 			return err
 		}
 		if !h.canRead(&c.previous) {

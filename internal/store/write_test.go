@@ -230,7 +230,7 @@ func TestEveryOpenDrawsNewWriterAndEpoch(t *testing.T) {
 		f.reopen()
 	}
 	requireEqual(t, "UUID", f.store.UUID(), uuid)
-	requireEqual(t, "writer count", len(f.getSummary("a")), maxEpochCount+2)
+	requireEqual(t, "writer count", len(f.getVersionVector("a")), maxEpochCount+2)
 	epochs := f.db.Epochs()
 	requireEqual(t, "epoch count", len(epochs), maxEpochCount)
 	requireEqual(t, "FirstSequence", epochs[len(epochs)-1].FirstSequence, maxEpochCount+3)

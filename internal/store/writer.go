@@ -37,15 +37,15 @@ func (d *Database) replaceWriter() {
 	w := &d.writers
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.current.Store(d.engine.store.drawID())
+	w.current.Store(d.engine.store.generateID())
 	w.overrides = nil
 	w.hasOverrides.Store(false)
 }
 
-// retireWriter precedes the deletion of the state of id, whose summary is summary. An id that has
+// retireWriter precedes the deletion of the state of id, whose version vector is versionVector. An id that has
 // edited the state must never edit that document again: its next counter would repeat or cover a deleted one.
-func (d *Database) retireWriter(id string, summary revtree.Summary) {
-	if summary.Counter(d.getWriter(id)) > 0 && !d.writers.addOverride(id, revtree.WriterID(d.engine.store.drawID())) {
+func (d *Database) retireWriter(id string, versionVector revtree.VersionVector) {
+	if versionVector.Counter(d.getWriter(id)) > 0 && !d.writers.addOverride(id, revtree.WriterID(d.engine.store.generateID())) {
 		d.replaceWriter()
 	}
 }

@@ -47,7 +47,7 @@ type editor struct {
 	writeCount int
 }
 
-func (e *editor) drawPercent(percent int) bool { return e.random.IntN(100) < percent }
+func (e *editor) generatePercent(percent int) bool { return e.random.IntN(100) < percent }
 
 // isHome reports whether the editor's node may create the document.
 func (e *editor) isHome(index int) bool {
@@ -58,23 +58,23 @@ func (e *editor) runStep(ctx context.Context) {
 	offset := 7 * int(time.Duration(e.recorder.getTime())/hotSetDuration)
 	index := (int(e.ranks.Uint64()) + offset) % documentCount
 	id := formatDocumentID(index)
-	if e.drawPercent(15) {
+	if e.generatePercent(15) {
 		e.readWinner(ctx, id)
 		return
 	}
-	leaves, err := e.readLeaves(ctx, id, e.drawPercent(10))
+	leaves, err := e.readLeaves(ctx, id, e.generatePercent(10))
 	if err != nil {
 		sleep(ctx, 100*time.Millisecond)
 		return
 	}
 	live := slices.DeleteFunc(leaves, func(leaf history.Leaf) bool { return leaf.Deleted })
 	switch {
-	case e.drawPercent(30):
+	case e.generatePercent(30):
 	case len(live) == 0:
-		if e.isHome(index) && e.credential == "" && (!isReassignable(index) || e.drawPercent(10)) {
+		if e.isHome(index) && e.credential == "" && (!isReassignable(index) || e.generatePercent(10)) {
 			e.writeEdits(ctx, id, []history.Edit{e.buildEdit("", listHomeChannels(index))}, nil)
 		}
-	case e.credential != "" && e.drawPercent(20):
+	case e.credential != "" && e.generatePercent(20):
 		e.writeEdits(ctx, id, []history.Edit{e.buildEdit(live[0].Revision, []string{privateChannel})}, nil)
 	default:
 		e.random.Shuffle(len(live), func(i, j int) { live[i], live[j] = live[j], live[i] })
@@ -108,30 +108,30 @@ func (e *editor) isForwarded(ctx context.Context, id string) bool {
 func (e *editor) editDocument(ctx context.Context, index int, live []history.Leaf) {
 	id, parent := formatDocumentID(index), live[0]
 	channels := parent.ListChannels()
-	if isReassignable(index) && e.node.CanReassign && e.drawPercent(12) && !e.isForwarded(ctx, id) {
+	if isReassignable(index) && e.node.CanReassign && e.generatePercent(12) && !e.isForwarded(ctx, id) {
 		channels = listCrewChannels(e.random.IntN(crewCount))
 	}
 	edits, uploads := []history.Edit{e.buildEdit(parent.Revision, channels)}, map[string][]byte{}
-	edits[0].Deleted = e.drawPercent(3)
+	edits[0].Deleted = e.generatePercent(3)
 	if !edits[0].Deleted {
 		edits[0].Attachments = e.chooseAttachments(parent.Attachments, uploads)
-	} else if e.drawPercent(40) {
+	} else if e.generatePercent(40) {
 		edits[0].Body = "{}" // as DELETE writes it
 	}
-	if !edits[0].Deleted && e.drawPercent(40) {
+	if !edits[0].Deleted && e.generatePercent(40) {
 		edits = append(edits, buildTombstones(live[1:])...)
 	}
-	keepsAll := len(edits) > 1 && e.drawPercent(75) && e.addLeafAttachments(&edits[0], live)
+	keepsAll := len(edits) > 1 && e.generatePercent(75) && e.addLeafAttachments(&edits[0], live)
 	revision := e.sendEdits(ctx, id, edits, uploads, keepsAll)
 	// A burst advances one branch past every revs_limit before other nodes see it.
-	if !edits[0].Deleted && e.drawPercent(5) {
+	if !edits[0].Deleted && e.generatePercent(5) {
 		for range 8 {
 			if revision != "" {
 				revision = e.writeEdits(ctx, id, []history.Edit{e.buildEdit(revision, channels)}, nil)
 			}
 		}
 	}
-	if e.drawPercent(10) {
+	if e.generatePercent(10) {
 		e.writeEdits(ctx, id, []history.Edit{e.buildEdit(parent.Revision, channels)}, nil) // stale
 	}
 }
@@ -165,16 +165,16 @@ func compareAttachmentNames(a, b history.Attachment) int { return strings.Compar
 
 // chooseAttachments keeps or removes the parent's attachments, and may add one to uploads.
 func (e *editor) chooseAttachments(inherited []history.Attachment, uploads map[string][]byte) (attachments []history.Attachment) {
-	if e.drawPercent(80) {
+	if e.generatePercent(80) {
 		for _, attachment := range inherited {
 			if original, found := e.load.attachmentsByDigest.Load(attachment.Digest); found {
 				attachments = append(attachments, original.(history.Attachment))
 			}
 		}
 	}
-	if len(attachments) < 2 && e.drawPercent(6) {
+	if len(attachments) < 2 && e.generatePercent(6) {
 		data := make([]byte, 16+e.random.IntN(20_000))
-		if e.drawPercent(3) {
+		if e.generatePercent(3) {
 			data = make([]byte, 700_000)
 		}
 		for index := range data {

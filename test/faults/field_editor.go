@@ -33,7 +33,7 @@ type workOrder struct {
 	Write string `json:"write"`
 }
 
-func drawSentence(random *rand.Rand, wordCount int) string {
+func generateSentence(random *rand.Rand, wordCount int) string {
 	words := make([]string, wordCount)
 	for index := range words {
 		words[index] = orderWords[random.IntN(len(orderWords))]
@@ -51,7 +51,7 @@ func (e *editor) buildOrderEdit(parent string, order workOrder) history.Edit {
 func (e *editor) createOrder(ctx context.Context, index int) {
 	order := workOrder{Channels: listHomeChannels(index), Checklist: make([]checklistItem, 10+e.random.IntN(25))}
 	for itemIndex := range order.Checklist {
-		order.Checklist[itemIndex] = checklistItem{Task: drawSentence(e.random, 6), Reading: e.random.IntN(10_000)}
+		order.Checklist[itemIndex] = checklistItem{Task: generateSentence(e.random, 6), Reading: e.random.IntN(10_000)}
 	}
 	e.writeEdits(ctx, formatDocumentID(index), []history.Edit{e.buildOrderEdit("", order)}, nil)
 }
@@ -65,7 +65,7 @@ func (e *editor) changeOrder(order *workOrder) {
 	case 1:
 		*item, *other = *other, *item
 	case 2:
-		order.Notes = append(order.Notes[max(0, len(order.Notes)+1-maxNoteCount):], drawSentence(e.random, 8))
+		order.Notes = append(order.Notes[max(0, len(order.Notes)+1-maxNoteCount):], generateSentence(e.random, 8))
 	default:
 		item.Reading = e.random.IntN(10_000)
 	}
@@ -75,12 +75,12 @@ func (e *editor) changeOrder(order *workOrder) {
 func (e *editor) runFieldStep(ctx context.Context) {
 	index := documentCount + e.random.IntN(totalDocumentCount-documentCount)
 	id := formatDocumentID(index)
-	leaves, _ := e.readLeaves(ctx, id, e.drawPercent(10)) // The record holds a failure.
+	leaves, _ := e.readLeaves(ctx, id, e.generatePercent(10)) // The record holds a failure.
 	live := slices.DeleteFunc(leaves, func(leaf history.Leaf) bool { return leaf.Deleted })
 	if len(live) == 0 {
 		return
 	}
-	parentIndex, isResolution := e.random.IntN(len(live)), len(live) > 1 && e.drawPercent(50)
+	parentIndex, isResolution := e.random.IntN(len(live)), len(live) > 1 && e.generatePercent(50)
 	isMoved := func(leaf history.Leaf) bool { return !slices.Equal(leaf.ListChannels(), listHomeChannels(index)) }
 	if movedIndex := slices.IndexFunc(live, isMoved); isResolution && movedIndex >= 0 {
 		parentIndex = movedIndex
@@ -90,7 +90,7 @@ func (e *editor) runFieldStep(ctx context.Context) {
 		return // The checker reports the body.
 	}
 	e.changeOrder(&order)
-	if isReassignable(index) && e.node.Role != "tablet" && e.credential == "" && e.isHome(index) && e.drawPercent(4) {
+	if isReassignable(index) && e.node.Role != "tablet" && e.credential == "" && e.isHome(index) && e.generatePercent(4) {
 		if _, wasMoved := e.load.movedOrders.LoadOrStore(index, true); !wasMoved {
 			order.Channels = listCrewChannels((index + 1 + e.random.IntN(crewCount-1)) % crewCount)
 		}

@@ -9,18 +9,18 @@ import (
 )
 
 // EncodeTransfer returns a whole state that holds only leaf, with the path revisions and a dot of
-// options.Writer. Its summary also claims entries. It panics if leaf or revisions is invalid.
-func EncodeTransfer(leaf revtree.Leaf, revisions []revtree.RevisionID, options revtree.Options, entries revtree.Summary) []byte {
+// options.Writer. Its version vector also claims entries. It panics if leaf or revisions is invalid.
+func EncodeTransfer(leaf revtree.Leaf, revisions []revtree.RevisionID, options revtree.Options, entries revtree.VersionVector) []byte {
 	var state revtree.State
 	_, addErr := state.AddPath(leaf, revisions, options)
 	transfer, err := revtree.AppendTransfer(nil, &state, nil, revtree.TransferOptions{})
 	if err := errors.Join(addErr, err); err != nil {
 		panic(err)
 	}
-	dots, id := revtree.AppendSummary(nil, state.Summary()), revtree.AppendRevisionID(nil, leaf.ID)
-	// The flags follow the id. The encoder has omitted the leaf's dots, because they equal the summary.
-	const flagDotsAreSummary = 4
+	dots, id := revtree.AppendVersionVector(nil, state.VersionVector()), revtree.AppendRevisionID(nil, leaf.ID)
+	// The flags follow the id. The encoder has omitted the leaf's dots, because they equal the version vector.
+	const flagDotsAreVersionVector = 4
 	channels, rest, _ := bytes.Cut(transfer[1+len(dots):], id)
-	header := revtree.AppendSummary(transfer[:1:1], state.Summary().Union(entries))
-	return bytes.Join([][]byte{header, channels, id, {rest[0] &^ flagDotsAreSummary}, dots, rest[1:]}, nil)
+	header := revtree.AppendVersionVector(transfer[:1:1], state.VersionVector().Union(entries))
+	return bytes.Join([][]byte{header, channels, id, {rest[0] &^ flagDotsAreVersionVector}, dots, rest[1:]}, nil)
 }

@@ -37,7 +37,7 @@ func buildChanges(t *testing.T, id string, state *revtree.State, isHeld bool) *p
 	return &protocol.Changes{Block: encoder.Finish(), EndsPage: true, Complete: true}
 }
 
-// pushChanges answers each request with retry, and returns why the only document was set aside, or "".
+// pushChanges answers each request with retry, and returns why the only document was deferred, or "".
 func (s *rawSession) pushChanges(changes *protocol.Changes, retry protocol.Document) (reason string) {
 	s.t.Helper()
 	for s.send(changes); ; {
@@ -47,7 +47,7 @@ func (s *rawSession) pushChanges(changes *protocol.Changes, retry protocol.Docum
 		case *protocol.Request:
 			s.send(&protocol.Documents{Documents: []protocol.Document{retry}})
 		case *protocol.Acknowledgement:
-			for _, entry := range m.SetAside {
+			for _, entry := range m.Deferred {
 				reason = entry.Reason
 			}
 			if m.Settled {
@@ -91,8 +91,8 @@ func TestDeltaOfAForeignDocumentAlwaysFails(t *testing.T) {
 	f := startHub(t)
 	s := f.openSession("tablet", databaseName, buildPushingHello())
 	s.send(buildChanges(t, "foreign", f.loadState("foreign"), true))
-	if items := receiveMessage[*protocol.Request](s).Items; len(items) != 1 || len(items[0].Basis) > 0 {
-		t.Errorf("request = %+v, expected the document with an empty basis", items)
+	if items := receiveMessage[*protocol.Request](s).Items; len(items) != 1 || len(items[0].HaveSet) > 0 {
+		t.Errorf("request = %+v, expected the document with an empty have set", items)
 	}
 }
 
@@ -147,7 +147,7 @@ func TestClaimedEpochHidesNothingFromItsOwner(t *testing.T) {
 	leaf.ID = document.ComputeRevisionID(revtree.RevisionID{}, false, leaf.Body, nil)
 	require.NoError(t, state.Edit(revtree.RevisionID{}, leaf, revtree.Options{DocumentID: "new", Writer: 5}))
 	if reason := f.openSession("tablet", databaseName, buildPushingHello()).pushChanges(buildChanges(t, "new", &state, false), protocol.Document{}); reason != "" {
-		t.Fatalf("the tablet's own document was set aside: %s", reason)
+		t.Fatalf("the tablet's own document was deferred: %s", reason)
 	}
 	s := f.openSession("hub", databaseName, buildHello())
 	s.send(&protocol.Subscribe{Cursors: []protocol.Cursor{{}}})
@@ -175,7 +175,7 @@ func TestOfferOutlastsTheDownloadOfAnEarlierState(t *testing.T) {
 	}
 	s.send(&protocol.Documents{Documents: []protocol.Document{{Kind: protocol.KindTransfer, Data: transfer}}})
 	fetch := receiveMessage[*protocol.Fetch](s)
-	s.send(&protocol.Changes{Block: new(delta.Encoder).Finish(), Offers: []protocol.Offer{{ID: "new", Digest: 2}}, Through: 9, Horizon: 9, EndsPage: true, Complete: true})
+	s.send(&protocol.Changes{Block: new(delta.Encoder).Finish(), Offers: []protocol.Offer{{ID: "new", Digest: 2}}, Through: 9, HighWatermark: 9, EndsPage: true, Complete: true})
 	s.send(&protocol.Chunk{Stream: fetch.Stream, Data: content, Last: true})
 	s.send(&protocol.Close{Code: protocol.CloseNormal})
 	_, _ = io.Copy(io.Discard, s.conn)
@@ -185,7 +185,7 @@ func TestOfferOutlastsTheDownloadOfAnEarlierState(t *testing.T) {
 	if position := receiveMessage[*protocol.Subscribe](s).Cursors[0].After; position != 9 {
 		t.Fatalf("the checkpoint is at %d, expected 9", position)
 	}
-	s.send(&protocol.Changes{Block: new(delta.Encoder).Finish(), Through: 9, Horizon: 9, EndsPage: true, Complete: true})
+	s.send(&protocol.Changes{Block: new(delta.Encoder).Finish(), Through: 9, HighWatermark: 9, EndsPage: true, Complete: true})
 	for isRequested := false; !isRequested; {
 		switch m := receiveMessage[protocol.Message](s).(type) {
 		case *protocol.Request:

@@ -73,7 +73,7 @@ func TestEditThatADepotAcceptedIsDiscardedOnBothNodes(t *testing.T) {
 	f.waitForRefusal(f.depot, "order-9")
 	f.runOn(f.depot, "", "discard", databaseName, "order-9", filepath.Join(t.TempDir(), "depot.json"))
 	f.waitForSyncStatus(f.depot, isCaughtUp)
-	f.waitForSyncStatus(f.tablet1, func(status node.SyncStatus) bool { return !status.CaughtUp && len(status.SetAside) == 1 })
+	f.waitForSyncStatus(f.tablet1, func(status node.SyncStatus) bool { return !status.CaughtUp && len(status.Deferred) == 1 })
 	f.runOn(f.tablet1, "", "discard", databaseName, "order-9", filepath.Join(t.TempDir(), "tablet.json"))
 	f.waitForSyncStatus(f.tablet1, isCaughtUp)
 	f.waitForLeaves(f.tablet1, "order-9")

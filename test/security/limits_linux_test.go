@@ -187,7 +187,7 @@ func checkQueuedRequestLimit(t *testing.T, hub *cluster.Node, token string) {
 	for index := range request.Items {
 		request.Items[index].ID = "large"
 	}
-	request.Items[len(request.Items)-1].Basis = make([]byte, protocol.MaxControlBytes-4096)
+	request.Items[len(request.Items)-1].HaveSet = make([]byte, protocol.MaxControlBytes-4096)
 	frame, err := s.framer.AppendFrame(nil, request, true)
 	require.NoError(t, err)
 	_, _ = s.conn.Write(bytes.Repeat(frame, 100)) // The server may close the connection first.
@@ -224,7 +224,7 @@ func checkChannelListLimit(t *testing.T, hub *cluster.Node, token string) {
 		s.send(hello)
 		receiveMessage[*protocol.Fetch](s)
 		if index == 0 {
-			s.send(&protocol.Chunk{Snapshot: &protocol.ContentRange{Length: protocol.MaxControlBytes}, Data: make([]byte, protocol.MaxControlBytes-1)})
+			s.send(&protocol.Chunk{StagedTransfer: &protocol.ContentRange{Length: protocol.MaxControlBytes}, Data: make([]byte, protocol.MaxControlBytes-1)})
 			receiveMessage[protocol.Message](s)
 		}
 	}
@@ -302,15 +302,15 @@ func checkStateLimits(t *testing.T, hub *cluster.Node, token string) {
 	s := dialRawSession(t, http.DefaultClient, hub.URL(), databaseName, token)
 	s.send(buildHello())
 	// The limits of a device, and of the decoder.
-	for _, entryLimit := range []int{2 * revtree.MaxSummaryEntries, revtree.MergeLimitFactor * revtree.MaxSummaryEntries} {
-		var entries revtree.Summary
+	for _, entryLimit := range []int{2 * revtree.MaxVersionVectorEntries, revtree.MergeLimitFactor * revtree.MaxVersionVectorEntries} {
+		var entries revtree.VersionVector
 		for writer := range revtree.WriterID(entryLimit) {
 			entries = append(entries, revtree.Dot{Writer: writer + 2, Counter: 1})
 		}
 		leaf := revtree.Leaf{ID: revtree.NewHashedRevisionID(1, [16]byte{1}), Body: []byte(`{"channels":["crew-1"]}`), Channels: []string{"crew-1"}}
 		transfer := revtreetest.EncodeTransfer(leaf, []revtree.RevisionID{leaf.ID}, revtree.Options{Writer: 1}, entries)
 		if reason := s.push(fmt.Sprint("summary-", entryLimit), protocol.Document{Kind: protocol.KindTransfer, Data: transfer}); !strings.Contains(reason, "summary") || !strings.Contains(reason, fmt.Sprint(entryLimit)) {
-			t.Errorf("a summary of %d entries was set aside with %q, expected a reason that names the summary and its limit", entryLimit+1, reason)
+			t.Errorf("a version vector of %d entries was deferred with %q, expected a reason that names the version vector and its limit", entryLimit+1, reason)
 		}
 	}
 }

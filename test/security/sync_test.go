@@ -92,13 +92,13 @@ func (s *rawSession) requireNoMarker() {
 	}
 }
 
-// push offers one document, answers the request for it, and returns why it was set aside, or "".
+// push offers one document, answers the request for it, and returns why it was deferred, or "".
 func (s *rawSession) push(id string, document protocol.Document) (reason string) {
 	s.t.Helper()
-	s.send(&protocol.Offers{Offers: []protocol.Offer{{ID: id, Digest: 1}}, Through: math.MaxUint64, Horizon: math.MaxUint64, Complete: true})
+	s.send(&protocol.Offers{Offers: []protocol.Offer{{ID: id, Digest: 1}}, Through: math.MaxUint64, HighWatermark: math.MaxUint64, Complete: true})
 	receiveMessage[*protocol.Request](s)
 	s.send(&protocol.Documents{Documents: []protocol.Document{document}})
-	for _, entry := range receiveMessage[*protocol.Acknowledgement](s).SetAside {
+	for _, entry := range receiveMessage[*protocol.Acknowledgement](s).Deferred {
 		if entry.ID == id {
 			return entry.Reason
 		}
@@ -106,7 +106,7 @@ func (s *rawSession) push(id string, document protocol.Document) (reason string)
 	return ""
 }
 
-// buildState returns a state whose only leaf is new and whose summary covers the first edits of writer.
+// buildState returns a state whose only leaf is new and whose version vector covers the first edits of writer.
 func buildState(t *testing.T, writer revtree.WriterID, body string, channels ...string) *revtree.State {
 	t.Helper()
 	var state revtree.State
@@ -155,8 +155,8 @@ func TestSyncSendsNothingOutsideTheGrants(t *testing.T) {
 			}
 			// The request that answers an offer must not describe what the server holds.
 			s.send(&protocol.Offers{Offers: []protocol.Offer{{ID: "foreign", Digest: 1}}, Complete: true})
-			if items := receiveMessage[*protocol.Request](s).Items; len(items) != 1 || len(items[0].Basis) > 0 {
-				t.Errorf("%s: request for a foreign document = %+v, expected an empty basis", credential, items)
+			if items := receiveMessage[*protocol.Request](s).Items; len(items) != 1 || len(items[0].HaveSet) > 0 {
+				t.Errorf("%s: request for a foreign document = %+v, expected an empty have set", credential, items)
 			}
 			s.requireNoMarker()
 		}
@@ -166,7 +166,7 @@ func TestSyncSendsNothingOutsideTheGrants(t *testing.T) {
 func TestSyncRefusesForgedDocuments(t *testing.T) {
 	t.Parallel()
 	const ownBody = `{"channels":["crew-1"]}`
-	// The hub's writer id is visible in the summary of any document that the tablet reads.
+	// The hub's writer id is visible in the version vector of any document that the tablet reads.
 	for name, test := range map[string]struct {
 		credential, id, body string
 		channels             []string
@@ -187,17 +187,17 @@ func TestSyncRefusesForgedDocuments(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startHub(t)
 			verifyUnchanged := f.guardForeignDocuments()
-			writer := f.loadState("own").Summary()[0].Writer
+			writer := f.loadState("own").VersionVector()[0].Writer
 			document := buildTransfer(t, writer, test.body, test.channels...)
 			s := f.openSession(test.credential, databaseName, buildHello())
 			document.ID = test.id
 			s.send(&protocol.Documents{Unsolicited: true, Documents: []protocol.Document{document}})
 			if reason := s.push(test.id, document); !strings.Contains(reason, test.expectedReason) {
-				t.Errorf("set aside with reason %q, expected %q", reason, test.expectedReason)
+				t.Errorf("deferred with reason %q, expected %q", reason, test.expectedReason)
 			}
 			pushing, changes := f.openSession(test.credential, databaseName, buildPushingHello()), buildChanges(t, test.id, buildState(t, writer, test.body, test.channels...), false)
 			if reason := pushing.pushChanges(changes, document); !strings.Contains(reason, test.expectedReason) {
-				t.Errorf("the pushed entry was set aside with reason %q, expected %q", reason, test.expectedReason)
+				t.Errorf("the pushed entry was deferred with reason %q, expected %q", reason, test.expectedReason)
 			}
 			pushing.requireNoMarker()
 			verifyUnchanged("the transfer")
@@ -207,13 +207,13 @@ func TestSyncRefusesForgedDocuments(t *testing.T) {
 	}
 }
 
-func TestForgedSummaryInOwnDocumentLeavesTheHubWorking(t *testing.T) {
+func TestForgedVersionVectorInOwnDocumentLeavesTheHubWorking(t *testing.T) {
 	t.Parallel()
 	f := startHub(t)
 	verifyUnchanged := f.guardForeignDocuments()
-	forged := buildTransfer(t, f.loadState("own").Summary()[0].Writer, `{"channels":["crew-1"]}`, "crew-1")
+	forged := buildTransfer(t, f.loadState("own").VersionVector()[0].Writer, `{"channels":["crew-1"]}`, "crew-1")
 	if reason := f.openSession("tablet", databaseName, buildHello()).push("own", forged); reason != "" {
-		t.Fatalf("the tablet's own document was set aside: %s", reason)
+		t.Fatalf("the tablet's own document was deferred: %s", reason)
 	}
 	verifyUnchanged("the forged summary")
 	f.requireStatus(201, f.admin, "PUT", "/orders/own?rev="+f.loadState("own").Winner().ID.String(), `{"channels":["crew-1"]}`)
@@ -233,7 +233,7 @@ func TestRemovalFromAClientDropsNothing(t *testing.T) {
 	hello.Peer, hello.Subscribed = true, true
 	for _, id := range []string{"own", "foreign"} {
 		before := f.loadState(id)
-		f.openSession("tablet", databaseName, hello).push(id, protocol.Document{Kind: protocol.KindRemoval, Summary: before.Summary(), Channels: []string{"crew-1"}, Confirmed: true})
+		f.openSession("tablet", databaseName, hello).push(id, protocol.Document{Kind: protocol.KindRemoval, VersionVector: before.VersionVector(), Channels: []string{"crew-1"}, Confirmed: true})
 		if f.loadState(id).Digest() != before.Digest() {
 			t.Errorf("a client's removal changed document %q", id)
 		}
@@ -268,7 +268,7 @@ func TestSystemDatabaseOverSync(t *testing.T) {
 		s := f.openSession(credential, auth.DatabaseName, buildHello())
 		reason := s.push(fmt.Sprint("user:by-", credential), buildTransfer(t, 5, `{"admin":true}`))
 		if (reason != "") != isRefusalExpected {
-			t.Errorf("%s wrote a user: set aside = %q, expected a refusal = %t", credential, reason, isRefusalExpected)
+			t.Errorf("%s wrote a user: deferred = %q, expected a refusal = %t", credential, reason, isRefusalExpected)
 		}
 	}
 }

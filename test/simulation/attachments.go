@@ -34,7 +34,7 @@ func newBlobPool(random *rand.Rand) blobPool {
 	return pool
 }
 
-func (pool *blobPool) drawAttachments(random *rand.Rand) []model.Attachment {
+func (pool *blobPool) generateAttachments(random *rand.Rand) []model.Attachment {
 	var attachments []model.Attachment
 	for index := range random.IntN(3) {
 		attachments = append(attachments, model.Attachment{Name: fmt.Sprintf("photo%d", index), SHA256: pickOne(random, pool.digests...)})

@@ -36,7 +36,7 @@ func runAuthentication(base *fleet, random *rand.Rand) time.Duration {
 	}
 	for range min(c.StepCount, 60) {
 		for _, s := range f.servers {
-			if s.process == nil && drawPercent(random, 60) {
+			if s.process == nil && generatePercent(random, 60) {
 				s.startProcess()
 			}
 		}
@@ -128,7 +128,7 @@ func (f *authFleet) issueToken(s *authServer) {
 }
 
 func (f *authFleet) revokeToken(s *authServer) {
-	index := slices.IndexFunc(f.devices, func(d *device) bool { return !d.isRevoked && drawPercent(f.random, 50) })
+	index := slices.IndexFunc(f.devices, func(d *device) bool { return !d.isRevoked && generatePercent(f.random, 50) })
 	if index < 0 {
 		return
 	}
@@ -178,7 +178,7 @@ func (f *authFleet) isolateServer(s *authServer) {
 // loseDisk always restores the first hub, so that some hub keeps the key of the links.
 func (f *authFleet) loseDisk(s *authServer) {
 	backup := s.backup
-	if s != f.hubs[0] && drawPercent(f.random, 40) {
+	if s != f.hubs[0] && generatePercent(f.random, 40) {
 		backup = nil
 	}
 	s.replaceDisk(backup)

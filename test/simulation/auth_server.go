@@ -144,7 +144,7 @@ func (s *authServer) losePower() {
 	f.mutex.Lock()
 	s.process = nil
 	f.mutex.Unlock()
-	p.host.Detach(drawPercent(f.random, 70))
+	p.host.Detach(generatePercent(f.random, 70))
 	s.image = p.disk.CaptureAfterPowerLoss(0)
 	p.cancel()
 	_ = p.server.Close()

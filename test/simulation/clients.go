@@ -16,28 +16,28 @@ func (f *fleet) pickDocument(random *rand.Rand) *document {
 	return f.documents[random.IntN(1+random.IntN(len(f.documents)))]
 }
 
-// drawWritableChannels returns channels that the replica's credential may write.
-func (p *process) drawWritableChannels(random *rand.Rand) []string {
+// generateWritableChannels returns channels that the replica's credential may write.
+func (p *process) generateWritableChannels(random *rand.Rand) []string {
 	candidates := allChannels
 	p.fleet.withLock(func() {
 		if p.fleet.restrictsWrites && p.role == node.RoleHub {
 			candidates = newCrewChannels
 		} else if access := p.getAccess(); !access.WriteAll {
 			candidates = access.Write
-		} else if p.link.Channels != nil && drawPercent(random, 50) {
+		} else if p.link.Channels != nil && generatePercent(random, 50) {
 			candidates = p.link.Channels
 		}
 	})
-	return drawChannels(random, candidates)
+	return generateChannels(random, candidates)
 }
 
-// drawExtension returns an edit of parent that keeps its channels, or a creation if parent is nil.
-func (p *process) drawExtension(d *document, parent *model.Revision, random *rand.Rand) *write {
+// generateExtension returns an edit of parent that keeps its channels, or a creation if parent is nil.
+func (p *process) generateExtension(d *document, parent *model.Revision, random *rand.Rand) *write {
 	if parent == nil || parent.Channels == nil {
-		return &write{document: d, parent: parent, content: p.fleet.drawContent(random, p.drawWritableChannels(random), false)}
+		return &write{document: d, parent: parent, content: p.fleet.generateContent(random, p.generateWritableChannels(random), false)}
 	}
-	w := &write{document: d, parent: parent, content: p.fleet.drawContent(random, parent.Channels, false)}
-	w.keepsAttachments = w.content.Attachments == nil && drawPercent(random, 70)
+	w := &write{document: d, parent: parent, content: p.fleet.generateContent(random, parent.Channels, false)}
+	w.keepsAttachments = w.content.Attachments == nil && generatePercent(random, 70)
 	if w.keepsAttachments {
 		w.content.Attachments = parent.Attachments
 	}
@@ -54,12 +54,12 @@ func (p *process) prepareEdit(d *document, random *rand.Rand) *write {
 	if live := o.listLiveLeaves(); len(live) > 0 {
 		parent = pickOne(random, live[0], live[0], pickOne(random, live...))
 	}
-	return p.drawExtension(d, parent, random)
+	return p.generateExtension(d, parent, random)
 }
 
 // sendAndRead checks that the node reads its own write. Skipping the read leaves a crash as the first reader.
 func (p *process) sendAndRead(w *write, random *rand.Rand) {
-	if w != nil && p.sendWrites(w) && drawPercent(random, 50) {
+	if w != nil && p.sendWrites(w) && generatePercent(random, 50) {
 		p.observeDocument(w.document)
 	}
 }
@@ -78,7 +78,7 @@ func (p *process) extendRepeatedly(w *write, random *rand.Rand) {
 		if w == nil || w.parent == nil || !p.sendWrites(w) {
 			return
 		}
-		w = p.drawExtension(w.document, w.revision, random)
+		w = p.generateExtension(w.document, w.revision, random)
 	}
 }
 
@@ -86,7 +86,7 @@ func (p *process) extendRepeatedly(w *write, random *rand.Rand) {
 func (p *process) editConcurrently(random *rand.Rand) {
 	if first := p.prepareEdit(p.fleet.pickDocument(random), random); first != nil {
 		for range 3 {
-			w := p.drawExtension(first.document, first.parent, random)
+			w := p.generateExtension(first.document, first.parent, random)
 			p.startClient(func() { p.sendWrites(w) })
 		}
 	}
@@ -117,12 +117,12 @@ func (f *fleet) pickShownRevision(d *document, random *rand.Rand) *model.Revisio
 // editStaleRevision names a parent without reading: it may be superseded, pruned or unknown to this node.
 func (p *process) editStaleRevision(random *rand.Rand) {
 	d := p.fleet.pickDocument(random)
-	p.sendAndRead(p.drawExtension(d, p.fleet.pickShownRevision(d, random), random), random)
+	p.sendAndRead(p.generateExtension(d, p.fleet.pickShownRevision(d, random), random), random)
 }
 
 func (p *process) reassignDocument(random *rand.Rand) {
 	if w := p.prepareEdit(p.fleet.pickDocument(random), random); w != nil {
-		w.content, w.keepsAttachments = p.fleet.drawContent(random, p.drawWritableChannels(random), false), false
+		w.content, w.keepsAttachments = p.fleet.generateContent(random, p.generateWritableChannels(random), false), false
 		p.sendAndRead(w, random)
 	}
 }
@@ -133,7 +133,7 @@ var plainTombstone = model.Content{Deleted: true, Body: "{}"}
 func (p *process) deleteDocument(random *rand.Rand) {
 	if w := p.prepareEdit(p.fleet.pickDocument(random), random); w != nil && w.parent != nil {
 		w.keepsAttachments = false
-		w.content = pickOne(random, plainTombstone, p.fleet.drawContent(random, nil, true), p.fleet.drawContent(random, w.parent.Channels, true))
+		w.content = pickOne(random, plainTombstone, p.fleet.generateContent(random, nil, true), p.fleet.generateContent(random, w.parent.Channels, true))
 		p.sendAndRead(w, random)
 	}
 }
@@ -154,7 +154,7 @@ func (p *process) resolveDocument(d *document, random *rand.Rand) {
 		expectedLeaves = append(expectedLeaves, parseRevisionID(leaf))
 		writes = append(writes, &write{document: d, parent: leaf, content: plainTombstone})
 	}
-	writes[0] = p.drawExtension(d, writes[0].parent, random)
+	writes[0] = p.generateExtension(d, writes[0].parent, random)
 	if !p.isResolutionAllowed(writes[0]) {
 		return
 	}

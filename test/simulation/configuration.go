@@ -70,7 +70,7 @@ const (
 	VariantAuthentication
 )
 
-func drawConfiguration(variant Variant, random *rand.Rand) configuration {
+func generateConfiguration(variant Variant, random *rand.Rand) configuration {
 	c := configuration{
 		HubCount:          pickOne(random, 1, 2, 2, 2, 3),
 		DepotCount:        pickOne(random, 0, 0, 1, 1, 2),
@@ -81,10 +81,10 @@ func drawConfiguration(variant Variant, random *rand.Rand) configuration {
 		MeanStepInterval:  pickOne(random, 3*time.Millisecond, 30*time.Millisecond, 200*time.Millisecond, time.Second),
 		MeanFaultDuration: pickOne(random, 20*time.Millisecond, 500*time.Millisecond, 5*time.Second, 40*time.Second),
 
-		HasSubscriptions: drawPercent(random, 65),
-		HasAttachments:   drawPercent(random, 30),
-		HasLargeBodies:   drawPercent(random, 3),
-		HasWatchers:      drawPercent(random, 50),
+		HasSubscriptions: generatePercent(random, 65),
+		HasAttachments:   generatePercent(random, 30),
+		HasLargeBodies:   generatePercent(random, 3),
+		HasWatchers:      generatePercent(random, 50),
 		MaximumRevsLimit: pickOne(random, 1, 2, 4, 8, 100),
 		FingerprintBytes: pickOne[int64](random, -1, -1, 2048, ampleFingerprintBytes),
 
@@ -103,7 +103,7 @@ func drawConfiguration(variant Variant, random *rand.Rand) configuration {
 		},
 	}
 	c.Tuning.QueuedDownloads = c.Tuning.PageOffers
-	c.HasRestrictedAccess = c.HasSubscriptions && drawPercent(random, 40)
+	c.HasRestrictedAccess = c.HasSubscriptions && generatePercent(random, 40)
 	if c.HasAttachments || c.HasLargeBodies {
 		// A 512-byte window or 1-byte frames would not move them within the convergence timeout.
 		c.Network.WindowBytes = max(c.Network.WindowBytes, 64<<10)
@@ -114,7 +114,7 @@ func drawConfiguration(variant Variant, random *rand.Rand) configuration {
 	}
 	c.ActionWeights = map[string]int{}
 	for _, action := range actions {
-		if drawPercent(random, action.seedPercent) {
+		if generatePercent(random, action.seedPercent) {
 			c.ActionWeights[action.name] = action.weight * pickOne(random, 1, 2, 4)
 		}
 	}
@@ -122,14 +122,14 @@ func drawConfiguration(variant Variant, random *rand.Rand) configuration {
 	for range pickOne(random, 0, 0, 3, 5) {
 		c.ActionWeights[pickOne(random, actions...).name] = pickOne(random, 20, 40)
 	}
-	c.HasBaseProtocolNodes = drawPercent(random, 15)
-	c.HasWrongStamps = drawPercent(random, 30)
-	c.HasAttestations = c.HasRestrictedAccess && drawPercent(random, 70)
+	c.HasBaseProtocolNodes = generatePercent(random, 15)
+	c.HasWrongStamps = generatePercent(random, 30)
+	c.HasAttestations = c.HasRestrictedAccess && generatePercent(random, 70)
 	switch variant {
 	case VariantDefault:
-		if drawPercent(random, 15) {
+		if generatePercent(random, 15) {
 			c.selectReassignmentWorkload()
-			c.HasRestrictedAccess = drawPercent(random, 80)
+			c.HasRestrictedAccess = generatePercent(random, 80)
 		}
 	case VariantUnreliableLinks:
 		c.makeLinksUnreliable(random)
@@ -148,16 +148,16 @@ func forkRandom(parent *rand.Rand) *rand.Rand {
 
 func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
-func drawPercent(random *rand.Rand, percent int) bool { return random.IntN(100) < percent }
+func generatePercent(random *rand.Rand, percent int) bool { return random.IntN(100) < percent }
 
-func drawDuration(random *rand.Rand, mean time.Duration) time.Duration {
+func generateDuration(random *rand.Rand, mean time.Duration) time.Duration {
 	return time.Duration(random.ExpFloat64() * float64(mean))
 }
 
-// drawChannels returns one or two of candidates, sorted.
-func drawChannels(random *rand.Rand, candidates []string) []string {
+// generateChannels returns one or two of candidates, sorted.
+func generateChannels(random *rand.Rand, candidates []string) []string {
 	channels := []string{pickOne(random, candidates...)}
-	if drawPercent(random, 30) {
+	if generatePercent(random, 30) {
 		channels = append(channels, pickOne(random, candidates...))
 	}
 	return unionChannels(channels, nil)

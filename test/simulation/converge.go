@@ -133,9 +133,9 @@ func (f *fleet) checkAgreement(state fleetState) error {
 				if err := f.checkDelivered(r, d, actual, expected); err != nil {
 					return err
 				}
-			case r.link.Channels != nil && !model.Intersects(r.link.Channels, computeAudience(expected)):
+			case r.link.Channels != nil && !model.Intersects(r.link.Channels, computeCurrentChannels(expected)):
 				if actual.leaves != nil {
-					return fmt.Errorf("%s: %s subscribes to %v but keeps %v; hub0 has %v in %v", d.ID, r.name, r.link.Channels, actual.leaves, expected.leaves, expected.audience)
+					return fmt.Errorf("%s: %s subscribes to %v but keeps %v; hub0 has %v in %v", d.ID, r.name, r.link.Channels, actual.leaves, expected.leaves, expected.currentChannels)
 				}
 				if err := f.checkReleased(r, d, actual); err != nil {
 					return err
@@ -150,13 +150,13 @@ func (f *fleet) checkAgreement(state fleetState) error {
 	return nil
 }
 
-// computeAudience derives the channels of a document without a conflict from the model. Those of
+// computeCurrentChannels derives the channels of a document without a conflict from the model. Those of
 // any other depend on the order of events; checkReassignment verifies them.
-func computeAudience(o *observation) []string {
+func computeCurrentChannels(o *observation) []string {
 	if live := o.listLiveLeaves(); len(live) == 1 && !o.isForced && !o.hasDeleteConflict {
 		return live[0].Channels
 	}
-	return o.audience
+	return o.currentChannels
 }
 
 // isPushForbidden reports whether the grants rightly keep the client's state from reaching the hub.

@@ -21,7 +21,7 @@ var (
 	redundantFilePatterns = []string{"/MANIFEST-", "/MANIFEST-", "/MIRROR-", "/OPTIONS-", "/marker.manifest", "/marker.format", integrity.WatermarkName, "/catalog", "/codebooks/", "/LOCK", "/ballast"}
 )
 
-func drawStopKind(random *rand.Rand) stopKind {
+func generateStopKind(random *rand.Rand) stopKind {
 	return pickOne(random, stopCleanly, stopByKill, stopByPower)
 }
 
@@ -37,9 +37,9 @@ func (p *process) damageFile(image *vfs.MemFS, random *rand.Rand, pattern string
 
 // damageCorrectably restarts the node with damage that it must repair by itself. It excuses no loss and no error.
 func (p *process) damageCorrectably(random *rand.Rand) {
-	kind, pattern, fault := drawStopKind(random), pickOne(random, redundantFilePatterns...), pickOne(random, allFileFaults...)
+	kind, pattern, fault := generateStopKind(random), pickOne(random, redundantFilePatterns...), pickOne(random, allFileFaults...)
 	// After a power loss, a few bits near sector boundaries in the last commit are indistinguishable from a torn write.
-	if kind != stopByPower && drawPercent(random, 50) {
+	if kind != stopByPower && generatePercent(random, 50) {
 		pattern, fault = ".log", simdisk.FlipBit
 	}
 	p.stopThen(kind, "correctable damage", func() {
@@ -62,12 +62,12 @@ func (f *fleet) damageDisk(random *rand.Rand) {
 	if !hasServer || f.configuration.HasRestrictedAccess {
 		return
 	}
-	if drawPercent(random, 60) {
+	if generatePercent(random, 60) {
 		p.compactDatabase(random) // moves the log into tables
 	}
-	kind, fault := drawStopKind(random), pickOne(random, allFileFaults...)
+	kind, fault := generateStopKind(random), pickOne(random, allFileFaults...)
 	patterns := pickOne(random, []string{".log"}, []string{".log"}, []string{".sst"}, []string{".sst"}, []string{"/MANIFEST-", "/MIRROR-"})
-	if f.configuration.HasAttachments && drawPercent(random, 30) {
+	if f.configuration.HasAttachments && generatePercent(random, 30) {
 		patterns = []string{"/blobs/"} // An unsent edit that has lost its attachment could never converge.
 	} else {
 		p.node.SetOnline(false)
@@ -76,7 +76,7 @@ func (f *fleet) damageDisk(random *rand.Rand) {
 		}
 	}
 	// A power loss leaves no evidence of the commits just before it.
-	isAmbiguous := kind == stopByPower && patterns[0] == ".log" && drawPercent(random, 50)
+	isAmbiguous := kind == stopByPower && patterns[0] == ".log" && generatePercent(random, 50)
 	if kind == stopByPower && !isAmbiguous {
 		time.Sleep(2*integrity.WatermarkSyncDelay + f.configuration.MaximumFsyncLatency)
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/portmere/coppice/test/simulation/model"
 )
 
-// This file sends what a defective device might: inflated counters, summary entries of writers that never
+// This file sends what a defective device might: inflated counters, version vector entries of writers that never
 // existed, a leaf that could descend from any other, and several bodies under one id and one dot.
 // The document may then raise alarms and show false conflicts. Every other check still applies to it.
 
@@ -25,9 +25,9 @@ func (p *process) receiveDefectiveState(random *rand.Rand) {
 	if handle == nil {
 		return
 	}
-	var summary revtree.Summary
+	var versionVector revtree.VersionVector
 	if err := handle.View(d.ID, func(stored *store.Document) error {
-		summary = slices.Clone(stored.State.Summary())
+		versionVector = slices.Clone(stored.State.VersionVector())
 		return nil
 	}); !errors.Is(err, store.ErrNotFound) && !p.checkError("read "+d.ID, err) {
 		return
@@ -37,7 +37,7 @@ func (p *process) receiveDefectiveState(random *rand.Rand) {
 		return
 	}
 	device := handle.Database().WithAccess(store.Access{Name: "defective", ReadAll: true, WriteAll: true, Tier: store.TierDevice})
-	transfer := encodeDefectiveTransfer(d, leaf, drawWrongEntries(d, leaf, summary, random))
+	transfer := encodeDefectiveTransfer(d, leaf, generateWrongEntries(d, leaf, versionVector, random))
 	results, err := device.Merge(store.MergeBatch{Documents: []store.Incoming{{ID: d.ID, Transfer: transfer}}})
 	if p.checkError("Merge", err) && p.checkError("merge into "+d.ID, results[0].Err) {
 		p.logEvent("%s: merged the defective leaf %s", d.ID, leaf.ID)
@@ -48,14 +48,14 @@ func (p *process) receiveDefectiveState(random *rand.Rand) {
 // addDefectiveLeaf enters a new root into the edit graph, or another body of the previous one.
 func (p *process) addDefectiveLeaf(d *document, random *rand.Rand) (leaf revtree.Leaf, isLive bool) {
 	var revision *model.Revision
-	if drawPercent(random, 60) {
+	if generatePercent(random, 60) {
 		p.fleet.withLock(func() { revision = d.defectiveRoot })
 	}
-	channels, newID := p.drawWritableChannels(random), fmt.Sprintf("%d-%016x%016x", defectiveGeneration, random.Uint64(), random.Uint64())
+	channels, newID := p.generateWritableChannels(random), fmt.Sprintf("%d-%016x%016x", defectiveGeneration, random.Uint64(), random.Uint64())
 	if revision != nil {
 		channels = revision.Channels
 	}
-	content := p.fleet.drawContent(random, channels, false)
+	content := p.fleet.generateContent(random, channels, false)
 	content.Attachments = nil
 	isLive = !isClosed(p.fleet.healed) && p.withLiveLock(func() {
 		if revision == nil {
@@ -70,27 +70,27 @@ func (p *process) addDefectiveLeaf(d *document, random *rand.Rand) (leaf revtree
 	return leaf, isLive
 }
 
-// drawWrongEntries returns inflated entries of summary, and entries of unknown writers.
-func drawWrongEntries(d *document, leaf revtree.Leaf, summary revtree.Summary, random *rand.Rand) (entries revtree.Summary) {
-	for _, entry := range summary {
+// generateWrongEntries returns inflated entries of versionVector, and entries of unknown writers.
+func generateWrongEntries(d *document, leaf revtree.Leaf, versionVector revtree.VersionVector, random *rand.Rand) (entries revtree.VersionVector) {
+	for _, entry := range versionVector {
 		entry.Counter = min(1<<62, pickOne(random, entry.Counter+1, entry.Counter+1<<26, 1<<62))
 		// One wrong counter in 32,768 has a valid checksum, and is outside the promise.
-		transfer, err := revtree.DecodeTransfer(encodeDefectiveTransfer(d, leaf, revtree.Summary{entry}))
+		transfer, err := revtree.DecodeTransfer(encodeDefectiveTransfer(d, leaf, revtree.VersionVector{entry}))
 		if err != nil {
 			panic(err)
 		}
-		if result, _ := new(revtree.State).MergeTransfer(transfer, revtree.Options{DocumentID: d.ID}); result.HasInvalidCounter && drawPercent(random, 50) {
+		if result, _ := new(revtree.State).MergeTransfer(transfer, revtree.Options{DocumentID: d.ID}); result.HasInvalidCounter && generatePercent(random, 50) {
 			entries = append(entries, entry)
 		}
 	}
 	for range pickOne(random, 0, 0, 0, 200) {
-		entries = entries.Union(revtree.Summary{{Writer: revtree.WriterID(random.Uint64()), Counter: 1}})
+		entries = entries.Union(revtree.VersionVector{{Writer: revtree.WriterID(random.Uint64()), Counter: 1}})
 	}
 	return entries
 }
 
 // encodeDefectiveTransfer returns a state that holds only leaf, with a dot that depends on its id.
-func encodeDefectiveTransfer(d *document, leaf revtree.Leaf, entries revtree.Summary) []byte {
+func encodeDefectiveTransfer(d *document, leaf revtree.Leaf, entries revtree.VersionVector) []byte {
 	options := revtree.Options{DocumentID: d.ID, Writer: revtree.WriterID(leaf.ID.Fingerprint())}
 	return revtreetest.EncodeTransfer(leaf, []revtree.RevisionID{leaf.ID}, options, entries)
 }

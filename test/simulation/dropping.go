@@ -23,7 +23,7 @@ func readStoredState(handle *store.Handle, id string) (o observation, leaves []m
 	return o, leaves, false, err
 }
 
-// checkHidden requires of hidden leaves what a drop requires, apart from holders.
+// checkHidden requires of hidden leaves what a drop requires, apart from full replicas.
 func (p *process) checkHidden(d *document, leaves model.Frontier) error {
 	for _, leaf := range leaves {
 		if !p.canDrop(d, leaf) {
@@ -37,9 +37,9 @@ func (p *process) checkHidden(d *document, leaves model.Frontier) error {
 // getRequiredCopyCount returns the number of hubs that must hold a document before a node drops it.
 func (f *fleet) getRequiredCopyCount() int { return min(2, f.configuration.HubCount) }
 
-// listHolders returns the other servers that have held revisions. A server that cannot be read, or whose
+// listFullReplicas returns the other servers that have held revisions. A server that cannot be read, or whose
 // disk was replaced, counts as one.
-func (p *process) listHolders(d *document, revisions model.Frontier) (holders []string) {
+func (p *process) listFullReplicas(d *document, revisions model.Frontier) (fullReplicas []string) {
 	f := p.fleet
 	for _, server := range f.replicas {
 		if server == p.replica || server.role == node.RoleTablet {
@@ -52,14 +52,14 @@ func (p *process) listHolders(d *document, revisions model.Frontier) (holders []
 		}
 		f.withLock(func() {
 			if !isObserved || server.hasLostDisk || len(server.everHeld[d.index].ListUncovered(revisions)) == 0 {
-				holders = append(holders, server.name)
+				fullReplicas = append(fullReplicas, server.name)
 			}
 		})
 	}
-	return holders
+	return fullReplicas
 }
 
-// checkDrop requires that enough hubs hold what the process has dropped. A depot is no holder, because
+// checkDrop requires that enough hubs hold what the process has dropped. A depot is no full replica, because
 // it may drop too, but the base protocol confirms a removal that a depot and one hub hold.
 func (p *process) checkDrop(d *document, dropped model.Frontier) {
 	f := p.fleet
@@ -72,12 +72,12 @@ func (p *process) checkDrop(d *document, dropped model.Frontier) {
 	if ownEdit != nil {
 		f.reportFailure(p.name, "%s: unsafe drop: a restore of the single hub would lose %v", d.ID, ownEdit)
 	}
-	servers := p.listHolders(d, dropped)
-	holders := slices.DeleteFunc(slices.Clone(servers), func(name string) bool { return f.findReplica(name).role != node.RoleHub })
-	if len(holders) > 0 && f.configuration.HasBaseProtocolNodes {
-		holders = servers
+	servers := p.listFullReplicas(d, dropped)
+	fullReplicas := slices.DeleteFunc(slices.Clone(servers), func(name string) bool { return f.findReplica(name).role != node.RoleHub })
+	if len(fullReplicas) > 0 && f.configuration.HasBaseProtocolNodes {
+		fullReplicas = servers
 	}
-	if len(holders) < f.getRequiredCopyCount() {
+	if len(fullReplicas) < f.getRequiredCopyCount() {
 		f.reportFailure(p.name, "%s: unsafe drop: %v is held only by %v, expected %d hubs", d.ID, dropped, servers, f.getRequiredCopyCount())
 	}
 }
@@ -108,7 +108,7 @@ func (f *fleet) checkReleased(r *replica, d *document, o *observation) error {
 // second, which closes a cycle while it reaches no hub.
 func (r *replica) addDepotUpstream(hubs []*replica, random *rand.Rand) []*replica {
 	switch depots := r.fleet.listReplicas(node.RoleDepot); {
-	case len(depots) < 2 || drawPercent(random, 25):
+	case len(depots) < 2 || generatePercent(random, 25):
 		return hubs
 	case r == depots[0]:
 		return append(hubs, depots[1])

@@ -27,7 +27,7 @@ func (f *fleet) blockRoutes(sources, destinations []*replica, isOneWay bool) (un
 
 func (f *fleet) partitionNetwork(random *rand.Rand) {
 	replicas := shuffle(random, f.replicas)
-	split, isOneWay := 1+random.IntN(len(replicas)-1), drawPercent(random, 40)
+	split, isOneWay := 1+random.IntN(len(replicas)-1), generatePercent(random, 40)
 	sources, destinations := replicas[:split], replicas[split:]
 	f.logEvent("network", "partition %v from %v, one-way %v", listURLs(sources), listURLs(destinations), isOneWay)
 	unblock := f.blockRoutes(sources, destinations, isOneWay)
@@ -47,7 +47,7 @@ func (f *fleet) resetConnection(*rand.Rand) {
 
 func (f *fleet) stallConnection(random *rand.Rand) {
 	if conn := f.network.PickConnection(); conn != nil {
-		duration := min(drawDuration(random, f.configuration.MeanFaultDuration), time.Minute)
+		duration := min(generateDuration(random, f.configuration.MeanFaultDuration), time.Minute)
 		f.logEvent("network", "stall %v for %v", conn, duration)
 		conn.Stall(duration)
 	}
@@ -57,13 +57,13 @@ func (f *fleet) stallConnection(random *rand.Rand) {
 func (f *fleet) makeConnectionHalfOpen(random *rand.Rand) {
 	if conn := f.network.PickConnection(); conn != nil {
 		f.logEvent("network", "half-open %v", conn)
-		conn.MakeHalfOpen(drawPercent(random, 50))
+		conn.MakeHalfOpen(generatePercent(random, 50))
 	}
 }
 
 // switchNetworks silences the node's outgoing connections. Its application may or may not report that.
 func (p *process) switchNetworks(random *rand.Rand) {
-	isReported := drawPercent(random, 50)
+	isReported := generatePercent(random, 50)
 	p.logEvent("switch networks, reported %v", isReported)
 	p.fleet.network.SilenceConnections(p.name)
 	if isReported && p.node.IsOnline() {

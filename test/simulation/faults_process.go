@@ -25,12 +25,12 @@ type snapshot struct {
 
 // crashSoon crashes now, or at one of the next disk operations while a client writes.
 func (p *process) crashSoon(kind stopKind, random *rand.Rand) {
-	if drawPercent(random, 30) {
+	if generatePercent(random, 30) {
 		p.stop(kind, "now")
 		return
 	}
 	p.armCrash(kind, 1+random.IntN(pickOne(random, 2, 4, 30)))
-	if drawPercent(random, 50) {
+	if generatePercent(random, 50) {
 		p.editDocument(random)
 	}
 }
@@ -41,13 +41,13 @@ func (p *process) killProcess(random *rand.Rand) { p.crashSoon(stopByKill, rando
 
 func (p *process) restartCleanly(*rand.Rand) { p.stop(stopCleanly, "restart") }
 
-func (p *process) drawStallDuration(random *rand.Rand) time.Duration {
-	return min(drawDuration(random, p.fleet.configuration.MeanFaultDuration), time.Minute)
+func (p *process) generateStallDuration(random *rand.Rand) time.Duration {
+	return min(generateDuration(random, p.fleet.configuration.MeanFaultDuration), time.Minute)
 }
 
 // pauseProcess is SIGSTOP as other nodes see it: no byte moves and no fsync ends. Local timers still fire.
 func (p *process) pauseProcess(random *rand.Rand) {
-	duration := p.drawStallDuration(random)
+	duration := p.generateStallDuration(random)
 	p.logEvent("pause for %v", duration)
 	p.disk.StallSyncs(duration)
 	defer p.fleet.blockRoutes([]*replica{p.replica}, p.fleet.replicas, false)()
@@ -56,15 +56,15 @@ func (p *process) pauseProcess(random *rand.Rand) {
 
 // stallFsync opens the window in which a write is applied but not durable, and often ends it with a power loss.
 func (p *process) stallFsync(random *rand.Rand) {
-	duration := p.drawStallDuration(random)
+	duration := p.generateStallDuration(random)
 	p.logEvent("fsync stalls for %v", duration)
 	p.disk.StallSyncs(duration)
 	for _, client := range []func(*rand.Rand){p.editDocument, p.editConcurrently, p.readFeed, p.syncOnce} {
-		if clientRandom := forkRandom(random); drawPercent(random, 60) {
+		if clientRandom := forkRandom(random); generatePercent(random, 60) {
 			p.startClient(func() { client(clientRandom) })
 		}
 	}
-	if p.fleet.isActionEnabled(powerLossAction) && drawPercent(random, 50) && p.sleep(duration*9/10) {
+	if p.fleet.isActionEnabled(powerLossAction) && generatePercent(random, 50) && p.sleep(duration*9/10) {
 		p.stop(stopByPower, "during a stalled fsync")
 	}
 }
@@ -91,14 +91,14 @@ func (p *process) failFsync(random *rand.Rand) {
 
 func (p *process) fillDisk(random *rand.Rand) {
 	p.hasDiskFault.Store(true)
-	if drawPercent(random, 30) {
+	if generatePercent(random, 30) {
 		p.logEvent("disk reports no free space")
 		p.disk.SetReportedFull()
 	} else {
 		p.logEvent("disk is full")
 		p.disk.SetFull(true)
 	}
-	p.sleep(p.drawStallDuration(random))
+	p.sleep(p.generateStallDuration(random))
 	p.logEvent("disk has space again")
 	p.disk.SetFull(false)
 }

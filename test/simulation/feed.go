@@ -16,8 +16,8 @@ type feedConsumer struct {
 }
 
 func (c *feedConsumer) addPage(after uint64, page store.Page) error {
-	if page.Horizon < after {
-		return fmt.Errorf("feed moved backwards: it ends at sequence %d, but had shown %d", page.Horizon, after)
+	if page.HighWatermark < after {
+		return fmt.Errorf("feed moved backwards: it ends at sequence %d, but had shown %d", page.HighWatermark, after)
 	}
 	for _, entry := range page.Entries {
 		if entry.Sequence <= after || entry.Sequence > page.Through {

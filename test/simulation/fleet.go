@@ -72,7 +72,7 @@ func RunSeed(t *testing.T, seed uint64, variant Variant, traceOutput io.Writer, 
 func simulateFleet(t *testing.T, seed uint64, variant Variant, traceOutput io.Writer, report func(outcome.Result)) {
 	t.Helper()
 	random := rand.New(rand.NewPCG(seed, 0x636f7070696365))
-	configuration := drawConfiguration(variant, random)
+	configuration := generateConfiguration(variant, random)
 	defer scheduler.Start(seed, configuration.PreemptRate)()
 	if variant == VariantAuthentication {
 		cryptotest.SetGlobalRandom(t, seed) // Random keys would change the compressed size of frames.
@@ -111,7 +111,7 @@ func simulateFleet(t *testing.T, seed uint64, variant Variant, traceOutput io.Wr
 		f.runSteps(random)
 		f.removeFaults()
 		convergenceTime := f.waitUntilConverged()
-		if !f.hasFailed() && drawPercent(random, 50) {
+		if !f.hasFailed() && generatePercent(random, 50) {
 			pickOne(random, f.checkRecovery, f.damageDisk)(random)
 			f.waitUntilConverged()
 		}
@@ -157,7 +157,7 @@ func newFleet(c configuration, random *rand.Rand) *fleet {
 	addReplicas(node.RoleDepot, c.DepotCount)
 	addReplicas(node.RoleTablet, c.TabletCount)
 	for _, r := range f.replicas {
-		r.drawInitialLink(random)
+		r.generateInitialLink(random)
 	}
 	return f
 }
@@ -191,15 +191,15 @@ func (f *fleet) runSteps(random *rand.Rand) {
 				action.runOnProcess(p, actionRandom)
 			})
 		}
-		if !drawPercent(random, 25) { // Otherwise the next action starts at the same instant.
-			time.Sleep(drawDuration(random, c.MeanStepInterval))
+		if !generatePercent(random, 25) { // Otherwise the next action starts at the same instant.
+			time.Sleep(generateDuration(random, c.MeanStepInterval))
 		}
 	}
 }
 
 // waitForFaultEnd blocks for a random fault duration, or until the faults are removed.
 func (f *fleet) waitForFaultEnd(random *rand.Rand) {
-	timer := time.NewTimer(drawDuration(random, f.configuration.MeanFaultDuration))
+	timer := time.NewTimer(generateDuration(random, f.configuration.MeanFaultDuration))
 	defer timer.Stop()
 	select {
 	case <-timer.C:

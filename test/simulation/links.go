@@ -32,7 +32,7 @@ func (p *process) updateLink(change func()) {
 }
 
 func (p *process) changeUpstreams(random *rand.Rand) {
-	p.updateLink(func() { p.drawUpstreams(random) })
+	p.updateLink(func() { p.generateUpstreams(random) })
 }
 
 func (p *process) changeSubscription(random *rand.Rand) {
@@ -41,7 +41,7 @@ func (p *process) changeSubscription(random *rand.Rand) {
 			if len(p.subscriptions) == 0 {
 				p.subscriptions = [][]string{nil}
 			}
-			p.drawSubscription(random)
+			p.generateSubscription(random)
 		})
 	}
 }
@@ -49,7 +49,7 @@ func (p *process) changeSubscription(random *rand.Rand) {
 func (p *process) goOffline(random *rand.Rand) {
 	p.logEvent("offline")
 	p.node.SetOnline(false)
-	p.sleep(drawDuration(random, p.fleet.configuration.MeanFaultDuration))
+	p.sleep(generateDuration(random, p.fleet.configuration.MeanFaultDuration))
 	p.logEvent("online")
 	p.node.SetOnline(true)
 }
@@ -98,10 +98,10 @@ func (p *process) syncAdHoc(random *rand.Rand) {
 		return
 	}
 	options := replicate.ClientOptions{Options: replicate.Options{Handle: handle, Name: p.name, Role: string(p.role)}}
-	options.Push = drawPercent(random, 50)
+	options.Push = generatePercent(random, 50)
 	options.Pull = !options.Push
-	if drawPercent(random, 40) {
-		channels := drawChannels(random, allChannels)
+	if generatePercent(random, 40) {
+		channels := generateChannels(random, allChannels)
 		options.PushChannels, options.PullChannels = channels, channels
 	}
 	p.fleet.withLock(func() { p.fleet.hasAdHocSessions = true })

@@ -14,11 +14,11 @@ import (
 
 // observation is one node's state of one document. Its zero value is a missing document.
 type observation struct {
-	leaves            model.Frontier // winner first
-	sequence          uint64
-	digest            revtree.Digest
-	history, audience []string
-	bodies            []string // indexed like leaves
+	leaves                   model.Frontier // winner first
+	sequence                 uint64
+	digest                   revtree.Digest
+	history, currentChannels []string
+	bodies                   []string // indexed like leaves
 	// hiddenLeaves are those of a missing document whose state the node still keeps.
 	hiddenLeaves                model.Frontier
 	isForced, hasDeleteConflict bool
@@ -36,7 +36,7 @@ func (o *observation) listLiveLeaves() model.Frontier {
 func readState(handle *store.Handle, id string) (o observation, leaves []model.Leaf, err error) {
 	err = handle.View(id, func(stored *store.Document) error {
 		state := stored.State
-		o = observation{sequence: stored.Sequence, digest: state.Digest(), history: cloneStrings(state.ChannelHistory()), audience: cloneStrings(state.Audience())}
+		o = observation{sequence: stored.Sequence, digest: state.Digest(), history: cloneStrings(state.ChannelHistory()), currentChannels: cloneStrings(state.CurrentChannels())}
 		o.isForced, o.hasDeleteConflict, leaves = state.Assignment().IsForced, state.HasDeleteConflict(), nil
 		for _, leaf := range state.Leaves() {
 			loaded, err := stored.LoadLeaf(leaf)
@@ -190,7 +190,7 @@ func (p *process) checkFingerprints(d *document, o *observation) error {
 	return nil
 }
 
-// hasAdmissibleAncestor reports whether neither a fingerprint nor the summary is sure to reject an ancestor of revision.
+// hasAdmissibleAncestor reports whether neither a fingerprint nor the version vector is sure to reject an ancestor of revision.
 func (h *diskHistory) hasAdmissibleAncestor(revision *model.Revision) bool {
 	for ancestor := revision.Parent; ancestor != nil; ancestor = ancestor.Parent {
 		if !h.superseded[ancestor] && (!h.summarized[ancestor] || ancestor.HasSeveralOrigins()) {

@@ -103,7 +103,7 @@ func startProcess(r *replica, random *rand.Rand) *process {
 	p.lifetime, p.cancel = context.WithCancel(context.Background())
 	options := node.Options{Name: r.name, Role: r.role, Connect: p.connectServer, Tuning: c.Tuning, Logger: slog.New(logHandler{process: p})}
 	options.Tuning.CountEvent = func(event replicate.Event) { f.countEvent(string(event)) }
-	if c.HasBaseProtocolNodes && drawPercent(random, 50) {
+	if c.HasBaseProtocolNodes && generatePercent(random, 50) {
 		options.Tuning.DisabledCapabilities = protocol.AllCapabilities
 	}
 	if c.HasAttestations {
@@ -121,7 +121,7 @@ func startProcess(r *replica, random *rand.Rand) *process {
 	revsLimit := 1 + random.IntN(c.MaximumRevsLimit)
 	p.logEvent("start: upstreams %v peers %v channels %v manual %v restricted %v revs_limit %d",
 		link.Upstreams, link.Peers, link.Channels, link.Manual, r.isRestricted, revsLimit)
-	if f.isActionEnabled(powerLossAction) && drawPercent(random, 15) {
+	if f.isActionEnabled(powerLossAction) && generatePercent(random, 15) {
 		p.armCrash(stopByPower, 1+random.IntN(60))
 	}
 

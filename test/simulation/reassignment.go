@@ -10,7 +10,7 @@ import (
 	"github.com/portmere/coppice/test/simulation/model"
 )
 
-// With arbitrary writes, the right audience of a conflict depends on the order of events. This workload
+// With arbitrary writes, the right current channel set of a conflict depends on the order of events. This workload
 // restricts the writes so that it does not: only hubs move a document to newCrewChannel, and nobody
 // who may read it there moves it on. The other tablets write whatever they like, before and after.
 
@@ -38,7 +38,7 @@ func (f *fleet) createDocuments(random *rand.Rand) {
 		for isCreated := false; !isCreated && !f.hasFailed(); time.Sleep(time.Second) {
 			if p := f.replicas[0].getProcess(); p != nil && p.beginTask() {
 				o := p.observeDocument(d)
-				isCreated = o != nil && (o.leaves != nil || p.sendWrites(&write{document: d, content: f.drawContent(random, formerCrewChannels[:1], false)}))
+				isCreated = o != nil && (o.leaves != nil || p.sendWrites(&write{document: d, content: f.generateContent(random, formerCrewChannels[:1], false)}))
 				p.tasks.Done()
 			}
 		}
@@ -137,8 +137,8 @@ func (f *fleet) checkReassignment(d *document, state fleetState) error {
 			continue
 		}
 		f.counters["checked reassignment"]++
-		if missing := hub.leaves.ListUncovered(leaves); len(missing) > 0 || !slices.Equal(hub.audience, newCrewChannels) {
-			return fmt.Errorf("%s: %s has the reassigned leaves %v, but hub0 has %v in %v", d.ID, r.name, leaves, hub.leaves, hub.audience)
+		if missing := hub.leaves.ListUncovered(leaves); len(missing) > 0 || !slices.Equal(hub.currentChannels, newCrewChannels) {
+			return fmt.Errorf("%s: %s has the reassigned leaves %v, but hub0 has %v in %v", d.ID, r.name, leaves, hub.leaves, hub.currentChannels)
 		}
 	}
 	return nil

@@ -25,16 +25,16 @@ func (p *process) mistypeChannel(random *rand.Rand) {
 		return
 	}
 	intended := w.content.Channels
-	w.content, w.keepsAttachments = p.fleet.drawContent(random, unionChannels(pickOne(random, intended, nil), []string{mistypedChannel}), false), false
+	w.content, w.keepsAttachments = p.fleet.generateContent(random, unionChannels(pickOne(random, intended, nil), []string{mistypedChannel}), false), false
 	if !p.sendWrites(w) {
 		return
 	}
 	p.fleet.countEvent("mistyped channel")
-	if drawPercent(random, 30) {
+	if generatePercent(random, 30) {
 		p.syncOnce(random)
 		p.discardRefused(random)
 	} else if next := p.prepareEdit(w.document, random); next != nil && next.parent != nil {
-		next.content, next.keepsAttachments = pickOne(random, p.fleet.drawContent(random, intended, false), plainTombstone), false
+		next.content, next.keepsAttachments = pickOne(random, p.fleet.generateContent(random, intended, false), plainTombstone), false
 		p.sendWrites(next)
 	}
 }

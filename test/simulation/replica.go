@@ -87,7 +87,7 @@ func newReplica(f *fleet, role node.Role, name string, random *rand.Rand) *repli
 	return &replica{
 		fleet: f, name: name, role: role, image: vfs.NewCrashableMem(),
 		history: newDiskHistory(empty), everHeld: empty,
-		isWriteRestricted: drawPercent(random, 60), losesGrants: drawPercent(random, 30), hasFormerGrants: drawPercent(random, 50),
+		isWriteRestricted: generatePercent(random, 60), losesGrants: generatePercent(random, 30), hasFormerGrants: generatePercent(random, 50),
 	}
 }
 
@@ -99,15 +99,15 @@ func listURLs(replicas []*replica) []string {
 	return urls
 }
 
-func (r *replica) drawInitialLink(random *rand.Rand) {
+func (r *replica) generateInitialLink(random *rand.Rand) {
 	c := &r.fleet.configuration
 	r.link = node.Link{Database: databaseName}
 	if r.role != node.RoleHub {
-		r.drawUpstreams(random)
-		r.link.Manual = r.role == node.RoleTablet && drawPercent(random, 35)
-		if c.HasSubscriptions && drawPercent(random, 85) {
-			r.isRestricted = c.HasRestrictedAccess && drawPercent(random, 70)
-			r.drawSubscription(random)
+		r.generateUpstreams(random)
+		r.link.Manual = r.role == node.RoleTablet && generatePercent(random, 35)
+		if c.HasSubscriptions && generatePercent(random, 85) {
+			r.isRestricted = c.HasRestrictedAccess && generatePercent(random, 70)
+			r.generateSubscription(random)
 		}
 		return
 	}
@@ -125,11 +125,11 @@ func (r *replica) drawInitialLink(random *rand.Rand) {
 	}
 }
 
-// drawUpstreams always includes a hub, because a depot may lack the replica's channels.
-func (r *replica) drawUpstreams(random *rand.Rand) {
+// generateUpstreams always includes a hub, because a depot may lack the replica's channels.
+func (r *replica) generateUpstreams(random *rand.Rand) {
 	hubs := shuffle(random, r.fleet.listReplicas(node.RoleHub))
 	upstreams := hubs[:1+random.IntN(len(hubs))]
-	if depots := shuffle(random, r.fleet.listReplicas(node.RoleDepot)); r.role == node.RoleTablet && len(depots) > 0 && drawPercent(random, 75) {
+	if depots := shuffle(random, r.fleet.listReplicas(node.RoleDepot)); r.role == node.RoleTablet && len(depots) > 0 && generatePercent(random, 75) {
 		upstreams = slices.Concat(depots[:1+random.IntN(len(depots))], upstreams)
 	}
 	if r.role == node.RoleDepot {
@@ -138,12 +138,12 @@ func (r *replica) drawUpstreams(random *rand.Rand) {
 	r.link.Upstreams = listURLs(upstreams)
 }
 
-func (r *replica) drawSubscription(random *rand.Rand) {
-	r.link.Channels = drawChannels(random, allChannels)
+func (r *replica) generateSubscription(random *rand.Rand) {
+	r.link.Channels = generateChannels(random, allChannels)
 	if r.role == node.RoleDepot {
-		r.link.Channels = unionChannels(r.link.Channels, drawChannels(random, allChannels))
+		r.link.Channels = unionChannels(r.link.Channels, generateChannels(random, allChannels))
 	}
-	if !r.isRestricted && drawPercent(random, 10) {
+	if !r.isRestricted && generatePercent(random, 10) {
 		r.link.Channels = nil
 	}
 	r.subscriptions = append(r.subscriptions, r.link.Channels)
@@ -198,7 +198,7 @@ func (r *replica) runProcesses(random *rand.Rand) {
 			p.stop(stopCleanly, "end of run")
 		}
 		p.shutDown()
-		if !isClosed(r.fleet.finished) && (p.isStartFailed || drawPercent(random, 70)) {
+		if !isClosed(r.fleet.finished) && (p.isStartFailed || generatePercent(random, 70)) {
 			r.fleet.waitForFaultEnd(random)
 		}
 		if p.isStartFailed {

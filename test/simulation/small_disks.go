@@ -86,7 +86,7 @@ type diskWorkload struct {
 func (f *fleet) checkSmallDisks(random *rand.Rand) {
 	w := &diskWorkload{fleet: f, hub: f.replicas[0], tablet: f.listReplicas(node.RoleTablet)[0], random: random, hasTabletEdit: map[*document]bool{}}
 	w.unusedPhotos = f.blobs.addDistinctBlobs(photoBytes, random)
-	video := drawBytes(random, videoBytes)
+	video := generateBytes(random, videoBytes)
 	f.blobs.contents[sha256.Sum256(video)] = video
 	w.ownChannels = append(slices.Clone(w.tablet.link.Channels), allChannels[0])[:1]
 	for _, channel := range allChannels {
@@ -118,7 +118,7 @@ func (w *diskWorkload) tryEdit(p *process, d *document, channels []string, attac
 	if edit == nil || edit.parent == nil && channels == nil {
 		return edit != nil
 	}
-	edit.content, edit.keepsAttachments = w.drawContent(w.random, channels, channels == nil), false
+	edit.content, edit.keepsAttachments = w.generateContent(w.random, channels, channels == nil), false
 	edit.content.Attachments = attachments
 	w.hasTabletEdit[d] = w.hasTabletEdit[d] || p.replica == w.tablet
 	return p.sendWrites(edit)
@@ -147,17 +147,17 @@ func (w *diskWorkload) replaceAttachments() {
 		if d.index%2 == 0 {
 			author, channels = w.hub, pickOne(w.random, w.ownChannels, w.ownChannels, w.foreignChannels)
 		}
-		if channels == nil || drawPercent(w.random, 10) {
+		if channels == nil || generatePercent(w.random, 10) {
 			w.editDocument(author, d, nil, nil)
 		} else {
 			w.editDocument(author, d, channels, w.takePhoto())
 		}
-		if p := pickOne(w.random, w.replicas...).getProcess(); p != nil && drawPercent(w.random, 10) {
+		if p := pickOne(w.random, w.replicas...).getProcess(); p != nil && generatePercent(w.random, 10) {
 			p.armCrash(pickOne(w.random, stopByKill, stopByPower), 1+w.random.IntN(30))
 		} else if p != nil {
 			p.startManualSync()
 		}
-		time.Sleep(drawDuration(w.random, time.Second))
+		time.Sleep(generateDuration(w.random, time.Second))
 	}
 }
 
@@ -182,7 +182,7 @@ func (w *diskWorkload) fillTablet() {
 	w.logEvent(w.tablet.name, "has %d unsent photos; another program leaves %d bytes", len(uploads.small), availableBytes)
 	w.tablet.isDiskFilled.Store(true)
 	disk.Fill(availableBytes)
-	if p := w.tablet.getProcess(); p != nil && drawPercent(w.random, 50) {
+	if p := w.tablet.getProcess(); p != nil && generatePercent(w.random, 50) {
 		p.stop(pickOne(w.random, stopCleanly, stopByKill, stopByPower), "on a full disk")
 	}
 	unblock()
@@ -211,7 +211,7 @@ func (w *diskWorkload) attachVideo(sha [32]byte) {
 	w.editDocument(w.hub, large, w.ownChannels, []model.Attachment{{Name: "video", SHA256: sha}})
 	w.waitUntil(w.tablet, "name the attachment that does not fit", func(p *process) bool {
 		status, err := p.node.SyncStatus(databaseName)
-		return err == nil && !status.CaughtUp && slices.ContainsFunc(status.SetAside, func(entry replicate.SetAside) bool {
+		return err == nil && !status.CaughtUp && slices.ContainsFunc(status.Deferred, func(entry replicate.Deferral) bool {
 			return entry.ID == large.ID && strings.Contains(entry.Reason, fmt.Sprintf(`"video" of %d bytes`, videoBytes))
 		})
 	})

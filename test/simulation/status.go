@@ -20,7 +20,7 @@ import (
 func (p *process) readSyncStatus(*rand.Rand) {
 	p.checkPendingEdits(func(d *document, revision *model.Revision) bool {
 		// One call per revision, because different servers may hold different branches.
-		return len(p.listHolders(d, model.Frontier{revision})) == 0
+		return len(p.listFullReplicas(d, model.Frontier{revision})) == 0
 	})
 }
 

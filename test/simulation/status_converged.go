@@ -64,7 +64,7 @@ func (p *process) deriveStatus(state fleetState) expectedStatus {
 
 func checkReportedProblems(status node.SyncStatus, expected expectedStatus) error {
 	for _, id := range expected.refused {
-		isListed := slices.ContainsFunc(status.Refused, func(entry replicate.SetAside) bool { return entry.ID == id })
+		isListed := slices.ContainsFunc(status.Refused, func(entry replicate.Deferral) bool { return entry.ID == id })
 		if !isListed || status.CaughtUp || status.PendingEdits < len(expected.refused) {
 			return fmt.Errorf("the hubs lack %v, but %d edits are pending and the refusals are %v", expected.refused, status.PendingEdits, status.Refused)
 		}
@@ -76,8 +76,8 @@ func checkReportedProblems(status node.SyncStatus, expected expectedStatus) erro
 }
 
 func (p *process) checkReportedCompletion(status node.SyncStatus, expected expectedStatus) error {
-	if status.PendingEdits+status.RefusedCount+status.SetAsideCount > 0 || status.LastComplete.IsZero() {
-		return fmt.Errorf("%d pending, %d refused, %d set aside, last complete at %v", status.PendingEdits, status.RefusedCount, status.SetAsideCount, status.LastComplete)
+	if status.PendingEdits+status.RefusedCount+status.DeferredCount > 0 || status.LastComplete.IsZero() {
+		return fmt.Errorf("%d pending, %d refused, %d deferred, last complete at %v", status.PendingEdits, status.RefusedCount, status.DeferredCount, status.LastComplete)
 	}
 	if expected.link.Manual {
 		return nil
@@ -92,7 +92,7 @@ func (p *process) checkReportedCompletion(status node.SyncStatus, expected expec
 			return fmt.Errorf("the task of %s has pending changes or failures", task.Source)
 		}
 		if server := p.fleet.findReplica(task.Source).getProcess(); server != nil {
-			if device := server.findDevice(p.name); !device.Connected || device.LagSeconds+int64(device.SetAsideCount) != 0 {
+			if device := server.findDevice(p.name); !device.Connected || device.LagSeconds+int64(device.DeferredCount) != 0 {
 				return fmt.Errorf("%s lists the device as %+v", server.name, device)
 			}
 		}

@@ -12,12 +12,12 @@ import (
 
 // addForeignRevision adds a child of parent whose id another implementation chose.
 func (p *process) addForeignRevision(d *document, parent *model.Revision, random *rand.Rand) (revision *model.Revision) {
-	content := p.drawExtension(d, parent, random).content
+	content := p.generateExtension(d, parent, random).content
 	generation, hash := 1, fmt.Sprintf("%016x%016x", random.Uint64(), random.Uint64())
 	if parent != nil {
 		generation = parent.Generation + 1
 	}
-	if drawPercent(random, 20) {
+	if generatePercent(random, 20) {
 		hash = hash[:12] + "_opaque"
 	}
 	p.fleet.withLock(func() {
@@ -58,7 +58,7 @@ func (p *process) importManyBranches(random *rand.Rand) {
 		revisions = append(revisions, p.addForeignRevision(d, p.fleet.pickImportableRevision(d, random), random))
 	}
 	p.importRevisions(d, random, revisions...)
-	if drawPercent(random, 50) {
+	if generatePercent(random, 50) {
 		p.editAgedDocument(d, random)
 	}
 }

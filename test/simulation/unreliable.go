@@ -39,7 +39,7 @@ func (c *configuration) makeLinksUnreliable(random *rand.Rand) {
 	c.MeanFaultDuration = min(c.MeanFaultDuration, 5*time.Second)
 	c.Tuning.PageOffers, c.Tuning.FrameBytes, c.Tuning.QueuedDownloads = 0, 0, 0
 	c.Network.BytesPerSecond, c.Network.WindowBytes = 8000, pickOne(random, 64<<10, 1<<20)
-	if drawPercent(random, 50) {
+	if generatePercent(random, 50) {
 		c.Network.MaximumLatency = 250 * time.Millisecond
 		c.Network.Budget = simnet.Budget{MinimumLifetime: 5 * time.Second, MaximumLifetime: pickOne(random, 10*time.Second, 20*time.Second)}
 		c.Network.Budget.SilentPercent = pickOne(random, 0, 50, 100)
@@ -98,13 +98,13 @@ func (f *fleet) checkBacklogs(random *rand.Rand) {
 		}
 		for _, b := range backlogs {
 			b.writeDocuments(smallAttachments, random)
-			if attachments := pickOne(random, nil, hotAttachments); drawPercent(random, 50) {
+			if attachments := pickOne(random, nil, hotAttachments); generatePercent(random, 50) {
 				b.editHotDocument(attachments, random)
 				b.requireShown(b.hot)
 				repeat(hotEditInterval, func(random *rand.Rand) { b.editHotDocument(attachments, random) })
 			}
 		}
-		if drawPercent(random, 50) {
+		if generatePercent(random, 50) {
 			repeat(45*time.Second, func(random *rand.Rand) {
 				if p := pickOne(random, f.replicas...).getProcess(); p != nil {
 					p.stop(stopByKill, "during a backlog")
@@ -133,7 +133,7 @@ func (r *replica) roamTo(hub *replica) {
 // addDistinctBlobs adds so many blobs of byteCount bytes that a backlog rarely repeats one. No action draws them.
 func (pool *blobPool) addDistinctBlobs(byteCount int, random *rand.Rand) (digests [][32]byte) {
 	const count = 1000
-	content := drawBytes(random, byteCount+count)
+	content := generateBytes(random, byteCount+count)
 	for offset := range count {
 		digests = append(digests, sha256.Sum256(content[offset:][:byteCount]))
 		pool.contents[digests[offset]] = content[offset:][:byteCount]
@@ -141,7 +141,7 @@ func (pool *blobPool) addDistinctBlobs(byteCount int, random *rand.Rand) (digest
 	return digests
 }
 
-func drawBytes(random *rand.Rand, length int) []byte {
+func generateBytes(random *rand.Rand, length int) []byte {
 	content := make([]byte, length)
 	_, _ = newLockedReader(random).Read(content) // ChaCha8.Read never fails.
 	return content
@@ -149,7 +149,7 @@ func drawBytes(random *rand.Rand, length int) []byte {
 
 // addEntropy returns body with a member that no compression reduces below byteCount bytes.
 func addEntropy(body string, byteCount int, random *rand.Rand) string {
-	return fmt.Sprintf(`%s,"data":"%s"}`, strings.TrimSuffix(body, "}"), base64.StdEncoding.EncodeToString(drawBytes(random, byteCount)))
+	return fmt.Sprintf(`%s,"data":"%s"}`, strings.TrimSuffix(body, "}"), base64.StdEncoding.EncodeToString(generateBytes(random, byteCount)))
 }
 
 // runUntilSuccess repeats attempt on the replica's current process until it returns true.
@@ -174,7 +174,7 @@ func (b *backlog) editDocument(d *document, byteCount int, attachments []model.A
 		if w == nil {
 			return false
 		}
-		w.content, w.keepsAttachments = p.fleet.drawContent(random, b.channels, false), false
+		w.content, w.keepsAttachments = p.fleet.generateContent(random, b.channels, false), false
 		w.content.Body, w.content.Attachments = addEntropy(w.content.Body, byteCount, random), attachments
 		return p.sendWrites(w)
 	})
@@ -192,16 +192,16 @@ func (b *backlog) editHotDocument(attachments [][32]byte, random *rand.Rand) {
 // writeDocuments writes the large ones first, so that they precede the small ones in the feed.
 func (b *backlog) writeDocuments(smallAttachments [][32]byte, random *rand.Rand) {
 	b.required = map[*document]model.Frontier{}
-	if drawPercent(random, 30) {
+	if generatePercent(random, 30) {
 		b.editDocument(b.large, largeBodyBytes, nil, random)
 		b.requireShown(b.large)
 	}
-	if drawPercent(random, 30) {
+	if generatePercent(random, 30) {
 		b.source.runUntilSuccess("import branches", func(p *process) bool {
 			revisions := make([]*model.Revision, 150)
 			for index := range revisions {
 				revisions[index] = p.addForeignRevision(b.wide, nil, random)
-				content := p.fleet.drawContent(random, b.channels, false)
+				content := p.fleet.generateContent(random, b.channels, false)
 				content.Body, content.Attachments = addEntropy(content.Body, 1000, random), nil
 				p.fleet.withLock(func() { revisions[index].Content = content })
 			}
@@ -213,7 +213,7 @@ func (b *backlog) writeDocuments(smallAttachments [][32]byte, random *rand.Rand)
 	attachmentPercent := pickOne(random, 0, 10, 100)
 	for _, d := range b.small {
 		var attachments []model.Attachment
-		if drawPercent(random, attachmentPercent) {
+		if generatePercent(random, attachmentPercent) {
 			attachments = []model.Attachment{{Name: "photo0", SHA256: pickOne(random, smallAttachments...)}}
 		}
 		b.editDocument(d, 800, attachments, random)

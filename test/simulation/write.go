@@ -25,15 +25,15 @@ type write struct {
 	shownBefore model.Frontier
 }
 
-// drawContent returns a body that no other edit has.
-func (f *fleet) drawContent(random *rand.Rand, channels []string, isDeleted bool) model.Content {
+// generateContent returns a body that no other edit has.
+func (f *fleet) generateContent(random *rand.Rand, channels []string, isDeleted bool) model.Content {
 	var editNumber int
 	f.withLock(func() {
 		f.editCount++
 		editNumber = f.editCount
 	})
 	textLength := pickOne(random, 0, 0, 20, 500)
-	if f.configuration.HasLargeBodies && drawPercent(random, 10) {
+	if f.configuration.HasLargeBodies && generatePercent(random, 10) {
 		textLength = 600_000
 	}
 	text := buildText(textLength, editNumber)
@@ -43,8 +43,8 @@ func (f *fleet) drawContent(random *rand.Rand, channels []string, isDeleted bool
 	}
 	body := fmt.Sprintf(`{"edit":%d%s,"text":"%s"}`, editNumber, channelsMember, text)
 	content := model.Content{Deleted: isDeleted, Body: body, Channels: channels}
-	if f.configuration.HasAttachments && !isDeleted && drawPercent(random, 40) {
-		content.Attachments = f.blobs.drawAttachments(random)
+	if f.configuration.HasAttachments && !isDeleted && generatePercent(random, 40) {
+		content.Attachments = f.blobs.generateAttachments(random)
 	}
 	return content
 }

@@ -127,17 +127,17 @@ func (w *bodyWriter) writeFixedFields() {
 func (w *bodyWriter) writeEditedFields() {
 	w.writeStatus().write(`,"updated_by":"inspector-`).writeInteger(1, 40000)
 	w.write(`","readings":[`)
-	for index := range w.random.drawBetween(2, 8) {
+	for index := range w.random.generateBetween(2, 8) {
 		w.writeSeparator(index).writeReading()
 	}
-	w.write(`]`).writeChecklist(w.random.drawBetween(3, 8))
+	w.write(`]`).writeChecklist(w.random.generateBetween(3, 8))
 	w.write(`,"parts":[`)
-	for index := range w.random.drawBetween(0, 4) {
+	for index := range w.random.generateBetween(0, 4) {
 		w.writeSeparator(index).write(`{"part_number":"P-`).writeInteger(10000, 99999)
 		w.write(`","quantity":`).writeInteger(1, 12).write(`}`)
 	}
 	w.write(`],"notes":[`)
-	for index := range w.random.drawBetween(1, 4) {
+	for index := range w.random.generateBetween(1, 4) {
 		w.writeSeparator(index).writeNote()
 	}
 	w.write(`]`)
@@ -157,7 +157,7 @@ func (w *bodyWriter) writeChecklist(itemCount int) *bodyWriter {
 }
 
 func (w *bodyWriter) writeReading() *bodyWriter {
-	kind := w.random.drawInt(len(measurands))
+	kind := w.random.generateInt(len(measurands))
 	w.write(`{"measurand":"`).write(measurands[kind])
 	w.write(`","value":`).writeDecimal(0, 900, 2)
 	w.write(`,"unit":"`).write(units[kind])
@@ -183,11 +183,11 @@ func (w *bodyWriter) writeSeparator(elementIndex int) *bodyWriter {
 }
 
 func (w *bodyWriter) writeChoice(choices []string) *bodyWriter {
-	return w.write(choices[w.random.drawInt(len(choices))])
+	return w.write(choices[w.random.generateInt(len(choices))])
 }
 
 func (w *bodyWriter) writeText(minimumWordCount, maximumWordCount int) *bodyWriter {
-	for index := range w.random.drawBetween(minimumWordCount, maximumWordCount) {
+	for index := range w.random.generateBetween(minimumWordCount, maximumWordCount) {
 		bits := w.random.next()
 		if index > 0 {
 			if bits%11 == 0 {
@@ -201,7 +201,7 @@ func (w *bodyWriter) writeText(minimumWordCount, maximumWordCount int) *bodyWrit
 }
 
 func (w *bodyWriter) writeInteger(low, high int) *bodyWriter {
-	w.buffer = strconv.AppendInt(w.buffer, int64(w.random.drawBetween(low, high)), 10)
+	w.buffer = strconv.AppendInt(w.buffer, int64(w.random.generateBetween(low, high)), 10)
 	return w
 }
 
@@ -210,7 +210,7 @@ func (w *bodyWriter) writeInteger(low, high int) *bodyWriter {
 func (w *bodyWriter) writeDecimal(low, high, fractionDigitCount int) *bodyWriter {
 	w.writeInteger(low, high).write(".")
 	for range fractionDigitCount {
-		w.buffer = append(w.buffer, byte('1'+w.random.drawInt(9)))
+		w.buffer = append(w.buffer, byte('1'+w.random.generateInt(9)))
 	}
 	return w
 }
@@ -218,7 +218,7 @@ func (w *bodyWriter) writeDecimal(low, high, fractionDigitCount int) *bodyWriter
 func (w *bodyWriter) writeTimestamp() *bodyWriter {
 	unixSecond := w.unixSecond
 	if unixSecond == 0 {
-		unixSecond = firstUnixSecond + w.random.drawInt(yearSeconds)
+		unixSecond = firstUnixSecond + w.random.generateInt(yearSeconds)
 	}
 	w.buffer = time.Unix(int64(unixSecond), 0).UTC().AppendFormat(w.buffer, time.RFC3339)
 	return w

@@ -156,7 +156,7 @@ func (c *Crew) addLoadedDocuments() {
 	random := newStream(c.fleet.Seed, streamCrew, uint64(c.Index))
 	agedGeneration := c.fleet.CountWriterIDs() * GenerationsPerWriterID
 	for rank := range c.loadedCount {
-		if document := c.addDocument(random.drawBetween(1, maximumBaseGeneration)); rank < hotDocumentCount {
+		if document := c.addDocument(random.generateBetween(1, maximumBaseGeneration)); rank < hotDocumentCount {
 			document.AgedGeneration, document.BaseGeneration = agedGeneration, agedGeneration+hotBaseGeneration
 		}
 	}
@@ -218,16 +218,16 @@ func (c *Crew) addOfflineEdits(tablet Tablet) {
 	author := Author{AuthorTablet, tablet.Index}
 	random := newStream(c.fleet.Seed, streamOfflineEdits, uint64(tablet.Index))
 	editableCount := c.loadedCount - reservedDocumentCount
-	ranks := []int{random.drawInt(hotDocumentCount)}
+	ranks := []int{random.generateInt(hotDocumentCount)}
 	c.addBranch(ranks[0], author, offlineHotBranchDepth)
 	documentCount := offlineDocumentCount
 	if tablet.IsBusy {
 		documentCount = min(busyDocumentCount, editableCount)
 	}
 	for len(ranks) < documentCount {
-		rank := random.drawInt(editableCount)
+		rank := random.generateInt(editableCount)
 		if len(ranks) < offlineDocumentCount/3 {
-			rank = int(math.Pow(float64(editableCount), random.drawFloat())) - 1
+			rank = int(math.Pow(float64(editableCount), random.generateFloat())) - 1
 		}
 		if !slices.Contains(ranks, rank) {
 			ranks = append(ranks, rank)
@@ -262,7 +262,7 @@ func (c *Crew) ListEdits(author Author) []Edit {
 	for rank := range c.Documents {
 		if branch, ok := c.Documents[rank].GetBranch(author); ok {
 			edits = append(edits, Edit{&c.Documents[rank], branch})
-			last, other := len(edits)-1, random.drawInt(len(edits))
+			last, other := len(edits)-1, random.generateInt(len(edits))
 			edits[last], edits[other] = edits[other], edits[last]
 		}
 		for _, branch := range c.Documents[rank].Branches {

@@ -95,7 +95,7 @@ type Tablet struct {
 // GetTablet returns the tablet with the given index, below CrewCount*TabletsPerCrew.
 func (f Fleet) GetTablet(index int) Tablet {
 	random := newStream(f.Seed, streamTablet, uint64(index))
-	tablet := Tablet{Index: index, Crew: index / TabletsPerCrew, Arrival: random.drawFloat()}
+	tablet := Tablet{Index: index, Crew: index / TabletsPerCrew, Arrival: random.generateFloat()}
 	quantile := f.computeQuantile(index, math.Phi)
 	tablet.IsNew = quantile < f.NewFraction || f.IsLargeCrew(tablet.Crew)
 	tablet.IsRoaming = !tablet.IsNew && 1-quantile <= f.RoamingFraction
@@ -109,7 +109,7 @@ func (f Fleet) GetTablet(index int) Tablet {
 func (f Fleet) computeQuantile(index int, irrationalStep float64) float64 {
 	random := newStream(f.Seed, streamCrew)
 	// The conversion prevents a fused multiply-add, whose rounding differs between architectures.
-	return math.Mod(random.drawFloat()+float64(float64(index)*irrationalStep), 1)
+	return math.Mod(random.generateFloat()+float64(float64(index)*irrationalStep), 1)
 }
 
 // ListCrews returns the indices of the crews for which isSelected is true, or of all if it is nil.

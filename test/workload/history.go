@@ -80,7 +80,7 @@ func (h *History) advanceTo(generation int) {
 	for h.generation < generation {
 		h.generation++
 		w := newBodyWriter(nil, newStream(fleet.Seed, streamMemberEdits, h.Document.index, newRevisionKey(h.Document, h.author, h.generation).version))
-		w.unixSecond = h.drawEditTime(&w.random)
+		w.unixSecond = h.generateEditTime(&w.random)
 		h.editOrder(w)
 		if h.Document.fate == fateReassigned && h.generation == h.Document.BaseGeneration {
 			h.body = bytes.Replace(h.body, []byte(`["crew-`), []byte(`["other-crew-`), 1)
@@ -88,9 +88,9 @@ func (h *History) advanceTo(generation int) {
 	}
 }
 
-// drawEditTime spreads the base's edits over three weeks and those of the branch over the next
+// generateEditTime spreads the base's edits over three weeks and those of the branch over the next
 // three. The result increases with the generation.
-func (h *History) drawEditTime(random *stream) (unixSecond int) {
+func (h *History) generateEditTime(random *stream) (unixSecond int) {
 	start, index, count := firstUnixSecond+yearSeconds, h.generation-1, h.Document.BaseGeneration
 	if h.generation > h.Document.BaseGeneration {
 		branch, _ := h.Document.GetBranch(h.author)
@@ -99,22 +99,22 @@ func (h *History) drawEditTime(random *stream) (unixSecond int) {
 			count = offlineSeconds / 60
 		}
 	}
-	return start + offlineSeconds/count*index + random.drawInt(offlineSeconds/count)
+	return start + offlineSeconds/count*index + random.generateInt(offlineSeconds/count)
 }
 
 // editOrder applies one edit. The editable members are the last of their names in the body.
 func (h *History) editOrder(w *bodyWriter) {
 	start, end := h.findValue(`"updated_at":"`, '"')
 	h.body = slices.Replace(h.body, start, end, w.writeTimestamp().takeBuffer()...)
-	changeCount, drawLimit := 1, 90
+	changeCount, generateLimit := 1, 90
 	if h.crew.fleet.Edits != SingleMemberEdits {
-		changeCount = w.random.drawBetween(1, 3)
+		changeCount = w.random.generateBetween(1, 3)
 	}
 	if h.crew.fleet.BodySize == SmallBodies {
-		drawLimit = 55 // no readings or notes
+		generateLimit = 55 // no readings or notes
 	}
 	for range changeCount {
-		switch draw := w.random.drawInt(drawLimit); {
+		switch draw := w.random.generateInt(generateLimit); {
 		case draw < 25:
 			start, _ := h.findValue(`"status":"`, '"')
 			h.replaceChoice(w, start, statuses)
@@ -147,7 +147,7 @@ func (h *History) replaceChoice(w *bodyWriter, start int, choices []string) {
 func (h *History) answerChecklistItem(w *bodyWriter) {
 	prefix := []byte(`"result":"`)
 	start, end := h.findValue(`"checklist":[`, ']')
-	for range 1 + w.random.drawInt(bytes.Count(h.body[start:end], prefix)) {
+	for range 1 + w.random.generateInt(bytes.Count(h.body[start:end], prefix)) {
 		start += bytes.Index(h.body[start:], prefix) + len(prefix)
 	}
 	h.replaceChoice(w, start, results)

@@ -24,14 +24,14 @@ func (s *stream) next() uint64 {
 	return z ^ z>>31
 }
 
-// drawInt returns an integer in [0, limit).
-func (s *stream) drawInt(limit int) int {
+// generateInt returns an integer in [0, limit).
+func (s *stream) generateInt(limit int) int {
 	high, _ := bits.Mul64(s.next(), uint64(limit))
 	return int(high)
 }
 
-// drawBetween returns an integer in [low, high].
-func (s *stream) drawBetween(low, high int) int { return low + s.drawInt(high-low+1) }
+// generateBetween returns an integer in [low, high].
+func (s *stream) generateBetween(low, high int) int { return low + s.generateInt(high-low+1) }
 
-// drawFloat returns a number in [0, 1).
-func (s *stream) drawFloat() float64 { return float64(s.next()>>11) / (1 << 53) }
+// generateFloat returns a number in [0, 1).
+func (s *stream) generateFloat() float64 { return float64(s.next()>>11) / (1 << 53) }

@@ -28,10 +28,10 @@ var getWordTable = sync.OnceValue(func() []string {
 	random := newStream(0, streamVocabulary)
 	for len(words) < vocabularySize {
 		word := ""
-		for range random.drawBetween(1, 3) {
-			word += onsets[random.drawInt(len(onsets))] + vowels[random.drawInt(len(vowels))]
+		for range random.generateBetween(1, 3) {
+			word += onsets[random.generateInt(len(onsets))] + vowels[random.generateInt(len(vowels))]
 		}
-		words = append(words, word+endings[random.drawInt(len(endings))])
+		words = append(words, word+endings[random.generateInt(len(endings))])
 	}
 	harmonicSum := 0.0
 	for rank := range words {

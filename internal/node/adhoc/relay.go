@@ -42,7 +42,7 @@ func (m *Manager) runRelay(ctx context.Context, source, target resolvedEndpoint,
 				change(half)
 				task.Warnings = push.Warnings
 				task.DocumentsRead, task.DocumentsWritten = pull.DocumentsRead, earlierWrittenCount+push.DocumentsWritten
-				task.WriteFailures, task.SetAside = pull.WriteFailures+push.WriteFailures, slices.Concat(pull.SetAside, push.SetAside)
+				task.WriteFailures, task.Deferred = pull.WriteFailures+push.WriteFailures, slices.Concat(pull.Deferred, push.Deferred)
 				task.Backlogs, task.Error = nil, cmp.Or(pull.Error, push.Error)
 				if pull.Backlogs != nil && push.Backlogs != nil {
 					task.Backlogs = slices.Concat(pull.Backlogs, push.Backlogs)

@@ -75,7 +75,7 @@ func (m *Manager) transfer(ctx context.Context, source, target resolvedEndpoint,
 	record := func(statistics couchclient.Statistics) {
 		update(func(task *tasks.Task) {
 			task.DocumentsRead, task.DocumentsWritten, task.WriteFailures = statistics.DocumentsRead, statistics.DocumentsWritten, statistics.WriteFailures
-			task.Error, task.SetAside, task.Backlogs = "", nil, []tasks.Backlog{{RemoteCount: statistics.PendingCount}}
+			task.Error, task.Deferred, task.Backlogs = "", nil, []tasks.Backlog{{RemoteCount: statistics.PendingCount}}
 			if through, err := strconv.ParseUint(statistics.LastSequence, 10, 64); push && err == nil {
 				task.Backlogs = []tasks.Backlog{{Source: handle, Channels: request.Channels, Ledger: uploads.Ledger{{Through: through}}}}
 			}
@@ -83,7 +83,7 @@ func (m *Manager) transfer(ctx context.Context, source, target resolvedEndpoint,
 				task.RecordFailure(statistics.LastError)
 			}
 			for _, failure := range statistics.Failures {
-				task.SetAside = append(task.SetAside, replicate.SetAside{ID: failure.ID, Reason: failure.Reason})
+				task.Deferred = append(task.Deferred, replicate.Deferral{ID: failure.ID, Reason: failure.Reason})
 			}
 		})
 	}

@@ -42,7 +42,7 @@ type Device struct {
 	LagSeconds           int64     `json:"lag_seconds"`
 	FirstContact         time.Time `json:"first_contact"`
 	AcknowledgedSequence uint64    `json:"acknowledged_sequence"`
-	SetAsideCount        int       `json:"set_aside_count"`
+	DeferredCount        int       `json:"set_aside_count"`
 }
 
 type deviceKey struct {
@@ -143,7 +143,7 @@ func (c *deviceConnection) getDeviceLocked() Device {
 	if c.device.Connected {
 		c.device.LastContact = time.Now()
 		if c.caughtUpCount > 0 {
-			c.device.LastCaughtUp, c.device.SetAsideCount = c.device.LastContact, 0
+			c.device.LastCaughtUp, c.device.DeferredCount = c.device.LastContact, 0
 		}
 	}
 	return c.device
@@ -186,7 +186,7 @@ func (s *Session) RecordProgress(progress replicate.Progress) {
 		}
 		_, pullCount := progress.Pull.ListRefusals()
 		_, pushCount := progress.Push.ListRefusals()
-		device.SetAsideCount = pullCount + pushCount
+		device.DeferredCount = pullCount + pushCount
 	})
 }
 

@@ -32,7 +32,7 @@ type Delivered struct {
 	// IsShared tells that the pull may have run in a session that the server opened earlier, when
 	// it may have been incomplete.
 	IsShared bool
-	// Unapplied, if not empty, describes the documents that were set aside, and changes with their number.
+	// Unapplied, if not empty, describes the documents that were deferred, and changes with their number.
 	Unapplied string
 }
 

@@ -67,19 +67,19 @@ func sumBacklogs(backlogs []Backlog) *int64 {
 
 // CountUnpulled returns the documents that a pull is known to lack.
 func CountUnpulled(pull replicate.Direction) *int64 {
-	return new(max(pull.Total-pull.Done, int64(pull.SetAsideCount)))
+	return new(max(pull.Total-pull.Done, int64(pull.DeferredCount)))
 }
 
 // RecordDirection replaces the counts and the refusals with those of direction.
 func (t *Task) RecordDirection(direction replicate.Direction) {
-	t.DocumentsRead, t.DocumentsWritten, t.WriteFailures, t.SetAside = direction.Done, direction.Changed, 0, nil
+	t.DocumentsRead, t.DocumentsWritten, t.WriteFailures, t.Deferred = direction.Done, direction.Changed, 0, nil
 	t.AddRefusals(direction)
 }
 
 // AddRefusals adds the refusals of direction.
 func (t *Task) AddRefusals(direction replicate.Direction) {
 	listed, count := direction.ListRefusals()
-	t.SetAside, t.WriteFailures = append(t.SetAside, listed...), t.WriteFailures+int64(count)
+	t.Deferred, t.WriteFailures = append(t.Deferred, listed...), t.WriteFailures+int64(count)
 }
 
 // RecordFailure forgets the backlog of a remote source, which may grow unseen.
@@ -96,7 +96,7 @@ type Result struct {
 	DocumentsRead    int64                `json:"docs_read"`
 	DocumentsWritten int64                `json:"docs_written"`
 	WriteFailures    int64                `json:"doc_write_failures"`
-	SetAside         []replicate.SetAside `json:"set_aside,omitempty"`
+	Deferred         []replicate.Deferral `json:"set_aside,omitempty"`
 	// Warnings names what was accepted but has no effect.
 	Warnings []string `json:"warnings,omitempty"`
 }

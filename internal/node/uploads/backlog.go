@@ -21,7 +21,7 @@ type Backlog struct {
 func (l Ledger) ListRefusals(handle *store.Handle) (Refusals, error) {
 	newest := l.GetNewest()
 	refusals := Refusals{UnlistedCount: newest.UnlistedRefusalCount + newest.Relayed.UnlistedCount, Path: newest.Relayed.Path}
-	entries := slices.DeleteFunc(slices.Concat(newest.Unmerged, newest.Relayed.Listed), replicate.SetAside.IsInTransfer)
+	entries := slices.DeleteFunc(slices.Concat(newest.Unmerged, newest.Relayed.Listed), replicate.Deferral.IsInTransfer)
 	if len(entries) == 0 {
 		return refusals, nil
 	}
@@ -29,10 +29,10 @@ func (l Ledger) ListRefusals(handle *store.Handle) (Refusals, error) {
 	for i, entry := range entries {
 		offers[i].ID = entry.ID
 	}
-	holdings, err := handle.CompareOffers(offers)
+	comparisons, err := handle.CompareOffers(offers)
 	isListed := map[string]bool{}
-	for i, holding := range holdings {
-		if holding.Held && !isListed[entries[i].ID] {
+	for i, comparison := range comparisons {
+		if comparison.Held && !isListed[entries[i].ID] {
 			refusals.Listed, isListed[entries[i].ID] = append(refusals.Listed, entries[i]), true
 		}
 	}

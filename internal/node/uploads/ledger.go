@@ -27,7 +27,7 @@ type Record struct {
 	IsUnverified bool   `json:"unverified,omitzero"`
 	Through      uint64 `json:"through"`
 	// Unmerged lists some or all of the UnmergedCount documents. UnlistedRefusalCount of the others were refused.
-	Unmerged             []replicate.SetAside `json:"unmerged,omitempty"`
+	Unmerged             []replicate.Deferral `json:"unmerged,omitempty"`
 	UnmergedCount        int                  `json:"unmerged_count,omitzero"`
 	UnlistedRefusalCount int                  `json:"unlisted_refusal_count,omitzero"`
 	// Relayed holds the documents that the server accepted and its own upstream refused.
@@ -38,7 +38,7 @@ type Record struct {
 
 // Refusals is a set of refused documents.
 type Refusals struct {
-	Listed        []replicate.SetAside `json:"listed,omitempty"`
+	Listed        []replicate.Deferral `json:"listed,omitempty"`
 	UnlistedCount int                  `json:"unlisted_count,omitzero"`
 	// Path holds the epochs of the nodes that relayed the refusals.
 	Path []uint64 `json:"path,omitempty"`
@@ -46,7 +46,7 @@ type Refusals struct {
 
 // ConvertNotice returns the refusals of m.
 func ConvertNotice(m *protocol.Notice) Refusals {
-	return Refusals{replicate.ConvertSetAside(m.Refused), int(min(m.UnlistedRefusalCount, maxCount)), m.RelayPath}
+	return Refusals{replicate.ConvertDeferred(m.Refused), int(min(m.UnlistedRefusalCount, maxCount)), m.RelayPath}
 }
 
 // Count returns the size of the set.
@@ -124,15 +124,15 @@ func (l Ledger) AddAcknowledgement(epoch uint64, m *protocol.Acknowledgement) Le
 		if m.Through < r.Through {
 			return
 		}
-		unmerged, count := replicate.ConvertSetAside(m.SetAside), max(len(m.SetAside), int(min(m.SetAsideCount, maxCount)))
+		unmerged, count := replicate.ConvertDeferred(m.Deferred), max(len(m.Deferred), int(min(m.DeferredCount, maxCount)))
 		// A one-shot session may end while it transfers a document that a concurrent session has already delivered.
 		if r.isSettled && !m.Settled && m.Through == r.Through && count >= r.UnmergedCount {
 			return
 		}
 		// The list is sorted, so a truncated one says nothing of the refusals after its end.
 		for _, entry := range r.Unmerged {
-			isOmitted := len(m.SetAside) > 0 && entry.ID > m.SetAside[len(m.SetAside)-1].ID
-			if isOmitted && !entry.IsInTransfer() && len(unmerged) < min(count, protocol.MaxSetAside) {
+			isOmitted := len(m.Deferred) > 0 && entry.ID > m.Deferred[len(m.Deferred)-1].ID
+			if isOmitted && !entry.IsInTransfer() && len(unmerged) < min(count, protocol.MaxDeferred) {
 				unmerged = append(unmerged, entry)
 			}
 		}

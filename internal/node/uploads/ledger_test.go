@@ -8,9 +8,9 @@ import (
 )
 
 func TestTruncatedListKeepsLaterRefusals(t *testing.T) {
-	a, b, c := protocol.SetAside{ID: "a"}, protocol.SetAside{ID: "b"}, protocol.SetAside{ID: "c"}
-	ledger := Ledger{}.AddAcknowledgement(1, &protocol.Acknowledgement{Through: 5, SetAside: []protocol.SetAside{a, b, c}, SetAsideCount: 3})
-	next := ledger.AddAcknowledgement(1, &protocol.Acknowledgement{Through: 9, Settled: true, SetAside: []protocol.SetAside{b}, SetAsideCount: 4})
+	a, b, c := protocol.Deferral{ID: "a"}, protocol.Deferral{ID: "b"}, protocol.Deferral{ID: "c"}
+	ledger := Ledger{}.AddAcknowledgement(1, &protocol.Acknowledgement{Through: 5, Deferred: []protocol.Deferral{a, b, c}, DeferredCount: 3})
+	next := ledger.AddAcknowledgement(1, &protocol.Acknowledgement{Through: 9, Settled: true, Deferred: []protocol.Deferral{b}, DeferredCount: 4})
 	if r := next.GetNewest(); r.Through != 9 || len(r.Unmerged) != 2 || r.Unmerged[1].ID != "c" || r.UnlistedRefusalCount != 2 {
 		t.Errorf("record %+v, expected b, c and 2 unlisted refusals through 9", r)
 	}
@@ -32,8 +32,8 @@ func TestCloneDoesNotTakeTheRecordOfItsSource(t *testing.T) {
 }
 
 func TestUnsettledAcknowledgementAfterSettledAcknowledgement(t *testing.T) {
-	createLedger := func(setAsideCount uint64) Ledger {
-		return Ledger{}.AddAcknowledgement(1, &protocol.Acknowledgement{Through: 6, Settled: true, SetAsideCount: setAsideCount})
+	createLedger := func(deferredCount uint64) Ledger {
+		return Ledger{}.AddAcknowledgement(1, &protocol.Acknowledgement{Through: 6, Settled: true, DeferredCount: deferredCount})
 	}
 	restarted := createLedger(0).AddHello("", []protocol.Epoch{{ID: 1}, {ID: 2}}, Servers{}).AddCheckpoint(2, 6, Servers{})
 	for _, test := range []struct {
@@ -47,7 +47,7 @@ func TestUnsettledAcknowledgementAfterSettledAcknowledgement(t *testing.T) {
 		{"lower count is applied", createLedger(2), 1, 6, 1},
 		{"new epoch is applied", restarted, 2, 6, 1},
 	} {
-		ledger := test.ledger.AddAcknowledgement(test.epoch, &protocol.Acknowledgement{Through: test.through, SetAsideCount: 1})
+		ledger := test.ledger.AddAcknowledgement(test.epoch, &protocol.Acknowledgement{Through: test.through, DeferredCount: 1})
 		if count := ledger.GetNewest().UnmergedCount; count != test.expectedCount {
 			t.Errorf("%s: UnmergedCount = %d, expected %d", test.name, count, test.expectedCount)
 		}

@@ -56,20 +56,20 @@ func (e *Engine) FlushMemtable(ctx context.Context) error {
 	}
 }
 
-// ListCompactionRanges divides [lower, upper) at the tables of the last level. horizon is the newest write in any of its tables.
-func (e *Engine) ListCompactionRanges(lower, upper []byte) (ranges []Range, horizon pebble.SeqNum, err error) {
+// ListCompactionRanges divides [lower, upper) at the tables of the last level. highWatermark is the newest write in any of its tables.
+func (e *Engine) ListCompactionRanges(lower, upper []byte) (ranges []Range, highWatermark pebble.SeqNum, err error) {
 	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(lower, upper))
 	if err != nil {
 		return nil, 0, err
 	}
 	for _, table := range slices.Concat(levels...) {
-		horizon = max(horizon, table.LargestSeqNum)
+		highWatermark = max(highWatermark, table.LargestSeqNum)
 	}
 	tables := levels[len(levels)-1]
 	for _, table := range tables[min(1, len(tables)):] {
 		ranges, lower = append(ranges, Range{Lower: lower, Upper: table.Smallest.UserKey}), table.Smallest.UserKey
 	}
-	return append(ranges, Range{Lower: lower, Upper: upper}), horizon, nil
+	return append(ranges, Range{Lower: lower, Upper: upper}), highWatermark, nil
 }
 
 // IsWorthRewriting compares the newer data in bounds with the data in the last level.
@@ -88,15 +88,15 @@ func (e *Engine) IsWorthRewriting(bounds Range) (bool, error) {
 	return newerBytes*RewriteThresholdDivisor > lastLevelBytes, err
 }
 
-// CompactRange moves the writes up to horizon in bounds to the last level, one table per step, highest level first.
-func (e *Engine) CompactRange(ctx context.Context, bounds Range, horizon pebble.SeqNum, throttle Throttle) error {
+// CompactRange moves the writes up to highWatermark in bounds to the last level, one table per step, highest level first.
+func (e *Engine) CompactRange(ctx context.Context, bounds Range, highWatermark pebble.SeqNum, throttle Throttle) error {
 	for ctx.Err() == nil {
 		levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(bounds.Lower, bounds.Upper))
 		if err != nil {
 			return err
 		}
 		tables := slices.Concat(levels[:len(levels)-1]...)
-		index := slices.IndexFunc(tables, func(table pebble.SSTableInfo) bool { return table.SmallestSeqNum <= horizon })
+		index := slices.IndexFunc(tables, func(table pebble.SSTableInfo) bool { return table.SmallestSeqNum <= highWatermark })
 		if index < 0 {
 			return nil
 		}

@@ -15,7 +15,7 @@ const unawaitedSyncDelay = 50 * time.Millisecond
 
 // The pipeline orders commits and shares fsyncs between them.
 //
-//  1. Commits are applied one at a time, without an fsync, and numbered by ticket. Ticket order is
+//  1. Commits are applied one at a time, without an fsync, and numbered by commit index. Commit index order is
 //     sequence order and log order, so both a snapshot and a crash leave a prefix of the commits.
 //  2. One goroutine syncs the log, then publishes the commits that preceded the fsync.
 //
@@ -26,16 +26,16 @@ type pipeline struct {
 
 	// applyMutex serializes commits.
 	applyMutex sync.Mutex
-	// startedTicket is raised before a commit becomes visible, and durableTicket after its fsync.
-	startedTicket, durableTicket atomic.Uint64
-	committedBytes               atomic.Uint64
+	// startedCommitIndex is raised before a commit becomes visible, and durableCommitIndex after its fsync.
+	startedCommitIndex, durableCommitIndex atomic.Uint64
+	committedBytes                         atomic.Uint64
 
-	mutex           sync.Mutex
-	appliedTicket   uint64
-	requestedTicket uint64
-	publishers      []Publisher
-	// syncingTicket is the last commit covered by the current fsync.
-	syncingTicket uint64
+	mutex                sync.Mutex
+	appliedCommitIndex   uint64
+	requestedCommitIndex uint64
+	publishers           []Publisher
+	// syncingCommitIndex is the last commit covered by the current fsync.
+	syncingCommitIndex uint64
 	// currentSync and nextSync are closed at the end of the respective fsync.
 	currentSync, nextSync chan struct{}
 	timer                 *time.Timer
@@ -47,18 +47,18 @@ type pipeline struct {
 // A Commit is one atomic write.
 type Commit struct {
 	Batch Batch
-	// IsLazy marks a commit that a crash may undo after it was read. It takes no ticket, and so causes no fsync.
+	// IsLazy marks a commit that a crash may undo after it was read. It takes no commit index, and so causes no fsync.
 	IsLazy bool
 	// Prepare, if set, runs while no other commit is prepared or applied. It may add to Batch, and may
-	// return a Publisher unless IsLazy is set. ticket is the one that the commit will have.
-	Prepare func(ticket uint64) (Publisher, error)
+	// return a Publisher unless IsLazy is set. commitIndex is the one that the commit will have.
+	Prepare func(commitIndex uint64) (Publisher, error)
 }
 
 // A Publisher shows the effects of one commit. Its methods are called in commit order, and must not block.
 type Publisher interface {
 	// PublishApplied is called when readers can see the commit, before the next one is prepared.
 	PublishApplied()
-	// PublishDurable is called after the fsync, before WaitForTicket returns.
+	// PublishDurable is called after the fsync, before WaitForCommitIndex returns.
 	PublishDurable()
 }
 
@@ -77,14 +77,14 @@ func (p *pipeline) stopSyncLoop() {
 	p.timer.Stop()
 }
 
-// Apply makes commit visible. It is not durable until WaitForTicket succeeds.
-// ticket is 0 if the commit is lazy or its batch is empty.
-func (p *pipeline) Apply(commit Commit) (ticket uint64, err error) {
+// Apply makes commit visible. It is not durable until WaitForCommitIndex succeeds.
+// commitIndex is 0 if the commit is lazy or its batch is empty.
+func (p *pipeline) Apply(commit Commit) (commitIndex uint64, err error) {
 	p.applyMutex.Lock()
 	defer p.applyMutex.Unlock()
 	var publisher Publisher
 	if commit.Prepare != nil {
-		publisher, err = commit.Prepare(p.startedTicket.Load() + 1)
+		publisher, err = commit.Prepare(p.startedCommitIndex.Load() + 1)
 	}
 	if err != nil || commit.Batch.Empty() {
 		return 0, err
@@ -94,7 +94,7 @@ func (p *pipeline) Apply(commit Commit) (ticket uint64, err error) {
 	}
 	p.committedBytes.Add(uint64(commit.Batch.Len()))
 	if !commit.IsLazy {
-		ticket = p.startedTicket.Add(1)
+		commitIndex = p.startedCommitIndex.Add(1)
 	}
 	if err := p.engine.db.Apply(commit.Batch.batch, pebble.NoSync); err != nil {
 		p.engine.Failure.Set(ClassifyError(err))
@@ -110,44 +110,44 @@ func (p *pipeline) Apply(commit Commit) (ticket uint64, err error) {
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.appliedTicket = ticket
+	p.appliedCommitIndex = commitIndex
 	if publisher != nil {
 		p.publishers = append(p.publishers, publisher)
 	}
-	if p.requestedTicket >= ticket {
+	if p.requestedCommitIndex >= commitIndex {
 		notify.Send(p.wake)
 	} else if !p.isTimerArmed {
 		p.isTimerArmed = true
 		p.timer.Reset(unawaitedSyncDelay)
 	}
-	return ticket, nil
+	return commitIndex, nil
 }
 
 // WaitForAll waits until every commit that a reader can have seen so far is durable.
-func (p *pipeline) WaitForAll() error { return p.WaitForTicket(p.startedTicket.Load()) }
+func (p *pipeline) WaitForAll() error { return p.WaitForCommitIndex(p.startedCommitIndex.Load()) }
 
 // WaitForPrepared is WaitForAll that includes a commit whose Prepare is running.
 func (p *pipeline) WaitForPrepared() error {
 	p.applyMutex.Lock()
-	ticket := p.startedTicket.Load()
+	commitIndex := p.startedCommitIndex.Load()
 	p.applyMutex.Unlock()
-	return p.WaitForTicket(ticket)
+	return p.WaitForCommitIndex(commitIndex)
 }
 
-// DurableTicket returns the last durable commit.
-func (p *pipeline) DurableTicket() uint64 { return p.durableTicket.Load() }
+// DurableCommitIndex returns the last durable commit.
+func (p *pipeline) DurableCommitIndex() uint64 { return p.durableCommitIndex.Load() }
 
 // CountCommittedBytes returns the total size of the batches applied so far.
 func (p *pipeline) CountCommittedBytes() uint64 { return p.committedBytes.Load() }
 
-// WaitForTicket waits until the commit with ticket is durable.
-func (p *pipeline) WaitForTicket(ticket uint64) error {
-	for p.durableTicket.Load() < ticket {
+// WaitForCommitIndex waits until the commit with commitIndex is durable.
+func (p *pipeline) WaitForCommitIndex(commitIndex uint64) error {
+	for p.durableCommitIndex.Load() < commitIndex {
 		p.mutex.Lock()
 		synced := p.currentSync
-		if ticket > p.syncingTicket {
+		if commitIndex > p.syncingCommitIndex {
 			synced = p.nextSync
-			p.requestedTicket = max(p.requestedTicket, ticket)
+			p.requestedCommitIndex = max(p.requestedCommitIndex, commitIndex)
 			notify.Send(p.wake)
 		}
 		p.mutex.Unlock()
@@ -177,12 +177,12 @@ func (p *pipeline) runSyncLoop() {
 
 func (p *pipeline) syncApplied() error {
 	p.mutex.Lock()
-	if p.appliedTicket == p.syncingTicket {
+	if p.appliedCommitIndex == p.syncingCommitIndex {
 		p.mutex.Unlock()
 		return nil
 	}
-	ticket, publishers, synced := p.appliedTicket, p.publishers, p.nextSync
-	p.syncingTicket, p.publishers = ticket, nil
+	commitIndex, publishers, synced := p.appliedCommitIndex, p.publishers, p.nextSync
+	p.syncingCommitIndex, p.publishers = commitIndex, nil
 	p.currentSync, p.nextSync = synced, make(chan struct{})
 	p.isTimerArmed = false
 	p.timer.Stop()
@@ -205,7 +205,7 @@ func (p *pipeline) syncApplied() error {
 	for _, publisher := range publishers {
 		publisher.PublishDurable()
 	}
-	p.durableTicket.Store(ticket)
+	p.durableCommitIndex.Store(commitIndex)
 	close(synced)
 	return nil
 }

@@ -16,15 +16,15 @@ import (
 const (
 	FlagDeleted         = 1 << iota // the winner is a tombstone
 	FlagConflicted                  // see revtree.State.IsConflicted
-	FlagStub                        // the state was dropped, and the payload is a witness summary
+	FlagEvicted                     // the state was dropped, and the payload is an evicted version
 	FlagWide                        // the payload is not a whole state
-	FlagDeparted                    // entries only: the channel is not in the audience
+	FlagDeparted                    // entries only: the channel is not in the current channel set
 	FlagAttachments                 // a leaf may have attachments; always set for a wide document
 	FlagRewritten                   // headers only: the record key was set twice, which rules out SingleDelete
 	FlagReassigned                  // the channels changed after this node first stored the document
 	FlagHidden                      // the document has left the subscription, but is not yet safe to drop
 	FlagPulledOnly                  // every edit came from an upstream; set only under a subscription
-	FlagReplicated                  // stubs only: two hubs held the witness summary
+	FlagReplicated                  // eviction markers only: two hubs held the evicted version
 	FlagAmbiguousWinner             // see revtree.State.HasAmbiguousWinner
 	FlagForwarded                   // a client has pushed the document, which was never in the subscription
 
@@ -85,11 +85,11 @@ func (d *Decoder) GetError(subject string) error {
 	return nil
 }
 
-// A ChannelList is an encoded, sorted channel history in which the audience is marked.
+// A ChannelList is an encoded, sorted channel history in which the current channel set is marked.
 type ChannelList []byte
 
-// EncodeChannelList requires audience to be a subset of history, and both to be sorted.
-func EncodeChannelList(history, audience []string) ChannelList {
+// EncodeChannelList requires currentChannels to be a subset of history, and both to be sorted.
+func EncodeChannelList(history, currentChannels []string) ChannelList {
 	size := 0
 	for _, name := range history {
 		size += len(name) + 2
@@ -97,15 +97,15 @@ func EncodeChannelList(history, audience []string) ChannelList {
 	list := make([]byte, 0, size)
 	for _, name := range history {
 		tag := uint64(len(name)) << 1
-		if len(audience) > 0 && audience[0] == name {
-			tag, audience = tag|1, audience[1:]
+		if len(currentChannels) > 0 && currentChannels[0] == name {
+			tag, currentChannels = tag|1, currentChannels[1:]
 		}
 		list = append(binary.AppendUvarint(list, tag), name...)
 	}
 	return list
 }
 
-// All yields each channel of the history, and whether it is in the audience.
+// All yields each channel of the history, and whether it is in the current channel set.
 func (l ChannelList) All() iter.Seq2[[]byte, bool] {
 	return func(yield func([]byte, bool) bool) {
 		for d := (Decoder{Data: l}); len(d.Data) > 0; {
@@ -125,11 +125,11 @@ func (l ChannelList) GetHistory() []string {
 	return history
 }
 
-// ComputePartition hashes the audience, so that documents with the same readers are adjacent.
-func (l ChannelList) ComputePartition() uint32 {
+// ComputeLocalityKey hashes the current channel set, so that documents with the same readers are adjacent.
+func (l ChannelList) ComputeLocalityKey() uint32 {
 	var hash uint64
-	for name, inAudience := range l.All() {
-		if inAudience {
+	for name, isCurrent := range l.All() {
+		if isCurrent {
 			hash = xxh3.HashSeed(name, hash)
 		}
 	}
@@ -155,12 +155,14 @@ func (s ChannelSet) Contains(name []byte) bool {
 	return found || s == nil
 }
 
-func (s ChannelSet) MeetsAudience(list ChannelList) bool { return s == nil || s.meets(list, true) }
-func (s ChannelSet) MeetsHistory(list ChannelList) bool  { return s == nil || s.meets(list, false) }
+func (s ChannelSet) MeetsCurrentChannels(list ChannelList) bool {
+	return s == nil || s.meets(list, true)
+}
+func (s ChannelSet) MeetsHistory(list ChannelList) bool { return s == nil || s.meets(list, false) }
 
-func (s ChannelSet) meets(list ChannelList, audienceOnly bool) bool {
-	for name, inAudience := range list.All() {
-		if (inAudience || !audienceOnly) && s.Contains(name) {
+func (s ChannelSet) meets(list ChannelList, currentOnly bool) bool {
+	for name, isCurrent := range list.All() {
+		if (isCurrent || !currentOnly) && s.Contains(name) {
 			return true
 		}
 	}
@@ -182,22 +184,22 @@ func (s ChannelSet) Intersect(other ChannelSet) ChannelSet {
 
 // A Header is what the indexes know about a document. The zero value is an absent document.
 type Header struct {
-	Sequence  uint64
-	Flags     uint64
-	Digest    revtree.Digest
-	Partition uint32
-	LeafCount uint64
-	Winner    []byte // encoded revision id; empty for a stub
-	Channels  ChannelList
+	Sequence    uint64
+	Flags       uint64
+	Digest      revtree.Digest
+	LocalityKey uint32
+	LeafCount   uint64
+	Winner      []byte // encoded revision id; empty for an eviction marker
+	Channels    ChannelList
 	// Payload is that of the record, possibly decompressed. Only a header from the documentCache has it.
 	Payload []byte
 }
 
-func (h *Header) Exists() bool { return h.Sequence != 0 }
-func (h *Header) IsStub() bool { return h.Flags&FlagStub != 0 }
+func (h *Header) Exists() bool    { return h.Sequence != 0 }
+func (h *Header) IsEvicted() bool { return h.Flags&FlagEvicted != 0 }
 
 // IsHeld reports whether the document has a state.
-func (h *Header) IsHeld() bool { return h.Exists() && !h.IsStub() }
+func (h *Header) IsHeld() bool { return h.Exists() && !h.IsEvicted() }
 
 func (h *Header) IsHidden() bool  { return h.Flags&FlagHidden != 0 }
 func (h *Header) IsVisible() bool { return h.IsHeld() && !h.IsHidden() }
@@ -216,7 +218,7 @@ func (h *Header) appendFields(dst []byte, flags uint64, channels ChannelList) []
 	dst = AppendField(dst, h.Winner)
 	dst = binary.AppendUvarint(dst, flags)
 	dst = binary.AppendUvarint(dst, h.LeafCount)
-	dst = binary.LittleEndian.AppendUint32(dst, h.Partition)
+	dst = binary.LittleEndian.AppendUint32(dst, h.LocalityKey)
 	return AppendField(dst, []byte(channels))
 }
 
@@ -225,7 +227,7 @@ func (h *Header) readFields(d *Decoder) {
 	h.Winner = d.ReadField()
 	h.Flags = d.ReadUvarint()
 	h.LeafCount = d.ReadUvarint()
-	h.Partition = d.ReadUint32()
+	h.LocalityKey = d.ReadUint32()
 	h.Channels = d.ReadField()
 }
 
@@ -256,10 +258,10 @@ const MaxEntryChannelBytes = 512
 // AppendEntry appends the value of a channel key. Only a departed entry lists the channels:
 // a scan of several channels needs them to tell whether the document is still in another one.
 // If the list is too long, the scan reads it from the pointer.
-func (h *Header) AppendEntry(dst []byte, id string, origin uint64, inAudience bool) []byte {
+func (h *Header) AppendEntry(dst []byte, id string, origin uint64, isCurrent bool) []byte {
 	flags := h.Flags &^ FlagRewritten
 	switch {
-	case inAudience:
+	case isCurrent:
 		dst = h.appendFields(dst, flags, nil)
 	case len(h.Channels) > MaxEntryChannelBytes:
 		dst = h.appendFields(dst, flags|FlagDeparted, nil)
@@ -293,7 +295,7 @@ const ChecksumLength = 4
 // BeginRecord appends a record without its payload. Append the payload, then call SealChecksum.
 func BeginRecord(dst []byte, id string, h *Header) []byte {
 	dst = AppendField(append(dst, 0, 0, 0, 0), id)
-	dst = binary.AppendUvarint(dst, h.Flags&(FlagStub|FlagWide|localFlags))
+	dst = binary.AppendUvarint(dst, h.Flags&(FlagEvicted|FlagWide|localFlags))
 	dst = AppendField(dst, []byte(h.Channels))
 	if h.Flags&FlagWide != 0 {
 		dst = binary.LittleEndian.AppendUint64(dst, uint64(h.Digest))
@@ -362,14 +364,14 @@ func DecodeCounters(value []byte) (Counters, error) {
 }
 
 func (h *Header) IsOutside(subscription ChannelSet) bool {
-	return h.IsHeld() && !subscription.MeetsAudience(h.Channels)
+	return h.IsHeld() && !subscription.MeetsCurrentChannels(h.Channels)
 }
 
-// HashAudience is collision-resistant, unlike ComputePartition.
-func (l ChannelList) HashAudience() [sha256.Size]byte {
+// HashCurrentChannels is collision-resistant, unlike ComputeLocalityKey.
+func (l ChannelList) HashCurrentChannels() [sha256.Size]byte {
 	names := make([]byte, 0, 128)
-	for name, inAudience := range l.All() {
-		if inAudience {
+	for name, isCurrent := range l.All() {
+		if isCurrent {
 			names = AppendField(names, name)
 		}
 	}

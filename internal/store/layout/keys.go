@@ -41,8 +41,8 @@ func (k Keyspace) AppendChannelKey(dst, channel []byte, sequence uint64) []byte 
 }
 
 // AppendRecordKey appends the key of a record.
-func (k Keyspace) AppendRecordKey(dst []byte, partition uint32, sequence uint64) []byte {
-	dst = binary.BigEndian.AppendUint32(k.AppendPrefix(dst, KindRecord), partition)
+func (k Keyspace) AppendRecordKey(dst []byte, localityKey uint32, sequence uint64) []byte {
+	dst = binary.BigEndian.AppendUint32(k.AppendPrefix(dst, KindRecord), localityKey)
 	return binary.BigEndian.AppendUint64(dst, sequence)
 }
 

@@ -20,14 +20,14 @@ const (
 	KindChannel         = 'c' // channel, sequence -> entry; the empty channel is the whole feed
 	KindPointer         = 'i' // id -> header
 	KindSalvagedPointer = 'j' // a pointer of the damaged engine, only during a rebuild
-	KindRecheck         = 'k' // id -> summary
+	KindRefetch         = 'k' // id -> version vector
 	KindLocal           = 'l' // namespace, id -> version, body
 	KindMetadata        = 'm' // key -> value
 	KindCounters        = 'n'
-	KindRecord          = 'r' // partition, sequence -> record
+	KindRecord          = 'r' // locality key, sequence -> record
 	KindSettings        = 's'
 	KindStaged          = 't' // namespace, id, revision -> time, body
-	KindAudience        = 'u' // unused since format 3
+	KindCurrentChannels = 'u' // unused since format 3
 	KindConflict        = 'x' // channel, id -> nothing; the empty channel lists every conflict
 )
 
@@ -43,7 +43,7 @@ type KindProperties struct {
 // databaseKinds has a row for every kind, so two kinds with the same byte do not compile.
 var databaseKinds = [256]KindProperties{
 	KindAttached:        {IsDerived: true, IsCounted: true},
-	KindAudience:        {},
+	KindCurrentChannels: {},
 	KindBlob:            {IsDerived: true},
 	KindChannel:         {IsDerived: true, IsCounted: true},
 	KindCodebook:        {},
@@ -53,7 +53,7 @@ var databaseKinds = [256]KindProperties{
 	KindLocal:           {},
 	KindMetadata:        {},
 	KindPointer:         {IsDerived: true},
-	KindRecheck:         {},
+	KindRefetch:         {},
 	KindRecord:          {IsCounted: true},
 	KindSalvagedPointer: {},
 	KindSettings:        {},

@@ -44,8 +44,8 @@ func (r *replica) receivesAny(leaves []*edit) bool {
 
 func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
-// drawEdit adds a child of parent, which is nil for a new document, to the graph.
-func (m *model) drawEdit(random *rand.Rand, documentIndex int, parent *edit, isDeleted bool) wireDocument {
+// generateEdit adds a child of parent, which is nil for a new document, to the graph.
+func (m *model) generateEdit(random *rand.Rand, documentIndex int, parent *edit, isDeleted bool) wireDocument {
 	e := &edit{documentIndex: documentIndex, generation: 1, parent: parent, crewIndex: getHomeCrew(documentIndex), isDeleted: isDeleted}
 	document := wireDocument{ID: formatDocumentID(documentIndex), Deleted: isDeleted, Body: []byte(`{"closed":true}`)}
 	if parent != nil {
@@ -55,7 +55,7 @@ func (m *model) drawEdit(random *rand.Rand, documentIndex int, parent *edit, isD
 		if parent != nil && isReassignable(documentIndex) && random.IntN(10) == 0 {
 			e.crewIndex = random.IntN(crewCount)
 		}
-		document.Body = drawBody(random, e)
+		document.Body = generateBody(random, e)
 		if parent != nil && parent.attachment != nil && random.IntN(4) > 0 {
 			e.attachment, document.Attachments = parent.attachment, map[string]wireAttachment{attachmentName: {Stub: true}}
 		} else if random.IntN(200) == 0 {
@@ -76,8 +76,8 @@ func (m *model) drawEdit(random *rand.Rand, documentIndex int, parent *edit, isD
 	return document
 }
 
-// drawBody returns a work order of about 2 KB. A few have a member unlike any codebook's samples, or exceed 16 KiB.
-func drawBody(random *rand.Rand, e *edit) []byte {
+// generateBody returns a work order of about 2 KB. A few have a member unlike any codebook's samples, or exceed 16 KiB.
+func generateBody(random *rand.Rand, e *edit) []byte {
 	body := workload.AppendBody(nil, *seed, uint64(e.documentIndex), random.Uint64N(1<<20), listChannels(e.crewIndex))
 	if random.IntN(30) > 0 {
 		return body
@@ -91,7 +91,7 @@ func (f *fleet) createDocuments(random *rand.Rand) {
 	for start := 0; start < documentCount; start += batchSize {
 		var documents []wireDocument
 		for offset := range batchSize {
-			documents = append(documents, f.drawEdit(random, start+offset, nil, false))
+			documents = append(documents, f.generateEdit(random, start+offset, nil, false))
 		}
 		if !f.openSession(f.hubs[0]).writeEdits(documents...) {
 			f.t.Fatalf("%v did not acknowledge the documents from index %d", f.hubs[0], start)
@@ -104,7 +104,7 @@ func (f *fleet) createWideDocument(random *rand.Rand) {
 	const documentIndex, branchCount = documentCount - 2*crewCount, 2200
 	documents := make([]wireDocument, branchCount)
 	for index := range documents {
-		documents[index] = f.drawEdit(random, documentIndex, nil, false)
+		documents[index] = f.generateEdit(random, documentIndex, nil, false)
 		documents[index].Revision = fmt.Sprintf("1-%032x", index)
 	}
 	s := f.openSession(f.hubs[0])
@@ -165,14 +165,14 @@ func (s *session) editHotDocument(random *rand.Rand) {
 		editCount = pickOne(random, 7, 7, 7, 7, 110)
 	}
 	for range editCount {
-		document := s.drawEdit(random, index, tip, isDeleted)
+		document := s.generateEdit(random, index, tip, isDeleted)
 		if !s.writeEdits(document) {
 			return
 		}
 		s.withLock(func() { tip = s.edits[document.EditIndex] })
 	}
 	if random.IntN(10) == 0 {
-		s.writeEdits(s.drawEdit(random, index, parent, false)) // stale
+		s.writeEdits(s.generateEdit(random, index, parent, false)) // stale
 	}
 }
 
@@ -182,7 +182,7 @@ func (s *session) editInBulk(random *rand.Rand) {
 	for _, index := range random.Perm(documentCount)[:pickOne(random, 100, 100, 400, 1200)] {
 		if len(held[index]) > 0 {
 			if parent := pickOne(random, held[index]...); !parent.isDeleted {
-				documents = append(documents, s.drawEdit(random, index, parent, false))
+				documents = append(documents, s.generateEdit(random, index, parent, false))
 			}
 		}
 	}

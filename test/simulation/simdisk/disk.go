@@ -110,7 +110,7 @@ func (d *Disk) injectFault(operation errorfs.Op) error {
 		return nil
 	}
 	if isSync {
-		scheduler.Stall(d.drawFsyncLatency())
+		scheduler.Stall(d.generateFsyncLatency())
 	}
 
 	d.mutex.Lock()
@@ -135,7 +135,7 @@ func (d *Disk) injectFault(operation errorfs.Op) error {
 	return err
 }
 
-func (d *Disk) drawFsyncLatency() time.Duration {
+func (d *Disk) generateFsyncLatency() time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return max(time.Until(d.stalledUntil), time.Duration(d.random.Int64N(int64(d.maximumFsyncLatency)+1)))

@@ -6,22 +6,22 @@ import (
 	"slices"
 )
 
-// delta is the difference between a sender's state and a receiver's sketch.
-type delta struct {
-	leaves      []outgoingLeaf // elements that only the sender has
-	summary     Summary
-	removedKeys []uint64 // elements that only the receiver has
+// difference is the difference between a sender's state and a receiver's sketch.
+type difference struct {
+	leaves        []outgoingLeaf // elements that only the sender has
+	versionVector VersionVector
+	removedKeys   []uint64 // elements that only the receiver has
 }
 
-// computeDelta fails if the difference cannot be listed or does not add up to the element sum.
-func (s *State) computeDelta(receiver *basis, omitsPaths bool) (result delta, ok bool) {
+// computeDifference fails if the difference cannot be listed or does not add up to the element sum.
+func (s *State) computeDifference(receiver *haveSet, omitsPaths bool) (result difference, ok bool) {
 	index := s.index
 	if index == nil {
 		index = newWideIndex(s)
 	}
 	keys, ok := index.listDifference(receiver.sketch)
 	if !ok {
-		return delta{}, false
+		return difference{}, false
 	}
 	slices.Sort(keys)
 	elementSum := receiver.elementSum
@@ -36,18 +36,18 @@ func (s *State) computeDelta(receiver *basis, omitsPaths bool) (result delta, ok
 		case held.branch != nil:
 			result.leaves = append(result.leaves, outgoingLeaf{branch: held.branch})
 		default:
-			result.summary = append(result.summary, Dot{held.writer, s.summary.Counter(held.writer)})
+			result.versionVector = append(result.versionVector, Dot{held.writer, s.versionVector.Counter(held.writer)})
 		}
 		elementSum += key
 	}
-	slices.SortFunc(result.summary, func(left, right Dot) int { return cmp.Compare(left.Writer, right.Writer) })
+	slices.SortFunc(result.versionVector, func(left, right Dot) int { return cmp.Compare(left.Writer, right.Writer) })
 	slices.SortFunc(result.leaves, func(left, right outgoingLeaf) int { return compareBranchIDs(left.branch, right.branch) })
 	for leafIndex := range result.leaves {
 		leaf := &result.leaves[leafIndex]
 		b := leaf.branch
 		if receiverLeafIDs[b.key&leafIDMask] {
 			// The dots differ. If one is new to the receiver, it compares the contents.
-			leaf.needsBody = result.summary.CoversAny(b.Dots) && !receiver.staged.CoversAny(b.Dots)
+			leaf.needsBody = result.versionVector.CoversAny(b.Dots) && !receiver.staged.CoversAny(b.Dots)
 			continue
 		}
 		ancestorCount := b.ancestors.count
@@ -64,10 +64,10 @@ func (s *State) computeDelta(receiver *basis, omitsPaths bool) (result delta, ok
 	return result, elementSum == s.elementSum
 }
 
-// deltaView describes the rest of a sender's state: the elements that the receiver
+// differenceView describes the rest of a sender's state: the elements that the receiver
 // had when it produced its sketch (the base), less the removed keys. The receiver
 // may have changed since; its undo log restores the base.
-type deltaView struct {
+type differenceView struct {
 	state        *State
 	removedKeys  map[uint64]bool
 	baseCounters map[WriterID]uint64 // of the entries changed since the base
@@ -75,19 +75,19 @@ type deltaView struct {
 	unsharedBranches []*branch
 }
 
-func (s *State) newDeltaView(transfer *Transfer) (*deltaView, error) {
+func (s *State) newDifferenceView(transfer *Transfer) (*differenceView, error) {
 	if transfer.kind == transferRefused {
-		return nil, fmt.Errorf("%w: the states differ by more than a sketch can list", ErrStaleBasis)
+		return nil, fmt.Errorf("%w: the states differ by more than a sketch can list", ErrStaleHaveSet)
 	}
 	if s.index == nil {
-		return nil, fmt.Errorf("%w: the transfer answers a sketch of another state", ErrStaleBasis)
+		return nil, fmt.Errorf("%w: the transfer answers a sketch of another state", ErrStaleHaveSet)
 	}
-	view := &deltaView{state: s, removedKeys: make(map[uint64]bool), baseCounters: make(map[WriterID]uint64)}
+	view := &differenceView{state: s, removedKeys: make(map[uint64]bool), baseCounters: make(map[WriterID]uint64)}
 	baseLeafKeys := make(map[RevisionID]uint64)
 	undoLog := s.index.undoLog
 	for elementSum := s.elementSum; elementSum != transfer.baseSum; {
 		if len(undoLog) == 0 {
-			return nil, fmt.Errorf("%w: the state changed after its sketch was sent", ErrStaleBasis)
+			return nil, fmt.Errorf("%w: the state changed after its sketch was sent", ErrStaleHaveSet)
 		}
 		record := undoLog[len(undoLog)-1]
 		undoLog, elementSum = undoLog[:len(undoLog)-1], record.elementSum
@@ -111,8 +111,8 @@ func (s *State) newDeltaView(transfer *Transfer) (*deltaView, error) {
 	slices.SortFunc(view.unsharedBranches, compareBranchIDs)
 	for index := range transfer.branches {
 		for _, dot := range transfer.branches[index].Dots {
-			if !transfer.summary.Covers(dot) && !s.summary.Covers(dot) {
-				return nil, fmt.Errorf("%w: no summary covers a dot of leaf %s", ErrInvalidEncoding, transfer.branches[index].ID)
+			if !transfer.versionVector.Covers(dot) && !s.versionVector.Covers(dot) {
+				return nil, fmt.Errorf("%w: no version vector covers a dot of leaf %s", ErrInvalidEncoding, transfer.branches[index].ID)
 			}
 		}
 	}
@@ -120,12 +120,12 @@ func (s *State) newDeltaView(transfer *Transfer) (*deltaView, error) {
 }
 
 // getSharedCounter returns the sender's counter for a writer that the transfer does not list.
-func (v *deltaView) getSharedCounter(writer WriterID) uint64 {
+func (v *differenceView) getSharedCounter(writer WriterID) uint64 {
 	counter, changed := v.baseCounters[writer]
 	if !changed {
-		counter = v.state.summary.Counter(writer)
+		counter = v.state.versionVector.Counter(writer)
 	}
-	if v.removedKeys[computeSummaryKey(Dot{writer, counter})] {
+	if v.removedKeys[computeVersionVectorKey(Dot{writer, counter})] {
 		return 0
 	}
 	return counter

@@ -11,10 +11,10 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// A Withdrawal is a hub's signed statement that the access in a record has ended: a credential or a
+// A SignedRevocation is a hub's signed statement that the access in a record has ended: a credential or a
 // key was revoked, or a user lost a password or a right. A depot can return one to a hub that has
 // lost it. It cannot forge one, and none grants anything.
-type Withdrawal struct {
+type SignedRevocation struct {
 	// RecordID is the id of a revocation, a key or a user.
 	RecordID string `json:"record"`
 	// Before, in Unix milliseconds, ends the credentials enrolled and the users updated earlier.
@@ -23,7 +23,7 @@ type Withdrawal struct {
 	Signature []byte `json:"signature"`
 }
 
-func (w Withdrawal) mergeConflict(loser Withdrawal) Withdrawal {
+func (w SignedRevocation) mergeConflict(loser SignedRevocation) SignedRevocation {
 	if loser.Before > w.Before {
 		return loser
 	}
@@ -31,37 +31,37 @@ func (w Withdrawal) mergeConflict(loser Withdrawal) Withdrawal {
 }
 
 // encodeStatement starts with a text that no token or attestation starts with.
-func (w Withdrawal) encodeStatement() []byte {
+func (w SignedRevocation) encodeStatement() []byte {
 	return append(binary.BigEndian.AppendUint64([]byte("coppice withdrawal\x00"), uint64(w.Before)), w.RecordID...)
 }
 
-// addWithdrawal signs with the hub's current key. It requires writeMutex.
-func (a *Authenticator) addWithdrawal(batch *recordBatch, recordID string, before int64) {
+// addSignedRevocation signs with the hub's current key. It requires writeMutex.
+func (a *Authenticator) addSignedRevocation(batch *recordBatch, recordID string, before int64) {
 	if err := a.prepareSigningKeys(); err != nil {
 		batch.err = errors.Join(batch.err, err)
 		return
 	}
-	withdrawal := Withdrawal{RecordID: recordID, Before: before, KeyID: a.signingKeys[0].id}
-	withdrawal.Signature = ed25519.Sign(a.signingKeys[0].privateKey, withdrawal.encodeStatement())
-	a.addSignedWithdrawal(batch, withdrawal)
+	signedRevocation := SignedRevocation{RecordID: recordID, Before: before, KeyID: a.signingKeys[0].id}
+	signedRevocation.Signature = ed25519.Sign(a.signingKeys[0].privateKey, signedRevocation.encodeStatement())
+	a.storeSignedRevocation(batch, signedRevocation)
 }
 
-// addSignedWithdrawal adds nothing if a stored withdrawal covers this one.
-func (a *Authenticator) addSignedWithdrawal(batch *recordBatch, withdrawal Withdrawal) {
-	stored, err := readRecord[Withdrawal](a.replica.handle.Load(), withdrawalPrefix+withdrawal.RecordID)
+// storeSignedRevocation adds nothing if a stored signed revocation covers this one.
+func (a *Authenticator) storeSignedRevocation(batch *recordBatch, signedRevocation SignedRevocation) {
+	stored, err := readRecord[SignedRevocation](a.replica.handle.Load(), signedRevocationPrefix+signedRevocation.RecordID)
 	batch.err = errors.Join(batch.err, err)
-	if stored.value.Before < withdrawal.Before {
-		addUpdate(batch, stored, withdrawal)
+	if stored.value.Before < signedRevocation.Before {
+		addUpdate(batch, stored, signedRevocation)
 	}
 }
 
-// signMissingWithdrawals covers the revocations and removed users that d3e9d77 stored without a
-// withdrawal. It requires writeMutex.
-func (a *Authenticator) signMissingWithdrawals() error {
+// signMissingSignedRevocations covers the revocations and removed users that d3e9d77 stored without a
+// signed revocation. It requires writeMutex.
+func (a *Authenticator) signMissingSignedRevocations() error {
 	var batch recordBatch
 	addIfMissing := func(recordID string, before int64) {
-		if a.replica.withdrawals.getCutoff(recordID) < before {
-			a.addWithdrawal(&batch, recordID, before)
+		if a.replica.signedRevocations.getCutoff(recordID) < before {
+			a.addSignedRevocation(&batch, recordID, before)
 		}
 	}
 	handle := a.replica.handle.Load()
@@ -70,7 +70,7 @@ func (a *Authenticator) signMissingWithdrawals() error {
 			addIfMissing(revocationPrefix+name, revocation.EnrolledBefore)
 		}),
 		listRecords(handle, keyPrefix, func(id string, key keyRecord) {
-			if key.Revoked && a.replica.withdrawals.getCutoff(keyPrefix+id) == 0 {
+			if key.Revoked && a.replica.signedRevocations.getCutoff(keyPrefix+id) == 0 {
 				addIfMissing(keyPrefix+id, time.Now().UnixMilli())
 			}
 		}),
@@ -83,19 +83,19 @@ func (a *Authenticator) signMissingWithdrawals() error {
 	return errors.Join(err, a.replica.commit(&batch))
 }
 
-// restoreWithdrawals stores withdrawals of distinct records, and rewrites the revocations and keys
+// restoreSignedRevocations stores signed revocations of distinct records, and rewrites the revocations and keys
 // that they name. It leaves users alone: their later version may be on its way from another hub, and
 // a removal would prevail over it. It requires writeMutex.
-func (a *Authenticator) restoreWithdrawals(withdrawals []Withdrawal) error {
+func (a *Authenticator) restoreSignedRevocations(signedRevocations []SignedRevocation) error {
 	var batch recordBatch
 	handle := a.replica.handle.Load()
-	for _, withdrawal := range withdrawals {
-		switch id := withdrawal.RecordID; {
+	for _, signedRevocation := range signedRevocations {
+		switch id := signedRevocation.RecordID; {
 		case strings.HasPrefix(id, revocationPrefix):
 			revocation, err := readRecord[revocationRecord](handle, id)
 			batch.err = errors.Join(batch.err, err)
-			if revocation.value.EnrolledBefore < withdrawal.Before {
-				addUpdate(&batch, revocation, revocationRecord{EnrolledBefore: withdrawal.Before})
+			if revocation.value.EnrolledBefore < signedRevocation.Before {
+				addUpdate(&batch, revocation, revocationRecord{EnrolledBefore: signedRevocation.Before})
 			}
 		case strings.HasPrefix(id, keyPrefix):
 			key, err := readRecord[keyRecord](handle, id)
@@ -105,17 +105,17 @@ func (a *Authenticator) restoreWithdrawals(withdrawals []Withdrawal) error {
 				addUpdate(&batch, key, key.value)
 			}
 		}
-		a.addSignedWithdrawal(&batch, withdrawal)
+		a.storeSignedRevocation(&batch, signedRevocation)
 	}
 	return a.replica.commit(&batch)
 }
 
-// verifyWithdrawal rejects a revoked key, with which its thief could lock out every device.
-func (a *Authenticator) verifyWithdrawal(withdrawal Withdrawal) error {
-	switch key, isKnown := a.replica.getKey(withdrawal.KeyID); {
+// verifySignedRevocation rejects a revoked key, with which its thief could lock out every device.
+func (a *Authenticator) verifySignedRevocation(signedRevocation SignedRevocation) error {
+	switch key, isKnown := a.replica.getKey(signedRevocation.KeyID); {
 	case !isKnown || len(key.PublicKey) != ed25519.PublicKeySize || key.Revoked:
 		return errors.New("its signing key is unknown or revoked")
-	case !ed25519.Verify(key.PublicKey, withdrawal.encodeStatement(), withdrawal.Signature):
+	case !ed25519.Verify(key.PublicKey, signedRevocation.encodeStatement(), signedRevocation.Signature):
 		return errors.New("its signature is invalid")
 	}
 	return nil
@@ -131,7 +131,7 @@ func (a *Authenticator) restoreAfterRepair() error {
 		return err
 	}
 	defer unlock()
-	return errors.Join(a.restoreWithdrawals(a.replica.withdrawals.listDifferent(nil)), a.prepareSigningKeys())
+	return errors.Join(a.restoreSignedRevocations(a.replica.signedRevocations.listDifferent(nil)), a.prepareSigningKeys())
 }
 
 // CheckNotRevoked fails if records, the database DatabaseName, says that name was revoked and has

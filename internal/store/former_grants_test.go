@@ -82,7 +82,7 @@ func TestStateWithoutNewEditsSupersedesAPrunedAncestor(t *testing.T) {
 	server := hub.db.WithAccess(buildAccess("crew"))
 	require.NoError(t, copyDocument(t, tablet.Handle, server, "a", false).Err)
 	require.NoError(t, copyDocument(t, server, tablet.Handle, "a", true).Err)
-	requireEqual(t, "summary", tablet.getSummary("a"), hub.getSummary("a"))
+	requireEqual(t, "summary", tablet.getVersionVector("a"), hub.getVersionVector("a"))
 
 	readOnly := hub.db.WithAccess(Access{Name: "tablet", Read: []string{"crew"}})
 	requireEqual(t, "result without a write grant", copyDocument(t, tablet.Handle, readOnly, "a", false), MergeResult{})

@@ -16,17 +16,17 @@ type Dot struct {
 	Counter uint64
 }
 
-// Summary is a version vector: the highest counter seen of each writer, sorted by Writer.
-type Summary []Dot
+// VersionVector holds the highest counter seen of each writer, sorted by Writer.
+type VersionVector []Dot
 
-func (s Summary) findWriter(writer WriterID) (index int, found bool) {
+func (s VersionVector) findWriter(writer WriterID) (index int, found bool) {
 	return slices.BinarySearchFunc(s, writer, func(entry Dot, writer WriterID) int {
 		return cmp.Compare(entry.Writer, writer)
 	})
 }
 
 // Counter returns the highest counter seen of writer, or 0.
-func (s Summary) Counter(writer WriterID) uint64 {
+func (s VersionVector) Counter(writer WriterID) uint64 {
 	if index, found := s.findWriter(writer); found {
 		return s[index].Counter
 	}
@@ -34,13 +34,13 @@ func (s Summary) Counter(writer WriterID) uint64 {
 }
 
 // Covers reports whether s includes the edit named by dot.
-func (s Summary) Covers(dot Dot) bool { return s.Counter(dot.Writer) >= dot.Counter }
+func (s VersionVector) Covers(dot Dot) bool { return s.Counter(dot.Writer) >= dot.Counter }
 
 // CoversAny reports whether s covers a leaf with these dots.
-func (s Summary) CoversAny(dots []Dot) bool { return slices.ContainsFunc(dots, s.Covers) }
+func (s VersionVector) CoversAny(dots []Dot) bool { return slices.ContainsFunc(dots, s.Covers) }
 
 // Dominates reports whether s includes every edit that other includes.
-func (s Summary) Dominates(other Summary) bool {
+func (s VersionVector) Dominates(other VersionVector) bool {
 	for _, entry := range other {
 		if !s.Covers(entry) {
 			return false
@@ -50,7 +50,7 @@ func (s Summary) Dominates(other Summary) bool {
 }
 
 // Union returns the pointwise maximum of s and other in a new slice.
-func (s Summary) Union(other Summary) Summary {
+func (s VersionVector) Union(other VersionVector) VersionVector {
 	return mergeDots(s, other, func(left, right uint64) uint64 { return max(left, right) })
 }
 
@@ -71,8 +71,8 @@ func mergeDots(left, right []Dot, selectCounter func(left, right uint64) uint64)
 	return append(append(merged, left...), right...)
 }
 
-// AppendSummary appends the binary encoding of s.
-func AppendSummary(dst []byte, s Summary) []byte {
+// AppendVersionVector appends the binary encoding of s.
+func AppendVersionVector(dst []byte, s VersionVector) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(s)))
 	for _, entry := range s {
 		dst = binary.LittleEndian.AppendUint64(dst, uint64(entry.Writer))
@@ -81,8 +81,8 @@ func AppendSummary(dst []byte, s Summary) []byte {
 	return dst
 }
 
-// DecodeSummary decodes the output of AppendSummary from the start of data.
-func DecodeSummary(data []byte) (s Summary, rest []byte, err error) {
+// DecodeVersionVector decodes the output of AppendVersionVector from the start of data.
+func DecodeVersionVector(data []byte) (s VersionVector, rest []byte, err error) {
 	d := decoder{data: data}
 	s = d.readDots(nil)
 	return s, d.data, d.err

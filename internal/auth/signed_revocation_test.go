@@ -22,14 +22,14 @@ func copyNode(t *testing.T, source *Authenticator, role Role) *Authenticator {
 	return target
 }
 
-// returnWithdrawals is ReturnWithdrawals without HTTP. It returns the number that depot sent.
-func returnWithdrawals(t *testing.T, depot, hub *Authenticator) int {
+// returnSignedRevocations is ReturnSignedRevocations without HTTP. It returns the number that depot sent.
+func returnSignedRevocations(t *testing.T, depot, hub *Authenticator) int {
 	t.Helper()
-	summary, err := hub.GetWithdrawalDigest()
+	summary, err := hub.GetSignedRevocationDigest()
 	require.NoError(t, err)
-	different := depot.replica.withdrawals.listDifferent(summary.Digest)
-	for page := range slices.Chunk(different, maxPageWithdrawals) {
-		require.NoError(t, hub.AcceptWithdrawals(&Principal{Name: "depot-1"}, WithdrawalPage{Withdrawals: page}))
+	different := depot.replica.signedRevocations.listDifferent(summary.Digest)
+	for page := range slices.Chunk(different, maxPageSignedRevocations) {
+		require.NoError(t, hub.AcceptSignedRevocations(&Principal{Name: "depot-1"}, SignedRevocationPage{SignedRevocations: page}))
 	}
 	return len(different)
 }
@@ -46,14 +46,14 @@ func TestDepotReturnsOnlyTheBucketsThatARestoredHubLacks(t *testing.T) {
 	depot := copyNode(t, hub, RoleDepot)
 
 	requireValidToken(t, restored, revoked)
-	if count := returnWithdrawals(t, depot, restored); count > 12 {
-		t.Errorf("the depot sent %d of 302 withdrawals, expected the few in 2 buckets", count)
+	if count := returnSignedRevocations(t, depot, restored); count > 12 {
+		t.Errorf("the depot sent %d of 302 signed revocations, expected the few in 2 buckets", count)
 	}
 	requireInvalidToken(t, restored, revoked)
 	requireInvalidToken(t, restored, replaced)
 	requireValidToken(t, restored, replacement)
-	if count := returnWithdrawals(t, depot, restored); count != 0 {
-		t.Errorf("the depot sent %d withdrawals again, expected 0", count)
+	if count := returnSignedRevocations(t, depot, restored); count != 0 {
+		t.Errorf("the depot sent %d signed revocations again, expected 0", count)
 	}
 	requireValidToken(t, restored, issueToken(t, restored, "revoked"))
 }
@@ -70,7 +70,7 @@ func TestRestoredHubListsOnlyUnusableCredentialsAsRevoked(t *testing.T) {
 		tokens[name] = issueToken(t, hub, name)
 	}
 	require.NoError(t, hub.Revoke("replaced-then-revoked", false))
-	returnWithdrawals(t, copyNode(t, hub, RoleDepot), restored)
+	returnSignedRevocations(t, copyNode(t, hub, RoleDepot), restored)
 
 	credentials, err := restored.ListCredentials()
 	require.NoError(t, err)
@@ -97,7 +97,7 @@ func TestDepotReturnsARevokedKeyAndWhatItSignedBefore(t *testing.T) {
 	signedByKey, revoked := issueToken(t, hub, "tablet-1"), issueToken(t, restored, "tablet-2")
 	require.NoError(t, hub.Revoke("tablet-2", true))
 	require.NoError(t, hub.RevokeKey(hub.signingKeys[0].id))
-	returnWithdrawals(t, copyNode(t, hub, RoleDepot), restored)
+	returnSignedRevocations(t, copyNode(t, hub, RoleDepot), restored)
 	requireInvalidToken(t, restored, signedByKey)
 	requireInvalidToken(t, restored, revoked)
 }
@@ -114,7 +114,7 @@ func TestDepotReturnsTheLossOfAUsersAccess(t *testing.T) {
 	require.NoError(t, hub.PutUser(t.Context(), User{Name: "narrowed", Grants: Grants{"orders": {Read: []string{"crew-1"}}}}, ""))
 	require.NoError(t, hub.PutUser(t.Context(), User{Name: "widened", Admin: true}, ""))
 	depot := copyNode(t, hub, RoleDepot)
-	returnWithdrawals(t, depot, restored)
+	returnSignedRevocations(t, depot, restored)
 	requireLogin := func(server *Authenticator, name string, expected error) {
 		t.Helper()
 		_, err := authenticateBasic(server, "192.0.2.1:1", name, password)
@@ -133,27 +133,27 @@ func TestDepotReturnsTheLossOfAUsersAccess(t *testing.T) {
 	requireLogin(restored, "narrowed", nil)
 }
 
-func TestHubIgnoresWithdrawalsThatNoValidKeySigned(t *testing.T) {
+func TestHubIgnoresSignedRevocationsThatNoValidKeySigned(t *testing.T) {
 	hub := openAuthenticator(t, Options{})
 	revokedKey := hub.signingKeys[0]
 	require.NoError(t, hub.RevokeKey(revokedKey.id))
 	token := issueToken(t, hub, "tablet-1")
-	sign := func(key signingKey, keyID string, before int64, recordID string) Withdrawal {
-		signature := ed25519.Sign(key.privateKey, Withdrawal{RecordID: recordID, Before: before}.encodeStatement())
-		return Withdrawal{RecordID: revocationPrefix + "tablet-1", Before: math.MaxInt64, KeyID: keyID, Signature: signature}
+	sign := func(key signingKey, keyID string, before int64, recordID string) SignedRevocation {
+		signature := ed25519.Sign(key.privateKey, SignedRevocation{RecordID: recordID, Before: before}.encodeStatement())
+		return SignedRevocation{RecordID: revocationPrefix + "tablet-1", Before: math.MaxInt64, KeyID: keyID, Signature: signature}
 	}
 	current, unknown := hub.signingKeys[0], newSigningKey(generateSecret())
-	accept := func(withdrawal Withdrawal) {
-		require.NoError(t, hub.AcceptWithdrawals(&Principal{Name: "depot-1"}, WithdrawalPage{Withdrawals: []Withdrawal{withdrawal}}))
+	accept := func(signedRevocation SignedRevocation) {
+		require.NoError(t, hub.AcceptSignedRevocations(&Principal{Name: "depot-1"}, SignedRevocationPage{SignedRevocations: []SignedRevocation{signedRevocation}}))
 	}
-	for _, withdrawal := range []Withdrawal{
+	for _, signedRevocation := range []SignedRevocation{
 		sign(unknown, unknown.id, math.MaxInt64, revocationPrefix+"tablet-1"),
 		sign(unknown, current.id, math.MaxInt64, revocationPrefix+"tablet-1"),
 		sign(revokedKey, revokedKey.id, math.MaxInt64, revocationPrefix+"tablet-1"),
 		sign(current, current.id, 1, revocationPrefix+"tablet-1"),
 		sign(current, current.id, math.MaxInt64, revocationPrefix+"tablet-2"),
 	} {
-		accept(withdrawal)
+		accept(signedRevocation)
 		requireValidToken(t, hub, token)
 	}
 	accept(sign(current, current.id, math.MaxInt64, revocationPrefix+"tablet-1"))
@@ -165,7 +165,7 @@ func TestReplacementRevokesTokensWhoseRecordARestoreLost(t *testing.T) {
 	issueToken(t, hub, "replaced")
 	restored := copyNode(t, hub, RoleHub)
 	tokens := map[string]string{"replaced": issueToken(t, hub, "replaced"), "added": issueToken(t, hub, "added")}
-	returnWithdrawals(t, copyNode(t, hub, RoleDepot), restored)
+	returnSignedRevocations(t, copyNode(t, hub, RoleDepot), restored)
 	time.Sleep(5 * time.Millisecond) // Successive enrolments can run ahead of the clock by 1 ms each.
 	for name, token := range tokens {
 		requireValidToken(t, restored, token)
@@ -182,7 +182,7 @@ func TestUpgradedHubSignsEarlierRevocations(t *testing.T) {
 	replicateRecords(t, other, hub)
 	restored := copyNode(t, hub, RoleHub)
 
-	// d3e9d77 writes these records without withdrawals.
+	// d3e9d77 writes these records without signed revocations.
 	var batch recordBatch
 	handle, cutoff := hub.replica.handle.Load(), time.Now().Add(time.Second).UnixMilli()
 	revocation, revocationError := readRecord[revocationRecord](handle, revocationPrefix+"revoked")
@@ -195,7 +195,7 @@ func TestUpgradedHubSignsEarlierRevocations(t *testing.T) {
 	require.NoError(t, errors.Join(revocationError, keyError, userError, hub.replica.commit(&batch)))
 
 	upgraded := openAuthenticator(t, Options{Store: hub.options.Store, Directory: hub.options.Directory})
-	returnWithdrawals(t, copyNode(t, upgraded, RoleDepot), restored)
+	returnSignedRevocations(t, copyNode(t, upgraded, RoleDepot), restored)
 	requireInvalidToken(t, restored, revoked)
 	requireInvalidToken(t, restored, signedByKey)
 	requireValidToken(t, restored, valid)

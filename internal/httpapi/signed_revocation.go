@@ -6,8 +6,8 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 )
 
-// maxWithdrawalRequestBytes fits a page of withdrawals with the longest names.
-const maxWithdrawalRequestBytes = 64 << 10
+// maxSignedRevocationRequestBytes fits a page of signed revocations with the longest names.
+const maxSignedRevocationRequestBytes = 64 << 10
 
 func (e *exchange) checkCredentialReader() error {
 	if _, hasGrant := e.principal.Access(auth.DatabaseName); !hasGrant {
@@ -16,28 +16,28 @@ func (e *exchange) checkCredentialReader() error {
 	return nil
 }
 
-func (e *exchange) getWithdrawalDigest() error {
+func (e *exchange) getSignedRevocationDigest() error {
 	if err := e.checkCredentialReader(); err != nil {
 		return err
 	}
-	digest, err := e.server.options.Authenticator.GetWithdrawalDigest()
+	digest, err := e.server.options.Authenticator.GetSignedRevocationDigest()
 	if err != nil {
 		return err
 	}
 	return e.sendJSON(http.StatusOK, digest)
 }
 
-func (e *exchange) postWithdrawals() error {
+func (e *exchange) postSignedRevocations() error {
 	if err := e.checkCredentialReader(); err != nil {
 		return err
 	}
-	var page auth.WithdrawalPage
-	body, err := e.readBody(maxWithdrawalRequestBytes)
+	var page auth.SignedRevocationPage
+	body, err := e.readBody(maxSignedRevocationRequestBytes)
 	if err == nil {
 		err = e.unmarshalRequest(body, &page)
 	}
 	if err == nil {
-		err = e.server.options.Authenticator.AcceptWithdrawals(e.principal, page)
+		err = e.server.options.Authenticator.AcceptSignedRevocations(e.principal, page)
 		e.server.node.CheckDepotReports()
 	}
 	return e.confirmAuthChange(err)

@@ -9,29 +9,29 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// Two hubs that list each other as peers have two sessions. A lease lets only one of them
+// Two hubs that list each other as peers have two sessions. A receive lock lets only one of them
 // receive at a time, so that nothing is transferred twice, and the other take over when it ends.
-type lease struct {
+type receiveLock struct {
 	released     chan struct{}
 	caughtUp     chan struct{}
 	markCaughtUp func()
 }
 
-type leaseKey struct {
+type receiveLockKey struct {
 	database    *store.Database
 	sourceEpoch uint64
 }
 
-// acquireLease blocks until no other session receives from the source. It calls onCaughtUp
+// acquireReceiveLock blocks until no other session receives from the source. It calls onCaughtUp
 // whenever a session that it waits for has caught up, and fails if abort becomes ready.
-func (e *Engine) acquireLease(ctx context.Context, key leaseKey, abort <-chan protocol.Message, onCaughtUp func()) (*lease, error) {
+func (e *Engine) acquireReceiveLock(ctx context.Context, key receiveLockKey, abort <-chan protocol.Message, onCaughtUp func()) (*receiveLock, error) {
 	for {
 		e.mutex.Lock()
-		current, held := e.leases[key]
+		current, held := e.receiveLocks[key]
 		if !held {
 			caughtUp := make(chan struct{})
-			current = &lease{make(chan struct{}), caughtUp, sync.OnceFunc(func() { close(caughtUp) })}
-			e.leases[key] = current
+			current = &receiveLock{make(chan struct{}), caughtUp, sync.OnceFunc(func() { close(caughtUp) })}
+			e.receiveLocks[key] = current
 		}
 		e.mutex.Unlock()
 		if !held {
@@ -53,9 +53,9 @@ func (e *Engine) acquireLease(ctx context.Context, key leaseKey, abort <-chan pr
 	}
 }
 
-func (e *Engine) releaseLease(key leaseKey) {
+func (e *Engine) releaseReceiveLock(key receiveLockKey) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	close(e.leases[key].released)
-	delete(e.leases, key)
+	close(e.receiveLocks[key].released)
+	delete(e.receiveLocks, key)
 }

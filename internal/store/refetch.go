@@ -12,27 +12,27 @@ import (
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// recheckSet mirrors the recheck keys, so that a commit touches a key only if the marker changes.
+// refetchSet mirrors the refetch keys, so that a commit touches a key only if the marker changes.
 // It is modified under the commit lock.
-type recheckSet struct {
+type refetchSet struct {
 	mutex sync.RWMutex
-	ids   map[string]recheckMarker
+	ids   map[string]refetchRequest
 	// lost starts with every pending id, because a marker does not tell its cause.
 	lost        lostAttachmentSet
 	unconfirmed unconfirmedQueue
 	repeated    repeatedRemovals
 }
 
-func (s *recheckSet) find(id string) recheckMarker {
+func (s *refetchSet) find(id string) refetchRequest {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.ids[id]
 }
 
 // contains reports whether id has a pending marker.
-func (s *recheckSet) contains(id string) bool { return s.find(id).isPending }
+func (s *refetchSet) contains(id string) bool { return s.find(id).isPending }
 
-func (s *recheckSet) hasDueMarker(epoch uint64) bool {
+func (s *refetchSet) hasDueMarker(epoch uint64) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for id, marker := range s.ids {
@@ -43,62 +43,62 @@ func (s *recheckSet) hasDueMarker(epoch uint64) bool {
 	return false
 }
 
-// differs reports whether setRecheck would change the marker of id.
-func (s *recheckSet) differs(id string, marker recheckMarker) bool {
+// differs reports whether setRefetch would change the marker of id.
+func (s *refetchSet) differs(id string, marker refetchRequest) bool {
 	stored := s.find(id)
 	return !bytes.Equal(stored.encode(), marker.encode())
 }
 
-func (d *Database) loadRechecks() error {
-	d.rechecks.ids = make(map[string]recheckMarker)
-	return d.engine.Scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRecheck)), func(key, value []byte) error {
-		id, marker := string(key[layout.KeyPrefixLength:]), decodeRecheckMarker(value)
-		d.rechecks.ids[id] = marker
+func (d *Database) loadRefetches() error {
+	d.refetches.ids = make(map[string]refetchRequest)
+	return d.engine.Scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRefetch)), func(key, value []byte) error {
+		id, marker := string(key[layout.KeyPrefixLength:]), decodeRefetchRequest(value)
+		d.refetches.ids[id] = marker
 		if marker.isPending {
-			d.rechecks.lost.addCandidate(id)
+			d.refetches.lost.addCandidate(id)
 		}
 		return nil
 	})
 }
 
-// setRecheck adds the change of a marker to batch. The caller holds the commit lock and applies batch.
-func (d *Database) setRecheck(batch kv.Batch, id string, marker recheckMarker) {
-	if !d.rechecks.differs(id, marker) {
+// setRefetch adds the change of a marker to batch. The caller holds the commit lock and applies batch.
+func (d *Database) setRefetch(batch kv.Batch, id string, marker refetchRequest) {
+	if !d.refetches.differs(id, marker) {
 		return
 	}
-	d.rechecks.mutex.Lock()
-	defer d.rechecks.mutex.Unlock()
-	if key := d.space.AppendKey(nil, layout.KindRecheck, id); marker.exists() {
-		d.rechecks.ids[strings.Clone(id)] = marker
+	d.refetches.mutex.Lock()
+	defer d.refetches.mutex.Unlock()
+	if key := d.space.AppendKey(nil, layout.KindRefetch, id); marker.exists() {
+		d.refetches.ids[strings.Clone(id)] = marker
 		batch.Set(key, marker.encode())
 	} else {
-		delete(d.rechecks.ids, id)
+		delete(d.refetches.ids, id)
 		batch.Delete(key)
 	}
 }
 
 // markPending makes the marker of id pending, outside a transaction.
 func (d *Database) markPending(id string) error {
-	d.rechecks.unconfirmed.remove(id)
+	d.refetches.unconfirmed.remove(id)
 	return d.commitKeys(func(batch kv.Batch) {
-		marker := d.rechecks.find(id)
+		marker := d.refetches.find(id)
 		marker.isPending = true
-		d.setRecheck(batch, id, marker)
+		d.setRefetch(batch, id, marker)
 	})
 }
 
-// ListDueRechecks returns up to limit ids above afterID, in order, that the sync layer must request
+// ListDueRefetches returns up to limit ids above afterID, in order, that the sync layer must request
 // from the upstream with epoch: documents outside the subscription, pending removals and corrupt
 // documents. It omits the unconfirmedQueue. A limit of zero is unlimited.
-func (d *Database) ListDueRechecks(epoch uint64, afterID string, limit int) ([]string, error) {
-	if !d.rechecks.hasDueMarker(epoch) {
+func (d *Database) ListDueRefetches(epoch uint64, afterID string, limit int) ([]string, error) {
+	if !d.refetches.hasDueMarker(epoch) {
 		return nil, d.closed.Err()
 	}
-	bounds := kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRecheck))
-	bounds.Lower = kv.ComputeSuccessor(d.space.AppendKey(nil, layout.KindRecheck, afterID))
+	bounds := kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRefetch))
+	bounds.Lower = kv.ComputeSuccessor(d.space.AppendKey(nil, layout.KindRefetch, afterID))
 	var ids []string
 	err := d.scanPaged(bounds, func(key, value []byte) error {
-		if id, marker := string(key[layout.KeyPrefixLength:]), decodeRecheckMarker(value); marker.isDue() && !d.rechecks.unconfirmed.contains(id, epoch) {
+		if id, marker := string(key[layout.KeyPrefixLength:]), decodeRefetchRequest(value); marker.isDue() && !d.refetches.unconfirmed.contains(id, epoch) {
 			if ids = append(ids, id); len(ids) == limit {
 				return kv.ErrStopIteration
 			}
@@ -111,7 +111,7 @@ func (d *Database) ListDueRechecks(epoch uint64, afterID string, limit int) ([]s
 // reportCorruptDocument logs err and marks id, so that the sync layer fetches it from a peer.
 func (d *Database) reportCorruptDocument(id string, err error) error {
 	err = fmt.Errorf("read document %q: %w", id, err)
-	if d.rechecks.contains(id) {
+	if d.refetches.contains(id) {
 		return err
 	}
 	d.engine.store.metrics.CorruptionCount.Add(1)
@@ -129,7 +129,7 @@ func (d *Database) isDownstream() bool {
 	return d.engine.store.options.Profile != ProfileServer || *d.subscription.Load() != nil
 }
 
-// SetSubscription durably replaces the subscription, and marks the documents outside it for recheck.
+// SetSubscription durably replaces the subscription, and marks the documents outside it for refetch.
 func (d *Database) SetSubscription(channels []string) error {
 	for _, channel := range channels {
 		if err := document.ValidateChannel(channel); err != nil {
@@ -160,11 +160,11 @@ func (d *Database) SetSubscription(channels []string) error {
 }
 
 // markForSubscription marks the documents outside subscription. If it gained channels, it also
-// marks every stub and hidden document: the checkpoint may be past the change that would bring it back.
+// marks every eviction marker and hidden document: the checkpoint may be past the change that would bring it back.
 func (d *Database) markForSubscription(subscription layout.ChannelSet, isWidened bool) error {
 	return d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
 		h, err := layout.DecodePointer(value)
-		if err != nil || !h.IsVisible() && !isWidened || h.IsVisible() && subscription.MeetsAudience(h.Channels) {
+		if err != nil || !h.IsVisible() && !isWidened || h.IsVisible() && subscription.MeetsCurrentChannels(h.Channels) {
 			return err
 		}
 		return d.markPending(string(key[layout.KeyPrefixLength:]))

@@ -8,14 +8,14 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// The reasons of documents that are set aside only until their transfer ends. Peers of every
+// The reasons of documents that are deferred only until their transfer ends. Peers of every
 // version send this text, so it is part of the protocol.
 const (
-	reasonIncomplete = "its attachments or bodies are being transferred"
-	reasonStaleBasis = "it changed while it was being transferred"
+	reasonIncomplete   = "its attachments or bodies are being transferred"
+	reasonStaleHaveSet = "it changed while it was being transferred"
 )
 
-// A DeferralCause tells why a document is set aside.
+// A DeferralCause tells why a document is deferred.
 type DeferralCause int
 
 // The causes. Only DeferredInTransfer is not a refusal.
@@ -30,7 +30,7 @@ const (
 // ParseDeferralCause decodes a reason. Checkpoints and peers of every version carry only the text.
 func ParseDeferralCause(reason string) DeferralCause {
 	switch diskFull := store.ErrDiskFull.Error(); {
-	case reason == reasonIncomplete, reason == reasonStaleBasis:
+	case reason == reasonIncomplete, reason == reasonStaleHaveSet:
 		return DeferredInTransfer
 	case strings.HasPrefix(reason, diskFull):
 		return DeferredDiskFull
@@ -47,25 +47,25 @@ func (c DeferralCause) NeedsSpace() bool {
 }
 
 // IsInTransfer tells that the receiver has not refused the document, but does not have all of it yet.
-func (s SetAside) IsInTransfer() bool { return ParseDeferralCause(s.Reason) == DeferredInTransfer }
+func (s Deferral) IsInTransfer() bool { return ParseDeferralCause(s.Reason) == DeferredInTransfer }
 
-// ListRefusals returns some of the count documents that are set aside and not in transfer. Until the
+// ListRefusals returns some of the count documents that are deferred and not in transfer. Until the
 // direction has settled, it counts only those that it lists.
-func (d *Direction) ListRefusals() (listed []SetAside, count int) {
-	listed = slices.DeleteFunc(slices.Clone(d.SetAside), SetAside.IsInTransfer)
+func (d *Direction) ListRefusals() (listed []Deferral, count int) {
+	listed = slices.DeleteFunc(slices.Clone(d.Deferred), Deferral.IsInTransfer)
 	if d.Settled {
-		return listed, d.SetAsideCount
+		return listed, d.DeferredCount
 	}
 	return listed, len(listed)
 }
 
 // listChangedRefusals returns a list longer than the base protocol permits, once after each change.
 // A peer needs every ID to tell its own clients. A resumed session has no room for it.
-func (r *receiver) listChangedRefusals(isSettled bool) []protocol.SetAside {
-	if len(r.checkpoint.setAside) <= protocol.MaxReportedSetAside {
+func (r *receiver) listChangedRefusals(isSettled bool) []protocol.Deferral {
+	if len(r.checkpoint.deferred) <= protocol.MaxReportedDeferred {
 		r.sentRefusals = nil
 	} else if isSettled && !r.isResumed && r.hasCapability(protocol.CapabilityNotices) {
-		if entries := r.checkpoint.listSetAside(r.peer.GetRefusalLimit()); !slices.Equal(entries, r.sentRefusals) {
+		if entries := r.checkpoint.listDeferred(r.peer.GetRefusalLimit()); !slices.Equal(entries, r.sentRefusals) {
 			r.sentRefusals = entries
 			return entries
 		}

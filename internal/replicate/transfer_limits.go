@@ -6,15 +6,15 @@ import (
 	"github.com/portmere/coppice/internal/protocol"
 )
 
-// pacing holds the sizes that bound what an interruption loses. Neither side can know in advance how
+// transferLimits holds the sizes that bound what an interruption loses. Neither side can know in advance how
 // long a connection will last, so a session uses small ones if its predecessor was interrupted.
 // journal/resumable-sync.md compares the alternatives.
-type pacing struct {
+type transferLimits struct {
 	// segmentBytes bounds a segment of documents, before compression.
 	segmentBytes int
 	// A segment may exceed that up to the bytes already sent, divided by segmentDivisor.
 	segmentDivisor int64
-	// A larger reply than inlineBytes is fetched as a snapshot.
+	// A larger reply than inlineBytes is fetched as a staged transfer.
 	inlineBytes                  int
 	minChunkBytes, maxChunkBytes int
 	// windowBytes is the initial sendWindow. It must exceed receiptBytes, the interval of receipts.
@@ -32,11 +32,11 @@ const (
 	flushInterval = 250 * time.Millisecond
 )
 
-func (s *session) getPacing() pacing {
+func (s *session) getTransferLimits() transferLimits {
 	if s.isResumed {
-		return pacing{segmentBytes: 8 << 10, segmentDivisor: 64, inlineBytes: 8 << 10, minChunkBytes: 4 << 10, maxChunkBytes: 8 << 10, windowBytes: 16 << 10, receiptBytes: 2 << 10}
+		return transferLimits{segmentBytes: 8 << 10, segmentDivisor: 64, inlineBytes: 8 << 10, minChunkBytes: 4 << 10, maxChunkBytes: 8 << 10, windowBytes: 16 << 10, receiptBytes: 2 << 10}
 	}
-	return pacing{segmentBytes: 32 << 10, segmentDivisor: 32, inlineBytes: 256 << 10, minChunkBytes: 16 << 10, maxChunkBytes: 128 << 10, windowBytes: 96 << 10, receiptBytes: 16 << 10}
+	return transferLimits{segmentBytes: 32 << 10, segmentDivisor: 32, inlineBytes: 256 << 10, minChunkBytes: 16 << 10, maxChunkBytes: 128 << 10, windowBytes: 96 << 10, receiptBytes: 16 << 10}
 }
 
 func (s *session) canResume() bool { return s.hasCapability(protocol.CapabilityResume) }

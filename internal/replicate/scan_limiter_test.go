@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-func TestPacerDelaysOnlyWhileSessionsArrive(t *testing.T) {
-	var p pacer
+func TestScanLimiterDelaysOnlyWhileSessionsArrive(t *testing.T) {
+	var p scanLimiter
 	now := time.Now()
 	checkDelay := func(sinceScan, expected time.Duration) {
 		t.Helper()

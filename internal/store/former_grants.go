@@ -20,8 +20,8 @@ func (h *Handle) WithFormerAccess(list func() ([]Access, error)) *Handle {
 	return &extended
 }
 
-// readmit replaces the refusals among results that do not stand.
-func (h *Handle) readmit(batch MergeBatch, results []MergeResult) (err error) {
+// retryWithFormerGrants replaces the refusals among results that do not stand.
+func (h *Handle) retryWithFormerGrants(batch MergeBatch, results []MergeResult) (err error) {
 	var refused, covered []int
 	for index, incoming := range batch.Documents {
 		if !errors.Is(results[index].Err, ErrForbidden) || incoming.Removal != nil || h.awaitsVerification(incoming.ID) {
@@ -108,7 +108,7 @@ func (h *Handle) awaitsVerification(id string) bool {
 // still need a merge: the sender may know that a leaf is a pruned ancestor of another, or have omitted channels.
 func (h *Handle) checkCoverage(incoming *Incoming) (isCovered, needsMerge bool) {
 	transfer, err := revtree.DecodeTransfer(incoming.Transfer)
-	if err != nil || len(transfer.Summary()) == 0 {
+	if err != nil || len(transfer.VersionVector()) == 0 {
 		return false, false
 	}
 	err = h.database.readLocked(incoming.ID, func(r *reader, pointer *layout.Header) error {
@@ -118,9 +118,9 @@ func (h *Handle) checkCoverage(incoming *Incoming) (isCovered, needsMerge bool) 
 		}) {
 			return nil
 		}
-		summary, err := r.loadSummary(incoming.ID, pointer)
-		isCovered = summary.Proves(incoming.ID, transfer.Summary())
-		if err != nil || !isCovered || pointer.IsStub() {
+		versionVector, err := r.loadVersionVector(incoming.ID, pointer)
+		isCovered = versionVector.Proves(incoming.ID, transfer.VersionVector())
+		if err != nil || !isCovered || pointer.IsEvicted() {
 			return err
 		}
 		state, err := r.loadState(incoming.ID, pointer)

@@ -13,15 +13,15 @@ import (
 )
 
 const (
-	interruptionPrefix = store.SyncMetadataPrefix + "interrupted/"
+	resumeFlagPrefix = store.SyncMetadataPrefix + "interrupted/"
 	// A catch-up that takes longer than markDelay is marked in advance, in case the process is killed.
 	// A shorter one would end with the marker's fsync after that of its checkpoint.
 	markDelay = time.Second
 )
 
-// interruptionMarker is a client's durable record that a catch-up has begun and not finished.
+// resumeFlag is a client's durable record that a catch-up has begun and not finished.
 // Failing to store it costs one connection, so errors are ignored.
-type interruptionMarker struct {
+type resumeFlag struct {
 	database *store.Database
 	key      string
 	// flags has a byte for each server and a last one for the latest session with any of them. A
@@ -29,23 +29,23 @@ type interruptionMarker struct {
 	flags []byte
 }
 
-func loadInterruptionMarker(servers []Server, options *ClientOptions) *interruptionMarker {
+func loadResumeFlag(servers []Server, options *ClientOptions) *resumeFlag {
 	identity := fmt.Append(nil, options.Push, options.Pull, options.Linked)
 	for _, server := range servers {
 		identity = append(identity, server.Name...)
 	}
-	m := &interruptionMarker{database: options.Handle.Database(), key: formatKey(interruptionPrefix, xxh3.Hash(identity))}
+	m := &resumeFlag{database: options.Handle.Database(), key: formatKey(resumeFlagPrefix, xxh3.Hash(identity))}
 	value, _ := m.database.GetMetadata(m.key)
 	m.flags = make([]byte, len(servers)+1)
 	copy(m.flags, value)
 	return m
 }
 
-func (m *interruptionMarker) isSet(serverIndex int) bool {
+func (m *resumeFlag) isSet(serverIndex int) bool {
 	return m.flags[serverIndex]|m.flags[len(m.flags)-1] != 0
 }
 
-func (m *interruptionMarker) setValue(serverIndex int, isSet bool) {
+func (m *resumeFlag) setValue(serverIndex int, isSet bool) {
 	own, latest := &m.flags[serverIndex], &m.flags[len(m.flags)-1]
 	if isSet && *own&*latest == 0 {
 		*own, *latest = 1, 1
@@ -61,7 +61,7 @@ func (m *interruptionMarker) setValue(serverIndex int, isSet bool) {
 }
 
 // watchSession keeps the marker up to date while s runs. finish must be called with its result.
-func (m *interruptionMarker) watchSession(s *session, serverIndex int) (finish func(error)) {
+func (m *resumeFlag) watchSession(s *session, serverIndex int) (finish func(error)) {
 	ended, done := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(done)

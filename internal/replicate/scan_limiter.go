@@ -13,16 +13,16 @@ const (
 	busyScanInterval = 250 * time.Millisecond
 )
 
-// pacer lets the changes of many catch-ups share one exchange, and one fsync, with each continuous
+// scanLimiter lets the changes of many catch-ups share one exchange, and one fsync, with each continuous
 // peer. On a node that is not busy, it delays nothing.
-type pacer struct {
+type scanLimiter struct {
 	mutex sync.Mutex
 	// arrivals is a ring of the latest session start times, of which oldestIndex is the earliest.
 	arrivals    [busySessionCount]time.Time
 	oldestIndex int
 }
 
-func (p *pacer) recordArrival(now time.Time) {
+func (p *scanLimiter) recordArrival(now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.arrivals[p.oldestIndex] = now
@@ -30,7 +30,7 @@ func (p *pacer) recordArrival(now time.Time) {
 }
 
 // computeDelay returns how long a session that last scanned at scanTime must wait to scan again.
-func (p *pacer) computeDelay(now, scanTime time.Time) time.Duration {
+func (p *scanLimiter) computeDelay(now, scanTime time.Time) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if now.Sub(p.arrivals[p.oldestIndex]) > busyWindow {

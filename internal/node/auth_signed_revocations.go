@@ -9,28 +9,28 @@ import (
 	"github.com/portmere/coppice/internal/replicate"
 )
 
-// withdrawalTimeout bounds one attempt. The next one continues with what the hub still lacks.
-const withdrawalTimeout = 30 * time.Second
+// signedRevocationTimeout bounds one attempt. The next one continues with what the hub still lacks.
+const signedRevocationTimeout = 30 * time.Second
 
-// requestWithdrawalReturn replaces a request that has not started.
-func (l *link) requestWithdrawalReturn(hubURL string) {
+// requestSignedRevocationReturn replaces a request that has not started.
+func (l *link) requestSignedRevocationReturn(hubURL string) {
 	for {
 		select {
-		case l.withdrawalTargets <- hubURL:
+		case l.signedRevocationTargets <- hubURL:
 			return
-		case <-l.withdrawalTargets:
+		case <-l.signedRevocationTargets:
 		}
 	}
 }
 
-// runWithdrawalReturns gives each hub to which a depot connects the revocations that it lacks.
-func (l *link) runWithdrawalReturns() {
+// runSignedRevocationReturns gives each hub to which a depot connects the revocations that it lacks.
+func (l *link) runSignedRevocationReturns() {
 	var hubURL string
 	var retry <-chan time.Time
 	delays := backoff.Backoff{Min: restartDelay, Max: maxServerBackoff}
 	for delay := restartDelay; ; delay = delays.Double(delay) {
 		select {
-		case hubURL = <-l.withdrawalTargets:
+		case hubURL = <-l.signedRevocationTargets:
 			delay = restartDelay
 		case <-retry:
 		case <-l.lifetime.Done():
@@ -42,9 +42,9 @@ func (l *link) runWithdrawalReturns() {
 			continue // Links start before it is set.
 		}
 		err := l.node.supervisor.RunOnline(l.lifetime, func(ctx context.Context) error {
-			ctx, cancel := context.WithTimeout(ctx, withdrawalTimeout)
+			ctx, cancel := context.WithTimeout(ctx, signedRevocationTimeout)
 			defer cancel()
-			return authenticator.ReturnWithdrawals(ctx, l.node.httpClient.Client, hubURL, buildTokenHeader(l.getToken()))
+			return authenticator.ReturnSignedRevocations(ctx, l.node.httpClient.Client, hubURL, buildTokenHeader(l.getToken()))
 		})
 		if err == nil || replicate.IsRefusal(err) || l.isManual() {
 			retry = nil

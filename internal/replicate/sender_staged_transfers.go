@@ -1,0 +1,154 @@
+package replicate
+
+import (
+	"time"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const (
+	// maxStagedTransferBodyBytes holds two bodies of the largest size. The bodies of a state that needs
+	// more are staged first, in staged transfers of store.MaxTransferBodyBytes.
+	maxStagedTransferBodyBytes = 16 << 20
+	// A session that is not resumed stores a staged transfer only if it takes this long to send.
+	retentionDelay = time.Second
+
+	haveSetItemName = "basis"
+)
+
+// outgoingStagedTransfer is the reply to a fetch of a state or of bodies. A later session rebuilds the
+// same bytes if the document is unchanged, and otherwise needs the stored copy.
+type outgoingStagedTransfer struct {
+	stagedItem
+	// key is the peer's reference to the retained copy.
+	key       store.StagedKey
+	startTime time.Time
+	// isStored tells that retainStagedTransfer has run, with the result storeError.
+	isStored   bool
+	storeError error
+	// heldBytes is the share of Engine.heldStagedTransfers. Without one, content is nil.
+	heldBytes int64
+	// unsent is the part of the content from sentBytes on that is in memory.
+	unsent    []byte
+	sentBytes int
+}
+
+func (s *sender) getPeerGroup() string {
+	if s.peerGroup == "" {
+		s.peerGroup = formatKey("out/", s.computePeerID())
+	}
+	return s.peerGroup
+}
+
+func (s *sender) canReadDocument(id string) bool {
+	return s.options.Handle.View(id, func(*store.Document) error { return nil }) == nil
+}
+
+// openStagedTransfer sets the content of f and describes it in chunk, unless chunk must ask for the have set.
+func (s *sender) openStagedTransfer(f *outgoingFetch, chunk *protocol.Chunk) (err error) {
+	stagedTransfer := &outgoingStagedTransfer{startTime: time.Now()}
+	if f.Offset > 0 && s.canReadDocument(f.ID) {
+		s.loadRetainedStagedTransfer(f, stagedTransfer)
+	}
+	chunk.IsRetained = stagedTransfer.isStored
+	switch {
+	case stagedTransfer.isStored:
+		delete(s.sentStagedTransfers, stagedTransfer.key)
+	case len(f.Revisions) > 0:
+		stagedTransfer.stagedItem, err = s.buildBodyStagedTransfer(f.Fetch)
+	default:
+		haveSet := s.assembleHaveSet(f.Fetch, chunk)
+		if chunk.NeedsHaveSet {
+			return nil
+		}
+		stagedTransfer.stagedItem, err = s.buildStateStagedTransfer(f, haveSet)
+	}
+	if err != nil {
+		return err
+	}
+	chunk.StagedTransfer = &protocol.ContentRange{SHA256: stagedTransfer.SHA256, Length: stagedTransfer.Length}
+	if stagedTransfer.SHA256 == f.SHA256 {
+		chunk.StagedTransfer.Offset = min(f.Offset, stagedTransfer.Length)
+	}
+	f.stagedTransfer, stagedTransfer.sentBytes = stagedTransfer, int(chunk.StagedTransfer.Offset)
+	if byteCount := int64(min(len(stagedTransfer.content), heldStagedTransferFrameCount*s.engine.tuning.FrameBytes)); s.engine.heldStagedTransfers.TryAcquire(byteCount) {
+		stagedTransfer.heldBytes, stagedTransfer.unsent = byteCount, stagedTransfer.content[stagedTransfer.sentBytes:]
+		return nil
+	}
+	s.retainStagedTransfer(f)
+	stagedTransfer.content = nil
+	return stagedTransfer.storeError
+}
+
+// readStagedTransferChunk sets the data of chunk to the next bytes of stagedTransfer.
+func (s *sender) readStagedTransferChunk(stagedTransfer *outgoingStagedTransfer, chunk *protocol.Chunk) (err error) {
+	if len(stagedTransfer.unsent) == 0 && uint64(stagedTransfer.sentBytes) < stagedTransfer.Length {
+		stagedTransfer.unsent, err = s.getRetentionHandle().ReadStagedFrom(getContentKey(stagedTransfer.key), itemHeaderBytes+stagedTransfer.sentBytes)
+	}
+	size := min(len(stagedTransfer.unsent), s.computeChunkBytes(), int(stagedTransfer.Length)-stagedTransfer.sentBytes)
+	chunk.Data, stagedTransfer.unsent, stagedTransfer.sentBytes = stagedTransfer.unsent[:size], stagedTransfer.unsent[size:], stagedTransfer.sentBytes+size
+	chunk.Last = uint64(stagedTransfer.sentBytes) == stagedTransfer.Length
+	return err
+}
+
+// assembleHaveSet returns the have set of a fetch, or asks in chunk for its next part. It also serves a
+// document that the peer may not read: after a lost grant, only the have set entitles it to a removal.
+func (s *sender) assembleHaveSet(fetch *protocol.Fetch, chunk *protocol.Chunk) []byte {
+	if fetch.HaveSetRange == nil {
+		return fetch.HaveSet
+	}
+	if part := fetch.HaveSetRange; part.Length > maxHaveSetBytes || part.Offset+uint64(len(fetch.HaveSet)) > part.Length {
+		return nil
+	}
+	key := store.StagedKey{Group: s.getPeerGroup(), ID: fetch.ID, Name: haveSetItemName}
+	haveSet := s.readItem(key)
+	if !haveSet.matchesRange(fetch.HaveSetRange) {
+		haveSet = stagedItem{itemHeader: itemHeader{SHA256: fetch.HaveSetRange.SHA256, Length: fetch.HaveSetRange.Length}}
+	}
+	if offset := len(haveSet.content); uint64(offset) == fetch.HaveSetRange.Offset && len(fetch.HaveSet) > 0 {
+		if s.writeItem(key, &haveSet.itemHeader, offset, fetch.HaveSet) != nil {
+			return nil
+		}
+		s.hasAdvanced.Store(true)
+		haveSet.content = append(haveSet.content, fetch.HaveSet...)
+	}
+	if haveSet.isComplete() {
+		return haveSet.content
+	}
+	chunk.HaveSetOffset = uint64(len(haveSet.content))
+	chunk.NeedsHaveSet = chunk.HaveSetOffset < haveSet.Length
+	return nil
+}
+
+func (s *sender) buildStateStagedTransfer(f *outgoingFetch, haveSet []byte) (stagedItem, error) {
+	requests := []store.TransferRequest{{ID: f.ID, HaveSet: haveSet, MaxBodyBytes: maxStagedTransferBodyBytes, OmitsPaths: s.omitsPaths()}}
+	batch := s.newDocumentBatch(maxTransferBytes)
+	defer batch.releaseBuffers(&s.engine.framer)
+	if err := s.readDocuments(batch, requests, 0); err != nil {
+		return stagedItem{}, err
+	}
+	if document := &batch.documents[0]; document.Kind == protocol.KindTransfer {
+		_ = s.options.Handle.View(f.ID, func(current *store.Document) error {
+			for _, leaf := range current.State.Leaves() {
+				if len(leaf.Attachments) > 0 {
+					f.leasedBlob = leaf.Attachments[0].SHA256
+				}
+			}
+			return nil
+		})
+	}
+	attestations, err := s.listAttestations(batch.sent)
+	if err != nil {
+		return stagedItem{}, err
+	}
+	return s.encodeStagedTransfer(s.connection.compress, attestations, &protocol.Documents{Documents: batch.documents})
+}
+
+func (s *sender) buildBodyStagedTransfer(fetch *protocol.Fetch) (stagedItem, error) {
+	bodies, err := s.readBodies(fetch, new(protocol.Buffer), store.MaxTransferBodyBytes)
+	if err != nil {
+		return stagedItem{}, err
+	}
+	return s.encodeStagedTransfer(s.connection.compress, &protocol.Fetch{Revisions: fetch.Revisions[:len(bodies)]}, &protocol.Chunk{Bodies: bodies})
+}

@@ -1,0 +1,145 @@
+package revtree
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// A have set tells a sender what the receiver holds. It is empty, or a kind byte and:
+//
+//	haveSetLeaves: version vector, leaf count, leaf ids in descending order
+//	haveSetSketch: element sum, sketch
+//	haveSetStaged: version vector, then another have set that is not haveSetStaged
+const (
+	haveSetLeaves = 1 + iota
+	haveSetSketch
+	haveSetStaged
+)
+
+// haveSet is a decoded have set.
+type haveSet struct {
+	versionVector VersionVector
+	leafIDs       []RevisionID // descending
+
+	sketch     []byte // nil unless haveSetSketch
+	elementSum uint64
+
+	staged VersionVector
+}
+
+// AppendHaveSet appends the have set of s. For a wide state it is a sketch of constant
+// size, except between an ErrStaleHaveSet and the next whole transfer that s merges.
+func AppendHaveSet(dst []byte, s *State) []byte {
+	if len(s.branches) == 0 {
+		return dst
+	}
+	if s.exceedsNarrowLimits() && !s.needsLeafHaveSet {
+		return s.index.sketch.appendEncoding(binary.LittleEndian.AppendUint64(append(dst, haveSetSketch), s.elementSum))
+	}
+	return AppendLeafHaveSet(dst, s)
+}
+
+// AppendLeafHaveSet appends a have set that lists the version vector and every leaf of s, even if s is wide.
+func AppendLeafHaveSet(dst []byte, s *State) []byte {
+	dst = binary.AppendUvarint(AppendVersionVector(append(dst, haveSetLeaves), s.versionVector), uint64(len(s.branches)))
+	for _, b := range s.getSortedBranches() {
+		dst = AppendRevisionID(dst, b.ID)
+	}
+	return dst
+}
+
+// AppendStagedHaveSet appends a have set that describes what encodedHaveSet describes,
+// and also asks the sender to omit the bodies of the leaves that staged covers.
+func AppendStagedHaveSet(dst, encodedHaveSet []byte, staged VersionVector) []byte {
+	return append(AppendVersionVector(append(dst, haveSetStaged), staged), encodedHaveSet...)
+}
+
+// DecodeHaveSetVersionVector returns the receiver's version vector, or nil for an empty have set or a sketch.
+func DecodeHaveSetVersionVector(encodedHaveSet []byte) (VersionVector, error) {
+	decoded, err := decodeHaveSet(encodedHaveSet, nil, nil)
+	return decoded.versionVector, err
+}
+
+// ContainsHaveSetLeaves reports whether encodedHaveSet lists leaves, and each is a leaf or a retained ancestor in s.
+func (s *State) ContainsHaveSetLeaves(encodedHaveSet []byte) bool {
+	decoded, err := decodeHaveSet(encodedHaveSet, nil, nil)
+	return err == nil && len(decoded.leafIDs) > 0 && !slices.ContainsFunc(decoded.leafIDs, func(id RevisionID) bool { return !s.Contains(id) })
+}
+
+// IsSuperseded reports whether the receiver that sent encodedHaveSet has seen every edit of the
+// whole state in transfer, and has only one leaf, which is newer. A merge would change no leaf.
+func IsSuperseded(documentID string, transfer, encodedHaveSet []byte) bool {
+	receiver, err := decodeHaveSet(encodedHaveSet, nil, nil)
+	if err != nil || len(receiver.leafIDs) != 1 {
+		return false
+	}
+	t, err := DecodeTransfer(transfer)
+	verifier := counterVerifier{documentID, capGeneration(receiver.leafIDs[0])}
+	return err == nil && t.kind == transferWhole && len(t.branches) > 0 && t.branches[0].ID.generation < receiver.leafIDs[0].generation &&
+		verifier.provesAll(receiver.versionVector, t.versionVector)
+}
+
+// decodeHaveSet appends to the two empty buffers, so a small have set needs no allocation.
+func decodeHaveSet(data []byte, versionVectorBuffer VersionVector, leafIDBuffer []RevisionID) (haveSet, error) {
+	var decoded haveSet
+	d := decoder{data: data}
+	if len(data) > 0 && data[0] == haveSetStaged {
+		d.readByte()
+		decoded.staged = d.readDots(nil)
+	}
+	if len(d.data) == 0 {
+		return decoded, d.err
+	}
+	switch d.readByte() {
+	case haveSetLeaves:
+		decoded.versionVector = d.readDots(versionVectorBuffer)
+		count := d.readCount("leaf", MergeLimitFactor*MaxLeaves, 3)
+		decoded.leafIDs = slices.Grow(leafIDBuffer, count)[:count]
+		for index := range count {
+			id := d.readRevisionID()
+			if index > 0 && decoded.leafIDs[index-1].Compare(id) <= 0 {
+				d.reportInvalid("have set leaves are not in descending order")
+				break
+			}
+			decoded.leafIDs[index] = id
+		}
+	case haveSetSketch:
+		decoded.elementSum = d.readUint64()
+		decoded.sketch = d.readBytes(sketchCellCount * sketchCellBytes)
+	default:
+		d.reportInvalid("unknown have set kind")
+	}
+	return decoded, d.checkEnd()
+}
+
+func (b *haveSet) holdsLeaf(id RevisionID) bool {
+	_, found := slices.BinarySearchFunc(b.leafIDs, id, func(held, id RevisionID) int { return id.Compare(held) })
+	return found
+}
+
+// selectPayload returns the part of a leaf that the receiver needs. The path stops
+// at the oldest receiver leaf on it, since the receiver holds the rest. omitsPath applies if there is none.
+func (b *haveSet) selectPayload(p path, dots []Dot, omitsPath bool) (ancestors ancestorList, needsBody bool) {
+	if b.holdsLeaf(p.tip) {
+		// The receiver compares the contents of a revision that entered the fleet twice.
+		return ancestorList{}, !b.versionVector.Dominates(dots) && !b.staged.CoversAny(dots)
+	}
+	// Without a higher generation the receiver has no descendant, whatever its version vector says.
+	isCovered := len(b.leafIDs) > 0 && b.leafIDs[0].generation > p.tip.generation && b.versionVector.CoversAny(dots)
+	if !isCovered && !omitsPath {
+		ancestors = p.ancestors
+	}
+	if len(b.leafIDs) > 0 && b.leafIDs[0].generation >= p.getRootGeneration() {
+		minGeneration, offset := b.leafIDs[len(b.leafIDs)-1].generation, 0
+		for generation, encodedHash := range p.iterateAncestors() {
+			if generation < minGeneration {
+				break
+			}
+			offset += len(encodedHash)
+			if generation <= b.leafIDs[0].generation && b.holdsLeaf(newDecodedRevisionID(generation, encodedHash)) {
+				ancestors = ancestorList{p.ancestors.data[:offset], int(p.tip.generation - generation)}
+			}
+		}
+	}
+	return ancestors, !isCovered && !b.staged.CoversAny(dots)
+}

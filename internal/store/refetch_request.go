@@ -1,0 +1,117 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"time"
+
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/layout"
+)
+
+// A refetchRequest says whether a document must be requested by id. The zero value is no marker.
+type refetchRequest struct {
+	// isPending requests the document from every upstream.
+	isPending bool
+	// announced is the union of the version vectors of the removals that were received. Only a state that
+	// covers it clears isPending, so a stale upstream cannot.
+	announced revtree.VersionVector
+	// retainedAt, in Unix seconds, is set while a single hub has confirmed the hidden state.
+	retainedAt int64
+	// discarded covers the states that this node has discarded, which its clients may still hold. It requests nothing.
+	discarded revtree.VersionVector
+}
+
+func (m *refetchRequest) exists() bool {
+	return m.isPending || m.retainedAt != 0 || len(m.discarded) > 0
+}
+
+func (m *refetchRequest) isDue() bool { return m.isPending || hasRetentionExpired(m.retainedAt) }
+
+// Flags of an encoded marker. Format 1 stored only the version vector, which decodes as a pending marker.
+const (
+	markerNotPending = 1 << iota
+	markerRevived    // format 2 only: the document has replaced an eviction marker, and epochs follow
+	markerDiscarded
+)
+
+// encode returns nil for the zero marker.
+func (m *refetchRequest) encode() []byte {
+	if !m.exists() {
+		return nil
+	}
+	var flags uint64
+	if !m.isPending {
+		flags |= markerNotPending
+	}
+	if len(m.discarded) > 0 {
+		flags |= markerDiscarded
+	}
+	value := binary.AppendUvarint(binary.AppendUvarint(revtree.AppendVersionVector(nil, m.announced), flags), uint64(m.retainedAt))
+	if len(m.discarded) > 0 {
+		value = revtree.AppendVersionVector(value, m.discarded)
+	}
+	return value
+}
+
+// decodeRefetchRequest returns a pending marker for a damaged value.
+func decodeRefetchRequest(value []byte) refetchRequest {
+	announced, rest, err := revtree.DecodeVersionVector(value)
+	if err != nil {
+		return refetchRequest{isPending: true}
+	}
+	d := layout.Decoder{Data: rest}
+	flags := d.ReadUvarint()
+	m := refetchRequest{isPending: flags&markerNotPending == 0 || flags&markerRevived != 0, announced: announced, retainedAt: int64(d.ReadUvarint())}
+	if flags&markerDiscarded != 0 {
+		if m.discarded, _, err = revtree.DecodeVersionVector(d.Data); err != nil {
+			return refetchRequest{isPending: true}
+		}
+	}
+	return m
+}
+
+type refetchAction uint8
+
+const (
+	refetchKeep refetchAction = iota
+	refetchMark
+	refetchClear // unless the document is outside the subscription
+	refetchRetain
+)
+
+// A refetchUpdate is what a transaction has learned about the marker of one document.
+type refetchUpdate struct {
+	action    refetchAction
+	announced revtree.VersionVector
+	discarded revtree.VersionVector
+}
+
+func (c *change) markForRefetch(announced revtree.VersionVector) {
+	c.refetch.action, c.refetch.announced = refetchMark, c.refetch.announced.Union(announced)
+}
+
+// affectsMarker lets most commits skip computeMarker. It requires c.next.
+func (c *change) affectsMarker(subscription layout.ChannelSet) bool {
+	return c.refetch.action != refetchKeep || c.isModified && c.next.IsOutside(subscription)
+}
+
+// computeMarker returns the marker that replaces m when c commits. It requires c.next.
+func (c *change) computeMarker(m refetchRequest, subscription layout.ChannelSet) refetchRequest {
+	update := &c.refetch
+	switch isOutside := c.next.IsOutside(subscription); {
+	case update.action == refetchRetain:
+		m.isPending, m.announced, m.retainedAt = false, m.announced.Union(update.announced), cmp.Or(m.retainedAt, time.Now().Unix())
+	case update.action == refetchMark, isOutside && (c.isModified || update.action == refetchClear):
+		m.isPending, m.announced = true, m.announced.Union(update.announced)
+		if c.isModified {
+			m.retainedAt = 0
+		}
+	case update.action == refetchClear:
+		m.isPending, m.announced, m.retainedAt = false, nil, 0
+	}
+	if len(update.discarded) > 0 {
+		m.discarded = m.discarded.Union(update.discarded)
+	}
+	return m
+}
