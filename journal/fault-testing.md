@@ -264,7 +264,7 @@ Process runs found no violation by the product. New simulation seeds and a flaky
 | 23 | A depot reported a relayed refusal for ever, although a hub had acknowledged everything | Seed 25011175 | d8a9311 |
 | 24 | After a torn write, a partial attachment resumed at the same offset for ever if no connection carried as much as the torn tail. 0.2.0 has this too | `-unreliable` seed 12030026: about one run in five; 0 of 30 afterwards | d19a8a2 |
 | 25 | A document waited 10 minutes for space that had returned just before it was set aside | Seed 26017092 | cc76629 |
-| 26 | A continuous session claimed an empty database while a one-shot session filled it, so the server omitted a removal and the client kept the document | Seed 12730980 | ca86e41 |
+| 26 | A continuous session claimed an empty database while a one-shot session filled it, so the server omitted a removal and the client kept the document | Seed 12730980 | 9309913, on the server. ca86e41 made the sessions take turns instead, and was removed because the other fix never waits |
 
 Seed 12030026 does not replay exactly, probably because the collector runs at the memory limit and empties `sync.Pool`s. Three directed fleet tests
 failed to reproduce 22; its test checks only the keys, and the seed passed with the fix. Finding 25 has only its seed. Seeds 12010020, 12451144 and 12531182
@@ -272,7 +272,7 @@ showed a later body to a former holder; see [residency](residency.md).
 
 **Open.**
 
-- Seed 12370459: the only hub reassigns a document, a tablet drops it, and the hub is restored. If the tablet then follows a depot that never saw the move,
+- Seeds 12370459 and 12970164: the only hub reassigns a document, a tablet drops it, and the hub is restored. If the tablet then follows a depot that never saw the move,
   it lacks the document until its next change, and is `caught_up`.
 - Seed 26006551: after the only hub loses its disk, a tablet that retains a hidden edit does not hear that the hub refuses its depot's copy. Asking about every
   retained document in each session would fix that, at a cost to every catch-up. Nothing is lost, and the depot reports the refusal.

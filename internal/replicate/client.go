@@ -116,14 +116,6 @@ func (c *Client) runSession(ctx context.Context, dial dialResult, options Client
 }
 
 func (c *Client) upgradeAndRun(ctx context.Context, dial dialResult, options ClientOptions) (result Result, err error) {
-	if dial.err == nil {
-		release, err := c.Engine.awaitFirstPull(ctx, &options)
-		if err != nil {
-			dial.close()
-			return result, err
-		}
-		defer release()
-	}
 	s, serverIndex := c.Engine.newClientSession(options), dial.serverIndex
 	result.Progress = s.getProgress()
 	if dial.err != nil {
