@@ -105,7 +105,6 @@ func (s *sender) run(ctx context.Context) error {
 		return err
 	}
 	defer s.connection.startHeartbeats()()
-	defer s.connection.startTailProbes(s.isSettled)()
 	for {
 		if err := s.runStep(ctx); err != nil {
 			return err

@@ -134,7 +134,7 @@ func (s *session) run(parent context.Context, conn net.Conn) (Result, error) {
 	s.contact.start(s.startTime)
 	ctx, cancel := context.WithCancelCause(parent)
 	var group sync.WaitGroup
-	for _, task := range []func(context.Context) error{s.readMessages, newSender(s).run, newReceiver(s).run} {
+	for _, task := range []func(context.Context) error{s.readMessages, newSender(s).run, newReceiver(s).run, s.runTailProbes} {
 		group.Go(func() {
 			err := task(ctx)
 			if errors.Is(err, errWrite) {

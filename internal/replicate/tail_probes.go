@@ -1,8 +1,7 @@
 package replicate
 
 import (
-	"math"
-	"sync/atomic"
+	"context"
 	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
@@ -20,28 +19,38 @@ const (
 	tailProbePeriod = 8 * time.Second
 )
 
-// startTailProbes sends probes until isCaughtUp returns true, tailProbePeriod has passed, or stop is called.
-func (c *connection) startTailProbes(isCaughtUp func() bool) (stop func()) {
-	var isStopped atomic.Bool
-	var timer *time.Timer
+// sendTailProbes returns when isCaughtUp returns true, tailProbePeriod has passed, a write fails or ctx ends.
+func (c *connection) sendTailProbes(ctx context.Context, isCaughtUp func() bool) {
 	endTime, probedBytes, remainingCount := time.Now().Add(tailProbePeriod), int64(0), 0
-	timer = time.AfterFunc(math.MaxInt64, func() {
-		if isStopped.Load() || isCaughtUp() || time.Now().After(endTime) {
+	for {
+		select {
+		case <-time.After(tailProbeInterval):
+		case <-ctx.Done():
+			return
+		}
+		if isCaughtUp() || time.Now().After(endTime) {
 			return
 		}
 		if writtenBytes := c.bytesWritten.Load(); writtenBytes-probedBytes >= minProbedBytes {
 			probedBytes, remainingCount = writtenBytes, maxTailProbeCount
 		}
 		remainingCount--
-		if remainingCount < 0 || c.writeAndFlush(&protocol.Heartbeat{}) == nil {
-			timer.Reset(tailProbeInterval)
+		if remainingCount < 0 {
+			continue
 		}
-	})
-	timer.Reset(tailProbeInterval)
-	return func() {
-		isStopped.Store(true)
-		timer.Stop()
+		if err := c.writeAndFlush(&protocol.Heartbeat{}); err != nil {
+			return
+		}
 	}
+}
+
+// runTailProbes is a task of the session. It leaves the report of a broken connection to the other tasks.
+func (s *session) runTailProbes(ctx context.Context) error {
+	if err := waitUntilClosed(ctx, s.senderStart); err != nil {
+		return err
+	}
+	s.connection.sendTailProbes(ctx, s.isSettled)
+	return nil
 }
 
 func (s *session) isSettled() bool {

@@ -39,7 +39,7 @@ func TestTailProbesFollowOnlyATransferOfACatchUp(t *testing.T) {
 						err = reader.readMessage(t.Context(), countHeartbeat)
 					}
 				}()
-				defer writer.startTailProbes(func() bool { return time.Since(startTime) > test.catchUpTime })()
+				go writer.sendTailProbes(t.Context(), func() bool { return time.Since(startTime) > test.catchUpTime })
 				time.Sleep(test.writeDelay)
 				require.NoError(t, writer.writeAndFlush(&protocol.Chunk{Data: make([]byte, test.byteCount)}))
 				time.Sleep(2 * tailProbePeriod)
