@@ -125,3 +125,23 @@ func TestChangedLinkStartsOnAFullDisk(t *testing.T) {
 		hub.requireDocumentCount(1)
 	})
 }
+
+func TestDocumentDeferredBetweenTwoPollsIsRetriedWhenSpaceReturns(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}})
+		tablet.reportFreeBytes(21 << 20)
+		hub.edit("large", "crew", hub.storeAttachment(make([]byte, 2<<20)))
+		time.Sleep(time.Minute + 500*time.Millisecond)
+
+		tablet.disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 64 << 20, AvailBytes: 10 << 20})
+		hub.edit("small", "crew")
+		time.Sleep(500 * time.Millisecond)
+		if deferred := tablet.getStatus().Deferred; len(deferred) != 2 {
+			t.Fatalf("Deferred = %+v, expected both documents", deferred)
+		}
+		tablet.reportFreeBytes(21 << 20)
+		time.Sleep(time.Minute)
+		tablet.requireDocumentCount(1)
+	})
+}

@@ -30,14 +30,17 @@ func (r *receiver) isWaitingForSpace(id string) bool {
 
 // startSpaceWait follows each document that is deferred.
 func (r *receiver) startSpaceWait(reason string) {
-	if r.local.Continuous && r.space.pollTimer == nil && ParseDeferralCause(reason).NeedsSpace() {
-		// The space may have returned since the refusal.
-		freeBytes := min(r.database.MeasureFreeBytes(), r.database.GetFreeBytesAtRefusal())
+	if !r.local.Continuous || !ParseDeferralCause(reason).NeedsSpace() {
+		return
+	}
+	if r.space.pollTimer == nil {
 		r.space = spaceWait{
-			pollTimer: time.After(spacePollInterval), startTime: time.Now(), lowestFreeBytes: freeBytes,
+			pollTimer: time.After(spacePollInterval), startTime: time.Now(), lowestFreeBytes: r.database.MeasureFreeBytes(),
 			minDuration: backoff.Backoff{Min: minRetryDelay, Max: maxRetryDelay - spacePollInterval}.Double(r.space.minDuration),
 		}
 	}
+	// The space may return before the next reading, also during a wait for another document.
+	r.space.lowestFreeBytes = min(r.space.lowestFreeBytes, r.database.GetFreeBytesAtRefusal())
 }
 
 func (r *receiver) pollFreeSpace() {
