@@ -71,7 +71,7 @@ func (n *Node) newServerAttestor(options *replicate.Options) replicate.Attestor 
 func (a serverAttestor) ListAttestations(documents []replicate.SentDocument) ([][]byte, error) {
 	replicas := a.node.getReplicas(a.database)
 	return a.node.signHistories(a.database, slices.DeleteFunc(documents, func(document replicate.SentDocument) bool {
-		return (document.HasHaveSet || !document.IsReassigned) && replicas.Covers(document.ID, document.Sequence)
+		return (document.HoldsAssignment || !document.IsReassigned) && replicas.Covers(document.ID, document.Sequence)
 	}))
 }
 

@@ -34,6 +34,8 @@ type fleet struct {
 	members map[string]*member
 	// grants maps a token to its access; the empty token has full access.
 	grants map[string]store.Access
+	// attestationKeys holds the node.Options.AttestationKeys of a member, by its name.
+	attestationKeys map[string]node.AttestationKeys
 	// byteLimit, if positive, cuts each connection after the client has moved that many bytes.
 	byteLimit atomic.Int64
 	// link, if set, carries every connection.
@@ -182,7 +184,7 @@ func (m *member) start(links ...node.Link) {
 	m.fleet.t.Helper()
 	n, err := node.Open(node.Options{
 		Store: store.Options{Directory: "data", FS: delaySyncs(m.disk, m.syncDelay)}, Name: m.name, Role: m.role, Links: links,
-		Connect: m.fleet.connect, Tuning: m.fleet.tuning,
+		Connect: m.fleet.connect, Tuning: m.fleet.tuning, AttestationKeys: m.fleet.attestationKeys[m.name],
 	})
 	require.NoError(m.fleet.t, err)
 	m.fleet.mutex.Lock()

@@ -3,8 +3,10 @@ package replicate
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -27,17 +29,33 @@ type SentDocument struct {
 	Sequence     uint64
 	History      []string
 	IsReassigned bool
-	// HasHaveSet tells that the peer already holds the document.
-	HasHaveSet bool
+	// HoldsAssignment tells that the peer already holds the document with its current assignment.
+	HoldsAssignment bool
 }
 
-func (s *sender) appendSentDocument(documents []SentDocument, id string, transfer *store.Transfer, hasHaveSet bool) []SentDocument {
+// includesAssignment reports whether haveSet includes the assignment in transfer. It does not if the peer
+// has only created the same id, or has kept a state from before the document returned to its channels.
+func (s *sender) includesAssignment(haveSet []byte, transfer *store.Transfer) bool {
+	if len(haveSet) == 0 || !transfer.IsReassigned || s.options.Attestor == nil {
+		return len(haveSet) > 0
+	}
+	state, err := revtree.DecodeTransfer(transfer.Data)
+	if err != nil {
+		return false
+	}
+	// A sketch has no version vector, but its reply has only the entries that differ.
+	held, _ := revtree.DecodeHaveSetVersionVector(haveSet)
+	assignment := state.Assignment()
+	return !slices.ContainsFunc(assignment.Channels, func(channel string) bool { return held.GetChannelNumber(channel) < assignment.Number })
+}
+
+func (s *sender) appendSentDocument(documents []SentDocument, id string, transfer *store.Transfer, holdsAssignment bool) []SentDocument {
 	if s.options.Attestor == nil || !s.isClient && transfer.History == nil {
 		return documents
 	}
 	return append(documents, SentDocument{
 		ID: id, Sequence: transfer.Sequence, History: transfer.History, IsReassigned: transfer.IsReassigned,
-		HasHaveSet: hasHaveSet,
+		HoldsAssignment: holdsAssignment,
 	})
 }
 

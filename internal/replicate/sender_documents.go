@@ -147,7 +147,7 @@ func (s *sender) readDocuments(batch *documentBatch, requests []store.TransferRe
 		}
 		batch.appendDocument(&document, s.computeSegmentBytes(len(batch.boundaries)))
 		if transfer.Data != nil {
-			batch.sent = s.appendSentDocument(batch.sent, requests[index].ID, &transfer, len(requests[index].HaveSet) > 0)
+			batch.sent = s.appendSentDocument(batch.sent, requests[index].ID, &transfer, s.includesAssignment(requests[index].HaveSet, &transfer))
 		}
 		return batch.plainBytes < batchBytes
 	})
