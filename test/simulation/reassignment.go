@@ -126,7 +126,7 @@ func (p *process) checkSecrecy(leaves model.Frontier) error {
 func (f *fleet) checkReassignment(d *document, state fleetState) error {
 	hub := state[f.replicas[0]][d.index]
 	for _, r := range f.replicas {
-		leaves := state[r][d.index].listStoredLeaves()
+		leaves := r.omitForbiddenOwnEdits(d, state[r][d.index].listStoredLeaves(), hub)
 		// A depot without the write grant "*" may have accepted a channel that it cannot forward.
 		hasUngrantedLeaf := r.isRestricted && r.isWriteRestricted && slices.ContainsFunc(leaves, func(leaf *model.Revision) bool {
 			return !isSecret(leaf) && slices.ContainsFunc(leaf.Channels, func(channel string) bool { return !slices.Contains(hub.history, channel) })
@@ -142,4 +142,22 @@ func (f *fleet) checkReassignment(d *document, state fleetState) error {
 		}
 	}
 	return nil
+}
+
+// omitForbiddenOwnEdits replaces each leaf that only r has written with its nearest ancestor of another author,
+// if r is a depot that may read no channel in the history on hub or in leaves. The hub must refuse such an edit.
+func (r *replica) omitForbiddenOwnEdits(d *document, leaves model.Frontier, hub *observation) (remaining model.Frontier) {
+	access := r.getAccess()
+	isGranted := func(leaf *model.Revision) bool { return leaf.IsInChannels(access.Read) }
+	if r.role != node.RoleDepot || access.ReadAll || hub.leaves == nil || model.Intersects(hub.history, access.Read) || slices.ContainsFunc(leaves, isGranted) {
+		return leaves
+	}
+	isOtherAuthor := func(author *replica) bool { return author != r }
+	for _, leaf := range leaves {
+		for leaf.Parent != nil && len(d.authors[leaf]) > 0 && !slices.ContainsFunc(d.authors[leaf], isOtherAuthor) {
+			leaf = leaf.Parent
+		}
+		remaining = append(remaining, leaf)
+	}
+	return remaining
 }
