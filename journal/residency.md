@@ -121,6 +121,4 @@ has finished its feed by then, so the client also requests a state by id when th
 - If the only hub loses a move after a tablet has dropped the document, and the tablet then stays with a depot that never saw the move, nobody offers it again
   (about 1 seed in 10,000, which still fails). Only the tablet knows. Asking again would bring reassigned orders back from every depot that is merely stale.
 - If a tablet moves a document while a hub overrules another's re-creation of its id, both take the same number. The former crew keeps it until the conflict is resolved (seed 27011062 at a4c33ce).
-- After the only hub restarted empty, it refused one tablet's edit as an unproven reassignment for good (seed 27027301 at a4c33ce). The edit stays on the tablet and is
-  reported as set aside. Why no attestation applied is not known.
 - A number saturates after 65,535 reassignments on servers. Later ones tie and unite.

@@ -253,3 +253,37 @@ and reverts to a leaf whose attachment it had collected. A defective device's co
 attachment stays unreadable, because no node has it any more. That seed has fingerprints turned off; with them it passes, since a peer
 that remembers the pruned id discards the leaf without fetching it. Without them no evidence of ancestry remains, and the rule is then to keep the
 leaf. Dropping a leaf whose attachment is absent would lose an edit whose file was merely damaged. Status names the document until it is resolved.
+
+## Seeds that failed at a4c33ce
+
+Nine of 40,000 failed. Four are resolved:
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 27027301 | A tablet had created the id of a document that the hub then assigned to it. Its request had a have set, so the hub did not treat it as a new holder and signed no attestation. After a restart with an empty disk, the hub refused its edits for good | The have set must include the current assignment |
+| 27025403, 27034344 | Nothing waited for the timer callback of the tail probes, which outlived the run | They are a task of the session |
+| 27031480 | The checker's error: it required the upload of a depot's own edit of a document outside its grants | It requires the nearest ancestor by another author |
+
+The other five are **not fixed**.
+
+**A lost reassignment never returns a dropped document:** 27003352, 27007636 and 27030779, and 5730 at 7e38ed0. The only hub reassigns a document
+while the depot is unreachable. A tablet fails over to the hub, gets a confirmed removal, drops the document and returns to the depot. The hub then restarts
+from an older disk. Hub and depot agree on the old state, and the tablet's checkpoint of the depot is past it, so the tablet lacks it and reports
+`caught_up`. No edit is lost. The document returns at its next change, or when the tablet syncs with the hub, as a second tablet does in 5730.
+
+The drop invalidates the tablet's checkpoints of its other upstreams for one id, and only the tablet knows that. None of these options was built:
+
+| Option | Objection |
+|---|---|
+| Delete the other checkpoints at such a drop, or request the id from the other upstreams | A depot that is only stale then returns the order to its former crew, which is far more common than a restore |
+| The same, once a depot's roaming hint names an unknown epoch of the hub | Hints travel only with pages, so an idle depot sends none. They name no role, and do not pass through a second depot |
+| A depot offers everything again after each restart of the hub | Every tablet reconciles after every restart |
+| The tablet offers its unreplicated eviction marker to its other upstreams. The depot requests the id from its own upstream, and enters it into its feed again if the answer is a state | Probably right: the hub decides, and the cost is one request for each drop. It needs a capability and a durable flag in the refetch request |
+
+**A tie keeps the former crew:** 27011062, also at a4ed0d0. A tablet moves a document from `c` to `b`, while the hub overrules another tablet's creation of the id
+by assigning `c` again. Both add 1 to the register, and the tie unites the channels. The first tablet then receives later bodies of `b` until the conflict is
+resolved. The register cannot tell an overruling from a move, which a fix needs; a larger increment for moves only shifts the tie.
+
+**A depot's move without an attestation:** 27034137, in a fleet without attestation keys. A depot reassigns a document during a partition, and its tablet adds a channel
+that the depot may not write. The hub refuses the depot's push for that channel, and the tablet's own as an unproven reassignment. Both keep their edits and
+report the refusal. The checker is right that the tablet's grants allow its edit, so it was not changed.
