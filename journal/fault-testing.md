@@ -254,7 +254,22 @@ simulation caught that build in 12 of 396 seeds.
 Loopback connects too fast for QUIC to start. A temporary build delayed each TCP dial by 20 to 220 ms and forwarded UDP through the faulty links:
 264 connections began on QUIC, and 250 moved to TCP.
 
-Process runs found no violation by the product. New simulation seeds and a flaky test found these:
+| Commit | Seed | Fleet | Acknowledged writes | Faults | Disk losses | Result |
+|---|---|---|---|---|---|---|
+| 2d8d8f0 | 2001 | | 80,348 | 227 | 9 | No violation |
+| | 2002 | Three tablets of 0.2.0 | 48,661 | 163 | 3 | No violation |
+| | 2003 | A hub, a depot and two tablets of 0.2.0 | 45,959 | 131 | 7 | No violation |
+| bd66283 | 2011, 2012 | | 108,391 | 335 | 10 | No violation |
+| 7413cf5 | 2021 | QUIC | 32,884 | 102 | 4 | Only the checker's error of 8b0ac8c |
+| 115a116 | 2033 | Race detector | 8,323 | 29 | 1 | No violation |
+| ca86e41 | 2041 | | 104,710 | 282 | 12 | No violation |
+| 7684759 | 2051 | | 95,903 | 257 | 11 | No violation |
+| | 2052 | A hub, a depot and two tablets of 0.2.0 | 54,819 | 145 | 3 | No violation |
+| | 2053 | Three tablets of 0.2.0 | 62,021 | 159 | 7 | **A leak of one document**; see below |
+
+`blackbox` passed on bd66283 (seed 2101, 84,938 writes) and 7684759 (seed 2151, 60,699 writes).
+The simulation ran 40,500 default, 486 `-small-disks`, 840 `-unreliable` and 4,050 `-authentication` seeds, spread over the commits from 3a765a6 to ca1e954.
+Eleven failed. They, seeds of other runs and a flaky test found these:
 
 | | Finding | Evidence | Fixed in |
 |---|---|---|---|
@@ -272,7 +287,10 @@ showed a later body to a former holder; see [residency](residency.md).
 
 **Open.**
 
-- Seeds 12370459 and 12970164: the only hub reassigns a document, a tablet drops it, and the hub is restored. If the tablet then follows a depot that never saw the move,
+- Process seed 2053: a tablet of 0.2.0, which does not maintain the register, moved an order from crew 1 to crew 3 while a stale edit was reaching the hubs.
+  After the merge crew 1 held it again, with the moved body, for at least 2 s. Nothing was lost. Which merge rule chose crew 1 was not traced.
+- `-unreliable` seed 12790024: peer hubs whose connections all break silently need 50 s to notice each break, so 1.8 MB did not arrive within an hour.
+- Seeds 12370459, 12970164 and 13010204: the only hub reassigns a document, a tablet drops it, and the hub is restored. If the tablet then follows a depot that never saw the move,
   it lacks the document until its next change, and is `caught_up`.
 - Seed 26006551: after the only hub loses its disk, a tablet that retains a hidden edit does not hear that the hub refuses its depot's copy. Asking about every
   retained document in each session would fix that, at a cost to every catch-up. Nothing is lost, and the depot reports the refusal.
