@@ -309,7 +309,7 @@ func checkStateLimits(t *testing.T, hub *cluster.Node, token string) {
 		}
 		leaf := revtree.Leaf{ID: revtree.NewHashedRevisionID(1, [16]byte{1}), Body: []byte(`{"channels":["crew-1"]}`), Channels: []string{"crew-1"}}
 		transfer := revtreetest.EncodeTransfer(leaf, []revtree.RevisionID{leaf.ID}, revtree.Options{Writer: 1}, entries)
-		if reason := s.push(fmt.Sprint("summary-", entryLimit), protocol.Document{Kind: protocol.KindTransfer, Data: transfer}); !strings.Contains(reason, "summary") || !strings.Contains(reason, fmt.Sprint(entryLimit)) {
+		if reason := s.push(fmt.Sprint("summary-", entryLimit), protocol.Document{Kind: protocol.KindTransfer, Data: transfer}); !strings.Contains(reason, "version vector") || !strings.Contains(reason, fmt.Sprint(entryLimit)) {
 			t.Errorf("a version vector of %d entries was deferred with %q, expected a reason that names the version vector and its limit", entryLimit+1, reason)
 		}
 	}
