@@ -155,7 +155,8 @@ func (c *Client) generateBackoff(failedRounds int) time.Duration {
 	if failedRounds == 0 {
 		return delay
 	}
-	return max(delay, min(c.computeDeferralDelay(), maxAwaitedDeferral))
+	// Recovery counts rounds, so jitter must not let several pass within one short outage.
+	return max(minBackoff+delay, min(c.computeDeferralDelay(), maxAwaitedDeferral))
 }
 
 // pause returns early at a wakeup or the end of ctx, and at once if a connection is waiting.
