@@ -11,8 +11,11 @@ build:
 	CGO_ENABLED=0 $(GO) build -trimpath -o coppice ./cmd/coppice
 
 # Needs only Go and make. Example: make test TEST_FLAGS=-race
+# Under the race detector a test of internal/node has one processor, so that package runs in several processes.
 test:
-	$(GO) test -timeout 14m $(TEST_FLAGS) ./...
+	$(GO) test -timeout 14m $(TEST_FLAGS) $$($(GO) list ./... | grep -v '/internal/node$$')
+	tests=$$($(GO) test $(TEST_FLAGS) -list . ./internal/node) && echo "$$tests" | grep -v '^ok' | xargs -n 6 | tr ' ' '|' | \
+		xargs -P 16 -I{} $(GO) test -timeout 14m $(TEST_FLAGS) -run '^({})$$' ./internal/node
 	$(GO) test -C examples/inspector $(TEST_FLAGS) ./...
 
 # Runs whole fleets under simulated faults, one per seed; see docs/testing.md.

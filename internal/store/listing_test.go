@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -26,7 +27,9 @@ func requireCostRatio(t *testing.T, maxRatio uint64, baseline, work func()) {
 	measure := func(run func()) uint64 {
 		return min(measureAllocatedBytes(run), measureAllocatedBytes(run), measureAllocatedBytes(run))
 	}
-	if baselineBytes, workBytes := measure(baseline), measure(work); workBytes > maxRatio*baselineBytes {
+	baselineBytes, workBytes := measure(baseline), measure(work)
+	// In a race build sync.Pool discards items at random, so CI also runs this package without the detector.
+	if workBytes > maxRatio*baselineBytes && !bubbletest.IsRaceBuild {
 		t.Errorf("allocated %d bytes, expected at most %d times %d", workBytes, maxRatio, baselineBytes)
 	}
 }

@@ -7,6 +7,9 @@ import (
 	"sync"
 )
 
+// IsRaceBuild tells whether the race detector is on.
+const IsRaceBuild = true
+
 var (
 	mutex                  sync.Mutex
 	bubbleCount            int
