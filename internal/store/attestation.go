@@ -119,6 +119,7 @@ func (d *Database) UpdateAttestations(ids []string, update func(id string, store
 	return d.updateInBatches(len(ids), new(durabilityPoint),
 		func(index int) (string, int) { return ids[index], 0 },
 		func(t *transaction, index int) error {
+			t.mayUseReserve = true // A failure would end the session that a full node needs in order to drop documents.
 			stored, err := t.reader.readAttestations(ids[index])
 			if err != nil {
 				return err
