@@ -287,3 +287,15 @@ resolved. The register cannot tell an overruling from a move, which a fix needs;
 **A depot's move without an attestation:** 27034137, in a fleet without attestation keys. A depot reassigns a document during a partition, and its tablet adds a channel
 that the depot may not write. The hub refuses the depot's push for that channel, and the tablet's own as an unproven reassignment. Both keep their edits and
 report the refusal. The checker is right that the tablet's grants allow its edit, so it was not changed.
+
+## 20,000 seeds on 21fb2f5
+
+Seven of the seeds from 40000001 on fail to converge. None is traced. The 300 small-disk seeds from 41000001 on pass.
+
+| Seeds | Symptom |
+|---|---|
+| 40010771, 40012324, 40017285 | A tablet lacks a document that the hub has |
+| 40005268, 40012574, 40016161 | A node still reports pending or refused edits |
+| 40018293 | A tablet keeps hidden leaves |
+
+Small-disk seed 33 found that storing an attestation below the disk reserve ended every session of a full tablet, which then never dropped anything. Attestations now use the reserve.
