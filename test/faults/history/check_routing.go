@@ -34,6 +34,7 @@ func (g *graph) findOnlyMove() (move *revision) {
 }
 
 // checkSecrecy requires that only the new holders are shown the only reassignment, or any revision after it.
+// The exception is a revision that the node has to upload.
 func (d *documentChecker) checkSecrecy(operation *Operation, leaves frontier) {
 	node := d.nodes[operation.Node]
 	channels := node.Channels
@@ -42,12 +43,26 @@ func (d *documentChecker) checkSecrecy(operation *Operation, leaves frontier) {
 	} else if len(channels) == 0 || node.ForwardsForeignDocuments {
 		return
 	}
-	if move := d.onlyMove; move != nil && move.isOutside(channels) && (move.attempts[0].Node != node.Name || operation.Credential != "") {
-		d.report.Counts[CountFormerHolderReads]++
-		if leaves.Covers(move) {
-			d.reportViolation("leak", operation, "%v follows the reassignment %s, which is outside %v", leaves.FindCovering(move), describeWrite(move), channels)
+	move := d.onlyMove
+	if move == nil || !move.isOutside(channels) {
+		return
+	}
+	d.report.Counts[CountFormerHolderReads]++
+	for _, leaf := range leaves {
+		for r := leaf; r != nil && (r == move || move.isAncestorOf(r)); r = r.parent {
+			if operation.Credential != "" || !d.isUploadedBy(r, node) {
+				d.reportViolation("leak", operation, "%v follows the reassignment %s, which is outside %v", leaf, describeWrite(move), channels)
+				return
+			}
 		}
 	}
+}
+
+// isUploadedBy reports whether r was written on node, or on a client of node.
+func (d *documentChecker) isUploadedBy(r *revision, node Node) bool {
+	return slices.ContainsFunc(r.attempts, func(attempt *Operation) bool {
+		return attempt.Node == node.Name || slices.Contains(d.nodes[attempt.Node].Servers, node.Name)
+	})
 }
 
 // mayRouteTo reports whether the current channels of a state with leaves can meet channels. Only in a

@@ -80,6 +80,12 @@ func (b *builder) addMoveWithConflict(parent string) (move, stale string) {
 	return b.addWrite("hub-1", parent, "crew-2"), b.addWrite("tablet", b.addWrite("tablet", parent, "crew-1"), "crew-1")
 }
 
+// addDepot adds a server of the tablet.
+func (b *builder) addDepot() {
+	b.Nodes[2].Servers = append(b.Nodes[2].Servers, "depot")
+	b.Nodes = append(b.Nodes, Node{Name: "depot", Channels: []string{"crew-1"}, Servers: []string{"hub-1"}})
+}
+
 // addRoutedReads shows revisions, the winner first, on both hubs, and on the tablet if it holds one of channels.
 func (b *builder) addRoutedReads(channels []string, revisions ...string) {
 	b.FinalReadsStart = b.now + 6
@@ -140,6 +146,35 @@ func TestCheck(t *testing.T) {
 			move, stale := b.addMoveWithConflict(child)
 			b.addReply(KindRead, "hub-1", stale, move).Credential = "device"
 			b.addRoutedReads([]string{"crew-2"}, stale, move)
+		}},
+		{"depot uploads its tablet's reassignment", "", func() {
+			b.addDepot()
+			move := b.addWrite("tablet", child, "crew-2")
+			b.addReply(KindFeedRow, "depot", move)
+			b.addFinalReads(move)
+		}},
+		{"depot receives a hub's reassignment", "leak", func() {
+			b.addDepot()
+			move, stale := b.addMoveWithConflict(child)
+			b.addReply(KindRead, "depot", stale, move)
+			b.addRoutedReads([]string{"crew-2"}, stale, move)
+		}},
+		{"depot shows its tablet's reassignment to a device", "leak", func() {
+			b.addDepot()
+			stale, move := b.addWrite("hub-1", b.addWrite("hub-1", child, "crew-1"), "crew-1"), b.addWrite("tablet", child, "crew-2")
+			b.addReply(KindRead, "depot", stale, move).Credential = "device"
+			b.addRoutedReads([]string{"crew-2"}, stale, move)
+		}},
+		{"depot receives an edit of its tablet's reassignment", "leak", func() {
+			b.addDepot()
+			stale, edit := b.addWrite("hub-2", child, "crew-1"), b.addWrite("hub-1", b.addWrite("tablet", child, "crew-2"), "crew-2")
+			b.addReply(KindRead, "depot", edit, stale)
+			b.addRoutedReads([]string{"crew-2"}, edit, stale)
+		}},
+		{"author of the reassignment receives an edit of it", "leak", func() {
+			stale, edit := b.addWrite("hub-2", child, "crew-1"), b.addWrite("hub-1", b.addWrite("tablet", child, "crew-2"), "crew-2")
+			b.addReply(KindRead, "tablet", edit, stale)
+			b.addRoutedReads([]string{"crew-2"}, edit, stale)
 		}},
 		{"offline edit is dropped", "lost edit", func() {
 			b.addWrite("tablet", root, "crew-1")
