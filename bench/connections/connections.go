@@ -59,7 +59,8 @@ func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 }
 
 func (s *settings) runBenchmark(ctx context.Context) (err error) {
-	if err := harness.CreateSecrets(s.Directory, nil); err != nil {
+	fleet := workload.Fleet{Seed: 1, HubCount: 1, CrewCount: crewCount, MeanDocumentCount: s.documentCount}
+	if err := errors.Join(fleet.Validate(), harness.CreateSecrets(s.Directory, nil)); err != nil {
 		return err
 	}
 	secrets, err := harness.LoadSecrets(s.Directory)
@@ -83,7 +84,7 @@ func (s *settings) runBenchmark(ctx context.Context) (err error) {
 	for crew := range crewCount {
 		manifest.Crews = append(manifest.Crews, crew)
 	}
-	deployment, err := manifest.Connect(workload.Fleet{Seed: 1, HubCount: 1, CrewCount: crewCount, MeanDocumentCount: s.documentCount}, secrets)
+	deployment, err := manifest.Connect(fleet, secrets)
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func (d *Deployment) AgeHotDocuments(ctx context.Context, nodes *cluster.Cluster
 			return err
 		}
 	}
-	tokens, err := issueTokens(ctx, hub, []credential{newCredential(writer.Name, "tablet", channels, []string{"*"})})
+	tokens, err := IssueTokens(ctx, hub, []Credential{NewCredential(writer.Name, "tablet", channels, []string{"*"})})
 	if err != nil {
 		return err
 	}

@@ -131,7 +131,7 @@ func (m *Manifest) StartSites(ctx context.Context, nodes *cluster.Cluster, fleet
 		return err
 	}
 	depots, tablets := map[int]*cluster.Node{}, map[int]*cluster.Node{}
-	var credentials []credential
+	var credentials []Credential
 	for _, crew := range m.Crews {
 		depot := fleet.GetDepot(crew)
 		crewChannel, depotChannel := workload.FormatCrewChannel(crew), workload.FormatDepotChannel(depot)
@@ -149,13 +149,13 @@ func (m *Manifest) StartSites(ctx context.Context, nodes *cluster.Cluster, fleet
 			if tablets[tablet.Index], err = addTablet(nodes, name, secrets); err != nil {
 				return err
 			}
-			credentials = append(credentials, newCredential(name, "tablet", []string{crewChannel}, []string{crewChannel, depotChannel}))
+			credentials = append(credentials, NewCredential(name, "tablet", []string{crewChannel}, []string{crewChannel, depotChannel}))
 		}
 	}
 	for _, depot := range depots {
-		credentials = append(credentials, newCredential(depot.Name, "depot", depot.Config.Links[0].Channels, []string{"*"}))
+		credentials = append(credentials, NewCredential(depot.Name, "depot", depot.Config.Links[0].Channels, []string{"*"}))
 	}
-	tokens, err := issueTokens(ctx, deployment.Hubs[fleet.GetCrewHub(m.Crews[0])], credentials)
+	tokens, err := IssueTokens(ctx, deployment.Hubs[fleet.GetCrewHub(m.Crews[0])], credentials)
 	if err != nil {
 		return err
 	}
@@ -202,17 +202,20 @@ func addTablet(nodes *cluster.Cluster, name string, secrets Secrets) (*cluster.N
 	return node, nil
 }
 
-type credential struct {
+// Credential is an element of the body of POST /_credentials.
+type Credential struct {
 	Name   string                         `json:"name"`
 	Role   string                         `json:"role"`
 	Grants map[string]map[string][]string `json:"grants"`
 }
 
-func newCredential(name, role string, read, write []string) credential {
-	return credential{name, role, map[string]map[string][]string{DatabaseName: {"read": read, "write": write}}}
+// NewCredential returns a credential with grants in DatabaseName.
+func NewCredential(name, role string, read, write []string) Credential {
+	return Credential{name, role, map[string]map[string][]string{DatabaseName: {"read": read, "write": write}}}
 }
 
-func issueTokens(ctx context.Context, hub *Node, credentials []credential) (map[string]string, error) {
+// IssueTokens returns the token of each of credentials, by name.
+func IssueTokens(ctx context.Context, hub *Node, credentials []Credential) (map[string]string, error) {
 	var response struct {
 		Credentials []struct {
 			Name  string `json:"name"`

@@ -25,12 +25,12 @@ type coppiceSystem struct {
 func (c *coppiceSystem) start(ctx context.Context) (_ *harness.Deployment, err error) {
 	var serverAddresses []string
 	if !c.usesLoopback {
-		if c.manifest.Network, err = harness.NewNetwork(c.machines.getNetworkOptions(c.fleet.Seed), c.fleet.DepotCount, c.congestionControl); err != nil {
+		if c.manifest.Network, err = harness.NewNetwork(c.machines.GetNetworkOptions(c.fleet.Seed), c.fleet.DepotCount, c.congestionControl); err != nil {
 			return nil, err
 		}
 		serverAddresses = c.manifest.Network.ListServerAddresses(c.fleet)
 	}
-	if c.secrets, err = c.machines.shareSecrets(filepath.Join(c.Directory, "secrets"), serverAddresses); err != nil {
+	if c.secrets, err = c.machines.ShareSecrets(filepath.Join(c.Directory, "secrets"), serverAddresses); err != nil {
 		return nil, err
 	}
 	for _, directory := range []string{c.Directory, c.siteDirectory} {
@@ -43,10 +43,10 @@ func (c *coppiceSystem) start(ctx context.Context) (_ *harness.Deployment, err e
 	if err := c.startHubs(ctx, c.clusters[0]); err != nil {
 		return nil, err
 	}
-	if err := c.machines.waitForAll(); err != nil {
+	if err := c.machines.WaitForAll(); err != nil {
 		return nil, err
 	}
-	c.manifest.Crews = c.fleet.ListCrews(func(crew int) bool { return c.machines.runsShare(crew, c.fleet.HubCount) })
+	c.manifest.Crews = c.fleet.ListCrews(func(crew int) bool { return c.machines.RunsShare(crew, c.fleet.HubCount) })
 	if len(c.manifest.Crews) > 0 {
 		if err := c.manifest.StartSites(ctx, c.clusters[1], c.fleet, c.secrets); err != nil {
 			return nil, err
@@ -77,7 +77,7 @@ func (c *coppiceSystem) startHubs(ctx context.Context, nodes *cluster.Cluster) e
 // addHub records the hub's address, and adds it to nodes if it runs on this machine.
 func (c *coppiceSystem) addHub(nodes *cluster.Cluster, index int) error {
 	process, network := &c.manifest.Hubs[index], c.manifest.Network
-	if !c.machines.runsHub(index) {
+	if !c.machines.RunsHub(index) {
 		process.URL = "https://" + network.GetHubAddress(index).String()
 		return nil
 	}

@@ -38,7 +38,7 @@ type run struct {
 
 func runStorm(ctx context.Context, s settings) (_ harness.Report, err error) {
 	r := &run{settings: s, hubLoads: map[int]*harness.HubLoad{}}
-	if s.machines.isSingle() {
+	if s.machines.IsSingle() {
 		if r.cores, err = assignCores(s.fleet.HubCount, s.hubCoreCount); err != nil {
 			return r.report, err
 		}
@@ -61,12 +61,12 @@ func runStorm(ctx context.Context, s settings) (_ harness.Report, err error) {
 	if err := r.runPhases(ctx); err != nil {
 		return r.report, err
 	}
-	return r.machines.mergeReports(r.report)
+	return r.machines.MergeReports(r.report)
 }
 
 func (r *run) runPhases(ctx context.Context) error {
 	var timings []string
-	defer func() { r.machines.printf("%-19s %s\n", "phases", strings.Join(timings, ", ")) }()
+	defer func() { r.machines.Printf("%-19s %s\n", "phases", strings.Join(timings, ", ")) }()
 	for _, phase := range []struct {
 		name string
 		run  func(context.Context) error
@@ -89,7 +89,7 @@ func (r *run) runPhases(ctx context.Context) error {
 		err := phase.run(phaseContext)
 		cancel()
 		if err == nil {
-			err = r.machines.waitForAll()
+			err = r.machines.WaitForAll()
 		}
 		if seconds := time.Since(start).Seconds(); seconds >= 0.05 {
 			timings = append(timings, fmt.Sprintf("%s %.1f s", phase.name, seconds))
@@ -103,7 +103,7 @@ func (r *run) runPhases(ctx context.Context) error {
 
 // selectHubCrews returns the crews whose region's hub runs on this machine, which writes for them.
 func (r *run) selectHubCrews() *harness.Deployment {
-	return r.deployment.SelectCrews(func(crew int) bool { return r.machines.runsHub(r.fleet.GetCrewHub(crew)) })
+	return r.deployment.SelectCrews(func(crew int) bool { return r.machines.RunsHub(r.fleet.GetCrewHub(crew)) })
 }
 
 // age runs one writer for all the crews of this machine's hubs.
@@ -113,7 +113,7 @@ func (r *run) age(ctx context.Context) error {
 		return nil
 	}
 	system := r.system.(*coppiceSystem)
-	if err := deployment.AgeHotDocuments(ctx, system.clusters[1], deployment.Hubs[r.machines.index], system.secrets); err != nil {
+	if err := deployment.AgeHotDocuments(ctx, system.clusters[1], deployment.Hubs[r.machines.Index], system.secrets); err != nil {
 		return err
 	}
 	return deployment.WaitUntilServersConverge(ctx)
@@ -127,7 +127,7 @@ func (r *run) settle(ctx context.Context) error {
 	const interval, idleCoreCount = 250 * time.Millisecond, 0.2
 	var processIDs []int
 	for index, hub := range r.deployment.Hubs {
-		if !r.machines.runsHub(index) {
+		if !r.machines.RunsHub(index) {
 			continue
 		}
 		load, err := r.deployment.PrepareHubLoad(ctx, index, r.hubLoad)
@@ -152,7 +152,7 @@ func (r *run) measure(ctx context.Context) (err error) {
 	r.storm.Tablets = r.deployment.ListTablets(r.deployment.Crews...)
 	storm, err := r.deployment.PrepareStorm(ctx, r.storm)
 	if err == nil {
-		err = r.machines.waitForAll()
+		err = r.machines.WaitForAll()
 	}
 	if err != nil {
 		return err
@@ -197,7 +197,7 @@ func (r *run) measure(ctx context.Context) (err error) {
 			return errors.Join(harness.Sleep(ctx, time.Until(start.Add(r.storm.Duration/2))), r.system.(*coppiceSystem).setHubFailed(ctx, true))
 		})
 	}
-	r.report = storm.Run(ctx, start, func() { err = r.machines.waitForAll(); endPeriod() })
+	r.report = storm.Run(ctx, start, func() { err = r.machines.WaitForAll(); endPeriod() })
 	err = errors.Join(err, tasks.Wait(), storm.StopContinuousLinks(ctx))
 	for index, report := range hubReports {
 		if writes := report.Interactive; writes.FailureCount > 0 && (r.hubFailure != killFailure || index > 0) {
@@ -210,7 +210,7 @@ func (r *run) measure(ctx context.Context) (err error) {
 
 func (r *run) converge(ctx context.Context) error {
 	if r.hubFailure != "" {
-		if err := errors.Join(r.system.(*coppiceSystem).setHubFailed(ctx, false), r.machines.waitForAll()); err != nil {
+		if err := errors.Join(r.system.(*coppiceSystem).setHubFailed(ctx, false), r.machines.WaitForAll()); err != nil {
 			return err
 		}
 	}
@@ -220,12 +220,12 @@ func (r *run) converge(ctx context.Context) error {
 // verify reads each tablet as the storm left it, with no further sync.
 func (r *run) verify(ctx context.Context) error {
 	selectAll := func(int) bool { return true }
-	deployment, isHubMachine := r.deployment, !r.machines.isSingle() && len(r.hubLoads) > 0
+	deployment, isHubMachine := r.deployment, !r.machines.IsSingle() && len(r.hubLoads) > 0
 	if isHubMachine {
 		deployment = deployment.SelectCrews(selectAll)
 	}
 	findings, err := deployment.Verify(ctx, harness.Verification{
-		HasReturned: selectAll, IsChecked: func(int) bool { return !isHubMachine }, IsLocal: !r.machines.isSingle(), SkipsRemoteServers: !isHubMachine,
+		HasReturned: selectAll, IsChecked: func(int) bool { return !isHubMachine }, IsLocal: !r.machines.IsSingle(), SkipsRemoteServers: !isHubMachine,
 	})
 	r.report.Findings.Add(findings)
 	for _, load := range r.hubLoads {
@@ -247,11 +247,11 @@ func (r *run) measureBareTransfers(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := r.machines.waitForAll(); err != nil {
+	if err := r.machines.WaitForAll(); err != nil {
 		return err
 	}
 	if r.report.BareTransfers, err = harness.RunBareTransfers(ctx, r.deployment.ListBareTransfers(&r.report), secrets, r.storm.Timeout); err != nil {
 		return err
 	}
-	return r.machines.waitForAll() // the servers stop with ctx
+	return r.machines.WaitForAll() // the servers stop with ctx
 }

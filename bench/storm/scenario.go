@@ -108,7 +108,7 @@ func applyScenario(s settings, names string) (settings, error) {
 	switch {
 	case s.couchDB != "" && (s.hubFailure != "" || hasDepots || s.fleet.PhotoFraction > 0 || s.fleet.AgeDays > 0):
 		return s, errors.New("the CouchDB tablet has no failover, depots, photos or age")
-	case s.usesLoopback && (needsPackets || s.hasBareTransfers || !s.machines.isSingle()):
+	case s.usesLoopback && (needsPackets || s.hasBareTransfers || !s.machines.IsSingle()):
 		return s, fmt.Errorf("scenario %s runs on loopback, which has no loss, breaks, continuous links, silent hub, -bare or -machines", names)
 	case s.hubFailure != "" && s.fleet.HubCount < 2:
 		return s, fmt.Errorf("scenario %s needs at least 2 hubs", names)

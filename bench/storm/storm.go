@@ -38,7 +38,7 @@ type settings struct {
 	offlineDuration time.Duration
 	ageDays         int
 
-	machines *machineGroup
+	machines *harness.MachineGroup
 	// usesLoopback replaces the packet network with loopback and TCP proxies.
 	usesLoopback      bool
 	congestionControl string
@@ -61,8 +61,8 @@ const ratePerHubCore = 8000.0 / 120 / 16
 var Command = harness.Command{Name: "storm", Description: "time and verify the catch-up of returning tablets", Declare: declareFlags}
 
 func declareFlags(flags *flag.FlagSet) harness.RunFunc {
-	s := settings{machines: &machineGroup{}}
-	s.machines.declareFlags(flags)
+	s := settings{machines: &harness.MachineGroup{}}
+	s.machines.DeclareFlags(flags)
 	scenarioNames := flags.String("scenario", "lan", "comma-separated scenarios, each on a new fleet; a plus sign combines them:\n"+describeScenarios())
 	algorithms := flags.String("congestion", "cubic", "comma-separated default congestion control algorithms of the servers")
 	baselines := flags.String("baseline", "", "comma-separated coppice `executables` that alternate with -binary")
@@ -109,7 +109,7 @@ func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		if err := s.machines.join(ctx, s.fleet.HubCount); err != nil {
+		if err := s.machines.Join(ctx, s.fleet.HubCount); err != nil {
 			return err
 		}
 		return runAll(ctx, runs, *latencyLimit)
@@ -150,7 +150,7 @@ func runAll(ctx context.Context, runs []settings, latencyLimit time.Duration) er
 		if err != nil {
 			return err
 		}
-		if len(runs) > 1 && run.machines.index == 0 {
+		if len(runs) > 1 && run.machines.Index == 0 {
 			if index == 0 {
 				fmt.Fprintf(table, "== run\t%s\n", harness.SummaryHeader)
 			}
@@ -192,7 +192,7 @@ func runAndPrint(ctx context.Context, s settings) (harness.Report, error) {
 	if s.fleet.HubCount == 1 && s.fleet.DepotCount == 0 && s.fleet.RoamingFraction > 0 && s.couchDB == "" {
 		s.fleet.DepotCount = 1 // tablets without a checkpoint need another server for their first sync
 	}
-	if s.fleet.DepotCount > 0 && !s.machines.isSingle() {
+	if s.fleet.DepotCount > 0 && !s.machines.IsSingle() {
 		return harness.Report{}, errors.New("-machines has no depots, which one hub needs for roaming tablets; bench fleet has them")
 	}
 	if err := s.fleet.Validate(); err != nil {
@@ -211,15 +211,15 @@ func runAndPrint(ctx context.Context, s settings) (harness.Report, error) {
 		// CouchDB's merge rule cannot avoid these, so they are counted and reported.
 		toleratedViolations = []string{workload.FalseConflict}
 	}
-	s.machines.printf("== %s: %d tablets in %.1f s (%.1f/s), %d hubs of %d cores, %d depots\n", s.formatName(),
+	s.machines.Printf("== %s: %d tablets in %.1f s (%.1f/s), %d hubs of %d cores, %d depots\n", s.formatName(),
 		s.tabletCount, s.storm.Duration.Seconds(), float64(s.tabletCount)/s.storm.Duration.Seconds(), s.fleet.HubCount, s.hubCoreCount, s.fleet.DepotCount)
 	report, err := runStorm(ctx, s)
-	s.machines.printf("%s", report.Format())
+	s.machines.Printf("%s", report.Format())
 	if s.storm.Link.RoundTrip > 0 && len(report.CatchUps) > 0 {
-		s.machines.printf("%-19s p50 is %.1f round-trip times, including all handshakes\n", "round trips",
+		s.machines.Printf("%-19s p50 is %.1f round-trip times, including all handshakes\n", "round trips",
 			harness.ComputePercentile(report.ListLatencies(), 50)/s.storm.Link.RoundTrip.Seconds())
 	}
-	if s.outputDirectory != "" && s.machines.index == 0 {
+	if s.outputDirectory != "" && s.machines.Index == 0 {
 		err = errors.Join(err, report.Save(filepath.Join(s.outputDirectory, s.formatName()+".json")))
 	}
 	return report, errors.Join(err, report.Check(toleratedViolations...))

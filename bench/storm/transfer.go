@@ -20,8 +20,8 @@ import (
 var TransferCommand = harness.Command{Name: "transfer", Description: "time bare TLS transfers over the links of a storm", Declare: declareTransferFlags}
 
 func declareTransferFlags(flags *flag.FlagSet) harness.RunFunc {
-	s := settings{machines: &machineGroup{}, fleet: workload.Fleet{Seed: 1, HubCount: 1}}
-	s.machines.declareFlags(flags)
+	s := settings{machines: &harness.MachineGroup{}, fleet: workload.Fleet{Seed: 1, HubCount: 1}}
+	s.machines.DeclareFlags(flags)
 	scenario := flags.String("link", "cellular", "the scenario of the storm whose link is used")
 	sizes := flags.String("bytes", "140000,690000", "comma-separated download sizes, with TLS")
 	uploadBytes := flags.Int64("upload-bytes", 3000, "upload size, with TLS")
@@ -33,7 +33,7 @@ func declareTransferFlags(flags *flag.FlagSet) harness.RunFunc {
 		defer cancel()
 		s, err := applyScenario(s, *scenario)
 		if err == nil {
-			err = s.machines.join(ctx, s.fleet.HubCount)
+			err = s.machines.Join(ctx, s.fleet.HubCount)
 		}
 		if err != nil {
 			return err
@@ -46,7 +46,7 @@ func declareTransferFlags(flags *flag.FlagSet) harness.RunFunc {
 			}
 			for s.congestionControl = range strings.SplitSeq(*algorithms, ",") {
 				report, err := runTransfers(ctx, s, model)
-				s.machines.printf("%-6s %s", s.congestionControl, report.Format())
+				s.machines.Printf("%-6s %s", s.congestionControl, report.Format())
 				if err := errors.Join(err, report.Check()); err != nil {
 					return err
 				}
@@ -65,16 +65,16 @@ func runTransfers(ctx context.Context, s settings, model harness.CatchUp) (repor
 		return report, err
 	}
 	defer os.RemoveAll(directory)
-	network, err := harness.NewNetwork(s.machines.getNetworkOptions(s.fleet.Seed), 0, s.congestionControl)
+	network, err := harness.NewNetwork(s.machines.GetNetworkOptions(s.fleet.Seed), 0, s.congestionControl)
 	if err != nil {
 		return report, err
 	}
 	defer func() { err = errors.Join(err, network.Close()) }()
-	secrets, err := s.machines.shareSecrets(directory, network.ListServerAddresses(s.fleet))
+	secrets, err := s.machines.ShareSecrets(directory, network.ListServerAddresses(s.fleet))
 	if err != nil {
 		return report, err
 	}
-	if s.machines.runsHub(0) {
+	if s.machines.RunsHub(0) {
 		host, err := network.AddServerHost(0)
 		if err == nil {
 			err = harness.ServeBareTransfers(ctx, host, secrets)
@@ -85,7 +85,7 @@ func runTransfers(ctx context.Context, s settings, model harness.CatchUp) (repor
 	}
 	var transfers []harness.BareTransfer
 	for index := range s.tabletCount {
-		if s.machines.runsShare(index, s.fleet.HubCount) {
+		if s.machines.RunsShare(index, s.fleet.HubCount) {
 			host, err := network.AddTabletHost()
 			if err != nil {
 				return report, err
@@ -95,11 +95,11 @@ func runTransfers(ctx context.Context, s settings, model harness.CatchUp) (repor
 			transfers = append(transfers, harness.BareTransfer{Host: host, Server: network.GetHubAddress(0).Addr(), Model: model})
 		}
 	}
-	if err := s.machines.waitForAll(); err != nil {
+	if err := s.machines.WaitForAll(); err != nil {
 		return report, err
 	}
 	if report.BareTransfers, err = harness.RunBareTransfers(ctx, transfers, secrets, 5*time.Minute); err != nil {
 		return report, err
 	}
-	return s.machines.mergeReports(report)
+	return s.machines.MergeReports(report)
 }
