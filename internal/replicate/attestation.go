@@ -35,7 +35,7 @@ type SentDocument struct {
 
 // includesAssignment reports whether haveSet includes the assignment in transfer. It does not if the peer
 // has only created the same id, or has kept a state from before the document returned to its channels.
-func (s *sender) includesAssignment(haveSet []byte, transfer *store.Transfer) bool {
+func (s *session) includesAssignment(haveSet []byte, transfer *store.Transfer) bool {
 	if len(haveSet) == 0 || !transfer.IsReassigned || s.options.Attestor == nil {
 		return len(haveSet) > 0
 	}
@@ -49,7 +49,7 @@ func (s *sender) includesAssignment(haveSet []byte, transfer *store.Transfer) bo
 	return !slices.ContainsFunc(assignment.Channels, func(channel string) bool { return held.GetChannelNumber(channel) < assignment.Number })
 }
 
-func (s *sender) appendSentDocument(documents []SentDocument, id string, transfer *store.Transfer, holdsAssignment bool) []SentDocument {
+func (s *session) appendSentDocument(documents []SentDocument, id string, transfer *store.Transfer, holdsAssignment bool) []SentDocument {
 	if s.options.Attestor == nil || !s.isClient && transfer.History == nil {
 		return documents
 	}
@@ -60,7 +60,7 @@ func (s *sender) appendSentDocument(documents []SentDocument, id string, transfe
 }
 
 // sendAttestations precedes the frame that holds documents.
-func (s *sender) sendAttestations(ctx context.Context, documents []SentDocument) error {
+func (s *session) sendAttestations(ctx context.Context, documents []SentDocument) error {
 	if len(documents) == 0 {
 		return nil
 	}
@@ -75,7 +75,7 @@ func (s *sender) sendAttestations(ctx context.Context, documents []SentDocument)
 	return s.connection.writeMessage(message)
 }
 
-func (s *sender) listAttestations(documents []SentDocument) (*protocol.Attestations, error) {
+func (s *session) listAttestations(documents []SentDocument) (*protocol.Attestations, error) {
 	message := new(protocol.Attestations)
 	if len(documents) == 0 {
 		return message, nil
@@ -92,23 +92,23 @@ func (s *sender) listAttestations(documents []SentDocument) (*protocol.Attestati
 }
 
 // handleAttestations keeps earlier attestations only for documents whose bodies may still be staged.
-func (r *receiver) handleAttestations(ctx context.Context, message *protocol.Attestations) error {
-	if r.options.Attestor == nil {
+func (m *downloadManager) handleAttestations(ctx context.Context, message *protocol.Attestations) error {
+	if m.options.Attestor == nil {
 		return nil
 	}
-	if err := r.finishMerges(); err != nil {
+	if err := m.merges.finishMerges(); err != nil {
 		return err
 	}
-	return r.schedule(ctx, func() error {
-		accepted, err := r.options.Attestor.AcceptAttestations(message.Signed, func(id string) bool { return r.checkpoint.deferred[id] != "" })
-		if r.attestations == nil {
-			r.attestations = make(map[string][]store.Attestation)
+	return m.schedule(ctx, func() error {
+		accepted, err := m.options.Attestor.AcceptAttestations(message.Signed, func(id string) bool { return m.checkpoint.deferred[id] != "" })
+		if m.attestations == nil {
+			m.attestations = make(map[string][]store.Attestation)
 		}
-		maps.DeleteFunc(r.attestations, func(id string, _ []store.Attestation) bool { return r.downloads[id] == nil })
-		maps.Copy(r.attestations, accepted)
+		maps.DeleteFunc(m.attestations, func(id string, _ []store.Attestation) bool { return m.byID[id] == nil })
+		maps.Copy(m.attestations, accepted)
 		return err
 	})
 }
 
 // findAttestations is called by the store, never concurrently with handleAttestations.
-func (r *receiver) findAttestations(id string) []store.Attestation { return r.attestations[id] }
+func (m *downloadManager) findAttestations(id string) []store.Attestation { return m.attestations[id] }

@@ -156,20 +156,20 @@ func (s *session) fetchChannelLists(ctx context.Context, sha [32]byte) ([]byte, 
 }
 
 // encodeSubscribeCursors leaves out the names of the channels if many have a position of their own.
-func (r *receiver) encodeSubscribeCursors() []protocol.Cursor {
-	encoded := encodeCursors(r.cursors)
-	if len(encoded) <= maxListedCursors || !r.hasCapability(protocol.CapabilityChannelDigest) {
+func (c *checkpointer) encodeSubscribeCursors() []protocol.Cursor {
+	encoded := encodeCursors(c.cursors)
+	if len(encoded) <= maxListedCursors || !c.hasCapability(protocol.CapabilityChannelDigest) {
 		return encoded
 	}
-	encoded = make([]protocol.Cursor, len(r.cursors))
-	for index, cursor := range r.cursors {
+	encoded = make([]protocol.Cursor, len(c.cursors))
+	for index, cursor := range c.cursors {
 		encoded[index].After = cursor.After
 	}
 	return encoded
 }
 
 // decodeSubscribeCursors returns the position of each channel that cursors names.
-func (s *sender) decodeSubscribeCursors(cursors []protocol.Cursor) map[string]uint64 {
+func (s *session) decodeSubscribeCursors(cursors []protocol.Cursor) map[string]uint64 {
 	channels := s.local.SentChannels
 	isUnnamed := len(cursors) > 1 && len(cursors) == len(channels) && !slices.ContainsFunc(cursors, func(c protocol.Cursor) bool { return c.Channel != "" })
 	positions := make(map[string]uint64, len(cursors))

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -57,18 +56,4 @@ func (d *Direction) ListRefusals() (listed []Deferral, count int) {
 		return listed, d.DeferredCount
 	}
 	return listed, len(listed)
-}
-
-// listChangedRefusals returns a list longer than the base protocol permits, once after each change.
-// A peer needs every ID to tell its own clients. A resumed session has no room for it.
-func (r *receiver) listChangedRefusals(isSettled bool) []protocol.Deferral {
-	if len(r.checkpoint.deferred) <= protocol.MaxReportedDeferred {
-		r.sentRefusals = nil
-	} else if isSettled && !r.isResumed && r.hasCapability(protocol.CapabilityNotices) {
-		if entries := r.checkpoint.listDeferred(r.peer.GetRefusalLimit()); !slices.Equal(entries, r.sentRefusals) {
-			r.sentRefusals = entries
-			return entries
-		}
-	}
-	return nil
 }

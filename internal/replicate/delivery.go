@@ -126,17 +126,17 @@ func (d *deliveries) recordDelivery(tracker *deliveryTracker, direction *Directi
 }
 
 // getDelivery returns nil until the refusals of earlier sessions have been retried.
-func (r *receiver) getDelivery() *protocol.Delivery {
-	if !r.hasFinishedRound {
+func (q *retryQueue) getDelivery() *protocol.Delivery {
+	if !q.hasFinishedRound {
 		return nil
 	}
-	c := r.checkpoint
+	c := q.checkpoint
 	return &protocol.Delivery{Through: c.delivery.getThrough(), RefusedCount: uint64(len(c.deferred) - len(c.delivery.pending))}
 }
 
 // inferDelivery also serves a peer without CapabilityDelivery, while that has nothing in transfer.
-func (s *sender) inferDelivery(m *protocol.Acknowledgement) *protocol.Delivery {
-	hasReachedEnd := s.firstCompletePage > 0 && m.PageCount >= s.firstCompletePage
+func (q *pageQueue) inferDelivery(m *protocol.Acknowledgement) *protocol.Delivery {
+	hasReachedEnd := q.firstCompletePage > 0 && m.PageCount >= q.firstCompletePage
 	if m.Delivery == nil && hasReachedEnd && (m.DeferredCount == 0 || m.Settled) {
 		return &protocol.Delivery{Through: m.Through, RefusedCount: m.DeferredCount}
 	}

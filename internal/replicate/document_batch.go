@@ -24,8 +24,8 @@ type documentBatch struct {
 // segmentBoundary holds indexes in documentBatch.documents and documentBatch.sent.
 type segmentBoundary struct{ documentIndex, sentIndex int }
 
-func (s *sender) newDocumentBatch(inlineBytes int) *documentBatch {
-	return &documentBatch{inlineBytes: inlineBytes, data: s.engine.framer.GetBuffer()}
+func (e *documentEncoder) newDocumentBatch(inlineBytes int) *documentBatch {
+	return &documentBatch{inlineBytes: inlineBytes, data: e.engine.framer.GetBuffer()}
 }
 
 func (b *documentBatch) releaseBuffers(framer *protocol.Framer) { framer.PutBuffer(b.data) }

@@ -79,88 +79,9 @@ const (
 	feedPulled
 )
 
-// computeFeedStage returns the stage of the pull from which this client scans its feed. Until then it
-// pushes only offline edits, which move no checkpoint, so a resumed session waits only for a hint, and only a few in a row do.
-func (s *sender) computeFeedStage() pullStage {
-	const maxWaitCount = 3
-	mayWait := !s.isResumed
-	if s.isClient && s.isResumed && s.hasHint {
-		s.server.hintWaitCount++
-		mayWait = s.server.hintWaitCount <= maxWaitCount
-		if s.server.hintWaitCount > 1 {
-			s.editStage = conflictsMerged // The previous session has pushed the same edits.
-		}
-	} else if s.server != nil {
-		s.server.hintWaitCount = 0
+func (s *session) raisePullStage(stage pullStage) {
+	if s.pullStage.Load() < stage {
+		s.pullStage.Store(stage)
+		notify.Send(s.senderWake)
 	}
-	switch {
-	case !s.isClient || !s.local.Receives || s.local.Peer || !mayWait || s.edits.isPartial:
-		return 0
-	case s.hasHint || !hasPosition(s.cursors) && s.local.DocumentCount > 0:
-		return feedPulled // The pull shows what the server holds.
-	case len(s.edits.entries) > 0 && s.push != nil:
-		return conflictsMerged
-	}
-	return 0
-}
-
-// followPull queues the offline edits that the stage of the pull admits, and starts the feed once it may.
-func (s *sender) followPull(ctx context.Context) error {
-	stage := s.pullStage.Load()
-	if s.feedStage == 0 || s.hasUnsentPage() || !s.isPageWindowOpen() {
-		return nil
-	}
-	// A feed that is only offered would take a round trip more for the edits.
-	if editStage := min(stage, conflictsMerged); editStage > s.editStage && (stage < s.feedStage || !s.isPushing) {
-		s.editStage = editStage
-		if err := s.queueOfflineEdits(ctx, editStage); err != nil || s.unsentPage != nil {
-			return err
-		}
-	}
-	if stage >= s.feedStage {
-		if s.feedStage == feedPulled {
-			s.addKnownDigests(s.peerDigests)
-		}
-		s.feedStage = 0
-	}
-	return nil
-}
-
-// queueOfflineEdits sets unsentPage if stage admits edits that are not sent yet.
-func (s *sender) queueOfflineEdits(ctx context.Context, stage pullStage) error {
-	edits := s.edits
-	if stage == conflictsMerged && len(s.conflicts) > 0 {
-		var err error
-		if edits, err = s.listOfflineEdits(ctx); err != nil {
-			return err
-		}
-	}
-	page, digests := &outgoingPage{highWatermark: edits.highWatermark, isPushed: s.push != nil}, make(map[string]uint64)
-	if page.isPushed {
-		page.base = max(s.push.Base, s.options.UploadedSequence)
-	}
-	for _, entry := range edits.entries {
-		if s.knownDigests[entry.ID] != uint64(entry.Digest) && (stage >= conflictsMerged || !s.conflicts.contains(entry.ID)) {
-			digests[entry.ID] = uint64(entry.Digest)
-			page.entries = append(page.entries, pageEntry{Entry: entry, digest: uint64(entry.Digest), isPushed: true})
-		}
-	}
-	if len(page.entries) > 0 {
-		s.addKnownDigests(digests)
-		s.unsentPage = page
-	}
-	return nil
-}
-
-func (r *receiver) raisePullStage(stage pullStage) {
-	if r.pullStage.Load() < stage {
-		r.pullStage.Store(stage)
-		notify.Send(r.senderWake)
-	}
-}
-
-// finishPull passes peerDigests to the sender.
-func (r *receiver) finishPull() {
-	r.recordsDigests = false
-	r.raisePullStage(feedPulled)
 }

@@ -3,8 +3,10 @@ package replicate
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -17,6 +19,24 @@ const (
 	// restoreBatchSize bounds the downloads of earlier sessions that are restored between two messages.
 	restoreBatchSize = 256
 )
+
+// downloadManager takes each download from its first fetch to its merge.
+type downloadManager struct {
+	*session
+	checkpoint *checkpointer
+	comparer   *offerComparer
+	merges     *mergePipeline
+	retries    *retryQueue
+	removals   *removalRepeater
+	staging    *stagingArea
+	fetches    *fetchQueue
+
+	byID             map[string]*download
+	queuedStateBytes int64
+	// unrestoredIDs lists the documents that an earlier session left in transfer.
+	unrestoredIDs []string
+	attestations  map[string][]store.Attestation // by document id
+}
 
 // download is a document that one reply could not deliver. Its state is staged, having come with
 // the reply or as a staged transfer. Then the attachments and bodies of that state are fetched, and it is
@@ -34,151 +54,156 @@ type download struct {
 	isRestored bool
 	// isFirstAttempt tells that the document was not deferred before.
 	isFirstAttempt bool
+	// isRemoved tells that the download has ended. Its fetches may still be unanswered.
+	isRemoved bool
 }
 
 // startDownload returns nil if id has a download already, whose state may now be out of date.
-func (r *receiver) startDownload(id string) *download {
-	r.checkpoint.setStagedState(id, 0)
-	if r.downloads[id] != nil {
+func (m *downloadManager) startDownload(id string) *download {
+	m.checkpoint.setStagedState(id, 0)
+	if m.byID[id] != nil {
 		return nil
 	}
-	d := r.addDownload(id)
-	d.isFirstAttempt = r.checkpoint.deferred[id] == ""
-	r.checkpoint.markPending(id)
-	r.deferred(id, reasonIncomplete)
+	d := m.addDownload(id)
+	d.isFirstAttempt = m.checkpoint.deferred[id] == ""
+	m.checkpoint.markPending(id)
+	m.retries.recordDeferral(id, reasonIncomplete)
 	return d
 }
 
-func (r *receiver) addDownload(id string) *download {
-	if r.downloads == nil {
-		r.downloads = make(map[string]*download)
+func (m *downloadManager) addDownload(id string) *download {
+	if m.byID == nil {
+		m.byID = make(map[string]*download)
 	}
-	r.downloads[id] = &download{id: id}
-	return r.downloads[id]
+	m.byID[id] = &download{id: id}
+	return m.byID[id]
 }
 
-func (r *receiver) setStateBytes(d *download, byteCount int64) {
-	r.queuedStateBytes, d.stateBytes = r.queuedStateBytes+byteCount-d.stateBytes, byteCount
+func (m *downloadManager) setStateBytes(d *download, byteCount int64) {
+	m.queuedStateBytes, d.stateBytes = m.queuedStateBytes+byteCount-d.stateBytes, byteCount
 }
 
-func (r *receiver) removeDownload(id string) {
-	if d := r.downloads[id]; d != nil {
-		r.setStateBytes(d, 0)
-		delete(r.downloads, id)
+func (m *downloadManager) removeDownload(id string) {
+	if d := m.byID[id]; d != nil {
+		m.setStateBytes(d, 0)
+		d.isRemoved = true
+		delete(m.byID, id)
 	}
 }
 
-// isDownloadQueueFull tells that the receiver takes no more offers until downloads finish.
-func (r *receiver) isDownloadQueueFull() bool {
-	return len(r.downloads) > r.engine.tuning.QueuedDownloads || r.queuedStateBytes > maxQueuedStateBytes
+func (m *downloadManager) isDownloading(id string) bool { return m.byID[id] != nil }
+
+// isFull tells that the receiver takes no more offers until downloads finish.
+func (m *downloadManager) isFull() bool {
+	return len(m.byID) > m.engine.tuning.QueuedDownloads || m.queuedStateBytes > maxQueuedStateBytes
 }
 
 // fetchState downloads a state of about length bytes.
-func (r *receiver) fetchState(id string, haveSet []byte, length int64) {
-	if d := r.startDownload(id); d != nil {
-		r.queueStateFetch(d, haveSet, length)
+func (m *downloadManager) fetchState(id string, haveSet []byte, length int64) {
+	if d := m.startDownload(id); d != nil {
+		m.queueStateFetch(d, haveSet, length)
 	}
 }
 
 // deferTransfer keeps a reply that lacks attachments or bodies.
-func (r *receiver) deferTransfer(incoming *store.Incoming, haveSet []byte, result *store.MergeResult) {
-	if len(result.MissingBodies) > 0 && r.canResume() {
-		r.fetchState(incoming.ID, haveSet, store.MaxTransferBodyBytes) // A staged transfer has room for more bodies.
-	} else if d := r.startDownload(incoming.ID); d != nil {
-		d.failure = r.stageTransfer(incoming)
-		r.setStateBytes(d, int64(len(incoming.Transfer)))
-		r.fetchMissing(d, result)
+func (m *downloadManager) deferTransfer(incoming *store.Incoming, haveSet []byte, result *store.MergeResult) {
+	if len(result.MissingBodies) > 0 && m.canResume() {
+		m.fetchState(incoming.ID, haveSet, store.MaxTransferBodyBytes) // A staged transfer has room for more bodies.
+	} else if d := m.startDownload(incoming.ID); d != nil {
+		d.failure = m.staging.stageTransfer(incoming)
+		m.setStateBytes(d, int64(len(incoming.Transfer)))
+		m.fetchMissing(d, result)
 	}
 }
 
 // fetchMissing handles an incomplete merge of the staged state of d.
-func (r *receiver) fetchMissing(d *download, result *store.MergeResult) {
+func (m *downloadManager) fetchMissing(d *download, result *store.MergeResult) {
 	if d.hasFetchedMissing || len(result.MissingBodies)+len(result.MissingBlobs) == 0 {
 		// The transfer only listed the bodies, or one of them is no longer that of a leaf.
-		r.removeDownload(d.id)
-		r.retryNow(d.id, reasonStaleHaveSet, func(a *attempt) {
+		m.removeDownload(d.id)
+		m.retries.retryNow(d.id, reasonStaleHaveSet, func(a *attempt) {
 			if len(result.MissingBlobs) == 0 {
 				a.staged = result.VersionVector
 			}
 		})
 		return
 	}
-	if err := r.options.Handle.PrepareDownloads(d.id, result.MissingBlobs); err != nil || d.failure != nil {
-		r.failDownload(d, errors.Join(err, d.failure))
+	if err := m.options.Handle.PrepareDownloads(d.id, result.MissingBlobs); err != nil || d.failure != nil {
+		m.failDownload(d, errors.Join(err, d.failure))
 		return
 	}
 	d.hasFetchedMissing, d.missingBodies = true, result.MissingBodies
-	r.queueBodyFetch(d)
+	m.fetches.queueBodyFetch(d)
 	for _, attachment := range result.MissingBlobs {
-		r.queueFetch(&fetch{download: d, attachment: attachment}, attachment.Length)
+		m.fetches.queueFetch(&fetch{download: d, attachment: attachment}, attachment.Length)
 	}
 }
 
 // restoreDownloads continues the next of the downloads of earlier sessions.
-func (r *receiver) restoreDownloads(ctx context.Context) error {
-	count := min(len(r.unrestoredIDs), restoreBatchSize)
-	ids := r.unrestoredIDs[:count]
-	r.unrestoredIDs = r.unrestoredIDs[count:]
+func (m *downloadManager) restoreDownloads(ctx context.Context) error {
+	count := min(len(m.unrestoredIDs), restoreBatchSize)
+	ids := m.unrestoredIDs[:count]
+	m.unrestoredIDs = m.unrestoredIDs[count:]
 	for _, id := range ids {
-		if r.downloads[id] != nil || !r.checkpoint.delivery.isPending(id) {
+		if m.byID[id] != nil || !m.checkpoint.delivery.isPending(id) {
 			continue // A later offer has replaced it.
 		}
-		isRestored, err := r.restoreDownload(ctx, id)
+		isRestored, err := m.restoreDownload(ctx, id)
 		if err != nil {
 			return err
 		}
 		if !isRestored {
-			r.retryQueue = append(r.retryQueue, id)
+			m.retries.urgentIDs = append(m.retries.urgentIDs, id)
 		}
 	}
 	return nil
 }
 
 // getRestoreSignal returns a channel that is ready while restoreDownloads has work.
-func (r *receiver) getRestoreSignal() <-chan time.Time {
-	if len(r.unrestoredIDs) == 0 {
+func (m *downloadManager) getRestoreSignal() <-chan time.Time {
+	if len(m.unrestoredIDs) == 0 {
 		return nil
 	}
 	return time.After(0)
 }
 
 // restoreDownload continues the download of an earlier session, or returns false.
-func (r *receiver) restoreDownload(ctx context.Context, id string) (bool, error) {
-	_, state := r.findStagedTransfer(id, stateItemName)
-	if (state.PeerID == r.peerID || state.getDigest() == r.checkpoint.stagedStates[id]) && state.Length > 0 && uint64(state.storedBytes) == state.Length {
-		d := r.addDownload(id)
-		r.setStateBytes(d, int64(state.Length))
-		d.isRestored, r.fetchedDownloads = true, append(r.fetchedDownloads, d)
+func (m *downloadManager) restoreDownload(ctx context.Context, id string) (bool, error) {
+	_, state := m.staging.findStagedTransfer(id, stateItemName)
+	if (state.PeerID == m.staging.getPeerID() || state.getDigest() == m.checkpoint.stagedStates[id]) && state.Length > 0 && uint64(state.storedBytes) == state.Length {
+		d := m.addDownload(id)
+		m.setStateBytes(d, int64(state.Length))
+		d.isRestored, m.fetches.fetchedDownloads = true, append(m.fetches.fetchedDownloads, d)
 		return true, nil
 	}
-	request := r.readItem(r.buildPeerKey(id, haveSetItemName))
+	request := m.readItem(m.staging.buildPeerKey(id, haveSetItemName))
 	if request.Length == 0 {
 		return false, nil
 	}
 	if len(request.content) == 0 {
-		comparisons, err := r.compareOffers(ctx, []store.Offer{{ID: id}})
+		comparisons, err := m.comparer.compareOffers(ctx, []store.Offer{{ID: id}})
 		if err != nil {
 			return false, err
 		}
 		request.content = comparisons[0].HaveSet
 	}
-	r.queueStateFetch(r.addDownload(id), request.content, int64(request.Length))
+	m.queueStateFetch(m.addDownload(id), request.content, int64(request.Length))
 	return true, nil
 }
 
 // mergeDownloads merges the staged states whose fetches have ended.
-func (r *receiver) mergeDownloads(ctx context.Context) error {
-	for len(r.fetchedDownloads) > 0 {
-		d := r.fetchedDownloads[0]
-		r.fetchedDownloads = r.fetchedDownloads[1:]
-		switch err := r.finishMergeOf(d.id); {
+func (m *downloadManager) mergeDownloads(ctx context.Context) error {
+	for len(m.fetches.fetchedDownloads) > 0 {
+		d := m.fetches.fetchedDownloads[0]
+		m.fetches.fetchedDownloads = m.fetches.fetchedDownloads[1:]
+		switch err := m.merges.finishMergeOf(d.id); {
 		case err != nil:
 			return err
-		case r.downloads[d.id] != d: // A later state was merged.
+		case d.isRemoved: // A later state was merged.
 		case d.failure != nil:
-			r.failDownload(d, d.failure)
+			m.failDownload(d, d.failure)
 		default:
-			if err := r.mergeDownload(ctx, d); err != nil {
+			if err := m.mergeDownload(ctx, d); err != nil {
 				return err
 			}
 		}
@@ -186,30 +211,30 @@ func (r *receiver) mergeDownloads(ctx context.Context) error {
 	return nil
 }
 
-func (r *receiver) mergeDownload(ctx context.Context, d *download) error {
-	result, isCurrent, err := r.mergeStagedState(ctx, d.id)
+func (m *downloadManager) mergeDownload(ctx context.Context, d *download) error {
+	result, isCurrent, err := m.mergeStagedState(ctx, d.id)
 	if err != nil {
 		return err
 	}
-	r.countChanges([]store.MergeResult{result})
+	m.checkpoint.countChanges([]store.MergeResult{result})
 	switch {
-	case r.downloads[d.id] != d:
+	case d.isRemoved:
 	case result.IsIncomplete:
-		r.fetchMissing(d, &result)
+		m.fetchMissing(d, &result)
 	case result.Err == nil && isCurrent:
-		r.finishDocument(d.id)
+		m.finishDocument(d.id)
 	case result.Err == nil:
-		r.discardDownload(d.id)
-		if result.Changed && r.local.Continuous {
-			delete(r.attempts, d.id)
+		m.discardDownload(d.id)
+		if result.Changed && m.local.Continuous {
+			delete(m.retries.attempts, d.id)
 		}
-		r.retryNow(d.id, reasonStaleHaveSet, nil)
+		m.retries.retryNow(d.id, reasonStaleHaveSet, nil)
 	case isCurrent || errors.Is(result.Err, revtree.ErrStaleHaveSet):
-		r.abandonDownload(d, result.Err)
-		r.handleRefusal(d.id, result.Err)
+		m.abandonDownload(d, result.Err)
+		m.retries.handleRefusal(d.id, result.Err)
 	default:
-		r.abandonDownload(d, result.Err)
-		r.retryNow(d.id, reasonStaleHaveSet, nil)
+		m.abandonDownload(d, result.Err)
+		m.retries.retryNow(d.id, reasonStaleHaveSet, nil)
 	}
 	return nil
 }
@@ -219,35 +244,116 @@ type senderError struct{ reason string }
 
 func (e *senderError) Error() string { return "the sender cannot read it: " + e.reason }
 
-func (r *receiver) failDownload(d *download, err error) {
-	isOutdated := d.isRestored || r.checkpoint.stagedStates[d.id] == 0 && d.hasFetchedMissing
-	r.abandonDownload(d, err)
+func (m *downloadManager) failDownload(d *download, err error) {
+	isOutdated := d.isRestored || m.checkpoint.stagedStates[d.id] == 0 && d.hasFetchedMissing
+	m.abandonDownload(d, err)
 	reason := "transfer of an attachment or body failed: " + err.Error()
 	switch {
 	case errors.Is(err, store.ErrDiskFull):
-		r.refuseDocument(d.id, err.Error())
+		m.retries.refuseDocument(d.id, err.Error())
 	case !errors.As(err, new(*senderError)):
-		r.refuseDocument(d.id, reason)
+		m.retries.refuseDocument(d.id, reason)
 	case isOutdated:
-		r.retryNow(d.id, reasonStaleHaveSet, nil)
+		m.retries.retryNow(d.id, reasonStaleHaveSet, nil)
 	default:
-		r.retryNow(d.id, reason, func(a *attempt) { a.count += maxAttempts / 4 })
+		m.retries.retryNow(d.id, reason, func(a *attempt) { a.count += maxAttempts / 4 })
 	}
 }
 
 // abandonDownload keeps a large state, which the next retry then need not transfer again.
-func (r *receiver) abandonDownload(d *download, cause error) {
-	if _, state := r.findStagedTransfer(d.id, stateItemName); state.Length <= firstSegmentBytes || errors.Is(cause, store.ErrDiskFull) {
-		r.discardDownload(d.id)
+func (m *downloadManager) abandonDownload(d *download, cause error) {
+	if _, state := m.staging.findStagedTransfer(d.id, stateItemName); state.Length <= firstSegmentBytes || errors.Is(cause, store.ErrDiskFull) {
+		m.discardDownload(d.id)
 	}
-	r.removeDownload(d.id)
-	r.checkpoint.setStagedState(d.id, 0)
+	m.removeDownload(d.id)
+	m.checkpoint.setStagedState(d.id, 0)
 }
 
 // discardDownload deletes what is staged of the peer's state of id.
-func (r *receiver) discardDownload(id string) {
+func (m *downloadManager) discardDownload(id string) {
 	// The items expire if this fails.
-	_ = r.options.Handle.DeleteStaged(r.buildPeerKey(id, haveSetItemName), r.buildPeerKey(id, stateItemName), r.buildPeerKey(id, bodiesItemName))
-	r.removeDownload(id)
-	r.checkpoint.setStagedState(id, 0)
+	_ = m.options.Handle.DeleteStaged(m.staging.buildPeerKey(id, haveSetItemName), m.staging.buildPeerKey(id, stateItemName), m.staging.buildPeerKey(id, bodiesItemName))
+	m.removeDownload(id)
+	m.checkpoint.setStagedState(id, 0)
+}
+
+func (m *downloadManager) clearDeferred(id string) {
+	if _, found := m.checkpoint.deferred[id]; found {
+		delete(m.checkpoint.deferred, id)
+		m.checkpoint.delivery.removePending(id)
+		m.discardDownload(id)
+		m.options.Handle.ReleaseDownloads(id)
+		m.checkpoint.isReportStale, m.checkpoint.isChanged = true, true
+	}
+}
+
+func (m *downloadManager) finishDocument(id string) {
+	m.clearDeferred(id)
+	m.checkpoint.doneCount++
+	delete(m.retries.attempts, id)
+}
+
+// queueStateFetch records the request, so that a later session continues without a round trip.
+// The record includes a large have set, whose parts must stay the same while the document changes here.
+func (m *downloadManager) queueStateFetch(d *download, haveSet []byte, length int64) {
+	key, request := m.staging.buildPeerKey(d.id, haveSetItemName), stagedItem{itemHeader: itemHeader{Length: uint64(max(length, int64(len(haveSet)), 1))}}
+	if len(haveSet) > maxInlineHaveSetBytes || m.retries.attempts[d.id].staged != nil {
+		request.content = haveSet
+	}
+	if stored := m.readItem(key); stored.Length != request.Length || len(stored.content) < len(request.content) {
+		_ = m.writeItem(key, &request.itemHeader, 0, request.content) // The document is requested again if this fails.
+	}
+	m.staging.adoptStagedTransfer(d.id, d.isFirstAttempt)
+	f := &fetch{download: d, stagedTransfer: m.staging.openStagedTransfer(d.id, stateItemName)}
+	f.stagedTransfer.haveSet = haveSet
+	m.fetches.queueFetch(f, length)
+	if f.stagedTransfer.storedBytes > 0 {
+		m.fetches.setRemainingBytes(f, int64(f.stagedTransfer.header.Length)-int64(f.stagedTransfer.storedBytes))
+	}
+}
+
+// mergeStagedState also tells whether that state includes every change that the peer has offered.
+func (m *downloadManager) mergeStagedState(ctx context.Context, id string) (result store.MergeResult, isCurrent bool, err error) {
+	err = useStagedTransfer(ctx, m.staging, id, stateItemName, func(header *itemHeader, attestations *protocol.Attestations, message *protocol.Documents) error {
+		isCurrent = header.getDigest() == m.checkpoint.stagedStates[id]
+		if len(message.Documents) != 1 {
+			result.Err = fmt.Errorf("%w: a staged transfer of %d documents", protocol.ErrMalformed, len(message.Documents))
+			return nil
+		}
+		document := &message.Documents[0]
+		document.ID = id
+		if document.Kind == protocol.KindFailure {
+			result.Err = &senderError{string(document.Data)}
+		}
+		incoming, isMergeable := m.checkpoint.convertDocument(document)
+		if !isMergeable {
+			return nil
+		}
+		if len(attestations.Signed) > 0 {
+			if err := m.handleAttestations(ctx, attestations); err != nil {
+				return err
+			}
+		}
+		return m.schedule(ctx, func() error {
+			batch := m.newMergeBatch()
+			batch.Origin, batch.Documents = m.options.Handle.Access().DeriveOrigin(header.Epoch), []store.Incoming{incoming}
+			results, err := m.options.Handle.Merge(batch)
+			if err != nil {
+				return err
+			}
+			result = results[0]
+			isOwnPosition := header.PeerID == m.staging.getPeerID() && header.Epoch == m.peer.GetCurrentEpochID()
+			if watermark := &m.checkpoint.delivery; result.Err == nil && !result.IsIncomplete && isOwnPosition && watermark.isPending(id) {
+				watermark.setPending(id, max(watermark.pending[id], header.FeedEnd))
+			}
+			return nil
+		})
+	})
+	if errors.Is(err, errStagedTransferDamaged) {
+		return store.MergeResult{Err: err}, false, nil
+	}
+	if err == nil && m.servesSubscriber() && isStaleState(&result) {
+		err = m.removals.repeatRemovals([]string{id})
+	}
+	return result, isCurrent, err
 }

@@ -24,16 +24,12 @@ const (
 	uploadSyncInterval = time.Second
 )
 
-// getFetchWindow returns the limit of unanswered fetches in stream.
-func getFetchWindow(stream uint64) int {
-	if stream == smallStream {
-		return 32
-	}
-	return 8
-}
-
-// fetchQueue holds the fetches of all downloads.
+// fetchQueue sends the fetches of all downloads, and stores the chunks that answer them.
 type fetchQueue struct {
+	*session
+	checkpoint *checkpointer
+	staging    *stagingArea
+
 	streams [protocol.StreamCount]struct {
 		queued []*fetch
 		active []*fetch // in the order of their replies
@@ -42,6 +38,16 @@ type fetchQueue struct {
 	busyTimer <-chan time.Time
 	// remainingBytes is the sum over all fetches.
 	receivedBytes, remainingBytes int64
+	// fetchedDownloads lists the downloads that have no fetch left.
+	fetchedDownloads []*download
+}
+
+// getFetchWindow returns the limit of unanswered fetches in stream.
+func getFetchWindow(stream uint64) int {
+	if stream == smallStream {
+		return 32
+	}
+	return 8
 }
 
 // fetch is for a staged transfer, for revisions in stream 0, or else for an attachment.
@@ -73,32 +79,32 @@ func (q *fetchQueue) requeueBusyFetches() {
 	q.busy, q.busyTimer = nil, nil
 }
 
-func (r *receiver) queueFetch(f *fetch, length int64) {
-	if r.canResume() {
+func (q *fetchQueue) queueFetch(f *fetch, length int64) {
+	if q.canResume() {
 		f.stream = min(smallStream+uint64(bits.Len64(uint64(length)>>13)+2)/3, protocol.StreamCount-1)
 	}
 	f.download.fetchCount++
-	r.fetches.setRemainingBytes(f, length)
-	r.fetches.streams[f.stream].queued = append(r.fetches.streams[f.stream].queued, f)
+	q.setRemainingBytes(f, length)
+	q.streams[f.stream].queued = append(q.streams[f.stream].queued, f)
 }
 
-func (r *receiver) startFetches() error {
-	for index := range r.fetches.streams {
-		stream := &r.fetches.streams[index]
-		for len(stream.queued) > 0 && len(stream.active) < getFetchWindow(uint64(index)) && (!r.isResumed || measureFetches(stream.active) < resumedControlBytes) {
+func (q *fetchQueue) startFetches() error {
+	for index := range q.streams {
+		stream := &q.streams[index]
+		for len(stream.queued) > 0 && len(stream.active) < getFetchWindow(uint64(index)) && (!q.isResumed || measureFetches(stream.active) < resumedControlBytes) {
 			f := stream.queued[0]
 			stream.queued[0], stream.queued = nil, stream.queued[1:]
-			switch message := r.buildFetch(f); {
+			switch message := q.buildFetch(f); {
 			case errors.Is(f.failure, blob.ErrBusy):
-				f.failure, r.fetches.busy = nil, append(r.fetches.busy, f)
-				if r.fetches.busyTimer == nil {
-					r.fetches.busyTimer = time.After(busyPollInterval)
+				f.failure, q.busy = nil, append(q.busy, f)
+				if q.busyTimer == nil {
+					q.busyTimer = time.After(busyPollInterval)
 				}
 			case message == nil:
-				r.finishFetch(f)
+				q.finishFetch(f)
 			default:
 				stream.active = append(stream.active, f)
-				if err := tryEnqueue(r.outbox, message); err != nil {
+				if err := tryEnqueue(q.outbox, message); err != nil {
 					return err
 				}
 			}
@@ -120,37 +126,37 @@ func measureFetches(fetches []*fetch) (byteCount int) {
 }
 
 // buildFetch returns nil if the content is not needed or cannot be stored.
-func (r *receiver) buildFetch(f *fetch) *protocol.Fetch {
+func (q *fetchQueue) buildFetch(f *fetch) *protocol.Fetch {
 	message := &protocol.Fetch{ID: f.download.id, Stream: f.stream, Revisions: f.revisions, SHA256: f.attachment.SHA256}
 	switch {
-	case r.downloads[f.download.id] != f.download || f.download.failure != nil:
+	case f.download.isRemoved || f.download.failure != nil:
 		return nil
 	case f.stagedTransfer != nil:
-		f.stagedTransfer.describeFetch(message, r.isResumed)
+		f.stagedTransfer.describeFetch(message, q.isResumed)
 	case len(f.revisions) == 0:
-		f.upload, f.failure = r.options.Handle.ResumeDownload(f.download.id, f.attachment)
+		f.upload, f.failure = q.options.Handle.ResumeDownload(f.download.id, f.attachment)
 		if f.upload == nil {
 			return nil
 		}
 		message.Offset, f.syncTime = uint64(f.upload.Offset()), time.Now()
-		r.fetches.setRemainingBytes(f, f.attachment.Length-f.upload.Offset())
+		q.setRemainingBytes(f, f.attachment.Length-f.upload.Offset())
 	}
 	return message
 }
 
-func (r *receiver) handleChunk(ctx context.Context, chunk *protocol.Chunk) error {
-	defer r.engine.framer.RecycleChunk(chunk)
-	stream := &r.fetches.streams[chunk.Stream]
+func (q *fetchQueue) handleChunk(ctx context.Context, chunk *protocol.Chunk) error {
+	defer q.engine.framer.RecycleChunk(chunk)
+	stream := &q.streams[chunk.Stream]
 	if len(stream.active) == 0 || len(chunk.Bodies) > len(stream.active[0].revisions) {
 		return fmt.Errorf("%w: a chunk that was not requested", protocol.ErrMalformed)
 	}
 	f := stream.active[0]
-	if f.failure == nil && r.downloads[f.download.id] == f.download {
-		f.failure = r.storeChunk(ctx, f, chunk)
+	if f.failure == nil && !f.download.isRemoved {
+		f.failure = q.storeChunk(ctx, f, chunk)
 		if f.failure == nil {
-			r.hasAdvanced.Store(true)
-			r.fetches.receivedBytes += int64(len(chunk.Data))
-			r.fetches.setRemainingBytes(f, max(0, f.remainingBytes-int64(len(chunk.Data))))
+			q.hasAdvanced.Store(true)
+			q.receivedBytes += int64(len(chunk.Data))
+			q.setRemainingBytes(f, max(0, f.remainingBytes-int64(len(chunk.Data))))
 		}
 	}
 	f.revisions = f.revisions[len(chunk.Bodies):]
@@ -159,22 +165,22 @@ func (r *receiver) handleChunk(ctx context.Context, chunk *protocol.Chunk) error
 	}
 	stream.active = slices.Delete(stream.active, 0, 1)
 	if chunk.NeedsHaveSet && f.stagedTransfer != nil && f.failure == nil {
-		r.fetches.requeueFetch(f)
+		q.requeueFetch(f)
 		return nil
 	}
-	r.finishFetch(f)
-	r.fetches.requeueBusyFetches() // The finished fetch may be the one that made an attachment busy.
+	q.finishFetch(f)
+	q.requeueBusyFetches() // The finished fetch may be the one that made an attachment busy.
 	return nil
 }
 
-func (r *receiver) storeChunk(ctx context.Context, f *fetch, chunk *protocol.Chunk) error {
+func (q *fetchQueue) storeChunk(ctx context.Context, f *fetch, chunk *protocol.Chunk) error {
 	switch {
 	case chunk.Failure != "":
 		return &senderError{chunk.Failure}
 	case f.stagedTransfer != nil:
-		return r.storeStagedTransferChunk(ctx, f, chunk)
+		return q.storeStagedTransferChunk(ctx, f, chunk)
 	case f.upload == nil:
-		return r.stageBodies(f.download.id, f.revisions, chunk.Bodies)
+		return q.stageBodies(f.download.id, f.revisions, chunk.Bodies)
 	}
 	if _, err := f.upload.Write(chunk.Data); err != nil {
 		return err
@@ -193,41 +199,41 @@ func (r *receiver) storeChunk(ctx context.Context, f *fetch, chunk *protocol.Chu
 	return f.upload.Sync()
 }
 
-func (r *receiver) stageBodies(id string, revisions []revtree.RevisionID, bodies [][]byte) error {
+func (q *fetchQueue) stageBodies(id string, revisions []revtree.RevisionID, bodies [][]byte) error {
 	var staged []store.StagedBody
 	for i, body := range bodies[:min(len(bodies), len(revisions))] {
 		if body != nil {
 			staged = append(staged, store.StagedBody{Revision: revisions[i], Body: body})
 		}
 	}
-	return r.options.Handle.StageBodies(id, staged)
+	return q.options.Handle.StageBodies(id, staged)
 }
 
-func (r *receiver) finishFetch(f *fetch) {
+func (q *fetchQueue) finishFetch(f *fetch) {
 	if f.upload != nil {
 		_ = f.upload.Close()
 	}
-	r.fetches.setRemainingBytes(f, 0)
+	q.setRemainingBytes(f, 0)
 	d := f.download
 	if f.failure != nil {
 		d.failure = f.failure
-	} else if f.revisions != nil && r.downloads[d.id] == d && d.failure == nil {
-		r.queueBodyFetch(d)
+	} else if f.revisions != nil && !d.isRemoved && d.failure == nil {
+		q.queueBodyFetch(d)
 	}
 	d.fetchCount--
 	if d.fetchCount == 0 {
-		r.fetchedDownloads = append(r.fetchedDownloads, d)
+		q.fetchedDownloads = append(q.fetchedDownloads, d)
 	}
 }
 
 // flushFetches stores the received parts of staged transfers.
-func (r *receiver) flushFetches() {
-	for _, stream := range r.fetches.streams {
+func (q *fetchQueue) flushFetches() {
+	for _, stream := range q.streams {
 		if len(stream.active) == 0 {
 			continue
 		}
-		if f := stream.active[0]; f.stagedTransfer != nil && f.failure == nil && r.downloads[f.download.id] == f.download {
-			f.failure = r.flushStagedTransfer(f.stagedTransfer)
+		if f := stream.active[0]; f.stagedTransfer != nil && f.failure == nil && !f.download.isRemoved {
+			f.failure = q.staging.flushStagedTransfer(f.stagedTransfer)
 		}
 	}
 }
@@ -240,4 +246,70 @@ func (q *fetchQueue) closeUploads() {
 			}
 		}
 	}
+}
+
+// queueBodyFetch asks for the next of the missing bodies of d, if any.
+func (q *fetchQueue) queueBodyFetch(d *download) {
+	count := min(len(d.missingBodies), fetchRevisionCount)
+	if count == 0 {
+		return
+	} else if q.isResumed {
+		count = min(count, resumedFetchRevisionCount)
+	}
+	f, length := &fetch{download: d, revisions: d.missingBodies[:count:count]}, max(store.MaxTransferBodyBytes, len(d.missingBodies)*documentWorkBytes)
+	d.missingBodies = d.missingBodies[count:]
+	if q.canResume() {
+		f.stagedTransfer = q.staging.openStagedTransfer(d.id, bodiesItemName)
+	}
+	q.queueFetch(f, int64(length))
+}
+
+func (q *fetchQueue) storeStagedTransferChunk(ctx context.Context, f *fetch, chunk *protocol.Chunk) error {
+	stagedTransfer := f.stagedTransfer
+	if chunk.NeedsHaveSet {
+		if chunk.HaveSetOffset >= uint64(len(stagedTransfer.haveSet)) || int(chunk.HaveSetOffset) == stagedTransfer.haveSetOffset {
+			return fmt.Errorf("%w: offset %d in a have set of %d bytes", protocol.ErrMalformed, chunk.HaveSetOffset, len(stagedTransfer.haveSet))
+		}
+		stagedTransfer.haveSetOffset = int(chunk.HaveSetOffset)
+		return nil
+	}
+	if content := chunk.StagedTransfer; content != nil {
+		if !stagedTransfer.header.matchesRange(content) || content.Offset == 0 {
+			q.staging.restartStagedTransfer(stagedTransfer, content.SHA256, content.Length)
+		}
+		if stagedTransfer.name == stateItemName {
+			f.download.isRestored = chunk.IsRetained
+			if !chunk.IsRetained {
+				q.checkpoint.setStagedState(f.download.id, stagedTransfer.header.getDigest())
+			}
+		}
+		q.setRemainingBytes(f, int64(content.Length-content.Offset))
+	}
+	if length := uint64(stagedTransfer.storedBytes + len(stagedTransfer.unstored) + len(chunk.Data)); length > stagedTransfer.header.Length {
+		return fmt.Errorf("%w: %d bytes of a staged transfer of %d", protocol.ErrMalformed, length, stagedTransfer.header.Length)
+	}
+	stagedTransfer.unstored = append(stagedTransfer.unstored, chunk.Data...)
+	if !chunk.Last && !q.isResumed && len(stagedTransfer.unstored) < maxUnstoredBytes {
+		return nil
+	}
+	if err := q.staging.flushStagedTransfer(stagedTransfer); err != nil || !chunk.Last || stagedTransfer.name == stateItemName {
+		return err
+	}
+	return q.stageTransferBodies(ctx, f)
+}
+
+// stageTransferBodies returns the revisions that the staged transfer had no room for to the download.
+func (q *fetchQueue) stageTransferBodies(ctx context.Context, f *fetch) error {
+	d := f.download
+	return useStagedTransfer(ctx, q.staging, d.id, bodiesItemName, func(_ *itemHeader, listed *protocol.Fetch, chunk *protocol.Chunk) error {
+		isListed := make(map[revtree.RevisionID]bool)
+		for _, revision := range listed.Revisions {
+			isListed[revision] = true
+		}
+		d.missingBodies = slices.DeleteFunc(slices.Concat(f.revisions, d.missingBodies), func(revision revtree.RevisionID) bool { return isListed[revision] })
+		if err := q.stageBodies(d.id, listed.Revisions, chunk.Bodies); err != nil {
+			return err
+		}
+		return q.options.Handle.DeleteStaged(f.stagedTransfer.key)
+	})
 }

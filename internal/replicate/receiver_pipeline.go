@@ -8,9 +8,11 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// mergePipeline lets consecutive frames merge concurrently. Their results are recorded in the
+// mergePipeline lets consecutive frames merge concurrently. It passes them to onMerged in the
 // order of arrival, and an offer or reply waits for the running merge of its document.
 type mergePipeline struct {
+	*session
+	onMerged      func(*frameMerge) error
 	runningMerges []*frameMerge
 	mergingIDs    map[string]bool
 	// mergeError is that of the first failed merge. No later result may move the checkpoint past it.
@@ -34,26 +36,26 @@ type frameMerge struct {
 }
 
 // startMerge merges in the background if another frame is running or expected.
-func (r *receiver) startMerge(ctx context.Context, merge *frameMerge) error {
-	for len(r.runningMerges) >= r.computeMergeLimit() {
-		if err := r.finishOldestMerge(); err != nil {
+func (p *mergePipeline) startMerge(ctx context.Context, merge *frameMerge, expectsFrame bool) error {
+	for len(p.runningMerges) >= p.computeMergeLimit() {
+		if err := p.finishOldestMerge(); err != nil {
 			return err
 		}
 	}
-	if expectsSegment := merge.segment != nil && !merge.segment.Complete; len(r.runningMerges) == 0 && !expectsSegment && !slices.ContainsFunc(r.requests, (*pendingRequest).awaitsReplies) {
-		return r.mergeInParts(ctx, merge)
+	if len(p.runningMerges) == 0 && !expectsFrame {
+		return p.mergeInParts(ctx, merge)
 	}
-	if r.mergingIDs == nil {
-		r.mergingIDs = make(map[string]bool)
+	if p.mergingIDs == nil {
+		p.mergingIDs = make(map[string]bool)
 	}
 	for i := range merge.batch.Documents {
-		r.mergingIDs[merge.batch.Documents[i].ID] = true
+		p.mergingIDs[merge.batch.Documents[i].ID] = true
 	}
-	r.runningMerges, merge.done = append(r.runningMerges, merge), make(chan struct{})
+	p.runningMerges, merge.done = append(p.runningMerges, merge), make(chan struct{})
 	go func() {
 		defer close(merge.done)
-		merge.err = r.schedule(ctx, func() (err error) {
-			merge.results, err = r.options.Handle.Merge(merge.batch)
+		merge.err = p.schedule(ctx, func() (err error) {
+			merge.results, err = p.options.Handle.Merge(merge.batch)
 			return err
 		})
 	}()
@@ -62,64 +64,68 @@ func (r *receiver) startMerge(ctx context.Context, merge *frameMerge) error {
 
 // computeMergeLimit lets one frame wait for a scheduler slot, unless other work is waiting already.
 // A session between hubs takes no slots, so the limit bounds its processors.
-func (r *receiver) computeMergeLimit() int {
+func (p *mergePipeline) computeMergeLimit() int {
 	const maxMergeCount = 8
-	if scheduler := r.engine.scheduler; !r.local.Peer && scheduler.CountWaiters() == 0 {
+	if scheduler := p.engine.scheduler; !p.local.Peer && scheduler.CountWaiters() == 0 {
 		return min(maxMergeCount, scheduler.GetInitialSlotCount()+1)
 	}
-	return r.computePartLimit()
+	return p.computePartLimit()
 }
 
-func (r *receiver) mergeInParts(ctx context.Context, merge *frameMerge) (err error) {
+func (p *mergePipeline) mergeInParts(ctx context.Context, merge *frameMerge) (err error) {
 	const minPartDocuments = 32
-	merge.results, err = scheduleParts(ctx, r.session, merge.batch.Documents, minPartDocuments, func(documents []store.Incoming) ([]store.MergeResult, error) {
+	merge.results, err = scheduleParts(ctx, p.session, merge.batch.Documents, minPartDocuments, func(documents []store.Incoming) ([]store.MergeResult, error) {
 		part := merge.batch
 		part.Documents = documents
-		return r.options.Handle.Merge(part)
+		return p.options.Handle.Merge(part)
 	})
 	if err != nil {
 		return err
 	}
-	return r.recordResults(merge)
+	return p.onMerged(merge)
 }
 
 // getOldestMergeDone returns nil if no merge is running.
-func (r *receiver) getOldestMergeDone() <-chan struct{} {
-	if len(r.runningMerges) == 0 {
+func (p *mergePipeline) getOldestMergeDone() <-chan struct{} {
+	if len(p.runningMerges) == 0 {
 		return nil
 	}
-	return r.runningMerges[0].done
+	return p.runningMerges[0].done
 }
 
-func (r *receiver) finishOldestMerge() error {
-	merge := r.runningMerges[0]
+func (p *mergePipeline) finishOldestMerge() error {
+	merge := p.runningMerges[0]
 	<-merge.done
 	for i := range merge.batch.Documents {
-		delete(r.mergingIDs, merge.batch.Documents[i].ID)
+		delete(p.mergingIDs, merge.batch.Documents[i].ID)
 	}
-	r.runningMerges = slices.Delete(r.runningMerges, 0, 1)
-	if len(r.runningMerges) == 0 {
-		r.mergingIDs = nil
+	p.runningMerges = slices.Delete(p.runningMerges, 0, 1)
+	if len(p.runningMerges) == 0 {
+		p.mergingIDs = nil
 	}
-	r.mergeError = cmp.Or(r.mergeError, merge.err)
-	if r.mergeError == nil {
-		r.mergeError = r.recordResults(merge)
+	p.mergeError = cmp.Or(p.mergeError, merge.err)
+	if p.mergeError == nil {
+		p.mergeError = p.onMerged(merge)
 	}
-	return r.mergeError
+	return p.mergeError
 }
 
 // finishMergeOf must precede the handling of each offer and reply for the document id.
-func (r *receiver) finishMergeOf(id string) (err error) {
-	for err == nil && r.mergingIDs[id] {
-		err = r.finishOldestMerge()
+func (p *mergePipeline) finishMergeOf(id string) (err error) {
+	for err == nil && p.mergingIDs[id] {
+		err = p.finishOldestMerge()
 	}
 	return err
 }
 
 // finishMerges waits for every running merge, even after one has failed.
-func (r *receiver) finishMerges() (err error) {
-	for len(r.runningMerges) > 0 {
-		err = cmp.Or(err, r.finishOldestMerge())
+func (p *mergePipeline) finishMerges() (err error) {
+	for len(p.runningMerges) > 0 {
+		err = cmp.Or(err, p.finishOldestMerge())
 	}
 	return err
+}
+
+func (s *session) newMergeBatch() store.MergeBatch {
+	return store.MergeBatch{Origin: s.options.Handle.Access().DeriveOrigin(s.peer.GetCurrentEpochID()), FromUpstream: s.hasUpstreamPeer()}
 }

@@ -42,7 +42,7 @@ func offerPages(t *testing.T, ids ...string) *pipelineFixture {
 	}
 	f.source = createDatabase("source")
 	f.receiver = newReceiver(newSession(NewEngine(Tuning{}), ClientOptions{Options: Options{Handle: createDatabase("target")}}))
-	t.Cleanup(func() { require.NoError(t, f.finishMerges()) })
+	t.Cleanup(func() { require.NoError(t, f.merges.finishMerges()) })
 	f.peer = f.engine.buildHello(&Options{Handle: f.source})
 	require.NoError(t, f.subscribe(t.Context()))
 	for index, id := range ids {
@@ -57,7 +57,7 @@ func (f *pipelineFixture) deliverMessage(message protocol.Message) {
 }
 
 func (f *pipelineFixture) offerPage(offer protocol.Offer) {
-	sequence := f.receivedPageCount + 1
+	sequence := f.pages.receivedPageCount + 1
 	f.deliverMessage(&protocol.Offers{Offers: []protocol.Offer{offer}, Through: sequence, HighWatermark: sequence})
 }
 
@@ -104,7 +104,7 @@ func TestFrameThatSpansACheckpointIsDurableWhenAcknowledged(t *testing.T) {
 	f.deliverTransfer("a")
 	f.deliverTransfer("b")
 	for pageCount := range uint64(2) {
-		require.NoError(t, f.finishOldestMerge())
+		require.NoError(t, f.merges.finishOldestMerge())
 		require.NoError(t, f.database.WaitUntilDurable()) // leaves no fsync for a lazy checkpoint to share
 		require.NoError(t, f.advance(t.Context()))
 		f.requireDurablePosition(pageCount + 1)
@@ -132,7 +132,7 @@ func TestEarlierMergeDoesNotClearALaterFailure(t *testing.T) {
 	f := offerPages(t, "a", "a")
 	f.deliverTransfer("a")
 	f.deliverMessage(&protocol.Documents{Documents: []protocol.Document{{Kind: protocol.KindFailure}}})
-	require.NoError(t, f.finishMerges())
+	require.NoError(t, f.merges.finishMerges())
 	if f.checkpoint.deferred["a"] == "" {
 		t.Error("the document is not deferred, expected a retry of its second state")
 	}

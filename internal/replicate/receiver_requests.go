@@ -1,14 +1,37 @@
 package replicate
 
 import (
-	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
 	"time"
 
+	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
 )
 
 // maxInlineHaveSetBytes holds a sketch. A resumed session sends a larger have set in parts, with a Fetch.
 const maxInlineHaveSetBytes = 1536
+
+// requestQueue sends requests, and moves the checkpoint past those that are answered and merged.
+type requestQueue struct {
+	*session
+	checkpoint *checkpointer
+	comparer   *offerComparer
+	merges     *mergePipeline
+	retries    *retryQueue
+	downloads  *downloadManager
+
+	// pending holds the unfinished requests in the order of their replies. The first sentCount are sent.
+	pending   []*pendingRequest
+	sentCount int
+	// retryCount counts the pending requests that belong to no page.
+	retryCount     int
+	requestedBytes int
+}
 
 // pendingRequest is a request that is not fully answered and merged.
 type pendingRequest struct {
@@ -36,22 +59,22 @@ func (p *pendingRequest) holdsPosition() bool { return p.page != nil && !p.isPus
 
 // queueRequests queues requests for items that are like template. A resumed session makes them
 // small, and only the first names documents by their index in the page.
-func (r *receiver) queueRequests(template pendingRequest, items []protocol.RequestItem) {
+func (q *requestQueue) queueRequests(template pendingRequest, items []protocol.RequestItem) {
 	addRequest := func() *pendingRequest {
-		r.requests = append(r.requests, new(template))
+		q.pending = append(q.pending, new(template))
 		if template.page == nil {
-			r.retryRequestCount++
+			q.retryCount++
 		}
-		return r.requests[len(r.requests)-1]
+		return q.pending[len(q.pending)-1]
 	}
 	last := addRequest()
 	last.answersPage = template.page != nil
-	if !r.isResumed {
+	if !q.isResumed {
 		last.items, items = items, nil
 	}
 	for _, item := range items {
-		isFetched := len(item.HaveSet) > maxInlineHaveSetBytes && r.canResume()
-		if isFetched || last.isFetched || last.byteCount >= computeControlBytes(r.requestedBytes) {
+		isFetched := len(item.HaveSet) > maxInlineHaveSetBytes && q.canResume()
+		if isFetched || last.isFetched || last.byteCount >= computeControlBytes(q.requestedBytes) {
 			last = addRequest()
 		}
 		last.items, last.isFetched, last.byteCount = append(last.items, item), isFetched, last.byteCount+len(item.HaveSet)
@@ -63,13 +86,13 @@ func (r *receiver) queueRequests(template pendingRequest, items []protocol.Reque
 }
 
 // sendRequests sends the queued requests that the windows admit.
-func (r *receiver) sendRequests() error {
-	for unansweredBytes, index := 0, 0; index < len(r.requests); index++ {
-		request := r.requests[index]
-		isWindowFull := unansweredBytes >= resumedControlCount*computeControlBytes(r.requestedBytes) ||
-			index >= pageWindow+requestWindow || r.isDownloadQueueFull()
-		if index == r.sentRequestCount && (!r.isResumed || !isWindowFull) {
-			if err := r.sendRequest(request); err != nil {
+func (q *requestQueue) sendRequests() error {
+	for unansweredBytes, index := 0, 0; index < len(q.pending); index++ {
+		request := q.pending[index]
+		isWindowFull := unansweredBytes >= resumedControlCount*computeControlBytes(q.requestedBytes) ||
+			index >= pageWindow+requestWindow || q.downloads.isFull()
+		if index == q.sentCount && (!q.isResumed || !isWindowFull) {
+			if err := q.sendRequest(request); err != nil {
 				return err
 			}
 		}
@@ -80,7 +103,7 @@ func (r *receiver) sendRequests() error {
 	return nil
 }
 
-func (r *receiver) sendRequest(request *pendingRequest) error {
+func (q *requestQueue) sendRequest(request *pendingRequest) error {
 	// An empty have set is always correct; it only makes the reply larger.
 	haveSetBytes := 0
 	for i := range request.items {
@@ -90,68 +113,190 @@ func (r *receiver) sendRequest(request *pendingRequest) error {
 			haveSetBytes += size
 		}
 	}
-	r.sentRequestCount++
+	q.sentCount++
 	if !request.answersPage && !request.awaitsReplies() {
 		return nil
 	}
-	return tryEnqueue(r.outbox, &protocol.Request{ForPage: request.answersPage, Items: request.items})
+	return tryEnqueue(q.outbox, &protocol.Request{ForPage: request.answersPage, Items: request.items})
 }
 
 // completeRequests moves the checkpoint past the leading items that are merged.
-func (r *receiver) completeRequests() {
-	for r.sentRequestCount > 0 {
-		request := r.requests[0]
+func (q *requestQueue) completeRequests() {
+	for q.sentCount > 0 {
+		request := q.pending[0]
 		if request.isFetched {
-			r.fetchState(request.items[0].ID, request.items[0].HaveSet, int64(len(request.items[0].HaveSet)))
+			q.downloads.fetchState(request.items[0].ID, request.items[0].HaveSet, int64(len(request.items[0].HaveSet)))
 			request.mergedCount = 1
 		}
-		r.recordMergedItems(request)
+		q.recordMergedItems(request)
 		if request.mergedCount < len(request.items) {
 			break
 		}
-		r.requests[0], r.requests = nil, r.requests[1:]
-		r.sentRequestCount, r.requestedBytes = r.sentRequestCount-1, r.requestedBytes+min(request.byteCount, computeControlBytes(r.requestedBytes))
+		q.pending[0], q.pending = nil, q.pending[1:]
+		q.sentCount, q.requestedBytes = q.sentCount-1, q.requestedBytes+min(request.byteCount, computeControlBytes(q.requestedBytes))
 		if page := request.page; page == nil {
-			r.retryRequestCount--
+			q.retryCount--
 		} else if request.completesPage {
-			r.movePosition(page.Through, page.HighWatermark)
-			r.position.PageCount++
-			r.position.Through, r.feedComplete = page.Through, page.Complete
-			if page.Complete {
-				r.checkpoint.delivery.feedEnd = page.Through
-				r.firstFeedEnd = cmp.Or(r.firstFeedEnd, &page.Through)
-			}
+			q.checkpoint.completePage(page)
 		}
 	}
-	if r.feedComplete {
-		r.finishPull()
+	if q.checkpoint.feedComplete {
+		q.checkpoint.finishPull()
 	}
 }
 
 // recordMergedItems requires that every earlier request is complete.
-func (r *receiver) recordMergedItems(request *pendingRequest) {
+func (q *requestQueue) recordMergedItems(request *pendingRequest) {
 	if request.mergedCount == 0 {
 		return
 	}
-	last, c := &request.items[request.mergedCount-1], r.checkpoint
+	last, c := &request.items[request.mergedCount-1], q.checkpoint
 	if request.page != nil && len(request.page.Sequences) > 0 {
-		r.movePosition(request.page.Sequences[last.Index], request.page.HighWatermark)
-	} else if request.roundPrefix != "" && r.isResumed && c.retryPosition < request.roundPrefix+last.ID {
+		q.checkpoint.movePosition(request.page.Sequences[last.Index], request.page.HighWatermark)
+	} else if request.roundPrefix != "" && q.isResumed && c.retryPosition < request.roundPrefix+last.ID {
 		c.retryPosition, c.retryTime, c.isChanged = request.roundPrefix+last.ID, time.Now(), true
 	}
 }
 
-// movePosition takes the high watermark of the scan that covered through, even if through is inside its page.
-func (r *receiver) movePosition(through, highWatermark uint64) {
-	c := r.checkpoint
-	if r.hint != nil {
-		r.moveHint(through)
-		return
+// selectRequestItems returns an item for each of offers that this node does not hold.
+func (q *requestQueue) selectRequestItems(ctx context.Context, offers []protocol.Offer, compare compareFunc) ([]protocol.RequestItem, error) {
+	compared := make([]store.Offer, len(offers))
+	for i, offer := range offers {
+		if len(offer.ID) > document.MaxIDBytes {
+			return nil, errLongID
+		}
+		if err := q.merges.finishMergeOf(offer.ID); err != nil {
+			return nil, err
+		}
+		q.checkpoint.recordMention(offer.ID, offer.Digest)
+		compared[i] = store.Offer{ID: offer.ID, Digest: revtree.Digest(offer.Digest)}
 	}
-	advanceCursors(r.cursors, through)
-	for _, cursor := range r.cursors {
-		c.isChanged = c.isChanged || c.positions[cursor.Channel] != cursor.After
-		c.positions[cursor.Channel] = cursor.After
+	comparisons, err := compare(ctx, compared)
+	if err != nil {
+		return nil, err
 	}
-	c.highWatermark = max(c.highWatermark, highWatermark)
+	var items []protocol.RequestItem
+	getRequestedIDs := sync.OnceValue(q.listRequestedIDs)
+	isRequested := func(id string) bool {
+		_, found := getRequestedIDs()[id]
+		return found
+	}
+	for i, comparison := range comparisons {
+		id := offers[i].ID
+		switch isRemovalOfAbsent := offers[i].Digest == 0 && !comparison.Held && !q.comparer.requestsAll && !isRequested(id); {
+		case comparison.Equal || isRemovalOfAbsent:
+			q.downloads.clearDeferred(id)
+		case q.checkpoint.delivery.isPending(id) && getRequestedIDs()[id]:
+			// An earlier reply that is still being merged could complete the document.
+			if err := q.merges.finishMerges(); err != nil {
+				return nil, err
+			}
+			q.retries.deferDocument(id)
+		default:
+			items = append(items, protocol.RequestItem{Index: uint64(i), ID: id, HaveSet: comparison.HaveSet})
+		}
+	}
+	return items, nil
+}
+
+// queuePageEnd completes a pushed page after the requests that are queued.
+func (q *requestQueue) queuePageEnd(page *protocol.Offers) {
+	q.pending = append(q.pending, &pendingRequest{page: page, completesPage: true, isPushed: true})
+}
+
+func (q *requestQueue) awaitsReplies() bool {
+	return slices.ContainsFunc(q.pending, (*pendingRequest).awaitsReplies)
+}
+
+// listRequestedIDs returns the documents whose replies are not merged. Each may be older than a removal that is offered now.
+// A value of true marks an unanswered retry, which also answers an offer that has arrived: a sender with
+// CapabilityChanges scans only while no reply is queued, so it reads that reply after the scan.
+func (q *requestQueue) listRequestedIDs() map[string]bool {
+	ids := make(map[string]bool)
+	for _, request := range q.pending {
+		isRetry := request.page == nil && request.awaitsReplies() && q.hasCapability(protocol.CapabilityChanges)
+		for index := request.mergedCount; index < len(request.items); index++ {
+			id := request.items[index].ID
+			ids[id] = ids[id] || isRetry && index >= request.answeredCount
+		}
+	}
+	return ids
+}
+
+// resolveDocument matches a solicited reply with the oldest unanswered item, which supplies its ID
+// and haveSet.
+func (q *requestQueue) resolveDocument(document *protocol.Document, merge *frameMerge) (haveSet []byte, err error) {
+	if !merge.isUnsolicited {
+		index := slices.IndexFunc(q.pending[:q.sentCount], (*pendingRequest).awaitsReplies)
+		if index < 0 {
+			return nil, fmt.Errorf("%w: a document that was not requested", protocol.ErrMalformed)
+		}
+		request := q.pending[index]
+		item := &request.items[request.answeredCount]
+		document.ID, haveSet, merge.requests = item.ID, item.HaveSet, append(merge.requests, request)
+		request.answeredCount++
+	}
+	return haveSet, nil
+}
+
+// isRoundInProgress tells that a document of the current round has not been answered.
+func (q *requestQueue) isRoundInProgress() bool {
+	return len(q.retries.roundIDs) > 0 || q.retries.listsRefetches || slices.ContainsFunc(q.pending, func(p *pendingRequest) bool { return p.roundPrefix != "" })
+}
+
+// queueRetries keeps few requests queued, so that they take turns with the pages of the feed.
+func (q *requestQueue) queueRetries(ctx context.Context) error {
+	batchSize, window := retryBatchSize, requestWindow
+	if q.isResumed {
+		batchSize, window = resumedRetryBatchSize*computeControlBytes(q.requestedBytes)/resumedControlBytes, requestWindow/2
+	}
+	for q.retryCount < window && q.retries.hasQueuedRetries() && !q.downloads.isFull() {
+		queue, template := &q.retries.urgentIDs, pendingRequest{}
+		if len(*queue) == 0 {
+			queue, template.roundPrefix = &q.retries.roundIDs, q.retries.roundPrefix
+		}
+		if len(*queue) == 0 {
+			ids, err := q.database.ListDueRefetches(q.peer.GetCurrentEpochID(), q.retries.refetchPosition, retryBatchSize)
+			if err != nil {
+				return err
+			}
+			q.retries.listsRefetches = len(ids) == retryBatchSize
+			if len(ids) > 0 {
+				q.retries.roundIDs, q.retries.roundPrefix, q.retries.refetchPosition = ids, refetchPrefix, ids[len(ids)-1]
+				q.retries.roundSize += len(ids)
+			}
+			continue
+		}
+		count := min(len(*queue), batchSize, retryBatchSize)
+		ids := (*queue)[:count:count]
+		*queue = (*queue)[count:]
+		if err := q.requestByID(ctx, template, ids); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (q *requestQueue) requestByID(ctx context.Context, template pendingRequest, ids []string) error {
+	offers := make([]store.Offer, len(ids))
+	for i, id := range ids {
+		offers[i].ID = id
+	}
+	comparisons, err := q.comparer.compareOffers(ctx, offers)
+	if err != nil {
+		return err
+	}
+	items := make([]protocol.RequestItem, len(ids))
+	for i, id := range ids {
+		haveSet, previous := comparisons[i].HaveSet, q.retries.attempts[id]
+		if previous.staleHaveSetCount >= maxStaleHaveSets {
+			haveSet = nil
+		}
+		if previous.staged != nil {
+			haveSet = revtree.AppendStagedHaveSet(nil, haveSet, previous.staged)
+		}
+		items[i] = protocol.RequestItem{ID: id, HaveSet: haveSet}
+	}
+	q.queueRequests(template, items)
+	return nil
 }

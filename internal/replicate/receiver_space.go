@@ -24,31 +24,31 @@ type spaceWait struct {
 	minDuration time.Duration
 }
 
-func (r *receiver) isWaitingForSpace(id string) bool {
-	return r.space.pollTimer != nil && ParseDeferralCause(r.checkpoint.deferred[id]).NeedsSpace()
+func (q *retryQueue) isWaitingForSpace(id string) bool {
+	return q.space.pollTimer != nil && ParseDeferralCause(q.checkpoint.deferred[id]).NeedsSpace()
 }
 
 // startSpaceWait follows each document that is deferred.
-func (r *receiver) startSpaceWait(reason string) {
-	if !r.local.Continuous || !ParseDeferralCause(reason).NeedsSpace() {
+func (q *retryQueue) startSpaceWait(reason string) {
+	if !q.local.Continuous || !ParseDeferralCause(reason).NeedsSpace() {
 		return
 	}
-	if r.space.pollTimer == nil {
-		r.space = spaceWait{
-			pollTimer: time.After(spacePollInterval), startTime: time.Now(), lowestFreeBytes: r.database.MeasureFreeBytes(),
-			minDuration: backoff.Backoff{Min: minRetryDelay, Max: maxRetryDelay - spacePollInterval}.Double(r.space.minDuration),
+	if q.space.pollTimer == nil {
+		q.space = spaceWait{
+			pollTimer: time.After(spacePollInterval), startTime: time.Now(), lowestFreeBytes: q.database.MeasureFreeBytes(),
+			minDuration: backoff.Backoff{Min: minRetryDelay, Max: maxRetryDelay - spacePollInterval}.Double(q.space.minDuration),
 		}
 	}
 	// The space may return before the next reading, also during a wait for another document.
-	r.space.lowestFreeBytes = min(r.space.lowestFreeBytes, r.database.GetFreeBytesAtRefusal())
+	q.space.lowestFreeBytes = min(q.space.lowestFreeBytes, q.database.GetFreeBytesAtRefusal())
 }
 
-func (r *receiver) pollFreeSpace() {
-	w, freeBytes := &r.space, r.database.MeasureFreeBytes()
+func (q *retryQueue) pollFreeSpace() {
+	w, freeBytes := &q.space, q.database.MeasureFreeBytes()
 	w.lowestFreeBytes = min(w.lowestFreeBytes, freeBytes)
 	if elapsed := time.Since(w.startTime); elapsed >= maxSpaceWait || elapsed >= w.minDuration && freeBytes-w.lowestFreeBytes >= minGainedBytes {
 		w.pollTimer = nil
-		r.startRetryTimer(0)
+		q.startTimer(0)
 	} else {
 		w.pollTimer = time.After(spacePollInterval)
 	}

@@ -49,23 +49,23 @@ func (s *session) sumBuckets(ctx context.Context, channels []string, bucketCount
 }
 
 // buildReceiverBuckets returns nil where plain offers are cheaper.
-func (r *receiver) buildReceiverBuckets(ctx context.Context) ([]uint64, error) {
-	expectedCount := min(r.local.DocumentCount, r.peer.DocumentCount)
-	channels := r.peer.SentChannels
+func (s *session) buildReceiverBuckets(ctx context.Context) ([]uint64, error) {
+	expectedCount := min(s.local.DocumentCount, s.peer.DocumentCount)
+	channels := s.peer.SentChannels
 	if channels == nil {
-		channels = r.peer.HeldChannels
+		channels = s.peer.HeldChannels
 	}
-	threshold := r.engine.tuning.ReconcileThreshold
-	muchLarger := channels == nil && r.local.DocumentCount/documentsPerBucket > r.peer.DocumentCount
+	threshold := s.engine.tuning.ReconcileThreshold
+	muchLarger := channels == nil && s.local.DocumentCount/documentsPerBucket > s.peer.DocumentCount
 	if expectedCount < uint64(threshold) || muchLarger {
 		return nil, nil
 	}
-	r.startSender() // The scan takes long.
+	s.startSender() // The scan takes long.
 	bucketCount := int(min(expectedCount/documentsPerBucket+1, protocol.MaxBuckets))
-	if r.isResumed {
+	if s.isResumed {
 		bucketCount = min(bucketCount, maxResumedBuckets)
 	}
-	buckets, documentCount, _, err := r.sumBuckets(ctx, restrictChannels(channels, r.options.Handle.Access()), bucketCount)
+	buckets, documentCount, _, err := s.sumBuckets(ctx, restrictChannels(channels, s.options.Handle.Access()), bucketCount)
 	if documentCount < threshold {
 		return nil, err
 	}

@@ -23,14 +23,14 @@ const (
 func hashRemoval(id string) uint64 { return xxh3.HashString(id) >> (64 - removalHashBits) }
 
 // hashRemovals moves the removals among the offers of segment to its RemovalHashes, if they are many.
-func (s *sender) hashRemovals(segment *protocol.Changes) {
+func (p *pagePusher) hashRemovals(segment *protocol.Changes) {
 	var hashes []uint64
 	for _, offer := range segment.Offers {
 		if offer.Digest == 0 {
 			hashes = append(hashes, hashRemoval(offer.ID))
 		}
 	}
-	if !s.push.AcceptsReferences || len(hashes) <= s.engine.tuning.PageOffers/removalShareDivisor {
+	if !p.feed.push.AcceptsReferences || len(hashes) <= p.engine.tuning.PageOffers/removalShareDivisor {
 		return
 	}
 	slices.Sort(hashes)
@@ -39,14 +39,14 @@ func (s *sender) hashRemovals(segment *protocol.Changes) {
 }
 
 // resolveRemovals returns the documents with one of hashes that this node holds or is receiving.
-func (r *receiver) resolveRemovals(ctx context.Context, hashes []uint64) (ids []string, err error) {
+func (r *pageReceiver) resolveRemovals(ctx context.Context, hashes []uint64) (ids []string, err error) {
 	if len(hashes) == 0 {
 		return nil, nil
 	}
 	if !r.pushed.acceptsReferences {
 		return nil, newUnexpectedError(&protocol.Changes{})
 	}
-	if err := r.finishMerges(); err != nil {
+	if err := r.merges.finishMerges(); err != nil {
 		return nil, err
 	}
 	isListed := func(id string) bool {
@@ -59,12 +59,12 @@ func (r *receiver) resolveRemovals(ctx context.Context, hashes []uint64) (ids []
 	}); err != nil {
 		return nil, err
 	}
-	ids = slices.AppendSeq(slices.AppendSeq(ids, maps.Keys(r.checkpoint.deferred)), maps.Keys(r.listRequestedIDs()))
+	ids = slices.AppendSeq(slices.AppendSeq(ids, maps.Keys(r.checkpoint.deferred)), maps.Keys(r.requests.listRequestedIDs()))
 	ids = slices.DeleteFunc(ids, func(id string) bool { return !isListed(id) })
 	slices.Sort(ids)
 	ids = slices.Compact(ids)
 	for _, id := range ids {
-		r.recordMention(id, 0)
+		r.checkpoint.recordMention(id, 0)
 		r.countEvent(EventRemovalHash)
 	}
 	return ids, nil

@@ -84,33 +84,33 @@ func (h *hintRegistry) listHints(database *store.Database) []protocol.Source {
 }
 
 // listDueHints must precede the scan whose page carries the result.
-func (s *sender) listDueHints() []protocol.Source {
-	if s.isClient || s.local.Peer || s.peer.ReplicaID == 0 || s.push == nil || !s.hintTime.IsZero() && time.Since(s.hintTime) < hintInterval {
+func (f *feedScanner) listDueHints() []protocol.Source {
+	if f.isClient || f.local.Peer || f.peer.ReplicaID == 0 || f.push == nil || !f.hintTime.IsZero() && time.Since(f.hintTime) < hintInterval {
 		return nil
 	}
-	return s.engine.hints.listHints(s.database)
+	return f.engine.hints.listHints(f.database)
 }
 
 // recordSources updates what this node proposes in its next session, and the hints that it gives.
-func (r *receiver) recordSources() {
-	feedEnd := r.checkpoint.delivery.feedEnd
-	if (r.local.Peer || r.options.Linked && r.local.Role != tabletRole) && feedEnd > 0 {
-		r.engine.hints.recordPosition(r.database, r.peer.Epochs, feedEnd)
+func (c *checkpointer) recordSources() {
+	feedEnd := c.delivery.feedEnd
+	if (c.local.Peer || c.options.Linked && c.local.Role != tabletRole) && feedEnd > 0 {
+		c.engine.hints.recordPosition(c.database, c.peer.Epochs, feedEnd)
 	}
-	if r.proposal == nil {
+	if c.proposal == nil {
 		return
 	}
-	list, source := &r.proposal.sources, protocol.Source{EpochID: r.peer.GetCurrentEpochID()}
-	if r.hint != nil && !r.hint.isWrong && !r.hint.isStalled {
-		source.Hint, source.Base = r.hint.position, r.hint.base
+	list, source := &c.proposal.sources, protocol.Source{EpochID: c.peer.GetCurrentEpochID()}
+	if c.hint != nil && !c.hint.isWrong && !c.hint.isStalled {
+		source.Hint, source.Base = c.hint.position, c.hint.base
 	}
-	if r.feedComplete {
-		for _, hint := range slices.Backward(r.pushed.hints) {
+	if c.feedComplete {
+		for _, hint := range slices.Backward(c.peerHints) {
 			list.setSource(hint, nil)
 		}
-		r.pushed.hints = nil
+		c.peerHints = nil
 	}
-	list.setSource(source, r.peer.Epochs)
+	list.setSource(source, c.peer.Epochs)
 }
 
 func (s *session) canVerifyHint() bool {
@@ -129,52 +129,52 @@ type unverifiedHint struct {
 }
 
 // startVerification must precede every merge of the session.
-func (r *receiver) startVerification(ctx context.Context, request *protocol.PushRequest) error {
-	r.hint = &unverifiedHint{position: request.Hint, base: request.Base, unmentioned: make(map[string]uint64)}
+func (c *checkpointer) startVerification(ctx context.Context, request *protocol.PushRequest) error {
+	c.hint = &unverifiedHint{position: request.Hint, base: request.Base, unmentioned: make(map[string]uint64)}
 	// This handle omits hidden documents, which have left the channels on the server.
-	handle := r.database.WithAccess(r.options.Handle.Access())
-	_, err := r.scanChannels(ctx, handle, r.peer.SentChannels, func(entry *store.Entry) {
+	handle := c.database.WithAccess(c.options.Handle.Access())
+	_, err := c.scanChannels(ctx, handle, c.peer.SentChannels, func(entry *store.Entry) {
 		if !idHashes(request.Edits).contains(entry.ID) {
-			r.hint.unmentioned[entry.ID] = uint64(entry.Digest)
+			c.hint.unmentioned[entry.ID] = uint64(entry.Digest)
 		}
 	})
 	return err
 }
 
 // moveHint is movePosition while the hint is unverified.
-func (r *receiver) moveHint(through uint64) {
-	hint := r.hint
+func (c *checkpointer) moveHint(through uint64) {
+	hint := c.hint
 	hint.hasMoved, hint.position = hint.hasMoved || through > hint.position, max(hint.position, through)
-	hint.isStalled, r.checkpoint.isChanged = r.isResumed && !hint.hasMoved, true
+	hint.isStalled, c.isChanged = c.isResumed && !hint.hasMoved, true
 }
 
 // recordMention notes a state of the peer. The digest of a state that could not be rebuilt is 0.
-func (r *receiver) recordMention(id string, digest uint64) {
-	if r.hint != nil {
-		delete(r.hint.unmentioned, id)
+func (c *checkpointer) recordMention(id string, digest uint64) {
+	if c.hint != nil {
+		delete(c.hint.unmentioned, id)
 	}
-	if r.recordsDigests && len(r.peerDigests) < maxKnownDigests {
-		r.peerDigests[id] = digest
+	if c.recordsDigests && len(c.peerDigests) < maxKnownDigests {
+		c.peerDigests[id] = digest
 	}
 }
 
 // verifyHint runs when the last segment of the feed is merged. A wrong hint stays, so that it keeps
 // the checkpoint from moving while the session ends.
-func (r *receiver) verifyHint(skippedSum uint64) error {
-	hint := r.hint
+func (c *checkpointer) verifyHint(skippedSum uint64) error {
+	hint := c.hint
 	for id, digest := range hint.unmentioned {
 		skippedSum -= hashState(id, digest)
 	}
-	hint.isWrong, r.checkpoint.isChanged = skippedSum != 0, true
+	hint.isWrong, c.isChanged = skippedSum != 0, true
 	if hint.isWrong {
-		r.countEvent(EventWrongHint)
+		c.countEvent(EventWrongHint)
 		return errWrongHint
 	}
-	r.countEvent(EventVerifiedHint)
-	r.hint = nil
+	c.countEvent(EventVerifiedHint)
+	c.hint = nil
 	for id, digest := range hint.unmentioned {
-		r.recordMention(id, digest)
+		c.recordMention(id, digest)
 	}
-	r.finishPull()
+	c.finishPull()
 	return nil
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
-	"github.com/portmere/coppice/internal/store"
 )
 
 const (
@@ -26,76 +25,39 @@ const (
 	emptyPageDelay = time.Second
 )
 
-// sender offers the local feed and answers requests and fetches.
+// sender is the event loop of a push: it sends the local feed, and answers requests and fetches. Its
+// parts share one goroutine, and each uses only those declared before it.
 type sender struct {
 	*session
-	// cursors is nil until the peer subscribes.
-	cursors []store.Cursor
-	watcher *store.Watcher
-	// feedHandle is the handle that cursors scan.
-	feedHandle *store.Handle
-	// scanNeeded tells that the feed may hold entries after cursors.
-	scanNeeded bool
-	// scanTimer, if not nil, sets scanNeeded when the scan limiter's delay after scanTime has passed.
-	scanTimer <-chan time.Time
-	scanTime  time.Time
-	// feedStage, unless 0, is the pullStage from which the feed is scanned. editStage is the last one that followPull has handled.
-	feedStage, editStage pullStage
-	// peerBuckets is replaced by filter before the first page.
-	peerBuckets []uint64
-	filter      *bucketFilter
-	// peerOrigins has the store.Entry.Origin of each epoch of the peer.
-	peerOrigins []uint64
-	// knownDigests holds states that the peer has, or that this session has pushed ahead of the feed.
-	knownDigests map[string]uint64
-
-	unsentPage *outgoingPage
-	// unscannedCount estimates the offers beyond cursors.
-	unscannedCount int
-	offeredBytes   int
-
-	// push is nil if the peer takes only offers. isPushing tells that it lacks most of what the feed holds after cursors.
-	push             *protocol.PushRequest
-	isPushing        bool
-	skipped          skippedStates
-	hintTime         time.Time
-	pushedPages      []pushedPage
-	pushedEntryCount uint64
-	resentPages      []*outgoingPage
-
-	unansweredPages   [][]pageEntry
-	sentPageCount     uint64
-	lastOfferingPage  uint64 // the number of the last page that had offers
-	firstCompletePage uint64 // the number of the first page that reached the end of the feed
-	acknowledgement   protocol.Acknowledgement
-	repliedSinceOffer bool
-	delayedPage       *outgoingPage
-	delayTimer        <-chan time.Time
-
-	requests                     [][]store.TransferRequest
-	queuedFrames                 []queuedFrame
-	segmentCount, requestedCount int
-
-	window sendWindow
-	// receiptOffset is the number of bytes that had been read at the last receipt, or when the window was last empty.
-	receiptOffset int64
-	fetches       [protocol.StreamCount][]*outgoingFetch
-	lastStream    uint64
-	// chunkCredit is the number of bytes that chunks may send ahead of waiting documents.
-	chunkCredit int
-	// peerGroup names what the store keeps for the peer. It is empty until it is needed.
-	peerGroup string
-	// sentStagedTransfers maps each stored staged transfer to the position of its last chunk in the connection.
-	sentStagedTransfers map[store.StagedKey]int64
+	writer     *bulkWriter
+	pages      *pageQueue
+	feed       *feedScanner
+	editPusher *editPusher
+	encoder    *documentEncoder
+	replies    *replyQueue
+	pusher     *pagePusher
+	retention  *retentionStore
+	fetches    *fetchServer
 
 	// closing is set once a client has seen both directions settled.
 	closing bool
 }
 
-func newSender(s *session) *sender { return &sender{session: s} }
+func newSender(s *session) *sender {
+	writer, pages, retention := &bulkWriter{session: s}, &pageQueue{session: s}, &retentionStore{session: s}
+	feed, encoder := &feedScanner{session: s, pages: pages}, &documentEncoder{session: s}
+	return &sender{
+		session: s, writer: writer, pages: pages, feed: feed, encoder: encoder, retention: retention,
+		editPusher: &editPusher{session: s, pages: pages, feed: feed},
+		replies:    &replyQueue{session: s, pages: pages, feed: feed, encoder: encoder},
+		pusher:     &pagePusher{session: s, pages: pages, feed: feed, encoder: encoder},
+		fetches:    &fetchServer{session: s, writer: writer, pages: pages, feed: feed, encoder: encoder, retention: retention},
+	}
+}
 
 func (s *sender) run(ctx context.Context) error {
-	defer s.releaseResources()
+	defer s.fetches.abandonFetches()
+	defer s.feed.closeWatcher()
 	if s.isClient && !s.isHelloSent {
 		if err := s.connection.writeAndFlush(s.clientHello); err != nil {
 			return err
@@ -112,18 +74,6 @@ func (s *sender) run(ctx context.Context) error {
 	}
 }
 
-func (s *sender) releaseResources() {
-	if s.watcher != nil {
-		s.watcher.Close()
-	}
-	for _, fetches := range s.fetches {
-		if len(fetches) > 0 {
-			s.retainStagedTransfer(fetches[0])
-			s.finishFetch(fetches[0])
-		}
-	}
-}
-
 // runStep does one unit of work. Control messages go before documents and chunks.
 func (s *sender) runStep(ctx context.Context) error {
 	if byteCount := s.unsentReceipt.Swap(0); byteCount > 0 {
@@ -134,32 +84,33 @@ func (s *sender) runStep(ctx context.Context) error {
 		return s.forwardMessage(message)
 	case message := <-s.senderMailbox:
 		return s.handleMessage(message)
-	case <-s.getChanges():
-		s.requestScan()
-	case <-s.scanTimer:
-		s.scanNeeded, s.scanTimer = true, nil
+	case <-s.feed.getChanges():
+		s.feed.requestScan()
+	case <-s.feed.scanTimer:
+		s.feed.endScanDelay()
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	default:
 	}
 	if receipt := s.latestReceipt.Swap(nil); receipt != nil {
-		s.receiptOffset = s.connection.bytesRead.Load()
-		s.window.recordReceipt(int64(receipt.ByteCount))
-		s.releaseStagedTransfers(int64(receipt.ByteCount))
+		s.writer.recordReceipt(int64(receipt.ByteCount))
+		s.retention.releaseStagedTransfers(int64(receipt.ByteCount))
 	}
 	if acknowledgement := s.latestAcknowledgement.Swap(nil); acknowledgement != nil {
 		if err := s.handleAcknowledgement(acknowledgement); err != nil {
 			return err
 		}
 	}
-	if err := s.followPull(ctx); err != nil {
-		return err
+	if s.canQueuePage() {
+		if err := s.editPusher.followPull(ctx); err != nil {
+			return err
+		}
 	}
 	if s.canScan() {
-		return s.scanFeed(ctx)
+		return s.feed.scanFeed(ctx)
 	}
-	if s.unsentPage != nil && !s.unsentPage.isPushed && s.canOffer() {
-		return s.sendOffers()
+	if s.pages.unsentPage != nil && !s.pages.unsentPage.isPushed && s.canOffer() {
+		return s.pages.sendOffers()
 	}
 	if hasSent, err := s.sendBulk(ctx); hasSent {
 		return err
@@ -177,12 +128,12 @@ func (s *sender) runStep(ctx context.Context) error {
 		return s.forwardMessage(message)
 	case message := <-s.senderMailbox:
 		return s.handleMessage(message)
-	case <-s.getChanges():
-		s.requestScan()
-	case <-s.scanTimer:
-		s.scanNeeded, s.scanTimer = true, nil
-	case <-s.delayTimer:
-		s.unsentPage, s.delayedPage, s.delayTimer = s.delayedPage, nil, nil
+	case <-s.feed.getChanges():
+		s.feed.requestScan()
+	case <-s.feed.scanTimer:
+		s.feed.endScanDelay()
+	case <-s.pages.delayTimer:
+		s.pages.setUnsentPage(s.pages.delayedPage)
 	case <-s.senderWake:
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -200,55 +151,20 @@ func (s *sender) forwardMessage(message protocol.Message) error {
 
 // sendBulk sends one frame of documents or one chunk, unless none waits or the window is full.
 func (s *sender) sendBulk(ctx context.Context) (hasSent bool, err error) {
-	windowBytes := s.getTransferLimits().windowBytes
-	if !s.isResumed {
-		// Receipts may be queued behind all the peer's documents, so chunks keep up with those.
-		windowBytes += int(s.connection.bytesRead.Load() - s.receiptOffset)
-	}
-	isOpen := s.window.isOpen(windowBytes)
-	hasDocuments := (len(s.requests)+len(s.queuedFrames) > 0 || s.selectPushedPage() != nil) && (isOpen || !s.isResumed)
+	isOpen := s.writer.isWindowOpen()
+	hasDocuments := (len(s.replies.requests)+len(s.encoder.queuedFrames) > 0 || s.pusher.selectPushedPage() != nil) && (isOpen || !s.isResumed)
 	// A receiver with many downloads answers no page, so chunks yield only while a receipt is due.
-	expectsDocuments := s.isResumed && s.connection.bytesWritten.Load() < startBytes && len(s.unansweredPages) > 0 &&
-		s.window.unconfirmedBytes >= s.getTransferLimits().receiptBytes
-	switch stream, hasFetches := s.selectStream(); {
-	case isOpen && len(s.fetches[smallStream]) > 0:
-		return true, s.sendChunk(ctx, smallStream)
-	case isOpen && hasFetches && (s.chunkCredit >= 0 || !hasDocuments && !expectsDocuments):
-		return true, s.sendChunk(ctx, stream)
+	expectsDocuments := s.isResumed && s.connection.bytesWritten.Load() < startBytes && len(s.pages.unansweredPages) > 0 &&
+		s.writer.window.unconfirmedBytes >= s.getTransferLimits().receiptBytes
+	switch stream, hasFetches := s.fetches.selectStream(); {
+	case isOpen && len(s.fetches.streams[smallStream]) > 0:
+		return true, s.fetches.sendChunk(ctx, smallStream)
+	case isOpen && hasFetches && (s.writer.chunkCredit >= 0 || !hasDocuments && !expectsDocuments):
+		return true, s.fetches.sendChunk(ctx, stream)
 	case hasDocuments:
 		return true, s.sendDocuments(ctx)
 	}
 	return false, nil
-}
-
-// writeBulkFrame counts frame against the window if the peer will confirm it with a receipt.
-func (s *sender) writeBulkFrame(frame *protocol.Buffer, isConfirmed bool) error {
-	if isConfirmed {
-		if s.window.unconfirmedBytes == 0 {
-			s.receiptOffset = s.connection.bytesRead.Load()
-		}
-		s.window.recordWrite(s.connection.bytesWritten.Load(), len(frame.Data))
-	}
-	s.connection.monitor.expectAnswer()
-	if err := s.connection.writeFrame(frame, false); err != nil || !s.isResumed {
-		return err
-	}
-	return s.connection.flush() // A TLS record that is cut off is lost whole.
-}
-
-func (s *sender) getChanges() <-chan struct{} {
-	if s.watcher == nil || s.scanTimer != nil {
-		return nil
-	}
-	return s.watcher.C
-}
-
-func (s *sender) requestScan() {
-	if delay := s.engine.scanLimiter.computeDelay(time.Now(), s.scanTime); delay > 0 {
-		s.scanTimer = time.After(delay)
-	} else {
-		s.scanNeeded = true
-	}
 }
 
 // advanceClient runs when the sender has nothing to do. Once both directions are settled, a
@@ -259,8 +175,8 @@ func (s *sender) advanceClient() (advanced bool, err error) {
 		return false, nil
 	}
 	if s.closing {
-		acknowledged := s.lastOfferingPage <= s.acknowledgement.PageCount && s.acknowledgement.Settled
-		if !s.local.Continuous && (!s.local.Sends || acknowledged && !s.scanNeeded && !s.hasUnsentPage()) {
+		acknowledged := s.pages.lastOfferingPage <= s.pages.acknowledgement.PageCount && s.pages.acknowledgement.Settled
+		if !s.local.Continuous && (!s.local.Sends || acknowledged && !s.feed.scanNeeded && !s.hasUnsentPage()) {
 			if s.options.OnUploaded != nil && s.local.Sends {
 				s.options.OnUploaded(s.offeredThrough.Load())
 			}
@@ -284,56 +200,110 @@ func (s *sender) advanceClient() (advanced bool, err error) {
 		}
 		return true, s.connection.writeMessage(&protocol.Heartbeat{IntervalSeconds: uint64(interval / time.Second)})
 	}
-	s.scanNeeded = s.local.Sends && s.local.Receives
+	s.feed.scanNeeded = s.local.Sends && s.local.Receives
 	return true, nil
 }
 
 func (s *sender) handleMessage(message protocol.Message) error {
 	switch m := message.(type) {
 	case *protocol.Subscribe:
-		return s.handleSubscribe(m)
+		if m.Push != nil && !s.hasCapability(protocol.CapabilityChanges) {
+			return newUnexpectedError(m)
+		}
+		s.feed.handleSubscribe(m)
+		s.editPusher.selectStages()
+		return nil
 	case *protocol.Resend:
-		return s.handleResend(m)
+		return s.pusher.handleResend(m)
 	case *protocol.Request:
-		return s.handleRequest(m)
+		return s.replies.handleRequest(m)
 	case *protocol.Fetch:
-		return s.handleFetch(m)
+		return s.fetches.handleFetch(m)
 	}
 	return newUnexpectedError(message)
 }
 
 func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
-	if m.PageCount < s.acknowledgement.PageCount || m.PageCount > s.sentPageCount {
+	if m.PageCount < s.pages.acknowledgement.PageCount || m.PageCount > s.pages.sentPageCount {
 		return newUnexpectedError(m)
 	}
-	if s.acknowledgement.PageCount < s.firstCompletePage && s.firstCompletePage <= m.PageCount {
+	if s.pages.acknowledgement.PageCount < s.pages.firstCompletePage && s.pages.firstCompletePage <= m.PageCount {
 		s.recordFeedEnd()
 	}
-	if s.acknowledgement.PageCount < min(m.PageCount, s.lastOfferingPage) && (s.canResume() || m.DeferredCount <= protocol.MaxStoredDeferred) {
+	if s.pages.acknowledgement.PageCount < min(m.PageCount, s.pages.lastOfferingPage) && (s.canResume() || m.DeferredCount <= protocol.MaxStoredDeferred) {
 		s.hasAdvanced.Store(true)
 	}
-	if _, hasFetches := s.selectStream(); m.Settled && !hasFetches {
-		s.releasePeerContent()
+	if _, hasFetches := s.fetches.selectStream(); m.Settled && !hasFetches {
+		s.retention.releasePeerContent()
 	}
-	if m.Settled && s.push != nil {
-		s.push.OmitsPaths = false // The peer may get a stock peer of its own during a long session.
+	if m.Settled && s.feed.push != nil {
+		s.feed.push.OmitsPaths = false // The peer may get a stock peer of its own during a long session.
 	}
-	s.acknowledgement = *m
-	s.pushedPages = slices.DeleteFunc(s.pushedPages, func(page pushedPage) bool { return page.number <= m.PageCount })
-	unsentCount := s.unscannedCount
-	if s.unsentPage != nil {
-		unsentCount += len(s.unsentPage.entries)
+	s.pages.acknowledgement = *m
+	s.pusher.releasePages(m.PageCount)
+	unsentCount := s.pages.unscannedCount
+	if s.pages.unsentPage != nil {
+		unsentCount += len(s.pages.unsentPage.entries)
 	}
 	s.updateProgress(func(p *Progress) {
-		s.deliveries.recordDelivery(&s.deliveries.push, &p.Push, s.inferDelivery(m))
+		s.deliveries.recordDelivery(&s.deliveries.push, &p.Push, s.pages.inferDelivery(m))
 		p.Push.Changed = int64(m.ChangedCount)
-		p.Push.Settled = m.Settled && m.PageCount >= s.lastOfferingPage
+		p.Push.Settled = m.Settled && m.PageCount >= s.pages.lastOfferingPage
 		if m.Counts == nil {
-			p.Push.estimateCounts(s.requestedCount, unsentCount)
+			p.Push.estimateCounts(s.replies.requestedCount, unsentCount)
 		}
 		p.Push.Deferred, p.Push.DeferredCount = ConvertDeferred(m.Deferred), int(min(m.DeferredCount, maxDeferred))
 	})
 	// What the peer now holds may allow this node to drop documents.
 	notify.Send(s.receiverWake)
 	return nil
+}
+
+// sendDocuments writes the next frame of documents. Replies go before pushed pages, because they complete earlier ones.
+func (s *sender) sendDocuments(ctx context.Context) error {
+	if len(s.encoder.queuedFrames) == 0 {
+		var err error
+		if len(s.replies.requests) > 0 {
+			err = s.replies.queueReplies(ctx)
+		} else {
+			err = s.pusher.queueChanges(ctx, s.pusher.selectPushedPage())
+		}
+		// A client may end the session after these replies, so a notice that they caused goes first.
+		for err == nil && len(s.outbox) > 0 {
+			err = s.forwardMessage(<-s.outbox)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	next := s.encoder.queuedFrames[0]
+	s.encoder.queuedFrames = slices.Delete(s.encoder.queuedFrames, 0, 1)
+	if err := s.sendAttestations(ctx, next.sent); err != nil {
+		return err
+	}
+	s.writer.chunkCredit = min(s.writer.chunkCredit, 0) + len(next.frame.Data)/documentWeight
+	return s.writer.writeBulkFrame(next.frame, s.isResumed && s.canResume())
+}
+
+// hasUnsentPage includes queued segments, which a page of offers must not overtake.
+func (s *sender) hasUnsentPage() bool {
+	return s.pages.unsentPage != nil || s.feed.push != nil && len(s.encoder.queuedFrames) > 0
+}
+
+func (s *sender) canQueuePage() bool { return !s.hasUnsentPage() && s.pages.isPageWindowOpen() }
+
+func (s *sender) canScan() bool {
+	return s.feed.scanNeeded && s.editPusher.feedStage == 0 && s.canQueuePage() && (s.feed.isPushing || s.canOffer())
+}
+
+// canOffer keeps few pages ahead of the documents until the first acknowledgement, so that a
+// slow link that drops often spends its time on documents.
+func (s *sender) canOffer() bool {
+	switch {
+	case !s.pages.isPageWindowOpen() || len(s.pages.unansweredPages) >= pageWindow:
+		return false
+	case s.isResumed:
+		return s.pages.sentPageCount-s.pages.acknowledgement.PageCount < resumedControlCount
+	}
+	return s.pages.unsentPage != nil || s.pages.acknowledgement.PageCount > 0 || len(s.pages.unansweredPages) == 0 && (len(s.replies.requests) == 0 || s.pages.repliedSinceOffer)
 }

@@ -16,17 +16,28 @@ import (
 // keeps them, which spares the receiver a lookup of all its IDs, and a gap in its history.
 const defaultAbridgedEntries = 32
 
+// pagePusher encodes pushed pages, and resends the entries whose references the peer could not resolve.
+type pagePusher struct {
+	*session
+	pages            *pageQueue
+	feed             *feedScanner
+	encoder          *documentEncoder
+	pushedPages      []pushedPage
+	pushedEntryCount uint64
+	resentPages      []*outgoingPage
+}
+
 // selectLevel spends the time of the denser compression on deltas, which mostly cross slow links. It is
 // bounded by the number of entries, and is not spent on the few bytes of a live update.
-func (s *sender) selectLevel(b *changesBuilder) protocol.Level {
+func (p *pagePusher) selectLevel(b *changesBuilder) protocol.Level {
 	const minDenseBytes, baseDenseBytes, denseBytesPerEntry = 2 << 10, 128 << 10, 768
-	if s.isDeltaPage(b.page) && b.plainBytes >= minDenseBytes && b.plainBytes <= baseDenseBytes+denseBytesPerEntry*b.entryCount {
+	if p.isDeltaPage(b.page) && b.plainBytes >= minDenseBytes && b.plainBytes <= baseDenseBytes+denseBytesPerEntry*b.entryCount {
 		return protocol.LevelDense
 	}
 	return protocol.LevelFast
 }
 
-func (s *sender) isDeltaPage(page *outgoingPage) bool { return page.base > 0 && !s.local.Peer }
+func (p *pagePusher) isDeltaPage(page *outgoingPage) bool { return page.base > 0 && !p.local.Peer }
 
 // pushedPage keeps the entries of a page that has references, until it is acknowledged.
 type pushedPage struct {
@@ -100,85 +111,85 @@ func (b *changesBuilder) finishBatch() {
 }
 
 // selectPushedPage returns the page whose entries are pushed next, or nil.
-func (s *sender) selectPushedPage() *outgoingPage {
+func (p *pagePusher) selectPushedPage() *outgoingPage {
 	switch {
-	case len(s.resentPages) > 0:
-		return s.resentPages[0]
-	case s.unsentPage != nil && s.unsentPage.isPushed && s.isPageWindowOpen():
-		return s.unsentPage
+	case len(p.resentPages) > 0:
+		return p.resentPages[0]
+	case p.pages.unsentPage != nil && p.pages.unsentPage.isPushed && p.pages.isPageWindowOpen():
+		return p.pages.unsentPage
 	}
 	return nil
 }
 
 // queueChanges encodes the leading entries of page, as one page of the protocol.
-func (s *sender) queueChanges(ctx context.Context, page *outgoingPage) error {
-	b := &changesBuilder{page: page, encoder: s.engine.getDeltaEncoder(), data: s.engine.framer.GetBuffer(), getSegmentLimit: s.computeSegmentBytes}
-	defer s.engine.framer.PutBuffer(b.data)
-	options := store.DeltaOptions{Base: page.base, Scope: s.getScope(), OmitsPaths: s.push.OmitsPaths && page.isAbridged, MaxEntryBytes: s.computeInlineBytes()}
-	if s.firstCompletePage > 0 {
+func (p *pagePusher) queueChanges(ctx context.Context, page *outgoingPage) error {
+	b := &changesBuilder{page: page, encoder: p.engine.getDeltaEncoder(), data: p.engine.framer.GetBuffer(), getSegmentLimit: p.encoder.computeSegmentBytes}
+	defer p.engine.framer.PutBuffer(b.data)
+	options := store.DeltaOptions{Base: page.base, Scope: p.getScope(), OmitsPaths: p.feed.push.OmitsPaths && page.isAbridged, MaxEntryBytes: p.computeInlineBytes()}
+	if p.pages.firstCompletePage > 0 {
 		// A peer that is caught up must hear at once that it no longer is, so a large state is offered.
 		options.MaxEntryBytes = min(options.MaxEntryBytes, firstSegmentBytes)
 	}
-	if s.push.AcceptsReferences && page.base > 0 && page.isAbridged {
-		options.PeerDocumentCount = s.peer.DocumentCount
+	if p.feed.push.AcceptsReferences && page.base > 0 && page.isAbridged {
+		options.PeerDocumentCount = p.peer.DocumentCount
 	}
-	err := s.schedule(ctx, func() error {
-		if err := s.readChanges(b, options); err != nil {
+	err := p.schedule(ctx, func() error {
+		if err := p.readChanges(b, options); err != nil {
 			return err
 		}
 		b.finishBatch()
-		s.engine.deltaEncoders.Put(b.encoder)
+		p.engine.deltaEncoders.Put(b.encoder)
 		messages := make([]protocol.Message, len(b.segments))
 		for i, segment := range b.segments {
-			segment.RemainingCount += uint64(s.unscannedCount)
-			s.hashRemovals(segment)
+			segment.RemainingCount += uint64(p.pages.unscannedCount)
+			p.hashRemovals(segment)
 			messages[i] = segment
 		}
-		s.sentDocumentCount.Add(int64(len(b.encoded)))
-		return s.queueSegments(messages, b.sent, s.selectLevel(b))
+		p.sentDocumentCount.Add(int64(len(b.encoded)))
+		return p.encoder.queueSegments(messages, b.sent, p.selectLevel(b))
 	})
 	// As in queueReplies, nothing that was read after a cancellation may be sent.
 	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 		return err
 	}
 	if options.OmitsPaths && len(b.encoded) > 0 {
-		s.countEvent(EventOmittedPaths)
+		p.countEvent(EventOmittedPaths)
 	}
 	if page.isResent {
 		if len(page.entries) == 0 {
-			s.resentPages = slices.Delete(s.resentPages, 0, 1)
+			p.resentPages = slices.Delete(p.resentPages, 0, 1)
 		}
 		return nil
 	}
 	last := b.segments[len(b.segments)-1]
 	if len(last.Hints) > 0 {
-		s.hintTime = time.Now()
+		p.feed.hintTime = time.Now()
 	}
-	s.recordPage(b.entryCount, last.Through, last.Complete)
+	p.pages.recordPage(b.entryCount, last.Through, last.Complete)
 	if options.PeerDocumentCount > 0 {
-		s.pushedPages = append(s.pushedPages, pushedPage{s.sentPageCount, s.pushedEntryCount, b.encoded})
+		p.pushedPages = append(p.pushedPages, pushedPage{p.pages.sentPageCount, p.pushedEntryCount, b.encoded})
 	}
-	s.pushedEntryCount += uint64(len(b.encoded))
+	p.pushedEntryCount += uint64(len(b.encoded))
 	return nil
 }
 
 // readChanges adds entries to b until it has a batch, and at least one if the page has any.
-func (s *sender) readChanges(b *changesBuilder, options store.DeltaOptions) error {
-	entries := b.page.entries[:min(len(b.page.entries), s.engine.tuning.PageOffers)]
+func (p *pagePusher) readChanges(b *changesBuilder, options store.DeltaOptions) error {
+	entries := b.page.entries[:min(len(b.page.entries), p.engine.tuning.PageOffers)]
 	requests, indexes := make([]store.DeltaRequest, 0, len(entries)), make([]int, 0, len(entries))
 	for index := range entries {
 		if entry := &entries[index]; entry.isPushed {
 			request := store.DeltaRequest{ID: entry.ID, LocalityKey: entry.LocalityKey, Sequence: entry.Sequence, IsConflict: entry.isConflict}
-			if s.isClient && s.pullStage.Load() >= conflictsMerged && s.conflicts.contains(entry.ID) {
-				request.OmitAfter = s.edits.highWatermark
+			if p.isClient && p.pullStage.Load() >= conflictsMerged && p.conflicts.contains(entry.ID) {
+				request.OmitAfter = p.edits.highWatermark
 			}
 			requests, indexes = append(requests, request), append(indexes, index)
 		}
 	}
-	batchBytes := s.computeBatchBytes()
-	if s.isDeltaPage(b.page) && !s.isResumed {
+	batchBytes := p.computeBatchBytes()
+	if p.isDeltaPage(b.page) && !p.isResumed {
 		// The compressor learns within a batch, so a usual catch-up should be one.
-		batchBytes = s.engine.tuning.FrameBytes * bulkFrameFactor
+		batchBytes = p.engine.tuning.FrameBytes * bulkFrameFactor
 	}
 	// addOffers takes the entries before end that are only offered, and tells whether the batch has room for more.
 	addOffers := func(end int) bool {
@@ -191,26 +202,26 @@ func (s *sender) readChanges(b *changesBuilder, options store.DeltaOptions) erro
 	if !addOffers(indexes[0]) || len(requests) == 0 {
 		return nil
 	}
-	return s.options.Handle.ReadDeltas(b.encoder, requests, options, func(index int, transfer store.Transfer, isEncoded bool) bool {
+	return p.options.Handle.ReadDeltas(b.encoder, requests, options, func(index int, transfer store.Transfer, isEncoded bool) bool {
 		if isEncoded {
-			b.nextSent = s.appendSentDocument(b.nextSent, requests[index].ID, &transfer, transfer.IsDelta)
+			b.nextSent = p.appendSentDocument(b.nextSent, requests[index].ID, &transfer, transfer.IsDelta)
 		}
 		b.addEntry(isEncoded)
 		return addOffers(indexes[index+1])
 	})
 }
 
-func (s *sender) handleResend(m *protocol.Resend) error {
-	if len(s.resentPages) >= resendWindow {
+func (p *pagePusher) handleResend(m *protocol.Resend) error {
+	if len(p.resentPages) >= resendWindow {
 		return errWindow
 	}
 	page := &outgoingPage{isPushed: true, isResent: true}
 	for _, number := range m.EntryNumbers {
-		index := slices.IndexFunc(s.pushedPages, func(p pushedPage) bool { return number-p.firstEntryNumber < uint64(len(p.entries)) })
+		index := slices.IndexFunc(p.pushedPages, func(p pushedPage) bool { return number-p.firstEntryNumber < uint64(len(p.entries)) })
 		if index < 0 {
 			return fmt.Errorf("%w: entry %d is out of order, or in no unacknowledged page with references", protocol.ErrMalformed, number)
 		}
-		pushed := &s.pushedPages[index]
+		pushed := &p.pushedPages[index]
 		rest := pushed.entries[number-pushed.firstEntryNumber:]
 		// Each entry is resent at most once, which bounds resentPages.
 		page.entries, pushed.entries, pushed.firstEntryNumber = append(page.entries, rest[0]), rest[1:], number+1
@@ -218,7 +229,12 @@ func (s *sender) handleResend(m *protocol.Resend) error {
 	if len(page.entries) == 0 {
 		return newUnexpectedError(m)
 	}
-	s.resentPages = append(s.resentPages, page)
-	s.countEvent(EventResend)
+	p.resentPages = append(p.resentPages, page)
+	p.countEvent(EventResend)
 	return nil
+}
+
+// releasePages forgets the entries of the first acknowledgedCount pages.
+func (p *pagePusher) releasePages(acknowledgedCount uint64) {
+	p.pushedPages = slices.DeleteFunc(p.pushedPages, func(page pushedPage) bool { return page.number <= acknowledgedCount })
 }

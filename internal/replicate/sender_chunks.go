@@ -17,6 +17,18 @@ import (
 // leaseRenewalInterval is well below the time for which the store keeps a served attachment.
 const leaseRenewalInterval = time.Minute
 
+// fetchServer answers fetches with chunks, serving the streams in turn.
+type fetchServer struct {
+	*session
+	writer     *bulkWriter
+	pages      *pageQueue
+	feed       *feedScanner
+	encoder    *documentEncoder
+	retention  *retentionStore
+	streams    [protocol.StreamCount][]*outgoingFetch
+	lastStream uint64
+}
+
 // outgoingFetch is a fetch that is not fully answered.
 type outgoingFetch struct {
 	*protocol.Fetch
@@ -33,22 +45,22 @@ func measureFetch(m *protocol.Fetch) int64 {
 	return int64(len(m.Revisions)*revisionBytes + len(m.HaveSet))
 }
 
-func (s *sender) handleFetch(m *protocol.Fetch) error {
-	if len(s.fetches[m.Stream]) >= getFetchWindow(m.Stream) {
+func (s *fetchServer) handleFetch(m *protocol.Fetch) error {
+	if len(s.streams[m.Stream]) >= getFetchWindow(m.Stream) {
 		return errWindow
 	}
 	f := &outgoingFetch{Fetch: m, queuedBytes: measureFetch(m)}
 	if !m.IsState && len(m.Revisions) == 0 {
 		f.leasedBlob, f.leaseTime = m.SHA256, time.Now()
 	}
-	s.fetches[m.Stream] = append(s.fetches[m.Stream], f)
+	s.streams[m.Stream] = append(s.streams[m.Stream], f)
 	return nil
 }
 
 // selectStream returns the stream whose turn it is, or false if no fetch waits.
-func (s *sender) selectStream() (uint64, bool) {
+func (s *fetchServer) selectStream() (uint64, bool) {
 	for step := range uint64(protocol.StreamCount) {
-		if stream := (s.lastStream + 1 + step) % protocol.StreamCount; len(s.fetches[stream]) > 0 {
+		if stream := (s.lastStream + 1 + step) % protocol.StreamCount; len(s.streams[stream]) > 0 {
 			return stream, true
 		}
 	}
@@ -56,8 +68,8 @@ func (s *sender) selectStream() (uint64, bool) {
 }
 
 // sendChunk sends the next part of the reply to the oldest fetch of stream.
-func (s *sender) sendChunk(ctx context.Context, stream uint64) error {
-	f, chunk := s.fetches[stream][0], &protocol.Chunk{Stream: stream}
+func (s *fetchServer) sendChunk(ctx context.Context, stream uint64) error {
+	f, chunk := s.streams[stream][0], &protocol.Chunk{Stream: stream}
 	var frame *protocol.Buffer
 	err := s.schedule(ctx, func() (err error) {
 		buffer := s.engine.framer.GetBuffer()
@@ -74,26 +86,26 @@ func (s *sender) sendChunk(ctx context.Context, stream uint64) error {
 	}
 	s.renewLease(f)
 	if s.isResumed && !chunk.Last || f.stagedTransfer != nil && time.Since(f.stagedTransfer.startTime) > retentionDelay {
-		s.retainStagedTransfer(f)
+		s.retention.retainStagedTransfer(f)
 	}
 	if chunk.Last {
 		s.finishFetch(f)
 	}
 	if stream != smallStream {
-		s.lastStream, s.chunkCredit = stream, max(0, s.chunkCredit)-len(frame.Data)
+		s.lastStream, s.writer.chunkCredit = stream, max(0, s.writer.chunkCredit)-len(frame.Data)
 	}
 	if stream == 0 && chunk.Failure == "" {
 		s.hasAdvanced.Store(true) // A peer without CapabilityResume sends no receipt.
 	}
-	return s.writeBulkFrame(frame, s.canResume())
+	return s.writer.writeBulkFrame(frame, s.canResume())
 }
 
-func (s *sender) readChunk(f *outgoingFetch, chunk *protocol.Chunk, buffer *protocol.Buffer) (err error) {
+func (s *fetchServer) readChunk(f *outgoingFetch, chunk *protocol.Chunk, buffer *protocol.Buffer) (err error) {
 	switch {
 	case !f.IsState && len(f.Revisions) == 0:
 		return s.readAttachmentChunk(f, chunk, buffer)
 	case f.Stream == 0:
-		chunk.Bodies, err = s.readBodies(f.Fetch, buffer, s.computeChunkBytes())
+		chunk.Bodies, err = s.readBodies(f.Fetch, buffer, s.writer.computeChunkBytes())
 		f.Revisions = f.Revisions[len(chunk.Bodies):]
 		chunk.Last = len(f.Revisions) == 0 || len(chunk.Bodies) == 0
 		return err
@@ -106,17 +118,7 @@ func (s *sender) readChunk(f *outgoingFetch, chunk *protocol.Chunk, buffer *prot
 	return s.readStagedTransferChunk(f.stagedTransfer, chunk)
 }
 
-// computeChunkBytes follows the measured rate, because small chunks cost processor time.
-func (s *sender) computeChunkBytes() int {
-	limits := s.getTransferLimits()
-	size := limits.maxChunkBytes
-	if s.canResume() {
-		size = min(size, max(limits.minChunkBytes, s.window.confirmedBytes/16))
-	}
-	return min(size, max(1, s.engine.tuning.FrameBytes/2))
-}
-
-func (s *sender) readBodies(fetch *protocol.Fetch, buffer *protocol.Buffer, maxBytes int) (bodies [][]byte, err error) {
+func (s *fetchServer) readBodies(fetch *protocol.Fetch, buffer *protocol.Buffer, maxBytes int) (bodies [][]byte, err error) {
 	err = s.options.Handle.ReadBodies(fetch.ID, fetch.Revisions, func(_ revtree.RevisionID, body []byte) bool {
 		buffer.Data = append(buffer.Data, body...)
 		bodies = append(bodies, buffer.Data[len(buffer.Data)-len(body):])
@@ -125,9 +127,9 @@ func (s *sender) readBodies(fetch *protocol.Fetch, buffer *protocol.Buffer, maxB
 	return bodies, err
 }
 
-func (s *sender) readAttachmentChunk(f *outgoingFetch, chunk *protocol.Chunk, buffer *protocol.Buffer) error {
+func (s *fetchServer) readAttachmentChunk(f *outgoingFetch, chunk *protocol.Chunk, buffer *protocol.Buffer) error {
 	if f.attachment == nil {
-		attachment, err := s.options.Handle.ServeAttachment(s.getPeerGroup(), f.ID, f.SHA256)
+		attachment, err := s.options.Handle.ServeAttachment(s.retention.getPeerGroup(), f.ID, f.SHA256)
 		if err != nil {
 			return err
 		}
@@ -136,7 +138,7 @@ func (s *sender) readAttachmentChunk(f *outgoingFetch, chunk *protocol.Chunk, bu
 			return err
 		}
 	}
-	size := s.computeChunkBytes()
+	size := s.writer.computeChunkBytes()
 	buffer.Data = slices.Grow(buffer.Data, size)[:size]
 	count, err := io.ReadFull(f.attachment, buffer.Data)
 	chunk.Data = buffer.Data[:count]
@@ -147,24 +149,18 @@ func (s *sender) readAttachmentChunk(f *outgoingFetch, chunk *protocol.Chunk, bu
 }
 
 // renewLease keeps the attachments of the state that f belongs to, even if they are superseded.
-func (s *sender) renewLease(f *outgoingFetch) {
+func (s *fetchServer) renewLease(f *outgoingFetch) {
 	if f.leasedBlob == [32]byte{} || time.Since(f.leaseTime) < leaseRenewalInterval {
 		return
 	}
 	f.leaseTime = time.Now()
-	if attachment, err := s.options.Handle.ServeAttachment(s.getPeerGroup(), f.ID, f.leasedBlob); err == nil {
+	if attachment, err := s.options.Handle.ServeAttachment(s.retention.getPeerGroup(), f.ID, f.leasedBlob); err == nil {
 		_ = attachment.Close()
 	}
 }
 
-// isPeerSettled also considers an acknowledgement that the end of the session has overtaken.
-func (s *sender) isPeerSettled() bool {
-	latest := cmp.Or(s.latestAcknowledgement.Load(), &s.acknowledgement)
-	return latest.Settled && latest.PageCount == s.sentPageCount
-}
-
 // finishFetch precedes the write of the last chunk of f.
-func (s *sender) finishFetch(f *outgoingFetch) {
+func (s *fetchServer) finishFetch(f *outgoingFetch) {
 	if f.attachment != nil {
 		_ = f.attachment.Close()
 	}
@@ -173,14 +169,24 @@ func (s *sender) finishFetch(f *outgoingFetch) {
 	}
 	switch {
 	case f.stagedTransfer == nil || !f.stagedTransfer.isStored:
-	case s.isPeerSettled():
-		s.deleteReference(f.stagedTransfer.key) // The peer has merged a later state, and sends no further acknowledgement.
+	case s.pages.isPeerSettled():
+		s.retention.deleteReference(f.stagedTransfer.key) // The peer has merged a later state, and sends no further acknowledgement.
 	default:
-		if s.sentStagedTransfers == nil {
-			s.sentStagedTransfers = make(map[store.StagedKey]int64)
+		if s.retention.sentStagedTransfers == nil {
+			s.retention.sentStagedTransfers = make(map[store.StagedKey]int64)
 		}
-		s.sentStagedTransfers[f.stagedTransfer.key] = s.connection.bytesWritten.Load()
+		s.retention.sentStagedTransfers[f.stagedTransfer.key] = s.connection.bytesWritten.Load()
 	}
 	s.queuedBytes.Add(-f.queuedBytes)
-	s.fetches[f.Stream] = slices.Delete(s.fetches[f.Stream], 0, 1)
+	s.streams[f.Stream] = slices.Delete(s.streams[f.Stream], 0, 1)
+}
+
+// abandonFetches retains what the peer has begun to receive.
+func (s *fetchServer) abandonFetches() {
+	for _, fetches := range s.streams {
+		if len(fetches) > 0 {
+			s.retention.retainStagedTransfer(fetches[0])
+			s.finishFetch(fetches[0])
+		}
+	}
 }

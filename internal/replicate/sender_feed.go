@@ -20,151 +20,125 @@ const (
 	maxScanCount, maxConflictPages = 64, 3
 )
 
-// outgoingPage is the unsent rest of a scan, which may take several pages of the protocol.
-type outgoingPage struct {
-	entries []pageEntry
-	// through is 0 if the entries are no contiguous part of the feed.
-	through, highWatermark uint64
-	isComplete             bool
+// feedScanner reads the local feed, and selects what the peer needs of it.
+type feedScanner struct {
+	*session
+	pages *pageQueue
 
-	// The remaining fields are those of protocol.Changes, which carries the page if isPushed.
-	isPushed, isResent, isAbridged bool
-	base, skippedSum               uint64
-	// conflicts is not nil if the entries that are whole come first.
-	conflicts idHashes
-	hints     []protocol.Source
+	// cursors is nil until the peer subscribes.
+	cursors []store.Cursor
+	handle  *store.Handle
+	watcher *store.Watcher
+	// scanNeeded tells that the feed may hold entries after cursors.
+	scanNeeded bool
+	// scanTimer, if not nil, sets scanNeeded when the scan limiter's delay after scanTime has passed.
+	scanTimer <-chan time.Time
+	scanTime  time.Time
+
+	// peerBuckets is replaced by filter before the first page.
+	peerBuckets []uint64
+	filter      *bucketFilter
+	// peerOrigins has the store.Entry.Origin of each epoch of the peer.
+	peerOrigins []uint64
+	// knownDigests holds states that the peer has, or that this session has pushed ahead of the feed.
+	knownDigests map[string]uint64
+
+	// push is nil if the peer takes only offers. isPushing tells that it lacks most of what the feed holds after cursors.
+	push      *protocol.PushRequest
+	isPushing bool
+	skipped   skippedStates
+	hintTime  time.Time
 }
 
-type pageEntry struct {
-	store.Entry
-	// digest is what an offer of the entry says.
-	digest uint64
-	// isPushed tells that the peer probably lacks the state, and isConflict that it has edited the document.
-	isPushed, isConflict bool
-}
-
-// computeThrough returns the position that the page has reached while rest is unsent.
-func (p *outgoingPage) computeThrough(rest []pageEntry) uint64 {
-	through := p.through
-	for i := range rest {
-		through = min(through, rest[i].Sequence-1)
-	}
-	return through
-}
-
-func (s *sender) handleSubscribe(m *protocol.Subscribe) error {
-	if m.Push != nil && !s.hasCapability(protocol.CapabilityChanges) {
-		return newUnexpectedError(m)
-	}
-	positions := s.decodeSubscribeCursors(m.Cursors)
-	s.push = m.Push
-	if s.push != nil {
-		slices.Sort(s.push.Edits)
-		if s.push.Hint > 0 {
+func (f *feedScanner) handleSubscribe(m *protocol.Subscribe) {
+	positions := f.decodeSubscribeCursors(m.Cursors)
+	f.push = m.Push
+	if f.push != nil {
+		slices.Sort(f.push.Edits)
+		if f.push.Hint > 0 {
 			positions = nil
 		}
 	}
-	s.cursors = buildCursors(s.local.SentChannels, positions)
-	for _, epoch := range s.peer.Epochs {
-		s.peerOrigins = append(s.peerOrigins, s.options.Handle.Access().DeriveOrigin(epoch.ID))
+	f.cursors = buildCursors(f.local.SentChannels, positions)
+	for _, epoch := range f.peer.Epochs {
+		f.peerOrigins = append(f.peerOrigins, f.options.Handle.Access().DeriveOrigin(epoch.ID))
 	}
-	s.feedHandle = s.options.Handle
-	if omitsPastRemovals(s.peer, s.cursors) {
-		s.feedHandle = s.feedHandle.WithoutPastRemovals(s.peer.GetCurrentEpochID())
+	f.handle = f.options.Handle
+	if omitsPastRemovals(f.peer, f.cursors) {
+		f.handle = f.handle.WithoutPastRemovals(f.peer.GetCurrentEpochID())
 	}
-	if s.local.Continuous {
-		s.watcher = s.database.Watch(s.local.SentChannels)
+	if f.local.Continuous {
+		f.watcher = f.database.Watch(f.local.SentChannels)
 	}
-	s.scanNeeded, s.peerBuckets = true, m.Buckets
-	s.isPushing = s.push != nil && (hasPosition(s.cursors) && (!s.hasHint || s.isResumed) || s.push.Hint > 0 || s.peer.DocumentCount == 0)
-	s.feedStage = s.computeFeedStage()
-	return nil
+	f.scanNeeded, f.peerBuckets = true, m.Buckets
+	f.isPushing = f.push != nil && (hasPosition(f.cursors) && (!f.hasHint || f.isResumed) || f.push.Hint > 0 || f.peer.DocumentCount == 0)
 }
 
-func (s *sender) isPageWindowOpen() bool {
-	return s.sentPageCount-s.acknowledgement.PageCount < pageWindow
-}
-
-// hasUnsentPage includes queued segments, which a page of offers must not overtake.
-func (s *sender) hasUnsentPage() bool {
-	return s.unsentPage != nil || s.push != nil && len(s.queuedFrames) > 0
-}
-
-func (s *sender) canScan() bool {
-	return s.scanNeeded && s.feedStage == 0 && !s.hasUnsentPage() && s.isPageWindowOpen() && (s.isPushing || s.canOffer())
-}
-
-// scanFeed sets unsentPage, unless the page is empty and can be delayed.
-func (s *sender) scanFeed(ctx context.Context) error {
-	if len(s.peerBuckets) > 0 {
-		if err := s.connection.flush(); err != nil {
+// scanFeed queues the next page.
+func (f *feedScanner) scanFeed(ctx context.Context) error {
+	if len(f.peerBuckets) > 0 {
+		if err := f.connection.flush(); err != nil {
 			return err
 		}
-		filter, err := s.buildBucketFilter(ctx, s.local.SentChannels, s.peerBuckets)
+		filter, err := f.buildBucketFilter(ctx, f.local.SentChannels, f.peerBuckets)
 		if err != nil {
 			return err
 		}
-		s.filter, s.peerBuckets = filter, nil
+		f.filter, f.peerBuckets = filter, nil
 	}
-	page := &outgoingPage{isPushed: s.isPushing, hints: s.listDueHints()}
+	page := &outgoingPage{isPushed: f.isPushing, hints: f.listDueHints()}
 	for scanCount, hasMore := 1, true; hasMore; scanCount++ {
-		if err := s.extendPage(ctx, page); err != nil {
+		if err := f.extendPage(ctx, page); err != nil {
 			return err
 		}
-		seeksConflicts := s.isPushing && !s.isResumed && s.sentPageCount == 0 && len(s.push.Edits) > 0
+		seeksConflicts := f.isPushing && !f.isResumed && f.pages.sentPageCount == 0 && len(f.push.Edits) > 0
 		hasMore = !page.isComplete && scanCount < maxScanCount &&
-			(len(page.entries) == 0 || seeksConflicts && len(page.entries) < maxConflictPages*s.engine.tuning.PageOffers)
+			(len(page.entries) == 0 || seeksConflicts && len(page.entries) < maxConflictPages*f.engine.tuning.PageOffers)
 	}
-	s.scanNeeded, s.scanTime = !page.isComplete, time.Now()
-	s.sortEntries(page)
-	s.unscannedCount = max(0, s.unscannedCount-len(page.entries))
-	if s.push != nil {
-		page.base, page.isAbridged = s.push.Base, len(page.entries) >= s.engine.tuning.AbridgedEntries
-		if page.base == 0 && s.peer.DocumentCount > 0 && !s.local.Peer {
-			page.base = s.options.UploadedSequence // as in isLackedByPeer
+	f.scanNeeded, f.scanTime = !page.isComplete, time.Now()
+	page.scanTime = f.scanTime
+	f.sortEntries(page)
+	f.pages.unscannedCount = max(0, f.pages.unscannedCount-len(page.entries))
+	if f.push != nil {
+		page.base, page.isAbridged = f.push.Base, len(page.entries) >= f.engine.tuning.AbridgedEntries
+		if page.base == 0 && f.peer.DocumentCount > 0 && !f.local.Peer {
+			page.base = f.options.UploadedSequence // as in isLackedByPeer
 		}
 	}
 	if page.isComplete {
-		s.finishFeed(page)
+		f.finishFeed(page)
 	}
-	if len(page.entries) == 0 && page.isComplete && s.local.Continuous && s.acknowledgement.Settled && s.acknowledgement.PageCount == s.sentPageCount && s.firstCompletePage > 0 {
-		s.delayedPage = page
-		if s.delayTimer == nil {
-			s.delayTimer = time.After(emptyPageDelay)
-		}
-		return nil
-	}
-	s.unsentPage, s.delayedPage, s.delayTimer = page, nil, nil
-	return s.countUnscannedOffers(ctx)
+	f.pages.queuePage(page)
+	return f.countUnscannedOffers(ctx)
 }
 
 // extendPage adds the result of one scan to page.
-func (s *sender) extendPage(ctx context.Context, page *outgoingPage) error {
-	scanned, err := s.scanPage(ctx, s.feedHandle, s.cursors)
+func (f *feedScanner) extendPage(ctx context.Context, page *outgoingPage) error {
+	scanned, err := f.scanPage(ctx, f.handle, f.cursors)
 	if err != nil {
 		return err
 	}
-	if !s.hasCapability(protocol.CapabilityCouchDBWinner) {
-		isChanged, err := s.database.DisambiguateWinners(scanned.Entries)
+	if !f.hasCapability(protocol.CapabilityCouchDBWinner) {
+		isChanged, err := f.database.DisambiguateWinners(scanned.Entries)
 		if err != nil {
 			return err
 		}
 		scanned.Complete = scanned.Complete && !isChanged
 	}
 	page.through, page.highWatermark, page.isComplete = scanned.Through, scanned.HighWatermark, scanned.Complete
-	if s.filter != nil {
-		page.highWatermark = max(page.highWatermark, s.filter.highWatermark)
+	if f.filter != nil {
+		page.highWatermark = max(page.highWatermark, f.filter.highWatermark)
 	}
 	for i := range scanned.Entries {
 		entry := &scanned.Entries[i]
-		s.skipped.remove(entry.ID)
-		if s.isSkipped(entry) {
+		f.skipped.remove(entry.ID)
+		if f.isSkipped(entry) {
 			if isReconcilable(entry) {
-				s.skipped.add(entry, !scanned.Complete)
+				f.skipped.add(entry, !scanned.Complete)
 			}
-		} else if digest, isOffered := s.selectDigest(entry); isOffered {
-			isPushed := page.isPushed && digest != 0 && s.isLackedByPeer(entry)
-			isConflict := isPushed && idHashes(s.push.Edits).contains(entry.ID)
+		} else if digest, isOffered := f.selectDigest(entry); isOffered {
+			isPushed := page.isPushed && digest != 0 && f.isLackedByPeer(entry)
+			isConflict := isPushed && idHashes(f.push.Edits).contains(entry.ID)
 			page.entries = append(page.entries, pageEntry{Entry: *entry, digest: digest, isPushed: isPushed, isConflict: isConflict})
 		}
 	}
@@ -172,8 +146,8 @@ func (s *sender) extendPage(ctx context.Context, page *outgoingPage) error {
 }
 
 // sortEntries keeps the order of the feed in a resumed session, in which every segment must move the checkpoint.
-func (s *sender) sortEntries(page *outgoingPage) {
-	if s.isResumed {
+func (f *feedScanner) sortEntries(page *outgoingPage) {
+	if f.isResumed {
 		return
 	}
 	// Documents of one locality key are adjacent on disk.
@@ -186,77 +160,77 @@ func (s *sender) sortEntries(page *outgoingPage) {
 		}
 		return 1
 	})
-	for i := 0; i < min(len(page.entries), protocol.MaxEdits) && page.entries[i].isConflict && s.sentPageCount == 0; i++ {
+	for i := 0; i < min(len(page.entries), protocol.MaxEdits) && page.entries[i].isConflict && f.pages.sentPageCount == 0; i++ {
 		page.conflicts = append(page.conflicts, hashID(page.entries[i].ID))
 	}
 	slices.Sort(page.conflicts)
 }
 
 // finishFeed follows the scan that made page complete. The peer then lacks only later changes.
-func (s *sender) finishFeed(page *outgoingPage) {
-	s.filter, s.knownDigests, s.unscannedCount = nil, nil, 0
-	if s.push == nil {
+func (f *feedScanner) finishFeed(page *outgoingPage) {
+	f.filter, f.knownDigests, f.pages.unscannedCount = nil, nil, 0
+	if f.push == nil {
 		return
 	}
-	page.skippedSum, s.skipped = s.skipped.sum, skippedStates{}
-	s.push.Base, s.push.Hint, s.push.Edits, s.isPushing = page.through, 0, nil, true
+	page.skippedSum, f.skipped = f.skipped.sum, skippedStates{}
+	f.push.Base, f.push.Hint, f.push.Edits, f.isPushing = page.through, 0, nil, true
 }
 
 // isSkipped tells that the peer's hint covers entry. The peer cannot vouch for a document that it has edited.
-func (s *sender) isSkipped(entry *store.Entry) bool {
-	return s.push != nil && entry.Sequence <= s.push.Hint && !idHashes(s.push.Edits).contains(entry.ID)
+func (f *feedScanner) isSkipped(entry *store.Entry) bool {
+	return f.push != nil && entry.Sequence <= f.push.Hint && !idHashes(f.push.Edits).contains(entry.ID)
 }
 
 // selectDigest decides whether the peer needs to hear of an entry.
-func (s *sender) selectDigest(entry *store.Entry) (digest uint64, isOffered bool) {
+func (f *feedScanner) selectDigest(entry *store.Entry) (digest uint64, isOffered bool) {
 	digest = uint64(entry.Digest)
 	switch {
-	case s.peer.Subscribed && (entry.Departed || entry.Dropped):
+	case f.peer.Subscribed && (entry.Departed || entry.Dropped):
 		return 0, true
 	case entry.Dropped:
 		return 0, false
-	case s.peer.Subscribed, s.push != nil && s.push.Hint > 0:
+	case f.peer.Subscribed, f.push != nil && f.push.Hint > 0:
 		// The peer may have dropped a state that it sent, so its own states are offered too.
-	case entry.Origin == s.peerOrigins[len(s.peerOrigins)-1], s.knownDigests[entry.ID] == digest:
+	case entry.Origin == f.peerOrigins[len(f.peerOrigins)-1], f.knownDigests[entry.ID] == digest:
 		return 0, false
 	}
-	return digest, s.filter == nil || !s.filter.isHeld(entry)
+	return digest, f.filter == nil || !f.filter.isHeld(entry)
 }
 
 // isLackedByPeer guesses whether the state of entry is worth sending unasked.
-func (s *sender) isLackedByPeer(entry *store.Entry) bool {
+func (f *feedScanner) isLackedByPeer(entry *store.Entry) bool {
 	switch {
-	case entry.Sequence <= s.push.Hint, slices.Contains(s.peerOrigins, entry.Origin):
+	case entry.Sequence <= f.push.Hint, slices.Contains(f.peerOrigins, entry.Origin):
 		return false
-	case !s.options.Linked || s.local.Peer || s.peer.DocumentCount == 0:
+	case !f.options.Linked || f.local.Peer || f.peer.DocumentCount == 0:
 		return true
 	}
 	// What another upstream has acknowledged or sent has probably reached this one.
-	return entry.Sequence > s.options.UploadedSequence && (entry.Origin == 0 || s.local.Role != tabletRole)
+	return entry.Sequence > f.options.UploadedSequence && (entry.Origin == 0 || f.local.Role != tabletRole)
 }
 
-func (s *sender) addKnownDigests(digests map[string]uint64) {
-	if s.knownDigests == nil {
-		s.knownDigests = make(map[string]uint64, len(digests))
+func (f *feedScanner) addKnownDigests(digests map[string]uint64) {
+	if f.knownDigests == nil {
+		f.knownDigests = make(map[string]uint64, len(digests))
 	}
 	for id, digest := range maps.All(digests) {
-		if s.knownDigests[id] == 0 {
-			s.knownDigests[id] = digest
+		if f.knownDigests[id] == 0 {
+			f.knownDigests[id] = digest
 		}
 	}
 }
 
 // countUnscannedOffers gives the peer's progress a total. A short session is spared the second scan.
-func (s *sender) countUnscannedOffers(ctx context.Context) error {
-	if s.unscannedCount > 0 || !s.scanNeeded || !s.isResumed && time.Since(s.startTime) < countDelay || s.local.Peer {
+func (f *feedScanner) countUnscannedOffers(ctx context.Context) error {
+	if f.pages.unscannedCount > 0 || !f.scanNeeded || !f.isResumed && time.Since(f.startTime) < countDelay || f.local.Peer {
 		return nil
 	}
-	cursors := slices.Clone(s.cursors)
+	cursors := slices.Clone(f.cursors)
 	for range maxCountedPages {
-		page, err := s.scanPage(ctx, s.feedHandle, cursors)
+		page, err := f.scanPage(ctx, f.handle, cursors)
 		for i := range page.Entries {
-			if _, isOffered := s.selectDigest(&page.Entries[i]); isOffered && !s.isSkipped(&page.Entries[i]) {
-				s.unscannedCount++
+			if _, isOffered := f.selectDigest(&page.Entries[i]); isOffered && !f.isSkipped(&page.Entries[i]) {
+				f.pages.unscannedCount++
 			}
 		}
 		if err != nil || page.Complete {
@@ -284,19 +258,27 @@ func (s *session) scanPage(ctx context.Context, handle *store.Handle, cursors []
 	return page, err
 }
 
-// recordPage counts a page of entryCount entries that is written or queued, and releases unsentPage after its last.
-func (s *sender) recordPage(entryCount int, through uint64, isComplete bool) {
-	if len(s.unsentPage.entries) == 0 {
-		s.unsentPage = nil
+func (f *feedScanner) closeWatcher() {
+	if f.watcher != nil {
+		f.watcher.Close()
 	}
-	s.sentPageCount++
-	if isComplete {
-		s.firstCompletePage = cmp.Or(s.firstCompletePage, s.sentPageCount)
-		s.deliveries.recordFeedEnd(&s.deliveries.push, through, s.scanTime)
-	}
-	if entryCount > 0 || !isComplete {
-		s.lastOfferingPage = s.sentPageCount
-		s.updateProgress(func(p *Progress) { p.Push.Settled = false })
-	}
-	s.offeredThrough.Store(max(s.offeredThrough.Load(), through))
 }
+
+func (f *feedScanner) getChanges() <-chan struct{} {
+	if f.watcher == nil || f.scanTimer != nil {
+		return nil
+	}
+	return f.watcher.C
+}
+
+func (f *feedScanner) requestScan() {
+	if delay := f.engine.scanLimiter.computeDelay(time.Now(), f.scanTime); delay > 0 {
+		f.scanTimer = time.After(delay)
+	} else {
+		f.scanNeeded = true
+	}
+}
+
+func (f *feedScanner) endScanDelay() { f.scanNeeded, f.scanTimer = true, nil }
+
+func (f *feedScanner) omitsPaths() bool { return f.push != nil && f.push.OmitsPaths }

@@ -14,17 +14,26 @@ import (
 
 const contentGroup = "content"
 
+// retentionStore keeps the staged transfers that the peer may continue to fetch in a later session.
+type retentionStore struct {
+	*session
+	// peerGroup names what the store keeps for the peer. It is empty until it is needed.
+	peerGroup string
+	// sentStagedTransfers maps each stored staged transfer to the position of its last chunk in the connection.
+	sentStagedTransfers map[store.StagedKey]int64
+}
+
 // getRetentionHandle returns the owner of all copies and references, which share store.MaxStagedBytes.
-func (s *sender) getRetentionHandle() *store.Handle {
-	return s.database.WithAccess(store.Access{Name: "retained snapshots"})
+func (r *retentionStore) getRetentionHandle() *store.Handle {
+	return r.database.WithAccess(store.Access{Name: "retained snapshots"})
 }
 
-func (s *sender) getReferenceGroup() string {
-	return fmt.Sprintf("%q/%s", s.options.Handle.Access().Name, s.getPeerGroup())
+func (r *retentionStore) getReferenceGroup() string {
+	return fmt.Sprintf("%q/%s", r.options.Handle.Access().Name, r.getPeerGroup())
 }
 
-func (s *sender) buildReferenceKey(id string, sha [32]byte) store.StagedKey {
-	return store.StagedKey{Group: s.getReferenceGroup(), ID: id, Name: string(sha[:])}
+func (r *retentionStore) buildReferenceKey(id string, sha [32]byte) store.StagedKey {
+	return store.StagedKey{Group: r.getReferenceGroup(), ID: id, Name: string(sha[:])}
 }
 
 func getContentKey(reference store.StagedKey) store.StagedKey {
@@ -33,8 +42,8 @@ func getContentKey(reference store.StagedKey) store.StagedKey {
 }
 
 // loadRetainedStagedTransfer fills staged transfer if the peer has a reference to the content that f continues.
-func (s *sender) loadRetainedStagedTransfer(f *outgoingFetch, stagedTransfer *outgoingStagedTransfer) {
-	handle, key := s.getRetentionHandle(), s.buildReferenceKey(f.ID, f.SHA256)
+func (r *retentionStore) loadRetainedStagedTransfer(f *outgoingFetch, stagedTransfer *outgoingStagedTransfer) {
+	handle, key := r.getRetentionHandle(), r.buildReferenceKey(f.ID, f.SHA256)
 	if keys, _ := handle.ListStagedGroup(key.Group); !slices.Contains(keys, key) {
 		return
 	}
@@ -46,21 +55,21 @@ func (s *sender) loadRetainedStagedTransfer(f *outgoingFetch, stagedTransfer *ou
 
 // retainStagedTransfer stores the staged transfer of f, if it has one, in place of the peer's earlier one of the
 // same document. A full disk must not stop the sender, so it may fail.
-func (s *sender) retainStagedTransfer(f *outgoingFetch) {
+func (r *retentionStore) retainStagedTransfer(f *outgoingFetch) {
 	stagedTransfer := f.stagedTransfer
 	if stagedTransfer == nil || stagedTransfer.isStored {
 		return
 	}
-	handle, key := s.getRetentionHandle(), s.buildReferenceKey(f.ID, stagedTransfer.SHA256)
+	handle, key := r.getRetentionHandle(), r.buildReferenceKey(f.ID, stagedTransfer.SHA256)
 	stagedTransfer.key, stagedTransfer.isStored = key, true
-	delete(s.sentStagedTransfers, key)
+	delete(r.sentStagedTransfers, key)
 	keys, _ := handle.ListStagedDocument(f.ID)
 	for _, earlier := range keys {
 		if earlier.Group == key.Group && earlier != key {
-			s.deleteReference(earlier)
+			r.deleteReference(earlier)
 		}
 	}
-	defer s.engine.lockStagedTransferKeys(f.ID)()
+	defer r.engine.lockStagedTransferKeys(f.ID)()
 	stagedTransfer.storeError = writeStagedItem(handle, key, &itemHeader{SHA256: f.leasedBlob}, 0, nil)
 	if stagedTransfer.storeError == nil && readStagedItem(handle, getContentKey(key), 0).storedBytes != len(stagedTransfer.content) {
 		stagedTransfer.storeError = writeStagedItem(handle, getContentKey(key), &stagedTransfer.itemHeader, 0, stagedTransfer.content)
@@ -68,9 +77,9 @@ func (s *sender) retainStagedTransfer(f *outgoingFetch) {
 }
 
 // deleteReference also deletes the copy, if no other reference remains. Both expire if that fails.
-func (s *sender) deleteReference(reference store.StagedKey) {
-	defer s.engine.lockStagedTransferKeys(reference.ID)()
-	handle := s.getRetentionHandle()
+func (r *retentionStore) deleteReference(reference store.StagedKey) {
+	defer r.engine.lockStagedTransferKeys(reference.ID)()
+	handle := r.getRetentionHandle()
 	_ = handle.DeleteStaged(reference)
 	keys, _ := handle.ListStagedDocument(reference.ID)
 	if !slices.ContainsFunc(keys, func(key store.StagedKey) bool { return key.Name == reference.Name && key.Group != contentGroup }) {
@@ -79,24 +88,31 @@ func (s *sender) deleteReference(reference store.StagedKey) {
 }
 
 // releaseStagedTransfers releases the retained staged transfers that ended in the first receivedBytes of the connection.
-func (s *sender) releaseStagedTransfers(receivedBytes int64) {
-	for key, offset := range s.sentStagedTransfers {
+func (r *retentionStore) releaseStagedTransfers(receivedBytes int64) {
+	for key, offset := range r.sentStagedTransfers {
 		if offset < receivedBytes {
-			delete(s.sentStagedTransfers, key)
-			s.deleteReference(key)
+			delete(r.sentStagedTransfers, key)
+			r.deleteReference(key)
 		}
 	}
 }
 
 // releasePeerContent frees what was kept for a peer that now has no transfer in progress.
-func (s *sender) releasePeerContent() {
-	if !s.isResumed && s.peerGroup == "" {
+func (r *retentionStore) releasePeerContent() {
+	if !r.isResumed && r.peerGroup == "" {
 		return
 	}
-	s.options.Handle.ReleaseServedAttachments(s.getPeerGroup())
-	_ = s.options.Handle.DeleteStagedGroup(s.getPeerGroup()) // They expire if this fails.
-	references, _ := s.getRetentionHandle().ListStagedGroup(s.getReferenceGroup())
+	r.options.Handle.ReleaseServedAttachments(r.getPeerGroup())
+	_ = r.options.Handle.DeleteStagedGroup(r.getPeerGroup()) // They expire if this fails.
+	references, _ := r.getRetentionHandle().ListStagedGroup(r.getReferenceGroup())
 	for _, reference := range references {
-		s.deleteReference(reference)
+		r.deleteReference(reference)
 	}
+}
+
+func (r *retentionStore) getPeerGroup() string {
+	if r.peerGroup == "" {
+		r.peerGroup = formatKey("out/", r.computePeerID())
+	}
+	return r.peerGroup
 }

@@ -34,27 +34,20 @@ type outgoingStagedTransfer struct {
 	sentBytes int
 }
 
-func (s *sender) getPeerGroup() string {
-	if s.peerGroup == "" {
-		s.peerGroup = formatKey("out/", s.computePeerID())
-	}
-	return s.peerGroup
-}
-
-func (s *sender) canReadDocument(id string) bool {
+func (s *session) canReadDocument(id string) bool {
 	return s.options.Handle.View(id, func(*store.Document) error { return nil }) == nil
 }
 
 // openStagedTransfer sets the content of f and describes it in chunk, unless chunk must ask for the have set.
-func (s *sender) openStagedTransfer(f *outgoingFetch, chunk *protocol.Chunk) (err error) {
+func (s *fetchServer) openStagedTransfer(f *outgoingFetch, chunk *protocol.Chunk) (err error) {
 	stagedTransfer := &outgoingStagedTransfer{startTime: time.Now()}
 	if f.Offset > 0 && s.canReadDocument(f.ID) {
-		s.loadRetainedStagedTransfer(f, stagedTransfer)
+		s.retention.loadRetainedStagedTransfer(f, stagedTransfer)
 	}
 	chunk.IsRetained = stagedTransfer.isStored
 	switch {
 	case stagedTransfer.isStored:
-		delete(s.sentStagedTransfers, stagedTransfer.key)
+		delete(s.retention.sentStagedTransfers, stagedTransfer.key)
 	case len(f.Revisions) > 0:
 		stagedTransfer.stagedItem, err = s.buildBodyStagedTransfer(f.Fetch)
 	default:
@@ -76,17 +69,17 @@ func (s *sender) openStagedTransfer(f *outgoingFetch, chunk *protocol.Chunk) (er
 		stagedTransfer.heldBytes, stagedTransfer.unsent = byteCount, stagedTransfer.content[stagedTransfer.sentBytes:]
 		return nil
 	}
-	s.retainStagedTransfer(f)
+	s.retention.retainStagedTransfer(f)
 	stagedTransfer.content = nil
 	return stagedTransfer.storeError
 }
 
 // readStagedTransferChunk sets the data of chunk to the next bytes of stagedTransfer.
-func (s *sender) readStagedTransferChunk(stagedTransfer *outgoingStagedTransfer, chunk *protocol.Chunk) (err error) {
+func (s *fetchServer) readStagedTransferChunk(stagedTransfer *outgoingStagedTransfer, chunk *protocol.Chunk) (err error) {
 	if len(stagedTransfer.unsent) == 0 && uint64(stagedTransfer.sentBytes) < stagedTransfer.Length {
-		stagedTransfer.unsent, err = s.getRetentionHandle().ReadStagedFrom(getContentKey(stagedTransfer.key), itemHeaderBytes+stagedTransfer.sentBytes)
+		stagedTransfer.unsent, err = s.retention.getRetentionHandle().ReadStagedFrom(getContentKey(stagedTransfer.key), itemHeaderBytes+stagedTransfer.sentBytes)
 	}
-	size := min(len(stagedTransfer.unsent), s.computeChunkBytes(), int(stagedTransfer.Length)-stagedTransfer.sentBytes)
+	size := min(len(stagedTransfer.unsent), s.writer.computeChunkBytes(), int(stagedTransfer.Length)-stagedTransfer.sentBytes)
 	chunk.Data, stagedTransfer.unsent, stagedTransfer.sentBytes = stagedTransfer.unsent[:size], stagedTransfer.unsent[size:], stagedTransfer.sentBytes+size
 	chunk.Last = uint64(stagedTransfer.sentBytes) == stagedTransfer.Length
 	return err
@@ -94,14 +87,14 @@ func (s *sender) readStagedTransferChunk(stagedTransfer *outgoingStagedTransfer,
 
 // assembleHaveSet returns the have set of a fetch, or asks in chunk for its next part. It also serves a
 // document that the peer may not read: after a lost grant, only the have set entitles it to a removal.
-func (s *sender) assembleHaveSet(fetch *protocol.Fetch, chunk *protocol.Chunk) []byte {
+func (s *fetchServer) assembleHaveSet(fetch *protocol.Fetch, chunk *protocol.Chunk) []byte {
 	if fetch.HaveSetRange == nil {
 		return fetch.HaveSet
 	}
 	if part := fetch.HaveSetRange; part.Length > maxHaveSetBytes || part.Offset+uint64(len(fetch.HaveSet)) > part.Length {
 		return nil
 	}
-	key := store.StagedKey{Group: s.getPeerGroup(), ID: fetch.ID, Name: haveSetItemName}
+	key := store.StagedKey{Group: s.retention.getPeerGroup(), ID: fetch.ID, Name: haveSetItemName}
 	haveSet := s.readItem(key)
 	if !haveSet.matchesRange(fetch.HaveSetRange) {
 		haveSet = stagedItem{itemHeader: itemHeader{SHA256: fetch.HaveSetRange.SHA256, Length: fetch.HaveSetRange.Length}}
@@ -121,11 +114,11 @@ func (s *sender) assembleHaveSet(fetch *protocol.Fetch, chunk *protocol.Chunk) [
 	return nil
 }
 
-func (s *sender) buildStateStagedTransfer(f *outgoingFetch, haveSet []byte) (stagedItem, error) {
-	requests := []store.TransferRequest{{ID: f.ID, HaveSet: haveSet, MaxBodyBytes: maxStagedTransferBodyBytes, OmitsPaths: s.omitsPaths()}}
-	batch := s.newDocumentBatch(maxTransferBytes)
+func (s *fetchServer) buildStateStagedTransfer(f *outgoingFetch, haveSet []byte) (stagedItem, error) {
+	requests := []store.TransferRequest{{ID: f.ID, HaveSet: haveSet, MaxBodyBytes: maxStagedTransferBodyBytes, OmitsPaths: s.feed.omitsPaths()}}
+	batch := s.encoder.newDocumentBatch(maxTransferBytes)
 	defer batch.releaseBuffers(&s.engine.framer)
-	if err := s.readDocuments(batch, requests, 0); err != nil {
+	if err := s.encoder.readDocuments(batch, requests, 0); err != nil {
 		return stagedItem{}, err
 	}
 	if document := &batch.documents[0]; document.Kind == protocol.KindTransfer {
@@ -145,7 +138,7 @@ func (s *sender) buildStateStagedTransfer(f *outgoingFetch, haveSet []byte) (sta
 	return s.encodeStagedTransfer(s.connection.compress, attestations, &protocol.Documents{Documents: batch.documents})
 }
 
-func (s *sender) buildBodyStagedTransfer(fetch *protocol.Fetch) (stagedItem, error) {
+func (s *fetchServer) buildBodyStagedTransfer(fetch *protocol.Fetch) (stagedItem, error) {
 	bodies, err := s.readBodies(fetch, new(protocol.Buffer), store.MaxTransferBodyBytes)
 	if err != nil {
 		return stagedItem{}, err

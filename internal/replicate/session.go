@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate/scheduler"
 	"github.com/portmere/coppice/internal/store"
@@ -314,3 +315,12 @@ func (s *session) recordFeedEnd() {
 	defer s.mutex.Unlock()
 	s.feedDuration = time.Since(s.startTime)
 }
+
+func (s *session) startSender() {
+	if !notify.IsClosed(s.senderStart) {
+		close(s.senderStart)
+	}
+}
+
+// hasUpstreamPeer tells that the peer may answer refetches and confirm removals.
+func (s *session) hasUpstreamPeer() bool { return s.options.Linked || s.local.Peer }

@@ -23,8 +23,14 @@ const (
 	maxStaleStates    = 256
 )
 
+// removalRepeater answers the stale states that a subscriber sends.
+type removalRepeater struct {
+	*session
+	repeatCounts map[string]int
+}
+
 // answerStaleStates precedes the recording of merge, so that no checkpoint passes an unanswered state.
-func (r *receiver) answerStaleStates(merge *frameMerge) error {
+func (r *removalRepeater) answerStaleStates(merge *frameMerge) error {
 	if !r.servesSubscriber() {
 		return nil
 	}
@@ -48,17 +54,17 @@ func isStaleState(result *store.MergeResult) bool {
 	return result.Err == nil && !result.Changed && !result.IsIncomplete
 }
 
-func (r *receiver) repeatRemovals(ids []string) error {
-	ids = slices.DeleteFunc(ids, func(id string) bool { return r.removalRepeatCounts[id] >= maxRemovalRepeats })
+func (r *removalRepeater) repeatRemovals(ids []string) error {
+	ids = slices.DeleteFunc(ids, func(id string) bool { return r.repeatCounts[id] >= maxRemovalRepeats })
 	if len(ids) == 0 {
 		return nil
 	}
 	repeated, err := r.options.Handle.RepeatRemovals(ids, r.local.SentChannels)
-	if r.removalRepeatCounts == nil || len(r.removalRepeatCounts) > maxDeferred {
-		r.removalRepeatCounts = make(map[string]int)
+	if r.repeatCounts == nil || len(r.repeatCounts) > maxDeferred {
+		r.repeatCounts = make(map[string]int)
 	}
 	for _, id := range repeated {
-		r.removalRepeatCounts[id]++
+		r.repeatCounts[id]++
 	}
 	return err
 }
@@ -74,8 +80,8 @@ type staleStates struct {
 }
 
 // recordStaleState notes the state in transfer if the have set of request includes it and more.
-func (s *sender) recordStaleState(request *store.TransferRequest, transfer *store.Transfer) {
-	if !s.local.Subscribed || len(request.HaveSet) == 0 {
+func (e *documentEncoder) recordStaleState(request *store.TransferRequest, transfer *store.Transfer) {
+	if !e.local.Subscribed || len(request.HaveSet) == 0 {
 		return
 	}
 	// A malformed have set has no version vector, and a removal no state.
@@ -84,35 +90,35 @@ func (s *sender) recordStaleState(request *store.TransferRequest, transfer *stor
 	if err != nil || !held.Dominates(state.VersionVector()) || state.VersionVector().Dominates(held) {
 		return
 	}
-	s.stale.mutex.Lock()
-	defer s.stale.mutex.Unlock()
-	if len(s.stale.offers) < maxStaleStates {
-		s.stale.offers = append(s.stale.offers, store.Offer{ID: request.ID, Digest: state.Digest()})
-		s.stale.isPending.Store(true)
-		notify.Send(s.receiverWake)
+	e.stale.mutex.Lock()
+	defer e.stale.mutex.Unlock()
+	if len(e.stale.offers) < maxStaleStates {
+		e.stale.offers = append(e.stale.offers, store.Offer{ID: request.ID, Digest: state.Digest()})
+		e.stale.isPending.Store(true)
+		notify.Send(e.receiverWake)
 	}
 }
 
 // requestStaleStates queues the stale states that the server's feed has not replaced.
-func (r *receiver) requestStaleStates(ctx context.Context) error {
-	if !r.feedComplete || !r.stale.isPending.Load() {
+func (q *requestQueue) requestStaleStates(ctx context.Context) error {
+	if !q.checkpoint.feedComplete || !q.stale.isPending.Load() {
 		return nil
 	}
-	r.stale.mutex.Lock()
-	offers := r.stale.offers
-	r.stale.offers = nil
-	r.stale.isPending.Store(len(offers)+len(r.retryQueue)+r.retryRequestCount > 0)
-	r.stale.mutex.Unlock()
+	q.stale.mutex.Lock()
+	offers := q.stale.offers
+	q.stale.offers = nil
+	q.stale.isPending.Store(len(offers)+len(q.retries.urgentIDs)+q.retryCount > 0)
+	q.stale.mutex.Unlock()
 	if len(offers) == 0 {
-		notify.Send(r.senderWake)
+		notify.Send(q.senderWake)
 		return nil
 	}
-	comparisons, err := r.compareOffers(ctx, offers)
+	comparisons, err := q.comparer.compareOffers(ctx, offers)
 	for index, comparison := range comparisons {
-		if id := offers[index].ID; comparison.Equal && r.checkpoint.deferred[id] == "" {
-			r.retryQueue = append(r.retryQueue, id)
+		if id := offers[index].ID; comparison.Equal && q.checkpoint.deferred[id] == "" {
+			q.retries.urgentIDs = append(q.retries.urgentIDs, id)
 		}
 	}
-	notify.Send(r.receiverWake)
+	notify.Send(q.receiverWake)
 	return err
 }

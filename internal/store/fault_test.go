@@ -140,19 +140,28 @@ func isSync(op errorfs.Op) bool {
 	return op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSyncTo
 }
 
+// openBlockableFixture also returns a function that blocks every fsync until its result is called.
+func openBlockableFixture(t *testing.T) (_ *fixture, blockFsyncs func() (unblock func())) {
+	var isBlocked atomic.Bool
+	unblocked := make(chan struct{})
+	f := openFixture(t, Options{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isSync(op) && isBlocked.Load() {
+			<-unblocked
+		}
+		return nil
+	}))})
+	return f, func() func() {
+		isBlocked.Store(true)
+		return func() { close(unblocked) }
+	}
+}
+
 func TestNothingIsShownBeforeFsync(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
-		var isBlocked atomic.Bool
-		unblock := make(chan struct{})
-		f := openFixture(t, Options{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if isSync(op) && isBlocked.Load() {
-				<-unblock
-			}
-			return nil
-		}))})
+		f, blockFsyncs := openBlockableFixture(t)
 		first := f.put("a", "1", "crew")
 		before, watcher := f.db.Info(), f.db.Watch(nil)
-		isBlocked.Store(true)
+		unblock := blockFsyncs()
 
 		var finished sync.Map
 		start := func(name string, operation func() error) {
@@ -186,7 +195,7 @@ func TestNothingIsShownBeforeFsync(t *testing.T) {
 			t.Errorf("Info() = %+v or a watcher revealed the write before the fsync", f.db.Info())
 		}
 
-		close(unblock)
+		unblock()
 		synctest.Wait()
 		for name := range readers {
 			if err, found := finished.Load(name); !found || err != nil {

@@ -1,12 +1,8 @@
 package store
 
 import (
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
@@ -14,17 +10,10 @@ import (
 
 func TestScanWaitsOnlyForTheFsyncOfItsChannels(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
-		var isBlocked atomic.Bool
-		unblock := make(chan struct{})
-		f := openFixture(t, Options{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if isSync(op) && isBlocked.Load() {
-				<-unblock
-			}
-			return nil
-		}))})
+		f, blockFsyncs := openBlockableFixture(t)
 		f.put("unchanged", "1", "unrelated")
 		f.put("moved", "1", "former")
-		isBlocked.Store(true)
+		unblock := blockFsyncs()
 		go f.put("moved", "2", "current")
 		synctest.Wait()
 
@@ -44,7 +33,7 @@ func TestScanWaitsOnlyForTheFsyncOfItsChannels(t *testing.T) {
 				t.Errorf("scan of channel %q: finished before the fsync = %t", channel, isFinished)
 			}
 		}
-		close(unblock)
+		unblock()
 
 		for channel, expectedSequence := range map[string]uint64{"unrelated": 2, "former": 3, "current": 3, "": 3} {
 			page := <-pages[channel]

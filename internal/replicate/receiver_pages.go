@@ -1,17 +1,16 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/portmere/coppice/internal/delta"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/protocol"
-	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -24,6 +23,23 @@ const (
 
 // errLongID bounds the memory of the documents that are deferred.
 var errLongID = fmt.Errorf("%w: a document ID exceeds the limit of %d bytes", protocol.ErrMalformed, document.MaxIDBytes)
+
+// pageReceiver turns the pages of the peer's feed, offered or pushed, into merges and requests.
+type pageReceiver struct {
+	*session
+	checkpoint   *checkpointer
+	comparer     *offerComparer
+	merges       *mergePipeline
+	retries      *retryQueue
+	acknowledger *acknowledger
+	requests     *requestQueue
+
+	pushed            incomingChanges
+	receivedPageCount uint64
+	// unofferedCount is the peer's estimate of the rest of its feed, if hasTotal.
+	unofferedCount uint64
+	hasTotal       bool
+}
 
 // incomingChanges follows the segments of pushed pages from their arrival until the checkpoint has passed them.
 type incomingChanges struct {
@@ -41,9 +57,6 @@ type incomingChanges struct {
 	// unresolvedNumbers lists the entries that the next Resend names.
 	unresolvedNumbers                    []uint64
 	sentResendCount, answeredResendCount int
-
-	// hints belongs to the latest page that reached the end of the feed.
-	hints []protocol.Source
 }
 
 // incomingSegment is a Changes message without its content.
@@ -69,7 +82,7 @@ func (c *incomingChanges) countPendingItems() (count int) {
 }
 
 // admitSegment enforces the windows.
-func (r *receiver) admitSegment(m *protocol.Changes, itemCount int) error {
+func (r *pageReceiver) admitSegment(m *protocol.Changes, itemCount int) error {
 	c := &r.pushed
 	if m.IsResent {
 		if c.answeredResendCount == c.sentResendCount {
@@ -94,7 +107,7 @@ func (r *receiver) admitSegment(m *protocol.Changes, itemCount int) error {
 	return r.admitPage(m.Through, m.Complete)
 }
 
-func (r *receiver) handleChanges(ctx context.Context, m *protocol.Changes) error {
+func (r *pageReceiver) handleChanges(ctx context.Context, m *protocol.Changes) error {
 	c := &r.pushed
 	entries, err := c.decoder.Decode(m.Block)
 	if err != nil {
@@ -108,15 +121,15 @@ func (r *receiver) handleChanges(ctx context.Context, m *protocol.Changes) error
 	r.checkpoint.hasNewContent = r.checkpoint.hasNewContent || segment.itemCount > 0
 	if c.followsFeedEnd {
 		// These deltas may build on states that are still being merged.
-		if err := r.finishMerges(); err != nil {
+		if err := r.merges.finishMerges(); err != nil {
 			return err
 		}
 	}
-	c.followsFeedEnd, r.requestsAll = m.Complete, false
+	c.followsFeedEnd, r.comparer.requestsAll = m.Complete, false
 	if segment.deferredIDs, err = r.resolveRemovals(ctx, m.RemovalHashes); err != nil {
 		return err
 	}
-	items, err := r.selectRequestItems(ctx, m.Offers, r.compareOffers)
+	items, err := r.requests.selectRequestItems(ctx, m.Offers, r.comparer.compareOffers)
 	if err != nil {
 		return err
 	}
@@ -131,24 +144,28 @@ func (r *receiver) handleChanges(ctx context.Context, m *protocol.Changes) error
 	if !m.IsResent {
 		c.segments = append(c.segments, segment)
 	}
-	return r.startMerge(ctx, merge)
+	return r.merges.startMerge(ctx, merge, !m.Complete || r.requests.awaitsReplies())
 }
 
 // expandEntries returns the transfers that it could rebuild, and notes the other entries in segment.
-func (r *receiver) expandEntries(ctx context.Context, entries []delta.Entry, segment *incomingSegment) ([]store.Incoming, error) {
+func (r *pageReceiver) expandEntries(ctx context.Context, entries []delta.Entry, segment *incomingSegment) ([]store.Incoming, error) {
 	c := &r.pushed
 	if slices.ContainsFunc(entries, func(entry delta.Entry) bool { return len(entry.ID) > document.MaxIDBytes }) {
 		return nil, errLongID
 	}
-	expanded, err := scheduleParts(ctx, r.session, entries, max(1, len(entries)), func(entries []delta.Entry) ([]store.Incoming, error) {
-		return r.options.Handle.ExpandDeltas(entries, c.omitsPaths)
-	})
-	if err != nil {
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	var expanded []store.Incoming
+	if err := r.schedule(ctx, func() (err error) {
+		expanded, err = r.options.Handle.ExpandDeltas(entries, c.omitsPaths)
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	documents := expanded[:0]
 	for index, incoming := range expanded {
-		switch err := r.finishMergeOf(incoming.ID); {
+		switch err := r.merges.finishMergeOf(incoming.ID); {
 		case err != nil:
 			return nil, err
 		case incoming.ID == "" && (segment.IsResent || !c.acceptsReferences):
@@ -156,11 +173,11 @@ func (r *receiver) expandEntries(ctx context.Context, entries []delta.Entry, seg
 		case incoming.ID == "":
 			c.unresolvedNumbers, segment.resendNumber = append(c.unresolvedNumbers, c.entryCount+uint64(index)), c.sentResendCount+1
 		case incoming.Transfer == nil:
-			r.recordMention(incoming.ID, 0)
+			r.checkpoint.recordMention(incoming.ID, 0)
 			r.countEvent(EventFailedDelta)
 			segment.deferredIDs = append(segment.deferredIDs, incoming.ID)
 		default:
-			r.recordMention(incoming.ID, uint64(incoming.Digest))
+			r.checkpoint.recordMention(incoming.ID, uint64(incoming.Digest))
 			documents = append(documents, incoming)
 			if entries[index].ID == "" {
 				r.countEvent(EventReference)
@@ -175,11 +192,11 @@ func (r *receiver) expandEntries(ctx context.Context, entries []delta.Entry, seg
 
 // recordMergedSegment follows the results of the segment's merge. What it could not deliver is set
 // aside, so that the checkpoint moves on although the replies queue behind the rest of the page.
-func (r *receiver) recordMergedSegment(segment *incomingSegment) {
+func (r *pageReceiver) recordMergedSegment(segment *incomingSegment) {
 	for _, id := range segment.deferredIDs {
-		r.deferDocument(id)
+		r.retries.deferDocument(id)
 	}
-	r.retryQueue, segment.isMerged = append(r.retryQueue, segment.deferredIDs...), true
+	r.retries.urgentIDs, segment.isMerged = append(r.retries.urgentIDs, segment.deferredIDs...), true
 	if segment.IsResent && segment.EndsPage {
 		r.pushed.answeredResendCount++
 	}
@@ -193,14 +210,7 @@ func (r *receiver) recordMergedSegment(segment *incomingSegment) {
 	}
 }
 
-// deferDocument lets the checkpoint pass a change of id that a retry will bring. No earlier state completes id.
-func (r *receiver) deferDocument(id string) {
-	r.checkpoint.markPending(id)
-	r.deferred(id, reasonIncomplete)
-	r.checkpoint.setStagedState(id, 0)
-}
-
-func (r *receiver) sendResend() error {
+func (r *pageReceiver) sendResend() error {
 	c := &r.pushed
 	if len(c.unresolvedNumbers) == 0 || c.sentResendCount-c.answeredResendCount >= resendWindow {
 		return nil
@@ -213,80 +223,68 @@ func (r *receiver) sendResend() error {
 
 // completeSegments moves the checkpoint past the leading segments that are merged. The end of a page
 // joins the requests, so that its acknowledgement follows the replies for what the page deferred.
-func (r *receiver) completeSegments() error {
+func (r *pageReceiver) completeSegments() error {
 	c := &r.pushed
 	for len(c.segments) > 0 && c.segments[0].isMerged && c.segments[0].resendNumber <= c.answeredResendCount {
 		segment := c.segments[0]
-		if r.hint != nil && segment.Complete {
-			if err := r.verifyHint(segment.SkippedSum); err != nil {
+		if r.checkpoint.hint != nil && segment.Complete {
+			if err := r.checkpoint.verifyHint(segment.SkippedSum); err != nil {
 				return err // The segment stays, so that nothing completes after it.
 			}
 		}
 		c.segments[0], c.segments = nil, c.segments[1:]
-		if !slices.ContainsFunc(r.requests, (*pendingRequest).holdsPosition) {
-			r.movePosition(segment.Through, segment.HighWatermark)
+		if !slices.ContainsFunc(r.requests.pending, (*pendingRequest).holdsPosition) {
+			r.checkpoint.movePosition(segment.Through, segment.HighWatermark)
 		}
 		if len(segment.Hints) > 0 {
-			c.hints = segment.Hints
+			r.checkpoint.peerHints = segment.Hints
 		}
 		if segment.EndsPage {
-			page := &protocol.Offers{Through: segment.Through, HighWatermark: segment.HighWatermark, Complete: segment.Complete}
-			r.requests = append(r.requests, &pendingRequest{page: page, completesPage: true, isPushed: true})
+			r.requests.queuePageEnd(&protocol.Offers{Through: segment.Through, HighWatermark: segment.HighWatermark, Complete: segment.Complete})
 		}
 	}
 	return nil
 }
 
-// compareFunc compares offers with the local states.
-type compareFunc func(context.Context, []store.Offer) ([]store.OfferComparison, error)
-
-// selectRequestItems returns an item for each of offers that this node does not hold.
-func (r *receiver) selectRequestItems(ctx context.Context, offers []protocol.Offer, compare compareFunc) ([]protocol.RequestItem, error) {
-	compared := make([]store.Offer, len(offers))
-	for i, offer := range offers {
-		if len(offer.ID) > document.MaxIDBytes {
-			return nil, errLongID
-		}
-		if err := r.finishMergeOf(offer.ID); err != nil {
-			return nil, err
-		}
-		r.recordMention(offer.ID, offer.Digest)
-		compared[i] = store.Offer{ID: offer.ID, Digest: revtree.Digest(offer.Digest)}
+// admitPage counts a page whose last message has arrived.
+func (r *pageReceiver) admitPage(through uint64, isComplete bool) error {
+	r.receivedPageCount++
+	if r.receivedPageCount-r.acknowledger.sent.PageCount > pageWindow {
+		return errWindow
 	}
-	comparisons, err := compare(ctx, compared)
-	if err != nil {
-		return nil, err
+	if isComplete {
+		// The peer scanned a pushed page before its first segment, which may be long before its last.
+		r.deliveries.recordFeedEnd(&r.deliveries.pull, through, cmp.Or(r.pushed.startTime, r.contact.getTime()))
+		r.pushed.startTime = time.Time{}
 	}
-	var items []protocol.RequestItem
-	getRequestedIDs, getRetriedIDs := sync.OnceValue(r.listRequestedIDs), sync.OnceValue(r.listRetriedIDs)
-	for i, comparison := range comparisons {
-		id := offers[i].ID
-		switch isRemovalOfAbsent := offers[i].Digest == 0 && !comparison.Held && !r.requestsAll && !getRequestedIDs()[id]; {
-		case comparison.Equal || isRemovalOfAbsent:
-			r.clearDeferred(id)
-		case r.checkpoint.delivery.isPending(id) && getRetriedIDs()[id]:
-			// An earlier reply that is still being merged could complete the document.
-			if err := r.finishMerges(); err != nil {
-				return nil, err
-			}
-			r.deferDocument(id)
-		default:
-			items = append(items, protocol.RequestItem{Index: uint64(i), ID: id, HaveSet: comparison.HaveSet})
-		}
-	}
-	return items, nil
+	return nil
 }
 
-// listRetriedIDs returns the documents whose unanswered retry also answers an offer that has arrived.
-// A sender with CapabilityChanges scans only while no reply is queued, so it reads that reply after the scan.
-func (r *receiver) listRetriedIDs() map[string]bool {
-	ids := make(map[string]bool)
-	for _, request := range r.requests {
-		if request.page == nil && request.awaitsReplies() && r.hasCapability(protocol.CapabilityChanges) {
-			for _, item := range request.items[request.answeredCount:] {
-				ids[item.ID] = true
-			}
+func (r *pageReceiver) handleOffers(ctx context.Context, page *protocol.Offers) error {
+	if len(r.pushed.segments) > 0 {
+		// Pages are acknowledged in order.
+		if err := cmp.Or(r.merges.finishMerges(), r.completeSegments()); err != nil {
+			return err
 		}
 	}
-	return ids
+	if !r.pushed.isIdle() || r.checkpoint.hint != nil {
+		return newUnexpectedError(page)
+	}
+	if err := r.admitPage(page.Through, page.Complete); err != nil {
+		return err
+	}
+	r.checkpoint.hasNewContent = r.checkpoint.hasNewContent || len(page.Offers) > 0
+	r.unofferedCount = min(page.RemainingCount, math.MaxInt32)
+	r.hasTotal = r.hasTotal || page.Complete || page.RemainingCount > 0 || !r.canResume() || r.local.Peer
+	items, err := r.requests.selectRequestItems(ctx, page.Offers, r.comparer.comparePage)
+	if err != nil {
+		return err
+	}
+	page.Offers = nil
+	if page.Complete {
+		r.comparer.requestsAll, r.comparer.offerIndex = false, nil
+	}
+	r.requests.queueRequests(pendingRequest{page: page}, items)
+	r.raisePullStage(conflictsMerged)
+	return nil
 }

@@ -1,0 +1,145 @@
+package replicate
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/portmere/coppice/internal/backoff"
+	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/protocol"
+)
+
+// acknowledger tells the peer what is durable on this node.
+type acknowledger struct {
+	*session
+	checkpoint *checkpointer
+	// receiveLock is nil except between hubs.
+	receiveLock *receiveLock
+
+	// sent is the last acknowledgement, and deliveredThrough the highest delivered position in any.
+	sent             protocol.Acknowledgement
+	sendTime         time.Time
+	deliveredThrough uint64
+	// sentRefusals is the last list that exceeded protocol.MaxReportedDeferred.
+	sentRefusals []protocol.Deferral
+	// On reportTimer a server repeats sent, until the hubs hold what it acknowledged.
+	reportTimer <-chan time.Time
+	reportDelay time.Duration
+}
+
+// listChangedRefusals returns a list longer than the base protocol permits, once after each change.
+// A peer needs every ID to tell its own clients. A resumed session has no room for it.
+func (a *acknowledger) listChangedRefusals(isSettled bool) []protocol.Deferral {
+	if len(a.checkpoint.deferred) <= protocol.MaxReportedDeferred {
+		a.sentRefusals = nil
+	} else if isSettled && !a.isResumed && a.hasCapability(protocol.CapabilityNotices) {
+		if entries := a.checkpoint.listDeferred(a.peer.GetRefusalLimit()); !slices.Equal(entries, a.sentRefusals) {
+			a.sentRefusals = entries
+			return entries
+		}
+	}
+	return nil
+}
+
+// acknowledge stores the checkpoint and reports it, if a page was completed, the delivered position
+// has advanced or the direction has settled.
+func (a *acknowledger) acknowledge(settled bool, delivery *protocol.Delivery) error {
+	// An acknowledgement without a merged page of this session would report no position.
+	hasDelivered := delivery != nil && delivery.Through > a.deliveredThrough && a.checkpoint.position.PageCount > 0
+	newlySettled := settled && (a.checkpoint.isReportStale || !a.sent.Settled)
+	hasStaleCount := uint64(len(a.checkpoint.deferred)) < a.sent.DeferredCount && time.Since(a.sendTime) >= countRefreshInterval
+	if a.checkpoint.position.PageCount == a.sent.PageCount && !newlySettled && !hasStaleCount && !hasDelivered {
+		return nil
+	}
+	if err := a.checkpoint.save(false); err != nil {
+		return err
+	}
+	if a.checkpoint.feedComplete && !a.checkpoint.feedAcknowledged {
+		a.checkpoint.feedAcknowledged = true
+		a.recordFeedEnd()
+	}
+	message := a.checkpoint.position
+	message.Settled = settled
+	message.Deferred = a.listReportedDeferred(settled)
+	message.DeferredCount = uint64(len(a.checkpoint.deferred))
+	a.addReplicaReport(&message)
+	if a.hasCapability(protocol.CapabilityDelivery) {
+		message.Delivery = delivery
+	}
+	if hasDelivered {
+		a.deliveredThrough = delivery.Through
+	}
+	hasInitialChanges := delivery != nil && a.checkpoint.firstFeedEnd != nil && delivery.Through >= *a.checkpoint.firstFeedEnd
+	a.sent, a.sendTime, a.checkpoint.isReportStale = message, time.Now(), false
+	// The acknowledgement is queued first, because a settled pull lets the sender end the session.
+	if err := tryEnqueue(a.outbox, new(message)); err != nil {
+		return err
+	}
+	a.updateProgress(func(p *Progress) {
+		p.Pull.Settled, p.Pull.hasInitialChanges, p.Pull.drainTime = settled, hasInitialChanges, time.Now().Add(bufferDrainDelay)
+		a.deliveries.recordDelivery(&a.deliveries.pull, &p.Pull, delivery)
+		p.Pull.Deferred, p.Pull.DeferredCount = ConvertDeferred(message.Deferred), len(a.checkpoint.deferred)
+	})
+	if (settled || hasInitialChanges && delivery.RefusedCount == 0) && a.receiveLock != nil {
+		a.receiveLock.markCaughtUp()
+	}
+	notify.Send(a.senderWake)
+	return nil
+}
+
+// listReportedDeferred keeps the acknowledgements of a resumed session small. Only a settled one is not repeated.
+func (a *acknowledger) listReportedDeferred(isSettled bool) []protocol.Deferral {
+	if entries := a.listChangedRefusals(isSettled); entries != nil {
+		return entries
+	}
+	entries, remainingBytes := a.checkpoint.listDeferred(protocol.MaxReportedDeferred), resumedControlBytes/4
+	if isSettled {
+		remainingBytes = firstSegmentBytes
+	}
+	for index := 0; index < len(entries) && a.isResumed; index++ {
+		// Reasons repeat, so compression leaves little of them.
+		remainingBytes -= len(entries[index].ID)
+		if remainingBytes < 0 {
+			return entries[:index+1]
+		}
+	}
+	return entries
+}
+
+// Bounds of the doubling interval at which a server compares its Replicas with the last report.
+const (
+	minReportDelay = 100 * time.Millisecond
+	maxReportDelay = 10 * time.Second
+)
+
+// addReplicaReport completes a new acknowledgement. A tablet has no clients, and needs no report.
+func (a *acknowledger) addReplicaReport(message *protocol.Acknowledgement) {
+	if !a.hasCapability(protocol.CapabilityReplicas) {
+		return
+	}
+	message.FeedComplete = a.checkpoint.feedComplete
+	if a.options.GetReplicas != nil && !a.local.Peer && a.peer.Role != tabletRole && a.peer.ReplicaID != 0 {
+		message.Report = &protocol.ReplicaReport{StoredSequence: a.database.DurableSequence(), Replicas: a.options.GetReplicas()}
+		a.scheduleReport(message.Report, minReportDelay)
+	}
+}
+
+func (a *acknowledger) scheduleReport(sent *protocol.ReplicaReport, delay time.Duration) {
+	a.reportTimer, a.reportDelay = nil, delay
+	if sent.Replicas.Sequence < sent.StoredSequence || len(sent.Replicas.Excluded) > 0 {
+		a.reportTimer = time.After(delay)
+	}
+}
+
+// repeatReport sends the last acknowledgement again if the Replicas have changed.
+func (a *acknowledger) repeatReport() error {
+	report := &protocol.ReplicaReport{StoredSequence: a.sent.Report.StoredSequence, Replicas: a.options.GetReplicas()}
+	delay := backoff.Backoff{Min: minReportDelay, Max: maxReportDelay}.Double(a.reportDelay)
+	a.scheduleReport(report, delay)
+	if reflect.DeepEqual(report, a.sent.Report) {
+		return nil
+	}
+	a.sent.Report = report
+	return tryEnqueue(a.outbox, new(a.sent))
+}

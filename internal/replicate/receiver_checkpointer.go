@@ -1,0 +1,109 @@
+package replicate
+
+import (
+	"cmp"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// checkpointer moves the checkpoint of a pull, and counts what the session has merged.
+type checkpointer struct {
+	*session
+	// checkpoint is nil until load has run.
+	*checkpoint
+	cursors []store.Cursor
+	// hint is nil unless the pull started from one that is not verified yet.
+	hint *unverifiedHint
+	// peerHints belongs to the latest page that reached the end of the feed.
+	peerHints []protocol.Source
+	// recordsDigests tells that session.peerDigests is being filled.
+	recordsDigests bool
+
+	// position describes the last page that is merged together with all before it.
+	position protocol.Acknowledgement
+	// feedComplete tells that the page at position reached the end of the peer's feed.
+	feedComplete, feedAcknowledged bool
+	// firstFeedEnd is the position of the first such page of the session, or nil.
+	firstFeedEnd *uint64
+	// isReportStale tells that a document was merged or deferred since the last acknowledgement.
+	isReportStale bool
+	doneCount     uint64
+}
+
+// finishPull passes peerDigests to the sender.
+func (c *checkpointer) finishPull() {
+	c.recordsDigests = false
+	c.raisePullStage(feedPulled)
+}
+
+// convertDocument returns false if the reply has nothing to merge.
+func (c *checkpointer) convertDocument(document *protocol.Document) (store.Incoming, bool) {
+	if isWithheld := document.Kind == protocol.KindAbsent || document.Kind == protocol.KindRemoval; isWithheld && c.isClient && c.deferred[document.ID] != "" {
+		// The document leaves the checkpoint unmerged. It may be in a channel that the server sends again later.
+		c.restrictPositions(c.cursors)
+	}
+	if document.Kind == protocol.KindRemoval {
+		return store.Incoming{ID: document.ID, Removal: c.decodeRemoval(document)}, c.local.Subscribed || document.Discarded && followsDiscards(c.local)
+	}
+	return store.Incoming{ID: document.ID, Transfer: document.Data}, document.Kind == protocol.KindTransfer
+}
+
+func (c *checkpointer) countChanges(results []store.MergeResult) {
+	c.hasNewContent = c.hasNewContent || len(results) > 0
+	for i := range results {
+		if results[i].Changed || results[i].Dropped {
+			c.position.ChangedCount++
+			c.isReportStale = true
+		}
+	}
+	if c.position.ChangedCount > 0 {
+		c.hasAdvanced.Store(true)
+	}
+}
+
+// movePosition takes the high watermark of the scan that covered through, even if through is inside its page.
+func (c *checkpointer) movePosition(through, highWatermark uint64) {
+	if c.hint != nil {
+		c.moveHint(through)
+		return
+	}
+	advanceCursors(c.cursors, through)
+	for _, cursor := range c.cursors {
+		c.isChanged = c.isChanged || c.positions[cursor.Channel] != cursor.After
+		c.positions[cursor.Channel] = cursor.After
+	}
+	c.highWatermark = max(c.highWatermark, highWatermark)
+}
+
+// load selects the checkpoint, and returns the request for pushed pages if the peer can serve one.
+func (c *checkpointer) load() (push *protocol.PushRequest, err error) {
+	if c.checkpoint, push, err = c.selectCheckpoint(); err != nil {
+		return nil, err
+	}
+	c.cursors = buildCursors(c.peer.SentChannels, c.positions)
+	for _, cursor := range c.cursors {
+		// A channel that is new to the session has not reached the stored end of the feed.
+		c.delivery.feedEnd = min(c.delivery.feedEnd, cursor.After)
+	}
+	return push, nil
+}
+
+func (c *checkpointer) isLoaded() bool { return c.checkpoint != nil }
+
+// save also updates the stored list of sources.
+func (c *checkpointer) save(isFinal bool) error {
+	c.recordSources()
+	return c.saveCheckpoint(c.checkpoint, isFinal)
+}
+
+// completePage follows the merge of page and of all pages before it.
+func (c *checkpointer) completePage(page *protocol.Offers) {
+	c.movePosition(page.Through, page.HighWatermark)
+	c.position.PageCount++
+	c.position.Through, c.feedComplete = page.Through, page.Complete
+	if page.Complete {
+		c.delivery.feedEnd = page.Through
+		c.firstFeedEnd = cmp.Or(c.firstFeedEnd, &page.Through)
+	}
+}

@@ -1,0 +1,146 @@
+package replicate
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// pageQueue follows the pages of the feed from their scan to their acknowledgement.
+type pageQueue struct {
+	*session
+	unsentPage *outgoingPage
+	// delayedPage is empty, and becomes unsentPage on delayTimer.
+	delayedPage *outgoingPage
+	delayTimer  <-chan time.Time
+	// unscannedCount estimates the offers that follow unsentPage.
+	unscannedCount int
+	offeredBytes   int
+
+	unansweredPages   [][]pageEntry
+	repliedSinceOffer bool
+	sentPageCount     uint64
+	lastOfferingPage  uint64 // the number of the last page that had offers
+	firstCompletePage uint64 // the number of the first page that reached the end of the feed
+	acknowledgement   protocol.Acknowledgement
+}
+
+// isPeerSettled also considers an acknowledgement that the end of the session has overtaken.
+func (q *pageQueue) isPeerSettled() bool {
+	latest := cmp.Or(q.latestAcknowledgement.Load(), &q.acknowledgement)
+	return latest.Settled && latest.PageCount == q.sentPageCount
+}
+
+// outgoingPage is the unsent rest of a scan, which may take several pages of the protocol.
+type outgoingPage struct {
+	entries []pageEntry
+	// through is 0 if the entries are no contiguous part of the feed.
+	through, highWatermark uint64
+	isComplete             bool
+	scanTime               time.Time
+
+	// The remaining fields are those of protocol.Changes, which carries the page if isPushed.
+	isPushed, isResent, isAbridged bool
+	base, skippedSum               uint64
+	// conflicts is not nil if the entries that are whole come first.
+	conflicts idHashes
+	hints     []protocol.Source
+}
+
+type pageEntry struct {
+	store.Entry
+	// digest is what an offer of the entry says.
+	digest uint64
+	// isPushed tells that the peer probably lacks the state, and isConflict that it has edited the document.
+	isPushed, isConflict bool
+}
+
+// computeThrough returns the position that the page has reached while rest is unsent.
+func (p *outgoingPage) computeThrough(rest []pageEntry) uint64 {
+	through := p.through
+	for i := range rest {
+		through = min(through, rest[i].Sequence-1)
+	}
+	return through
+}
+
+func (q *pageQueue) isPageWindowOpen() bool {
+	return q.sentPageCount-q.acknowledgement.PageCount < pageWindow
+}
+
+// queuePage delays an empty page for a peer that has acknowledged everything.
+func (q *pageQueue) queuePage(page *outgoingPage) {
+	isPeerIdle := q.local.Continuous && q.acknowledgement.Settled && q.acknowledgement.PageCount == q.sentPageCount && q.firstCompletePage > 0
+	if len(page.entries) > 0 || !page.isComplete || !isPeerIdle {
+		q.setUnsentPage(page)
+		return
+	}
+	q.delayedPage = page
+	if q.delayTimer == nil {
+		q.delayTimer = time.After(emptyPageDelay)
+	}
+}
+
+func (q *pageQueue) setUnsentPage(page *outgoingPage) {
+	q.unsentPage, q.delayedPage, q.delayTimer = page, nil, nil
+}
+
+// recordPage counts a page of entryCount entries that is written or queued, and releases unsentPage after its last.
+func (q *pageQueue) recordPage(entryCount int, through uint64, isComplete bool) {
+	page := q.unsentPage
+	if len(page.entries) == 0 {
+		q.unsentPage = nil
+	}
+	q.sentPageCount++
+	if isComplete {
+		q.firstCompletePage = cmp.Or(q.firstCompletePage, q.sentPageCount)
+		q.deliveries.recordFeedEnd(&q.deliveries.push, through, page.scanTime)
+	}
+	if entryCount > 0 || !isComplete {
+		q.lastOfferingPage = q.sentPageCount
+		q.updateProgress(func(p *Progress) { p.Push.Settled = false })
+	}
+	q.offeredThrough.Store(max(q.offeredThrough.Load(), through))
+}
+
+// sendOffers offers the leading entries of unsentPage.
+func (q *pageQueue) sendOffers() error {
+	page, count := q.unsentPage, q.computePageLength()
+	entries := page.entries[:count]
+	page.entries = page.entries[count:]
+	message := &protocol.Offers{
+		Offers: make([]protocol.Offer, count), Through: page.computeThrough(page.entries), HighWatermark: page.highWatermark,
+		Complete: page.isComplete && len(page.entries) == 0,
+	}
+	for i := range entries {
+		message.Offers[i] = protocol.Offer{ID: entries[i].ID, Digest: entries[i].digest}
+	}
+	if q.canResume() {
+		message.RemainingCount = uint64(len(page.entries) + q.unscannedCount)
+		for i := 0; i < count && q.isResumed; i++ {
+			message.Sequences = append(message.Sequences, entries[i].Sequence)
+		}
+	}
+	q.unansweredPages, q.repliedSinceOffer = append(q.unansweredPages, entries), false
+	q.recordPage(count, message.Through, message.Complete)
+	return q.connection.writeMessage(message)
+}
+
+func (q *pageQueue) computePageLength() int {
+	entries := q.unsentPage.entries
+	if q.isResumed {
+		const digestBytes = 8
+		count := 0
+		for limit := q.offeredBytes + computeControlBytes(q.offeredBytes); count < len(entries) && q.offeredBytes < limit; count++ {
+			q.offeredBytes += len(entries[count].ID) + digestBytes
+		}
+		return count
+	}
+	// On a slow link, the documents of a short first page travel while the rest is compared and requested.
+	if count := q.engine.tuning.PageOffers / 4; q.sentPageCount == 0 && !q.isClient && count > 0 && len(entries) > 2*count {
+		return count
+	}
+	return len(entries)
+}

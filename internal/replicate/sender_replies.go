@@ -1,0 +1,83 @@
+package replicate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// replyQueue answers requests in their order.
+type replyQueue struct {
+	*session
+	pages          *pageQueue
+	feed           *feedScanner
+	encoder        *documentEncoder
+	requests       [][]store.TransferRequest
+	requestedCount int
+}
+
+func (q *replyQueue) handleRequest(m *protocol.Request) error {
+	if len(q.requests) >= pageWindow+requestWindow || m.ForPage && len(q.pages.unansweredPages) == 0 {
+		return errWindow
+	}
+	var entries []pageEntry
+	if m.ForPage {
+		entries, q.pages.unansweredPages[0] = q.pages.unansweredPages[0], nil
+		q.pages.unansweredPages = q.pages.unansweredPages[1:]
+	}
+	if len(m.Items) == 0 {
+		return nil
+	}
+	requests := make([]store.TransferRequest, len(m.Items))
+	for i, item := range m.Items {
+		switch {
+		case !m.ForPage:
+			requests[i].ID = item.ID
+		case item.Index < uint64(len(entries)):
+			requests[i] = store.TransferRequest{ID: entries[item.Index].ID, LocalityKey: entries[item.Index].LocalityKey, Sequence: entries[item.Index].Sequence}
+		default:
+			return fmt.Errorf("%w: index %d in a page of %d offers", protocol.ErrMalformed, item.Index, len(entries))
+		}
+		requests[i].HaveSet, requests[i].OmitsPaths = item.HaveSet, q.feed.omitsPaths()
+	}
+	q.requests = append(q.requests, requests)
+	q.requestedCount += len(requests)
+	return nil
+}
+
+// queueReplies encodes one batch of replies.
+func (q *replyQueue) queueReplies(ctx context.Context) error {
+	batch := q.encoder.newDocumentBatch(maxTransferBytes)
+	defer batch.releaseBuffers(&q.engine.framer)
+	if q.canResume() && q.connection.compress {
+		batch.inlineBytes = q.computeInlineBytes()
+	}
+	err := q.schedule(ctx, func() error {
+		if err := q.encoder.readDocuments(batch, q.requests[0], q.computeBatchBytes()); err != nil {
+			return err
+		}
+		q.sentDocumentCount.Add(int64(len(batch.documents)))
+		messages, sent := batch.listSegments()
+		if !q.isResumed && (!q.canResume() || !q.connection.compress) {
+			messages, sent = []protocol.Message{&protocol.Documents{Documents: batch.documents}}, [][]SentDocument{batch.sent}
+		}
+		return q.encoder.queueSegments(messages, sent, protocol.LevelFast)
+	})
+	// A session is cancelled before the subscription changes. What was read after that could be
+	// the removal of a channel that the Hello still vouched for.
+	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+		return err
+	}
+	for _, request := range q.requests[0][:len(batch.documents)] {
+		q.queuedBytes.Add(-int64(len(request.HaveSet)))
+	}
+	q.requests[0] = q.requests[0][len(batch.documents):]
+	if len(q.requests[0]) == 0 {
+		q.requests[0], q.requests = nil, q.requests[1:]
+	}
+	q.pages.repliedSinceOffer = true
+	return nil
+}
