@@ -14,6 +14,7 @@ import (
 
 	"github.com/portmere/coppice/bench/api"
 	"github.com/portmere/coppice/bench/cli"
+	"github.com/portmere/coppice/bench/connected"
 	"github.com/portmere/coppice/bench/connections"
 	"github.com/portmere/coppice/bench/fleet"
 	"github.com/portmere/coppice/bench/floor"
@@ -26,7 +27,7 @@ import (
 
 func main() {
 	root := harness.NewCommandGroup("bench", "",
-		storm.Command, storm.TransferCommand, fleet.Command, connections.Command, api.Command, wide.Command, cli.Command, storage.Command, floor.Command, plot.Command)
+		storm.Command, storm.TransferCommand, fleet.Command, connected.Command, connections.Command, api.Command, wide.Command, cli.Command, storage.Command, floor.Command, plot.Command)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.Run(ctx, os.Args[1:])
 	stop()

@@ -1,0 +1,209 @@
+package connected
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/portmere/coppice/bench/harness"
+	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/test/workload"
+)
+
+const (
+	// settleDelay lets delayed pages and closing sessions end before memory is read.
+	settleDelay = 3 * time.Second
+	// siteGCPercent keeps the collections of a process with thousands of tablets out of most samples.
+	siteGCPercent = 400
+)
+
+// run is one machine's part of the benchmark. Every machine runs every phase.
+type run struct {
+	*settings
+	hubs  hubs
+	sites sites
+}
+
+func (r *run) runPhases(ctx context.Context) error {
+	debug.SetGCPercent(siteGCPercent)
+	r.machines.Printf("== %d tablets, %d depots, %d documents in each crew, %g edits/s\n", r.fleet.CrewCount*workload.TabletsPerCrew, r.fleet.DepotCount, r.documentCount, r.editsPerSecond)
+	for _, runPhase := range []func(context.Context) error{
+		func(ctx context.Context) error { return r.hubs.start(ctx, r.settings) },
+		func(ctx context.Context) error { return r.sites.open(ctx, r.settings, &r.hubs) },
+		r.connectFirst,
+		func(ctx context.Context) error { return r.measureEdits(ctx, "connected", r.hubs.nodes) },
+		r.measureMemory,
+		func(ctx context.Context) error {
+			return r.sites.writeOffline(ctx, r.offlineEditCount*workload.TabletsPerCrew)
+		},
+		r.measureReconnect,
+		r.measureFailover,
+		func(ctx context.Context) error { return r.measureEdits(ctx, "one-hub", r.hubs.nodes[1:]) },
+		r.restartHub,
+		r.verifyAll,
+	} {
+		if err := runPhase(ctx); err != nil {
+			return err
+		}
+		if err := r.machines.WaitForAll(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) connectFirst(ctx context.Context) error {
+	r.sites.connectAll(ctx, r.reconnectDuration, new(samples))
+	return errors.Join(r.sites.waitUntilDelivered(ctx), r.machines.WaitForAll(), harness.Sleep(ctx, settleDelay))
+}
+
+// printLatencies prints the percentiles of all machines' durations.
+func (r *run) printLatencies(label string, durations []time.Duration) error {
+	parts, err := harness.ExchangeValues(&r.machines, durations)
+	all := slices.Concat(parts...)
+	r.machines.Printf("%-26s p50 %.1f, p90 %.1f, p99 %.1f, max %.1f ms of %d\n", label, harness.ComputeMilliseconds(all, 50),
+		harness.ComputeMilliseconds(all, 90), harness.ComputeMilliseconds(all, 99), harness.ComputeMilliseconds(all, 100), len(all))
+	return err
+}
+
+// runEdits edits for duration and then until isDone, and prints the latency and what hubs spent meanwhile.
+func (r *run) runEdits(ctx context.Context, name string, hubs []*harness.Node, duration time.Duration, isDone func() bool) error {
+	initial, err := readMetrics(ctx, hubs)
+	if err := errors.Join(err, r.machines.WaitForAll()); err != nil {
+		return err
+	}
+	var profile errgroup.Group
+	if r.profileDirectory != "" && r.machines.Index == 0 {
+		profile.Go(func() error { return hubs[0].SaveCPUProfile(ctx, duration, filepath.Join(r.profileDirectory, name)) })
+	}
+	latencies, startTime := new(samples), time.Now()
+	editCount, err := r.sites.editUntil(ctx, func() bool {
+		return time.Since(startTime) > duration+r.timeout || time.Since(startTime) >= duration && isDone()
+	}, latencies)
+	if err := errors.Join(err, r.sites.waitUntilDelivered(ctx)); err != nil {
+		return err
+	}
+	editCounts, err := harness.ExchangeValues(&r.machines, editCount)
+	seconds, totalCount := time.Since(startTime).Seconds(), 0.0
+	for _, count := range editCounts {
+		totalCount += float64(count)
+	}
+	final, metricsError := readMetrics(ctx, hubs)
+	if err := errors.Join(err, metricsError, profile.Wait(), r.printLatencies(name+": edit to tablet", latencies.durations)); err != nil {
+		return err
+	}
+	spent, count := final.subtract(initial), float64(len(hubs))
+	r.machines.Printf("%-26s %.1f s, %.0f edits; each hub %.2f cores, %.2f ms CPU and %.1f commits per edit, %.0f fsyncs/s, %.0f MiB resident\n", name+": hubs", seconds, totalCount,
+		spent["process_cpu_seconds_total"]/seconds/count, 1000*spent["process_cpu_seconds_total"]/totalCount/count, spent["coppice_commits_total"]/totalCount/count,
+		spent["coppice_fsync_duration_seconds_count"]/seconds/count, final["process_resident_memory_bytes"]/(1<<20)/count)
+	return nil
+}
+
+func (r *run) measureEdits(ctx context.Context, name string, hubs []*harness.Node) error {
+	return r.runEdits(ctx, name, hubs, r.editDuration, func() bool { return true })
+}
+
+// measureMemory compares the hubs' live heap and stacks with and without the connections, which it closes.
+func (r *run) measureMemory(ctx context.Context) error {
+	readMemory := func(profileName string) (metrics hubMetrics, err error) {
+		profilePath := ""
+		if r.profileDirectory != "" {
+			profilePath = filepath.Join(r.profileDirectory, profileName)
+		}
+		if err = errors.Join(r.machines.WaitForAll(), harness.Sleep(ctx, settleDelay)); err == nil && r.machines.Index == 0 {
+			metrics, err = r.hubs.readLiveMemory(ctx, profilePath)
+		}
+		return metrics, errors.Join(err, r.machines.WaitForAll())
+	}
+	connected, err := readMemory("heap-connected.pprof")
+	if err := errors.Join(err, r.sites.disconnectAll()); err != nil {
+		return err
+	}
+	disconnected, err := readMemory("heap-disconnected.pprof")
+	held := connected.subtract(disconnected)
+	count := held["coppice_sync_sessions"]
+	heap, stacks := held["go_memstats_heap_alloc_bytes"]/count/1024, held["go_memstats_stack_inuse_bytes"]/count/1024
+	r.machines.Printf("%-26s %.1f KiB (heap %.1f, stacks %.1f) and %.1f goroutines for each of %.0f\n", "idle connection", heap+stacks, heap, stacks, held["go_goroutines"]/count, count)
+	return err
+}
+
+// measureReconnect also times the edits of those that are back already, and interactive writes.
+func (r *run) measureReconnect(ctx context.Context) error {
+	var writers errgroup.Group
+	var writeLatencies [hubCount][]time.Duration
+	for index, hub := range r.hubs.nodes {
+		if r.machines.Index == len(r.machines.Addresses)-1 || r.machines.IsSingle() {
+			writers.Go(func() (err error) {
+				writeLatencies[index], err = writeInteractively(ctx, r.settings, hub)
+				return err
+			})
+		}
+	}
+	catchUps := new(samples)
+	r.sites.connectAll(ctx, r.reconnectDuration, catchUps)
+	err := r.runEdits(ctx, "reconnect", r.hubs.nodes, r.reconnectDuration, func() bool { return r.sites.hasEveryoneCaughtUp(0) })
+	if err := errors.Join(err, writers.Wait()); err != nil {
+		return err
+	}
+	return errors.Join(r.printLatencies("reconnect: catch-up", catchUps.durations), r.printLatencies("reconnect: PUT", slices.Concat(writeLatencies[:]...)))
+}
+
+// measureFailover kills the first hub. The edits that only it has received wait on their tablets.
+func (r *run) measureFailover(ctx context.Context) error {
+	// Servers ask for a wider spread of the failover in their next heartbeats.
+	if err := errors.Join(harness.Sleep(ctx, r.editDuration), r.machines.WaitForAll()); err != nil {
+		return err
+	}
+	moved := &failovers{lossTime: time.Now()}
+	r.sites.failovers.Store(moved)
+	if process := r.hubs.processes[0]; process != nil {
+		if err := process.Kill(); err != nil {
+			return err
+		}
+	}
+	if err := r.runEdits(ctx, "failover", r.hubs.nodes[1:], time.Second, func() bool { return r.sites.hasEveryoneCaughtUp(1) }); err != nil {
+		return err
+	}
+	r.sites.failovers.Store(nil)
+	moved.mutex.Lock()
+	defer moved.mutex.Unlock()
+	return r.printLatencies("failover: caught up after", moved.durations)
+}
+
+func (r *run) restartHub(ctx context.Context) error {
+	if process := r.hubs.processes[0]; process != nil {
+		return process.Start(ctx)
+	}
+	return nil
+}
+
+// verifyAll gives the restarted hub until the timeout to catch up with each crew.
+func (r *run) verifyAll(ctx context.Context) error {
+	var mutex sync.Mutex
+	var findings workload.Findings
+	waiting, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	err := harness.RunParallel(ctx, r.sites.crews, func(ctx context.Context, c *crew) error {
+		deployment := harness.Deployment{Fleet: r.fleet, Hubs: r.hubs.nodes, Crews: []int{c.Index}}
+		if err := cluster.WaitUntil(waiting, func() error { return deployment.WaitUntilServersConverge(waiting) }); err != nil {
+			return err
+		}
+		found, err := c.verifyReplicas(ctx, r.hubs.nodes)
+		mutex.Lock()
+		defer mutex.Unlock()
+		findings.Add(found)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	report, err := r.machines.MergeReports(harness.Report{Findings: findings})
+	r.machines.Printf("%-26s %d replicas, %d documents, violations %v\n", "verified", report.Findings.ReplicaCount, report.Findings.DocumentCount, report.Findings.Violations)
+	return errors.Join(err, report.Check())
+}
