@@ -17,9 +17,12 @@ import (
 // afterEveryID sorts after every valid UTF-8 string.
 const afterEveryID = "\xff"
 
+// listingHandler serves the listings of documents and of conflicts.
+type listingHandler struct{ documentRenderer }
+
 // listing is one _all_docs response.
 type listing struct {
-	*exchange
+	*listingHandler
 	idRange          store.IDRange
 	keys             boundedList[jsontext.Value] // nil unless the request names its keys
 	skip, limit      int
@@ -28,29 +31,29 @@ type listing struct {
 	rowCount         int
 }
 
-func (e *exchange) listAllDocuments() error { return e.listDocuments("", afterEveryID) }
+func (h *listingHandler) listAllDocuments() error { return h.listDocuments("", afterEveryID) }
 
-func (e *exchange) listDesignDocuments() error {
-	return e.listDocuments(document.DesignPrefix, document.DesignPrefix+afterEveryID)
+func (h *listingHandler) listDesignDocuments() error {
+	return h.listDocuments(document.DesignPrefix, document.DesignPrefix+afterEveryID)
 }
 
 // listDocuments lists the live documents with ids from lowest to highest, narrowed by the request.
-func (e *exchange) listDocuments(lowest, highest string) error {
-	l, err := e.parseListing()
+func (h *listingHandler) listDocuments(lowest, highest string) error {
+	l, err := h.parseListing()
 	if err != nil {
 		return err
 	}
 	// The offset of a start key would need a scan from the first id.
 	offset := "null"
-	total := e.handle.Database().Info().DocumentCount
+	total := h.handle.Database().Info().DocumentCount
 	if l.keys == nil && l.idRange.Start == nil {
 		offset = strconv.FormatUint(min(uint64(l.skip), total), 10)
 	}
-	e.appendText(`{"total_rows":` + strconv.FormatUint(total, 10) + `,"offset":` + offset)
-	if e.getBooleanParameter("update_seq", false) {
-		e.appendText(`,"update_seq":"` + e.formatUpdateSequence() + `"`)
+	h.appendText(`{"total_rows":` + strconv.FormatUint(total, 10) + `,"offset":` + offset)
+	if h.getBooleanParameter("update_seq", false) {
+		h.appendText(`,"update_seq":"` + h.formatUpdateSequence() + `"`)
 	}
-	e.appendText(`,"rows":[`)
+	h.appendText(`,"rows":[`)
 	if l.keys != nil {
 		err = l.appendKeyRows()
 	} else {
@@ -60,36 +63,36 @@ func (e *exchange) listDocuments(lowest, highest string) error {
 	if err != nil {
 		return err
 	}
-	return e.sendText(http.StatusOK, "\n]}\n")
+	return h.sendText(http.StatusOK, "\n]}\n")
 }
 
-func (e *exchange) parseListing() (*listing, error) {
+func (h *listingHandler) parseListing() (*listing, error) {
 	var body struct {
 		Keys       boundedList[jsontext.Value] `json:"keys"`
 		Parameters map[string]jsontext.Value   `json:",embed"`
 	}
-	if err := e.decodeOptionalJSON(&body); err != nil {
+	if err := h.decodeOptionalJSON(&body); err != nil {
 		return nil, err
 	}
-	if err := e.setBodyParameters(body.Parameters); err != nil {
+	if err := h.setBodyParameters(body.Parameters); err != nil {
 		return nil, err
 	}
-	start, end := e.getRangeParameters()
+	start, end := h.getRangeParameters()
 	l := &listing{
-		exchange: e, keys: body.Keys,
-		skip: e.getIntegerParameter("skip", 0), limit: e.getIntegerParameter("limit", math.MaxInt),
-		includeDocuments: e.getBooleanParameter("include_docs", false),
-		read:             readOptions{conflicts: e.getBooleanParameter("conflicts", false), attachments: e.getBooleanParameter("attachments", false)},
+		listingHandler: h, keys: body.Keys,
+		skip: h.getIntegerParameter("skip", 0), limit: h.getIntegerParameter("limit", math.MaxInt),
+		includeDocuments: h.getBooleanParameter("include_docs", false),
+		read:             readOptions{conflicts: h.getBooleanParameter("conflicts", false), attachments: h.getBooleanParameter("attachments", false)},
 		idRange: store.IDRange{
 			Start: start, End: end,
-			ExclusiveEnd: !e.getBooleanParameter("inclusive_end", true),
-			Descending:   e.getBooleanParameter("descending", false),
+			ExclusiveEnd: !h.getBooleanParameter("inclusive_end", true),
+			Descending:   h.getBooleanParameter("descending", false),
 		},
 	}
-	e.decodeParameter("keys", &l.keys, "a JSON array")
+	h.decodeParameter("keys", &l.keys, "a JSON array")
 	switch {
-	case e.queryError != nil:
-		return nil, e.queryError
+	case h.queryError != nil:
+		return nil, h.queryError
 	case l.keys != nil && (start != nil || end != nil):
 		return nil, newQueryError("`keys` is incompatible with `key`, `start_key` and `end_key`")
 	}
@@ -97,19 +100,19 @@ func (e *exchange) parseListing() (*listing, error) {
 }
 
 // getRangeParameters returns the bounds of a listing in iteration order. nil is unbounded.
-func (e *exchange) getRangeParameters() (start, end *string) {
-	return e.getBoundParameter("startkey"), e.getBoundParameter("endkey")
+func (q *queryParameters) getRangeParameters() (start, end *string) {
+	return q.getBoundParameter("startkey"), q.getBoundParameter("endkey")
 }
 
 // getBoundParameter returns the id in the parameter name, else that in its _docid form, else nil.
 // As in CouchDB, a key that is not a string is no bound.
-func (e *exchange) getBoundParameter(name string) *string {
+func (q *queryParameters) getBoundParameter(name string) *string {
 	var key any
-	e.decodeParameter(name, &key, "a JSON string")
+	q.decodeParameter(name, &key, "a JSON string")
 	if id, isString := key.(string); isString {
 		return &id
 	}
-	if id := e.query.Get(name + "_docid"); id != "" {
+	if id := q.query.Get(name + "_docid"); id != "" {
 		return &id
 	}
 	return nil

@@ -40,29 +40,29 @@ func findAttachment(state *revtree.State, revision revtree.RevisionID, name stri
 	return revtree.Attachment{}, errAttachmentMissing
 }
 
-func (e *exchange) getAttachment() error {
-	revision := e.getRevisionParameter("rev")
-	e.recordQueryError(document.ValidateID(e.documentID))
-	if e.queryError != nil {
-		return e.queryError
+func (h *documentReader) getAttachment() error {
+	revision := h.getRevisionParameter("rev")
+	h.recordQueryError(document.ValidateID(h.documentID))
+	if h.queryError != nil {
+		return h.queryError
 	}
 	var reader *blob.Reader
 	var sha [32]byte
-	header := e.writer.Header()
-	err := e.handle.View(e.documentID, func(d *store.Document) error {
-		attachment, err := findAttachment(d.State, revision, e.remainder)
+	header := h.writer.Header()
+	err := h.handle.View(h.documentID, func(d *store.Document) error {
+		attachment, err := findAttachment(d.State, revision, h.remainder)
 		if err != nil {
 			return err
 		}
 		sha = attachment.SHA256
-		reader, _ = e.handle.Database().Blobs().Open(sha)
+		reader, _ = h.handle.Database().Blobs().Open(sha)
 		header.Set("Content-Type", getSafeContentType(attachment))
 		header.Set("Etag", `"`+base64.StdEncoding.EncodeToString(attachment.MD5[:])+`"`)
 		return nil
 	})
 	if err == nil && reader == nil {
 		// This returns the cause, and has the store request a damaged blob from its upstream.
-		reader, err = e.handle.OpenAttachment(e.documentID, sha)
+		reader, err = h.handle.OpenAttachment(h.documentID, sha)
 	}
 	if err != nil {
 		return err
@@ -70,13 +70,13 @@ func (e *exchange) getAttachment() error {
 	defer reader.Close()
 	// An HTML attachment must not run scripts with the credentials of this origin.
 	header.Set("Content-Security-Policy", "sandbox")
-	http.ServeContent(&e.response, e.request, "", time.Time{}, reader)
+	http.ServeContent(&h.response, h.request, "", time.Time{}, reader)
 	return nil
 }
 
-func (e *exchange) putAttachment() error {
-	header := e.request.Header
-	input := document.AttachmentInput{Name: e.remainder, ContentType: header.Get("Content-Type")}
+func (h *documentWriter) putAttachment() error {
+	header := h.request.Header
+	input := document.AttachmentInput{Name: h.remainder, ContentType: header.Get("Content-Type")}
 	// Content-MD5 covers the encoded body; gzip has its own checksum.
 	if digest := header.Get("Content-MD5"); digest != "" && !strings.EqualFold(header.Get("Content-Encoding"), "gzip") {
 		input.Digest = "md5-" + digest
@@ -84,23 +84,23 @@ func (e *exchange) putAttachment() error {
 			return newBadRequestError("Content-MD5 is %.100q, expected 16 bytes in base64.", digest)
 		}
 	}
-	parent, err := e.getParentRevision(revtree.RevisionID{})
-	if err = cmp.Or(err, document.ValidateAttachment(input.Name, input.ContentType, max(e.request.ContentLength, 0))); err != nil {
+	parent, err := h.getParentRevision(revtree.RevisionID{})
+	if err = cmp.Or(err, document.ValidateAttachment(input.Name, input.ContentType, max(h.request.ContentLength, 0))); err != nil {
 		return err
 	}
-	body, err := e.openBody(document.MaxAttachmentBytes)
+	body, err := h.openBody(document.MaxAttachmentBytes)
 	if err != nil {
 		return err
 	}
-	revision, err := e.newEditor().PutAttachment(e.documentID, parent, input, body)
-	return e.sendRevision(http.StatusCreated, e.documentID, revision, err)
+	revision, err := h.newEditor().PutAttachment(h.documentID, parent, input, body)
+	return h.sendRevision(http.StatusCreated, h.documentID, revision, err)
 }
 
-func (e *exchange) deleteAttachment() error {
-	parent, err := e.getParentRevision(revtree.RevisionID{})
+func (h *documentWriter) deleteAttachment() error {
+	parent, err := h.getParentRevision(revtree.RevisionID{})
 	if err != nil {
 		return err
 	}
-	revision, err := e.newEditor().DeleteAttachment(e.documentID, parent, e.remainder)
-	return e.sendRevision(http.StatusOK, e.documentID, revision, err)
+	revision, err := h.newEditor().DeleteAttachment(h.documentID, parent, h.remainder)
+	return h.sendRevision(http.StatusOK, h.documentID, revision, err)
 }

@@ -15,7 +15,7 @@ import (
 
 // storeAttachments stores the content of inputs and adds them to target. The blobs stay pinned until
 // the response is sent. nextPart is nil unless the request is multipart.
-func (e *exchange) storeAttachments(target *store.Edit, inputs []document.AttachmentInput, nextPart partSource) error {
+func (h *documentWriter) storeAttachments(target *store.Edit, inputs []document.AttachmentInput, nextPart partSource) error {
 	for index := range inputs {
 		input := &inputs[index]
 		if input.Stub {
@@ -25,9 +25,9 @@ func (e *exchange) storeAttachments(target *store.Edit, inputs []document.Attach
 		var attachment revtree.Attachment
 		var err error
 		if input.Follows {
-			attachment, err = e.storePart(input, nextPart)
+			attachment, err = h.storePart(input, nextPart)
 		} else {
-			attachment, err = e.storeBlob(input, bytes.NewReader(input.Data))
+			attachment, err = h.storeBlob(input, bytes.NewReader(input.Data))
 		}
 		if err != nil {
 			return err
@@ -46,16 +46,16 @@ func newStub(input *document.AttachmentInput) store.AttachmentStub {
 	return store.AttachmentStub{Name: input.Name, MD5: digest}
 }
 
-func (e *exchange) storeBlob(input *document.AttachmentInput, content io.Reader) (revtree.Attachment, error) {
-	attachment, release, err := e.newEditor().StoreContent(input, content)
+func (h *documentWriter) storeBlob(input *document.AttachmentInput, content io.Reader) (revtree.Attachment, error) {
+	attachment, release, err := h.newEditor().StoreContent(input, content)
 	if err == nil {
-		e.cleanups = append(e.cleanups, release)
+		h.cleanups = append(h.cleanups, release)
 	}
 	return attachment, err
 }
 
 // storePart stores the next multipart part, decoded, and checks it against the declared length and digest.
-func (e *exchange) storePart(input *document.AttachmentInput, nextPart partSource) (attachment revtree.Attachment, err error) {
+func (h *documentWriter) storePart(input *document.AttachmentInput, nextPart partSource) (attachment revtree.Attachment, err error) {
 	if nextPart == nil {
 		return attachment, newBadRequestError("Attachment %q is marked `follows`, but the request is not multipart/related.", input.Name)
 	}
@@ -74,7 +74,7 @@ func (e *exchange) storePart(input *document.AttachmentInput, nextPart partSourc
 	default:
 		return attachment, newBadRequestError("%s has encoding %.40q; use gzip or identity.", description, input.Encoding)
 	}
-	attachment, err = e.storeBlob(input, &limitedReader{source: content, limit: document.MaxAttachmentBytes, description: description})
+	attachment, err = h.storeBlob(input, &limitedReader{source: content, limit: document.MaxAttachmentBytes, description: description})
 	if err != nil {
 		return attachment, err
 	}

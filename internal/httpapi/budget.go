@@ -27,31 +27,37 @@ type memoryBudget struct {
 	usedBytes  atomic.Int64
 }
 
+// memoryReservation is the share of one request in a memoryBudget.
+type memoryReservation struct {
+	budget        *memoryBudget
+	reservedBytes int64
+}
+
 // reserveMemory raises the request's reservation to totalBytes until the response is sent. It refuses
 // instead of waiting, because requests that wait with a partial reservation could deadlock. A request
 // that is alone always succeeds; the request size limits bound it.
-func (e *exchange) reserveMemory(totalBytes int64) error {
-	budget, increase := &e.server.budget, totalBytes-unbudgetedBytes-e.reservedBytes
+func (m *memoryReservation) reserveMemory(totalBytes int64) error {
+	budget, increase := m.budget, totalBytes-unbudgetedBytes-m.reservedBytes
 	if increase <= 0 {
 		return nil
 	}
-	e.reservedBytes += increase
-	if usedBytes := budget.usedBytes.Add(increase); usedBytes > budget.limitBytes && usedBytes > e.reservedBytes {
-		e.releaseMemory()
+	m.reservedBytes += increase
+	if usedBytes := budget.usedBytes.Add(increase); usedBytes > budget.limitBytes && usedBytes > m.reservedBytes {
+		m.releaseMemory()
 		return errMemoryExhausted
 	}
 	return nil
 }
 
-func (e *exchange) releaseMemory() {
-	if e.reservedBytes != 0 {
-		e.server.budget.usedBytes.Add(-e.reservedBytes)
-		e.reservedBytes = 0
+func (m *memoryReservation) releaseMemory() {
+	if m.reservedBytes != 0 {
+		m.budget.usedBytes.Add(-m.reservedBytes)
+		m.reservedBytes = 0
 	}
 }
 
 // readAll reads source within the budget. expectedLength is only a hint, and may be negative.
-func (e *exchange) readAll(source io.Reader, expectedLength int64) ([]byte, error) {
+func (m *memoryReservation) readAll(source io.Reader, expectedLength int64) ([]byte, error) {
 	var chunks [][]byte
 	var length int64
 	// Chunks, unlike one growing buffer, leave no garbage behind a body that turns out too large.
@@ -63,7 +69,7 @@ func (e *exchange) readAll(source io.Reader, expectedLength int64) ([]byte, erro
 		case err == io.EOF && chunks == nil:
 			return chunk, nil
 		case err == io.EOF:
-			if err := e.reserveMemory(2 * length); err != nil {
+			if err := m.reserveMemory(2 * length); err != nil {
 				return nil, err
 			}
 			return slices.Concat(append(chunks, chunk)...), nil
@@ -71,7 +77,7 @@ func (e *exchange) readAll(source io.Reader, expectedLength int64) ([]byte, erro
 			return nil, err
 		case len(chunk) == cap(chunk):
 			capacity := min(length, maxReadChunkBytes)
-			if err := e.reserveMemory(length + capacity); err != nil {
+			if err := m.reserveMemory(length + capacity); err != nil {
 				return nil, err
 			}
 			chunks, chunk = append(chunks, chunk), make([]byte, 0, capacity)

@@ -43,7 +43,7 @@ type bulkEntry struct {
 // bulkRequest decodes _bulk_docs one document at a time. Inline attachments go to disk at once, so
 // PouchDB can push a batch of photos that is much larger than the memory that a request may hold.
 type bulkRequest struct {
-	exchange             *exchange
+	writer               *documentWriter
 	input                *limitedReader
 	decoder              *jsontext.Decoder
 	entries              []*bulkEntry
@@ -54,16 +54,16 @@ type bulkRequest struct {
 	inputError           error // returned again by every later Read
 }
 
-func (e *exchange) postBulkDocuments() error {
-	if err := e.requireJSON(); err != nil {
+func (h *documentWriter) postBulkDocuments() error {
+	if err := h.requireJSON(); err != nil {
 		return err
 	}
-	body, err := e.openBody(MaxStreamedRequestBytes)
+	body, err := h.openBody(MaxStreamedRequestBytes)
 	if err != nil {
 		return err
 	}
-	request := bulkRequest{exchange: e, newEdits: e.getBooleanParameter("new_edits", true)}
-	limit := cmp.Or(e.server.options.maxBulkDocumentBytes, MaxBulkDocumentBytes)
+	request := bulkRequest{writer: h, newEdits: h.getBooleanParameter("new_edits", true)}
+	limit := cmp.Or(h.server.options.maxBulkDocumentBytes, MaxBulkDocumentBytes)
 	request.input = &limitedReader{source: bufio.NewReaderSize(body, bulkReadBytes), limit: limit, description: "A document with its inline attachments"}
 	request.decoder = jsontext.NewDecoder(&request)
 	if err := request.decode(); err != nil {
@@ -87,7 +87,7 @@ func describeDecoderError(err error) error {
 func (b *bulkRequest) Read(buffer []byte) (int, error) {
 	b.maxDocumentBytes = max(b.maxDocumentBytes, b.input.count)
 	retainedBytes := b.bodyBytes + retainedBytesPerEntry*len(b.entries) + retainedBytesPerItem*b.itemCount
-	if err := b.exchange.reserveMemory(int64(retainedBytes) + 5*b.maxDocumentBytes); err != nil {
+	if err := b.writer.reserveMemory(int64(retainedBytes) + 5*b.maxDocumentBytes); err != nil {
 		b.inputError = err
 	}
 	if b.inputError != nil {
@@ -156,7 +156,7 @@ func (b *bulkRequest) decodeMember(name string) error {
 	case name == "all_or_nothing" && value.Kind() == 't':
 		return newUnimplementedError("Transactions (all_or_nothing)")
 	case name == "w" && value.Kind() == '0':
-		return b.exchange.setParameter(name, string(value), true)
+		return b.writer.setParameter(name, string(value), true)
 	}
 	return nil
 }
@@ -214,7 +214,7 @@ func (b *bulkRequest) addDocument(data jsontext.Value) error {
 			return errLocalAttachments
 		}
 		entry.local = new(parsed)
-	} else if err := b.exchange.storeAttachments(&entry.edit, parsed.Attachments, nil); errors.Is(err, store.ErrForbidden) {
+	} else if err := b.writer.storeAttachments(&entry.edit, parsed.Attachments, nil); errors.Is(err, store.ErrForbidden) {
 		entry.result.Err = err
 	} else if err != nil {
 		return err
@@ -271,7 +271,7 @@ func (b *bulkRequest) write() error {
 		}
 		edits, written = append(edits, entry.edit), append(written, entry)
 	}
-	results, err := b.exchange.newEditor().Write(edits)
+	results, err := b.writer.newEditor().Write(edits)
 	if err != nil {
 		return err
 	}
@@ -281,7 +281,7 @@ func (b *bulkRequest) write() error {
 	// Local documents go last: a checkpoint must not be stored before its data.
 	for _, entry := range b.entries {
 		if entry.local != nil {
-			entry.localVersion, entry.result.Err = b.exchange.writeLocalDocument(entry.local)
+			entry.localVersion, entry.result.Err = b.writer.writeLocalDocument(entry.local)
 		}
 	}
 	return nil
@@ -289,7 +289,7 @@ func (b *bulkRequest) write() error {
 
 // sendResults lists every document or, with new_edits=false, only the failures.
 func (b *bulkRequest) sendResults() error {
-	e, rowCount := b.exchange, 0
+	e, rowCount := b.writer, 0
 	e.appendText("[")
 	for _, entry := range b.entries {
 		if entry.result.Err == nil && !b.newEdits {

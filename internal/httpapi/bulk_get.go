@@ -15,12 +15,12 @@ type bulkGetEntry struct {
 }
 
 // postBulkGet returns exactly one result per entry, in order; replicators depend on both.
-func (e *exchange) postBulkGet() error {
-	options, latest := e.getReadOptions(), e.getBooleanParameter("latest", false)
+func (h *documentReader) postBulkGet() error {
+	options, latest := h.getReadOptions(), h.getBooleanParameter("latest", false)
 	var request struct {
 		Entries *boundedList[bulkGetEntry] `json:"docs"`
 	}
-	if err := e.decodeJSON(&request); err != nil {
+	if err := h.decodeJSON(&request); err != nil {
 		return err
 	}
 	if request.Entries == nil {
@@ -31,17 +31,17 @@ func (e *exchange) postBulkGet() error {
 	for index := range entries {
 		ids[index] = entries[index].ID
 	}
-	isAttachmentsExplicit := e.query.Has("attachments")
-	encoder := &jsonRevisionsEncoder{exchange: e, options: &options}
+	isAttachmentsExplicit := h.query.Has("attachments")
+	encoder := &jsonRevisionsEncoder{documentRenderer: &h.documentRenderer, options: &options}
 	appendLeaf := encoder.appendLeaf
-	e.appendText(`{"results":[`)
-	err := e.viewDocuments(ids, func(index int, d *store.Document) error {
+	h.appendText(`{"results":[`)
+	err := h.viewDocuments(ids, func(index int, d *store.Document) error {
 		entry := &entries[index]
-		e.appendSeparator(index)
-		e.buffer = append(document.AppendString(append(e.buffer, `{"id":`...), entry.ID), `,"docs":[`...)
+		h.appendSeparator(index)
+		h.buffer = append(document.AppendString(append(h.buffer, `{"id":`...), entry.ID), `,"docs":[`...)
 		leaves, err := selectBulkGetLeaves(d, entry, latest)
 		if err != nil {
-			e.buffer = append(appendBulkGetError(e.buffer, entry, classifyError(err)), "]}"...)
+			h.buffer = append(appendBulkGetError(h.buffer, entry, classifyError(err)), "]}"...)
 			return nil
 		}
 		options.attachmentsSince = entry.AttachmentsSince
@@ -49,12 +49,12 @@ func (e *exchange) postBulkGet() error {
 			options.attachments = entry.AttachmentsSince != nil
 		}
 		encoder.count = 0
-		return e.appendLeaves(d, leaves, appendLeaf, "]}")
+		return h.appendLeaves(d, leaves, appendLeaf, "]}")
 	})
 	if err != nil {
 		return err
 	}
-	return e.sendText(http.StatusOK, "]}\n")
+	return h.sendText(http.StatusOK, "]}\n")
 }
 
 func selectBulkGetLeaves(d *store.Document, entry *bulkGetEntry, latest bool) ([]*revtree.Leaf, error) {

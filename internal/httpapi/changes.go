@@ -9,9 +9,12 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
+// changesHandler serves the change feed.
+type changesHandler struct{ documentRenderer }
+
 // changesFeed is one _changes response. Between pages it holds only its position.
 type changesFeed struct {
-	*exchange
+	*changesHandler
 	options changesOptions
 	codec   sequenceCodec
 
@@ -23,32 +26,32 @@ type changesFeed struct {
 	scratch       []byte // the document that a selector is evaluated on
 }
 
-func (e *exchange) getChanges() error {
-	options, err := e.parseChangesOptions()
+func (h *changesHandler) getChanges() error {
+	options, err := h.parseChangesOptions()
 	if err != nil {
 		return err
 	}
 	// A feed that follows changes lists a missing document when it arrives. Any other claims to be complete.
-	if err := e.handle.CheckListing(); err != nil && (options.mode == feedNormal || options.descending) {
+	if err := h.handle.CheckListing(); err != nil && (options.mode == feedNormal || options.descending) {
 		return err
 	}
-	feed := &changesFeed{exchange: e, options: options, codec: newSequenceCodec(e.handle)}
+	feed := &changesFeed{changesHandler: h, options: options, codec: newSequenceCodec(h.handle)}
 	if feed.position, err = feed.codec.parseToken(options.since); err != nil {
 		return err
 	}
 	if options.descending {
 		feed.position = 0 // as in CouchDB, a descending feed starts at the end
 	}
-	ctx, cancel := e.bindContext()
+	ctx, cancel := h.bindContext()
 	defer cancel()
 	switch options.mode {
 	case feedEventSource:
-		e.writer.Header().Set("Content-Type", "text/event-stream")
+		h.writer.Header().Set("Content-Type", "text/event-stream")
 	case feedNormal, feedLongPoll:
-		e.appendText("{\"results\":[\n")
+		h.appendText("{\"results\":[\n")
 	case feedContinuous:
 	}
-	if options.mode == feedNormal || options.descending || e.request.Method == http.MethodHead {
+	if options.mode == feedNormal || options.descending || h.request.Method == http.MethodHead {
 		err = feed.appendAvailableRows(ctx)
 	} else {
 		err = feed.followChanges(ctx)
@@ -57,7 +60,7 @@ func (e *exchange) getChanges() error {
 		return err
 	}
 	feed.appendEnd()
-	return e.finish(http.StatusOK)
+	return h.finish(http.StatusOK)
 }
 
 // followChanges appends rows as they become durable. It ends at the limit, at the timeout, when

@@ -57,36 +57,36 @@ type changesOptions struct {
 	designOnly  bool
 }
 
-func (e *exchange) parseChangesOptions() (changesOptions, error) {
-	mode, isKnownMode := feedModes[e.query.Get("feed")]
+func (h *changesHandler) parseChangesOptions() (changesOptions, error) {
+	mode, isKnownMode := feedModes[h.query.Get("feed")]
 	if !isKnownMode {
 		return changesOptions{}, newBadRequestError("Supported `feed` types: normal, continuous, live, longpoll, eventsource")
 	}
 	options := changesOptions{
 		mode:             mode,
-		since:            cmp.Or(e.request.Header.Get("Last-Event-ID"), e.query.Get("last-event-id"), e.query.Get("since"), "0"),
-		limit:            e.getIntegerParameter("limit", math.MaxInt),
-		timeout:          e.getDurationParameter("timeout", defaultFeedTimeout),
-		descending:       e.getBooleanParameter("descending", false),
-		allLeaves:        e.query.Get("style") == "all_docs",
-		includeDocuments: e.getBooleanParameter("include_docs", false),
-		removals:         e.getBooleanParameter("removals", false),
-		read:             readOptions{conflicts: e.getBooleanParameter("conflicts", false), attachments: e.getBooleanParameter("attachments", false)},
+		since:            cmp.Or(h.request.Header.Get("Last-Event-ID"), h.query.Get("last-event-id"), h.query.Get("since"), "0"),
+		limit:            h.getIntegerParameter("limit", math.MaxInt),
+		timeout:          h.getDurationParameter("timeout", defaultFeedTimeout),
+		descending:       h.getBooleanParameter("descending", false),
+		allLeaves:        h.query.Get("style") == "all_docs",
+		includeDocuments: h.getBooleanParameter("include_docs", false),
+		removals:         h.getBooleanParameter("removals", false),
+		read:             readOptions{conflicts: h.getBooleanParameter("conflicts", false), attachments: h.getBooleanParameter("attachments", false)},
 	}
-	if e.query.Get("heartbeat") == "true" {
+	if h.query.Get("heartbeat") == "true" {
 		options.heartbeat = defaultFeedTimeout
 	} else {
-		options.heartbeat = e.getDurationParameter("heartbeat", 0)
+		options.heartbeat = h.getDurationParameter("heartbeat", 0)
 		if options.heartbeat > 0 {
 			options.heartbeat = max(options.heartbeat, minHeartbeat)
 		}
 	}
-	return options, e.parseChangesFilter(&options)
+	return options, h.parseChangesFilter(&options)
 }
 
 // getDurationParameter reads a number of milliseconds.
-func (e *exchange) getDurationParameter(name string, defaultValue time.Duration) time.Duration {
-	milliseconds := e.getIntegerParameter(name, int(defaultValue.Milliseconds()))
+func (h *changesHandler) getDurationParameter(name string, defaultValue time.Duration) time.Duration {
+	milliseconds := h.getIntegerParameter(name, int(defaultValue.Milliseconds()))
 	return time.Duration(min(int64(milliseconds), maxFeedWait.Milliseconds())) * time.Millisecond
 }
 
@@ -102,62 +102,62 @@ func isPresent(value jsontext.Value) bool { return value != nil && value.Kind() 
 
 // parseChangesFilter applies the filter that the request names and ignores the arguments of the others.
 // If it names none, every filter that it has an argument of applies.
-func (e *exchange) parseChangesFilter(options *changesOptions) error {
+func (h *changesHandler) parseChangesFilter(options *changesOptions) error {
 	var body filterArguments
-	if err := e.decodeOptionalJSON(&body); err != nil {
+	if err := h.decodeOptionalJSON(&body); err != nil {
 		return err
 	}
-	switch filter := e.query.Get("filter"); filter {
+	switch filter := h.query.Get("filter"); filter {
 	case "":
-		return e.parseImplicitFilters(options, &body)
+		return h.parseImplicitFilters(options, &body)
 	case "_design":
 		options.designOnly = true
 		return nil
 	case "_doc_ids":
-		return e.parseDocumentIDFilter(options, &body)
+		return h.parseDocumentIDFilter(options, &body)
 	case "_selector":
 		return parseSelectorFilter(options, &body)
 	case "_channel", channelFilterAlias:
-		return e.parseChannelFilter(options, &body)
+		return h.parseChannelFilter(options, &body)
 	case "_view":
-		if !strings.Contains(e.query.Get("view"), "/") {
+		if !strings.Contains(h.query.Get("view"), "/") {
 			return newBadRequestError("`view` filter parameter is not provided.")
 		}
-		return e.rejectFunction(e.query.Get("view"), "views")
+		return h.rejectFunction(h.query.Get("view"), "views")
 	default:
 		if !strings.Contains(filter, "/") {
 			return newBadRequestError("`filter` must be _doc_ids, _selector, _design, _channel or coppice/channel.")
 		}
-		return e.rejectFunction(filter, "filters")
+		return h.rejectFunction(filter, "filters")
 	}
 }
 
-func (e *exchange) parseImplicitFilters(options *changesOptions, body *filterArguments) error {
-	if body.DocumentIDs != nil || e.query.Has("doc_ids") {
-		e.recordQueryError(e.parseDocumentIDFilter(options, body))
+func (h *changesHandler) parseImplicitFilters(options *changesOptions, body *filterArguments) error {
+	if body.DocumentIDs != nil || h.query.Has("doc_ids") {
+		h.recordQueryError(h.parseDocumentIDFilter(options, body))
 	}
 	if isPresent(body.Selector) {
-		e.recordQueryError(parseSelectorFilter(options, body))
+		h.recordQueryError(parseSelectorFilter(options, body))
 	}
-	if isPresent(body.Channels) || e.query.Has("channels") {
-		e.recordQueryError(e.parseChannelFilter(options, body))
+	if isPresent(body.Channels) || h.query.Has("channels") {
+		h.recordQueryError(h.parseChannelFilter(options, body))
 	}
-	return e.queryError
+	return h.queryError
 }
 
-func (e *exchange) parseDocumentIDFilter(options *changesOptions, body *filterArguments) error {
+func (h *changesHandler) parseDocumentIDFilter(options *changesOptions, body *filterArguments) error {
 	ids := body.DocumentIDs
 	if ids == nil {
-		e.decodeParameter("doc_ids", &ids, "a JSON array of ids")
+		h.decodeParameter("doc_ids", &ids, "a JSON array of ids")
 	}
 	if ids == nil {
-		e.recordQueryError(newBadRequestError("`doc_ids` filter parameter is not a list of doc ids."))
+		h.recordQueryError(newBadRequestError("`doc_ids` filter parameter is not a list of doc ids."))
 	}
 	options.documentIDs = make(map[string]bool, len(ids))
 	for _, id := range ids {
 		options.documentIDs[id] = true
 	}
-	return e.queryError
+	return h.queryError
 }
 
 func parseSelectorFilter(options *changesOptions, body *filterArguments) (err error) {
@@ -173,11 +173,11 @@ func parseSelectorFilter(options *changesOptions, body *filterArguments) (err er
 
 // rejectFunction returns 501 for the function "design/name" in a section of a design document,
 // or 404, like CouchDB, if there is no such function.
-func (e *exchange) rejectFunction(path, section string) error {
+func (h *changesHandler) rejectFunction(path, section string) error {
 	const advice = "use _selector, _doc_ids or coppice/channel"
 	designName, functionName, _ := strings.Cut(path, "/")
 	isDefined := false
-	err := e.handle.View(document.DesignPrefix+designName, func(d *store.Document) error {
+	err := h.handle.View(document.DesignPrefix+designName, func(d *store.Document) error {
 		winner, err := d.LoadLeaf(d.State.Winner())
 		if err != nil || winner.Deleted {
 			return err
@@ -196,9 +196,9 @@ func (e *exchange) rejectFunction(path, section string) error {
 }
 
 // parseChannelFilter selects the channels in the body, or else those of every `channels` parameter.
-func (e *exchange) parseChannelFilter(options *changesOptions, body *filterArguments) (err error) {
+func (h *changesHandler) parseChannelFilter(options *changesOptions, body *filterArguments) (err error) {
 	var channels boundedList[string]
-	lists := e.query["channels"]
+	lists := h.query["channels"]
 	if body.Channels.Kind() == '"' { // a client that repeats its query in the body
 		lists = []string{""}
 		err = json.Unmarshal(body.Channels, &lists[0])
@@ -209,7 +209,7 @@ func (e *exchange) parseChannelFilter(options *changesOptions, body *filterArgum
 		return newBadRequestError("`channels` must be an array of 1 to %d names.", document.MaxChannelCount)
 	}
 	for _, text := range lists {
-		names, err := e.parseChannelList(text)
+		names, err := h.parseChannelList(text)
 		if err != nil {
 			return err
 		}
@@ -227,7 +227,7 @@ func (e *exchange) parseChannelFilter(options *changesOptions, body *filterArgum
 
 // parseChannelList parses a JSON array, or names separated by commas. It refuses the second form if
 // the text is also the name of one channel, which replication can bring in.
-func (e *exchange) parseChannelList(text string) (channels []string, err error) {
+func (h *changesHandler) parseChannelList(text string) (channels []string, err error) {
 	if strings.HasPrefix(text, `["`) {
 		if json.Unmarshal([]byte(text), &channels) != nil {
 			return nil, newParameterError("channels", text, "a JSON array of names")
@@ -240,7 +240,7 @@ func (e *exchange) parseChannelList(text string) (channels []string, err error) 
 	if channels[0] == text || document.ValidateChannel(text) != nil {
 		return channels, nil
 	}
-	isUsed, err := edit.IsChannelUsed(e.handle, text)
+	isUsed, err := edit.IsChannelUsed(h.handle, text)
 	if isUsed {
 		return nil, newParameterError("channels", text, "a JSON array, because this is both a list and the name of a channel")
 	}

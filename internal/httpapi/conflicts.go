@@ -20,49 +20,49 @@ const (
 )
 
 // listConflicts sends {"rows":[{"id","rev","conflicts","delete_conflict"}],"next"}; next is the following page's `after`, or null.
-func (e *exchange) listConflicts() error {
-	limit := e.getIntegerParameter("limit", defaultConflictPageLength)
+func (h *listingHandler) listConflicts() error {
+	limit := h.getIntegerParameter("limit", defaultConflictPageLength)
 	if limit == 0 || limit > maxConflictPageLength {
-		e.rejectParameter("limit", "1 to "+strconv.Itoa(maxConflictPageLength))
+		h.rejectParameter("limit", "1 to "+strconv.Itoa(maxConflictPageLength))
 	}
-	includeDocuments := e.getBooleanParameter("include_docs", false)
-	if e.queryError != nil {
-		return e.queryError
+	includeDocuments := h.getBooleanParameter("include_docs", false)
+	if h.queryError != nil {
+		return h.queryError
 	}
-	entries, err := edit.ListConflicts(e.handle, e.query.Get("channel"), e.query.Get("after"), limit+1)
+	entries, err := edit.ListConflicts(h.handle, h.query.Get("channel"), h.query.Get("after"), limit+1)
 	if err != nil {
 		return err
 	}
 	ids, rowCount := listEntryIDs(entries[:min(limit, len(entries))]), 0
-	e.appendText(`{"rows":[`)
-	err = e.viewDocuments(ids, func(_ int, d *store.Document) (err error) {
+	h.appendText(`{"rows":[`)
+	err = h.viewDocuments(ids, func(_ int, d *store.Document) (err error) {
 		if d == nil || !d.State.IsConflicted() {
 			return nil // resolved since the index was read
 		}
 		winner := d.State.Winner()
-		e.appendSeparator(rowCount)
+		h.appendSeparator(rowCount)
 		rowCount++
-		e.buffer = document.AppendString(append(e.buffer, "\n{\"id\":"...), d.ID)
-		e.buffer = document.AppendRevision(append(e.buffer, `,"rev":`...), winner.ID)
-		e.buffer = document.AppendRevisions(append(e.buffer, `,"conflicts":`...), listOtherLeaves(d.State, winner.ID, false))
+		h.buffer = document.AppendString(append(h.buffer, "\n{\"id\":"...), d.ID)
+		h.buffer = document.AppendRevision(append(h.buffer, `,"rev":`...), winner.ID)
+		h.buffer = document.AppendRevisions(append(h.buffer, `,"conflicts":`...), listOtherLeaves(d.State, winner.ID, false))
 		if d.State.HasDeleteConflict() {
-			e.appendText(`,"delete_conflict":true`)
+			h.appendText(`,"delete_conflict":true`)
 		}
 		if includeDocuments {
-			e.appendText(`,"doc":`)
-			err = e.appendDocument(d, winner, &readOptions{})
+			h.appendText(`,"doc":`)
+			err = h.appendDocument(d, winner, &readOptions{})
 		}
-		e.appendText("}")
+		h.appendText("}")
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	if len(entries) <= limit {
-		return e.sendText(http.StatusOK, "\n],\"next\":null}\n")
+		return h.sendText(http.StatusOK, "\n],\"next\":null}\n")
 	}
-	e.buffer = document.AppendString(append(e.buffer, "\n],\"next\":"...), ids[limit-1])
-	return e.sendText(http.StatusOK, "}\n")
+	h.buffer = document.AppendString(append(h.buffer, "\n],\"next\":"...), ids[limit-1])
+	return h.sendText(http.StatusOK, "}\n")
 }
 
 // resolveRequest is the body of POST /{db}/_resolve/{id}.
@@ -77,20 +77,20 @@ type resolveRequest struct {
 	DiscardAttachments bool `json:"discard_attachments"`
 }
 
-func (e *exchange) resolveConflict() error {
+func (h *documentWriter) resolveConflict() error {
 	var request resolveRequest
-	if err := e.decodeJSON(&request); err != nil {
+	if err := h.decodeJSON(&request); err != nil {
 		return err
 	}
-	resolution, err := e.buildResolution(&request)
+	resolution, err := h.buildResolution(&request)
 	if err != nil {
 		return err
 	}
-	revision, err := e.newEditor().Resolve(resolution)
-	return e.sendRevision(http.StatusCreated, e.documentID, revision, err)
+	revision, err := h.newEditor().Resolve(resolution)
+	return h.sendRevision(http.StatusCreated, h.documentID, revision, err)
 }
 
-func (e *exchange) buildResolution(request *resolveRequest) (resolution edit.Resolution, err error) {
+func (h *documentWriter) buildResolution(request *resolveRequest) (resolution edit.Resolution, err error) {
 	if len(request.Leaves) == 0 || slices.ContainsFunc(request.Leaves, revtree.RevisionID.IsZero) {
 		return resolution, newBadRequestError("`leaves` must list the revision of every live leaf.")
 	}
@@ -100,10 +100,10 @@ func (e *exchange) buildResolution(request *resolveRequest) (resolution edit.Res
 		if err != nil {
 			return resolution, err
 		}
-		if parsed.ID != "" && parsed.ID != e.documentID {
-			return resolution, newBadRequestError("`_id` is %.200q, but the path names %.200q.", parsed.ID, e.documentID)
+		if parsed.ID != "" && parsed.ID != h.documentID {
+			return resolution, newBadRequestError("`_id` is %.200q, but the path names %.200q.", parsed.ID, h.documentID)
 		}
-		parsed.ID = e.documentID
+		parsed.ID = h.documentID
 	}
 	leaves := slices.Compact(slices.SortedFunc(slices.Values(request.Leaves), revtree.RevisionID.Compare))
 	slices.Reverse(leaves)
@@ -112,13 +112,13 @@ func (e *exchange) buildResolution(request *resolveRequest) (resolution edit.Res
 	if index < 0 {
 		return resolution, newBadRequestError("The kept revision %s is not in `leaves`.", kept)
 	}
-	resolution = edit.Resolution{ID: e.documentID, Leaves: slices.Insert(slices.Delete(leaves, index, index+1), 0, kept)}
+	resolution = edit.Resolution{ID: h.documentID, Leaves: slices.Insert(slices.Delete(leaves, index, index+1), 0, kept)}
 	if request.DiscardAttachments {
 		resolution.KeepsAttachment = func(leafIndex int, _ string) bool { return leafIndex == 0 && request.Document == nil }
 	}
 	if request.Document != nil {
 		resolution.Content = new(edit.Convert(&parsed))
-		err = e.storeAttachments(resolution.Content, parsed.Attachments, nil)
+		err = h.storeAttachments(resolution.Content, parsed.Attachments, nil)
 	}
 	return resolution, err
 }

@@ -11,84 +11,87 @@ import (
 // couchUserPrefix starts the id of a user document in CouchDB. It is optional here.
 const couchUserPrefix = "org.couchdb.user:"
 
+// credentialHandler serves credentials, signing keys, users and revocations.
+type credentialHandler struct{ handler }
+
 // confirmAuthChange answers {"ok":true} unless err is set.
-func (e *exchange) confirmAuthChange(err error) error {
+func (h *credentialHandler) confirmAuthChange(err error) error {
 	if err != nil {
 		return err
 	}
-	return e.sendJSON(http.StatusOK, map[string]bool{"ok": true})
+	return h.sendJSON(http.StatusOK, map[string]bool{"ok": true})
 }
 
 // sendMember answers {name: value} unless err is set.
-func (e *exchange) sendMember(status int, name string, value any, err error) error {
+func (h *credentialHandler) sendMember(status int, name string, value any, err error) error {
 	if err != nil {
 		return err
 	}
-	return e.sendJSON(status, map[string]any{name: value})
+	return h.sendJSON(status, map[string]any{name: value})
 }
 
-func (e *exchange) issueCredentials() error {
+func (h *credentialHandler) issueCredentials() error {
 	var request struct {
 		Credentials     []auth.Credential `json:"credentials"`
 		LifetimeSeconds uint32            `json:"lifetime_seconds"`
 		Replace         bool              `json:"replace"`
 	}
-	if err := e.decodeJSON(&request); err != nil {
+	if err := h.decodeJSON(&request); err != nil {
 		return err
 	}
-	issued, err := e.server.options.Authenticator.Issue(auth.IssueRequest{
+	issued, err := h.server.options.Authenticator.Issue(auth.IssueRequest{
 		Credentials: request.Credentials, Lifetime: time.Duration(request.LifetimeSeconds) * time.Second, Replace: request.Replace,
 	})
-	return e.sendMember(http.StatusCreated, "credentials", issued, err)
+	return h.sendMember(http.StatusCreated, "credentials", issued, err)
 }
 
-func (e *exchange) listCredentials() error {
-	credentials, err := e.server.options.Authenticator.ListCredentials()
-	return e.sendMember(http.StatusOK, "credentials", credentials, err)
+func (h *credentialHandler) listCredentials() error {
+	credentials, err := h.server.options.Authenticator.ListCredentials()
+	return h.sendMember(http.StatusOK, "credentials", credentials, err)
 }
 
-func (e *exchange) revokeCredential() error {
-	return e.confirmAuthChange(e.server.options.Authenticator.Revoke(e.documentID, e.query.Get("force") == "true"))
+func (h *credentialHandler) revokeCredential() error {
+	return h.confirmAuthChange(h.server.options.Authenticator.Revoke(h.documentID, h.query.Get("force") == "true"))
 }
 
-func (e *exchange) renewToken() error {
-	renewed, err := e.server.options.Authenticator.Renew(e.request.Context(), e.principal)
+func (h *credentialHandler) renewToken() error {
+	renewed, err := h.server.options.Authenticator.Renew(h.request.Context(), h.principal)
 	if err != nil {
 		return err
 	}
-	return e.sendJSON(http.StatusOK, renewed)
+	return h.sendJSON(http.StatusOK, renewed)
 }
 
-func (e *exchange) registerAttestationKey() error {
+func (h *credentialHandler) registerAttestationKey() error {
 	var request auth.AttestationKeyRequest
-	if err := e.decodeJSON(&request); err != nil {
+	if err := h.decodeJSON(&request); err != nil {
 		return err
 	}
-	return e.confirmAuthChange(e.server.options.Authenticator.RegisterAttestationKey(e.principal, request.PublicKey, func(token string) error {
-		return e.server.node.ForwardKeyRegistration(e.request.Context(), token, request.PublicKey)
+	return h.confirmAuthChange(h.server.options.Authenticator.RegisterAttestationKey(h.principal, request.PublicKey, func(token string) error {
+		return h.server.node.ForwardKeyRegistration(h.request.Context(), token, request.PublicKey)
 	}))
 }
 
-func (e *exchange) listKeys() error {
-	keys, err := e.server.options.Authenticator.ListKeys()
-	return e.sendMember(http.StatusOK, "keys", keys, err)
+func (h *credentialHandler) listKeys() error {
+	keys, err := h.server.options.Authenticator.ListKeys()
+	return h.sendMember(http.StatusOK, "keys", keys, err)
 }
 
-func (e *exchange) rotateKey() error {
-	keyID, err := e.server.options.Authenticator.RotateKey()
-	return e.sendMember(http.StatusCreated, "id", keyID, err)
+func (h *credentialHandler) rotateKey() error {
+	keyID, err := h.server.options.Authenticator.RotateKey()
+	return h.sendMember(http.StatusCreated, "id", keyID, err)
 }
 
-func (e *exchange) revokeKey() error {
-	return e.confirmAuthChange(e.server.options.Authenticator.RevokeKey(e.documentID))
+func (h *credentialHandler) revokeKey() error {
+	return h.confirmAuthChange(h.server.options.Authenticator.RevokeKey(h.documentID))
 }
 
-func (e *exchange) listUsers() error {
-	users, err := e.server.options.Authenticator.ListUsers()
-	return e.sendMember(http.StatusOK, "users", users, err)
+func (h *credentialHandler) listUsers() error {
+	users, err := h.server.options.Authenticator.ListUsers()
+	return h.sendMember(http.StatusOK, "users", users, err)
 }
 
-func (e *exchange) putUser() error {
+func (h *credentialHandler) putUser() error {
 	var request struct {
 		Name     string      `json:"name"`
 		Password string      `json:"password"`
@@ -99,10 +102,10 @@ func (e *exchange) putUser() error {
 		Type  string   `json:"type"`
 		Roles []string `json:"roles"`
 	}
-	if err := e.decodeJSON(&request); err != nil {
+	if err := h.decodeJSON(&request); err != nil {
 		return err
 	}
-	user := auth.User{Name: strings.TrimPrefix(e.documentID, couchUserPrefix), Admin: request.Admin, Grants: request.Grants}
+	user := auth.User{Name: strings.TrimPrefix(h.documentID, couchUserPrefix), Admin: request.Admin, Grants: request.Grants}
 	if request.Name != "" && request.Name != user.Name {
 		return newBadRequestError("`name` differs from the name in the path.")
 	}
@@ -115,12 +118,12 @@ func (e *exchange) putUser() error {
 	if len(request.Roles) > 0 {
 		return newBadRequestError("`roles` is not supported; use `grants` or `admin`.")
 	}
-	if err := e.server.options.Authenticator.PutUser(e.request.Context(), user, request.Password); err != nil {
+	if err := h.server.options.Authenticator.PutUser(h.request.Context(), user, request.Password); err != nil {
 		return err
 	}
-	return e.sendJSON(http.StatusCreated, map[string]any{"ok": true, "id": e.documentID})
+	return h.sendJSON(http.StatusCreated, map[string]any{"ok": true, "id": h.documentID})
 }
 
-func (e *exchange) removeUser() error {
-	return e.confirmAuthChange(e.server.options.Authenticator.RemoveUser(strings.TrimPrefix(e.documentID, couchUserPrefix)))
+func (h *credentialHandler) removeUser() error {
+	return h.confirmAuthChange(h.server.options.Authenticator.RemoveUser(strings.TrimPrefix(h.documentID, couchUserPrefix)))
 }

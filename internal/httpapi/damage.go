@@ -2,9 +2,9 @@ package httpapi
 
 import "net/http"
 
-func (e *exchange) acknowledgeDamage() error {
-	if err := e.server.store.AcknowledgeDamage(); err != nil {
+func (h *nodeHandler) acknowledgeDamage() error {
+	if err := h.server.store.AcknowledgeDamage(); err != nil {
 		return err
 	}
-	return e.sendOK(http.StatusOK)
+	return h.sendOK(http.StatusOK)
 }

@@ -16,6 +16,9 @@ const (
 	filterDesignDocument = `{"_id":"` + filterDesignID + `","filters":{"channel":"built-in"}}` + "\n"
 )
 
+// documentReader serves documents, their attachments and their revisions.
+type documentReader struct{ documentRenderer }
+
 func (e *exchange) getReadOptions() readOptions {
 	if e.query == nil {
 		return readOptions{}
@@ -52,23 +55,23 @@ func selectLeaf(state *revtree.State, revision revtree.RevisionID, latest bool) 
 	return best, nil
 }
 
-func (e *exchange) getDocument() error {
-	options, revision, latest := e.getReadOptions(), e.getRevisionParameter("rev"), e.getBooleanParameter("latest", false)
-	e.recordQueryError(document.ValidateID(e.documentID))
-	if e.queryError != nil {
-		return e.queryError
+func (h *documentReader) getDocument() error {
+	options, revision, latest := h.getReadOptions(), h.getRevisionParameter("rev"), h.getBooleanParameter("latest", false)
+	h.recordQueryError(document.ValidateID(h.documentID))
+	if h.queryError != nil {
+		return h.queryError
 	}
-	if e.query.Has("open_revs") {
-		return e.getOpenRevisions(options, latest)
+	if h.query.Has("open_revs") {
+		return h.getOpenRevisions(options, latest)
 	}
 	// These members can change while the revision stays the same, so it is no validator for them.
 	isCacheable := !options.conflicts && !options.deletedConflicts && !options.revisionsInfo && !options.localSequence
-	isUnmodified, view := false, e.handle.View
+	isUnmodified, view := false, h.handle.View
 	if revision.IsZero() && !options.deletedConflicts && !options.revisions && !options.revisionsInfo && !options.attachments {
-		view = e.handle.ViewWinner
+		view = h.handle.ViewWinner
 	}
-	err := view(e.documentID, func(d *store.Document) error {
-		if revision.IsZero() && e.getBooleanParameter("deleted", false) {
+	err := view(h.documentID, func(d *store.Document) error {
+		if revision.IsZero() && h.getBooleanParameter("deleted", false) {
 			revision = d.State.Winner().ID
 		}
 		leaf, err := selectLeaf(d.State, revision, latest)
@@ -76,31 +79,31 @@ func (e *exchange) getDocument() error {
 			return err
 		}
 		if isCacheable {
-			tag := e.setRevisionTag(leaf.ID)
-			if isUnmodified = tag != "" && strings.Contains(e.request.Header.Get("If-None-Match"), tag); isUnmodified {
+			tag := h.setRevisionTag(leaf.ID)
+			if isUnmodified = tag != "" && strings.Contains(h.request.Header.Get("If-None-Match"), tag); isUnmodified {
 				return nil
 			}
 		}
-		if options.attachments && e.acceptsType(multipartRelated) && sendsAttachments(d, leaf, &options) {
+		if options.attachments && h.acceptsType(multipartRelated) && sendsAttachments(d, leaf, &options) {
 			boundary := generateUUID()
-			e.writer.Header().Set("Content-Type", formatMultipartType(multipartRelated, boundary))
-			return e.appendRelatedParts(d, leaf, &options, boundary)
+			h.writer.Header().Set("Content-Type", formatMultipartType(multipartRelated, boundary))
+			return h.appendRelatedParts(d, leaf, &options, boundary)
 		}
-		err = e.appendDocument(d, leaf, &options)
-		e.appendText("\n")
+		err = h.appendDocument(d, leaf, &options)
+		h.appendText("\n")
 		return err
 	})
-	if e.documentID == filterDesignID && len(e.query) == 0 && errors.Is(err, store.ErrNotFound) {
-		return e.sendText(http.StatusOK, filterDesignDocument)
+	if h.documentID == filterDesignID && len(h.query) == 0 && errors.Is(err, store.ErrNotFound) {
+		return h.sendText(http.StatusOK, filterDesignDocument)
 	}
 	if err != nil {
 		return err
 	}
 	if isUnmodified {
-		e.WriteHeader(http.StatusNotModified)
+		h.WriteHeader(http.StatusNotModified)
 		return nil
 	}
-	return e.finish(http.StatusOK)
+	return h.finish(http.StatusOK)
 }
 
 // setRevisionTag sets and returns the ETag of a revision, or returns "" if its text cannot be an entity tag.
@@ -121,7 +124,7 @@ type openRevisionsEncoder interface {
 }
 
 type jsonRevisionsEncoder struct {
-	*exchange
+	*documentRenderer
 	options *readOptions
 	count   int
 }
@@ -147,44 +150,44 @@ func appendMissingRevision(dst []byte, revision revtree.RevisionID) []byte {
 	return append(document.AppendRevision(append(dst, `{"missing":`...), revision), '}')
 }
 
-func (e *exchange) getOpenRevisions(options readOptions, latest bool) error {
-	all := e.query.Get("open_revs") == "all"
+func (h *documentReader) getOpenRevisions(options readOptions, latest bool) error {
+	all := h.query.Get("open_revs") == "all"
 	var requested []revtree.RevisionID
 	if !all {
-		requested = e.getRevisionsParameter("open_revs")
-		if e.queryError != nil {
-			return e.queryError
+		requested = h.getRevisionsParameter("open_revs")
+		if h.queryError != nil {
+			return h.queryError
 		}
 	}
 	// As in CouchDB. Listing every other leaf in each leaf would also be quadratic.
 	options.conflicts, options.deletedConflicts = false, false
 	var encoder openRevisionsEncoder
-	if e.acceptsType(multipartMixed) {
+	if h.acceptsType(multipartMixed) {
 		options.attachments = true
-		encoder = newMultipartRevisionsEncoder(e, &options)
+		encoder = newMultipartRevisionsEncoder(&h.documentRenderer, &options)
 	} else {
-		e.appendText("[")
-		encoder = &jsonRevisionsEncoder{exchange: e, options: &options}
+		h.appendText("[")
+		encoder = &jsonRevisionsEncoder{documentRenderer: &h.documentRenderer, options: &options}
 	}
 	missing := requested
-	err := e.handle.View(e.documentID, func(d *store.Document) error {
+	err := h.handle.View(h.documentID, func(d *store.Document) error {
 		var leaves []*revtree.Leaf
 		if all {
 			leaves = d.State.Leaves()
 		} else {
 			leaves, missing = findLeaves(d, requested, latest)
 		}
-		return e.appendLeaves(d, leaves, encoder.appendLeaf, "")
+		return h.appendLeaves(d, leaves, encoder.appendLeaf, "")
 	})
 	if err != nil && (all || !errors.Is(err, store.ErrNotFound)) {
 		return err
 	}
-	if err := e.flushAndContinue(); err != nil {
+	if err := h.flushAndContinue(); err != nil {
 		return err
 	}
 	for _, revision := range missing {
 		encoder.appendMissing(revision)
 	}
 	encoder.appendEnd()
-	return e.finish(http.StatusOK)
+	return h.finish(http.StatusOK)
 }

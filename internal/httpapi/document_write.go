@@ -13,6 +13,9 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
+// documentWriter serves edits of documents and attachments.
+type documentWriter struct{ handler }
+
 // generateUUID returns 128 random bits in hexadecimal.
 func generateUUID() string {
 	var random [16]byte
@@ -20,8 +23,8 @@ func generateUUID() string {
 	return hex.EncodeToString(random[:])
 }
 
-func (e *exchange) newEditor() edit.Editor {
-	return edit.Editor{Handle: e.handle, Logger: e.server.options.Logger}
+func (h *documentWriter) newEditor() edit.Editor {
+	return edit.Editor{Handle: h.handle, Logger: h.server.options.Logger}
 }
 
 // applyEditMode completes target for new_edits=true or false. path is the document's _revisions.
@@ -45,20 +48,20 @@ func applyEditMode(target *store.Edit, path []revtree.RevisionID, newEdits bool)
 }
 
 // sendRevision sends the result of a write, unless err is set.
-func (e *exchange) sendRevision(status int, id string, revision revtree.RevisionID, err error) error {
+func (h *documentWriter) sendRevision(status int, id string, revision revtree.RevisionID, err error) error {
 	if err != nil {
 		return err
 	}
-	status = e.selectWriteStatus(status)
-	if e.query.Get("batch") == "ok" {
+	status = h.selectWriteStatus(status)
+	if h.query.Get("batch") == "ok" {
 		status = http.StatusAccepted
 	}
-	e.setRevisionTag(revision)
+	h.setRevisionTag(revision)
 	if status == http.StatusCreated {
-		e.writer.Header()["Location"] = []string{"/" + url.PathEscape(e.databaseName) + "/" + url.PathEscape(id)}
+		h.writer.Header()["Location"] = []string{"/" + url.PathEscape(h.databaseName) + "/" + url.PathEscape(id)}
 	}
-	e.buffer = append(appendWriteResult(e.buffer, id, revision), '\n')
-	return e.finish(status)
+	h.buffer = append(appendWriteResult(h.buffer, id, revision), '\n')
+	return h.finish(status)
 }
 
 func appendWriteResult(dst []byte, id string, revision revtree.RevisionID) []byte {
@@ -66,38 +69,38 @@ func appendWriteResult(dst []byte, id string, revision revtree.RevisionID) []byt
 	return append(document.AppendRevision(append(dst, `,"rev":`...), revision), '}')
 }
 
-func (e *exchange) putDocument() error {
-	if err := document.ValidateID(e.documentID); err != nil {
+func (h *documentWriter) putDocument() error {
+	if err := document.ValidateID(h.documentID); err != nil {
 		return err
 	}
 	var data []byte
 	var nextPart partSource
 	var err error
-	if mediaType, parameters := e.parseContentType(); mediaType == multipartRelated {
-		data, nextPart, err = e.readRelatedDocument(parameters["boundary"])
+	if mediaType, parameters := h.parseContentType(); mediaType == multipartRelated {
+		data, nextPart, err = h.readRelatedDocument(parameters["boundary"])
 	} else {
-		data, err = e.readBody(MaxDocumentRequestBytes)
+		data, err = h.readBody(MaxDocumentRequestBytes)
 	}
 	if err != nil {
 		return err
 	}
 	parsed, err := document.Parse(data)
-	if isRuleError(err) && !e.getBooleanParameter("new_edits", true) {
+	if isRuleError(err) && !h.getBooleanParameter("new_edits", true) {
 		// CouchDB's replicator counts a 403 as one failed document, but aborts on a 400.
 		return newError(http.StatusForbidden, "forbidden", "%s", classifyError(err).reason)
 	}
 	if err != nil {
 		return err
 	}
-	parsed.ID = e.documentID // as in CouchDB; clients rely on it to save a fetched document under a new id
-	return e.writeDocument(&parsed, nextPart)
+	parsed.ID = h.documentID // as in CouchDB; clients rely on it to save a fetched document under a new id
+	return h.writeDocument(&parsed, nextPart)
 }
 
-func (e *exchange) postDocument() error {
-	if err := e.requireJSON(); err != nil {
+func (h *documentWriter) postDocument() error {
+	if err := h.requireJSON(); err != nil {
 		return err
 	}
-	data, err := e.readBody(MaxDocumentRequestBytes)
+	data, err := h.readBody(MaxDocumentRequestBytes)
 	if err != nil {
 		return err
 	}
@@ -106,20 +109,20 @@ func (e *exchange) postDocument() error {
 		return err
 	}
 	if document.IsLocalID(parsed.ID) {
-		return e.commitLocalDocument(&parsed, http.StatusCreated)
+		return h.commitLocalDocument(&parsed, http.StatusCreated)
 	}
 	if parsed.ID == "" {
 		parsed.ID = generateUUID()
 	}
-	return e.writeDocument(&parsed, nil)
+	return h.writeDocument(&parsed, nil)
 }
 
-func (e *exchange) writeDocument(parsed *document.Parsed, nextPart partSource) (err error) {
-	target, newEdits := edit.Convert(parsed), e.getBooleanParameter("new_edits", true)
-	if target.Parent, err = e.getParentRevision(parsed.Revision); err != nil {
+func (h *documentWriter) writeDocument(parsed *document.Parsed, nextPart partSource) (err error) {
+	target, newEdits := edit.Convert(parsed), h.getBooleanParameter("new_edits", true)
+	if target.Parent, err = h.getParentRevision(parsed.Revision); err != nil {
 		return err
 	}
-	if err := e.storeAttachments(&target, parsed.Attachments, nextPart); err != nil {
+	if err := h.storeAttachments(&target, parsed.Attachments, nextPart); err != nil {
 		return err
 	}
 	if nextPart != nil {
@@ -130,30 +133,30 @@ func (e *exchange) writeDocument(parsed *document.Parsed, nextPart partSource) (
 	if err := applyEditMode(&target, parsed.Path, newEdits); err != nil {
 		return err
 	}
-	revision, err := e.newEditor().Put(target)
-	return e.sendRevision(http.StatusCreated, target.ID, revision, err)
+	revision, err := h.newEditor().Put(target)
+	return h.sendRevision(http.StatusCreated, target.ID, revision, err)
 }
 
-func (e *exchange) deleteDocument() error {
-	parent, err := e.getParentRevision(revtree.RevisionID{})
+func (h *documentWriter) deleteDocument() error {
+	parent, err := h.getParentRevision(revtree.RevisionID{})
 	if err != nil {
 		return err
 	}
-	revision, err := e.newEditor().Delete(e.documentID, parent)
-	return e.sendRevision(http.StatusOK, e.documentID, revision, err)
+	revision, err := h.newEditor().Delete(h.documentID, parent)
+	return h.sendRevision(http.StatusOK, h.documentID, revision, err)
 }
 
-func (e *exchange) copyDocument() error {
-	sourceRevision, err := e.getParentRevision(revtree.RevisionID{})
+func (h *documentWriter) copyDocument() error {
+	sourceRevision, err := h.getParentRevision(revtree.RevisionID{})
 	if err != nil {
 		return err
 	}
-	destinationID, parent, err := parseDestination(e.request.Header.Get("Destination"))
+	destinationID, parent, err := parseDestination(h.request.Header.Get("Destination"))
 	if err != nil {
 		return err
 	}
 	var target store.Edit
-	err = e.handle.View(e.documentID, func(d *store.Document) error {
+	err = h.handle.View(h.documentID, func(d *store.Document) error {
 		leaf, err := selectLeaf(d.State, sourceRevision, false)
 		if err != nil {
 			return err
@@ -163,11 +166,11 @@ func (e *exchange) copyDocument() error {
 		}
 		target.ID, target.Parent, target.Deleted = destinationID, parent, leaf.Deleted
 		for _, attachment := range leaf.Attachments {
-			_, unpin, found := e.handle.Database().Blobs().Pin(attachment.SHA256)
+			_, unpin, found := h.handle.Database().Blobs().Pin(attachment.SHA256)
 			if !found {
 				return store.ErrMissingAttachment
 			}
-			e.cleanups = append(e.cleanups, unpin)
+			h.cleanups = append(h.cleanups, unpin)
 			target.Attachments = append(target.Attachments, edit.CopyAttachment(attachment))
 		}
 		return nil
@@ -175,8 +178,8 @@ func (e *exchange) copyDocument() error {
 	if err != nil {
 		return err
 	}
-	revision, err := e.newEditor().Put(target)
-	return e.sendRevision(http.StatusCreated, destinationID, revision, err)
+	revision, err := h.newEditor().Put(target)
+	return h.sendRevision(http.StatusCreated, destinationID, revision, err)
 }
 
 // parseDestination parses the Destination header of COPY: "id" or "id?rev=revision".

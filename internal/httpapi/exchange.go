@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"net/http"
-	"net/url"
 	"strings"
 	"time"
 
@@ -13,26 +12,39 @@ import (
 // exchange is the state of one request and its response.
 type exchange struct {
 	pathParameters
+	queryParameters // its route is nil until the path has matched
+	requestBody
 	response
 
-	server  *server
-	request *http.Request
-	query   url.Values
-	route   *Route // nil until the path has matched
-	input   routeInput
+	server *server
 
 	principal *auth.Principal // nil on a public route without valid credentials
 	access    store.Access    // the grants of principal in the database named by {db}
 	handle    *store.Handle   // nil if the route's requirement is requireNothing
 
-	reservedBytes int64        // of server.budget
-	queryError    error        // the first invalid query parameter
-	continuation  func() error // renders the rest of a document after a flush; see appendLeaves
-	cleanups      []func()     // run after the response, such as the release of blob pins
+	cleanups []func() // run after the response, such as the release of blob pins
+}
+
+// handler is embedded by each type that serves a group of routes.
+type handler struct{ *exchange }
+
+func (h *handler) setExchange(e *exchange) { h.exchange = e }
+
+// bind returns a function that calls serve on a new handler for each request.
+func bind[H any, P interface {
+	*H
+	setExchange(*exchange)
+}](serve func(P) error) func(*exchange) error {
+	return func(e *exchange) error {
+		h := P(new(H))
+		h.setExchange(e)
+		return serve(h)
+	}
 }
 
 func newExchange(s *server, writer http.ResponseWriter, request *http.Request) *exchange {
-	e := &exchange{server: s, request: request}
+	e := &exchange{server: s}
+	e.requestBody = requestBody{memoryReservation: memoryReservation{budget: &s.budget}, request: request, deadlines: &e.response}
 	e.initialize(writer, s.options.StallTimeout)
 	if request.ContentLength != 0 {
 		// Bounds the time that net/http spends discarding a body that the route does not read.

@@ -83,7 +83,7 @@ func newParameterError(name, value, expected string) error {
 
 // parseInput sets query to the declared parameters, and checks the rest of the input.
 func (e *exchange) parseInput() error {
-	if err := e.parseQuery(); err != nil {
+	if err := e.parseQuery(e.request.URL.RawQuery); err != nil {
 		return err
 	}
 	if e.input.ignoresUnknown || e.input.readsBody || e.request.ContentLength == 0 {
@@ -97,8 +97,8 @@ func (e *exchange) parseInput() error {
 }
 
 // parseQuery differs from url.ParseQuery in that it keeps the order of aliases, and a semicolon is data, as in CouchDB.
-func (e *exchange) parseQuery() error {
-	for pair := range strings.SplitSeq(e.request.URL.RawQuery, "&") {
+func (q *queryParameters) parseQuery(rawQuery string) error {
+	for pair := range strings.SplitSeq(rawQuery, "&") {
 		if pair == "" {
 			continue
 		}
@@ -108,10 +108,10 @@ func (e *exchange) parseQuery() error {
 		if err := cmp.Or(nameError, valueError); err != nil {
 			return newBadRequestError("Invalid query string: %v", err)
 		}
-		if e.input.ignoresNameCase {
+		if q.input.ignoresNameCase {
 			name = strings.ToLower(name)
 		}
-		if err := e.setParameter(name, value, true); err != nil {
+		if err := q.setParameter(name, value, true); err != nil {
 			return err
 		}
 	}
@@ -119,29 +119,29 @@ func (e *exchange) parseQuery() error {
 }
 
 // setParameter validates value and adds it to query. If the parameter has a value, overrides tells which one applies.
-func (e *exchange) setParameter(name, value string, overrides bool) error {
-	valueType, isDeclared := e.input.parameters[name]
+func (q *queryParameters) setParameter(name, value string, overrides bool) error {
+	valueType, isDeclared := q.input.parameters[name]
 	switch {
-	case !isDeclared && (e.input.ignoresUnknown || isCacheBuster(name)):
+	case !isDeclared && (q.input.ignoresUnknown || isCacheBuster(name)):
 		return nil
 	case !isDeclared:
-		expected := cmp.Or(strings.Join(slices.Sorted(maps.Keys(e.input.parameters)), ", "), "no parameters")
-		return newQueryError("Unknown parameter `%.100s`; %s %s accepts %s.", strings.ToValidUTF8(name, "\uFFFD"), e.route.Method, e.route.Pattern, expected)
+		expected := cmp.Or(strings.Join(slices.Sorted(maps.Keys(q.input.parameters)), ", "), "no parameters")
+		return newQueryError("Unknown parameter `%.100s`; %s %s accepts %s.", strings.ToValidUTF8(name, "\uFFFD"), q.route.Method, q.route.Pattern, expected)
 	case valueType.isValid != nil && !valueType.isValid(value):
 		return newParameterError(name, value, valueType.expected)
-	case !e.input.ignoresUnknown && e.query.Has(name) && e.query.Get(name) != value:
-		return newQueryError("Parameter `%s` has two values: %.100q and %.100q", name, e.query.Get(name), value)
+	case !q.input.ignoresUnknown && q.query.Has(name) && q.query.Get(name) != value:
+		return newQueryError("Parameter `%s` has two values: %.100q and %.100q", name, q.query.Get(name), value)
 	}
-	if e.query == nil {
-		e.query = url.Values{}
+	if q.query == nil {
+		q.query = url.Values{}
 	}
 	names := valueType.aliasOf
 	if names == nil {
 		names = []string{name}
 	}
 	for _, name := range names {
-		e.query[name] = append(e.query[name], value)
-		values := e.query[name]
+		q.query[name] = append(q.query[name], value)
+		values := q.query[name]
 		if overrides { // url.Values.Get returns the first
 			values[0], values[len(values)-1] = value, values[0]
 		}
@@ -150,18 +150,18 @@ func (e *exchange) setParameter(name, value string, overrides bool) error {
 }
 
 // setBodyParameters treats the members of a request body as the defaults of query parameters.
-func (e *exchange) setBodyParameters(members map[string]jsontext.Value) error {
+func (q *queryParameters) setBodyParameters(members map[string]jsontext.Value) error {
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(members))) {
 		value := members[name]
 		text := string(value)
-		switch valueType, isDeclared := e.input.parameters[name]; {
+		switch valueType, isDeclared := q.input.parameters[name]; {
 		case !isDeclared || valueType.isJSON:
 		case value.Kind() == 'n': // an absent value, not the text "null"
 			continue
 		case value.Kind() == '"':
 			_ = json.Unmarshal(value, &text) // cannot fail for a validated string
 		}
-		if err := e.setParameter(name, text, false); err != nil {
+		if err := q.setParameter(name, text, false); err != nil {
 			return err
 		}
 	}

@@ -6,40 +6,40 @@ import (
 	"github.com/portmere/coppice/internal/node"
 )
 
-func (e *exchange) getLink() error {
-	for _, link := range e.server.node.Links() {
-		if link.Database == e.databaseName {
-			return e.sendJSON(http.StatusOK, link.Redact())
+func (h *syncHandler) getLink() error {
+	for _, link := range h.server.node.Links() {
+		if link.Database == h.databaseName {
+			return h.sendJSON(http.StatusOK, link.Redact())
 		}
 	}
 	return node.ErrNoLink
 }
 
-func (e *exchange) putLink() error {
+func (h *syncHandler) putLink() error {
 	var link node.Link
-	if err := e.decodeJSON(&link); err != nil {
+	if err := h.decodeJSON(&link); err != nil {
 		return err
 	}
-	if link.Database != "" && link.Database != e.databaseName {
-		return newBadRequestError("`database` is %.300q, but the path names %.300q.", link.Database, e.databaseName)
+	if link.Database != "" && link.Database != h.databaseName {
+		return newBadRequestError("`database` is %.300q, but the path names %.300q.", link.Database, h.databaseName)
 	}
-	link.Database = e.databaseName
-	if err := e.server.node.SetLink(link); err != nil {
+	link.Database = h.databaseName
+	if err := h.server.node.SetLink(link); err != nil {
 		return err
 	}
-	return e.sendOK(http.StatusOK)
+	return h.sendOK(http.StatusOK)
 }
 
-func (e *exchange) deleteLink() error {
-	if err := e.server.node.RemoveLink(e.databaseName); err != nil {
+func (h *syncHandler) deleteLink() error {
+	if err := h.server.node.RemoveLink(h.databaseName); err != nil {
 		return err
 	}
-	return e.sendOK(http.StatusOK)
+	return h.sendOK(http.StatusOK)
 }
 
-func (e *exchange) overrideRecovery() error {
-	if err := e.server.node.OverrideRecovery(e.databaseName); err != nil {
+func (h *syncHandler) overrideRecovery() error {
+	if err := h.server.node.OverrideRecovery(h.databaseName); err != nil {
 		return err
 	}
-	return e.sendOK(http.StatusOK)
+	return h.sendOK(http.StatusOK)
 }

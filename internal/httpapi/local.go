@@ -41,23 +41,23 @@ func (e *exchange) readLocalDocument() (body []byte, version uint64, err error) 
 	return body, version, err
 }
 
-func (e *exchange) getLocalDocument() error {
-	body, version, err := e.readLocalDocument()
+func (h *documentReader) getLocalDocument() error {
+	body, version, err := h.readLocalDocument()
 	if err != nil {
 		return err
 	}
-	e.setLocalVersionTag(version)
-	e.buffer = append(document.AppendLocalJSON(e.buffer, document.LocalPrefix+e.documentID, version, body), '\n')
-	return e.finish(http.StatusOK)
+	h.setLocalVersionTag(version)
+	h.buffer = append(document.AppendLocalJSON(h.buffer, document.LocalPrefix+h.documentID, version, body), '\n')
+	return h.finish(http.StatusOK)
 }
 
-func (e *exchange) putLocalDocument() error {
+func (h *documentWriter) putLocalDocument() error {
 	var data []byte
 	var err error
-	if mediaType, parameters := e.parseContentType(); mediaType == multipartRelated {
-		data, _, err = e.readRelatedDocument(parameters["boundary"])
+	if mediaType, parameters := h.parseContentType(); mediaType == multipartRelated {
+		data, _, err = h.readRelatedDocument(parameters["boundary"])
 	} else {
-		data, err = e.readBody(MaxQueryRequestBytes)
+		data, err = h.readBody(MaxQueryRequestBytes)
 	}
 	if err != nil {
 		return err
@@ -66,30 +66,30 @@ func (e *exchange) putLocalDocument() error {
 	if err != nil {
 		return err
 	}
-	parsed.ID = document.LocalPrefix + e.documentID
-	if e.query.Has("rev") {
-		if parsed.LocalVersion, err = document.ParseLocalVersion(e.query.Get("rev")); err != nil {
+	parsed.ID = document.LocalPrefix + h.documentID
+	if h.query.Has("rev") {
+		if parsed.LocalVersion, err = document.ParseLocalVersion(h.query.Get("rev")); err != nil {
 			return err
 		}
 	}
-	return e.commitLocalDocument(&parsed, http.StatusCreated)
+	return h.commitLocalDocument(&parsed, http.StatusCreated)
 }
 
-func (e *exchange) deleteLocalDocument() error {
-	if _, _, err := e.readLocalDocument(); err != nil {
+func (h *documentWriter) deleteLocalDocument() error {
+	if _, _, err := h.readLocalDocument(); err != nil {
 		return err
 	}
-	return e.commitLocalDocument(&document.Parsed{ID: document.LocalPrefix + e.documentID, Deleted: true}, http.StatusOK)
+	return h.commitLocalDocument(&document.Parsed{ID: document.LocalPrefix + h.documentID, Deleted: true}, http.StatusOK)
 }
 
-func (e *exchange) commitLocalDocument(parsed *document.Parsed, status int) error {
-	version, err := e.writeLocalDocument(parsed)
+func (h *documentWriter) commitLocalDocument(parsed *document.Parsed, status int) error {
+	version, err := h.writeLocalDocument(parsed)
 	if err != nil {
 		return err
 	}
-	e.setLocalVersionTag(version)
-	e.buffer = append(appendLocalWriteResult(e.buffer, parsed.ID, version), '\n')
-	return e.finish(status)
+	h.setLocalVersionTag(version)
+	h.buffer = append(appendLocalWriteResult(h.buffer, parsed.ID, version), '\n')
+	return h.finish(status)
 }
 
 // setLocalVersionTag sets the ETag, from which clients read the revision. It never yields a 304,
@@ -99,7 +99,7 @@ func (e *exchange) setLocalVersionTag(version uint64) {
 }
 
 // writeLocalDocument returns the new version, which is 0 after a deletion.
-func (e *exchange) writeLocalDocument(parsed *document.Parsed) (uint64, error) {
+func (h *documentWriter) writeLocalDocument(parsed *document.Parsed) (uint64, error) {
 	if err := document.ValidateLocalID(parsed.ID); err != nil {
 		return 0, err
 	}
@@ -108,13 +108,13 @@ func (e *exchange) writeLocalDocument(parsed *document.Parsed) (uint64, error) {
 	}
 	name := strings.TrimPrefix(parsed.ID, document.LocalPrefix)
 	if parsed.Deleted {
-		return 0, e.handle.DeleteLocal(name)
+		return 0, h.handle.DeleteLocal(name)
 	}
 	body := parsed.Body
 	if isCheckpoint(body) {
-		body = append([]byte(e.formatIncarnationID()), body...)
+		body = append([]byte(h.formatIncarnationID()), body...)
 	}
-	return parsed.LocalVersion + 1, e.handle.PutLocal(name, body, parsed.LocalVersion+1)
+	return parsed.LocalVersion + 1, h.handle.PutLocal(name, body, parsed.LocalVersion+1)
 }
 
 func appendLocalWriteResult(dst []byte, id string, version uint64) []byte {

@@ -24,24 +24,24 @@ func formatMultipartType(mediaType, boundary string) string {
 }
 
 // appendRelatedParts appends a multipart/related body: the document, then each included attachment in key order.
-func (e *exchange) appendRelatedParts(d *store.Document, leaf *revtree.Leaf, options *readOptions, boundary string) error {
+func (r *documentRenderer) appendRelatedParts(d *store.Document, leaf *revtree.Leaf, options *readOptions, boundary string) error {
 	leaf, err := d.LoadLeaf(leaf)
 	if err != nil {
 		return err
 	}
 	render := buildRenderOptions(d, leaf, options)
-	e.appendText("--" + boundary + "\r\nContent-Type: application/json\r\n\r\n")
-	e.buffer = document.AppendJSON(e.buffer, d.ID, leaf, render)
+	r.appendText("--" + boundary + "\r\nContent-Type: application/json\r\n\r\n")
+	r.buffer = document.AppendJSON(r.buffer, d.ID, leaf, render)
 	for _, attachment := range leaf.Attachments {
 		if !render.IncludeData(attachment) {
 			continue
 		}
-		e.appendText("\r\n--" + boundary + "\r\nContent-Disposition: " + formatDisposition(attachment.Name))
-		e.appendText("\r\nContent-Type: " + getSafeContentType(attachment))
-		e.appendText("\r\nContent-Length: " + strconv.FormatInt(attachment.Length, 10) + "\r\n\r\n")
-		e.insertBlob(len(e.buffer), e.handle, d.ID, attachment, false)
+		r.appendText("\r\n--" + boundary + "\r\nContent-Disposition: " + formatDisposition(attachment.Name))
+		r.appendText("\r\nContent-Type: " + getSafeContentType(attachment))
+		r.appendText("\r\nContent-Length: " + strconv.FormatInt(attachment.Length, 10) + "\r\n\r\n")
+		r.insertBlob(len(r.buffer), r.handle, d.ID, attachment, false)
 	}
-	e.appendText("\r\n--" + boundary + "--")
+	r.appendText("\r\n--" + boundary + "--")
 	return nil
 }
 
@@ -59,16 +59,16 @@ func getSafeContentType(attachment revtree.Attachment) string {
 
 // multipartRevisionsEncoder writes a multipart/mixed body with one part per revision.
 type multipartRevisionsEncoder struct {
-	*exchange
+	*documentRenderer
 	options  *readOptions
 	boundary string
 }
 
-func newMultipartRevisionsEncoder(e *exchange, options *readOptions) *multipartRevisionsEncoder {
+func newMultipartRevisionsEncoder(r *documentRenderer, options *readOptions) *multipartRevisionsEncoder {
 	boundary := generateUUID()
-	e.writer.Header().Set("Content-Type", formatMultipartType(multipartMixed, boundary))
-	e.appendText("--" + boundary)
-	return &multipartRevisionsEncoder{e, options, boundary}
+	r.writer.Header().Set("Content-Type", formatMultipartType(multipartMixed, boundary))
+	r.appendText("--" + boundary)
+	return &multipartRevisionsEncoder{r, options, boundary}
 }
 
 func (m *multipartRevisionsEncoder) appendLeaf(d *store.Document, leaf *revtree.Leaf) (err error) {
@@ -97,8 +97,8 @@ type partSource func(attachmentName string) (io.Reader, error)
 
 // readRelatedDocument reads the first part of a multipart/related request. The other parts
 // correspond to the attachments by JSON key order, as in CouchDB, not by file name.
-func (e *exchange) readRelatedDocument(boundary string) ([]byte, partSource, error) {
-	body, err := e.openBody(MaxStreamedRequestBytes)
+func (b *requestBody) readRelatedDocument(boundary string) ([]byte, partSource, error) {
+	body, err := b.openBody(MaxStreamedRequestBytes)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -107,7 +107,7 @@ func (e *exchange) readRelatedDocument(boundary string) ([]byte, partSource, err
 	if err != nil {
 		return nil, nil, describeInputError("The multipart body", err)
 	}
-	data, err := e.readAll(&limitedReader{source: first, limit: MaxDocumentRequestBytes, description: "The document part"}, -1)
+	data, err := b.readAll(&limitedReader{source: first, limit: MaxDocumentRequestBytes, description: "The document part"}, -1)
 	return data, func(attachmentName string) (io.Reader, error) {
 		part, err := parts.NextRawPart()
 		if err != nil {

@@ -20,6 +20,9 @@ const (
 	maxUUIDCount   = 1000
 )
 
+// nodeHandler serves the endpoints that belong to no database.
+type nodeHandler struct{ handler }
+
 // computeUUID changes when the node is restored, which starts a new incarnation of the system database.
 // PouchDB derives its checkpoint ids from it, and a live push writes checkpoints across a restore.
 func (s *server) computeUUID() string {
@@ -30,9 +33,9 @@ func (s *server) computeUUID() string {
 	return fmt.Sprintf("%x", xxh3.HashString128Seed(s.store.UUID(), incarnationID).Bytes())
 }
 
-func (e *exchange) getWelcome() error {
-	s := e.server
-	return e.sendJSON(http.StatusOK, map[string]any{
+func (h *nodeHandler) getWelcome() error {
+	s := h.server
+	return h.sendJSON(http.StatusOK, map[string]any{
 		"couchdb":  "Welcome",
 		"version":  couchDBVersion,
 		"uuid":     s.computeUUID(),
@@ -42,38 +45,38 @@ func (e *exchange) getWelcome() error {
 	})
 }
 
-func (e *exchange) getHealth() error {
-	if err := e.server.node.CheckUp(); err != nil {
+func (h *nodeHandler) getHealth() error {
+	if err := h.server.node.CheckUp(); err != nil {
 		return err
 	}
-	return e.sendText(http.StatusOK, "{\"status\":\"ok\"}\n")
+	return h.sendText(http.StatusOK, "{\"status\":\"ok\"}\n")
 }
 
-func (e *exchange) getUUIDs() error {
-	count := e.getIntegerParameter("count", 1)
+func (h *nodeHandler) getUUIDs() error {
+	count := h.getIntegerParameter("count", 1)
 	if count > maxUUIDCount {
-		e.rejectParameter("count", "at most "+strconv.Itoa(maxUUIDCount))
+		h.rejectParameter("count", "at most "+strconv.Itoa(maxUUIDCount))
 	}
-	if e.queryError != nil {
-		return e.queryError
+	if h.queryError != nil {
+		return h.queryError
 	}
 	uuids := make([]string, count)
 	for index := range uuids {
 		uuids[index] = generateUUID()
 	}
-	return e.sendJSON(http.StatusOK, map[string]any{"uuids": uuids})
+	return h.sendJSON(http.StatusOK, map[string]any{"uuids": uuids})
 }
 
 // listDatabases lists the databases in which the caller has a grant.
-func (e *exchange) listDatabases() error {
-	start, end := e.getRangeParameters()
-	skip, limit := e.getIntegerParameter("skip", 0), e.getIntegerParameter("limit", math.MaxInt)
-	descending := e.getBooleanParameter("descending", false)
-	if e.queryError != nil {
-		return e.queryError
+func (h *nodeHandler) listDatabases() error {
+	start, end := h.getRangeParameters()
+	skip, limit := h.getIntegerParameter("skip", 0), h.getIntegerParameter("limit", math.MaxInt)
+	descending := h.getBooleanParameter("descending", false)
+	if h.queryError != nil {
+		return h.queryError
 	}
-	names := slices.Sorted(slices.Values(e.server.store.DatabaseNames()))
-	if end != nil && !e.getBooleanParameter("inclusive_end", true) {
+	names := slices.Sorted(slices.Values(h.server.store.DatabaseNames()))
+	if end != nil && !h.getBooleanParameter("inclusive_end", true) {
 		names = slices.DeleteFunc(names, func(name string) bool { return name == *end })
 	}
 	if descending {
@@ -81,24 +84,24 @@ func (e *exchange) listDatabases() error {
 		start, end = end, start
 	}
 	names = slices.DeleteFunc(names, func(name string) bool {
-		_, isGranted := e.principal.Access(name)
+		_, isGranted := h.principal.Access(name)
 		return !isGranted || store.IsSystemDatabase(name) || start != nil && name < *start || end != nil && name > *end
 	})
 	names = names[min(skip, len(names)):]
-	return e.sendJSON(http.StatusOK, names[:min(limit, len(names))])
+	return h.sendJSON(http.StatusOK, names[:min(limit, len(names))])
 }
 
-func (e *exchange) listActiveTasks() error {
+func (h *nodeHandler) listActiveTasks() error {
 	tasks := []any{}
-	for _, task := range e.server.node.Tasks() {
+	for _, task := range h.server.node.Tasks() {
 		tasks = append(tasks, task)
 	}
-	for _, name := range e.server.store.DatabaseNames() {
-		if database, err := e.server.store.Database(name); err == nil && e.server.isCompacting(database) {
+	for _, name := range h.server.store.DatabaseNames() {
+		if database, err := h.server.store.Database(name); err == nil && h.server.isCompacting(database) {
 			tasks = append(tasks, map[string]string{"type": "database_compaction", "database": name})
 		}
 	}
-	return e.sendJSON(http.StatusOK, tasks)
+	return h.sendJSON(http.StatusOK, tasks)
 }
 
 // nodeStatus is the body of GET /_status.
@@ -119,13 +122,13 @@ type nodeStatus struct {
 	Auth         *node.AuthStatus `json:"auth,omitzero"`
 }
 
-func (e *exchange) getStatus() error {
-	n, storage := e.server.node, e.server.store.Statistics()
+func (h *nodeHandler) getStatus() error {
+	n, storage := h.server.node, h.server.store.Statistics()
 	status := nodeStatus{
-		Name: n.Name(), Role: n.Role(), Version: e.server.options.Version, Online: n.IsOnline(), Sync: n.Statistics(), Auth: n.AuthStatus(),
+		Name: n.Name(), Role: n.Role(), Version: h.server.options.Version, Online: n.IsOnline(), Sync: n.Statistics(), Auth: n.AuthStatus(),
 		DiskBytes: storage.DiskBytes, DiskFull: storage.DiskFull, Alarms: storage.AlarmCount, Corruptions: storage.CorruptionCount,
-		Damage:   e.server.store.Damage(),
-		Warnings: n.ListWarnings(e.server.store.DatabaseNames()...),
+		Damage:   h.server.store.Damage(),
+		Warnings: n.ListWarnings(h.server.store.DatabaseNames()...),
 	}
 	if err := n.CheckReady(""); err != nil {
 		status.NotReady = err.Error()
@@ -133,40 +136,40 @@ func (e *exchange) getStatus() error {
 	if storage.Failure != nil {
 		status.StorageError = storage.Failure.Error()
 	}
-	return e.sendJSON(http.StatusOK, status)
+	return h.sendJSON(http.StatusOK, status)
 }
 
-func (e *exchange) putOnline() error {
+func (h *nodeHandler) putOnline() error {
 	var online *bool
-	if err := e.decodeJSON(&online); err != nil {
+	if err := h.decodeJSON(&online); err != nil {
 		return err
 	}
 	if online == nil {
 		return newBadRequestError("The request body must be true or false.")
 	}
-	e.server.node.SetOnline(*online)
-	return e.sendOK(http.StatusOK)
+	h.server.node.SetOnline(*online)
+	return h.sendOK(http.StatusOK)
 }
 
-func (e *exchange) getBackup() error {
-	e.writer.Header().Set("Content-Type", "application/octet-stream")
-	if e.request.Method == http.MethodHead {
+func (h *nodeHandler) getBackup() error {
+	h.writer.Header().Set("Content-Type", "application/octet-stream")
+	if h.request.Method == http.MethodHead {
 		return nil
 	}
-	ctx, cancel := e.bindContext()
+	ctx, cancel := h.bindContext()
 	defer cancel()
-	return e.server.store.Backup(ctx, &e.response)
+	return h.server.store.Backup(ctx, &h.response)
 }
 
-func (e *exchange) getMetrics() error { return e.delegateRequest(e.server.metrics) }
+func (h *nodeHandler) getMetrics() error { return h.delegateRequest(h.server.metrics) }
 
 // getConsoleAsset is public: the assets are a login page and scripts, and hold no data.
-func (e *exchange) getConsoleAsset() error { return e.delegateRequest(e.server.consoleAssets) }
+func (h *nodeHandler) getConsoleAsset() error { return h.delegateRequest(h.server.consoleAssets) }
 
-func (e *exchange) getConsoleData() error { return e.delegateRequest(e.server.consoleAPI) }
+func (h *nodeHandler) getConsoleData() error { return h.delegateRequest(h.server.consoleAPI) }
 
-func (e *exchange) delegateRequest(handler http.Handler) error {
-	e.writer.Header().Del("Content-Type")
-	handler.ServeHTTP(&e.response, e.request)
+func (h *nodeHandler) delegateRequest(handler http.Handler) error {
+	h.writer.Header().Del("Content-Type")
+	handler.ServeHTTP(&h.response, h.request)
 	return nil
 }

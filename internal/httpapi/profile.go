@@ -9,9 +9,9 @@ import (
 var profileHandlers = map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace}
 
 // getProfile serves the URLs that `go tool pprof` requests.
-func (e *exchange) getProfile() error {
-	if handler, found := profileHandlers[e.remainder]; found {
-		return e.delegateRequest(handler)
+func (h *nodeHandler) getProfile() error {
+	if handler, found := profileHandlers[h.remainder]; found {
+		return h.delegateRequest(handler)
 	}
-	return e.delegateRequest(pprof.Handler(e.remainder))
+	return h.delegateRequest(pprof.Handler(h.remainder))
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,61 +13,67 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 )
 
-// parseInput has validated booleans, integers and enumerations. The getters that parse other values record
-// the first failure in exchange.queryError, which a handler checks once after reading all of its parameters.
+// queryParameters holds the declared parameters of a request. parseQuery validates booleans, integers and
+// enumerations. The getters that parse other values record the first failure in queryError, which a
+// handler checks once after reading all of its parameters.
+type queryParameters struct {
+	endpoint
+	query      url.Values
+	queryError error
+}
 
-func (e *exchange) recordQueryError(err error) {
-	if e.queryError == nil {
-		e.queryError = err
+func (q *queryParameters) recordQueryError(err error) {
+	if q.queryError == nil {
+		q.queryError = err
 	}
 }
 
-func (e *exchange) rejectParameter(name, expected string) {
-	e.recordQueryError(newParameterError(name, e.query.Get(name), expected))
+func (q *queryParameters) rejectParameter(name, expected string) {
+	q.recordQueryError(newParameterError(name, q.query.Get(name), expected))
 }
 
-func (e *exchange) getBooleanParameter(name string, defaultValue bool) bool {
-	value := e.query.Get(name)
+func (q *queryParameters) getBooleanParameter(name string, defaultValue bool) bool {
+	value := q.query.Get(name)
 	return strings.EqualFold(value, "true") || defaultValue && !strings.EqualFold(value, "false")
 }
 
-func (e *exchange) getIntegerParameter(name string, defaultValue int) int {
-	if !e.query.Has(name) {
+func (q *queryParameters) getIntegerParameter(name string, defaultValue int) int {
+	if !q.query.Has(name) {
 		return defaultValue
 	}
-	value, _ := strconv.Atoi(e.query.Get(name))
+	value, _ := strconv.Atoi(q.query.Get(name))
 	return value
 }
 
 // decodeParameter decodes a JSON-valued parameter into target, and reports whether it is present.
-func (e *exchange) decodeParameter(name string, target any, expected string) bool {
-	if e.query.Has(name) && json.Unmarshal([]byte(e.query.Get(name)), target) != nil {
-		e.recordQueryError(newBadRequestError("Invalid value for `%s`: %.100q, expected %s", name, e.query.Get(name), expected))
+func (q *queryParameters) decodeParameter(name string, target any, expected string) bool {
+	if q.query.Has(name) && json.Unmarshal([]byte(q.query.Get(name)), target) != nil {
+		q.recordQueryError(newBadRequestError("Invalid value for `%s`: %.100q, expected %s", name, q.query.Get(name), expected))
 	}
-	return e.query.Has(name)
+	return q.query.Has(name)
 }
 
-func (e *exchange) getRevisionParameter(name string) revtree.RevisionID {
-	if !e.query.Has(name) {
+func (q *queryParameters) getRevisionParameter(name string) revtree.RevisionID {
+	if !q.query.Has(name) {
 		return revtree.RevisionID{}
 	}
-	revision, err := document.ParseRevision(e.query.Get(name))
-	e.recordQueryError(err)
+	revision, err := document.ParseRevision(q.query.Get(name))
+	q.recordQueryError(err)
 	return revision
 }
 
-func (e *exchange) getRevisionsParameter(name string) []revtree.RevisionID {
+func (q *queryParameters) getRevisionsParameter(name string) []revtree.RevisionID {
 	var revisions []revtree.RevisionID
-	e.decodeParameter(name, &revisions, "a JSON array of revisions")
+	q.decodeParameter(name, &revisions, "a JSON array of revisions")
 	if slices.ContainsFunc(revisions, revtree.RevisionID.IsZero) {
-		e.recordQueryError(newBadRequestError("Invalid rev format"))
+		q.recordQueryError(newBadRequestError("Invalid rev format"))
 	}
 	return revisions
 }
 
 // selectWriteStatus returns status, or 202 if the request asks for more copies than the one that a node stores, as CouchDB does.
-func (e *exchange) selectWriteStatus(status int) int {
-	if e.getIntegerParameter("w", 1) > 1 {
+func (q *queryParameters) selectWriteStatus(status int) int {
+	if q.getIntegerParameter("w", 1) > 1 {
 		return http.StatusAccepted
 	}
 	return status

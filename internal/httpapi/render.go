@@ -18,6 +18,12 @@ const (
 
 var errViewPaused = errors.New("the response buffer is full")
 
+// documentRenderer appends documents to the response.
+type documentRenderer struct {
+	handler
+	continuation func() error // renders the rest of a document after a flush; see appendLeaves
+}
+
 // readOptions selects what a rendered document includes.
 type readOptions struct {
 	revisions, revisionsInfo    bool
@@ -30,12 +36,12 @@ type readOptions struct {
 
 // viewDocuments calls visit for each id in order, with a nil document for a missing one. It flushes
 // the response between store calls, so different ids may be read at different times.
-func (e *exchange) viewDocuments(ids []string, visit func(index int, d *store.Document) error) error {
+func (r *documentRenderer) viewDocuments(ids []string, visit func(index int, d *store.Document) error) error {
 	for next := 0; next < len(ids); {
 		start := next
-		err := e.handle.ViewMany(ids[start:min(start+viewBatchLength, len(ids))], func(index int, d *store.Document) error {
+		err := r.handle.ViewMany(ids[start:min(start+viewBatchLength, len(ids))], func(index int, d *store.Document) error {
 			next = start + index + 1
-			if err := visit(start+index, d); err != nil || !e.isFull() {
+			if err := visit(start+index, d); err != nil || !r.isFull() {
 				return err
 			}
 			return errViewPaused
@@ -43,7 +49,7 @@ func (e *exchange) viewDocuments(ids []string, visit func(index int, d *store.Do
 		if err != nil && !errors.Is(err, errViewPaused) {
 			return err
 		}
-		if err := e.flushAndContinue(); err != nil {
+		if err := r.flushAndContinue(); err != nil {
 			return err
 		}
 	}
@@ -51,59 +57,59 @@ func (e *exchange) viewDocuments(ids []string, visit func(index int, d *store.Do
 }
 
 // flushAndContinue runs the continuation that appendLeaves left, if any, and flushes a full buffer.
-func (e *exchange) flushAndContinue() error {
-	if continuation := e.continuation; continuation != nil {
-		e.continuation = nil
+func (r *documentRenderer) flushAndContinue() error {
+	if continuation := r.continuation; continuation != nil {
+		r.continuation = nil
 		if err := continuation(); err != nil {
 			return err
 		}
 	}
-	return e.flushIfFull()
+	return r.flushIfFull()
 }
 
 type leafAppender func(*store.Document, *revtree.Leaf) error
 
 // appendLeaves calls appendLeaf for each leaf and then appends suffix. Past maxBufferedLeafBytes it
 // leaves the rest to a continuation, so the caller must call flushAndContinue after the store callback.
-func (e *exchange) appendLeaves(d *store.Document, leaves []*revtree.Leaf, appendLeaf leafAppender, suffix string) error {
+func (r *documentRenderer) appendLeaves(d *store.Document, leaves []*revtree.Leaf, appendLeaf leafAppender, suffix string) error {
 	for index, leaf := range leaves {
-		if index > 0 && len(e.buffer) >= maxBufferedLeafBytes {
-			return e.deferLeaves(d, listRevisions(leaves[index:]), appendLeaf, suffix)
+		if index > 0 && len(r.buffer) >= maxBufferedLeafBytes {
+			return r.deferLeaves(d, listRevisions(leaves[index:]), appendLeaf, suffix)
 		}
 		if err := appendLeaf(d, leaf); err != nil {
 			return err
 		}
 	}
-	e.appendText(suffix)
+	r.appendText(suffix)
 	return nil
 }
 
 // deferLeaves sets a continuation that streams the given leaves of this version of d, and then suffix.
-func (e *exchange) deferLeaves(d *store.Document, revisions []revtree.RevisionID, appendLeaf leafAppender, suffix string) error {
+func (r *documentRenderer) deferLeaves(d *store.Document, revisions []revtree.RevisionID, appendLeaf leafAppender, suffix string) error {
 	// A narrow document is retained with its bodies.
 	var bodyBytes int64
 	for _, leaf := range d.State.Leaves() {
 		bodyBytes += int64(len(leaf.Body))
 	}
-	if err := e.reserveMemory(bodyBytes); err != nil {
+	if err := r.reserveMemory(bodyBytes); err != nil {
 		return err
 	}
 	retained, release, err := d.Retain()
 	if err != nil {
 		return err
 	}
-	e.cleanups = append(e.cleanups, release) // in case the request fails before the continuation
-	e.continuation = func() error {
+	r.cleanups = append(r.cleanups, release) // in case the request fails before the continuation
+	r.continuation = func() error {
 		defer release()
 		for _, revision := range revisions {
-			if err := e.flushIfFull(); err != nil {
+			if err := r.flushIfFull(); err != nil {
 				return err
 			}
 			if err := appendLeaf(retained, retained.State.Leaf(revision)); err != nil {
 				return err
 			}
 		}
-		e.appendText(suffix)
+		r.appendText(suffix)
 		return nil
 	}
 	return nil
@@ -206,7 +212,7 @@ func findHeldGeneration(path, held []revtree.RevisionID) (generation uint64) {
 }
 
 // appendDocument appends a leaf as JSON, with requested attachments inline.
-func (e *exchange) appendDocument(d *store.Document, leaf *revtree.Leaf, options *readOptions) error {
+func (r *documentRenderer) appendDocument(d *store.Document, leaf *revtree.Leaf, options *readOptions) error {
 	leaf, err := d.LoadLeaf(leaf)
 	if err != nil {
 		return err
@@ -214,11 +220,11 @@ func (e *exchange) appendDocument(d *store.Document, leaf *revtree.Leaf, options
 	render := buildRenderOptions(d, leaf, options)
 	if render.IncludeData != nil {
 		render.AppendData = func(dst []byte, attachment revtree.Attachment) []byte {
-			e.insertBlob(len(dst), e.handle, d.ID, attachment, true)
+			r.insertBlob(len(dst), r.handle, d.ID, attachment, true)
 			return dst
 		}
 	}
-	e.buffer = document.AppendJSON(e.buffer, d.ID, leaf, render)
+	r.buffer = document.AppendJSON(r.buffer, d.ID, leaf, render)
 	return nil
 }
 

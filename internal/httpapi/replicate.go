@@ -112,46 +112,46 @@ func (b *replicationBody) convertToRequest() (adhoc.Request, error) {
 	return request, nil
 }
 
-func (e *exchange) postReplication() error {
+func (h *syncHandler) postReplication() error {
 	var body replicationBody
-	if err := e.decodeJSON(&body); err != nil {
+	if err := h.decodeJSON(&body); err != nil {
 		return err
 	}
 	if id := cmp.Or(body.ReplicationID, body.LocalID); body.Cancel && id != "" {
 		id, _, _ = strings.Cut(id, "+") // CouchDB's ids end in "+continuous"
-		return e.cancelReplication(id)
+		return h.cancelReplication(id)
 	}
 	request, err := body.convertToRequest()
 	if err != nil {
 		return err
 	}
 	if body.Cancel {
-		return e.cancelReplication(request.ID())
+		return h.cancelReplication(request.ID())
 	}
-	ctx, cancel := e.bindContext()
+	ctx, cancel := h.bindContext()
 	defer cancel()
-	result, err := e.server.node.Replications().Run(ctx, request)
+	result, err := h.server.node.Replications().Run(ctx, request)
 	if err != nil {
 		return classifySyncError(err)
 	}
 	result.Warnings = append(body.listWarnings(), result.Warnings...)
 	if request.Continuous {
-		return e.sendJSON(http.StatusAccepted, struct {
+		return h.sendJSON(http.StatusAccepted, struct {
 			OK       bool     `json:"ok"`
 			ID       string   `json:"_local_id"`
 			Warnings []string `json:"warnings,omitempty"`
 		}{true, result.ID, result.Warnings})
 	}
-	return e.sendJSON(http.StatusOK, struct {
+	return h.sendJSON(http.StatusOK, struct {
 		OK      bool           `json:"ok"`
 		Result  tasks.Result   `json:",embed"`
 		History []tasks.Result `json:"history"` // where CouchDB reports the counts
 	}{true, result, []tasks.Result{result}})
 }
 
-func (e *exchange) cancelReplication(id string) error {
-	if err := e.server.node.Replications().Cancel(id); err != nil {
+func (h *syncHandler) cancelReplication(id string) error {
+	if err := h.server.node.Replications().Cancel(id); err != nil {
 		return err
 	}
-	return e.sendJSON(http.StatusOK, map[string]any{"ok": true, "_local_id": id})
+	return h.sendJSON(http.StatusOK, map[string]any{"ok": true, "_local_id": id})
 }

@@ -33,10 +33,20 @@ const (
 	MaxBatchLength = 100_000
 )
 
+// requestBody reads and decodes the body of a request, within the limits of size, time and memory.
+type requestBody struct {
+	memoryReservation
+	request *http.Request
+	// deadlines sets the deadlines of the connection.
+	deadlines *response
+	// isLenient accepts unknown and repeated members.
+	isLenient bool
+}
+
 // deadlineReader reads a request body and fails if stallWindowBytes take longer than the stall timeout.
 // Only time spent waiting for the client counts.
 type deadlineReader struct {
-	exchange    *exchange
+	body        *requestBody
 	windowBytes int
 	windowTime  time.Duration
 	ended       bool
@@ -46,9 +56,9 @@ func (r *deadlineReader) Read(buffer []byte) (int, error) {
 	if r.ended {
 		return 0, io.EOF
 	}
-	e, start := r.exchange, time.Now()
-	e.setReadDeadline(start.Add(e.stallTimeout - r.windowTime))
-	length, err := e.request.Body.Read(buffer)
+	deadlines, start := r.body.deadlines, time.Now()
+	deadlines.setReadDeadline(start.Add(deadlines.stallTimeout - r.windowTime))
+	length, err := r.body.request.Body.Read(buffer)
 	r.windowTime += time.Since(start)
 	r.windowBytes += length
 	if r.windowBytes >= stallWindowBytes {
@@ -59,9 +69,9 @@ func (r *deadlineReader) Read(buffer []byte) (int, error) {
 	case errors.Is(err, io.EOF):
 		// A deadline that stays set would cancel the context of a long request.
 		r.ended = true
-		e.setReadDeadline(time.Time{})
+		deadlines.setReadDeadline(time.Time{})
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		err = newError(http.StatusRequestTimeout, "request_timeout", "The request body arrived at less than %d bytes per %s.", stallWindowBytes, e.stallTimeout)
+		err = newError(http.StatusRequestTimeout, "request_timeout", "The request body arrived at less than %d bytes per %s.", stallWindowBytes, deadlines.stallTimeout)
 	default:
 		err = newBadRequestError("Incomplete request body: %v", err)
 	}
@@ -96,15 +106,15 @@ func describeInputError(description string, err error) error {
 }
 
 // openBody returns the decoded request body.
-func (e *exchange) openBody(limitBytes int64) (io.Reader, error) {
-	if e.request.ContentLength > limitBytes {
-		return nil, newTooLargeError("The request body is %d bytes, the limit is %d.", e.request.ContentLength, limitBytes)
+func (b *requestBody) openBody(limitBytes int64) (io.Reader, error) {
+	if b.request.ContentLength > limitBytes {
+		return nil, newTooLargeError("The request body is %d bytes, the limit is %d.", b.request.ContentLength, limitBytes)
 	}
-	if e.request.ContentLength == 0 {
+	if b.request.ContentLength == 0 {
 		return http.NoBody, nil
 	}
-	body := &limitedReader{source: &deadlineReader{exchange: e}, limit: limitBytes, description: "The request body"}
-	switch encoding := strings.ToLower(e.request.Header.Get("Content-Encoding")); encoding {
+	body := &limitedReader{source: &deadlineReader{body: b}, limit: limitBytes, description: "The request body"}
+	switch encoding := strings.ToLower(b.request.Header.Get("Content-Encoding")); encoding {
 	case "", "identity":
 		return body, nil
 	case "gzip":
@@ -121,17 +131,17 @@ func (e *exchange) openBody(limitBytes int64) (io.Reader, error) {
 }
 
 // readBody returns the whole decoded request body.
-func (e *exchange) readBody(limitBytes int64) ([]byte, error) {
-	body, err := e.openBody(limitBytes)
+func (b *requestBody) readBody(limitBytes int64) ([]byte, error) {
+	body, err := b.openBody(limitBytes)
 	if err != nil {
 		return nil, err
 	}
-	return e.readAll(body, e.request.ContentLength)
+	return b.readAll(body, b.request.ContentLength)
 }
 
 // parseContentType returns the request's media type in lower case, or "" if it is absent or malformed.
-func (e *exchange) parseContentType() (mediaType string, parameters map[string]string) {
-	contentType := e.request.Header.Get("Content-Type")
+func (b *requestBody) parseContentType() (mediaType string, parameters map[string]string) {
+	contentType := b.request.Header.Get("Content-Type")
 	if contentType == jsonContentType[0] {
 		return contentType, nil
 	}
@@ -140,41 +150,41 @@ func (e *exchange) parseContentType() (mediaType string, parameters map[string]s
 }
 
 // requireJSON refuses a POST of another type, which a page of another origin could send without a preflight.
-func (e *exchange) requireJSON() error {
-	if mediaType, _ := e.parseContentType(); e.request.Method == http.MethodPost && mediaType != jsonContentType[0] {
+func (b *requestBody) requireJSON() error {
+	if mediaType, _ := b.parseContentType(); b.request.Method == http.MethodPost && mediaType != jsonContentType[0] {
 		return newError(http.StatusUnsupportedMediaType, "bad_content_type", "Content-Type must be application/json")
 	}
 	return nil
 }
 
 // decodeJSON decodes the request body into target.
-func (e *exchange) decodeJSON(target any) error {
-	if err := e.requireJSON(); err != nil {
+func (b *requestBody) decodeJSON(target any) error {
+	if err := b.requireJSON(); err != nil {
 		return err
 	}
-	data, err := e.readBody(MaxQueryRequestBytes)
+	data, err := b.readBody(MaxQueryRequestBytes)
 	if err != nil {
 		return err
 	}
-	return e.unmarshalRequest(data, target)
+	return b.unmarshalRequest(data, target)
 }
 
 // decodeOptionalJSON is decodeJSON for a read-only request, whose body may be empty and of any type.
-func (e *exchange) decodeOptionalJSON(target any) error {
-	data, err := e.readBody(MaxQueryRequestBytes)
+func (b *requestBody) decodeOptionalJSON(target any) error {
+	data, err := b.readBody(MaxQueryRequestBytes)
 	if err != nil || len(bytes.TrimSpace(data)) == 0 {
 		return err
 	}
-	return e.unmarshalRequest(data, target)
+	return b.unmarshalRequest(data, target)
 }
 
 // unmarshalRequest decodes every JSON request body that is not a document. Only
 // a route of CouchDB accepts unknown and repeated members.
-func (e *exchange) unmarshalRequest(data []byte, target any) error {
-	if err := e.reserveMemory(decodedJSONFactor * int64(len(data))); err != nil {
+func (b *requestBody) unmarshalRequest(data []byte, target any) error {
+	if err := b.reserveMemory(decodedJSONFactor * int64(len(data))); err != nil {
 		return err
 	}
-	err := json.Unmarshal(data, target, json.RejectUnknownMembers(!e.input.ignoresUnknown), jsontext.AllowDuplicateNames(e.input.ignoresUnknown))
+	err := json.Unmarshal(data, target, json.RejectUnknownMembers(!b.isLenient), jsontext.AllowDuplicateNames(b.isLenient))
 	if known, ok := errors.AsType[*apiError](err); ok {
 		return known
 	}

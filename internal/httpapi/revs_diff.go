@@ -46,9 +46,9 @@ func (d *revisionsDiff) appendMissing(dst []byte) []byte {
 }
 
 // diffRevisions answers a body of the form {id: [revisions]}. It returns the documents that lack a revision, in id order.
-func (e *exchange) diffRevisions() ([]revisionsDiff, error) {
+func (h *documentReader) diffRevisions() ([]revisionsDiff, error) {
 	var revisionsByID map[string]offeredRevisions
-	if err := e.decodeJSON(&revisionsByID); err != nil {
+	if err := h.decodeJSON(&revisionsByID); err != nil {
 		return nil, err
 	}
 	if err := checkBatchLength("the request body", len(revisionsByID)); err != nil {
@@ -70,35 +70,35 @@ func (e *exchange) diffRevisions() ([]revisionsDiff, error) {
 		requests[index] = store.RevisionsRequest{ID: id, Revisions: slices.Compact(revisions)}
 		diffs[index] = revisionsDiff{id: id, invalid: slices.Compact(texts)}
 	}
-	stored, err := e.handle.DiffRevisions(requests)
+	stored, err := h.handle.DiffRevisions(requests)
 	for index := range stored {
 		diffs[index].RevisionsDiff = stored[index]
 	}
 	return slices.DeleteFunc(diffs, func(d revisionsDiff) bool { return len(d.Missing)+len(d.invalid) == 0 }), err
 }
 
-func (e *exchange) postRevisionsDiff() error {
-	diffs, err := e.diffRevisions()
+func (h *documentReader) postRevisionsDiff() error {
+	diffs, err := h.diffRevisions()
 	if err != nil {
 		return err
 	}
-	e.appendText("{")
+	h.appendText("{")
 	for index, diff := range diffs {
-		e.appendSeparator(index)
-		e.buffer = diff.appendMissing(append(document.AppendString(e.buffer, diff.id), `:{"missing":`...))
+		h.appendSeparator(index)
+		h.buffer = diff.appendMissing(append(document.AppendString(h.buffer, diff.id), `:{"missing":`...))
 		if len(diff.PossibleAncestors) > 0 {
-			e.buffer = document.AppendRevisions(append(e.buffer, `,"possible_ancestors":`...), diff.PossibleAncestors)
+			h.buffer = document.AppendRevisions(append(h.buffer, `,"possible_ancestors":`...), diff.PossibleAncestors)
 		}
-		e.appendText("}")
-		if err := e.flushIfFull(); err != nil {
+		h.appendText("}")
+		if err := h.flushIfFull(); err != nil {
 			return err
 		}
 	}
-	return e.sendText(http.StatusOK, "}\n")
+	return h.sendText(http.StatusOK, "}\n")
 }
 
-func (e *exchange) postMissingRevisions() error {
-	diffs, err := e.diffRevisions()
+func (h *documentReader) postMissingRevisions() error {
+	diffs, err := h.diffRevisions()
 	if err != nil {
 		return err
 	}
@@ -106,5 +106,5 @@ func (e *exchange) postMissingRevisions() error {
 	for _, diff := range diffs {
 		missing[diff.id] = diff.appendMissing(nil)
 	}
-	return e.sendJSON(http.StatusOK, map[string]any{"missing_revs": missing})
+	return h.sendJSON(http.StatusOK, map[string]any{"missing_revs": missing})
 }

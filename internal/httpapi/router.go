@@ -143,8 +143,8 @@ func (e *exchange) findRoute() error {
 	if method == http.MethodHead {
 		method = http.MethodGet
 	}
-	matched := endpoints[method]
-	e.route, e.input = matched.route, matched.input
+	e.endpoint = endpoints[method]
+	e.isLenient = e.input.ignoresUnknown
 	if e.route == nil {
 		allowed := strings.Join(slices.Sorted(maps.Keys(endpoints)), ",")
 		allowed = strings.Replace(allowed, "GET", "GET,HEAD", 1)

@@ -15,6 +15,9 @@ import (
 // maxLoginRequestBytes fits a token as the password. The endpoint is public, so the limit is small.
 const maxLoginRequestBytes = 2 * auth.MaxTokenBytes
 
+// sessionHandler serves cookie sessions.
+type sessionHandler struct{ handler }
+
 // describeUser returns CouchDB's user context.
 func describeUser(principal *auth.Principal) map[string]any {
 	switch {
@@ -26,21 +29,21 @@ func describeUser(principal *auth.Principal) map[string]any {
 	return map[string]any{"name": principal.Name, "roles": []string{}}
 }
 
-func (e *exchange) getSession() error {
-	if e.principal == nil && e.getBooleanParameter("basic", false) {
+func (h *sessionHandler) getSession() error {
+	if h.principal == nil && h.getBooleanParameter("basic", false) {
 		return auth.ErrNoCredentials
 	}
 	info := map[string]any{"authentication_handlers": []string{"cookie", "default", "jwt"}}
 	switch {
-	case e.principal == nil:
-	case e.request.Header.Get("Authorization") == "":
+	case h.principal == nil:
+	case h.request.Header.Get("Authorization") == "":
 		info["authenticated"] = "cookie"
-	case e.principal.Role != "":
+	case h.principal.Role != "":
 		info["authenticated"] = "jwt"
 	default:
 		info["authenticated"] = "default"
 	}
-	return e.sendJSON(http.StatusOK, map[string]any{"ok": true, "userCtx": describeUser(e.principal), "info": info})
+	return h.sendJSON(http.StatusOK, map[string]any{"ok": true, "userCtx": describeUser(h.principal), "info": info})
 }
 
 // loginRequest is the body of POST /_session.
@@ -50,18 +53,18 @@ type loginRequest struct {
 	Password string `json:"password"`
 }
 
-func (e *exchange) decodeLogin() (login loginRequest, err error) {
-	body, err := e.readBody(maxLoginRequestBytes)
+func (h *sessionHandler) decodeLogin() (login loginRequest, err error) {
+	body, err := h.readBody(maxLoginRequestBytes)
 	if err != nil {
 		return login, err
 	}
 	// No syntax error is reported, because it can quote the password.
-	switch mediaType, _ := e.parseContentType(); mediaType {
+	switch mediaType, _ := h.parseContentType(); mediaType {
 	case "application/json":
 		if !jsontext.Value(body).IsValid() {
 			return login, newBadRequestError("The request body must be a JSON object with the strings name and password.")
 		}
-		err = e.unmarshalRequest(body, &login)
+		err = h.unmarshalRequest(body, &login)
 		return login, err
 	case "application/x-www-form-urlencoded":
 		form, err := url.ParseQuery(string(body))
@@ -73,8 +76,8 @@ func (e *exchange) decodeLogin() (login loginRequest, err error) {
 	return login, newError(http.StatusUnsupportedMediaType, "bad_content_type", "Content-Type must be application/json or application/x-www-form-urlencoded")
 }
 
-func (e *exchange) postSession() error {
-	login, err := e.decodeLogin()
+func (h *sessionHandler) postSession() error {
+	login, err := h.decodeLogin()
 	if err != nil {
 		return err
 	}
@@ -82,27 +85,27 @@ func (e *exchange) postSession() error {
 	if login.Username != "" && login.Username != login.Name {
 		return newBadRequestError("`name` and `username` have different values.")
 	}
-	principal, err := e.authenticateIfCurrent(func() (*auth.Principal, error) {
-		return e.server.options.Authenticator.LogIn(e.writer, e.request, login.Name, login.Password)
+	principal, err := h.authenticateIfCurrent(func() (*auth.Principal, error) {
+		return h.server.options.Authenticator.LogIn(h.writer, h.request, login.Name, login.Password)
 	})
 	if err != nil {
-		e.writer.Header().Del("Set-Cookie")
-		if errors.Is(err, auth.ErrUnauthorized) && e.query.Has("fail") {
-			return e.sendSessionResult("fail", map[string]any{"error": "unauthorized", "reason": "Name or password is incorrect."})
+		h.writer.Header().Del("Set-Cookie")
+		if errors.Is(err, auth.ErrUnauthorized) && h.query.Has("fail") {
+			return h.sendSessionResult("fail", map[string]any{"error": "unauthorized", "reason": "Name or password is incorrect."})
 		}
 		return err
 	}
 	result := describeUser(principal)
 	result["ok"] = true
-	return e.sendSessionResult("next", result)
+	return h.sendSessionResult("next", result)
 }
 
-func (e *exchange) deleteSession() error {
-	e.writer.Header().Del("Set-Cookie") // a refreshed cookie
-	if err := e.server.options.Authenticator.LogOut(e.writer, e.request); err != nil {
+func (h *sessionHandler) deleteSession() error {
+	h.writer.Header().Del("Set-Cookie") // a refreshed cookie
+	if err := h.server.options.Authenticator.LogOut(h.writer, h.request); err != nil {
 		return err
 	}
-	return e.sendSessionResult("next", map[string]any{"ok": true})
+	return h.sendSessionResult("next", map[string]any{"ok": true})
 }
 
 // redirectType is a path on this server.
@@ -117,14 +120,14 @@ func parseRedirectPath(path string) (*url.URL, error) {
 }
 
 // sendSessionResult sends result, as a redirect if the request has the parameter redirectName.
-func (e *exchange) sendSessionResult(redirectName string, result map[string]any) error {
-	if !e.query.Has(redirectName) {
-		return e.sendJSON(http.StatusOK, result)
+func (h *sessionHandler) sendSessionResult(redirectName string, result map[string]any) error {
+	if !h.query.Has(redirectName) {
+		return h.sendJSON(http.StatusOK, result)
 	}
-	location, err := parseRedirectPath(e.query.Get(redirectName))
+	location, err := parseRedirectPath(h.query.Get(redirectName))
 	if err != nil {
 		return err
 	}
-	e.writer.Header().Set("Location", location.String())
-	return e.sendJSON(http.StatusFound, result)
+	h.writer.Header().Set("Location", location.String())
+	return h.sendJSON(http.StatusFound, result)
 }

@@ -14,18 +14,21 @@ import (
 	"github.com/portmere/coppice/internal/replicate"
 )
 
-func (e *exchange) acceptSync() error {
-	if e.request.Header.Get("Upgrade") == "" {
+// syncHandler serves sync sessions, links and replications.
+type syncHandler struct{ handler }
+
+func (h *syncHandler) acceptSync() error {
+	if h.request.Header.Get("Upgrade") == "" {
 		return newError(http.StatusUpgradeRequired, "upgrade_required", "GET _sync opens a WebSocket; use POST to run a sync over the link.")
 	}
-	ctx, cancel := e.bindContext()
+	ctx, cancel := h.bindContext()
 	defer cancel()
 	// The session outlives every buffer and deadline of an ordinary response.
-	e.releaseBuffer()
-	e.writer.Header().Del("Content-Type")
-	e.status, e.started = http.StatusSwitchingProtocols, true
-	if err := e.server.node.AcceptSync(ctx, e.writer, e.request, e.handle); err != nil {
-		e.server.options.Logger.Debug("sync session failed", "database", e.databaseName, "name", e.access.Name, "error", err)
+	h.releaseBuffer()
+	h.writer.Header().Del("Content-Type")
+	h.status, h.started = http.StatusSwitchingProtocols, true
+	if err := h.server.node.AcceptSync(ctx, h.writer, h.request, h.handle); err != nil {
+		h.server.options.Logger.Debug("sync session failed", "database", h.databaseName, "name", h.access.Name, "error", err)
 	}
 	return nil
 }
@@ -38,15 +41,15 @@ type syncResponse struct {
 }
 
 // postSync runs one sync over the database's link. A failure also reports the progress that was made.
-func (e *exchange) postSync() error {
-	ctx, cancel := e.bindContext()
+func (h *syncHandler) postSync() error {
+	ctx, cancel := h.bindContext()
 	defer cancel()
-	result, err := e.server.node.Sync(ctx, e.databaseName, nil)
+	result, err := h.server.node.Sync(ctx, h.databaseName, nil)
 	if err != nil {
 		failure := classifySyncError(err)
-		return e.sendJSON(failure.status, syncResponse{Result: result, Error: failure.kind, Reason: failure.reason})
+		return h.sendJSON(failure.status, syncResponse{Result: result, Error: failure.kind, Reason: failure.reason})
 	}
-	return e.sendJSON(http.StatusOK, syncResponse{OK: true, Result: result})
+	return h.sendJSON(http.StatusOK, syncResponse{OK: true, Result: result})
 }
 
 // classifySyncError also covers the failures of a remote server, whose text only admins see.
@@ -70,19 +73,19 @@ func classifySyncError(err error) *apiError {
 	return &apiError{http.StatusBadGateway, "replication_failed", err.Error()}
 }
 
-func (e *exchange) getSyncStatus() error {
-	status, err := e.server.node.SyncStatus(e.databaseName)
+func (h *syncHandler) getSyncStatus() error {
+	status, err := h.server.node.SyncStatus(h.databaseName)
 	if err != nil {
 		return err
 	}
-	return e.sendJSON(http.StatusOK, status)
+	return h.sendJSON(http.StatusOK, status)
 }
 
 // listDevices sends {"total","devices"}, least recently seen first. total counts after the filters.
-func (e *exchange) listDevices() error {
-	skip, limit := e.getIntegerParameter("skip", 0), e.getIntegerParameter("limit", math.MaxInt)
-	minAgeSeconds, prefix := float64(e.getIntegerParameter("older_than", 0)), e.query.Get("prefix")
-	listed, err := e.server.node.Devices(e.databaseName)
+func (h *syncHandler) listDevices() error {
+	skip, limit := h.getIntegerParameter("skip", 0), h.getIntegerParameter("limit", math.MaxInt)
+	minAgeSeconds, prefix := float64(h.getIntegerParameter("older_than", 0)), h.query.Get("prefix")
+	listed, err := h.server.node.Devices(h.databaseName)
 	if err != nil {
 		return err
 	}
@@ -90,5 +93,5 @@ func (e *exchange) listDevices() error {
 		return minAgeSeconds > 0 && time.Since(device.LastContact).Seconds() < minAgeSeconds || !strings.HasPrefix(device.Name, prefix)
 	})
 	page := listed[min(skip, len(listed)):]
-	return e.sendJSON(http.StatusOK, map[string]any{"total": len(listed), "devices": page[:min(limit, len(page))]})
+	return h.sendJSON(http.StatusOK, map[string]any{"total": len(listed), "devices": page[:min(limit, len(page))]})
 }

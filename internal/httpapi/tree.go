@@ -46,13 +46,13 @@ func convertDots(dots []revtree.Dot) []treeDot {
 	return converted
 }
 
-func (e *exchange) getTree() error {
-	err := e.handle.View(e.documentID, func(d *store.Document) error {
+func (h *documentReader) getTree() error {
+	err := h.handle.View(h.documentID, func(d *store.Document) error {
 		tree := treeResponse{
 			ID: d.ID, Winner: d.State.Winner().ID, Summary: convertDots(d.State.ListWriterEntries()),
 			DeleteConflict: d.State.HasDeleteConflict(), Channels: d.State.CurrentChannels(),
 		}
-		if e.access.ReadAll {
+		if h.access.ReadAll {
 			tree.ChannelHistory = d.State.ChannelHistory()
 		}
 		for _, leaf := range d.State.Leaves() {
@@ -62,10 +62,10 @@ func (e *exchange) getTree() error {
 			tree.Revisions = append(tree.Revisions, treeRevision{revision, parent})
 		}
 		slices.SortFunc(tree.Revisions, func(a, b treeRevision) int { return a.Revision.Compare(b.Revision) })
-		return e.appendJSON(tree)
+		return h.appendJSON(tree)
 	})
 	if err != nil {
 		return err
 	}
-	return e.finish(http.StatusOK)
+	return h.finish(http.StatusOK)
 }
