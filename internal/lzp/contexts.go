@@ -11,23 +11,23 @@ const (
 	// The context of a length is continuationContext, or follows it with a hash of the preceding and the predicted byte.
 	continuationContext = byteContextCount
 	lengthContextBits   = 10
-	contextCount        = 2 * byteContextCount
+	contextCount        = continuationContext + 1 + 1<<lengthContextBits
 )
 
 // A column gives the parts of a context, by the value of the preceding byte and of the one before.
-type column struct{ last, secondLast [256]uint16 }
+type column struct{ last, secondLast [256]uint32 }
 
 // textColumn has the classes that JSON, numbers and words depend on.
 var textColumn = func() (c column) {
 	for value := range 256 {
-		c.last[value] = uint16(value)
+		c.last[value] = uint32(value)
 		if value < ' ' || value > '~' {
 			c.secondLast[value] = (wrongPredictionClass - 1) << classShift
 		}
 	}
 	for index, members := range []string{"0123456789", "aeiou", "bcdfghjklmnpqrstvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ", " ", `"`, ":"} {
 		for _, value := range members {
-			c.secondLast[value] = uint16(index+1) << classShift
+			c.secondLast[value] = uint32(index+1) << classShift
 		}
 	}
 	return c
@@ -36,26 +36,21 @@ var textColumn = func() (c column) {
 // structureColumn is for uvarints. Small ones are mostly flags and counts, and large ones predict little.
 var structureColumn = func() (c column) {
 	for value := range 256 {
-		c.last[value] = uint16(min(value, 32) + value/128)
-		c.secondLast[value] = uint16(min(firstStructureClass+value, lastClass-1)+value/128) << classShift
+		c.last[value] = uint32(min(value, 32) + value/128)
+		c.secondLast[value] = uint32(min(firstStructureClass+value, lastClass-1)+value/128) << classShift
 	}
 	return c
 }()
 
-// The kinds of contexts, which index initialDistributions.
+// The contexts of one kind that have no table of their own share that of the kind.
 const (
-	textKind = 1 + iota
+	textKind = iota
 	structureKind
 	lengthKind
+	kindCount
 )
 
-var initialDistributions = [...]distribution{
-	textKind:      newDistribution(byteSymbolCount, ' ', '~'),
-	structureKind: newDistribution(byteSymbolCount, 0, 127),
-	lengthKind:    newDistribution(lengthSymbolCount, 0, 15),
-}
-
-func getKind(context uint32) uint16 {
+func getKind(context uint32) int {
 	switch {
 	case context >= continuationContext:
 		return lengthKind
@@ -63,41 +58,4 @@ func getKind(context uint32) uint16 {
 		return structureKind
 	}
 	return textKind
-}
-
-const maxDistributionCount = 1024
-
-// A contextSet creates the distribution of a context at its first use. Once it is full, the further contexts of a kind share one.
-type contextSet struct {
-	// indexes is 0 for an unused context. distributions starts with initialDistributions, of which the first is never ready.
-	indexes           [contextCount]uint16
-	distributions     [maxDistributionCount]distribution
-	distributionCount uint16
-}
-
-func (s *contextSet) reset() {
-	clear(s.indexes[:])
-	s.distributionCount = uint16(copy(s.distributions[:], initialDistributions[:]))
-}
-
-// findDistribution may return one that is not ready, whose remainingCount is 0.
-func (s *contextSet) findDistribution(context uint32) *distribution {
-	return &s.distributions[s.indexes[context%contextCount]%maxDistributionCount]
-}
-
-// prepareDistribution replaces a result of findDistribution that is not ready.
-func (s *contextSet) prepareDistribution(context uint32) *distribution {
-	index := &s.indexes[context]
-	if *index == 0 {
-		*index = getKind(context)
-		if s.distributionCount < maxDistributionCount {
-			s.distributions[s.distributionCount] = initialDistributions[*index]
-			*index, s.distributionCount = s.distributionCount, s.distributionCount+1
-		}
-	}
-	d := &s.distributions[*index]
-	if d.remainingCount == 0 {
-		d.update()
-	}
-	return d
 }

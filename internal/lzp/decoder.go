@@ -13,7 +13,8 @@ var ErrMalformed = errors.New("malformed compressed segment")
 
 // A Decoder expands the segments of one stream in order, and retains them. The zero value is ready.
 type Decoder struct {
-	model model
+	model  model
+	lookup lookup
 	// code is the offset of the input's value in an interval of width.
 	code, width uint64
 	input       []byte
@@ -26,6 +27,12 @@ func (d *Decoder) Reset() { d.model.history = d.model.history[:0] }
 // DecodeSegment returns the plainLength bytes of an untrusted segment, in time linear in plainLength.
 // The result is valid until Reset, and must not be modified. An error ends the stream.
 func (d *Decoder) DecodeSegment(compressed []byte, plainLength int) ([]byte, error) {
+	if len(d.model.history) == 0 {
+		var isValid bool
+		if compressed, isValid = d.lookup.readTables(compressed); !isValid {
+			return nil, fmt.Errorf("%w: the tables are invalid", ErrMalformed)
+		}
+	}
 	textStart, prefixBytes := binary.Uvarint(compressed)
 	if prefixBytes <= 0 || textStart > uint64(plainLength) {
 		return nil, fmt.Errorf("%w: the text starts outside the segment of %d bytes", ErrMalformed, plainLength)
@@ -41,12 +48,12 @@ func (d *Decoder) DecodeSegment(compressed []byte, plainLength int) ([]byte, err
 	return slices.Clip(m.history[start:]), nil
 }
 
-// decodeColumn returns false if a match passes end.
+// decodeColumn returns false if a match passes end, or a symbol is invalid.
 func (d *Decoder) decodeColumn(c *column, index, end int) bool {
 	m := &d.model
-	for ; index < end && d.readCount <= d.getExpectedReadCount(); index++ {
-		context, source := m.predict(c, getRecentBytes(m.history, index), index)
-		symbol := d.decodeSymbol(context, matchSymbol)
+	for recent := uint32(readWindow(m.history, index)); index < end; index++ {
+		context, source, _ := m.predict(c, uint64(recent), index)
+		symbol := d.decodeSymbol(context)
 		if symbol == matchSymbol {
 			length := d.decodeLength(getLengthContext(m.history, index, source), end-index)
 			if length > end-index {
@@ -59,9 +66,12 @@ func (d *Decoder) decodeColumn(c *column, index, end int) bool {
 			if index == end {
 				break
 			}
-			symbol = d.decodeSymbol(m.endMatch(c, index, source+length, length), matchSymbol)
+			recent, symbol = uint32(readWindow(m.history, index)), d.decodeSymbol(m.endMatch(c, index, source+length, length))
 		}
-		m.history[index] = byte(symbol)
+		if symbol >= matchSymbol {
+			return false
+		}
+		m.history[index], recent = byte(symbol), recent>>8|symbol<<24
 	}
 	return true
 }
@@ -82,33 +92,19 @@ func (d *Decoder) readWord() uint64 {
 // decodeLength stops once the length exceeds limit.
 func (d *Decoder) decodeLength(context uint32, limit int) int {
 	length := minMatchLength
-	for symbol := uint(maxLengthSymbol); symbol == maxLengthSymbol && length <= limit; context = continuationContext {
-		symbol = d.decodeSymbol(context, lengthSymbolCount)
+	for symbol := uint32(maxLengthSymbol); symbol == maxLengthSymbol && length <= limit; context = continuationContext {
+		symbol = d.decodeSymbol(context)
 		length += int(symbol)
 	}
 	return length
 }
 
-// decodeSymbol returns a symbol below searchedCount, which is a power of four, or matchSymbol if it is that.
-func (d *Decoder) decodeSymbol(context uint32, searchedCount uint) (symbol uint) {
-	distribution := d.model.contexts.findDistribution(context)
-	if distribution.remainingCount == 0 {
-		distribution = d.model.contexts.prepareDistribution(context)
-	}
+func (d *Decoder) decodeSymbol(context uint32) uint32 {
 	unit := d.width >> probabilityBits
-	value := min(d.code/unit, 1<<probabilityBits)
-	if searchedCount == matchSymbol && distribution.countAbove(matchSymbol, value) == 0 {
-		symbol = matchSymbol
-	} else {
-		// Branches would be mispredicted, and the three loads of a step do not wait for each other.
-		for step := searchedCount / 4; step > 0; step /= 4 {
-			symbol += step * (3 - distribution.countAbove(symbol+step, value) - distribution.countAbove(symbol+2*step, value) - distribution.countAbove(symbol+3*step, value))
-		}
-	}
-	start, size := distribution.takeInterval(symbol)
-	d.code, d.width = d.code-start*unit, size*unit
+	entry := d.lookup.findEntry(context, uint16(min(d.code/unit, maxValue)))
+	d.code, d.width = d.code-uint64(entry.start)*unit, uint64(entry.size)*unit
 	if d.width < minWidth {
 		d.code, d.width = d.code<<32|d.readWord(), d.width<<32
 	}
-	return symbol
+	return uint32(entry.symbol)
 }

@@ -4,63 +4,87 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 )
 
-// The range coder keeps an interval of at least minWidth before each symbol, and moves 32 bits at a time.
-const minWidth = 1 << 32
-
-// An Encoder compresses the segments of one stream of up to 16 MiB, and retains them. A longer one compresses worse.
-// The zero value is ready.
+// An Encoder compresses the segments of one stream below 2 GiB, and retains them.
+// A stream is a call of Reset, then of AddSegment for each segment, then of AppendSegment for each.
 type Encoder struct {
-	model model
-	// tokens is the scratch space between the parse and the range coder.
-	tokens []token
+	model     model
+	histogram histogram
+	// tokens has a context and a symbol for each step of the parse, until the histogram replaces both with a cell.
+	tokens   []uint32
+	segments []parsedSegment
 }
 
-// A token is a context and a symbol.
-type token uint32
+type parsedSegment struct{ textStart, firstToken, endToken int }
 
 const tokenSymbolBits = 16
 
-// Reset starts another stream.
-func (e *Encoder) Reset() { e.model.history = e.model.history[:0] }
-
-// AppendSegment appends the compressed form of plain, which a Decoder expands after all earlier segments.
-// plain should consist of uvarints up to textStart.
-func (e *Encoder) AppendSegment(dst, plain []byte, textStart int) []byte {
-	start := e.model.extendHistory(len(plain))
-	copy(e.model.history[start:], plain)
-	e.tokens = e.tokens[:0]
-	e.parse(&structureColumn, start, start+textStart)
-	e.parse(&textColumn, start+textStart, start+len(plain))
-	return e.appendTokens(binary.AppendUvarint(dst, uint64(textStart)))
+// Reset starts a stream.
+func (e *Encoder) Reset() {
+	e.model.history, e.tokens, e.segments = e.model.history[:0], e.tokens[:0], e.segments[:0]
+	e.histogram.reset()
 }
 
+// AddSegment copies and parses plain, which should consist of uvarints up to textStart.
+func (e *Encoder) AddSegment(plain []byte, textStart int) {
+	start, firstToken := e.model.extendHistory(len(plain)), len(e.tokens)
+	copy(e.model.history[start:], plain)
+	e.parse(&structureColumn, start, start+textStart)
+	e.parse(&textColumn, start+textStart, start+len(plain))
+	e.histogram.countTokens(e.tokens[firstToken:])
+	e.segments = append(e.segments, parsedSegment{textStart, firstToken, len(e.tokens)})
+}
+
+// AppendSegment appends the compressed form of the segment with index, which a Decoder expands after all earlier ones.
+func (e *Encoder) AppendSegment(dst []byte, index int) []byte {
+	if index == 0 {
+		dst = e.histogram.appendTables(dst)
+	}
+	segment := e.segments[index]
+	return e.appendTokens(binary.AppendUvarint(dst, uint64(segment.textStart)), e.tokens[segment.firstToken:segment.endToken])
+}
+
+// parse appends at most one token for each byte.
 func (e *Encoder) parse(c *column, index, end int) {
-	m, tokens := &e.model, e.tokens
-	history := m.history[:end+paddingBytes]
+	m, count := &e.model, len(e.tokens)
+	history, tokens := m.history[:end+paddingBytes], slices.Grow(e.tokens, end-index)[:count+end-index]
 	for index < end {
-		recent := binary.LittleEndian.Uint64(history[index-4 : index+4 : index+4])
-		context, source := m.predict(c, uint32(recent), index)
-		difference := uint32(binary.LittleEndian.Uint16(history[source:source+2:source+2])^uint16(recent>>32)) | (context>>hasPredictionShift ^ 1)
-		if difference != 0 || index+minMatchLength > end {
-			tokens = append(tokens, token(context<<tokenSymbolBits|uint32(uint8(recent>>32))))
-			index++
-			continue
+		literalCount, source := m.parseLiterals(c, history[index-4:], index, tokens[count:count+end-index])
+		if index, count = index+literalCount, count+literalCount; index == end {
+			break
 		}
 		length := measureMatch(history, index, source, end)
-		tokens = append(tokens, token(context<<tokenSymbolBits|matchSymbol))
-		context = getLengthContext(history, index, source)
-		for rest := length - minMatchLength; rest >= 0; rest -= maxLengthSymbol {
-			tokens, context = append(tokens, token(context<<tokenSymbolBits|uint32(min(rest, maxLengthSymbol)))), continuationContext
+		if length < minMatchLength {
+			index, count = index+1, count+1
+			continue
 		}
-		index += length
-		if index < end {
-			tokens = append(tokens, token(m.endMatch(c, index, source+length, length)<<tokenSymbolBits|uint32(history[index])))
-			index++
+		tokens[count], count = tokens[count]&^0xff|matchSymbol, count+1
+		context := getLengthContext(history, index, source)
+		for rest := length - minMatchLength; rest >= 0; rest -= maxLengthSymbol {
+			tokens[count], count, context = context<<tokenSymbolBits|uint32(min(rest, maxLengthSymbol)), count+1, continuationContext
+		}
+		if index += length; index < end {
+			tokens[count] = m.endMatch(c, index, source+length, length)<<tokenSymbolBits | uint32(history[index])
+			index, count = index+1, count+1
 		}
 	}
-	e.tokens = tokens
+	e.tokens = tokens[:count]
+}
+
+// parseLiterals fills tokens with the bytes from index on. It returns the number before the first whose
+// prediction may hold for minMatchLength bytes, and the index of that prediction.
+func (m *model) parseLiterals(c *column, windows []byte, index int, tokens []uint32) (count, source int) {
+	for count := range tokens {
+		window := binary.LittleEndian.Uint64(windows[count : count+8 : count+8])
+		context, source, difference := m.predict(c, window, index+count)
+		tokens[count] = context<<tokenSymbolBits | uint32(uint8(window>>32))
+		if difference == 0 {
+			return count, source
+		}
+	}
+	return len(tokens), 0
 }
 
 // measureMatch reads up to paddingBytes past end.
@@ -74,16 +98,11 @@ func measureMatch(history []byte, index, source, end int) (length int) {
 	return min(length, end-index)
 }
 
-func (e *Encoder) appendTokens(dst []byte) []byte {
-	contexts, low, width := &e.model.contexts, uint64(0), uint64(math.MaxUint64)
-	for _, t := range e.tokens {
-		d := contexts.findDistribution(uint32(t >> tokenSymbolBits))
-		if d.remainingCount == 0 {
-			d = contexts.prepareDistribution(uint32(t >> tokenSymbolBits))
-		}
-		start, size := d.takeInterval(min(uint(uint16(t)), matchSymbol))
-		unit := width >> probabilityBits
-		if low, width = addOffset(dst, low, start*unit), size*unit; width < minWidth {
+func (e *Encoder) appendTokens(dst []byte, cellIndexes []uint32) []byte {
+	cells, low, width := e.histogram.cells, uint64(0), uint64(math.MaxUint64)
+	for _, cellIndex := range cellIndexes {
+		interval, unit := uint64(cells[cellIndex]), width>>probabilityBits
+		if low, width = addOffset(dst, low, interval>>16*unit), interval&0xffff*unit; width < minWidth {
 			dst, low, width = binary.BigEndian.AppendUint32(dst, uint32(low>>32)), low<<32, width<<32
 		}
 	}

@@ -15,9 +15,12 @@ import (
 func requireRoundTrip(t testing.TB, e *Encoder, segments ...[]byte) (compressedBytes int) {
 	t.Helper()
 	e.Reset()
+	for index, plain := range segments {
+		e.AddSegment(plain, min(len(plain), index%3*len(plain)/64+index))
+	}
 	d := new(Decoder)
 	for index, plain := range segments {
-		compressed := e.AppendSegment([]byte{0xff}, plain, min(len(plain), index%3*len(plain)/64+index))
+		compressed := e.AppendSegment([]byte{0xff}, index)
 		actual, err := d.DecodeSegment(compressed[1:], len(plain))
 		if err != nil || !bytes.Equal(actual, plain) || compressed[0] != 0xff {
 			t.Fatalf("segment %d: DecodeSegment = %.40q, %v; expected %.40q", index, actual, err, plain)
@@ -25,6 +28,12 @@ func requireRoundTrip(t testing.TB, e *Encoder, segments ...[]byte) (compressedB
 		compressedBytes += len(compressed) - 1
 	}
 	return compressedBytes
+}
+
+func compressSegment(e *Encoder, plain []byte, textStart int) []byte {
+	e.Reset()
+	e.AddSegment(plain, textStart)
+	return e.AppendSegment(nil, 0)
 }
 
 func generateOrders(count uint64) (text []byte) {
@@ -62,23 +71,36 @@ func TestContextsBeyondTheLimitRoundTrip(t *testing.T) {
 	e, plain := new(Encoder), make([]byte, 200<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(plain)
 	size := requireRoundTrip(t, e, plain, generateOrders(10))
-	if count := e.model.contexts.distributionCount; count != maxDistributionCount || size > len(plain)*3/2 {
-		t.Errorf("%d distributions and %d bytes, expected %d and at most %d", count, size, maxDistributionCount, len(plain)*3/2)
+	if count := e.histogram.rowCount; count != maxTableCount || size > len(plain)*5/4 {
+		t.Errorf("%d rows and %d bytes, expected %d and at most %d", count, size, maxTableCount, len(plain)*5/4)
 	}
 }
 
 func TestWrongLengthIsRefused(t *testing.T) {
 	text := generateOrders(2)
-	compressed := new(Encoder).AppendSegment(nil, text, 0)
+	compressed := compressSegment(new(Encoder), text, 0)
 	for _, damaged := range [][]byte{nil, compressed[:len(compressed)/8*4], append(compressed, 0, 0, 0, 0)} {
 		_, err := new(Decoder).DecodeSegment(damaged, len(text))
 		require.ErrorIs(t, err, ErrMalformed)
 	}
 }
 
+func TestDamagedSegmentsNeverPanic(t *testing.T) {
+	text, random, d := generateOrders(2), rand.New(rand.NewPCG(1, 1)), new(Decoder)
+	compressed := compressSegment(new(Encoder), text, 100)
+	for range 1000 {
+		damaged := slices.Clone(compressed)
+		damaged[random.IntN(len(damaged))] ^= 1 << random.IntN(8)
+		d.Reset()
+		if plain, err := d.DecodeSegment(damaged, len(text)); err == nil && len(plain) != len(text) {
+			t.Fatalf("DecodeSegment returned %d bytes, expected %d", len(plain), len(text))
+		}
+	}
+}
+
 func FuzzSegments(f *testing.F) {
 	f.Add([]byte(`{"a":1},{"a":2}`), uint16(7))
-	f.Add(new(Encoder).AppendSegment(nil, make([]byte, 1000), 10), uint16(1000))
+	f.Add(compressSegment(new(Encoder), make([]byte, 1000), 10), uint16(1000))
 	e := new(Encoder)
 	f.Fuzz(func(t *testing.T, data []byte, length uint16) {
 		if plain, err := new(Decoder).DecodeSegment(data, int(length)); err == nil && len(plain) != int(length) {
@@ -91,12 +113,11 @@ func FuzzSegments(f *testing.F) {
 
 func BenchmarkOrders(b *testing.B) {
 	text, e := generateOrders(150), new(Encoder)
-	compressed := e.AppendSegment(nil, text, 0)
+	compressed := compressSegment(e, text, 0)
 	b.Run("encode", func(b *testing.B) {
 		b.SetBytes(int64(len(text)))
 		for b.Loop() {
-			e.Reset()
-			compressed = e.AppendSegment(compressed[:0], text, 0)
+			compressed = compressSegment(e, text, 0)
 		}
 	})
 	b.Run("decode", func(b *testing.B) {

@@ -42,12 +42,7 @@ func (*Segment) transcode(*codec)         {}
 // AppendSegments appends one segment for each of parts, which is not empty, to dst, and returns where each ends.
 func (f *Framer) AppendSegments(dst []byte, parts []Message, level Level) (_ []byte, ends []int, err error) {
 	if level == LevelDense {
-		encoder := getPooled[lzp.Encoder](&f.denseEncoders)
-		defer f.denseEncoders.Put(encoder)
-		encoder.Reset()
-		return f.appendSegments(dst, parts, typeDenseSegment, func(dst, plain []byte, part Message) ([]byte, error) {
-			return encoder.AppendSegment(dst, plain, findTextStart(plain, part)), nil
-		})
+		return f.appendDenseSegments(dst, parts)
 	}
 	encoder, err := f.getEncoder()
 	if err != nil {
@@ -60,15 +55,31 @@ func (f *Framer) AppendSegments(dst []byte, parts []Message, level Level) (_ []b
 	if _, isChanges := parts[0].(*Changes); isChanges {
 		kind = typeChangesSegment
 	}
-	return f.appendSegments(dst, parts, kind, func(dst, plain []byte, part Message) (_ []byte, err error) {
+	return f.appendSegments(dst, parts, kind, func(dst, plain []byte, index int) (_ []byte, err error) {
 		output.Reset()
-		textStart := findTextStart(plain, part)
+		textStart := findTextStart(plain, parts[index])
 		for _, block := range [][]byte{plain[:textStart], plain[textStart:]} {
 			_, writeError := encoder.Write(block)
 			err = cmp.Or(err, writeError, encoder.Flush())
 		}
 		return append(dst, output.Bytes()...), err
 	})
+}
+
+// appendDenseSegments encodes parts twice, because the compressor must see all of them before it writes the first.
+func (f *Framer) appendDenseSegments(dst []byte, parts []Message) (_ []byte, ends []int, err error) {
+	encoder, plain, verbatim := getPooled[lzp.Encoder](&f.denseEncoders), f.GetBuffer(), f.GetBuffer()
+	defer f.denseEncoders.Put(encoder)
+	encoder.Reset()
+	for _, part := range parts {
+		c := codec{data: plain.Data[:0], verbatim: verbatim.Data[:0]}
+		part.transcode(&c)
+		plain.Data, verbatim.Data = c.data, c.verbatim
+		encoder.AddSegment(plain.Data, findTextStart(plain.Data, part))
+	}
+	f.PutBuffer(verbatim)
+	f.PutBuffer(plain)
+	return f.appendSegments(dst, parts, typeDenseSegment, func(dst, _ []byte, index int) ([]byte, error) { return encoder.AppendSegment(dst, index), nil })
 }
 
 // findTextStart returns the index of Block.Text in plain, which encodes part, or else the length of plain.
@@ -87,12 +98,12 @@ func getPooled[T any](pool *sync.Pool) *T {
 }
 
 // appendSegments gives the last of parts the type that follows kind.
-func (f *Framer) appendSegments(dst []byte, parts []Message, kind messageType, compress func(dst, plain []byte, part Message) ([]byte, error)) (_ []byte, ends []int, err error) {
+func (f *Framer) appendSegments(dst []byte, parts []Message, kind messageType, compress func(dst, plain []byte, index int) ([]byte, error)) (_ []byte, ends []int, err error) {
 	for index, part := range parts {
 		if index == len(parts)-1 {
 			kind++
 		}
-		if dst, err = f.appendFrame(dst, kind, part, 0, func(dst, plain []byte) ([]byte, error) { return compress(dst, plain, part) }); err != nil {
+		if dst, err = f.appendFrame(dst, kind, part, 0, func(dst, plain []byte) ([]byte, error) { return compress(dst, plain, index) }); err != nil {
 			return nil, nil, err
 		}
 		ends = append(ends, len(dst))
