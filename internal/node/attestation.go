@@ -43,7 +43,7 @@ func (a clientAttestor) ListAttestations(documents []replicate.SentDocument) ([]
 
 // AcceptAttestations only stores them: a client trusts its server, and a tablet has no public keys.
 func (a clientAttestor) AcceptAttestations(signed [][]byte, _ func(string) bool) (map[string][]store.Attestation, error) {
-	return nil, storeAttestations(a.database, signed)
+	return nil, storeAttestations(a.database, signed, true)
 }
 
 // serverAttestor is the replicate.Attestor of a session with a client that has restricted grants.
@@ -113,7 +113,7 @@ func (a serverAttestor) AcceptAttestations(signed [][]byte, isDeferred func(id s
 	if isHub {
 		return accepted, nil
 	}
-	return accepted, storeAttestations(a.database, valid)
+	return accepted, storeAttestations(a.database, valid, false)
 }
 
 // findSigner returns a hub's key, or else that of the link's credential, or nil.
@@ -153,14 +153,14 @@ func (n *Node) signHistories(database *store.Database, documents []replicate.Sen
 	return signed, nil
 }
 
-func storeAttestations(database *store.Database, signed [][]byte) error {
+func storeAttestations(database *store.Database, signed [][]byte, fromUpstream bool) error {
 	byID := make(map[string][][]byte)
 	for _, candidate := range signed {
 		if attestation, err := auth.ParseAttestation(candidate); err == nil {
 			byID[attestation.DocumentID] = append(byID[attestation.DocumentID], candidate)
 		}
 	}
-	return database.UpdateAttestations(slices.Sorted(maps.Keys(byID)), func(id string, stored [][]byte) [][]byte {
+	return database.UpdateAttestations(slices.Sorted(maps.Keys(byID)), fromUpstream, func(id string, stored [][]byte) [][]byte {
 		return compactAttestations(slices.Concat(byID[id], stored))
 	})
 }

@@ -114,12 +114,13 @@ func (d *Database) ReadAttestations(ids []string) (signed [][]byte, err error) {
 }
 
 // UpdateAttestations replaces the signed attestations of each of the distinct ids with the result
-// of update. They are durable no later than any Merge that follows.
-func (d *Database) UpdateAttestations(ids []string, update func(id string, stored [][]byte) [][]byte) error {
+// of update. They are durable no later than any Merge that follows. Only with fromUpstream may they use the
+// disk reserve: a full node needs that session in order to drop documents, and keeps the reserve from its clients.
+func (d *Database) UpdateAttestations(ids []string, fromUpstream bool, update func(id string, stored [][]byte) [][]byte) error {
 	return d.updateInBatches(len(ids), new(durabilityPoint),
 		func(index int) (string, int) { return ids[index], 0 },
 		func(t *transaction, index int) error {
-			t.mayUseReserve = true // A failure would end the session that a full node needs in order to drop documents.
+			t.mayUseReserve = fromUpstream
 			stored, err := t.reader.readAttestations(ids[index])
 			if err != nil {
 				return err
