@@ -165,7 +165,10 @@ func (l Ledger) ReplaceRelayedRefusals(refusals Refusals) Ledger {
 // covers as much makes the refusals that another server has relayed obsolete.
 func (l Ledger) GetNewest() (newest Record) {
 	for _, r := range l {
-		if isObsolete := newest.IsHub && r.Relayed.Count() > 0; r.Through > newest.Through || r.Through == newest.Through && !isObsolete {
+		isObsolete := r.Relayed.Count() > 0 && slices.ContainsFunc(l, func(other Record) bool {
+			return other.IsHub && other.Relayed.Count() == 0 && other.Through >= r.Through
+		})
+		if r.Through >= newest.Through && !isObsolete {
 			newest = r
 		}
 	}

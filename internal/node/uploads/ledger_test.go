@@ -65,3 +65,14 @@ func TestOnlyAHubMakesARelayedRefusalObsolete(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayedRefusalStaysObsoleteAfterASyncWithAnotherDepot(t *testing.T) {
+	const hubEpoch, otherEpoch, depotEpoch = 1, 2, 3
+	ledger := Ledger{}.SetHub(hubEpoch, true)
+	for _, epoch := range []uint64{hubEpoch, otherEpoch, depotEpoch} {
+		ledger = ledger.AddAcknowledgement(epoch, &protocol.Acknowledgement{Through: 7, Settled: true})
+	}
+	if count := ledger.AddRelayedRefusals(depotEpoch, Refusals{UnlistedCount: 1}).GetNewest().Relayed.Count(); count != 0 {
+		t.Errorf("%d relayed refusals, expected 0", count)
+	}
+}
