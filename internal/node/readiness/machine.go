@@ -14,7 +14,7 @@ const (
 	// An empty database, and the credentials, retry for this long a server that answers but does not
 	// deliver. The limit ends the wait of empty nodes that are each other's upstreams.
 	retryTimeout = time.Minute
-	// maxResetRetries keeps the delay of a node behind a proxy whose server is down under 1.5 s.
+	// maxResetRetries keeps the delay of a node behind a proxy whose server is down under 2 s.
 	maxResetRetries = 3
 	// depotTimeout is more than twice the longest delay between a depot's attempts to connect.
 	depotTimeout = 10 * time.Second
