@@ -95,7 +95,7 @@ func (d *documentChecker) checkCoverage(state *replica, operation *Operation, re
 		channels = d.credentials[operation.Credential].Read
 	}
 	for _, r := range missing {
-		if !d.graph.canDrop(r, channels, operation.End) {
+		if !d.mayDrop(r, channels, operation.End) {
 			d.reportViolation("lost edit", operation, "the node held %s, but shows %v", describeWrite(r), d.shown[operation])
 			break
 		}
@@ -115,7 +115,7 @@ func (d *documentChecker) checkParents(state *replica, operation *Operation, req
 		// A creation needs a missing or deleted document, so each live revision needs a possible successor.
 		for _, r := range required {
 			isDeletion := func(s *revision) bool { return s.Deleted && s.attempts[0].Start < operation.End }
-			if !slices.ContainsFunc(d.graph.preorder[r.index:r.subtreeEnd], isDeletion) && !d.graph.canDrop(r, channels, operation.End) {
+			if !slices.ContainsFunc(d.graph.preorder[r.index:r.subtreeEnd], isDeletion) && !d.mayDrop(r, channels, operation.End) {
 				d.reportViolation("stale write accepted", operation, "created the document although the node held %s", describeWrite(r))
 				return
 			}
@@ -127,9 +127,9 @@ func (d *documentChecker) checkParents(state *replica, operation *Operation, req
 		if parent == nil || len(parent.attempts) > 1 {
 			continue
 		}
-		if successor := required.FindCovering(parent); successor != nil && successor != parent && !d.graph.canDrop(successor, channels, operation.End) {
+		if successor := required.FindCovering(parent); successor != nil && successor != parent && !d.mayDrop(successor, channels, operation.End) {
 			d.reportViolation("stale write accepted", operation, "parent %v was superseded by %s", parent, describeWrite(successor))
-		} else if earlier := state.extensions[parent]; earlier != nil && !d.graph.canDrop(parent, channels, operation.End) {
+		} else if earlier := state.extensions[parent]; earlier != nil && !d.mayDrop(parent, channels, operation.End) {
 			d.reportViolation("stale write accepted", operation, "parent %v was also extended by the write at %v", parent, earlier.Start)
 		}
 		state.extensions[parent] = operation
@@ -142,7 +142,7 @@ func (d *documentChecker) checkRejections(state *replica, operation *Operation) 
 		if write.End >= operation.Start {
 			return false
 		}
-		if slices.Contains(d.shown[operation], parent) && len(parent.attempts) == 1 && !d.graph.canDrop(parent, d.nodes[operation.Node].Channels, write.End) {
+		if slices.Contains(d.shown[operation], parent) && len(parent.attempts) == 1 && !d.mayDrop(parent, d.nodes[operation.Node].Channels, write.End) {
 			d.reportViolation("spurious conflict", write, "parent %v is still a leaf at %v", parent, operation.Start)
 		}
 		return true

@@ -173,8 +173,7 @@ func (d *documentChecker) hasIneffectiveMove(leaf *revision, channels []string) 
 	for r.parent != nil && !intersects(r.parent.channels, channels) {
 		r = r.parent
 	}
-	writerChannels := d.nodes[r.attempts[0].Node].Channels
-	return r.parent != nil && len(writerChannels) > 0 && r.parent.isOutside(writerChannels)
+	return d.isWrittenByFormerHolder(r)
 }
 
 func describeWrite(r *revision) string {

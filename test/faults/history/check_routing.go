@@ -65,6 +65,27 @@ func (d *documentChecker) isUploadedBy(r *revision, node Node) bool {
 	})
 }
 
+// mayDrop extends graph.canDrop to a revision that returns the document to channels without effect: its
+// writer could not read the parent, and another edit is concurrent with it.
+func (d *documentChecker) mayDrop(r *revision, channels []string, deadline Time) bool {
+	if d.graph.canDrop(r, channels, deadline) {
+		return true
+	}
+	move := r
+	for move.parent != nil && !move.parent.isOutside(channels) {
+		move = move.parent
+	}
+	return len(channels) > 0 && d.isWrittenByFormerHolder(move) && slices.ContainsFunc(d.graph.preorder, func(other *revision) bool {
+		return other != move && !other.isAncestorOf(move) && !move.isAncestorOf(other) && other.attempts[0].Start < deadline
+	})
+}
+
+// isWrittenByFormerHolder reports whether the parent of r is outside the channels of the node that wrote r.
+func (d *documentChecker) isWrittenByFormerHolder(r *revision) bool {
+	writerChannels := d.nodes[r.attempts[0].Node].Channels
+	return r.parent != nil && len(writerChannels) > 0 && r.parent.isOutside(writerChannels)
+}
+
 // mayRouteTo reports whether the current channels of a state with leaves can meet channels. Only in a
 // conflict, resolved or not, can they be those of an ancestor.
 func (d *documentChecker) mayRouteTo(leaves frontier, channels []string) bool {

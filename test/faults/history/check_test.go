@@ -80,6 +80,13 @@ func (b *builder) addMoveWithConflict(parent string) (move, stale string) {
 	return b.addWrite("hub-1", parent, "crew-2"), b.addWrite("tablet", b.addWrite("tablet", parent, "crew-1"), "crew-1")
 }
 
+// addIneffectiveReturn moves parent to crew-2, and back on author. A concurrent edit exists, and the document stays with a tablet of crew-2.
+func (b *builder) addIneffectiveReturn(parent, author string) {
+	b.Nodes = slices.Insert(b.Nodes, 2, Node{Name: "new-tablet", Channels: []string{"crew-2"}, Servers: []string{"hub-1"}})
+	stale := b.addWrite("hub-1", parent, "crew-1")
+	b.addRoutedReads([]string{"crew-2"}, b.addWrite(author, b.addWrite("tablet", parent, "crew-2"), "crew-1"), stale)
+}
+
 // addDepot adds a server of the tablet.
 func (b *builder) addDepot() {
 	b.Nodes[2].Servers = append(b.Nodes[2].Servers, "depot")
@@ -175,6 +182,13 @@ func TestCheck(t *testing.T) {
 			stale, edit := b.addWrite("hub-2", child, "crew-1"), b.addWrite("hub-1", b.addWrite("tablet", child, "crew-2"), "crew-2")
 			b.addReply(KindRead, "tablet", edit, stale)
 			b.addRoutedReads([]string{"crew-2"}, edit, stale)
+		}},
+		{"former holder cannot take its move back", "", func() { b.addIneffectiveReturn(child, "tablet") }},
+		{"hub's move back has no effect", "leak", func() { b.addIneffectiveReturn(child, "hub-2") }},
+		{"uncontested move back is dropped", "lost edit", func() {
+			returned := b.addWrite("tablet", b.addWrite("tablet", child, "crew-2"), "crew-1")
+			b.addReply(KindRead, "tablet")
+			b.addFinalReads(returned)
 		}},
 		{"offline edit is dropped", "lost edit", func() {
 			b.addWrite("tablet", root, "crew-1")
