@@ -28,8 +28,8 @@ func TestStoredBodiesArriveIntactAndSmall(t *testing.T) {
 			edits = append(edits, edit)
 		}
 		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew-a", "crew-b", "crew-c"}, Manual: true})
-		if documentBytes := depot.sync().BytesReceived / int64(len(edits)); documentBytes > 660 {
-			t.Errorf("the depot received %d bytes per document, expected at most 660", documentBytes)
+		if documentBytes := depot.sync().BytesReceived / int64(len(edits)); documentBytes > 630 {
+			t.Errorf("the depot received %d bytes per document, expected at most 630", documentBytes)
 		}
 		f.byteLimit.Store(150 << 10)
 		tablet := f.addTablet("tablet", "crew-b", "depot")

@@ -44,8 +44,6 @@ func TestSupersededUngrantedChannelBlocksNothingAndGrantsNothing(t *testing.T) {
 			hub.edit("deleted", "crew")
 			waitUntilQuiescent()
 			tablet := f.addCrewTablet(upstream, true)
-			// Only a hub can tell that the new tombstone is no other crew's.
-			require.NoError(t, tablet.SetLink(node.Link{Database: databaseName, Upstreams: slices.Compact(buildURLs(upstream, "hub")), Channels: []string{"crew"}, Token: "crew", Manual: true}))
 			tablet.sync()
 			generations := map[string]uint64{"corrected": 3, "deleted": 3, "new-corrected": 2, "new-deleted": 2}
 			for id := range generations {
@@ -57,6 +55,19 @@ func TestSupersededUngrantedChannelBlocksNothingAndGrantsNothing(t *testing.T) {
 			for _, prefix := range []string{"", "new-"} {
 				tablet.edit(prefix+"corrected", "crew")
 				tablet.deleteWinner(prefix + "deleted")
+			}
+			if upstream == "depot" {
+				// Only a hub can tell that the new tombstone is no other crew's. The depot accepts the rest.
+				_, err = tablet.Sync(t.Context(), databaseName, nil)
+				require.ErrorIs(t, err, node.ErrIncomplete)
+				if refused := tablet.getStatus().Refused; len(refused) != 1 || refused[0].ID != "new-deleted" {
+					t.Fatalf("Refused = %+v, expected only new-deleted", refused)
+				}
+				waitUntilQuiescent()
+				for _, id := range []string{"corrected", "deleted", "new-corrected"} {
+					hub.requireGenerations(id, generations[id])
+				}
+				require.NoError(t, tablet.SetLink(node.Link{Database: databaseName, Upstreams: buildURLs("depot", "hub"), Channels: []string{"crew"}, Token: "crew", Manual: true}))
 			}
 			tablet.sync()
 			waitUntilQuiescent()

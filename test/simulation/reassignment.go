@@ -127,13 +127,7 @@ func (f *fleet) checkReassignment(d *document, state fleetState) error {
 	hub := state[f.replicas[0]][d.index]
 	for _, r := range f.replicas {
 		leaves := r.omitForbiddenOwnEdits(d, state[r][d.index].listStoredLeaves(), hub)
-		// A depot without the write grant "*" may have accepted a channel that it cannot forward.
-		hasUngrantedLeaf := r.isRestricted && r.isWriteRestricted && slices.ContainsFunc(leaves, func(leaf *model.Revision) bool {
-			return !isSecret(leaf) && slices.ContainsFunc(leaf.Channels, func(channel string) bool { return !slices.Contains(hub.history, channel) })
-		})
-		// A tablet with full access gets no attestation, and the base protocol does not tell it that its depot needs one.
-		mayLackAttestation := f.lostServerDiskCount > 1 || f.lostServerDiskCount > 0 && f.configuration.HasBaseProtocolNodes
-		if !f.restrictsWrites || !slices.ContainsFunc(leaves, isSecret) || hasUngrantedLeaf || r.role != node.RoleHub && mayLackAttestation {
+		if !f.restrictsWrites || !slices.ContainsFunc(leaves, isSecret) || r.hasUngrantedLeaf(leaves, hub) || r.role != node.RoleHub && f.mayLackAttestation(d) {
 			continue
 		}
 		f.counters["checked reassignment"]++
@@ -142,6 +136,27 @@ func (f *fleet) checkReassignment(d *document, state fleetState) error {
 		}
 	}
 	return nil
+}
+
+// hasUngrantedLeaf reports whether r has received a channel that it may not write and hub lacks, and so cannot upload the state.
+func (r *replica) hasUngrantedLeaf(leaves model.Frontier, hub *observation) bool {
+	access := r.getAccess()
+	isUngranted := func(channel string) bool {
+		return !slices.Contains(hub.history, channel) && !slices.Contains(access.Write, channel)
+	}
+	return !access.WriteAll &&
+		slices.ContainsFunc(leaves, func(leaf *model.Revision) bool {
+			return !isSecret(leaf) && slices.ContainsFunc(leaf.Channels, isUngranted)
+		})
+}
+
+// mayLackAttestation reports whether a lost reassignment of d may have no attestation. A node with full access
+// gets none, and the base protocol does not tell it that its depot needs one.
+func (f *fleet) mayLackAttestation(d *document) bool {
+	hasForwarded := func(r *replica) bool {
+		return r.role != node.RoleHub && !r.isRestricted && slices.ContainsFunc(r.everHeld[d.index], isSecret)
+	}
+	return f.lostServerDiskCount > 1 || f.lostServerDiskCount > 0 && f.configuration.HasBaseProtocolNodes && slices.ContainsFunc(f.replicas, hasForwarded)
 }
 
 // omitForbiddenOwnEdits replaces each leaf that only r has written with its nearest ancestor of another author,

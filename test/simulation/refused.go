@@ -44,7 +44,7 @@ func (p *process) mistypeChannel(random *rand.Rand) {
 func (d *document) mayRouteTombstone(leaf *model.Revision, channels []string) bool {
 	return slices.ContainsFunc(d.Revisions, func(revision *model.Revision) bool {
 		return revision.Deleted && (leaf.Deleted || !leaf.MustSupersede(revision)) && slices.ContainsFunc(d.authors[revision], func(r *replica) bool {
-			isUngranted := r.losesGrants || revision.Parent != nil && revision.Parent.IsInChannels([]string{mistypedChannel})
+			isUngranted := r.losesGrants && len(r.subscriptions) > 1 || revision.Parent != nil && revision.Parent.IsInChannels([]string{mistypedChannel})
 			return r.role == node.RoleTablet && r.isRestricted && r.isWriteRestricted && isUngranted && model.Intersects(slices.Concat(r.subscriptions...), channels)
 		})
 	})
