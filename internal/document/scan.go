@@ -6,12 +6,17 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// The functions in this file take JSON that jsontext has already validated.
+// The functions in this file take JSON that jsontext has already validated. Those that only search
+// return an arbitrary part of other input.
 
 // findStringEnd returns the offset after the closing quote of the string that opens at start.
 func findStringEnd(data []byte, start int) int {
 	for offset := start + 1; ; offset++ {
-		offset += bytes.IndexByte(data[offset:], '"')
+		distance := bytes.IndexByte(data[offset:], '"')
+		if distance < 0 {
+			return len(data)
+		}
+		offset += distance
 		backslashCount := 0
 		for data[offset-1-backslashCount] == '\\' {
 			backslashCount++
@@ -29,11 +34,16 @@ func skipWhitespace(data []byte, offset int) int {
 	return offset
 }
 
+// skipSeparator returns the offset of the token after the one at or behind offset, which has one byte.
+func skipSeparator(data []byte, offset int) int {
+	return skipWhitespace(data, min(len(data), skipWhitespace(data, offset)+1))
+}
+
 // findValueEnd returns the offset after the value of a member that starts at offset. isCompact is
 // true if the value has no whitespace and, as a top-level member, is within MaxDepth.
 func findValueEnd(data []byte, offset int) (end int, isCompact bool) {
 	isCompact = true
-	for depth := 0; ; offset++ {
+	for depth := 0; offset < len(data); offset++ {
 		switch data[offset] {
 		case '"':
 			offset = findStringEnd(data, offset) - 1
@@ -52,6 +62,7 @@ func findValueEnd(data []byte, offset int) (end int, isCompact bool) {
 			isCompact = isCompact && data[offset] == ','
 		}
 	}
+	return len(data), isCompact
 }
 
 // visitMembers calls visit with each member of the object in data. See findValueEnd for isCompact.
@@ -61,19 +72,19 @@ func visitMembers(data []byte, description string, visit func(quotedName, value 
 	}
 	for start := skipWhitespace(data, 1); start < len(data) && data[start] == '"'; {
 		nameEnd := findStringEnd(data, start)
-		valueStart := skipWhitespace(data, skipWhitespace(data, nameEnd)+1)
+		valueStart := skipSeparator(data, nameEnd)
 		end, isCompact := findValueEnd(data, valueStart)
 		if err := visit(data[start:nameEnd], data[valueStart:end], isCompact); err != nil {
 			return err
 		}
-		start = skipWhitespace(data, skipWhitespace(data, end)+1)
+		start = skipSeparator(data, end)
 	}
 	return nil
 }
 
 // unquoteString returns the text of a JSON string. The result may alias quoted.
 func unquoteString(quoted []byte) []byte {
-	if bytes.IndexByte(quoted, '\\') < 0 {
+	if len(quoted) >= len(`""`) && bytes.IndexByte(quoted, '\\') < 0 {
 		return quoted[1 : len(quoted)-1]
 	}
 	text, _ := jsontext.AppendUnquote(nil, quoted) // cannot fail on validated input

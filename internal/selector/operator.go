@@ -1,64 +1,62 @@
 package selector
 
 import (
+	"bytes"
 	"fmt"
 	"regexp"
-	"slices"
-	"strings"
+
+	"github.com/portmere/coppice/internal/document"
 )
+
+type predicate func(value) bool
 
 func newArgumentError(operator, expected string) error {
 	return fmt.Errorf("the argument of %s must be %s", operator, expected)
 }
 
 // compileOperator applies an operator to the field of the current scope.
-func compileOperator(operator string, argument value, current scope) (predicate, error) {
+func compileOperator(operator string, argument value, current scope) (condition, error) {
 	if len(current.path) == 0 && !current.inElement {
-		return nil, fmt.Errorf("operator %s needs a field name", operator)
+		return nil, fmt.Errorf("operator %.100s needs a field name", operator)
 	}
 	test, err := compileTest(operator, argument, current.depth)
-	if err != nil {
-		return nil, err
-	}
-	matchesMissing := operator == "$exists" && (argument.number == 0) != current.negated
-	return func(subject value) bool {
-		field, result := subject.lookupPath(current.path)
-		if result != lookupFound {
-			return result == lookupMissing && matchesMissing
-		}
-		return test(field) != current.negated
-	}, nil
+	return &fieldCondition{
+		path: current.path, operator: operator, argument: argument, test: test, isNegated: current.negated,
+		matchesMissing: operator == "$exists" && (string(argument) == "false") != current.negated,
+	}, err
+}
+
+// comparisons tells which signs of a field minus the argument satisfy each operator.
+var comparisons = map[string]struct{ less, equal, greater bool }{
+	"$eq": {equal: true}, "$ne": {less: true, greater: true},
+	"$lt": {less: true}, "$lte": {less: true, equal: true},
+	"$gt": {greater: true}, "$gte": {greater: true, equal: true},
 }
 
 func compileTest(operator string, argument value, depth int) (predicate, error) {
+	if accepted, isComparison := comparisons[operator]; isComparison {
+		operand := newOperand(argument)
+		return func(field value) bool {
+			order := operand.compareField(field)
+			return order < 0 && accepted.less || order == 0 && accepted.equal || order > 0 && accepted.greater
+		}, nil
+	}
 	switch operator {
-	case "$eq":
-		return func(field value) bool { return compareValues(field, argument) == 0 }, nil
-	case "$ne":
-		return func(field value) bool { return compareValues(field, argument) != 0 }, nil
-	case "$lt":
-		return func(field value) bool { return compareValues(field, argument) < 0 }, nil
-	case "$lte":
-		return func(field value) bool { return compareValues(field, argument) <= 0 }, nil
-	case "$gt":
-		return func(field value) bool { return compareValues(field, argument) > 0 }, nil
-	case "$gte":
-		return func(field value) bool { return compareValues(field, argument) >= 0 }, nil
 	case "$exists":
-		if argument.kind != kindBoolean {
+		if getKind(argument) != kindBoolean {
 			return nil, newArgumentError(operator, "a boolean")
 		}
-		return func(value) bool { return argument.number == 1 }, nil
+		return func(value) bool { return string(argument) == "true" }, nil
 	case "$in", "$nin", "$all":
 		return compileSetTest(operator, argument)
 	case "$type", "$regex", "$beginsWith":
 		return compileStringTest(operator, argument)
 	case "$size":
-		size, ok := argument.getInteger()
+		size, ok := parseInteger(argument)
 		if !ok || size < 0 {
 			return nil, newArgumentError(operator, "a non-negative integer")
 		}
-		return func(field value) bool { return field.kind == kindArray && int64(len(field.elements)) == size }, nil
+		return func(field value) bool { return getKind(field) == kindArray && int64(len(listElements(field))) == size }, nil
 	case "$mod":
 		return compileModuloTest(argument)
 	case "$elemMatch", "$allMatch", "$keyMapMatch":
@@ -68,82 +66,95 @@ func compileTest(operator string, argument value, depth int) (predicate, error) 
 }
 
 func compileSetTest(operator string, argument value) (predicate, error) {
-	if argument.kind != kindArray {
+	if getKind(argument) != kindArray {
 		return nil, newArgumentError(operator, "an array")
 	}
+	listed := newValueSet(listElements(argument))
 	if operator == "$all" {
 		return func(field value) bool {
-			if field.kind != kindArray || len(argument.elements) == 0 {
+			if getKind(field) != kindArray || len(listed) == 0 {
 				return false
 			}
-			isWholeArray := len(argument.elements) == 1 && compareValues(field, argument.elements[0]) == 0
-			return isWholeArray || !slices.ContainsFunc(argument.elements, func(required value) bool {
-				return !containsValue(field.elements, required)
-			})
+			present := newValueSet(listElements(field))
+			for key := range listed {
+				if _, isPresent := present[key]; !isPresent {
+					return len(listed) == 1 && listed.contains(field)
+				}
+			}
+			return true
 		}, nil
 	}
-	isListed := func(candidate value) bool { return containsValue(argument.elements, candidate) }
+	isListed, isIn := listed.contains, operator == "$in"
 	return func(field value) bool {
-		if field.kind == kindArray {
-			return slices.ContainsFunc(field.elements, isListed) == (operator == "$in")
+		if getKind(field) == kindArray {
+			return containsElement(field, isListed) == isIn
 		}
-		return isListed(field) == (operator == "$in")
+		return isListed(field) == isIn
 	}, nil
 }
 
 func compileStringTest(operator string, argument value) (predicate, error) {
-	if argument.kind != kindString {
+	if getKind(argument) != kindString {
 		return nil, newArgumentError(operator, "a string")
 	}
+	text := document.DecodeString(argument)
 	switch operator {
 	case "$type":
-		return func(field value) bool { return kindNames[field.kind] == argument.text }, nil
+		return func(field value) bool { return kindNames[getKind(field)] == string(text) }, nil
 	case "$beginsWith":
 		return func(field value) bool {
-			return field.kind == kindString && strings.HasPrefix(field.text, argument.text)
+			return getKind(field) == kindString && bytes.HasPrefix(document.DecodeString(field), text)
 		}, nil
 	}
-	pattern, err := regexp.Compile(argument.text)
+	pattern, err := regexp.Compile(string(text))
 	if err != nil {
 		return nil, fmt.Errorf("the argument of $regex must be in RE2 syntax: %w", err)
 	}
-	return func(field value) bool { return field.kind == kindString && pattern.MatchString(field.text) }, nil
+	return func(field value) bool {
+		return getKind(field) == kindString && pattern.Match(document.DecodeString(field))
+	}, nil
 }
 
 func compileModuloTest(argument value) (predicate, error) {
 	invalid := newArgumentError("$mod", "[divisor, remainder], two integers with a non-zero divisor")
-	if argument.kind != kindArray || len(argument.elements) != 2 {
+	elements := listElements(argument)
+	if len(elements) != 2 {
 		return nil, invalid
 	}
-	divisor, divisorOK := argument.elements[0].getInteger()
-	remainder, remainderOK := argument.elements[1].getInteger()
+	divisor, divisorOK := parseInteger(elements[0])
+	remainder, remainderOK := parseInteger(elements[1])
 	if !divisorOK || !remainderOK || divisor == 0 {
 		return nil, invalid
 	}
 	return func(field value) bool {
-		integer, ok := field.getInteger()
+		integer, ok := parseInteger(field)
 		return ok && integer%divisor == remainder
 	}, nil
 }
 
 func compileElementTest(operator string, argument value, depth int) (predicate, error) {
-	if argument.kind != kindObject {
+	if getKind(argument) != kindObject {
 		return nil, newArgumentError(operator, "an object")
 	}
-	test, err := compileCondition(argument, scope{inElement: true, depth: depth})
+	element, err := compileCondition(argument, scope{inElement: true, depth: depth})
 	if err != nil {
 		return nil, err
 	}
 	switch operator {
 	case "$elemMatch":
-		return func(field value) bool { return field.kind == kindArray && slices.ContainsFunc(field.elements, test) }, nil
+		return func(field value) bool { return containsElement(field, element.matches) }, nil
 	case "$allMatch":
 		return func(field value) bool {
-			return field.kind == kindArray && len(field.elements) > 0 &&
-				!slices.ContainsFunc(field.elements, func(element value) bool { return !test(element) })
+			return containsElement(field, func(value) bool { return true }) &&
+				!containsElement(field, func(v value) bool { return !element.matches(v) })
 		}, nil
 	}
 	return func(field value) bool {
-		return slices.ContainsFunc(field.names, func(name string) bool { return test(value{kind: kindString, text: name}) })
+		for name := range document.IterateMembers(field) {
+			if element.matches(document.AppendString(nil, string(name))) {
+				return true
+			}
+		}
+		return false
 	}, nil
 }

@@ -1,4 +1,4 @@
-// Package selector evaluates CouchDB's Mango selectors against JSON documents.
+// Package selector evaluates CouchDB's Mango selectors against JSON documents, and defines the order of JSON values.
 package selector
 
 import (
@@ -6,6 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/portmere/coppice/internal/document"
 )
 
 // Limits on one selector.
@@ -18,64 +22,103 @@ const (
 var ErrInvalid = errors.New("invalid selector")
 
 // Selector is a compiled selector. It is safe for concurrent use.
-type Selector struct{ predicate predicate }
-
-type predicate func(value) bool
+type Selector struct {
+	text jsontext.Value
+	root condition
+}
 
 // Parse compiles the JSON object in data.
 func Parse(data []byte) (*Selector, error) {
 	if len(data) > MaxBytes {
 		return nil, fmt.Errorf("%w: %d bytes, the limit is %d", ErrInvalid, len(data), MaxBytes)
 	}
-	root, err := decodeValue(data)
-	if err != nil {
+	text := jsontext.Value(slices.Clone(data))
+	if err := text.Compact(jsontext.AllowDuplicateNames(false), jsontext.AllowInvalidUTF8(false)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if root.kind != kindObject {
+	if getKind(text) != kindObject {
 		return nil, fmt.Errorf("%w: expected a JSON object", ErrInvalid)
 	}
-	compiled, err := compileCondition(root, scope{})
+	root, err := compileCondition(text, scope{})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	return &Selector{predicate: compiled}, nil
+	return &Selector{text, root}, nil
 }
 
-// Matches reports whether the document, with its special members, satisfies the selector.
-// Invalid JSON matches nothing.
-func (s *Selector) Matches(document []byte) bool {
-	root, err := decodeValue(document)
-	return err == nil && s.predicate(root)
-}
+// Text returns the compact source of s.
+func (s *Selector) Text() jsontext.Value { return s.text }
 
-// scope is the context of a condition. Field paths and negations are pushed down to the operators,
+// Matches reports whether a validated document, with its special members, satisfies the selector.
+func (s *Selector) Matches(document []byte) bool { return s.root.matches(document) }
+
+// A condition is a node of a selector. Field paths and negations are pushed down to the operators,
 // as in CouchDB, so a missing field satisfies neither a comparison nor its negation.
+type condition interface {
+	matches(subject value) bool
+	// constrain implements Selector.Constrain.
+	constrain(path Path, encode BoundsEncoder) []Interval
+}
+
+type fieldCondition struct {
+	path                      Path
+	operator                  string
+	argument                  value
+	test                      predicate
+	isNegated, matchesMissing bool
+}
+
+func (c *fieldCondition) matches(subject value) bool {
+	field, result := c.path.lookUp(subject)
+	if result != lookupFound {
+		return result == lookupMissing && c.matchesMissing
+	}
+	return c.test(field) != c.isNegated
+}
+
+// A listCondition is a conjunction or a disjunction. As in CouchDB, an empty list is true for both.
+type listCondition struct {
+	children    []condition
+	requiresAll bool
+}
+
+func (c *listCondition) matches(subject value) bool {
+	for _, child := range c.children {
+		if child.matches(subject) != c.requiresAll {
+			return !c.requiresAll
+		}
+	}
+	return c.requiresAll || len(c.children) == 0
+}
+
+// scope is the context of a condition.
 type scope struct {
-	path      []string
+	path      Path
 	negated   bool
 	inElement bool // inside $elemMatch, $allMatch or $keyMapMatch, where an operator needs no field
 	depth     int
 }
 
-func compileCondition(condition value, current scope) (predicate, error) {
+func compileCondition(text value, current scope) (condition, error) {
 	current.depth++
 	if current.depth > MaxDepth {
 		return nil, fmt.Errorf("nesting exceeds the limit of %d levels", MaxDepth)
 	}
-	if condition.kind != kindObject || len(condition.names) == 0 && len(current.path) > 0 {
-		return compileOperator("$eq", condition, current)
+	if getKind(text) != kindObject || string(text) == "{}" && len(current.path) > 0 {
+		return compileOperator("$eq", text, current)
 	}
-	predicates := make([]predicate, len(condition.names))
-	for index, name := range condition.names {
-		var err error
-		if predicates[index], err = compileMember(name, condition.elements[index], current); err != nil {
+	list := &listCondition{requiresAll: !current.negated}
+	for name, argument := range document.IterateMembers(text) {
+		child, err := compileMember(string(name), argument, current)
+		if err != nil {
 			return nil, err
 		}
+		list.children = append(list.children, child)
 	}
-	return combinePredicates(predicates, !current.negated), nil
+	return list, nil
 }
 
-func compileMember(name string, argument value, current scope) (predicate, error) {
+func compileMember(name string, argument value, current scope) (condition, error) {
 	switch name {
 	case "$and":
 		return compileList(name, argument, current, !current.negated)
@@ -85,7 +128,7 @@ func compileMember(name string, argument value, current scope) (predicate, error
 		current.negated = !current.negated
 		return compileList(name, argument, current, current.negated)
 	case "$not":
-		if argument.kind != kindObject {
+		if getKind(argument) != kindObject {
 			return nil, newArgumentError(name, "an object")
 		}
 		current.negated = !current.negated
@@ -94,54 +137,27 @@ func compileMember(name string, argument value, current scope) (predicate, error
 	if strings.HasPrefix(name, "$") {
 		return compileOperator(name, argument, current)
 	}
-	path := splitFieldPath(name)
-	if slices.Contains(path, "") {
-		return nil, fmt.Errorf("field name %q has an empty component", name)
+	path, err := ParsePath(name)
+	if err != nil {
+		return nil, err
 	}
-	current.path = slices.Concat(current.path, path)
+	if current.path = slices.Concat(current.path, path); len(current.path) > document.MaxDepth {
+		return nil, fmt.Errorf("field name %.200q has more than %d components", name, document.MaxDepth)
+	}
 	return compileCondition(argument, current)
 }
 
-func compileList(operator string, list value, current scope, requireAll bool) (predicate, error) {
-	if list.kind != kindArray {
+func compileList(operator string, text value, current scope, requiresAll bool) (condition, error) {
+	if getKind(text) != kindArray {
 		return nil, newArgumentError(operator, "an array")
 	}
-	predicates := make([]predicate, len(list.elements))
-	for index, element := range list.elements {
-		var err error
-		if predicates[index], err = compileCondition(element, current); err != nil {
+	list := &listCondition{requiresAll: requiresAll}
+	for element := range document.IterateElements(text) {
+		child, err := compileCondition(element, current)
+		if err != nil {
 			return nil, err
 		}
+		list.children = append(list.children, child)
 	}
-	return combinePredicates(predicates, requireAll), nil
-}
-
-// combinePredicates returns the conjunction or disjunction. As in CouchDB, an empty list is true for both.
-func combinePredicates(predicates []predicate, requireAll bool) predicate {
-	return func(subject value) bool {
-		for _, test := range predicates {
-			if test(subject) != requireAll {
-				return !requireAll
-			}
-		}
-		return requireAll || len(predicates) == 0
-	}
-}
-
-// splitFieldPath splits name at each dot that no backslash precedes.
-func splitFieldPath(name string) []string {
-	var path []string
-	var component []byte
-	for offset := 0; offset < len(name); offset++ {
-		switch {
-		case name[offset] == '.':
-			path, component = append(path, string(component)), nil
-		case name[offset] == '\\' && offset+1 < len(name):
-			offset++
-			fallthrough
-		default:
-			component = append(component, name[offset])
-		}
-	}
-	return append(path, string(component))
+	return list, nil
 }

@@ -1,23 +1,18 @@
 package selector
 
 import (
-	"bytes"
-	"cmp"
+	"fmt"
 	"slices"
 	"strconv"
-	"strings"
-	"sync"
 
-	"github.com/go-json-experiment/json/jsontext"
-	"golang.org/x/text/collate"
-	"golang.org/x/text/language"
+	"github.com/portmere/coppice/internal/document"
 )
 
-// valueKind is a JSON type. The constants are in CouchDB's collation order.
-type valueKind int
+// valueKind is a JSON type. The constants are in CouchDB's collation order, and each starts a sort key.
+type valueKind byte
 
 const (
-	kindNull valueKind = iota
+	kindNull valueKind = iota + 1
 	kindBoolean
 	kindNumber
 	kindString
@@ -25,72 +20,72 @@ const (
 	kindObject
 )
 
-var kindNames = []string{"null", "boolean", "number", "string", "array", "object"}
+var kindNames = []string{kindNull: "null", "boolean", "number", "string", "array", "object"}
 
-// value is decoded JSON. Objects keep their member order, on which their collation depends.
-type value struct {
-	kind     valueKind
-	number   float64 // a number, or 0 or 1 for a boolean
-	text     string  // a string, or the text of a number
-	names    []string
-	elements []value // array elements, or the member values parallel to names
-}
+// A value is validated JSON text. Only the parts that a selector names are ever decoded.
+type value = []byte
 
-func decodeValue(data []byte) (value, error) {
-	return readValue(jsontext.NewDecoder(bytes.NewBuffer(data)))
-}
-
-func readValue(decoder *jsontext.Decoder) (value, error) {
-	token, err := decoder.ReadToken()
-	if err != nil {
-		return value{}, err
+func getKind(v value) valueKind {
+	if len(v) == 0 {
+		return kindNull
 	}
-	switch token.Kind() {
+	switch v[0] {
 	case 'n':
-		return value{kind: kindNull}, nil
-	case 'f':
-		return value{kind: kindBoolean}, nil
-	case 't':
-		return value{kind: kindBoolean, number: 1}, nil
+		return kindNull
+	case 't', 'f':
+		return kindBoolean
 	case '"':
-		return value{kind: kindString, text: token.String()}, nil
-	case '0':
-		number, _ := strconv.ParseFloat(token.String(), 64) // out of range gives an infinity
-		return value{kind: kindNumber, number: number, text: token.String()}, nil
+		return kindString
 	case '[':
-		return readContainer(decoder, kindArray, ']')
-	default:
-		return readContainer(decoder, kindObject, '}')
+		return kindArray
+	case '{':
+		return kindObject
 	}
+	return kindNumber
 }
 
-func readContainer(decoder *jsontext.Decoder, kind valueKind, closing jsontext.Kind) (value, error) {
-	container := value{kind: kind}
-	for decoder.PeekKind() != closing {
-		if kind == kindObject {
-			name, err := decoder.ReadToken()
-			if err != nil {
-				return value{}, err
-			}
-			container.names = append(container.names, name.String())
-		}
-		element, err := readValue(decoder)
-		if err != nil {
-			return value{}, err
-		}
-		container.elements = append(container.elements, element)
-	}
-	_, err := decoder.ReadToken()
-	return container, err
-}
-
-// getInteger returns a number that is written as an integer and fits in 64 bits.
-func (v value) getInteger() (integer int64, ok bool) {
-	if v.kind != kindNumber {
+// parseInteger returns a number that is written as an integer and fits in 64 bits.
+func parseInteger(v value) (integer int64, ok bool) {
+	if getKind(v) != kindNumber {
 		return 0, false
 	}
-	integer, err := strconv.ParseInt(v.text, 10, 64)
+	integer, err := strconv.ParseInt(string(v), 10, 64)
 	return integer, err == nil
+}
+
+func listElements(v value) []value { return slices.Collect(document.IterateElements(v)) }
+
+func containsElement(v value, test predicate) bool {
+	for element := range document.IterateElements(v) {
+		if test(element) {
+			return true
+		}
+	}
+	return false
+}
+
+// A Path names a field by its member names and array indexes, outermost first.
+type Path []string
+
+// ParsePath splits name at each dot that no backslash precedes.
+func ParsePath(name string) (Path, error) {
+	var path Path
+	var component []byte
+	for offset := 0; offset < len(name); offset++ {
+		switch {
+		case name[offset] == '.':
+			path, component = append(path, string(component)), nil
+		case name[offset] == '\\' && offset+1 < len(name):
+			offset++
+			fallthrough
+		default:
+			component = append(component, name[offset])
+		}
+	}
+	if path = append(path, string(component)); slices.Contains(path, "") {
+		return nil, fmt.Errorf("field name %.200q has an empty component", name)
+	}
+	return path, nil
 }
 
 type lookupResult int
@@ -101,73 +96,39 @@ const (
 	lookupInvalid              // the path enters a scalar or leaves an array's bounds
 )
 
-func (v value) lookupPath(path []string) (value, lookupResult) {
-	for _, name := range path {
-		switch v.kind {
-		case kindObject:
-			index := slices.Index(v.names, name)
-			if index < 0 {
-				return value{}, lookupMissing
-			}
-			v = v.elements[index]
-		case kindArray:
-			index, err := strconv.Atoi(name)
-			if err != nil || index < 0 || index >= len(v.elements) {
-				return value{}, lookupInvalid
-			}
-			v = v.elements[index]
-		default:
-			return value{}, lookupInvalid
+// Find returns the JSON text of the field in a validated document, or nil.
+func (p Path) Find(document []byte) []byte {
+	field, _ := p.lookUp(document)
+	return field
+}
+
+func (p Path) lookUp(v value) (value, lookupResult) {
+	for _, name := range p {
+		isObject := getKind(v) == kindObject
+		if v = findChild(v, name); v == nil && isObject {
+			return nil, lookupMissing
+		} else if v == nil {
+			return nil, lookupInvalid
 		}
 	}
 	return v, lookupFound
 }
 
-var collatorPool = sync.Pool{New: func() any { return collate.New(language.Und) }}
-
-// compareStrings uses the Unicode Collation Algorithm, as CouchDB does.
-func compareStrings(a, b string) int {
-	if a == b {
-		return 0
-	}
-	collator := collatorPool.Get().(*collate.Collator)
-	defer collatorPool.Put(collator)
-	return collator.CompareString(a, b)
-}
-
-func compareValues(a, b value) int {
-	if a.kind != b.kind {
-		return cmp.Compare(a.kind, b.kind)
-	}
-	switch a.kind {
-	case kindString:
-		return compareStrings(a.text, b.text)
-	case kindArray, kindObject:
-		for index := range min(len(a.elements), len(b.elements)) {
-			if a.kind == kindObject {
-				if order := compareStrings(a.names[index], b.names[index]); order != 0 {
-					return order
-				}
-			}
-			if order := compareValues(a.elements[index], b.elements[index]); order != 0 {
-				return order
-			}
+func findChild(parent value, name string) value {
+	for memberName, member := range document.IterateMembers(parent) {
+		if string(memberName) == name {
+			return member
 		}
-		return cmp.Compare(len(a.elements), len(b.elements))
-	default:
-		if a.number == b.number && a.number != 0 && a.isInteger() && b.isInteger() {
-			// Distinct integers above 2^53 can round to one float64. They have the same sign.
-			return cmp.Compare(a.number, 0) * cmp.Or(cmp.Compare(len(a.text), len(b.text)), cmp.Compare(a.text, b.text))
-		}
-		return cmp.Compare(a.number, b.number)
 	}
-}
-
-// isInteger reports whether v is a number without a fraction or an exponent.
-func (v value) isInteger() bool {
-	return v.kind == kindNumber && !strings.ContainsAny(v.text, ".eE")
-}
-
-func containsValue(list []value, target value) bool {
-	return slices.ContainsFunc(list, func(element value) bool { return compareValues(element, target) == 0 })
+	if getKind(parent) != kindArray {
+		return nil
+	}
+	index, err := strconv.Atoi(name)
+	for element := range document.IterateElements(parent) {
+		if index == 0 && err == nil {
+			return element
+		}
+		index--
+	}
+	return nil
 }
