@@ -35,12 +35,12 @@ func (l *link) removePeerSession(session *peerSession) {
 
 // recordSession sets the callbacks through which a session of group with server updates the status.
 func (l *link) recordSession(options *replicate.ClientOptions, group *serverGroup, server string, onProgress func(replicate.Progress)) {
-	recorder := &uploadRecorder{link: l}
+	recorder := &uploadRecorder{link: l, continuous: group.continuous}
 	options.OnSubscribe, options.OnAcknowledgement = recorder.recordSubscribe, recorder.recordAcknowledgement
 	options.OnUploaded = recorder.recordUploadedSequence
 	options.OnNotice = func(m *protocol.Notice) {
 		l.mutex.Lock()
-		isDuplicate := group.continuous != nil && group.continuous.connected && group.continuous.epoch == recorder.epoch
+		isDuplicate := recorder.isDuplicateLocked()
 		l.mutex.Unlock()
 		// No later notice would withdraw one from a peer hub, or one that the continuous session has overtaken.
 		if !group.isPeer && !isDuplicate {

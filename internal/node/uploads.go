@@ -16,8 +16,17 @@ type uploadRecorder struct {
 	// peer and epoch are the server's, from recordHello on.
 	peer  *protocol.Hello
 	epoch uint64
+	// continuous is set in a one-shot session beside a continuous one.
+	continuous *serverGroup
 
+	// acknowledgement is the latest, or nil. link.mutex guards it.
+	acknowledgement   *protocol.Acknowledgement
 	hasReceivedNotice bool
+}
+
+// isDuplicateLocked tells that the continuous session is connected to the same server.
+func (r *uploadRecorder) isDuplicateLocked() bool {
+	return r.continuous != nil && r.continuous.connected && r.continuous.epoch == r.epoch
 }
 
 // update applies change under the link's mutex.
@@ -38,6 +47,12 @@ func (r *uploadRecorder) recordHello(serverURL string, peer *protocol.Hello, mar
 		l.stored.Ledger = l.stored.Ledger.AddHello(serverURL, peer.Epochs, l.describeServersLocked()).SetHub(r.epoch, peer.Role == string(RoleHub))
 		if !(peer.Capabilities &^ l.node.options.Tuning.DisabledCapabilities).Has(protocol.CapabilityNotices) {
 			l.stored.Ledger = l.stored.Ledger.AddRelayedRefusals(r.epoch, uploads.Refusals{})
+		}
+		// A delayed Hello of an earlier epoch may have replaced the record, and an idle session repeats no acknowledgement.
+		for _, other := range l.peerSessions[r.epoch] {
+			if other.acknowledgement != nil {
+				l.stored.Ledger = l.stored.Ledger.AddAcknowledgement(r.epoch, other.acknowledgement)
+			}
 		}
 		markConnected()
 	})
@@ -66,7 +81,11 @@ func (r *uploadRecorder) recordAcknowledgement(m *protocol.Acknowledgement) {
 	r.link.recordReplicas(r.peer, m)
 	r.update(func(stored *storedStatus) {
 		r.raiseUploadedSequence(stored, m.Through)
-		stored.Ledger = stored.Ledger.AddAcknowledgement(r.epoch, m)
+		// A one-shot session retries no refusal, so it may report one that the continuous session has resolved.
+		if r.isDuplicateLocked() && stored.Ledger.Supersedes(r.epoch, m) {
+			return
+		}
+		stored.Ledger, r.acknowledgement = stored.Ledger.AddAcknowledgement(r.epoch, m), m
 		if m.Settled {
 			r.link.settledLedger = stored.Ledger
 		}

@@ -118,15 +118,29 @@ func (l Ledger) AddCheckpoint(epoch, position uint64, servers Servers) Ledger {
 	})
 }
 
+func countDeferred(m *protocol.Acknowledgement) int {
+	return max(len(m.Deferred), int(min(m.DeferredCount, maxCount)))
+}
+
+func (r *Record) supersedes(m *protocol.Acknowledgement) bool {
+	return r.isSettled && m.Through == r.Through && countDeferred(m) >= r.UnmergedCount
+}
+
+// Supersedes tells whether the server of epoch has settled at the position of m, with no more documents unmerged.
+func (l Ledger) Supersedes(epoch uint64, m *protocol.Acknowledgement) bool {
+	index := l.findRecord(epoch)
+	return index >= 0 && l[index].supersedes(m)
+}
+
 // AddAcknowledgement ignores one that a concurrent session has overtaken.
 func (l Ledger) AddAcknowledgement(epoch uint64, m *protocol.Acknowledgement) Ledger {
 	l = l.updateRecord(epoch, func(r *Record) {
 		if m.Through < r.Through {
 			return
 		}
-		unmerged, count := replicate.ConvertDeferred(m.Deferred), max(len(m.Deferred), int(min(m.DeferredCount, maxCount)))
+		unmerged, count := replicate.ConvertDeferred(m.Deferred), countDeferred(m)
 		// A one-shot session may end while it transfers a document that a concurrent session has already delivered.
-		if r.isSettled && !m.Settled && m.Through == r.Through && count >= r.UnmergedCount {
+		if !m.Settled && r.supersedes(m) {
 			return
 		}
 		// The list is sorted, so a truncated one says nothing of the refusals after its end.
