@@ -104,7 +104,7 @@ func (h *Handle) awaitsVerification(id string) bool {
 }
 
 // checkCoverage reports whether this node has every edit of incoming. isCovered is false if the sender
-// expects the document in a channel whose feed here would never list it. A covered transfer can
+// expects a live document in a channel whose feed here would never list it. A covered transfer can
 // still need a merge: the sender may know that a leaf is a pruned ancestor of another, or have omitted channels.
 func (h *Handle) checkCoverage(incoming *Incoming) (isCovered, needsMerge bool) {
 	transfer, err := revtree.DecodeTransfer(incoming.Transfer)
@@ -113,7 +113,7 @@ func (h *Handle) checkCoverage(incoming *Incoming) (isCovered, needsMerge bool) 
 	}
 	err = h.database.readLocked(incoming.ID, func(r *reader, pointer *layout.Header) error {
 		known := layout.NewChannelSet(pointer.Channels.GetHistory(), false)
-		if !pointer.Exists() || slices.ContainsFunc(transfer.ChannelHistory(), func(channel string) bool {
+		if !pointer.Exists() || transfer.HasLiveLeaf() && slices.ContainsFunc(transfer.ChannelHistory(), func(channel string) bool {
 			return h.read.Contains([]byte(channel)) && !known.Contains([]byte(channel))
 		}) {
 			return nil

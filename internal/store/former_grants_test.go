@@ -117,3 +117,16 @@ func TestDepotDoesNotRouteATombstoneOfALostGrant(t *testing.T) {
 	tablet.apply(Edit{ID: "a", Parent: tablet.put("a", "1", "old"), Deleted: true})
 	require.ErrorIs(t, copyDocument(t, tablet.Handle, depot.db.WithAccess(buildAccess("new")), "a", false).Err, ErrForbidden)
 }
+
+func TestTombstoneThatArrivedThroughADepotIsNotRefused(t *testing.T) {
+	hub, tablet := newFixture(t), newFixture(t)
+	hub.put("a", "1", "foreign")
+	tablet.apply(Edit{ID: "a", Parent: tablet.put("a", "claim", "crew"), Deleted: true})
+	server := hub.db.WithAccess(buildAccess("crew"))
+	require.ErrorIs(t, copyDocument(t, tablet.Handle, server, "a", false).Err, ErrForbidden)
+
+	// The depot may not write "crew", so the hub omits it from the history.
+	require.NoError(t, copyDocument(t, tablet.Handle, hub.db.WithAccess(buildAccess("foreign")), "a", false).Err)
+	requireEqual(t, "result", copyDocument(t, tablet.Handle, server, "a", false), MergeResult{})
+	requireEqual(t, "feed of the omitted channel", scanAll(t, hub.Handle, "crew"), nil)
+}
