@@ -23,6 +23,13 @@ func (e *Engine) IsLevelZeroDue() bool {
 	return 2*int(e.Metrics().Levels[0].Sublevels) >= e.options.Tuning.getL0CompactionThreshold()
 }
 
+// isLevelZeroNegligible tells that compactions can wait for the next flush or request. Each Open flushes the few
+// keys of the log, which span the base level, so that every second restart of an idle hub would rewrite that level.
+func (e *Engine) isLevelZeroNegligible() bool {
+	level, tuning := e.Metrics().Levels[0], e.options.Tuning
+	return !tuning.IsSmall && e.IsLevelZeroDue() && level.TablesSize < minReclaimBytes && int(level.Sublevels) < 2*tuning.getL0CompactionThreshold()
+}
+
 // ListTables returns the tables of each level.
 func (e *Engine) ListTables() ([][]pebble.SSTableInfo, error) { return e.db.SSTables() }
 
@@ -39,6 +46,7 @@ func (e *Engine) Compact(ctx context.Context, lower, upper []byte) error {
 }
 
 func (e *Engine) compact(ctx context.Context, lower, upper []byte) error {
+	e.scheduler.resume()
 	return errors.Join(e.db.Compact(ctx, lower, upper, false), e.Failure.Err())
 }
 

@@ -92,7 +92,10 @@ func Open(settings Options) (*Engine, error) {
 			// Pebble retries failed background work without any backoff.
 			e.Failure.Set(ClassifyError(err))
 		},
-		FlushEnd:        func(pebble.FlushInfo) { e.scheduler.pacing.Load().end() },
+		FlushEnd: func(pebble.FlushInfo) {
+			e.scheduler.pacing.Load().end()
+			e.scheduler.resume()
+		},
 		DataCorruption:  e.reportCorruptFile,
 		WriteStallBegin: func(pebble.WriteStallBeginInfo) { settings.Counters.WriteStallCount.Add(1) },
 	}
@@ -108,6 +111,7 @@ func Open(settings Options) (*Engine, error) {
 		_ = e.closePebble() // err is the cause of any error here
 		return nil, fmt.Errorf("open %s: %w", settings.Directory, ClassifyError(err))
 	}
+	e.scheduler.isPostponed.Store(e.isLevelZeroNegligible())
 	e.startSyncLoop(e)
 	return e, nil
 }

@@ -16,10 +16,12 @@ type compactionScheduler struct {
 	db           pebble.DBForCompaction
 	runningCount atomic.Int64
 	isEnabled    atomic.Bool
-	pacing       atomic.Pointer[pacing]
-	wake         chan struct{}
-	stop         chan struct{}
-	stopped      chan struct{}
+	// isPostponed withholds all grants until resume.
+	isPostponed atomic.Bool
+	pacing      atomic.Pointer[pacing]
+	wake        chan struct{}
+	stop        chan struct{}
+	stopped     chan struct{}
 }
 
 func newCompactionScheduler() *compactionScheduler {
@@ -35,6 +37,12 @@ func (s *compactionScheduler) Register(_ int, db pebble.DBForCompaction) {
 func (s *compactionScheduler) enable() {
 	s.isEnabled.Store(true)
 	notify.Send(s.wake)
+}
+
+func (s *compactionScheduler) resume() {
+	if s.isPostponed.Swap(false) {
+		notify.Send(s.wake)
+	}
 }
 
 func (s *compactionScheduler) Unregister() {
@@ -55,7 +63,7 @@ func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle)
 }
 
 func (s *compactionScheduler) reserveSlot() bool {
-	if !s.isEnabled.Load() {
+	if !s.isEnabled.Load() || s.isPostponed.Load() {
 		return false
 	}
 	count := s.runningCount.Load()
