@@ -300,10 +300,12 @@ func (l *link) prepareSession(group *serverGroup, continuous bool) replicate.Cli
 		Pull:       true,
 		Continuous: continuous, Linked: true,
 		// A one-shot session must not wait for the receive lock that a continuous one holds.
-		Peer:             group.isPeer && continuous,
-		SavesPower:       l.node.options.Role == RoleTablet,
-		PullChannels:     l.settings.Channels,
-		UploadedSequence: l.stored.UploadedSequence,
+		Peer: group.isPeer && continuous,
+		// A revocation that is still in transfer must not count as a later change.
+		KeepsInitialPosition: l.settings.Database != authDatabase,
+		SavesPower:           l.node.options.Role == RoleTablet,
+		PullChannels:         l.settings.Channels,
+		UploadedSequence:     l.stored.UploadedSequence,
 	}
 	options.ReplicaID = l.stored.ReplicaID
 	if !group.isPeer {

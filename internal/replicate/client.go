@@ -67,6 +67,8 @@ type serverState struct {
 	// deliveries is valid for the server's epoch.
 	deliveries *deliveries
 	epoch      uint64
+	// initialPosition is that of the latest session which reached the end of the server's feed, or nil.
+	initialPosition *initialPosition
 	// pushPosition is the server's checkpoint of this node's feed when the last session began.
 	pushPosition uint64
 	// needsChannelLists tells that the server lacks CapabilityChannelDigest.

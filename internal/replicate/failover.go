@@ -114,7 +114,7 @@ func (c *Client) recordOutcome(dial dialResult, result Result, err error) {
 	c.hasOnlyLocalFailures = c.hasOnlyLocalFailures && remote.IsLocalFailure(dial.err)
 	if result.hasSettled || hasProgressed(result, err) {
 		c.dialer.timeoutCount = 0
-	} else if errors.Is(err, ErrStalled) {
+	} else if errors.Is(err, ErrStalled) && !result.wasStandby {
 		c.dialer.timeoutCount++
 	}
 	response, isResponse := errors.AsType[*remote.StatusError](err)

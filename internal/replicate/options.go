@@ -47,6 +47,8 @@ type ClientOptions struct {
 	Linked bool
 	// Peer tells that the server is another hub.
 	Peer bool
+	// KeepsInitialPosition lets Direction.HasInitialChanges refer to the first of consecutive interrupted sessions.
+	KeepsInitialPosition bool
 	// SavesPower asks for rare heartbeats once caught up, at the cost of noticing a dead link later.
 	SavesPower bool
 	// UploadedSequence is the sequence number up to which an upstream has acknowledged the
@@ -109,6 +111,8 @@ type Result struct {
 	UnsubscribedChannels []string `json:"unsubscribed_channels,omitempty"`
 
 	hasAdvanced bool
+	// wasStandby tells that a peer hub answered, but sent its feed in the other session. No timeout was then too short.
+	wasStandby bool
 	// reconnectWindow is the server's last Heartbeat.ReconnectMilliseconds.
 	reconnectWindow time.Duration
 }

@@ -70,7 +70,7 @@ func (a *acknowledger) acknowledge(settled bool, delivery *protocol.Delivery) er
 	if hasDelivered {
 		a.deliveredThrough = delivery.Through
 	}
-	hasInitialChanges := delivery != nil && a.checkpoint.firstFeedEnd != nil && delivery.Through >= *a.checkpoint.firstFeedEnd
+	hasInitialChanges := a.checkpoint.initialPosition.recordDelivery(delivery)
 	a.sent, a.sendTime, a.checkpoint.isReportStale = message, time.Now(), false
 	// The acknowledgement is queued first, because a settled pull lets the sender end the session.
 	if err := tryEnqueue(a.outbox, new(message)); err != nil {

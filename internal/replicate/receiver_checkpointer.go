@@ -1,8 +1,6 @@
 package replicate
 
 import (
-	"cmp"
-
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -24,8 +22,8 @@ type checkpointer struct {
 	position protocol.Acknowledgement
 	// feedComplete tells that the page at position reached the end of the peer's feed.
 	feedComplete, feedAcknowledged bool
-	// firstFeedEnd is the position of the first such page of the session, or nil.
-	firstFeedEnd *uint64
+	// initialPosition is nil until the first such page of the session.
+	initialPosition *initialPosition
 	// isReportStale tells that a document was merged or deferred since the last acknowledgement.
 	isReportStale bool
 	doneCount     uint64
@@ -104,6 +102,8 @@ func (c *checkpointer) completePage(page *protocol.Offers) {
 	c.position.Through, c.feedComplete = page.Through, page.Complete
 	if page.Complete {
 		c.delivery.feedEnd = page.Through
-		c.firstFeedEnd = cmp.Or(c.firstFeedEnd, &page.Through)
+		if c.initialPosition == nil {
+			c.initialPosition = c.selectInitialPosition(page.Through)
+		}
 	}
 }

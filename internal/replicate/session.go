@@ -163,7 +163,7 @@ func (s *session) run(parent context.Context, conn net.Conn) (Result, error) {
 	result.Push.unreportedCount = s.sentDocumentCount.Load() - result.Push.Done
 	result.hasAdvanced = s.hasAdvanced.Load()
 	if s.peer != nil {
-		result.Peer = s.peer.Name
+		result.Peer, result.wasStandby = s.peer.Name, s.local.Peer && result.Pull.lacksTotal
 	}
 	var reason *peerCloseError
 	endedByClient := errors.Is(err, io.EOF) || errors.As(err, &reason) && reason.Code == protocol.CloseNormal
