@@ -25,7 +25,8 @@ type importResult struct {
 }
 
 func newImportCommand(g *globalOptions) *cobra.Command {
-	return g.newClientCommand(&cobra.Command{
+	var mayBeEdited bool
+	command := g.newClientCommand(&cobra.Command{
 		Use:     "import DATABASE [FILE]",
 		GroupID: groupDocuments,
 		Short:   "Write documents from JSON Lines, or from a CouchDB or PouchDB export",
@@ -36,6 +37,8 @@ _bulk_get or _bulk_docs.
 A document that is new to the database keeps its _rev, unless it was edited after "coppice export".
 Otherwise _rev names the revision that it replaces, unless the content is the same. A document
 with _revisions is merged as a replicated revision. One without _id gets a generated id.
+If you have edited another tool's export, pass --edited: replication discards new content under
+a revision id that it has superseded.
 
 A file is validated first, so invalid input changes nothing. A stream stops at invalid input.
 Documents that the server refuses are reported, and the others are written.`,
@@ -53,12 +56,13 @@ Documents that the server refuses are reported, and the others are written.`,
 		if err != nil {
 			return fmt.Errorf("%w; nothing was imported", err)
 		}
-		writer := &importWriter{client: c, database: arguments[0], diagnostics: g.command.ErrOrStderr()}
+		writer := &importWriter{client: c, database: arguments[0], diagnostics: g.command.ErrOrStderr(), mayBeEdited: mayBeEdited}
 		summary := dump.Summary{IsReplicated: isReplicated} // new_edits may follow the documents
 		err = readImport(ctx, dump.ReadLatest, input, &summary, func(record dump.Record) error { return writer.add(ctx, record, summary.IsReplicated) })
 		if err := errors.Join(err, writer.finish(ctx)); err != nil {
 			return fmt.Errorf("%w; %d documents were imported", err, writer.result.Imported)
 		}
+		writer.reportUnverified()
 		result := writer.result
 		result.Omitted, result.Superseded = summary.OmittedCount, summary.SupersededCount
 		err = g.printResult(g.command, result, result.printText)
@@ -67,6 +71,8 @@ Documents that the server refuses are reported, and the others are written.`,
 		}
 		return err
 	})
+	command.Flags().BoolVar(&mayBeEdited, "edited", false, "give a new revision to each document that cannot be verified against its _rev")
+	return command
 }
 
 func (r importResult) printText(w io.Writer) {

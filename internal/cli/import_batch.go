@@ -33,9 +33,22 @@ type importEntry struct {
 	// isReplicated stores Revision as it is. Otherwise Revision is the parent of a new edit.
 	isReplicated bool
 	isUnchanged  bool
-	// isEdited is set if the document was changed after its export, and so is stored as a child of its _rev.
-	isEdited bool
-	refusal  client.WriteResult
+	// matchesLeaf tells that a replicated entry is already stored with the same content.
+	matchesLeaf bool
+	// mayBeEdited makes an unverified document count as edited. An edited one is stored as a child of its _rev.
+	mayBeEdited bool
+	verdict     dump.Verdict
+	refusal     client.WriteResult
+}
+
+// selectRevision gives a replicated entry a new revision if it was edited.
+func (e *importEntry) selectRevision() {
+	if !e.matchesLeaf && e.verdict != dump.Edited {
+		e.verdict = dump.VerifyContent(e.Record)
+	}
+	if e.verdict == dump.Edited || e.verdict == dump.Unverified && e.mayBeEdited {
+		e.Record, e.verdict = dump.ConvertToChild(e.Record), dump.Edited
+	}
 }
 
 func (e *importEntry) hasValidationFunction() bool {
@@ -90,7 +103,7 @@ func (b *importBatch) send(ctx context.Context) error {
 		switch {
 		case entry.isUnchanged, entry.refusal.Error != "":
 		case entry.isReplicated:
-			entry.Record, entry.isEdited = dump.ConvertEdit(entry.Record)
+			entry.selectRevision()
 			replicated = append(replicated, entry)
 		case entry.hasValidationFunction(): // would fail the whole request
 			entry.refusal = client.WriteResult{Error: "not_implemented", Reason: edit.ErrValidationFunction.Error()}
@@ -150,8 +163,12 @@ func (b *importBatch) compareWithLeaves(ctx context.Context, keys []revisionKey)
 		case entry == nil:
 		case !b.isReplicated:
 			entry.isReplicated, entry.isUnchanged = false, hasSameContent(entry.Text, leaf.Text)
-		case !hasSameContent(entry.Text, leaf.Text):
-			entry.refusal = client.WriteResult{Error: "different_content", Reason: "the revision is stored with other content; to edit it, omit _revisions and new_edits"}
+		case hasSameContent(entry.Text, leaf.Text):
+			entry.matchesLeaf = true
+		case entry.mayBeEdited:
+			entry.verdict = dump.Edited
+		default:
+			entry.refusal = client.WriteResult{Error: "different_content", Reason: "the revision is stored with other content; to edit it, pass --edited, or omit _revisions and new_edits"}
 		}
 		return nil
 	})

@@ -22,12 +22,16 @@ type importWriter struct {
 	client      *client.Client
 	database    string
 	diagnostics io.Writer
+	// mayBeEdited is that of each importEntry.
+	mayBeEdited bool
 
 	previous revisionKey // of the latest document
 	filling  *importBatch
 	inFlight []*importBatch // oldest first
 	result   importResult
 	exitCode int // of the first refusal
+	// unverifiedCount counts the imported documents with the verdict dump.Unverified.
+	unverifiedCount int
 }
 
 // add queues record. With isReplicated, its _rev is stored even if it has no _revisions.
@@ -35,6 +39,7 @@ func (w *importWriter) add(ctx context.Context, record dump.Record, isReplicated
 	key := revisionKey{record.ID, record.Revision}
 	entry := &importEntry{
 		Record:       record,
+		mayBeEdited:  w.mayBeEdited,
 		isReplicated: record.HasHistory || isReplicated && !key.Revision.IsZero(),
 		isSibling:    key.ID == w.previous.ID && key != w.previous && !key.Revision.IsZero() && !w.previous.Revision.IsZero(),
 	}
@@ -86,12 +91,15 @@ func (w *importWriter) collectOldestBatch() error {
 			continue
 		}
 		w.result.Imported++
-		if entry.isEdited {
+		switch entry.verdict {
+		case dump.Edited:
 			w.result.Edited++
+		case dump.Unverified:
+			w.unverifiedCount++
 		}
 		if entry.isUnchanged {
 			w.result.Unchanged++
-		} else if entry.isReplicated && !entry.HasHistory && entry.Revision.Generation() > 1 && (!entry.isEdited || entry.Revision.Generation() > 2) {
+		} else if entry.isReplicated && !entry.HasHistory && entry.Revision.Generation() > 1 && (entry.verdict != dump.Edited || entry.Revision.Generation() > 2) {
 			w.result.WithoutHistory++
 		}
 		if entry.hasValidationFunction() {
@@ -99,6 +107,13 @@ func (w *importWriter) collectOldestBatch() error {
 		}
 	}
 	return nil
+}
+
+func (w *importWriter) reportUnverified() {
+	if w.unverifiedCount > 0 {
+		fmt.Fprintf(w.diagnostics, "%d documents cannot be verified against their _rev. If you have edited them, a later revision "+
+			"will discard the edits; to keep those, import the file with --edited into a new database.\n", w.unverifiedCount)
+	}
 }
 
 func (w *importWriter) reportRefusal(entry *importEntry) {

@@ -17,14 +17,25 @@ import (
 // exported document carries a checksum, in _revs_info, which CouchDB, PouchDB and Coppice ignore in a write.
 const checksumPrefix = "checksum-"
 
-// computeChild returns the id that the content of parsed has as a new edit of its revision.
-func computeChild(parsed *document.Parsed) revtree.RevisionID {
+// A Verdict tells whether the content of a record is that of its revision.
+type Verdict int
+
+// The verdicts. A record is unverified if it has no checksum, and either lacks its parent or has an id that
+// Coppice would not compute. An edit then looks like a revision of a stock peer.
+const (
+	Unedited Verdict = iota
+	Edited
+	Unverified
+)
+
+// computeChild returns the id that the content of parsed has as a new edit of parent.
+func computeChild(parent revtree.RevisionID, parsed *document.Parsed) revtree.RevisionID {
 	attachments := make([]revtree.Attachment, len(parsed.Attachments))
 	for index, input := range parsed.Attachments {
 		attachments[index] = revtree.Attachment{Name: input.Name, ContentType: input.ContentType, SHA256: sha256.Sum256(input.Data)}
 	}
 	slices.SortFunc(attachments, func(a, b revtree.Attachment) int { return strings.Compare(a.Name, b.Name) })
-	return document.ComputeRevisionID(parsed.Revision, parsed.Deleted, parsed.Body, attachments)
+	return document.ComputeRevisionID(parent, parsed.Deleted, parsed.Body, attachments)
 }
 
 // AppendWithChecksum appends text, a document as a node renders it, with its checksum after _rev.
@@ -37,28 +48,43 @@ func AppendWithChecksum(dst, text []byte) []byte {
 		return append(dst, text...)
 	}
 	dst = append(append(append(dst, head...), revisionMember...), `,"_revs_info":"`+checksumPrefix...)
-	return append(append(computeChild(&parsed).AppendHash(dst), '"'), tail...)
+	return append(append(computeChild(parsed.Revision, &parsed).AppendHash(dst), '"'), tail...)
 }
 
-// ConvertEdit returns record unchanged, unless it has a checksum and was edited since. It then
-// returns the same content as a child of the exported revision, with _revisions.
-func ConvertEdit(record Record) (converted Record, isEdited bool) {
-	if !bytes.Contains(record.Text, []byte(`"_revs_info"`)) {
-		return record, false
+// VerifyContent compares record, which has a revision, with its checksum or else with its id.
+func VerifyContent(record Record) Verdict {
+	checksum, hasChecksum := "", false
+	if bytes.Contains(record.Text, []byte(`"_revs_info"`)) {
+		checksum, hasChecksum = strings.CutPrefix(decodeString(decodeMembers(record.Text)["_revs_info"]), checksumPrefix)
 	}
-	checksum, hasChecksum := strings.CutPrefix(decodeString(decodeMembers(record.Text)["_revs_info"]), checksumPrefix)
+	if !hasChecksum && !record.HasHistory && record.Revision.Generation() > 1 {
+		return Unverified
+	}
 	parsed, _ := document.ParseValue(record.Text) // Read has validated it
-	child := computeChild(&parsed)
-	if !hasChecksum || checksum == child.Hash() {
-		return record, false
+	var parent revtree.RevisionID
+	if len(parsed.Path) > 1 {
+		parent = parsed.Path[1]
 	}
+	switch {
+	case hasChecksum && checksum != computeChild(parsed.Revision, &parsed).Hash():
+		return Edited
+	case hasChecksum || computeChild(parent, &parsed) == parsed.Revision:
+		return Unedited
+	}
+	return Unverified
+}
+
+// ConvertToChild returns the content of record as a child of its revision, with _revisions.
+func ConvertToChild(record Record) Record {
+	parsed, _ := document.ParseValue(record.Text) // Read has validated it
+	child := computeChild(parsed.Revision, &parsed)
 	path := []revtree.RevisionID{child, parsed.Revision}
 	if parsed.Path != nil {
 		path = append(path[:1], parsed.Path...)
 	}
 	text := document.AppendJSON(nil, parsed.ID, &revtree.Leaf{ID: child, Deleted: parsed.Deleted, Body: parsed.Body}, document.RenderOptions{Path: path})
 	record.Revision, record.Text = child, append(appendAttachments(text[:len(text)-1], parsed.Attachments), '}')
-	return record, true
+	return record
 }
 
 // appendAttachments omits revpos and digest, which describe the content before the edit.

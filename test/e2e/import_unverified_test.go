@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -32,5 +34,42 @@ func TestEditedExportWithoutChecksumNeverReplacesALeafSilently(t *testing.T) {
 		runOnNode(t, hub, 0, "import", staging, editedPath)
 		require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPost, "/_replicate", map[string]string{"source": staging, "target": origin}, nil))
 		expectText(t, runOnNode(t, hub, 0, "export", origin, "--history"), "june", "july")
+	}
+}
+
+func TestEditedExportWithoutChecksumIsReportedOrKept(t *testing.T) {
+	t.Parallel()
+	hub, checksum := startHub(t), regexp.MustCompile(`"_revs_info":"[^"]*",`)
+	for name, test := range map[string]struct {
+		flags []string
+		// Without its parent, the unedited second revision cannot be verified either.
+		unverifiedCount int
+	}{"winners": {nil, 2}, "history": {[]string{"--history"}, 1}} {
+		origin, staging, copied := name+"-origin", name+"-staging", name+"-copy"
+		for _, database := range []string{origin, staging, copied} {
+			runOnNode(t, hub, 0, "create", database)
+		}
+		revisions := map[string]string{}
+		writeDocument := func(id, members string) {
+			var response client.WriteResult
+			require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPut, "/"+origin+"/"+id+revisions[id], []byte("{"+members+"}"), &response))
+			revisions[id] = "?rev=" + response.Revision
+		}
+		writeDocument("edited", `"due":"june"`)
+		writeDocument("first", `"_attachments":{"p":{"content_type":"image/png","data":"aGk="}}`)
+		writeDocument("second", `"n":1`)
+		writeDocument("second", `"n":2`)
+		exported := checksum.ReplaceAllString(runOnNode(t, hub, 0, append([]string{"export", origin}, test.flags...)...), "")
+		editedPath := writeTemporaryFile(t, strings.ReplaceAll(exported, "june", "july"))
+		writeDocument("edited", `"due":"june","visits":1`)
+
+		expectText(t, runOnNode(t, hub, 0, "import", copied, editedPath), fmt.Sprint(test.unverifiedCount, " documents cannot be verified"))
+		expectText(t, runOnNode(t, hub, 0, "import", staging, editedPath, "--edited", "--json"), fmt.Sprint(`"edited":`, test.unverifiedCount))
+		require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPost, "/_replicate", map[string]string{"source": staging, "target": origin}, nil))
+		leaves := runOnNode(t, hub, 0, "export", origin, "--history")
+		expectText(t, leaves, `"visits":1`, "july")
+		if leafCount := strings.Count(leaves, "\n") + 1; leafCount != 4 {
+			t.Errorf("%s has %d leaves, expected a conflict only for the edited document:\n%s", origin, leafCount, leaves)
+		}
 	}
 }
