@@ -14,7 +14,13 @@ import (
 
 const maxPooledBufferBytes = 1 << 20
 
-var hashInputPool = sync.Pool{New: func() any { return new([]byte) }}
+// A revisionHasher holds the scratch space of computeRevisionHash.
+type revisionHasher struct {
+	canonicalizer
+	input []byte
+}
+
+var revisionHashers = sync.Pool{New: func() any { return new(revisionHasher) }}
 
 // ComputeRevisionID returns the id of the edit that extends parent (zero for a new document).
 // body must be a Parsed.Body or have passed ValidateBody; attachments must be sorted by name.
@@ -27,8 +33,8 @@ func ComputeRevisionID(parent revtree.RevisionID, deleted bool, body []byte, att
 }
 
 func computeRevisionHash(parent revtree.RevisionID, deleted bool, body []byte, attachments []revtree.Attachment) [16]byte {
-	buffer := hashInputPool.Get().(*[]byte)
-	input := (*buffer)[:0]
+	hasher := revisionHashers.Get().(*revisionHasher)
+	input := hasher.input[:0]
 	parentText := ""
 	if !parent.IsZero() {
 		parentText = parent.String()
@@ -45,11 +51,10 @@ func computeRevisionHash(parent revtree.RevisionID, deleted bool, body []byte, a
 		input = appendLengthPrefixed(input, attachment.ContentType)
 		input = append(input, attachment.SHA256[:]...)
 	}
-	// body is validated, so this cannot fail, and need not search for duplicate names again.
-	*buffer, _ = jsontext.AppendFormat(input, body, jsontext.ReorderRawObjects(true), jsontext.AllowDuplicateNames(true))
-	sum := sha256.Sum256(*buffer)
-	if cap(*buffer) <= maxPooledBufferBytes {
-		hashInputPool.Put(buffer)
+	hasher.input = hasher.appendCanonical(input, body)
+	sum := sha256.Sum256(hasher.input)
+	if cap(hasher.input) <= maxPooledBufferBytes {
+		revisionHashers.Put(hasher)
 	}
 	return [16]byte(sum[:16])
 }
