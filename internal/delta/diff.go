@@ -25,7 +25,7 @@ func (m match) getNewEnd() int { return m.newStart + m.length }
 
 // A differ holds the scratch space of a diff, which takes time linear in the length of the bodies.
 type differ struct {
-	// windows maps the hash of a window of the old body to its offset plus 1.
+	// windows maps the hash of a window to its offset in the indexed part of the old body. An unused slot is 0.
 	windows             []int32
 	candidates, matches []match
 }
@@ -51,40 +51,61 @@ func (d *differ) findMatches(oldBody, newBody []byte) []match {
 
 type window struct{ low, high uint64 }
 
-func loadWindow(data []byte) window {
+func loadWindow(data []byte, offset int) window {
+	data = data[offset : offset+windowBytes : offset+windowBytes]
 	return window{binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:])}
 }
 
-func (w window) computeSlot(shift int) uint64 {
-	return (w.low*0x9e3779b97f4a7c15 + w.high*0xc2b2ae3d27d4eb4f) >> shift
+func (w window) equals(other window) bool { return (w.low^other.low)|(w.high^other.high) == 0 }
+
+func (w window) computeSlot(shift uint) uint64 {
+	return (w.low*0x9e3779b97f4a7c15 + w.high*0xc2b2ae3d27d4eb4f) >> (shift % 64)
 }
 
 // collectCandidates covers newBody[start:] greedily with matches anywhere in oldBody[start:].
 func (d *differ) collectCandidates(oldBody, newBody []byte, start int) {
-	stride := max(minStrideBytes, (len(oldBody)-start)/maxWindowCount)
-	slotBits := bits.Len(uint((len(oldBody)-start)/stride)) + 1
-	d.windows = slices.Grow(d.windows[:0], 1<<slotBits)[:1<<slotBits]
-	clear(d.windows)
-	for offset := len(oldBody) - windowBytes; offset >= start; offset -= stride {
-		d.windows[loadWindow(oldBody[offset:]).computeSlot(64-slotBits)] = int32(offset + 1)
-	}
+	oldBody, newBody = oldBody[start:], newBody[start:]
+	shift := d.indexWindows(oldBody)
 	d.candidates = d.candidates[:0]
-	last := match{length: start}
-	for newOffset := start; newOffset+windowBytes <= len(newBody); {
-		sought := loadWindow(newBody[newOffset:])
-		// Most edits replace a value with one of the same length.
-		oldOffset := newOffset + last.oldStart - last.newStart
-		if oldOffset+windowBytes > len(oldBody) || loadWindow(oldBody[oldOffset:]) != sought {
-			oldOffset = int(d.windows[sought.computeSlot(64-slotBits)]) - 1
+	for last := (match{}); ; {
+		oldOffset, newOffset := d.findWindow(oldBody, newBody, last, shift)
+		if newOffset < 0 {
+			return
 		}
-		if oldOffset < 0 || loadWindow(oldBody[oldOffset:]) != sought {
-			newOffset++
-			continue
-		}
-		before := countCommonSuffix(oldBody[start:oldOffset], newBody[last.getNewEnd():newOffset])
+		before := countCommonSuffix(oldBody[:oldOffset], newBody[last.getNewEnd():newOffset])
 		last = match{oldOffset - before, newOffset - before, before + countCommonPrefix(oldBody[oldOffset:], newBody[newOffset:])}
-		d.candidates, newOffset = append(d.candidates, last), last.getNewEnd()
+		d.candidates = append(d.candidates, match{start + last.oldStart, start + last.newStart, last.length})
 	}
+}
+
+// indexWindows fills d.windows, and returns the shift of their slots.
+func (d *differ) indexWindows(body []byte) (shift uint) {
+	stride := max(minStrideBytes, len(body)/maxWindowCount)
+	slotBits := bits.Len(uint(len(body)/stride)) + 1
+	windows, shift := slices.Grow(d.windows[:0], 1<<slotBits)[:1<<slotBits], uint(64-slotBits)
+	clear(windows)
+	for offset := len(body) - windowBytes; offset >= 0; offset -= stride {
+		windows[loadWindow(body, offset).computeSlot(shift)] = int32(offset)
+	}
+	d.windows = windows
+	return shift
+}
+
+// findWindow returns the first window of newBody after last that oldBody has too, or a negative newOffset.
+// An unused slot is compared like any other, because a branch on it would often be mispredicted.
+func (d *differ) findWindow(oldBody, newBody []byte, last match, shift uint) (oldOffset, newOffset int) {
+	windows, distance := d.windows, last.oldStart-last.newStart
+	for newOffset = last.getNewEnd(); newOffset+windowBytes <= len(newBody); newOffset++ {
+		sought := loadWindow(newBody, newOffset)
+		// Most edits replace a value with one of the same length.
+		if oldOffset = newOffset + distance; oldOffset+windowBytes <= len(oldBody) && loadWindow(oldBody, oldOffset).equals(sought) {
+			return oldOffset, newOffset
+		}
+		if oldOffset = int(windows[sought.computeSlot(shift)]); loadWindow(oldBody, oldOffset).equals(sought) {
+			return oldOffset, newOffset
+		}
+	}
+	return 0, -1
 }
 
 // insertMatch adds the part of candidate that fits between the matches so far, extended as far as the bodies agree.
