@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
 )
@@ -10,7 +12,7 @@ func (t *transaction) commit(point *durabilityPoint) error {
 	d := t.database
 	buffer := recordBuffers.Get().(*[]byte)
 	defer recordBuffers.Put(buffer)
-	*buffer = (*buffer)[:0]
+	*buffer = slices.Grow((*buffer)[:0], t.estimatedBytes)
 	hasOtherKeys := !t.batch.Empty()
 	hasWork, subscription := hasOtherKeys, *d.subscription.Load()
 	for index := range t.changes {

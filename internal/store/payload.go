@@ -30,8 +30,8 @@ func (r *reader) loadPrivateState(id string, h *layout.Header) (*revtree.State, 
 	if err != nil {
 		return nil, err
 	}
-	if h.Flags&layout.FlagWide == 0 && (h.Payload == nil || !r.isReadOnly) {
-		stored.Payload = bytes.Clone(stored.Payload)
+	if h.Flags&layout.FlagWide == 0 && h.Payload == nil {
+		stored.Payload = bytes.Clone(stored.Payload) // A state never modifies the bytes that it aliases.
 	}
 	r.loadedPayload = stored.Payload
 	var state *revtree.State

@@ -25,8 +25,6 @@ type reader struct {
 	adjacentCount uint64
 	// isAtAdjacentRecord is set while records is at the last result of findAdjacentRecord.
 	isAtAdjacentRecord bool
-	// isReadOnly is set if no loaded state will be modified, so that it may alias the documentCache.
-	isReadOnly bool
 	// fillsCache makes readRecord add what it reads to the documentCache.
 	fillsCache bool
 	// loadedPayload is what the last narrow state that was loaded aliases.

@@ -30,6 +30,8 @@ type transaction struct {
 	obsoletePartials []blob.Partial
 	// mayUseReserve exempts the commit from the reserve of disk space.
 	mayUseReserve bool
+	// estimatedBytes, unless 0, is the expected size of all records.
+	estimatedBytes int
 }
 
 // A change is the working copy of one document.
@@ -111,11 +113,14 @@ func (d *Database) updateInBatches(
 	ids := make([]string, 0, min(count, maxBatchDocuments))
 	for start := 0; start < count; start += len(ids) {
 		ids = ids[:0]
-		for total := 0; start+len(ids) < count && len(ids) < maxBatchDocuments && total < d.engine.store.tuning.maxBatchBytes; {
+		total := 0
+		for start+len(ids) < count && len(ids) < maxBatchDocuments && total < d.engine.store.tuning.maxBatchBytes {
 			id, size := describe(start + len(ids))
 			ids, total = append(ids, id), total+size
 		}
 		if err := d.update(ids, point, func(t *transaction) error {
+			const recordOverheadBytes = 256
+			t.estimatedBytes = total + recordOverheadBytes*len(ids)
 			for offset := range ids {
 				if err := mutate(t, start+offset); err != nil {
 					return err

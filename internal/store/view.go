@@ -132,7 +132,7 @@ func (h *Handle) readDocuments(ids []string, needsOnlyRevisions bool) ([]Documen
 	var seenSequence uint64
 	err := d.read(func(r *reader) error {
 		// Only single reads fill the cache. Bulk reads would only evict.
-		r.isReadOnly, r.fillsCache = true, len(ids) == 1 && !needsOnlyRevisions
+		r.fillsCache = len(ids) == 1 && !needsOnlyRevisions
 		for _, id := range ids {
 			if r.loadedBytes >= d.engine.store.tuning.maxBatchBytes {
 				break
