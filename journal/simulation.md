@@ -200,6 +200,28 @@ Each search took 9 to 16 s. Each `View` searched twice, because it discarded the
 before the simulated scheduler let the store close. In the store test, with the race detector on a loaded machine, the
 failing read took 34 s and the rebuild another 34 s. With the stricter checks, seeds 1 to 8,000 pass; 635 of them flip a bit.
 
+## Review of the checks that changed with the assignment register
+
+A model that wrote none of them reviewed nine commits. It removed each exemption of the simulation, and ran 2,500 seeds that all had the reassignment workload with
+restricted grants (40% with the base protocol) and 2,500 that all mistyped channels. It then planted bugs, each alone, under the resulting checks.
+
+| Commit | Without the change | Verdict | Planted bug |
+|---|---|---|---|
+| 0679662: the tablet also lists the hub | Only a hub may route the tombstone, as documented. But the failover hid whether a depot accepts the three other documents | Restored: the depot alone must accept those, and refuse the fourth | A depot omits no channel: the test fails |
+| 0517ad2: no reassignment check for a leaf in a channel that the hub lacks | 3 seeds fail. Each node rightly reports a refusal, which promise 3 excludes | Narrowed to channels outside the node's write grant. Narrowing it to depots was wrong: their tablets download that leaf | Conflicts routed by all live leaves: 95 of 200 seeds |
+| a5513c5: none after a disk loss with the base protocol | 1 seed fails. A tablet with full access carried the move, and so had no attestation | Narrowed to documents whose move such a node has held | Attestations ignored: 20 of 600 seeds, some with the base protocol |
+| d38e912: a leaf that conflicts with a rerouted tombstone is visible | 2 seeds fail. It is the rule for any other revision in the reader's channels | Kept, but a tablet that loses grants must really have changed them | Reads by channel history: 16 of 200 seeds as `leak`, and more do not converge |
+| c76d466: an exported edit need not be retained; a store test removed | No seed fails, but the export is the copy that the check asks for. No test replaced the restart of a node with a revived document | Exemption kept. The node test now restarts the tablet and stops the stale hub | No repeated removal and no request for a stale state: it fails. Either mechanism alone suffices. A partial server's confirmation trusted: two node tests fail |
+| 2d8d8f0: the process test takes a conflict's channels from the hub | The old rule contradicts the register | Kept. A device read of a conflict is checked exactly only in documents with one reassignment | Conflicts routed by all live leaves: 47 violations. Reads by channel history: 14,196 |
+| 8b0ac8c: a former holder's move back changes nothing | As documented. It had no test, and the checker would still have reported the author's drop as a lost edit | Kept and completed, with three cases | The same move by a hub is a `leak`; a drop without a concurrent edit is a `lost edit` |
+| bca48f2: a depot's own edit outside its grants | No seed fails. The hub must refuse that edit, and the ancestors are still required | Kept | As for 0517ad2 and a5513c5 |
+| 31be930: 660 instead of 570 bytes per document | 570 needed the codebooks, which leaked deleted text. A first sync really is larger | Now 630; the test measures 611 | |
+
+One planted bug was missed: a server that never overrules a foreign write passes 200 seeds. In this workload a hub's number outranks a tablet's anyway; the tests of `residency` catch it.
+
+The review of the same day's fixes found two bugs. Since 21fb2f5 a device's attestations could use a depot's disk reserve, which revocations need.
+After d8a9311 an obsolete refusal returned if the tablet had synced with a second depot in between.
+
 ## Not covered
 
 - HTTP, WebSocket, TLS and authentication: the dial function hands the connection straight to `ServeSync`.
