@@ -13,10 +13,10 @@ import (
 
 func (m *member) measureRetainedBytes(id string) (byteCount int) {
 	handle := m.getDatabase().WithAccess(store.Access{Name: "retained snapshots"})
-	keys, err := handle.ListStagedDocument(id)
+	keys, err := handle.Staging().ListDocument(id)
 	require.NoError(m.fleet.t, err)
 	for _, key := range keys {
-		_, length, err := handle.ReadStaged(key, 0)
+		_, length, err := handle.Staging().ReadItem(key, 0)
 		require.NoError(m.fleet.t, err)
 		byteCount += length
 	}

@@ -149,7 +149,7 @@ func (s *session) fetchChannelLists(ctx context.Context, sha [32]byte) ([]byte, 
 		}
 	}
 	if !item.isComplete() {
-		_ = s.options.Handle.DeleteStaged(key)
+		_ = s.options.Handle.Staging().DeleteItems(key)
 		return nil, fmt.Errorf("%w: the channel lists do not match their SHA-256", protocol.ErrMalformed)
 	}
 	return item.content, nil

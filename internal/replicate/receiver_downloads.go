@@ -272,7 +272,7 @@ func (m *downloadManager) abandonDownload(d *download, cause error) {
 // discardDownload deletes what is staged of the peer's state of id.
 func (m *downloadManager) discardDownload(id string) {
 	// The items expire if this fails.
-	_ = m.options.Handle.DeleteStaged(m.staging.buildPeerKey(id, haveSetItemName), m.staging.buildPeerKey(id, stateItemName), m.staging.buildPeerKey(id, bodiesItemName))
+	_ = m.options.Handle.Staging().DeleteItems(m.staging.buildPeerKey(id, haveSetItemName), m.staging.buildPeerKey(id, stateItemName), m.staging.buildPeerKey(id, bodiesItemName))
 	m.removeDownload(id)
 	m.checkpoint.setStagedState(id, 0)
 }

@@ -310,6 +310,6 @@ func (q *fetchQueue) stageTransferBodies(ctx context.Context, f *fetch) error {
 		if err := q.stageBodies(d.id, listed.Revisions, chunk.Bodies); err != nil {
 			return err
 		}
-		return q.options.Handle.DeleteStaged(f.stagedTransfer.key)
+		return q.options.Handle.Staging().DeleteItems(f.stagedTransfer.key)
 	})
 }

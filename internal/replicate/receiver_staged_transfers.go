@@ -58,7 +58,7 @@ func (a *stagingArea) buildPeerKey(id, name string) store.StagedKey {
 // delete its key, so concurrent downloads of one document are independent.
 func (a *stagingArea) findStagedTransfer(id, name string) (store.StagedKey, stagedItem) {
 	key := a.buildPeerKey(id, name)
-	return key, readStagedItem(a.options.Handle, key, 0)
+	return key, readStagedItem(a.options.Handle.Staging(), key, 0)
 }
 
 func (a *stagingArea) openStagedTransfer(id, name string) *incomingStagedTransfer {
@@ -72,7 +72,7 @@ func (a *stagingArea) openStagedTransfer(id, name string) *incomingStagedTransfe
 // differ, the first chunk restarts it.
 func (a *stagingArea) adoptStagedTransfer(id string, isFirstAttempt bool) {
 	ownKey, own := a.findStagedTransfer(id, stateItemName)
-	keys, _ := a.options.Handle.ListStagedDocument(id) // The download starts at 0 if this fails.
+	keys, _ := a.options.Handle.Staging().ListDocument(id) // The download starts at 0 if this fails.
 	for _, key := range keys {
 		if key == ownKey || key.Group != incomingGroup || !strings.HasPrefix(key.Name, stateItemName) {
 			continue
@@ -163,6 +163,6 @@ func useStagedTransfer[A, B protocol.Message](ctx context.Context, a *stagingAre
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	_ = a.options.Handle.DeleteStaged(key)
+	_ = a.options.Handle.Staging().DeleteItems(key)
 	return errStagedTransferDamaged
 }

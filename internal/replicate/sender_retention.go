@@ -23,9 +23,9 @@ type retentionStore struct {
 	sentStagedTransfers map[store.StagedKey]int64
 }
 
-// getRetentionHandle returns the owner of all copies and references, which share store.MaxStagedBytes.
-func (r *retentionStore) getRetentionHandle() *store.Handle {
-	return r.database.WithAccess(store.Access{Name: "retained snapshots"})
+// getStaging returns the owner of all copies and references, which share store.MaxStagedBytes.
+func (r *retentionStore) getStaging() store.Staging {
+	return r.database.WithAccess(store.Access{Name: "retained snapshots"}).Staging()
 }
 
 func (r *retentionStore) getReferenceGroup() string {
@@ -43,13 +43,13 @@ func getContentKey(reference store.StagedKey) store.StagedKey {
 
 // loadRetainedStagedTransfer fills staged transfer if the peer has a reference to the content that f continues.
 func (r *retentionStore) loadRetainedStagedTransfer(f *outgoingFetch, stagedTransfer *outgoingStagedTransfer) {
-	handle, key := r.getRetentionHandle(), r.buildReferenceKey(f.ID, f.SHA256)
-	if keys, _ := handle.ListStagedGroup(key.Group); !slices.Contains(keys, key) {
+	staging, key := r.getStaging(), r.buildReferenceKey(f.ID, f.SHA256)
+	if keys, _ := staging.ListGroup(key.Group); !slices.Contains(keys, key) {
 		return
 	}
-	if item := readStagedItem(handle, getContentKey(key), store.MaxStagedBytes); item.isComplete() {
+	if item := readStagedItem(staging, getContentKey(key), store.MaxStagedBytes); item.isComplete() {
 		stagedTransfer.stagedItem, stagedTransfer.key, stagedTransfer.isStored = item, key, true
-		f.leasedBlob = readStagedItem(handle, key, 0).SHA256
+		f.leasedBlob = readStagedItem(staging, key, 0).SHA256
 	}
 }
 
@@ -60,30 +60,30 @@ func (r *retentionStore) retainStagedTransfer(f *outgoingFetch) {
 	if stagedTransfer == nil || stagedTransfer.isStored {
 		return
 	}
-	handle, key := r.getRetentionHandle(), r.buildReferenceKey(f.ID, stagedTransfer.SHA256)
+	staging, key := r.getStaging(), r.buildReferenceKey(f.ID, stagedTransfer.SHA256)
 	stagedTransfer.key, stagedTransfer.isStored = key, true
 	delete(r.sentStagedTransfers, key)
-	keys, _ := handle.ListStagedDocument(f.ID)
+	keys, _ := staging.ListDocument(f.ID)
 	for _, earlier := range keys {
 		if earlier.Group == key.Group && earlier != key {
 			r.deleteReference(earlier)
 		}
 	}
 	defer r.engine.lockStagedTransferKeys(f.ID)()
-	stagedTransfer.storeError = writeStagedItem(handle, key, &itemHeader{SHA256: f.leasedBlob}, 0, nil)
-	if stagedTransfer.storeError == nil && readStagedItem(handle, getContentKey(key), 0).storedBytes != len(stagedTransfer.content) {
-		stagedTransfer.storeError = writeStagedItem(handle, getContentKey(key), &stagedTransfer.itemHeader, 0, stagedTransfer.content)
+	stagedTransfer.storeError = writeStagedItem(staging, key, &itemHeader{SHA256: f.leasedBlob}, 0, nil)
+	if stagedTransfer.storeError == nil && readStagedItem(staging, getContentKey(key), 0).storedBytes != len(stagedTransfer.content) {
+		stagedTransfer.storeError = writeStagedItem(staging, getContentKey(key), &stagedTransfer.itemHeader, 0, stagedTransfer.content)
 	}
 }
 
 // deleteReference also deletes the copy, if no other reference remains. Both expire if that fails.
 func (r *retentionStore) deleteReference(reference store.StagedKey) {
 	defer r.engine.lockStagedTransferKeys(reference.ID)()
-	handle := r.getRetentionHandle()
-	_ = handle.DeleteStaged(reference)
-	keys, _ := handle.ListStagedDocument(reference.ID)
+	staging := r.getStaging()
+	_ = staging.DeleteItems(reference)
+	keys, _ := staging.ListDocument(reference.ID)
 	if !slices.ContainsFunc(keys, func(key store.StagedKey) bool { return key.Name == reference.Name && key.Group != contentGroup }) {
-		_ = handle.DeleteStaged(getContentKey(reference))
+		_ = staging.DeleteItems(getContentKey(reference))
 	}
 }
 
@@ -103,8 +103,8 @@ func (r *retentionStore) releasePeerContent() {
 		return
 	}
 	r.options.Handle.ReleaseServedAttachments(r.getPeerGroup())
-	_ = r.options.Handle.DeleteStagedGroup(r.getPeerGroup()) // They expire if this fails.
-	references, _ := r.getRetentionHandle().ListStagedGroup(r.getReferenceGroup())
+	_ = r.options.Handle.Staging().DeleteGroup(r.getPeerGroup()) // They expire if this fails.
+	references, _ := r.getStaging().ListGroup(r.getReferenceGroup())
 	for _, reference := range references {
 		r.deleteReference(reference)
 	}

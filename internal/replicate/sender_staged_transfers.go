@@ -77,7 +77,7 @@ func (s *fetchServer) openStagedTransfer(f *outgoingFetch, chunk *protocol.Chunk
 // readStagedTransferChunk sets the data of chunk to the next bytes of stagedTransfer.
 func (s *fetchServer) readStagedTransferChunk(stagedTransfer *outgoingStagedTransfer, chunk *protocol.Chunk) (err error) {
 	if len(stagedTransfer.unsent) == 0 && uint64(stagedTransfer.sentBytes) < stagedTransfer.Length {
-		stagedTransfer.unsent, err = s.retention.getRetentionHandle().ReadStagedFrom(getContentKey(stagedTransfer.key), itemHeaderBytes+stagedTransfer.sentBytes)
+		stagedTransfer.unsent, err = s.retention.getStaging().ReadItemFrom(getContentKey(stagedTransfer.key), itemHeaderBytes+stagedTransfer.sentBytes)
 	}
 	size := min(len(stagedTransfer.unsent), s.writer.computeChunkBytes(), int(stagedTransfer.Length)-stagedTransfer.sentBytes)
 	chunk.Data, stagedTransfer.unsent, stagedTransfer.sentBytes = stagedTransfer.unsent[:size], stagedTransfer.unsent[size:], stagedTransfer.sentBytes+size

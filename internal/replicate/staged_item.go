@@ -46,12 +46,12 @@ func (i *stagedItem) isComplete() bool {
 }
 
 func (s *session) readItem(key store.StagedKey) stagedItem {
-	return readStagedItem(s.options.Handle, key, store.MaxStagedBytes)
+	return readStagedItem(s.options.Handle.Staging(), key, store.MaxStagedBytes)
 }
 
 // readStagedItem reads at most maxBytes of the content. It returns the zero item if key is absent or unreadable.
-func readStagedItem(handle *store.Handle, key store.StagedKey, maxBytes int) (item stagedItem) {
-	stored, length, _ := handle.ReadStaged(key, itemHeaderBytes+maxBytes)
+func readStagedItem(staging store.Staging, key store.StagedKey, maxBytes int) (item stagedItem) {
+	stored, length, _ := staging.ReadItem(key, itemHeaderBytes+maxBytes)
 	if _, err := binary.Decode(stored, binary.LittleEndian, &item.itemHeader); err != nil || uint64(length-itemHeaderBytes) > item.Length {
 		return stagedItem{}
 	}
@@ -60,16 +60,16 @@ func readStagedItem(handle *store.Handle, key store.StagedKey, maxBytes int) (it
 }
 
 func (s *session) writeItem(key store.StagedKey, header *itemHeader, offset int, content []byte) error {
-	return writeStagedItem(s.options.Handle, key, header, offset, content)
+	return writeStagedItem(s.options.Handle.Staging(), key, header, offset, content)
 }
 
 // writeStagedItem stores content at offset. Offset 0 replaces the item.
-func writeStagedItem(handle *store.Handle, key store.StagedKey, header *itemHeader, offset int, content []byte) error {
+func writeStagedItem(staging store.Staging, key store.StagedKey, header *itemHeader, offset int, content []byte) error {
 	if offset > 0 {
-		return handle.WriteStaged(key, itemHeaderBytes+offset, content)
+		return staging.WriteItem(key, itemHeaderBytes+offset, content)
 	}
 	encoded, _ := binary.Append(nil, binary.LittleEndian, header) // The header has a fixed size.
-	return handle.WriteStaged(key, 0, append(encoded, content...))
+	return staging.WriteItem(key, 0, append(encoded, content...))
 }
 
 // lockStagedTransferKeys guards the retained staged transfers of id and their references.

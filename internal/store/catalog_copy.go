@@ -111,10 +111,10 @@ func (e *engine) encodeCatalogCopy() ([]byte, error) {
 }
 
 // copyRedundantMetadata follows the commit of entries. Every update of the catalog saves the copy.
-func (d *Database) copyRedundantMetadata(entries []MetadataEntry) error {
+func (m *metadataStore) copyRedundantMetadata(entries []MetadataEntry) error {
 	for _, entry := range entries {
 		if slices.Contains(redundantMetadataKeys, entry.Key) {
-			return d.engine.store.updateCatalog(func(*catalogSnapshot) error { return nil })
+			return m.engine.store.updateCatalog(func(*catalogSnapshot) error { return nil })
 		}
 	}
 	return nil

@@ -28,6 +28,9 @@ const (
 // loadedCodebookBytes is the typical memory of a codebook with its tables.
 const loadedCodebookBytes = 32 << 10
 
+// codebookStore maintains the two copies of each codebook of a database.
+type codebookStore struct{ database *Database }
+
 type codebookKey struct {
 	space layout.Keyspace
 	id    codebook.ID
@@ -117,7 +120,8 @@ func (r *reader) checkCodebooks() error {
 }
 
 // restoreCodebookFiles rewrites each lost file from its key, and returns which keys are intact.
-func (d *Database) restoreCodebookFiles() (map[codebookKey]bool, error) {
+func (c *codebookStore) restoreCodebookFiles() (map[codebookKey]bool, error) {
+	d := c.database
 	s, isIntact := d.engine.store, make(map[codebookKey]bool)
 	return isIntact, d.read(func(r *reader) error {
 		return r.scanCodebooks(func(key codebookKey, encoding []byte) error {
@@ -135,13 +139,13 @@ func (d *Database) restoreCodebookFiles() (map[codebookKey]bool, error) {
 }
 
 // restoreCodebooks rewrites each lost key from its file, and each lost file from its key.
-func (d *Database) restoreCodebooks(setKey func(key, value []byte) error) error {
-	isIntact, err := d.restoreCodebookFiles()
+func (c *codebookStore) restoreCodebooks(setKey func(key, value []byte) error) error {
+	isIntact, err := c.restoreCodebookFiles()
 	if err != nil {
 		return err
 	}
-	s := d.engine.store
-	keys, err := s.listCodebookFiles(d.space)
+	s := c.database.engine.store
+	keys, err := s.listCodebookFiles(c.database.space)
 	for _, key := range keys {
 		if err == nil && !isIntact[key] {
 			err = s.restoreCodebookKey(key, setKey)
@@ -164,28 +168,30 @@ func (s *Store) restoreCodebookKey(key codebookKey, setKey func(key, value []byt
 }
 
 // verifyCodebooks runs once after each open, because nothing else reads the second copies.
-func (d *Database) verifyCodebooks() error {
-	defer d.lockCodebooks()()
-	_, err := d.restoreCodebookFiles()
+func (c *codebookStore) verifyCodebooks() error {
+	defer c.lockCodebooks()()
+	_, err := c.restoreCodebookFiles()
 	return err
 }
 
 // lockCodebooks keeps a repair from restoring a codebook that is being deleted.
-func (d *Database) lockCodebooks() (unlock func()) {
+func (c *codebookStore) lockCodebooks() (unlock func()) {
+	d := c.database
 	locks := &d.engine.store.pathLocks
 	keys := locks.lock([]string{d.engine.store.getCodebookDirectory(d.space)})
 	return func() { locks.unlock(keys) }
 }
 
 // scrubCodebooks restores lost copies, and deletes the codebooks that no record uses any more.
-func (d *Database) scrubCodebooks(ctx context.Context) error {
-	defer d.lockCodebooks()()
-	if err := d.restoreCodebooks(func(key, value []byte) error {
+func (c *codebookStore) scrubCodebooks(ctx context.Context) error {
+	d := c.database
+	defer c.lockCodebooks()()
+	if err := c.restoreCodebooks(func(key, value []byte) error {
 		return d.commitKeys(func(batch kv.Batch) { batch.Set(key, value) })
 	}); err != nil {
 		return err
 	}
-	unused, err := d.listUnusedCodebooks(ctx)
+	unused, err := c.listUnusedCodebooks(ctx)
 	if err != nil || len(unused) == 0 {
 		return err
 	}
@@ -207,7 +213,8 @@ func (d *Database) scrubCodebooks(ctx context.Context) error {
 }
 
 // listUnusedCodebooks reads every record of a database that has codebooks. An unused one stays unused.
-func (d *Database) listUnusedCodebooks(ctx context.Context) ([]codebookKey, error) {
+func (c *codebookStore) listUnusedCodebooks(ctx context.Context) ([]codebookKey, error) {
+	d := c.database
 	keys, err := d.engine.store.listCodebookFiles(d.space)
 	if err != nil || len(keys) == 0 {
 		return nil, err

@@ -60,7 +60,7 @@ func (f *fixture) countCodebooks() int {
 	f.t.Helper()
 	files, err := f.store.listCodebookFiles(f.db.space)
 	require.NoError(f.t, err)
-	isIntact, err := f.db.restoreCodebookFiles()
+	isIntact, err := f.db.codebooks.restoreCodebookFiles()
 	require.NoError(f.t, err)
 	requireEqual(f.t, "codebook key count", len(isIntact), len(files))
 	return len(files)
@@ -164,7 +164,7 @@ func TestCodebookSurvivesDamageToAnyPartOfItsTable(t *testing.T) {
 			for index := range 150 {
 				f.put(fmt.Sprint(index), buildIncompressibleText(index, 250), "a")
 			}
-			require.NoError(t, f.db.compactTables(t.Context(), false))
+			require.NoError(t, f.db.compactor.compactTables(t.Context(), false))
 			path := f.getLastLevelTablePath()
 			f.storeCompressedDocument(sample)
 			require.NoError(t, f.store.Close())

@@ -5,29 +5,32 @@ import (
 	"context"
 	"errors"
 	"math"
-	"time"
 
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// stagedBodyLifetime exceeds the three weeks that a tablet may stay offline.
-const stagedBodyLifetime = 30 * 24 * time.Hour
+// compactor runs the steps of a compaction.
+type compactor struct {
+	database *Database
+	// semaphore is held during Database.Compact.
+	semaphore chan struct{}
+}
 
 // Compact reclaims space while the database stays online. It prunes documents to a lowered
 // revs_limit and losing tombstones to their forks, expires staged bodies, removes unreferenced blobs and rewrites the tables at a
 // limited rate. Concurrent calls run one after another.
 func (d *Database) Compact(ctx context.Context) error {
 	select {
-	case d.compactionSemaphore <- struct{}{}:
-		defer func() { <-d.compactionSemaphore }()
+	case d.compactor.semaphore <- struct{}{}:
+		defer func() { <-d.compactor.semaphore }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 	ctx, cancel := d.closed.BindContext(ctx)
 	defer cancel()
-	for _, step := range []func(context.Context) error{d.collectBlobs, d.scrubCodebooks, d.expireStagedData, d.pruneDocuments, d.dropForks} {
+	for _, step := range []func(context.Context) error{d.compactor.collectBlobs, d.codebooks.scrubCodebooks, d.staging.expireAll, d.compactor.pruneDocuments, d.dropForks} {
 		// A full disk refuses the small writes of one step, but the other steps can still free space.
 		if err := step(ctx); ctx.Err() != nil {
 			return context.Cause(ctx)
@@ -35,15 +38,12 @@ func (d *Database) Compact(ctx context.Context) error {
 			return err
 		}
 	}
-	err := d.compactTables(ctx, false)
+	err := d.compactor.compactTables(ctx, false)
 	return cmp.Or(context.Cause(ctx), err)
 }
 
-func (d *Database) expireStagedData(ctx context.Context) error {
-	return errors.Join(d.expireStagedContent(ctx, stagedContentLifetime), d.sweepStagedValues(ctx))
-}
-
-func (d *Database) pruneDocuments(ctx context.Context) error {
+func (c *compactor) pruneDocuments(ctx context.Context) error {
+	d := c.database
 	isLimitLowered, limit := d.settings.Load().NeedsPruning, d.RevsLimit()
 	err := d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
 		pointer, err := layout.DecodePointer(value)
@@ -54,11 +54,11 @@ func (d *Database) pruneDocuments(ctx context.Context) error {
 		}
 		id := string(key[layout.KeyPrefixLength:])
 		return d.update([]string{id}, new(durabilityPoint), func(t *transaction) error {
-			c := t.byID[id]
-			if err := t.load(c); err != nil {
+			pruned := t.byID[id]
+			if err := t.load(pruned); err != nil {
 				return err
 			}
-			c.isRewritten = c.state.Prune(t.buildOptions(c, nil))
+			pruned.isRewritten = pruned.state.Prune(t.buildOptions(pruned, nil))
 			return ctx.Err()
 		})
 	})
@@ -73,7 +73,8 @@ func (d *Database) pruneDocuments(ctx context.Context) error {
 
 // collectBlobs collects without a grace period. Except on a hub, where that takes minutes, it first rebuilds
 // the blob index from the documents and the files, which fails if a document with attachments is unreadable.
-func (d *Database) collectBlobs(ctx context.Context) error {
+func (c *compactor) collectBlobs(ctx context.Context) error {
+	d := c.database
 	var completedPhase uint32
 	if d.engine.store.options.Profile == ProfileServer {
 		completedPhase = d.blobIndex.phase.Load()

@@ -10,7 +10,8 @@ import (
 // compactTables compacts the database one table of the last level at a time, so it
 // needs little free space and leaves room for the compactions that writes depend on.
 // isExhaustive also rewrites a table for little newer data, which may be the deletion of large values.
-func (d *Database) compactTables(ctx context.Context, isExhaustive bool) error {
+func (c *compactor) compactTables(ctx context.Context, isExhaustive bool) error {
+	d := c.database
 	e := d.engine
 	if err := d.acquire(); err != nil {
 		return err
@@ -20,7 +21,7 @@ func (d *Database) compactTables(ctx context.Context, isExhaustive bool) error {
 		return e.ReadOnlyCause
 	}
 	isDeferred := !e.AreCompactionsEnabled()
-	if isDeferred && !d.hasSpaceForCompaction() {
+	if isDeferred && !c.hasSpaceForCompaction() {
 		return fmt.Errorf("%w: the free space cannot hold the output of a compaction", ErrDiskFull)
 	}
 	if isDeferred || isExhaustive || e.Metrics().WAL.Size*kv.RewriteThresholdDivisor > d.EstimateDiskBytes() {

@@ -90,9 +90,9 @@ func TestCorruptRecordIsNeverServedAndIsRepairedByPeer(t *testing.T) {
 	comparisons, err := f.CompareOffers([]Offer{{ID: "a", Digest: entry.Digest}})
 	require.NoError(t, err)
 	requireEqual(t, "holding", comparisons[0], OfferComparison{})
-	writer := f.db.getWriter("a")
+	writer := f.db.writers.getWriter("a")
 	copyDocument(t, peer.Handle, f.Handle, "a", false)
-	requireEqual(t, "writer was replaced", f.db.getWriter("a") != writer, true)
+	requireEqual(t, "writer was replaced", f.db.writers.getWriter("a") != writer, true)
 	requireEqual(t, "leaves", f.getLeaves("a"), []revtree.RevisionID{revision})
 	f.requireRefetches()
 }

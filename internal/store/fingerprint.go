@@ -27,9 +27,9 @@ const (
 	pageFanoutBits = 2
 )
 
-// getFingerprintBudget returns the most bytes of fingerprint keys and values in d, or 0 if they are disabled.
-func (d *Database) getFingerprintBudget() int64 {
-	options := &d.engine.store.options
+// getBudget returns the most bytes of fingerprint keys and values, or 0 if they are disabled.
+func (f *fingerprintStore) getBudget() int64 {
+	options := &f.database.engine.store.options
 	switch {
 	case options.FingerprintBytes != 0:
 		return max(options.FingerprintBytes, 0)
@@ -122,13 +122,13 @@ func (t *transaction) wasPruned(c *change, revision revtree.RevisionID) bool {
 }
 
 // hasDurableFingerprint is wasPruned outside a transaction.
-func (d *Database) hasDurableFingerprint(id string, revision revtree.RevisionID) (found bool) {
-	if d.getFingerprintBudget() == 0 {
+func (f *fingerprintStore) hasDurableFingerprint(id string, revision revtree.RevisionID) (found bool) {
+	if f.getBudget() == 0 {
 		return false
 	}
-	return d.read(func(r *reader) error {
+	return f.database.read(func(r *reader) error {
 		if found = r.hasFingerprint(id, revision); found {
-			return d.WaitUntilDurable()
+			return f.database.WaitUntilDurable()
 		}
 		return nil
 	}) == nil && found
@@ -173,7 +173,7 @@ func (t *transaction) extendFingerprintPage(c *change, key []byte, depth int, en
 		if stored == nil {
 			addedBytes += len(key) + pageHeaderBytes
 		}
-		t.database.noteFingerprintGrowth(addedBytes)
+		t.database.fingerprints.noteGrowth(addedBytes)
 	}
 	for child, childEntries := range overflow {
 		if len(childEntries) > 0 {
@@ -195,18 +195,19 @@ func (t *transaction) deleteFingerprints(id string) {
 	}
 }
 
-// fingerprintUsage schedules eviction for one database.
-type fingerprintUsage struct {
+// fingerprintStore keeps the fingerprints of one database within their budget.
+type fingerprintStore struct {
+	database *Database
 	// availableBytes is the growth that is certain to fit the budget. It starts at zero, so the
 	// first addition after opening measures the stored blocks.
 	availableBytes atomic.Int64
 	isEvicting     atomic.Bool
 }
 
-// noteFingerprintGrowth starts an eviction when the budget may be exhausted. The caller holds the engine open.
-func (d *Database) noteFingerprintGrowth(addedBytes int) {
-	usage := &d.fingerprints
-	if usage.availableBytes.Add(-int64(addedBytes)) >= 0 || !usage.isEvicting.CompareAndSwap(false, true) {
+// noteGrowth starts an eviction when the budget may be exhausted. The caller holds the engine open.
+func (f *fingerprintStore) noteGrowth(addedBytes int) {
+	d := f.database
+	if f.availableBytes.Add(-int64(addedBytes)) >= 0 || !f.isEvicting.CompareAndSwap(false, true) {
 		return
 	}
 	if d.acquire() != nil {
@@ -214,10 +215,10 @@ func (d *Database) noteFingerprintGrowth(addedBytes int) {
 	}
 	go func() {
 		defer d.engine.Release()
-		defer usage.isEvicting.Store(false)
-		if err := d.evictFingerprints(); err != nil {
+		defer f.isEvicting.Store(false)
+		if err := f.evictPages(); err != nil {
 			// Retrying at once would repeat the scan on every write.
-			usage.availableBytes.Store(d.getFingerprintBudget() / 4)
+			f.availableBytes.Store(f.getBudget() / 4)
 			if !errors.Is(err, ErrClosed) && d.closed.Err() == nil {
 				d.engine.store.options.Logger.Warn("evict fingerprints", "database", d.name, "error", err.Error())
 			}
@@ -225,10 +226,11 @@ func (d *Database) noteFingerprintGrowth(addedBytes int) {
 	}()
 }
 
-// evictFingerprints deletes the least recently extended pages until a quarter of the budget is
+// evictPages deletes the least recently extended pages until a quarter of the budget is
 // free. A page outlives its descendants, which are reachable only through it. Eviction takes no
 // document lock: a page that is extended meanwhile is merely lost early.
-func (d *Database) evictFingerprints() error {
+func (f *fingerprintStore) evictPages() error {
+	d := f.database
 	type pageUsage struct {
 		key      string
 		sequence uint64 // of the last addition to the page or a descendant
@@ -237,7 +239,7 @@ func (d *Database) evictFingerprints() error {
 	var pages []pageUsage
 	var ancestorIndexes []int
 	var totalBytes int64
-	previousAvailable := d.fingerprints.availableBytes.Load()
+	previousAvailable := f.availableBytes.Load()
 	if err := d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindFingerprints)), func(key, value []byte) error {
 		content := layout.Decoder{Data: value}
 		content.ReadBytes(layout.ChecksumLength)
@@ -255,7 +257,7 @@ func (d *Database) evictFingerprints() error {
 	slices.SortStableFunc(pages, func(a, b pageUsage) int {
 		return cmp.Or(cmp.Compare(a.sequence, b.sequence), cmp.Compare(len(b.key), len(a.key)))
 	})
-	budget, evictedCount := d.getFingerprintBudget(), 0
+	budget, evictedCount := f.getBudget(), 0
 	for ; totalBytes > budget-budget/4; evictedCount++ {
 		totalBytes -= pages[evictedCount].bytes
 	}
@@ -268,6 +270,6 @@ func (d *Database) evictFingerprints() error {
 			return err
 		}
 	}
-	d.fingerprints.availableBytes.Add(budget - totalBytes - previousAvailable)
+	f.availableBytes.Add(budget - totalBytes - previousAvailable)
 	return nil
 }

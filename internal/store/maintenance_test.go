@@ -123,7 +123,7 @@ func TestCompactReclaimsSpace(t *testing.T) {
 		}
 		staged := parsePath(t, "1-expired", "1-recent")
 		require.NoError(t, f.StageBodies("b", []StagedBody{{Revision: staged[0], Body: []byte("{}")}}))
-		time.Sleep(stagedBodyLifetime)
+		time.Sleep(stagedLifetime)
 		require.NoError(t, f.StageBodies("b", []StagedBody{{Revision: staged[1], Body: []byte("{}")}}))
 		require.NoError(t, f.db.SetRevsLimit(3))
 		before := f.db.Info()

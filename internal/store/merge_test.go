@@ -220,10 +220,10 @@ func TestSubscriptionMarksDocumentsOutsideIt(t *testing.T) {
 
 func TestUnissuedCounterReplacesWriter(t *testing.T) {
 	f, clone := newFixture(t), newFixture(t)
-	writer := f.db.getWriter("a")
+	writer := f.db.writers.getWriter("a")
 	clone.db.writers.current.Store(uint64(writer))
 	clone.put("a", "1")
 	copyDocument(t, clone.Handle, f.Handle, "a", false)
-	requireEqual(t, "writer was replaced", f.db.getWriter("a") != writer, true)
+	requireEqual(t, "writer was replaced", f.db.writers.getWriter("a") != writer, true)
 	requireEqual(t, "AlarmCount", f.store.Statistics().AlarmCount, 1)
 }

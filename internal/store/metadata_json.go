@@ -14,13 +14,13 @@ func EncodeMetadata(key string, value any) MetadataEntry {
 }
 
 // DecodeMetadata reads the JSON under key into value. It leaves value unchanged if key is absent.
-func (d *Database) DecodeMetadata(key string, value any) (found bool, err error) {
-	data, err := d.GetMetadata(key)
+func (m *metadataStore) DecodeMetadata(key string, value any) (found bool, err error) {
+	data, err := m.GetMetadata(key)
 	if err != nil || data == nil {
 		return false, err
 	}
 	if err := json.Unmarshal(data, value); err != nil {
-		return false, fmt.Errorf("read %s of database %q: %w: %w", key, d.Name(), ErrCorruption, err)
+		return false, fmt.Errorf("read %s of database %q: %w: %w", key, m.Name(), ErrCorruption, err)
 	}
 	return true, nil
 }

@@ -74,7 +74,7 @@ func (d *Database) maintainOlderFormats() {
 		return
 	}
 	defer d.engine.Release()
-	d.collector.logFailure("verifying codebooks failed", d.verifyCodebooks())
+	d.collector.logFailure("verifying codebooks failed", d.codebooks.verifyCodebooks())
 	if d.engine.ReadOnlyCause == nil {
 		d.collector.logFailure("reindexing the winners of format version 1 failed", d.reindexStaleWinners())
 	}

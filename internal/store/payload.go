@@ -95,13 +95,13 @@ func (t *transaction) finishPayload(c *change, isStored bool) {
 func (t *transaction) buildOptions(c *change, admit func(added []*revtree.Leaf, newChannels []string) error) revtree.Options {
 	d := t.database
 	options := revtree.Options{
-		DocumentID: c.id, Writer: d.getWriter(c.id), RevsLimit: d.RevsLimit(), Admit: admit,
+		DocumentID: c.id, Writer: d.writers.getWriter(c.id), RevsLimit: d.RevsLimit(), Admit: admit,
 		ReplaceWriter: func() revtree.WriterID {
-			d.replaceWriter()
-			return d.getWriter(c.id)
+			d.writers.replaceWriter()
+			return d.writers.getWriter(c.id)
 		},
 	}
-	if d.getFingerprintBudget() > 0 {
+	if d.fingerprints.getBudget() > 0 {
 		options.OnPrune = c.addFingerprint
 		options.WasPruned = func(revision revtree.RevisionID) bool { return t.wasPruned(c, revision) }
 	}
@@ -116,7 +116,7 @@ func (d *Document) BuildPath(revision revtree.RevisionID) []revtree.RevisionID {
 // knowsRevision reports whether revision is a leaf of the document or an ancestor of one.
 func (d *Document) knowsRevision(revision revtree.RevisionID) bool {
 	return d.State.Contains(revision) ||
-		revision.Generation() < d.State.MaxGeneration() && d.database.hasDurableFingerprint(d.ID, revision)
+		revision.Generation() < d.State.MaxGeneration() && d.database.fingerprints.hasDurableFingerprint(d.ID, revision)
 }
 
 // ListPossibleDescendants returns the leaves whose retained path includes one of revisions, and the

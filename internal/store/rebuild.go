@@ -118,7 +118,7 @@ func (l *rebuilder) rebuildDatabase(name string, space layout.Keyspace) error {
 	damaged := make(damagedIDs)
 	totals, err := l.rebuildIndexes(d, damaged)
 	if err == nil {
-		err = errors.Join(l.compareSalvagedPointers(space, damaged), l.deleteOrphanedParts(space), l.restoreRefetchRequests(d), d.restoreCodebooks(func(key, value []byte) error {
+		err = errors.Join(l.compareSalvagedPointers(space, damaged), l.deleteOrphanedParts(space), l.restoreRefetchRequests(d), d.codebooks.restoreCodebooks(func(key, value []byte) error {
 			l.batch.Set(key, value)
 			return l.flushIfFull()
 		}))

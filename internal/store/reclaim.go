@@ -60,21 +60,21 @@ func (r *spaceReclaimer) runUntilClosed() {
 }
 
 func (r *spaceReclaimer) countChanges() uint64 {
-	return r.database.feed.appliedSequence.Load() + r.database.staged.removalCount.Load()
+	return r.database.feed.appliedSequence.Load() + r.database.staging.index.removalCount.Load()
 }
 
 func (r *spaceReclaimer) reclaimSpace(ctx context.Context) error {
 	d, e := r.database, r.database.engine
-	removalCount := d.staged.removalCount.Load()
-	err := d.expireStagedContent(ctx, policyLowSpace.leaseTimeout)
+	removalCount := d.staging.index.removalCount.Load()
+	err := d.staging.expireItems(ctx, policyLowSpace.leaseTimeout)
 	if e.isOutOfSpace() && d.blobIndex.phase.Load() < phaseFiles {
-		err = errors.Join(err, d.collectBlobs(ctx))
+		err = errors.Join(err, d.compactor.collectBlobs(ctx))
 	}
 	// Pebble compacts only after further writes, which a full disk refuses. A hub's tables are too large to rewrite unasked.
-	changeCount, needsSpace := r.countChanges(), e.isOutOfSpace() || d.staged.removalCount.Load() > removalCount
-	if needsSpace && changeCount != r.compactedChangeCount && e.store.options.Profile != ProfileServer && d.hasSpaceForCompaction() {
+	changeCount, needsSpace := r.countChanges(), e.isOutOfSpace() || d.staging.index.removalCount.Load() > removalCount
+	if needsSpace && changeCount != r.compactedChangeCount && e.store.options.Profile != ProfileServer && d.compactor.hasSpaceForCompaction() {
 		r.compactedChangeCount = changeCount
-		err = errors.Join(err, d.compactTables(ctx, true))
+		err = errors.Join(err, d.compactor.compactTables(ctx, true))
 	}
 	return err
 }
@@ -110,7 +110,8 @@ func (s *Store) removeOrphanedTables(readOnlyCause error) (hasRemoved bool) {
 }
 
 // hasSpaceForCompaction reports whether the output of a flush and of a compaction fits.
-func (d *Database) hasSpaceForCompaction() bool {
+func (c *compactor) hasSpaceForCompaction() bool {
+	d := c.database
 	freeBytes := d.MeasureFreeBytes()
 	if s := d.engine.store; !s.hasRunOutOfSpace.Load() && s.hasCompactionReserve(spaceForCompactions) {
 		return true

@@ -114,10 +114,10 @@ func TestIdleStagedContentExpiresWhenSpaceIsLow(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		tablet, _ := newSmallTablet(t)
 		idle, active := StagedKey{ID: "idle"}, StagedKey{ID: "active"}
-		require.NoError(t, tablet.WriteStaged(idle, 0, []byte(buildIncompressibleText(1, 3<<20))))
+		require.NoError(t, tablet.Staging().WriteItem(idle, 0, []byte(buildIncompressibleText(1, 3<<20))))
 		tablet.reopen()
 		time.Sleep(2 * time.Hour)
-		require.NoError(t, tablet.WriteStaged(active, 0, []byte("x")))
+		require.NoError(t, tablet.Staging().WriteItem(active, 0, []byte("x")))
 		tablet.waitForReclamation()
 
 		video := []revtree.Attachment{{Name: "video", Length: 4 << 20}}

@@ -1,11 +1,11 @@
 package store
 
 // NeedsRecovery reports whether the database is known to lack changes that it once had.
-func (d *Database) NeedsRecovery() bool { return d.settings.Load().NeedsRecovery }
+func (st *settingsStore) NeedsRecovery() bool { return st.settings.Load().NeedsRecovery }
 
 // MarkIncomplete sets NeedsRecovery for a database that lacks documents, but has lost none.
-func (d *Database) MarkIncomplete() error {
-	return d.updateSettings(func(s *settings) error {
+func (st *settingsStore) MarkIncomplete() error {
+	return st.updateSettings(func(s *settings) error {
 		if !s.NeedsRecovery {
 			s.beginRecovery(new(damageScope), 0)
 		}
@@ -15,8 +15,8 @@ func (d *Database) MarkIncomplete() error {
 
 // MarkRolledBack sets NeedsRecovery for a database that may have lost a later state of any document
 // that it stored up to sequence. It keeps an earlier finding that covers every document.
-func (d *Database) MarkRolledBack(sequence uint64) error {
-	return d.updateSettings(func(s *settings) error {
+func (st *settingsStore) MarkRolledBack(sequence uint64) error {
+	return st.updateSettings(func(s *settings) error {
 		if !s.NeedsRecovery || s.DamageScope != nil {
 			s.beginRecovery(nil, sequence)
 		}
@@ -46,8 +46,8 @@ func (d *Database) MarkRecovered() error {
 
 // MayBeDamaged reports whether the state of id at RecoverySequence, or its absence, may be older
 // than one that the database has had. It is false unless NeedsRecovery.
-func (d *Database) MayBeDamaged(id string) bool {
-	stored := d.settings.Load()
+func (st *settingsStore) MayBeDamaged(id string) bool {
+	stored := st.settings.Load()
 	return stored.NeedsRecovery && stored.DamageScope.contains(id)
 }
 

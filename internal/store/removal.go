@@ -93,7 +93,7 @@ func (t *transaction) storeRemoval(c *change, removal *Removal) {
 // replaceWithEvictionMarker deletes the state of c, if it has one.
 func (t *transaction) replaceWithEvictionMarker(c *change) {
 	if c.state.LeafCount() > 0 {
-		t.database.retireWriter(c.id, c.state.VersionVector())
+		t.database.writers.retireWriter(c.id, c.state.VersionVector())
 		c.state, c.isReplaced = new(revtree.State), true
 	}
 	t.database.refetches.unconfirmed.remove(c.id)

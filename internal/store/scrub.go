@@ -79,7 +79,7 @@ func (s *Store) scrubDatabases() error {
 		return g.engine.ReadOnlyCause
 	}
 	for _, name := range s.DatabaseNames() {
-		if err := g.databases[name].scrubCodebooks(context.Background()); err != nil {
+		if err := g.databases[name].codebooks.scrubCodebooks(context.Background()); err != nil {
 			return err
 		}
 	}

@@ -129,11 +129,11 @@ func (s *Store) logFullness(err error) {
 }
 
 // checkDocumentWritable lets AuthDatabaseName use the reserve: a server that cannot store a revocation must refuse every credential.
-func (d *Database) checkDocumentWritable() error {
-	if d.name == AuthDatabaseName {
-		return d.engine.checkReserveWritable()
+func (k *keyspaceStore) checkDocumentWritable() error {
+	if k.name == AuthDatabaseName {
+		return k.engine.checkReserveWritable()
 	}
-	return d.engine.checkWritable()
+	return k.engine.checkWritable()
 }
 
 // checkReserveWritable is checkWritable for a write that frees space or that sync needs in order to
@@ -156,19 +156,19 @@ func (s *Store) measureFreeBytes() uint64 {
 }
 
 // MeasureFreeBytes returns the free space of the database's disk, the reserve included.
-func (d *Database) MeasureFreeBytes() uint64 { return d.engine.store.measureFreeBytes() }
+func (k *keyspaceStore) MeasureFreeBytes() uint64 { return k.engine.store.measureFreeBytes() }
 
 // GetFreeBytesAtRefusal returns the reading on which the latest check of space failed, or math.MaxUint64 if none has.
-func (d *Database) GetFreeBytesAtRefusal() uint64 {
-	if freeBytes := d.engine.store.freeBytesAtRefusal.Load(); freeBytes != nil {
+func (k *keyspaceStore) GetFreeBytesAtRefusal() uint64 {
+	if freeBytes := k.engine.store.freeBytesAtRefusal.Load(); freeBytes != nil {
 		return *freeBytes
 	}
 	return math.MaxUint64
 }
 
 // CheckDocumentSpace returns ErrDiskFull unless byteCount bytes of documents or staged content fit.
-func (d *Database) CheckDocumentSpace(byteCount int64) error {
-	return d.engine.store.checkBlobSpace(byteCount, spaceForDocuments)
+func (k *keyspaceStore) CheckDocumentSpace(byteCount int64) error {
+	return k.engine.store.checkBlobSpace(byteCount, spaceForDocuments)
 }
 
 func (s *Store) hasFreeBytes(byteCount uint64) bool { return s.measureFreeBytes() >= byteCount }

@@ -107,8 +107,8 @@ func (x *stagedIndex) listItems(namespace string, selectSet func(*stagedOwner) m
 	})
 }
 
-func (d *Database) buildStagedIndexKey(namespace string, key StagedKey) []byte {
-	indexKey := d.space.AppendPrefix(nil, layout.KindStagedItem)
+func (s *stagingStore) buildIndexKey(namespace string, key StagedKey) []byte {
+	indexKey := s.database.space.AppendPrefix(nil, layout.KindStagedItem)
 	for _, field := range []string{key.ID, namespace, key.Group, key.Name} {
 		indexKey = layout.AppendField(indexKey, field)
 	}
@@ -119,27 +119,27 @@ func encodeStagedLength(length int) []byte {
 	return encodeStaged(binary.AppendUvarint(nil, uint64(length)))
 }
 
-// loadStagedIndex reads one small key for each item, and none of the content.
-func (d *Database) loadStagedIndex() error {
-	if d.staged.isLoaded.Load() {
+// loadIndex reads one small key for each item, and none of the content.
+func (s *stagingStore) loadIndex() error {
+	if s.index.isLoaded.Load() {
 		return nil
 	}
-	d.staged.loadMutex.Lock()
-	defer d.staged.loadMutex.Unlock()
-	if d.staged.isLoaded.Load() {
+	s.index.loadMutex.Lock()
+	defer s.index.loadMutex.Unlock()
+	if s.index.isLoaded.Load() {
 		return nil
 	}
-	err := d.read(func(r *reader) error {
-		return r.scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindStagedItem)), func(indexKey, value []byte) error {
+	err := s.database.read(func(r *reader) error {
+		return r.scan(kv.NewPrefixRange(s.database.space.AppendPrefix(nil, layout.KindStagedItem)), func(indexKey, value []byte) error {
 			fields := layout.Decoder{Data: indexKey[layout.KeyPrefixLength:]}
 			id, namespace := string(fields.ReadField()), string(fields.ReadField())
 			key := StagedKey{ID: id, Group: string(fields.ReadField()), Name: string(fields.ReadField())}
 			writeTime, encoded, _ := decodeStaged(value) // A damaged value has the zero time, and so expires.
 			length, _ := binary.Uvarint(encoded)
-			d.staged.growItem(namespace, key, int(min(length, MaxStagedBytes)), writeTime)
+			s.index.growItem(namespace, key, int(min(length, MaxStagedBytes)), writeTime)
 			return nil
 		})
 	})
-	d.staged.isLoaded.Store(err == nil)
+	s.index.isLoaded.Store(err == nil)
 	return err
 }

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,12 +13,25 @@ import (
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-func (d *Database) buildStagedPrefix(id, namespace string) []byte {
-	return layout.AppendField(d.space.AppendScopedKey(nil, layout.KindStaged, id, ""), namespace)
+// stagedLifetime exceeds the three weeks that a tablet may stay offline.
+const stagedLifetime = 30 * 24 * time.Hour
+
+// stagingStore owns the keys of unfinished transfers: bodies that a merge will use, and the items of each Staging.
+type stagingStore struct {
+	database *Database
+	index    stagedIndex
+}
+
+func (s *stagingStore) expireAll(ctx context.Context) error {
+	return errors.Join(s.expireItems(ctx, stagedLifetime), s.sweepValues(ctx))
+}
+
+func (s *stagingStore) buildPrefix(id, namespace string) []byte {
+	return layout.AppendField(s.database.space.AppendScopedKey(nil, layout.KindStaged, id, ""), namespace)
 }
 
 func (h *Handle) buildStagedKey(id string, revision revtree.RevisionID) []byte {
-	return revtree.AppendRevisionID(h.database.buildStagedPrefix(id, h.getNamespace()), revision)
+	return revtree.AppendRevisionID(h.database.staging.buildPrefix(id, h.getNamespace()), revision)
 }
 
 // deleteStaged deletes the bodies and the content that any credential has staged for id.
@@ -27,8 +42,8 @@ func (t *transaction) deleteStaged(id string) error {
 func (t *transaction) deleteStagedRange(prefix []byte) error {
 	return t.reader.scan(kv.NewPrefixRange(prefix), func(storageKey, _ []byte) error {
 		if namespace, key, _, isItem := decodeStagedItemKey(storageKey); isItem {
-			t.database.staged.removeItem(namespace, key)
-			t.batch.Delete(t.database.buildStagedIndexKey(namespace, key))
+			t.database.staging.index.removeItem(namespace, key)
+			t.batch.Delete(t.database.staging.buildIndexKey(namespace, key))
 		}
 		t.batch.Delete(storageKey)
 		return nil

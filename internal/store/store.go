@@ -6,11 +6,11 @@
 //
 // Locks are taken in this order:
 //
-//  1. Database.compactionSemaphore, Store.collectionSemaphore, Store.blobCollection.
-//  2. Store.catalogSemaphore, Database.settingsSemaphore.
+//  1. compactor.semaphore, Store.collectionSemaphore, Store.blobCollection.
+//  2. Store.catalogSemaphore, settingsStore.settingsSemaphore.
 //  3. The locks of documents or of blobs. A lockTable sorts the keys of one call.
 //  4. The commit lock of kv.Engine.Apply, under which kv.Commit.Prepare runs.
-//  5. The mutexes of the caches, the markers, the blob index and the watchers.
+//  5. The mutexes of the caches, the markers, the blob index, the staged index, the writer ids and the watchers.
 //
 // An engine is replaced under catalogSemaphore once its references are released, so a holder of a
 // reference that waits for the semaphore also selects on Engine.Closing.

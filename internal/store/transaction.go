@@ -181,7 +181,7 @@ func (t *transaction) load(c *change) error {
 	}
 	if errors.Is(err, ErrCorruption) {
 		// The lost state may have held counters of the current writer.
-		t.database.replaceWriter()
+		t.database.writers.replaceWriter()
 		c.loadError, c.isReplaced, err = t.database.reportCorruptDocument(c.id, err), true, nil
 	}
 	if err != nil {

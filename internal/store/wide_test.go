@@ -110,7 +110,7 @@ func TestWideDocumentSurvivesRandomChanges(t *testing.T) {
 					f.apply(newPathEdit(t, "wide", fmt.Sprint("branch", random.IntN(30)), 6, 1+random.Uint64N(4), "crew"))
 				case 4:
 					require.NoError(t, f.db.SetRevsLimit(7+random.IntN(4)))
-					require.NoError(t, f.db.pruneDocuments(context.Background()))
+					require.NoError(t, f.db.compactor.pruneDocuments(context.Background()))
 					require.NoError(t, f.db.WaitUntilDurable())
 				case 5:
 					expected := f.describeDocument("wide")

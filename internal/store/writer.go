@@ -13,15 +13,15 @@ const maxWriterOverrides = 1 << 14
 
 // writerIDs holds the ids that tag local edits. They are never stored, and must be read under the document's lock.
 type writerIDs struct {
-	current atomic.Uint64
+	generateID func() uint64
+	current    atomic.Uint64
 	// overrides has an id of its own for each document that has lost a counter of the previous one.
 	overrides    map[string]revtree.WriterID
 	hasOverrides atomic.Bool
 	mutex        sync.RWMutex
 }
 
-func (d *Database) getWriter(id string) revtree.WriterID {
-	w := &d.writers
+func (w *writerIDs) getWriter(id string) revtree.WriterID {
 	if w.hasOverrides.Load() {
 		w.mutex.RLock()
 		defer w.mutex.RUnlock()
@@ -33,20 +33,19 @@ func (d *Database) getWriter(id string) revtree.WriterID {
 }
 
 // replaceWriter draws a new id for every document.
-func (d *Database) replaceWriter() {
-	w := &d.writers
+func (w *writerIDs) replaceWriter() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.current.Store(d.engine.store.generateID())
+	w.current.Store(w.generateID())
 	w.overrides = nil
 	w.hasOverrides.Store(false)
 }
 
 // retireWriter precedes the deletion of the state of id, whose version vector is versionVector. An id that has
 // edited the state must never edit that document again: its next counter would repeat or cover a deleted one.
-func (d *Database) retireWriter(id string, versionVector revtree.VersionVector) {
-	if versionVector.Counter(d.getWriter(id)) > 0 && !d.writers.addOverride(id, revtree.WriterID(d.engine.store.generateID())) {
-		d.replaceWriter()
+func (w *writerIDs) retireWriter(id string, versionVector revtree.VersionVector) {
+	if versionVector.Counter(w.getWriter(id)) > 0 && !w.addOverride(id, revtree.WriterID(w.generateID())) {
+		w.replaceWriter()
 	}
 }
 
