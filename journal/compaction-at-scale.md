@@ -56,3 +56,9 @@ levels can take seconds. Neither change was measured alone.
 Small blocks were expected to make a cold read by id cheap, and were on main for a while (`da46a52`). They did not: a block that
 shrinks by less than 25% is stored as it is, and then its size hardly matters. They also missed the disk target of 1,250 B for
 documents without a codebook. With no block compression at all, a document took 990 B.
+
+## Restarts
+
+A start flushes the log, and even the few keys of an idle hub span the base level. Every second restart therefore rewrote that level: 59 MB were read
+with 30 unfinished uploads, against 0.3 MB with 3. If level 0 has under 256 KiB in fewer than 8 sublevels at the start, compactions now wait for the
+next flush or request, and both cases read 0.3 MB. A higher threshold would have deepened level 0 under load too.

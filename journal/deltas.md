@@ -57,6 +57,14 @@ An offline edit is never covered. Sending the path would cost 1.6 KB for a hot d
 The decision is made before the document is locked. The transfer therefore names the digest for which it is safe, and the merge refuses it for any other.
 
 What remains: a tablet that holds a pathless leaf cannot recognize an ancestor with unrelated dots that a lagging server offers. It shows a conflict until a server that has the path has merged both.
+That concerns only a revision that the tablet has skipped; one that it held leaves a fingerprint. No option closes it at a bearable cost:
+
+| Option | Objection |
+|---|---|
+| 16 bits for each ancestor | A match may only prove a conflict. Discarding on it would lose one concurrent edit in 65,536 |
+| Whole ids, with the page or after it | The difference between 757 and 607 KB, which is more than the whole catch-up |
+| Paths for documents that a stock peer has written, or from servers with stock peers | Misses identical edits, and one import or one `_local` document doubles every catch-up |
+| Defer the document on a server that is behind | A true conflict looks the same, and would wait for a hub that may be lost |
 
 ## Conflicts
 

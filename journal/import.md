@@ -63,6 +63,19 @@ contents. It is lost only if the origin has extended that revision. No rule can 
 either an edit or any revision of CouchDB, and the hash has no mark that tells them apart. Guessing from the file's other lines would give each
 unedited stock revision a child, and so a false conflict with every offline edit of it.
 
+A second attempt looked for evidence elsewhere. Only the last option was built.
+
+| Option | Failure |
+|---|---|
+| The origin verifies a superseded leaf against the parent on its own path, and keeps it on a mismatch | Every stock revision that reaches two nodes becomes a false conflict |
+| The same, only for a leaf that `import` has marked | Every offline edit of an imported CouchDB revision still does. The mark also needs a new kind of dot, which earlier releases take for a defect |
+| The same, only if the origin has written every revision itself | Exact, but never true once a tablet has edited the document |
+| Put a mark and a content hash into new ids | Exact for future revisions. But identical edits on 0.2.0 and on this release would conflict, and 64 bits of the hash would remain |
+| Refuse a file in which only some ids verify | Refuses every backup of a database with stock writers, and misses a file in which all lines were edited |
+| **Verify each id whose parent is known, count the others on standard error, and store them as children with `--edited`** | The default still keeps the id, so a user who ignores the message loses the edit |
+
+The count is not in the JSON result, which programs compare whole.
+
 ## Rows of a feed, and resumed backups
 
 A continuous feed repeats an id. Consecutive rows became two leaves, and other repeats were refused, which kept the oldest. Linking the

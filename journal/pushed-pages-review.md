@@ -60,7 +60,9 @@ the references of shared snapshots; the format migration; the dialer and watchdo
 
 - A tablet that got no ancestors cannot give them to a server that is behind. That server's stock peers may then see a false conflict, as after pruning.
 - In a continuous session, a page that waited in network buffers behind another is still dated by its arrival.
-- Recovery ends when one session has all changes that preceded *it*. On connections shorter than an attachment that keeps changing, none has.
+- Recovery ended when one session had all changes that preceded *it*. On connections shorter than an attachment that keeps changing, none has.
+  This was fixed later: an interrupted session passes its first feed end to the next, unless the server's epoch or completeness has changed.
+  Credentials keep the old rule, because a later change may be a revocation.
 - A credential can spend CPU out of proportion to its bytes: the search for a delta's copies is bounded per leaf and source, not per block, and
   a forged sketch is tried against every recent element. The scheduler shares the processors, but the cost was not measured.
 - Deferred ids are bounded by count, so one session can hold 131,072 ids of 2 KiB, as in 0.2.0.

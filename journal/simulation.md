@@ -321,3 +321,21 @@ Seven of the seeds from 40000001 on fail to converge. None is traced. The 300 sm
 | 40018293 | A tablet keeps hidden leaves |
 
 Small-disk seed 33 found that storing an attestation below the disk reserve ended every session of a full tablet, which then never dropped anything. Attestations now use the reserve.
+
+## Wrong status at 21fb2f5
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 40012574 | A one-shot sync retries no refusal. Its last acknowledgement restored one that the continuous session had resolved, and an idle session repeats nothing | Beside a settled continuous session, it may only lower the count at the same position |
+| 40005268 | The Hello and Subscribe of a killed peer arrived after its next epoch had acknowledged. They took over the record by its URL, and lowered it to 0 | A Hello applies the last acknowledgement of that epoch's open session again |
+| 40016161 | A depot delivered a tablet's tombstone, and the hub omitted its channel. The hub then refused the tablet's own, covered copy, because no feed of that channel lists it | That condition applies only to a state with a live leaf |
+| `-unreliable` 12790024 | A standby session between hubs never advances, so each silent break counted as a timeout that was too short. The timeout grew to 50 s, and the dead session took over the feed | A standby session does not count. With a break 2 s into each, a test made 5 connections in 2 minutes before, and must now make 12 |
+
+For 40005268, keeping every record whose epoch is connected was rejected on paper: the session of a hub that has lost its disk stays open for 50 s, and its record would hide the loss.
+
+Three older seeds are limits, in which nothing is lost and a refusal or a conflict is shown.
+
+- **27034137** needs a fleet without attestation keys. No rule over the two states can tell that push from a claim of a foreign id.
+- **7300731** needs a defective counter, a lost log and disabled fingerprints, so no evidence of ancestry is left.
+- **26006551** needs a single hub that loses its disk after it has confirmed an edit, and an author that reads none of the document's channels. The depot reports
+  the refusal. The tablet does not, as it would not after a drop. Asking for every retained document would add up to 30 days of a write-only tablet's reports to each catch-up.
