@@ -3,6 +3,8 @@ package connected
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
@@ -49,13 +51,28 @@ func (r *run) runPhases(ctx context.Context) error {
 		r.verifyAll,
 	} {
 		if err := runPhase(ctx); err != nil {
-			return err
+			return fmt.Errorf("%w; failed sessions: %v", err, r.sites.takeFailures())
 		}
-		if err := r.machines.WaitForAll(); err != nil {
+		if err := r.printFailures(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// printFailures also waits for all machines.
+func (r *run) printFailures() error {
+	parts, err := harness.ExchangeValues(&r.machines, r.sites.takeFailures())
+	counts := map[string]int{}
+	for _, part := range parts {
+		for text, count := range part {
+			counts[text] += count
+		}
+	}
+	for _, text := range slices.Sorted(maps.Keys(counts)) {
+		r.machines.Printf("%-26s %d times %s\n", "failed session or dial", counts[text], text)
+	}
+	return err
 }
 
 func (r *run) connectFirst(ctx context.Context) error {

@@ -35,14 +35,14 @@ type replica struct {
 }
 
 // runLink syncs until ctx ends. It calls onCaughtUp once for each session that catches up.
-func (r *replica) runLink(ctx context.Context, h *hubs, onCaughtUp func()) error {
+func (r *replica) runLink(ctx context.Context, h *hubs, onCaughtUp func(), onFailure func(error)) error {
 	defer r.hasCaughtUp.Store(false)
 	tlsConfig, err := h.secrets.TLS.LoadClientConfig()
 	if err != nil {
 		return err
 	}
 	httpClient, database := remote.NewSyncClient(tlsConfig), r.handle.Database()
-	client := &replicate.Client{Engine: r.engine, MaxBackoff: 30 * time.Second, Random: rand.New(rand.NewPCG(database.CurrentEpoch().ID, 0))}
+	client := &replicate.Client{Engine: r.engine, OnFailure: onFailure, MaxBackoff: 30 * time.Second, Random: rand.New(rand.NewPCG(database.CurrentEpoch().ID, 0))}
 	for offset := range hubCount {
 		hub := h.nodes[(r.firstHub+offset)%hubCount]
 		client.Servers = append(client.Servers, replicate.Server{Name: hub.Name, Connect: func(ctx context.Context) (transport.Connection, error) {

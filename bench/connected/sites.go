@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"sync"
@@ -38,6 +39,9 @@ type sites struct {
 	pendingCount atomic.Int64
 	// failovers, if not nil, receives each catch-up that follows a replica's first.
 	failovers atomic.Pointer[failovers]
+
+	failureMutex  sync.Mutex
+	failureCounts map[string]int
 
 	feeds, links         errgroup.Group
 	stopFeeds, stopLinks context.CancelFunc
@@ -150,9 +154,29 @@ func (s *sites) connectAll(ctx context.Context, duration time.Duration, catchUps
 				} else if !r.hasCaughtUp.Load() && r.slot != depotSlot {
 					catchUps.addSince(dueTime)
 				}
-			})
+			}, s.recordFailure)
 		})
 	}
+}
+
+var numberPattern = regexp.MustCompile(`[0-9][0-9.:]*`)
+
+// recordFailure counts err by its text without numbers.
+func (s *sites) recordFailure(err error) {
+	s.failureMutex.Lock()
+	defer s.failureMutex.Unlock()
+	if s.failureCounts == nil {
+		s.failureCounts = map[string]int{}
+	}
+	s.failureCounts[numberPattern.ReplaceAllString(err.Error(), "N")]++
+}
+
+// takeFailures returns the sessions and dials that have failed since the last call.
+func (s *sites) takeFailures() (counts map[string]int) {
+	s.failureMutex.Lock()
+	defer s.failureMutex.Unlock()
+	counts, s.failureCounts = s.failureCounts, nil
+	return counts
 }
 
 func (s *sites) disconnectAll() error {
