@@ -43,7 +43,12 @@ func (e *exchange) isCredentialSession() bool {
 
 // bindContext returns the context of a long request, which ends when the caller's access does.
 func (e *exchange) bindContext() (context.Context, context.CancelFunc) {
-	ctx, cancel := e.server.options.Authenticator.Bind(e.request.Context(), e.principal)
+	return e.bindToAccess(e.request.Context())
+}
+
+// bindToAccess returns a child of parent that ends when the caller's access does.
+func (e *exchange) bindToAccess(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := e.server.options.Authenticator.Bind(parent, e.principal)
 	// The node ends bound contexts when the verdict changes, which it may have since the admission.
 	if e.isAdmitted(e.principal, e.server.node.GetVerdict(auth.DatabaseName)) == e.principal.IsReadOnly {
 		cancel()

@@ -52,8 +52,8 @@ type server struct {
 	compactions sync.Map // the *store.Database of each compaction that a request started
 }
 
-// New returns the handler of the whole API. Change feeds and sync sessions end when their request's
-// context is cancelled, so http.Server.BaseContext should be cancelled on shutdown.
+// New returns the handler of the whole API. Change feeds end when their request's context is cancelled,
+// so http.Server.BaseContext should be cancelled on shutdown. Sync sessions end when the node closes.
 func New(options Options) http.Handler { return wrapCORS(newServer(options), options.CORSOrigins) }
 
 func newServer(options Options) *server {

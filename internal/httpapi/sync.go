@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"math"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"github.com/portmere/coppice/internal/node/devices"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/replicate/transport"
 )
 
 // syncHandler serves sync sessions, links and replications.
@@ -21,15 +23,25 @@ func (h *syncHandler) acceptSync() error {
 	if h.request.Header.Get("Upgrade") == "" {
 		return newError(http.StatusUpgradeRequired, "upgrade_required", "GET _sync opens a WebSocket; use POST to run a sync over the link.")
 	}
-	ctx, cancel := h.bindContext()
-	defer cancel()
-	// The session outlives every buffer and deadline of an ordinary response.
-	h.releaseBuffer()
 	h.writer.Header().Del("Content-Type")
 	h.status, h.started = http.StatusSwitchingProtocols, true
-	if err := h.server.node.AcceptSync(ctx, h.writer, h.request, h.handle); err != nil {
-		h.server.options.Logger.Debug("sync session failed", "database", h.databaseName, "name", h.access.Name, "error", err)
+	conn, err := transport.AcceptWebSocket(h.writer, h.request)
+	logger, handle := h.server.options.Logger, h.handle
+	logFailure := func(err error) {
+		logger.Debug("sync session failed", "database", handle.Database().Name(), "name", handle.Access().Name, "error", err)
 	}
+	if err != nil {
+		logFailure(err) // AcceptWebSocket has responded.
+		return nil
+	}
+	// The node owns the session from here. Returning frees the request, its buffers and the stack of the TLS handshake.
+	ctx, cancel := h.bindToAccess(context.Background())
+	h.server.node.StartSync(ctx, conn, handle, func(err error) {
+		cancel()
+		if err != nil {
+			logFailure(err)
+		}
+	})
 	return nil
 }
 

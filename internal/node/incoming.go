@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"time"
 
 	"github.com/portmere/coppice/internal/node/devices"
@@ -52,24 +51,20 @@ type incomingSession struct {
 	notices *noticeClient
 }
 
-// AcceptSync upgrades an authenticated request to a WebSocket and serves a session on it.
-// It has written a response whenever it returns.
-func (n *Node) AcceptSync(ctx context.Context, w http.ResponseWriter, r *http.Request, handle *store.Handle) error {
-	conn, err := transport.AcceptWebSocket(w, r)
-	if err != nil {
-		return err
-	}
-	return n.ServeSync(ctx, conn, handle)
-}
-
 // ServeSync runs the accepting side of a session and closes conn. Cancelling ctx ends it.
 func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handle) error {
+	ended := make(chan error, 1)
+	n.StartSync(ctx, conn, handle, func(err error) { ended <- err })
+	return <-ended
+}
+
+// StartSync is ServeSync without a waiting goroutine. It calls onEnd once, with the result.
+func (n *Node) StartSync(ctx context.Context, conn net.Conn, handle *store.Handle, onEnd func(error)) {
 	if err := n.supervisor.BeginTask(); err != nil {
-		return errors.Join(err, conn.Close())
+		onEnd(errors.Join(err, conn.Close()))
+		return
 	}
-	defer n.supervisor.EndTask()
 	ctx, cancel := notify.BindContext(ctx, n.supervisor.Lifetime())
-	defer cancel(nil)
 
 	name := handle.Database().Name()
 	s := &incomingSession{node: n, handle: handle, cancel: cancel, startTime: time.Now(), peerVersion: transport.GetPeerVersion(conn)}
@@ -77,11 +72,17 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 	// Both happen under one lock, so that a replacement of s.link ends the session.
 	s.link, n.sessions[s] = n.links[name], struct{}{}
 	n.mutex.Unlock()
-	defer s.finish()
+	finish := func(err error) {
+		defer n.supervisor.EndTask()
+		s.finish()
+		cancel(nil)
+		onEnd(err)
+	}
 	options := n.buildSessionOptions(n.addFormerAccess(handle))
 	var err error
 	if options.CompleteChannels, err = n.getCompleteChannels(ctx, handle.Database()); err != nil {
-		return errors.Join(err, conn.Close())
+		finish(errors.Join(err, conn.Close()))
+		return
 	}
 	if handle.Access().ReadAll {
 		options.Coverage = (*protocol.Coverage)(n.GetVerdict(name).Coverage)
@@ -97,14 +98,15 @@ func (n *Node) ServeSync(ctx context.Context, conn net.Conn, handle *store.Handl
 	}
 
 	n.counters.activeSessions.Add(1)
-	result, err := n.engine.RunServer(ctx, conn, options)
-	n.counters.activeSessions.Add(-1)
-	n.counters.addTraffic(&s.traffic, &result.Progress)
-	n.counters.addSession(err)
-	if replicate.IsIncompatible(err) {
-		n.logger.Warn("cannot serve a sync client", "database", name, "credential", handle.Access().Name, "address", conn.RemoteAddr(), "error", err)
-	}
-	return err
+	n.engine.StartServer(ctx, conn, options, func(result replicate.Result, err error) {
+		n.counters.activeSessions.Add(-1)
+		n.counters.addTraffic(&s.traffic, &result.Progress)
+		n.counters.addSession(err)
+		if replicate.IsIncompatible(err) {
+			n.logger.Warn("cannot serve a sync client", "database", name, "credential", handle.Access().Name, "address", conn.RemoteAddr(), "error", err)
+		}
+		finish(err)
+	})
 }
 
 func (s *incomingSession) handleHello(peer *protocol.Hello) error {

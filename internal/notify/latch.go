@@ -23,6 +23,11 @@ func (l *Latch) Done() <-chan struct{} { return l.ctx.Done() }
 // Err returns the recorded error, or nil.
 func (l *Latch) Err() error { return context.Cause(l.ctx) }
 
+// AfterSet is context.AfterFunc for l.
+func (l *Latch) AfterSet(callback func()) (stop func() bool) {
+	return context.AfterFunc(l.ctx, callback)
+}
+
 // BindContext returns a context that is also cancelled, with the latch's error as its cause, when l is set.
 func (l *Latch) BindContext(parent context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := BindContext(parent, l.ctx)

@@ -13,6 +13,7 @@ const (
 	EventFailedDelta   Event = "failed delta"
 	EventOmittedPaths  Event = "omitted paths"
 	EventChannelDigest Event = "channel digest"
+	EventRecentPage    Event = "page from memory"
 )
 
 // AllEvents lists every Event.

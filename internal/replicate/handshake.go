@@ -44,13 +44,19 @@ func (e *Engine) newClientSession(options ClientOptions) *session {
 // RunServer runs the accepting side of a session and closes conn. It returns nil when the
 // client ends the session normally.
 func (e *Engine) RunServer(ctx context.Context, conn net.Conn, options Options) (Result, error) {
+	return waitForEnd(func(onEnd func(Result, error)) { e.StartServer(ctx, conn, options, onEnd) })
+}
+
+// StartServer is RunServer without a waiting goroutine. It passes the results to onEnd.
+func (e *Engine) StartServer(ctx context.Context, conn net.Conn, options Options, onEnd func(Result, error)) {
 	e.scanLimiter.recordArrival(time.Now())
 	s := newSession(e, ClientOptions{Options: options})
-	result, err := s.run(ctx, conn)
-	if s.peer != nil && s.peer.Continuous {
-		e.continuousCount.Add(-1)
-	}
-	return result, err
+	s.start(ctx, conn, func(result Result, err error) {
+		if s.peer != nil && s.peer.Continuous {
+			e.continuousCount.Add(-1)
+		}
+		onEnd(result, err)
+	})
 }
 
 func (e *Engine) buildHello(options *Options) *protocol.Hello {

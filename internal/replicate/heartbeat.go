@@ -131,8 +131,8 @@ func (h *heartbeater) takeDueHeartbeat(window time.Duration) *protocol.Heartbeat
 	return heartbeat
 }
 
-// startHeartbeats sends heartbeats until stop is called or a write fails, which the reader then reports.
-func (c *connection) startHeartbeats() (stop func()) {
+// startHeartbeats sends heartbeats until heartbeater.stop is called or a write fails, which the reader then reports.
+func (c *connection) startHeartbeats() {
 	h := &c.heartbeater
 	h.update(func() {
 		if h.isStopped {
@@ -142,7 +142,6 @@ func (c *connection) startHeartbeats() (stop func()) {
 		h.callbacks.Add(1)
 		h.timer = time.AfterFunc(longHeartbeatInterval, c.sendDueHeartbeat)
 	})
-	return h.stop
 }
 
 func (c *connection) sendDueHeartbeat() {

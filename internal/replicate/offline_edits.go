@@ -6,7 +6,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -82,6 +81,6 @@ const (
 func (s *session) raisePullStage(stage pullStage) {
 	if s.pullStage.Load() < stage {
 		s.pullStage.Store(stage)
-		notify.Send(s.senderWake)
+		s.senderWake.Wake()
 	}
 }

@@ -3,10 +3,8 @@ package replicate
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"time"
 
-	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 )
 
@@ -24,18 +22,14 @@ const (
 // readMessages dispatches messages until the peer ends the session. The receiver reports that
 // end, after it has handled the messages that came before.
 func (s *session) readMessages(ctx context.Context) error {
-	err := s.readHandshake(ctx)
-	if err != nil {
-		return fmt.Errorf("sync handshake: %w", err)
-	}
-	s.selectDeliveries()
-	close(s.established)
+	var err error
 	r := &reader{session: s}
 	handle := func(message protocol.Message, isLarge bool) error { return r.handleFrame(ctx, message, isLarge) }
 	for err == nil {
 		err = s.connection.readMessage(ctx, handle)
 	}
 	s.peerEnd = cmp.Or(r.dispatchSegments(ctx), err)
+	s.announceMessage()
 	close(s.receiverMailbox)
 	return nil
 }
@@ -113,7 +107,7 @@ func (r *reader) queueReceipt() {
 	if byteCount := r.connection.bytesRead.Load(); r.canResume() && byteCount-r.confirmedBytes >= int64(r.getTransferLimits().receiptBytes) {
 		r.confirmedBytes = byteCount
 		r.unsentReceipt.Store(byteCount)
-		notify.Send(r.senderWake)
+		r.senderWake.Wake()
 	}
 }
 
@@ -141,7 +135,16 @@ func (s *session) dispatch(ctx context.Context, message protocol.Message, isLarg
 	return newUnexpectedError(message)
 }
 
+// announceMessage precedes each use of receiverMailbox.
+func (s *session) announceMessage() {
+	s.announcedCount.Add(1)
+	if s.mayPark() {
+		s.receiverWake.Wake()
+	}
+}
+
 func (s *session) passToReceiver(ctx context.Context, message protocol.Message) error {
+	s.announceMessage()
 	select {
 	case s.receiverMailbox <- message:
 		return nil
@@ -184,13 +187,13 @@ func (s *session) passToSender(ctx context.Context, message protocol.Message) er
 			s.recordPushCounts(m.Counts)
 		}
 		s.latestAcknowledgement.Store(m)
-		notify.Send(s.senderWake)
+		s.senderWake.Wake()
 		return nil
 	case *protocol.Receipt:
 		s.recordPushCounts(&m.Counts)
 		s.updateProgress(func(*Progress) {})
 		s.latestReceipt.Store(m)
-		notify.Send(s.senderWake)
+		s.senderWake.Wake()
 		return nil
 	case *protocol.Subscribe:
 		// The offline edits that a client before 0.3.0 sends ahead are merged first, so that the offers include the results.

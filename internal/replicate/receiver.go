@@ -18,7 +18,7 @@ const (
 	countRefreshInterval = 3 * time.Second
 )
 
-// receiver is the event loop of a pull. Its parts share one goroutine, and each uses only those declared before it.
+// receiver is the event loop of a pull. Its parts run in turn, and each uses only those declared before it.
 type receiver struct {
 	*session
 	checkpoint   *checkpointer
@@ -57,19 +57,15 @@ func newReceiver(s *session) *receiver {
 	return r
 }
 
-func (r *receiver) run(ctx context.Context) error {
+func (r *receiver) start(ctx context.Context) error {
 	if err := waitUntilClosed(ctx, r.established); err != nil {
 		return err
 	}
-	defer r.fetches.closeUploads()
-	defer func() { _ = r.finishWork() }() // The session has ended for another reason.
 	if r.local.Receives && r.local.Peer {
 		r.startSender()
-		key := receiveLockKey{r.database, r.peer.GetCurrentEpochID()}
-		if err := r.waitForReceiveLock(ctx, key); err != nil {
+		if err := r.waitForReceiveLock(ctx); err != nil {
 			return err
 		}
-		defer r.engine.releaseReceiveLock(key)
 	}
 	if r.local.Receives {
 		if err := r.subscribe(ctx); err != nil {
@@ -77,21 +73,45 @@ func (r *receiver) run(ctx context.Context) error {
 		}
 	}
 	r.startSender()
-	for {
-		if err := r.waitForEvent(ctx); err != nil {
-			return err
-		}
-		if err := r.advance(ctx); err != nil {
-			return err
-		}
+	return nil
+}
+
+func (r *receiver) runStep(ctx context.Context) error {
+	if r.mayPark() && ctx.Err() == nil && r.isIdle() {
+		return errIdle
+	}
+	if err := r.waitForEvent(ctx); err != nil {
+		return err
+	}
+	return r.advance(ctx)
+}
+
+// isIdle tells that every source of waitForEvent is absent or wakes receiverWake, and that none is ready.
+func (r *receiver) isIdle() bool {
+	timer := cmp.Or(r.retries.space.pollTimer, r.retries.timer, r.acknowledger.reportTimer, r.fetches.busyTimer, r.downloads.getRestoreSignal(), r.flushTimer)
+	return timer == nil && r.merges.getOldestMergeDone() == nil && r.announcedCount.Load() == 0 && !notify.IsClosed(r.retries.lostAttachments)
+}
+
+func (r *receiver) release() {
+	if r.acknowledger.receiveLock != nil {
+		r.engine.releaseReceiveLock(r.getReceiveLockKey())
+	}
+	_ = r.finishWork() // The session has ended for another reason.
+	r.fetches.closeUploads()
+	if stop := r.retries.stopLostAttachmentWake; stop != nil {
+		stop()
 	}
 }
 
+func (r *receiver) getReceiveLockKey() receiveLockKey {
+	return receiveLockKey{r.database, r.peer.GetCurrentEpochID()}
+}
+
 // waitForReceiveLock also ends when the peer does: before Subscribe it sends the receiver nothing.
-func (r *receiver) waitForReceiveLock(ctx context.Context, key receiveLockKey) (err error) {
-	r.acknowledger.receiveLock, err = r.engine.acquireReceiveLock(ctx, key, r.receiverMailbox, func() {
+func (r *receiver) waitForReceiveLock(ctx context.Context) (err error) {
+	r.acknowledger.receiveLock, err = r.engine.acquireReceiveLock(ctx, r.getReceiveLockKey(), r.receiverMailbox, func() {
 		r.updateProgress(func(p *Progress) { p.Pull.Settled = true })
-		notify.Send(r.senderWake)
+		r.senderWake.Wake()
 	})
 	if err == nil {
 		r.updateProgress(func(p *Progress) { p.Pull.Settled = false })
@@ -148,13 +168,14 @@ func (r *receiver) startFeed(ctx context.Context, message *protocol.Subscribe) (
 func (r *receiver) waitForEvent(ctx context.Context) error {
 	select {
 	case message, open := <-r.receiverMailbox:
+		r.announcedCount.Add(-1)
 		if !open {
 			return r.handlePeerEnd()
 		}
 		return r.handleMessage(ctx, message)
 	case <-r.merges.getOldestMergeDone():
 		return r.merges.finishOldestMerge()
-	case <-r.receiverWake:
+	case <-r.receiverWake.Signals():
 		r.retries.retrySoon()
 	case <-r.retries.space.pollTimer:
 		r.retries.pollFreeSpace()

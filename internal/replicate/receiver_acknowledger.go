@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/backoff"
-	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 )
 
@@ -84,7 +83,7 @@ func (a *acknowledger) acknowledge(settled bool, delivery *protocol.Delivery) er
 	if (settled || hasInitialChanges && delivery.RefusedCount == 0) && a.receiveLock != nil {
 		a.receiveLock.markCaughtUp()
 	}
-	notify.Send(a.senderWake)
+	a.senderWake.Wake()
 	return nil
 }
 

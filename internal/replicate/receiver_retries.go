@@ -54,8 +54,9 @@ type retryQueue struct {
 	roundSize       int
 
 	// lostAttachments is closed when the database may have lost another attachment.
-	lostAttachments <-chan struct{}
-	space           spaceWait
+	lostAttachments        <-chan struct{}
+	stopLostAttachmentWake func() bool
+	space                  spaceWait
 	// probeTime and probeDelay belong to probeRemovals.
 	probeTime  time.Time
 	probeDelay time.Duration
@@ -121,8 +122,8 @@ func (q *retryQueue) resumeRound() (unrestoredIDs []string, _ error) {
 // requestLostAttachments queues the documents whose attachments a client may still hold. The
 // refetches request them from an upstream.
 func (q *retryQueue) requestLostAttachments() {
-	var ids []string
-	ids, q.lostAttachments = q.options.Handle.WatchLostAttachments()
+	ids, changed := q.options.Handle.WatchLostAttachments()
+	q.lostAttachments, q.stopLostAttachmentWake = changed.Done(), changed.AfterSet(q.receiverWake.Wake)
 	q.urgentIDs = append(q.urgentIDs, slices.DeleteFunc(ids, func(id string) bool { return q.checkpoint.deferred[id] != "" })...)
 }
 

@@ -9,6 +9,9 @@ const (
 	// A node is busy while it has accepted busySessionCount sessions within busyWindow.
 	busySessionCount = 8
 	busyWindow       = 3 * time.Second
+	// The window is divided by one more for each windowSessionCount continuous sessions, whose
+	// routine reconnects would otherwise keep a large hub busy all day.
+	windowSessionCount = 4000
 	// busyScanInterval is the least time between two scans of a continuous session on a busy node.
 	busyScanInterval = 250 * time.Millisecond
 )
@@ -29,11 +32,12 @@ func (p *scanLimiter) recordArrival(now time.Time) {
 	p.oldestIndex = (p.oldestIndex + 1) % busySessionCount
 }
 
-// computeDelay returns how long a session that last scanned at scanTime must wait to scan again.
-func (p *scanLimiter) computeDelay(now, scanTime time.Time) time.Duration {
+// computeDelay returns how long a session that last scanned at scanTime must wait to scan again,
+// on a node that serves continuousCount continuous sessions.
+func (p *scanLimiter) computeDelay(now, scanTime time.Time, continuousCount int64) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if now.Sub(p.arrivals[p.oldestIndex]) > busyWindow {
+	if now.Sub(p.arrivals[p.oldestIndex]) > busyWindow/time.Duration(1+continuousCount/windowSessionCount) {
 		return 0
 	}
 	return max(0, busyScanInterval-now.Sub(scanTime))

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 )
 
@@ -23,10 +22,13 @@ const (
 	// In a continuous session, a page without offers is delayed by this much, so that a stream
 	// of pulled changes does not cost a checkpoint write for each change.
 	emptyPageDelay = time.Second
+	// A client that saves power sends such pages at least savingEmptyPageInterval apart. Otherwise each
+	// edit would cost its hub a further exchange, and a commit, with every member of the crew.
+	savingEmptyPageInterval = 30 * time.Second
 )
 
 // sender is the event loop of a push: it sends the local feed, and answers requests and fetches. Its
-// parts share one goroutine, and each uses only those declared before it.
+// parts run in turn, and each uses only those declared before it.
 type sender struct {
 	*session
 	writer     *bulkWriter
@@ -55,9 +57,7 @@ func newSender(s *session) *sender {
 	}
 }
 
-func (s *sender) run(ctx context.Context) error {
-	defer s.fetches.abandonFetches()
-	defer s.feed.closeWatcher()
+func (s *sender) start(ctx context.Context) error {
 	if s.isClient && !s.isHelloSent {
 		if err := s.connection.writeAndFlush(s.clientHello); err != nil {
 			return err
@@ -66,12 +66,14 @@ func (s *sender) run(ctx context.Context) error {
 	if err := waitUntilClosed(ctx, s.senderStart); err != nil {
 		return err
 	}
-	defer s.connection.startHeartbeats()()
-	for {
-		if err := s.runStep(ctx); err != nil {
-			return err
-		}
-	}
+	s.connection.startHeartbeats()
+	return nil
+}
+
+func (s *sender) release() {
+	s.connection.heartbeater.stop()
+	s.feed.closeWatcher()
+	s.fetches.abandonFetches()
 }
 
 // runStep does one unit of work. Control messages go before documents and chunks.
@@ -79,17 +81,20 @@ func (s *sender) runStep(ctx context.Context) error {
 	if byteCount := s.unsentReceipt.Swap(0); byteCount > 0 {
 		return s.connection.writeMessage(&protocol.Receipt{ByteCount: uint64(byteCount), Counts: s.getPullCounts()})
 	}
-	select {
-	case message := <-s.outbox:
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if message := s.outbox.takeMessage(); message != nil {
 		return s.forwardMessage(message)
-	case message := <-s.senderMailbox:
+	}
+	if message := s.senderMailbox.takeMessage(); message != nil {
 		return s.handleMessage(message)
+	}
+	select {
 	case <-s.feed.getChanges():
 		s.feed.requestScan()
 	case <-s.feed.scanTimer:
 		s.feed.endScanDelay()
-	case <-ctx.Done():
-		return context.Cause(ctx)
 	default:
 	}
 	if receipt := s.latestReceipt.Swap(nil); receipt != nil {
@@ -118,23 +123,23 @@ func (s *sender) runStep(ctx context.Context) error {
 	if advanced, err := s.advanceClient(); advanced || err != nil {
 		return err
 	}
-	if len(s.outbox)+len(s.senderMailbox) == 0 {
-		if err := s.connection.flush(); err != nil {
-			return err
-		}
+	if !s.outbox.isEmpty() || !s.senderMailbox.isEmpty() {
+		return nil
+	}
+	if err := s.connection.flush(); err != nil {
+		return err
+	}
+	if s.mayPark() && s.feed.scanTimer == nil && s.pages.delayTimer == nil && len(s.feed.getChanges()) == 0 {
+		return errIdle
 	}
 	select {
-	case message := <-s.outbox:
-		return s.forwardMessage(message)
-	case message := <-s.senderMailbox:
-		return s.handleMessage(message)
 	case <-s.feed.getChanges():
 		s.feed.requestScan()
 	case <-s.feed.scanTimer:
 		s.feed.endScanDelay()
 	case <-s.pages.delayTimer:
-		s.pages.setUnsentPage(s.pages.delayedPage)
-	case <-s.senderWake:
+		s.pages.releaseDelayedPage()
+	case <-s.senderWake.Signals():
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
@@ -189,7 +194,7 @@ func (s *sender) advanceClient() (advanced bool, err error) {
 	if progress := s.getProgress(); !progress.Pull.Settled || !progress.Push.Settled && !s.local.Peer {
 		return false, nil
 	}
-	if len(s.outbox) > 0 {
+	if !s.outbox.isEmpty() {
 		return true, nil
 	}
 	s.closing = true
@@ -254,8 +259,9 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 		}
 		p.Push.Deferred, p.Push.DeferredCount = ConvertDeferred(m.Deferred), int(min(m.DeferredCount, maxDeferred))
 	})
-	// What the peer now holds may allow this node to drop documents.
-	notify.Send(s.receiverWake)
+	if s.isClient {
+		s.receiverWake.Wake() // What the server now holds may allow this node to drop documents.
+	}
 	return nil
 }
 
@@ -269,8 +275,8 @@ func (s *sender) sendDocuments(ctx context.Context) error {
 			err = s.pusher.queueChanges(ctx, s.pusher.selectPushedPage())
 		}
 		// A client may end the session after these replies, so a notice that they caused goes first.
-		for err == nil && len(s.outbox) > 0 {
-			err = s.forwardMessage(<-s.outbox)
+		for err == nil && !s.outbox.isEmpty() {
+			err = s.forwardMessage(s.outbox.takeMessage())
 		}
 		if err != nil {
 			return err

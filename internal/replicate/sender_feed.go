@@ -28,7 +28,7 @@ type feedScanner struct {
 	// cursors is nil until the peer subscribes.
 	cursors []store.Cursor
 	handle  *store.Handle
-	watcher *store.Watcher
+	watcher *store.Follower
 	// scanNeeded tells that the feed may hold entries after cursors.
 	scanNeeded bool
 	// scanTimer, if not nil, sets scanNeeded when the scan limiter's delay after scanTime has passed.
@@ -68,7 +68,7 @@ func (f *feedScanner) handleSubscribe(m *protocol.Subscribe) {
 		f.handle = f.handle.WithoutPastRemovals(f.peer.GetCurrentEpochID())
 	}
 	if f.local.Continuous {
-		f.watcher = f.database.Watch(f.local.SentChannels)
+		f.watcher = f.handle.Follow(f.local.SentChannels, f.senderWake.Wake)
 	}
 	f.scanNeeded, f.peerBuckets = true, m.Buckets
 	f.isPushing = f.push != nil && (hasPosition(f.cursors) && (!f.hasHint || f.isResumed) || f.push.Hint > 0 || f.peer.DocumentCount == 0)
@@ -114,7 +114,7 @@ func (f *feedScanner) scanFeed(ctx context.Context) error {
 
 // extendPage adds the result of one scan to page.
 func (f *feedScanner) extendPage(ctx context.Context, page *outgoingPage) error {
-	scanned, err := f.scanPage(ctx, f.handle, f.cursors)
+	scanned, err := f.readNextPage(ctx)
 	if err != nil {
 		return err
 	}
@@ -240,6 +240,20 @@ func (f *feedScanner) countUnscannedOffers(ctx context.Context) error {
 	return nil
 }
 
+// readNextPage is scanPage for f.cursors. A session that keeps up with the feed needs neither a slot nor the engine.
+func (f *feedScanner) readNextPage(ctx context.Context) (store.Page, error) {
+	if f.watcher != nil {
+		if page, isTaken := f.watcher.TakePage(f.cursors, f.engine.tuning.PageOffers); isTaken {
+			advanceCursors(f.cursors, page.Through)
+			if len(page.Entries) > 0 {
+				f.countEvent(EventRecentPage)
+			}
+			return page, nil
+		}
+	}
+	return f.scanPage(ctx, f.handle, f.cursors)
+}
+
 // scanPage reads the next page of the feed and advances cursors past it.
 func (s *session) scanPage(ctx context.Context, handle *store.Handle, cursors []store.Cursor) (page store.Page, err error) {
 	if len(cursors) == 0 {
@@ -272,7 +286,7 @@ func (f *feedScanner) getChanges() <-chan struct{} {
 }
 
 func (f *feedScanner) requestScan() {
-	if delay := f.engine.scanLimiter.computeDelay(time.Now(), f.scanTime); delay > 0 {
+	if delay := f.engine.scanLimiter.computeDelay(time.Now(), f.scanTime, f.engine.continuousCount.Load()); delay > 0 {
 		f.scanTimer = time.After(delay)
 	} else {
 		f.scanNeeded = true

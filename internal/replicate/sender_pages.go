@@ -15,6 +15,8 @@ type pageQueue struct {
 	// delayedPage is empty, and becomes unsentPage on delayTimer.
 	delayedPage *outgoingPage
 	delayTimer  <-chan time.Time
+	// releaseTime is when delayTimer last expired.
+	releaseTime time.Time
 	// unscannedCount estimates the offers that follow unsentPage.
 	unscannedCount int
 	offeredBytes   int
@@ -79,8 +81,17 @@ func (q *pageQueue) queuePage(page *outgoingPage) {
 	}
 	q.delayedPage = page
 	if q.delayTimer == nil {
-		q.delayTimer = time.After(emptyPageDelay)
+		delay := emptyPageDelay
+		if q.options.SavesPower {
+			delay = max(delay, time.Until(q.releaseTime.Add(savingEmptyPageInterval)))
+		}
+		q.delayTimer = time.After(delay)
 	}
+}
+
+func (q *pageQueue) releaseDelayedPage() {
+	q.releaseTime = time.Now()
+	q.setUnsentPage(q.delayedPage)
 }
 
 func (q *pageQueue) setUnsentPage(page *outgoingPage) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -21,9 +20,6 @@ import (
 )
 
 const (
-	// mailboxCapacity exceeds what a peer that respects the windows can have in flight.
-	mailboxCapacity = 128
-
 	// A catch-up is scheduled by its start time until it has moved, scanned or waited this much.
 	// After that each unit of work queues again, so large transfers yield to small ones.
 	priorityBytes    = 4 << 20
@@ -38,7 +34,7 @@ var (
 	errWindow   = fmt.Errorf("%w: the peer exceeded its window", protocol.ErrMalformed)
 )
 
-// session runs three goroutines: a reader, the receiver, and the sender, which also writes the
+// session runs three tasks: a reader, the receiver, and the sender, which also writes the
 // receiver's messages. The reader waits only for the receiver, and the receiver never waits for
 // the network, so two nodes cannot block each other's writes.
 type session struct {
@@ -73,12 +69,14 @@ type session struct {
 	senderStart chan struct{}
 
 	receiverMailbox chan protocol.Message // closed by the reader when the peer has ended
-	senderMailbox   chan protocol.Message
-	outbox          chan protocol.Message // from the receiver to the peer
-	senderWake      chan struct{}
-	receiverWake    chan struct{}
+	senderMailbox   *mailbox
+	outbox          *mailbox // from the receiver to the peer
+	senderWake      *notify.Waker
+	receiverWake    *notify.Waker
 	stale           staleStates
 	peerEnd         error // written before receiverMailbox is closed
+	// announcedCount keeps the receiver from parking while the reader is about to use receiverMailbox.
+	announcedCount atomic.Int64
 
 	// queuedBytes measures the requests and fetches that the
 	// sender has not answered, and latestAcknowledgement holds what it has not yet seen.
@@ -109,7 +107,7 @@ type session struct {
 }
 
 func newSession(engine *Engine, options ClientOptions) *session {
-	contact := new(contactClock)
+	contact, senderWake := new(contactClock), notify.NewWaker()
 	return &session{
 		deliveries:      new(deliveries),
 		contact:         contact,
@@ -121,56 +119,13 @@ func newSession(engine *Engine, options ClientOptions) *session {
 		established:     make(chan struct{}),
 		senderStart:     make(chan struct{}),
 		receiverMailbox: make(chan protocol.Message),
-		senderMailbox:   make(chan protocol.Message, mailboxCapacity),
-		outbox:          make(chan protocol.Message, mailboxCapacity),
-		senderWake:      make(chan struct{}, 1),
-		receiverWake:    make(chan struct{}, 1),
+		senderMailbox:   &mailbox{waker: senderWake},
+		outbox:          &mailbox{waker: senderWake},
+		senderWake:      senderWake,
+		receiverWake:    notify.NewWaker(),
 		caughtUp:        make(chan struct{}),
 		progress:        Progress{Pull: Direction{lacksTotal: true}, Push: Direction{lacksTotal: true}, contact: contact},
 	}
-}
-
-func (s *session) run(parent context.Context, conn net.Conn) (Result, error) {
-	s.connection.conn, s.startTime = conn, time.Now()
-	s.contact.start(s.startTime)
-	ctx, cancel := context.WithCancelCause(parent)
-	var group sync.WaitGroup
-	for _, task := range []func(context.Context) error{s.readMessages, newSender(s).run, newReceiver(s).run, s.runTailProbes} {
-		group.Go(func() {
-			err := task(ctx)
-			if errors.Is(err, errWrite) {
-				// The receiver ends the session once it has stored what had arrived.
-				select {
-				case <-ctx.Done():
-				case <-time.After(closeTimeout):
-				}
-			}
-			if err != nil {
-				cancel(err)
-			}
-		})
-	}
-	select {
-	case <-ctx.Done():
-	case <-s.database.Closed():
-	}
-	cancel(store.ErrClosed)
-	err := s.explainIncompatibility(conn, context.Cause(ctx))
-	s.connection.close(s.describeEnd(parent, err))
-	group.Wait()
-
-	result := Result{Progress: s.getProgress(), Seconds: time.Since(s.startTime).Seconds(), FeedSeconds: s.feedDuration.Seconds()}
-	result.Push.unreportedCount = s.sentDocumentCount.Load() - result.Push.Done
-	result.hasAdvanced = s.hasAdvanced.Load()
-	if s.peer != nil {
-		result.Peer, result.wasStandby = s.peer.Name, s.local.Peer && result.Pull.lacksTotal
-	}
-	var reason *peerCloseError
-	endedByClient := errors.Is(err, io.EOF) || errors.As(err, &reason) && reason.Code == protocol.CloseNormal
-	if errors.Is(err, errFinished) || !s.isClient && endedByClient {
-		err = nil
-	}
-	return result, err
 }
 
 // describeEnd returns what to tell the peer, or nil if the peer knows or cannot hear it.
@@ -209,16 +164,6 @@ func waitUntilClosed(ctx context.Context, channel <-chan struct{}) error {
 
 func newUnexpectedError(message protocol.Message) error {
 	return fmt.Errorf("%w: unexpected %T", protocol.ErrMalformed, message)
-}
-
-// tryEnqueue never blocks: a full mailbox means that the peer ignores the windows.
-func tryEnqueue(mailbox chan<- protocol.Message, message protocol.Message) error {
-	select {
-	case mailbox <- message:
-		return nil
-	default:
-		return errWindow
-	}
 }
 
 // schedule runs work, which must not wait for the network, in a scheduler slot.
@@ -295,6 +240,7 @@ func (s *session) updateProgress(update func(*Progress)) {
 		if !p.hasSettled {
 			p.hasSettled = true
 			close(s.caughtUp)
+			s.wakeToPark()
 		}
 	}
 	if s.options.OnProgress != nil {

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
@@ -95,7 +94,7 @@ func (e *documentEncoder) recordStaleState(request *store.TransferRequest, trans
 	if len(e.stale.offers) < maxStaleStates {
 		e.stale.offers = append(e.stale.offers, store.Offer{ID: request.ID, Digest: state.Digest()})
 		e.stale.isPending.Store(true)
-		notify.Send(e.receiverWake)
+		e.receiverWake.Wake()
 	}
 }
 
@@ -110,7 +109,7 @@ func (q *requestQueue) requestStaleStates(ctx context.Context) error {
 	q.stale.isPending.Store(len(offers)+len(q.retries.urgentIDs)+q.retryCount > 0)
 	q.stale.mutex.Unlock()
 	if len(offers) == 0 {
-		notify.Send(q.senderWake)
+		q.senderWake.Wake()
 		return nil
 	}
 	comparisons, err := q.comparer.compareOffers(ctx, offers)
@@ -119,6 +118,6 @@ func (q *requestQueue) requestStaleStates(ctx context.Context) error {
 			q.retries.urgentIDs = append(q.retries.urgentIDs, id)
 		}
 	}
-	notify.Send(q.receiverWake)
+	q.receiverWake.Wake()
 	return err
 }

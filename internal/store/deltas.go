@@ -69,7 +69,9 @@ func (s *transferSource) findPlainRecord(r *reader, request *DeltaRequest) (stor
 	}
 	isFound := false
 	if sequence = request.Sequence; sequence != 0 && sequence <= d.DurableSequence() {
-		stored, isFound = r.findAdjacentRecord(request.ID, uint32(request.LocalityKey), sequence)
+		if stored, isFound = d.engine.recent.findRecord(d.space, request.ID, sequence); !isFound {
+			stored, isFound = r.findAdjacentRecord(request.ID, uint32(request.LocalityKey), sequence)
+		}
 	}
 	if !isFound {
 		pointer, err := r.readHeader(request.ID)

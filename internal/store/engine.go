@@ -19,6 +19,7 @@ type engine struct {
 	*kv.Engine
 	store     *Store
 	documents *documentCache
+	recent    recentChanges
 	codebooks *lru.Cache[codebookKey, *codebook.Codebook]
 	// freeSpaceExpiry is the Unix time in nanoseconds until which the disk counts as not full.
 	freeSpaceExpiry atomic.Int64
@@ -44,6 +45,7 @@ func (s *Store) openEngine(directoryName string, readOnlyCause error) (*engine, 
 	}
 	e := &engine{
 		Engine: opened, store: s, lowestFreeBytes: s.measureFreeBytes(),
+		recent:    make(recentChanges, s.tuning.documentCacheBytes/cacheBytesPerRecentChange),
 		documents: newDocumentCache(s.tuning.documentCacheBytes), codebooks: newCodebookCache(s.tuning.CacheBytes),
 	}
 	if defersCompactions {

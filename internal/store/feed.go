@@ -31,6 +31,7 @@ func (f *feed) initialize(stored layout.Counters) {
 	f.appliedSequence.Store(stored.Sequence)
 	f.startedSequence.Store(stored.Sequence)
 	f.durable.Store(&stored)
+	f.watchers.notifiedSequence = stored.Sequence
 	for index := range f.channelSequences {
 		f.channelSequences[index].Store(stored.Sequence)
 	}
@@ -85,5 +86,5 @@ func (u *feedUpdate) PublishApplied() {
 
 func (u *feedUpdate) PublishDurable() {
 	u.feed.durable.Store(&u.counters)
-	u.feed.watchers.notify(u.channels)
+	u.feed.watchers.notify(u.channels, u.counters.Sequence)
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
 )
@@ -18,7 +19,7 @@ type lostAttachmentSet struct {
 	mutex sync.Mutex
 	// reportCounts lets a removal detect a report that followed its own check.
 	reportCounts map[string]int
-	added        chan struct{}
+	added        *notify.Latch
 }
 
 func (s *lostAttachmentSet) addCandidate(id string) {
@@ -29,7 +30,7 @@ func (s *lostAttachmentSet) addCandidate(id string) {
 	}
 	s.reportCounts[id]++
 	if s.reportCounts[id] == 1 && s.added != nil {
-		close(s.added)
+		s.added.Set(ErrCorruption)
 		s.added = nil
 	}
 }
@@ -48,12 +49,12 @@ func (s *lostAttachmentSet) removeCandidate(id string, reportCount int) {
 	}
 }
 
-// watchCandidates returns the ids, and a channel that is closed when one is added.
-func (s *lostAttachmentSet) watchCandidates() (ids []string, added <-chan struct{}) {
+// watchCandidates returns the ids, and a latch that is set when one is added.
+func (s *lostAttachmentSet) watchCandidates() (ids []string, added *notify.Latch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.added == nil {
-		s.added = make(chan struct{})
+		s.added = notify.NewLatch()
 	}
 	return slices.Sorted(maps.Keys(s.reportCounts)), s.added
 }
@@ -65,8 +66,8 @@ func (d *Database) reportLostAttachment(id string, err error) error {
 }
 
 // WatchLostAttachments returns the documents that h may read and that lack an attachment's content,
-// and a channel that is closed when there may be another. The sync layer requests them from a client.
-func (h *Handle) WatchLostAttachments() (ids []string, changed <-chan struct{}) {
+// and a latch that is set when there may be another. The sync layer requests them from a client.
+func (h *Handle) WatchLostAttachments() (ids []string, changed *notify.Latch) {
 	candidates, changed := h.database.refetches.lost.watchCandidates()
 	return slices.DeleteFunc(candidates, func(id string) bool {
 		lost, _ := h.findLostAttachments(id)

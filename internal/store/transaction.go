@@ -65,6 +65,8 @@ type change struct {
 	record, payload []byte
 	pruned          prunedRevisions
 	blobs           blobChanges
+	// recent, if not nil, is the copy of the result for recentChanges.
+	recent *recentChange
 	// mergedBy is the Handle whose Merge changed the state, if one did.
 	mergedBy *Handle
 }

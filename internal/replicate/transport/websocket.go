@@ -113,6 +113,10 @@ func AcceptWebSocket(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
 	return conn, nil
 }
 
+// A server holds these buffers for each connection, in place of the 8 KiB of net/http. They fit an acknowledgement
+// and one packet. Longer messages bypass them.
+const readBufferBytes, writeBufferBytes = 256, 1408
+
 // hijackRecorder keeps the connection that the WebSocket library takes over.
 type hijackRecorder struct {
 	http.ResponseWriter
@@ -121,7 +125,10 @@ type hijackRecorder struct {
 
 func (h *hijackRecorder) Hijack() (_ net.Conn, buffers *bufio.ReadWriter, err error) {
 	h.conn, buffers, err = http.NewResponseController(h.ResponseWriter).Hijack()
-	return h.conn, buffers, err
+	if err != nil || buffers.Reader.Buffered() > 0 {
+		return h.conn, buffers, err
+	}
+	return h.conn, bufio.NewReadWriter(bufio.NewReaderSize(h.conn, readBufferBytes), bufio.NewWriterSize(h.conn, writeBufferBytes)), nil
 }
 
 // socketConn is the byte stream of a WebSocket. Each Write is one message.
@@ -153,7 +160,9 @@ func (c *socketConn) Read(buffer []byte) (int, error) {
 		return c.stream.Read(buffer)
 	}
 	count := copy(buffer, c.earlyData)
-	c.earlyData = c.earlyData[count:]
+	if c.earlyData = c.earlyData[count:]; len(c.earlyData) == 0 {
+		c.earlyData = nil // Releases the array.
+	}
 	return count, nil
 }
 
