@@ -84,3 +84,8 @@ func (k Keyspace) AppendFingerprintKey(dst []byte, id string, block uint64) []by
 func (k Keyspace) AppendWidePrefix(dst []byte, id string) []byte {
 	return k.AppendScopedKey(dst, KindWide, id, "")
 }
+
+// AppendIndexPrefix appends the state key of a query index, or what the keys of its entries start with.
+func (k Keyspace) AppendIndexPrefix(dst []byte, kind byte, indexID uint64) []byte {
+	return binary.BigEndian.AppendUint64(k.AppendPrefix(dst, kind), indexID)
+}

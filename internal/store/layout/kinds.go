@@ -13,6 +13,7 @@ const (
 const (
 	KindBlob            = 'A' // section, suffix -> see the sections of the blob index
 	KindFingerprints    = 'F' // id, block, page path -> checksum, sequence of the last addition, fingerprints
+	KindIndexEntry      = 'Q' // index id, position -> length of the id, channels
 	KindStagedItem      = 'T' // id, namespace, group, name -> time, length of the content under KindStaged
 	KindWide            = 'W' // id, part, suffix -> checksummed value
 	KindAttached        = 'a' // id -> nothing, for each document with FlagAttachments
@@ -24,6 +25,7 @@ const (
 	KindLocal           = 'l' // namespace, id -> version, body
 	KindMetadata        = 'm' // key -> value
 	KindCounters        = 'n'
+	KindIndexState      = 'q' // index id -> next record key of the build, definition
 	KindRecord          = 'r' // locality key, sequence -> record
 	KindSettings        = 's'
 	KindStaged          = 't' // namespace, id, revision -> time, body
@@ -50,6 +52,8 @@ var databaseKinds = [256]KindProperties{
 	KindConflict:        {IsDerived: true, IsCounted: true},
 	KindCounters:        {},
 	KindFingerprints:    {IsDerived: true},
+	KindIndexEntry:      {IsDerived: true},
+	KindIndexState:      {IsDerived: true},
 	KindLocal:           {},
 	KindMetadata:        {},
 	KindPointer:         {IsDerived: true},
