@@ -44,29 +44,33 @@ func (db *DB) Watch(ctx context.Context, since uint64) iter.Seq2[Change, error] 
 	return func(yield func(Change, error) bool) {
 		cursor := since
 		iteratePages(yield, func() (changes []Change, _ bool, err error) {
-			changes, err = db.waitForChanges(ctx, &cursor)
+			err = db.readOrWait(ctx, func() (hasResult bool, err error) {
+				var isAtEnd bool
+				changes, isAtEnd, err = db.readChanges(&cursor)
+				return !isAtEnd || len(changes) > 0, err
+			})
 			return changes, false, err
 		})
 	}
 }
 
-// waitForChanges reads one page. If that is empty, it waits for a reason to read again.
-func (db *DB) waitForChanges(ctx context.Context, cursor *uint64) ([]Change, error) {
+// readOrWait calls read. If that has no result, or the database is not ready, it waits for a reason to read again.
+func (db *DB) readOrWait(ctx context.Context, read func() (hasResult bool, err error)) error {
 	if err := ctx.Err(); err != nil {
-		return nil, err
+		return err
 	}
 	database, err := db.node.Store().Database(db.name)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	watcher := database.Watch(nil) // before the read, so that no later change is missed
 	defer watcher.Close()
 	readinessChanged := db.node.WatchReadiness()
-	changes, isAtEnd, err := db.readChanges(cursor)
+	hasResult, err := read()
 	if errors.Is(err, ErrNotReady) {
 		err = nil
 	}
-	if err == nil && isAtEnd && len(changes) == 0 {
+	if err == nil && !hasResult {
 		select {
 		case <-watcher.C:
 		case <-readinessChanged:
@@ -74,7 +78,7 @@ func (db *DB) waitForChanges(ctx context.Context, cursor *uint64) ([]Change, err
 		case <-database.Closed():
 		}
 	}
-	return changes, err
+	return err
 }
 
 // readChanges reads one page and advances cursor past it.

@@ -38,11 +38,14 @@ func loadDocument(stored *store.Document, leaf *revtree.Leaf) (Document, error) 
 	if err != nil {
 		return Document{}, err
 	}
+	return newDocument(stored.ID, stored.State, leaf, bytes.Clone(leaf.Body)), nil
+}
+
+func newDocument(id string, state *revtree.State, leaf *revtree.Leaf, body []byte) Document {
 	return Document{
-		ID: stored.ID, Revision: leaf.ID.String(), Body: bytes.Clone(leaf.Body),
-		Attachments:  convertAttachments(leaf.Attachments),
-		HasConflicts: stored.State.IsConflicted(), HasDeleteConflict: stored.State.HasDeleteConflict(),
-	}, nil
+		ID: id, Revision: leaf.ID.String(), Body: body, Attachments: convertAttachments(leaf.Attachments),
+		HasConflicts: state.IsConflicted(), HasDeleteConflict: state.HasDeleteConflict(),
+	}
 }
 
 func (db *DB) viewDocument(id string, visit func(*store.Document) error) error {

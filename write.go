@@ -120,16 +120,9 @@ func parseRevision(text string) (revtree.RevisionID, error) {
 
 // parseBody returns an edit that has only body.
 func parseBody(body any) (content store.Edit, err error) {
-	var text []byte
-	switch value := body.(type) {
-	case []byte:
-		text = value
-	case json.RawMessage:
-		text = value
-	default:
-		if text, err = json.Marshal(body); err != nil {
-			return content, wrapInvalid(err)
-		}
+	text, err := encodeJSON(body)
+	if err != nil {
+		return content, err
 	}
 	parsed, err := document.Parse(text)
 	if err != nil {
@@ -139,4 +132,19 @@ func parseBody(body any) (content store.Edit, err error) {
 		return content, fmt.Errorf("%w: body has a reserved member (_id, _rev, _deleted or _attachments)", ErrInvalid)
 	}
 	return edit.Convert(&parsed), nil
+}
+
+// encodeJSON returns JSON text as it is, and marshals any other value.
+func encodeJSON(value any) ([]byte, error) {
+	switch text := value.(type) {
+	case []byte:
+		return text, nil
+	case json.RawMessage:
+		return text, nil
+	}
+	text, err := json.Marshal(value)
+	if err != nil {
+		return nil, wrapInvalid(err)
+	}
+	return text, nil
 }

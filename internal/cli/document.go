@@ -94,14 +94,19 @@ func newGetCommand(g *globalOptions) *cobra.Command {
 		if err := c.DoJSON(ctx, http.MethodGet, path+query, nil, &body); err != nil {
 			return fmt.Errorf("get document %q: %w", arguments[1], err)
 		}
-		return g.printResult(g.command, body, func(w io.Writer) {
-			_ = body.Indent(jsontext.WithIndent("  ")) // DoJSON has validated body
-			fmt.Fprintf(w, "%s\n", body)
-		})
+		return g.printJSON(body)
 	})
 	command.Flags().StringVar(&revision, "rev", "", "leaf `revision` to print instead of the winner")
 	command.Flags().StringVar(&attachment, "attachment", "", "write the attachment with this `name` to standard output")
 	return command
+}
+
+// printJSON indents a validated value, unless --json is set.
+func (g *globalOptions) printJSON(value jsontext.Value) error {
+	return g.printResult(g.command, value, func(w io.Writer) {
+		_ = value.Indent(jsontext.WithIndent("  "))
+		fmt.Fprintf(w, "%s\n", value)
+	})
 }
 
 func download(ctx context.Context, c *client.Client, path string, output io.Writer) (byteCount int64, err error) {

@@ -99,6 +99,8 @@ func newRootCommand(g *globalOptions) *cobra.Command {
 		newGetCommand(g),
 		newPutCommand(g),
 		newDeleteCommand(g),
+		newFindCommand(g),
+		newIndexCommand(g),
 		newTreeCommand(g),
 		newConflictsCommand(g),
 		newResolveCommand(g),

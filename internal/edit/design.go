@@ -7,6 +7,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -38,24 +39,10 @@ func (e Editor) logValidationFunctions(edits []store.Edit, results []store.Write
 
 // ListValidationWarnings returns a warning for each design document whose winner has validate_doc_update.
 func ListValidationWarnings(handle *store.Handle) (warnings []string, err error) {
-	var ids []string
-	// No UTF-8 text contains the byte 0xff.
-	err = handle.ListDocuments(store.IDRange{Start: new(document.DesignPrefix), End: new(document.DesignPrefix + "\xff")}, func(entry store.Entry) bool {
-		ids = append(ids, entry.ID)
-		return true
-	})
-	if err != nil || len(ids) == 0 {
-		return nil, err
-	}
-	err = handle.ViewMany(ids, func(_ int, d *store.Document) error {
-		if d == nil {
-			return nil
+	err = handle.VisitDesignDocuments(func(id string, winner *revtree.Leaf) {
+		if HasValidationFunction(&store.Edit{ID: id, Body: winner.Body}) {
+			warnings = append(warnings, formatValidationWarning(id))
 		}
-		winner, err := d.LoadLeaf(d.State.Winner())
-		if err == nil && HasValidationFunction(&store.Edit{ID: d.ID, Deleted: winner.Deleted, Body: winner.Body}) {
-			warnings = append(warnings, formatValidationWarning(d.ID))
-		}
-		return err
 	})
 	return warnings, err
 }

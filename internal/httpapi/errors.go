@@ -10,6 +10,7 @@ import (
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/edit"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/query"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/selector"
 	"github.com/portmere/coppice/internal/store"
@@ -91,6 +92,9 @@ func classifyError(err error) apiError {
 		if invalid.Kind == document.KindTooLarge || invalid.Kind == document.KindAttachmentTooLarge {
 			return apiError{http.StatusRequestEntityTooLarge, invalid.Kind, invalid.Reason}
 		}
+		return apiError{http.StatusBadRequest, invalid.Kind, invalid.Reason}
+	}
+	if invalid, ok := errors.AsType[*query.Error](err); ok {
 		return apiError{http.StatusBadRequest, invalid.Kind, invalid.Reason}
 	}
 	for _, mapping := range errorResponses {

@@ -64,7 +64,7 @@ func TestInvalidRequestsChangeNothing(t *testing.T) {
 		{413, "document_too_large", "PUT", "/db/a", `{"a":"` + strings.Repeat("x", document.MaxBodyBytes) + `"}`},
 		{413, "too_large", "POST", "/db/_bulk_get", `{"docs":[` + strings.Repeat("{},", MaxBatchLength) + `{}]}`},
 		{413, "too_large", "POST", "/db/_bulk_docs", `{"docs":[` + strings.Repeat("{},", MaxBatchLength) + `{}]}`},
-		{501, "not_implemented", "POST", "/db/_find", `{"selector":{}}`},
+		{501, "not_implemented", "POST", "/db/_temp_view", `{}`},
 		{501, "not_implemented", "GET", "/db/_design/a/_view/b", ""},
 		{404, "not_found", "GET", "/db/_changes?filter=a/b", ""},
 		{501, "not_implemented", "PUT", "/db/_design/a", `{"validate_doc_update":"function(){}"}`},

@@ -85,6 +85,13 @@ var couchDBInputs = map[string]routeInput{
 	"POST /{db}/_all_docs":     listingInput,
 	"GET /{db}/_design_docs":   listingInput,
 	"POST /{db}/_design_docs":  listingInput,
+
+	"POST /{db}/_find":               {},
+	"POST /{db}/_explain":            {},
+	"GET /{db}/_index":               {parameters: pageParameters},
+	"POST /{db}/_index":              {},
+	"POST /{db}/_index/_bulk_delete": {},
+	"DELETE /{db}/_index/{path}":     {},
 }
 
 // routeInputs holds the input of each other route that has any. These routes refuse undeclared input.

@@ -96,6 +96,13 @@ func ListRoutes() []Route {
 		{get, "/{db}/_design_docs", database, bind((*listingHandler).listDesignDocuments), requireReady},
 		{post, "/{db}/_design_docs", database, bind((*listingHandler).listDesignDocuments), requireReady},
 
+		{post, "/{db}/_find", database, bind((*queryHandler).findDocuments), requireReady},
+		{post, "/{db}/_explain", database, bind((*queryHandler).explainQuery), requireReady},
+		{get, "/{db}/_index", database, bind((*queryHandler).listIndexes), requireReady},
+		{post, "/{db}/_index", admin, bind((*queryHandler).createIndex), requireReady},
+		{post, "/{db}/_index/_bulk_delete", admin, bind((*queryHandler).deleteDesigns), requireReady},
+		{remove, "/{db}/_index/{path}", admin, bind((*queryHandler).deleteIndex), requireReady},
+
 		{get, "/{db}/_conflicts", database, bind((*listingHandler).listConflicts), requireReady},
 		{post, "/{db}/_resolve/{id}", database, bind((*documentWriter).resolveConflict), requireReady},
 		{get, "/{db}/_tree/{id}", database, bind((*documentReader).getTree), requireReady},
@@ -120,9 +127,6 @@ type unimplementedFeature struct{ pattern, feature string }
 // unimplementedFeatures lists the CouchDB endpoints that answer 501, so that a client never takes
 // their absence for an empty result.
 var unimplementedFeatures = []unimplementedFeature{
-	{"/{db}/_find", "Mango queries (_find)"},
-	{"/{db}/_explain", "Mango queries (_explain)"},
-	{"/{db}/_index/{path}", "Mango indexes"},
 	{"/{db}/_temp_view", "JavaScript views"},
 	{"/{db}/_design/{id}/_view/{path}", "JavaScript views"},
 	{"/{db}/_design/{id}/_info", "JavaScript views"},

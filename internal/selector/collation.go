@@ -2,9 +2,9 @@ package selector
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -59,6 +59,28 @@ func AppendSortKey(dst, v []byte) []byte {
 	}
 }
 
+// IDPath is the path of a document's id.
+var IDPath = Path{"_id"}
+
+// A Collation is AppendSortKey, or a function with the same properties for another order.
+type Collation func(dst, v []byte) []byte
+
+// GetCollation returns the order of the field at p. As in CouchDB, ids compare bytewise, and follow every other type.
+func (p Path) GetCollation() Collation {
+	if slices.Equal(p, IDPath) {
+		return appendIDKey
+	}
+	return AppendSortKey
+}
+
+func appendIDKey(dst, v []byte) []byte {
+	if getKind(v) != kindString {
+		return append(dst, byte(kindNull))
+	}
+	escaped := bytes.ReplaceAll(document.DecodeString(v), []byte{0}, []byte{0, 1})
+	return append(append(append(dst, byte(kindString)), escaped...), 0, keyTerminator)
+}
+
 func appendNumberKey(dst []byte, text value) []byte {
 	number, _ := strconv.ParseFloat(string(text), 64) // out of range gives an infinity
 	magnitude := math.Abs(number)
@@ -95,34 +117,31 @@ func appendStringKey(dst, text []byte) []byte {
 // sortKeyBufferBytes holds the key of a timestamp.
 const sortKeyBufferBytes = 192
 
-// An operand is the argument of a comparison.
-type operand struct {
-	text    value
-	sortKey []byte
-}
-
-func newOperand(text value) operand { return operand{text, AppendSortKey(nil, text)} }
-
-// compareField returns the sign of field minus o.
-func (o operand) compareField(field value) int {
-	if order := cmp.Compare(getKind(field), getKind(o.text)); order != 0 || bytes.Equal(field, o.text) {
-		return order
+// newComparison returns a function that gives the sign of a field minus argument.
+func (c Collation) newComparison(argument value) func(field value) int {
+	key := c(nil, argument)
+	return func(field value) int {
+		if bytes.Equal(field, argument) {
+			return 0
+		}
+		return bytes.Compare(c(make([]byte, 0, sortKeyBufferBytes), field), key)
 	}
-	return bytes.Compare(AppendSortKey(make([]byte, 0, sortKeyBufferBytes), field), o.sortKey)
 }
 
 // A valueSet holds the sort keys of values.
-type valueSet map[string]struct{}
+type valueSet struct {
+	collation Collation
+	keys      map[string]bool
+}
 
-func newValueSet(values []value) valueSet {
-	set := make(valueSet, len(values))
+func (c Collation) newValueSet(values []value) valueSet {
+	set := valueSet{c, make(map[string]bool, len(values))}
 	for _, v := range values {
-		set[string(AppendSortKey(nil, v))] = struct{}{}
+		set.keys[string(c(nil, v))] = true
 	}
 	return set
 }
 
 func (s valueSet) contains(v value) bool {
-	_, isFound := s[string(AppendSortKey(make([]byte, 0, sortKeyBufferBytes), v))]
-	return isFound
+	return s.keys[string(s.collation(make([]byte, 0, sortKeyBufferBytes), v))]
 }

@@ -19,7 +19,7 @@ func compileOperator(operator string, argument value, current scope) (condition,
 	if len(current.path) == 0 && !current.inElement {
 		return nil, fmt.Errorf("operator %.100s needs a field name", operator)
 	}
-	test, err := compileTest(operator, argument, current.depth)
+	test, err := compileTest(operator, argument, current)
 	return &fieldCondition{
 		path: current.path, operator: operator, argument: argument, test: test, isNegated: current.negated,
 		matchesMissing: operator == "$exists" && (string(argument) == "false") != current.negated,
@@ -33,11 +33,12 @@ var comparisons = map[string]struct{ less, equal, greater bool }{
 	"$gt": {greater: true}, "$gte": {greater: true, equal: true},
 }
 
-func compileTest(operator string, argument value, depth int) (predicate, error) {
+func compileTest(operator string, argument value, current scope) (predicate, error) {
+	collation := current.path.GetCollation()
 	if accepted, isComparison := comparisons[operator]; isComparison {
-		operand := newOperand(argument)
+		compare := collation.newComparison(argument)
 		return func(field value) bool {
-			order := operand.compareField(field)
+			order := compare(field)
 			return order < 0 && accepted.less || order == 0 && accepted.equal || order > 0 && accepted.greater
 		}, nil
 	}
@@ -48,7 +49,7 @@ func compileTest(operator string, argument value, depth int) (predicate, error) 
 		}
 		return func(value) bool { return string(argument) == "true" }, nil
 	case "$in", "$nin", "$all":
-		return compileSetTest(operator, argument)
+		return compileSetTest(operator, argument, collation)
 	case "$type", "$regex", "$beginsWith":
 		return compileStringTest(operator, argument)
 	case "$size":
@@ -60,25 +61,25 @@ func compileTest(operator string, argument value, depth int) (predicate, error) 
 	case "$mod":
 		return compileModuloTest(argument)
 	case "$elemMatch", "$allMatch", "$keyMapMatch":
-		return compileElementTest(operator, argument, depth)
+		return compileElementTest(operator, argument, current.depth)
 	}
 	return nil, fmt.Errorf("unknown operator %.100s", operator)
 }
 
-func compileSetTest(operator string, argument value) (predicate, error) {
+func compileSetTest(operator string, argument value, collation Collation) (predicate, error) {
 	if getKind(argument) != kindArray {
 		return nil, newArgumentError(operator, "an array")
 	}
-	listed := newValueSet(listElements(argument))
+	listed := collation.newValueSet(listElements(argument))
 	if operator == "$all" {
 		return func(field value) bool {
-			if getKind(field) != kindArray || len(listed) == 0 {
+			if getKind(field) != kindArray || len(listed.keys) == 0 {
 				return false
 			}
-			present := newValueSet(listElements(field))
-			for key := range listed {
-				if _, isPresent := present[key]; !isPresent {
-					return len(listed) == 1 && listed.contains(field)
+			present := collation.newValueSet(listElements(field))
+			for key := range listed.keys {
+				if !present.keys[key] {
+					return len(listed.keys) == 1 && listed.contains(field)
 				}
 			}
 			return true

@@ -86,6 +86,18 @@ func TestParseRejectsInvalidSelectors(t *testing.T) {
 	}
 }
 
+// The expected values are the answers of CouchDB 3.3.1.
+func TestIDsCompareBytewise(t *testing.T) {
+	for text, expected := range map[string]bool{
+		`{"_id":{"$lt":"a"}}`: true, `{"name":{"$lt":"a"}}`: false, `{"_id":{"$gt":{}}}`: true, `{"_id":{"$in":["B\u0000"]}}`: false,
+	} {
+		compiled, err := Parse([]byte(text))
+		if err != nil || compiled.Matches([]byte(`{"_id":"B","name":"B"}`)) != expected {
+			t.Errorf("%s: error %v, or Matches() is not %t", text, err, expected)
+		}
+	}
+}
+
 func TestIntegersCompareExactly(t *testing.T) {
 	const document = `{"n":9007199254740993,"negative":-100000000000000000000,"zero":-0}`
 	for text, expected := range map[string]bool{

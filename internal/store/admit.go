@@ -42,7 +42,10 @@ func (a *leafAdmitter) buildOptions(admitContent func(added []*revtree.Leaf) err
 		if err := a.handle.checkAddedChannels(a.change, newChannels); err != nil {
 			return err
 		}
-		return admitContent(added)
+		if err := admitContent(added); err != nil {
+			return err
+		}
+		return a.handle.checkIndexDefinitions(a.change.id, added)
 	})
 	options.MaxSize = a.quota.maxSize
 	return options

@@ -30,6 +30,7 @@ func (s *Store) loadCatalogSnapshot(readOnlyCause error) (*catalogSnapshot, erro
 	if readOnlyCause == nil || errors.Is(readOnlyCause, ErrDiskFull) && !errors.Is(readOnlyCause, ErrCorruption) {
 		for _, name := range slices.Sorted(maps.Keys(g.databases)) {
 			g.databases[name].collector.start()
+			g.databases[name].indexes.builder.requestPass()
 			go g.databases[name].maintainOlderFormats()
 		}
 	}

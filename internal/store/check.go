@@ -51,6 +51,7 @@ func (s *Store) checkInvariants(onDamagedDocument func(d *Database, id string)) 
 type checker struct {
 	*reader
 	report            *Report
+	indexes           *indexChecker
 	blobs             map[[32]byte]struct{}
 	counters          layout.Counters
 	onDamagedDocument func(d *Database, id string)
@@ -66,13 +67,17 @@ func (c *checker) addProblem(subject string, err error) {
 
 func (c *checker) checkDatabase() {
 	space := c.database.space
+	var err error
+	c.indexes, err = c.newIndexChecker()
+	c.addProblem("query indexes", err)
 	c.addProblem("pointers", c.checkDocuments())
+	c.addProblem("query indexes", c.indexes.checkCounts())
 	c.addProblem("codebooks", c.checkCodebooks())
 
 	var keyCounts [256]int
 	var stored layout.Counters
 	lower, upper := space.GetBounds()
-	err := c.scan(kv.Range{Lower: lower, Upper: upper}, func(key, value []byte) (err error) {
+	err = c.scan(kv.Range{Lower: lower, Upper: upper}, func(key, value []byte) (err error) {
 		kind := layout.DecodeKind(key)
 		keyCounts[kind]++
 		if kind == layout.KindCounters {
@@ -211,6 +216,7 @@ func (c *checker) checkState(id string, h *layout.Header) error {
 			return fmt.Errorf("revision %s: %w", leaf.ID, err)
 		}
 	}
+	c.addProblem("query indexes", c.indexes.checkEntries(id, h, state))
 	return nil
 }
 

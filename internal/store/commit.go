@@ -14,14 +14,19 @@ func (t *transaction) commit(point *durabilityPoint) error {
 	defer recordBuffers.Put(buffer)
 	*buffer = slices.Grow((*buffer)[:0], t.estimatedBytes)
 	hasOtherKeys := !t.batch.Empty()
+	indexes := indexUpdate{transaction: t}
+	defer d.lockIndexes(1)()
 	hasWork, subscription := hasOtherKeys, *d.subscription.Load()
 	for index := range t.changes {
 		c := &t.changes[index]
 		c.next = c.previous
 		if c.isModified || c.isRewritten {
 			c.buildNextHeader(subscription)
-			var err error
-			if *buffer, err = t.encode(*buffer, c); err != nil {
+			err := indexes.addChange(c)
+			if err == nil {
+				*buffer, err = t.encode(*buffer, c)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -39,6 +44,9 @@ func (t *transaction) commit(point *durabilityPoint) error {
 		return err
 	}
 	point.commitIndex = commitIndex
+	if indexes.needsBuilder {
+		d.noteDefinitionChange()
+	}
 	// A document that was updated by itself is likely to be used again. Bulk loads would only evict.
 	if c := &t.changes[0]; len(t.changes) == 1 && c.record != nil && c.previous.Exists() {
 		d.engine.documents.add(documentKey{d.space, c.id}, &c.next, c.payload, commitIndex)

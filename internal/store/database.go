@@ -42,6 +42,7 @@ type Database struct {
 	codebooks    codebookStore
 	compactor    compactor
 	growth       growthLedger
+	indexes      queryIndexes
 	blobIndex    blobIndex
 	collector    *blobCollector
 	references   atomic.Pointer[referenceIndex]
@@ -82,6 +83,9 @@ func (s *Store) loadDatabase(e *engine, name string, space layout.Keyspace) (*Da
 		return nil, err
 	}
 	d.collector = newBlobCollector(&d.blobIndex)
+	if err := d.loadIndexes(); err != nil {
+		return nil, err
+	}
 	return d, d.loadRefetches()
 }
 

@@ -61,9 +61,13 @@ func (e *engine) closeReader(r *reader) {
 	if r.adjacentCount >= recordsPerOperation {
 		e.store.metrics.transferReadCount.Add(r.adjacentCount / recordsPerOperation)
 	}
+	r.closeIterators()
+	e.Release()
+}
+
+func (r *reader) closeIterators() {
 	r.records.Close()
 	r.pointers.Close()
-	e.Release()
 }
 
 // readValue returns the value of key, valid until the next readValue or readHeader, or nil.

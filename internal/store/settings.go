@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
@@ -34,6 +35,8 @@ type settings struct {
 	Epochs       []Epoch  `json:"epochs"`
 	// IncarnationID is assigned by the next epoch if it is 0.
 	IncarnationID uint64 `json:"incarnation_id,omitzero"`
+	// LocalDesign defines the query indexes that do not replicate; see index.Design.
+	LocalDesign jsontext.Value `json:"local_design,omitzero"`
 }
 
 func (e *engine) loadSettings(space layout.Keyspace) (*settings, error) {

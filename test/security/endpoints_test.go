@@ -29,7 +29,7 @@ var requiredLevels = map[level][]string{
 		"GET /_uuids", "GET /_all_dbs", "POST /_renew", "POST /_attestation_key",
 		"GET,POST /_withdrawals", // These also need the grant to read _auth.
 		// Not implemented: these answer 501 without touching a database.
-		"* /{db}/_find", "* /{db}/_explain", "* /{db}/_index/{path}", "* /{db}/_temp_view", "* /{db}/_partition/{path}",
+		"* /{db}/_temp_view", "* /{db}/_partition/{path}",
 		"* /{db}/_purge", "* /{db}/_local_docs", "* /_db_updates", "* /_replicator/{path}", "* /_scheduler/{path}",
 		"* /{db}/_design/{id}/_view/{path}", "* /{db}/_design/{id}/_info", "* /{db}/_design/{id}/_show/{path}",
 		"* /{db}/_design/{id}/_list/{path}", "* /{db}/_design/{id}/_update/{path}",
@@ -40,13 +40,14 @@ var requiredLevels = map[level][]string{
 		"GET,PUT,DELETE,COPY /{db}/{id}", "GET,PUT,DELETE /{db}/{id}/{attachment}", "GET,PUT,DELETE /{db}/_local/{id}",
 		"POST /{db}/_bulk_docs", "POST /{db}/_bulk_get", "POST /{db}/_revs_diff", "POST /{db}/_missing_revs",
 		"GET,POST /{db}/_changes", "GET,POST /{db}/_all_docs", "GET,POST /{db}/_design_docs",
+		"POST /{db}/_find", "POST /{db}/_explain", "GET /{db}/_index",
 		"GET /{db}/_conflicts", "POST /{db}/_resolve/{id}", "GET /{db}/_tree/{id}", "GET /{db}/_sync",
 	},
 	levelAdmin: {
 		"GET /_status", "GET /_utils/api/{path}", "GET /_active_tasks", "POST /_replicate", "PUT /_online", "POST /_acknowledge_damage", "GET /_backup", "GET /metrics", "GET /_debug/pprof/{path}",
 		"PUT,DELETE /{db}", "PUT /{db}/_revs_limit", "PUT /{db}/_security", "POST /{db}/_compact", "POST /{db}/_view_cleanup",
 		"POST /{db}/_sync", "GET /{db}/_sync_status", "GET /{db}/_devices", "GET,PUT,DELETE /{db}/_link", "POST /{db}/_override_recovery",
-		"GET,DELETE /{db}/_refused/{id}",
+		"GET,DELETE /{db}/_refused/{id}", "POST /{db}/_index", "POST /{db}/_index/_bulk_delete", "DELETE /{db}/_index/{path}",
 		"GET,POST /_credentials", "DELETE /_credentials/{id}", "GET,POST /_keys", "DELETE /_keys/{id}", "GET /_users", "PUT,DELETE /_users/{id}",
 	},
 }
@@ -147,6 +148,8 @@ var probeBodies = map[string][]string{
 	"/{db}/_revs_diff":    {`{"ID":["REV","9-z"]}`},
 	"/{db}/_missing_revs": {`{"ID":["REV","9-z"]}`},
 	"/{db}/_changes":      {`{"doc_ids":["ID"]}`, `{"selector":{"note":{"$exists":true}}}`},
+	"/{db}/_find":         {`{"selector":{"_id":"ID"},"conflicts":true}`, `{"selector":{"note":{"$exists":true}}}`},
+	"/{db}/_explain":      {`{"selector":{"_id":"ID"}}`},
 	"/{db}/_all_docs":     {`{"keys":["ID"]}`},
 	"/{db}/_design_docs":  {`{"keys":["ID"]}`},
 	"/{db}/_resolve/{id}": {`{"leaves":["REV"],"doc":{"channels":["crew-1"]}}`},

@@ -1,0 +1,196 @@
+// Package index defines the JSON indexes of queries: their keys, and their form in design documents. It performs no I/O.
+package index
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/zeebo/xxh3"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/selector"
+)
+
+const (
+	// MaxFieldCount limits the fields of an index and of a sort.
+	MaxFieldCount = 16
+	// maxFieldKeyBytes bounds the part of a field's sort key that orders it. A hash stands for the rest.
+	maxFieldKeyBytes = 2048
+)
+
+// Errors of Parse and ParseFields.
+var (
+	ErrInvalid        = errors.New("invalid index or sort")
+	ErrMixedDirection = fmt.Errorf("%w: all fields must have the same direction", ErrInvalid)
+)
+
+// A Field is one column of an index or of a sort.
+type Field struct {
+	Name         string
+	Path         selector.Path
+	IsDescending bool
+}
+
+// MarshalJSON returns {"name":"asc"} or {"name":"desc"}.
+func (f Field) MarshalJSON() ([]byte, error) {
+	direction := `:"asc"}`
+	if f.IsDescending {
+		direction = `:"desc"}`
+	}
+	return append(document.AppendString([]byte("{"), f.Name), direction...), nil
+}
+
+// ParseFields parses a validated array of names and of objects with one member, "asc" or "desc".
+func ParseFields(text jsontext.Value) ([]Field, error) {
+	if text.Kind() != '[' {
+		return nil, fmt.Errorf("%w: %.200s is not an array of fields", ErrInvalid, text)
+	}
+	fields := []Field{}
+	for element := range document.IterateElements(text) {
+		field, err := parseField(element)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		case len(fields) > 0 && field.IsDescending != fields[0].IsDescending:
+			return nil, ErrMixedDirection
+		case len(fields) == MaxFieldCount:
+			return nil, fmt.Errorf("%w: more than %d fields", ErrInvalid, MaxFieldCount)
+		}
+		fields = append(fields, field)
+	}
+	return fields, nil
+}
+
+// NewFields is ParseFields for names with one direction.
+func NewFields(names []string, isDescending bool) ([]Field, error) {
+	fields := make([]Field, len(names))
+	for number, name := range names {
+		fields[number] = Field{Name: name, IsDescending: isDescending}
+	}
+	text, _ := json.Marshal(fields) // cannot fail
+	return ParseFields(text)
+}
+
+func parseField(text jsontext.Value) (field Field, err error) {
+	var directions map[string]string
+	if text.Kind() == '"' {
+		directions = map[string]string{string(document.DecodeString(text)): "asc"}
+	} else if json.Unmarshal(text, &directions) != nil || len(directions) != 1 {
+		return field, fmt.Errorf(`field %.200s is neither a name nor {"name":"asc"} or {"name":"desc"}`, text)
+	}
+	for name, direction := range directions {
+		if direction != "asc" && direction != "desc" {
+			return field, fmt.Errorf("direction of field %.200q is %.20q, expected asc or desc", name, direction)
+		}
+		field.Name, field.IsDescending = name, direction == "desc"
+	}
+	field.Path, err = selector.ParsePath(field.Name)
+	return field, err
+}
+
+// An ID identifies the entries of an index. Equal definitions have one ID on every node.
+type ID uint64
+
+// A Definition is an immutable index. It orders the documents that have all of its fields and match its filter.
+type Definition struct {
+	ID     ID
+	Fields []Field
+	// Filter is nil unless the index is partial.
+	Filter *selector.Selector
+}
+
+// New returns the index of fields. filter may be nil.
+func New(fields []Field, filter *selector.Selector) *Definition {
+	d := &Definition{Fields: fields}
+	identity := []byte(selector.CollationVersion)
+	for _, field := range fields {
+		identity = fmt.Appendf(identity, "%q", field.Path)
+	}
+	if filter != nil && string(filter.Text()) != "{}" {
+		d.Filter, identity = filter, append(identity, filter.Text()...)
+	}
+	digest := sha256.Sum256(identity)
+	d.ID = ID(binary.BigEndian.Uint64(digest[:]))
+	return d
+}
+
+// definitionJSON is the "index" of CouchDB's POST /{db}/_index.
+type definitionJSON[F any] struct {
+	Fields F              `json:"fields"`
+	Filter jsontext.Value `json:"partial_filter_selector,omitzero"`
+	// Selector is CouchDB's earlier name of Filter.
+	Selector jsontext.Value `json:"selector,omitzero"`
+}
+
+// Parse is the inverse of MarshalJSON.
+func Parse(text []byte) (*Definition, error) {
+	var parsed definitionJSON[jsontext.Value]
+	if json.Unmarshal(text, &parsed, json.RejectUnknownMembers(true)) != nil || parsed.Fields == nil {
+		return nil, fmt.Errorf("%w: an index must be an object with fields and, optionally, partial_filter_selector", ErrInvalid)
+	}
+	fields, err := ParseFields(parsed.Fields)
+	if parsed.Filter == nil {
+		parsed.Filter = parsed.Selector
+	}
+	var filter *selector.Selector
+	if err == nil && parsed.Filter != nil {
+		filter, err = selector.Parse(parsed.Filter)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return New(fields, filter), nil
+}
+
+// MarshalJSON returns {"fields":[...],"partial_filter_selector":{...}}.
+func (d *Definition) MarshalJSON() ([]byte, error) {
+	encoded := definitionJSON[[]Field]{Fields: d.Fields}
+	if d.Filter != nil {
+		encoded.Filter = d.Filter.Text()
+	}
+	return json.Marshal(encoded)
+}
+
+// Values holds the JSON text of each field of an index in one document. It is nil if the index omits the document.
+type Values [][]byte
+
+// FindValues returns the values in a validated document with its special members. They alias it.
+func (d *Definition) FindValues(document []byte) Values {
+	if len(document) == 0 || d.Filter != nil && !d.Filter.Matches(document) {
+		return nil
+	}
+	values := make(Values, len(d.Fields))
+	for column, field := range d.Fields {
+		if values[column] = field.Path.Find(document); values[column] == nil {
+			return nil
+		}
+	}
+	return values
+}
+
+// Equal is true only if both have the same position, or none.
+func (v Values) Equal(other Values) bool {
+	return (v == nil) == (other == nil) && slices.EqualFunc(v, other, bytes.Equal)
+}
+
+// AppendPosition appends the key by which d orders the document id: the keys of values, then id.
+func (d *Definition) AppendPosition(dst []byte, values Values, id string) []byte {
+	for column, value := range values {
+		dst = appendFieldKey(dst, d.Fields[column].Path, value)
+	}
+	return append(dst, id...)
+}
+
+func appendFieldKey(dst []byte, path selector.Path, value []byte) []byte {
+	start := len(dst)
+	if dst = path.GetCollation()(dst, value); len(dst)-start > maxFieldKeyBytes {
+		return binary.BigEndian.AppendUint64(dst[:start+maxFieldKeyBytes], xxh3.Hash(dst[start:]))
+	}
+	return dst
+}

@@ -1,0 +1,278 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/index"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/selector"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
+)
+
+const (
+	// queryPageBytes ends a page of rows. rowOverheadBytes is charged for each leaf of a row.
+	queryPageBytes   = 2 << 20
+	rowOverheadBytes = 256
+	// maxCandidateBatch bounds the candidates that are read together, and candidatesPerWorker the readers for them.
+	maxCandidateBatch   = 1024
+	candidatesPerWorker = 64
+)
+
+// Costs of a query, relative to skipping one index entry; see journal/queries.md.
+const (
+	pointReadCost = 100
+	// sweepReadCost is a quarter of the real cost, since a scan that has wasted that much is likely to waste more.
+	sweepReadCost = 4
+	// minSweepCheckCost is the waste at which a cursor first considers a sweep.
+	minSweepCheckCost = 4096
+)
+
+// A Query selects the readable winners that match Selector, except tombstones and design documents.
+type Query struct {
+	Selector *selector.Selector
+	// Order limits the result to the documents in an index, which need not be stored. nil is the order of ids.
+	Order        *index.Definition
+	IsDescending bool
+	// IncludesConflicts adds _conflicts to the documents, also for Selector.
+	IncludesConflicts bool
+	// After is the Position of an earlier row, or nil.
+	After []byte
+	Limit int
+}
+
+// A Row is one result of a query. It stays valid.
+type Row struct {
+	Position []byte
+	ID       string
+	State    *revtree.State
+	// Winner has its Body, and JSON is the document with its special members.
+	Winner revtree.Leaf
+	JSON   []byte
+}
+
+// A QueryCursor returns the rows of a Query in the order of their positions.
+//
+// It has two sources of candidates with the same order. An ordered scan of the stored index, or of the
+// pointers, can stop early. A sweep reads every readable record in storage order, which is far cheaper per
+// document, and keeps the first matches. The cursor scans until a sweep would have been cheaper.
+type QueryCursor struct {
+	handle *Handle
+	// query.After and query.Limit advance with the results.
+	query     Query
+	intervals []selector.Interval
+
+	candidates []queryCandidate
+	// isExhausted is set if no candidate follows candidates.
+	isExhausted, usesSweep     bool
+	wastedCost, sweepCheckCost int
+	documentCount              atomic.Int64
+}
+
+// A queryCandidate is a position, and the id that ends it.
+type queryCandidate struct {
+	position []byte
+	idLength int
+}
+
+// NewQueryCursor starts query.
+func (h *Handle) NewQueryCursor(query Query) *QueryCursor {
+	c := &QueryCursor{handle: h, query: query, intervals: index.ComputeIDIntervals(query.Selector), sweepCheckCost: minSweepCheckCost}
+	if query.Order != nil {
+		c.intervals, _ = query.Order.ComputeIntervals(query.Selector)
+	}
+	// Only a sweep sees every document that may be out of date.
+	c.usesSweep = h.staleReadPolicy != nil
+	return c
+}
+
+// IsDone reports whether the last page has been read.
+func (c *QueryCursor) IsDone() bool {
+	return c.query.Limit == 0 || c.isExhausted && len(c.candidates) == 0
+}
+
+// CountDocuments returns the number of readable documents that were examined.
+func (c *QueryCursor) CountDocuments() int64 { return c.documentCount.Load() }
+
+// ReadPage returns the next rows, up to about 2 MiB, from one durable snapshot. It holds nothing between calls.
+func (c *QueryCursor) ReadPage(ctx context.Context) (rows []Row, err error) {
+	if err := c.handle.CheckListing(); err != nil {
+		return nil, err
+	}
+	d := c.handle.database
+	var seenSequence uint64
+	if err := d.read(func(r *reader) error {
+		if err := r.openSnapshot(); err != nil {
+			return err
+		}
+		seenSequence = d.feed.findLastChange(c.handle.read)
+		var pageBytes atomic.Int64
+		for batchLength := 0; !c.IsDone() && pageBytes.Load() < queryPageBytes; {
+			batchLength = min(max(2*batchLength, c.query.Limit), maxCandidateBatch)
+			if err := c.findCandidates(ctx, r, batchLength); err != nil {
+				return err
+			}
+			if rows, err = c.readCandidates(r, rows, batchLength, &pageBytes); err != nil {
+				return err
+			}
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	return rows, d.waitForSequence(seenSequence)
+}
+
+func (c *QueryCursor) checkCancellation(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return c.handle.database.closed.Err()
+}
+
+// findCandidates may find none although isExhausted is not set.
+func (c *QueryCursor) findCandidates(ctx context.Context, r *reader, count int) (err error) {
+	if err := c.checkCancellation(ctx); err != nil || len(c.candidates) > 0 {
+		return err
+	}
+	if !c.usesSweep && c.wastedCost >= c.sweepCheckCost {
+		c.sweepCheckCost = 2 * c.wastedCost
+		if c.usesSweep, err = c.hasFewerDocuments(r, c.wastedCost/sweepReadCost); err != nil {
+			return err
+		}
+	}
+	canScan := !c.usesSweep
+	if canScan && c.query.Order != nil {
+		if canScan, err = r.hasCompleteIndex(c.query.Order); err != nil {
+			return err
+		}
+	}
+	if canScan {
+		return c.scanInOrder(r, count)
+	}
+	return c.sweep(ctx, r)
+}
+
+// scanInOrder ends after count candidates, or when it is time to consider a sweep.
+func (c *QueryCursor) scanInOrder(r *reader, count int) error {
+	space := c.handle.database.space
+	prefix := space.AppendPrefix(nil, layout.KindPointer)
+	if c.query.Order != nil {
+		prefix = space.AppendIndexPrefix(nil, layout.KindIndexEntry, uint64(c.query.Order.ID))
+	}
+	for len(c.intervals) > 0 {
+		interval, rest := c.intervals[0], c.intervals[1:]
+		if c.query.IsDescending {
+			interval, rest = c.intervals[len(rest)], c.intervals[:len(rest)]
+		}
+		if after := string(c.query.After); after != "" && c.query.IsDescending {
+			interval.Upper = min(interval.Upper, after)
+		} else if after != "" {
+			interval.Lower = max(interval.Lower, after+"\x00")
+		}
+		bounds := kv.Range{Lower: slices.Concat(prefix, []byte(interval.Lower)), Upper: slices.Concat(prefix, []byte(interval.Upper)), Descending: c.query.IsDescending}
+		isStopped := false
+		if err := r.scan(bounds, func(key, value []byte) error {
+			position := key[len(prefix):]
+			idLength, isSkipped, err := c.decodeEntry(position, value)
+			if err != nil {
+				return err
+			}
+			if isSkipped {
+				c.wastedCost++
+			} else {
+				c.candidates = append(c.candidates, queryCandidate{bytes.Clone(position), idLength})
+			}
+			if isStopped = len(c.candidates) == count || c.wastedCost >= c.sweepCheckCost; !isStopped {
+				return nil
+			}
+			if len(c.candidates) == 0 {
+				c.query.After = bytes.Clone(position)
+			}
+			return kv.ErrStopIteration
+		}); err != nil || isStopped {
+			return err
+		}
+		c.intervals = rest
+	}
+	c.isExhausted = true
+	return nil
+}
+
+// decodeEntry decodes an index entry or a pointer, and tells whether it alone rules out its document.
+func (c *QueryCursor) decodeEntry(position, value []byte) (idLength int, isSkipped bool, err error) {
+	if c.query.Order == nil {
+		pointer, err := layout.DecodePointer(value)
+		return len(position), !c.handle.canRead(&pointer) || pointer.Flags&layout.FlagDeleted != 0, err
+	}
+	idLength, channels, err := decodeIndexEntry(position, value)
+	return idLength, len(channels) > 0 && !c.handle.read.MeetsCurrentChannels(channels), err
+}
+
+// readCandidates consumes up to count candidates, and appends those that still match at their position.
+func (c *QueryCursor) readCandidates(r *reader, rows []Row, count int, pageBytes *atomic.Int64) ([]Row, error) {
+	batch := make([]Row, min(count, len(c.candidates)))
+	readCount, err := r.runParallel(len(batch), len(batch)/candidatesPerWorker, func(worker *reader, number int) error {
+		position := c.candidates[number].position
+		id := string(position[len(position)-c.candidates[number].idLength:])
+		pointer, err := worker.readHeader(id)
+		if err != nil || !c.handle.canRead(&pointer) {
+			return err
+		}
+		var row Row
+		if isMatch, err := c.evaluateDocument(worker, id, &pointer, &row); !isMatch || !bytes.Equal(row.Position, position) {
+			return err
+		}
+		batch[number] = row
+		if pageBytes.Add(int64(len(row.JSON)+rowOverheadBytes*row.State.LeafCount())) >= queryPageBytes {
+			return kv.ErrStopIteration
+		}
+		return nil
+	})
+	for number := 0; number < readCount && c.query.Limit > 0; number++ {
+		c.query.After, c.candidates = c.candidates[0].position, c.candidates[1:]
+		if batch[number].State == nil {
+			c.wastedCost += pointReadCost
+		} else {
+			rows = append(rows, batch[number])
+			c.query.Limit--
+		}
+	}
+	return rows, err
+}
+
+// evaluateDocument fills row, whose buffers it reuses, if the readable document h matches.
+func (c *QueryCursor) evaluateDocument(r *reader, id string, h *layout.Header, row *Row) (isMatch bool, err error) {
+	if err := c.handle.checkCurrent(id, h.Sequence); err != nil {
+		return false, err
+	}
+	c.documentCount.Add(1)
+	if row.State, err = r.loadQueryableState(id, h); row.State == nil {
+		return false, err
+	}
+	row.ID, row.Winner = id, *row.State.Winner()
+	if row.Winner.Body, err = r.loadBody(id, &row.Winner); err != nil {
+		return false, r.database.noteReadError(id, err)
+	}
+	var options document.RenderOptions
+	if c.query.IncludesConflicts {
+		for _, leaf := range row.State.Leaves()[1:row.State.LiveLeafCount()] {
+			options.Conflicts = append(options.Conflicts, leaf.ID)
+		}
+	}
+	row.JSON = document.AppendJSON(slices.Grow(row.JSON[:0], len(row.Winner.Body)+len(id)+128), id, &row.Winner, options)
+	if !c.query.Selector.Matches(row.JSON) {
+		return false, nil
+	}
+	if c.query.Order == nil {
+		row.Position = append(row.Position[:0], id...)
+		return true, nil
+	}
+	values := c.query.Order.FindValues(row.JSON)
+	row.Position = c.query.Order.AppendPosition(row.Position[:0], values, id)
+	return values != nil, nil
+}
