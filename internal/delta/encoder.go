@@ -36,8 +36,10 @@ type Encoder struct {
 	// sharedWriterCount counts the writers of earlier blocks.
 	sharedWriterCount int
 
+	// finished holds the blocks since Reset.
+	finished []byte
+
 	// The remaining fields are scratch space.
-	finished           Block
 	state              stampedState
 	sentDots, leafDots []revtree.Dot
 	encodedID          []byte
@@ -56,21 +58,27 @@ func (e *Encoder) IsFull() bool {
 	return e.entryCount >= maxEntryCount || e.copyCount >= fullCopyCount || e.stateBytes >= fullStateBytes
 }
 
-// Finish returns the block, which is valid until the next call, and starts another.
+// Finish returns the block, which is valid until Reset, and starts another.
 func (e *Encoder) Finish() Block {
-	block := &e.finished
-	block.Structure = append(appendCount(appendCount(block.Structure[:0], 2*e.referenceBytes+min(e.sharedWriterCount, 1)), len(e.ids)), e.columns.Structure...)
-	block.Text = append(append(block.Text[:0], e.ids...), e.columns.Text...)
-	block.Verbatim = append(block.Verbatim[:0], e.columns.Verbatim...)
+	start := len(e.finished)
+	e.finished = append(appendCount(appendCount(e.finished, 2*e.referenceBytes+min(e.sharedWriterCount, 1)), len(e.ids)), e.columns.Structure...)
+	textStart := len(e.finished)
+	e.finished = append(append(e.finished, e.ids...), e.columns.Text...)
+	verbatimStart := len(e.finished)
+	e.finished = append(e.finished, e.columns.Verbatim...)
 	if len(e.writers) > maxSharedWriterCount {
-		e.Reset()
+		e.startBlock(0)
+	} else {
+		e.startBlock(len(e.writers))
 	}
-	e.startBlock(len(e.writers))
-	return *block
+	return Block{slices.Clip(e.finished[start:textStart]), slices.Clip(e.finished[textStart:verbatimStart]), slices.Clip(e.finished[verbatimStart:])}
 }
 
-// Reset discards any entries. The next block depends on no earlier one.
-func (e *Encoder) Reset() { e.startBlock(0) }
+// Reset discards all blocks and entries. The next block depends on no earlier one.
+func (e *Encoder) Reset() {
+	e.finished = e.finished[:0]
+	e.startBlock(0)
+}
 
 func (e *Encoder) startBlock(sharedWriterCount int) {
 	e.truncate(position{writers: sharedWriterCount})

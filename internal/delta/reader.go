@@ -16,6 +16,11 @@ func (r *reader) fail() { r.data, r.hasFailed = nil, true }
 func (r *reader) isConsumed() bool { return len(r.data) == 0 && !r.hasFailed }
 
 func (r *reader) readUvarint() uint64 {
+	if len(r.data) > 0 && r.data[0] < 0x80 {
+		value := r.data[0]
+		r.data = r.data[1:]
+		return uint64(value)
+	}
 	value, length := binary.Uvarint(r.data)
 	if length <= 0 {
 		r.fail()

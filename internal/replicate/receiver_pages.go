@@ -156,11 +156,14 @@ func (r *pageReceiver) expandEntries(ctx context.Context, entries []delta.Entry,
 	if len(entries) == 0 {
 		return nil, nil
 	}
-	var expanded []store.Incoming
-	if err := r.schedule(ctx, func() (err error) {
-		expanded, err = r.options.Handle.ExpandDeltas(entries, c.omitsPaths)
-		return err
-	}); err != nil {
+	minPartLength := 64
+	if slices.ContainsFunc(entries, func(entry delta.Entry) bool { return entry.ID == "" }) {
+		minPartLength = len(entries) // Each part would need the index of references.
+	}
+	expanded, err := scheduleParts(ctx, r.session, entries, minPartLength, func(entries []delta.Entry) ([]store.Incoming, error) {
+		return r.options.Handle.ExpandDeltas(entries, c.omitsPaths)
+	})
+	if err != nil {
 		return nil, err
 	}
 	documents := expanded[:0]

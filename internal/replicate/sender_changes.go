@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/portmere/coppice/internal/delta"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -25,13 +24,15 @@ type pagePusher struct {
 	pushedPages      []pushedPage
 	pushedEntryCount uint64
 	resentPages      []*outgoingPage
+	// meanEntryBytes is that of the last batch, before compression.
+	meanEntryBytes int
 }
 
 // selectLevel spends the time of the denser compression on deltas, which mostly cross slow links. It is
 // bounded by the number of entries, and is not spent on the few bytes of a live update.
 func (p *pagePusher) selectLevel(b *changesBuilder) protocol.Level {
 	const minDenseBytes, baseDenseBytes, denseBytesPerEntry = 2 << 10, 128 << 10, 768
-	if p.isDeltaPage(b.page) && b.plainBytes >= minDenseBytes && b.plainBytes <= baseDenseBytes+denseBytesPerEntry*b.entryCount {
+	if p.isDeltaPage(b.page) && b.plainBytes >= minDenseBytes && b.plainBytes <= baseDenseBytes+denseBytesPerEntry*(b.next-b.start) {
 		return protocol.LevelDense
 	}
 	return protocol.LevelFast
@@ -42,72 +43,7 @@ func (p *pagePusher) isDeltaPage(page *outgoingPage) bool { return page.base > 0
 // pushedPage keeps the entries of a page that has references, until it is acknowledged.
 type pushedPage struct {
 	number, firstEntryNumber uint64
-	entries                  []pageEntry
-}
-
-// changesBuilder cuts the leading entries of an outgoingPage into segments.
-type changesBuilder struct {
-	page    *outgoingPage
-	encoder *delta.Encoder
-	data    *protocol.Buffer
-	// getSegmentLimit returns the size, before compression, at which the segment with index ends.
-	getSegmentLimit func(index int) int
-
-	segments []*protocol.Changes
-	// sent has the documents of each segment, and encoded the entries of all blocks.
-	sent    [][]SentDocument
-	encoded []pageEntry
-	// entryCount and plainBytes measure the finished segments and the next one.
-	entryCount, plainBytes int
-
-	nextOffers []protocol.Offer
-	nextSent   []SentDocument
-	offerBytes int
-}
-
-// addEntry takes the next entry of the page, which the encoder holds if isEncoded.
-func (b *changesBuilder) addEntry(isEncoded bool) {
-	const digestBytes = 8
-	if entry := &b.page.entries[b.entryCount]; isEncoded {
-		b.encoded = append(b.encoded, *entry)
-	} else {
-		b.nextOffers, b.offerBytes = append(b.nextOffers, protocol.Offer{ID: entry.ID, Digest: entry.digest}), b.offerBytes+len(entry.ID)+2*digestBytes
-	}
-	b.entryCount++
-	if b.encoder.IsFull() || b.encoder.Len()+b.offerBytes >= b.getSegmentLimit(len(b.segments)) {
-		b.finishSegment()
-	}
-}
-
-func (b *changesBuilder) finishSegment() {
-	b.plainBytes += b.encoder.Len() + b.offerBytes
-	block, rest := b.encoder.Finish(), b.page.entries[b.entryCount:]
-	for _, part := range []*[]byte{&block.Structure, &block.Text, &block.Verbatim} {
-		*part = extendBuffer(b.data, append(b.data.Data, *part...))
-	}
-	b.segments = append(b.segments, &protocol.Changes{
-		Block: block, Offers: b.nextOffers, Through: b.page.computeThrough(rest), HighWatermark: b.page.highWatermark, RemainingCount: uint64(len(rest)),
-		IsResent: b.page.isResent, HasMoreConflicts: b.page.conflicts != nil && len(rest) > 0 && rest[0].isConflict,
-	})
-	b.sent, b.nextOffers, b.nextSent, b.offerBytes = append(b.sent, b.nextSent), nil, nil, 0
-}
-
-// finishBatch completes the first and the last segment, and removes the batch's entries from the page.
-func (b *changesBuilder) finishBatch() {
-	if len(b.segments) == 0 || b.encoder.Len()+b.offerBytes > 0 {
-		b.finishSegment()
-	}
-	page, last := b.page, b.segments[len(b.segments)-1]
-	page.entries = page.entries[b.entryCount:]
-	b.segments[0].Conflicts = page.conflicts
-	if page.conflicts != nil {
-		page.conflicts = idHashes{}
-	}
-	// The answer to a Resend ends only once.
-	last.EndsPage = len(page.entries) == 0 || !page.isResent
-	if len(page.entries) == 0 {
-		last.Complete, last.SkippedSum, last.Hints = page.isComplete, page.skippedSum, page.hints
-	}
+	entries                  []*pageEntry
 }
 
 // selectPushedPage returns the page whose entries are pushed next, or nil.
@@ -123,37 +59,37 @@ func (p *pagePusher) selectPushedPage() *outgoingPage {
 
 // queueChanges encodes the leading entries of page, as one page of the protocol.
 func (p *pagePusher) queueChanges(ctx context.Context, page *outgoingPage) error {
-	b := &changesBuilder{page: page, encoder: p.engine.getDeltaEncoder(), data: p.engine.framer.GetBuffer(), getSegmentLimit: p.encoder.computeSegmentBytes}
-	defer p.engine.framer.PutBuffer(b.data)
-	options := store.DeltaOptions{Base: page.base, Scope: p.getScope(), OmitsPaths: p.feed.push.OmitsPaths && page.isAbridged, MaxEntryBytes: p.computeInlineBytes()}
-	if p.pages.firstCompletePage > 0 {
-		// A peer that is caught up must hear at once that it no longer is, so a large state is offered.
-		options.MaxEntryBytes = min(options.MaxEntryBytes, firstSegmentBytes)
-	}
-	if p.feed.push.AcceptsReferences && page.base > 0 && page.isAbridged {
-		options.PeerDocumentCount = p.peer.DocumentCount
-	}
-	err := p.schedule(ctx, func() error {
-		if err := p.readChanges(b, options); err != nil {
-			return err
+	options := p.buildDeltaOptions(page)
+	batches, err := scheduleParts(ctx, p.session, p.planBatches(page), 1, func(batches []*changesBuilder) ([]*changesBuilder, error) {
+		for _, b := range batches {
+			if err := p.encodeBatch(b, options); err != nil {
+				return nil, err
+			}
 		}
-		b.finishBatch()
-		p.engine.deltaEncoders.Put(b.encoder)
-		messages := make([]protocol.Message, len(b.segments))
-		for i, segment := range b.segments {
-			segment.RemainingCount += uint64(p.pages.unscannedCount)
-			p.hashRemovals(segment)
-			messages[i] = segment
-		}
-		p.sentDocumentCount.Add(int64(len(b.encoded)))
-		return p.encoder.queueSegments(messages, b.sent, p.selectLevel(b))
+		return batches, nil
 	})
 	// As in queueReplies, nothing that was read after a cancellation may be sent.
 	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 		return err
 	}
-	if options.OmitsPaths && len(b.encoded) > 0 {
+	// The positions in a batch assume that all earlier entries are sent.
+	batches = batches[:1+slices.IndexFunc(batches, (*changesBuilder).isLast)]
+	var encoded []*pageEntry
+	for _, b := range batches {
+		p.encoder.queueFrames(b.frames, len(b.segments))
+		encoded = append(encoded, b.encoded...)
+	}
+	b := batches[len(batches)-1]
+	page.entries, p.meanEntryBytes = page.entries[b.next:], b.plainBytes/max(1, b.next-b.start)
+	if page.conflicts != nil {
+		page.conflicts = idHashes{}
+	}
+	p.sentDocumentCount.Add(int64(len(encoded)))
+	if options.OmitsPaths && len(encoded) > 0 {
 		p.countEvent(EventOmittedPaths)
+	}
+	if len(batches) > 1 {
+		p.countEvent(EventConcurrentBatches)
 	}
 	if page.isResent {
 		if len(page.entries) == 0 {
@@ -165,19 +101,79 @@ func (p *pagePusher) queueChanges(ctx context.Context, page *outgoingPage) error
 	if len(last.Hints) > 0 {
 		p.feed.hintTime = time.Now()
 	}
-	p.pages.recordPage(b.entryCount, last.Through, last.Complete)
+	p.pages.recordPage(b.next, last.Through, last.Complete)
 	if options.PeerDocumentCount > 0 {
-		p.pushedPages = append(p.pushedPages, pushedPage{p.pages.sentPageCount, p.pushedEntryCount, b.encoded})
+		p.pushedPages = append(p.pushedPages, pushedPage{p.pages.sentPageCount, p.pushedEntryCount, encoded})
 	}
-	p.pushedEntryCount += uint64(len(b.encoded))
+	p.pushedEntryCount += uint64(len(encoded))
 	return nil
 }
 
-// readChanges adds entries to b until it has a batch, and at least one if the page has any.
+func (p *pagePusher) buildDeltaOptions(page *outgoingPage) store.DeltaOptions {
+	options := store.DeltaOptions{Base: page.base, Scope: p.getScope(), OmitsPaths: p.feed.push.OmitsPaths && page.isAbridged, MaxEntryBytes: p.computeInlineBytes()}
+	if p.pages.firstCompletePage > 0 {
+		// A peer that is caught up must hear at once that it no longer is, so a large state is offered.
+		options.MaxEntryBytes = min(options.MaxEntryBytes, firstSegmentBytes)
+	}
+	if p.feed.push.AcceptsReferences && page.base > 0 && page.isAbridged {
+		options.PeerDocumentCount = p.peer.DocumentCount
+	}
+	return options
+}
+
+// planBatches divides the leading entries of page into batches that can be encoded concurrently.
+func (p *pagePusher) planBatches(page *outgoingPage) (batches []*changesBuilder) {
+	batchBytes, end := p.computeBatchBytes(), min(len(page.entries), p.engine.tuning.PageOffers)
+	if p.isDeltaPage(page) && !p.isResumed {
+		// The compressor's tables serve one batch, so a usual catch-up should be one.
+		batchBytes = p.engine.tuning.FrameBytes * bulkFrameFactor
+	}
+	batchLength, batchCount := end, 1
+	if p.meanEntryBytes*end > batchBytes && p.hasFastLink(batchBytes) && !page.isResent {
+		batchLength = max(1, batchBytes/p.meanEntryBytes)
+		batchCount = min((end+batchLength-1)/batchLength, max(2, p.computePartLimit()))
+		// A batch that reaches its limit wastes the later ones, so the limit allows for larger entries.
+		batchBytes += batchBytes / 2
+	}
+	for index := range batchCount {
+		start := index * batchLength
+		batches = append(batches, &changesBuilder{
+			page: page, start: start, next: start, end: min(end, start+batchLength), maxBytes: batchBytes, hasSuccessor: index < batchCount-1,
+			getSegmentLimit: p.encoder.computeSegmentBytes,
+		})
+	}
+	return batches
+}
+
+// hasFastLink tells that several batches of batchBytes would hardly delay the replies that wait for them.
+func (p *pagePusher) hasFastLink(batchBytes int) bool {
+	const maxBatchDuration = 100 * time.Millisecond
+	return !p.isResumed && time.Duration(p.connection.bytesWritten.Load()/int64(batchBytes))*maxBatchDuration > time.Since(p.startTime)
+}
+
+// encodeBatch sets b.frames. It changes nothing outside b, and is safe for concurrent use.
+func (p *pagePusher) encodeBatch(b *changesBuilder, options store.DeltaOptions) (err error) {
+	b.encoder, b.encoded = p.engine.getDeltaEncoder(), make([]*pageEntry, 0, b.end-b.start)
+	defer p.engine.deltaEncoders.Put(b.encoder)
+	if err := p.readChanges(b, options); err != nil {
+		return err
+	}
+	b.finishBatch()
+	messages := make([]protocol.Message, len(b.segments))
+	for i, segment := range b.segments {
+		segment.RemainingCount += uint64(p.pages.unscannedCount)
+		p.hashRemovals(segment)
+		messages[i] = segment
+	}
+	b.frames, err = p.encodeSegments(messages, b.sent, p.selectLevel(b))
+	return err
+}
+
+// readChanges adds entries to b until it is full, and at least one if it may have any.
 func (p *pagePusher) readChanges(b *changesBuilder, options store.DeltaOptions) error {
-	entries := b.page.entries[:min(len(b.page.entries), p.engine.tuning.PageOffers)]
-	requests, indexes := make([]store.DeltaRequest, 0, len(entries)), make([]int, 0, len(entries))
-	for index := range entries {
+	entries := b.page.entries[:b.end]
+	requests, indexes := make([]store.DeltaRequest, 0, b.end-b.start), make([]int, 0, b.end-b.start+1)
+	for index := b.start; index < b.end; index++ {
 		if entry := &entries[index]; entry.isPushed {
 			request := store.DeltaRequest{ID: entry.ID, LocalityKey: entry.LocalityKey, Sequence: entry.Sequence, IsConflict: entry.isConflict}
 			if p.isClient && p.pullStage.Load() >= conflictsMerged && p.conflicts.contains(entry.ID) {
@@ -186,17 +182,12 @@ func (p *pagePusher) readChanges(b *changesBuilder, options store.DeltaOptions) 
 			requests, indexes = append(requests, request), append(indexes, index)
 		}
 	}
-	batchBytes := p.computeBatchBytes()
-	if p.isDeltaPage(b.page) && !p.isResumed {
-		// The compressor learns within a batch, so a usual catch-up should be one.
-		batchBytes = p.engine.tuning.FrameBytes * bulkFrameFactor
-	}
 	// addOffers takes the entries before end that are only offered, and tells whether the batch has room for more.
 	addOffers := func(end int) bool {
-		for b.entryCount < end && b.plainBytes < batchBytes {
+		for b.next < end && b.plainBytes < b.maxBytes {
 			b.addEntry(false)
 		}
-		return b.plainBytes < batchBytes
+		return b.plainBytes < b.maxBytes
 	}
 	indexes = append(indexes, len(entries))
 	if !addOffers(indexes[0]) || len(requests) == 0 {
@@ -224,7 +215,7 @@ func (p *pagePusher) handleResend(m *protocol.Resend) error {
 		pushed := &p.pushedPages[index]
 		rest := pushed.entries[number-pushed.firstEntryNumber:]
 		// Each entry is resent at most once, which bounds resentPages.
-		page.entries, pushed.entries, pushed.firstEntryNumber = append(page.entries, rest[0]), rest[1:], number+1
+		page.entries, pushed.entries, pushed.firstEntryNumber = append(page.entries, *rest[0]), rest[1:], number+1
 	}
 	if len(page.entries) == 0 {
 		return newUnexpectedError(m)

@@ -93,30 +93,31 @@ func (e *documentEncoder) readDocuments(batch *documentBatch, requests []store.T
 	})
 }
 
-// queueSegments queues the frames of one batch. sent parallels messages.
-func (e *documentEncoder) queueSegments(messages []protocol.Message, sent [][]SentDocument, level protocol.Level) (err error) {
-	framer := &e.engine.framer
-	e.segmentCount += len(messages)
+// encodeSegments returns the frames of one batch. sent parallels messages. It is safe for concurrent use.
+func (s *session) encodeSegments(messages []protocol.Message, sent [][]SentDocument, level protocol.Level) (frames []queuedFrame, err error) {
+	framer := &s.engine.framer
 	frame, ends := framer.GetBuffer(), []int(nil)
-	if e.canResume() && e.connection.compress && (len(messages) > 1 || level == protocol.LevelDense) {
+	if s.canResume() && s.connection.compress && (len(messages) > 1 || level == protocol.LevelDense) {
 		frame.Data, ends, err = framer.AppendSegments(frame.Data, messages, level)
 	} else {
 		for index := 0; index < len(messages) && err == nil; index++ {
-			frame.Data, err = framer.AppendFrame(frame.Data, messages[index], e.connection.compress)
+			frame.Data, err = framer.AppendFrame(frame.Data, messages[index], s.connection.compress)
 			ends = append(ends, len(frame.Data))
 		}
 	}
-	if err != nil || !e.isResumed {
-		e.queuedFrames = append(e.queuedFrames, queuedFrame{frame, slices.Concat(sent...)})
-		return err
+	if err != nil || !s.isResumed {
+		return []queuedFrame{{frame, slices.Concat(sent...)}}, err
 	}
 	start := 0
 	for index, end := range ends {
-		e.queuedFrames = append(e.queuedFrames, queuedFrame{&protocol.Buffer{Data: bytes.Clone(frame.Data[start:end])}, sent[index]})
-		start = end
+		frames, start = append(frames, queuedFrame{&protocol.Buffer{Data: bytes.Clone(frame.Data[start:end])}, sent[index]}), end
 	}
 	framer.PutBuffer(frame)
-	return nil
+	return frames, nil
+}
+
+func (e *documentEncoder) queueFrames(frames []queuedFrame, segmentCount int) {
+	e.queuedFrames, e.segmentCount = append(e.queuedFrames, frames...), e.segmentCount+segmentCount
 }
 
 // convertTransfer returns the reply to request. Its data is in batch.

@@ -64,7 +64,9 @@ func (q *replyQueue) queueReplies(ctx context.Context) error {
 		if !q.isResumed && (!q.canResume() || !q.connection.compress) {
 			messages, sent = []protocol.Message{&protocol.Documents{Documents: batch.documents}}, [][]SentDocument{batch.sent}
 		}
-		return q.encoder.queueSegments(messages, sent, protocol.LevelFast)
+		frames, err := q.encodeSegments(messages, sent, protocol.LevelFast)
+		q.encoder.queueFrames(frames, len(messages))
+		return err
 	})
 	// A session is cancelled before the subscription changes. What was read after that could be
 	// the removal of a channel that the Hello still vouched for.

@@ -1,0 +1,76 @@
+package replicate
+
+import (
+	"github.com/portmere/coppice/internal/delta"
+	"github.com/portmere/coppice/internal/protocol"
+)
+
+// changesBuilder cuts entries of an outgoingPage into the segments of one batch. It does not modify the page.
+type changesBuilder struct {
+	page *outgoingPage
+	// The batch has the entries of page in [start, next). It is full at end, or once plainBytes reaches maxBytes.
+	start, next, end     int
+	plainBytes, maxBytes int
+	// hasSuccessor tells that another batch starts at end, in the same page of the protocol.
+	hasSuccessor bool
+	// getSegmentLimit returns the size, before compression, at which the segment with index ends.
+	getSegmentLimit func(index int) int
+
+	// encoder owns the blocks of segments.
+	encoder  *delta.Encoder
+	segments []*protocol.Changes
+	// sent has the documents of each segment, and encoded the entries of all blocks.
+	sent    [][]SentDocument
+	encoded []*pageEntry
+	frames  []queuedFrame
+
+	nextOffers []protocol.Offer
+	nextSent   []SentDocument
+	offerBytes int
+}
+
+// isLast tells whether the finished batch ends the page of the protocol.
+func (b *changesBuilder) isLast() bool { return !b.hasSuccessor || b.next < b.end }
+
+// addEntry takes the next entry of the page, which the encoder holds if isEncoded.
+func (b *changesBuilder) addEntry(isEncoded bool) {
+	const digestBytes = 8
+	if entry := &b.page.entries[b.next]; isEncoded {
+		b.encoded = append(b.encoded, entry)
+	} else {
+		b.nextOffers, b.offerBytes = append(b.nextOffers, protocol.Offer{ID: entry.ID, Digest: entry.digest}), b.offerBytes+len(entry.ID)+2*digestBytes
+	}
+	b.next++
+	if b.encoder.IsFull() || b.encoder.Len()+b.offerBytes >= b.getSegmentLimit(len(b.segments)) {
+		b.finishSegment()
+	}
+}
+
+func (b *changesBuilder) finishSegment() {
+	b.plainBytes += b.encoder.Len() + b.offerBytes
+	rest := b.page.entries[b.next:]
+	b.segments = append(b.segments, &protocol.Changes{
+		Block: b.encoder.Finish(), Offers: b.nextOffers, Through: b.page.computeThrough(rest), HighWatermark: b.page.highWatermark, RemainingCount: uint64(len(rest)),
+		IsResent: b.page.isResent, HasMoreConflicts: b.page.conflicts != nil && len(rest) > 0 && rest[0].isConflict,
+	})
+	b.sent, b.nextOffers, b.nextSent, b.offerBytes = append(b.sent, b.nextSent), nil, nil, 0
+}
+
+// finishBatch completes the first and the last segment.
+func (b *changesBuilder) finishBatch() {
+	if len(b.segments) == 0 || b.encoder.Len()+b.offerBytes > 0 {
+		b.finishSegment()
+	}
+	page, last, isAtEnd := b.page, b.segments[len(b.segments)-1], b.next == len(b.page.entries)
+	if b.start == 0 {
+		b.segments[0].Conflicts = page.conflicts
+	}
+	// The answer to a Resend ends only once.
+	last.EndsPage = isAtEnd || b.isLast() && !page.isResent
+	if isAtEnd {
+		last.Complete, last.SkippedSum, last.Hints = page.isComplete, page.skippedSum, page.hints
+	}
+}
+
+// EventConcurrentBatches is a pushed page of several batches.
+const EventConcurrentBatches Event = "concurrent batches"
