@@ -151,7 +151,7 @@ func (u *indexUpdate) addChange(c *change) error {
 	}
 	previousError := c.loadError
 	if u.previousJSON = u.previousJSON[:0]; previousError == nil && c.previous.Exists() {
-		u.previousJSON, previousError = u.appendPreviousJSON(u.previousJSON, c)
+		u.previousJSON, previousError = u.reader.appendWinnerJSON(u.previousJSON, c.id, &c.previous, &c.previousWinner)
 	}
 	if errors.Is(previousError, ErrCorruption) {
 		// The old entries are unknown. A query verifies each entry, so they only take space until the rebuild.
@@ -179,14 +179,6 @@ func (u *indexUpdate) addChange(c *change) error {
 		}
 	}
 	return nil
-}
-
-func (u *indexUpdate) appendPreviousJSON(dst []byte, c *change) ([]byte, error) {
-	state, err := u.reader.loadQueryableState(c.id, &c.previous)
-	if state == nil {
-		return nil, err
-	}
-	return u.reader.appendWinnerJSON(dst, c.id, &c.previous, state.Winner())
 }
 
 // An indexChecker verifies the complete indexes for a checker.

@@ -325,7 +325,6 @@ func TestCheckVerifiesIndexesAndRepairRebuildsThem(t *testing.T) {
 		if report, err := f.store.CheckInvariants(); err != nil || len(report.Problems) == 0 {
 			t.Errorf("%s: CheckInvariants() = %q, %v, expected a problem", name, report.Problems, err)
 		}
-		require.NoError(t, f.db.commitKeys(f.db.markIndexesObsolete))
 		require.NoError(t, f.store.Close())
 		_, err := Repair(f.options)
 		require.NoError(t, err)

@@ -83,7 +83,12 @@ func (s *Store) scrubDatabases() error {
 			return err
 		}
 	}
-	_, err = s.checkInvariants((*Database).rereadDocument)
+	report, err := s.checkInvariants((*Database).rereadDocument)
+	for _, name := range s.DatabaseNames() {
+		if d := g.databases[name]; err == nil && len(report.Problems) > 0 {
+			err = d.commitKeys(d.markIndexesObsolete)
+		}
+	}
 	return err
 }
 

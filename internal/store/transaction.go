@@ -46,6 +46,8 @@ type change struct {
 	state *revtree.State
 	// previousPayload is set if state was loaded from a narrow record.
 	previousPayload []byte
+	// previousWinner is the winner of state when it was loaded.
+	previousWinner revtree.Leaf
 	// evictedVersion is the version vector of an eviction marker.
 	evictedVersion revtree.VersionVector
 	// isHidden and isEvictedVersionReplicated are layout.FlagHidden and layout.FlagReplicated. hasOwnEdit is set by a
@@ -198,6 +200,9 @@ func (t *transaction) load(c *change) error {
 
 func (c *change) setLoadedState(state *revtree.State) {
 	c.state, c.blobs.previous = state, state.CountBlobs()
+	if winner := state.Winner(); winner != nil {
+		c.previousWinner = *winner
+	}
 	c.isHidden, c.isEvictedVersionReplicated = c.previous.IsHidden() && c.loadError == nil, c.previous.Flags&layout.FlagReplicated != 0
 }
 
