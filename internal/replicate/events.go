@@ -17,7 +17,7 @@ const (
 )
 
 // AllEvents lists every Event.
-var AllEvents = []Event{EventVerifiedHint, EventWrongHint, EventReference, EventRemovalHash, EventResend, EventFailedDelta, EventOmittedPaths, EventChannelDigest}
+var AllEvents = []Event{EventVerifiedHint, EventWrongHint, EventReference, EventRemovalHash, EventResend, EventFailedDelta, EventOmittedPaths, EventChannelDigest, EventRecentPage}
 
 func (s *session) countEvent(event Event) {
 	if count := s.engine.tuning.CountEvent; count != nil {

@@ -78,6 +78,7 @@ func (t *transaction) apply() (uint64, error) {
 	w := newIndexWriter(d.space)
 	defer w.release()
 	t.prepareKeys(w)
+	t.prepareRecentChanges()
 	return d.engine.Apply(kv.Commit{Batch: t.batch, Prepare: func(commitIndex uint64) (kv.Publisher, error) { return t.assignSequences(w, commitIndex) }})
 }
 
@@ -98,6 +99,9 @@ func (t *transaction) assignSequences(w *indexWriter, commitIndex uint64) (kv.Pu
 			c.next.Sequence = resolveSequence(c.next.Sequence, d.feed.applied.Sequence)
 			update.addChange(&c.previous, &c.next)
 			d.blobIndex.applyChange(t, c)
+		}
+		if c.record != nil {
+			d.engine.recent.applyChange(d.space, c)
 		}
 		if c.affectsMarker(subscription) {
 			d.setRefetch(t.batch, c.id, c.computeMarker(d.refetches.find(c.id), subscription))
