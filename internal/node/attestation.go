@@ -32,13 +32,7 @@ type clientAttestor struct {
 
 // ListAttestations includes this node's own reassignments, which a depot may have to forward.
 func (a clientAttestor) ListAttestations(documents []replicate.SentDocument) ([][]byte, error) {
-	ids := make([]string, len(documents))
-	for index, document := range documents {
-		ids[index] = document.ID
-	}
-	signed, signError := a.node.signHistories(a.database, documents)
-	stored, readError := a.database.ReadAttestations(ids)
-	return append(signed, stored...), errors.Join(signError, readError)
+	return a.node.listAttestations(a.database, documents)
 }
 
 // AcceptAttestations only stores them: a client trusts its server, and a tablet has no public keys.
@@ -66,11 +60,11 @@ func (n *Node) newServerAttestor(options *replicate.Options) replicate.Attestor 
 	return serverAttestor{n, options.Handle.Database(), keys, options.Handle.Access().Name}
 }
 
-// ListAttestations signs the states that the hubs may lack. The new holder of a reassigned
+// ListAttestations attests the states that the hubs may lack. The new holder of a reassigned
 // document always gets a signature, in case every hub is restored from a backup.
 func (a serverAttestor) ListAttestations(documents []replicate.SentDocument) ([][]byte, error) {
 	replicas := a.node.getReplicas(a.database)
-	return a.node.signHistories(a.database, slices.DeleteFunc(documents, func(document replicate.SentDocument) bool {
+	return a.node.listAttestations(a.database, slices.DeleteFunc(documents, func(document replicate.SentDocument) bool {
 		return (document.HoldsAssignment || !document.IsReassigned) && replicas.Covers(document.ID, document.Sequence)
 	}))
 }
@@ -128,6 +122,18 @@ func (n *Node) findSigner(database *store.Database) *auth.AttestationSigner {
 		return l.getAttestationSigner()
 	}
 	return nil
+}
+
+// listAttestations returns this node's attestations of documents, and those that it has stored: a depot's own
+// does not prove the move of a roaming tablet. It modifies documents.
+func (n *Node) listAttestations(database *store.Database, documents []replicate.SentDocument) ([][]byte, error) {
+	ids := make([]string, len(documents))
+	for index, document := range documents {
+		ids[index] = document.ID
+	}
+	signed, signError := n.signHistories(database, documents)
+	stored, readError := database.ReadAttestations(ids)
+	return append(signed, stored...), errors.Join(signError, readError)
 }
 
 // signHistories signs the documents that have a History. It modifies documents.

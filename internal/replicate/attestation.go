@@ -3,7 +3,6 @@ package replicate
 import (
 	"context"
 	"maps"
-	"slices"
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
@@ -45,8 +44,7 @@ func (s *session) includesAssignment(haveSet []byte, transfer *store.Transfer) b
 	}
 	// A sketch has no version vector, but its reply has only the entries that differ.
 	held, _ := revtree.DecodeHaveSetVersionVector(haveSet)
-	assignment := state.Assignment()
-	return !slices.ContainsFunc(assignment.Channels, func(channel string) bool { return held.GetChannelNumber(channel) < assignment.Number })
+	return held.IncludesAssignment(state.Assignment())
 }
 
 func (s *session) appendSentDocument(documents []SentDocument, id string, transfer *store.Transfer, holdsAssignment bool) []SentDocument {

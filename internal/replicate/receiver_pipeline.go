@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -127,5 +128,8 @@ func (p *mergePipeline) finishMerges() (err error) {
 }
 
 func (s *session) newMergeBatch() store.MergeBatch {
-	return store.MergeBatch{Origin: s.options.Handle.Access().DeriveOrigin(s.peer.GetCurrentEpochID()), FromUpstream: s.hasUpstreamPeer()}
+	return store.MergeBatch{
+		Origin: s.options.Handle.Access().DeriveOrigin(s.peer.GetCurrentEpochID()), FromUpstream: s.hasUpstreamPeer(),
+		FromOldDevice: s.peer.Role == tabletRole && !s.peer.Capabilities.Has(protocol.CapabilityChanges),
+	}
 }

@@ -14,7 +14,7 @@ func BenchmarkOrdinaryMerge(b *testing.B) {
 	transfer := encodeTransfer(state)
 	b.ReportAllocs()
 	for b.Loop() {
-		merge, err := BeginMerge(state, transfer, SenderReader, true)
+		merge, err := BeginMerge(state, transfer, Link{Sender: SenderReader, IsHub: true})
 		if err != nil {
 			b.Fatal(err)
 		}

@@ -25,11 +25,24 @@ const (
 	SenderForeignDevice
 )
 
+// A Link describes the two ends of a merge.
+type Link struct {
+	Sender Sender
+	// IsOldDevice is set if the sender is a tablet of a release without the register.
+	IsOldDevice bool
+	// IsHub is set if the receiver is a hub.
+	IsHub bool
+}
+
 // A Merge applies the rules to the merge of one transfer.
 type Merge struct {
 	snapshot
 	transfer         *revtree.Transfer
-	stored, received revtree.Assignment
+	stored, received register
+	// supersedingMove is the assignment of one side if that of the other is a restatement which yields to it.
+	supersedingMove revtree.Assignment
+	// unrecordedChannels are those of a move that the sender's register lacks.
+	unrecordedChannels []string
 	// keepsCurrentChannels is set if the transfer must route nothing.
 	keepsCurrentChannels bool
 	// derivesRouting is set if both registers are equal, so that only the leaves can tell of a
@@ -43,18 +56,34 @@ type Merge struct {
 
 // MayReroute reports whether transfer has an assignment or a channel that state lacks.
 func MayReroute(state *revtree.State, transfer *revtree.Transfer) bool {
-	stored, received := state.Assignment(), transfer.Assignment()
-	return received.Number > stored.Number || received.Number == stored.Number && !containsAll(stored.Channels, received.Channels) ||
-		!containsAll(state.ChannelHistory(), transfer.ChannelHistory())
+	return HasNewAssignment(state, transfer) || !containsAll(state.ChannelHistory(), transfer.ChannelHistory())
 }
 
-// BeginMerge precedes the merge of transfer into state, on a hub if isHub. Its error is ErrUnprovenAssignment.
-func BeginMerge(state *revtree.State, transfer *revtree.Transfer, sender Sender, isHub bool) (Merge, error) {
+// HasNewAssignment reports whether the assignment of transfer would join or replace that of state.
+func HasNewAssignment(state *revtree.State, transfer *revtree.Transfer) bool {
+	stored, received := readRegisters(state, transfer)
+	return received.Number >= stored.Number && !stored.versionVector.IncludesAssignment(received.Assignment) || stored.isSupersededBy(&received)
+}
+
+// readRegisters returns registers that are valid until state changes.
+func readRegisters(state *revtree.State, transfer *revtree.Transfer) (stored, received register) {
+	return register{state.Assignment(), state.VersionVector(), state.ChannelHistory()},
+		register{transfer.Assignment(), transfer.VersionVector(), transfer.ChannelHistory()}
+}
+
+// BeginMerge precedes the merge of transfer into state. Its error is ErrUnprovenAssignment.
+func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Merge, error) {
 	if state.LeafCount() == 0 {
 		return Merge{}, nil
 	}
+	sender, isHub := link.Sender, link.IsHub
 	m := Merge{snapshot: takeSnapshot(state), transfer: transfer, isUpstream: sender == SenderUpstream, isRelated: state.IsRelated(transfer)}
-	m.stored, m.received = state.Assignment(), transfer.Assignment()
+	m.stored, m.received = readRegisters(state, transfer)
+	if m.stored.isSupersededBy(&m.received) {
+		m.supersedingMove = m.received.Assignment
+	} else if transfer.IsWhole() && m.received.isSupersededBy(&m.stored) {
+		m.supersedingMove = m.stored.Assignment
+	}
 	m.winner, m.concurrentDeletions = state.Winner().ID, listConcurrentDeletions(state, transfer)
 	for leaf := range transfer.Leaves() {
 		m.addsTombstone = m.addsTombstone || leaf.Deleted && state.Leaf(leaf.ID) == nil
@@ -62,10 +91,11 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, sender Sender,
 	if m.isUpstream {
 		return m, nil
 	}
-	stored, received := m.stored, m.received
+	stored, received := m.stored.Assignment, m.received.Assignment
 	if !transfer.IsWhole() && received.Number == 0 {
 		received = stored
 	}
+	m.unrecordedChannels = m.listUnrecordedChannels(state, link.IsOldDevice)
 	m.derivesRouting = isEqualAssignment(received, stored)
 	switch {
 	case sender == SenderHub:
@@ -99,10 +129,7 @@ func supersedesContent(transfer *revtree.Transfer, state *revtree.State) bool {
 
 // isConcurrentWithServer reports whether the stored assignment is a server's, and the sender has not seen it.
 func (m *Merge) isConcurrentWithServer() bool {
-	isUnseen := func(channel string) bool {
-		return m.transfer.VersionVector().GetChannelNumber(channel) < m.stored.Number
-	}
-	return m.stored.Number%serverIncrement == 0 && slices.ContainsFunc(m.stored.Channels, isUnseen)
+	return m.stored.Number%serverIncrement == 0 && !m.transfer.VersionVector().IncludesAssignment(m.stored.Assignment)
 }
 
 // listConcurrentDeletions includes the tombstones of an open delete conflict, which the other side's
@@ -136,10 +163,20 @@ func (m *Merge) Finish(state *revtree.State, isPulledOnly bool) {
 	}
 	m.restoreInflatedEntries(state)
 	m.updateDeleteConflict(state)
+	m.routeMergedState(state)
+	m.recordWinnersMove(state)
+	m.markNewChannels(state)
+}
+
+func (m *Merge) routeMergedState(state *revtree.State) {
 	switch {
 	case m.keepsCurrentChannels:
 		m.keepCurrentChannels(state)
-	case !isEqualAssignment(state.Assignment(), m.stored):
+	case len(m.unrecordedChannels) > 0:
+		assign(state, m.unrecordedChannels, kindDeviceMove)
+	case m.supersedingMove.Number > 0 && !isEqualAssignment(state.Assignment(), m.supersedingMove):
+		assign(state, m.supersedingMove.Channels, kindDeviceMove)
+	case !isEqualAssignment(state.Assignment(), m.stored.Assignment):
 		if m.hasMissedCancellation(state) {
 			openDeleteConflict(state)
 		}
@@ -154,6 +191,37 @@ func (m *Merge) Finish(state *revtree.State, isPulledOnly bool) {
 	}
 }
 
+// listUnrecordedChannels returns the channels of each live leaf that a node without the register has moved to a
+// channel which state never had. It returns none if state has a move that the sender has not seen.
+func (m *Merge) listUnrecordedChannels(state *revtree.State, isOldDevice bool) (moved []string) {
+	// An old server may have stored a former holder's change of channels, which must not override an assignment.
+	if m.received.Number > 0 && !isOldDevice || containsAll(m.history, m.received.history) || !m.isRelated || !m.transfer.IsWhole() {
+		return nil
+	}
+	hasSeenStored := m.received.versionVector.IncludesAssignment(m.stored.Assignment) || m.stored.mayYieldTo(&m.received)
+	if !hasSeenStored || !containsAll(m.received.history, m.currentChannels) {
+		return nil
+	}
+	isUnrecorded := func(channel string) bool { return m.received.versionVector.GetChannelNumber(channel) == 0 }
+	for leaf := range state.RelatedLeaves(m.transfer) {
+		if !leaf.Deleted && slices.ContainsFunc(revtree.SubtractChannels(leaf.Channels, m.history), isUnrecorded) {
+			moved = revtree.UnionChannels(moved, leaf.Channels)
+		}
+	}
+	return moved
+}
+
+// recordWinnersMove enters the move of a client that does not maintain the register, before a conflict can hide it.
+func (m *Merge) recordWinnersMove(state *revtree.State) {
+	if m.isUpstream || state.LiveLeafCount() == 0 || !state.IsRoutedByWinner() {
+		return
+	}
+	channels := state.Winner().Channels
+	if assignment := state.Assignment(); !slices.Equal(channels, m.currentChannels) && (assignment.Number == 0 || !slices.Equal(channels, assignment.Channels)) {
+		assign(state, channels, kindDeviceMove)
+	}
+}
+
 // preventWidening is keepCurrentChannels, except that it lets go of the channels which the live leaves have left.
 func (m *Merge) preventWidening(state *revtree.State) {
 	if slices.Equal(state.CurrentChannels(), m.currentChannels) {
@@ -163,22 +231,18 @@ func (m *Merge) preventWidening(state *revtree.State) {
 	if !hasRoutingLeaf || state.LiveLeafCount() == 0 || state.HasDeleteConflict() {
 		m.keepCurrentChannels(state)
 	} else if !slices.Equal(state.CurrentChannels(), channels) {
-		assign(state, channels, false)
+		assign(state, channels, kindRestatement)
 	}
 }
 
 // restoreInflatedEntries changes nothing unless a defective device has overwritten an entry of the register.
 func (m *Merge) restoreInflatedEntries(state *revtree.State) {
-	for _, assignment := range [...]revtree.Assignment{m.stored, m.received} {
+	for _, assignment := range [...]revtree.Assignment{m.stored.Assignment, m.received.Assignment} {
 		if assignment.Number > 0 {
 			state.Assign(assignment)
 		}
 	}
 	state.RaiseDeleteConflictCounter(m.deleteConflictCounter)
-}
-
-func isEqualAssignment(first, second revtree.Assignment) bool {
-	return first.Number == second.Number && slices.Equal(first.Channels, second.Channels)
 }
 
 func (m *Merge) updateDeleteConflict(state *revtree.State) {
@@ -228,9 +292,9 @@ func (m *Merge) deriveRouting(state *revtree.State) {
 	case m.liveLeafCount == 0 && !m.isRelated && m.stored.Number == 0:
 		// A creation that reuses the id of a deleted document is routed by its own channels.
 	case hasAssignedLeaf, hasLocalMove, !m.isRelated:
-		m.reassign(state, revtree.UnionChannels(m.currentChannels, moved), false)
+		m.reassign(state, revtree.UnionChannels(m.currentChannels, moved), kindDeviceMove)
 	default:
-		m.reassign(state, moved, false)
+		m.reassign(state, moved, kindDeviceMove)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -50,8 +51,33 @@ type modelNode struct {
 	// history routes the feed, and dropped is the version vector of the removals that the node has followed.
 	history                       []string
 	dropped, replicated, everHeld revtree.VersionVector
-	// attested holds the highest assignment number that each server has signed for the node.
-	attested map[*modelNode]uint64
+	// attested holds the attestations that the node has stored, by signer.
+	attested map[*modelNode]modelAttestation
+}
+
+type modelAttestation struct {
+	number  uint64
+	history []string
+}
+
+// listAttestations returns what accompanies the state of n: its own attestation, and those that it has stored.
+func (f *modelFleet) listAttestations(n *modelNode) map[*modelNode]modelAttestation {
+	if !f.hasAttestations {
+		return nil
+	}
+	attestations, own := maps.Clone(n.attested), modelAttestation{history: n.state.ChannelHistory()}
+	if !n.isOld {
+		own.number = n.state.Assignment().Number
+	}
+	attestations[n] = own
+	return attestations
+}
+
+func (n *modelNode) storeAttestations(attestations map[*modelNode]modelAttestation) {
+	for signer, added := range attestations {
+		stored := n.attested[signer]
+		n.attested[signer] = modelAttestation{max(stored.number, added.number), revtree.UnionChannels(stored.history, added.history)}
+	}
 }
 
 type modelFleet struct {
@@ -63,11 +89,12 @@ type modelFleet struct {
 	trace                        []string
 	violation                    error
 	hasLostDisk, hasAttestations bool
-	secretLeaves                 map[revtree.RevisionID]bool
+	// secretLeaves maps the reassignment and each revision after it to its author.
+	secretLeaves map[revtree.RevisionID]*modelNode
 }
 
 func newModelFleet(seed uint64, fault plantedFault) *modelFleet {
-	f := &modelFleet{random: rand.New(rand.NewPCG(seed, 1)), fault: fault, secretLeaves: map[revtree.RevisionID]bool{}}
+	f := &modelFleet{random: rand.New(rand.NewPCG(seed, 1)), fault: fault, secretLeaves: map[revtree.RevisionID]*modelNode{}}
 	for index, channels := range []string{"abc", "abc", "ab", "ac", "a", "a", "b", "c"} {
 		n := &modelNode{role: min(modelRole(index/2), roleTablet), subscription: strings.Split(channels, "")}
 		n.name = fmt.Sprint([]string{"hub", "depot", "tablet"}[n.role], index)
@@ -93,7 +120,7 @@ func (f *modelFleet) eraseDisk(n *modelNode) {
 	*n = modelNode{
 		name: n.name, role: n.role, subscription: n.subscription, isOld: n.isOld, everHeld: n.everHeld,
 		state: new(revtree.State), writer: revtree.WriterID(f.generateID()), epoch: f.generateID(),
-		pushed: map[uint64]uint64{}, pulled: map[uint64]uint64{}, attested: map[*modelNode]uint64{},
+		pushed: map[uint64]uint64{}, pulled: map[uint64]uint64{}, attested: map[*modelNode]modelAttestation{},
 	}
 }
 
@@ -122,7 +149,7 @@ func (f *modelFleet) recordChange(n *modelNode, location Location, origin uint64
 	n.history, n.everHeld = revtree.UnionChannels(n.history, n.state.ChannelHistory()), n.everHeld.Union(n.state.VersionVector())
 	f.trace = append(f.trace, fmt.Sprintf("%s (old: %v) %s: location %d, %s", n.name, n.isOld, cause, location, describeState(n.state)))
 	for _, leaf := range n.state.Leaves() {
-		if f.secretLeaves[leaf.ID] && n.role == roleTablet && !slices.Contains(n.subscription, "b") {
+		if author := f.secretLeaves[leaf.ID]; author != nil && author != n && n.role == roleTablet && !slices.Contains(n.subscription, "b") {
 			f.reportViolation("leak: %s holds %s", n.name, leaf.ID)
 		}
 	}
@@ -167,7 +194,7 @@ func (f *modelFleet) writeRandomLeaf(n *modelNode, candidates string) {
 
 func (f *modelFleet) mergeState(target, source *modelNode, sender Sender) error {
 	previousDigest, transfer := target.state.Digest(), encodeTransfer(source.state)
-	merge, err := BeginMerge(target.state, transfer, sender, target.role == roleHub)
+	merge, err := BeginMerge(target.state, transfer, Link{Sender: sender, IsOldDevice: source.isOld && source.role == roleTablet, IsHub: target.role == roleHub})
 	if err != nil && !target.isOld {
 		return err
 	}
@@ -182,7 +209,7 @@ func (f *modelFleet) mergeState(target, source *modelNode, sender Sender) error 
 		return nil
 	}
 	location, origin := Visible, uint64(0)
-	if sender != SenderUpstream && target.dropped.Dominates(target.state.VersionVector()) {
+	if sender != SenderUpstream && StaysRemoved("order", target.state, target.dropped) {
 		location = Hidden
 	}
 	if target.state.Digest() == source.state.Digest() {
@@ -195,8 +222,9 @@ func (f *modelFleet) mergeState(target, source *modelNode, sender Sender) error 
 // classifyClient returns the highest authority among client and the signers of its newer assignments.
 func classifyClient(client, server *modelNode) Sender {
 	sender := classifyCredential(client, server)
-	for signer, number := range client.attested {
-		if number > server.state.Assignment().Number {
+	transfer := encodeTransfer(client.state)
+	for signer, a := range client.attested {
+		if a.number > server.state.Assignment().Number || a.number == transfer.Assignment().Number && HasNewAssignment(server.state, transfer) || !containsAll(server.state.ChannelHistory(), a.history) {
 			sender = min(sender, max(SenderReader, classifyCredential(signer, server)))
 		}
 	}
@@ -224,6 +252,9 @@ func (f *modelFleet) pushChanges(client, server *modelNode) {
 		if err := f.mergeState(server, client, classifyClient(client, server)); errors.Is(err, ErrUnprovenAssignment) {
 			return
 		}
+		if server.role == roleDepot {
+			server.storeAttestations(f.listAttestations(client))
+		}
 		if client.role != roleHub && !server.isSentTo(client) && f.fault != faultNoAnswer {
 			server.sequence++
 		}
@@ -245,9 +276,7 @@ func (f *modelFleet) pullChanges(client, server *modelNode) {
 	case client.role == roleHub || !isDue && !isOffered:
 	case server.isSentTo(client):
 		_ = f.mergeState(client, server, SenderUpstream) // An upstream is never refused.
-		if f.hasAttestations {
-			client.attested[server] = max(client.attested[server], server.state.Assignment().Number)
-		}
+		client.storeAttestations(f.listAttestations(server))
 	default:
 		f.applyRemoval(client, server)
 	}
@@ -382,17 +411,56 @@ func (f *modelFleet) runReassignment() {
 		n, isWrite := f.pickNode(f.nodes), f.random.IntN(100) < 30
 		switch leaf := f.pickLeaf(n); {
 		case step == reassignmentStep:
-			f.secretLeaves[f.writeLeaf(hub, f.pickLeaf(hub), false, []string{"b"})] = true
+			f.secretLeaves[f.writeLeaf(hub, f.pickLeaf(hub), false, []string{"b"})] = hub
 		case !isWrite:
 			f.syncRandomly(n)
 		case !slices.Contains(n.subscription, "b") && n.role == roleTablet:
 			f.writeRandomLeaf(n, "ac")
-		case leaf == nil || leaf.Deleted || !f.secretLeaves[leaf.ID]:
+		case leaf == nil || leaf.Deleted || f.secretLeaves[leaf.ID] == nil:
 		// A server that lacks the stale leaf cannot tell an old tablet's deletion from a move to that leaf's channels.
 		case !n.isOld && f.random.IntN(5) == 0:
-			f.secretLeaves[f.writeLeaf(n, leaf, true, nil)] = true
+			f.secretLeaves[f.writeLeaf(n, leaf, true, nil)] = n
 		default:
-			f.secretLeaves[f.writeLeaf(n, leaf, false, leaf.Channels)] = true
+			f.secretLeaves[f.writeLeaf(n, leaf, false, leaf.Channels)] = n
+		}
+	}
+	f.converge()
+	if !slices.Equal(hub.getCurrentChannels(), []string{"b"}) {
+		f.reportViolation("the audience is %v, expected [b]", hub.getCurrentChannels())
+	}
+}
+
+// runOnlyMove lets any holder move the document from a to b. Every other write keeps its parent's channels,
+// or is a creation of the same id by the tablet of c.
+func (f *modelFleet) runOnlyMove() {
+	hub, outsider := f.nodes[0], f.nodes[7]
+	f.hasAttestations = true
+	mover, formerChannel := f.pickNode(f.nodes[:6]), []string{"", "d", "b"}[f.random.IntN(3)]
+	// An old tablet's return to a former channel looks like a stale edit, once the tablet has pulled a concurrent one.
+	if formerChannel != "" && (formerChannel != "b" || !mover.isOld) {
+		f.writeLeaf(hub, nil, false, []string{formerChannel})
+	}
+	f.writeLeaf(hub, f.pickLeaf(hub), false, []string{"a"})
+	f.converge()
+	stepCount, hasCreation := []int{10, 30, 100}[f.random.IntN(3)], f.random.IntN(2) == 0
+	moveStep := f.random.IntN(stepCount)
+	for step := range stepCount {
+		n, isWrite := f.pickNode(f.nodes), f.random.IntN(100) < 30
+		switch leaf := f.pickLeaf(n); {
+		case step == moveStep:
+			if leaf = f.pickLeaf(mover); leaf == nil || !slices.Equal(leaf.Channels, []string{"a"}) || !slices.Equal(mover.state.CurrentChannels(), leaf.Channels) {
+				return
+			}
+			f.secretLeaves[f.writeLeaf(mover, leaf, false, []string{"b"})] = mover
+		case !isWrite:
+			f.syncRandomly(n)
+		case leaf == nil && n == outsider && hasCreation:
+			f.writeLeaf(n, nil, false, []string{"c"})
+		case leaf == nil:
+		case f.secretLeaves[leaf.ID] != nil:
+			f.secretLeaves[f.writeLeaf(n, leaf, false, leaf.Channels)] = n
+		default:
+			f.writeLeaf(n, leaf, false, leaf.Channels)
 		}
 	}
 	f.converge()
@@ -423,6 +491,7 @@ func TestRandomHistories(t *testing.T) {
 	for name, runHistory := range map[string]func(*modelFleet){
 		"arbitrary writes converge": (*modelFleet).runArbitraryHistory,
 		"a reassignment holds":      (*modelFleet).runReassignment,
+		"the only move holds":       (*modelFleet).runOnlyMove,
 		"old servers converge": func(f *modelFleet) {
 			for _, n := range f.nodes[:4] {
 				n.isOld = f.random.IntN(2) == 0

@@ -1,5 +1,7 @@
 package residency
 
+import "github.com/portmere/coppice/internal/revtree"
+
 // A Location is what a node with a subscription keeps of a document.
 type Location uint8
 
@@ -36,4 +38,11 @@ func (l Location) ApplyRemoval(removal Removal) Location {
 	default:
 		return Hidden
 	}
+}
+
+// StaysRemoved reports whether state, which a client has pushed, cannot return a document that left the
+// subscription with the version vector removed: it has no new edit, or a lower assignment.
+func StaysRemoved(id string, state *revtree.State, removed revtree.VersionVector) bool {
+	return len(removed) > 0 &&
+		(removed.Proves(id, state.VersionVector()) || removed.ReadAssignment(state.ChannelHistory()).Number > state.Assignment().Number)
 }

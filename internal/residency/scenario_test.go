@@ -85,7 +85,7 @@ func (s *scenario) writeLeaf(command, node, name, parent, channels string) error
 func (s *scenario) mergeState(target, source string, sender Sender) error {
 	state, options := s.getNode(target)
 	transfer, isOld := encodeTransfer(s.states[source]), strings.HasPrefix(target, "old-")
-	merge, err := BeginMerge(state, transfer, sender, strings.Contains(target, "hub"))
+	merge, err := BeginMerge(state, transfer, Link{Sender: sender, IsOldDevice: strings.HasPrefix(source, "old-tablet"), IsHub: strings.Contains(target, "hub")})
 	if err != nil && !isOld {
 		return err
 	}

@@ -6,10 +6,6 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 )
 
-// serverIncrement divides an assignment number. A server's reassignment takes the next multiple of
-// it, and any other assignment adds 1. So a server outranks what a tablet has done offline.
-const serverIncrement = 256
-
 // A snapshot holds the properties of a state before a mutation. Its slices are immutable.
 type snapshot struct {
 	currentChannels, history []string
@@ -26,15 +22,15 @@ func takeSnapshot(state *revtree.State) snapshot {
 
 // keepCurrentChannels reverts the effect of the mutation on the current channel set of state.
 func (s *snapshot) keepCurrentChannels(state *revtree.State) {
-	s.reassign(state, s.currentChannels, false)
+	s.reassign(state, s.currentChannels, kindRestatement)
 }
 
 // reassign makes channels the current channel set of state.
-func (s *snapshot) reassign(state *revtree.State, channels []string, isServer bool) {
+func (s *snapshot) reassign(state *revtree.State, channels []string, kind assignmentKind) {
 	if !slices.Equal(channels, s.currentChannels) {
-		assign(state, channels, isServer)
+		assign(state, channels, kind)
 	} else if !slices.Equal(channels, state.CurrentChannels()) {
-		assign(state, channels, false)
+		assign(state, channels, kindRestatement)
 	}
 }
 
@@ -43,24 +39,14 @@ func (s *snapshot) computeRemainingCurrentChannels(state *revtree.State) (channe
 	if slices.Equal(state.LeafChannels(), s.currentChannels) {
 		return s.currentChannels, true
 	}
-	for _, leaf := range state.Leaves() {
-		if !leaf.Deleted && containsAll(s.currentChannels, leaf.Channels) {
-			channels, hasRoutingLeaf = revtree.UnionChannels(channels, leaf.Channels), true
-		}
-	}
-	return channels, hasRoutingLeaf
+	return state.ListLeafChannelsWithin(s.currentChannels)
 }
 
-func assign(state *revtree.State, channels []string, isServer bool) {
-	previous := state.Assignment().Number
-	assignment := revtree.Assignment{Number: previous + 1, Channels: channels}
-	if isServer {
-		assignment.Number = (previous/serverIncrement + 1) * serverIncrement
-	}
-	state.Assign(assignment)
-	if !slices.Equal(state.CurrentChannels(), channels) {
-		assignment.IsForced = true
-		state.Assign(assignment)
+// markNewChannels gives an entry to each channel that the mutation has added to the history without assigning it.
+// A channel without one is then the move of a node that does not maintain the register.
+func (s *snapshot) markNewChannels(state *revtree.State) {
+	if len(state.ChannelHistory()) > len(s.history) && state.Assignment().Number > unassignedNumber {
+		state.Assign(revtree.Assignment{Number: unassignedNumber, Channels: revtree.SubtractChannels(state.ChannelHistory(), s.history)})
 	}
 }
 

@@ -34,6 +34,13 @@ func BeginWrite(state *revtree.State, author Author, ancestors []revtree.Revisio
 	return w
 }
 
+func (w *Write) getMoveKind() assignmentKind {
+	if w.author.IsServer {
+		return kindServerMove
+	}
+	return kindDeviceMove
+}
+
 // DetectDeleteConflict follows the addition of a revision that a stock peer has replicated, and
 // precedes Finish. Such a peer sends the leaves of a resolved conflict one by one, so the caller omits
 // this for a document that the peer's batch has created or changed in an earlier commit.
@@ -87,12 +94,13 @@ func (w *Write) Finish(state *revtree.State, id revtree.RevisionID) {
 		w.routeRemainingLeaves(state)
 	case !leaf.Deleted && w.liveLeafCount == 0:
 		w.recordRecreation(state)
-		w.reassign(state, leaf.Channels, w.author.IsServer)
+		w.reassign(state, leaf.Channels, w.getMoveKind())
 	case slices.Equal(leaf.Channels, w.parent.Channels), leaf.Deleted && len(leaf.Channels) == 0:
 		w.keepCurrentChannels(state)
 	default:
-		w.reassign(state, leaf.Channels, w.author.IsServer)
+		w.reassign(state, leaf.Channels, w.getMoveKind())
 	}
+	w.markNewChannels(state)
 }
 
 // FinishResolution replaces Finish after a reader has extended a live leaf with the revision id, and deleted all others.
@@ -101,7 +109,7 @@ func (w *Write) FinishResolution(state *revtree.State, id revtree.RevisionID) {
 	if leaf := state.Leaf(id); leaf.Deleted && len(leaf.Channels) == 0 {
 		w.keepCurrentChannels(state)
 	} else {
-		w.reassign(state, leaf.Channels, w.author.IsServer)
+		w.reassign(state, leaf.Channels, w.getMoveKind())
 	}
 }
 
@@ -110,11 +118,11 @@ func (w *Write) FinishResolution(state *revtree.State, id revtree.RevisionID) {
 func (w *Write) routeNewBranch(state *revtree.State, leaf *revtree.Leaf) {
 	switch {
 	case w.liveLeafCount == 0 && state.IsRoutedByWinner():
-		w.reassign(state, leaf.Channels, w.author.IsServer)
+		w.reassign(state, leaf.Channels, w.getMoveKind())
 	case containsAll(w.history, leaf.Channels), leaf.Deleted && state.LiveLeafCount() > 0:
 		w.keepCurrentChannels(state)
 	default:
-		w.reassign(state, revtree.UnionChannels(w.currentChannels, leaf.Channels), w.author.IsServer)
+		w.reassign(state, revtree.UnionChannels(w.currentChannels, leaf.Channels), w.getMoveKind())
 	}
 }
 
@@ -127,7 +135,7 @@ func (w *Write) routeRemainingLeaves(state *revtree.State) {
 		w.keepCurrentChannels(state)
 	case hasRoutingLeaf:
 		closeDeleteConflict(state)
-		w.reassign(state, channels, w.author.IsServer)
+		w.reassign(state, channels, w.getMoveKind())
 	default:
 		openDeleteConflict(state)
 		w.keepCurrentChannels(state)

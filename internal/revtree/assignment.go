@@ -42,7 +42,8 @@ func (s VersionVector) findReservedEntry(name string) Dot {
 	}
 }
 
-func (s VersionVector) readAssignment(channelHistory []string) Assignment {
+// ReadAssignment returns the register of s, as far as it concerns the channels in channelHistory.
+func (s VersionVector) ReadAssignment(channelHistory []string) Assignment {
 	assignment := Assignment{Number: s.findReservedEntry(entryNoChannel).Counter}
 	for _, channel := range channelHistory {
 		switch number := s.findReservedEntry(channel).Counter; {
@@ -62,11 +63,19 @@ func (s VersionVector) GetChannelNumber(channel string) uint64 {
 	return s.findReservedEntry(channel).Counter
 }
 
+// IncludesAssignment reports whether s has merged assignment, or a later one of the same channels.
+func (s VersionVector) IncludesAssignment(assignment Assignment) bool {
+	if len(assignment.Channels) == 0 {
+		return s.GetChannelNumber(entryNoChannel) >= assignment.Number
+	}
+	return !slices.ContainsFunc(assignment.Channels, func(channel string) bool { return s.GetChannelNumber(channel) < assignment.Number })
+}
+
 // Assignment returns the value of the register.
-func (s *State) Assignment() Assignment { return s.versionVector.readAssignment(s.channelHistory) }
+func (s *State) Assignment() Assignment { return s.versionVector.ReadAssignment(s.channelHistory) }
 
 // Assignment returns the sender's register. The reply to a sketch has only the entries that differ from the receiver's.
-func (t *Transfer) Assignment() Assignment { return t.versionVector.readAssignment(t.channelHistory) }
+func (t *Transfer) Assignment() Assignment { return t.versionVector.ReadAssignment(t.channelHistory) }
 
 func (s *State) raiseReservedEntry(name string, counter uint64) {
 	s.raiseVersionVector(VersionVector{{s.versionVector.findReservedEntry(name).Writer, min(counter, MaxAssignmentNumber)}})
@@ -117,18 +126,34 @@ func (s *State) IsRoutedByWinner() bool {
 }
 
 // CurrentChannels returns the sorted channels whose subscribers hold and read the document. Without a
-// conflict they are the winner's, and otherwise the assigned ones. It is LeafChannels if the register
-// is empty, or if a node that does not maintain it has moved the live leaves elsewhere.
+// conflict they are the winner's, and otherwise the assigned ones that still have a live leaf. It is LeafChannels
+// if the register is empty, or if a node that does not maintain it has moved all live leaves elsewhere.
 func (s *State) CurrentChannels() []string {
 	if s.IsRoutedByWinner() {
 		return s.Winner().Channels
 	}
 	assignment, leafChannels := s.Assignment(), s.LeafChannels()
 	dependsOnLeaves := s.liveLeafCount > 0 && !assignment.IsForced && !s.HasDeleteConflict()
-	if assignment.Number == 0 || dependsOnLeaves && len(SubtractChannels(assignment.Channels, leafChannels)) > 0 {
+	if assignment.Number == 0 {
 		return leafChannels
 	}
-	return assignment.Channels
+	if !dependsOnLeaves || len(SubtractChannels(assignment.Channels, leafChannels)) == 0 {
+		return assignment.Channels
+	}
+	if channels, hasLeaf := s.ListLeafChannelsWithin(assignment.Channels); hasLeaf {
+		return channels
+	}
+	return leafChannels
+}
+
+// ListLeafChannelsWithin returns the channels of the live leaves that have no channel outside the sorted list allowed.
+func (s *State) ListLeafChannelsWithin(allowed []string) (channels []string, hasLeaf bool) {
+	for _, b := range s.branches {
+		if !b.Deleted && len(SubtractChannels(b.Channels, allowed)) == 0 {
+			channels, hasLeaf = UnionChannels(channels, b.Channels), true
+		}
+	}
+	return channels, hasLeaf
 }
 
 // IsWhole reports whether t lists every leaf and version vector entry of the sender.
@@ -161,6 +186,19 @@ func (s *State) IsRelated(t *Transfer) bool {
 		}
 	}
 	return false
+}
+
+// RelatedLeaves yields the leaves of t, except those whose paths prove that they share no first revision with s.
+func (s *State) RelatedLeaves(t *Transfer) iter.Seq[*Leaf] {
+	return func(yield func(*Leaf) bool) {
+		hasPrunedPath := slices.ContainsFunc(s.branches, func(b *branch) bool { return b.getPath().getRoot().Generation() > 1 })
+		for index := range t.branches {
+			root := t.branches[index].getPath().getRoot()
+			if (hasPrunedPath || root.Generation() > 1 || s.Contains(root)) && !yield(&t.branches[index].Leaf) {
+				return
+			}
+		}
+	}
 }
 
 // isReserved reports whether entry belongs to the register or the delete conflict counter.

@@ -48,7 +48,7 @@ func (h *Handle) retryWithFormerGrants(batch MergeBatch, results []MergeResult) 
 		if index < len(former) {
 			lenient.replaceWriteRules(former[index])
 		}
-		refused, err = lenient.mergeAgain(batch.Documents, refused, results)
+		refused, err = lenient.mergeAgain(batch, refused, results)
 	}
 	for _, index := range covered {
 		if errors.Is(results[index].Err, ErrForbidden) {
@@ -83,10 +83,10 @@ func (h *Handle) replaceWriteRules(access Access) {
 
 // mergeAgain merges the documents at indexes, and returns those that are still refused. The batch
 // has no Origin, because the stored state may differ from the sender's and must be offered to it.
-func (h *Handle) mergeAgain(documents []Incoming, indexes []int, results []MergeResult) (refused []int, err error) {
-	var batch MergeBatch
+func (h *Handle) mergeAgain(original MergeBatch, indexes []int, results []MergeResult) (refused []int, err error) {
+	batch := MergeBatch{FromOldDevice: original.FromOldDevice}
 	for _, index := range indexes {
-		batch.Documents = append(batch.Documents, documents[index])
+		batch.Documents = append(batch.Documents, original.Documents[index])
 	}
 	repeated, err := h.mergeBatch(batch)
 	for offset, result := range repeated {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/residency"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -126,7 +127,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	}
 	if merged.Changed && !batch.FromUpstream {
 		// A client's stale copy does not make a removed document visible again.
-		c.hasOwnEdit, c.isFromClient, c.isHidden = true, true, len(removedVersionVector) > 0 && removedVersionVector.Proves(c.id, c.state.VersionVector())
+		c.hasOwnEdit, c.isFromClient, c.isHidden = true, true, residency.StaysRemoved(c.id, c.state, removedVersionVector)
 	}
 	result.Changed = merged.Changed
 	if merged.Changed && c.state.Digest() == transfer.Digest() {

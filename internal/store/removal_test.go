@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/portmere/coppice/internal/revtree"
@@ -78,6 +79,20 @@ func TestStalePushDoesNotMakeARemovedDocumentVisible(t *testing.T) {
 		copyDocument(t, tablet.Handle, depot.Handle, "a", false)
 		requireEqual(t, "leaves after an edit", depot.getLeaves("a"), []revtree.RevisionID{edited})
 	}
+}
+
+func TestEditWithALowerAssignmentDoesNotMakeARemovedDocumentVisible(t *testing.T) {
+	hub := newFixture(t)
+	hub.put("a", "1", "other")
+	hub.put("a", "2", "crew")
+	depot, tablet := newSubscriber(t, hub, "crew"), newSubscriber(t, hub, "crew")
+	hub.put("a", "3", "other")
+	sendRemoval(t, hub.Handle, depot, true)
+	edited := tablet.put("a", "offline", "crew")
+	copyDocument(t, tablet.Handle, depot.Handle, "a", false)
+	requireEqual(t, "visible leaves", depot.getLeaves("a"), nil)
+	copyDocument(t, depot.WithHidden(), hub.Handle, "a", false)
+	requireEqual(t, "the hub has the edit", slices.Contains(hub.getLeaves("a"), edited), true)
 }
 
 func TestRemovalOfADocumentThatWasNeverHeldLeavesNoRecord(t *testing.T) {

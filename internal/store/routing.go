@@ -85,7 +85,7 @@ func (h *Handle) beginMerge(c *change, transfer *revtree.Transfer, batch *MergeB
 	case h.isDepot() || h.isReassignmentAttested(c, transfer, (*Handle).isDepot):
 		sender = residency.SenderForeignDepot
 	}
-	merge, err := residency.BeginMerge(c.state, transfer, sender, !h.database.isDownstream())
+	merge, err := residency.BeginMerge(c.state, transfer, residency.Link{Sender: sender, IsOldDevice: batch.FromOldDevice, IsHub: !h.database.isDownstream()})
 	if err != nil {
 		return merge, fmt.Errorf("%w: %w", ErrForbidden, err)
 	}
@@ -99,10 +99,9 @@ func (h *Handle) isReassignmentAttested(c *change, transfer *revtree.Transfer, i
 	if h.findAttestations == nil {
 		return false
 	}
-	stored, received := c.state.Assignment().Number, transfer.Assignment().Number
+	stored, received, hasNewAssignment := c.state.Assignment().Number, transfer.Assignment().Number, residency.HasNewAssignment(c.state, transfer)
 	return slices.ContainsFunc(h.findAttestations(c.id), func(a Attestation) bool {
-		isTie := stored > 0 && a.AssignmentNumber == stored && received == stored
-		isNew := a.AssignmentNumber > stored || isTie || len(revtree.SubtractChannels(a.History, c.state.ChannelHistory())) > 0
+		isNew := a.AssignmentNumber > stored || a.AssignmentNumber == received && hasNewAssignment || len(revtree.SubtractChannels(a.History, c.state.ChannelHistory())) > 0
 		return isNew && isAccepted(h.database.WithAccess(a.Signer))
 	})
 }

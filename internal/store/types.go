@@ -272,7 +272,9 @@ type MergeBatch struct {
 	// Origin is Access.DeriveOrigin of the sender's current epoch.
 	Origin       uint64
 	FromUpstream bool
-	Documents    []Incoming
+	// FromOldDevice is residency.Link.IsOldDevice.
+	FromOldDevice bool
+	Documents     []Incoming
 }
 
 // StagedBody is a body received ahead of the transfer that needs it.
