@@ -35,20 +35,31 @@ func (x *Expander) Expand(entry *Entry, id string, local Local) []byte {
 	if (local.Fork == nil || !x.buildResult(entry, id, local.Fork)) && !x.buildResult(entry, id, local.State) {
 		return nil
 	}
-	size, hasAllPaths := len(x.result.VersionVector)+len(x.result.Fields), true
+	size := len(x.result.VersionVector) + len(x.result.Fields)
 	for index := range entry.leaves {
 		const leafOverheadBytes = 48
-		flags, leaf := entry.leaves[index].flags, &x.result.Leaves[index]
+		leaf := &x.result.Leaves[index]
 		size += leafOverheadBytes + len(leaf.Dots) + len(leaf.Fields) + len(leaf.Ancestors) + len(leaf.Body)
-		hasAllPaths = hasAllPaths && (flags&leafIsSent == 0 || flags&(leafPathIsComplete|leafPathHasFingerprints) == leafPathIsComplete)
 	}
-	if hasAllPaths {
+	if entry.hasAllPaths() {
 		return x.result.AppendTransfer(make([]byte, 0, size))
 	}
 	if !x.parseLocal(local.State) && local.Digest != 0 || x.mayOmitLocalAncestor(entry, id, local.NeedsPaths) {
 		return nil
 	}
 	return x.result.AppendConditionalTransfer(make([]byte, 0, size), local.Digest)
+}
+
+// NeedsLocal reports whether Expand depends on what the receiver holds.
+func (e *Entry) NeedsLocal() bool { return !e.isStandalone() || !e.hasAllPaths() }
+
+func (e *Entry) hasAllPaths() bool {
+	for index := range e.leaves {
+		if flags := e.leaves[index].flags; flags&leafIsSent != 0 && flags&(leafPathIsComplete|leafPathHasFingerprints) != leafPathIsComplete {
+			return false
+		}
+	}
+	return true
 }
 
 // buildResult reports whether entry applies to encodedState, which may be nil.

@@ -58,7 +58,11 @@ func (h *Handle) ExpandDeltas(entries []delta.Entry, acceptsGaps bool) ([]Incomi
 // expandDelta sets incoming if entry applies to the document id.
 func (h *Handle) expandDelta(r *reader, expander *delta.Expander, entry *delta.Entry, id string, needsPaths bool, incoming *Incoming) error {
 	var stored layout.Record
-	pointer, err := r.readCachedHeader(id)
+	var pointer layout.Header
+	var err error
+	if entry.NeedsLocal() {
+		pointer, err = r.readCachedHeader(id)
+	}
 	if err == nil && pointer.IsHeld() && pointer.Flags&layout.FlagWide == 0 && h.read.MeetsCurrentChannels(pointer.Channels) {
 		stored, err = r.readRecord(id, &pointer)
 	}
