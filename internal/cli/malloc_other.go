@@ -1,6 +1,0 @@
-//go:build !cgo || !linux
-
-package cli
-
-// fixMmapThreshold has nothing to do: Pebble does not allocate with glibc.
-func fixMmapThreshold() {}
