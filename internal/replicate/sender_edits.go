@@ -1,6 +1,9 @@
 package replicate
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // editPusher sends a client's offline edits ahead of its feed, as the pull admits them.
 type editPusher struct {
@@ -9,6 +12,8 @@ type editPusher struct {
 	feed  *feedScanner
 	// feedStage, unless 0, is the pullStage from which the feed is scanned. editStage is the last one that followPull has handled.
 	feedStage, editStage pullStage
+	// scanDeadline, once set, ends the wait for the pull's own fsync.
+	scanDeadline time.Time
 }
 
 // selectStages follows the server's Subscribe. Offline edits move no checkpoint, so a resumed session
@@ -50,6 +55,12 @@ func (p *editPusher) followPull(ctx context.Context) error {
 	if p.feedStage == 0 {
 		return nil
 	}
+	if stage >= conflictsMerged {
+		p.startScanDelay()
+		if time.Now().Before(p.scanDeadline) && !p.getProgress().Pull.Settled {
+			return nil
+		}
+	}
 	// A feed that is only offered would take a round trip more for the edits.
 	if editStage := min(stage, conflictsMerged); editStage > p.editStage && (stage < p.feedStage || !p.feed.isPushing) {
 		p.editStage = editStage
@@ -64,6 +75,16 @@ func (p *editPusher) followPull(ctx context.Context) error {
 		p.feedStage = 0
 	}
 	return nil
+}
+
+// startScanDelay gives the pull the time of one fsync to finish. A scan needs the merged conflicts to be
+// durable, and on a fast link the pull's checkpoint would wait for that fsync and then for its own.
+func (p *editPusher) startScanDelay() {
+	if p.scanDeadline.IsZero() {
+		delay := p.database.EstimateFsyncDuration()
+		p.scanDeadline = time.Now().Add(delay)
+		time.AfterFunc(delay, p.senderWake.Wake)
+	}
 }
 
 // queueOfflineEdits sets unsentPage if stage admits edits that are not sent yet.

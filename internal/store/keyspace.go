@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/store/kv"
@@ -68,6 +69,11 @@ func (k *keyspaceStore) WaitUntilDurable() error {
 		return err
 	}
 	return k.closed.Err()
+}
+
+// EstimateFsyncDuration returns a bounded estimate of how long the next fsync takes.
+func (k *keyspaceStore) EstimateFsyncDuration() time.Duration {
+	return k.engine.EstimateFsyncDuration()
 }
 
 // raiseAlarm reports a condition that only a bug, a hostile peer or a memory snapshot can cause.

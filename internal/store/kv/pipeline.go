@@ -10,8 +10,13 @@ import (
 	"github.com/portmere/coppice/internal/notify"
 )
 
-// unawaitedSyncDelay bounds how long a commit that no caller waits for stays unpublished.
-const unawaitedSyncDelay = 50 * time.Millisecond
+const (
+	// The fsync of a commit that no caller waits for starts after unawaitedSyncDelay, or after
+	// EstimateFsyncDuration if that is longer: a caller that comes meanwhile would wait for two.
+	unawaitedSyncDelay = 50 * time.Millisecond
+	// maxFsyncEstimate keeps one stalled fsync from delaying the next.
+	maxFsyncEstimate = 250 * time.Millisecond
+)
 
 // The pipeline orders commits and shares fsyncs between them.
 //
@@ -29,6 +34,7 @@ type pipeline struct {
 	// startedCommitIndex is raised before a commit becomes visible, and durableCommitIndex after its fsync.
 	startedCommitIndex, durableCommitIndex atomic.Uint64
 	committedBytes                         atomic.Uint64
+	fsyncEstimate                          atomic.Int64
 
 	mutex                sync.Mutex
 	appliedCommitIndex   uint64
@@ -118,7 +124,7 @@ func (p *pipeline) Apply(commit Commit) (commitIndex uint64, err error) {
 		notify.Send(p.wake)
 	} else if !p.isTimerArmed {
 		p.isTimerArmed = true
-		p.timer.Reset(unawaitedSyncDelay)
+		p.timer.Reset(max(unawaitedSyncDelay, p.EstimateFsyncDuration()))
 	}
 	return commitIndex, nil
 }
@@ -136,6 +142,12 @@ func (p *pipeline) WaitForPrepared() error {
 
 // DurableCommitIndex returns the last durable commit.
 func (p *pipeline) DurableCommitIndex() uint64 { return p.durableCommitIndex.Load() }
+
+// EstimateFsyncDuration returns the decaying maximum of the durations of the group commits, up to maxFsyncEstimate.
+// The last one alone may have been small.
+func (p *pipeline) EstimateFsyncDuration() time.Duration {
+	return time.Duration(p.fsyncEstimate.Load())
+}
 
 // CountCommittedBytes returns the total size of the batches applied so far.
 func (p *pipeline) CountCommittedBytes() uint64 { return p.committedBytes.Load() }
@@ -196,6 +208,7 @@ func (p *pipeline) syncApplied() error {
 		return err
 	}
 	duration, options := time.Since(start), &p.engine.options
+	p.fsyncEstimate.Store(int64(min(max(duration, p.EstimateFsyncDuration()*7/8), maxFsyncEstimate)))
 	options.Counters.FsyncCount.Add(1)
 	options.Counters.FsyncNanoseconds.Add(uint64(duration))
 	if options.ObserveFsync != nil {

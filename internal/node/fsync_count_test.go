@@ -1,0 +1,35 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/test/bubbletest"
+)
+
+// The pull takes longer than the store's default delay of an unawaited fsync, and less than one fsync.
+func TestCatchUpWithAConflictWaitsForOneFsync(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		const fsyncDuration, documentCount, id = 200 * time.Millisecond, 1000, "crew-0000"
+		f := newFleet(t)
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		hub.editMany("crew", documentCount)
+		tablet := f.addTablet("tablet", "crew", "hub")
+		tablet.sync()
+		tablet.syncDelay = fsyncDuration
+		tablet.restartFrom(tablet.disk)
+		tablet.sync()
+		tablet.editRepeatedly(id, "crew", 2)
+		hub.editMany("crew", documentCount)
+		time.Sleep(time.Minute)
+
+		f.readDelay.Store(int64(2 * time.Millisecond))
+		start := time.Now()
+		tablet.sync()
+		if duration := time.Since(start); duration >= 2*fsyncDuration {
+			t.Errorf("the catch-up took %v, expected less than two fsyncs of %v", duration, fsyncDuration)
+		}
+		hub.requireGenerations(id, 3, 2)
+	})
+}
