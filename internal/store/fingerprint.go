@@ -240,7 +240,8 @@ func (f *fingerprintStore) evictPages() error {
 	var ancestorIndexes []int
 	var totalBytes int64
 	previousAvailable := f.availableBytes.Load()
-	if err := d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindFingerprints)), func(key, value []byte) error {
+	// Unlike scanPaged, this causes no fsync, behind which a catch-up's own would queue.
+	if err := d.engine.Scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindFingerprints)), func(key, value []byte) error {
 		content := layout.Decoder{Data: value}
 		content.ReadBytes(layout.ChecksumLength)
 		page := pageUsage{string(key), content.ReadUint64(), int64(len(key) + len(value))}
