@@ -47,7 +47,10 @@ func (m *model) extendHistory(length int) (start int) {
 		clear(m.positions[:])
 	}
 	start = len(m.history)
-	m.history = slices.Grow(m.history, length+paddingBytes)[:start+length]
+	if start+length+paddingBytes > cap(m.history) {
+		m.history = slices.Grow(m.history, max(start, length)+paddingBytes) // Small steps would allocate five times the stream.
+	}
+	m.history = m.history[:start+length]
 	return start
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/portmere/coppice/internal/lzp"
@@ -172,30 +173,32 @@ func (d *SegmentDecoder) decompressPending(f *Framer) (plain []byte, err error) 
 	if d.isDense {
 		return d.decompressDense(f)
 	}
-	start := d.plainLength
+	start, parts := d.plainLength, [][]byte{d.compressed}
 	for _, segment := range d.pending {
-		d.compressed, d.plainLength = append(d.compressed, segment.compressed...), d.plainLength+segment.plainLength
+		parts, d.plainLength = append(parts, segment.compressed), d.plainLength+segment.plainLength
 	}
 	// An empty raw block with Last_Block set ends the stream (RFC 8878, section 3.1.1.2).
 	const finalBlock = "\x01\x00\x00"
-	if plain, err = f.decompress(append(d.compressed, finalBlock...), d.plainLength); err != nil || len(plain) != d.plainLength {
+	stream := slices.Concat(append(parts, []byte(finalBlock))...)
+	d.compressed = stream[:len(stream)-len(finalBlock)]
+	if plain, err = f.decompress(stream, d.plainLength); err != nil || len(plain) != d.plainLength {
 		return nil, cmp.Or(err, fmt.Errorf("%w: segments expand to %d bytes, expected %d", ErrMalformed, len(plain), d.plainLength))
 	}
 	return plain[start:], nil
 }
 
-func (d *SegmentDecoder) decompressDense(f *Framer) (plain []byte, _ error) {
+func (d *SegmentDecoder) decompressDense(f *Framer) (plain []byte, err error) {
 	if d.dense == nil {
 		d.dense = getPooled[lzp.Decoder](&f.denseDecoders)
 		d.dense.Reset()
 	}
-	for _, segment := range d.pending {
-		part, err := d.dense.DecodeSegment(segment.compressed, segment.plainLength)
-		if err != nil {
+	parts := make([][]byte, len(d.pending))
+	for index, segment := range d.pending {
+		if parts[index], err = d.dense.DecodeSegment(segment.compressed, segment.plainLength); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 		}
-		plain = append(plain, part...)
 	}
+	plain = slices.Concat(parts...)
 	if d.pending[len(d.pending)-1].IsLast {
 		f.denseDecoders.Put(d.dense)
 	}
