@@ -28,6 +28,8 @@ const (
 	// collect many times. The heap may grow by this much more than the default, up to maxGCPercent.
 	heapHeadroomBytes, upstreamHeapHeadroomBytes = 4 << 20, 32 << 20
 	maxGCPercent                                 = 400
+	// The heap of a tablet grows by only heapHeadroomBytes, or by minTabletGCPercent. Without cgo, most of it is memtables.
+	minTabletGCPercent = 50
 )
 
 func tuneRuntimeForTablet() {
@@ -40,11 +42,17 @@ func tuneRuntimeForTablet() {
 }
 
 // setHeapHeadroom sets the GC percent for the current live heap, unless GOGC does.
-func setHeapHeadroom(headroomBytes uint64) {
-	if os.Getenv("GOGC") == "" {
-		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-		metrics.Read(live)
-		debug.SetGCPercent(int(min(100+100*headroomBytes/max(live[0].Value.Uint64(), heapHeadroomBytes), maxGCPercent)))
+func setHeapHeadroom(headroomBytes uint64, isTablet bool) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	headroomPercent := int(100 * headroomBytes / max(live[0].Value.Uint64(), heapHeadroomBytes))
+	if isTablet {
+		debug.SetGCPercent(max(headroomPercent, minTabletGCPercent))
+	} else {
+		debug.SetGCPercent(min(100+headroomPercent, maxGCPercent))
 	}
 }
 
@@ -53,9 +61,9 @@ func setHeapHeadroom(headroomBytes uint64) {
 func releaseMemoryWhenIdle(ctx context.Context, n *node.Node) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var previousBytes, releasedAtBytes uint64
-	headroomBytes := uint64(heapHeadroomBytes)
+	headroomBytes, isTablet := uint64(heapHeadroomBytes), n.Role() == node.RoleTablet
 	for interval := idleInterval; ; {
-		setHeapHeadroom(headroomBytes)
+		setHeapHeadroom(headroomBytes, isTablet)
 		select {
 		case <-ctx.Done():
 			return
@@ -64,7 +72,7 @@ func releaseMemoryWhenIdle(ctx context.Context, n *node.Node) {
 		metrics.Read(samples)
 		allocatedBytes := samples[0].Value.Uint64()
 		interval = memoryCheckInterval
-		switch isTablet := n.Role() == node.RoleTablet; {
+		switch {
 		case allocatedBytes-releasedAtBytes < minReleaseBytes:
 		case allocatedBytes-previousBytes >= idleAllocationBytes:
 			interval = idleInterval

@@ -20,7 +20,7 @@ type Tuning struct {
 
 func (t Tuning) getL0CompactionThreshold() int {
 	if t.IsSmall {
-		return 8
+		return 12
 	}
 	return 4
 }
@@ -82,7 +82,7 @@ func (t Tuning) tuneForLargeStore(options *pebble.Options) {
 // each block once, and ends before any flush starts. See journal/tablet-storage.md.
 func tuneForSmallStore(options *pebble.Options) {
 	for index := range options.Levels {
-		options.Levels[index].BlockSize = 16 << 10
+		options.Levels[index].BlockSize, options.Levels[index].IndexBlockSize = 4<<10, 16<<10
 		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	}
 	options.LBaseMaxBytes, options.FlushSplitBytes = 64<<20, 64<<20
