@@ -90,9 +90,10 @@ func TestCompactIncludesTheCompactionThatItsFlushStarts(t *testing.T) {
 	}
 	require.NoError(t, f.db.Compact(t.Context()))
 	// Each edit is large in the log, and too small in a table to be worth a rewrite.
-	for round := range 4 {
+	const dueTableCount = 6
+	for round := range dueTableCount {
 		f.put("repetitive", strings.Repeat(fmt.Sprint(round), 200_000), "crew")
 		require.NoError(t, f.db.Compact(t.Context()))
-		requireEqual(t, "tables in level 0", int(e.Metrics().Levels[0].TablesCount), (round+1)%4)
+		requireEqual(t, "tables in level 0", int(e.Metrics().Levels[0].TablesCount), (round+1)%dueTableCount)
 	}
 }
