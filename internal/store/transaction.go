@@ -124,7 +124,7 @@ func (d *Database) updateInBatches(
 		}
 		if err := d.update(ids, point, func(t *transaction) error {
 			const recordOverheadBytes = 256
-			t.estimatedBytes = total + recordOverheadBytes*len(ids)
+			t.estimatedBytes = min(total, d.engine.store.tuning.maxBatchBytes) + recordOverheadBytes*len(ids) // A large item may be refused.
 			for offset := range ids {
 				if err := mutate(t, start+offset); err != nil {
 					return err
