@@ -72,6 +72,11 @@ func (b *benchmark) listPhases() []phase {
 		{"bulk_get", "`_bulk_get`, documents/s", timed(bulkConnectionCount, b.getBulk)},
 		{"changes", "`_changes`, one reader, rows/s", b.readChanges},
 		{"replicate", "Full replication, documents/s", b.replicateDatabase},
+		{"index_build", "Build of a compound index, documents/s", b.buildIndex},
+		{"find_one", "`_find` of 50 documents, one connection, requests/s", b.newIndexedQuery(1)},
+		{"find", "`_find` of 50 documents, requests/s", b.newIndexedQuery(bulkConnectionCount)},
+		{"scan_few", "`_find` without an index, a day's orders, documents/s", b.newScan("created_at", "2026-03-05")},
+		{"scan_all", "`_find` without an index, every order, documents/s", b.newScan("type", "work_order")},
 		{"put_update", "Durable PUT of an existing document, requests/s", b.updateDocuments},
 		{"put", "Durable PUT of a new document, requests/s", b.createDocuments},
 	}
