@@ -62,11 +62,14 @@ func (t *replicaTracker) advance(isLocalFullReplica bool, peer *protocol.Hello, 
 }
 
 // recordReplicas takes an acknowledgement from an upstream or a peer.
-func (l *link) recordReplicas(peer *protocol.Hello, m *protocol.Acknowledgement) {
+func (r *uploadRecorder) recordReplicas(m *protocol.Acknowledgement) {
+	l := r.link
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	replicas, isProven := l.replicaTracker.advance(isFullReplica(l.node.options.Role, l.settings.Channels), peer, m)
-	if isProven && replicas.Sequence >= l.stored.Replicas.Sequence {
+	replicas, isProven := l.replicaTracker.advance(isFullReplica(l.node.options.Role, l.settings.Channels), r.peer, m)
+	// A one-shot session may end with an exclusion that the continuous one has already seen withdrawn.
+	isOvertaken := replicas.Sequence == l.stored.Replicas.Sequence && r.isDuplicateLocked()
+	if isProven && replicas.Sequence >= l.stored.Replicas.Sequence && !isOvertaken {
 		l.stored.Replicas = replicas
 		l.markDirtyLocked()
 	}

@@ -33,3 +33,27 @@ func TestReplicasAdvanceBehindABusyHub(t *testing.T) {
 		}
 	}
 }
+
+func TestOneShotSessionDoesNotRestoreAWithdrawnExclusion(t *testing.T) {
+	const epoch = 1
+	l, hub := &link{node: new(Node)}, &protocol.Hello{Role: string(RoleHub), Epochs: []protocol.Epoch{{ID: epoch}}}
+	continuous := &uploadRecorder{link: l, peer: hub, epoch: epoch}
+	oneShot := &uploadRecorder{link: l, peer: hub, epoch: epoch, continuous: &serverGroup{connected: true, epoch: epoch}}
+	for index, step := range []struct {
+		recorder           *uploadRecorder
+		through            uint64
+		excluded, expected []string
+	}{
+		{continuous, 7, nil, nil},
+		{oneShot, 7, []string{"order"}, nil},
+		{oneShot, 8, []string{"order"}, []string{"order"}},
+		{continuous, 8, nil, nil},
+		{continuous, 8, []string{"order"}, []string{"order"}},
+	} {
+		report := &protocol.ReplicaReport{StoredSequence: 4, Replicas: protocol.Replicas{Sequence: 4, Excluded: step.excluded}}
+		step.recorder.recordReplicas(&protocol.Acknowledgement{Through: step.through, Settled: true, Report: report})
+		if expected := (protocol.Replicas{Sequence: step.through, Excluded: step.expected}); !reflect.DeepEqual(l.stored.Replicas, expected) {
+			t.Errorf("after step %d, the replicas are %+v, expected %+v", index, l.stored.Replicas, expected)
+		}
+	}
+}
