@@ -79,9 +79,13 @@ func (m *resumeFlag) watchSession(s *session, serverIndex int) (finish func(erro
 	return func(err error) {
 		close(ended)
 		<-done
-		// A server that gives a reason was not cut off.
-		if hasCaughtUp := notify.IsClosed(s.caughtUp); hasCaughtUp || !errors.As(err, new(*peerCloseError)) && !errors.Is(err, errWrongHint) {
-			m.setValue(serverIndex, !hasCaughtUp)
+		switch {
+		case notify.IsClosed(s.caughtUp):
+			m.setValue(serverIndex, false)
+		case errors.Is(err, errWrongHint):
+			m.setValue(serverIndex, s.isResumed) // The connection has carried a whole feed.
+		case !errors.As(err, new(*peerCloseError)): // A server that gives a reason was not cut off.
+			m.setValue(serverIndex, true)
 		}
 	}
 }

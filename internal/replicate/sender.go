@@ -242,7 +242,7 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 		s.retention.releasePeerContent()
 	}
 	if m.Settled && s.feed.push != nil {
-		s.feed.push.OmitsPaths = false // The peer may get a stock peer of its own during a long session.
+		s.feed.push.OmitsPaths, s.feed.push.Edits = false, nil // The peer may get a stock peer of its own during a long session.
 	}
 	s.pages.acknowledgement = *m
 	s.pusher.releasePages(m.PageCount)
@@ -299,7 +299,7 @@ func (s *sender) hasUnsentPage() bool {
 func (s *sender) canQueuePage() bool { return !s.hasUnsentPage() && s.pages.isPageWindowOpen() }
 
 func (s *sender) canScan() bool {
-	return s.feed.scanNeeded && s.editPusher.feedStage == 0 && s.canQueuePage() && (s.feed.isPushing || s.canOffer())
+	return s.feed.scanNeeded && s.editPusher.feedStage == 0 && s.canQueuePage() && !s.pages.awaitsCatchUp() && (s.feed.isPushing || s.canOffer())
 }
 
 // canOffer keeps few pages ahead of the documents until the first acknowledgement, so that a

@@ -173,7 +173,7 @@ func (f *feedScanner) finishFeed(page *outgoingPage) {
 		return
 	}
 	page.skippedSum, f.skipped = f.skipped.sum, skippedStates{}
-	f.push.Base, f.push.Hint, f.push.Edits, f.isPushing = page.through, 0, nil, true
+	f.push.Base, f.push.Hint, f.isPushing = page.through, 0, true
 }
 
 // isSkipped tells that the peer's hint covers entry. The peer cannot vouch for a document that it has edited.

@@ -155,3 +155,9 @@ func (q *pageQueue) computePageLength() int {
 	}
 	return len(entries)
 }
+
+// awaitsCatchUp tells that a client has not yet acknowledged the first end of the feed. Later changes must not
+// precede that. They would delay the replies that complete the catch-up, and could name a state that a hint has skipped.
+func (q *pageQueue) awaitsCatchUp() bool {
+	return !q.isClient && !q.local.Peer && q.acknowledgement.PageCount < q.firstCompletePage
+}
