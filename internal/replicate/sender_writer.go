@@ -22,8 +22,12 @@ func (w *bulkWriter) recordReceipt(receivedBytes int64) {
 }
 
 func (w *bulkWriter) isWindowOpen() bool {
-	windowBytes := w.getTransferLimits().windowBytes
-	if !w.isResumed {
+	limits := w.getTransferLimits()
+	windowBytes := limits.windowBytes
+	if w.isResumed && w.window.isSaturated {
+		// A reset wastes what is queued, and the next handshake waits behind it.
+		windowBytes = limits.receiptBytes
+	} else if !w.isResumed {
 		// Receipts may be queued behind all the peer's documents, so chunks keep up with those.
 		windowBytes += int(w.connection.bytesRead.Load() - w.receiptOffset)
 	}
@@ -62,6 +66,8 @@ type sendWindow struct {
 	unconfirmed, confirmed           []sentFrame
 	unconfirmedBytes, confirmedBytes int
 	minRoundTrip                     time.Duration
+	// isSaturated tells that a frame has queued for longer than the window is meant to allow.
+	isSaturated bool
 }
 
 type sentFrame struct {
@@ -89,6 +95,7 @@ func (w *sendWindow) recordReceipt(receivedBytes int64) {
 	}
 	const minQueueDelay, maxQueueDelay = 100 * time.Millisecond, 500 * time.Millisecond
 	interval := w.minRoundTrip + min(max(w.minRoundTrip, minQueueDelay), maxQueueDelay)
+	w.isSaturated = w.isSaturated || roundTrip > interval
 	for len(w.confirmed) > 0 && now.Sub(w.confirmed[0].time) > interval {
 		w.confirmed, w.confirmedBytes = w.confirmed[1:], w.confirmedBytes-w.confirmed[0].byteCount
 	}
