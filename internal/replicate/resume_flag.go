@@ -45,19 +45,29 @@ func (m *resumeFlag) isSet(serverIndex int) bool {
 	return m.flags[serverIndex]|m.flags[len(m.flags)-1] != 0
 }
 
-func (m *resumeFlag) setValue(serverIndex int, isSet bool) {
-	own, latest := &m.flags[serverIndex], &m.flags[len(m.flags)-1]
-	if isSet && *own&*latest == 0 {
-		*own, *latest = 1, 1
-		_ = m.database.PutMetadata(store.MetadataEntry{Key: m.key, Value: m.flags})
-	} else if !isSet && *own|*latest != 0 {
-		*own, *latest = 0, 0
-		entry := store.MetadataEntry{Key: m.key}
-		if slices.Contains(m.flags, 1) {
-			entry.Value = m.flags
-		}
-		_ = m.database.PutMetadataLazily(entry)
+// setValue sets or clears the flag of a server, and that of the latest session.
+func (m *resumeFlag) setValue(serverIndex int, isSet, isLatestSet bool) {
+	flags := slices.Clone(m.flags)
+	flags[serverIndex], flags[len(flags)-1] = encodeFlag(isSet), encodeFlag(isLatestSet)
+	if slices.Equal(flags, m.flags) {
+		return
 	}
+	m.flags = flags
+	entry, put := store.MetadataEntry{Key: m.key}, m.database.PutMetadataLazily
+	if slices.Contains(flags, 1) {
+		entry.Value = flags
+	}
+	if isLatestSet {
+		put = m.database.PutMetadata
+	}
+	_ = put(entry)
+}
+
+func encodeFlag(isSet bool) byte {
+	if isSet {
+		return 1
+	}
+	return 0
 }
 
 // watchSession keeps the marker up to date while s runs. finish must be called with its result.
@@ -65,11 +75,11 @@ func (m *resumeFlag) watchSession(s *session, serverIndex int) (finish func(erro
 	ended, done := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(done)
-		for delay := time.After(markDelay); ; m.setValue(serverIndex, true) {
+		for delay := time.After(markDelay); ; m.setValue(serverIndex, true, true) {
 			select {
 			case <-delay:
 			case <-s.caughtUp:
-				m.setValue(serverIndex, false)
+				m.setValue(serverIndex, false, false)
 				return
 			case <-ended:
 				return
@@ -81,11 +91,13 @@ func (m *resumeFlag) watchSession(s *session, serverIndex int) (finish func(erro
 		<-done
 		switch {
 		case notify.IsClosed(s.caughtUp):
-			m.setValue(serverIndex, false)
+			m.setValue(serverIndex, false, false)
 		case errors.Is(err, errWrongHint):
-			m.setValue(serverIndex, s.isResumed) // The connection has carried a whole feed.
+			m.setValue(serverIndex, s.isResumed, s.isResumed) // The connection has carried a whole feed.
+		case errors.Is(err, errServerSilent):
+			m.setValue(serverIndex, true, s.isResumed) // Nothing suggests that the link to another server will break.
 		case !errors.As(err, new(*peerCloseError)): // A server that gives a reason was not cut off.
-			m.setValue(serverIndex, true)
+			m.setValue(serverIndex, true, true)
 		}
 	}
 }

@@ -21,6 +21,9 @@ const (
 	arrivalPollInterval = 50 * time.Millisecond
 )
 
+// errServerSilent is ErrStalled while the link reaches another server.
+var errServerSilent = fmt.Errorf("%w", ErrStalled)
+
 // A watchdog replaces a connection that has broken silently. When a byte is overdue it probes with a
 // new connection, and ends the session only if that completes its handshakes first. The probe waits in
 // the same queues as the session, so neither a slow link nor a busy server loses a session to it.
@@ -113,10 +116,14 @@ func (w *watchdog) probe(ctx context.Context, current silence, deadline time.Tim
 		}
 		return nil
 	}
+	cause := ErrStalled
 	if result.err == nil {
 		w.client.replacement = result
+		if result.serverIndex != w.serverIndex {
+			cause = errServerSilent
+		}
 	}
-	return fmt.Errorf("%w: nothing received for %v", ErrStalled, time.Since(current.startTime).Round(time.Millisecond))
+	return fmt.Errorf("%w: nothing received for %v", cause, time.Since(current.startTime).Round(time.Millisecond))
 }
 
 // listCandidates returns the servers that the client would try if the session ended now.
