@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/edit"
@@ -28,6 +29,10 @@ var (
 	ErrOffline = node.ErrOffline
 	// ErrIncomplete reports a sync that left documents or channels outstanding. [DB.Status] names them.
 	ErrIncomplete = node.ErrIncomplete
+	// ErrUnauthorized reports a sync whose credential a server has rejected. Local edits are kept for the next one.
+	ErrUnauthorized = auth.ErrUnauthorized
+	// ErrRevoked and ErrExpired are the cases of [ErrUnauthorized] in which the device must be enrolled again.
+	ErrRevoked, ErrExpired = auth.ErrRevoked, auth.ErrExpired
 	// ErrDiskFull reports a write refused for lack of space. Reads still work.
 	ErrDiskFull = store.ErrDiskFull
 	// ErrUnavailable reports an I/O failure. The write may or may not be stored. The database

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/replicate"
 )
 
@@ -19,6 +21,8 @@ type Link struct {
 	Channels []string
 	// Token is the device's credential. Without one, each URL carries a user and password.
 	Token string
+	// Authority holds the PEM certificates that the upstreams must chain to. If it is empty, [Options.TLS] decides.
+	Authority string
 	// Manual restricts syncing to calls of [DB.Sync]. Otherwise the database syncs
 	// continuously in the background, and reconnects by itself.
 	Manual bool
@@ -27,7 +31,7 @@ type Link struct {
 // SetLink stores link in the database, so that it survives restarts, and starts it. It needs no
 // network. A new token or upstream loses no pending edit. Changed channels are fetched or dropped.
 func (db *DB) SetLink(link Link) error {
-	err := db.node.SetLink(node.Link{Database: db.name, Upstreams: link.Upstreams, Channels: link.Channels, Token: link.Token, Manual: link.Manual})
+	err := db.node.SetLink(node.Link{Database: db.name, Upstreams: link.Upstreams, Channels: link.Channels, Token: link.Token, Authority: link.Authority, Manual: link.Manual})
 	if errors.Is(err, node.ErrInvalidRequest) {
 		return wrapInvalid(err)
 	}
@@ -69,7 +73,7 @@ func (db *DB) Sync(ctx context.Context, onProgress func(Progress)) (Progress, er
 		report = func(p replicate.Progress) { onProgress(convertProgress(p)) }
 	}
 	result, err := db.node.Sync(ctx, db.name, report)
-	return convertProgress(result.Progress), err
+	return convertProgress(result.Progress), auth.ClassifyRejection(err)
 }
 
 // SetAside names a document that one side could not accept. It is retried in every sync.
@@ -101,6 +105,8 @@ type Status struct {
 	MissingChannels []string
 	// LastError says why the latest connection failed, or is "".
 	LastError string
+	// Err is LastError as an error, for [errors.Is] with [ErrRevoked] and others, or nil.
+	Err error
 }
 
 // Status returns the state of syncing. It needs no network. Without a link, every document is pending.
@@ -118,10 +124,36 @@ func (db *DB) Status() (Status, error) {
 		PendingEdits: s.PendingEdits, CaughtUp: s.CaughtUp, LastComplete: s.LastComplete, Server: s.Server, Connected: s.Connected,
 		Progress: convertProgress(s.Progress), Refused: convertDeferred(s.Refused), SetAside: convertDeferred(s.Deferred),
 		RefusedCount: s.RefusedCount, SetAsideCount: s.DeferredCount, UnsubscribedChannels: slices.Clone(s.UnsubscribedChannels),
-		MissingChannels: s.Progress.MissingChannels, LastError: s.LastError,
+		MissingChannels: s.Progress.MissingChannels, LastError: s.LastError, Err: auth.ClassifyRejection(s.LastFailure),
 	}
 	status.Progress.Percent = s.Percent
 	return status, err
+}
+
+// UploadState tells where the current state of a document is.
+type UploadState string
+
+// The values of [UploadState].
+const (
+	// UploadPending means that no server is known to hold it.
+	UploadPending = UploadState(uploads.StatePending)
+	// Uploaded means that a server has it on disk, with its attachments.
+	Uploaded = UploadState(uploads.StateUploaded)
+	// UploadRefused means that a server did not accept it; see [DB.DiscardRefused].
+	UploadRefused = UploadState(uploads.StateRefused)
+)
+
+// UploadStatus is the part of [Status] that concerns one document.
+type UploadStatus struct {
+	State UploadState
+	// Reason is set for [UploadRefused].
+	Reason string
+}
+
+// GetUploadStatus needs no network. It also knows deleted documents, and returns [ErrNotFound] for absent ones.
+func (db *DB) GetUploadStatus(id string) (UploadStatus, error) {
+	status, err := db.node.GetUploadStatus(db.name, id)
+	return UploadStatus{UploadState(status.State), status.Reason}, wrapDocumentError("get", id, err)
 }
 
 func convertDeferred(entries []replicate.Deferral) []SetAside {

@@ -3,6 +3,7 @@ package coppice
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/edit"
@@ -20,6 +21,13 @@ type Edit struct {
 	Deleted bool
 }
 
+// NewAttachment is a file for [DB.Save].
+type NewAttachment struct {
+	Name, ContentType string
+	// Content is streamed, up to 1 GiB. Nil removes the attachment.
+	Content io.Reader
+}
+
 // WriteResult is the outcome of one [Edit]: the new revision, or an error.
 type WriteResult struct {
 	Revision string
@@ -33,6 +41,30 @@ type WriteResult struct {
 // object. Top-level member names that start with an underscore are reserved.
 func (db *DB) Put(id, parent string, body any) (revision string, err error) {
 	return db.writeOne(Edit{ID: id, Parent: parent, Body: body})
+}
+
+// Save is [DB.Put] that also adds, replaces or removes attachments. Either one revision has all of it, or nothing is stored.
+func (db *DB) Save(id, parent string, body any, attachments ...NewAttachment) (revision string, err error) {
+	return db.editDocument("write", id, "", func(editor edit.Editor, none revtree.RevisionID) (revtree.RevisionID, error) {
+		prepared, err := prepareEdit(editor, Edit{ID: id, Parent: parent, Body: body})
+		if err != nil {
+			return none, err
+		}
+		for _, attachment := range attachments {
+			if attachment.Content == nil {
+				if !edit.RemoveAttachment(&prepared, attachment.Name) {
+					return none, fmt.Errorf("%w: %q", edit.ErrAttachmentNotFound, attachment.Name)
+				}
+				continue
+			}
+			release, err := editor.AddAttachment(&prepared, document.AttachmentInput{Name: attachment.Name, ContentType: attachment.ContentType}, attachment.Content)
+			if err != nil {
+				return none, err
+			}
+			defer release()
+		}
+		return editor.Put(prepared)
+	})
 }
 
 // Delete replaces the revision parent with a tombstone, which syncs like any other edit.

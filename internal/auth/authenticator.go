@@ -207,7 +207,7 @@ func (a *Authenticator) verifyLogin(request *http.Request, name, password string
 func (a *Authenticator) Bind(parent context.Context, principal *Principal) (ctx context.Context, cancel context.CancelFunc) {
 	cancelDeadline := func() {}
 	if principal.claims != nil {
-		parent, cancelDeadline = context.WithDeadlineCause(parent, principal.claims.ExpiresAt.Time, errTokenExpired)
+		parent, cancelDeadline = context.WithDeadlineCause(parent, principal.claims.ExpiresAt.Time, ErrExpired)
 	}
 	bound := &binding{principal: principal}
 	ctx, bound.cancel = context.WithCancelCause(parent)

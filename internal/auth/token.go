@@ -24,7 +24,6 @@ const (
 const tokenPrefix = "eyJhbGciOiJFZERTQSIs"
 
 var (
-	errTokenExpired       = fmt.Errorf("%w: the token has expired", ErrUnauthorized)
 	errTokenInvalid       = fmt.Errorf("%w: the token is malformed or its signature is invalid", ErrUnauthorized)
 	errKeyUnknown   error = missingRecordError{fmt.Errorf("%w: the token's signing key is not known to this server", ErrUnauthorized)}
 )
@@ -125,12 +124,12 @@ func (a *Authenticator) checkClaims(token *claims) error {
 	case !ok:
 		return errKeyUnknown
 	case key.Revoked:
-		return fmt.Errorf("%w: signing key %s was revoked", ErrUnauthorized, token.keyID)
+		return fmt.Errorf("%w: signing key %s %s", ErrUnauthorized, token.keyID, revokedReason)
 	case a.replica.isRevoked(token.Subject, token.EnrolledAt):
-		return fmt.Errorf("%w: credential %q was revoked", ErrUnauthorized, token.Subject)
+		return fmt.Errorf("%w: credential %q %s", ErrUnauthorized, token.Subject, revokedReason)
 	case !now.Before(token.ExpiresAt.Time), !key.RetiredAt.IsZero() && now.Sub(key.RetiredAt) > MaxLifetime:
 		return fmt.Errorf("%w: it was valid until %s, and the server's clock reads %s",
-			errTokenExpired, token.ExpiresAt.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+			ErrExpired, token.ExpiresAt.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
 	return nil
 }

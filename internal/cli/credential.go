@@ -17,6 +17,7 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/remote"
 )
 
 const day = 24 * time.Hour
@@ -55,12 +56,12 @@ func convertLifetime(dayCount uint16) (time.Duration, error) {
 
 func newCredentialIssueCommand(g *globalOptions) *cobra.Command {
 	var listPath, outputPath, role, database string
-	var read, write []string
+	var read, write, upstreams []string
 	var request auth.IssueRequest
 	command := &cobra.Command{
 		Use:   "issue (NAME | --list FILE)",
 		Short: "Issue a token for one device, or for every device of a list",
-		Long:  "Issue signed tokens on a hub. One name prints its token; a list prints CSV with the\ncolumns name, token and expires_at.\n\n" + deviceListHelp,
+		Long:  "Issue signed tokens on a hub. One name prints its token; a list prints CSV with the\ncolumns name, token and expires_at. With --upstream, each token is replaced by an enrollment\nstring for an app, which also holds the upstreams and the authority of --tls-ca-file.\n\n" + deviceListHelp,
 		Example: `  coppice credential issue tablet-17 --database orders --read crew-3 --write crew-3,depot-1 --output token
   coppice credential issue depot-1 --role depot --database orders --read depot-1,crew-3 --write '*'
   coppice credential issue --list tablets.csv --database orders --output tokens.csv`,
@@ -90,7 +91,11 @@ func newCredentialIssueCommand(g *globalOptions) *cobra.Command {
 			}
 			request.Credentials = []auth.Credential{credential}
 		}
-		return writeSecretOutput(command, outputPath, func() error { return g.issueAndPrint(command, request, listPath != "") })
+		enrollment, err := g.prepareEnrollment(config.TrimItems(upstreams))
+		if err != nil {
+			return err
+		}
+		return writeSecretOutput(command, outputPath, func() error { return g.issueAndPrint(command, request, listPath != "", enrollment) })
 	}
 	flags := command.Flags()
 	flags.StringVar(&listPath, "list", "", "CSV `file` of devices; - is standard input")
@@ -99,14 +104,43 @@ func newCredentialIssueCommand(g *globalOptions) *cobra.Command {
 	flags.StringVar(&database, "database", "", "the database of the grants")
 	flags.StringSliceVar(&read, "read", nil, "`channels` that the device may read; * is all")
 	flags.StringSliceVar(&write, "write", nil, "`channels` that the device may write; * is all")
+	flags.StringSliceVar(&upstreams, "upstream", nil, "`URLs` of the device's servers, in failover order; prints enrollment strings")
 	flags.BoolVar(&request.Replace, "replace", false, "revoke the existing credential of each name")
 	command.MarkFlagsMutuallyExclusive("list", "read")
 	command.MarkFlagsMutuallyExclusive("list", "write")
 	return command
 }
 
-func (g *globalOptions) issueAndPrint(command *cobra.Command, request auth.IssueRequest, isList bool) error {
+// prepareEnrollment returns an enrollment without a token, or nil without upstreams.
+func (g *globalOptions) prepareEnrollment(upstreams []string) (*auth.Enrollment, error) {
+	if len(upstreams) == 0 {
+		return nil, nil
+	}
+	for _, upstream := range upstreams {
+		if address, err := remote.ParseURL(upstream); err != nil {
+			return nil, newExitError(exitUsage, "--upstream: %w", err)
+		} else if address.User != nil {
+			return nil, newExitError(exitUsage, "--upstream: %s has a user name or password, which every device would receive", remote.RedactURL(upstream))
+		}
+	}
+	settings, err := g.loadClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	authorities, err := settings.TLS.LoadAuthorities()
+	enrollment := &auth.Enrollment{Upstreams: upstreams}
+	for _, certificate := range authorities {
+		enrollment.Authorities = append(enrollment.Authorities, certificate.Raw)
+	}
+	return enrollment, err
+}
+
+func (g *globalOptions) issueAndPrint(command *cobra.Command, request auth.IssueRequest, isList bool, enrollment *auth.Enrollment) error {
 	issued, err := g.requestCredentials(command.Context(), request)
+	for index := 0; err == nil && enrollment != nil && index < len(issued); index++ {
+		enrollment.Token = issued[index].Token
+		issued[index].Token, err = enrollment.Encode()
+	}
 	if err != nil {
 		return err
 	}

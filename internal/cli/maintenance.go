@@ -69,13 +69,15 @@ func (g *globalOptions) newOfflineCommand(command *cobra.Command, run func(optio
 }
 
 func newRestoreCommand(g *globalOptions) *cobra.Command {
-	return g.newOfflineCommand(&cobra.Command{
+	var detaches bool
+	command := g.newOfflineCommand(&cobra.Command{
 		Use:     "restore FILE",
 		GroupID: groupOperate,
 		Short:   "Create a data directory from a backup",
 		Long: `Restore a backup into a data directory that is absent or empty. "-" is standard input.
-A restored node with upstreams or peers answers 503 until it has caught up from them.`,
-		Example: "  coppice restore hub-1.backup --data /var/lib/coppice",
+A restored node joins its upstreams and peers when it starts, and answers 503 until it has caught up.
+To inspect old data instead, pass --detach.`,
+		Example: "  coppice restore hub-1.backup --data /var/lib/coppice\n  coppice restore hub-1.backup --data ./last-week --detach",
 		Args:    cobra.ExactArgs(1),
 	}, func(options store.Options, arguments []string) error {
 		input, err := openInput(g.command, arguments[0])
@@ -84,13 +86,19 @@ A restored node with upstreams or peers answers 503 until it has caught up from 
 		}
 		defer input.Close()
 		defer context.AfterFunc(g.command.Context(), func() { input.Close() })()
+		options.RestoresDetached = detaches
 		if err := store.Restore(input, options); err != nil {
 			return fmt.Errorf("restore into %s: %w", options.Directory, err)
 		}
 		return g.printResult(g.command, map[string]string{"data": options.Directory}, func(w io.Writer) {
 			fmt.Fprintf(w, "Restored into %s.\n", options.Directory)
+			if !detaches {
+				fmt.Fprintln(w, "It syncs with its links when it starts. To inspect old data, restore with --detach.")
+			}
 		})
 	})
+	command.Flags().BoolVar(&detaches, "detach", false, "make a copy for inspection, which has no links and refuses to sync")
+	return command
 }
 
 func newCheckCommand(g *globalOptions) *cobra.Command {

@@ -81,8 +81,8 @@ func (e Editor) prepareAttachmentEdit(id string, parent revtree.RevisionID, name
 	}
 	err = e.viewParent(id, parent, func(d *store.Document, leaf *revtree.Leaf) (err error) {
 		edit, err = CopyBody(d, leaf)
-		edit.AttachmentStubs = slices.DeleteFunc(listStubs(leaf), func(stub store.AttachmentStub) bool { return stub.Name == name })
-		hadAttachment = len(edit.AttachmentStubs) < len(leaf.Attachments)
+		edit.AttachmentStubs = listStubs(leaf)
+		hadAttachment = RemoveAttachment(&edit, name)
 		return err
 	})
 	return edit, hadAttachment, err
@@ -91,27 +91,48 @@ func (e Editor) prepareAttachmentEdit(id string, parent revtree.RevisionID, name
 // PutAttachment replaces parent with a revision that has content under input.Name. A zero parent
 // creates the document. A stale parent is refused before content is read.
 func (e Editor) PutAttachment(id string, parent revtree.RevisionID, input document.AttachmentInput, content io.Reader) (revision revtree.RevisionID, err error) {
-	input.ContentType = cmp.Or(input.ContentType, document.DefaultContentType)
-	if err := document.ValidateAttachment(input.Name, input.ContentType, input.Length); err != nil {
-		return revision, err
-	}
 	edit, _, err := e.prepareAttachmentEdit(id, parent, input.Name)
 	if err := checkCreation(parent, err); err != nil {
 		return revision, err
 	}
-	if len(edit.AttachmentStubs) >= document.MaxAttachmentCount {
-		return revision, fmt.Errorf("%w: the document already has %d attachments", store.ErrLimitExceeded, len(edit.AttachmentStubs))
-	}
-	attachment, release, err := e.StoreContent(&input, content)
+	release, err := e.AddAttachment(&edit, input, content)
 	if err != nil {
 		return revision, err
 	}
 	defer release()
-	if err := VerifyDigest(&input, attachment.MD5); err != nil {
-		return revision, err
-	}
-	edit.Attachments = []revtree.Attachment{attachment}
 	return e.Put(edit)
+}
+
+// AddAttachment stores content, and adds it to edit in place of a stub of that name. The caller must write edit before it calls release.
+func (e Editor) AddAttachment(edit *store.Edit, input document.AttachmentInput, content io.Reader) (release func(), err error) {
+	input.ContentType = cmp.Or(input.ContentType, document.DefaultContentType)
+	if err := document.ValidateAttachment(input.Name, input.ContentType, input.Length); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(edit.Attachments, func(added revtree.Attachment) bool { return added.Name == input.Name }) {
+		return nil, fmt.Errorf("%w: attachment %q is added twice", store.ErrInvalidArgument, input.Name)
+	}
+	RemoveAttachment(edit, input.Name)
+	if count := len(edit.AttachmentStubs) + len(edit.Attachments); count >= document.MaxAttachmentCount {
+		return nil, fmt.Errorf("%w: the document already has %d attachments", store.ErrLimitExceeded, count)
+	}
+	attachment, release, err := e.StoreContent(&input, content)
+	if err != nil {
+		return nil, err
+	}
+	if err := VerifyDigest(&input, attachment.MD5); err != nil {
+		release()
+		return nil, err
+	}
+	edit.Attachments = append(edit.Attachments, attachment)
+	return release, nil
+}
+
+// RemoveAttachment removes the stub called name from edit, and reports whether there was one.
+func RemoveAttachment(edit *store.Edit, name string) bool {
+	count := len(edit.AttachmentStubs)
+	edit.AttachmentStubs = slices.DeleteFunc(edit.AttachmentStubs, func(stub store.AttachmentStub) bool { return stub.Name == name })
+	return len(edit.AttachmentStubs) < count
 }
 
 // DeleteAttachment replaces parent with a revision that lacks the named attachment.

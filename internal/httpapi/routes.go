@@ -110,6 +110,7 @@ func ListRoutes() []Route {
 		{get, "/{db}/_sync", database, bind((*syncHandler).acceptSync), requireExisting},
 		{post, "/{db}/_sync", admin, bind((*syncHandler).postSync), requireExisting},
 		{get, "/{db}/_sync_status", admin, bind((*syncHandler).getSyncStatus), requireExisting},
+		{get, "/{db}/_upload_status/{id}", admin, bind((*syncHandler).getUploadStatus), requireExisting},
 		{get, "/{db}/_refused/{id}", admin, bind((*syncHandler).exportRefused), requireExisting},
 		{remove, "/{db}/_refused/{id}", admin, bind((*syncHandler).discardRefused), requireExisting},
 		{get, "/{db}/_devices", admin, bind((*syncHandler).listDevices), requireExisting},

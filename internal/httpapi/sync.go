@@ -23,6 +23,9 @@ func (h *syncHandler) acceptSync() error {
 	if h.request.Header.Get("Upgrade") == "" {
 		return newError(http.StatusUpgradeRequired, "upgrade_required", "GET _sync opens a WebSocket; use POST to run a sync over the link.")
 	}
+	if h.server.store.IsDetached() {
+		return newError(http.StatusForbidden, "forbidden", "This node was restored with --detach, and does not sync.")
+	}
 	h.writer.Header().Del("Content-Type")
 	h.status, h.started = http.StatusSwitchingProtocols, true
 	conn, err := transport.AcceptWebSocket(h.writer, h.request)
@@ -87,6 +90,14 @@ func classifySyncError(err error) *apiError {
 
 func (h *syncHandler) getSyncStatus() error {
 	status, err := h.server.node.SyncStatus(h.databaseName)
+	if err != nil {
+		return err
+	}
+	return h.sendJSON(http.StatusOK, status)
+}
+
+func (h *syncHandler) getUploadStatus() error {
+	status, err := h.server.node.GetUploadStatus(h.databaseName, h.documentID)
 	if err != nil {
 		return err
 	}

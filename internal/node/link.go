@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -72,7 +73,7 @@ type serverGroup struct {
 	connected bool
 	server    string
 	progress  replicate.Progress
-	lastError string
+	lastError error
 	// interrupt ends the continuous session, which runWithReconnects then restarts.
 	interrupt context.CancelCauseFunc
 	// epoch is that of server. completeTime is the latest replicate.Progress.GetCompleteTime.
@@ -96,6 +97,7 @@ func (n *Node) getLink(name string) *link {
 // it had no link.
 func (n *Node) startLink(database *store.Database, settings Link) error {
 	n.stopLink(settings.Database)
+	n.httpClient.SetAuthority(settings.Database, slices.Concat(settings.Upstreams, settings.Peers), settings.parseAuthority())
 	if err := n.supervisor.BeginTask(); err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func (l *link) recordSession(options *replicate.ClientOptions, group *serverGrou
 	}
 	options.OnHello = func(peer *protocol.Hello) error {
 		recorder.recordHello(server, peer, func() {
-			group.connected, group.server, group.epoch, group.lastError, group.progress = true, server, recorder.epoch, "", replicate.Progress{}
+			group.connected, group.server, group.epoch, group.lastError, group.progress = true, server, recorder.epoch, nil, replicate.Progress{}
 		})
 		notify.Send(l.connections)
 		return nil
@@ -150,9 +150,9 @@ func (l *link) recordFailure(group *serverGroup, err error) {
 	defer l.mutex.Unlock()
 	// An incompatibility needs an operator, so an earlier outage must not hide it.
 	isNewIncompatibility := replicate.IsIncompatible(err) && !group.hasLoggedIncompatibility
-	if wasConnected || group.lastError == "" || isNewIncompatibility {
+	if wasConnected || group.lastError == nil || isNewIncompatibility {
 		l.node.logger.Warn("sync failed; retrying", "database", l.settings.Database, "error", err)
 		group.hasLoggedIncompatibility = replicate.IsIncompatible(err)
 	}
-	group.lastError, group.progress.CaughtUp = err.Error(), false
+	group.lastError, group.progress.CaughtUp = err, false
 }

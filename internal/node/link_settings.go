@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"cmp"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"maps"
@@ -33,6 +34,8 @@ type Link struct {
 	Channels []string `json:"channels"`
 	// Token is the credential. Without one, each URL carries its own.
 	Token string `json:"token,omitempty"`
+	// Authority holds the PEM certificates that the link's servers must chain to, in place of those of Options.TLS.
+	Authority string `json:"authority,omitempty"`
 	// Manual restricts syncing to calls of Node.Sync.
 	Manual bool `json:"manual"`
 	// AuthSource makes a hub or depot get keys, users and revocations from this link's servers.
@@ -69,6 +72,8 @@ func (l Link) normalize() (Link, error) {
 	switch {
 	case store.IsSystemDatabase(l.Database):
 		problem = errors.New("system databases are linked automatically")
+	case l.Authority != "" && l.parseAuthority() == nil:
+		problem = errors.New("its authority holds no PEM certificate")
 	case len(l.Upstreams)+len(l.Peers) == 0:
 		problem = errors.New("it needs an upstream or a peer")
 	case len(l.Peers) > 0 && l.Channels != nil:
@@ -78,6 +83,14 @@ func (l Link) normalize() (Link, error) {
 		return l, fmt.Errorf("%w: link of database %q: %w", ErrInvalidRequest, l.Database, problem)
 	}
 	return l, nil
+}
+
+// parseAuthority returns nil if Authority holds no certificate.
+func (l Link) parseAuthority() *x509.CertPool {
+	if pool := x509.NewCertPool(); pool.AppendCertsFromPEM([]byte(l.Authority)) {
+		return pool
+	}
+	return nil
 }
 
 func (n *Node) lockConfiguration() (unlock func()) {
@@ -100,7 +113,7 @@ func (n *Node) startLinks() error {
 		var settings Link
 		found, err := database.DecodeMetadata(linkKey, &settings)
 		// A repair may have renamed the database, whose link then belongs to its successor.
-		if err == nil && found && settings.Database == name && n.getLink(name) == nil {
+		if err == nil && found && settings.Database == name && n.getLink(name) == nil && !n.store.IsDetached() {
 			if valid, invalidError := settings.normalize(); invalidError != nil {
 				// Only a running node can be given another link.
 				n.logger.Error("the stored link is invalid and was not started", "database", name, "error", invalidError)
@@ -138,6 +151,9 @@ func (n *Node) replaceLink(settings Link, persist func(*store.Database, Link) er
 	settings, err := settings.normalize()
 	if err != nil {
 		return err
+	}
+	if n.store.IsDetached() {
+		return fmt.Errorf("%w: database %q can have no link, because the data directory was restored with --detach", ErrInvalidRequest, settings.Database)
 	}
 	for _, other := range n.Links() {
 		if settings.AuthSource && other.AuthSource && other.Database != settings.Database {
@@ -201,6 +217,7 @@ func (n *Node) RemoveLink(name string) error {
 		return err
 	}
 	n.deleteLink(name)
+	n.httpClient.SetAuthority(name, nil, nil)
 	return errors.Join(n.clearRecovery(name), n.updateAuthLink())
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -39,6 +40,8 @@ type SyncStatus struct {
 	// UnsubscribedChannels lists channels that the credential names and the subscription lacks.
 	UnsubscribedChannels []string `json:"unsubscribed_channels"`
 	LastError            string   `json:"last_error,omitempty"`
+	// LastFailure holds the errors of LastError.
+	LastFailure error `json:"-"`
 	// NotReady is the reason why clients are refused, if they are.
 	NotReady string `json:"not_ready,omitempty"`
 }
@@ -71,8 +74,8 @@ func (n *Node) SyncStatus(name string) (SyncStatus, error) {
 		if !group.connected || !progress.CaughtUp {
 			status.Lag = max(status.Lag, time.Since(cmp.Or(group.completeTime, l.startTime)))
 		}
-		if group.lastError != "" {
-			failures = append(failures, group.lastError)
+		if group.lastError != nil {
+			failures, status.LastFailure = append(failures, group.lastError.Error()), errors.Join(status.LastFailure, group.lastError)
 		}
 	}
 	l.mutex.Unlock()
@@ -88,6 +91,21 @@ func (n *Node) SyncStatus(name string) (SyncStatus, error) {
 		status.Percent = min(status.Percent, 99)
 	}
 	return status, err
+}
+
+// GetUploadStatus tells whether a server holds the state of one document. Without a link, none does.
+func (n *Node) GetUploadStatus(name, id string) (uploads.DocumentStatus, error) {
+	database, err := n.store.Database(name)
+	if err != nil {
+		return uploads.DocumentStatus{}, err
+	}
+	var ledger uploads.Ledger
+	if l := n.getLink(name); l != nil {
+		l.mutex.Lock()
+		ledger = l.stored.Ledger
+		l.mutex.Unlock()
+	}
+	return ledger.GetDocumentStatus(database.WithAccess(store.FullAccess).WithHidden(), id)
 }
 
 // checkNotices adds to the result of a sync what the server's notice reported.

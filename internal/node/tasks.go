@@ -42,7 +42,10 @@ func (l *link) listTasks() (list []tasks.Task) {
 			continue
 		}
 		server, progress := cmp.Or(group.server, remote.RedactURL(group.urls[0])), group.progress
-		task := tasks.Task{Type: "sync", Source: server, Target: l.settings.Database, Continuous: !l.isManual(), Error: group.lastError}
+		task := tasks.Task{Type: "sync", Source: server, Target: l.settings.Database, Continuous: !l.isManual()}
+		if group.lastError != nil {
+			task.Error = group.lastError.Error()
+		}
 		task.RecordDirection(progress.Pull)
 		task.AddRefusals(progress.Push)
 		ledger := l.stored.Ledger

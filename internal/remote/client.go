@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"net/http"
 	"net/url"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/portmere/coppice/internal/handover"
@@ -26,8 +28,18 @@ type SyncClient struct {
 	*http.Client
 	Clock Clock
 
-	transports atomic.Pointer[transportPair]
-	dialer     handover.Dialer
+	dialer handover.Dialer
+
+	mutex      sync.Mutex
+	tlsConfig  *tls.Config
+	transports *transportPair
+	// authorities holds, by owner, the transports of the servers that SetAuthority has named.
+	authorities map[string]authorityTransports
+}
+
+type authorityTransports struct {
+	hosts []string
+	*transportPair
 }
 
 type transportPair struct {
@@ -38,9 +50,9 @@ type transportPair struct {
 
 // NewSyncClient returns a client that uses tlsConfig, which may be nil.
 func NewSyncClient(tlsConfig *tls.Config) *SyncClient {
-	c := new(SyncClient)
+	c := &SyncClient{tlsConfig: tlsConfig, authorities: make(map[string]authorityTransports)}
 	c.Client = &http.Client{Transport: c, CheckRedirect: refuseRedirect}
-	c.transports.Store(c.newTransports(tlsConfig))
+	c.transports = c.newTransports(tlsConfig)
 	return c
 }
 
@@ -88,20 +100,66 @@ func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLa
 
 // SetTransport replaces the network of later connections.
 func (c *SyncClient) SetTransport(transport *http.Transport) {
-	c.transports.Store(&transportPair{request: transport, upgrade: transport})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.transports = &transportPair{request: transport, upgrade: transport}
 }
 
 // SetTLS applies tlsConfig to later connections.
 func (c *SyncClient) SetTLS(tlsConfig *tls.Config) {
-	c.transports.Swap(c.newTransports(tlsConfig)).request.CloseIdleConnections()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.transports.request.CloseIdleConnections()
+	c.tlsConfig, c.transports = tlsConfig, c.newTransports(tlsConfig)
+}
+
+// SetAuthority makes later connections to serverURLs trust only roots. It replaces the last call with the same
+// owner, and nil roots only undo that.
+func (c *SyncClient) SetAuthority(owner string, serverURLs []string, roots *x509.CertPool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if previous, exists := c.authorities[owner]; exists {
+		previous.request.CloseIdleConnections()
+		delete(c.authorities, owner)
+	}
+	if roots == nil {
+		return
+	}
+	tlsConfig := cmp.Or(c.tlsConfig.Clone(), new(tls.Config))
+	tlsConfig.RootCAs = roots
+	authority := authorityTransports{transportPair: c.newTransports(tlsConfig)}
+	for _, serverURL := range serverURLs {
+		if address, err := ParseURL(serverURL); err == nil { // Connect reports an invalid URL
+			authority.hosts = append(authority.hosts, address.Host)
+		}
+	}
+	c.authorities[owner] = authority
+}
+
+func (c *SyncClient) getTransports(address *url.URL) *transportPair {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, authority := range c.authorities {
+		if slices.Contains(authority.hosts, address.Host) {
+			return authority.transportPair
+		}
+	}
+	return c.transports
 }
 
 // CloseIdleConnections releases pooled connections. The client remains usable.
-func (c *SyncClient) CloseIdleConnections() { c.transports.Load().request.CloseIdleConnections() }
+func (c *SyncClient) CloseIdleConnections() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.transports.request.CloseIdleConnections()
+	for _, authority := range c.authorities {
+		authority.request.CloseIdleConnections()
+	}
+}
 
 // RoundTrip implements http.RoundTripper.
 func (c *SyncClient) RoundTrip(request *http.Request) (*http.Response, error) {
-	transport := c.transports.Load().request
+	transport := c.getTransports(request.URL).request
 	response, err := transport.RoundTrip(request)
 	if err == nil {
 		c.Clock.observeResponse(response)

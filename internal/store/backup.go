@@ -208,6 +208,9 @@ func Restore(source io.Reader, options Options) error {
 	}); err != nil {
 		return errors.Join(fmt.Errorf("restore backup: %w", err), s.options.FS.RemoveAll(s.joinPath(blobDirectoryName)))
 	}
+	if err := s.storeDetachment(); err != nil {
+		return kv.ClassifyError(err)
+	}
 	if err := s.renameDirectory(replacementDirectoryName, engineDirectoryName); err != nil {
 		return err
 	}

@@ -47,6 +47,8 @@ type Options struct {
 	ObserveFsync func(time.Duration)
 	// ObserveMigration, if set, is called once an existing directory has become unreadable for earlier versions.
 	ObserveMigration func(formatVersion int)
+	// RestoresDetached makes Restore create a directory that IsDetached.
+	RestoresDetached bool
 }
 
 func (o Options) withDefaults() Options {

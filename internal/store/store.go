@@ -64,6 +64,7 @@ type Store struct {
 	// directoryLock is held from Open to Close.
 	directoryLock io.Closer
 	alarm         damageAlarm
+	isDetached    bool
 	// hasTornTail is set from an inspection that found one until the next epochs start. It requires catalogSemaphore.
 	hasTornTail bool
 	// needsRepair makes the next open verify every table. It is set when Pebble finds a damaged one.
@@ -136,7 +137,7 @@ func (s *Store) open() (err error) {
 		return kv.ClassifyError(err)
 	}
 	var g *catalogSnapshot
-	if err = s.loadDamage(); err == nil {
+	if err = errors.Join(s.loadDamage(), s.loadDetachment()); err == nil {
 		g, err = s.openCatalogSnapshot()
 	}
 	if err != nil {

@@ -64,7 +64,7 @@ func (l Ledger) MeasureBacklog(handle *store.Handle, channels []string) (Backlog
 		}
 		page, err = handle.Scan(store.ScanOptions{Cursors: cursors, Limit: protocol.MaxPageOffers, SyncOnly: true})
 		for _, entry := range page.Entries {
-			if !entry.Dropped && !isCounted[entry.ID] && (entry.Origin == 0 || l.findRecord(entry.Origin) < 0) {
+			if !entry.Dropped && !isCounted[entry.ID] && !l.isFromServer(entry) {
 				backlog.Count++
 			}
 		}

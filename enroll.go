@@ -1,0 +1,33 @@
+package coppice
+
+import (
+	"encoding/pem"
+
+	"github.com/portmere/coppice/internal/auth"
+)
+
+// ParseEnrollment returns the link in the output of `coppice credential issue --upstream`, for [DB.SetLink].
+// Its Channels are those that the credential may read in this database.
+func (db *DB) ParseEnrollment(text string) (Link, error) {
+	enrollment, err := auth.ParseEnrollment(text)
+	if err != nil {
+		return Link{}, wrapInvalid(err)
+	}
+	link := Link{Upstreams: enrollment.Upstreams, Token: enrollment.Token}
+	if link.Channels, err = enrollment.GetReadChannels(db.name); err != nil {
+		return Link{}, wrapInvalid(err)
+	}
+	for _, certificate := range enrollment.Authorities {
+		link.Authority += string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}))
+	}
+	return link, nil
+}
+
+// Enroll sets the link of [DB.ParseEnrollment], which syncs continuously.
+func (db *DB) Enroll(text string) error {
+	link, err := db.ParseEnrollment(text)
+	if err != nil {
+		return err
+	}
+	return db.SetLink(link)
+}

@@ -1,0 +1,69 @@
+package uploads
+
+import (
+	"slices"
+
+	"github.com/portmere/coppice/internal/store"
+)
+
+// A State tells where the current state of one document is.
+type State string
+
+// The values of State.
+const (
+	// StatePending means that no server is known to hold it.
+	StatePending  State = "pending"
+	StateUploaded State = "uploaded"
+	StateRefused  State = "refused"
+)
+
+// A DocumentStatus is the Backlog of one document.
+type DocumentStatus struct {
+	State State `json:"state"`
+	// Reason is set for StateRefused.
+	Reason string `json:"reason,omitempty"`
+}
+
+// GetDocumentStatus returns store.ErrNotFound unless handle holds id. While a server's list of unmerged
+// documents is truncated, it calls only the documents uploaded that came from a server.
+func (l Ledger) GetDocumentStatus(handle *store.Handle, id string) (DocumentStatus, error) {
+	entry, err := findLatestEntry(handle, id)
+	if err != nil {
+		return DocumentStatus{}, err
+	}
+	newest := l.GetNewest()
+	status := DocumentStatus{State: StateUploaded}
+	isAcknowledged := entry.Sequence <= newest.Through && newest.UnmergedCount == len(newest.Unmerged) && newest.Relayed.UnlistedCount == 0
+	if !isAcknowledged && !l.isFromServer(entry) {
+		status.State = StatePending
+	}
+	for _, deferral := range slices.Concat(newest.Unmerged, newest.Relayed.Listed) {
+		switch {
+		case deferral.ID != id:
+		case deferral.IsInTransfer():
+			status.State = StatePending
+		default:
+			return DocumentStatus{StateRefused, deferral.Reason}, nil
+		}
+	}
+	return status, nil
+}
+
+func (l Ledger) isFromServer(entry store.Entry) bool {
+	return entry.Origin != 0 && l.findRecord(entry.Origin) >= 0
+}
+
+// findLatestEntry returns an entry without an origin if the document changes meanwhile.
+func findLatestEntry(handle *store.Handle, id string) (entry store.Entry, err error) {
+	if err := handle.ViewWinner(id, func(d *store.Document) error {
+		entry.Sequence = d.Sequence
+		return nil
+	}); err != nil {
+		return entry, err
+	}
+	page, err := handle.Scan(store.ScanOptions{Cursors: []store.Cursor{{After: entry.Sequence - 1}}, Limit: 1, SyncOnly: true})
+	if len(page.Entries) > 0 && page.Entries[0].Sequence == entry.Sequence {
+		return page.Entries[0], err
+	}
+	return store.Entry{Sequence: page.HighWatermark}, err
+}
