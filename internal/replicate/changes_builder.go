@@ -71,6 +71,3 @@ func (b *changesBuilder) finishBatch() {
 		last.Complete, last.SkippedSum, last.Hints = page.isComplete, page.skippedSum, page.hints
 	}
 }
-
-// EventConcurrentBatches is a pushed page of several batches.
-const EventConcurrentBatches Event = "concurrent batches"

@@ -14,10 +14,12 @@ const (
 	EventOmittedPaths  Event = "omitted paths"
 	EventChannelDigest Event = "channel digest"
 	EventRecentPage    Event = "page from memory"
+	// EventConcurrentBatches is a pushed page of several batches.
+	EventConcurrentBatches Event = "concurrent batches"
 )
 
 // AllEvents lists every Event.
-var AllEvents = []Event{EventVerifiedHint, EventWrongHint, EventReference, EventRemovalHash, EventResend, EventFailedDelta, EventOmittedPaths, EventChannelDigest, EventRecentPage}
+var AllEvents = []Event{EventConcurrentBatches, EventVerifiedHint, EventWrongHint, EventReference, EventRemovalHash, EventResend, EventFailedDelta, EventOmittedPaths, EventChannelDigest, EventRecentPage}
 
 func (s *session) countEvent(event Event) {
 	if count := s.engine.tuning.CountEvent; count != nil {

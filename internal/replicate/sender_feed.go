@@ -129,6 +129,7 @@ func (f *feedScanner) extendPage(ctx context.Context, page *outgoingPage) error 
 	if f.filter != nil {
 		page.highWatermark = max(page.highWatermark, f.filter.highWatermark)
 	}
+	page.entries = slices.Grow(page.entries, len(scanned.Entries))
 	for i := range scanned.Entries {
 		entry := &scanned.Entries[i]
 		f.skipped.remove(entry.ID)
@@ -150,16 +151,24 @@ func (f *feedScanner) sortEntries(page *outgoingPage) {
 	if f.isResumed {
 		return
 	}
-	// Documents of one locality key are adjacent on disk.
-	slices.SortFunc(page.entries, func(a, b pageEntry) int {
-		switch {
-		case a.isConflict == b.isConflict:
-			return cmp.Or(cmp.Compare(a.LocalityKey, b.LocalityKey), cmp.Compare(a.Sequence, b.Sequence))
-		case a.isConflict:
-			return -1
+	// The few conflicts move to the front, which leaves the rest of one channel sorted.
+	var conflicts []pageEntry
+	end := len(page.entries)
+	for i := end - 1; i >= 0; i-- {
+		if entry := &page.entries[i]; entry.isConflict {
+			conflicts = append(conflicts, *entry)
+		} else {
+			end--
+			page.entries[end] = *entry
 		}
-		return 1
-	})
+	}
+	copy(page.entries, conflicts)
+	for _, entries := range [][]pageEntry{page.entries[:end], page.entries[end:]} {
+		// Documents of one locality key are adjacent on disk.
+		slices.SortFunc(entries, func(a, b pageEntry) int {
+			return cmp.Or(cmp.Compare(a.LocalityKey, b.LocalityKey), cmp.Compare(a.Sequence, b.Sequence))
+		})
+	}
 	for i := 0; i < min(len(page.entries), protocol.MaxEdits) && page.entries[i].isConflict && f.pages.sentPageCount == 0; i++ {
 		page.conflicts = append(page.conflicts, hashID(page.entries[i].ID))
 	}
