@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
@@ -47,5 +48,24 @@ func TestStoredBodiesArriveIntactAndSmall(t *testing.T) {
 				return nil
 			}))
 		}
+	})
+}
+
+func TestFirstSyncIsSmallerOnASlowLink(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFleet(t)
+		hub, edits, channels := f.add("hub", node.RoleHub, node.Link{}), make([]store.Edit, 600), []string{"crew"}
+		for index := range uint64(len(edits)) {
+			edits[index] = store.Edit{ID: workload.FormatDocumentID(1, index), Body: workload.AppendBody(nil, 1, index, 0, channels), Channels: channels}
+		}
+		_, err := hub.getHandle().Write(edits)
+		require.NoError(t, err)
+		fastBytes := f.addTablet("fast", "crew", "hub").sync().BytesReceived
+		f.readDelay.Store(int64(4 * time.Millisecond)) // 1 Mbit/s
+		slow := f.addTablet("slow", "crew", "hub")
+		if slowBytes := slow.sync().BytesReceived; slowBytes > fastBytes*85/100 {
+			t.Errorf("%d bytes on the slow link and %d on the fast one, expected at most 85%%", slowBytes, fastBytes)
+		}
+		slow.requireDocumentCount(uint64(len(edits)))
 	})
 }

@@ -28,14 +28,24 @@ type pagePusher struct {
 	meanEntryBytes int
 }
 
-// selectLevel spends the time of the denser compression on deltas, which mostly cross slow links. It is
-// bounded by the number of entries, and is not spent on the few bytes of a live update.
+// selectLevel spends the time of the denser compression on deltas, which mostly cross slow links, as far as the
+// number of entries bounds it, and on whatever waits for a slow link. It is not spent on the few bytes of a live update.
 func (p *pagePusher) selectLevel(b *changesBuilder) protocol.Level {
 	const minDenseBytes, baseDenseBytes, denseBytesPerEntry = 2 << 10, 128 << 10, 768
-	if p.isDeltaPage(b.page) && b.plainBytes >= minDenseBytes && b.plainBytes <= baseDenseBytes+denseBytesPerEntry*(b.next-b.start) {
+	hasSmallDeltas := p.isDeltaPage(b.page) && b.plainBytes <= baseDenseBytes+denseBytesPerEntry*(b.next-b.start)
+	if b.plainBytes >= minDenseBytes && (hasSmallDeltas || p.hasSlowLink()) {
 		return protocol.LevelDense
 	}
 	return protocol.LevelFast
+}
+
+// hasSlowLink tells that a tablet's first pass over the feed has run at a rate at which a quarter fewer
+// bytes save several times the processor time that they cost.
+func (p *pagePusher) hasSlowLink() bool {
+	const minDuration, maxBytesPerSecond = 250 * time.Millisecond, 500_000
+	duration := time.Since(p.startTime)
+	return p.peer.Role == tabletRole && p.pages.firstCompletePage == 0 && duration >= minDuration &&
+		float64(p.connection.bytesWritten.Load()) < maxBytesPerSecond*duration.Seconds()
 }
 
 func (p *pagePusher) isDeltaPage(page *outgoingPage) bool { return page.base > 0 && !p.local.Peer }
