@@ -139,6 +139,9 @@ func (d *SegmentDecoder) AddSegment(segment *Segment) error {
 	return nil
 }
 
+// IsIncremental tells whether DecodePending decompresses only the pending segments, not their whole batch.
+func (d *SegmentDecoder) IsIncremental() bool { return d.isDense }
+
 // HasPending tells whether DecodePending has anything to return.
 func (d *SegmentDecoder) HasPending() bool { return len(d.pending) > 0 }
 

@@ -74,7 +74,7 @@ func (r *reader) handleFrame(ctx context.Context, message protocol.Message, isLa
 		}
 		if r.isResumed || time.Since(r.segmentTime) >= flushInterval {
 			defer r.queueReceipt()
-		} else if !m.IsLast && (!m.HasChanges || time.Since(r.dispatchTime) < minDispatchInterval) {
+		} else if !m.IsLast && !r.segments.IsIncremental() && (!m.HasChanges || time.Since(r.dispatchTime) < minDispatchInterval) {
 			return nil
 		}
 		return r.dispatchSegments(ctx)
