@@ -33,6 +33,7 @@ const (
 )
 
 func tuneRuntimeForTablet() {
+	fixMmapThreshold()
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2)) // each processor has its own allocator caches and GC worker
 	}
