@@ -28,12 +28,12 @@ const (
 
 type settings struct {
 	harness.Workspace
-	machines                                     harness.MachineGroup
-	fleet                                        workload.Fleet
-	tabletCount, documentCount, offlineEditCount int
-	editsPerSecond, writesPerSecond              float64
-	editDuration, reconnectDuration, timeout     time.Duration
-	siteDirectory, profileDirectory              string
+	machines                                                harness.MachineGroup
+	fleet                                                   workload.Fleet
+	tabletCount, documentCount, offlineEditCount            int
+	editsPerSecond, writesPerSecond                         float64
+	editDuration, reconnectDuration, burstDuration, timeout time.Duration
+	siteDirectory, profileDirectory                         string
 }
 
 // Command runs the benchmark.
@@ -49,6 +49,7 @@ func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 	flags.Float64Var(&s.writesPerSecond, "writes", 50, "interactive writes per second on each hub during the reconnect")
 	flags.DurationVar(&s.editDuration, "duration", 10*time.Second, "length of each period of edits")
 	flags.DurationVar(&s.reconnectDuration, "reconnect", 6*time.Second, "time in which all tablets reconnect")
+	flags.DurationVar(&s.burstDuration, "burst", 0, "if not 0, half of the crews then reconnect again within this time, while the others edit")
 	flags.DurationVar(&s.timeout, "timeout", 5*time.Minute, "time after which a tablet that has not caught up fails the run")
 	flags.Uint64Var(&s.fleet.Seed, "seed", 1, "seed of the workload")
 	flags.StringVar(&s.siteDirectory, "site-directory", "", "parent of the data of tablets and depots, to keep it off the hubs' disk (default: -directory)")

@@ -123,18 +123,18 @@ func (h *hubs) readLiveMemory(ctx context.Context, profilePath string) (hubMetri
 }
 
 // writeInteractively creates documents that no tablet reads at one hub, open loop, and returns the latency of each write.
-func writeInteractively(ctx context.Context, s *settings, hub *harness.Node) (latencies []time.Duration, err error) {
+func writeInteractively(ctx context.Context, s *settings, hub *harness.Node, duration time.Duration) (latencies []time.Duration, err error) {
 	var writes sync.WaitGroup
 	var mutex sync.Mutex
 	startTime := time.Now()
-	for index := range int(s.writesPerSecond * s.reconnectDuration.Seconds()) {
+	for index := range int(s.writesPerSecond * duration.Seconds()) {
 		dueTime := startTime.Add(time.Duration(float64(index) / s.writesPerSecond * float64(time.Second)))
 		if harness.Sleep(ctx, time.Until(dueTime)) != nil {
 			break
 		}
 		writes.Go(func() {
 			body := workload.AppendBody(nil, s.fleet.Seed, uint64(index), 0, []string{"reports"})
-			_, writeError := hub.Send(ctx, http.MethodPut, fmt.Sprintf("/%s/report-%s-%d", harness.DatabaseName, hub.Name, index), body)
+			_, writeError := hub.Send(ctx, http.MethodPut, fmt.Sprintf("/%s/report-%s-%d", harness.DatabaseName, hub.Name, dueTime.UnixNano()), body)
 			mutex.Lock()
 			defer mutex.Unlock()
 			latencies = append(latencies, time.Since(dueTime))

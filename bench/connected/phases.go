@@ -42,9 +42,9 @@ func (r *run) runPhases(ctx context.Context) error {
 		func(ctx context.Context) error { return r.measureEdits(ctx, "connected", r.hubs.nodes) },
 		r.measureMemory,
 		func(ctx context.Context) error {
-			return r.sites.writeOffline(ctx, r.offlineEditCount*workload.TabletsPerCrew)
+			return r.measureReconnect(ctx, "reconnect", r.sites.crews, r.reconnectDuration)
 		},
-		r.measureReconnect,
+		r.measureBurst,
 		r.measureFailover,
 		func(ctx context.Context) error { return r.measureEdits(ctx, "one-hub", r.hubs.nodes[1:]) },
 		r.restartHub,
@@ -91,6 +91,9 @@ func (r *run) printLatencies(label string, durations []time.Duration) error {
 
 // runEdits edits for duration and then until isDone, and prints the latency and what hubs spent meanwhile.
 func (r *run) runEdits(ctx context.Context, name string, hubs []*harness.Node, duration time.Duration, isDone func() bool) error {
+	if r.machines.Index != 0 {
+		hubs = nil // Only machine 0 prints what they spent.
+	}
 	initial, err := readMetrics(ctx, hubs)
 	if err := errors.Join(err, r.machines.WaitForAll()); err != nil {
 		return err
@@ -126,7 +129,8 @@ func (r *run) measureEdits(ctx context.Context, name string, hubs []*harness.Nod
 	return r.runEdits(ctx, name, hubs, r.editDuration, func() bool { return true })
 }
 
-// measureMemory compares the hubs' live heap and stacks with and without the connections, which it closes.
+// measureMemory compares the hubs' live heap with and without the connections, which it closes. It charges them
+// all stacks, because the runtime keeps those of ended goroutines for a while.
 func (r *run) measureMemory(ctx context.Context) error {
 	readMemory := func(profileName string) (metrics hubMetrics, err error) {
 		profilePath := ""
@@ -139,36 +143,52 @@ func (r *run) measureMemory(ctx context.Context) error {
 		return metrics, errors.Join(err, r.machines.WaitForAll())
 	}
 	connected, err := readMemory("heap-connected.pprof")
-	if err := errors.Join(err, r.sites.disconnectAll()); err != nil {
+	if err := errors.Join(err, stopLinks(r.sites.replicas)); err != nil {
 		return err
 	}
 	disconnected, err := readMemory("heap-disconnected.pprof")
 	held := connected.subtract(disconnected)
 	count := held["coppice_sync_sessions"]
-	heap, stacks := held["go_memstats_heap_alloc_bytes"]/count/1024, held["go_memstats_stack_inuse_bytes"]/count/1024
+	heap, stacks := held["go_memstats_heap_alloc_bytes"]/count/1024, connected["go_memstats_stack_inuse_bytes"]/count/1024
 	r.machines.Printf("%-26s %.1f KiB (heap %.1f, stacks %.1f) and %.1f goroutines for each of %.0f\n", "idle connection", heap+stacks, heap, stacks, held["go_goroutines"]/count, count)
 	return err
 }
 
-// measureReconnect also times the edits of those that are back already, and interactive writes.
-func (r *run) measureReconnect(ctx context.Context) error {
+// measureBurst overloads the hubs with every second crew.
+func (r *run) measureBurst(ctx context.Context) (err error) {
+	if r.burstDuration == 0 {
+		return nil
+	}
+	crews := slices.DeleteFunc(slices.Clone(r.sites.crews), func(c *crew) bool { return c.Index%2 == 0 })
+	for _, c := range crews {
+		err = errors.Join(err, stopLinks(c.replicas[:depotSlot]))
+	}
+	return errors.Join(err, r.measureReconnect(ctx, "burst", crews, r.burstDuration))
+}
+
+// measureReconnect gives the tablets of crews their offline edits, and starts the stopped links within duration.
+// It also times the edits of those that have caught up, and interactive writes.
+func (r *run) measureReconnect(ctx context.Context, name string, crews []*crew, duration time.Duration) error {
+	if err := errors.Join(writeOffline(ctx, crews, r.offlineEditCount*workload.TabletsPerCrew), r.machines.WaitForAll()); err != nil {
+		return err
+	}
 	var writers errgroup.Group
 	var writeLatencies [hubCount][]time.Duration
 	for index, hub := range r.hubs.nodes {
 		if r.machines.Index == len(r.machines.Addresses)-1 || r.machines.IsSingle() {
 			writers.Go(func() (err error) {
-				writeLatencies[index], err = writeInteractively(ctx, r.settings, hub)
+				writeLatencies[index], err = writeInteractively(ctx, r.settings, hub, duration)
 				return err
 			})
 		}
 	}
 	catchUps := new(samples)
-	r.sites.connectAll(ctx, r.reconnectDuration, catchUps)
-	err := r.runEdits(ctx, "reconnect", r.hubs.nodes, r.reconnectDuration, func() bool { return r.sites.hasEveryoneCaughtUp(0) })
+	r.sites.connectAll(ctx, duration, catchUps)
+	err := r.runEdits(ctx, name, r.hubs.nodes, duration, func() bool { return r.sites.hasEveryoneCaughtUp(0) })
 	if err := errors.Join(err, writers.Wait()); err != nil {
 		return err
 	}
-	return errors.Join(r.printLatencies("reconnect: catch-up", catchUps.durations), r.printLatencies("reconnect: PUT", slices.Concat(writeLatencies[:]...)))
+	return errors.Join(r.printLatencies(name+": catch-up", catchUps.durations), r.printLatencies(name+": PUT", slices.Concat(writeLatencies[:]...)))
 }
 
 // measureFailover kills the first hub. The edits that only it has received wait on their tablets.

@@ -27,6 +27,9 @@ type replica struct {
 	handle         *store.Handle
 	engine         *replicate.Engine
 
+	// stopLink returns once runLink has. It is nil while that is not running.
+	stopLink func() error
+
 	uploadedSequence atomic.Uint64
 	// hasCaughtUp lasts from the first catch-up of runLink until that returns.
 	hasCaughtUp atomic.Bool

@@ -43,8 +43,8 @@ type sites struct {
 	failureMutex  sync.Mutex
 	failureCounts map[string]int
 
-	feeds, links         errgroup.Group
-	stopFeeds, stopLinks context.CancelFunc
+	feeds     errgroup.Group
+	stopFeeds context.CancelFunc
 }
 
 type failovers struct {
@@ -77,7 +77,7 @@ func (s *sites) open(ctx context.Context, settings *settings, h *hubs) error {
 	for _, r := range s.replicas {
 		s.feeds.Go(func() error { return r.followFeed(ctx) })
 	}
-	return s.writeOffline(ctx, s.documentCount)
+	return writeOffline(ctx, s.crews, s.documentCount)
 }
 
 // addSite puts one tablet of each crew on the other hub, so that a fifth of the deliveries cross both.
@@ -128,9 +128,9 @@ func (s *sites) createDatabases(ctx context.Context) error {
 	})
 }
 
-// writeOffline edits the first documentCount documents of each crew.
-func (s *sites) writeOffline(ctx context.Context, documentCount int) error {
-	return harness.RunParallel(ctx, s.crews, func(_ context.Context, c *crew) (err error) {
+// writeOffline edits the first documentCount documents of each of crews.
+func writeOffline(ctx context.Context, crews []*crew, documentCount int) error {
+	return harness.RunParallel(ctx, crews, func(_ context.Context, c *crew) (err error) {
 		for index := 0; index < documentCount && err == nil; index++ {
 			err = c.writeEdit(index, time.Time{}, nil)
 		}
@@ -138,13 +138,21 @@ func (s *sites) writeOffline(ctx context.Context, documentCount int) error {
 	})
 }
 
-// connectAll starts each link at a random time within duration, and times the first catch-up of each tablet from then.
+// connectAll starts each link that is stopped at a random time within duration, and times the first catch-up of each tablet from then.
 func (s *sites) connectAll(ctx context.Context, duration time.Duration, catchUps *samples) {
-	ctx, s.stopLinks = context.WithCancel(ctx)
 	startTime := time.Now()
 	for _, r := range s.replicas {
+		if r.stopLink != nil {
+			continue
+		}
+		var link errgroup.Group
+		ctx, cancel := context.WithCancel(ctx)
+		r.stopLink = func() error {
+			cancel()
+			return link.Wait()
+		}
 		dueTime := startTime.Add(time.Duration(s.random.Float64() * float64(duration)))
-		s.links.Go(func() error {
+		link.Go(func() error {
 			if harness.Sleep(ctx, time.Until(dueTime)) != nil {
 				return nil //nolint:nilerr // The link was stopped before its start.
 			}
@@ -179,11 +187,15 @@ func (s *sites) takeFailures() (counts map[string]int) {
 	return counts
 }
 
-func (s *sites) disconnectAll() error {
-	if s.stopLinks != nil {
-		s.stopLinks()
+func stopLinks(replicas []*replica) error {
+	var stopping errgroup.Group
+	for _, r := range replicas {
+		if r.stopLink != nil {
+			stopping.Go(r.stopLink)
+			r.stopLink = nil
+		}
 	}
-	return s.links.Wait()
+	return stopping.Wait()
 }
 
 // editUntil makes this machine's share of the edits, open loop, until isDone. A crew is drawn uniformly, and a document
@@ -221,7 +233,7 @@ func (s *sites) waitUntilDelivered(ctx context.Context) error {
 }
 
 func (s *sites) close() error {
-	err := s.disconnectAll()
+	err := stopLinks(s.replicas)
 	if s.stopFeeds != nil {
 		s.stopFeeds()
 	}
