@@ -40,7 +40,7 @@ func computeTrailerOffset(length int64) int64 {
 }
 
 // readFull fills buffer from file at offset. A short file is corruption.
-func readFull(file vfs.File, buffer []byte, offset int64) error {
+func readFull(file io.ReaderAt, buffer []byte, offset int64) error {
 	count, err := file.ReadAt(buffer, offset)
 	if count == len(buffer) {
 		return nil
@@ -53,7 +53,7 @@ func readFull(file vfs.File, buffer []byte, offset int64) error {
 
 // readChunk returns the verified content of chunk index of a blob of the given
 // length. The result aliases buffer.
-func readChunk(file vfs.File, buffer []byte, index, length int64) ([]byte, error) {
+func readChunk(file io.ReaderAt, buffer []byte, index, length int64) ([]byte, error) {
 	size := min(chunkBytes, length-index*chunkBytes)
 	stored := buffer[:size+checksumBytes]
 	if err := readFull(file, stored, index*storedChunkBytes); err != nil {
@@ -79,7 +79,7 @@ func findIntactPrefix(index int64, stored []byte) (content []byte) {
 }
 
 // copyChunks writes the verified content of the chunks of file to destination.
-func copyChunks(destination io.Writer, file vfs.File, length int64) error {
+func copyChunks(destination io.Writer, file io.ReaderAt, length int64) error {
 	buffer := newChunkBuffer(length)
 	for index := int64(0); index*chunkBytes < length; index++ {
 		content, err := readChunk(file, buffer, index, length)

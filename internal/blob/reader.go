@@ -19,44 +19,93 @@ type Reader struct {
 }
 
 // Close releases the file.
-func (r *Reader) Close() error { return r.source.file.Close() }
+func (r *Reader) Close() error {
+	r.source.mutex.Lock()
+	defer r.source.mutex.Unlock()
+	defer r.source.release()
+	return r.source.file.Close()
+}
+
+// A contentFile has the bytes of a blob file: it is that file, or an object.
+type contentFile interface {
+	io.ReaderAt
+	io.Closer
+}
+
+var errQuarantined = fmt.Errorf("%w: the file is quarantined", ErrCorruption)
 
 // Open returns a reader of the blob. When Open or a read detects corruption that repairFile cannot
 // correct, the file is quarantined: Pin then reports it absent, so a peer's copy can replace it.
 func (s *Store) Open(sha [32]byte) (*Reader, error) {
-	source := &chunkReader{store: s, sha: sha, cachedIndex: -1}
-	shard := &s.shards[sha[0]]
-	shard.mutex.Lock()
-	source.generation = shard.generation
-	shard.mutex.Unlock()
-	var err error
-	if source.file, source.length, err = s.openFile(sha); errors.Is(err, ErrCorruption) && s.repairFile(sha) {
-		source.file, source.length, err = s.openFile(sha)
+	source := &chunkReader{store: s, sha: sha, cachedIndex: -1, release: s.protectObject(sha)}
+	err := source.openContent()
+	if errors.Is(err, errQuarantined) {
+		if err = s.reinstateReference(sha); err == nil {
+			err = source.openContent()
+		}
+	} else if errors.Is(err, ErrCorruption) && s.repairFile(sha) {
+		err = source.openContent()
 	}
 	if err != nil {
+		defer source.release()
 		return nil, source.wrapError(err)
 	}
 	source.buffer = newChunkBuffer(source.length)
 	return &Reader{SectionReader: io.NewSectionReader(source, 0, source.length), source: source}, nil
 }
 
-func (s *Store) openFile(sha [32]byte) (vfs.File, int64, error) {
+// protectObject is Protect for a reader. An open local file survives its removal, but an object does not.
+func (s *Store) protectObject(sha [32]byte) (release func()) {
+	if s.bucket == nil {
+		return func() {}
+	}
+	return s.Protect(sha)
+}
+
+func (r *chunkReader) openContent() (err error) {
+	shard := &r.store.shards[r.sha[0]]
+	shard.mutex.Lock()
+	r.generation = shard.generation
+	shard.mutex.Unlock()
+	r.file, r.length, err = r.store.openContent(r.sha)
+	return err
+}
+
+func (s *Store) openContent(sha [32]byte) (contentFile, int64, error) {
+	file, length, reference, err := s.openFile(sha)
+	if reference == nil {
+		return file, length, err
+	}
+	_ = file.Close()
+	object, err := s.openObject(reference)
+	return object, length, err
+}
+
+// openFile also returns the reference, if the file is one.
+func (s *Store) openFile(sha [32]byte) (vfs.File, int64, *Reference, error) {
 	path := s.getBlobPath(sha)
 	file, err := s.fs.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err := s.fs.Stat(path + quarantineSuffix); err == nil {
-			return nil, 0, fmt.Errorf("%w: the file is quarantined", ErrCorruption)
+			return nil, 0, nil, errQuarantined
 		}
-		return nil, 0, ErrNotFound
+		return nil, 0, nil, ErrNotFound
 	}
 	if err != nil {
-		return nil, 0, err
+		return nil, 0, nil, err
 	}
 	length, err := readTrailer(file, sha)
-	if err != nil {
-		return nil, 0, errors.Join(err, file.Close())
+	if errors.Is(err, ErrCorruption) {
+		if reference, readError := readReference(file); readError != nil {
+			err = readError
+		} else if reference != nil && reference.SHA256 == sha {
+			return file, reference.Length, reference, nil
+		}
 	}
-	return file, length, nil
+	if err != nil {
+		return nil, 0, nil, errors.Join(err, file.Close())
+	}
+	return file, length, nil, nil
 }
 
 // Verify checks the blob's checksums and its SHA-256. It changes no file.
@@ -64,19 +113,28 @@ func (s *Store) Verify(sha [32]byte) (Info, error) { return s.CopyTo(io.Discard,
 
 // CopyTo writes the blob's content to destination and verifies it as Verify does.
 func (s *Store) CopyTo(destination io.Writer, sha [32]byte) (Info, error) {
-	file, length, err := s.openFile(sha)
+	defer s.protectObject(sha)()
+	file, length, err := s.openContent(sha)
+	info := Info{SHA256: sha, Length: length}
+	if err == nil {
+		err = copyVerified(destination, file, info)
+		_ = file.Close()
+	}
 	if err != nil {
 		return Info{}, fmt.Errorf("read blob %x: %w", sha, err)
 	}
-	defer func() { _ = file.Close() }()
+	return info, nil
+}
+
+func copyVerified(destination io.Writer, file io.ReaderAt, info Info) error {
 	hash := sha256.New()
-	if err := copyChunks(io.MultiWriter(hash, destination), file, length); err != nil {
-		return Info{}, fmt.Errorf("read blob %x: %w", sha, err)
+	if err := copyChunks(io.MultiWriter(hash, destination), file, info.Length); err != nil {
+		return err
 	}
-	if actual := [32]byte(hash.Sum(nil)); actual != sha {
-		return Info{}, fmt.Errorf("read blob %x: %w: content has SHA-256 %x", sha, ErrCorruption, actual)
+	if actual := [32]byte(hash.Sum(nil)); actual != info.SHA256 {
+		return fmt.Errorf("%w: content has SHA-256 %x", ErrCorruption, actual)
 	}
-	return Info{SHA256: sha, Length: length}, nil
+	return nil
 }
 
 // chunkReader serves ReadAt from a one-chunk cache.
@@ -84,8 +142,9 @@ type chunkReader struct {
 	store      *Store
 	sha        [32]byte
 	generation uint64 // of the shard, before the file was opened
-	file       vfs.File
+	file       contentFile
 	length     int64
+	release    func()
 
 	mutex       sync.Mutex
 	buffer      []byte

@@ -22,12 +22,15 @@ func (s *Store) Remove(sha [32]byte, isGarbage func() (bool, error)) (isRemoved 
 	if isRemoved, err = isGarbage(); err != nil || !isRemoved {
 		return false, err
 	}
-	path := s.getBlobPath(sha)
 	defer shard.hasUnsyncedRemoval.Store(true)
-	if err := errors.Join(ignoreNotExist(s.fs.Remove(path)), ignoreNotExist(s.fs.Remove(path+quarantineSuffix))); err != nil {
+	if err := s.removeFiles(sha); err != nil {
 		return false, fmt.Errorf("remove blob %x: %w", sha, err)
 	}
 	return true, nil
+}
+
+func (s *Store) removeFiles(sha [32]byte) error {
+	return errors.Join(s.removeFile(s.getBlobPath(sha), sha), s.removeFile(s.getBlobPath(sha)+quarantineSuffix, sha))
 }
 
 // IsAbsent reports whether the blob certainly has no file. It takes no lock.

@@ -4,6 +4,9 @@
 // reports it. The caller holds the returned pin until the document that
 // references the blob has been written. The package knows nothing of references
 // or of free space: a Ledger tracks both, and decides what to remove.
+//
+// With a Bucket, the bytes of a new file go to an object, and a small reference file takes its
+// place. So only reading and storing content need the network, and no lock is held across it.
 package blob
 
 import (
@@ -72,6 +75,7 @@ type Store struct {
 	fs        vfs.FS
 	directory string
 	ledger    Ledger
+	bucket    *Bucket // may be nil
 
 	temporaryCount atomic.Uint64
 	incomingBytes  atomic.Int64
@@ -106,6 +110,9 @@ func Open(fs vfs.FS, directory string, ledger Ledger) (*Store, error) {
 // Put stores the content of source durably and pins it until release is called.
 // It replaces an existing copy, which repairs a damaged one.
 func (s *Store) Put(source io.Reader) (info Info, release func(), err error) {
+	if err := s.bucket.CheckAvailable(); err != nil {
+		return Info{}, nil, fmt.Errorf("store blob: %w", err)
+	}
 	file, err := s.createTemporaryFile()
 	if err != nil {
 		return Info{}, nil, fmt.Errorf("store blob: %w", err)
@@ -143,7 +150,7 @@ func (s *Store) Pin(sha [32]byte) (info Info, release func(), ok bool) {
 	shard := &s.shards[sha[0]]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	file, length, err := s.openFile(sha)
+	file, length, _, err := s.openFile(sha)
 	if err != nil {
 		return Info{}, nil, false
 	}
@@ -158,11 +165,10 @@ func (s *Store) Pin(sha [32]byte) (info Info, release func(), ok bool) {
 // publish closes a finished file, makes it durable under its content address and pins it.
 func (s *Store) publish(file *incomingFile, info Info) (release func(), err error) {
 	release = s.Protect(info.SHA256)
-	// The two fsyncs overlap, so that of the ledger adds no latency.
-	var recording errgroup.Group
-	recording.Go(func() error { return s.ledger.RecordBlob(info.SHA256, computeTrailerOffset(info.Length)+trailerBytes) })
-	if err = errors.Join(file.Sync(), file.Close(), recording.Wait()); err == nil {
-		err = s.renameDurably(file.path, info.SHA256)
+	if s.bucket != nil {
+		err = errors.Join(s.uploadObject(file, info), file.Close())
+	} else {
+		err = s.publishFile(file, info)
 	}
 	if err != nil {
 		release()
@@ -171,11 +177,24 @@ func (s *Store) publish(file *incomingFile, info Info) (release func(), err erro
 	return release, nil
 }
 
+func (s *Store) publishFile(file *incomingFile, info Info) error {
+	// The two fsyncs overlap, so that of the ledger adds no latency.
+	var recording errgroup.Group
+	recording.Go(func() error { return s.ledger.RecordBlob(info.SHA256, computeTrailerOffset(info.Length)+trailerBytes) })
+	if err := errors.Join(file.Sync(), file.Close(), recording.Wait()); err != nil {
+		return err
+	}
+	return s.renameDurably(file.path, info.SHA256)
+}
+
 func (s *Store) renameDurably(path string, sha [32]byte) error {
 	shard := &s.shards[sha[0]]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if err := s.fs.MkdirAll(s.getShardPath(sha[0]), 0o700); err != nil {
+		return err
+	}
+	if err := s.retireReplaced(sha); err != nil {
 		return err
 	}
 	shard.generation++

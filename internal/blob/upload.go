@@ -127,8 +127,8 @@ func (u *Upload) Commit() (release func(), err error) {
 		err = errors.Join(u.err, fmt.Errorf("received %d of %d bytes", u.Offset(), u.partial.Length), u.Close())
 		return nil, fmt.Errorf("commit blob %x: %w", u.partial.SHA256, err)
 	}
-	// After a failed sync the cached pages prove nothing about the disk, so the file is never kept.
-	defer u.file.release(false)
+	// After a failed sync the cached pages prove nothing about the disk, so only a failure of the object store keeps the file.
+	defer func() { u.file.release(errors.Is(err, ErrUnavailable)) }()
 	u.isClosed, u.err = true, fs.ErrClosed
 	if err := u.finishFile(); err != nil {
 		return nil, fmt.Errorf("commit blob %x: %w", u.partial.SHA256, errors.Join(err, u.file.Close()))

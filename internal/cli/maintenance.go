@@ -11,15 +11,19 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/httpapi"
+	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
 )
 
 const pollInterval = 100 * time.Millisecond
 
 func newBackupCommand(g *globalOptions) *cobra.Command {
-	return g.newClientCommand(&cobra.Command{
+	var hasReferences bool
+	command := g.newClientCommand(&cobra.Command{
 		Use:     "backup FILE",
 		GroupID: groupOperate,
 		Short:   "Save a consistent copy of a running node",
@@ -29,37 +33,71 @@ FILE must not exist, and appears only when it is complete. "-" is standard outpu
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, c *client.Client, arguments []string) error {
 		var byteCount int64
-		err := writeOutput(g.command, arguments[0], func(w io.Writer) (err error) {
-			byteCount, err = download(ctx, c, "/_backup", w)
+		path, holdName := "/_backup", ""
+		if hasReferences {
+			path += "?object_references=true"
+		}
+		err := writeOutput(g.command, arguments[0], func(w io.Writer) error {
+			response, err := c.Do(ctx, http.MethodGet, path, "", nil)
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			holdName = response.Header.Get(httpapi.HoldHeader)
+			byteCount, err = io.Copy(w, response.Body)
 			return err
 		})
 		// A response that has begun cannot carry the cause of its failure.
-		var server damageStatus
+		var server struct {
+			damageStatus
+			ObjectStorage node.ObjectStorageStatus `json:"object_storage"`
+		}
 		isTruncated := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 		if isTruncated && c.DoJSON(ctx, http.MethodGet, "/_status", nil, &server) == nil && server.Damage != nil {
 			return fmt.Errorf("the backup failed after %d bytes, and the server reports damaged storage (%s); repeat it once the server has repaired that", byteCount, server.Damage)
 		}
-		if err != nil || arguments[0] == "-" {
+		if isTruncated && server.ObjectStorage.Error != "" {
+			return newExitError(exitUnavailable, "the backup failed after %d bytes: %s", byteCount, server.ObjectStorage.Error)
+		} else if err != nil {
 			return err
 		}
-		return g.printResult(g.command, map[string]any{"file": arguments[0], "bytes": byteCount}, func(w io.Writer) {
+		result := map[string]any{"file": arguments[0], "bytes": byteCount}
+		if holdName != "" {
+			result["hold"] = holdName
+			g.command.PrintErrf("coppice: the bucket keeps this backup's objects until 'coppice objects release %s'\n", holdName)
+		}
+		if arguments[0] == "-" {
+			return nil
+		}
+		return g.printResult(g.command, result, func(w io.Writer) {
 			fmt.Fprintf(w, "Wrote %s to %s.\n", formatBytes(byteCount), arguments[0])
 		})
 	})
+	command.Flags().BoolVar(&hasReferences, "object-references", false, "refer to the attachments in object storage and hold them there, instead of copying them")
+	return command
 }
 
 // newOfflineCommand completes command with the flags that select a data directory and a RunE that calls run.
 func (g *globalOptions) newOfflineCommand(command *cobra.Command, run func(options store.Options, arguments []string) error) *cobra.Command {
-	config.AddFlags(command.Flags(), "data")
+	config.AddFlags(command.Flags(), "data", "object_storage")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		settings, err := g.loadConfig()
 		if err != nil {
 			return err
 		}
-		err = run(store.Options{Directory: settings.Data, ObserveMigration: g.reportMigration}, arguments)
+		if err := settings.ValidateObjectStorage(); err != nil {
+			return err
+		}
+		objects, err := settings.ObjectStorage.NewClient()
+		if err != nil {
+			return err
+		}
+		err = run(store.Options{Directory: settings.Data, Objects: objects, ObserveMigration: g.reportMigration}, arguments)
 		switch {
 		case errors.Is(err, store.ErrCorruption):
 			return &exitError{exitCorruption, err}
+		case errors.Is(err, blob.ErrUnavailable):
+			return &exitError{exitUnavailable, err}
 		case errors.Is(err, store.ErrInvalidArgument):
 			return &exitError{exitUsage, err}
 		}

@@ -74,17 +74,24 @@ func newStatusCommand(g *globalOptions) *cobra.Command {
 		}
 		var server struct {
 			damageStatus
-			Auth     *node.AuthStatus `json:"auth"`
-			DiskFull bool             `json:"disk_full"`
+			Auth          *node.AuthStatus          `json:"auth"`
+			DiskFull      bool                      `json:"disk_full"`
+			ObjectStorage *node.ObjectStorageStatus `json:"object_storage"`
 		}
 		if err := c.DoJSON(ctx, http.MethodGet, "/_status", nil, &server); err != nil {
 			return err
 		}
 		result := map[string]any{"url": c.URL(), "databases": statuses, "damage": server.Damage, "auth": server.Auth, "disk_full": server.DiskFull}
+		if server.ObjectStorage != nil {
+			result["object_storage"] = server.ObjectStorage
+		}
 		return g.printResult(g.command, result, func(w io.Writer) {
 			fmt.Fprintf(w, "Server %s\n", c.URL())
 			if server.DiskFull {
 				fmt.Fprintln(w, "The disk is full: writes are refused until space is freed.")
+			}
+			if objects := server.ObjectStorage; objects != nil {
+				fmt.Fprintf(w, "Object storage, as uploader %s: %s\n", objects.Uploader, cmp.Or(objects.Error, "available"))
 			}
 			printDamage(w, server.Damage)
 			printAuthStatus(w, server.Auth)

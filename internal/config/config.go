@@ -11,16 +11,17 @@ import (
 
 // Config holds every setting of a node. docs/configuration.md describes the keys.
 type Config struct {
-	Data    string  `toml:"data"`
-	Listen  string  `toml:"listen"`
-	Name    string  `toml:"name,omitempty"`
-	Role    string  `toml:"role"`
-	Admin   Admin   `toml:"admin"`
-	TLS     TLS     `toml:"tls,omitempty"`
-	HTTP    HTTP    `toml:"http"`
-	Storage Storage `toml:"storage,omitempty"`
-	Log     Log     `toml:"log"`
-	Links   []Link  `toml:"link,omitempty"`
+	Data          string        `toml:"data"`
+	Listen        string        `toml:"listen"`
+	Name          string        `toml:"name,omitempty"`
+	Role          string        `toml:"role"`
+	Admin         Admin         `toml:"admin"`
+	TLS           TLS           `toml:"tls,omitempty"`
+	HTTP          HTTP          `toml:"http"`
+	Storage       Storage       `toml:"storage,omitempty"`
+	ObjectStorage ObjectStorage `toml:"object_storage,omitempty"`
+	Log           Log           `toml:"log"`
+	Links         []Link        `toml:"link,omitempty"`
 }
 
 // Admin is the built-in administrator account.

@@ -48,7 +48,7 @@ func (c *Config) readFile(path string) error {
 	if err := checkFileKeys(content); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	paths := []*string{&c.Data, &c.Admin.PasswordFile, &c.TLS.Certificate, &c.TLS.Key, &c.TLS.CAFile}
+	paths := []*string{&c.Data, &c.Admin.PasswordFile, &c.TLS.Certificate, &c.TLS.Key, &c.TLS.CAFile, &c.ObjectStorage.SecretKeyFile, &c.ObjectStorage.CAFile}
 	for index := range c.Links {
 		paths = append(paths, &c.Links[index].TokenFile)
 	}
@@ -65,6 +65,7 @@ func (c *Config) readFile(path string) error {
 func checkFileKeys(content []byte) error {
 	var file struct {
 		Admin, Storage map[string]any
+		ObjectStorage  map[string]any `toml:"object_storage"`
 		Link           []map[string]any
 	}
 	if err := toml.Unmarshal(content, &file); err != nil {
@@ -75,6 +76,9 @@ func checkFileKeys(content []byte) error {
 	}
 	if file.Admin["password"] != nil && file.Admin["password_file"] != nil {
 		return newError("admin.password_file", "not allowed with admin.password")
+	}
+	if file.ObjectStorage["secret_key"] != nil && file.ObjectStorage["secret_key_file"] != nil {
+		return newError("object_storage.secret_key_file", "not allowed with object_storage.secret_key")
 	}
 	for index, link := range file.Link {
 		if link["revs_limit"] == int64(0) {

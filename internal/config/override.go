@@ -33,6 +33,15 @@ func (c *Config) listSettings() []setting {
 		{"http.max_connections", "max-connections", &c.HTTP.MaxConnections, "limit on open client connections"},
 		{"storage.cache_mib", "cache-mib", &c.Storage.CacheMiB, "block cache size in MiB (default: by role)"},
 		{"storage.fingerprint_mib", "fingerprint-mib", &c.Storage.FingerprintMiB, "disk budget per database for fingerprints of pruned revisions, in MiB (default: by role)"},
+		{"object_storage.endpoint", "object-endpoint", &c.ObjectStorage.Endpoint, "`URL` of an S3-compatible server for a hub's attachments (default: the data directory)"},
+		{"object_storage.bucket", "object-bucket", &c.ObjectStorage.Bucket, "bucket for attachments"},
+		{"object_storage.prefix", "object-prefix", &c.ObjectStorage.Prefix, "prefix of all object names"},
+		{"object_storage.region", "object-region", &c.ObjectStorage.Region, "the bucket's region (default: from the endpoint, or us-east-1)"},
+		{"object_storage.access_key", "object-access-key", &c.ObjectStorage.AccessKey, "access key id"},
+		{"object_storage.secret_key_file", "object-secret-key-file", &c.ObjectStorage.SecretKeyFile, "`file` that holds the secret key"},
+		{"object_storage.secret_key", "", &c.ObjectStorage.SecretKey, ""},
+		{"object_storage.retention_days", "object-retention-days", &c.ObjectStorage.RetentionDays, "days for which an unused object stays, and so the age of the oldest restorable disk snapshot (default: 7)"},
+		{"object_storage.ca_file", "object-ca-file", &c.ObjectStorage.CAFile, "PEM `file` with the endpoint's certificate authorities (default: the system's)"},
 		{"log.level", "log-level", &c.Log.Level, "debug, info, warn or error"},
 		{"log.format", "log-format", &c.Log.Format, "text or json"},
 	}
@@ -52,12 +61,13 @@ func (l *Link) listSettings() []setting {
 	}
 }
 
-// AddFlags declares --config and the flags of the given keys, or of every key if none is given.
+// AddFlags declares --config and the flags of the given keys, or of every key if none is given. A section stands for its keys.
 func AddFlags(flags *pflag.FlagSet, keys ...string) {
 	flags.StringP("config", "c", "", "TOML configuration `file`")
 	defaults := Default()
 	for _, s := range append(defaults.listSettings(), new(Link).listSettings()...) {
-		if s.flag == "" || len(keys) > 0 && !slices.Contains(keys, s.key) {
+		section, _, _ := strings.Cut(s.key, ".")
+		if s.flag == "" || len(keys) > 0 && !slices.Contains(keys, s.key) && !slices.Contains(keys, section) {
 			continue
 		}
 		switch value := s.value.(type) {

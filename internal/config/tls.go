@@ -25,13 +25,15 @@ type Authorities []*x509.Certificate
 
 // LoadAuthorities reads the CA file, if there is one. Like CertPool.AppendCertsFromPEM, it skips
 // blocks that are not certificates.
-func (t *TLS) LoadAuthorities() (Authorities, error) {
-	if t.CAFile == "" {
+func (t *TLS) LoadAuthorities() (Authorities, error) { return loadAuthorities("tls.ca_file", t.CAFile) }
+
+func loadAuthorities(key, path string) (Authorities, error) {
+	if path == "" {
 		return nil, nil
 	}
-	content, err := readTextFile(t.CAFile)
+	content, err := readTextFile(path)
 	if err != nil {
-		return nil, newError("tls.ca_file", "%v", err)
+		return nil, newError(key, "%v", err)
 	}
 	var authorities Authorities
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
@@ -40,7 +42,7 @@ func (t *TLS) LoadAuthorities() (Authorities, error) {
 		}
 	}
 	if len(authorities) == 0 {
-		return nil, newError("tls.ca_file", "file %s holds no PEM certificate", t.CAFile)
+		return nil, newError(key, "file %s holds no PEM certificate", path)
 	}
 	return authorities, nil
 }

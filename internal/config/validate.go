@@ -50,6 +50,9 @@ func (c *Config) Validate() error {
 	if err := c.validateListen(); err != nil {
 		return err
 	}
+	if err := c.ValidateObjectStorage(); err != nil {
+		return err
+	}
 	for _, origin := range c.HTTP.CORSOrigins {
 		if !isOrigin(origin) {
 			return newError("http.cors_origins", "%q is not * or an origin as a browser sends it: scheme://host[:port] without a wildcard, path or default port", origin)

@@ -59,6 +59,8 @@ var errorResponses = []struct {
 	{edit.ErrDigestMismatch, apiError{http.StatusBadRequest, "content_md5_mismatch", ""}},
 	{edit.ErrValidationFunction, apiError{http.StatusNotImplemented, "not_implemented", ""}},
 	{node.ErrNotRefused, apiError{http.StatusNotFound, "not_found", ""}},
+	{blob.ErrUnavailable, apiError{http.StatusServiceUnavailable, "object_store_unavailable", ""}},
+	{blob.ErrHoldNotFound, apiError{http.StatusNotFound, "not_found", ""}},
 	{store.ErrNotFound, *errMissing},
 	{store.ErrConflict, apiError{http.StatusConflict, "conflict", "Document update conflict."}},
 	{store.ErrForbidden, apiError{http.StatusForbidden, "forbidden", ""}},

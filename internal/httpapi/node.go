@@ -106,20 +106,21 @@ func (h *nodeHandler) listActiveTasks() error {
 
 // nodeStatus is the body of GET /_status.
 type nodeStatus struct {
-	Name         string           `json:"name"`
-	Role         node.Role        `json:"role"`
-	Version      string           `json:"version"`
-	Online       bool             `json:"online"`
-	NotReady     string           `json:"not_ready,omitempty"`
-	DiskBytes    uint64           `json:"disk_bytes"`
-	DiskFull     bool             `json:"disk_full"`
-	StorageError string           `json:"storage_error,omitempty"`
-	Alarms       uint64           `json:"alarms"`
-	Corruptions  uint64           `json:"corruptions"`
-	Damage       *store.Damage    `json:"damage,omitzero"`
-	Warnings     []string         `json:"warnings,omitempty"`
-	Sync         node.Statistics  `json:"sync"`
-	Auth         *node.AuthStatus `json:"auth,omitzero"`
+	Name          string                    `json:"name"`
+	Role          node.Role                 `json:"role"`
+	Version       string                    `json:"version"`
+	Online        bool                      `json:"online"`
+	NotReady      string                    `json:"not_ready,omitempty"`
+	DiskBytes     uint64                    `json:"disk_bytes"`
+	DiskFull      bool                      `json:"disk_full"`
+	StorageError  string                    `json:"storage_error,omitempty"`
+	Alarms        uint64                    `json:"alarms"`
+	Corruptions   uint64                    `json:"corruptions"`
+	Damage        *store.Damage             `json:"damage,omitzero"`
+	Warnings      []string                  `json:"warnings,omitempty"`
+	Sync          node.Statistics           `json:"sync"`
+	Auth          *node.AuthStatus          `json:"auth,omitzero"`
+	ObjectStorage *node.ObjectStorageStatus `json:"object_storage,omitzero"`
 }
 
 func (h *nodeHandler) getStatus() error {
@@ -127,8 +128,9 @@ func (h *nodeHandler) getStatus() error {
 	status := nodeStatus{
 		Name: n.Name(), Role: n.Role(), Version: h.server.options.Version, Online: n.IsOnline(), Sync: n.Statistics(), Auth: n.AuthStatus(),
 		DiskBytes: storage.DiskBytes, DiskFull: storage.DiskFull, Alarms: storage.AlarmCount, Corruptions: storage.CorruptionCount,
-		Damage:   h.server.store.Damage(),
-		Warnings: n.ListWarnings(h.server.store.DatabaseNames()...),
+		Damage:        h.server.store.Damage(),
+		ObjectStorage: n.GetObjectStorageStatus(),
+		Warnings:      n.ListWarnings(h.server.store.DatabaseNames()...),
 	}
 	if err := n.CheckReady(""); err != nil {
 		status.NotReady = err.Error()
@@ -158,6 +160,11 @@ func (h *nodeHandler) getBackup() error {
 	}
 	ctx, cancel := h.bindContext()
 	defer cancel()
+	if h.getBooleanParameter("object_references", false) {
+		holdName := h.server.store.GenerateHoldName()
+		h.writer.Header().Set(HoldHeader, holdName)
+		return h.server.store.BackupReferences(ctx, &h.response, holdName)
+	}
 	return h.server.store.Backup(ctx, &h.response)
 }
 

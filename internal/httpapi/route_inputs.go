@@ -97,6 +97,7 @@ var couchDBInputs = map[string]routeInput{
 // routeInputs holds the input of each other route that has any. These routes refuse undeclared input.
 var routeInputs = map[string]routeInput{
 	"PUT /_online":             bodyInput,
+	"GET /_backup":             {parameters: parameterTypes{"object_references": booleanType}},
 	"GET /_debug/pprof/{path}": {parameters: parameterTypes{"seconds": integerType, "debug": integerType, "gc": integerType}},
 	"GET /_utils/api/{path}":   {parameters: parameterTypes{"database": textType, "state": textType, "search": textType, "skip": integerType}},
 

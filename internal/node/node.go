@@ -176,6 +176,7 @@ func startOnStore(options Options, s *store.Store) (*Node, error) {
 		NewAttestor: func(database *store.Database) replicate.Attestor { return clientAttestor{n, database} },
 	})
 	n.supervisor.Go(n.runFlushes)
+	n.startObjectStorage()
 	if err := errors.Join(n.replications.DeleteExpiredRelays(), n.startLinks()); err != nil {
 		n.stopTasks()
 		return nil, err

@@ -89,7 +89,7 @@ func (r *receiver) runStep(ctx context.Context) error {
 // isIdle tells that every source of waitForEvent is absent or wakes receiverWake, and that none is ready.
 func (r *receiver) isIdle() bool {
 	timer := cmp.Or(r.retries.space.pollTimer, r.retries.timer, r.acknowledger.reportTimer, r.fetches.busyTimer, r.downloads.getRestoreSignal(), r.flushTimer)
-	return timer == nil && r.merges.getOldestMergeDone() == nil && r.announcedCount.Load() == 0 && !notify.IsClosed(r.retries.lostAttachments)
+	return timer == nil && !r.fetches.hasBackgroundFetches() && r.merges.getOldestMergeDone() == nil && r.announcedCount.Load() == 0 && !notify.IsClosed(r.retries.lostAttachments)
 }
 
 func (r *receiver) release() {
@@ -185,6 +185,8 @@ func (r *receiver) waitForEvent(ctx context.Context) error {
 		r.retries.startRound(r.requests.retryCount > 0 || len(r.downloads.unrestoredIDs) > 0, r.downloads.isDownloading)
 	case <-r.acknowledger.reportTimer:
 		return r.acknowledger.repeatReport()
+	case f := <-r.fetches.completions:
+		r.fetches.finishBackgroundFetch(f)
 	case <-r.fetches.busyTimer:
 		r.fetches.requeueBusyFetches()
 	case <-r.downloads.getRestoreSignal():

@@ -33,9 +33,13 @@ type fetchQueue struct {
 	streams [protocol.StreamCount]struct {
 		queued []*fetch
 		active []*fetch // in the order of their replies
+		// backgroundCount counts the answered fetches that wait for another server. They stay in the window.
+		backgroundCount int
 	}
-	busy      []*fetch
-	busyTimer <-chan time.Time
+	// completions receives those fetches. It is nil until the first.
+	completions chan *fetch
+	busy        []*fetch
+	busyTimer   <-chan time.Time
 	// remainingBytes is the sum over all fetches.
 	receivedBytes, remainingBytes int64
 	// fetchedDownloads lists the downloads that have no fetch left.
@@ -91,7 +95,7 @@ func (q *fetchQueue) queueFetch(f *fetch, length int64) {
 func (q *fetchQueue) startFetches() error {
 	for index := range q.streams {
 		stream := &q.streams[index]
-		for len(stream.queued) > 0 && len(stream.active) < getFetchWindow(uint64(index)) && (!q.isResumed || measureFetches(stream.active) < resumedControlBytes) {
+		for len(stream.queued) > 0 && len(stream.active)+stream.backgroundCount < getFetchWindow(uint64(index)) && (!q.isResumed || measureFetches(stream.active) < resumedControlBytes) {
 			f := stream.queued[0]
 			stream.queued[0], stream.queued = nil, stream.queued[1:]
 			switch message := q.buildFetch(f); {
@@ -168,9 +172,54 @@ func (q *fetchQueue) handleChunk(ctx context.Context, chunk *protocol.Chunk) err
 		q.requeueFetch(f)
 		return nil
 	}
+	if f.upload != nil && f.failure == nil && !f.download.isRemoved {
+		if q.database.Blobs().HasBucket() {
+			q.startBackgroundFetch(ctx, f, f.commitUpload)
+			return nil
+		}
+		f.failure = f.commitUpload()
+	}
 	q.finishFetch(f)
 	q.requeueBusyFetches() // The finished fetch may be the one that made an attachment busy.
 	return nil
+}
+
+func (f *fetch) commitUpload() error {
+	release, err := f.upload.Commit()
+	if err == nil {
+		release() // The store keeps a download until its document is merged.
+	}
+	return err
+}
+
+// startBackgroundFetch completes f with work, which waits for another server, while documents continue to arrive.
+func (q *fetchQueue) startBackgroundFetch(ctx context.Context, f *fetch, work func() error) {
+	if q.completions == nil {
+		q.completions = make(chan *fetch)
+	}
+	q.streams[f.stream].backgroundCount++
+	go func() {
+		f.failure = work()
+		select {
+		case q.completions <- f:
+		case <-ctx.Done():
+		}
+	}()
+}
+
+func (q *fetchQueue) hasBackgroundFetches() bool {
+	for index := range q.streams {
+		if q.streams[index].backgroundCount > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (q *fetchQueue) finishBackgroundFetch(f *fetch) {
+	q.streams[f.stream].backgroundCount--
+	q.finishFetch(f)
+	q.requeueBusyFetches()
 }
 
 func (q *fetchQueue) storeChunk(ctx context.Context, f *fetch, chunk *protocol.Chunk) error {
@@ -185,14 +234,7 @@ func (q *fetchQueue) storeChunk(ctx context.Context, f *fetch, chunk *protocol.C
 	if _, err := f.upload.Write(chunk.Data); err != nil {
 		return err
 	}
-	if chunk.Last {
-		release, err := f.upload.Commit()
-		if err == nil {
-			release() // The store keeps a download until its document is merged.
-		}
-		return err
-	}
-	if time.Since(f.syncTime) < uploadSyncInterval {
+	if chunk.Last || time.Since(f.syncTime) < uploadSyncInterval {
 		return nil
 	}
 	f.syncTime = time.Now()

@@ -162,7 +162,7 @@ func (s *sender) sendBulk(ctx context.Context) (hasSent bool, err error) {
 	expectsDocuments := s.isResumed && s.connection.bytesWritten.Load() < startBytes && len(s.pages.unansweredPages) > 0 &&
 		s.writer.window.unconfirmedBytes >= s.getTransferLimits().receiptBytes
 	switch stream, hasFetches := s.fetches.selectStream(); {
-	case isOpen && len(s.fetches.streams[smallStream]) > 0:
+	case isOpen && s.fetches.isStreamReady(smallStream):
 		return true, s.fetches.sendChunk(ctx, smallStream)
 	case isOpen && hasFetches && (s.writer.chunkCredit >= 0 || !hasDocuments && !expectsDocuments):
 		return true, s.fetches.sendChunk(ctx, stream)
@@ -238,7 +238,7 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 	if s.pages.acknowledgement.PageCount < min(m.PageCount, s.pages.lastOfferingPage) && (s.canResume() || m.DeferredCount <= protocol.MaxStoredDeferred) {
 		s.hasAdvanced.Store(true)
 	}
-	if _, hasFetches := s.fetches.selectStream(); m.Settled && !hasFetches {
+	if m.Settled && !s.fetches.hasFetches() {
 		s.retention.releasePeerContent()
 	}
 	if m.Settled && s.feed.push != nil {

@@ -33,8 +33,10 @@ type fetchServer struct {
 type outgoingFetch struct {
 	*protocol.Fetch
 	// queuedBytes is its share of session.queuedBytes.
-	queuedBytes    int64
-	attachment     io.ReadSeekCloser
+	queuedBytes int64
+	attachment  io.ReadSeekCloser
+	// opening is set if the attachment's content comes over the network.
+	opening        *attachmentOpening
 	stagedTransfer *outgoingStagedTransfer
 	// leasedBlob, unless zero, is an attachment of the state that the peer is fetching.
 	leasedBlob [32]byte
@@ -54,13 +56,14 @@ func (s *fetchServer) handleFetch(m *protocol.Fetch) error {
 		f.leasedBlob, f.leaseTime = m.SHA256, time.Now()
 	}
 	s.streams[m.Stream] = append(s.streams[m.Stream], f)
+	s.startOpenings(m.Stream)
 	return nil
 }
 
-// selectStream returns the stream whose turn it is, or false if no fetch waits.
+// selectStream returns the stream whose turn it is, or false if none is ready.
 func (s *fetchServer) selectStream() (uint64, bool) {
 	for step := range uint64(protocol.StreamCount) {
-		if stream := (s.lastStream + 1 + step) % protocol.StreamCount; len(s.streams[stream]) > 0 {
+		if stream := (s.lastStream + 1 + step) % protocol.StreamCount; s.isStreamReady(stream) {
 			return stream, true
 		}
 	}
@@ -71,7 +74,7 @@ func (s *fetchServer) selectStream() (uint64, bool) {
 func (s *fetchServer) sendChunk(ctx context.Context, stream uint64) error {
 	f, chunk := s.streams[stream][0], &protocol.Chunk{Stream: stream}
 	var frame *protocol.Buffer
-	err := s.schedule(ctx, func() (err error) {
+	encodeChunk := func() (err error) {
 		buffer := s.engine.framer.GetBuffer()
 		defer s.engine.framer.PutBuffer(buffer)
 		if err := s.readChunk(f, chunk, buffer); err != nil {
@@ -79,7 +82,13 @@ func (s *fetchServer) sendChunk(ctx context.Context, stream uint64) error {
 		}
 		frame, err = s.connection.encodeFrame(chunk)
 		return err
-	})
+	}
+	var err error
+	if f.opening == nil {
+		err = s.schedule(ctx, encodeChunk)
+	} else {
+		err = encodeChunk() // A wait for the object store must not hold a slot that other sessions need.
+	}
 	// As in encodeDocuments, nothing that was read after a cancellation may be sent.
 	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 		return err
@@ -90,6 +99,7 @@ func (s *fetchServer) sendChunk(ctx context.Context, stream uint64) error {
 	}
 	if chunk.Last {
 		s.finishFetch(f)
+		s.startOpenings(stream)
 	}
 	if stream != smallStream {
 		s.lastStream, s.writer.chunkCredit = stream, max(0, s.writer.chunkCredit)-len(frame.Data)
@@ -129,7 +139,7 @@ func (s *fetchServer) readBodies(fetch *protocol.Fetch, buffer *protocol.Buffer,
 
 func (s *fetchServer) readAttachmentChunk(f *outgoingFetch, chunk *protocol.Chunk, buffer *protocol.Buffer) error {
 	if f.attachment == nil {
-		attachment, err := s.options.Handle.ServeAttachment(s.retention.getPeerGroup(), f.ID, f.SHA256)
+		attachment, err := s.openAttachment(f)
 		if err != nil {
 			return err
 		}
@@ -161,7 +171,9 @@ func (s *fetchServer) renewLease(f *outgoingFetch) {
 
 // finishFetch precedes the write of the last chunk of f.
 func (s *fetchServer) finishFetch(f *outgoingFetch) {
-	if f.attachment != nil {
+	if f.opening != nil {
+		f.opening.cancel()
+	} else if f.attachment != nil {
 		_ = f.attachment.Close()
 	}
 	if f.stagedTransfer != nil {
@@ -184,6 +196,11 @@ func (s *fetchServer) finishFetch(f *outgoingFetch) {
 // abandonFetches retains what the peer has begun to receive.
 func (s *fetchServer) abandonFetches() {
 	for _, fetches := range s.streams {
+		for _, f := range fetches {
+			if f.opening != nil {
+				f.opening.cancel()
+			}
+		}
 		if len(fetches) > 0 {
 			s.retention.retainStagedTransfer(fetches[0])
 			s.finishFetch(fetches[0])

@@ -150,6 +150,10 @@ func BuildNodeOptions(settings config.Config, clientConfig *tls.Config, logger *
 		SaveToken:          func(database, token string) error { return saveRenewedToken(settings.Links, database, token) },
 		Tuning:             replicate.Tuning{CountIdleProcessors: scheduler.CountIdleProcessors},
 	}
+	options.Store.ObjectRetention = settings.ObjectStorage.GetRetention()
+	if options.Store.Objects, err = settings.ObjectStorage.NewClient(); err != nil {
+		return options, err
+	}
 	for _, link := range settings.Links {
 		token, err := readLatestToken(link)
 		if err != nil {

@@ -23,9 +23,10 @@ import (
 const backupMagic = "coppice backup 1\n"
 
 const (
-	itemKey  = 'k' // key and value, each with a uvarint length
-	itemBlob = 'b' // uvarint keyspace, SHA-256, uvarint length, content
-	itemEnd  = 'e'
+	itemKey       = 'k' // key and value, each with a uvarint length
+	itemBlob      = 'b' // uvarint keyspace, SHA-256, uvarint length, content
+	itemReference = 'o' // uvarint keyspace, blob.Reference
+	itemEnd       = 'e'
 )
 
 const maxBackupFieldBytes = 1 << 31
@@ -34,6 +35,28 @@ const maxBackupFieldBytes = 1 << 31
 // The store stays online. A document or blob that fails verification fails the backup, which
 // then raises the alarm for every damaged document and starts its repair.
 func (s *Store) Backup(ctx context.Context, destination io.Writer) error {
+	return s.streamBackup(ctx, destination, "")
+}
+
+// BackupReferences is Backup, except that it names the objects of attachments and does not read them.
+// Before the backup is complete, a hold called holdName keeps them from deletion.
+func (s *Store) BackupReferences(ctx context.Context, destination io.Writer, holdName string) error {
+	if s.bucket == nil {
+		return ErrNoObjectStorage
+	}
+	if err := s.bucket.CheckAvailable(); err != nil {
+		return err
+	}
+	return s.streamBackup(ctx, destination, holdName)
+}
+
+// An objectHold collects the objects that a backup refers to. Without a name, the backup copies them.
+type objectHold struct {
+	name string
+	ids  []blob.ObjectID
+}
+
+func (s *Store) streamBackup(ctx context.Context, destination io.Writer, holdName string) error {
 	g, err := s.getCatalogSnapshot()
 	if err != nil {
 		return err
@@ -49,7 +72,7 @@ func (s *Store) Backup(ctx context.Context, destination io.Writer) error {
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
-		sink.CloseWithError(s.writeBackup(ctx, g.engine, sink))
+		sink.CloseWithError(s.writeBackup(ctx, g.engine, sink, &objectHold{name: holdName}))
 	}()
 	_, err = io.Copy(destination, source)
 	source.CloseWithError(err)
@@ -62,7 +85,7 @@ func (s *Store) Backup(ctx context.Context, destination io.Writer) error {
 	return err
 }
 
-func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer) error {
+func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer, hold *objectHold) error {
 	// Holding blobCollection shared keeps every blob of the snapshot on disk.
 	if err := s.blobCollection.Acquire(ctx, 1); err != nil {
 		return err
@@ -95,8 +118,13 @@ func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer) erro
 			return err
 		}
 		for _, d := range databases {
-			if err := snapshot.forDatabase(d).writeBlobs(ctx, encoder); err != nil {
+			if err := snapshot.forDatabase(d).writeBlobs(ctx, encoder, hold); err != nil {
 				return fmt.Errorf("database %q: %w", d.name, err)
+			}
+		}
+		if hold.name != "" {
+			if err := s.bucket.PutHold(ctx, hold.name, hold.ids); err != nil {
+				return err
 			}
 		}
 		if _, err := encoder.Write([]byte{itemEnd}); err != nil {
@@ -157,21 +185,36 @@ func (r *reader) forDatabase(d *Database) *reader {
 	return r
 }
 
-func (r *reader) writeBlobs(ctx context.Context, destination io.Writer) error {
+func (r *reader) writeBlobs(ctx context.Context, destination io.Writer, hold *objectHold) error {
 	lengths := make(map[[32]byte]int64)
 	if err := r.visitAttachments(ctx, func(a *revtree.Attachment) { lengths[a.SHA256] = a.Length }); err != nil {
 		return err
 	}
 	for _, sha := range slices.SortedFunc(maps.Keys(lengths), func(a, b [32]byte) int { return bytes.Compare(a[:], b[:]) }) {
-		item := append(binary.AppendUvarint([]byte{itemBlob}, uint64(r.database.space)), sha[:]...)
-		if _, err := destination.Write(binary.AppendUvarint(item, uint64(lengths[sha]))); err != nil {
-			return err
-		}
-		if _, err := r.database.blobs.CopyTo(destination, sha); err != nil {
+		if err := r.writeBlob(destination, sha, lengths[sha], hold); err != nil {
 			return fmt.Errorf("attachment %x: %w", sha, err)
 		}
 	}
 	return nil
+}
+
+func (r *reader) writeBlob(destination io.Writer, sha [32]byte, length int64, hold *objectHold) error {
+	d := r.database
+	if hold.name != "" {
+		if reference, err := d.blobs.FindReference(sha); err != nil {
+			return err
+		} else if reference != nil {
+			hold.ids = append(hold.ids, reference.ID)
+			_, err = destination.Write(append(binary.AppendUvarint([]byte{itemReference}, uint64(d.space)), reference.Encode()...))
+			return err
+		}
+	}
+	item := append(binary.AppendUvarint([]byte{itemBlob}, uint64(d.space)), sha[:]...)
+	if _, err := destination.Write(binary.AppendUvarint(item, uint64(length))); err != nil {
+		return err
+	}
+	_, err := d.blobs.CopyTo(destination, sha)
+	return err
 }
 
 // Restore creates a data directory from the output of Backup, and sets NeedsRecovery on each
@@ -181,6 +224,7 @@ func Restore(source io.Reader, options Options) error {
 	if err != nil {
 		return err
 	}
+	defer s.closeBucket()
 	// Blobs beside a replacement are the remains of an interrupted Restore.
 	names, err := s.options.FS.List(options.Directory)
 	if err != nil && !isNotExist(err) {
@@ -199,6 +243,11 @@ func Restore(source io.Reader, options Options) error {
 		return err
 	}
 	defer decompressor.Close()
+	if s.bucket != nil {
+		if err := s.bucket.SaveIdentity(); err != nil {
+			return kv.ClassifyError(err)
+		}
+	}
 	var sealedCatalogCopy []byte
 	if err := s.buildReplacement(func(loader *keyLoader) (err error) {
 		if err = errors.Join(s.restoreItems(bufio.NewReader(decompressor), loader), loader.flush()); err == nil {
@@ -229,6 +278,8 @@ func (s *Store) restoreItems(source *bufio.Reader, loader *keyLoader) error {
 			}
 		case itemType == itemBlob:
 			err = s.restoreBlob(source)
+		case itemType == itemReference:
+			err = s.restoreReference(source)
 		case itemType == itemEnd:
 			// Only reading to the end verifies the stream's checksum.
 			if _, err = source.ReadByte(); errors.Is(err, io.EOF) {
@@ -294,7 +345,7 @@ func (s *Store) restoreBlob(source *bufio.Reader) error {
 		return err
 	}
 	info, release, err := blobs.Put(io.LimitReader(source, int64(min(length, blob.MaxLength))))
-	if errors.Is(err, kv.ErrSystemDiskFull) {
+	if errors.Is(err, kv.ErrSystemDiskFull) || errors.Is(err, blob.ErrUnavailable) {
 		return kv.ClassifyError(err)
 	} else if err != nil {
 		return err
@@ -304,4 +355,19 @@ func (s *Store) restoreBlob(source *bufio.Reader) error {
 		return fmt.Errorf("attachment has SHA-256 %x, expected %x", info.SHA256, sha)
 	}
 	return nil
+}
+
+func (s *Store) restoreReference(source *bufio.Reader) error {
+	encoded := make([]byte, blob.ReferenceBytes)
+	space, spaceError := binary.ReadUvarint(source)
+	_, readError := io.ReadFull(source, encoded)
+	reference := blob.DecodeReference(encoded)
+	if reference == nil {
+		return errors.Join(errors.New("invalid object reference"), spaceError, readError)
+	}
+	blobs, err := s.openBlobs(layout.Keyspace(space))
+	if err != nil {
+		return err
+	}
+	return kv.ClassifyError(blobs.PutReference(reference))
 }

@@ -71,7 +71,7 @@ func (h *Handle) PrepareDownloads(id string, missing []revtree.Attachment) error
 		return !l.isVerified && !isMissing[key] && time.Since(l.lastUse).Abs() >= serveLeaseTimeout
 	})
 	err := h.CheckDownloadSpace(missing)
-	if err != nil {
+	if err != nil && !errors.Is(err, blob.ErrUnavailable) {
 		// A document that cannot complete must not occupy the space that others need.
 		h.ReleaseDownloads(id)
 	}
@@ -82,6 +82,9 @@ func (h *Handle) PrepareDownloads(id string, missing []revtree.Attachment) error
 func (h *Handle) CheckDownloadSpace(attachments []revtree.Attachment) error {
 	if len(attachments) == 0 {
 		return nil
+	}
+	if err := h.database.engine.store.bucket.CheckAvailable(); err != nil {
+		return err
 	}
 	partials := make([]blob.Partial, len(attachments))
 	for index := range attachments {
@@ -174,8 +177,8 @@ func (h *Handle) ServeAttachment(peer, id string, sha [32]byte) (*blob.Reader, e
 	} else if err := h.leaseServedState(key); err != nil {
 		return nil, err
 	}
-	if content, err := d.blobs.Open(sha); err == nil {
-		return content, nil
+	if content, err := d.blobs.Open(sha); err == nil || errors.Is(err, blob.ErrUnavailable) {
+		return content, err
 	}
 	return h.OpenAttachment(id, sha) // classifies the error, and reports corruption
 }

@@ -30,9 +30,22 @@ func (s *Store) openBlobs(space layout.Keyspace) (_ *blobStore, err error) {
 			s.metrics.CorruptionCount.Add(1)
 			s.RecordDamage(DamageEvent{Problem: fmt.Sprintf("attachment %x in %s/%s is damaged", sha, blobDirectoryName, space), IsLossless: isRepaired})
 		}
+		if s.bucket != nil {
+			s.bucket.Attach(blobs.Store)
+		}
 		s.blobStores[space] = blobs
 	}
 	return s.blobStores[space], nil
+}
+
+// removeBlobs requires catalogSemaphore.
+func (s *Store) removeBlobs(space layout.Keyspace) error {
+	blobs, err := s.openBlobs(space)
+	if err != nil {
+		return err
+	}
+	delete(s.blobStores, space)
+	return blobs.RemoveAll()
 }
 
 // blobLedger implements blob.Ledger with the current Database. Restore has none: a backup includes the index.
@@ -86,7 +99,7 @@ func (h *Handle) EstimateDiskBytes() uint64 {
 func (d *Database) PutBlob(content io.Reader) (info blob.Info, release func(), err error) {
 	info, release, err = d.blobs.Put(content)
 	// Any other error may be that of content, and is returned unchanged.
-	if errors.Is(err, kv.ErrSystemDiskFull) || errors.Is(err, kv.ErrSystemQuotaExceeded) {
+	if errors.Is(err, blob.ErrUnavailable) || errors.Is(err, kv.ErrSystemDiskFull) || errors.Is(err, kv.ErrSystemQuotaExceeded) {
 		err = kv.ClassifyError(err)
 	}
 	return info, release, err

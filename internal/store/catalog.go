@@ -105,7 +105,7 @@ func (s *Store) removeOrphanedBlobs(g *catalogSnapshot) {
 	}
 	for _, name := range names {
 		if space, err := layout.ParseKeyspace([]byte(name)); err == nil && !inUse[space] {
-			if err := s.options.FS.RemoveAll(s.joinPath(blobDirectoryName, name)); err != nil {
+			if err := s.removeBlobs(space); err != nil {
 				s.options.Logger.Warn("removing the blobs of a deleted database failed", "error", err.Error())
 			}
 		}
@@ -222,8 +222,8 @@ func (s *Store) DeleteDatabase(name string) error {
 		}
 		g.engine.ReclaimRange(d.space.GetBounds())
 		delete(g.databases, name)
-		delete(s.blobStores, d.space)
 		s.removeOrphanedBlobs(g)
+		delete(s.blobStores, d.space)
 		return nil
 	})
 }

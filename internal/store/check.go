@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
@@ -40,6 +41,9 @@ func (s *Store) checkInvariants(onDamagedDocument func(d *Database, id string)) 
 			c := checker{reader: snapshot.forDatabase(d), report: &report, onDamagedDocument: onDamagedDocument, blobs: make(map[[32]byte]struct{})}
 			c.checkDatabase()
 			report.DatabaseCount++
+			if c.objectError != nil {
+				return c.objectError
+			}
 		}
 		return nil
 	})
@@ -55,6 +59,8 @@ type checker struct {
 	blobs             map[[32]byte]struct{}
 	counters          layout.Counters
 	onDamagedDocument func(d *Database, id string)
+	// objectError is an unavailable object store, which is no damage. It ends the verification of attachments.
+	objectError error
 	// expectedKeyCounts is indexed by kind.
 	expectedKeyCounts [256]int
 }
@@ -233,10 +239,13 @@ func (c *checker) checkLeaf(id string, leaf *revtree.Leaf) error {
 		return fmt.Errorf("body has the channels %q, expected %q", channels, leaf.Channels)
 	}
 	for _, attachment := range leaf.Attachments {
-		if _, isVerified := c.blobs[attachment.SHA256]; isVerified {
+		if _, isVerified := c.blobs[attachment.SHA256]; isVerified || c.objectError != nil {
 			continue
 		}
-		if _, err := c.database.blobs.Verify(attachment.SHA256); err != nil {
+		if _, err := c.database.blobs.Verify(attachment.SHA256); errors.Is(err, blob.ErrUnavailable) {
+			c.objectError = err
+			continue
+		} else if err != nil {
 			return fmt.Errorf("attachment %q: %w", attachment.Name, err)
 		}
 		c.blobs[attachment.SHA256] = struct{}{}

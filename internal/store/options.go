@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/store/kv"
 )
 
@@ -29,6 +30,10 @@ type Options struct {
 	Profile   Profile
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
+	// Objects, if not nil, stores the content of new attachments in place of the directory.
+	Objects blob.ObjectClient
+	// ObjectRetention is how long an object outlives its last reference, for the sake of copies of the directory.
+	ObjectRetention time.Duration
 	// Random supplies writer ids, epoch ids and the UUID. It defaults to crypto/rand.
 	// It must never repeat its output, including across restarts.
 	Random io.Reader

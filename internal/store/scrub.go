@@ -17,6 +17,7 @@ func Check(options Options) (report Report, err error) {
 	if err != nil {
 		return Report{}, err
 	}
+	defer s.closeBucket()
 	lock, err := kv.LockDirectory(s.options.FS, s.options.Directory)
 	if err != nil {
 		return Report{}, kv.ClassifyError(err)

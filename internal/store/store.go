@@ -29,6 +29,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/integrity"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/store/kv"
@@ -53,6 +54,9 @@ type Store struct {
 	// catalogSemaphore serializes changes to the set of databases and replacement of the engine.
 	catalogSemaphore chan struct{}
 	blobStores       map[layout.Keyspace]*blobStore
+	// bucket is nil without Options.Objects.
+	bucket                    *blob.Bucket
+	objectCollectionSemaphore chan struct{}
 	// blobCollection is a read-write lock: backups take one unit each, and blob collection takes all.
 	blobCollection *semaphore.Weighted
 	// collectionSemaphore makes collectors wait for each other, whereas they never wait for a backup.
@@ -113,6 +117,10 @@ func newStore(options Options) (*Store, error) {
 		alarm: damageAlarm{semaphore: make(chan struct{}, 1)},
 	}
 	s.throttle.metrics = &s.metrics
+	if options.Objects != nil {
+		s.objectCollectionSemaphore = make(chan struct{}, 1)
+		s.bucket = blob.OpenBucket(options.Objects, options.FS, s.joinPath(objectDirectoryName), options.Logger)
+	}
 	return s, nil
 }
 
@@ -164,6 +172,7 @@ func (s *Store) createDirectory(path string) error {
 // Close waits for running operations, makes all commits durable and releases the directory.
 func (s *Store) Close() error {
 	s.closing.Set(ErrClosed)
+	s.closeBucket()
 	<-s.closed
 	return s.closeError
 }

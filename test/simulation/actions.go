@@ -64,6 +64,7 @@ var actions = []action{
 	{name: "half-open connection", weight: 1, seedPercent: 30, runOnFleet: (*fleet).makeConnectionHalfOpen},
 	{name: "switch networks", weight: 2, seedPercent: 30, runOnProcess: (*process).switchNetworks},
 	{name: "cut connections in mid-frame", weight: 1, seedPercent: 25, runOnFleet: (*fleet).limitConnectionBytes},
+	{name: "fail object store", weight: 2, seedPercent: 60, runOnFleet: (*fleet).failObjectStore},
 	{name: "jump clock", weight: 1, seedPercent: 15, runOnFleet: (*fleet).jumpClock},
 	{name: "set wall clock", weight: 1, seedPercent: 10, runOnFleet: (*fleet).setWallClock},
 }

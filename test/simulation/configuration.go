@@ -36,6 +36,8 @@ type configuration struct {
 	// HasAttestations lets nodes sign channel histories. HasReassignmentWorkload restricts the writes; see reassignment.go.
 	HasAttestations, HasReassignmentWorkload bool
 	HasAttachments, HasLargeBodies           bool
+	// HasObjectStorage keeps the attachments of all hubs in one bucket.
+	HasObjectStorage bool
 	// HasUnreliableLinks gives every connection a budget; see unreliable.go.
 	HasUnreliableLinks bool
 	// HasSmallDisks limits every disk; see small_disks.go.
@@ -137,6 +139,7 @@ func generateConfiguration(variant Variant, random *rand.Rand) configuration {
 		c.makeDisksSmall()
 	}
 	c.Tuning.AbridgedEntries, c.Tuning.InlineListBytes = pickOne(random, 0, 1, 1, 3), pickOne(random, 0, 1)
+	c.HasObjectStorage = variant == VariantDefault && c.HasAttachments && generatePercent(random, 40)
 	return c
 }
 

@@ -130,10 +130,16 @@ func (p *process) takeSnapshot(*rand.Rand) {
 	}
 }
 
-func (p *process) takeBackup(*rand.Rand) {
-	shown := p.getShown()
+func (p *process) takeBackup(random *rand.Rand) {
+	shown, s := p.getShown(), p.node.Store()
 	var backup bytes.Buffer
-	if p.checkError("Backup", p.node.Store().Backup(p.lifetime, &backup)) {
+	var err error
+	if s.Bucket() != nil && generatePercent(random, 70) {
+		err = s.BackupReferences(p.lifetime, &backup, s.GenerateHoldName())
+	} else {
+		err = s.Backup(p.lifetime, &backup)
+	}
+	if p.checkError("Backup", err) {
 		p.addSnapshot(snapshot{backup: backup.Bytes(), shown: shown})
 	}
 }
@@ -146,7 +152,9 @@ func (p *process) replaceDisk(cause string, replacement snapshot, random *rand.R
 		if replacement.image != nil {
 			image = replacement.image.CrashClone(vfs.CrashCloneCfg{})
 		} else if replacement.backup != nil {
-			if err := store.Restore(bytes.NewReader(replacement.backup), p.buildStoreOptions(image, random)); err != nil {
+			options := p.buildStoreOptions(image, random)
+			options.Objects = nil // The object store may be down. The hub then has both files and objects.
+			if err := store.Restore(bytes.NewReader(replacement.backup), options); err != nil {
 				p.fleet.reportFailure(p.name, "unexpected error: Restore: %v", err)
 			}
 		}

@@ -13,12 +13,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/cryptotest"
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/objecttest"
 	"github.com/portmere/coppice/test/simulation/model"
 	"github.com/portmere/coppice/test/simulation/outcome"
 	"github.com/portmere/coppice/test/simulation/scheduler"
@@ -33,8 +35,11 @@ type fleet struct {
 	configuration configuration
 	network       *simnet.Network
 	blobs         blobPool
-	replicas      []*replica // hubs, then depots, then tablets
-	tasks         sync.WaitGroup
+	objects       objecttest.Server
+	// hasObjectFault is set permanently by the first fault of objects. It excuses blob.ErrUnavailable.
+	hasObjectFault atomic.Bool
+	replicas       []*replica // hubs, then depots, then tablets
+	tasks          sync.WaitGroup
 	// healed is closed when the faults end, and finished when the replicas must shut down.
 	healed, finished chan struct{}
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
@@ -88,10 +89,12 @@ func (r *replica) buildStoreOptions(fs vfs.FS, random *rand.Rand) store.Options 
 	if r.fleet.configuration.HasUnreliableLinks {
 		cacheBytes = 64 << 20 // Otherwise every check of a document reads the block of a large body again.
 	}
-	return store.Options{
+	options := store.Options{
 		Directory: dataDirectory, FS: fs, Random: newLockedReader(random),
 		AlterStamps: r.fleet.alterStamps, EvictsWideState: r.evictsWideState, CacheBytes: cacheBytes, FingerprintBytes: r.fleet.configuration.FingerprintBytes,
 	}
+	r.addObjectStorage(&options)
+	return options
 }
 
 func startProcess(r *replica, random *rand.Rand) *process {
@@ -115,6 +118,9 @@ func startProcess(r *replica, random *rand.Rand) *process {
 	})
 	p.hasDiskFault.Store(r.isDiskFilled.Load())
 	options.Store = r.buildStoreOptions(r.limitDisk(p.disk.FS()), random)
+	if options.Store.Objects != nil {
+		options.Store.Objects = objectClient{&f.objects, p}
+	}
 	if len(link.Upstreams)+len(link.Peers) > 0 {
 		options.Links = []node.Link{link}
 	}
@@ -195,6 +201,8 @@ func (p *process) reportFailure(format string, arguments ...any) {
 func (p *process) checkError(operation string, err error) bool {
 	switch {
 	case err == nil || p.isCrashed.Load():
+	case errors.Is(err, blob.ErrUnavailable) && p.fleet.hasObjectFault.Load():
+		p.logEvent("%s: %v", operation, err)
 	case !p.isDamaged.Load() && (errors.Is(err, store.ErrCorruption) || !p.hasDiskFault.Load() && !isClosed(p.stopping)):
 		p.reportFailure("unexpected error: %s: %v", operation, err)
 	default:

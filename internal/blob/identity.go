@@ -1,0 +1,136 @@
+package blob
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/portmere/coppice/internal/integrity"
+)
+
+const (
+	identityFileName = "identity"
+	maxTokenBytes    = 64
+)
+
+// identity is the content of identityFileName.
+type identity struct {
+	Uploader [8]byte `json:"uploader"`
+	// DirectoryID is 0 until BindDirectory.
+	DirectoryID int64 `json:"directory_id"`
+	// The uploader's token object holds one of Tokens, unless a copy of the directory has run since. Each collection
+	// replaces it, which reveals a block-level clone or a rollback.
+	Tokens []string `json:"tokens"`
+	// HasHold tells that the objects of other uploaders, if there are any, are in a hold.
+	HasHold bool `json:"has_hold"`
+}
+
+func generateIdentity() (generated identity) {
+	rand.Read(generated.Uploader[:])
+	generated.Tokens = []string{""}
+	return generated
+}
+
+// BindDirectory makes the Bucket a new uploader if directoryID shows that its files were copied. It must
+// precede the first upload of a node, and every collection. After an error the binding lasts until Close.
+func (b *Bucket) BindDirectory(directoryID int64) error {
+	b.mutex.Lock()
+	if b.identity.DirectoryID != 0 && b.identity.DirectoryID != directoryID {
+		b.identity = generateIdentity()
+	}
+	b.identity.DirectoryID = directoryID
+	b.startProbesLocked()
+	b.mutex.Unlock()
+	return b.SaveIdentity()
+}
+
+// SaveIdentity durably stores the uploader's id. Calls must not overlap.
+func (b *Bucket) SaveIdentity() error {
+	content, err := json.Marshal(b.getIdentity())
+	if err == nil {
+		err = b.directory.FS.MkdirAll(b.getRetiredPath(""), 0o700)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(b.directory.ReplaceFile(identityFileName, content), integrity.SyncDirectory(b.directory.FS, b.directory.FS.PathDir(b.directory.Path)))
+}
+
+func (b *Bucket) getIdentity() identity {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.identity
+}
+
+// GetUploader returns the id that follows "objects/" in the names of this directory's uploads.
+func (b *Bucket) GetUploader() string { return fmt.Sprintf("%x", b.getIdentity().Uploader) }
+
+// loadIdentity returns a new identity after any error, because a new uploader deletes nothing that exists.
+func loadIdentity(directory integrity.Directory) (loaded identity) {
+	file, err := directory.FS.Open(directory.FS.PathJoin(directory.Path, identityFileName))
+	if err != nil || errors.Join(json.UnmarshalRead(file, &loaded), file.Close()) != nil {
+		return generateIdentity()
+	}
+	return loaded
+}
+
+func (b *Bucket) updateIdentity(update func(*identity)) error {
+	b.mutex.Lock()
+	update(&b.identity)
+	b.mutex.Unlock()
+	return b.SaveIdentity()
+}
+
+func (b *Bucket) getTokenName() string { return "uploaders/" + b.GetUploader() }
+
+// readToken returns "" if there is none.
+func (b *Bucket) readToken(ctx context.Context) (string, error) {
+	var token []byte
+	err := b.runRequest(func() error {
+		body, err := b.client.GetObject(ctx, b.getTokenName(), 0)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		token, err = io.ReadAll(io.LimitReader(body, maxTokenBytes))
+		return err
+	})
+	if errors.Is(err, ErrNotFound) {
+		return "", nil
+	}
+	return string(token), err
+}
+
+// ConfirmIdentity makes the Bucket a new uploader if another directory has used its id. It must precede
+// each collection, and not overlap one.
+func (b *Bucket) ConfirmIdentity(ctx context.Context) error {
+	current, err := b.readToken(ctx)
+	if err != nil {
+		return err
+	}
+	next := rand.Text()
+	// Both tokens are durable before the write, whose outcome may stay unknown.
+	if err := b.updateIdentity(func(id *identity) {
+		if !slices.Contains(id.Tokens, current) {
+			directoryID := id.DirectoryID
+			*id, current = generateIdentity(), ""
+			id.DirectoryID = directoryID
+			b.logger.Warn("this data directory was copied or rolled back; it becomes a new uploader of objects")
+		}
+		id.Tokens = []string{current, next}
+	}); err != nil {
+		return err
+	}
+	if err := b.runRequest(func() error {
+		return b.client.PutObject(ctx, b.getTokenName(), io.NewSectionReader(strings.NewReader(next), 0, int64(len(next))))
+	}); err != nil {
+		return err
+	}
+	return b.updateIdentity(func(id *identity) { id.Tokens = []string{next} })
+}

@@ -1,0 +1,154 @@
+package blob
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// An objectFile reads an object, with one request for each run of adjacent reads. It is not safe for concurrent use.
+type objectFile struct {
+	bucket *Bucket
+	name   string
+	body   io.ReadCloser
+	offset int64 // of body
+}
+
+func (f *objectFile) seekTo(offset int64) error {
+	if f.body != nil && f.offset == offset {
+		return nil
+	}
+	_ = f.Close()
+	body, err := f.bucket.client.GetObject(f.bucket.lifetime, f.name, offset)
+	if errors.Is(err, ErrNotFound) {
+		return fmt.Errorf("%w: the bucket has no object %s", ErrCorruption, f.name)
+	} else if err == nil {
+		f.body, f.offset = body, offset
+	}
+	return err
+}
+
+// ReadAt fills buffer or fails. It repeats a read once, because a server may end a response that a slow reader left idle.
+func (f *objectFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	for range 2 {
+		if err = f.bucket.runRequest(func() error { return f.readOnce(buffer, offset) }); err == nil {
+			return len(buffer), nil
+		}
+		_ = f.Close()
+	}
+	return 0, err
+}
+
+func (f *objectFile) readOnce(buffer []byte, offset int64) error {
+	if err := f.seekTo(offset); err != nil {
+		return err
+	}
+	for rest := buffer; len(rest) > 0; {
+		count, err := f.body.Read(rest)
+		rest, f.offset = rest[count:], f.offset+int64(count)
+		switch {
+		case len(rest) == 0:
+		case err == io.EOF: // A response that breaks gives io.ErrUnexpectedEOF.
+			return fmt.Errorf("%w: object %s ends at offset %d", ErrCorruption, f.name, f.offset)
+		case err != nil:
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *objectFile) Close() error {
+	if f.body != nil {
+		_ = f.body.Close() // Nothing was written.
+	}
+	f.body = nil
+	return nil
+}
+
+// openObject starts to read, so that a failure precedes the caller's response.
+func (s *Store) openObject(reference *Reference) (*objectFile, error) {
+	if s.bucket == nil {
+		return nil, fmt.Errorf("%w: the content is in an object, and the configuration has no object_storage section", ErrUnavailable)
+	}
+	file := &objectFile{bucket: s.bucket, name: reference.getObjectName()}
+	return file, s.bucket.runRequest(func() error { return file.seekTo(0) })
+}
+
+// uploadObject stores the bytes of a blob file as a new object, and makes the blob refer to it. The blob must be pinned.
+func (s *Store) uploadObject(file io.ReaderAt, info Info) error {
+	b := s.bucket
+	if err := b.CheckAvailable(); err != nil {
+		return err
+	}
+	reference := &Reference{SHA256: info.SHA256, Length: info.Length, Uploader: b.getIdentity().Uploader}
+	rand.Read(reference.ID[:])
+	// The object starts out retired, so that a crash or an ambiguous failure leaves none that is unknown.
+	path, err := s.writeRetired(reference)
+	if err != nil {
+		return err
+	}
+	content := io.NewSectionReader(file, 0, computeTrailerOffset(info.Length)+trailerBytes)
+	if err := b.runRequest(func() error { return b.client.PutObject(b.lifetime, reference.getObjectName(), content) }); err != nil {
+		return err
+	}
+	if err := s.ledger.RecordBlob(info.SHA256, int64(referenceFileBytes)); err != nil {
+		return err
+	}
+	return s.renameDurably(path, info.SHA256)
+}
+
+// Migrate moves the content of a local file into an object, while the blob stays readable. It requires a Bucket.
+// A file that is absent or a reference is left as it is.
+func (s *Store) Migrate(sha [32]byte) (info Info, isMoved bool, err error) {
+	defer s.Protect(sha)()
+	if reference, err := s.FindReference(sha); reference != nil || err != nil {
+		return info, false, err
+	}
+	// A Reader corrects a flipped bit, or quarantines the file.
+	reader, err := s.Open(sha)
+	if errors.Is(err, ErrNotFound) {
+		return info, false, nil
+	} else if err != nil {
+		return info, false, err
+	}
+	defer reader.Close()
+	if _, err := io.Copy(io.Discard, reader); err != nil {
+		return info, false, err
+	}
+	info = Info{SHA256: sha, Length: reader.Size()}
+	err = s.uploadObject(reader.source.file, info)
+	return info, err == nil, err
+}
+
+// reinstateReference ends the quarantine of a reference whose object proves intact, as after a
+// wrong prefix or a store that had not loaded its data.
+func (s *Store) reinstateReference(sha [32]byte) error {
+	path := s.getBlobPath(sha)
+	reference, err := s.loadBlobReference(path+quarantineSuffix, sha)
+	if reference == nil {
+		return errors.Join(errQuarantined, err)
+	}
+	file, err := s.openObject(reference)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := copyVerified(io.Discard, file, Info{SHA256: sha, Length: reference.Length}); err != nil {
+		return err
+	}
+	shard := &s.shards[sha[0]]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if !s.IsAbsent(sha) {
+		return nil
+	}
+	shard.generation++
+	if err := s.fs.Rename(path+quarantineSuffix, path); err != nil {
+		return err
+	}
+	return s.syncShard(sha[0])
+}
+
+// HasBucket reports whether storing or reading content may need the network.
+func (s *Store) HasBucket() bool { return s.bucket != nil }

@@ -1,0 +1,146 @@
+// Package objectstore implements blob.ObjectClient for S3-compatible servers. Only the server and the
+// command line import it, so that an embedded database does not link the S3 client.
+package objectstore
+
+import (
+	"cmp"
+	"context"
+	"crypto/md5"
+	"crypto/tls"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/portmere/coppice/internal/blob"
+)
+
+const (
+	defaultRegion       = "us-east-1"
+	defaultStallTimeout = 10 * time.Second
+	// attemptCount lets a request survive a pooled connection that the server has closed, or one 503.
+	attemptCount = 3
+)
+
+// Options is all that a Client uses: it reads no environment variable, profile or metadata service.
+type Options struct {
+	// Endpoint is an http or https URL without a path.
+	Endpoint, Bucket, Prefix, Region string
+	AccessKey, SecretKey             string
+	TLS                              *tls.Config
+	// StallTimeout bounds the time in which a request moves no byte. Zero selects 10 s.
+	StallTimeout time.Duration
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	core           *minio.Core
+	bucket, prefix string
+	stallTimeout   time.Duration
+}
+
+// New sends no request.
+func New(options Options) (*Client, error) {
+	endpoint, err := url.Parse(options.Endpoint)
+	if err != nil {
+		return nil, errors.New("the endpoint is not a URL")
+	}
+	if err := s3utils.CheckValidBucketName(options.Bucket); err != nil {
+		return nil, fmt.Errorf("bucket %q: %w", options.Bucket, err)
+	}
+	c := &Client{bucket: options.Bucket, stallTimeout: cmp.Or(options.StallTimeout, defaultStallTimeout)}
+	if prefix := strings.Trim(options.Prefix, "/"); prefix != "" {
+		c.prefix = prefix + "/"
+	}
+	c.core, err = minio.NewCore(endpoint.Host, &minio.Options{
+		Creds:  credentials.NewStaticV4(options.AccessKey, options.SecretKey, ""),
+		Secure: endpoint.Scheme == "https", BucketLookup: minio.BucketLookupPath, MaxRetries: attemptCount,
+		Region: cmp.Or(options.Region, s3utils.GetRegionFromURL(*endpoint), defaultRegion),
+		Transport: &endpointTransport{hostname: endpoint.Hostname(), next: &http.Transport{
+			TLSClientConfig: options.TLS, DisableCompression: true, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute,
+			ReadBufferSize: 64 << 10, WriteBufferSize: 64 << 10,
+		}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.core.SetS3EnableDualstack(false)
+	return c, nil
+}
+
+// endpointTransport refuses every host but the configured one, which minio-go replaces if it is Amazon's for another region.
+type endpointTransport struct {
+	hostname string
+	next     http.RoundTripper
+}
+
+func (t *endpointTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if actual := request.URL.Hostname(); !strings.EqualFold(actual, t.hostname) {
+		return nil, fmt.Errorf("the region has the host %s, but the endpoint is %s; configure the region's endpoint", actual, t.hostname)
+	}
+	return t.next.RoundTrip(request)
+}
+
+// PutObject sends an MD5, which the server verifies. One request suffices, because S3 allows 5 GiB.
+func (c *Client) PutObject(ctx context.Context, name string, content *io.SectionReader) error {
+	hash := md5.New()
+	if _, err := io.Copy(hash, io.NewSectionReader(content, 0, content.Size())); err != nil {
+		return err
+	}
+	w := startWatchdog(ctx, c.stallTimeout)
+	defer w.stop()
+	_, err := c.core.PutObject(w.ctx, c.bucket, c.prefix+name, &watchedUpload{content, w}, content.Size(),
+		base64.StdEncoding.EncodeToString(hash.Sum(nil)), "", minio.PutObjectOptions{DisableContentSha256: true})
+	return w.explainError(err)
+}
+
+// GetObject implements blob.ObjectClient. The stall timeout runs only during a Read.
+func (c *Client) GetObject(ctx context.Context, name string, offset int64) (io.ReadCloser, error) {
+	var options minio.GetObjectOptions
+	if offset > 0 {
+		_ = options.SetRange(offset, 0) // Every positive offset is valid.
+	}
+	w := startWatchdog(ctx, c.stallTimeout)
+	body, _, _, err := c.core.GetObject(w.ctx, c.bucket, c.prefix+name, options)
+	if err == nil {
+		w.timer.Stop()
+		return &watchedDownload{body, w}, nil
+	}
+	defer w.stop()
+	switch minio.ToErrorResponse(err).Code {
+	case minio.NoSuchKey:
+		return nil, blob.ErrNotFound
+	case minio.InvalidRange:
+		return http.NoBody, nil
+	}
+	return nil, w.explainError(err)
+}
+
+// DeleteObject implements blob.ObjectClient.
+func (c *Client) DeleteObject(ctx context.Context, name string) error {
+	w := startWatchdog(ctx, c.stallTimeout)
+	defer w.stop()
+	return w.explainError(c.core.RemoveObject(w.ctx, c.bucket, c.prefix+name, minio.RemoveObjectOptions{}))
+}
+
+// ListObjects implements blob.ObjectClient.
+func (c *Client) ListObjects(ctx context.Context, prefix string) (names []string, err error) {
+	w := startWatchdog(ctx, c.stallTimeout)
+	defer w.stop()
+	for object := range c.core.ListObjectsIter(w.ctx, c.bucket, minio.ListObjectsOptions{Prefix: c.prefix + prefix, Recursive: true}) {
+		if object.Err != nil {
+			return nil, w.explainError(object.Err)
+		}
+		w.restart()
+		names = append(names, strings.TrimPrefix(object.Key, c.prefix))
+	}
+	return names, context.Cause(w.ctx) // A cancelled listing ends without an error.
+}

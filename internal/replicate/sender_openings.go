@@ -1,0 +1,58 @@
+package replicate
+
+import (
+	"context"
+	"slices"
+
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/notify"
+)
+
+// openingWindow is the number of fetches at the head of a stream whose attachments open in advance.
+const openingWindow = 2
+
+// An attachmentOpening opens content that comes over the network, while the sender goes on with documents and other streams.
+type attachmentOpening struct {
+	// cancel ends the opening, and closes content.
+	cancel context.CancelFunc
+	// done is closed once content or err is set.
+	done    chan struct{}
+	content *blob.Reader
+	err     error
+}
+
+func (s *fetchServer) startOpenings(stream uint64) {
+	fetches, handle := s.streams[stream], s.options.Handle
+	for _, f := range fetches[:min(len(fetches), openingWindow)] {
+		if f.leasedBlob == [32]byte{} || f.opening != nil || f.attachment != nil || !handle.IsAttachmentRemote(f.SHA256) {
+			continue
+		}
+		ctx, cancel := context.WithCancel(context.Background())
+		opening, peer := &attachmentOpening{cancel: cancel, done: make(chan struct{})}, s.retention.getPeerGroup()
+		f.opening = opening
+		go func() {
+			defer s.senderWake.Wake()
+			defer close(opening.done)
+			if opening.content, opening.err = handle.ServeAttachment(peer, f.ID, f.SHA256); opening.err == nil {
+				context.AfterFunc(ctx, func() { _ = opening.content.Close() })
+			}
+		}()
+	}
+}
+
+func (s *fetchServer) isStreamReady(stream uint64) bool {
+	fetches := s.streams[stream]
+	return len(fetches) > 0 && (fetches[0].opening == nil || notify.IsClosed(fetches[0].opening.done))
+}
+
+func (s *fetchServer) hasFetches() bool {
+	return slices.ContainsFunc(s.streams[:], func(fetches []*outgoingFetch) bool { return len(fetches) > 0 })
+}
+
+// openAttachment requires that the stream of f is ready.
+func (s *fetchServer) openAttachment(f *outgoingFetch) (*blob.Reader, error) {
+	if f.opening != nil {
+		return f.opening.content, f.opening.err
+	}
+	return s.options.Handle.ServeAttachment(s.retention.getPeerGroup(), f.ID, f.SHA256)
+}

@@ -1,0 +1,161 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/portmere/coppice/internal/backoff"
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/notify"
+)
+
+const (
+	objectDirectoryName      = "objects"
+	objectCollectionInterval = 6 * time.Hour
+)
+
+// ErrNoObjectStorage reports an operation that needs Options.Objects.
+var ErrNoObjectStorage = fmt.Errorf("%w: the configuration has no object_storage section", ErrInvalidArgument)
+
+// Bucket returns nil without Options.Objects.
+func (s *Store) Bucket() *blob.Bucket { return s.bucket }
+
+// IsAttachmentRemote reports whether reading the blob may wait for another server.
+func (h *Handle) IsAttachmentRemote([32]byte) bool { return h.database.blobs.HasBucket() }
+
+func (s *Store) closeBucket() {
+	if s.bucket != nil {
+		s.bucket.Close()
+	}
+}
+
+// MaintainObjects holds inherited objects and deletes retired ones until ctx ends. It must follow Bucket.BindDirectory.
+func (s *Store) MaintainObjects(ctx context.Context) {
+	for delay := time.Duration(0); notify.Sleep(ctx, delay); {
+		err := s.collectObjects(ctx)
+		if err == nil {
+			delay = objectCollectionInterval
+			continue
+		}
+		if ctx.Err() == nil && !errors.Is(err, blob.ErrUnavailable) {
+			s.options.Logger.Warn("collecting objects failed", "error", err.Error())
+		}
+		delay = backoff.Backoff{Min: time.Second, Max: time.Minute}.Double(delay)
+	}
+}
+
+func (s *Store) holdInheritedObjects(ctx context.Context) error {
+	g, err := s.getCatalogSnapshot()
+	if err != nil {
+		return err
+	}
+	var stores []*blob.Store
+	for _, d := range g.databases {
+		stores = append(stores, d.Blobs())
+	}
+	return s.bucket.HoldInheritedObjects(ctx, stores)
+}
+
+// collectObjects deletes the objects that were retired at least Options.ObjectRetention ago and are in no hold.
+func (s *Store) collectObjects(ctx context.Context) error {
+	if s.bucket == nil {
+		return nil
+	}
+	select {
+	case s.objectCollectionSemaphore <- struct{}{}:
+		defer func() { <-s.objectCollectionSemaphore }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	if err := s.bucket.ConfirmIdentity(ctx); err != nil {
+		return err
+	}
+	if err := s.holdInheritedObjects(ctx); err != nil {
+		return err
+	}
+	// Waiting for the lock would make every later backup wait too.
+	for !s.blobCollection.TryAcquire(math.MaxInt32) {
+		if !notify.Sleep(ctx, collectionInterval) {
+			return context.Cause(ctx)
+		}
+	}
+	retired, err := s.bucket.ListRetired(s.options.ObjectRetention)
+	s.blobCollection.Release(math.MaxInt32)
+	if err != nil {
+		return err
+	}
+	return s.bucket.DeleteRetired(ctx, retired)
+}
+
+// compactObjects is a step of Compact, which frees local space even while the object store is down.
+func (d *Database) compactObjects(ctx context.Context) error {
+	if err := d.engine.store.collectObjects(ctx); err != nil && ctx.Err() == nil {
+		d.collector.logFailure("collecting objects failed", err)
+	}
+	return nil
+}
+
+// Migration is the result of MigrateAttachments.
+type Migration struct {
+	MovedCount int   `json:"moved_count"`
+	MovedBytes int64 `json:"moved_bytes"`
+	// DamagedCount counts the files that were left, because they fail verification.
+	DamagedCount int `json:"damaged_count"`
+}
+
+// MigrateAttachments moves the attachment files of all databases into the object store, while they stay online.
+// A file is removed only once its object is stored, so a later call continues after any interruption.
+func (s *Store) MigrateAttachments(ctx context.Context) (result Migration, err error) {
+	if s.bucket == nil {
+		return result, ErrNoObjectStorage
+	}
+	g, err := s.getCatalogSnapshot()
+	if err != nil {
+		return result, err
+	}
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(blob.ObjectConcurrency)
+	migrateBlob := func(blobs *blob.Store, sha [32]byte) error {
+		info, isMoved, err := blobs.Migrate(sha)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if errors.Is(err, blob.ErrCorruption) {
+			result.DamagedCount++
+			return nil
+		} else if isMoved {
+			result.MovedCount, result.MovedBytes = result.MovedCount+1, result.MovedBytes+info.Length
+		}
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(g.databases)) {
+		blobs := g.databases[name].Blobs()
+		var previous [32]byte // List repeats a blob that has a quarantined copy.
+		if err = blobs.List(func(sha [32]byte, _ int64) error {
+			if sha != previous {
+				group.Go(func() error { return migrateBlob(blobs, sha) })
+			}
+			previous = sha
+			return context.Cause(ctx)
+		}); err != nil {
+			break
+		}
+	}
+	if migrationError := group.Wait(); migrationError != nil {
+		err = migrationError
+	}
+	return result, err
+}
+
+// GenerateHoldName returns a name for BackupReferences.
+func (s *Store) GenerateHoldName() string {
+	return fmt.Sprintf("backup-%s-%08x", time.Now().UTC().Format("20060102T150405Z"), uint32(s.generateID()))
+}

@@ -1,0 +1,60 @@
+package simulation
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/objecttest"
+)
+
+// objectClient cuts a crashed process off from the bucket that all hubs share.
+type objectClient struct {
+	*objecttest.Server
+	process *process
+}
+
+func (c objectClient) PutObject(ctx context.Context, name string, content *io.SectionReader) error {
+	if c.process.isCrashed.Load() {
+		return net.ErrClosed
+	}
+	return c.Server.PutObject(ctx, name, content)
+}
+
+func (c objectClient) DeleteObject(ctx context.Context, name string) error {
+	if c.process.isCrashed.Load() {
+		return net.ErrClosed
+	}
+	c.process.fleet.countEvent("object deleted")
+	return c.Server.DeleteObject(ctx, name)
+}
+
+// addObjectStorage deletes objects at once, unless a disk may return to a time before their deletion.
+func (r *replica) addObjectStorage(options *store.Options) {
+	f := r.fleet
+	if !f.configuration.HasObjectStorage || r.role != node.RoleHub {
+		return
+	}
+	options.Objects = &f.objects
+	if f.isActionEnabled("take snapshot") || f.isActionEnabled("use cloned disk") {
+		options.ObjectRetention = 100 * 365 * 24 * time.Hour // Clocks jump.
+	}
+}
+
+func (f *fleet) failObjectStore(random *rand.Rand) {
+	if !f.configuration.HasObjectStorage {
+		return
+	}
+	fault := pickOne(random, objecttest.FaultRefused, objecttest.FaultStalled, objecttest.FaultLostReplies)
+	f.logEvent("fleet", "object store has fault %d", fault)
+	f.hasObjectFault.Store(true)
+	f.objects.SetFault(fault)
+	f.tasks.Go(func() {
+		f.waitForFaultEnd(random)
+		f.objects.SetFault(objecttest.FaultNone)
+	})
+}
