@@ -37,10 +37,16 @@ type testHub struct {
 	arrivalCounts map[int64]int
 }
 
-func openTestHandle(t *testing.T) *store.Handle {
+func openTestStore(t *testing.T) *store.Store {
 	s, err := store.Open(store.Options{Directory: "data", FS: vfs.NewMem()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
+	return s
+}
+
+func openTestHandle(t *testing.T) *store.Handle { return createTestHandle(t, openTestStore(t)) }
+
+func createTestHandle(t *testing.T, s *store.Store) *store.Handle {
 	database, err := s.CreateDatabase("orders")
 	require.NoError(t, err)
 	return database.WithAccess(store.FullAccess)
