@@ -39,6 +39,9 @@ func (c Credential) Validate() error {
 	default:
 		return fmt.Errorf("role %q is not tablet, depot or hub", c.Role)
 	}
+	if size := len(c.Grants.encode()); size > maxGrantBytes {
+		return fmt.Errorf("the grants have %d bytes as JSON, above the limit of %d", size, maxGrantBytes)
+	}
 	return c.Grants.validate()
 }
 
@@ -169,7 +172,7 @@ func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, 
 	})
 	return claims{
 		RegisteredClaims: jwt.RegisteredClaims{Subject: credential.Name},
-		Role:             credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt,
+		Role:             credential.Role, Grants: tokenGrants{listed: credential.Grants}, EnrolledAt: enrolledAt,
 	}, nil
 }
 

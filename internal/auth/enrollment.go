@@ -48,11 +48,13 @@ func ParseEnrollment(text string) (e Enrollment, err error) {
 // GetReadChannels returns the channels that the token claims to read in database.
 func (e Enrollment) GetReadChannels(database string) ([]string, error) {
 	parsed, isToken := parseUnverified(e.Token)
-	switch grant, isGranted := parsed.Grants[database]; {
+	switch grant, isGranted := parsed.Grants.listed[database]; {
 	case !isToken:
 		return nil, errors.New("the token of the enrollment string is damaged")
+	case parsed.Grants.digest != "":
+		return nil, fmt.Errorf("the credential %q has too many channels for an enrollment string; set a link with its token and channels", parsed.Subject)
 	case !isGranted || len(grant.Read) == 0:
-		return nil, fmt.Errorf("the credential %q reads no channel of database %q; it has grants in %q", parsed.Subject, database, slices.Sorted(maps.Keys(parsed.Grants)))
+		return nil, fmt.Errorf("the credential %q reads no channel of database %q; it has grants in %q", parsed.Subject, database, slices.Sorted(maps.Keys(parsed.Grants.listed)))
 	default:
 		return grant.Read, nil
 	}

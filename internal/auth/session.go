@@ -70,7 +70,7 @@ func (p *Principal) HasSession() bool { return !p.sessionExpiry.IsZero() }
 func (a *Authenticator) setSessionCookie(writer http.ResponseWriter, request *http.Request, principal *Principal, id sessionID) {
 	header, suffix := cookieHeader{SessionID: id, ExpirySeconds: time.Now().Add(SessionLifetime).Unix()}, ""
 	if token := principal.claims; token != nil {
-		suffix = "." + token.token[:strings.LastIndexByte(token.token, '.')+1]
+		suffix = "." + token.encodeForCookie()
 	} else {
 		header.PasswordTag = a.computePasswordTag(principal.account)
 	}
@@ -130,7 +130,11 @@ func (a *Authenticator) verifySession(value string) (*Principal, error) {
 			return nil, errSessionInvalid
 		}
 		parsed.keyID, _ = token.Header["kid"].(string)
-		principal = Principal{Name: parsed.Subject, Role: parsed.Role, grants: parsed.Grants, claims: parsed}
+		holder, err := a.newTokenPrincipal(parsed)
+		if err != nil {
+			return nil, err
+		}
+		principal = *holder
 	} else if user := a.findAccount(cookie.name); user == nil {
 		return nil, missingRecordError{errSessionInvalid}
 	} else {

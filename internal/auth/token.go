@@ -16,7 +16,7 @@ const (
 	DefaultLifetime = 90 * 24 * time.Hour
 	// MaxLifetime also bounds how long a retired key verifies.
 	MaxLifetime = 730 * 24 * time.Hour
-	// MaxTokenBytes is the size limit of an encoded token.
+	// MaxTokenBytes is the size limit of an encoded token. Grants that would exceed it are replaced with their digest.
 	MaxTokenBytes = 16 << 10
 )
 
@@ -34,8 +34,8 @@ var verificationOptions = []jwt.ParserOption{
 
 type claims struct {
 	jwt.RegisteredClaims
-	Role   Role   `json:"role"`
-	Grants Grants `json:"grants,omitempty"`
+	Role   Role        `json:"role"`
+	Grants tokenGrants `json:"grants,omitzero"`
 	// EnrolledAt, in Unix milliseconds, identifies the credential. Renewal keeps
 	// it, so a token renewed by a hub that has not yet received a revocation is still revoked.
 	EnrolledAt int64 `json:"enrolled_at_ms"`
@@ -60,9 +60,8 @@ func signToken(key signingKey, credential claims, lifetime time.Duration) (Issue
 	if err != nil {
 		return IssuedCredential{}, fmt.Errorf("sign the token of %q: %w", credential.Subject, err)
 	}
-	if len(signed) > MaxTokenBytes {
-		return IssuedCredential{}, fmt.Errorf("%w: the grants of %q make a token of %d bytes, above the limit of %d",
-			ErrInvalidRequest, credential.Subject, len(signed), MaxTokenBytes)
+	if len(signed) > MaxTokenBytes && credential.Grants.digest == "" {
+		return signToken(key, credential.withGrantsDigest(), lifetime)
 	}
 	return IssuedCredential{Name: credential.Subject, Token: signed, ExpiresAt: expiresAt}, nil
 }
@@ -83,7 +82,9 @@ func (a *Authenticator) VerifyToken(token string) (*Principal, error) {
 		if err != nil {
 			return nil, err
 		}
-		principal = &Principal{Name: parsed.Subject, Role: parsed.Role, grants: parsed.Grants, claims: parsed}
+		if principal, err = a.newTokenPrincipal(parsed); err != nil {
+			return nil, err
+		}
 		a.tokens.Add(digest, principal)
 	}
 	if err := a.checkClaims(principal.claims); err != nil {

@@ -104,7 +104,7 @@ func TestIssueRefusesTheWholeBatch(t *testing.T) {
 	hub := openAuthenticator(t, Options{})
 	issueToken(t, hub, "existing")
 	var manyChannels []string
-	for index := range 2000 {
+	for index := range 20_000 {
 		manyChannels = append(manyChannels, fmt.Sprint("channel-", index))
 	}
 	for _, test := range []struct {

@@ -1,0 +1,93 @@
+package auth
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+)
+
+const (
+	// maxGrantBytes bounds the grants of a credential, whose record also keeps maxFormerGrants earlier ones.
+	maxGrantBytes = 256 << 10
+	// maxCookieTokenBytes keeps a cookie below the 4 KiB that browsers store.
+	maxCookieTokenBytes = 3 << 10
+)
+
+var errGrantsUnknown error = missingRecordError{fmt.Errorf("%w: the token refers to grants that this server's record of the credential lacks", ErrUnauthorized)}
+
+// tokenGrants is the grants claim: the grants, or the digest of those that are too long to list. A server
+// finds them in the credential's record. One before 0.3.0 refuses a token with a digest.
+type tokenGrants struct {
+	listed Grants
+	digest string
+}
+
+// encode is canonical, because json.Marshal sorts the keys of a map.
+func (g Grants) encode() []byte {
+	encoded, _ := json.Marshal(g) // g has only strings.
+	return encoded
+}
+
+func (g Grants) computeDigest() string {
+	sum := sha256.Sum256(g.encode())
+	return base64.RawURLEncoding.EncodeToString(sum[:])
+}
+
+// IsZero omits the claim of a hub.
+func (g tokenGrants) IsZero() bool { return len(g.listed) == 0 && g.digest == "" }
+
+// MarshalJSON implements json.Marshaler.
+func (g tokenGrants) MarshalJSON() ([]byte, error) {
+	if g.digest != "" {
+		return json.Marshal(g.digest)
+	}
+	return json.Marshal(g.listed)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (g *tokenGrants) UnmarshalJSON(data []byte) error {
+	if bytes.HasPrefix(data, []byte(`"`)) {
+		return json.Unmarshal(data, &g.digest)
+	}
+	return json.Unmarshal(data, &g.listed)
+}
+
+// withGrantsDigest returns a copy of c that does not list its grants.
+func (c claims) withGrantsDigest() claims {
+	if c.Grants.digest == "" {
+		c.Grants = tokenGrants{digest: c.Grants.listed.computeDigest()}
+	}
+	return c
+}
+
+// newTokenPrincipal requires verified claims. A replaced credential is reported as revoked, not as unknown.
+func (a *Authenticator) newTokenPrincipal(token *claims) (*Principal, error) {
+	principal := &Principal{Name: token.Subject, Role: token.Role, grants: token.Grants.listed, claims: token}
+	if token.Grants.digest == "" {
+		return principal, nil
+	}
+	if err := a.checkClaims(token); err != nil {
+		return nil, err
+	}
+	stored, err := a.readCredential(token.Subject)
+	if err != nil {
+		return nil, err
+	}
+	if stored.Grants.computeDigest() != token.Grants.digest {
+		return nil, errGrantsUnknown
+	}
+	principal.grants = stored.Grants
+	return principal, nil
+}
+
+// encodeForCookie returns the token without its signature, and with the digest of long grants.
+func (c *claims) encodeForCookie() string {
+	parts := bytes.Split([]byte(c.token), []byte("."))
+	if len(c.token) > maxCookieTokenBytes {
+		payload, _ := json.Marshal(c.withGrantsDigest()) // c was decoded from JSON.
+		parts[1] = base64.RawURLEncoding.AppendEncode(nil, payload)
+	}
+	return fmt.Sprintf("%s.%s.", parts[0], parts[1])
+}
