@@ -32,17 +32,22 @@ func (f *resumeFixture) createOrders() {
 	f.writeEdits(f.hub, edits...)
 }
 
+func (f *resumeFixture) readOrder(m *member, id string) (body []byte) {
+	require.NoError(f.t, m.getHandle().View(id, func(document *store.Document) error {
+		leaf, err := document.LoadLeaf(document.State.Leaves()[0])
+		require.NoError(f.t, err)
+		body = bytes.Clone(leaf.Body)
+		return nil
+	}))
+	return body
+}
+
 // editOrders prefixes a digit to the number in member, in the orders from first to before end.
 func (f *resumeFixture) editOrders(m *member, member string, first, end int) {
 	var edits []store.Edit
 	for index := first; index < end; index++ {
-		require.NoError(f.t, m.getHandle().View(formatOrderID(index), func(document *store.Document) error {
-			leaf, err := document.LoadLeaf(document.State.Leaves()[0])
-			require.NoError(f.t, err)
-			name := fmt.Appendf(nil, "%q:", member)
-			edits = append(edits, store.Edit{ID: formatOrderID(index), Body: bytes.Replace(leaf.Body, name, append(name, '1'), 1)})
-			return nil
-		}))
+		id, name := formatOrderID(index), fmt.Appendf(nil, "%q:", member)
+		edits = append(edits, store.Edit{ID: id, Body: bytes.Replace(f.readOrder(m, id), name, append(name, '1'), 1)})
 	}
 	f.writeEdits(m, edits...)
 }

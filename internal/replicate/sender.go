@@ -157,7 +157,7 @@ func (s *sender) forwardMessage(message protocol.Message) error {
 // sendBulk sends one frame of documents or one chunk, unless none waits or the window is full.
 func (s *sender) sendBulk(ctx context.Context) (hasSent bool, err error) {
 	isOpen := s.writer.isWindowOpen()
-	hasDocuments := (len(s.replies.requests)+len(s.encoder.queuedFrames) > 0 || s.pusher.selectPushedPage() != nil) && (isOpen || !s.isResumed)
+	hasDocuments := (len(s.replies.requests) > 0 || s.encoder.hasFrames() || s.pusher.selectPushedPage() != nil) && (isOpen || !s.isResumed)
 	// A receiver with many downloads answers no page, so chunks yield only while a receipt is due.
 	expectsDocuments := s.isResumed && s.connection.bytesWritten.Load() < startBytes && len(s.pages.unansweredPages) > 0 &&
 		s.writer.window.unconfirmedBytes >= s.getTransferLimits().receiptBytes
@@ -267,7 +267,11 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 
 // sendDocuments writes the next frame of documents. Replies go before pushed pages, because they complete earlier ones.
 func (s *sender) sendDocuments(ctx context.Context) error {
-	if len(s.encoder.queuedFrames) == 0 {
+	queue := &s.encoder.replyFrames
+	if len(*queue)+len(s.replies.requests) == 0 {
+		queue = &s.encoder.pushedFrames
+	}
+	if len(*queue) == 0 {
 		var err error
 		if len(s.replies.requests) > 0 {
 			err = s.replies.queueReplies(ctx)
@@ -282,8 +286,8 @@ func (s *sender) sendDocuments(ctx context.Context) error {
 			return err
 		}
 	}
-	next := s.encoder.queuedFrames[0]
-	s.encoder.queuedFrames = slices.Delete(s.encoder.queuedFrames, 0, 1)
+	next := (*queue)[0]
+	*queue = slices.Delete(*queue, 0, 1)
 	if err := s.sendAttestations(ctx, next.sent); err != nil {
 		return err
 	}
@@ -293,7 +297,7 @@ func (s *sender) sendDocuments(ctx context.Context) error {
 
 // hasUnsentPage includes queued segments, which a page of offers must not overtake.
 func (s *sender) hasUnsentPage() bool {
-	return s.pages.unsentPage != nil || s.feed.push != nil && len(s.encoder.queuedFrames) > 0
+	return s.pages.unsentPage != nil || s.feed.push != nil && s.encoder.hasFrames()
 }
 
 func (s *sender) canQueuePage() bool { return !s.hasUnsentPage() && s.pages.isPageWindowOpen() }

@@ -86,7 +86,7 @@ func (p *pagePusher) queueChanges(ctx context.Context, page *outgoingPage) error
 	batches = batches[:1+slices.IndexFunc(batches, (*changesBuilder).isLast)]
 	var encoded []*pageEntry
 	for _, b := range batches {
-		p.encoder.queueFrames(b.frames, len(b.segments))
+		p.encoder.queueFrames(&p.encoder.pushedFrames, b.frames, len(b.segments))
 		encoded = append(encoded, b.encoded...)
 	}
 	b := batches[len(batches)-1]
@@ -121,7 +121,7 @@ func (p *pagePusher) queueChanges(ctx context.Context, page *outgoingPage) error
 
 func (p *pagePusher) buildDeltaOptions(page *outgoingPage) store.DeltaOptions {
 	options := store.DeltaOptions{Base: page.base, Scope: p.getScope(), OmitsPaths: p.feed.push.OmitsPaths && page.isAbridged, MaxEntryBytes: p.computeInlineBytes()}
-	if p.pages.firstCompletePage > 0 {
+	if p.pages.firstCompletePage > 0 && !page.isResent {
 		// A peer that is caught up must hear at once that it no longer is, so a large state is offered.
 		options.MaxEntryBytes = min(options.MaxEntryBytes, firstSegmentBytes)
 	}
@@ -134,8 +134,9 @@ func (p *pagePusher) buildDeltaOptions(page *outgoingPage) store.DeltaOptions {
 // planBatches divides the leading entries of page into batches that can be encoded concurrently.
 func (p *pagePusher) planBatches(page *outgoingPage) (batches []*changesBuilder) {
 	batchBytes, end := p.computeBatchBytes(), min(len(page.entries), p.engine.tuning.PageOffers)
-	if p.isDeltaPage(page) && !p.isResumed {
+	if p.isDeltaPage(page) && (!p.isResumed || !p.isClient) {
 		// The compressor's tables serve one batch, so a usual catch-up should be one.
+		// A resumed client keeps small batches, because its status follows their acknowledgements.
 		batchBytes = p.engine.tuning.FrameBytes * bulkFrameFactor
 	}
 	batchLength, batchCount := end, 1
@@ -175,7 +176,7 @@ func (p *pagePusher) encodeBatch(b *changesBuilder, options store.DeltaOptions) 
 		p.hashRemovals(segment)
 		messages[i] = segment
 	}
-	b.frames, err = p.encodeSegments(messages, b.sent, p.selectLevel(b))
+	b.frames, err = p.encodeSegments(messages, b.sent, p.selectLevel(b), true)
 	return err
 }
 

@@ -25,8 +25,9 @@ const (
 // documentEncoder reads documents, and queues their frames.
 type documentEncoder struct {
 	*session
-	queuedFrames []queuedFrame
-	segmentCount int
+	// replyFrames goes before pushedFrames, even in the middle of a batch, so that no reply waits for a long one.
+	replyFrames, pushedFrames []queuedFrame
+	segmentCount              int
 }
 
 // queuedFrame holds one or more frames of documents.
@@ -47,7 +48,7 @@ func (s *session) getScope() []string {
 func (s *session) computeBatchBytes() int {
 	switch batchBytes := s.engine.tuning.FrameBytes; {
 	case s.isResumed:
-		// Replies wait for the batch before them, which must leave room in a short connection.
+		// A batch is acknowledged whole, and later replies wait for a batch of replies. It must fit a short connection.
 		return min(batchBytes, s.getTransferLimits().windowBytes+int(s.connection.bytesWritten.Load()))
 	case s.connection.bytesWritten.Load() > priorityBytes && s.peer.Role != tabletRole:
 		return batchBytes * bulkFrameFactor // A server merges a larger batch on more processors.
@@ -93,11 +94,12 @@ func (e *documentEncoder) readDocuments(batch *documentBatch, requests []store.T
 	})
 }
 
-// encodeSegments returns the frames of one batch. sent parallels messages. It is safe for concurrent use.
-func (s *session) encodeSegments(messages []protocol.Message, sent [][]SentDocument, level protocol.Level) (frames []queuedFrame, err error) {
+// encodeSegments returns the frames of one batch, which share one compressed stream if mayShareStream.
+// sent parallels messages. It is safe for concurrent use.
+func (s *session) encodeSegments(messages []protocol.Message, sent [][]SentDocument, level protocol.Level, mayShareStream bool) (frames []queuedFrame, err error) {
 	framer := &s.engine.framer
 	frame, ends := framer.GetBuffer(), []int(nil)
-	if s.canResume() && s.connection.compress && (len(messages) > 1 || level == protocol.LevelDense) {
+	if mayShareStream && s.canResume() && s.connection.compress && (len(messages) > 1 || level == protocol.LevelDense) {
 		frame.Data, ends, err = framer.AppendSegments(frame.Data, messages, level)
 	} else {
 		for index := 0; index < len(messages) && err == nil; index++ {
@@ -116,9 +118,14 @@ func (s *session) encodeSegments(messages []protocol.Message, sent [][]SentDocum
 	return frames, nil
 }
 
-func (e *documentEncoder) queueFrames(frames []queuedFrame, segmentCount int) {
-	e.queuedFrames, e.segmentCount = append(e.queuedFrames, frames...), e.segmentCount+segmentCount
+func (e *documentEncoder) queueFrames(queue *[]queuedFrame, frames []queuedFrame, segmentCount int) {
+	*queue, e.segmentCount = append(*queue, frames...), e.segmentCount+segmentCount
 }
+
+func (e *documentEncoder) hasFrames() bool { return len(e.replyFrames)+len(e.pushedFrames) > 0 }
+
+// isInPushedBatch tells that the peer may be decoding the stream of a batch. Only a resumed session writes its segments apart.
+func (e *documentEncoder) isInPushedBatch() bool { return e.isResumed && len(e.pushedFrames) > 0 }
 
 // convertTransfer returns the reply to request. Its data is in batch.
 func (e *documentEncoder) convertTransfer(request *store.TransferRequest, transfer *store.Transfer, batch *documentBatch) (protocol.Document, error) {

@@ -64,8 +64,8 @@ func (q *replyQueue) queueReplies(ctx context.Context) error {
 		if !q.isResumed && (!q.canResume() || !q.connection.compress) {
 			messages, sent = []protocol.Message{&protocol.Documents{Documents: batch.documents}}, [][]SentDocument{batch.sent}
 		}
-		frames, err := q.encodeSegments(messages, sent, protocol.LevelFast)
-		q.encoder.queueFrames(frames, len(messages))
+		frames, err := q.encodeSegments(messages, sent, protocol.LevelFast, !q.encoder.isInPushedBatch())
+		q.encoder.queueFrames(&q.encoder.replyFrames, frames, len(messages))
 		return err
 	})
 	// A session is cancelled before the subscription changes. What was read after that could be
