@@ -128,6 +128,48 @@ func TestHiddenDocumentReturnsIfItsReassignmentIsLost(t *testing.T) {
 	})
 }
 
+// The tablet learns of the moves from one server, and then stays with another, which never sees them.
+func TestRemovedDocumentReturnsIfTheSingleHubLosesItsReassignment(t *testing.T) {
+	for _, test := range []struct{ informedServer, finalServer string }{{"hub", "stale"}, {"informed", "stale"}, {"informed", "hub"}} {
+		t.Run(test.informedServer+" then "+test.finalServer, func(t *testing.T) {
+			runFleetTest(t, func(t *testing.T, f *fleet) {
+				hub := f.add("hub", node.RoleHub, node.Link{})
+				f.add("informed", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}})
+				stale := f.add("stale", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}})
+				tablet := f.addTablet("tablet", "crew", test.finalServer)
+				syncWith := func(server string) {
+					tablet.setLink("crew", server)
+					for range 2 {
+						time.Sleep(2 * time.Minute)
+						tablet.sync()
+					}
+				}
+				hub.edit("dropped", "crew")
+				tablet.edit("retained", "crew")
+				syncWith(test.finalServer)
+				backup := hub.copyDisk()
+
+				stale.setLink("crew", "unreachable")
+				hub.edit("dropped", "other")
+				hub.edit("retained", "other")
+				syncWith(test.informedServer)
+				if test.finalServer == "stale" {
+					syncWith("stale") // A depot that is only stale must not return them.
+					stale.restartFrom(stale.disk, node.Link{Database: databaseName, Upstreams: buildURLs("unreachable"), Channels: []string{"crew"}})
+				}
+				tablet.requireHidden("dropped", false)
+				tablet.requireHidden("retained", true)
+
+				hub.restartFrom(backup)
+				stale.setLink("crew", "hub")
+				syncWith(test.finalServer)
+				tablet.requireGenerations("dropped", 1)
+				tablet.requireGenerations("retained", 1)
+			})
+		})
+	}
+}
+
 func TestOwnEditsOutlastARestoreOfTheSingleHub(t *testing.T) {
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		hub := f.add("hub", node.RoleHub, node.Link{})

@@ -27,6 +27,8 @@ const (
 	CapabilityChannelDigest
 	// CapabilityHeartbeats adds Heartbeat.ReconnectMilliseconds, and bounds the silence of a busy server more tightly.
 	CapabilityHeartbeats
+	// CapabilityRemovalOffers lets a subscriber offer, with the digest 0, a document that it has removed on a single hub's confirmation.
+	CapabilityRemovalOffers
 	capabilityLimit
 )
 

@@ -171,6 +171,9 @@ func (q *requestQueue) selectRequestItems(ctx context.Context, offers []protocol
 		q.checkpoint.recordMention(offer.ID, offer.Digest)
 		compared[i] = store.Offer{ID: offer.ID, Digest: revtree.Digest(offer.Digest)}
 	}
+	if err := q.disputeRemovals(offers); err != nil {
+		return nil, err
+	}
 	comparisons, err := compare(ctx, compared)
 	if err != nil {
 		return nil, err
@@ -183,7 +186,8 @@ func (q *requestQueue) selectRequestItems(ctx context.Context, offers []protocol
 	}
 	for i, comparison := range comparisons {
 		id := offers[i].ID
-		switch isRemovalOfAbsent := offers[i].Digest == 0 && !comparison.Held && !q.comparer.requestsAll && !isRequested(id); {
+		// A subscriber may still have the state of a removal that it offers.
+		switch isRemovalOfAbsent := offers[i].Digest == 0 && !q.servesSubscriber() && !comparison.Held && !q.comparer.requestsAll && !isRequested(id); {
 		case comparison.Equal || isRemovalOfAbsent:
 			q.downloads.clearDeferred(id)
 		case q.checkpoint.delivery.isPending(id) && getRequestedIDs()[id]:

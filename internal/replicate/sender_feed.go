@@ -196,6 +196,8 @@ func (f *feedScanner) selectDigest(entry *store.Entry) (digest uint64, isOffered
 	switch {
 	case f.peer.Subscribed && (entry.Departed || entry.Dropped):
 		return 0, true
+	case entry.IsRemovedBySingleCopy && f.offersRemovals() && !slices.Contains(f.peerOrigins, entry.Origin):
+		return 0, true
 	case entry.Dropped:
 		return 0, false
 	case f.peer.Subscribed, f.push != nil && f.push.Hint > 0:

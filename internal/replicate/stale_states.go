@@ -14,6 +14,9 @@ import (
 // A subscriber keeps no record of a document that it does not hold. So a stale upstream can give it
 // a state whose removal it has already passed in another upstream's feed. It offers that state to the
 // other upstream, which then repeats the removal.
+//
+// The reverse happens if a restore of the only hub undoes a removal that another upstream never saw. So a
+// subscriber also offers such removals, and that upstream repeats the state.
 
 const (
 	// maxRemovalRepeats bounds how often a session repeats the removal of one document. Two depots that
@@ -48,6 +51,24 @@ func (r *removalRepeater) answerStaleStates(merge *frameMerge) error {
 }
 
 func (s *session) servesSubscriber() bool { return !s.isClient && s.peer.Subscribed }
+
+func (s *session) offersRemovals() bool {
+	return s.local.Subscribed && s.hasCapability(protocol.CapabilityRemovalOffers)
+}
+
+// disputeRemovals precedes the requests for offers, so that no checkpoint passes an unanswered removal.
+func (s *session) disputeRemovals(offers []protocol.Offer) error {
+	var ids []string
+	for _, offer := range offers {
+		if offer.Digest == 0 && s.servesSubscriber() {
+			ids = append(ids, offer.ID)
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	return s.options.Handle.DisputeRemovals(ids, s.local.SentChannels, s.local.Role == "hub")
+}
 
 func isStaleState(result *store.MergeResult) bool {
 	return result.Err == nil && !result.Changed && !result.IsIncomplete

@@ -175,7 +175,11 @@ func (m *Merge) routeMergedState(state *revtree.State) {
 	case len(m.unrecordedChannels) > 0:
 		assign(state, m.unrecordedChannels, kindDeviceMove)
 	case m.supersedingMove.Number > 0 && !isEqualAssignment(state.Assignment(), m.supersedingMove):
-		assign(state, m.supersedingMove.Channels, kindDeviceMove)
+		channels, hasLeaf := state.ListLeafChannelsWithin(m.supersedingMove.Channels)
+		if !hasLeaf || m.supersedingMove.IsForced {
+			channels = m.supersedingMove.Channels
+		}
+		assign(state, channels, kindDeviceMove)
 	case !isEqualAssignment(state.Assignment(), m.stored.Assignment):
 		if m.hasMissedCancellation(state) {
 			openDeleteConflict(state)

@@ -72,14 +72,16 @@ func (r *register) isSupersededBy(other *register) bool {
 	if !r.mayYieldTo(other) || r.versionVector.IncludesAssignment(other.Assignment) || slices.Equal(r.Channels, other.Channels) {
 		return false
 	}
-	var addedRank uint64
+	addedRank, isOverruled := uint64(0), false
 	for _, channel := range revtree.SubtractChannels(other.Channels, r.Channels) {
 		addedRank = max(addedRank, r.getRank(channel))
+		isOverruled = isOverruled || r.versionVector.GetChannelNumber(channel) == unassignedNumber
 	}
 	isMove := other.Number%2 == 0
 	left := revtree.SubtractChannels(r.Channels, other.Channels)
 	if len(left) == 0 {
-		return isMove || addedRank == 0
+		// A depot adds the channels of a second creation, which a hub overrules.
+		return (isMove || addedRank == 0) && !isOverruled
 	}
 	if isMove && addedRank == 1 {
 		addedRank = 0 // r has the unrecorded leaf of that move.

@@ -77,6 +77,7 @@ func (h *Handle) tryFormerAccess(operation func(*Handle) error) error {
 
 // replaceWriteRules makes the write rules use access. h stays untrusted, and keeps its name.
 func (h *Handle) replaceWriteRules(access Access) {
+	h.current = new(*h)
 	h.read, h.write = layout.NewChannelSet(access.Read, access.ReadAll), layout.NewChannelSet(access.Write, access.WriteAll)
 	h.access = Access{Name: h.access.Name, Write: access.Write, WriteAll: access.WriteAll, Tier: h.access.Tier}
 }
@@ -139,6 +140,11 @@ func (h *Handle) omitUngrantedChannels(c *change, transfer *revtree.Transfer) {
 	needsChannel := !c.previous.Exists() && !transfer.HasLiveLeaf() && !slices.ContainsFunc(transfer.ChannelHistory(), isGranted)
 	if needsChannel && slices.ContainsFunc(transfer.ChannelHistory(), h.mayForwardChannel) {
 		return // Another crew's tombstone must not reach the sender's channels.
+	}
+	if h.current != nil && !transfer.HasLiveLeaf() && slices.ContainsFunc(transfer.ChannelHistory(), func(channel string) bool {
+		return !isGranted(channel) && h.current.read.Contains([]byte(channel))
+	}) {
+		return // The sender would keep the tombstone in a channel whose feed never lists it.
 	}
 	transfer.OmitSupersededChannels(func(channel string) bool { return !isGranted(channel) })
 	if !needsChannel || len(transfer.ChannelHistory()) > 0 {

@@ -130,3 +130,11 @@ func TestTombstoneThatArrivedThroughADepotIsNotRefused(t *testing.T) {
 	requireEqual(t, "result", copyDocument(t, tablet.Handle, server, "a", false), MergeResult{})
 	requireEqual(t, "feed of the omitted channel", scanAll(t, hub.Handle, "crew"), nil)
 }
+
+func TestFormerAccessDoesNotAcceptATombstoneOfACurrentChannel(t *testing.T) {
+	hub, tablet := newFixture(t), newFixture(t)
+	hub.put("foreign", "1", "old")
+	server := hub.db.WithAccess(buildAccess("new")).WithFormerAccess(func() ([]Access, error) { return []Access{buildAccess("old")}, nil })
+	tablet.apply(Edit{ID: "foreign", Parent: tablet.put("foreign", "claim", "new"), Deleted: true})
+	require.ErrorIs(t, copyDocument(t, tablet.Handle, server, "foreign", false).Err, ErrForbidden)
+}

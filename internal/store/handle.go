@@ -18,6 +18,8 @@ type Handle struct {
 	read, write layout.ChannelSet
 	// readsHidden is set by WithHidden, and omitsChannels by retryWithFormerGrants.
 	readsHidden, omitsChannels bool
+	// current is the Handle with the credential's present grants, if those of this one are former ones.
+	current *Handle
 	// omitsRemovalsThrough is set by WithoutPastRemovals.
 	omitsRemovalsThrough uint64
 	// findAttestations and listFormerAccess may be nil.

@@ -119,6 +119,9 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	if !merged.Changed && differsOnlyInHistory {
 		c.isModified = true // The client has another node's history, and must be offered this one again.
 	}
+	if marker.isDisputed && batch.FromUpstream {
+		c.isModified, c.refetch.action = true, refetchEndDispute
+	}
 	// An upstream that sends a state contradicts the removal that hid c.
 	merged.Changed = merged.Changed || c.isHidden && batch.FromUpstream
 	t.noteResult(c, merged)
@@ -130,7 +133,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		c.hasOwnEdit, c.isFromClient, c.isHidden = true, true, residency.StaysRemoved(c.id, c.state, removedVersionVector)
 	}
 	result.Changed = merged.Changed
-	if merged.Changed && c.state.Digest() == transfer.Digest() {
+	if (merged.Changed || c.refetch.action == refetchEndDispute) && c.state.Digest() == transfer.Digest() {
 		c.origin = batch.Origin
 	}
 	isRestored := c.loadError != nil && c.state.Digest() == c.previous.Digest

@@ -114,7 +114,7 @@ func TestDropNeedsConfirmedRemovalThatCoversLocalEdits(t *testing.T) {
 	tablet.requireRefetches()
 	requireEqual(t, "leaves", tablet.getLeaves("a"), nil)
 	requireEqual(t, "Info", tablet.db.Info(), Info{UpdateSequence: 3})
-	requireEqual(t, "feed", scanAll(t, tablet.Handle, "crew"), []Entry{{ID: "a", Sequence: 3, Departed: true, Dropped: true}})
+	requireEqual(t, "feed", scanAll(t, tablet.Handle, "crew"), []Entry{{ID: "a", Sequence: 3, Origin: 7, Departed: true, Dropped: true}})
 
 	hub.put("a", "returned", "crew")
 	copyDocument(t, hub.Handle, tablet.Handle, "a", true)

@@ -13,8 +13,11 @@ import (
 type refetchRequest struct {
 	// isPending requests the document from every upstream.
 	isPending bool
+	// isDisputed tells that a subscriber has removed the document, which an upstream's state must therefore
+	// enter into the feed again. It requires isPending.
+	isDisputed bool
 	// announced is the union of the version vectors of the removals that were received. Only a state that
-	// covers it clears isPending, so a stale upstream cannot.
+	// covers it clears isPending, so a stale upstream cannot. Without isPending, it is that of the last confirmed removal.
 	announced revtree.VersionVector
 	// retainedAt, in Unix seconds, is set while a single hub has confirmed the hidden state.
 	retainedAt int64
@@ -33,6 +36,7 @@ const (
 	markerNotPending = 1 << iota
 	markerRevived    // format 2 only: the document has replaced an eviction marker, and epochs follow
 	markerDiscarded
+	markerDisputed
 )
 
 // encode returns nil for the zero marker.
@@ -43,6 +47,9 @@ func (m *refetchRequest) encode() []byte {
 	var flags uint64
 	if !m.isPending {
 		flags |= markerNotPending
+	}
+	if m.isDisputed {
+		flags |= markerDisputed
 	}
 	if len(m.discarded) > 0 {
 		flags |= markerDiscarded
@@ -63,6 +70,7 @@ func decodeRefetchRequest(value []byte) refetchRequest {
 	d := layout.Decoder{Data: rest}
 	flags := d.ReadUvarint()
 	m := refetchRequest{isPending: flags&markerNotPending == 0 || flags&markerRevived != 0, announced: announced, retainedAt: int64(d.ReadUvarint())}
+	m.isDisputed = flags&markerDisputed != 0
 	if flags&markerDiscarded != 0 {
 		if m.discarded, _, err = revtree.DecodeVersionVector(d.Data); err != nil {
 			return refetchRequest{isPending: true}
@@ -78,6 +86,8 @@ const (
 	refetchMark
 	refetchClear // unless the document is outside the subscription
 	refetchRetain
+	refetchDispute
+	refetchEndDispute
 )
 
 // A refetchUpdate is what a transaction has learned about the marker of one document.
@@ -101,7 +111,9 @@ func (c *change) computeMarker(m refetchRequest, subscription layout.ChannelSet)
 	update := &c.refetch
 	switch isOutside := c.next.IsOutside(subscription); {
 	case update.action == refetchRetain:
-		m.isPending, m.announced, m.retainedAt = false, m.announced.Union(update.announced), cmp.Or(m.retainedAt, time.Now().Unix())
+		m.isPending, m.announced, m.retainedAt = false, update.announced, cmp.Or(m.retainedAt, time.Now().Unix())
+	case update.action == refetchDispute:
+		m.isPending, m.isDisputed = true, true
 	case update.action == refetchMark, isOutside && (c.isModified || update.action == refetchClear):
 		m.isPending, m.announced = true, m.announced.Union(update.announced)
 		if c.isModified {
@@ -110,6 +122,7 @@ func (c *change) computeMarker(m refetchRequest, subscription layout.ChannelSet)
 	case update.action == refetchClear:
 		m.isPending, m.announced, m.retainedAt = false, nil, 0
 	}
+	m.isDisputed = m.isDisputed && m.isPending && !c.isModified
 	if len(update.discarded) > 0 {
 		m.discarded = m.discarded.Union(update.discarded)
 	}

@@ -26,7 +26,7 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 	case *t.database.subscription.Load() == nil:
 		return nil
 	case c.state.LeafCount() == 0:
-		result.Changed = t.updateStub(c, removal)
+		result.Changed = t.updateStub(c, removal, origin)
 		return nil
 	}
 	t.noteOwnEdit(c, c.state.ReissueUnproven(removal.VersionVector, t.buildOptions(c, nil)))
@@ -42,13 +42,13 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 	})
 	if location == residency.Absent {
 		result.Changed, result.Dropped = true, true
-		t.storeRemoval(c, removal)
+		t.storeRemoval(c, removal, origin)
 		return nil
 	}
 	c.markForRefetch(removal.VersionVector)
 	result.Changed = c.setHidden(location == residency.Hidden, origin)
 	if covers && removal.Confirmed {
-		c.refetch.action = refetchRetain
+		c.refetch.action, c.refetch.announced = refetchRetain, removal.VersionVector
 		t.database.ReleaseUnconfirmedRemovals()
 	} else if covers && isComplete {
 		t.database.refetches.unconfirmed.add(c.id, origin)
@@ -69,13 +69,13 @@ func (c *change) getLocation() residency.Location {
 
 // updateStub records removal in an eviction marker or a corrupt record, for this node's clients. A document that
 // the node has never held leaves no record.
-func (t *transaction) updateStub(c *change, removal *Removal) (isChanged bool) {
+func (t *transaction) updateStub(c *change, removal *Removal, origin uint64) (isChanged bool) {
 	switch {
 	case len(removal.VersionVector) == 0:
 	case !c.previous.Exists(), c.loadError == nil && c.evictedVersion.Dominates(removal.VersionVector):
 		c.refetch.action = refetchClear
 	case removal.Confirmed:
-		t.storeRemoval(c, removal)
+		t.storeRemoval(c, removal, origin)
 		return true
 	default:
 		c.markForRefetch(removal.VersionVector)
@@ -84,10 +84,11 @@ func (t *transaction) updateStub(c *change, removal *Removal) (isChanged bool) {
 }
 
 // storeRemoval replaces c with an eviction marker that passes the confirmed removal on.
-func (t *transaction) storeRemoval(c *change, removal *Removal) {
+func (t *transaction) storeRemoval(c *change, removal *Removal, origin uint64) {
 	c.isEvictedVersionReplicated = !removal.IsSingleCopy && (c.isEvictedVersionReplicated || removal.VersionVector.Dominates(c.evictedVersion))
 	c.evictedVersion, c.refetch.action = c.evictedVersion.Union(removal.VersionVector), refetchClear
 	t.replaceWithEvictionMarker(c)
+	c.origin = origin
 }
 
 // replaceWithEvictionMarker deletes the state of c, if it has one.
@@ -127,6 +128,15 @@ func (c *change) computeRemovalFlags(subscription layout.ChannelSet) (flags uint
 
 // relayConfirmation passes on the confirmation that this node has received for an eviction marker or a hidden document.
 func (d *Database) relayConfirmation(id string, pointer *layout.Header, removal *Removal) {
-	removal.Confirmed = pointer.IsEvicted() && len(removal.VersionVector) > 0 || pointer.IsHidden() && d.refetches.find(id).retainedAt != 0
-	removal.IsSingleCopy = removal.Confirmed && pointer.Flags&layout.FlagReplicated == 0
+	removal.IsSingleCopy = len(removal.VersionVector) > 0 && d.isRemovedBySingleCopy(id, pointer)
+	removal.Confirmed = removal.IsSingleCopy || len(removal.VersionVector) > 0 && pointer.IsEvicted()
+	if marker := d.refetches.find(id); pointer.IsHidden() && !marker.isPending {
+		// A client may hold edits that the upstream has, and the retained state lacks.
+		removal.VersionVector = removal.VersionVector.Union(marker.announced)
+	}
+}
+
+// isRemovedBySingleCopy reports whether id is dropped or retained without a second hub's confirmation.
+func (d *Database) isRemovedBySingleCopy(id string, pointer *layout.Header) bool {
+	return pointer.IsEvicted() && pointer.Flags&layout.FlagReplicated == 0 || pointer.IsHidden() && d.refetches.find(id).retainedAt != 0
 }

@@ -95,6 +95,20 @@ func TestEditWithALowerAssignmentDoesNotMakeARemovedDocumentVisible(t *testing.T
 	requireEqual(t, "the hub has the edit", slices.Contains(hub.getLeaves("a"), edited), true)
 }
 
+func TestRetainedDocumentRelaysTheWholeConfirmedRemoval(t *testing.T) {
+	hub := newFixture(t)
+	hub.put("a", "1", "crew")
+	depot, tablet := newSubscriber(t, hub, "crew"), newSubscriber(t, hub, "crew")
+	hub.put("a", "2", "other")
+	sendRemoval(t, hub.Handle, depot, true)
+	depot.put("a", "created again", "other")
+	copyDocument(t, depot.Handle, hub.Handle, "a", false)
+	mergeIncoming(t, depot.Handle, Incoming{ID: "a", Removal: &Removal{VersionVector: hub.getVersionVector("a"), Confirmed: true, IsSingleCopy: true}}, true)
+
+	relayed := readTransfer(t, depot.Handle, TransferRequest{ID: "a"}, []string{"crew"}).Removal
+	requireEqual(t, "Dropped", mergeIncoming(t, tablet.Handle, Incoming{ID: "a", Removal: relayed}, true).Dropped, true)
+}
+
 func TestRemovalOfADocumentThatWasNeverHeldLeavesNoRecord(t *testing.T) {
 	hub, tablet := newFixture(t), newFixture(t)
 	require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))

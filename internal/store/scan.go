@@ -169,7 +169,8 @@ func (s *feedScan) addCursor(iterator *kv.Iterator, cursor Cursor) error {
 		if err := fillEntry(&found[len(found)-1], &h, !s.options.SyncOnly); err != nil {
 			return err
 		}
-		found[len(found)-1].Dropped = s.handle.isRemoved(&h)
+		entry := &found[len(found)-1]
+		entry.Dropped, entry.IsRemovedBySingleCopy = s.handle.isRemoved(&h), s.handle.database.isRemovedBySingleCopy(entry.ID, &h)
 		if s.options.Limit > 0 && len(found)-startIndex > s.options.Limit {
 			return kv.ErrStopIteration
 		}

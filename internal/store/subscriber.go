@@ -64,6 +64,27 @@ func (h *Handle) RepeatRemovals(ids, scope []string) (repeated []string, err err
 		})
 }
 
+// DisputeRemovals answers a subscriber of scope that has removed ids on the confirmation of a single hub. If such a
+// document is still in scope here, either this node is stale, or a restore has undone the removal and the subscriber's
+// checkpoint is past the document. So it enters the feed again: at once if isHub, and otherwise when an upstream has
+// answered with a state. The change is durable no later than any write that follows.
+func (h *Handle) DisputeRemovals(ids, scope []string, isHub bool) error {
+	channels := layout.NewChannelSet(scope, scope == nil).Intersect(h.read)
+	return h.database.updateInBatches(len(ids), new(durabilityPoint),
+		func(index int) (string, int) { return ids[index], 0 },
+		func(t *transaction, index int) (err error) {
+			switch c := t.byID[ids[index]]; {
+			case !c.previous.IsVisible() || !channels.MeetsCurrentChannels(c.previous.Channels):
+			case isHub:
+				err = t.load(c)
+				c.isModified = err == nil && c.loadError == nil
+			default:
+				c.refetch.action = refetchDispute
+			}
+			return err
+		})
+}
+
 // repeatedRemovals remembers the sequence that a state had before RepeatRemovals, so that the hubs'
 // acknowledgement of it still confirms the removal. A forgotten entry delays that until the next one.
 type repeatedRemovals struct {

@@ -249,6 +249,7 @@ func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, point
 	}
 	removal := &Removal{VersionVector: versionVector}
 	r.database.relayConfirmation(request.ID, pointer, removal)
+	versionVector = removal.VersionVector
 	if !isKnown {
 		// Echoing the requester's own version vector reveals nothing, and lets a device that lost a grant drop its copy.
 		if !versionVector.Proves(request.ID, claimed) {

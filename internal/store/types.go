@@ -142,6 +142,8 @@ type Entry struct {
 	Departed bool
 	// Dropped marks a document that this node has dropped or hidden, or of whose removal it only heard.
 	Dropped bool
+	// IsRemovedBySingleCopy is set if only one hub has confirmed the removal, so that its restore can undo it.
+	IsRemovedBySingleCopy bool
 }
 
 // Cursor selects the changes of Channel with a sequence above After.

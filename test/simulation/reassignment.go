@@ -48,6 +48,7 @@ func (f *fleet) createDocuments(random *rand.Rand) {
 }
 
 // loseReassignment lets a hub reassign documents while it reaches only tablets, and then restores its disk.
+// In half of the calls, the tablets return to their depots before that.
 func (f *fleet) loseReassignment(random *rand.Rand) {
 	const failoverDuration = 90 * time.Second
 	hub := pickOne(random, f.listReplicas(node.RoleHub)...)
@@ -59,17 +60,25 @@ func (f *fleet) loseReassignment(random *rand.Rand) {
 	isConnected := func(r *replica) bool { return r == hub || r.role == node.RoleTablet }
 	others := slices.DeleteFunc(slices.Clone(f.replicas), isConnected)
 	f.logEvent("network", "partition %s and the tablets from %v", hub.name, listURLs(others))
-	defer f.blockRoutes(append(f.listReplicas(node.RoleTablet), hub), others, false)()
-	hubRandom := forkRandom(random)
+	defer f.blockRoutes([]*replica{hub}, others, false)()
+	tablets, hubRandom := f.listReplicas(node.RoleTablet), forkRandom(random)
+	unblockTablets := f.blockRoutes(tablets, others, false)
 	p.startClient(func() {
 		p.takeSnapshot(hubRandom)
 		for range f.documents {
 			p.reassignDocument(hubRandom)
 		}
-		if p.sleep(failoverDuration) {
+		if p.sleep(2 * failoverDuration) {
 			p.useOldDisk(hubRandom)
 		}
 	})
+	time.Sleep(failoverDuration)
+	if generatePercent(random, 50) {
+		unblockTablets()
+		f.logEvent("network", "the tablets reach %v, and no longer %s", listURLs(others), hub.name)
+		unblockTablets = f.blockRoutes(tablets, []*replica{hub}, false)
+	}
+	defer unblockTablets()
 	time.Sleep(failoverDuration + time.Second)
 }
 
