@@ -108,6 +108,8 @@ func (c *Client) runRound(ctx context.Context) (worked bool, err error) {
 		case errors.Is(err, errFailBack):
 			c.fallbackCount, c.failBackTime = 0, time.Time{}
 			return true, nil
+		case errors.Is(err, errOutgrownResumption):
+			return true, nil
 		case errors.Is(err, errPartialServer):
 			fallbacks = append(fallbacks, dial.serverIndex)
 		case result.Pull.Settled && result.Push.Settled, result.hasSettled && errors.Is(err, ErrStalled):
@@ -157,7 +159,7 @@ func (c *Client) prepareSession(dial dialResult) (ClientOptions, error) {
 }
 
 // runUntilIncomplete ends a session that has settled but needs another server, if there are
-// other servers to try.
+// other servers to try, and a resumed one that an ordinary one should replace.
 func (c *Client) runUntilIncomplete(ctx context.Context, dial dialResult, options ClientOptions) (Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -172,6 +174,9 @@ func (c *Client) runUntilIncomplete(ctx context.Context, dial dialResult, option
 			} else if len(p.MissingChannels) > 0 { // Otherwise the session has delivered, and keeps doing so.
 				c.reportRoundEnd(true)
 			}
+		}
+		if p.hasOutgrownResumption {
+			cancel(errOutgrownResumption)
 		}
 	}
 	if dial.serverIndex > 0 && dial.err == nil {

@@ -86,6 +86,8 @@ type Progress struct {
 	settledWork        int64
 	hasSettled, isPeer bool
 	contact            *contactClock
+	// hasOutgrownResumption tells that a resumed session is steady, and that an ordinary one should replace it.
+	hasOutgrownResumption bool
 }
 
 // needsOtherServer tells whether another server may do what this one could not. A server that

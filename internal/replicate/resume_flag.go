@@ -19,6 +19,8 @@ const (
 	markDelay = time.Second
 )
 
+var errOutgrownResumption = errors.New("replacing a resumed session whose link has become steady")
+
 // resumeFlag is a client's durable record that a catch-up has begun and not finished.
 // Failing to store it costs one connection, so errors are ignored.
 type resumeFlag struct {
@@ -81,6 +83,9 @@ func (m *resumeFlag) watchSession(s *session, serverIndex int) (finish func(erro
 			case <-s.caughtUp:
 				m.setValue(serverIndex, false, false)
 				return
+			case <-s.steady:
+				m.setValue(serverIndex, false, false)
+				return
 			case <-ended:
 				return
 			}
@@ -90,7 +95,7 @@ func (m *resumeFlag) watchSession(s *session, serverIndex int) (finish func(erro
 		close(ended)
 		<-done
 		switch {
-		case notify.IsClosed(s.caughtUp):
+		case notify.IsClosed(s.caughtUp), errors.Is(err, errOutgrownResumption):
 			m.setValue(serverIndex, false, false)
 		case errors.Is(err, errWrongHint):
 			m.setValue(serverIndex, s.isResumed, s.isResumed) // The connection has carried a whole feed.
@@ -99,5 +104,24 @@ func (m *resumeFlag) watchSession(s *session, serverIndex int) (finish func(erro
 		case !errors.As(err, new(*peerCloseError)): // A server that gives a reason was not cut off.
 			m.setValue(serverIndex, true, true)
 		}
+	}
+}
+
+// updateSteadiness closes s.steady once a continuous client has exchanged the changes that preceded its session, and
+// then a further Tuning.FrameBytes. Under constant load it may never settle, and the small units of a resumed
+// session would keep it behind for as long as the connection lasts. It requires s.mutex.
+func (s *session) updateSteadiness(p *Progress) {
+	if !s.isClient || !s.local.Continuous || notify.IsClosed(s.steady) {
+		return
+	}
+	isDelivered := func(d *Direction) bool { return d.Settled || d.completeTime.After(s.startTime) }
+	switch byteCount := p.BytesReceived + p.BytesSent; {
+	case s.steadyByteCount == 0:
+		if isDelivered(&p.Pull) && (isDelivered(&p.Push) || p.isPeer && !s.subscribed.Load()) {
+			s.steadyByteCount = byteCount + int64(s.engine.tuning.FrameBytes)
+		}
+	case byteCount >= s.steadyByteCount:
+		close(s.steady)
+		p.hasOutgrownResumption = s.isResumed
 	}
 }

@@ -102,6 +102,9 @@ type session struct {
 	progress Progress
 	// caughtUp is closed when both directions have first settled.
 	caughtUp chan struct{}
+	// steady and steadyByteCount belong to updateSteadiness.
+	steady          chan struct{}
+	steadyByteCount int64
 	// feedDuration is the time until the later of the two feeds first reached its end.
 	feedDuration time.Duration
 }
@@ -124,6 +127,7 @@ func newSession(engine *Engine, options ClientOptions) *session {
 		senderWake:      senderWake,
 		receiverWake:    notify.NewWaker(),
 		caughtUp:        make(chan struct{}),
+		steady:          make(chan struct{}),
 		progress:        Progress{Pull: Direction{lacksTotal: true}, Push: Direction{lacksTotal: true}, contact: contact},
 	}
 }
@@ -243,6 +247,7 @@ func (s *session) updateProgress(update func(*Progress)) {
 			s.wakeToPark()
 		}
 	}
+	s.updateSteadiness(p)
 	if s.options.OnProgress != nil {
 		s.options.OnProgress(*p)
 	}
