@@ -144,6 +144,22 @@ Real processes unless stated, one run each.
 - **Tablets with different have sets get different snapshots,** and so still a copy each, within the quota. Retaining a snapshot only
   after an edit has restarted it would store nothing for unchanged documents, but wastes up to one transfer; it was not built.
 
+## A session that stayed resumed
+
+The process fault test timed out in 3 of 23 runs of seed 1 on an overloaded machine: a depot's one-shot sync took over two minutes. The first guess was a dead session
+that held the lock of an attachment. The holder was alive. It was the depot's continuous session, which was resumed and moved a few KB a second. A session
+keeps its sizes for as long as it lasts, and under constant load it never settles, so the flag stayed set and the one-shot sessions were resumed too.
+
+| Option | Longest sync, with the race detector at a load of 100 to 170 on 32 cores |
+|---|---|
+| As it was | Cut off after 70 s |
+| Never resumed, as a bound | 11 s |
+| Sizes that grow with 1/64 of the bytes sent | 45 s. Each segment still waits for its own merge |
+| **Reconnect after the first delivery and another 256 KiB** | 11 and 33 s |
+| Change the mode within the session | Not built: both ends must agree on which frames get receipts |
+
+These are single runs. In simulated time, with 500 ms round trips and five 10 KB edits a second, the receiver is 6 documents behind instead of 10 to 12.
+
 ## The sizes
 
 These are the sizes of 0.2.0. [Pushed pages](pushed-pages.md#after-an-interruption) replaced the unsolicited documents and changed the windows.
