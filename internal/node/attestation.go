@@ -148,11 +148,7 @@ func (n *Node) signHistories(database *store.Database, documents []replicate.Sen
 	}
 	signed = make([][]byte, len(documents))
 	for index, document := range documents {
-		number, err := database.ReadAssignmentNumber(document.ID, document.Sequence)
-		if err != nil && !errors.Is(err, store.ErrCorruption) {
-			return nil, err
-		}
-		if signed[index], err = signer.SignHistory(database.Name(), document.ID, document.History, number); err != nil {
+		if signed[index], err = signer.SignHistory(database.Name(), document.ID, document.History, document.AssignmentNumber); err != nil {
 			return nil, err
 		}
 	}

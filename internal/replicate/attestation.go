@@ -24,10 +24,10 @@ type Attestor interface {
 // SentDocument describes a transfer to an Attestor. A server describes only those with a History.
 type SentDocument struct {
 	ID string
-	// Sequence, History and IsReassigned are those of the store.Transfer.
-	Sequence     uint64
-	History      []string
-	IsReassigned bool
+	// Sequence, AssignmentNumber, History and IsReassigned are those of the store.Transfer.
+	Sequence, AssignmentNumber uint64
+	History                    []string
+	IsReassigned               bool
 	// HoldsAssignment tells that the peer already holds the document with its current assignment.
 	HoldsAssignment bool
 }
@@ -53,7 +53,7 @@ func (s *session) appendSentDocument(documents []SentDocument, id string, transf
 	}
 	return append(documents, SentDocument{
 		ID: id, Sequence: transfer.Sequence, History: transfer.History, IsReassigned: transfer.IsReassigned,
-		HoldsAssignment: holdsAssignment,
+		AssignmentNumber: transfer.AssignmentNumber, HoldsAssignment: holdsAssignment,
 	})
 }
 

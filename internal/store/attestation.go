@@ -78,6 +78,14 @@ func (h *Handle) describeHistory(transfer *Transfer, flags uint64, channels layo
 	}
 }
 
+// describeAssignment follows describeHistory for a narrow record. A later read could see another state.
+func (t *Transfer) describeAssignment(stored *layout.Record) {
+	if t.History != nil {
+		versionVector, _, _ := revtree.DecodeVersionVector(getEncodedState(stored.Payload)) // The encoding of the transfer reports damage.
+		t.AssignmentNumber = versionVector.ReadAssignment(t.History).Number
+	}
+}
+
 // computeReassignedFlag returns layout.FlagReassigned if the channels have ever changed on this node. It requires c.next.
 func (c *change) computeReassignedFlag() uint64 {
 	if c.previous.Exists() && !bytes.Equal(c.next.Channels, c.previous.Channels) {

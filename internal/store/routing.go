@@ -106,21 +106,6 @@ func (h *Handle) isReassignmentAttested(c *change, transfer *revtree.Transfer, i
 	})
 }
 
-// ReadAssignmentNumber returns the number in the register of id, or 0 unless its state is still that of sequence.
-func (d *Database) ReadAssignmentNumber(id string, sequence uint64) (number uint64, err error) {
-	err = d.readLocked(id, func(r *reader, pointer *layout.Header) error {
-		if !pointer.IsHeld() || pointer.Sequence != sequence {
-			return nil
-		}
-		state, err := r.loadState(id, pointer)
-		if err == nil {
-			number = state.Assignment().Number
-		}
-		return d.noteReadError(id, err)
-	})
-	return number, err
-}
-
 // adoptStoredRouting gives h, which buildHeader returned, the channels of a record that a release
 // without the register has written. The document's next change applies the register.
 func adoptStoredRouting(h *layout.Header, state *revtree.State, stored layout.ChannelList) {

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/portmere/coppice/internal/delta"
 
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/test/require"
@@ -51,8 +53,7 @@ func TestLostMoveToAFormerChannelNeedsAnAttestation(t *testing.T) {
 	survivor.put("a", "concurrent", "other")
 	lost.put("a", "3", "crew")
 	tablet := newSubscriber(t, lost, "crew")
-	number, err := lost.db.ReadAssignmentNumber("a", lost.db.DurableSequence())
-	require.NoError(t, err)
+	number := readTransfer(t, lost.Handle, TransferRequest{ID: "a"}, nil).AssignmentNumber
 
 	history := []string{"crew", "other"}
 	for _, test := range []struct {
@@ -68,6 +69,33 @@ func TestLostMoveToAFormerChannelNeedsAnAttestation(t *testing.T) {
 		h := survivor.db.WithAccess(buildCrewAccess("crew")).WithAttestations(func(string) []Attestation { return []Attestation{test.attestation} })
 		require.ErrorIs(t, copyDocument(t, tablet.Handle, h, "a", false).Err, test.expected)
 		survivor.requireCurrentChannels("a", test.currentChannels)
+	}
+}
+
+func TestTransferCarriesTheAssignmentNumberOfItsState(t *testing.T) {
+	for _, branchCount := range []int{0, 40} {
+		hub := newServerFixture(t, ProfileServer)
+		hub.put("a", "1", "crew")
+		hub.put("a", "2", "other")
+		for index := range branchCount {
+			hub.addBranch("a", []string{"other"}, fmt.Sprint("1-", index))
+		}
+		var expected uint64
+		require.NoError(t, hub.View("a", func(document *Document) error {
+			expected = document.State.Assignment().Number
+			return nil
+		}))
+		requireEqual(t, "is reassigned", expected > 0, true)
+		for _, sequence := range []uint64{0, hub.db.DurableSequence()} {
+			requireEqual(t, "number", readTransfer(t, hub.Handle, TransferRequest{ID: "a", Sequence: sequence}, nil).AssignmentNumber, expected)
+		}
+		require.NoError(t, hub.ReadDeltas(new(delta.Encoder), []DeltaRequest{{ID: "a"}}, DeltaOptions{MaxEntryBytes: 1 << 10}, func(_ int, transfer Transfer, isEncoded bool) bool {
+			requireEqual(t, "isEncoded", isEncoded, branchCount == 0)
+			if isEncoded {
+				requireEqual(t, "number of the delta", transfer.AssignmentNumber, expected)
+			}
+			return true
+		}))
 	}
 }
 

@@ -145,6 +145,7 @@ func (s *transferSource) isPlainRecord(stored *layout.Record) bool {
 func (s *transferSource) describeRecord(stored *layout.Record, sequence uint64) Transfer {
 	transfer := Transfer{Sequence: sequence, Retained: s.subscription.MeetsCurrentChannels(stored.Channels)}
 	s.handle.describeHistory(&transfer, stored.Flags, stored.Channels)
+	transfer.describeAssignment(stored)
 	return transfer
 }
 
@@ -213,6 +214,7 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 	if pointer.Flags&layout.FlagWide == 0 {
 		stored, err := r.readRecord(request.ID, pointer)
 		if err == nil {
+			transfer.describeAssignment(&stored)
 			s.encodeRecord(&stored, request, &transfer)
 		}
 		return transfer, err
@@ -220,6 +222,9 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 	state, err := r.loadState(request.ID, pointer)
 	if err != nil {
 		return Transfer{}, err
+	}
+	if transfer.History != nil {
+		transfer.AssignmentNumber = state.Assignment().Number
 	}
 	data, encodeError := revtree.AppendTransfer(nil, state, request.HaveSet, revtree.TransferOptions{
 		MaxBodyBytes: request.getMaxBodyBytes(), OmitsPaths: request.OmitsPaths,
