@@ -1,9 +1,9 @@
 // Command inspector is a small field app that embeds Coppice. It works offline and syncs on request.
 //
-//	inspector note order-1 "Replaced the seal."
-//	inspector photo order-1 pump.jpg
-//	inspector list
-//	COPPICE_TOKEN=... inspector -server https://depot-1:5984 sync
+//	inspector enroll < enrollment.txt
+//	inspector sync
+//	inspector jobs 2027-01-08
+//	inspector note order-1 "Replaced the seal." pump.jpg seal.jpg
 package main
 
 import (
@@ -22,28 +22,30 @@ import (
 	"github.com/portmere/coppice"
 )
 
-const usage = "usage: inspector [flags] note ID TEXT | photo ID FILE | list | sync"
+const usage = "usage: inspector [flags] enroll | sync | jobs DATE | note ID TEXT [PHOTO...]"
 
 // order holds the members that this app reads. Writes keep all the others.
 type order struct {
+	Due   string   `json:"due"`
 	Notes []string `json:"notes"`
 }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	err := runApp(ctx, os.Args[1:], os.Stdout)
+	err := runApp(ctx, os.Args[1:], os.Stdin, os.Stdout)
 	stop()
+	if errors.Is(err, coppice.ErrRevoked) || errors.Is(err, coppice.ErrExpired) {
+		err = fmt.Errorf("%w; your notes are kept, and sync once the tablet is enrolled again", err)
+	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "inspector:", err)
 		os.Exit(1)
 	}
 }
 
-func runApp(ctx context.Context, arguments []string, output io.Writer) (err error) {
+func runApp(ctx context.Context, arguments []string, input io.Reader, output io.Writer) (err error) {
 	flags := flag.NewFlagSet("inspector", flag.ContinueOnError)
 	directory := flags.String("data", "inspector-data", "data directory")
-	channel := flags.String("channel", "crew-1", "the crew's channel")
-	serverURL := flags.String("server", "", "server URL; later runs remember it")
 	if err := flags.Parse(arguments); err != nil {
 		return err
 	}
@@ -52,23 +54,34 @@ func runApp(ctx context.Context, arguments []string, output io.Writer) (err erro
 		return err
 	}
 	defer func() { err = errors.Join(err, db.Close()) }()
-	if *serverURL != "" {
-		link := coppice.Link{Upstreams: []string{*serverURL}, Channels: []string{*channel}, Token: os.Getenv("COPPICE_TOKEN"), Manual: true}
-		if err := db.SetLink(link); err != nil {
-			return err
-		}
+	if err := db.CreateIndex(coppice.Index{Name: "by-due", Fields: []string{"status", "due"}}); err != nil {
+		return err
 	}
 	switch command, count := flags.Arg(0), flags.NArg(); {
-	case command == "note" && count == 3:
-		return addNote(db, flags.Arg(1), *channel, flags.Arg(2))
-	case command == "photo" && count == 3:
-		return addPhoto(db, flags.Arg(1), flags.Arg(2))
-	case command == "list" && count == 1:
-		return listOrders(db, output)
+	case command == "enroll" && count == 1:
+		return enrollTablet(db, input)
 	case command == "sync" && count == 1:
 		return syncOrders(ctx, db, output)
+	case command == "jobs" && count == 2:
+		return listOpenJobs(ctx, db, flags.Arg(1), output)
+	case command == "note" && count >= 3:
+		return addNote(db, flags.Arg(1), flags.Arg(2), flags.Args()[3:])
 	}
 	return errors.New(usage)
+}
+
+// enrollTablet reads the output of `coppice credential issue --upstream`. An app that keeps running would call db.Enroll.
+func enrollTablet(db *coppice.DB, input io.Reader) error {
+	text, err := io.ReadAll(input)
+	if err != nil {
+		return err
+	}
+	link, err := db.ParseEnrollment(string(text))
+	if err != nil {
+		return err
+	}
+	link.Manual = true
+	return db.SetLink(link)
 }
 
 // replaceNotes returns the body of d with other notes.
@@ -79,12 +92,10 @@ func replaceNotes(d coppice.Document, notes []string) (members map[string]json.R
 	return members, err
 }
 
-func addNote(db *coppice.DB, id, channel, text string) error {
+// addNote saves a note with its photos as one revision, so that neither syncs without the other.
+func addNote(db *coppice.DB, id, text string, photoPaths []string) error {
 	current, err := db.Get(id)
-	if errors.Is(err, coppice.ErrNotFound) {
-		_, err = db.Put(id, "", map[string][]string{"channels": {channel}, "notes": {text}})
-		return err
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	var o order
@@ -92,28 +103,26 @@ func addNote(db *coppice.DB, id, channel, text string) error {
 		return err
 	}
 	body, err := replaceNotes(current, append(o.Notes, text))
-	if err == nil {
-		_, err = db.Put(id, current.Revision, body)
-	}
-	return err
-}
-
-func addPhoto(db *coppice.DB, id, path string) error {
-	current, err := db.Get(id)
 	if err != nil {
 		return err
 	}
-	file, err := os.Open(path)
-	if err != nil {
-		return err
+	var photos []coppice.NewAttachment
+	for _, path := range photoPaths {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		photos = append(photos, coppice.NewAttachment{Name: filepath.Base(path), ContentType: mime.TypeByExtension(filepath.Ext(path)), Content: file})
 	}
-	defer file.Close()
-	_, err = db.PutAttachment(id, current.Revision, filepath.Base(path), mime.TypeByExtension(filepath.Ext(path)), file)
+	_, err = db.Save(id, current.Revision, body, photos...)
 	return err
 }
 
-func listOrders(db *coppice.DB, output io.Writer) error {
-	for d, err := range db.Documents("") {
+// listOpenJobs prints the open jobs that are due by date, earliest first.
+func listOpenJobs(ctx context.Context, db *coppice.DB, date string, output io.Writer) error {
+	query := coppice.Query{Selector: map[string]any{"status": "open", "due": map[string]string{"$lte": date}}, Sort: []string{"due"}}
+	for d, err := range db.FindEach(ctx, query) {
 		var o order
 		if err == nil {
 			err = d.Decode(&o)
@@ -121,13 +130,13 @@ func listOrders(db *coppice.DB, output io.Writer) error {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(output, "%s: notes %q, %d photos\n", d.ID, o.Notes, len(d.Attachments))
+		upload, err := db.GetUploadStatus(d.ID)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(output, "%s %s: notes %q, %d photos, %s\n", o.Due, d.ID, o.Notes, len(d.Attachments), upload.State)
 	}
-	status, err := db.Status()
-	if err == nil {
-		fmt.Fprintf(output, "%d orders are not uploaded yet.\n", status.PendingEdits)
-	}
-	return err
+	return nil
 }
 
 // syncOrders syncs, merges the conflicts that arrived, and uploads the merges.

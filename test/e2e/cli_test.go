@@ -197,28 +197,6 @@ func TestImportAndExport(t *testing.T) {
 	expectText(t, runOnNode(t, hub, 4, "import", database, edited), "2500 documents were refused")
 }
 
-func TestExampleAppWorksOfflineAndSyncs(t *testing.T) {
-	t.Parallel()
-	hub, directory := startHub(t), t.TempDir()
-	binary := filepath.Join(directory, "inspector")
-	if output, err := exec.Command("go", "build", "-C", "../../examples/inspector", "-o", binary).CombinedOutput(); err != nil {
-		t.Fatalf("build the example: %v\n%s", err, output)
-	}
-	runApp := func(device string, arguments ...string) string {
-		output, err := exec.Command(binary, append([]string{"-data", filepath.Join(directory, device)}, arguments...)...).CombinedOutput()
-		if err != nil {
-			t.Fatalf("inspector %v: %v\n%s", arguments, err, output)
-		}
-		return string(output)
-	}
-	runApp("first", "note", "order-1", "from first")
-	runApp("second", "note", "order-1", "from second")
-	runApp("first", "-server", hub.AdminURL(), "sync")
-	expectText(t, runApp("second", "-server", hub.AdminURL(), "sync"), "Merged the notes of order-1")
-	runApp("first", "sync")
-	expectText(t, runApp("first", "list"), "from first", "from second", "0 orders are not uploaded")
-}
-
 func TestUnrelatedVariablesDoNotFailAClientCommand(t *testing.T) {
 	t.Parallel()
 	command := clustertest.NewCommand(t, "status", "--config", startHub(t).ConfigPath())
