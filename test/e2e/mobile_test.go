@@ -49,7 +49,8 @@ func buildJavaBinding(t *testing.T) (directory string) {
 	runTool(t, nil, "ar", "rc", filepath.Join(directory, "liblog.a")) // the binding links to Android's
 	runTool(t, []string{
 		"CGO_ENABLED=1", "CGO_LDFLAGS=-L" + directory,
-		fmt.Sprintf("CGO_CFLAGS=-O2 -D__GOBIND_ANDROID__ -I%s -I%s -I%[2]s/linux", testdata, filepath.Join(javac, "..", "..", "include")),
+		// The JDK declares a parameter of AttachCurrentThread with another pointer type than Android does.
+		fmt.Sprintf("CGO_CFLAGS=-O2 -Wno-incompatible-pointer-types -D__GOBIND_ANDROID__ -I%s -I%s -I%[2]s/linux", testdata, filepath.Join(javac, "..", "..", "include")),
 	}, "go", "-C", source, "build", "-buildmode=c-shared", "-o", filepath.Join(directory, "libgojni.so"))
 
 	generated, err := filepath.Glob(filepath.Join(directory, "java", "*", "*.java"))

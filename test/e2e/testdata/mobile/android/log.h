@@ -1,4 +1,6 @@
 // Stands in for the header of the Android NDK that the generated binding includes.
+#pragma once
+
 #include <stdio.h>
 #include <stdlib.h>
 
