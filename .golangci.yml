@@ -2,7 +2,7 @@ version: "2"
 
 run:
   timeout: 10m
-  build-tags: [upgrade]
+  build-tags: [upgrade, mobile]
 
 linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused
@@ -48,14 +48,15 @@ linters:
           deny:
             - pkg: github.com/portmere/coppice/internal/node
         sync:
-          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,server,httpapi,console,config,node,replicate,couchclient,auth,edit}/**"]
+          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,server,httpapi,console,config,node,replicate,couchclient,auth,edit,query}/**"]
           deny:
             - pkg: github.com/portmere/coppice/internal/replicate
             - pkg: github.com/portmere/coppice/internal/couchclient
             - pkg: github.com/portmere/coppice/internal/auth
             - pkg: github.com/portmere/coppice/internal/edit
+            - pkg: github.com/portmere/coppice/internal/query
         store:
-          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,server,httpapi,console,config,node,replicate,couchclient,auth,edit,store}/**"]
+          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,server,httpapi,console,config,node,replicate,couchclient,auth,edit,query,store}/**"]
           deny:
             - pkg: github.com/portmere/coppice/internal/store
         storage-internals:

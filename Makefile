@@ -4,7 +4,7 @@ SEED_COUNT ?= 2000
 FUZZ_TIME ?= 20000x
 RELEASES ?= 0.1.0 0.2.0
 
-.PHONY: build test simulate interop test-upgrade test-blackbox test-disk-use fuzz lint release clean
+.PHONY: build test simulate interop test-mobile test-upgrade test-blackbox test-disk-use fuzz lint release clean
 
 # Builds the static binary ./coppice.
 build:
@@ -28,6 +28,10 @@ simulate:
 # Runs real CouchDB clients and a real CouchDB; see docs/compatibility.md.
 interop:
 	test/interop/run
+
+# Runs a Java program on the generated binding. Needs Linux, a C compiler and a JDK.
+test-mobile:
+	$(GO) test -tags mobile -count=1 ./test/e2e -run '^TestJava'
 
 # Syncs with each of RELEASES, built from the git history, and upgrades a fleet from it.
 test-upgrade:

@@ -61,7 +61,7 @@ func newCredentialIssueCommand(g *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "issue (NAME | --list FILE)",
 		Short: "Issue a token for one device, or for every device of a list",
-		Long:  "Issue signed tokens on a hub. One name prints its token; a list prints CSV with the\ncolumns name, token and expires_at. With --upstream, each token is replaced by an enrollment\nstring for an app, which also holds the upstreams and the authority of --tls-ca-file.\n\n" + deviceListHelp,
+		Long:  "Issue signed tokens on a hub. One name prints its token; a list prints CSV with the\ncolumns name, token and expires_at. With --upstream, each token is replaced by an enrollment\nstring for an app, which also holds the upstreams and the authority of --ca-file.\n\n" + deviceListHelp,
 		Example: `  coppice credential issue tablet-17 --database orders --read crew-3 --write crew-3,depot-1 --output token
   coppice credential issue depot-1 --role depot --database orders --read depot-1,crew-3 --write '*'
   coppice credential issue --list tablets.csv --database orders --output tokens.csv`,

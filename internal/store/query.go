@@ -66,7 +66,8 @@ type QueryCursor struct {
 	query     Query
 	intervals []selector.Interval
 
-	candidates []queryCandidate
+	candidates        []queryCandidate
+	maxCandidateBytes int
 	// isExhausted is set if no candidate follows candidates.
 	isExhausted, usesSweep     bool
 	wastedCost, sweepCheckCost int
@@ -85,6 +86,7 @@ func (h *Handle) NewQueryCursor(query Query) *QueryCursor {
 	if query.Order != nil {
 		c.intervals, _ = query.Order.ComputeIntervals(query.Selector)
 	}
+	c.maxCandidateBytes = int(h.database.engine.store.tuning.MemtableBytes / 4)
 	// Only a sweep sees every document that may be out of date.
 	c.usesSweep = h.staleReadPolicy != nil
 	return c

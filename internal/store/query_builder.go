@@ -113,7 +113,7 @@ func (b *indexBuilder) applyDefinitions() error {
 	}); err != nil {
 		return err
 	}
-	d.indexes.stored = append(kept, added...)
+	d.indexes.stored = slices.Concat(kept, added)
 	return nil
 }
 

@@ -21,7 +21,7 @@ const (
 // sweep reads every readable document, and keeps the first candidates that the cursor can still return.
 func (c *QueryCursor) sweep(ctx context.Context, r *reader) error {
 	d := c.handle.database
-	first := firstCandidates{query: &c.query, maxBytes: int(d.engine.store.tuning.CacheBytes / 16)}
+	first := firstCandidates{query: &c.query, maxBytes: c.maxCandidateBytes}
 	newVisitor := func(worker *reader) func(string, *layout.Header) error {
 		var row Row
 		return func(id string, h *layout.Header) error {

@@ -93,9 +93,16 @@ func (f *fixture) waitForIndexes() {
 	require.WaitUntil(f.t, "the indexes are built", func() bool { return f.db.indexes.builder.requestCount.Load() == 0 })
 }
 
-func readRows(t testing.TB, h *Handle, query Query) (rows []Row) {
+func formatRows(rows []Row) (documents []string) {
+	for _, row := range rows {
+		documents = append(documents, string(row.JSON))
+	}
+	return documents
+}
+
+func readRows(t testing.TB, cursor *QueryCursor) (rows []Row) {
 	t.Helper()
-	for cursor := h.NewQueryCursor(query); !cursor.IsDone(); {
+	for !cursor.IsDone() {
 		page, err := cursor.ReadPage(t.Context())
 		require.NoError(t, err)
 		rows = append(rows, page...)
@@ -107,7 +114,7 @@ func readRows(t testing.TB, h *Handle, query Query) (rows []Row) {
 func queryInPages(t testing.TB, h *Handle, query Query) (documents []string) {
 	t.Helper()
 	for {
-		rows := readRows(t, h, query)
+		rows := readRows(t, h.NewQueryCursor(query))
 		for _, row := range rows {
 			documents, query.After = append(documents, string(row.JSON)), row.Position
 		}
@@ -247,15 +254,7 @@ func TestQueryReadsFewDocuments(t *testing.T) {
 	} {
 		query := Query{Selector: parseTestSelector(t, testCase.selector), Order: testCase.order, Limit: testCase.limit}
 		cursor, expected := testCase.handle.NewQueryCursor(query), queryByListing(t, testCase.handle, query)
-		var actual []string
-		for !cursor.IsDone() {
-			rows, err := cursor.ReadPage(t.Context())
-			require.NoError(t, err)
-			for _, row := range rows {
-				actual = append(actual, string(row.JSON))
-			}
-		}
-		requireEqual(t, "result of "+testCase.selector, actual, expected[:min(len(expected), testCase.limit)])
+		requireEqual(t, "result of "+testCase.selector, formatRows(readRows(t, cursor)), expected[:min(len(expected), testCase.limit)])
 		if count := cursor.CountDocuments(); count > int64(testCase.maxReadCount) {
 			t.Errorf("%s read %d documents, expected at most %d", testCase.selector, count, testCase.maxReadCount)
 		}
@@ -263,12 +262,15 @@ func TestQueryReadsFewDocuments(t *testing.T) {
 }
 
 func TestSweepContinuesPastItsMemoryLimit(t *testing.T) {
-	f := openFixture(t, Options{FS: vfs.NewMem(), CacheBytes: 64 << 10})
+	f := newFixture(t)
 	f.putNumbered(1000)
 	unstored, err := index.Parse([]byte(`{"fields":["n"]}`))
 	require.NoError(t, err)
 	query := Query{Selector: parseTestSelector(t, `{}`), Order: unstored, IsDescending: true, Limit: 2000}
-	requireEqual(t, "result", queryInPages(t, f.Handle, query), queryByListing(t, f.Handle, query))
+	cursor := f.NewQueryCursor(query)
+	cursor.maxCandidateBytes = 4 << 10
+	requireEqual(t, "result", formatRows(readRows(t, cursor)), queryByListing(t, f.Handle, query))
+	requireEqual(t, "several sweeps", cursor.CountDocuments() > 5000, true)
 }
 
 func TestIndexIsBuiltDuringWrites(t *testing.T) {

@@ -8,7 +8,7 @@
 //
 //  1. compactor.semaphore, Store.collectionSemaphore, Store.blobCollection.
 //  2. Store.catalogSemaphore, settingsStore.settingsSemaphore.
-//  3. The locks of documents or of blobs. A lockTable sorts the keys of one call.
+//  3. The locks of documents or of blobs. A lockTable sorts the keys of one call. Then queryIndexes.lock.
 //  4. The commit lock of kv.Engine.Apply, under which kv.Commit.Prepare runs.
 //  5. The mutexes of the caches, the markers, the blob index, the staged index, the writer ids and the watchers.
 //

@@ -32,6 +32,7 @@ var actions = []action{
 	{name: "receive defective state", weight: 2, seedPercent: 15, runOnProcess: (*process).receiveDefectiveState},
 	{name: "read", weight: 4, seedPercent: 70, runOnProcess: (*process).readDocuments},
 	{name: "read feed", weight: 4, seedPercent: 70, runOnProcess: (*process).readFeed},
+	{name: "query", weight: 4, seedPercent: 40, runOnProcess: (*process).queryDocuments},
 	{name: "read status", weight: 3, seedPercent: 40, runOnProcess: (*process).readSyncStatus},
 	{name: "diff revision", weight: 3, seedPercent: 30, runOnProcess: (*process).diffRevision},
 	{name: "sync", weight: 6, seedPercent: 90, runOnProcess: (*process).syncOnce},
