@@ -26,6 +26,9 @@ func (c *configuration) selectReassignmentWorkload() {
 	c.DepotCount, c.TabletCount = max(c.DepotCount, 1), 3
 	c.ActionWeights["reassign"] = max(c.ActionWeights["reassign"], 12)
 	c.ActionWeights["lose reassignment"] *= 4
+	if c.HubCount == 1 {
+		c.ActionWeights["lose reassignment"] = max(c.ActionWeights["lose reassignment"], 20)
+	}
 	// These copy a revision without its register, change who may read it, or let a hub meet another creation first.
 	for _, name := range append([]string{"receive defective state", "sync ad hoc", "change subscription", "use empty disk", "mistype channel"}, copyingActions...) {
 		delete(c.ActionWeights, name)
