@@ -36,7 +36,7 @@ type Encoder struct {
 	// sharedWriterCount counts the writers of earlier blocks.
 	sharedWriterCount int
 
-	// finished holds the blocks since Reset.
+	// finished holds the latest blocks since Reset.
 	finished []byte
 
 	// The remaining fields are scratch space.
@@ -60,6 +60,10 @@ func (e *Encoder) IsFull() bool {
 
 // Finish returns the block, which is valid until Reset, and starts another.
 func (e *Encoder) Finish() Block {
+	if size := e.Len() + 2*binary.MaxVarintLen32; size > cap(e.finished)-len(e.finished) {
+		// The earlier blocks stay in the old array, so nothing is copied.
+		e.finished = make([]byte, 0, max(size, 2*cap(e.finished)))
+	}
 	start := len(e.finished)
 	e.finished = append(appendCount(appendCount(e.finished, 2*e.referenceBytes+min(e.sharedWriterCount, 1)), len(e.ids)), e.columns.Structure...)
 	textStart := len(e.finished)

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
-	"slices"
 )
 
 // An Encoder compresses the segments of one stream below 2 GiB, and retains them.
@@ -49,7 +48,7 @@ func (e *Encoder) AppendSegment(dst []byte, index int) []byte {
 // parse appends at most one token for each byte.
 func (e *Encoder) parse(c *column, index, end int) {
 	m, count := &e.model, len(e.tokens)
-	history, tokens := m.history[:end+paddingBytes], slices.Grow(e.tokens, end-index)[:count+end-index]
+	history, tokens := m.history[:end+paddingBytes], growByDoubling(e.tokens, end-index)[:count+end-index]
 	for index < end {
 		literalCount, source := m.parseLiterals(c, history[index-4:], index, tokens[count:count+end-index])
 		if index, count = index+literalCount, count+literalCount; index == end {

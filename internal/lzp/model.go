@@ -47,11 +47,16 @@ func (m *model) extendHistory(length int) (start int) {
 		clear(m.positions[:])
 	}
 	start = len(m.history)
-	if start+length+paddingBytes > cap(m.history) {
-		m.history = slices.Grow(m.history, max(start, length)+paddingBytes) // Small steps would allocate five times the stream.
-	}
-	m.history = m.history[:start+length]
+	m.history = growByDoubling(m.history, length+paddingBytes)[:start+length]
 	return start
+}
+
+// growByDoubling is slices.Grow, whose steps of a quarter would allocate five times the final size.
+func growByDoubling[T any](list []T, count int) []T {
+	if len(list)+count <= cap(list) {
+		return list
+	}
+	return slices.Grow(list, max(count, len(list)))
 }
 
 // predict returns the context of the byte at index, the index of its prediction, and 0 if that may hold for
