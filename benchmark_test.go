@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/portmere/coppice"
 	"github.com/portmere/coppice/test/workload"
@@ -55,6 +56,24 @@ func BenchmarkDatabase(b *testing.B) {
 					for change, err := range db.Changes(0) {
 						must(change, err)
 					}
+				}
+			})
+			findOpenOrders := func(b *testing.B) {
+				for month := 0; b.Loop(); month++ {
+					selector := fmt.Sprintf(`{"status":"open","created_at":{"$gte":"2026-%02d"}}`, 1+month%9)
+					if page := must(db.Find(b.Context(), coppice.Query{Selector: selector, Sort: []string{"created_at"}, Limit: 50})); len(page.Documents) != 50 {
+						b.Fatalf("%d documents, expected 50", len(page.Documents))
+					}
+				}
+			}
+			b.Run("FindWithoutIndex", findOpenOrders)
+			must(0, db.CreateIndex(coppice.Index{Name: "open", Fields: []string{"status", "created_at"}}))
+			time.Sleep(time.Duration(documentCount) * 100 * time.Microsecond) // several times the duration of the build
+			b.Run("Find", findOpenOrders)
+			must(0, db.DeleteIndex("open"))
+			b.Run("GetUploadStatus", func(b *testing.B) {
+				for index := 0; b.Loop(); index++ {
+					must(db.GetUploadStatus(edits[index*7919%documentCount].ID))
 				}
 			})
 			b.Run("Put", func(b *testing.B) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -73,6 +74,7 @@ func (r *run) runPhases(ctx context.Context) error {
 	}{
 		{"start", func(ctx context.Context) (err error) { r.deployment, err = r.system.start(ctx); return err }},
 		{"age", r.age},
+		{"index", r.createIndexes},
 		{"load", func(ctx context.Context) error { return r.selectHubCrews().LoadDocuments(ctx) }},
 		{"prepare", func(ctx context.Context) error {
 			return r.deployment.PrepareTablets(ctx, func(workload.Tablet) bool { return r.storm.IsThroughDepot })
@@ -254,4 +256,17 @@ func (r *run) measureBareTransfers(ctx context.Context) (err error) {
 		return err
 	}
 	return r.machines.WaitForAll() // the servers stop with ctx
+}
+
+func (r *run) createIndexes(ctx context.Context) error {
+	if !r.hasIndexes || !r.machines.RunsHub(0) {
+		return nil
+	}
+	for _, fields := range [][]string{{"status", "created_at"}, {"customer.account"}, {"updated_at"}} {
+		hub := r.deployment.Hubs[0]
+		if err := hub.Call(ctx, http.MethodPost, hub.GetDatabasePath(0)+"/_index", map[string]any{"index": map[string]any{"fields": fields}}, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }

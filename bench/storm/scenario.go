@@ -53,6 +53,7 @@ var scenarios = []scenario{
 		s.fleet.BodySize, s.fleet.MeanDocumentCount = workload.LargeBodies, 300
 	}},
 	{"aged", "after -age days of writer ids, resolved conflicts, and deleted and reassigned documents", func(s *settings) { s.fleet.AgeDays = s.ageDays }},
+	{"indexed", "the hubs have three query indexes, of which every edit changes one", func(s *settings) { s.hasIndexes = true }},
 	{"burst", "all tablets in one second", func(s *settings) { s.isBurst = true }},
 	{"kill-hub", "one hub is killed halfway", func(s *settings) { s.hubFailure = killFailure }},
 	{"silent-hub", "one hub's link drops every packet from halfway", func(s *settings) { s.hubFailure = silentFailure }},

@@ -31,7 +31,7 @@ type settings struct {
 	storm   harness.StormOptions
 	hubLoad harness.HubLoadOptions
 	// isBurst puts all arrivals in one second.
-	isBurst bool
+	isBurst, hasIndexes bool
 	// hubFailure, if not empty, is how the first hub fails halfway through the arrivals.
 	hubFailure string
 	// offlineDuration and ageDays take effect in the scenarios that use them.
