@@ -76,7 +76,7 @@ func (r *run) printFailures() error {
 }
 
 func (r *run) connectFirst(ctx context.Context) error {
-	r.sites.connectAll(ctx, r.reconnectDuration, new(samples))
+	r.sites.connectAll(ctx, r.reconnectDuration/2, new(samples))
 	return errors.Join(r.sites.waitUntilDelivered(ctx), r.machines.WaitForAll(), harness.Sleep(ctx, settleDelay))
 }
 
