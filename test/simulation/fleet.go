@@ -79,9 +79,7 @@ func simulateFleet(t *testing.T, seed uint64, variant Variant, traceOutput io.Wr
 	random := rand.New(rand.NewPCG(seed, 0x636f7070696365))
 	configuration := generateConfiguration(variant, random)
 	defer scheduler.Start(seed, configuration.PreemptRate)()
-	if variant == VariantAuthentication {
-		cryptotest.SetGlobalRandom(t, seed) // Random keys would change the compressed size of frames.
-	}
+	cryptotest.SetGlobalRandom(t, seed) // Random keys, and so their signatures, would change the compressed size of frames.
 	var f *fleet
 	defer func() {
 		// The store permanently parks a compaction that reads a damaged table, which synctest reports as a leak.

@@ -37,7 +37,9 @@ var runtimePatches = []patch{
 
 	// Random choices come from the seed.
 	{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "simulationRandn(uint32(norder + 1))"},
-	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(simulationNext(&simulation.scheduleState))"},
+	// A timer draws when it is set. A select adds its timers to the heap in the order of their addresses.
+	{"runtime/time.go", "t.rand = cheaprand()", ""},
+	insertAfter("runtime/time.go", "pending := t.when > 0\n\tt.when = when", "if t.isFake { t.rand = uint32(simulationNext(&simulation.scheduleState)) }"),
 	insertAfter("runtime/rand.go", "func rand() uint64 {", "if isSimulated(getg()) { return simulation.mapSeed }"),
 	{"runtime/alg.go", "hashkey[i] = uintptr(bootstrapRand())", "hashkey[i] = uintptr(i+1) * 0x9e3779b1"},
 	{"runtime/alg.go", "key[i] = bootstrapRand()", "key[i] = uint64(i+1) * 0x9e3779b97f4a7c15"},
