@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/portmere/coppice/test/require"
 	"github.com/portmere/coppice/test/simulation/simnet"
 )
 
@@ -16,10 +17,14 @@ func TestCatchUpAfterASilentHubRunsAtFullSpeed(t *testing.T) {
 		n.hubB.writeIncompressible("other-", documentCount)
 		tablet := n.addTablet("tablet", "crew", "hub-a", "hub-b")
 		time.AfterFunc(1200*time.Millisecond, func() { n.network.Block("hub-a", "tablet") })
-		go tablet.sync()
+		syncError := make(chan error, 1)
+		go func() {
+			_, err := tablet.Sync(t.Context(), databaseName, nil)
+			syncError <- err
+		}()
 		n.measureUntil(func() bool { return n.upgradeCount.Load() == 2 })
 		// It takes 1.9 s, and 3.2 s in a resumed session.
 		n.requireWithin(2500*time.Millisecond, "the pull from hub-b", tablet.watchDocument("other-999"))
-		time.Sleep(time.Minute) // The sync ends.
+		require.NoError(t, <-syncError)
 	})
 }

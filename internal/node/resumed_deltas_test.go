@@ -10,7 +10,7 @@ import (
 )
 
 // Every edit inserts one of a few texts, which a batch pays for once.
-func TestResumedSessionCompressesDeltasInOneBatch(t *testing.T) {
+func TestResumedSessionCompressesDeltasInLargeBatches(t *testing.T) {
 	runResumeTest(t, func(f *resumeFixture) {
 		f.createOrders()
 		f.tablet.sync()
@@ -32,8 +32,8 @@ func TestResumedSessionCompressesDeltasInOneBatch(t *testing.T) {
 			f.requireConverged()
 		}
 		f.t.Logf("bytes: %d", byteCounts)
-		// IDs and small segments remain.
-		if maxBytes := byteCounts[0] * 3 / 2; byteCounts[1] > maxBytes {
+		// IDs and small segments cost 1.5 times the bytes. Batches of 16 KiB cost 2.2 times.
+		if maxBytes := byteCounts[0] * 7 / 4; byteCounts[1] > maxBytes {
 			f.t.Errorf("the catch-up took %d bytes after a reset, expected at most %d", byteCounts[1], maxBytes)
 		}
 	})

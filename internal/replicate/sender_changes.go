@@ -133,12 +133,7 @@ func (p *pagePusher) buildDeltaOptions(page *outgoingPage) store.DeltaOptions {
 
 // planBatches divides the leading entries of page into batches that can be encoded concurrently.
 func (p *pagePusher) planBatches(page *outgoingPage) (batches []*changesBuilder) {
-	batchBytes, end := p.computeBatchBytes(), min(len(page.entries), p.engine.tuning.PageOffers)
-	if p.isDeltaPage(page) && (!p.isResumed || !p.isClient) {
-		// The compressor's tables serve one batch, so a usual catch-up should be one.
-		// A resumed client keeps small batches, because its status follows their acknowledgements.
-		batchBytes = p.engine.tuning.FrameBytes * bulkFrameFactor
-	}
+	batchBytes, end := p.computePageBatchBytes(page), min(len(page.entries), p.engine.tuning.PageOffers)
 	batchLength, batchCount := end, 1
 	if p.meanEntryBytes*end > batchBytes && p.hasFastLink(batchBytes) && !page.isResent {
 		batchLength = max(1, batchBytes/p.meanEntryBytes)
@@ -154,6 +149,20 @@ func (p *pagePusher) planBatches(page *outgoingPage) (batches []*changesBuilder)
 		})
 	}
 	return batches
+}
+
+// computePageBatchBytes is computeBatchBytes for page. The compressor's tables serve one batch, so a usual catch-up of deltas should be one.
+func (p *pagePusher) computePageBatchBytes(page *outgoingPage) int {
+	const firstResumedBytes, resumedGrowthFactor = 128 << 10, 8
+	switch maxBytes := p.engine.tuning.FrameBytes * bulkFrameFactor; {
+	case !p.isDeltaPage(page), p.isResumed && p.isClient: // The status of that client follows the acknowledgement of each batch.
+		return p.computeBatchBytes()
+	case p.isResumed:
+		// The tables grow with the batch and precede its entries, so they must leave room in a short connection.
+		return min(maxBytes, firstResumedBytes+resumedGrowthFactor*int(p.connection.bytesWritten.Load()))
+	default:
+		return maxBytes
+	}
 }
 
 // hasFastLink tells that several batches of batchBytes would hardly delay the replies that wait for them.
