@@ -339,3 +339,10 @@ Three older seeds are limits, in which nothing is lost and a refusal or a confli
 - **7300731** needs a defective counter, a lost log and disabled fingerprints, so no evidence of ancestry is left.
 - **26006551** needs a single hub that loses its disk after it has confirmed an edit, and an author that reads none of the document's channels. The depot reports
   the refusal. The tablet does not, as it would not after a drop. Asking for every retained document would add up to 30 days of a write-only tablet's reports to each catch-up.
+
+Two later seeds concerned attestations.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 53014910 at 82ec419 | The hub read the assignment number again to sign it, and signed 0 because the document had changed. Its new holder got no second attestation, and was refused for good after the hub had lost its disk | The transfer carries the number, and the second read is gone |
+| 54016767 at 5eb67af | The checker's error, as in 27034137: without attestation keys, a hub must refuse a reassignment that it has lost, and the tablet reports that | The model expects that refusal, only in such a fleet and only if the tablet holds a later server's assignment than the hub |

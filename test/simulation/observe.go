@@ -22,6 +22,7 @@ type observation struct {
 	// hiddenLeaves are those of a missing document whose state the node still keeps.
 	hiddenLeaves                model.Frontier
 	isForced, hasDeleteConflict bool
+	assignmentNumber            uint64
 }
 
 // listStoredLeaves returns the leaves that the node keeps, whether or not it shows them.
@@ -37,6 +38,7 @@ func readState(handle *store.Handle, id string) (o observation, leaves []model.L
 	err = handle.View(id, func(stored *store.Document) error {
 		state := stored.State
 		o = observation{sequence: stored.Sequence, digest: state.Digest(), history: cloneStrings(state.ChannelHistory()), currentChannels: cloneStrings(state.CurrentChannels())}
+		o.assignmentNumber = state.Assignment().Number
 		o.isForced, o.hasDeleteConflict, leaves = state.Assignment().IsForced, state.HasDeleteConflict(), nil
 		for _, leaf := range state.Leaves() {
 			loaded, err := stored.LoadLeaf(leaf)

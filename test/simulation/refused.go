@@ -117,7 +117,16 @@ func (r *replica) listFormerAccess() (former []store.Access) {
 
 // isRefused reports whether the replica's current and former grants all keep its state from the hub.
 func (r *replica) isRefused(client, hub *observation) bool {
-	return !slices.ContainsFunc(append(r.listFormerAccess(), r.getAccess()), func(access store.Access) bool { return !isPushForbidden(access, client, hub) })
+	return !slices.ContainsFunc(append(r.listFormerAccess(), r.getAccess()), func(access store.Access) bool { return !r.isForbidden(access, client, hub) })
+}
+
+// isForbidden extends isPushForbidden to a fleet without attestations. There a tablet that may not read
+// the hub's state cannot prove a server's reassignment that the hub lacks.
+func (r *replica) isForbidden(access store.Access, client, hub *observation) bool {
+	const serverIncrement = 256
+	isUnproven := r.role == node.RoleTablet && !r.fleet.configuration.HasAttestations && !access.ReadAll && hub.leaves != nil &&
+		!model.Intersects(hub.currentChannels, access.Read) && client.assignmentNumber/serverIncrement > hub.assignmentNumber/serverIncrement
+	return isUnproven || isPushForbidden(access, client, hub)
 }
 
 // checkDelivered requires that a state which the replica's own grants allow has reached the hub, even if
