@@ -33,6 +33,7 @@ type settings struct {
 	tabletCount, documentCount, offlineEditCount            int
 	editsPerSecond, writesPerSecond                         float64
 	editDuration, reconnectDuration, burstDuration, timeout time.Duration
+	losesHub                                                bool
 	siteDirectory, profileDirectory                         string
 }
 
@@ -50,6 +51,7 @@ func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 	flags.DurationVar(&s.editDuration, "duration", 10*time.Second, "length of each period of edits")
 	flags.DurationVar(&s.reconnectDuration, "reconnect", 6*time.Second, "time in which all tablets reconnect")
 	flags.DurationVar(&s.burstDuration, "burst", 0, "if not 0, half of the crews then reconnect again within this time, while the others edit")
+	flags.BoolVar(&s.losesHub, "failover", true, "kill the first hub; the second then needs a file descriptor for every tablet")
 	flags.DurationVar(&s.timeout, "timeout", 5*time.Minute, "time after which a tablet that has not caught up fails the run")
 	flags.Uint64Var(&s.fleet.Seed, "seed", 1, "seed of the workload")
 	flags.StringVar(&s.siteDirectory, "site-directory", "", "parent of the data of tablets and depots, to keep it off the hubs' disk (default: -directory)")

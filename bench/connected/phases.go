@@ -35,7 +35,7 @@ type run struct {
 func (r *run) runPhases(ctx context.Context) error {
 	debug.SetGCPercent(siteGCPercent)
 	r.machines.Printf("== %d tablets, %d depots, %d documents in each crew, %g edits/s\n", r.fleet.CrewCount*workload.TabletsPerCrew, r.fleet.DepotCount, r.documentCount, r.editsPerSecond)
-	for _, runPhase := range []func(context.Context) error{
+	phases := []func(context.Context) error{
 		func(ctx context.Context) error { return r.hubs.start(ctx, r.settings) },
 		func(ctx context.Context) error { return r.sites.open(ctx, r.settings, &r.hubs) },
 		r.connectFirst,
@@ -45,11 +45,11 @@ func (r *run) runPhases(ctx context.Context) error {
 			return r.measureReconnect(ctx, "reconnect", r.sites.crews, r.reconnectDuration)
 		},
 		r.measureBurst,
-		r.measureFailover,
-		func(ctx context.Context) error { return r.measureEdits(ctx, "one-hub", r.hubs.nodes[1:]) },
-		r.restartHub,
-		r.verifyAll,
-	} {
+	}
+	if r.losesHub {
+		phases = append(phases, r.measureFailover, func(ctx context.Context) error { return r.measureEdits(ctx, "one-hub", r.hubs.nodes[1:]) }, r.restartHub)
+	}
+	for _, runPhase := range append(phases, r.verifyAll) {
 		if err := runPhase(ctx); err != nil {
 			return fmt.Errorf("%w; failed sessions: %v", err, r.sites.takeFailures())
 		}
