@@ -18,8 +18,12 @@ import (
 // maxProblemCount bounds Report.Problems.
 const maxProblemCount = 1000
 
-// checkedPointerBytes bounds the memory of one pointer in checkDocuments, with room for the garbage collector.
-const checkedPointerBytes = 512
+const (
+	// maxCheckedGroupBytes bounds a group of checkDocuments, in which a pointer takes checkedPointerOverhead beside its bytes.
+	maxCheckedGroupBytes, checkedPointerOverhead = 192 << 20, 64
+	// maxCheckCacheBytes bounds the block cache of Check, which reads most blocks once for each group.
+	maxCheckCacheBytes = 192 << 20
+)
 
 // CheckInvariants verifies the documents, indexes and attachments in a snapshot of an open Store.
 func (s *Store) CheckInvariants() (Report, error) {
@@ -116,28 +120,41 @@ func (c *checker) checkDatabase() {
 // checkDocuments sorts large groups of pointers by record key, so that most reads hit the block of the previous one.
 func (c *checker) checkDocuments() error {
 	type pointer struct {
-		id string
-		layout.Header
+		localityKey uint32
+		sequence    uint64
+		// encoded holds the id as a field, and then the stored pointer.
+		encoded []byte
 	}
 	var group []pointer
+	var groupBytes int64
 	checkGroup := func() {
 		slices.SortFunc(group, func(a, b pointer) int {
-			return cmp.Or(cmp.Compare(a.LocalityKey, b.LocalityKey), cmp.Compare(a.Sequence, b.Sequence))
+			return cmp.Or(cmp.Compare(a.localityKey, b.localityKey), cmp.Compare(a.sequence, b.sequence))
 		})
 		for _, p := range group {
-			if err := c.checkDocument(p.id, p.Header); err != nil {
-				c.addProblem(fmt.Sprintf("document %q", p.id), err)
-				c.onDamagedDocument(c.database, p.id)
+			var h layout.Header
+			decoder := layout.Decoder{Data: p.encoded}
+			id := string(decoder.ReadField())
+			h.ReadPointer(&decoder)
+			if err := c.checkDocument(id, h); err != nil {
+				c.addProblem(fmt.Sprintf("document %q", id), err)
+				c.onDamagedDocument(c.database, id)
 			}
 		}
-		group = group[:0]
+		clear(group)
+		group, groupBytes = group[:0], 0
 	}
 	defer checkGroup()
 	return c.scan(kv.NewPrefixRange(c.database.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
-		id := string(key[layout.KeyPrefixLength:])
-		if h, err := layout.DecodePointer(bytes.Clone(value)); err != nil {
+		id := key[layout.KeyPrefixLength:]
+		h, err := layout.DecodePointer(value)
+		if err != nil {
 			c.addProblem(fmt.Sprintf("document %q", id), err)
-		} else if group = append(group, pointer{id, h}); int64(len(group))*checkedPointerBytes >= c.database.engine.store.tuning.CacheBytes {
+			return nil
+		}
+		encoded := append(layout.AppendField(make([]byte, 0, len(key)+len(value)), id), value...)
+		group, groupBytes = append(group, pointer{h.LocalityKey, h.Sequence, encoded}), groupBytes+checkedPointerOverhead+int64(cap(encoded))
+		if groupBytes >= min(maxCheckedGroupBytes, c.database.engine.store.tuning.CacheBytes) {
 			checkGroup()
 		}
 		return nil

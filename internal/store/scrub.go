@@ -13,6 +13,7 @@ import (
 // Check verifies a data directory that no process has open, and changes nothing in it. Damage is
 // listed in the Report. An error means that the directory could not be checked.
 func Check(options Options) (report Report, err error) {
+	options.CacheBytes = min(options.getTuning().CacheBytes, maxCheckCacheBytes)
 	s, err := newStore(options)
 	if err != nil {
 		return Report{}, err
