@@ -70,7 +70,7 @@ func (p *Principal) HasSession() bool { return !p.sessionExpiry.IsZero() }
 func (a *Authenticator) setSessionCookie(writer http.ResponseWriter, request *http.Request, principal *Principal, id sessionID) {
 	header, suffix := cookieHeader{SessionID: id, ExpirySeconds: time.Now().Add(SessionLifetime).Unix()}, ""
 	if token := principal.claims; token != nil {
-		suffix = "." + token.encodeForCookie()
+		suffix = "." + a.encodeForCookie(token)
 	} else {
 		header.PasswordTag = a.computePasswordTag(principal.account)
 	}

@@ -82,12 +82,15 @@ func (a *Authenticator) newTokenPrincipal(token *claims) (*Principal, error) {
 	return principal, nil
 }
 
-// encodeForCookie returns the token without its signature, and with the digest of long grants.
-func (c *claims) encodeForCookie() string {
-	parts := bytes.Split([]byte(c.token), []byte("."))
-	if len(c.token) > maxCookieTokenBytes {
-		payload, _ := json.Marshal(c.withGrantsDigest()) // c was decoded from JSON.
-		parts[1] = base64.RawURLEncoding.AppendEncode(nil, payload)
+// encodeForCookie returns the token without its signature, and with the digest of long grants if this server has their record.
+func (a *Authenticator) encodeForCookie(token *claims) string {
+	parts := bytes.Split([]byte(token.token), []byte("."))
+	if len(token.token) > maxCookieTokenBytes {
+		short := token.withGrantsDigest()
+		if _, err := a.newTokenPrincipal(&short); err == nil {
+			payload, _ := json.Marshal(short) // token was decoded from JSON.
+			parts[1] = base64.RawURLEncoding.AppendEncode(nil, payload)
+		}
 	}
 	return fmt.Sprintf("%s.%s.", parts[0], parts[1])
 }

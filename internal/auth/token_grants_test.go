@@ -34,6 +34,9 @@ func TestLongGrantsFitATokenAndACookie(t *testing.T) {
 			replicateRecords(t, hub, depot)
 		}
 		checkGrants(requireValidToken(t, depot, token))
+		principal, err := depot.Authenticate(logIn(t, depot, "sales", token))
+		require.NoError(t, err)
+		checkGrants(principal)
 		renewed, err := hub.Renew(t.Context(), requireValidToken(t, hub, token))
 		require.NoError(t, err)
 		checkGrants(requireValidToken(t, hub, renewed.Token))
@@ -43,7 +46,7 @@ func TestLongGrantsFitATokenAndACookie(t *testing.T) {
 		if len(cookie.Value) > 4000 {
 			t.Errorf("the cookie for %d channels has %d bytes, expected at most 4000", channelCount, len(cookie.Value))
 		}
-		principal, err := hub.verifySession(cookie.Value)
+		principal, err = hub.verifySession(cookie.Value)
 		require.NoError(t, err)
 		checkGrants(principal)
 
