@@ -18,3 +18,19 @@ The rows of the tree are ordered depth first with the latest fork first, which k
 The comparison is a longest common subsequence over lines, after removing the common prefix and
 suffix. Past four million table cells it pairs lines by position: still correct, but an insertion
 then marks every later line.
+
+## Interruptions
+
+The first console rebuilt the whole page for each route and refreshed only the overview. That one choice caused most of the reported faults: a lost
+text, lost focus, and "healthy" beside a dead server.
+
+| Problem | Options | Choice |
+|---|---|---|
+| A typed merge is lost | `localStorage` outlives a logout and is shared by tabs that edit one document; the URL cannot hold a body | `sessionStorage`, deleted by a logout but not by an expired login |
+| Refreshing an open document | It would change the leaves that Resolve deletes while the operator reads them | Only health and alarms refresh there |
+| A lost reply | An idempotency key needs server state. Chromium also repeats a POST on a reset connection, so the page saw a 409 for its own write | Read the tree: a child of the kept leaf with the same members is ours. "Nothing was written" needs that leaf to be a leaf still |
+| Two nodes on one host share `AuthSession` | A second `Set-Cookie` for everyone, which stock clients would have to parse | A cookie named after the node, only for requests with the console's header |
+| 3 changes in 5,000 lines marked 3,000 | The table of the longest common subsequence was capped at 4 million cells. Anchoring on unique lines fails on repeated readings | Myers's algorithm, capped at 3,000 differences; checked against a naive one on 40,000 pairs |
+| Right-to-left keys | `bidi-override` shows the letters reversed | Each non-ASCII string is a `bdi` element. The editor is a text area, and still reorders them |
+
+The test of the disk-full banner substitutes the server's answer. That of the damage banner uses a damaged directory.

@@ -186,7 +186,7 @@ func (a *Authenticator) Authenticate(request *http.Request) (*Principal, error) 
 	if name, password, ok := request.BasicAuth(); ok {
 		return a.verifyLogin(request, name, password)
 	}
-	cookie, err := request.Cookie(SessionCookieName)
+	cookie, err := request.Cookie(a.selectCookieName(request))
 	if err != nil || cookie.Value == "" {
 		return nil, ErrNoCredentials
 	}

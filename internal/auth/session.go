@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"net/http"
 	"strings"
@@ -36,6 +37,20 @@ type sessionCookie struct {
 
 var errSessionInvalid = fmt.Errorf("%w: the session cookie is invalid or has expired", ErrUnauthorized)
 
+// selectCookieName gives the console a name of this node's own, because a browser shares cookies among the ports of a host.
+func (a *Authenticator) selectCookieName(request *http.Request) string {
+	const consoleHeader, consoleCookiePrefix = "Coppice-Console", "CoppiceSession-"
+	isConsole := request.Header.Get(consoleHeader) != ""
+	if !isConsole && !strings.Contains(request.Header.Get("Cookie"), consoleCookiePrefix) {
+		return SessionCookieName
+	}
+	digest := a.computeDigest("cookie name", "")
+	if name := consoleCookiePrefix + hex.EncodeToString(digest[:4]); isConsole || len(request.CookiesNamed(name)) > 0 {
+		return name
+	}
+	return SessionCookieName
+}
+
 // LogIn verifies a password or a token and sets the session cookie.
 func (a *Authenticator) LogIn(writer http.ResponseWriter, request *http.Request, name, password string) (*Principal, error) {
 	principal, err := a.verifyLogin(request, name, password)
@@ -49,7 +64,7 @@ func (a *Authenticator) LogIn(writer http.ResponseWriter, request *http.Request,
 // LogOut ends the session of the request's cookie, with its feeds, and tells the client to delete it.
 func (a *Authenticator) LogOut(writer http.ResponseWriter, request *http.Request) error {
 	a.setCookie(writer, request, "", -1)
-	for _, sent := range request.CookiesNamed(SessionCookieName) {
+	for _, sent := range request.CookiesNamed(a.selectCookieName(request)) {
 		if cookie, isValid := a.decodeCookie(sent.Value); isValid {
 			return a.endSession(cookie.name, cookie.SessionID)
 		}
@@ -81,7 +96,7 @@ func (a *Authenticator) setSessionCookie(writer http.ResponseWriter, request *ht
 
 func (a *Authenticator) setCookie(writer http.ResponseWriter, request *http.Request, value string, maxAgeSeconds int) {
 	cookie := &http.Cookie{
-		Name: SessionCookieName, Value: value, Path: "/", MaxAge: maxAgeSeconds,
+		Name: a.selectCookieName(request), Value: value, Path: "/", MaxAge: maxAgeSeconds,
 		Expires:  time.Now().Add(time.Duration(maxAgeSeconds) * time.Second), // nano ignores Max-Age
 		HttpOnly: true, Secure: request.TLS != nil || a.options.TrustProxy, SameSite: http.SameSiteLaxMode,
 	}

@@ -4,6 +4,11 @@ import (
 	"flag"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -80,4 +85,18 @@ func TestConsole(t *testing.T) {
 	})
 	require.NoError(t, tablet.Client().Sync(t.Context(), name))
 	runJavaScriptTests(t, orders.server, "console.test.js", "SCREENSHOT_DIRECTORY="+*screenshotDirectory)
+}
+
+func TestConsoleInterruptions(t *testing.T) {
+	t.Parallel()
+	hub := startNode(t, "hub-south", "hub", func(n *cluster.Node) { storeDevices(t, n.Config.Data, "orders", 300) })
+	damaged := startNode(t, "hub-damaged", "hub", func(n *cluster.Node) {
+		storeDevices(t, n.Config.Data, "orders", 1)
+		require.NoError(t, os.RemoveAll(filepath.Join(n.Config.Data, "documents")))
+	})
+	address, err := url.Parse(hub.URL())
+	require.NoError(t, err)
+	proxy := httptest.NewTLSServer(http.StripPrefix("/fleet", httputil.NewSingleHostReverseProxy(address)))
+	defer proxy.Close()
+	runJavaScriptTests(t, newCoppiceServer(hub), "console_interruptions.test.js", "DAMAGED_URL="+damaged.URL(), "PROXY_URL="+proxy.URL+"/fleet")
 }

@@ -41,14 +41,26 @@ function formatURL(segments, query = {}) {
 
 /**
  * @param {string} url
- * @param {string} [method]
- * @param {string} [body] JSON
- * @returns {Promise<Response>}
+ * @param {{method?: string, body?: string, timeoutSeconds?: number}} [options] body is JSON
+ * @returns {Promise<string>} the body of the response
  */
-async function sendRequest(url, method = "GET", body) {
-  const response = await fetch(url, { method, body, cache: "no-store", headers: { Accept: "application/json", "Content-Type": "application/json" } });
-  if (response.ok) return response;
-  const { error, reason } = await response.json().catch(() => ({ error: response.status, reason: response.statusText }));
+async function fetchText(url, { method, body, timeoutSeconds = 60 } = {}) {
+  const controller = new AbortController();
+  const timer = setTimeout(() => controller.abort(), timeoutSeconds * 1000);
+  // The last header selects a session cookie for this node alone: a browser shares cookies among the ports of a host.
+  const headers = { Accept: "application/json", "Content-Type": "application/json", "Coppice-Console": "1" };
+  let response, text;
+  try {
+    response = await fetch(url, { method, body, headers, cache: "no-store", signal: controller.signal });
+    text = await response.text();
+  } catch (cause) {
+    throw new Error(controller.signal.aborted ? `The server did not answer within ${timeoutSeconds} s` : "The server cannot be reached", { cause });
+  } finally {
+    clearTimeout(timer);
+  }
+  if (response.ok) return text;
+  const isJSON = response.headers.get("Content-Type")?.startsWith("application/json");
+  const { error, reason } = isJSON ? JSON.parse(text) : { error: response.status, reason: response.statusText };
   throw new RequestError(response.status, `${reason} (${error})`);
 }
 
@@ -58,17 +70,17 @@ async function sendRequest(url, method = "GET", body) {
  * @returns {Promise<void>}
  */
 export async function logIn(name, password) {
-  await sendRequest(formatURL(["_session"]), "POST", JSON.stringify({ name, password }));
+  await fetchText(formatURL(["_session"]), { method: "POST", body: JSON.stringify({ name, password }) });
 }
 
 /** @returns {Promise<void>} */
 export async function logOut() {
-  await sendRequest(formatURL(["_session"]), "DELETE");
+  await fetchText(formatURL(["_session"]), { method: "DELETE" });
 }
 
 /** @returns {Promise<Overview>} */
 export async function fetchOverview() {
-  return (await sendRequest("api/overview")).json();
+  return JSON.parse(await fetchText("api/overview", { timeoutSeconds: 10 }));
 }
 
 /**
@@ -76,7 +88,7 @@ export async function fetchOverview() {
  * @returns {Promise<DevicePage>}
  */
 export async function fetchDevices(query) {
-  return (await sendRequest(`api/devices?${formatQuery(query)}`)).json();
+  return JSON.parse(await fetchText(`api/devices?${formatQuery(query)}`));
 }
 
 /**
@@ -86,7 +98,7 @@ export async function fetchDevices(query) {
  * @returns {Promise<{total_rows: number, rows: {id: string, value: {rev: string}}[]}>}
  */
 export async function fetchDocumentRows(database, startID, limit) {
-  return (await sendRequest(formatURL([database, "_all_docs"], { startkey: JSON.stringify(startID), limit }))).json();
+  return JSON.parse(await fetchText(formatURL([database, "_all_docs"], { startkey: JSON.stringify(startID), limit })));
 }
 
 /**
@@ -95,7 +107,7 @@ export async function fetchDocumentRows(database, startID, limit) {
  * @returns {Promise<{rows: {id: string, rev: string, conflicts: string[], delete_conflict?: boolean}[], next: string | null}>}
  */
 export async function fetchConflicts(database, query) {
-  return (await sendRequest(formatURL([database, "_conflicts"], query))).json();
+  return JSON.parse(await fetchText(formatURL([database, "_conflicts"], query)));
 }
 
 /**
@@ -104,7 +116,7 @@ export async function fetchConflicts(database, query) {
  * @returns {Promise<Tree>}
  */
 export async function fetchTree(database, id) {
-  return (await sendRequest(formatURL([database, "_tree", id]))).json();
+  return JSON.parse(await fetchText(formatURL([database, "_tree", id])));
 }
 
 /**
@@ -114,7 +126,7 @@ export async function fetchTree(database, id) {
  * @returns {Promise<string>} the document as the server sent it
  */
 export async function fetchRevisionText(database, id, revision) {
-  return (await sendRequest(formatURL([database, id], { rev: revision }))).text();
+  return fetchText(formatURL([database, id], { rev: revision }));
 }
 
 /**
@@ -138,13 +150,8 @@ export function formatAttachmentURL(database, id, revision, name) {
  * @param {boolean} keepsAllAttachments false keeps only those that body lists
  * @returns {Promise<void>}
  */
-export async function resolveConflict(database, id, liveRevisions, keptRevision, body, keepsAllAttachments) {
+export async function postResolution(database, id, liveRevisions, keptRevision, body, keepsAllAttachments) {
   const request = `{"leaves":${JSON.stringify(liveRevisions)},"keep":${JSON.stringify(keptRevision)},` +
     `"discard_attachments":${!keepsAllAttachments},"doc":${body}}`;
-  try {
-    await sendRequest(formatURL([database, "_resolve", id]), "POST", request);
-  } catch (error) {
-    if (!(error instanceof RequestError && error.status === 409)) throw error;
-    throw new RequestError(409, "The document has changed since this page was loaded, so nothing was written. Copy your text, then reload.");
-  }
+  await fetchText(formatURL([database, "_resolve", id]), { method: "POST", body: request });
 }

@@ -1,10 +1,10 @@
-import { createElement } from "./dom.js";
+import { createElement, isolateStrings } from "./dom.js";
 import { formatCount } from "./format.js";
 
 /** @typedef {{left?: string, right?: string, changed: boolean}} DiffRow */
 
-// Above this table size, the lines between the common prefix and suffix are paired by position.
-const maxTableCells = 4_000_000;
+// Above this number of added and removed lines, those between the common prefix and suffix are paired by position.
+const maxEditDistance = 3000;
 const contextRowCount = 3;
 const maxShownRowCount = 3000;
 
@@ -36,27 +36,36 @@ export function alignLines(left, right) {
 }
 
 /**
+ * Myers's algorithm, whose cost follows the number of differences.
  * @param {string[]} left
  * @param {string[]} right
  * @returns {number[][]} pairs of indexes of equal lines, ascending
  */
 function findCommonLines(left, right) {
-  const width = right.length + 1;
-  if ((left.length + 1) * width > maxTableCells) return [];
-  const lengths = new Uint16Array((left.length + 1) * width);
-  for (let row = left.length - 1; row >= 0; row--) {
-    for (let column = right.length - 1; column >= 0; column--) {
-      const cell = row * width + column;
-      lengths[cell] = left[row] === right[column] ? lengths[cell + width + 1] + 1 : Math.max(lengths[cell + width], lengths[cell + 1]);
+  // reaches[distance][count] is the furthest row after distance edits, of which count removed a line of left.
+  /** @type {Int32Array[]} */
+  const reaches = [];
+  const followsRemoval = (/** @type {number} */ distance, /** @type {number} */ count) =>
+    count === distance || (count > 0 && reaches[distance - 1][count - 1] >= reaches[distance - 1][count]);
+  const getStartRow = (/** @type {number} */ distance, /** @type {number} */ count) =>
+    distance && (followsRemoval(distance, count) ? reaches[distance - 1][count - 1] + 1 : reaches[distance - 1][count]);
+  for (let distance = 0; distance <= maxEditDistance; distance++) {
+    reaches.push(new Int32Array(distance + 1));
+    for (let count = 0; count <= distance; count++) {
+      const shift = distance - 2 * count;
+      let row = getStartRow(distance, count);
+      while (row < left.length && left[row] === right[row + shift]) row++;
+      reaches[distance][count] = row;
+      if (row < left.length || row + shift < right.length) continue;
+      const matches = [];
+      for (let step = distance, removed = count; step >= 0; step--) {
+        for (let match = reaches[step][removed] - 1; match >= getStartRow(step, removed); match--) matches.push([match, match + step - 2 * removed]);
+        if (followsRemoval(step, removed)) removed--;
+      }
+      return matches.reverse();
     }
   }
-  const matches = [];
-  for (let row = 0, column = 0; row < left.length && column < right.length;) {
-    if (left[row] === right[column]) matches.push([row++, column++]);
-    else if (lengths[(row + 1) * width + column] >= lengths[row * width + column + 1]) row++;
-    else column++;
-  }
-  return matches;
+  return [];
 }
 
 /**
@@ -84,8 +93,8 @@ export function createDiff(leftText, rightText) {
     appendGap();
     shownCount++;
     grid.append(
-      createElement("div", { class: row.changed && row.left !== undefined && "left-only" }, row.left),
-      createElement("div", { class: row.changed && row.right !== undefined && "right-only" }, row.right));
+      createElement("div", { class: row.changed && row.left !== undefined && "left-only" }, isolateStrings(row.left ?? "")),
+      createElement("div", { class: row.changed && row.right !== undefined && "right-only" }, isolateStrings(row.right ?? "")));
   }
   appendGap();
   return grid;

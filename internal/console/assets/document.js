@@ -1,11 +1,11 @@
 // One document: its revision tree, a leaf's body and, if it is in conflict, the comparison and resolution.
 
-import { fetchRevisionText, fetchTree, formatAttachmentURL, resolveConflict } from "./api.js";
-import { createDiff } from "./diff.js";
-import { createActionListener, createBadge, createCard, createElement, createErrorOutput, createPager, createTable } from "./dom.js";
-import { abbreviateRevision, formatBytes, formatCount } from "./format.js";
-import { extractBody, validateBody } from "./json.js";
-import { formatChangedLink, formatLink, openLink } from "./route.js";
+import { fetchRevisionText, fetchTree, formatAttachmentURL } from "./api.js";
+import { createActionListener, createBadge, createCard, createElement, createErrorOutput, createPager, createTable, isolateStrings } from "./dom.js";
+import { formatBytes, formatCount } from "./format.js";
+import { extractBody, listAttachments } from "./json.js";
+import { createComparisonCard, createResolutionEditor, resolveConflict } from "./resolution.js";
+import { formatChangedLink } from "./route.js";
 import { createTree } from "./tree.js";
 
 /** @import {Tree} from "./api.js" */
@@ -30,10 +30,12 @@ export async function renderDocument({ database, parameters }) {
   const version = await fetchVersion(selected.rev);
   const comparable = selected !== winner && !selected.deleted;
   const hasOnlyDeleteConflict = tree.delete_conflict && liveRevisions.length === 1;
+  const editor = createResolutionEditor(database, id, liveRevisions);
   return [
     createTreeCard(tree, liveRevisions.length, skip, selected.rev),
     ...(hasOnlyDeleteConflict ? [createDeleteConflictCard(database, id, selected === winner ? version : await fetchVersion(winner.rev))] : []),
-    comparable ? createResolutionCard(database, id, liveRevisions, await fetchVersion(winner.rev), version) : createBodyCard(database, id, version),
+    comparable ? createComparisonCard(database, id, await fetchVersion(winner.rev), version, editor.chooseVersion) : createBodyCard(database, id, version),
+    editor.card,
   ];
 }
 
@@ -71,10 +73,8 @@ function createDeleteConflictCard(database, id, winner) {
   const errorOutput = createErrorOutput();
   /** @type {(label: string, body: string) => HTMLElement} */
   const createButton = (label, body) => createElement("button", {
-    click: createActionListener(errorOutput, async () => {
-      await resolveConflict(database, id, [winner.revision], winner.revision, body, true);
-      openLink(formatLink("document", { id }));
-    }),
+    click: createActionListener(errorOutput, () =>
+      resolveConflict(database, id, { liveRevisions: [winner.revision], revision: winner.revision, body, keepsAllAttachments: true })),
   }, label);
   return createCard("Edited and deleted", null,
     createElement("div", { class: "resolution" }, errorOutput, createElement("footer", {},
@@ -89,54 +89,9 @@ function createDeleteConflictCard(database, id, winner) {
  * @returns {HTMLElement}
  */
 function createBodyCard(database, id, { revision, body }) {
-  /** @type {Record<string, {content_type: string, length: number}>} */
-  const attachments = JSON.parse(body)._attachments ?? {};
-  const rows = Object.entries(attachments).map(([name, attachment]) => [
+  const rows = listAttachments(body).map(([name, attachment]) => [
     createElement("a", { href: formatAttachmentURL(database, id, revision, name), download: name }, name), attachment.content_type, formatBytes(attachment.length),
   ]);
   return createCard("Body", createElement("code", {}, revision),
-    rows.length > 0 && createTable(["Attachment", "Type", "#Size"], rows, ""), createElement("pre", {}, body));
-}
-
-/**
- * @param {string} database
- * @param {string} id
- * @param {string[]} liveRevisions the leaves that the operator was shown; the server refuses any other set
- * @param {Version} winner
- * @param {Version} conflict
- * @returns {HTMLElement}
- */
-function createResolutionCard(database, id, liveRevisions, winner, conflict) {
-  const errorOutput = createErrorOutput();
-  const editor = createElement("textarea", { "aria-label": "Resolved body", spellcheck: "false", rows: 16 });
-  const explanation = createElement("span", { class: "muted" });
-  const keepsAllAttachments = createElement("input", { type: "checkbox", checked: true });
-  let chosen = winner;
-  const form = createElement("form", {
-    class: "resolution", hidden: true,
-    submit: createActionListener(errorOutput, async () => {
-      await resolveConflict(database, id, liveRevisions, chosen.revision, validateBody(editor.value), keepsAllAttachments.checked);
-      openLink(formatLink("document", { id }));
-    }),
-  }, editor, createElement("label", {}, keepsAllAttachments, " Keep the attachments of every leaf, also those not listed above"),
-  errorOutput, createElement("footer", {}, explanation, createElement("button", { class: "primary" }, "Resolve")));
-
-  /** @type {(version: Version, badge: HTMLElement) => HTMLElement} */
-  const createHeading = (version, badge) => createElement("div", {}, badge, createElement("code", { title: version.revision }, abbreviateRevision(version.revision)),
-    createElement("button", {
-      click: () => {
-        chosen = version;
-        editor.value = version.body;
-        const otherCount = liveRevisions.length - 1;
-        explanation.textContent = `Writes this body on ${abbreviateRevision(version.revision)} and deletes ` +
-          `${otherCount === 1 ? "the other live leaf" : `the ${formatCount(otherCount)} other live leaves`}. Edit it to merge.`;
-        form.hidden = false;
-        editor.focus();
-        editor.setSelectionRange(0, 0);
-        editor.scrollTop = 0;
-      },
-    }, "Use this version"));
-  return createCard("Compare and resolve", null,
-    createElement("div", { class: "diff-heading" }, createHeading(winner, createBadge("winner", "good")), createHeading(conflict, createBadge("conflict", "warning"))),
-    createDiff(winner.body, conflict.body), form);
+    rows.length > 0 && createTable(["Attachment", "Type", "#Size"], rows, ""), createElement("pre", {}, isolateStrings(body)));
 }

@@ -83,7 +83,7 @@ export function createBadge(text, tone) {
  */
 export function createPager(text, targets) {
   return createElement("footer", {}, createElement("span", { class: "muted" }, text),
-    ...Object.entries(targets).map(([label, href]) => createElement("a", { class: "button", href }, label)));
+    ...Object.entries(targets).map(([label, href]) => createElement("a", { class: "button", href, tabindex: href ? undefined : -1 }, label)));
 }
 
 /**
@@ -97,7 +97,7 @@ export function createSearch(label, value, formatTarget) {
   return createElement("form", {
     submit: (event) => {
       event.preventDefault();
-      location.hash = formatTarget(input.value);
+      location.hash = formatTarget(input.value.trim());
     },
   }, input);
 }
@@ -128,4 +128,18 @@ export function createActionListener(output, action) {
 /** @returns {HTMLElement} an element for createActionListener, hidden while empty */
 export function createErrorOutput() {
   return createElement("p", { class: "alert", role: "alert" });
+}
+
+/**
+ * Isolates each non-ASCII string of JSON text, so that right-to-left text cannot reorder the tokens around it.
+ * @param {string} text
+ * @returns {Child}
+ */
+export function isolateStrings(text) {
+  const isASCII = (/** @type {string} */ part) => /^[\n -~]*$/.test(part);
+  if (isASCII(text)) return text;
+  const fragment = document.createDocumentFragment();
+  for (const part of text.split(/("[^"\\]*(?:\\.[^"\\]*)*")/)) fragment.append(isASCII(part) ? part : createElement("bdi", {}, part));
+  fragment.normalize();
+  return fragment;
 }

@@ -20,11 +20,18 @@ export function indentJSON(text) {
 
 /**
  * @param {string} text a valid JSON object
+ * @returns {string[]} the indented text of each member
+ */
+function splitMembers(text) {
+  return indentJSON(text).slice(1, -1).trim().split(/,\n {2}(?=")/).filter(Boolean);
+}
+
+/**
+ * @param {string} text a valid JSON object
  * @returns {string} the object, indented, without its _id and _rev members
  */
 export function extractBody(text) {
-  const members = indentJSON(text).slice(1, -1).trim().split(/,\n {2}(?=")/);
-  const kept = members.filter((member) => member && !/^"_(id|rev)":/.test(member));
+  const kept = splitMembers(text).filter((member) => !/^"_(id|rev)":/.test(member));
   return kept.length ? `{\n  ${kept.join(",\n  ")}\n}` : "{}";
 }
 
@@ -38,4 +45,22 @@ export function validateBody(text) {
     throw new TypeError("The body must be a JSON object.");
   }
   return text;
+}
+
+/**
+ * @param {string} text a valid JSON object
+ * @returns {[string, {content_type: string, length: number}][]}
+ */
+export function listAttachments(text) {
+  return Object.entries(JSON.parse(text)._attachments ?? {});
+}
+
+/**
+ * @param {string} left a valid JSON object, as is right
+ * @param {string} right
+ * @returns {boolean} whether both have the same members in any order, apart from _id, _rev and _attachments
+ */
+export function hasSameMembers(left, right) {
+  const normalize = (/** @type {string} */ text) => splitMembers(text).filter((member) => !/^"_(id|rev|attachments)":/.test(member)).sort().join();
+  return normalize(left) === normalize(right);
 }

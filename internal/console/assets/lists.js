@@ -45,7 +45,7 @@ export async function renderConflicts({ overview, database, parameters }) {
   return [createCard("Documents with more than one live leaf, or edited and deleted", createSearch("Channel", channel, (value) => formatLink("conflicts", { channel: value })),
     createTable(["Id", "Winning revision", "Kind", "#Live leaves"], rows.map((row) =>
       [createDocumentLink(row.id), createElement("code", {}, abbreviateRevision(row.rev)),
-        row.delete_conflict ? "edit against delete" : "edit against edit", formatCount(row.conflicts.length + 1)]), "No conflicts."),
+        row.delete_conflict ? "edit against delete" : "edit against edit", formatCount(row.conflicts.length + 1)]), channel ? `No conflicts in the channel "${channel}".` : "No conflicts."),
     createPager(`${formatCount(total)} in the database`, {
       First: after && formatChangedLink({ after: undefined }),
       Next: next ? formatChangedLink({ after: next }) : undefined,

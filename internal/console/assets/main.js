@@ -4,7 +4,9 @@ import { fetchOverview, logIn, logOut, RequestError } from "./api.js";
 import { renderDevices } from "./devices.js";
 import { renderDocument } from "./document.js";
 import { createActionListener, createBadge, createElement, createErrorOutput } from "./dom.js";
+import { deleteAllDrafts } from "./drafts.js";
 import { formatCount } from "./format.js";
+import { replaceContent } from "./interaction.js";
 import { renderConflicts, renderDocuments } from "./lists.js";
 import { renderOverview } from "./overview.js";
 import { formatChangedLink, formatLink, openLink, readRoute } from "./route.js";
@@ -24,48 +26,89 @@ const pages = new Map([
   ["document", { title: "", render: renderDocument }],
 ]);
 
-// A response that arrives after a later navigation is discarded.
-let navigationCount = 0;
+const logouts = new BroadcastChannel(`logout ${location.pathname}`);
+
+// The parts of the shell stay, so that a refresh takes the focus from none of them.
+const errorOutput = createErrorOutput();
+const navigation = createElement("nav");
+const heading = createElement("h1");
+const nodeLabel = createElement("span", { class: "muted" });
+const health = createElement("span");
+/** @type {HTMLSelectElement} */
+const selector = createElement("select", { "aria-label": "Database", change: () => openLink(formatLink(getSection(), { database: selector.value })) });
+const alerts = createElement("div", { class: "stack", role: "alert" });
+const content = createElement("div", { class: "stack" });
+const shell = [
+  createElement("aside", {}, createBrand(), navigation, createElement("button", {
+    click: createActionListener(errorOutput, async () => {
+      await logOut();
+      logouts.postMessage(null);
+      endSession();
+    }),
+  }, "Log out")),
+  createElement("main", {}, createElement("header", {}, heading, nodeLabel, health, selector), errorOutput, alerts, content),
+];
+
+// A response that arrives after a later load has started is discarded.
+let loadCount = 0;
 let refreshTimer = 0;
+// shownLink is the route of content, or "" without content.
+let shownLink = "";
 let shownSubject = "";
 
-/** @returns {Promise<void>} */
-async function showRoute() {
-  const navigation = ++navigationCount;
+/** @returns {string} the page of the navigation that the route belongs to */
+function getSection() {
+  const { page } = readRoute();
+  return page === "document" ? "documents" : page;
+}
+
+/**
+ * Loads the health of the node and the page of the route, and schedules a refresh. A refresh that fails keeps
+ * the content. No refresh replaces a document, whose leaves the operator is about to resolve.
+ * @param {boolean} [isRefresh]
+ * @returns {Promise<void>}
+ */
+async function showRoute(isRefresh = false) {
+  const load = ++loadCount;
   clearTimeout(refreshTimer);
   const route = readRoute();
-  const subject = `${route.page}/${route.parameters.id}`;
   /** @type {Overview | undefined} */
   let overview;
-  /** @type {Node[]} */
-  let content;
+  /** @type {Node[] | undefined} */
+  let rendered;
+  const problems = [];
   try {
     overview = await fetchOverview();
-    if (navigation !== navigationCount) return;
+    if (load !== loadCount) return;
+    problems.push(...overview.problems);
     const database = route.parameters.database ?? overview.databases[0]?.name ?? "";
     history.replaceState(null, "", formatChangedLink({ database }));
     const page = pages.get(route.page);
     if (!page) throw new Error(`There is no page "${route.page}".`);
     if (!database && route.page !== "overview") throw new Error("This node has no database.");
-    content = await page.render({ overview, database, parameters: route.parameters });
+    if (!isRefresh || route.page !== "document" || shownLink !== location.hash) rendered = await page.render({ overview, database, parameters: route.parameters });
   } catch (error) {
     if (error instanceof RequestError && (error.status === 401 || (error.status === 403 && !overview))) {
-      if (navigation === navigationCount) showLogin(error.status === 403 ? "The console is for administrators." : "");
+      if (load === loadCount) showLogin(error.status === 403 ? "The console is for administrators." : "");
       return;
     }
-    content = [createElement("p", { class: "alert", role: "alert" }, error instanceof Error ? error.message : String(error))];
+    problems.push(error instanceof Error ? error.message : String(error));
   }
-  if (navigation !== navigationCount) return;
-  showShell(overview, content);
+  if (load !== loadCount) return;
+  showShell(overview, problems);
+  if (rendered || !isRefresh) {
+    replaceContent(content, rendered ?? [], isRefresh);
+    shownLink = rendered ? location.hash : "";
+  }
+  const subject = `${route.page}/${route.parameters.id}`;
   if (subject !== shownSubject) scrollTo(0, 0);
   shownSubject = subject;
-  if (route.page === "overview") refreshTimer = window.setTimeout(refreshIfVisible, refreshMilliseconds);
+  refreshTimer = window.setTimeout(refreshIfVisible, refreshMilliseconds);
 }
 
 /** @returns {void} */
 function refreshIfVisible() {
-  if (document.hidden || document.activeElement instanceof HTMLSelectElement) refreshTimer = window.setTimeout(refreshIfVisible, refreshMilliseconds);
-  else void showRoute();
+  if (!document.hidden && content.isConnected) void showRoute(true);
 }
 
 /** @returns {HTMLElement} */
@@ -75,33 +118,33 @@ function createBrand() {
 
 /**
  * @param {Overview | undefined} overview absent if the server did not answer
- * @param {Node[]} content
+ * @param {string[]} problems
  * @returns {void}
  */
-function showShell(overview, content) {
+function showShell(overview, problems) {
+  if (!content.isConnected) document.body.replaceChildren(...shell);
   const { page, parameters } = readRoute();
-  const databases = overview?.databases ?? [];
-  const conflictCount = databases.find((entry) => entry.name === parameters.database)?.conflict_count;
-  const section = page === "document" ? "documents" : page;
-  const links = [...pages].filter(([, { title }]) => title).map(([name, { title }]) =>
-    createElement("a", { href: formatLink(name), "aria-current": name === section && "page" },
-      title, name === "conflicts" && conflictCount ? createElement("span", {}, formatCount(conflictCount)) : null));
-  /** @type {HTMLSelectElement} */
-  const selector = createElement("select", { "aria-label": "Database", change: () => openLink(formatLink(section, { database: selector.value })) },
-    ...databases.map(({ name }) => createElement("option", { selected: name === parameters.database }, name)));
+  const conflictCount = overview?.databases.find((entry) => entry.name === parameters.database)?.conflict_count;
+  replaceContent(navigation, [...pages].filter(([, { title }]) => title).map(([name, { title }]) =>
+    createElement("a", { href: formatLink(name), "aria-current": name === getSection() && "page" },
+      title, name === "conflicts" && conflictCount ? createElement("span", {}, formatCount(conflictCount)) : null)), true);
+  if (overview) {
+    nodeLabel.textContent = `${overview.name} · ${overview.role}`;
+    replaceContent(selector, overview.databases.map(({ name }) => createElement("option", {}, name)), true);
+  }
+  selector.value = parameters.database ?? "";
+  selector.hidden = selector.length === 0;
   const healthy = overview?.problems.length === 0 && !overview.tasks.some((task) => task.error);
-  const errorOutput = createErrorOutput();
-  const title = pages.get(page)?.title || parameters.id || "Coppice";
-  document.title = `${title} · ${overview?.name ?? "Coppice"}`;
-  document.body.replaceChildren(
-    createElement("aside", {}, createBrand(), createElement("nav", {}, ...links),
-      createElement("button", { click: createActionListener(errorOutput, () => logOut().then(showRoute)) }, "Log out")),
-    createElement("main", {},
-      createElement("header", {}, createElement("h1", {}, title),
-        overview && createElement("span", { class: "muted" }, `${overview.name} · ${overview.role}`),
-        createBadge(healthy ? "healthy" : overview ? "needs attention" : "unreachable", healthy ? "good" : "bad"),
-        databases.length > 0 && selector),
-      errorOutput, ...content));
+  health.replaceChildren(createBadge(healthy ? "healthy" : overview ? "needs attention" : "unreachable", healthy ? "good" : "bad"));
+  replaceContent(alerts, problems.map((problem) => createElement("p", { class: "alert" }, problem)), true);
+  heading.textContent = pages.get(page)?.title || parameters.id || "Coppice";
+  document.title = `${heading.textContent} · ${overview?.name ?? "Coppice"}`;
+}
+
+/** @returns {void} unlike an expired login, a logout leaves no draft */
+function endSession() {
+  deleteAllDrafts();
+  showLogin("");
 }
 
 /**
@@ -109,17 +152,23 @@ function showShell(overview, content) {
  * @returns {void}
  */
 function showLogin(message) {
+  loadCount++;
+  clearTimeout(refreshTimer);
+  content.replaceChildren();
+  document.title = "Coppice";
   const name = createElement("input", { autocomplete: "username", required: true });
   const password = createElement("input", { type: "password", autocomplete: "current-password", required: true });
-  const errorOutput = createErrorOutput();
-  errorOutput.textContent = message;
+  const failure = createErrorOutput();
+  failure.textContent = message;
   document.body.replaceChildren(createElement("form", {
     class: "card login",
-    submit: createActionListener(errorOutput, () => logIn(name.value, password.value).then(showRoute)),
+    submit: createActionListener(failure, () => logIn(name.value, password.value).then(() => showRoute())),
   }, createBrand(), createElement("label", {}, "Administrator", name), createElement("label", {}, "Password", password),
-  errorOutput, createElement("button", { class: "primary" }, "Log in")));
+  failure, createElement("button", { class: "primary" }, "Log in")));
   name.focus();
 }
 
-addEventListener("hashchange", showRoute);
+logouts.addEventListener("message", endSession);
+addEventListener("hashchange", () => showRoute());
+document.addEventListener("visibilitychange", refreshIfVisible);
 void showRoute();

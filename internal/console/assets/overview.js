@@ -20,13 +20,13 @@ export async function renderOverview({ overview, database, parameters }) {
   const { sync, databases } = overview;
   const latest = sync.latency.at(-1);
   const sumOver = (/** @type {"document_count" | "conflict_count"} */ key) => databases.reduce((sum, entry) => sum + entry[key], 0);
+  const conflicted = databases.find((entry) => entry.conflict_count && entry.name === database) ?? databases.find((entry) => entry.conflict_count);
   return [
-    ...overview.problems.map((problem) => createElement("p", { class: "alert" }, problem)),
     createElement("div", { class: "tiles" },
       createTile("Catch-up p99", latest ? formatDuration(latest.p99_seconds) : "–", latest ? `at ${new Date(latest.start).toLocaleTimeString("en-GB")}` : "no catch-up yet"),
       createTile("Sync sessions", formatCount(sync.active_sessions), `${formatCount(sync.queue_depth)} queued, ${formatCount(sync.failed_sessions)} failed`),
       createTile("Documents", formatCount(sumOver("document_count")), `${formatBytes(overview.disk_bytes)} on disk`),
-      createTile("In conflict", formatCount(sumOver("conflict_count")), "documents to resolve", formatLink("conflicts")),
+      createTile("In conflict", formatCount(sumOver("conflict_count")), "documents to resolve", formatLink("conflicts", { database: conflicted?.name ?? database })),
       createTile("Stale devices", formatCount(devices?.counts.stale ?? 0), "not seen for three weeks", formatLink("devices", { state: "stale" }))),
     createElement("div", { class: "columns" }, createLatencyCard(overview, parameters.range ?? "1 h"), createContactCard(devices)),
     createCard("Databases", null, createTable(["Name", "#Documents", "#In conflict", "#Disk", "State"], databases.map((entry) => [

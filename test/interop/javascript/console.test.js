@@ -68,6 +68,18 @@ test("alignLines keeps every line and marks only the differences", () => {
   assert.equal(alignLines(left, left.with(5, "x").with(99_000, "y")).filter((row) => row.changed).length, 2);
 });
 
+test("alignLines finds a longest common subsequence, also among thousands of repeated lines", () => {
+  const left = Array.from({ length: 5000 }, (_, index) => String(index % 7));
+  assert.equal(alignLines(left, left.toSpliced(4990, 1).with(2500, "x").toSpliced(10, 0, "y")).filter((row) => row.changed).length, 3);
+  const listLines = (/** @type {number} */ number) => [...number.toString(3).slice(1)];
+  const countCommon = (a, b) => !a.length || !b.length ? 0 : a[0] === b[0] ? 1 + countCommon(a.slice(1), b.slice(1)) : Math.max(countCommon(a.slice(1), b), countCommon(a, b.slice(1)));
+  for (let pair = 0; pair < 40_000; pair++) {
+    const [a, b] = [listLines(pair % 200), listLines(Math.floor(pair / 200))];
+    const rows = alignLines(a, b);
+    assert.deepEqual([rows.flatMap((row) => row.left ?? []), rows.flatMap((row) => row.right ?? []), rows.filter((row) => !row.changed).length], [a, b, countCommon(a, b)]);
+  }
+});
+
 test("data needs a login", async () => {
   for (const path of ["overview", "devices?database=work-orders"]) assert.equal((await fetch(`${origin}/_utils/api/${path}`)).status, 401);
   await page.goto(`${origin}/_utils`);

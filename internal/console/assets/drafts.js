@@ -1,0 +1,48 @@
+// The text of a resolution that has not been sent. It lasts as long as the tab, through reloads and logins.
+
+/**
+ * @typedef {object} Draft
+ * @property {string} revision the leaf that the resolution extends
+ * @property {string} body
+ * @property {boolean} isEdited whether body has been typed in
+ * @property {boolean} keepsAllAttachments
+ * @property {string[]} liveRevisions the leaves when the draft was started
+ */
+
+// Behind a proxy, several nodes can share an origin.
+const formatKey = (/** @type {string} */ database, /** @type {string} */ id) => JSON.stringify([location.pathname, database, id]);
+
+/** @type {Map<string, Draft>} also holds a draft that exceeds the browser's quota */
+const drafts = new Map();
+
+/**
+ * @param {string} database
+ * @param {string} id
+ * @returns {Draft | undefined}
+ */
+export function loadDraft(database, id) {
+  const key = formatKey(database, id);
+  return drafts.get(key) ?? JSON.parse(sessionStorage.getItem(key) ?? "null") ?? undefined;
+}
+
+/**
+ * Throws if the draft will not survive a reload.
+ * @param {string} database
+ * @param {string} id
+ * @param {Draft | undefined} draft undefined deletes it
+ * @returns {void}
+ */
+export function saveDraft(database, id, draft) {
+  const key = formatKey(database, id);
+  drafts.delete(key);
+  sessionStorage.removeItem(key);
+  if (!draft) return;
+  drafts.set(key, draft);
+  sessionStorage.setItem(key, JSON.stringify(draft));
+}
+
+/** @returns {void} */
+export function deleteAllDrafts() {
+  drafts.clear();
+  sessionStorage.clear();
+}
