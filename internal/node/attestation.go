@@ -40,7 +40,7 @@ func (a clientAttestor) AcceptAttestations(signed [][]byte, _ func(string) bool)
 	return nil, storeAttestations(a.database, signed, true)
 }
 
-// serverAttestor is the replicate.Attestor of a session with a client that has restricted grants.
+// serverAttestor is the replicate.Attestor of a session with a device, or with a client that has restricted grants.
 type serverAttestor struct {
 	node       *Node
 	database   *store.Database
@@ -54,7 +54,8 @@ func (n *Node) newServerAttestor(options *replicate.Options) replicate.Attestor 
 	if authenticator := n.authenticator.Load(); keys == nil && authenticator != nil {
 		keys = authenticator
 	}
-	if keys == nil || options.Handle.Access().IsFull() {
+	// A device with full access needs no attestation itself, but the depot that forwards its edits does.
+	if access := options.Handle.Access(); keys == nil || access.IsFull() && access.Tier != store.TierDevice {
 		return nil
 	}
 	return serverAttestor{n, options.Handle.Database(), keys, options.Handle.Access().Name}

@@ -39,3 +39,19 @@ func TestNewHolderWithAnotherStateOfTheDocumentReceivesAnAttestation(t *testing.
 		hub.requireGenerations("order", 2, 1)
 	})
 }
+
+// The depot that forwards the device's edits needs it after a restore of the hub.
+func TestDeviceWithFullAccessReceivesAnAttestation(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.attestationKeys = map[string]node.AttestationKeys{"hub": hubKeys{}}
+		f.grants["token"] = store.Access{Name: "tablet", Tier: store.TierDevice, ReadAll: true, WriteAll: true}
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}, Token: "token", Manual: true})
+		hub.edit("order", "other")
+		hub.edit("order", "crew")
+		tablet.sync()
+		if signed, err := tablet.getDatabase().ReadAttestations([]string{"order"}); err != nil || len(signed) != 1 {
+			t.Errorf("the tablet has %d attestations (error %v), expected 1", len(signed), err)
+		}
+	})
+}

@@ -67,8 +67,8 @@ func HasNewAssignment(state *revtree.State, transfer *revtree.Transfer) bool {
 
 // readRegisters returns registers that are valid until state changes.
 func readRegisters(state *revtree.State, transfer *revtree.Transfer) (stored, received register) {
-	return register{state.Assignment(), state.VersionVector(), state.ChannelHistory()},
-		register{transfer.Assignment(), transfer.VersionVector(), transfer.ChannelHistory()}
+	return register{state.Assignment(), state.VersionVector(), state.ChannelHistory(), false},
+		register{transfer.Assignment(), transfer.VersionVector(), transfer.ChannelHistory(), !transfer.IsWhole()}
 }
 
 // BeginMerge precedes the merge of transfer into state. Its error is ErrUnprovenAssignment.
@@ -81,7 +81,7 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 	m.stored, m.received = readRegisters(state, transfer)
 	if m.stored.isSupersededBy(&m.received) {
 		m.supersedingMove = m.received.Assignment
-	} else if transfer.IsWhole() && m.received.isSupersededBy(&m.stored) {
+	} else if m.received.isSupersededBy(&m.stored) {
 		m.supersedingMove = m.stored.Assignment
 	}
 	m.winner, m.concurrentDeletions = state.Winner().ID, listConcurrentDeletions(state, transfer)

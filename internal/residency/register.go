@@ -18,17 +18,13 @@ const (
 	kindServerMove
 )
 
-const (
-	serverIncrement = 256
-	// unassignedNumber is below that of every assignment.
-	unassignedNumber = 1
-)
+const serverIncrement = 256
 
 func assign(state *revtree.State, channels []string, kind assignmentKind) {
 	assignment, previous := revtree.Assignment{Channels: channels}, state.Assignment().Number
 	switch kind {
 	case kindRestatement:
-		assignment.Number = (max(previous, unassignedNumber) + 1) | 1
+		assignment.Number = (max(previous, revtree.UnassignedNumber) + 1) | 1
 	case kindDeviceMove:
 		assignment.Number = (previous | 1) + 1
 	case kindServerMove:
@@ -50,12 +46,14 @@ type register struct {
 	revtree.Assignment
 	versionVector revtree.VersionVector
 	history       []string
+	// isPartial is set for a transfer that omits the entries which both sides have.
+	isPartial bool
 }
 
 // getRank orders the channels of r by their latest assignment. It is 1 for those of the creation, and 0 for one that was never current.
 func (r *register) getRank(channel string) uint64 {
 	number := r.versionVector.GetChannelNumber(channel)
-	if _, isKnown := slices.BinarySearch(r.history, channel); !isKnown || number == unassignedNumber {
+	if _, isKnown := slices.BinarySearch(r.history, channel); !isKnown || number == revtree.UnassignedNumber {
 		return 0
 	}
 	return max(number, 1)
@@ -69,13 +67,13 @@ func (r *register) mayYieldTo(other *register) bool {
 // isSupersededBy reports whether r only restates channels from which other has moved the document since.
 // Its number may be the higher one, because it had to exceed that of the change which it overruled.
 func (r *register) isSupersededBy(other *register) bool {
-	if !r.mayYieldTo(other) || r.versionVector.IncludesAssignment(other.Assignment) || slices.Equal(r.Channels, other.Channels) {
+	if r.isPartial || other.isPartial || !r.mayYieldTo(other) || r.versionVector.IncludesAssignment(other.Assignment) || slices.Equal(r.Channels, other.Channels) {
 		return false
 	}
 	addedRank, isOverruled := uint64(0), false
 	for _, channel := range revtree.SubtractChannels(other.Channels, r.Channels) {
 		addedRank = max(addedRank, r.getRank(channel))
-		isOverruled = isOverruled || r.versionVector.GetChannelNumber(channel) == unassignedNumber
+		isOverruled = isOverruled || r.versionVector.GetChannelNumber(channel) == revtree.UnassignedNumber
 	}
 	isMove := other.Number%2 == 0
 	left := revtree.SubtractChannels(r.Channels, other.Channels)

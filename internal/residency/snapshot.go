@@ -45,8 +45,8 @@ func (s *snapshot) computeRemainingCurrentChannels(state *revtree.State) (channe
 // markNewChannels gives an entry to each channel that the mutation has added to the history without assigning it.
 // A channel without one is then the move of a node that does not maintain the register.
 func (s *snapshot) markNewChannels(state *revtree.State) {
-	if len(state.ChannelHistory()) > len(s.history) && state.Assignment().Number > unassignedNumber {
-		state.Assign(revtree.Assignment{Number: unassignedNumber, Channels: revtree.SubtractChannels(state.ChannelHistory(), s.history)})
+	if len(state.ChannelHistory()) > len(s.history) && state.Assignment().Number > 0 {
+		state.Assign(revtree.Assignment{Number: revtree.UnassignedNumber, Channels: revtree.SubtractChannels(state.ChannelHistory(), s.history)})
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 const (
 	// MaxAssignmentNumber bounds Assignment.Number. Every release accepts such a counter without a checksum.
 	MaxAssignmentNumber = minCheckedCounter - 1
+	// UnassignedNumber is the entry of a channel that a leaf has named without being assigned it. Every assignment has a higher one.
+	UnassignedNumber = 1
 
 	// These names are not valid UTF-8, and so are no channels.
 	entryNoChannel      = "\xffnone"
@@ -47,7 +49,7 @@ func (s VersionVector) ReadAssignment(channelHistory []string) Assignment {
 	assignment := Assignment{Number: s.findReservedEntry(entryNoChannel).Counter}
 	for _, channel := range channelHistory {
 		switch number := s.findReservedEntry(channel).Counter; {
-		case number < max(assignment.Number, 1):
+		case number < max(assignment.Number, UnassignedNumber+1):
 		case number > assignment.Number:
 			assignment.Number, assignment.Channels = number, []string{channel}
 		default:

@@ -151,3 +151,27 @@ func TestOverlappingFirstSyncListsALaterRemoval(t *testing.T) {
 	requireEqual(t, "entry count of the second session", len(scanAll(t, hub.WithoutPastRemovals(1), "crew")), 1)
 	requireEqual(t, "entry count of another subscriber", len(scanAll(t, hub.WithoutPastRemovals(2), "crew")), 0)
 }
+
+// The reply to a sketch has only the entries of the register that differ, here one of an overruled move.
+func TestPartialRegisterDoesNotOutrankARestatement(t *testing.T) {
+	first, second, tablet := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer), newFixture(t)
+	for index := range 14 {
+		first.addBranch("a", []string{"crew"}, fmt.Sprint("1-", index))
+	}
+	copyDocument(t, first.Handle, second.Handle, "a", true)
+	writer := first.db.WithAccess(Access{Name: "tablet", ReadAll: true, WriteAll: true})
+	tablet.put("a", "created again", "other")
+	copyDocument(t, tablet.Handle, writer, "a", false)
+	copyDocument(t, first.Handle, second.Handle, "a", true)
+
+	for index := range 3 { // Only the second becomes wide.
+		second.addBranch("a", []string{"crew"}, fmt.Sprint("2-", index))
+	}
+	mover := newFixture(t)
+	mover.put("a", "created once more", "crew")
+	mover.put("a", "moved", "third")
+	copyDocument(t, mover.Handle, writer, "a", false)
+	first.requireCurrentChannels("a", "crew")
+	copyDocument(t, first.Handle, second.Handle, "a", true)
+	second.requireCurrentChannels("a", "crew")
+}

@@ -104,6 +104,13 @@ func (f *fleet) checkReleased(r *replica, d *document, o *observation) error {
 	return nil
 }
 
+// mayMissLostReassignment reports whether r may have removed d for a move that the only hub has lost, and
+// cannot tell its present upstream, because the base protocol has no offers of removals.
+func (f *fleet) mayMissLostReassignment(r *replica, d *document) bool {
+	return f.configuration.HasBaseProtocolNodes && f.configuration.HubCount == 1 && f.replicas[0].hasLostDisk &&
+		len(r.everHeld[d.index]) > 0 && r.mayHaveDropped(d)
+}
+
 // addDepotUpstream may chain the second depot behind the first, and let the first fail over to the
 // second, which closes a cycle while it reaches no hub.
 func (r *replica) addDepotUpstream(hubs []*replica, random *rand.Rand) []*replica {

@@ -162,11 +162,11 @@ func (r *replica) hasUngrantedLeaf(leaves model.Frontier, hub *observation) bool
 		})
 }
 
-// mayLackAttestation reports whether a lost reassignment of d may have no attestation. A node with full access
+// mayLackAttestation reports whether a lost reassignment of d may have no attestation. A depot with full access
 // gets none, and the base protocol does not tell it that its depot needs one.
 func (f *fleet) mayLackAttestation(d *document) bool {
 	hasForwarded := func(r *replica) bool {
-		return r.role != node.RoleHub && !r.isRestricted && slices.ContainsFunc(r.everHeld[d.index], isSecret)
+		return r.role == node.RoleDepot && !r.isRestricted && slices.ContainsFunc(r.everHeld[d.index], isSecret)
 	}
 	return f.lostServerDiskCount > 1 || f.lostServerDiskCount > 0 && f.configuration.HasBaseProtocolNodes && slices.ContainsFunc(f.replicas, hasForwarded)
 }
