@@ -39,10 +39,6 @@ type Encoder struct {
 	// finished holds the latest blocks since Reset.
 	finished []byte
 
-	// entryStart and writerCodes describe the last entry.
-	entryStart  position
-	writerCodes []writerCode
-
 	// The remaining fields are scratch space.
 	state              stampedState
 	sentDots, leafDots []revtree.Dot
@@ -94,7 +90,7 @@ func (e *Encoder) startBlock(sharedWriterCount int) {
 }
 
 // A position holds the lengths of what an entry appends to.
-type position struct{ structure, text, verbatim, ids, writers, copies, stateBytes int }
+type position struct{ structure, text, verbatim, ids, writers, copies int }
 
 func (e *Encoder) truncate(p position) {
 	for _, writer := range e.writers[p.writers:] {
@@ -107,30 +103,19 @@ func (e *Encoder) truncate(p position) {
 // AppendEntry adds document to the block. It adds nothing and returns false if the block is full,
 // the entry is too large, or the state is not narrow.
 func (e *Encoder) AppendEntry(document *Document, options *Options) bool {
-	if !e.beginEntry(options) || e.state.load(document) != nil || len(e.state.Leaves) > maxLeafCount || len(e.state.versionVector) > maxDotCount {
+	if e.IsFull() || e.state.load(document) != nil || len(e.state.Leaves) > maxLeafCount || len(e.state.versionVector) > maxDotCount {
 		return false
 	}
-	return e.endEntry(e.appendState(document, options), len(document.State), options)
-}
-
-// beginEntry returns false if the block is full.
-func (e *Encoder) beginEntry(options *Options) bool {
 	if e.entryCount == 0 {
 		e.referenceBytes = selectReferenceBytes(options.PeerDocumentCount)
 	}
-	e.entryStart = position{len(e.columns.Structure), len(e.columns.Text), len(e.columns.Verbatim), len(e.ids), len(e.writers), e.copyCount, e.stateBytes}
-	e.writerCodes = e.writerCodes[:0]
-	return !e.IsFull()
-}
-
-// endEntry keeps what was appended since beginEntry if it is valid and not too large.
-func (e *Encoder) endEntry(isValid bool, stateBytes int, options *Options) (isKept bool) {
-	start := e.entryStart
-	if !isValid || options.MaxEntryBytes > 0 && e.Len()-(start.structure+start.text+start.verbatim+start.ids) > options.MaxEntryBytes {
+	start := position{len(e.columns.Structure), len(e.columns.Text), len(e.columns.Verbatim), len(e.ids), len(e.writers), e.copyCount}
+	maxLength := e.Len() + options.MaxEntryBytes
+	if !e.appendState(document, options) || options.MaxEntryBytes > 0 && e.Len() > maxLength {
 		e.truncate(start)
 		return false
 	}
-	e.entryCount, e.stateBytes = e.entryCount+1, e.stateBytes+stateBytes
+	e.entryCount, e.stateBytes = e.entryCount+1, e.stateBytes+len(document.State)
 	return true
 }
 
@@ -199,23 +184,17 @@ func selectFlag(flag int, isSet bool) int {
 }
 
 func (e *Encoder) appendDot(id string, dot revtree.Dot) {
-	start := len(e.columns.Structure)
-	e.appendWriter(dot.Writer)
-	e.writerCodes = append(e.writerCodes, writerCode{start, len(e.columns.Structure), dot.Writer})
-	e.columns.Structure = binary.AppendUvarint(e.columns.Structure, revtree.AbridgeCounter(id, dot))
-}
-
-func (e *Encoder) appendWriter(writer revtree.WriterID) {
-	index, isKnown := e.writerIndexes[writer]
+	index, isKnown := e.writerIndexes[dot.Writer]
 	if isKnown {
 		e.columns.Structure = appendCount(e.columns.Structure, index+1)
 	} else {
 		if e.writerIndexes == nil {
 			e.writerIndexes = make(map[revtree.WriterID]int)
 		}
-		e.writerIndexes[writer], e.writers = len(e.writers), append(e.writers, writer)
-		e.columns.Structure = appendFixed(append(e.columns.Structure, 0), uint64(writer), writerBytes)
+		e.writerIndexes[dot.Writer], e.writers = len(e.writers), append(e.writers, dot.Writer)
+		e.columns.Structure = appendFixed(append(e.columns.Structure, 0), uint64(dot.Writer), writerBytes)
 	}
+	e.columns.Structure = binary.AppendUvarint(e.columns.Structure, revtree.AbridgeCounter(id, dot))
 }
 
 func (e *Encoder) appendLeaf(id string, leaf *revtree.EncodedLeaf, stamps *leafStamps, base uint64, options *Options) bool {

@@ -35,21 +35,20 @@ func (h *Handle) ReadDeltas(encoder *delta.Encoder, requests []DeltaRequest, opt
 	source := h.newTransferSource(options.Scope)
 	entryOptions := delta.Options{Base: options.Base, OmitsPaths: options.OmitsPaths, PeerDocumentCount: options.PeerDocumentCount, MaxEntryBytes: options.MaxEntryBytes}
 	err := h.database.read(func(r *reader) error {
-		var saved *entrySet
-		if entryOptions.IsSavable() {
-			saved = h.database.engine.entries.acquireSet(h.database.space, options.Scope)
-		}
-		if saved != nil {
-			defer saved.release()
-		}
 		for index := range requests {
 			request := &requests[index]
-			entryOptions.IsConflict, entryOptions.OmitAfter = request.IsConflict, request.OmitAfter
-			transfer, isEncoded, err := source.appendEntry(r, encoder, request, &entryOptions, saved)
+			stored, sequence, err := source.findPlainRecord(r, request)
 			if err != nil {
 				return err
 			}
-			transfer.IsDelta = isEncoded && encoder.WasHeld(options.Base)
+			var transfer Transfer
+			document := splitPayload(stored.Payload).getDocument(request.ID, sequence)
+			entryOptions.IsConflict, entryOptions.OmitAfter = request.IsConflict, request.OmitAfter
+			isEncoded := sequence != 0 && encoder.AppendEntry(&document, &entryOptions)
+			if isEncoded {
+				transfer = source.describeRecord(&stored, sequence)
+				transfer.IsDelta = encoder.WasHeld(options.Base)
+			}
 			if !visit(index, transfer, isEncoded) {
 				break
 			}
@@ -62,32 +61,12 @@ func (h *Handle) ReadDeltas(encoder *delta.Encoder, requests []DeltaRequest, opt
 	return h.database.closed.Err()
 }
 
-// appendEntry uses and fills saved, unless that is nil.
-func (s *transferSource) appendEntry(r *reader, encoder *delta.Encoder, request *DeltaRequest, options *delta.Options, saved *entrySet) (_ Transfer, isEncoded bool, _ error) {
-	if len(s.handle.database.refetches.find(request.ID).discarded) > 0 {
-		return Transfer{}, false, nil
-	}
-	isSavable := saved != nil && options.IsSavable()
-	if isSavable {
-		if stored, isFound := saved.find(request.ID, request.Sequence); isFound && s.isPlainRecord(&stored) && encoder.AppendSavedEntry(stored.Payload, options) {
-			r.adjacentCount++ // The throttle of compactions must see the load.
-			return s.describeRecord(&stored, request.Sequence), true, nil
-		}
-	}
-	stored, sequence, err := s.findPlainRecord(r, request)
-	document := splitPayload(stored.Payload).getDocument(request.ID, sequence)
-	if err != nil || sequence == 0 || !encoder.AppendEntry(&document, options) {
-		return Transfer{}, false, err
-	}
-	if isSavable {
-		saved.add(request.ID, sequence, &stored, encoder, options)
-	}
-	return s.describeRecord(&stored, sequence), true, nil
-}
-
 // findPlainRecord returns the durable record of a document that isPlainRecord, or else the sequence 0.
 func (s *transferSource) findPlainRecord(r *reader, request *DeltaRequest) (stored layout.Record, sequence uint64, err error) {
 	d := s.handle.database
+	if len(d.refetches.find(request.ID).discarded) > 0 {
+		return stored, 0, nil
+	}
 	isFound := false
 	if sequence = request.Sequence; sequence != 0 && sequence <= d.DurableSequence() {
 		if stored, isFound = d.engine.recent.findRecord(d.space, request.ID, sequence); !isFound {

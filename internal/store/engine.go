@@ -20,7 +20,6 @@ type engine struct {
 	store     *Store
 	documents *documentCache
 	recent    recentChanges
-	entries   entryCache
 	codebooks *lru.Cache[codebookKey, *codebook.Codebook]
 	// freeSpaceExpiry is the Unix time in nanoseconds until which the disk counts as not full.
 	freeSpaceExpiry atomic.Int64
@@ -47,7 +46,6 @@ func (s *Store) openEngine(directoryName string, readOnlyCause error) (*engine, 
 	e := &engine{
 		Engine: opened, store: s, lowestFreeBytes: s.measureFreeBytes(),
 		recent:    make(recentChanges, s.tuning.documentCacheBytes/cacheBytesPerRecentChange),
-		entries:   newEntryCache(s.tuning.documentCacheBytes),
 		documents: newDocumentCache(s.tuning.documentCacheBytes), codebooks: newCodebookCache(s.tuning.CacheBytes),
 	}
 	if defersCompactions {

@@ -24,7 +24,6 @@ func (s *Store) ReleaseMemory(ctx context.Context) error {
 	defer e.Release()
 	e.documents.clear()
 	e.recent.clear()
-	e.entries.clear()
 	e.codebooks.Purge()
 	e.ClearBlockCache(minReleasedBytes)
 	if e.countWrittenBytes()-e.releasedWriteBytes.Load() >= minReleasedBytes && e.checkWritable() == nil {
