@@ -51,4 +51,4 @@ Text is 73% of a pull. bzip2 made it 35% smaller than zstd, which showed that th
 
 Separating digits helps only the generated orders. A second, longer match context gained under 1%. Coding nibbles, with sixteen probabilities updated in four machine words, halved the time of coding bits and lost nothing.
 
-`internal/lzp` began as the last row, and [was then made three times faster](hub-cpu.md#compression). Given the structure column too, that row takes a pull from 139 to 111 KB, from 94 to 78 KB with one member, and from 74 to 64 KB on MDN. The 28 KB are 0.22 s of a cellular link. No Go library has a context model of this speed.
+`internal/lzp` began as the last row, and [was then made three times faster](hub-cpu.md#compression) and given [counted tables](lzp-tables.md). Given the structure column too, that row takes a pull from 139 to 111 KB, from 94 to 78 KB with one member, and from 74 to 64 KB on MDN. The 28 KB are 0.22 s of a cellular link. No Go library has a context model of this speed.

@@ -1,5 +1,5 @@
 // Package lzp compresses a stream of short JSON fragments by a quarter more than zstd.
-// journal/delta-compression.md and journal/hub-cpu.md have the measurements.
+// journal/delta-compression.md and journal/lzp-tables.md have the measurements.
 //
 // What followed the last occurrence of the preceding four bytes is the prediction (LZP). A range coder
 // writes either a byte, or matchSymbol and the number of bytes that are as predicted. Unlike in LZ77,
