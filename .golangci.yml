@@ -98,7 +98,10 @@ linters:
             - pkg: github.com/portmere/coppice/bench
             - pkg: github.com/portmere/coppice/test
         revtree:
-          files: ["${config-path}/internal/revtree/*.go", "!$test"]
+          list-mode: lax
+          files: ["${config-path}/internal/{revtree,binread}/*.go", "!$test"]
+          allow:
+            - github.com/portmere/coppice/internal/binread
           deny:
             - pkg: github.com/portmere/coppice
             - pkg: github.com/cockroachdb/pebble

@@ -1,8 +1,9 @@
 package codebook
 
 import (
-	"encoding/binary"
 	"fmt"
+
+	"github.com/portmere/coppice/internal/binread"
 )
 
 // A definition is a parsed codebook. Its encoding consists of uvarints and bytes:
@@ -39,65 +40,50 @@ func (d *definition) countCodes() (count int) {
 }
 
 // A parser returns zeros after its first error.
-type parser struct {
-	data []byte
-	err  error
-}
+type parser struct{ binread.Decoder }
 
-func (p *parser) require(condition bool, violation string) bool {
-	if !condition && p.err == nil {
-		p.data, p.err = nil, fmt.Errorf("%w: codebook has %s", ErrMalformed, violation)
+func (p *parser) require(condition bool) bool {
+	if !condition {
+		p.Fail()
 	}
-	return p.err == nil
-}
-
-func (p *parser) readInteger(maximum int) int {
-	value, length := binary.Uvarint(p.data)
-	if !p.require(length > 0 && value <= uint64(maximum), "a truncated or out-of-range integer") {
-		return 0
-	}
-	p.data = p.data[length:]
-	return int(value)
+	return !p.HasFailed
 }
 
 func parseDefinition(encoding []byte) (*definition, error) {
-	p := parser{data: encoding}
+	p := parser{binread.Decoder{Data: encoding}}
 	d := &definition{symbols: listByteSymbols()}
 	previous := ""
-	for range p.readInteger(escapeSymbol - byteSymbolCount) {
-		shared := p.readInteger(len(previous))
-		length := p.readInteger(maxSymbolBytes - shared)
-		if !p.require(length <= len(p.data), "a truncated string") {
-			break
-		}
-		symbol := previous[:shared] + string(p.data[:length])
-		p.data = p.data[length:]
-		p.require(len(symbol) > 1 && symbol > previous, "a string that is out of order or shorter than 2 bytes")
+	for range p.ReadCount(escapeSymbol - byteSymbolCount) {
+		shared := p.ReadCount(len(previous))
+		symbol := previous[:shared] + string(p.ReadBytes(uint64(p.ReadCount(maxSymbolBytes-shared))))
+		p.require(len(symbol) > 1 && symbol > previous)
 		d.symbols, previous = append(d.symbols, symbol), symbol
 	}
 	d.nextContexts = make([]uint8, len(d.symbols))
 	for symbol := range d.nextContexts {
-		d.nextContexts[symbol] = uint8(p.readInteger(contextCount - 1))
+		d.nextContexts[symbol] = uint8(p.ReadCount(contextCount - 1))
 	}
 	for context := range d.codeLengths {
 		d.codeLengths[context] = p.readCodeLengths(len(d.symbols))
 	}
-	p.require(len(p.data) == 0, "bytes after its last code")
-	return d, p.err
+	if !p.IsConsumed() {
+		return nil, fmt.Errorf("%w: codebook of %d bytes has an invalid string, code or length", ErrMalformed, len(encoding))
+	}
+	return d, nil
 }
 
 func (p *parser) readCodeLengths(symbolCount int) (lengths []codeLength) {
 	freeSlots := 1 << maxCodeBits
 	for symbol := 0; symbol <= escapeSymbol; symbol++ {
-		value := p.readInteger(escapeSymbol<<4 | maxCodeBits)
+		value := p.ReadCount(escapeSymbol<<4 | maxCodeBits)
 		bitCount := value & 15
 		symbol += value >> 4
-		if !p.require(bitCount >= 1 && bitCount <= maxCodeBits && (symbol < symbolCount || symbol == escapeSymbol), "an invalid code") {
+		if !p.require(bitCount >= 1 && bitCount <= maxCodeBits && (symbol < symbolCount || symbol == escapeSymbol)) {
 			return nil
 		}
 		freeSlots -= 1 << (maxCodeBits - bitCount)
 		lengths = append(lengths, codeLength{uint16(symbol), uint8(bitCount)})
 	}
-	p.require(freeSlots >= 0, "code lengths that no prefix code has")
+	p.require(freeSlots >= 0)
 	return lengths
 }

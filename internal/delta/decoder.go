@@ -3,6 +3,7 @@ package delta
 import (
 	"fmt"
 
+	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -42,7 +43,7 @@ type entryLeaf struct {
 }
 
 type blockDecoder struct {
-	structure, ids, text, verbatim     reader
+	structure, ids, text, verbatim     binread.Decoder
 	writers                            []revtree.WriterID
 	referenceBytes, remainingCopyCount int
 }
@@ -52,40 +53,40 @@ type Decoder struct{ writers []revtree.WriterID }
 
 // Decode parses an untrusted block, in time and memory proportional to its length.
 func (decoder *Decoder) Decode(block Block) (entries []Entry, err error) {
-	d := blockDecoder{structure: reader{data: block.Structure}, text: reader{data: block.Text}, verbatim: reader{data: block.Verbatim}, remainingCopyCount: maxBlockCopyCount}
-	header := d.structure.readCount(2*maxReferenceBytes + 1)
+	d := blockDecoder{structure: binread.Decoder{Data: block.Structure}, text: binread.Decoder{Data: block.Text}, verbatim: binread.Decoder{Data: block.Verbatim}, remainingCopyCount: maxBlockCopyCount}
+	header := d.structure.ReadCount(2*maxReferenceBytes + 1)
 	d.referenceBytes = header / 2
 	if header%2 != 0 {
 		d.writers = decoder.writers
 	}
-	d.ids.data = d.text.readBytes(d.structure.readCount(len(block.Text)))
-	for len(d.structure.data) > 0 && len(entries) < maxEntryCount {
+	d.ids.Data = d.text.ReadBytes(d.structure.ReadUvarint())
+	for len(d.structure.Data) > 0 && len(entries) < maxEntryCount {
 		entries = append(entries, d.readEntry())
 	}
 	decoder.writers = nil
 	if len(d.writers) <= maxSharedWriterCount {
 		decoder.writers = d.writers
 	}
-	if !d.structure.isConsumed() || !d.ids.isConsumed() || !d.text.isConsumed() || !d.verbatim.isConsumed() {
+	if !d.structure.IsConsumed() || !d.ids.IsConsumed() || !d.text.IsConsumed() || !d.verbatim.IsConsumed() {
 		return nil, fmt.Errorf("%w: a column is truncated, too long or past a limit at entry %d", ErrMalformed, len(entries))
 	}
 	return entries, nil
 }
 
 func (d *blockDecoder) readEntry() (e Entry) {
-	header := d.structure.readCount((maxLeafCount+1)*entryLeafUnit - 1)
+	header := d.structure.ReadCount((maxLeafCount+1)*entryLeafUnit - 1)
 	e.flags, e.leaves = header%entryLeafUnit, make([]entryLeaf, header/entryLeafUnit)
 	if e.flags&entryHasID != 0 {
-		e.ID = string(d.ids.readBytes(d.structure.readCount(len(d.ids.data))))
+		e.ID = string(d.ids.ReadBytes(d.structure.ReadUvarint()))
 	} else {
-		e.Reference = Reference{uint32(d.verbatim.readFixed(d.referenceBytes)), d.referenceBytes}
+		e.Reference = Reference{uint32(d.verbatim.ReadFixed(d.referenceBytes)), d.referenceBytes}
 	}
-	e.dots = make([]abridgedDot, d.structure.readCount(min(maxDotCount, len(d.structure.data))))
+	e.dots = make([]abridgedDot, d.structure.ReadCount(min(maxDotCount, len(d.structure.Data))))
 	for index := range e.dots {
 		e.dots[index] = d.readDot()
 	}
 	if e.flags&entryHasFields != 0 {
-		e.fields = d.structure.readField()
+		e.fields = d.structure.ReadField()
 	}
 	hasSentLeaf := false
 	for index := range e.leaves {
@@ -93,11 +94,11 @@ func (d *blockDecoder) readEntry() (e Entry) {
 		hasSentLeaf = hasSentLeaf || e.leaves[index].flags&leafIsSent != 0
 	}
 	if !hasSentLeaf {
-		e.check = d.verbatim.readFixed(checkBytes)
+		e.check = d.verbatim.ReadFixed(checkBytes)
 	}
 	const standaloneFlags = entryIsStandalone | entryHasID | entryHasWholeVersionVector | entryHasFields
 	if len(e.leaves) == 0 || e.ID == "" && e.Reference.byteCount == 0 || e.isStandalone() && e.flags != standaloneFlags {
-		d.structure.fail()
+		d.structure.Fail()
 	}
 	return e
 }
@@ -105,62 +106,62 @@ func (d *blockDecoder) readEntry() (e Entry) {
 func (e *Entry) isStandalone() bool { return e.flags&entryIsStandalone != 0 }
 
 func (d *blockDecoder) readDot() abridgedDot {
-	number := d.structure.readCount(len(d.writers))
+	number := d.structure.ReadCount(len(d.writers))
 	if number == 0 {
-		d.writers = append(d.writers, revtree.WriterID(d.structure.readFixed(writerBytes)))
+		d.writers = append(d.writers, revtree.WriterID(d.structure.ReadFixed(writerBytes)))
 		number = len(d.writers)
 	}
-	return abridgedDot{d.writers[number-1], d.structure.readUvarint()}
+	return abridgedDot{d.writers[number-1], d.structure.ReadUvarint()}
 }
 
 func (d *blockDecoder) readLeaf(e *Entry, l *entryLeaf) {
-	l.flags, l.generation = d.structure.readCount(leafFlagLimit-1), d.structure.readUvarint()
+	l.flags, l.generation = d.structure.ReadCount(leafFlagLimit-1), d.structure.ReadUvarint()
 	if l.flags&leafIsSent == 0 {
-		l.fingerprint = uint16(d.verbatim.readFixed(fingerprintBytes))
+		l.fingerprint = uint16(d.verbatim.ReadFixed(fingerprintBytes))
 	} else {
 		d.readSentLeaf(e, l)
 	}
 	if e.isStandalone() && (l.flags&leafIsSent == 0 || l.needsSource()) {
-		d.structure.fail()
+		d.structure.Fail()
 	}
 }
 
 func (l *entryLeaf) needsSource() bool { return l.flags&leafHasFields == 0 || len(l.patch.copies) > 0 }
 
 func (d *blockDecoder) readSentLeaf(e *Entry, l *entryLeaf) {
-	l.encoded.ID, l.encoded.Flags = d.readRevisionID(l), byte(d.structure.readFixed(1))
-	l.dots = make([]abridgedDot, d.structure.readCount(min(maxDotCount, len(d.structure.data))))
+	l.encoded.ID, l.encoded.Flags = d.readRevisionID(l), byte(d.structure.ReadFixed(1))
+	l.dots = make([]abridgedDot, d.structure.ReadCount(min(maxDotCount, len(d.structure.Data))))
 	for index := range l.dots {
-		if number := d.structure.readCount(len(e.dots)); number > 0 {
+		if number := d.structure.ReadCount(len(e.dots)); number > 0 {
 			l.dots[index] = e.dots[number-1]
 		} else {
 			l.dots[index] = d.readDot()
 		}
 	}
 	if l.flags&leafHasFields != 0 {
-		l.encoded.Fields = d.structure.readField()
+		l.encoded.Fields = d.structure.ReadField()
 	}
-	l.pathLength = d.structure.readCount(revtree.MaxPathLength)
+	l.pathLength = d.structure.ReadCount(revtree.MaxPathLength)
 	if l.flags&leafPathHasFingerprints != 0 {
-		l.ancestorFingerprints = d.verbatim.readBytes(l.pathLength * fingerprintBytes)
+		l.ancestorFingerprints = d.verbatim.ReadBytes(uint64(l.pathLength * fingerprintBytes))
 	} else if l.pathLength > 0 {
-		l.encoded.AncestorCount, l.encoded.Ancestors = l.pathLength, d.verbatim.readBytes(d.structure.readCount(len(d.verbatim.data)))
+		l.encoded.AncestorCount, l.encoded.Ancestors = l.pathLength, d.verbatim.ReadBytes(d.structure.ReadUvarint())
 	}
 	l.patch = d.readPatch()
 	if !e.isStandalone() {
-		l.check = d.verbatim.readFixed(checkBytes)
+		l.check = d.verbatim.ReadFixed(checkBytes)
 	}
 }
 
 func (d *blockDecoder) readRevisionID(l *entryLeaf) revtree.RevisionID {
 	if l.flags&leafHashIsOpaque == 0 {
 		var hash [hashBytes]byte
-		copy(hash[:], d.verbatim.readBytes(hashBytes))
+		copy(hash[:], d.verbatim.ReadBytes(hashBytes))
 		return revtree.NewHashedRevisionID(l.generation, hash)
 	}
-	id, err := revtree.NewRevisionID(l.generation, string(d.verbatim.readField()))
+	id, err := revtree.NewRevisionID(l.generation, string(d.verbatim.ReadField()))
 	if err != nil {
-		d.verbatim.fail()
+		d.verbatim.Fail()
 	}
 	return id
 }

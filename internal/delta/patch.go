@@ -88,18 +88,18 @@ func (p *patch) appendTo(block *Block) bool {
 }
 
 func (d *blockDecoder) readPatch() (p patch) {
-	p.copies = make([]patchCopy, d.structure.readCount(min(d.remainingCopyCount, maxRunCount, len(d.text.data))))
+	p.copies = make([]patchCopy, d.structure.ReadCount(min(d.remainingCopyCount, maxRunCount, len(d.text.Data))))
 	d.remainingCopyCount -= len(p.copies)
 	remainingBytes := maxCopyBytes
 	for index := range p.copies {
-		p.copies[index] = patchCopy{text: d.text.readText(), length: d.structure.readCount(remainingBytes)}
+		p.copies[index] = patchCopy{text: d.text.ReadTerminated(), length: d.structure.ReadCount(remainingBytes)}
 		remainingBytes -= p.copies[index].length
 	}
-	p.lastText = d.text.readText()
+	p.lastText = d.text.ReadTerminated()
 	anchorBytes := p.getAnchorBytes()
 	for index := range p.copies {
 		if !p.isAtStart(index) && !p.isAtEnd(index) {
-			p.copies[index].anchor = uint32(d.verbatim.readFixed(anchorBytes))
+			p.copies[index].anchor = uint32(d.verbatim.ReadFixed(anchorBytes))
 		}
 	}
 	return p

@@ -1,5 +1,7 @@
 package delta
 
+import "github.com/portmere/coppice/internal/binread"
+
 // A reverse delta is exact, because it is stored beside the bytes that it refers to. For each match
 // it has the text before it as a field, the number of source bytes skipped, and its length.
 
@@ -15,13 +17,13 @@ func (s *Stamper) AppendReverse(dst, current, earlier []byte) []byte {
 
 // ApplyReverse returns the earlier bytes of AppendReverse, or nil if reverse is empty or does not fit current.
 func ApplyReverse(current, reverse []byte) (earlier []byte) {
-	r, source := reader{data: reverse}, reader{data: current}
-	for len(r.data) > 0 {
-		earlier = append(earlier, r.readField()...)
-		source.readBytes(r.readCount(len(current)))
-		earlier = append(earlier, source.readBytes(r.readCount(len(current)))...)
+	r, source := binread.Decoder{Data: reverse}, binread.Decoder{Data: current}
+	for len(r.Data) > 0 {
+		earlier = append(earlier, r.ReadField()...)
+		source.ReadBytes(r.ReadUvarint())
+		earlier = append(earlier, source.ReadBytes(r.ReadUvarint())...)
 	}
-	if !r.isConsumed() || !source.isConsumed() {
+	if !r.IsConsumed() || !source.IsConsumed() {
 		return nil
 	}
 	return earlier

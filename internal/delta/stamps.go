@@ -3,6 +3,7 @@ package delta
 import (
 	"encoding/binary"
 
+	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -101,8 +102,8 @@ func (c *stampCodec) appendStamp(dst []byte, stamp uint64) []byte {
 	return binary.AppendUvarint(dst, codeOffset+c.reference-stamp)
 }
 
-func (c *stampCodec) readStamp(r *reader) uint64 {
-	switch code := r.readUvarint(); {
+func (c *stampCodec) readStamp(r *binread.Decoder) uint64 {
+	switch code := r.ReadUvarint(); {
 	case code == codeCurrent:
 		return c.current
 	case code == codeFloor:
@@ -111,7 +112,7 @@ func (c *stampCodec) readStamp(r *reader) uint64 {
 	case code-codeOffset <= c.reference-c.floor:
 		c.repeated = c.reference - (code - codeOffset)
 	default:
-		r.fail()
+		r.Fail()
 	}
 	return max(c.repeated, c.floor)
 }
@@ -139,10 +140,10 @@ func (s *stampedState) appendStamps(dst []byte, c stampCodec) []byte {
 
 // readStamps returns false unless document.Stamps fit the parsed state.
 func (s *stampedState) readStamps(document *Document) bool {
-	r := reader{data: document.Stamps}
-	c := stampCodec{current: document.Sequence, reference: r.readUvarint()}
-	c.floor = c.reference - r.readUvarint()
-	if r.hasFailed || c.reference >= c.current || c.floor > c.reference || c.floor == 0 {
+	r := binread.Decoder{Data: document.Stamps}
+	c := stampCodec{current: document.Sequence, reference: r.ReadUvarint()}
+	c.floor = c.reference - r.ReadUvarint()
+	if r.HasFailed || c.reference >= c.current || c.floor > c.reference || c.floor == 0 {
 		return false
 	}
 	s.floor, s.fieldsStamp = c.floor, c.readStamp(&r)
@@ -152,12 +153,12 @@ func (s *stampedState) readStamps(document *Document) bool {
 	for index := range s.leafStamps {
 		l, leaf := &s.leafStamps[index], &s.Leaves[index]
 		l.header, l.fields, l.runs = c.readStamp(&r), c.readStamp(&r), l.runs[:0]
-		l.marks = resize(l.marks, r.readCount(maxMarkCount))
+		l.marks = resize(l.marks, r.ReadCount(maxMarkCount))
 		for markIndex := range l.marks {
-			l.marks[markIndex] = mark{c.readStamp(&r), leaf.ID.Generation() - min(r.readUvarint(), leaf.ID.Generation())}
+			l.marks[markIndex] = mark{c.readStamp(&r), leaf.ID.Generation() - min(r.ReadUvarint(), leaf.ID.Generation())}
 		}
 		for remainingBytes := len(leaf.Body); remainingBytes > 0; {
-			code := r.readCount(2*remainingBytes + 1)
+			code := r.ReadCount(2*remainingBytes + 1)
 			next := run{length: code / 2, stamp: c.readStamp(&r)}
 			if code%2 != 0 {
 				next.cut = c.readStamp(&r)
@@ -171,5 +172,5 @@ func (s *stampedState) readStamps(document *Document) bool {
 			return false
 		}
 	}
-	return r.isConsumed()
+	return r.IsConsumed()
 }

@@ -9,7 +9,7 @@ import (
 
 // DecodeDots decodes the output of AppendVersionVector, and reuses the capacity of buffer.
 func DecodeDots(buffer []Dot, encoded []byte) (VersionVector, error) {
-	d := decoder{data: encoded}
+	d := newDecoder(encoded)
 	dots := d.readDots(buffer[:0])
 	return dots, d.checkEnd()
 }

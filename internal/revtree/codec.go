@@ -43,7 +43,7 @@ func AppendState(dst []byte, s *State) []byte {
 
 // DecodeState decodes the output of AppendState. The state aliases data.
 func DecodeState(data []byte) (*State, error) {
-	d := decoder{data: data}
+	d := newDecoder(data)
 	var content Transfer
 	d.readContent(&content)
 	if err := d.checkEnd(); err != nil {
@@ -129,7 +129,7 @@ func (d *decoder) readContent(content *Transfer) {
 		allowedFlags = soleLeafFlags
 	}
 	content.branches = make([]branch, leafCount)
-	for index := 0; index < leafCount && d.err == nil; index++ {
+	for index := 0; index < leafCount && !d.HasFailed; index++ {
 		b := &content.branches[index]
 		d.readBranch(b, allowedFlags, content)
 		switch {
@@ -150,11 +150,11 @@ func (d *decoder) readBranch(b *branch, allowedFlags byte, content *Transfer) {
 	if leaf.Flags&^allowedFlags != 0 {
 		d.reportInvalid("unknown leaf flag")
 	}
-	if d.err != nil {
+	if d.HasFailed {
 		return
 	}
 	b.ID, b.Deleted, b.ancestors, b.Body = leaf.ID, leaf.Flags&flagDeleted != 0, leaf.getPath().ancestors, leaf.Body
-	dots, fields := decoder{data: leaf.Dots}, decoder{data: leaf.Fields}
+	dots, fields := newDecoder(leaf.Dots), newDecoder(leaf.Fields)
 	if leaf.Flags&flagDotsAreVersionVector != 0 {
 		b.Dots = slices.Clone(content.versionVector)
 	} else {
@@ -166,7 +166,7 @@ func (d *decoder) readBranch(b *branch, allowedFlags byte, content *Transfer) {
 		b.Channels = fields.readChannels(MaxLeafChannels)
 	}
 	if leaf.Flags&flagHasAttachments != 0 {
-		fields.readUvarint() // The section ends with the fields.
+		fields.ReadUvarint() // The section ends with the fields.
 		b.Attachments = fields.readAttachments()
 	}
 	if err := cmp.Or(dots.checkEnd(), fields.checkEnd()); err != nil {
@@ -197,10 +197,10 @@ func (d *decoder) readAttachments() []Attachment {
 	for index := range attachments {
 		attachment := &attachments[index]
 		attachment.Name, attachment.ContentType = string(d.readText()), string(d.readText())
-		length := d.readUvarint()
-		attachment.Length, attachment.RevisionPosition = int64(length), d.readUvarint()
-		copy(attachment.SHA256[:], d.readBytes(uint64(len(attachment.SHA256))))
-		copy(attachment.MD5[:], d.readBytes(uint64(len(attachment.MD5))))
+		length := d.ReadUvarint()
+		attachment.Length, attachment.RevisionPosition = int64(length), d.ReadUvarint()
+		copy(attachment.SHA256[:], d.ReadBytes(uint64(len(attachment.SHA256))))
+		copy(attachment.MD5[:], d.ReadBytes(uint64(len(attachment.MD5))))
 		if length > math.MaxInt64 || index > 0 && attachments[index-1].Name >= attachment.Name {
 			d.reportInvalid("attachments are unsorted or a length is out of range")
 		}
@@ -210,11 +210,11 @@ func (d *decoder) readAttachments() []Attachment {
 
 func (d *decoder) readAncestors(generation uint64) ancestorList {
 	count := d.readCount("ancestor", MaxPathLength-1, 2)
-	data := d.readBytes(d.readUvarint())
-	section := decoder{data: data}
+	data := d.ReadField()
+	section := newDecoder(data)
 	for range count {
-		if len(section.data) > binaryHashLength && section.data[0] == 0 {
-			section.data = section.data[1+binaryHashLength:]
+		if len(section.Data) > binaryHashLength && section.Data[0] == 0 {
+			section.Data = section.Data[1+binaryHashLength:]
 		} else if section.readEncodedHash() == nil {
 			break
 		}
@@ -227,8 +227,8 @@ func (d *decoder) readAncestors(generation uint64) ancestorList {
 }
 
 func (d *decoder) readBody() []byte {
-	if length := d.readUvarint(); length > 0 {
-		return d.readBytes(length - 1)
+	if length := d.ReadUvarint(); length > 0 {
+		return d.ReadBytes(length - 1)
 	}
 	return nil
 }

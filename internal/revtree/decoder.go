@@ -1,84 +1,60 @@
 package revtree
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"unicode/utf8"
+
+	"github.com/portmere/coppice/internal/binread"
 )
 
-// decoder reads untrusted bytes. The first error is retained and empties data,
-// so every later read returns a zero value.
+var errTruncated = fmt.Errorf("%w: truncated field or overflowing integer", ErrInvalidEncoding)
+
+// decoder reads the fields of states. It retains the first error.
 type decoder struct {
-	data []byte
-	err  error
+	binread.Decoder
+	cause error
 }
 
+func newDecoder(data []byte) decoder { return decoder{Decoder: binread.Decoder{Data: data}} }
+
 func (d *decoder) setError(err error) {
-	if d.err == nil {
-		d.err = err
+	if !d.HasFailed {
+		d.cause = err
 	}
-	d.data = nil
+	d.Fail()
 }
 
 func (d *decoder) reportInvalid(reason string) {
-	if d.err == nil {
+	if !d.HasFailed {
 		d.setError(fmt.Errorf("%w: %s", ErrInvalidEncoding, reason))
 	}
 }
 
+func (d *decoder) getError() error {
+	if d.HasFailed && d.cause == nil {
+		return errTruncated
+	}
+	return d.cause
+}
+
 // checkEnd returns the first error, and rejects unread bytes.
 func (d *decoder) checkEnd() error {
-	if len(d.data) > 0 {
+	if len(d.Data) > 0 {
 		d.reportInvalid("trailing bytes")
 	}
-	return d.err
-}
-
-func (d *decoder) readUvarint() uint64 {
-	value, length := binary.Uvarint(d.data)
-	if length <= 0 {
-		d.reportInvalid("truncated or overflowing integer")
-		return 0
-	}
-	d.data = d.data[length:]
-	return value
-}
-
-// readBytes returns an alias of the next length bytes, or nil.
-func (d *decoder) readBytes(length uint64) []byte {
-	if length > uint64(len(d.data)) {
-		d.reportInvalid("truncated field")
-		return nil
-	}
-	field := d.data[:length:length]
-	d.data = d.data[length:]
-	return field
-}
-
-func (d *decoder) readByte() byte {
-	if field := d.readBytes(1); field != nil {
-		return field[0]
-	}
-	return 0
-}
-
-func (d *decoder) readUint64() uint64 {
-	if field := d.readBytes(8); field != nil {
-		return binary.LittleEndian.Uint64(field)
-	}
-	return 0
+	return d.getError()
 }
 
 // readCount reads a list length. It bounds allocation by rejecting more elements
 // than the remaining bytes can hold at minElementBytes each.
 func (d *decoder) readCount(name string, limit, minElementBytes int) int {
-	count := d.readUvarint()
+	count := d.ReadUvarint()
 	if count > uint64(limit) {
 		d.setError(fmt.Errorf("%w: %s count %d is above %d", ErrLimitExceeded, name, count, limit))
 		return 0
 	}
-	if int(count)*minElementBytes > len(d.data) {
+	if int(count)*minElementBytes > len(d.Data) {
 		d.reportInvalid("truncated " + name + " list")
 		return 0
 	}
@@ -86,7 +62,7 @@ func (d *decoder) readCount(name string, limit, minElementBytes int) int {
 }
 
 func (d *decoder) readText() []byte {
-	text := d.readBytes(d.readUvarint())
+	text := d.ReadField()
 	if len(text) > MaxTextLength || !utf8.Valid(text) {
 		d.reportInvalid("text is not UTF-8 or is longer than MaxTextLength")
 		return nil
@@ -96,11 +72,11 @@ func (d *decoder) readText() []byte {
 
 // readEncodedHash accepts only the canonical encoding, so equal ids have equal bytes.
 func (d *decoder) readEncodedHash() []byte {
-	if len(d.data) == 0 {
+	if len(d.Data) == 0 {
 		d.reportInvalid("truncated revision hash")
 		return nil
 	}
-	encodedHash := d.readBytes(uint64(getEncodedHashLength(d.data[0])))
+	encodedHash := d.ReadBytes(uint64(getEncodedHashLength(d.Data[0])))
 	if encodedHash != nil && encodedHash[0] != 0 && string(encodedHash[1:]) != emptyHashText {
 		text := encodedHash[1:]
 		if _, isBinary := parseBinaryHash(text); isBinary || len(text) > MaxHashLength || !utf8.Valid(text) {
@@ -112,7 +88,7 @@ func (d *decoder) readEncodedHash() []byte {
 }
 
 func (d *decoder) readGeneration() uint64 {
-	generation := d.readUvarint()
+	generation := d.ReadUvarint()
 	if generation == 0 || generation > MaxGeneration {
 		d.reportInvalid("generation is outside 1..MaxGeneration")
 	}
@@ -121,7 +97,7 @@ func (d *decoder) readGeneration() uint64 {
 
 func (d *decoder) readRevisionID() RevisionID {
 	generation, encodedHash := d.readGeneration(), d.readEncodedHash()
-	if d.err != nil {
+	if d.HasFailed {
 		return RevisionID{}
 	}
 	return newDecodedRevisionID(generation, encodedHash)
@@ -132,7 +108,7 @@ func (d *decoder) readDots(dst []Dot) []Dot {
 	count := d.readCount("version vector entry", MergeLimitFactor*MaxVersionVectorEntries, 9)
 	dst = slices.Grow(dst, count)
 	for index := range count {
-		dot := Dot{WriterID(d.readUint64()), d.readUvarint()}
+		dot := Dot{WriterID(d.ReadUint64()), d.ReadUvarint()}
 		if dot.Counter == 0 || dot.Counter > maxCounter || index > 0 && dst[index-1].Writer >= dot.Writer {
 			d.reportInvalid("dots are unsorted or a counter is out of range")
 			return nil

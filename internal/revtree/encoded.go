@@ -29,35 +29,35 @@ type EncodedLeaf struct {
 }
 
 func (d *decoder) skipDots(limit int) []byte {
-	start := d.data
+	start := d.Data
 	for range d.readCount("version vector entry", limit, 9) {
-		d.readBytes(8)
-		d.readUvarint()
+		d.ReadBytes(8)
+		d.ReadUvarint()
 	}
 	return d.getBytesSince(start)
 }
 
 func (d *decoder) skipChannels() {
 	for range d.readCount("channel", MergeLimitFactor*MaxChannelHistory, 1) {
-		d.readBytes(d.readUvarint())
+		d.ReadField()
 	}
 }
 
 // getBytesSince returns what d has consumed since its data was start.
-func (d *decoder) getBytesSince(start []byte) []byte { return start[:len(start)-len(d.data)] }
+func (d *decoder) getBytesSince(start []byte) []byte { return start[:len(start)-len(d.Data)] }
 
 // readEncodedLeaf is the only parser of a leaf's layout. It validates the id and the ancestors.
 func (d *decoder) readEncodedLeaf(leaf *EncodedLeaf) {
-	*leaf = EncodedLeaf{ID: d.readRevisionID(), Flags: d.readByte()}
+	*leaf = EncodedLeaf{ID: d.readRevisionID(), Flags: d.ReadUint8()}
 	if leaf.Flags&flagDotsAreVersionVector == 0 {
 		leaf.Dots = d.skipDots(MergeLimitFactor * MaxVersionVectorEntries)
 	}
-	start := d.data
+	start := d.Data
 	if leaf.Flags&flagChannelsAreHistory == 0 {
 		d.skipChannels()
 	}
 	if leaf.Flags&flagHasAttachments != 0 {
-		d.readBytes(d.readUvarint())
+		d.ReadField()
 	}
 	leaf.Fields = d.getBytesSince(start)
 	ancestors := d.readAncestors(leaf.ID.generation)
@@ -67,9 +67,9 @@ func (d *decoder) readEncodedLeaf(leaf *EncodedLeaf) {
 // ParseState locates the sections of a narrow state, and reuses the capacity of leafBuffer.
 // It returns an error for any other state.
 func ParseState(leafBuffer []EncodedLeaf, encodedState []byte) (EncodedState, error) {
-	d := decoder{data: encodedState}
+	d := newDecoder(encodedState)
 	versionVector := d.skipDots(maxNarrowVersionVectorEntries)
-	start := d.data
+	start := d.Data
 	d.skipChannels()
 	fields, leaves := d.getBytesSince(start), leafBuffer[:0]
 	for index := range d.readCount("leaf", maxNarrowLeaves, 1) {
@@ -132,9 +132,9 @@ func appendNarrowTransfer(dst, encodedState, encodedHaveSet []byte) ([]byte, boo
 	}
 	for index := range s.Leaves {
 		leaf := &s.Leaves[index]
-		d := decoder{data: s.GetDots(leaf)}
+		d := newDecoder(s.GetDots(leaf))
 		ancestors, needsBody := receiver.selectPayload(leaf.getPath(), d.readDots(dotBuffer[:0]), false)
-		if d.err != nil || leaf.Body == nil {
+		if d.HasFailed || leaf.Body == nil {
 			return nil, false
 		}
 		leaf.Ancestors, leaf.AncestorCount = ancestors.data, ancestors.count

@@ -82,15 +82,15 @@ func IsSuperseded(documentID string, transfer, encodedHaveSet []byte) bool {
 // decodeHaveSet appends to the two empty buffers, so a small have set needs no allocation.
 func decodeHaveSet(data []byte, versionVectorBuffer VersionVector, leafIDBuffer []RevisionID) (haveSet, error) {
 	var decoded haveSet
-	d := decoder{data: data}
+	d := newDecoder(data)
 	if len(data) > 0 && data[0] == haveSetStaged {
-		d.readByte()
+		d.ReadUint8()
 		decoded.staged = d.readDots(nil)
 	}
-	if len(d.data) == 0 {
-		return decoded, d.err
+	if len(d.Data) == 0 {
+		return decoded, d.getError()
 	}
-	switch d.readByte() {
+	switch d.ReadUint8() {
 	case haveSetLeaves:
 		decoded.versionVector = d.readDots(versionVectorBuffer)
 		count := d.readCount("leaf", MergeLimitFactor*MaxLeaves, 3)
@@ -104,8 +104,8 @@ func decodeHaveSet(data []byte, versionVectorBuffer VersionVector, leafIDBuffer 
 			decoded.leafIDs[index] = id
 		}
 	case haveSetSketch:
-		decoded.elementSum = d.readUint64()
-		decoded.sketch = d.readBytes(sketchCellCount * sketchCellBytes)
+		decoded.elementSum = d.ReadUint64()
+		decoded.sketch = d.ReadBytes(sketchCellCount * sketchCellBytes)
 	default:
 		d.reportInvalid("unknown have set kind")
 	}

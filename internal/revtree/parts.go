@@ -95,7 +95,7 @@ type storedEntry struct {
 // AddLeaf adds a part that PartWriter.SetLeaf received.
 func (a *Assembler) AddLeaf(encoded []byte) error {
 	var b branch
-	d := decoder{data: bytes.Clone(encoded)}
+	d := newDecoder(bytes.Clone(encoded))
 	d.readBranch(&b, standaloneLeafFlags, nil)
 	b.changeNumber = d.readChangeNumber()
 	a.branches = append(a.branches, b)
@@ -104,16 +104,16 @@ func (a *Assembler) AddLeaf(encoded []byte) error {
 
 // AddVersionVectorEntry adds a part that PartWriter.SetVersionVectorEntry received.
 func (a *Assembler) AddVersionVectorEntry(writer WriterID, encoded []byte) error {
-	d := decoder{data: encoded}
-	a.entries = append(a.entries, storedEntry{Dot{writer, d.readUvarint()}, d.readChangeNumber()})
+	d := newDecoder(encoded)
+	a.entries = append(a.entries, storedEntry{Dot{writer, d.ReadUvarint()}, d.readChangeNumber()})
 	return d.checkEnd()
 }
 
 func (d *decoder) readChangeNumber() uint64 {
-	if len(d.data) == 0 {
+	if len(d.Data) == 0 {
 		return 0
 	}
-	return d.readUvarint()
+	return d.ReadUvarint()
 }
 
 // BuildState returns the wide state with this head, without bodies. The caller
@@ -150,10 +150,10 @@ func (a *Assembler) BuildWinnerState(head []byte, digest Digest, leafCount int) 
 func (s *State) OmitsTombstones() bool { return s.omittedLeafCount > 0 }
 
 func decodeHead(head []byte) (channelHistory []string, versionVectorSum uint64, err error) {
-	d := decoder{data: head}
+	d := newDecoder(head)
 	channelHistory = d.readChannels(MergeLimitFactor * MaxChannelHistory)
-	if len(d.data) > 0 {
-		versionVectorSum = d.readUint64()
+	if len(d.Data) > 0 {
+		versionVectorSum = d.ReadUint64()
 	}
 	return channelHistory, versionVectorSum, d.checkEnd()
 }

@@ -195,7 +195,7 @@ func DecodeRevisionID(data []byte) (id RevisionID, rest []byte, err error) {
 	if len(data) > 0 && data[0] == 0 {
 		return RevisionID{}, data[1:], nil
 	}
-	d := decoder{data: data}
+	d := newDecoder(data)
 	id = d.readRevisionID()
-	return id, d.data, d.err
+	return id, d.Data, d.getError()
 }

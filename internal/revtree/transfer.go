@@ -169,18 +169,18 @@ func limitPaths(leaves []outgoingLeaf, maxBytes int) {
 
 // DecodeTransfer decodes untrusted bytes. The result aliases data.
 func DecodeTransfer(data []byte) (*Transfer, error) {
-	d := decoder{data: data}
-	transfer := &Transfer{kind: d.readByte()}
+	d := newDecoder(data)
+	transfer := &Transfer{kind: d.ReadUint8()}
 	if transfer.kind == transferConditional {
-		transfer.isConditional, transfer.expectedDigest = true, Digest(d.readUint64())
-		transfer.kind = d.readByte()
+		transfer.isConditional, transfer.expectedDigest = true, Digest(d.ReadUint64())
+		transfer.kind = d.ReadUint8()
 	}
 	switch transfer.kind {
 	case transferDifference:
-		transfer.baseSum = d.readUint64()
+		transfer.baseSum = d.ReadUint64()
 		transfer.removedKeys = make([]uint64, d.readCount("removed key", 2*sketchCellCount, 8))
 		for index := range transfer.removedKeys {
-			transfer.removedKeys[index] = d.readUint64()
+			transfer.removedKeys[index] = d.ReadUint64()
 		}
 		d.readContent(transfer)
 	case transferWhole, transferListing:

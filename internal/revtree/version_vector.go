@@ -83,7 +83,7 @@ func AppendVersionVector(dst []byte, s VersionVector) []byte {
 
 // DecodeVersionVector decodes the output of AppendVersionVector from the start of data.
 func DecodeVersionVector(data []byte) (s VersionVector, rest []byte, err error) {
-	d := decoder{data: data}
+	d := newDecoder(data)
 	s = d.readDots(nil)
-	return s, d.data, d.err
+	return s, d.Data, d.getError()
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
 )
@@ -100,7 +101,7 @@ func (d *Database) buildAttestationKey(id string) []byte {
 
 func (r *reader) readAttestations(id string) (signed [][]byte, err error) {
 	value, err := r.readValue(r.database.buildAttestationKey(id))
-	for d := (layout.Decoder{Data: bytes.Clone(value)}); len(d.Data) > 0; {
+	for d := (binread.Decoder{Data: bytes.Clone(value)}); len(d.Data) > 0; {
 		signed = append(signed, d.ReadField())
 	}
 	return signed, err

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/store/kv"
@@ -86,10 +87,10 @@ type leaseTable struct {
 // restore ignores an entry that cannot be decoded.
 func (t *leaseTable) restore(keySuffix, value []byte) {
 	var key leaseKey
-	k, v := layout.Decoder{Data: keySuffix}, layout.Decoder{Data: value}
+	k, v := binread.Decoder{Data: keySuffix}, binread.Decoder{Data: value}
 	copy(key.sha[:], k.ReadBytes(uint64(len(key.sha))))
 	key.kind, key.name, key.id, key.length = leaseKind(k.ReadUvarint()), string(k.ReadField()), string(k.ReadField()), int64(k.ReadUvarint())
-	if lastUse := time.Unix(int64(v.ReadUvarint()), 0); !k.Failed {
+	if lastUse := time.Unix(int64(v.ReadUvarint()), 0); !k.HasFailed {
 		t.set(key, lease{lastUse: lastUse, isVerified: len(v.Data) > 0})
 	}
 }

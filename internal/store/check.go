@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
@@ -133,7 +134,7 @@ func (c *checker) checkDocuments() error {
 		})
 		for _, p := range group {
 			var h layout.Header
-			decoder := layout.Decoder{Data: p.encoded}
+			decoder := binread.Decoder{Data: p.encoded}
 			id := string(decoder.ReadField())
 			h.ReadPointer(&decoder)
 			if err := c.checkDocument(id, h); err != nil {

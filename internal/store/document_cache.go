@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
@@ -74,7 +75,7 @@ func (c *documentCache) find(key documentKey) layout.Header {
 		return layout.Header{}
 	}
 	shard, hash := c.lockShard(key)
-	entry := layout.Decoder{Data: shard.entries[hash]}
+	entry := binread.Decoder{Data: shard.entries[hash]}
 	shard.mutex.Unlock()
 	if entry.Data == nil || layout.Keyspace(entry.ReadUint32()) != key.space || string(entry.ReadField()) != key.id {
 		return layout.Header{}

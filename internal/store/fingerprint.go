@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
@@ -242,7 +243,7 @@ func (f *fingerprintStore) evictPages() error {
 	previousAvailable := f.availableBytes.Load()
 	// Unlike scanPaged, this causes no fsync, behind which a catch-up's own would queue.
 	if err := d.engine.Scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindFingerprints)), func(key, value []byte) error {
-		content := layout.Decoder{Data: value}
+		content := binread.Decoder{Data: value}
 		content.ReadBytes(layout.ChecksumLength)
 		page := pageUsage{string(key), content.ReadUint64(), int64(len(key) + len(value))}
 		ancestorIndexes = slices.DeleteFunc(ancestorIndexes, func(index int) bool { return !strings.HasPrefix(page.key, pages[index].key) })

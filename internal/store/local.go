@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
@@ -22,9 +23,9 @@ func (h *Handle) GetLocal(id string) (body []byte, version uint64, err error) {
 	if value == nil {
 		return nil, 0, ErrNotFound
 	}
-	d := layout.Decoder{Data: value}
+	d := binread.Decoder{Data: value}
 	version = d.ReadUvarint()
-	return d.Data, version, d.GetError("local document")
+	return d.Data, version, layout.CheckDecoded(&d, "local document")
 }
 
 // PutLocal durably stores body under the given version. Like CouchDB, it checks for no conflict.

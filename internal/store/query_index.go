@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/index"
 	"github.com/portmere/coppice/internal/revtree"
@@ -63,7 +64,7 @@ func (d *Database) loadIndexes() error {
 func (r *reader) readStoredIndexes() (stored []storedIndex, hasObsolete bool, err error) {
 	space := r.database.space
 	err = r.scan(kv.NewPrefixRange(space.AppendPrefix(nil, layout.KindIndexState)), func(key, value []byte) error {
-		decoder := layout.Decoder{Data: bytes.Clone(value)}
+		decoder := binread.Decoder{Data: bytes.Clone(value)}
 		nextRecordKey := decoder.ReadField()
 		if definition, err := index.Parse(decoder.Data); err == nil && bytes.Equal(key, space.AppendIndexPrefix(nil, layout.KindIndexState, uint64(definition.ID))) {
 			stored = append(stored, storedIndex{definition, nextRecordKey})
@@ -83,7 +84,7 @@ func (d *Database) markIndexesObsolete(batch kv.Batch) {
 // hasCompleteIndex reports whether the snapshot has the entry of every document in definition.
 func (r *reader) hasCompleteIndex(definition *index.Definition) (bool, error) {
 	value, err := r.readValue(r.database.space.AppendIndexPrefix(nil, layout.KindIndexState, uint64(definition.ID)))
-	decoder := layout.Decoder{Data: value}
+	decoder := binread.Decoder{Data: value}
 	return value != nil && len(decoder.ReadField()) == 0, err
 }
 
@@ -120,7 +121,7 @@ func appendIndexValue(dst []byte, id string, h *layout.Header) []byte {
 
 // decodeIndexEntry returns results that alias its arguments. channels may be empty although the document has some.
 func decodeIndexEntry(position, value []byte) (idLength int, channels layout.ChannelList, err error) {
-	decoder := layout.Decoder{Data: value}
+	decoder := binread.Decoder{Data: value}
 	length := decoder.ReadUvarint()
 	if length == 0 || length > uint64(len(position)) {
 		return 0, nil, fmt.Errorf("%w: index entry of %d bytes has an id of %d bytes", ErrCorruption, len(position), length)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/integrity"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
@@ -192,7 +193,7 @@ func (l *rebuilder) restoreRefetchRequests(d *Database) error {
 // deleteOrphanedParts deletes the remains of wide documents that were lost or reverted to a narrow state.
 func (l *rebuilder) deleteOrphanedParts(space layout.Keyspace) error {
 	return l.Scan(kv.NewPrefixRange(space.AppendPrefix(nil, layout.KindWide)), func(key, _ []byte) error {
-		suffix := layout.Decoder{Data: key[layout.KeyPrefixLength:]}
+		suffix := binread.Decoder{Data: key[layout.KeyPrefixLength:]}
 		h, err := l.getHeader(space, string(suffix.ReadField()))
 		if err == nil && h.Flags&layout.FlagWide == 0 {
 			l.batch.Delete(key)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
 )
@@ -67,7 +68,7 @@ func decodeRefetchRequest(value []byte) refetchRequest {
 	if err != nil {
 		return refetchRequest{isPending: true}
 	}
-	d := layout.Decoder{Data: rest}
+	d := binread.Decoder{Data: rest}
 	flags := d.ReadUvarint()
 	m := refetchRequest{isPending: flags&markerNotPending == 0 || flags&markerRevived != 0, announced: announced, retainedAt: int64(d.ReadUvarint())}
 	m.isDisputed = flags&markerDisputed != 0

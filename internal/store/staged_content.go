@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
 )
@@ -44,7 +45,7 @@ func (s *stagingStore) buildItemPrefix(namespace string, key StagedKey) []byte {
 }
 
 func decodeStagedItemKey(storageKey []byte) (namespace string, key StagedKey, offset int, isItem bool) {
-	d := layout.Decoder{Data: storageKey[layout.KeyPrefixLength:]}
+	d := binread.Decoder{Data: storageKey[layout.KeyPrefixLength:]}
 	key.ID, namespace = string(d.ReadField()), string(d.ReadField())
 	isItem = d.ReadUvarint() == 0
 	key.Group, key.Name = string(d.ReadField()), string(d.ReadField())

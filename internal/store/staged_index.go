@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
 )
@@ -131,7 +132,7 @@ func (s *stagingStore) loadIndex() error {
 	}
 	err := s.database.read(func(r *reader) error {
 		return r.scan(kv.NewPrefixRange(s.database.space.AppendPrefix(nil, layout.KindStagedItem)), func(indexKey, value []byte) error {
-			fields := layout.Decoder{Data: indexKey[layout.KeyPrefixLength:]}
+			fields := binread.Decoder{Data: indexKey[layout.KeyPrefixLength:]}
 			id, namespace := string(fields.ReadField()), string(fields.ReadField())
 			key := StagedKey{ID: id, Group: string(fields.ReadField()), Name: string(fields.ReadField())}
 			writeTime, encoded, _ := decodeStaged(value) // A damaged value has the zero time, and so expires.

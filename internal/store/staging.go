@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
@@ -61,9 +62,9 @@ func decodeStaged(value []byte) (stagedAt time.Time, body []byte, err error) {
 	if err != nil {
 		return time.Time{}, nil, err
 	}
-	d := layout.Decoder{Data: content}
+	d := binread.Decoder{Data: content}
 	stagedAt = time.Unix(int64(d.ReadUvarint()), 0)
-	return stagedAt, d.Data, d.GetError("staged body")
+	return stagedAt, d.Data, layout.CheckDecoded(&d, "staged body")
 }
 
 // StageBodies durably keeps bodies for a later Merge of id by a Handle with the same Access.Name.

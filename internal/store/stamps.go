@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"sync"
 
+	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/delta"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
@@ -36,7 +37,7 @@ func splitPayload(payload []byte) narrowPayload {
 	if len(payload) < stampedHeaderBytes || !bytes.HasPrefix(payload, []byte(stampedMarker)) {
 		return narrowPayload{state: payload}
 	}
-	d := layout.Decoder{Data: payload[len(stampedMarker):]}
+	d := binread.Decoder{Data: payload[len(stampedMarker):]}
 	state, fork := d.ReadBytes(uint64(d.ReadUint32())), d.ReadField()
 	return narrowPayload{state: state, fork: fork, stamps: d.Data}
 }
@@ -52,7 +53,7 @@ func (p narrowPayload) decodeFork(recordSequence uint64) (state []byte, editSequ
 	if len(p.fork) == 0 {
 		return nil, 0
 	}
-	d := layout.Decoder{Data: p.fork}
+	d := binread.Decoder{Data: p.fork}
 	editSequence = cmp.Or(d.ReadUvarint(), recordSequence)
 	return delta.ApplyReverse(p.state, d.Data), editSequence
 }

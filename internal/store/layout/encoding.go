@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
 )
@@ -36,50 +37,9 @@ func AppendField[T string | []byte](dst []byte, field T) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(field))), field...)
 }
 
-// A Decoder consumes data from the front. After the first malformed value it returns zeros.
-type Decoder struct {
-	Data   []byte
-	Failed bool
-}
-
-func (d *Decoder) ReadBytes(length uint64) []byte {
-	if length > uint64(len(d.Data)) {
-		d.Data, d.Failed = nil, true
-		return nil
-	}
-	value := d.Data[:length:length]
-	d.Data = d.Data[length:]
-	return value
-}
-
-func (d *Decoder) ReadUvarint() uint64 {
-	value, length := binary.Uvarint(d.Data)
-	if length <= 0 {
-		d.Data, d.Failed = nil, true
-		return 0
-	}
-	d.Data = d.Data[length:]
-	return value
-}
-
-func (d *Decoder) ReadField() []byte { return d.ReadBytes(d.ReadUvarint()) }
-
-func (d *Decoder) ReadUint32() uint32 {
-	if value := d.ReadBytes(4); !d.Failed {
-		return binary.LittleEndian.Uint32(value)
-	}
-	return 0
-}
-
-func (d *Decoder) ReadUint64() uint64 {
-	if value := d.ReadBytes(8); !d.Failed {
-		return binary.LittleEndian.Uint64(value)
-	}
-	return 0
-}
-
-func (d *Decoder) GetError(subject string) error {
-	if d.Failed {
+// CheckDecoded returns kv.ErrCorruption if d has failed on subject.
+func CheckDecoded(d *binread.Decoder, subject string) error {
+	if d.HasFailed {
 		return fmt.Errorf("%w: truncated %s", kv.ErrCorruption, subject)
 	}
 	return nil
@@ -108,9 +68,9 @@ func EncodeChannelList(history, currentChannels []string) ChannelList {
 // All yields each channel of the history, and whether it is in the current channel set.
 func (l ChannelList) All() iter.Seq2[[]byte, bool] {
 	return func(yield func([]byte, bool) bool) {
-		for d := (Decoder{Data: l}); len(d.Data) > 0; {
+		for d := (binread.Decoder{Data: l}); len(d.Data) > 0; {
 			tag := d.ReadUvarint()
-			if name := d.ReadBytes(tag >> 1); d.Failed || !yield(name, tag&1 != 0) {
+			if name := d.ReadBytes(tag >> 1); d.HasFailed || !yield(name, tag&1 != 0) {
 				return
 			}
 		}
@@ -222,7 +182,7 @@ func (h *Header) appendFields(dst []byte, flags uint64, channels ChannelList) []
 	return AppendField(dst, []byte(channels))
 }
 
-func (h *Header) readFields(d *Decoder) {
+func (h *Header) readFields(d *binread.Decoder) {
 	h.Digest = revtree.Digest(d.ReadUint64())
 	h.Winner = d.ReadField()
 	h.Flags = d.ReadUvarint()
@@ -238,7 +198,7 @@ func (h *Header) AppendPointer(dst []byte) []byte {
 	return binary.AppendUvarint(h.BeginPointer(dst), h.Sequence)
 }
 
-func (h *Header) ReadPointer(d *Decoder) {
+func (h *Header) ReadPointer(d *binread.Decoder) {
 	h.readFields(d)
 	h.Sequence = d.ReadUvarint()
 }
@@ -246,9 +206,9 @@ func (h *Header) ReadPointer(d *Decoder) {
 // DecodePointer returns a header that aliases value.
 func DecodePointer(value []byte) (Header, error) {
 	var h Header
-	d := Decoder{Data: value}
+	d := binread.Decoder{Data: value}
 	h.ReadPointer(&d)
-	return h, d.GetError("document pointer")
+	return h, CheckDecoded(&d, "document pointer")
 }
 
 // MaxEntryChannelBytes bounds the channels in an entry. Otherwise the entries of a document would
@@ -273,11 +233,11 @@ func (h *Header) AppendEntry(dst []byte, id string, origin uint64, isCurrent boo
 
 // DecodeEntry returns results that alias value.
 func DecodeEntry(key, value []byte) (h Header, id []byte, origin uint64, err error) {
-	d := Decoder{Data: value}
+	d := binread.Decoder{Data: value}
 	h.Sequence = DecodeKeySequence(key)
 	h.readFields(&d)
 	origin = d.ReadUvarint()
-	return h, d.Data, origin, d.GetError("feed entry")
+	return h, d.Data, origin, CheckDecoded(&d, "feed entry")
 }
 
 // A Record holds everything about one document: all other keys of the document derive from it.
@@ -310,7 +270,7 @@ func SealChecksum(value []byte) {
 
 // VerifyChecksum returns the content of a value sealed by SealChecksum.
 func VerifyChecksum(value []byte) ([]byte, error) {
-	d := Decoder{Data: value}
+	d := binread.Decoder{Data: value}
 	expected := d.ReadUint32()
 	if actual := uint32(xxh3.Hash(d.Data)); actual != expected {
 		return nil, fmt.Errorf("%w: checksum %08x, expected %08x", kv.ErrCorruption, actual, expected)
@@ -324,13 +284,13 @@ func DecodeRecord(value []byte) (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}
-	d := Decoder{Data: content}
+	d := binread.Decoder{Data: content}
 	r := Record{ID: d.ReadField(), Flags: d.ReadUvarint(), Channels: d.ReadField()}
 	if r.Flags&FlagWide != 0 {
 		r.Digest = revtree.Digest(d.ReadUint64())
 	}
 	r.Payload = d.Data
-	return r, d.GetError("record")
+	return r, CheckDecoded(&d, "record")
 }
 
 // Counters are the totals of a database. Every commit that assigns a sequence stores them.
@@ -358,9 +318,9 @@ func (c *Counters) AppendTo(dst []byte) []byte {
 }
 
 func DecodeCounters(value []byte) (Counters, error) {
-	d := Decoder{Data: value}
+	d := binread.Decoder{Data: value}
 	c := Counters{d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()}
-	return c, d.GetError("database counters")
+	return c, CheckDecoded(&d, "database counters")
 }
 
 func (h *Header) IsOutside(subscription ChannelSet) bool {
