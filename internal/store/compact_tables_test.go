@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -83,15 +85,15 @@ func TestPausedCompactionResumesForOtherWork(t *testing.T) {
 }
 
 func TestCompactIncludesTheCompactionThatItsFlushStarts(t *testing.T) {
-	f := newFixture(t)
+	f := openFixture(t, Options{FS: vfs.NewCrashableMem(), Directory: fixtureDirectory, Profile: ProfileDepot})
 	e := f.db.engine
 	for index := range 40 {
 		f.put(fmt.Sprint(index), buildIncompressibleText(1, 25_000)+rand.Text(), "crew")
 	}
 	require.NoError(t, f.db.Compact(t.Context()))
 	// Each edit is large in the log, and too small in a table to be worth a rewrite.
-	const dueTableCount = 6
-	for round := range dueTableCount {
+	const dueTableCount = 2
+	for round := range 2 * dueTableCount {
 		f.put("repetitive", strings.Repeat(fmt.Sprint(round), 200_000), "crew")
 		require.NoError(t, f.db.Compact(t.Context()))
 		requireEqual(t, "tables in level 0", int(e.Metrics().Levels[0].TablesCount), (round+1)%dueTableCount)

@@ -115,7 +115,7 @@ func TestCloseDoesNotWaitForBlockedBackup(t *testing.T) {
 
 func TestCompactReclaimsSpace(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
-		f := newFixture(t)
+		f := openFixture(t, Options{FS: vfs.NewCrashableMem(), Directory: fixtureDirectory, Profile: ProfileDepot})
 		replaced, kept := f.replaceAttachment("a", "old"), f.replaceAttachment("a", "new")
 		recorded, random := newHistory(), rand.New(rand.NewPCG(1, 1))
 		for step := range 400 {

@@ -78,12 +78,12 @@ func (t Tuning) tuneForLargeStore(options *pebble.Options) {
 	options.Experimental.CompactionDebtConcurrency = 512 << 20
 }
 
-// tuneForSmallStore suits a few megabytes of records: a catch-up reads
-// each block once, and ends before any flush starts. See journal/tablet-storage.md.
+// tuneForSmallStore suits a few megabytes of records: a catch-up reads a block
+// for each record, and usually ends before a flush starts. See journal/write-path.md.
 func tuneForSmallStore(options *pebble.Options) {
 	for index := range options.Levels {
 		options.Levels[index].BlockSize, options.Levels[index].IndexBlockSize = 4<<10, 16<<10
-		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
+		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
 	options.LBaseMaxBytes, options.FlushSplitBytes = 64<<20, 64<<20
 }
