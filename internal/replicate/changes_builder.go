@@ -15,6 +15,8 @@ type changesBuilder struct {
 	hasSuccessor bool
 	// getSegmentLimit returns the size, before compression, at which the segment with index ends.
 	getSegmentLimit func(index int) int
+	// Further removals than maxOfferedRemovals make a segment's removals hashes, which one long list encodes best.
+	maxOfferedRemovals int
 
 	// encoder owns the blocks of segments.
 	encoder  *delta.Encoder
@@ -24,9 +26,9 @@ type changesBuilder struct {
 	encoded []*pageEntry
 	frames  []queuedFrame
 
-	nextOffers []protocol.Offer
-	nextSent   []SentDocument
-	offerBytes int
+	nextOffers               []protocol.Offer
+	nextSent                 []SentDocument
+	offerBytes, removalCount int
 }
 
 // isLast tells whether the finished batch ends the page of the protocol.
@@ -34,15 +36,27 @@ func (b *changesBuilder) isLast() bool { return !b.hasSuccessor || b.next < b.en
 
 // addEntry takes the next entry of the page, which the encoder holds if isEncoded.
 func (b *changesBuilder) addEntry(isEncoded bool) {
-	const digestBytes = 8
 	if entry := &b.page.entries[b.next]; isEncoded {
 		b.encoded = append(b.encoded, entry)
 	} else {
-		b.nextOffers, b.offerBytes = append(b.nextOffers, protocol.Offer{ID: entry.ID, Digest: entry.digest}), b.offerBytes+len(entry.ID)+2*digestBytes
+		b.addOffer(entry)
 	}
 	b.next++
 	if b.encoder.IsFull() || b.encoder.Len()+b.offerBytes >= b.getSegmentLimit(len(b.segments)) {
 		b.finishSegment()
+	}
+}
+
+func (b *changesBuilder) addOffer(entry *pageEntry) {
+	const digestBytes = 8
+	b.nextOffers = append(b.nextOffers, protocol.Offer{ID: entry.ID, Digest: entry.digest})
+	if entry.digest == 0 {
+		b.removalCount++
+	}
+	if entry.digest == 0 && b.removalCount > b.maxOfferedRemovals {
+		b.offerBytes += removalHashBits / 8
+	} else {
+		b.offerBytes += len(entry.ID) + 2*digestBytes
 	}
 }
 
@@ -53,7 +67,7 @@ func (b *changesBuilder) finishSegment() {
 		Block: b.encoder.Finish(), Offers: b.nextOffers, Through: b.page.computeThrough(rest), HighWatermark: b.page.highWatermark, RemainingCount: uint64(len(rest)),
 		IsResent: b.page.isResent, HasMoreConflicts: b.page.conflicts != nil && len(rest) > 0 && rest[0].isConflict,
 	})
-	b.sent, b.nextOffers, b.nextSent, b.offerBytes = append(b.sent, b.nextSent), nil, nil, 0
+	b.sent, b.nextOffers, b.nextSent, b.offerBytes, b.removalCount = append(b.sent, b.nextSent), nil, nil, 0, 0
 }
 
 // finishBatch completes the first and the last segment.

@@ -3,6 +3,7 @@ package replicate
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -15,12 +16,20 @@ import (
 // IDs. A false match costs a request, and at worst a roaming hint.
 
 const (
-	removalHashBits = 36
+	removalHashBits = 32
 	// removalShareDivisor of a page is the number of removals that is worth the receiver's scan.
 	removalShareDivisor = 16
 )
 
 func hashRemoval(id string) uint64 { return xxh3.HashString(id) >> (64 - removalHashBits) }
+
+// computeMaxOfferedRemovals returns the number of removals in a segment above which all of them are hashed.
+func (p *pagePusher) computeMaxOfferedRemovals() int {
+	if !p.feed.push.AcceptsReferences {
+		return math.MaxInt
+	}
+	return p.engine.tuning.PageOffers / removalShareDivisor
+}
 
 // hashRemovals moves the removals among the offers of segment to its RemovalHashes, if they are many.
 func (p *pagePusher) hashRemovals(segment *protocol.Changes) {
@@ -30,7 +39,7 @@ func (p *pagePusher) hashRemovals(segment *protocol.Changes) {
 			hashes = append(hashes, hashRemoval(offer.ID))
 		}
 	}
-	if !p.feed.push.AcceptsReferences || len(hashes) <= p.engine.tuning.PageOffers/removalShareDivisor {
+	if len(hashes) <= p.computeMaxOfferedRemovals() {
 		return
 	}
 	slices.Sort(hashes)

@@ -145,7 +145,7 @@ func (p *pagePusher) planBatches(page *outgoingPage) (batches []*changesBuilder)
 		start := index * batchLength
 		batches = append(batches, &changesBuilder{
 			page: page, start: start, next: start, end: min(end, start+batchLength), maxBytes: batchBytes, hasSuccessor: index < batchCount-1,
-			getSegmentLimit: p.encoder.computeSegmentBytes,
+			getSegmentLimit: p.encoder.computeSegmentBytes, maxOfferedRemovals: p.computeMaxOfferedRemovals(),
 		})
 	}
 	return batches
