@@ -30,14 +30,12 @@ const (
 	maxGCPercent                                 = 400
 	// The heap of a tablet grows by only heapHeadroomBytes, or by minTabletGCPercent. Without cgo, most of it is memtables.
 	minTabletGCPercent = 50
-	// A catch-up decompresses, expands, merges and collects garbage at once.
-	maxTabletProcessors = 4
 )
 
 func tuneRuntimeForTablet() {
 	fixMmapThreshold()
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxTabletProcessors)) // each processor has its own allocator caches and GC worker
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2)) // each processor has its own allocator caches and GC worker
 	}
 	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate") {
 		runtime.MemProfileRate = 0
