@@ -29,10 +29,13 @@ type memberSpan struct {
 // of formatting each token. See journal/write-path.md.
 func (c *canonicalizer) appendCanonical(dst, body []byte) []byte {
 	if len(body) <= MaxBodyBytes && !mayRespellString(body) {
-		c.members = c.members[:0]
-		if sorted := append(dst, body...); c.sortValue(sorted[len(dst):], 0, 0) == len(body) {
-			return sorted
+		start := len(dst)
+		dst, c.members = append(dst, body...), c.members[:0]
+		end := c.sortValue(dst[start:], 0, 0)
+		if end == len(body) {
+			return dst
 		}
+		dst = dst[:start]
 	}
 	// body is validated, so this cannot fail, and need not search for duplicate names again.
 	dst, _ = jsontext.AppendFormat(dst, body, jsontext.ReorderRawObjects(true), jsontext.AllowDuplicateNames(true))
