@@ -37,6 +37,8 @@ program takes its space too, or if the unflushed log is larger. The store is the
 
 - A compaction that fills the disk left its incomplete table behind, in the space that reopening needs, and the next engine
   would start the same compaction. The table is now removed, and compactions wait for space.
+- Pebble keeps flushed logs for reuse, and removes them only after it has opened. In small-disk seed 54100193 a power loss also brought back
+  deleted ones, which outweighed the ballast, so the tablet stayed read-only. A start on a full disk now removes them first.
 - A write into the reserve first required 320 KiB, one extension of the log. The simulation released a ballast of 512 KiB, kept
   294 KB after reopening, and never dropped anything. It requires 64 KiB now; a write that fails only reopens the store.
 - A tablet keeps its uploaded edits for a restore of a single hub unless its disk is full. Photos never take it below the

@@ -103,6 +103,16 @@ func (i *Inspection) listLiveLogNumbers() []uint64 {
 	return slices.DeleteFunc(slices.Compact(numbers), func(number uint64) bool { return number < max(minNumber, 1) })
 }
 
+// ListFlushedLogs returns the names of the logs that Pebble no longer needs, or none if the directory has a problem.
+func (i *Inspection) ListFlushedLogs() (names []string) {
+	for _, number := range logFiles.listNumbers(i.names) {
+		if len(i.Problems) == 0 && i.manifest != nil && number < i.manifest.minLogNumber {
+			names = append(names, logFiles.formatName(number))
+		}
+	}
+	return names
+}
+
 func (i *Inspection) inspectLogs() error {
 	numbers := i.listLiveLogNumbers()
 	for index, number := range numbers {

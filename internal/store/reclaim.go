@@ -84,9 +84,9 @@ func (s *Store) hasCompactionReserve(level spaceLevel) bool {
 	return !s.tuning.IsSmall && s.checkSpace(0, level) == nil
 }
 
-// removeOrphanedTables removes the output of interrupted compactions, which Pebble does only after it has
-// written a table. It requires that repairFiles has validated the manifest, and reports whether it freed space.
-func (s *Store) removeOrphanedTables(readOnlyCause error) (hasRemoved bool) {
+// removeObsoleteFiles removes flushed logs and the output of interrupted compactions, which Pebble does only after
+// it has written a table. It requires that repairFiles has validated the manifest, and reports whether it freed space.
+func (s *Store) removeObsoleteFiles(readOnlyCause error) (hasRemoved bool) {
 	e, err := s.openEngine(engineDirectoryName, readOnlyCause)
 	if err != nil {
 		return false
@@ -101,8 +101,13 @@ func (s *Store) removeOrphanedTables(readOnlyCause error) (hasRemoved bool) {
 	for _, table := range slices.Concat(levels...) {
 		isLive[table.BackingSSTNum.String()+".sst"] = true
 	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") || isLive[name] })
+	_ = s.inspectFiles(false, func(inspection *integrity.Inspection) error { // After an error the logs stay.
+		names = append(names, inspection.ListFlushedLogs()...)
+		return nil
+	})
 	for _, name := range names {
-		if strings.HasSuffix(name, ".sst") && !isLive[name] && s.options.FS.Remove(s.joinPath(engineDirectoryName, name)) == nil {
+		if s.options.FS.Remove(s.joinPath(engineDirectoryName, name)) == nil {
 			hasRemoved = true
 		}
 	}

@@ -49,6 +49,23 @@ func TestFullDiskWithoutBlobIndexFreesUnusedFiles(t *testing.T) {
 	})
 }
 
+func TestFullDiskOpensForWritesInTheSpaceOfFlushedLogs(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		tablet, disk := newSmallTablet(t)
+		tablet.put("flushed", buildIncompressibleText(0, 400_000), "crew")
+		require.NoError(t, tablet.db.engine.FlushMemtable(t.Context()))
+		tablet.put("logged", "text", "crew")
+		require.NoError(t, tablet.store.Close())
+		disk.Fill(0)
+		tablet.open()
+		require.NoError(t, tablet.db.engine.ReadOnlyCause)
+
+		tablet.reopen()
+		requireEqual(t, "DocumentCount", tablet.db.Info().DocumentCount, 2)
+		requireEqual(t, "has a damage alarm", tablet.store.Damage() != nil, false)
+	})
+}
+
 func TestFilesOfLostDocumentsAreRemovedIfRecoveryNeedsTheirSpace(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		tablet, _ := newSmallTablet(t)

@@ -113,7 +113,7 @@ func (s *Store) repairAndLoad() (*catalogSnapshot, error) {
 		return nil, err
 	}
 	g, err := s.loadCatalogSnapshot(nil)
-	if errors.Is(err, ErrDiskFull) && s.removeOrphanedTables(err) {
+	if errors.Is(err, ErrDiskFull) && s.removeObsoleteFiles(err) {
 		g, err = s.loadCatalogSnapshot(nil)
 	}
 	if errors.Is(err, ErrDiskFull) && s.ballast.release() {
