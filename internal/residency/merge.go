@@ -96,7 +96,7 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 		received = stored
 	}
 	m.unrecordedChannels = m.listUnrecordedChannels(state, link.IsOldDevice)
-	m.derivesRouting = isEqualAssignment(received, stored)
+	m.derivesRouting = isEqualAssignment(received, stored) || m.lacksOnlyRecord(state)
 	switch {
 	case sender == SenderHub:
 	case isHub && !m.isRelated && m.liveLeafCount > 0:
@@ -115,6 +115,17 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 		return m, ErrUnprovenAssignment
 	}
 	return m, nil
+}
+
+// lacksOnlyRecord reports whether the sender has every leaf of the stored assignment, and lacks only its number,
+// which a server has added afterwards.
+func (m *Merge) lacksOnlyRecord(state *revtree.State) bool {
+	if m.received.Number >= m.stored.Number || m.received.isPartial || m.stored.IsForced || !m.stored.sharesServerMove(&m.received) {
+		return false
+	}
+	return !slices.ContainsFunc(state.Leaves(), func(leaf *revtree.Leaf) bool {
+		return !leaf.Deleted && containsAll(m.currentChannels, leaf.Channels) && !m.received.versionVector.CoversAny(leaf.Dots)
+	})
 }
 
 // supersedesContent reports whether the sender has seen all of state, and has extended the leaves that a reader would get.
@@ -165,7 +176,10 @@ func (m *Merge) Finish(state *revtree.State, isPulledOnly bool) {
 	m.updateDeleteConflict(state)
 	m.routeMergedState(state)
 	m.recordWinnersMove(state)
-	m.markNewChannels(state)
+	markUnassignedChannels(state, m.listNewChannels(state))
+	if !m.received.isPartial {
+		markUnassignedChannels(state, revtree.SubtractChannels(m.currentChannels, m.received.history))
+	}
 }
 
 func (m *Merge) routeMergedState(state *revtree.State) {
@@ -196,14 +210,13 @@ func (m *Merge) routeMergedState(state *revtree.State) {
 }
 
 // listUnrecordedChannels returns the channels of each live leaf that a node without the register has moved to a
-// channel which state never had. It returns none if state has a move that the sender has not seen.
+// channel which state never had. It returns none if a server's move is known to only one side.
 func (m *Merge) listUnrecordedChannels(state *revtree.State, isOldDevice bool) (moved []string) {
 	// An old server may have stored a former holder's change of channels, which must not override an assignment.
 	if m.received.Number > 0 && !isOldDevice || containsAll(m.history, m.received.history) || !m.isRelated || !m.transfer.IsWhole() {
 		return nil
 	}
-	hasSeenStored := m.received.versionVector.IncludesAssignment(m.stored.Assignment) || m.stored.mayYieldTo(&m.received)
-	if !hasSeenStored || !containsAll(m.received.history, m.currentChannels) {
+	if !m.stored.sharesServerMove(&m.received) || !containsAll(m.received.history, m.currentChannels) {
 		return nil
 	}
 	isUnrecorded := func(channel string) bool { return m.received.versionVector.GetChannelNumber(channel) == 0 }
@@ -304,7 +317,7 @@ func (m *Merge) deriveRouting(state *revtree.State) {
 
 // listMovedChannels returns the channels to which the sender may have moved the document, and whether it has a live leaf within assigned.
 func (m *Merge) listMovedChannels(state *revtree.State, assigned []string) (moved []string, hasAssignedLeaf bool) {
-	newChannels := revtree.SubtractChannels(state.ChannelHistory(), m.history)
+	newChannels := m.listNewChannels(state)
 	if state.LiveLeafCount() == 0 && len(newChannels) > 0 && m.stored.Number == 0 {
 		return newChannels, true // A tombstone does not name the last channels.
 	}

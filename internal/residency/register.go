@@ -59,15 +59,16 @@ func (r *register) getRank(channel string) uint64 {
 	return max(number, 1)
 }
 
-// mayYieldTo reports whether r is a restatement that no server's move separates from other.
-func (r *register) mayYieldTo(other *register) bool {
-	return r.Number%2 == 1 && r.Number/serverIncrement == other.Number/serverIncrement
+// sharesServerMove reports whether no server's move separates r from other.
+func (r *register) sharesServerMove(other *register) bool {
+	return r.Number/serverIncrement == other.Number/serverIncrement
 }
 
 // isSupersededBy reports whether r only restates channels from which other has moved the document since.
 // Its number may be the higher one, because it had to exceed that of the change which it overruled.
 func (r *register) isSupersededBy(other *register) bool {
-	if r.isPartial || other.isPartial || !r.mayYieldTo(other) || r.versionVector.IncludesAssignment(other.Assignment) || slices.Equal(r.Channels, other.Channels) {
+	if r.Number%2 == 0 || r.isPartial || other.isPartial || !r.sharesServerMove(other) ||
+		r.versionVector.IncludesAssignment(other.Assignment) || slices.Equal(r.Channels, other.Channels) {
 		return false
 	}
 	addedRank, isOverruled := uint64(0), false

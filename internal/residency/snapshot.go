@@ -42,12 +42,19 @@ func (s *snapshot) computeRemainingCurrentChannels(state *revtree.State) (channe
 	return state.ListLeafChannelsWithin(s.currentChannels)
 }
 
-// markNewChannels gives an entry to each channel that the mutation has added to the history without assigning it.
-// A channel without one is then the move of a node that does not maintain the register.
-func (s *snapshot) markNewChannels(state *revtree.State) {
-	if len(state.ChannelHistory()) > len(s.history) && state.Assignment().Number > 0 {
-		state.Assign(revtree.Assignment{Number: revtree.UnassignedNumber, Channels: revtree.SubtractChannels(state.ChannelHistory(), s.history)})
+// markUnassignedChannels gives each of channels an entry if the document has an assignment. A channel that is
+// new to a node, and has no entry, is then the move of a node that does not maintain the register.
+func markUnassignedChannels(state *revtree.State, channels []string) {
+	if len(channels) > 0 && state.Assignment().Number > 0 {
+		state.Assign(revtree.Assignment{Number: revtree.UnassignedNumber, Channels: channels})
 	}
+}
+
+func (s *snapshot) listNewChannels(state *revtree.State) []string {
+	if len(state.ChannelHistory()) == len(s.history) {
+		return nil
+	}
+	return revtree.SubtractChannels(state.ChannelHistory(), s.history)
 }
 
 func openDeleteConflict(state *revtree.State) {

@@ -100,7 +100,7 @@ func (w *Write) Finish(state *revtree.State, id revtree.RevisionID) {
 	default:
 		w.reassign(state, leaf.Channels, w.getMoveKind())
 	}
-	w.markNewChannels(state)
+	markUnassignedChannels(state, w.listNewChannels(state))
 }
 
 // FinishResolution replaces Finish after a reader has extended a live leaf with the revision id, and deleted all others.
