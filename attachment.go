@@ -1,6 +1,7 @@
 package coppice
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -45,8 +46,14 @@ func (db *DB) DeleteAttachment(id, parent, name string) (revision string, err er
 }
 
 // OpenAttachment opens the named attachment of d. It returns [ErrNotFound] if d has none
-// of that name, or if no current leaf has that content any more.
+// of that name, or if no current leaf has that content any more. With [Link.OnDemand] it
+// first downloads the content, or returns [ErrNotDownloaded].
 func (db *DB) OpenAttachment(d Document, name string) (io.ReadSeekCloser, error) {
+	return db.OpenAttachmentContext(context.Background(), d, name)
+}
+
+// OpenAttachmentContext is [DB.OpenAttachment] with a download that ctx can cancel. A later call resumes it.
+func (db *DB) OpenAttachmentContext(ctx context.Context, d Document, name string) (io.ReadSeekCloser, error) {
 	handle, err := db.getHandle()
 	if err != nil {
 		return nil, err
@@ -55,7 +62,7 @@ func (db *DB) OpenAttachment(d Document, name string) (io.ReadSeekCloser, error)
 	if index < 0 {
 		return nil, fmt.Errorf("open attachment %q of document %q: %w", name, d.ID, ErrNotFound)
 	}
-	reader, err := handle.OpenAttachment(d.ID, d.Attachments[index].SHA256)
+	reader, err := handle.FetchAttachment(ctx, d.ID, d.Attachments[index].SHA256)
 	if err != nil {
 		return nil, fmt.Errorf("open attachment %q of document %q: %w", name, d.ID, err)
 	}

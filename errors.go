@@ -33,6 +33,11 @@ var (
 	ErrUnauthorized = auth.ErrUnauthorized
 	// ErrRevoked and ErrExpired are the cases of [ErrUnauthorized] in which the device must be enrolled again.
 	ErrRevoked, ErrExpired = auth.ErrRevoked, auth.ErrExpired
+	// ErrNotDownloaded reports an attachment that [Link.OnDemand] has left on the servers, and that
+	// cannot be downloaded now. The error also wraps the cause, such as [ErrOffline].
+	ErrNotDownloaded = store.ErrNotDownloaded
+	// ErrAttachmentsPaused is the cause of [ErrNotDownloaded] after [DB.SetAttachmentsPaused].
+	ErrAttachmentsPaused = node.ErrAttachmentsPaused
 	// ErrDiskFull reports a write refused for lack of space. Reads still work.
 	ErrDiskFull = store.ErrDiskFull
 	// ErrUnavailable reports an I/O failure. The write may or may not be stored. The database

@@ -26,12 +26,21 @@ type Link struct {
 	// Manual restricts syncing to calls of [DB.Sync]. Otherwise the database syncs
 	// continuously in the background, and reconnects by itself.
 	Manual bool
+	// OnDemand syncs documents without the content of their attachments, which is downloaded when
+	// it is opened or pinned. Turning it off downloads the rest.
+	OnDemand bool
+	// AttachmentBudgetBytes is the size beyond which OnDemand evicts the least recently used attachments,
+	// if they are not pinned and two hubs hold them. Zero selects 256 MiB.
+	AttachmentBudgetBytes int64
 }
 
 // SetLink stores link in the database, so that it survives restarts, and starts it. It needs no
 // network. A new token or upstream loses no pending edit. Changed channels are fetched or dropped.
 func (db *DB) SetLink(link Link) error {
-	err := db.node.SetLink(node.Link{Database: db.name, Upstreams: link.Upstreams, Channels: link.Channels, Token: link.Token, Authority: link.Authority, Manual: link.Manual})
+	err := db.node.SetLink(node.Link{
+		Database: db.name, Upstreams: link.Upstreams, Channels: link.Channels, Token: link.Token, Authority: link.Authority, Manual: link.Manual,
+		OnDemand: link.OnDemand, AttachmentBudgetBytes: link.AttachmentBudgetBytes,
+	})
 	if errors.Is(err, node.ErrInvalidRequest) {
 		return wrapInvalid(err)
 	}
@@ -103,6 +112,8 @@ type Status struct {
 	UnsubscribedChannels []string
 	// MissingChannels lists subscribed channels that the server does not hold or grant.
 	MissingChannels []string
+	// Attachments is zero unless the link is on demand or paused, or has attachments left to download.
+	Attachments AttachmentStatus
 	// LastError says why the latest connection failed, or is "".
 	LastError string
 	// Err is LastError as an error, for [errors.Is] with [ErrRevoked] and others, or nil.
@@ -127,6 +138,9 @@ func (db *DB) Status() (Status, error) {
 		MissingChannels: s.Progress.MissingChannels, LastError: s.LastError, Err: auth.ClassifyRejection(s.LastFailure),
 	}
 	status.Progress.Percent = s.Percent
+	if s.Attachments != nil {
+		status.Attachments = AttachmentStatus(*s.Attachments)
+	}
 	return status, err
 }
 

@@ -127,10 +127,15 @@ type AttachmentReader struct{ content io.ReadSeekCloser }
 
 // OpenAttachment opens the named attachment of document.
 func (db *DB) OpenAttachment(document *Document, name string) (*AttachmentReader, error) {
+	return db.FetchAttachment(document, name, nil)
+}
+
+// FetchAttachment is OpenAttachment with a download that can be cancelled.
+func (db *DB) FetchAttachment(document *Document, name string, cancellation *Cancellation) (*AttachmentReader, error) {
 	if document == nil {
 		return nil, newNilError("document")
 	}
-	content, err := db.db.OpenAttachment(document.document, name)
+	content, err := db.db.OpenAttachmentContext(cancellation.getContext(), document.document, name)
 	return &AttachmentReader{content}, err
 }
 

@@ -11,22 +11,23 @@ import (
 
 // The results of GetErrorCode. Most stand for the error of package coppice with the same name.
 const (
-	CodeNotFound     = "not_found"
-	CodeConflict     = "conflict"
-	CodeInvalid      = "invalid"
-	CodeNotReady     = "not_ready"
-	CodeNoLink       = "no_link"
-	CodeOffline      = "offline"
-	CodeIncomplete   = "incomplete"
-	CodeRevoked      = "revoked"
-	CodeExpired      = "expired"
-	CodeUnauthorized = "unauthorized"
-	CodeDiskFull     = "disk_full"
-	CodeUnavailable  = "unavailable"
-	CodeCorruption   = "corruption"
-	CodeInUse        = "in_use"
-	CodeClosed       = "closed"
-	CodeCancelled    = "cancelled"
+	CodeNotFound      = "not_found"
+	CodeConflict      = "conflict"
+	CodeInvalid       = "invalid"
+	CodeNotReady      = "not_ready"
+	CodeNoLink        = "no_link"
+	CodeOffline       = "offline"
+	CodeIncomplete    = "incomplete"
+	CodeNotDownloaded = "not_downloaded"
+	CodeRevoked       = "revoked"
+	CodeExpired       = "expired"
+	CodeUnauthorized  = "unauthorized"
+	CodeDiskFull      = "disk_full"
+	CodeUnavailable   = "unavailable"
+	CodeCorruption    = "corruption"
+	CodeInUse         = "in_use"
+	CodeClosed        = "closed"
+	CodeCancelled     = "cancelled"
 	// CodeFile is a failure to open or create a file that the caller has named.
 	CodeFile = "file"
 	// CodeOther is any other failure, such as a server that cannot be reached.
@@ -41,7 +42,8 @@ var errorCodes = []struct {
 	{context.Canceled, CodeCancelled}, {coppice.ErrClosed, CodeClosed}, {coppice.ErrInUse, CodeInUse},
 	{coppice.ErrRevoked, CodeRevoked}, {coppice.ErrExpired, CodeExpired}, {coppice.ErrUnauthorized, CodeUnauthorized},
 	{coppice.ErrDiskFull, CodeDiskFull}, {coppice.ErrCorruption, CodeCorruption}, {coppice.ErrUnavailable, CodeUnavailable},
-	{coppice.ErrNotReady, CodeNotReady}, {coppice.ErrNoLink, CodeNoLink}, {coppice.ErrOffline, CodeOffline}, {coppice.ErrIncomplete, CodeIncomplete},
+	{coppice.ErrIncomplete, CodeIncomplete}, {coppice.ErrNotDownloaded, CodeNotDownloaded},
+	{coppice.ErrNotReady, CodeNotReady}, {coppice.ErrNoLink, CodeNoLink}, {coppice.ErrOffline, CodeOffline},
 	{coppice.ErrNotFound, CodeNotFound}, {coppice.ErrConflict, CodeConflict}, {coppice.ErrInvalid, CodeInvalid},
 }
 

@@ -4,9 +4,10 @@ import "github.com/portmere/coppice"
 
 // Link says with which servers a database syncs. Authority holds PEM certificates, or is "" for the system's.
 type Link struct {
-	Upstreams, Channels *StringList
-	Token, Authority    string
-	Manual              bool
+	Upstreams, Channels   *StringList
+	Token, Authority      string
+	Manual, OnDemand      bool
+	AttachmentBudgetBytes int64
 }
 
 // NewLink returns an empty link.
@@ -28,6 +29,7 @@ func (db *DB) SetLink(link *Link) error {
 	}
 	return db.db.SetLink(coppice.Link{
 		Upstreams: link.Upstreams.getItems(), Channels: link.Channels.getItems(), Token: link.Token, Authority: link.Authority, Manual: link.Manual,
+		OnDemand: link.OnDemand, AttachmentBudgetBytes: link.AttachmentBudgetBytes,
 	})
 }
 
@@ -70,6 +72,7 @@ type Status struct {
 	RefusedIDs                            *StringList
 	RefusedCount, SetAsideCount           int
 	UnsubscribedChannels, MissingChannels *StringList
+	Attachments                           *AttachmentStatus
 	// LastError and LastErrorCode tell why the latest connection failed, or are "".
 	LastError, LastErrorCode string
 }
@@ -81,7 +84,7 @@ func (db *DB) GetStatus() (*Status, error) {
 		PendingEdits: s.PendingEdits, CaughtUp: s.CaughtUp, Connected: s.Connected, LastCompleteMilliseconds: max(0, s.LastComplete.UnixMilli()),
 		Server: s.Server, Progress: new(Progress(s.Progress)), RefusedIDs: NewStringList(), RefusedCount: s.RefusedCount, SetAsideCount: s.SetAsideCount,
 		UnsubscribedChannels: &StringList{s.UnsubscribedChannels}, MissingChannels: &StringList{s.MissingChannels},
-		LastError: s.LastError, LastErrorCode: GetErrorCode(s.Err),
+		LastError: s.LastError, LastErrorCode: GetErrorCode(s.Err), Attachments: new(AttachmentStatus(s.Attachments)),
 	}
 	for _, refused := range s.Refused {
 		status.RefusedIDs.Add(refused.ID)

@@ -112,6 +112,7 @@ func newRootCommand(g *globalOptions) *cobra.Command {
 		newBackupCommand(g),
 		newRestoreCommand(g),
 		newCompactCommand(g),
+		newAttachmentsCommand(g),
 		newObjectsCommand(g),
 		newCheckCommand(g),
 		newRepairCommand(g),

@@ -192,6 +192,16 @@ func (d databaseStatus) listRows() (rows [][]any) {
 	addRow("pending edits", s.PendingEdits)
 	addRow("last complete sync", formatTime(s.LastComplete))
 	addRow("last error", s.LastError)
+	if a := s.Attachments; a != nil {
+		if a.OnDemand {
+			addRow("attachments", fmt.Sprintf("on demand, %s of %s", formatBytes(a.StoredBytes), formatBytes(a.BudgetBytes)))
+		}
+		if a.Paused {
+			addRow("attachment transfers", "paused")
+		}
+		addRow("attachments to download", a.PendingCount)
+		addRow("last download error", a.LastError)
+	}
 	addRow("missing channels", strings.Join(s.Progress.MissingChannels, ", "))
 	addRow("granted but not subscribed", strings.Join(s.UnsubscribedChannels, ", "))
 	addDocuments := func(name string, entries []replicate.Deferral, count int) {

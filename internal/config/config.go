@@ -60,15 +60,17 @@ type Log struct {
 
 // Link says with whom one database syncs.
 type Link struct {
-	Database   string   `toml:"database"`
-	Upstreams  []string `toml:"upstreams,omitempty"`
-	Peers      []string `toml:"peers,omitempty"`
-	Channels   []string `toml:"channels,omitempty"`
-	Token      string   `toml:"token,omitempty"`
-	TokenFile  string   `toml:"token_file,omitempty"`
-	Manual     bool     `toml:"manual,omitempty"`
-	AuthSource bool     `toml:"auth_source,omitempty"`
-	RevsLimit  int      `toml:"revs_limit,omitempty"`
+	Database            string   `toml:"database"`
+	Upstreams           []string `toml:"upstreams,omitempty"`
+	Peers               []string `toml:"peers,omitempty"`
+	Channels            []string `toml:"channels,omitempty"`
+	Token               string   `toml:"token,omitempty"`
+	TokenFile           string   `toml:"token_file,omitempty"`
+	Manual              bool     `toml:"manual,omitempty"`
+	AuthSource          bool     `toml:"auth_source,omitempty"`
+	RevsLimit           int      `toml:"revs_limit,omitempty"`
+	OnDemand            bool     `toml:"on_demand,omitempty"`
+	AttachmentBudgetMiB int      `toml:"attachment_budget_mib,omitempty"`
 }
 
 // Default returns the settings of a node that was given none.

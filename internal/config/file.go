@@ -84,6 +84,9 @@ func checkFileKeys(content []byte) error {
 		if link["revs_limit"] == int64(0) {
 			return newError(fmt.Sprintf("link[%d].revs_limit", index), "0 is not positive")
 		}
+		if link["attachment_budget_mib"] == int64(0) {
+			return newError(fmt.Sprintf("link[%d].attachment_budget_mib", index), "0 is not positive")
+		}
 		if link["token"] != nil && link["token_file"] != nil {
 			return newError(fmt.Sprintf("link[%d].token_file", index), "not allowed with token")
 		}

@@ -57,6 +57,8 @@ func (l *Link) listSettings() []setting {
 		{"link.token", "", &l.Token, ""},
 		{"link.manual", "manual", &l.Manual, "sync only on request"},
 		{"link.auth_source", "auth-source", &l.AuthSource, "get keys, users and revocations from this link's servers"},
+		{"link.on_demand", "on-demand", &l.OnDemand, "download an attachment only when it is opened or pinned"},
+		{"link.attachment_budget_mib", "attachment-budget-mib", &l.AttachmentBudgetMiB, "size beyond which --on-demand evicts attachments, in MiB (default: by role)"},
 		{"link.revs_limit", "revs-limit", &l.RevsLimit, "revision ids kept per leaf (default: the database's setting)"},
 	}
 }

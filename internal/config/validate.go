@@ -66,6 +66,9 @@ func (c *Config) Validate() error {
 		if err := link.validate(key); err != nil {
 			return err
 		}
+		if link.OnDemand && c.Role == "hub" {
+			return newError(key+".on_demand", "a hub holds every attachment; set role to depot or tablet")
+		}
 		// The only hub of a fleet has a token for its future peers.
 		if c.Role != "hub" && len(link.Upstreams)+len(link.Peers) == 0 && (link.Token+link.TokenFile != "" || link.Manual) {
 			return newError(key+".upstreams", "required with token, token_file or manual, because a stored link is only replaced whole")
@@ -104,6 +107,12 @@ func (l *Link) validate(key string) error {
 		return newError(key+".database", "required")
 	case l.RevsLimit < 0 || l.RevsLimit > store.MaxRevsLimit:
 		return newError(key+".revs_limit", "%d is not between 1 and %d", l.RevsLimit, store.MaxRevsLimit)
+	case l.AttachmentBudgetMiB < 0 || l.AttachmentBudgetMiB > maxMiB:
+		return newError(key+".attachment_budget_mib", "%d is not between 1 and %d", l.AttachmentBudgetMiB, maxMiB)
+	case l.AttachmentBudgetMiB > 0 && !l.OnDemand:
+		return newError(key+".on_demand", "required with attachment_budget_mib")
+	case l.OnDemand && (len(l.Upstreams) == 0 || len(l.Peers) > 0):
+		return newError(key+".on_demand", "needs upstreams and no peers")
 	case l.Channels != nil && len(l.Channels) == 0:
 		return newError(key+".channels", "must not be empty; omit the key to hold all documents")
 	case l.Channels != nil && len(l.Upstreams) == 0:

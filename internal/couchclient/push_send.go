@@ -114,11 +114,7 @@ func (p *pusher) sendWithAttachments(ctx context.Context, revision *outgoingRevi
 		if !isChanged(attachment) {
 			continue
 		}
-		// The blob is pinned, but OpenAttachment would refuse it once the revision is superseded.
-		content, err := p.local.Database().Blobs().Open(attachment.SHA256)
-		if err != nil {
-			content, err = p.local.OpenAttachment(revision.id, attachment.SHA256) // classifies and reports corruption
-		}
+		content, err := p.local.FetchViewedAttachment(ctx, revision.id, attachment.SHA256)
 		if err != nil {
 			return fmt.Errorf("open attachment %q: %w", attachment.Name, err)
 		}

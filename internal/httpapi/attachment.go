@@ -3,11 +3,11 @@ package httpapi
 import (
 	"cmp"
 	"encoding/base64"
+	"io"
 	"net/http"
 	"strings"
 	"time"
 
-	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
@@ -46,28 +46,29 @@ func (h *documentReader) getAttachment() error {
 	if h.queryError != nil {
 		return h.queryError
 	}
-	var reader *blob.Reader
-	var sha [32]byte
+	var attachment revtree.Attachment
 	header := h.writer.Header()
-	err := h.handle.View(h.documentID, func(d *store.Document) error {
-		attachment, err := findAttachment(d.State, revision, h.remainder)
-		if err != nil {
+	if err := h.handle.View(h.documentID, func(d *store.Document) (err error) {
+		if attachment, err = findAttachment(d.State, revision, h.remainder); err != nil {
 			return err
 		}
-		sha = attachment.SHA256
-		reader, _ = h.handle.Database().Blobs().Open(sha)
+		h.cleanups = append(h.cleanups, h.handle.Database().Blobs().Protect(attachment.SHA256))
 		header.Set("Content-Type", getSafeContentType(attachment))
 		header.Set("Etag", `"`+base64.StdEncoding.EncodeToString(attachment.MD5[:])+`"`)
 		return nil
-	})
-	if err == nil && reader == nil {
-		// This returns the cause, and has the store request a damaged blob from its upstream.
-		reader, err = h.handle.OpenAttachment(h.documentID, sha)
-	}
-	if err != nil {
+	}); err != nil {
 		return err
 	}
-	defer reader.Close()
+	// The answer to HEAD needs no content, which may be on another server.
+	var reader io.ReadSeeker = io.NewSectionReader(strings.NewReader(""), 0, attachment.Length)
+	if h.request.Method != http.MethodHead || !h.handle.IsAttachmentRemote(attachment.SHA256) {
+		content, err := h.handle.FetchViewedAttachment(h.request.Context(), h.documentID, attachment.SHA256)
+		if err != nil {
+			return err
+		}
+		defer content.Close()
+		reader = content
+	}
 	// An HTML attachment must not run scripts with the credentials of this origin.
 	header.Set("Content-Security-Policy", "sandbox")
 	http.ServeContent(&h.response, h.request, "", time.Time{}, reader)

@@ -166,17 +166,22 @@ func (h *documentWriter) copyDocument() error {
 		}
 		target.ID, target.Parent, target.Deleted = destinationID, parent, leaf.Deleted
 		for _, attachment := range leaf.Attachments {
-			_, unpin, found := h.handle.Database().Blobs().Pin(attachment.SHA256)
-			if !found {
-				return store.ErrMissingAttachment
-			}
-			h.cleanups = append(h.cleanups, unpin)
+			h.cleanups = append(h.cleanups, h.handle.Database().Blobs().Protect(attachment.SHA256))
 			target.Attachments = append(target.Attachments, edit.CopyAttachment(attachment))
 		}
 		return nil
 	})
 	if err != nil {
 		return err
+	}
+	for _, attachment := range target.Attachments {
+		if h.handle.Database().Blobs().IsAbsent(attachment.SHA256) {
+			content, err := h.handle.FetchAttachment(h.request.Context(), h.documentID, attachment.SHA256)
+			if err != nil {
+				return err
+			}
+			_ = content.Close()
+		}
 	}
 	revision, err := h.newEditor().Put(target)
 	return h.sendRevision(http.StatusCreated, destinationID, revision, err)

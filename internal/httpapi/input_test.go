@@ -44,7 +44,7 @@ func TestEveryOwnRouteRefusesUnknownInputByName(t *testing.T) {
 			continue
 		}
 		s.expect(400, route.Method, path+"?colour=red", "").checkReason("`colour`")
-		if key != "PUT /_online" { // its body is a scalar
+		if key != "PUT /_online" && key != "PUT /_attachments_paused" { // their body is a scalar
 			s.expect(400, route.Method, path, `{"colour":"red"}`).checkReason("colour")
 		}
 	}

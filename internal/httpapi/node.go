@@ -141,15 +141,18 @@ func (h *nodeHandler) getStatus() error {
 	return h.sendJSON(http.StatusOK, status)
 }
 
-func (h *nodeHandler) putOnline() error {
-	var online *bool
-	if err := h.decodeJSON(&online); err != nil {
+func (h *nodeHandler) putOnline() error { return h.putSwitch(h.server.node.SetOnline) }
+
+// putSwitch passes the request's body to set.
+func (h *nodeHandler) putSwitch(set func(bool)) error {
+	var value *bool
+	if err := h.decodeJSON(&value); err != nil {
 		return err
 	}
-	if online == nil {
+	if value == nil {
 		return newBadRequestError("The request body must be true or false.")
 	}
-	h.server.node.SetOnline(*online)
+	set(*value)
 	return h.sendOK(http.StatusOK)
 }
 

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -58,7 +59,7 @@ type blobInsertion struct {
 	documentID string
 	attachment revtree.Attachment
 	asBase64   bool
-	unpin      func() // nil if the blob is absent, which flush then reports
+	unpin      func()
 }
 
 // reportDamage has the store raise its alarm and request the blob from an upstream, unless it is intact again.
@@ -70,15 +71,13 @@ func (i blobInsertion) reportDamage() {
 
 // insertBlob schedules an attachment at offset, and pins it so that compaction cannot free it first.
 func (r *response) insertBlob(offset int, handle *store.Handle, documentID string, attachment revtree.Attachment, asBase64 bool) {
-	_, unpin, _ := handle.Database().Blobs().Pin(attachment.SHA256)
+	unpin := handle.Database().Blobs().Protect(attachment.SHA256)
 	r.insertions = append(r.insertions, blobInsertion{offset, handle, documentID, attachment, asBase64, unpin})
 }
 
 func (r *response) resetBuffer() {
 	for _, insertion := range r.insertions {
-		if insertion.unpin != nil {
-			insertion.unpin()
-		}
+		insertion.unpin()
 	}
 	r.buffer, r.insertions = r.buffer[:0], r.insertions[:0]
 }
@@ -139,7 +138,7 @@ func (r *response) flush() error {
 
 // writeInsertion opens the blob before it writes prefix, so that a missing one can still give an error status.
 func (r *response) writeInsertion(prefix []byte, insertion blobInsertion) error {
-	reader, err := insertion.handle.Database().Blobs().Open(insertion.attachment.SHA256)
+	reader, err := insertion.handle.FetchViewedAttachment(context.Background(), insertion.documentID, insertion.attachment.SHA256)
 	if err != nil {
 		return fmt.Errorf("open attachment %q: %w", insertion.attachment.Name, err)
 	}

@@ -97,6 +97,7 @@ var couchDBInputs = map[string]routeInput{
 // routeInputs holds the input of each other route that has any. These routes refuse undeclared input.
 var routeInputs = map[string]routeInput{
 	"PUT /_online":             bodyInput,
+	"PUT /_attachments_paused": bodyInput,
 	"GET /_backup":             {parameters: parameterTypes{"object_references": booleanType}},
 	"GET /_debug/pprof/{path}": {parameters: parameterTypes{"seconds": integerType, "debug": integerType, "gc": integerType}},
 	"GET /_utils/api/{path}":   {parameters: parameterTypes{"database": textType, "state": textType, "search": textType, "skip": integerType}},
@@ -110,6 +111,9 @@ var routeInputs = map[string]routeInput{
 	"DELETE /{db}/_refused/{id}": {parameters: parameterTypes{"digest": textType}},
 	"GET /{db}/_conflicts":       {parameters: parameterTypes{"channel": textType, "after": textType, "limit": integerType, "include_docs": booleanType}},
 	"POST /{db}/_resolve/{id}":   bodyInput,
+	"GET /{db}/_attachment":      {parameters: parameterTypes{"id": textType, "sha256": textType, "length": integerType, "offset": integerType, "forward": newEnumType("true", "false")}},
+	"PUT /{db}/_pins/{id}":       {parameters: parameterTypes{"attachment": textType}},
+	"DELETE /{db}/_pins/{id}":    {parameters: parameterTypes{"attachment": textType}},
 	"GET /{db}/_devices":         {parameters: mergeParameters(pageParameters, parameterTypes{"older_than": integerType, "prefix": textType})},
 	"PUT /{db}/_link":            bodyInput,
 }

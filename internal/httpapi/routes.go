@@ -55,6 +55,7 @@ func ListRoutes() []Route {
 		{get, "/_active_tasks", admin, bind((*nodeHandler).listActiveTasks), requireNothing},
 		{post, "/_replicate", admin, bind((*syncHandler).postReplication), requireNothing},
 		{put, "/_online", admin, bind((*nodeHandler).putOnline), requireNothing},
+		{put, "/_attachments_paused", admin, bind((*nodeHandler).putAttachmentsPaused), requireNothing},
 		{post, "/_acknowledge_damage", admin, bind((*nodeHandler).acknowledgeDamage), requireNothing},
 		{get, "/_backup", admin, bind((*nodeHandler).getBackup), requireNothing},
 		{post, "/_objects/migrate", admin, bind((*nodeHandler).migrateAttachments), requireNothing},
@@ -112,6 +113,10 @@ func ListRoutes() []Route {
 
 		{get, "/{db}/_sync", database, bind((*syncHandler).acceptSync), requireExisting},
 		{post, "/{db}/_sync", admin, bind((*syncHandler).postSync), requireExisting},
+		{get, "/{db}/_attachment", database, bind((*syncHandler).serveAttachment), requireReady},
+		{get, "/{db}/_pins", admin, bind((*syncHandler).listPins), requireExisting},
+		{put, "/{db}/_pins/{id}", admin, bind((*syncHandler).setPin), requireExisting},
+		{remove, "/{db}/_pins/{id}", admin, bind((*syncHandler).setPin), requireExisting},
 		{get, "/{db}/_sync_status", admin, bind((*syncHandler).getSyncStatus), requireExisting},
 		{get, "/{db}/_upload_status/{id}", admin, bind((*syncHandler).getUploadStatus), requireExisting},
 		{get, "/{db}/_refused/{id}", admin, bind((*syncHandler).exportRefused), requireExisting},

@@ -14,6 +14,7 @@ import (
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/replicate/transport"
+	"github.com/portmere/coppice/internal/store"
 )
 
 // syncHandler serves sync sessions, links and replications.
@@ -70,7 +71,7 @@ func (h *syncHandler) postSync() error {
 // classifySyncError also covers the failures of a remote server, whose text only admins see.
 func classifySyncError(err error) *apiError {
 	failure := classifyError(err)
-	if failure.kind != kindInternalError {
+	if failure.kind != kindInternalError && !errors.Is(err, store.ErrNotDownloaded) {
 		failure.reason = err.Error()
 		return &failure
 	}

@@ -17,7 +17,7 @@ import (
 // ErrNotRefused reports a document that is not listed as refused. It wraps store.ErrNotFound.
 var ErrNotRefused = fmt.Errorf("%w among those that the upstream has refused", store.ErrNotFound)
 
-var errReconnect = errors.New("a document was discarded")
+var errReconnect = errors.New("the link needs a new session")
 
 const (
 	// reconnectTimeout bounds how long a discard waits for the continuous session to settle again.
@@ -87,18 +87,23 @@ func (n *Node) DiscardRefused(ctx context.Context, database, id, digest string) 
 	return err
 }
 
-// reconnect replaces the continuous sessions, and waits until the new ones have settled. A server
-// asks for a refused document at the start of a session, but only once a minute during it.
-func (l *link) reconnect(ctx context.Context) {
-	var interrupted []*serverGroup
+// interruptSessions replaces the connected continuous sessions. A server asks for a refused document
+// at the start of a session, but only once a minute during it.
+func (l *link) interruptSessions() (interrupted []*serverGroup) {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	for _, group := range l.groups {
 		if group.connected && group.interrupt != nil {
 			group.interrupt(errReconnect)
 			group.interrupt, interrupted = nil, append(interrupted, group)
 		}
 	}
-	l.mutex.Unlock()
+	return interrupted
+}
+
+// reconnect is interruptSessions, and waits until the new ones have settled.
+func (l *link) reconnect(ctx context.Context) {
+	interrupted := l.interruptSessions()
 	isPending := func(group *serverGroup) bool {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()

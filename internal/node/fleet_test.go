@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/url"
 	"slices"
 	"sync"
@@ -40,6 +41,8 @@ type fleet struct {
 	byteLimit atomic.Int64
 	// link, if set, carries every connection.
 	link atomic.Pointer[unreliableLink]
+	// attachmentBytes counts the bytes of the responses to on-demand downloads.
+	attachmentBytes atomic.Int64
 	// silent names a server that accepts connections and never answers.
 	silent string
 	// unreachable names a server that refuses connections.
@@ -184,7 +187,8 @@ func (m *member) start(links ...node.Link) {
 	m.fleet.t.Helper()
 	n, err := node.Open(node.Options{
 		Store: store.Options{Directory: "data", FS: delaySyncs(m.disk, m.syncDelay)}, Name: m.name, Role: m.role, Links: links,
-		Connect: m.fleet.connect, Tuning: m.fleet.tuning, AttestationKeys: m.fleet.attestationKeys[m.name],
+		Transport: &http.Transport{DialTLSContext: m.fleet.dialAttachmentServer, DisableKeepAlives: true},
+		Connect:   m.fleet.connect, Tuning: m.fleet.tuning, AttestationKeys: m.fleet.attestationKeys[m.name],
 	})
 	require.NoError(m.fleet.t, err)
 	m.fleet.mutex.Lock()

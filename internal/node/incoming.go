@@ -125,6 +125,7 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 			return err
 		}
 	}
+	n.noteOnDemandNodes(database, s.link, peer)
 	s.peer = peer
 	s.key = incomingKey{database, access.Name, peer.GetCurrentEpochID(), peer.Continuous, peer.Peer}
 	if err := s.supersedeOlderSession(); err != nil {

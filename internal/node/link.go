@@ -49,6 +49,7 @@ type link struct {
 	// connections tells runRenewals that a server has answered, and disconnections tells runEditWakeups that a session has failed.
 	connections, disconnections chan struct{}
 	registration                keyRegistration
+	attachments                 attachmentManager
 	relay                       refusalRelay
 
 	mutex          sync.Mutex
@@ -115,6 +116,7 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 	for _, peer := range settings.Peers {
 		l.groups = append(l.groups, newServerGroup([]string{peer}, true))
 	}
+	l.attachments.initialize(l)
 	l.lifetime, l.stop = context.WithCancelCause(n.supervisor.Lifetime())
 	err := n.applySubscription(database, settings.Channels)
 	if err == nil {
@@ -140,6 +142,7 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 }
 
 func (l *link) startSessions() {
+	l.attachments.start()
 	if l.signedRevocationTargets != nil {
 		l.sessions.Go(l.runSignedRevocationReturns)
 	}
@@ -228,6 +231,7 @@ func (n *Node) deleteLink(name string) {
 	if l := n.getLink(name); l != nil {
 		n.stopLink(name)
 		n.forgetLink(l)
+		l.database.SetAttachmentSource(nil)
 		// Only the notice of a new session withdraws the refusals that l has relayed.
 		n.endIncomingSessions(l.database)
 	}
@@ -310,6 +314,7 @@ func (l *link) prepareSession(group *serverGroup, continuous bool) replicate.Cli
 		UploadedSequence:     l.stored.UploadedSequence,
 	}
 	options.ReplicaID = l.stored.ReplicaID
+	options.OnDemand, options.AreAttachmentsPaused = l.attachments.isOnDemand() && !group.isPeer, l.node.areAttachmentsPaused.Load
 	if !group.isPeer {
 		options.Attestor = clientAttestor{l.node, database}
 	}
@@ -366,6 +371,9 @@ func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)
 	// A relayed refusal makes the sync try the other upstreams, whose failures must not hide it.
 	if noticeError := l.checkNotices(&result); err == nil || result.CaughtUp {
 		err = errors.Join(noticeError, err)
+	}
+	if result.Peer != "" && l.attachments.mayLackContent() {
+		err = errors.Join(err, l.attachments.downloadMissing(ctx))
 	}
 	result.CaughtUp = result.CaughtUp && err == nil
 	return result, err

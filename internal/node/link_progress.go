@@ -52,6 +52,10 @@ func (l *link) recordSession(options *replicate.ClientOptions, group *serverGrou
 			group.connected, group.server, group.epoch, group.lastError, group.progress = true, server, recorder.epoch, nil, replicate.Progress{}
 		})
 		notify.Send(l.connections)
+		notify.Send(l.attachments.wake)
+		if l.node.options.Role == RoleHub {
+			l.node.noteOnDemandNodes(l.database, nil, peer)
+		}
 		return nil
 	}
 	options.OnProgress = func(progress replicate.Progress) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"reflect"
 	"slices"
 
@@ -40,6 +41,11 @@ type Link struct {
 	Manual bool `json:"manual"`
 	// AuthSource makes a hub or depot get keys, users and revocations from this link's servers.
 	AuthSource bool `json:"auth_source,omitzero"`
+
+	// OnDemand makes a tablet or depot download an attachment only when it is opened or pinned.
+	OnDemand bool `json:"on_demand,omitzero"`
+	// AttachmentBudgetBytes is the size beyond which OnDemand evicts files. Zero selects the role's default.
+	AttachmentBudgetBytes int64 `json:"attachment_budget_bytes,omitzero"`
 
 	// tokenOwner is set in the link of authDatabase. It names the database whose link it copies.
 	tokenOwner string
@@ -76,6 +82,12 @@ func (l Link) normalize() (Link, error) {
 		problem = errors.New("its authority holds no PEM certificate")
 	case len(l.Upstreams)+len(l.Peers) == 0:
 		problem = errors.New("it needs an upstream or a peer")
+	case l.AttachmentBudgetBytes < 0 || l.AttachmentBudgetBytes > math.MaxInt64/4:
+		problem = fmt.Errorf("the attachment budget of %d bytes is negative or too large", l.AttachmentBudgetBytes)
+	case l.AttachmentBudgetBytes > 0 && !l.OnDemand:
+		problem = errors.New("an attachment budget needs the on-demand mode")
+	case l.OnDemand && len(l.Peers) > 0:
+		problem = errors.New("a link with peers holds every attachment and cannot be on demand")
 	case len(l.Peers) > 0 && l.Channels != nil:
 		problem = errors.New("a hub with peers holds everything and cannot have channels")
 	}
@@ -154,6 +166,9 @@ func (n *Node) replaceLink(settings Link, persist func(*store.Database, Link) er
 	}
 	if n.store.IsDetached() {
 		return fmt.Errorf("%w: database %q can have no link, because the data directory was restored with --detach", ErrInvalidRequest, settings.Database)
+	}
+	if settings.OnDemand && n.options.Role == RoleHub {
+		return fmt.Errorf("%w: link of database %q: a hub holds every attachment; on demand needs the role depot or tablet", ErrInvalidRequest, settings.Database)
 	}
 	for _, other := range n.Links() {
 		if settings.AuthSource && other.AuthSource && other.Database != settings.Database {

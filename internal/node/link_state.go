@@ -20,6 +20,8 @@ type storedStatus struct {
 	Ledger           uploads.Ledger `json:"ledger"`
 	// Replicas decides which removals this node confirms.
 	Replicas protocol.Replicas `json:"replicas"`
+	// ServesAttachments tells that the latest server had protocol.CapabilityOnDemand.
+	ServesAttachments bool `json:"serves_attachments,omitzero"`
 	// Deferred lists some of the DeferredCount documents that this node has not merged.
 	Deferred      []replicate.Deferral `json:"set_aside"`
 	DeferredCount int                  `json:"set_aside_count"`

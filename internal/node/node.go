@@ -92,6 +92,8 @@ type Node struct {
 	// authenticator is nil in a node that accepts no sessions over HTTP.
 	authenticator atomic.Pointer[auth.Authenticator]
 
+	areAttachmentsPaused atomic.Bool
+
 	supervisor   *supervisor.Supervisor
 	replications *adhoc.Manager
 
@@ -165,6 +167,9 @@ func startOnStore(options Options, s *store.Store) (*Node, error) {
 	}
 	if options.Transport != nil {
 		n.httpClient.SetTransport(options.Transport)
+	}
+	if err := n.checkHubAttachments(); err != nil {
+		return nil, err
 	}
 	if err := n.loadDirectoryID(); err != nil {
 		return nil, fmt.Errorf("identify the data directory: %w", err)

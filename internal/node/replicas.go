@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
@@ -69,9 +70,18 @@ func (r *uploadRecorder) recordReplicas(m *protocol.Acknowledgement) {
 	replicas, isProven := l.replicaTracker.advance(isFullReplica(l.node.options.Role, l.settings.Channels), r.peer, m)
 	// A one-shot session may end with an exclusion that the continuous one has already seen withdrawn.
 	isOvertaken := replicas.Sequence == l.stored.Replicas.Sequence && r.isDuplicateLocked()
+	// So may a session between hubs that another has replaced. A hub has no relayed refusals, so its exclusions only shrink.
+	if stored := &l.stored.Replicas; replicas.Sequence == stored.Sequence && isFullReplica(l.node.options.Role, l.settings.Channels) {
+		isExcluded := make(map[string]bool, len(stored.Excluded))
+		for _, id := range stored.Excluded {
+			isExcluded[id] = true
+		}
+		replicas.Excluded = slices.DeleteFunc(slices.Clone(replicas.Excluded), func(id string) bool { return !isExcluded[id] })
+	}
 	if isProven && replicas.Sequence >= l.stored.Replicas.Sequence && !isOvertaken {
 		l.stored.Replicas = replicas
 		l.markDirtyLocked()
+		notify.Send(l.attachments.wake)
 	}
 }
 

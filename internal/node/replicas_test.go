@@ -57,3 +57,13 @@ func TestOneShotSessionDoesNotRestoreAWithdrawnExclusion(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacedSessionBetweenHubsDoesNotRestoreAWithdrawnExclusion(t *testing.T) {
+	l := &link{node: &Node{options: Options{Role: RoleHub}}}
+	recorder := &uploadRecorder{link: l, peer: &protocol.Hello{Role: string(RoleHub), Epochs: []protocol.Epoch{{ID: 1}}}, epoch: 1}
+	recorder.recordReplicas(&protocol.Acknowledgement{Through: 7, Settled: true})
+	recorder.recordReplicas(&protocol.Acknowledgement{Through: 7, FeedComplete: true, Deferred: []protocol.Deferral{{ID: "order"}}, DeferredCount: 1})
+	if !l.stored.Replicas.Covers("order", 7) {
+		t.Errorf("the replicas are %+v, expected no exclusion", l.stored.Replicas)
+	}
+}

@@ -41,7 +41,8 @@ type SyncStatus struct {
 	UnsubscribedChannels []string `json:"unsubscribed_channels"`
 	LastError            string   `json:"last_error,omitempty"`
 	// LastFailure holds the errors of LastError.
-	LastFailure error `json:"-"`
+	LastFailure error             `json:"-"`
+	Attachments *AttachmentStatus `json:"attachments,omitzero"`
 	// NotReady is the reason why clients are refused, if they are.
 	NotReady string `json:"not_ready,omitempty"`
 }
@@ -85,6 +86,10 @@ func (n *Node) SyncStatus(name string) (SyncStatus, error) {
 	status.PendingEdits, status.Refused, status.RefusedCount = backlog.Count, backlog.Refusals.Listed, backlog.Refusals.Count()
 	var hasNewGrant bool
 	status.UnsubscribedChannels, hasNewGrant = stored.Unsubscribed.list(l.settings.Channels)
+	if err == nil {
+		status.Attachments, err = l.attachments.getStatus()
+	}
+	status.CaughtUp = status.CaughtUp && (status.Attachments == nil || status.Attachments.PendingCount == 0)
 	status.CaughtUp = status.CaughtUp && err == nil && status.PendingEdits == 0 && !hasNewGrant
 	status.Percent = status.Progress.Percent()
 	if !status.CaughtUp {

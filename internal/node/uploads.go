@@ -48,6 +48,7 @@ func (r *uploadRecorder) recordHello(serverURL string, peer *protocol.Hello, mar
 		if !(peer.Capabilities &^ l.node.options.Tuning.DisabledCapabilities).Has(protocol.CapabilityNotices) {
 			l.stored.Ledger = l.stored.Ledger.AddRelayedRefusals(r.epoch, uploads.Refusals{})
 		}
+		l.stored.ServesAttachments = (peer.Capabilities &^ l.node.options.Tuning.DisabledCapabilities).Has(protocol.CapabilityOnDemand)
 		// A delayed Hello of an earlier epoch may have replaced the record, and an idle session repeats no acknowledgement.
 		for _, other := range l.peerSessions[r.epoch] {
 			if other.acknowledgement != nil {

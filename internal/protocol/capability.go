@@ -29,6 +29,8 @@ const (
 	CapabilityHeartbeats
 	// CapabilityRemovalOffers lets a subscriber offer, with the digest 0, a document that it has removed on a single hub's confirmation.
 	CapabilityRemovalOffers
+	// CapabilityOnDemand adds Hello.HasOnDemandNodes, and tells that a server answers GET /{db}/_attachment.
+	CapabilityOnDemand
 	capabilityLimit
 )
 

@@ -117,7 +117,7 @@ func (m *Hello) transcode(c *codec) {
 	var codebookSlotCount uint64
 	c.transcodeVarint(&codebookSlotCount)
 	hasCoverage := m.Coverage != nil
-	bits := c.transcodeBits(uint64(m.SessionNumber)<<sessionNumberShift|uint64(m.Capabilities)<<capabilityShift, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed, &hasCoverage, &m.SendsRequested, &m.AcceptsProposal, &m.HasChannelDigest)
+	bits := c.transcodeBits(uint64(m.SessionNumber)<<sessionNumberShift|uint64(m.Capabilities)<<capabilityShift, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed, &hasCoverage, &m.SendsRequested, &m.AcceptsProposal, &m.HasChannelDigest, &m.HasOnDemandNodes)
 	if c.decoding {
 		m.Capabilities, m.SessionNumber = Capabilities(bits%(1<<sessionNumberShift)>>capabilityShift), uint32(bits>>sessionNumberShift)
 	}

@@ -53,6 +53,8 @@ type Hello struct {
 	// HasChannelDigest tells that RequestedChannels holds, in hexadecimal, the SHA-256 of a Hello frame
 	// with the three lists. The peer may fetch that frame before it sends any other message.
 	HasChannelDigest bool
+	// HasOnDemandNodes tells that the sender, or a node that it has heard of, holds leaves without their attachments.
+	HasOnDemandNodes bool
 
 	// RequestedChannels is what the client pulls.
 	RequestedChannels []string

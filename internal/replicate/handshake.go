@@ -35,6 +35,7 @@ func (e *Engine) newClientSession(options ClientOptions) *session {
 	}
 	s.local.Sends, s.local.Receives = options.Push, options.Pull
 	s.local.Continuous, s.local.Peer = options.Continuous, options.Peer
+	s.local.HasOnDemandNodes = s.local.HasOnDemandNodes || options.OnDemand
 	s.local.Subscribed = options.Linked && options.PullChannels != nil
 	s.local.RequestedChannels = normalizeChannels(options.PullChannels)
 	s.local.SentChannels = restrictChannels(normalizeChannels(options.PushChannels), options.Handle.Access())
@@ -63,6 +64,7 @@ func (e *Engine) buildHello(options *Options) *protocol.Hello {
 	database, access := options.Handle.Database(), options.Handle.Access()
 	hello := &protocol.Hello{Name: options.Name, Role: options.Role, ReplicaID: options.ReplicaID}
 	hello.Capabilities = protocol.AllCapabilities &^ e.tuning.DisabledCapabilities
+	hello.HasOnDemandNodes = database.HasOnDemandNodes()
 	epochs := database.Epochs()
 	for _, epoch := range epochs[max(0, len(epochs)-protocol.MaxEpochs):] {
 		hello.Epochs = append(hello.Epochs, protocol.Epoch(epoch))

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
@@ -45,6 +46,10 @@ type ClientOptions struct {
 	// Linked tells that the server is a configured upstream or peer of the database, whose
 	// subscription must equal PullChannels. Only such a server can make this node drop documents.
 	Linked bool
+	// OnDemand merges leaves without their attachments, if the server has protocol.CapabilityOnDemand. It needs Linked.
+	OnDemand bool
+	// AreAttachmentsPaused, if it is not nil and returns true, defers every document that needs content to move.
+	AreAttachmentsPaused func() bool
 	// Peer tells that the server is another hub.
 	Peer bool
 	// KeepsInitialPosition lets Direction.HasInitialChanges refer to the first of consecutive interrupted sessions.
@@ -94,7 +99,8 @@ type Progress struct {
 // holds only some channels refuses documents that it cannot tell the client once had, and
 // one with narrower grants than the client cannot forward all that it accepts.
 func (p Progress) needsOtherServer() bool {
-	return len(p.MissingChannels) > 0 || p.hasRelayedRefusals || p.isServerPartial && p.Push.DeferredCount > 0
+	return len(p.MissingChannels) > 0 || p.hasRelayedRefusals || slices.ContainsFunc(p.Push.Deferred, Deferral.LacksContent) ||
+		p.isServerPartial && p.Push.DeferredCount > 0
 }
 
 // AllChannels appears in Progress.MissingChannels.

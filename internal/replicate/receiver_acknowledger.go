@@ -112,13 +112,13 @@ const (
 	maxReportDelay = 10 * time.Second
 )
 
-// addReplicaReport completes a new acknowledgement. A tablet has no clients, and needs no report.
+// addReplicaReport completes a new acknowledgement. A tablet has no clients, and needs a report only to evict attachments.
 func (a *acknowledger) addReplicaReport(message *protocol.Acknowledgement) {
 	if !a.hasCapability(protocol.CapabilityReplicas) {
 		return
 	}
 	message.FeedComplete = a.checkpoint.feedComplete
-	if a.options.GetReplicas != nil && !a.local.Peer && a.peer.Role != tabletRole && a.peer.ReplicaID != 0 {
+	if a.options.GetReplicas != nil && !a.local.Peer && (a.peer.Role != tabletRole || a.peer.HasOnDemandNodes) && a.peer.ReplicaID != 0 {
 		message.Report = &protocol.ReplicaReport{StoredSequence: a.database.DurableSequence(), Replicas: a.options.GetReplicas()}
 		a.scheduleReport(message.Report, minReportDelay)
 	}

@@ -137,6 +137,9 @@ func (q *fetchQueue) buildFetch(f *fetch) *protocol.Fetch {
 		return nil
 	case f.stagedTransfer != nil:
 		f.stagedTransfer.describeFetch(message, q.isResumed)
+	case len(f.revisions) == 0 && q.areAttachmentsPaused():
+		f.failure = ErrAttachmentsPaused
+		return nil
 	case len(f.revisions) == 0:
 		f.upload, f.failure = q.options.Handle.ResumeDownload(f.download.id, f.attachment)
 		if f.upload == nil {
@@ -155,6 +158,9 @@ func (q *fetchQueue) handleChunk(ctx context.Context, chunk *protocol.Chunk) err
 		return fmt.Errorf("%w: a chunk that was not requested", protocol.ErrMalformed)
 	}
 	f := stream.active[0]
+	if f.upload != nil && q.areAttachmentsPaused() {
+		return ErrAttachmentsPaused // Only the end of the session stops the sender.
+	}
 	if f.failure == nil && !f.download.isRemoved {
 		f.failure = q.storeChunk(ctx, f, chunk)
 		if f.failure == nil {
@@ -170,6 +176,9 @@ func (q *fetchQueue) handleChunk(ctx context.Context, chunk *protocol.Chunk) err
 	stream.active = slices.Delete(stream.active, 0, 1)
 	if chunk.NeedsHaveSet && f.stagedTransfer != nil && f.failure == nil {
 		q.requeueFetch(f)
+		return nil
+	}
+	if f.upload != nil && errors.Is(f.failure, store.ErrNotDownloaded) && q.replaceUndownloadedContent(ctx, f) {
 		return nil
 	}
 	if f.upload != nil && f.failure == nil && !f.download.isRemoved {
@@ -225,7 +234,7 @@ func (q *fetchQueue) finishBackgroundFetch(f *fetch) {
 func (q *fetchQueue) storeChunk(ctx context.Context, f *fetch, chunk *protocol.Chunk) error {
 	switch {
 	case chunk.Failure != "":
-		return &senderError{chunk.Failure}
+		return convertChunkFailure(chunk.Failure)
 	case f.stagedTransfer != nil:
 		return q.storeStagedTransferChunk(ctx, f, chunk)
 	case f.upload == nil:

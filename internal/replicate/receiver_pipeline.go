@@ -130,6 +130,7 @@ func (p *mergePipeline) finishMerges() (err error) {
 func (s *session) newMergeBatch() store.MergeBatch {
 	return store.MergeBatch{
 		Origin: s.options.Handle.Access().DeriveOrigin(s.peer.GetCurrentEpochID()), FromUpstream: s.hasUpstreamPeer(),
-		FromOldDevice: s.peer.Role == tabletRole && !s.peer.Capabilities.Has(protocol.CapabilityChanges),
+		LeavesAttachments: s.options.OnDemand && s.hasCapability(protocol.CapabilityOnDemand),
+		FromOldDevice:     s.peer.Role == tabletRole && !s.peer.Capabilities.Has(protocol.CapabilityChanges),
 	}
 }

@@ -138,6 +138,9 @@ func (s *fetchServer) readBodies(fetch *protocol.Fetch, buffer *protocol.Buffer,
 }
 
 func (s *fetchServer) readAttachmentChunk(f *outgoingFetch, chunk *protocol.Chunk, buffer *protocol.Buffer) error {
+	if s.areAttachmentsPaused() {
+		return ErrAttachmentsPaused
+	}
 	if f.attachment == nil {
 		attachment, err := s.openAttachment(f)
 		if err != nil {

@@ -2,10 +2,13 @@ package replicate
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/store"
 )
 
 // openingWindow is the number of fetches at the head of a stream whose attachments open in advance.
@@ -33,11 +36,24 @@ func (s *fetchServer) startOpenings(stream uint64) {
 		go func() {
 			defer s.senderWake.Wake()
 			defer close(opening.done)
-			if opening.content, opening.err = handle.ServeAttachment(peer, f.ID, f.SHA256); opening.err == nil {
+			if opening.content, opening.err = s.serveOrRelayAttachment(ctx, peer, f.Fetch); opening.err == nil {
 				context.AfterFunc(ctx, func() { _ = opening.content.Close() })
 			}
 		}()
 	}
+}
+
+// serveOrRelayAttachment downloads content that is left upstream, unless the peer is an upstream.
+// It runs beside the sender's goroutine.
+func (s *fetchServer) serveOrRelayAttachment(ctx context.Context, peer string, m *protocol.Fetch) (*blob.Reader, error) {
+	content, err := s.options.Handle.ServeAttachment(peer, m.ID, m.SHA256)
+	if !errors.Is(err, store.ErrNotDownloaded) || s.options.Linked {
+		return content, err
+	}
+	if content, err = s.options.Handle.FetchAttachment(ctx, m.ID, m.SHA256); errors.Is(err, store.ErrNotDownloaded) {
+		return nil, errUpstreamUnreachable
+	}
+	return content, err
 }
 
 func (s *fetchServer) isStreamReady(stream uint64) bool {

@@ -162,7 +162,7 @@ func BuildNodeOptions(settings config.Config, clientConfig *tls.Config, logger *
 		if len(link.Upstreams)+len(link.Peers) > 0 {
 			options.Links = append(options.Links, node.Link{
 				Database: link.Database, Upstreams: link.Upstreams, Peers: link.Peers, Channels: link.Channels, Token: token, Manual: link.Manual,
-				AuthSource: link.AuthSource,
+				AuthSource: link.AuthSource, OnDemand: link.OnDemand, AttachmentBudgetBytes: int64(link.AttachmentBudgetMiB) << 20,
 			})
 		}
 	}

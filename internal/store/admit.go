@@ -22,6 +22,9 @@ type leafAdmitter struct {
 	change      *change
 	quota       growthQuota
 
+	// leavesAttachments gives absent content an upstream marker, instead of listing it as missing.
+	leavesAttachments bool
+
 	// missingBodies and missingBlobs list what the received leaves lack.
 	missingBodies []revtree.RevisionID
 	missingBlobs  []revtree.Attachment
@@ -58,10 +61,30 @@ func (a *leafAdmitter) admitWrittenLeaves(added []*revtree.Leaf, edit *Edit) err
 	if len(added) == 0 {
 		return nil
 	}
-	if missing := a.transaction.pinBlobs(nil, edit.Attachments); len(missing) > 0 {
+	missing, err := a.pinOwnBlobs(nil, edit.Attachments)
+	if err == nil && len(missing) > 0 {
 		return fmt.Errorf("%w: content of %q is not stored", ErrMissingAttachment, missing[0].Name)
 	}
-	return nil
+	return err
+}
+
+// pinOwnBlobs is transaction.pinBlobs, except that the content which the document has left upstream is not missing.
+func (a *leafAdmitter) pinOwnBlobs(missing, attachments []revtree.Attachment) ([]revtree.Attachment, error) {
+	for _, attachment := range a.transaction.pinBlobs(nil, attachments) {
+		if a.change.blobs.previous[attachment.SHA256] > 0 {
+			if length, err := a.transaction.reader.readUpstreamMarker(attachment.SHA256, a.change.id); err != nil {
+				return nil, err
+			} else if length == attachment.Length {
+				continue
+			}
+		}
+		if a.leavesAttachments {
+			a.change.blobs.leftUpstream = append(a.change.blobs.leftUpstream, attachment)
+		} else {
+			missing = append(missing, attachment)
+		}
+	}
+	return missing, nil
 }
 
 // admitReceivedLeaves returns errIncomplete if a body or a blob must be fetched first.
@@ -76,8 +99,13 @@ func (a *leafAdmitter) admitReceivedLeaves(added []*revtree.Leaf, isFromUpstream
 	}
 	if includesHeldBlobs {
 		for _, leaf := range a.change.state.Leaves() {
-			a.missingBlobs = a.transaction.pinBlobs(a.missingBlobs, leaf.Attachments)
+			var err error
+			if a.missingBlobs, err = a.pinOwnBlobs(a.missingBlobs, leaf.Attachments); err != nil {
+				return err
+			}
 		}
+		// The state does not change, so writeReferences will not run.
+		a.transaction.writeUpstreamMarkers(a.change, a.change.blobs.previous)
 	}
 	if isFromUpstream && len(a.missingBlobs) == 0 { // otherwise PrepareDownloads names the file
 		if err := a.transaction.checkMergeSpace(a.change, added); err != nil {
@@ -117,8 +145,7 @@ func (a *leafAdmitter) admitReceivedLeaf(leaf *revtree.Leaf) (err error) {
 		}
 		limitRevisionPositions(leaf.Attachments, leaf.ID.Generation())
 	}
-	a.missingBlobs, err = h.pinMergedBlobs(t, a.change, a.missingBlobs, leaf.Attachments)
-	return err
+	return a.pinMergedBlobs(leaf.Attachments)
 }
 
 // loadContent implements revtree.Options.LoadContent. The body of a received leaf stays nil if it must be fetched.

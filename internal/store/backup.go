@@ -200,6 +200,9 @@ func (r *reader) writeBlobs(ctx context.Context, destination io.Writer, hold *ob
 
 func (r *reader) writeBlob(destination io.Writer, sha [32]byte, length int64, hold *objectHold) error {
 	d := r.database
+	if isLeft, err := r.containsPrefix(d.buildAttachmentKey(upstreamMarkerPrefix, sha, "")); err != nil || isLeft && d.blobs.IsAbsent(sha) {
+		return err
+	}
 	if hold.name != "" {
 		if reference, err := d.blobs.FindReference(sha); err != nil {
 			return err

@@ -19,7 +19,7 @@ import (
 const (
 	sectionBytes     = 'b' // nothing -> the sum of sectionFile
 	sectionCandidate = 'c' // SHA-256 -> nothing
-	sectionFile      = 'f' // SHA-256 -> file size
+	sectionFile      = 'f' // SHA-256 -> file size, and the Unix time in milliseconds at which it was stored
 	sectionLease     = 'l' // leaseKey -> lease
 	sectionPhase     = 'p' // nothing -> the last completed phase of the rebuild
 	sectionReference = 'r' // SHA-256, id -> nothing
@@ -142,7 +142,7 @@ func (x *blobIndex) recordFile(sha [32]byte, fileBytes int64, c *candidate) erro
 		return err
 	}
 	return d.commitKeys(func(batch kv.Batch) {
-		batch.Set(d.space.AppendBlobKey(nil, sectionFile, sha[:]), binary.AppendUvarint(nil, uint64(fileBytes)))
+		batch.Set(d.space.AppendBlobKey(nil, sectionFile, sha[:]), binary.AppendUvarint(binary.AppendUvarint(nil, uint64(fileBytes)), uint64(time.Now().UnixMilli())))
 		x.addFileBytes(batch, fileBytes-recordedBytes)
 		if c != nil {
 			x.setCandidate(batch, sha, c)
@@ -169,11 +169,13 @@ func (r *reader) listReferences(sha [32]byte, limit int) (ids []string, err erro
 	return ids, err
 }
 
-// isReferenced also sees commits that are not durable.
+// isReferenced counts a retention as a reference. It also sees commits that are not durable.
 func (x *blobIndex) isReferenced(sha [32]byte) (isReferenced bool, err error) {
 	err = x.database.read(func(r *reader) error {
 		ids, err := r.listReferences(sha, 1)
-		isReferenced = len(ids) > 0
+		if isReferenced = len(ids) > 0; !isReferenced && err == nil {
+			isReferenced, err = r.isRetained(sha)
+		}
 		return err
 	})
 	return isReferenced, err
@@ -183,6 +185,8 @@ func (x *blobIndex) isReferenced(sha [32]byte) (isReferenced bool, err error) {
 type blobChanges struct {
 	previous       revtree.BlobCounts
 	added, removed [][32]byte
+	// leftUpstream lists the attachments that need an upstream marker, if the document ends up with them.
+	leftUpstream []revtree.Attachment
 }
 
 // writeReferences adds the changed references of the modified document c to t.batch.
@@ -198,10 +202,20 @@ func (t *transaction) writeReferences(c *change) {
 		if next[sha] == 0 {
 			c.blobs.removed = append(c.blobs.removed, sha)
 			t.batch.Delete(buildReferenceKey(space, sha, c.id))
+			t.replaceReference(c, sha)
 		}
 	}
+	t.writeUpstreamMarkers(c, next)
 	if c.hasUnknownReferences() {
 		t.batch.Set(space.AppendBlobKey(nil, sectionStale, []byte(c.id)), nil)
+	}
+}
+
+func (t *transaction) writeUpstreamMarkers(c *change, references revtree.BlobCounts) {
+	for index, attachment := range c.blobs.leftUpstream {
+		if references[attachment.SHA256] > 0 {
+			t.setUpstreamMarker(c.id, &c.blobs.leftUpstream[index])
+		}
 	}
 }
 

@@ -41,22 +41,28 @@ func (h *Handle) mayReferToBlob(r *reader, sha [32]byte) (bool, error) {
 	return false, err
 }
 
-// pinMergedBlobs is transaction.pinBlobs for the attachments of a leaf that the peer of h sent.
-func (h *Handle) pinMergedBlobs(t *transaction, c *change, missing, attachments []revtree.Attachment) (_ []revtree.Attachment, err error) {
+// pinMergedBlobs is pinOwnBlobs for the attachments of a leaf that a peer sent. A former reader may refer to what
+// the document has or retains, because an on-demand node edits it offline without holding that content.
+func (a *leafAdmitter) pinMergedBlobs(attachments []revtree.Attachment) (err error) {
+	h, r, c := a.handle, a.transaction.reader, a.change
 	for index, attachment := range attachments {
-		isAllowed := c.blobs.previous[attachment.SHA256] > 0 && h.canRead(&c.previous)
+		sha, hasBeenReadable := attachment.SHA256, h.hasBeenReadable(&c.previous)
+		isAllowed := hasBeenReadable && c.blobs.previous[sha] > 0
 		if !isAllowed {
-			if isAllowed, err = h.mayReferToBlob(t.reader, attachment.SHA256); err != nil {
-				return nil, err
-			}
+			isAllowed, err = h.mayReferToBlob(r, sha)
 		}
-		if isAllowed {
-			missing = t.pinBlobs(missing, attachments[index:index+1])
-		} else {
-			missing = append(missing, attachment)
+		if !isAllowed && hasBeenReadable && err == nil {
+			isAllowed, err = r.isRetainedFor(sha, c.id)
+		}
+		if err != nil {
+			return err
+		} else if !isAllowed {
+			a.missingBlobs = append(a.missingBlobs, attachment)
+		} else if a.missingBlobs, err = a.pinOwnBlobs(a.missingBlobs, attachments[index:index+1]); err != nil {
+			return err
 		}
 	}
-	return missing, nil
+	return nil
 }
 
 // PrepareDownloads precedes the downloads of missing, the attachments that a Merge of id lacked, and
@@ -177,6 +183,7 @@ func (h *Handle) ServeAttachment(peer, id string, sha [32]byte) (*blob.Reader, e
 	} else if err := h.leaseServedState(key); err != nil {
 		return nil, err
 	}
+	d.onDemand.uses.recordUse(sha)
 	if content, err := d.blobs.Open(sha); err == nil || errors.Is(err, blob.ErrUnavailable) {
 		return content, err
 	}

@@ -260,6 +260,11 @@ func (c *checker) checkLeaf(id string, leaf *revtree.Leaf) error {
 		if _, isVerified := c.blobs[attachment.SHA256]; isVerified || c.objectError != nil {
 			continue
 		}
+		if isLeft, err := c.isLeftUpstream(id, &attachment); err != nil {
+			return err
+		} else if isLeft {
+			continue
+		}
 		if _, err := c.database.blobs.Verify(attachment.SHA256); errors.Is(err, blob.ErrUnavailable) {
 			c.objectError = err
 			continue

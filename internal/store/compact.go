@@ -30,7 +30,7 @@ func (d *Database) Compact(ctx context.Context) error {
 	}
 	ctx, cancel := d.closed.BindContext(ctx)
 	defer cancel()
-	for _, step := range []func(context.Context) error{d.compactor.collectBlobs, d.compactObjects, d.codebooks.scrubCodebooks, d.staging.expireAll, d.compactor.pruneDocuments, d.dropForks} {
+	for _, step := range []func(context.Context) error{d.expireRetainedBlobs, d.compactor.collectBlobs, d.compactObjects, d.codebooks.scrubCodebooks, d.staging.expireAll, d.compactor.pruneDocuments, d.dropForks} {
 		// A full disk refuses the small writes of one step, but the other steps can still free space.
 		if err := step(ctx); ctx.Err() != nil {
 			return context.Cause(ctx)

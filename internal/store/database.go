@@ -44,6 +44,7 @@ type Database struct {
 	growth       growthLedger
 	indexes      queryIndexes
 	blobIndex    blobIndex
+	onDemand     onDemandState
 	collector    *blobCollector
 	references   atomic.Pointer[referenceIndex]
 	// firstUnacknowledged follows SetUploadedSequence, and is 0 without an upstream.
@@ -82,6 +83,7 @@ func (s *Store) loadDatabase(e *engine, name string, space layout.Keyspace) (*Da
 	if err := d.blobIndex.load(d); err != nil {
 		return nil, err
 	}
+	d.onDemand.pinSemaphore = make(chan struct{}, 1)
 	d.collector = newBlobCollector(&d.blobIndex)
 	if err := d.loadIndexes(); err != nil {
 		return nil, err

@@ -3,7 +3,9 @@ package store
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 
@@ -13,7 +15,8 @@ import (
 
 // ExportLeaves writes one state of id as the body of a _bulk_docs request: every leaf, with its
 // path and the content of its attachments. The last member is the state's digest, as FormatDigest
-// returns it, and is written only if everything before it was.
+// returns it, and is written only if everything before it was. Content that is left upstream and
+// cannot be downloaded is written as a stub.
 func (h *Handle) ExportLeaves(id string, w io.Writer) (revtree.Digest, error) {
 	var d *Document
 	release := func() {}
@@ -27,12 +30,20 @@ func (h *Handle) ExportLeaves(id string, w io.Writer) (revtree.Digest, error) {
 	}); err != nil {
 		return 0, err
 	}
+	isStub := map[[32]byte]bool{}
+	for sha := range d.State.CountBlobs() {
+		defer h.database.blobs.Protect(sha)()
+		content, err := h.FetchAttachment(context.Background(), id, sha)
+		if isStub[sha] = errors.Is(err, ErrNotDownloaded); err == nil {
+			_ = content.Close() // exportAttachment reports any other error.
+		}
+	}
 	// The errors of output are sticky, and Flush returns them.
 	output := bufio.NewWriterSize(w, 64<<10)
 	separator := `{"new_edits":false,"docs":[`
 	for _, leaf := range d.State.Leaves() {
 		_, _ = output.WriteString(separator + "\n")
-		if err := d.exportLeaf(output, leaf); err != nil {
+		if err := d.exportLeaf(output, leaf, isStub); err != nil {
 			return 0, fmt.Errorf("export revision %s: %w", leaf.ID, err)
 		}
 		separator = ","
@@ -44,14 +55,14 @@ func (h *Handle) ExportLeaves(id string, w io.Writer) (revtree.Digest, error) {
 // FormatDigest returns digest in hexadecimal.
 func FormatDigest(digest revtree.Digest) string { return fmt.Sprintf("%016x", uint64(digest)) }
 
-func (d *Document) exportLeaf(output io.Writer, leaf *revtree.Leaf) error {
+func (d *Document) exportLeaf(output io.Writer, leaf *revtree.Leaf, isStub map[[32]byte]bool) error {
 	leaf, err := d.LoadLeaf(leaf)
 	if err != nil {
 		return err
 	}
 	rest := document.AppendJSON(nil, d.ID, leaf, document.RenderOptions{
 		Path:        d.BuildPath(leaf.ID),
-		IncludeData: func(revtree.Attachment) bool { return true },
+		IncludeData: func(attachment revtree.Attachment) bool { return !isStub[attachment.SHA256] },
 		AppendData: func(rendered []byte, attachment revtree.Attachment) []byte {
 			if _, writeError := output.Write(rendered); err == nil {
 				err = cmp.Or(writeError, d.exportAttachment(output, &attachment))

@@ -94,7 +94,12 @@ func (h *Handle) findLostAttachments(id string) (lost []revtree.Attachment, dige
 		isListed := map[[32]byte]bool{}
 		for _, leaf := range state.Leaves() {
 			for _, attachment := range leaf.Attachments {
-				if !isListed[attachment.SHA256] && d.blobs.IsAbsent(attachment.SHA256) {
+				if isListed[attachment.SHA256] || !d.blobs.IsAbsent(attachment.SHA256) {
+					continue
+				}
+				if length, err := r.readUpstreamMarker(attachment.SHA256, id); err != nil {
+					return err
+				} else if length < 0 {
 					isListed[attachment.SHA256], lost = true, append(lost, attachment)
 				}
 			}

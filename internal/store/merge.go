@@ -86,6 +86,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	marker := t.database.refetches.find(c.id)
 	removedVersionVector, isRefetchPending := c.findRemovedVersionVector(&marker), marker.isPending
 	admitter := h.newLeafAdmitter(t, c, mergeLimitFactors[h.access.Tier])
+	admitter.leavesAttachments = batch.LeavesAttachments && batch.FromUpstream && !t.database.isHub()
 	options := admitter.buildOptions(func(added []*revtree.Leaf) error {
 		// The marker may stand for a damaged blob, which this sender holds.
 		includesHeldBlobs := isRefetchPending && batch.FromUpstream && transfer.Digest() == c.state.Digest()

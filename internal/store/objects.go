@@ -28,9 +28,6 @@ var ErrNoObjectStorage = fmt.Errorf("%w: the configuration has no object_storage
 // Bucket returns nil without Options.Objects.
 func (s *Store) Bucket() *blob.Bucket { return s.bucket }
 
-// IsAttachmentRemote reports whether reading the blob may wait for another server.
-func (h *Handle) IsAttachmentRemote([32]byte) bool { return h.database.blobs.HasBucket() }
-
 func (s *Store) closeBucket() {
 	if s.bucket != nil {
 		s.bucket.Close()

@@ -66,7 +66,7 @@ func (r *spaceReclaimer) countChanges() uint64 {
 func (r *spaceReclaimer) reclaimSpace(ctx context.Context) error {
 	d, e := r.database, r.database.engine
 	removalCount := d.staging.index.removalCount.Load()
-	err := d.staging.expireItems(ctx, policyLowSpace.leaseTimeout)
+	err := errors.Join(d.staging.expireItems(ctx, policyLowSpace.leaseTimeout), d.expireRetainedBlobs(ctx))
 	if e.isOutOfSpace() && d.blobIndex.phase.Load() < phaseFiles {
 		err = errors.Join(err, d.compactor.collectBlobs(ctx))
 	}

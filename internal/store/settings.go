@@ -23,10 +23,11 @@ type settingsStore struct {
 // settings is stored as JSON. A published value is immutable.
 type settings struct {
 	// Name is a second copy of the catalog entry, for a repair.
-	Name          string `json:"name"`
-	RevsLimit     int    `json:"revs_limit"`
-	NeedsPruning  bool   `json:"needs_pruning,omitzero"`
-	NeedsRecovery bool   `json:"needs_recovery,omitzero"`
+	Name             string `json:"name"`
+	RevsLimit        int    `json:"revs_limit"`
+	NeedsPruning     bool   `json:"needs_pruning,omitzero"`
+	NeedsRecovery    bool   `json:"needs_recovery,omitzero"`
+	HasOnDemandNodes bool   `json:"has_on_demand_nodes,omitzero"`
 	// DamageScope and RecoverySequence describe the loss while NeedsRecovery is set. The next epoch assigns a nil RecoverySequence.
 	DamageScope      *damageScope `json:"damage_scope,omitzero"`
 	RecoverySequence *uint64      `json:"recovery_sequence,omitzero"`

@@ -276,6 +276,8 @@ type MergeBatch struct {
 	// Origin is Access.DeriveOrigin of the sender's current epoch.
 	Origin       uint64
 	FromUpstream bool
+	// LeavesAttachments, with FromUpstream, merges leaves without the content that the database lacks. A hub ignores it.
+	LeavesAttachments bool
 	// FromOldDevice is residency.Link.IsOldDevice.
 	FromOldDevice bool
 	Documents     []Incoming

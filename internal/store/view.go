@@ -272,6 +272,7 @@ func (h *Handle) ReadBodies(id string, revisions []revtree.RevisionID, visit fun
 }
 
 // OpenAttachment opens a blob that a leaf of the readable document id refers to, or returns ErrNotFound.
+// It returns ErrNotDownloaded for content that is left upstream.
 func (h *Handle) OpenAttachment(id string, sha [32]byte) (*blob.Reader, error) {
 	checkReference := func(d *Document) error {
 		for _, leaf := range d.State.Leaves() {
@@ -284,8 +285,19 @@ func (h *Handle) OpenAttachment(id string, sha [32]byte) (*blob.Reader, error) {
 	if err := h.View(id, checkReference); err != nil {
 		return nil, err
 	}
+	isLost := func(err error) bool { return errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrCorruption) }
+	defer h.database.blobs.Protect(sha)()
+	h.database.onDemand.uses.recordUse(sha)
 	content, err := h.database.blobs.Open(sha)
-	if !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, blob.ErrCorruption) {
+	if isLost(err) {
+		if length, err := h.database.findUpstreamMarker(sha, id); err != nil {
+			return nil, err
+		} else if length >= 0 {
+			return nil, ErrNotDownloaded
+		}
+		content, err = h.database.blobs.Open(sha) // A download may have ended, and cleared the marker.
+	}
+	if !isLost(err) {
 		return content, kv.ClassifyError(err)
 	}
 	// After a concurrent edit, the collector may have removed the blob legitimately.

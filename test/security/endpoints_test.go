@@ -41,13 +41,15 @@ var requiredLevels = map[level][]string{
 		"POST /{db}/_bulk_docs", "POST /{db}/_bulk_get", "POST /{db}/_revs_diff", "POST /{db}/_missing_revs",
 		"GET,POST /{db}/_changes", "GET,POST /{db}/_all_docs", "GET,POST /{db}/_design_docs",
 		"POST /{db}/_find", "POST /{db}/_explain", "GET /{db}/_index",
-		"GET /{db}/_conflicts", "POST /{db}/_resolve/{id}", "GET /{db}/_tree/{id}", "GET /{db}/_sync",
+		"GET /{db}/_conflicts", "POST /{db}/_resolve/{id}", "GET /{db}/_tree/{id}", "GET /{db}/_sync", "GET /{db}/_attachment",
 	},
 	levelAdmin: {
 		"GET /_status", "GET /_utils/api/{path}", "GET /_active_tasks", "POST /_replicate", "PUT /_online", "POST /_acknowledge_damage", "GET /_backup", "GET /metrics", "GET /_debug/pprof/{path}",
 		"PUT,DELETE /{db}", "PUT /{db}/_revs_limit", "PUT /{db}/_security", "POST /{db}/_compact", "POST /{db}/_view_cleanup",
 		"POST /{db}/_sync", "GET /{db}/_sync_status", "GET /{db}/_upload_status/{id}", "GET /{db}/_devices", "GET,PUT,DELETE /{db}/_link", "POST /{db}/_override_recovery",
 		"GET,DELETE /{db}/_refused/{id}", "POST /{db}/_index", "POST /{db}/_index/_bulk_delete", "DELETE /{db}/_index/{path}",
+		"POST /_objects/migrate", "GET /_objects/holds", "DELETE /_objects/holds/{id}",
+		"PUT /_attachments_paused", "GET /{db}/_pins", "PUT,DELETE /{db}/_pins/{id}",
 		"GET,POST /_credentials", "DELETE /_credentials/{id}", "GET,POST /_keys", "DELETE /_keys/{id}", "GET /_users", "PUT,DELETE /_users/{id}",
 	},
 }
@@ -164,6 +166,7 @@ var probeQueries = []string{
 	"conflicts=true&attachments=true&revs=true", "attachments=true&revs=true&latest=true",
 	"channels=depot-1&include_docs=true", `channels=["*"]&include_docs=true`, "startkey_docid=ID&endkey_docid=ID",
 	"filter=_doc_ids", "filter=_selector", "filter=_channel&channels=depot-1", "channel=depot-1",
+	"id=ID&length=1&sha256=" + strings.Repeat("ab", 32),
 }
 
 // visitProbes calls visit with every probe of every route that a caller with a grant may use.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 
+	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/model"
@@ -74,6 +75,9 @@ func (p *process) checkAttachments(handle *store.Handle, d *document, o *observa
 			}
 			isChecked[attachment.SHA256] = true
 			content, readErr := readAttachment(handle, d.ID, attachment.SHA256)
+			if errors.Is(readErr, store.ErrNotDownloaded) && p.fleet.configuration.HasOnDemandLinks && p.role != node.RoleHub {
+				continue
+			}
 			if readErr == nil {
 				if !bytes.Equal(content, p.fleet.blobs.contents[attachment.SHA256]) {
 					p.reportFailure("%s: wrong content of attachment %s of leaf %v", d.ID, attachment.Name, leaf)

@@ -36,6 +36,8 @@ type configuration struct {
 	// HasAttestations lets nodes sign channel histories. HasReassignmentWorkload restricts the writes; see reassignment.go.
 	HasAttestations, HasReassignmentWorkload bool
 	HasAttachments, HasLargeBodies           bool
+	// HasOnDemandLinks lets tablets and depots leave attachments upstream; see on_demand.go.
+	HasOnDemandLinks bool
 	// HasObjectStorage keeps the attachments of all hubs in one bucket.
 	HasObjectStorage bool
 	// HasUnreliableLinks gives every connection a budget; see unreliable.go.
@@ -139,6 +141,9 @@ func generateConfiguration(variant Variant, random *rand.Rand) configuration {
 		c.makeDisksSmall()
 	}
 	c.Tuning.AbridgedEntries, c.Tuning.InlineListBytes = pickOne(random, 0, 1, 1, 3), pickOne(random, 0, 1)
+	if variant == VariantDefault && !c.HasReassignmentWorkload && !c.HasLargeBodies && generatePercent(random, 15) {
+		c.makeLinksOnDemand()
+	}
 	c.HasObjectStorage = variant == VariantDefault && c.HasAttachments && generatePercent(random, 40)
 	return c
 }

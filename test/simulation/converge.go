@@ -89,6 +89,15 @@ func (f *fleet) getConvergenceTimeout() time.Duration {
 func (f *fleet) observeFleet() (fleetState, error) {
 	state := fleetState{}
 	var problems []error
+	// Downloads take time, so they precede all observations.
+	for _, p := range f.listProcesses() {
+		if p.beginTask() {
+			if err := p.checkOnDemandProgress(); err != nil {
+				problems = append(problems, fmt.Errorf("%s: %w", p.name, err))
+			}
+			p.tasks.Done()
+		}
+	}
 	for _, r := range f.replicas {
 		p := r.getProcess()
 		if p == nil || !p.beginTask() {

@@ -40,7 +40,7 @@ func (r *replica) addObjectStorage(options *store.Options) {
 		return
 	}
 	options.Objects = &f.objects
-	if f.isActionEnabled("take snapshot") || f.isActionEnabled("use cloned disk") {
+	if f.isActionEnabled("take snapshot") || f.isActionEnabled("lose reassignment") || f.isActionEnabled("use cloned disk") {
 		options.ObjectRetention = 100 * 365 * 24 * time.Hour // Clocks jump.
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -109,6 +110,7 @@ func startProcess(r *replica, random *rand.Rand) *process {
 	if c.HasBaseProtocolNodes && generatePercent(random, 50) {
 		options.Tuning.DisabledCapabilities = protocol.AllCapabilities
 	}
+	options.Transport = &http.Transport{DialTLSContext: p.dialAttachmentServer, DisableKeepAlives: true}
 	if c.HasAttestations {
 		options.AttestationKeys = attestationKeys{r}
 	}
@@ -270,6 +272,13 @@ func (p *process) connectServer(ctx context.Context, serverURL, database, _ stri
 
 // dialServer stands in for the HTTP layer and authentication.
 func (p *process) dialServer(ctx context.Context, serverURL, database string) (net.Conn, error) {
+	return p.dialService(ctx, serverURL, database, (*process).serveSession)
+}
+
+// A service answers one connection on a server.
+type service func(p *process, conn net.Conn, database string, access store.Access, former []store.Access)
+
+func (p *process) dialService(ctx context.Context, serverURL, database string, serve service) (net.Conn, error) {
 	server := p.fleet.findReplica(serverURL)
 	clientEnd, serverEnd, err := p.host.Dial(ctx, server.name)
 	if err != nil {
@@ -282,7 +291,7 @@ func (p *process) dialServer(ctx context.Context, serverURL, database string) (n
 	if database != databaseName {
 		access = store.FullAccess
 	}
-	if serverProcess == nil || !serverProcess.startTask(func() { serverProcess.serveSession(serverEnd, database, access, former) }) {
+	if serverProcess == nil || !serverProcess.startTask(func() { serve(serverProcess, serverEnd, database, access, former) }) {
 		return nil, errors.Join(syscall.ECONNREFUSED, clientEnd.Close(), serverEnd.Close())
 	}
 	return clientEnd, nil

@@ -104,6 +104,7 @@ func (r *replica) generateInitialLink(random *rand.Rand) {
 	r.link = node.Link{Database: databaseName}
 	if r.role != node.RoleHub {
 		r.generateUpstreams(random)
+		r.generateAttachmentMode(random)
 		r.link.Manual = r.role == node.RoleTablet && generatePercent(random, 35)
 		if c.HasSubscriptions && generatePercent(random, 85) {
 			r.isRestricted = c.HasRestrictedAccess && generatePercent(random, 70)

@@ -176,11 +176,13 @@ func (l Ledger) ReplaceRelayedRefusals(refusals Refusals) Ledger {
 }
 
 // GetNewest returns the record that covers the most of the feed, or the zero Record. A hub that
-// covers as much makes the refusals that another server has relayed obsolete.
+// covers as much makes the refusals that another server has relayed obsolete, and also those for
+// content that this node has left upstream, if the hub has merged everything.
 func (l Ledger) GetNewest() (newest Record) {
 	for _, r := range l {
-		isObsolete := r.Relayed.Count() > 0 && slices.ContainsFunc(l, func(other Record) bool {
-			return other.IsHub && other.Relayed.Count() == 0 && other.Through >= r.Through
+		lacksContent := slices.ContainsFunc(r.Unmerged, replicate.Deferral.LacksContent)
+		isObsolete := slices.ContainsFunc(l, func(other Record) bool {
+			return other.IsHub && other.Relayed.Count() == 0 && other.Through >= r.Through && (r.Relayed.Count() > 0 || lacksContent && other.UnmergedCount == 0)
 		})
 		if r.Through >= newest.Through && !isObsolete {
 			newest = r

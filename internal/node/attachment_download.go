@@ -1,0 +1,208 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const (
+	// downloadStallTimeout bounds the time in which no byte of an attachment reaches this node or a depot that relays it.
+	downloadStallTimeout = 20 * time.Second
+	// relayPollInterval is how long a depot holds a request while it downloads the content itself.
+	relayPollInterval = 5 * time.Second
+	// downloadSyncInterval bounds what a power loss costs a download.
+	downloadSyncInterval = time.Second
+	busyRetryDelay       = 200 * time.Millisecond
+	// progressHeader comes with 202. It grows while content arrives at the server or further upstream.
+	progressHeader = "Coppice-Progress"
+	// replicatedHeader comes with 200. It is the result of findReplicatedState.
+	replicatedHeader = "Coppice-Replicated-Digest"
+)
+
+var errDownloadStalled = fmt.Errorf("no content arrived for %v", downloadStallTimeout)
+
+// A download gets one attachment from the upstreams of a link, for all callers that wait for it.
+type download struct {
+	downloadKey
+	link   *link
+	handle *store.Handle
+	cancel context.CancelCauseFunc
+	// done is closed once err is set.
+	done chan struct{}
+	err  error
+	// progress is the value of progressHeader.
+	progress atomic.Int64
+	// highestOffset is that of the partial file, which a wrong digest resets.
+	highestOffset int64
+	// waiterCount is guarded by attachmentManager.mutex.
+	waiterCount int
+}
+
+type downloadKey struct {
+	// owner separates credentials, for each of which an upstream must confirm that id has the content.
+	owner, id string
+	sha       [32]byte
+	length    int64
+}
+
+func (d *download) getAttachment() revtree.Attachment {
+	return revtree.Attachment{SHA256: d.sha, Length: d.length}
+}
+
+// run tries the connected upstream first, and repeats the round while the partial file grows.
+func (d *download) run(ctx context.Context) (err error) {
+	urls := slices.Concat(d.link.settings.Upstreams, d.link.settings.Peers)
+	d.link.mutex.Lock()
+	current := d.link.groups[0].server
+	d.link.mutex.Unlock()
+	if index := slices.IndexFunc(urls, func(serverURL string) bool { return remote.RedactURL(serverURL) == current }); index > 0 {
+		urls = slices.Concat(urls[index:], urls[:index])
+	}
+	defer func() {
+		if err != nil && d.highestOffset == 0 {
+			d.handle.ReleaseDownload(d.id, d.getAttachment())
+		}
+	}()
+	var failures []error
+	for index := 0; len(failures) < len(urls); {
+		upload, err := d.handle.ResumeDownload(d.id, d.getAttachment())
+		if errors.Is(err, blob.ErrBusy) && notify.Sleep(ctx, busyRetryDelay) {
+			continue
+		} else if upload == nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+		d.highestOffset = max(d.highestOffset, upload.Offset())
+		startOffset := d.highestOffset
+		if err = d.completeUpload(ctx, urls[index], upload); err == nil || ctx.Err() != nil || errors.Is(err, store.ErrDiskFull) {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+		if d.highestOffset > startOffset && !errors.Is(err, blob.ErrDigestMismatch) {
+			failures = nil
+		} else {
+			failures, index = append(failures, fmt.Errorf("%s: %w", remote.RedactURL(urls[index]), err)), (index+1)%len(urls)
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// completeUpload closes upload.
+func (d *download) completeUpload(ctx context.Context, serverURL string, upload *blob.Upload) error {
+	defer upload.Close()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stallTimer := time.AfterFunc(downloadStallTimeout, func() { cancel(errDownloadStalled) })
+	defer stallTimer.Stop()
+	addProgress := func(byteCount int64) {
+		stallTimer.Reset(downloadStallTimeout)
+		d.progress.Add(byteCount)
+	}
+	body, err := d.requestContent(ctx, serverURL, upload.Offset(), addProgress)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	defer body.Close()
+	buffer := make([]byte, 64<<10)
+	for syncTime := time.Now(); upload.Offset() < d.length; {
+		count, readError := body.Read(buffer)
+		if _, err := upload.Write(buffer[:count]); err != nil {
+			return err
+		}
+		addProgress(int64(count))
+		d.highestOffset = max(d.highestOffset, upload.Offset())
+		if readError != nil && upload.Offset() < d.length {
+			return cmp.Or(context.Cause(ctx), readError)
+		}
+		if time.Since(syncTime) >= downloadSyncInterval {
+			syncTime, _ = time.Now(), upload.Sync() // The next Write or Commit returns its error.
+		}
+	}
+	release, err := upload.Commit()
+	if err == nil {
+		release() // The lease of the download keeps the file.
+	}
+	return err
+}
+
+// requestContent returns the content from offset on. It repeats the request while the server is downloading it.
+func (d *download) requestContent(ctx context.Context, serverURL string, offset int64, addProgress func(int64)) (io.ReadCloser, error) {
+	baseURL, header, err := remote.SplitCredentials(serverURL, buildTokenHeader(d.link.getToken()))
+	if err != nil {
+		return nil, err
+	}
+	query := url.Values{"id": {d.id}, "sha256": {hex.EncodeToString(d.sha[:])}, "length": {fmt.Sprint(d.length)}, "offset": {fmt.Sprint(offset)}}
+	if d.link.node.options.Role == RoleHub {
+		query.Set("forward", "false") // Two hubs would wait for each other.
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+"/"+remote.EscapeSegment(d.link.settings.Database)+"/_attachment?"+query.Encode(), nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header = header
+	for reportedProgress := int64(0); ; {
+		requestTime := time.Now()
+		response, err := d.link.node.httpClient.Do(request)
+		if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
+			return nil, urlError.Err
+		} else if response.StatusCode == http.StatusOK {
+			d.link.attachments.recordReplicatedState(d.id, response.Header.Get(replicatedHeader))
+			return response.Body, nil
+		}
+		statusError := remote.ReadStatusError(response)
+		_ = response.Body.Close()
+		if response.StatusCode != http.StatusAccepted {
+			return nil, statusError
+		}
+		if progress, _ := strconv.ParseInt(response.Header.Get(progressHeader), 10, 64); progress > reportedProgress {
+			addProgress(progress - reportedProgress)
+			reportedProgress = progress
+		}
+		notify.Sleep(ctx, time.Until(requestTime.Add(busyRetryDelay)))
+	}
+}
+
+// ServeAttachment answers the request of a download, unless it returns an error before the response has begun.
+func (n *Node) ServeAttachment(ctx context.Context, w http.ResponseWriter, query url.Values, handle *store.Handle) error {
+	sha, shaError := hex.DecodeString(query.Get("sha256"))
+	length, lengthError := strconv.ParseInt(query.Get("length"), 10, 64)
+	offset, offsetError := strconv.ParseInt(cmp.Or(query.Get("offset"), "0"), 10, 64)
+	if errors.Join(shaError, lengthError, offsetError) != nil || len(sha) != 32 || offset < 0 || offset > length || length > blob.MaxLength {
+		return fmt.Errorf("%w: expected `id`, `sha256` in 64 hexadecimal digits, `length` up to %d and `offset` up to `length`", ErrInvalidRequest, blob.MaxLength)
+	}
+	id, attachment := query.Get("id"), revtree.Attachment{SHA256: [32]byte(sha), Length: length}
+	pollContext, cancel := context.WithTimeout(ctx, relayPollInterval)
+	defer cancel()
+	content, err := handle.ServeOnDemand(pollContext, id, attachment, query.Get("forward") != "false")
+	if l := n.getLink(handle.Database().Name()); errors.Is(err, store.ErrNotDownloaded) && pollContext.Err() != nil && l != nil {
+		w.Header().Set(progressHeader, fmt.Sprint(l.attachments.getProgress(id, attachment.SHA256)))
+		w.WriteHeader(http.StatusAccepted)
+		_, err = io.WriteString(w, "{\"ok\":true}\n")
+		return err
+	} else if err != nil {
+		return err
+	}
+	defer content.Close()
+	if content.Size() != length {
+		return fmt.Errorf("%w: `length` is %d, but the attachment has %d bytes", ErrInvalidRequest, length, content.Size())
+	}
+	w.Header().Set(replicatedHeader, n.findReplicatedState(handle, id))
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Content-Length", fmt.Sprint(length-offset))
+	_, err = io.Copy(w, io.NewSectionReader(content, offset, length-offset))
+	return err
+}

@@ -1,0 +1,386 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/portmere/coppice/internal/backoff"
+	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// ErrAttachmentsPaused reports a transfer that SetAttachmentsPaused prevents.
+var ErrAttachmentsPaused = replicate.ErrAttachmentsPaused
+
+var defaultAttachmentBudgets = map[Role]int64{RoleTablet: 256 << 20, RoleDepot: 16 << 30}
+
+const (
+	// parallelDownloadCount applies to pinned attachments. One that is opened does not wait for them.
+	parallelDownloadCount = 4
+	// A pass over the pins and files waits for minPassDelay, or passPauseFactor times as long as the previous one took.
+	minPassDelay    = 250 * time.Millisecond
+	passPauseFactor = 10
+)
+
+var attachmentRetryBackoff = backoff.Backoff{Min: time.Second, Max: time.Minute}
+
+// An attachmentManager downloads the attachments that a link has left upstream, and evicts them.
+type attachmentManager struct {
+	link *link
+	wake chan struct{}
+
+	mutex     sync.Mutex
+	downloads map[downloadKey]*download
+	lastError string
+	// replicatedSequences holds, by document, the sequence of a state that a download has shown to be on two hubs.
+	// A link that syncs only on request would otherwise learn that in a later sync.
+	replicatedSequences map[string]uint64
+}
+
+func (m *attachmentManager) initialize(l *link) {
+	m.link, m.wake, m.downloads, m.replicatedSequences = l, make(chan struct{}, 1), map[downloadKey]*download{}, map[string]uint64{}
+}
+
+func (m *attachmentManager) mayLackContent() bool {
+	l := m.link
+	return l.node.options.Role != RoleHub && l.settings.Database != authDatabase && len(l.settings.Upstreams) > 0
+}
+
+func (m *attachmentManager) isOnDemand() bool { return m.mayLackContent() && m.link.settings.OnDemand }
+
+func (m *attachmentManager) getBudget() int64 {
+	return cmp.Or(m.link.settings.AttachmentBudgetBytes, defaultAttachmentBudgets[m.link.node.options.Role])
+}
+
+// start runs no task for a link that has never been on demand.
+func (m *attachmentManager) start() {
+	l := m.link
+	if l.settings.Database != authDatabase {
+		l.database.SetAttachmentSource(m.waitForDownload)
+	}
+	if !m.mayLackContent() {
+		return
+	}
+	if hasMarkers, err := l.database.HasUpstreamAttachments(); hasMarkers || err != nil || m.isOnDemand() {
+		l.sessions.Go(m.runPasses)
+	}
+}
+
+// waitForDownload implements store.AttachmentSource.
+func (m *attachmentManager) waitForDownload(ctx context.Context, handle *store.Handle, id string, attachment revtree.Attachment) error {
+	d, err := m.joinDownload(handle, downloadKey{handle.Access().Name, id, attachment.SHA256, attachment.Length})
+	if err != nil {
+		return err
+	}
+	select {
+	case <-d.done:
+		return d.err
+	case <-ctx.Done():
+	}
+	if m.link.node.options.Role != RoleTablet {
+		time.AfterFunc(downloadStallTimeout, func() { m.leaveDownload(d) }) // Its client polls or reconnects.
+	} else {
+		m.leaveDownload(d)
+	}
+	return context.Cause(ctx)
+}
+
+func (m *attachmentManager) joinDownload(handle *store.Handle, key downloadKey) (*download, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.link.node.areAttachmentsPaused.Load() {
+		return nil, ErrAttachmentsPaused
+	}
+	d := m.downloads[key]
+	if d == nil {
+		ctx, cancel := context.WithCancelCause(m.link.lifetime)
+		d = &download{downloadKey: key, link: m.link, handle: handle, cancel: cancel, done: make(chan struct{})}
+		m.downloads[key] = d
+		go m.runDownload(ctx, d)
+	}
+	d.waiterCount++
+	return d, nil
+}
+
+func (m *attachmentManager) leaveDownload(d *download) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if d.waiterCount--; d.waiterCount == 0 && m.downloads[d.downloadKey] == d {
+		delete(m.downloads, d.downloadKey)
+		d.cancel(nil)
+	}
+}
+
+func (m *attachmentManager) runDownload(ctx context.Context, d *download) {
+	defer close(d.done)
+	defer d.cancel(nil)
+	d.err = m.link.node.supervisor.RunOnline(ctx, func(ctx context.Context) error {
+		err := d.run(ctx)
+		if errors.Is(err, store.ErrDiskFull) && m.isOnDemand() {
+			_ = m.evictAttachments(ctx, d.length) // The download reports whether it has freed enough.
+			err = d.run(ctx)
+		}
+		return err
+	})
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.downloads[d.downloadKey] == d {
+		delete(m.downloads, d.downloadKey)
+	}
+	if d.err == nil {
+		m.lastError = ""
+		notify.Send(m.wake)
+	} else if !errors.Is(d.err, context.Canceled) {
+		m.lastError = fmt.Sprintf("attachment of document %q: %v", d.id, d.err)
+	}
+}
+
+func (m *attachmentManager) getProgress(id string, sha [32]byte) (progress int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for key, d := range m.downloads {
+		if key.id == id && key.sha == sha {
+			progress = max(progress, d.progress.Load())
+		}
+	}
+	return progress
+}
+
+func (m *attachmentManager) cancelDownloads(cause error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, d := range m.downloads {
+		d.cancel(cause)
+	}
+	clear(m.downloads)
+}
+
+// evictAttachments needs an upstream that has reported two hubs, and that serves attachments on demand.
+func (m *attachmentManager) evictAttachments(ctx context.Context, incomingBytes int64) error {
+	l := m.link
+	if !m.isOnDemand() {
+		return nil
+	}
+	l.mutex.Lock()
+	replicas, isServed := l.stored.Replicas, l.stored.ServesAttachments
+	l.mutex.Unlock()
+	isReported := func(id string, sequence uint64) bool {
+		return isServed && !replicas.IsSingleCopy && replicas.Covers(id, sequence)
+	}
+	m.mutex.Lock()
+	maps.DeleteFunc(m.replicatedSequences, isReported)
+	replicatedSequences := maps.Clone(m.replicatedSequences)
+	m.mutex.Unlock()
+	return l.database.EvictAttachments(ctx, m.getBudget(), incomingBytes, func(id string, sequence uint64) bool {
+		return isReported(id, sequence) || replicatedSequences[id] == sequence
+	})
+}
+
+// recordReplicatedState takes a digest of findReplicatedState from a server.
+func (m *attachmentManager) recordReplicatedState(id, digest string) {
+	if digest == "" || !m.isOnDemand() {
+		return
+	}
+	if sequence, localDigest := readStateDigest(m.link.getUploadHandle(), id); localDigest == digest {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.replicatedSequences[id] = sequence
+	}
+}
+
+// findReplicatedState returns the digest of the document id if two hubs hold its state, and otherwise "".
+func (n *Node) findReplicatedState(handle *store.Handle, id string) string {
+	sequence, digest := readStateDigest(handle, id)
+	if replicas := n.getReplicas(handle.Database()); replicas.IsSingleCopy || !replicas.Covers(id, sequence) {
+		return ""
+	}
+	return digest
+}
+
+// readStateDigest returns "" for a document that cannot be read.
+func readStateDigest(handle *store.Handle, id string) (sequence uint64, digest string) {
+	_ = handle.View(id, func(document *store.Document) error {
+		sequence, digest = document.Sequence, store.FormatDigest(document.State.Digest())
+		return nil
+	})
+	return sequence, digest
+}
+
+func (m *attachmentManager) listMissing() ([]store.MissingAttachment, error) {
+	return m.link.database.ListMissingAttachments(!m.isOnDemand())
+}
+
+// downloadMissing gets the pinned attachments or, once the link is no longer on demand, all of them.
+func (m *attachmentManager) downloadMissing(ctx context.Context) error {
+	missing, err := m.listMissing()
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(parallelDownloadCount)
+	handle := m.link.getUploadHandle()
+	for _, attachment := range missing {
+		group.Go(func() error {
+			content, err := handle.FetchAttachment(ctx, attachment.ID, attachment.SHA256)
+			if err == nil {
+				return content.Close()
+			} else if errors.Is(err, store.ErrNotFound) {
+				return nil // The document has changed.
+			}
+			return fmt.Errorf("%w: document %q: %w", ErrIncomplete, attachment.ID, err)
+		})
+	}
+	return group.Wait()
+}
+
+// runPasses follows changes of documents, pins and replicas. A manual link downloads only in Sync.
+func (m *attachmentManager) runPasses() {
+	l := m.link
+	watcher := l.database.Watch(nil)
+	defer watcher.Close()
+	// Downloads may take hours, during which the budget still applies.
+	downloadWake := make(chan struct{}, 1)
+	if !l.isManual() {
+		l.sessions.Go(func() { m.repeatOnWake(downloadWake, nil, func() error { return m.downloadMissing(l.lifetime) }) })
+	}
+	m.repeatOnWake(m.wake, watcher.C, func() error {
+		notify.Send(downloadWake)
+		if !m.isOnDemand() {
+			return l.database.ClearUpstreamMarkers()
+		}
+		return errors.Join(l.database.RemoveObsoletePins(), m.evictAttachments(l.lifetime, 0))
+	})
+}
+
+// repeatOnWake runs pass at once, after each signal, and with backoff after a failure.
+func (m *attachmentManager) repeatOnWake(first, second <-chan struct{}, pass func() error) {
+	ctx := m.link.lifetime
+	for retryDelay := time.Duration(0); ; {
+		var retryTimer <-chan time.Time
+		startTime := time.Now()
+		if err := pass(); err == nil {
+			retryDelay = 0
+		} else {
+			retryDelay = attachmentRetryBackoff.Double(retryDelay)
+			retryTimer = time.After(retryDelay)
+		}
+		notify.Sleep(ctx, max(minPassDelay, min(attachmentRetryBackoff.Min*passPauseFactor, passPauseFactor*time.Since(startTime))))
+		select {
+		case <-first:
+		case <-second:
+		case <-retryTimer:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// AttachmentStatus describes the attachments of a link that is on demand or paused, or has some left to download.
+type AttachmentStatus struct {
+	OnDemand bool `json:"on_demand"`
+	Paused   bool `json:"paused"`
+	// StoredBytes exceeds BudgetBytes while files are pinned, or not known to be on two hubs.
+	StoredBytes int64 `json:"stored_bytes"`
+	BudgetBytes int64 `json:"budget_bytes,omitzero"`
+	// PendingCount counts the attachments that the link is to download and has not.
+	PendingCount int    `json:"pending_count"`
+	LastError    string `json:"last_error,omitempty"`
+}
+
+// getStatus returns nil for an ordinary link.
+func (m *attachmentManager) getStatus() (*AttachmentStatus, error) {
+	l := m.link
+	status := &AttachmentStatus{OnDemand: m.isOnDemand(), Paused: l.node.areAttachmentsPaused.Load(), StoredBytes: int64(l.database.AttachmentBytes())}
+	var missing []store.MissingAttachment
+	var err error
+	if m.mayLackContent() {
+		missing, err = m.listMissing()
+	}
+	if status.OnDemand {
+		status.BudgetBytes = m.getBudget()
+	} else if len(missing) == 0 && !status.Paused {
+		return nil, err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	status.PendingCount, status.LastError = len(missing), m.lastError
+	return status, err
+}
+
+// SetAttachmentsPaused stops or resumes the transfer of attachment content over all links, in both
+// directions. Documents that need none continue to sync. A node starts unpaused.
+func (n *Node) SetAttachmentsPaused(isPaused bool) {
+	if n.areAttachmentsPaused.Swap(isPaused) == isPaused {
+		return
+	}
+	n.mutex.Lock()
+	links := slices.Collect(maps.Values(n.links))
+	n.mutex.Unlock()
+	for _, l := range links {
+		if isPaused {
+			l.attachments.cancelDownloads(ErrAttachmentsPaused)
+		} else if l.settings.Database != authDatabase {
+			l.interruptSessions()
+			notify.Send(l.attachments.wake)
+		}
+	}
+}
+
+// SetPin adds or removes a pin of the database.
+func (n *Node) SetPin(name string, pin store.Pin, isPinned bool) error {
+	database, err := n.store.Database(name)
+	if err != nil {
+		return err
+	}
+	if isPinned {
+		err = database.AddPin(pin)
+	} else {
+		err = database.RemovePin(pin)
+	}
+	if l := n.getLink(name); l != nil {
+		notify.Send(l.attachments.wake)
+	}
+	return err
+}
+
+// noteOnDemandNodes records what peer has announced before any change is merged, and passes it on to the servers of l, which may be nil.
+func (n *Node) noteOnDemandNodes(database *store.Database, l *link, peer *protocol.Hello) {
+	if !peer.HasOnDemandNodes || database.HasOnDemandNodes() {
+		return
+	}
+	if err := database.NoteOnDemandNodes(); err != nil {
+		n.logger.Warn("cannot record that the database has on-demand nodes", "database", database.Name(), "error", err)
+	} else if l != nil {
+		l.interruptSessions()
+	}
+}
+
+// checkHubAttachments keeps a directory that lacks content from counting as a full replica.
+func (n *Node) checkHubAttachments() error {
+	if n.options.Role != RoleHub {
+		return nil
+	}
+	for _, name := range n.store.DatabaseNames() {
+		database, err := n.store.Database(name)
+		if err != nil {
+			return err
+		}
+		if hasMarkers, err := database.HasUpstreamAttachments(); err != nil {
+			return err
+		} else if hasMarkers {
+			return fmt.Errorf("%w: database %q holds attachments on demand, so it cannot run with the role hub; use the role depot or tablet", ErrInvalidRequest, name)
+		}
+	}
+	return nil
+}
