@@ -20,7 +20,7 @@ const (
 	rowOverheadBytes = 256
 	// maxCandidateBatch bounds the candidates that are read together, and candidatesPerWorker the readers for them.
 	maxCandidateBatch   = 1024
-	candidatesPerWorker = 64
+	candidatesPerWorker = 16
 )
 
 // Costs of a query, relative to skipping one index entry; see journal/queries.md.

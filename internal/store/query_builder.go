@@ -13,11 +13,13 @@ import (
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// Bounds of the documents that one commit of a build covers. Writers wait for that commit.
+// Bounds of the records that one commit of a build covers. Writers wait for that commit.
 const (
 	buildPageCount = 1024
-	buildPageBytes = 256 << 10
+	buildPageBytes = 2 << 20
 )
+
+const recordsPerBuildWorker = 256
 
 var buildBackoff = backoff.Backoff{Min: time.Second, Max: time.Minute}
 
@@ -164,28 +166,38 @@ func (b *indexBuilder) readEntries(stored storedIndex) (entries []indexEntry, ne
 	bounds := d.getRecordBounds()
 	bounds.Lower = stored.nextRecordKey
 	err = d.read(func(r *reader) error {
-		var text []byte
-		recordCount, byteCount := 0, 0
-		return r.scanRecords(bounds, func(id string, h *layout.Header) error {
-			if recordCount++; recordCount > buildPageCount || byteCount >= buildPageBytes {
+		var headers []layout.Header
+		byteCount := 0
+		if err := r.scanRecords(bounds, func(id string, h *layout.Header) error {
+			if len(headers) == buildPageCount || byteCount >= buildPageBytes {
 				nextRecordKey = d.space.AppendRecordKey(nil, h.LocalityKey, h.Sequence)
 				return kv.ErrStopIteration
 			}
-			state, err := r.loadQueryableState(id, h)
-			if state == nil {
-				return err
-			}
-			if text, err = r.appendWinnerJSON(text[:0], id, h, state.Winner()); err != nil {
-				return d.noteReadError(id, err)
-			}
-			if values := stored.FindValues(text); values != nil {
-				entry := indexEntry{id, d.appendIndexKey(nil, stored.Definition, values, id), appendIndexValue(nil, id, h)}
-				entries, byteCount = append(entries, entry), byteCount+len(entry.key)
-			}
+			h.Payload, h.Channels, byteCount = bytes.Clone(h.Payload), bytes.Clone(h.Channels), byteCount+len(h.Payload)
+			headers, entries = append(headers, *h), append(entries, indexEntry{id: id})
 			return nil
+		}); err != nil {
+			return err
+		}
+		_, err := r.runParallel(len(headers), len(headers)/recordsPerBuildWorker, func(worker *reader, number int) error {
+			return worker.fillIndexEntry(&entries[number], &headers[number], stored.Definition)
 		})
+		return err
 	})
-	return entries, nextRecordKey, err
+	return slices.DeleteFunc(entries, func(entry indexEntry) bool { return entry.key == nil }), nextRecordKey, err
+}
+
+// fillIndexEntry sets the key and the value of entry, unless definition omits its document.
+func (r *reader) fillIndexEntry(entry *indexEntry, h *layout.Header, definition *index.Definition) error {
+	state, err := r.loadQueryableState(entry.id, h)
+	if state == nil {
+		return err
+	}
+	text, err := r.appendWinnerJSON(make([]byte, 0, len(h.Payload)), entry.id, h, state.Winner())
+	if values := definition.FindValues(text); values != nil {
+		entry.key, entry.value = r.database.appendIndexKey(nil, definition, values, entry.id), appendIndexValue(nil, entry.id, h)
+	}
+	return r.database.noteReadError(entry.id, err)
 }
 
 // listChangedIDs returns the documents that were applied after sequence.
