@@ -69,6 +69,9 @@ func (t Tuning) tuneForLargeStore(options *pebble.Options) {
 	// The last level compresses harder where samples show a gain.
 	dense := *sstable.MinLZCompression
 	dense.DataBlocks.Level, dense.AdaptiveReductionCutoffPercent, dense.MinReductionPercent = 2, 7, compression.MinReductionPercent
+	if hasFastZstd {
+		dense.DataBlocks, dense.AdaptiveReductionCutoffPercent = sstable.BalancedCompression.DataBlocks, 15
+	}
 	last := &options.Levels[len(options.Levels)-1]
 	last.BlockSize, last.Compression = 32<<10, func() *sstable.CompressionProfile { return &dense }
 	// Each flush spans all keys, so every second one rewrites the whole base level.
