@@ -43,7 +43,8 @@ The first row's executable was a copy, which maps 3 to 5 MiB less than one that 
 
 - **The later compaction is 55 ms, and is mostly postponed work.** The benchmark's tablets had all had three flushes, so each compacted. Over many catch-ups it saves about a sixth of the rewritten bytes.
 - **Records arrive in the sender's order,** which is random on the tablet. Small blocks therefore replace the cache, whose freed blocks glibc kept in one arena per thread: 8 MiB.
-- **No compression** gains 7-12%. Blocks of one or two records compress poorly anyway.
+- **No compression** gains 7-12%. The price is disk: 50,000 orders take 122 MiB instead of 54.
+- **The small cache broke larger stores,** which only a run with other documents showed. With 100,000 of 250 B, a catch-up took 1.0 s of CPU instead of 0.3, and a listing 3.5 s instead of 0.2: a table's filter exceeded a shard of the cache. Only level 0 now has filters, and both are as before, also with 300,000.
 - **The smaller heap costs 6-10% of the CPU and the latency,** and saves 3 MiB at the peak. It was chosen because the first sync then meets the limit.
 
 Peak RSS in MiB with 3,000 documents; idle in parentheses. With cgo the executable was just linked, and is 28.7 MiB of each figure.

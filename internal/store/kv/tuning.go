@@ -88,6 +88,10 @@ func tuneForSmallStore(options *pebble.Options) {
 		options.Levels[index].BlockSize, options.Levels[index].IndexBlockSize = 4<<10, 16<<10
 		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
+	// The filter of a full table may exceed a shard of the block cache, and would be read for each lookup.
+	for index := 1; index < len(options.Levels); index++ {
+		options.Levels[index].FilterPolicy = pebble.NoFilterPolicy
+	}
 	options.LBaseMaxBytes, options.FlushSplitBytes = 64<<20, 64<<20
 }
 
