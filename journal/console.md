@@ -16,8 +16,7 @@ install, at 40,000 devices and 2,000 branches, while every id, body and device n
 The rows of the tree are ordered depth first with the latest fork first, which keeps lines from crossing.
 
 The comparison is a longest common subsequence over lines, after removing the common prefix and
-suffix. Past four million table cells it pairs lines by position: still correct, but an insertion
-then marks every later line.
+suffix. Past a limit it pairs lines by position: still correct, but an insertion then marks every later line.
 
 ## Interruptions
 
