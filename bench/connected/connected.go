@@ -28,13 +28,13 @@ const (
 
 type settings struct {
 	harness.Workspace
-	machines                                                harness.MachineGroup
-	fleet                                                   workload.Fleet
-	tabletCount, documentCount, offlineEditCount            int
-	editsPerSecond, writesPerSecond                         float64
-	editDuration, reconnectDuration, burstDuration, timeout time.Duration
-	losesHub                                                bool
-	siteDirectory, profileDirectory                         string
+	machines                                                 harness.MachineGroup
+	fleet                                                    workload.Fleet
+	tabletCount, documentCount, offlineEditCount             int
+	editsPerSecond, reconnectEditsPerSecond, writesPerSecond float64
+	editDuration, reconnectDuration, burstDuration, timeout  time.Duration
+	losesHub                                                 bool
+	siteDirectory, profileDirectory                          string
 }
 
 // Command runs the benchmark.
@@ -47,6 +47,7 @@ func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 	flags.IntVar(&s.documentCount, "documents", 100, "documents of each crew")
 	flags.IntVar(&s.offlineEditCount, "offline-edits", 10, "documents that each tablet edits before it reconnects; at most a tenth of -documents")
 	flags.Float64Var(&s.editsPerSecond, "edits", 100, "edits per second on all tablets together")
+	flags.Float64Var(&s.reconnectEditsPerSecond, "reconnect-edits", 100, "the same during the reconnect and the burst, if all tablets were back")
 	flags.Float64Var(&s.writesPerSecond, "writes", 50, "interactive writes per second on each hub during the reconnect")
 	flags.DurationVar(&s.editDuration, "duration", 10*time.Second, "length of each period of edits")
 	flags.DurationVar(&s.reconnectDuration, "reconnect", 6*time.Second, "time in which all tablets reconnect")
@@ -60,8 +61,9 @@ func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 }
 
 func (s *settings) buildFleet() error {
-	if s.documentCount < workload.TabletsPerCrew*max(1, s.offlineEditCount) || s.editsPerSecond <= 0 {
-		return fmt.Errorf("-documents is %d and -edits %g, expected at least %d times -offline-edits, and a positive rate", s.documentCount, s.editsPerSecond, workload.TabletsPerCrew)
+	if s.documentCount < workload.TabletsPerCrew*max(1, s.offlineEditCount) || min(s.editsPerSecond, s.reconnectEditsPerSecond) <= 0 {
+		return fmt.Errorf("-documents is %d, -edits %g and -reconnect-edits %g, expected at least %d times -offline-edits, and positive rates",
+			s.documentCount, s.editsPerSecond, s.reconnectEditsPerSecond, workload.TabletsPerCrew)
 	}
 	f := &s.fleet
 	f.HubCount, f.CrewCount, f.MeanDocumentCount = hubCount, s.tabletCount/workload.TabletsPerCrew, max(s.documentCount, minGeneratedCount)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -21,8 +22,9 @@ import (
 const (
 	// settleDelay lets delayed pages and closing sessions end before memory is read.
 	settleDelay = 3 * time.Second
-	// siteGCPercent keeps the collections of a process with thousands of tablets out of most samples.
-	siteGCPercent = 400
+	// A collection in a process with thousands of tablets delays all of them for up to a second, which no real tablet sees.
+	// With siteGCPercent, one before each phase is enough for half a minute of edits.
+	siteGCPercent = 600
 )
 
 // run is one machine's part of the benchmark. Every machine runs every phase.
@@ -38,13 +40,16 @@ func (r *run) runPhases(ctx context.Context) error {
 	phases := []func(context.Context) error{
 		func(ctx context.Context) error { return r.hubs.start(ctx, r.settings) },
 		func(ctx context.Context) error { return r.sites.open(ctx, r.settings, &r.hubs) },
-		r.connectFirst,
-		func(ctx context.Context) error { return r.measureEdits(ctx, "connected", r.hubs.nodes) },
-		r.measureMemory,
+		func(ctx context.Context) error { return r.connectUntimed(ctx, r.reconnectDuration*2/3) },
+		func(context.Context) error { return stopLinks(r.sites.replicas) },
 		func(ctx context.Context) error {
 			return r.measureReconnect(ctx, "reconnect", r.sites.crews, r.reconnectDuration)
 		},
-		r.measureBurst,
+		func(ctx context.Context) error { return r.measureEdits(ctx, "connected", r.hubs.nodes) },
+		r.measureMemory,
+	}
+	if r.burstDuration > 0 || r.losesHub {
+		phases = append(phases, func(ctx context.Context) error { return r.connectUntimed(ctx, r.reconnectDuration/4) }, r.measureBurst)
 	}
 	if r.losesHub {
 		phases = append(phases, r.measureFailover, func(ctx context.Context) error { return r.measureEdits(ctx, "one-hub", r.hubs.nodes[1:]) }, r.restartHub)
@@ -53,6 +58,7 @@ func (r *run) runPhases(ctx context.Context) error {
 		if err := runPhase(ctx); err != nil {
 			return fmt.Errorf("%w; failed sessions: %v", err, r.sites.takeFailures())
 		}
+		runtime.GC()
 		if err := r.printFailures(); err != nil {
 			return err
 		}
@@ -75,9 +81,9 @@ func (r *run) printFailures() error {
 	return err
 }
 
-func (r *run) connectFirst(ctx context.Context) error {
-	r.sites.connectAll(ctx, r.reconnectDuration/2, new(samples))
-	return errors.Join(r.sites.waitUntilDelivered(ctx), r.machines.WaitForAll(), harness.Sleep(ctx, settleDelay))
+func (r *run) connectUntimed(ctx context.Context, duration time.Duration) error {
+	r.sites.connectAll(ctx, duration, new(samples))
+	return errors.Join(r.sites.waitUntilDelivered(ctx), r.machines.WaitForAll(), harness.Sleep(ctx, min(settleDelay, r.editDuration)))
 }
 
 // printLatencies prints the percentiles of all machines' durations.
@@ -90,7 +96,7 @@ func (r *run) printLatencies(label string, durations []time.Duration) error {
 }
 
 // runEdits edits for duration and then until isDone, and prints the latency and what hubs spent meanwhile.
-func (r *run) runEdits(ctx context.Context, name string, hubs []*harness.Node, duration time.Duration, isDone func() bool) error {
+func (r *run) runEdits(ctx context.Context, name string, hubs []*harness.Node, editsPerSecond float64, duration time.Duration, isDone func() bool) error {
 	if r.machines.Index != 0 {
 		hubs = nil // Only machine 0 prints what they spent.
 	}
@@ -103,7 +109,7 @@ func (r *run) runEdits(ctx context.Context, name string, hubs []*harness.Node, d
 		profile.Go(func() error { return hubs[0].SaveCPUProfile(ctx, duration, filepath.Join(r.profileDirectory, name)) })
 	}
 	latencies, startTime := new(samples), time.Now()
-	editCount, err := r.sites.editUntil(ctx, func() bool {
+	editCount, err := r.sites.editUntil(ctx, editsPerSecond, func() bool {
 		return time.Since(startTime) > duration+r.timeout || time.Since(startTime) >= duration && isDone()
 	}, latencies)
 	if err := errors.Join(err, r.sites.waitUntilDelivered(ctx)); err != nil {
@@ -126,7 +132,7 @@ func (r *run) runEdits(ctx context.Context, name string, hubs []*harness.Node, d
 }
 
 func (r *run) measureEdits(ctx context.Context, name string, hubs []*harness.Node) error {
-	return r.runEdits(ctx, name, hubs, r.editDuration, func() bool { return true })
+	return r.runEdits(ctx, name, hubs, r.editsPerSecond, r.editDuration, func() bool { return true })
 }
 
 // measureMemory compares the hubs' live heap with and without the connections, which it closes. It charges them
@@ -137,7 +143,7 @@ func (r *run) measureMemory(ctx context.Context) error {
 		if r.profileDirectory != "" {
 			profilePath = filepath.Join(r.profileDirectory, profileName)
 		}
-		if err = errors.Join(r.machines.WaitForAll(), harness.Sleep(ctx, settleDelay)); err == nil && r.machines.Index == 0 {
+		if err = errors.Join(r.machines.WaitForAll(), harness.Sleep(ctx, min(settleDelay, r.editDuration))); err == nil && r.machines.Index == 0 {
 			metrics, err = r.hubs.readLiveMemory(ctx, profilePath)
 		}
 		return metrics, errors.Join(err, r.machines.WaitForAll())
@@ -184,7 +190,7 @@ func (r *run) measureReconnect(ctx context.Context, name string, crews []*crew, 
 	}
 	catchUps := new(samples)
 	r.sites.connectAll(ctx, duration, catchUps)
-	err := r.runEdits(ctx, name, r.hubs.nodes, duration, func() bool { return r.sites.hasEveryoneCaughtUp(0) })
+	err := r.runEdits(ctx, name, r.hubs.nodes, r.reconnectEditsPerSecond, duration, func() bool { return r.sites.hasEveryoneCaughtUp(0) })
 	if err := errors.Join(err, writers.Wait()); err != nil {
 		return err
 	}
@@ -204,7 +210,7 @@ func (r *run) measureFailover(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := r.runEdits(ctx, "failover", r.hubs.nodes[1:], time.Second, func() bool { return r.sites.hasEveryoneCaughtUp(1) }); err != nil {
+	if err := r.runEdits(ctx, "failover", r.hubs.nodes[1:], r.editsPerSecond, time.Second, func() bool { return r.sites.hasEveryoneCaughtUp(1) }); err != nil {
 		return err
 	}
 	r.sites.failovers.Store(nil)
@@ -222,6 +228,9 @@ func (r *run) restartHub(ctx context.Context) error {
 
 // verifyAll gives the restarted hub until the timeout to catch up with each crew.
 func (r *run) verifyAll(ctx context.Context) error {
+	if err := errors.Join(stopLinks(r.sites.replicas), r.machines.WaitForAll()); err != nil {
+		return err
+	}
 	var mutex sync.Mutex
 	var findings workload.Findings
 	waiting, cancel := context.WithTimeout(ctx, r.timeout)

@@ -200,9 +200,9 @@ func stopLinks(replicas []*replica) error {
 
 // editUntil makes this machine's share of the edits, open loop, until isDone. A crew is drawn uniformly, and a document
 // by Zipf's law. The edit is left out if its tablet has not caught up yet.
-func (s *sites) editUntil(ctx context.Context, isDone func() bool, latencies *samples) (editCount int, err error) {
+func (s *sites) editUntil(ctx context.Context, totalPerSecond float64, isDone func() bool, latencies *samples) (editCount int, err error) {
 	var writes errgroup.Group
-	editsPerSecond := s.editsPerSecond * float64(len(s.crews)) / float64(s.fleet.CrewCount)
+	editsPerSecond := totalPerSecond * float64(len(s.crews)) / float64(s.fleet.CrewCount)
 	ranks, dueTime := rand.NewZipf(s.random, zipfExponent, 1, uint64(s.documentCount-1)), time.Now()
 	for err == nil && len(s.crews) > 0 && !isDone() {
 		dueTime = dueTime.Add(time.Duration(s.random.ExpFloat64() / editsPerSecond * float64(time.Second)))
