@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -136,15 +137,16 @@ func (h *hijackRecorder) Hijack() (_ net.Conn, buffers *bufio.ReadWriter, err er
 type socketConn struct {
 	*rawconn.Conn
 	socket *websocket.Conn
-	stream net.Conn
-	// earlyData is read before stream.
+	// message is the unread rest of the current message, or nil.
+	message io.Reader
+	// earlyData is read first.
 	earlyData   []byte
 	peerVersion string
 }
 
 func newSocketConn(socket *websocket.Conn, transport net.Conn, peerVersion string) *socketConn {
-	stream := websocket.NetConn(context.Background(), socket, websocket.MessageBinary)
-	return &socketConn{Conn: rawconn.Find(transport), socket: socket, stream: stream, peerVersion: peerVersion}
+	socket.SetReadLimit(-1) // Frames have their own limits.
+	return &socketConn{Conn: rawconn.Find(transport), socket: socket, peerVersion: peerVersion}
 }
 
 // GetPeerVersion returns the software version of the node at the other end of conn, or "" if it is unknown.
@@ -155,18 +157,49 @@ func GetPeerVersion(conn net.Conn) string {
 	return ""
 }
 
-func (c *socketConn) Read(buffer []byte) (int, error) {
-	if len(c.earlyData) == 0 {
-		return c.stream.Read(buffer)
+// Read passes no context that can end, unlike websocket.NetConn: registering one allocates in every call.
+func (c *socketConn) Read(buffer []byte) (count int, err error) {
+	if len(c.earlyData) > 0 {
+		return c.readEarlyData(buffer), nil
 	}
+	for count == 0 && err == nil && len(buffer) > 0 {
+		if c.message == nil {
+			var kind websocket.MessageType
+			if kind, c.message, err = c.socket.Reader(context.Background()); err != nil || kind != websocket.MessageBinary {
+				return 0, explainMissingMessage(kind, err)
+			}
+		}
+		if count, err = c.message.Read(buffer); err == io.EOF { //nolint:errorlint // A wrapped io.EOF is the end of the connection.
+			c.message, err = nil, nil
+		}
+	}
+	return count, err
+}
+
+func explainMissingMessage(kind websocket.MessageType, err error) error {
+	switch status := websocket.CloseStatus(err); {
+	case err == nil:
+		return fmt.Errorf("WebSocket message of type %v, expected %v", kind, websocket.MessageBinary)
+	case status == websocket.StatusNormalClosure, status == websocket.StatusGoingAway:
+		return io.EOF
+	}
+	return err
+}
+
+func (c *socketConn) readEarlyData(buffer []byte) int {
 	count := copy(buffer, c.earlyData)
 	if c.earlyData = c.earlyData[count:]; len(c.earlyData) == 0 {
 		c.earlyData = nil // Releases the array.
 	}
-	return count, nil
+	return count
 }
 
-func (c *socketConn) Write(data []byte) (int, error) { return c.stream.Write(data) }
+func (c *socketConn) Write(data []byte) (int, error) {
+	if err := c.socket.Write(context.Background(), websocket.MessageBinary, data); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
 
 // Close skips the closing handshakes of WebSocket and TLS, which would wait for a peer that may
 // be gone. The sync protocol has its own Close message.
