@@ -15,6 +15,9 @@ import (
 // keeps them, which spares the receiver a lookup of all its IDs, and a gap in its history.
 const defaultAbridgedEntries = 32
 
+// Up to maxUnscheduledEntries from memory are encoded without a scheduler slot, which would cost more to hand over.
+const maxUnscheduledEntries = 8
+
 // pagePusher encodes pushed pages, and resends the entries whose references the peer could not resolve.
 type pagePusher struct {
 	*session
@@ -29,11 +32,11 @@ type pagePusher struct {
 }
 
 // selectLevel spends the time of the denser compression on deltas, which mostly cross slow links, as far as the
-// number of entries bounds it, and on whatever waits for a slow link. It is not spent on the few bytes of a live update.
+// number of entries bounds it, and on whatever waits for a slow link. It is not spent on a live update, which every subscriber repeats.
 func (p *pagePusher) selectLevel(b *changesBuilder) protocol.Level {
 	const minDenseBytes, baseDenseBytes, denseBytesPerEntry = 2 << 10, 128 << 10, 768
 	hasSmallDeltas := p.isDeltaPage(b.page) && b.plainBytes <= baseDenseBytes+denseBytesPerEntry*(b.next-b.start)
-	if b.plainBytes >= minDenseBytes && (hasSmallDeltas || p.hasSlowLink()) {
+	if b.plainBytes >= minDenseBytes && !b.page.isRecent && (hasSmallDeltas || p.hasSlowLink()) {
 		return protocol.LevelDense
 	}
 	return protocol.LevelFast
@@ -70,14 +73,21 @@ func (p *pagePusher) selectPushedPage() *outgoingPage {
 // queueChanges encodes the leading entries of page, as one page of the protocol.
 func (p *pagePusher) queueChanges(ctx context.Context, page *outgoingPage) error {
 	options := p.buildDeltaOptions(page)
-	batches, err := scheduleParts(ctx, p.session, p.planBatches(page), 1, func(batches []*changesBuilder) ([]*changesBuilder, error) {
+	encodeBatches := func(batches []*changesBuilder) ([]*changesBuilder, error) {
 		for _, b := range batches {
 			if err := p.encodeBatch(b, options); err != nil {
 				return nil, err
 			}
 		}
 		return batches, nil
-	})
+	}
+	var batches []*changesBuilder
+	var err error
+	if page.isRecent && len(page.entries) <= maxUnscheduledEntries {
+		batches, err = encodeBatches(p.planBatches(page))
+	} else {
+		batches, err = scheduleParts(ctx, p.session, p.planBatches(page), 1, encodeBatches)
+	}
 	// As in queueReplies, nothing that was read after a cancellation may be sent.
 	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 		return err

@@ -114,10 +114,11 @@ func (f *feedScanner) scanFeed(ctx context.Context) error {
 
 // extendPage adds the result of one scan to page.
 func (f *feedScanner) extendPage(ctx context.Context, page *outgoingPage) error {
-	scanned, err := f.readNextPage(ctx)
+	scanned, isRecent, err := f.readNextPage(ctx)
 	if err != nil {
 		return err
 	}
+	page.isRecent = isRecent && len(page.entries) == 0
 	if !f.hasCapability(protocol.CapabilityCouchDBWinner) {
 		isChanged, err := f.database.DisambiguateWinners(scanned.Entries)
 		if err != nil {
@@ -252,17 +253,18 @@ func (f *feedScanner) countUnscannedOffers(ctx context.Context) error {
 }
 
 // readNextPage is scanPage for f.cursors. A session that keeps up with the feed needs neither a slot nor the engine.
-func (f *feedScanner) readNextPage(ctx context.Context) (store.Page, error) {
+func (f *feedScanner) readNextPage(ctx context.Context) (_ store.Page, isRecent bool, _ error) {
 	if f.watcher != nil {
 		if page, isTaken := f.watcher.TakePage(f.cursors, f.engine.tuning.PageOffers); isTaken {
 			advanceCursors(f.cursors, page.Through)
 			if len(page.Entries) > 0 {
 				f.countEvent(EventRecentPage)
 			}
-			return page, nil
+			return page, true, nil
 		}
 	}
-	return f.scanPage(ctx, f.handle, f.cursors)
+	page, err := f.scanPage(ctx, f.handle, f.cursors)
+	return page, false, err
 }
 
 // scanPage reads the next page of the feed and advances cursors past it.

@@ -42,6 +42,8 @@ type outgoingPage struct {
 	through, highWatermark uint64
 	isComplete             bool
 	scanTime               time.Time
+	// isRecent tells that the entries and their records came from memory.
+	isRecent bool
 
 	// The remaining fields are those of protocol.Changes, which carries the page if isPushed.
 	isPushed, isResent, isAbridged bool

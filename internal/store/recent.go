@@ -12,9 +12,9 @@ import (
 const (
 	// A commit of more than maxRecentCommitCount documents is a bulk load, which readers scan efficiently.
 	maxRecentCommitCount = 64
-	maxRecentRecordBytes = 16 << 10
+	maxRecentRecordBytes = 8 << 10
 	// recentChanges has a slot for each cacheBytesPerRecentChange of the document cache.
-	cacheBytesPerRecentChange = 32 << 10
+	cacheBytesPerRecentChange = 16 << 10
 	// maxQueuedSequences bounds the queue of a Follower.
 	maxQueuedSequences = 256
 )

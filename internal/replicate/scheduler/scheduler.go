@@ -15,9 +15,11 @@ const (
 	// maxSlotFactor bounds the slots, as a multiple of their initial count.
 	maxSlotFactor  = 4
 	adjustInterval = 2 * time.Millisecond
+	// liveWeight Live units are admitted for each CatchUp unit. They are shorter, and each catch-up causes some for every connected member of its crew.
+	liveWeight = 8
 )
 
-// A Class has its own queue. While both have waiters they get slots alternately, so the backlog of one does not delay the other.
+// A Class has its own queue. While both have waiters they share the slots by liveWeight, so the backlog of one does not delay the other.
 type Class int
 
 const (
@@ -41,8 +43,9 @@ type Scheduler struct {
 	mutex                    sync.Mutex
 	slotCount, usedSlotCount int
 	waiters                  [classCount]waiterHeap
-	nextClass                Class
-	isAdjusting              bool
+	// liveRunLength counts the Live units since the last CatchUp unit.
+	liveRunLength int
+	isAdjusting   bool
 }
 
 // New returns a Scheduler that starts with slotCount slots.
@@ -97,12 +100,14 @@ func (s *Scheduler) Release() {
 }
 
 func (s *Scheduler) admitWaitersLocked() {
-	for ; s.usedSlotCount < s.slotCount && s.countWaitersLocked() > 0; s.nextClass = (s.nextClass + 1) % classCount {
-		if queue := &s.waiters[s.nextClass]; len(*queue) > 0 {
-			close((*queue)[0].admitted)
-			heap.Pop(queue)
-			s.usedSlotCount++
+	for ; s.usedSlotCount < s.slotCount && s.countWaitersLocked() > 0; s.usedSlotCount++ {
+		queue := &s.waiters[Live]
+		s.liveRunLength++
+		if len(*queue) == 0 || s.liveRunLength > liveWeight && len(s.waiters[CatchUp]) > 0 {
+			queue, s.liveRunLength = &s.waiters[CatchUp], 0
 		}
+		close((*queue)[0].admitted)
+		heap.Pop(queue)
 	}
 }
 
@@ -117,7 +122,8 @@ func (s *Scheduler) adjustSlotCount() {
 		s.slotCount = s.initialSlotCount
 		return
 	}
-	s.slotCount = min(max(s.slotCount+step, MinSlotCount), maxSlotFactor*s.initialSlotCount)
+	// Thousands of connections make goroutines wait in bursts, even while processors are idle on average.
+	s.slotCount = min(max(s.slotCount+step, MinSlotCount, (s.initialSlotCount+1)/2), maxSlotFactor*s.initialSlotCount)
 	s.admitWaitersLocked()
 	time.AfterFunc(adjustInterval, s.adjustSlotCount)
 }

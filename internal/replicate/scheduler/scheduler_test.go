@@ -49,7 +49,7 @@ func TestSchedulerAdmitsTheEarliestWaiterAndSkipsCancelledOnes(t *testing.T) {
 
 func TestSchedulerFollowsTheIdleProcessors(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
-		const initialCount, unitCount = 3, 100
+		const initialCount, unitCount = 7, 100
 		var idleCount, runningCount atomic.Int32
 		s := New(initialCount, func() int { return int(idleCount.Load()) })
 		ctx, cancel := context.WithCancel(t.Context())
@@ -63,7 +63,7 @@ func TestSchedulerFollowsTheIdleProcessors(t *testing.T) {
 				}
 			}()
 		}
-		for _, step := range []struct{ idle, expected int32 }{{1, initialCount}, {4, maxSlotFactor * initialCount}, {0, MinSlotCount}} {
+		for _, step := range []struct{ idle, expected int32 }{{1, initialCount}, {4, maxSlotFactor * initialCount}, {0, 4}} {
 			idleCount.Store(step.idle)
 			time.Sleep(50 * adjustInterval)
 			synctest.Wait()
@@ -97,9 +97,10 @@ func TestBacklogOfOneClassDoesNotDelayTheOther(t *testing.T) {
 			for range 10 {
 				startTime := time.Now()
 				runUnit(other, startTime)
-				// The running unit, one more of the backlog, and the unit itself.
-				if latency := time.Since(startTime); latency > 3*unitDuration {
-					t.Errorf("a unit of class %d took %v, expected at most %v", other, latency, 3*unitDuration)
+				// The running unit, the backlog's share, and the unit itself.
+				limit := (2 + map[Class]time.Duration{CatchUp: 1, Live: liveWeight}[overloaded]) * unitDuration
+				if latency := time.Since(startTime); latency > limit {
+					t.Errorf("a unit of class %d took %v, expected at most %v", other, latency, limit)
 				}
 			}
 			backlog.Wait()
