@@ -150,16 +150,20 @@ func (f *fleet) checkReassignment(d *document, state fleetState) error {
 	return nil
 }
 
-// hasUngrantedLeaf reports whether r has received a channel that it may not write and hub lacks, and so cannot upload the state.
+// hasUngrantedLeaf reports whether r has received a channel that hub lacks and that it may not add, and so cannot upload
+// the state. The write grant "*" adds no channel to a document whose history is outside the read grants.
 func (r *replica) hasUngrantedLeaf(leaves model.Frontier, hub *observation) bool {
 	access := r.getAccess()
+	isForeign := !access.ReadAll && hub.leaves != nil && !model.Intersects(hub.history, access.Read)
 	isUngranted := func(channel string) bool {
+		if access.WriteAll {
+			return isForeign && !slices.Contains(hub.history, channel)
+		}
 		return !slices.Contains(hub.history, channel) && !slices.Contains(access.Write, channel)
 	}
-	return !access.WriteAll &&
-		slices.ContainsFunc(leaves, func(leaf *model.Revision) bool {
-			return !isSecret(leaf) && slices.ContainsFunc(leaf.Channels, isUngranted)
-		})
+	return slices.ContainsFunc(leaves, func(leaf *model.Revision) bool {
+		return !isSecret(leaf) && slices.ContainsFunc(leaf.Channels, isUngranted)
+	})
 }
 
 // mayLackAttestation reports whether a lost reassignment of d may have no attestation. A depot with full access
