@@ -288,11 +288,11 @@ showed a later body to a former holder; see [residency](residency.md).
 **Open.**
 
 - Process seed 2053: a tablet of 0.2.0, which does not maintain the register, moved an order from crew 1 to crew 3 while a stale edit was reaching the hubs.
-  After the merge crew 1 held it again, with the moved body, for at least 2 s. Nothing was lost. Which merge rule chose crew 1 was not traced.
+  After the merge crew 1 held it again, with the moved body, for at least 2 s. Fixed since; see [residency](residency.md#moves-by-tablets).
 - `-unreliable` seed 12790024: peer hubs whose connections all break silently need 50 s to notice each break, so 1.8 MB did not arrive within an hour.
   Fixed since; see [simulation](simulation.md#wrong-status-at-21fb2f5).
 - Seeds 12370459, 12970164 and 13010204: the only hub reassigns a document, a tablet drops it, and the hub is restored. If the tablet then follows a depot that never saw the move,
-  it lacks the document until its next change, and is `caught_up`.
+  it lacks the document until its next change, and is `caught_up`. Fixed since; see [residency](residency.md#a-removal-that-a-restore-undoes).
 - Seed 26006551: after the only hub loses its disk, a tablet that retains a hidden edit does not hear that the hub refuses its depot's copy. Asking about every
   retained document in each session would fix that, at a cost to every catch-up. Nothing is lost, and the depot reports the refusal.
 - A recovering node serves once every other document has arrived, even if one has used up its attempts, as in 22.

@@ -100,6 +100,78 @@ has finished its feed by then, so the client also requests a state by id when th
 | Writer ids after 150 edits between drops of other documents | 150 | Retire the id for the dropped document only | 1 |
 | A depot assigns a document that it only forwards | The hub refuses the holder's edits with it | The depot refuses that write. Accepting it on the hub would let a forged summary reach any document | Delivered |
 
+## Moves by tablets
+
+The model had required only that a *hub's* move holds. Three failures concerned a tablet's: a tie (seed 27011062), a tablet of 0.2.0 (process seed 2053), and a
+report of the process test. So the model got a workload in which any holder makes the only move, while others edit or create the id again. The columns are
+violations in 20,000 histories before, and in 40,000 after; in about a ninth of them the mover is an old tablet.
+
+| Mover | Other writes | Before | After |
+|---|---|---|---|
+| A new node | Edits | 0 | 0 |
+| A new node | Edits, and an outsider's creation | 781 | 0 |
+| An old tablet | Edits | 880 | 1 |
+| An old tablet | Edits, and an outsider's creation | Not run | 0 |
+| An old tablet, back to a former channel | The same | Not run | 1,619 |
+
+The second row was worse than the known tie. The hub overruled the creation with `{a}` at number 1, and the move was `{b}` at 1. No leaf was left in `a`, so routing fell
+back to all live leaves, and *the outsider* read the order.
+
+| Option for the tie | Outcome |
+|---|---|
+| A larger increment for moves | Rejected on paper. Overruling must exceed the number that it overrules, so it exceeds a concurrent move too |
+| Servers promote an accepted move to a third level | Rejected on paper. A stale depot would promote a former holder's, and only 4,096 reassignments would fit |
+| A reserved entry that marks a restatement | Works, for 9 bytes |
+| **Restatements take odd numbers, and yield to a move from their channels** | Chosen. No new entry. A tablet now outranks a server after 128 offline moves, not 256 |
+
+"From their channels" is read from the entries: the mover must know the restated channels as later than the restater knows the mover's.
+
+For old tablets, the first upgraded server now records a move on arrival, instead of deriving it at the first conflict. If the tablet has already pulled a concurrent edit,
+a leaf in a channel that is new to the history is its move. That is safe only if no overruled leaf looks the same, so such a channel gets the counter 1. An earlier
+attempt at those entries had missed three paths (see above). This one reads their absence only from an old tablet, or from a state that was never reassigned.
+
+| Option for a return to a former channel | Why not |
+|---|---|
+| Mark every stale leaf's channel | It changes the state in the common conflict, and an old depot would leave stale leaves unmarked, which would revert a dispatcher's move |
+| Withhold states from an old tablet until it has uploaded | A refused edit would stop its updates |
+| Record the generation of each move | 9 bytes on every reassigned document, for the time of an upgrade |
+
+So that move still loses, and the current crew sees it as a conflict. The one other history left has two depots that sync only with each other, one of which has dropped the document.
+
+The simulation then found four errors in the new rules, which the model lacks the means for or had not drawn:
+
+| Seed, on the commit before its fix | Error |
+|---|---|
+| 60001296 | A move was assigned again with a channel that had lost its leaf, and a depot's union of two creations counted as a move |
+| 61004076, 61007096, 54002535 | The reply to a sketch has only the entries that differ, so an overruled move looked current. A wide document therefore gets no repair |
+| 54002702 | A depot held the second creation first, so its channel was not new there, and stayed unmarked |
+| A process run with an old hub | That hub moved a document on before it had received the record of its first move |
+
+**The report of the process test was the checker's error.** A depot must store its tablet's move until it has uploaded it, and a read in that interval counted as a leak.
+`TestDepotUploadsItsTabletsReassignment` holds the interval open. The check now excuses single revisions, not whole nodes, and so also covers the author of the move.
+Listing the other ways to that message found a real one: a depot attested a roaming tablet's move only with its own key, so a hub that first got the move from the new crew overruled it.
+
+## A removal that a restore undoes
+
+With one hub, a tablet drops a document, returns to a depot that never saw the move, and the hub is restored. That was 3 of 20,000 seeds; [simulation.md](simulation.md#seeds-that-failed-at-a4c33ce)
+lists the options. The tablet now offers the removal to its other upstreams, and a depot asks its own before it repeats the state. The push checkpoint makes that once per
+upstream, and a flag in the depot's refetch request makes it durable. A fleet with two hubs sends nothing, because only removals with a single copy are offered.
+
+A retained state needed the same, and its offer has digest 0 too. A server must therefore request such an offer even if it lacks the document.
+
+Without the offers, 0 of 3,000 default seeds failed, so the action that loses a reassignment now returns the tablets to their depots first, and runs more often with one hub.
+With every seed forced to that workload, 2 of 300 failed without the offers, one of them with base protocol nodes. With them 4 of 2,500 did, all with such nodes, which the checker now excuses.
+
+## Other seeds
+
+| Seed | Cause |
+|---|---|
+| 40018293 | A depot's one-shot session ended with a report that excluded a document, after the continuous one had seen it replicated. Nothing replaced it, so the removal was never confirmed |
+| 52011416 | A depot retained a second creation, and relayed the confirmed removal with only that state's version vector. It never covered a tablet's copy of the first |
+| 53006045 | Former grants accepted a tombstone by omitting its channel, which the tablet now read, so no feed ever told it of the real document |
+| One of the forced seeds | A tablet with full access got no attestation. A restored hub omitted the lost channel from its depot's push, and the former crew received the new crew's tombstone |
+| 3056 at ef67f6e | The checker's error: it required the upload of a depot's state with a claim that the hub must refuse |
+
 ## Planted faults
 
 | Fault | Simulation |
@@ -109,16 +181,17 @@ has finished its feed by then, so the client also requests a state by id when th
 | No removal is repeated | No convergence in 1 of 600 |
 | Servers ignore attestations | No convergence in 6 of 1,200. It was 0 of 600 until an action lost a reassignment on purpose |
 
+At ef67f6e, the first fault gives `unsafe drop` in 42 of 600 seeds, and routing by all live leaves gives `leak` in 35. A server's reassignment with a tablet's number now fails only 1.
+
 `TestModelDetectsPlantedFaults` keeps four such faults in the model.
 
 ## Left
 
-- The code grew by about 1,250 lines. The markers of documents that were never held and the per-epoch rechecks are gone, but a dropped document still leaves a
-  marker for the feed, and the single hub's retention and discards keep their flags.
+- The code grew by about 1,250 lines, and by 250 more for the moves of tablets and the restores. The markers of documents that were never held and the per-epoch rechecks are gone.
+  The eviction marker of a dropped document cannot go: the change feed must report the removal to a reader that resumes weeks later, and the offer after a restore needs it and its one flag.
 - A tombstone whose only channel was mistyped still gets one of its device's. The register does not replace that: without a channel in its history, its author could not use the id again.
 - If an old tablet of the new crew deletes its leaf, and the server has never seen the stale leaf that remains, that looks like a move to the stale leaf's channels.
 - If two hubs are partitioned and one lacks a document, an unrelated creation on that hub wins against the real one that a client brings.
-- If the only hub loses a move after a tablet has dropped the document, and the tablet then stays with a depot that never saw the move, nobody offers it again
-  (about 1 seed in 10,000, which still fails). Only the tablet knows. Asking again would bring reassigned orders back from every depot that is merely stale.
-- If a tablet moves a document while a hub overrules another's re-creation of its id, both take the same number. The former crew keeps it until the conflict is resolved (seed 27011062 at a4c33ce).
+- A depot that holds a refused claim of a foreign id merges it with the real document if a roaming tablet pushes that, and passes the claim to the tablet. The hub then refuses
+  the tablet's state too, until it is discarded (seed 3056 at ef67f6e).
 - A number saturates after 65,535 reassignments on servers. Later ones tie and unite.

@@ -286,14 +286,14 @@ Nine of 40,000 failed. Four are resolved:
 | 27025403, 27034344 | Nothing waited for the timer callback of the tail probes, which outlived the run | They are a task of the session |
 | 27031480 | The checker's error: it required the upload of a depot's own edit of a document outside its grants | It requires the nearest ancestor by another author |
 
-The other five are **not fixed**.
+The other five were not fixed then. [residency.md](residency.md#moves-by-tablets) has the fixes of the first two kinds.
 
 **A lost reassignment never returns a dropped document:** 27003352, 27007636 and 27030779, and 5730 at 7e38ed0. The only hub reassigns a document
 while the depot is unreachable. A tablet fails over to the hub, gets a confirmed removal, drops the document and returns to the depot. The hub then restarts
 from an older disk. Hub and depot agree on the old state, and the tablet's checkpoint of the depot is past it, so the tablet lacks it and reports
 `caught_up`. No edit is lost. The document returns at its next change, or when the tablet syncs with the hub, as a second tablet does in 5730.
 
-The drop invalidates the tablet's checkpoints of its other upstreams for one id, and only the tablet knows that. None of these options was built:
+The drop invalidates the tablet's checkpoints of its other upstreams for one id, and only the tablet knows that. The last of these options was built later:
 
 | Option | Objection |
 |---|---|
@@ -312,13 +312,13 @@ report the refusal. The checker is right that the tablet's grants allow its edit
 
 ## 20,000 seeds on 21fb2f5
 
-Seven of the seeds from 40000001 on fail to converge. None is traced. The 300 small-disk seeds from 41000001 on pass.
+Seven of the seeds from 40000001 on fail to converge. The 300 small-disk seeds from 41000001 on pass.
 
 | Seeds | Symptom |
 |---|---|
-| 40010771, 40012324, 40017285 | A tablet lacks a document that the hub has |
+| 40010771, 40012324, 40017285 | A tablet lacks a document that the hub has: [the lost reassignment](residency.md#a-removal-that-a-restore-undoes) |
 | 40005268, 40012574, 40016161 | A node still reports pending or refused edits |
-| 40018293 | A tablet keeps hidden leaves |
+| 40018293 | A tablet keeps hidden leaves: [a stale report](residency.md#other-seeds) |
 
 Small-disk seed 33 found that storing an attestation below the disk reserve ended every session of a full tablet, which then never dropped anything. Attestations now use the reserve.
 
