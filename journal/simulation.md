@@ -346,3 +346,17 @@ Two later seeds concerned attestations.
 |---|---|---|
 | 53014910 at 82ec419 | The hub read the assignment number again to sign it, and signed 0 because the document had changed. Its new holder got no second attestation, and was refused for good after the hub had lost its disk | The transfer carries the number, and the second read is gone |
 | 54016767 at 5eb67af | The checker's error, as in 27034137: without attestation keys, a hub must refuse a reassignment that it has lost, and the tablet reports that | The model expects that refusal, only in such a fleet and only if the tablet holds a later server's assignment than the hub |
+
+## Runs after those fixes
+
+Each row used new seeds. A dash is a kind that was not run.
+
+| Commit | Default | Small disks | Authentication | Unreliable | Failures |
+|---|---|---|---|---|---|
+| 0193d86 | 2 of 20,000 | 0 of 300 | 0 of 500 | 0 of 100 | A tablet lacks or keeps a reassigned document |
+| 82ec419 | 3 of 20,000 | 0 of 300 | 0 of 500 | 0 of 200 | The same, and 53014910 |
+| 5eb67af | 3 of 20,000 | 1 of 300 | 0 of 500 | 0 of 200 | A wrong removal (54002535), a leak (54002702), 54016767, and [flushed logs on a full disk](full-tablet.md#traps) |
+| fbfb32e | 2 of 20,000 | - | - | - | A body reaches a former holder (55015003); a restored hub refuses a depot's reassigned document in a mixed fleet (55019164) |
+| 13cabca | - | 0 of 300 | - | - | |
+
+No run had a wrong status. Every failure of a default seed concerned [where a document lives](residency.md).
