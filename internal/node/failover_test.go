@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/test/require"
 	"github.com/portmere/coppice/test/simulation/simnet"
 )
@@ -26,5 +27,16 @@ func TestCatchUpAfterASilentHubRunsAtFullSpeed(t *testing.T) {
 		// It takes 1.9 s, and 3.2 s in a resumed session.
 		n.requireWithin(2500*time.Millisecond, "the pull from hub-b", tablet.watchDocument("other-999"))
 		require.NoError(t, <-syncError)
+	})
+}
+
+func TestSilentHubOnACellularLinkIsReplacedInSevenRoundTrips(t *testing.T) {
+	options := simnet.Options{BytesPerSecond: 1 << 20, Budget: simnet.Budget{MinimumBytes: 1 << 30, MaximumBytes: 1 << 30}}
+	runNetworkTest(t, 300*time.Millisecond, options, func(t *testing.T, n *tabletNetwork) {
+		n.hubA.writeIncompressible("order-", 1000)
+		tablet := n.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub-a", "hub-b"), Channels: []string{"crew"}})
+		n.measureUntil(tablet.watchDocument("order-0"))
+		n.network.Block("hub-a", "tablet")
+		n.requireWithin(7*n.roundTrip, "the request to hub-b", func() bool { return n.upgradeCount.Load() == 2 })
 	})
 }

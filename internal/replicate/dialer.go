@@ -29,6 +29,8 @@ const (
 type dialPolicy struct {
 	// The next server is dialled after minHedgeDelay, and after two round trips without the first packet or four without the rest.
 	minHedgeDelay time.Duration
+	// overlaps dials the next server already after half a round trip. If both work, the first answer cancels that dial after one packet.
+	overlaps bool
 	// redials allows a second connection to one server, on a link that has just broken a connection.
 	redials bool
 }
@@ -37,7 +39,7 @@ var (
 	// The delay of a first dial exceeds the round trip of a cellular link, which is not measured yet.
 	firstDial  = dialPolicy{minHedgeDelay: 400 * time.Millisecond}
 	repeatDial = dialPolicy{minHedgeDelay: firstDial.minHedgeDelay, redials: true}
-	probeDial  = dialPolicy{minHedgeDelay: 100 * time.Millisecond, redials: true}
+	probeDial  = dialPolicy{minHedgeDelay: 100 * time.Millisecond, overlaps: true, redials: true}
 )
 
 // A dialer connects to the first of several servers that answers. It sends no request, so a server
@@ -83,7 +85,7 @@ type race struct {
 	// attempts lists the dials in progress, oldest first.
 	attempts   []*dialAttempt
 	hedgeDelay time.Duration
-	redials    bool
+	policy     dialPolicy
 	answers    chan *dialAttempt
 	outcomes   chan dialOutcome
 	running    sync.WaitGroup
@@ -107,7 +109,7 @@ func (a *dialAttempt) getStepTime() time.Time { return cmp.Or(a.answerTime, a.st
 // yields nothing once ctx has ended. A signal of wakeups abandons the dials that are overdue.
 func (d *dialer) iterateResults(ctx context.Context, candidates []int, policy dialPolicy, wakeups Wakeups) iter.Seq[dialResult] {
 	return func(yield func(dialResult) bool) {
-		r := &race{dialer: d, redials: policy.redials, hedgeDelay: max(policy.minHedgeDelay, 2*d.roundTrip), answers: make(chan *dialAttempt), outcomes: make(chan dialOutcome)}
+		r := &race{dialer: d, policy: policy, hedgeDelay: max(policy.minHedgeDelay, 2*d.roundTrip), answers: make(chan *dialAttempt), outcomes: make(chan dialOutcome)}
 		defer r.running.Wait()
 		defer r.cancelAttempts(func(*dialAttempt) bool { return true })
 		for _, index := range candidates {
@@ -159,9 +161,11 @@ func (r *race) waitForResult(ctx context.Context, wakeups Wakeups) (result dialR
 // selectNextAttempt returns the server to dial next and when, or -1.
 func (r *race) selectNextAttempt() (serverIndex int, startTime time.Time) {
 	for _, attempt := range r.attempts {
-		if due := attempt.getStepTime().Add(r.hedgeDelay); due.After(startTime) {
-			startTime = due
+		delay := r.hedgeDelay
+		if r.policy.overlaps && attempt.answerTime.IsZero() {
+			delay = max(r.policy.minHedgeDelay, r.roundTrip/2)
 		}
+		startTime = selectLater(startTime, attempt.getStepTime().Add(delay))
 	}
 	for _, index := range r.candidates {
 		if !slices.ContainsFunc(r.attempts, func(attempt *dialAttempt) bool { return attempt.serverIndex == index }) {
@@ -170,7 +174,7 @@ func (r *race) selectNextAttempt() (serverIndex int, startTime time.Time) {
 	}
 	// A connection may break silently during its handshake, so one server that has answered is dialled twice.
 	for _, attempt := range r.attempts {
-		if r.redials && len(r.attempts) == len(r.candidates) && !attempt.answerTime.IsZero() {
+		if r.policy.redials && len(r.attempts) == len(r.candidates) && !attempt.answerTime.IsZero() {
 			return attempt.serverIndex, startTime.Add(setUpDelay)
 		}
 	}
