@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/replicate/transport"
@@ -66,6 +67,8 @@ type member struct {
 	name  string
 	role  node.Role
 	disk  *vfs.MemFS
+	// objects, if not nil, stores attachments from the next start.
+	objects blob.ObjectClient
 	// syncDelay is the duration of each fsync, from the next start.
 	syncDelay time.Duration
 }
@@ -186,7 +189,7 @@ func (f *fleet) addTablet(name, channel string, upstreams ...string) *member {
 func (m *member) start(links ...node.Link) {
 	m.fleet.t.Helper()
 	n, err := node.Open(node.Options{
-		Store: store.Options{Directory: "data", FS: delaySyncs(m.disk, m.syncDelay)}, Name: m.name, Role: m.role, Links: links,
+		Store: store.Options{Directory: "data", FS: delaySyncs(m.disk, m.syncDelay), Objects: m.objects}, Name: m.name, Role: m.role, Links: links,
 		Transport: &http.Transport{DialTLSContext: m.fleet.dialAttachmentServer, DisableKeepAlives: true},
 		Connect:   m.fleet.connect, Tuning: m.fleet.tuning, AttestationKeys: m.fleet.attestationKeys[m.name],
 	})

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
@@ -163,8 +164,9 @@ func (p *process) watchEvictions(random *rand.Rand) {
 		f.withLock(func() { mayHaveReturned = p.mayHaveDropped(d) && f.configuration.HubCount == 1 })
 		for _, key := range evicted {
 			f.countEvent("checked eviction")
-			if holders := p.listFullReplicas(d, model.Frontier{key.leaf}); len(holders) < 2 && !mayHaveReturned {
-				p.reportFailure("%s: premature eviction: an attachment of %v is gone, and only %v hold that leaf", d.ID, key.leaf, holders)
+			holders := slices.DeleteFunc(p.listFullReplicas(d, model.Frontier{key.leaf}), func(name string) bool { return f.findReplica(name).role != node.RoleHub })
+			if len(holders) < 2 && !mayHaveReturned {
+				p.reportFailure("%s: premature eviction: an attachment of %v is gone, and only the hubs %v hold that leaf", d.ID, key.leaf, holders)
 			}
 		}
 		if wasPresent = isPresent; !p.sleep(evictionPollInterval) {
