@@ -25,11 +25,7 @@ func (h *Handle) mayReferToBlob(r *reader, sha [32]byte) (bool, error) {
 	if h.access.ReadAll {
 		return true, nil
 	}
-	x, holder := &h.database.blobIndex, leaseHolder{leaseDownload, h.getNamespace()}
-	x.mutex.Lock()
-	hasSent := x.leases.containsLease(sha, func(key leaseKey, l lease) bool { return key.leaseHolder == holder && l.isVerified })
-	x.mutex.Unlock()
-	if hasSent {
+	if h.hasSentBlob(sha) {
 		return true, nil
 	}
 	ids, err := r.listReferences(sha, maxSearchedReferences)
@@ -39,6 +35,13 @@ func (h *Handle) mayReferToBlob(r *reader, sha [32]byte) (bool, error) {
 		}
 	}
 	return false, err
+}
+
+func (h *Handle) hasSentBlob(sha [32]byte) bool {
+	x, holder := &h.database.blobIndex, leaseHolder{leaseDownload, h.getNamespace()}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.leases.containsLease(sha, func(key leaseKey, l lease) bool { return key.leaseHolder == holder && l.isVerified })
 }
 
 // pinMergedBlobs is pinOwnBlobs for the attachments of a leaf that a peer sent. A former reader may refer to what
@@ -53,6 +56,7 @@ func (a *leafAdmitter) pinMergedBlobs(attachments []revtree.Attachment) (err err
 		}
 		if !isAllowed && hasBeenReadable && err == nil {
 			isAllowed, err = r.isRetainedFor(sha, c.id)
+			isAllowed = isAllowed || h.database.newRelayHandle(c.id).hasSentBlob(sha)
 		}
 		if err != nil {
 			return err

@@ -179,7 +179,13 @@ func (h *Handle) DownloadForClient(ctx context.Context, id string, attachment re
 	}); err != nil {
 		return err
 	}
-	return h.downloadFromSource(ctx, id, attachment)
+	return h.database.newRelayHandle(id).downloadFromSource(ctx, id, attachment)
+}
+
+// newRelayHandle returns a handle whose completed download proves that id has or had the content, and nothing
+// about another document. It has no grants, so it asks an upstream even if the file is here.
+func (d *Database) newRelayHandle(id string) *Handle {
+	return d.WithAccess(Access{Name: "\x00relayed " + id})
 }
 
 func (h *Handle) hasBeenReadable(pointer *layout.Header) bool {
@@ -212,9 +218,8 @@ func (h *Handle) ServeOnDemand(ctx context.Context, id string, attachment revtre
 	if !errors.Is(err, ErrNotFound) || !mayForward || !h.CanDownloadForClient() {
 		return content, err
 	}
-	// This node's state of id is older or newer than the client's. The client may relay the answer as proof that id has
-	// the content, so a handle without grants downloads it, even if another document has the file.
-	downloader := d.WithAccess(Access{Name: "\x00forwarded " + id})
+	// This node's state of id is older or newer than the client's, which may relay the answer as proof.
+	downloader := d.newRelayHandle(id)
 	if err := downloader.downloadFromSource(ctx, id, attachment); err != nil {
 		return nil, err
 	}
