@@ -157,8 +157,10 @@ func (r *pageReceiver) expandEntries(ctx context.Context, entries []delta.Entry,
 		return nil, nil
 	}
 	minPartLength := 64
-	if slices.ContainsFunc(entries, func(entry delta.Entry) bool { return entry.ID == "" }) {
-		minPartLength = len(entries) // Each part would need the index of references.
+	// Each part would need the index of references, and entries that need no record are only copied.
+	if slices.ContainsFunc(entries, func(entry delta.Entry) bool { return entry.ID == "" }) ||
+		!slices.ContainsFunc(entries, func(entry delta.Entry) bool { return entry.NeedsLocal() }) {
+		minPartLength = len(entries)
 	}
 	expanded, err := scheduleParts(ctx, r.session, entries, minPartLength, func(entries []delta.Entry) ([]store.Incoming, error) {
 		return r.options.Handle.ExpandDeltas(entries, c.omitsPaths)

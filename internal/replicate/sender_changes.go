@@ -147,7 +147,7 @@ func (p *pagePusher) planBatches(page *outgoingPage) (batches []*changesBuilder)
 	batchLength, batchCount := end, 1
 	if p.meanEntryBytes*end > batchBytes && p.hasFastLink(batchBytes) && !page.isResent {
 		batchLength = max(1, batchBytes/p.meanEntryBytes)
-		batchCount = min((end+batchLength-1)/batchLength, max(2, p.computePartLimit()))
+		batchCount = min((end+batchLength-1)/batchLength, p.computeBatchLimit())
 		// A batch that reaches its limit wastes the later ones, so the limit allows for larger entries.
 		batchBytes += batchBytes / 2
 	}
@@ -173,6 +173,15 @@ func (p *pagePusher) computePageBatchBytes(page *outgoingPage) int {
 	default:
 		return maxBytes
 	}
+}
+
+// computeBatchLimit gives a server long pages, because each costs it an fsync during which it starts no merge.
+func (p *pagePusher) computeBatchLimit() int {
+	const minBatchLimit, serverBatchLimit = 2, 8
+	if p.peer.Role != tabletRole {
+		return serverBatchLimit
+	}
+	return max(minBatchLimit, p.computePartLimit())
 }
 
 // hasFastLink tells that several batches of batchBytes would hardly delay the replies that wait for them.

@@ -169,7 +169,7 @@ func (m *Manager) transferNatively(ctx context.Context, handle *store.Handle, ot
 // dialLocal connects to a database of this node. The caller holds a task, and the session ends
 // when the caller closes the connection.
 func (m *Manager) dialLocal(database *store.Database) net.Conn {
-	client, server := net.Pipe()
+	client, server := newBufferedPipe()
 	options := m.options.BuildSessionOptions(database.WithAccess(store.FullAccess))
 	options.Uncompressed = true
 	// The client side reports every failure.
