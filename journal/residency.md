@@ -170,7 +170,7 @@ With every seed forced to that workload, 2 of 300 failed without the offers, one
 | 52011416 | A depot retained a second creation, and relayed the confirmed removal with only that state's version vector. It never covered a tablet's copy of the first |
 | 53006045 | Former grants accepted a tombstone by omitting its channel, which the tablet now read, so no feed ever told it of the real document |
 | One of the forced seeds | A tablet with full access got no attestation. A restored hub omitted the lost channel from its depot's push, and the former crew received the new crew's tombstone |
-| 3056 at ef67f6e | The checker's error: it required the upload of a depot's state with a claim that the hub must refuse |
+| 3056 at ef67f6e | The checker's error: it required the upload of a depot's state with a claim that the hub must refuse. But the depot had also merged a roaming tablet's real document with that claim, and so blocked the tablet's edits. It now refuses that push |
 
 ## Planted faults
 
@@ -192,6 +192,4 @@ At ef67f6e, the first fault gives `unsafe drop` in 42 of 600 seeds, and routing 
 - A tombstone whose only channel was mistyped still gets one of its device's. The register does not replace that: without a channel in its history, its author could not use the id again.
 - If an old tablet of the new crew deletes its leaf, and the server has never seen the stale leaf that remains, that looks like a move to the stale leaf's channels.
 - If two hubs are partitioned and one lacks a document, an unrelated creation on that hub wins against the real one that a client brings.
-- A depot that holds a refused claim of a foreign id merges it with the real document if a roaming tablet pushes that, and passes the claim to the tablet. The hub then refuses
-  the tablet's state too, until it is discarded (seed 3056 at ef67f6e).
 - A number saturates after 65,535 reassignments on servers. Later ones tie and unite.

@@ -70,8 +70,25 @@ func (c *change) computeForwardedFlag(subscription layout.ChannelSet) uint64 {
 	return 0
 }
 
+// checkForwardedState refuses a roaming client's document if this node holds another creation of its id. The hub may
+// refuse that creation, and would then refuse every state that has merged it, the client's included.
+func (h *Handle) checkForwardedState(c *change, transfer *revtree.Transfer, batch *MergeBatch) error {
+	if batch.FromUpstream || c.state.LeafCount() == 0 || h.read.MeetsHistory(c.previous.Channels) {
+		return nil
+	}
+	subscription := *h.database.subscription.Load()
+	isHeld := func(channel string) bool { return subscription.Contains([]byte(channel)) }
+	if subscription.MeetsHistory(c.previous.Channels) && !slices.ContainsFunc(transfer.ChannelHistory(), isHeld) && !c.state.IsRelated(transfer) {
+		return fmt.Errorf("%w: this node holds another document %q", ErrForbidden, c.id)
+	}
+	return nil
+}
+
 // beginMerge returns an error that wraps ErrForbidden if transfer cannot be routed yet.
 func (h *Handle) beginMerge(c *change, transfer *revtree.Transfer, batch *MergeBatch) (residency.Merge, error) {
+	if err := h.checkForwardedState(c, transfer, batch); err != nil {
+		return residency.Merge{}, err
+	}
 	sender := residency.SenderForeignDevice
 	switch {
 	case batch.FromUpstream && h.database.isDownstream():

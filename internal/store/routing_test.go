@@ -175,3 +175,17 @@ func TestPartialRegisterDoesNotOutrankARestatement(t *testing.T) {
 	copyDocument(t, first.Handle, second.Handle, "a", true)
 	second.requireCurrentChannels("a", "crew")
 }
+
+func TestDepotDoesNotMergeARoamingDocumentWithAClaimOfItsID(t *testing.T) {
+	depot, tablet := newServerFixture(t, ProfileDepot), newFixture(t)
+	require.NoError(t, depot.db.SetSubscription([]string{"site"}))
+	claim := depot.put("a", "claim", "site")
+	tablet.put("a", "real", "crew")
+	attestation := Attestation{Signer: FullAccess, History: []string{"crew"}}
+	roaming := depot.db.WithAccess(buildCrewAccess("crew")).WithAttestations(func(string) []Attestation { return []Attestation{attestation} })
+	require.ErrorIs(t, copyDocument(t, tablet.Handle, roaming, "a", false).Err, ErrForbidden)
+	requireEqual(t, "leaves", depot.getLeaves("a"), []revtree.RevisionID{claim})
+
+	require.NoError(t, depot.db.Discard("a", scanAll(t, depot.Handle, "")[0].Digest))
+	require.NoError(t, copyDocument(t, tablet.Handle, roaming, "a", false).Err)
+}
