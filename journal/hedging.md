@@ -24,7 +24,7 @@ Only the last was built; the others were rejected on the grounds given.
 the later dials that have none. The first to complete its handshakes gets the only request, so the worst cost to a busy hub is one TLS handshake.
 
 **During the session, make before break.** When a byte is overdue, the client dials beside the session, and replaces it only if the handshakes complete while it is still silent.
-The probe waits in the same queues as the data, so a slow link slows both. A wrong suspicion costs a few packets. The own server has a head start of two round trips or 100 ms.
+The probe waits in the same queues as the data, so a slow link slows both. A wrong suspicion costs a few packets. The own server has a head start of half a round trip or 100 ms ([two at first](catch-up-tails.md)).
 
 **The server must be audible.** A client cannot call 500 ms of silence overdue if a busy hub may be silent for a second. Pings were rejected, because a server's reader may be blocked behind its
 receiver. Under `CapabilityHeartbeats` a timer writes after 250 ms of silence in a catch-up, and within 500 ms of an unanswered frame. The interval doubles to 1 s

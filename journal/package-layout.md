@@ -23,6 +23,21 @@ proposed set of files, and exported and qualified the names that cross in the ot
 The split of `store` added 380 lines: imports, comments on exported names, and an iterator that hides Pebble's. It removes
 no logic. What it buys is enforced by `depguard`, and planted imports confirmed the rules for Pebble and `kv`.
 
+## The large types
+
+A first attempt left the receiver, the sender, `exchange` and `Database` whole, because every method seemed to use every field. Assigning each field and method
+to a part by a table, and listing the references between parts, showed few cycles. The receiver's went away with a flag on a removed download, one callback, and arguments in three calls.
+
+| Type | Parts | Lines added |
+|---|---|---|
+| Receiver and sender (dd78500) | 21 types below two event loops. Each names its dependencies as fields, and they form no cycle | 313 |
+| `exchange` (9602e01) | Parameters, body, memory reservation and renderer, and nine handler types. It keeps 21 of 147 methods | 68 |
+| `Database` (3cf30b5) | Key access, settings and metadata, which see no documents; staging, fingerprints, codebooks, compaction and writer ids | 68 |
+| Four binary decoders (5881104) | `binread` | -30 |
+
+The parts of a session still embed it, for its options and its connection. Passing those one by one would lengthen most lines and hide nothing.
+Splitting adds declarations and removes no logic. `deadcode` and `duplicates` then found almost nothing, so only deleting a mechanism shrinks this code.
+
 ## A scan waits only for its own channels
 
 A scan must not return before every change of its channels in its snapshot is durable, because such a change has already
@@ -53,7 +68,9 @@ Handing each commit's entries to subscribers pays only together with a fan-out t
 | Proposal | Why not |
 |---|---|
 | `store/attachments` | 179 references to 60 names point back into `store`: the blob index changes inside a document's commit, and reads documents to rebuild itself. The interface would be most of `Database`, `transaction` and `reader` |
-| `store/staging` | 90 references to 25 names, for 340 lines. Staged bodies are deleted in the batch of the merge that uses them |
-| Several types for `exchange` | It already embeds `response` and `pathParameters`. Most of its methods are route handlers, which share no state |
-| One binary decoder | The four decoders share about 15 lines each. They differ in their error, and one also encodes. A common package would be as long as what it replaced, and `revtree` imports no other package of the module |
+| A package for staging | 90 references to 25 names, for 340 lines. Staged bodies are deleted in the batch of the merge that uses them. It became a type instead |
+| `protocol` on `binread` | One description of a message both encodes and decodes, over two buffers |
+| Resumed mode | It is now a set of sizes for the one path. Without it a connection of 32 KB makes no progress ([resumable sync](resumable-sync.md)) |
+| Offline edits sent ahead | They travel as pushed pages, and save two round trips ([pushed pages](pushed-pages.md)). Only the receiver keeps the older form, which earlier tablets send |
+| `mallopt` on tablets | It is a documented setting of the allocator, and saves 25 MiB after large documents ([tablet memory](tablet-memory.md)) |
 | A typed cause in the stored and sent form of a deferral | Peers of 0.1.0 and 0.2.0 send only text, so the text must be read anyway. One function now decodes it, and the control flow uses its result |

@@ -66,6 +66,16 @@ were examined, one depended on the seeds before it in its process, and one logge
 from run to run. Neither cause was traced further. Adding a `fmt.Printf` to the product does not change a run;
 adding a lock or a `select` does.
 
+Later only 134 of 150 seeds repeated. Logging every draw and every scheduling decision showed one extra draw, for a timer. A `select` adds its timers to the heap in the order
+of their channels' addresses, and each addition may remove a stopped timer that the next would have reused. The guess that a map of watchers was the cause was wrong.
+
+| Change, each added to the one before | Seeds with an identical trace |
+|---|---|
+| Watchers in a list (not kept) | 133 of 150 |
+| Instead, seeded `crypto/rand` for every variant | 134 of 150 |
+| A timer draws its order when it is set | 142 and 144 of 150 |
+| No draw when one goroutine is runnable, as the bubble's root is for a stopped timer (e88d535) | 500 of 500 |
+
 ## Cost
 
 A seed takes 78 ms of processor time on average. Seeds 1 to 100,000 at eedf5d4, with wide documents, fingerprints and

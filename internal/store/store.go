@@ -6,11 +6,12 @@
 //
 // Locks are taken in this order:
 //
-//  1. compactor.semaphore, Store.collectionSemaphore, Store.blobCollection.
-//  2. Store.catalogSemaphore, settingsStore.settingsSemaphore.
+//  1. compactor.semaphore, Store.collectionSemaphore, Store.objectCollectionSemaphore, Store.blobCollection.
+//  2. Store.catalogSemaphore, settingsStore.settingsSemaphore, Store.pathLocks, stagedIndex.loadMutex.
 //  3. The locks of documents or of blobs. A lockTable sorts the keys of one call. Then queryIndexes.lock.
 //  4. The commit lock of kv.Engine.Apply, under which kv.Commit.Prepare runs.
-//  5. The mutexes of the caches, the markers, the blob index, the staged index, the writer ids and the watchers.
+//  5. The mutexes of the caches, the markers, the blob index, the staged index, the writer ids and the watchers,
+//     and the semaphore of the damage alarm.
 //
 // An engine is replaced under catalogSemaphore once its references are released, so a holder of a
 // reference that waits for the semaphore also selects on Engine.Closing.
