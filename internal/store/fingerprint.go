@@ -74,7 +74,11 @@ func (c *change) addFingerprint(generation, fingerprint uint64) {
 	if c.pruned.state != c.state {
 		c.pruned = prunedRevisions{state: c.state}
 	}
-	c.pruned.entries = append(c.pruned.entries, prunedRevision{generation / blockGenerations, fingerprint})
+	// Each tombstone of a large resolution reports the same trunk.
+	entry := prunedRevision{generation / blockGenerations, fingerprint}
+	if len(c.pruned.entries) < maxPageFingerprints || !c.pruned.contains(entry) {
+		c.pruned.entries = append(c.pruned.entries, entry)
+	}
 }
 
 // readFingerprintPage returns the encoded fingerprints of the page key, valid until the next readValue.
