@@ -1,5 +1,7 @@
 # Storage settings of a tablet
 
+[write-path.md](write-path.md) has the settings of 0.3.0.
+
 ## Problem
 
 The design estimated only the hub's cost. In the first storm the hubs were 21% busy, and each tablet spent 450-550 ms of CPU on a catch-up of about 1,000 documents. Its profile: 38% flushes and compactions, 26% block reads (a 16 KiB block decompressed for each 2 KB document, twice: once for the basis, once for the merge).

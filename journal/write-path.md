@@ -8,8 +8,6 @@ peaked at 59 MiB. PUT ran at 0.8 times the rate of 0.1.0, a document took 1,217 
 Storm figures are from `bench storm -scenario checkpoint+uniform -loopback -hub-cores 0 -site-directory /dev/shm` with 30 or 40 tablets and cgo, on an otherwise
 idle 32-vCPU EPYC VM. The variants of one table ran at once, on 4 or 8 cores each; ranges are three runs. Its speed drifts by 20%, so compare within a table.
 
-RESULTS
-
 ## A tablet's roofline
 
 Milliseconds per catch-up of 1,060 documents, from the profiles of 50 and 100 tablets on a busy machine. The floors are estimates for this design.
@@ -47,6 +45,8 @@ The first row's executable was a copy, which maps 3 to 5 MiB less than one that 
 - **The small cache broke larger stores,** which only a run with other documents showed. With 100,000 of 250 B, a catch-up took 1.0 s of CPU instead of 0.3, and a listing 3.5 s instead of 0.2: a table's filter exceeded a shard of the cache. Only level 0 now has filters, and both are as before, also with 300,000.
 - **The smaller heap costs 6-10% of the CPU and the latency,** and saves 3 MiB at the peak. It was chosen because the first sync then meets the limit.
 
+With 300 real files per crew (ethereum-lists/chains) there is no gain: 69 ms before and 77 after, in one run on a busy machine. Fixed costs dominate there.
+
 Peak RSS in MiB with 3,000 documents; idle in parentheses. With cgo the executable was just linked, and is 28.7 MiB of each figure.
 
 | | First sync | Sixth catch-up |
@@ -76,11 +76,12 @@ After a restart, Pebble's memtables begin at 256 KiB and double. A large first c
 
 | Change | Measured by | Before | After |
 |---|---|---|---|
-| Canonicalize a compact body by permuting its members (6284bd2) | Share of the handler in the profile of `_bulk_docs`; µs per id in a microbenchmark | 29% | 6 µs, against 18 in that profile |
+| Canonicalize a compact body by permuting its members (6284bd2) | µs per id: in the profile of `_bulk_docs`, then in a microbenchmark | 18 | 6 |
 | | Share of a hub's expanding and merging | 11% | 3% |
 | No branch on an unused slot of the diff's table (af1c26e) | Stamping 900 orders; the same for `rewrite`, ms | 7.6-8.9; 14-20 | 6.0-6.3; 11-12 |
 | One copy of a record less, and buffers that grow in fewer steps (4772f1c, 7b334d7) | Not measured alone | | |
 | No lookup for a self-contained entry (6be6913) | Not measured alone; it was 0.8 s per 100,000 replicated documents | | |
+| Record a pruned revision once, not for each tombstone (f9173ae) | Resolving 2,000 branches below the pruned trunk, median of 25, ms; 0.1.0 took 71 | 106 | 76 |
 | Each dense segment goes to the receiver at once | p50, ms | 97-103 | 95-105 |
 
 [removed-optimizations.md](removed-optimizations.md) had replaced an own canonical form with `jsontext`, at 14% of `_bulk_docs`. The new one is smaller in scope:
