@@ -28,3 +28,14 @@ Each variant is d3e9d77 with one removal. `bench storm -tablets 200 -hub-cores 2
 - `jsontext` for both parsing and hashing validates each body three times. A quarter of `_bulk_docs` is more than the HTTP API may lose, so only the larger and riskier half went: 158 lines that sorted members by UTF-16 code units. The ids of d3e9d77 for unusual input are now fixed by a test, since they depend on a library. The library moves each object once per level, so a 7 MB body nested 255 deep takes 296 ms instead of 4.5.
 
 The monitor thread is a real loss, and no design change recovers it: the runtime polls through each burst of work, so it costs most on a hub that is partly idle.
+
+## After pushed pages
+
+Three optimizations of offered pages were removed, because a returning tablet no longer gets or sends such pages. They still served earlier versions, and a push without a checkpoint.
+The gains are those measured [when they were added](session-overhead.md); the removal was not timed.
+
+| Removed | What it had gained |
+|---|---|
+| The offer index, which compared a large page against a copy of its channel's feed (e8d3baf) | 10% of hub CPU in an ad hoc push without a checkpoint |
+| A short first page of offers (d8114aa) | 5% of the `wan` p99, now only for tablets of earlier versions |
+| No lookup of offers while the database is empty | Not recorded. An empty database now gets pushed pages |

@@ -22,7 +22,6 @@ const (
 type receiver struct {
 	*session
 	checkpoint   *checkpointer
-	comparer     *offerComparer
 	merges       *mergePipeline
 	retries      *retryQueue
 	acknowledger *acknowledger
@@ -39,18 +38,18 @@ type receiver struct {
 
 // newReceiver must precede the start of the session's goroutines.
 func newReceiver(s *session) *receiver {
-	r := &receiver{session: s, checkpoint: &checkpointer{session: s}, comparer: &offerComparer{session: s}}
+	r := &receiver{session: s, checkpoint: &checkpointer{session: s}}
 	staging, removals := &stagingArea{session: s, checkpoint: r.checkpoint}, &removalRepeater{session: s}
 	r.merges = &mergePipeline{session: s, onMerged: r.recordMerge}
 	r.retries = &retryQueue{session: s, checkpoint: r.checkpoint}
 	r.acknowledger = &acknowledger{session: s, checkpoint: r.checkpoint}
 	r.fetches = &fetchQueue{session: s, checkpoint: r.checkpoint, staging: staging}
 	r.downloads = &downloadManager{
-		session: s, checkpoint: r.checkpoint, comparer: r.comparer, merges: r.merges, retries: r.retries, removals: removals, staging: staging, fetches: r.fetches,
+		session: s, checkpoint: r.checkpoint, merges: r.merges, retries: r.retries, removals: removals, staging: staging, fetches: r.fetches,
 	}
-	r.requests = &requestQueue{session: s, checkpoint: r.checkpoint, comparer: r.comparer, merges: r.merges, retries: r.retries, downloads: r.downloads}
+	r.requests = &requestQueue{session: s, checkpoint: r.checkpoint, merges: r.merges, retries: r.retries, downloads: r.downloads}
 	r.pages = &pageReceiver{
-		session: s, checkpoint: r.checkpoint, comparer: r.comparer, merges: r.merges, retries: r.retries, acknowledger: r.acknowledger, requests: r.requests,
+		session: s, checkpoint: r.checkpoint, merges: r.merges, retries: r.retries, acknowledger: r.acknowledger, requests: r.requests,
 	}
 	r.replies = &replyHandler{session: s, checkpoint: r.checkpoint, merges: r.merges, retries: r.retries, removals: removals, downloads: r.downloads, requests: r.requests, pages: r.pages}
 	s.options.Handle = s.options.Handle.WithAttestations(r.downloads.findAttestations)
@@ -147,7 +146,6 @@ func (r *receiver) startFeed(ctx context.Context, message *protocol.Subscribe) (
 		}
 	}
 	if r.hasHint || !hasPosition(r.checkpoint.cursors) {
-		r.comparer.requestsAll = r.database.DurableSequence() == 0
 		r.checkpoint.recordsDigests = r.isClient && r.local.Sends && !r.local.Peer && r.local.DocumentCount > 0
 		if r.checkpoint.recordsDigests {
 			r.peerDigests = make(map[string]uint64)

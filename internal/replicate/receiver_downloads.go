@@ -24,7 +24,6 @@ const (
 type downloadManager struct {
 	*session
 	checkpoint *checkpointer
-	comparer   *offerComparer
 	merges     *mergePipeline
 	retries    *retryQueue
 	removals   *removalRepeater
@@ -181,7 +180,7 @@ func (m *downloadManager) restoreDownload(ctx context.Context, id string) (bool,
 		return false, nil
 	}
 	if len(request.content) == 0 {
-		comparisons, err := m.comparer.compareOffers(ctx, []store.Offer{{ID: id}})
+		comparisons, err := m.compareOffers(ctx, []store.Offer{{ID: id}})
 		if err != nil {
 			return false, err
 		}

@@ -28,7 +28,6 @@ var errLongID = fmt.Errorf("%w: a document ID exceeds the limit of %d bytes", pr
 type pageReceiver struct {
 	*session
 	checkpoint   *checkpointer
-	comparer     *offerComparer
 	merges       *mergePipeline
 	retries      *retryQueue
 	acknowledger *acknowledger
@@ -125,11 +124,11 @@ func (r *pageReceiver) handleChanges(ctx context.Context, m *protocol.Changes) e
 			return err
 		}
 	}
-	c.followsFeedEnd, r.comparer.requestsAll = m.Complete, false
+	c.followsFeedEnd = m.Complete
 	if segment.deferredIDs, err = r.resolveRemovals(ctx, m.RemovalHashes); err != nil {
 		return err
 	}
-	items, err := r.requests.selectRequestItems(ctx, m.Offers, r.comparer.compareOffers)
+	items, err := r.requests.selectRequestItems(ctx, m.Offers)
 	if err != nil {
 		return err
 	}
@@ -281,14 +280,11 @@ func (r *pageReceiver) handleOffers(ctx context.Context, page *protocol.Offers) 
 	r.checkpoint.hasNewContent = r.checkpoint.hasNewContent || len(page.Offers) > 0
 	r.unofferedCount = min(page.RemainingCount, math.MaxInt32)
 	r.hasTotal = r.hasTotal || page.Complete || page.RemainingCount > 0 || !r.canResume() || r.local.Peer
-	items, err := r.requests.selectRequestItems(ctx, page.Offers, r.comparer.comparePage)
+	items, err := r.requests.selectRequestItems(ctx, page.Offers)
 	if err != nil {
 		return err
 	}
 	page.Offers = nil
-	if page.Complete {
-		r.comparer.requestsAll, r.comparer.offerIndex = false, nil
-	}
 	r.requests.queueRequests(pendingRequest{page: page}, items)
 	r.raisePullStage(conflictsMerged)
 	return nil

@@ -20,7 +20,6 @@ const maxInlineHaveSetBytes = 1536
 type requestQueue struct {
 	*session
 	checkpoint *checkpointer
-	comparer   *offerComparer
 	merges     *mergePipeline
 	retries    *retryQueue
 	downloads  *downloadManager
@@ -158,8 +157,14 @@ func (q *requestQueue) recordMergedItems(request *pendingRequest) {
 	}
 }
 
+// compareOffers looks up the local states of offers.
+func (s *session) compareOffers(ctx context.Context, offers []store.Offer) ([]store.OfferComparison, error) {
+	const minPartOffers = 128
+	return scheduleParts(ctx, s, offers, minPartOffers, s.options.Handle.CompareOffers)
+}
+
 // selectRequestItems returns an item for each of offers that this node does not hold.
-func (q *requestQueue) selectRequestItems(ctx context.Context, offers []protocol.Offer, compare compareFunc) ([]protocol.RequestItem, error) {
+func (q *requestQueue) selectRequestItems(ctx context.Context, offers []protocol.Offer) ([]protocol.RequestItem, error) {
 	compared := make([]store.Offer, len(offers))
 	for i, offer := range offers {
 		if len(offer.ID) > document.MaxIDBytes {
@@ -174,7 +179,7 @@ func (q *requestQueue) selectRequestItems(ctx context.Context, offers []protocol
 	if err := q.disputeRemovals(offers); err != nil {
 		return nil, err
 	}
-	comparisons, err := compare(ctx, compared)
+	comparisons, err := q.compareOffers(ctx, compared)
 	if err != nil {
 		return nil, err
 	}
@@ -187,7 +192,7 @@ func (q *requestQueue) selectRequestItems(ctx context.Context, offers []protocol
 	for i, comparison := range comparisons {
 		id := offers[i].ID
 		// A subscriber may still have the state of a removal that it offers.
-		switch isRemovalOfAbsent := offers[i].Digest == 0 && !q.servesSubscriber() && !comparison.Held && !q.comparer.requestsAll && !isRequested(id); {
+		switch isRemovalOfAbsent := offers[i].Digest == 0 && !q.servesSubscriber() && !comparison.Held && !isRequested(id); {
 		case comparison.Equal || isRemovalOfAbsent:
 			q.downloads.clearDeferred(id)
 		case q.checkpoint.delivery.isPending(id) && getRequestedIDs()[id]:
@@ -286,7 +291,7 @@ func (q *requestQueue) requestByID(ctx context.Context, template pendingRequest,
 	for i, id := range ids {
 		offers[i].ID = id
 	}
-	comparisons, err := q.comparer.compareOffers(ctx, offers)
+	comparisons, err := q.compareOffers(ctx, offers)
 	if err != nil {
 		return err
 	}

@@ -151,10 +151,6 @@ func (q *pageQueue) computePageLength() int {
 		}
 		return count
 	}
-	// On a slow link, the documents of a short first page travel while the rest is compared and requested.
-	if count := q.engine.tuning.PageOffers / 4; q.sentPageCount == 0 && !q.isClient && count > 0 && len(entries) > 2*count {
-		return count
-	}
 	return len(entries)
 }
 

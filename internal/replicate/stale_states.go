@@ -133,7 +133,7 @@ func (q *requestQueue) requestStaleStates(ctx context.Context) error {
 		q.senderWake.Wake()
 		return nil
 	}
-	comparisons, err := q.comparer.compareOffers(ctx, offers)
+	comparisons, err := q.compareOffers(ctx, offers)
 	for index, comparison := range comparisons {
 		if id := offers[index].ID; comparison.Equal && q.checkpoint.deferred[id] == "" {
 			q.retries.urgentIDs = append(q.retries.urgentIDs, id)

@@ -185,7 +185,7 @@ func (s *Store) UUID() string { return s.current.Load().uuid }
 func (s *Store) Statistics() Statistics {
 	g := s.current.Load()
 	statistics := Statistics{
-		FsyncCount: s.metrics.FsyncCount.Load(), FsyncTime: time.Duration(s.metrics.FsyncNanoseconds.Load()),
+		FsyncCount:  s.metrics.FsyncCount.Load(),
 		CommitCount: s.metrics.CommitCount.Load(), WriteStallCount: s.metrics.WriteStallCount.Load(),
 		CorruptionCount: s.metrics.CorruptionCount.Load(), AlarmCount: s.metrics.AlarmCount.Load(),
 		ReopenCount: s.metrics.reopenCount.Load(), RepairCount: s.metrics.repairCount.Load(), Failure: g.err,

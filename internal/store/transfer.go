@@ -89,11 +89,7 @@ func (r *reader) loadHaveSet(id string, pointer *layout.Header) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	return r.buildNarrowHaveSet(stored.Payload)
-}
-
-func (r *reader) buildNarrowHaveSet(payload []byte) ([]byte, error) {
-	haveSet, err := revtree.AppendEncodedHaveSet(make([]byte, 0, 64), getEncodedState(payload))
+	haveSet, err := revtree.AppendEncodedHaveSet(make([]byte, 0, 64), getEncodedState(stored.Payload))
 	if err != nil {
 		return nil, errors.Join(ErrCorruption, err)
 	}

@@ -3,7 +3,6 @@ package store
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"time"
 
 	"github.com/portmere/coppice/internal/revtree"
 )
@@ -22,7 +21,6 @@ type Info struct {
 // Statistics holds the counters of a Store since Open.
 type Statistics struct {
 	FsyncCount, CommitCount                  uint64
-	FsyncTime                                time.Duration
 	CompactionCount, CompactionDebtBytes     uint64
 	CompactedBytes, WriteStallCount          uint64
 	EngineBytes, CacheBytes                  uint64

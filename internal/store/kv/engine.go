@@ -39,8 +39,8 @@ type Options struct {
 
 // Counters are shared by the successive engines of a directory.
 type Counters struct {
-	FsyncCount, FsyncNanoseconds, CommitCount, WriteStallCount atomic.Uint64
-	CorruptionCount, AlarmCount                                atomic.Uint64
+	FsyncCount, CommitCount, WriteStallCount atomic.Uint64
+	CorruptionCount, AlarmCount              atomic.Uint64
 }
 
 // An Engine is one open Pebble instance. An I/O failure ends it, and its owner then opens another.

@@ -210,7 +210,6 @@ func (p *pipeline) syncApplied() error {
 	duration, options := time.Since(start), &p.engine.options
 	p.fsyncEstimate.Store(int64(min(max(duration, p.EstimateFsyncDuration()*7/8), maxFsyncEstimate)))
 	options.Counters.FsyncCount.Add(1)
-	options.Counters.FsyncNanoseconds.Add(uint64(duration))
 	if options.ObserveFsync != nil {
 		options.ObserveFsync(duration)
 	}

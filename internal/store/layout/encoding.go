@@ -1,7 +1,6 @@
 package layout
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"iter"
@@ -325,15 +324,4 @@ func DecodeCounters(value []byte) (Counters, error) {
 
 func (h *Header) IsOutside(subscription ChannelSet) bool {
 	return h.IsHeld() && !subscription.MeetsCurrentChannels(h.Channels)
-}
-
-// HashCurrentChannels is collision-resistant, unlike ComputeLocalityKey.
-func (l ChannelList) HashCurrentChannels() [sha256.Size]byte {
-	names := make([]byte, 0, 128)
-	for name, isCurrent := range l.All() {
-		if isCurrent {
-			names = AppendField(names, name)
-		}
-	}
-	return sha256.Sum256(names)
 }
