@@ -170,7 +170,9 @@ With every seed forced to that workload, 2 of 300 failed without the offers, one
 | 52011416 | A depot retained a second creation, and relayed the confirmed removal with only that state's version vector. It never covered a tablet's copy of the first |
 | 53006045 | Former grants accepted a tombstone by omitting its channel, which the tablet now read, so no feed ever told it of the real document |
 | One of the forced seeds | A tablet with full access got no attestation. A restored hub omitted the lost channel from its depot's push, and the former crew received the new crew's tombstone |
-| 3056 at ef67f6e | The checker's error: it required the upload of a depot's state with a claim that the hub must refuse. But the depot had also merged a roaming tablet's real document with that claim, and so blocked the tablet's edits. It now refuses that push |
+| 55015003 | A tablet moved a document twice, and its depot could not read the first target. The hub overruled the second move, only because both sides had the same stale leaf |
+| 62016091 | A hub accepted a depot's tombstone without one of its two channels, whose holders then never received it. It now waits for a node that may write both |
+| 3056 at ef67f6e, 55019164, 70015426 | The checker's error: it required the upload of a depot's state with a claim that the hub must refuse. But the depot had also merged a roaming tablet's real document with that claim, and so blocked the tablet's edits. It now refuses that push |
 
 ## Planted faults
 

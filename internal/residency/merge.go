@@ -102,7 +102,7 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 	case isHub && !m.isRelated && m.liveLeafCount > 0:
 		// A depot takes an id that it lacks for a new document. Only a hub knows which creation came first.
 		m.keepsCurrentChannels = true
-	case sender == SenderReader, supersedesContent(transfer, state):
+	case sender == SenderReader, m.supersedesContent(state):
 	case sender == SenderForeignDepot && !isHub && received.Number >= max(stored.Number, 1):
 		// Two depots that are each other's clients would overrule each other without end.
 	case received.Number/serverIncrement <= stored.Number/serverIncrement, m.isConcurrentWithServer():
@@ -128,10 +128,13 @@ func (m *Merge) lacksOnlyRecord(state *revtree.State) bool {
 	})
 }
 
-// supersedesContent reports whether the sender has seen all of state, and has extended the leaves that a reader would get.
-func supersedesContent(transfer *revtree.Transfer, state *revtree.State) bool {
+// supersedesContent reports whether the sender has seen all of state, and has extended the leaves that route it.
+func (m *Merge) supersedesContent(state *revtree.State) bool {
+	transfer, isRoutedByLeaves := m.transfer, m.liveLeafCount > 0 && !m.stored.IsForced && !state.HasDeleteConflict()
 	for leaf := range transfer.Leaves() {
-		if held := state.Leaf(leaf.ID); held != nil && (!held.Deleted || state.LiveLeafCount() == 0) {
+		switch held := state.Leaf(leaf.ID); {
+		case held == nil, held.Deleted && m.liveLeafCount > 0:
+		case !isRoutedByLeaves || containsAll(m.currentChannels, held.Channels):
 			return false
 		}
 	}

@@ -146,6 +146,9 @@ func (h *Handle) omitUngrantedChannels(c *change, transfer *revtree.Transfer) {
 	}) {
 		return // The sender would keep the tombstone in a channel whose feed never lists it.
 	}
+	if h.access.Tier != TierDevice && !c.previous.Exists() && !transfer.HasLiveLeaf() && !isRoutedWithin(transfer, isGranted) {
+		return // The holders in an omitted channel would never receive the tombstone.
+	}
 	transfer.OmitSupersededChannels(func(channel string) bool { return !isGranted(channel) })
 	if !needsChannel || len(transfer.ChannelHistory()) > 0 {
 		return
@@ -157,6 +160,15 @@ func (h *Handle) omitUngrantedChannels(c *change, transfer *revtree.Transfer) {
 	if index >= 0 {
 		transfer.AddHistoryChannel(h.access.Write[index])
 	}
+}
+
+// isRoutedWithin reports whether isAllowed accepts every channel that routes the deleted document in transfer.
+func isRoutedWithin(transfer *revtree.Transfer, isAllowed func(channel string) bool) bool {
+	channels := transfer.ChannelHistory()
+	if assignment := transfer.Assignment(); assignment.Number > 0 {
+		channels = assignment.Channels
+	}
+	return !slices.ContainsFunc(channels, func(channel string) bool { return !isAllowed(channel) })
 }
 
 // mayForwardChannel reports whether the sender may have received, and not written, a document in channel that

@@ -138,3 +138,14 @@ func TestFormerAccessDoesNotAcceptATombstoneOfACurrentChannel(t *testing.T) {
 	tablet.apply(Edit{ID: "foreign", Parent: tablet.put("foreign", "claim", "new"), Deleted: true})
 	require.ErrorIs(t, copyDocument(t, tablet.Handle, server, "foreign", false).Err, ErrForbidden)
 }
+
+func TestDepotDoesNotNarrowTheChannelsOfATombstone(t *testing.T) {
+	hub, depot := newFixture(t), newFixture(t)
+	server := hub.db.WithAccess(Access{Read: []string{"crew"}, Write: []string{"crew"}, Tier: TierDepot})
+	depot.apply(Edit{ID: "shared", Parent: depot.put("shared", "1", "crew", "other"), Deleted: true})
+	require.ErrorIs(t, copyDocument(t, depot.Handle, server, "shared", false).Err, ErrForbidden)
+
+	depot.put("corrected", "1", "crew", "typo")
+	depot.apply(Edit{ID: "corrected", Parent: depot.put("corrected", "2", "crew"), Deleted: true})
+	require.NoError(t, copyDocument(t, depot.Handle, server, "corrected", false).Err)
+}

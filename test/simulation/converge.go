@@ -183,6 +183,12 @@ func isPushForbidden(access store.Access, client, hub *observation) bool {
 	if !access.WriteAll && access.Tier != store.TierDevice && hub.leaves == nil && !slices.ContainsFunc(leaves, isRoutable) && !model.Intersects(client.history, access.Write) {
 		return true
 	}
+	// Nor does it take a current channel from a depot's tombstone.
+	isLive := func(leaf *model.Revision) bool { return !leaf.Deleted }
+	isUngranted := func(channel string) bool { return !slices.Contains(access.Write, channel) }
+	if !access.WriteAll && access.Tier != store.TierDevice && hub.leaves == nil && !slices.ContainsFunc(leaves, isLive) && slices.ContainsFunc(client.currentChannels, isUngranted) {
+		return true
+	}
 	return !access.WriteAll && slices.ContainsFunc(leaves, func(leaf *model.Revision) bool {
 		return slices.ContainsFunc(leaf.Channels, func(channel string) bool {
 			return !slices.Contains(hub.history, channel) && !slices.Contains(access.Write, channel)
