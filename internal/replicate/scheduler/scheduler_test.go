@@ -98,7 +98,7 @@ func TestBacklogOfOneClassDoesNotDelayTheOther(t *testing.T) {
 				startTime := time.Now()
 				runUnit(other, startTime)
 				// The running unit, the backlog's share, and the unit itself.
-				limit := (2 + map[Class]time.Duration{CatchUp: 1, Live: liveWeight}[overloaded]) * unitDuration
+				limit := time.Duration(2+map[Class]int{CatchUp: 1, Live: liveWeight}[overloaded]) * unitDuration
 				if latency := time.Since(startTime); latency > limit {
 					t.Errorf("a unit of class %d took %v, expected at most %v", other, latency, limit)
 				}
