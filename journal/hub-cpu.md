@@ -4,7 +4,7 @@
 
 The target is half of what 0.1.0 takes, and never more than it. With deltas and plain records, a catch-up took 76 ms against 31-38. A profile had 28 ms of compaction and 17 ms of compression.
 
-**Both targets are missed.** The changes below reach 41 ms against 32-35.
+**Both targets are missed.** The changes below reach 41 ms against 32-35. [sending-cost.md](sending-cost.md) continues from there.
 
 Figures are from an otherwise idle 32-vCPU EPYC VM, without cgo, unless stated. Its speed drifts by 20%, so compare within a row.
 
