@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 
@@ -23,8 +25,10 @@ const AttestationKeyPath = "/_attestation_key"
 // maxEarlierAttestationKeys bounds the other keys of a record, which concurrent or older hubs accepted.
 const maxEarlierAttestationKeys = 7
 
+const keyRegisteredReason = "the credential has another attestation key"
+
 // ErrKeyRegistered reports a credential that has another attestation key. It wraps store.ErrForbidden.
-var ErrKeyRegistered = fmt.Errorf("%w: the credential has another attestation key, so its token was copied or the key was lost; replace the credential", store.ErrForbidden)
+var ErrKeyRegistered = fmt.Errorf("%w: %s, so its token was copied or the key was lost; replace the credential", store.ErrForbidden, keyRegisteredReason)
 
 // AttestationKeyRequest registers an Ed25519 key for the credential that authenticates the request.
 type AttestationKeyRequest struct {
@@ -100,7 +104,8 @@ func RequestKeyRegistration(ctx context.Context, client *http.Client, serverURL,
 	if err == nil {
 		err = callServer(ctx, client, http.MethodPost, serverURL, AttestationKeyPath, buildBearerHeader(token), body, new(struct{}))
 	}
-	if remote.GetStatusCode(err) == http.StatusForbidden {
+	// A server of 0.1.0 takes the path for a database, and answers 403 with another reason.
+	if response, isResponse := errors.AsType[*remote.StatusError](err); isResponse && strings.Contains(response.Reason, keyRegisteredReason) {
 		return ErrKeyRegistered
 	} else if err != nil {
 		return fmt.Errorf("register attestation key at %s: %w", remote.RedactURL(serverURL), err)
