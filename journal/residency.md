@@ -172,7 +172,7 @@ With every seed forced to that workload, 2 of 300 failed without the offers, one
 | One of the forced seeds | A tablet with full access got no attestation. A restored hub omitted the lost channel from its depot's push, and the former crew received the new crew's tombstone |
 | 55015003 | A tablet moved a document twice, and its depot could not read the first target. The hub overruled the second move, only because both sides had the same stale leaf |
 | 62016091 | A hub accepted a depot's tombstone without one of its two channels, whose holders then never received it. It now waits for a node that may write both |
-| 3056 at ef67f6e, 55019164, 70015426 | The checker's error: it required the upload of a depot's state with a claim that the hub must refuse. But the depot had also merged a roaming tablet's real document with that claim, and so blocked the tablet's edits. It now refuses that push |
+| 3056 at ef67f6e, 55019164, 70015426, 71002893, 71010680 | The checker's error: it required the upload of a depot's state with a claim that the hub must refuse. But the depot had also merged a roaming tablet's real document with that claim, and so blocked the tablet's edits. It now refuses that push |
 
 ## Planted faults
 

@@ -151,15 +151,12 @@ func (f *fleet) checkReassignment(d *document, state fleetState) error {
 }
 
 // hasUngrantedLeaf reports whether r has received a channel that hub lacks and that it may not add, and so cannot upload
-// the state. The write grant "*" adds no channel to a document whose history is outside the read grants.
+// the state. No write grant adds a channel to a document whose history is outside the read grants.
 func (r *replica) hasUngrantedLeaf(leaves model.Frontier, hub *observation) bool {
 	access := r.getAccess()
 	isForeign := !access.ReadAll && hub.leaves != nil && !model.Intersects(hub.history, access.Read)
 	isUngranted := func(channel string) bool {
-		if access.WriteAll {
-			return isForeign && !slices.Contains(hub.history, channel)
-		}
-		return !slices.Contains(hub.history, channel) && !slices.Contains(access.Write, channel)
+		return !slices.Contains(hub.history, channel) && (isForeign || !access.WriteAll && !slices.Contains(access.Write, channel))
 	}
 	return slices.ContainsFunc(leaves, func(leaf *model.Revision) bool {
 		return !isSecret(leaf) && slices.ContainsFunc(leaf.Channels, isUngranted)
