@@ -7,8 +7,12 @@ import (
 	"github.com/portmere/coppice/internal/selector"
 )
 
-// maxIntervalCount bounds the combinations of values for which a further field narrows a scan.
-const maxIntervalCount = 1024
+const (
+	// maxIntervalCount bounds the combinations of values for which a further field narrows a scan.
+	maxIntervalCount = 1024
+	// maxPrefixBytes bounds the copies of the earlier fields' keys in those combinations.
+	maxPrefixBytes = 4 << 20
+)
 
 // Constrain is selector.Selector.Constrain for the keys of one field in an index.
 func Constrain(s *selector.Selector, path selector.Path) []selector.Interval {
@@ -37,7 +41,8 @@ func (d *Definition) ComputeIntervals(s *selector.Selector) (intervals []selecto
 	for _, field := range d.Fields {
 		constraint := Constrain(s, field.Path)
 		if constraint == nil || len(constraint) == 1 && constraint[0] == selector.EveryKey ||
-			len(intervals) > 1 && len(intervals)*len(constraint) > maxIntervalCount {
+			len(intervals) > 1 && len(intervals)*len(constraint) > maxIntervalCount ||
+			sumLowerBytes(intervals)*int64(len(constraint)) > maxPrefixBytes {
 			break
 		}
 		narrowed, isNarrowed := []selector.Interval{}, false
@@ -57,6 +62,13 @@ func (d *Definition) ComputeIntervals(s *selector.Selector) (intervals []selecto
 		intervals, fieldCount = narrowed, fieldCount+1
 	}
 	return intervals, fieldCount
+}
+
+func sumLowerBytes(intervals []selector.Interval) (byteCount int64) {
+	for _, interval := range intervals {
+		byteCount += int64(len(interval.Lower))
+	}
+	return byteCount
 }
 
 // ComputeIDIntervals returns disjoint, ascending intervals that hold the id of every document that matches s.

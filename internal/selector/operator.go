@@ -3,7 +3,7 @@ package selector
 import (
 	"bytes"
 	"fmt"
-	"regexp"
+	"math/bits"
 
 	"github.com/portmere/coppice/internal/document"
 )
@@ -51,7 +51,7 @@ func compileTest(operator string, argument value, current scope) (predicate, err
 	case "$in", "$nin", "$all":
 		return compileSetTest(operator, argument, collation)
 	case "$type", "$regex", "$beginsWith":
-		return compileStringTest(operator, argument)
+		return compileStringTest(operator, argument, current.budget)
 	case "$size":
 		size, ok := parseInteger(argument)
 		if !ok || size < 0 {
@@ -61,7 +61,7 @@ func compileTest(operator string, argument value, current scope) (predicate, err
 	case "$mod":
 		return compileModuloTest(argument)
 	case "$elemMatch", "$allMatch", "$keyMapMatch":
-		return compileElementTest(operator, argument, current.depth)
+		return compileElementTest(operator, argument, current)
 	}
 	return nil, fmt.Errorf("unknown operator %.100s", operator)
 }
@@ -94,7 +94,7 @@ func compileSetTest(operator string, argument value, collation Collation) (predi
 	}, nil
 }
 
-func compileStringTest(operator string, argument value) (predicate, error) {
+func compileStringTest(operator string, argument value, budget *compileBudget) (predicate, error) {
 	if getKind(argument) != kindString {
 		return nil, newArgumentError(operator, "a string")
 	}
@@ -107,9 +107,9 @@ func compileStringTest(operator string, argument value) (predicate, error) {
 			return getKind(field) == kindString && bytes.HasPrefix(document.DecodeString(field), text)
 		}, nil
 	}
-	pattern, err := regexp.Compile(string(text))
+	pattern, err := budget.compilePattern(string(text))
 	if err != nil {
-		return nil, fmt.Errorf("the argument of $regex must be in RE2 syntax: %w", err)
+		return nil, err
 	}
 	return func(field value) bool {
 		return getKind(field) == kindString && pattern.Match(document.DecodeString(field))
@@ -128,16 +128,34 @@ func compileModuloTest(argument value) (predicate, error) {
 		return nil, invalid
 	}
 	return func(field value) bool {
-		integer, ok := parseInteger(field)
-		return ok && integer%divisor == remainder
+		actual, ok := computeRemainder(field, divisor)
+		return ok && actual == remainder
 	}, nil
 }
 
-func compileElementTest(operator string, argument value, depth int) (predicate, error) {
+// computeRemainder is the operator % for a dividend of any size that is written as an integer.
+func computeRemainder(dividend value, divisor int64) (remainder int64, ok bool) {
+	digits, isNegative := bytes.CutPrefix(dividend, []byte("-"))
+	modulus := min(uint64(divisor), -uint64(divisor))
+	for _, digit := range digits {
+		if digit < '0' || digit > '9' {
+			return 0, false
+		}
+		high, low := bits.Mul64(uint64(remainder), 10)
+		low, carry := bits.Add64(low, uint64(digit-'0'), 0)
+		remainder = int64(bits.Rem64(high+carry, low, modulus))
+	}
+	if isNegative {
+		return -remainder, true
+	}
+	return remainder, true
+}
+
+func compileElementTest(operator string, argument value, current scope) (predicate, error) {
 	if getKind(argument) != kindObject {
 		return nil, newArgumentError(operator, "an object")
 	}
-	element, err := compileCondition(argument, scope{inElement: true, depth: depth})
+	element, err := compileCondition(argument, scope{inElement: true, depth: current.depth, budget: current.budget})
 	if err != nil {
 		return nil, err
 	}

@@ -39,7 +39,7 @@ func Parse(data []byte) (*Selector, error) {
 	if getKind(text) != kindObject {
 		return nil, fmt.Errorf("%w: expected a JSON object", ErrInvalid)
 	}
-	root, err := compileCondition(text, scope{})
+	root, err := compileCondition(text, scope{budget: new(compileBudget)})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
@@ -97,6 +97,7 @@ type scope struct {
 	negated   bool
 	inElement bool // inside $elemMatch, $allMatch or $keyMapMatch, where an operator needs no field
 	depth     int
+	budget    *compileBudget
 }
 
 func compileCondition(text value, current scope) (condition, error) {
@@ -143,6 +144,9 @@ func compileMember(name string, argument value, current scope) (condition, error
 	}
 	if current.path = slices.Concat(current.path, path); len(current.path) > document.MaxDepth {
 		return nil, fmt.Errorf("field name %.200q has more than %d components", name, document.MaxDepth)
+	}
+	if err := current.budget.addCompiledBytes(len(current.path) * pathComponentBytes); err != nil {
+		return nil, err
 	}
 	return compileCondition(argument, current)
 }

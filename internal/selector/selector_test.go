@@ -106,7 +106,10 @@ func TestIntegersCompareExactly(t *testing.T) {
 		`{"n":{"$gt":9007199254740992}}`:             true,
 		`{"n":{"$in":[9007199254740992]}}`:           false,
 		`{"negative":{"$lt":-99999999999999999999}}`: true,
-		`{"zero":0}`: true,
+		`{"zero":0}`:                    true,
+		`{"negative":{"$mod":[-3,-1]}}`: true,
+		`{"negative":{"$mod":[3,1]}}`:   false,
+		`{"negative":{"$mod":[-9223372036854775808,-7766279631452241920]}}`: true,
 	} {
 		compiled, err := Parse([]byte(text))
 		if err != nil {
