@@ -144,6 +144,9 @@ func generateConfiguration(variant Variant, random *rand.Rand) configuration {
 	if variant == VariantDefault && !c.HasReassignmentWorkload && !c.HasLargeBodies && generatePercent(random, 15) {
 		c.makeLinksOnDemand()
 	}
+	if variant == VariantUnreliableLinks && c.Network.Seed%4 == 0 {
+		c.makeLinksOnDemand()
+	}
 	c.HasObjectStorage = variant == VariantDefault && c.HasAttachments && generatePercent(random, 40)
 	return c
 }
