@@ -48,6 +48,7 @@ The same edit after a reassignment needs a former reader to refer to content of 
   now carries the digest of a state that two hubs hold.
 - An eviction that found a file in use was never repeated: 4 of 1,000 seeds stayed above their budget.
 - A late acknowledgement of a replaced session between hubs restored an exclusion, which no later one withdrew. That blocked eviction in 5 of 1,000 runs of one test, and in none of 1,600 after the fix.
+- A pinned file that a reader found damaged was not downloaded again before the next change, and an offline edit was refused after its credential had lost the channel. Each took about 10,000 seeds to find.
 - A refusal by a depot that lacked the content stayed in the status after a hub had stored the document.
 
 ## Planted bugs

@@ -31,6 +31,8 @@ const (
 	// A pass over the pins and files waits for minPassDelay, or passPauseFactor times as long as the previous one took.
 	minPassDelay    = 250 * time.Millisecond
 	passPauseFactor = 10
+	// idlePassInterval finds what no signal announces: a pinned file that a reader has found damaged, or a disk that others have filled.
+	idlePassInterval = 5 * time.Minute
 )
 
 var attachmentRetryBackoff = backoff.Backoff{Min: time.Second, Max: time.Minute}
@@ -267,14 +269,13 @@ func (m *attachmentManager) runPasses() {
 func (m *attachmentManager) repeatOnWake(first, second <-chan struct{}, pass func() error) {
 	ctx := m.link.lifetime
 	for retryDelay := time.Duration(0); ; {
-		var retryTimer <-chan time.Time
 		startTime := time.Now()
 		if err := pass(); err == nil {
 			retryDelay = 0
 		} else {
 			retryDelay = attachmentRetryBackoff.Double(retryDelay)
-			retryTimer = time.After(retryDelay)
 		}
+		retryTimer := time.After(cmp.Or(retryDelay, idlePassInterval))
 		notify.Sleep(ctx, max(minPassDelay, min(attachmentRetryBackoff.Min*passPauseFactor, passPauseFactor*time.Since(startTime))))
 		select {
 		case <-first:

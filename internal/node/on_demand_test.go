@@ -196,6 +196,20 @@ func TestEvictionSparesPinnedAndRecentlyUsedAttachments(t *testing.T) {
 	})
 }
 
+func TestDamagedPinnedAttachmentIsDownloadedAgain(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFleet(t)
+		photo := f.add("hub", node.RoleHub, node.Link{}).attachPhoto("a")
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), OnDemand: true})
+		waitUntilQuiescent()
+		require.NoError(t, tablet.SetPin(databaseName, store.Pin{ID: "a"}, true))
+		waitUntilQuiescent()
+		require.NoError(t, tablet.disk.Remove(fmt.Sprintf("data/blobs/1/%x/%x", photo.SHA256[:1], photo.SHA256)))
+		time.Sleep(10 * time.Minute)
+		tablet.requireDownloaded(true, photo)
+	})
+}
+
 func TestOneSyncSufficesToKeepTheBudget(t *testing.T) {
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub, _ *member) {
 		photo := hub.attachPhoto("a")
@@ -267,7 +281,7 @@ func TestOfflineEditOutlivesAChangeOfItsDocument(t *testing.T) {
 					waitUntilQuiescent()
 					tablet.edit("a", "crew", photo)
 					change(hub1, photo)
-					time.Sleep(time.Hour)
+					waitUntilQuiescent()
 					require.NoError(t, errors.Join(hub1.getDatabase().Compact(t.Context()), hub2.getDatabase().Compact(t.Context())))
 
 					link.Upstreams = buildURLs(upstream)

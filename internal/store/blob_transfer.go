@@ -44,19 +44,12 @@ func (h *Handle) hasSentBlob(sha [32]byte) bool {
 	return x.leases.containsLease(sha, func(key leaseKey, l lease) bool { return key.leaseHolder == holder && l.isVerified })
 }
 
-// pinMergedBlobs is pinOwnBlobs for the attachments of a leaf that a peer sent. A former reader may refer to what
-// the document has or retains, because an on-demand node edits it offline without holding that content.
-func (a *leafAdmitter) pinMergedBlobs(attachments []revtree.Attachment) (err error) {
-	h, r, c := a.handle, a.transaction.reader, a.change
+// pinMergedBlobs is pinOwnBlobs for the attachments of a leaf that a peer sent.
+func (a *leafAdmitter) pinMergedBlobs(attachments []revtree.Attachment) error {
 	for index, attachment := range attachments {
-		sha, hasBeenReadable := attachment.SHA256, h.hasBeenReadable(&c.previous)
-		isAllowed := hasBeenReadable && c.blobs.previous[sha] > 0
-		if !isAllowed {
-			isAllowed, err = h.mayReferToBlob(r, sha)
-		}
-		if !isAllowed && hasBeenReadable && err == nil {
-			isAllowed, err = r.isRetainedFor(sha, c.id)
-			isAllowed = isAllowed || h.database.newRelayHandle(c.id).hasSentBlob(sha)
+		isAllowed, err := a.mayReferToOwnBlob(attachment.SHA256)
+		if !isAllowed && err == nil {
+			isAllowed, err = a.handle.mayReferToBlob(a.transaction.reader, attachment.SHA256)
 		}
 		if err != nil {
 			return err
@@ -67,6 +60,21 @@ func (a *leafAdmitter) pinMergedBlobs(attachments []revtree.Attachment) (err err
 		}
 	}
 	return nil
+}
+
+// mayReferToOwnBlob lets a present or former reader refer to content that the document has or has had,
+// because an on-demand node edits it offline without holding that content.
+func (a *leafAdmitter) mayReferToOwnBlob(sha [32]byte) (bool, error) {
+	h, c := a.handle, a.change
+	if h.access.ReadAll {
+		return true, nil
+	}
+	if c.blobs.previous[sha] == 0 && !h.database.newRelayHandle(c.id).hasSentBlob(sha) {
+		if isRetained, err := a.transaction.reader.isRetainedFor(sha, c.id); !isRetained {
+			return false, err
+		}
+	}
+	return h.hasBeenReadable(&c.previous)
 }
 
 // PrepareDownloads precedes the downloads of missing, the attachments that a Merge of id lacked, and

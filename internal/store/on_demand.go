@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/portmere/coppice/internal/blob"
@@ -172,8 +174,8 @@ func (h *Handle) CanDownloadForClient() bool { return h.database.onDemand.source
 // The upstream serves only content that id has or had, and h must have been able to read id.
 func (h *Handle) DownloadForClient(ctx context.Context, id string, attachment revtree.Attachment) error {
 	if err := h.database.readLocked(id, func(_ *reader, pointer *layout.Header) error {
-		if !h.hasBeenReadable(pointer) {
-			return ErrNotFound
+		if isReader, err := h.hasBeenReadable(pointer); !isReader {
+			return cmp.Or(err, ErrNotFound)
 		}
 		return nil
 	}); err != nil {
@@ -188,8 +190,15 @@ func (d *Database) newRelayHandle(id string) *Handle {
 	return d.WithAccess(Access{Name: "\x00relayed " + id})
 }
 
-func (h *Handle) hasBeenReadable(pointer *layout.Header) bool {
-	return pointer.Exists() && h.read.MeetsHistory(pointer.Channels)
+// hasBeenReadable reports whether the document has ever had a channel that h reads, or that a former grant did.
+func (h *Handle) hasBeenReadable(pointer *layout.Header) (bool, error) {
+	if !pointer.Exists() || h.read.MeetsHistory(pointer.Channels) || h.listFormerAccess == nil {
+		return pointer.Exists() && h.read.MeetsHistory(pointer.Channels), nil
+	}
+	former, err := h.listFormerAccess()
+	return slices.ContainsFunc(former, func(access Access) bool {
+		return layout.NewChannelSet(access.Read, access.ReadAll).MeetsHistory(pointer.Channels)
+	}), err
 }
 
 // ServeOnDemand opens content that the readable document id has, or has had and this server retains. With mayForward it asks
@@ -199,7 +208,7 @@ func (h *Handle) ServeOnDemand(ctx context.Context, id string, attachment revtre
 	defer d.blobs.Protect(sha)()
 	var isReferenced, isRetained bool
 	if err := d.readLocked(id, func(r *reader, pointer *layout.Header) (err error) {
-		if !h.canRead(pointer) && (!h.hasBeenReadable(pointer) || h.access.Tier != TierDepot && !h.isTrusted()) {
+		if !h.canRead(pointer) && (!pointer.Exists() || !h.read.MeetsHistory(pointer.Channels) || h.access.Tier != TierDepot && !h.isTrusted()) {
 			return ErrNotFound
 		}
 		if isReferenced, err = r.containsKey(buildReferenceKey(d.space, sha, id)); err == nil {

@@ -187,7 +187,9 @@ func (p *process) checkOnDemandProgress() error {
 	if err := errors.Join(err, pinError); err != nil {
 		return err
 	}
-	if a := status.Attachments; a != nil && a.PendingCount > 0 {
+	// A node keeps a document whose edits are refused, but gets no content once it may not read it.
+	readable, hasUnreadable := p.listReadableDocuments()
+	if a := status.Attachments; a != nil && a.PendingCount > 0 && !hasUnreadable {
 		return fmt.Errorf("attachments are pending: %+v", a)
 	} else if a != nil && a.OnDemand && p.role == node.RoleTablet && f.configuration.HubCount > 1 && len(pins) == 0 && status.CaughtUp {
 		var storedBytes int64
@@ -207,10 +209,29 @@ func (p *process) checkOnDemandProgress() error {
 			return fmt.Errorf("attachments of %d bytes exceed the budget: %+v", storedBytes, a)
 		}
 	}
-	for _, d := range f.documents {
+	for _, d := range readable {
 		if err := p.fetchAttachments(d); err != nil {
 			return fmt.Errorf("%s: %w", d.ID, err)
 		}
 	}
 	return nil
+}
+
+// listReadableDocuments omits each held document that the first hub has outside the process's read grants.
+func (p *process) listReadableDocuments() (readable []*document, hasUnreadable bool) {
+	f, hub := p.fleet, p.fleet.replicas[0].getProcess()
+	var access store.Access
+	f.withLock(func() { access = p.getAccess() })
+	if access.ReadAll || hub == nil || !hub.beginTask() {
+		return f.documents, false
+	}
+	defer hub.tasks.Done()
+	for _, d := range f.documents {
+		if o := hub.observeDocument(d); o == nil || o.leaves == nil || model.Intersects(o.currentChannels, access.Read) {
+			readable = append(readable, d)
+		} else if held := p.observeDocument(d); held != nil && held.leaves != nil {
+			hasUnreadable = true
+		}
+	}
+	return readable, hasUnreadable
 }

@@ -1,0 +1,28 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/require"
+)
+
+func TestFormerGrantAdmitsAnEditThatKeepsRetainedContent(t *testing.T) {
+	hub, tablet := openFixture(t, Options{Directory: t.TempDir(), Profile: ProfileServer}), newFixture(t)
+	require.NoError(t, hub.db.NoteOnDemandNodes())
+	photo := hub.putAttachments("order", "crew", "photo")[0]
+	results, err := tablet.Merge(MergeBatch{FromUpstream: true, LeavesAttachments: true, Documents: []Incoming{
+		{ID: "order", Transfer: readTransfer(t, hub.Handle, TransferRequest{ID: "order"}, nil).Data},
+	}})
+	require.NoError(t, err)
+	requireEqual(t, "merge on demand has changed the document", results[0].Changed, true)
+	edit := newEdit("order", tablet.getLeaves("order")[0], "offline", "crew")
+	edit.Attachments = []revtree.Attachment{photo}
+	tablet.apply(edit)
+	hub.putAttachments("order", "crew")
+
+	current := hub.db.WithAccess(Access{Name: "tablet", Read: []string{"other"}, WriteAll: true})
+	requireEqual(t, "IsIncomplete without a former grant", copyDocument(t, tablet.Handle, current, "order", false).IsIncomplete, true)
+	former := current.WithFormerAccess(func() ([]Access, error) { return []Access{buildAccess("crew")}, nil })
+	requireEqual(t, "Changed with a former grant", copyDocument(t, tablet.Handle, former, "order", false).Changed, true)
+}
