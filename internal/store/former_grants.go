@@ -13,7 +13,7 @@ import (
 // that an accepted transfer pays nothing.
 
 // WithFormerAccess returns a Handle whose Merge and StageBodies also accept what one of the results of list
-// permits by itself. Those grants allow no read and no Write. list is called after a refusal, with no lock held.
+// permits by itself. Those grants allow no read and no Write. list may run under a document's lock, so it must not write or read a document of this database.
 func (h *Handle) WithFormerAccess(list func() ([]Access, error)) *Handle {
 	extended := *h
 	extended.listFormerAccess = list
