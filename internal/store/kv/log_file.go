@@ -6,9 +6,9 @@ const (
 	// A log is zero-filled after minSmallSyncs consecutive fsyncs of at most smallSyncBytes each.
 	// For larger ones, writing every block twice would cost more than it saves.
 	minSmallSyncs  = 8
-	smallSyncBytes = 32 << 10
+	smallSyncBytes = 192 << 10
 	// Each extension doubles the log, by at most maxZeroFillBytes.
-	maxZeroFillBytes = 256 << 10
+	maxZeroFillBytes = 1 << 20
 )
 
 var zeroBytes [maxZeroFillBytes]byte
