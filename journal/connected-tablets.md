@@ -61,3 +61,46 @@ keep the size of the largest record.
 
 **The pacer** (772352c). A node that accepted 8 sessions in 3 s delayed each connected session by up to 250 ms ([sync-scheduling.md](sync-scheduling.md)). With 20,000 connected, it would
 do so all day if each reconnected every two hours. The window now shrinks with the number of connected sessions, to 0.5 s at 20,000.
+
+**No contexts in WebSocket calls** (6702f67). `websocket.NetConn` registers a context in every read and write. Without it, and measured after a reconnect instead of a
+first upload, an idle connection took 35 KiB for 44. Most of that difference is probably TLS's input buffer; the two were not measured apart.
+
+## At size
+
+[docs/performance.md](../docs/performance.md#connected-tablets-version-030) has the set-up. The machines refused more than 20,000 file descriptors, so the runs have 30,000 tablets.
+The old version ran once, between the second and the third run of the new one. It also lacks other work of the same days on merging and encoding.
+
+| | b9ce705 | ed1f094, three runs |
+|---|---|---|
+| Tablet to tablet, p50, ms | 1,480 | 12.5, 7.6, 9.8 |
+| p99, ms | 13,894 | 149, 68, 82 |
+| Hub CPU; commits, per edit and hub | 2.3 ms; 3.4 | 1.7-1.8 ms; 1.5-1.9 |
+| KiB per idle connection | 96 | 34 |
+| Reconnect: catch-up p99, s | 7.8 | 1.95, 0.89, 0.91 |
+| Reconnect: tablet to tablet p99, s | 17.2 | 1.20, 0.51, 0.49 |
+
+Two earlier runs had a p99 of 463 and 169 ms. The first preceded the scheduler's change, and included collections in the tablets' processes. In the second, with 28,000 tablets, the host took
+up to 1.5 cores from one hub. The later runs put the hubs on the two VMs that had lost least.
+
+The slow samples of that second run came at the same moments on all machines, several of them during a collection on a hub. Marking takes about 110 µs of processor time per connection, so 0.55 s of every 17, and more
+with 20,000 connections. A hub allocates 50 KB per edit. A third of that is blocks that miss Pebble's cache, and no other site has a tenth. That is where the next gain is.
+
+## A reconnect of everyone
+
+With 333 catch-ups and up to 2,000 edits a second, connected tablets waited 22 s in the median, while a catch-up took 54 ms and each hub used 4.6 of its 8 cores.
+
+- Work in scheduler slots used 1.9 cores: the slots had fallen to their minimum of two. Thousands of connections make goroutines runnable in bursts, so most samples saw no idle processor.
+- Each catch-up sends its 30 edits to up to nine connected tablets. The two queues alternated by units, so catch-ups added live units faster than those were admitted.
+- A session that waited for a second found its changes overwritten in the ring, and had to scan.
+
+ed1f094 keeps half of the slots, gives live units 8 of 9, encodes up to 8 entries from memory without a slot, leaves the dense compressor out of live pages, and doubles the
+ring. They were measured together. The median fell to 0.27 s, but the p99 of edits and of catch-ups was 25 and 22 s: the hub that lost 1.5 cores to its host was saturated.
+These hubs cannot take that storm and the full rate of edits at once. The published runs make 100 edits a second during the reconnect.
+
+Even so the catch-up misses 0.5 s. With 15,000 tablets at the same rate its p99 was 0.42 s, so the cost grows with the connections or the data. Compaction takes a fifth of the hub's
+processor time there, and merging a quarter.
+
+## Losing a hub
+
+Tablets spread their move as if the other hub took 1,000 a second. Under 2,000 edits a second it took 380, so 7,613 needed 20 s. Each starts from a hint that is up to a minute old, and the hub scans its
+whole channel to verify that. Fresher hints were not tried.

@@ -29,3 +29,22 @@ A sparse grant still reads its index for each page, until a full pass over the p
 `Scan` merged each channel into the page by copying the page, which was half of the profile of a first sync. It now collects channels until they hold a page of entries, and sorts those once. For a live edit it sought all 2,000 channels. It now skips those whose last change, which the feed already tracked for the fsync wait, is not after the cursor. The first change serves the first sync and the second the live edit; they were not measured apart.
 
 The depot's side is unchanged: with 2,000 channels it wrote 60-300 KB per live edit.
+
+## Long grants
+
+A grant of 2,000 channels made a token of 96 KB, which was refused, and one of 150 made a cookie that browsers drop. Compression was not built: random names
+would not shrink enough. Servers already replicate the grants in the credential's record, so a token above 16 KiB now carries their SHA-256 and has 354 bytes (7f98106). The claim is then a
+string, which makes older servers refuse the token instead of renewing it without grants. A cookie does the same above 3 KiB, but only if its server has the
+record: the first version let a depot that was cut off accept a login and then refuse its cookie.
+
+## `check`
+
+It used a hub's block cache, and groups of decoded pointers that were meant to be as large. With 192 MiB for each, and the pointers kept encoded, on small documents and a busy machine:
+
+| Documents | Peak RSS before, MiB | After | Seconds before | After |
+|---|---|---|---|---|
+| 1 million | 1,339 | 1,144 | 35 | 33 |
+| 3 million | 3,901 | 1,475 | 134 | 184 |
+| 6 million | 4,162 | 1,559 | 269 | 459 |
+
+The smaller groups read each block more often.

@@ -46,7 +46,7 @@ Two more changes came from the full-size fleet:
 
 ## Connected sessions under overload
 
-A session older than a minute ranked by the time of its request, and so behind the whole backlog of catch-ups, once for each unit. At three times the sustainable arrival rate, connected tablets waited 55 s. A fixed head start would fail again when the backlog outgrew it, and strict priority could starve the catch-ups. So sessions that have caught up have their own queue, and the two queues get slots alternately (8a8b85f). In the scheduler's test, a unit behind a backlog of 1,000 in the other queue waits for at most two. The overload was not run again on processes.
+A session older than a minute ranked by the time of its request, and so behind the whole backlog of catch-ups, once for each unit. At three times the sustainable arrival rate, connected tablets waited 55 s. A fixed head start would fail again when the backlog outgrew it, and strict priority could starve the catch-ups. So sessions that have caught up have their own queue, and the two queues get slots alternately (8a8b85f). In the scheduler's test, a unit behind a backlog of 1,000 in the other queue waits for at most two. On processes, alternation was not enough: see [connected-tablets.md](connected-tablets.md#a-reconnect-of-everyone).
 
 ## Exempting tablets from the pacer
 
@@ -72,6 +72,6 @@ Hubs list each other, so there are two connections, and a rebuild would transfer
 
 ## The resulting rules
 
-- A node runs one unit of sync work (a scan, a merge or a frame) per processor, less one that stays free for interactive requests. While units queue, a server adjusts that number every 2 ms so that one processor is in fact idle. The oldest session goes first, until it has moved 4 MiB or scanned 8,192 entries; after that it queues anew for each unit. No slot or snapshot is held across network I/O, so a stalled link costs one frame of memory. Sessions that have caught up get every second slot, and sessions between hubs bypass the queue.
+- A node runs one unit of sync work (a scan, a merge or a frame) per processor, less one that stays free for interactive requests. While units queue, a server adjusts that number every 2 ms so that one processor is in fact idle, but not below half. The oldest session goes first, until it has moved 4 MiB or scanned 8,192 entries; after that it queues anew for each unit. No slot or snapshot is held across network I/O, so a stalled link costs one frame of memory. Sessions that have caught up get 8 of 9 slots, and sessions between hubs bypass the queue.
 - A receiver merges up to 8 consecutive frames at once, and one while other work queues. An offer or a reply waits for the running merge of its document. Between hubs it uses half the processors or more, up to 6. A page counts for the checkpoint once its frames and all earlier ones are merged.
 - A continuous session offers a change at once. On a node that has accepted 8 sessions in the last 3 s, it offers changes at most every 250 ms.
