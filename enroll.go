@@ -23,11 +23,17 @@ func (db *DB) ParseEnrollment(text string) (Link, error) {
 	return link, nil
 }
 
-// Enroll sets the link of [DB.ParseEnrollment], which syncs continuously.
+// Enroll sets the link of [DB.ParseEnrollment], which syncs continuously. It keeps OnDemand and
+// AttachmentBudgetBytes of the link that it replaces.
 func (db *DB) Enroll(text string) error {
 	link, err := db.ParseEnrollment(text)
 	if err != nil {
 		return err
+	}
+	for _, previous := range db.node.Links() {
+		if previous.Database == db.name {
+			link.OnDemand, link.AttachmentBudgetBytes = previous.OnDemand, previous.AttachmentBudgetBytes
+		}
 	}
 	return db.SetLink(link)
 }

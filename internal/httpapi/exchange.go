@@ -57,6 +57,9 @@ func (e *exchange) dispatch() error {
 	if err := e.findRoute(); err != nil {
 		return err
 	}
+	if err := e.checkDetached(); err != nil {
+		return err
+	}
 	if err := e.authorize(e.route); err != nil {
 		return err
 	}

@@ -24,9 +24,6 @@ func (h *syncHandler) acceptSync() error {
 	if h.request.Header.Get("Upgrade") == "" {
 		return newError(http.StatusUpgradeRequired, "upgrade_required", "GET _sync opens a WebSocket; use POST to run a sync over the link.")
 	}
-	if h.server.store.IsDetached() {
-		return newError(http.StatusForbidden, "forbidden", "This node was restored with --detach, and does not sync.")
-	}
 	h.writer.Header().Del("Content-Type")
 	h.status, h.started = http.StatusSwitchingProtocols, true
 	conn, err := transport.AcceptWebSocket(h.writer, h.request)

@@ -104,6 +104,19 @@ func TestEnrolledAppReportsUploadsAndRevocation(t *testing.T) {
 	}
 }
 
+func TestEnrollKeepsOnDemandSettings(t *testing.T) {
+	t.Parallel()
+	enrollment, db := issueEnrollment(t, startSecuredHub(t), "tablet-1"), openApp(t, t.TempDir(), database)
+	link, err := db.ParseEnrollment(enrollment)
+	require.NoError(t, err)
+	link.OnDemand, link.AttachmentBudgetBytes = true, 1<<20
+	require.NoError(t, db.SetLink(link))
+	require.NoError(t, db.Enroll(enrollment))
+	if status, err := db.Status(); err != nil || !status.Attachments.OnDemand || status.Attachments.BudgetBytes != 1<<20 {
+		t.Errorf("attachment status = %+v, %v, expected OnDemand with BudgetBytes of 1 MiB", status.Attachments, err)
+	}
+}
+
 func TestExampleAppWorksOfflineAndSyncs(t *testing.T) {
 	t.Parallel()
 	hub, directory := startSecuredHub(t), t.TempDir()
@@ -196,4 +209,14 @@ func TestDetachedRestoreDoesNotSync(t *testing.T) {
 	runOnNode(t, copied, 3, "sync", database)
 	expectText(t, runOnNode(t, copied, 0, "get", database, "order"), "old")
 	runOnNode(t, peer, 3, "get", database, "experiment")
+
+	// The peer dials the copy when it starts, and must not take the refusal for one of its credential.
+	require.NoError(t, peer.Restart(t.Context()))
+	expectText(t, getResponseText(t, peer, "/_up"), `"ok"`)
+	if response, err := copied.Client().Do(t.Context(), http.MethodPost, "/_renew", "", nil); err == nil {
+		response.Body.Close()
+		t.Error("POST /_renew on the copy succeeded, expected a refusal")
+	} else {
+		expectText(t, err.Error(), "--detach")
+	}
 }
