@@ -174,6 +174,8 @@ With every seed forced to that workload, 2 of 300 failed without the offers, one
 | 62016091 | A hub accepted a depot's tombstone without one of its two channels, whose holders then never received it. It now waits for a node that may write both |
 | 3056 at ef67f6e, 55019164, 70015426, 71002893, 71010680 | The checker's error: it required the upload of a depot's state with a claim that the hub must refuse. But the depot had also merged a roaming tablet's real document with that claim, and so blocked the tablet's edits. It now refuses that push |
 
+Of 25,000 seeds from 65000001 on 5563343, none failed on routing, dropping or secrecy. Three failed otherwise: 65007290 on a pinned attachment, and 65008443 and 65009007 on status.
+
 ## Planted faults
 
 | Fault | Simulation |
@@ -189,7 +191,7 @@ At ef67f6e, the first fault gives `unsafe drop` in 42 of 600 seeds, and routing 
 
 ## Left
 
-- The code grew by about 1,250 lines, and by 250 more for the moves of tablets and the restores. The markers of documents that were never held and the per-epoch rechecks are gone.
+- The code grew by about 1,250 lines, and by about 300 more for the moves of tablets and the restores. The markers of documents that were never held and the per-epoch rechecks are gone.
   The eviction marker of a dropped document cannot go: the change feed must report the removal to a reader that resumes weeks later, and the offer after a restore needs it and its one flag.
 - A tombstone whose only channel was mistyped still gets one of its device's. The register does not replace that: without a channel in its history, its author could not use the id again.
 - If an old tablet of the new crew deletes its leaf, and the server has never seen the stale leaf that remains, that looks like a move to the stale leaf's channels.
