@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -78,7 +79,7 @@ func TestTakenPagesEqualScans(t *testing.T) {
 			if !slices.Equal(taken.Entries, expected.Entries) || taken.Through != expected.Through || taken.HighWatermark != expected.HighWatermark || !taken.Complete {
 				t.Fatalf("step %d: TakePage(%v) = %+v, expected %+v", step, r.cursors, taken, expected)
 			}
-			if shared, stored := encodeEntries(t, r.handle, taken.Entries, true), encodeEntries(t, r.handle, taken.Entries, false); fmt.Sprint(shared) != fmt.Sprint(stored) {
+			if shared, stored := encodeEntries(t, r.handle, taken.Entries, true), encodeEntries(t, r.handle, taken.Entries, false); !reflect.DeepEqual(shared, stored) {
 				t.Fatalf("step %d: the recent records encode to %v, expected %v", step, shared, stored)
 			}
 		}
