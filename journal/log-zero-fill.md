@@ -21,6 +21,8 @@ log stays small.
 `bench/wide -shapes siblings`, "add all", three alternating runs on 4 shared cores: 3.32, 2.65 and 2.62 s before;
 2.30, 1.97 and 2.09 s after.
 
+In 0.3.0 the two limits are 192 KiB and 1 MiB; see [write-path.md](write-path.md#put).
+
 **Safety.** A crash now usually leaves a log with a tail of zeros. Pebble accepts that only in its last log, so a second
 crash right after recovery was the concern. Recovery flushes, and retires the old log, before it creates the next.
 `TestZeroFilledAndRecycledLogsSurviveRepeatedCrashes` covers it.

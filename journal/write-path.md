@@ -8,6 +8,16 @@ peaked at 59 MiB. PUT ran at 0.8 times the rate of 0.1.0, a document took 1,217 
 Storm figures are from `bench storm -scenario checkpoint+uniform -loopback -hub-cores 0 -site-directory /dev/shm` with 30 or 40 tablets and cgo, on an otherwise
 idle 32-vCPU EPYC VM. The variants of one table ran at once, on 4 or 8 cores each; ranges are three runs. Its speed drifts by 20%, so compare within a table.
 
+## Result
+
+At f9173ae without cgo, in three runs that alternate with 0.1.0. **A tablet's CPU and latency remain well above those of 0.1.0.**
+
+| | 0.1.0 | Now |
+|---|---|---|
+| Tablet CPU per catch-up, ms | 80-88 | 134-144 |
+| p50, ms | 50-54 | 93-97 |
+| Import of 100,000 documents, s | 1.6-1.8 | 1.5-1.7 |
+
 ## A tablet's roofline
 
 Milliseconds per catch-up of 1,060 documents, from the profiles of 50 and 100 tablets on a busy machine. The floors are estimates for this design.
@@ -22,7 +32,7 @@ Milliseconds per catch-up of 1,060 documents, from the profiles of 50 and 100 ta
 | Flush; compaction | 14; 46 | 7; 0 | 5; 8 on average |
 
 No function has more than 7%. A record is three times as large as in 0.1.0, and is copied about ten times between the old table and the new one, mostly into
-pages that the idle release has returned: a catch-up takes 3,500 page faults. **So this design stays at about 1.5 times the CPU of 0.1.0.** Only writing the
+pages that the idle release has returned: a catch-up takes 3,500 page faults. **So this design stays at about 1.6 times the CPU of 0.1.0.** Only writing the
 patch instead of the record would change that, and every reader, the salvage and the backup would then have to apply patches. That was not built.
 
 ## A tablet's settings
@@ -88,6 +98,20 @@ After a restart, Pebble's memtables begin at 256 KiB and double. A large first c
 it only moves members, and leaves escapes, whitespace and names beyond U+FFFF to `jsontext`, which a fuzzer takes as the reference. A body with a `\u` escape gains nothing.
 
 A hub's receiving side remains a quarter of its profile. Half of that is Pebble's seeks and memtable, and the rest is flat.
+
+## PUT
+
+PUT was level with 0.1.0 on tmpfs, and slower only on a disk. With plain records a group commit had outgrown the 32 KiB up to which
+[the log is zero-filled](log-zero-fill.md), so each fsync appended. Thousands a second, three runs:
+
+| | Updates | New documents |
+|---|---|---|
+| 0.1.0 | 23, 27, 29 | 29, 37, 39 |
+| Limit of 32 KiB | 21, 22, 21 | 21, 30, 30 |
+| **192 KiB, in steps of up to 1 MiB** | **24, 26, 22** | **32, 35, 32** |
+| On tmpfs: 0.1.0; 32 KiB | 28-30; 26-33 | 36-42; 32-43 |
+
+The gain applies only until Pebble has logs to recycle, and meanwhile each block is written twice.
 
 ## Disk
 
