@@ -201,8 +201,8 @@ func (f *changesFeed) matchesSelector(d *store.Document, leaves []*revtree.Leaf)
 			return false, err
 		}
 		f.scratch = document.AppendJSON(f.scratch[:0], d.ID, leaf, document.RenderOptions{})
-		if f.options.selector.Matches(f.scratch) {
-			return true, nil
+		if isMatch, err := f.options.selector.MatchesContext(f.request.Context(), f.scratch); isMatch || err != nil {
+			return isMatch, err
 		}
 	}
 	return false, nil

@@ -2,13 +2,15 @@ package selector
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/bits"
 
 	"github.com/portmere/coppice/internal/document"
 )
 
-type predicate func(value) bool
+// A predicate implements condition.matches for the value of a field.
+type predicate func(context.Context, value) bool
 
 func newArgumentError(operator, expected string) error {
 	return fmt.Errorf("the argument of %s must be %s", operator, expected)
@@ -37,7 +39,7 @@ func compileTest(operator string, argument value, current scope) (predicate, err
 	collation := current.path.GetCollation()
 	if accepted, isComparison := comparisons[operator]; isComparison {
 		compare := collation.newComparison(argument)
-		return func(field value) bool {
+		return func(_ context.Context, field value) bool {
 			order := compare(field)
 			return order < 0 && accepted.less || order == 0 && accepted.equal || order > 0 && accepted.greater
 		}, nil
@@ -47,7 +49,7 @@ func compileTest(operator string, argument value, current scope) (predicate, err
 		if getKind(argument) != kindBoolean {
 			return nil, newArgumentError(operator, "a boolean")
 		}
-		return func(value) bool { return string(argument) == "true" }, nil
+		return func(context.Context, value) bool { return string(argument) == "true" }, nil
 	case "$in", "$nin", "$all":
 		return compileSetTest(operator, argument, collation)
 	case "$type", "$regex", "$beginsWith":
@@ -57,7 +59,9 @@ func compileTest(operator string, argument value, current scope) (predicate, err
 		if !ok || size < 0 {
 			return nil, newArgumentError(operator, "a non-negative integer")
 		}
-		return func(field value) bool { return getKind(field) == kindArray && int64(len(listElements(field))) == size }, nil
+		return func(_ context.Context, field value) bool {
+			return getKind(field) == kindArray && int64(len(listElements(field))) == size
+		}, nil
 	case "$mod":
 		return compileModuloTest(argument)
 	case "$elemMatch", "$allMatch", "$keyMapMatch":
@@ -72,7 +76,7 @@ func compileSetTest(operator string, argument value, collation Collation) (predi
 	}
 	listed := collation.newValueSet(listElements(argument))
 	if operator == "$all" {
-		return func(field value) bool {
+		return func(_ context.Context, field value) bool {
 			if getKind(field) != kindArray || len(listed.keys) == 0 {
 				return false
 			}
@@ -86,7 +90,7 @@ func compileSetTest(operator string, argument value, collation Collation) (predi
 		}, nil
 	}
 	isListed, isIn := listed.contains, operator == "$in"
-	return func(field value) bool {
+	return func(_ context.Context, field value) bool {
 		if getKind(field) == kindArray {
 			return containsElement(field, isListed) == isIn
 		}
@@ -101,9 +105,9 @@ func compileStringTest(operator string, argument value, budget *compileBudget) (
 	text := document.DecodeString(argument)
 	switch operator {
 	case "$type":
-		return func(field value) bool { return kindNames[getKind(field)] == string(text) }, nil
+		return func(_ context.Context, field value) bool { return kindNames[getKind(field)] == string(text) }, nil
 	case "$beginsWith":
-		return func(field value) bool {
+		return func(_ context.Context, field value) bool {
 			return getKind(field) == kindString && bytes.HasPrefix(document.DecodeString(field), text)
 		}, nil
 	}
@@ -111,8 +115,8 @@ func compileStringTest(operator string, argument value, budget *compileBudget) (
 	if err != nil {
 		return nil, err
 	}
-	return func(field value) bool {
-		return getKind(field) == kindString && pattern.Match(document.DecodeString(field))
+	return func(ctx context.Context, field value) bool {
+		return getKind(field) == kindString && matchPattern(ctx, pattern, document.DecodeString(field))
 	}, nil
 }
 
@@ -127,7 +131,7 @@ func compileModuloTest(argument value) (predicate, error) {
 	if !divisorOK || !remainderOK || divisor == 0 {
 		return nil, invalid
 	}
-	return func(field value) bool {
+	return func(_ context.Context, field value) bool {
 		actual, ok := computeRemainder(field, divisor)
 		return ok && actual == remainder
 	}, nil
@@ -161,16 +165,18 @@ func compileElementTest(operator string, argument value, current scope) (predica
 	}
 	switch operator {
 	case "$elemMatch":
-		return func(field value) bool { return containsElement(field, element.matches) }, nil
+		return func(ctx context.Context, field value) bool {
+			return containsElement(field, func(v value) bool { return element.matches(ctx, v) })
+		}, nil
 	case "$allMatch":
-		return func(field value) bool {
+		return func(ctx context.Context, field value) bool {
 			return containsElement(field, func(value) bool { return true }) &&
-				!containsElement(field, func(v value) bool { return !element.matches(v) })
+				!containsElement(field, func(v value) bool { return !element.matches(ctx, v) })
 		}, nil
 	}
-	return func(field value) bool {
+	return func(ctx context.Context, field value) bool {
 		for name := range document.IterateMembers(field) {
-			if element.matches(document.AppendString(nil, string(name))) {
+			if element.matches(ctx, document.AppendString(nil, string(name))) {
 				return true
 			}
 		}

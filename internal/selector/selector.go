@@ -2,6 +2,7 @@
 package selector
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -50,12 +51,25 @@ func Parse(data []byte) (*Selector, error) {
 func (s *Selector) Text() jsontext.Value { return s.text }
 
 // Matches reports whether a validated document, with its special members, satisfies the selector.
-func (s *Selector) Matches(document []byte) bool { return s.root.matches(document) }
+func (s *Selector) Matches(document []byte) bool {
+	return s.root.matches(context.Background(), document)
+}
+
+// MatchesContext is Matches for a caller that can cancel it. The cost of one document can be
+// the product of its size and that of the selector.
+func (s *Selector) MatchesContext(ctx context.Context, document []byte) (bool, error) {
+	isMatch := s.root.matches(ctx, document)
+	if err := ctx.Err(); err != nil {
+		return false, err
+	}
+	return isMatch, nil
+}
 
 // A condition is a node of a selector. Field paths and negations are pushed down to the operators,
 // as in CouchDB, so a missing field satisfies neither a comparison nor its negation.
 type condition interface {
-	matches(subject value) bool
+	// matches returns early, with an arbitrary result, once ctx has ended.
+	matches(ctx context.Context, subject value) bool
 	// constrain implements Selector.Constrain.
 	constrain(path Path, encode BoundsEncoder) []Interval
 }
@@ -68,12 +82,12 @@ type fieldCondition struct {
 	isNegated, matchesMissing bool
 }
 
-func (c *fieldCondition) matches(subject value) bool {
+func (c *fieldCondition) matches(ctx context.Context, subject value) bool {
 	field, result := c.path.lookUp(subject)
 	if result != lookupFound {
 		return result == lookupMissing && c.matchesMissing
 	}
-	return c.test(field) != c.isNegated
+	return c.test(ctx, field) != c.isNegated
 }
 
 // A listCondition is a conjunction or a disjunction. As in CouchDB, an empty list is true for both.
@@ -82,9 +96,9 @@ type listCondition struct {
 	requiresAll bool
 }
 
-func (c *listCondition) matches(subject value) bool {
+func (c *listCondition) matches(ctx context.Context, subject value) bool {
 	for _, child := range c.children {
-		if child.matches(subject) != c.requiresAll {
+		if ctx.Err() != nil || child.matches(ctx, subject) != c.requiresAll {
 			return !c.requiresAll
 		}
 	}

@@ -55,7 +55,7 @@ func parseInteger(v value) (integer int64, ok bool) {
 
 func listElements(v value) []value { return slices.Collect(document.IterateElements(v)) }
 
-func containsElement(v value, test predicate) bool {
+func containsElement(v value, test func(value) bool) bool {
 	for element := range document.IterateElements(v) {
 		if test(element) {
 			return true

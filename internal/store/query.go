@@ -118,7 +118,7 @@ func (c *QueryCursor) ReadPage(ctx context.Context) (rows []Row, err error) {
 			if err := c.findCandidates(ctx, r, batchLength); err != nil {
 				return err
 			}
-			if rows, err = c.readCandidates(r, rows, batchLength, &pageBytes); err != nil {
+			if rows, err = c.readCandidates(ctx, r, rows, batchLength, &pageBytes); err != nil {
 				return err
 			}
 		}
@@ -216,7 +216,7 @@ func (c *QueryCursor) decodeEntry(position, value []byte) (idLength int, isSkipp
 }
 
 // readCandidates consumes up to count candidates, and appends those that still match at their position.
-func (c *QueryCursor) readCandidates(r *reader, rows []Row, count int, pageBytes *atomic.Int64) ([]Row, error) {
+func (c *QueryCursor) readCandidates(ctx context.Context, r *reader, rows []Row, count int, pageBytes *atomic.Int64) ([]Row, error) {
 	batch := make([]Row, min(count, len(c.candidates)))
 	readCount, err := r.runParallel(len(batch), len(batch)/candidatesPerWorker, func(worker *reader, number int) error {
 		position := c.candidates[number].position
@@ -226,7 +226,7 @@ func (c *QueryCursor) readCandidates(r *reader, rows []Row, count int, pageBytes
 			return err
 		}
 		var row Row
-		if isMatch, err := c.evaluateDocument(worker, id, &pointer, &row); !isMatch || !bytes.Equal(row.Position, position) {
+		if isMatch, err := c.evaluateDocument(ctx, worker, id, &pointer, &row); !isMatch || !bytes.Equal(row.Position, position) {
 			return err
 		}
 		batch[number] = row
@@ -248,7 +248,7 @@ func (c *QueryCursor) readCandidates(r *reader, rows []Row, count int, pageBytes
 }
 
 // evaluateDocument fills row, whose buffers it reuses, if the readable document h matches.
-func (c *QueryCursor) evaluateDocument(r *reader, id string, h *layout.Header, row *Row) (isMatch bool, err error) {
+func (c *QueryCursor) evaluateDocument(ctx context.Context, r *reader, id string, h *layout.Header, row *Row) (isMatch bool, err error) {
 	if err := c.handle.checkCurrent(id, h.Sequence); err != nil {
 		return false, err
 	}
@@ -267,8 +267,8 @@ func (c *QueryCursor) evaluateDocument(r *reader, id string, h *layout.Header, r
 		}
 	}
 	row.JSON = document.AppendJSON(slices.Grow(row.JSON[:0], len(row.Winner.Body)+len(id)+128), id, &row.Winner, options)
-	if !c.query.Selector.Matches(row.JSON) {
-		return false, nil
+	if isMatch, err := c.query.Selector.MatchesContext(ctx, row.JSON); !isMatch {
+		return false, err
 	}
 	if c.query.Order == nil {
 		row.Position = append(row.Position[:0], id...)

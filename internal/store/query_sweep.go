@@ -25,7 +25,7 @@ func (c *QueryCursor) sweep(ctx context.Context, r *reader) error {
 	newVisitor := func(worker *reader) func(string, *layout.Header) error {
 		var row Row
 		return func(id string, h *layout.Header) error {
-			isMatch, err := c.evaluateDocument(worker, id, h, &row)
+			isMatch, err := c.evaluateDocument(ctx, worker, id, h, &row)
 			if isMatch {
 				first.add(queryCandidate{row.Position, len(id)})
 			}
