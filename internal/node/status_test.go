@@ -427,6 +427,24 @@ func TestOneShotSyncWithOtherUpstreamKeepsNoticesEffective(t *testing.T) {
 	})
 }
 
+func TestFallbackPrefersAServerWithEveryChannel(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		a, both := []string{"a"}, []string{"a", "b"}
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		f.addSubscriber("partial", node.RoleDepot, "hub", a, []string{"b"})
+		complete := f.addSubscriber("complete", node.RoleDepot, "hub", both, []string{"b"})
+		complete.edit("refused", "a")
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("partial", "complete"), Channels: both})
+		time.Sleep(20 * time.Minute)
+		for index := range 5 {
+			id := fmt.Sprint("order-", index)
+			hub.edit(id, "b")
+			time.Sleep(10 * time.Second)
+			require.NoError(t, tablet.getDatabase().WithAccess(store.FullAccess).ViewWinner(id, func(*store.Document) error { return nil }))
+		}
+	})
+}
+
 func TestTasksOfPeerWithTwoURLs(t *testing.T) {
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		f.add("peer", node.RoleHub, node.Link{})

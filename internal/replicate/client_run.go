@@ -94,9 +94,9 @@ func (c *Client) RunContinuously(ctx context.Context) error {
 }
 
 // runRound tries each server, until one has caught up and failed. If none is complete, it falls back
-// to the first that delivered anything.
+// to the first that holds every channel, or else to the first that delivered anything.
 func (c *Client) runRound(ctx context.Context) (worked bool, err error) {
-	var fallbacks []int
+	var fallbacks, fallbacksWithAllChannels []int
 	for dial := range c.iterateRound(ctx, c.listServersFrom(c.selectFirstServer())) {
 		options, err := c.prepareSession(dial)
 		if err != nil {
@@ -112,6 +112,9 @@ func (c *Client) runRound(ctx context.Context) (worked bool, err error) {
 			return true, nil
 		case errors.Is(err, errPartialServer):
 			fallbacks = append(fallbacks, dial.serverIndex)
+			if len(result.MissingChannels) == 0 {
+				fallbacksWithAllChannels = append(fallbacksWithAllChannels, dial.serverIndex)
+			}
 		case result.Pull.Settled && result.Push.Settled, result.hasSettled && errors.Is(err, ErrStalled):
 			// The failures of earlier servers are as old as this session, so they justify no fallback.
 			c.fallbackCount = 0
@@ -130,6 +133,9 @@ func (c *Client) runRound(ctx context.Context) (worked bool, err error) {
 	c.reportRoundEnd(len(fallbacks) > 0)
 	if len(fallbacks) == 0 {
 		return worked, nil
+	}
+	if len(fallbacksWithAllChannels) > 0 {
+		fallbacks = fallbacksWithAllChannels
 	}
 	return worked, c.runFallback(ctx, slices.Min(fallbacks))
 }

@@ -14,6 +14,9 @@ const (
 	reasonStaleHaveSet = "it changed while it was being transferred"
 )
 
+// senderErrorPrefix precedes the sender's own error in a reason.
+const senderErrorPrefix = "the sender cannot read it: "
+
 // A DeferralCause tells why a document is deferred.
 type DeferralCause int
 
@@ -31,6 +34,8 @@ func ParseDeferralCause(reason string) DeferralCause {
 	switch diskFull := store.ErrDiskFull.Error(); {
 	case reason == reasonIncomplete, reason == reasonStaleHaveSet:
 		return DeferredInTransfer
+	case strings.Contains(reason, senderErrorPrefix): // The receiver's free space is not the cause.
+		return DeferredOther
 	case strings.HasPrefix(reason, diskFull):
 		return DeferredDiskFull
 	case strings.Contains(reason, diskFull):

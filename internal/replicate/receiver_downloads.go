@@ -241,7 +241,7 @@ func (m *downloadManager) mergeDownload(ctx context.Context, d *download) error 
 // senderError is usually transient: the document changed after it was offered.
 type senderError struct{ reason string }
 
-func (e *senderError) Error() string { return "the sender cannot read it: " + e.reason }
+func (e *senderError) Error() string { return senderErrorPrefix + e.reason }
 
 func (m *downloadManager) failDownload(d *download, err error) {
 	isOutdated := d.isRestored || m.checkpoint.stagedStates[d.id] == 0 && d.hasFetchedMissing
