@@ -51,7 +51,7 @@ func (r *uploadRecorder) recordHello(serverURL string, peer *protocol.Hello, mar
 		l.stored.ServesAttachments = (peer.Capabilities &^ l.node.options.Tuning.DisabledCapabilities).Has(protocol.CapabilityOnDemand)
 		// A delayed Hello of an earlier epoch may have replaced the record, and an idle session repeats no acknowledgement.
 		for _, other := range l.peerSessions[r.epoch] {
-			if other.acknowledgement != nil {
+			if other.acknowledgement != nil && !l.stored.Ledger.Supersedes(r.epoch, other.acknowledgement) {
 				l.stored.Ledger = l.stored.Ledger.AddAcknowledgement(r.epoch, other.acknowledgement)
 			}
 		}
