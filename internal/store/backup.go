@@ -190,12 +190,37 @@ func (r *reader) writeBlobs(ctx context.Context, destination io.Writer, hold *ob
 	if err := r.visitAttachments(ctx, func(a *revtree.Attachment) { lengths[a.SHA256] = a.Length }); err != nil {
 		return err
 	}
+	if err := r.addRetainedBlobs(ctx, lengths, hold); err != nil {
+		return err
+	}
 	for _, sha := range slices.SortedFunc(maps.Keys(lengths), func(a, b [32]byte) int { return bytes.Compare(a[:], b[:]) }) {
 		if err := r.writeBlob(destination, sha, lengths[sha], hold); err != nil {
 			return fmt.Errorf("attachment %x: %w", sha, err)
 		}
 	}
 	return nil
+}
+
+// addRetainedBlobs adds the content that an offline edit may still need. It omits an absent or damaged
+// blob, which no repair would fetch.
+func (r *reader) addRetainedBlobs(ctx context.Context, lengths map[[32]byte]int64, hold *objectHold) error {
+	blobs := r.database.blobs
+	prefix := r.database.space.AppendKey(nil, layout.KindMetadata, retainedPrefix)
+	return r.scan(kv.NewPrefixRange(prefix), func(key, _ []byte) error {
+		var sha [32]byte
+		copy(sha[:], key[len(prefix):])
+		if _, isListed := lengths[sha]; isListed {
+			return nil
+		}
+		if reference, err := blobs.FindReference(sha); err == nil && reference != nil && hold.name != "" {
+			lengths[sha] = reference.Length
+		} else if info, err := blobs.Verify(sha); err == nil {
+			lengths[sha] = info.Length
+		} else if !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, blob.ErrCorruption) {
+			return err
+		}
+		return ctx.Err()
+	})
 }
 
 func (r *reader) writeBlob(destination io.Writer, sha [32]byte, length int64, hold *objectHold) error {

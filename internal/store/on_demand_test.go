@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+	"os"
 	"testing"
 
 	"github.com/portmere/coppice/internal/revtree"
@@ -25,4 +27,23 @@ func TestFormerGrantAdmitsAnEditThatKeepsRetainedContent(t *testing.T) {
 	requireEqual(t, "IsIncomplete without a former grant", copyDocument(t, tablet.Handle, current, "order", false).IsIncomplete, true)
 	former := current.WithFormerAccess(func() ([]Access, error) { return []Access{buildAccess("crew")}, nil })
 	requireEqual(t, "Changed with a former grant", copyDocument(t, tablet.Handle, former, "order", false).Changed, true)
+}
+
+func TestBackupHoldsIntactRetainedContent(t *testing.T) {
+	hub := openFixture(t, Options{Directory: t.TempDir(), Profile: ProfileServer})
+	require.NoError(t, hub.db.NoteOnDemandNodes())
+	photos := hub.putAttachments("order", "crew", "intact", "absent", "damaged")
+	hub.putAttachments("order", "crew")
+	require.NoError(t, os.Remove(hub.getBlobPath(photos[1])))
+	require.NoError(t, os.WriteFile(hub.getBlobPath(photos[2]), []byte("other content"), 0o600))
+
+	var backup bytes.Buffer
+	require.NoError(t, hub.store.Backup(t.Context(), &backup))
+	options := Options{Directory: t.TempDir(), Profile: ProfileServer}
+	require.NoError(t, Restore(&backup, options))
+	restored := openFixture(t, options)
+	require.NoError(t, restored.db.Compact(t.Context()))
+	content, err := restored.ServeOnDemand(t.Context(), "order", photos[0], false)
+	require.NoError(t, err)
+	require.NoError(t, content.Close())
 }
