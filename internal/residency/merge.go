@@ -52,6 +52,8 @@ type Merge struct {
 	// concurrentDeletions are the tombstones of a deleted side that the other side lacks.
 	concurrentDeletions []revtree.RevisionID
 	winner              revtree.RevisionID
+	// assignedLeaves holds the stored live leaves within the current channels, if a tombstone may cancel them.
+	assignedLeaves map[revtree.RevisionID]bool
 }
 
 // MayReroute reports whether transfer has an assignment or a channel that state lacks.
@@ -97,6 +99,9 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 	}
 	m.unrecordedChannels = m.listUnrecordedChannels(state, link.IsOldDevice)
 	m.derivesRouting = isEqualAssignment(received, stored) || m.lacksOnlyRecord(state)
+	if m.derivesRouting && m.addsTombstone && stored.Number > 0 {
+		m.assignedLeaves = m.findAssignedLeaves(state)
+	}
 	switch {
 	case sender == SenderHub:
 	case isHub && !m.isRelated && m.liveLeafCount > 0:
@@ -281,10 +286,26 @@ func (m *Merge) cancelsAssignedLeaves(state *revtree.State) bool {
 		return false
 	}
 	if _, hasAssignedLeaf := m.listMovedChannels(state, m.currentChannels); !hasAssignedLeaf {
-		return m.derivesRouting && len(state.ChannelHistory()) == len(m.history)
+		return m.derivesRouting && len(state.ChannelHistory()) == len(m.history) && !m.extendsAssignedLeaf(state)
 	}
 	_, hasRoutingLeaf := m.computeRemainingCurrentChannels(state)
 	return !hasRoutingLeaf && state.LiveLeafCount() > 0
+}
+
+func (m *Merge) findAssignedLeaves(state *revtree.State) map[revtree.RevisionID]bool {
+	assigned := map[revtree.RevisionID]bool{}
+	for _, leaf := range state.Leaves()[:state.LiveLeafCount()] {
+		if containsAll(m.currentChannels, leaf.Channels) {
+			assigned[leaf.ID] = true
+		}
+	}
+	return assigned
+}
+
+// extendsAssignedLeaf reports whether the only live leaf descends from an assigned one, which was then moved and not deleted.
+func (m *Merge) extendsAssignedLeaf(state *revtree.State) bool {
+	return state.LiveLeafCount() == 1 &&
+		slices.ContainsFunc(state.Path(state.Winner().ID)[1:], func(id revtree.RevisionID) bool { return m.assignedLeaves[id] })
 }
 
 // hasMissedCancellation reports whether the transfer has brought a reassignment together with the
