@@ -370,3 +370,16 @@ Each row used new seeds. A dash is a kind that was not run.
 | 13cabca | - | 0 of 300 | - | - | |
 
 No run had a wrong status. Every failure of a default seed concerned [where a document lives](residency.md).
+
+## Late findings in status and discards
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 65008443 at 5563343 | The fix of 40005268 applied the last acknowledgement of a half-open session over a newer one, and so restored two refusals | It applies only what the ledger does not supersede. The seed is the only test: an attempt at a node test passed without the fix |
+| 65009007 at 5563343 | A receiver read the sender's "disk is full" as its own, and waited 10 minutes for space. Meanwhile a tablet preferred a depot with too few channels to the hub that relayed the refusal | The sender's errors are retried as usual, and the fallback is a server with every channel |
+| 72008119 at fc331ce, the only failure in 50,000 | A tablet without a subscription discarded a document. A stale hub answered the refetch, and the other hub's checkpoint was past the newer state | A discard deletes the pull checkpoints, and a server offers a client's own states to every client that can discard |
+
+Two other fixes of 72008119 were rejected on paper. A marker that stays pending until a state covers the discarded one never clears, because the refused edit is part of it.
+Forbidding the discard of a document that a full disk refused leaves the refusals that only one hub makes for another cause.
+
+The 300 small-disk seeds from 73000001 on pass at d9b923b.

@@ -70,10 +70,7 @@ func (n *Node) DiscardRefused(ctx context.Context, database, id, digest string) 
 	if err != nil {
 		return fmt.Errorf("%w: digest is %.32q, expected the member \"digest\" with which the export ends", store.ErrInvalidArgument, digest)
 	}
-	l, err := n.findRefused(database, id)
-	if err == nil {
-		err = l.database.Discard(id, revtree.Digest(exported))
-	}
+	l, err := n.discardState(database, id, revtree.Digest(exported))
 	if err != nil {
 		return err
 	}
@@ -85,6 +82,25 @@ func (n *Node) DiscardRefused(ctx context.Context, database, id, digest string) 
 		return fmt.Errorf("%w: the upstream holds the discarded state and has returned it; discard it there first", ErrIncomplete)
 	}
 	return err
+}
+
+// discardState returns the current link. With several upstreams that is a new one without pull checkpoints:
+// a stale upstream may answer the refetch of id, and the checkpoint of another may be past its newer state.
+func (n *Node) discardState(database, id string, digest revtree.Digest) (*link, error) {
+	defer n.lockConfiguration()()
+	l, err := n.findRefused(database, id)
+	if err != nil {
+		return nil, err
+	}
+	if len(l.settings.Upstreams) < 2 {
+		return l, l.database.Discard(id, digest)
+	}
+	n.stopLink(database)
+	if err = replicate.DeletePullCheckpoints(l.database); err == nil {
+		err = l.database.Discard(id, digest)
+	}
+	err = errors.Join(err, n.startLink(l.database, l.settings))
+	return n.getLink(database), err
 }
 
 // interruptSessions replaces the connected continuous sessions. A server asks for a refused document

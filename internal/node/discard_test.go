@@ -106,3 +106,39 @@ func TestDiscardOfARefusalBeyondTheListedOnes(t *testing.T) {
 		tablet.requireHidden(lastID, false)
 	})
 }
+
+func TestDiscardThatAStaleHubAnswersEndsWithTheNewestState(t *testing.T) {
+	for _, channels := range [][]string{crewChannels, nil} {
+		for _, author := range []string{"current", "tablet"} {
+			t.Run(fmt.Sprint(channels, author), func(t *testing.T) {
+				runFleetTest(t, func(t *testing.T, f *fleet) {
+					setUnreachable := func(name string) {
+						f.mutex.Lock()
+						defer f.mutex.Unlock()
+						f.unreachable = name
+					}
+					current := f.add("current", node.RoleHub, node.Link{})
+					stale := f.add("stale", node.RoleHub, node.Link{Peers: buildURLs("current"), Manual: true})
+					f.setGrant("tablet", crewChannels, nil)
+					tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("current", "stale"), Channels: channels, Token: "tablet", Manual: true})
+					current.edit("order", "crew")
+					stale.sync()
+					tablet.sync()
+					map[string]*member{"current": current, "tablet": tablet}[author].edit("order", "crew")
+					tablet.sync()
+					tablet.sync()
+
+					setUnreachable("current")
+					f.setGrant("tablet", crewChannels, []string{})
+					tablet.edit("order", "crew")
+					tablet.requireIncompleteSync()
+					require.NoError(t, tablet.discardRefused("order"))
+					tablet.requireGenerations("order", 1)
+					setUnreachable("")
+					tablet.sync()
+					tablet.requireGenerations("order", 2)
+				})
+			})
+		}
+	}
+}

@@ -256,8 +256,21 @@ func (s *session) detectRollback() (bool, error) {
 // DeleteSubscriptionCheckpoints forgets the positions in all upstreams' feeds. It must precede
 // the removal of a channel from the subscription, whose documents are then dropped.
 func DeleteSubscriptionCheckpoints(database *store.Database) error {
+	return deleteCheckpoints(database, subscribedNamespace)
+}
+
+// DeletePullCheckpoints forgets the positions from which the link of database pulls. Without a
+// subscription, those include the positions in the feeds of clients with full access.
+func DeletePullCheckpoints(database *store.Database) error {
+	if database.Subscription() != nil {
+		return DeleteSubscriptionCheckpoints(database)
+	}
+	return deleteCheckpoints(database, getNamespace(store.FullAccess))
+}
+
+func deleteCheckpoints(database *store.Database, namespace string) error {
 	var entries []store.MetadataEntry
-	err := database.ScanMetadata(checkpointPrefix+subscribedNamespace, func(key string, _ []byte) error {
+	err := database.ScanMetadata(checkpointPrefix+namespace, func(key string, _ []byte) error {
 		entries = append(entries, store.MetadataEntry{Key: key})
 		return nil
 	})

@@ -201,8 +201,8 @@ func (f *feedScanner) selectDigest(entry *store.Entry) (digest uint64, isOffered
 		return 0, true
 	case entry.Dropped:
 		return 0, false
-	case f.peer.Subscribed, f.push != nil && f.push.Hint > 0:
-		// The peer may have dropped a state that it sent, so its own states are offered too.
+	case !f.isClient && followsDiscards(f.peer), f.push != nil && f.push.Hint > 0:
+		// The peer may have dropped or discarded a state that it sent, so its own states are offered too.
 	case entry.Origin == f.peerOrigins[len(f.peerOrigins)-1], f.knownDigests[entry.ID] == digest:
 		return 0, false
 	}
