@@ -41,5 +41,5 @@ On one goroutine the build made 42,000-97,000 documents a second, 4 to 8 times C
 ## Misses
 
 - A tablet takes 1.1-1.3 ms for 50 rows, against a goal of 1 ms. Half of it is reading and decompressing a 16 KiB block for each row.
-- With 4 million documents 50 rows took 4.2 ms (p99 7.8), and a selective scan 2.7 s per million, in one run. 12 million were not measured.
+- With 4 million documents 50 rows took 4.2 ms (p99 7.8), and a selective scan 2.7 s per million, in one run. 12 million were not measured: `bench api` holds its documents in memory, and ran out of 32 GiB.
 - A skipped foreign entry takes time, so a restricted caller could estimate from latency how many documents have a key. The reported counts include only readable documents.
