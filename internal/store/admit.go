@@ -48,7 +48,7 @@ func (a *leafAdmitter) buildOptions(admitContent func(added []*revtree.Leaf) err
 		if err := admitContent(added); err != nil {
 			return err
 		}
-		return a.handle.checkIndexDefinitions(a.change.id, added)
+		return a.checkIndexDefinitions(added)
 	})
 	options.MaxSize = a.quota.maxSize
 	return options

@@ -82,11 +82,19 @@ func (d *Database) noteDefinitionChange() {
 	d.indexes.builder.requestPass()
 }
 
-// checkIndexDefinitions lets only servers and administrators define indexes, which every hub then builds and maintains.
-func (h *Handle) checkIndexDefinitions(id string, added []*revtree.Leaf) error {
-	if !h.access.WriteAll && isDesignID(id) && slices.ContainsFunc(added, func(leaf *revtree.Leaf) bool {
-		return !leaf.Deleted && index.ParseDesign(leaf.Body) != nil
-	}) {
+// checkIndexDefinitions lets only servers and administrators define or remove indexes, which every hub then builds and maintains.
+func (a *leafAdmitter) checkIndexDefinitions(added []*revtree.Leaf) (err error) {
+	id, winner := a.change.id, a.change.previousWinner
+	if a.handle.access.WriteAll || !isDesignID(id) || len(added) == 0 {
+		return nil
+	}
+	definesIndexes := func(leaf *revtree.Leaf) bool { return !leaf.Deleted && index.ParseDesign(leaf.Body) != nil }
+	if a.change.previous.IsHeld() && a.change.loadError == nil && !winner.Deleted {
+		if winner.Body, err = a.transaction.reader.loadBody(id, &winner); err != nil {
+			return err
+		}
+	}
+	if definesIndexes(&winner) || slices.ContainsFunc(added, definesIndexes) {
 		return fmt.Errorf("%w: design document %q defines indexes, which needs a write grant for every channel", ErrForbidden, id)
 	}
 	return nil

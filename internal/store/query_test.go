@@ -383,3 +383,24 @@ func TestQueryRefusesPossiblyStaleDocumentOutsideItsRange(t *testing.T) {
 	_, err := cursor.ReadPage(t.Context())
 	require.ErrorIs(t, err, cause)
 }
+
+func TestDeviceCannotRemoveIndex(t *testing.T) {
+	for _, isDeleted := range []bool{true, false} {
+		f := newFixture(t)
+		const id = "_design/a"
+		body := `{"channels":["crew"],"language":"query","views":{"n":{"options":{"def":{"fields":["n"]}}}}}`
+		_, err := writeEdit(f.Handle, Edit{ID: id, Body: []byte(body), Channels: []string{"crew"}})
+		require.NoError(t, err)
+		edit := Edit{ID: id, Deleted: isDeleted, Body: []byte(`{"channels":["crew"]}`), Channels: []string{"crew"}}
+		require.NoError(t, f.View(id, func(d *Document) error {
+			edit.Parent = d.State.Winner().ID
+			return nil
+		}))
+		_, writeError := writeEdit(f.db.WithAccess(Access{Read: []string{"crew"}, Write: []string{"crew"}}), edit)
+		indexes, err := f.db.ListIndexes()
+		require.NoError(t, err)
+		if !errors.Is(writeError, ErrForbidden) || len(indexes) != 1 {
+			t.Errorf("Deleted=%t: the write returned %v and left %d indexes, expected ErrForbidden and 1", isDeleted, writeError, len(indexes))
+		}
+	}
+}
