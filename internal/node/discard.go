@@ -84,16 +84,21 @@ func (n *Node) DiscardRefused(ctx context.Context, database, id, digest string) 
 	return err
 }
 
-// discardState returns the current link. With several upstreams that is a new one without pull checkpoints:
-// a stale upstream may answer the refetch of id, and the checkpoint of another may be past its newer state.
+// discardState returns a new link without pull checkpoints:
+// a stale upstream may answer the refetch of id, and the checkpoint of another, current or former, may be past its newer state.
 func (n *Node) discardState(database, id string, digest revtree.Digest) (*link, error) {
 	defer n.lockConfiguration()()
 	l, err := n.findRefused(database, id)
 	if err != nil {
 		return nil, err
 	}
-	if len(l.settings.Upstreams) < 2 {
-		return l, l.database.Discard(id, digest)
+	if err := l.getUploadHandle().View(id, func(document *store.Document) error {
+		if document.State.Digest() != digest {
+			return fmt.Errorf("%w: the document has changed since the export", store.ErrConflict)
+		}
+		return nil
+	}); errors.Is(err, store.ErrConflict) {
+		return nil, err
 	}
 	n.stopLink(database)
 	if err = replicate.DeletePullCheckpoints(l.database); err == nil {

@@ -142,3 +142,58 @@ func TestDiscardThatAStaleHubAnswersEndsWithTheNewestState(t *testing.T) {
 		}
 	}
 }
+
+func TestDiscardAfterAChangeOfTheOnlyUpstreamEndsWithTheNewestState(t *testing.T) {
+	for _, channels := range [][]string{crewChannels, nil} {
+		t.Run(fmt.Sprint(channels), func(t *testing.T) {
+			runFleetTest(t, func(t *testing.T, f *fleet) {
+				current := f.add("current", node.RoleHub, node.Link{})
+				stale := f.add("stale", node.RoleHub, node.Link{Peers: buildURLs("current"), Manual: true})
+				f.setGrant("tablet", crewChannels, nil)
+				tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("current"), Channels: channels, Token: "tablet", Manual: true})
+				setUpstream := func(name string) {
+					settings := tablet.Links()[0]
+					settings.Upstreams = buildURLs(name)
+					require.NoError(t, tablet.SetLink(settings))
+				}
+				current.edit("order", "crew")
+				stale.sync()
+				current.edit("order", "crew")
+				tablet.sync()
+				tablet.sync()
+
+				setUpstream("stale")
+				f.setGrant("tablet", crewChannels, []string{})
+				tablet.edit("order", "crew")
+				tablet.requireIncompleteSync()
+				require.NoError(t, tablet.discardRefused("order"))
+				tablet.requireGenerations("order", 1)
+				setUpstream("current")
+				tablet.sync()
+				tablet.requireGenerations("order", 2)
+			})
+		})
+	}
+}
+
+func TestDiscardWithAnotherDigestKeepsThePullCheckpoints(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.add("first", node.RoleHub, node.Link{}).edit("order", "crew")
+		f.add("second", node.RoleHub, node.Link{Peers: buildURLs("first")})
+		waitUntilQuiescent()
+		f.setGrant("tablet", crewChannels, []string{})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("first", "second"), Channels: crewChannels, Token: "tablet", Manual: true})
+		tablet.sync()
+		tablet.edit("order", "crew")
+		tablet.requireIncompleteSync()
+		require.ErrorIs(t, tablet.DiscardRefused(t.Context(), databaseName, "order", "1"), store.ErrConflict)
+		checkpointCount := 0
+		require.NoError(t, tablet.getDatabase().ScanMetadata(store.SyncMetadataPrefix+"checkpoint/", func(string, []byte) error {
+			checkpointCount++
+			return nil
+		}))
+		if checkpointCount == 0 {
+			t.Fatal("checkpointCount is 0 after a discard that failed, expected at least 1")
+		}
+	})
+}
