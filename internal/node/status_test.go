@@ -439,7 +439,7 @@ func TestFallbackPrefersAServerWithEveryChannel(t *testing.T) {
 		for index := range 5 {
 			id := fmt.Sprint("order-", index)
 			hub.edit(id, "b")
-			time.Sleep(40 * time.Second) // Between two rounds, a tablet backs off for up to 30 s.
+			time.Sleep(10 * time.Second)
 			require.NoError(t, tablet.getDatabase().WithAccess(store.FullAccess).ViewWinner(id, func(*store.Document) error { return nil }))
 		}
 	})

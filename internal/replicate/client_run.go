@@ -137,23 +137,25 @@ func (c *Client) runRound(ctx context.Context) (worked bool, err error) {
 	if len(fallbacksWithAllChannels) > 0 {
 		fallbacks = fallbacksWithAllChannels
 	}
-	return worked, c.runFallback(ctx, slices.Min(fallbacks))
+	hasReachedTimeout, err := c.runFallback(ctx, slices.Min(fallbacks))
+	return worked || hasReachedTimeout, err
 }
 
-// runFallback follows a partial server for a limited time.
-func (c *Client) runFallback(ctx context.Context, serverIndex int) error {
+// runFallback follows a partial server for a limited time. A working session that reaches that timeout needs no backoff.
+func (c *Client) runFallback(ctx context.Context, serverIndex int) (hasReachedTimeout bool, _ error) {
 	delay := backoff.Backoff{Min: minFallbackDelay, Max: failBackDelay}.ComputeDelay(c.fallbackCount)
 	c.fallbackCount++
 	for dial := range c.iterateRound(ctx, []int{serverIndex}) {
 		options, err := c.prepareSession(dial)
 		if err == nil {
 			ctx, cancel := context.WithTimeoutCause(ctx, delay+backoff.GenerateJitter(c.Random, delay), errFailBack)
-			_, _ = c.runSession(ctx, dial, options)
+			result, err := c.runSession(ctx, dial, options)
+			hasReachedTimeout = errors.Is(err, errFailBack) && (result.hasSettled || result.hasAdvanced)
 			cancel()
 		}
-		return err
+		return hasReachedTimeout, err
 	}
-	return nil
+	return false, nil
 }
 
 func (c *Client) prepareSession(dial dialResult) (ClientOptions, error) {
