@@ -116,6 +116,7 @@ func (d *deliveries) recordDelivery(tracker *deliveryTracker, direction *Directi
 	defer d.mutex.Unlock()
 	tracker.recordDelivery(delivery.Through)
 	direction.refusedCount = int(min(delivery.RefusedCount, maxDeferred))
+	direction.deliveryTime = tracker.delivered.time
 	// The position falls while a refused document is transferred again.
 	if delivery.RefusedCount == 0 && delivery.Through >= tracker.delivered.through {
 		direction.completeTime = tracker.delivered.time

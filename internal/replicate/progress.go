@@ -32,6 +32,8 @@ type Direction struct {
 	unreportedCount int64
 	// Every change before completeTime has arrived, although the direction may never have settled.
 	completeTime time.Time
+	// deliveryTime is like completeTime, but also advances while documents are refused.
+	deliveryTime time.Time
 	// A message that arrives before drainTime may have waited behind the documents of the pull.
 	drainTime time.Time
 	// refusedCount is the part of DeferredCount that is not in transfer.

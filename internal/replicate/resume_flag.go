@@ -114,7 +114,7 @@ func (s *session) updateSteadiness(p *Progress) {
 	if !s.isClient || !s.local.Continuous || notify.IsClosed(s.steady) {
 		return
 	}
-	isDelivered := func(d *Direction) bool { return d.Settled || d.completeTime.After(s.startTime) }
+	isDelivered := func(d *Direction) bool { return d.Settled || d.deliveryTime.After(s.startTime) }
 	switch byteCount := p.BytesReceived + p.BytesSent; {
 	case s.steadyByteCount == 0:
 		if isDelivered(&p.Pull) && (isDelivered(&p.Push) || p.isPeer && !s.subscribed.Load()) {
