@@ -108,11 +108,12 @@ func (d *download) completeUpload(ctx context.Context, serverURL string, upload 
 	defer cancel(nil)
 	stallTimer := time.AfterFunc(downloadStallTimeout, func() { cancel(errDownloadStalled) })
 	defer stallTimer.Stop()
-	addProgress := func(byteCount int64) {
+	// With a sum, the progress of two depots that request from each other would grow without any content.
+	recordProgress := func(progress int64) {
 		stallTimer.Reset(downloadStallTimeout)
-		d.progress.Add(byteCount)
+		d.progress.Store(max(d.progress.Load(), progress))
 	}
-	body, err := d.requestContent(ctx, serverURL, upload.Offset(), addProgress)
+	body, err := d.requestContent(ctx, serverURL, upload.Offset(), recordProgress)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
@@ -123,7 +124,7 @@ func (d *download) completeUpload(ctx context.Context, serverURL string, upload 
 		if _, err := upload.Write(buffer[:count]); err != nil {
 			return err
 		}
-		addProgress(int64(count))
+		recordProgress(d.progress.Load() + int64(count))
 		d.highestOffset = max(d.highestOffset, upload.Offset())
 		if readError != nil && upload.Offset() < d.length {
 			return cmp.Or(context.Cause(ctx), readError)
@@ -140,7 +141,7 @@ func (d *download) completeUpload(ctx context.Context, serverURL string, upload 
 }
 
 // requestContent returns the content from offset on. It repeats the request while the server is downloading it.
-func (d *download) requestContent(ctx context.Context, serverURL string, offset int64, addProgress func(int64)) (io.ReadCloser, error) {
+func (d *download) requestContent(ctx context.Context, serverURL string, offset int64, recordProgress func(int64)) (io.ReadCloser, error) {
 	baseURL, header, err := remote.SplitCredentials(serverURL, buildTokenHeader(d.link.getToken()))
 	if err != nil {
 		return nil, err
@@ -169,7 +170,7 @@ func (d *download) requestContent(ctx context.Context, serverURL string, offset 
 			return nil, statusError
 		}
 		if progress, _ := strconv.ParseInt(response.Header.Get(progressHeader), 10, 64); progress > reportedProgress {
-			addProgress(progress - reportedProgress)
+			recordProgress(progress)
 			reportedProgress = progress
 		}
 		notify.Sleep(ctx, time.Until(requestTime.Add(busyRetryDelay)))

@@ -44,6 +44,8 @@ type fleet struct {
 	link atomic.Pointer[unreliableLink]
 	// attachmentBytes counts the bytes of the responses to on-demand downloads.
 	attachmentBytes atomic.Int64
+	// onAttachmentRequest, if set, precedes each response to an on-demand download.
+	onAttachmentRequest func()
 	// silent names a server that accepts connections and never answers.
 	silent string
 	// unreachable names a server that refuses connections.

@@ -47,7 +47,11 @@ func (f *fleet) dialAttachmentServer(_ context.Context, _, address string) (net.
 		}
 		f.mutex.Lock()
 		access := f.grants[strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")]
+		onRequest := f.onAttachmentRequest
 		f.mutex.Unlock()
+		if onRequest != nil {
+			onRequest()
+		}
 		recorder := httptest.NewRecorder()
 		if !strings.HasSuffix(request.URL.Path, "/_attachment") || target.ServeAttachment(context.Background(), recorder, request.URL.Query(), database.WithAccess(access)) != nil {
 			recorder.WriteHeader(http.StatusNotFound)

@@ -22,6 +22,7 @@ func (h *Handle) buildDownloadKey(id string, attachment *revtree.Attachment) lea
 // mayReferToBlob reports whether h has sent the content of a blob, or may read a document that has it.
 // For h, every other blob is absent: knowing a digest must neither grant the content nor show that it is stored.
 func (h *Handle) mayReferToBlob(r *reader, sha [32]byte) (bool, error) {
+	h = cmp.Or(h.current, h) // Former grants allow no read.
 	if h.access.ReadAll {
 		return true, nil
 	}

@@ -219,7 +219,7 @@ func (h *Handle) ServeOnDemand(ctx context.Context, id string, attachment revtre
 		return nil, err
 	}
 	if isRetained && !isReferenced {
-		if content, err := d.blobs.Open(sha); !errors.Is(err, blob.ErrNotFound) {
+		if content, err := d.blobs.Open(sha); !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, blob.ErrCorruption) {
 			return content, err
 		}
 	}
