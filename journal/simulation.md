@@ -382,4 +382,22 @@ No run had a wrong status. Every failure of a default seed concerned [where a do
 Two other fixes of 72008119 were rejected on paper. A marker that stays pending until a state covers the discarded one never clears, because the refused edit is part of it.
 Forbidding the discard of a document that a full disk refused leaves the refusals that only one hub makes for another cause.
 
-The 300 small-disk seeds from 73000001 on pass at d9b923b.
+The 300 small-disk seeds from 73000001 on pass at d9b923b. Four of 48,000 further seeds fail at 1a9561c, and also at d9b923b. They are open:
+
+| Seed | Observed |
+|---|---|
+| 75404077 | A leak. One hub imports an unrelated branch beside a tombstone while another re-creates the document in a new channel. A tablet of the tombstone's channel receives both bodies |
+| 74001580, 74400734 | A tablet creates an id that belongs to another crew, with a mistyped channel, and deletes it. The tombstone stays pending on the tablet; the model expects it to be uploaded or dropped |
+| 75405313 | After a defective device's writes, a tablet keeps a hidden document for good |
+
+## Reviews of the late changes
+
+Three independent readings of 1a9561c found nine bugs, and reproduced each. Eight are fixed, with tests:
+
+- A device could delete an index definition, and could refer to a foreign photo by its digest under a former grant.
+- A discard kept the checkpoint of a former upstream, and a failed discard deleted checkpoints.
+- A working fallback session counted as a failed round. A longer timeout in the fallback test had hidden that.
+- One refused document kept a session resumed.
+- Two on-demand depots added up each other's progress, so a download never timed out. A damaged retained photo was not fetched from the other hub.
+
+`import --edited` still converts each line alone, so it can change the winner of a document with several lines. Skipping those documents would lose their edits instead.
