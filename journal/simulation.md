@@ -379,6 +379,8 @@ No run had a wrong status. Every failure of a default seed concerned [where a do
 | 65009007 at 5563343 | A receiver read the sender's "disk is full" as its own, and waited 10 minutes for space. Meanwhile a tablet preferred a depot with too few channels to the hub that relayed the refusal | The sender's errors are retried as usual, and the fallback is a server with every channel |
 | 72008119 at fc331ce, the only failure in 50,000 | A tablet without a subscription discarded a document. A stale hub answered the refetch, and the other hub's checkpoint was past the newer state | A discard deletes the pull checkpoints, and a server offers a client's own states to every client that can discard |
 
+Offering own states exposed an older race under load: an equal offer cancelled the download that repaired a lost attachment. Such a document no longer compares as equal.
+
 Two other fixes of 72008119 were rejected on paper. A marker that stays pending until a state covers the discarded one never clears, because the refused edit is part of it.
 Forbidding the discard of a document that a full disk refused leaves the refusals that only one hub makes for another cause.
 

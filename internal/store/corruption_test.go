@@ -120,6 +120,9 @@ func TestLostBlobIsRepairedByPeer(t *testing.T) {
 
 	_, err := f.OpenAttachment("a", photo.SHA256)
 	require.ErrorIs(t, err, ErrCorruption)
+	comparisons, err := f.CompareOffers([]Offer{{ID: "a", Digest: scanAll(t, peer.Handle, "")[0].Digest}})
+	require.NoError(t, err)
+	requireEqual(t, "Equal", comparisons[0].Equal, false)
 	requireEqual(t, "missing blob count", len(copyDocument(t, peer.Handle, f.Handle, "a", true).MissingBlobs), 1)
 	f.requireRefetches("a")
 	f.putBlob("photo", "pixels")

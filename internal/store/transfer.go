@@ -63,7 +63,8 @@ func (h *Handle) compareOffer(r *reader, offer Offer, pointer *layout.Header, co
 		_ = h.database.reportCorruptDocument(offer.ID, err) // logged; the peer's copy repairs it
 	case err != nil:
 		return err
-	case offer.Digest == pointer.Digest && !pointer.IsHidden():
+	case offer.Digest == pointer.Digest && !pointer.IsHidden() && h.database.refetches.lost.getReportCount(offer.ID) == 0:
+		// An equal offer cancels the document's download, which must not happen to that of a lost attachment.
 		*comparison = OfferComparison{Equal: true, Held: true}
 	default:
 		*comparison = OfferComparison{Held: true, HaveSet: haveSet}
