@@ -402,4 +402,7 @@ Three independent readings of 1a9561c found nine bugs, and reproduced each. Eigh
 - One refused document kept a session resumed.
 - Two on-demand depots added up each other's progress, so a download never timed out. A damaged retained photo was not fetched from the other hub.
 
+Taking the maximum of relayed progress has a cost, which a fourth reading reproduced: after a depot's failover its counter stands still, so its client can time out and must read again.
+A clock in the counter cures that, but depends on the depots' clocks agreeing, and was not taken.
+
 `import --edited` still converts each line alone, so it can change the winner of a document with several lines. Skipping those documents would lose their edits instead.
