@@ -392,6 +392,9 @@ The 300 small-disk seeds from 73000001 on pass at d9b923b. Four of 48,000 furthe
 | 74001580, 74400734 | A tablet creates an id that belongs to another crew, with a mistyped channel, and deletes it. The tombstone stays pending on the tablet; the model expects it to be uploaded or dropped |
 | 75405313 | After a defective device's writes, a tablet keeps a hidden document for good |
 
+At 739f820 the 20,000 seeds from 76000001 on pass. Of the 300 small-disk seeds from 77000001 on, 77000202 fails, as it does at d9b923b: a manual tablet that was killed
+during a sync makes no edit for an hour. The suspected cause is the workload, whose writer waits for `CheckReady` and starts no sync meanwhile. That is not confirmed.
+
 ## Reviews of the late changes
 
 Three independent readings of 1a9561c found nine bugs, and reproduced each. Eight are fixed, with tests:
