@@ -152,9 +152,10 @@ func (f *fleet) checkReassignment(d *document, state fleetState) error {
 
 // hasUngrantedLeaf reports whether r has received a channel that hub lacks and that it may not add, and so cannot upload
 // the state. No write grant adds a channel to a document whose history is outside the read grants.
+// A reader of newCrewChannel is not exempt, because its attestation extends that history.
 func (r *replica) hasUngrantedLeaf(leaves model.Frontier, hub *observation) bool {
 	access := r.getAccess()
-	isForeign := !access.ReadAll && hub.leaves != nil && !model.Intersects(hub.history, access.Read)
+	isForeign := !access.ReadAll && hub.leaves != nil && !model.Intersects(hub.history, access.Read) && !slices.Contains(access.Read, newCrewChannel)
 	isUngranted := func(channel string) bool {
 		return !slices.Contains(hub.history, channel) && (isForeign || !access.WriteAll && !slices.Contains(access.Write, channel))
 	}
