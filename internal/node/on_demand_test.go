@@ -285,7 +285,7 @@ func TestOfflineEditOutlivesAChangeOfItsDocument(t *testing.T) {
 					waitUntilQuiescent()
 					tablet.edit("a", "crew", photo)
 					change(hub1, photo)
-					waitUntilQuiescent()
+					time.Sleep(time.Hour)
 					require.NoError(t, errors.Join(hub1.getDatabase().Compact(t.Context()), hub2.getDatabase().Compact(t.Context())))
 
 					link.Upstreams = buildURLs(upstream)
