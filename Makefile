@@ -2,7 +2,7 @@ GO ?= go
 TEST_FLAGS ?=
 SEED_COUNT ?= 2000
 FUZZ_TIME ?= 20000x
-RELEASES ?= 0.1.0 0.2.0
+RELEASES ?= 0.1.0 0.2.0 0.3.0
 
 .PHONY: build test simulate interop test-mobile test-upgrade test-blackbox test-disk-use fuzz lint release clean
 

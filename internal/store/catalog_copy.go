@@ -52,7 +52,7 @@ func (s *Store) readCatalogCopy() (stored catalogCopy, isIntact bool, err error)
 
 var errDamagedCatalogCopy = errors.New(catalogFileName + " is missing or fails its checksum")
 
-// checkCatalogCopy relies on the first copy being written before the migration.
+// checkCatalogCopy relies on the first copy being written before the first migration.
 func (e *engine) checkCatalogCopy() error {
 	_, isIntact, readError := e.store.readCatalogCopy()
 	isMigrated, err := e.isMigrated()

@@ -14,7 +14,7 @@ import (
 // A format version identifies the key layout, the value encodings and the files. See docs/storage.md.
 const (
 	oldestFormatVersion = 1
-	formatVersion       = 3
+	formatVersion       = 4
 )
 
 // checkFormat accepts an engine that has a supported format version or no keys at all.
@@ -34,10 +34,10 @@ func (e *engine) checkFormat() error {
 	return nil
 }
 
-// isMigrated reports whether generation.migrate has run for formatVersion. It is false only for a read-only engine.
+// isMigrated reports whether generation.migrate has run for any version. It is false only for a read-only engine.
 func (e *engine) isMigrated() (bool, error) {
 	value, err := e.GetValue(layout.Catalog.AppendPrefix(nil, layout.KindMigratedVersion))
-	return string(value) == strconv.Itoa(formatVersion), err
+	return value != nil, err
 }
 
 // migrate raises the version in one commit, so that older programs refuse the directory. It converts

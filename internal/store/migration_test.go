@@ -37,7 +37,7 @@ func TestOpenMigratesFormatVersion1(t *testing.T) {
 	f.put("a", "text")
 	f.revertToFormatVersion1()
 	f.reopen()
-	f.requireFormat("3", true)
+	f.requireFormat("4", true)
 	requireEqual(t, "leaf count", len(f.getLeaves("a")), 1)
 }
 
@@ -75,7 +75,7 @@ func TestPowerLossDuringMigration(t *testing.T) {
 	}) {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			f := openFixture(t, Options{FS: disk})
-			f.requireFormat("3", true)
+			f.requireFormat("4", true)
 			f.requireIntactContent(expected)
 		})
 	}
@@ -93,7 +93,7 @@ func TestMigrationOnFullDiskResumesWithSpace(t *testing.T) {
 			disk.Free()
 			time.Sleep(time.Minute)
 			f.bindDatabase()
-			f.requireFormat("3", true)
+			f.requireFormat("4", true)
 			f.requireIntactContent(expected)
 		})
 	}

@@ -160,7 +160,7 @@ func checkResumedSync(t *testing.T, fixtureDirectory string) {
 	}
 }
 
-// The fixture's reassignment has no register, because releases up to 0.2.0 wrote none.
+// The reassignment has no register in the fixtures of releases up to 0.2.0.
 func checkStoredReassignmentHolds(t *testing.T, fixtureDirectory string) {
 	hub, tablet := copyFixture(t, fixtureDirectory)
 	resumeSync(t, hub, tablet)

@@ -17,9 +17,9 @@ import (
 )
 
 // releaseCommits maps each version with which the current code must sync to its commit.
-var releaseCommits = map[string]string{"0.1.0": "d3e9d77", "0.2.0": "0583429"}
+var releaseCommits = map[string]string{"0.1.0": "d3e9d77", "0.2.0": "0583429", "0.3.0": "24e8fe3"}
 
-var releaseVersion = flag.String("release", "0.2.0", "the version to run beside the current code")
+var releaseVersion = flag.String("release", "0.3.0", "the version to run beside the current code")
 
 var releaseBinary, currentBinary string
 
