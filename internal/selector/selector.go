@@ -34,7 +34,7 @@ func Parse(data []byte) (*Selector, error) {
 		return nil, fmt.Errorf("%w: %d bytes, the limit is %d", ErrInvalid, len(data), MaxBytes)
 	}
 	text := jsontext.Value(slices.Clone(data))
-	if err := text.Compact(jsontext.AllowDuplicateNames(false), jsontext.AllowInvalidUTF8(false)); err != nil {
+	if err := text.Compact(jsontext.AllowDuplicateNames(false), jsontext.AllowInvalidUTF8(false), jsontext.PreserveRawStrings(false)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	if getKind(text) != kindObject {
@@ -47,7 +47,7 @@ func Parse(data []byte) (*Selector, error) {
 	return &Selector{text, root}, nil
 }
 
-// Text returns the compact source of s.
+// Text returns the compact source of s, with minimal string escapes, so that encoding it again changes nothing.
 func (s *Selector) Text() jsontext.Value { return s.text }
 
 // Matches reports whether a validated document, with its special members, satisfies the selector.
