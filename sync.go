@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/node/uploads"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/replicate"
 )
 
@@ -50,7 +52,7 @@ func (db *DB) SetLink(link Link) error {
 // RemoveLink stops syncing and forgets the link. The documents stay.
 func (db *DB) RemoveLink() error { return db.node.RemoveLink(db.name) }
 
-// SetOnline(false) ends all connections and opens none until SetOnline(true), for example on a
+// SetOnline(false) returns once all connections have ended, and opens none until SetOnline(true), for example on a
 // metered network. A database starts online. Call SetOnline(true) also whenever the device gains or
 // changes its network: the link then dials at once, and replaces a connection that no longer works.
 func (db *DB) SetOnline(online bool) { db.node.SetOnline(online) }
@@ -74,14 +76,29 @@ func convertProgress(p replicate.Progress) Progress {
 }
 
 // Sync uploads local edits and downloads missed ones. It returns nil once both are on disk on
-// both sides. An interrupted sync keeps its progress. onProgress may be nil; it runs on
-// another goroutine, one call at a time, and must return quickly.
+// both sides. An interrupted sync keeps its progress. onProgress may be nil. It runs on the calling
+// goroutine with the latest progress, does not hold up the sync, and may call any method of db.
 func (db *DB) Sync(ctx context.Context, onProgress func(Progress)) (Progress, error) {
-	var report func(replicate.Progress)
-	if onProgress != nil {
-		report = func(p replicate.Progress) { onProgress(convertProgress(p)) }
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var (
+		result replicate.Result
+		err    error
+		latest atomic.Pointer[Progress]
+	)
+	updates := make(chan struct{}, 1)
+	go func() {
+		defer close(updates)
+		result, err = db.node.Sync(ctx, db.name, func(p replicate.Progress) {
+			latest.Store(new(convertProgress(p)))
+			notify.Send(updates)
+		})
+	}()
+	for range updates {
+		if progress := latest.Swap(nil); progress != nil && onProgress != nil {
+			onProgress(*progress)
+		}
 	}
-	result, err := db.node.Sync(ctx, db.name, report)
 	return convertProgress(result.Progress), auth.ClassifyRejection(err)
 }
 

@@ -47,7 +47,7 @@ type Progress struct {
 	BytesSent, BytesReceived  int64
 }
 
-// A ProgressListener must return quickly.
+// A ProgressListener runs on the thread that called Sync, and may call any method.
 type ProgressListener interface{ OnProgress(progress *Progress) }
 
 // Sync uploads local edits and downloads missed ones. listener may be nil.

@@ -58,6 +58,7 @@ func TestPendingEditsAfterUpstreamLosesData(t *testing.T) {
 					tablet.edit(fmt.Sprint("early-", i), "a")
 				}
 				tablet.sync()
+				waitUntilQuiescent() // The hub saves its checkpoint lazily, and copyDisk omits unsynced bytes.
 				backup := hub.copyDisk()
 				tablet.editMany("a", 300)
 				for i := range 5 {

@@ -17,15 +17,15 @@ func newServerGroup(urls []string, isPeer bool) *serverGroup {
 	return &serverGroup{urls: urls, isPeer: isPeer, wakeups: replicate.Wakeups{Edits: make(chan struct{}, 1), Checks: make(chan struct{}, 1)}}
 }
 
-// SetOnline(false) ends all outgoing sessions and prevents new ones. SetOnline(true) allows them
-// again. On a node that is online, it ends every backoff and replaces connections that no longer work.
+// SetOnline(false) returns once all outgoing sessions have ended, and prevents new ones. SetOnline(true)
+// allows them again. On a node that is online, it ends every backoff and replaces connections that no longer work.
 func (n *Node) SetOnline(online bool) {
 	wasOnline := n.supervisor.IsOnline()
 	n.supervisor.SetOnline(online)
+	n.httpClient.CloseIdleConnections()
 	if !online || !wasOnline {
 		return
 	}
-	n.httpClient.CloseIdleConnections()
 	n.mutex.Lock()
 	links := slices.Collect(maps.Values(n.links))
 	n.mutex.Unlock()

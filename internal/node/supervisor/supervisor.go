@@ -4,6 +4,8 @@ package supervisor
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/portmere/coppice/internal/notify"
@@ -25,11 +27,13 @@ type Supervisor struct {
 	online      context.Context
 	goOffline   context.CancelCauseFunc
 	onlineAgain chan struct{}
+	// running holds a channel for each call of runOnline, which closes it on return.
+	running map[chan struct{}]struct{}
 }
 
 // New returns a supervisor that is online.
 func New() *Supervisor {
-	s := new(Supervisor)
+	s := &Supervisor{running: make(map[chan struct{}]struct{})}
 	s.lifetime, s.shutDown = context.WithCancelCause(context.Background())
 	s.online, s.goOffline = context.WithCancelCause(s.lifetime)
 	return s
@@ -52,10 +56,10 @@ func (s *Supervisor) Go(work func()) { s.tasks.Go(work) }
 // EndTask follows a successful BeginTask.
 func (s *Supervisor) EndTask() { s.tasks.Done() }
 
-// SetOnline ends all outgoing sessions and prevents new ones, or allows them again.
+// SetOnline(false) prevents new outgoing sessions, and returns once the running ones have ended.
+// The work of RunOnline must therefore not call it. SetOnline(true) allows them again.
 func (s *Supervisor) SetOnline(online bool) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	switch isOnline := s.onlineAgain == nil; {
 	case online && !isOnline:
 		s.online, s.goOffline = context.WithCancelCause(s.lifetime)
@@ -64,6 +68,13 @@ func (s *Supervisor) SetOnline(online bool) {
 	case !online && isOnline:
 		s.goOffline(ErrOffline)
 		s.onlineAgain = make(chan struct{})
+	}
+	running := slices.Collect(maps.Keys(s.running))
+	s.mutex.Unlock()
+	if !online {
+		for _, done := range running {
+			<-done
+		}
 	}
 }
 
@@ -87,28 +98,44 @@ func (s *Supervisor) BeginTask() error {
 
 // RunOnline runs work until it returns, the node goes offline, or the node closes.
 func (s *Supervisor) RunOnline(ctx context.Context, work func(context.Context) error) error {
+	return s.runOnline(ctx, work, func() {})
+}
+
+// runOnline calls onOffline before it returns ErrOffline, and before SetOnline(false) returns.
+func (s *Supervisor) runOnline(ctx context.Context, work func(context.Context) error, onOffline func()) error {
 	if err := s.BeginTask(); err != nil {
 		return err
 	}
 	defer s.EndTask()
+	done := make(chan struct{})
 	s.mutex.Lock()
 	online := s.online
+	s.running[done] = struct{}{}
 	s.mutex.Unlock()
+	defer func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.running, done)
+		close(done)
+	}()
 	ctx, cancel := notify.BindContext(ctx, online)
 	defer cancel(nil)
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
+	err := context.Cause(ctx)
+	if err == nil {
+		err = work(ctx)
 	}
-	return work(ctx)
+	if errors.Is(err, ErrOffline) {
+		onOffline()
+	}
+	return err
 }
 
 // RunWheneverOnline restarts work each time that the node comes back online.
 func (s *Supervisor) RunWheneverOnline(ctx context.Context, work func(context.Context) error, onOffline func()) error {
 	for {
-		if err := s.RunOnline(ctx, work); !errors.Is(err, ErrOffline) {
+		if err := s.runOnline(ctx, work, onOffline); !errors.Is(err, ErrOffline) {
 			return err
 		}
-		onOffline()
 		s.mutex.Lock()
 		onlineAgain := s.onlineAgain
 		s.mutex.Unlock()
