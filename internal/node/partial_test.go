@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -22,7 +23,15 @@ func TestTabletWorksOverHTTPAfterAnInterruptedFirstSync(t *testing.T) {
 		f.add("hub", node.RoleHub, node.Link{}).editMany("crew", 300)
 		tablet := f.addTablet("tablet", "crew", "hub")
 		tablet.edit("own", "crew")
-		_, err := tablet.Sync(t.Context(), databaseName, func(progress replicate.Progress) { tablet.SetOnline(progress.Pull.Done < 10) })
+		_, err := tablet.Sync(t.Context(), databaseName, func(progress replicate.Progress) {
+			if progress.Pull.Done >= 10 && tablet.IsOnline() {
+				// SetOnline waits for the session, which runs this callback.
+				go tablet.SetOnline(false)
+				for tablet.IsOnline() {
+					runtime.Gosched()
+				}
+			}
+		})
 		require.ErrorIs(t, err, node.ErrOffline)
 		tablet.restartFrom(tablet.disk)
 
