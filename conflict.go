@@ -30,7 +30,7 @@ func (db *DB) Conflicts(channel string) iter.Seq2[string, error] {
 
 // Resolve ends a conflict atomically: it replaces leaves[0] with body and deletes the other leaves.
 // leaves is the result of [DB.GetLeaves] in any order; if the document's live leaves have changed
-// since, the error is [ErrConflict].
+// since, or a deletion has arrived, the error is [ErrConflict].
 //
 // The new revision gets the attachments listed in all of leaves; remove one from [Document.Attachments]
 // to discard it. Of several with one name and different content, the first keeps the name, and each other
@@ -46,11 +46,20 @@ func (db *DB) Resolve(leaves []Document, body any) (revision string, err error) 
 		for index := 0; index < len(leaves) && err == nil; index++ {
 			revisions[index], err = parseRevision(leaves[index].Revision)
 		}
+		tombstones := make([]revtree.RevisionID, len(leaves[0].tombstones))
+		for index := 0; index < len(tombstones) && err == nil; index++ {
+			tombstones[index], err = parseRevision(leaves[0].tombstones[index])
+		}
 		if err != nil {
 			return none, err
 		}
-		return editor.Resolve(edit.Resolution{ID: id, Leaves: revisions, Content: &content, KeepsAttachment: func(index int, name string) bool {
-			return slices.ContainsFunc(leaves[index].Attachments, func(listed Attachment) bool { return listed.Name == name })
-		}})
+		return editor.Resolve(edit.Resolution{
+			ID: id, Leaves: revisions, Content: &content, Tombstones: tombstones,
+			// A Document that GetLeaves did not return has only the flag.
+			OverridesAnyDeletion: leaves[0].HasDeleteConflict && len(tombstones) == 0,
+			KeepsAttachment: func(index int, name string) bool {
+				return slices.ContainsFunc(leaves[index].Attachments, func(listed Attachment) bool { return listed.Name == name })
+			},
+		})
 	})
 }

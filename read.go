@@ -24,6 +24,9 @@ type Document struct {
 	// HasDeleteConflict tells that one node deleted the document while another edited it. It lasts
 	// until [DB.Resolve] keeps the edit or [DB.Delete] repeats the deletion.
 	HasDeleteConflict bool
+
+	// tombstones lists the deleted leaves of a delete conflict, which [DB.Resolve] may override.
+	tombstones []string
 }
 
 // Decode unmarshals the body into value with encoding/json.
@@ -77,11 +80,13 @@ func (db *DB) GetLeaves(id string) ([]Document, error) {
 		if stored.State.LiveLeafCount() == 0 {
 			return ErrNotFound
 		}
+		tombstones := listConflictingTombstones(stored.State)
 		for _, leaf := range stored.State.Leaves()[:stored.State.LiveLeafCount()] {
 			loaded, err := loadDocument(stored, leaf)
 			if err != nil {
 				return err
 			}
+			loaded.tombstones = tombstones
 			leaves = append(leaves, loaded)
 		}
 		return nil
@@ -90,6 +95,15 @@ func (db *DB) GetLeaves(id string) ([]Document, error) {
 		return nil, wrapDocumentError("get", id, err)
 	}
 	return leaves, nil
+}
+
+func listConflictingTombstones(state *revtree.State) (tombstones []string) {
+	if state.HasDeleteConflict() {
+		for _, leaf := range state.Leaves()[state.LiveLeafCount():] {
+			tombstones = append(tombstones, leaf.ID.String())
+		}
+	}
+	return tombstones
 }
 
 // iteratePages yields the items of successive pages until readPage reports the last one or fails.

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/version"
 )
 
@@ -74,7 +75,8 @@ func newResolveCommand(g *globalOptions) *cobra.Command {
 		Short:   "End a conflict: extend one leaf and delete the others, atomically",
 		Long: `Extend the --keep leaf with the merged JSON, or else with its own content, and delete the --discard leaves.
 If the document has any other live leaf, nothing is written and the exit code is 4.
-To keep an edit that conflicts only with a deletion, pass --discard-all; to drop it, delete the document.
+The same holds for a delete conflict, unless --discard also has the deleted leaves that 'coppice tree' shows.
+To drop an edit that conflicts only with a deletion, delete the document.
 
 The new revision has the attachments of every leaf. Of two with one name and different content,
 the kept leaf's keeps the name and the other is renamed, as in pump-1a2b3c4d.jpg.`,
@@ -97,12 +99,13 @@ the kept leaf's keeps the name and the other is renamed, as in pump-1a2b3c4d.jpg
 				return newExitError(exitUsage, "merged document: %w", err)
 			}
 		}
+		var current struct {
+			Winner     string   `json:"_rev"`
+			Conflicts  []string `json:"_conflicts"`
+			Tombstones []string `json:"_deleted_conflicts"`
+		}
 		if discardAll {
-			var current struct {
-				Winner    string   `json:"_rev"`
-				Conflicts []string `json:"_conflicts"`
-			}
-			if err := c.DoJSON(ctx, http.MethodGet, client.JoinPath(database, id)+"?conflicts=true", nil, &current); err != nil {
+			if err := c.DoJSON(ctx, http.MethodGet, client.JoinPath(database, id)+"?conflicts=true&deleted_conflicts=true", nil, &current); err != nil {
 				return err
 			}
 			request.Leaves = append([]string{current.Winner}, current.Conflicts...)
@@ -114,11 +117,16 @@ the kept leaf's keeps the name and the other is renamed, as in pump-1a2b3c4d.jpg
 		}
 		var result client.WriteResult
 		err = c.DoJSON(ctx, http.MethodPost, client.JoinPath(database, "_resolve", id), request, &result)
+		if remote.GetStatusCode(err) == http.StatusConflict && len(current.Tombstones) > 0 {
+			// Only a delete conflict needs them, and a server of 0.3.0 or earlier refuses them.
+			request.Leaves = append(request.Leaves, current.Tombstones...)
+			err = c.DoJSON(ctx, http.MethodPost, client.JoinPath(database, "_resolve", id), request, &result)
+		}
 		return g.printRevision(id, result.Revision, err)
 	})
 	command.Flags().StringVar(&keep, "keep", "", "leaf `revision` to extend")
-	command.Flags().StringSliceVar(&discard, "discard", nil, "every other live leaf `revision`")
-	command.Flags().BoolVar(&discardAll, "discard-all", false, "discard all other live leaves, including any that you have not seen")
+	command.Flags().StringSliceVar(&discard, "discard", nil, "every other live leaf `revision`, and in a delete conflict every deleted one")
+	command.Flags().BoolVar(&discardAll, "discard-all", false, "discard all other leaves and override all deletions, including any that you have not seen")
 	command.Flags().BoolVar(&discardAttachments, "discard-attachments", false, "keep only the attachments of the merged JSON, or else of the --keep leaf")
 	_ = command.MarkFlagRequired("keep") // fails only for an undeclared flag
 	command.MarkFlagsOneRequired("discard", "discard-all")

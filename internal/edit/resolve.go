@@ -34,6 +34,10 @@ type Resolution struct {
 	ID string
 	// Leaves lists every live leaf. The first is extended, and the others are deleted.
 	Leaves []revtree.RevisionID
+	// Tombstones lists the deleted leaves that the author has seen. A delete conflict needs all of them,
+	// unless OverridesAnyDeletion is set.
+	Tombstones           []revtree.RevisionID
+	OverridesAnyDeletion bool
 	// Content is the merged document, or nil to repeat the body of Leaves[0]. Its ID and Parent are
 	// unused. Each of its stubs may name an attachment of any leaf.
 	Content *store.Edit
@@ -41,7 +45,8 @@ type Resolution struct {
 	KeepsAttachment func(leafIndex int, name string) bool
 }
 
-// Resolve applies r atomically. It returns store.ErrConflict unless r.Leaves are the live leaves.
+// Resolve applies r atomically. It returns store.ErrConflict unless r.Leaves are the live leaves
+// and r overrides every deletion that conflicts with them.
 //
 // Of several attachments with one name and different content, the first keeps the name, in the order
 // Content, Leaves. The others are renamed by their content, so equal resolutions on two nodes are one revision.
@@ -59,6 +64,13 @@ func (e Editor) Resolve(r Resolution) (revision revtree.RevisionID, err error) {
 	}
 	if err != nil {
 		return revision, err
+	}
+	if !r.OverridesAnyDeletion {
+		tombstones := slices.SortedFunc(slices.Values(r.Tombstones), revtree.RevisionID.Compare)
+		edit.OverridesTombstone = func(tombstone revtree.RevisionID) bool {
+			_, isListed := slices.BinarySearchFunc(tombstones, tombstone, revtree.RevisionID.Compare)
+			return isListed
+		}
 	}
 	return e.Handle.Resolve(r.ID, r.Leaves, edit)
 }

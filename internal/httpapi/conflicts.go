@@ -67,7 +67,7 @@ func (h *listingHandler) listConflicts() error {
 
 // resolveRequest is the body of POST /{db}/_resolve/{id}.
 type resolveRequest struct {
-	// Leaves is the set of live leaves that the client has seen.
+	// Leaves is the set of leaves that the client has seen. Its tombstones matter only in a delete conflict.
 	Leaves boundedList[revtree.RevisionID] `json:"leaves"`
 	// Keep is the leaf that the resolution extends. It defaults to Document's _rev, then to the winner.
 	Keep revtree.RevisionID `json:"keep"`
@@ -107,12 +107,21 @@ func (h *documentWriter) buildResolution(request *resolveRequest) (resolution ed
 	}
 	leaves := slices.Compact(slices.SortedFunc(slices.Values(request.Leaves), revtree.RevisionID.Compare))
 	slices.Reverse(leaves)
-	kept := cmp.Or(request.Keep, parsed.Revision, leaves[0])
-	index := slices.Index(leaves, kept)
-	if index < 0 {
+	kept := cmp.Or(request.Keep, parsed.Revision)
+	if !kept.IsZero() && !slices.Contains(leaves, kept) {
 		return resolution, newBadRequestError("The kept revision %s is not in `leaves`.", kept)
 	}
-	resolution = edit.Resolution{ID: h.documentID, Leaves: slices.Insert(slices.Delete(leaves, index, index+1), 0, kept)}
+	// The resolution of a single leaf has no purpose but to override a deletion.
+	resolution = edit.Resolution{ID: h.documentID, OverridesAnyDeletion: len(leaves) == 1}
+	if resolution.Leaves, resolution.Tombstones, err = h.separateTombstones(leaves); err != nil {
+		return resolution, err
+	}
+	index := slices.IndexFunc(resolution.Leaves, func(leaf revtree.RevisionID) bool { return kept.IsZero() || leaf == kept })
+	if index < 0 {
+		return resolution, store.ErrConflict
+	}
+	kept = resolution.Leaves[index]
+	resolution.Leaves = slices.Insert(slices.Delete(resolution.Leaves, index, index+1), 0, kept)
 	if request.DiscardAttachments {
 		resolution.KeepsAttachment = func(leafIndex int, _ string) bool { return leafIndex == 0 && request.Document == nil }
 	}
@@ -121,4 +130,22 @@ func (h *documentWriter) buildResolution(request *resolveRequest) (resolution ed
 		err = h.storeAttachments(resolution.Content, parsed.Attachments, nil)
 	}
 	return resolution, err
+}
+
+// separateTombstones splits revisions into the document's deleted leaves and all others, and keeps their order.
+func (h *documentWriter) separateTombstones(revisions []revtree.RevisionID) (others, tombstones []revtree.RevisionID, err error) {
+	if err := document.ValidateID(h.documentID); err != nil {
+		return nil, nil, err
+	}
+	err = h.handle.View(h.documentID, func(d *store.Document) error {
+		for _, revision := range revisions {
+			if leaf := d.State.Leaf(revision); leaf != nil && leaf.Deleted {
+				tombstones = append(tombstones, revision)
+			} else {
+				others = append(others, revision)
+			}
+		}
+		return nil
+	})
+	return others, tombstones, err
 }

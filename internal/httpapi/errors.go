@@ -64,6 +64,7 @@ var errorResponses = []struct {
 	{blob.ErrUnavailable, apiError{http.StatusServiceUnavailable, "object_store_unavailable", ""}},
 	{blob.ErrHoldNotFound, apiError{http.StatusNotFound, "not_found", ""}},
 	{store.ErrNotFound, *errMissing},
+	{store.ErrUnseenDeletion, apiError{http.StatusConflict, "conflict", ""}},
 	{store.ErrConflict, apiError{http.StatusConflict, "conflict", "Document update conflict."}},
 	{store.ErrForbidden, apiError{http.StatusForbidden, "forbidden", ""}},
 	{store.ErrDatabaseNotFound, apiError{http.StatusNotFound, "not_found", "Database does not exist."}},

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
@@ -13,6 +14,8 @@ var (
 	ErrNotFound = errors.New("document not found")
 	// ErrConflict reports a write whose parent is not a current leaf.
 	ErrConflict = revtree.ErrConflict
+	// ErrUnseenDeletion is the ErrConflict of a resolution whose author has not seen a deletion.
+	ErrUnseenDeletion = fmt.Errorf("%w: the document has a delete conflict", ErrConflict)
 	// ErrForbidden reports an operation outside the grants of the Handle.
 	ErrForbidden = errors.New("forbidden")
 	// ErrDiscardedUpstream reports a document that this node holds and its upstream has discarded.

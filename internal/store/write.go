@@ -49,7 +49,8 @@ func (d *Database) waitForEdits(point durabilityPoint) error {
 }
 
 // Resolve atomically extends edit.Parent with edit and deletes every other live leaf of id.
-// It returns ErrConflict unless the live leaves are exactly expectedLiveLeaves.
+// It returns ErrConflict unless the live leaves are exactly expectedLiveLeaves, and ErrUnseenDeletion
+// if the document has a delete conflict and a tombstone that edit does not override.
 func (h *Handle) Resolve(id string, expectedLiveLeaves []revtree.RevisionID, edit Edit) (revtree.RevisionID, error) {
 	if edit.Path != nil {
 		return revtree.RevisionID{}, fmt.Errorf("%w: Resolve does not accept Edit.Path", ErrInvalidArgument)
@@ -77,6 +78,9 @@ func (h *Handle) Resolve(id string, expectedLiveLeaves []revtree.RevisionID, edi
 		if !slices.Contains(expected, edit.Parent) || !hasLiveLeaves(c.state, expected) {
 			return ErrConflict
 		}
+		if err := checkTombstonesOverridden(c.state, &edit); err != nil {
+			return err
+		}
 		err := t.checkForwardedEdit(c, &edit)
 		if err != nil {
 			return err
@@ -100,6 +104,18 @@ func (h *Handle) Resolve(id string, expectedLiveLeaves []revtree.RevisionID, edi
 		return revtree.RevisionID{}, err
 	}
 	return revision, nil
+}
+
+func checkTombstonesOverridden(state *revtree.State, edit *Edit) error {
+	if edit.OverridesTombstone == nil || !state.HasDeleteConflict() {
+		return nil
+	}
+	for _, tombstone := range state.Leaves()[state.LiveLeafCount():] {
+		if !edit.OverridesTombstone(tombstone.ID) {
+			return fmt.Errorf("%w, and the resolution's leaves omit the tombstone %s", ErrUnseenDeletion, tombstone.ID)
+		}
+	}
+	return nil
 }
 
 func hasLiveLeaves(state *revtree.State, distinctRevisions []revtree.RevisionID) bool {

@@ -1,5 +1,6 @@
 // Requests to the server, authenticated by the session cookie.
 
+import { extractBody } from "./json.js";
 import { formatQuery } from "./route.js";
 
 /**
@@ -13,7 +14,8 @@ import { formatQuery } from "./route.js";
  *   lag_seconds: number, set_aside_count: number}} Device
  * @typedef {{time: string, counts: Record<string, number>, match_count: number, page_length: number, devices: Device[]}} DevicePage
  * @typedef {{rev: string, deleted: boolean}} Leaf
- * @typedef {{leaves: Leaf[], revisions: {rev: string, parent?: string}[], delete_conflict?: boolean}} Tree leaves are in winner order
+ * @typedef {{leaves: Leaf[], revisions: {rev: string, parent?: string}[], delete_conflict?: boolean, channels: string[]}} Tree leaves are in winner order
+ * @typedef {{revision: string, body: string}} Version
  */
 
 /** An error response of the server. */
@@ -133,6 +135,16 @@ export async function fetchRevisionText(database, id, revision) {
  * @param {string} database
  * @param {string} id
  * @param {string} revision
+ * @returns {Promise<Version>}
+ */
+export async function fetchVersion(database, id, revision) {
+  return { revision, body: extractBody(await fetchRevisionText(database, id, revision)) };
+}
+
+/**
+ * @param {string} database
+ * @param {string} id
+ * @param {string} revision
  * @param {string} name
  * @returns {string}
  */
@@ -144,14 +156,14 @@ export function formatAttachmentURL(database, id, revision, name) {
  * Extends keptRevision with body and deletes the other live leaves, atomically.
  * @param {string} database
  * @param {string} id
- * @param {string[]} liveRevisions
+ * @param {string[]} leaves every live leaf, and the tombstones of a delete conflict
  * @param {string} keptRevision
  * @param {string} body a JSON object, sent as it is
  * @param {boolean} keepsAllAttachments false keeps only those that body lists
  * @returns {Promise<void>}
  */
-export async function postResolution(database, id, liveRevisions, keptRevision, body, keepsAllAttachments) {
-  const request = `{"leaves":${JSON.stringify(liveRevisions)},"keep":${JSON.stringify(keptRevision)},` +
+export async function postResolution(database, id, leaves, keptRevision, body, keepsAllAttachments) {
+  const request = `{"leaves":${JSON.stringify(leaves)},"keep":${JSON.stringify(keptRevision)},` +
     `"discard_attachments":${!keepsAllAttachments},"doc":${body}}`;
   await fetchText(formatURL([database, "_resolve", id]), { method: "POST", body: request });
 }

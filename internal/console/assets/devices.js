@@ -1,7 +1,7 @@
 import { fetchDevices } from "./api.js";
 import { createBadge, createCard, createElement, createPager, createSearch, createTable } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
-import { formatChangedLink } from "./route.js";
+import { formatChangedLink, removeParameter } from "./route.js";
 
 /** @import {PageContext} from "./main.js" */
 
@@ -18,10 +18,11 @@ export const deviceStates = {
  * @param {PageContext} context
  * @returns {Promise<Node[]>}
  */
-export async function renderDevices({ database, parameters }) {
+export async function renderDevices({ overview, database, parameters }) {
   const { state = "", search = "" } = parameters;
   const skip = Number(parameters.skip ?? 0);
   const page = await fetchDevices({ database, state, search, skip });
+  if (page.devices.length === 0 && skip > 0) return renderDevices({ overview, database, parameters: removeParameter(parameters, "skip") });
   const tabs = ["", ...Object.keys(deviceStates)].map((key) =>
     createElement("a", { href: formatChangedLink({ state: key, skip: 0 }), "aria-current": key === state && "true" },
       key ? `${deviceStates[key].label} · ${formatCount(page.counts[key] ?? 0)}` : "All"));

@@ -1,16 +1,18 @@
 // One document: its revision tree, a leaf's body and, if it is in conflict, the comparison and resolution.
 
-import { fetchRevisionText, fetchTree, formatAttachmentURL } from "./api.js";
+import { fetchTree, fetchVersion, formatAttachmentURL } from "./api.js";
 import { createActionListener, createBadge, createCard, createElement, createErrorOutput, createPager, createTable, isolateStrings } from "./dom.js";
-import { formatBytes, formatCount } from "./format.js";
-import { extractBody, listAttachments } from "./json.js";
-import { createComparisonCard, createResolutionEditor, resolveConflict } from "./resolution.js";
+import { formatBytes, formatChannels, formatCount } from "./format.js";
+import { listAttachments } from "./json.js";
+import { createComparisonCard, createResolutionEditor } from "./resolution.js";
+import { pinSnapshot, takeSnapshot } from "./review.js";
 import { formatChangedLink } from "./route.js";
+import { resolveConflict } from "./submit.js";
 import { createTree } from "./tree.js";
 
-/** @import {Tree} from "./api.js" */
+/** @import {Tree, Version} from "./api.js" */
 /** @import {PageContext} from "./main.js" */
-/** @typedef {{revision: string, body: string}} Version */
+/** @import {Snapshot} from "./review.js" */
 
 const leavesPerPage = 8;
 
@@ -23,18 +25,17 @@ export async function renderDocument({ database, parameters }) {
   const tree = await fetchTree(database, id);
   const [winner, ...others] = tree.leaves;
   const skip = Math.min(Number(parameters.skip) || 0, Math.max(0, others.length - 1));
-  const liveRevisions = tree.leaves.filter((leaf) => !leaf.deleted).map((leaf) => leaf.rev);
+  const current = takeSnapshot(tree);
   const selected = tree.leaves.find((leaf) => leaf.rev === parameters.revision) ?? (others[skip]?.deleted === false ? others[skip] : winner);
-  /** @type {(revision: string) => Promise<Version>} */
-  const fetchVersion = async (revision) => ({ revision, body: extractBody(await fetchRevisionText(database, id, revision)) });
-  const version = await fetchVersion(selected.rev);
+  const version = await fetchVersion(database, id, selected.rev);
+  const winnerVersion = selected === winner ? version : await fetchVersion(database, id, winner.rev);
   const comparable = selected !== winner && !selected.deleted;
-  const hasOnlyDeleteConflict = tree.delete_conflict && liveRevisions.length === 1;
-  const editor = createResolutionEditor(database, id, liveRevisions);
+  const editor = createResolutionEditor(database, id, tree);
   return [
-    createTreeCard(tree, liveRevisions.length, skip, selected.rev),
-    ...(hasOnlyDeleteConflict ? [createDeleteConflictCard(database, id, selected === winner ? version : await fetchVersion(winner.rev))] : []),
-    comparable ? createComparisonCard(database, id, await fetchVersion(winner.rev), version, editor.chooseVersion) : createBodyCard(database, id, version),
+    editor.changes,
+    createTreeCard(tree, current.liveRevisions.length, skip, selected.rev),
+    ...(current.hasDeleteConflict ? [createDeleteConflictCard(database, id, current, winnerVersion)] : []),
+    comparable ? createComparisonCard(database, id, winnerVersion, version, editor.chooseVersion) : createBodyCard(database, id, version),
     editor.card,
   ];
 }
@@ -54,7 +55,8 @@ function createTreeCard(tree, liveCount, skip, selectedRevision) {
   const badge = conflicts ? createBadge(conflicts, "warning") : createBadge(liveCount ? "no conflict" : "deleted", liveCount ? "good" : "neutral");
   const formatPageLink = (/** @type {number} */ start) => formatChangedLink({ skip: start, revision: undefined });
   const lastSkip = Math.floor((others.length - 1) / leavesPerPage) * leavesPerPage;
-  return createCard("Revision tree", badge,
+  const holders = createElement("span", { class: "muted holders" }, `Held by ${formatChannels(tree.channels)}`);
+  return createCard("Revision tree", createElement("div", {}, holders, badge),
     createElement("div", { class: "scroll" }, createTree([winner, ...shown], parents, selectedRevision)),
     others.length > leavesPerPage && createPager(`The winner and ${formatCount(skip + 1)}–${formatCount(skip + shown.length)} of ${formatCount(others.length)} other leaves`, {
       Previous: skip > 0 ? formatPageLink(Math.max(0, skip - leavesPerPage)) : undefined,
@@ -66,20 +68,24 @@ function createTreeCard(tree, liveCount, skip, selectedRevision) {
 /**
  * @param {string} database
  * @param {string} id
- * @param {Version} winner the only live leaf
+ * @param {Snapshot} current
+ * @param {Version} winner
  * @returns {HTMLElement}
  */
-function createDeleteConflictCard(database, id, winner) {
+function createDeleteConflictCard(database, id, current, winner) {
+  const reviewed = pinSnapshot(database, id, current);
+  const liveCount = current.liveRevisions.length;
   const errorOutput = createErrorOutput();
   /** @type {(label: string, body: string) => HTMLElement} */
   const createButton = (label, body) => createElement("button", {
     click: createActionListener(errorOutput, () =>
-      resolveConflict(database, id, { liveRevisions: [winner.revision], revision: winner.revision, body, keepsAllAttachments: true })),
+      resolveConflict(database, id, current, { reviewed, revision: winner.revision, body, keepsAllAttachments: true })),
   }, label);
   return createCard("Edited and deleted", null,
     createElement("div", { class: "resolution" }, errorOutput, createElement("footer", {},
-      createElement("span", { class: "muted" }, "One node deleted this document while another edited it, so it is live again."),
-      createButton("Delete again", '{"_deleted":true}'), createButton("Keep the edit", winner.body))));
+      createElement("span", { class: "muted" }, "One node deleted this document while another edited it, so it is live again.",
+        liveCount > 1 && ` Delete all ${formatCount(liveCount)} live leaves, or keep an edit with a version below.`),
+      createButton("Delete again", '{"_deleted":true}'), liveCount === 1 && createButton("Keep the edit", winner.body))));
 }
 
 /**

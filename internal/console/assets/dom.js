@@ -131,6 +131,32 @@ export function createErrorOutput() {
 }
 
 /**
+ * Shows a modal question.
+ * @param {string} text
+ * @param {string[]} answers the last is the default
+ * @returns {Promise<number | undefined>} the index of the answer, or undefined if the question is cancelled
+ */
+export function askQuestion(text, answers) {
+  return new Promise((resolve) => {
+    const buttons = answers.map((answer, index) => {
+      const isDefault = index === answers.length - 1;
+      return createElement("button", { value: index, class: isDefault && "primary", autofocus: isDefault }, answer);
+    });
+    /** @type {HTMLDialogElement} */
+    const dialog = createElement("dialog", {
+      class: "card",
+      close: () => {
+        dialog.remove();
+        resolve(dialog.returnValue ? Number(dialog.returnValue) : undefined);
+      },
+    }, createElement("form", { method: "dialog", class: "resolution" }, createElement("p", {}, text),
+      createElement("footer", {}, createElement("button", { value: "" }, "Cancel"), ...buttons)));
+    document.body.append(dialog);
+    dialog.showModal();
+  });
+}
+
+/**
  * Isolates each non-ASCII string of JSON text, so that right-to-left text cannot reorder the tokens around it.
  * @param {string} text
  * @returns {Child}

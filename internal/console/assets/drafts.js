@@ -1,12 +1,15 @@
 // The text of a resolution that has not been sent. It lasts as long as the tab, through reloads and logins.
 
+/** @import {Snapshot} from "./review.js" */
+
 /**
  * @typedef {object} Draft
  * @property {string} revision the leaf that the resolution extends
  * @property {string} body
  * @property {boolean} isEdited whether body has been typed in
  * @property {boolean} keepsAllAttachments
- * @property {string[]} liveRevisions the leaves when the draft was started
+ * @property {Snapshot} [reviewed] the state of the document that the operator has opened or accepted
+ * @property {[string, string | undefined][]} [digests] the attachments of revision, by name
  */
 
 // Behind a proxy, several nodes can share an origin.

@@ -33,3 +33,11 @@ export function formatDuration(seconds) {
 export function abbreviateRevision(revision) {
   return revision.slice(0, revision.indexOf("-") + 9);
 }
+
+/**
+ * @param {string[]} channels
+ * @returns {string}
+ */
+export function formatChannels(channels) {
+  return channels.length ? channels.join(", ") : "no channel";
+}

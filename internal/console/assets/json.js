@@ -19,6 +19,14 @@ export function indentJSON(text) {
 }
 
 /**
+ * @param {string} text valid JSON
+ * @returns {string} the same tokens without white space
+ */
+export function compactJSON(text) {
+  return (text.match(tokenPattern) ?? []).join("");
+}
+
+/**
  * @param {string} text a valid JSON object
  * @returns {string[]} the indented text of each member
  */
@@ -31,25 +39,66 @@ function splitMembers(text) {
  * @returns {string} the object, indented, without its _id and _rev members
  */
 export function extractBody(text) {
-  const kept = splitMembers(text).filter((member) => !/^"_(id|rev)":/.test(member));
-  return kept.length ? `{\n  ${kept.join(",\n  ")}\n}` : "{}";
+  return joinMembers(splitMembers(text).filter((member) => !/^"_(id|rev)":/.test(member)));
+}
+
+/**
+ * @param {string[]} members
+ * @returns {string}
+ */
+function joinMembers(members) {
+  return members.length ? `{\n  ${members.join(",\n  ")}\n}` : "{}";
+}
+
+/**
+ * @param {string} member an element of splitMembers
+ * @returns {string}
+ */
+function parseMemberName(member) {
+  return JSON.parse(member.matchAll(tokenPattern).next().value?.[0] ?? "");
+}
+
+/**
+ * @param {string} text a valid JSON object
+ * @param {string} name
+ * @param {unknown} value undefined removes the member
+ * @returns {string} the object, indented
+ */
+export function replaceMember(text, name, value) {
+  const members = splitMembers(text);
+  const index = members.findIndex((member) => parseMemberName(member) === name);
+  members.splice(index < 0 ? members.length : index, 1, ...splitMembers(JSON.stringify({ [name]: value })));
+  return joinMembers(members);
 }
 
 /**
  * @param {string} text
- * @returns {string} text, if it is a JSON object
+ * @returns {string} text, if it is a JSON object without duplicate members
  */
 export function validateBody(text) {
   const value = JSON.parse(text);
   if (typeof value !== "object" || value === null || Array.isArray(value)) {
     throw new TypeError("The body must be a JSON object.");
   }
+  /** @type {Set<string>[]} the member names of each open object or array */
+  const scopes = [];
+  let previous = "";
+  for (const [token] of text.matchAll(tokenPattern)) {
+    if (token === "{" || token === "[") scopes.push(new Set());
+    else if (token === "}" || token === "]") scopes.pop();
+    else if (token === ":") {
+      const [names, name] = [scopes[scopes.length - 1], JSON.parse(previous)];
+      if (names.has(name)) throw new TypeError(`The member ${previous} occurs twice in one object.`);
+      names.add(name);
+    }
+    previous = token;
+  }
   return text;
 }
 
 /**
  * @param {string} text a valid JSON object
- * @returns {[string, {content_type: string, length: number}][]}
+ * @returns {[string, {content_type: string, length: number, digest?: string}][]}
  */
 export function listAttachments(text) {
   return Object.entries(JSON.parse(text)._attachments ?? {});

@@ -9,6 +9,7 @@ import { formatCount } from "./format.js";
 import { replaceContent } from "./interaction.js";
 import { renderConflicts, renderDocuments } from "./lists.js";
 import { renderOverview } from "./overview.js";
+import { unpinSnapshot } from "./review.js";
 import { formatChangedLink, formatLink, openLink, readRoute } from "./route.js";
 
 /** @import {Overview} from "./api.js" */
@@ -41,7 +42,9 @@ const content = createElement("div", { class: "stack" });
 const shell = [
   createElement("aside", {}, createBrand(), navigation, createElement("button", {
     click: createActionListener(errorOutput, async () => {
-      await logOut();
+      await logOut().catch((/** @type {unknown} */ cause) => {
+        throw new Error(`The logout failed, so you may still be logged in. ${cause instanceof RequestError ? cause.message : "The server did not answer it"}.`, { cause });
+      });
       logouts.postMessage(null);
       endSession();
     }),
@@ -72,6 +75,7 @@ async function showRoute(isRefresh = false) {
   const load = ++loadCount;
   clearTimeout(refreshTimer);
   const route = readRoute();
+  if (route.page !== "document") unpinSnapshot();
   /** @type {Overview | undefined} */
   let overview;
   /** @type {Node[] | undefined} */
@@ -144,6 +148,7 @@ function showShell(overview, problems) {
 /** @returns {void} unlike an expired login, a logout leaves no draft */
 function endSession() {
   deleteAllDrafts();
+  unpinSnapshot();
   showLogin("");
 }
 
@@ -155,6 +160,7 @@ function showLogin(message) {
   loadCount++;
   clearTimeout(refreshTimer);
   content.replaceChildren();
+  errorOutput.textContent = "";
   document.title = "Coppice";
   const name = createElement("input", { autocomplete: "username", required: true });
   const password = createElement("input", { type: "password", autocomplete: "current-password", required: true });

@@ -1,75 +1,34 @@
 // The comparison of two leaves, and the editor that resolves their conflict.
 
-import { fetchRevisionText, fetchTree, formatAttachmentURL, postResolution, RequestError } from "./api.js";
+import { fetchVersion, formatAttachmentURL } from "./api.js";
 import { createDiff } from "./diff.js";
 import { createActionListener, createBadge, createCard, createElement, createErrorOutput } from "./dom.js";
 import { loadDraft, saveDraft } from "./drafts.js";
 import { abbreviateRevision, formatCount } from "./format.js";
-import { hasSameMembers, listAttachments, validateBody } from "./json.js";
-import { formatLink, openLink } from "./route.js";
+import { listAttachments, replaceMember, validateBody } from "./json.js";
+import { createChangesCard, isSameSnapshot, pinSnapshot, takeSnapshot, unpinSnapshot } from "./review.js";
+import { openLink } from "./route.js";
+import { resolveConflict } from "./submit.js";
 
-/** @import {Version} from "./document.js" */
+/** @import {Tree, Version} from "./api.js" */
 /** @import {Draft} from "./drafts.js" */
 
-const maxPreviewCount = 12;
-
 /**
- * Sends a resolution and reloads the page. After a lost reply, it looks up whether the resolution was written.
+ * Returns the editor of the document's draft, which is hidden without one, and the list of changes that the operator has yet to accept.
  * @param {string} database
  * @param {string} id
- * @param {Omit<Draft, "isEdited">} resolution
- * @returns {Promise<void>}
+ * @param {Tree} tree
+ * @returns {{card: HTMLElement, changes: HTMLElement, chooseVersion: (version: Version) => void}}
  */
-export async function resolveConflict(database, id, { liveRevisions, revision, body, keepsAllAttachments }) {
-  try {
-    await postResolution(database, id, liveRevisions, revision, body, keepsAllAttachments);
-  } catch (error) {
-    // A browser repeats a request whose connection broke, so a 409 may answer the repetition.
-    if (error instanceof RequestError && error.status < 500 && error.status !== 409) throw error;
-    const outcome = await findOutcome(database, id, revision, body).catch(() => "unknown");
-    const isConflict = error instanceof RequestError && error.status === 409;
-    if (outcome === "absent" && isConflict) {
-      throw new Error("The document has changed since this page was loaded, so nothing was written. Reload to compare; your text is kept.");
-    } else if (outcome !== "written") {
-      const cause = isConflict ? "The document has changed" : error instanceof Error ? error.message : String(error);
-      throw new Error(`${cause}. The resolution may or may not have been written. Reload to see; your text is kept.`);
-    }
-  }
-  saveDraft(database, id, undefined);
-  openLink(formatLink("document", { id }));
-}
-
-/**
- * @param {string} database
- * @param {string} id
- * @param {string} revision
- * @param {string} body
- * @returns {Promise<"written" | "absent" | "unknown">} whether a leaf extends revision with body
- */
-async function findOutcome(database, id, revision, body) {
-  const { leaves, revisions } = await fetchTree(database, id);
-  const isLeaf = (/** @type {string} */ candidate) => leaves.some((leaf) => leaf.rev === candidate);
-  if (isLeaf(revision)) return "absent";
-  for (const child of revisions.filter(({ rev, parent }) => parent === revision && isLeaf(rev))) {
-    if (hasSameMembers(await fetchRevisionText(database, id, child.rev), body)) return "written";
-  }
-  return "unknown";
-}
-
-/**
- * Returns the editor of the document's draft, which is hidden without one.
- * @param {string} database
- * @param {string} id
- * @param {string[]} liveRevisions the leaves that the operator was shown, winner first; the server refuses any other set
- * @returns {{card: HTMLElement, chooseVersion: (version: Version) => void}}
- */
-export function createResolutionEditor(database, id, liveRevisions) {
+export function createResolutionEditor(database, id, tree) {
+  const current = takeSnapshot(tree);
+  const pinned = pinSnapshot(database, id, current);
   let draft = loadDraft(database, id);
   const errorOutput = createErrorOutput();
-  const notice = createElement("p", { class: "alert warning" });
+  const changes = createElement("div", { class: "stack" });
   const explanation = createElement("span", { class: "muted" });
-  const updateDraft = (/** @type {Partial<Draft>} */ changes) => {
-    draft &&= { ...draft, ...changes };
+  const updateDraft = (/** @type {Partial<Draft>} */ members) => {
+    draft &&= { ...draft, ...members };
     try {
       saveDraft(database, id, draft);
     } catch {
@@ -80,42 +39,95 @@ export function createResolutionEditor(database, id, liveRevisions) {
   const editor = createElement("textarea", { "aria-label": "Resolved body", spellcheck: "false", rows: 16, input: () => updateDraft({ body: editor.value, isEdited: true }) });
   /** @type {HTMLInputElement} */
   const keepsAll = createElement("input", { type: "checkbox", change: () => updateDraft({ keepsAllAttachments: keepsAll.checked }) });
-  const getKeptRevision = () => draft && liveRevisions.includes(draft.revision) ? draft.revision : liveRevisions[0];
   const replaceDraft = (/** @type {Draft | undefined} */ next) => {
     draft = next;
     updateDraft({});
     showDraft();
   };
+  const discardDraft = () => {
+    if (!draft?.isEdited || confirm("Discard the text that you have typed?")) replaceDraft(undefined);
+  };
+  const acceptChanges = async () => {
+    const rebased = draft && await rebaseDraft(database, id, tree, draft);
+    updateDraft({ ...rebased, reviewed: current });
+    unpinSnapshot();
+    pinSnapshot(database, id, current);
+    openLink();
+  };
+  const otherCount = current.liveRevisions.length - 1;
+  const isConflicted = otherCount > 0 || current.hasDeleteConflict;
   const card = createCard("Resolution", null, createElement("form", {
     class: "resolution",
-    submit: createActionListener(errorOutput, () =>
-      resolveConflict(database, id, { liveRevisions, revision: getKeptRevision(), body: validateBody(editor.value), keepsAllAttachments: keepsAll.checked })),
-  }, notice, editor, createElement("label", {}, keepsAll, " Keep the attachments of every leaf, also those not listed above"), errorOutput,
-  createElement("footer", {}, explanation, createElement("button", { type: "button", click: () => replaceDraft(undefined) }, "Discard"),
-    createElement("button", { class: "primary", disabled: liveRevisions.length < 2 }, "Resolve"))));
+    submit: createActionListener(errorOutput, async () => draft && resolveConflict(database, id, current, { ...draft, body: validateBody(editor.value) })),
+  }, editor, createElement("label", {}, keepsAll, " Keep the attachments of every leaf, also those not listed above"), errorOutput,
+  createElement("footer", {}, explanation, createElement("button", { type: "button", click: discardDraft }, "Discard"),
+    createElement("button", { class: "primary", disabled: !isConflicted }, "Resolve"))));
 
   /** @returns {void} */
   function showDraft() {
+    const reviewed = draft ? draft.reviewed : pinned;
+    changes.replaceChildren(...(isSameSnapshot(reviewed, current) ? [] : [createChangesCard(reviewed, current, acceptChanges)]));
     card.hidden = !draft;
     if (!draft) return;
     [editor.value, keepsAll.checked] = [draft.body, draft.keepsAllAttachments];
-    notice.textContent = String(draft.liveRevisions) === String(liveRevisions) ? "" : "The document has changed since you started this text.";
-    const otherCount = liveRevisions.length - 1;
-    explanation.textContent = otherCount < 1 ? "No conflict is left." : `Writes this body on ${abbreviateRevision(getKeptRevision())} and deletes ` +
-      `${otherCount === 1 ? "the other live leaf" : `the ${formatCount(otherCount)} other live leaves`}. Edit it to merge.`;
+    const effects = [
+      `Writes this body on ${abbreviateRevision(draft.revision)}`,
+      otherCount > 0 && `deletes ${otherCount === 1 ? "the other live leaf" : `the ${formatCount(otherCount)} other live leaves`}`,
+      current.hasDeleteConflict && "overrides the deletion",
+    ];
+    explanation.textContent = isConflicted ? `${effects.filter(Boolean).join(" and ")}. Edit it to merge.` : "No conflict is left.";
   }
 
   showDraft();
   return {
     card,
+    changes,
     chooseVersion({ revision, body }) {
       if (draft?.isEdited && !confirm("Replace the text that you have typed with this version?")) return;
-      replaceDraft({ revision, body, isEdited: false, keepsAllAttachments: draft?.keepsAllAttachments ?? true, liveRevisions });
+      replaceDraft({ revision, body, isEdited: false, keepsAllAttachments: draft?.keepsAllAttachments ?? true, reviewed: pinned, digests: listDigests(body) });
       editor.focus();
       editor.setSelectionRange(0, 0);
       editor.scrollTop = 0;
     },
   };
+}
+
+/**
+ * @param {string} body
+ * @returns {Draft["digests"]}
+ */
+function listDigests(body) {
+  return listAttachments(body).map(([name, { digest }]) => [name, digest]);
+}
+
+/**
+ * Moves a draft whose leaf is gone to the leaf that has replaced it, or else to the winner. It takes over that
+ * leaf's attachments, except for those that the operator has added, changed or removed.
+ * @param {string} database
+ * @param {string} id
+ * @param {Tree} tree
+ * @param {Draft} draft
+ * @returns {Promise<Partial<Draft>>}
+ */
+async function rebaseDraft(database, id, tree, draft) {
+  const { liveRevisions } = takeSnapshot(tree);
+  if (liveRevisions.length === 0 || liveRevisions.includes(draft.revision)) return {};
+  const parents = new Map(tree.revisions.map(({ rev, parent }) => [rev, parent]));
+  const descendant = liveRevisions.find((leaf) => {
+    let ancestor = parents.get(leaf);
+    while (ancestor && ancestor !== draft.revision) ancestor = parents.get(ancestor);
+    return ancestor;
+  });
+  const { revision, body } = await fetchVersion(database, id, descendant ?? liveRevisions[0]);
+  const digests = listDigests(body);
+  if (descendant && !draft.isEdited) return { revision, body, digests };
+  const [original, typed] = [new Map(draft.digests), new Map(listAttachments(validateBody(draft.body)))];
+  const isOriginal = (/** @type {string} */ name, /** @type {string | undefined} */ digest) => original.has(name) && original.get(name) === digest;
+  const attachments = [
+    ...listAttachments(body).filter(([name, { digest }]) => typed.has(name) || !isOriginal(name, digest)),
+    ...[...typed].filter(([name, { digest }]) => !isOriginal(name, digest)),
+  ];
+  return { revision, digests, body: replaceMember(draft.body, "_attachments", attachments.length ? Object.fromEntries(attachments) : undefined) };
 }
 
 /**
@@ -131,7 +143,7 @@ export function createComparisonCard(database, id, winner, conflict, chooseVersi
   const createHeading = (version, badge) => createElement("div", {}, badge, createElement("code", { title: version.revision }, abbreviateRevision(version.revision)),
     createElement("button", { click: () => chooseVersion(version) }, "Use this version"));
   const previews = [winner, conflict].map(({ revision, body }) => listAttachments(body)
-    .filter(([, attachment]) => attachment.content_type.startsWith("image/")).slice(0, maxPreviewCount)
+    .filter(([, attachment]) => attachment.content_type.startsWith("image/"))
     .map(([name]) => {
       const url = formatAttachmentURL(database, id, revision, name);
       return createElement("a", { href: url, download: name, title: name }, createElement("img", { src: url, alt: name, loading: "lazy" }));

@@ -37,6 +37,17 @@ export function formatChangedLink(changes) {
 }
 
 /**
+ * Returns to the first page of a list whose later page has become empty, without a new entry in the history.
+ * @param {Route["parameters"]} parameters
+ * @param {string} name the parameter that selects the page
+ * @returns {Route["parameters"]}
+ */
+export function removeParameter(parameters, name) {
+  if (readRoute().parameters[name] === parameters[name]) history.replaceState(null, "", formatChangedLink({ [name]: undefined }));
+  return { ...parameters, [name]: undefined };
+}
+
+/**
  * Opens a link, or loads the current page again.
  * @param {string} [link]
  * @returns {void}

@@ -1,0 +1,13 @@
+package interop
+
+import (
+	"testing"
+
+	"github.com/portmere/coppice/internal/cluster"
+)
+
+func TestConsoleResolution(t *testing.T) {
+	t.Parallel()
+	hub := startNode(t, "hub-east", "hub", func(*cluster.Node) {})
+	runJavaScriptTests(t, newCoppiceServer(hub), "console_resolution.test.js")
+}

@@ -1,0 +1,227 @@
+// Resolves conflicts in the web console while the document changes.
+
+import assert from "node:assert/strict";
+import { after, afterEach, before, beforeEach, test } from "node:test";
+
+import { callServer, launchBrowser, origin, password, username, waitUntil } from "./support.js";
+
+const typedText = '{"by": "operator"}';
+let browser, page;
+
+before(async () => {
+  browser = await launchBrowser();
+  await callServer("PUT", "/orders");
+});
+beforeEach(async () => {
+  page = await browser.newPage();
+  page.setDefaultTimeout(90_000);
+  await page.goto(`${origin}/_utils/`);
+  await page.getByLabel("Administrator").fill(username);
+  await page.getByLabel("Password").fill(password);
+  await clickButton("Log in");
+  await page.getByRole("button", { name: "Log out" }).waitFor();
+});
+afterEach(() => page.close());
+after(() => browser.close());
+
+const waitForText = (text) => page.getByText(text).first().waitFor();
+const clickButton = (name) => page.getByRole("button", { name }).last().click();
+const getEditor = () => page.getByLabel("Resolved body");
+const readTree = (id) => callServer("GET", `/orders/_tree/${id}`);
+const createPhoto = (content) => ({ content_type: "image/gif", data: btoa(content) });
+
+/** Stores a revision. hashes is its path, newest first, without the root 1-r. */
+function writeRevision(id, hashes, members = {}) {
+  const document = { _id: id, _revisions: { start: hashes.length + 1, ids: [...hashes, "r"] }, channels: ["crew-1"], by: hashes[0], ...members };
+  return callServer("POST", "/orders/_bulk_docs", { new_edits: false, docs: [document] });
+}
+
+async function writeLeaves(id, hashes) {
+  for (const hash of hashes) await writeRevision(id, [hash]);
+}
+
+async function writeDeleteConflict(id) {
+  await writeRevision(id, ["e"]);
+  await writeRevision(id, ["d"], { _deleted: true });
+}
+
+async function openPage(name, parameters) {
+  await page.goto(`${origin}/_utils/#${name}?${new URLSearchParams({ database: "orders", ...parameters })}`);
+  await page.getByRole("heading", { level: 1, name: parameters.id ?? name }).waitFor();
+}
+
+async function typeMerge(id, text = typedText) {
+  await openPage("document", { id });
+  await clickButton("Use this version");
+  await getEditor().fill(text);
+}
+
+async function expectRefusal(id, button) {
+  const expected = await readTree(id);
+  await clickButton(button);
+  await waitForText("nothing was written");
+  assert.deepEqual(await readTree(id), expected);
+}
+
+async function acceptChanges() {
+  await clickButton("Accept changes");
+  await page.getByRole("button", { name: "Accept changes" }).waitFor({ state: "detached" });
+}
+
+test("an edit that arrives while other leaves are viewed must be accepted, and so must the next", async () => {
+  await writeLeaves("viewed", ["a", "b", "c"]);
+  await openPage("document", { id: "viewed" });
+  await writeRevision("viewed", ["b2", "b"]);
+  await page.locator(".leaf.conflict").last().locator("circle").click();
+  await page.getByRole("listitem").getByRole("link", { name: "3-b2" }).waitFor();
+  await clickButton("Use this version");
+  await expectRefusal("viewed", "Resolve");
+
+  await writeRevision("viewed", ["c2", "c"]);
+  await clickButton("Accept changes");
+  await page.getByRole("listitem").getByRole("link", { name: "3-c2" }).waitFor();
+  await expectRefusal("viewed", "Resolve");
+  await acceptChanges();
+  await clickButton("Resolve");
+  await waitForText("no conflict");
+});
+
+test("a deletion that arrives during a merge is not overridden unseen, also after a reload", async () => {
+  await writeDeleteConflict("deleted");
+  await writeRevision("deleted", ["f"]);
+  await typeMerge("deleted");
+  await writeRevision("deleted", ["g"], { _deleted: true });
+  await expectRefusal("deleted", "Resolve");
+  await page.reload();
+  await waitForText("New deletion");
+  await expectRefusal("deleted", "Resolve");
+  await acceptChanges();
+  await waitForText("overrides the deletion");
+  await clickButton("Resolve");
+  await waitForText("no conflict");
+});
+
+test("a deletion against two edits can be repeated", async () => {
+  await writeDeleteConflict("repeated");
+  await writeRevision("repeated", ["f"]);
+  await openPage("document", { id: "repeated" });
+  await clickButton("Delete again");
+  await page.locator("header .badge", { hasText: "deleted" }).waitFor();
+  assert.ok((await readTree("repeated")).leaves.every((leaf) => leaf.deleted));
+});
+
+test("a resolution asks before it changes the holder", async () => {
+  for (const [id, answer, expected] of [["left", "Leave with crew-2", "crew-2"], ["moved", "Move to crew-1", "crew-1"]]) {
+    await writeRevision(id, []);
+    await callServer("PUT", `/orders/${id}`, { _rev: "1-r", channels: ["crew-2"] });
+    await writeRevision(id, ["o2", "o1"]);
+    await openPage("document", { id });
+    await waitForText("Held by crew-2");
+    await page.getByRole("button", { name: "Use this version" }).first().click();
+    await clickButton("Resolve");
+    await clickButton("Cancel");
+    await page.getByRole("dialog").waitFor({ state: "detached" });
+    assert.equal((await callServer("GET", `/orders/${id}?conflicts=true`))._conflicts.length, 1);
+    await clickButton("Resolve");
+    await clickButton(answer);
+    await waitForText("no conflict");
+    assert.deepEqual([(await readTree(id)).channels, (await callServer("GET", `/orders/${id}`)).by], [[expected], "o2"]);
+  }
+});
+
+test("keeping an edit against a deletion asks before it changes the holder", async () => {
+  await writeRevision("cancelled", []);
+  const { rev } = await callServer("PUT", "/orders/cancelled", { _rev: "1-r", channels: ["crew-2"] });
+  await writeRevision("cancelled", ["o1"]);
+  await callServer("DELETE", `/orders/cancelled?rev=${rev}`);
+  await openPage("document", { id: "cancelled" });
+  await clickButton("Keep the edit");
+  await clickButton("Leave with crew-2");
+  await waitForText("no conflict");
+  assert.deepEqual((await readTree("cancelled")).channels, ["crew-2"]);
+});
+
+test("a body without channels keeps the holder", async () => {
+  await writeLeaves("unassigned", ["a", "b"]);
+  await typeMerge("unassigned");
+  await clickButton("Resolve");
+  await waitForText("no conflict");
+  assert.deepEqual((await readTree("unassigned")).channels, ["crew-1"]);
+});
+
+test("a refusal after an edit of the kept leaf is reported as one", async () => {
+  const addPhoto = { by: "e", _attachments: { "pump.gif": createPhoto("new") } };
+  for (const [id, members] of [["photo", addPhoto], ["text", { by: "other" }]]) {
+    await writeLeaves(id, ["e", "f"]);
+    await openPage("document", { id });
+    await clickButton("Use this version");
+    await writeRevision(id, ["e2", "e"], members);
+    await expectRefusal(id, "Resolve");
+  }
+  await writeDeleteConflict("kept");
+  await openPage("document", { id: "kept" });
+  await writeRevision("kept", ["e2", "e"], addPhoto);
+  await expectRefusal("kept", "Keep the edit");
+});
+
+test("a photo that is retaken during a merge keeps its name", async () => {
+  await writeRevision("retaken", ["a"], { _attachments: { "pump.gif": createPhoto("old") } });
+  await writeRevision("retaken", ["b"]);
+  await openPage("document", { id: "retaken" });
+  await clickButton("Use this version");
+  await getEditor().fill((await getEditor().inputValue()).replace("{", '{"serial": 12345678901234567890123,'));
+  await writeRevision("retaken", ["a2", "a"], { _attachments: { "pump.gif": createPhoto("new") } });
+  await page.reload();
+  await acceptChanges();
+  await clickButton("Resolve");
+  await waitForText("no conflict");
+  await waitForText('"serial": 12345678901234567890123');
+  const { _attachments: attachments } = await callServer("GET", "/orders/retaken?attachments=true");
+  assert.deepEqual(Object.entries(attachments).map(([name, { data }]) => [name, atob(data)]), [["pump.gif", "new"]]);
+});
+
+test("Discard asks before it erases typed text, and a duplicate member is named", async () => {
+  await writeLeaves("discarded", ["a", "b"]);
+  const text = '{"a": {"by": 1}, "by": [{"n": 1}, {"n": 2}], "b\\u0079": 3}';
+  await typeMerge("discarded", text);
+  await clickButton("Resolve");
+  await waitForText('The member "b\\u0079" occurs twice');
+  page.once("dialog", (dialog) => dialog.dismiss());
+  await clickButton("Discard");
+  assert.deepEqual([await getEditor().isVisible(), await getEditor().inputValue()], [true, text]);
+  page.once("dialog", (dialog) => dialog.accept());
+  await clickButton("Discard");
+  assert.equal(await getEditor().isVisible(), false);
+});
+
+test("a body is sent without its indentation", async () => {
+  await writeLeaves("indented", ["a", "b"]);
+  await typeMerge("indented", '{\n  "channels": ["crew-1"],\n  "text": "a  b"\n}');
+  const request = page.waitForRequest("**/_resolve/**");
+  await clickButton("Resolve");
+  assert.match((await request).postData(), /"doc":\{"channels":\["crew-1"\],"text":"a {2}b"\}\}$/);
+  await waitForText("no conflict");
+});
+
+test("the comparison shows every photo", async () => {
+  await writeRevision("album", ["a"], { _attachments: Object.fromEntries(Array.from({ length: 15 }, (_, index) => [`${index}.gif`, createPhoto(String(index))])) });
+  await writeRevision("album", ["b"]);
+  await openPage("document", { id: "album" });
+  assert.equal(await page.locator(".previews img").count(), 15);
+});
+
+test("an emptied page of conflicts gives way to the first, and an invalid filter keeps the search box", async () => {
+  for (const hash of ["a", "b"]) await writeRevision("listed", [hash], { channels: ["crew-8"] });
+  await openPage("conflicts", { channel: "crew-8", after: "listed" });
+  await waitUntil(async () => assert.deepEqual(await page.locator("tbody a").allInnerTexts(), ["listed"]));
+  await page.getByLabel("Channel").fill("crew-1,crew-2");
+  await page.keyboard.press("Enter");
+  await waitForText("expected one channel");
+  assert.equal(await page.getByLabel("Channel").inputValue(), "crew-1,crew-2");
+});
+
+test("a failed logout is reported as one", async () => {
+  await page.route("**/_session?", (route) => route.abort());
+  await clickButton("Log out");
+  await waitForText("The logout failed");
+});
