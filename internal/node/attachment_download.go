@@ -33,6 +33,8 @@ const (
 	progressHeader = "Coppice-Progress"
 	// replicatedHeader comes with 200. It is the result of findReplicatedState.
 	replicatedHeader = "Coppice-Replicated-Digest"
+	// epochHeader comes with 200. It is the current epoch of the server's database.
+	epochHeader = "Coppice-Epoch"
 )
 
 var errDownloadStalled = fmt.Errorf("no content arrived for %v", downloadStallTimeout)
@@ -113,14 +115,14 @@ func (d *download) completeUpload(ctx context.Context, serverURL string, upload 
 		stallTimer.Reset(downloadStallTimeout)
 		d.progress.Store(max(d.progress.Load(), progress))
 	}
-	body, err := d.requestContent(ctx, serverURL, upload.Offset(), recordProgress)
+	response, err := d.requestContent(ctx, serverURL, upload.Offset(), recordProgress)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
-	defer body.Close()
+	defer response.Body.Close()
 	buffer := make([]byte, 64<<10)
 	for syncTime := time.Now(); upload.Offset() < d.length; {
-		count, readError := body.Read(buffer)
+		count, readError := response.Body.Read(buffer)
 		if _, err := upload.Write(buffer[:count]); err != nil {
 			return err
 		}
@@ -136,12 +138,14 @@ func (d *download) completeUpload(ctx context.Context, serverURL string, upload 
 	release, err := upload.Commit()
 	if err == nil {
 		release() // The lease of the download keeps the file.
+		epoch, _ := strconv.ParseUint(response.Header.Get(epochHeader), 10, 64)
+		d.link.attachments.recordReplicatedState(d.id, response.Header.Get(replicatedHeader), epoch)
 	}
 	return err
 }
 
 // requestContent returns the content from offset on. It repeats the request while the server is downloading it.
-func (d *download) requestContent(ctx context.Context, serverURL string, offset int64, recordProgress func(int64)) (io.ReadCloser, error) {
+func (d *download) requestContent(ctx context.Context, serverURL string, offset int64, recordProgress func(int64)) (*http.Response, error) {
 	baseURL, header, err := remote.SplitCredentials(serverURL, buildTokenHeader(d.link.getToken()))
 	if err != nil {
 		return nil, err
@@ -161,8 +165,7 @@ func (d *download) requestContent(ctx context.Context, serverURL string, offset 
 		if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
 			return nil, urlError.Err
 		} else if response.StatusCode == http.StatusOK {
-			d.link.attachments.recordReplicatedState(d.id, response.Header.Get(replicatedHeader))
-			return response.Body, nil
+			return response, nil
 		}
 		statusError := remote.ReadStatusError(response)
 		_ = response.Body.Close()
@@ -202,6 +205,7 @@ func (n *Node) ServeAttachment(ctx context.Context, w http.ResponseWriter, query
 		return fmt.Errorf("%w: `length` is %d, but the attachment has %d bytes", ErrInvalidRequest, length, content.Size())
 	}
 	w.Header().Set(replicatedHeader, n.findReplicatedState(handle, id))
+	w.Header().Set(epochHeader, fmt.Sprint(handle.Database().CurrentEpoch().ID))
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Length", fmt.Sprint(length-offset))
 	_, err = io.Copy(w, io.NewSectionReader(content, offset, length-offset))

@@ -14,7 +14,6 @@ import (
 
 	"github.com/portmere/coppice/internal/backoff"
 	"github.com/portmere/coppice/internal/notify"
-	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
@@ -45,13 +44,12 @@ type attachmentManager struct {
 	mutex     sync.Mutex
 	downloads map[downloadKey]*download
 	lastError string
-	// replicatedSequences holds, by document, the sequence of a state that a download has shown to be on two hubs.
-	// A link that syncs only on request would otherwise learn that in a later sync.
-	replicatedSequences map[string]uint64
+
+	eviction evictionState
 }
 
 func (m *attachmentManager) initialize(l *link) {
-	m.link, m.wake, m.downloads, m.replicatedSequences = l, make(chan struct{}, 1), map[downloadKey]*download{}, map[string]uint64{}
+	m.link, m.wake, m.downloads, m.eviction.replicatedSequences = l, make(chan struct{}, 1), map[downloadKey]*download{}, map[string]uint64{}
 }
 
 func (m *attachmentManager) mayLackContent() bool {
@@ -130,7 +128,7 @@ func (m *attachmentManager) runDownload(ctx context.Context, d *download) {
 	d.err = m.link.node.supervisor.RunOnline(ctx, func(ctx context.Context) error {
 		err := d.run(ctx)
 		if errors.Is(err, store.ErrDiskFull) && m.isOnDemand() {
-			_ = m.evictAttachments(ctx, d.length) // The download reports whether it has freed enough.
+			_ = m.evictAttachments(ctx, m.getBudget(), d.length) // The download reports whether it has freed enough.
 			err = d.run(ctx)
 		}
 		return err
@@ -166,57 +164,6 @@ func (m *attachmentManager) cancelDownloads(cause error) {
 		d.cancel(cause)
 	}
 	clear(m.downloads)
-}
-
-// evictAttachments needs an upstream that has reported two hubs, and that serves attachments on demand.
-func (m *attachmentManager) evictAttachments(ctx context.Context, incomingBytes int64) error {
-	l := m.link
-	if !m.isOnDemand() {
-		return nil
-	}
-	l.mutex.Lock()
-	replicas, isServed := l.stored.Replicas, l.stored.ServesAttachments
-	l.mutex.Unlock()
-	isReported := func(id string, sequence uint64) bool {
-		return isServed && !replicas.IsSingleCopy && replicas.Covers(id, sequence)
-	}
-	m.mutex.Lock()
-	maps.DeleteFunc(m.replicatedSequences, isReported)
-	replicatedSequences := maps.Clone(m.replicatedSequences)
-	m.mutex.Unlock()
-	return l.database.EvictAttachments(ctx, m.getBudget(), incomingBytes, func(id string, sequence uint64) bool {
-		return isReported(id, sequence) || replicatedSequences[id] == sequence
-	})
-}
-
-// recordReplicatedState takes a digest of findReplicatedState from a server.
-func (m *attachmentManager) recordReplicatedState(id, digest string) {
-	if digest == "" || !m.isOnDemand() {
-		return
-	}
-	if sequence, localDigest := readStateDigest(m.link.getUploadHandle(), id); localDigest == digest {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.replicatedSequences[id] = sequence
-	}
-}
-
-// findReplicatedState returns the digest of the document id if two hubs hold its state, and otherwise "".
-func (n *Node) findReplicatedState(handle *store.Handle, id string) string {
-	sequence, digest := readStateDigest(handle, id)
-	if replicas := n.getReplicas(handle.Database()); replicas.IsSingleCopy || !replicas.Covers(id, sequence) {
-		return ""
-	}
-	return digest
-}
-
-// readStateDigest returns "" for a document that cannot be read.
-func readStateDigest(handle *store.Handle, id string) (sequence uint64, digest string) {
-	_ = handle.View(id, func(document *store.Document) error {
-		sequence, digest = document.Sequence, store.FormatDigest(document.State.Digest())
-		return nil
-	})
-	return sequence, digest
 }
 
 func (m *attachmentManager) listMissing() ([]store.MissingAttachment, error) {
@@ -261,7 +208,7 @@ func (m *attachmentManager) runPasses() {
 		if !m.isOnDemand() {
 			return l.database.ClearUpstreamMarkers()
 		}
-		return errors.Join(l.database.RemoveObsoletePins(), m.evictAttachments(l.lifetime, 0))
+		return errors.Join(l.database.RemoveObsoletePins(), m.enforceBudget(l.lifetime))
 	})
 }
 
@@ -353,18 +300,6 @@ func (n *Node) SetPin(name string, pin store.Pin, isPinned bool) error {
 		notify.Send(l.attachments.wake)
 	}
 	return err
-}
-
-// noteOnDemandNodes records what peer has announced before any change is merged, and passes it on to the servers of l, which may be nil.
-func (n *Node) noteOnDemandNodes(database *store.Database, l *link, peer *protocol.Hello) {
-	if !peer.HasOnDemandNodes || database.HasOnDemandNodes() {
-		return
-	}
-	if err := database.NoteOnDemandNodes(); err != nil {
-		n.logger.Warn("cannot record that the database has on-demand nodes", "database", database.Name(), "error", err)
-	} else if l != nil {
-		l.interruptSessions()
-	}
 }
 
 // checkHubAttachments keeps a directory that lacks content from counting as a full replica.

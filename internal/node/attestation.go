@@ -64,7 +64,7 @@ func (n *Node) newServerAttestor(options *replicate.Options) replicate.Attestor 
 // ListAttestations attests the states that the hubs may lack. The new holder of a reassigned
 // document always gets a signature, in case every hub is restored from a backup.
 func (a serverAttestor) ListAttestations(documents []replicate.SentDocument) ([][]byte, error) {
-	replicas := a.node.getReplicas(a.database)
+	replicas := a.node.getHighestReplicas(a.database)
 	return a.node.listAttestations(a.database, slices.DeleteFunc(documents, func(document replicate.SentDocument) bool {
 		return (document.HoldsAssignment || !document.IsReassigned) && replicas.Covers(document.ID, document.Sequence)
 	}))

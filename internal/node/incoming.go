@@ -38,6 +38,8 @@ type incomingSession struct {
 	cancel      context.CancelCauseFunc
 	startTime   time.Time
 	peerVersion string
+	// announcesOnDemand tells that this node's Hello has HasOnDemandNodes.
+	announcesOnDemand bool
 
 	// The remaining fields are set by handleHello.
 	key                   incomingKey
@@ -68,6 +70,7 @@ func (n *Node) StartSync(ctx context.Context, conn net.Conn, handle *store.Handl
 
 	name := handle.Database().Name()
 	s := &incomingSession{node: n, handle: handle, cancel: cancel, startTime: time.Now(), peerVersion: transport.GetPeerVersion(conn)}
+	s.announcesOnDemand = handle.Database().HasOnDemandNodes()
 	n.mutex.Lock()
 	// Both happen under one lock, so that a replacement of s.link ends the session.
 	s.link, n.sessions[s] = n.links[name], struct{}{}
@@ -125,7 +128,9 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 			return err
 		}
 	}
-	n.noteOnDemandNodes(database, s.link, peer)
+	if err := n.noteOnDemandNodes(database, s.link, peer); err != nil {
+		return err
+	}
 	s.peer = peer
 	s.key = incomingKey{database, access.Name, peer.GetCurrentEpochID(), peer.Continuous, peer.Peer}
 	if err := s.supersedeOlderSession(); err != nil {
@@ -144,7 +149,10 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 		return fmt.Errorf("%w: credential %q has more than %d sync sessions", store.ErrLimitExceeded, access.Name, maxCredentialSessions)
 	}
 	if s.link != nil && peer.Peer {
-		s.reverse = s.link.addPeerSession(peer, s.device)
+		s.reverse = s.link.addPeerSession(s)
+		if !s.reverse.isRetentionAnnounced() {
+			return errReconnect
+		}
 	}
 	return nil
 }

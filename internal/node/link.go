@@ -14,6 +14,7 @@ import (
 
 	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/replicate/transport"
@@ -52,10 +53,11 @@ type link struct {
 	attachments                 attachmentManager
 	relay                       refusalRelay
 
-	mutex          sync.Mutex
-	stored         storedStatus
-	dirty          bool
-	replicaTracker replicaTracker
+	mutex  sync.Mutex
+	stored storedStatus
+	dirty  bool
+	// replicas is the best that a current session proves. It decides which removals this node confirms.
+	replicas protocol.Replicas
 	// settledLedger is the ledger as of the latest settled acknowledgement, which has no transient refusal.
 	settledLedger uploads.Ledger
 	peerSessions  map[uint64][]*peerSession // by the peer's epoch; several only until all but one have been superseded
@@ -75,6 +77,9 @@ type serverGroup struct {
 	server    string
 	progress  replicate.Progress
 	lastError error
+	// recorder is that of the latest session, and tracker outlasts it.
+	recorder *uploadRecorder
+	tracker  replicaTracker
 	// interrupt ends the continuous session, which runWithReconnects then restarts.
 	interrupt context.CancelCauseFunc
 	// epoch is that of server. completeTime is the latest replicate.Progress.GetCompleteTime.

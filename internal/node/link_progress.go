@@ -17,9 +17,10 @@ type peerSession struct {
 	device   *devices.Session
 }
 
-func (l *link) addPeerSession(peer *protocol.Hello, device *devices.Session) *peerSession {
-	session := &peerSession{uploadRecorder: uploadRecorder{link: l}, device: device}
-	session.recordHello("", peer, func() { l.peerSessions[session.epoch] = append(l.peerSessions[session.epoch], session) })
+func (l *link) addPeerSession(s *incomingSession) *peerSession {
+	session := &peerSession{device: s.device}
+	session.uploadRecorder = uploadRecorder{link: l, tracker: new(replicaTracker), announcesOnDemand: s.announcesOnDemand, interrupt: s.cancel}
+	session.recordHello("", s.peer, func() { l.peerSessions[session.epoch] = append(l.peerSessions[session.epoch], session) })
 	return session
 }
 
@@ -35,7 +36,8 @@ func (l *link) removePeerSession(session *peerSession) {
 
 // recordSession sets the callbacks through which a session of group with server updates the status.
 func (l *link) recordSession(options *replicate.ClientOptions, group *serverGroup, server string, onProgress func(replicate.Progress)) {
-	recorder := &uploadRecorder{link: l, continuous: group.continuous}
+	recorder := &uploadRecorder{link: l, continuous: group.continuous, tracker: &group.tracker}
+	recorder.announcesOnDemand = options.OnDemand || l.database.HasOnDemandNodes()
 	options.OnSubscribe, options.OnAcknowledgement = recorder.recordSubscribe, recorder.recordAcknowledgement
 	options.OnUploaded = recorder.recordUploadedSequence
 	options.OnNotice = func(m *protocol.Notice) {
@@ -50,11 +52,15 @@ func (l *link) recordSession(options *replicate.ClientOptions, group *serverGrou
 	options.OnHello = func(peer *protocol.Hello) error {
 		recorder.recordHello(server, peer, func() {
 			group.connected, group.server, group.epoch, group.lastError, group.progress = true, server, recorder.epoch, nil, replicate.Progress{}
+			group.recorder, recorder.interrupt = recorder, group.interrupt
 		})
 		notify.Send(l.connections)
 		notify.Send(l.attachments.wake)
+		if options.Continuous && !recorder.isRetentionAnnounced() {
+			return errReconnect
+		}
 		if l.node.options.Role == RoleHub {
-			l.node.noteOnDemandNodes(l.database, nil, peer)
+			return l.node.noteOnDemandNodes(l.database, l, peer)
 		}
 		return nil
 	}
@@ -90,6 +96,7 @@ func (l *link) updateProgress(change func()) {
 	l.advanceCompletionLocked()
 	change()
 	l.advanceCompletionLocked()
+	l.followReplicasLocked()
 	l.markDirtyLocked()
 	for _, sessions := range l.peerSessions {
 		reverse := sessions[len(sessions)-1]

@@ -18,10 +18,10 @@ type storedStatus struct {
 	// that a session sends first; Ledger tells what the servers hold.
 	UploadedSequence uint64         `json:"uploaded_sequence"`
 	Ledger           uploads.Ledger `json:"ledger"`
-	// Replicas decides which removals this node confirms.
+	// Replicas is the highest that a session has proven. It only selects the states that need an attestation.
 	Replicas protocol.Replicas `json:"replicas"`
-	// ServesAttachments tells that the latest server had protocol.CapabilityOnDemand.
-	ServesAttachments bool `json:"serves_attachments,omitzero"`
+	// Evictable covers the states whose attachments may be evicted, as of the latest session with an upstream.
+	Evictable protocol.Replicas `json:"evictable,omitzero"`
 	// Deferred lists some of the DeferredCount documents that this node has not merged.
 	Deferred      []replicate.Deferral `json:"set_aside"`
 	DeferredCount int                  `json:"set_aside_count"`
@@ -50,6 +50,9 @@ func (l *link) loadStatus(database *store.Database) error {
 		return err
 	}
 	l.stored = stored.convert()
+	if !l.attachments.isOnDemand() {
+		l.stored.Evictable = protocol.Replicas{} // No session keeps it up to date.
+	}
 	l.announceUploadedSequence()
 	if l.stored.ReplicaID != 0 {
 		for _, group := range l.groups {

@@ -1,10 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
-	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
@@ -12,85 +12,158 @@ import (
 
 // Only a full replica, which is a hub without a subscription, counts as a copy that permits a drop. Any
 // other node may drop the document itself, on the strength of a confirmation that counted it.
+//
+// Replicas belong to the session whose acknowledgement proved them, and end with it: a server that is
+// not connected may have been restored or replaced. A manual link keeps those of its latest session.
 
 func isFullReplica(role Role, channels []string) bool { return role == RoleHub && channels == nil }
 
-// A replicaCandidate is a watermark that is valid once the upstream with epoch reports that the
-// hubs hold its storedSequence.
+// A replicaCandidate is a watermark that is valid while the server reports that the hubs hold its storedSequence.
 type replicaCandidate struct {
-	replicas              protocol.Replicas
-	epoch, storedSequence uint64
+	replicas       protocol.Replicas
+	storedSequence uint64
 }
 
-// A replicaTracker derives the Replicas of a database from the acknowledgements of other nodes.
+// A replicaTracker derives the Replicas of a database from the acknowledgements of the server with epoch.
 type replicaTracker struct {
-	// pending is the oldest unconfirmed candidate. A busy hub never confirms the newest one.
-	pending replicaCandidate
+	epoch uint64
+	// pending is the oldest candidate that is newer than proven. A busy hub never confirms the newest one.
+	proven, pending replicaCandidate
 }
 
-// advance returns the Replicas that m, an acknowledgement from peer, proves. isLocalFullReplica describes this node.
-func (t *replicaTracker) advance(isLocalFullReplica bool, peer *protocol.Hello, m *protocol.Acknowledgement) (_ protocol.Replicas, isProven bool) {
-	// Before the end of the feed, a document that has changed again was not offered in any state.
-	if !m.FeedComplete && !m.Settled || m.DeferredCount > uint64(len(m.Deferred)) {
-		return protocol.Replicas{}, false
+// advance returns the Replicas that hold as of m, an acknowledgement from peer. They may be lower than
+// earlier ones. isLocalFullReplica describes this node.
+func (t *replicaTracker) advance(isLocalFullReplica bool, peer *protocol.Hello, m *protocol.Acknowledgement) protocol.Replicas {
+	if epoch := peer.GetCurrentEpochID(); t.epoch != epoch {
+		*t = replicaTracker{epoch: epoch}
 	}
-	replicas := protocol.Replicas{Sequence: m.Through}
-	for _, entry := range m.Deferred {
-		replicas.Excluded = append(replicas.Excluded, entry.ID)
+	var report protocol.ReplicaReport
+	if m.Report != nil {
+		report = *m.Report
 	}
-	if isPeerFullReplica := isFullReplica(Role(peer.Role), peer.HeldChannels); isLocalFullReplica && isPeerFullReplica || m.Report == nil {
-		replicas.IsSingleCopy = !isLocalFullReplica
-		return replicas, isPeerFullReplica
+	if isFullReplica(Role(peer.Role), peer.HeldChannels) && (isLocalFullReplica || m.Report == nil) {
+		report.StoredSequence, report.Replicas.Sequence, report.Replicas.IsSingleCopy = 0, math.MaxUint64, !isLocalFullReplica
+	} else if m.Report == nil {
+		return protocol.Replicas{}
 	}
 
-	upstream := &m.Report.Replicas
-	newest := replicaCandidate{replicas, peer.GetCurrentEpochID(), m.Report.StoredSequence}
-	switch {
-	case newest.storedSequence <= upstream.Sequence:
-		t.pending = replicaCandidate{}
-	case t.pending.epoch != newest.epoch:
-		t.pending = newest
-		return protocol.Replicas{}, false
-	case t.pending.storedSequence <= upstream.Sequence:
-		replicas, t.pending = t.pending.replicas, newest
-	default:
-		return protocol.Replicas{}, false
+	isConfirmed := func(c *replicaCandidate) bool { return c.storedSequence <= report.Replicas.Sequence }
+	if t.pending.replicas.Sequence > 0 && isConfirmed(&t.pending) {
+		t.proven, t.pending = t.pending, replicaCandidate{}
 	}
-	// Sorting keeps the list from growing on its way around a cycle of depots.
-	replicas.Excluded = slices.Compact(slices.Sorted(slices.Values(slices.Concat(replicas.Excluded, upstream.Excluded))))
-	replicas.IsSingleCopy = upstream.IsSingleCopy
-	return replicas, len(replicas.Excluded) <= protocol.MaxReportedDeferred
+	// Before the end of the feed, a document that has changed again was not offered in any state.
+	if (m.FeedComplete || m.Settled) && m.DeferredCount <= uint64(len(m.Deferred)) && len(m.Deferred) < protocol.MaxReportedDeferred {
+		newest := replicaCandidate{protocol.Replicas{Sequence: m.Through}, report.StoredSequence}
+		for _, entry := range m.Deferred {
+			newest.replicas.Excluded = append(newest.replicas.Excluded, entry.ID)
+		}
+		if isConfirmed(&newest) {
+			t.proven, t.pending = newest, replicaCandidate{}
+		} else if t.pending.replicas.Sequence == 0 {
+			t.pending = newest
+		}
+	}
+	if !isConfirmed(&t.proven) || t.proven.replicas.Sequence == 0 {
+		return protocol.Replicas{}
+	}
+	replicas := t.proven.replicas.Exclude(report.Replicas.Excluded)
+	replicas.IsSingleCopy = report.Replicas.IsSingleCopy
+	return replicas
 }
 
 // recordReplicas takes an acknowledgement from an upstream or a peer.
 func (r *uploadRecorder) recordReplicas(m *protocol.Acknowledgement) {
 	l := r.link
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	replicas, isProven := l.replicaTracker.advance(isFullReplica(l.node.options.Role, l.settings.Channels), r.peer, m)
 	// A one-shot session may end with an exclusion that the continuous one has already seen withdrawn.
-	isOvertaken := replicas.Sequence == l.stored.Replicas.Sequence && r.isDuplicateLocked()
-	// So may a session between hubs that another has replaced. A hub has no relayed refusals, so its exclusions only shrink.
-	if stored := &l.stored.Replicas; replicas.Sequence == stored.Sequence && isFullReplica(l.node.options.Role, l.settings.Channels) {
-		isExcluded := make(map[string]bool, len(stored.Excluded))
-		for _, id := range stored.Excluded {
-			isExcluded[id] = true
-		}
-		replicas.Excluded = slices.DeleteFunc(slices.Clone(replicas.Excluded), func(id string) bool { return !isExcluded[id] })
+	if r.continuous != nil {
+		return
 	}
-	if isProven && replicas.Sequence >= l.stored.Replicas.Sequence && !isOvertaken {
-		l.stored.Replicas = replicas
-		l.markDirtyLocked()
-		notify.Send(l.attachments.wake)
+	l.mutex.Lock()
+	previous := r.replicas
+	r.replicas = r.tracker.advance(isFullReplica(l.node.options.Role, l.settings.Channels), r.peer, m)
+	current := r.replicas
+	if current.Sequence >= l.stored.Replicas.Sequence {
+		l.stored.Replicas = current
+	}
+	l.followReplicasLocked()
+	l.mutex.Unlock()
+	// Most exclusions are of documents in transfer, whose states no earlier report has covered.
+	if slices.ContainsFunc(current.Excluded, func(id string) bool {
+		if !previous.Covers(id, 1) {
+			return false
+		}
+		sequence, digest := readStateDigest(l.getUploadHandle(), id)
+		return digest != "" && previous.Covers(id, sequence)
+	}) {
+		l.database.AnnounceReplicaLoss()
 	}
 }
 
-// getReplicas tells how much of database the hubs hold.
+// listSessionsLocked returns the recorders of the sessions whose Replicas count.
+func (l *link) listSessionsLocked() (recorders []*uploadRecorder) {
+	for _, group := range l.groups {
+		if group.recorder != nil && (group.connected || l.isManual()) {
+			recorders = append(recorders, group.recorder)
+		}
+	}
+	for _, sessions := range l.peerSessions {
+		for _, session := range sessions {
+			recorders = append(recorders, &session.uploadRecorder)
+		}
+	}
+	return recorders
+}
+
+// withdrawReplacedSessionsLocked ends the Replicas of the earlier epochs of peer, whose connections may not have timed out yet.
+func (l *link) withdrawReplacedSessionsLocked(peer *protocol.Hello) {
+	for _, r := range l.listSessionsLocked() {
+		if r.peer.Name == peer.Name && r.epoch != peer.GetCurrentEpochID() {
+			r.replicas = protocol.Replicas{}
+		}
+	}
+}
+
+// followReplicasLocked must follow each change of a session or of its Replicas.
+func (l *link) followReplicasLocked() {
+	var current protocol.Replicas
+	for _, r := range l.listSessionsLocked() {
+		isBetter := cmp.Or(cmp.Compare(r.replicas.Sequence, current.Sequence), len(current.Excluded)-len(r.replicas.Excluded)) > 0
+		if isBetter && r.isRetentionAnnounced() {
+			current = r.replicas
+		}
+	}
+	if current.Sequence < l.replicas.Sequence || current.IsSingleCopy && !l.replicas.IsSingleCopy {
+		l.database.AnnounceReplicaLoss()
+	}
+	l.replicas = current
+	l.attachments.followReplicasLocked()
+}
+
+// getReplicas tells how much of database the hubs hold now.
 func (n *Node) getReplicas(database *store.Database) protocol.Replicas {
+	replicas := n.readReplicas(database, func(l *link) protocol.Replicas {
+		if l.lifetime.Err() != nil {
+			return protocol.Replicas{}
+		}
+		return l.replicas
+	})
+	if isFullReplica(n.options.Role, database.Subscription()) {
+		return replicas.Exclude(database.ListDamagedDocuments(protocol.MaxReportedDeferred))
+	}
+	return replicas
+}
+
+// getHighestReplicas tells how much of database the hubs have held at some time. It permits no deletion.
+func (n *Node) getHighestReplicas(database *store.Database) protocol.Replicas {
+	return n.readReplicas(database, func(l *link) protocol.Replicas { return l.stored.Replicas })
+}
+
+// readReplicas calls read under the mutex of the link of database, if it has one.
+func (n *Node) readReplicas(database *store.Database, read func(*link) protocol.Replicas) protocol.Replicas {
 	if l := n.getLink(database.Name()); l != nil && l.database == database {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		return l.stored.Replicas
+		return read(l)
 	}
 	if n.isSingleHub(database) {
 		return protocol.Replicas{Sequence: math.MaxUint64, IsSingleCopy: true}

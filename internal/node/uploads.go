@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"maps"
 	"slices"
 
@@ -18,7 +19,15 @@ type uploadRecorder struct {
 	epoch uint64
 	// continuous is set in a one-shot session beside a continuous one.
 	continuous *serverGroup
+	// announcesOnDemand tells that this node's Hello has HasOnDemandNodes, and servesAttachments that
+	// the session has protocol.CapabilityOnDemand.
+	announcesOnDemand, servesAttachments bool
+	// interrupt ends a continuous session, which is then opened again.
+	interrupt context.CancelCauseFunc
 
+	// replicas is what the latest acknowledgement proves. link.mutex guards it and tracker.
+	replicas protocol.Replicas
+	tracker  *replicaTracker
 	// acknowledgement is the latest, or nil. link.mutex guards it.
 	acknowledgement   *protocol.Acknowledgement
 	hasReceivedNotice bool
@@ -48,7 +57,8 @@ func (r *uploadRecorder) recordHello(serverURL string, peer *protocol.Hello, mar
 		if !(peer.Capabilities &^ l.node.options.Tuning.DisabledCapabilities).Has(protocol.CapabilityNotices) {
 			l.stored.Ledger = l.stored.Ledger.AddRelayedRefusals(r.epoch, uploads.Refusals{})
 		}
-		l.stored.ServesAttachments = (peer.Capabilities &^ l.node.options.Tuning.DisabledCapabilities).Has(protocol.CapabilityOnDemand)
+		l.withdrawReplacedSessionsLocked(peer)
+		r.servesAttachments = (peer.Capabilities &^ l.node.options.Tuning.DisabledCapabilities).Has(protocol.CapabilityOnDemand)
 		// A delayed Hello of an earlier epoch may have replaced the record, and an idle session repeats no acknowledgement.
 		for _, other := range l.peerSessions[r.epoch] {
 			if other.acknowledgement != nil && !l.stored.Ledger.Supersedes(r.epoch, other.acknowledgement) {

@@ -16,7 +16,21 @@ func (r *Replicas) Covers(documentID string, sequence uint64) bool {
 	return sequence <= r.Sequence && !slices.Contains(r.Excluded, documentID)
 }
 
-// ReplicaReport is the part of an Acknowledgement that lets a depot compute its own Replicas.
+// Exclude returns r without the documents ids. A list of MaxReportedDeferred may be truncated, so the result then covers nothing.
+func (r *Replicas) Exclude(ids []string) Replicas {
+	result := *r
+	if len(ids) > 0 {
+		// Sorting keeps the list from growing on its way around a cycle of depots.
+		result.Excluded = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Excluded, ids))))
+	}
+	if result.Sequence == 0 || len(result.Excluded) >= MaxReportedDeferred {
+		return Replicas{}
+	}
+	return result
+}
+
+// ReplicaReport is the part of an Acknowledgement that lets a depot compute its own Replicas. Between
+// two hubs, only Replicas.Excluded counts: it lists the documents that are damaged on the sender.
 type ReplicaReport struct {
 	// StoredSequence is the server's sequence number when it had stored what it acknowledges.
 	StoredSequence uint64

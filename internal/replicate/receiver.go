@@ -88,7 +88,8 @@ func (r *receiver) runStep(ctx context.Context) error {
 // isIdle tells that every source of waitForEvent is absent or wakes receiverWake, and that none is ready.
 func (r *receiver) isIdle() bool {
 	timer := cmp.Or(r.retries.space.pollTimer, r.retries.timer, r.acknowledger.reportTimer, r.fetches.busyTimer, r.downloads.getRestoreSignal(), r.flushTimer)
-	return timer == nil && !r.fetches.hasBackgroundFetches() && r.merges.getOldestMergeDone() == nil && r.announcedCount.Load() == 0 && !notify.IsClosed(r.retries.lostAttachments)
+	return timer == nil && !r.fetches.hasBackgroundFetches() && r.merges.getOldestMergeDone() == nil && r.announcedCount.Load() == 0 &&
+		!notify.IsClosed(r.retries.lostAttachments) && !r.acknowledger.replicaLoss.isSet()
 }
 
 func (r *receiver) release() {
@@ -97,6 +98,7 @@ func (r *receiver) release() {
 	}
 	_ = r.finishWork() // The session has ended for another reason.
 	r.fetches.closeUploads()
+	r.acknowledger.replicaLoss.stop()
 	if stop := r.retries.stopLostAttachmentWake; stop != nil {
 		stop()
 	}
@@ -182,6 +184,9 @@ func (r *receiver) waitForEvent(ctx context.Context) error {
 	case <-r.retries.timer:
 		r.retries.startRound(r.requests.retryCount > 0 || len(r.downloads.unrestoredIDs) > 0, r.downloads.isDownloading)
 	case <-r.acknowledger.reportTimer:
+		return r.acknowledger.repeatReport()
+	case <-r.acknowledger.replicaLoss.done:
+		r.acknowledger.reportDelay = 0
 		return r.acknowledger.repeatReport()
 	case f := <-r.fetches.completions:
 		r.fetches.finishBackgroundFetch(f)

@@ -25,6 +25,8 @@ type acknowledger struct {
 	// On reportTimer a server repeats sent, until the hubs hold what it acknowledged.
 	reportTimer <-chan time.Time
 	reportDelay time.Duration
+	// replicaLoss is set when the last report may claim too much.
+	replicaLoss latchWatch
 }
 
 // listChangedRefusals returns a list longer than the base protocol permits, once after each change.
@@ -118,24 +120,35 @@ func (a *acknowledger) addReplicaReport(message *protocol.Acknowledgement) {
 		return
 	}
 	message.FeedComplete = a.checkpoint.feedComplete
-	if a.options.GetReplicas != nil && !a.local.Peer && (a.peer.Role != tabletRole || a.peer.HasOnDemandNodes) && a.peer.ReplicaID != 0 {
-		message.Report = &protocol.ReplicaReport{StoredSequence: a.database.DurableSequence(), Replicas: a.options.GetReplicas()}
-		a.scheduleReport(message.Report, minReportDelay)
+	isClientOfServer := a.options.GetReplicas != nil && !a.local.Peer && (a.peer.Role != tabletRole || a.peer.HasOnDemandNodes)
+	if (isClientOfServer || a.isBetweenFullReplicas()) && a.peer.ReplicaID != 0 {
+		message.Report = a.buildReport(a.database.DurableSequence(), minReportDelay)
 	}
 }
 
-func (a *acknowledger) scheduleReport(sent *protocol.ReplicaReport, delay time.Duration) {
+func (a *acknowledger) isBetweenFullReplicas() bool {
+	return a.local.Role == "hub" && a.peer.Role == "hub" && a.database.Subscription() == nil && a.peer.HeldChannels == nil && a.local.RequestedChannels == nil && a.peer.RequestedChannels == nil
+}
+
+// buildReport also arranges the next call of repeatReport: after delay if the report may improve, and when it is withdrawn.
+func (a *acknowledger) buildReport(storedSequence uint64, delay time.Duration) *protocol.ReplicaReport {
+	a.replicaLoss.follow(a.database.WatchReplicaLoss(), a.receiverWake.Wake)
+	report := &protocol.ReplicaReport{StoredSequence: storedSequence}
+	if a.isBetweenFullReplicas() {
+		report.StoredSequence, report.Replicas.Excluded = 0, a.database.ListDamagedDocuments(protocol.MaxReportedDeferred)
+	} else {
+		report.Replicas = a.options.GetReplicas()
+	}
 	a.reportTimer, a.reportDelay = nil, delay
-	if sent.Replicas.Sequence < sent.StoredSequence || len(sent.Replicas.Excluded) > 0 {
+	if report.Replicas.Sequence < report.StoredSequence || len(report.Replicas.Excluded) > 0 {
 		a.reportTimer = time.After(delay)
 	}
+	return report
 }
 
 // repeatReport sends the last acknowledgement again if the Replicas have changed.
 func (a *acknowledger) repeatReport() error {
-	report := &protocol.ReplicaReport{StoredSequence: a.sent.Report.StoredSequence, Replicas: a.options.GetReplicas()}
-	delay := backoff.Backoff{Min: minReportDelay, Max: maxReportDelay}.Double(a.reportDelay)
-	a.scheduleReport(report, delay)
+	report := a.buildReport(a.sent.Report.StoredSequence, backoff.Backoff{Min: minReportDelay, Max: maxReportDelay}.Double(a.reportDelay))
 	if reflect.DeepEqual(report, a.sent.Report) {
 		return nil
 	}

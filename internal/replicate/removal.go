@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/backoff"
@@ -11,9 +12,18 @@ import (
 // encodeRemoval confirms the removal in transfer if the hubs hold its state.
 func (s *session) encodeRemoval(documentID string, transfer *store.Transfer) protocol.Document {
 	removal := *transfer.Removal
-	if !removal.Confirmed && transfer.Retained && s.options.GetReplicas != nil {
-		replicas := s.options.GetReplicas()
+	var replicas protocol.Replicas
+	if s.options.GetReplicas != nil {
+		replicas = s.options.GetReplicas()
+	}
+	switch {
+	case !removal.Confirmed && transfer.Retained:
 		removal.Confirmed, removal.IsSingleCopy = replicas.Covers(documentID, transfer.Sequence), replicas.IsSingleCopy
+	case removal.IsSingleCopy:
+		removal.Confirmed = !slices.Contains(replicas.Excluded, documentID)
+	case removal.Confirmed:
+		// The confirmation is as old as the eviction marker. Any watermark shows that the hubs have caught up with each other since.
+		removal.Confirmed, removal.IsSingleCopy = replicas.Covers(documentID, 1), replicas.IsSingleCopy
 	}
 	return protocol.Document{
 		Kind: protocol.KindRemoval, VersionVector: removal.VersionVector, Channels: removal.Channels, Confirmed: removal.Confirmed,

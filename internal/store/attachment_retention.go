@@ -24,14 +24,14 @@ func (st *settingsStore) NoteOnDemandNodes() error {
 }
 
 // replaceReference accompanies the deletion of the reference of c to the blob. A depot retains content
-// too, because a document may gain and lose it before any hub has seen it.
+// too, because a document may gain and lose it before any hub has seen it. A drop proves only that the hubs hold a descendant.
 func (t *transaction) replaceReference(c *change, sha [32]byte) {
 	d := t.database
 	if !d.isHub() {
 		// After a failed read, retaining is the safe choice.
 		length, _ := t.reader.readUpstreamMarker(sha, c.id)
 		t.batch.Delete(d.buildAttachmentKey(upstreamMarkerPrefix, sha, c.id))
-		if length >= 0 || c.state.LeafCount() == 0 || d.engine.store.options.Profile == ProfileTablet {
+		if length >= 0 || d.engine.store.options.Profile == ProfileTablet {
 			return
 		}
 	}

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/revtree"
@@ -20,6 +22,8 @@ type lostAttachmentSet struct {
 	// reportCounts lets a removal detect a report that followed its own check.
 	reportCounts map[string]int
 	added        *notify.Latch
+	// replicaLoss is set by AnnounceReplicaLoss.
+	replicaLoss atomic.Pointer[notify.Latch]
 }
 
 func (s *lostAttachmentSet) addCandidate(id string) {
@@ -62,8 +66,42 @@ func (s *lostAttachmentSet) watchCandidates() (ids []string, added *notify.Latch
 // reportLostAttachment is reportCorruptDocument for a document whose attachment is absent or quarantined.
 func (d *Database) reportLostAttachment(id string, err error) error {
 	d.refetches.lost.addCandidate(strings.Clone(id))
+	d.AnnounceReplicaLoss()
 	return d.reportCorruptDocument(id, err)
 }
+
+// ListDamagedDocuments returns up to limit sorted ids of the documents that this node may not hold whole. It does no I/O.
+func (d *Database) ListDamagedDocuments(limit int) []string {
+	s := &d.refetches.lost
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var ids []string
+	for id := range s.reportCounts {
+		if ids = append(ids, id); len(ids) == limit {
+			break
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// WatchReplicaLoss returns a latch that the next AnnounceReplicaLoss sets.
+func (d *Database) WatchReplicaLoss() *notify.Latch {
+	for current := &d.refetches.lost.replicaLoss; ; current.CompareAndSwap(nil, notify.NewLatch()) {
+		if latch := current.Load(); latch != nil {
+			return latch
+		}
+	}
+}
+
+// AnnounceReplicaLoss tells the sessions that the hubs may hold less than this node has reported.
+func (d *Database) AnnounceReplicaLoss() {
+	if latch := d.refetches.lost.replicaLoss.Swap(nil); latch != nil {
+		latch.Set(errReplicaLoss)
+	}
+}
+
+var errReplicaLoss = errors.New("the hubs may hold less than was reported")
 
 // WatchLostAttachments returns the documents that h may read and that lack an attachment's content,
 // and a latch that is set when there may be another. The sync layer requests them from a client.
