@@ -69,11 +69,11 @@ func HasNewAssignment(state *revtree.State, transfer *revtree.Transfer) bool {
 
 // readRegisters returns registers that are valid until state changes.
 func readRegisters(state *revtree.State, transfer *revtree.Transfer) (stored, received register) {
-	return register{state.Assignment(), state.VersionVector(), state.ChannelHistory(), false},
-		register{transfer.Assignment(), transfer.VersionVector(), transfer.ChannelHistory(), !transfer.IsWhole()}
+	return register{state.Assignment(), state.VersionVector(), state.ChannelHistory()},
+		register{transfer.Assignment(), transfer.VersionVector(), transfer.ChannelHistory()}
 }
 
-// BeginMerge precedes the merge of transfer into state. Its error is ErrUnprovenAssignment.
+// BeginMerge follows State.CompleteTransfer, and precedes the merge of transfer into state. Its error is ErrUnprovenAssignment.
 func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Merge, error) {
 	if state.LeafCount() == 0 {
 		return Merge{}, nil
@@ -94,9 +94,6 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 		return m, nil
 	}
 	stored, received := m.stored.Assignment, m.received.Assignment
-	if !transfer.IsWhole() && received.Number == 0 {
-		received = stored
-	}
 	m.unrecordedChannels = m.listUnrecordedChannels(state, link.IsOldDevice)
 	m.derivesRouting = isEqualAssignment(received, stored) || m.lacksOnlyRecord(state)
 	if m.derivesRouting && m.addsTombstone && stored.Number > 0 {
@@ -125,7 +122,7 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 // lacksOnlyRecord reports whether the sender has every leaf of the stored assignment, and lacks only its number,
 // which a server has added afterwards.
 func (m *Merge) lacksOnlyRecord(state *revtree.State) bool {
-	if m.received.Number >= m.stored.Number || m.received.isPartial || m.stored.IsForced || !m.stored.sharesServerMove(&m.received) {
+	if m.received.Number >= m.stored.Number || m.stored.IsForced || !m.stored.sharesServerMove(&m.received) {
 		return false
 	}
 	return !slices.ContainsFunc(state.Leaves(), func(leaf *revtree.Leaf) bool {
@@ -143,7 +140,7 @@ func (m *Merge) supersedesContent(state *revtree.State) bool {
 			return false
 		}
 	}
-	return transfer.IsWhole() && transfer.VersionVector().Dominates(state.VersionVector())
+	return transfer.VersionVector().Dominates(state.VersionVector())
 }
 
 // isConcurrentWithServer reports whether the stored assignment is a server's, and the sender has not seen it.
@@ -154,9 +151,6 @@ func (m *Merge) isConcurrentWithServer() bool {
 // listConcurrentDeletions includes the tombstones of an open delete conflict, which the other side's
 // resolution of a different one would otherwise close.
 func listConcurrentDeletions(state *revtree.State, transfer *revtree.Transfer) (deletions []revtree.RevisionID) {
-	if !transfer.IsWhole() {
-		return nil
-	}
 	if state.LiveLeafCount() == 0 || state.HasDeleteConflict() {
 		for _, leaf := range state.Leaves() {
 			if leaf.Deleted && !transfer.VersionVector().CoversAny(leaf.Dots) {
@@ -185,9 +179,7 @@ func (m *Merge) Finish(state *revtree.State, isPulledOnly bool) {
 	m.routeMergedState(state)
 	m.recordWinnersMove(state)
 	markUnassignedChannels(state, m.listNewChannels(state))
-	if !m.received.isPartial {
-		markUnassignedChannels(state, revtree.SubtractChannels(m.currentChannels, m.received.history))
-	}
+	markUnassignedChannels(state, revtree.SubtractChannels(m.currentChannels, m.received.history))
 }
 
 func (m *Merge) routeMergedState(state *revtree.State) {
@@ -221,7 +213,7 @@ func (m *Merge) routeMergedState(state *revtree.State) {
 // channel which state never had. It returns none if a server's move is known to only one side.
 func (m *Merge) listUnrecordedChannels(state *revtree.State, isOldDevice bool) (moved []string) {
 	// An old server may have stored a former holder's change of channels, which must not override an assignment.
-	if m.received.Number > 0 && !isOldDevice || containsAll(m.history, m.received.history) || !m.isRelated || !m.transfer.IsWhole() {
+	if m.received.Number > 0 && !isOldDevice || containsAll(m.history, m.received.history) || !m.isRelated {
 		return nil
 	}
 	if !m.stored.sharesServerMove(&m.received) || !containsAll(m.received.history, m.currentChannels) {
@@ -282,7 +274,7 @@ func (m *Merge) updateDeleteConflict(state *revtree.State) {
 // cancelsAssignedLeaves reports whether deletions have left only stale leaves, unknown to their writers: those
 // of a sender that does not maintain the register, or concurrent ones of different leaves.
 func (m *Merge) cancelsAssignedLeaves(state *revtree.State) bool {
-	if !m.addsTombstone || m.stored.Number == 0 || m.stored.IsForced || !m.transfer.IsWhole() || !m.transfer.HasLiveLeaf() || m.transfer.HasDeleteConflict() {
+	if !m.addsTombstone || m.stored.Number == 0 || m.stored.IsForced || !m.transfer.HasLiveLeaf() || m.transfer.HasDeleteConflict() {
 		return false
 	}
 	if _, hasAssignedLeaf := m.listMovedChannels(state, m.currentChannels); !hasAssignedLeaf {
@@ -326,7 +318,7 @@ func (m *Merge) deriveRouting(state *revtree.State) {
 		assigned, hasLocalMove = m.currentChannels, !containsAll(m.transfer.ChannelHistory(), m.history)
 	}
 	moved, hasAssignedLeaf := m.listMovedChannels(state, assigned)
-	isExplained := hasAssignedLeaf || m.stored.IsForced || state.HasDeleteConflict() || m.transfer.HasDeleteConflict() || !m.transfer.IsWhole()
+	isExplained := hasAssignedLeaf || m.stored.IsForced || state.HasDeleteConflict() || m.transfer.HasDeleteConflict()
 	switch {
 	case len(moved) == 0, isExplained && m.stored.Number > 0:
 		m.preventWidening(state)

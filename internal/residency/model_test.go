@@ -14,7 +14,7 @@ import (
 )
 
 // This file runs random histories of one document on real states, with the sync layer reduced to feed
-// positions and whole transfers.
+// positions and transfers. In one history of four the document is wide, and travels as a difference.
 
 var historyCount = flag.Int("histories", 1000, "number of random histories per test")
 
@@ -89,12 +89,15 @@ type modelFleet struct {
 	trace                        []string
 	violation                    error
 	hasLostDisk, hasAttestations bool
+	// needsTombstones is set until the first write has made the document wide.
+	needsTombstones bool
 	// secretLeaves maps the reassignment and each revision after it to its author.
 	secretLeaves map[revtree.RevisionID]*modelNode
 }
 
 func newModelFleet(seed uint64, fault plantedFault) *modelFleet {
 	f := &modelFleet{random: rand.New(rand.NewPCG(seed, 1)), fault: fault, secretLeaves: map[revtree.RevisionID]*modelNode{}}
+	f.needsTombstones = seed%4 == 3
 	for index, channels := range []string{"abc", "abc", "ab", "ac", "a", "a", "b", "c"} {
 		n := &modelNode{role: min(modelRole(index/2), roleTablet), subscription: strings.Split(channels, "")}
 		n.name = fmt.Sprint([]string{"hub", "depot", "tablet"}[n.role], index)
@@ -170,7 +173,26 @@ func (f *modelFleet) writeLeaf(n *modelNode, parent *revtree.Leaf, isDeleted boo
 	}
 	f.edits = f.edits.Union(n.state.Leaf(path[0]).Dots)
 	f.recordChange(n, Visible, 0, "writes")
+	if f.needsTombstones {
+		f.needsTombstones = false
+		return f.addResolvedConflicts(n, path[0])
+	}
 	return path[0]
+}
+
+// addResolvedConflicts gives the only leaf, root, a live child and enough tombstones for a wide state. It returns the child.
+func (f *modelFleet) addResolvedConflicts(n *modelNode, root revtree.RevisionID) revtree.RevisionID {
+	const tombstoneCount = 17
+	parent := n.state.Leaf(root)
+	child := f.writeLeaf(n, parent, false, parent.Channels)
+	for range tombstoneCount {
+		id := newRevisionID(2, f.generateID())
+		if _, err := n.state.AddPath(revtree.Leaf{ID: id, Deleted: true, Body: []byte("{}")}, []revtree.RevisionID{id, root}, n.getOptions()); err != nil {
+			f.reportViolation("write: %w", err)
+		}
+	}
+	f.recordChange(n, Visible, 0, "resolves conflicts")
+	return child
 }
 
 // pickLeaf returns a live leaf, or the winning tombstone, or nil if the document reads as missing.
@@ -193,7 +215,7 @@ func (f *modelFleet) writeRandomLeaf(n *modelNode, candidates string) {
 }
 
 func (f *modelFleet) mergeState(target, source *modelNode, sender Sender) error {
-	previousDigest, transfer := target.state.Digest(), encodeTransfer(source.state)
+	previousDigest, transfer := target.state.Digest(), requestTransfer(target.state, source.state)
 	merge, err := BeginMerge(target.state, transfer, Link{Sender: sender, IsOldDevice: source.isOld && source.role == roleTablet, IsHub: target.role == roleHub})
 	if err != nil && !target.isOld {
 		return err

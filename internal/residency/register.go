@@ -46,8 +46,6 @@ type register struct {
 	revtree.Assignment
 	versionVector revtree.VersionVector
 	history       []string
-	// isPartial is set for a transfer that omits the entries which both sides have.
-	isPartial bool
 }
 
 // getRank orders the channels of r by their latest assignment. It is 1 for those of the creation, and 0 for one that was never current.
@@ -67,7 +65,7 @@ func (r *register) sharesServerMove(other *register) bool {
 // isSupersededBy reports whether r only restates channels from which other has moved the document since.
 // Its number may be the higher one, because it had to exceed that of the change which it overruled.
 func (r *register) isSupersededBy(other *register) bool {
-	if r.Number%2 == 0 || r.isPartial || other.isPartial || !r.sharesServerMove(other) ||
+	if r.Number%2 == 0 || !r.sharesServerMove(other) ||
 		r.versionVector.IncludesAssignment(other.Assignment) || slices.Equal(r.Channels, other.Channels) {
 		return false
 	}

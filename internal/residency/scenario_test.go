@@ -25,7 +25,11 @@ import (
 //
 // The name of a node gives its role. With the prefix "old-" it runs release 0.2.0.
 type scenario struct {
-	states map[string]*revtree.State
+	// ancestorCount edits precede each root, each from another writer. With enough, the document is wide.
+	ancestorCount int
+	// revsLimit is revtree.Options.RevsLimit.
+	revsLimit int
+	states    map[string]*revtree.State
 	// writers has the id of each node, and paths the path of each named revision.
 	writers map[string]revtree.WriterID
 	paths   map[string][]revtree.RevisionID
@@ -39,7 +43,7 @@ func (s *scenario) getNode(name string) (*revtree.State, revtree.Options) {
 	if s.states[name] == nil {
 		s.states[name], s.writers[name] = new(revtree.State), revtree.WriterID(len(s.writers)+1)
 	}
-	return s.states[name], revtree.Options{DocumentID: "order", Writer: s.writers[name]}
+	return s.states[name], revtree.Options{DocumentID: "order", Writer: s.writers[name], RevsLimit: s.revsLimit}
 }
 
 func parseChannels(text string) []string {
@@ -52,18 +56,39 @@ func parseChannels(text string) []string {
 func (s *scenario) addLeaf(node, name string, ancestors []revtree.RevisionID, channels string) error {
 	state, options := s.getNode(node)
 	if s.paths[name] == nil {
-		s.paths[name] = slices.Concat([]revtree.RevisionID{newRevisionID(uint64(len(ancestors)+1), uint64(len(s.paths)))}, ancestors)
+		generation := uint64(1)
+		if len(ancestors) > 0 {
+			generation += ancestors[0].Generation()
+		}
+		s.paths[name] = slices.Concat([]revtree.RevisionID{newRevisionID(generation, uint64(len(s.paths)))}, ancestors)
 	}
 	leaf := revtree.Leaf{ID: s.paths[name][0], Deleted: channels == "deleted", Channels: parseChannels(channels), Body: []byte("{}")}
 	_, err := state.AddPath(leaf, s.paths[name], options)
 	return err
 }
 
-func (s *scenario) writeLeaf(command, node, name, parent, channels string) error {
+// addAncestors writes the revisions that precede the root name, and returns the name of the last.
+func (s *scenario) addAncestors(node, name, channels string) (parent string, err error) {
+	writer := s.writers[node]
+	defer func() { s.writers[node] = writer }()
+	for index := 0; index < s.ancestorCount && err == nil; index++ {
+		ancestor := fmt.Sprint("ancestor ", index, " of ", name)
+		s.writers[node] = revtree.WriterID(1000 + len(s.paths))
+		parent, err = ancestor, s.addLeaf(node, ancestor, s.paths[parent], channels)
+	}
+	return parent, err
+}
+
+func (s *scenario) writeLeaf(command, node, name, parent, channels string) (err error) {
 	state, _ := s.getNode(node)
+	if parent == "-" && state.LeafCount() == 0 {
+		if parent, err = s.addAncestors(node, name, channels); err != nil {
+			return err
+		}
+	}
 	isReplicated, wasDeleted := command == "import" || command == "foreign", state.LeafCount() > 0 && state.LiveLeafCount() == 0
 	write := BeginWrite(state, Author{IsReader: command != "foreign", IsServer: !isReplicated && !strings.Contains(node, "tablet")}, s.paths[parent])
-	err := s.addLeaf(node, name, s.paths[parent], channels)
+	err = s.addLeaf(node, name, s.paths[parent], channels)
 	for _, leaf := range state.Leaves() {
 		if command == "resolve" && !leaf.Deleted && leaf.ID != s.paths[name][0] {
 			err = errors.Join(err, s.addLeaf(node, "deletion of "+leaf.ID.String(), state.Path(leaf.ID), "deleted"))
@@ -84,7 +109,7 @@ func (s *scenario) writeLeaf(command, node, name, parent, channels string) error
 
 func (s *scenario) mergeState(target, source string, sender Sender) error {
 	state, options := s.getNode(target)
-	transfer, isOld := encodeTransfer(s.states[source]), strings.HasPrefix(target, "old-")
+	transfer, isOld := requestTransfer(state, s.states[source]), strings.HasPrefix(target, "old-")
 	merge, err := BeginMerge(state, transfer, Link{Sender: sender, IsOldDevice: strings.HasPrefix(source, "old-tablet"), IsHub: strings.Contains(target, "hub")})
 	if err != nil && !isOld {
 		return err
@@ -133,6 +158,12 @@ func (s *scenario) runCommand(fields []string) error {
 }
 
 func TestScenarios(t *testing.T) {
+	t.Run("narrow", func(t *testing.T) { runScenarios(t, 0, 0) })
+	t.Run("wide", func(t *testing.T) { runScenarios(t, 130, 0) })
+	t.Run("wide and pruned", func(t *testing.T) { runScenarios(t, 130, 20) })
+}
+
+func runScenarios(t *testing.T, ancestorCount, revsLimit int) {
 	paths, err := filepath.Glob("testdata/*.txt")
 	require.NoError(t, err)
 	for _, path := range paths {
@@ -141,7 +172,7 @@ func TestScenarios(t *testing.T) {
 		var s *scenario
 		for index, line := range strings.Split(string(text), "\n") {
 			if s == nil || line == "" {
-				s = &scenario{map[string]*revtree.State{}, map[string]revtree.WriterID{}, map[string][]revtree.RevisionID{}}
+				s = &scenario{ancestorCount, revsLimit, map[string]*revtree.State{}, map[string]revtree.WriterID{}, map[string][]revtree.RevisionID{}}
 			}
 			if line == "" || line[0] == '#' {
 				continue

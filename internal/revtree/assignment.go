@@ -76,8 +76,8 @@ func (s VersionVector) IncludesAssignment(assignment Assignment) bool {
 // Assignment returns the value of the register.
 func (s *State) Assignment() Assignment { return s.versionVector.ReadAssignment(s.channelHistory) }
 
-// Assignment returns the sender's register. The reply to a sketch has only the entries that differ from the receiver's.
-func (t *Transfer) Assignment() Assignment { return t.versionVector.ReadAssignment(t.channelHistory) }
+// Assignment returns the sender's register, as far as VersionVector has it.
+func (t *Transfer) Assignment() Assignment { return t.VersionVector().ReadAssignment(t.channelHistory) }
 
 func (s *State) raiseReservedEntry(name string, counter uint64) {
 	s.raiseVersionVector(VersionVector{{s.versionVector.findReservedEntry(name).Writer, min(counter, MaxAssignmentNumber)}})
@@ -114,7 +114,7 @@ func (s *State) HasDeleteConflict() bool {
 
 // HasDeleteConflict is State.HasDeleteConflict for a sender with a live leaf.
 func (t *Transfer) HasDeleteConflict() bool {
-	return t.versionVector.findReservedEntry(entryDeleteConflict).Counter%2 == 1
+	return t.VersionVector().findReservedEntry(entryDeleteConflict).Counter%2 == 1
 }
 
 // IsConflicted reports whether the document has several live leaves or a delete conflict.
@@ -158,10 +158,7 @@ func (s *State) ListLeafChannelsWithin(allowed []string) (channels []string, has
 	return channels, hasLeaf
 }
 
-// IsWhole reports whether t lists every leaf and version vector entry of the sender.
-func (t *Transfer) IsWhole() bool { return t.kind != transferDifference && t.kind != transferRefused }
-
-// Leaves yields the leaves that t carries. They may lack their bodies.
+// Leaves yields the leaves that t carries, and after State.CompleteTransfer all of the sender's. They may lack their bodies.
 func (t *Transfer) Leaves() iter.Seq[*Leaf] {
 	return func(yield func(*Leaf) bool) {
 		for index := range t.branches {
@@ -169,16 +166,17 @@ func (t *Transfer) Leaves() iter.Seq[*Leaf] {
 				return
 			}
 		}
+		slices.Values(t.sharedLeaves)(yield)
 	}
 }
 
 // IsRelated reports whether s and the sender's state share a writer or a revision. Otherwise two
-// nodes have created the same document id independently.
+// nodes have created the same document id independently. It requires CompleteTransfer.
 func (s *State) IsRelated(t *Transfer) bool {
 	isSharedWriter := func(entry Dot) bool {
-		return s.versionVector.Counter(entry.Writer) > 0 && !t.versionVector.isReserved(entry, t.channelHistory)
+		return s.versionVector.Counter(entry.Writer) > 0 && !t.VersionVector().isReserved(entry, t.channelHistory)
 	}
-	if !t.IsWhole() || slices.ContainsFunc(t.versionVector, isSharedWriter) {
+	if len(t.sharedLeaves) > 0 || slices.ContainsFunc(t.VersionVector(), isSharedWriter) {
 		return true
 	}
 	for index := range t.branches {
@@ -200,6 +198,7 @@ func (s *State) RelatedLeaves(t *Transfer) iter.Seq[*Leaf] {
 				return
 			}
 		}
+		slices.Values(t.sharedLeaves)(yield)
 	}
 }
 

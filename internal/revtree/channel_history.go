@@ -6,8 +6,8 @@ import "slices"
 // true, unless a leaf of t has them.
 func (t *Transfer) OmitSupersededChannels(shouldOmit func(channel string) bool) {
 	isCurrent := make(map[string]bool)
-	for index := range t.branches {
-		for _, channel := range t.branches[index].Channels {
+	for leaf := range t.Leaves() {
+		for _, channel := range leaf.Channels {
 			isCurrent[channel] = true
 		}
 	}
@@ -21,10 +21,10 @@ func (t *Transfer) AddHistoryChannel(channel string) {
 	t.channelHistory = UnionChannels(t.channelHistory, []string{channel})
 }
 
-// HasLiveLeaf reports whether t carries a leaf that is not a tombstone.
+// HasLiveLeaf reports whether Leaves yields a leaf that is not a tombstone.
 func (t *Transfer) HasLiveLeaf() bool {
-	for index := range t.branches {
-		if !t.branches[index].Deleted {
+	for leaf := range t.Leaves() {
+		if !leaf.Deleted {
 			return true
 		}
 	}

@@ -70,7 +70,8 @@ func (s *State) computeDifference(receiver *haveSet, omitsPaths bool) (result di
 type differenceView struct {
 	state        *State
 	removedKeys  map[uint64]bool
-	baseCounters map[WriterID]uint64 // of the entries changed since the base
+	baseCounters map[WriterID]uint64       // of the entries changed since the base
+	baseLeaves   map[RevisionID]undoRecord // of the leaves changed since the base
 	// unsharedBranches are the local leaves that the sender does not hold with the dots of the base.
 	unsharedBranches []*branch
 }
@@ -83,7 +84,7 @@ func (s *State) newDifferenceView(transfer *Transfer) (*differenceView, error) {
 		return nil, fmt.Errorf("%w: the transfer answers a sketch of another state", ErrStaleHaveSet)
 	}
 	view := &differenceView{state: s, removedKeys: make(map[uint64]bool), baseCounters: make(map[WriterID]uint64)}
-	baseLeafKeys := make(map[RevisionID]uint64)
+	view.baseLeaves = make(map[RevisionID]undoRecord)
 	undoLog := s.index.undoLog
 	for elementSum := s.elementSum; elementSum != transfer.baseSum; {
 		if len(undoLog) == 0 {
@@ -94,7 +95,7 @@ func (s *State) newDifferenceView(transfer *Transfer) (*differenceView, error) {
 		if record.leaf.IsZero() {
 			view.baseCounters[record.entry.Writer] = record.entry.Counter
 		} else {
-			baseLeafKeys[record.leaf] = record.leafKey
+			view.baseLeaves[record.leaf] = record
 		}
 	}
 	for _, key := range transfer.removedKeys {
@@ -103,8 +104,8 @@ func (s *State) newDifferenceView(transfer *Transfer) (*differenceView, error) {
 			view.unsharedBranches = append(view.unsharedBranches, b)
 		}
 	}
-	for id, key := range baseLeafKeys {
-		if b := s.findBranch(id); b != nil && (key == 0 || view.removedKeys[key]) {
+	for id, record := range view.baseLeaves {
+		if b := s.findBranch(id); b != nil && (record.leafKey == 0 || view.removedKeys[record.leafKey]) {
 			view.unsharedBranches = append(view.unsharedBranches, b)
 		}
 	}
@@ -129,4 +130,48 @@ func (v *differenceView) getSharedCounter(writer WriterID) uint64 {
 		return 0
 	}
 	return counter
+}
+
+// CompleteTransfer adds to the reply to a sketch of s what it omits, so that the methods of transfer describe
+// the sender's whole state, also after the merge. It costs O(leaves + writers), and does not affect MergeTransfer.
+// Its error is that of MergeTransfer; a caller that skips the merge calls RecordFailedSketch.
+func (s *State) CompleteTransfer(transfer *Transfer) error {
+	if !transfer.answersSketch() {
+		return nil
+	}
+	view, err := s.newDifferenceView(transfer)
+	if err != nil {
+		return err
+	}
+	shared := make(VersionVector, 0, len(s.versionVector))
+	for _, entry := range s.versionVector {
+		if entry.Counter = view.getSharedCounter(entry.Writer); entry.Counter > 0 {
+			shared = append(shared, entry)
+		}
+	}
+	transfer.completeVersionVector, transfer.sharedLeaves = shared.Union(transfer.versionVector), view.listSharedLeaves()
+	return nil
+}
+
+// listSharedLeaves returns the leaves of the base that the sender holds with the same dots, in no defined order.
+func (v *differenceView) listSharedLeaves() []*Leaf {
+	leaves := make([]*Leaf, 0, len(v.state.branches))
+	for _, b := range v.state.branches {
+		if _, isChanged := v.baseLeaves[b.ID]; !isChanged && !v.removedKeys[b.key] {
+			leaves = append(leaves, &b.Leaf)
+		}
+	}
+	for _, record := range v.baseLeaves {
+		if record.header != nil && !v.removedKeys[record.leafKey] {
+			leaves = append(leaves, record.header)
+		}
+	}
+	return leaves
+}
+
+// RecordFailedSketch makes the next have set list every leaf, unless this is the first failure and repeatsSketch
+// is set; see Options.RepeatsSketch.
+func (s *State) RecordFailedSketch(repeatsSketch bool) {
+	s.needsLeafHaveSet = s.needsLeafHaveSet || s.hasFailedSketch || !repeatsSketch
+	s.hasFailedSketch = true
 }

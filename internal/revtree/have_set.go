@@ -54,6 +54,12 @@ func AppendStagedHaveSet(dst, encodedHaveSet []byte, staged VersionVector) []byt
 	return append(AppendVersionVector(append(dst, haveSetStaged), staged), encodedHaveSet...)
 }
 
+// IsSketch reports whether encodedHaveSet is a sketch, which shows neither leaves nor a version vector.
+func IsSketch(encodedHaveSet []byte) bool {
+	decoded, err := decodeHaveSet(encodedHaveSet, nil, nil)
+	return err == nil && decoded.sketch != nil
+}
+
 // DecodeHaveSetVersionVector returns the receiver's version vector, or nil for an empty have set or a sketch.
 func DecodeHaveSetVersionVector(encodedHaveSet []byte) (VersionVector, error) {
 	decoded, err := decodeHaveSet(encodedHaveSet, nil, nil)

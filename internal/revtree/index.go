@@ -37,12 +37,13 @@ type rootUsage struct {
 	minAncestors int // a lower bound, except for tombstones that pruneToFork has shortened
 }
 
-// undoRecord holds the previous value of one element: a leaf (leafKey 0 if it was
+// undoRecord holds the previous value of one element: a leaf (leafKey 0 and header nil if it was
 // absent), or a version vector entry (Counter 0 if it was absent) when leaf is zero.
 type undoRecord struct {
 	elementSum uint64 // of the state before the change
 	leaf       RevisionID
 	leafKey    uint64
+	header     *Leaf // without body and attachments
 	entry      Dot
 }
 

@@ -35,11 +35,10 @@ func (s *State) MergeTransfer(transfer *Transfer, options Options) (Result, erro
 	}
 	m := merger{state: s, options: options, versionVector: transfer.versionVector, channelHistory: transfer.channelHistory}
 	m.incoming, m.isListing = slices.Clone(transfer.branches), transfer.kind == transferListing
-	if transfer.kind == transferDifference || transfer.kind == transferRefused {
+	if transfer.answersSketch() {
 		var err error
 		if m.difference, err = s.newDifferenceView(transfer); err != nil {
-			s.needsLeafHaveSet = s.needsLeafHaveSet || s.hasFailedSketch || !options.RepeatsSketch
-			s.hasFailedSketch = true
+			s.RecordFailedSketch(options.RepeatsSketch)
 			return Result{}, err
 		}
 	}

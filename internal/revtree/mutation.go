@@ -79,7 +79,8 @@ func (s *State) addBranch(b *branch) {
 
 func (s *State) removeBranch(b *branch) {
 	if s.index != nil {
-		s.index.recordUndo(undoRecord{elementSum: s.elementSum, leaf: b.ID, leafKey: b.key})
+		header := &Leaf{ID: b.ID, Deleted: b.Deleted, Dots: b.Dots, Channels: b.Channels}
+		s.index.recordUndo(undoRecord{elementSum: s.elementSum, leaf: b.ID, leafKey: b.key, header: header})
 		s.index.removeBranch(b)
 	}
 	heap.Remove(&s.branches, b.heapIndex)

@@ -49,9 +49,16 @@ type Transfer struct {
 
 	baseSum     uint64 // transferDifference only
 	removedKeys []uint64
+	// completeVersionVector and sharedLeaves are set by State.CompleteTransfer, for transferDifference.
+	completeVersionVector VersionVector
+	sharedLeaves          []*Leaf
 
 	isConditional  bool
 	expectedDigest Digest
+}
+
+func (t *Transfer) answersSketch() bool {
+	return t.kind == transferDifference || t.kind == transferRefused
 }
 
 // outgoingLeaf is a leaf with the payload that the receiver needs.
@@ -82,7 +89,7 @@ func AppendTransfer(dst []byte, s *State, encodedHaveSet []byte, options Transfe
 			return s.appendContent(encoded, difference.versionVector, difference.leaves, false, options.MaxPathBytes), nil
 		}
 		if len(s.branches) > maxNarrowLeaves {
-			return append(dst, transferRefused), nil
+			return AppendSketchRefusal(dst), nil
 		}
 	}
 	leaves := make([]outgoingLeaf, len(s.branches))
@@ -103,6 +110,9 @@ func AppendTransfer(dst []byte, s *State, encodedHaveSet []byte, options Transfe
 	}
 	return s.appendContent(append(dst, kind), s.versionVector, leaves, true, options.MaxPathBytes), nil
 }
+
+// AppendSketchRefusal appends the transfer that makes a receiver repeat its request with AppendLeafHaveSet.
+func AppendSketchRefusal(dst []byte) []byte { return append(dst, transferRefused) }
 
 func (s *State) appendContent(dst []byte, versionVector VersionVector, leaves []outgoingLeaf, isWhole bool, maxPathBytes int) []byte {
 	limitPaths(leaves, maxPathBytes)
@@ -213,17 +223,23 @@ func (t *Transfer) Digest() Digest {
 	return computeDigest(elementSum, t.channelHistory)
 }
 
-// VersionVector returns the sender's version vector. The reply to a sketch has only the entries
-// that differ from the receiver's, which cover every leaf that is new to the receiver.
-func (t *Transfer) VersionVector() VersionVector { return t.versionVector }
+// VersionVector returns the sender's version vector. Before State.CompleteTransfer, the reply to a sketch has
+// only the entries that differ from the receiver's.
+func (t *Transfer) VersionVector() VersionVector {
+	if t.completeVersionVector != nil {
+		return t.completeVersionVector
+	}
+	return t.versionVector
+}
 
 // SupersedesLeaf reports whether the sender's version vector covers a leaf of s that the sender does not hold.
-// It returns false for the reply to a sketch, which does not list every leaf.
+// It requires State.CompleteTransfer.
 func (t *Transfer) SupersedesLeaf(s *State) bool {
-	return t.kind != transferDifference && slices.ContainsFunc(s.branches, func(local *branch) bool {
-		_, isHeld := slices.BinarySearchFunc(t.branches, local.ID, func(b branch, id RevisionID) int { return id.Compare(b.ID) })
-		return !isHeld && t.versionVector.CoversAny(local.Dots)
-	})
+	isHeld := make(map[RevisionID]bool)
+	for leaf := range t.Leaves() {
+		isHeld[leaf.ID] = true
+	}
+	return slices.ContainsFunc(s.branches, func(local *branch) bool { return !isHeld[local.ID] && t.VersionVector().CoversAny(local.Dots) })
 }
 
 // ChannelHistory returns the sender's channel history.

@@ -109,24 +109,30 @@ func (h *Handle) awaitsVerification(id string) bool {
 // still need a merge: the sender may know that a leaf is a pruned ancestor of another, or have omitted channels.
 func (h *Handle) checkCoverage(incoming *Incoming) (isCovered, needsMerge bool) {
 	transfer, err := revtree.DecodeTransfer(incoming.Transfer)
-	if err != nil || len(transfer.VersionVector()) == 0 {
+	if err != nil {
 		return false, false
 	}
-	err = h.database.readLocked(incoming.ID, func(r *reader, pointer *layout.Header) error {
+	err = h.database.readLocked(incoming.ID, func(r *reader, pointer *layout.Header) (err error) {
+		state, versionVector := new(revtree.State), revtree.VersionVector(nil)
+		if pointer.IsEvicted() {
+			versionVector, err = r.loadEvictedVersion(incoming.ID, pointer)
+		} else if pointer.Exists() {
+			if state, err = r.loadState(incoming.ID, pointer); err == nil {
+				versionVector = state.VersionVector()
+			}
+		}
+		if err == nil {
+			err = state.CompleteTransfer(transfer)
+		}
 		known := layout.NewChannelSet(pointer.Channels.GetHistory(), false)
-		if !pointer.Exists() || transfer.HasLiveLeaf() && slices.ContainsFunc(transfer.ChannelHistory(), func(channel string) bool {
+		if err != nil || transfer.HasLiveLeaf() && slices.ContainsFunc(transfer.ChannelHistory(), func(channel string) bool {
 			return h.read.Contains([]byte(channel)) && !known.Contains([]byte(channel))
 		}) {
-			return nil
-		}
-		versionVector, err := r.loadVersionVector(incoming.ID, pointer)
-		isCovered = versionVector.Proves(incoming.ID, transfer.VersionVector())
-		if err != nil || !isCovered || pointer.IsEvicted() {
 			return err
 		}
-		state, err := r.loadState(incoming.ID, pointer)
-		needsMerge = err == nil && (transfer.SupersedesLeaf(state) || transfer.DiffersOnlyInHistory(state))
-		return err
+		isCovered = len(transfer.VersionVector()) > 0 && versionVector.Proves(incoming.ID, transfer.VersionVector())
+		needsMerge = isCovered && pointer.IsHeld() && (transfer.SupersedesLeaf(state) || transfer.DiffersOnlyInHistory(state))
+		return nil
 	})
 	return err == nil && isCovered, needsMerge
 }

@@ -71,6 +71,12 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	if err != nil {
 		return err
 	}
+	// The entries that the transfer itself lists cover every leaf that is new here, and are all that staging needs.
+	listedEntries := transfer.VersionVector()
+	if err := c.state.CompleteTransfer(transfer); err != nil {
+		c.state.RecordFailedSketch(!batch.FromUpstream)
+		return err
+	}
 	differsOnlyInHistory := !batch.FromUpstream && transfer.DiffersOnlyInHistory(c.state)
 	if differsOnlyInHistory && h.access.Tier == TierDepot && t.database.isDownstream() {
 		// Two depots that are each other's clients would otherwise offer the document in turn without end.
@@ -102,7 +108,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	admitter.chargeGrowth()
 	if errors.Is(err, errIncomplete) || errors.Is(err, revtree.ErrPathsOmitted) {
 		result.MissingBodies, result.MissingBlobs = admitter.missingBodies, admitter.listMissingBlobs()
-		result.IsIncomplete, result.VersionVector = true, transfer.VersionVector()
+		result.IsIncomplete, result.VersionVector = true, listedEntries
 		return nil
 	}
 	if err != nil {

@@ -57,7 +57,10 @@ func (h *Handle) compareOffer(r *reader, offer Offer, pointer *layout.Header, co
 	if !h.read.MeetsHistory(pointer.Channels) {
 		return nil // a have set would reveal the revisions
 	}
-	haveSet, err := r.loadHaveSet(offer.ID, pointer)
+	// A sketch has no version vector. An upstream needs that to echo a removal after a lost grant, and a former
+	// holder to see that its state is stale.
+	needsVersionVector := h.database.refetches.contains(offer.ID) || !h.read.MeetsCurrentChannels(pointer.Channels)
+	haveSet, err := r.loadHaveSet(offer.ID, pointer, needsVersionVector)
 	switch {
 	case errors.Is(err, ErrCorruption):
 		_ = h.database.reportCorruptDocument(offer.ID, err) // logged; the peer's copy repairs it
@@ -72,14 +75,13 @@ func (h *Handle) compareOffer(r *reader, offer Offer, pointer *layout.Header, co
 	return nil
 }
 
-func (r *reader) loadHaveSet(id string, pointer *layout.Header) ([]byte, error) {
+func (r *reader) loadHaveSet(id string, pointer *layout.Header, needsVersionVector bool) ([]byte, error) {
 	if pointer.Flags&layout.FlagWide != 0 {
 		state, err := r.loadState(id, pointer)
 		if err != nil {
 			return nil, err
 		}
-		if r.database.refetches.contains(id) {
-			// A sketch has no version vector, which the upstream needs to echo a removal after a lost grant.
+		if needsVersionVector {
 			return revtree.AppendLeafHaveSet(nil, state), nil
 		}
 		return revtree.AppendHaveSet(nil, state), nil
@@ -191,6 +193,9 @@ func (s *transferSource) encodeRecord(stored *layout.Record, request *TransferRe
 
 // buildTransfer returns a malformed have set in Transfer.Err, and a failed read as its error.
 func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, pointer *layout.Header) (Transfer, error) {
+	if s.needsVersionVector(request, pointer) && revtree.IsSketch(request.HaveSet) {
+		return Transfer{Data: revtree.AppendSketchRefusal(nil), IsOwned: true}, nil
+	}
 	if !pointer.Exists() {
 		return Transfer{}, nil
 	}
@@ -235,6 +240,13 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 		transfer.Data, transfer.IsOwned = data, true
 	}
 	return transfer, err
+}
+
+// needsVersionVector reports whether the answer to request depends on the requester's version vector, as in
+// buildRemoval and findDiscardedVersionVector. It does not tell an absent document from one that the requester may not know.
+func (s *transferSource) needsVersionVector(request *TransferRequest, pointer *layout.Header) bool {
+	isKnown := s.handle.access.ReadAll || pointer.Exists() && s.handle.read.MeetsHistory(pointer.Channels)
+	return !isKnown || len(s.handle.database.refetches.find(request.ID).discarded) > 0
 }
 
 // buildRemoval returns nil if the requester may not learn that the document exists.
