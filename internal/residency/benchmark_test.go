@@ -18,6 +18,6 @@ func BenchmarkOrdinaryMerge(b *testing.B) {
 		if err != nil {
 			b.Fatal(err)
 		}
-		merge.Finish(state, false)
+		merge.Finish(state)
 	}
 }

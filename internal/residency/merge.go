@@ -168,10 +168,9 @@ func listConcurrentDeletions(state *revtree.State, transfer *revtree.Transfer) (
 	return deletions
 }
 
-// Finish follows a merge that has changed state. isPulledOnly tells that the node has no edit of its
-// own in state. It then adds nothing to what its upstream sent, because it may have no write grant.
-func (m *Merge) Finish(state *revtree.State, isPulledOnly bool) {
-	if m.leafCount == 0 || m.isUpstream && isPulledOnly {
+// Finish follows a merge that has changed state. It adds nothing to a state that an upstream has sent as it is.
+func (m *Merge) Finish(state *revtree.State) {
+	if m.leafCount == 0 || m.isUpstream && m.received.versionVector.Dominates(state.VersionVector()) {
 		return
 	}
 	m.restoreInflatedEntries(state)

@@ -225,7 +225,7 @@ func (f *modelFleet) mergeState(target, source *modelNode, sender Sender) error 
 		f.reportViolation("merge: %w", err)
 	}
 	if result.Changed && !target.isOld {
-		merge.Finish(target.state, false)
+		merge.Finish(target.state)
 	}
 	if target.state.Digest() == previousDigest && (target.location == Visible || sender != SenderUpstream) {
 		return nil
@@ -491,6 +491,28 @@ func (f *modelFleet) runOnlyMove() {
 	}
 }
 
+// runOnlyDeletion lets one holder delete the document while another edits it. All other nodes only carry the two.
+func (f *modelFleet) runOnlyDeletion() {
+	hub := f.nodes[0]
+	f.hasAttestations = true
+	f.writeLeaf(hub, nil, false, []string{"a"})
+	f.converge()
+	for _, n := range f.nodes {
+		n.isOld = false // A release without the counter that joins the two is the first and only node to see the conflict.
+	}
+	holders := f.random.Perm(6)
+	deleter, editor := f.nodes[holders[0]], f.nodes[holders[1]]
+	f.writeLeaf(deleter, f.pickLeaf(deleter), true, nil)
+	f.writeLeaf(editor, f.pickLeaf(editor), false, []string{"a"})
+	for range []int{10, 30, 100}[f.random.IntN(3)] {
+		f.syncRandomly(f.pickNode(f.nodes))
+	}
+	f.converge()
+	if !hub.state.HasDeleteConflict() {
+		f.reportViolation("the hub has no delete conflict")
+	}
+}
+
 // findViolation returns the violation with the shortest trace in historyCount histories, or the first of a planted fault.
 func findViolation(fault plantedFault, runHistory func(*modelFleet)) (shortest error) {
 	for seed := range uint64(*historyCount) {
@@ -511,9 +533,10 @@ func findViolation(fault plantedFault, runHistory func(*modelFleet)) (shortest e
 
 func TestRandomHistories(t *testing.T) {
 	for name, runHistory := range map[string]func(*modelFleet){
-		"arbitrary writes converge": (*modelFleet).runArbitraryHistory,
-		"a reassignment holds":      (*modelFleet).runReassignment,
-		"the only move holds":       (*modelFleet).runOnlyMove,
+		"arbitrary writes converge":    (*modelFleet).runArbitraryHistory,
+		"a reassignment holds":         (*modelFleet).runReassignment,
+		"the only move holds":          (*modelFleet).runOnlyMove,
+		"a carried deletion conflicts": (*modelFleet).runOnlyDeletion,
 		"old servers converge": func(f *modelFleet) {
 			for _, n := range f.nodes[:4] {
 				n.isOld = f.random.IntN(2) == 0

@@ -116,7 +116,7 @@ func (s *scenario) mergeState(target, source string, sender Sender) error {
 	}
 	result, err := state.MergeTransfer(transfer, options)
 	if result.Changed && !isOld {
-		merge.Finish(state, false)
+		merge.Finish(state)
 	}
 	return err
 }

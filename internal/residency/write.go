@@ -93,7 +93,7 @@ func (w *Write) Finish(state *revtree.State, id revtree.RevisionID) {
 	case leaf.Deleted && hasLiveLeaf:
 		w.routeRemainingLeaves(state)
 	case !leaf.Deleted && w.liveLeafCount == 0:
-		w.recordRecreation(state)
+		recordRecreation(state)
 		w.reassign(state, leaf.Channels, w.getMoveKind())
 	case slices.Equal(leaf.Channels, w.parent.Channels), leaf.Deleted && len(leaf.Channels) == 0:
 		w.keepCurrentChannels(state)
@@ -142,10 +142,8 @@ func (w *Write) routeRemainingLeaves(state *revtree.State) {
 	}
 }
 
-// recordRecreation tells a node that holds only one of the remaining tombstones that the new leaf follows it.
-func (w *Write) recordRecreation(state *revtree.State) {
-	if state.LeafCount() > 1 {
-		openDeleteConflict(state)
-	}
+// recordRecreation outranks a delete conflict that another node opens for the former tombstones.
+func recordRecreation(state *revtree.State) {
+	openDeleteConflict(state)
 	closeDeleteConflict(state)
 }

@@ -173,10 +173,10 @@ func (t *Transfer) Leaves() iter.Seq[*Leaf] {
 // IsRelated reports whether s and the sender's state share a writer or a revision. Otherwise two
 // nodes have created the same document id independently. It requires CompleteTransfer.
 func (s *State) IsRelated(t *Transfer) bool {
-	isSharedWriter := func(entry Dot) bool {
-		return s.versionVector.Counter(entry.Writer) > 0 && !t.VersionVector().isReserved(entry, t.channelHistory)
-	}
-	if len(t.sharedLeaves) > 0 || slices.ContainsFunc(t.VersionVector(), isSharedWriter) {
+	isShared := func(entry Dot) bool { return s.versionVector.Counter(entry.Writer) > 0 }
+	isSharedWriter := func(entry Dot) bool { return entry.Counter > MaxAssignmentNumber && isShared(entry) }
+	// Only a writer of release 0.1.0 has counters as low as those of the reserved entries.
+	if len(t.sharedLeaves) > 0 || slices.ContainsFunc(t.VersionVector(), isSharedWriter) || slices.ContainsFunc(t.ListWriterEntries(), isShared) {
 		return true
 	}
 	for index := range t.branches {
@@ -202,14 +202,20 @@ func (s *State) RelatedLeaves(t *Transfer) iter.Seq[*Leaf] {
 	}
 }
 
-// isReserved reports whether entry belongs to the register or the delete conflict counter.
-func (s VersionVector) isReserved(entry Dot, channelHistory []string) bool {
-	isEntryOf := func(name string) bool { return s.findReservedEntry(name) == entry }
-	return entry.Counter <= MaxAssignmentNumber &&
-		(slices.ContainsFunc(channelHistory, isEntryOf) || isEntryOf(entryNoChannel) || isEntryOf(entryForced) || isEntryOf(entryDeleteConflict))
-}
-
 // ListWriterEntries returns a copy of the version vector without the reserved entries.
 func (s *State) ListWriterEntries() VersionVector {
-	return slices.DeleteFunc(slices.Clone(s.versionVector), func(entry Dot) bool { return s.versionVector.isReserved(entry, s.channelHistory) })
+	return s.versionVector.listWriterEntries(s.channelHistory)
+}
+
+// ListWriterEntries is State.ListWriterEntries for the sender.
+func (t *Transfer) ListWriterEntries() VersionVector {
+	return t.VersionVector().listWriterEntries(t.channelHistory)
+}
+
+func (s VersionVector) listWriterEntries(channelHistory []string) VersionVector {
+	isReserved := make(map[Dot]bool)
+	for _, name := range slices.Concat(channelHistory, []string{entryNoChannel, entryForced, entryDeleteConflict}) {
+		isReserved[s.findReservedEntry(name)] = true
+	}
+	return slices.DeleteFunc(slices.Clone(s), func(entry Dot) bool { return isReserved[entry] })
 }

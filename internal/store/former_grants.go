@@ -130,7 +130,11 @@ func (h *Handle) checkCoverage(incoming *Incoming) (isCovered, needsMerge bool) 
 		}) {
 			return err
 		}
-		isCovered = len(transfer.VersionVector()) > 0 && versionVector.Proves(incoming.ID, transfer.VersionVector())
+		required := transfer.VersionVector()
+		if !h.access.WriteAll && len(h.write) == 0 {
+			required = transfer.ListWriterEntries() // The sender has only derived the others; see listRequiredEntries.
+		}
+		isCovered = len(required) > 0 && versionVector.Proves(incoming.ID, required)
 		needsMerge = isCovered && pointer.IsHeld() && (transfer.SupersedesLeaf(state) || transfer.DiffersOnlyInHistory(state))
 		return nil
 	})

@@ -118,7 +118,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		t.batch.Delete(key)
 	}
 	if merged.Changed {
-		routing.Finish(c.state, c.isPulledOnly())
+		routing.Finish(c.state)
 	}
 	if batch.FromUpstream && t.database.isDownstream() && c.state.AdoptChannelHistory(transfer) {
 		merged.Changed = true

@@ -36,7 +36,7 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 		}
 		return ErrDiscardedUpstream
 	}
-	covers, isComplete := removal.VersionVector.Dominates(c.state.VersionVector()), removal.IsComplete || removal.Confirmed
+	covers, isComplete := removal.VersionVector.Dominates(c.listRequiredEntries()), removal.IsComplete || removal.Confirmed
 	location := c.getLocation().ApplyRemoval(residency.Removal{
 		CoversState: covers, IsComplete: isComplete, IsDurable: removal.Confirmed && !t.mustRetain(c, removal),
 	})
@@ -54,6 +54,15 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 		t.database.refetches.unconfirmed.add(c.id, origin)
 	}
 	return nil
+}
+
+// listRequiredEntries returns what an upstream must have seen before it can take c away. A pulled-only state has
+// no reserved entry but its upstreams' and those that it has derived from them, which it may have no grant to upload.
+func (c *change) listRequiredEntries() revtree.VersionVector {
+	if c.isPulledOnly() {
+		return c.state.ListWriterEntries()
+	}
+	return c.state.VersionVector()
 }
 
 func (c *change) getLocation() residency.Location {

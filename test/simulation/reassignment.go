@@ -46,7 +46,14 @@ func (f *fleet) createDocuments(random *rand.Rand) {
 			}
 		}
 	}
+	// The network's seed selects these, so that they draw nothing from random in the other runs.
+	if f.configuration.Network.Seed%2 == 0 {
+		f.makeDocumentWide(f.documents[0], random)
+	}
 	f.waitUntilConverged()
+	if f.configuration.Network.Seed%3 == 0 {
+		f.checkCarriedDeletion(f.pickDocument(random), random)
+	}
 	f.withLock(func() { f.restrictsWrites = true })
 }
 

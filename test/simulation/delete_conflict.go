@@ -1,0 +1,85 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/test/simulation/model"
+)
+
+// The functions of this file run before the first step, and so before any fault.
+
+// runOnReplica calls run with the process of r, if it has one.
+func runOnReplica(r *replica, run func(p *process)) {
+	if p := r.getProcess(); p != nil && p.beginTask() {
+		defer p.tasks.Done()
+		run(p)
+	}
+}
+
+// makeDocumentWide gives d enough resolved conflicts that it travels as a difference.
+func (f *fleet) makeDocumentWide(d *document, random *rand.Rand) {
+	const conflictCount = 17
+	runOnReplica(f.replicas[0], func(p *process) {
+		o := p.observeDocument(d)
+		if o == nil || len(o.leaves) == 0 {
+			return
+		}
+		branches := make([]*model.Revision, conflictCount+1)
+		for index := range branches {
+			branches[index] = p.addForeignRevision(d, o.leaves[0], random)
+		}
+		p.importRevisions(d, random, branches...)
+		p.resolveDocument(d, random)
+		f.countEvent("wide routed document")
+	})
+}
+
+// checkCarriedDeletion deletes d on a depot without hubs, and edits it on a hub. The tablets then carry
+// the tombstone to the hubs, which must list a delete conflict.
+func (f *fleet) checkCarriedDeletion(d *document, random *rand.Rand) {
+	const failoverDuration = 90 * time.Second
+	hubs, depots, tablets := f.listReplicas(node.RoleHub), f.listReplicas(node.RoleDepot), f.listReplicas(node.RoleTablet)
+	unblockDepots, unblockTablets := f.blockRoutes(hubs, depots, false), f.blockRoutes(hubs, tablets, false)
+	acknowledgedCount := 0
+	for _, r := range []*replica{pickOne(random, depots...), hubs[0]} {
+		runOnReplica(r, func(p *process) {
+			w := p.prepareEdit(d, random)
+			if w == nil || w.parent == nil {
+				return
+			}
+			if r.role == node.RoleDepot {
+				w.content, w.keepsAttachments = plainTombstone, false
+			}
+			if p.sendWrites(w) {
+				acknowledgedCount++
+			}
+		})
+	}
+	syncTablets := func() {
+		for _, r := range tablets {
+			if p, syncRandom := r.getProcess(), forkRandom(random); p != nil {
+				p.startClient(func() { p.syncOnce(syncRandom) })
+			}
+		}
+		time.Sleep(failoverDuration)
+	}
+	syncTablets()
+	unblockTablets()
+	unblockTablets = f.blockRoutes(depots, tablets, false)
+	syncTablets()
+	unblockTablets()
+	unblockDepots()
+	f.waitUntilConverged()
+	runOnReplica(hubs[0], func(p *process) {
+		o := p.observeDocument(d)
+		if o == nil || acknowledgedCount < 2 || len(o.listLiveLeaves()) != 1 {
+			return
+		}
+		f.countEvent("checked delete conflict")
+		if !o.hasDeleteConflict {
+			p.reportFailure("%s: lost deletion: the leaves %v have no delete conflict", d.ID, o.leaves)
+		}
+	})
+}
