@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -100,8 +101,17 @@ func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) 
 		if batchBytes < maxBatchBytes {
 			return nil
 		}
+		// A live leaf of this document may still follow, so its tombstones stay for the next batch.
+		var withheld []document.Parsed
+		batch = slices.DeleteFunc(batch, func(revision document.Parsed) bool {
+			isWithheld := revision.Deleted && revision.ID == parsed.ID
+			if isWithheld {
+				withheld = append(withheld, revision)
+			}
+			return isWithheld
+		})
 		err = p.storeRevisions(ctx, batch, result)
-		batch, batchBytes = nil, 0
+		batch, batchBytes = withheld, 0
 		return err
 	})
 	if err != nil {

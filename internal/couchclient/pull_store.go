@@ -20,9 +20,16 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// storeRevisions writes the revisions without attachments in one batch, and then each of the others
-// as soon as its attachments have arrived.
 func (p *puller) storeRevisions(ctx context.Context, revisions []document.Parsed, result *pageResult) error {
+	summarize := func(revision document.Parsed) leafSummary {
+		return leafSummary{revision.ID, revision.Path[0].String(), revision.Deleted, len(revision.Attachments) > 0}
+	}
+	return copyLiveLeavesFirst(revisions, summarize, result, func(batch []document.Parsed) error { return p.storeBatch(ctx, batch, result) })
+}
+
+// storeBatch writes the revisions without attachments in one batch, and then each of the others
+// as soon as its attachments have arrived.
+func (p *puller) storeBatch(ctx context.Context, revisions []document.Parsed, result *pageResult) error {
 	var edits []store.Edit
 	var withAttachments []*document.Parsed
 	for index := range revisions {

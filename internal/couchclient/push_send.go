@@ -17,8 +17,16 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// sendRevisions sends the revisions without attachments in one request, and then each of the others.
+// sendRevisions relies on State.Leaves, which lists the live leaves first, for a document that spans several calls.
 func (p *pusher) sendRevisions(ctx context.Context, revisions []*outgoingRevision, result *pageResult) error {
+	summarize := func(revision *outgoingRevision) leafSummary {
+		return leafSummary{revision.id, revision.leaf.ID.String(), revision.leaf.Deleted, len(revision.leaf.Attachments) > 0}
+	}
+	return copyLiveLeavesFirst(revisions, summarize, result, func(batch []*outgoingRevision) error { return p.sendBatch(ctx, batch, result) })
+}
+
+// sendBatch sends the revisions without attachments in one request, and then each of the others.
+func (p *pusher) sendBatch(ctx context.Context, revisions []*outgoingRevision, result *pageResult) error {
 	var plain, withAttachments []*outgoingRevision
 	for _, revision := range revisions {
 		if len(revision.leaf.Attachments) > 0 {

@@ -128,13 +128,13 @@ func (w *Write) routeNewBranch(state *revtree.State, leaf *revtree.Leaf) {
 
 // routeRemainingLeaves handles the deletion of one leaf of a conflict, which is how a stock client
 // resolves it. If only leaves outside the current channel set remain, it is a cancellation that they conflict with.
+// It closes no delete conflict, which a stock client cannot see.
 func (w *Write) routeRemainingLeaves(state *revtree.State) {
 	channels, hasRoutingLeaf := w.computeRemainingCurrentChannels(state)
 	switch {
 	case w.parent.Deleted:
 		w.keepCurrentChannels(state)
 	case hasRoutingLeaf:
-		closeDeleteConflict(state)
 		w.reassign(state, channels, w.getMoveKind())
 	default:
 		openDeleteConflict(state)

@@ -11,14 +11,16 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 )
 
-// Write applies edits in order, and returns once they are durable. Ids may repeat.
-// Each edit succeeds or fails alone. After an overall error, any prefix of the edits may be stored.
+// Write applies edits in the order of orderEdits, and returns once they are durable. Ids may repeat.
+// Each edit succeeds or fails alone. After an overall error, any prefix of that order may be stored.
 func (h *Handle) Write(edits []Edit) ([]WriteResult, error) {
 	results, startSequence := make([]WriteResult, len(edits)), h.database.feed.appliedSequence.Load()
 	var point durabilityPoint
+	order := orderEdits(edits)
 	err := h.database.updateInBatches(len(edits), &point,
-		func(index int) (string, int) { return edits[index].ID, len(edits[index].Body) },
-		func(t *transaction, index int) error {
+		func(position int) (string, int) { return edits[order[position]].ID, len(edits[order[position]].Body) },
+		func(t *transaction, position int) error {
+			index := order[position]
 			c, result := t.byID[edits[index].ID], &results[index]
 			if result.Err = cmp.Or(h.checkWrite(c), h.checkStaleEdit(c, &edits[index])); result.Err != nil {
 				return nil
@@ -36,6 +38,29 @@ func (h *Handle) Write(edits []Edit) ([]WriteResult, error) {
 		return nil, err
 	}
 	return results, nil
+}
+
+// orderEdits returns the indexes of edits in their given order, except that the replicated tombstones of a document
+// follow its replicated live revisions. Before its winner, the tombstone of a resolved conflict would count as a deletion.
+func orderEdits(edits []Edit) []int {
+	order, replicated := make([]int, len(edits)), map[string][]int{}
+	for index := range edits {
+		order[index] = index
+		if edit := &edits[index]; edit.Path != nil {
+			replicated[edit.ID] = append(replicated[edit.ID], index)
+		}
+	}
+	for _, indexes := range replicated {
+		positions := indexes
+		for _, isDeleted := range [...]bool{false, true} {
+			for _, index := range indexes {
+				if edits[index].Deleted == isDeleted {
+					order[positions[0]], positions = index, positions[1:]
+				}
+			}
+		}
+	}
+	return order
 }
 
 // waitForEdits is waitForPoint for a client's edits. They may already be in the log, so it never

@@ -1,0 +1,92 @@
+package couchclient_test
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
+)
+
+// resolveConflictOnSource replicates the document "order", and then lets the branch winner replace its leaf on the source.
+func resolveConflictOnSource(t *testing.T, f *fixture, winner store.Edit, tombstoneBody string) {
+	root := writeEdits(t, f.source, store.Edit{ID: "order", Body: []byte(`{}`)})
+	loser := writeEdits(t, f.source, store.Edit{ID: "order", Parent: root, Body: []byte(`{"loses":true}`)})
+	f.replicate()
+	revision, err := revtree.ParseRevisionID("2-" + strings.Repeat("a", 32))
+	require.NoError(t, err)
+	winner.ID, winner.Path = "order", []revtree.RevisionID{revision, root}
+	writeEdits(t, f.source, winner)
+	writeEdits(t, f.source, store.Edit{ID: "order", Parent: loser, Deleted: true, Body: []byte(tombstoneBody)})
+}
+
+func requireLiveWithoutConflict(t *testing.T, handle *store.Handle) {
+	t.Helper()
+	require.NoError(t, handle.View("order", func(d *store.Document) error {
+		if d.State.LiveLeafCount() != 1 || d.State.HasDeleteConflict() {
+			return fmt.Errorf("%d live leaves and delete conflict %v, expected 1 and false", d.State.LiveLeafCount(), d.State.HasDeleteConflict())
+		}
+		return nil
+	}))
+}
+
+func TestResolutionWithAnAttachmentIsNoDeleteConflict(t *testing.T) {
+	forEachDirection(t, func(t *testing.T, f *fixture) {
+		resolveConflictOnSource(t, f, store.Edit{Attachments: []revtree.Attachment{storeAttachment(t, f.source, "photo", []byte("pixels"))}}, "{}")
+		f.replicate()
+		f.requireConverged()
+		requireLiveWithoutConflict(t, f.target)
+	})
+}
+
+func TestTombstoneWaitsForAWinnerThatFailed(t *testing.T) {
+	forEachDirection(t, func(t *testing.T, f *fixture) {
+		resolveConflictOnSource(t, f, store.Edit{Attachments: []revtree.Attachment{storeAttachment(t, f.source, "photo", []byte("pixels"))}}, "{}")
+		f.setInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+			isUpload := r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/order")
+			if isUpload {
+				w.WriteHeader(http.StatusRequestEntityTooLarge)
+			} else if strings.HasSuffix(r.URL.Path, "/photo") {
+				w.WriteHeader(http.StatusNotFound)
+				return true
+			}
+			return isUpload
+		})
+		if failures := f.replicate().Failures; len(failures) != 2 {
+			t.Errorf("failures = %+v, expected the winner and the tombstone", failures)
+		}
+		requireLiveWithoutConflict(t, f.target)
+		f.setInterceptor(nil)
+		f.replicate()
+		f.requireConverged()
+		requireLiveWithoutConflict(t, f.target)
+	})
+}
+
+func TestTombstoneThatFillsABatchWaitsForTheWinner(t *testing.T) {
+	f := newFixture(t, false)
+	resolveConflictOnSource(t, f, store.Edit{}, `{"text":"`+strings.Repeat("x", 5<<20)+`"}`)
+	// The source lists the tombstone first.
+	f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) bool {
+		if !strings.HasSuffix(r.URL.Path, "_changes") {
+			return false
+		}
+		var leaves []string
+		require.NoError(t, f.source.View("order", func(d *store.Document) error {
+			for _, leaf := range d.State.Leaves() {
+				leaves = append(leaves, fmt.Sprintf(`{"rev":%q}`, leaf.ID))
+			}
+			return nil
+		}))
+		listed := strings.Join(leaves, ",")
+		slices.Reverse(leaves)
+		return rewriteResponse(w, r, next, listed, strings.Join(leaves, ","))
+	})
+	f.replicate()
+	f.requireConverged()
+	requireLiveWithoutConflict(t, f.target)
+}

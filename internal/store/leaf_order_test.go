@@ -1,0 +1,30 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/portmere/coppice/test/require"
+)
+
+// A stock device of the new crew writes the merged body on the former crew's winner, and deletes the other leaf.
+func TestStockResolutionHasOneResultInAnyOrder(t *testing.T) {
+	for _, isReversed := range []bool{false, true} {
+		hub := newServerFixture(t, ProfileServer)
+		hub.addBranch("a", []string{"crew"}, "1-root")
+		hub.addBranch("a", []string{"other"}, "2-moved", "1-root")
+		hub.addBranch("a", []string{"crew"}, "3-stale", "2-stale", "1-root")
+		edits := []Edit{newEdit("a", noParent, "merged", "other"), {ID: "a", Deleted: true, Path: parsePath(t, "3-deleted", "2-moved")}}
+		edits[0].Path = parsePath(t, "4-merged", "3-stale")
+		if isReversed {
+			slices.Reverse(edits)
+		}
+		results, err := hub.Write(edits)
+		require.NoError(t, err)
+		for index, result := range results {
+			requireEqual(t, "result", result, WriteResult{Revision: edits[index].Path[0]})
+		}
+		hub.requireCurrentChannels("a", "other")
+		hub.requireDeleteConflict("a", false)
+	}
+}
