@@ -45,6 +45,8 @@ type position struct {
 
 // localCheckpoint is the _local document of a replication in the local database.
 type localCheckpoint struct {
+	// IncarnationID is that of the local database. A checkpoint of another one may be ahead of the data.
+	IncarnationID uint64 `json:"incarnation_id,string"`
 	// History has one position per session, newest first.
 	History []position `json:"history"`
 	// Failures belongs to History[0].
@@ -57,6 +59,10 @@ type remoteCheckpoint struct {
 	// Nonce is unique to one write.
 	Nonce   string     `json:"nonce"`
 	History []position `json:"history"`
+	// SessionID and LastSequence give the document the shape of a stock replication log, which a Coppice
+	// database hides once it has lost changes.
+	SessionID    string `json:"session_id"`
+	LastSequence int    `json:"last_seq"`
 }
 
 // findSharedHistory returns the positions that both sides have reached, newest first. A side that
@@ -94,8 +100,10 @@ func computeCheckpointID(options *Options, remoteURL string) (string, error) {
 // position counts only if both, and the local document, have reached it.
 type checkpointer struct {
 	*replication
-	sessionID string
-	counter   uint64
+	// incarnationID is that of the local database at the start of the session.
+	incarnationID uint64
+	sessionID     string
+	counter       uint64
 	// previous is the shared history at the start of the session.
 	previous []position
 
@@ -118,10 +126,11 @@ func (r *replication) loadCheckpoints(ctx context.Context) (c *checkpointer, sta
 	if err != nil && !errors.Is(err, store.ErrNotFound) {
 		return nil, start, nil, err
 	}
-	if json.Unmarshal(body, &local) != nil {
-		local = localCheckpoint{} // absent or overwritten by a client: starting over is always safe
+	incarnationID := r.Local.Database().IncarnationID()
+	if json.Unmarshal(body, &local) != nil || local.IncarnationID != incarnationID {
+		local = localCheckpoint{} // absent, invalid or overwritten by a client: starting over is always safe
 	}
-	c = &checkpointer{replication: r, sessionID: rand.Text(), latestIndex: 1}
+	c = &checkpointer{replication: r, incarnationID: incarnationID, sessionID: rand.Text(), latestIndex: 1}
 	if c.stored[0], err = r.readRemoteCheckpoint(ctx, 0); err != nil || c.stored[0].Nonce == "" {
 		err = cmp.Or(r.remote.verifyExists(ctx, r.Push && r.CreateTarget), err)
 	}
@@ -186,7 +195,7 @@ func (c *checkpointer) writeBarrierLocked(ctx context.Context) error {
 
 func (c *checkpointer) writeNextCheckpoint(ctx context.Context) error {
 	index := 1 - c.latestIndex
-	next := remoteCheckpoint{Revision: c.stored[index].Revision, Nonce: rand.Text(), History: c.history}
+	next := remoteCheckpoint{Revision: c.stored[index].Revision, Nonce: rand.Text(), History: c.history, SessionID: c.sessionID}
 	var response struct {
 		Revision string `json:"rev"`
 	}
@@ -219,7 +228,7 @@ func (c *checkpointer) saveCheckpoints(ctx context.Context, through cursor, fail
 			return err
 		}
 	}
-	body, err := json.Marshal(localCheckpoint{History: c.history, Failures: failures})
+	body, err := json.Marshal(localCheckpoint{IncarnationID: c.incarnationID, History: c.history, Failures: failures})
 	if err != nil {
 		return err
 	}

@@ -21,21 +21,25 @@ import (
 
 var errLocalAttachments = newBadRequestError("Local documents cannot have attachments.")
 
-// isCheckpoint reports whether body is a replication log of CouchDB's protocol.
-func isCheckpoint(body []byte) bool {
+// isCheckpoint reports whether body is a replication log of CouchDB's protocol, or of package couchclient up to 0.3.0.
+func isCheckpoint(name string, body []byte) bool {
 	var members struct {
 		SessionID       jsontext.Value `json:"session_id"`
 		History         jsontext.Value `json:"history"`
 		CouchDBSequence jsontext.Value `json:"source_last_seq"`
 		PouchDBSequence jsontext.Value `json:"last_seq"`
+		Nonce           jsontext.Value `json:"nonce"`
 	}
-	return json.Unmarshal(body, &members) == nil && members.SessionID != nil && members.History != nil &&
-		(members.CouchDBSequence != nil || members.PouchDBSequence != nil)
+	return json.Unmarshal(body, &members) == nil && members.History != nil &&
+		(members.SessionID != nil && (members.CouchDBSequence != nil || members.PouchDBSequence != nil) ||
+			members.Nonce != nil && strings.HasPrefix(name, "coppice-"))
 }
 
 func (e *exchange) readLocalDocument() (body []byte, version uint64, err error) {
 	body, version, err = e.handle.GetLocal(e.documentID)
-	if body = bytes.TrimPrefix(body, []byte(e.formatIncarnationID())); err == nil && !bytes.HasPrefix(body, []byte("{")) {
+	body, hasIncarnationID := bytes.CutPrefix(body, []byte(e.formatIncarnationID()))
+	// Earlier versions stored some checkpoints without an incarnation id.
+	if err == nil && (!bytes.HasPrefix(body, []byte("{")) || !hasIncarnationID && isCheckpoint(e.documentID, body)) {
 		err = errMissing
 	}
 	return body, version, err
@@ -111,7 +115,7 @@ func (h *documentWriter) writeLocalDocument(parsed *document.Parsed) (uint64, er
 		return 0, h.handle.DeleteLocal(name)
 	}
 	body := parsed.Body
-	if isCheckpoint(body) {
+	if isCheckpoint(name, body) {
 		body = append([]byte(h.formatIncarnationID()), body...)
 	}
 	return parsed.LocalVersion + 1, h.handle.PutLocal(name, body, parsed.LocalVersion+1)
