@@ -18,6 +18,7 @@ import (
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/server"
+	"github.com/portmere/coppice/internal/server/address"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -35,7 +36,7 @@ func startHub() (serverURL string, stop func()) {
 	}()
 	var content []byte
 	must(0, cluster.WaitUntil(ctx, func() (err error) {
-		content, err = os.ReadFile(settings.ServerURLPath())
+		content, err = os.ReadFile(filepath.Join(settings.Data, address.URLFileName))
 		return err
 	}))
 	return strings.Replace(strings.TrimSpace(string(content)), "://", "://admin:example-password@", 1), func() {

@@ -45,9 +45,13 @@ func Open(directory, name string, options Options) (*DB, error) {
 	if err := store.ValidateUserDatabaseName(name); err != nil {
 		return nil, wrapInvalid(err)
 	}
+	description, _ := store.DescribeDirectory(store.Options{Directory: directory}) // Opening it reports or repairs any problem.
+	if err := node.CheckRole(description, node.RoleTablet); err != nil {
+		return nil, fmt.Errorf("%w: directory %s: %w", ErrInvalid, directory, err)
+	}
 	n, err := node.Open(node.Options{
 		Store: store.Options{Directory: directory, CacheBytes: options.CacheBytes},
-		Name:  options.Name, Role: node.RoleTablet, TLS: options.TLS, Logger: options.Logger,
+		Name:  options.Name, Role: node.RoleTablet, KeepsStoredRole: node.WasServer(description), TLS: options.TLS, Logger: options.Logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open directory %s: %w", directory, err)

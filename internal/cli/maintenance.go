@@ -92,8 +92,15 @@ func (g *globalOptions) newOfflineCommand(command *cobra.Command, run func(optio
 		if err != nil {
 			return err
 		}
-		err = run(store.Options{Directory: settings.Data, Objects: objects, ObserveMigration: g.reportMigration}, arguments)
+		// No offline command runs maintenance, so the profile selects only memory and the disk reserve.
+		profile := store.ProfileDepot
+		if g.hasConfigFile() {
+			profile = node.GetProfile(node.Role(settings.Role))
+		}
+		err = run(store.Options{Directory: settings.Data, Profile: profile, Objects: objects, ObserveMigration: g.reportMigration}, arguments)
 		switch {
+		case errors.Is(err, store.ErrNoStore):
+			return &exitError{exitNotFound, err}
 		case errors.Is(err, store.ErrCorruption):
 			return &exitError{exitCorruption, err}
 		case errors.Is(err, blob.ErrUnavailable):
@@ -148,9 +155,6 @@ func newCheckCommand(g *globalOptions) *cobra.Command {
 		Example: "  coppice check --data /var/lib/coppice",
 		Args:    cobra.NoArgs,
 	}, func(options store.Options, _ []string) error {
-		if err := requireDataDirectory(options.Directory); err != nil {
-			return err
-		}
 		report, err := store.Check(options)
 		if err == nil {
 			err = auth.CheckSecrets(options.Directory)

@@ -7,13 +7,13 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/server/address"
 )
 
 // globalOptions is the state that all commands share.
@@ -35,7 +35,22 @@ func addClientFlags(command *cobra.Command, extraKeys ...string) *cobra.Command 
 }
 
 func (g *globalOptions) loadConfig() (config.Config, error) {
-	return config.Load(g.command.Flags(), func(name string) string { return cmp.Or(os.Getenv(name), g.environmentDefaults[name]) })
+	return config.Load(g.command.Flags(), g.getVariable)
+}
+
+// loadConfigWithoutDefaultRole is loadConfig, but leaves Role empty if nothing sets it.
+func (g *globalOptions) loadConfigWithoutDefaultRole() (config.Config, error) {
+	defaults := config.Default()
+	defaults.Role = ""
+	return config.LoadOver(defaults, g.command.Flags(), g.getVariable)
+}
+
+func (g *globalOptions) getVariable(name string) string {
+	return cmp.Or(os.Getenv(name), g.environmentDefaults[name])
+}
+
+func (g *globalOptions) hasConfigFile() bool {
+	return g.command.Flags().Changed("config") || os.Getenv("COPPICE_CONFIG") != ""
 }
 
 // clientVariables are the settings that select a server and authenticate to it.
@@ -112,15 +127,13 @@ func (g *globalOptions) newClient() (*client.Client, error) {
 	return c, nil
 }
 
-var errNotRunning = errors.New("no node is running")
-
 func readServerURL(settings config.Config) (string, error) {
-	content, err := os.ReadFile(settings.ServerURLPath())
-	if errors.Is(err, os.ErrNotExist) {
+	serverURL, err := address.Find(settings.Data)
+	if errors.Is(err, address.ErrNotRunning) {
 		return "", newExitError(exitUnavailable,
-			"%w on data directory %s: start `coppice serve`, or pass --config, --data or --url", errNotRunning, settings.Data)
+			"%w on data directory %s: start `coppice serve`, or pass --config, --data or --url", err, settings.Data)
 	}
-	return strings.TrimSpace(string(content)), err
+	return serverURL, err
 }
 
 // printResult prints value as one line of JSON with --json, and otherwise calls printText.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -17,13 +16,6 @@ import (
 // damageStatus is the result of repair, and a part of GET /_status.
 type damageStatus struct {
 	Damage *store.Damage `json:"damage"`
-}
-
-func requireDataDirectory(directory string) error {
-	if entries, _ := os.ReadDir(directory); len(entries) == 0 {
-		return newExitError(exitNotFound, "data directory %s is absent, empty or unreadable", directory)
-	}
-	return nil
 }
 
 func printDamage(w io.Writer, damage *store.Damage) {
@@ -38,14 +30,16 @@ func newRepairCommand(g *globalOptions) *cobra.Command {
 		GroupID: groupOperate,
 		Short:   "Repair the data directory of a stopped node",
 		Long: `Read every file of a stopped node, correct what can be corrected, and keep all else that is readable.
-The next sync uploads unsent edits and fetches what was lost. A running node does the same when it meets damage.`,
+The next sync uploads unsent edits and fetches what was lost. A running node does the same when it meets damage.
+An undamaged directory is not changed.`,
 		Example: "  coppice repair --data /var/lib/coppice",
 		Args:    cobra.NoArgs,
 	}, func(options store.Options, _ []string) error {
-		if err := requireDataDirectory(options.Directory); err != nil {
-			return err
+		var steps []func(*store.Store) error
+		if auth.CheckSecrets(options.Directory) != nil {
+			steps = append(steps, func(s *store.Store) error { return auth.RepairSecrets(s, options.Directory) })
 		}
-		damage, err := store.Repair(options, func(s *store.Store) error { return auth.RepairSecrets(s, options.Directory) })
+		damage, err := store.Repair(options, steps...)
 		if err != nil {
 			return fmt.Errorf("repair %s: %w", options.Directory, err)
 		}

@@ -32,7 +32,7 @@ The node writes its URL to DATA/server-url, and is ready when GET /_up returns 2
 			if g.json {
 				return newExitError(exitUsage, "--json: serve prints no result; for a JSON log, pass --log-format json")
 			}
-			settings, err := g.loadConfig()
+			settings, err := g.loadServeConfig()
 			if err != nil {
 				return err
 			}

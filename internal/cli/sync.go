@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -21,6 +20,7 @@ import (
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/server"
+	"github.com/portmere/coppice/internal/server/address"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -32,7 +32,8 @@ func newSyncCommand(g *globalOptions) *cobra.Command {
 		Long: `Sync a database over its link, and exit with 0 once both directions are on disk.
 
 If a node is running on the data directory, it performs the sync. Otherwise this command opens
-the directory itself, as a tablet unless configured otherwise; --upstream then replaces the stored link.`,
+the directory itself, in the role in which it was last served; --upstream then replaces the stored link.
+A new directory is a tablet unless configured otherwise.`,
 		Example: `  coppice sync orders --config tablet.toml
   coppice sync orders --data ./tablet --upstream https://depot-1:5984 --channels crew-1 \
       --link-token-file tablet.token --ca-file ca.pem`,
@@ -57,20 +58,16 @@ the directory itself, as a tablet unless configured otherwise; --upstream then r
 
 func (g *globalOptions) runSync(ctx context.Context, database string, onProgress func(replicate.Progress)) (replicate.Result, error) {
 	g.environmentDefaults = map[string]string{"COPPICE_LINK_DATABASE": database}
-	if !g.command.Flags().Changed("config") && os.Getenv("COPPICE_CONFIG") == "" {
-		g.environmentDefaults["COPPICE_ROLE"] = "tablet"
-	}
 	c, err := g.newClient()
-	if err == nil {
-		defer c.CloseIdleConnections()
-		err = c.DoJSON(ctx, http.MethodGet, "/_status", nil, nil)
-	}
-	// A killed node leaves its URL file behind. The store's lock guards against a wrong guess.
-	dialError, _ := errors.AsType[*net.OpError](err)
-	if isStopped := errors.Is(err, errNotRunning) || dialError != nil && dialError.Op == "dial"; isStopped && g.getExplicitURL() == "" {
+	if errors.Is(err, address.ErrNotRunning) {
 		return g.syncDataDirectory(ctx, database, onProgress)
 	}
 	if err != nil {
+		return replicate.Result{}, err
+	}
+	defer c.CloseIdleConnections()
+	// Only this request tells the command's own rejected credential from that of the node's link.
+	if err := c.DoJSON(ctx, http.MethodGet, "/_status", nil, nil); err != nil {
 		return replicate.Result{}, err
 	}
 	for _, name := range []string{"name", "role", "upstream", "channels", "link-token-file"} {
@@ -98,10 +95,7 @@ func syncRunningNode(ctx context.Context, c *client.Client, database string, onP
 }
 
 func (g *globalOptions) syncDataDirectory(ctx context.Context, database string, onProgress func(replicate.Progress)) (result replicate.Result, err error) {
-	settings, err := g.loadConfig()
-	if err == nil {
-		err = settings.Validate()
-	}
+	settings, storedProfile, err := g.loadSyncConfig()
 	if err != nil {
 		return result, err
 	}
@@ -119,7 +113,10 @@ func (g *globalOptions) syncDataDirectory(ctx context.Context, database string, 
 	if _, err := os.Stat(settings.Data); err != nil && len(options.Links) == 0 {
 		return result, newExitError(exitUsage, "%w; a new data directory needs --upstream", err)
 	}
-	options.ManualOnly, options.Store.ObserveMigration = true, g.reportMigration
+	options.ManualOnly, options.KeepsStoredRole, options.Store.ObserveMigration = true, true, g.reportMigration
+	if storedProfile != nil && settings.Storage.FingerprintMiB == nil {
+		options.Store.FingerprintBytes = storedProfile.FingerprintBytes
+	}
 	n, err := node.Open(options)
 	if err != nil {
 		return result, fmt.Errorf("open data directory %s: %w", settings.Data, err)

@@ -100,9 +100,6 @@ func newError(key, format string, arguments ...any) error {
 // GeneratedPasswordPath is where a node without a configured password stores the one it generates.
 func (c *Config) GeneratedPasswordPath() string { return filepath.Join(c.Data, "admin-password") }
 
-// ServerURLPath is where a running node publishes its URL, with the port that it bound.
-func (c *Config) ServerURLPath() string { return filepath.Join(c.Data, "server-url") }
-
 // ReadAdminPassword returns the configured password, or else the generated one.
 // It returns "" if there is neither.
 func (c *Config) ReadAdminPassword() (string, error) {

@@ -21,7 +21,7 @@ func (c *Config) listSettings() []setting {
 		{"data", "data", &c.Data, "data `directory`"},
 		{"listen", "listen", &c.Listen, "`host:port` to listen on; port 0 selects a free port"},
 		{"name", "name", &c.Name, "node name shown to its upstreams"},
-		{"role", "role", &c.Role, "hub, depot or tablet"},
+		{"role", "role", &c.Role, "hub, depot or tablet; a data directory keeps the role in which it was last served"},
 		{"admin.user", "admin-user", &c.Admin.User, "administrator's user name"},
 		{"admin.password_file", "admin-password-file", &c.Admin.PasswordFile, "`file` that holds the administrator's password"},
 		{"admin.password", "", &c.Admin.Password, ""},
@@ -94,7 +94,11 @@ const keyAnnotation = "coppice-config-key"
 // Load merges the defaults, the file named by --config or COPPICE_CONFIG, the
 // environment and flags, which AddFlags declared. It does not validate the result.
 func Load(flags *pflag.FlagSet, getenv func(string) string) (Config, error) {
-	c := Default()
+	return LoadOver(Default(), flags, getenv)
+}
+
+// LoadOver is Load with c as the defaults.
+func LoadOver(c Config, flags *pflag.FlagSet, getenv func(string) string) (Config, error) {
 	path := getenv("COPPICE_CONFIG")
 	if flags.Changed("config") {
 		path = flags.Lookup("config").Value.String()

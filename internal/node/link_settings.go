@@ -141,7 +141,8 @@ func (n *Node) startLinks() error {
 		return err
 	}
 	for _, name := range n.store.DatabaseNames() {
-		if n.gates.getGates()[name] == nil {
+		// A tablet does not use authDatabase, and must not vouch for it in a directory that becomes a server again.
+		if n.gates.getGates()[name] == nil && (name != authDatabase || n.options.Role != RoleTablet) {
 			if err := n.clearRecovery(name); err != nil {
 				return err
 			}

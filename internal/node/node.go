@@ -55,6 +55,8 @@ type Options struct {
 	// Name identifies the node to operators. It defaults to the store's UUID.
 	Name string
 	Role Role
+	// KeepsStoredRole stops Open from storing Role in a directory that has databases.
+	KeepsStoredRole bool
 	// Links replace the stored links of their databases. Other stored links stay.
 	Links []Link
 	// ManualOnly treats every link as Manual, without storing that.
@@ -170,6 +172,9 @@ func startOnStore(options Options, s *store.Store) (*Node, error) {
 	}
 	if err := n.checkHubAttachments(); err != nil {
 		return nil, err
+	}
+	if err := n.saveRole(); err != nil {
+		return nil, fmt.Errorf("store the role: %w", err)
 	}
 	if err := n.loadDirectoryID(); err != nil {
 		return nil, fmt.Errorf("identify the data directory: %w", err)

@@ -17,16 +17,21 @@ import (
 	"strconv"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/httpapi"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/privatefile"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/replicate/scheduler"
+	"github.com/portmere/coppice/internal/server/address"
 	"github.com/portmere/coppice/internal/store"
 )
+
+const publishRetryDelay = time.Second
 
 // Run validates settings and serves until ctx ends. It logs to logOutput, and reloads the TLS files on SIGHUP.
 // Each of tasks runs beside the open node, and must return when its context ends.
@@ -108,17 +113,23 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 	})
 
 	serverURL := formatServerURL(settings, listener.Addr().(*net.TCPAddr))
-	if err := privatefile.Write(settings.ServerURLPath(), []byte(serverURL+"\n")); err != nil {
-		// A node on a full disk still serves reads.
-		logger.Warn("cannot publish the server URL", "error", err)
-	}
-	defer os.Remove(settings.ServerURLPath())
+	publisher := &address.Publisher{Directory: settings.Data, URL: serverURL}
+	defer publisher.Close()
+	publishError := publisher.Publish()
 	logger.Info("listening", "url", serverURL, "name", n.Name(), "role", settings.Role, "data", settings.Data,
 		"max_connections", options.maxConnections, "version", version)
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if publishError != nil { // A node on a full disk still serves reads.
+		logger.Warn("cannot publish the server URL yet", "error", publishError)
+		group.Go(func() {
+			for publishError != nil && notify.Sleep(ctx, publishRetryDelay) {
+				publishError = publisher.Publish()
+			}
+		})
+	}
 	group.Go(func() { certificates.reloadOnSignals(ctx, reloadSignals, n, logger) })
 	for _, task := range tasks {
 		group.Go(func() { task(ctx, n) })

@@ -29,6 +29,10 @@ func (s *Store) loadCatalogSnapshot(readOnlyCause error) (*catalogSnapshot, erro
 	// A check must change nothing, and the blob index of a damaged store may lack references.
 	if readOnlyCause == nil || errors.Is(readOnlyCause, ErrDiskFull) && !errors.Is(readOnlyCause, ErrCorruption) {
 		for _, name := range slices.Sorted(maps.Keys(g.databases)) {
+			if d := g.databases[name]; s.skipsMaintenance {
+				d.blobs.ledger.database.Store(d)
+				continue
+			}
 			g.databases[name].collector.start()
 			g.databases[name].indexes.builder.requestPass()
 			go g.databases[name].maintainOlderFormats()

@@ -29,6 +29,7 @@ var redundantMetadataKeys = []string{LinkSettingsKey, RenewedTokenKey}
 type catalogCopy struct {
 	NextKeyspace layout.Keyspace                  `json:"next_number"`
 	Databases    map[layout.Keyspace]databaseCopy `json:"databases"`
+	Profile      *StoredProfile                   `json:"profile,omitzero"`
 }
 
 type databaseCopy struct {
@@ -85,15 +86,16 @@ func (e *engine) saveCatalogCopy() error {
 	return err
 }
 
-func (e *engine) encodeCatalogCopy() ([]byte, error) {
+func (e *engine) buildCatalogCopy() (catalogCopy, error) {
 	iterator, err := e.NewIterator()
 	if err != nil {
-		return nil, err
+		return catalogCopy{}, err
 	}
 	defer iterator.Close()
 	next, err := e.findUnusedKeyspace()
-	current := catalogCopy{next, make(map[layout.Keyspace]databaseCopy)}
-	if err := errors.Join(err, e.scanCatalog(func(name string, space layout.Keyspace) error {
+	profile, profileError := e.readProfile()
+	current := catalogCopy{next, make(map[layout.Keyspace]databaseCopy), profile}
+	return current, errors.Join(err, profileError, e.scanCatalog(func(name string, space layout.Keyspace) error {
 		current.Databases[space] = databaseCopy{name, make(map[string][]byte)}
 		return iterator.Scan(kv.NewPrefixRange(space.AppendKey(nil, layout.KindMetadata, linkMetadataPrefix)), func(key, value []byte) error {
 			if name := string(key[layout.KeyPrefixLength:]); slices.Contains(redundantMetadataKeys, name) {
@@ -101,7 +103,12 @@ func (e *engine) encodeCatalogCopy() ([]byte, error) {
 			}
 			return nil
 		})
-	})); err != nil {
+	}))
+}
+
+func (e *engine) encodeCatalogCopy() ([]byte, error) {
+	current, err := e.buildCatalogCopy()
+	if err != nil {
 		return nil, err
 	}
 	content, err := json.Marshal(current, json.Deterministic(true))

@@ -3,7 +3,10 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
+	"slices"
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/integrity"
@@ -19,6 +22,9 @@ func Check(options Options) (report Report, err error) {
 		return Report{}, err
 	}
 	defer s.closeBucket()
+	if err := s.requireStore(); err != nil {
+		return Report{}, err
+	}
 	lock, err := kv.LockDirectory(s.options.FS, s.options.Directory)
 	if err != nil {
 		return Report{}, kv.ClassifyError(err)
@@ -48,17 +54,44 @@ func Check(options Options) (report Report, err error) {
 	return report, errors.Join(err, g.engine.Close(ErrClosed))
 }
 
-// Repair opens a data directory, and repairs at once the damage that a running Store would repair
-// when it reads it. It also treats unreadable sectors as damage. Each of furtherSteps runs while the
-// Store is open. Repair returns the alarm, which is nil if none is raised.
+// ErrNoStore is the error of Check and Repair for a directory that is absent or holds no store.
+var ErrNoStore = fmt.Errorf("the directory is absent or holds no store: %w", fs.ErrNotExist)
+
+// requireStore returns ErrNoStore if the directory has no trace of a store, not even a damaged one.
+func (s *Store) requireStore() error {
+	names, err := s.options.FS.List(s.options.Directory)
+	if err != nil && !isNotExist(err) {
+		return kv.ClassifyError(err)
+	}
+	if !slices.ContainsFunc(names, func(name string) bool {
+		return name == engineDirectoryName || name == damagedDirectoryName || name == catalogFileName
+	}) {
+		return ErrNoStore
+	}
+	return nil
+}
+
+// Repair repairs at once the damage that a running Store would repair when it reads it. It also treats
+// unreadable sectors as damage. Each of furtherSteps runs while the Store is open; without any, a directory that
+// passes Check is not changed. The stored profile overrides that of options. Repair returns the alarm, or nil.
 func Repair(options Options, furtherSteps ...func(*Store) error) (*Damage, error) {
+	if directory, _ := DescribeDirectory(options); directory.Profile != nil { // An error is part of the damage.
+		options.Profile, options.FingerprintBytes = directory.Profile.Profile, directory.Profile.FingerprintBytes
+	}
+	report, checkError := Check(options)
+	if errors.Is(checkError, ErrNoStore) {
+		return nil, checkError
+	}
 	s, err := newStore(options)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := s.options.FS.Stat(options.Directory); err != nil {
-		return nil, err
+	if checkError == nil && len(report.Problems)+len(furtherSteps) == 0 {
+		s.closeBucket()
+		err := s.loadDamage()
+		return s.Damage(), err
 	}
+	s.skipsMaintenance = true
 	s.options.FS = integrity.ZeroFillFS{FS: s.options.FS}
 	s.needsRepair.Store(true)
 	if err := s.open(); err != nil {

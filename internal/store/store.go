@@ -70,6 +70,8 @@ type Store struct {
 	directoryLock io.Closer
 	alarm         damageAlarm
 	isDetached    bool
+	// skipsMaintenance is set by Repair, which must delete nothing that is intact.
+	skipsMaintenance bool
 	// hasTornTail is set from an inspection that found one until the next epochs start. It requires catalogSemaphore.
 	hasTornTail bool
 	// needsRepair makes the next open verify every table. It is set when Pebble finds a damaged one.

@@ -5,6 +5,7 @@ const (
 	KindDatabaseName    = 'd' // name -> keyspace
 	KindMigratedVersion = 'g' // the version for which generation.migrate has run
 	KindLastKeyspace    = 'n'
+	KindProfile         = 'p' // store.StoredProfile, since format 4
 	KindUUID            = 'u'
 	KindVersion         = 'v'
 )

@@ -1,0 +1,88 @@
+// Package address tells commands at which URL the server of a data directory listens.
+//
+// A killed server and a copy of a directory both leave a URL behind, at which another node may answer.
+// So a URL counts only while its server holds a lock on lockFileName.
+package address
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/portmere/coppice/internal/privatefile"
+)
+
+const (
+	// URLFileName holds the URL for scripts. A clean stop removes it.
+	URLFileName = "server-url"
+	// lockFileName holds the URL too. It outlives the server and is overwritten in place, which needs no free space.
+	lockFileName = "server-lock"
+)
+
+// ErrNotRunning reports a data directory that no process serves.
+var ErrNotRunning = errors.New("no node is running")
+
+// A Publisher announces a server. Its owner must hold the lock of the data directory until Close.
+type Publisher struct {
+	Directory, URL string
+	lockFile       *os.File
+}
+
+// Publish may be repeated after an error.
+func (p *Publisher) Publish() error {
+	content, urlPath := []byte(p.URL+"\n"), filepath.Join(p.Directory, URLFileName)
+	err := errors.Join(p.acquireLock(content), privatefile.Write(urlPath, content))
+	if stored, _ := os.ReadFile(urlPath); err != nil && string(stored) != string(content) {
+		_ = os.Remove(urlPath) // It is absent, or names an earlier server.
+	}
+	return err
+}
+
+func (p *Publisher) acquireLock(content []byte) error {
+	if p.lockFile != nil {
+		return nil
+	}
+	file, err := os.OpenFile(filepath.Join(p.Directory, lockFileName), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(content); err == nil {
+		err = errors.Join(file.Truncate(int64(len(content))), lockExclusively(file))
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	p.lockFile = file
+	return nil
+}
+
+// Close withdraws the URL.
+func (p *Publisher) Close() {
+	_ = os.Remove(filepath.Join(p.Directory, URLFileName)) // Without the lock it counts for nothing.
+	if p.lockFile != nil {
+		unlock(p.lockFile)
+		_ = p.lockFile.Close()
+	}
+}
+
+// Find returns the URL of the process that serves directory, or ErrNotRunning.
+func Find(directory string) (string, error) {
+	path := filepath.Join(directory, lockFileName)
+	isRunning, err := isLocked(path)
+	if errors.Is(err, fs.ErrNotExist) { // Servers up to 0.3.0 hold only the lock of their engine.
+		path = filepath.Join(directory, URLFileName)
+		if _, err = os.Stat(path); err == nil {
+			isRunning, err = isEngineLocked(filepath.Join(directory, "documents", "LOCK"))
+		}
+	}
+	var content []byte
+	if isRunning {
+		content, err = os.ReadFile(path)
+	}
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !isRunning {
+		return "", ErrNotRunning
+	}
+	return strings.TrimSpace(string(content)), err
+}
