@@ -98,15 +98,22 @@ func (a *Assembler) AddLeaf(encoded []byte) error {
 	d := newDecoder(bytes.Clone(encoded))
 	d.readBranch(&b, standaloneLeafFlags, nil)
 	b.changeNumber = d.readChangeNumber()
-	a.branches = append(a.branches, b)
-	return d.checkEnd()
+	err := d.checkEnd()
+	if err == nil {
+		a.branches = append(a.branches, b)
+	}
+	return err
 }
 
 // AddVersionVectorEntry adds a part that PartWriter.SetVersionVectorEntry received.
 func (a *Assembler) AddVersionVectorEntry(writer WriterID, encoded []byte) error {
 	d := newDecoder(encoded)
-	a.entries = append(a.entries, storedEntry{Dot{writer, d.ReadUvarint()}, d.readChangeNumber()})
-	return d.checkEnd()
+	entry := storedEntry{Dot{writer, d.ReadUvarint()}, d.readChangeNumber()}
+	err := d.checkEnd()
+	if err == nil {
+		a.entries = append(a.entries, entry)
+	}
+	return err
 }
 
 func (d *decoder) readChangeNumber() uint64 {

@@ -197,7 +197,7 @@ func TestDamagedTableIsRebuiltAndRefilledByPeer(t *testing.T) {
 	}
 }
 
-func TestRepairDiscardsWideDocumentWithLostParts(t *testing.T) {
+func TestRepairKeepsTheRestOfAWideDocumentWithLostParts(t *testing.T) {
 	f := newFixture(t)
 	random := rand.New(rand.NewPCG(1, 1))
 	for branch := range 40 {
@@ -215,7 +215,10 @@ func TestRepairDiscardsWideDocumentWithLostParts(t *testing.T) {
 	modifyFile(t, f.options.FS, path, 0.5)
 	f.openAndWaitForRepair()
 	f.bindDatabase()
-	requireEqual(t, "feed", getIDs(scanAll(t, f.Handle, "")), []string{"narrow"})
+	requireEqual(t, "feed", getIDs(scanAll(t, f.Handle, "")), []string{"wide", "narrow"})
+	if leafCount := len(f.getLeaves("wide")); leafCount < 30 || leafCount >= 40 || !f.db.MayBeDamaged("wide") {
+		t.Errorf("%d leaves remain and MayBeDamaged is %v, expected 30 to 39 and true", leafCount, f.db.MayBeDamaged("wide"))
+	}
 }
 
 func (f *fixture) openAndWaitForRepair() {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/integrity"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
@@ -28,7 +27,7 @@ type rebuilder struct {
 }
 
 // rebuildEngine copies every readable record into loader. Each document is left at its current
-// state, at an older one, or absent, just as on an old disk. The databases therefore get a new epoch
+// state, at an older one, at a subset of its leaves, or absent, just as on an old disk. The databases therefore get a new epoch
 // log, no checkpoints and NeedsRecovery, and the sync layer reconciles them with their peers.
 func rebuildEngine(loader *keyLoader, inspection *integrity.Inspection) error {
 	stored, _, err := loader.store.readCatalogCopy()
@@ -82,6 +81,9 @@ func (l *rebuilder) rebuildCatalog() error {
 		}
 	}
 	l.batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindLastKeyspace), []byte((max(next, l.catalogCopy.NextKeyspace) - 1).String()))
+	if profile := l.catalogCopy.Profile; profile != nil {
+		l.batch.Set(buildProfileKey(), profile.encode())
+	}
 	l.batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindVersion), []byte(strconv.Itoa(formatVersion)))
 	return nil
 }
@@ -117,9 +119,13 @@ func (l *rebuilder) rebuildDatabase(name string, space layout.Keyspace) error {
 		return err
 	}
 	damaged := make(damagedIDs)
-	totals, err := l.rebuildIndexes(d, damaged)
+	rejected := make(map[string]layout.Header)
+	totals, err := l.rebuildIndexes(d, damaged, rejected)
 	if err == nil {
-		err = errors.Join(l.compareSalvagedPointers(space, damaged), l.deleteOrphanedParts(space), l.restoreRefetchRequests(d), d.codebooks.restoreCodebooks(func(key, value []byte) error {
+		err = (&wideSalvager{l, d, damaged, &totals, rejected}).salvageDocuments()
+	}
+	if err == nil {
+		err = errors.Join(l.compareSalvagedPointers(space, damaged), l.restoreRefetchRequests(d), d.codebooks.restoreCodebooks(func(key, value []byte) error {
 			l.batch.Set(key, value)
 			return l.flushIfFull()
 		}))
@@ -139,8 +145,9 @@ func (l *rebuilder) rebuildDatabase(name string, space layout.Keyspace) error {
 	return nil
 }
 
-// rebuildIndexes keeps the newest intact record of each document, and derives its other keys.
-func (l *rebuilder) rebuildIndexes(d *Database, damaged damagedIDs) (layout.Counters, error) {
+// rebuildIndexes keeps the newest intact record of each document, and derives its other keys. It adds
+// to rejected the newest header of each document whose record is readable, but not its whole state.
+func (l *rebuilder) rebuildIndexes(d *Database, damaged damagedIDs, rejected map[string]layout.Header) (layout.Counters, error) {
 	totals := layout.Counters{Sequence: d.feed.applied.Sequence}
 	err := d.read(func(r *reader) error {
 		return r.scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRecord)), func(key, value []byte) error {
@@ -155,23 +162,31 @@ func (l *rebuilder) rebuildIndexes(d *Database, damaged damagedIDs) (layout.Coun
 			if err != nil {
 				// The id is empty if the record itself is corrupt.
 				damaged.add(id)
+				if h.Sequence > rejected[id].Sequence {
+					rejected[id] = h
+				}
 			}
 			if err != nil || previous.Sequence > h.Sequence {
 				l.batch.Delete(key)
 				return l.flush()
 			}
-			totals.Sequence = max(totals.Sequence, h.Sequence)
-			totals.Add(&previous, -1)
-			totals.Add(&h, 1)
-			w := newIndexWriter(d.space)
-			w.deleteDocument(id, &previous)
-			w.addDocument(id, &h, 0, value)
-			w.flush(l.batch, 0)
-			w.release()
+			l.replaceDocument(d.space, &totals, id, &previous, &h, value)
 			return errors.Join(l.flush(), l.store.closing.Err())
 		})
 	})
 	return totals, err
+}
+
+// replaceDocument stores record, whose header is h, in place of previous.
+func (l *rebuilder) replaceDocument(space layout.Keyspace, totals *layout.Counters, id string, previous, h *layout.Header, record []byte) {
+	totals.Sequence = max(totals.Sequence, h.Sequence)
+	totals.Add(previous, -1)
+	totals.Add(h, 1)
+	w := newIndexWriter(space)
+	defer w.release()
+	w.deleteDocument(id, previous)
+	w.addDocument(id, h, 0, record)
+	w.flush(l.batch, 0)
 }
 
 // restoreRefetchRequests makes the marker of each departed document pending. A record and its marker
@@ -190,18 +205,6 @@ func (l *rebuilder) restoreRefetchRequests(d *Database) error {
 	})
 }
 
-// deleteOrphanedParts deletes the remains of wide documents that were lost or reverted to a narrow state.
-func (l *rebuilder) deleteOrphanedParts(space layout.Keyspace) error {
-	return l.Scan(kv.NewPrefixRange(space.AppendPrefix(nil, layout.KindWide)), func(key, _ []byte) error {
-		suffix := binread.Decoder{Data: key[layout.KeyPrefixLength:]}
-		h, err := l.getHeader(space, string(suffix.ReadField()))
-		if err == nil && h.Flags&layout.FlagWide == 0 {
-			l.batch.Delete(key)
-		}
-		return errors.Join(err, l.flushIfFull())
-	})
-}
-
 func (e *engine) getHeader(space layout.Keyspace, id string) (layout.Header, error) {
 	value, err := e.GetValue(space.AppendKey(nil, layout.KindPointer, id))
 	if err != nil || value == nil {
@@ -210,7 +213,8 @@ func (e *engine) getHeader(space layout.Keyspace, id string) (layout.Header, err
 	return layout.DecodePointer(value)
 }
 
-// deriveHeader returns the id and the header of a record, after reading all of its state.
+// deriveHeader returns the id and the header of a record, after reading all of its state. If that fails, the
+// header has only what the record itself says.
 func (r *reader) deriveHeader(key, value []byte) (string, layout.Header, error) {
 	stored, err := layout.DecodeRecord(value)
 	if err != nil {
@@ -224,11 +228,11 @@ func (r *reader) deriveHeader(key, value []byte) (string, layout.Header, error) 
 	if !h.IsEvicted() {
 		state, err := r.loadPrivateState(id, &h)
 		if err != nil {
-			return id, layout.Header{}, err
+			return id, h, err
 		}
 		for _, leaf := range state.Leaves() {
 			if _, err := r.loadBody(id, leaf); err != nil {
-				return id, layout.Header{}, err
+				return id, h, err
 			}
 		}
 		h = buildHeader(state, stored.Channels.GetHistory())

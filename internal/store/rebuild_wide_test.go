@@ -1,0 +1,80 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/test/require"
+)
+
+// rebuildWithout rebuilds the store as if the blocks of keys had been unreadable.
+func (f *fixture) rebuildWithout(keys ...[]byte) {
+	f.t.Helper()
+	require.NoError(f.t, f.db.commitDurably(func(batch kv.Batch) {
+		for _, key := range keys {
+			batch.Delete(key)
+		}
+	}))
+	require.NoError(f.t, f.db.engine.FlushMemtable(f.t.Context()))
+	require.NoError(f.t, f.db.PutMetadata(MetadataEntry{"padding", make([]byte, 8000)}))
+	require.NoError(f.t, f.store.Close())
+	modifyFile(f.t.(*testing.T), f.options.FS, f.store.joinPath(slices.Max(readDiskImage(f.t, f.options.FS).listPaths(".log"))), 0.01)
+	f.open()
+	requireEqual(f.t, "NeedsRecovery()", f.db.NeedsRecovery(), true)
+}
+
+func TestRebuildKeepsTheReadableLeavesOfAWideDocument(t *testing.T) {
+	const id, leafCount = "order", 20
+	for _, lostPart := range []string{"body", "leaf", "edit", "version vector", "record", "record and pointer"} {
+		t.Run(lostPart, func(t *testing.T) {
+			hub, tablet := newFixture(t), newFixture(t)
+			for index := range leafCount {
+				edit := newEdit(id, revtree.RevisionID{}, fmt.Sprint(index), "crew-1")
+				revision, err := revtree.ParseRevisionID(fmt.Sprintf("1-%032x", index))
+				require.NoError(t, err)
+				edit.Path = []revtree.RevisionID{revision}
+				hub.apply(edit)
+			}
+			copyDocument(t, hub.Handle, tablet.Handle, id, true)
+			synced := hub.getLeaves(id)
+			unsent := tablet.put(id, "unsent", "crew-1")
+			expected, header, space := tablet.getLeaves(id), tablet.getPointer(id), tablet.db.space
+			buildPartKey := func(part byte, revision revtree.RevisionID) []byte {
+				return appendPartRevision(space.AppendWidePrefix(nil, id), part, revision)
+			}
+			recordKey, salvaged := space.AppendRecordKey(nil, header.LocalityKey, header.Sequence), slices.Clone(expected)
+			switch lostPart {
+			case "body":
+				tablet.rebuildWithout(buildPartKey(partBody, expected[5]))
+				salvaged = slices.Delete(salvaged, 5, 6)
+			case "leaf":
+				tablet.rebuildWithout(buildPartKey(partLeaf, expected[5]))
+				salvaged = slices.Delete(salvaged, 5, 6)
+			case "edit": // Its parent must survive on the hub.
+				tablet.rebuildWithout(buildPartKey(partBody, unsent))
+				salvaged, expected = salvaged[1:], synced
+			case "version vector":
+				writer := tablet.getVersionVector(id)[0].Writer
+				tablet.rebuildWithout(binary.BigEndian.AppendUint64(append(space.AppendWidePrefix(nil, id), partVersionVector), uint64(writer)))
+			case "record":
+				tablet.rebuildWithout(recordKey)
+			default:
+				tablet.rebuildWithout(recordKey, space.AppendKey(nil, layout.KindPointer, id))
+			}
+			requireEqual(t, "leaves after the rebuild", tablet.getLeaves(id), salvaged)
+			requireEqual(t, "is stale", tablet.db.MayBeDamaged(id) && tablet.getPointer(id).Sequence <= tablet.db.RecoverySequence(), true)
+			tablet.checkInvariants()
+
+			require.NoError(t, copyDocument(t, tablet.Handle, hub.Handle, id, false).Err)
+			require.NoError(t, copyDocument(t, hub.Handle, tablet.Handle, id, true).Err)
+			requireEqual(t, "leaves on the hub", hub.getLeaves(id), expected)
+			requireEqual(t, "digest", tablet.getPointer(id).Digest, hub.getPointer(id).Digest)
+			requireEqual(t, "AlarmCount", hub.store.Statistics().AlarmCount+tablet.store.Statistics().AlarmCount, 0)
+		})
+	}
+}
