@@ -71,11 +71,11 @@ func selectBulkGetLeaves(d *store.Document, entry *bulkGetEntry, latest bool) ([
 	case revision.IsZero():
 		return d.State.Leaves(), nil
 	}
-	leaves, _ := findLeaves(d, []revtree.RevisionID{revision}, latest)
-	if len(leaves) == 0 {
+	leaves, _, err := findLeaves(d, []revtree.RevisionID{revision}, latest)
+	if err == nil && len(leaves) == 0 {
 		return nil, errMissing
 	}
-	return leaves, nil
+	return leaves, err
 }
 
 func appendBulkGetError(dst []byte, entry *bulkGetEntry, failure apiError) []byte {

@@ -170,12 +170,12 @@ func (h *documentReader) getOpenRevisions(options readOptions, latest bool) erro
 		encoder = &jsonRevisionsEncoder{documentRenderer: &h.documentRenderer, options: &options}
 	}
 	missing := requested
-	err := h.handle.View(h.documentID, func(d *store.Document) error {
+	err := h.handle.View(h.documentID, func(d *store.Document) (err error) {
 		var leaves []*revtree.Leaf
 		if all {
 			leaves = d.State.Leaves()
-		} else {
-			leaves, missing = findLeaves(d, requested, latest)
+		} else if leaves, missing, err = findLeaves(d, requested, latest); err != nil {
+			return err
 		}
 		return h.appendLeaves(d, leaves, encoder.appendLeaf, "")
 	})

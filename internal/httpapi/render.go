@@ -136,10 +136,10 @@ func resolveRevision(state *revtree.State, revision revtree.RevisionID, latest b
 
 // findLeaves resolves revisions for a replicator, and returns every leaf and missing revision once. A revision
 // from the feed may have been pruned since, and CouchDB's replicator fails if latest reports that as missing.
-func findLeaves(d *store.Document, revisions []revtree.RevisionID, latest bool) (found []*revtree.Leaf, missing []revtree.RevisionID) {
+func findLeaves(d *store.Document, revisions []revtree.RevisionID, latest bool) (found []*revtree.Leaf, missing []revtree.RevisionID, err error) {
 	if latest {
-		found, missing = d.ListPossibleDescendants(revisions...)
-		return removeDuplicates(found), removeDuplicates(missing)
+		found, missing, err = d.ListPossibleDescendants(revisions...)
+		return removeDuplicates(found), removeDuplicates(missing), err
 	}
 	for _, revision := range revisions {
 		if leaf := d.State.Leaf(revision); leaf != nil {
@@ -148,7 +148,7 @@ func findLeaves(d *store.Document, revisions []revtree.RevisionID, latest bool) 
 			missing = append(missing, revision)
 		}
 	}
-	return removeDuplicates(found), removeDuplicates(missing)
+	return removeDuplicates(found), removeDuplicates(missing), nil
 }
 
 // removeDuplicates keeps the first occurrence of each value, in place.

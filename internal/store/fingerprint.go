@@ -3,10 +3,8 @@ package store
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
+	"maps"
 	"slices"
-	"strings"
-	"sync/atomic"
 
 	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/revtree"
@@ -16,8 +14,8 @@ import (
 
 // Fingerprints are 64-bit hashes of the revision ids that this node pruned. They recognize a
 // superseded revision that arrives without a known dot. A fingerprint asserts that the stored state
-// holds a descendant, so it commits with the state and is deleted with it. Losing one costs at most
-// an explicit conflict, so read errors count as no match. See journal/fingerprints.md.
+// holds a descendant, so it commits with the state and is deleted with it. A page with a wrong
+// checksum is lost, which costs an explicit conflict; a failed read fails the operation. See journal/fingerprints.md.
 const (
 	// A block holds the fingerprints of consecutive generations of one document. It is a trie of pages:
 	// a fingerprint is stored in the first page on its path that was not full.
@@ -26,20 +24,9 @@ const (
 	pageHeaderBytes     = layout.ChecksumLength + 8
 	// pageFanoutBits of the fingerprint select the child of a full page. Each level adds a byte to the key.
 	pageFanoutBits = 2
+	// maxDocumentBlocks is the number of blocks that a document keeps: 54 days at 300 edits a day.
+	maxDocumentBlocks = 256
 )
-
-// getBudget returns the most bytes of fingerprint keys and values, or 0 if they are disabled.
-func (f *fingerprintStore) getBudget() int64 {
-	options := &f.database.engine.store.options
-	switch {
-	case options.FingerprintBytes != 0:
-		return max(options.FingerprintBytes, 0)
-	case options.Profile == ProfileTablet:
-		return 256 << 10
-	default:
-		return 16 << 20
-	}
-}
 
 // prunedRevisions holds the fingerprints that a transaction has yet to write for one document.
 type prunedRevisions struct {
@@ -49,6 +36,8 @@ type prunedRevisions struct {
 	// index holds entries[:indexedCount]. It is built by lookups, which are rare.
 	index        map[prunedRevision]bool
 	indexedCount int
+	// readError is that of a failed lookup, whose result must not be committed.
+	readError error
 }
 
 func (p *prunedRevisions) contains(entry prunedRevision) bool {
@@ -72,7 +61,7 @@ func (c *change) getPrunedRevisions() []prunedRevision {
 
 func (c *change) addFingerprint(generation, fingerprint uint64) {
 	if c.pruned.state != c.state {
-		c.pruned = prunedRevisions{state: c.state}
+		c.pruned = prunedRevisions{state: c.state, readError: c.pruned.readError}
 	}
 	// Each tombstone of a large resolution reports the same trunk.
 	entry := prunedRevision{generation / blockGenerations, fingerprint}
@@ -82,13 +71,21 @@ func (c *change) addFingerprint(generation, fingerprint uint64) {
 }
 
 // readFingerprintPage returns the encoded fingerprints of the page key, valid until the next readValue.
-func (r *reader) readFingerprintPage(key []byte) []byte {
-	if value, err := r.readValue(key); err == nil && len(value) >= pageHeaderBytes {
+func (r *reader) readFingerprintPage(key []byte) ([]byte, error) {
+	value, err := r.readValue(key)
+	if err == nil && len(value) >= pageHeaderBytes {
 		if _, err := layout.VerifyChecksum(value); err == nil {
-			return value[pageHeaderBytes:]
+			return value[pageHeaderBytes:], nil
 		}
 	}
-	return nil
+	return nil, err
+}
+
+// decodePageSequence returns the sequence of the last addition to the page with the stored value.
+func decodePageSequence(value []byte) uint64 {
+	content := binread.Decoder{Data: value}
+	content.ReadBytes(layout.ChecksumLength)
+	return content.ReadUint64()
 }
 
 func isPageFull(encoded []byte) bool { return len(encoded) >= 8*maxPageFingerprints }
@@ -107,13 +104,13 @@ func containsFingerprint(encoded []byte, fingerprint uint64) bool {
 	return false
 }
 
-func (r *reader) hasFingerprint(id string, revision revtree.RevisionID) bool {
+func (r *reader) hasFingerprint(id string, revision revtree.RevisionID) (bool, error) {
 	fingerprint := revision.Fingerprint()
 	r.key = r.database.space.AppendFingerprintKey(r.key[:0], id, revision.Generation()/blockGenerations)
 	for depth := 0; ; depth++ {
-		page := r.readFingerprintPage(r.key)
+		page, err := r.readFingerprintPage(r.key)
 		if found := containsFingerprint(page, fingerprint); found || !isPageFull(page) {
-			return found
+			return found, err
 		}
 		r.key = append(r.key, selectChildPage(fingerprint, depth))
 	}
@@ -122,42 +119,91 @@ func (r *reader) hasFingerprint(id string, revision revtree.RevisionID) bool {
 // wasPruned reports whether c.state is known to hold a descendant of revision.
 func (t *transaction) wasPruned(c *change, revision revtree.RevisionID) bool {
 	entry := prunedRevision{revision.Generation() / blockGenerations, revision.Fingerprint()}
-	return len(c.getPrunedRevisions()) > 0 && c.pruned.contains(entry) ||
-		c.previous.IsHeld() && !c.isReplaced && t.reader.hasFingerprint(c.id, revision)
-}
-
-// hasDurableFingerprint is wasPruned outside a transaction.
-func (f *fingerprintStore) hasDurableFingerprint(id string, revision revtree.RevisionID) (found bool) {
-	if f.getBudget() == 0 {
+	if len(c.getPrunedRevisions()) > 0 && c.pruned.contains(entry) {
+		return true
+	}
+	if !c.hasStoredFingerprints() {
 		return false
 	}
-	return f.database.read(func(r *reader) error {
-		if found = r.hasFingerprint(id, revision); found {
+	found, err := t.reader.hasFingerprint(c.id, revision)
+	c.pruned.readError = cmp.Or(c.pruned.readError, err)
+	return found
+}
+
+// hasStoredFingerprints reports whether the pages in the snapshot apply to c.state.
+func (c *change) hasStoredFingerprints() bool { return c.previous.IsHeld() && !c.isReplaced }
+
+// hasDurableFingerprint is wasPruned outside a transaction.
+func (f *fingerprintStore) hasDurableFingerprint(id string, revision revtree.RevisionID) (found bool, err error) {
+	if f.getBudget() == 0 {
+		return false, nil
+	}
+	err = f.database.read(func(r *reader) (err error) {
+		if found, err = r.hasFingerprint(id, revision); found {
 			return f.database.WaitUntilDurable()
 		}
-		return nil
-	}) == nil && found
+		return err
+	})
+	return found, err
 }
 
 // writeFingerprints adds the revisions that c.state pruned to their blocks.
-func (t *transaction) writeFingerprints(c *change) {
+func (t *transaction) writeFingerprints(c *change) error {
+	if c.pruned.readError != nil {
+		return c.pruned.readError
+	}
 	entries := c.getPrunedRevisions()
 	slices.SortStableFunc(entries, func(a, b prunedRevision) int { return cmp.Compare(a.block, b.block) })
+	var writtenBlocks []uint64
+	mayExceedBound := false
 	for len(entries) > 0 {
 		block, count := entries[0].block, 1
 		for count < len(entries) && entries[count].block == block {
 			count++
 		}
-		t.extendFingerprintPage(c, t.database.space.AppendFingerprintKey(nil, c.id, block), 0, entries[:count])
-		entries = entries[count:]
+		isNew, err := t.extendFingerprintPage(c, t.database.space.AppendFingerprintKey(nil, c.id, block), 0, entries[:count])
+		if err != nil {
+			return err
+		}
+		mayExceedBound = mayExceedBound || isNew && block >= maxDocumentBlocks
+		writtenBlocks, entries = append(writtenBlocks, block), entries[count:]
 	}
+	if mayExceedBound && c.hasStoredFingerprints() {
+		return t.trimFingerprintBlocks(c.id, writtenBlocks)
+	}
+	return nil
+}
+
+// trimFingerprintBlocks deletes the least recently extended blocks of id beyond maxDocumentBlocks.
+// writtenBlocks, which is sorted, lists those that t extends.
+func (t *transaction) trimFingerprintBlocks(id string, writtenBlocks []uint64) error {
+	prefix := t.database.space.AppendScopedKey(nil, layout.KindFingerprints, id, "")
+	sequences, pageKeys := make(map[uint64]uint64), make(map[uint64][][]byte)
+	err := t.reader.scan(kv.NewPrefixRange(prefix), func(key, value []byte) error {
+		block, _ := binary.Uvarint(key[len(prefix):])
+		if _, isWritten := slices.BinarySearch(writtenBlocks, block); !isWritten {
+			sequences[block], pageKeys[block] = max(sequences[block], decodePageSequence(value)), append(pageKeys[block], slices.Clone(key))
+		}
+		return nil
+	})
+	blocks := slices.SortedFunc(maps.Keys(sequences), func(a, b uint64) int {
+		return cmp.Or(cmp.Compare(sequences[b], sequences[a]), cmp.Compare(b, a))
+	})
+	for _, block := range blocks[min(len(blocks), max(0, maxDocumentBlocks-len(writtenBlocks))):] {
+		for _, key := range pageKeys[block] {
+			t.batch.Delete(key)
+		}
+	}
+	return err
 }
 
 // extendFingerprintPage adds entries to the page key at depth and, once it is full, to its descendants.
-func (t *transaction) extendFingerprintPage(c *change, key []byte, depth int, entries []prunedRevision) {
+func (t *transaction) extendFingerprintPage(c *change, key []byte, depth int, entries []prunedRevision) (isNew bool, err error) {
 	var stored []byte
-	if c.previous.IsHeld() && !c.isReplaced {
-		stored = t.reader.readFingerprintPage(key)
+	if c.hasStoredFingerprints() {
+		if stored, err = t.reader.readFingerprintPage(key); err != nil {
+			return false, err
+		}
 	}
 	value := make([]byte, layout.ChecksumLength, pageHeaderBytes+len(stored)+8)
 	value = append(binary.LittleEndian.AppendUint64(value, t.database.feed.appliedSequence.Load()), stored...)
@@ -181,10 +227,11 @@ func (t *transaction) extendFingerprintPage(c *change, key []byte, depth int, en
 		t.database.fingerprints.noteGrowth(addedBytes)
 	}
 	for child, childEntries := range overflow {
-		if len(childEntries) > 0 {
-			t.extendFingerprintPage(c, append(key, byte(child)), depth+1, childEntries)
+		if len(childEntries) > 0 && err == nil {
+			_, err = t.extendFingerprintPage(c, append(key, byte(child)), depth+1, childEntries)
 		}
 	}
+	return stored == nil, err
 }
 
 // deleteFingerprints runs whatever the budget, since an earlier process may have written some.
@@ -198,84 +245,4 @@ func (t *transaction) deleteFingerprints(id string) {
 	}); err != nil || !isEmpty {
 		t.batch.DeleteRange(bounds.Lower, bounds.Upper)
 	}
-}
-
-// fingerprintStore keeps the fingerprints of one database within their budget.
-type fingerprintStore struct {
-	database *Database
-	// availableBytes is the growth that is certain to fit the budget. It starts at zero, so the
-	// first addition after opening measures the stored blocks.
-	availableBytes atomic.Int64
-	isEvicting     atomic.Bool
-}
-
-// noteGrowth starts an eviction when the budget may be exhausted. The caller holds the engine open.
-func (f *fingerprintStore) noteGrowth(addedBytes int) {
-	d := f.database
-	if f.availableBytes.Add(-int64(addedBytes)) >= 0 || !f.isEvicting.CompareAndSwap(false, true) {
-		return
-	}
-	if d.acquire() != nil {
-		return // the database is closed permanently
-	}
-	go func() {
-		defer d.engine.Release()
-		defer f.isEvicting.Store(false)
-		if err := f.evictPages(); err != nil {
-			// Retrying at once would repeat the scan on every write.
-			f.availableBytes.Store(f.getBudget() / 4)
-			if !errors.Is(err, ErrClosed) && d.closed.Err() == nil {
-				d.engine.store.options.Logger.Warn("evict fingerprints", "database", d.name, "error", err.Error())
-			}
-		}
-	}()
-}
-
-// evictPages deletes the least recently extended pages until a quarter of the budget is
-// free. A page outlives its descendants, which are reachable only through it. Eviction takes no
-// document lock: a page that is extended meanwhile is merely lost early.
-func (f *fingerprintStore) evictPages() error {
-	d := f.database
-	type pageUsage struct {
-		key      string
-		sequence uint64 // of the last addition to the page or a descendant
-		bytes    int64
-	}
-	var pages []pageUsage
-	var ancestorIndexes []int
-	var totalBytes int64
-	previousAvailable := f.availableBytes.Load()
-	// Unlike scanPaged, this causes no fsync, behind which a catch-up's own would queue.
-	if err := d.engine.Scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindFingerprints)), func(key, value []byte) error {
-		content := binread.Decoder{Data: value}
-		content.ReadBytes(layout.ChecksumLength)
-		page := pageUsage{string(key), content.ReadUint64(), int64(len(key) + len(value))}
-		ancestorIndexes = slices.DeleteFunc(ancestorIndexes, func(index int) bool { return !strings.HasPrefix(page.key, pages[index].key) })
-		for _, index := range ancestorIndexes {
-			pages[index].sequence = max(pages[index].sequence, page.sequence)
-		}
-		ancestorIndexes = append(ancestorIndexes, len(pages))
-		pages, totalBytes = append(pages, page), totalBytes+page.bytes
-		return nil
-	}); err != nil {
-		return err
-	}
-	slices.SortStableFunc(pages, func(a, b pageUsage) int {
-		return cmp.Or(cmp.Compare(a.sequence, b.sequence), cmp.Compare(len(b.key), len(a.key)))
-	})
-	budget, evictedCount := f.getBudget(), 0
-	for ; totalBytes > budget-budget/4; evictedCount++ {
-		totalBytes -= pages[evictedCount].bytes
-	}
-	for evicted := range slices.Chunk(pages[:evictedCount], maxBatchDocuments) {
-		if err := d.commitKeys(func(batch kv.Batch) {
-			for _, page := range evicted {
-				batch.Delete([]byte(page.key))
-			}
-		}); err != nil {
-			return err
-		}
-	}
-	f.availableBytes.Add(budget - totalBytes - previousAvailable)
-	return nil
 }

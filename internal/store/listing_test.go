@@ -130,7 +130,8 @@ func TestManyPrunedRevisionsCostAsMuchAsOne(t *testing.T) {
 	require.NoError(t, f.View("wide", func(d *Document) error {
 		resolve := func(revisions []revtree.RevisionID) func() {
 			return func() {
-				leaves, missing := d.ListPossibleDescendants(append(slices.Clone(revisions), unknown)...)
+				leaves, missing, err := d.ListPossibleDescendants(append(slices.Clone(revisions), unknown)...)
+				require.NoError(t, err)
 				requireEqual(t, "leaf count", len(leaves), branchCount)
 				requireEqual(t, "missing revisions", missing, []revtree.RevisionID{unknown})
 			}

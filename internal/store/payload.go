@@ -64,7 +64,9 @@ func (r *reader) loadBody(id string, leaf *revtree.Leaf) ([]byte, error) {
 // appendPayload appends the payload for c.state, and may add further keys to t.batch.
 // c.next is complete except for its sequence.
 func (t *transaction) appendPayload(dst []byte, c *change) ([]byte, error) {
-	t.writeFingerprints(c)
+	if err := t.writeFingerprints(c); err != nil {
+		return nil, fmt.Errorf("read the fingerprints of document %q: %w", c.id, err)
+	}
 	if c.state.IsWide() {
 		return c.state.FlushParts(dst, newPartWriter(t, c.id)), nil
 	}
@@ -114,25 +116,30 @@ func (d *Document) BuildPath(revision revtree.RevisionID) []revtree.RevisionID {
 }
 
 // knowsRevision reports whether revision is a leaf of the document or an ancestor of one.
-func (d *Document) knowsRevision(revision revtree.RevisionID) bool {
-	return d.State.Contains(revision) ||
-		revision.Generation() < d.State.MaxGeneration() && d.database.fingerprints.hasDurableFingerprint(d.ID, revision)
+func (d *Document) knowsRevision(revision revtree.RevisionID) (bool, error) {
+	if isRetained := d.State.Contains(revision); isRetained || revision.Generation() >= d.State.MaxGeneration() {
+		return isRetained, nil
+	}
+	return d.database.fingerprints.hasDurableFingerprint(d.ID, revision)
 }
 
 // ListPossibleDescendants returns the leaves whose retained path includes one of revisions, and the
 // revisions that are unknown. For a revision that this node has pruned, it returns every leaf whose
 // retained path begins at a later generation. A leaf may occur more than once. The cost is linear in
 // the size of the state plus the number of revisions.
-func (d *Document) ListPossibleDescendants(revisions ...revtree.RevisionID) (leaves []*revtree.Leaf, missing []revtree.RevisionID) {
+func (d *Document) ListPossibleDescendants(revisions ...revtree.RevisionID) (leaves []*revtree.Leaf, missing []revtree.RevisionID, _ error) {
 	var ancestors, pruned []revtree.RevisionID
 	minPrunedGeneration := uint64(math.MaxUint64)
 	for _, revision := range revisions {
+		isKnown, err := d.knowsRevision(revision)
 		switch leaf := d.State.Leaf(revision); {
+		case err != nil:
+			return nil, nil, err
 		case leaf != nil:
 			leaves = append(leaves, leaf)
 		case d.State.Contains(revision):
 			ancestors = append(ancestors, revision)
-		case d.knowsRevision(revision):
+		case isKnown:
 			pruned, minPrunedGeneration = append(pruned, revision), min(minPrunedGeneration, revision.Generation())
 		default:
 			missing = append(missing, revision)
@@ -140,7 +147,7 @@ func (d *Document) ListPossibleDescendants(revisions ...revtree.RevisionID) (lea
 	}
 	leaves = append(leaves, d.State.DescendantLeaves(ancestors...)...)
 	if len(pruned) == 0 {
-		return leaves, missing
+		return leaves, missing, nil
 	}
 	var maxRootGeneration uint64
 	for _, leaf := range d.State.Leaves() {
@@ -156,5 +163,5 @@ func (d *Document) ListPossibleDescendants(revisions ...revtree.RevisionID) (lea
 			missing = append(missing, revision)
 		}
 	}
-	return leaves, missing
+	return leaves, missing, nil
 }

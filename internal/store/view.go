@@ -214,38 +214,44 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 	}
 	for _, index := range markedIndexes {
 		// A document that is known to be corrupt lacks every revision, so that the peer resends it.
-		diffs[index] = diffRevisions(nil, requests[index].Revisions)
-		if err := h.View(requests[index].ID, func(d *Document) error {
-			diffs[index] = diffRevisions(d, requests[index].Revisions)
-			return nil
+		diffs[index].Missing = slices.Clone(requests[index].Revisions)
+		if err := h.View(requests[index].ID, func(d *Document) (err error) {
+			diffs[index], err = diffRevisions(d, requests[index].Revisions)
+			return err
 		}); err != nil && !errors.Is(err, ErrCorruption) && !errors.Is(err, ErrNotFound) {
 			return nil, err
 		}
 	}
-	return diffs, h.viewMany(pendingIDs, viewRevisions, func(pendingIndex int, d *Document) error {
+	return diffs, h.viewMany(pendingIDs, viewRevisions, func(pendingIndex int, d *Document) (err error) {
 		index := pendingIndexes[pendingIndex]
-		diffs[index] = diffRevisions(d, requests[index].Revisions)
-		return nil
+		diffs[index], err = diffRevisions(d, requests[index].Revisions)
+		return err
 	})
 }
 
-func diffRevisions(d *Document, revisions []revtree.RevisionID) RevisionsDiff {
+// diffRevisions reports every revision as missing if d is nil, and with an error.
+func diffRevisions(d *Document, revisions []revtree.RevisionID) (RevisionsDiff, error) {
+	if d == nil {
+		return RevisionsDiff{Missing: slices.Clone(revisions)}, nil
+	}
 	var diff RevisionsDiff
 	var maxGeneration uint64
 	for _, revision := range revisions {
-		if d == nil || !d.knowsRevision(revision) {
+		if isKnown, err := d.knowsRevision(revision); err != nil {
+			return RevisionsDiff{Missing: slices.Clone(revisions)}, err
+		} else if !isKnown {
 			diff.Missing = append(diff.Missing, revision)
 			maxGeneration = max(maxGeneration, revision.Generation())
 		}
 	}
-	if d != nil && maxGeneration > 0 {
+	if maxGeneration > 0 {
 		for _, leaf := range d.State.Leaves() {
 			if leaf.ID.Generation() < maxGeneration {
 				diff.PossibleAncestors = append(diff.PossibleAncestors, leaf.ID)
 			}
 		}
 	}
-	return diff
+	return diff, nil
 }
 
 // ReadBodies visits the bodies of revisions in order, until visit returns false. The body is nil
