@@ -66,6 +66,9 @@ func (n *Node) OpenClientHandle(database *store.Database, access store.Access) (
 // CheckUp returns an error that wraps ErrNotReady while clients do better to wait or to use another
 // server. A tablet that awaits a catch-up is up whenever it reaches no server.
 func (n *Node) CheckUp() error {
+	if err := n.store.CheckAvailable(); err != nil {
+		return err
+	}
 	for _, name := range slices.Sorted(maps.Keys(n.gates.getGates())) {
 		if verdict := n.GetVerdict(name); !verdict.IsUp {
 			return newNotReadyError(name, verdict)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/backoff"
+	"github.com/portmere/coppice/internal/store/kv"
 )
 
 // Bounds of the delay between attempts to reopen the engine for writing.
@@ -171,15 +172,32 @@ func (s *Store) syncLogs() error {
 	return nil
 }
 
-// getCatalogSnapshot returns the current catalog snapshot. While the engine is being replaced, it waits.
+// getCatalogSnapshot returns the current catalog snapshot. While the engine is being replaced, it waits,
+// unless the replacement waits for a stalled disk.
 func (s *Store) getCatalogSnapshot() (*catalogSnapshot, error) {
 	g := s.current.Load()
+	if g.isStalled() {
+		return g, kv.ErrStalled
+	}
 	if g.engine != nil && g.engine.Closing.Err() != nil {
 		s.catalogSemaphore <- struct{}{}
 		g = s.current.Load()
 		<-s.catalogSemaphore
 	}
 	return g, g.err
+}
+
+func (g *catalogSnapshot) isStalled() bool {
+	return g.engine != nil && errors.Is(g.engine.Failure.Err(), kv.ErrStalled)
+}
+
+// CheckAvailable fails while the disk is stalled or the engine cannot be opened. It does not wait.
+func (s *Store) CheckAvailable() error {
+	g := s.current.Load()
+	if g.isStalled() {
+		return kv.ErrStalled
+	}
+	return g.err
 }
 
 // RetryAfterReopen calls operation, and calls it again with the next engine if it failed together with

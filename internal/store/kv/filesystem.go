@@ -76,6 +76,11 @@ func newFailStopFS(fs vfs.FS, failure *notify.Latch, onReadError func(error)) *f
 
 // mutate runs operation unless the directory is frozen, and reports whether it ran and succeeded.
 func (fs *failStopFS) mutate(operation func() error) bool {
+	defer watchStall(fs.failure)()
+	return fs.mutateWithoutTimeout(operation)
+}
+
+func (fs *failStopFS) mutateWithoutTimeout(operation func() error) bool {
 	if fs.failure.Err() != nil {
 		return false
 	}
@@ -187,7 +192,9 @@ type failStopFile struct {
 }
 
 func (f *failStopFile) mutate(operation func() error) error {
-	if !f.fs.mutate(operation) && f.tablePath != "" {
+	if f.tablePath == "" {
+		f.fs.mutate(operation)
+	} else if !f.fs.mutateWithoutTimeout(operation) { // A slow disk may need any time for a whole table.
 		f.isIncomplete = true
 		return f.fs.failure.Err()
 	}
@@ -202,7 +209,9 @@ func (f *failStopFile) Write(data []byte) (int, error) {
 }
 
 func (f *failStopFile) ReadAt(data []byte, offset int64) (int, error) {
+	stop := watchStall(f.fs.failure)
 	count, err := f.File.ReadAt(data, offset)
+	stop()
 	// Pebble reads only tables by offset, and only within their recorded size.
 	if errors.Is(err, io.EOF) && count < len(data) {
 		err = fmt.Errorf("%w: the table ends before offset %d", pebble.ErrCorruption, offset+int64(len(data)))
