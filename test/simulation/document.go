@@ -100,5 +100,17 @@ func (d *document) hasCreationOutside(subscription []string) bool {
 
 // canDrop reports whether one of the replica's subscriptions permits it to drop a state that holds revision.
 func (r *replica) canDrop(d *document, revision *model.Revision) bool {
-	return r.mayHaveDiscarded(d, revision) || slices.ContainsFunc(r.subscriptions, d.CanLeave)
+	return r.mayHaveDiscarded(d, revision) || slices.ContainsFunc(r.subscriptions, func(subscription []string) bool {
+		return d.hasCreationOutside(subscription) || d.CanLeave(subscription) && d.mayLeaveWith(revision, subscription)
+	})
+}
+
+// mayLeaveWith is false if every edit is an ancestor of revision, or a live descendant within subscription.
+func (d *document) mayLeaveWith(revision *model.Revision, subscription []string) bool {
+	return slices.ContainsFunc(d.Revisions, func(other *model.Revision) bool {
+		if other.DescendsFrom(revision) {
+			return other.AttemptCount > 0 && (other.Deleted || !other.IsInChannels(subscription))
+		}
+		return other.AttemptCount > 0 && !revision.DescendsFrom(other)
+	})
 }

@@ -23,6 +23,8 @@ type observation struct {
 	hiddenLeaves                model.Frontier
 	isForced, hasDeleteConflict bool
 	assignmentNumber            uint64
+	assignment                  revtree.Assignment
+	versionVector               revtree.VersionVector
 }
 
 // listStoredLeaves returns the leaves that the node keeps, whether or not it shows them.
@@ -38,7 +40,8 @@ func readState(handle *store.Handle, id string) (o observation, leaves []model.L
 	err = handle.View(id, func(stored *store.Document) error {
 		state := stored.State
 		o = observation{sequence: stored.Sequence, digest: state.Digest(), history: cloneStrings(state.ChannelHistory()), currentChannels: cloneStrings(state.CurrentChannels())}
-		o.assignmentNumber = state.Assignment().Number
+		o.assignment, o.versionVector = state.Assignment(), slices.Clone(state.VersionVector())
+		o.assignmentNumber, o.assignment.Channels = o.assignment.Number, cloneStrings(o.assignment.Channels)
 		o.isForced, o.hasDeleteConflict, leaves = state.Assignment().IsForced, state.HasDeleteConflict(), nil
 		for _, leaf := range state.Leaves() {
 			loaded, err := stored.LoadLeaf(leaf)

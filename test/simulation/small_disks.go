@@ -125,7 +125,12 @@ func (w *diskWorkload) tryEdit(p *process, d *document, channels []string, attac
 }
 
 func (w *diskWorkload) editDocument(r *replica, d *document, channels []string, attachments []model.Attachment) {
-	r.runUntilSuccess("edit "+d.ID, func(p *process) bool { return w.tryEdit(p, d, channels, attachments) })
+	r.runUntilSuccess("edit "+d.ID, func(p *process) bool {
+		if p.node.CheckReady(databaseName) != nil {
+			p.startManualSync() // Nothing else makes a manual tablet ready.
+		}
+		return w.tryEdit(p, d, channels, attachments)
+	})
 }
 
 // waitUntil polls condition on r, and keeps manual links syncing.

@@ -48,10 +48,16 @@ func TestSchedulerAdmitsTheEarliestWaiterAndSkipsCancelledOnes(t *testing.T) {
 }
 
 func TestSchedulerFollowsTheIdleProcessors(t *testing.T) {
+	checkSlotCounts(t, 7, 4)
+	checkSlotCounts(t, 2, MinSlotCount)
+}
+
+// checkSlotCounts expects minCount running units while no processor is idle.
+func checkSlotCounts(t *testing.T, initialCount, minCount int32) {
 	bubbletest.Run(t, func(t *testing.T) {
-		const initialCount, unitCount = 7, 100
+		const unitCount = 100
 		var idleCount, runningCount atomic.Int32
-		s := New(initialCount, func() int { return int(idleCount.Load()) })
+		s := New(int(initialCount), func() int { return int(idleCount.Load()) })
 		ctx, cancel := context.WithCancel(t.Context())
 		for range unitCount {
 			go func() {
@@ -63,7 +69,7 @@ func TestSchedulerFollowsTheIdleProcessors(t *testing.T) {
 				}
 			}()
 		}
-		for _, step := range []struct{ idle, expected int32 }{{1, initialCount}, {4, maxSlotFactor * initialCount}, {0, 4}} {
+		for _, step := range []struct{ idle, expected int32 }{{1, initialCount}, {4, maxSlotFactor * initialCount}, {0, minCount}} {
 			idleCount.Store(step.idle)
 			time.Sleep(50 * adjustInterval)
 			synctest.Wait()
