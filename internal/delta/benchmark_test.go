@@ -134,7 +134,7 @@ func readCorpus(t testing.TB) (histories []editHistory) {
 }
 
 func benchmarkCatchUp(b *testing.B, c catchUp) {
-	options := Options{Base: catchUpBase, OmitsPaths: true, PeerDocumentCount: 3000}
+	options := Options{Base: catchUpBase, PeerDocumentCount: 3000}
 	var e Encoder
 	var blocks []Block
 	c.encode(&e, options, func(block Block) {
@@ -163,7 +163,7 @@ func benchmarkCatchUp(b *testing.B, c catchUp) {
 		b.ReportMetric(float64(structureBytes), "structure-B")
 		b.ReportMetric(float64(textBytes), "text-B")
 		b.ReportMetric(float64(verbatimBytes), "verbatim-B")
-		for name, variant := range map[string]Options{"total-B": options, "with-ids-B": {Base: catchUpBase, OmitsPaths: true}, "whole-B": {OmitsPaths: true}} {
+		for name, variant := range map[string]Options{"total-B": options, "with-ids-B": {Base: catchUpBase}, "whole-B": {}} {
 			structureBytes, textBytes, verbatimBytes := c.measure(b, variant)
 			b.ReportMetric(float64(structureBytes+textBytes+verbatimBytes), name)
 		}

@@ -22,7 +22,7 @@ import (
 //	leaf:    leaf flags, generation, then the id's fingerprint [v] for a leaf that the receiver holds, or else
 //	         hash [v], revtree flags, leaf dots, [fields], path, body, [check [v]]
 //	leaf dots: count; for each, 1 + its index in the entry's dots, or 0 and a dot
-//	path:    count, then the fingerprints [v], or a length and the encoded hashes [v]
+//	path:    count, then a length and the encoded hashes [v]
 //	body:    copy count; for each copy, the text before it [t], its length, [anchor [v]]; the last text [t]
 //
 // A text ends with a zero byte. Only an entry without a sent leaf has its own check.
@@ -45,7 +45,8 @@ const (
 	leafHasFields
 	// leafPathIsComplete marks a path that reaches the sender's oldest retained ancestor.
 	leafPathIsComplete
-	leafPathHasFingerprints
+	// leafReservedFlag is set only toward a tablet of 0.3.0, at its request.
+	leafReservedFlag
 	// leafHashIsOpaque marks a hash that is a length and its text.
 	leafHashIsOpaque
 	leafFlagLimit

@@ -35,11 +35,8 @@ type entryLeaf struct {
 	// encoded lacks the dots and the body.
 	encoded revtree.EncodedLeaf
 	dots    []abridgedDot
-	// pathLength counts the ancestors in encoded or in ancestorFingerprints.
-	pathLength           int
-	ancestorFingerprints []byte
-	patch                patch
-	check                uint64
+	patch   patch
+	check   uint64
 }
 
 type blockDecoder struct {
@@ -121,7 +118,7 @@ func (d *blockDecoder) readLeaf(e *Entry, l *entryLeaf) {
 	} else {
 		d.readSentLeaf(e, l)
 	}
-	if e.isStandalone() && (l.flags&leafIsSent == 0 || l.needsSource()) {
+	if l.flags&leafReservedFlag != 0 || e.isStandalone() && (l.flags&leafIsSent == 0 || l.needsSource()) {
 		d.structure.Fail()
 	}
 }
@@ -141,11 +138,8 @@ func (d *blockDecoder) readSentLeaf(e *Entry, l *entryLeaf) {
 	if l.flags&leafHasFields != 0 {
 		l.encoded.Fields = d.structure.ReadField()
 	}
-	l.pathLength = d.structure.ReadCount(revtree.MaxPathLength)
-	if l.flags&leafPathHasFingerprints != 0 {
-		l.ancestorFingerprints = d.verbatim.ReadBytes(uint64(l.pathLength * fingerprintBytes))
-	} else if l.pathLength > 0 {
-		l.encoded.AncestorCount, l.encoded.Ancestors = l.pathLength, d.verbatim.ReadBytes(d.structure.ReadUvarint())
+	if l.encoded.AncestorCount = d.structure.ReadCount(revtree.MaxPathLength); l.encoded.AncestorCount > 0 {
+		l.encoded.Ancestors = d.verbatim.ReadBytes(d.structure.ReadUvarint())
 	}
 	l.patch = d.readPatch()
 	if !e.isStandalone() {

@@ -39,7 +39,7 @@ func TestEditsCostTheirOwnBytes(t *testing.T) {
 			hub.write(bodies[0])
 			tablet, base := hub.clone(2), hub.document.Sequence
 			hub.write(bodies[1])
-			block := hub.encode(Options{Base: base, OmitsPaths: true})
+			block := hub.encode(Options{Base: base})
 			if isApplied, size := tablet.apply(block, hub), measureBlock(block); !isApplied || size > 120 {
 				t.Errorf("an entry of %d bytes applied: %t; expected it to apply with at most 120", size, isApplied)
 			}
@@ -98,7 +98,7 @@ func TestEntryAppliesToEveryStateFromItsBaseOn(t *testing.T) {
 		for range 10 {
 			baseIndex := random.IntN(len(history))
 			held := history[baseIndex+random.IntN(len(history)-baseIndex)*random.IntN(2)]
-			block := hub.encode(Options{Base: history[baseIndex].document.Sequence, OmitsPaths: random.IntN(2) == 0})
+			block := hub.encode(Options{Base: history[baseIndex].document.Sequence})
 			totalCount++
 			if !held.clone(2).apply(block, hub) {
 				failureCount++
@@ -144,7 +144,7 @@ func TestWrongStampsAndBasesOnlyFailEntries(t *testing.T) {
 			sender := hub.clone(1)
 			sender.document.Stamps = bytes.Clone(hub.document.Stamps)
 			sender.document.Stamps[random.IntN(len(sender.document.Stamps))] = byte(random.IntN(8))
-			options := Options{Base: random.Uint64N(hub.document.Sequence + 2000), OmitsPaths: random.IntN(2) == 0, OmitAfter: random.Uint64N(3 * hub.document.Sequence)}
+			options := Options{Base: random.Uint64N(hub.document.Sequence + 2000), OmitAfter: random.Uint64N(3 * hub.document.Sequence)}
 			if !history[random.IntN(len(history))].clone(2).apply(sender.encode(options), hub) {
 				failureCount++
 			}
@@ -172,7 +172,7 @@ func TestEntryWithoutBaseAppliesWhateverItsStamps(t *testing.T) {
 	}
 }
 
-func TestPathlessEntryAddsNoFalseConflict(t *testing.T) {
+func TestPartialPathAddsNoFalseConflict(t *testing.T) {
 	hub, tablet := newReplica(t, 1), newReplica(t, 2)
 	hub.write(`{"a":0}`)
 	tablet.merge(hub)
@@ -181,15 +181,16 @@ func TestPathlessEntryAddsNoFalseConflict(t *testing.T) {
 	concurrent.write(`{"a":-1}`)
 	hub.write(`{"a":1}`)
 	hub.write(`{"a":2}`)
+	laterBase := hub.document.Sequence
+	hub.write(`{"a":3}`)
 	for name, test := range map[string]struct {
 		receiver  *replica
 		options   Options
 		isApplied bool
 	}{
-		"no path":                       {tablet, Options{OmitsPaths: true}, false},
-		"fingerprints of an ancestor":   {tablet, Options{Base: base, OmitsPaths: true, IsConflict: true}, false},
-		"fingerprints of true conflict": {concurrent, Options{Base: base, OmitsPaths: true, IsConflict: true}, true},
+		"path that ends after the leaf": {tablet, Options{Base: laterBase}, false},
 		"path":                          {tablet, Options{Base: base}, true},
+		"path beside a true conflict":   {concurrent, Options{Base: base}, true},
 	} {
 		if isApplied := test.receiver.clone(4).apply(hub.encode(test.options), hub); isApplied != test.isApplied {
 			t.Errorf("%s: applied = %t, expected %t", name, isApplied, test.isApplied)
@@ -197,13 +198,14 @@ func TestPathlessEntryAddsNoFalseConflict(t *testing.T) {
 	}
 }
 
-func TestPathlessTransferIsStaleAfterLocalEdit(t *testing.T) {
+func TestPartialPathIsStaleAfterLocalEdit(t *testing.T) {
 	hub := newReplica(t, 1)
+	hub.write(`{"a":-1}`)
 	hub.write(`{"a":0}`)
 	tablet, base := hub.clone(2), hub.document.Sequence
 	hub.write(`{"a":1}`)
 	hub.write(`{"a":2}`)
-	transfer := tablet.expand(hub.encode(Options{Base: base, OmitsPaths: true}))
+	transfer := tablet.expand(hub.encode(Options{Base: base}))
 	tablet.write(`{"a":1}`)
 	_, err := tablet.state.MergeTransfer(transfer, tablet.getOptions())
 	require.ErrorIs(t, err, revtree.ErrStaleHaveSet)
@@ -287,7 +289,7 @@ func TestReverseDeltaRebuildsEarlierBytes(t *testing.T) {
 func FuzzBlock(f *testing.F) {
 	history := buildHistory(f, rand.New(rand.NewPCG(7, 7)), 30)
 	hub, held := history[len(history)-1], history[len(history)/2]
-	for _, options := range []Options{{}, {Base: held.document.Sequence}, {Base: held.document.Sequence, OmitsPaths: true, PeerDocumentCount: 9}, {Base: 1000, OmitsPaths: true, IsConflict: true}} {
+	for _, options := range []Options{{}, {Base: held.document.Sequence}, {Base: held.document.Sequence, PeerDocumentCount: 9}, {Base: 1000}} {
 		block := hub.encode(options)
 		f.Add(block.Structure, block.Text, block.Verbatim)
 	}

@@ -10,12 +10,8 @@ import (
 // Options describe the receiver of an entry. Wrong values cost bytes or make the entry fail.
 type Options struct {
 	// Base is a sequence of the sender, at which the receiver held what the sender held. 0 assumes nothing.
+	// A path reaches the revision that was held then.
 	Base uint64
-	// OmitsPaths sends no ancestors. Otherwise a path reaches the revision that was held at Base.
-	OmitsPaths bool
-	// IsConflict tells that the receiver has edited the document. With OmitsPaths, fingerprints of the
-	// ancestors prove that its edit is not one of them.
-	IsConflict bool
 	// OmitAfter, unless 0, tells that the leaves which arrived after this sequence came from the
 	// receiver. The other leaves are then compared with those.
 	OmitAfter uint64
@@ -198,13 +194,9 @@ func (e *Encoder) appendDot(id string, dot revtree.Dot) {
 }
 
 func (e *Encoder) appendLeaf(id string, leaf *revtree.EncodedLeaf, stamps *leafStamps, base uint64, options *Options) bool {
-	columns, ancestorCount := &e.columns, 0
-	if !options.OmitsPaths || options.IsConflict {
-		ancestorCount = stamps.countNewAncestors(leaf, options.Base)
-	}
-	hasFingerprints := options.OmitsPaths && ancestorCount > 0
+	columns, ancestorCount := &e.columns, stamps.countNewAncestors(leaf, options.Base)
 	flags := leafIsSent | selectFlag(leafHasFields, stamps.fields > base) | selectFlag(leafHashIsOpaque, leaf.ID.IsOpaque()) |
-		selectFlag(leafPathIsComplete, ancestorCount == leaf.AncestorCount) | selectFlag(leafPathHasFingerprints, hasFingerprints)
+		selectFlag(leafPathIsComplete, ancestorCount == leaf.AncestorCount)
 	columns.Structure = binary.AppendUvarint(appendCount(columns.Structure, flags), leaf.ID.Generation())
 	if leaf.ID.IsOpaque() {
 		columns.Verbatim = appendField(columns.Verbatim, []byte(leaf.ID.Hash()))
@@ -220,9 +212,7 @@ func (e *Encoder) appendLeaf(id string, leaf *revtree.EncodedLeaf, stamps *leafS
 		columns.Structure = appendField(columns.Structure, leaf.Fields)
 	}
 	columns.Structure = appendCount(columns.Structure, ancestorCount)
-	if hasFingerprints {
-		columns.Verbatim = leaf.AppendAncestorFingerprints(columns.Verbatim, ancestorCount)
-	} else if ancestors := leaf.GetNewestAncestors(ancestorCount); ancestorCount > 0 {
+	if ancestors := leaf.GetNewestAncestors(ancestorCount); ancestorCount > 0 {
 		columns.Structure, columns.Verbatim = appendCount(columns.Structure, len(ancestors)), append(columns.Verbatim, ancestors...)
 	}
 	e.patch.build(leaf.Body, stamps.runs, base)

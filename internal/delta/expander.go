@@ -1,7 +1,6 @@
 package delta
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/portmere/coppice/internal/revtree"
@@ -15,8 +14,6 @@ type Local struct {
 	State []byte
 	// Fork, if not nil, is the state that the receiver held before edits that the sender may lack.
 	Fork []byte
-	// NeedsPaths fails an entry that replaces a leaf without the path to it. A stock peer could not link the two.
-	NeedsPaths bool
 }
 
 // An Expander turns entries into transfers. It holds scratch space, and the zero value is ready.
@@ -29,7 +26,7 @@ type Expander struct {
 }
 
 // Expand returns a new transfer with the sender's exact state of the document id, or nil if local
-// lacks something that entry refers to, or if merging it without its paths could add a false conflict.
+// lacks something that entry refers to, or if its paths are too short to reach a local leaf.
 // The transfer is as untrusted as the entry.
 func (x *Expander) Expand(entry *Entry, id string, local Local) []byte {
 	if (local.Fork == nil || !x.buildResult(entry, id, local.Fork)) && !x.buildResult(entry, id, local.State) {
@@ -44,7 +41,7 @@ func (x *Expander) Expand(entry *Entry, id string, local Local) []byte {
 	if entry.hasAllPaths() {
 		return x.result.AppendTransfer(make([]byte, 0, size))
 	}
-	if !x.parseLocal(local.State) && local.Digest != 0 || x.mayOmitLocalAncestor(entry, id, local.NeedsPaths) {
+	if !x.parseLocal(local.State) && local.Digest != 0 || x.mayOmitLocalAncestor(entry) {
 		return nil
 	}
 	return x.result.AppendConditionalTransfer(make([]byte, 0, size), local.Digest)
@@ -55,7 +52,7 @@ func (e *Entry) NeedsLocal() bool { return !e.isStandalone() || !e.hasAllPaths()
 
 func (e *Entry) hasAllPaths() bool {
 	for index := range e.leaves {
-		if flags := e.leaves[index].flags; flags&leafIsSent != 0 && flags&(leafPathIsComplete|leafPathHasFingerprints) != leafPathIsComplete {
+		if flags := e.leaves[index].flags; flags&leafIsSent != 0 && flags&leafPathIsComplete == 0 {
 			return false
 		}
 	}
@@ -183,13 +180,10 @@ func (x *Expander) buildLeaf(entry *Entry, id string, index int) bool {
 }
 
 // mayOmitLocalAncestor reports whether a local leaf may be on an omitted part of the sender's paths.
-// Unless needsPaths, that matters only if it would survive the merge: one revision can have unrelated dots on two nodes.
-func (x *Expander) mayOmitLocalAncestor(entry *Entry, id string, needsPaths bool) bool {
+func (x *Expander) mayOmitLocalAncestor(entry *Entry) bool {
 	for index := range x.local.Leaves {
 		local := &x.local.Leaves[index]
-		var err error
-		x.dots, err = revtree.DecodeDots(x.dots, x.local.GetDots(local))
-		if findLeaf(x.result.Leaves, local.ID) >= 0 || !needsPaths && err == nil && x.versionVector.Proves(id, x.dots) || entry.listsAncestor(local.ID) {
+		if findLeaf(x.result.Leaves, local.ID) >= 0 || entry.listsAncestor(local.ID) {
 			continue
 		}
 		for leafIndex := range entry.leaves {
@@ -208,12 +202,5 @@ func (e *Entry) listsAncestor(id revtree.RevisionID) bool {
 
 // mayOmitAncestor reports whether id may be on the sender's path of l, but not on the received one.
 func (l *entryLeaf) mayOmitAncestor(id revtree.RevisionID) bool {
-	if id.Generation() >= l.generation {
-		return false
-	}
-	index := l.generation - id.Generation() - 1
-	if index >= uint64(l.pathLength) {
-		return l.flags&leafPathIsComplete == 0
-	}
-	return l.flags&leafPathHasFingerprints != 0 && binary.LittleEndian.Uint16(l.ancestorFingerprints[index*fingerprintBytes:]) == uint16(id.Fingerprint())
+	return l.flags&leafPathIsComplete == 0 && id.Generation()+uint64(l.encoded.AncestorCount) < l.generation
 }

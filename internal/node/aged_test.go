@@ -41,7 +41,8 @@ func (f *resumeFixture) resolveConflicts(count int) {
 
 func TestAgedDocumentsCostOnlyTheirNewTombstones(t *testing.T) {
 	runResumeTest(t, func(f *resumeFixture) {
-		const oldCount, newCount, maxTombstoneBytes, maxDocumentBytes = 300, 80, 32, 5500
+		// A tombstone has five ancestors on its branch, and the fork.
+		const oldCount, newCount, maxTombstoneBytes, maxDocumentBytes = 300, 80, 32 + 6*ancestorBytes, 5500
 		f.editHotDocuments(f.hub)
 		f.resolveConflicts(oldCount)
 		f.requireCatchUpCost(4, hotDocumentCount*(oldCount*maxTombstoneBytes+maxDocumentBytes))

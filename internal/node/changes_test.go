@@ -88,8 +88,9 @@ func TestReturningTabletPullsDeltasInOneRoundTrip(t *testing.T) {
 			}
 		})
 		require.NoError(f.t, err)
-		if byteCount := link.deliveredBytes.Load(); pullDuration > link.roundTrip*11/10 || byteCount > changedCount*maxDeltaBytes {
-			f.t.Errorf("the pull took %v and %d bytes, expected one round trip of %v and at most %d", pullDuration, byteCount, link.roundTrip, changedCount*maxDeltaBytes)
+		const maxByteCount = changedCount * (maxDeltaBytes + 3*ancestorBytes)
+		if byteCount := link.deliveredBytes.Load(); pullDuration > link.roundTrip*11/10 || byteCount > maxByteCount {
+			f.t.Errorf("the pull took %v and %d bytes, expected one round trip of %v and at most %d", pullDuration, byteCount, link.roundTrip, maxByteCount)
 		}
 		f.requireConverged()
 	})
@@ -152,7 +153,7 @@ func TestRoamingOnShortConnectionsKeepsItsHint(t *testing.T) {
 		f.tablet.sync()
 		f.requireConverged()
 		// Without the hint, the catch-up takes 13 connections and 400,000 bytes.
-		const maxConnectionCount, maxByteCount = 5, 135_000
+		const maxConnectionCount, maxByteCount = 6, 135_000 + orderCount*ancestorBytes
 		connectionCount, byteCount := link.connectionCount.Load(), link.deliveredBytes.Load()
 		f.t.Logf("%d bytes on %d connections", byteCount, connectionCount)
 		if connectionCount > maxConnectionCount || byteCount > maxByteCount {

@@ -24,7 +24,7 @@ func TestCatchUpWithAConflictWaitsForOneFsync(t *testing.T) {
 		hub.editMany("crew", documentCount)
 		time.Sleep(time.Minute)
 
-		f.readDelay.Store(int64(2 * time.Millisecond))
+		f.readDelay.Store(int64(1500 * time.Microsecond))
 		start := time.Now()
 		tablet.sync()
 		if duration := time.Since(start); duration >= 2*fsyncDuration {

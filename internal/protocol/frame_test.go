@@ -48,7 +48,7 @@ func buildSampleMessages() []Message {
 			EndsPage: true, Complete: true, Conflicts: []uint64{3, 1 << 31}, RemovalHashes: []uint64{2, 1 << 35}, SkippedSum: 7, Hints: []Source{{8, 9, 9}},
 		},
 		&Resend{EntryNumbers: []uint64{0, 70}},
-		&Subscribe{Push: &PushRequest{Base: 1, Hint: 2, Edits: []uint64{3, 4}, OmitsPaths: true}},
+		&Subscribe{Push: &PushRequest{Base: 1, Hint: 2, Edits: []uint64{3, 4}, AcceptsReferences: true}},
 		&Proposal{Request: PushRequest{AcceptsReferences: true}, Positions: []ProposedPosition{{Source{1, 2, 3}, 4, []Cursor{{"crew-1", 4}}}}},
 		&Attestations{Signed: [][]byte{body}},
 		&Heartbeat{IntervalSeconds: 20},

@@ -15,8 +15,8 @@ type PushRequest struct {
 	Hint uint64
 	// Edits holds the ascending 32-bit ID hashes of the documents with edits that no server has acknowledged.
 	Edits []uint64
-	// OmitsPaths tells that the receiver needs no ancestors, and AcceptsReferences that it can resolve abbreviated IDs.
-	OmitsPaths, AcceptsReferences bool
+	// AcceptsReferences tells that the receiver can resolve abbreviated IDs.
+	AcceptsReferences bool
 }
 
 // Proposal may precede a client's Hello, on a transport that hides it from servers without
@@ -39,7 +39,8 @@ type ProposedPosition struct {
 func (*Proposal) messageType() messageType { return typeProposal }
 
 func transcodePushRequest(c *codec, request *PushRequest) {
-	c.transcodeFlags(&request.OmitsPaths, &request.AcceptsReferences)
+	// The first flag is reserved: a tablet of 0.3.0 sets it to do without ancestors.
+	c.transcodeFlags(new(bool), &request.AcceptsReferences)
 	c.transcodeVarint(&request.Base)
 	c.transcodeVarint(&request.Hint)
 	c.transcodeAscending(&request.Edits, MaxEdits)

@@ -11,7 +11,6 @@ const (
 	EventRemovalHash   Event = "resolved removal hash"
 	EventResend        Event = "resend"
 	EventFailedDelta   Event = "failed delta"
-	EventOmittedPaths  Event = "omitted paths"
 	EventChannelDigest Event = "channel digest"
 	EventRecentPage    Event = "page from memory"
 	// EventConcurrentBatches is a pushed page of several batches.
@@ -19,7 +18,7 @@ const (
 )
 
 // AllEvents lists every Event.
-var AllEvents = []Event{EventConcurrentBatches, EventVerifiedHint, EventWrongHint, EventReference, EventRemovalHash, EventResend, EventFailedDelta, EventOmittedPaths, EventChannelDigest, EventRecentPage}
+var AllEvents = []Event{EventConcurrentBatches, EventVerifiedHint, EventWrongHint, EventReference, EventRemovalHash, EventResend, EventFailedDelta, EventChannelDigest, EventRecentPage}
 
 func (s *session) countEvent(event Event) {
 	if count := s.engine.tuning.CountEvent; count != nil {

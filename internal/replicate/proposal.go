@@ -66,9 +66,7 @@ func (s *session) prepareClient(ctx context.Context, serverName string) (err err
 	if s.options.Linked {
 		p.sources.key = checkpointPrefix + linkSources + "sources"
 	}
-	if p.message.Request, err = s.buildPushRequest(); err != nil {
-		return err
-	}
+	p.message.Request = s.buildPushRequest()
 	value, err := s.database.GetMetadata(p.sources.key)
 	if err != nil {
 		return err
@@ -88,17 +86,10 @@ func (s *session) prepareClient(ctx context.Context, serverName string) (err err
 	return nil
 }
 
-func (s *session) buildPushRequest() (protocol.PushRequest, error) {
-	request := protocol.PushRequest{Edits: s.edits.listHashes()}
-	if !s.options.Linked || s.local.Role != tabletRole {
-		return request, nil
-	}
+func (s *session) buildPushRequest() protocol.PushRequest {
 	// An entry that fails can be deferred only if it has its ID, which short connections need for progress.
-	request.AcceptsReferences = !s.isResumed && s.local.DocumentCount <= store.MaxReferencedDocuments/2
-	// A stock peer links revisions by their paths, and keeps its checkpoint in a local document.
-	hasStockPeer, err := s.database.HasLocalDocuments()
-	request.OmitsPaths = !hasStockPeer
-	return request, err
+	acceptsReferences := s.options.Linked && s.local.Role == tabletRole && !s.isResumed && s.local.DocumentCount <= store.MaxReferencedDocuments/2
+	return protocol.PushRequest{Edits: s.edits.listHashes(), AcceptsReferences: acceptsReferences}
 }
 
 // proposeSource adds the checkpoint of source to p, or its hint if that is further.

@@ -142,7 +142,7 @@ func (r *receiver) subscribe(ctx context.Context) error {
 // startFeed completes message, and sends it unless the server has accepted the Proposal.
 func (r *receiver) startFeed(ctx context.Context, message *protocol.Subscribe) (err error) {
 	if push := message.Push; push != nil {
-		r.pages.pushed.acceptsReferences, r.pages.pushed.omitsPaths = push.AcceptsReferences, push.OmitsPaths
+		r.pages.pushed.acceptsReferences = push.AcceptsReferences
 		if push.Hint > 0 {
 			r.hasHint = true
 		}

@@ -48,8 +48,8 @@ type incomingChanges struct {
 	entryCount               uint64
 	pageItemCount            int
 	isInPage, followsFeedEnd bool
-	// acceptsReferences and omitsPaths are as this node requested.
-	acceptsReferences, omitsPaths bool
+	// acceptsReferences is as this node requested.
+	acceptsReferences bool
 	// startTime, unless zero, is the arrival of the first segment since the last end of the feed.
 	startTime time.Time
 
@@ -162,7 +162,7 @@ func (r *pageReceiver) expandEntries(ctx context.Context, entries []delta.Entry,
 		minPartLength = len(entries)
 	}
 	expanded, err := scheduleParts(ctx, r.session, entries, minPartLength, func(entries []delta.Entry) ([]store.Incoming, error) {
-		return r.options.Handle.ExpandDeltas(entries, c.omitsPaths)
+		return r.options.Handle.ExpandDeltas(entries)
 	})
 	if err != nil {
 		return nil, err

@@ -51,7 +51,7 @@ func newSender(s *session) *sender {
 	return &sender{
 		session: s, writer: writer, pages: pages, feed: feed, encoder: encoder, retention: retention,
 		editPusher: &editPusher{session: s, pages: pages, feed: feed},
-		replies:    &replyQueue{session: s, pages: pages, feed: feed, encoder: encoder},
+		replies:    &replyQueue{session: s, pages: pages, encoder: encoder},
 		pusher:     &pagePusher{session: s, pages: pages, feed: feed, encoder: encoder},
 		fetches:    &fetchServer{session: s, writer: writer, pages: pages, feed: feed, encoder: encoder, retention: retention},
 	}
@@ -242,7 +242,7 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 		s.retention.releasePeerContent()
 	}
 	if m.Settled && s.feed.push != nil {
-		s.feed.push.OmitsPaths, s.feed.push.Edits = false, nil // The peer may get a stock peer of its own during a long session.
+		s.feed.push.Edits = nil
 	}
 	s.pages.acknowledgement = *m
 	s.pusher.releasePages(m.PageCount)

@@ -11,8 +11,8 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// defaultAbridgedEntries is the size of a scan from which the bytes of paths and IDs matter. A smaller one
-// keeps them, which spares the receiver a lookup of all its IDs, and a gap in its history.
+// defaultAbridgedEntries is the size of a scan from which the bytes of IDs matter. A smaller one
+// keeps them, which spares the receiver a lookup of all its IDs.
 const defaultAbridgedEntries = 32
 
 // Up to maxUnscheduledEntries from memory are encoded without a scheduler slot, which would cost more to hand over.
@@ -105,9 +105,6 @@ func (p *pagePusher) queueChanges(ctx context.Context, page *outgoingPage) error
 		page.conflicts = idHashes{}
 	}
 	p.sentDocumentCount.Add(int64(len(encoded)))
-	if options.OmitsPaths && len(encoded) > 0 {
-		p.countEvent(EventOmittedPaths)
-	}
 	if len(batches) > 1 {
 		p.countEvent(EventConcurrentBatches)
 	}
@@ -130,7 +127,7 @@ func (p *pagePusher) queueChanges(ctx context.Context, page *outgoingPage) error
 }
 
 func (p *pagePusher) buildDeltaOptions(page *outgoingPage) store.DeltaOptions {
-	options := store.DeltaOptions{Base: page.base, Scope: p.getScope(), OmitsPaths: p.feed.push.OmitsPaths && page.isAbridged, MaxEntryBytes: p.computeInlineBytes()}
+	options := store.DeltaOptions{Base: page.base, Scope: p.getScope(), MaxEntryBytes: p.computeInlineBytes()}
 	if p.pages.firstCompletePage > 0 && !page.isResent {
 		// A peer that is caught up must hear at once that it no longer is, so a large state is offered.
 		options.MaxEntryBytes = min(options.MaxEntryBytes, firstSegmentBytes)
@@ -214,7 +211,7 @@ func (p *pagePusher) readChanges(b *changesBuilder, options store.DeltaOptions) 
 	requests, indexes := make([]store.DeltaRequest, 0, b.end-b.start), make([]int, 0, b.end-b.start+1)
 	for index := b.start; index < b.end; index++ {
 		if entry := &entries[index]; entry.isPushed {
-			request := store.DeltaRequest{ID: entry.ID, LocalityKey: entry.LocalityKey, Sequence: entry.Sequence, IsConflict: entry.isConflict}
+			request := store.DeltaRequest{ID: entry.ID, LocalityKey: entry.LocalityKey, Sequence: entry.Sequence}
 			if p.isClient && p.pullStage.Load() >= conflictsMerged && p.conflicts.contains(entry.ID) {
 				request.OmitAfter = p.edits.highWatermark
 			}

@@ -307,5 +307,3 @@ func (f *feedScanner) requestScan() {
 }
 
 func (f *feedScanner) endScanDelay() { f.scanNeeded, f.scanTimer = true, nil }
-
-func (f *feedScanner) omitsPaths() bool { return f.push != nil && f.push.OmitsPaths }

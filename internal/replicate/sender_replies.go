@@ -13,7 +13,6 @@ import (
 type replyQueue struct {
 	*session
 	pages          *pageQueue
-	feed           *feedScanner
 	encoder        *documentEncoder
 	requests       [][]store.TransferRequest
 	requestedCount int
@@ -41,7 +40,7 @@ func (q *replyQueue) handleRequest(m *protocol.Request) error {
 		default:
 			return fmt.Errorf("%w: index %d in a page of %d offers", protocol.ErrMalformed, item.Index, len(entries))
 		}
-		requests[i].HaveSet, requests[i].OmitsPaths = item.HaveSet, q.feed.omitsPaths()
+		requests[i].HaveSet = item.HaveSet
 	}
 	q.requests = append(q.requests, requests)
 	q.requestedCount += len(requests)

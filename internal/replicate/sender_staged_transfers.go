@@ -115,7 +115,7 @@ func (s *fetchServer) assembleHaveSet(fetch *protocol.Fetch, chunk *protocol.Chu
 }
 
 func (s *fetchServer) buildStateStagedTransfer(f *outgoingFetch, haveSet []byte) (stagedItem, error) {
-	requests := []store.TransferRequest{{ID: f.ID, HaveSet: haveSet, MaxBodyBytes: maxStagedTransferBodyBytes, OmitsPaths: s.feed.omitsPaths()}}
+	requests := []store.TransferRequest{{ID: f.ID, HaveSet: haveSet, MaxBodyBytes: maxStagedTransferBodyBytes}}
 	batch := s.encoder.newDocumentBatch(maxTransferBytes)
 	defer batch.releaseBuffers(&s.engine.framer)
 	if err := s.encoder.readDocuments(batch, requests, 0); err != nil {

@@ -49,14 +49,6 @@ func (l *EncodedLeaf) ListsAncestor(id RevisionID) bool {
 	return bytes.HasPrefix(remaining, id.appendEncodedHash(buffer[:0]))
 }
 
-// AppendAncestorFingerprints appends the low 16 bits of RevisionID.Fingerprint for the first count ancestors.
-func (l *EncodedLeaf) AppendAncestorFingerprints(dst []byte, count int) []byte {
-	for generation, encodedHash := range (path{l.ID, l.getPath().ancestors.takeNewest(count)}).iterateAncestors() {
-		dst = binary.LittleEndian.AppendUint16(dst, uint16(computeFingerprint(generation, encodedHash)))
-	}
-	return dst
-}
-
 // FindForkGeneration returns the generation of the newest ancestor of l that the path of other includes, or 0.
 func (l *EncodedLeaf) FindForkGeneration(other *EncodedLeaf) uint64 {
 	return l.getPath().findForkGeneration(other.getPath())

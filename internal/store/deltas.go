@@ -12,9 +12,8 @@ type DeltaRequest struct {
 	ID string
 	// LocalityKey and Sequence are as in TransferRequest.
 	LocalityKey, Sequence uint64
-	// IsConflict and OmitAfter are as in delta.Options.
-	IsConflict bool
-	OmitAfter  uint64
+	// OmitAfter is as in delta.Options.
+	OmitAfter uint64
 }
 
 // DeltaOptions applies to all requests of one ReadDeltas.
@@ -22,7 +21,6 @@ type DeltaOptions struct {
 	// Scope is as in ReadTransfers. The other fields are as in delta.Options.
 	Scope                   []string
 	Base, PeerDocumentCount uint64
-	OmitsPaths              bool
 	MaxEntryBytes           int
 }
 
@@ -33,7 +31,7 @@ type DeltaOptions struct {
 // left to ReadTransfers. For any other, t is as in ReadTransfers, but has no Data.
 func (h *Handle) ReadDeltas(encoder *delta.Encoder, requests []DeltaRequest, options DeltaOptions, visit func(index int, t Transfer, isEncoded bool) (more bool)) error {
 	source := h.newTransferSource(options.Scope)
-	entryOptions := delta.Options{Base: options.Base, OmitsPaths: options.OmitsPaths, PeerDocumentCount: options.PeerDocumentCount, MaxEntryBytes: options.MaxEntryBytes}
+	entryOptions := delta.Options{Base: options.Base, PeerDocumentCount: options.PeerDocumentCount, MaxEntryBytes: options.MaxEntryBytes}
 	err := h.database.read(func(r *reader) error {
 		for index := range requests {
 			request := &requests[index]
@@ -43,7 +41,7 @@ func (h *Handle) ReadDeltas(encoder *delta.Encoder, requests []DeltaRequest, opt
 			}
 			var transfer Transfer
 			document := splitPayload(stored.Payload).getDocument(request.ID, sequence)
-			entryOptions.IsConflict, entryOptions.OmitAfter = request.IsConflict, request.OmitAfter
+			entryOptions.OmitAfter = request.OmitAfter
 			isEncoded := sequence != 0 && encoder.AppendEntry(&document, &entryOptions)
 			if isEncoded {
 				transfer = source.describeRecord(&stored, sequence)

@@ -18,7 +18,7 @@ func sendDeltas(t *testing.T, source, target *Handle, options DeltaOptions) (_ [
 	var requests []DeltaRequest
 	for _, entry := range scanAll(t, source, "") {
 		if entry.Sequence > options.Base {
-			requests = append(requests, DeltaRequest{ID: entry.ID, LocalityKey: entry.LocalityKey, Sequence: entry.Sequence, IsConflict: entry.ID == "conflict"})
+			requests = append(requests, DeltaRequest{ID: entry.ID, LocalityKey: entry.LocalityKey, Sequence: entry.Sequence})
 		}
 	}
 	var encoder delta.Encoder
@@ -26,7 +26,7 @@ func sendDeltas(t *testing.T, source, target *Handle, options DeltaOptions) (_ [
 	byteCount = encoder.Len()
 	entries, err := new(delta.Decoder).Decode(encoder.Finish())
 	require.NoError(t, err)
-	documents, err := target.ExpandDeltas(entries, options.OmitsPaths)
+	documents, err := target.ExpandDeltas(entries)
 	require.NoError(t, err)
 	return documents, byteCount
 }
@@ -48,7 +48,7 @@ func TestDeltasFollowWritesMergesAndRestarts(t *testing.T) {
 		hub.put(fmt.Sprint(index), "open"+text+"12:00", "crew")
 	}
 	mergeDeltas(t, hub, depot, DeltaOptions{})
-	mergeDeltas(t, depot, tablet, DeltaOptions{OmitsPaths: true})
+	mergeDeltas(t, depot, tablet, DeltaOptions{})
 	hubBase, depotBase := hub.db.DurableSequence(), depot.db.DurableSequence()
 	for index := range documentCount {
 		hub.put(fmt.Sprint(index), "started"+text+"12:30", "crew")
@@ -57,7 +57,7 @@ func TestDeltasFollowWritesMergesAndRestarts(t *testing.T) {
 	hub.crash(vfs.CrashCloneCfg{})
 	for _, byteCount := range []int{
 		mergeDeltas(t, hub, depot, DeltaOptions{Base: hubBase}),
-		mergeDeltas(t, depot, tablet, DeltaOptions{Base: depotBase, OmitsPaths: true, PeerDocumentCount: documentCount}),
+		mergeDeltas(t, depot, tablet, DeltaOptions{Base: depotBase, PeerDocumentCount: documentCount}),
 	} {
 		if byteCount/documentCount > 100 || byteCount == 0 {
 			t.Errorf("%d bytes for %d documents, expected at most 100 each", byteCount, documentCount)
@@ -140,15 +140,16 @@ func TestDeltaAppliesToTheStateBeforeUnacknowledgedEdits(t *testing.T) {
 	require.NoError(t, copyDocument(t, tablet.Handle, hub.Handle, "conflict", false).Err)
 	require.NoError(t, hub.db.WaitUntilDurable())
 	tablet.db.SetUploadedSequence(tablet.db.DurableSequence())
-	options := DeltaOptions{Base: hub.db.DurableSequence(), OmitsPaths: true}
+	options := DeltaOptions{Base: hub.db.DurableSequence()}
 
 	tablet.put("conflict", "offline"+text+"a", "crew")
 	tablet.put("conflict", "again"+text+"a", "crew")
+	const ancestorBytes = 17
 	// The later deltas follow a pull that was interrupted before the push.
-	for _, ending := range []string{"b", "c", "d", "e"} {
+	for index, ending := range []string{"b", "c", "d", "e"} {
 		hub.put("conflict", "acknowledged"+text+ending, "crew")
 		documents, byteCount := sendDeltas(t, hub.Handle, tablet.Handle, options)
-		requireEqual(t, "the entry is a small delta", byteCount < 100, true)
+		requireEqual(t, "the entry is a small delta", byteCount < 100+ancestorBytes*(index+1), true)
 		require.NoError(t, mergeIncoming(t, tablet.Handle, documents[0], true).Err)
 		requireEqual(t, "bodies", slices.Sorted(slices.Values(tablet.listLiveTexts("conflict"))), []string{"acknowledged" + text + ending, "again" + text + "a"})
 	}

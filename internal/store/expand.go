@@ -14,18 +14,10 @@ import (
 //
 // An entry refers only to a state that the Access of h may read, so its success reveals nothing.
 // A transfer that is safe only for the current state fails a later Merge with revtree.ErrStaleHaveSet.
-//
-// An entry may leave a gap in a path only if acceptsGaps, and while the database has no stock peer.
-func (h *Handle) ExpandDeltas(entries []delta.Entry, acceptsGaps bool) ([]Incoming, error) {
+func (h *Handle) ExpandDeltas(entries []delta.Entry) ([]Incoming, error) {
 	documents := make([]Incoming, len(entries))
 	var expander delta.Expander
 	err := h.database.read(func(r *reader) (err error) {
-		needsPaths := true
-		if acceptsGaps {
-			if needsPaths, err = r.hasLocalDocuments(); err != nil {
-				return err
-			}
-		}
 		// The Merge that follows needs the same records.
 		r.fillsCache = true
 		references := referenceResolver{handle: h, reader: r}
@@ -33,7 +25,7 @@ func (h *Handle) ExpandDeltas(entries []delta.Entry, acceptsGaps bool) ([]Incomi
 			entry, incoming := &entries[index], &documents[index]
 			expand := func(id string) (isExpanded bool, err error) {
 				if r.loadedBytes < delta.MaxExpandedBytes {
-					err = h.expandDelta(r, &expander, entry, id, needsPaths, incoming)
+					err = h.expandDelta(r, &expander, entry, id, incoming)
 				}
 				return incoming.Transfer != nil, err
 			}
@@ -56,7 +48,7 @@ func (h *Handle) ExpandDeltas(entries []delta.Entry, acceptsGaps bool) ([]Incomi
 }
 
 // expandDelta sets incoming if entry applies to the document id.
-func (h *Handle) expandDelta(r *reader, expander *delta.Expander, entry *delta.Entry, id string, needsPaths bool, incoming *Incoming) error {
+func (h *Handle) expandDelta(r *reader, expander *delta.Expander, entry *delta.Entry, id string, incoming *Incoming) error {
 	var stored layout.Record
 	var pointer layout.Header
 	var err error
@@ -72,7 +64,7 @@ func (h *Handle) expandDelta(r *reader, expander *delta.Expander, entry *delta.E
 		return err
 	}
 	payload := splitPayload(stored.Payload)
-	local := delta.Local{Digest: pointer.Digest, State: payload.state, NeedsPaths: needsPaths}
+	local := delta.Local{Digest: pointer.Digest, State: payload.state}
 	if h.isTrusted() { // Others may not have been able to read the fork.
 		local.Fork, _ = payload.decodeFork(pointer.Sequence)
 	}

@@ -48,20 +48,3 @@ func (h *Handle) DeleteLocal(id string) error {
 	}
 	return h.database.commitDurably(func(batch kv.Batch) { batch.Delete(h.buildLocalKey(id)) })
 }
-
-// HasLocalDocuments tells whether any namespace has a local document.
-func (d *Database) HasLocalDocuments() (isFound bool, err error) {
-	err = d.read(func(r *reader) (err error) {
-		isFound, err = r.hasLocalDocuments()
-		return err
-	})
-	return isFound, err
-}
-
-func (r *reader) hasLocalDocuments() (isFound bool, err error) {
-	err = r.scan(kv.NewPrefixRange(r.database.space.AppendPrefix(nil, layout.KindLocal)), func(_, _ []byte) error {
-		isFound = true
-		return kv.ErrStopIteration
-	})
-	return isFound, err
-}

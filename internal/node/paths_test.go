@@ -1,0 +1,68 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
+)
+
+// ancestorBytes is what one id of a path costs on the wire.
+const ancestorBytes = 17
+
+// Two separated hubs make the same edit, so generation 2 has unrelated dots. One extends it, and a tablet
+// that has caught up there roams to the other.
+func TestRevisionWithUnrelatedDotsIsLinkedByTablet(t *testing.T) {
+	const documentCount = 100
+	for name, heldGeneration := range map[string]int{"held": 2, "skipped": 1, "first sync": 0} {
+		for _, tombstoneCount := range []int{0, 17} {
+			t.Run(fmt.Sprint(name, "-", tombstoneCount), func(t *testing.T) {
+				runResumeTest(t, func(f *resumeFixture) {
+					second := f.add("second", node.RoleHub, node.Link{})
+					editAll := func(m *member, generation int) {
+						for index := range documentCount {
+							f.writeEdits(m, store.Edit{ID: formatOrderID(index), Body: fmt.Appendf(nil, `{"channels":["crew"],"n":%d}`, generation)})
+						}
+					}
+					for generation := 1; generation <= 2; generation++ {
+						editAll(f.hub, generation)
+						editAll(second, generation)
+						if generation == 1 {
+							f.hub.addTombstones(formatOrderID(0), tombstoneCount)
+						}
+						if generation <= heldGeneration {
+							f.tablet.sync()
+						}
+					}
+					editAll(f.hub, 3)
+					editAll(f.hub, 4)
+					f.tablet.sync()
+
+					f.unreachable = "hub"
+					f.tablet.sync()
+					for _, m := range []*member{f.tablet, second} {
+						if leaves := m.listLeaves(formatOrderID(0)); len(leaves) != 1+tombstoneCount || leaves[0].Generation() != 4 {
+							f.t.Errorf("%s holds %v, expected generation 4 and %d tombstones", m.name, leaves, tombstoneCount)
+						}
+						for index := 1; index < documentCount; index++ {
+							m.requireGenerations(formatOrderID(index), 4)
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+// addTombstones gives the document id count deleted roots.
+func (m *member) addTombstones(id string, count int) {
+	for index := range count {
+		root := revtree.NewHashedRevisionID(1, [16]byte{byte(index)})
+		results, err := m.getHandle().Write([]store.Edit{{ID: id, Path: []revtree.RevisionID{root}, Deleted: true, Body: []byte("{}")}})
+		require.NoError(m.fleet.t, err)
+		require.NoError(m.fleet.t, results[0].Err)
+	}
+}
