@@ -23,7 +23,6 @@ type changesFeed struct {
 	suffix        string // of the tokens for high watermark
 	complete      bool   // position was the end of the feed
 	rowCount      int
-	scratch       []byte // the document that a selector is evaluated on
 }
 
 func (h *changesHandler) getChanges() error {
@@ -102,7 +101,6 @@ func (f *changesFeed) waitForChange(ctx context.Context, watcher *store.Watcher,
 			return false, err
 		}
 		f.releaseBuffer()
-		f.scratch = nil
 		select {
 		case <-watcher.C:
 			return ctx.Err() == nil, nil

@@ -173,8 +173,10 @@ func (f *changesFeed) appendDocumentRow(sequence uint64, d *store.Document) erro
 	if f.options.allLeaves {
 		leaves = d.State.Leaves()
 	}
-	if matches, err := f.matchesSelector(d, leaves); !matches {
-		return err
+	if filter := f.options.selector; filter != nil {
+		if isMatch, err := d.MatchSelector(f.request.Context(), filter, leaves); !isMatch {
+			return err
+		}
 	}
 	f.beginRow(sequence)
 	f.buffer = document.AppendString(f.buffer, d.ID)
@@ -187,23 +189,4 @@ func (f *changesFeed) appendDocumentRow(sequence uint64, d *store.Document) erro
 	}
 	f.endRow(sequence)
 	return nil
-}
-
-// matchesSelector reports whether any of leaves matches. A filter selects whole documents, so that
-// the target sees the same winner and conflicts as the source.
-func (f *changesFeed) matchesSelector(d *store.Document, leaves []*revtree.Leaf) (bool, error) {
-	if f.options.selector == nil {
-		return true, nil
-	}
-	for _, leaf := range leaves {
-		leaf, err := d.LoadLeaf(leaf)
-		if err != nil {
-			return false, err
-		}
-		f.scratch = document.AppendJSON(f.scratch[:0], d.ID, leaf, document.RenderOptions{})
-		if isMatch, err := f.options.selector.MatchesContext(f.request.Context(), f.scratch); isMatch || err != nil {
-			return isMatch, err
-		}
-	}
-	return false, nil
 }

@@ -30,6 +30,7 @@ const (
 type testServer struct {
 	t             *testing.T
 	url           string
+	directory     string
 	server        *server
 	node          *node.Node
 	authenticator *auth.Authenticator
@@ -57,7 +58,7 @@ func openTestServer(t *testing.T, directory string, options Options) *testServer
 	options.Node, options.Authenticator = n, authenticator
 	handler := newServer(options)
 	listener := httptest.NewServer(wrapCORS(handler, options.CORSOrigins))
-	s := &testServer{t: t, url: listener.URL, server: handler, node: n, authenticator: authenticator, stop: sync.OnceFunc(func() {
+	s := &testServer{t: t, url: listener.URL, directory: directory, server: handler, node: n, authenticator: authenticator, stop: sync.OnceFunc(func() {
 		listener.CloseClientConnections()
 		listener.Close()
 		authenticator.Close()

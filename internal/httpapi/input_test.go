@@ -307,9 +307,8 @@ func TestReplicatedValidationFunctionIsReported(t *testing.T) {
 	s.get("/_status").check("warnings.*", "database db: "+warning)
 	s.get("/db").check("warnings.*", "database db: "+warning)
 	s.withChannels("crew", "x").get("/db").check("warnings", "[]")
-	// doc_ids selects CouchDB's protocol.
-	for index, filter := range []string{"", `"doc_ids":["_design/rules"],`} {
-		request := fmt.Sprintf(`{%s"source":"%s/db","target":"copy%d","create_target":true}`, filter, s.getAdminURL(), index)
+	for index, serverURL := range []string{s.getAdminURL(), s.startCouchDBProxy()} {
+		request := fmt.Sprintf(`{"source":"%s/db","target":"copy%d","create_target":true}`, serverURL, index)
 		other.expect(200, "POST", "/_replicate", request).check("warnings.*", warning)
 	}
 	s.expect(200, "POST", "/_replicate", `{"source":"db","target":"`+other.getAdminURL()+`/db"}`).check("warnings.*", warning)

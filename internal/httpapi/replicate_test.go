@@ -1,14 +1,7 @@
 package httpapi
 
 import (
-	"bytes"
 	"fmt"
-	"io"
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
-	"strings"
 	"testing"
 
 	"github.com/portmere/coppice/test/require"
@@ -66,21 +59,8 @@ func TestRelayReportsDocumentsThatItCouldNotPull(t *testing.T) {
 	source, relay, target := startTestServer(t), startTestServer(t), startTestServer(t)
 	source.put("/db/valid", `{}`)
 	source.put("/db/invalid", `{"CHANNELS":7}`)
-	sourceURL, err := url.Parse(source.url)
-	require.NoError(t, err)
-	// The proxy stands for a CouchDB server, which may hold a `channels` member of any type.
-	proxy := httputil.NewSingleHostReverseProxy(sourceURL)
-	proxy.ModifyResponse = func(response *http.Response) error {
-		defer response.Body.Close()
-		body, err := io.ReadAll(response.Body)
-		response.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte("CHANNELS"), []byte("channels"))))
-		return err
-	}
-	proxyServer := httptest.NewServer(proxy)
-	defer proxyServer.Close()
-
-	request := fmt.Sprintf(`{"source":"%s/db","target":"%s/db","doc_ids":["valid","invalid"]}`,
-		strings.Replace(source.getAdminURL(), sourceURL.Host, proxyServer.Listener.Addr().String(), 1), target.getAdminURL())
+	// A CouchDB server may hold a `channels` member of any type.
+	request := fmt.Sprintf(`{"source":"%s/db","target":"%s/db"}`, source.startCouchDBProxy("CHANNELS", "channels"), target.getAdminURL())
 	relay.expect(200, "POST", "/_replicate", request).check("docs_written", "1").check("doc_write_failures", "1").check("set_aside.*.id", "invalid")
 	target.get("/db/_all_docs").check("rows.*.id", "valid")
 }

@@ -31,6 +31,8 @@ const (
 	CapabilityRemovalOffers
 	// CapabilityOnDemand adds Hello.HasOnDemandNodes, and tells that a server answers GET /{db}/_attachment.
 	CapabilityOnDemand
+	// CapabilityFilter adds Filter.
+	CapabilityFilter
 	capabilityLimit
 )
 

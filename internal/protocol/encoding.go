@@ -45,6 +45,7 @@ const (
 	typeResend
 	typeDenseSegment
 	typeLastDenseSegment
+	typeFilter
 )
 
 func newMessage(t messageType) (Message, error) {
@@ -83,6 +84,8 @@ func newMessage(t messageType) (Message, error) {
 		return &Subscribe{Push: new(PushRequest)}, nil
 	case typeChanges:
 		return new(Changes), nil
+	case typeFilter:
+		return new(Filter), nil
 	case typeResend:
 		return new(Resend), nil
 	case typeNotice:

@@ -89,6 +89,8 @@ func (s *session) newCheckpoint() *checkpoint {
 	c.prefix = checkpointPrefix + getNamespace(s.options.Handle.Access())
 	if s.local.Subscribed {
 		c.prefix = checkpointPrefix + subscribedNamespace
+	} else if s.filterKey != 0 {
+		c.prefix = formatKey(c.prefix, s.filterKey) + "/"
 	}
 	return c
 }

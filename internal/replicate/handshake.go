@@ -39,6 +39,7 @@ func (e *Engine) newClientSession(options ClientOptions) *session {
 	s.local.Subscribed = options.Linked && options.PullChannels != nil
 	s.local.RequestedChannels = normalizeChannels(options.PullChannels)
 	s.local.SentChannels = restrictChannels(normalizeChannels(options.PushChannels), options.Handle.Access())
+	s.applyFilterKey()
 	return s
 }
 
@@ -90,7 +91,7 @@ func (s *session) acceptHello(ctx context.Context, message protocol.Message, pro
 	if err := peer.Capabilities.Require(s.engine.tuning.RequiredCapabilities); err != nil {
 		return err
 	}
-	if peer.GetCurrentEpochID() == s.local.GetCurrentEpochID() {
+	if peer.GetCurrentEpochID() == s.local.GetCurrentEpochID()^s.filterKey {
 		return fmt.Errorf("database %q cannot sync with itself", s.database.Name())
 	}
 	if err := s.expandHello(ctx, peer); err != nil {
@@ -106,6 +107,11 @@ func (s *session) acceptHello(ctx context.Context, message protocol.Message, pro
 	peer.Peer = peer.Peer && s.options.Handle.Access().IsFull()
 	if s.options.OnHello != nil {
 		if err := s.options.OnHello(peer); err != nil {
+			return err
+		}
+	}
+	if s.pullsWithFilter() {
+		if err := errors.Join(peer.Capabilities.Require(protocol.CapabilityFilter), tryEnqueue(s.outbox, &s.documentFilter.message)); err != nil {
 			return err
 		}
 	}

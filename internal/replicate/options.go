@@ -43,6 +43,8 @@ type ClientOptions struct {
 	Push, Pull, Continuous bool
 	// PushChannels and PullChannels filter a direction; nil selects everything.
 	PushChannels, PullChannels []string
+	// Filter, if not nil, restricts the one direction of an ad hoc session. A pull then needs protocol.CapabilityFilter.
+	Filter *DocumentFilter
 	// Linked tells that the server is a configured upstream or peer of the database, whose
 	// subscription must equal PullChannels. Only such a server can make this node drop documents.
 	Linked bool

@@ -59,10 +59,10 @@ func (s *session) prepareClient(ctx context.Context, serverName string) (err err
 			return err
 		}
 	}
-	if !s.options.Pull || s.options.Peer || !s.local.Capabilities.Has(protocol.CapabilityChanges) {
+	if !s.options.Pull || s.options.Peer || s.pullsWithFilter() || !s.local.Capabilities.Has(protocol.CapabilityChanges) {
 		return nil
 	}
-	p := &proposal{sources: sourceList{key: formatKey(sourcesPrefix+getNamespace(s.options.Handle.Access()), xxh3.HashString(serverName))}}
+	p := &proposal{sources: sourceList{key: formatKey(sourcesPrefix+getNamespace(s.options.Handle.Access()), xxh3.HashString(serverName)^s.filterKey)}}
 	if s.options.Linked {
 		p.sources.key = checkpointPrefix + linkSources + "sources"
 	}

@@ -203,6 +203,8 @@ func (s *session) passToSender(ctx context.Context, message protocol.Message) er
 			}
 		}
 		return s.queueSubscribe(m)
+	case *protocol.Filter:
+		return s.acceptFilter(m)
 	case *protocol.Resend:
 	case *protocol.Request:
 		for _, item := range m.Items {

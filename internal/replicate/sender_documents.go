@@ -36,9 +36,9 @@ type queuedFrame struct {
 	sent  []SentDocument
 }
 
-// getScope returns nil except for a subscriber, which gets removals in place of documents that it may read.
+// getScope returns nil unless the peer has named channels. It then gets no state outside them, even one that it may read.
 func (s *session) getScope() []string {
-	if s.servesSubscriber() {
+	if s.servesSubscriber() || s.hasChannelFilter() {
 		return s.local.SentChannels
 	}
 	return nil
@@ -137,7 +137,7 @@ func (e *documentEncoder) convertTransfer(request *store.TransferRequest, transf
 		return protocol.Document{}, fmt.Errorf("state of %d bytes exceeds the limit of %d", len(transfer.Data), maxTransferBytes)
 	case transfer.Discarded != nil && e.canReportDiscard():
 		return protocol.Document{Kind: protocol.KindRemoval, VersionVector: transfer.Discarded, Discarded: true}, nil
-	case transfer.Removal != nil:
+	case transfer.Removal != nil && !e.hasChannelFilter():
 		return e.encodeRemoval(request.ID, transfer), nil
 	// A client without a checkpoint offers many states that are merely old.
 	case transfer.Data == nil, e.isClient && !e.local.Peer && revtree.IsSuperseded(request.ID, transfer.Data, request.HaveSet):

@@ -115,6 +115,9 @@ func (f *feedScanner) scanFeed(ctx context.Context) error {
 // extendPage adds the result of one scan to page.
 func (f *feedScanner) extendPage(ctx context.Context, page *outgoingPage) error {
 	scanned, isRecent, err := f.readNextPage(ctx)
+	if err == nil {
+		scanned.Entries, err = f.filterEntries(ctx, scanned.Entries)
+	}
 	if err != nil {
 		return err
 	}
@@ -234,7 +237,7 @@ func (f *feedScanner) addKnownDigests(digests map[string]uint64) {
 
 // countUnscannedOffers gives the peer's progress a total. A short session is spared the second scan.
 func (f *feedScanner) countUnscannedOffers(ctx context.Context) error {
-	if f.pages.unscannedCount > 0 || !f.scanNeeded || !f.isResumed && time.Since(f.startTime) < countDelay || f.local.Peer {
+	if f.pages.unscannedCount > 0 || !f.scanNeeded || !f.isResumed && time.Since(f.startTime) < countDelay || f.local.Peer || f.documentFilter != nil {
 		return nil
 	}
 	cursors := slices.Clone(f.cursors)

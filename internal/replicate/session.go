@@ -57,6 +57,9 @@ type session struct {
 	// A client sets edits and proposal before it dials. proposal may be nil.
 	edits    offlineEdits
 	proposal *proposal
+	// filterKey is that of computeFilterKey on a client. documentFilter is nil, or restricts the feed of an ad hoc session.
+	filterKey      uint64
+	documentFilter *DocumentFilter
 	// hasHint tells that the client's pull starts from a hint. It is set before senderStart is closed.
 	hasHint bool
 	// clientHello is local as a client sends it. channelLists is what the Hello of this node replaced with a digest, or nil.

@@ -52,8 +52,13 @@ func (m *Manager) runRelay(ctx context.Context, source, target resolvedEndpoint,
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	pulled := make(chan struct{})
+	// incompleteError reports deferred documents, which must not keep the others from the target.
+	var incompleteError error
 	group.Go(func() error {
 		err := m.transfer(ctx, source, relay, r.request, newUpdate(&pull))
+		if errors.Is(err, replicate.ErrIncomplete) {
+			incompleteError, err = err, nil
+		}
 		if err == nil {
 			close(pulled)
 		}
@@ -77,6 +82,7 @@ func (m *Manager) runRelay(ctx context.Context, source, target resolvedEndpoint,
 		}
 	})
 	err = group.Wait()
+	err = errors.Join(err, incompleteError)
 	if isResumable && err != nil && !isPermanent(err) && !errors.Is(err, errCancelled) && !errors.Is(err, replicate.ErrIncomplete) {
 		return errors.Join(err, markRelayUse(relay.local))
 	}

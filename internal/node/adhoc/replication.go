@@ -49,11 +49,6 @@ type Request struct {
 	Selector    []byte   `json:"selector"`
 }
 
-// needsDocumentFilter rules out the native protocol, which filters by channel only.
-func (r Request) needsDocumentFilter() bool {
-	return r.DocumentIDs != nil || r.Selector != nil
-}
-
 // ID identifies the replication by its endpoints and filters. Credentials do not affect it.
 func (r Request) ID() string {
 	channels, err := auth.NormalizeChannels(r.Channels)

@@ -24,10 +24,13 @@ import (
 // errProbeNeeded tells that transferWithoutProbe started no session.
 var errProbeNeeded = errors.New("the endpoints must be probed")
 
+// errFilterUnsupported tells that the source runs a release that applies doc_ids and selector only in CouchDB's protocol.
+var errFilterUnsupported = errors.New("the source runs Coppice 0.3.0 or earlier, so doc_ids and selector use CouchDB's protocol, with its false conflicts")
+
 // transferWithoutProbe saves the two round trips of probeServer when the remote database exists
 // on a Coppice server. If it does not, probeServer finds the cause.
 func (m *Manager) transferWithoutProbe(ctx context.Context, r *replication) error {
-	if r.request.Source.isRemote() == r.request.Target.isRemote() || r.request.needsDocumentFilter() {
+	if r.request.Source.isRemote() == r.request.Target.isRemote() {
 		return errProbeNeeded
 	}
 	source, sourceErr := m.assumeEndpoint(ctx, r.request.Source)
@@ -55,7 +58,6 @@ func (m *Manager) runReplication(ctx context.Context, r *replication) error {
 
 // transfer moves documents between a local database and any other, with the filters of request.
 func (m *Manager) transfer(ctx context.Context, source, target resolvedEndpoint, request Request, update func(func(*tasks.Task))) error {
-	needsFilter := request.needsDocumentFilter()
 	local, other, push := target, source, false
 	if target.local == nil || !source.isRemote() {
 		local, other, push = source, target, true
@@ -66,11 +68,13 @@ func (m *Manager) transfer(ctx context.Context, source, target resolvedEndpoint,
 		update(func(task *tasks.Task) { task.Warnings = nil }) // an attempt that assumed Coppice may have set them
 	}
 	handle := local.local.WithAccess(store.FullAccess)
-	if !needsFilter && (other.local != nil || other.isCoppice) {
-		return m.transferNatively(ctx, handle, other, push, request, update)
-	}
-	if !other.isRemote() {
-		return fmt.Errorf("%w: doc_ids and selector need the source or the target to be given as a URL", ErrInvalidRequest)
+	if other.local != nil || other.isCoppice {
+		err := m.transferNatively(ctx, handle, other, push, request, update)
+		if !errors.Is(err, errFilterUnsupported) {
+			return err
+		}
+		defer update(func(task *tasks.Task) { task.Warnings = append(task.Warnings, err.Error()) })
+		m.options.Logger.Warn(err.Error(), "source", other.redact())
 	}
 	record := func(statistics couchclient.Statistics) {
 		update(func(task *tasks.Task) {
@@ -115,8 +119,19 @@ func (m *Manager) transferNatively(ctx context.Context, handle *store.Handle, ot
 	options.PushChannels, options.PullChannels = request.Channels, request.Channels
 	options.OnProgress, options.Uncompressed = record, other.local != nil
 	options.Attestor = m.options.NewAttestor(handle.Database())
+	if request.DocumentIDs != nil || request.Selector != nil {
+		var err error
+		if options.Filter, err = replicate.NewDocumentFilter(request.DocumentIDs, request.Selector); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+		}
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	var targetEpoch uint64
 	options.OnHello = func(peer *protocol.Hello) error {
+		if options.Filter != nil && !push && !peer.Capabilities.Has(protocol.CapabilityFilter) {
+			cancel(errFilterUnsupported)
+		}
 		targetEpoch = peer.GetCurrentEpochID()
 		return nil
 	}
@@ -138,8 +153,6 @@ func (m *Manager) transferNatively(ctx context.Context, handle *store.Handle, ot
 		}
 		return options, nil
 	})
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
 	client.OnFailure = func(err error) {
 		lastFailure = err
 		if other.isAssumed {

@@ -1,0 +1,130 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/selector"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// A DocumentFilter restricts an ad hoc session to some documents. The sender applies it to its feed.
+type DocumentFilter struct {
+	message protocol.Filter
+	// selector is nil if the filter has none.
+	selector *selector.Selector
+}
+
+// NewDocumentFilter selects the documents of ids that match selectorText. Either may be nil for no restriction.
+func NewDocumentFilter(ids []string, selectorText []byte) (*DocumentFilter, error) {
+	if len(ids) > protocol.MaxFilterIDs {
+		return nil, fmt.Errorf("doc_ids has %d elements, the limit is %d", len(ids), protocol.MaxFilterIDs)
+	}
+	message := protocol.Filter{HasIDs: ids != nil, Selector: selectorText}
+	for _, id := range ids {
+		message.IDHashes = append(message.IDHashes, xxh3.HashString(id))
+	}
+	return compileFilter(message)
+}
+
+// compileFilter sorts message.IDHashes in place.
+func compileFilter(message protocol.Filter) (f *DocumentFilter, err error) {
+	slices.Sort(message.IDHashes)
+	f = &DocumentFilter{message: message}
+	if len(message.Selector) > 0 {
+		if f.selector, err = selector.Parse(message.Selector); err != nil {
+			return nil, err
+		}
+		f.message.Selector = f.selector.Text()
+	}
+	return f, nil
+}
+
+// computeFilterKey identifies the filters of an ad hoc session. It is 0 without any, and for a link.
+func (o *ClientOptions) computeFilterKey() uint64 {
+	if o.Linked || o.PushChannels == nil && o.PullChannels == nil && o.Filter == nil {
+		return 0
+	}
+	identity := fmt.Appendf(nil, "%#v %#v", normalizeChannels(o.PushChannels), normalizeChannels(o.PullChannels))
+	if o.Filter != nil {
+		identity = fmt.Append(identity, o.Filter.message)
+	}
+	return xxh3.Hash(identity) | 1
+}
+
+// applyFilterKey keeps the checkpoints of a filtered session apart from those of any other filter, whose
+// positions and deferred documents do not hold for it. The server keys its own by the client's epochs.
+func (s *session) applyFilterKey() {
+	s.filterKey, s.documentFilter = s.options.computeFilterKey(), s.options.Filter
+	for index := range s.local.Epochs {
+		s.local.Epochs[index].ID ^= s.filterKey
+	}
+}
+
+// pullsWithFilter tells that the server must apply the client's DocumentFilter.
+func (s *session) pullsWithFilter() bool { return s.options.Filter != nil && s.options.Pull }
+
+// acceptFilter runs on the reader, before the Subscribe that publishes the filter to the sender.
+func (s *session) acceptFilter(m *protocol.Filter) (err error) {
+	if s.isClient || s.peer.Subscribed || s.local.Peer || s.subscribed.Load() || s.documentFilter != nil {
+		return newUnexpectedError(m)
+	}
+	if s.documentFilter, err = compileFilter(*m); err != nil {
+		return fmt.Errorf("%w: %w", protocol.ErrMalformed, err)
+	}
+	return nil
+}
+
+// hasChannelFilter tells that the request of an ad hoc session has named the channels that this node sends.
+func (s *session) hasChannelFilter() bool {
+	if s.isClient {
+		return s.options.PushChannels != nil
+	}
+	return s.peer.RequestedChannels != nil && !s.peer.Subscribed
+}
+
+// filterEntries removes the entries that the filters of an ad hoc session exclude.
+func (f *feedScanner) filterEntries(ctx context.Context, entries []store.Entry) ([]store.Entry, error) {
+	filter := f.documentFilter
+	if filter == nil && !f.hasChannelFilter() {
+		return entries, nil
+	}
+	var selected []store.Entry
+	err := f.schedule(ctx, func() error {
+		for index := range entries {
+			if isSelected, err := filter.selectsEntry(ctx, f.handle, &entries[index]); err != nil {
+				return err
+			} else if isSelected {
+				selected = append(selected, entries[index])
+			}
+		}
+		return nil
+	})
+	return selected, err
+}
+
+// selectsEntry accepts a nil f. A corrupt document is selected, so that the receiver defers it instead of passing it.
+func (f *DocumentFilter) selectsEntry(ctx context.Context, handle *store.Handle, entry *store.Entry) (isSelected bool, err error) {
+	if entry.Departed || f == nil {
+		return !entry.Departed, nil
+	}
+	if _, isListed := slices.BinarySearch(f.message.IDHashes, xxh3.HashString(entry.ID)); f.message.HasIDs && !isListed {
+		return false, nil
+	}
+	if f.selector == nil {
+		return true, nil
+	}
+	err = handle.View(entry.ID, func(d *store.Document) (err error) {
+		isSelected, err = d.MatchSelector(ctx, f.selector, d.State.Leaves())
+		return err
+	})
+	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorruption) {
+		return errors.Is(err, store.ErrCorruption), nil
+	}
+	return isSelected, err
+}
