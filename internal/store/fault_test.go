@@ -312,6 +312,7 @@ func TestWriteInterruptedByAFullDiskIsNotReportedAsRefused(t *testing.T) {
 		}
 		return nil
 	}))})
+	require.NoError(t, f.db.WaitUntilDurable()) // The fsync of an earlier commit must not take the fault.
 	isFull.Store(true)
 	_, err := f.Write([]Edit{{ID: "interrupted", Body: []byte("{}")}})
 	require.ErrorIs(t, err, ErrUnavailable)
