@@ -35,6 +35,8 @@ var (
 	// ErrUnavailable reports an I/O failure. A write that returns it may or may not have been stored.
 	// The store reopens in the background; retry with a new Database from Store.Database.
 	ErrUnavailable = kv.ErrUnavailable
+	// ErrStalled is the ErrUnavailable of a disk that has not answered for StallTimeout.
+	ErrStalled = kv.ErrStalled
 	// ErrCorruption reports stored data that fails a checksum or cannot be decoded.
 	ErrCorruption = kv.ErrCorruption
 	// ErrInUse reports a data directory that is already open.
@@ -46,3 +48,6 @@ var (
 	// ErrUnsupportedFormat reports a data directory or backup with an unknown format version.
 	ErrUnsupportedFormat = errors.New("unsupported storage format")
 )
+
+// StallTimeout is how long a file operation may take before the store fails with ErrStalled.
+const StallTimeout = kv.StallTimeout

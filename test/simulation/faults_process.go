@@ -45,11 +45,18 @@ func (p *process) generateStallDuration(random *rand.Rand) time.Duration {
 	return min(generateDuration(random, p.fleet.configuration.MeanFaultDuration), time.Minute)
 }
 
+func (p *process) stallSyncs(duration time.Duration) {
+	if duration+p.fleet.configuration.MaximumFsyncLatency >= store.StallTimeout {
+		p.hasLongStall.Store(true)
+	}
+	p.disk.StallSyncs(duration)
+}
+
 // pauseProcess is SIGSTOP as other nodes see it: no byte moves and no fsync ends. Local timers still fire.
 func (p *process) pauseProcess(random *rand.Rand) {
 	duration := p.generateStallDuration(random)
 	p.logEvent("pause for %v", duration)
-	p.disk.StallSyncs(duration)
+	p.stallSyncs(duration)
 	defer p.fleet.blockRoutes([]*replica{p.replica}, p.fleet.replicas, false)()
 	p.sleep(duration)
 }
@@ -58,7 +65,7 @@ func (p *process) pauseProcess(random *rand.Rand) {
 func (p *process) stallFsync(random *rand.Rand) {
 	duration := p.generateStallDuration(random)
 	p.logEvent("fsync stalls for %v", duration)
-	p.disk.StallSyncs(duration)
+	p.stallSyncs(duration)
 	for _, client := range []func(*rand.Rand){p.editDocument, p.editConcurrently, p.readFeed, p.syncOnce} {
 		if clientRandom := forkRandom(random); generatePercent(random, 60) {
 			p.startClient(func() { client(clientRandom) })

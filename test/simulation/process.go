@@ -54,6 +54,8 @@ type process struct {
 	isCrashed atomic.Bool
 	// hasDiskFault is set permanently by the first injected I/O error. It excuses errors, never wrong answers.
 	hasDiskFault atomic.Bool
+	// hasLongStall is set by a stall of at least store.StallTimeout. It excuses only store.ErrStalled.
+	hasLongStall atomic.Bool
 	dialCount    atomic.Int64
 	// clientCount is the number of running actions, and isSyncing tells that the convergence phase is in Sync.
 	clientCount atomic.Int32
@@ -203,7 +205,7 @@ func (p *process) reportFailure(format string, arguments ...any) {
 func (p *process) checkError(operation string, err error) bool {
 	switch {
 	case err == nil || p.isCrashed.Load():
-	case errors.Is(err, blob.ErrUnavailable) && p.fleet.hasObjectFault.Load():
+	case errors.Is(err, blob.ErrUnavailable) && p.fleet.hasObjectFault.Load(), p.isExpectedStall(err):
 		p.logEvent("%s: %v", operation, err)
 	case !p.isDamaged.Load() && (errors.Is(err, store.ErrCorruption) || !p.hasDiskFault.Load() && !isClosed(p.stopping)):
 		p.reportFailure("unexpected error: %s: %v", operation, err)
@@ -211,6 +213,10 @@ func (p *process) checkError(operation string, err error) bool {
 		p.logEvent("%s: %v", operation, err)
 	}
 	return err == nil
+}
+
+func (p *process) isExpectedStall(err error) bool {
+	return errors.Is(err, store.ErrStalled) && p.hasLongStall.Load()
 }
 
 // withLiveLock runs update under fleet.mutex and returns true, unless the process has crashed.
@@ -363,7 +369,7 @@ func (p *process) shutDown() {
 		statistics, damage := p.node.Store().Statistics(), p.node.Store().Damage()
 		// The store logs an alarm after it has counted it, and Close waits for that.
 		defer p.checkAlarms(statistics, damage)
-		if err := p.node.Close(); err != nil && !p.hasDiskFault.Load() && !p.isDamaged.Load() {
+		if err := p.node.Close(); err != nil && !p.hasDiskFault.Load() && !p.isDamaged.Load() && !p.isExpectedStall(err) {
 			p.reportFailure("unexpected error: Close: %v", err)
 		}
 	}
