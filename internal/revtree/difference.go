@@ -14,7 +14,7 @@ type difference struct {
 }
 
 // computeDifference fails if the difference cannot be listed or does not add up to the element sum.
-func (s *State) computeDifference(receiver *haveSet, omitsPaths bool) (result difference, ok bool) {
+func (s *State) computeDifference(receiver *haveSet) (result difference, ok bool) {
 	index := s.index
 	if index == nil {
 		index = newWideIndex(s)
@@ -51,9 +51,6 @@ func (s *State) computeDifference(receiver *haveSet, omitsPaths bool) (result di
 			continue
 		}
 		ancestorCount := b.ancestors.count
-		if omitsPaths {
-			ancestorCount = 0
-		}
 		for generation, fingerprint := range b.getPath().iterateFingerprints() {
 			if receiverLeafIDs[fingerprint&leafIDMask] {
 				ancestorCount = int(b.ID.generation - generation)

@@ -133,7 +133,7 @@ func appendNarrowTransfer(dst, encodedState, encodedHaveSet []byte) ([]byte, boo
 	for index := range s.Leaves {
 		leaf := &s.Leaves[index]
 		d := newDecoder(s.GetDots(leaf))
-		ancestors, needsBody := receiver.selectPayload(leaf.getPath(), d.readDots(dotBuffer[:0]), false)
+		ancestors, needsBody := receiver.selectPayload(leaf.getPath(), d.readDots(dotBuffer[:0]))
 		if d.HasFailed || leaf.Body == nil {
 			return nil, false
 		}

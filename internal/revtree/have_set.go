@@ -124,15 +124,15 @@ func (b *haveSet) holdsLeaf(id RevisionID) bool {
 }
 
 // selectPayload returns the part of a leaf that the receiver needs. The path stops
-// at the oldest receiver leaf on it, since the receiver holds the rest. omitsPath applies if there is none.
-func (b *haveSet) selectPayload(p path, dots []Dot, omitsPath bool) (ancestors ancestorList, needsBody bool) {
+// at the oldest receiver leaf on it, since the receiver holds the rest.
+func (b *haveSet) selectPayload(p path, dots []Dot) (ancestors ancestorList, needsBody bool) {
 	if b.holdsLeaf(p.tip) {
 		// The receiver compares the contents of a revision that entered the fleet twice.
 		return ancestorList{}, !b.versionVector.Dominates(dots) && !b.staged.CoversAny(dots)
 	}
 	// Without a higher generation the receiver has no descendant, whatever its version vector says.
 	isCovered := len(b.leafIDs) > 0 && b.leafIDs[0].generation > p.tip.generation && b.versionVector.CoversAny(dots)
-	if !isCovered && !omitsPath {
+	if !isCovered {
 		ancestors = p.ancestors
 	}
 	if len(b.leafIDs) > 0 && b.leafIDs[0].generation >= p.getRootGeneration() {

@@ -79,27 +79,27 @@ func TestSketchListsManyRecentChanges(t *testing.T) {
 		if _, err := expected.Merge(hub, options); err != nil {
 			t.Fatalf("Merge: %v", err)
 		}
-		encoded, err := AppendTransfer(nil, reloadFromParts(t, hub), AppendHaveSet(nil, tablet), TransferOptions{OmitsPaths: true})
+		encoded, err := AppendTransfer(nil, reloadFromParts(t, hub), AppendHaveSet(nil, tablet), TransferOptions{})
 		if err != nil {
 			t.Fatalf("AppendTransfer: %v", err)
 		}
 		if _, err := mergeEncoded(t, tablet, encoded, options); err != nil || tablet.Digest() != expected.Digest() {
 			t.Fatalf("merge = %v with digest %x, expected %x", err, tablet.Digest(), expected.Digest())
 		}
-		// A conflict has a leaf with a test body of 53 bytes, and three version vector entries.
-		if maxBytes := 140 * conflictCount; len(encoded) > maxBytes {
+		// A conflict has a leaf with a test body of 53 bytes, three version vector entries, and a path of six ids.
+		if maxBytes := 250 * conflictCount; len(encoded) > maxBytes {
 			t.Errorf("the transfer has %d bytes, expected at most %d", len(encoded), maxBytes)
 		}
 	})
 }
 
-// Replicas fall far behind, and receive no path that includes none of their leaves.
-func TestWideLeavesMatchGraphWithoutPaths(t *testing.T) {
+// Replicas fall far behind.
+func TestWideLeavesMatchGraphAfterLongAbsences(t *testing.T) {
 	runSeeds(t, *historyCount/10, func(t *testing.T, seed uint64) {
 		f := newFleet(t, seed, selectSmallRevsLimit)
 		f.widenDocument()
-		syncWithoutPaths := func(f *fleet, target, source *replica) {
-			encoded, err := AppendTransfer(nil, source.state, AppendHaveSet(nil, target.state), TransferOptions{OmitsPaths: true})
+		syncByTransfer := func(f *fleet, target, source *replica) {
+			encoded, err := AppendTransfer(nil, source.state, AppendHaveSet(nil, target.state), TransferOptions{})
 			if err != nil {
 				t.Fatalf("AppendTransfer: %v", err)
 			}
@@ -109,7 +109,7 @@ func TestWideLeavesMatchGraphWithoutPaths(t *testing.T) {
 				t.Fatalf("merge = %+v, %v", result, err)
 			}
 		}
-		f.runHistory(40, syncWithoutPaths, func(r *replica) {
+		f.runHistory(40, syncByTransfer, func(r *replica) {
 			for range f.random.IntN(40) {
 				f.addBranch(r)
 			}
@@ -117,16 +117,16 @@ func TestWideLeavesMatchGraphWithoutPaths(t *testing.T) {
 			// Unlike a snapshot, the state of r has its change numbers.
 			if target := f.selectReplica(); target != r {
 				maps.Copy(target.known, r.known)
-				syncWithoutPaths(f, target, r)
+				syncByTransfer(f, target, r)
 				f.checkExactLeaves(target)
 			}
 		})
-		f.checkConvergence(syncWithoutPaths)
+		f.checkConvergence(syncByTransfer)
 	})
 }
 
-// A leaf with unrelated dots is superseded only by a path, which is therefore never omitted.
-func TestOmittedPathsKeepLinkToReceiverLeaf(t *testing.T) {
+// A leaf with unrelated dots is superseded only by a path.
+func TestWideTransferKeepsLinkToReceiverLeaf(t *testing.T) {
 	for _, conflictCount := range []int{0, 20} {
 		hub, options := new(State), Options{Writer: 1, RevsLimit: 100}
 		addTestPath(t, hub, newTestPath("trunk", 100, 100, 1), options)
@@ -135,7 +135,7 @@ func TestOmittedPathsKeepLinkToReceiverLeaf(t *testing.T) {
 		addResolvedConflicts(t, hub, rand.New(rand.NewPCG(2, 0)), 20)
 		addTestPath(t, tablet, newTestPath("stock", 62, 60, 60), Options{Writer: 2})
 		addTestPath(t, hub, newTestPath("stock", 65, 60, 60), options)
-		encoded, err := AppendTransfer(nil, hub, AppendHaveSet(nil, tablet), TransferOptions{OmitsPaths: true})
+		encoded, err := AppendTransfer(nil, hub, AppendHaveSet(nil, tablet), TransferOptions{})
 		if err != nil {
 			t.Fatalf("AppendTransfer: %v", err)
 		}

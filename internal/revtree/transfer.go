@@ -33,9 +33,6 @@ type TransferOptions struct {
 	// MaxPathBytes shortens the paths when their total is larger, which never
 	// affects the leaves of a merge between version vectors. 0 means DefaultMaxPathBytes.
 	MaxPathBytes int
-	// OmitsPaths omits the paths of a wide state that include no leaf of the receiver: all of
-	// them in the reply to a sketch or if one leaf is live, and otherwise those of the losing tombstones.
-	OmitsPaths bool
 	// LoadBody returns the body of a leaf whose Body is nil.
 	LoadBody func(leaf *Leaf) ([]byte, error)
 }
@@ -75,9 +72,8 @@ func AppendTransfer(dst []byte, s *State, encodedHaveSet []byte, options Transfe
 	if err != nil {
 		return dst, err
 	}
-	omitsPaths := options.OmitsPaths && s.IsWide()
 	if receiver.sketch != nil && len(s.branches) > 0 {
-		if difference, ok := s.computeDifference(&receiver, omitsPaths); ok {
+		if difference, ok := s.computeDifference(&receiver); ok {
 			encoded := binary.LittleEndian.AppendUint64(append(dst, transferDifference), receiver.elementSum)
 			encoded = binary.AppendUvarint(encoded, uint64(len(difference.removedKeys)))
 			for _, key := range difference.removedKeys {
@@ -95,7 +91,7 @@ func AppendTransfer(dst []byte, s *State, encodedHaveSet []byte, options Transfe
 	leaves := make([]outgoingLeaf, len(s.branches))
 	for index, b := range s.getSortedBranches() {
 		leaves[index].branch = b
-		leaves[index].ancestors, leaves[index].needsBody = receiver.selectPayload(b.getPath(), b.Dots, omitsPaths && (s.liveLeafCount == 1 || b.Deleted && b != s.branches[0]))
+		leaves[index].ancestors, leaves[index].needsBody = receiver.selectPayload(b.getPath(), b.Dots)
 	}
 	omitsBodies, err := loadBodies(leaves, options)
 	if err != nil {

@@ -229,7 +229,7 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 		transfer.AssignmentNumber = state.Assignment().Number
 	}
 	data, encodeError := revtree.AppendTransfer(nil, state, request.HaveSet, revtree.TransferOptions{
-		MaxBodyBytes: request.getMaxBodyBytes(), OmitsPaths: request.OmitsPaths,
+		MaxBodyBytes: request.getMaxBodyBytes(),
 		LoadBody: func(leaf *revtree.Leaf) (body []byte, _ error) {
 			body, err = r.loadBody(request.ID, leaf)
 			return body, err

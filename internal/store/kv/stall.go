@@ -11,9 +11,8 @@ import (
 const (
 	// StallTimeout is how long one file operation may take before the engine fails with ErrStalled.
 	StallTimeout = 20 * time.Second
-	// resumeTimeout is the last part of StallTimeout. It starts anew after a pause of the whole
-	// process, so that an operation which the disk has finished meanwhile can return.
-	resumeTimeout = time.Second
+	// stallStep divides StallTimeout into consecutive timers, so that a pause of the whole process counts as one step.
+	stallStep = time.Second
 )
 
 // ErrStalled is the Failure of an engine whose disk has stopped answering. Close waits for the disk.
@@ -22,13 +21,17 @@ var ErrStalled = fmt.Errorf("%w: the disk has not answered for %v", ErrUnavailab
 // watchStall sets failure to ErrStalled unless stop is called within StallTimeout.
 func watchStall(failure *notify.Latch) (stop func()) {
 	var isStopped atomic.Bool
-	timer := time.AfterFunc(StallTimeout-resumeTimeout, func() {
-		time.AfterFunc(resumeTimeout, func() {
-			if !isStopped.Load() {
-				failure.Set(ErrStalled)
-			}
-		})
-	})
+	var checkStall func(elapsed time.Duration)
+	checkStall = func(elapsed time.Duration) {
+		switch {
+		case isStopped.Load():
+		case elapsed >= StallTimeout:
+			failure.Set(ErrStalled)
+		default:
+			time.AfterFunc(stallStep, func() { checkStall(elapsed + stallStep) })
+		}
+	}
+	timer := time.AfterFunc(stallStep, func() { checkStall(stallStep) })
 	return func() {
 		isStopped.Store(true)
 		timer.Stop()

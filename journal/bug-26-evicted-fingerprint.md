@@ -1,0 +1,20 @@
+# Bug 26: an evicted fingerprint revived a deleted order
+
+**Found by** the earlier measurements in [fingerprints.md](fingerprints.md), and reproduced by the tester of the known limits. A tablet and a hub made the
+identical edit. The hub edited past `revs_limit` and deleted the order, and the returning tablet revived it.
+
+**Cause.** All documents of a database shared 16 MiB of fingerprints, evicted by age. 40,000 hot documents fill that in four hours.
+
+**Fix.** A server has no shared budget by default. Each document keeps its 256 most recently extended blocks of 64 generations. Deleting the block 256 before a
+new one would be simpler, but a merge skips generations, which would leave blocks behind, and one inflated generation would erase the trunk's.
+A tablet keeps its budget, and so does a server with an explicit `fingerprint_mib`. The original reproduction sets 0.25 MiB, so it still shows the eviction
+that this setting asks for; it passes without the setting.
+
+A failed read of a page also counted as "no fingerprint" (part of bug 36). It now fails the write, `_revs_diff` and `latest=true`.
+
+**Tests.** `TestBusyDocumentsDoNotEvictFingerprintsOfAnother`, `TestDocumentKeepsItsLatestFingerprints`, `TestUnreadableFingerprintIsNotAbsent`.
+
+**Cost.** Up to 140 KB for each branch of a hot document. By calculation, 40,000 documents at 300 edits a day take 2.1 GB after three weeks, and level off at 5.6 GB.
+Past generation 16,384, every 64th edit scans the document's pages.
+
+**Left.** Fingerprints are not replicated, so a replaced disk has only those of later prunings.
