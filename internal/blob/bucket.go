@@ -1,7 +1,9 @@
 package blob
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -21,14 +23,14 @@ var ErrUnavailable = errors.New("the object store is unavailable")
 
 const (
 	probeInterval = 500 * time.Millisecond
-	// probeObjectName is never written. Its absence proves the endpoint, the credentials and the bucket.
-	probeObjectName = "probe"
+	// ProbeObjectName is never written. Its absence proves the endpoint, the credentials and the bucket.
+	ProbeObjectName = "probe"
 )
 
 // An ObjectClient reaches one prefix of one bucket. A call that makes no progress must fail with
 // os.ErrDeadlineExceeded, and only an absent object may give ErrNotFound.
 type ObjectClient interface {
-	// PutObject returns once the store has verified and stored content.
+	// PutObject returns once the endpoint has acknowledged content.
 	PutObject(ctx context.Context, name string, content *io.SectionReader) error
 	GetObject(ctx context.Context, name string, offset int64) (io.ReadCloser, error)
 	// DeleteObject succeeds for an absent object.
@@ -52,6 +54,8 @@ type Bucket struct {
 	lifetime  context.Context
 	cancel    context.CancelFunc
 	probes    sync.WaitGroup
+	// identityWrite serializes SaveIdentity. It is a channel because it is held during fsync, for which a simulated clock must advance.
+	identityWrite chan struct{}
 
 	mutex    sync.Mutex
 	identity identity
@@ -65,7 +69,7 @@ type Bucket struct {
 func OpenBucket(client ObjectClient, fs vfs.FS, directory string, logger *slog.Logger) *Bucket {
 	b := &Bucket{client: client, directory: integrity.Directory{FS: fs, Path: directory}, logger: logger, stores: map[string]*Store{}}
 	b.lifetime, b.cancel = context.WithCancel(context.Background())
-	b.identity = loadIdentity(b.directory)
+	b.identity, b.identityWrite = loadIdentity(b.directory), make(chan struct{}, 1)
 	return b
 }
 
@@ -112,6 +116,33 @@ func (b *Bucket) runRequest(request func() error) error {
 	return wrapUnavailable(err)
 }
 
+// putVerified stores an object and reads it back. An acknowledgement may come from a proxy, and an ETag need not be a digest.
+func (b *Bucket) putVerified(ctx context.Context, name string, content *io.SectionReader) error {
+	expected, actual := sha256.New(), sha256.New()
+	if _, err := io.Copy(expected, io.NewSectionReader(content, 0, content.Size())); err != nil {
+		return err
+	}
+	return b.runRequest(func() error {
+		if err := b.client.PutObject(ctx, name, content); err != nil {
+			return err
+		}
+		body, err := b.client.GetObject(ctx, name, 0)
+		if errors.Is(err, ErrNotFound) {
+			return fmt.Errorf("the endpoint acknowledged the object %s, but does not have it", name)
+		} else if err != nil {
+			return err
+		}
+		defer body.Close()
+		if _, err := io.Copy(actual, io.LimitReader(body, content.Size()+1)); err != nil {
+			return err
+		}
+		if !bytes.Equal(actual.Sum(nil), expected.Sum(nil)) {
+			return fmt.Errorf("the endpoint acknowledged the object %s, but returns other content", name)
+		}
+		return nil
+	})
+}
+
 // wrapUnavailable hides the chain of cause, whose io.EOF or ENOSPC is not that of a local file.
 func wrapUnavailable(cause error) error { return fmt.Errorf("%w: %s", ErrUnavailable, cause.Error()) }
 
@@ -132,14 +163,22 @@ func (b *Bucket) startProbesLocked() {
 	}
 }
 
-func (b *Bucket) runProbe() (isAvailable bool) {
-	body, err := b.client.GetObject(b.lifetime, probeObjectName, 0)
-	if err == nil {
+func (b *Bucket) checkProbeAbsent() error {
+	body, err := b.client.GetObject(b.lifetime, ProbeObjectName, 0)
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	} else if err == nil {
 		_ = body.Close()
+		err = fmt.Errorf("the endpoint returns the object %q, which was never stored", ProbeObjectName)
 	}
+	return err
+}
+
+func (b *Bucket) runProbe() (isAvailable bool) {
+	err := b.checkProbeAbsent()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if err != nil && !errors.Is(err, ErrNotFound) {
+	if err != nil {
 		b.setFailureLocked(err)
 		return false
 	}

@@ -166,7 +166,10 @@ func (w *chunkWriter) finish(sha [32]byte) error {
 	if err := w.flush(); err != nil {
 		return err
 	}
-	trailer := append(binary.BigEndian.AppendUint64(nil, uint64(w.getLength())), sha[:]...)
-	_, err := w.file.WriteAt(trailer, computeTrailerOffset(w.getLength()))
+	_, err := w.file.WriteAt(encodeTrailer(w.getLength(), sha), computeTrailerOffset(w.getLength()))
 	return err
+}
+
+func encodeTrailer(length int64, sha [32]byte) []byte {
+	return append(binary.BigEndian.AppendUint64(nil, uint64(length)), sha[:]...)
 }

@@ -18,6 +18,9 @@ const holdPrefix = "holds/"
 // ErrHoldNotFound reports a hold that the bucket does not have.
 var ErrHoldNotFound = errors.New("hold not found")
 
+// ErrUnlisted reports a server whose listings omit an object that it stores, so that no hold can be relied on.
+var ErrUnlisted = fmt.Errorf(`%w: it does not list its objects; check that the prefix has no "\" and no empty, "." or ".." segment`, ErrUnavailable)
+
 // PutHold keeps the objects with ids until ReleaseHold.
 func (b *Bucket) PutHold(ctx context.Context, name string, ids []ObjectID) error {
 	content := make([]byte, sha256.Size, sha256.Size+len(ids)*len(ObjectID{}))
@@ -26,9 +29,23 @@ func (b *Bucket) PutHold(ctx context.Context, name string, ids []ObjectID) error
 	}
 	digest := sha256.Sum256(content[sha256.Size:])
 	copy(content, digest[:])
-	return b.runRequest(func() error {
-		return b.client.PutObject(ctx, holdPrefix+name, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))))
+	if err := b.putVerified(ctx, holdPrefix+name, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))); err != nil {
+		return err
+	}
+	return b.checkListed(ctx, holdPrefix, holdPrefix+name)
+}
+
+// checkListed returns ErrUnlisted unless the listing of prefix has name, which is stored.
+func (b *Bucket) checkListed(ctx context.Context, prefix, name string) error {
+	var names []string
+	err := b.runRequest(func() (err error) {
+		names, err = b.client.ListObjects(ctx, prefix)
+		return err
 	})
+	if err == nil && !slices.Contains(names, name) {
+		return ErrUnlisted
+	}
+	return err
 }
 
 // ListHolds returns the sorted names of the holds of all directories that share the prefix.
@@ -54,8 +71,11 @@ func (b *Bucket) ReleaseHold(ctx context.Context, name string) error {
 	return b.runRequest(func() error { return b.client.DeleteObject(ctx, holdPrefix+name) })
 }
 
-// visitHeldObjects fails unless it has visited every id of every hold.
+// visitHeldObjects fails unless it has visited every id of every hold. It must follow ConfirmIdentity.
 func (b *Bucket) visitHeldObjects(ctx context.Context, visit func(ObjectID)) error {
+	if err := b.checkListed(ctx, tokenPrefix, b.getTokenName()); err != nil {
+		return err
+	}
 	names, err := b.ListHolds(ctx)
 	if err != nil {
 		return err
@@ -92,12 +112,12 @@ func (b *Bucket) readHold(ctx context.Context, name string, visit func(ObjectID)
 	return nil
 }
 
-// HoldInheritedObjects puts the objects that other uploaders could delete into a hold, once for each uploader id.
+// IsHoldPending tells whether HoldInheritedObjects has yet to succeed for this uploader id.
+func (b *Bucket) IsHoldPending() bool { return !b.getIdentity().HasHold }
+
+// HoldInheritedObjects puts the objects that other uploaders could delete into a hold.
 func (b *Bucket) HoldInheritedObjects(ctx context.Context, stores []*Store) error {
 	current := b.getIdentity()
-	if current.HasHold {
-		return nil
-	}
 	var ids []ObjectID
 	for _, s := range stores {
 		if err := s.List(func(sha [32]byte, fileBytes int64) error {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -16,6 +17,7 @@ import (
 
 const (
 	identityFileName = "identity"
+	tokenPrefix      = "uploaders/"
 	maxTokenBytes    = 64
 )
 
@@ -29,6 +31,9 @@ type identity struct {
 	Tokens []string `json:"tokens"`
 	// HasHold tells that the objects of other uploaders, if there are any, are in a hold.
 	HasHold bool `json:"has_hold"`
+	// IsRunning is set from BindDirectory until UnbindDirectory. UncleanStart is when a Bucket last found it set.
+	IsRunning    bool      `json:"is_running,omitzero"`
+	UncleanStart time.Time `json:"unclean_start,omitzero"`
 }
 
 func generateIdentity() (generated identity) {
@@ -44,14 +49,28 @@ func (b *Bucket) BindDirectory(directoryID int64) error {
 	if b.identity.DirectoryID != 0 && b.identity.DirectoryID != directoryID {
 		b.identity = generateIdentity()
 	}
-	b.identity.DirectoryID = directoryID
+	b.identity.DirectoryID, b.identity.IsRunning = directoryID, true
 	b.startProbesLocked()
 	b.mutex.Unlock()
 	return b.SaveIdentity()
 }
 
-// SaveIdentity durably stores the uploader's id. Calls must not overlap.
+// UnbindDirectory records a clean stop.
+func (b *Bucket) UnbindDirectory() error {
+	if !b.getIdentity().IsRunning {
+		return nil
+	}
+	return b.updateIdentity(func(id *identity) { id.IsRunning = false })
+}
+
+// GetUncleanStart returns when the directory was last opened without a preceding clean stop, or the zero time.
+// That follows a crash, but also the snapshot of a volume whose node is still running.
+func (b *Bucket) GetUncleanStart() time.Time { return b.getIdentity().UncleanStart }
+
+// SaveIdentity durably stores the uploader's id.
 func (b *Bucket) SaveIdentity() error {
+	b.identityWrite <- struct{}{}
+	defer func() { <-b.identityWrite }()
 	content, err := json.Marshal(b.getIdentity())
 	if err == nil {
 		err = b.directory.FS.MkdirAll(b.getRetiredPath(""), 0o700)
@@ -77,6 +96,9 @@ func loadIdentity(directory integrity.Directory) (loaded identity) {
 	if err != nil || errors.Join(json.UnmarshalRead(file, &loaded), file.Close()) != nil {
 		return generateIdentity()
 	}
+	if loaded.IsRunning {
+		loaded.IsRunning, loaded.UncleanStart = false, time.Now()
+	}
 	return loaded
 }
 
@@ -87,7 +109,7 @@ func (b *Bucket) updateIdentity(update func(*identity)) error {
 	return b.SaveIdentity()
 }
 
-func (b *Bucket) getTokenName() string { return "uploaders/" + b.GetUploader() }
+func (b *Bucket) getTokenName() string { return tokenPrefix + b.GetUploader() }
 
 // readToken returns "" if there is none.
 func (b *Bucket) readToken(ctx context.Context) (string, error) {
@@ -103,6 +125,8 @@ func (b *Bucket) readToken(ctx context.Context) (string, error) {
 	})
 	if errors.Is(err, ErrNotFound) {
 		return "", nil
+	} else if err == nil && !slices.Contains(b.getIdentity().Tokens, string(token)) {
+		err = b.runRequest(b.checkProbeAbsent) // The text may be a proxy's.
 	}
 	return string(token), err
 }
@@ -118,18 +142,16 @@ func (b *Bucket) ConfirmIdentity(ctx context.Context) error {
 	// Both tokens are durable before the write, whose outcome may stay unknown.
 	if err := b.updateIdentity(func(id *identity) {
 		if !slices.Contains(id.Tokens, current) {
-			directoryID := id.DirectoryID
+			previous := *id
 			*id, current = generateIdentity(), ""
-			id.DirectoryID = directoryID
+			id.DirectoryID, id.IsRunning = previous.DirectoryID, previous.IsRunning
 			b.logger.Warn("this data directory was copied or rolled back; it becomes a new uploader of objects")
 		}
 		id.Tokens = []string{current, next}
 	}); err != nil {
 		return err
 	}
-	if err := b.runRequest(func() error {
-		return b.client.PutObject(ctx, b.getTokenName(), io.NewSectionReader(strings.NewReader(next), 0, int64(len(next))))
-	}); err != nil {
+	if err := b.putVerified(ctx, b.getTokenName(), io.NewSectionReader(strings.NewReader(next), 0, int64(len(next)))); err != nil {
 		return err
 	}
 	return b.updateIdentity(func(id *identity) { id.Tokens = []string{next} })

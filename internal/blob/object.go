@@ -89,7 +89,7 @@ func (s *Store) uploadObject(file io.ReaderAt, info Info) error {
 		return err
 	}
 	content := io.NewSectionReader(file, 0, computeTrailerOffset(info.Length)+trailerBytes)
-	if err := b.runRequest(func() error { return b.client.PutObject(b.lifetime, reference.getObjectName(), content) }); err != nil {
+	if err := b.putVerified(b.lifetime, reference.getObjectName(), content); err != nil {
 		return err
 	}
 	if err := s.ledger.RecordBlob(info.SHA256, int64(referenceFileBytes)); err != nil {
@@ -121,7 +121,7 @@ func (s *Store) Migrate(sha [32]byte) (info Info, isMoved bool, err error) {
 	return info, err == nil, err
 }
 
-// reinstateReference ends the quarantine of a reference whose object proves intact, as after a
+// reinstateReference ends the quarantine of a reference whose object can be corrected or proves intact, as after a
 // wrong prefix or a store that had not loaded its data.
 func (s *Store) reinstateReference(sha [32]byte) error {
 	path := s.getBlobPath(sha)
@@ -134,7 +134,10 @@ func (s *Store) reinstateReference(sha [32]byte) error {
 		return err
 	}
 	defer file.Close()
-	if err := copyVerified(io.Discard, file, Info{SHA256: sha, Length: reference.Length}); err != nil {
+	if err = copyVerified(io.Discard, file, Info{SHA256: sha, Length: reference.Length}); errors.Is(err, ErrCorruption) {
+		_, err = s.repairObject(reference, err)
+	}
+	if err != nil {
 		return err
 	}
 	shard := &s.shards[sha[0]]

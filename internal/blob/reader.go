@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -34,7 +35,7 @@ type contentFile interface {
 
 var errQuarantined = fmt.Errorf("%w: the file is quarantined", ErrCorruption)
 
-// Open returns a reader of the blob. When Open or a read detects corruption that repairFile cannot
+// Open returns a reader of the blob. When Open or a read detects corruption that repairContent cannot
 // correct, the file is quarantined: Pin then reports it absent, so a peer's copy can replace it.
 func (s *Store) Open(sha [32]byte) (*Reader, error) {
 	source := &chunkReader{store: s, sha: sha, cachedIndex: -1, release: s.protectObject(sha)}
@@ -43,8 +44,10 @@ func (s *Store) Open(sha [32]byte) (*Reader, error) {
 		if err = s.reinstateReference(sha); err == nil {
 			err = source.openContent()
 		}
-	} else if errors.Is(err, ErrCorruption) && s.repairFile(sha) {
-		err = source.openContent()
+	} else if errors.Is(err, ErrCorruption) {
+		if err = s.repairContent(sha, err); err == nil {
+			err = source.openContent()
+		}
 	}
 	if err != nil {
 		defer source.release()
@@ -69,6 +72,19 @@ func (r *chunkReader) openContent() (err error) {
 	shard.mutex.Unlock()
 	r.file, r.length, err = r.store.openContent(r.sha)
 	return err
+}
+
+// repairAndReopen follows the corruption cause. A repaired object has another name.
+func (r *chunkReader) repairAndReopen(cause error) error {
+	if err := r.store.repairContent(r.sha, cause); err != nil {
+		return err
+	}
+	previous, length := r.file, r.length
+	if err := r.openContent(); err != nil {
+		r.file, r.length = previous, length
+		return err
+	}
+	return previous.Close()
 }
 
 func (s *Store) openContent(sha [32]byte) (contentFile, int64, error) {
@@ -119,6 +135,9 @@ func (s *Store) CopyTo(destination io.Writer, sha [32]byte) (Info, error) {
 	if err == nil {
 		err = copyVerified(destination, file, info)
 		_ = file.Close()
+		if _, isObject := file.(*objectFile); isObject && errors.Is(err, ErrCorruption) {
+			err = cmp.Or(s.bucket.runRequest(s.bucket.checkProbeAbsent), err)
+		}
 	}
 	if err != nil {
 		return Info{}, fmt.Errorf("read blob %x: %w", sha, err)
@@ -162,8 +181,10 @@ func (r *chunkReader) ReadAt(destination []byte, offset int64) (int, error) {
 		if index := position / chunkBytes; index != r.cachedIndex {
 			r.cachedIndex = -1
 			content, err := readChunk(r.file, r.buffer, index, r.length)
-			if errors.Is(err, ErrCorruption) && r.store.repairFile(r.sha) {
-				content, err = readChunk(r.file, r.buffer, index, r.length)
+			if errors.Is(err, ErrCorruption) {
+				if err = r.repairAndReopen(err); err == nil {
+					content, err = readChunk(r.file, r.buffer, index, r.length)
+				}
 			}
 			if err != nil {
 				return count, r.wrapError(err)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"io"
 	"maps"
 	"slices"
 
@@ -12,32 +13,80 @@ import (
 	"github.com/portmere/coppice/internal/integrity"
 )
 
-// repairFile corrects in place one flipped bit in each chunk, and any damage to the checksums and
-// the trailer. The blob may exist on no other node. Its SHA-256 proves the result.
-func (s *Store) repairFile(sha [32]byte) (isRepaired bool) {
-	path := s.getBlobPath(sha)
-	file, err := s.fs.Open(path)
+// repairContent follows the corruption cause. It corrects one flipped bit in each chunk, and any damage to the checksums and
+// the trailer. The blob may exist on no other node. Its SHA-256 proves the result. It returns nil if the blob is now
+// intact, cause if it is not, and another error if that is unknown.
+func (s *Store) repairContent(sha [32]byte, cause error) error {
+	file, err := s.fs.Open(s.getBlobPath(sha))
 	if err != nil {
-		return false
+		return cause
 	}
+	reference, _ := readReference(file)
 	patches := findPatches(file, sha)
-	isRepaired = file.Close() == nil && patches != nil && s.applyPatches(sha, patches) == nil
-	if s.OnDamage != nil {
-		s.OnDamage(sha, isRepaired)
+	_ = file.Close()
+	wasDamaged := true
+	if reference != nil && reference.SHA256 == sha && s.bucket != nil {
+		wasDamaged, err = s.repairObject(reference, cause)
+	} else if patches == nil || s.patchFile(sha, patches) != nil {
+		err = cause
 	}
-	return isRepaired
+	if wasDamaged && s.OnDamage != nil {
+		s.OnDamage(sha, err == nil)
+	}
+	return err
 }
 
-func (s *Store) applyPatches(sha [32]byte, patches map[int64][]byte) error {
+// repairObject is repairContent for an object: it corrects a copy, and uploads that as a new object. The blob must be pinned.
+func (s *Store) repairObject(reference *Reference, cause error) (wasDamaged bool, err error) {
+	file, err := s.createTemporaryFile()
+	if err != nil {
+		return false, err
+	}
+	defer file.release(false)
+	defer file.Close()
+	object := &objectFile{bucket: s.bucket, name: reference.getObjectName()}
+	defer object.Close()
+	info := Info{SHA256: reference.SHA256, Length: reference.Length}
+	var patches map[int64][]byte
+	trailerOffset := computeTrailerOffset(info.Length)
+	_, err = io.Copy(io.NewOffsetWriter(file, 0), io.NewSectionReader(object, 0, trailerOffset))
+	if err == nil {
+		_, err = file.WriteAt(encodeTrailer(info.Length, info.SHA256), trailerOffset)
+	}
+	if err == nil {
+		if copyVerified(io.Discard, file, info) == nil {
+			return false, nil // Only the earlier response was wrong.
+		}
+		patches = findPatches(file, info.SHA256)
+	} else if !errors.Is(err, ErrCorruption) {
+		return false, err
+	}
+	if patches == nil {
+		if err := s.bucket.runRequest(s.bucket.checkProbeAbsent); err != nil {
+			return false, err
+		}
+		return true, cause
+	}
+	if err = writePatches(file, patches); err == nil {
+		err = s.uploadObject(file, info)
+	}
+	return err == nil, err
+}
+
+func (s *Store) patchFile(sha [32]byte, patches map[int64][]byte) error {
 	file, err := s.openForPatching(sha)
 	if err != nil {
 		return err
 	}
+	return errors.Join(writePatches(file, patches), file.Sync(), file.Close())
+}
+
+func writePatches(file io.WriterAt, patches map[int64][]byte) (err error) {
 	for _, offset := range slices.Sorted(maps.Keys(patches)) {
 		_, writeError := file.WriteAt(patches[offset], offset)
 		err = errors.Join(err, writeError)
 	}
-	return errors.Join(err, file.Sync(), file.Close())
+	return err
 }
 
 // openForPatching does not recreate a file that has been removed.
@@ -75,7 +124,7 @@ func findPatches(file vfs.File, sha [32]byte) map[int64][]byte {
 	}
 	buffer, hash := newChunkBuffer(chunkBytes), sha256.New()
 	length := inferLength(file, info.Size(), buffer)
-	patches := map[int64][]byte{computeTrailerOffset(length): append(binary.BigEndian.AppendUint64(nil, uint64(length)), sha[:]...)}
+	patches := map[int64][]byte{computeTrailerOffset(length): encodeTrailer(length, sha)}
 	for index := int64(0); index*chunkBytes < length; index++ {
 		start, size := index*storedChunkBytes, min(chunkBytes, length-index*chunkBytes)
 		if readFull(file, buffer[:size+checksumBytes], start) != nil {

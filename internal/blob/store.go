@@ -72,7 +72,7 @@ type Store struct {
 	// OnDamage, if set before the first use, is called when a reader finds a damaged file.
 	OnDamage func(sha [32]byte, isRepaired bool)
 
-	fs        vfs.FS
+	fs        *fencedFS
 	directory string
 	ledger    Ledger
 	bucket    *Bucket // may be nil
@@ -104,8 +104,12 @@ func Open(fs vfs.FS, directory string, ledger Ledger) (*Store, error) {
 	if directory == "" {
 		return nil, errors.New("open blob store: directory is empty")
 	}
-	return &Store{fs: fs, directory: directory, ledger: ledger, incoming: map[string]*incomingEntry{}, remainingBytes: map[string]int64{}}, nil
+	return &Store{fs: newFencedFS(fs), directory: directory, ledger: ledger, incoming: map[string]*incomingEntry{}, remainingBytes: map[string]int64{}}, nil
 }
+
+// Close makes every later change of the directory fail with cause, so that another Store may use it. It does
+// not wait for the content of a running Put. Open Readers stay usable.
+func (s *Store) Close(cause error) { s.fs.close(cause) }
 
 // Put stores the content of source durably and pins it until release is called.
 // It replaces an existing copy, which repairs a damaged one.

@@ -4,6 +4,8 @@ package node
 type ObjectStorageStatus struct {
 	// Uploader follows "objects/" in the names of the objects that this data directory uploads.
 	Uploader string `json:"uploader"`
+	// IsHoldPending tells that objects inherited from a backup or a copied directory may not be in a hold yet.
+	IsHoldPending bool `json:"hold_pending,omitzero"`
 	// Error says why attachments cannot be stored or read, if that is so.
 	Error string `json:"error,omitempty"`
 }
@@ -14,7 +16,7 @@ func (n *Node) GetObjectStorageStatus() *ObjectStorageStatus {
 	if bucket == nil {
 		return nil
 	}
-	status := &ObjectStorageStatus{Uploader: bucket.GetUploader()}
+	status := &ObjectStorageStatus{Uploader: bucket.GetUploader(), IsHoldPending: bucket.IsHoldPending()}
 	if err := bucket.CheckAvailable(); err != nil {
 		status.Error = err.Error()
 	}

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -49,6 +50,13 @@ type Client struct {
 
 // New sends no request.
 func New(options Options) (*Client, error) {
+	return newClient(options, &http.Transport{
+		TLSClientConfig: options.TLS, DisableCompression: true, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute,
+		ReadBufferSize: 64 << 10, WriteBufferSize: 64 << 10,
+	})
+}
+
+func newClient(options Options, transport http.RoundTripper) (*Client, error) {
 	endpoint, err := url.Parse(options.Endpoint)
 	if err != nil {
 		return nil, errors.New("the endpoint is not a URL")
@@ -63,11 +71,8 @@ func New(options Options) (*Client, error) {
 	c.core, err = minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(options.AccessKey, options.SecretKey, ""),
 		Secure: endpoint.Scheme == "https", BucketLookup: minio.BucketLookupPath, MaxRetries: attemptCount,
-		Region: cmp.Or(options.Region, s3utils.GetRegionFromURL(*endpoint), defaultRegion),
-		Transport: &endpointTransport{hostname: endpoint.Hostname(), next: &http.Transport{
-			TLSClientConfig: options.TLS, DisableCompression: true, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute,
-			ReadBufferSize: 64 << 10, WriteBufferSize: 64 << 10,
-		}},
+		Region:    cmp.Or(options.Region, s3utils.GetRegionFromURL(*endpoint), defaultRegion),
+		Transport: &endpointTransport{hostname: endpoint.Hostname(), next: transport},
 	})
 	if err != nil {
 		return nil, err
@@ -77,6 +82,7 @@ func New(options Options) (*Client, error) {
 }
 
 // endpointTransport refuses every host but the configured one, which minio-go replaces if it is Amazon's for another region.
+// It also refuses the responses that checkResponse rejects.
 type endpointTransport struct {
 	hostname string
 	next     http.RoundTripper
@@ -86,7 +92,14 @@ func (t *endpointTransport) RoundTrip(request *http.Request) (*http.Response, er
 	if actual := request.URL.Hostname(); !strings.EqualFold(actual, t.hostname) {
 		return nil, fmt.Errorf("the region has the host %s, but the endpoint is %s; configure the region's endpoint", actual, t.hostname)
 	}
-	return t.next.RoundTrip(request)
+	response, err := t.next.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkResponse(request, response); err != nil {
+		return nil, errors.Join(err, response.Body.Close())
+	}
+	return response, nil
 }
 
 // PutObject sends an MD5, which the server verifies. One request suffices, because S3 allows 5 GiB.
@@ -96,10 +109,22 @@ func (c *Client) PutObject(ctx context.Context, name string, content *io.Section
 		return err
 	}
 	w := startWatchdog(ctx, c.stallTimeout)
+	upload := &watchedUpload{content: content, watchdog: w}
+	var probes sync.WaitGroup
+	defer probes.Wait()
 	defer w.stop()
-	_, err := c.core.PutObject(w.ctx, c.bucket, c.prefix+name, &watchedUpload{content, w}, content.Size(),
+	probes.Go(func() { upload.extendWhileAnswered(c.isAnswering) })
+	_, err := c.core.PutObject(w.ctx, c.bucket, c.prefix+name, upload, content.Size(),
 		base64.StdEncoding.EncodeToString(hash.Sum(nil)), "", minio.PutObjectOptions{DisableContentSha256: true})
 	return w.explainError(err)
+}
+
+func (c *Client) isAnswering(ctx context.Context) bool {
+	body, err := c.GetObject(ctx, blob.ProbeObjectName, 0)
+	if err == nil {
+		_ = body.Close()
+	}
+	return errors.Is(err, blob.ErrNotFound)
 }
 
 // GetObject implements blob.ObjectClient. The stall timeout runs only during a Read.
@@ -109,10 +134,14 @@ func (c *Client) GetObject(ctx context.Context, name string, offset int64) (io.R
 		_ = options.SetRange(offset, 0) // Every positive offset is valid.
 	}
 	w := startWatchdog(ctx, c.stallTimeout)
-	body, _, _, err := c.core.GetObject(w.ctx, c.bucket, c.prefix+name, options)
+	body, _, header, err := c.core.GetObject(w.ctx, c.bucket, c.prefix+name, options)
 	if err == nil {
 		w.timer.Stop()
-		return &watchedDownload{body, w}, nil
+		download := &watchedDownload{body, w}
+		if err := seekToOffset(download, header.Get("Content-Range"), offset); err != nil {
+			return nil, errors.Join(err, download.Close())
+		}
+		return download, nil
 	}
 	defer w.stop()
 	switch minio.ToErrorResponse(err).Code {

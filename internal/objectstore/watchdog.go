@@ -6,11 +6,20 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync/atomic"
 	"time"
+
+	"github.com/portmere/coppice/internal/notify"
 )
 
-// minStoreBytesPerSecond is the rate at which a server must process an upload that it has received.
-const minStoreBytesPerSecond = 10 << 20
+const (
+	// minStoreBytesPerSecond is the rate at which a server must process an upload that it has received.
+	minStoreBytesPerSecond = 10 << 20
+	// Sockets and tunnels may hold maxBufferedBytes of an upload, which must drain at minDrainBytesPerSecond.
+	maxBufferedBytes, minDrainBytesPerSecond = 16 << 20, 8 << 10
+	// probesPerTimeout leaves a probe three quarters of the timeout to be answered.
+	probesPerTimeout = 4
+)
 
 // A watchdog cancels a request that makes no progress. A deadline would fail large objects on a slow network.
 type watchdog struct {
@@ -46,6 +55,19 @@ func (w *watchdog) explainError(err error) error {
 type watchedUpload struct {
 	content  *io.SectionReader
 	watchdog *watchdog
+	// drainDeadline is the time by which the server must have received all that was read.
+	drainDeadline atomic.Pointer[time.Time]
+}
+
+// extendWhileAnswered returns when the request ends. Buffered bytes move unseen, so until they must have
+// drained, an answer to another request counts as progress.
+func (u *watchedUpload) extendWhileAnswered(isAnswering func(context.Context) bool) {
+	w := u.watchdog
+	for notify.Sleep(w.ctx, w.timeout/probesPerTimeout) {
+		if deadline := u.drainDeadline.Load(); deadline != nil && time.Now().Before(*deadline) && isAnswering(w.ctx) {
+			w.restart()
+		}
+	}
 }
 
 func (u *watchedUpload) Seek(offset int64, whence int) (int64, error) {
@@ -55,7 +77,9 @@ func (u *watchedUpload) Seek(offset int64, whence int) (int64, error) {
 func (u *watchedUpload) Read(buffer []byte) (int, error) {
 	count, err := u.content.Read(buffer)
 	timeout := u.watchdog.timeout
-	if offset, _ := u.content.Seek(0, io.SeekCurrent); offset == u.content.Size() {
+	offset, _ := u.content.Seek(0, io.SeekCurrent)
+	u.drainDeadline.Store(new(time.Now().Add(time.Duration(min(offset, maxBufferedBytes)/minDrainBytesPerSecond) * time.Second)))
+	if offset == u.content.Size() {
 		timeout += time.Duration(offset/minStoreBytesPerSecond) * time.Second
 	}
 	u.watchdog.timer.Reset(timeout)

@@ -281,6 +281,9 @@ func Restore(source io.Reader, options Options) error {
 		if err = errors.Join(s.restoreItems(bufio.NewReader(decompressor), loader), loader.flush()); err == nil {
 			sealedCatalogCopy, err = loader.encodeCatalogCopy()
 		}
+		if err == nil {
+			err = s.holdRestoredObjects()
+		}
 		return err
 	}); err != nil {
 		return errors.Join(fmt.Errorf("restore backup: %w", err), s.options.FS.RemoveAll(s.joinPath(blobDirectoryName)))

@@ -38,6 +38,18 @@ func (s *Store) openBlobs(space layout.Keyspace) (_ *blobStore, err error) {
 	return s.blobStores[space], nil
 }
 
+// closeBlobs precedes the release of the directory's lock.
+func (s *Store) closeBlobs() {
+	s.catalogSemaphore <- struct{}{}
+	defer func() { <-s.catalogSemaphore }()
+	for _, blobs := range s.blobStores {
+		blobs.Close(ErrClosed)
+	}
+	if s.bucket != nil {
+		_ = s.bucket.UnbindDirectory() // A failure only delays the deletion of objects.
+	}
+}
+
 // removeBlobs requires catalogSemaphore.
 func (s *Store) removeBlobs(space layout.Keyspace) error {
 	blobs, err := s.openBlobs(space)

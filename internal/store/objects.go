@@ -42,7 +42,7 @@ func (s *Store) MaintainObjects(ctx context.Context) {
 			delay = objectCollectionInterval
 			continue
 		}
-		if ctx.Err() == nil && !errors.Is(err, blob.ErrUnavailable) {
+		if ctx.Err() == nil && (!errors.Is(err, blob.ErrUnavailable) || errors.Is(err, blob.ErrUnlisted)) {
 			s.options.Logger.Warn("collecting objects failed", "error", err.Error())
 		}
 		delay = backoff.Backoff{Min: time.Second, Max: time.Minute}.Double(delay)
@@ -50,6 +50,9 @@ func (s *Store) MaintainObjects(ctx context.Context) {
 }
 
 func (s *Store) holdInheritedObjects(ctx context.Context) error {
+	if !s.bucket.IsHoldPending() {
+		return nil
+	}
 	g, err := s.getCatalogSnapshot()
 	if err != nil {
 		return err
@@ -59,6 +62,28 @@ func (s *Store) holdInheritedObjects(ctx context.Context) error {
 		stores = append(stores, d.Blobs())
 	}
 	return s.bucket.HoldInheritedObjects(ctx, stores)
+}
+
+// holdRestoredObjects lets the hold of a backup be released as soon as Restore has returned.
+func (s *Store) holdRestoredObjects() error {
+	if s.bucket == nil {
+		return nil
+	}
+	var stores []*blob.Store
+	for _, blobs := range s.blobStores {
+		stores = append(stores, blobs.Store)
+	}
+	return s.bucket.HoldInheritedObjects(context.Background(), stores)
+}
+
+// getObjectRetention is longer after an unclean start, since the directory may be a snapshot of a running node.
+// That node notices the copy at its next collection, and only then holds its objects.
+func (s *Store) getObjectRetention() time.Duration {
+	const holdDelay = 2 * objectCollectionInterval
+	if time.Since(s.bucket.GetUncleanStart()) < holdDelay {
+		return max(s.options.ObjectRetention, holdDelay)
+	}
+	return s.options.ObjectRetention
 }
 
 // collectObjects deletes the objects that were retired at least Options.ObjectRetention ago and are in no hold.
@@ -84,7 +109,7 @@ func (s *Store) collectObjects(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
-	retired, err := s.bucket.ListRetired(s.options.ObjectRetention)
+	retired, err := s.bucket.ListRetired(s.getObjectRetention())
 	s.blobCollection.Release(math.MaxInt32)
 	if err != nil {
 		return err

@@ -44,6 +44,7 @@ func (s *Store) superviseEngine() {
 		case <-s.closing.Done():
 			err := s.replaceEngine(ErrClosed, 0)
 			s.collectors.Wait()
+			s.closeBlobs()
 			s.RecordDamage() // saves an alarm that was raised on a full disk
 			s.closeError = errors.Join(err, s.directoryLock.Close())
 			return

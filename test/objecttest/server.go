@@ -34,6 +34,12 @@ const (
 	FaultLostReplies
 	// FaultEmpty finds no object, like a wrong prefix.
 	FaultEmpty
+	// FaultDiscardedWrites acknowledges each write without performing it.
+	FaultDiscardedWrites
+	// FaultFixedResponse also answers each read with the same text, like a maintenance page.
+	FaultFixedResponse
+	// FaultEmptyListings lists no object, like a server that normalizes names but not the prefix of a listing.
+	FaultEmptyListings
 )
 
 // Server implements blob.ObjectClient. The zero value is empty and has no fault.
@@ -83,7 +89,7 @@ func (s *Server) beginRequest(ctx context.Context) (Fault, error) {
 
 func (s *Server) runWrite(ctx context.Context, write func(map[string][]byte)) error {
 	fault, err := s.beginRequest(ctx)
-	if err != nil {
+	if err != nil || fault == FaultDiscardedWrites || fault == FaultFixedResponse {
 		return err
 	}
 	s.UpdateObjects(write)
@@ -110,6 +116,9 @@ func (s *Server) GetObject(ctx context.Context, name string, offset int64) (io.R
 	}
 	var data []byte
 	s.UpdateObjects(func(objects map[string][]byte) { data = objects[name] })
+	if fault == FaultFixedResponse {
+		data = []byte("down for maintenance")
+	}
 	if data == nil || fault == FaultEmpty {
 		return nil, blob.ErrNotFound
 	}
@@ -123,7 +132,7 @@ func (s *Server) DeleteObject(ctx context.Context, name string) error {
 
 // ListObjects implements blob.ObjectClient.
 func (s *Server) ListObjects(ctx context.Context, prefix string) ([]string, error) {
-	if _, err := s.beginRequest(ctx); err != nil {
+	if fault, err := s.beginRequest(ctx); err != nil || fault == FaultEmptyListings || fault == FaultFixedResponse {
 		return nil, err
 	}
 	return s.ListNames(prefix), nil

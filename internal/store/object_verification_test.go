@@ -1,0 +1,136 @@
+package store
+
+import (
+	"bytes"
+	"io"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/test/objecttest"
+	"github.com/portmere/coppice/test/require"
+)
+
+func TestUploadThatTheServerDiscardsIsNotStored(t *testing.T) {
+	for _, fault := range []objecttest.Fault{objecttest.FaultDiscardedWrites, objecttest.FaultFixedResponse} {
+		synctest.Test(t, func(t *testing.T) {
+			server, f := new(objecttest.Server), openFixture(t, Options{FS: vfs.NewCrashableMem()})
+			attachment := f.putAttachments("a", "a", "content")[0]
+			f.options.Objects = server
+			f.reopen()
+
+			server.SetFault(fault)
+			_, err := f.store.MigrateAttachments(t.Context())
+			require.ErrorIs(t, err, blob.ErrUnavailable)
+			_, err = writeAttachments(f.Handle, "b", "a", "other")
+			require.ErrorIs(t, err, blob.ErrUnavailable)
+			require.ErrorIs(t, f.store.bucket.PutHold(t.Context(), "backup", nil), blob.ErrUnavailable)
+			f.requireContent("a", attachment, "content")
+		})
+	}
+}
+
+func TestFixedResponseIsAnOutageAndNoDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := new(objecttest.Server)
+		f := openObjectFixture(t, vfs.NewCrashableMem(), server, 1)
+		attachment := f.putAttachments("a", "a", "content")[0]
+		server.SetFault(objecttest.FaultFixedResponse)
+		_, err := f.readContent("a", attachment)
+		require.ErrorIs(t, err, blob.ErrUnavailable)
+		time.Sleep(time.Second)
+		_, err = f.db.blobs.Verify(attachment.SHA256)
+		require.ErrorIs(t, err, blob.ErrUnavailable)
+		server.SetFault(objecttest.FaultNone)
+		time.Sleep(time.Second)
+		f.requireContent("a", attachment, "content")
+		requireEqual(t, "damage", f.store.Damage(), nil)
+	})
+}
+
+func TestFlippedBitInAnObjectIsCorrected(t *testing.T) {
+	content := strings.Repeat("photo", 30_000)
+	for _, isQuarantined := range []bool{false, true} {
+		for _, offset := range []int{0, 100_000, len(content) + 1} {
+			server := new(objecttest.Server)
+			f := openObjectFixture(t, vfs.NewCrashableMem(), server, 1)
+			attachment := f.putAttachments("a", "a", content)[0]
+			if isQuarantined {
+				server.SetFault(objecttest.FaultEmpty)
+				_, err := f.readContent("a", attachment)
+				require.ErrorIs(t, err, blob.ErrCorruption)
+				server.SetFault(objecttest.FaultNone)
+			}
+			name := server.ListNames("objects/")[0]
+			server.UpdateObjects(func(objects map[string][]byte) {
+				objects[name] = bytes.Clone(objects[name])
+				objects[name][offset] ^= 4
+			})
+			f.requireContent("a", attachment, content)
+			_, err := f.db.blobs.Verify(attachment.SHA256)
+			require.NoError(t, err)
+		}
+	}
+}
+
+func TestNothingIsDeletedWhileListingsAreEmpty(t *testing.T) {
+	server := new(objecttest.Server)
+	f := openObjectFixture(t, vfs.NewCrashableMem(), server, 1)
+	f.putAttachments("a", "a", "content")
+	require.NoError(t, f.store.BackupReferences(t.Context(), io.Discard, "first"))
+	server.SetFault(objecttest.FaultEmptyListings)
+	require.ErrorIs(t, f.store.BackupReferences(t.Context(), io.Discard, "second"), blob.ErrUnlisted)
+	f.putAttachments("a", "a")
+	requireEqual(t, "held objects", f.compactAndCountObjects(), 1)
+}
+
+func TestRestoreHoldsItsObjects(t *testing.T) {
+	server := new(objecttest.Server)
+	f := openObjectFixture(t, vfs.NewCrashableMem(), server, 1)
+	attachment := f.putAttachments("a", "a", "content")[0]
+	var backup bytes.Buffer
+	require.NoError(t, f.store.BackupReferences(t.Context(), &backup, "backup"))
+	options := Options{FS: vfs.NewCrashableMem(), Directory: fixtureDirectory, Objects: server}
+	server.SetFault(objecttest.FaultRefused)
+	require.ErrorIs(t, Restore(bytes.NewReader(backup.Bytes()), options), blob.ErrUnavailable)
+	server.SetFault(objecttest.FaultNone)
+	require.NoError(t, Restore(&backup, options))
+
+	require.NoError(t, f.store.bucket.ReleaseHold(t.Context(), "backup"))
+	f.putAttachments("a", "a")
+	requireEqual(t, "objects of the restored directory", f.compactAndCountObjects(), 1)
+	openFixture(t, options).requireContent("a", attachment, "content")
+}
+
+func TestCloneOfARunningNodeWaitsForTheOriginalsHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, fs := new(objecttest.Server), vfs.NewCrashableMem()
+		original := openObjectFixture(t, fs, server, 1)
+		attachment := original.putAttachments("a", "a", "content")[0]
+		clone := openObjectFixture(t, fs.CrashClone(vfs.CrashCloneCfg{}), server, 1)
+		clone.putAttachments("a", "a")
+		requireEqual(t, "objects before the original's collection", clone.compactAndCountObjects(), 1)
+
+		time.Sleep(objectCollectionInterval)
+		original.compactAndCountObjects()
+		clone.putAttachments("b", "a", "other")
+		clone.putAttachments("b", "a")
+		clone.compactAndCountObjects()
+		time.Sleep(2 * objectCollectionInterval)
+		requireEqual(t, "objects after the delay", clone.compactAndCountObjects(), 1)
+		original.requireContent("a", attachment, "content")
+	})
+}
+
+func TestCleanRestartDoesNotDelayCollection(t *testing.T) {
+	f := openObjectFixture(t, vfs.NewCrashableMem(), new(objecttest.Server), 1)
+	f.putAttachments("a", "a", "content")
+	f.reopen()
+	require.NoError(t, f.store.bucket.BindDirectory(1))
+	f.putAttachments("a", "a")
+	requireEqual(t, "objects", f.compactAndCountObjects(), 0)
+}
