@@ -66,8 +66,8 @@ func (r credentialRecord) acceptsAttestationKey(token *claims) bool {
 // calls forward with the principal's token instead.
 func (a *Authenticator) RegisterAttestationKey(principal *Principal, publicKey []byte, forward func(token string) error) error {
 	token := principal.claims
-	if token == nil {
-		return fmt.Errorf("%w: only a token can register an attestation key", ErrInvalidRequest)
+	if token == nil || principal.HasSession() {
+		return fmt.Errorf("%w: only a token can register an attestation key, not a password or a cookie", ErrInvalidRequest)
 	}
 	if len(publicKey) != ed25519.PublicKeySize {
 		return fmt.Errorf("%w: public_key has %d bytes, expected %d", ErrInvalidRequest, len(publicKey), ed25519.PublicKeySize)

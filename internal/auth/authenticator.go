@@ -96,10 +96,11 @@ type Authenticator struct {
 	reportedDepots  sync.Map
 	unreportedDepot atomic.Pointer[string]
 
-	// writeMutex serializes management operations and guards signingKeys. It is a channel because it
+	// writeMutex serializes management operations and guards the next two fields. It is a channel because it
 	// is held during fsync, for which a simulated clock must advance.
-	writeMutex  chan struct{}
-	signingKeys []signingKey
+	writeMutex      chan struct{}
+	signingKeys     []signingKey
+	hasRecordedLoss bool
 	// attestationSigner holds signingKeys[0] once that is published.
 	attestationSigner atomic.Pointer[AttestationSigner]
 
@@ -158,7 +159,8 @@ func New(options Options) (*Authenticator, error) {
 		return nil, fmt.Errorf("load database %s: %w", DatabaseName, err)
 	}
 	if options.Role == RoleHub {
-		// A node with a full disk must still start; Issue tries again.
+		// A node with a full disk must still start; Issue and AcceptSignedRevocations try again.
+		_ = a.recordLoss()
 		if err := a.prepareSigningKeys(); err != nil {
 			options.Logger.Error("signing keys are not published", "error", err)
 		} else if err := a.signMissingSignedRevocations(); err != nil {

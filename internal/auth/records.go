@@ -21,6 +21,8 @@ const (
 	// reissuePrefix names no record, only a signed revocation: its Before is the enrolment time of a credential that
 	// follows a revocation. A depot thus tells a restored hub that the revoked credential is not the latest.
 	reissuePrefix = "reissue:"
+	// passwordPrefix names only a signed revocation too, which ends the user's passwords that were set before it.
+	passwordPrefix = "password:"
 	// signedRevocationPrefix is followed by the id of another record.
 	signedRevocationPrefix = "withdrawal:"
 )
@@ -83,29 +85,6 @@ type revocationRecord struct {
 
 func (r revocationRecord) mergeConflict(loser revocationRecord) revocationRecord {
 	if loser.EnrolledBefore > r.EnrolledBefore || loser.EnrolledBefore == r.EnrolledBefore && loser.IsFinal {
-		return loser
-	}
-	return r
-}
-
-type userRecord struct {
-	Salt         []byte `json:"salt,omitempty"`
-	PasswordHash []byte `json:"argon2id,omitempty"`
-	Admin        bool   `json:"admin,omitzero"`
-	Grants       Grants `json:"grants,omitempty"`
-	Removed      bool   `json:"removed,omitzero"`
-	// UpdatedAt orders concurrent changes; it exceeds that of the record it replaced.
-	UpdatedAt int64 `json:"updated_at_ms"`
-	// KnownSignedRevocation is the latest SignedRevocation.Before of this user that the writing hub knew.
-	KnownSignedRevocation int64 `json:"known_withdrawal_ms,omitzero"`
-}
-
-func (r userRecord) mergeConflict(loser userRecord) userRecord {
-	// A depot can keep a removal of which a restored hub has only the signed revocation.
-	if loser.UpdatedAt <= r.KnownSignedRevocation {
-		return r
-	}
-	if r.UpdatedAt <= loser.KnownSignedRevocation || !r.Removed && (loser.Removed || loser.UpdatedAt > r.UpdatedAt) {
 		return loser
 	}
 	return r

@@ -21,8 +21,8 @@ const RenewalPath = "/_renew"
 // lost reply costs nothing. A depot forwards the request to a hub.
 func (a *Authenticator) Renew(ctx context.Context, principal *Principal) (IssuedCredential, error) {
 	current := principal.claims
-	if current == nil {
-		return IssuedCredential{}, fmt.Errorf("%w: only a token can be renewed", ErrInvalidRequest)
+	if current == nil || principal.HasSession() {
+		return IssuedCredential{}, fmt.Errorf("%w: only a token can be renewed, not a password or a cookie", ErrInvalidRequest)
 	}
 	if a.options.Role != RoleHub && a.options.ForwardRenewal != nil {
 		return a.forwardRenewal(ctx, current)

@@ -241,6 +241,8 @@ func (r *replica) getAccount(name string) *account {
 	return nil
 }
 
+// isUserActive is false for a record whose writer had not seen a withdrawal, even if it is later.
 func (r *replica) isUserActive(name string, user userRecord) bool {
-	return !user.Removed && user.UpdatedAt >= r.signedRevocations.getCutoff(userPrefix+name)
+	return !user.Removed && len(user.PasswordHash) > 0 && user.getPasswordTime() >= r.signedRevocations.getCutoff(passwordPrefix+name) &&
+		max(user.getLastWithdrawal(), user.getPasswordTime()) >= r.signedRevocations.getCutoff(userPrefix+name)
 }

@@ -13,7 +13,7 @@ import (
 
 // A SignedRevocation is a hub's signed statement that the access in a record has ended: a credential or a
 // key was revoked, or a user lost a password or a right. A depot can return one to a hub that has
-// lost it. It cannot forge one, and none grants anything.
+// lost it. None grants anything.
 type SignedRevocation struct {
 	// RecordID is the id of a revocation, a key or a user.
 	RecordID string `json:"record"`
@@ -41,9 +41,13 @@ func (a *Authenticator) addSignedRevocation(batch *recordBatch, recordID string,
 		batch.err = errors.Join(batch.err, err)
 		return
 	}
-	signedRevocation := SignedRevocation{RecordID: recordID, Before: before, KeyID: a.signingKeys[0].id}
-	signedRevocation.Signature = ed25519.Sign(a.signingKeys[0].privateKey, signedRevocation.encodeStatement())
-	a.storeSignedRevocation(batch, signedRevocation)
+	a.storeSignedRevocation(batch, a.signingKeys[0].signRevocation(recordID, before))
+}
+
+func (k signingKey) signRevocation(recordID string, before int64) SignedRevocation {
+	signedRevocation := SignedRevocation{RecordID: recordID, Before: before, KeyID: k.id}
+	signedRevocation.Signature = ed25519.Sign(k.privateKey, signedRevocation.encodeStatement())
+	return signedRevocation
 }
 
 // storeSignedRevocation adds nothing if a stored signed revocation covers this one.
@@ -110,11 +114,13 @@ func (a *Authenticator) restoreSignedRevocations(signedRevocations []SignedRevoc
 	return a.replica.commit(&batch)
 }
 
+var errSignerUnknown = errors.New("its signing key is unknown or revoked")
+
 // verifySignedRevocation rejects a revoked key, with which its thief could lock out every device.
 func (a *Authenticator) verifySignedRevocation(signedRevocation SignedRevocation) error {
 	switch key, isKnown := a.replica.getKey(signedRevocation.KeyID); {
 	case !isKnown || len(key.PublicKey) != ed25519.PublicKeySize || key.Revoked:
-		return errors.New("its signing key is unknown or revoked")
+		return errSignerUnknown
 	case !ed25519.Verify(key.PublicKey, signedRevocation.encodeStatement(), signedRevocation.Signature):
 		return errors.New("its signature is invalid")
 	}

@@ -2,9 +2,11 @@ package auth
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 )
@@ -33,7 +35,7 @@ func (a *Authenticator) GetSignedRevocationDigest() (SignedRevocationDigest, err
 	return SignedRevocationDigest{a.replica.signedRevocations.getDigest()}, err
 }
 
-// AcceptSignedRevocations durably applies those of page that a hub has signed, and logs the others.
+// AcceptSignedRevocations durably applies those of page that a hub has signed or that precede a loss of keys, and logs the others.
 func (a *Authenticator) AcceptSignedRevocations(sender *Principal, page SignedRevocationPage) error {
 	if count := len(page.SignedRevocations); count > maxPageSignedRevocations {
 		return fmt.Errorf("%w: %d signed revocations, expected at most %d", ErrInvalidRequest, count, maxPageSignedRevocations)
@@ -43,13 +45,23 @@ func (a *Authenticator) AcceptSignedRevocations(sender *Principal, page SignedRe
 		return err
 	}
 	defer unlock()
+	lossTime, err := a.findUnreportedLoss(sender.Name)
+	if err != nil {
+		return err
+	}
 	var accepted []SignedRevocation
 	for _, signedRevocation := range page.SignedRevocations {
 		id := signedRevocation.RecordID
 		if signedRevocation.Before <= a.replica.signedRevocations.getCutoff(id) || slices.ContainsFunc(accepted, func(w SignedRevocation) bool { return w.RecordID == id }) {
 			continue
 		}
-		if err := a.verifySignedRevocation(signedRevocation); err != nil {
+		err := a.verifySignedRevocation(signedRevocation)
+		if errors.Is(err, errSignerUnknown) && lossTime > 0 && signedRevocation.Before <= lossTime+maxClockSkew.Milliseconds() && isRevocableRecord(id) {
+			if err = a.prepareSigningKeys(); err != nil {
+				return err
+			}
+			signedRevocation = a.signingKeys[0].signRevocation(id, signedRevocation.Before)
+		} else if err != nil {
 			a.options.Logger.Error("a depot holds a revocation that this hub cannot verify; repeat it if it is genuine",
 				"depot", sender.Name, "record", fmt.Sprintf("%.200s", id), "error", err)
 			continue
@@ -60,10 +72,20 @@ func (a *Authenticator) AcceptSignedRevocations(sender *Principal, page SignedRe
 	if err := a.restoreSignedRevocations(accepted); err != nil {
 		return err
 	}
+	if page.IsLast && lossTime > 0 {
+		if err := a.recordReport(sender.Name, lossTime); err != nil {
+			return err
+		}
+	}
 	if page.IsLast {
 		a.reportedDepots.Store(sender.Name, true)
 	}
 	return nil
+}
+
+func isRevocableRecord(id string) bool {
+	kind, name, _ := strings.Cut(id, ":")
+	return slices.Contains([]string{keyPrefix, revocationPrefix, reissuePrefix, userPrefix, passwordPrefix}, kind+":") && ValidateName(name) == nil
 }
 
 // HasUnreportedDepot tells whether a depot with a valid credential has sent no last page to this process.

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"strings"
 )
 
 const (
@@ -82,15 +83,17 @@ func (a *Authenticator) newTokenPrincipal(token *claims) (*Principal, error) {
 	return principal, nil
 }
 
-// encodeForCookie returns the token without its signature, and with the digest of long grants if this server has their record.
+// encodeForCookie returns the token without its signature and attestation key, and with the digest of long grants if this server has their record.
 func (a *Authenticator) encodeForCookie(token *claims) string {
-	parts := bytes.Split([]byte(token.token), []byte("."))
+	header, _, _ := strings.Cut(token.token, ".")
+	encoded := *token
 	if len(token.token) > maxCookieTokenBytes {
 		short := token.withGrantsDigest()
 		if _, err := a.newTokenPrincipal(&short); err == nil {
-			payload, _ := json.Marshal(short) // token was decoded from JSON.
-			parts[1] = base64.RawURLEncoding.AppendEncode(nil, payload)
+			encoded = short
 		}
 	}
-	return fmt.Sprintf("%s.%s.", parts[0], parts[1])
+	encoded.AttestationSeed = nil
+	payload, _ := json.Marshal(encoded) // token was decoded from JSON.
+	return fmt.Sprintf("%s.%s.", header, base64.RawURLEncoding.EncodeToString(payload))
 }

@@ -94,11 +94,20 @@ func (a *Authenticator) updateUser(name string, update func(previous userRecord,
 	if err != nil {
 		return err
 	}
-	updated.KnownSignedRevocation = a.replica.signedRevocations.getCutoff(previous.id)
+	updated.KnownSignedRevocation = max(a.replica.signedRevocations.getCutoff(previous.id), a.replica.signedRevocations.getCutoff(passwordPrefix+name))
 	updated.UpdatedAt = max(time.Now().UnixMilli(), previous.value.UpdatedAt+1, updated.KnownSignedRevocation+1)
+	updated.PasswordSetAt, updated.SupersededUntil = updated.UpdatedAt, updated.KnownSignedRevocation
 	var batch recordBatch
+	if exists {
+		updated.SupersededUntil, updated.IsWithdrawal = previous.value.getSupersededUntil(), !updated.keepsAccessOf(previous.value)
+		if bytes.Equal(updated.PasswordHash, previous.value.PasswordHash) {
+			updated.PasswordSetAt = previous.value.getPasswordTime()
+		} else {
+			a.addSignedRevocation(&batch, passwordPrefix+name, updated.UpdatedAt)
+		}
+	}
 	addUpdate(&batch, previous, updated)
-	if exists && !updated.keepsAccessOf(previous.value) {
+	if updated.IsWithdrawal {
 		a.addSignedRevocation(&batch, previous.id, updated.UpdatedAt)
 	}
 	if err := a.replica.commit(&batch); err != nil {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/node/devices"
 	"github.com/portmere/coppice/internal/remote"
@@ -25,6 +26,9 @@ func (h *syncHandler) acceptSync() error {
 		return newError(http.StatusUpgradeRequired, "upgrade_required", "GET _sync opens a WebSocket; use POST to run a sync over the link.")
 	}
 	h.writer.Header().Del("Content-Type")
+	if _, isServer := h.principal.Access(auth.DatabaseName); isServer {
+		h.writer.Header().Set(transport.CredentialHeader, h.server.node.DescribeCredential())
+	}
 	h.status, h.started = http.StatusSwitchingProtocols, true
 	conn, err := transport.AcceptWebSocket(h.writer, h.request)
 	logger, handle := h.server.options.Logger, h.handle

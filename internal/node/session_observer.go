@@ -130,21 +130,6 @@ func (n *Node) reportDiskRollback(ctx context.Context) error {
 	return nil
 }
 
-// checkPeerCredential reads authDatabase only if that has changed.
-func (o *sessionObserver) checkPeerCredential() error {
-	if !o.isPeer {
-		return nil
-	}
-	records, err := o.link.node.store.Database(authDatabase)
-	if errors.Is(err, store.ErrDatabaseNotFound) {
-		return nil
-	} else if err != nil || records.DurableSequence() == o.session.checkedAuthSequence {
-		return err
-	}
-	o.session.checkedAuthSequence = records.DurableSequence()
-	return auth.CheckNotRevoked(records, o.session.delivery.Server)
-}
-
 func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 	l, session, pull := o.link, &o.session, &progress.Pull
 	if o.checkPeerCredential() != nil {

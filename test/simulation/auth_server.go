@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -31,6 +32,8 @@ type authServer struct {
 	name  string
 	role  node.Role
 	link  node.Link
+	// nodeName, if set, replaces name everywhere but in the network.
+	nodeName string
 
 	image  *vfs.MemFS
 	backup []byte
@@ -80,7 +83,7 @@ func (s *authServer) startProcess() {
 		listener: &channelListener{make(chan net.Conn), ctx.Done()}, cancel: cancel,
 	}
 	options := node.Options{
-		Name: s.name, Role: s.role, Tuning: f.configuration.Tuning, Store: s.buildStoreOptions(p.disk.FS()),
+		Name: cmp.Or(s.nodeName, s.name), Role: s.role, Tuning: f.configuration.Tuning, Store: s.buildStoreOptions(p.disk.FS()),
 		Transport: &http.Transport{DisableKeepAlives: true, DialTLSContext: func(dialContext context.Context, _, address string) (net.Conn, error) {
 			dialContext, cancel := notify.BindContext(dialContext, ctx)
 			defer cancel(nil)

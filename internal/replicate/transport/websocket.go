@@ -35,6 +35,9 @@ const (
 // productHeader is the server's counterpart of User-Agent. Proxies replace the Server header.
 const productHeader = "Coppice-Product"
 
+// CredentialHeader, in the response to an upgrade, describes the credential of the server.
+const CredentialHeader = "Coppice-Credential"
+
 // EarlyData is the start of a client's stream, which a dial tries to deliver. Either part may be nil.
 type EarlyData struct {
 	// Preface precedes Hello. It is optional, and must not reach a server of version 0.2.0 or earlier.
@@ -67,7 +70,9 @@ func DialWebSocket(ctx context.Context, client *http.Client, serverURL, database
 		}
 		return nil, err
 	}
-	return newSocketConn(socket, transport, cmp.Or(version.ParseProduct(response.Header.Get(productHeader)), version.First)), nil
+	conn := newSocketConn(socket, transport, cmp.Or(version.ParseProduct(response.Header.Get(productHeader)), version.First))
+	conn.serverCredential = response.Header.Get(CredentialHeader)
+	return conn, nil
 }
 
 // explainRefusedUpgrade names the proxy where a node would not have given response to an upgrade request.
@@ -140,8 +145,8 @@ type socketConn struct {
 	// message is the unread rest of the current message, or nil.
 	message io.Reader
 	// earlyData is read first.
-	earlyData   []byte
-	peerVersion string
+	earlyData                     []byte
+	peerVersion, serverCredential string
 }
 
 func newSocketConn(socket *websocket.Conn, transport net.Conn, peerVersion string) *socketConn {
@@ -153,6 +158,14 @@ func newSocketConn(socket *websocket.Conn, transport net.Conn, peerVersion strin
 func GetPeerVersion(conn net.Conn) string {
 	if c, isSocket := conn.(*socketConn); isSocket {
 		return c.peerVersion
+	}
+	return ""
+}
+
+// GetServerCredential returns the CredentialHeader of the server that conn was dialled to, or "".
+func GetServerCredential(conn net.Conn) string {
+	if c, isSocket := conn.(*socketConn); isSocket {
+		return c.serverCredential
 	}
 	return ""
 }

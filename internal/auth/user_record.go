@@ -1,0 +1,116 @@
+package auth
+
+import (
+	"bytes"
+	"slices"
+)
+
+// userRecord holds times in Unix milliseconds.
+type userRecord struct {
+	Salt         []byte `json:"salt,omitempty"`
+	PasswordHash []byte `json:"argon2id,omitempty"`
+	Admin        bool   `json:"admin,omitzero"`
+	Grants       Grants `json:"grants,omitempty"`
+	Removed      bool   `json:"removed,omitzero"`
+	// UpdatedAt orders concurrent changes; it exceeds that of the record it replaced.
+	UpdatedAt int64 `json:"updated_at_ms"`
+	// KnownSignedRevocation is the latest SignedRevocation.Before of this user that the writing hub knew.
+	KnownSignedRevocation int64 `json:"known_withdrawal_ms,omitzero"`
+
+	// A hub of version 0.3.0 or earlier drops the remaining fields.
+
+	// PasswordSetAt is the UpdatedAt of the change that set the password.
+	PasswordSetAt int64 `json:"password_set_at_ms,omitzero"`
+	// IsWithdrawal tells that this change has a signed revocation of its own.
+	IsWithdrawal bool `json:"is_withdrawal,omitzero"`
+	// SupersededUntil is the KnownSignedRevocation of the change that created the user.
+	SupersededUntil int64 `json:"superseded_until_ms,omitzero"`
+}
+
+func (r userRecord) isFromOlderHub() bool { return r.PasswordSetAt == 0 }
+
+// getLastWithdrawal returns the time of the latest withdrawal of access that r may reflect.
+func (r userRecord) getLastWithdrawal() int64 {
+	if r.IsWithdrawal || r.isFromOlderHub() {
+		return r.UpdatedAt
+	}
+	return r.KnownSignedRevocation
+}
+
+// getPasswordTime returns an upper bound of the time at which the password was set.
+func (r userRecord) getPasswordTime() int64 {
+	if r.isFromOlderHub() {
+		return r.UpdatedAt
+	}
+	return r.PasswordSetAt
+}
+
+func (r userRecord) getSupersededUntil() int64 {
+	if r.isFromOlderHub() {
+		return r.KnownSignedRevocation
+	}
+	return r.SupersededUntil
+}
+
+// mergeConflict returns the later change, less any password or right that the earlier one has withdrawn.
+func (r userRecord) mergeConflict(loser userRecord) userRecord {
+	later, earlier := r, loser
+	if loser.UpdatedAt > r.UpdatedAt {
+		later, earlier = loser, r
+	}
+	switch {
+	// A depot keeps a leaf of which a restored hub has only the signed revocation.
+	case earlier.UpdatedAt <= later.getSupersededUntil(), later.Removed:
+		return later
+	case earlier.Removed:
+		return earlier
+	}
+	merged := later
+	if withdrawal := earlier.getLastWithdrawal(); withdrawal > later.getSupersededUntil() && withdrawal != later.KnownSignedRevocation {
+		merged.Admin, merged.Grants = intersectRights(later, earlier)
+		merged.KnownSignedRevocation = max(later.KnownSignedRevocation, withdrawal)
+	}
+	if !bytes.Equal(later.PasswordHash, earlier.PasswordHash) {
+		source := selectLaterPassword(later, earlier)
+		merged.Salt, merged.PasswordHash, merged.PasswordSetAt = source.Salt, source.PasswordHash, source.PasswordSetAt
+	}
+	return merged
+}
+
+// selectLaterPassword returns the record whose password cannot be one that the other has replaced. If
+// that is unknown, it returns none, and the user is disabled until it gets a new password.
+func selectLaterPassword(later, earlier userRecord) userRecord {
+	areTimesKnown := !later.isFromOlderHub() && !earlier.isFromOlderHub()
+	switch {
+	case areTimesKnown && later.PasswordSetAt >= earlier.PasswordSetAt, later.PasswordSetAt == later.UpdatedAt:
+		return later
+	case areTimesKnown, earlier.PasswordSetAt == earlier.UpdatedAt:
+		return earlier
+	}
+	return userRecord{}
+}
+
+func intersectRights(a, b userRecord) (isAdmin bool, grants Grants) {
+	if a.Admin {
+		return b.Admin, b.Grants
+	} else if b.Admin {
+		return false, a.Grants
+	}
+	grants = Grants{}
+	for database, grant := range a.Grants {
+		other := b.Grants[database]
+		if grant = (Grant{intersectChannels(grant.Read, other.Read), intersectChannels(grant.Write, other.Write)}); len(grant.Read)+len(grant.Write) > 0 {
+			grants[database] = grant
+		}
+	}
+	return false, grants
+}
+
+func intersectChannels(a, b []string) []string {
+	if slices.Contains(a, AllChannels) {
+		return b
+	} else if slices.Contains(b, AllChannels) {
+		return a
+	}
+	return slices.DeleteFunc(slices.Clone(a), func(channel string) bool { return !slices.Contains(b, channel) })
+}

@@ -1,0 +1,19 @@
+# Bug 54: a restored hub accepted a revoked token, and a hub took an admin from a revoked peer
+
+**Found by** the tester of the documented limits, from the project's journal.
+
+**Symptom.** After two key rotations, a revocation and a restore, the hub answered 200 to the revoked token. A hub whose token was replaced, or that was revoked and renamed, created an admin on its peer.
+
+**Cause.** The restored hub lacked the key of the returned revocation, and only logged it. A peer was judged by the name in its `Hello`, and only after a final revocation.
+
+**Fix.** A hub that has lost records believes each depot's first report for revocations that precede the loss, and signs them itself.
+A chain of keys was rejected: it covers neither existing keys nor those that an earlier restore generated, so it would need the same rule behind it.
+
+A server states its token's name, enrolment and key in the upgrade response. Hubs check that for peers, and depots for their source of credentials. The last name at a peer's URL is remembered for peers that state none.
+A signature would add nothing, since a modified peer receives the dialling hub's own token.
+
+**Tests.** `TestRestoredHubAcceptsTheRevocationOfALostKeyOnce`, `TestServerWithARevokedTokenCreatesNoUserInTheFleet`.
+
+**Cost.** A compromised depot can revoke credentials on a restored hub, once. A hub whose token was replaced syncs with no peer until the new one is installed.
+
+**Left.** A peer of 0.3.0 or earlier with a replaced token is not recognized. A hub that returns to an old disk without noticing it does not believe unverifiable revocations.
