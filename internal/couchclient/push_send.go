@@ -122,7 +122,7 @@ func (p *pusher) sendWithAttachments(ctx context.Context, revision *outgoingRevi
 		if !isChanged(attachment) {
 			continue
 		}
-		content, err := p.local.FetchViewedAttachment(ctx, revision.id, attachment.SHA256)
+		content, err := p.local.FetchViewedAttachment(ctx, revision.id, attachment)
 		if err != nil {
 			return fmt.Errorf("open attachment %q: %w", attachment.Name, err)
 		}

@@ -62,7 +62,7 @@ func (h *documentReader) getAttachment() error {
 	// The answer to HEAD needs no content, which may be on another server.
 	var reader io.ReadSeeker = io.NewSectionReader(strings.NewReader(""), 0, attachment.Length)
 	if h.request.Method != http.MethodHead || !h.handle.IsAttachmentRemote(attachment.SHA256) {
-		content, err := h.handle.FetchViewedAttachment(h.request.Context(), h.documentID, attachment.SHA256)
+		content, err := h.handle.FetchViewedAttachment(h.request.Context(), h.documentID, attachment)
 		if err != nil {
 			return err
 		}

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"context"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,7 +14,6 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -62,16 +60,9 @@ type blobInsertion struct {
 	unpin      func()
 }
 
-// reportDamage has the store raise its alarm and request the blob from an upstream, unless it is intact again.
-func (i blobInsertion) reportDamage() {
-	if reader, err := i.handle.OpenAttachment(i.documentID, i.attachment.SHA256); err == nil {
-		_ = reader.Close()
-	}
-}
-
 // insertBlob schedules an attachment at offset, and pins it so that compaction cannot free it first.
 func (r *response) insertBlob(offset int, handle *store.Handle, documentID string, attachment revtree.Attachment, asBase64 bool) {
-	unpin := handle.Database().Blobs().Protect(attachment.SHA256)
+	unpin := sync.OnceFunc(handle.Database().Blobs().Protect(attachment.SHA256))
 	r.insertions = append(r.insertions, blobInsertion{offset, handle, documentID, attachment, asBase64, unpin})
 }
 
@@ -124,11 +115,9 @@ func (r *response) flush() error {
 	written := 0
 	for _, insertion := range r.insertions {
 		if err := r.writeInsertion(r.buffer[written:insertion.offset], insertion); err != nil {
-			if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrCorruption) {
-				insertion.reportDamage()
-			}
 			return err
 		}
+		insertion.unpin() // An on-demand node may need the room for the next one.
 		written = insertion.offset
 	}
 	_, err := r.Write(r.buffer[written:])
@@ -138,7 +127,7 @@ func (r *response) flush() error {
 
 // writeInsertion opens the blob before it writes prefix, so that a missing one can still give an error status.
 func (r *response) writeInsertion(prefix []byte, insertion blobInsertion) error {
-	reader, err := insertion.handle.FetchViewedAttachment(context.Background(), insertion.documentID, insertion.attachment.SHA256)
+	reader, err := insertion.handle.FetchViewedAttachment(context.Background(), insertion.documentID, insertion.attachment)
 	if err != nil {
 		return fmt.Errorf("open attachment %q: %w", insertion.attachment.Name, err)
 	}

@@ -24,6 +24,8 @@ import (
 const (
 	// downloadStallTimeout bounds the time in which no byte of an attachment reaches this node or a depot that relays it.
 	downloadStallTimeout = 20 * time.Second
+	// relayStallTimeout lets a server change its upstream, and report that in the next poll, before its client gives up.
+	relayStallTimeout = downloadStallTimeout - 2*relayPollInterval + time.Second
 	// relayPollInterval is how long a depot holds a request while it downloads the content itself.
 	relayPollInterval = 5 * time.Second
 	// downloadSyncInterval bounds what a power loss costs a download.
@@ -35,9 +37,31 @@ const (
 	replicatedHeader = "Coppice-Replicated-Digest"
 	// epochHeader comes with 200. It is the current epoch of the server's database.
 	epochHeader = "Coppice-Epoch"
+	// absentHeader comes with 404, and holds a key of absenceErrors. A 404 without it may be a proxy's.
+	absentHeader = "Coppice-Absent"
 )
 
-var errDownloadStalled = fmt.Errorf("no content arrived for %v", downloadStallTimeout)
+var errDownloadStalled = errors.New("the server has stopped sending content")
+
+var absenceErrors = map[string]error{"server": store.ErrAbsentOnServer, "fleet": store.ErrAbsentInFleet}
+
+// An absenceError is the answer of one server. Only combineFailures may pass its verdict on.
+type absenceError struct{ verdict error }
+
+func (e *absenceError) Error() string { return e.verdict.Error() }
+
+// combineFailures takes one error for each server, and returns that of a store.AttachmentSource.
+func combineFailures(failures []error) error {
+	verdict := store.ErrAbsentOnServer
+	for _, failure := range failures {
+		if absence, isAbsence := errors.AsType[*absenceError](failure); !isAbsence {
+			verdict = nil
+		} else if errors.Is(absence.verdict, store.ErrAbsentInFleet) {
+			return errors.Join(errors.Join(failures...), absence.verdict)
+		}
+	}
+	return errors.Join(errors.Join(failures...), verdict)
+}
 
 // A download gets one attachment from the upstreams of a link, for all callers that wait for it.
 type download struct {
@@ -52,6 +76,8 @@ type download struct {
 	progress atomic.Int64
 	// highestOffset is that of the partial file, which a wrong digest resets.
 	highestOffset int64
+	// hasReportedFailover tells that progress has counted a stall since the last content.
+	hasReportedFailover bool
 	// waiterCount is guarded by attachmentManager.mutex.
 	waiterCount int
 }
@@ -59,8 +85,10 @@ type download struct {
 type downloadKey struct {
 	// owner separates credentials, for each of which an upstream must confirm that id has the content.
 	owner, id string
-	sha       [32]byte
-	length    int64
+	// channel is store.AttachmentRequest.Channel.
+	channel string
+	sha     [32]byte
+	length  int64
 }
 
 func (d *download) getAttachment() revtree.Attachment {
@@ -94,13 +122,20 @@ func (d *download) run(ctx context.Context) (err error) {
 		if err = d.completeUpload(ctx, urls[index], upload); err == nil || ctx.Err() != nil || errors.Is(err, store.ErrDiskFull) {
 			return cmp.Or(context.Cause(ctx), err)
 		}
+		if errors.Is(err, errDownloadStalled) && !d.hasReportedFailover {
+			d.hasReportedFailover = true
+			d.progress.Add(1) // A client that waits for this node must outlast the next server's turn.
+		}
 		if d.highestOffset > startOffset && !errors.Is(err, blob.ErrDigestMismatch) {
-			failures = nil
+			failures, d.hasReportedFailover = nil, false
+			if errors.Is(err, errDownloadStalled) {
+				index = (index + 1) % len(urls)
+			}
 		} else {
 			failures, index = append(failures, fmt.Errorf("%s: %w", remote.RedactURL(urls[index]), err)), (index+1)%len(urls)
 		}
 	}
-	return errors.Join(failures...)
+	return combineFailures(failures)
 }
 
 // completeUpload closes upload.
@@ -108,11 +143,15 @@ func (d *download) completeUpload(ctx context.Context, serverURL string, upload 
 	defer upload.Close()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stallTimer := time.AfterFunc(downloadStallTimeout, func() { cancel(errDownloadStalled) })
+	stallTimeout := downloadStallTimeout
+	if d.link.node.options.Role != RoleTablet {
+		stallTimeout = relayStallTimeout
+	}
+	stallTimer := time.AfterFunc(stallTimeout, func() { cancel(errDownloadStalled) })
 	defer stallTimer.Stop()
 	// With a sum, the progress of two depots that request from each other would grow without any content.
 	recordProgress := func(progress int64) {
-		stallTimer.Reset(downloadStallTimeout)
+		stallTimer.Reset(stallTimeout)
 		d.progress.Store(max(d.progress.Load(), progress))
 	}
 	response, err := d.requestContent(ctx, serverURL, upload.Offset(), recordProgress)
@@ -146,30 +185,26 @@ func (d *download) completeUpload(ctx context.Context, serverURL string, upload 
 
 // requestContent returns the content from offset on. It repeats the request while the server is downloading it.
 func (d *download) requestContent(ctx context.Context, serverURL string, offset int64, recordProgress func(int64)) (*http.Response, error) {
-	baseURL, header, err := remote.SplitCredentials(serverURL, buildTokenHeader(d.link.getToken()))
-	if err != nil {
-		return nil, err
-	}
 	query := url.Values{"id": {d.id}, "sha256": {hex.EncodeToString(d.sha[:])}, "length": {fmt.Sprint(d.length)}, "offset": {fmt.Sprint(offset)}}
 	if d.link.node.options.Role == RoleHub {
 		query.Set("forward", "false") // Two hubs would wait for each other.
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+"/"+remote.EscapeSegment(d.link.settings.Database)+"/_attachment?"+query.Encode(), nil)
-	if err != nil {
-		return nil, err
+	if d.channel != "" {
+		query.Set("channel", d.channel)
 	}
-	request.Header = header
 	for reportedProgress := int64(0); ; {
 		requestTime := time.Now()
-		response, err := d.link.node.httpClient.Do(request)
-		if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
-			return nil, urlError.Err
+		response, err := d.link.sendAttachmentRequest(ctx, serverURL, query)
+		if err != nil {
+			return nil, err
 		} else if response.StatusCode == http.StatusOK {
 			return response, nil
 		}
 		statusError := remote.ReadStatusError(response)
 		_ = response.Body.Close()
-		if response.StatusCode != http.StatusAccepted {
+		if verdict := absenceErrors[response.Header.Get(absentHeader)]; verdict != nil {
+			return nil, &absenceError{verdict}
+		} else if response.StatusCode != http.StatusAccepted {
 			return nil, statusError
 		}
 		if progress, _ := strconv.ParseInt(response.Header.Get(progressHeader), 10, 64); progress > reportedProgress {
@@ -180,8 +215,28 @@ func (d *download) requestContent(ctx context.Context, serverURL string, offset 
 	}
 }
 
+func (l *link) sendAttachmentRequest(ctx context.Context, serverURL string, query url.Values) (*http.Response, error) {
+	baseURL, header, err := remote.SplitCredentials(serverURL, buildTokenHeader(l.getToken()))
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+"/"+remote.EscapeSegment(l.settings.Database)+"/_attachment?"+query.Encode(), nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header = header
+	response, err := l.node.httpClient.Do(request)
+	if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
+		return nil, urlError.Err
+	}
+	return response, err
+}
+
 // ServeAttachment answers the request of a download, unless it returns an error before the response has begun.
 func (n *Node) ServeAttachment(ctx context.Context, w http.ResponseWriter, query url.Values, handle *store.Handle) error {
+	if query.Has(retainedAfterParameter) {
+		return serveRetentions(w, query, handle)
+	}
 	sha, shaError := hex.DecodeString(query.Get("sha256"))
 	length, lengthError := strconv.ParseInt(query.Get("length"), 10, 64)
 	offset, offsetError := strconv.ParseInt(cmp.Or(query.Get("offset"), "0"), 10, 64)
@@ -191,13 +246,18 @@ func (n *Node) ServeAttachment(ctx context.Context, w http.ResponseWriter, query
 	id, attachment := query.Get("id"), revtree.Attachment{SHA256: [32]byte(sha), Length: length}
 	pollContext, cancel := context.WithTimeout(ctx, relayPollInterval)
 	defer cancel()
-	content, err := handle.ServeOnDemand(pollContext, id, attachment, query.Get("forward") != "false")
+	content, err := handle.ServeOnDemand(pollContext, store.AttachmentRequest{ID: id, Attachment: attachment, Channel: query.Get("channel")}, query.Get("forward") != "false")
 	if l := n.getLink(handle.Database().Name()); errors.Is(err, store.ErrNotDownloaded) && pollContext.Err() != nil && l != nil {
 		w.Header().Set(progressHeader, fmt.Sprint(l.attachments.getProgress(id, attachment.SHA256)))
 		w.WriteHeader(http.StatusAccepted)
 		_, err = io.WriteString(w, "{\"ok\":true}\n")
 		return err
 	} else if err != nil {
+		for name, verdict := range absenceErrors {
+			if errors.Is(err, verdict) && !errors.Is(err, store.ErrNotDownloaded) {
+				w.Header().Set(absentHeader, name)
+			}
+		}
 		return err
 	}
 	defer content.Close()

@@ -15,7 +15,6 @@ import (
 	"github.com/portmere/coppice/internal/backoff"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/replicate"
-	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -34,12 +33,17 @@ const (
 	idlePassInterval = 5 * time.Minute
 )
 
-var attachmentRetryBackoff = backoff.Backoff{Min: time.Second, Max: time.Minute}
+var (
+	attachmentRetryBackoff = backoff.Backoff{Min: time.Second, Max: time.Minute}
+	retentionRetryBackoff  = backoff.Backoff{Min: time.Second, Max: retentionCopyInterval}
+)
 
 // An attachmentManager downloads the attachments that a link has left upstream, and evicts them.
 type attachmentManager struct {
 	link *link
 	wake chan struct{}
+	// peerAnswers wakes runRetentionCopies.
+	peerAnswers chan struct{}
 
 	mutex     sync.Mutex
 	downloads map[downloadKey]*download
@@ -50,6 +54,7 @@ type attachmentManager struct {
 
 func (m *attachmentManager) initialize(l *link) {
 	m.link, m.wake, m.downloads, m.eviction.replicatedSequences = l, make(chan struct{}, 1), map[downloadKey]*download{}, map[string]uint64{}
+	m.peerAnswers = make(chan struct{}, 1)
 }
 
 func (m *attachmentManager) mayLackContent() bool {
@@ -69,6 +74,12 @@ func (m *attachmentManager) start() {
 	if l.settings.Database != authDatabase {
 		l.database.SetAttachmentSource(m.waitForDownload)
 	}
+	if l.node.options.Role == RoleHub && l.settings.Database != authDatabase && len(l.settings.Peers) > 0 && !l.isManual() {
+		l.sessions.Go(m.runRetentionCopies)
+	}
+	if l.database.SetEvictor(nil); m.isOnDemand() {
+		l.database.SetEvictor(m.evictForSpace)
+	}
 	if !m.mayLackContent() {
 		return
 	}
@@ -78,13 +89,18 @@ func (m *attachmentManager) start() {
 }
 
 // waitForDownload implements store.AttachmentSource.
-func (m *attachmentManager) waitForDownload(ctx context.Context, handle *store.Handle, id string, attachment revtree.Attachment) error {
-	d, err := m.joinDownload(handle, downloadKey{handle.Access().Name, id, attachment.SHA256, attachment.Length})
+func (m *attachmentManager) waitForDownload(ctx context.Context, handle *store.Handle, request store.AttachmentRequest) error {
+	d, err := m.joinDownload(handle, downloadKey{handle.Access().Name, request.ID, request.Channel, request.Attachment.SHA256, request.Attachment.Length})
 	if err != nil {
 		return err
 	}
 	select {
 	case <-d.done:
+		if errors.Is(d.err, errLinkChanged) {
+			if next := m.link.waitForSuccessor(ctx); next != nil {
+				return next.attachments.waitForDownload(ctx, handle, request)
+			}
+		}
 		return d.err
 	case <-ctx.Done():
 	}
@@ -125,14 +141,8 @@ func (m *attachmentManager) leaveDownload(d *download) {
 func (m *attachmentManager) runDownload(ctx context.Context, d *download) {
 	defer close(d.done)
 	defer d.cancel(nil)
-	d.err = m.link.node.supervisor.RunOnline(ctx, func(ctx context.Context) error {
-		err := d.run(ctx)
-		if errors.Is(err, store.ErrDiskFull) && m.isOnDemand() {
-			_ = m.evictAttachments(ctx, m.getBudget(), d.length) // The download reports whether it has freed enough.
-			err = d.run(ctx)
-		}
-		return err
-	})
+	d.err = m.link.node.supervisor.RunOnline(ctx, d.run)
+	defer notify.Send(m.wake)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.downloads[d.downloadKey] == d {
@@ -140,7 +150,6 @@ func (m *attachmentManager) runDownload(ctx context.Context, d *download) {
 	}
 	if d.err == nil {
 		m.lastError = ""
-		notify.Send(m.wake)
 	} else if !errors.Is(d.err, context.Canceled) {
 		m.lastError = fmt.Sprintf("attachment of document %q: %v", d.id, d.err)
 	}
@@ -155,6 +164,12 @@ func (m *attachmentManager) getProgress(id string, sha [32]byte) (progress int64
 		}
 	}
 	return progress
+}
+
+func (m *attachmentManager) isDownloading(sha [32]byte) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Keys(m.downloads)), func(key downloadKey) bool { return key.sha == sha })
 }
 
 func (m *attachmentManager) cancelDownloads(cause error) {
@@ -184,7 +199,7 @@ func (m *attachmentManager) downloadMissing(ctx context.Context) error {
 			content, err := handle.FetchAttachment(ctx, attachment.ID, attachment.SHA256)
 			if err == nil {
 				return content.Close()
-			} else if errors.Is(err, store.ErrNotFound) {
+			} else if errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrNotDownloaded) {
 				return nil // The document has changed.
 			}
 			return fmt.Errorf("%w: document %q: %w", ErrIncomplete, attachment.ID, err)
@@ -208,6 +223,7 @@ func (m *attachmentManager) runPasses() {
 		if !m.isOnDemand() {
 			return l.database.ClearUpstreamMarkers()
 		}
+		l.database.TrimPartialDownloads(m.getBudget(), m.isDownloading)
 		return errors.Join(l.database.RemoveObsoletePins(), m.enforceBudget(l.lifetime))
 	})
 }

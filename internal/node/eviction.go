@@ -92,7 +92,7 @@ func (m *attachmentManager) enforceBudget(ctx context.Context) error {
 	if !isCurrent {
 		return nil
 	}
-	if err := m.evictAttachments(ctx, m.getBudget(), 0); err != nil {
+	if err := m.evictAttachments(ctx, 0); err != nil {
 		return err
 	}
 	l.mutex.Lock()
@@ -101,14 +101,24 @@ func (m *attachmentManager) enforceBudget(ctx context.Context) error {
 	return nil
 }
 
+// evictForSpace implements store.Evictor. Offline, it relies on the last report: the alternative is to refuse a new attachment, which has no copy at all.
+func (m *attachmentManager) evictForSpace(missingBytes int64) error {
+	l := m.link
+	if l.lifetime.Err() != nil {
+		return context.Cause(l.lifetime)
+	}
+	l.database.TrimPartialDownloads(int64(l.database.AttachmentBytes())-missingBytes, m.isDownloading)
+	return m.evictAttachments(l.lifetime, missingBytes)
+}
+
 // evictAttachments calls store.Database.EvictAttachments with the latest report of an upstream.
-func (m *attachmentManager) evictAttachments(ctx context.Context, budgetBytes, incomingBytes int64) error {
+func (m *attachmentManager) evictAttachments(ctx context.Context, missingBytes int64) error {
 	l := m.link
 	l.mutex.Lock()
 	maps.DeleteFunc(m.eviction.replicatedSequences, l.stored.Evictable.Covers)
 	l.mutex.Unlock()
 	// A report may be withdrawn during the pass.
-	return l.database.EvictAttachments(ctx, budgetBytes, incomingBytes, func(id string, sequence uint64) bool {
+	return l.database.EvictAttachments(ctx, m.getBudget(), missingBytes, func(id string, sequence uint64) bool {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		return l.stored.Evictable.Covers(id, sequence) || m.eviction.replicatedSequences[id] == sequence

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -232,11 +233,27 @@ func (n *Node) stopLink(name string) {
 	l.flushStatus()
 }
 
+// waitForSuccessor returns the link that has replaced the stopped l, or nil if it was removed.
+func (l *link) waitForSuccessor(ctx context.Context) *link {
+	n := l.node
+	select {
+	case n.configurationMutex <- struct{}{}:
+		defer func() { <-n.configurationMutex }()
+	case <-ctx.Done():
+		return nil
+	}
+	if next := n.getLink(l.settings.Database); next != nil && next != l && next.database == l.database {
+		return next
+	}
+	return nil
+}
+
 func (n *Node) deleteLink(name string) {
 	if l := n.getLink(name); l != nil {
 		n.stopLink(name)
 		n.forgetLink(l)
 		l.database.SetAttachmentSource(nil)
+		l.database.SetEvictor(nil)
 		// Only the notice of a new session withdraws the refusals that l has relayed.
 		n.endIncomingSessions(l.database)
 	}
@@ -340,7 +357,18 @@ func (n *Node) Sync(ctx context.Context, database string, onProgress func(replic
 		// The link records a failure, which must not keep documents from syncing.
 		_, _ = auth.syncOnce(ctx, nil)
 	}
-	return l.syncOnce(ctx, onProgress)
+	for {
+		result, err := l.syncOnce(ctx, onProgress)
+		if !errors.Is(err, errLinkChanged) {
+			return result, err
+		}
+		// A discard restarts the link with the same settings.
+		next := l.waitForSuccessor(ctx)
+		if next == nil || !reflect.DeepEqual(next.settings, l.settings) {
+			return result, err
+		}
+		l = next
+	}
 }
 
 func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)) (result replicate.Result, err error) {

@@ -303,34 +303,6 @@ func TestOfflineEditOutlivesAChangeOfItsDocument(t *testing.T) {
 	}
 }
 
-func TestHubRefusesALeafWhoseContentIsGone(t *testing.T) {
-	bubbletest.Run(t, func(t *testing.T) {
-		f := newFleet(t)
-		hub := f.add("hub", node.RoleHub, node.Link{})
-		photo := hub.attachPhoto("a")
-		tablet := f.add("tablet", node.RoleTablet, buildOnDemandLink(0, "hub"))
-		tablet.sync()
-		tablet.edit("a", "crew", photo)
-		hub.edit("a", "crew")
-		tablet.stop()
-		hub.stop()
-		time.Sleep(store.AttachmentRetention)
-		hub.start()
-		tablet.start()
-		waitUntilQuiescent()
-		hub.requireDownloaded(false, photo)
-
-		tablet.requireSyncFailure(`has the content of "photo"`)
-		hub.requireGenerations("a", 2)
-		for _, leaf := range tablet.listLeaves("a") {
-			results, err := tablet.getHandle().Write([]store.Edit{{ID: "a", Parent: leaf, Channels: []string{"crew"}, Body: []byte(`{"channels":["crew"]}`)}})
-			require.NoError(t, errors.Join(err, results[0].Err))
-		}
-		tablet.sync()
-		hub.requireGenerations("a", 3, 3)
-	})
-}
-
 func TestOnDemandDepotServesEveryKindOfClient(t *testing.T) {
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub, _ *member) {
 		opened := hub.attachPhoto("opened")
@@ -387,7 +359,7 @@ func TestDigestGivesNoContentOnDemand(t *testing.T) {
 		for _, server := range []*member{hub, depot} {
 			handle := server.getDatabase().WithAccess(store.Access{Name: "tablet", Read: []string{"other"}, Tier: store.TierDevice})
 			for _, id := range []string{"own", "foreign", "absent"} {
-				if content, err := handle.ServeOnDemand(t.Context(), id, photo, true); err == nil {
+				if content, err := handle.ServeOnDemand(t.Context(), store.AttachmentRequest{ID: id, Attachment: photo}, true); err == nil {
 					t.Errorf("%s serves another crew's content as that of %q", server.name, id)
 					_ = content.Close()
 				}

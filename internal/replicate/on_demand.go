@@ -16,10 +16,16 @@ var (
 	errUpstreamUnreachable = errors.New("the server holds attachments on demand, and no upstream has supplied this one")
 )
 
-const reasonNoContent = "neither the sender nor the receiver has the content of"
+const (
+	reasonSeekingContent = "the sender has not downloaded it, and the receiver is still asking other nodes for the content of"
+	// reasonNoContent is what a receiver of release 0.3.0 says instead.
+	reasonNoContent = "neither the sender nor the receiver has the content of"
+)
 
-// LacksContent tells whether the receiver has refused the document for content that another server may have.
-func (s Deferral) LacksContent() bool { return strings.Contains(s.Reason, reasonNoContent) }
+// LacksContent tells whether the receiver has deferred the document for content that another server may have.
+func (s Deferral) LacksContent() bool {
+	return strings.Contains(s.Reason, reasonSeekingContent) || strings.Contains(s.Reason, reasonNoContent)
+}
 
 func (s *session) areAttachmentsPaused() bool {
 	return s.options.AreAttachmentsPaused != nil && s.options.AreAttachmentsPaused()
@@ -38,18 +44,25 @@ func convertChunkFailure(reason string) error {
 // replaceUndownloadedContent handles a sender that has left the attachment of f to its upstreams. It
 // reports whether the fetch continues, with a download from this node's own servers.
 func (q *fetchQueue) replaceUndownloadedContent(ctx context.Context, f *fetch) bool {
-	handle, id := q.options.Handle, f.download.id
-	failure := fmt.Errorf("%s %.200q", reasonNoContent, f.attachment.Name)
-	if q.hasUpstreamPeer() || !handle.CanDownloadForClient() {
+	handle, d := q.options.Handle, f.download
+	failure := fmt.Errorf("%s %.200q", reasonSeekingContent, f.attachment.Name)
+	switch {
+	case d.sought != nil:
+		return false
+	case f.attachment.Length == 0:
+		f.failure = nil // The upload is complete.
+		return false
+	case q.hasUpstreamPeer():
 		f.failure = failure
 		return false
 	}
 	_ = f.upload.Close()
 	q.startBackgroundFetch(ctx, f, func() error {
-		if handle.DownloadForClient(ctx, id, f.attachment) != nil {
-			return failure
+		err := handle.DownloadForClient(ctx, d.id, f.attachment, d.claimedChannel)
+		if err == nil || errors.Is(err, store.ErrAbsentInFleet) {
+			return err
 		}
-		return nil
+		return failure // The cause names this node's upstreams.
 	})
 	return true
 }

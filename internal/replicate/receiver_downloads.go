@@ -53,6 +53,11 @@ type download struct {
 	isRestored bool
 	// isFirstAttempt tells that the document was not deferred before.
 	isFirstAttempt bool
+	// sought is set if the download is that of a search, which has no state.
+	sought *store.SoughtAttachment
+	// claimedChannel is store.MergeResult.ClaimedChannel, and unobtainable store.MergeBatch.Unobtainable.
+	claimedChannel string
+	unobtainable   []store.SoughtAttachment
 	// isRemoved tells that the download has ended. Its fetches may still be unanswered.
 	isRemoved bool
 }
@@ -131,7 +136,7 @@ func (m *downloadManager) fetchMissing(d *download, result *store.MergeResult) {
 		m.failDownload(d, errors.Join(err, d.failure))
 		return
 	}
-	d.hasFetchedMissing, d.missingBodies = true, result.MissingBodies
+	d.hasFetchedMissing, d.missingBodies, d.claimedChannel = true, result.MissingBodies, result.ClaimedChannel
 	m.fetches.queueBodyFetch(d)
 	for _, attachment := range result.MissingBlobs {
 		m.fetches.queueFetch(&fetch{download: d, attachment: attachment}, attachment.Length)
@@ -192,12 +197,15 @@ func (m *downloadManager) restoreDownload(ctx context.Context, id string) (bool,
 
 // mergeDownloads merges the staged states whose fetches have ended.
 func (m *downloadManager) mergeDownloads(ctx context.Context) error {
+	m.startSearches()
 	for len(m.fetches.fetchedDownloads) > 0 {
 		d := m.fetches.fetchedDownloads[0]
 		m.fetches.fetchedDownloads = m.fetches.fetchedDownloads[1:]
 		switch err := m.merges.finishMergeOf(d.id); {
 		case err != nil:
 			return err
+		case d.sought != nil:
+			m.finishSearch(d)
 		case d.isRemoved: // A later state was merged.
 		case d.failure != nil:
 			m.failDownload(d, d.failure)
@@ -211,7 +219,7 @@ func (m *downloadManager) mergeDownloads(ctx context.Context) error {
 }
 
 func (m *downloadManager) mergeDownload(ctx context.Context, d *download) error {
-	result, isCurrent, err := m.mergeStagedState(ctx, d.id)
+	result, isCurrent, err := m.mergeStagedState(ctx, d.id, d.unobtainable)
 	if err != nil {
 		return err
 	}
@@ -312,7 +320,7 @@ func (m *downloadManager) queueStateFetch(d *download, haveSet []byte, length in
 }
 
 // mergeStagedState also tells whether that state includes every change that the peer has offered.
-func (m *downloadManager) mergeStagedState(ctx context.Context, id string) (result store.MergeResult, isCurrent bool, err error) {
+func (m *downloadManager) mergeStagedState(ctx context.Context, id string, unobtainable []store.SoughtAttachment) (result store.MergeResult, isCurrent bool, err error) {
 	err = useStagedTransfer(ctx, m.staging, id, stateItemName, func(header *itemHeader, attestations *protocol.Attestations, message *protocol.Documents) error {
 		isCurrent = header.getDigest() == m.checkpoint.stagedStates[id]
 		if len(message.Documents) != 1 {
@@ -335,6 +343,7 @@ func (m *downloadManager) mergeStagedState(ctx context.Context, id string) (resu
 		}
 		return m.schedule(ctx, func() error {
 			batch := m.newMergeBatch()
+			batch.Unobtainable = unobtainable
 			batch.Origin, batch.Documents = m.options.Handle.Access().DeriveOrigin(header.Epoch), []store.Incoming{incoming}
 			results, err := m.options.Handle.Merge(batch)
 			if err != nil {

@@ -141,7 +141,11 @@ func (q *fetchQueue) buildFetch(f *fetch) *protocol.Fetch {
 		f.failure = ErrAttachmentsPaused
 		return nil
 	case len(f.revisions) == 0:
-		f.upload, f.failure = q.options.Handle.ResumeDownload(f.download.id, f.attachment)
+		if sought := f.download.sought; sought != nil {
+			f.upload, f.failure = q.options.Handle.ResumeSearchDownload(*sought)
+		} else {
+			f.upload, f.failure = q.options.Handle.ResumeDownload(f.download.id, f.attachment)
+		}
 		if f.upload == nil {
 			return nil
 		}
@@ -243,6 +247,9 @@ func (q *fetchQueue) storeChunk(ctx context.Context, f *fetch, chunk *protocol.C
 	if _, err := f.upload.Write(chunk.Data); err != nil {
 		return err
 	}
+	if sought := f.download.sought; sought != nil {
+		q.database.RecordSearchProgress(*sought)
+	}
 	if chunk.Last || time.Since(f.syncTime) < uploadSyncInterval {
 		return nil
 	}
@@ -266,7 +273,9 @@ func (q *fetchQueue) finishFetch(f *fetch) {
 	}
 	q.setRemainingBytes(f, 0)
 	d := f.download
-	if f.failure != nil {
+	if errors.Is(f.failure, store.ErrAbsentInFleet) {
+		d.unobtainable = append(d.unobtainable, store.SoughtAttachment{ID: d.id, SHA256: f.attachment.SHA256, Length: f.attachment.Length})
+	} else if f.failure != nil {
 		d.failure = f.failure
 	} else if f.revisions != nil && !d.isRemoved && d.failure == nil {
 		q.queueBodyFetch(d)

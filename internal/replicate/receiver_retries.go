@@ -56,7 +56,11 @@ type retryQueue struct {
 	// lostAttachments is closed when the database may have lost another attachment.
 	lostAttachments        <-chan struct{}
 	stopLostAttachmentWake func() bool
-	space                  spaceWait
+	// searches lists the content to fetch from the client next. repeatsSearches tells that the next round lists it again.
+	searches           []store.SoughtAttachment
+	repeatsSearches    bool
+	searchFailureTimes map[store.SoughtAttachment]time.Time
+	space              spaceWait
 	// probeTime and probeDelay belong to probeRemovals.
 	probeTime  time.Time
 	probeDelay time.Duration
@@ -119,20 +123,15 @@ func (q *retryQueue) resumeRound() (unrestoredIDs []string, _ error) {
 	return unrestoredIDs, err
 }
 
-// requestLostAttachments queues the documents whose attachments a client may still hold. The
-// refetches request them from an upstream.
-func (q *retryQueue) requestLostAttachments() {
-	ids, changed := q.options.Handle.WatchLostAttachments()
-	q.lostAttachments, q.stopLostAttachmentWake = changed.Done(), changed.AfterSet(q.receiverWake.Wake)
-	q.urgentIDs = append(q.urgentIDs, slices.DeleteFunc(ids, func(id string) bool { return q.checkpoint.deferred[id] != "" })...)
-}
-
 // startRound queues the documents that are deferred or marked for a refetch, unless isBusy.
 func (q *retryQueue) startRound(isBusy bool, isDownloading func(id string) bool) {
 	q.timer = nil
 	q.retryDelay = backoff.Backoff{Min: minRetryDelay, Max: maxRetryDelay}.Double(q.retryDelay)
 	if q.hasQueuedRetries() || isBusy {
 		return
+	}
+	if q.repeatsSearches {
+		q.requestLostAttachments()
 	}
 	q.probeRemovals()
 	q.roundIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(q.checkpoint.deferred)), func(id string) bool { return isDownloading(id) || q.isWaitingForSpace(id) })
@@ -155,7 +154,7 @@ func (q *retryQueue) hasQueuedRetries() bool {
 
 // scheduleRound starts the timer of the next round, unless it already expires earlier.
 func (q *retryQueue) scheduleRound() {
-	if !q.local.Continuous || !q.hasUpstreamPeer() && len(q.checkpoint.deferred) == 0 {
+	if !q.local.Continuous || !q.hasUpstreamPeer() && len(q.checkpoint.deferred) == 0 && !q.repeatsSearches {
 		return
 	}
 	q.startTimer(max(q.retryDelay, time.Duration(q.roundSize)*retryDelayPerDocument))

@@ -138,9 +138,6 @@ func (s *fetchServer) readBodies(fetch *protocol.Fetch, buffer *protocol.Buffer,
 }
 
 func (s *fetchServer) readAttachmentChunk(f *outgoingFetch, chunk *protocol.Chunk, buffer *protocol.Buffer) error {
-	if s.areAttachmentsPaused() {
-		return ErrAttachmentsPaused
-	}
 	if f.attachment == nil {
 		attachment, err := s.openAttachment(f)
 		if err != nil {
@@ -150,6 +147,10 @@ func (s *fetchServer) readAttachmentChunk(f *outgoingFetch, chunk *protocol.Chun
 		if _, err := attachment.Seek(int64(min(f.Offset, math.MaxInt64)), io.SeekStart); err != nil {
 			return err
 		}
+	}
+	// This follows the opening, because content that is not here need not cross the link.
+	if s.areAttachmentsPaused() {
+		return ErrAttachmentsPaused
 	}
 	size := s.writer.computeChunkBytes()
 	buffer.Data = slices.Grow(buffer.Data, size)[:size]

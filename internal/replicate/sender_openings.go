@@ -47,8 +47,12 @@ func (s *fetchServer) startOpenings(stream uint64) {
 // It runs beside the sender's goroutine.
 func (s *fetchServer) serveOrRelayAttachment(ctx context.Context, peer string, m *protocol.Fetch) (*blob.Reader, error) {
 	content, err := s.options.Handle.ServeAttachment(peer, m.ID, m.SHA256)
-	if !errors.Is(err, store.ErrNotDownloaded) || s.options.Linked {
+	if !errors.Is(err, store.ErrNotDownloaded) {
 		return content, err
+	}
+	if s.options.Linked {
+		s.options.Handle.SearchClientsForUpstream(m.ID, m.SHA256)
+		return nil, err
 	}
 	if content, err = s.options.Handle.FetchAttachment(ctx, m.ID, m.SHA256); errors.Is(err, store.ErrNotDownloaded) {
 		return nil, errUpstreamUnreachable

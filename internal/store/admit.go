@@ -25,6 +25,10 @@ type leafAdmitter struct {
 	// leavesAttachments gives absent content an upstream marker, instead of listing it as missing.
 	leavesAttachments bool
 
+	// unobtainable is MergeBatch.Unobtainable, and revisedLeaves the received leaves that need or have a placeholder.
+	unobtainable  []SoughtAttachment
+	revisedLeaves []revtree.RevisionID
+
 	// missingBodies and missingBlobs list what the received leaves lack.
 	missingBodies []revtree.RevisionID
 	missingBlobs  []revtree.Attachment
@@ -96,6 +100,9 @@ func (a *leafAdmitter) admitReceivedLeaves(added []*revtree.Leaf, isFromUpstream
 		} else if err := a.admitReceivedLeaf(leaf); err != nil {
 			return err
 		}
+	}
+	if err := a.admitPlaceholders(added); err != nil {
+		return err
 	}
 	if includesHeldBlobs {
 		for _, leaf := range a.change.state.Leaves() {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -19,7 +20,7 @@ import (
 var errFilesInUse = errors.New("a reader or a backup uses the files to evict")
 
 // useTimes holds the Unix time in milliseconds at which this process last opened each blob.
-// It stays empty until the first EvictAttachments, which removes the entries of absent files.
+// It stays empty until SetEvictor. EvictAttachments removes the entries of absent files.
 type useTimes struct {
 	mutex sync.Mutex
 	times map[[32]byte]int64
@@ -64,14 +65,29 @@ type storedFile struct {
 // holds a leaf only with its attachments, and never evicts one.
 type ReplicationCheck func(id string, sequence uint64) bool
 
-// EvictAttachments removes the least recently used files until they fit budgetBytes and the disk, with room for
-// incomingBytes. It removes a file only if it is not pinned or in use, and every document that refers to it is replicated.
+// An Evictor calls EvictAttachments with missingBytes, after the disk has refused an attachment.
+type Evictor func(missingBytes int64) error
+
+// SetEvictor takes nil for a database that is not on demand.
+func (d *Database) SetEvictor(evictor Evictor) {
+	if evictor == nil {
+		d.onDemand.evictor.Store(nil)
+	} else {
+		d.onDemand.uses.enable()
+		d.onDemand.evictor.Store(&evictor)
+	}
+}
+
+// EvictAttachments removes the least recently used files until they fit budgetBytes and the disk, and have
+// shrunk by missingBytes. It removes a file only if it is not pinned or in use, and every document that refers to it is replicated.
 // After an error it must be repeated.
-func (d *Database) EvictAttachments(ctx context.Context, budgetBytes, incomingBytes int64, isReplicated ReplicationCheck) error {
-	d.onDemand.uses.enable()
+func (d *Database) EvictAttachments(ctx context.Context, budgetBytes, missingBytes int64, isReplicated ReplicationCheck) error {
 	s, x := d.engine.store, &d.blobIndex
 	storedBytes := x.fileBytes.Load()
-	limit := min(budgetBytes, storedBytes+min(budgetBytes, s.measureSpareBytes())) - incomingBytes
+	limit := min(budgetBytes, storedBytes+min(budgetBytes, s.measureSpareBytes()))
+	if missingBytes > 0 {
+		limit = storedBytes - missingBytes
+	}
 	// Until the index is complete, a file may have references that it does not list.
 	if storedBytes <= max(limit, 0) || d.isHub() || x.phase.Load() < phaseReferences {
 		return nil
@@ -208,6 +224,27 @@ func (d *Database) removeVictims(victims [][32]byte, isReplicated ReplicationChe
 	}
 	return errors.Join(err, x.commitRemovals(nil, removedBytes))
 }
+
+// TrimPartialDownloads deletes the least recently used partial files of on-demand downloads, except the
+// newest and those for which isRunning is true, while the attachments exceed budgetBytes.
+func (d *Database) TrimPartialDownloads(budgetBytes int64, isRunning func(sha [32]byte) bool) {
+	x, holder := &d.blobIndex, leaseHolder{leaseDownload, d.WithAccess(Access{Name: onDemandOwner, ReadAll: true}).getNamespace()}
+	x.mutex.Lock()
+	keys := x.leases.selectKeys(x.leases.byHolder[holder], func(_ leaseKey, l lease) bool { return !l.isVerified })
+	slices.SortFunc(keys, func(a, b leaseKey) int {
+		return cmp.Or(x.leases.entries[a].lastUse.Compare(x.leases.entries[b].lastUse), bytes.Compare(a.sha[:], b.sha[:]))
+	})
+	x.mutex.Unlock()
+	// Without the newest, an attachment that is larger than the budget could never be resumed.
+	for _, key := range keys[:max(0, len(keys)-1)] {
+		if int64(d.AttachmentBytes()) > budgetBytes && !isRunning(key.sha) {
+			x.releaseLeases(func(*leaseTable) []leaseKey { return []leaseKey{key} })
+		}
+	}
+}
+
+// HasDiscarded reports whether this node has discarded a state of id, which its clients must then not count as uploaded.
+func (d *Database) HasDiscarded(id string) bool { return len(d.refetches.find(id).discarded) > 0 }
 
 // measureSpareBytes returns the free space beyond one and a half reserves, which may be negative.
 func (s *Store) measureSpareBytes() int64 {

@@ -1,11 +1,19 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
+	"encoding/hex"
+	"slices"
 	"time"
 
+	"github.com/portmere/coppice/internal/binread"
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // AttachmentRetention is how long a server with on-demand nodes keeps content that a document has lost. An offline
@@ -48,27 +56,143 @@ func (r *reader) isRetained(sha [32]byte) (bool, error) {
 	return r.containsPrefix(r.database.buildAttachmentKey(retainedPrefix, sha, ""))
 }
 
-// expireRetainedBlobs ends each retention after AttachmentRetention, or at once if files leave no room for new attachments.
-func (d *Database) expireRetainedBlobs(ctx context.Context) error {
-	retention := AttachmentRetention
-	if !d.blobs.HasBucket() && d.engine.store.checkSpace(0, spaceForDownloadStart) != nil {
-		retention = 0
+// openRetainedBlob returns ErrNotFound unless the blob is retained for id.
+func (d *Database) openRetainedBlob(id string, sha [32]byte) (*blob.Reader, error) {
+	if value, err := d.readDurableValue(d.buildAttachmentKey(retainedPrefix, sha, id)); value == nil {
+		return nil, cmp.Or(err, ErrNotFound)
 	}
-	isExpired := func(seconds int64) bool { return retention == 0 || time.Since(time.Unix(seconds, 0)) >= retention }
-	return d.scanAttachmentKeys(retainedPrefix, func(sha [32]byte, id string, seconds int64) error {
-		if !isExpired(seconds) {
-			return ctx.Err()
+	return d.openBlob(sha)
+}
+
+// recordFormerChannels notes the channels whose readers lose sight of an attachment of the modified document c, because
+// either leaves it. Their depots may still forward an offline edit with that attachment. next counts the new references.
+func (t *transaction) recordFormerChannels(c *change, next revtree.BlobCounts) {
+	d := t.database
+	if len(c.blobs.previous) == 0 || !d.HasOnDemandNodes() || d.engine.store.options.Profile == ProfileTablet {
+		return
+	}
+	current := c.state.CurrentChannels()
+	for channel, wasCurrent := range c.previous.Channels.All() {
+		hasLeft := !slices.Contains(current, string(channel))
+		for sha := range c.blobs.previous {
+			if wasCurrent && (hasLeft || next[sha] == 0) {
+				t.batch.Set(append(d.buildFormerChannelPrefix(sha, c.id), channel...), binary.AppendUvarint(nil, uint64(time.Now().Unix())))
+			}
 		}
-		// The document may have gained and lost the blob again since the scan.
-		defer d.locks.unlock(d.locks.lock([]string{id}))
-		key := d.buildAttachmentKey(retainedPrefix, sha, id)
-		value, err := d.readDurableValue(key)
-		if current, _ := binary.Uvarint(value); err != nil || !isExpired(int64(current)) {
+	}
+}
+
+func (d *Database) buildFormerChannelPrefix(sha [32]byte, id string) []byte {
+	return layout.AppendField(d.buildAttachmentKey(formerChannelPrefix, sha, ""), id)
+}
+
+// wasReadableWith reports whether id had the blob while it was in one of channels, within AttachmentRetention.
+func (r *reader) wasReadableWith(sha [32]byte, id string, channels layout.ChannelSet) (wasReadable bool, err error) {
+	prefix := r.database.buildFormerChannelPrefix(sha, id)
+	err = r.scan(kv.NewPrefixRange(prefix), func(key, _ []byte) error {
+		wasReadable = wasReadable || channels.Contains(key[len(prefix):])
+		return nil
+	})
+	return wasReadable, err
+}
+
+// expireRetainedBlobs ends each retention after AttachmentRetention.
+func (d *Database) expireRetainedBlobs(ctx context.Context) error {
+	for _, prefix := range retentionPrefixes {
+		if err := d.scanAttachmentKeys(prefix, func(sha [32]byte, suffix string, seconds int64) error {
+			if time.Since(time.Unix(seconds, 0)) < AttachmentRetention {
+				return ctx.Err()
+			}
+			return d.endRetention(prefix, sha, suffix, seconds)
+		}); err != nil {
 			return err
 		}
-		return d.commitKeys(func(batch kv.Batch) {
-			batch.Delete(key)
+	}
+	return nil
+}
+
+// retentionPrefixes holds, in order, the prefixes of the keys that last for AttachmentRetention.
+var retentionPrefixes = []string{formerChannelPrefix, retainedPrefix}
+
+// getRetentionID returns the document of a key that continues with suffix after its prefix and SHA-256.
+func getRetentionID(prefix, suffix string) string {
+	if prefix == retainedPrefix {
+		return suffix
+	}
+	decoder := binread.Decoder{Data: []byte(suffix)}
+	return string(decoder.ReadField())
+}
+
+// endRetention deletes a key that has the Unix time seconds. The document may have gained and lost the blob again since the caller's scan.
+func (d *Database) endRetention(prefix string, sha [32]byte, suffix string, seconds int64) error {
+	defer d.locks.unlock(d.locks.lock([]string{getRetentionID(prefix, suffix)}))
+	key := d.buildAttachmentKey(prefix, sha, suffix)
+	value, err := d.readDurableValue(key)
+	if current, _ := binary.Uvarint(value); err != nil || int64(current) != seconds {
+		return err
+	}
+	return d.commitKeys(func(batch kv.Batch) {
+		batch.Delete(key)
+		if prefix == retainedPrefix {
 			d.blobIndex.setCandidate(batch, sha, d.blobIndex.newCandidate(time.Time{}))
+		}
+	})
+}
+
+// A retainedFile is a file that only retentions keep on disk.
+type retainedFile struct {
+	database  *Database
+	sha       [32]byte
+	fileBytes int64
+	// secondsByID holds the Unix time of each retention, and latestSeconds the highest.
+	secondsByID   map[string]int64
+	latestSeconds int64
+}
+
+func (d *Database) listRetainedFiles() (files []retainedFile, err error) {
+	err = d.scanAttachmentKeys(retainedPrefix, func(sha [32]byte, id string, seconds int64) error {
+		if len(files) == 0 || files[len(files)-1].sha != sha {
+			files = append(files, retainedFile{database: d, sha: sha, secondsByID: map[string]int64{}})
+		}
+		file := &files[len(files)-1]
+		file.secondsByID[id], file.latestSeconds = seconds, max(file.latestSeconds, seconds)
+		return d.read(func(r *reader) error {
+			ids, err := r.listReferences(sha, 1)
+			if len(ids) == 0 && err == nil {
+				file.fileBytes, err = r.readFileBytes(sha)
+			}
+			return err
 		})
 	})
+	return slices.DeleteFunc(files, func(file retainedFile) bool { return file.fileBytes == 0 }), err
+}
+
+// freeRetainedFiles ends the oldest retentions that amount to byteCount, and none if all of them are less.
+func (s *Store) freeRetainedFiles(byteCount int64) error {
+	var files []retainedFile
+	for _, d := range s.getOpenDatabases() {
+		if d.HasOnDemandNodes() && !d.blobs.HasBucket() {
+			listed, err := d.listRetainedFiles()
+			if err != nil {
+				return err
+			}
+			files = append(files, listed...)
+		}
+	}
+	slices.SortFunc(files, func(a, b retainedFile) int {
+		return cmp.Or(cmp.Compare(a.latestSeconds, b.latestSeconds), bytes.Compare(a.sha[:], b.sha[:]))
+	})
+	lastIndex := slices.IndexFunc(files, func(file retainedFile) bool {
+		byteCount -= file.fileBytes
+		return byteCount <= 0
+	})
+	for _, file := range files[:lastIndex+1] {
+		s.options.Logger.Warn("freeing a removed attachment early, to make room for a new one", "database", file.database.name, "sha256", hex.EncodeToString(file.sha[:]))
+		for id, seconds := range file.secondsByID {
+			if err := file.database.endRetention(retainedPrefix, file.sha, id, seconds); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -205,6 +205,7 @@ func (t *transaction) writeReferences(c *change) {
 			t.replaceReference(c, sha)
 		}
 	}
+	t.recordFormerChannels(c, next)
 	t.writeUpstreamMarkers(c, next)
 	if c.hasUnknownReferences() {
 		t.batch.Set(space.AppendBlobKey(nil, sectionStale, []byte(c.id)), nil)

@@ -67,13 +67,11 @@ func (a *leafAdmitter) pinMergedBlobs(attachments []revtree.Attachment) error {
 // because an on-demand node edits it offline without holding that content.
 func (a *leafAdmitter) mayReferToOwnBlob(sha [32]byte) (bool, error) {
 	h, c := a.handle, a.change
-	if h.access.ReadAll {
+	if h.access.ReadAll || h.newClaimHandle(c.id).hasSentBlob(sha) {
 		return true, nil
 	}
-	if c.blobs.previous[sha] == 0 && !h.database.newRelayHandle(c.id).hasSentBlob(sha) {
-		if isRetained, err := a.transaction.reader.isRetainedFor(sha, c.id); !isRetained {
-			return false, err
-		}
+	if isOwn, err := a.transaction.isOwnBlob(c, sha); !isOwn {
+		return false, err
 	}
 	return h.hasBeenReadable(&c.previous)
 }
@@ -186,21 +184,24 @@ func (h *Handle) buildServeHolder(peer string) leaseHolder {
 
 // ServeAttachment is OpenAttachment for a peer that fetches the attachments of one state of id. All
 // of them stay available to that peer after they are superseded, until ReleaseServedAttachments or
-// until serveLeaseTimeout after its last call.
+// until serveLeaseTimeout after its last call. An upstream, whose handle is WithHidden, also gets retained content.
 func (h *Handle) ServeAttachment(peer, id string, sha [32]byte) (*blob.Reader, error) {
 	d, x := h.database, &h.database.blobIndex
 	defer d.blobs.Protect(sha)()
 	key := leaseKey{leaseHolder: h.buildServeHolder(peer), id: id, sha: sha}
 	if keys := x.listServedState(key); len(keys) > 0 {
 		x.renewLeases(keys, false)
-	} else if err := h.leaseServedState(key); err != nil {
+	} else if err := h.leaseServedState(key); errors.Is(err, ErrNotFound) && h.readsHidden {
+		return d.openRetainedBlob(id, sha)
+	} else if err != nil {
 		return nil, err
 	}
 	d.onDemand.uses.recordUse(sha)
-	if content, err := d.blobs.Open(sha); err == nil || errors.Is(err, blob.ErrUnavailable) {
+	if content, err := d.openBlob(sha); err == nil || errors.Is(err, blob.ErrUnavailable) {
 		return content, err
 	}
-	return h.OpenAttachment(id, sha) // classifies the error, and reports corruption
+	content, err := h.OpenAttachment(id, sha) // classifies the error, and reports corruption
+	return d.watchDamage(sha, content, err)
 }
 
 // listServedState returns the leases of the holder and the document of key, if key is one of them.

@@ -36,15 +36,15 @@ func TestFailedBackupReportsEveryDamagedAttachment(t *testing.T) {
 		t.Fatalf("Backup() = %v with the alarm %v, expected an error and an alarm", err, f.store.Damage())
 	}
 	f.reopen()
-	lost, _ := f.WatchLostAttachments()
-	requireEqual(t, "documents with lost attachments", lost, []string{"modified", "removed"})
-	unreadable, _ := f.db.WithAccess(Access{Name: "tablet", Read: []string{"other"}}).WatchLostAttachments()
+	lost, _ := f.WatchSoughtAttachments()
+	requireEqual(t, "documents with lost attachments", lost, []SoughtAttachment{{"modified", photos["modified"].SHA256, 8000}, {"removed", photos["removed"].SHA256, 7000}})
+	unreadable, _ := f.db.WithAccess(Access{Name: "tablet", Read: []string{"other"}}).WatchSoughtAttachments()
 	requireEqual(t, "count for a client that cannot read them", len(unreadable), 0)
-	for _, id := range lost {
-		f.putBlob("photo", strings.Repeat(id, 1000))
+	for _, sought := range lost {
+		f.putBlob("photo", strings.Repeat(sought.ID, 1000))
 	}
 	require.NoError(t, f.store.Backup(t.Context(), io.Discard))
-	lost, _ = f.WatchLostAttachments()
+	lost, _ = f.WatchSoughtAttachments()
 	requireEqual(t, "count after the repair", len(lost), 0)
 }
 

@@ -2,21 +2,22 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// A client may hold the only other copy of an attachment. Any client that reads the document may
-// supply it, because its SHA-256 proves the content.
-
-// lostAttachmentSet holds the documents that may lack the file of an attachment. Its zero value is empty.
+// lostAttachmentSet holds the documents that may be corrupt or lack the file of an attachment. Its zero value is empty.
 type lostAttachmentSet struct {
 	mutex sync.Mutex
 	// reportCounts lets a removal detect a report that followed its own check.
@@ -33,7 +34,20 @@ func (s *lostAttachmentSet) addCandidate(id string) {
 		s.reportCounts = map[string]int{}
 	}
 	s.reportCounts[id]++
-	if s.reportCounts[id] == 1 && s.added != nil {
+	if s.reportCounts[id] == 1 {
+		s.announceAdditionLocked()
+	}
+}
+
+// announceAddition sets the latch of watchCandidates.
+func (s *lostAttachmentSet) announceAddition() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.announceAdditionLocked()
+}
+
+func (s *lostAttachmentSet) announceAdditionLocked() {
+	if s.added != nil {
 		s.added.Set(ErrCorruption)
 		s.added = nil
 	}
@@ -65,9 +79,16 @@ func (s *lostAttachmentSet) watchCandidates() (ids []string, added *notify.Latch
 
 // reportLostAttachment is reportCorruptDocument for a document whose attachment is absent or quarantined.
 func (d *Database) reportLostAttachment(id string, err error) error {
-	d.refetches.lost.addCandidate(strings.Clone(id))
-	d.AnnounceReplicaLoss()
+	d.noteDamagedDocument(id)
 	return d.reportCorruptDocument(id, err)
+}
+
+func (d *Database) noteDamagedDocument(id string) {
+	isNew := d.refetches.lost.getReportCount(id) == 0
+	d.refetches.lost.addCandidate(strings.Clone(id))
+	if isNew {
+		d.AnnounceReplicaLoss()
+	}
 }
 
 // ListDamagedDocuments returns up to limit sorted ids of the documents that this node may not hold whole. It does no I/O.
@@ -103,14 +124,57 @@ func (d *Database) AnnounceReplicaLoss() {
 
 var errReplicaLoss = errors.New("the hubs may hold less than was reported")
 
-// WatchLostAttachments returns the documents that h may read and that lack an attachment's content,
-// and a latch that is set when there may be another. The sync layer requests them from a client.
-func (h *Handle) WatchLostAttachments() (ids []string, changed *notify.Latch) {
-	candidates, changed := h.database.refetches.lost.watchCandidates()
-	return slices.DeleteFunc(candidates, func(id string) bool {
-		lost, _ := h.findLostAttachments(id)
-		return len(lost) == 0
-	}), changed
+func isLostBlob(err error) bool {
+	return errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrCorruption)
+}
+
+// openBlob is Open with watchDamage.
+func (d *Database) openBlob(sha [32]byte) (*blob.Reader, error) {
+	content, err := d.blobs.Open(sha)
+	return d.watchDamage(sha, content, err)
+}
+
+// watchDamage returns the result of opening a blob. Damage that the opening or a later read finds starts the repair of every document that has it.
+func (d *Database) watchDamage(sha [32]byte, content *blob.Reader, err error) (*blob.Reader, error) {
+	if err == nil {
+		content.SectionReader = io.NewSectionReader(damageReporter{content.SectionReader, d, sha}, 0, content.Size())
+	} else if errors.Is(err, ErrCorruption) {
+		d.reportLostBlob(sha, err)
+	}
+	return content, err
+}
+
+type damageReporter struct {
+	source   io.ReaderAt
+	database *Database
+	sha      [32]byte
+}
+
+func (r damageReporter) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := r.source.ReadAt(buffer, offset)
+	if isLostBlob(err) {
+		r.database.reportLostBlob(r.sha, err)
+	}
+	return count, err
+}
+
+func (d *Database) reportLostBlob(sha [32]byte, cause error) {
+	var lostIDs []string
+	// After a failed read, the next opening of the attachment reports it.
+	_ = d.read(func(r *reader) error {
+		ids, err := r.listReferences(sha, math.MaxInt)
+		for _, id := range ids {
+			if length, err := r.readUpstreamMarker(sha, id); length < 0 && err == nil && d.refetches.lost.getReportCount(id) == 0 {
+				lostIDs = append(lostIDs, id)
+			}
+		}
+		return err
+	})
+	for _, id := range lostIDs {
+		if d.blobs.IsAbsent(sha) {
+			_ = d.reportLostAttachment(id, fmt.Errorf("%w: attachment %x: %w", ErrCorruption, sha, cause))
+		}
+	}
 }
 
 // findLostAttachments also returns the digest of the state that has them. It finds none after a
@@ -122,7 +186,7 @@ func (h *Handle) findLostAttachments(id string) (lost []revtree.Attachment, dige
 		return nil, digest
 	}
 	err := d.readLocked(id, func(r *reader, pointer *layout.Header) error {
-		if isComplete = !pointer.IsVisible() || pointer.Flags&layout.FlagAttachments == 0; isComplete || !h.canRead(pointer) {
+		if isComplete = !pointer.IsVisible(); isComplete || !h.read.MeetsHistory(pointer.Channels) {
 			return nil
 		}
 		state, err := r.loadState(id, pointer)
@@ -151,7 +215,8 @@ func (h *Handle) findLostAttachments(id string) (lost []revtree.Attachment, dige
 	return lost, digest
 }
 
-// requestLostAttachments marks as incomplete each merged document that lacks content which its sender holds.
+// requestLostAttachments marks as incomplete each merged document that lacks content which an upstream or peer holds.
+// A client is asked by a search instead, whose failure defers nothing.
 func (h *Handle) requestLostAttachments(batch MergeBatch, results []MergeResult) {
 	for index, incoming := range batch.Documents {
 		result := &results[index]
@@ -159,7 +224,7 @@ func (h *Handle) requestLostAttachments(batch MergeBatch, results []MergeResult)
 			continue
 		}
 		if lost, digest := h.findLostAttachments(incoming.ID); len(lost) > 0 {
-			if transfer, err := revtree.DecodeTransfer(incoming.Transfer); err == nil && transfer.Digest() == digest {
+			if transfer, err := revtree.DecodeTransfer(incoming.Transfer); err == nil && transfer.Digest() == digest && batch.FromUpstream {
 				result.IsIncomplete, result.MissingBlobs, result.VersionVector = true, lost, transfer.VersionVector()
 			}
 		}

@@ -18,6 +18,11 @@ import (
 // A full disk fails a batch from an upstream document by document, so that the session can go on to
 // upload and to drop. It fails any other batch as a whole, so that the client tries another server.
 func (h *Handle) Merge(batch MergeBatch) ([]MergeResult, error) {
+	release, err := h.database.pinPlaceholderContent(&batch)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	results, err := h.mergeBatch(batch)
 	if err == nil && !h.isTrusted() {
 		err = h.retryWithFormerGrants(batch, results)
@@ -93,6 +98,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	removedVersionVector, isRefetchPending := c.findRemovedVersionVector(&marker), marker.isPending
 	admitter := h.newLeafAdmitter(t, c, mergeLimitFactors[h.access.Tier])
 	admitter.leavesAttachments = batch.LeavesAttachments && batch.FromUpstream && !t.database.isHub()
+	admitter.unobtainable = batch.Unobtainable
 	options := admitter.buildOptions(func(added []*revtree.Leaf) error {
 		// The marker may stand for a damaged blob, which this sender holds.
 		includesHeldBlobs := isRefetchPending && batch.FromUpstream && transfer.Digest() == c.state.Digest()
@@ -109,6 +115,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	if errors.Is(err, errIncomplete) || errors.Is(err, revtree.ErrPathsOmitted) {
 		result.MissingBodies, result.MissingBlobs = admitter.missingBodies, admitter.listMissingBlobs()
 		result.IsIncomplete, result.VersionVector = true, listedEntries
+		result.ClaimedChannel = h.selectReadChannel(transfer.ChannelHistory())
 		return nil
 	}
 	if err != nil {
@@ -131,6 +138,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	}
 	// An upstream that sends a state contradicts the removal that hid c.
 	merged.Changed = merged.Changed || c.isHidden && batch.FromUpstream
+	admitter.revisePlaceholders(batch.FromUpstream)
 	t.noteResult(c, merged)
 	if merged.Changed {
 		c.mergedBy = h

@@ -155,8 +155,8 @@ func TestDamagedObjectIsNeverReturned(t *testing.T) {
 		}
 		_, err := f.readContent("a", attachment)
 		require.ErrorIs(t, err, ErrCorruption)
-		lostIDs, _ := f.WatchLostAttachments()
-		requireEqual(t, "documents to request from peers", lostIDs, []string{"a"})
+		sought, _ := f.WatchSoughtAttachments()
+		requireEqual(t, "content to request from peers", sought, []SoughtAttachment{{"a", attachment.SHA256, attachment.Length}})
 		requireEqual(t, "objects", f.compactAndCountObjects(), 1)
 		server.UpdateObjects(func(objects map[string][]byte) { objects[name] = intact })
 		f.requireContent("a", attachment, content)

@@ -1,12 +1,10 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"github.com/portmere/coppice/internal/blob"
@@ -23,14 +21,27 @@ import (
 const (
 	upstreamMarkerPrefix = "attachments/upstream/" // SHA-256, id -> length
 	retainedPrefix       = "attachments/retained/" // SHA-256, id -> Unix time
+	formerChannelPrefix  = "attachments/readers/"  // SHA-256, id with its length, channel -> Unix time
 	pinPrefix            = "attachments/pin/"      // id with its length, name -> 1
 )
 
 // ErrNotDownloaded reports an attachment that is intact on an upstream, as far as this node knows, and is not here.
 var ErrNotDownloaded = errors.New("the attachment is not downloaded")
 
-// An AttachmentSource completes handle.ResumeDownload(id, attachment) with content from an upstream or a peer.
-type AttachmentSource func(ctx context.Context, handle *Handle, id string, attachment revtree.Attachment) error
+// onDemandOwner names the downloads of opened and pinned attachments. A name of their own keeps a merge from discarding the partial file.
+const onDemandOwner = "\x00on demand"
+
+// An AttachmentRequest names content that the document ID has or had.
+type AttachmentRequest struct {
+	ID         string
+	Attachment revtree.Attachment
+	// Channel, unless empty, limits the requester's read grants to it.
+	Channel string
+}
+
+// An AttachmentSource completes handle.ResumeDownload for request with content from an upstream or a peer. It returns
+// ErrAbsentInFleet if any of them has answered that, and ErrAbsentOnServer if all have.
+type AttachmentSource func(ctx context.Context, handle *Handle, request AttachmentRequest) error
 
 // onDemandState is the part of a Database that concerns attachments on demand.
 type onDemandState struct {
@@ -38,6 +49,9 @@ type onDemandState struct {
 	// pinSemaphore keeps a pin from being added during an eviction. It is taken before every other lock.
 	pinSemaphore chan struct{}
 	uses         useTimes
+	searches     searchTable
+	// evictor is nil unless the database is on demand.
+	evictor atomic.Pointer[Evictor]
 }
 
 // SetAttachmentSource takes nil for a database without a link.
@@ -123,39 +137,54 @@ func (h *Handle) FetchAttachment(ctx context.Context, id string, sha [32]byte) (
 	d := h.database
 	defer d.blobs.Protect(sha)()
 	if content, err := h.OpenAttachment(id, sha); !errors.Is(err, ErrNotDownloaded) {
-		return content, err
+		return d.watchDamage(sha, content, err)
 	}
 	length, err := d.findUpstreamMarker(sha, id)
 	if err != nil {
 		return nil, err
+	} else if length < 0 {
+		content, err := h.OpenAttachment(id, sha) // The document has lost the attachment, or a download has ended.
+		return d.watchDamage(sha, content, err)
 	}
-	if length >= 0 {
-		// A name of its own keeps a merge from discarding the partial file.
-		downloader, attachment := d.WithAccess(Access{Name: "\x00on demand", ReadAll: true}), revtree.Attachment{SHA256: sha, Length: length}
-		if err := downloader.downloadFromSource(ctx, id, attachment); err != nil {
-			return nil, err
-		}
-		defer downloader.ReleaseDownload(id, attachment)
-	}
-	return h.OpenAttachment(id, sha)
+	return d.downloadAndOpen(ctx, id, revtree.Attachment{SHA256: sha, Length: length})
 }
 
-// FetchViewedAttachment is FetchAttachment for a blob that the caller has seen in id and has pinned. It
-// also opens one that id has lost since.
-func (h *Handle) FetchViewedAttachment(ctx context.Context, id string, sha [32]byte) (*blob.Reader, error) {
-	h.database.onDemand.uses.recordUse(sha)
-	if content, err := h.database.blobs.Open(sha); err == nil || errors.Is(err, blob.ErrUnavailable) {
+// downloadAndOpen requires that the blob is protected. It does not check that id still refers to it.
+func (d *Database) downloadAndOpen(ctx context.Context, id string, attachment revtree.Attachment) (*blob.Reader, error) {
+	downloader := d.WithAccess(Access{Name: onDemandOwner, ReadAll: true})
+	if err := downloader.downloadFromSource(ctx, AttachmentRequest{ID: id, Attachment: attachment}); err != nil {
+		return nil, err
+	}
+	defer downloader.ReleaseDownload(id, attachment)
+	d.onDemand.uses.recordUse(attachment.SHA256)
+	content, err := d.openBlob(attachment.SHA256)
+	if isLostBlob(err) {
+		return nil, fmt.Errorf("%w: the downloaded file is damaged", ErrNotDownloaded)
+	}
+	return content, kv.ClassifyError(err)
+}
+
+// FetchViewedAttachment is FetchAttachment for an attachment that the caller has seen in id and has pinned. It
+// also opens or downloads one that id has lost since, so it never returns ErrNotFound.
+func (h *Handle) FetchViewedAttachment(ctx context.Context, id string, attachment revtree.Attachment) (*blob.Reader, error) {
+	d := h.database
+	d.onDemand.uses.recordUse(attachment.SHA256)
+	if content, err := d.openBlob(attachment.SHA256); err == nil || errors.Is(err, blob.ErrUnavailable) {
 		return content, err
 	}
-	return h.FetchAttachment(ctx, id, sha) // It also reports corruption.
+	content, err := h.FetchAttachment(ctx, id, attachment.SHA256) // It also reports corruption.
+	if errors.Is(err, ErrNotFound) && !errors.Is(err, ErrNotDownloaded) {
+		return d.downloadAndOpen(ctx, id, attachment)
+	}
+	return content, err
 }
 
-func (h *Handle) downloadFromSource(ctx context.Context, id string, attachment revtree.Attachment) error {
+func (h *Handle) downloadFromSource(ctx context.Context, request AttachmentRequest) error {
 	source := h.database.onDemand.source.Load()
 	if source == nil {
 		return fmt.Errorf("%w: the database has no upstream", ErrNotDownloaded)
 	}
-	if err := (*source)(ctx, h, id, attachment); err != nil {
+	if err := (*source)(ctx, h, request); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotDownloaded, err)
 	}
 	return nil
@@ -167,75 +196,6 @@ func (h *Handle) ReleaseDownload(id string, attachment revtree.Attachment) {
 	h.releaseDownloads(id, func(key leaseKey, _ lease) bool { return key == released })
 }
 
-// CanDownloadForClient tells whether DownloadForClient has a server to ask.
-func (h *Handle) CanDownloadForClient() bool { return h.database.onDemand.source.Load() != nil }
-
-// DownloadForClient gets from an upstream the content that the peer of h refers to in id and has left upstream.
-// The upstream serves only content that id has or had, and h must have been able to read id.
-func (h *Handle) DownloadForClient(ctx context.Context, id string, attachment revtree.Attachment) error {
-	if err := h.database.readLocked(id, func(_ *reader, pointer *layout.Header) error {
-		if isReader, err := h.hasBeenReadable(pointer); !isReader {
-			return cmp.Or(err, ErrNotFound)
-		}
-		return nil
-	}); err != nil {
-		return err
-	}
-	return h.database.newRelayHandle(id).downloadFromSource(ctx, id, attachment)
-}
-
-// newRelayHandle returns a handle whose completed download proves that id has or had the content, and nothing
-// about another document. It has no grants, so it asks an upstream even if the file is here.
-func (d *Database) newRelayHandle(id string) *Handle {
-	return d.WithAccess(Access{Name: "\x00relayed " + id})
-}
-
-// hasBeenReadable reports whether the document has ever had a channel that h reads, or that a former grant did.
-func (h *Handle) hasBeenReadable(pointer *layout.Header) (bool, error) {
-	if !pointer.Exists() || h.read.MeetsHistory(pointer.Channels) || h.listFormerAccess == nil {
-		return pointer.Exists() && h.read.MeetsHistory(pointer.Channels), nil
-	}
-	former, err := h.listFormerAccess()
-	return slices.ContainsFunc(former, func(access Access) bool {
-		return layout.NewChannelSet(access.Read, access.ReadAll).MeetsHistory(pointer.Channels)
-	}), err
-}
-
-// ServeOnDemand opens content that the readable document id has, or has had and this server retains. With mayForward it asks
-// other servers for content that its own state of id lacks. A depot may also name a document that it can no longer read, because it forwards edits of those.
-func (h *Handle) ServeOnDemand(ctx context.Context, id string, attachment revtree.Attachment, mayForward bool) (*blob.Reader, error) {
-	d, sha := h.database, attachment.SHA256
-	defer d.blobs.Protect(sha)()
-	var isReferenced, isRetained bool
-	if err := d.readLocked(id, func(r *reader, pointer *layout.Header) (err error) {
-		if !h.canRead(pointer) && (!pointer.Exists() || !h.read.MeetsHistory(pointer.Channels) || h.access.Tier != TierDepot && !h.isTrusted()) {
-			return ErrNotFound
-		}
-		if isReferenced, err = r.containsKey(buildReferenceKey(d.space, sha, id)); err == nil {
-			isRetained, err = r.isRetainedFor(sha, id)
-		}
-		return err
-	}); err != nil {
-		return nil, err
-	}
-	if isRetained && !isReferenced {
-		if content, err := d.blobs.Open(sha); !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, blob.ErrCorruption) {
-			return content, err
-		}
-	}
-	content, err := d.WithAccess(FullAccess).WithHidden().FetchAttachment(ctx, id, sha)
-	if !errors.Is(err, ErrNotFound) || !mayForward || !h.CanDownloadForClient() {
-		return content, err
-	}
-	// This node's state of id is older or newer than the client's, which may relay the answer as proof.
-	downloader := d.newRelayHandle(id)
-	if err := downloader.downloadFromSource(ctx, id, attachment); err != nil {
-		return nil, err
-	}
-	defer downloader.ReleaseDownload(id, attachment)
-	return d.blobs.Open(sha)
-}
-
 // A MissingAttachment is content that a document refers to and that is to be downloaded.
 type MissingAttachment struct {
 	ID     string
@@ -243,6 +203,7 @@ type MissingAttachment struct {
 }
 
 // ListMissingAttachments returns the pinned attachments that are not downloaded or, with includesUnpinned, all of them.
+// It omits those of hidden documents, which the node may no longer read.
 func (d *Database) ListMissingAttachments(includesUnpinned bool) (missing []MissingAttachment, err error) {
 	addIfAbsent := func(sha [32]byte, id string) {
 		if d.blobs.IsAbsent(sha) {
@@ -254,8 +215,13 @@ func (d *Database) ListMissingAttachments(includesUnpinned bool) (missing []Miss
 		return missing, err
 	}
 	err = d.scanAttachmentKeys(upstreamMarkerPrefix, func(sha [32]byte, id string, _ int64) error {
-		addIfAbsent(sha, id)
-		return nil
+		return d.read(func(r *reader) error {
+			pointer, err := r.readHeader(id)
+			if err == nil && pointer.IsVisible() {
+				addIfAbsent(sha, id)
+			}
+			return err
+		})
 	})
 	return missing, err
 }

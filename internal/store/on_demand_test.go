@@ -43,7 +43,7 @@ func TestBackupHoldsIntactRetainedContent(t *testing.T) {
 	require.NoError(t, Restore(&backup, options))
 	restored := openFixture(t, options)
 	require.NoError(t, restored.db.Compact(t.Context()))
-	content, err := restored.ServeOnDemand(t.Context(), "order", photos[0], false)
+	content, err := restored.ServeOnDemand(t.Context(), AttachmentRequest{ID: "order", Attachment: photos[0]}, false)
 	require.NoError(t, err)
 	require.NoError(t, content.Close())
 }

@@ -114,6 +114,7 @@ func (d *Database) reportCorruptDocument(id string, err error) error {
 	if d.refetches.contains(id) {
 		return err
 	}
+	d.noteDamagedDocument(id)
 	d.engine.store.metrics.CorruptionCount.Add(1)
 	d.engine.store.RecordDamage(DamageEvent{Problem: fmt.Sprintf("database %q: %v", d.name, err)})
 	// If the marker cannot be written, the next read of the document tries again.

@@ -18,7 +18,8 @@ func TestRelayedDownloadServesOnlyItsOwnDocument(t *testing.T) {
 	depot.put("moved", "2", "other")
 	content := []byte("a photo of the new crew")
 	photo := revtree.Attachment{Name: "photo", ContentType: "text/plain", Length: int64(len(content)), SHA256: sha256.Sum256(content), MD5: md5.Sum(content)}
-	depot.db.SetAttachmentSource(func(_ context.Context, handle *Handle, id string, attachment revtree.Attachment) error {
+	depot.db.SetAttachmentSource(func(_ context.Context, handle *Handle, request AttachmentRequest) error {
+		id, attachment := request.ID, request.Attachment
 		upload, err := handle.ResumeDownload(id, attachment)
 		require.NoError(t, err)
 		_, err = upload.Write(content)
@@ -28,7 +29,7 @@ func TestRelayedDownloadServesOnlyItsOwnDocument(t *testing.T) {
 		return err
 	})
 	former := depot.db.WithAccess(buildAccess("crew"))
-	require.NoError(t, former.DownloadForClient(t.Context(), "moved", photo))
+	require.NoError(t, former.DownloadForClient(t.Context(), "moved", photo, ""))
 
 	_, release, err := tablet.db.PutBlob(bytes.NewReader(content))
 	require.NoError(t, err)

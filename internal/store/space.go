@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -39,7 +40,7 @@ const (
 // checkSpace returns ErrDiskFull unless writing byteCount bytes leaves level.
 func (s *Store) checkSpace(byteCount int64, level spaceLevel) error {
 	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
-	reservedBytes := min(s.tuning.reserveDiskBytes, usage.TotalBytes/4) / 8 * uint64(level)
+	reservedBytes := s.computeReservedBytes(usage.TotalBytes, level)
 	if err != nil || usage.AvailBytes >= reservedBytes+uint64(byteCount) {
 		return nil // Without a reading, the write itself reports a full disk.
 	}
@@ -55,16 +56,13 @@ func (s *Store) checkSpace(byteCount int64, level spaceLevel) error {
 // checkFreeSpace returns ErrDiskFull if less than the reserve is available.
 func (s *Store) checkFreeSpace() error { return s.checkSpace(0, spaceForDocuments) }
 
-// checkBlobSpace is checkSpace, but it collects garbage before it fails. It waits for commits, so
+// checkBlobSpace is checkSpace, but it frees what it may before it fails. It waits for commits, so
 // the caller must hold no lock of a document or a blob.
 func (s *Store) checkBlobSpace(byteCount int64, level spaceLevel) error {
 	if s.checkSpace(byteCount, level) == nil {
 		return nil
 	}
-	for _, d := range s.getOpenDatabases() {
-		d.collector.tryCollect(policyLowSpace)
-	}
-	err := s.checkSpace(byteCount, level)
+	err := s.freeAttachmentSpace(byteCount, level)
 	if err == nil {
 		return nil
 	}
@@ -73,6 +71,44 @@ func (s *Store) checkBlobSpace(byteCount int64, level spaceLevel) error {
 	}
 	s.requestReclamation()
 	return err
+}
+
+// freeAttachmentSpace frees garbage, then evictable files, then retained ones, until checkSpace passes, whose error it returns.
+func (s *Store) freeAttachmentSpace(byteCount int64, level spaceLevel) (err error) {
+	evictFiles := func(missingBytes int64) error {
+		var failures []error
+		for _, d := range s.getOpenDatabases() {
+			if evictor := d.onDemand.evictor.Load(); evictor != nil {
+				failures = append(failures, (*evictor)(missingBytes))
+			}
+		}
+		return errors.Join(failures...)
+	}
+	for _, free := range []func(missingBytes int64) error{nil, evictFiles, s.freeRetainedFiles} {
+		if missingBytes := s.measureMissingBytes(byteCount, level); free != nil && missingBytes > 0 && missingBytes <= int64(s.countAttachmentBytes()) {
+			_ = free(missingBytes) // The check below tells whether it has freed enough.
+		}
+		for _, d := range s.getOpenDatabases() {
+			d.collector.tryCollect(policyLowSpace)
+		}
+		if err = s.checkSpace(byteCount, level); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// measureMissingBytes returns how much must be freed for checkSpace to pass, with room for the commits that free it.
+func (s *Store) measureMissingBytes(byteCount int64, level spaceLevel) int64 {
+	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
+	if err != nil {
+		return 0
+	}
+	return int64(s.computeReservedBytes(usage.TotalBytes, level)) + byteCount + minFreeBytes - int64(min(usage.AvailBytes, math.MaxInt64))
+}
+
+func (s *Store) computeReservedBytes(totalBytes uint64, level spaceLevel) uint64 {
+	return min(s.tuning.reserveDiskBytes, totalBytes/4) / 8 * uint64(level)
 }
 
 // isOutOfSpace reports whether the store refuses attachments, or has recently refused one that

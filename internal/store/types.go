@@ -267,6 +267,8 @@ type MergeResult struct {
 	MissingBlobs  []revtree.Attachment
 	// VersionVector is the sender's version vector. It is set together with IsIncomplete.
 	VersionVector revtree.VersionVector
+	// ClaimedChannel is a channel of the sender's history that it may read, for DownloadForClient.
+	ClaimedChannel string
 	// Err concerns this document only.
 	Err error
 }
@@ -280,7 +282,9 @@ type MergeBatch struct {
 	LeavesAttachments bool
 	// FromOldDevice is residency.Link.IsOldDevice.
 	FromOldDevice bool
-	Documents     []Incoming
+	// Unobtainable lists content for which DownloadForClient has returned ErrAbsentInFleet. It gets a placeholder.
+	Unobtainable []SoughtAttachment
+	Documents    []Incoming
 }
 
 // StagedBody is a body received ahead of the transfer that needs it.

@@ -1,0 +1,109 @@
+package node
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/store"
+)
+
+const (
+	// retainedAfterParameter selects a page of retentions instead of content. It holds the last key of the previous page, in hexadecimal.
+	retainedAfterParameter = "retained_after"
+	// retentionCopyInterval finds the content that a document has gained and lost between two of a peer's offers.
+	retentionCopyInterval = time.Hour
+	maxRetentionPageBytes = 16 << 20
+	retentionPageTimeout  = time.Minute
+)
+
+// runRetentionCopies copies what the peers of a hub retain, whenever one has answered.
+func (m *attachmentManager) runRetentionCopies() {
+	l := m.link
+	for retryDelay := time.Duration(0); ; {
+		delay := retentionCopyInterval
+		if retryDelay > 0 {
+			delay = retryDelay
+		}
+		select {
+		case <-m.peerAnswers:
+		case <-time.After(delay):
+		case <-l.lifetime.Done():
+			return
+		}
+		var err error
+		for _, group := range l.groups {
+			l.mutex.Lock()
+			isConnected := group.connected
+			l.mutex.Unlock()
+			if isConnected && group.isPeer && l.database.HasOnDemandNodes() {
+				err = errors.Join(err, l.node.supervisor.RunOnline(l.lifetime, func(ctx context.Context) error { return m.copyRetentions(ctx, group.urls[0]) }))
+			}
+		}
+		if err != nil && retryDelay == 0 && l.lifetime.Err() == nil {
+			l.node.logger.Warn("cannot copy the removed attachments that a peer retains; retrying", "database", l.settings.Database, "error", err)
+		}
+		if err == nil {
+			retryDelay = 0
+		} else {
+			retryDelay = retentionRetryBackoff.Double(retryDelay)
+		}
+		notify.Sleep(l.lifetime, minPassDelay)
+	}
+}
+
+// copyRetentions goes on after a retention that fails, and returns the first such error.
+func (m *attachmentManager) copyRetentions(ctx context.Context, serverURL string) (firstError error) {
+	for afterKey := []byte(nil); ; {
+		page, err := m.requestRetentions(ctx, serverURL, afterKey)
+		if remote.GetStatusCode(err) == http.StatusBadRequest {
+			return nil // The peer's release lists none.
+		} else if err != nil || len(page) == 0 {
+			return errors.Join(firstError, err)
+		}
+		for _, retention := range page {
+			if err := m.link.database.CopyRetention(ctx, retention); ctx.Err() != nil {
+				return context.Cause(ctx)
+			} else if firstError == nil {
+				firstError = err
+			}
+		}
+		afterKey = page[len(page)-1].Key
+	}
+}
+
+func (m *attachmentManager) requestRetentions(ctx context.Context, serverURL string, afterKey []byte) (page []store.Retention, err error) {
+	ctx, cancel := context.WithTimeout(ctx, retentionPageTimeout)
+	defer cancel()
+	response, err := m.link.sendAttachmentRequest(ctx, serverURL, url.Values{retainedAfterParameter: {hex.EncodeToString(afterKey)}})
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, remote.ReadStatusError(response)
+	}
+	err = json.UnmarshalRead(io.LimitReader(response.Body, maxRetentionPageBytes), &page)
+	return page, err
+}
+
+func serveRetentions(w http.ResponseWriter, query url.Values, handle *store.Handle) error {
+	afterKey, err := hex.DecodeString(query.Get(retainedAfterParameter))
+	if err != nil {
+		return fmt.Errorf("%w: `%s` must be hexadecimal", ErrInvalidRequest, retainedAfterParameter)
+	}
+	page, err := handle.ListRetentions(afterKey)
+	if err != nil {
+		return err
+	}
+	return json.MarshalWrite(w, page)
+}

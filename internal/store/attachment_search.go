@@ -1,0 +1,184 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/layout"
+)
+
+// A server searches among its clients for content that it has lost, or that an edit refers to and its sender
+// lacks. Any present or former reader of the document may supply it, because its SHA-256 proves the content.
+
+const (
+	// SearchTimeout is how long a search waits for a byte before it counts as failed. It goes on nevertheless.
+	SearchTimeout  = 10 * time.Second
+	maxSearchCount = 4096
+	// searchAnnouncementDelay bounds how often new searches wake the sessions of all clients.
+	searchAnnouncementDelay = time.Second
+)
+
+// ErrAbsentOnServer reports that a server has no such content for the requester, and ErrAbsentInFleet
+// that neither have the servers and clients that it has asked. Any other failure leaves that open.
+var (
+	ErrAbsentOnServer = errors.New("the server lacks the content")
+	ErrAbsentInFleet  = errors.New("no connected node has the content")
+)
+
+var errSearchInProgress = errors.New("the server is requesting the content from its clients")
+
+// A SoughtAttachment is content that a client may have for the document ID. It has no name.
+type SoughtAttachment struct {
+	ID     string
+	SHA256 [32]byte
+	Length int64
+}
+
+func (s SoughtAttachment) getAttachment() revtree.Attachment {
+	return revtree.Attachment{SHA256: s.SHA256, Length: s.Length}
+}
+
+// searchTable is in memory: the next offer of an edit repeats its search.
+type searchTable struct {
+	mutex             sync.Mutex
+	entries           map[SoughtAttachment]search
+	isAnnouncementDue bool
+}
+
+type search struct {
+	// progressTime is when the search began, or last received a byte.
+	progressTime time.Time
+	channels     layout.ChannelList
+}
+
+// searchClients starts a search unless it is running, and reports whether it has failed.
+func (d *Database) searchClients(id string, attachment revtree.Attachment) (hasFailed bool, err error) {
+	var channels layout.ChannelList
+	if err := d.readLocked(id, func(_ *reader, pointer *layout.Header) error {
+		channels = slices.Clone(pointer.Channels)
+		return nil
+	}); err != nil {
+		return false, err
+	}
+	key, table := SoughtAttachment{strings.Clone(id), attachment.SHA256, attachment.Length}, &d.onDemand.searches
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if entry, exists := table.entries[key]; exists {
+		return time.Since(entry.progressTime).Abs() >= SearchTimeout, nil
+	}
+	if table.entries == nil {
+		table.entries = map[SoughtAttachment]search{}
+	}
+	if len(table.entries) < maxSearchCount || table.removeOldestLocked() {
+		table.entries[key] = search{time.Now(), channels}
+		if !table.isAnnouncementDue {
+			table.isAnnouncementDue = true
+			time.AfterFunc(searchAnnouncementDelay, d.announceSearches)
+		}
+	}
+	return false, nil
+}
+
+func (d *Database) announceSearches() {
+	table := &d.onDemand.searches
+	table.mutex.Lock()
+	table.isAnnouncementDue = false
+	table.mutex.Unlock()
+	d.refetches.lost.announceAddition()
+}
+
+// removeOldestLocked spares a search whose failure its requester may not have seen yet.
+func (t *searchTable) removeOldestLocked() (isRemoved bool) {
+	const minAge = 5 * time.Minute
+	var oldest SoughtAttachment
+	var highestAge time.Duration
+	for key, entry := range t.entries {
+		if age := time.Since(entry.progressTime).Abs(); age > highestAge {
+			oldest, highestAge = key, age
+		}
+	}
+	if highestAge >= minAge {
+		delete(t.entries, oldest)
+	}
+	return highestAge >= minAge
+}
+
+// SearchClientsForUpstream starts a search for content that a depot has left upstream, and that its upstream now requests.
+func (h *Handle) SearchClientsForUpstream(id string, sha [32]byte) {
+	d := h.database
+	// After a failure, the upstream's next request tries again.
+	if length, _ := d.findUpstreamMarker(sha, id); length >= 0 && d.engine.store.options.Profile != ProfileTablet {
+		_, _ = d.searchClients(id, revtree.Attachment{SHA256: sha, Length: length})
+	}
+}
+
+// RecordSearchProgress restarts the SearchTimeout of sought.
+func (d *Database) RecordSearchProgress(sought SoughtAttachment) {
+	table := &d.onDemand.searches
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if entry, exists := table.entries[sought]; exists {
+		table.entries[sought] = search{time.Now(), entry.channels}
+	}
+}
+
+// WatchSoughtAttachments returns what the sync layer requests from the client of h, and a latch that is set when there may be more.
+func (h *Handle) WatchSoughtAttachments() (sought []SoughtAttachment, changed *notify.Latch) {
+	ids, changed := h.database.refetches.lost.watchCandidates()
+	for _, id := range ids {
+		lost, _ := h.findLostAttachments(id)
+		for _, attachment := range lost {
+			sought = append(sought, SoughtAttachment{id, attachment.SHA256, attachment.Length})
+		}
+	}
+	table := &h.database.onDemand.searches
+	table.mutex.Lock()
+	for key, entry := range table.entries {
+		if h.read.MeetsHistory(entry.channels) {
+			sought = append(sought, key)
+		}
+	}
+	table.mutex.Unlock()
+	slices.SortFunc(sought, func(a, b SoughtAttachment) int {
+		return cmp.Or(strings.Compare(a.ID, b.ID), bytes.Compare(a.SHA256[:], b.SHA256[:]), cmp.Compare(a.Length, b.Length))
+	})
+	return slices.Compact(sought), changed
+}
+
+// newSearchHandle returns a handle without grants, so the client of h must send the content even if the file is here.
+func (h *Handle) newSearchHandle(id string) *Handle {
+	return h.database.WithAccess(Access{Name: "\x00search " + string(layout.AppendField(nil, id)) + h.getNamespace()})
+}
+
+// ResumeSearchDownload is ResumeDownload for sought, which FinishSearchDownload must follow.
+func (h *Handle) ResumeSearchDownload(sought SoughtAttachment) (*blob.Upload, error) {
+	return h.newSearchHandle(sought.ID).ResumeDownload(sought.ID, sought.getAttachment())
+}
+
+// FinishSearchDownload ends the search if the client has sent the content, and replaces its placeholders.
+func (h *Handle) FinishSearchDownload(sought SoughtAttachment) error {
+	d, downloader, attachment := h.database, h.newSearchHandle(sought.ID), sought.getAttachment()
+	defer downloader.ReleaseDownload(sought.ID, attachment)
+	if !downloader.hasSentBlob(sought.SHA256) {
+		return nil
+	}
+	table := &d.onDemand.searches
+	table.mutex.Lock()
+	_, wasSought := table.entries[sought]
+	delete(table.entries, sought)
+	table.mutex.Unlock()
+	d.WithAccess(FullAccess).findLostAttachments(sought.ID) // It forgets a document that is complete.
+	if !wasSought {
+		return nil
+	}
+	d.blobIndex.renewLeases([]leaseKey{d.newRelayHandle(sought.ID).buildDownloadKey(sought.ID, &attachment)}, true)
+	return d.restoreFoundAttachments(sought.ID)
+}

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
+)
+
+// A hub retains only what it has seen a document lose. It copies the rest from its peers, so that
+// replacing their disks in turn loses nothing.
+
+const retentionPageSize = 1024
+
+// A Retention is one key of retentionPrefixes, as hubs exchange it.
+type Retention struct {
+	Key     []byte `json:"key"`
+	Seconds int64  `json:"time"`
+	// Length is that of the content, for a key of retainedPrefix.
+	Length int64 `json:"length,omitzero"`
+}
+
+// ListRetentions returns the next retentions after afterKey, or none at the end. It omits those whose file is lost.
+func (h *Handle) ListRetentions(afterKey []byte) (retentions []Retention, err error) {
+	d := h.database
+	if !h.access.IsFull() {
+		return nil, fmt.Errorf("%w: listing retained attachments needs full access", ErrForbidden)
+	}
+	for _, prefix := range retentionPrefixes {
+		bounds := kv.NewPrefixRange(d.space.AppendKey(nil, layout.KindMetadata, prefix))
+		if strings.HasPrefix(string(afterKey), prefix) {
+			bounds.Lower = kv.ComputeSuccessor(d.space.AppendKey(nil, layout.KindMetadata, string(afterKey)))
+		} else if string(afterKey) > prefix {
+			continue
+		}
+		if err := d.scanPaged(bounds, func(key, value []byte) error {
+			seconds, _ := binary.Uvarint(value)
+			retention := Retention{Key: slices.Clone(key[layout.KeyPrefixLength:]), Seconds: int64(seconds)}
+			if prefix == retainedPrefix {
+				info, release, isPresent := d.blobs.Pin([32]byte(retention.Key[len(prefix):]))
+				if !isPresent {
+					return nil
+				}
+				release()
+				retention.Length = info.Length
+			}
+			if retentions = append(retentions, retention); len(retentions) == retentionPageSize {
+				return kv.ErrStopIteration
+			}
+			return nil
+		}); err != nil || len(retentions) == retentionPageSize {
+			return retentions, err
+		}
+	}
+	return retentions, nil
+}
+
+// CopyRetention stores a peer's retention, and downloads its content unless that needs the room of other files.
+func (d *Database) CopyRetention(ctx context.Context, retention Retention) error {
+	var sha [32]byte
+	index := slices.IndexFunc(retentionPrefixes, func(prefix string) bool {
+		return strings.HasPrefix(string(retention.Key), prefix) && len(retention.Key) > len(prefix)+len(sha)
+	})
+	if index < 0 || retention.Length < 0 {
+		return fmt.Errorf("%w: retention with the key %.100q and the length %d", ErrInvalidArgument, retention.Key, retention.Length)
+	}
+	if time.Since(time.Unix(retention.Seconds, 0)) >= AttachmentRetention {
+		return nil
+	}
+	prefix := retentionPrefixes[index]
+	suffix := string(retention.Key[len(prefix)+copy(sha[:], retention.Key[len(prefix):]):])
+	id, key := getRetentionID(prefix, suffix), d.buildAttachmentKey(prefix, sha, suffix)
+	defer d.blobs.Protect(sha)()
+	if prefix == retainedPrefix && d.blobs.IsAbsent(sha) {
+		if err := d.engine.store.checkSpace(retention.Length, spaceForDownloadStart); err != nil {
+			return err
+		}
+		content, err := d.downloadAndOpen(ctx, id, revtree.Attachment{SHA256: sha, Length: retention.Length})
+		if err != nil {
+			return err
+		}
+		_ = content.Close()
+	}
+	defer d.locks.unlock(d.locks.lock([]string{id}))
+	value, err := d.readDurableValue(key)
+	if seconds, _ := binary.Uvarint(value); err != nil || int64(seconds) >= retention.Seconds {
+		return err
+	}
+	return d.commitKeys(func(batch kv.Batch) { batch.Set(key, binary.AppendUvarint(nil, uint64(retention.Seconds))) })
+}
