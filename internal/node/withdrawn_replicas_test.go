@@ -190,7 +190,7 @@ func TestNodeEvictsNothingBeforeTheHubsRetain(t *testing.T) {
 }
 
 func TestAuthorKeepsTheAttachmentOfADocumentThatItsDepotDiscarded(t *testing.T) {
-	for name, channels := range map[string][]string{"subscribed": {"crew"}, "outside the subscription": {"other"}} {
+	for name, channels := range map[string][]string{"subscribed": {"crew"}, "outside the subscription": {"other"}, "no subscription": nil} {
 		t.Run(name, func(t *testing.T) {
 			runWithTwoHubs(t, func(t *testing.T, f *fleet, _, _ *member) {
 				f.mutex.Lock()

@@ -203,7 +203,7 @@ func (f *feedScanner) selectDigest(entry *store.Entry) (digest uint64, isOffered
 	case entry.IsRemovedBySingleCopy && f.offersRemovals() && !slices.Contains(f.peerOrigins, entry.Origin):
 		return 0, true
 	case entry.Dropped:
-		return 0, false
+		return 0, f.canReportDiscard() && f.database.HasDiscarded(entry.ID)
 	case !f.isClient && followsDiscards(f.peer), f.push != nil && f.push.Hint > 0:
 		// The peer may have dropped or discarded a state that it sent, so its own states are offered too.
 	case entry.Origin == f.peerOrigins[len(f.peerOrigins)-1], f.knownDigests[entry.ID] == digest:
