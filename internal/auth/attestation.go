@@ -12,8 +12,8 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// MaxAttestationBytes is the size limit of a signed attestation.
-const MaxAttestationBytes = 64 << 10
+// MaxAttestationBytes is the size limit of a signed attestation. It fits the longest history that a device may push.
+const MaxAttestationBytes = 6 << 20
 
 var errAttestationInvalid = fmt.Errorf("%w: the attestation is malformed, or its signer is unknown or revoked", ErrUnauthorized)
 
@@ -106,7 +106,7 @@ func (a *Authenticator) VerifyAttestation(database string, signed []byte) (Attes
 	return attestation, access, nil
 }
 
-// findSigner accepts a retired key and an expired credential, but nothing that was revoked or that a revoked key issued.
+// findSigner accepts a retired key and an expired credential, but nothing that was revoked or whose latest token a revoked key signed.
 func (a *Authenticator) findSigner(recordID string) (signer *Principal, publicKeys [][]byte, err error) {
 	if keyID, ok := strings.CutPrefix(recordID, keyPrefix); ok {
 		if key, ok := a.replica.getKey(keyID); ok && !key.Revoked {

@@ -87,13 +87,17 @@ func (a *Authenticator) RegisterAttestationKey(principal *Principal, publicKey [
 	if stored.value.EnrolledAt != token.EnrolledAt {
 		return fmt.Errorf("the record of credential %q: %w on this hub", token.Subject, ErrNotFound)
 	}
+	isKnown := stored.value.hasAttestationKey(publicKey)
+	if !isKnown && !stored.value.acceptsAttestationKey(token) {
+		a.options.Logger.Warn("refused a second attestation key", "name", token.Subject)
+		return ErrKeyRegistered
+	}
 	var batch recordBatch
-	if !stored.value.hasAttestationKey(publicKey) {
-		if !stored.value.acceptsAttestationKey(token) {
-			a.options.Logger.Warn("refused a second attestation key", "name", token.Subject)
-			return ErrKeyRegistered
-		}
-		addUpdate(&batch, stored, stored.value.addAttestationKey(publicKey))
+	// A node registers its key with each token, so the key stays valid after the signer of an earlier one is revoked.
+	if !isKnown || stored.value.IssuerKeyID != token.keyID {
+		updated := stored.value.addAttestationKey(publicKey)
+		updated.IssuerKeyID = token.keyID
+		addUpdate(&batch, stored, updated)
 	}
 	return a.replica.commit(&batch)
 }

@@ -66,6 +66,7 @@ func readOverview(n *node.Node) overview {
 	if !n.IsOnline() {
 		result.Problems = append(result.Problems, "This node is set offline, so it opens no sync session.")
 	}
+	result.Problems = append(result.Problems, listManualLinkProblems(n)...)
 	for _, name := range n.Store().DatabaseNames() {
 		// An error means that the database was deleted since it was listed.
 		if database, err := n.Store().Database(name); err == nil && !store.IsSystemDatabase(name) {
@@ -74,6 +75,25 @@ func readOverview(n *node.Node) overview {
 		}
 	}
 	return result
+}
+
+// listManualLinkProblems covers the links that are no task between their syncs.
+func listManualLinkProblems(n *node.Node) (problems []string) {
+	for _, link := range n.Links() {
+		if !link.Manual {
+			continue
+		}
+		status, err := n.SyncStatus(link.Database)
+		if err != nil {
+			problems = append(problems, fmt.Sprintf("database %s: %v", link.Database, err))
+		} else if status.RefusedCount+status.DeferredCount > 0 {
+			problems = append(problems, fmt.Sprintf("database %s: documents refused by a server: %d; set aside here: %d. 'coppice status' lists them.",
+				link.Database, status.RefusedCount, status.DeferredCount))
+		} else if status.LastError != "" {
+			problems = append(problems, fmt.Sprintf("database %s: the last sync failed: %s", link.Database, status.LastError))
+		}
+	}
+	return problems
 }
 
 func listStorageProblems(storage store.Statistics) (problems []string) {

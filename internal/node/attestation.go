@@ -61,12 +61,12 @@ func (n *Node) newServerAttestor(options *replicate.Options) replicate.Attestor 
 	return serverAttestor{n, options.Handle.Database(), keys, options.Handle.Access().Name}
 }
 
-// ListAttestations attests the states that the hubs may lack. The new holder of a reassigned
-// document always gets a signature, in case every hub is restored from a backup.
+// ListAttestations attests the states that the hubs may lack. A new holder always
+// gets a signature, in case every hub is restored from a backup.
 func (a serverAttestor) ListAttestations(documents []replicate.SentDocument) ([][]byte, error) {
 	replicas := a.node.getHighestReplicas(a.database)
 	return a.node.listAttestations(a.database, slices.DeleteFunc(documents, func(document replicate.SentDocument) bool {
-		return (document.HoldsAssignment || !document.IsReassigned) && replicas.Covers(document.ID, document.Sequence)
+		return document.HoldsAssignment && replicas.Covers(document.ID, document.Sequence)
 	}))
 }
 

@@ -2,12 +2,15 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"net/url"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,20 +92,36 @@ func (l *link) loadAttestationKey() (key storedAttestationKey, err error) {
 	return key, l.database.PutMetadata(store.EncodeMetadata(attestationKeyKey, key))
 }
 
+// findSigningToken returns the link's latest token, or else the first in its URLs, or "".
+func (l *link) findSigningToken() string {
+	if l.settings.Token != "" {
+		return l.getToken()
+	}
+	for _, serverURL := range slices.Concat(l.settings.Upstreams, l.settings.Peers) {
+		if address, err := url.Parse(serverURL); err == nil {
+			if password, _ := address.User.Password(); auth.GetRole(password) != "" {
+				return password
+			}
+		}
+	}
+	return ""
+}
+
 // getAttestationSigner returns nil if the link has no token, or no key can be stored. What it signs
 // before the key is registered becomes valid then.
 func (l *link) getAttestationSigner() *auth.AttestationSigner {
-	if auth.GetRole(l.settings.Token) == "" {
+	token := cmp.Or(l.settings.Token, l.findSigningToken())
+	if auth.GetRole(token) == "" {
 		return nil
 	}
 	if !l.registration.hasSigned.Swap(true) {
 		notify.Send(l.connections)
 	}
 	key, err := l.loadAttestationKey()
-	if embedded := auth.NewAttestationSigner(l.settings.Token, nil); err != nil || embedded != nil && key.RegisteredToken == [sha256.Size]byte{} {
+	if embedded := auth.NewAttestationSigner(token, nil); err != nil || embedded != nil && key.RegisteredToken == [sha256.Size]byte{} {
 		return embedded
 	}
-	return auth.NewAttestationSigner(l.settings.Token, ed25519.NewKeyFromSeed(key.Seed[:]))
+	return auth.NewAttestationSigner(token, ed25519.NewKeyFromSeed(key.Seed[:]))
 }
 
 // registerKeyIfDue registers the key once for each token. It returns false while that is outstanding.
@@ -144,6 +163,11 @@ func (l *link) registerKey(token string, key storedAttestationKey) (isRegistered
 	state := &l.registration
 	defer state.isRunning.Store(false)
 	err := l.requestKeyRegistration(l.lifetime, token, ed25519.NewKeyFromSeed(key.Seed[:])[ed25519.SeedSize:])
+	// Version 0.2.0 ignores the file, so a store that it has created holds a second key.
+	if saved, _ := os.ReadFile(l.node.options.AttestationKeyPath); errors.Is(err, auth.ErrKeyRegistered) && len(saved) == ed25519.SeedSize && !bytes.Equal(saved, key.Seed[:]) {
+		key.Seed = [ed25519.SeedSize]byte(saved)
+		err = l.requestKeyRegistration(l.lifetime, token, ed25519.NewKeyFromSeed(saved)[ed25519.SeedSize:])
+	}
 	key.RegisteredToken = sha256.Sum256([]byte(token))
 	if err == nil {
 		l.node.saveAttestationSeed(key.Seed[:])

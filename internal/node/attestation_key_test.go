@@ -15,6 +15,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/require"
@@ -39,7 +40,7 @@ func openRegisteringTablet(t *testing.T, databaseCount int, keyPath string, upst
 	}
 	options.Connect = func(_ context.Context, serverURL, name, _ string) (transport.Connection, error) {
 		database, err := hub.Store().Database(name)
-		if err != nil || serverURL != upstreams[len(upstreams)-1] {
+		if err != nil || remote.RedactURL(serverURL) != upstreams[len(upstreams)-1] {
 			return transport.Connection{}, net.ErrClosed
 		}
 		client, server := net.Pipe()

@@ -40,7 +40,7 @@ func (l *link) getToken() string {
 // a device may be online only briefly, and periodically, because a session may last for months.
 func (l *link) runRenewals(connections <-chan struct{}) {
 	for {
-		renewalTime, isToken := auth.GetRenewalTime(l.getToken())
+		renewalTime, isToken := auth.GetRenewalTime(l.findSigningToken())
 		if !isToken || l.settings.Database == authDatabase {
 			return
 		}
@@ -62,14 +62,15 @@ func (l *link) runRenewals(connections <-chan struct{}) {
 // renewTokenIfDue logs a failure and changes nothing: the old token is valid until it expires.
 func (l *link) renewTokenIfDue(ctx context.Context) {
 	defer l.saveToken()
-	token := l.getToken()
+	token := l.findSigningToken()
 	renewalTime, isToken := auth.GetRenewalTime(token)
 	if !isToken || l.settings.Database == authDatabase {
 		return
 	}
 	// A hub that registers keys renews a token without the private key that d3e9d77 put into it.
 	hasObsoleteKey := l.registerKeyIfDue(ctx, token) && auth.NewAttestationSigner(token, nil) != nil
-	if !hasObsoleteKey && l.node.httpClient.Clock.EstimateTime().Before(renewalTime) {
+	// A token in a URL is not renewed.
+	if l.settings.Token == "" || !hasObsoleteKey && l.node.httpClient.Clock.EstimateTime().Before(renewalTime) {
 		return
 	}
 	renewed, err := l.requestRenewal(ctx, token)

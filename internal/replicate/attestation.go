@@ -81,9 +81,8 @@ func (s *session) listAttestations(documents []SentDocument) (*protocol.Attestat
 	all, err := s.options.Attestor.ListAttestations(documents)
 	totalBytes := 0
 	for _, signed := range all[:min(len(all), protocol.MaxAttestations)] {
-		totalBytes += len(signed)
-		if totalBytes <= maxAttestationBytes {
-			message.Signed = append(message.Signed, signed)
+		if totalBytes+len(signed) <= maxAttestationBytes {
+			message.Signed, totalBytes = append(message.Signed, signed), totalBytes+len(signed)
 		}
 	}
 	return message, err

@@ -35,6 +35,16 @@ func (h *Handle) WithAttestations(find func(id string) []Attestation) *Handle {
 	return &extended
 }
 
+// limitAttestations returns h, or on a hub a Handle without attestations if transfer is another creation
+// of the id than the stored one. They describe the sender's document, and name it only by that id.
+func (h *Handle) limitAttestations(c *change, transfer *revtree.Transfer) (*Handle, error) {
+	if h.findAttestations == nil || len(h.findAttestations(c.id)) == 0 || h.database.isDownstream() || c.state.LeafCount() == 0 || c.state.IsRelated(transfer) {
+		return h, nil
+	}
+	limited := h.WithAttestations(nil)
+	return limited, limited.checkWrite(c)
+}
+
 // findAttestedHistory returns the stored history of c, extended by its attestations.
 func (h *Handle) findAttestedHistory(c *change) channelHistory {
 	if h.findAttestations == nil {

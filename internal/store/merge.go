@@ -82,6 +82,9 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		c.state.RecordFailedSketch(!batch.FromUpstream)
 		return err
 	}
+	if h, err = h.limitAttestations(c, transfer); err != nil {
+		return err
+	}
 	differsOnlyInHistory := !batch.FromUpstream && transfer.DiffersOnlyInHistory(c.state)
 	if differsOnlyInHistory && h.access.Tier == TierDepot && t.database.isDownstream() {
 		// Two depots that are each other's clients would otherwise offer the document in turn without end.

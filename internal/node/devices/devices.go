@@ -3,6 +3,7 @@ package devices
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -13,16 +14,19 @@ import (
 	"github.com/go-json-experiment/json"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
 
 const (
 	devicePrefix = "device/"
-	// The record of a connected device is rewritten at this interval, which bounds how stale
-	// its last contact is after a crash.
-	deviceRefreshInterval = time.Hour
-	maxDeviceTextBytes    = 256
+	// heartbeatPrefix is followed by an epoch. The value is the last time at which the devices that
+	// are stored as connected in that epoch still were. It is deleted when none is.
+	heartbeatPrefix = "device-heartbeat/"
+	// heartbeatInterval bounds how stale the times of a connected device are after a crash.
+	heartbeatInterval  = 10 * time.Second
+	maxDeviceTextBytes = 256
 	// maxCachedDevices exceeds the number of devices in a fleet of 40,000.
 	maxCachedDevices = 1 << 16
 )
@@ -45,6 +49,31 @@ type Device struct {
 	DeferredCount        int       `json:"set_aside_count"`
 }
 
+// storedDevice is the record of a Device.
+type storedDevice struct {
+	Device
+	// ConnectedEpoch is 0 unless the device was connected. IsCaughtUp then tells whether it was caught up.
+	ConnectedEpoch uint64 `json:"connected_epoch,omitzero"`
+	IsCaughtUp     bool   `json:"is_caught_up,omitzero"`
+}
+
+func formatHeartbeatKey(epoch uint64) string { return fmt.Sprintf("%s%016x", heartbeatPrefix, epoch) }
+
+// applyHeartbeat returns the device with the times at which a crash ended its connection, if one did.
+func (d storedDevice) applyHeartbeat(database *store.Database) Device {
+	var heartbeat time.Time
+	if d.ConnectedEpoch != 0 {
+		_, _ = database.DecodeMetadata(formatHeartbeatKey(d.ConnectedEpoch), &heartbeat) // Without it, the stored times remain.
+	}
+	if heartbeat.After(d.LastContact) {
+		d.LastContact = heartbeat
+		if d.IsCaughtUp {
+			d.LastCaughtUp = heartbeat
+		}
+	}
+	return d.Device
+}
+
 type deviceKey struct {
 	database *store.Database
 	name     string
@@ -58,6 +87,9 @@ type Registry struct {
 	mutex   sync.Mutex
 	entries map[deviceKey]*deviceConnection
 	dirty   map[deviceKey]*deviceConnection
+	// heartbeats holds the databases that have a stored heartbeat, and hasTimer tells that the next is scheduled.
+	heartbeats map[*store.Database]bool
+	hasTimer   bool
 	// stored saves the next session of a device a read from the store.
 	stored *lru.Cache[storedDeviceKey, Device]
 }
@@ -73,7 +105,7 @@ func NewRegistry(requestFlush func(), logger *slog.Logger) *Registry {
 	stored, _ := lru.New[storedDeviceKey, Device](maxCachedDevices) // fails only if the size is not positive
 	return &Registry{
 		requestFlush: requestFlush, logger: logger, stored: stored,
-		entries: map[deviceKey]*deviceConnection{}, dirty: map[deviceKey]*deviceConnection{},
+		entries: map[deviceKey]*deviceConnection{}, dirty: map[deviceKey]*deviceConnection{}, heartbeats: map[*store.Database]bool{},
 	}
 }
 
@@ -84,8 +116,8 @@ type deviceConnection struct {
 	device       Device
 	sessionCount int
 	// caughtUpCount is the number of sessions that are caught up.
-	caughtUpCount int
-	refresh       *time.Timer
+	caughtUpCount      int
+	isStoredAsCaughtUp bool
 }
 
 // Session is one session of a device. Registry.mutex guards it.
@@ -103,9 +135,10 @@ func (r *Registry) Connect(database *store.Database, name, role, version string)
 	key := deviceKey{database, truncateText(name)}
 	device, isCached := r.stored.Get(storedDeviceKey{database.CurrentEpoch().ID, key.name})
 	if !isCached {
-		device = Device{Name: key.name, FirstContact: time.Now()}
+		record := storedDevice{Device: Device{Name: key.name, FirstContact: time.Now()}}
 		// An unreadable record is replaced: it is informational and must not block the sync.
-		_, _ = database.DecodeMetadata(devicePrefix+key.name, &device)
+		_, _ = database.DecodeMetadata(devicePrefix+key.name, &record)
+		device = record.applyHeartbeat(database)
 	}
 
 	r.mutex.Lock()
@@ -116,16 +149,6 @@ func (r *Registry) Connect(database *store.Database, name, role, version string)
 		r.entries[key] = c
 	}
 	c.sessionCount++
-	if c.sessionCount == 1 {
-		c.refresh = time.AfterFunc(deviceRefreshInterval, func() {
-			c.update(func(*Device) {
-				if c.sessionCount > 0 {
-					c.refresh.Reset(deviceRefreshInterval)
-					c.markDirtyLocked()
-				}
-			})
-		})
-	}
 	c.device.Role = cmp.Or(role, c.device.Role)
 	c.device.Version = version
 	c.markDirtyLocked()
@@ -195,40 +218,75 @@ func (s *Session) Disconnect() {
 	s.update(func(*Device) {
 		s.setCaughtUpLocked(false)
 		s.sessionCount--
-		if s.sessionCount == 0 {
-			s.refresh.Stop()
-		}
 		s.markDirtyLocked()
 	})
 }
 
-// Flush stores the records that have changed.
+// collectHeartbeatsLocked returns the changes of the heartbeats, and marks the records that must accompany them.
+func (r *Registry) collectHeartbeatsLocked() map[*store.Database][]store.MetadataEntry {
+	connected := make(map[*store.Database]bool)
+	for key, c := range r.entries {
+		if c.sessionCount > 0 {
+			connected[key.database] = true
+		}
+		if c.isStoredAsCaughtUp != (c.caughtUpCount > 0) {
+			r.dirty[key] = c
+		}
+	}
+	entries := make(map[*store.Database][]store.MetadataEntry)
+	for database := range r.heartbeats {
+		entries[database] = []store.MetadataEntry{{Key: formatHeartbeatKey(database.CurrentEpoch().ID)}}
+	}
+	for database := range connected {
+		entries[database] = []store.MetadataEntry{store.EncodeMetadata(formatHeartbeatKey(database.CurrentEpoch().ID), time.Now())}
+	}
+	if r.heartbeats = connected; len(connected) > 0 && !r.hasTimer {
+		r.hasTimer = true
+		time.AfterFunc(heartbeatInterval, func() {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.hasTimer = false
+			r.requestFlush()
+		})
+	}
+	return entries
+}
+
+// Flush stores the records that have changed, and the heartbeats.
 func (r *Registry) Flush() {
 	r.mutex.Lock()
+	entries := r.collectHeartbeatsLocked()
 	flushed := slices.Collect(maps.Values(r.dirty))
 	clear(r.dirty)
-	devices := make([]Device, len(flushed))
+	devices := make([]storedDevice, len(flushed))
 	for i, c := range flushed {
-		devices[i] = c.getDeviceLocked()
+		c.isStoredAsCaughtUp = c.caughtUpCount > 0
+		devices[i] = storedDevice{Device: c.getDeviceLocked(), IsCaughtUp: c.isStoredAsCaughtUp}
+		if c.sessionCount > 0 {
+			devices[i].ConnectedEpoch = c.key.database.CurrentEpoch().ID
+		}
 	}
 	r.mutex.Unlock()
 
-	entries := make(map[*store.Database][]store.MetadataEntry)
 	for i, c := range flushed {
 		devices[i].Connected = false
-		r.stored.Add(storedDeviceKey{c.key.database.CurrentEpoch().ID, c.key.name}, devices[i])
+		r.stored.Add(storedDeviceKey{c.key.database.CurrentEpoch().ID, c.key.name}, devices[i].Device)
 		entries[c.key.database] = append(entries[c.key.database], store.EncodeMetadata(devicePrefix+c.key.name, devices[i]))
 	}
+	isUnstored := make(map[*store.Database]bool)
 	for database, batch := range entries {
 		if err := database.PutMetadata(batch...); err != nil {
 			r.logger.Debug("cannot store device records", "database", database.Name(), "error", err)
+			isUnstored[database] = !notify.IsClosed(database.Closed())
 		}
 	}
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, c := range flushed {
-		if c.sessionCount == 0 && r.dirty[c.key] == nil {
+		if isUnstored[c.key.database] {
+			r.dirty[c.key] = c // A later heartbeat must not apply to the earlier record.
+		} else if c.sessionCount == 0 && r.dirty[c.key] == nil {
 			delete(r.entries, c.key)
 		}
 	}
@@ -245,9 +303,9 @@ func (r *Registry) List(database *store.Database) ([]Device, error) {
 	}
 	r.mutex.Unlock()
 	err := database.ScanMetadata(devicePrefix, func(key string, value []byte) error {
-		var device Device
+		var device storedDevice
 		if _, found := byName[strings.TrimPrefix(key, devicePrefix)]; !found && json.Unmarshal(value, &device) == nil {
-			byName[device.Name] = device
+			byName[device.Name] = device.applyHeartbeat(database)
 		}
 		return nil
 	})

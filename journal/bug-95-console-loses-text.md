@@ -1,0 +1,17 @@
+# Bug 95: the console erased a typed merge, or could not resolve a legal conflict
+
+**Found by** the tester of the console, in Chromium.
+
+| Symptom | Fix |
+|---|---|
+| Discard erased typed text | It asks first |
+| A photo retaken during a merge gave `missing_stub`, or lost its name | Accepting the changes moves the text to the new leaf and its attachments |
+| A body of 3.4 MB was sent indented, and got 413 | It is sent without white space |
+| An invalid filter removed the search box | The error appears beside it |
+| A duplicate member read "invalid UTF-8 JSON" | The console names it |
+
+**Test.** `TestConsoleResolution`.
+
+**Left.** Leaves with more than 1,000 attachments between them can be resolved only by discarding some: those that the body does not list.
+A revision above the limit could not be edited or sent to older nodes, and a resolution in several parts is a new operation. Neither was tried.
+`TestResolutionOfLeavesWithMoreAttachmentsThanOneRevisionHolds` is expected to fail.
