@@ -1,12 +1,14 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"io"
 	"math/bits"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -14,10 +16,16 @@ import (
 const (
 	ballastFileName = "ballast"
 	minBallastBytes = 512 << 10
+	// ballastDelay lets the commits that requested an adjustment finish.
+	ballastDelay = 100 * time.Millisecond
+	// minLogBallastBytes covers a log that a write in the reserve could flush anyway.
+	minLogBallastBytes = minFreeBytes
+	// idleFlushDelay is how long a server without writes keeps a log that needs minBallastBytes.
+	idleFlushDelay = 10 * time.Minute
 )
 
 // A ballast is a file that the store removes when another program has taken the reserve. Freeing an
-// attachment needs a commit, and Pebble needs space even to open. See journal/full-tablet.md.
+// attachment needs a commit, and Pebble opens for writes only after it has flushed its logs. See journal/full-tablet.md.
 type ballast struct {
 	fs   vfs.FS
 	path string
@@ -41,16 +49,18 @@ func (b *ballast) release() bool {
 	return b.size.Swap(0) > 0 && b.fs.Remove(b.path) == nil
 }
 
-// replace writes random bytes, which a file system cannot compress. After an error there is no ballast.
-func (b *ballast) replace(size int64) {
+// extend appends random bytes, which a file system cannot compress. After an error there is no ballast.
+func (b *ballast) extend(size int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.size.Swap(size) == size {
+	offset := b.size.Load()
+	if offset >= size {
 		return
 	}
-	file, err := b.fs.Create(b.path, vfs.WriteCategoryUnspecified)
+	b.size.Store(size)
+	file, err := b.fs.OpenReadWrite(b.path, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		_, err = io.CopyN(file, rand.NewChaCha8([32]byte{}), size)
+		_, err = io.CopyN(io.NewOffsetWriter(file, offset), rand.NewChaCha8([32]byte{byte(bits.Len64(uint64(offset)))}), size-offset)
 		err = errors.Join(err, file.Close())
 	}
 	if err != nil {
@@ -59,20 +69,66 @@ func (b *ballast) replace(size int64) {
 	}
 }
 
-// adjustBallast keeps the ballast at about a quarter of the attachments, which are what it can help
-// to free, up to one memtable. A hub drops no documents, and has none.
+// computeBallastLimit returns the bytes of which the ballast is the next lower power of two. A server's ballast
+// has room for the flush of its logs, so that it stores revocations after any restart. That of a tablet or
+// depot has about a quarter of the attachments, which are what it can help to free, up to one memtable.
+func (e *engine) computeBallastLimit() (limit uint64, minBytes int64) {
+	s := e.store
+	if s.options.Profile != ProfileServer {
+		limit = min(s.countAttachmentBytes()/4, s.tuning.MemtableBytes)
+	}
+	if logLimit := min(e.peakLogBytes.Load()*5/2, 2*s.tuning.MemtableBytes); logLimit >= minLogBallastBytes {
+		return max(limit, logLimit), minLogBallastBytes
+	}
+	return limit, minBallastBytes
+}
+
+// runBallastAdjustments follows the growth of a server's log until e closes. An idle server flushes instead.
+func (e *engine) runBallastAdjustments() {
+	for {
+		var idle <-chan time.Time
+		if e.peakLogBytes.Load()*5/2 >= minBallastBytes {
+			idle = time.After(idleFlushDelay)
+		}
+		isIdle := false
+		select {
+		case <-e.ballastWake:
+			select {
+			case <-time.After(ballastDelay):
+			case <-e.Closing.Done():
+			}
+		case <-idle:
+			isIdle = true
+		case <-e.Closing.Done():
+		}
+		if e.Acquire() != nil {
+			return
+		}
+		ctx, cancel := e.Closing.BindContext(context.Background())
+		if isIdle && e.store.checkFreeSpace() == nil && e.FlushMemtable(ctx) == nil {
+			e.peakLogBytes.Store(0)
+		}
+		cancel()
+		e.peakLogBytes.Store(max(e.peakLogBytes.Load(), e.Metrics().WAL.Size))
+		e.store.adjustBallast()
+		e.Release()
+	}
+}
+
+// adjustBallast requires a reference to the current engine.
 func (s *Store) adjustBallast() {
-	if s.options.Profile == ProfileServer || s.current.Load() == nil {
+	g := s.current.Load()
+	if g == nil || g.engine == nil {
 		return
 	}
-	limit := min(s.countAttachmentBytes()/4, s.tuning.MemtableBytes)
+	limit, minBytes := g.engine.computeBallastLimit()
 	if uint64(s.ballast.size.Load()) > 2*limit {
 		s.ballast.release()
 	}
-	for size := int64(1) << bits.Len64(limit) / 2; size >= minBallastBytes && size > s.ballast.size.Load(); size /= 2 {
+	for size := int64(1) << bits.Len64(limit) / 2; size >= minBytes && size > s.ballast.size.Load(); size /= 2 {
 		// The ballast must never be what takes the free space below the reserve.
 		if s.checkSpace(size-s.ballast.size.Load(), spaceForDownloadStart) == nil || s.checkFreeSpace() != nil && s.hasFreeBytes(3*uint64(size)) {
-			s.ballast.replace(size)
+			s.ballast.extend(size)
 			return
 		}
 	}

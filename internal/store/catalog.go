@@ -26,6 +26,9 @@ func (s *Store) loadCatalogSnapshot(readOnlyCause error) (*catalogSnapshot, erro
 		_ = e.Close(err) // err is the cause of any error here
 		return nil, err
 	}
+	if readOnlyCause == nil && s.options.Profile != ProfileTablet && !s.skipsMaintenance {
+		s.collectors.Go(e.runBallastAdjustments)
+	}
 	// A check must change nothing, and the blob index of a damaged store may lack references.
 	if readOnlyCause == nil || errors.Is(readOnlyCause, ErrDiskFull) && !errors.Is(readOnlyCause, ErrCorruption) {
 		for _, name := range slices.Sorted(maps.Keys(g.databases)) {

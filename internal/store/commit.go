@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
 )
@@ -79,6 +80,7 @@ func (t *transaction) apply() (uint64, error) {
 	defer w.release()
 	t.prepareKeys(w)
 	t.prepareRecentChanges()
+	notify.Send(d.engine.ballastWake)
 	return d.engine.Apply(kv.Commit{Batch: t.batch, Prepare: func(commitIndex uint64) (kv.Publisher, error) { return t.assignSequences(w, commitIndex) }})
 }
 

@@ -29,6 +29,9 @@ type engine struct {
 	lowestFreeBytes uint64
 	// releasedWriteBytes is the result of countWrittenBytes when the memtable was last flushed by ReleaseMemory.
 	releasedWriteBytes atomic.Uint64
+	// ballastWake and peakLogBytes, the largest unflushed log since the engine was idle, belong to runBallastAdjustments.
+	ballastWake  chan struct{}
+	peakLogBytes atomic.Uint64
 }
 
 // openEngine opens the engine in directoryName, read-only if readOnlyCause is not nil.
@@ -44,7 +47,7 @@ func (s *Store) openEngine(directoryName string, readOnlyCause error) (*engine, 
 		return nil, err
 	}
 	e := &engine{
-		Engine: opened, store: s, lowestFreeBytes: s.measureFreeBytes(),
+		Engine: opened, store: s, lowestFreeBytes: s.measureFreeBytes(), ballastWake: make(chan struct{}, 1),
 		recent:    make(recentChanges, s.tuning.documentCacheBytes/cacheBytesPerRecentChange),
 		documents: newDocumentCache(s.tuning.documentCacheBytes), codebooks: newCodebookCache(s.tuning.CacheBytes),
 	}

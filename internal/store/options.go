@@ -17,7 +17,7 @@ import (
 // Profile selects the memory and concurrency budget of a Store.
 type Profile int
 
-// The profiles, from largest to smallest.
+// The profiles, from largest to smallest. Their numbers are stored.
 const (
 	ProfileServer Profile = iota
 	ProfileDepot

@@ -102,7 +102,7 @@ func (fs *failStopFS) createFile(name string, category vfs.DiskWriteCategory, cr
 		return newBufferedFile(&failStopFile{File: file, fs: fs, tablePath: name}), nil
 	}
 	if category == "pebble-wal" {
-		file = &logFile{File: file}
+		file = &logFile{File: file, getDiskUsage: func() (vfs.DiskUsage, error) { return fs.FS.GetDiskUsage(fs.PathDir(name)) }}
 	}
 	return &failStopFile{File: file, fs: fs}, nil
 }

@@ -1,6 +1,10 @@
 package kv
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 const (
 	// A log is zero-filled after minSmallSyncs consecutive fsyncs of at most smallSyncBytes each.
@@ -9,6 +13,8 @@ const (
 	smallSyncBytes = 192 << 10
 	// Each extension doubles the log, by at most maxZeroFillBytes.
 	maxZeroFillBytes = 1 << 20
+	// With less than minZeroFillFreeBytes, the space is left to commits and flushes.
+	minZeroFillFreeBytes = 16 << 20
 )
 
 var zeroBytes [maxZeroFillBytes]byte
@@ -18,6 +24,7 @@ var zeroBytes [maxZeroFillBytes]byte
 // Pebble reads the zeros like the tail of a recycled log. See journal/log-zero-fill.md.
 type logFile struct {
 	vfs.File
+	getDiskUsage                           func() (vfs.DiskUsage, error)
 	writtenBytes, syncedBytes, filledBytes int64
 	smallSyncCount                         int
 }
@@ -52,7 +59,13 @@ func (f *logFile) appendZeros() error {
 	if f.filledBytes > f.writtenBytes {
 		return nil
 	}
+	if usage, err := f.getDiskUsage(); err == nil && usage.AvailBytes < minZeroFillFreeBytes {
+		return nil
+	}
 	count, err := f.WriteAt(zeroBytes[:min(f.writtenBytes, maxZeroFillBytes)], f.writtenBytes)
 	f.filledBytes += int64(count)
+	if errors.Is(ClassifyError(err), ErrDiskFull) {
+		return nil // No commit depends on the zeros, and later ones can overwrite those that fit.
+	}
 	return err
 }

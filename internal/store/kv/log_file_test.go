@@ -15,7 +15,7 @@ func TestLogIsZeroFilledOnlyAheadOfSmallSyncs(t *testing.T) {
 		fs := vfs.NewMem()
 		file, err := fs.Create("log", vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
-		log, written := &logFile{File: file}, []byte(nil)
+		log, written := &logFile{File: file, getDiskUsage: func() (vfs.DiskUsage, error) { return fs.GetDiskUsage("") }}, []byte(nil)
 		for index := range 100 {
 			data := bytes.Repeat([]byte{byte(1 + index)}, syncBytes)
 			written = append(written, data...)
