@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	attestationKeyKey = "link/attestation-key"
+	attestationKeyKey = store.AttestationKeyKey
 	// maxRegistrationDelay bounds the doubling delay that keeps an unreachable or older hub from costing every sync a request.
 	maxRegistrationDelay = 10 * time.Minute
 	// maxRegistrationWait bounds how long a sync waits for a registration, which then continues in the background.

@@ -29,6 +29,9 @@ const (
 	itemEnd       = 'e'
 )
 
+// AttestationKeyKey is the metadata key of the node's private attestation key, which no backup holds.
+const AttestationKeyKey = linkMetadataPrefix + "attestation-key"
+
 const maxBackupFieldBytes = 1 << 31
 
 // Backup writes one consistent, durable snapshot of all databases and their blobs to destination.
@@ -105,6 +108,8 @@ func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer, hold
 			switch d, kind := databasesBySpace[layout.DecodeKeyspace(key)], layout.DecodeKind(key); {
 			case d == nil:
 			case kind == layout.KindCodebook || kind == layout.KindCurrentChannels:
+				return nil
+			case kind == layout.KindMetadata && string(key[layout.KeyPrefixLength:]) == AttestationKeyKey:
 				return nil
 			case kind == layout.KindRecord:
 				if value, err = snapshot.forDatabase(d).buildPlainRecord(value); err != nil {
@@ -246,26 +251,34 @@ func (r *reader) writeBlob(destination io.Writer, sha [32]byte, length int64, ho
 }
 
 // Restore creates a data directory from the output of Backup, and sets NeedsRecovery on each
-// database. The directory must hold no store. After an error it holds none either.
-func Restore(source io.Reader, options Options) error {
+// database. The directory must hold no store. After an error it holds none either, and Open refuses it.
+func Restore(source io.Reader, options Options) (err error) {
 	s, err := newStore(options)
 	if err != nil {
 		return err
 	}
 	defer s.closeBucket()
-	// Blobs beside a replacement are the remains of an interrupted Restore.
-	names, err := s.options.FS.List(options.Directory)
-	if err != nil && !isNotExist(err) {
+	if err := s.createDirectory(options.Directory); err != nil {
 		return kv.ClassifyError(err)
 	}
-	if slices.Contains(names, engineDirectoryName) || slices.Contains(names, damagedDirectoryName) ||
-		slices.Contains(names, blobDirectoryName) && !slices.Contains(names, replacementDirectoryName) {
-		return fmt.Errorf("%w: %s already holds a store; restore into an empty directory", ErrInvalidArgument, options.Directory)
+	lock, err := kv.LockDirectory(s.options.FS, options.Directory)
+	if errors.Is(err, ErrInUse) {
+		return fmt.Errorf("%w: %w; restore into an empty directory", ErrInvalidArgument, err)
+	} else if err != nil {
+		return kv.ClassifyError(err)
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	if err := s.beginRestore(); err != nil {
+		return err
 	}
 	magic := make([]byte, len(backupMagic))
-	if _, err := io.ReadFull(source, magic); err != nil || string(magic) != backupMagic {
-		return errors.Join(fmt.Errorf("%w: the input does not start with %q", ErrUnsupportedFormat, backupMagic), err)
+	if _, err := io.ReadFull(source, magic); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("read the backup: %w", err)
+	} else if string(magic) != backupMagic {
+		return fmt.Errorf("%w: %w: the input does not start with %q", ErrCorruption, ErrUnsupportedFormat, backupMagic)
 	}
+	input := &failureRecorder{Reader: source}
+	source = input
 	decompressor, err := zstd.NewReader(source, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(64<<20))
 	if err != nil {
 		return err
@@ -286,6 +299,9 @@ func Restore(source io.Reader, options Options) error {
 		}
 		return err
 	}); err != nil {
+		if input.err != nil {
+			err = fmt.Errorf("read the backup: %w", input.err) // That is no damage.
+		}
 		return errors.Join(fmt.Errorf("restore backup: %w", err), s.options.FS.RemoveAll(s.joinPath(blobDirectoryName)))
 	}
 	if err := s.storeDetachment(); err != nil {
@@ -294,7 +310,24 @@ func Restore(source io.Reader, options Options) error {
 	if err := s.renameDirectory(replacementDirectoryName, engineDirectoryName); err != nil {
 		return err
 	}
-	return kv.ClassifyError(s.getDataDirectory().ReplaceFile(catalogFileName, sealedCatalogCopy))
+	if err := s.getDataDirectory().ReplaceFile(catalogFileName, sealedCatalogCopy); err != nil {
+		return kv.ClassifyError(err)
+	}
+	return s.finishRestore()
+}
+
+// A failureRecorder remembers an error of Reader other than its end.
+type failureRecorder struct {
+	io.Reader
+	err error
+}
+
+func (r *failureRecorder) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		r.err = err
+	}
+	return count, err
 }
 
 func (s *Store) restoreItems(source *bufio.Reader, loader *keyLoader) error {
@@ -320,7 +353,7 @@ func (s *Store) restoreItems(source *bufio.Reader, loader *keyLoader) error {
 		default:
 			err = fmt.Errorf("unknown item type %#x", itemType)
 		}
-		if errors.Is(err, ErrDiskFull) || errors.Is(err, ErrUnavailable) {
+		if errors.Is(err, ErrDiskFull) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrNoObjectStorage) {
 			return err
 		} else if err != nil {
 			return fmt.Errorf("%w: the backup is truncated or damaged: %w", ErrCorruption, err)
@@ -395,6 +428,9 @@ func (s *Store) restoreReference(source *bufio.Reader) error {
 	reference := blob.DecodeReference(encoded)
 	if reference == nil {
 		return errors.Join(errors.New("invalid object reference"), spaceError, readError)
+	}
+	if s.bucket == nil {
+		return fmt.Errorf("the backup refers to attachments in a bucket: %w", ErrNoObjectStorage)
 	}
 	blobs, err := s.openBlobs(layout.Keyspace(space))
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
@@ -89,8 +91,10 @@ func TestRestoreRefusesDamagedBackupAndLeavesNoStore(t *testing.T) {
 			if err := Restore(bytes.NewReader(damaged), options); !errors.Is(err, ErrCorruption) && !errors.Is(err, ErrUnsupportedFormat) {
 				t.Fatalf("Restore() with damage at offset %d = %v, expected ErrCorruption or ErrUnsupportedFormat", offset, err)
 			}
-			names, _ := options.FS.List(fixtureDirectory) // the directory may not exist
-			requireEqual(t, "directory entries", names, nil)
+			names, err := options.FS.List(fixtureDirectory)
+			require.NoError(t, err)
+			slices.Sort(names)
+			requireEqual(t, "directory entries", names, []string{kv.LockFileName, restoreMarkerFileName})
 		}
 	}
 	require.NoError(t, Restore(bytes.NewReader(intact), options))

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,16 +60,11 @@ var ErrNoStore = fmt.Errorf("the directory is absent or holds no store: %w", fs.
 
 // requireStore returns ErrNoStore if the directory has no trace of a store, not even a damaged one.
 func (s *Store) requireStore() error {
-	names, err := s.options.FS.List(s.options.Directory)
-	if err != nil && !isNotExist(err) {
-		return kv.ClassifyError(err)
+	names, err := s.listEntries()
+	if err == nil && !slices.ContainsFunc(names, isStoreEntry) {
+		err = ErrNoStore
 	}
-	if !slices.ContainsFunc(names, func(name string) bool {
-		return name == engineDirectoryName || name == damagedDirectoryName || name == catalogFileName
-	}) {
-		return ErrNoStore
-	}
-	return nil
+	return cmp.Or(s.checkRestoreFinished(), err)
 }
 
 // Repair repairs at once the damage that a running Store would repair when it reads it. It also treats

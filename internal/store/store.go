@@ -148,7 +148,7 @@ func (s *Store) open() (err error) {
 		return kv.ClassifyError(err)
 	}
 	var g *catalogSnapshot
-	if err = errors.Join(s.loadDamage(), s.loadDetachment()); err == nil {
+	if err = errors.Join(s.checkRestoreFinished(), s.loadDamage(), s.loadDetachment()); err == nil {
 		g, err = s.openCatalogSnapshot()
 	}
 	if err != nil {
