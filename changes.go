@@ -30,7 +30,11 @@ func (db *DB) Changes(since uint64) iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
 		cursor := since
 		iteratePages(yield, func() ([]Change, bool, error) {
-			if err := db.node.CheckReady(db.name); err != nil {
+			handle, err := db.getHandle()
+			if err == nil {
+				err = handle.CheckListing()
+			}
+			if err != nil {
 				return nil, true, err
 			}
 			return db.readChanges(&cursor)

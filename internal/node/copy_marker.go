@@ -14,10 +14,10 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// A tablet that reaches nobody has one sign that its disk may be old: its files are copies. No tool
+// A node that reaches nobody has one sign that its disk may be old: its files are copies. No tool
 // that copies files can set a file's creation or change time, so the directory keeps its id only
 // while a marker file has the recorded time. A restore over the directory keeps existing files, so
-// each start and stop replaces the marker, and no earlier record matches it.
+// each start, stop and flush after a change replaces the marker, and no earlier record matches it.
 const (
 	copyMarkerFileName  = "copy-marker"
 	directoryIDFileName = "directory-id"
@@ -93,11 +93,29 @@ func (n *Node) loadDirectoryID() (err error) {
 	return err
 }
 
+// refreshCopyMarker replaces the marker if a document has changed since the last time, so that a copy from before
+// that change is noticed although the process is killed.
+func (n *Node) refreshCopyMarker() {
+	if n.options.Store.FS == nil && n.sumSequences() != n.markedSequenceSum {
+		n.replaceCopyMarker()
+	}
+}
+
+func (n *Node) sumSequences() (sum uint64) {
+	for _, name := range n.store.DatabaseNames() {
+		if database, err := n.store.Database(name); err == nil {
+			sum += database.DurableSequence()
+		}
+	}
+	return sum
+}
+
 // replaceCopyMarker only logs a failure, because a node must start and stop on a full disk.
 func (n *Node) replaceCopyMarker() {
 	if n.options.Store.FS != nil {
 		return
 	}
+	n.markedSequenceSum = n.sumSequences()
 	if err := n.directory.replaceMarker(n.options.Store.Directory); err != nil {
 		n.logger.Warn("cannot replace the copy marker, so a restore over the data directory may go unnoticed", "error", err)
 	}
@@ -105,15 +123,17 @@ func (n *Node) replaceCopyMarker() {
 
 // detectCopy tells whether database has been copied and has not caught up since.
 func (n *Node) detectCopy(database *store.Database) (isCopy bool, err error) {
-	if n.options.Role != RoleTablet || n.options.Store.FS != nil {
+	if n.options.Store.FS != nil {
 		return false, nil
 	}
 	storedID, idError := database.GetMetadata(directoryIDKey)
 	copied, copiedError := database.GetMetadata(copiedKey)
 	entry := store.EncodeMetadata(directoryIDKey, n.directoryID)
 	switch err = errors.Join(idError, copiedError); {
-	case err != nil || bytes.Equal(storedID, entry.Value):
-		return copied != nil, err
+	case err != nil:
+		return true, err
+	case bytes.Equal(storedID, entry.Value):
+		return copied != nil, nil
 	case storedID == nil:
 		return copied != nil, database.PutMetadata(entry)
 	}

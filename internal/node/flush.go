@@ -23,6 +23,7 @@ func (n *Node) runFlushes() {
 		select {
 		case <-time.After(flushDelay):
 			n.flushStatus()
+			n.refreshCopyMarker()
 		case <-n.supervisor.Lifetime().Done():
 			return
 		}

@@ -46,18 +46,25 @@ type gate struct {
 
 // startGate completes config from the disk, and replaces the gate of database.
 func (n *Node) startGate(lifetime context.Context, database *store.Database, l *link, config readiness.Config) *gate {
-	// A failure of the store restarts the gate.
-	emptyMarker, _ := database.GetMetadata(emptyKey)
+	// A marker that cannot be read counts as set, which lasts until the next catch-up.
+	emptyMarker, emptyError := database.GetMetadata(emptyKey)
 	config.Name, config.Role, config.HoldsCredentials = n.options.Name, n.options.Role, database.Name() == authDatabase
-	config.IsNew, config.IsEmpty, config.IsRecovering = database.DurableSequence() == 0, emptyMarker != nil, database.NeedsRecovery()
+	config.IsNew, config.IsEmpty, config.IsRecovering = database.DurableSequence() == 0, emptyMarker != nil || emptyError != nil, database.NeedsRecovery()
 	if config.HoldsCredentials && l != nil {
-		blockReason, _ := database.GetMetadata(blockKey)
-		config.BlockReason = string(blockReason)
+		blockReason, err := database.GetMetadata(blockKey)
+		if config.BlockReason = string(blockReason); err != nil {
+			config.BlockReason = "its stored state cannot be read"
+		}
 	}
-	config.HasEmptyDisk = config.IsEmpty && l != nil && len(l.settings.Peers) > 0 && n.lacksCredentials()
-	var err error
-	if config.IsCopy, err = n.detectCopy(database); err != nil {
-		n.logger.Warn("cannot record whether the data directory is a copy", "error", err)
+	if config.IsEmpty && l != nil && len(l.settings.Peers) > 0 {
+		config.HasEmptyDisk, config.IsEstablished = n.lacksCredentials(), !config.HoldsCredentials && n.hasCaughtUpOnCredentials()
+	}
+	// Without a source, nothing could ever confirm a copy.
+	if l != nil {
+		var err error
+		if config.IsCopy, err = n.detectCopy(database); err != nil {
+			n.logger.Warn("cannot record whether the data directory is a copy", "error", err)
+		}
 	}
 	g := &gate{node: n, database: database, link: l, lifetime: lifetime, mutex: make(chan struct{}, 1), machine: readiness.New(config)}
 	for range config.ServerCounts {
@@ -76,8 +83,19 @@ func (n *Node) lacksCredentials() bool {
 	if err != nil {
 		return true
 	}
-	emptyMarker, _ := database.GetMetadata(emptyKey)
-	return emptyMarker != nil || database.DurableSequence() == 0
+	emptyMarker, err := database.GetMetadata(emptyKey)
+	return err != nil || emptyMarker != nil || database.DurableSequence() == 0
+}
+
+// hasCaughtUpOnCredentials reads the disk, because the link of authDatabase starts last. An error counts as true.
+func (n *Node) hasCaughtUpOnCredentials() bool {
+	database, err := n.store.Database(authDatabase)
+	if err != nil {
+		return !errors.Is(err, store.ErrDatabaseNotFound)
+	}
+	var stored storedStatus
+	_, err = database.DecodeMetadata(statusKey, &stored)
+	return err != nil || !stored.LastComplete.IsZero()
 }
 
 func (l *link) startGate() *gate {

@@ -87,10 +87,12 @@ type Node struct {
 	httpClient *remote.SyncClient
 	logger     *slog.Logger
 	instanceID string
-	// directoryID changes when the data directory is copied or restored. Only Open and Close use directory.
-	directoryID int64
-	directory   directoryRecord
-	closeOnce   sync.Once
+	// directoryID changes when the data directory is copied or restored. Only Open, runFlushes and Close use
+	// directory and markedSequenceSum.
+	directoryID       int64
+	markedSequenceSum uint64
+	directory         directoryRecord
+	closeOnce         sync.Once
 	// authenticator is nil in a node that accepts no sessions over HTTP.
 	authenticator atomic.Pointer[auth.Authenticator]
 

@@ -48,17 +48,24 @@ func (n *Node) CheckReady(database string) error {
 	return nil
 }
 
-// OpenClientHandle returns the handle for one request of a client. That of a tablet that awaits a
-// catch-up refuses the answers that could be wrong. On any other such node, the call fails.
+// OpenClientHandle returns the handle for one request of a client. That of a tablet that awaits a catch-up, of a copy and of
+// a database with unrecovered documents refuses the answers that could be wrong. On a server that awaits a catch-up, the call fails.
 func (n *Node) OpenClientHandle(database *store.Database, access store.Access) (*store.Handle, error) {
+	// The unrecovered documents are stored before the verdict changes, and so are read after it.
 	handle, verdict := database.WithAccess(access), n.GetVerdict(database.Name())
+	policy := n.buildUnrecoveredPolicy(database)
 	if verdict.Documents == readiness.ServeCurrent || verdict.Documents == readiness.ServeHeld {
-		return handle.WithStaleReadPolicy(store.StaleReadPolicy{
-			Cause: newNotReadyError(database.Name(), verdict), RefusesAbsence: verdict.RefusesAbsence, RefusesListings: verdict.Documents.AwaitsCatchUp(),
-		}), nil
+		policy.Cause, policy.RefusesAbsence = newNotReadyError(database.Name(), verdict), verdict.RefusesAbsence
+		policy.RefusesListings = policy.RefusesListings || verdict.Documents.AwaitsCatchUp()
 	}
-	if n.options.Role == RoleTablet {
+	if policy.Cause != nil {
+		handle = handle.WithStaleReadPolicy(policy)
+	}
+	switch {
+	case n.options.Role == RoleTablet:
 		return handle, nil
+	case verdict.Documents.AwaitsCatchUp():
+		return handle, newNotReadyError(database.Name(), verdict)
 	}
 	return handle, n.CheckReady(database.Name())
 }
@@ -115,9 +122,16 @@ func (n *Node) OverrideRecovery(name string) error {
 // clearRecovery deletes the stored marker of a database that will not catch up.
 func (n *Node) clearRecovery(name string) error {
 	database, err := n.store.Database(name)
-	if err != nil || !database.NeedsRecovery() {
+	if err != nil {
 		return err
 	}
+	sources, _ := database.UnrecoveredSources()
+	if sources == nil && !database.NeedsRecovery() {
+		return nil
+	}
 	n.logger.Warn("serving a database that may be old or empty", "database", name)
-	return database.MarkRecovered()
+	for _, source := range sources {
+		err = errors.Join(err, database.RetainUnrecovered(source, nil))
+	}
+	return errors.Join(err, database.MarkRecovered())
 }

@@ -24,10 +24,15 @@ import (
 type sessionObserver struct {
 	link   *link
 	source int
+	urls   []string
 	// isAdditional marks a one-shot client beside the continuous one, which alone reports failures.
 	isAdditional bool
 	// isPeer tells that the server is another hub, from which nothing is taken once it is revoked.
 	isPeer bool
+	// partialServers holds the URLs whose latest Hello lacked a channel. lacksOnlyGrants tells that one lacked
+	// only channels which the credential may not read.
+	partialServers  map[string]bool
+	lacksOnlyGrants bool
 
 	session observedSession
 }
@@ -41,6 +46,9 @@ type observedSession struct {
 	hasDelivered bool
 	// hasUnmergedDocuments tells that requested documents are outstanding.
 	hasUnmergedDocuments bool
+	// recordedDeferred and wasSettled describe the pull that recordUnrecovered has last stored.
+	recordedDeferred                []replicate.Deferral
+	hasRecordedDeferred, wasSettled bool
 	// checkedAuthSequence is the state of authDatabase in which the server was last found unrevoked.
 	checkedAuthSequence uint64
 }
@@ -49,6 +57,7 @@ type observedSession struct {
 func (l *link) observeSessions(client *replicate.Client, group *serverGroup, urls []string) {
 	o := &sessionObserver{
 		link: l, source: slices.Index(l.groups, cmp.Or(group.continuous, group)), isAdditional: group.continuous != nil, isPeer: group.isPeer,
+		partialServers: make(map[string]bool), urls: urls,
 	}
 	for index, server := range client.Servers {
 		client.Servers[index].Connect = func(ctx context.Context) (transport.Connection, error) {
@@ -86,7 +95,7 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 		l.gate.reportEvent(o.describeFailure(err))
 	}
 	client.OnRoundEnd = func(isPartial bool) {
-		l.gate.reportEvent(readiness.RoundEnded{Source: o.source, IsPartial: isPartial})
+		l.gate.reportEvent(readiness.RoundEnded{Source: o.source, IsPartial: isPartial, IsExhausted: o.isExhausted()})
 	}
 }
 
@@ -106,11 +115,20 @@ func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 		l.requestSignedRevocationReturn(o.session.serverURL)
 	}
 	evidence := l.collectEvidence(peer)
+	missingChannels := replicate.FindMissingChannels(l.settings.Channels, peer)
+	o.partialServers[o.session.serverURL] = len(missingChannels) > 0
+	o.lacksOnlyGrants = len(missingChannels) > 0 && (o.lacksOnlyGrants || peer.SentChannels != nil &&
+		!slices.ContainsFunc(missingChannels, func(channel string) bool { return slices.Contains(peer.SentChannels, channel) }))
 	// A server that lacks a channel cannot tell that this database is complete.
-	if o.isAdditional || len(replicate.FindMissingChannels(l.settings.Channels, peer)) > 0 {
+	if o.isAdditional || len(missingChannels) > 0 {
 		return l.gate.applyEvent(evidence)
 	}
 	return l.gate.applyEvent(readiness.Answered{Source: o.source, Evidence: evidence})
+}
+
+// isExhausted tells that no server can supply the channels that the partial ones lack.
+func (o *sessionObserver) isExhausted() bool {
+	return o.lacksOnlyGrants || !slices.ContainsFunc(o.urls, func(serverURL string) bool { return !o.partialServers[serverURL] })
 }
 
 func (l *link) collectEvidence(peer *protocol.Hello) readiness.Evidence {
@@ -137,7 +155,14 @@ func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 		return
 	}
 	session.hasUnmergedDocuments = pull.Done < pull.Total
-	if !pull.HasInitialChanges() || len(progress.MissingChannels) > 0 {
+	if !pull.HasInitialChanges() {
+		return
+	}
+	if err := o.recordUnrecovered(pull, len(progress.MissingChannels) == 0 || o.isExhausted()); err != nil {
+		l.node.logger.Warn("cannot store which documents the recovery lacks", "database", l.settings.Database, "error", err)
+		return
+	}
+	if len(progress.MissingChannels) > 0 {
 		return
 	}
 	unapplied := ""
@@ -226,6 +251,9 @@ func (l *link) runPulls(source int) {
 		select {
 		case <-l.lifetime.Done():
 			return
+		case <-l.scheduleUnrecoveredPull(source):
+			l.pullOnce(l.groups[source], l.groups[source].urls[0])
+			continue
 		case delay := <-l.gate.pullDelays[source]:
 			if !notify.Sleep(l.lifetime, delay) {
 				return

@@ -60,6 +60,8 @@ func (n *Node) SyncStatus(name string) (SyncStatus, error) {
 	status := SyncStatus{Database: name, Online: n.IsOnline(), CaughtUp: true}
 	if err := n.CheckReady(name); err != nil {
 		status.NotReady = err.Error()
+	} else if cause := n.buildUnrecoveredPolicy(database).Cause; cause != nil {
+		status.NotReady = cause.Error()
 	}
 	var failures []string
 	l.mutex.Lock()

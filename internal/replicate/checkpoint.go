@@ -249,8 +249,8 @@ func (s *session) detectRollback() (bool, error) {
 	}
 	epochID, highWatermark := binary.BigEndian.Uint64(observed), binary.BigEndian.Uint64(observed[8:])
 	if !slices.ContainsFunc(s.peer.Epochs, func(epoch protocol.Epoch) bool { return epoch.ID == epochID }) {
-		// A full list may have lost the epoch to truncation.
-		return len(s.peer.Epochs) < protocol.MaxEpochs, nil
+		// A full list may have lost the epoch to truncation, but then it ended before the oldest listed one.
+		return len(s.peer.Epochs) < protocol.MaxEpochs || highWatermark >= s.peer.Epochs[0].FirstSequence, nil
 	}
 	return !protocol.ContainsSequence(s.peer.Epochs, epochID, highWatermark), nil
 }

@@ -62,3 +62,11 @@ func (d *Direction) ListRefusals() (listed []Deferral, count int) {
 	}
 	return listed, len(listed)
 }
+
+// ListAllDeferred returns Deferred or, in the pull of a database that recovers, the whole list that it abridges.
+func (d *Direction) ListAllDeferred() (deferred []Deferral, isWhole bool) {
+	if deferred = d.allDeferred; deferred == nil {
+		deferred = d.Deferred
+	}
+	return deferred, len(deferred) == d.DeferredCount
+}

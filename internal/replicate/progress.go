@@ -26,6 +26,8 @@ type Direction struct {
 	Deferred      []Deferral `json:"set_aside"`
 	DeferredCount int        `json:"set_aside_count"`
 
+	// allDeferred is set in a pull while Deferred is truncated and the database recovers.
+	allDeferred []Deferral
 	// lacksTotal is set until the receiver knows how much is offered.
 	lacksTotal bool
 	// unreportedCount counts the documents that the latest session sent, but that Done does not include.

@@ -77,7 +77,12 @@ func (a *acknowledger) acknowledge(settled bool, delivery *protocol.Delivery) er
 	if err := tryEnqueue(a.outbox, new(message)); err != nil {
 		return err
 	}
+	var allDeferred []Deferral
+	if sources, _ := a.database.UnrecoveredSources(); a.isClient && len(message.Deferred) < len(a.checkpoint.deferred) && (sources != nil || a.database.NeedsRecovery()) {
+		allDeferred = ConvertDeferred(a.checkpoint.listDeferred(len(a.checkpoint.deferred)))
+	}
 	a.updateProgress(func(p *Progress) {
+		p.Pull.allDeferred = allDeferred
 		p.Pull.Settled, p.Pull.hasInitialChanges, p.Pull.drainTime = settled, hasInitialChanges, time.Now().Add(bufferDrainDelay)
 		a.deliveries.recordDelivery(&a.deliveries.pull, &p.Pull, delivery)
 		p.Pull.Deferred, p.Pull.DeferredCount = ConvertDeferred(message.Deferred), len(a.checkpoint.deferred)

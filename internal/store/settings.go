@@ -31,6 +31,8 @@ type settings struct {
 	// DamageScope and RecoverySequence describe the loss while NeedsRecovery is set. The next epoch assigns a nil RecoverySequence.
 	DamageScope      *damageScope `json:"damage_scope,omitzero"`
 	RecoverySequence *uint64      `json:"recovery_sequence,omitzero"`
+	// Unrecovered outlasts NeedsRecovery. It is nil if it is empty.
+	Unrecovered *unrecoveredSet `json:"unrecovered,omitzero"`
 	// Subscription is nil on a node that holds everything.
 	Subscription []string `json:"subscription,omitzero"`
 	Epochs       []Epoch  `json:"epochs"`
@@ -60,7 +62,7 @@ func decodeSettings(value []byte) (*settings, error) {
 }
 
 func (s *settings) encode() []byte {
-	value, err := json.Marshal(s)
+	value, err := json.Marshal(s, json.Deterministic(true))
 	if err != nil {
 		panic(fmt.Sprintf("encode validated database settings: %v", err))
 	}

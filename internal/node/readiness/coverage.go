@@ -28,18 +28,18 @@ func (m *Machine) computeCoverage() Coverage {
 	return Coverage{Closed: slices.Compact(closed), Awaited: slices.Compact(awaited)}
 }
 
-// hasPulledEverySource excuses a source that has never answered, unless the database has lost data:
+// hasPulledEverySource excuses a source that has never answered, unless the database has lost data or is a copy:
 // the hubs of a new fleet start one after another.
 func (m *Machine) hasPulledEverySource() bool {
 	return !m.hasSource(func(s *source) bool {
-		isExcused := !m.hasLostData && (len(s.coverages) > 0 || s.contact == contactUnreachable && !s.hasAnswered)
+		isExcused := !m.hasLostData && !m.isCopy && (len(s.coverages) > 0 || s.contact == contactUnreachable && !s.hasAnswered)
 		return !s.isComplete && len(s.coverages) < s.serverCount && !isExcused
 	})
 }
 
 func (m *Machine) announceCoverage() *Coverage {
 	switch {
-	case m.phase != phaseServing:
+	case m.phase != phaseServing || m.isCopy:
 		return new(m.computeCoverage())
 	case m.isEmpty || m.blockReason != "":
 		// The hub waits for nobody, but cannot vouch for any other hub's data.

@@ -68,6 +68,8 @@ type RoundEnded struct {
 	Source int
 	// IsPartial tells that a server delivered those of the channels that it holds.
 	IsPartial bool
+	// IsExhausted tells that no server can supply the others: each has answered without them, or they are not granted.
+	IsExhausted bool
 }
 
 // Disconnected reports that the node has stopped trying a source.

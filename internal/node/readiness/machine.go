@@ -54,6 +54,8 @@ type Config struct {
 	IsEmpty bool
 	// HasEmptyDisk tells that IsEmpty also holds for the credentials, on a hub with peers.
 	HasEmptyDisk bool
+	// IsEstablished tells that the node had caught up on the credentials before, so that it is not the first hub of a new fleet.
+	IsEstablished bool
 	// IsCopy tells that its files were copied, and that it has not caught up since.
 	IsCopy       bool
 	IsRecovering bool
@@ -100,7 +102,7 @@ func New(config Config) *Machine {
 	switch {
 	case config.IsRecovering:
 		m.phase = phaseRecovering
-	case !config.IsManual && (config.IsNew || config.Role != RoleTablet):
+	case !config.IsManual && (m.isEmpty || config.Role != RoleTablet):
 		m.phase = phaseChecking
 	}
 	return m
@@ -162,7 +164,7 @@ func (m *Machine) complete() {
 // session does not tell when its server becomes so.
 func (m *Machine) requestPulls() {
 	for index, s := range m.sources {
-		if (m.phase != phaseServing || m.isEmpty || !m.hasCaughtUp) && s.contact == contactDelivered && !s.isComplete && !s.isPulling && !m.config.IsManual {
+		if (m.phase != phaseServing || m.isEmpty || m.isCopy || !m.hasCaughtUp) && s.contact == contactDelivered && !s.isComplete && !s.isPulling && !m.config.IsManual {
 			// The first pull has no delay.
 			delays := backoff.Backoff{Min: minPullDelay, Max: minPullDelay + maxPullDelay}
 			m.addAction(Pull{index, delays.ComputeDelay(s.pullCount) - minPullDelay})
@@ -213,7 +215,7 @@ func (m *Machine) needsFirstCatchUp(e Evidence) bool {
 		return false
 	}
 	// The first hub of a new fleet keeps serving when the second returns its own documents to it.
-	switch isServingHub := m.config.Role == RoleHub && m.phase == phaseServing; {
+	switch isServingHub := m.config.Role == RoleHub && m.phase == phaseServing && !m.config.IsEstablished; {
 	case isServingHub && m.config.HoldsCredentials:
 		return e.DocumentCount > e.LocalDocumentCount+newHubRecordCount
 	case isServingHub || !m.isEmpty:
@@ -298,7 +300,8 @@ func (e RoundEnded) apply(m *Machine) {
 	}
 	switch {
 	case (wasInterrupted || ended.sawUnready) && m.phase == phaseChecking && !m.expiredTimers[timer]:
-	case e.IsPartial && !s.hasAnswered && !ended.sawSession: // No server has offered the other channels.
+	// No server has offered the other channels. One that is unreachable may hold what a recovery lacks.
+	case e.IsPartial && !s.hasAnswered && !ended.sawSession && (e.IsExhausted || m.phase != phaseRecovering && !m.isCopy):
 		s.contact, s.isComplete = contactDelivered, true
 	default:
 		s.markUnreachable()

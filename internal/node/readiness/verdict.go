@@ -42,7 +42,7 @@ func (a Admission) AdmitsClients() bool { return a == AdmitAll || a == AdmitKnow
 // Verdict is the output of the machine. It is immutable.
 type Verdict struct {
 	Documents Service
-	// RefusesAbsence tells that a tablet may lack any document, and not only those that it has lost.
+	// RefusesAbsence tells that the database may lack any document, and not only those that it has lost.
 	RefusesAbsence bool
 	// Credentials is AdmitAll unless Config.HoldsCredentials is set.
 	Credentials Admission
@@ -127,7 +127,7 @@ func (m *Machine) explainRefusal() string {
 	case m.phase == phaseAwaitingDepots:
 		return "is old, and is catching up on the revocations that depots hold"
 	case m.isCopy:
-		return "was copied, and has not reached a server since"
+		return "was copied, and has not caught up since"
 	case m.chooseAdmission() == AdmitKnown:
 		return "has not caught up since it was created" + m.explainWait()
 	}

@@ -1,0 +1,129 @@
+package node_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/require"
+)
+
+// backUpToDisk returns a disk that was restored from a backup of m.
+func (m *member) backUpToDisk() *vfs.MemFS {
+	var backup bytes.Buffer
+	disk := vfs.NewCrashableMem()
+	require.NoError(m.fleet.t, m.Store().Backup(m.fleet.t.Context(), &backup))
+	require.NoError(m.fleet.t, store.Restore(&backup, store.Options{Directory: "data", FS: disk}))
+	return disk
+}
+
+func (m *member) readAsClient(id string) error {
+	handle, err := m.OpenClientHandle(m.getDatabase(), store.FullAccess)
+	if err != nil {
+		return err
+	}
+	return handle.View(id, func(*store.Document) error { return nil })
+}
+
+func TestDeferredDocumentsStayRefusedAfterARecovery(t *testing.T) {
+	// An acknowledgement lists at most 256 documents.
+	for _, photoCount := range []int{1, 300} {
+		bubbletest.Run(t, func(t *testing.T) {
+			f := newFleet(t)
+			hub, tablet := f.add("hub", node.RoleHub, node.Link{}), f.addTablet("tablet", "crew", "hub")
+			tablet.edit("text", "crew")
+			tablet.edit("old", "crew")
+			disk, oldRevision, absentID := tablet.backUpToDisk(), tablet.listLeaves("old")[0], fmt.Sprintf("new-%03d", photoCount-1)
+			tablet.sync()
+			photo := hub.storeAttachment([]byte("pixels"))
+			hub.edit("old", "crew", photo)
+			for index := range photoCount {
+				hub.edit(fmt.Sprintf("new-%03d", index), "crew", photo)
+			}
+
+			tablet.restartFrom(disk)
+			tablet.SetAttachmentsPaused(true)
+			_, err := tablet.Sync(t.Context(), databaseName, nil)
+			require.ErrorIs(t, err, node.ErrIncomplete)
+			for range 2 {
+				require.NoError(t, tablet.CheckReady(databaseName))
+				require.NoError(t, tablet.readAsClient("text"))
+				require.ErrorIs(t, tablet.readAsClient("unknown"), store.ErrNotFound)
+				require.ErrorIs(t, tablet.readAsClient("old"), node.ErrNotReady)
+				require.ErrorIs(t, tablet.readAsClient(absentID), node.ErrNotReady)
+				handle, err := tablet.OpenClientHandle(tablet.getDatabase(), store.FullAccess)
+				require.NoError(t, err)
+				require.ErrorIs(t, handle.CheckListing(), node.ErrNotReady)
+				results, err := handle.Write([]store.Edit{{ID: "old", Parent: oldRevision, Body: []byte("{}")}, {ID: absentID, Body: []byte("{}")}})
+				require.NoError(t, err)
+				require.ErrorIs(t, results[0].Err, node.ErrNotReady)
+				require.ErrorIs(t, results[1].Err, node.ErrNotReady)
+				tablet.restartFrom(tablet.disk)
+			}
+
+			tablet.sync()
+			require.NoError(t, tablet.readAsClient("old"))
+			require.NoError(t, tablet.readAsClient(absentID))
+			if reason := tablet.getStatus().NotReady; reason != "" {
+				t.Errorf("not_ready = %q after a complete sync, expected none", reason)
+			}
+		})
+	}
+}
+
+func TestPartialUpstreamEndsNoRecoveryWhileAnotherIsUnreachable(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.add("hub", node.RoleHub, node.Link{})
+		f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew-1"}})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub", "depot"), Channels: []string{"crew-1", "crew-2"}})
+		waitUntilQuiescent()
+		disk := tablet.backUpToDisk()
+		tablet.edit("order", "crew-2")
+		waitUntilQuiescent()
+		setUnreachable := func(name string) {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			f.unreachable = name
+		}
+		setUnreachable("hub")
+		tablet.restartFrom(disk)
+		waitUntilQuiescent()
+		require.ErrorIs(t, tablet.readAsClient("order"), node.ErrNotReady)
+		setUnreachable("")
+		waitUntilQuiescent()
+		waitUntilQuiescent()
+		require.NoError(t, tablet.readAsClient("order"))
+	})
+}
+
+func TestOldDiskIsDetectedWithAFullEpochLog(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.add("hub", node.RoleHub, node.Link{})
+		tablet := f.addTablet("tablet", "crew", "hub")
+		tablet.edit("order", "crew")
+		tablet.sync()
+		for range 70 {
+			tablet.restartFrom(tablet.disk)
+			tablet.edit("order", "crew")
+		}
+		incarnationID := tablet.getDatabase().IncarnationID()
+		if tablet.sync(); tablet.getDatabase().IncarnationID() != incarnationID {
+			t.Fatal("an epoch that the log has truncated counts as a rollback")
+		}
+		oldDisk := tablet.copyDisk()
+		tablet.restartFrom(tablet.disk)
+		tablet.edit("order", "crew")
+		tablet.sync()
+		tablet.restartFrom(oldDisk)
+		if tablet.sync(); tablet.getDatabase().IncarnationID() == incarnationID {
+			t.Error("the old disk was not detected")
+		}
+	})
+}

@@ -1,0 +1,102 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/portmere/coppice/internal/store/layout"
+)
+
+// An unrecoveredSet lists the documents that a recovery has ended without: a source holds a state of each
+// that the database has deferred. One such document must not keep all others from being served.
+type unrecoveredSet struct {
+	// BySource is keyed by the index of a source of the link, and has no empty scope.
+	BySource map[int]*damageScope `json:"by_source"`
+	// HasLostState tells that the database is known to have had a later state of some of them.
+	HasLostState bool `json:"has_lost_state,omitzero"`
+}
+
+func (s *unrecoveredSet) contains(id string) bool {
+	if s != nil {
+		for _, scope := range s.BySource {
+			if scope.contains(id) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// replaceSource returns a copy of s, which may be nil, in which source has hashes. It returns nil for an empty set.
+func (s *unrecoveredSet) replaceSource(source int, hashes []uint64) *unrecoveredSet {
+	next := &unrecoveredSet{BySource: map[int]*damageScope{source: {hashes}}}
+	if s != nil {
+		next.HasLostState = s.HasLostState
+		maps.Copy(next.BySource, s.BySource)
+		next.BySource[source] = &damageScope{hashes}
+	}
+	if len(hashes) == 0 {
+		delete(next.BySource, source)
+	}
+	if len(next.BySource) == 0 {
+		return nil
+	}
+	return next
+}
+
+func (s *unrecoveredSet) listHashes(source int) []uint64 {
+	if s == nil || s.BySource[source] == nil {
+		return nil
+	}
+	return slices.Clone(s.BySource[source].IDHashes)
+}
+
+// UnrecoveredSources returns the sources from which documents are still awaited after a recovery, in order,
+// and whether the database is known to have lost a state of one of those documents.
+func (st *settingsStore) UnrecoveredSources() (sources []int, hasLostState bool) {
+	set := st.settings.Load().Unrecovered
+	if set == nil {
+		return nil, false
+	}
+	return slices.Sorted(maps.Keys(set.BySource)), set.HasLostState
+}
+
+// AddUnrecovered durably makes a StaleReadPolicy cover each of ids, which the pull from source has deferred,
+// if it is absent or MayBeDamaged. It must precede MarkRecovered.
+func (d *Database) AddUnrecovered(source int, ids []string) error {
+	var added []uint64
+	hasLostState := false
+	if err := d.readHeaders(len(ids), func(index int) string { return ids[index] }, func(_ *reader, index int, h *layout.Header) error {
+		isLost := d.MayBeDamaged(ids[index]) && h.Sequence <= d.RecoverySequence()
+		if isLost || !h.IsHeld() {
+			added, hasLostState = append(added, xxh3.HashString(ids[index])), hasLostState || isLost
+		}
+		return nil
+	}); err != nil || len(added) == 0 {
+		return err
+	}
+	return d.updateSettings(func(s *settings) error {
+		hashes := append(s.Unrecovered.listHashes(source), added...)
+		slices.Sort(hashes)
+		s.Unrecovered = s.Unrecovered.replaceSource(source, slices.Compact(hashes))
+		s.Unrecovered.HasLostState = s.Unrecovered.HasLostState || hasLostState
+		return nil
+	})
+}
+
+// RetainUnrecovered durably forgets the documents of source that are not among deferredIDs.
+func (st *settingsStore) RetainUnrecovered(source int, deferredIDs []string) error {
+	isDeferred := make(map[uint64]bool, len(deferredIDs))
+	for _, id := range deferredIDs {
+		isDeferred[xxh3.HashString(id)] = true
+	}
+	return st.updateSettings(func(s *settings) error {
+		hashes := s.Unrecovered.listHashes(source)
+		if kept := slices.DeleteFunc(hashes, func(hash uint64) bool { return !isDeferred[hash] }); len(kept) < len(hashes) {
+			s.Unrecovered = s.Unrecovered.replaceSource(source, kept)
+		}
+		return nil
+	})
+}
