@@ -101,6 +101,8 @@ type Authenticator struct {
 	writeMutex      chan struct{}
 	signingKeys     []signingKey
 	hasRecordedLoss bool
+	// lossTime is the value of lossTimeKey, or 0.
+	lossTime atomic.Int64
 	// attestationSigner holds signingKeys[0] once that is published.
 	attestationSigner atomic.Pointer[AttestationSigner]
 
@@ -160,7 +162,7 @@ func New(options Options) (*Authenticator, error) {
 	}
 	if options.Role == RoleHub {
 		// A node with a full disk must still start; Issue and AcceptSignedRevocations try again.
-		_ = a.recordLoss()
+		_ = a.updateLossTime()
 		if err := a.prepareSigningKeys(); err != nil {
 			options.Logger.Error("signing keys are not published", "error", err)
 		} else if err := a.signMissingSignedRevocations(); err != nil {

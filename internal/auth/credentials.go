@@ -172,7 +172,7 @@ func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, 
 	})
 	return claims{
 		RegisteredClaims: jwt.RegisteredClaims{Subject: credential.Name},
-		Role:             credential.Role, Grants: tokenGrants{listed: credential.Grants}, EnrolledAt: enrolledAt,
+		Role:             credential.Role, Grants: tokenGrants{listed: credential.Grants}, EnrolledAt: enrolledAt, FormerGrants: former,
 	}, nil
 }
 

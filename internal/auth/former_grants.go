@@ -13,6 +13,8 @@ const (
 	// under the replaced credential. It exceeds the three weeks that a tablet may stay offline.
 	FormerGrantLifetime = 30 * 24 * time.Hour
 	maxFormerGrants     = 8
+	// maxTokenFormerGrantBytes bounds the former grants that a token repeats.
+	maxTokenFormerGrantBytes = 2 << 10
 )
 
 // formerGrants are the grants of a credential that was replaced while it was active.
@@ -31,6 +33,17 @@ func (r credentialRecord) listReplacedGrants(next Grants, replacedAt int64) []fo
 		return f.hasExpired() || len(f.Grants) == 0 || reflect.DeepEqual(f.Grants, next)
 	})
 	return former[:min(len(former), maxFormerGrants)]
+}
+
+// limitFormerGrants returns the unexpired elements of former that fit into a token.
+func limitFormerGrants(former []formerGrants) (limited []formerGrants) {
+	remainingBytes := maxTokenFormerGrantBytes
+	for _, f := range former {
+		if size := len(f.Grants.encode()); size <= remainingBytes && !f.hasExpired() {
+			limited, remainingBytes = append(limited, f), remainingBytes-size
+		}
+	}
+	return limited
 }
 
 // FormerAccess is what a replaced credential could do in one database.

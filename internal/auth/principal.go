@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -50,6 +51,8 @@ type Principal struct {
 	grants  Grants
 	claims  *claims  // set for a token
 	account *account // set for a user
+	// isRecordChecked is set for a token whose grants are known; see RestoreCredential.
+	isRecordChecked *atomic.Bool
 	// sessionID and sessionExpiry describe the cookie that authenticated the request, if any.
 	sessionID     sessionID
 	sessionExpiry time.Time

@@ -61,3 +61,16 @@ func findRejectionCause(failure error) (cause error) {
 	}
 	return cause
 }
+
+// IsKeyUnknown reports whether failure holds the refusal of a server that lacks the signing key of a token.
+func IsKeyUnknown(failure error) bool {
+	response, isResponse := errors.AsType[*remote.StatusError](failure)
+	return isResponse && response.Reason == errKeyUnknown.Error()
+}
+
+// IsAlternativeOf reports whether candidate is a token of the same credential as token, with another signing key.
+func IsAlternativeOf(candidate, token string) bool {
+	other, isOtherValid := parseUnverified(candidate)
+	parsed, isValid := parseUnverified(token)
+	return isOtherValid && isValid && other.Subject == parsed.Subject && other.EnrolledAt == parsed.EnrolledAt && other.keyID != parsed.keyID
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -16,29 +17,46 @@ const (
 	SignedRevocationsPath = "/_withdrawals"
 	// maxPageSignedRevocations keeps a request near 12 KB, so that a short connection makes progress.
 	maxPageSignedRevocations = 64
+	// MaxSignedRevocationPageBytes fits a page with the longest names, or with the longest grants.
+	MaxSignedRevocationPageBytes = maxGrantBytes + 64<<10
 )
 
 // SignedRevocationDigest is the response to GET SignedRevocationsPath.
 type SignedRevocationDigest struct {
 	Digest []byte `json:"digest"`
+	// LossTime is the result of FindUnreportedLoss.
+	LossTime int64 `json:"loss_ms,omitzero"`
 }
 
 // SignedRevocationPage is the body of POST SignedRevocationsPath.
 type SignedRevocationPage struct {
 	SignedRevocations []SignedRevocation `json:"withdrawals"`
 	IsLast            bool               `json:"last"`
+
+	// The remaining fields answer a LossTime. UserTimes follows all signed revocations; see listUserTimes.
+	UserTimes map[string]int64 `json:"users,omitempty"`
+	// GrantDigests describes long grants by the name of their credential, and Grants is one that the hub lacks.
+	GrantDigests map[string]string `json:"grant_digests,omitempty"`
+	Grants       Grants            `json:"grants,omitempty"`
+}
+
+// SignedRevocationReply is the response to a SignedRevocationPage.
+type SignedRevocationReply struct {
+	OK bool `json:"ok"`
+	// MissingGrants is the result of ListMissingGrants.
+	MissingGrants []string `json:"missing_grants,omitempty"`
 }
 
 // GetSignedRevocationDigest summarizes the signed revocations that this node holds.
 func (a *Authenticator) GetSignedRevocationDigest() (SignedRevocationDigest, error) {
 	err := a.replica.refresh()
-	return SignedRevocationDigest{a.replica.signedRevocations.getDigest()}, err
+	return SignedRevocationDigest{Digest: a.replica.signedRevocations.getDigest()}, err
 }
 
 // AcceptSignedRevocations durably applies those of page that a hub has signed or that precede a loss of keys, and logs the others.
 func (a *Authenticator) AcceptSignedRevocations(sender *Principal, page SignedRevocationPage) error {
-	if count := len(page.SignedRevocations); count > maxPageSignedRevocations {
-		return fmt.Errorf("%w: %d signed revocations, expected at most %d", ErrInvalidRequest, count, maxPageSignedRevocations)
+	if count := max(len(page.SignedRevocations), len(page.UserTimes), len(page.GrantDigests)); count > maxPageSignedRevocations {
+		return fmt.Errorf("%w: a list of the page has %d elements, expected at most %d", ErrInvalidRequest, count, maxPageSignedRevocations)
 	}
 	unlock, err := a.beginManagement()
 	if err != nil {
@@ -72,8 +90,8 @@ func (a *Authenticator) AcceptSignedRevocations(sender *Principal, page SignedRe
 	if err := a.restoreSignedRevocations(accepted); err != nil {
 		return err
 	}
-	if page.IsLast && lossTime > 0 {
-		if err := a.recordReport(sender.Name, lossTime); err != nil {
+	if lossTime > 0 {
+		if err := a.acceptLossReport(sender.Name, page, lossTime); err != nil {
 			return err
 		}
 	}
@@ -118,14 +136,53 @@ func (a *Authenticator) ReturnSignedRevocations(ctx context.Context, client *htt
 	if err := a.replica.refresh(); err != nil {
 		return err
 	}
+	sendPage := func(page SignedRevocationPage) (reply SignedRevocationReply, err error) {
+		body, err := json.Marshal(page)
+		if err == nil {
+			err = callServer(ctx, client, http.MethodPost, serverURL, SignedRevocationsPath, header, body, &reply)
+		}
+		return reply, err
+	}
 	for remaining := a.replica.signedRevocations.listDifferent(hub.Digest); ; {
 		count := min(len(remaining), maxPageSignedRevocations)
-		body, err := json.Marshal(SignedRevocationPage{SignedRevocations: remaining[:count], IsLast: count == len(remaining)})
-		if err == nil {
-			err = callServer(ctx, client, http.MethodPost, serverURL, SignedRevocationsPath, header, body, &struct{}{})
+		_, err := sendPage(SignedRevocationPage{SignedRevocations: remaining[:count], IsLast: count == len(remaining) && hub.LossTime == 0})
+		if remaining = remaining[count:]; err != nil || len(remaining) == 0 && hub.LossTime == 0 {
+			return err
+		} else if len(remaining) == 0 {
+			return a.sendLossReport(hub.LossTime, sendPage)
 		}
-		if remaining = remaining[count:]; err != nil || len(remaining) == 0 {
+	}
+}
+
+// sendLossReport sends the times of users, the long grants that the hub lacks, and the last page.
+func (a *Authenticator) sendLossReport(lossTime int64, sendPage func(SignedRevocationPage) (SignedRevocationReply, error)) error {
+	userTimes, usersError := a.listUserTimes(lossTime)
+	longGrants, grantsError := a.listLongGrants()
+	if err := errors.Join(usersError, grantsError); err != nil {
+		return err
+	}
+	for names := range slices.Chunk(slices.Sorted(maps.Keys(userTimes)), maxPageSignedRevocations) {
+		page := SignedRevocationPage{UserTimes: map[string]int64{}}
+		for _, name := range names {
+			page.UserTimes[name] = userTimes[name]
+		}
+		if _, err := sendPage(page); err != nil {
 			return err
 		}
 	}
+	for names := range slices.Chunk(slices.Sorted(maps.Keys(longGrants)), maxPageSignedRevocations) {
+		page := SignedRevocationPage{GrantDigests: map[string]string{}}
+		for _, name := range names {
+			page.GrantDigests[name] = longGrants[name].computeDigest()
+		}
+		reply, err := sendPage(page)
+		for index := 0; index < len(reply.MissingGrants) && err == nil; index++ {
+			_, err = sendPage(SignedRevocationPage{Grants: longGrants[reply.MissingGrants[index]]})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err := sendPage(SignedRevocationPage{IsLast: true})
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"sync/atomic"
 )
 
 const (
@@ -65,21 +66,23 @@ func (c claims) withGrantsDigest() claims {
 
 // newTokenPrincipal requires verified claims. A replaced credential is reported as revoked, not as unknown.
 func (a *Authenticator) newTokenPrincipal(token *claims) (*Principal, error) {
-	principal := &Principal{Name: token.Subject, Role: token.Role, grants: token.Grants.listed, claims: token}
+	principal := &Principal{Name: token.Subject, Role: token.Role, grants: token.Grants.listed, claims: token, isRecordChecked: new(atomic.Bool)}
 	if token.Grants.digest == "" {
 		return principal, nil
 	}
 	if err := a.checkClaims(token); err != nil {
 		return nil, err
 	}
-	stored, err := a.readCredential(token.Subject)
-	if err != nil {
+	grants, isFound, err := a.findGrants(token.Subject, token.Grants.digest)
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	if stored.Grants.computeDigest() != token.Grants.digest {
+	case !isFound && token.Role == RoleDepot:
+		return nil, grantlessDepotError{&Principal{Name: token.Subject, Role: token.Role, claims: token}}
+	case !isFound:
 		return nil, errGrantsUnknown
 	}
-	principal.grants = stored.Grants
+	principal.grants = grants
 	return principal, nil
 }
 
@@ -93,7 +96,7 @@ func (a *Authenticator) encodeForCookie(token *claims) string {
 			encoded = short
 		}
 	}
-	encoded.AttestationSeed = nil
+	encoded.AttestationSeed, encoded.FormerGrants = nil, nil
 	payload, _ := json.Marshal(encoded) // token was decoded from JSON.
 	return fmt.Sprintf("%s.%s.", header, base64.RawURLEncoding.EncodeToString(payload))
 }

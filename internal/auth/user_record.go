@@ -23,7 +23,7 @@ type userRecord struct {
 	PasswordSetAt int64 `json:"password_set_at_ms,omitzero"`
 	// IsWithdrawal tells that this change has a signed revocation of its own.
 	IsWithdrawal bool `json:"is_withdrawal,omitzero"`
-	// SupersededUntil is the KnownSignedRevocation of the change that created the user.
+	// SupersededUntil is the time up to which concurrent versions are void: they precede the user's creation, or a hub has lost them.
 	SupersededUntil int64 `json:"superseded_until_ms,omitzero"`
 }
 

@@ -71,8 +71,9 @@ func (a *Authenticator) RemoveUser(name string) error {
 	if err := ValidateName(name); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	return a.updateUser(name, func(_ userRecord, exists bool) (userRecord, error) {
-		if !exists {
+	return a.updateUser(name, func(previous userRecord, _ bool) (userRecord, error) {
+		// A user that is disabled here may still be valid on a depot.
+		if previous.UpdatedAt == 0 || previous.Removed {
 			return userRecord{}, fmt.Errorf("user %q: %w", name, ErrNotFound)
 		}
 		return userRecord{Removed: true}, nil
@@ -94,27 +95,36 @@ func (a *Authenticator) updateUser(name string, update func(previous userRecord,
 	if err != nil {
 		return err
 	}
-	updated.KnownSignedRevocation = max(a.replica.signedRevocations.getCutoff(previous.id), a.replica.signedRevocations.getCutoff(passwordPrefix+name))
-	updated.UpdatedAt = max(time.Now().UnixMilli(), previous.value.UpdatedAt+1, updated.KnownSignedRevocation+1)
-	updated.PasswordSetAt, updated.SupersededUntil = updated.UpdatedAt, updated.KnownSignedRevocation
 	var batch recordBatch
-	if exists {
-		updated.SupersededUntil, updated.IsWithdrawal = previous.value.getSupersededUntil(), !updated.keepsAccessOf(previous.value)
-		if bytes.Equal(updated.PasswordHash, previous.value.PasswordHash) {
-			updated.PasswordSetAt = previous.value.getPasswordTime()
-		} else {
-			a.addSignedRevocation(&batch, passwordPrefix+name, updated.UpdatedAt)
-		}
-	}
-	addUpdate(&batch, previous, updated)
-	if updated.IsWithdrawal {
-		a.addSignedRevocation(&batch, previous.id, updated.UpdatedAt)
-	}
+	a.addUserUpdate(&batch, name, previous, updated)
 	if err := a.replica.commit(&batch); err != nil {
 		return err
 	}
 	a.options.Logger.Info("updated user", "name", name, "admin", updated.Admin, "removed", updated.Removed)
 	return nil
+}
+
+// addUserUpdate dates updated, and signs what it withdraws. It requires writeMutex.
+func (a *Authenticator) addUserUpdate(batch *recordBatch, name string, previous versioned[userRecord], updated userRecord) {
+	cutoff := max(a.replica.signedRevocations.getCutoff(previous.id), a.replica.signedRevocations.getCutoff(passwordPrefix+name))
+	updated.KnownSignedRevocation = cutoff
+	updated.UpdatedAt = max(time.Now().UnixMilli(), previous.value.UpdatedAt+1, cutoff+1, updated.SupersededUntil+1)
+	updated.PasswordSetAt = updated.UpdatedAt
+	wasActive, supersededUntil := a.replica.isUserActive(name, previous.value), cutoff
+	if wasActive {
+		supersededUntil = previous.value.getSupersededUntil()
+	}
+	updated.SupersededUntil = max(updated.SupersededUntil, supersededUntil)
+	updated.IsWithdrawal = updated.Removed || wasActive && !updated.keepsAccessOf(previous.value)
+	if wasActive && bytes.Equal(updated.PasswordHash, previous.value.PasswordHash) {
+		updated.PasswordSetAt = previous.value.getPasswordTime()
+	} else if updated.IsWithdrawal {
+		a.addSignedRevocation(batch, passwordPrefix+name, updated.UpdatedAt)
+	}
+	addUpdate(batch, previous, updated)
+	if updated.IsWithdrawal {
+		a.addSignedRevocation(batch, previous.id, updated.UpdatedAt)
+	}
 }
 
 // keepsAccessOf tells whether r has the password and every right of previous.

@@ -18,6 +18,9 @@ func (e *exchange) authenticateIfCurrent(authenticate func() (*auth.Principal, e
 	if errors.Is(err, auth.ErrNoCredentials) {
 		return nil, err
 	}
+	if depot := auth.FindGrantlessDepot(err); depot != nil && e.isCredentialExchange() {
+		principal, err = depot, nil
+	}
 	for _, verdict := range []*readiness.Verdict{before, e.server.node.GetVerdict(auth.DatabaseName)} {
 		switch {
 		case err == nil && e.isAdmitted(principal, verdict):
@@ -34,7 +37,11 @@ func (e *exchange) authenticateIfCurrent(authenticate func() (*auth.Principal, e
 // isAdmitted tells whether an authenticated principal gets its ordinary access.
 func (e *exchange) isAdmitted(principal *auth.Principal, verdict *readiness.Verdict) bool {
 	return verdict.Credentials.AdmitsClients() || e.server.options.Authenticator.IsNodeAdmin(principal) ||
-		verdict.Credentials == readiness.AdmitDepots && principal.Role == auth.RoleDepot && (e.isCredentialSession() || e.route.Pattern == auth.SignedRevocationsPath)
+		verdict.Credentials == readiness.AdmitDepots && principal.Role == auth.RoleDepot && e.isCredentialExchange()
+}
+
+func (e *exchange) isCredentialExchange() bool {
+	return e.isCredentialSession() || e.route.Pattern == auth.SignedRevocationsPath
 }
 
 func (e *exchange) isCredentialSession() bool {

@@ -54,6 +54,9 @@ func (e *exchange) authorize(route *Route) error {
 		return e.translateAuthError(err)
 	}
 	e.principal = principal
+	if !principal.IsReadOnly {
+		authenticator.RestoreCredential(principal)
+	}
 	authenticator.RefreshSession(e.writer, e.request, principal)
 	if route.Permission == PermissionAdmin && !principal.Admin {
 		return newError(http.StatusForbidden, "forbidden", "You are not a server admin.")

@@ -6,9 +6,6 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 )
 
-// maxSignedRevocationRequestBytes fits a page of signed revocations with the longest names.
-const maxSignedRevocationRequestBytes = 64 << 10
-
 func (h *credentialHandler) checkCredentialReader() error {
 	if _, hasGrant := h.principal.Access(auth.DatabaseName); !hasGrant {
 		return newError(http.StatusForbidden, "forbidden", "Only depots, hubs and admins exchange revocations.")
@@ -21,6 +18,9 @@ func (h *credentialHandler) getSignedRevocationDigest() error {
 		return err
 	}
 	digest, err := h.server.options.Authenticator.GetSignedRevocationDigest()
+	if err == nil {
+		digest.LossTime, err = h.server.options.Authenticator.FindUnreportedLoss(h.principal.Name)
+	}
 	if err != nil {
 		return err
 	}
@@ -32,7 +32,7 @@ func (h *credentialHandler) postSignedRevocations() error {
 		return err
 	}
 	var page auth.SignedRevocationPage
-	body, err := h.readBody(maxSignedRevocationRequestBytes)
+	body, err := h.readBody(auth.MaxSignedRevocationPageBytes)
 	if err == nil {
 		err = h.unmarshalRequest(body, &page)
 	}
@@ -40,5 +40,12 @@ func (h *credentialHandler) postSignedRevocations() error {
 		err = h.server.options.Authenticator.AcceptSignedRevocations(h.principal, page)
 		h.server.node.CheckDepotReports()
 	}
-	return h.confirmAuthChange(err)
+	reply := auth.SignedRevocationReply{OK: true}
+	if err == nil {
+		reply.MissingGrants, err = h.server.options.Authenticator.ListMissingGrants(page)
+	}
+	if err != nil {
+		return err
+	}
+	return h.sendJSON(http.StatusOK, reply)
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/portmere/coppice/internal/node/uploads"
@@ -51,6 +52,7 @@ type link struct {
 	// connections tells runRenewals that a server has answered, and disconnections tells runEditWakeups that a session has failed.
 	connections, disconnections chan struct{}
 	registration                keyRegistration
+	tokenFallback               atomic.Pointer[tokenFallback]
 	attachments                 attachmentManager
 	relay                       refusalRelay
 
@@ -290,7 +292,7 @@ func (l *link) listServers(urls []string) (servers []replicate.Server) {
 		servers = append(servers, replicate.Server{
 			Name: remote.RedactURL(serverURL),
 			Connect: func(ctx context.Context) (transport.Connection, error) {
-				connection, err := l.node.connect(ctx, serverURL, l.settings.Database, l.getToken())
+				connection, err := l.connectWithAnyToken(ctx, serverURL)
 				return connection.ObserveUpgrade(func(_ net.Conn, err error) error { return explainNotFound(err, serverURL) }), err
 			},
 		})

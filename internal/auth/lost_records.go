@@ -1,0 +1,157 @@
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// A hub that has lost records cannot take them from a depot, which could forge them. It rebuilds a
+// credential's record from the signed token, and makes depots give up the versions of users that it lacks.
+
+const (
+	// returnedGrantsPrefix, in the metadata of DatabaseName, is followed by the digest of the Grants that are its value.
+	returnedGrantsPrefix = "auth/grants/"
+	// minDigestGrantBytes is below the size of any grants that a token replaces with their digest.
+	minDigestGrantBytes = MaxTokenBytes / 2
+)
+
+// RestoreCredential writes the record of the principal's token if a loss has taken it, and revokes its predecessors.
+// The hub must have received the records of its peers.
+func (a *Authenticator) RestoreCredential(principal *Principal) {
+	lossTime := a.lossTime.Load()
+	if lossTime == 0 || principal.isRecordChecked == nil || principal.HasSession() || principal.isRecordChecked.Load() {
+		return
+	}
+	var err error
+	if principal.claims.EnrolledAt <= lossTime+maxClockSkew.Milliseconds() {
+		err = a.writeMissingCredential(principal)
+	}
+	if err != nil {
+		a.options.Logger.Debug("cannot restore the record of a credential; its next request tries again", "name", principal.Name, "error", err)
+	}
+	principal.isRecordChecked.Store(err == nil)
+}
+
+func (a *Authenticator) writeMissingCredential(principal *Principal) error {
+	token := principal.claims
+	if stored, err := a.readCredential(token.Subject); err != nil || stored.EnrolledAt >= token.EnrolledAt {
+		return err
+	}
+	unlock, err := a.beginManagement()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	previous, err := readEnrolment(a.replica.handle.Load(), token.Subject)
+	if err != nil || previous.credential.value.EnrolledAt >= token.EnrolledAt {
+		return err
+	}
+	var batch recordBatch
+	addUpdate(&batch, previous.credential, credentialRecord{
+		Role: token.Role, Grants: principal.grants, EnrolledAt: token.EnrolledAt, IssuerKeyID: token.keyID, FormerGrants: token.FormerGrants,
+	})
+	if previous.credential.exists() && previous.revocation.value.EnrolledBefore < token.EnrolledAt {
+		addUpdate(&batch, previous.revocation, revocationRecord{EnrolledBefore: token.EnrolledAt})
+		a.addSignedRevocation(&batch, previous.revocation.id, token.EnrolledAt)
+	}
+	return a.replica.commit(&batch)
+}
+
+// findGrants returns the grants with digest from the record of the credential name, or from those that depots have returned.
+func (a *Authenticator) findGrants(name, digest string) (grants Grants, isFound bool, err error) {
+	stored, err := a.readCredential(name)
+	if grants = stored.Grants; err == nil && grants.computeDigest() != digest && a.lossTime.Load() > 0 {
+		grants = nil
+		_, err = a.replica.handle.Load().Database().DecodeMetadata(returnedGrantsPrefix+digest, &grants)
+	}
+	return grants, err == nil && grants.computeDigest() == digest, err
+}
+
+// ListMissingGrants returns the names of page.GrantDigests whose grants this hub lacks.
+func (a *Authenticator) ListMissingGrants(page SignedRevocationPage) (names []string, err error) {
+	for _, name := range slices.Sorted(maps.Keys(page.GrantDigests)) {
+		if _, isFound, err := a.findGrants(name, page.GrantDigests[name]); err != nil {
+			return nil, err
+		} else if !isFound {
+			names = append(names, name)
+		}
+	}
+	return names, nil
+}
+
+// A grantlessDepotError is errGrantsUnknown for the otherwise valid token of a depot.
+type grantlessDepotError struct{ principal *Principal }
+
+func (grantlessDepotError) Error() string { return errGrantsUnknown.Error() }
+func (grantlessDepotError) Unwrap() error { return errGrantsUnknown }
+
+// FindGrantlessDepot returns a principal without grants if err refuses a depot only because its grants are
+// unknown, or else nil. That depot may still exchange DatabaseName, and so return them.
+func FindGrantlessDepot(err error) *Principal {
+	refusal, _ := errors.AsType[grantlessDepotError](err)
+	return refusal.principal
+}
+
+// userVersions collects the times of the leaves of a userRecord that are no removals.
+type userVersions struct {
+	UpdatedAt int64 `json:"updated_at_ms"`
+	Removed   bool  `json:"removed"`
+	losers    []userVersions
+}
+
+func (v userVersions) mergeConflict(loser userVersions) userVersions {
+	v.losers = append(v.losers, loser)
+	return v
+}
+
+// listUserTimes returns for each user the UpdatedAt of its last version before lossTime, unless that is a removal.
+func (a *Authenticator) listUserTimes(lossTime int64) (map[string]int64, error) {
+	times := map[string]int64{}
+	return times, listRecords(a.replica.handle.Load(), userPrefix, func(name string, winner userVersions) {
+		for _, version := range append(winner.losers, winner) {
+			if !version.Removed && version.UpdatedAt <= lossTime {
+				times[name] = max(times[name], version.UpdatedAt)
+			}
+		}
+	})
+}
+
+// listLongGrants returns, by the name of their credential, the grants that a token may have as a digest.
+func (a *Authenticator) listLongGrants() (map[string]Grants, error) {
+	byName := map[string]Grants{}
+	return byName, listRecords(a.replica.handle.Load(), credentialPrefix, func(name string, stored credentialRecord) {
+		if len(stored.Grants.encode()) >= minDigestGrantBytes {
+			byName[name] = stored.Grants
+		}
+	})
+}
+
+// supersedeLostUsers writes this hub's state of each user of which a depot holds a lost version, such that it
+// prevails there. It must follow that depot's signed revocations, and requires writeMutex.
+func (a *Authenticator) supersedeLostUsers(userTimes map[string]int64, lossTime int64) error {
+	var batch recordBatch
+	for _, name := range slices.Sorted(maps.Keys(userTimes)) {
+		if err := ValidateName(name); err != nil {
+			return fmt.Errorf("%w: users: %w", ErrInvalidRequest, err)
+		}
+		previous, err := readRecord[userRecord](a.replica.handle.Load(), userPrefix+name)
+		if err != nil {
+			return err
+		}
+		stored, reportedTime := previous.value, userTimes[name]
+		isKnown := reportedTime <= stored.UpdatedAt && (stored.UpdatedAt <= lossTime || stored.Removed)
+		if reportedTime > lossTime || reportedTime <= stored.getSupersededUntil() || isKnown {
+			continue
+		}
+		updated := userRecord{Removed: true}
+		if a.replica.isUserActive(name, stored) {
+			updated = userRecord{Salt: stored.Salt, PasswordHash: stored.PasswordHash, Admin: stored.Admin, Grants: stored.Grants}
+		}
+		updated.SupersededUntil = reportedTime
+		a.addUserUpdate(&batch, name, previous, updated)
+		a.options.Logger.Warn("a depot holds a change of a user that this hub has lost; set the user again", "name", name, "removed", updated.Removed)
+	}
+	return a.replica.commit(&batch)
+}

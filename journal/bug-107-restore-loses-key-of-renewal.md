@@ -1,0 +1,15 @@
+# Bug 107: a second restore locked out the nodes that had renewed in between
+
+**Found by** the tester of the operator's tools.
+
+**Symptom.** 401, "signing key is not known", although an earlier token was still valid.
+
+**Cause.** A restore generates keys that the backup lacks, and a link used only its latest renewal.
+
+**Fix.** A link keeps the last two tokens of other signing keys. If a server lacks the key, it tries them and the configured token in the same connection attempt, and renews the one that is accepted.
+
+**Test.** `TestLinkReturnsToAnEarlierTokenIfTheKeyOfItsRenewalIsLost`.
+
+**Cost.** Up to three more connections after that refusal.
+
+**Left.** A token that was issued, not renewed, with a lost key. Nothing that the hub trusts has signed that key, so accepting it from a depot would let a depot issue tokens.

@@ -1,0 +1,16 @@
+# Bug 99: a restored hub refused the edit of a tablet that had changed crews
+
+**Found by** the tester of the operator's tools.
+
+**Symptom.** An edit that the hub had lost was hidden on the tablet, and refused in every sync.
+
+**Cause.** Former grants existed only in the credential's record, which the restore reverted.
+
+**Fix.** A token repeats its former grants. A hub that has lost records rebuilds the record from the token at its first request, and revokes the predecessors.
+Taking the restored record's grants as the former ones was rejected: it misses an intermediate crew, and cannot tell a replacement from a revocation followed by a new credential.
+
+**Test.** `TestRestoredHubRebuildsACredentialFromItsToken`.
+
+**Cost.** For 30 days, the token of a replaced credential is longer by its former grants, at most 2 KB before encoding.
+
+**Left.** Tokens of 0.3.0 or earlier, and larger former grants: grant the former channels again. The script's `_replicate` still copies no hidden document.

@@ -1,0 +1,143 @@
+package simulation
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/test/require"
+)
+
+func (s *authServer) restoreBackup() {
+	s.replaceDisk(s.backup)
+	s.startProcess()
+	time.Sleep(quietTime)
+}
+
+// replaceCredential returns a token that reads and writes channels.
+func (s *authServer) replaceCredential(t *testing.T, name string, lifetime time.Duration, channels ...string) string {
+	t.Helper()
+	credential := auth.Credential{Name: name, Grants: auth.Grants{databaseName: {Read: channels, Write: channels}}}
+	issued, err := s.process.authenticator.Issue(auth.IssueRequest{Credentials: []auth.Credential{credential}, Lifetime: lifetime, Replace: true})
+	require.NoError(t, err)
+	return issued[0].Token
+}
+
+func (s *authServer) describeUser(name, password string) string {
+	request := httptest.NewRequest(http.MethodGet, "/", nil)
+	request.SetBasicAuth(name, password)
+	principal, err := s.process.authenticator.Authenticate(request)
+	if err != nil {
+		return "refused"
+	}
+	return fmt.Sprint("admin=", principal.Admin)
+}
+
+func TestDepotFollowsTheUsersOfItsRestoredHub(t *testing.T) {
+	const firstPassword, password = "first-password", "second-password"
+	runAuthScenario(t, 1, func(t *testing.T, _ *authFleet, depot *authServer) {
+		hub := depot.fleet.hubs[0]
+		putUser := func(name string, isAdmin bool, password string) {
+			time.Sleep(time.Second)
+			require.NoError(t, hub.process.authenticator.PutUser(t.Context(), auth.User{Name: name, Admin: isAdmin}, password))
+		}
+		putUser("unchanged", true, password)
+		putUser("promoted", false, password)
+		putUser("new-password", true, firstPassword)
+		hub.takeBackup()
+		putUser("promoted", true, "")
+		putUser("new-password", true, password)
+		putUser("created", true, password)
+		time.Sleep(time.Second)
+		hub.restoreBackup()
+
+		requireUsers := func(expected map[string]string) {
+			t.Helper()
+			for name, description := range expected {
+				if onHub, onDepot := hub.describeUser(name, password), depot.describeUser(name, password); onHub != description || onDepot != description {
+					t.Errorf("user %s: %s on the hub and %s on the depot, expected %s", name, onHub, onDepot, description)
+				}
+			}
+		}
+		requireUsers(map[string]string{"unchanged": "admin=true", "promoted": "admin=false", "new-password": "refused", "created": "refused"})
+		putUser("new-password", false, password)
+		putUser("created", false, password)
+		time.Sleep(quietTime)
+		requireUsers(map[string]string{"new-password": "admin=false", "created": "admin=false"})
+	})
+}
+
+func TestRestoredHubRebuildsACredentialFromItsToken(t *testing.T) {
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
+		hub := f.hubs[0]
+		depot.losePower()
+		replaced := hub.replaceCredential(t, "moved", 0, "crew-1")
+		hub.replaceCredential(t, "reissued", 0, "crew-1")
+		hub.takeBackup()
+		hub.replaceCredential(t, "moved", 0, "crew-2")
+		hub.requireReply(t, "", "DELETE /_credentials/reissued", http.StatusOK, "")
+		tokens := map[string]string{"crew-2 crew-1": hub.replaceCredential(t, "moved", 0, "crew-3"), "": hub.replaceCredential(t, "reissued", 0, "crew-2")}
+		hub.restoreBackup()
+
+		for expected, token := range tokens {
+			hub.requireReply(t, token, "GET /orders", http.StatusOK, "")
+			principal, err := hub.process.authenticator.VerifyToken(token)
+			require.NoError(t, err)
+			access, _ := principal.Access(databaseName)
+			former, err := hub.process.authenticator.ListFormerAccess(databaseName, access)
+			var channels []string
+			for _, access := range former {
+				channels = append(channels, access.Write...)
+			}
+			if err != nil || strings.Join(channels, " ") != expected {
+				t.Errorf("the former grants of %s are %q with error %v, expected %q", principal.Name, channels, err, expected)
+			}
+		}
+		hub.requireReply(t, replaced, "GET /orders", http.StatusUnauthorized, "was revoked")
+	})
+}
+
+func TestRestoredHubGetsTheGrantsOfADigestFromADepot(t *testing.T) {
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
+		hub, channels := f.hubs[0], []string{auth.AllChannels}
+		for index := range 2000 {
+			channels = append(channels, fmt.Sprint("customer-", index))
+		}
+		hub.takeBackup()
+		tabletToken := hub.replaceCredential(t, "sales", 0, channels[1:]...)
+		depot.link.Token = hub.replaceCredential(t, depot.name, 0, channels...)
+		require.NoError(t, depot.process.node.SetLink(depot.link))
+		time.Sleep(quietTime)
+		hub.restoreBackup()
+
+		hub.requireReply(t, depot.link.Token, "GET /orders", http.StatusOK, "")
+		hub.requireReply(t, tabletToken, "GET /orders", http.StatusOK, "")
+		depot.requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
+	})
+}
+
+func TestLinkReturnsToAnEarlierTokenIfTheKeyOfItsRenewalIsLost(t *testing.T) {
+	const lifetime = time.Hour
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
+		hub := f.hubs[0]
+		depot.link.Token = hub.replaceCredential(t, depot.name, lifetime, auth.AllChannels)
+		require.NoError(t, depot.process.node.SetLink(depot.link))
+		time.Sleep(lifetime + lifetime/6) // The configured token expires.
+		hub.takeBackup()
+		hub.restoreBackup()
+		time.Sleep(lifetime / 4)
+		depot.losePower()
+		hub.restoreBackup()
+		depot.startProcess()
+		for range 2 {
+			time.Sleep(quietTime)
+			depot.requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
+			depot.requireReply(t, "", "GET /orders/_sync_status", http.StatusOK, `"connected":true`)
+			time.Sleep(lifetime)
+		}
+	})
+}
