@@ -152,7 +152,7 @@ func (d *Database) markVictims(ctx context.Context, excessBytes int64, isReplica
 }
 
 // listReplicatedReferences returns the documents that refer to the blob, or none unless all of them are replicated.
-// It returns none for a retained blob, which no hub may have seen, and none while an upstream has yet to answer a refetch.
+// It returns none for a retained blob, which no hub may have seen.
 func (d *Database) listReplicatedReferences(sha [32]byte, isReplicated ReplicationCheck) (ids []string, err error) {
 	err = d.read(func(r *reader) (err error) {
 		if isRetained, err := r.isRetained(sha); isRetained || err != nil {
@@ -161,7 +161,9 @@ func (d *Database) listReplicatedReferences(sha [32]byte, isReplicated Replicati
 		ids, err = r.listReferences(sha, math.MaxInt)
 		for _, id := range ids {
 			pointer, headerError := r.readHeader(id)
-			if err = cmp.Or(err, headerError); err != nil || d.refetches.contains(id) || !isReplicated(id, pointer.Sequence) {
+			// The feed of an upstream would not tell that it has discarded a document outside the subscription.
+			awaitsRemoval := d.refetches.contains(id) && (pointer.IsHidden() || pointer.IsOutside(*d.subscription.Load()))
+			if err = cmp.Or(err, headerError); err != nil || awaitsRemoval || !isReplicated(id, pointer.Sequence) {
 				ids = nil
 				break
 			}

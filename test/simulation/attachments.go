@@ -2,13 +2,13 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 
-	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/model"
@@ -58,7 +58,7 @@ func (p *process) putAttachments(handle *store.Handle, edit *store.Edit, attachm
 		}
 		releases = append(releases, releaseBlob)
 		edit.Attachments = append(edit.Attachments, revtree.Attachment{
-			Name: attachment.Name, ContentType: attachmentContentType, Length: info.Length, SHA256: info.SHA256, MD5: info.MD5,
+			Name: attachment.Name, ContentType: cmp.Or(attachment.PlaceholderType, attachmentContentType), Length: info.Length, SHA256: info.SHA256, MD5: info.MD5,
 		})
 	}
 	return release, nil
@@ -75,7 +75,7 @@ func (p *process) checkAttachments(handle *store.Handle, d *document, o *observa
 			}
 			isChecked[attachment.SHA256] = true
 			content, readErr := readAttachment(handle, d.ID, attachment.SHA256)
-			if errors.Is(readErr, store.ErrNotDownloaded) && p.fleet.configuration.HasOnDemandLinks && p.role != node.RoleHub {
+			if errors.Is(readErr, store.ErrNotDownloaded) && p.wasOnDemand.Load() {
 				continue
 			}
 			if readErr == nil {

@@ -198,6 +198,7 @@ func (p *process) useClonedDisk(random *rand.Rand) {
 		p.fleet.withLock(func() {
 			p.subscriptions = slices.Concat(p.subscriptions, source.subscriptions)
 			p.fleet.hasAdHocSessions = true
+			p.wasOnDemand.Store(p.wasOnDemand.Load() || source.wasOnDemand.Load())
 		})
 		p.replaceDisk("restart with a clone of "+source.name, s, random)
 	}

@@ -36,10 +36,10 @@ type fleet struct {
 	network       *simnet.Network
 	blobs         blobPool
 	objects       objecttest.Server
-	// hasObjectFault is set permanently by the first fault of objects. It excuses blob.ErrUnavailable.
-	hasObjectFault atomic.Bool
-	replicas       []*replica // hubs, then depots, then tablets
-	tasks          sync.WaitGroup
+	// objectFaultCount counts the faults of objects that have not ended a minute ago. They excuse blob.ErrUnavailable.
+	objectFaultCount atomic.Int64
+	replicas         []*replica // hubs, then depots, then tablets
+	tasks            sync.WaitGroup
 	// healed is closed when the faults end, and finished when the replicas must shut down.
 	healed, finished chan struct{}
 
@@ -150,6 +150,9 @@ func newFleet(c configuration, random *rand.Rand) *fleet {
 			index:    index,
 			authors:  map[*model.Revision][]*replica{},
 		})
+		if c.HasOnDemandLinks {
+			f.documents[index].onDemandBlobs = &f.blobs
+		}
 	}
 	addReplicas := func(role node.Role, count int) {
 		for index := range count {

@@ -40,7 +40,7 @@ func (r *replica) addObjectStorage(options *store.Options) {
 		return
 	}
 	options.Objects = &f.objects
-	if f.isActionEnabled("take snapshot") || f.isActionEnabled("lose reassignment") || f.isActionEnabled("use cloned disk") {
+	if f.isActionEnabled("take snapshot") || f.isActionEnabled("lose reassignment") && f.configuration.HasReassignmentWorkload || f.isActionEnabled("use cloned disk") {
 		options.ObjectRetention = 100 * 365 * 24 * time.Hour // Clocks jump.
 	}
 }
@@ -51,10 +51,12 @@ func (f *fleet) failObjectStore(random *rand.Rand) {
 	}
 	fault := pickOne(random, objecttest.FaultRefused, objecttest.FaultStalled, objecttest.FaultLostReplies)
 	f.logEvent("fleet", "object store has fault %d", fault)
-	f.hasObjectFault.Store(true)
+	f.objectFaultCount.Add(1)
 	f.objects.SetFault(fault)
 	f.tasks.Go(func() {
 		f.waitForFaultEnd(random)
 		f.objects.SetFault(objecttest.FaultNone)
+		// A jump of the clock expires the first timer together with the requests that the fault has left unanswered.
+		time.AfterFunc(30*time.Second, func() { time.AfterFunc(30*time.Second, func() { f.objectFaultCount.Add(-1) }) })
 	})
 }

@@ -24,15 +24,10 @@ const (
 	evictionPollInterval  = 100 * time.Millisecond
 )
 
-// makeLinksOnDemand removes the faults that may destroy the only copy of content that a leaf elsewhere refers to,
-// because that leaf then waits for its app. A disk is still replaced or damaged once the fleet has converged.
 func (c *configuration) makeLinksOnDemand() {
 	c.HubCount = max(c.HubCount, c.DepotCount+1) // Most fleets need a second hub, or nothing is evicted.
 	c.HasOnDemandLinks, c.HasAttachments, c.HasBaseProtocolNodes = true, true, false
 	c.Network.WindowBytes, c.Tuning.FrameBytes = max(c.Network.WindowBytes, 64<<10), 0
-	for _, name := range []string{"use old disk", "use empty disk", "use cloned disk", "watch upload to empty hub", "lose reassignment", "jump clock", "set wall clock", "fill disk"} {
-		delete(c.ActionWeights, name)
-	}
 	for name, weight := range map[string]int{"open attachments": 8, "watch evictions": 12, "pin attachments": 2, "pause attachments": 1, "change attachment mode": 1} {
 		c.ActionWeights[name] = weight
 	}
@@ -44,6 +39,9 @@ func (r *replica) generateAttachmentMode(random *rand.Rand) {
 	}
 	r.link.AttachmentBudgetBytes = pickOne[int64](random, 0, 1, 1, 10_000, 300_000)
 	r.link.OnDemand = r.link.AttachmentBudgetBytes > 0
+	if r.link.OnDemand {
+		r.wasOnDemand.Store(true)
+	}
 }
 
 func (p *process) changeAttachmentMode(random *rand.Rand) {
@@ -84,7 +82,6 @@ func (p *process) serveAttachmentRequest(conn net.Conn, _ string, access store.A
 	}
 	if err != nil {
 		p.logEvent("request for an attachment of %s: %v", request.URL.Query().Get("id"), err)
-		recorder = httptest.NewRecorder()
 		recorder.WriteHeader(http.StatusServiceUnavailable)
 	}
 	_ = recorder.Result().Write(conn) // The client sees the failure.
@@ -179,8 +176,10 @@ func (p *process) watchEvictions(random *rand.Rand) {
 func (p *process) checkOnDemandProgress() error {
 	f := p.fleet
 	handle := p.getReadyHandle()
-	if !f.configuration.HasOnDemandLinks || p.role == node.RoleHub || handle == nil {
+	if !f.configuration.HasOnDemandLinks || handle == nil {
 		return nil
+	} else if p.role == node.RoleHub {
+		return p.checkPlaceholders()
 	}
 	status, err := p.node.SyncStatus(databaseName)
 	pins, pinError := handle.Database().ListPins()
@@ -188,10 +187,17 @@ func (p *process) checkOnDemandProgress() error {
 		return err
 	}
 	// A node keeps a document whose edits are refused, but gets no content once it may not read it.
-	readable, hasUnreadable := p.listReadableDocuments()
-	if a := status.Attachments; a != nil && a.PendingCount > 0 && !hasUnreadable {
-		return fmt.Errorf("attachments are pending: %+v", a)
-	} else if a != nil && a.OnDemand && p.role == node.RoleTablet && f.configuration.HubCount > 1 && len(pins) == 0 && status.CaughtUp {
+	readable, a := p.listReadableDocuments(), status.Attachments
+	missing, err := handle.Database().ListMissingAttachments(a != nil && !a.OnDemand)
+	if err != nil {
+		return err
+	}
+	for _, attachment := range missing {
+		if slices.ContainsFunc(readable, func(d *document) bool { return d.ID == attachment.ID }) {
+			return fmt.Errorf("an attachment of %s is pending: %+v", attachment.ID, a)
+		}
+	}
+	if a != nil && a.OnDemand && p.role == node.RoleTablet && f.configuration.HubCount > 1 && len(pins) == 0 && status.CaughtUp {
 		var storedBytes int64
 		isCounted := map[[32]byte]bool{}
 		for _, d := range f.documents {
@@ -218,20 +224,18 @@ func (p *process) checkOnDemandProgress() error {
 }
 
 // listReadableDocuments omits each held document that the first hub has outside the process's read grants.
-func (p *process) listReadableDocuments() (readable []*document, hasUnreadable bool) {
+func (p *process) listReadableDocuments() (readable []*document) {
 	f, hub := p.fleet, p.fleet.replicas[0].getProcess()
 	var access store.Access
 	f.withLock(func() { access = p.getAccess() })
 	if access.ReadAll || hub == nil || !hub.beginTask() {
-		return f.documents, false
+		return f.documents
 	}
 	defer hub.tasks.Done()
 	for _, d := range f.documents {
 		if o := hub.observeDocument(d); o == nil || o.leaves == nil || model.Intersects(o.currentChannels, access.Read) {
 			readable = append(readable, d)
-		} else if held := p.observeDocument(d); held != nil && held.leaves != nil {
-			hasUnreadable = true
 		}
 	}
-	return readable, hasUnreadable
+	return readable
 }

@@ -205,7 +205,7 @@ func (p *process) reportFailure(format string, arguments ...any) {
 func (p *process) checkError(operation string, err error) bool {
 	switch {
 	case err == nil || p.isCrashed.Load():
-	case errors.Is(err, blob.ErrUnavailable) && p.fleet.hasObjectFault.Load(), p.isExpectedStall(err):
+	case errors.Is(err, blob.ErrUnavailable) && p.fleet.objectFaultCount.Load() > 0, p.isExpectedStall(err):
 		p.logEvent("%s: %v", operation, err)
 	case !p.isDamaged.Load() && (errors.Is(err, store.ErrCorruption) || !p.hasDiskFault.Load() && !isClosed(p.stopping)):
 		p.reportFailure("unexpected error: %s: %v", operation, err)
@@ -379,6 +379,9 @@ func (p *process) shutDown() {
 
 // checkAlarms fails on any alarm or corruption, unless a file was damaged: a parked compaction raises an alarm too.
 func (p *process) checkAlarms(statistics store.Statistics, damage *store.Damage) {
+	if p.fleet.configuration.HasOnDemandLinks {
+		damage = omitPlaceholderEvents(damage)
+	}
 	hasAlarm := statistics.AlarmCount > p.expectedAlarmCount.Load()
 	isCorrected := damage != nil && !damage.MayHaveLostData && p.hasCorrectableDamage.Load()
 	if (hasAlarm || (statistics.CorruptionCount > 0 || damage != nil) && !isCorrected) && !p.isDamaged.Load() {

@@ -47,6 +47,8 @@ type replica struct {
 	snapshots   []snapshot
 	// isDamaged is set once a bit of the disk has been flipped. It excuses errors, never wrong answers.
 	isDamaged atomic.Bool
+	// wasOnDemand is set once the disk may have had an on-demand link.
+	wasOnDemand atomic.Bool
 	// hasCorrectableDamage is set if the current disk may have a lossless alarm.
 	hasCorrectableDamage atomic.Bool
 	// smallDisk is the file system of the latest process with HasSmallDisks. isDiskFilled excuses errors of new processes.
