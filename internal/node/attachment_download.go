@@ -243,6 +243,9 @@ func (n *Node) ServeAttachment(ctx context.Context, w http.ResponseWriter, query
 	if errors.Join(shaError, lengthError, offsetError) != nil || len(sha) != 32 || offset < 0 || offset > length || length > blob.MaxLength {
 		return fmt.Errorf("%w: expected `id`, `sha256` in 64 hexadecimal digits, `length` up to %d and `offset` up to `length`", ErrInvalidRequest, blob.MaxLength)
 	}
+	if query.Get("forward") == "false" && n.areAttachmentsPaused.Load() { // Only a hub asks so.
+		return fmt.Errorf("%w: %w", store.ErrNotDownloaded, ErrAttachmentsPaused)
+	}
 	id, attachment := query.Get("id"), revtree.Attachment{SHA256: [32]byte(sha), Length: length}
 	pollContext, cancel := context.WithTimeout(ctx, relayPollInterval)
 	defer cancel()

@@ -296,7 +296,19 @@ func (n *Node) SetAttachmentsPaused(isPaused bool) {
 			l.attachments.cancelDownloads(ErrAttachmentsPaused)
 		} else if l.settings.Database != authDatabase {
 			l.interruptSessions()
+			l.interruptPeerSessions()
 			notify.Send(l.attachments.wake)
+		}
+	}
+}
+
+// interruptPeerSessions ends the sessions that peer hubs have opened. The next ones retry every deferred document.
+func (l *link) interruptPeerSessions() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, sessions := range l.peerSessions {
+		for _, session := range sessions {
+			session.interrupt(errReconnect)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/portmere/coppice/internal/node/devices"
@@ -40,6 +41,8 @@ type incomingSession struct {
 	peerVersion string
 	// announcesOnDemand tells that this node's Hello has HasOnDemandNodes.
 	announcesOnDemand bool
+	// isFromPeer is set by handleHello for another hub, whose session belongs to this node's link.
+	isFromPeer atomic.Bool
 
 	// The remaining fields are set by handleHello.
 	key                   incomingKey
@@ -93,6 +96,7 @@ func (n *Node) StartSync(ctx context.Context, conn net.Conn, handle *store.Handl
 	options.OnHello, options.OnAcknowledgement, options.OnProgress = s.handleHello, s.handleAcknowledgement, s.handleProgress
 	options.OnSubscribe, options.StartNotices, options.OnUnconfirmedRemovals = s.handleSubscribe, s.startNotices, s.handleUnconfirmedRemovals
 	n.addReplicas(&options)
+	options.AreAttachmentsPaused = func() bool { return s.isFromPeer.Load() && n.areAttachmentsPaused.Load() }
 	options.Attestor = n.newServerAttestor(&options)
 	if s.link != nil {
 		s.link.mutex.Lock()
@@ -132,6 +136,7 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 		return err
 	}
 	s.peer = peer
+	s.isFromPeer.Store(isHub && s.link != nil && len(s.link.settings.Peers) > 0)
 	s.key = incomingKey{database, access.Name, peer.GetCurrentEpochID(), peer.Continuous, peer.Peer}
 	if err := s.supersedeOlderSession(); err != nil {
 		return err

@@ -244,7 +244,11 @@ func TestLastHolderSuppliesALostAttachmentBeforeItDrops(t *testing.T) {
 				holder.SetOnline(false)
 				hub.edit("a", channel, photo)
 				hub.losePhoto("a", photo)
+				holder.SetAttachmentsPaused(true)
 				holder.SetOnline(true)
+				waitUntilQuiescent()
+				holder.requireDownloaded(true, photo)
+				holder.SetAttachmentsPaused(false)
 				waitUntilQuiescent()
 				require.NoError(t, hub.fetchPhoto("a", photo))
 				if actual, expected := holder.holdsState("a"), channel == "crew"; actual != expected {

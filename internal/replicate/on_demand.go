@@ -11,7 +11,7 @@ import (
 
 // The texts of these errors, and that of store.ErrNotDownloaded, travel in Chunk.Failure.
 var (
-	// ErrAttachmentsPaused reports a transfer that ClientOptions.AreAttachmentsPaused prevents.
+	// ErrAttachmentsPaused reports a transfer that Options.AreAttachmentsPaused prevents.
 	ErrAttachmentsPaused   = errors.New("attachment transfers are paused")
 	errUpstreamUnreachable = errors.New("the server holds attachments on demand, and no upstream has supplied this one")
 )

@@ -32,6 +32,8 @@ type Options struct {
 	OnProgress func(Progress)
 	// GetReplicas tells which states the hubs hold, which permits the peer to drop them.
 	GetReplicas func() protocol.Replicas
+	// AreAttachmentsPaused, if it is not nil and returns true, defers every document that needs content to move.
+	AreAttachmentsPaused func() bool
 	StatusCallbacks
 	// Attestor may be nil.
 	Attestor Attestor
@@ -50,8 +52,6 @@ type ClientOptions struct {
 	Linked bool
 	// OnDemand merges leaves without their attachments, if the server has protocol.CapabilityOnDemand. It needs Linked.
 	OnDemand bool
-	// AreAttachmentsPaused, if it is not nil and returns true, defers every document that needs content to move.
-	AreAttachmentsPaused func() bool
 	// Peer tells that the server is another hub.
 	Peer bool
 	// KeepsInitialPosition lets Direction.HasInitialChanges refer to the first of consecutive interrupted sessions.

@@ -182,6 +182,9 @@ func (s *fetchServer) finishFetch(f *outgoingFetch) {
 	}
 	if f.stagedTransfer != nil {
 		s.engine.heldStagedTransfers.Release(f.stagedTransfer.heldBytes)
+		if f.stagedTransfer.unpin != nil {
+			f.stagedTransfer.unpin()
+		}
 	}
 	switch {
 	case f.stagedTransfer == nil || !f.stagedTransfer.isStored:

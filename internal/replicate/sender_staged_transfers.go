@@ -29,6 +29,8 @@ type outgoingStagedTransfer struct {
 	storeError error
 	// heldBytes is the share of Engine.heldStagedTransfers. Without one, content is nil.
 	heldBytes int64
+	// unpin is set if the content is read from the stored copy.
+	unpin func()
 	// unsent is the part of the content from sentBytes on that is in memory.
 	unsent    []byte
 	sentBytes int
@@ -69,6 +71,8 @@ func (s *fetchServer) openStagedTransfer(f *outgoingFetch, chunk *protocol.Chunk
 		stagedTransfer.heldBytes, stagedTransfer.unsent = byteCount, stagedTransfer.content[stagedTransfer.sentBytes:]
 		return nil
 	}
+	key := s.retention.buildReferenceKey(f.ID, stagedTransfer.SHA256)
+	stagedTransfer.unpin = s.retention.getStaging().PinItems(s.options.Handle, len(stagedTransfer.content), key, getContentKey(key))
 	s.retention.retainStagedTransfer(f)
 	stagedTransfer.content = nil
 	return stagedTransfer.storeError

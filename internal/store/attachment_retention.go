@@ -31,6 +31,33 @@ func (st *settingsStore) NoteOnDemandNodes() error {
 	})
 }
 
+// rollbackTimeKey holds the Unix time at which the database last recovered from a restore or an old disk.
+const rollbackTimeKey = "attachments/rollback-time"
+
+// mayHaveOnDemandNodes also holds for AttachmentRetention after a rollback, which may have undone NoteOnDemandNodes.
+func (d *Database) mayHaveOnDemandNodes() bool {
+	stored := d.settings.Load()
+	return stored.HasOnDemandNodes || stored.isRolledBack() || time.Since(time.Unix(d.onDemand.rollbackSeconds.Load(), 0)) < AttachmentRetention
+}
+
+func (s *settings) isRolledBack() bool { return s.NeedsRecovery && s.DamageScope == nil }
+
+// recordRollbackTime must precede the end of a recovery.
+func (d *Database) recordRollbackTime() error {
+	if stored := d.settings.Load(); stored.HasOnDemandNodes || !stored.isRolledBack() {
+		return nil
+	}
+	d.onDemand.rollbackSeconds.Store(time.Now().Unix())
+	return d.PutMetadata(MetadataEntry{Key: rollbackTimeKey, Value: binary.AppendUvarint(nil, uint64(d.onDemand.rollbackSeconds.Load()))})
+}
+
+func (d *Database) loadRollbackTime() error {
+	value, err := d.engine.GetValue(d.space.AppendKey(nil, layout.KindMetadata, rollbackTimeKey))
+	seconds, _ := binary.Uvarint(value)
+	d.onDemand.rollbackSeconds.Store(int64(seconds))
+	return err
+}
+
 // replaceReference accompanies the deletion of the reference of c to the blob. A depot retains content
 // too, because a document may gain and lose it before any hub has seen it. A drop proves only that the hubs hold a descendant.
 func (t *transaction) replaceReference(c *change, sha [32]byte) {
@@ -43,7 +70,7 @@ func (t *transaction) replaceReference(c *change, sha [32]byte) {
 			return
 		}
 	}
-	if d.HasOnDemandNodes() {
+	if d.mayHaveOnDemandNodes() {
 		t.batch.Set(d.buildAttachmentKey(retainedPrefix, sha, c.id), binary.AppendUvarint(nil, uint64(time.Now().Unix())))
 	}
 }
@@ -68,7 +95,7 @@ func (d *Database) openRetainedBlob(id string, sha [32]byte) (*blob.Reader, erro
 // either leaves it. Their depots may still forward an offline edit with that attachment. next counts the new references.
 func (t *transaction) recordFormerChannels(c *change, next revtree.BlobCounts) {
 	d := t.database
-	if len(c.blobs.previous) == 0 || !d.HasOnDemandNodes() || d.engine.store.options.Profile == ProfileTablet {
+	if len(c.blobs.previous) == 0 || !d.mayHaveOnDemandNodes() || d.engine.store.options.Profile == ProfileTablet {
 		return
 	}
 	current := c.state.CurrentChannels()
@@ -171,7 +198,7 @@ func (d *Database) listRetainedFiles() (files []retainedFile, err error) {
 func (s *Store) freeRetainedFiles(byteCount int64) error {
 	var files []retainedFile
 	for _, d := range s.getOpenDatabases() {
-		if d.HasOnDemandNodes() && !d.blobs.HasBucket() {
+		if !d.blobs.HasBucket() {
 			listed, err := d.listRetainedFiles()
 			if err != nil {
 				return err
@@ -186,7 +213,11 @@ func (s *Store) freeRetainedFiles(byteCount int64) error {
 		byteCount -= file.fileBytes
 		return byteCount <= 0
 	})
-	for _, file := range files[:lastIndex+1] {
+	if lastIndex < 0 {
+		return nil
+	}
+	// A small share more keeps a full disk from listing every retention for each new attachment.
+	for _, file := range files[:max(lastIndex+1, len(files)/256)] {
 		s.options.Logger.Warn("freeing a removed attachment early, to make room for a new one", "database", file.database.name, "sha256", hex.EncodeToString(file.sha[:]))
 		for id, seconds := range file.secondsByID {
 			if err := file.database.endRetention(retainedPrefix, file.sha, id, seconds); err != nil {

@@ -2,6 +2,8 @@ package store
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -92,7 +94,7 @@ func (x *blobIndex) load(d *Database) error {
 			return err
 		}
 	}
-	return nil
+	return d.loadRollbackTime()
 }
 
 // setPhase, setCandidate, deleteCandidate and addFileBytes require the commit lock, and that batch is applied.
@@ -240,7 +242,11 @@ func (x *blobIndex) applyChange(t *transaction, c *change) {
 	}
 	if x.leases.count.Load() > 0 {
 		t.obsoletePartials = append(t.obsoletePartials, x.deleteLeases(t.batch, func(leases *leaseTable) []leaseKey {
-			return leases.selectKeys(leases.byDocument[c.id], c.endsLease)
+			keys := leases.selectKeys(leases.downloadsByDocument[c.id], c.endsLease)
+			if c.next.IsEvicted() {
+				keys = slices.AppendSeq(keys, maps.Keys(leases.servedByDocument[c.id]))
+			}
+			return keys
 		})...)
 	}
 }

@@ -77,11 +77,12 @@ func (l lease) encode() []byte {
 
 // leaseTable mirrors the keys of sectionLease. blobIndex.mutex guards it, except for count.
 type leaseTable struct {
-	count      atomic.Int64
-	entries    map[leaseKey]lease
-	byDocument keySets[string, leaseKey]
-	byBlob     keySets[[32]byte, leaseKey]
-	byHolder   keySets[leaseHolder, leaseKey]
+	count   atomic.Int64
+	entries map[leaseKey]lease
+	// A commit must not visit the served blobs of its document, of which each peer may have thousands.
+	downloadsByDocument, servedByDocument keySets[string, leaseKey]
+	byBlob                                keySets[[32]byte, leaseKey]
+	byHolder                              keySets[leaseHolder, leaseKey]
 }
 
 // restore ignores an entry that cannot be decoded.
@@ -95,13 +96,20 @@ func (t *leaseTable) restore(keySuffix, value []byte) {
 	}
 }
 
+func (t *leaseTable) selectDocumentIndex(key leaseKey) *keySets[string, leaseKey] {
+	if key.kind == leaseServe {
+		return &t.servedByDocument
+	}
+	return &t.downloadsByDocument
+}
+
 func (t *leaseTable) set(key leaseKey, l lease) {
 	if t.entries == nil {
 		t.entries = make(map[leaseKey]lease)
 	}
 	key.id = strings.Clone(key.id)
 	t.entries[key] = l
-	t.byDocument.add(key.id, key)
+	t.selectDocumentIndex(key).add(key.id, key)
 	t.byBlob.add(key.sha, key)
 	t.byHolder.add(key.leaseHolder, key)
 	t.count.Store(int64(len(t.entries)))
@@ -109,7 +117,7 @@ func (t *leaseTable) set(key leaseKey, l lease) {
 
 func (t *leaseTable) remove(key leaseKey) {
 	delete(t.entries, key)
-	t.byDocument.remove(key.id, key)
+	t.selectDocumentIndex(key).remove(key.id, key)
 	t.byBlob.remove(key.sha, key)
 	t.byHolder.remove(key.leaseHolder, key)
 	t.count.Store(int64(len(t.entries)))
@@ -133,10 +141,9 @@ func (t *leaseTable) containsLease(sha [32]byte, matches func(leaseKey, lease) b
 	return false
 }
 
-// endsLease reports whether the modification of c makes one of its leases unnecessary.
+// endsLease reports whether the modification of c makes the lease of one of its downloads unnecessary.
 func (c *change) endsLease(key leaseKey, _ lease) bool {
-	return c.next.IsEvicted() || key.kind == leaseDownload &&
-		(c.mergedBy != nil && c.mergedBy.getNamespace() == key.name || slices.Contains(c.blobs.added, key.sha))
+	return c.next.IsEvicted() || c.mergedBy != nil && c.mergedBy.getNamespace() == key.name || slices.Contains(c.blobs.added, key.sha)
 }
 
 // renewLeases creates or renews leases. A verified one stays verified. If the disk is full, they last until the next open.

@@ -171,7 +171,7 @@ func (h *Handle) ReleaseDownloads(id string) {
 func (h *Handle) releaseDownloads(id string, matches func(leaseKey, lease) bool) {
 	if x := &h.database.blobIndex; x.leases.count.Load() > 0 {
 		x.releaseLeases(func(leases *leaseTable) []leaseKey {
-			return leases.selectKeys(leases.byDocument[id], func(key leaseKey, l lease) bool {
+			return leases.selectKeys(leases.downloadsByDocument[id], func(key leaseKey, l lease) bool {
 				return key.leaseHolder == leaseHolder{leaseDownload, h.getNamespace()} && matches(key, l)
 			})
 		})
@@ -204,14 +204,27 @@ func (h *Handle) ServeAttachment(peer, id string, sha [32]byte) (*blob.Reader, e
 	return d.watchDamage(sha, content, err)
 }
 
-// listServedState returns the leases of the holder and the document of key, if key is one of them.
+// listServedState returns the leases of the holder and the document of key, if key is one of them. It
+// returns only key while that needs no renewal: all were renewed together, so a fetch does not visit them all.
 func (x *blobIndex) listServedState(key leaseKey) []leaseKey {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if l, isLeased := x.leases.entries[key]; !isLeased || time.Since(l.lastUse).Abs() >= serveLeaseTimeout {
+	l, isLeased := x.leases.entries[key]
+	if age := time.Since(l.lastUse).Abs(); !isLeased || age >= serveLeaseTimeout {
 		return nil
+	} else if age < leaseRenewalInterval {
+		return []leaseKey{key}
 	}
-	return x.leases.selectKeys(x.leases.byDocument[key.id], func(other leaseKey, _ lease) bool { return other.leaseHolder == key.leaseHolder })
+	return x.leases.listServedKeys(key)
+}
+
+// listServedKeys returns the leases of the holder and the document of key.
+func (t *leaseTable) listServedKeys(key leaseKey) []leaseKey {
+	keys := t.servedByDocument[key.id]
+	if held := t.byHolder[key.leaseHolder]; len(held) < len(keys) {
+		keys = held
+	}
+	return t.selectKeys(keys, func(other leaseKey, _ lease) bool { return other.leaseHolder == key.leaseHolder && other.id == key.id })
 }
 
 // leaseServedState leases the blobs of the current or just superseded state that has key.sha, in
@@ -223,9 +236,7 @@ func (h *Handle) leaseServedState(key leaseKey) error {
 			return ErrNotFound
 		}
 		x.releaseLeases(func(leases *leaseTable) []leaseKey {
-			return leases.selectKeys(leases.byDocument[key.id], func(other leaseKey, _ lease) bool {
-				return other.leaseHolder == key.leaseHolder && blobs[other.sha] == 0
-			})
+			return slices.DeleteFunc(leases.listServedKeys(key), func(other leaseKey) bool { return blobs[other.sha] > 0 })
 		})
 		var keys []leaseKey
 		for sha := range blobs {

@@ -50,6 +50,8 @@ type onDemandState struct {
 	pinSemaphore chan struct{}
 	uses         useTimes
 	searches     searchTable
+	// rollbackSeconds mirrors rollbackTimeKey.
+	rollbackSeconds atomic.Int64
 	// evictor is nil unless the database is on demand.
 	evictor atomic.Pointer[Evictor]
 }

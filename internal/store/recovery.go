@@ -35,6 +35,9 @@ func (s *settings) beginRecovery(scope *damageScope, sequence uint64) {
 
 // MarkRecovered durably clears NeedsRecovery.
 func (d *Database) MarkRecovered() error {
+	if err := d.recordRollbackTime(); err != nil {
+		return err
+	}
 	if d.blobIndex.phase.Load() < phaseFiles {
 		defer d.collector.requestMaintenance()
 	}

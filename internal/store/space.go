@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
@@ -84,7 +85,12 @@ func (s *Store) freeAttachmentSpace(byteCount int64, level spaceLevel) (err erro
 		}
 		return errors.Join(failures...)
 	}
-	for _, free := range []func(missingBytes int64) error{nil, evictFiles, s.freeRetainedFiles} {
+	steps := []func(missingBytes int64) error{nil, evictFiles}
+	// byteCount may be a client's mere claim, which must not end every retention.
+	if byteCount <= blob.MaxLength {
+		steps = append(steps, s.freeRetainedFiles)
+	}
+	for _, free := range steps {
 		if missingBytes := s.measureMissingBytes(byteCount, level); free != nil && missingBytes > 0 && missingBytes <= int64(s.countAttachmentBytes()) {
 			_ = free(missingBytes) // The check below tells whether it has freed enough.
 		}

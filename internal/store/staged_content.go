@@ -79,11 +79,20 @@ func (s Staging) WriteItem(key StagedKey, offset int, content []byte) error {
 	}); err != nil || excessBytes <= 0 {
 		return err
 	}
+	if excessBytes -= s.store.index.measurePinnedBytes(s.namespace); excessBytes <= 0 {
+		return nil
+	}
 	excessBytes += MaxStagedBytes / 8 // so that few writes sort the items
 	return s.store.deleteItems(s.namespace, s.store.index.selectItems(s.namespace, func(_ StagedKey, item stagedItem) bool {
 		excessBytes -= item.byteCount
 		return excessBytes+item.byteCount > 0
 	}))
+}
+
+// PinItems exempts keys, which need not exist yet, from MaxStagedBytes and from expiry until unpin is called.
+// Their byteCount is charged to reader instead, for which the same limit holds.
+func (s Staging) PinItems(reader *Handle, byteCount int, keys ...StagedKey) (unpin func()) {
+	return s.store.index.pinItems(reader.getNamespace(), byteCount, s.namespace, keys)
 }
 
 // ReadItem returns the length of the longest intact prefix of an item, and up to maxBytes of it.

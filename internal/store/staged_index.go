@@ -22,6 +22,57 @@ type stagedIndex struct {
 	removalCount atomic.Uint64
 	mutex        sync.Mutex
 	owners       map[string]*stagedOwner // by namespace
+	// pinCounts counts the readers of each item, and pinnedBytes sums what each reader's credential has pinned.
+	pinCounts   map[pinnedItem]int
+	pinnedBytes map[string]int
+}
+
+type pinnedItem struct {
+	namespace string
+	key       StagedKey
+}
+
+// pinItems does nothing if that would take reader beyond MaxStagedBytes.
+func (x *stagedIndex) pinItems(reader string, byteCount int, namespace string, keys []StagedKey) (unpin func()) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.pinnedBytes[reader]+byteCount > MaxStagedBytes {
+		return func() {}
+	}
+	if x.pinCounts == nil {
+		x.pinCounts, x.pinnedBytes = map[pinnedItem]int{}, map[string]int{}
+	}
+	addPins := func(count int) {
+		if x.pinnedBytes[reader] += count * byteCount; x.pinnedBytes[reader] == 0 {
+			delete(x.pinnedBytes, reader)
+		}
+		for _, key := range keys {
+			item := pinnedItem{namespace, key}
+			if x.pinCounts[item] += count; x.pinCounts[item] == 0 {
+				delete(x.pinCounts, item)
+			}
+		}
+	}
+	addPins(1)
+	return func() {
+		x.mutex.Lock()
+		defer x.mutex.Unlock()
+		addPins(-1)
+	}
+}
+
+// measurePinnedBytes returns the size of the pinned items of namespace.
+func (x *stagedIndex) measurePinnedBytes(namespace string) (byteCount int) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if owner := x.owners[namespace]; owner != nil {
+		for item := range x.pinCounts {
+			if item.namespace == namespace {
+				byteCount += owner.items[item.key].byteCount
+			}
+		}
+	}
+	return byteCount
 }
 
 type stagedOwner struct {
@@ -81,7 +132,7 @@ func (x *stagedIndex) isEmpty() bool {
 	return len(x.owners) == 0
 }
 
-// selectItems passes the items of namespace to isSelected, oldest first.
+// selectItems passes the items of namespace that are not pinned to isSelected, oldest first.
 func (x *stagedIndex) selectItems(namespace string, isSelected func(StagedKey, stagedItem) bool) []StagedKey {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -92,7 +143,9 @@ func (x *stagedIndex) selectItems(namespace string, isSelected func(StagedKey, s
 	keys := slices.SortedFunc(maps.Keys(owner.items), func(a, b StagedKey) int {
 		return cmp.Or(owner.items[a].writeTime.Compare(owner.items[b].writeTime), cmp.Compare(a.ID, b.ID))
 	})
-	return slices.DeleteFunc(keys, func(key StagedKey) bool { return !isSelected(key, owner.items[key]) })
+	return slices.DeleteFunc(keys, func(key StagedKey) bool {
+		return x.pinCounts[pinnedItem{namespace, key}] > 0 || !isSelected(key, owner.items[key])
+	})
 }
 
 // listItems returns the keys in one set of the owner of namespace, in order.
