@@ -131,6 +131,7 @@ func (s *session) newMergeBatch() store.MergeBatch {
 	return store.MergeBatch{
 		Origin: s.options.Handle.Access().DeriveOrigin(s.peer.GetCurrentEpochID()), FromUpstream: s.hasUpstreamPeer(),
 		LeavesAttachments: s.options.OnDemand && s.hasCapability(protocol.CapabilityOnDemand),
+		FromDepot:         s.peer.Role == depotRole,
 		FromOldDevice:     s.peer.Role == tabletRole && !s.peer.Capabilities.Has(protocol.CapabilityChanges),
 	}
 }

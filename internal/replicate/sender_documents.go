@@ -16,6 +16,7 @@ const (
 
 	bulkFrameFactor = 3
 	tabletRole      = "tablet"
+	depotRole       = "depot"
 
 	firstSegmentBytes = 8 << 10
 	// minInlineBytes applies if Tuning.FrameBytes is lowered.

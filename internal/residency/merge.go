@@ -32,15 +32,24 @@ type Link struct {
 	IsOldDevice bool
 	// IsHub is set if the receiver is a hub.
 	IsHub bool
+	// IsSenderDepot is set if the sender is a depot, whether it is the client or the upstream.
+	IsSenderDepot bool
+	// IsLocalCreation is set if no upstream has sent the receiver any of its state.
+	IsLocalCreation bool
 }
 
 // A Merge applies the rules to the merge of one transfer.
 type Merge struct {
 	snapshot
-	transfer         *revtree.Transfer
-	stored, received register
-	// supersedingMove is the assignment of one side if that of the other is a restatement which yields to it.
-	supersedingMove revtree.Assignment
+	transfer *revtree.Transfer
+	received register
+	// prevailing, if not nil, has the channels and the rank of the result, whichever side has the higher number.
+	prevailing *register
+	// creations decides between two creations of the id, and creationChannels are then the channels of the result.
+	creations        creationOutcome
+	creationChannels []string
+	// relatedLeaves are the sender's leaves that may have the same first revision as the stored ones.
+	relatedLeaves []*revtree.Leaf
 	// unrecordedChannels are those of a move that the sender's register lacks.
 	unrecordedChannels []string
 	// keepsCurrentChannels is set if the transfer must route nothing.
@@ -63,14 +72,12 @@ func MayReroute(state *revtree.State, transfer *revtree.Transfer) bool {
 
 // HasNewAssignment reports whether the assignment of transfer would join or replace that of state.
 func HasNewAssignment(state *revtree.State, transfer *revtree.Transfer) bool {
-	stored, received := readRegisters(state, transfer)
-	return received.Number >= stored.Number && !stored.versionVector.IncludesAssignment(received.Assignment) || stored.isSupersededBy(&received)
-}
-
-// readRegisters returns registers that are valid until state changes.
-func readRegisters(state *revtree.State, transfer *revtree.Transfer) (stored, received register) {
-	return register{state.Assignment(), state.VersionVector(), state.ChannelHistory()},
-		register{transfer.Assignment(), transfer.VersionVector(), transfer.ChannelHistory()}
+	stored, received := readRegister(state.VersionVector(), state.ChannelHistory()), readRegister(transfer.VersionVector(), transfer.ChannelHistory())
+	if received.Number >= stored.Number && !stored.versionVector.IncludesAssignment(received.Assignment) {
+		return true
+	}
+	prevailing := findPrevailing(side{&stored, state.Leaves()}, side{&received, slices.Collect(transfer.Leaves())})
+	return prevailing != nil && !slices.Equal(prevailing.Channels, stored.Channels)
 }
 
 // BeginMerge follows State.CompleteTransfer, and precedes the merge of transfer into state. Its error is ErrUnprovenAssignment.
@@ -80,35 +87,33 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 	}
 	sender, isHub := link.Sender, link.IsHub
 	m := Merge{snapshot: takeSnapshot(state), transfer: transfer, isUpstream: sender == SenderUpstream, isRelated: state.IsRelated(transfer)}
-	m.stored, m.received = readRegisters(state, transfer)
-	if m.stored.isSupersededBy(&m.received) {
-		m.supersedingMove = m.received.Assignment
-	} else if m.received.isSupersededBy(&m.stored) {
-		m.supersedingMove = m.stored.Assignment
+	m.received, m.relatedLeaves = readRegister(transfer.VersionVector(), transfer.ChannelHistory()), slices.Collect(state.RelatedLeaves(transfer))
+	if !isEqualAssignment(m.stored.Assignment, m.received.Assignment) {
+		m.prevailing = findPrevailing(side{&m.stored, state.Leaves()}, side{&m.received, slices.Collect(transfer.Leaves())})
 	}
 	m.winner, m.concurrentDeletions = state.Winner().ID, listConcurrentDeletions(state, transfer)
+	m.decideCreations(state, link)
 	for leaf := range transfer.Leaves() {
 		m.addsTombstone = m.addsTombstone || leaf.Deleted && state.Leaf(leaf.ID) == nil
 	}
+	m.keepsCurrentChannels = m.creations == creationStoredHolds
 	if m.isUpstream {
 		return m, nil
 	}
 	stored, received := m.stored.Assignment, m.received.Assignment
-	m.unrecordedChannels = m.listUnrecordedChannels(state, link.IsOldDevice)
+	m.unrecordedChannels = m.listUnrecordedChannels(link.IsOldDevice)
 	m.derivesRouting = isEqualAssignment(received, stored) || m.lacksOnlyRecord(state)
 	if m.derivesRouting && m.addsTombstone && stored.Number > 0 {
 		m.assignedLeaves = m.findAssignedLeaves(state)
 	}
 	switch {
-	case sender == SenderHub:
-	case isHub && !m.isRelated && m.liveLeafCount > 0:
-		// A depot takes an id that it lacks for a new document. Only a hub knows which creation came first.
-		m.keepsCurrentChannels = true
-	case sender == SenderReader, m.supersedesContent(state):
+	case m.keepsCurrentChannels, sender == SenderHub, sender == SenderReader, m.supersedesContent(state):
 	case sender == SenderForeignDepot && !isHub && received.Number >= max(stored.Number, 1):
 		// Two depots that are each other's clients would overrule each other without end.
-	case received.Number/serverIncrement <= stored.Number/serverIncrement, m.isConcurrentWithServer():
+	case m.received.rank/serverIncrement <= m.stored.rank/serverIncrement, m.stored.hasSeen(&m.received), m.isConcurrentWithServer(sender):
 		m.keepsCurrentChannels = true
+	case sender == SenderForeignDevice && received.Number/serverIncrement <= stored.Number/serverIncrement:
+		m.keepsCurrentChannels = true // It may follow a server's move that was overruled, and that no node will ever attest.
 	case sender == SenderForeignDevice:
 		// This node may be stale, and overruling the sender would then revert a server's reassignment.
 		return m, ErrUnprovenAssignment
@@ -130,7 +135,7 @@ func (m *Merge) lacksOnlyRecord(state *revtree.State) bool {
 	})
 }
 
-// supersedesContent reports whether the sender has seen all of state, and has extended the leaves that route it.
+// supersedesContent reports whether the sender has seen every edit of state, and has extended the leaves that route it.
 func (m *Merge) supersedesContent(state *revtree.State) bool {
 	transfer, isRoutedByLeaves := m.transfer, m.liveLeafCount > 0 && !m.stored.IsForced && !state.HasDeleteConflict()
 	for leaf := range transfer.Leaves() {
@@ -140,12 +145,20 @@ func (m *Merge) supersedesContent(state *revtree.State) bool {
 			return false
 		}
 	}
-	return transfer.VersionVector().Dominates(state.VersionVector())
+	return transfer.VersionVector().Dominates(state.ListWriterEntries())
 }
 
-// isConcurrentWithServer reports whether the stored assignment is a server's, and the sender has not seen it.
-func (m *Merge) isConcurrentWithServer() bool {
-	return m.stored.Number%serverIncrement == 0 && !m.transfer.VersionVector().IncludesAssignment(m.stored.Assignment)
+// isConcurrentWithServer reports whether the sender has not seen the stored assignment, which is a server's or follows one.
+// A tablet's move yields to a later one of a hub, and a tablet is refused instead of overruled, so it is not concurrent with those.
+func (m *Merge) isConcurrentWithServer(sender Sender) bool {
+	switch rank := m.stored.rank; {
+	case rank < serverIncrement || m.stored.lacksRank() || m.received.hasSeen(&m.stored):
+		return false
+	case rank%serverIncrement == 0:
+		return true
+	default:
+		return sender == SenderForeignDepot && m.received.versionVector.GetHubMoveNumber() < rank
+	}
 }
 
 // listConcurrentDeletions includes the tombstones of an open delete conflict, which the other side's
@@ -177,7 +190,10 @@ func (m *Merge) Finish(state *revtree.State) {
 	m.updateDeleteConflict(state)
 	m.routeMergedState(state)
 	m.recordWinnersMove(state)
-	markUnassignedChannels(state, m.listNewChannels(state))
+	if m.isRelated || !isEqualAssignment(state.Assignment(), m.received.Assignment) && m.creations != creationReceivedHolds {
+		// Otherwise the new channels are the former ones of the creation that holds.
+		markUnassignedChannels(state, m.listNewChannels(state))
+	}
 	markUnassignedChannels(state, revtree.SubtractChannels(m.currentChannels, m.received.history))
 }
 
@@ -185,14 +201,20 @@ func (m *Merge) routeMergedState(state *revtree.State) {
 	switch {
 	case m.keepsCurrentChannels:
 		m.keepCurrentChannels(state)
-	case len(m.unrecordedChannels) > 0:
-		assign(state, m.unrecordedChannels, kindDeviceMove)
-	case m.supersedingMove.Number > 0 && !isEqualAssignment(state.Assignment(), m.supersedingMove):
-		channels, hasLeaf := state.ListLeafChannelsWithin(m.supersedingMove.Channels)
-		if !hasLeaf || m.supersedingMove.IsForced {
-			channels = m.supersedingMove.Channels
+	case m.creations == creationReceivedHolds:
+		if !slices.Equal(state.CurrentChannels(), m.creationChannels) {
+			assign(state, m.creationChannels, kindRestatement, &m.received)
 		}
-		assign(state, channels, kindDeviceMove)
+	case m.creations == creationBothHold:
+		m.uniteCreations(state)
+	case len(m.unrecordedChannels) > 0:
+		recordMove(state, m.unrecordedChannels, kindDeviceMove)
+	case m.prevailing != nil && !m.prevailing.isRegisterOf(state):
+		channels, hasLeaf := state.ListLeafChannelsWithin(m.prevailing.Channels)
+		if !hasLeaf || m.prevailing.IsForced {
+			channels = m.prevailing.Channels
+		}
+		m.prevailing.reinstate(state, channels)
 	case !isEqualAssignment(state.Assignment(), m.stored.Assignment):
 		if m.hasMissedCancellation(state) {
 			openDeleteConflict(state)
@@ -210,7 +232,7 @@ func (m *Merge) routeMergedState(state *revtree.State) {
 
 // listUnrecordedChannels returns the channels of each live leaf that a node without the register has moved to a
 // channel which state never had. It returns none if a server's move is known to only one side.
-func (m *Merge) listUnrecordedChannels(state *revtree.State, isOldDevice bool) (moved []string) {
+func (m *Merge) listUnrecordedChannels(isOldDevice bool) (moved []string) {
 	// An old server may have stored a former holder's change of channels, which must not override an assignment.
 	if m.received.Number > 0 && !isOldDevice || containsAll(m.history, m.received.history) || !m.isRelated {
 		return nil
@@ -219,7 +241,7 @@ func (m *Merge) listUnrecordedChannels(state *revtree.State, isOldDevice bool) (
 		return nil
 	}
 	isUnrecorded := func(channel string) bool { return m.received.versionVector.GetChannelNumber(channel) == 0 }
-	for leaf := range state.RelatedLeaves(m.transfer) {
+	for _, leaf := range m.relatedLeaves {
 		if !leaf.Deleted && slices.ContainsFunc(revtree.SubtractChannels(leaf.Channels, m.history), isUnrecorded) {
 			moved = revtree.UnionChannels(moved, leaf.Channels)
 		}
@@ -234,7 +256,7 @@ func (m *Merge) recordWinnersMove(state *revtree.State) {
 	}
 	channels := state.Winner().Channels
 	if assignment := state.Assignment(); !slices.Equal(channels, m.currentChannels) && (assignment.Number == 0 || !slices.Equal(channels, assignment.Channels)) {
-		assign(state, channels, kindDeviceMove)
+		recordMove(state, channels, kindDeviceMove)
 	}
 }
 
@@ -247,7 +269,7 @@ func (m *Merge) preventWidening(state *revtree.State) {
 	if !hasRoutingLeaf || state.LiveLeafCount() == 0 || state.HasDeleteConflict() {
 		m.keepCurrentChannels(state)
 	} else if !slices.Equal(state.CurrentChannels(), channels) {
-		assign(state, channels, kindRestatement)
+		assign(state, channels, kindRestatement, &m.stored)
 	}
 }
 
@@ -321,9 +343,7 @@ func (m *Merge) deriveRouting(state *revtree.State) {
 	switch {
 	case len(moved) == 0, isExplained && m.stored.Number > 0:
 		m.preventWidening(state)
-	case m.liveLeafCount == 0 && !m.isRelated && m.stored.Number == 0:
-		// A creation that reuses the id of a deleted document is routed by its own channels.
-	case hasAssignedLeaf, hasLocalMove, !m.isRelated:
+	case hasAssignedLeaf, hasLocalMove:
 		m.reassign(state, revtree.UnionChannels(m.currentChannels, moved), kindDeviceMove)
 	default:
 		m.reassign(state, moved, kindDeviceMove)
@@ -336,7 +356,7 @@ func (m *Merge) listMovedChannels(state *revtree.State, assigned []string) (move
 	if state.LiveLeafCount() == 0 && len(newChannels) > 0 && m.stored.Number == 0 {
 		return newChannels, true // A tombstone does not name the last channels.
 	}
-	for leaf := range m.transfer.Leaves() {
+	for _, leaf := range m.relatedLeaves {
 		switch {
 		case leaf.Deleted:
 		case containsAll(assigned, leaf.Channels):

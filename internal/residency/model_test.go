@@ -45,6 +45,7 @@ type modelNode struct {
 
 	state                   *revtree.State
 	location                Location
+	hasPulled               bool // since the state was last empty
 	writer                  revtree.WriterID
 	epoch, sequence, origin uint64
 	pushed, pulled          map[uint64]uint64 // by the server's epoch
@@ -91,12 +92,13 @@ type modelFleet struct {
 	hasLostDisk, hasAttestations bool
 	// needsTombstones is set until the first write has made the document wide.
 	needsTombstones bool
-	// secretLeaves maps the reassignment and each revision after it to its author.
-	secretLeaves map[revtree.RevisionID]*modelNode
+	// secretLeaves maps the reassignment and each revision after it to its author. Only tablets of secretChannel may receive them.
+	secretLeaves  map[revtree.RevisionID]*modelNode
+	secretChannel string
 }
 
 func newModelFleet(seed uint64, fault plantedFault) *modelFleet {
-	f := &modelFleet{random: rand.New(rand.NewPCG(seed, 1)), fault: fault, secretLeaves: map[revtree.RevisionID]*modelNode{}}
+	f := &modelFleet{random: rand.New(rand.NewPCG(seed, 1)), fault: fault, secretChannel: "b", secretLeaves: map[revtree.RevisionID]*modelNode{}}
 	f.needsTombstones = seed%4 == 3
 	for index, channels := range []string{"abc", "abc", "ab", "ac", "a", "a", "b", "c"} {
 		n := &modelNode{role: min(modelRole(index/2), roleTablet), subscription: strings.Split(channels, "")}
@@ -152,7 +154,7 @@ func (f *modelFleet) recordChange(n *modelNode, location Location, origin uint64
 	n.history, n.everHeld = revtree.UnionChannels(n.history, n.state.ChannelHistory()), n.everHeld.Union(n.state.VersionVector())
 	f.trace = append(f.trace, fmt.Sprintf("%s (old: %v) %s: location %d, %s", n.name, n.isOld, cause, location, describeState(n.state)))
 	for _, leaf := range n.state.Leaves() {
-		if author := f.secretLeaves[leaf.ID]; author != nil && author != n && n.role == roleTablet && !slices.Contains(n.subscription, "b") {
+		if author := f.secretLeaves[leaf.ID]; author != nil && author != n && n.role == roleTablet && !slices.Contains(n.subscription, f.secretChannel) {
 			f.reportViolation("leak: %s holds %s", n.name, leaf.ID)
 		}
 	}
@@ -164,7 +166,7 @@ func (f *modelFleet) writeLeaf(n *modelNode, parent *revtree.Leaf, isDeleted boo
 	if parent != nil {
 		path = []revtree.RevisionID{newRevisionID(parent.ID.Generation()+1, f.generateID()), parent.ID}
 	}
-	write := BeginWrite(n.state, Author{IsReader: true, IsServer: n.role != roleTablet}, path[1:])
+	write := BeginWrite(n.state, Author{IsReader: true, IsServer: n.role != roleTablet, IsHub: n.role == roleHub}, path[1:])
 	if _, err := n.state.AddPath(revtree.Leaf{ID: path[0], Deleted: isDeleted, Channels: channels, Body: []byte("{}")}, path, n.getOptions()); err != nil {
 		f.reportViolation("write: %w", err)
 	}
@@ -216,7 +218,10 @@ func (f *modelFleet) writeRandomLeaf(n *modelNode, candidates string) {
 
 func (f *modelFleet) mergeState(target, source *modelNode, sender Sender) error {
 	previousDigest, transfer := target.state.Digest(), requestTransfer(target.state, source.state)
-	merge, err := BeginMerge(target.state, transfer, Link{Sender: sender, IsOldDevice: source.isOld && source.role == roleTablet, IsHub: target.role == roleHub})
+	merge, err := BeginMerge(target.state, transfer, Link{
+		Sender: sender, IsOldDevice: source.isOld && source.role == roleTablet, IsHub: target.role == roleHub, IsSenderDepot: source.role == roleDepot,
+		IsLocalCreation: !target.hasPulled,
+	})
 	if err != nil && !target.isOld {
 		return err
 	}
@@ -231,7 +236,8 @@ func (f *modelFleet) mergeState(target, source *modelNode, sender Sender) error 
 		return nil
 	}
 	location, origin := Visible, uint64(0)
-	if sender != SenderUpstream && StaysRemoved("order", target.state, target.dropped) {
+	target.hasPulled = target.hasPulled || sender == SenderUpstream
+	if sender != SenderUpstream && StaysRemoved(target.state, target.dropped) {
 		location = Hidden
 	}
 	if target.state.Digest() == source.state.Digest() {
@@ -323,6 +329,7 @@ func (f *modelFleet) applyRemoval(client, server *modelNode) {
 				f.reportViolation("%s dropped a state that %s has never held", client.name, hub.name)
 			}
 		}
+		client.hasPulled = false
 		client.state, client.writer, client.dropped = new(revtree.State), revtree.WriterID(f.generateID()), client.dropped.Union(versionVector)
 	}
 	f.recordChange(client, location, server.epoch, "follows a removal by "+server.name)
@@ -513,6 +520,68 @@ func (f *modelFleet) runOnlyDeletion() {
 	}
 }
 
+// runSecondCreation lets the tablet of c create, edit and move the id of a hub's document of a, at any time.
+// It syncs with the depot of both, and may receive no leaf of the first.
+func (f *modelFleet) runSecondCreation() {
+	hub, depot, outsider := f.nodes[0], f.nodes[3], f.nodes[7]
+	f.hasAttestations = true
+	f.secretChannel = "a"
+	f.secretLeaves[f.writeLeaf(hub, nil, false, []string{"a"})] = hub
+	if f.random.IntN(3) == 0 {
+		f.secretLeaves[f.writeLeaf(hub, f.pickLeaf(hub), true, nil)] = hub
+	}
+	f.pushChanges(hub, f.nodes[1])
+	for range []int{10, 30, 100}[f.random.IntN(3)] {
+		switch n, leaf := f.pickNode([]*modelNode{hub, f.nodes[1], depot, depot, outsider, outsider}), f.pickLeaf(outsider); {
+		case f.random.IntN(100) >= 30 && n == outsider:
+			[]func(client, server *modelNode){f.pushChanges, f.pullChanges}[f.random.IntN(2)](n, depot)
+		case n == outsider:
+			f.writeLeaf(n, leaf, false, [][]string{{"c"}, {"c", "d"}}[f.random.IntN(2)])
+		case n == hub && !hub.state.Winner().Deleted && f.secretLeaves[hub.state.Winner().ID] != nil && f.random.IntN(2) == 0:
+			f.secretLeaves[f.writeLeaf(hub, hub.state.Winner(), false, []string{"a"})] = hub
+		default:
+			server := f.pickNode(slices.DeleteFunc(slices.Clone(f.nodes[:2]), func(server *modelNode) bool { return server == n }))
+			[]func(client, server *modelNode){f.pushChanges, f.pullChanges}[f.random.IntN(2)](n, server)
+		}
+	}
+	f.converge()
+	if !slices.Equal(hub.getCurrentChannels(), []string{"a"}) {
+		f.reportViolation("the audience is %v, expected [a]", hub.getCurrentChannels())
+	}
+}
+
+// runHandover lets a hub move the document from a to b, and the tablet of b hand it over to d. Meanwhile the depot of a and c,
+// which reaches only the hubs, moves its stale copy any number of times.
+func (f *modelFleet) runHandover() {
+	hub, depot, tablet := f.nodes[0], f.nodes[3], f.nodes[6]
+	f.hasAttestations, tablet.isOld = f.random.IntN(2) == 0, false
+	f.writeLeaf(hub, nil, false, []string{"a"})
+	f.converge()
+	f.secretLeaves[f.writeLeaf(hub, f.pickLeaf(hub), false, []string{"b"})] = hub
+	f.pushChanges(hub, f.nodes[1])
+	f.pullChanges(tablet, hub)
+	f.secretLeaves[f.writeLeaf(tablet, f.pickLeaf(tablet), false, []string{"d"})] = tablet
+	for range []int{10, 30, 100}[f.random.IntN(3)] {
+		n := f.pickNode([]*modelNode{hub, f.nodes[1], depot, depot, depot, tablet})
+		server := f.pickNode(slices.DeleteFunc(slices.Clone(f.nodes[:2]), func(server *modelNode) bool { return server == n }))
+		switch leaf, action := f.pickLeaf(n), f.random.IntN(10); {
+		case n == depot && leaf != nil && action < 6:
+			f.writeLeaf(n, leaf, false, []string{string("ac"[f.random.IntN(2)])})
+		case action < 9:
+			f.pushChanges(n, server)
+		default:
+			f.pullChanges(n, server)
+		}
+	}
+	for _, server := range f.nodes[:2] {
+		f.pushChanges(depot, server) // Any other route could pass through a stale server that may read the depot's moves.
+	}
+	f.converge()
+	if !slices.Equal(hub.getCurrentChannels(), []string{"d"}) {
+		f.reportViolation("the audience is %v, expected [d]", hub.getCurrentChannels())
+	}
+}
+
 // findViolation returns the violation with the shortest trace in historyCount histories, or the first of a planted fault.
 func findViolation(fault plantedFault, runHistory func(*modelFleet)) (shortest error) {
 	for seed := range uint64(*historyCount) {
@@ -537,6 +606,8 @@ func TestRandomHistories(t *testing.T) {
 		"a reassignment holds":         (*modelFleet).runReassignment,
 		"the only move holds":          (*modelFleet).runOnlyMove,
 		"a carried deletion conflicts": (*modelFleet).runOnlyDeletion,
+		"the first creation holds":     (*modelFleet).runSecondCreation,
+		"a handover holds":             (*modelFleet).runHandover,
 		"old servers converge": func(f *modelFleet) {
 			for _, n := range f.nodes[:4] {
 				n.isOld = f.random.IntN(2) == 0

@@ -40,9 +40,8 @@ func (l Location) ApplyRemoval(removal Removal) Location {
 	}
 }
 
-// StaysRemoved reports whether state, which a client has pushed, cannot return a document that left the
-// subscription with the version vector removed: it has no new edit, or a lower assignment.
-func StaysRemoved(id string, state *revtree.State, removed revtree.VersionVector) bool {
-	return len(removed) > 0 &&
-		(removed.Proves(id, state.VersionVector()) || removed.ReadAssignment(state.ChannelHistory()).Number > state.Assignment().Number)
+// StaysRemoved reports whether state, which a client has pushed, cannot return a document that left the subscription with the
+// version vector removed. Only an assignment that follows the removal can. For any other state the upstream decides.
+func StaysRemoved(state *revtree.State, removed revtree.VersionVector) bool {
+	return len(removed) > 0 && (!state.VersionVector().Dominates(removed) || removed.IncludesAssignment(state.Assignment()))
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -19,17 +20,21 @@ import (
 //	import NODE LEAF PARENT CHANNELS  the same revision from a stock device
 //	foreign NODE LEAF PARENT CHANNELS the same from a stock device that may not read the document
 //	resolve NODE LEAF PARENT CHANNELS
+//	toggle NODE LEAF PARENT CHANNEL N N writes, of which every second adds a channel to CHANNEL
+//	mark NODE CHANNEL                 the entry of a channel that was never assigned
 //	pull CLIENT SERVER
 //	push CLIENT SERVER SENDER [refused]
 //	expect NODE AUDIENCE [conflict | delete-conflict]
 //
 // The name of a node gives its role. With the prefix "old-" it runs release 0.2.0.
+// After the comment "# unpruned", a scenario needs the first revision of each path.
 type scenario struct {
 	// ancestorCount edits precede each root, each from another writer. With enough, the document is wide.
 	ancestorCount int
 	// revsLimit is revtree.Options.RevsLimit.
 	revsLimit int
 	states    map[string]*revtree.State
+	hasPulled map[string]bool
 	// writers has the id of each node, and paths the path of each named revision.
 	writers map[string]revtree.WriterID
 	paths   map[string][]revtree.RevisionID
@@ -87,7 +92,7 @@ func (s *scenario) writeLeaf(command, node, name, parent, channels string) (err 
 		}
 	}
 	isReplicated, wasDeleted := command == "import" || command == "foreign", state.LeafCount() > 0 && state.LiveLeafCount() == 0
-	write := BeginWrite(state, Author{IsReader: command != "foreign", IsServer: !isReplicated && !strings.Contains(node, "tablet")}, s.paths[parent])
+	write := BeginWrite(state, Author{IsReader: command != "foreign", IsServer: !isReplicated && !strings.Contains(node, "tablet"), IsHub: strings.Contains(node, "hub")}, s.paths[parent])
 	err = s.addLeaf(node, name, s.paths[parent], channels)
 	for _, leaf := range state.Leaves() {
 		if command == "resolve" && !leaf.Deleted && leaf.ID != s.paths[name][0] {
@@ -107,14 +112,28 @@ func (s *scenario) writeLeaf(command, node, name, parent, channels string) (err 
 	return err
 }
 
+func (s *scenario) toggleChannel(node, name, parent, channel, countText string) error {
+	count, err := strconv.Atoi(countText)
+	for ; count > 0 && err == nil; count-- {
+		child := name + strings.Repeat("'", count-1)
+		parent, err = child, s.writeLeaf("write", node, child, parent, []string{channel + ",urgent", channel}[count%2])
+	}
+	return err
+}
+
 func (s *scenario) mergeState(target, source string, sender Sender) error {
 	state, options := s.getNode(target)
 	transfer, isOld := requestTransfer(state, s.states[source]), strings.HasPrefix(target, "old-")
-	merge, err := BeginMerge(state, transfer, Link{Sender: sender, IsOldDevice: strings.HasPrefix(source, "old-tablet"), IsHub: strings.Contains(target, "hub")})
+	merge, err := BeginMerge(state, transfer, Link{
+		Sender: sender, IsOldDevice: strings.HasPrefix(source, "old-tablet"),
+		IsHub: strings.Contains(target, "hub"), IsSenderDepot: strings.Contains(source, "depot"),
+		IsLocalCreation: !s.hasPulled[target],
+	})
 	if err != nil && !isOld {
 		return err
 	}
 	result, err := state.MergeTransfer(transfer, options)
+	s.hasPulled[target] = s.hasPulled[target] || result.Changed && sender == SenderUpstream
 	if result.Changed && !isOld {
 		merge.Finish(state)
 	}
@@ -142,6 +161,11 @@ func (s *scenario) runCommand(fields []string) error {
 	switch command := fields[0]; command {
 	case "write", "import", "foreign", "resolve":
 		return s.writeLeaf(command, fields[1], fields[2], fields[3], fields[4])
+	case "toggle":
+		return s.toggleChannel(fields[1], fields[2], fields[3], fields[4], fields[5])
+	case "mark":
+		markUnassignedChannels(s.states[fields[1]], fields[2:])
+		return nil
 	case "pull":
 		return s.mergeState(fields[1], fields[2], SenderUpstream)
 	case "push":
@@ -172,7 +196,10 @@ func runScenarios(t *testing.T, ancestorCount, revsLimit int) {
 		var s *scenario
 		for index, line := range strings.Split(string(text), "\n") {
 			if s == nil || line == "" {
-				s = &scenario{ancestorCount, revsLimit, map[string]*revtree.State{}, map[string]revtree.WriterID{}, map[string][]revtree.RevisionID{}}
+				s = &scenario{ancestorCount, revsLimit, map[string]*revtree.State{}, map[string]bool{}, map[string]revtree.WriterID{}, map[string][]revtree.RevisionID{}}
+			}
+			if line == "# unpruned" {
+				s.revsLimit = 0
 			}
 			if line == "" || line[0] == '#' {
 				continue

@@ -6,17 +6,19 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 )
 
-// A snapshot holds the properties of a state before a mutation. Its slices are immutable.
+// A snapshot holds the properties of a state before a mutation. Its slices are immutable, except stored.versionVector.
 type snapshot struct {
 	currentChannels, history []string
 	leafCount, liveLeafCount int
 	deleteConflictCounter    uint64
+	stored                   register
 }
 
 func takeSnapshot(state *revtree.State) snapshot {
 	return snapshot{
 		currentChannels: state.CurrentChannels(), history: state.ChannelHistory(), leafCount: state.LeafCount(),
 		liveLeafCount: state.LiveLeafCount(), deleteConflictCounter: state.DeleteConflictCounter(),
+		stored: readRegister(state.VersionVector(), state.ChannelHistory()),
 	}
 }
 
@@ -28,9 +30,9 @@ func (s *snapshot) keepCurrentChannels(state *revtree.State) {
 // reassign makes channels the current channel set of state.
 func (s *snapshot) reassign(state *revtree.State, channels []string, kind assignmentKind) {
 	if !slices.Equal(channels, s.currentChannels) {
-		assign(state, channels, kind)
+		recordMove(state, channels, kind)
 	} else if !slices.Equal(channels, state.CurrentChannels()) {
-		assign(state, channels, kindRestatement)
+		assign(state, channels, kindRestatement, &s.stored)
 	}
 }
 

@@ -12,6 +12,8 @@ type Author struct {
 	IsReader bool
 	// IsServer is set for a write that originates on a hub or depot.
 	IsServer bool
+	// IsHub is set if that server is a hub.
+	IsHub bool
 }
 
 // A Write applies the rules to the addition of one revision, or to one resolution.
@@ -35,10 +37,14 @@ func BeginWrite(state *revtree.State, author Author, ancestors []revtree.Revisio
 }
 
 func (w *Write) getMoveKind() assignmentKind {
-	if w.author.IsServer {
+	switch {
+	case !w.author.IsServer:
+		return kindDeviceMove
+	case w.author.IsHub:
+		return kindHubMove
+	default:
 		return kindServerMove
 	}
-	return kindDeviceMove
 }
 
 // DetectDeleteConflict follows the addition of a revision that a stock peer has replicated, and

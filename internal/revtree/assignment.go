@@ -21,6 +21,10 @@ const (
 	entryNoChannel      = "\xffnone"
 	entryForced         = "\xffforced"
 	entryDeleteConflict = "\xffdelete"
+	entryHubMove        = "\xffhub"
+
+	// rankWriterPrefix is the high half of the writer id of each entry that holds a rank.
+	rankWriterPrefix = 0x72616e6b
 )
 
 // Assignment is the value of the register. The highest Number wins a merge, and equal ones unite.
@@ -71,6 +75,36 @@ func (s VersionVector) IncludesAssignment(assignment Assignment) bool {
 		return s.GetChannelNumber(entryNoChannel) >= assignment.Number
 	}
 	return !slices.ContainsFunc(assignment.Channels, func(channel string) bool { return s.GetChannelNumber(channel) < assignment.Number })
+}
+
+// GetHubMoveNumber returns the number of the latest reassignment that was written on a hub, or 0.
+func (s VersionVector) GetHubMoveNumber() uint64 { return s.findReservedEntry(entryHubMove).Counter }
+
+// RaiseHubMoveNumber sets VersionVector.GetHubMoveNumber to number, unless it is higher.
+func (s *State) RaiseHubMoveNumber(number uint64) { s.raiseReservedEntry(entryHubMove, number) }
+
+func computeRankWriter(assignment Assignment) WriterID {
+	hash := assignment.Number
+	for _, channel := range assignment.Channels {
+		hash = xxh3.HashStringSeed(channel, hash)
+	}
+	return WriterID(rankWriterPrefix<<32 | uint64(uint32(hash)))
+}
+
+// GetRank returns what State.RecordRank has stored for assignment, or else its number.
+func (s VersionVector) GetRank(assignment Assignment) uint64 {
+	if counter := s.Counter(computeRankWriter(assignment)); counter > 0 && counter <= assignment.Number {
+		return counter - 1
+	}
+	return assignment.Number
+}
+
+// RecordRank stores the rank of assignment, if that is below its number.
+func (s *State) RecordRank(assignment Assignment, rank uint64) {
+	if rank < assignment.Number {
+		s.raiseVersionVector(VersionVector{{computeRankWriter(assignment), rank + 1}})
+		s.buildIndexIfWide()
+	}
 }
 
 // Assignment returns the value of the register.
@@ -170,6 +204,15 @@ func (t *Transfer) Leaves() iter.Seq[*Leaf] {
 	}
 }
 
+// CurrentChannels is State.CurrentChannels for the sender. It requires State.CompleteTransfer, and costs O(leaves).
+func (t *Transfer) CurrentChannels() []string {
+	sender := State{versionVector: t.VersionVector(), channelHistory: t.channelHistory}
+	for leaf := range t.Leaves() {
+		sender.addBranch(&branch{Leaf: *leaf})
+	}
+	return sender.CurrentChannels()
+}
+
 // IsRelated reports whether s and the sender's state share a writer or a revision. Otherwise two
 // nodes have created the same document id independently. It requires CompleteTransfer.
 func (s *State) IsRelated(t *Transfer) bool {
@@ -191,7 +234,11 @@ func (s *State) IsRelated(t *Transfer) bool {
 // RelatedLeaves yields the leaves of t, except those whose paths prove that they share no first revision with s.
 func (s *State) RelatedLeaves(t *Transfer) iter.Seq[*Leaf] {
 	return func(yield func(*Leaf) bool) {
-		hasPrunedPath := slices.ContainsFunc(s.branches, func(b *branch) bool { return b.getPath().getRoot().Generation() > 1 })
+		// A losing tombstone keeps only its own branch, which starts on the path of another leaf.
+		isPruned := func(b *branch) bool {
+			return (!b.Deleted || b == s.branches[0]) && b.getPath().getRoot().Generation() > 1
+		}
+		hasPrunedPath := slices.ContainsFunc(s.branches, isPruned)
 		for index := range t.branches {
 			root := t.branches[index].getPath().getRoot()
 			if (hasPrunedPath || root.Generation() > 1 || s.Contains(root)) && !yield(&t.branches[index].Leaf) {
@@ -200,6 +247,17 @@ func (s *State) RelatedLeaves(t *Transfer) iter.Seq[*Leaf] {
 		}
 		slices.Values(t.sharedLeaves)(yield)
 	}
+}
+
+// FindRoot returns the oldest ancestor of the leaf id, of s or of t, that the paths of both retain.
+func (s *State) FindRoot(t *Transfer, id RevisionID) RevisionID {
+	if index, found := slices.BinarySearchFunc(t.branches, id, func(b branch, id RevisionID) int { return id.Compare(b.ID) }); found {
+		id = t.branches[index].getPath().getRoot()
+	}
+	if holder := s.findHolder(id); holder != nil {
+		return holder.getPath().getRoot()
+	}
+	return id
 }
 
 // ListWriterEntries returns a copy of the version vector without the reserved entries.
@@ -214,8 +272,10 @@ func (t *Transfer) ListWriterEntries() VersionVector {
 
 func (s VersionVector) listWriterEntries(channelHistory []string) VersionVector {
 	isReserved := make(map[Dot]bool)
-	for _, name := range slices.Concat(channelHistory, []string{entryNoChannel, entryForced, entryDeleteConflict}) {
+	for _, name := range slices.Concat(channelHistory, []string{entryNoChannel, entryForced, entryDeleteConflict, entryHubMove}) {
 		isReserved[s.findReservedEntry(name)] = true
 	}
-	return slices.DeleteFunc(slices.Clone(s), func(entry Dot) bool { return isReserved[entry] })
+	return slices.DeleteFunc(slices.Clone(s), func(entry Dot) bool {
+		return isReserved[entry] || entry.Writer>>32 == rankWriterPrefix && entry.Counter <= MaxAssignmentNumber
+	})
 }

@@ -144,11 +144,11 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	admitter.revisePlaceholders(batch.FromUpstream)
 	t.noteResult(c, merged)
 	if merged.Changed {
-		c.mergedBy = h
+		c.mergedBy, c.isFromUpstream = h, c.isFromUpstream || batch.FromUpstream
 	}
 	if merged.Changed && !batch.FromUpstream {
 		// A client's stale copy does not make a removed document visible again.
-		c.hasOwnEdit, c.isFromClient, c.isHidden = true, true, residency.StaysRemoved(c.id, c.state, removedVersionVector)
+		c.hasOwnEdit, c.isFromClient, c.isHidden = true, true, residency.StaysRemoved(c.state, removedVersionVector)
 	}
 	result.Changed = merged.Changed
 	if (merged.Changed || c.refetch.action == refetchEndDispute) && c.state.Digest() == transfer.Digest() {

@@ -77,7 +77,9 @@ func TestStalePushDoesNotMakeARemovedDocumentVisible(t *testing.T) {
 		requireEqual(t, "leaves after a stale push", depot.getLeaves("a"), nil)
 		edited := tablet.put("a", "offline", "crew")
 		copyDocument(t, tablet.Handle, depot.Handle, "a", false)
-		requireEqual(t, "leaves after an edit", depot.getLeaves("a"), []revtree.RevisionID{edited})
+		requireEqual(t, "leaves after an edit", depot.getLeaves("a"), nil)
+		copyDocument(t, depot.WithHidden(), hub.Handle, "a", false)
+		requireEqual(t, "the hub has the edit", slices.Contains(hub.getLeaves("a"), edited), true)
 	}
 }
 
@@ -169,7 +171,7 @@ func TestRefetchRequestOfFormat1IsPending(t *testing.T) {
 	requireEqual(t, "marker", decodeRefetchRequest(revtree.AppendVersionVector(nil, announced)), refetchRequest{isPending: true, announced: announced})
 }
 
-func TestInflatedCounterInARemovalDoesNotHideALaterEdit(t *testing.T) {
+func TestInflatedCounterInARemovalDoesNotLoseALaterEdit(t *testing.T) {
 	hub, tablet := newFixture(t), newFixture(t)
 	tablet.put("a", "1", "crew")
 	copyDocument(t, tablet.Handle, hub.Handle, "a", false)
@@ -186,5 +188,10 @@ func TestInflatedCounterInARemovalDoesNotHideALaterEdit(t *testing.T) {
 
 	edited := tablet.put("a", "offline", "crew")
 	copyDocument(t, tablet.Handle, depot.Handle, "a", false)
-	requireEqual(t, "leaves", depot.getLeaves("a"), []revtree.RevisionID{edited})
+	copyDocument(t, depot.WithHidden(), hub.Handle, "a", false)
+	requireEqual(t, "the hub has the edit", slices.Contains(hub.getLeaves("a"), edited), true)
+
+	hub.apply(newEdit("a", edited, "returned", "crew", "other"))
+	copyDocument(t, hub.Handle, depot.Handle, "a", true)
+	requireEqual(t, "leaves after the return", depot.getLeaves("a"), hub.getLeaves("a"))
 }

@@ -19,7 +19,7 @@ func (h *Handle) isReader(c *change) bool {
 func (h *Handle) beginWrite(c *change, edit *Edit) residency.Write {
 	// A stock device has made a replicated edit, possibly offline.
 	isServer := h.database.engine.store.options.Profile != ProfileTablet && (edit.Path == nil || h.access.Tier != TierDevice)
-	author := residency.Author{IsReader: h.isReader(c), IsServer: isServer}
+	author := residency.Author{IsReader: h.isReader(c), IsServer: isServer, IsHub: h.database.isHub()}
 	if len(edit.Path) > 0 {
 		return residency.BeginWrite(c.state, author, edit.Path[1:])
 	}
@@ -37,7 +37,11 @@ func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit, startSeq
 		return revtree.RevisionID{}, err
 	}
 	write, wasHidden, previousDigest := h.beginWrite(c, edit), c.isHidden, c.state.Digest()
+	// The clients of a server must not read the hidden leaves, nor regain a dropped document from a stock device's stale copy.
+	staysRemoved := h.database.engine.store.options.Profile != ProfileTablet &&
+		(wasHidden || edit.Path != nil && c.state.LeafCount() == 0 && len(c.evictedVersion) > 0)
 	revision, err := h.applyEdit(t, c, edit)
+	c.isHidden = c.isHidden || staysRemoved && c.state.LeafCount() > 0
 	if err != nil || wasHidden || c.state.Digest() == previousDigest {
 		return revision, err
 	}
@@ -66,6 +70,19 @@ func (c *change) computeForwardedFlag(subscription layout.ChannelSet) uint64 {
 	isForwarded := c.previous.Flags&layout.FlagForwarded != 0 || c.isFromClient && !c.previous.IsHeld()
 	if isForwarded && !c.next.IsEvicted() && !subscription.MeetsHistory(c.next.Channels) {
 		return layout.FlagForwarded
+	}
+	return 0
+}
+
+// isLocalCreation is layout.FlagLocalCreation for the working copy.
+func (c *change) isLocalCreation() bool {
+	return !c.isFromUpstream && (!c.previous.IsHeld() || c.previous.Flags&layout.FlagLocalCreation != 0)
+}
+
+// computeLocalCreationFlag requires c.next.
+func (c *change) computeLocalCreationFlag(subscription layout.ChannelSet) uint64 {
+	if subscription != nil && !c.next.IsEvicted() && c.isLocalCreation() {
+		return layout.FlagLocalCreation
 	}
 	return 0
 }
@@ -102,7 +119,10 @@ func (h *Handle) beginMerge(c *change, transfer *revtree.Transfer, batch *MergeB
 	case h.isDepot() || h.isReassignmentAttested(c, transfer, (*Handle).isDepot):
 		sender = residency.SenderForeignDepot
 	}
-	merge, err := residency.BeginMerge(c.state, transfer, residency.Link{Sender: sender, IsOldDevice: batch.FromOldDevice, IsHub: !h.database.isDownstream()})
+	merge, err := residency.BeginMerge(c.state, transfer, residency.Link{
+		Sender: sender, IsOldDevice: batch.FromOldDevice, IsHub: !h.database.isDownstream(), IsSenderDepot: batch.FromDepot,
+		IsLocalCreation: c.isLocalCreation(),
+	})
 	if err != nil {
 		return merge, fmt.Errorf("%w: %w", ErrForbidden, err)
 	}

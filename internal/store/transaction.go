@@ -53,8 +53,8 @@ type change struct {
 	// isHidden and isEvictedVersionReplicated are layout.FlagHidden and layout.FlagReplicated. hasOwnEdit is set by a
 	// change that did not come from an upstream.
 	isHidden, isEvictedVersionReplicated, hasOwnEdit bool
-	// isFromClient is set by a change that a client has replicated.
-	isFromClient bool
+	// isFromClient is set by a change that a client has replicated, and isFromUpstream by one of an upstream.
+	isFromClient, isFromUpstream bool
 
 	// isModified gives the document a new sequence. isRewritten only replaces its record,
 	// for a change of paths that leaves the digest as it was.
@@ -271,7 +271,7 @@ func (c *change) buildNextHeader(subscription layout.ChannelSet) {
 	} else {
 		c.next = buildHeader(c.state, c.getHistory())
 	}
-	c.next.AddLocalFlags(c.computeReassignedFlag() | c.computeRemovalFlags(subscription) | c.computeForwardedFlag(subscription))
+	c.next.AddLocalFlags(c.computeReassignedFlag() | c.computeRemovalFlags(subscription) | c.computeForwardedFlag(subscription) | c.computeLocalCreationFlag(subscription))
 	// The indexes of a record from a release without the register may disagree with its state.
 	c.isModified = c.isModified || !slices.Equal(c.next.Channels, c.previous.Channels) || (c.next.Flags^c.previous.Flags)&layout.FlagConflicted != 0
 }

@@ -282,6 +282,8 @@ type MergeBatch struct {
 	LeavesAttachments bool
 	// FromOldDevice is residency.Link.IsOldDevice.
 	FromOldDevice bool
+	// FromDepot is residency.Link.IsSenderDepot.
+	FromDepot bool
 	// Unobtainable lists content for which DownloadForClient has returned ErrAbsentInFleet. It gets a placeholder.
 	Unobtainable []SoughtAttachment
 	Documents    []Incoming

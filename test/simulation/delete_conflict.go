@@ -42,7 +42,12 @@ func (f *fleet) checkCarriedDeletion(d *document, random *rand.Rand) {
 	const failoverDuration = 90 * time.Second
 	hubs, depots, tablets := f.listReplicas(node.RoleHub), f.listReplicas(node.RoleDepot), f.listReplicas(node.RoleTablet)
 	unblockDepots, unblockTablets := f.blockRoutes(hubs, depots, false), f.blockRoutes(hubs, tablets, false)
-	acknowledgedCount := 0
+	acknowledgedCount, leafCount := 0, 0
+	runOnReplica(hubs[0], func(p *process) {
+		if o := p.observeDocument(d); o != nil {
+			leafCount = len(o.leaves)
+		}
+	})
 	for _, r := range []*replica{pickOne(random, depots...), hubs[0]} {
 		runOnReplica(r, func(p *process) {
 			w := p.prepareEdit(d, random)
@@ -74,7 +79,8 @@ func (f *fleet) checkCarriedDeletion(d *document, random *rand.Rand) {
 	f.waitUntilConverged()
 	runOnReplica(hubs[0], func(p *process) {
 		o := p.observeDocument(d)
-		if o == nil || acknowledgedCount < 2 || len(o.listLiveLeaves()) != 1 {
+		// The convergence check requires the tombstone, unless the depot may not write the document.
+		if o == nil || acknowledgedCount < 2 || len(o.leaves) <= leafCount {
 			return
 		}
 		f.countEvent("checked delete conflict")

@@ -27,9 +27,10 @@ const (
 	FlagReplicated                  // eviction markers only: two hubs held the evicted version
 	FlagAmbiguousWinner             // see revtree.State.HasAmbiguousWinner
 	FlagForwarded                   // a client has pushed the document, which was never in the subscription
+	FlagLocalCreation               // the state began with a write or a client's push, and no upstream has changed it
 
 	// localFlags cannot be derived from the state, so the record stores them.
-	localFlags = FlagReassigned | FlagHidden | FlagPulledOnly | FlagReplicated | FlagForwarded
+	localFlags = FlagReassigned | FlagHidden | FlagPulledOnly | FlagReplicated | FlagForwarded | FlagLocalCreation
 )
 
 func AppendField[T string | []byte](dst []byte, field T) []byte {

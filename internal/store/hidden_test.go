@@ -1,0 +1,56 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/require"
+)
+
+// newDepotAfterRemoval returns a depot that has hidden or dropped "a", which the hub has moved from "crew" to "third".
+func newDepotAfterRemoval(t *testing.T, isDropped bool) (hub, depot *fixture, first revtree.RevisionID) {
+	hub, depot = newServerFixture(t, ProfileServer), newDepot(t)
+	first = hub.put("a", "only for crew", "crew")
+	copyDocument(t, hub.Handle, depot.Handle, "a", true)
+	hub.put("a", "moved", "third")
+	if isDropped {
+		sendRemoval(t, hub.Handle, depot, true)
+	} else {
+		hideDocument(t, hub, depot)
+	}
+	return hub, depot, first
+}
+
+// requireHiddenUpload requires that depot shows nothing of "a", and still delivers revision to hub.
+func requireHiddenUpload(t *testing.T, depot, hub *fixture, revision revtree.RevisionID) {
+	t.Helper()
+	depot.reopen()
+	requireEqual(t, "visible leaves", depot.getLeaves("a"), nil)
+	require.NoError(t, copyDocument(t, depot.WithHidden(), hub.db.WithAccess(depotAccess), "a", false).Err)
+	requireEqual(t, "the hub has the revision", slices.Contains(hub.getLeaves("a"), revision), true)
+	hub.requireCurrentChannels("a", "third")
+}
+
+func TestCreationOnADepotDoesNotRevealAHiddenDocument(t *testing.T) {
+	hub, depot, _ := newDepotAfterRemoval(t, false)
+	requireHiddenUpload(t, depot, hub, depot.apply(newEdit("a", noParent, "only for other", "crew")))
+}
+
+func TestStockDevicesEditDoesNotReturnARemovedDocument(t *testing.T) {
+	for _, isDropped := range []bool{false, true} {
+		hub, depot, first := newDepotAfterRemoval(t, isDropped)
+		edit := newEdit("a", noParent, "offline", "crew")
+		edit.Path = append(parsePath(t, "2-offline"), first)
+		requireHiddenUpload(t, depot, hub, depot.apply(edit))
+	}
+}
+
+func TestClientReturnsARemovedDocumentWithALaterAssignment(t *testing.T) {
+	for _, isDropped := range []bool{false, true} {
+		hub, depot, _ := newDepotAfterRemoval(t, isDropped)
+		returned := hub.put("a", "returned", "crew")
+		copyDocument(t, newSubscriber(t, hub, "crew").Handle, depot.Handle, "a", false)
+		requireEqual(t, "leaves", depot.getLeaves("a"), []revtree.RevisionID{returned})
+	}
+}

@@ -1,0 +1,31 @@
+# Bug 52: creating another crew's id through a depot gave access to its order
+
+**Found by** the tester of access control.
+
+**How it showed.** A tablet created an id on a cut-off depot, while the hub had that id for another crew. Afterwards both crews held the order, for good.
+If the hub's order was deleted, the tablet's crew took it over, with the tombstone's body and the other crew's offline edits.
+
+**Cause.** Only a hub overruled a second creation, only against a live document, and only if the two states shared no writer. A depot that pulled first
+joined them, served the union, and uploaded a state that counted as related.
+
+**Fix.** `internal/residency/creations.go` decides on every node, in the merge that joins the two. A hub's channels hold, also those of a deleted document.
+Between two nodes that are no hubs, a state that came from an upstream holds (a new record flag tells), then the later move, then the server's.
+The second creation also stays overruled if it is moved later, or if an older depot has joined it: the sender has never had the stored channels, and either
+the document was never moved, or the paths show different first revisions.
+
+**Tests.** `testdata/creations.txt`, the model's workload "the first creation holds", and `internal/store/second_creation_test.go`.
+
+**Attempts that failed in the model.**
+
+| Rule | Counterexample |
+|---|---|
+| Every depot restates its own creation | Two depots that are each other's clients overrule each other without end. They now stop once the client has both |
+| Between depots, the later move holds | A tablet moves its creation before it uploads, and outranks the hub's document on the depot. Hence the flag |
+| A sender routed by another first revision is another creation | Two creations in one channel, of which the second is then moved |
+| Mark every new channel as never assigned | The former channels of the real document got the mark, and its next move looked like another creation |
+
+**Cost.** Two version vector entries for a document with two creations. One flag in format 4. An id that is reused for another crew on a node which lacks its
+tombstone now goes to the former crew, as a delete conflict; a reuse on a node that has the tombstone is routed by its own channels.
+
+**Left.** If the hub's document was reassigned and its path is pruned, a second creation still wins if a depot moves it more often, after the hub has overruled it and before
+the depot has pulled. So does one that a depot of 0.3.0 or earlier has joined with a pruned document.
