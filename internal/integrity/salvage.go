@@ -18,12 +18,20 @@ type Destination interface {
 	Set(key, value []byte, followsLoss bool) error
 	Delete(key []byte) error
 	DeleteRange(lower, upper []byte) error
+	// IsNewer reports whether value is certain to have been written to key after other.
+	IsNewer(key, value, other []byte) bool
 }
 
 // A rangeDeletion deletes the older versions of the keys in [lower, upper).
 type rangeDeletion struct {
 	lower, upper   []byte
 	sequenceNumber pebble.SeqNum
+}
+
+// A tableDeletion is a rangeDeletion of the table with number.
+type tableDeletion struct {
+	rangeDeletion
+	number uint64
 }
 
 // Salvage copies the newest readable version of each key. It requires InspectTables and Correct.
@@ -105,8 +113,8 @@ func (i *Inspection) findLastLostSequenceNumber() (last pebble.SeqNum) {
 	return last
 }
 
-// mergeTables orders versions by their sequence numbers, and so needs no levels from a manifest.
-func (i *Inspection) mergeTables(destination Destination) error {
+// visitEntries visits the entries of all tables in the order of compareEntries, with the number of their table.
+func (i *Inspection) visitEntries(visit func(number uint64, next entry) error) error {
 	// cursors is sorted so that the last one has the next entry. Compaction into the last level sets
 	// sequence numbers to 0, so among equal ones the newest table wins.
 	var cursors []*tableCursor
@@ -120,25 +128,17 @@ func (i *Inspection) mergeTables(destination Destination) error {
 		cursors = slices.Insert(cursors, index, c)
 		return nil
 	}
-	var deletions deletionSweep
 	for _, table := range i.tables {
-		deletions.pending = append(deletions.pending, table.deletions...)
 		if err := insertCursor(&tableCursor{number: table.number, remainingBlocks: table.dataBlocks}); err != nil {
 			return err
 		}
 	}
-	slices.SortFunc(deletions.pending, func(a, b rangeDeletion) int { return bytes.Compare(a.lower, b.lower) })
-	var previousKey []byte
-	lastLost := i.findLastLostSequenceNumber()
 	for len(cursors) > 0 {
 		c := cursors[len(cursors)-1]
-		next := c.entries[0]
-		if !bytes.Equal(next.key.UserKey, previousKey) && isSet(next.key.Kind()) && !deletions.isDeleted(next.key) {
-			if err := destination.Set(next.key.UserKey, next.value, next.key.SeqNum() > lastLost); err != nil {
-				return err
-			}
+		if err := visit(c.number, c.entries[0]); err != nil {
+			return err
 		}
-		cursors, c.entries, previousKey = cursors[:len(cursors)-1], c.entries[1:], next.key.UserKey
+		cursors, c.entries = cursors[:len(cursors)-1], c.entries[1:]
 		if err := insertCursor(c); err != nil {
 			return err
 		}
@@ -146,13 +146,45 @@ func (i *Inspection) mergeTables(destination Destination) error {
 	return nil
 }
 
-// A deletionSweep applies range deletions, sorted by their lower bounds, to keys in ascending order.
-type deletionSweep struct{ pending, active []rangeDeletion }
+// mergeTables orders versions by their sequence numbers, and so needs no levels from a manifest.
+func (i *Inspection) mergeTables(destination Destination) error {
+	superseded, err := i.findSupersededTables(destination)
+	if err != nil {
+		return err
+	}
+	deletions := deletionSweep{superseded: superseded}
+	for _, table := range i.tables {
+		for _, deletion := range table.deletions {
+			deletions.pending = append(deletions.pending, tableDeletion{deletion, table.number})
+		}
+	}
+	slices.SortFunc(deletions.pending, func(a, b tableDeletion) int { return bytes.Compare(a.lower, b.lower) })
+	var previousKey []byte
+	lastLost := i.findLastLostSequenceNumber()
+	return i.visitEntries(func(number uint64, next entry) error {
+		if bytes.Equal(next.key.UserKey, previousKey) || superseded.covers(number, next.key.UserKey) {
+			return nil
+		}
+		if previousKey = next.key.UserKey; !isSet(next.key.Kind()) || deletions.isDeleted(number, next.key) {
+			return nil
+		}
+		return destination.Set(next.key.UserKey, next.value, next.key.SeqNum() > lastLost)
+	})
+}
 
-func (s *deletionSweep) isDeleted(key pebble.InternalKey) bool {
+// A deletionSweep applies range deletions, sorted by their lower bounds, to keys in ascending order.
+type deletionSweep struct {
+	pending, active []tableDeletion
+	superseded      supersededTables
+}
+
+// isDeleted takes a key of the table with number.
+func (s *deletionSweep) isDeleted(number uint64, key pebble.InternalKey) bool {
 	for len(s.pending) > 0 && bytes.Compare(s.pending[0].lower, key.UserKey) <= 0 {
 		s.active, s.pending = append(s.active, s.pending[0]), s.pending[1:]
 	}
-	s.active = slices.DeleteFunc(s.active, func(d rangeDeletion) bool { return bytes.Compare(d.upper, key.UserKey) <= 0 })
-	return slices.ContainsFunc(s.active, func(d rangeDeletion) bool { return d.sequenceNumber > key.SeqNum() })
+	s.active = slices.DeleteFunc(s.active, func(d tableDeletion) bool { return bytes.Compare(d.upper, key.UserKey) <= 0 })
+	return slices.ContainsFunc(s.active, func(d tableDeletion) bool {
+		return d.sequenceNumber > key.SeqNum() && !s.superseded.isReplacedBy(d.number, number)
+	})
 }

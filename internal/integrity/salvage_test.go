@@ -21,6 +21,8 @@ func (m mapDestination) Set(key, value []byte, _ bool) error {
 	return nil
 }
 
+func (mapDestination) IsNewer(_, _, _ []byte) bool { return false }
+
 func (m mapDestination) Delete(key []byte) error { delete(m, string(key)); return nil }
 
 func (m mapDestination) DeleteRange(lower, upper []byte) error {

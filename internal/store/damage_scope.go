@@ -32,6 +32,11 @@ func (ids damagedIDs) add(id string) {
 	}
 }
 
+func (ids damagedIDs) mayContain(id string) bool {
+	_, found := ids[xxh3.HashString(id)]
+	return found || len(ids) > maxDamagedIDCount
+}
+
 // extend returns the union of s and ids.
 func (s *damageScope) extend(ids damagedIDs) *damageScope {
 	if s == nil || len(s.IDHashes)+len(ids) > maxDamagedIDCount {

@@ -49,6 +49,8 @@ type Database struct {
 	references   atomic.Pointer[referenceIndex]
 	// firstUnacknowledged follows SetUploadedSequence, and is 0 without an upstream.
 	firstUnacknowledged atomic.Uint64
+	// localWriteCount belongs to commitLocalChange.
+	localWriteCount atomic.Uint64
 }
 
 func (s *Store) loadDatabase(e *engine, name string, space layout.Keyspace) (*Database, error) {

@@ -10,6 +10,25 @@ import (
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
+// localWriteCountKey is the metadata key that counts the changes of local documents. A salvage orders tables by it.
+const localWriteCountKey = "local-write-count"
+
+func (d *Database) commitLocalChange(fill func(kv.Batch)) error {
+	var storedCount uint64
+	if d.localWriteCount.Load() == 0 {
+		value, err := d.GetMetadata(localWriteCountKey)
+		if err != nil {
+			return err
+		}
+		storedCount, _ = binary.Uvarint(value)
+	}
+	return d.commitDurably(func(batch kv.Batch) {
+		fill(batch)
+		d.localWriteCount.Store(max(d.localWriteCount.Load(), storedCount) + 1) // under the commit lock
+		d.addMetadata(batch, []MetadataEntry{{localWriteCountKey, binary.AppendUvarint(nil, d.localWriteCount.Load())}})
+	})
+}
+
 func (h *Handle) buildLocalKey(id string) []byte {
 	return h.database.space.AppendScopedKey(nil, layout.KindLocal, h.getNamespace(), id)
 }
@@ -38,7 +57,7 @@ func (h *Handle) PutLocal(id string, body []byte, version uint64) error {
 	if err := h.database.engine.checkWritable(); err != nil {
 		return err
 	}
-	return h.database.commitDurably(func(batch kv.Batch) { batch.Set(h.buildLocalKey(id), value) })
+	return h.database.commitLocalChange(func(batch kv.Batch) { batch.Set(h.buildLocalKey(id), value) })
 }
 
 // DeleteLocal durably deletes a local document, or returns ErrNotFound.
@@ -46,5 +65,5 @@ func (h *Handle) DeleteLocal(id string) error {
 	if _, _, err := h.GetLocal(id); err != nil {
 		return err
 	}
-	return h.database.commitDurably(func(batch kv.Batch) { batch.Delete(h.buildLocalKey(id)) })
+	return h.database.commitLocalChange(func(batch kv.Batch) { batch.Delete(h.buildLocalKey(id)) })
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math"
 
@@ -32,6 +33,33 @@ func (l *rebuilder) Delete(key []byte) error {
 func (l *rebuilder) DeleteRange(lower, upper []byte) error {
 	l.batch.DeleteRange(lower, upper)
 	return l.flushIfFull()
+}
+
+// IsNewer implements integrity.Destination.
+func (l *rebuilder) IsNewer(key, value, other []byte) bool {
+	version, otherVersion := decodeVersion(key, value), decodeVersion(key, other)
+	return otherVersion > 0 && version > otherVersion
+}
+
+// decodeVersion returns a number that grows with each change of the value of key, or 0 if it has none.
+func decodeVersion(key, value []byte) uint64 {
+	if len(key) < layout.KeyPrefixLength || layout.DecodeKeyspace(key) == layout.Catalog {
+		return 0
+	}
+	switch kind := layout.DecodeKind(key); {
+	case kind == layout.KindPointer:
+		if h, err := layout.DecodePointer(value); err == nil {
+			return h.Sequence
+		}
+	case kind == layout.KindCounters:
+		if counters, err := layout.DecodeCounters(value); err == nil {
+			return counters.Sequence
+		}
+	case kind == layout.KindMetadata && string(key[layout.KeyPrefixLength:]) == localWriteCountKey:
+		count, _ := binary.Uvarint(value)
+		return count
+	}
+	return 0
 }
 
 // mapSalvagedKey returns the key in the new engine, or nil to omit it.
@@ -72,11 +100,15 @@ func (l *rebuilder) compareSalvagedPointers(space layout.Keyspace, damaged damag
 	})
 }
 
-// computeDamageScope returns nil if a document may have lost both its record and its pointer, which leaves no trace of it.
+// mayHaveUnlistedLoss tells whether a document may have lost both its record and its pointer, which leaves no trace of it.
+func (l *rebuilder) mayHaveUnlistedLoss(space layout.Keyspace, damaged damagedIDs) bool {
+	return (len(damaged) > 0 || l.mayHaveLost(space, layout.KindRecord)) && l.mayHaveLost(space, layout.KindPointer)
+}
+
+// computeDamageScope returns nil if any document may be damaged.
 func (l *rebuilder) computeDamageScope(space layout.Keyspace, previous *settings, damaged damagedIDs) *damageScope {
-	hasLostRecords := len(damaged) > 0 || l.mayHaveLost(space, layout.KindRecord)
 	// Without its settings, the database may have been recovering already.
-	if hasLostRecords && l.mayHaveLost(space, layout.KindPointer) || previous.Name == "" {
+	if l.mayHaveUnlistedLoss(space, damaged) || previous.Name == "" {
 		return nil
 	}
 	if previous.NeedsRecovery {

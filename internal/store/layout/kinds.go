@@ -36,8 +36,7 @@ const (
 
 // KindProperties tell a repair and a check how to treat the database keys of one kind.
 type KindProperties struct {
-	// IsDerived keys depend on the records, and a repair discards them: it rebuilds an index, and a
-	// fingerprint is wrong for a document that reverts to an older state.
+	// IsDerived keys depend on the records, and a repair discards them.
 	IsDerived bool
 	// IsCounted keys have a number that follows from the pointers, which a check verifies.
 	IsCounted bool
@@ -52,7 +51,7 @@ var databaseKinds = [256]KindProperties{
 	KindCodebook:        {},
 	KindConflict:        {IsDerived: true, IsCounted: true},
 	KindCounters:        {},
-	KindFingerprints:    {IsDerived: true},
+	KindFingerprints:    {},
 	KindIndexEntry:      {IsDerived: true},
 	KindIndexState:      {IsDerived: true},
 	KindLocal:           {},
