@@ -169,3 +169,6 @@ func (d Directory) correctDataBlock(data []byte) (flip bitFlip, isCorrected bool
 		slices.IsSortedFunc(entries, compareEntries) &&
 		!slices.ContainsFunc(entries, func(e entry) bool { return isSet(e.key.Kind()) && !d.IsValid(e.key.UserKey, e.value) })
 }
+
+// IsIntactBlock reports whether data is a block of a table, with its trailer and the right checksum.
+func IsIntactBlock(data []byte) bool { return isIntactBlock(data) }

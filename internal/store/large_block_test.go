@@ -4,19 +4,18 @@ import (
 	"bytes"
 	"encoding/hex"
 	"errors"
-	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/portmere/coppice/test/require"
 )
 
-// Pebble searches the first 40 KiB of a damaged block for the flipped bit, with one checksum of the whole
-// block per candidate. An offset beyond them makes each read perform the whole search; see docs/limits.md.
-var flipOffset = flag.Int("flip-offset", 1000, "offset of the flipped bit in the large body")
+// Pebble would search the first 40 KiB of the block for the flipped bit, with one checksum of the whole block per candidate.
+const flipOffset = 100_000
 
 func TestFlippedBitInLargeBodyIsNeverServedAndIsRepaired(t *testing.T) {
 	t.Parallel()
@@ -43,12 +42,14 @@ func TestFlippedBitInLargeBodyIsNeverServedAndIsRepaired(t *testing.T) {
 	require.NoError(t, errors.Join(err, file.Close()))
 	bodyOffset := bytes.Index(table, edits[10].Body)
 	requireEqual(t, "the table holds the large body", bodyOffset >= 0, true)
-	modifyFile(t, f.options.FS, path, float64(bodyOffset+*flipOffset)/float64(len(table)))
+	modifyFile(t, f.options.FS, path, float64(bodyOffset+flipOffset)/float64(len(table)))
 
 	f.open()
 	requireEqual(t, "RepairCount after Open", f.store.Statistics().RepairCount, 0)
 	startTime := time.Now()
-	require.ErrorIs(t, f.View("large", func(*Document) error { return nil }), ErrCorruption)
+	err = f.View("large", func(*Document) error { return nil })
+	require.ErrorIs(t, err, ErrCorruption)
+	requireEqual(t, "the store found the damage before Pebble", strings.Contains(err.Error(), "fails its checksum"), true)
 	readDuration := time.Since(startTime)
 	for statistics := f.store.Statistics(); statistics.RepairCount == 0 || statistics.Failure != nil; statistics = f.store.Statistics() {
 		if time.Since(startTime) > repairTimeout {

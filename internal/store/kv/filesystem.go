@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -68,6 +69,8 @@ type failStopFS struct {
 	// onReadError runs before an error from opening or reading a file is returned.
 	onReadError   func(error)
 	directoryLock io.Closer
+	// openTables has each *failStopFile with isOpenTable until it is closed.
+	openTables sync.Map
 }
 
 func newFailStopFS(fs vfs.FS, failure *notify.Latch, onReadError func(error)) *failStopFS {
@@ -126,7 +129,7 @@ func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 			return file, nil
 		}
 	}
-	file, err := fs.FS.Open(name, options...)
+	file, err := fs.openExisting(name, options...)
 	if errors.Is(err, os.ErrNotExist) && strings.HasSuffix(name, ".sst") && fs.failure.Err() == nil {
 		err = fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
 	}
@@ -134,7 +137,11 @@ func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 		fs.onReadError(err)
 		return nil, err
 	}
-	return &failStopFile{File: file, fs: fs}, nil
+	opened := &failStopFile{File: file, fs: fs, isOpenTable: strings.HasSuffix(name, ".sst")}
+	if opened.isOpenTable {
+		fs.openTables.Store(opened, nil)
+	}
+	return opened, nil
 }
 
 func (fs *failStopFS) Lock(name string) (_ io.Closer, err error) {
@@ -189,6 +196,8 @@ type failStopFile struct {
 	// tablePath is set for a new table, which reports errors. isIncomplete tells that it has done so.
 	tablePath    string
 	isIncomplete bool
+	// isOpenTable is set for a table that was opened for reading.
+	isOpenTable bool
 }
 
 func (f *failStopFile) mutate(operation func() error) error {
@@ -215,6 +224,8 @@ func (f *failStopFile) ReadAt(data []byte, offset int64) (int, error) {
 	// Pebble reads only tables by offset, and only within their recorded size.
 	if errors.Is(err, io.EOF) && count < len(data) {
 		err = fmt.Errorf("%w: the table ends before offset %d", pebble.ErrCorruption, offset+int64(len(data)))
+	} else if err == nil {
+		err = checkLargeBlock(data, offset)
 	}
 	if err != nil {
 		f.fs.onReadError(err)
@@ -242,6 +253,9 @@ func (f *failStopFile) SyncTo(length int64) (fullSync bool, err error) {
 func (f *failStopFile) Preallocate(_, _ int64) error { return nil }
 
 func (f *failStopFile) Close() error {
+	if _, isOpen := f.fs.openTables.LoadAndDelete(f); f.isOpenTable && !isOpen {
+		return nil
+	}
 	if err := f.File.Close(); err != nil {
 		f.fs.failure.Set(ClassifyError(err))
 	}
