@@ -160,8 +160,8 @@ func parseBody(body any) (content store.Edit, err error) {
 	if err != nil {
 		return content, wrapInvalid(err)
 	}
-	if parsed.ID != "" || !parsed.Revision.IsZero() || parsed.Deleted || len(parsed.Attachments) > 0 {
-		return content, fmt.Errorf("%w: body has a reserved member (_id, _rev, _deleted or _attachments)", ErrInvalid)
+	if name := document.FindReservedMember(text); name != "" {
+		return content, fmt.Errorf("%w: body has the reserved member %s", ErrInvalid, name)
 	}
 	return edit.Convert(&parsed), nil
 }

@@ -52,8 +52,8 @@ document while its recheck marker stayed deleted, so it was never dropped. The r
 ## Damage in a large block
 
 Damage to a block that holds a large body is slow to report. Pebble computes the block's checksum up to 327,680 times:
-10 s or more for a 600 KB body, and longer in proportion to its size. The request that meets the damage waits for that. To
-measure it, run `go test ./internal/store -run FlippedBitInLargeBody -v -flip-offset 300000`.
+10 s or more for a 600 KB body, and longer in proportion to its size. The store now verifies large blocks first; see
+[bug 83](bug-83-abandoned-engine.md).
 
 ## A lost attachment that only a client has
 

@@ -151,19 +151,29 @@ func writeContent(file vfs.File, source io.Reader) (info Info, err error) {
 // Pin reports whether the blob is present and, if so, protects it from Remove
 // until release is called. A blob whose trailer cannot be read counts as absent.
 func (s *Store) Pin(sha [32]byte) (info Info, release func(), ok bool) {
+	info, release, _ = s.PinIfPresent(sha)
+	return info, release, release != nil
+}
+
+// PinIfPresent is Pin for a caller that must not take a read error for absence. release is nil for an absent or damaged blob.
+func (s *Store) PinIfPresent(sha [32]byte) (info Info, release func(), err error) {
 	shard := &s.shards[sha[0]]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	file, length, _, err := s.openFile(sha)
-	if err != nil {
-		return Info{}, nil, false
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorruption) {
+		return Info{}, nil, nil
+	} else if err != nil {
+		return Info{}, nil, err
 	}
 	_ = file.Close()
 	// A previous process may have been killed between its rename and its sync.
-	if !shard.isDurable && s.syncShard(sha[0]) != nil {
-		return Info{}, nil, false
+	if !shard.isDurable {
+		if err := s.syncShard(sha[0]); err != nil {
+			return Info{}, nil, err
+		}
 	}
-	return Info{SHA256: sha, Length: length}, s.Protect(sha), true
+	return Info{SHA256: sha, Length: length}, s.Protect(sha), nil
 }
 
 // publish closes a finished file, makes it durable under its content address and pins it.

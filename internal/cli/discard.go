@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/dump"
 )
 
 func newDiscardCommand(g *globalOptions) *cobra.Command {
@@ -54,13 +56,17 @@ func downloadExport(ctx context.Context, c *client.Client, path string, file io.
 	}
 	defer response.Body.Close()
 	var tail tailWriter
-	byteCount, err := io.Copy(io.MultiWriter(file, &tail), response.Body)
+	var limiter lineLimiter
+	byteCount, err := io.Copy(io.MultiWriter(file, &tail, &limiter), response.Body)
 	if err != nil {
 		return "", fmt.Errorf("read the export after %d bytes: %w", byteCount, err)
 	}
 	match := exportEndPattern.FindSubmatch(tail)
 	if match == nil {
 		return "", fmt.Errorf("the export of %d bytes does not end with a digest", byteCount)
+	}
+	if limiter.isExceeded {
+		return "", newExitError(exitUsage, "nothing was discarded: a leaf takes over %d bytes, which import cannot read; save and remove attachments first", dump.MaxDocumentBytes)
 	}
 	return string(match[1]), nil
 }
@@ -72,5 +78,21 @@ func (w *tailWriter) Write(data []byte) (int, error) {
 	const tailBytes = 64
 	joined := append(*w, data[max(0, len(data)-tailBytes):]...)
 	*w = joined[max(0, len(joined)-tailBytes):]
+	return len(data), nil
+}
+
+// A lineLimiter notes whether a line, which in an export is a leaf, exceeds dump.MaxDocumentBytes.
+type lineLimiter struct {
+	lineBytes  int64
+	isExceeded bool
+}
+
+func (l *lineLimiter) Write(data []byte) (int, error) {
+	for line := range bytes.Lines(data) {
+		l.lineBytes += int64(len(line))
+		if l.isExceeded = l.isExceeded || l.lineBytes > dump.MaxDocumentBytes; line[len(line)-1] == '\n' {
+			l.lineBytes = 0
+		}
+	}
 	return len(data), nil
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/document"
-	"github.com/portmere/coppice/internal/dump"
 )
 
 // validateDocumentArguments keeps an id such as "_compact" or "" from selecting another endpoint.
@@ -41,9 +40,9 @@ func readBodyArgument(command *cobra.Command, argument string) ([]byte, error) {
 	if argument != "-" {
 		return []byte(argument), nil
 	}
-	body, err := io.ReadAll(io.LimitReader(config.NewTextReader(command.InOrStdin()), dump.MaxDocumentBytes+1))
-	if len(body) > dump.MaxDocumentBytes {
-		return nil, newExitError(exitUsage, "the document on standard input exceeds %d bytes", dump.MaxDocumentBytes)
+	body, err := io.ReadAll(io.LimitReader(config.NewTextReader(command.InOrStdin()), maxInputDocumentBytes+1))
+	if len(body) > maxInputDocumentBytes {
+		return nil, newExitError(exitUsage, "the document on standard input exceeds %d bytes", maxInputDocumentBytes)
 	}
 	return body, err
 }
@@ -157,3 +156,6 @@ func newDeleteCommand(g *globalOptions) *cobra.Command {
 	_ = command.MarkFlagRequired("rev") // fails only for an undeclared flag
 	return command
 }
+
+// maxInputDocumentBytes limits a document that is sent as JSON.
+const maxInputDocumentBytes = 60 << 20

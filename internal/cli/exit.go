@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 
+	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/remote"
 )
 
@@ -49,6 +52,9 @@ func getExitCode(err error) int {
 	if errors.As(err, new(*url.Error)) {
 		return exitUnavailable
 	}
+	if response, ok := errors.AsType[*remote.StatusError](err); ok && response.Kind == "corruption" {
+		return exitCorruption
+	}
 	return convertStatusCode(remote.GetStatusCode(err))
 }
 
@@ -78,4 +84,29 @@ func describeError(err error) string {
 		return err.Error() + "\nPass the node's --config or --data, or set COPPICE_ADMIN_PASSWORD or COPPICE_TOKEN."
 	}
 	return err.Error()
+}
+
+// errIncompleteResponse marks a response that has begun, and so cannot carry the cause of its failure.
+var errIncompleteResponse = errors.New("the response is incomplete or invalid")
+
+// explainIncompleteResponse asks the server for the cause of errIncompleteResponse, and returns any other error as it is.
+func explainIncompleteResponse(ctx context.Context, c *client.Client, err error) error {
+	// A response that is aborted before its header gives io.EOF.
+	if !errors.Is(err, errIncompleteResponse) && !errors.Is(err, io.EOF) {
+		return err
+	}
+	var server struct {
+		damageStatus
+		ObjectStorage node.ObjectStorageStatus `json:"object_storage"`
+	}
+	_ = c.DoJSON(ctx, http.MethodGet, "/_status", nil, &server) // Without an answer, err is all that is known.
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case server.Damage != nil:
+		return newExitError(exitCorruption, "%w; the server reports damaged storage (%s); repeat it once the server has repaired that", err, server.Damage)
+	case server.ObjectStorage.Error != "":
+		return newExitError(exitUnavailable, "%w: %s", err, server.ObjectStorage.Error)
+	}
+	return &exitError{exitUnavailable, err}
 }

@@ -92,7 +92,7 @@ func (e *exporter) exportLeaves(ctx context.Context) error {
 func (e *exporter) copyDocuments(ctx context.Context, method, path string, request []byte, documentName string) error {
 	response, err := e.client.Do(ctx, method, path, "application/json", bytes.NewReader(request))
 	if err != nil {
-		return err
+		return explainIncompleteResponse(ctx, e.client, err)
 	}
 	defer response.Body.Close()
 	// The server has checked for duplicate names; doing so again doubles the cost.
@@ -102,7 +102,7 @@ func (e *exporter) copyDocuments(ctx context.Context, method, path string, reque
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
-			return fmt.Errorf("read the response after %d lines: %w", e.lineCount, err)
+			return explainIncompleteResponse(ctx, e.client, fmt.Errorf("%w after %d lines: %w", errIncompleteResponse, e.lineCount, err))
 		}
 		if kind, length := decoder.StackIndex(decoder.StackDepth()); kind != '{' || length%2 == 0 {
 			continue // not a member name
@@ -111,7 +111,7 @@ func (e *exporter) copyDocuments(ctx context.Context, method, path string, reque
 		case name == documentName:
 			value, err := decoder.ReadValue()
 			if err != nil {
-				return fmt.Errorf("read the response after %d lines: %w", e.lineCount, err)
+				return explainIncompleteResponse(ctx, e.client, fmt.Errorf("%w after %d lines: %w", errIncompleteResponse, e.lineCount, err))
 			}
 			if value.Kind() == '{' {
 				e.lineCount++
@@ -121,7 +121,8 @@ func (e *exporter) copyDocuments(ctx context.Context, method, path string, reque
 			}
 		case name == "error" && decoder.PeekKind() == '"':
 			if kind, err := decoder.ReadToken(); err != nil || kind.String() != "not_found" {
-				return errors.Join(fmt.Errorf("the server could not read a document after %d lines: %s", e.lineCount, kind), err)
+				return explainIncompleteResponse(ctx, e.client,
+					errors.Join(fmt.Errorf("%w: the server could not read a document after %d lines: %s", errIncompleteResponse, e.lineCount, kind), err))
 			}
 		}
 	}

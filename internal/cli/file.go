@@ -58,3 +58,16 @@ func writeSecretOutput(command *cobra.Command, path string, run func() error) er
 	}
 	return errors.Join(file.Sync(), file.Close())
 }
+
+// A countingWriter counts the bytes that Writer has accepted, and remembers its error.
+type countingWriter struct {
+	io.Writer
+	byteCount int64
+	err       error
+}
+
+func (w *countingWriter) Write(data []byte) (count int, err error) {
+	count, w.err = w.Writer.Write(data)
+	w.byteCount += int64(count)
+	return count, w.err
+}

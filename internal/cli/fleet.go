@@ -71,7 +71,7 @@ func newFleetInitCommand(g *globalOptions) *cobra.Command {
 		if err := initializeFleet(arguments[0], database, nodes, request); err != nil {
 			return err
 		}
-		return g.printFleetNodes(command, arguments[0], nodes)
+		return g.printFleetNodes(command, arguments[0], nodes, nil)
 	}
 	command.Flags().StringArrayVar(&hubAddresses, "hub", nil, "`HOST:PORT` of a hub; repeat it for hub-1, hub-2, ...")
 	command.Flags().StringVar(&listPath, "list", "", "CSV `file` of depots and tablets; - is standard input")
@@ -133,7 +133,7 @@ func newFleetAddCommand(g *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "add DIRECTORY --list FILE",
 		Short:   "Add nodes to a running fleet",
-		Long:    "Issue credentials on a running hub and write a directory for every new node.\n\n" + fleetListHelp,
+		Long:    "Issue credentials on a running hub and write a directory for every new node.\nA new hub is also added to the peers of the other hubs, which must then be restarted.\n\n" + fleetListHelp,
 		Example: "  coppice fleet add fleet --list new-nodes.csv --config fleet/hub-1/coppice.toml",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -151,8 +151,18 @@ func newFleetAddCommand(g *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		earlierHubs, earlierDatabaseCount := fleet.listHubs(), len(fleet.Databases)
 		if err := fleet.addNodes(nodes); err != nil {
 			return newExitError(exitUsage, "%w", err)
+		}
+		for _, database := range fleet.Databases[earlierDatabaseCount:] {
+			if err := g.checkNewDatabase(command.Context(), database, len(earlierHubs)); err != nil {
+				return err
+			}
+		}
+		updates, err := fleet.planHubUpdates(earlierHubs)
+		if err != nil {
+			return err
 		}
 		issued, err := g.requestCredentials(command.Context(), auth.IssueRequest{Credentials: listCredentials(nodes), Lifetime: lifetime})
 		if err != nil {
@@ -161,19 +171,27 @@ func newFleetAddCommand(g *globalOptions) *cobra.Command {
 		if err := fleet.writeNodes(nodes, issued); err != nil {
 			return err
 		}
-		return g.printFleetNodes(command, arguments[0], nodes)
+		for _, update := range updates {
+			if err := update.apply(); err != nil {
+				return fmt.Errorf("the new nodes are written, but %w. %s", err, update.describe())
+			}
+		}
+		return g.printFleetNodes(command, arguments[0], nodes, updates)
 	}
 	command.Flags().StringVar(&listPath, "list", "", "CSV `file` of new nodes; - is standard input")
 	_ = command.MarkFlagRequired("list")
 	return addClientFlags(command)
 }
 
-func (g *globalOptions) printFleetNodes(command *cobra.Command, path string, nodes []listedNode) error {
+func (g *globalOptions) printFleetNodes(command *cobra.Command, path string, nodes []listedNode, updates []hubUpdate) error {
+	for _, update := range updates {
+		command.PrintErrln("coppice:", update.describe())
+	}
 	configPaths := map[string]string{}
 	for _, node := range nodes {
 		configPaths[node.Name] = filepath.Join(path, node.Name, nodeConfigFile)
 	}
-	return g.printResult(command, map[string]any{"config_files": configPaths}, func(output io.Writer) {
+	return g.printResult(command, map[string]any{"config_files": configPaths, "hub_updates": updates}, func(output io.Writer) {
 		fmt.Fprintf(output, "Wrote %d node directories in %s. Move each to its machine and start it, hubs first:\n  coppice serve --config %s\n",
 			len(nodes), path, configPaths[nodes[0].Name])
 		fmt.Fprintf(output, "Keep %s off the servers: it signs their certificates.\n", filepath.Join(path, authorityKeyFile))

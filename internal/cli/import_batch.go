@@ -196,6 +196,10 @@ func (b *importBatch) writeEntries(ctx context.Context, entries []*importEntry, 
 	if len(entries) == 0 {
 		return nil
 	}
+	// A large entry is alone in its batch.
+	if entry := entries[0]; len(entry.Text) > maxInlineBytes && entry.ID != "" && !strings.HasPrefix(entry.ID, document.LocalPrefix) {
+		return b.writeMultipart(ctx, entry, newEdits)
+	}
 	request := fmt.Appendf(make([]byte, 0, b.byteCount+len(entries)+32), `{"new_edits":%t,"docs":[`, newEdits)
 	for _, entry := range entries {
 		request = append(append(request, entry.Text...), ',')

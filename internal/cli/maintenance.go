@@ -44,22 +44,16 @@ FILE must not exist, and appears only when it is complete. "-" is standard outpu
 			}
 			defer response.Body.Close()
 			holdName = response.Header.Get(httpapi.HoldHeader)
-			byteCount, err = io.Copy(w, response.Body)
-			return err
+			// A proxy may answer in place of the server, or hide that the response was aborted.
+			counter := &countingWriter{Writer: w}
+			err = store.VerifyBackup(io.TeeReader(response.Body, counter))
+			if byteCount = counter.byteCount; err != nil && counter.err == nil {
+				return fmt.Errorf("%w after %d bytes: %w", errIncompleteResponse, byteCount, err)
+			}
+			return counter.err
 		})
-		// A response that has begun cannot carry the cause of its failure.
-		var server struct {
-			damageStatus
-			ObjectStorage node.ObjectStorageStatus `json:"object_storage"`
-		}
-		isTruncated := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
-		if isTruncated && c.DoJSON(ctx, http.MethodGet, "/_status", nil, &server) == nil && server.Damage != nil {
-			return fmt.Errorf("the backup failed after %d bytes, and the server reports damaged storage (%s); repeat it once the server has repaired that", byteCount, server.Damage)
-		}
-		if isTruncated && server.ObjectStorage.Error != "" {
-			return newExitError(exitUnavailable, "the backup failed after %d bytes: %s", byteCount, server.ObjectStorage.Error)
-		} else if err != nil {
-			return err
+		if err != nil {
+			return explainIncompleteResponse(ctx, c, err)
 		}
 		result := map[string]any{"file": arguments[0], "bytes": byteCount}
 		if holdName != "" {
@@ -99,6 +93,8 @@ func (g *globalOptions) newOfflineCommand(command *cobra.Command, run func(optio
 		}
 		err = run(store.Options{Directory: settings.Data, Profile: profile, Objects: objects, ObserveMigration: g.reportMigration}, arguments)
 		switch {
+		case err != nil && g.command.Context().Err() != nil:
+			return g.command.Context().Err()
 		case errors.Is(err, store.ErrNoStore):
 			return &exitError{exitNotFound, err}
 		case errors.Is(err, store.ErrCorruption):
@@ -193,6 +189,9 @@ func newCompactCommand(g *globalOptions) *cobra.Command {
 			info, err := getDatabaseInfo(ctx, c, arguments[0])
 			if err != nil {
 				return err
+			}
+			if !info.CompactRunning && info.CompactError != "" {
+				return fmt.Errorf("the compaction of %s failed: %s", arguments[0], quoteIfNeeded(info.CompactError))
 			}
 			if !info.CompactRunning {
 				return g.printResult(g.command, map[string]any{"database": arguments[0], "disk_bytes": info.Sizes.File}, func(w io.Writer) {

@@ -68,8 +68,16 @@ func (g *globalOptions) loadClientConfig() (config.Config, error) {
 	})
 }
 
+// getVariableUnlessFlag returns "" if the command line has one of overridingFlags.
+func (g *globalOptions) getVariableUnlessFlag(name string, overridingFlags ...string) string {
+	if slices.ContainsFunc(overridingFlags, g.command.Flags().Changed) {
+		return ""
+	}
+	return os.Getenv(name)
+}
+
 func (g *globalOptions) getExplicitURL() string {
-	return cmp.Or(g.command.Flags().Lookup("url").Value.String(), os.Getenv("COPPICE_URL"))
+	return cmp.Or(g.command.Flags().Lookup("url").Value.String(), g.getVariableUnlessFlag("COPPICE_URL", "config", "data"))
 }
 
 // clientRunner is the body of a command that talks to a server.
@@ -99,7 +107,7 @@ func (g *globalOptions) newClient() (*client.Client, error) {
 	options := client.Options{
 		URL:   g.getExplicitURL(),
 		User:  settings.Admin.User,
-		Token: os.Getenv("COPPICE_TOKEN"),
+		Token: g.getVariableUnlessFlag("COPPICE_TOKEN", "admin-user", "admin-password-file"),
 	}
 	// The password in the default data directory is not sent to a server that the user named.
 	hasPasswordSource := options.URL == "" || flags.Changed("data") || settings.Data != config.Default().Data ||

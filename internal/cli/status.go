@@ -21,6 +21,7 @@ type databaseInfo struct {
 	DocumentCount  int64    `json:"doc_count"`
 	ConflictCount  int64    `json:"conflict_count"`
 	CompactRunning bool     `json:"compact_running"`
+	CompactError   string   `json:"compact_error"`
 	Warnings       []string `json:"warnings"`
 	Sizes          struct {
 		File int64 `json:"file"`

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// MaxDocumentBytes limits one document or row with its inline attachments. An export has no limit.
-	MaxDocumentBytes = 60 << 20
+	// MaxDocumentBytes limits one document or row with its inline attachments, and allows the largest attachment. An export has no limit.
+	MaxDocumentBytes = 1536 << 20
 	// getLine scans the input that the decoder holds beyond its position, so reads are short unless a value is long.
 	minReadBytes, maxReadBytes = 8 << 10, 256 << 10
 )

@@ -26,7 +26,7 @@ func (e *exchange) formatUpdateSequence() string {
 
 func (h *databaseHandler) getDatabase() error {
 	info := h.handle.Database().Info()
-	return h.sendJSON(http.StatusOK, map[string]any{
+	response := map[string]any{
 		"db_name":             h.databaseName,
 		"doc_count":           info.DocumentCount,
 		"doc_del_count":       info.DeletedCount,
@@ -38,7 +38,12 @@ func (h *databaseHandler) getDatabase() error {
 		"sizes":               map[string]uint64{"file": h.handle.EstimateDiskBytes()},
 		"warnings":            h.listWarnings(),
 		"props":               struct{}{},
-	})
+	}
+	// The error is stored before the compaction ends, and so is read after compact_running.
+	if message, hasFailed := h.server.compactionErrors.Load(h.databaseName); hasFailed && h.access.IsFull() {
+		response["compact_error"] = message
+	}
+	return h.sendJSON(http.StatusOK, response)
 }
 
 // listWarnings is empty for a caller with channel grants, because a warning names documents outside them.
@@ -119,7 +124,7 @@ func (h *databaseHandler) putSecurity() error {
 
 // isCompacting is true from the moment that _compact is accepted, so that a client can poll for its end.
 func (s *server) isCompacting(database *store.Database) bool {
-	_, isAccepted := s.compactions.Load(database)
+	_, isAccepted := s.compactions.Load(database.Name())
 	return isAccepted || database.Info().CompactRunning
 }
 
@@ -129,12 +134,14 @@ func (h *databaseHandler) startCompaction() error {
 		return err
 	}
 	s, database := h.server, h.handle.Database()
-	if _, isRunning := s.compactions.LoadOrStore(database, true); !isRunning {
+	if _, isRunning := s.compactions.LoadOrStore(database.Name(), true); !isRunning {
+		s.compactionErrors.Delete(database.Name())
 		ctx := context.WithoutCancel(h.request.Context())
 		go func() {
-			defer s.compactions.Delete(database)
+			defer s.compactions.Delete(database.Name())
 			if err := database.Compact(ctx); err != nil && !errors.Is(err, store.ErrClosed) && !errors.Is(err, store.ErrDatabaseNotFound) {
 				s.options.Logger.Error("compaction failed", "database", database.Name(), "error", err)
+				s.compactionErrors.Store(database.Name(), err.Error())
 			}
 		}()
 	}

@@ -49,7 +49,9 @@ type server struct {
 
 	metrics, consoleAssets, consoleAPI http.Handler
 
-	compactions sync.Map // the *store.Database of each compaction that a request started
+	// compactions has the name of each database whose compaction a request started, and compactionErrors
+	// the message of the latest one if it failed.
+	compactions, compactionErrors sync.Map
 }
 
 // New returns the handler of the whole API. Change feeds end when their request's context is cancelled,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
 )
 
 // errIncomplete aborts a merge whose MergeResult lists missing bodies or blobs.
@@ -74,7 +75,11 @@ func (a *leafAdmitter) admitWrittenLeaves(added []*revtree.Leaf, edit *Edit) err
 
 // pinOwnBlobs is transaction.pinBlobs, except that the content which the document has left upstream is not missing.
 func (a *leafAdmitter) pinOwnBlobs(missing, attachments []revtree.Attachment) ([]revtree.Attachment, error) {
-	for _, attachment := range a.transaction.pinBlobs(nil, attachments) {
+	absent, err := a.transaction.pinBlobs(attachments)
+	if err != nil {
+		return nil, err
+	}
+	for _, attachment := range absent {
 		if a.change.blobs.previous[attachment.SHA256] > 0 {
 			if length, err := a.transaction.reader.readUpstreamMarker(attachment.SHA256, a.change.id); err != nil {
 				return nil, err
@@ -209,16 +214,18 @@ func validateChannels(channels []string) error {
 	return nil
 }
 
-// pinBlobs pins attachments until the transaction ends, and appends the absent ones to missing.
-func (t *transaction) pinBlobs(missing, attachments []revtree.Attachment) []revtree.Attachment {
+// pinBlobs pins attachments until the transaction ends, and returns the absent ones.
+func (t *transaction) pinBlobs(attachments []revtree.Attachment) (absent []revtree.Attachment, _ error) {
 	for _, attachment := range attachments {
-		info, unpin, isPresent := t.database.blobs.Pin(attachment.SHA256)
-		if isPresent {
+		info, unpin, err := t.database.blobs.PinIfPresent(attachment.SHA256)
+		if err != nil {
+			return nil, fmt.Errorf("attachment %q: %w", attachment.Name, kv.ClassifyError(err))
+		} else if unpin != nil {
 			t.unpins = append(t.unpins, unpin)
 		}
-		if !isPresent || info.Length != attachment.Length {
-			missing = append(missing, attachment)
+		if unpin == nil || info.Length != attachment.Length {
+			absent = append(absent, attachment)
 		}
 	}
-	return missing
+	return absent, nil
 }

@@ -136,8 +136,10 @@ func (t *transaction) restoreAttachments(c *change, attachments []revtree.Attach
 			continue
 		}
 		// After a failed read, the placeholder stays.
-		if isOwn, _ := t.isOwnBlob(c, missing.SHA256); isOwn && len(t.pinBlobs(nil, []revtree.Attachment{missing})) == 0 {
-			attachments[index] = missing
+		if isOwn, _ := t.isOwnBlob(c, missing.SHA256); isOwn {
+			if absent, err := t.pinBlobs([]revtree.Attachment{missing}); err == nil && len(absent) == 0 {
+				attachments[index] = missing
+			}
 		}
 	}
 }

@@ -156,6 +156,8 @@ func (r *reader) buildPlainRecord(value []byte) ([]byte, error) {
 
 // readSnapshot runs use on a durable snapshot of e and the databases in it, sorted by name.
 func (s *Store) readSnapshot(e *engine, use func(snapshot *reader, databases []*Database) error) error {
+	s.snapshotCount.Add(1)
+	defer s.releaseSnapshot()
 	if err := e.Acquire(); err != nil {
 		return err
 	}
@@ -182,6 +184,16 @@ func (s *Store) readSnapshot(e *engine, use func(snapshot *reader, databases []*
 		databases = append(databases, g.databases[name])
 	}
 	return use(snapshot, databases)
+}
+
+// releaseSnapshot removes the blobs of the databases that were deleted while snapshots were read.
+func (s *Store) releaseSnapshot() {
+	if s.snapshotCount.Add(-1) == 0 && s.hasOrphanedBlobs.Load() {
+		_ = s.updateCatalog(func(g *catalogSnapshot) error { // After an error, the next open removes them.
+			s.removeOrphanedBlobs(g)
+			return nil
+		})
+	}
 }
 
 // forDatabase points a reader of a whole snapshot at d.
@@ -271,16 +283,11 @@ func Restore(source io.Reader, options Options) (err error) {
 	if err := s.beginRestore(); err != nil {
 		return err
 	}
-	magic := make([]byte, len(backupMagic))
-	if _, err := io.ReadFull(source, magic); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
-		return fmt.Errorf("read the backup: %w", err)
-	} else if string(magic) != backupMagic {
-		return fmt.Errorf("%w: %w: the input does not start with %q", ErrCorruption, ErrUnsupportedFormat, backupMagic)
-	}
 	input := &failureRecorder{Reader: source}
-	source = input
-	decompressor, err := zstd.NewReader(source, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(64<<20))
-	if err != nil {
+	decompressor, err := openBackup(input)
+	if errors.Is(err, ErrUnsupportedFormat) {
+		return fmt.Errorf("%w: %w", ErrCorruption, err)
+	} else if err != nil {
 		return err
 	}
 	defer decompressor.Close()

@@ -105,6 +105,10 @@ func (e *engine) commitCatalog(batch kv.Batch) error {
 
 // removeOrphanedBlobs removes the blobs of deleted databases. The next open retries after an error.
 func (s *Store) removeOrphanedBlobs(g *catalogSnapshot) {
+	if s.hasOrphanedBlobs.Store(true); s.snapshotCount.Load() > 0 {
+		return
+	}
+	s.hasOrphanedBlobs.Store(false)
 	names, _ := s.options.FS.List(s.joinPath(blobDirectoryName)) // absent until the first attachment
 	inUse := make(map[layout.Keyspace]bool, len(g.databases))
 	for _, d := range g.databases {
@@ -117,6 +121,7 @@ func (s *Store) removeOrphanedBlobs(g *catalogSnapshot) {
 			}
 		}
 	}
+	maps.DeleteFunc(s.blobStores, func(space layout.Keyspace, _ *blobStore) bool { return !inUse[space] })
 }
 
 // Database returns the database called name. The result stays usable until its Closed channel is
@@ -230,7 +235,6 @@ func (s *Store) DeleteDatabase(name string) error {
 		g.engine.ReclaimRange(d.space.GetBounds())
 		delete(g.databases, name)
 		s.removeOrphanedBlobs(g)
-		delete(s.blobStores, d.space)
 		return nil
 	})
 }

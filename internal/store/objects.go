@@ -15,6 +15,7 @@ import (
 	"github.com/portmere/coppice/internal/backoff"
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/store/kv"
 )
 
 const (
@@ -173,6 +174,9 @@ func (s *Store) MigrateAttachments(ctx context.Context) (result Migration, err e
 	}
 	if migrationError := group.Wait(); migrationError != nil {
 		err = migrationError
+	}
+	if errors.Is(err, kv.ErrSystemDiskFull) || errors.Is(err, kv.ErrSystemQuotaExceeded) {
+		err = kv.ClassifyError(err)
 	}
 	return result, err
 }

@@ -120,15 +120,18 @@ func (s *Store) scrubDatabases() error {
 			err = d.commitKeys(d.markIndexesObsolete)
 		}
 	}
+	if len(report.Problems) > 0 && s.Damage() == nil {
+		s.RecordDamage(DamageEvent{Problem: report.Problems[0], IsLossless: true}) // Every document is readable.
+	}
 	return err
 }
 
-// rereadDocument reads all of a damaged document. That corrects an attachment if possible, and otherwise
-// raises the alarm and marks the document to be requested from other nodes, so errors need no handling.
+// rereadDocument reads all of a damaged document. That corrects an attachment if possible, and otherwise raises
+// the alarm and marks the document to be requested from other nodes. It also raises an alarm that was acknowledged.
 func (d *Database) rereadDocument(id string) {
 	handle := d.WithAccess(FullAccess).WithHidden()
 	var digests [][32]byte
-	_ = handle.View(id, func(document *Document) error {
+	failure := handle.View(id, func(document *Document) error {
 		for _, leaf := range document.State.Leaves() {
 			loaded, err := document.LoadLeaf(leaf)
 			if err != nil {
@@ -141,11 +144,17 @@ func (d *Database) rereadDocument(id string) {
 		return nil
 	})
 	for _, sha := range digests {
-		if content, err := handle.OpenAttachment(id, sha); err == nil {
-			if _, err := io.Copy(io.Discard, content); errors.Is(err, blob.ErrCorruption) {
-				_ = d.reportLostAttachment(id, err)
+		content, err := handle.OpenAttachment(id, sha)
+		if err == nil {
+			if _, err = io.Copy(io.Discard, content); errors.Is(err, blob.ErrCorruption) {
+				err = d.reportLostAttachment(id, err)
 			}
 			_ = content.Close()
 		}
+		failure = errors.Join(failure, err)
+	}
+	s := d.engine.store
+	if alarm := s.Damage(); (alarm == nil || !alarm.MayHaveLostData) && (errors.Is(failure, ErrCorruption) || errors.Is(failure, blob.ErrCorruption)) {
+		s.RecordDamage(DamageEvent{Problem: fmt.Sprintf("database %q: document %q is still damaged; write it again unless another node has it", d.name, id)})
 	}
 }

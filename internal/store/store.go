@@ -60,6 +60,9 @@ type Store struct {
 	objectCollectionSemaphore chan struct{}
 	// blobCollection is a read-write lock: backups take one unit each, and blob collection takes all.
 	blobCollection *semaphore.Weighted
+	// snapshotCount counts the calls of readSnapshot, during which hasOrphanedBlobs defers removeOrphanedBlobs.
+	snapshotCount    atomic.Int32
+	hasOrphanedBlobs atomic.Bool
 	// collectionSemaphore makes collectors wait for each other, whereas they never wait for a backup.
 	collectionSemaphore chan struct{}
 	// collectors holds the goroutines of every blobCollector, which must end before the directory is unlocked.

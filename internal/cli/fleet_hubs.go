@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/privatefile"
+	"github.com/portmere/coppice/internal/remote"
+)
+
+func (f *fleetDirectory) listHubs() []fleetServer {
+	return slices.DeleteFunc(slices.Clone(f.Servers), func(server fleetServer) bool { return server.Role != auth.RoleHub })
+}
+
+// checkNewDatabase refuses a database that the running hubs do not yet serve and exchange.
+func (g *globalOptions) checkNewDatabase(ctx context.Context, database string, hubCount int) error {
+	path := client.JoinPath(database)
+	if hubCount > 1 {
+		path = client.JoinPath(database, "_link")
+	}
+	err := g.callServer(ctx, http.MethodGet, path, nil, nil)
+	if remote.GetStatusCode(err) == http.StatusNotFound {
+		return newExitError(exitUsage, "the hubs do not serve the database %q yet: copy a [[link]] section for it in the %s of every hub, and restart each", database, nodeConfigFile)
+	}
+	return err
+}
+
+// A hubUpdate is what an existing hub needs in order to exchange documents with the added ones.
+type hubUpdate struct {
+	Name string `json:"name"`
+	// ConfigFile is the rewritten file. It is empty if the hub's directory has been moved to its machine.
+	ConfigFile string   `json:"config_file,omitzero"`
+	AddedPeers []string `json:"added_peers"`
+	content    []byte
+}
+
+// planHubUpdates changes no file. earlierHubs is a prefix of listHubs.
+func (f *fleetDirectory) planHubUpdates(earlierHubs []fleetServer) (updates []hubUpdate, err error) {
+	var addedPeers []string
+	for _, hub := range f.listHubs()[len(earlierHubs):] {
+		addedPeers = append(addedPeers, hub.getURL().String())
+	}
+	for index := 0; index < len(earlierHubs) && addedPeers != nil; index++ {
+		update, path := hubUpdate{Name: earlierHubs[index].Name, AddedPeers: addedPeers}, filepath.Join(f.path, earlierHubs[index].Name, nodeConfigFile)
+		if update.content, err = addPeers(path, addedPeers); err == nil {
+			update.ConfigFile = path
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, newExitError(exitUsage, "add peers to %s: %w", path, err)
+		}
+		updates = append(updates, update)
+	}
+	return updates, nil
+}
+
+// addPeers returns the configuration at path, with peers added to each link that has no upstream.
+func addPeers(path string, peers []string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	settings := config.Default()
+	if err := toml.NewDecoder(config.NewTextReader(file)).DisallowUnknownFields().Decode(&settings); err != nil {
+		return nil, err
+	}
+	for index := range settings.Links {
+		for _, peer := range peers {
+			if link := &settings.Links[index]; len(link.Upstreams) == 0 && !slices.Contains(link.Peers, peer) {
+				link.Peers = append(link.Peers, peer)
+			}
+		}
+	}
+	return toml.Marshal(settings)
+}
+
+// apply keeps the previous file, whose comments the new one lacks.
+func (u *hubUpdate) apply() error {
+	if u.ConfigFile == "" {
+		return nil
+	}
+	previous, err := os.ReadFile(u.ConfigFile)
+	if err == nil {
+		err = privatefile.Write(u.ConfigFile+".previous", previous)
+	}
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(u.ConfigFile, u.content, 0o600) // It keeps its owner.
+}
+
+func (u *hubUpdate) describe() string {
+	step := fmt.Sprintf("add %q to the peers of each link in its configuration", u.AddedPeers)
+	if u.ConfigFile != "" {
+		step = fmt.Sprintf("use the rewritten %s, or %s", u.ConfigFile, step)
+	}
+	return fmt.Sprintf("%s must learn of the new hubs, or it cannot recover from them: %s. Then restart it.", u.Name, step)
+}

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/require"
+)
+
+func TestBackupOutlastsTheDeletionOfADatabase(t *testing.T) {
+	f, random := newFixture(t), rand.NewChaCha8([32]byte{})
+	f.isDamaged = true // The database is deleted.
+	for index := range 4 {
+		content := make([]byte, 1<<20)
+		_, _ = random.Read(content) // never fails
+		f.replaceAttachment(fmt.Sprint(index), string(content))
+	}
+	source, sink := io.Pipe()
+	go func() { sink.CloseWithError(f.store.Backup(t.Context(), sink)) }()
+	var archive bytes.Buffer
+	_, err := io.CopyN(&archive, source, 1000)
+	require.NoError(t, err)
+	require.NoError(t, f.store.DeleteDatabase("orders"))
+	_, err = io.Copy(&archive, source)
+	require.NoError(t, err)
+	requireEqual(t, "attachments after the backup", readDiskImage(t, f.options.FS).listPaths(blobDirectoryName), nil)
+
+	require.NoError(t, VerifyBackup(bytes.NewReader(archive.Bytes())))
+	for _, length := range []int{0, len(backupMagic), archive.Len() / 2, archive.Len() - 1} {
+		requireEqual(t, fmt.Sprint("the first ", length, " bytes verify"), VerifyBackup(bytes.NewReader(archive.Bytes()[:length])) == nil, false)
+	}
+}
+
+func TestAcknowledgedLossRaisesTheAlarmAgain(t *testing.T) {
+	f := newFixture(t)
+	f.isDamaged = true
+	f.replaceAttachment("a", "pixels")
+	for _, path := range readDiskImage(t, f.options.FS).listPaths(blobDirectoryName) {
+		require.NoError(t, f.options.FS.Remove(f.store.joinPath(path)))
+	}
+	for range 2 {
+		requireEqual(t, "the backup fails", f.store.Backup(t.Context(), io.Discard) != nil, true)
+		requireEqual(t, "the alarm is raised", f.store.Damage() != nil, true)
+		require.NoError(t, f.store.AcknowledgeDamage())
+	}
+	require.NoError(t, f.store.Close())
+	damage, err := Repair(f.options)
+	require.NoError(t, err)
+	requireEqual(t, "the repair reports a loss", damage != nil && damage.MayHaveLostData, true)
+}
+
+func TestUnreadableAttachmentIsNoMissingStub(t *testing.T) {
+	var isFailing atomic.Bool
+	f := openFixture(t, Options{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isFailing.Load() && op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, blobDirectoryName) {
+			return syscall.EIO
+		}
+		return nil
+	}))})
+	edit := Edit{ID: "a", Attachments: []revtree.Attachment{f.putBlob("photo", "pixels")}}
+	isFailing.Store(true)
+	_, err := writeEdit(f.Handle, edit)
+	isFailing.Store(false)
+	require.ErrorIs(t, err, ErrUnavailable)
+}
