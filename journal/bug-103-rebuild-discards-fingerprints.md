@@ -1,0 +1,14 @@
+# Bug 103: a rebuild discarded the fingerprints of intact documents
+
+**Found.** The tester of the operator's tools. After a repair of the only hub, a stock client's pruned revision revived a deleted order.
+
+**Cause.** A fingerprint is wrong for a document that reverts, so the rebuild dropped them all.
+
+**Fix.** It keeps the pages of each document that is held and not listed as damaged. If a loss may have left no trace, the document's record must also
+be later than the page.
+
+**Tests.** `TestRebuildKeepsTheFingerprintsOfIntactDocuments`.
+
+**Cost.** One lookup for each page in a rebuild.
+
+**Left.** A node with a replaced disk starts without fingerprints, because sync does not carry them.

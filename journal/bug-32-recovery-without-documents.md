@@ -1,0 +1,22 @@
+# Bug 32: a recovery ended without some documents or channels
+
+**Found.** The tester of the limits, with a paused and with a damaged photo, and the tester of the operator's tools, with an upstream that lacks a
+channel. The node denied its own write, or accepted one on a superseded revision.
+
+**Cause.** Deferred documents did not hold back the completion. An upstream with some of the channels counted as complete if no better one had
+answered.
+
+**Fix.** Before a recovery ends, the settings store the deferred documents that are absent or may be out of date, by source. They answer 503, also for
+a write, until that source no longer defers them or the operator overrides. A partial upstream ends a recovery only once every upstream has answered,
+or if the other channels are not granted.
+
+**Attempts.** Staying in the recovery would let one lost photo stop a whole depot.
+
+**Tests.** `TestDeferredDocumentsStayRefusedAfterARecovery`, `TestPartialUpstreamEndsNoRecoveryWhileAnotherIsUnreachable`, and `startup.txt` of the
+readiness machine.
+
+**Cost.** Availability. While such a document is missing, a server and a tablet that lost data refuse listings, queries and the normal `_changes`
+feed. A new node whose reachable upstreams lack a channel waits for the others.
+
+**Left.** A node that recovers from such a server is not told which documents that server lacks. If every upstream has answered without a channel, the
+node serves what it holds of it.

@@ -1,0 +1,19 @@
+# Bug 34: old, copied and empty disks served as complete
+
+**Found.** The testers of leads and of the limits, in five ways.
+
+**Cause.** A killed restore left no trace that `Open` knew. Only tablets used the copy marker, and it changed only at a start and a stop. A hub
+compared document counts to decide on its first catch-up. A tablet skipped its first check after one local write.
+
+**Fix.** A restore writes a marker first and removes it last, and nothing else opens such a directory. Every node with a source detects a copy; a
+copied hub announces an incomplete coverage. The copy marker is also replaced at the status flush that follows a change. Only a hub that has never
+caught up on credentials compares counts. A tablet checks until its first catch-up.
+
+**Tests.** `TestUnfinishedRestoreDoesNotOpen`, `TestCopiedServerDeniesNoDocument`, `TestCopyMarkerIsReplacedAfterAChange`, and `hubs.txt` and
+`tablet.txt` of the readiness machine.
+
+**Cost.** Two small files are rewritten, with four fsyncs, at most once a second while documents change. A moved or copied server answers 503 in place
+of 404 until it reaches a source.
+
+**Left.** A volume snapshot keeps the marker's times, so a node that starts from one and reaches nobody cannot tell. Nor can a single hub, which has
+no source to wait for.

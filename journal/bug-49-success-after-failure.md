@@ -1,0 +1,16 @@
+# Bug 49: commands reported success or no damage after a failure
+
+**Found.** The tester of the operator's tools, and the tester of leads: `repair` and `backup` after an acknowledged loss, `compact` on a full disk,
+and `restore` of object references without a bucket.
+
+**Cause.** A pending refetch suppressed the alarm, and outlived its acknowledgement. A compaction's error went only to the log. The restore did not
+ask for the bucket.
+
+**Fix.** A backup or a repair that still cannot read a document raises the alarm again, and names it. `GET /{db}` has `compact_error`, which the
+command prints. The restore fails with exit code 2.
+
+**Tests.** `TestAcknowledgedLossRaisesTheAlarmAgain`, `TestCompactReportsAFailure`, `TestBackupWithObjectReferencesNeedsABucket`.
+
+**Cost.** None.
+
+**Left.** Backups fail until the document with the lost attachment is written again.

@@ -1,0 +1,17 @@
+# Bug 83: a compaction leaked the engine, and a damaged large block hung reads
+
+**Found.** The stress tester: about one descriptor shortage in twelve left an engine with its cache and open tables. The slow read was known from the
+salvage.
+
+**Cause.** Pebble 2.1.7, the latest release, panics on a read error between two versions of a key, so the store parks that goroutine. On a wrong
+checksum it searches the block for a flipped bit.
+
+**Fix.** That goroutine waits up to a minute for a descriptor, after the engine has failed and so ended the sessions. An engine that is still
+abandoned closes its tables and empties its block cache. The store verifies a block of 64 KiB or more before Pebble does.
+
+**Tests.** `TestDescriptorShortageInACompactionAbandonsNoEngine`, `TestAbandonedEngineClosesItsTables`,
+`TestFlippedBitInLargeBodyIsNeverServedAndIsRepaired`.
+
+**Cost.** A second checksum for each read of a large block.
+
+**Left.** Damage or `EIO` at that point of a compaction still leaks the memtables until a restart. Only a change of Pebble can end that.
