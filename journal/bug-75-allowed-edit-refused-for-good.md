@@ -10,9 +10,10 @@
 | A depot has its token in a URL | That token registers a key, and signs | `TestTokenInAURLRegistersAnAttestationKey` |
 | The channel history exceeds 48 KB | The limit is 6 MiB for the signed form | `TestAttestationHoldsForTheLongestHistory` |
 | The key that signed a credential's first token is revoked | The record follows the token with which the key was last registered | `TestAttestationFollowsTheKeyOfTheRenewedToken` |
-| A node returns from 0.2.0 with a second key | It falls back on the key file | `TestRefusedAttestationKeyGivesWayToTheKeyFile` |
+| A node returns from 0.2.0 with a second key | It falls back on the key file, which an upgrade now writes at once | `TestRefusedAttestationKeyGivesWayToTheKeyFile` |
 
 **Cost.** One signature, and its bytes on the wire and the tablet's disk, for each such document in a first download.
 
 **Left.** While a node runs 0.2.0 on an empty directory, its second key is refused, and so are its handovers through a foreign depot, until it reaches a hub or gets a new credential.
 Only that binary could do better: to a hub its request is that of a copied token, which must not register a key.
+`TestTabletHandsOverThroughAForeignDepotAfterARollback` is expected to fail.

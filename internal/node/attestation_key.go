@@ -44,6 +44,7 @@ type keyRegistration struct {
 	// retryDelay is a time.Duration, and 0 unless the last attempt failed. nextAttempt is in Unix nanoseconds.
 	retryDelay, nextAttempt atomic.Int64
 	isRunning               atomic.Bool
+	saveSeed                sync.Once
 }
 
 // findAttestationSeed returns the seed that any database stores, that of Options.AttestationKeyPath,
@@ -135,6 +136,7 @@ func (l *link) registerKeyIfDue(ctx context.Context, token string) (isRegistered
 	}
 	key, err := l.loadAttestationKey()
 	if err == nil && key.RegisteredToken == digest && (state.hasRegistered.Load() || !state.hasSigned.Load()) {
+		state.saveSeed.Do(func() { l.node.saveAttestationSeed(key.Seed[:]) }) // Version 0.2.0 registered it without a file.
 		return true
 	}
 	if err != nil || state.isRunning.Swap(true) || l.node.supervisor.BeginTask() != nil {

@@ -17,6 +17,7 @@ func (n *Node) runFlushes() {
 	for {
 		select {
 		case <-n.flush:
+		case <-n.devices.StartHeartbeatTimer():
 		case <-n.supervisor.Lifetime().Done():
 			return
 		}

@@ -87,9 +87,8 @@ type Registry struct {
 	mutex   sync.Mutex
 	entries map[deviceKey]*deviceConnection
 	dirty   map[deviceKey]*deviceConnection
-	// heartbeats holds the databases that have a stored heartbeat, and hasTimer tells that the next is scheduled.
+	// heartbeats holds the databases that have a stored heartbeat.
 	heartbeats map[*store.Database]bool
-	hasTimer   bool
 	// stored saves the next session of a device a read from the store.
 	stored *lru.Cache[storedDeviceKey, Device]
 }
@@ -240,16 +239,18 @@ func (r *Registry) collectHeartbeatsLocked() map[*store.Database][]store.Metadat
 	for database := range connected {
 		entries[database] = []store.MetadataEntry{store.EncodeMetadata(formatHeartbeatKey(database.CurrentEpoch().ID), time.Now())}
 	}
-	if r.heartbeats = connected; len(connected) > 0 && !r.hasTimer {
-		r.hasTimer = true
-		time.AfterFunc(heartbeatInterval, func() {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			r.hasTimer = false
-			r.requestFlush()
-		})
-	}
+	r.heartbeats = connected
 	return entries
+}
+
+// StartHeartbeatTimer follows a Flush. Its result delivers when the next is due, and is nil if no device was connected.
+func (r *Registry) StartHeartbeatTimer() <-chan time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.heartbeats) == 0 {
+		return nil
+	}
+	return time.After(heartbeatInterval)
 }
 
 // Flush stores the records that have changed, and the heartbeats.

@@ -31,10 +31,11 @@ func startRegistry(t *testing.T) *Registry {
 		for {
 			select {
 			case <-requests:
-				r.Flush()
+			case <-r.StartHeartbeatTimer():
 			case <-t.Context().Done():
 				return
 			}
+			r.Flush()
 		}
 	}()
 	return r
