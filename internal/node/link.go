@@ -45,8 +45,11 @@ type link struct {
 	sessions sync.WaitGroup
 	// syncMutex serializes one-shot syncs.
 	syncMutex chan struct{}
-	startTime time.Time
-	gate      *gate
+	// subscriptionMutex serializes followGrants, which counts its changes in subscriptionVersion.
+	subscriptionMutex   sync.Mutex
+	subscriptionVersion atomic.Uint64
+	startTime           time.Time
+	gate                *gate
 	// signedRevocationTargets is nil except for a depot's authDatabase. It holds the URL of a hub that has answered.
 	signedRevocationTargets chan string
 	// connections tells runRenewals that a server has answered, and disconnections tells runEditWakeups that a session has failed.
@@ -126,7 +129,7 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 	}
 	l.attachments.initialize(l)
 	l.lifetime, l.stop = context.WithCancelCause(n.supervisor.Lifetime())
-	err := n.applySubscription(database, settings.Channels)
+	err := l.restoreSubscription()
 	if err == nil {
 		err = l.loadStatus(database)
 	}

@@ -41,6 +41,8 @@ type observedSession struct {
 	serverURL string
 	conn      net.Conn
 	hasHello  bool
+	// subscriptionVersion is that of the link when the session began.
+	subscriptionVersion uint64
 	// delivery is reported when the pull first has the changes that preceded the session, and again if its Unapplied changes.
 	delivery     readiness.Delivered
 	hasDelivered bool
@@ -72,6 +74,7 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 	client.Prepare = func(server replicate.Server) (replicate.ClientOptions, error) {
 		options, err := prepare(server)
 		o.session = observedSession{delivery: readiness.Delivered{Source: o.source, IsContinuous: options.Continuous, IsShared: options.Peer}}
+		o.session.subscriptionVersion = l.subscriptionVersion.Load()
 		onHello, onProgress := options.OnHello, options.OnProgress
 		options.OnHello = func(peer *protocol.Hello) error {
 			if err := o.observeHello(peer); err != nil || onHello == nil {
@@ -104,6 +107,9 @@ func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 	delivery.Server, delivery.Coverage = peer.Name, (*readiness.Coverage)(peer.Coverage)
 	delivery.IsHub, o.session.hasHello = peer.Role == string(RoleHub), true
 	if err := o.checkPeerCredential(); err != nil {
+		return err
+	}
+	if err := o.checkSubscription(peer); err != nil {
 		return err
 	}
 	if peer.RolledBack && l.settings.Database != authDatabase {
@@ -162,7 +168,7 @@ func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 		l.node.logger.Warn("cannot store which documents the recovery lacks", "database", l.settings.Database, "error", err)
 		return
 	}
-	if len(progress.MissingChannels) > 0 {
+	if progress.LacksSubscribedChannel {
 		return
 	}
 	unapplied := ""
@@ -179,7 +185,9 @@ func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 	if err := l.completeBackfill(); err != nil {
 		l.node.logger.Warn("cannot store the end of the backfill", "database", l.settings.Database, "error", err)
 	}
-	l.gate.reportEvent(session.delivery)
+	if len(progress.MissingChannels) == 0 {
+		l.gate.reportEvent(session.delivery)
+	}
 }
 
 // describeUnappliedRecords returns "" if none of totalCount records, of which listed are some, may withdraw access.

@@ -47,10 +47,15 @@ func (n *Node) getCompleteChannels(ctx context.Context, database *store.Database
 	return channels, err
 }
 
+// isEqualSubscription tells nil, which is every channel, from an empty list.
+func isEqualSubscription(first, second []string) bool {
+	return slices.Equal(first, second) && (first == nil) == (second == nil)
+}
+
 // applySubscription is repeated at every start, so a crash between its steps is harmless.
 func (n *Node) applySubscription(database *store.Database, channels []string) error {
 	previous := database.Subscription()
-	if slices.Equal(previous, channels) {
+	if isEqualSubscription(previous, channels) {
 		return nil
 	}
 	complete, err := readCompleteChannels(database)

@@ -95,7 +95,7 @@ func (c *Client) runSession(ctx context.Context, dial dialResult, options Client
 	}
 	result, err = c.upgradeAndRun(ctx, dial, options)
 	// The next session with the server avoids each of these errors.
-	for _, avoidable := range []error{errChannelDigest, errWrongHint} {
+	for _, avoidable := range []error{errChannelDigest, ErrSubscriptionChanged, errWrongHint} {
 		if !errors.Is(err, avoidable) {
 			continue
 		}

@@ -36,7 +36,7 @@ func (e *Engine) newClientSession(options ClientOptions) *session {
 	s.local.Sends, s.local.Receives = options.Push, options.Pull
 	s.local.Continuous, s.local.Peer = options.Continuous, options.Peer
 	s.local.HasOnDemandNodes = s.local.HasOnDemandNodes || options.OnDemand
-	s.local.Subscribed = options.Linked && options.PullChannels != nil
+	s.local.Subscribed = options.Linked && (options.PullChannels != nil || options.Handle.Database().Subscription() != nil)
 	s.local.RequestedChannels = normalizeChannels(options.PullChannels)
 	s.local.SentChannels = restrictChannels(normalizeChannels(options.PushChannels), options.Handle.Access())
 	s.applyFilterKey()
@@ -130,6 +130,7 @@ func (s *session) acceptHello(ctx context.Context, message protocol.Message, pro
 		p.isServerPartial = s.isClient && peer.HeldChannels != nil
 		if s.isClient && s.local.Receives && (s.options.Linked || s.local.RequestedChannels != nil) {
 			p.MissingChannels = FindMissingChannels(s.local.RequestedChannels, peer)
+			p.LacksSubscribedChannel = len(p.MissingChannels) > 0 && len(FindMissingChannels(s.database.Subscription(), peer)) > 0
 		}
 	})
 	return nil

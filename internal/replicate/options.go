@@ -48,7 +48,7 @@ type ClientOptions struct {
 	// Filter, if not nil, restricts the one direction of an ad hoc session. A pull then needs protocol.CapabilityFilter.
 	Filter *DocumentFilter
 	// Linked tells that the server is a configured upstream or peer of the database, whose
-	// subscription must equal PullChannels. Only such a server can make this node drop documents.
+	// subscription must be within PullChannels. Only such a server can make this node drop documents.
 	Linked bool
 	// OnDemand merges leaves without their attachments, if the server has protocol.CapabilityOnDemand. It needs Linked.
 	OnDemand bool
@@ -81,8 +81,10 @@ type Progress struct {
 	// MissingChannels lists the requested channels that the server does not hold completely
 	// or does not let this node read. AllChannels stands for a request for everything.
 	MissingChannels []string `json:"missing_channels"`
-	BytesReceived   int64    `json:"bytes_received"`
-	BytesSent       int64    `json:"bytes_sent"`
+	// LacksSubscribedChannel is set if one of MissingChannels is in the database's subscription, which has only granted ones.
+	LacksSubscribedChannel bool  `json:"-"`
+	BytesReceived          int64 `json:"bytes_received"`
+	BytesSent              int64 `json:"bytes_sent"`
 	// CaughtUp tells that both directions are settled, with nothing deferred or missing.
 	CaughtUp bool `json:"caught_up"`
 

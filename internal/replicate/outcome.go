@@ -15,6 +15,9 @@ import (
 // ErrIncomplete tells that a sync moved all that it could, but has not caught up.
 var ErrIncomplete = errors.New("sync is incomplete")
 
+// ErrSubscriptionChanged, as the result of Options.OnHello, makes a Client repeat the session with the same server.
+var ErrSubscriptionChanged = errors.New("the subscription has changed with the grants")
+
 // IsRefusal tells whether a server rejected the request itself, so that repeating it is futile.
 func IsRefusal(err error) bool {
 	status := remote.GetStatusCode(err)
