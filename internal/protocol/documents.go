@@ -36,7 +36,11 @@ type Document struct {
 	Confirmed, Replicated bool
 	// Discarded tells that VersionVector covers states that the sender has discarded, and that the requester has one of their edits.
 	Discarded bool
+	// Sequence is that of the change which the removal reports, or 0. It shares an integer with the flags, whose unknown bits every version ignores.
+	Sequence uint64
 }
+
+const removalSequenceShift = 8
 
 // Documents carries replies, or offline edits that the client sends before any offer.
 type Documents struct {
@@ -57,7 +61,10 @@ func (m *Documents) transcode(c *codec) {
 		case KindRemoval:
 			transcodeWith(c, &document.VersionVector, revtree.AppendVersionVector, revtree.DecodeVersionVector)
 			c.transcodeChannels(&document.Channels)
-			c.transcodeFlags(&document.Confirmed, &document.Replicated, &document.Discarded)
+			bits := c.transcodeBits(document.Sequence<<removalSequenceShift, &document.Confirmed, &document.Replicated, &document.Discarded)
+			if c.decoding {
+				document.Sequence = bits >> removalSequenceShift
+			}
 		case KindOversized:
 			c.transcodeVarint(&document.Length)
 		case KindAbsent:

@@ -42,6 +42,8 @@ func (c *checkpointer) convertDocument(document *protocol.Document) (store.Incom
 		c.restrictPositions(c.cursors)
 	}
 	if document.Kind == protocol.KindRemoval {
+		// The change may follow the scan. If a restore undoes it, the checkpoint must not stay past the state that it replaced.
+		c.highWatermark = max(c.highWatermark, document.Sequence)
 		return store.Incoming{ID: document.ID, Removal: c.decodeRemoval(document)}, c.local.Subscribed || document.Discarded && followsDiscards(c.local)
 	}
 	return store.Incoming{ID: document.ID, Transfer: document.Data}, document.Kind == protocol.KindTransfer

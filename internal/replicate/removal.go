@@ -26,7 +26,7 @@ func (s *session) encodeRemoval(documentID string, transfer *store.Transfer) pro
 		removal.Confirmed, removal.IsSingleCopy = replicas.Covers(documentID, 1), replicas.IsSingleCopy
 	}
 	return protocol.Document{
-		Kind: protocol.KindRemoval, VersionVector: removal.VersionVector, Channels: removal.Channels, Confirmed: removal.Confirmed,
+		Kind: protocol.KindRemoval, VersionVector: removal.VersionVector, Channels: removal.Channels, Confirmed: removal.Confirmed, Sequence: transfer.Sequence,
 		Replicated: removal.Confirmed && !removal.IsSingleCopy && s.hasCapability(protocol.CapabilityReplicas),
 	}
 }

@@ -200,6 +200,9 @@ func (m *Merge) Finish(state *revtree.State) {
 func (m *Merge) routeMergedState(state *revtree.State) {
 	switch {
 	case m.keepsCurrentChannels:
+		if _, hasRoutingLeaf := m.computeRemainingCurrentChannels(state); m.addsTombstone && !hasRoutingLeaf && state.LiveLeafCount() > 0 {
+			openDeleteConflict(state)
+		}
 		m.keepCurrentChannels(state)
 	case m.creations == creationReceivedHolds:
 		if !slices.Equal(state.CurrentChannels(), m.creationChannels) {

@@ -1,0 +1,62 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
+)
+
+// One of the delays puts the reassignment between the hub's scan and its answer to the request.
+func TestRestoreReturnsADocumentThatWasReassignedDuringASync(t *testing.T) {
+	const readDelay = time.Second
+	for delay := readDelay / 2; delay < 12*readDelay; delay += readDelay {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			runFleetTest(t, func(t *testing.T, f *fleet) {
+				f.tuning.DisabledCapabilities = protocol.CapabilityChanges // Each document then takes a request.
+				hub := f.add("hub", node.RoleHub, node.Link{})
+				tablet := f.addTablet("tablet", "crew", "hub")
+				hub.edit("order", "crew")
+				backup := hub.copyDisk()
+				f.readDelay.Store(int64(readDelay))
+				time.AfterFunc(delay, func() { hub.edit("order", "other") })
+				tablet.sync()
+				waitUntilQuiescent()
+
+				hub.restartFrom(backup)
+				tablet.sync()
+				tablet.requireGenerations("order", 1)
+			})
+		})
+	}
+}
+
+func TestAdHocPushDoesNotMoveTheLinkPastAHiddenEdit(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		f.setGrant("crew", []string{"crew"}, []string{"crew"})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}, Token: "crew", Manual: true})
+		hub.edit("order", "crew")
+		tablet.sync()
+		hub.edit("order", "other")
+		backup := hub.copyDisk()
+		tablet.edit("order", "crew")
+		tablet.sync()
+		tablet.sync()
+		tablet.requireHidden("order", true)
+
+		hub.restartFrom(backup)
+		conn, err := f.dial(t.Context(), buildURLs("hub")[0], databaseName, "crew")
+		require.NoError(t, err)
+		options := replicate.Options{Handle: tablet.getDatabase().WithAccess(store.FullAccess), Name: "tablet", Role: string(node.RoleTablet)}
+		_, err = replicate.NewEngine(replicate.Tuning{}).RunClient(t.Context(), conn, replicate.ClientOptions{Options: options, Push: true})
+		require.NoError(t, err)
+		tablet.sync()
+		hub.requireGenerations("order", 2, 2)
+	})
+}
