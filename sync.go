@@ -18,7 +18,7 @@ import (
 type Link struct {
 	// Upstreams are base URLs of depots or hubs, in failover order.
 	Upstreams []string
-	// Channels selects the documents that this device holds. Empty selects all.
+	// Channels selects the documents that this device holds. Empty selects all that the credential may read.
 	// Every local edit is uploaded, whatever its channels.
 	Channels []string
 	// Token is the device's credential. Without one, each URL carries a user and password.
