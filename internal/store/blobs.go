@@ -23,7 +23,7 @@ type blobStore struct {
 func (s *Store) openBlobs(space layout.Keyspace) (_ *blobStore, err error) {
 	if s.blobStores[space] == nil {
 		blobs := new(blobStore)
-		if blobs.Store, err = blob.Open(s.options.FS, s.joinPath(blobDirectoryName, space.String()), &blobs.ledger); err != nil {
+		if blobs.Store, err = blob.Open(stallAwareFS{s.options.FS, s}, s.joinPath(blobDirectoryName, space.String()), &blobs.ledger); err != nil {
 			return nil, kv.ClassifyError(err)
 		}
 		blobs.OnDamage = func(sha [32]byte, isRepaired bool) {

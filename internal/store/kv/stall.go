@@ -37,3 +37,15 @@ func watchStall(failure *notify.Latch) (stop func()) {
 		timer.Stop()
 	}
 }
+
+// ProbeLog waits for an fsync of the log, and thus detects a stalled disk without any other commit.
+func (e *Engine) ProbeLog() error {
+	batch := e.NewBatch()
+	defer batch.Close()
+	_ = batch.batch.LogData(nil, nil) // fails only on a closed batch
+	commitIndex, err := e.Apply(Commit{Batch: batch})
+	if err != nil {
+		return err
+	}
+	return e.WaitForCommitIndex(commitIndex)
+}
