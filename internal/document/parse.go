@@ -26,14 +26,26 @@ type Parsed struct {
 	Attachments  []AttachmentInput    // in JSON key order
 }
 
+// A documentKind tells whether a document is local.
+type documentKind uint8
+
+const (
+	kindByID documentKind = iota
+	kindLocal
+	kindReplicable
+)
+
 // Parse validates one JSON document. Every error is an *Error.
-func Parse(data []byte) (Parsed, error) { return validateAndParse(data, false) }
+func Parse(data []byte) (Parsed, error) { return validateAndParse(data, kindByID) }
 
 // ParseLocal is Parse for a document that is local whatever its _id.
-func ParseLocal(data []byte) (Parsed, error) { return validateAndParse(data, true) }
+func ParseLocal(data []byte) (Parsed, error) { return validateAndParse(data, kindLocal) }
+
+// ParseReplicable is Parse for a document that is not local whatever its _id.
+func ParseReplicable(data []byte) (Parsed, error) { return validateAndParse(data, kindReplicable) }
 
 // ParseValue is Parse for a value that a jsontext.Decoder with default options has returned, and so validated.
-func ParseValue(value jsontext.Value) (Parsed, error) { return parseDocument(value, false) }
+func ParseValue(value jsontext.Value) (Parsed, error) { return parseDocument(value, kindByID) }
 
 // ValidateBody checks that body is in stored form and returns its channels.
 func ValidateBody(body []byte) (channels []string, err error) {
@@ -78,7 +90,7 @@ type pooledDecoder struct {
 
 var decoderPool = sync.Pool{New: func() any { return new(pooledDecoder) }}
 
-func validateAndParse(data []byte, local bool) (Parsed, error) {
+func validateAndParse(data []byte, kind documentKind) (Parsed, error) {
 	p := decoderPool.Get().(*pooledDecoder)
 	defer func() {
 		p.input = bytes.Buffer{}
@@ -94,7 +106,7 @@ func validateAndParse(data []byte, local bool) (Parsed, error) {
 	if skipWhitespace(data, int(p.decoder.InputOffset())) < len(data) {
 		return Parsed{}, newError(KindBadRequest, "invalid UTF-8 JSON: unexpected data after the closing brace")
 	}
-	return parseDocument(value, local)
+	return parseDocument(value, kind)
 }
 
 // NewSyntaxError describes an error of a jsontext.Decoder without quoting the input.
@@ -112,7 +124,7 @@ func newDepthError() error {
 	return newRuleError(KindBadRequest, "Document nesting exceeds the limit of %d levels", MaxDepth)
 }
 
-func parseDocument(data []byte, local bool) (Parsed, error) {
+func parseDocument(data []byte, kind documentKind) (Parsed, error) {
 	var members rawMembers
 	body := append(make([]byte, 0, min(len(data), 16<<10)), '{')
 	err := visitMembers(data, "Document", func(quotedName, value []byte, isCompact bool) error {
@@ -135,7 +147,7 @@ func parseDocument(data []byte, local bool) (Parsed, error) {
 		return Parsed{}, err
 	}
 	parsed := Parsed{Body: append(body, '}')}
-	if err := members.decode(&parsed, local); err != nil {
+	if err := members.decode(&parsed, kind); err != nil {
 		return Parsed{}, err
 	}
 	return parsed, nil
@@ -169,13 +181,13 @@ func (m *rawMembers) capture(name, value []byte) (inBody bool, err error) {
 	return false, nil
 }
 
-func (m *rawMembers) decode(parsed *Parsed, local bool) (err error) {
+func (m *rawMembers) decode(parsed *Parsed, kind documentKind) (err error) {
 	if m.id != nil {
 		if parsed.ID, err = decodeID(m.id); err != nil {
 			return err
 		}
-		local = local || IsLocalID(parsed.ID)
 	}
+	local := kind == kindLocal || kind == kindByID && IsLocalID(parsed.ID)
 	if m.deleted != nil {
 		parsed.Deleted = m.deleted[0] == 't'
 		if !parsed.Deleted && m.deleted[0] != 'f' {

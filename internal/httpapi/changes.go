@@ -23,6 +23,8 @@ type changesFeed struct {
 	suffix        string // of the tokens for high watermark
 	complete      bool   // position was the end of the feed
 	rowCount      int
+	// heartbeatTime is when the client last heard that the feed is alive.
+	heartbeatTime time.Time
 }
 
 func (h *changesHandler) getChanges() error {
@@ -34,7 +36,7 @@ func (h *changesHandler) getChanges() error {
 	if err := h.handle.CheckListing(); err != nil && (options.mode == feedNormal || options.descending) {
 		return err
 	}
-	feed := &changesFeed{changesHandler: h, options: options, codec: newSequenceCodec(h.handle)}
+	feed := &changesFeed{changesHandler: h, options: options, codec: newSequenceCodec(h.handle), heartbeatTime: time.Now()}
 	if feed.position, err = feed.codec.parseToken(options.since); err != nil {
 		return err
 	}
@@ -114,11 +116,25 @@ func (f *changesFeed) waitForChange(ctx context.Context, watcher *store.Watcher,
 			return false, nil
 		}
 		timer.Reset(f.options.heartbeat)
-		if f.options.mode == feedEventSource {
-			f.appendText("event: heartbeat\ndata: \n")
-		}
-		f.appendText("\n")
+		f.appendHeartbeat()
 	}
+}
+
+func (f *changesFeed) appendHeartbeat() {
+	if f.options.mode == feedEventSource {
+		f.appendText("event: heartbeat\ndata: \n")
+	}
+	f.appendText("\n")
+	f.heartbeatTime = time.Now()
+}
+
+// flushDuringScan sends the rows so far and a heartbeat if one is due, and otherwise only a full buffer.
+func (f *changesFeed) flushDuringScan() error {
+	if f.options.heartbeat == 0 || time.Since(f.heartbeatTime) < f.options.heartbeat || f.request.Method == http.MethodHead {
+		return f.flushIfFull()
+	}
+	f.appendHeartbeat()
+	return f.flushToClient()
 }
 
 // beginRow appends a row up to and including its id member's name.

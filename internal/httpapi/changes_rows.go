@@ -49,7 +49,7 @@ func (f *changesFeed) appendAvailableRows(ctx context.Context) error {
 		if page.Complete || f.rowCount == f.options.limit {
 			return nil
 		}
-		if err := cmp.Or(ctx.Err(), f.flushIfFull()); err != nil {
+		if err := cmp.Or(ctx.Err(), f.flushDuringScan()); err != nil {
 			return err
 		}
 	}

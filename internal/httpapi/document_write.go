@@ -84,7 +84,7 @@ func (h *documentWriter) putDocument() error {
 	if err != nil {
 		return err
 	}
-	parsed, err := document.Parse(data)
+	parsed, err := document.ParseReplicable(data)
 	if isRuleError(err) && !h.getBooleanParameter("new_edits", true) {
 		// CouchDB's replicator counts a 403 as one failed document, but aborts on a 400.
 		return newError(http.StatusForbidden, "forbidden", "%s", classifyError(err).reason)

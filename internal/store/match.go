@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/portmere/coppice/internal/document"
@@ -12,12 +13,22 @@ import (
 // the target sees the same winner and conflicts as the source.
 func (d *Document) MatchSelector(ctx context.Context, filter *selector.Selector, leaves []*revtree.Leaf) (bool, error) {
 	var text []byte
+	// Listing the other leaves in each leaf is quadratic, so it is done only for a selector that may read them.
+	needsConflicts := bytes.Contains(filter.Text(), []byte("_conflicts"))
 	for _, leaf := range leaves {
 		leaf, err := d.LoadLeaf(leaf)
 		if err != nil {
 			return false, err
 		}
-		text = document.AppendJSON(text[:0], d.ID, leaf, document.RenderOptions{})
+		var options document.RenderOptions
+		if needsConflicts {
+			for _, other := range d.State.Leaves() {
+				if !other.Deleted && other.ID != leaf.ID {
+					options.Conflicts = append(options.Conflicts, other.ID)
+				}
+			}
+		}
+		text = document.AppendJSON(text[:0], d.ID, leaf, options)
 		if isMatch, err := filter.MatchesContext(ctx, text); isMatch || err != nil {
 			return isMatch, err
 		}
