@@ -178,7 +178,8 @@ func (c *checkpointer) verifyRemoteLocked(ctx context.Context) error {
 	return err
 }
 
-// writeBarrier makes every later rollback to before this call detectable. A rollback that stays
+// writeBarrier makes every later rollback to before this call detectable. In a push, it fails without a quorum.
+// A rollback that stays
 // between two barriers is not, so a direction must confirm each response after the next barrier.
 func (c *checkpointer) writeBarrier(ctx context.Context) error {
 	c.mutex.Lock()
@@ -199,7 +200,7 @@ func (c *checkpointer) writeNextCheckpoint(ctx context.Context) error {
 	var response struct {
 		Revision string `json:"rev"`
 	}
-	err := c.remote.exchangeJSON(ctx, request{method: http.MethodPut, path: c.formatCheckpointPath(index)}, next, &response)
+	err := c.remote.exchangeJSON(ctx, request{method: http.MethodPut, path: c.formatCheckpointPath(index), needsQuorum: c.Push}, next, &response)
 	if status := remote.GetStatusCode(err); !c.Push && (status == http.StatusUnauthorized || status == http.StatusForbidden) {
 		// A local checkpoint alone could not reveal a rollback of the source.
 		c.Logger.Warn("the source refuses checkpoints, so every session reads its whole feed", "error", err)

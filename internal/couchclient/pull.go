@@ -30,15 +30,18 @@ type puller struct {
 	filterBody   map[string]any
 	transfers    *semaphore.Weighted
 	writeBarrier barrierWriter
+	witness      *feedWitness
+	// channels is nil, or a live leaf must name one of them. A feed may list leaves that its filter does not match.
+	channels []string
 	// unmatchedChanges holds the revisions, by document id, that only one reader of the feed has returned.
 	unmatchedChanges map[string][]string
 }
 
-func newPuller(options *Options, remote *remoteDatabase, writeBarrier barrierWriter) (*puller, error) {
+func newPuller(options *Options, remote *remoteDatabase, witness *feedWitness, writeBarrier barrierWriter) (*puller, error) {
 	type object = map[string]any
 	p := &puller{
 		local: options.Local, logger: options.Logger, remote: remote, transfers: semaphore.NewWeighted(maxTransferCount),
-		writeBarrier: writeBarrier, unmatchedChanges: map[string][]string{},
+		writeBarrier: writeBarrier, witness: witness, unmatchedChanges: map[string][]string{},
 	}
 	var conditions []any
 	if len(options.Selector) > 0 {
@@ -46,9 +49,13 @@ func newPuller(options *Options, remote *remoteDatabase, writeBarrier barrierWri
 		if !selector.IsValid() || selector.Kind() != '{' {
 			return nil, fmt.Errorf("%w: the selector must be a JSON object", ErrInvalidOptions)
 		}
-		conditions = append(conditions, selector)
+		// Inside $and, CouchDB matches nothing with an empty selector.
+		if selector = selector.Clone(); selector.Compact() == nil && string(selector) != "{}" {
+			conditions = append(conditions, selector)
+		}
 	}
 	if len(options.Channels) > 0 {
+		p.channels = options.Channels
 		// A tombstone has no channels and CouchDB keeps no channel history, so all tombstones pass.
 		conditions = append(conditions, object{"$or": []object{
 			{"channels": object{"$elemMatch": object{"$in": options.Channels}}},
@@ -94,6 +101,9 @@ func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) 
 		}
 		if err != nil {
 			result.addFailure(reference.ID, reference.Revision, err)
+			return nil
+		}
+		if p.channels != nil && !parsed.Deleted && !slices.ContainsFunc(parsed.Channels, func(channel string) bool { return slices.Contains(p.channels, channel) }) {
 			return nil
 		}
 		batch = append(batch, parsed)
@@ -153,7 +163,7 @@ func (p *puller) fetchRevisions(ctx context.Context, references []revisionRefere
 	if err != nil {
 		return err
 	}
-	query := url.Values{"revs": {"true"}, "latest": {"true"}}
+	query := url.Values{"revs": {"true"}, "latest": {"true"}, "att_encoding_info": {"true"}}
 	response, err := p.remote.sendRequest(ctx, request{method: http.MethodPost, path: "/_bulk_get", query: query}.withJSON(input))
 	if err != nil {
 		return err
@@ -168,7 +178,7 @@ func (p *puller) fetchRevisions(ctx context.Context, references []revisionRefere
 		}
 	}
 	// The response has one result per reference, in order.
-	for _, reference := range references {
+	for index, reference := range references {
 		var entry struct {
 			Documents []struct {
 				Data  jsontext.Value     `json:"ok"`
@@ -176,7 +186,13 @@ func (p *puller) fetchRevisions(ctx context.Context, references []revisionRefere
 			} `json:"docs"`
 		}
 		body.remaining = maxResponseBytes
-		if err := json.UnmarshalDecode(decoder, &entry); err != nil {
+		if err := json.UnmarshalDecode(decoder, &entry); errors.Is(err, errResponseTooLarge) {
+			_ = response.Body.Close() // The rest of the response is unread.
+			if err := visit(reference, nil, remote.StatusError{Kind: "too_large", Reason: errResponseTooLarge.Error()}); err != nil || index == len(references)-1 {
+				return err
+			}
+			return p.fetchRevisions(ctx, references[index+1:], visit)
+		} else if err != nil {
 			return fmt.Errorf("_bulk_get of %s: read document %q: %w", p.remote.url, reference.ID, err)
 		}
 		if len(entry.Documents) == 0 {

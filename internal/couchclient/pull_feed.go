@@ -34,13 +34,31 @@ func (p *puller) readPage(ctx context.Context, start cursor, wait bool) (page, e
 	if err != nil {
 		return page{}, err
 	}
-	changes := p.removeDuplicates(append(first.changes, second.changes...))
+	changes := append(first.changes, second.changes...)
+	if err := p.confirmChanges(ctx, changes); err != nil {
+		return page{}, err
+	}
+	changes = p.removeDuplicates(changes)
 	if first.end == second.end {
 		clear(p.unmatchedChanges)
 	}
-	// The reader that ran last runs first on the next page, which saves a barrier.
+	// The reader that ran last runs first on the next page.
 	end := cursor{second.end.Sequence, first.end.Sequence}
 	return page{changes: changes, end: end, last: first.last && second.last, pendingCount: second.pendingCount}, nil
+}
+
+// confirmChanges fails if a rollback has undone changes, or those of the previous pages. The barrier detects any later one.
+func (p *puller) confirmChanges(ctx context.Context, changes []change) error {
+	if p.filterName != "" {
+		if err := p.witness.addNewestChanges(ctx); err != nil {
+			return err
+		}
+	}
+	p.witness.addChanges(changes)
+	if err := p.writeBarrier(ctx); err != nil {
+		return err
+	}
+	return p.witness.verifyChanges(ctx)
 }
 
 // removeDuplicates omits the changes that the other reader has returned.
@@ -85,6 +103,11 @@ func (p *puller) requestChanges(ctx context.Context, sequence string, wait bool)
 		specification.method, input = http.MethodPost, p.filterBody
 		specification.query.Set("filter", p.filterName)
 	}
+	return p.remote.readChanges(ctx, specification, input)
+}
+
+// readChanges sends a request for the feed.
+func (r *remoteDatabase) readChanges(ctx context.Context, specification request, input any) (page, error) {
 	var response struct {
 		Results []struct {
 			ID      string `json:"id"`
@@ -95,7 +118,7 @@ func (p *puller) requestChanges(ctx context.Context, sequence string, wait bool)
 		LastSequence jsontext.Value `json:"last_seq"`
 		PendingCount *int64         `json:"pending"`
 	}
-	if err := p.remote.exchangeJSON(ctx, specification, input, &response); err != nil {
+	if err := r.exchangeJSON(ctx, specification, input, &response); err != nil {
 		return page{}, err
 	}
 	result := page{last: len(response.Results) < pageLength, pendingCount: response.PendingCount}
@@ -107,7 +130,7 @@ func (p *puller) requestChanges(ctx context.Context, sequence string, wait bool)
 	case '0', '[':
 		result.end.Sequence = string(response.LastSequence)
 	default:
-		return page{}, fmt.Errorf("the _changes response of %s has no last_seq", p.remote.url)
+		return page{}, fmt.Errorf("the _changes response of %s has no last_seq", r.url)
 	}
 	for _, row := range response.Results {
 		entry := change{id: row.ID}

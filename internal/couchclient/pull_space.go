@@ -1,7 +1,6 @@
 package couchclient
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/portmere/coppice/internal/blob"
@@ -12,16 +11,12 @@ import (
 // minGainedBytes is the growth of the free space after which a continuous pull retries.
 const minGainedBytes = 1 << 20
 
-// errSpaceGained ends a continuous session, because the next one begins with the failed revisions.
-var errSpaceGained = errors.New("the free disk space has grown; restarting to retry the attachments that did not fit")
-
 // checkAttachmentSpace checks the declared lengths of the attachments that are not held, so that a
 // file that cannot fit is not downloaded and does not take the space of concurrent downloads.
 func (p *puller) checkAttachmentSpace(revision *document.Parsed, held map[[16]byte][32]byte) error {
 	var missing []revtree.Attachment
 	for _, input := range revision.Attachments {
-		digest, _ := document.ParseDigest(input.Digest)
-		if _, isHeld := held[digest]; !isHeld {
+		if _, isHeld := held[getContentDigest(&input)]; !isHeld {
 			missing = append(missing, revtree.Attachment{Name: input.Name, Length: min(max(input.Length, 0), blob.MaxLength)})
 		}
 	}

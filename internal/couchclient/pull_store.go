@@ -1,7 +1,6 @@
 package couchclient
 
 import (
-	"compress/gzip"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -105,11 +104,19 @@ func (p *puller) storeWithAttachments(ctx context.Context, revision *document.Pa
 	return p.writeEdits([]store.Edit{replicated}, result)
 }
 
+// getContentDigest returns the MD5 of the content of input, or zero if it is unknown. That of an encoded attachment covers other bytes.
+func getContentDigest(input *document.AttachmentInput) [16]byte {
+	if digest, isValid := document.ParseDigest(input.Digest); isValid && (input.Encoding == "" || input.Encoding == "identity") {
+		return digest
+	}
+	return [16]byte{}
+}
+
 // pinHeldAttachment finds the content of input among the attachments of the local leaves.
 func (p *puller) pinHeldAttachment(held map[[16]byte][32]byte, input *document.AttachmentInput) (info blob.Info, release func(), found bool) {
-	digest, valid := document.ParseDigest(input.Digest)
+	digest := getContentDigest(input)
 	sha, found := held[digest]
-	if !valid || !found {
+	if digest == [16]byte{} || !found {
 		return info, nil, false
 	}
 	info, release, found = p.local.Database().Blobs().Pin(sha)
@@ -118,12 +125,16 @@ func (p *puller) pinHeldAttachment(held map[[16]byte][32]byte, input *document.A
 }
 
 func (p *puller) downloadAttachment(ctx context.Context, revision *document.Parsed, input *document.AttachmentInput) (blob.Info, func(), error) {
-	response, err := p.remote.sendRequest(ctx, request{
+	specification := request{
 		method: http.MethodGet, path: formatDocumentPath(revision.ID) + "/" + remote.EscapeSegment(input.Name),
 		query:   url.Values{"rev": {revision.Path[0].String()}},
 		headers: http.Header{"Accept": {"*/*"}, "Accept-Encoding": {"gzip"}},
-	})
-	if remote.GetStatusCode(err) == http.StatusNotFound {
+	}
+	response, err := p.remote.sendRequest(ctx, specification)
+	if remote.GetStatusCode(err) == http.StatusInternalServerError {
+		response, err = p.remote.sendRequest(ctx, specification) // A second failure is taken for that of the attachment.
+	}
+	if status := remote.GetStatusCode(err); status == http.StatusNotFound || status == http.StatusInternalServerError {
 		err = refusalError{err}
 	}
 	if err != nil {
@@ -134,9 +145,7 @@ func (p *puller) downloadAttachment(ctx context.Context, revision *document.Pars
 	// CouchDB stores text gzipped, and its digest then covers the compressed bytes.
 	content, encodedHash := io.Reader(response.Body), md5.New()
 	if response.Header.Get("Content-Encoding") == "gzip" {
-		if content, err = gzip.NewReader(io.TeeReader(content, encodedHash)); err != nil {
-			return blob.Info{}, nil, fmt.Errorf("decompress attachment %q of document %q: %w", input.Name, revision.ID, err)
-		}
+		content = &gzipReader{source: io.TeeReader(content, encodedHash)}
 	}
 	info, release, err := p.local.Database().PutBlob(content)
 	if errors.Is(err, blob.ErrTooLarge) || errors.Is(err, store.ErrDiskFull) {

@@ -1,6 +1,7 @@
 package couchclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +12,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/selector"
 	"github.com/portmere/coppice/internal/store"
@@ -28,12 +28,13 @@ type pusher struct {
 	transfers    *semaphore.Weighted
 	writeBarrier barrierWriter
 	quorumMark   *quorumMark
+	checkpointID string
 	// resendThrough is the sequence of quorumMark when the session began. A missed quorum ends the session.
 	resendThrough uint64
 }
 
 func newPusher(options *Options, remote *remoteDatabase, checkpointID string, writeBarrier barrierWriter) (*pusher, error) {
-	p := &pusher{local: options.Local, remote: remote, transfers: semaphore.NewWeighted(maxTransferCount), writeBarrier: writeBarrier}
+	p := &pusher{local: options.Local, remote: remote, transfers: semaphore.NewWeighted(maxTransferCount), writeBarrier: writeBarrier, checkpointID: checkpointID}
 	p.quorumMark = &quorumMark{local: options.Local, localID: checkpointID + "-quorum"}
 	var err error
 	if p.resendThrough, err = p.quorumMark.readSequence(); err != nil {
@@ -96,21 +97,13 @@ func (p *pusher) readPage(ctx context.Context, start cursor, wait bool) (page, e
 	}
 }
 
-// revisionsDifference is the answer of _revs_diff for one document.
-type revisionsDifference struct {
-	Missing           []string `json:"missing"`
-	PossibleAncestors []string `json:"possible_ancestors"`
-	// isRefused tells that the target gave no answer, and Missing lists every offered revision.
-	isRefused bool
-}
-
 // outgoingRevision is a leaf, with its body, that the target lacks.
 type outgoingRevision struct {
 	id   string
 	leaf revtree.Leaf
 	path []revtree.RevisionID
-	// sharedGeneration is the generation of an ancestor that is a leaf on the target, or 0.
-	sharedGeneration uint64
+	// sharedAncestor is an ancestor that is a leaf on the target, or "".
+	sharedAncestor string
 	// unpin releases the attachments, which must outlast the revision if it is superseded before it is sent.
 	unpin func()
 }
@@ -140,8 +133,8 @@ func (p *pusher) copyPage(ctx context.Context, source page, result *pageResult) 
 
 // sendMissingRevisions returns what the target then holds, by its own answers.
 func (p *pusher) sendMissingRevisions(ctx context.Context, source page, offered map[string][]string, result *pageResult) (expected map[string][]string, err error) {
-	differences := map[string]revisionsDifference{}
-	if err := p.diffRevisions(ctx, offered, slices.Collect(maps.Keys(offered)), differences); err != nil {
+	differences, err := p.remote.diffRevisions(ctx, offered)
+	if err != nil {
 		return nil, err
 	}
 	for _, entry := range source.changes {
@@ -172,7 +165,7 @@ func (p *pusher) sendMissingRevisions(ctx context.Context, source page, offered 
 		expected[id] = slices.Collect(maps.Keys(present))
 		// A wide document can span several batches.
 		for complete := false; !complete; {
-			complete, err = p.readRevisions(id, present, difference.PossibleAncestors, func(revision *outgoingRevision) bool {
+			complete, err = p.readRevisions(ctx, id, present, difference.PossibleAncestors, func(revision *outgoingRevision) bool {
 				batch, expected[id] = append(batch, revision), append(expected[id], revision.leaf.ID.String())
 				unpins = append(unpins, revision.unpin)
 				batchBytes += len(revision.leaf.Body) + len(revision.path)*bytesPerPathEntry
@@ -205,11 +198,11 @@ func (p *pusher) findUnconfirmedRevisions(ctx context.Context, expected map[stri
 	if len(expected) == 0 {
 		return unconfirmed, nil
 	}
-	if err := p.writeBarrier(ctx); err != nil {
+	if err := cmp.Or(p.writeBarrier(ctx), p.probeQuorum(ctx)); err != nil {
 		return nil, err
 	}
-	differences := map[string]revisionsDifference{}
-	if err := p.diffRevisions(ctx, expected, slices.Collect(maps.Keys(expected)), differences); err != nil {
+	differences, err := p.remote.diffRevisions(ctx, expected)
+	if err != nil {
 		return nil, err
 	}
 	for id, difference := range differences {
@@ -220,27 +213,13 @@ func (p *pusher) findUnconfirmedRevisions(ctx context.Context, expected map[stri
 	return unconfirmed, nil
 }
 
-// diffRevisions adds the target's answer for ids to differences. If one document makes the request
-// fail, bisection isolates it, and all its leaves count as missing: the write then refuses only the invalid ones.
-func (p *pusher) diffRevisions(ctx context.Context, offered map[string][]string, ids []string, differences map[string]revisionsDifference) error {
-	input := make(map[string][]string, len(ids))
-	for _, id := range ids {
-		input[id] = offered[id]
+// probeQuorum fails if a shard of the target lacks its write quorum.
+func (p *pusher) probeQuorum(ctx context.Context) error {
+	paths, err := p.remote.listQuorumProbes(ctx, p.checkpointID)
+	for index := 0; index < len(paths) && err == nil; index++ {
+		err = p.remote.exchangeJSON(ctx, request{method: http.MethodPut, path: paths[index], needsQuorum: true}, struct{}{}, &struct{}{})
 	}
-	var output map[string]revisionsDifference
-	err := p.remote.exchangeJSON(ctx, request{method: http.MethodPost, path: "/_revs_diff"}, input, &output)
-	switch {
-	case !isContentRefusal(err):
-		maps.Copy(differences, output)
-		return err
-	case len(ids) == 1:
-		differences[ids[0]] = revisionsDifference{Missing: offered[ids[0]], isRefused: true}
-		return nil
-	}
-	if err := p.diffRevisions(ctx, offered, ids[:len(ids)/2], differences); err != nil {
-		return err
-	}
-	return p.diffRevisions(ctx, offered, ids[len(ids)/2:], differences)
+	return err
 }
 
 // bytesPerPathEntry is the size of one hash in _revisions.
@@ -272,7 +251,7 @@ func (p *pusher) listLeaves(source page, result *pageResult) (map[string][]strin
 // readRevisions visits each current leaf that is not in present and passes the selector, and adds
 // it to present. A leaf that replaced an offered one is thus sent instead. complete is false
 // if visit stopped the iteration.
-func (p *pusher) readRevisions(id string, present map[string]bool, targetLeaves []string, visit func(*outgoingRevision) (more bool)) (complete bool, err error) {
+func (p *pusher) readRevisions(ctx context.Context, id string, present map[string]bool, targetLeaves []string, visit func(*outgoingRevision) (more bool)) (complete bool, err error) {
 	complete = true
 	err = p.viewDocument(id, func(stored *store.Document) error {
 		for _, leaf := range stored.State.Leaves() {
@@ -285,14 +264,18 @@ func (p *pusher) readRevisions(id string, present map[string]bool, targetLeaves 
 			if err != nil {
 				return err
 			}
-			if p.selector != nil && !p.selector.Matches(document.AppendJSON(nil, id, leaf, document.RenderOptions{})) {
-				continue
+			if p.selector != nil {
+				if isMatch, err := stored.MatchSelector(ctx, p.selector, []*revtree.Leaf{leaf}); err != nil {
+					return err
+				} else if !isMatch {
+					continue
+				}
 			}
 			revision := &outgoingRevision{id: id, path: stored.BuildPath(leaf.ID), unpin: stored.PinAttachments(leaf), leaf: revtree.Leaf{
 				ID: leaf.ID, Deleted: leaf.Deleted, Body: slices.Clone(leaf.Body), Attachments: slices.Clone(leaf.Attachments),
 			}}
 			if len(leaf.Attachments) > 0 {
-				revision.sharedGeneration = findSharedGeneration(revision.path, targetLeaves)
+				revision.sharedAncestor = findSharedAncestor(revision.path, targetLeaves)
 			}
 			if complete = visit(revision); !complete {
 				break
@@ -303,13 +286,13 @@ func (p *pusher) readRevisions(id string, present map[string]bool, targetLeaves 
 	return complete, err
 }
 
-func findSharedGeneration(path []revtree.RevisionID, targetLeaves []string) uint64 {
+func findSharedAncestor(path []revtree.RevisionID, targetLeaves []string) string {
 	for _, text := range targetLeaves {
 		if revision, err := revtree.ParseRevisionID(text); err == nil && slices.Contains(path, revision) {
-			return revision.Generation()
+			return text
 		}
 	}
-	return 0
+	return ""
 }
 
 // viewDocument skips a document that was dropped, and turns corruption into a refusal.

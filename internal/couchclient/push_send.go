@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/document"
@@ -39,15 +40,19 @@ func (p *pusher) sendBatch(ctx context.Context, revisions []*outgoingRevision, r
 		return err
 	}
 	return runTransfers(ctx, p.transfers, withAttachments, func(ctx context.Context, revision *outgoingRevision) error {
-		err := p.sendWithAttachments(ctx, revision, revision.sharedGeneration)
-		if status := remote.GetStatusCode(err); revision.sharedGeneration > 0 && (status == http.StatusPreconditionFailed || status == http.StatusInternalServerError) {
-			// The target could not resolve a stub.
-			err = p.sendWithAttachments(ctx, revision, 0)
+		held, err := p.listHeldAttachments(ctx, revision)
+		if err == nil {
+			err = p.sendWithAttachments(ctx, revision, held)
+		}
+		if status := remote.GetStatusCode(err); status == http.StatusPreconditionFailed || status == http.StatusInternalServerError {
+			// The target could not resolve a stub, or its validation function has failed.
+			err = p.sendWithAttachments(ctx, revision, nil)
 		}
 		switch {
 		case err == nil:
 			result.addWritten(1)
 		case isContentRefusal(err), remote.GetStatusCode(err) == http.StatusForbidden, remote.GetStatusCode(err) == http.StatusUnauthorized,
+			remote.GetStatusCode(err) == http.StatusInternalServerError,
 			errors.Is(err, store.ErrCorruption), errors.Is(err, blob.ErrCorruption):
 			result.addFailure(revision.id, revision.leaf.ID.String(), err)
 		default:
@@ -63,6 +68,13 @@ func isContentRefusal(err error) bool {
 	return status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge
 }
 
+// isDenial reports whether the server does not offer a request, or not to this credential.
+func isDenial(err error) bool {
+	return slices.Contains([]int{
+		http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented,
+	}, remote.GetStatusCode(err))
+}
+
 // sendBulk posts to _bulk_docs. If one revision makes the request fail, bisection isolates it.
 func (p *pusher) sendBulk(ctx context.Context, revisions []*outgoingRevision, result *pageResult) error {
 	if len(revisions) == 0 {
@@ -74,8 +86,11 @@ func (p *pusher) sendBulk(ctx context.Context, revisions []*outgoingRevision, re
 	}
 	body = append(body[:len(body)-1], "]}"...)
 	var rows []struct {
-		Failure
-		Kind string `json:"error"`
+		ID       string `json:"id"`
+		Revision string `json:"rev"`
+		// A validation function may throw any JSON value.
+		Kind   any `json:"error"`
+		Reason any `json:"reason"`
 	}
 	err := p.remote.exchangeJSON(ctx, request{method: http.MethodPost, path: "/_bulk_docs", needsQuorum: true}.withJSON(body), nil, &rows)
 	switch {
@@ -92,21 +107,38 @@ func (p *pusher) sendBulk(ctx context.Context, revisions []*outgoingRevision, re
 	}
 	writtenCount := len(revisions)
 	for _, row := range rows {
-		if row.Kind != "" {
+		if row.Kind != nil {
 			writtenCount--
-			result.addFailure(row.ID, row.Revision, errors.New(row.Kind+": "+row.Reason))
+			result.addFailure(row.ID, row.Revision, fmt.Errorf("%v: %v", row.Kind, row.Reason))
 		}
 	}
 	result.addWritten(writtenCount)
 	return nil
 }
 
-// sendWithAttachments streams one revision as multipart/related. Attachments that have not changed
-// since sharedGeneration are sent as stubs. CouchDB needs a Content-Length, and matches parts to
-// attachments by order.
-func (p *pusher) sendWithAttachments(ctx context.Context, revision *outgoingRevision, sharedGeneration uint64) error {
+// listHeldAttachments returns the attachments of the target's copy of revision.sharedAncestor, by name.
+// The revpos of a local attachment is no evidence: CouchDB's COPY keeps that of another document.
+func (p *pusher) listHeldAttachments(ctx context.Context, revision *outgoingRevision) (map[string]document.AttachmentInput, error) {
+	if revision.sharedAncestor == "" {
+		return nil, nil
+	}
+	var ancestor struct {
+		Attachments map[string]document.AttachmentInput `json:"_attachments"`
+	}
+	err := p.remote.exchangeJSON(ctx, request{method: http.MethodGet, path: formatDocumentPath(revision.id), query: url.Values{"rev": {revision.sharedAncestor}}}, nil, &ancestor)
+	if isDenial(err) {
+		return nil, nil
+	}
+	return ancestor.Attachments, err
+}
+
+// sendWithAttachments streams one revision as multipart/related. Attachments that equal those in held
+// are sent as stubs. CouchDB needs a Content-Length, and matches parts to attachments by order.
+func (p *pusher) sendWithAttachments(ctx context.Context, revision *outgoingRevision, held map[string]document.AttachmentInput) error {
 	isChanged := func(attachment revtree.Attachment) bool {
-		return sharedGeneration == 0 || attachment.RevisionPosition > sharedGeneration
+		other := held[attachment.Name]
+		digest, isValid := document.ParseDigest(other.Digest)
+		return !isValid || digest != attachment.MD5 || other.Length != attachment.Length || other.ContentType != attachment.ContentType
 	}
 	encoded := document.AppendJSON(nil, revision.id, &revision.leaf, document.RenderOptions{Path: revision.path, IncludeData: isChanged})
 	specification := request{method: http.MethodPut, path: formatDocumentPath(revision.id), query: url.Values{"new_edits": {"false"}}, needsQuorum: true}

@@ -1,7 +1,9 @@
 package couchclient
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 )
 
@@ -17,11 +19,24 @@ type recorder struct {
 	overflowed bool
 	// lowestFreeBytes belongs to hasSpaceForRetry.
 	lowestFreeBytes uint64
+	// retryTime is zero until the session has reached the end of the feed.
+	startTime, retryTime time.Time
+}
+
+// errRetryDue ends a continuous session, because the next one begins with the failed revisions.
+var errRetryDue = errors.New("restarting to retry the failed revisions")
+
+// retryDelayFactor keeps retries a small share of the work, also where each session reads the whole feed.
+const retryDelayFactor = 10
+
+func (r *recorder) isRetryDue() bool {
+	return r.Continuous && (len(r.statistics.Failures) > 0 || r.overflowed) && !r.retryTime.IsZero() && !time.Now().Before(r.retryTime)
 }
 
 func (r *recorder) recordResults(ctx context.Context, results <-chan *pageResult) error {
 	timer := time.NewTimer(idleVerifyInterval)
 	defer timer.Stop()
+	r.startTime = time.Now()
 	r.lowestFreeBytes = r.Local.Database().MeasureFreeBytes()
 	var (
 		current *pageResult
@@ -49,13 +64,13 @@ func (r *recorder) recordResults(ctx context.Context, results <-chan *pageResult
 			if started && r.dirty {
 				err = r.flushCheckpoint(ctx)
 			} else {
-				err = r.verifyRemote(ctx)
+				err = cmp.Or(r.verifyRemote(ctx), r.witness.verifyChanges(ctx))
 			}
 			if err != nil {
 				return err
 			}
-			if r.hasSpaceForRetry() {
-				return errSpaceGained
+			if r.hasSpaceForRetry() || r.isRetryDue() {
+				return errRetryDue
 			}
 			scheduled = false
 			timer.Reset(idleVerifyInterval)
@@ -79,6 +94,9 @@ func (r *recorder) addResult(result *pageResult) {
 		statistics.Failures = append(statistics.Failures, result.failures...)
 		r.dirty = r.dirty || r.through != result.end
 		r.through, statistics.LastSequence = result.end, result.end.Sequence
+	}
+	if result.last && r.retryTime.IsZero() {
+		r.retryTime = time.Now().Add(min(max(idleVerifyInterval, retryDelayFactor*time.Since(r.startTime)), time.Hour))
 	}
 	if r.dirty || result.last {
 		statistics.LastError = ""

@@ -28,6 +28,8 @@ type replication struct {
 	remote       *remoteDatabase
 	checkpointID string
 	statistics   Statistics
+	// witness has changes only in a pull.
+	witness *feedWitness
 }
 
 // Replicate copies every leaf revision that the target lacks. A one-shot replication returns once
@@ -67,7 +69,7 @@ func newReplication(options Options) (*replication, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	options.Logger = options.Logger.With("database", options.Local.Database().Name(), "remote", remote.url, "push", options.Push)
-	r := &replication{Options: options, remote: remote}
+	r := &replication{Options: options, remote: remote, witness: &feedWitness{remote: remote}}
 	if r.checkpointID, err = computeCheckpointID(&options, remote.url); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
@@ -84,6 +86,10 @@ func (r *replication) runSessions(ctx context.Context) error {
 		}
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
+		}
+		if errors.Is(err, errRetryDue) {
+			attemptCount = 0
+			continue
 		}
 		// After a missed quorum each session writes the same revisions again, which is no progress.
 		hasProgressed := r.statistics.DocumentsWritten > writtenBefore && !errors.Is(err, errQuorumMissed)

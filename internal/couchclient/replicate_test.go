@@ -163,7 +163,9 @@ func TestCheckpointNeverPassesAnUnfinishedPage(t *testing.T) {
 	forEachDirection(t, func(t *testing.T, f *fixture) {
 		writeDocuments(t, f.source, "order-", 1600)
 		f.setInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
-			if !bytes.Contains(readRequestBody(r), []byte(`"order-700"`)) {
+			// A pull's _revs_diff belongs to the reading of the feed, not to the page's copy.
+			isFeedCheck := !f.push && strings.HasSuffix(r.URL.Path, "_revs_diff")
+			if isFeedCheck || !bytes.Contains(readRequestBody(r), []byte(`"order-700"`)) {
 				return false
 			}
 			require.WaitUntil(t, "the other pages and a checkpoint", func() bool {

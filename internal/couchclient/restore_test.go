@@ -153,7 +153,7 @@ func replicateWithRestore(f *fixture, requestIndex, lostWriteCount int) (restore
 }
 
 func TestRestoreOfEveryBackupBeforeEveryRequest(t *testing.T) {
-	const maxRequestCount = 24
+	const maxRequestCount = 32
 	t.Parallel()
 	for requestIndex := range maxRequestCount + 1 {
 		t.Run(fmt.Sprint(requestIndex), func(t *testing.T) {

@@ -61,7 +61,7 @@ func (r *replication) newDirection(writeBarrier barrierWriter) (direction, error
 	if r.Push {
 		return newPusher(&r.Options, r.remote, r.checkpointID, writeBarrier)
 	}
-	return newPuller(&r.Options, r.remote, writeBarrier)
+	return newPuller(&r.Options, r.remote, r.witness, writeBarrier)
 }
 
 // pageResult accumulates the outcome of one page. Its methods are safe for concurrent use.
@@ -101,6 +101,9 @@ func (r *replication) runSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The session retries the listed failures, and counts those that repeat.
+	r.statistics.WriteFailures -= int64(len(r.statistics.Failures))
+	r.statistics.DocumentsRead -= int64(len(r.statistics.Failures))
 	r.statistics.LastSequence, r.statistics.Failures = start.Sequence, nil
 
 	// The results are queued in feed order, and the queue's capacity bounds the pages in flight.

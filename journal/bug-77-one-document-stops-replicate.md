@@ -1,0 +1,20 @@
+# Bug 77: one document stopped a whole `_replicate`, or was never retried
+
+**Found by** the testers of the clients, of sync and of the known limits.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| A validation function throws an object | `reason` was decoded as a string | Any JSON value is accepted |
+| It throws an error for a document with a photo | Every 500 counted as transient | A second 500 for one revision or attachment is that revision's failure |
+| An attachment is not valid gzip | The decoder's error counted as the network's | It is a failure of the revision if the response itself was read without error |
+| A body above 64 MiB | It ended the whole `_bulk_get` | It is a failure, and the rest is requested again |
+| A deferred document in a relay | The pull's error cancelled the push | The push runs first |
+| A refusal in a continuous replication | Only a new session retried it | A session with failures restarts after 30 s, or ten times its catch-up, up to an hour |
+
+**Tests.** `TestOneFailingDocumentHoldsUpNoOther`, `TestDeferredDocumentHoldsUpNoOtherDocumentOrFilter`, `TestContinuousPushRetriesARefusal`.
+
+**Cost.** A server that answers 500 to everything but the checkpoints yields failures, which the next call retries, instead of an error.
+
+**Open.** If a document is reassigned between the feed and the fetch, CouchDB's own replicator gets "missing" and ends with `missing_doc`. A repeated call continues.
+`TestListedRevisionIsServedAfterAReassignment` is expected to fail. Answering `open_revs` with no part at all was tried: CouchDB 3.3.1 then repeats the request
+with a growing delay, which is worse. Keeping the last readable leaf for a minute is untried.
