@@ -8,7 +8,8 @@ identical edit. The hub edited past `revs_limit` and deleted the order, and the 
 **Fix.** A server has no shared budget by default. Each document keeps its 256 most recently extended blocks of 64 generations. Deleting the block 256 before a
 new one would be simpler, but a merge skips generations, which would leave blocks behind, and one inflated generation would erase the trunk's.
 A tablet keeps its budget, and so does a server with an explicit `fingerprint_mib`. The original reproduction sets 0.25 MiB, so it still shows the eviction
-that this setting asks for; it passes without the setting.
+that this setting asks for; it passes without the setting. The tester of the fix showed that evicting from the largest documents first would pass it too.
+That order was not adopted: under a cap it lets old, small documents displace the recent ids of hot ones for good.
 
 A failed read of a page also counted as "no fingerprint" (part of bug 36). It now fails the write, `_revs_diff` and `latest=true`.
 

@@ -18,4 +18,7 @@ server sends it paths, and a server ignores the request of a 0.3.0 tablet. A del
 | First sync of 4 documents with 300 resolved conflicts each | 60 KB | 153 KB |
 | Roaming with 1,500 documents on connections of 32 KB | 135 KB, 5 connections | 158 KB, 6 connections |
 
+In a LAN storm of 60 tablets (24e8fe3 against 7f02829, three alternating runs), a typical catch-up took 224 KB instead of 147. The median was 114 to 120 ms against 114 to 131,
+and hub CPU 52 to 55 ms against 53 to 56. That commit also has the fixes of bugs 1, 8, 9, 26, 28 to 31, 71 and 74.
+
 Those tests' bounds grew by the size of the ids. `TestCatchUpWithAConflictWaitsForOneFsync` needs a pull that is shorter than an fsync, so its link is a third faster.

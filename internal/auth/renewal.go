@@ -98,6 +98,12 @@ func GetIssueTime(token string) time.Time {
 	return time.Time{}
 }
 
+// GetName returns the credential that token claims, or "" if it is not a token.
+func GetName(token string) string {
+	parsed, _ := parseUnverified(token)
+	return parsed.Subject
+}
+
 // GetRole returns the role that token claims, or "" if it is not a token.
 func GetRole(token string) Role {
 	parsed, _ := parseUnverified(token)

@@ -10,6 +10,7 @@ import (
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/edit"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/node/adhoc"
 	"github.com/portmere/coppice/internal/query"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/selector"
@@ -80,6 +81,7 @@ var errorResponses = []struct {
 	{node.ErrNotReady, apiError{http.StatusServiceUnavailable, "service_unavailable", ""}},
 	{node.ErrOffline, apiError{http.StatusServiceUnavailable, "offline", ""}},
 	{node.ErrNoLink, apiError{http.StatusNotFound, "not_found", ""}},
+	{adhoc.ErrOtherCredential, apiError{http.StatusConflict, "conflict", ""}},
 	{node.ErrReplicationNotFound, apiError{http.StatusNotFound, "not_found", ""}},
 	{node.ErrInvalidRequest, apiError{http.StatusBadRequest, "bad_request", ""}},
 	{revtree.ErrInvalidRevision, apiError{http.StatusBadRequest, "bad_request", ""}},

@@ -121,15 +121,31 @@ func TestDeferredDocumentHoldsUpNoOtherDocumentOrFilter(t *testing.T) {
 	runEachTopology(t, func(source, target *testServer, replicate func(int, string)) {
 		source.put("/db/damaged", `{"channels":["y"],"_attachments":{"f":{"data":"aGk="}}}`)
 		source.put("/db/intact", `{"channels":["x"]}`)
-		require.NoError(source.t, filepath.WalkDir(source.directory, func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && entry.Type().IsRegular() && strings.Contains(path, "/blobs/") {
-				return os.Remove(path)
-			}
-			return err
-		}))
+		source.deleteAttachmentFiles()
 		replicate(502, "")
 		target.get("/copy/_all_docs").check("rows.*.id", "intact")
 		replicate(200, `,"channels":["x"]`)
 		replicate(200, `,"doc_ids":["intact"]`)
+	})
+}
+
+func (s *testServer) deleteAttachmentFiles() {
+	require.NoError(s.t, filepath.WalkDir(s.directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() && strings.Contains(path, "/blobs/") {
+			return os.Remove(path)
+		}
+		return err
+	}))
+}
+
+func TestDeferredDocumentThatNoLongerMatchesIsNotCopied(t *testing.T) {
+	t.Parallel()
+	runEachTopology(t, func(source, target *testServer, replicate func(int, string)) {
+		revision := source.put("/db/order", `{"crew":1,"_attachments":{"f":{"data":"aGk="}}}`)
+		source.deleteAttachmentFiles()
+		replicate(502, `,"selector":{"crew":1}`)
+		source.put("/db/order?rev="+revision, `{"crew":2}`)
+		replicate(200, `,"selector":{"crew":1}`)
+		target.get("/copy/_all_docs").check("rows", "[]")
 	})
 }

@@ -88,7 +88,7 @@ func TestReturningTabletPullsDeltasInOneRoundTrip(t *testing.T) {
 			}
 		})
 		require.NoError(f.t, err)
-		const maxByteCount = changedCount * (maxDeltaBytes + 3*ancestorBytes)
+		const maxByteCount = changedCount * (maxDeltaBytes + 2*ancestorBytes)
 		if byteCount := link.deliveredBytes.Load(); pullDuration > link.roundTrip*11/10 || byteCount > maxByteCount {
 			f.t.Errorf("the pull took %v and %d bytes, expected one round trip of %v and at most %d", pullDuration, byteCount, link.roundTrip, maxByteCount)
 		}

@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -65,4 +67,48 @@ func (m *member) addTombstones(id string, count int) {
 		require.NoError(m.fleet.t, err)
 		require.NoError(m.fleet.t, results[0].Err)
 	}
+}
+
+func TestSyncEndsWithTheLeafThatTheHubDiscardedByFingerprint(t *testing.T) {
+	knownbug.ExpectFailure(t, 125, "tablet holds generations [32 2]")
+	runResumeTest(t, func(f *resumeFixture) {
+		require.NoError(f.t, f.hub.getDatabase().SetRevsLimit(10))
+		edit := func(m *member, generation int) {
+			f.writeEdits(m, store.Edit{ID: "order", Body: fmt.Appendf(nil, `{"channels":["crew"],"n":%d}`, generation)})
+		}
+		edit(f.hub, 1)
+		f.tablet.sync()
+		edit(f.tablet, 2)
+		for generation := 2; generation <= 32; generation++ {
+			edit(f.hub, generation)
+		}
+		f.tablet.sync()
+		f.tablet.requireGenerations("order", 32)
+	})
+}
+
+// The tablet holds the hub's leaf without its path, as after a catch-up of 0.3.0.
+func TestTabletFillsGapsInItsPaths(t *testing.T) {
+	knownbug.ExpectFailure(t, 126, "upgraded holds generations [4 2]")
+	runResumeTest(t, func(f *resumeFixture) {
+		second := f.add("second", node.RoleHub, node.Link{})
+		for generation := 1; generation <= 4; generation++ {
+			edit := store.Edit{ID: "order", Body: fmt.Appendf(nil, `{"channels":["crew"],"n":%d}`, generation)}
+			if f.writeEdits(f.hub, edit); generation <= 2 {
+				f.writeEdits(second, edit)
+			}
+		}
+		f.tablet = f.addTablet("upgraded", "crew", "hub", "second")
+		var transfer []byte
+		require.NoError(f.t, f.hub.getHandle().View("order", func(d *store.Document) (err error) {
+			transfer, err = revtree.AppendTransfer(nil, d.State, nil, revtree.TransferOptions{MaxPathBytes: 1})
+			return err
+		}))
+		results, err := f.tablet.getHandle().Merge(store.MergeBatch{Documents: []store.Incoming{{ID: "order", Transfer: transfer}}, FromUpstream: true})
+		require.NoError(f.t, errors.Join(err, results[0].Err))
+		f.tablet.sync()
+		f.unreachable = "hub"
+		f.tablet.sync()
+		f.tablet.requireGenerations("order", 4)
+	})
 }

@@ -3,7 +3,7 @@ package protocol
 // MaxFilterIDs limits Filter.IDHashes.
 const MaxFilterIDs = 1 << 20
 
-// Filter, from a client without a subscription, precedes its Subscribe and restricts the feed to the
+// Filter, from an ad hoc client, precedes its Subscribe and restricts the feed to the
 // documents that satisfy both conditions. It needs CapabilityFilter.
 type Filter struct {
 	// HasIDs tells that only the documents in IDHashes are selected. Those are the XXH3 hashes of the IDs.

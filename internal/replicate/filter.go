@@ -66,12 +66,20 @@ func (s *session) applyFilterKey() {
 	}
 }
 
+// buildWireHello returns the Hello that a client sends. An ad hoc pull of channels poses as a subscription, because a
+// server of any release then sends removals in place of the documents that have left them. The client ignores those.
+func (s *session) buildWireHello() *protocol.Hello {
+	hello := *s.clientHello
+	hello.Subscribed = hello.Subscribed || s.options.Pull && !s.options.Linked && s.options.PullChannels != nil
+	return &hello
+}
+
 // pullsWithFilter tells that the server must apply the client's DocumentFilter.
 func (s *session) pullsWithFilter() bool { return s.options.Filter != nil && s.options.Pull }
 
 // acceptFilter runs on the reader, before the Subscribe that publishes the filter to the sender.
 func (s *session) acceptFilter(m *protocol.Filter) (err error) {
-	if s.isClient || s.peer.Subscribed || s.local.Peer || s.subscribed.Load() || s.documentFilter != nil {
+	if s.isClient || s.peer.ReplicaID != 0 || s.local.Peer || s.subscribed.Load() || s.documentFilter != nil {
 		return newUnexpectedError(m)
 	}
 	if s.documentFilter, err = compileFilter(*m); err != nil {
@@ -106,6 +114,15 @@ func (f *feedScanner) filterEntries(ctx context.Context, entries []store.Entry) 
 		return nil
 	})
 	return selected, err
+}
+
+// filterRequest turns a request for a document that the filter no longer selects into one for an absent document.
+func (s *session) filterRequest(ctx context.Context, request *store.TransferRequest) error {
+	isSelected, err := s.documentFilter.selectsEntry(ctx, s.options.Handle, &store.Entry{ID: request.ID})
+	if !isSelected {
+		*request = store.TransferRequest{HaveSet: request.HaveSet}
+	}
+	return err
 }
 
 // selectsEntry accepts a nil f. A corrupt document is selected, so that the receiver defers it instead of passing it.

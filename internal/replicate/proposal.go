@@ -138,7 +138,7 @@ func (s *session) buildEarlyData(ctx context.Context, serverName string) (data t
 			return data, err
 		}
 	}
-	data.Hello, err = s.engine.framer.AppendFrame(nil, s.clientHello, false)
+	data.Hello, err = s.engine.framer.AppendFrame(nil, s.buildWireHello(), false)
 	return data, err
 }
 

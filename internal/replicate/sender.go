@@ -59,7 +59,7 @@ func newSender(s *session) *sender {
 
 func (s *sender) start(ctx context.Context) error {
 	if s.isClient && !s.isHelloSent {
-		if err := s.connection.writeAndFlush(s.clientHello); err != nil {
+		if err := s.connection.writeAndFlush(s.buildWireHello()); err != nil {
 			return err
 		}
 	}
@@ -88,7 +88,7 @@ func (s *sender) runStep(ctx context.Context) error {
 		return s.forwardMessage(message)
 	}
 	if message := s.senderMailbox.takeMessage(); message != nil {
-		return s.handleMessage(message)
+		return s.handleMessage(ctx, message)
 	}
 	select {
 	case <-s.feed.getChanges():
@@ -209,7 +209,7 @@ func (s *sender) advanceClient() (advanced bool, err error) {
 	return true, nil
 }
 
-func (s *sender) handleMessage(message protocol.Message) error {
+func (s *sender) handleMessage(ctx context.Context, message protocol.Message) error {
 	switch m := message.(type) {
 	case *protocol.Subscribe:
 		if m.Push != nil && !s.hasCapability(protocol.CapabilityChanges) {
@@ -221,7 +221,7 @@ func (s *sender) handleMessage(message protocol.Message) error {
 	case *protocol.Resend:
 		return s.pusher.handleResend(m)
 	case *protocol.Request:
-		return s.replies.handleRequest(m)
+		return s.replies.handleRequest(ctx, m)
 	case *protocol.Fetch:
 		return s.fetches.handleFetch(m)
 	}

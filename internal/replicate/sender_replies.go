@@ -18,7 +18,7 @@ type replyQueue struct {
 	requestedCount int
 }
 
-func (q *replyQueue) handleRequest(m *protocol.Request) error {
+func (q *replyQueue) handleRequest(ctx context.Context, m *protocol.Request) error {
 	if len(q.requests) >= pageWindow+requestWindow || m.ForPage && len(q.pages.unansweredPages) == 0 {
 		return errWindow
 	}
@@ -41,6 +41,9 @@ func (q *replyQueue) handleRequest(m *protocol.Request) error {
 			return fmt.Errorf("%w: index %d in a page of %d offers", protocol.ErrMalformed, item.Index, len(entries))
 		}
 		requests[i].HaveSet = item.HaveSet
+		if err := q.filterRequest(ctx, &requests[i]); err != nil {
+			return err
+		}
 	}
 	q.requests = append(q.requests, requests)
 	q.requestedCount += len(requests)

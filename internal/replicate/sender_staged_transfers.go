@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"context"
 	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
@@ -120,6 +121,9 @@ func (s *fetchServer) assembleHaveSet(fetch *protocol.Fetch, chunk *protocol.Chu
 
 func (s *fetchServer) buildStateStagedTransfer(f *outgoingFetch, haveSet []byte) (stagedItem, error) {
 	requests := []store.TransferRequest{{ID: f.ID, HaveSet: haveSet, MaxBodyBytes: maxStagedTransferBodyBytes}}
+	if err := s.filterRequest(context.Background(), &requests[0]); err != nil {
+		return stagedItem{}, err
+	}
 	batch := s.encoder.newDocumentBatch(maxTransferBytes)
 	defer batch.releaseBuffers(&s.engine.framer)
 	if err := s.encoder.readDocuments(batch, requests, 0); err != nil {

@@ -149,7 +149,7 @@ func TestDeltaAppliesToTheStateBeforeUnacknowledgedEdits(t *testing.T) {
 	for index, ending := range []string{"b", "c", "d", "e"} {
 		hub.put("conflict", "acknowledged"+text+ending, "crew")
 		documents, byteCount := sendDeltas(t, hub.Handle, tablet.Handle, options)
-		requireEqual(t, "the entry is a small delta", byteCount < 100+ancestorBytes*(index+1), true)
+		requireEqual(t, "the entry is a small delta", byteCount < 100+ancestorBytes*index, true)
 		require.NoError(t, mergeIncoming(t, tablet.Handle, documents[0], true).Err)
 		requireEqual(t, "bodies", slices.Sorted(slices.Values(tablet.listLiveTexts("conflict"))), []string{"acknowledged" + text + ending, "again" + text + "a"})
 	}

@@ -56,6 +56,10 @@ func (m *Manager) addContinuousReplication(ctx context.Context, request Request)
 	if running != nil && !running.isSuspended && reflect.DeepEqual(running.request, request) {
 		return nil
 	}
+	// A credential selects the documents, so only a new password or token of the same one replaces it.
+	if running != nil && !running.isSuspended && running.request.listCredentialNames() != request.listCredentialNames() {
+		return ErrOtherCredential
+	}
 	if err := m.storeReplication(id, encoded); err != nil {
 		return err
 	}

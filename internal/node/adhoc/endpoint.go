@@ -28,6 +28,8 @@ type resolvedEndpoint struct {
 	isCoppice       bool
 	// isAssumed tells that the server was not probed, so that isCoppice may be wrong.
 	isAssumed bool
+	// usesCouchProtocol rules out the native protocol even if isCoppice.
+	usesCouchProtocol bool
 }
 
 // isPermanent tells whether repeating the request is futile.

@@ -18,8 +18,9 @@ import (
 
 // Expected outcomes of Run and Cancel.
 var (
-	ErrInvalidRequest = errors.New("invalid sync request")
-	ErrNotFound       = errors.New("replication not found")
+	ErrInvalidRequest  = errors.New("invalid sync request")
+	ErrOtherCredential = errors.New("a continuous replication with these endpoints and filters runs with another credential; cancel it first, or name the channels")
+	ErrNotFound        = errors.New("replication not found")
 )
 
 // Options is what a Manager needs of its node. Every field is required.

@@ -34,13 +34,15 @@ func (m *Manager) runRelay(ctx context.Context, source, target resolvedEndpoint,
 	if err != nil {
 		return err
 	}
+	// The relay gives a stock source's revisions new dots in each run, which would change every document on the target.
+	target.usesCouchProtocol = !source.isCoppice
 	var pull, push tasks.Task // guarded by r.mutex
 	var earlierWrittenCount int64
 	newUpdate := func(half *tasks.Task) func(func(*tasks.Task)) {
 		return func(change func(*tasks.Task)) {
 			r.update(func(task *tasks.Task) {
 				change(half)
-				task.Warnings = push.Warnings
+				task.Warnings = slices.Concat(pull.Warnings, push.Warnings)
 				task.DocumentsRead, task.DocumentsWritten = pull.DocumentsRead, earlierWrittenCount+push.DocumentsWritten
 				task.WriteFailures, task.Deferred = pull.WriteFailures+push.WriteFailures, slices.Concat(pull.Deferred, push.Deferred)
 				task.Backlogs, task.Error = nil, cmp.Or(pull.Error, push.Error)

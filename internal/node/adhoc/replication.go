@@ -37,6 +37,16 @@ func (e Endpoint) redact() string {
 	return e.URL
 }
 
+// getCredentialName returns the user or the name in the token, or "" if there is neither.
+func (e Endpoint) getCredentialName() string {
+	_, header, _ := remote.SplitCredentials(e.URL, e.Headers) // A local database has none.
+	if user, _, isBasic := (&http.Request{Header: header}).BasicAuth(); isBasic {
+		return user
+	}
+	_, token, _ := strings.Cut(header.Get("Authorization"), " ")
+	return auth.GetName(token)
+}
+
 // Request describes an ad hoc replication, which never drops a document.
 type Request struct {
 	Source       Endpoint `json:"source"`
@@ -47,6 +57,10 @@ type Request struct {
 	Channels    []string `json:"channels"`
 	DocumentIDs []string `json:"doc_ids"`
 	Selector    []byte   `json:"selector"`
+}
+
+func (r Request) listCredentialNames() [2]string {
+	return [2]string{r.Source.getCredentialName(), r.Target.getCredentialName()}
 }
 
 // ID identifies the replication by its endpoints and filters. Credentials do not affect it.

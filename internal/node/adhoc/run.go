@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -68,12 +69,16 @@ func (m *Manager) transfer(ctx context.Context, source, target resolvedEndpoint,
 		update(func(task *tasks.Task) { task.Warnings = nil }) // an attempt that assumed Coppice may have set them
 	}
 	handle := local.local.WithAccess(store.FullAccess)
-	if other.local != nil || other.isCoppice {
+	if other.local != nil || other.isCoppice && !other.usesCouchProtocol {
 		err := m.transferNatively(ctx, handle, other, push, request, update)
 		if !errors.Is(err, errFilterUnsupported) {
 			return err
 		}
-		defer update(func(task *tasks.Task) { task.Warnings = append(task.Warnings, err.Error()) })
+		update(func(task *tasks.Task) {
+			if !slices.Contains(task.Warnings, err.Error()) {
+				task.Warnings = append(slices.Clip(task.Warnings), err.Error())
+			}
+		})
 		m.options.Logger.Warn(err.Error(), "source", other.redact())
 	}
 	record := func(statistics couchclient.Statistics) {

@@ -1,0 +1,120 @@
+package httpapi
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/node/adhoc"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
+	"github.com/portmere/coppice/test/require"
+)
+
+func TestPutIgnoresALocalIDInTheBody(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	s.put("/db/order", `{"_id":"_local/draft","channels":["x"]}`)
+	s.withChannels("crew", "x").get("/db/order").check("_id", "order")
+	s.expect(400, "PUT", "/db/invalid", `{"_id":"_local/draft","channels":"x"}`)
+}
+
+func TestFeedSelectorSeesConflicts(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	s.putPath("plain", "", "a")
+	s.putPath("conflicted", "", "a")
+	s.putPath("conflicted", "", "b")
+	for _, style := range []string{"main_only", "all_docs"} {
+		s.expect(200, "POST", "/db/_changes?filter=_selector&style="+style, `{"selector":{"_conflicts":{"$exists":true}}}`).check("results.*.id", "conflicted")
+	}
+}
+
+func TestFilteredFeedSendsHeartbeatsWhileItScans(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	s.putMany(3*scanPageLength, 2000)
+	// A feed that ends at its limit never waits, so every empty line is from the scan.
+	s.put("/db/last", `{"match":"x"}`)
+	body := s.expect(200, "POST", "/db/_changes?filter=_selector&feed=continuous&limit=1&heartbeat=1", `{"selector":{"match":{"$regex":"x"}}}`).body
+	if !strings.HasPrefix(body, "\n") {
+		t.Errorf("the feed is %.100q, expected a heartbeat before its first row", body)
+	}
+}
+
+func TestRepeatedRelayFromCouchDBChangesNothing(t *testing.T) {
+	t.Parallel()
+	source, relay, target := startTestServer(t), startTestServer(t), startTestServer(t)
+	source.put("/db/order", `{}`)
+	request := fmt.Sprintf(`{"source":"%s/db","target":"%s/db"}`, source.startCouchDBProxy(), target.getAdminURL())
+	relay.expect(200, "POST", "/_replicate", request).check("docs_written", "1")
+	sequence := target.get("/db").query("update_seq")
+	relay.expect(200, "POST", "/_replicate", request).check("docs_written", "0")
+	target.get("/db").check("update_seq", sequence)
+}
+
+func TestContinuousReplicationIsNotReplacedByAnotherCredential(t *testing.T) {
+	t.Parallel()
+	source, target := startTestServer(t), startTestServer(t)
+	replicateAs := func(status int, name string) {
+		t.Helper()
+		target.expect(status, "POST", "/_replicate", fmt.Sprintf(`{"source":{"url":"%s/db","headers":{"Authorization":"Bearer %s"}},"target":"db","continuous":true}`,
+			source.url, source.withChannels(name, name).token))
+	}
+	replicateAs(202, "x")
+	replicateAs(409, "y")
+	replicateAs(202, "x")
+}
+
+// CouchDB's replicator ends the whole replication at a missing revision.
+func TestListedRevisionIsServedAfterAReassignment(t *testing.T) {
+	knownbug.ExpectFailure(t, 77, "the listed revision is missing")
+	s := startTestServer(t)
+	crew, revision := s.withChannels("crew", "x"), s.put("/db/order", `{"channels":["x"]}`)
+	crew.get("/db/_changes").check("results.*.changes.*.rev", revision)
+	s.put("/db/order?rev="+revision, `{"channels":["y"]}`)
+	if body := crew.get(`/db/order?latest=true&open_revs=["`+revision+`"]`, "Accept", "application/json").body; strings.Contains(body, `"missing"`) {
+		t.Errorf("the listed revision is missing: %s", body)
+	}
+}
+
+// A copy of an injected file system keeps the identity of the directory, as a block-level restore does.
+func TestBlockRestoreDoesNotResumeACancelledReplication(t *testing.T) {
+	knownbug.ExpectFailure(t, 90, "the cancelled replication has copied a later write")
+	target, disk := startTestServer(t), vfs.NewCrashableMem()
+	openSource := func(disk vfs.FS, id string) *node.Node {
+		source, err := node.Open(node.Options{Store: store.Options{Directory: "data", FS: disk}})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, source.Close()) })
+		writeDocument(t, source, id)
+		return source
+	}
+	isCopied := func(id string) bool { return target.send("GET", "/db/"+id, "").query("_id") == id }
+	source := openSource(disk, "first")
+	request := adhoc.Request{Source: adhoc.Endpoint{URL: "db"}, Target: adhoc.Endpoint{URL: target.getAdminURL() + "/db"}, Continuous: true}
+	_, err := source.Replications().Run(t.Context(), request)
+	require.NoError(t, err)
+	snapshot := disk.CrashClone(vfs.CrashCloneCfg{})
+	writeDocument(t, source, "second")
+	require.WaitUntil(t, "the second document is copied", func() bool { return isCopied("second") })
+	require.NoError(t, source.Replications().Cancel(request.ID()))
+
+	restored := openSource(snapshot, "later")
+	require.WaitUntil(t, "the replication is suspended or runs", func() bool {
+		return isCopied("later") || strings.Contains(restored.Tasks()[0].Error, "suspended")
+	})
+	if isCopied("later") {
+		t.Error("the cancelled replication has copied a later write")
+	}
+}
+
+func writeDocument(t *testing.T, n *node.Node, id string) {
+	database, err := n.EnsureDatabase("db", 0)
+	require.NoError(t, err)
+	results, err := database.WithAccess(store.FullAccess).Write([]store.Edit{{ID: id, Body: []byte("{}")}})
+	require.NoError(t, err)
+	require.NoError(t, results[0].Err)
+}
