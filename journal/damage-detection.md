@@ -20,7 +20,8 @@ A truncated or missing file can never testify against itself, so the evidence mu
 | **A watermark file, written after each fsync and synced within 1 s** | Everything after `kill -9`; all but the last second after a power loss | One 452-byte write |
 | The same, synced before the acknowledgement | Everything | A second fsync |
 
-`go test ./internal/integrity -run - -bench Commit -count 3` builds the last two and a control. On ext4, on a busy virtual machine, in µs:
+The last one has since replaced the delayed fsync; see [bug 23](bug-23-damage-before-power-loss.md).
+`go test ./internal/integrity -run - -bench Commit -count 3` built the last two and a control. On ext4, on a busy virtual machine, in µs:
 
 | Design | Three runs | On tmpfs |
 |---|---|---|

@@ -2,18 +2,13 @@ package integrity
 
 import (
 	"errors"
-	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// WatermarkSyncDelay bounds the age of the watermark that a power loss leaves. After any other
-// crash the page cache holds the latest one.
-const WatermarkSyncDelay = time.Second
-
 // A Recorder is the file system of a Pebble instance. Before an fsync of a log or a manifest
-// returns, it has updated the watermark and the manifest's mirror.
+// returns, it has updated the watermark and the manifest's mirror. That of a log also makes the watermark durable,
+// so that a power loss cannot hide damage to an acknowledged commit.
 type Recorder struct {
 	vfs.FS
 	directory Directory
@@ -24,9 +19,6 @@ type Recorder struct {
 	watermark watermark
 	buffer    []byte
 	hasLog    bool
-	// syncTimer is nil unless an fsync of file is scheduled.
-	syncTimer    *time.Timer
-	pendingSyncs sync.WaitGroup
 }
 
 // NewRecorder returns a Recorder for the instance at path. It writes nothing until Pebble does.
@@ -68,36 +60,19 @@ func (r *Recorder) updateWatermark(update func(*watermark)) error {
 		}
 	}
 	update(&r.watermark)
-	if r.syncTimer == nil {
-		r.pendingSyncs.Add(1)
-		r.syncTimer = time.AfterFunc(WatermarkSyncDelay, r.syncWatermark)
-	}
 	r.buffer = r.watermark.encode(r.buffer)
 	_, err := r.file.WriteAt(r.buffer, 0)
 	return err
 }
 
-func (r *Recorder) syncWatermark() {
-	defer r.pendingSyncs.Done()
-	r.lock()
-	r.syncTimer = nil
-	r.unlock()
-	_ = r.file.SyncData() // An older watermark is still true, and the next update rewrites all of it.
-}
-
 // Close makes the watermark durable. Pebble must have stopped writing.
 func (r *Recorder) Close() error {
 	r.lock()
-	file, needsSync := r.file, r.syncTimer != nil && r.syncTimer.Stop()
-	r.unlock()
-	if needsSync {
-		r.syncWatermark()
-	}
-	r.pendingSyncs.Wait()
-	if file == nil {
+	defer r.unlock()
+	if r.file == nil {
 		return nil
 	}
-	return file.Close()
+	return errors.Join(r.file.SyncData(), r.file.Close())
 }
 
 // Create implements vfs.FS.
@@ -190,13 +165,16 @@ func (f *recordedLog) recordSync(err error) error {
 		return err
 	}
 	r := f.recorder
-	return r.updateWatermark(func(w *watermark) {
+	if err := r.updateWatermark(func(w *watermark) {
 		// Pebble flushes all earlier logs before it creates the first one of an instance.
 		if !r.hasLog {
 			r.hasLog, w.minLogNumber, w.bootID = true, max(w.minLogNumber, f.number), r.directory.readBootID()
 		}
 		setLength(w.logs[:], f.number, f.length)
-	})
+	}); err != nil {
+		return err
+	}
+	return r.file.SyncData()
 }
 
 type mirroredManifest struct {

@@ -11,7 +11,7 @@ import (
 
 // BenchmarkCommit compares the designs in journal/damage-detection.md on the file system of TMPDIR.
 func BenchmarkCommit(b *testing.B) {
-	for _, design := range []string{"no watermark", "delayed fsync", "second fsync"} {
+	for _, design := range []string{"no watermark", "second fsync"} {
 		b.Run(design, func(b *testing.B) {
 			recorder := NewRecorder(vfs.Default, b.TempDir())
 			var fs vfs.FS = recorder
@@ -24,9 +24,6 @@ func BenchmarkCommit(b *testing.B) {
 			for data := make([]byte, 1024); err == nil && b.Loop(); {
 				_, err = log.WriteAt(data, 0)
 				err = errors.Join(err, log.SyncData())
-				if design == "second fsync" {
-					err = errors.Join(err, recorder.file.SyncData())
-				}
 			}
 			require.NoError(b, errors.Join(err, log.Close(), recorder.Close()))
 		})

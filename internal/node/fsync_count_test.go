@@ -8,16 +8,16 @@ import (
 	"github.com/portmere/coppice/test/bubbletest"
 )
 
-// The pull takes longer than the store's default delay of an unawaited fsync, and less than one fsync.
-func TestCatchUpWithAConflictWaitsForOneFsync(t *testing.T) {
+// The pull takes longer than the store's default delay of an unawaited fsync, and less than one commit.
+func TestCatchUpWithAConflictWaitsForOneCommit(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
-		const fsyncDuration, documentCount, id = 200 * time.Millisecond, 1000, "crew-0000"
+		const commitDuration, documentCount, id = 200 * time.Millisecond, 1000, "crew-0000"
 		f := newFleet(t)
 		hub := f.add("hub", node.RoleHub, node.Link{})
 		hub.editMany("crew", documentCount)
 		tablet := f.addTablet("tablet", "crew", "hub")
 		tablet.sync()
-		tablet.syncDelay = fsyncDuration
+		tablet.syncDelay = commitDuration / 2 // the log, and then the watermark
 		tablet.restartFrom(tablet.disk)
 		tablet.sync()
 		tablet.editRepeatedly(id, "crew", 2)
@@ -27,8 +27,8 @@ func TestCatchUpWithAConflictWaitsForOneFsync(t *testing.T) {
 		f.readDelay.Store(int64(1500 * time.Microsecond))
 		start := time.Now()
 		tablet.sync()
-		if duration := time.Since(start); duration >= 2*fsyncDuration {
-			t.Errorf("the catch-up took %v, expected less than two fsyncs of %v", duration, fsyncDuration)
+		if duration := time.Since(start); duration >= 2*commitDuration {
+			t.Errorf("the catch-up took %v, expected less than two commits of %v", duration, commitDuration)
 		}
 		hub.requireGenerations(id, 3, 2)
 	})

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -17,7 +16,6 @@ import (
 	"github.com/portmere/coppice/internal/integrity"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
-	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -218,29 +216,24 @@ func TestDamagedLogOnFullDiskIsNotServed(t *testing.T) {
 	requireEqual(t, "NeedsRecovery", openFixture(t, options).db.NeedsRecovery(), true)
 }
 
-// TestLostTailAfterPowerLoss removes the end of the last commit, before and after the watermark is durable.
+// TestLostTailAfterPowerLoss removes the end of a commit that was acknowledged just before the power loss.
 func TestLostTailAfterPowerLoss(t *testing.T) {
-	for _, delay := range []time.Duration{0, 2 * integrity.WatermarkSyncDelay} {
-		bubbletest.Run(t, func(t *testing.T) {
-			f := newFixture(t)
-			require.NoError(t, f.db.PutMetadata(MetadataEntry{imageCheckpointKey, []byte("1")}))
-			f.put("a", strings.Repeat("a", 1000))
-			time.Sleep(delay)
-			image := readDiskImage(t, f.options.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}))
-			path := slices.Max(image.listPaths(".log"))
-			image[path] = image[path][:len(image[path])-500]
+	f := newFixture(t)
+	require.NoError(t, f.db.PutMetadata(MetadataEntry{imageCheckpointKey, []byte("1")}))
+	f.put("a", strings.Repeat("a", 1000))
+	image := readDiskImage(t, f.options.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}))
+	path := slices.Max(image.listPaths(".log"))
+	image[path] = image[path][:len(image[path])-500]
 
-			restarted, isProven := openFixture(t, image.buildOptions(t)), delay > 0
-			checkpoint, err := restarted.db.GetMetadata(imageCheckpointKey)
-			require.NoError(t, err)
-			requireEqual(t, "the alarm is raised", restarted.store.Damage() != nil, isProven)
-			requireEqual(t, "NeedsRecovery", restarted.db.NeedsRecovery(), isProven)
-			requireEqual(t, "the checkpoint is deleted", checkpoint == nil, isProven)
-			requireEqual(t, "IncarnationID changed", restarted.db.IncarnationID() != f.db.IncarnationID(), true)
-			epochs := restarted.db.Epochs()
-			requireEqual(t, "start of the new epoch", epochs[len(epochs)-1].FirstSequence, f.db.DurableSequence())
-		})
-	}
+	restarted := openFixture(t, image.buildOptions(t))
+	checkpoint, err := restarted.db.GetMetadata(imageCheckpointKey)
+	require.NoError(t, err)
+	requireEqual(t, "the alarm is raised", restarted.store.Damage() != nil, true)
+	requireEqual(t, "NeedsRecovery", restarted.db.NeedsRecovery(), true)
+	requireEqual(t, "the checkpoint is deleted", checkpoint == nil, true)
+	requireEqual(t, "IncarnationID changed", restarted.db.IncarnationID() != f.db.IncarnationID(), true)
+	epochs := restarted.db.Epochs()
+	requireEqual(t, "start of the new epoch", epochs[len(epochs)-1].FirstSequence, f.db.DurableSequence())
 }
 
 // TestDamageInFormatVersion1 removes the evidence that format 1 does not have.

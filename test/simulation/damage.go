@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -75,11 +74,6 @@ func (f *fleet) damageDisk(random *rand.Rand) {
 			p.editDocument(random)
 		}
 	}
-	// A power loss leaves no evidence of the commits just before it.
-	isAmbiguous := kind == stopByPower && patterns[0] == ".log" && generatePercent(random, 50)
-	if kind == stopByPower && !isAmbiguous {
-		time.Sleep(2*integrity.WatermarkSyncDelay + f.configuration.MaximumFsyncLatency)
-	}
 	p.stopThen(kind, "damage", func() {
 		image := p.getImage()
 		before := p.repairCopy(image, random)
@@ -87,12 +81,12 @@ func (f *fleet) damageDisk(random *rand.Rand) {
 			p.damageFile(image, random, pattern, fault)
 		}
 		p.isDamaged.Store(true)
-		p.checkSalvage(before, p.repairCopy(image, random), isAmbiguous)
+		p.checkSalvage(before, p.repairCopy(image, random))
 	})
 }
 
 // checkSalvage releases the disk from keeping the documents that it has lost, and from those only.
-func (p *process) checkSalvage(before, after repairOutcome, isAmbiguous bool) {
+func (p *process) checkSalvage(before, after repairOutcome) {
 	f, shown := p.fleet, p.getShown()
 	for _, d := range f.documents {
 		if after.digests[d] == before.digests[d] {
@@ -100,7 +94,7 @@ func (p *process) checkSalvage(before, after repairOutcome, isAmbiguous bool) {
 		}
 		shown[d.index] = nil
 		f.countEvent("document lost to damage")
-		if !isAmbiguous && (!after.hasProblems || !after.mayHaveLostData || !after.mayBeDamaged[d]) {
+		if !after.hasProblems || !after.mayHaveLostData || !after.mayBeDamaged[d] {
 			f.reportFailure(p.name, "%s: silent loss: check found a problem: %v, alarm: %v, MayBeDamaged: %v", d.ID, after.hasProblems, after.mayHaveLostData, after.mayBeDamaged[d])
 		}
 	}
