@@ -2,12 +2,14 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/model"
@@ -151,6 +153,23 @@ func (p *process) takeBackup(random *rand.Rand) {
 	}
 }
 
+// restoreBackup uses the object store only for a backup with references, and then waits until it is up. After
+// any other backup, a hub has both files and objects.
+func restoreBackup(backup []byte, options store.Options) error {
+	withoutBucket := options
+	withoutBucket.Objects = nil
+	err := store.Restore(bytes.NewReader(backup), withoutBucket)
+	if !errors.Is(err, store.ErrNoObjectStorage) {
+		return err
+	}
+	for {
+		if err := store.Restore(bytes.NewReader(backup), options); !errors.Is(err, blob.ErrUnavailable) {
+			return err
+		}
+		time.Sleep(10 * time.Second)
+	}
+}
+
 // replaceDisk destroys the disk, and with it the obligation to keep what only it had shown.
 func (p *process) replaceDisk(cause string, replacement snapshot, random *rand.Rand) {
 	p.stopThen(stopByPower, cause, func() {
@@ -159,9 +178,7 @@ func (p *process) replaceDisk(cause string, replacement snapshot, random *rand.R
 		if replacement.image != nil {
 			image = replacement.image.CrashClone(vfs.CrashCloneCfg{})
 		} else if replacement.backup != nil {
-			options := p.buildStoreOptions(image, random)
-			options.Objects = nil // The object store may be down. The hub then has both files and objects.
-			if err := store.Restore(bytes.NewReader(replacement.backup), options); err != nil {
+			if err := restoreBackup(replacement.backup, p.buildStoreOptions(image, random)); err != nil {
 				p.fleet.reportFailure(p.name, "unexpected error: Restore: %v", err)
 			}
 		}
