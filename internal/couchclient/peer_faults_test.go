@@ -123,7 +123,7 @@ func TestOneFailingDocumentHoldsUpNoOther(t *testing.T) {
 			fmt.Fprint(w, "not gzip")
 		}},
 		"oversized body": {false, "/_bulk_get", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
-			rewriteResponse(w, r, next, `"index":1,`, `"padding":"`+strings.Repeat("x", 80<<20)+`",`)
+			rewriteResponse(w, r, next, `"index":1,`, `"padding":"`+strings.Repeat("x", 130<<20)+`",`)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

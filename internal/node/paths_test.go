@@ -98,14 +98,15 @@ func TestTabletFillsGapsInItsPaths(t *testing.T) {
 				f.writeEdits(second, edit)
 			}
 		}
-		f.tablet = f.addTablet("upgraded", "crew", "hub", "second")
+		f.tablet = f.add("upgraded", node.RoleTablet, node.Link{})
 		var transfer []byte
 		require.NoError(f.t, f.hub.getHandle().View("order", func(d *store.Document) (err error) {
 			transfer, err = revtree.AppendTransfer(nil, d.State, nil, revtree.TransferOptions{MaxPathBytes: 1})
 			return err
 		}))
-		results, err := f.tablet.getHandle().Merge(store.MergeBatch{Documents: []store.Incoming{{ID: "order", Transfer: transfer}}, FromUpstream: true})
+		results, err := f.tablet.getHandle().Merge(store.MergeBatch{Documents: []store.Incoming{{ID: "order", Transfer: transfer}}, FromUpstream: true, Origin: 1})
 		require.NoError(f.t, errors.Join(err, results[0].Err))
+		require.NoError(f.t, f.tablet.SetLink(node.Link{Database: databaseName, Upstreams: buildURLs("hub", "second"), Manual: true}))
 		f.tablet.sync()
 		f.unreachable = "hub"
 		f.tablet.sync()
