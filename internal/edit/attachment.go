@@ -22,8 +22,8 @@ var (
 
 // StoreContent stores the content of the attachment that input describes, and pins it until release is called.
 func (e Editor) StoreContent(input *document.AttachmentInput, content io.Reader) (attachment revtree.Attachment, release func(), err error) {
-	if access := e.Handle.Access(); !access.WriteAll && len(access.Write) == 0 {
-		return attachment, nil, fmt.Errorf("%w: the credential has no write grant", store.ErrForbidden)
+	if err := e.Handle.CheckUploadGrant(); err != nil {
+		return attachment, nil, err
 	}
 	info, release, err := e.Handle.Database().PutBlob(content)
 	if err != nil {

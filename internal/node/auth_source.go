@@ -56,6 +56,7 @@ func (n *Node) AuthStatus() *AuthStatus {
 // sessions of credentials that it can no longer judge.
 func (n *Node) SetAuthenticator(authenticator *auth.Authenticator) {
 	n.authenticator.Store(authenticator)
+	n.store.SetWithdrawalCheck(authenticator.IsWithdrawnAfter)
 	// The authenticator may have created authDatabase.
 	if err := n.refreshAuthLink(); err != nil {
 		n.logger.Error("cannot follow the system database", "database", authDatabase, "error", err)

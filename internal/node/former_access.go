@@ -30,7 +30,7 @@ func (n *Node) listFormerAccess(database *store.Database, current store.Access) 
 	return effective, replacedAt, nil
 }
 
-// addFormerAccess returns the handle of an incoming session.
+// addFormerAccess returns the handle of an incoming session or request.
 func (n *Node) addFormerAccess(handle *store.Handle) *store.Handle {
 	if n.authenticator.Load() == nil {
 		return handle

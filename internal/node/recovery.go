@@ -52,7 +52,7 @@ func (n *Node) CheckReady(database string) error {
 // a database with unrecovered documents refuses the answers that could be wrong. On a server that awaits a catch-up, the call fails.
 func (n *Node) OpenClientHandle(database *store.Database, access store.Access) (*store.Handle, error) {
 	// The unrecovered documents are stored before the verdict changes, and so are read after it.
-	handle, verdict := database.WithAccess(access), n.GetVerdict(database.Name())
+	handle, verdict := n.addFormerAccess(database.WithAccess(access)), n.GetVerdict(database.Name())
 	policy := n.buildUnrecoveredPolicy(database)
 	if verdict.Documents == readiness.ServeCurrent || verdict.Documents == readiness.ServeHeld {
 		policy.Cause, policy.RefusesAbsence = newNotReadyError(database.Name(), verdict), verdict.RefusesAbsence

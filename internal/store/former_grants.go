@@ -12,8 +12,8 @@ import (
 // A transfer that the write rules refuse may still be legitimate. This file reconsiders it, so
 // that an accepted transfer pays nothing.
 
-// WithFormerAccess returns a Handle whose Merge and StageBodies also accept what one of the results of list
-// permits by itself. Those grants allow no read and no Write. list may run under a document's lock, so it must not write or read a document of this database.
+// WithFormerAccess returns a Handle whose Merge, StageBodies and replicated edits also accept what one of the results of list
+// permits by itself. Those grants allow no read and no new edit. list may run under a document's lock, so it must not write or read a document of this database.
 func (h *Handle) WithFormerAccess(list func() ([]Access, error)) *Handle {
 	extended := *h
 	extended.listFormerAccess = list

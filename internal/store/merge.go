@@ -25,12 +25,15 @@ func (h *Handle) Merge(batch MergeBatch) ([]MergeResult, error) {
 	defer release()
 	results, err := h.mergeBatch(batch)
 	if err == nil && !h.isTrusted() {
-		err = h.retryWithFormerGrants(batch, results)
+		if err = h.adoptRefusedTransfers(batch, results); err == nil {
+			err = h.retryWithFormerGrants(batch, results)
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
 	h.requestLostAttachments(batch, results)
+	h.database.reviewPendingRevisions(len(results), func(index int) string { return batch.Documents[index].ID })
 	return results, nil
 }
 

@@ -13,31 +13,58 @@ import (
 
 // Write applies edits in the order of orderEdits, and returns once they are durable. Ids may repeat.
 // Each edit succeeds or fails alone. After an overall error, any prefix of that order may be stored.
+// A replicated edit that the write rules refuse may become a pendingRevision.
 func (h *Handle) Write(edits []Edit) ([]WriteResult, error) {
-	results, startSequence := make([]WriteResult, len(edits)), h.database.feed.appliedSequence.Load()
 	var point durabilityPoint
-	order := orderEdits(edits)
-	err := h.database.updateInBatches(len(edits), &point,
-		func(position int) (string, int) { return edits[order[position]].ID, len(edits[order[position]].Body) },
-		func(t *transaction, position int) error {
-			index := order[position]
-			c, result := t.byID[edits[index].ID], &results[index]
-			if result.Err = cmp.Or(h.checkWrite(c), h.checkStaleEdit(c, &edits[index])); result.Err != nil {
-				return nil
-			}
-			if err := t.loadForEdit(c, &edits[index]); err != nil {
-				return err
-			}
-			result.Revision, result.Err = h.applyRoutedEdit(t, c, &edits[index], startSequence)
-			return nil
-		})
+	results, err := h.applyEdits(edits, h.database.feed.appliedSequence.Load(), &point)
 	if err == nil {
+		h.database.reviewPendingRevisions(len(edits), func(index int) string { return edits[index].ID })
 		err = h.database.waitForEdits(point)
+	}
+	if err == nil {
+		err = h.deferRefusedEdits(edits, results)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return results, nil
+}
+
+// applyEdits is Write without the wait and without pending revisions. startSequence is that of applyRoutedEdit.
+func (h *Handle) applyEdits(edits []Edit, startSequence uint64, point *durabilityPoint) ([]WriteResult, error) {
+	results := make([]WriteResult, len(edits))
+	if err := h.applyEditsInOrder(edits, orderEdits(edits), results, startSequence, point); err != nil {
+		return nil, err
+	}
+	adopted, err := h.adoptRefusedEdits(edits, results, point)
+	if err == nil && len(adopted) > 0 {
+		err = h.applyEditsInOrder(edits, adopted, results, h.database.feed.appliedSequence.Load(), point)
+	}
+	return results, err
+}
+
+func (h *Handle) applyEditsInOrder(edits []Edit, order []int, results []WriteResult, startSequence uint64, point *durabilityPoint) error {
+	return h.database.updateInBatches(len(order), point,
+		func(position int) (string, int) { return edits[order[position]].ID, len(edits[order[position]].Body) },
+		func(t *transaction, position int) (loadError error) {
+			edit, result := &edits[order[position]], &results[order[position]]
+			c := t.byID[edit.ID]
+			applyWith := func(h *Handle) (err error) {
+				if err := cmp.Or(h.checkWrite(c), h.checkStaleEdit(c, edit)); err != nil {
+					return err
+				}
+				if loadError = t.loadForEdit(c, edit); loadError == nil {
+					result.Revision, err = h.applyRoutedEdit(t, c, edit, startSequence)
+				}
+				return err
+			}
+			if edit.Path == nil {
+				result.Err = applyWith(h)
+			} else {
+				result.Err = h.tryFormerAccess(applyWith)
+			}
+			return loadError
+		})
 }
 
 // orderEdits returns the indexes of edits in their given order, except that the replicated tombstones of a document
@@ -122,6 +149,7 @@ func (h *Handle) Resolve(id string, expectedLiveLeaves []revtree.RevisionID, edi
 		}
 		return err
 	})
+	h.database.reviewPendingRevisions(1, func(int) string { return id })
 	if waitError := h.database.waitForEdits(point); waitError != nil {
 		err = waitError
 	}

@@ -1,0 +1,198 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/portmere/coppice/internal/store/layout"
+)
+
+// A stock replicator never repeats a refused revision, but the write rules depend on the channel history, which
+// this node may lack in part. So it keeps such a revision as a staged item, which no read shows, and judges it
+// again whenever the document's history changes. The quota and the lifetime of staged content apply.
+
+// pendingNamespacePrefix precedes Access.Name. The Group of an item is the document id, and
+// its ID is empty, so that the item outlasts a drop of the document.
+const pendingNamespacePrefix = "\x00pending "
+
+// A WithdrawalCheck reports whether the credential or user called name has lost its access after receivedAt.
+type WithdrawalCheck func(name string, receivedAt time.Time) (bool, error)
+
+// SetWithdrawalCheck enables pending revisions. Without a check, none is stored or applied.
+func (s *Store) SetWithdrawalCheck(check WithdrawalCheck) {
+	s.withdrawalCheck.Store(&check)
+	for _, d := range s.getOpenDatabases() {
+		d.collector.requestMaintenance()
+	}
+}
+
+// A pendingRevision is a replicated edit that the write rules have refused.
+type pendingRevision struct {
+	Access       Access    `json:"access"`
+	FormerAccess []Access  `json:"former_access"`
+	ReceivedAt   time.Time `json:"received_at"`
+	Edit         Edit      `json:"edit"`
+}
+
+// mayBecomeAllowed is false for a creation, which depends on no other revision.
+func (h *Handle) mayBecomeAllowed(edit *Edit) bool {
+	return len(edit.Path) > 0 && edit.Path[0].Generation() > 1 && validateEdit(edit.ID, edit) == nil && h.CheckUploadGrant() == nil
+}
+
+// CheckUploadGrant returns an error that wraps ErrForbidden unless the present or a former Access of h has a write grant.
+func (h *Handle) CheckUploadGrant() error {
+	return h.tryFormerAccess(func(h *Handle) error { return h.checkWriteRules(channelHistory{}, nil) })
+}
+
+// storePendingRevision keeps edit. Like a Merge, it becomes durable with the next fsync.
+func (h *Handle) storePendingRevision(edit *Edit) (item pinnedItem, err error) {
+	pending := pendingRevision{Access: h.access, ReceivedAt: time.Now(), Edit: *edit}
+	if h.listFormerAccess != nil {
+		if pending.FormerAccess, err = h.listFormerAccess(); err != nil {
+			return item, err
+		}
+	}
+	content, err := json.Marshal(pending, json.OmitZeroStructFields(true))
+	if err != nil {
+		return item, err
+	}
+	// In the order of the names, tombstones follow live revisions, as orderEdits requires.
+	item = pinnedItem{pendingNamespacePrefix + h.access.Name, StagedKey{Group: edit.ID, Name: fmt.Sprint(edit.Deleted, " ", edit.Path[0])}}
+	var leases []leaseKey
+	for _, attachment := range edit.Attachments {
+		leases = append(leases, leaseKey{buildPendingHolder(item), "", attachment.SHA256, attachment.Length})
+	}
+	h.database.blobIndex.renewLeases(leases, false)
+	return item, Staging{&h.database.staging, item.namespace}.WriteItem(item.key, 0, content)
+}
+
+func buildPendingHolder(item pinnedItem) leaseHolder {
+	return leaseHolder{leaseDownload, string(layout.AppendField([]byte(item.namespace+"\x00"), item.key.Group)) + item.key.Name}
+}
+
+// deferRefusedEdits stores the edits whose refusal a later state may lift, and says so in their results.
+func (h *Handle) deferRefusedEdits(edits []Edit, results []WriteResult) error {
+	d := h.database
+	if d.engine.store.withdrawalCheck.Load() == nil {
+		return nil
+	}
+	var items []pinnedItem
+	for index := range edits {
+		if !errors.Is(results[index].Err, ErrForbidden) || !h.mayBecomeAllowed(&edits[index]) {
+			continue
+		}
+		item, err := h.storePendingRevision(&edits[index])
+		if err != nil {
+			return fmt.Errorf("store the pending revision of document %q: %w", edits[index].ID, err)
+		}
+		items = append(items, item)
+		results[index].Err = fmt.Errorf("%w; the revision is applied if a change of the document's channels allows it within 30 days", results[index].Err)
+	}
+	if len(items) == 0 {
+		return nil
+	}
+	// The document may have changed between the refusal and the item's entry in the index.
+	d.collector.logFailure("applying pending revisions failed", d.applyPendingItems(items))
+	return d.WaitUntilDurable()
+}
+
+// reviewPendingRevisions follows a change of the documents. runMaintenance repeats what fails here or is lost in a crash.
+func (d *Database) reviewPendingRevisions(count int, getID func(index int) string) {
+	err := d.staging.loadIndex()
+	for index := 0; index < count && err == nil && d.staging.index.pending.count.Load() > 0; index++ {
+		err = d.reviewPendingDocument(getID(index))
+	}
+	d.collector.logFailure("applying pending revisions failed", err)
+}
+
+func (d *Database) reviewAllPendingRevisions(ctx context.Context) error {
+	err := d.staging.loadIndex()
+	for _, id := range d.staging.index.pending.listIDs() {
+		if ctx.Err() != nil {
+			break
+		}
+		err = cmp.Or(d.reviewPendingDocument(id), err)
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// reviewPendingDocument judges the pending revisions of id once for each channel history.
+func (d *Database) reviewPendingDocument(id string) error {
+	pending := &d.staging.index.pending
+	for d.engine.store.withdrawalCheck.Load() != nil && pending.contains(id) {
+		var history []string
+		if err := d.read(func(r *reader) error {
+			pointer, err := r.readHeader(id)
+			history = pointer.Channels.GetHistory()
+			return err
+		}); err != nil {
+			return err
+		}
+		items := pending.listUnreviewed(id, history)
+		if len(items) == 0 {
+			break
+		}
+		if err := d.applyPendingItems(items); err != nil {
+			return err
+		}
+		pending.markReviewed(id, history)
+	}
+	return nil
+}
+
+func (d *Database) applyPendingItems(items []pinnedItem) error {
+	slices.SortFunc(items, func(a, b pinnedItem) int {
+		return cmp.Or(strings.Compare(a.key.Name, b.key.Name), strings.Compare(a.namespace, b.namespace))
+	})
+	startSequence := d.feed.appliedSequence.Load()
+	for _, item := range items {
+		staging := Staging{&d.staging, item.namespace}
+		content, _, err := staging.ReadItem(item.key, MaxStagedBytes)
+		if err != nil {
+			return err
+		}
+		if len(content) == 0 { // A concurrent review has applied it, or it is damaged and expires.
+			continue
+		}
+		isRefused, err := d.applyPendingRevision(content, startSequence)
+		if err == nil && !isRefused {
+			err = staging.DeleteItems(item.key)
+			d.blobIndex.releaseLeases(func(leases *leaseTable) []leaseKey {
+				return leases.selectKeys(leases.byHolder[buildPendingHolder(item)], func(leaseKey, lease) bool { return true })
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// applyPendingRevision reports whether the revision is still refused. That of a withdrawn credential is discarded.
+func (d *Database) applyPendingRevision(content []byte, startSequence uint64) (isRefused bool, err error) {
+	var pending pendingRevision
+	logger := d.engine.store.options.Logger
+	if err := json.Unmarshal(content, &pending); err != nil {
+		logger.Warn("discarding a damaged pending revision", "database", d.name, "error", err.Error())
+		return false, nil
+	}
+	if isWithdrawn, err := (*d.engine.store.withdrawalCheck.Load())(pending.Access.Name, pending.ReceivedAt); err != nil || isWithdrawn {
+		return false, err
+	}
+	h := d.WithAccess(pending.Access).WithFormerAccess(func() ([]Access, error) { return pending.FormerAccess, nil })
+	results, err := h.applyEdits([]Edit{pending.Edit}, startSequence, new(durabilityPoint))
+	if err != nil {
+		return false, err
+	}
+	if err := results[0].Err; err != nil && !errors.Is(err, ErrForbidden) {
+		logger.Warn("cannot apply a pending revision", "database", d.name, "document", pending.Edit.ID, "credential", pending.Access.Name, "error", err.Error())
+	}
+	return results[0].Err != nil, nil
+}
