@@ -25,7 +25,7 @@ type importResult struct {
 }
 
 func newImportCommand(g *globalOptions) *cobra.Command {
-	var mayBeEdited bool
+	var mayBeEdited, isUnedited bool
 	command := g.newClientCommand(&cobra.Command{
 		Use:     "import DATABASE [FILE]",
 		GroupID: groupDocuments,
@@ -37,12 +37,16 @@ _bulk_get or _bulk_docs.
 A document that is new to the database keeps its _rev, unless it was edited after "coppice export".
 Otherwise _rev names the revision that it replaces, unless the content is the same. A document
 with _revisions is merged as a replicated revision. One without _id gets a generated id.
-If you have edited another tool's export, pass --edited: replication discards new content under
-a revision id that it has superseded.
 
-A file is validated first, so invalid input changes nothing. A stream stops at invalid input.
+Replication discards new content under a revision id that it has superseded. So if a document of
+another tool's export cannot be verified against its _rev, you must pass --edited or --unedited.
+The output of couchbackup and pouchdb-dump counts as unedited by default.
+
+A file is validated first, so invalid input changes nothing. A stream is written up to invalid
+input; without --unedited, it is first copied to the temporary directory.
 Documents that the server refuses are reported, and the others are written.`,
 		Example: `  coppice import orders orders.jsonl
+  coppice import orders all-docs.json --unedited
   couchbackup --db orders --attachments | coppice import orders
   coppice export orders --history --config old.toml | coppice import orders --config new.toml`,
 		Args: validateDatabaseArguments(1, 2),
@@ -52,13 +56,17 @@ Documents that the server refuses are reported, and the others are written.`,
 			return err
 		}
 		defer input.Close()
-		isReplicated, err := validateImportFile(ctx, input)
+		if mayBeEdited && isUnedited {
+			return newExitError(exitUsage, "--edited and --unedited exclude each other")
+		}
+		writer := &importWriter{client: c, database: arguments[0], diagnostics: g.command.ErrOrStderr(), mayBeEdited: mayBeEdited, isUnedited: isUnedited}
+		var summary dump.Summary
+		export, release, err := writer.prepareInput(ctx, input, &summary)
+		defer release()
 		if err != nil {
 			return fmt.Errorf("%w; nothing was imported", err)
 		}
-		writer := &importWriter{client: c, database: arguments[0], diagnostics: g.command.ErrOrStderr(), mayBeEdited: mayBeEdited}
-		summary := dump.Summary{IsReplicated: isReplicated} // new_edits may follow the documents
-		err = readImport(ctx, dump.ReadLatest, input, &summary, func(record dump.Record) error { return writer.add(ctx, record, summary.IsReplicated) })
+		err = readImport(ctx, dump.ReadLatest, export, &summary, func(record dump.Record) error { return writer.add(ctx, record, summary.IsReplicated) })
 		if err := errors.Join(err, writer.finish(ctx)); err != nil {
 			return fmt.Errorf("%w; %d documents were imported", err, writer.result.Imported)
 		}
@@ -72,6 +80,7 @@ Documents that the server refuses are reported, and the others are written.`,
 		return err
 	})
 	command.Flags().BoolVar(&mayBeEdited, "edited", false, "give a new revision to each document that cannot be verified against its _rev")
+	command.Flags().BoolVar(&isUnedited, "unedited", false, "keep the _rev of each document that cannot be verified against it")
 	return command
 }
 

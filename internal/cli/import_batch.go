@@ -4,18 +4,22 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/portmere/coppice/internal/backoff"
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/dump"
 	"github.com/portmere/coppice/internal/edit"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/revtree"
 )
@@ -37,8 +41,13 @@ type importEntry struct {
 	matchesLeaf bool
 	// mayBeEdited makes an unverified document count as edited. An edited one is stored as a child of its _rev.
 	mayBeEdited bool
-	verdict     dump.Verdict
-	refusal     client.WriteResult
+	// minGeneration keeps the entry the winner of its document. With isUnplanned it is unknown.
+	minGeneration uint64
+	isUnplanned   bool
+	// exportedRevision is Revision before selectRevision.
+	exportedRevision revtree.RevisionID
+	verdict          dump.Verdict
+	refusal          client.WriteResult
 }
 
 // selectRevision gives a replicated entry a new revision if it was edited.
@@ -46,8 +55,14 @@ func (e *importEntry) selectRevision() {
 	if !e.matchesLeaf && e.verdict != dump.Edited {
 		e.verdict = dump.VerifyContent(e.Record)
 	}
-	if e.verdict == dump.Edited || e.verdict == dump.Unverified && e.mayBeEdited {
+	e.exportedRevision = e.Revision
+	if e.verdict == dump.Edited && e.isUnplanned {
+		e.refusal = client.WriteResult{Error: "edited", Reason: "the content differs from its checksum; import it without --unedited"}
+	} else if e.verdict == dump.Edited || e.verdict == dump.Unverified && e.mayBeEdited {
 		e.Record, e.verdict = dump.ConvertToChild(e.Record), dump.Edited
+	}
+	for e.Revision.Generation() < e.minGeneration {
+		e.Record = dump.ConvertToChild(e.Record)
 	}
 }
 
@@ -70,6 +85,7 @@ type importBatch struct {
 	byteCount  int
 	// isReplicated is what every entry had when it was added.
 	isReplicated bool
+	isDryRun     bool
 	result       chan error
 }
 
@@ -94,7 +110,7 @@ func (b *importBatch) add(entry *importEntry) {
 func (b *importBatch) send(ctx context.Context) error {
 	if len(b.byRevision) > 0 {
 		// A replicated revision replaces a damaged document, which cannot be read.
-		if err := b.classifyRevisions(ctx); err != nil && (!b.isReplicated || remote.GetStatusCode(err) != http.StatusInternalServerError) {
+		if err := retryWhileBusy(ctx, func() error { return b.classifyRevisions(ctx) }); err != nil && (!b.isReplicated || remote.GetStatusCode(err) != http.StatusInternalServerError) {
 			return err
 		}
 	}
@@ -103,18 +119,37 @@ func (b *importBatch) send(ctx context.Context) error {
 		switch {
 		case entry.isUnchanged, entry.refusal.Error != "":
 		case entry.isReplicated:
-			entry.selectRevision()
-			replicated = append(replicated, entry)
+			if entry.selectRevision(); entry.refusal.Error == "" {
+				replicated = append(replicated, entry)
+			}
 		case entry.hasValidationFunction(): // would fail the whole request
 			entry.refusal = client.WriteResult{Error: "not_implemented", Reason: edit.ErrValidationFunction.Error()}
 		default:
 			edited = append(edited, entry)
 		}
 	}
-	if err := b.writeEntries(ctx, replicated, false); err != nil {
+	if b.isDryRun {
+		return nil
+	}
+	if err := retryWhileBusy(ctx, func() error { return b.writeEntries(ctx, replicated, false) }); err != nil {
 		return err
 	}
-	return b.writeEntries(ctx, edited, true)
+	return retryWhileBusy(ctx, func() error { return b.writeEntries(ctx, edited, true) })
+}
+
+// retryWhileBusy repeats a request that the server has refused for lack of memory, and so has not applied, for about a minute.
+func retryWhileBusy(ctx context.Context, send func() error) error {
+	const maxRetryCount = 20
+	delays := backoff.Backoff{Min: 100 * time.Millisecond, Max: 4 * time.Second}
+	for retryCount := 0; ; retryCount++ {
+		err := send()
+		if failure, _ := errors.AsType[*remote.StatusError](err); failure == nil || failure.Reason != remote.ReasonMemoryExhausted || retryCount == maxRetryCount {
+			return err
+		}
+		if !notify.Sleep(ctx, delays.ComputeDelay(retryCount)) {
+			return errors.Join(ctx.Err(), err)
+		}
+	}
 }
 
 // classifyRevisions decides what each _rev without _revisions means. It is kept if the database has

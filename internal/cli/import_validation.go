@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"os"
-	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -19,22 +18,33 @@ const (
 	maxSectionCount = 8
 )
 
-// validateImportFile reads the rest of input if it is a regular file, and leaves its offset unchanged.
-// isReplicated is that of dump.Summary.
-func validateImportFile(ctx context.Context, input io.Reader) (isReplicated bool, err error) {
+// openRegularFile returns the rest of input, or nil if input is not a regular file.
+func openRegularFile(input io.Reader) (*io.SectionReader, error) {
 	file, ok := input.(*os.File)
 	if !ok {
-		return false, nil
+		return nil, nil
 	}
 	info, err := file.Stat()
 	if err != nil || !info.Mode().IsRegular() {
-		return false, err
+		return nil, err
 	}
 	start, err := file.Seek(0, io.SeekCurrent)
+	return io.NewSectionReader(file, start, info.Size()-start), err
+}
+
+// spoolStream copies input to a temporary file, which release deletes.
+func spoolStream(input io.Reader) (export *io.SectionReader, release func(), err error) {
+	file, err := os.CreateTemp("", "coppice-import-")
 	if err != nil {
-		return false, err
+		return nil, nil, err
 	}
-	return validateExport(ctx, io.NewSectionReader(file, start, info.Size()-start), min(runtime.GOMAXPROCS(0), maxSectionCount))
+	release = func() { _, _ = file.Close(), os.Remove(file.Name()) }
+	byteCount, err := io.Copy(file, input)
+	if err != nil {
+		release()
+		return nil, nil, err
+	}
+	return io.NewSectionReader(file, 0, byteCount), release, nil
 }
 
 // validateExport validates up to sectionCount runs of lines in parallel. An export is a sequence of JSON

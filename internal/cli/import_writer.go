@@ -14,6 +14,8 @@ const (
 	maxBatchDocuments  = 1000
 	maxBatchBytes      = 2 << 20
 	maxBatchesInFlight = 4
+	// maxBytesInFlight keeps the command well within a server's memory for requests. A larger batch is sent alone.
+	maxBytesInFlight = 16 << 20
 )
 
 // importWriter sends documents in concurrent batches. Documents with the same id are applied in
@@ -22,8 +24,12 @@ type importWriter struct {
 	client      *client.Client
 	database    string
 	diagnostics io.Writer
-	// mayBeEdited is that of each importEntry.
-	mayBeEdited bool
+	// mayBeEdited and isUnedited are the user's choice for the documents that cannot be verified.
+	mayBeEdited, isUnedited bool
+	// minGenerations is the result of planRevisions. It is nil if the input was not inspected.
+	minGenerations map[revisionKey]uint64
+	// inspectEntry, if set, receives each classified entry, and nothing is written.
+	inspectEntry func(*importEntry)
 
 	previous revisionKey // of the latest document
 	filling  *importBatch
@@ -38,16 +44,18 @@ type importWriter struct {
 func (w *importWriter) add(ctx context.Context, record dump.Record, isReplicated bool) error {
 	key := revisionKey{record.ID, record.Revision}
 	entry := &importEntry{
-		Record:       record,
-		mayBeEdited:  w.mayBeEdited,
-		isReplicated: record.HasHistory || isReplicated && !key.Revision.IsZero(),
-		isSibling:    key.ID == w.previous.ID && key != w.previous && !key.Revision.IsZero() && !w.previous.Revision.IsZero(),
+		Record:        record,
+		mayBeEdited:   w.mayBeEdited,
+		isUnplanned:   w.minGenerations == nil,
+		minGeneration: w.minGenerations[key],
+		isReplicated:  record.HasHistory || isReplicated && !key.Revision.IsZero(),
+		isSibling:     key.ID == w.previous.ID && key != w.previous && !key.Revision.IsZero() && !w.previous.Revision.IsZero(),
 	}
 	w.previous = key
 	if w.filling != nil && !w.filling.canAdd(entry) {
 		w.launchBatch(ctx)
 	}
-	for len(w.inFlight) >= maxBatchesInFlight || slices.ContainsFunc(w.inFlight, func(b *importBatch) bool { return b.ids[record.ID] }) {
+	for w.mustWaitFor(record) {
 		if err := w.collectOldestBatch(); err != nil {
 			w.filling = nil
 			return err
@@ -55,9 +63,21 @@ func (w *importWriter) add(ctx context.Context, record dump.Record, isReplicated
 	}
 	if w.filling == nil {
 		w.filling = newImportBatch(w.client, w.database)
+		w.filling.isDryRun = w.inspectEntry != nil
 	}
 	w.filling.add(entry)
 	return nil
+}
+
+// mustWaitFor reports whether a batch in flight must end before record is queued.
+func (w *importWriter) mustWaitFor(record dump.Record) bool {
+	byteCount := max(len(record.Text), maxBatchBytes)
+	for _, b := range w.inFlight {
+		if byteCount += b.byteCount; byteCount > maxBytesInFlight || b.ids[record.ID] {
+			return true
+		}
+	}
+	return len(w.inFlight) >= maxBatchesInFlight
 }
 
 func (w *importWriter) launchBatch(ctx context.Context) {
@@ -86,6 +106,10 @@ func (w *importWriter) collectOldestBatch() error {
 		return fmt.Errorf("lines %d to %d: %w", b.entries[0].Line, b.entries[len(b.entries)-1].Line, err)
 	}
 	for _, entry := range b.entries {
+		if w.inspectEntry != nil {
+			w.inspectEntry(entry)
+			continue
+		}
 		if entry.refusal.Error != "" {
 			w.reportRefusal(entry)
 			continue
@@ -110,7 +134,7 @@ func (w *importWriter) collectOldestBatch() error {
 }
 
 func (w *importWriter) reportUnverified() {
-	if w.unverifiedCount > 0 {
+	if w.unverifiedCount > 0 && !w.isUnedited {
 		fmt.Fprintf(w.diagnostics, "%d documents cannot be verified against their _rev. If you have edited them, a later revision "+
 			"will discard the edits; to keep those, import the file with --edited into a new database.\n", w.unverifiedCount)
 	}

@@ -47,6 +47,8 @@ type Summary struct {
 	SupersededCount int
 	// IsReplicated tells that a wrapper has "new_edits":false.
 	IsReplicated bool
+	// IsBackup tells that the export has the header of couchbackup or pouchdb-dump.
+	IsBackup bool
 }
 
 // Error reports invalid input.

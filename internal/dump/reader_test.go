@@ -62,9 +62,9 @@ func TestFormats(t *testing.T) {
 		"_bulk_get": {`{"results":[{"id":"a","docs":[{"ok":A},{"ok":B}]},{"id":"c","docs":[{"error":{"id":"c","rev":"undefined"}}]},{"id":"d","docs":[]}]}`,
 			both, Summary{OmittedCount: 1}},
 		"open_revs":                       {`[{"ok":A},{"missing":"1-w"}]`, "a@1-x", Summary{OmittedCount: 1}},
-		"couchbackup":                     {`{"name":"@cloudant/couchbackup","version":"2.11.12","mode":"full","attachments":true}` + "\n[A]\n[]\n[B]\n", both, Summary{}},
-		"couchbackup in an array":         {`[{"name":"@cloudant/couchbackup","added":1},[A],[B]]`, both, Summary{}},
-		"pouchdb-dump":                    {`{"version":"1.2.9","db_type":"http","start_time":"","db_info":{}}{"docs":[A]}{"seq":1}{"docs":[B]}{"seq":"2-g"}`, both, Summary{}},
+		"couchbackup":                     {`{"name":"@cloudant/couchbackup","version":"2.11.12","mode":"full","attachments":true}` + "\n[A]\n[]\n[B]\n", both, Summary{IsBackup: true}},
+		"couchbackup in an array":         {`[{"name":"@cloudant/couchbackup","added":1},[A],[B]]`, both, Summary{IsBackup: true}},
+		"pouchdb-dump":                    {`{"version":"1.2.9","db_type":"http","start_time":"","db_info":{}}{"docs":[A]}{"seq":1}{"docs":[B]}{"seq":"2-g"}`, both, Summary{IsBackup: true}},
 		"documents that resemble headers": {`{"db_type":"sql","db_info":{},"_id":"a"}{"name":"@cloudant/couchbackup","_id":"b"}`, "a@ b@", Summary{}},
 		"documents that resemble wrappers": {`{"seq":1}{"id":"wo-1","docs":[{"name":"plan.pdf"}]}{"rows":[1],"title":"t"}{"ok":{}}{"key":"k","error":"e"}
 			{"name":"n","version":1,"mode":"m"}{"missing":"valve"}{}`, "@ @ @ @ @ @ @ @", Summary{}},

@@ -88,9 +88,9 @@ func init() {
 		{required: "error", matches: func(_ *reader, m members) bool { return decodeMembers(m["error"])["rev"] != nil }, unwrap: (*reader).countOmission},
 		{required: "missing", matches: func(_ *reader, m members) bool { return isRevision(m["missing"]) }, unwrap: (*reader).countOmission},
 		// The header and the checkpoints of pouchdb-dump, and the header and a reformatted resumeMarker of couchbackup.
-		{required: "db_type db_info", optional: "*"},
+		{required: "db_type db_info", optional: "*", unwrap: (*reader).noteBackup},
 		{required: "seq", matches: func(r *reader, _ members) bool { return r.hasReadWrapper }},
-		{required: "name", optional: "*", matches: func(_ *reader, m members) bool {
+		{required: "name", optional: "*", unwrap: (*reader).noteBackup, matches: func(_ *reader, m members) bool {
 			return decodeString(m["name"]) == "@cloudant/couchbackup"
 		}},
 		{required: "marker", matches: func(_ *reader, m members) bool { return decodeString(m["marker"]) == "@cloudant/couchbackup:resume" }},
@@ -215,6 +215,11 @@ func (r *reader) unwrapLists(o *object) error {
 			return err
 		}
 	}
+	return nil
+}
+
+func (r *reader) noteBackup(*object) error {
+	r.summary.IsBackup = true
 	return nil
 }
 

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"sync/atomic"
+
+	"github.com/portmere/coppice/internal/remote"
 )
 
 const (
@@ -17,9 +19,7 @@ const (
 	maxReadChunkBytes = 1 << 20
 )
 
-var errMemoryExhausted = &apiError{
-	http.StatusServiceUnavailable, "service_unavailable", "The server is buffering too many large requests. Retry, or send smaller ones.",
-}
+var errMemoryExhausted = &apiError{http.StatusServiceUnavailable, "service_unavailable", remote.ReasonMemoryExhausted}
 
 // memoryBudget bounds the request bodies and retained documents that are held in memory at one time.
 type memoryBudget struct {

@@ -168,7 +168,7 @@ func TestImportAndExport(t *testing.T) {
 	if output := runOnNode(t, hub, 0, "export", database); output != "" {
 		t.Fatalf("export after a refused import = %.200q, expected nothing", output)
 	}
-	expectText(t, runOnNode(t, hub, 0, "import", database, writeTemporaryFile(t, input.String())), "Imported 2504 documents")
+	expectText(t, runOnNode(t, hub, 0, "import", database, writeTemporaryFile(t, input.String()), "--unedited"), "Imported 2504 documents")
 	stdout, stderr := runCLI(t, 4, "{\"_id\":\"new\"}\n{\"_id\":\"order-0001\"}\n{\"_id\":\"new\"}", "import", database, "--json", "--config", hub.ConfigPath())
 	expectText(t, stdout+stderr, `{"imported":1,"refused":2}`, `line 2: document "order-0001": conflict`, `line 3: document "new": conflict`)
 

@@ -69,7 +69,7 @@ func TestImportSendsALargeDocumentAsMultipart(t *testing.T) {
 	hub, video := startHub(t), bytes.Repeat([]byte("frame"), 2<<20)
 	attachments := fmt.Sprintf(`"_attachments":{"video":{"data":%q},"note":{"content_type":"text/plain","data":"aGk="}}`, base64.StdEncoding.EncodeToString(video))
 	edit := `{"_id":"edit","state":"done",` + attachments + "}\n"
-	runOnNode(t, hub, 0, "import", database, writeTemporaryFile(t, edit+`{"_id":"history","_rev":"2-b","_revisions":{"start":2,"ids":["b","a"]},`+attachments+"}\n"))
+	runOnNode(t, hub, 0, "import", database, writeTemporaryFile(t, edit+`{"_id":"history","_rev":"2-b","_revisions":{"start":2,"ids":["b","a"]},`+attachments+"}\n"), "--unedited")
 	expectText(t, runOnNode(t, hub, 0, "get", database, "edit"), `"done"`, "text/plain")
 	for _, path := range []string{"edit/video", "history/video?rev=2-b"} {
 		response, err := hub.Client().Do(t.Context(), http.MethodGet, "/"+database+"/"+path, "", nil)

@@ -14,7 +14,7 @@ func TestImportKeepsTheRevisionsOfAnExport(t *testing.T) {
 	hub := startHub(t)
 	importText := func(exitCode int, text string) string {
 		t.Helper()
-		stdout, stderr := runCLI(t, exitCode, "", "import", database, writeTemporaryFile(t, text), "--json", "--config", hub.ConfigPath())
+		stdout, stderr := runCLI(t, exitCode, "", "import", database, writeTemporaryFile(t, text), "--unedited", "--json", "--config", hub.ConfigPath())
 		return stdout + stderr
 	}
 	const listing = `{"total_rows":4,"rows":[
@@ -89,7 +89,7 @@ func TestImportStoresTheLastRowOfEachDocumentInAFeed(t *testing.T) {
 		fmt.Fprintf(&feed, `{"seq":%[1]d,"id":%[2]q,"changes":[{"rev":"%[1]d-x"}],"doc":{"_id":%[2]q,"_rev":"%[1]d-x"}}`+"\n", index+1, id)
 	}
 	feed.WriteString(`{"seq":7,"id":"b","changes":[{"rev":"7-x"}],"deleted":true}`)
-	stdout, _ := runCLI(t, 0, feed.String(), "import", database, "--json", "--config", hub.ConfigPath())
+	stdout, _ := runCLI(t, 0, feed.String(), "import", database, "--unedited", "--json", "--config", hub.ConfigPath())
 	expectText(t, stdout, `"imported":3`, `"superseded":4`)
 	leaves := runOnNode(t, hub, 0, "export", database, "--history")
 	expectText(t, leaves, `"a","_rev":"4-x"`, `"c","_rev":"6-x"`, `"b","_rev":"7-x"`, `"_deleted":true`)

@@ -31,13 +31,13 @@ func TestEditedExportWithoutChecksumNeverReplacesALeafSilently(t *testing.T) {
 		runOnNode(t, hub, test.directExitCode, "import", copied, editedPath)
 		expectText(t, runOnNode(t, hub, 0, "get", copied, "order"), []string{"july", "june"}[test.directExitCode])
 
-		runOnNode(t, hub, 0, "import", staging, editedPath)
+		runOnNode(t, hub, 0, "import", staging, editedPath, "--unedited")
 		require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPost, "/_replicate", map[string]string{"source": staging, "target": origin}, nil))
 		expectText(t, runOnNode(t, hub, 0, "export", origin, "--history"), "june", "july")
 	}
 }
 
-func TestEditedExportWithoutChecksumIsReportedOrKept(t *testing.T) {
+func TestEditedExportWithoutChecksumIsRefusedOrKept(t *testing.T) {
 	t.Parallel()
 	hub, checksum := startHub(t), regexp.MustCompile(`"_revs_info":"[^"]*",`)
 	for name, test := range map[string]struct {
@@ -63,7 +63,11 @@ func TestEditedExportWithoutChecksumIsReportedOrKept(t *testing.T) {
 		editedPath := writeTemporaryFile(t, strings.ReplaceAll(exported, "june", "july"))
 		writeDocument("edited", `"due":"june","visits":1`)
 
-		expectText(t, runOnNode(t, hub, 0, "import", copied, editedPath), fmt.Sprint(test.unverifiedCount, " documents cannot be verified"))
+		expectText(t, runOnNode(t, hub, 2, "import", copied, editedPath), fmt.Sprint(test.unverifiedCount, " documents cannot be verified"), "--edited", "--unedited")
+		runCLI(t, 2, strings.ReplaceAll(exported, "june", "july"), "import", copied, "--config", hub.ConfigPath())
+		if stored := runOnNode(t, hub, 0, "export", copied, "--history"); stored != "" {
+			t.Errorf("a refused import has stored %s", stored)
+		}
 		expectText(t, runOnNode(t, hub, 0, "import", staging, editedPath, "--edited", "--json"), fmt.Sprint(`"edited":`, test.unverifiedCount))
 		require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPost, "/_replicate", map[string]string{"source": staging, "target": origin}, nil))
 		leaves := runOnNode(t, hub, 0, "export", origin, "--history")

@@ -25,10 +25,10 @@ func runProgram(t *testing.T, input []byte, name string, arguments ...string) []
 	return output
 }
 
-func importIntoCoppice(t *testing.T, export []byte) database {
+func importIntoCoppice(t *testing.T, export []byte, flags ...string) database {
 	t.Helper()
 	target := coppice.createDatabase(t)
-	runProgram(t, export, coppiceBinary, "import", target.name, "--url", target.url)
+	runProgram(t, export, coppiceBinary, append([]string{"import", target.name, "--url", target.url}, flags...)...)
 	return target
 }
 
@@ -52,7 +52,7 @@ func TestImportOfWinnersCausesNoConflict(t *testing.T) {
 	for _, path := range []string{"/_all_docs", "/_changes"} {
 		var export jsontext.Value
 		source.call(t, http.MethodGet, path+"?include_docs=true&attachments=true", nil, &export)
-		target := importIntoCoppice(t, export)
+		target := importIntoCoppice(t, export, "--unedited")
 		if ids := target.listDocumentIDs(t); !slices.Contains(ids, "b") {
 			t.Fatalf("%s: imported %v, expected document b among them", path, ids)
 		}
