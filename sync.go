@@ -198,7 +198,12 @@ func convertDeferred(entries []replicate.Deferral) []SetAside {
 // WaitUntilReady blocks while listings return [ErrNotReady]. An empty database is not
 // ready from [DB.SetLink] until it has caught up or has found no server reachable. One that a server has
 // shown to be old or empty stays so until it has caught up; with a manual link, call [DB.Sync].
-func (db *DB) WaitUntilReady(ctx context.Context) error { return db.node.WaitUntilReady(ctx, db.name) }
+func (db *DB) WaitUntilReady(ctx context.Context) error {
+	if _, err := db.getHandle(); errors.Is(err, ErrClosed) {
+		return err
+	}
+	return db.node.WaitUntilReady(ctx, db.name)
+}
 
 // OverrideRecovery makes the database ready although it has not caught up. Edits made on
 // stale documents then become explicit conflicts.

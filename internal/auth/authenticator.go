@@ -252,6 +252,17 @@ func (a *Authenticator) EndBindings(cause error, matches func(*Principal) bool) 
 	}
 }
 
+// CheckPrincipal fails if the access of an authenticated principal has ended since.
+func (a *Authenticator) CheckPrincipal(principal *Principal) error {
+	if a.IsNodeAdmin(principal) {
+		return a.checkPrincipal(principal) // It depends on no record.
+	}
+	if err := a.replica.refresh(); err != nil {
+		return err
+	}
+	return a.checkPrincipal(principal)
+}
+
 // checkPrincipal reports why a principal that was once authenticated no longer is.
 func (a *Authenticator) checkPrincipal(principal *Principal) error {
 	if principal.HasSession() && a.sessions.hasEnded(principal.Name, principal.sessionID) {

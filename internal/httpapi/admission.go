@@ -48,6 +48,17 @@ func (e *exchange) isCredentialSession() bool {
 	return e.isSyncSession() && e.databaseName == auth.DatabaseName
 }
 
+// recheckAccess fails once the caller's access has ended. A slow client can make any request last for days.
+func (e *exchange) recheckAccess() error {
+	if e.principal == nil || e.route.Permission == PermissionPublic {
+		return nil
+	}
+	if err := e.server.options.Authenticator.CheckPrincipal(e.principal); err != nil {
+		return new(classifyError(e.translateAuthError(err)))
+	}
+	return nil
+}
+
 // bindContext returns the context of a long request, which ends when the caller's access does.
 func (e *exchange) bindContext() (context.Context, context.CancelFunc) {
 	return e.bindToAccess(e.request.Context())

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"errors"
@@ -44,6 +43,7 @@ type bulkEntry struct {
 // PouchDB can push a batch of photos that is much larger than the memory that a request may hold.
 type bulkRequest struct {
 	writer               *documentWriter
+	extractor            *inlineExtractor
 	input                *limitedReader
 	decoder              *jsontext.Decoder
 	entries              []*bulkEntry
@@ -64,7 +64,8 @@ func (h *documentWriter) postBulkDocuments() error {
 	}
 	request := bulkRequest{writer: h, newEdits: h.getBooleanParameter("new_edits", true)}
 	limit := cmp.Or(h.server.options.maxBulkDocumentBytes, MaxBulkDocumentBytes)
-	request.input = &limitedReader{source: bufio.NewReaderSize(body, bulkReadBytes), limit: limit, description: "A document with its inline attachments"}
+	request.extractor = newInlineExtractor(h, body)
+	request.input = &limitedReader{source: request.extractor, limit: limit, description: "A document without its long attachments"}
 	request.decoder = jsontext.NewDecoder(&request)
 	if err := request.decode(); err != nil {
 		return err
@@ -214,13 +215,21 @@ func (b *bulkRequest) addDocument(data jsontext.Value) error {
 			return errLocalAttachments
 		}
 		entry.local = new(parsed)
-	} else if err := b.writer.storeAttachments(&entry.edit, parsed.Attachments, nil); errors.Is(err, store.ErrForbidden) {
+	} else if err := b.storeAttachments(&entry.edit, parsed.Attachments); errors.Is(err, store.ErrForbidden) {
 		entry.result.Err = err
 	} else if err != nil {
 		return err
 	}
 	b.entries = append(b.entries, entry)
 	return nil
+}
+
+func (b *bulkRequest) storeAttachments(target *store.Edit, inputs []document.AttachmentInput) error {
+	inputs, err := b.extractor.takeStreamed(len(b.entries), target, inputs)
+	if err != nil {
+		return err
+	}
+	return b.writer.storeAttachments(target, inputs, nil)
 }
 
 // countTextBytes returns the size of the variable-length parts of parsed.
@@ -278,10 +287,29 @@ func (b *bulkRequest) write() error {
 	for index, result := range results {
 		written[index].result = result
 	}
+	if err := b.writeBranches(written); err != nil {
+		return err
+	}
 	// Local documents go last: a checkpoint must not be stored before its data.
 	for _, entry := range b.entries {
 		if entry.local != nil {
 			entry.localVersion, entry.result.Err = b.writer.writeLocalDocument(entry.local)
+		}
+	}
+	return nil
+}
+
+// writeBranches repeats as new branches the creations that conflict with a document that was reassigned away
+// from the writer. RxDB sends its offline edit like that, and retries without end after a conflict that it cannot read.
+func (b *bulkRequest) writeBranches(written []*bulkEntry) error {
+	for _, entry := range written {
+		if !errors.Is(entry.result.Err, store.ErrConflict) {
+			continue
+		}
+		if isConverted, err := b.writer.handle.ConvertToBranch(&entry.edit); err != nil {
+			return err
+		} else if isConverted {
+			entry.result.Revision, entry.result.Err = b.writer.newEditor().Put(entry.edit)
 		}
 	}
 	return nil

@@ -46,6 +46,7 @@ func newExchange(s *server, writer http.ResponseWriter, request *http.Request) *
 	e := &exchange{server: s}
 	e.requestBody = requestBody{memoryReservation: memoryReservation{budget: &s.budget}, request: request, deadlines: &e.response}
 	e.initialize(writer, s.options.StallTimeout)
+	e.checkAccess = e.recheckAccess
 	if request.ContentLength != 0 {
 		// Bounds the time that net/http spends discarding a body that the route does not read.
 		e.setReadDeadline(time.Now().Add(e.stallTimeout))

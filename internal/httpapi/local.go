@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/store"
 )
 
 // Local documents hold the checkpoints of CouchDB replicators. As in CouchDB, a write is never
@@ -47,6 +49,9 @@ func (e *exchange) readLocalDocument() (body []byte, version uint64, err error) 
 
 func (h *documentReader) getLocalDocument() error {
 	body, version, err := h.readLocalDocument()
+	if errors.Is(err, errMissing) || errors.Is(err, store.ErrNotFound) {
+		h.countMissingCheckpoint()
+	}
 	if err != nil {
 		return err
 	}
@@ -116,6 +121,9 @@ func (h *documentWriter) writeLocalDocument(parsed *document.Parsed) (uint64, er
 	}
 	body := parsed.Body
 	if isCheckpoint(name, body) {
+		if err := h.checkPushStart(name, body); err != nil {
+			return 0, err
+		}
 		body = append([]byte(h.formatIncarnationID()), body...)
 	}
 	return parsed.LocalVersion + 1, h.handle.PutLocal(name, body, parsed.LocalVersion+1)

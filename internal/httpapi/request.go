@@ -22,7 +22,7 @@ const (
 	// MaxDocumentRequestBytes limits one JSON document with its inline attachments, and the
 	// documents of one _bulk_docs request without their attachments.
 	MaxDocumentRequestBytes = 128 << 20
-	// MaxBulkDocumentBytes limits one document of _bulk_docs with its inline attachments. The JSON
+	// MaxBulkDocumentBytes limits one document of _bulk_docs, without the attachments that are streamed. The JSON
 	// decoder doubles a buffer that is three quarters full, so from 96 MiB on it would take 256 MiB.
 	MaxBulkDocumentBytes = 90 << 20
 	// MaxStreamedRequestBytes limits _bulk_docs and multipart requests, whose attachments are streamed to disk.
@@ -74,6 +74,9 @@ func (r *deadlineReader) Read(buffer []byte) (int, error) {
 		err = newError(http.StatusRequestTimeout, "request_timeout", "The request body arrived at less than %d bytes per %s.", stallWindowBytes, deadlines.stallTimeout)
 	default:
 		err = newBadRequestError("Incomplete request body: %v", err)
+	}
+	if refusal := deadlines.checkAccess(); refusal != nil {
+		return 0, refusal
 	}
 	return length, err
 }

@@ -43,6 +43,10 @@ type response struct {
 	// The deadlines that are set on the connection; zero if none.
 	readDeadline, writeDeadline time.Time
 
+	// checkAccess follows each wait for the client. uncheckedBytes were written since its last call.
+	checkAccess    func() error
+	uncheckedBytes int
+
 	status       int
 	started      bool // the header has been sent
 	buffer       []byte
@@ -107,7 +111,10 @@ func (r *response) flushIfFull() error {
 	if !r.isFull() {
 		return nil
 	}
-	return r.flush()
+	if err := r.flush(); err != nil {
+		return err
+	}
+	return r.checkAccess()
 }
 
 // flush hands the buffer to net/http, with the blobs inserted.
@@ -189,6 +196,13 @@ func (r *response) Write(data []byte) (int, error) {
 		r.setWriteDeadline(time.Now().Add(r.stallTimeout))
 		if _, err := r.writer.Write(chunk); err != nil {
 			return 0, errClientGone
+		}
+		// A short response is completed, such as the one to a change of the caller's own password.
+		if r.uncheckedBytes += len(chunk); r.uncheckedBytes >= stallWindowBytes {
+			r.uncheckedBytes = 0
+			if err := r.checkAccess(); err != nil {
+				return 0, err
+			}
 		}
 	}
 	return len(data), nil

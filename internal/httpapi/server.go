@@ -47,6 +47,8 @@ type server struct {
 	router  *router
 	budget  memoryBudget
 
+	missingCheckpoints *missingCheckpoints
+
 	metrics, consoleAssets, consoleAPI http.Handler
 
 	// compactions has the name of each database whose compaction a request started, and compactionErrors
@@ -76,6 +78,8 @@ func newServer(options Options) *server {
 		router:  newRouter(ListRoutes()),
 		metrics: options.Metrics.newHandler(options.Node),
 
+		missingCheckpoints: newMissingCheckpoints(),
+
 		consoleAssets: console.NewAssetHandler(),
 		consoleAPI:    console.NewAPIHandler(options.Node),
 	}
@@ -88,9 +92,26 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		e.release()
 		s.recordRequest(e, time.Since(start))
 	}()
-	if err := e.dispatch(); err != nil {
+	if err := e.dispatch(); err != nil && !e.sendLongPollOutage(err) {
 		e.sendError(err)
 	}
+}
+
+// sendLongPollOutage sends a 503 as text if the request is a long poll with documents. RxDB ignores the
+// status, and ends its pull for good at a JSON body that is no feed.
+func (e *exchange) sendLongPollOutage(err error) (isSent bool) {
+	failure := classifyError(err)
+	if failure.status != http.StatusServiceUnavailable || e.started || e.route == nil || e.route.Pattern != "/{db}/_changes" {
+		return false
+	}
+	if query := e.request.URL.Query(); query.Get("feed") != "longpoll" || query.Get("include_docs") != "true" {
+		return false
+	}
+	e.writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	e.writer.Header().Set("Retry-After", "1")
+	e.resetBuffer()
+	_ = e.sendText(failure.status, failure.Error()+"\n") // nothing can report a failure to send an error
+	return true
 }
 
 func (s *server) recordRequest(e *exchange, duration time.Duration) {

@@ -37,6 +37,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		c := &connection{Conn: rawconn.Conn{Conn: accepted}, limits: l.connectionLimits, isOverLimit: openCount > l.maxConnections}
 		if openCount <= l.maxConnections+refusalConnections {
 			rawconn.SelectBBR(accepted)
+			rawconn.LimitUnsentBytes(accepted)
 			return c, nil
 		}
 		c.Close()

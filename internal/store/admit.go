@@ -67,6 +67,8 @@ func (a *leafAdmitter) admitWrittenLeaves(added []*revtree.Leaf, edit *Edit) err
 		return nil
 	}
 	missing, err := a.pinOwnBlobs(nil, edit.Attachments)
+	// A resolution passes on the attachments of other leaves, whose content need not be here either.
+	missing = slices.DeleteFunc(missing, func(attachment revtree.Attachment) bool { return a.change.blobs.previous[attachment.SHA256] > 0 })
 	if err == nil && len(missing) > 0 {
 		return fmt.Errorf("%w: content of %q is not stored", ErrMissingAttachment, missing[0].Name)
 	}

@@ -54,10 +54,16 @@ func (h *Handle) PutLocal(id string, body []byte, version uint64) error {
 			ErrLimitExceeded, len(id), len(body), document.MaxIDBytes, document.MaxBodyBytes)
 	}
 	value := append(binary.AppendUvarint(nil, version), body...)
-	if err := h.database.engine.checkWritable(); err != nil {
+	if err := h.database.engine.checkWritable(); err != nil && !h.database.engine.hasRoomForCheckpoint(len(body)) {
 		return err
 	}
 	return h.database.commitLocalChange(func(batch kv.Batch) { batch.Set(h.buildLocalKey(id), value) })
+}
+
+// hasRoomForCheckpoint lets replicators of CouchDB's protocol copy from a full disk. They leave room for revocations and deletions.
+func (e *engine) hasRoomForCheckpoint(bodyBytes int) bool {
+	const maxCheckpointBytes, minRemainingBytes = 64 << 10, 4 << 20
+	return bodyBytes <= maxCheckpointBytes && e.ReadOnlyCause == nil && e.store.hasFreeBytes(minRemainingBytes)
 }
 
 // DeleteLocal durably deletes a local document, or returns ErrNotFound.

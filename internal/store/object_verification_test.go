@@ -94,10 +94,11 @@ func TestRestoreHoldsItsObjects(t *testing.T) {
 	attachment := f.putAttachments("a", "a", "content")[0]
 	var backup bytes.Buffer
 	require.NoError(t, f.store.BackupReferences(t.Context(), &backup, "backup"))
-	options := Options{FS: vfs.NewCrashableMem(), Directory: fixtureDirectory, Objects: server}
-	server.SetFault(objecttest.FaultRefused)
+	unreachable := new(objecttest.Server)
+	unreachable.SetFault(objecttest.FaultRefused)
+	options := Options{FS: vfs.NewCrashableMem(), Directory: fixtureDirectory, Objects: unreachable}
 	require.ErrorIs(t, Restore(bytes.NewReader(backup.Bytes()), options), blob.ErrUnavailable)
-	server.SetFault(objecttest.FaultNone)
+	options.Objects = server
 	require.NoError(t, Restore(&backup, options))
 
 	require.NoError(t, f.store.bucket.ReleaseHold(t.Context(), "backup"))

@@ -1,0 +1,16 @@
+# Bug 132: live stock pushes resent nothing after a restore
+
+**Found by** the tester of clients and connectors.
+
+**Symptom.** The restored hub had none of the acknowledged orders, even after PouchDB had pushed a later one.
+
+**Cause.** An idle push sends no request, and PouchDB silently creates a checkpoint that it finds missing.
+
+**Fix.** A push that starts reads the missing checkpoint twice before it writes one, and a push that continues reads it once. The server answers that write with 503, and PouchDB starts again from the beginning.
+Recognizing the session id was rejected, since the backup may precede the session.
+
+**Tests.** `TestPouchDBPushThatOutlivesItsCheckpointMustRestart`, `TestLivePouchDBPushResendsLostWritesAfterItsNextWrite`.
+
+**Cost.** A push whose first checkpoint follows a restart of the server also starts again once.
+
+**Left.** An idle push of PouchDB or CouchDB resends nothing until its next write or restart, since the server never hears from it. `TestIdlePouchDBPushResendsLostWrites` is expected to fail.
