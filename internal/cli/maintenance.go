@@ -16,6 +16,7 @@ import (
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/httpapi"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/server"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -127,7 +128,8 @@ To inspect old data instead, pass --detach.`,
 		}
 		defer input.Close()
 		defer context.AfterFunc(g.command.Context(), func() { input.Close() })()
-		options.RestoresDetached = detaches
+		// The log tells of a backup that is too old.
+		options.RestoresDetached, options.Logger = detaches, server.NewLogger(config.Log{Level: "error"}, g.command.ErrOrStderr())
 		if err := store.Restore(input, options); err != nil {
 			return fmt.Errorf("restore into %s: %w", options.Directory, err)
 		}

@@ -33,6 +33,8 @@ type directoryRecord struct {
 	MarkerTime int64 `json:"marker_time"`
 	// UsesAlternate selects one of two marker names, so that the recorded marker exists during its replacement.
 	UsesAlternate bool `json:"uses_alternate"`
+	// copyTime is set in a copy, to the time of the original's marker.
+	copyTime time.Time
 }
 
 func (r directoryRecord) getMarkerPath(directory string) string {
@@ -59,6 +61,9 @@ func readDirectoryRecord(directory string) (record directoryRecord, err error) {
 		record.ID = markerTime
 	case err != nil || markerTime != record.MarkerTime:
 		record.ID = time.Now().UnixNano()
+		if record.MarkerTime != 0 {
+			record.copyTime = time.Unix(0, record.MarkerTime)
+		}
 	}
 	return record, nil
 }
@@ -88,6 +93,9 @@ func (n *Node) loadDirectoryID() (err error) {
 	}
 	if n.directory, err = readDirectoryRecord(n.options.Store.Directory); err == nil {
 		n.directoryID = n.directory.ID
+		if !n.directory.copyTime.IsZero() {
+			err = n.store.ReportCopy(n.directory.copyTime)
+		}
 		n.replaceCopyMarker()
 	}
 	return err

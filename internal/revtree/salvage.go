@@ -65,8 +65,8 @@ func hasKey(branchesByID map[RevisionID]branch, id RevisionID) bool {
 	return found
 }
 
-// selectReservedEntries returns the assignment register and the delete conflict counter.
-func (a *Assembler) selectReservedEntries(channelHistory []string) (reserved VersionVector) {
+// selectReservedEntries returns the stored entries that are no dots, such as the assignment register.
+func (a *Assembler) selectReservedEntries(channelHistory []string) VersionVector {
 	var stored VersionVector
 	for _, entry := range a.entries {
 		if index, found := stored.findWriter(entry.Writer); found {
@@ -75,10 +75,6 @@ func (a *Assembler) selectReservedEntries(channelHistory []string) (reserved Ver
 			stored = slices.Insert(stored, index, entry.Dot)
 		}
 	}
-	for _, name := range slices.Concat(channelHistory, []string{entryNoChannel, entryForced, entryDeleteConflict}) {
-		if entry := stored.findReservedEntry(name); entry.Counter > 0 {
-			reserved = reserved.Union(VersionVector{entry})
-		}
-	}
-	return reserved
+	writers := stored.listWriterEntries(channelHistory)
+	return slices.DeleteFunc(stored, func(entry Dot) bool { return writers.Counter(entry.Writer) > 0 || entry.Counter == 0 })
 }

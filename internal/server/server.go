@@ -83,6 +83,9 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 		return fmt.Errorf("open data directory %s: %w", settings.Data, err)
 	}
 	defer func() { err = errors.Join(err, n.Close()) }()
+	if n.Role() != node.RoleTablet { // Each suspension of a tablet would look like a return to a memory snapshot.
+		n.Store().WatchClock(store.ReadClockOffset)
+	}
 	if err := n.Store().RetryAfterReopen(func() error { return EnsureDatabases(n, settings) }); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -99,7 +100,10 @@ func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer, hold
 		if err != nil {
 			return err
 		}
-		var item []byte
+		item := layout.AppendField(layout.AppendField([]byte{itemKey}, buildBackupTimeKey()), binary.AppendVarint(nil, time.Now().Unix()))
+		if _, err := encoder.Write(item); err != nil {
+			return err
+		}
 		databasesBySpace := make(map[layout.Keyspace]*Database)
 		for _, d := range databases {
 			databasesBySpace[d.space] = d
@@ -138,6 +142,8 @@ func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer, hold
 		return encoder.Close()
 	})
 }
+
+func buildBackupTimeKey() []byte { return layout.Catalog.AppendPrefix(nil, layout.KindBackupTime) }
 
 // buildPlainRecord verifies the checksum of a record, and returns an equivalent that needs no codebook.
 func (r *reader) buildPlainRecord(value []byte) ([]byte, error) {
@@ -297,9 +303,11 @@ func Restore(source io.Reader, options Options) (err error) {
 		}
 	}
 	var sealedCatalogCopy []byte
+	var backupTime time.Time
 	if err := s.buildReplacement(func(loader *keyLoader) (err error) {
 		if err = errors.Join(s.restoreItems(bufio.NewReader(decompressor), loader), loader.flush()); err == nil {
 			sealedCatalogCopy, err = loader.encodeCatalogCopy()
+			backupTime = loader.backupTime
 		}
 		if err == nil {
 			err = s.holdRestoredObjects()
@@ -319,6 +327,11 @@ func Restore(source io.Reader, options Options) (err error) {
 	}
 	if err := s.getDataDirectory().ReplaceFile(catalogFileName, sealedCatalogCopy); err != nil {
 		return kv.ClassifyError(err)
+	}
+	if !options.RestoresDetached {
+		if err := s.reportDroppedEdits(backupTime); err != nil {
+			return err
+		}
 	}
 	return s.finishRestore()
 }
@@ -385,6 +398,11 @@ func readBackupField(source *bufio.Reader, field *bytes.Buffer) error {
 func (s *Store) restoreKey(loader *keyLoader, key, value []byte) error {
 	if len(key) < layout.KeyPrefixLength {
 		return fmt.Errorf("key of %d bytes", len(key))
+	}
+	if bytes.Equal(key, buildBackupTimeKey()) {
+		seconds, _ := binary.Varint(value)
+		loader.backupTime = time.Unix(seconds, 0)
+		return nil
 	}
 	if layout.DecodeKind(key) == layout.KindSettings {
 		stored, err := decodeSettings(value)

@@ -76,6 +76,9 @@ func (t *transaction) prepareKeys(w *indexWriter) {
 // apply returns the commit index of the commit, or 0 if there was nothing to write.
 func (t *transaction) apply() (uint64, error) {
 	d := t.database
+	if err := d.engine.checkClock(); err != nil {
+		return 0, err
+	}
 	w := newIndexWriter(d.space)
 	defer w.release()
 	t.prepareKeys(w)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"time"
 
 	"github.com/portmere/coppice/internal/integrity"
 	"github.com/portmere/coppice/internal/store/kv"
@@ -14,6 +15,8 @@ const replacementDirectoryName = "documents.new"
 type keyLoader struct {
 	*engine
 	batch kv.Batch
+	// backupTime is that of the backup that is being restored. It is zero for formats 1 to 3.
+	backupTime time.Time
 }
 
 func (l *keyLoader) flushIfFull() error {

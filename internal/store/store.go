@@ -73,6 +73,8 @@ type Store struct {
 	directoryLock io.Closer
 	alarm         damageAlarm
 	isDetached    bool
+	// clock is nil until WatchClock.
+	clock atomic.Pointer[clockWatch]
 	// skipsMaintenance is set by Repair, which must delete nothing that is intact.
 	skipsMaintenance bool
 	// hasTornTail is set from an inspection that found one until the next epochs start. It requires catalogSemaphore.

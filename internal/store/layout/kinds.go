@@ -2,6 +2,7 @@ package layout
 
 // Kinds of catalog keys.
 const (
+	KindBackupTime      = 'b' // Unix time; only in a backup, since format 4
 	KindDatabaseName    = 'd' // name -> keyspace
 	KindMigratedVersion = 'g' // the version for which generation.migrate has run
 	KindLastKeyspace    = 'n'
