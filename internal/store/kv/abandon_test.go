@@ -36,8 +36,11 @@ func failCompaction(t *testing.T, kind errorfs.OpKind, cause error, failureCount
 			require.NoError(t, e.db.Set(fmt.Appendf(nil, "%03d", index), bytes.Repeat([]byte{byte(round)}, 1000), nil))
 		}
 		require.NoError(t, e.db.Flush())
-		finished := make(chan error, 1)
-		go func() { finished <- e.db.Compact(t.Context(), []byte("0"), []byte("9"), false) }()
+		finished := make(chan struct{})
+		go func() {
+			defer close(finished)
+			_ = e.db.Compact(t.Context(), []byte("0"), []byte("9"), false) // It fails if a fault is injected.
+		}()
 		select {
 		case <-finished:
 		case <-e.abandoned.Done():
