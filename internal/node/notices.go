@@ -75,6 +75,8 @@ func (c *noticeClient) sendIfChanged(refusals relayedRefusals) {
 			notice.UnlistedRefusalCount++
 		}
 	}
+	fitting := protocol.TruncateRefusals(notice.Refused)
+	notice.Refused, notice.UnlistedRefusalCount = fitting, notice.UnlistedRefusalCount+uint64(len(notice.Refused)-len(fitting))
 	if len(notice.Refused) > 0 || notice.UnlistedRefusalCount > 0 {
 		notice.RelayPath = refusals.path
 	}

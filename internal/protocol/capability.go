@@ -33,6 +33,8 @@ const (
 	CapabilityOnDemand
 	// CapabilityFilter adds Filter.
 	CapabilityFilter
+	// CapabilitySpaceDeferrals tells that a linked client tries another server if one defers a document for lack of space.
+	CapabilitySpaceDeferrals
 	capabilityLimit
 )
 

@@ -12,6 +12,18 @@ func (m *Hello) GetRefusalLimit() int {
 	return MaxListedRefusals
 }
 
+// TruncateRefusals returns the leading entries that leave room for the other fields of a control message.
+func TruncateRefusals(entries []Deferral) []Deferral {
+	const lengthPrefixBytes = 4
+	remainingBytes := MaxControlBytes - 1<<20
+	for index, entry := range entries {
+		if remainingBytes -= len(entry.ID) + len(entry.Reason) + lengthPrefixBytes; remainingBytes < 0 {
+			return entries[:index]
+		}
+	}
+	return entries
+}
+
 // Notice tells a client what keeps it from being caught up although its session is. It supersedes
 // earlier ones, and needs CapabilityNotices.
 type Notice struct {

@@ -34,6 +34,12 @@ type changesBuilder struct {
 // isLast tells whether the finished batch ends the page of the protocol.
 func (b *changesBuilder) isLast() bool { return !b.hasSuccessor || b.next < b.end }
 
+// isFull keeps the batch within protocol.MaxSegmentedBytes, with a margin for one more entry and the framing.
+func (b *changesBuilder) isFull() bool {
+	const marginBytes = 512 << 10
+	return b.plainBytes >= b.maxBytes || b.plainBytes+b.encoder.Len()+b.offerBytes >= protocol.MaxSegmentedBytes-marginBytes
+}
+
 // addEntry takes the next entry of the page, which the encoder holds if isEncoded.
 func (b *changesBuilder) addEntry(isEncoded bool) {
 	if entry := &b.page.entries[b.next]; isEncoded {

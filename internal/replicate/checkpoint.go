@@ -190,8 +190,8 @@ func (s *session) saveCheckpoint(c *checkpoint, isFinal bool) error {
 		}
 	}
 	err := put(entries...)
-	if errors.Is(err, store.ErrDiskFull) && s.isClient {
-		return s.database.WaitUntilDurable() // The push must go on, since it frees space.
+	if errors.Is(err, store.ErrDiskFull) && s.toleratesFullDisk() {
+		return s.database.WaitUntilDurable()
 	} else if err != nil || len(entries) == 0 {
 		return err
 	}

@@ -75,6 +75,8 @@ type serverState struct {
 	needsChannelLists bool
 	// hintWaitCount counts the consecutive resumed sessions from a hint.
 	hintWaitCount int
+	// hasWrongHint lasts until a session settles. A full disk keeps the hint in the stored list of sources.
+	hasWrongHint bool
 }
 
 // beginRun returns the function that ends the run.
@@ -153,6 +155,7 @@ func (c *Client) upgradeAndRun(ctx context.Context, dial dialResult, options Cli
 	}
 	finish(err)
 	s.server.needsChannelLists = s.server.needsChannelLists || errors.Is(err, errChannelDigest)
+	s.server.hasWrongHint = s.server.hasWrongHint && !result.hasSettled || errors.Is(err, errWrongHint)
 	result.reconnectWindow = s.connection.monitor.getSilence().reconnectWindow
 	return result, err
 }

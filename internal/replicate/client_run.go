@@ -166,7 +166,7 @@ func (c *Client) prepareSession(dial dialResult) (ClientOptions, error) {
 	return options, err
 }
 
-// runUntilIncomplete ends a session that has settled but needs another server, if there are
+// runUntilIncomplete ends a session whose server is full, or that has settled but needs another server, if there are
 // other servers to try, and a resumed one that an ordinary one should replace.
 func (c *Client) runUntilIncomplete(ctx context.Context, dial dialResult, options ClientOptions) (Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -176,7 +176,9 @@ func (c *Client) runUntilIncomplete(ctx context.Context, dial dialResult, option
 		if onProgress != nil {
 			onProgress(p)
 		}
-		if p.Pull.Settled && p.Push.Settled && p.needsOtherServer() {
+		// Until the server has retried its refusals, refusedCount is 0 and their reasons may be obsolete.
+		isFull := p.Push.refusedCount > 0 && p.isServerFull()
+		if p.Pull.Settled && p.Push.Settled && p.needsOtherServer() || isFull && len(c.Servers) > 1 {
 			if len(c.Servers) > 1 {
 				cancel(errPartialServer)
 			} else if len(p.MissingChannels) > 0 { // Otherwise the session has delivered, and keeps doing so.

@@ -50,6 +50,9 @@ func (c DeferralCause) NeedsSpace() bool {
 	return c == DeferredDiskFull || c == DeferredAttachmentSpace
 }
 
+// NeedsSpace tells that the receiver's disk has no room for the document.
+func (s Deferral) NeedsSpace() bool { return ParseDeferralCause(s.Reason).NeedsSpace() }
+
 // IsInTransfer tells that the receiver has not refused the document, but does not have all of it yet.
 func (s Deferral) IsInTransfer() bool { return ParseDeferralCause(s.Reason) == DeferredInTransfer }
 

@@ -104,7 +104,11 @@ type Progress struct {
 // one with narrower grants than the client cannot forward all that it accepts.
 func (p Progress) needsOtherServer() bool {
 	return len(p.MissingChannels) > 0 || p.hasRelayedRefusals || slices.ContainsFunc(p.Push.Deferred, Deferral.LacksContent) ||
-		p.isServerPartial && p.Push.DeferredCount > 0
+		p.isServerPartial && p.Push.DeferredCount > 0 || p.isServerFull()
+}
+
+func (p Progress) isServerFull() bool {
+	return slices.ContainsFunc(p.Push.Deferred, Deferral.NeedsSpace)
 }
 
 // AllChannels appears in Progress.MissingChannels.

@@ -284,7 +284,10 @@ func (r *receiver) reportProgress() error {
 	if settled {
 		r.retries.finishRound()
 	}
-	if r.downloads.isFull() || len(r.retries.urgentIDs) > maxQueuedRetries {
+	if r.checkpoint.withheldPosition > 0 {
+		r.checkpoint.releasePosition()
+	}
+	if r.downloads.isFull() || r.checkpoint.isBacklogFull() || len(r.retries.urgentIDs) > maxQueuedRetries {
 		return nil
 	}
 	return r.acknowledger.acknowledge(settled, r.retries.getDelivery())

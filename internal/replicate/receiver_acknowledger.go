@@ -35,7 +35,7 @@ func (a *acknowledger) listChangedRefusals(isSettled bool) []protocol.Deferral {
 	if len(a.checkpoint.deferred) <= protocol.MaxReportedDeferred {
 		a.sentRefusals = nil
 	} else if isSettled && !a.isResumed && a.hasCapability(protocol.CapabilityNotices) {
-		if entries := a.checkpoint.listDeferred(a.peer.GetRefusalLimit()); !slices.Equal(entries, a.sentRefusals) {
+		if entries := protocol.TruncateRefusals(a.checkpoint.listDeferred(a.peer.GetRefusalLimit())); !slices.Equal(entries, a.sentRefusals) {
 			a.sentRefusals = entries
 			return entries
 		}

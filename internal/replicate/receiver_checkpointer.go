@@ -17,6 +17,8 @@ type checkpointer struct {
 	peerHints []protocol.Source
 	// recordsDigests tells that session.peerDigests is being filled.
 	recordsDigests bool
+	// withheldPosition, unless 0, is where the checkpoint moves once the backlog is no longer full.
+	withheldPosition uint64
 
 	// position describes the last page that is merged together with all before it.
 	position protocol.Acknowledgement
@@ -62,8 +64,28 @@ func (c *checkpointer) countChanges(results []store.MergeResult) {
 	}
 }
 
+// isBacklogFull tells that too many documents are in transfer. Every session gets a window of pages
+// unasked, so the checkpoint must not pass them, or each interruption would add to the backlog.
+func (c *checkpointer) isBacklogFull() bool {
+	return len(c.delivery.pending) > c.engine.tuning.QueuedDownloads
+}
+
 // movePosition takes the high watermark of the scan that covered through, even if through is inside its page.
 func (c *checkpointer) movePosition(through, highWatermark uint64) {
+	if c.hint == nil {
+		c.highWatermark = max(c.highWatermark, highWatermark)
+	}
+	c.withheldPosition = max(c.withheldPosition, through)
+	c.releasePosition()
+}
+
+// releasePosition moves the checkpoint to withheldPosition, unless the backlog is full.
+func (c *checkpointer) releasePosition() {
+	if c.isBacklogFull() {
+		return
+	}
+	through := c.withheldPosition
+	c.withheldPosition = 0
 	if c.hint != nil {
 		c.moveHint(through)
 		return
@@ -73,7 +95,6 @@ func (c *checkpointer) movePosition(through, highWatermark uint64) {
 		c.isChanged = c.isChanged || c.positions[cursor.Channel] != cursor.After
 		c.positions[cursor.Channel] = cursor.After
 	}
-	c.highWatermark = max(c.highWatermark, highWatermark)
 }
 
 // load selects the checkpoint, and returns the request for pushed pages if the peer can serve one.

@@ -345,7 +345,7 @@ func (m *downloadManager) mergeStagedState(ctx context.Context, id string, unobt
 			batch := m.newMergeBatch()
 			batch.Unobtainable = unobtainable
 			batch.Origin, batch.Documents = m.options.Handle.Access().DeriveOrigin(header.Epoch), []store.Incoming{incoming}
-			results, err := m.options.Handle.Merge(batch)
+			results, err := m.mergeBatch(batch)
 			if err != nil {
 				return err
 			}

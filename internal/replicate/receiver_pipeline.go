@@ -3,6 +3,7 @@ package replicate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/portmere/coppice/internal/protocol"
@@ -56,7 +57,7 @@ func (p *mergePipeline) startMerge(ctx context.Context, merge *frameMerge, expec
 	go func() {
 		defer close(merge.done)
 		merge.err = p.schedule(ctx, func() (err error) {
-			merge.results, err = p.options.Handle.Merge(merge.batch)
+			merge.results, err = p.mergeBatch(merge.batch)
 			return err
 		})
 	}()
@@ -78,7 +79,7 @@ func (p *mergePipeline) mergeInParts(ctx context.Context, merge *frameMerge) (er
 	merge.results, err = scheduleParts(ctx, p.session, merge.batch.Documents, minPartDocuments, func(documents []store.Incoming) ([]store.MergeResult, error) {
 		part := merge.batch
 		part.Documents = documents
-		return p.options.Handle.Merge(part)
+		return p.mergeBatch(part)
 	})
 	if err != nil {
 		return err
@@ -125,6 +126,21 @@ func (p *mergePipeline) finishMerges() (err error) {
 		err = cmp.Or(err, p.finishOldestMerge())
 	}
 	return err
+}
+
+// toleratesFullDisk tells that the session continues on this node's full disk, so that the other direction
+// progresses. Any other client tries its next server only if its session fails.
+func (s *session) toleratesFullDisk() bool {
+	return s.isClient || s.peer.ReplicaID != 0 && s.hasCapability(protocol.CapabilitySpaceDeferrals)
+}
+
+// mergeBatch defers every document of a client's batch that does not fit on the disk.
+func (s *session) mergeBatch(batch store.MergeBatch) ([]store.MergeResult, error) {
+	results, err := s.options.Handle.Merge(batch)
+	if errors.Is(err, store.ErrDiskFull) && !s.isClient && !batch.FromUpstream && s.toleratesFullDisk() {
+		return slices.Repeat([]store.MergeResult{{Err: err}}, len(batch.Documents)), nil
+	}
+	return results, err
 }
 
 func (s *session) newMergeBatch() store.MergeBatch {

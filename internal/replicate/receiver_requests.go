@@ -300,6 +300,13 @@ func (q *requestQueue) requestByID(ctx context.Context, template pendingRequest,
 		haveSet, previous := comparisons[i].HaveSet, q.retries.attempts[id]
 		if previous.staleHaveSetCount >= maxStaleHaveSets {
 			haveSet = nil
+		} else if revtree.IsSketch(haveSet) && q.retries.needsLeafHaveSet(id) {
+			if err := q.schedule(ctx, func() (err error) {
+				haveSet, err = q.options.Handle.ReadLeafHaveSet(id)
+				return err
+			}); err != nil {
+				return err
+			}
 		}
 		if previous.staged != nil {
 			haveSet = revtree.AppendStagedHaveSet(nil, haveSet, previous.staged)

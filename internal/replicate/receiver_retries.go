@@ -216,10 +216,21 @@ func (q *retryQueue) handleRefusal(id string, err error) {
 	case errors.Is(err, revtree.ErrStaleHaveSet):
 		q.retryNow(id, reasonStaleHaveSet, func(a *attempt) { a.staleHaveSetCount++ })
 	case errors.Is(err, store.ErrForbidden) && q.attempts[id].count == 0 && (previous == "" || previous == reasonIncomplete):
-		q.retryNow(id, err.Error(), nil) // A hub verifies attestations only for a document that is deferred.
+		// A hub verifies attestations only for a document that is deferred, so this one stays in transfer.
+		q.retryNow(id, reasonStaleHaveSet, nil)
 	default:
 		q.refuseDocument(id, err.Error())
 	}
+}
+
+// needsLeafHaveSet tells that a sketch of id has failed, or may have in an earlier session. A server
+// repeats its sketch once. The state records failures too, but only while it is cached.
+func (q *retryQueue) needsLeafHaveSet(id string) bool {
+	current, hasAttempt := q.attempts[id]
+	if !hasAttempt {
+		return q.checkpoint.deferred[id] == reasonStaleHaveSet
+	}
+	return current.staleHaveSetCount > 1 || current.staleHaveSetCount > 0 && q.hasUpstreamPeer()
 }
 
 // refuseDocument sets a document aside until the next round of retries.

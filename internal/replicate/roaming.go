@@ -114,7 +114,7 @@ func (c *checkpointer) recordSources() {
 }
 
 func (s *session) canVerifyHint() bool {
-	return s.options.Linked && !s.edits.isPartial && s.local.DocumentCount <= maxKnownDigests
+	return s.options.Linked && !s.edits.isPartial && s.local.DocumentCount <= maxKnownDigests && (s.server == nil || !s.server.hasWrongHint)
 }
 
 // unverifiedHint takes the position of a pull in place of its checkpoint.

@@ -220,10 +220,10 @@ func (p *pagePusher) readChanges(b *changesBuilder, options store.DeltaOptions) 
 	}
 	// addOffers takes the entries before end that are only offered, and tells whether the batch has room for more.
 	addOffers := func(end int) bool {
-		for b.next < end && b.plainBytes < b.maxBytes {
+		for b.next < end && !b.isFull() {
 			b.addEntry(false)
 		}
-		return b.plainBytes < b.maxBytes
+		return !b.isFull()
 	}
 	indexes = append(indexes, len(entries))
 	if !addOffers(indexes[0]) || len(requests) == 0 {

@@ -18,12 +18,9 @@ import (
 // The reverse happens if a restore of the only hub undoes a removal that another upstream never saw. So a
 // subscriber also offers such removals, and that upstream repeats the state.
 
-const (
-	// maxRemovalRepeats bounds how often a session repeats the removal of one document. Two depots that
-	// are each other's clients could otherwise answer each other without end.
-	maxRemovalRepeats = 8
-	maxStaleStates    = 256
-)
+// maxRemovalRepeats bounds how often a session repeats the removal of one document. Two depots that
+// are each other's clients could otherwise answer each other without end.
+const maxRemovalRepeats = 8
 
 // removalRepeater answers the stale states that a subscriber sends.
 type removalRepeater struct {
@@ -112,11 +109,9 @@ func (e *documentEncoder) recordStaleState(request *store.TransferRequest, trans
 	}
 	e.stale.mutex.Lock()
 	defer e.stale.mutex.Unlock()
-	if len(e.stale.offers) < maxStaleStates {
-		e.stale.offers = append(e.stale.offers, store.Offer{ID: request.ID, Digest: state.Digest()})
-		e.stale.isPending.Store(true)
-		e.receiverWake.Wake()
-	}
+	e.stale.offers = append(e.stale.offers, store.Offer{ID: request.ID, Digest: state.Digest()})
+	e.stale.isPending.Store(true)
+	e.receiverWake.Wake()
 }
 
 // requestStaleStates queues the stale states that the server's feed has not replaced.

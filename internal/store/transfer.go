@@ -25,12 +25,12 @@ func (h *Handle) CompareOffers(offers []Offer) ([]OfferComparison, error) {
 			wideIndexes = append(wideIndexes, index)
 			return nil
 		}
-		return h.compareOffer(r, offers[index], pointer, &comparisons[index])
+		return h.compareOffer(r, offers[index], pointer, false, &comparisons[index])
 	})
 	for _, index := range wideIndexes {
 		if err == nil {
 			err = d.readLocked(offers[index].ID, func(r *reader, pointer *layout.Header) error {
-				return h.compareOffer(r, offers[index], pointer, &comparisons[index])
+				return h.compareOffer(r, offers[index], pointer, false, &comparisons[index])
 			})
 		}
 	}
@@ -40,13 +40,22 @@ func (h *Handle) CompareOffers(offers []Offer) ([]OfferComparison, error) {
 	return comparisons, nil
 }
 
+// ReadLeafHaveSet returns the have set that CompareOffers would, but never a sketch.
+func (h *Handle) ReadLeafHaveSet(id string) ([]byte, error) {
+	var comparison OfferComparison
+	err := h.database.readLocked(id, func(r *reader, pointer *layout.Header) error {
+		return h.compareOffer(r, Offer{ID: id}, pointer, true, &comparison)
+	})
+	return comparison.HaveSet, err
+}
+
 // matchesOffer reports whether the pointer alone proves that offer brings nothing.
 // The record of a document that is marked for refetch may be corrupt, and a hidden one may have returned.
 func (d *Database) matchesOffer(offer Offer, pointer *layout.Header) bool {
 	return offer.Digest == pointer.Digest && !pointer.IsHidden() && !d.refetches.contains(offer.ID)
 }
 
-func (h *Handle) compareOffer(r *reader, offer Offer, pointer *layout.Header, comparison *OfferComparison) error {
+func (h *Handle) compareOffer(r *reader, offer Offer, pointer *layout.Header, listsLeaves bool, comparison *OfferComparison) error {
 	if !pointer.IsHeld() || !h.read.MeetsHistory(pointer.Channels) && !h.write.MeetsHistory(pointer.Channels) {
 		return nil
 	}
@@ -59,7 +68,7 @@ func (h *Handle) compareOffer(r *reader, offer Offer, pointer *layout.Header, co
 	}
 	// A sketch has no version vector. An upstream needs that to echo a removal after a lost grant, and a former
 	// holder to see that its state is stale.
-	needsVersionVector := h.database.refetches.contains(offer.ID) || !h.read.MeetsCurrentChannels(pointer.Channels)
+	needsVersionVector := listsLeaves || h.database.refetches.contains(offer.ID) || !h.read.MeetsCurrentChannels(pointer.Channels)
 	haveSet, err := r.loadHaveSet(offer.ID, pointer, needsVersionVector)
 	switch {
 	case errors.Is(err, ErrCorruption):

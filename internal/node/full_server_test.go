@@ -1,0 +1,78 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/test/require"
+)
+
+func TestTabletLeavesAFullHub(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		attachmentBytes int
+		isManual        bool
+		disabled        protocol.Capabilities
+	}{
+		"photo": {attachmentBytes: 200_000}, "photo in one sync": {attachmentBytes: 200_000, isManual: true},
+		"text": {}, "text in one sync": {isManual: true}, "text of an older tablet": {disabled: protocol.CapabilitySpaceDeferrals},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runResumeTest(t, func(f *resumeFixture) {
+				second := f.add("second", node.RoleHub, node.Link{})
+				f.tuning.DisabledCapabilities = testCase.disabled
+				f.tablet.restartFrom(f.tablet.disk, node.Link{
+					Database: databaseName, Upstreams: buildURLs("hub", "second"), Channels: crewChannels, Token: "token", Manual: testCase.isManual,
+				})
+				waitUntilQuiescent()
+				f.hub.reportFreeBytes(8 << 20)
+				f.writeDocument(f.tablet, "order", 10, testCase.attachmentBytes)
+				if testCase.isManual {
+					f.tablet.sync()
+				}
+				time.Sleep(10 * time.Second)
+				second.requireGenerations("order", 1)
+				f.tablet.requireBacklog(0, 0)
+			})
+		})
+	}
+}
+
+func TestEditForAFullHubDoesNotBlockDownloads(t *testing.T) {
+	for name, freeBytes := range map[string]uint64{"below the reserve": 8 << 20, "without a reserve": 0} {
+		t.Run(name, func(t *testing.T) {
+			runResumeTest(t, func(f *resumeFixture) {
+				f.tablet.edit("order", "crew")
+				f.writeDocuments(f.hub, 10, 10, 50_000)
+				f.hub.reportFreeBytes(freeBytes)
+				f.useSlowLink(0)
+				_, err := f.syncFor(time.Hour, nil)
+				f.tablet.requireDocumentCount(12)
+				require.ErrorIs(t, err, node.ErrIncomplete)
+				if count := f.tablet.getStatus().PendingEdits; count != 1 {
+					t.Errorf("%d edits are pending, expected 1", count)
+				}
+				f.hub.reportFreeBytes(40 << 20)
+				f.tablet.sync()
+				f.requireConverged()
+			})
+		})
+	}
+}
+
+func TestFullTabletDoesNotRepeatAWrongHint(t *testing.T) {
+	runRoamingTest(t, func(f *resumeFixture, second *member) {
+		second.stop()
+		f.editOrders(f.hub, "hub", 0, 1)
+		f.tablet.sync()
+		f.hub.stop()
+		second.start()
+		waitUntilQuiescent()
+		f.tablet.edit("offline", "crew")
+		f.tablet.reportFreeBytes(0)
+		_, err := f.syncFor(time.Hour, nil)
+		require.NoError(t, err)
+		second.requireGenerations("offline", 1)
+	})
+}
