@@ -183,7 +183,10 @@ func TestPausedTabletUploadsAnEditWhoseAttachmentItLacks(t *testing.T) {
 }
 
 func TestPausedHubExchangesNoAttachmentsWithItsPeer(t *testing.T) {
-	runWithTwoHubs(t, func(t *testing.T, _ *fleet, hub1, hub2 *member) {
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
+		// It would carry the attachments if the hubs reported the pause as a refusal.
+		f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub-1", "hub-2")})
+		waitUntilQuiescent()
 		for _, hubs := range [][2]*member{{hub1, hub2}, {hub2, hub1}} {
 			paused, other := hubs[0], hubs[1]
 			paused.SetAttachmentsPaused(true)

@@ -21,7 +21,7 @@ type Backlog struct {
 func (l Ledger) ListRefusals(handle *store.Handle) (Refusals, error) {
 	newest := l.GetNewest()
 	refusals := Refusals{UnlistedCount: newest.UnlistedRefusalCount + newest.Relayed.UnlistedCount, Path: newest.Relayed.Path}
-	entries := slices.DeleteFunc(slices.Concat(newest.Unmerged, newest.Relayed.Listed), replicate.Deferral.IsInTransfer)
+	entries := slices.DeleteFunc(slices.Concat(newest.Unmerged, newest.Relayed.Listed), replicate.Deferral.IsPending)
 	if len(entries) == 0 {
 		return refusals, nil
 	}
@@ -48,7 +48,7 @@ func (l Ledger) MeasureBacklog(handle *store.Handle, channels []string) (Backlog
 		isCounted[entry.ID] = true
 	}
 	for _, entry := range newest.Unmerged {
-		if entry.IsInTransfer() {
+		if entry.IsPending() {
 			isCounted[entry.ID] = true
 		}
 	}

@@ -20,7 +20,7 @@ const (
 // A DocumentStatus is the Backlog of one document.
 type DocumentStatus struct {
 	State State `json:"state"`
-	// Reason is set for StateRefused.
+	// Reason is set for StateRefused, and for StatePending if the document waits for an attachment that cannot move yet.
 	Reason string `json:"reason,omitempty"`
 }
 
@@ -42,6 +42,8 @@ func (l Ledger) GetDocumentStatus(handle *store.Handle, id string) (DocumentStat
 		case deferral.ID != id:
 		case deferral.IsInTransfer():
 			status.State = StatePending
+		case deferral.IsPending():
+			status = DocumentStatus{StatePending, deferral.Reason}
 		default:
 			return DocumentStatus{StateRefused, deferral.Reason}, nil
 		}
