@@ -11,6 +11,8 @@ type AttachmentStatus struct {
 	PendingCount int
 	// LastError says why the latest download failed, or is "".
 	LastError string
+	// LastMissing names the latest attachment that no connected node had, so that an edit was stored without it. It is "" after Open.
+	LastMissing string
 }
 
 // IsDownloaded reports whether the content of attachment is on this device.

@@ -11,7 +11,7 @@ type AttachmentStatus struct {
 	OnDemand, Paused         bool
 	StoredBytes, BudgetBytes int64
 	PendingCount             int
-	LastError                string
+	LastError, LastMissing   string
 }
 
 // IsDownloaded reports whether the content of the named attachment of document is on this device.

@@ -74,7 +74,7 @@ func (m *attachmentManager) start() {
 	if l.settings.Database != authDatabase {
 		l.database.SetAttachmentSource(m.waitForDownload)
 	}
-	if l.node.options.Role == RoleHub && l.settings.Database != authDatabase && len(l.settings.Peers) > 0 && !l.isManual() {
+	if isFullReplica(l.node.options.Role, l.settings.Channels) && l.settings.Database != authDatabase && !l.isManual() {
 		l.sessions.Go(m.runRetentionCopies)
 	}
 	if l.database.SetEvictor(nil); m.isOnDemand() {
@@ -260,12 +260,15 @@ type AttachmentStatus struct {
 	// PendingCount counts the attachments that the link is to download and has not.
 	PendingCount int    `json:"pending_count"`
 	LastError    string `json:"last_error,omitempty"`
+	// LastMissing describes the latest attachment that a server has replaced with a placeholder.
+	LastMissing string `json:"last_missing,omitempty"`
 }
 
 // getStatus returns nil for an ordinary link.
 func (m *attachmentManager) getStatus() (*AttachmentStatus, error) {
 	l := m.link
 	status := &AttachmentStatus{OnDemand: m.isOnDemand(), Paused: l.node.areAttachmentsPaused.Load(), StoredBytes: int64(l.database.AttachmentBytes())}
+	status.LastMissing = l.database.DescribeLastMissingAttachment()
 	var missing []store.MissingAttachment
 	var err error
 	if m.mayLackContent() {

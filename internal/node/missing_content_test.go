@@ -94,6 +94,9 @@ func TestOfflineEditArrivesAfterItsAttachmentHasExpired(t *testing.T) {
 					m.requireAttachments("a", "2", "3 photo.missing")
 				}
 				tablet.requireCaughtUp()
+				if actual := tablet.getStatus().Attachments.LastMissing; !strings.Contains(actual, `"photo" of document "a"`) {
+					t.Errorf("the tablet reports %q, expected the attachment and its document", actual)
+				}
 				if damage := f.members[upstream].Store().Damage(); damage == nil || !strings.Contains(damage.String(), `attachment "photo"`) {
 					t.Errorf("the alarm of %s is %v, expected it to name the attachment", upstream, damage)
 				}

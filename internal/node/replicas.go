@@ -52,11 +52,12 @@ func (t *replicaTracker) advance(isLocalFullReplica bool, peer *protocol.Hello, 
 		t.proven, t.pending = t.pending, replicaCandidate{}
 	}
 	// Before the end of the feed, a document that has changed again was not offered in any state.
-	if (m.FeedComplete || m.Settled) && m.DeferredCount <= uint64(len(m.Deferred)) && len(m.Deferred) < protocol.MaxReportedDeferred {
+	if (m.FeedComplete || m.Settled) && m.DeferredCount <= uint64(len(m.Deferred)) {
 		newest := replicaCandidate{protocol.Replicas{Sequence: m.Through}, report.StoredSequence}
 		for _, entry := range m.Deferred {
 			newest.replicas.Excluded = append(newest.replicas.Excluded, entry.ID)
 		}
+		slices.Sort(newest.replicas.Excluded)
 		if isConfirmed(&newest) {
 			t.proven, t.pending = newest, replicaCandidate{}
 		} else if t.pending.replicas.Sequence == 0 {
@@ -79,6 +80,7 @@ func (r *uploadRecorder) recordReplicas(m *protocol.Acknowledgement) {
 		return
 	}
 	l.mutex.Lock()
+	m = r.completeDeferredLocked(m)
 	previous := r.replicas
 	r.replicas = r.tracker.advance(isFullReplica(l.node.options.Role, l.settings.Channels), r.peer, m)
 	current := r.replicas
@@ -97,6 +99,21 @@ func (r *uploadRecorder) recordReplicas(m *protocol.Acknowledgement) {
 	}) {
 		l.database.AnnounceReplicaLoss()
 	}
+}
+
+// completeDeferredLocked returns m with the whole list of deferred documents, if that is known. A server sends a
+// long list once, and again in the first settled acknowledgement after each change.
+func (r *uploadRecorder) completeDeferredLocked(m *protocol.Acknowledgement) *protocol.Acknowledgement {
+	switch {
+	case !m.Settled:
+	case len(m.Deferred) > protocol.MaxReportedDeferred:
+		r.longDeferred = m.Deferred
+	case m.DeferredCount > protocol.MaxReportedDeferred && m.DeferredCount == uint64(len(r.longDeferred)):
+		completed := *m
+		completed.Deferred = r.longDeferred
+		return &completed
+	}
+	return m
 }
 
 // listSessionsLocked returns the recorders of the sessions whose Replicas count.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -26,7 +27,7 @@ const (
 	retentionPageTimeout  = time.Minute
 )
 
-// runRetentionCopies copies what the peers of a hub retain, whenever one has answered.
+// runRetentionCopies copies what the peers or upstreams of a hub retain, whenever one has answered.
 func (m *attachmentManager) runRetentionCopies() {
 	l := m.link
 	for retryDelay := time.Duration(0); ; {
@@ -43,10 +44,10 @@ func (m *attachmentManager) runRetentionCopies() {
 		var err error
 		for _, group := range l.groups {
 			l.mutex.Lock()
-			isConnected := group.connected
+			index := slices.IndexFunc(group.urls, func(serverURL string) bool { return group.connected && remote.RedactURL(serverURL) == group.server })
 			l.mutex.Unlock()
-			if isConnected && group.isPeer && l.database.HasOnDemandNodes() {
-				err = errors.Join(err, l.node.supervisor.RunOnline(l.lifetime, func(ctx context.Context) error { return m.copyRetentions(ctx, group.urls[0]) }))
+			if index >= 0 && l.database.HasOnDemandNodes() {
+				err = errors.Join(err, l.node.supervisor.RunOnline(l.lifetime, func(ctx context.Context) error { return m.copyRetentions(ctx, group.urls[index]) }))
 			}
 		}
 		if err != nil && retryDelay == 0 && l.lifetime.Err() == nil {
@@ -65,8 +66,8 @@ func (m *attachmentManager) runRetentionCopies() {
 func (m *attachmentManager) copyRetentions(ctx context.Context, serverURL string) (firstError error) {
 	for afterKey := []byte(nil); ; {
 		page, err := m.requestRetentions(ctx, serverURL, afterKey)
-		if remote.GetStatusCode(err) == http.StatusBadRequest {
-			return nil // The peer's release lists none.
+		if code := remote.GetStatusCode(err); code == http.StatusBadRequest || code == http.StatusForbidden {
+			return nil // The server's release lists none, or not for this credential.
 		} else if err != nil || len(page) == 0 {
 			return errors.Join(firstError, err)
 		}

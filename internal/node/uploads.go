@@ -27,7 +27,9 @@ type uploadRecorder struct {
 
 	// replicas is what the latest acknowledgement proves. link.mutex guards it and tracker.
 	replicas protocol.Replicas
-	tracker  *replicaTracker
+	// longDeferred is the latest list that exceeded protocol.MaxReportedDeferred.
+	longDeferred []protocol.Deferral
+	tracker      *replicaTracker
 	// acknowledgement is the latest, or nil. link.mutex guards it.
 	acknowledgement   *protocol.Acknowledgement
 	hasReceivedNotice bool

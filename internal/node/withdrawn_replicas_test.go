@@ -241,3 +241,25 @@ func TestDepotRetainsTheAttachmentsOfADroppedDocument(t *testing.T) {
 		require.NoError(t, hub1.fetchPhoto("a", photo))
 	})
 }
+
+func TestManyRefusalsOnADepotStopNoOtherDropOrEviction(t *testing.T) {
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub, _ *member) {
+		f.addCrewGrants()
+		f.mutex.Lock()
+		f.grants["depot"] = store.Access{Name: "depot", ReadAll: true, Write: []string{"crew", "other"}, Tier: store.TierDepot}
+		f.mutex.Unlock()
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub-1"), Token: "depot"})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew"}, Token: "tablet", OnDemand: true, AttachmentBudgetBytes: 1})
+		waitUntilQuiescent()
+		depot.editMany("mistyped", 300)
+		hub.edit("moved", "crew")
+		waitUntilQuiescent()
+		hub.edit("moved", "other")
+		photo := tablet.attachPhoto("a")
+		waitUntilQuiescent()
+		if tablet.holdsState("moved") {
+			t.Error("the tablet keeps a removed document that two hubs hold")
+		}
+		tablet.requireDownloaded(false, photo)
+	})
+}

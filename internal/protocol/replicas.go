@@ -13,18 +13,24 @@ type Replicas struct {
 
 // Covers tells whether the hubs hold the state of documentID that has sequence.
 func (r *Replicas) Covers(documentID string, sequence uint64) bool {
-	return sequence <= r.Sequence && !slices.Contains(r.Excluded, documentID)
+	return sequence <= r.Sequence && !r.Excludes(documentID)
+}
+
+// Excludes requires that Excluded is sorted.
+func (r *Replicas) Excludes(documentID string) bool {
+	_, isExcluded := slices.BinarySearch(r.Excluded, documentID)
+	return isExcluded
 }
 
 // Exclude returns r without the documents ids. A list of MaxReportedDeferred may be truncated, so the result then covers nothing.
 func (r *Replicas) Exclude(ids []string) Replicas {
+	if r.Sequence == 0 || len(ids) >= MaxReportedDeferred {
+		return Replicas{}
+	}
 	result := *r
 	if len(ids) > 0 {
 		// Sorting keeps the list from growing on its way around a cycle of depots.
 		result.Excluded = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Excluded, ids))))
-	}
-	if result.Sequence == 0 || len(result.Excluded) >= MaxReportedDeferred {
-		return Replicas{}
 	}
 	return result
 }
@@ -38,6 +44,9 @@ type ReplicaReport struct {
 }
 
 func transcodeReplicaReport(c *codec, r *ReplicaReport) {
+	if !c.decoding && len(r.Replicas.Excluded) > MaxReportedDeferred {
+		r = &ReplicaReport{StoredSequence: r.StoredSequence} // A truncated list would claim too much.
+	}
 	c.transcodeVarint(&r.StoredSequence)
 	c.transcodeVarint(&r.Replicas.Sequence)
 	c.transcodeFlags(&r.Replicas.IsSingleCopy)

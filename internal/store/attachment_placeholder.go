@@ -106,8 +106,28 @@ func (a *leafAdmitter) revisePlaceholders(isFromUpstream bool) {
 		if isReader || isFromUpstream {
 			a.transaction.restoreAttachments(c, attachments)
 		}
+		a.reportReceivedPlaceholders(attachments)
 		a.transaction.replaceAttachments(c, *leaf, a.insertPlaceholders(leaf, attachments))
 	}
+}
+
+// reportReceivedPlaceholders reports those that replace an attachment of this node's previous state.
+func (a *leafAdmitter) reportReceivedPlaceholders(attachments []revtree.Attachment) {
+	for _, attachment := range attachments {
+		if missing, isPlaceholder := parsePlaceholder(attachment); isPlaceholder && a.change.blobs.previous[missing.SHA256] > 0 {
+			d := a.transaction.database
+			d.engine.store.options.Logger.Warn("an attachment is missing on every connected node", "database", d.name, "document", a.change.id, "attachment", missing.Name)
+			d.onDemand.lastMissing.Store(new(fmt.Sprintf("attachment %q of document %q is missing on every connected node; the edit is stored without it", missing.Name, a.change.id)))
+		}
+	}
+}
+
+// DescribeLastMissingAttachment returns "" unless a placeholder has replaced an attachment since the database was opened.
+func (d *Database) DescribeLastMissingAttachment() string {
+	if description := d.onDemand.lastMissing.Load(); description != nil {
+		return *description
+	}
+	return ""
 }
 
 func (a *leafAdmitter) insertPlaceholders(leaf *revtree.Leaf, attachments []revtree.Attachment) []revtree.Attachment {

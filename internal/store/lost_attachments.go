@@ -106,6 +106,17 @@ func (d *Database) ListDamagedDocuments(limit int) []string {
 	return ids
 }
 
+// SelectAccessibleDocuments returns those of ids whose channel history meets the read or write grants of h.
+func (h *Handle) SelectAccessibleDocuments(ids []string) (selected []string, err error) {
+	err = h.database.readHeaders(len(ids), func(index int) string { return ids[index] }, func(_ *reader, index int, pointer *layout.Header) error {
+		if pointer.Exists() && (h.read.MeetsHistory(pointer.Channels) || h.write.MeetsHistory(pointer.Channels)) {
+			selected = append(selected, ids[index])
+		}
+		return nil
+	})
+	return selected, err
+}
+
 // WatchReplicaLoss returns a latch that the next AnnounceReplicaLoss sets.
 func (d *Database) WatchReplicaLoss() *notify.Latch {
 	for current := &d.refetches.lost.replicaLoss; ; current.CompareAndSwap(nil, notify.NewLatch()) {

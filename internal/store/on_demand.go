@@ -50,6 +50,8 @@ type onDemandState struct {
 	pinSemaphore chan struct{}
 	uses         useTimes
 	searches     searchTable
+	// lastMissing is the result of DescribeLastMissingAttachment.
+	lastMissing atomic.Pointer[string]
 	// rollbackSeconds mirrors rollbackTimeKey.
 	rollbackSeconds atomic.Int64
 	// evictor is nil unless the database is on demand.

@@ -197,8 +197,6 @@ type TransferRequest struct {
 	HaveSet               []byte
 	// MaxBodyBytes, unless 0, replaces MaxTransferBodyBytes.
 	MaxBodyBytes int
-	// OmitsPaths is as in revtree.TransferOptions.
-	OmitsPaths bool
 }
 
 // Transfer answers a TransferRequest.
