@@ -89,7 +89,7 @@ func (o Options) getTuning() tuning {
 		}}
 	case ProfileTablet:
 		t = tuning{reserveDiskBytes: 16 << 20, maxBatchBytes: 256 << 10, Tuning: kv.Tuning{
-			CacheBytes: 1 << 20, MemtableBytes: 4 << 20, TableBytes: 16 << 20, MaxOpenFiles: 100, MaxCompactions: 1, IsSmall: true,
+			CacheBytes: 1 << 20, MemtableBytes: 4 << 20, TableBytes: 1 << 20, MaxOpenFiles: 100, MaxCompactions: 1, IsSmall: true,
 		}}
 	}
 	t.CacheBytes = cmp.Or(o.CacheBytes, t.CacheBytes)

@@ -18,6 +18,8 @@ const (
 	reclamationDelay, reclamationPauseFactor = 5 * time.Second, 20
 	// compactionMarginBytes covers a new log, the manifest and the indexes of the tables.
 	compactionMarginBytes = 512 << 10
+	// smallCompactionTableCount is the usual output of one compaction of a small store. After one that did not fit, all live keys must.
+	smallCompactionTableCount = 8
 )
 
 // A spaceReclaimer frees, after a write was short of space, what costs more than a pass of the blobCollector:
@@ -79,7 +81,7 @@ func (r *spaceReclaimer) reclaimSpace(ctx context.Context) error {
 	return err
 }
 
-// hasCompactionReserve is false for a small store, which rewrites all its live keys in one compaction.
+// hasCompactionReserve is false for a small store, whose reserve may be smaller than one compaction.
 func (s *Store) hasCompactionReserve(level spaceLevel) bool {
 	return !s.tuning.IsSmall && s.checkSpace(0, level) == nil
 }
@@ -118,8 +120,10 @@ func (s *Store) removeObsoleteFiles(readOnlyCause error) (hasRemoved bool) {
 func (c *compactor) hasSpaceForCompaction() bool {
 	d := c.database
 	freeBytes := d.MeasureFreeBytes()
-	if s := d.engine.store; !s.hasRunOutOfSpace.Load() && s.hasCompactionReserve(spaceForCompactions) {
-		return true
+	if s := d.engine.store; !s.hasRunOutOfSpace.Load() {
+		if s.hasCompactionReserve(spaceForCompactions) || s.tuning.IsSmall && freeBytes >= uint64(smallCompactionTableCount*s.tuning.TableBytes) {
+			return true
+		}
 	}
 	return d.read(func(r *reader) error {
 		requiredBytes := d.engine.Metrics().WAL.Size + compactionMarginBytes

@@ -92,7 +92,11 @@ func tuneForSmallStore(options *pebble.Options) {
 	for index := 1; index < len(options.Levels); index++ {
 		options.Levels[index].FilterPolicy = pebble.NoFilterPolicy
 	}
-	options.LBaseMaxBytes, options.FlushSplitBytes = 64<<20, 64<<20
+	// With small tables in every level, a compaction needs no room for a copy of all of them.
+	for index := range options.Levels {
+		options.TargetFileSizes[index] = options.TargetFileSizes[0]
+	}
+	options.LBaseMaxBytes, options.FlushSplitBytes = 64<<20, options.TargetFileSizes[0]/2
 }
 
 // pebbleLogger sends Pebble's output to a slog.Logger.
