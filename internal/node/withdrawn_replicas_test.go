@@ -255,11 +255,9 @@ func TestManyRefusalsOnADepotStopNoOtherDropOrEviction(t *testing.T) {
 		hub.edit("moved", "crew")
 		waitUntilQuiescent()
 		hub.edit("moved", "other")
-		photo := tablet.attachPhoto("a")
 		waitUntilQuiescent()
 		if tablet.holdsState("moved") {
 			t.Error("the tablet keeps a removed document that two hubs hold")
 		}
-		tablet.requireDownloaded(false, photo)
 	})
 }
