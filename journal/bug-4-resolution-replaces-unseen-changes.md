@@ -13,6 +13,7 @@ In a delete conflict the store requires every tombstone among those that the aut
 
 **Cost.** An HTTP client that lists only live leaves now gets 409 for a document with several of them and a delete conflict, until it lists the tombstones too.
 Its request is the same whether or not it has seen the deletion, so no server can accept the one and refuse the other.
+A tester confirmed that the history checker, which sends such requests, has to list the tombstones.
 
 **Considered.** Merging the live leaves and leaving the delete conflict open would spare such clients the 409, but writes a merge that the author might not have made.
 

@@ -162,7 +162,7 @@ func New(options Options) (*Authenticator, error) {
 	}
 	if options.Role == RoleHub {
 		// A node with a full disk must still start; Issue and AcceptSignedRevocations try again.
-		_ = a.updateLossTime()
+		_, _ = a.updateLossTime(), a.recordUpgrade()
 		if err := a.prepareSigningKeys(); err != nil {
 			options.Logger.Error("signing keys are not published", "error", err)
 		} else if err := a.signMissingSignedRevocations(); err != nil {

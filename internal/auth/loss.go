@@ -12,6 +12,8 @@ import (
 // Keys of the metadata of DatabaseName, whose values are the time of a loss in Unix milliseconds.
 const (
 	lossTimeKey = "auth/loss-time"
+	// upgradeTimeKey stands in for it once a hub has found the users of an earlier version, which recorded no loss.
+	upgradeTimeKey = "auth/upgrade-time"
 	// reportedLossPrefix is followed by the name of a depot that has completed a report since that loss.
 	reportedLossPrefix = "auth/reported-loss/"
 )
@@ -37,7 +39,19 @@ func (a *Authenticator) updateLossTime() error {
 	return err
 }
 
-// FindUnreportedLoss returns the time of this hub's last loss of records, or 0 if depotName has reported since.
+// recordUpgrade stores upgradeTimeKey, unless it is stored or no user needs it.
+func (a *Authenticator) recordUpgrade() error {
+	handle, hasOlderUser := a.replica.handle.Load(), false
+	if stored, err := handle.Database().GetMetadata(upgradeTimeKey); err != nil || stored != nil {
+		return err
+	}
+	if err := listRecords(handle, userPrefix, func(_ string, user userRecord) { hasOlderUser = hasOlderUser || user.isFromOlderHub() }); err != nil || !hasOlderUser {
+		return err
+	}
+	return handle.Database().PutMetadata(store.EncodeMetadata(upgradeTimeKey, time.Now().UnixMilli()))
+}
+
+// FindUnreportedLoss returns the time of this hub's last loss of records, or else of its upgrade, or 0 if depotName has reported since.
 func (a *Authenticator) FindUnreportedLoss(depotName string) (lossTime int64, err error) {
 	if a.options.Role != RoleHub {
 		return 0, nil
@@ -53,6 +67,11 @@ func (a *Authenticator) findUnreportedLoss(depotName string) (lossTime int64, er
 		return 0, err
 	}
 	database, lossTime := a.replica.handle.Load().Database(), a.lossTime.Load()
+	if lossTime == 0 {
+		if _, err := database.DecodeMetadata(upgradeTimeKey, &lossTime); err != nil {
+			return 0, err
+		}
+	}
 	var reportedTime int64
 	if _, err := database.DecodeMetadata(reportedLossPrefix+depotName, &reportedTime); err != nil || reportedTime == lossTime {
 		return 0, err
@@ -69,7 +88,7 @@ func (a *Authenticator) acceptLossReport(depotName string, page SignedRevocation
 	if page.IsLast {
 		entries = append(entries, store.EncodeMetadata(reportedLossPrefix+depotName, lossTime))
 	}
-	if err := a.supersedeLostUsers(page.UserTimes, lossTime); err != nil || len(entries) == 0 {
+	if err := a.supersedeLostUsers(page.Users, lossTime); err != nil || len(entries) == 0 {
 		return err
 	}
 	return a.replica.handle.Load().Database().PutMetadata(entries...)

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
 )
 
 // A hub that has lost records cannot take them from a depot, which could forge them. It rebuilds a
@@ -94,28 +97,40 @@ func FindGrantlessDepot(err error) *Principal {
 	return refusal.principal
 }
 
-// userVersions collects the times of the leaves of a userRecord that are no removals.
-type userVersions struct {
-	UpdatedAt int64 `json:"updated_at_ms"`
-	Removed   bool  `json:"removed"`
-	losers    []userVersions
+// A UserVersion is a live leaf of a user's record that is no removal.
+type UserVersion struct {
+	Name      string             `json:"name"`
+	Revision  revtree.RevisionID `json:"rev"`
+	UpdatedAt int64              `json:"updated_at_ms"`
 }
 
-func (v userVersions) mergeConflict(loser userVersions) userVersions {
+// userLeaves collects the leaves of a userRecord, winner first.
+type userLeaves struct {
+	UpdatedAt int64 `json:"updated_at_ms"`
+	Removed   bool  `json:"removed"`
+	losers    []userLeaves
+}
+
+func (v userLeaves) mergeConflict(loser userLeaves) userLeaves {
 	v.losers = append(v.losers, loser)
 	return v
 }
 
-// listUserTimes returns for each user the UpdatedAt of its last version before lossTime, unless that is a removal.
-func (a *Authenticator) listUserTimes(lossTime int64) (map[string]int64, error) {
-	times := map[string]int64{}
-	return times, listRecords(a.replica.handle.Load(), userPrefix, func(name string, winner userVersions) {
-		for _, version := range append(winner.losers, winner) {
-			if !version.Removed && version.UpdatedAt <= lossTime {
-				times[name] = max(times[name], version.UpdatedAt)
+// listUserVersions returns the versions that precede lossTime, by name.
+func (a *Authenticator) listUserVersions(lossTime int64) (versions []UserVersion, err error) {
+	handle := a.replica.handle.Load()
+	var readErrors []error
+	err = listRecords(handle, userPrefix, func(name string, _ userLeaves) {
+		stored, err := readRecord[userLeaves](handle, userPrefix+name)
+		readErrors = append(readErrors, err)
+		leaves := append([]userLeaves{stored.value}, stored.value.losers...)
+		for index, revision := range stored.leaves {
+			if leaf := leaves[index]; !leaf.Removed && leaf.UpdatedAt <= lossTime {
+				versions = append(versions, UserVersion{name, revision, leaf.UpdatedAt})
 			}
 		}
 	})
+	return versions, errors.Join(append(readErrors, err)...)
 }
 
 // listLongGrants returns, by the name of their credential, the grants that a token may have as a digest.
@@ -129,27 +144,39 @@ func (a *Authenticator) listLongGrants() (map[string]Grants, error) {
 }
 
 // supersedeLostUsers writes this hub's state of each user of which a depot holds a lost version, such that it
-// prevails there. It must follow that depot's signed revocations, and requires writeMutex.
-func (a *Authenticator) supersedeLostUsers(userTimes map[string]int64, lossTime int64) error {
-	var batch recordBatch
-	for _, name := range slices.Sorted(maps.Keys(userTimes)) {
-		if err := ValidateName(name); err != nil {
+// prevails there, but not over a later change. It must follow that depot's signed revocations, and requires writeMutex.
+func (a *Authenticator) supersedeLostUsers(versions []UserVersion, lossTime int64) error {
+	handle, lostTimes := a.replica.handle.Load(), map[string]int64{}
+	for _, version := range versions {
+		if err := ValidateName(version.Name); err != nil {
 			return fmt.Errorf("%w: users: %w", ErrInvalidRequest, err)
 		}
-		previous, err := readRecord[userRecord](a.replica.handle.Load(), userPrefix+name)
+		isKnown := false
+		if err := handle.View(userPrefix+version.Name, func(d *store.Document) error {
+			isKnown = d.State.Contains(version.Revision)
+			return nil
+		}); err != nil && !errors.Is(err, store.ErrNotFound) {
+			return err
+		}
+		if !isKnown && version.UpdatedAt <= lossTime {
+			lostTimes[version.Name] = max(lostTimes[version.Name], version.UpdatedAt)
+		}
+	}
+	var batch recordBatch
+	for _, name := range slices.Sorted(maps.Keys(lostTimes)) {
+		previous, err := readRecord[userRecord](handle, userPrefix+name)
 		if err != nil {
 			return err
 		}
-		stored, reportedTime := previous.value, userTimes[name]
-		isKnown := reportedTime <= stored.UpdatedAt && (stored.UpdatedAt <= lossTime || stored.Removed)
-		if reportedTime > lossTime || reportedTime <= stored.getSupersededUntil() || isKnown {
+		stored, updated := previous.value, userRecord{Removed: true, SupersededUntil: lostTimes[name]}
+		switch {
+		case lostTimes[name] <= stored.SupersededUntil, stored.Removed && lostTimes[name] <= stored.UpdatedAt:
 			continue
+		case a.replica.isUserActive(name, stored):
+			updated.Removed, updated.Salt, updated.PasswordHash, updated.Admin, updated.Grants = false, stored.Salt, stored.PasswordHash, stored.Admin, stored.Grants
+		case a.lossTime.Load() == 0:
+			continue // The version may be on its way from a peer.
 		}
-		updated := userRecord{Removed: true}
-		if a.replica.isUserActive(name, stored) {
-			updated = userRecord{Salt: stored.Salt, PasswordHash: stored.PasswordHash, Admin: stored.Admin, Grants: stored.Grants}
-		}
-		updated.SupersededUntil = reportedTime
 		a.addUserUpdate(&batch, name, previous, updated)
 		a.options.Logger.Warn("a depot holds a change of a user that this hub has lost; set the user again", "name", name, "removed", updated.Removed)
 	}

@@ -243,6 +243,7 @@ func (r *replica) getAccount(name string) *account {
 
 // isUserActive is false for a record whose writer had not seen a withdrawal, even if it is later.
 func (r *replica) isUserActive(name string, user userRecord) bool {
-	return !user.Removed && len(user.PasswordHash) > 0 && user.getPasswordTime() >= r.signedRevocations.getCutoff(passwordPrefix+name) &&
-		max(user.getLastWithdrawal(), user.getPasswordTime()) >= r.signedRevocations.getCutoff(userPrefix+name)
+	cutoff := r.signedRevocations.getCutoff(userPrefix + name)
+	return !user.Removed && (cutoff == 0 || user.overriddenAt != cutoff) && len(user.PasswordHash) > 0 && user.getPasswordTime() >= r.signedRevocations.getCutoff(passwordPrefix+name) &&
+		max(user.getLastWithdrawal(), user.getPasswordTime()) >= cutoff
 }

@@ -33,8 +33,8 @@ type SignedRevocationPage struct {
 	SignedRevocations []SignedRevocation `json:"withdrawals"`
 	IsLast            bool               `json:"last"`
 
-	// The remaining fields answer a LossTime. UserTimes follows all signed revocations; see listUserTimes.
-	UserTimes map[string]int64 `json:"users,omitempty"`
+	// The remaining fields answer a LossTime. Users follows all signed revocations.
+	Users []UserVersion `json:"users,omitempty"`
 	// GrantDigests describes long grants by the name of their credential, and Grants is one that the hub lacks.
 	GrantDigests map[string]string `json:"grant_digests,omitempty"`
 	Grants       Grants            `json:"grants,omitempty"`
@@ -55,7 +55,7 @@ func (a *Authenticator) GetSignedRevocationDigest() (SignedRevocationDigest, err
 
 // AcceptSignedRevocations durably applies those of page that a hub has signed or that precede a loss of keys, and logs the others.
 func (a *Authenticator) AcceptSignedRevocations(sender *Principal, page SignedRevocationPage) error {
-	if count := max(len(page.SignedRevocations), len(page.UserTimes), len(page.GrantDigests)); count > maxPageSignedRevocations {
+	if count := max(len(page.SignedRevocations), len(page.Users), len(page.GrantDigests)); count > maxPageSignedRevocations {
 		return fmt.Errorf("%w: a list of the page has %d elements, expected at most %d", ErrInvalidRequest, count, maxPageSignedRevocations)
 	}
 	unlock, err := a.beginManagement()
@@ -74,7 +74,7 @@ func (a *Authenticator) AcceptSignedRevocations(sender *Principal, page SignedRe
 			continue
 		}
 		err := a.verifySignedRevocation(signedRevocation)
-		if errors.Is(err, errSignerUnknown) && lossTime > 0 && signedRevocation.Before <= lossTime+maxClockSkew.Milliseconds() && isRevocableRecord(id) {
+		if errors.Is(err, errSignerUnknown) && lossTime > 0 && a.lossTime.Load() > 0 && signedRevocation.Before <= lossTime+maxClockSkew.Milliseconds() && isRevocableRecord(id) {
 			if err = a.prepareSigningKeys(); err != nil {
 				return err
 			}
@@ -154,19 +154,15 @@ func (a *Authenticator) ReturnSignedRevocations(ctx context.Context, client *htt
 	}
 }
 
-// sendLossReport sends the times of users, the long grants that the hub lacks, and the last page.
+// sendLossReport sends the versions of users, the long grants that the hub lacks, and the last page.
 func (a *Authenticator) sendLossReport(lossTime int64, sendPage func(SignedRevocationPage) (SignedRevocationReply, error)) error {
-	userTimes, usersError := a.listUserTimes(lossTime)
+	versions, usersError := a.listUserVersions(lossTime)
 	longGrants, grantsError := a.listLongGrants()
 	if err := errors.Join(usersError, grantsError); err != nil {
 		return err
 	}
-	for names := range slices.Chunk(slices.Sorted(maps.Keys(userTimes)), maxPageSignedRevocations) {
-		page := SignedRevocationPage{UserTimes: map[string]int64{}}
-		for _, name := range names {
-			page.UserTimes[name] = userTimes[name]
-		}
-		if _, err := sendPage(page); err != nil {
+	for users := range slices.Chunk(versions, maxPageSignedRevocations) {
+		if _, err := sendPage(SignedRevocationPage{Users: users}); err != nil {
 			return err
 		}
 	}

@@ -132,3 +132,52 @@ func TestChangeOnARestoredHubRestoresNoAccess(t *testing.T) {
 		})
 	}
 }
+
+func TestConflictOfOlderHubsChangesOnlyByAProvenWithdrawal(t *testing.T) {
+	a, ab, abc := []string{"a"}, []string{"a", "b"}, []string{"a", "b", "c"}
+	for _, test := range []struct {
+		first, second userChange
+		password      string
+	}{
+		{userChange{channels: ab}, userChange{channels: abc}, oldPassword},
+		{userChange{channels: ab}, userChange{password: newPassword, channels: abc}, newPassword},
+		{userChange{password: newPassword, channels: ab}, userChange{channels: abc}, ""},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			hub := openAuthenticator(t, Options{})
+			userChange{password: oldPassword, channels: a}.applyTo(t, hub)
+			other := copyNode(t, hub, RoleHub)
+			test.first.isOlderHub, test.second.isOlderHub = true, true
+			test.first.applyTo(t, hub)
+			test.second.applyTo(t, other)
+			replicateRecords(t, hub, other)
+			requireOnlyPassword(t, other, test.password, abc)
+		})
+	}
+}
+
+func TestUpgradedHubSupersedesAVersionThatAnEarlierRestoreLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		abc := []string{"a", "b", "c"}
+		hub := openAuthenticator(t, Options{})
+		userChange{password: oldPassword, channels: abc[:1]}.applyTo(t, hub)
+		restored := copyNode(t, hub, RoleHub)
+		userChange{channels: abc[:2], isOlderHub: true}.applyTo(t, hub)
+		require.NoError(t, hub.PutUser(t.Context(), User{Name: "in-transit", Admin: true}, oldPassword))
+		depot := copyNode(t, hub, RoleDepot)
+		userChange{channels: abc, isOlderHub: true}.applyTo(t, restored)
+
+		upgraded := openAuthenticator(t, Options{Store: restored.options.Store})
+		userChange{password: newPassword, channels: abc}.applyTo(t, upgraded)
+		reportTime, err := upgraded.FindUnreportedLoss("depot-1")
+		require.NoError(t, err)
+		require.NoError(t, depot.sendLossReport(reportTime, func(page SignedRevocationPage) (SignedRevocationReply, error) {
+			return SignedRevocationReply{}, upgraded.AcceptSignedRevocations(&Principal{Name: "depot-1"}, page)
+		}))
+		replicateRecords(t, upgraded, depot)
+		requireOnlyPassword(t, depot, newPassword, abc)
+		// Without a loss, a user that the hub lacks may be a peer's.
+		_, err = authenticateBasic(depot, "192.0.2.1:1", "in-transit", oldPassword)
+		require.NoError(t, err)
+	})
+}

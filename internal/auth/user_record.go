@@ -25,6 +25,9 @@ type userRecord struct {
 	IsWithdrawal bool `json:"is_withdrawal,omitzero"`
 	// SupersededUntil is the time up to which concurrent versions are void: they precede the user's creation, or a hub has lost them.
 	SupersededUntil int64 `json:"superseded_until_ms,omitzero"`
+
+	// overriddenAt is the UpdatedAt of an older hub's concurrent change that a merge has ignored.
+	overriddenAt int64
 }
 
 func (r userRecord) isFromOlderHub() bool { return r.PasswordSetAt == 0 }
@@ -64,6 +67,10 @@ func (r userRecord) mergeConflict(loser userRecord) userRecord {
 		return later
 	case earlier.Removed:
 		return earlier
+	case later.isFromOlderHub() && earlier.isFromOlderHub():
+		// Neither tells what it has withdrawn, so only a signed revocation changes the result that older servers have.
+		later.overriddenAt = max(later.overriddenAt, earlier.UpdatedAt)
+		return later
 	}
 	merged := later
 	if withdrawal := earlier.getLastWithdrawal(); withdrawal > later.getSupersededUntil() && withdrawal != later.KnownSignedRevocation {

@@ -96,6 +96,7 @@ func (a *Authenticator) updateUser(name string, update func(previous userRecord,
 		return err
 	}
 	var batch recordBatch
+	updated.UpdatedAt = time.Now().UnixMilli()
 	a.addUserUpdate(&batch, name, previous, updated)
 	if err := a.replica.commit(&batch); err != nil {
 		return err
@@ -104,11 +105,11 @@ func (a *Authenticator) updateUser(name string, update func(previous userRecord,
 	return nil
 }
 
-// addUserUpdate dates updated, and signs what it withdraws. It requires writeMutex.
+// addUserUpdate dates updated after all that it replaces, and signs what it withdraws. It requires writeMutex.
 func (a *Authenticator) addUserUpdate(batch *recordBatch, name string, previous versioned[userRecord], updated userRecord) {
 	cutoff := max(a.replica.signedRevocations.getCutoff(previous.id), a.replica.signedRevocations.getCutoff(passwordPrefix+name))
 	updated.KnownSignedRevocation = cutoff
-	updated.UpdatedAt = max(time.Now().UnixMilli(), previous.value.UpdatedAt+1, cutoff+1, updated.SupersededUntil+1)
+	updated.UpdatedAt = max(updated.UpdatedAt, previous.value.UpdatedAt+1, cutoff+1, updated.SupersededUntil+1)
 	updated.PasswordSetAt = updated.UpdatedAt
 	wasActive, supersededUntil := a.replica.isUserActive(name, previous.value), cutoff
 	if wasActive {

@@ -141,3 +141,27 @@ func TestLinkReturnsToAnEarlierTokenIfTheKeyOfItsRenewalIsLost(t *testing.T) {
 		}
 	})
 }
+
+func TestDepotThatMissesTwoRestoresFollowsTheUsersOfItsHub(t *testing.T) {
+	const password = "first-password"
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
+		hub := f.hubs[0]
+		putUser := func(isAdmin bool, password string) {
+			require.NoError(t, hub.process.authenticator.PutUser(t.Context(), auth.User{Name: "clerk", Admin: isAdmin}, password))
+			time.Sleep(time.Second)
+		}
+		putUser(false, password)
+		hub.takeBackup()
+		putUser(false, "lost-password")
+		depot.losePower()
+		hub.restoreBackup()
+		putUser(true, password)
+		hub.takeBackup()
+		hub.restoreBackup()
+		depot.startProcess()
+		time.Sleep(quietTime)
+		if description := depot.describeUser("clerk", password); description != "admin=true" {
+			t.Errorf("the user is %s on the depot, expected admin=true", description)
+		}
+	})
+}

@@ -1,0 +1,17 @@
+# Bug 142: after an upgrade, a depot denied a valid user its rights or its login
+
+**Found by** the tester of the routing and credential fixes. The fix of [bug 53](bug-53-grant-change-restores-password.md) caused it.
+
+**Symptom.** After a restore under 0.3.0 and a later upgrade, the depot answered 404 or 401 where the hub answered 200, even after `user set`.
+
+**Cause.** A depot keeps a lost version of a user as a leaf for good. The merge took every record of an older hub for a withdrawal, and only a recorded loss voided such a leaf.
+The report of a loss also compared times, so it missed a lost version that was older than the hub's, as after two restores.
+
+**Fix.** Of two older hubs' versions the later wins, as before, unless a signed revocation proves that the earlier withdrew access. An upgraded hub asks each depot for one report,
+which lists revisions. The hub's rewrite is dated just after what it replaces, so that it does not outrank a peer's later change.
+
+**Tests.** `TestConflictOfOlderHubsChangesOnlyByAProvenWithdrawal`, `TestUpgradedHubSupersedesAVersionThatAnEarlierRestoreLost`, `TestDepotThatMissesTwoRestoresFollowsTheUsersOfItsHub`.
+
+**Cost.** One report from each depot after the upgrade.
+
+**Left.** If both older hubs withdrew access concurrently, the later change still wins whole. Users that a restore lost before the upgrade stay on the depots until they are set and removed.
