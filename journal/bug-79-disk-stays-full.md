@@ -1,0 +1,18 @@
+# Bug 79: a disk stayed full of what could be freed
+
+**Found by** the testers of attachments and of known limits, in five ways.
+
+**Cause.** Retentions ended only below a level that synced attachments never reach. Only a download evicted for its size. Partial downloads were outside the budget. A response kept all its
+attachments pinned until its buffer was flushed. A tablet's compaction rewrote all its tables at once.
+
+**Fix.** The check for space frees garbage, then evictable files, then the oldest retained ones. Abandoned partial downloads count toward the budget. A response unpins each attachment once it is written.
+A tablet's tables have 1 MiB instead of 16, and it compacts if 8 MiB are free.
+
+**Test.** `TestFullHubFreesOnlyTheOldestRetainedFiles`, `TestOfflineTabletEvictsForANewAttachmentThatWouldNotFit`, `TestAbandonedDownloadsCountTowardTheBudget`,
+`TestFullTabletRegainsSpaceWithoutRoomForACopyOfItsDocuments`, `TestResponseUnpinsEachAttachmentOnceItIsWritten`.
+
+**Cost.** A tablet's flush writes about four files instead of one.
+
+**What failed.** Small tables alone freed nothing, because the test for room still required three quarters of the reserve.
+
+**Left.** With less than 8 MiB free, or after a compaction that did not fit, a tablet still needs room for all its live keys.
