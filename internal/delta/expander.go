@@ -18,6 +18,9 @@ type Local struct {
 
 // An Expander turns entries into transfers. It holds scratch space, and the zero value is ready.
 type Expander struct {
+	// Budget, if set, bounds the searches that fail.
+	Budget *Budget
+
 	local, result                           revtree.EncodedState
 	localVersionVector, versionVector, dots revtree.VersionVector
 	// encodedDots and bodies hold the buffers of result.Leaves.
@@ -169,7 +172,7 @@ func (x *Expander) buildLeaf(entry *Entry, id string, index int) bool {
 			if l.flags&leafHasFields == 0 {
 				leaf.Fields = source.Fields
 			}
-			body, isFound := l.patch.apply(x.bodies[index], source.Body, x.checker.computeHeaderCheck(leaf), l.check)
+			body, isFound := l.patch.apply(x.bodies[index], source.Body, x.checker.computeHeaderCheck(leaf), l.check, x.Budget)
 			x.bodies[index], leaf.Body = body, body
 			if isFound {
 				return true

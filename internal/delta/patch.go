@@ -116,12 +116,20 @@ type patchSearch struct {
 }
 
 // apply returns the body whose computeLeafCheck is expectedCheck, or false. It reuses the capacity of buffer.
-func (p *patch) apply(buffer, source []byte, headerCheck, expectedCheck uint64) (body []byte, isFound bool) {
+// A failure is charged to budget, which may be nil.
+func (p *patch) apply(buffer, source []byte, headerCheck, expectedCheck uint64, budget *Budget) (body []byte, isFound bool) {
 	s := patchSearch{
 		patch: p, source: source, headerCheck: headerCheck, expectedCheck: expectedCheck, body: buffer[:0],
 		anchorMask: uint32(uint64(1)<<(8*p.getAnchorBytes()) - 1), remainingWork: min(len(source), maxWork/workPerSourceByte) * workPerSourceByte,
 	}
+	if budget != nil {
+		s.remainingWork = min(s.remainingWork, budget.getRemainingWork())
+	}
+	allowedWork := s.remainingWork
 	isFound = s.appendCopies(0, 0, len(source)-p.countCopiedBytes())
+	if budget != nil && !isFound {
+		budget.chargeWork(allowedWork - s.remainingWork)
+	}
 	return s.body, isFound
 }
 

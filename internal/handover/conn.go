@@ -115,7 +115,9 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	if leg := c.readLeg; leg != nil {
+		leg.isReading.Store(true)
 		count, err := leg.stream.Read(buffer)
+		leg.isReading.Store(false)
 		if !errors.Is(err, io.EOF) {
 			return count, c.replaceErrorIfClosed(err)
 		}

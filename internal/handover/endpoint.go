@@ -96,6 +96,7 @@ func (e *Endpoint) serveSession(session *quic.Conn, l *listener) {
 	select {
 	case l.accepted <- conn:
 		defer e.addUnjoined(key, conn)()
+		e.sessions.Go(func() { leg.watchUplink(conn.handoverDue) })
 		conn.runLeg(leg)
 	case <-l.closed:
 	}

@@ -40,11 +40,12 @@ type fixture struct {
 type faultySocket struct {
 	net.PacketConn
 	lossPercent, sentBytes atomic.Int64
+	dropsUplink            atomic.Bool
 }
 
 func (s *faultySocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	for {
-		if count, address, err := s.PacketConn.ReadFrom(buffer); err != nil || rand.Int64N(100) >= s.lossPercent.Load() {
+		if count, address, err := s.PacketConn.ReadFrom(buffer); err != nil || rand.Int64N(100) >= s.lossPercent.Load() && !s.dropsUplink.Load() {
 			return count, address, err
 		}
 	}

@@ -1,10 +1,13 @@
 package handover
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/base64"
+	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -32,6 +35,11 @@ const (
 	// tail after one round trip. The probe timeout takes three or more.
 	tailProbeInterval = 200 * time.Millisecond
 	maxTailProbeCount = 10
+
+	// A server waits for a joined client's next packet for uplinkTimeout and uplinkRoundTrips, in steps of uplinkCheckInterval.
+	uplinkTimeout, uplinkRoundTrips, uplinkCheckInterval = 3 * time.Second, 4, 250 * time.Millisecond
+	// codeUplinkLost closes a connection after that time.
+	codeUplinkLost quic.ApplicationErrorCode = 1
 )
 
 func newQUICConfig(isClient bool) *quic.Config {
@@ -66,6 +74,7 @@ type quicLeg struct {
 	writeFailure *notify.Latch
 	// readEnded is closed by the reader of stream at its end.
 	readEnded chan struct{}
+	isReading atomic.Bool
 }
 
 func newQUICLeg(session *quic.Conn, stream *quic.Stream) *quicLeg {
@@ -85,7 +94,8 @@ func (l *quicLeg) exportJoinKey() (string, error) {
 // run sends the chunks, and returns when the connection has ended. Closing discards what is in flight,
 // so each side confirms the other's stream with an empty unidirectional one. The server closes first,
 // so that one lost packet does not make it keep the connection.
-// After closed, run discards the peer's stream under readMutex. It tells whether that stream arrived whole.
+// After closed, run discards the peer's stream under readMutex. It tells whether that stream arrived whole,
+// and the server did not give up on the other.
 func (l *quicLeg) run(isClient bool, closed <-chan struct{}, readMutex sync.Locker) (isComplete bool) {
 	defer l.session.CloseWithError(0, "") //nolint:errcheck // It always returns nil.
 	ctx, confirmed := l.session.Context(), make(chan struct{})
@@ -114,7 +124,36 @@ func (l *quicLeg) run(isClient bool, closed <-chan struct{}, readMutex sync.Lock
 		case <-time.After(serverCloseTimeout):
 		}
 	}
-	return true
+	closure, isClosed := errors.AsType[*quic.ApplicationError](context.Cause(ctx))
+	return !isClosed || closure.ErrorCode != codeUplinkLost
+}
+
+// watchUplink closes the connection if the rest of the client's stream does not arrive after joined. The server's
+// direction has left QUIC by then, so its heartbeats would hide the loss from the client.
+func (l *quicLeg) watchUplink(joined <-chan struct{}) {
+	ended := l.session.Context().Done()
+	select {
+	case <-joined:
+	case <-ended:
+	}
+	var previousCount uint64
+	for silence := time.Duration(0); ; silence += uplinkCheckInterval {
+		select {
+		case <-time.After(uplinkCheckInterval):
+		case <-l.readEnded:
+			return
+		case <-ended:
+			return
+		}
+		// Without a reader, flow control may be what stops the client.
+		statistics := l.session.ConnectionStats()
+		if statistics.PacketsReceived != previousCount || !l.isReading.Load() {
+			previousCount, silence = statistics.PacketsReceived, 0
+		} else if silence >= uplinkTimeout+uplinkRoundTrips*statistics.SmoothedRTT {
+			_ = l.session.CloseWithError(codeUplinkLost, "no packet has arrived since the join")
+			return
+		}
+	}
 }
 
 func (l *quicLeg) limitLinger(closed <-chan struct{}) {

@@ -16,7 +16,7 @@ type changesHandler struct{ documentRenderer }
 type changesFeed struct {
 	*changesHandler
 	options changesOptions
-	codec   sequenceCodec
+	codec   *sequenceCodec
 
 	position      uint64 // the feed has been read through this sequence (down to it, if descending)
 	highWatermark uint64

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,15 +18,24 @@ import (
 // usable only while the database still has its history through high watermark. Otherwise (a restored or
 // recreated database, another server) the feed restarts from 0, which costs time but skips nothing.
 // The epoch is masked with the reader's grants, so that a change of grants also restarts the feed.
+//
+// Behind a load balancer, one reader follows the feeds of several servers. So a token is followed by those
+// that the request had from other servers, each after a dot, and every server resumes from its own.
+
+const maxForeignTokens = 3
+
+var tokenPattern = regexp.MustCompile(`^\d{1,20}-[0-9a-z]{1,13}-\d{1,20}$`)
 
 // sequenceCodec issues and checks the tokens of one database for one reader.
 type sequenceCodec struct {
 	database  *store.Database
 	grantMask uint64
+	// foreignTokens is set by parseToken, and ends each token that is issued.
+	foreignTokens string
 }
 
-func newSequenceCodec(handle *store.Handle) sequenceCodec {
-	codec := sequenceCodec{database: handle.Database()}
+func newSequenceCodec(handle *store.Handle) *sequenceCodec {
+	codec := &sequenceCodec{database: handle.Database()}
 	if access := handle.Access(); !access.ReadAll {
 		codec.grantMask = xxh3.HashString(strings.Join(slices.Sorted(slices.Values(access.Read)), "\x00"))
 	}
@@ -34,7 +44,7 @@ func newSequenceCodec(handle *store.Handle) sequenceCodec {
 
 // formatSuffix returns the part of a token that follows the sequence. It names the epoch that wrote
 // high watermark, so a restart without writes leaves update_seq unchanged.
-func (c sequenceCodec) formatSuffix(highWatermark uint64) string {
+func (c *sequenceCodec) formatSuffix(highWatermark uint64) string {
 	epochs := c.database.Epochs()
 	owner := epochs[len(epochs)-1]
 	for _, epoch := range epochs {
@@ -42,38 +52,45 @@ func (c sequenceCodec) formatSuffix(highWatermark uint64) string {
 			owner = epoch
 		}
 	}
-	return "-" + strconv.FormatUint(owner.ID^c.grantMask, 36) + "-" + strconv.FormatUint(highWatermark, 10)
+	return "-" + strconv.FormatUint(owner.ID^c.grantMask, 36) + "-" + strconv.FormatUint(highWatermark, 10) + c.foreignTokens
 }
 
-func (c sequenceCodec) formatToken(sequence, highWatermark uint64) string {
+func (c *sequenceCodec) formatToken(sequence, highWatermark uint64) string {
 	return strconv.FormatUint(sequence, 10) + c.formatSuffix(highWatermark)
 }
 
 // parseToken returns the sequence after which the feed resumes. It also accepts "now" and a bare integer.
-func (c sequenceCodec) parseToken(token string) (uint64, error) {
+func (c *sequenceCodec) parseToken(token string) (position uint64, err error) {
 	durable := c.database.DurableSequence()
 	if token == "now" {
 		return durable, nil
 	}
-	sequenceText, suffix, hasSuffix := strings.Cut(strings.Trim(token, `"`), "-")
-	sequence, err := strconv.ParseUint(sequenceText, 10, 64)
-	if err != nil {
-		return 0, newBadRequestError("Malformed sequence supplied in 'since' parameter.")
+	foreignCount := 0
+	for part := range strings.SplitSeq(strings.Trim(token, `"`), ".") {
+		sequenceText, suffix, hasSuffix := strings.Cut(part, "-")
+		sequence, err := strconv.ParseUint(sequenceText, 10, 64)
+		if err != nil || !hasSuffix && strings.Contains(token, ".") {
+			return 0, newBadRequestError("Malformed sequence supplied in 'since' parameter.")
+		}
+		isOwn, isInHistory := c.classifySuffix(suffix, durable)
+		if sequence <= durable && (!hasSuffix || isInHistory) {
+			position = max(position, sequence)
+		} else if !isOwn && foreignCount < maxForeignTokens && tokenPattern.MatchString(part) {
+			c.foreignTokens, foreignCount = c.foreignTokens+"."+part, foreignCount+1
+		}
 	}
-	if sequence > durable || hasSuffix && !c.isInHistory(suffix, durable) {
-		return 0, nil
-	}
-	return sequence, nil
+	return position, nil
 }
 
-func (c sequenceCodec) isInHistory(suffix string, durable uint64) bool {
+// classifySuffix tells whether suffix names an epoch of the database, and whether that still has its high watermark.
+func (c *sequenceCodec) classifySuffix(suffix string, durable uint64) (isOwn, isInHistory bool) {
 	epochText, highWatermarkText, _ := strings.Cut(suffix, "-")
 	maskedID, epochError := strconv.ParseUint(epochText, 36, 64)
 	highWatermark, highWatermarkError := strconv.ParseUint(highWatermarkText, 10, 64)
-	if epochError != nil || highWatermarkError != nil || highWatermark > durable {
-		return false
-	}
 	epochs := c.database.Epochs()
 	index := slices.IndexFunc(epochs, func(epoch store.Epoch) bool { return epoch.ID == maskedID^c.grantMask })
-	return index >= 0 && (index == len(epochs)-1 || highWatermark < epochs[index+1].FirstSequence)
+	if epochError != nil || highWatermarkError != nil || index < 0 {
+		return false, false
+	}
+	return true, highWatermark <= durable && (index == len(epochs)-1 || highWatermark < epochs[index+1].FirstSequence)
 }

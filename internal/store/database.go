@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/portmere/coppice/internal/notify"
@@ -42,6 +43,7 @@ type Database struct {
 	codebooks    codebookStore
 	compactor    compactor
 	growth       growthLedger
+	deltaBudgets sync.Map // *delta.Budget by the name of a credential
 	indexes      queryIndexes
 	blobIndex    blobIndex
 	onDemand     onDemandState

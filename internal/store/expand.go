@@ -17,6 +17,10 @@ import (
 func (h *Handle) ExpandDeltas(entries []delta.Entry) ([]Incoming, error) {
 	documents := make([]Incoming, len(entries))
 	var expander delta.Expander
+	if !h.trustsLeaves() {
+		budget, _ := h.database.deltaBudgets.LoadOrStore(h.access.Name, delta.NewBudget())
+		expander.Budget = budget.(*delta.Budget)
+	}
 	err := h.database.read(func(r *reader) (err error) {
 		// The Merge that follows needs the same records.
 		r.fillsCache = true

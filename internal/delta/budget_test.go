@@ -1,0 +1,34 @@
+package delta
+
+import (
+	"bytes"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestFailingSearchesUseUpTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget()
+		source := append(bytes.Repeat([]byte("a"), 500_000), bytes.Repeat([]byte("b"), 300)...)
+		valid := patch{copies: []patchCopy{{text: []byte("{"), length: 300, anchor: computeAnchor(source[500_000:]) & 0xffff}}, lastText: []byte("}")}
+		check := computeLeafCheck(0, append(append([]byte("{"), source[500_000:]...), '}'))
+		isApplied := func(expectedCheck uint64) bool {
+			_, isFound := valid.apply(nil, source, 0, expectedCheck, budget)
+			return isFound
+		}
+		if !isApplied(check) || budget.getRemainingWork() != maxWastedWork {
+			t.Fatalf("a valid patch fails, or leaves a budget of %d, expected %d", budget.getRemainingWork(), maxWastedWork)
+		}
+		for range maxWastedWork/(len(source)*anchorWork) + 1 {
+			isApplied(check + 1)
+		}
+		if isApplied(check) {
+			t.Error("a long search ran after the budget was used up")
+		}
+		time.Sleep(budgetPeriod)
+		if !isApplied(check) {
+			t.Error("the budget has not returned")
+		}
+	})
+}
