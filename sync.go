@@ -112,8 +112,8 @@ type SetAside struct {
 type Status struct {
 	// PendingEdits counts the documents whose state no server is known to hold, and the refused ones.
 	PendingEdits int
-	// CaughtUp tells that the latest sync completed, that no edit is pending, and that no channel
-	// was granted after Link.Channels was last changed.
+	// CaughtUp tells that the latest sync completed, that no edit or attachment is pending, that no document
+	// is set aside, and that no channel was granted after Link.Channels was last changed.
 	CaughtUp bool
 	// LastComplete is when both directions last caught up, or zero.
 	LastComplete time.Time
@@ -121,7 +121,7 @@ type Status struct {
 	Server    string
 	Connected bool
 	Progress  Progress
-	// Refused lists documents that the server or its own upstream did not accept, and Deferred those
+	// Refused lists documents that the server or its own upstream did not accept, and SetAside those
 	// that this device did not. A long list is truncated; the counts are not.
 	Refused, SetAside           []SetAside
 	RefusedCount, SetAsideCount int
@@ -177,7 +177,7 @@ const (
 // UploadStatus is the part of [Status] that concerns one document.
 type UploadStatus struct {
 	State UploadState
-	// Reason is set for [UploadRefused].
+	// Reason is set for [UploadRefused], and for [UploadPending] if an attachment cannot move yet.
 	Reason string
 }
 

@@ -46,6 +46,15 @@ func (h *listingHandler) listDocuments(lowest, highest string) error {
 	// The offset of a start key would need a scan from the first id.
 	offset := "null"
 	total := h.handle.Database().Info().DocumentCount
+	if lowest != "" {
+		total = 0
+		if err := h.handle.ListDocuments(store.IDRange{Start: &lowest, End: &highest}, func(store.Entry) bool {
+			total++
+			return true
+		}); err != nil {
+			return err
+		}
+	}
 	if l.keys == nil && l.idRange.Start == nil {
 		offset = strconv.FormatUint(min(uint64(l.skip), total), 10)
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"io"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
 
@@ -71,8 +72,35 @@ func (h *documentReader) getAttachment() error {
 	}
 	// An HTML attachment must not run scripts with the credentials of this origin.
 	header.Set("Content-Security-Policy", "sandbox")
-	http.ServeContent(&h.response, h.request, "", time.Time{}, reader)
-	return nil
+	if !byteRangesPattern.MatchString(h.request.Header.Get("Range")) {
+		h.request.Header.Del("Range") // as in CouchDB
+	}
+	writer := &rangeResponse{response: &h.response}
+	http.ServeContent(writer, h.request, "", time.Time{}, reader)
+	return writer.err
+}
+
+var byteRangesPattern = regexp.MustCompile(`^bytes=\s*(\d+-\d*|-\d+)(\s*,\s*(\d+-\d*|-\d+))*$`)
+
+// A rangeResponse replaces the text of a 416 with an error.
+type rangeResponse struct {
+	*response
+	err error
+}
+
+func (r *rangeResponse) WriteHeader(status int) {
+	if status == http.StatusRequestedRangeNotSatisfiable {
+		r.err = newError(status, "requested_range_not_satisfiable", "Requested range not satisfiable")
+	} else {
+		r.response.WriteHeader(status)
+	}
+}
+
+func (r *rangeResponse) Write(data []byte) (int, error) {
+	if r.err != nil {
+		return 0, r.err
+	}
+	return r.response.Write(data)
 }
 
 func (h *documentWriter) putAttachment() error {

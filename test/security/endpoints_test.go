@@ -30,7 +30,8 @@ var requiredLevels = map[level][]string{
 		"GET,POST /_withdrawals", // These also need the grant to read _auth.
 		// Not implemented: these answer 501 without touching a database.
 		"* /{db}/_temp_view", "* /{db}/_partition/{path}",
-		"* /{db}/_purge", "* /{db}/_local_docs", "* /_db_updates", "* /_replicator/{path}", "* /_scheduler/{path}",
+		"* /{db}/_purge", "* /{db}/_local_docs/{path}", "* /{db}/_all_docs/queries", "* /{db}/_design_docs/queries",
+		"* /_db_updates", "* /_replicator/{path}", "* /_scheduler/{path}",
 		"* /{db}/_design/{id}/_view/{path}", "* /{db}/_design/{id}/_info", "* /{db}/_design/{id}/_show/{path}",
 		"* /{db}/_design/{id}/_list/{path}", "* /{db}/_design/{id}/_update/{path}",
 		"* /{db}/_design/{id}/_rewrite/{path}", "* /{db}/_design/{id}/_search/{path}",
