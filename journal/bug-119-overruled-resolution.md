@@ -8,6 +8,6 @@
 
 **Fix.** It opens the delete conflict too.
 
-**Test.** The last scenario of `internal/residency/testdata/deletions.txt`. **Cost.** None.
+**Test.** The scenario of a resolution for a deleted leaf, in `internal/residency/testdata/deletions.txt`. **Cost.** None.
 
 **Left.** An overruled write that only changes `channels` of the sole leaf still lists no conflict, as documented.

@@ -12,7 +12,7 @@ entries as the sender's register. In the other direction, a server read a sketch
 grant check reads them. Every `IsWhole` and `isPartial` case is gone. A server that needs the requester's version vector (a discard, a removal without a grant)
 refuses the sketch, and the requester repeats with a leaf list. It does so for an absent id too, so the refusal reveals nothing. A former holder gets a leaf list, not a sketch.
 
-**Tests.** `TestScenarios` runs every scenario narrow, wide, and wide with pruned paths. One model history in four is wide, and so is the first document in half of
+**Tests.** `TestScenarios` runs every scenario narrow, wide, and wide with pruned paths. The model runs a third more histories with a wide document, which is also the first document in half of
 the simulation's reassignment seeds. The `...AtAnyWidth` tests of `internal/store`, and `TestCompletedDifferenceDescribesTheSender`.
 
 **Cost.** A merge of a difference takes time linear in the leaves and writers. A wide document that a depot has discarded takes one more round trip and a leaf list in each pull from it.

@@ -24,8 +24,18 @@ the document was never moved, or the paths show different first revisions.
 | A sender routed by another first revision is another creation | Two creations in one channel, of which the second is then moved |
 | Mark every new channel as never assigned | The former channels of the real document got the mark, and its next move looked like another creation |
 
+The first version then failed 6 of 20,000 simulation seeds:
+
+| Seed | Cause | Now |
+|---|---|---|
+| 102001608 | A depot overruled the hub's decision that a tablet carried, without end | It follows a client that has seen its own decision |
+| 102004679 | The hub kept its channels after a reader had moved its only leaf | That is a move |
+| 102013313, 102019763 | A depot with a second creation marked the first one's former channel, and a restored hub overruled its own lost move | A mark alone overrules no move, and nothing overrules a later move of a hub |
+| 102012128 | A stale tablet kept its root against a depot's related state | Against an upstream, only in the first merge |
+| 102018542 | The checker took a stock revision without a path for a known descendant | It uses `MustSupersede` |
+
 **Cost.** Two version vector entries for a document with two creations. One flag in format 4. An id that is reused for another crew on a node which lacks its
 tombstone now goes to the former crew, as a delete conflict; a reuse on a node that has the tombstone is routed by its own channels.
 
-**Left.** If the hub's document was reassigned and its path is pruned, a second creation still wins if a depot moves it more often, after the hub has overruled it and before
-the depot has pulled. So does one that a depot of 0.3.0 or earlier has joined with a pruned document.
+**Left.** A depot of 0.3.0 or earlier that joins the two before the hub sees them still gives the second creation the document, if the hub's path is pruned.
+Only the first revisions tell that from an old node's move on a long offline branch. `TestCreationJoinedByAnOldDepot` is expected to fail.

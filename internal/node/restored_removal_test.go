@@ -7,6 +7,9 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
 )
 
 // One of the delays puts the reassignment between the hub's scan and its answer to the request.
@@ -31,4 +34,29 @@ func TestRestoreReturnsADocumentThatWasReassignedDuringASync(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAdHocPushDoesNotMoveTheLinkPastAHiddenEdit(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		f.setGrant("crew", []string{"crew"}, []string{"crew"})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}, Token: "crew", Manual: true})
+		hub.edit("order", "crew")
+		tablet.sync()
+		hub.edit("order", "other")
+		backup := hub.copyDisk()
+		tablet.edit("order", "crew")
+		tablet.sync()
+		tablet.sync()
+		tablet.requireHidden("order", true)
+
+		hub.restartFrom(backup)
+		conn, err := f.dial(t.Context(), buildURLs("hub")[0], databaseName, "crew")
+		require.NoError(t, err)
+		options := replicate.Options{Handle: tablet.getDatabase().WithAccess(store.FullAccess), Name: "tablet", Role: string(node.RoleTablet)}
+		_, err = replicate.NewEngine(replicate.Tuning{}).RunClient(t.Context(), conn, replicate.ClientOptions{Options: options, Push: true})
+		require.NoError(t, err)
+		tablet.sync()
+		hub.requireGenerations("order", 2, 2)
+	})
 }

@@ -45,9 +45,10 @@ func compileFilter(message protocol.Filter) (f *DocumentFilter, err error) {
 	return f, nil
 }
 
-// computeFilterKey identifies the filters of an ad hoc session. It is 0 without any, and for a link.
+// computeFilterKey identifies the filters of an ad hoc session. It is 0 only for a link, whose checkpoints also cover
+// the hidden documents that an ad hoc session skips.
 func (o *ClientOptions) computeFilterKey() uint64 {
-	if o.Linked || o.PushChannels == nil && o.PullChannels == nil && o.Filter == nil {
+	if o.Linked {
 		return 0
 	}
 	identity := fmt.Appendf(nil, "%#v %#v", normalizeChannels(o.PushChannels), normalizeChannels(o.PullChannels))

@@ -23,14 +23,11 @@ const (
 
 // decideCreations sets m.creations and m.creationChannels.
 func (m *Merge) decideCreations(state *revtree.State, link Link) {
-	// Two depots that are each other's clients would overrule each other without end, so they stop once the client has both.
-	isJoined := containsAll(m.received.history, m.currentChannels)
-	if link.Sender == SenderUpstream {
-		isJoined = containsAll(m.history, m.received.Channels)
-	}
-	if link.IsSenderDepot && !link.IsHub && m.isRelated && isJoined || !m.routesOtherCreation(state, link.Sender) {
+	if m.isRelated && (m.hasDecidedBefore(link) || !m.routesOtherCreation(state, link.Sender)) {
 		return
 	}
+	// Without a hub on the link, a state that has passed through one, or has the later move, is the likelier first creation.
+	isStoredFirst := !link.IsLocalCreation && m.received.versionVector.GetHubMoveNumber() <= m.stored.versionVector.GetHubMoveNumber()
 	switch {
 	case link.Sender == SenderHub:
 		stored, _ := state.ListLeafChannelsWithin(m.currentChannels)
@@ -38,38 +35,72 @@ func (m *Merge) decideCreations(state *revtree.State, link Link) {
 		if m.creationChannels = revtree.UnionChannels(stored, received); len(m.creationChannels) > 0 {
 			m.creations = creationBothHold
 		}
-	case link.Sender == SenderUpstream && (!link.IsSenderDepot || link.IsLocalCreation && m.received.rank >= m.stored.rank):
+	case link.Sender != SenderUpstream:
+		if link.IsHub || isStoredFirst || m.stored.rank >= m.received.rank {
+			m.creations = creationStoredHolds
+		}
+	case !link.IsSenderDepot, !isStoredFirst && m.received.rank >= m.stored.rank:
 		m.creations, m.creationChannels = creationReceivedHolds, m.transfer.CurrentChannels()
-	case link.Sender == SenderUpstream, link.IsHub, !link.IsLocalCreation, m.stored.rank >= m.received.rank:
+	case !m.isRelated:
 		m.creations = creationStoredHolds
 	}
 }
 
-// routesOtherCreation reports whether the sender's channels are those of another creation than the stored ones.
+// hasDecidedBefore is never true on a hub. Two other nodes would overrule each other without end, so they stop
+// once a depot that is the client has both creations, or once any client has seen the server's decision.
+func (m *Merge) hasDecidedBefore(link Link) bool {
+	switch {
+	case link.IsHub:
+		return false
+	case link.Sender == SenderUpstream:
+		return link.IsSenderDepot && containsAll(m.history, m.received.Channels)
+	default:
+		return link.IsSenderDepot && containsAll(m.received.history, m.currentChannels) ||
+			m.stored.Number > 0 && m.received.versionVector.IncludesAssignment(m.stored.Assignment)
+	}
+}
+
+// routesOtherCreation reports whether the sender's channels are those of another creation than the stored ones,
+// although the two sides share writers because one has joined both.
 func (m *Merge) routesOtherCreation(state *revtree.State, sender Sender) bool {
 	stored, received := &m.stored, &m.received
 	switch {
-	case !m.isRelated:
-		return true
-	case isEqualAssignment(stored.Assignment, received.Assignment):
+	case received.Number == 0, isEqualAssignment(stored.Assignment, received.Assignment):
 		return false
-	case stored.Number > 0 && received.Number > 0 && stored.rank == 0 && received.rank == 0:
+	case sender != SenderUpstream && m.hasMovedStoredLeaves(state):
+		return false
+	case stored.Number > 0 && stored.rank == 0 && received.rank == 0:
 		return !slices.Equal(stored.Channels, received.Channels) // Neither side has moved the document.
+	case sender == SenderUpstream:
+		return !stored.hasHeldAny(received.Channels) && (received.rank == 0 || received.hasFirstChannelOutside(m.history) || m.hasDistinctRoots(state))
 	}
-	// One side has joined the two, so they share writers. Without a register, any channel may be the first one.
 	storedChannels := revtree.UnionChannels(m.currentChannels, stored.Channels)
 	if stored.Number == 0 {
-		storedChannels = m.history
+		storedChannels = m.history // Any of them may be the first.
 	}
+	hasHeld := received.hasHeldAny(storedChannels)
+	hasOverruled := received.Number%2 == 1 && received.Number > stored.Number && received.hasSeen(stored)
 	switch {
-	case sender == SenderUpstream:
-		return received.Number > 0 && !stored.hasHeldAny(received.Channels) && (received.rank == 0 || m.hasDistinctRoots(state))
-	case sender != SenderHub && received.Number > 0 && !received.hasHeldAny(storedChannels):
-		return stored.rank == 0 || m.hasDistinctRoots(state)
-	default:
-		hasOverruled := received.Number%2 == 1 && received.Number > stored.Number && received.hasSeen(stored)
+	case sender == SenderHub:
+		return hasOverruled && (!hasHeld && received.rank == 0 || (!hasHeld || received.rank <= stored.rank) && m.hasDistinctRoots(state))
+	case received.versionVector.GetHubMoveNumber() > stored.versionVector.GetHubMoveNumber():
+		return false
+	case hasHeld:
 		return hasOverruled && m.hasDistinctRoots(state)
+	default:
+		// A former channel can be marked as never assigned too, so a mark alone does not overrule a move.
+		isUnknown := len(revtree.SubtractChannels(storedChannels, received.history)) == len(storedChannels)
+		return stored.rank == 0 && (isUnknown || received.rank == 0) || isUnknown && stored.hasFirstChannelOutside(received.history) || m.hasDistinctRoots(state)
 	}
+}
+
+// hasMovedStoredLeaves reports whether the sender has extended every leaf that routes state, and none of its leaves is a new tombstone or within the current channels.
+func (m *Merge) hasMovedStoredLeaves(state *revtree.State) bool {
+	_, hasLeaf := listChannelsWithin(slices.Collect(m.transfer.Leaves()), m.currentChannels)
+	_, hadLeaf := state.ListLeafChannelsWithin(m.currentChannels)
+	return hadLeaf && !hasLeaf && !m.addsTombstone && !slices.ContainsFunc(state.Leaves()[:m.liveLeafCount], func(leaf *revtree.Leaf) bool {
+		return containsAll(m.currentChannels, leaf.Channels) && !m.received.versionVector.CoversAny(leaf.Dots)
+	})
 }
 
 // hasDistinctRoots reports whether the paths prove that the leaves which route the two sides share no first revision.
@@ -111,7 +142,7 @@ func (m *Merge) uniteCreations(state *revtree.State) {
 	if !hasLeaf {
 		channels = m.creationChannels
 	}
-	if !slices.Equal(channels, state.CurrentChannels()) || state.Assignment().Number == 0 && len(state.ChannelHistory()) > len(m.history) {
+	if !slices.Equal(channels, state.CurrentChannels()) || !slices.Equal(channels, state.Assignment().Channels) && len(state.ChannelHistory()) > len(m.history) {
 		assign(state, channels, kindRestatement, previous)
 	}
 }

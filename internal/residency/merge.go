@@ -3,6 +3,7 @@ package residency
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/portmere/coppice/internal/revtree"
 )
@@ -30,6 +31,8 @@ type Link struct {
 	Sender Sender
 	// IsOldDevice is set if the sender is a tablet of a release without the register.
 	IsOldDevice bool
+	// IsEarlierRelease is set if the sender has release 0.3.0 or older, which may join a deletion and an edit without a trace.
+	IsEarlierRelease bool
 	// IsHub is set if the receiver is a hub.
 	IsHub bool
 	// IsSenderDepot is set if the sender is a depot, whether it is the client or the upstream.
@@ -52,15 +55,22 @@ type Merge struct {
 	relatedLeaves []*revtree.Leaf
 	// unrecordedChannels are those of a move that the sender's register lacks.
 	unrecordedChannels []string
+	// recordsFirstState is set if the receiver lacks the document, and the sender is a tablet without the register.
+	recordsFirstState bool
 	// keepsCurrentChannels is set if the transfer must route nothing.
 	keepsCurrentChannels bool
 	// derivesRouting is set if both registers are equal, so that only the leaves can tell of a
 	// reassignment by a node that does not maintain the register.
 	derivesRouting                       bool
 	isUpstream, isRelated, addsTombstone bool
+	// mayHideDeletion is set if the sender may have joined the only one of newTombstones with an edit. Several may be of resolutions.
+	mayHideDeletion bool
+	newTombstones   []revtree.RevisionID
 	// concurrentDeletions are the tombstones of a deleted side that the other side lacks.
 	concurrentDeletions []revtree.RevisionID
 	winner              revtree.RevisionID
+	// staleLeaves holds the sender's leaves that state has, or has an ancestor of, outside the current channels.
+	staleLeaves map[revtree.RevisionID]bool
 	// assignedLeaves holds the stored live leaves within the current channels, if a tombstone may cancel them.
 	assignedLeaves map[revtree.RevisionID]bool
 }
@@ -83,7 +93,7 @@ func HasNewAssignment(state *revtree.State, transfer *revtree.Transfer) bool {
 // BeginMerge follows State.CompleteTransfer, and precedes the merge of transfer into state. Its error is ErrUnprovenAssignment.
 func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Merge, error) {
 	if state.LeafCount() == 0 {
-		return Merge{}, nil
+		return Merge{recordsFirstState: link.IsOldDevice && link.Sender != SenderUpstream}, nil
 	}
 	sender, isHub := link.Sender, link.IsHub
 	m := Merge{snapshot: takeSnapshot(state), transfer: transfer, isUpstream: sender == SenderUpstream, isRelated: state.IsRelated(transfer)}
@@ -92,17 +102,23 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 		m.prevailing = findPrevailing(side{&m.stored, state.Leaves()}, side{&m.received, slices.Collect(transfer.Leaves())})
 	}
 	m.winner, m.concurrentDeletions = state.Winner().ID, listConcurrentDeletions(state, transfer)
-	m.decideCreations(state, link)
 	for leaf := range transfer.Leaves() {
-		m.addsTombstone = m.addsTombstone || leaf.Deleted && state.Leaf(leaf.ID) == nil
+		if leaf.Deleted && state.Leaf(leaf.ID) == nil {
+			m.addsTombstone, m.newTombstones = true, append(m.newTombstones, leaf.ID)
+		}
 	}
+	m.mayHideDeletion = link.IsEarlierRelease && len(m.newTombstones) == 1
+	m.decideCreations(state, link)
 	m.keepsCurrentChannels = m.creations == creationStoredHolds
+	m.unrecordedChannels = m.listUnrecordedChannels(state, link.IsOldDevice)
 	if m.isUpstream {
 		return m, nil
 	}
 	stored, received := m.stored.Assignment, m.received.Assignment
-	m.unrecordedChannels = m.listUnrecordedChannels(link.IsOldDevice)
-	m.derivesRouting = isEqualAssignment(received, stored) || m.lacksOnlyRecord(state)
+	m.derivesRouting = m.stored.isSameMove(&m.received) || m.lacksOnlyRecord(state)
+	if m.derivesRouting && stored.Number > 0 {
+		m.staleLeaves = m.findStaleLeaves(state)
+	}
 	if m.derivesRouting && m.addsTombstone && stored.Number > 0 {
 		m.assignedLeaves = m.findAssignedLeaves(state)
 	}
@@ -183,6 +199,9 @@ func listConcurrentDeletions(state *revtree.State, transfer *revtree.Transfer) (
 
 // Finish follows a merge that has changed state. It adds nothing to a state that an upstream has sent as it is.
 func (m *Merge) Finish(state *revtree.State) {
+	if m.recordsFirstState {
+		recordFirstState(state)
+	}
 	if m.leafCount == 0 || m.isUpstream && m.received.versionVector.Dominates(state.VersionVector()) {
 		return
 	}
@@ -190,11 +209,13 @@ func (m *Merge) Finish(state *revtree.State) {
 	m.updateDeleteConflict(state)
 	m.routeMergedState(state)
 	m.recordWinnersMove(state)
+	m.recordStoredMove(state)
 	if m.isRelated || !isEqualAssignment(state.Assignment(), m.received.Assignment) && m.creations != creationReceivedHolds {
 		// Otherwise the new channels are the former ones of the creation that holds.
 		markUnassignedChannels(state, m.listNewChannels(state))
 	}
 	markUnassignedChannels(state, revtree.SubtractChannels(m.currentChannels, m.received.history))
+	state.MarkUnrecordedChannels()
 }
 
 func (m *Merge) routeMergedState(state *revtree.State) {
@@ -218,7 +239,7 @@ func (m *Merge) routeMergedState(state *revtree.State) {
 			channels = m.prevailing.Channels
 		}
 		m.prevailing.reinstate(state, channels)
-	case !isEqualAssignment(state.Assignment(), m.stored.Assignment):
+	case !isEqualAssignment(state.Assignment(), m.stored.Assignment) && !m.stored.isSameMove(&m.received):
 		if m.hasMissedCancellation(state) {
 			openDeleteConflict(state)
 		}
@@ -226,40 +247,11 @@ func (m *Merge) routeMergedState(state *revtree.State) {
 		openDeleteConflict(state)
 		m.keepCurrentChannels(state)
 	case m.isUpstream, state.IsRoutedByWinner():
+	case m.stored.Number == 0 && m.liveLeafCount+state.LiveLeafCount() == 0 && !m.addsTombstone: // Only the channel histories differ.
 	case m.derivesRouting:
 		m.deriveRouting(state)
 	default:
 		m.preventWidening(state)
-	}
-}
-
-// listUnrecordedChannels returns the channels of each live leaf that a node without the register has moved to a
-// channel which state never had. It returns none if a server's move is known to only one side.
-func (m *Merge) listUnrecordedChannels(isOldDevice bool) (moved []string) {
-	// An old server may have stored a former holder's change of channels, which must not override an assignment.
-	if m.received.Number > 0 && !isOldDevice || containsAll(m.history, m.received.history) || !m.isRelated {
-		return nil
-	}
-	if !m.stored.sharesServerMove(&m.received) || !containsAll(m.received.history, m.currentChannels) {
-		return nil
-	}
-	isUnrecorded := func(channel string) bool { return m.received.versionVector.GetChannelNumber(channel) == 0 }
-	for _, leaf := range m.relatedLeaves {
-		if !leaf.Deleted && slices.ContainsFunc(revtree.SubtractChannels(leaf.Channels, m.history), isUnrecorded) {
-			moved = revtree.UnionChannels(moved, leaf.Channels)
-		}
-	}
-	return moved
-}
-
-// recordWinnersMove enters the move of a client that does not maintain the register, before a conflict can hide it.
-func (m *Merge) recordWinnersMove(state *revtree.State) {
-	if m.isUpstream || state.LiveLeafCount() == 0 || !state.IsRoutedByWinner() {
-		return
-	}
-	channels := state.Winner().Channels
-	if assignment := state.Assignment(); !slices.Equal(channels, m.currentChannels) && (assignment.Number == 0 || !slices.Equal(channels, assignment.Channels)) {
-		recordMove(state, channels, kindDeviceMove)
 	}
 }
 
@@ -292,6 +284,8 @@ func (m *Merge) updateDeleteConflict(state *revtree.State) {
 	isUnrecorded := !m.isUpstream && m.liveLeafCount == 0 && state.DeleteConflictCounter() == m.deleteConflictCounter
 	if state.LiveLeafCount() > 0 && (slices.ContainsFunc(m.concurrentDeletions, isLeaf) || isUnrecorded && isLeaf(m.winner)) {
 		openDeleteConflict(state)
+	} else if m.mayHideDeletion && state.LiveLeafCount() == 1 && state.DeleteConflictCounter() == m.deleteConflictCounter && deletesAncestorOfWinner(state, m.newTombstones) {
+		openDeleteConflict(state)
 	}
 }
 
@@ -302,7 +296,7 @@ func (m *Merge) cancelsAssignedLeaves(state *revtree.State) bool {
 		return false
 	}
 	if _, hasAssignedLeaf := m.listMovedChannels(state, m.currentChannels); !hasAssignedLeaf {
-		return m.derivesRouting && len(state.ChannelHistory()) == len(m.history) && !m.extendsAssignedLeaf(state)
+		return m.derivesRouting && !slices.ContainsFunc(m.listNewChannels(state), m.isUnrecorded) && !m.extendsAssignedLeaf(state)
 	}
 	_, hasRoutingLeaf := m.computeRemainingCurrentChannels(state)
 	return !hasRoutingLeaf && state.LiveLeafCount() > 0
@@ -316,6 +310,30 @@ func (m *Merge) findAssignedLeaves(state *revtree.State) map[revtree.RevisionID]
 		}
 	}
 	return assigned
+}
+
+// findStaleLeaves takes a leaf with the channels of a stale one that the sender has superseded for its descendant.
+func (m *Merge) findStaleLeaves(state *revtree.State) map[revtree.RevisionID]bool {
+	if m.liveLeafCount < 2 {
+		return nil
+	}
+	isHeld, stale := map[revtree.RevisionID]bool{}, map[revtree.RevisionID]bool{}
+	for _, leaf := range m.relatedLeaves {
+		isHeld[leaf.ID] = true
+	}
+	isSuperseded := map[string]bool{}
+	for _, leaf := range state.Leaves()[:m.liveLeafCount] {
+		if !containsAll(m.currentChannels, leaf.Channels) {
+			stale[leaf.ID] = true
+			if !isHeld[leaf.ID] && m.received.versionVector.CoversAny(leaf.Dots) {
+				isSuperseded[strings.Join(leaf.Channels, "\xff")] = true
+			}
+		}
+	}
+	for _, leaf := range m.relatedLeaves {
+		stale[leaf.ID] = stale[leaf.ID] || len(isSuperseded) > 0 && isSuperseded[strings.Join(leaf.Channels, "\xff")]
+	}
+	return stale
 }
 
 // extendsAssignedLeaf reports whether the only live leaf descends from an assigned one, which was then moved and not deleted.
@@ -364,7 +382,7 @@ func (m *Merge) listMovedChannels(state *revtree.State, assigned []string) (move
 		case leaf.Deleted:
 		case containsAll(assigned, leaf.Channels):
 			hasAssignedLeaf = true
-		case state.Leaf(leaf.ID) == nil:
+		case state.Leaf(leaf.ID) == nil, m.staleLeaves[leaf.ID]:
 		// Without a register, a former channel is more likely that of a stale edit.
 		case !containsAll(m.history, leaf.Channels), len(newChannels) == 0 && m.stored.Number > 0:
 			moved = revtree.UnionChannels(moved, leaf.Channels)

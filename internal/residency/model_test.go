@@ -14,7 +14,7 @@ import (
 )
 
 // This file runs random histories of one document on real states, with the sync layer reduced to feed
-// positions and transfers. In one history of four the document is wide, and travels as a difference.
+// positions and transfers. After historyCount histories, a third as many have a wide document, which travels as a difference.
 
 var historyCount = flag.Int("histories", 1000, "number of random histories per test")
 
@@ -99,7 +99,7 @@ type modelFleet struct {
 
 func newModelFleet(seed uint64, fault plantedFault) *modelFleet {
 	f := &modelFleet{random: rand.New(rand.NewPCG(seed, 1)), fault: fault, secretChannel: "b", secretLeaves: map[revtree.RevisionID]*modelNode{}}
-	f.needsTombstones = seed%4 == 3
+	f.needsTombstones = seed >= uint64(*historyCount)
 	for index, channels := range []string{"abc", "abc", "ab", "ac", "a", "a", "b", "c"} {
 		n := &modelNode{role: min(modelRole(index/2), roleTablet), subscription: strings.Split(channels, "")}
 		n.name = fmt.Sprint([]string{"hub", "depot", "tablet"}[n.role], index)
@@ -170,7 +170,9 @@ func (f *modelFleet) writeLeaf(n *modelNode, parent *revtree.Leaf, isDeleted boo
 	if _, err := n.state.AddPath(revtree.Leaf{ID: path[0], Deleted: isDeleted, Channels: channels, Body: []byte("{}")}, path, n.getOptions()); err != nil {
 		f.reportViolation("write: %w", err)
 	}
-	if !n.isOld && n.location != Hidden {
+	if !n.isOld && n.location == Hidden {
+		write.FinishHidden(n.state)
+	} else if !n.isOld {
 		write.Finish(n.state, path[0])
 	}
 	f.edits = f.edits.Union(n.state.Leaf(path[0]).Dots)
@@ -220,7 +222,7 @@ func (f *modelFleet) mergeState(target, source *modelNode, sender Sender) error 
 	previousDigest, transfer := target.state.Digest(), requestTransfer(target.state, source.state)
 	merge, err := BeginMerge(target.state, transfer, Link{
 		Sender: sender, IsOldDevice: source.isOld && source.role == roleTablet, IsHub: target.role == roleHub, IsSenderDepot: source.role == roleDepot,
-		IsLocalCreation: !target.hasPulled,
+		IsEarlierRelease: source.isOld, IsLocalCreation: !target.hasPulled,
 	})
 	if err != nil && !target.isOld {
 		return err
@@ -584,7 +586,7 @@ func (f *modelFleet) runHandover() {
 
 // findViolation returns the violation with the shortest trace in historyCount histories, or the first of a planted fault.
 func findViolation(fault plantedFault, runHistory func(*modelFleet)) (shortest error) {
-	for seed := range uint64(*historyCount) {
+	for seed := range uint64(*historyCount + *historyCount/3) {
 		f := newModelFleet(seed, fault)
 		runHistory(f)
 		if f.violation == nil {

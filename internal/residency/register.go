@@ -50,6 +50,7 @@ func assign(state *revtree.State, channels []string, kind assignmentKind, previo
 	assignment := revtree.Assignment{Number: number, Channels: channels}
 	state.Assign(assignment)
 	state.RecordRank(assignment, rank)
+	state.MarkFormerChannels(number)
 	if kind == kindHubMove {
 		state.RaiseHubMoveNumber(number)
 	}
@@ -108,9 +109,20 @@ func (r *register) getChannelOrder(channel string) uint64 {
 	return max(number, 1)
 }
 
+// isSameMove reports whether r and other are one assignment, or only restate it.
+func (r *register) isSameMove(other *register) bool {
+	return isEqualAssignment(r.Assignment, other.Assignment) || r.rank == other.rank && slices.Equal(r.Channels, other.Channels) && r.IsForced == other.IsForced
+}
+
 // hasHeldAny reports whether channels is empty, or one of them was ever current on the side of r.
 func (r *register) hasHeldAny(channels []string) bool {
 	return len(channels) == 0 || slices.ContainsFunc(channels, func(channel string) bool { return r.getChannelOrder(channel) > 0 })
+}
+
+// hasFirstChannelOutside reports whether r has channels of its creation that were never assigned again, and history has none of them.
+func (r *register) hasFirstChannelOutside(history []string) bool {
+	first := slices.DeleteFunc(slices.Clone(r.history), func(channel string) bool { return r.getChannelOrder(channel) != 1 })
+	return len(first) > 0 && len(revtree.SubtractChannels(first, history)) == len(first)
 }
 
 // sharesServerMove reports whether no server's move separates r from other.

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -22,12 +23,12 @@ import (
 //	resolve NODE LEAF PARENT CHANNELS
 //	toggle NODE LEAF PARENT CHANNEL N N writes, of which every second adds a channel to CHANNEL
 //	mark NODE CHANNEL                 the entry of a channel that was never assigned
+//	upgrade OLD-NODE NODE             NODE gets a copy of the state
 //	pull CLIENT SERVER
 //	push CLIENT SERVER SENDER [refused]
 //	expect NODE AUDIENCE [conflict | delete-conflict]
 //
 // The name of a node gives its role. With the prefix "old-" it runs release 0.2.0.
-// After the comment "# unpruned", a scenario needs the first revision of each path.
 type scenario struct {
 	// ancestorCount edits precede each root, each from another writer. With enough, the document is wide.
 	ancestorCount int
@@ -104,7 +105,7 @@ func (s *scenario) writeLeaf(command, node, name, parent, channels string) (err 
 	case command == "resolve":
 		write.FinishResolution(state, s.paths[name][0])
 	case isReplicated:
-		write.DetectDeleteConflict(state, s.paths[name][0], wasDeleted)
+		write.DetectDeleteConflict(state, s.paths[name][0], wasDeleted, false)
 		write.Finish(state, s.paths[name][0])
 	default:
 		write.Finish(state, s.paths[name][0])
@@ -127,7 +128,7 @@ func (s *scenario) mergeState(target, source string, sender Sender) error {
 	merge, err := BeginMerge(state, transfer, Link{
 		Sender: sender, IsOldDevice: strings.HasPrefix(source, "old-tablet"),
 		IsHub: strings.Contains(target, "hub"), IsSenderDepot: strings.Contains(source, "depot"),
-		IsLocalCreation: !s.hasPulled[target],
+		IsEarlierRelease: strings.HasPrefix(source, "old-"), IsLocalCreation: !s.hasPulled[target],
 	})
 	if err != nil && !isOld {
 		return err
@@ -163,6 +164,10 @@ func (s *scenario) runCommand(fields []string) error {
 		return s.writeLeaf(command, fields[1], fields[2], fields[3], fields[4])
 	case "toggle":
 		return s.toggleChannel(fields[1], fields[2], fields[3], fields[4], fields[5])
+	case "upgrade":
+		s.getNode(fields[2])
+		s.states[fields[2]], s.hasPulled[fields[2]] = s.states[fields[1]].Clone(), true
+		return nil
 	case "mark":
 		markUnassignedChannels(s.states[fields[1]], fields[2:])
 		return nil
@@ -181,14 +186,40 @@ func (s *scenario) runCommand(fields []string) error {
 	}
 }
 
+// wideAncestorCount writers make a document wide, and prunedRevsLimit then removes its first revision.
+const wideAncestorCount, prunedRevsLimit = 130, 20
+
 func TestScenarios(t *testing.T) {
-	t.Run("narrow", func(t *testing.T) { runScenarios(t, 0, 0) })
-	t.Run("wide", func(t *testing.T) { runScenarios(t, 130, 0) })
-	t.Run("wide and pruned", func(t *testing.T) { runScenarios(t, 130, 20) })
+	t.Run("narrow", func(t *testing.T) { runScenarios(t, "testdata/*.txt", 0, 0) })
+	t.Run("wide", func(t *testing.T) { runScenarios(t, "testdata/*.txt", wideAncestorCount, 0) })
+	t.Run("wide and pruned", func(t *testing.T) { runScenarios(t, "testdata/*.txt", wideAncestorCount, prunedRevsLimit) })
 }
 
-func runScenarios(t *testing.T, ancestorCount, revsLimit int) {
-	paths, err := filepath.Glob("testdata/*.txt")
+func TestCreationJoinedByAnOldDepot(t *testing.T) {
+	const path = "testdata/open/joined_creation.txt"
+	t.Run("narrow", func(t *testing.T) { runScenarios(t, path, 0, 0) })
+	t.Run("wide", func(t *testing.T) { runScenarios(t, path, wideAncestorCount, 0) })
+	t.Run("wide and pruned", func(t *testing.T) {
+		knownbug.ExpectFailure(t, 52, "expect hub a conflict: actual [c conflict]")
+		runScenarios(t, path, wideAncestorCount, prunedRevsLimit)
+	})
+}
+
+func TestOldServerReturnsADocumentDuringADeleteConflict(t *testing.T) {
+	knownbug.ExpectFailure(t, 67, "expect hub a delete-conflict: actual [b delete-conflict]")
+	runScenarios(t, "testdata/open/old_server_return.txt", 0, 0)
+}
+
+func TestOldTabletReturnsADocumentBesideAnEdit(t *testing.T) {
+	knownbug.ExpectFailure(t, 68, "expect hub a conflict: actual [b conflict]")
+	runScenarios(t, "testdata/open/old_tablet_return.txt", 0, 0)
+}
+
+func runScenarios(t *testing.T, pattern string, ancestorCount, revsLimit int) {
+	paths, err := filepath.Glob(pattern)
+	if len(paths) == 0 {
+		t.Fatalf("no file matches %q", pattern)
+	}
 	require.NoError(t, err)
 	for _, path := range paths {
 		text, err := os.ReadFile(path)
@@ -197,9 +228,6 @@ func runScenarios(t *testing.T, ancestorCount, revsLimit int) {
 		for index, line := range strings.Split(string(text), "\n") {
 			if s == nil || line == "" {
 				s = &scenario{ancestorCount, revsLimit, map[string]*revtree.State{}, map[string]bool{}, map[string]revtree.WriterID{}, map[string][]revtree.RevisionID{}}
-			}
-			if line == "# unpruned" {
-				s.revsLimit = 0
 			}
 			if line == "" || line[0] == '#' {
 				continue

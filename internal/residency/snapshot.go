@@ -11,20 +11,32 @@ type snapshot struct {
 	currentChannels, history []string
 	leafCount, liveLeafCount int
 	deleteConflictCounter    uint64
-	stored                   register
+	// isSoleLeafOverridden is set if the register routes the only live leaf, whose channels are then soleLeafChannels.
+	isSoleLeafOverridden bool
+	soleLeafChannels     []string
+	stored               register
 }
 
 func takeSnapshot(state *revtree.State) snapshot {
-	return snapshot{
+	s := snapshot{
 		currentChannels: state.CurrentChannels(), history: state.ChannelHistory(), leafCount: state.LeafCount(),
 		liveLeafCount: state.LiveLeafCount(), deleteConflictCounter: state.DeleteConflictCounter(),
 		stored: readRegister(state.VersionVector(), state.ChannelHistory()),
 	}
+	if s.isSoleLeafOverridden = s.liveLeafCount == 1 && s.stored.Number > 0 && !state.IsRoutedByWinner(); s.isSoleLeafOverridden {
+		s.soleLeafChannels = state.Winner().Channels
+	}
+	return s
 }
 
 // keepCurrentChannels reverts the effect of the mutation on the current channel set of state.
 func (s *snapshot) keepCurrentChannels(state *revtree.State) {
 	s.reassign(state, s.currentChannels, kindRestatement)
+	// Without a restatement, the overruled change would look like an old node's move to the next server.
+	if s.isSoleLeafOverridden && state.LiveLeafCount() == 1 && !slices.Equal(state.Winner().Channels, s.soleLeafChannels) &&
+		isEqualAssignment(state.Assignment(), s.stored.Assignment) {
+		assign(state, s.currentChannels, kindRestatement, &s.stored)
+	}
 }
 
 // reassign makes channels the current channel set of state.

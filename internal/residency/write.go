@@ -48,25 +48,32 @@ func (w *Write) getMoveKind() assignmentKind {
 }
 
 // DetectDeleteConflict follows the addition of a revision that a stock peer has replicated, and
-// precedes Finish. Such a peer sends the leaves of a resolved conflict one by one, so the caller omits
-// this for a document that the peer's batch has created or changed in an earlier commit.
-func (w *Write) DetectDeleteConflict(state *revtree.State, id revtree.RevisionID, wasDeleted bool) {
+// precedes Finish. The caller omits this for a document that the same commit creates. isChangedByBatch tells that an
+// earlier commit of the peer's batch has changed the document, and so may have created it.
+func (w *Write) DetectDeleteConflict(state *revtree.State, id revtree.RevisionID, wasDeleted, isChangedByBatch bool) {
 	leaf := state.Leaf(id)
-	if leaf == nil || !w.parent.ID.IsZero() || state.LiveLeafCount() != 1 {
+	if leaf == nil || !w.parent.ID.IsZero() || state.LiveLeafCount() != 1 || isChangedByBatch && !hasSupersededEdit(state) {
 		return
 	}
-	tombstones := []*revtree.Leaf{leaf}
+	tombstones := []revtree.RevisionID{id}
 	if !leaf.Deleted {
-		tombstones = state.Leaves()[1:]
+		tombstones = nil
+		for _, tombstone := range state.Leaves()[1:] {
+			tombstones = append(tombstones, tombstone.ID)
+		}
 	}
-	winnerPath := state.Path(state.Winner().ID)
-	deletesAncestorOfWinner := func(tombstone *revtree.Leaf) bool {
-		ancestors := state.Path(tombstone.ID)[1:]
-		return len(ancestors) > 0 && slices.Contains(winnerPath, ancestors[0])
-	}
-	if !leaf.Deleted && wasDeleted && hasSupersededEdit(state) || slices.ContainsFunc(tombstones, deletesAncestorOfWinner) {
+	if !leaf.Deleted && wasDeleted && hasSupersededEdit(state) || deletesAncestorOfWinner(state, tombstones) {
 		openDeleteConflict(state)
 	}
+}
+
+// deletesAncestorOfWinner reports whether the parent of one of tombstones is on the winner's path. That of a resolved conflict is not.
+func deletesAncestorOfWinner(state *revtree.State, tombstones []revtree.RevisionID) bool {
+	winnerPath := state.Path(state.Winner().ID)
+	return slices.ContainsFunc(tombstones, func(id revtree.RevisionID) bool {
+		path := state.Path(id)
+		return len(path) > 1 && slices.Contains(winnerPath, path[1])
+	})
 }
 
 // hasSupersededEdit is false for a document whose leaves were only imported, and so for one that was never live.
@@ -106,6 +113,11 @@ func (w *Write) Finish(state *revtree.State, id revtree.RevisionID) {
 	default:
 		w.reassign(state, leaf.Channels, w.getMoveKind())
 	}
+	markUnassignedChannels(state, w.listNewChannels(state))
+}
+
+// FinishHidden replaces Finish for a hidden document. The author has not seen its state, and so routes nothing.
+func (w *Write) FinishHidden(state *revtree.State) {
 	markUnassignedChannels(state, w.listNewChannels(state))
 }
 

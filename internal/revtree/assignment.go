@@ -1,7 +1,6 @@
 package revtree
 
 import (
-	"iter"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -22,6 +21,9 @@ const (
 	entryForced         = "\xffforced"
 	entryDeleteConflict = "\xffdelete"
 	entryHubMove        = "\xffhub"
+
+	// entryFormerPrefix precedes a channel that had no entry at an assignment, whose number is the counter.
+	entryFormerPrefix = "\xffformer/"
 
 	// rankWriterPrefix is the high half of the writer id of each entry that holds a rank.
 	rankWriterPrefix = 0x72616e6b
@@ -164,6 +166,7 @@ func (s *State) IsRoutedByWinner() bool {
 // CurrentChannels returns the sorted channels whose subscribers hold and read the document. Without a
 // conflict they are the winner's, and otherwise the assigned ones that still have a live leaf. It is LeafChannels
 // if the register is empty, or if a node that does not maintain it has moved all live leaves elsewhere.
+// Such a node's move to a new channel joins the assigned channels that still have a live leaf.
 func (s *State) CurrentChannels() []string {
 	if s.IsRoutedByWinner() {
 		return s.Winner().Channels
@@ -171,7 +174,10 @@ func (s *State) CurrentChannels() []string {
 	assignment, leafChannels := s.Assignment(), s.LeafChannels()
 	dependsOnLeaves := s.liveLeafCount > 0 && !assignment.IsForced && !s.HasDeleteConflict()
 	if assignment.Number == 0 {
-		return leafChannels
+		return s.omitSubstituteChannels(leafChannels)
+	}
+	if channels := s.routeUnrecordedMove(assignment, s.versionVector.listUnrecordedChannels(s.channelHistory, assignment.Number)); len(channels) > 0 {
+		return channels
 	}
 	if !dependsOnLeaves || len(SubtractChannels(assignment.Channels, leafChannels)) == 0 {
 		return assignment.Channels
@@ -182,6 +188,18 @@ func (s *State) CurrentChannels() []string {
 	return leafChannels
 }
 
+// omitSubstituteChannels applies Transfer.AddSubstituteChannel to the channels of a document without an assignment.
+func (s *State) omitSubstituteChannels(channels []string) []string {
+	if s.liveLeafCount > 0 || len(channels) < 2 {
+		return channels
+	}
+	isSubstitute := func(channel string) bool { return s.versionVector.GetChannelNumber(channel) == UnassignedNumber }
+	if others := slices.DeleteFunc(slices.Clone(channels), isSubstitute); len(others) > 0 {
+		return others
+	}
+	return channels
+}
+
 // ListLeafChannelsWithin returns the channels of the live leaves that have no channel outside the sorted list allowed.
 func (s *State) ListLeafChannelsWithin(allowed []string) (channels []string, hasLeaf bool) {
 	for _, b := range s.branches {
@@ -190,74 +208,6 @@ func (s *State) ListLeafChannelsWithin(allowed []string) (channels []string, has
 		}
 	}
 	return channels, hasLeaf
-}
-
-// Leaves yields the leaves that t carries, and after State.CompleteTransfer all of the sender's. They may lack their bodies.
-func (t *Transfer) Leaves() iter.Seq[*Leaf] {
-	return func(yield func(*Leaf) bool) {
-		for index := range t.branches {
-			if !yield(&t.branches[index].Leaf) {
-				return
-			}
-		}
-		slices.Values(t.sharedLeaves)(yield)
-	}
-}
-
-// CurrentChannels is State.CurrentChannels for the sender. It requires State.CompleteTransfer, and costs O(leaves).
-func (t *Transfer) CurrentChannels() []string {
-	sender := State{versionVector: t.VersionVector(), channelHistory: t.channelHistory}
-	for leaf := range t.Leaves() {
-		sender.addBranch(&branch{Leaf: *leaf})
-	}
-	return sender.CurrentChannels()
-}
-
-// IsRelated reports whether s and the sender's state share a writer or a revision. Otherwise two
-// nodes have created the same document id independently. It requires CompleteTransfer.
-func (s *State) IsRelated(t *Transfer) bool {
-	isShared := func(entry Dot) bool { return s.versionVector.Counter(entry.Writer) > 0 }
-	isSharedWriter := func(entry Dot) bool { return entry.Counter > MaxAssignmentNumber && isShared(entry) }
-	// Only a writer of release 0.1.0 has counters as low as those of the reserved entries.
-	if len(t.sharedLeaves) > 0 || slices.ContainsFunc(t.VersionVector(), isSharedWriter) || slices.ContainsFunc(t.ListWriterEntries(), isShared) {
-		return true
-	}
-	for index := range t.branches {
-		p := t.branches[index].getPath()
-		if s.Contains(p.tip) || s.Contains(p.getRoot()) || s.Winner() != nil && p.hasAncestor(s.Winner().ID) {
-			return true
-		}
-	}
-	return false
-}
-
-// RelatedLeaves yields the leaves of t, except those whose paths prove that they share no first revision with s.
-func (s *State) RelatedLeaves(t *Transfer) iter.Seq[*Leaf] {
-	return func(yield func(*Leaf) bool) {
-		// A losing tombstone keeps only its own branch, which starts on the path of another leaf.
-		isPruned := func(b *branch) bool {
-			return (!b.Deleted || b == s.branches[0]) && b.getPath().getRoot().Generation() > 1
-		}
-		hasPrunedPath := slices.ContainsFunc(s.branches, isPruned)
-		for index := range t.branches {
-			root := t.branches[index].getPath().getRoot()
-			if (hasPrunedPath || root.Generation() > 1 || s.Contains(root)) && !yield(&t.branches[index].Leaf) {
-				return
-			}
-		}
-		slices.Values(t.sharedLeaves)(yield)
-	}
-}
-
-// FindRoot returns the oldest ancestor of the leaf id, of s or of t, that the paths of both retain.
-func (s *State) FindRoot(t *Transfer, id RevisionID) RevisionID {
-	if index, found := slices.BinarySearchFunc(t.branches, id, func(b branch, id RevisionID) int { return id.Compare(b.ID) }); found {
-		id = t.branches[index].getPath().getRoot()
-	}
-	if holder := s.findHolder(id); holder != nil {
-		return holder.getPath().getRoot()
-	}
-	return id
 }
 
 // ListWriterEntries returns a copy of the version vector without the reserved entries.
@@ -274,6 +224,9 @@ func (s VersionVector) listWriterEntries(channelHistory []string) VersionVector 
 	isReserved := make(map[Dot]bool)
 	for _, name := range slices.Concat(channelHistory, []string{entryNoChannel, entryForced, entryDeleteConflict, entryHubMove}) {
 		isReserved[s.findReservedEntry(name)] = true
+	}
+	for _, channel := range channelHistory {
+		isReserved[s.findReservedEntry(entryFormerPrefix+channel)] = true
 	}
 	return slices.DeleteFunc(slices.Clone(s), func(entry Dot) bool {
 		return isReserved[entry] || entry.Writer>>32 == rankWriterPrefix && entry.Counter <= MaxAssignmentNumber

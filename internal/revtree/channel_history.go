@@ -16,9 +16,20 @@ func (t *Transfer) OmitSupersededChannels(shouldOmit func(channel string) bool) 
 	})
 }
 
-// AddHistoryChannel adds channel to the history of t.
-func (t *Transfer) AddHistoryChannel(channel string) {
+// AddSubstituteChannel adds channel to the history of t as never assigned. It routes the deleted document only while that has no other.
+func (t *Transfer) AddSubstituteChannel(channel string) {
 	t.channelHistory = UnionChannels(t.channelHistory, []string{channel})
+	t.versionVector = t.versionVector.Union(VersionVector{{t.versionVector.findReservedEntry(channel).Writer, UnassignedNumber}})
+}
+
+// HasContent reports whether a leaf of t has an attachment or a member, or lacks its body.
+func (t *Transfer) HasContent() bool {
+	for leaf := range t.Leaves() {
+		if string(leaf.Body) != "{}" || len(leaf.Attachments) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // HasLiveLeaf reports whether Leaves yields a leaf that is not a tombstone.

@@ -44,6 +44,10 @@ func (s *Store) checkInvariants(onDamagedDocument func(d *Database, id string)) 
 	err = s.readSnapshot(g.engine, func(snapshot *reader, databases []*Database) error {
 		for _, d := range databases {
 			c := checker{reader: snapshot.forDatabase(d), report: &report, onDamagedDocument: onDamagedDocument, blobs: make(map[[32]byte]struct{})}
+			var err error
+			if c.hasStaleHeaders, err = c.mayHaveStaleHeaders(); err != nil {
+				c.addProblem("format version", err)
+			}
 			c.checkDatabase()
 			report.DatabaseCount++
 			if c.objectError != nil {
@@ -64,6 +68,8 @@ type checker struct {
 	blobs             map[[32]byte]struct{}
 	counters          layout.Counters
 	onDamagedDocument func(d *Database, id string)
+	// hasStaleHeaders is set until rebuildStaleHeaders has finished.
+	hasStaleHeaders bool
 	// objectError is an unavailable object store, which is no damage. It ends the verification of attachments.
 	objectError error
 	// expectedKeyCounts is indexed by kind.
@@ -219,14 +225,16 @@ func (c *checker) checkState(id string, h *layout.Header) error {
 		return err
 	}
 	expected := buildHeader(state, revtree.UnionChannels(state.ChannelHistory(), h.Channels.GetHistory()))
-	adoptStoredRouting(&expected, state, h.Channels)
-	if state.LiveLeafCount() == 1 { // an earlier release does not list a delete conflict
-		expected.Flags &^= layout.FlagConflicted &^ h.Flags
+	if c.hasStaleHeaders {
+		expected.Channels, expected.LocalityKey = h.Channels, h.Channels.ComputeLocalityKey()
+		if state.LiveLeafCount() == 1 { // an earlier release does not list a delete conflict
+			expected.Flags &^= layout.FlagConflicted &^ h.Flags
+		}
 	}
 	expected.Sequence = h.Sequence
 	expected.Flags |= h.Flags & layout.FlagRewritten
 	expected.AddLocalFlags(h.Flags)
-	if expected.Flags&^h.Flags&layout.FlagAmbiguousWinner != 0 { // format version 1, until reindexStaleWinners
+	if expected.Flags&^h.Flags&layout.FlagAmbiguousWinner != 0 { // format version 1, until rebuildStaleHeaders
 		expected.Flags, expected.Winner = expected.Flags&^layout.FlagAmbiguousWinner, h.Winner
 	}
 	if !bytes.Equal(expected.AppendPointer(nil), h.AppendPointer(nil)) {

@@ -148,7 +148,7 @@ func (h *Handle) omitUngrantedChannels(c *change, transfer *revtree.Transfer) {
 	isGranted := func(channel string) bool { return known.Contains([]byte(channel)) || h.write.Contains([]byte(channel)) }
 	// A document that was created in an omitted channel and deleted needs another for its tombstone.
 	needsChannel := !c.previous.Exists() && !transfer.HasLiveLeaf() && !slices.ContainsFunc(transfer.ChannelHistory(), isGranted)
-	if needsChannel && slices.ContainsFunc(transfer.ChannelHistory(), h.mayForwardChannel) {
+	if needsChannel && (transfer.HasContent() || slices.ContainsFunc(transfer.ChannelHistory(), h.mayForwardChannel)) {
 		return // Another crew's tombstone must not reach the sender's channels.
 	}
 	if h.current != nil && !transfer.HasLiveLeaf() && slices.ContainsFunc(transfer.ChannelHistory(), func(channel string) bool {
@@ -168,7 +168,7 @@ func (h *Handle) omitUngrantedChannels(c *change, transfer *revtree.Transfer) {
 		index = slices.IndexFunc(h.access.Write, h.isVerifiableChannel)
 	}
 	if index >= 0 {
-		transfer.AddHistoryChannel(h.access.Write[index])
+		transfer.AddSubstituteChannel(h.access.Write[index])
 	}
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -26,5 +27,23 @@ func TestStockResolutionHasOneResultInAnyOrder(t *testing.T) {
 		}
 		hub.requireCurrentChannels("a", "other")
 		hub.requireDeleteConflict("a", false)
+	}
+}
+
+func TestStockDeleteConflictIsFoundAcrossCommits(t *testing.T) {
+	for _, isNew := range []bool{false, true} {
+		hub := newServerFixture(t, ProfileServer)
+		if !isNew {
+			hub.addBranch("a", []string{"crew"}, "1-root")
+		}
+		edits := []Edit{newEdit("a", noParent, "edited", "crew")}
+		edits[0].Path = parsePath(t, "2-edited", "1-root")
+		for index := range maxBatchDocuments {
+			edits = append(edits, Edit{ID: fmt.Sprint("other-", index)})
+		}
+		_, err := hub.Write(append(edits, Edit{ID: "a", Deleted: true, Path: parsePath(t, "2-deleted", "1-root")}))
+		require.NoError(t, err)
+		// The leaves of a document that is new here may be those of a delete conflict that was resolved elsewhere.
+		hub.requireDeleteConflict("a", !isNew)
 	}
 }

@@ -52,10 +52,8 @@ func (g *catalogSnapshot) migrate() error {
 	batch := g.engine.NewBatch()
 	batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindVersion), version)
 	batch.Set(key, version)
-	if migratedVersion == nil { // format 1, or a repair that lost the key
-		for _, name := range slices.Sorted(maps.Keys(g.databases)) {
-			batch.Set(g.databases[name].buildStaleWinnerPrefix(), nil)
-		}
+	for _, name := range slices.Sorted(maps.Keys(g.databases)) {
+		batch.Set(g.databases[name].buildStaleHeaderPrefix(), nil)
 	}
 	if err := g.engine.commitCatalog(batch); err != nil || g.uuid == "" { // a new directory has no UUID yet
 		return err
@@ -76,6 +74,6 @@ func (d *Database) maintainOlderFormats() {
 	defer d.engine.Release()
 	d.collector.logFailure("verifying codebooks failed", d.codebooks.verifyCodebooks())
 	if d.engine.ReadOnlyCause == nil {
-		d.collector.logFailure("reindexing the winners of format version 1 failed", d.reindexStaleWinners())
+		d.collector.logFailure("rebuilding the headers of an earlier format failed", d.rebuildStaleHeaders())
 	}
 }

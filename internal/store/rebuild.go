@@ -236,7 +236,9 @@ func (r *reader) deriveHeader(key, value []byte) (string, layout.Header, error) 
 			}
 		}
 		h = buildHeader(state, stored.Channels.GetHistory())
-		adoptStoredRouting(&h, state, bytes.Clone(stored.Channels))
+		// The key of the record depends on its channels, which an earlier release may have derived; see rebuildStaleHeaders.
+		h.Channels = bytes.Clone(stored.Channels)
+		h.LocalityKey = h.Channels.ComputeLocalityKey()
 	}
 	h.Sequence, h.Flags = layout.DecodeKeySequence(key), h.Flags|layout.FlagRewritten
 	h.AddLocalFlags(stored.Flags)

@@ -42,11 +42,15 @@ func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit, startSeq
 		(wasHidden || edit.Path != nil && c.state.LeafCount() == 0 && len(c.evictedVersion) > 0)
 	revision, err := h.applyEdit(t, c, edit)
 	c.isHidden = c.isHidden || staysRemoved && c.state.LeafCount() > 0
-	if err != nil || wasHidden || c.state.Digest() == previousDigest {
+	if err != nil || c.state.Digest() == previousDigest {
 		return revision, err
 	}
-	if edit.Path != nil && c.previous.IsHeld() && c.previous.Sequence <= startSequence {
-		write.DetectDeleteConflict(c.state, revision, c.previous.Flags&layout.FlagDeleted != 0)
+	if wasHidden {
+		write.FinishHidden(c.state)
+		return revision, nil
+	}
+	if edit.Path != nil && c.previous.IsHeld() {
+		write.DetectDeleteConflict(c.state, revision, c.previous.Flags&layout.FlagDeleted != 0, c.previous.Sequence > startSequence)
 	}
 	write.Finish(c.state, revision)
 	c.isFromClient = c.isFromClient || edit.Path != nil
@@ -138,15 +142,9 @@ func (h *Handle) isReassignmentAttested(c *change, transfer *revtree.Transfer, i
 	}
 	stored, received, hasNewAssignment := c.state.Assignment().Number, transfer.Assignment().Number, residency.HasNewAssignment(c.state, transfer)
 	return slices.ContainsFunc(h.findAttestations(c.id), func(a Attestation) bool {
-		isNew := a.AssignmentNumber > stored || a.AssignmentNumber == received && hasNewAssignment || len(revtree.SubtractChannels(a.History, c.state.ChannelHistory())) > 0
+		// A tablet without the register attests no number. Its depot has recorded its move as the next one.
+		isNextMove := a.AssignmentNumber == 0 && stored > 0 && received == (stored|1)+1 && hasNewAssignment
+		isNew := isNextMove || a.AssignmentNumber > stored || a.AssignmentNumber == received && hasNewAssignment || len(revtree.SubtractChannels(a.History, c.state.ChannelHistory())) > 0
 		return isNew && isAccepted(h.database.WithAccess(a.Signer))
 	})
-}
-
-// adoptStoredRouting gives h, which buildHeader returned, the channels of a record that a release
-// without the register has written. The document's next change applies the register.
-func adoptStoredRouting(h *layout.Header, state *revtree.State, stored layout.ChannelList) {
-	if slices.Equal(stored, layout.EncodeChannelList(stored.GetHistory(), state.LeafChannels())) {
-		h.Channels, h.LocalityKey = stored, stored.ComputeLocalityKey()
-	}
 }

@@ -1,10 +1,5 @@
 package store
 
-import (
-	"github.com/portmere/coppice/internal/store/kv"
-	"github.com/portmere/coppice/internal/store/layout"
-)
-
 // Release d3e9d77 selects another winner than CouchDB among some hashes that are not 32 hexadecimal
 // digits; see revtree.State.HasAmbiguousWinner. This file keeps a fleet with both versions on one winner.
 
@@ -45,33 +40,4 @@ func (d *Database) updateAmbiguousWinners(ids []string, mutate func(*transaction
 			mutate(t, c)
 			return nil
 		})
-}
-
-// buildStaleWinnerPrefix returns a prefix that has a key while indexes may name a winner of format version 1.
-func (d *Database) buildStaleWinnerPrefix() []byte {
-	return d.space.AppendKey(nil, layout.KindMetadata, "stale-winner/")
-}
-
-// reindexStaleWinners enters each document whose indexes name the winner of format version 1 into
-// the feed. It runs in the background after each open, until it has finished once.
-func (d *Database) reindexStaleWinners() error {
-	markers, isPending := kv.NewPrefixRange(d.buildStaleWinnerPrefix()), false
-	if err := d.scanPaged(markers, func(_, _ []byte) error {
-		isPending = true
-		return nil
-	}); err != nil || !isPending {
-		return err
-	}
-	if err := d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
-		// The next read reports a damaged pointer.
-		if pointer, err := layout.DecodePointer(value); err != nil || pointer.LeafCount < 2 || pointer.Flags&(layout.FlagConflicted|layout.FlagDeleted) == 0 {
-			return nil
-		}
-		return d.updateAmbiguousWinners([]string{string(key[layout.KeyPrefixLength:])}, func(_ *transaction, c *change) {
-			c.isModified = c.previous.Flags&layout.FlagAmbiguousWinner == 0
-		})
-	}); err != nil {
-		return err
-	}
-	return d.commitDurably(func(batch kv.Batch) { batch.DeleteRange(markers.Lower, markers.Upper) })
 }

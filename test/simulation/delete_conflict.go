@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
@@ -41,14 +42,16 @@ func (f *fleet) makeDocumentWide(d *document, random *rand.Rand) {
 func (f *fleet) checkCarriedDeletion(d *document, random *rand.Rand) {
 	const failoverDuration = 90 * time.Second
 	hubs, depots, tablets := f.listReplicas(node.RoleHub), f.listReplicas(node.RoleDepot), f.listReplicas(node.RoleTablet)
-	unblockDepots, unblockTablets := f.blockRoutes(hubs, depots, false), f.blockRoutes(hubs, tablets, false)
-	acknowledgedCount, leafCount := 0, 0
-	runOnReplica(hubs[0], func(p *process) {
-		if o := p.observeDocument(d); o != nil {
-			leafCount = len(o.leaves)
-		}
+	writers := slices.DeleteFunc(slices.Clone(depots), func(r *replica) bool {
+		access := r.getAccess()
+		return !access.WriteAll && !slices.Contains(access.Write, formerCrewChannels[0])
 	})
-	for _, r := range []*replica{pickOne(random, depots...), hubs[0]} {
+	if len(writers) == 0 {
+		return
+	}
+	unblockDepots, unblockTablets := f.blockRoutes(hubs, depots, false), f.blockRoutes(hubs, tablets, false)
+	acknowledgedCount := 0
+	for _, r := range []*replica{pickOne(random, writers...), hubs[0]} {
 		runOnReplica(r, func(p *process) {
 			w := p.prepareEdit(d, random)
 			if w == nil || w.parent == nil {
@@ -76,11 +79,11 @@ func (f *fleet) checkCarriedDeletion(d *document, random *rand.Rand) {
 	syncTablets()
 	unblockTablets()
 	unblockDepots()
+	syncTablets() // The convergence check does not wait for a document that another depot may not write.
 	f.waitUntilConverged()
 	runOnReplica(hubs[0], func(p *process) {
 		o := p.observeDocument(d)
-		// The convergence check requires the tombstone, unless the depot may not write the document.
-		if o == nil || acknowledgedCount < 2 || len(o.leaves) <= leafCount {
+		if o == nil || acknowledgedCount < 2 {
 			return
 		}
 		f.countEvent("checked delete conflict")

@@ -117,6 +117,6 @@ func (d *document) mayLeaveWith(revision *model.Revision, subscription []string)
 		if other.DescendsFrom(revision) {
 			return other.AttemptCount > 0 && (other.Deleted || !other.IsInChannels(subscription))
 		}
-		return other.AttemptCount > 0 && !revision.DescendsFrom(other)
+		return other.AttemptCount > 0 && !revision.MustSupersede(other)
 	})
 }

@@ -5,7 +5,6 @@ package upgrade
 import (
 	"net/http"
 	"os/exec"
-	"slices"
 	"testing"
 
 	"github.com/portmere/coppice/internal/client"
@@ -23,7 +22,7 @@ func TestReassignmentHoldsInAMixedFleet(t *testing.T) {
 	f.waitUntilConverged()
 	f.setOnline(false)
 	f.writeRevisions(tablet, true, newEdit(id, f.writeRevisions(tablet, true, newEdit(id, fork))))
-	moved := f.writeRevisions(hub, true, revision{ID: id, Revision: fork, Channels: []string{otherChannel}})
+	f.writeRevisions(hub, true, revision{ID: id, Revision: fork, Channels: []string{otherChannel}})
 	delete(f.expected, id)
 	f.upgradeNode(hub, false)
 
@@ -35,30 +34,51 @@ func TestReassignmentHoldsInAMixedFleet(t *testing.T) {
 		require.WaitUntil(t, name+" has the expected leaves", func() bool { return countLeaves(f.getNode(name)) == expectedCount })
 	}
 
-	// The release has indexed the conflict by the channels of its leaves. The next change corrects that.
+	// The release has indexed the conflict by the channels of its leaves. The migration corrects that.
 	f.upgradeNode(releaseHub, false)
 	require.NoError(t, releaseHub.Stop(t.Context()))
 	if output, err := exec.Command(currentBinary, "check", "--data", releaseHub.Config.Data).CombinedOutput(); err != nil {
 		t.Fatalf("coppice check: %v\n%s", err, output)
 	}
 	require.NoError(t, releaseHub.Start(t.Context()))
-	require.WaitUntil(t, "hub-2 accepts an edit", func() bool {
-		edit := revision{ID: id, Revision: moved, Channels: []string{otherChannel}}
-		return releaseHub.Client().DoJSON(t.Context(), http.MethodPut, client.JoinPath(database, id), edit, new(any)) == nil
+	require.WaitUntil(t, "hub-2 lists the conflict only for the new crew", func() bool {
+		return f.isListedAsConflict(releaseHub, id, otherChannel) && !f.isListedAsConflict(releaseHub, id, sharedChannel)
 	})
-	for channel, isExpected := range map[string]bool{sharedChannel: false, otherChannel: true} {
-		var page struct {
-			Rows []struct {
-				ID string `json:"id"`
-			} `json:"rows"`
-		}
-		f.sendRequest(releaseHub, http.MethodGet, client.JoinPath(database, "_conflicts")+"?channel="+channel, nil, &page)
-		var ids []string
-		for _, row := range page.Rows {
-			ids = append(ids, row.ID)
-		}
-		if slices.Contains(ids, id) != isExpected {
-			t.Errorf("the conflicts of %s are %q, expected %q among them: %v", channel, ids, id, isExpected)
+}
+
+func (f *fleet) isListedAsConflict(n *cluster.Node, id, channel string) bool {
+	var page struct {
+		Rows []struct {
+			ID string `json:"id"`
+		} `json:"rows"`
+	}
+	if n.Client().DoJSON(f.t.Context(), http.MethodGet, client.JoinPath(database, "_conflicts")+"?channel="+channel, nil, &page) != nil {
+		return false // The node is not ready yet.
+	}
+	for _, row := range page.Rows {
+		if row.ID == id {
+			return true
 		}
 	}
+	return false
+}
+
+// Hub-2 stores a delete conflict before its upgrade.
+func TestUpgradedHubListsAnEarlierDeleteConflict(t *testing.T) {
+	t.Parallel()
+	const id = "cancelled"
+	f := startFleet(t)
+	hub, releaseHub, tablet := f.getNode("hub-1"), f.getNode("hub-2"), f.getNode("tablet-1")
+	fork := f.writeRevisions(hub, true, newEdit(id, ""))
+	f.waitUntilConverged()
+	f.setOnline(false)
+	f.writeRevisions(tablet, true, newEdit(id, fork))
+	f.writeRevisions(hub, true, revision{ID: id, Revision: fork, Deleted: true, Channels: []string{sharedChannel}})
+	f.upgradeNode(hub, false)
+	require.WaitUntil(t, "hub-2 has the state of the conflict", func() bool {
+		leaves, _ := releaseHub.Client().GetLeaves(t.Context(), database, id)
+		return len(leaves) == 2 && f.isListedAsConflict(hub, id, sharedChannel)
+	})
+	f.upgradeNode(releaseHub, false)
+	require.WaitUntil(t, "hub-2 lists the delete conflict", func() bool { return f.isListedAsConflict(releaseHub, id, sharedChannel) })
 }

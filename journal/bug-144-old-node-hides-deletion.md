@@ -1,0 +1,13 @@
+# Bug 144: an older depot's deletion met an edit without a delete conflict
+
+**Found by** the tester of the routing fixes.
+
+**How it showed.** A 0.3.0 depot deleted a wide order, pulled the hub's edit, and uploaded both. No node listed a conflict.
+
+**Cause.** That release does not raise the counter for a wide or a carried document, and 0.2.0 never does.
+
+**Fix.** From a sender of an earlier release, a single new tombstone whose parent is an ancestor of the only live leaf opens the delete conflict, as from a stock peer.
+
+**Test.** The two scenarios of an older depot's tombstone in `testdata/other_writers.txt`. **Cost.** None measured.
+
+**Left.** If the old node has edited the document before it deleted it, the tombstone looks like that of a resolved conflict. Only the old binary knew.

@@ -1,0 +1,15 @@
+# Bug 67: a 0.2.0 server's move was ignored
+
+**Found by** the tester of mixed fleets.
+
+**How it showed.** A move on a 0.2.0 hub or depot had no effect during a delete conflict, after an overruled move, or beside a concurrent edit.
+
+**Cause.** In those states the register routes the document, and an old server does not write it.
+
+**Fix.** A move to a new channel is now evident from the [marks](bug-63-stale-register.md) of the assignment.
+
+**Tests.** `testdata/other_writers.txt`. **Cost.** That of the marks.
+
+**Left.** An old server's return to a former channel in those states looks like a stale leaf, and so does any of its moves after an assignment by 0.3.0.
+The rule that [bug 68](bug-68-old-tablet-moves.md) has for a sole leaf was not extended to servers, because they store a former holder's write unchecked.
+`TestOldServerReturnsADocumentDuringADeleteConflict` is expected to fail.
