@@ -171,7 +171,9 @@ func computeCurrentChannels(o *observation) []string {
 
 // isPushForbidden reports whether the grants rightly keep the client's state from reaching the hub.
 func isPushForbidden(access store.Access, client, hub *observation) bool {
-	if access.ReadAll || len(hub.leaves.ListUncovered(client.hiddenLeaves)) == 0 && (client.leaves == nil || client.digest == hub.digest) {
+	// An import gives a revision a new dot, which must be uploaded even if the hub has the revision.
+	hasHiddenImport := slices.ContainsFunc(client.hiddenLeaves, func(leaf *model.Revision) bool { return leaf.IsImported })
+	if access.ReadAll || !hasHiddenImport && len(hub.leaves.ListUncovered(client.hiddenLeaves)) == 0 && (client.leaves == nil || client.digest == hub.digest) {
 		return false
 	}
 	if hub.leaves != nil && !model.Intersects(hub.history, access.Read) {
