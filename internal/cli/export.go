@@ -24,7 +24,7 @@ func newExportCommand(g *globalOptions) *cobra.Command {
 		GroupID: groupDocuments,
 		Short:   "Print documents as JSON Lines",
 		Long: `Write the winner of each live document as one line, in id order, with attachments inline.
-With --history, write every leaf, conflicts and tombstones included, with its revision ids.
+With --history, write every leaf, conflicts and tombstones included, with its revision ids and routing.
 An export is no snapshot of a database that is being written; a backup is.`,
 		Example: "  coppice export orders | jq -r .status\n  coppice export orders orders.jsonl --history",
 		Args:    validateDatabaseArguments(1, 2),
@@ -78,7 +78,7 @@ func (e *exporter) exportLeaves(ctx context.Context) error {
 		}
 		request, err := json.Marshal(map[string]any{"docs": page.Results})
 		if err == nil {
-			err = e.copyDocuments(ctx, http.MethodPost, client.JoinPath(e.database, "_bulk_get")+"?revs=true&attachments=true", request, "ok")
+			err = e.copyDocuments(ctx, http.MethodPost, client.JoinPath(e.database, "_bulk_get")+"?revs=true&routing=true&attachments=true", request, "ok")
 		}
 		if err != nil || len(page.Results) < pageLength {
 			return err

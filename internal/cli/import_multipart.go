@@ -106,7 +106,7 @@ func encodeMultipartHead(parsed *document.Parsed) ([]byte, error) {
 			_, hash, _ := strings.Cut(revision.String(), "-")
 			hashes = append(hashes, hash)
 		}
-		members["_revisions"] = map[string]any{"start": parsed.Revision.Generation(), "ids": hashes}
+		members["_revisions"] = map[string]any{"start": parsed.Revision.Generation(), "ids": hashes, "routing": parsed.Routing}
 	}
 	head, err := json.Marshal(members)
 	if err != nil || bytes.Equal(parsed.Body, []byte("{}")) {

@@ -21,6 +21,7 @@ type Parsed struct {
 	LocalVersion uint64               // N of "_rev":"0-N", for a local document only
 	Deleted      bool                 // from _deleted
 	Path         []revtree.RevisionID // from _revisions, newest first; nil if absent
+	Routing      *revtree.Routing     // from _revisions; nil if absent
 	Body         []byte               // compact JSON object without special members
 	Channels     []string             // sorted and distinct
 	Attachments  []AttachmentInput    // in JSON key order
@@ -216,7 +217,7 @@ func (m *rawMembers) decode(parsed *Parsed, kind documentKind) (err error) {
 		return nil
 	}
 	if m.revisions != nil {
-		if parsed.Path, err = decodePath(m.revisions); err != nil {
+		if parsed.Path, parsed.Routing, err = decodeRevisions(m.revisions); err != nil {
 			return err
 		}
 		parsed.Revision = parsed.Path[0]
@@ -238,29 +239,30 @@ func decodeID(value []byte) (string, error) {
 	return id, ValidateID(id)
 }
 
-func decodePath(value []byte) ([]revtree.RevisionID, error) {
+func decodeRevisions(value []byte) ([]revtree.RevisionID, *revtree.Routing, error) {
 	var revisions struct {
-		Start uint64   `json:"start"`
-		IDs   []string `json:"ids"`
+		Start   uint64           `json:"start"`
+		IDs     []string         `json:"ids"`
+		Routing *revtree.Routing `json:"routing"`
 	}
 	if len(value) > MaxBodyBytes {
-		return nil, newRuleError(KindTooLarge, "_revisions is %d bytes, the limit is %d", len(value), MaxBodyBytes)
+		return nil, nil, newRuleError(KindTooLarge, "_revisions is %d bytes, the limit is %d", len(value), MaxBodyBytes)
 	}
 	if err := json.Unmarshal(value, &revisions); err != nil {
-		return nil, newError(KindValidation, "_revisions must be an object with an integer `start` and an array of strings `ids`")
+		return nil, nil, newError(KindValidation, "_revisions must be an object with an integer `start` and an array of strings `ids`, and any `routing` as it was exported")
 	}
 	if len(revisions.IDs) == 0 || uint64(len(revisions.IDs)) > revisions.Start {
-		return nil, newError(KindValidation, "_revisions has %d ids, expected 1 to start=%d", len(revisions.IDs), revisions.Start)
+		return nil, nil, newError(KindValidation, "_revisions has %d ids, expected 1 to start=%d", len(revisions.IDs), revisions.Start)
 	}
 	path := make([]revtree.RevisionID, len(revisions.IDs))
 	for index, hash := range revisions.IDs {
 		revision, err := revtree.NewRevisionID(revisions.Start-uint64(index), hash)
 		if err != nil {
-			return nil, newRuleError(KindBadRequest, "Invalid rev format in _revisions.ids[%d]", index)
+			return nil, nil, newRuleError(KindBadRequest, "Invalid rev format in _revisions.ids[%d]", index)
 		}
 		path[index] = revision
 	}
-	return path, nil
+	return path, revisions.Routing, nil
 }
 
 // decodeChannels decodes a validated JSON value. null means no channels.

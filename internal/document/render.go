@@ -3,6 +3,7 @@ package document
 import (
 	"strconv"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/revtree"
@@ -12,6 +13,7 @@ import (
 // the body and attachment stubs.
 type RenderOptions struct {
 	Path             []revtree.RevisionID // _revisions, newest first
+	Routing          *revtree.Routing     // a member of _revisions, which CouchDB and PouchDB ignore
 	RevisionsInfo    []revtree.RevisionID // _revs_info, newest first; only the leaf has a body
 	Conflicts        []revtree.RevisionID
 	DeletedConflicts []revtree.RevisionID
@@ -33,7 +35,7 @@ func AppendJSON(dst []byte, id string, leaf *revtree.Leaf, options RenderOptions
 		dst = append(dst, `,"_deleted":true`...)
 	}
 	if len(options.Path) > 0 {
-		dst = appendPath(dst, options.Path)
+		dst = appendPath(dst, options.Path, options.Routing)
 	}
 	if len(options.RevisionsInfo) > 0 {
 		dst = appendRevisionsInfo(dst, options.RevisionsInfo, leaf.Deleted)
@@ -97,7 +99,7 @@ func appendBodyMembers(dst, body []byte) []byte {
 	return append(append(dst, ','), body[1:len(body)-1]...)
 }
 
-func appendPath(dst []byte, path []revtree.RevisionID) []byte {
+func appendPath(dst []byte, path []revtree.RevisionID, routing *revtree.Routing) []byte {
 	dst = strconv.AppendUint(append(dst, `,"_revisions":{"start":`...), path[0].Generation(), 10)
 	dst = append(dst, `,"ids":[`...)
 	for index, revision := range path {
@@ -108,7 +110,11 @@ func appendPath(dst []byte, path []revtree.RevisionID) []byte {
 			dst = append(revision.AppendHash(append(dst, '"')), '"')
 		}
 	}
-	return append(dst, "]}"...)
+	if routing == nil {
+		return append(dst, "]}"...)
+	}
+	text, _ := json.Marshal(routing, json.Deterministic(true)) // cannot fail for validated channels
+	return append(append(append(dst, `],"routing":`...), text...), '}')
 }
 
 func appendRevisionsInfo(dst []byte, path []revtree.RevisionID, deleted bool) []byte {

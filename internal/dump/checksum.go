@@ -82,7 +82,7 @@ func ConvertToChild(record Record) Record {
 	if parsed.Path != nil {
 		path = append(path[:1], parsed.Path...)
 	}
-	text := document.AppendJSON(nil, parsed.ID, &revtree.Leaf{ID: child, Deleted: parsed.Deleted, Body: parsed.Body}, document.RenderOptions{Path: path})
+	text := document.AppendJSON(nil, parsed.ID, &revtree.Leaf{ID: child, Deleted: parsed.Deleted, Body: parsed.Body}, document.RenderOptions{Path: path, Routing: parsed.Routing})
 	record.Revision, record.Text = child, append(appendAttachments(text[:len(text)-1], parsed.Attachments), '}')
 	return record
 }

@@ -26,7 +26,7 @@ type Editor struct {
 
 // Convert returns the edit of a parsed document, without its attachments.
 func Convert(parsed *document.Parsed) store.Edit {
-	return store.Edit{ID: parsed.ID, Parent: parsed.Revision, Deleted: parsed.Deleted, Body: parsed.Body, Channels: parsed.Channels}
+	return store.Edit{ID: parsed.ID, Parent: parsed.Revision, Deleted: parsed.Deleted, Body: parsed.Body, Channels: parsed.Channels, Routing: parsed.Routing}
 }
 
 // Write is store.Handle.Write with the rules for new edits. A replicated edit is exempt from them,

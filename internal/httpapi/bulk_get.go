@@ -17,6 +17,9 @@ type bulkGetEntry struct {
 // postBulkGet returns exactly one result per entry, in order; replicators depend on both.
 func (h *documentReader) postBulkGet() error {
 	options, latest := h.getReadOptions(), h.getBooleanParameter("latest", false)
+	if h.getBooleanParameter("routing", false) {
+		options.routingReader = &h.access
+	}
 	var request struct {
 		Entries *boundedList[bulkGetEntry] `json:"docs"`
 	}

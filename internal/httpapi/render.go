@@ -32,6 +32,8 @@ type readOptions struct {
 	attachments                 bool
 	// attachmentsSince lists revisions that the client holds. Their attachments stay stubs.
 	attachmentsSince []revtree.RevisionID
+	// routingReader, if not nil, adds to _revisions the routing that this caller may see.
+	routingReader *store.Access
 }
 
 // viewDocuments calls visit for each id in order, with a nil document for a missing one. It flushes
@@ -179,6 +181,12 @@ func buildRenderOptions(d *store.Document, leaf *revtree.Leaf, options *readOpti
 	var render document.RenderOptions
 	if options.revisions {
 		render.Path = d.BuildPath(leaf.ID)
+	}
+	if reader := options.routingReader; reader != nil {
+		current := d.State.CurrentChannels()
+		render.Routing = d.State.ExportRouting(leaf, func(channel string) bool {
+			return reader.ReadAll || slices.Contains(reader.Read, channel) || slices.Contains(current, channel)
+		})
 	}
 	if options.revisionsInfo {
 		render.RevisionsInfo = d.BuildPath(leaf.ID)

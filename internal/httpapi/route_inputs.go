@@ -76,7 +76,7 @@ var couchDBInputs = map[string]routeInput{
 	"DELETE /{db}/_local/{id}":       {},
 
 	"POST /{db}/_bulk_docs":    {parameters: parameterTypes{"new_edits": flagType, "w": integerType}},
-	"POST /{db}/_bulk_get":     {parameters: leafParameters},
+	"POST /{db}/_bulk_get":     {parameters: mergeParameters(leafParameters, parameterTypes{"routing": flagType})},
 	"POST /{db}/_revs_diff":    {},
 	"POST /{db}/_missing_revs": {},
 	"GET /{db}/_changes":       changesInput,

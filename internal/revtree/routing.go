@@ -1,6 +1,9 @@
 package revtree
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // ExtendChannelHistory adds the sorted channels to the history of s.
 func (s *State) ExtendChannelHistory(channels []string) {
@@ -16,4 +19,59 @@ func (t *Transfer) SharesRevision(s *State) bool {
 		}
 	}
 	return false
+}
+
+// Routing holds the channel history and the reserved entries of a document, for an export of one of its leaves.
+type Routing struct {
+	// ChannelNumbers has each channel of the history, with its entry in the register or 0.
+	ChannelNumbers        map[string]uint64 `json:"history"`
+	NoChannelNumber       uint64            `json:"no_channel,omitzero"`
+	ForcedNumber          uint64            `json:"forced,omitzero"`
+	HubMoveNumber         uint64            `json:"hub_move,omitzero"`
+	DeleteConflictCounter uint64            `json:"delete_conflict,omitzero"`
+	// Rank is that of the assignment, if it is below its number.
+	Rank *uint64 `json:"rank,omitzero"`
+	// LeafChannels are those of the exported leaf. Others show that an edit of the export has moved the document.
+	LeafChannels []string `json:"leaf,omitempty"`
+}
+
+// ExportRouting returns the routing of s for leaf, without the channels that isIncluded refuses.
+func (s *State) ExportRouting(leaf *Leaf, isIncluded func(channel string) bool) *Routing {
+	routing := &Routing{
+		ChannelNumbers: map[string]uint64{}, LeafChannels: leaf.Channels, DeleteConflictCounter: s.DeleteConflictCounter(),
+		NoChannelNumber: s.versionVector.GetChannelNumber(entryNoChannel), ForcedNumber: s.versionVector.GetChannelNumber(entryForced),
+		HubMoveNumber: s.versionVector.GetHubMoveNumber(),
+	}
+	if assignment := s.Assignment(); s.versionVector.GetRank(assignment) < assignment.Number {
+		routing.Rank = new(s.versionVector.GetRank(assignment))
+	}
+	for _, channel := range s.channelHistory {
+		if isIncluded(channel) {
+			routing.ChannelNumbers[channel] = s.versionVector.GetChannelNumber(channel)
+		}
+	}
+	return routing
+}
+
+// ListHistory returns the sorted channel history.
+func (r *Routing) ListHistory() []string { return slices.Sorted(maps.Keys(r.ChannelNumbers)) }
+
+// MergeRouting merges routing into s, as the merge of its document's state would.
+func (s *State) MergeRouting(routing *Routing) {
+	exported := State{channelHistory: routing.ListHistory()}
+	entries := map[string]uint64{
+		entryNoChannel: routing.NoChannelNumber, entryForced: routing.ForcedNumber,
+		entryHubMove: routing.HubMoveNumber, entryDeleteConflict: routing.DeleteConflictCounter,
+	}
+	maps.Copy(entries, routing.ChannelNumbers)
+	s.ExtendChannelHistory(exported.channelHistory)
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		if entries[name] > 0 {
+			s.raiseReservedEntry(name, entries[name])
+			exported.raiseReservedEntry(name, entries[name])
+		}
+	}
+	if routing.Rank != nil {
+		s.RecordRank(exported.Assignment(), *routing.Rank)
+	}
 }

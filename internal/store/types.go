@@ -90,6 +90,8 @@ type Edit struct {
 	// Path, if not nil, makes this a replicated edit (new_edits=false): Path[0] is the revision,
 	// its ancestors follow, and Parent is ignored.
 	Path []revtree.RevisionID
+	// Routing is that of an exported leaf. It counts only with Path, and only from an administrator or a hub.
+	Routing *revtree.Routing
 	// OverridesTombstone tells Resolve whether the author has seen a tombstone. Nil overrides all.
 	OverridesTombstone func(revtree.RevisionID) bool
 }

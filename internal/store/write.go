@@ -53,7 +53,13 @@ func (h *Handle) applyEditsInOrder(edits []Edit, order []int, results []WriteRes
 				if err := cmp.Or(h.checkWrite(c), h.checkStaleEdit(c, edit)); err != nil {
 					return err
 				}
-				if loadError = t.loadForEdit(c, edit); loadError == nil {
+				if loadError = t.loadForEdit(c, edit); loadError != nil {
+					return nil
+				}
+				switch {
+				case edit.Routing != nil && edit.Path != nil && h.trustsLeaves():
+					result.Revision, err = h.applyImportedEdit(t, c, edit)
+				default:
 					result.Revision, err = h.applyRoutedEdit(t, c, edit, startSequence)
 				}
 				return err

@@ -1,0 +1,29 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// applyImportedEdit is applyRoutedEdit for a replicated edit whose Routing this node accepts.
+func (h *Handle) applyImportedEdit(t *transaction, c *change, edit *Edit) (revtree.RevisionID, error) {
+	history := edit.Routing.ListHistory()
+	if err := validateChannels(history); err != nil {
+		return revtree.RevisionID{}, err
+	}
+	if count := len(revtree.UnionChannels(history, c.state.ChannelHistory())); count > max(revtree.MaxChannelHistory, len(c.state.ChannelHistory())) {
+		return revtree.RevisionID{}, fmt.Errorf("%w: the channel history has %d channels, the limit is %d", ErrLimitExceeded, count, revtree.MaxChannelHistory)
+	}
+	write, wasHidden, previousDigest := h.beginWrite(c, edit), c.isHidden, c.state.Digest()
+	revision, err := h.applyEdit(t, c, edit)
+	if err != nil || wasHidden || c.state.LeafCount() == 0 {
+		return revision, err
+	}
+	write.FinishImport(c.state, revision, edit.Routing, c.state.Digest() != previousDigest)
+	if c.state.Digest() != previousDigest {
+		t.noteOwnEdit(c, revtree.Result{Changed: true})
+		c.isFromClient = true
+	}
+	return revision, nil
+}
