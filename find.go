@@ -91,6 +91,7 @@ func (db *DB) runQuery(ctx context.Context, q Query, visit func(Document) bool) 
 	if err != nil {
 		return Page{}, err
 	}
+	defer results.Close()
 	if q.Index != "" && results.Plan.Index.Name != q.Index {
 		return Page{}, fmt.Errorf("%w: index %q does not exist, or cannot serve the query", ErrInvalid, q.Index)
 	}
@@ -121,7 +122,7 @@ func (db *DB) Find(ctx context.Context, q Query) (Page, error) {
 	return page, err
 }
 
-// FindEach is [DB.Find] for a result of any size. It is no snapshot: the loop may write. An error ends the iteration.
+// FindEach is [DB.Find] for a result of any size. The loop may write, and sees the state at its start. An error ends the iteration.
 func (db *DB) FindEach(ctx context.Context, q Query) iter.Seq2[Document, error] {
 	return func(yield func(Document, error) bool) {
 		if _, err := db.runQuery(ctx, q, func(d Document) bool { return yield(d, nil) }); err != nil {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/portmere/coppice/internal/index"
 	"github.com/portmere/coppice/internal/query"
 	"github.com/portmere/coppice/internal/selector"
+	"github.com/portmere/coppice/internal/store"
 )
 
 const (
@@ -49,10 +51,12 @@ func (h *queryHandler) findDocuments() error {
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(h.request.Context(), store.SnapshotTimeout)
+	defer cancel()
 	h.appendText(`{"docs":[`)
 	rowCount := 0
 	for !results.IsDone() {
-		rows, err := results.ReadPage(h.request.Context())
+		rows, err := results.ReadPage(ctx)
 		for ; err == nil && len(rows) > 0; rows = rows[1:] {
 			h.appendSeparator(rowCount)
 			h.buffer = request.Projection.Append(append(h.buffer, '\n'), rows[0].JSON)

@@ -17,12 +17,21 @@ const (
 // Constrain is selector.Selector.Constrain for the keys of one field in an index.
 func Constrain(s *selector.Selector, path selector.Path) []selector.Interval {
 	return s.Constrain(path, func(value []byte) (equal, unordered selector.Interval) {
-		key := appendFieldKey(nil, path, value)
-		if equal = newPrefixInterval(key, true); len(key) > maxFieldKeyBytes {
-			return equal, newPrefixInterval(key[:maxFieldKeyBytes], false)
+		key := appendFieldKey(nil, path, value, MaxStoredKeyBytes)
+		if equal = newPrefixInterval(key, true); len(key) > MaxStoredKeyBytes {
+			return equal, newPrefixInterval(key[:MaxStoredKeyBytes], false)
 		}
 		return equal, equal
 	})
+}
+
+// FindTiedInterval returns the index entries whose order relative to position only their documents can tell.
+// isTied is false if position is too short to have any.
+func FindTiedInterval(position []byte) (_ selector.Interval, isTied bool) {
+	if len(position) < MaxStoredKeyBytes || position[0] == 0xff {
+		return selector.Interval{}, false
+	}
+	return newPrefixInterval(position[:MaxStoredKeyBytes], false), true
 }
 
 // newPrefixInterval requires a prefix that does not start with 0xff.

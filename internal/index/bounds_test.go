@@ -24,7 +24,7 @@ func TestComputeIntervalsLimitsCopiesOfLongKeys(t *testing.T) {
 			t.Fatal(err)
 		}
 		intervals, fieldCount := definition.ComputeIntervals(compiled)
-		position := definition.AppendPosition(nil, definition.FindValues(fmt.Appendf(nil, `{"a":%q,"b":7}`, value)), "id")
+		position := definition.AppendStoredPosition(nil, definition.FindValues(fmt.Appendf(nil, `{"a":%q,"b":7}`, value)), "id")
 		hasPosition := slices.ContainsFunc(intervals, func(i selector.Interval) bool { return i.Contains(position) })
 		if fieldCount != expectedFieldCount || !hasPosition {
 			t.Errorf("value of %d bytes: fieldCount = %d and hasPosition = %t, expected %d and true", len(value), fieldCount, hasPosition, expectedFieldCount)

@@ -20,8 +20,12 @@ import (
 const (
 	// MaxFieldCount limits the fields of an index and of a sort.
 	MaxFieldCount = 16
-	// maxFieldKeyBytes bounds the part of a field's sort key that orders it. A hash stands for the rest.
-	maxFieldKeyBytes = 2048
+	// MaxStoredKeyBytes bounds the part of a field's sort key that orders an index entry, and maxFieldKeyBytes
+	// the part that orders a row, which a bookmark repeats. A hash stands for the rest.
+	MaxStoredKeyBytes = 2048
+	maxFieldKeyBytes  = 1 << 20
+	// nameVersion stands for selector.CollationVersion in Definition.NameHash.
+	nameVersion = "1/6.2.0/23"
 )
 
 // Errors of Parse and ParseFields.
@@ -99,8 +103,10 @@ type ID uint64
 
 // A Definition is an immutable index. It orders the documents that have all of its fields and match its filter.
 type Definition struct {
-	ID     ID
-	Fields []Field
+	ID ID
+	// NameHash identifies the definition under every collation, for the default name of the index.
+	NameHash uint64
+	Fields   []Field
 	// Filter is nil unless the index is partial.
 	Filter *selector.Selector
 }
@@ -108,16 +114,24 @@ type Definition struct {
 // New returns the index of fields. filter may be nil.
 func New(fields []Field, filter *selector.Selector) *Definition {
 	d := &Definition{Fields: fields}
-	identity := []byte(selector.CollationVersion)
+	var identity []byte
 	for _, field := range fields {
 		identity = fmt.Appendf(identity, "%q", field.Path)
 	}
 	if filter != nil && string(filter.Text()) != "{}" {
 		d.Filter, identity = filter, append(identity, filter.Text()...)
 	}
-	digest := sha256.Sum256(identity)
-	d.ID = ID(binary.BigEndian.Uint64(digest[:]))
+	hashIdentity := func(version string) uint64 {
+		digest := sha256.Sum256(append([]byte(version), identity...))
+		return binary.BigEndian.Uint64(digest[:])
+	}
+	d.ID, d.NameHash = ID(hashIdentity(selector.CollationVersion)), hashIdentity(nameVersion)
 	return d
+}
+
+// MayFilterConflicts reports whether the filter may test _conflicts, which the documents of stored entries lack.
+func (d *Definition) MayFilterConflicts() bool {
+	return d.Filter != nil && bytes.Contains(bytes.ReplaceAll(d.Filter.Text(), []byte(`\`), nil), []byte("_conflicts"))
 }
 
 // definitionJSON is the "index" of CouchDB's POST /{db}/_index.
@@ -181,16 +195,25 @@ func (v Values) Equal(other Values) bool {
 
 // AppendPosition appends the key by which d orders the document id: the keys of values, then id.
 func (d *Definition) AppendPosition(dst []byte, values Values, id string) []byte {
+	return d.appendKeys(dst, values, id, maxFieldKeyBytes)
+}
+
+// AppendStoredPosition appends the key of an index entry. Its first MaxStoredKeyBytes are those of AppendPosition.
+func (d *Definition) AppendStoredPosition(dst []byte, values Values, id string) []byte {
+	return d.appendKeys(dst, values, id, MaxStoredKeyBytes)
+}
+
+func (d *Definition) appendKeys(dst []byte, values Values, id string, maxKeyBytes int) []byte {
 	for column, value := range values {
-		dst = appendFieldKey(dst, d.Fields[column].Path, value)
+		dst = appendFieldKey(dst, d.Fields[column].Path, value, maxKeyBytes)
 	}
 	return append(dst, id...)
 }
 
-func appendFieldKey(dst []byte, path selector.Path, value []byte) []byte {
+func appendFieldKey(dst []byte, path selector.Path, value []byte, maxKeyBytes int) []byte {
 	start := len(dst)
-	if dst = path.GetCollation()(dst, value); len(dst)-start > maxFieldKeyBytes {
-		return binary.BigEndian.AppendUint64(dst[:start+maxFieldKeyBytes], xxh3.Hash(dst[start:]))
+	if dst = path.GetCollation()(dst, value); len(dst)-start > maxKeyBytes {
+		return binary.BigEndian.AppendUint64(dst[:start+maxKeyBytes], xxh3.Hash(dst[start:]))
 	}
 	return dst
 }

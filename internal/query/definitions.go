@@ -56,7 +56,7 @@ func ParseCreation(body []byte) (creation Creation, err error) {
 	if creation.Definition, err = index.Parse(parsed.Index); err != nil {
 		return creation, convertError("invalid_index", err)
 	}
-	defaultName := fmt.Sprintf("%016x", uint64(creation.ID)^xxh3.HashString(parsed.Name))
+	defaultName := fmt.Sprintf("%016x", creation.NameHash^xxh3.HashString(parsed.Name))
 	creation.DesignID, creation.Name, creation.Channels = BuildDesignID(cmp.Or(parsed.Design, defaultName)), cmp.Or(parsed.Name, defaultName), parsed.Channels
 	return creation, nil
 }
@@ -76,6 +76,14 @@ func CreateIndex(handle *store.Handle, creation Creation) (isChanged bool, err e
 	if len(otherIDs) >= store.MaxIndexCount && !otherIDs[creation.ID] {
 		return false, newError("invalid_index", "The database has %d indexes, which is the limit.", store.MaxIndexCount)
 	}
+	if creation.DesignID != "" && creation.Channels == nil && handle.Database().HasOnlyLocalIndexes() {
+		if slices.ContainsFunc(defined, func(n index.Named) bool {
+			return n.DesignID == creation.DesignID && n.Name == creation.Name && n.ID == creation.ID
+		}) {
+			return false, nil
+		}
+		creation.DesignID, creation.Name = "", creation.DesignID+store.LocalNameSeparator+creation.Name
+	}
 	return updateDesign(handle, creation.DesignID, func(design *index.Design) error {
 		if !design.HasIndex(creation.Name, creation.Definition) {
 			design.SetIndex(creation.Name, creation.Definition)
@@ -90,8 +98,20 @@ func CreateIndex(handle *store.Handle, creation Creation) (isChanged bool, err e
 // DeleteIndex removes the index called name, or with an empty name every index of the design document.
 // It returns store.ErrNotFound if there is none.
 func DeleteIndex(handle *store.Handle, designID, name string) error {
+	if designID != "" {
+		if err := deleteIndexes(handle, "", designID+store.LocalNameSeparator, name); !errors.Is(err, store.ErrNotFound) {
+			return err
+		}
+	}
+	return deleteIndexes(handle, designID, "", name)
+}
+
+// deleteIndexes is DeleteIndex for the indexes whose stored names start with prefix.
+func deleteIndexes(handle *store.Handle, designID, prefix, name string) error {
 	_, err := updateDesign(handle, designID, func(design *index.Design) error {
-		deleted := slices.DeleteFunc(design.ListIndexes(designID), func(n index.Named) bool { return name != "" && n.Name != name })
+		deleted := slices.DeleteFunc(design.ListIndexes(designID), func(n index.Named) bool {
+			return !strings.HasPrefix(n.Name, prefix) || name != "" && n.Name != prefix+name
+		})
 		if len(deleted) == 0 {
 			return fmt.Errorf("index %q: %w", name, store.ErrNotFound)
 		}

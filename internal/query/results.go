@@ -25,7 +25,7 @@ func Start(handle *store.Handle, request *Request) (*Results, error) {
 		Selector: request.Selector, Order: plan.Index.Definition, IsDescending: len(request.Sort) > 0 && request.Sort[0].IsDescending,
 		IncludesConflicts: request.IncludesConflicts, After: plan.after,
 	}
-	if request.Limit > 0 {
+	if request.Limit > 0 && !request.Selector.IsEmptyList() {
 		query.Limit = request.Skip + request.Limit
 	}
 	return &Results{handle.NewQueryCursor(query), plan, request.Skip, plan.after}, nil

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"unicode"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/text/collate"
@@ -16,7 +17,7 @@ import (
 )
 
 // CollationVersion changes whenever AppendSortKey may give another result.
-const CollationVersion = "1/" + collate.UnicodeVersion + "/" + collate.CLDRVersion
+const CollationVersion = "2/" + collate.UnicodeVersion + "/" + collate.CLDRVersion + "/" + unicode.Version
 
 // keyTerminator ends a string, an array and an object. It is below every weight and every valueKind.
 const keyTerminator = 0
@@ -37,25 +38,46 @@ func AppendSortKey(dst, v []byte) []byte {
 	case kindString:
 		return appendStringKey(append(dst, byte(kind)), document.DecodeString(v))
 	}
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(v), jsontext.AllowDuplicateNames(true))
-	for {
-		var err error
-		switch kind := decoder.PeekKind(); kind {
-		case '[', '{':
-			dst = append(dst, byte(getKind(value{byte(kind)})))
-			_, err = decoder.ReadToken()
-		case ']', '}':
-			dst = append(dst, keyTerminator)
-			_, err = decoder.ReadToken()
-		default:
-			var scalar jsontext.Value
-			if scalar, err = decoder.ReadValue(); err == nil {
-				dst = AppendSortKey(dst, scalar)
-			}
+	dst, _ = appendNextKey(dst, jsontext.NewDecoder(bytes.NewBuffer(v), jsontext.AllowDuplicateNames(true)))
+	return dst
+}
+
+// appendNextKey appends the key of the decoder's next value. The members of an object are sorted, because
+// a revision id does not depend on their order, so two nodes may store one revision in different orders.
+func appendNextKey(dst []byte, decoder *jsontext.Decoder) (_ []byte, err error) {
+	kind := decoder.PeekKind()
+	if kind != '[' && kind != '{' {
+		scalar, err := decoder.ReadValue()
+		if err != nil {
+			return dst, err
 		}
-		if err != nil { // the end of v
-			return dst
+		return AppendSortKey(dst, scalar), nil
+	}
+	dst = append(dst, byte(getKind(value{byte(kind)})))
+	start := len(dst)
+	var memberEnds []int
+	for _, err = decoder.ReadToken(); err == nil && decoder.PeekKind() != ']' && decoder.PeekKind() != '}'; {
+		if dst, err = appendNextKey(dst, decoder); err == nil && kind == '{' {
+			dst, err = appendNextKey(dst, decoder)
+			memberEnds = append(memberEnds, len(dst))
 		}
+	}
+	if err == nil {
+		sortMemberKeys(dst, start, memberEnds)
+		_, err = decoder.ReadToken()
+	}
+	return append(dst, keyTerminator), err
+}
+
+// sortMemberKeys sorts in place the parts of key that begin at start and end at each of ends.
+func sortMemberKeys(key []byte, start int, ends []int) {
+	members, offset := make([][]byte, len(ends)), start
+	for index, end := range ends {
+		members[index], offset = key[offset:end], end
+	}
+	if !slices.IsSortedFunc(members, bytes.Compare) {
+		slices.SortFunc(members, bytes.Compare)
+		copy(key[start:], slices.Concat(members...))
 	}
 }
 
@@ -65,7 +87,8 @@ var IDPath = Path{"_id"}
 // A Collation is AppendSortKey, or a function with the same properties for another order.
 type Collation func(dst, v []byte) []byte
 
-// GetCollation returns the order of the field at p. As in CouchDB, ids compare bytewise, and follow every other type.
+// GetCollation returns the order of the field at p. As in CouchDB, ids compare bytewise, and follow
+// every other type, also in an array's element.
 func (p Path) GetCollation() Collation {
 	if slices.Equal(p, IDPath) {
 		return appendIDKey
@@ -75,7 +98,8 @@ func (p Path) GetCollation() Collation {
 
 func appendIDKey(dst, v []byte) []byte {
 	if getKind(v) != kindString {
-		return append(dst, byte(kindNull))
+		// CouchDB has Erlang's order here: numbers, false, null, true, objects, arrays.
+		return AppendSortKey(append(dst, byte(kindNull), byte(1+bytes.IndexAny([]byte("fnt{["), string(v[:min(len(v), 1)])))), v)
 	}
 	escaped := bytes.ReplaceAll(document.DecodeString(v), []byte{0}, []byte{0, 1})
 	return append(append(append(dst, byte(kindString)), escaped...), 0, keyTerminator)
@@ -111,7 +135,7 @@ func appendStringKey(dst, text []byte) []byte {
 	pooled := collatorPool.Get().(*pooledCollator)
 	defer collatorPool.Put(pooled)
 	pooled.buffer.Reset()
-	return append(append(dst, pooled.collator.Key(&pooled.buffer, text)...), keyTerminator)
+	return append(append(dst, pooled.collator.Key(&pooled.buffer, anchorRecentCharacters(text))...), keyTerminator)
 }
 
 // sortKeyBufferBytes holds the key of a timestamp.

@@ -13,14 +13,14 @@ import (
 	"github.com/portmere/coppice/internal/document"
 )
 
-// Each element holds equal values, in the order of CouchDB's documentation of view collation.
+// Each element holds equal values, in the order of CouchDB's documentation of view collation, except that the order of members does not count.
 var ascendingValues = [][]string{
 	{`null`}, {`false`}, {`true`},
 	{`-1e999`}, {`-9007199254740993`}, {`-9007199254740992`, `-9007199254740992.0`}, {`-2.5`}, {`-1`}, {`0`, `-0`, `0.0`, `1e-999`},
 	{`1`, `1.0`, `10e-1`}, {`256`}, {`9007199254740992`}, {`9007199254740993`}, {`99999999999999999999`}, {`1e20`, `100000000000000000000`},
 	{`""`}, {`"_"`}, {`"1"`}, {`"a"`, `"\u0061"`}, {`"A"`}, {`"á"`, `"a\u0301"`}, {`"aa"`}, {`"b"`}, {`"B"`}, {`"ba"`}, {`"漢"`},
 	{`[]`}, {`[null]`}, {`["a"]`, `[ "a" ]`}, {`["a",1]`}, {`["aa"]`}, {`["b","c"]`}, {`["b","c","a"]`}, {`[[]]`}, {`[[],1]`}, {`[[1]]`},
-	{`{}`}, {`{"a":1}`}, {`{"a":2}`}, {`{"b":1}`}, {`{"b":2}`}, {`{"b":2,"a":1}`}, {`{"b":2,"c":2}`},
+	{`{}`}, {`{"a":1}`}, {`{"a":1,"b":2}`, `{"b":2,"a":1}`}, {`{"a":2}`}, {`{"b":1}`}, {`{"b":2}`}, {`{"b":2,"c":2}`},
 }
 
 func checkKeyOrder(t *testing.T, left, right []byte, expected int) {

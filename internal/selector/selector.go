@@ -66,7 +66,7 @@ func (s *Selector) MatchesContext(ctx context.Context, document []byte) (bool, e
 }
 
 // A condition is a node of a selector. Field paths and negations are pushed down to the operators,
-// as in CouchDB, so a missing field satisfies neither a comparison nor its negation.
+// as in CouchDB, so a missing field satisfies neither a comparison nor its negation. Within an element, only paths are.
 type condition interface {
 	// matches returns early, with an arbitrary result, once ctx has ended.
 	matches(ctx context.Context, subject value) bool
@@ -94,6 +94,18 @@ func (c *fieldCondition) matches(ctx context.Context, subject value) bool {
 type listCondition struct {
 	children    []condition
 	requiresAll bool
+	// isOperator is false for the members of an object.
+	isOperator bool
+}
+
+// IsEmptyList reports whether s is only $and, $or or $nor of no conditions. As in CouchDB, it
+// matches every document, but a query with it has no rows.
+func (s *Selector) IsEmptyList() bool {
+	list, _ := s.root.(*listCondition)
+	for list != nil && !list.isOperator && len(list.children) == 1 {
+		list, _ = list.children[0].(*listCondition)
+	}
+	return list != nil && list.isOperator && len(list.children) == 0
 }
 
 func (c *listCondition) matches(ctx context.Context, subject value) bool {
@@ -104,6 +116,15 @@ func (c *listCondition) matches(ctx context.Context, subject value) bool {
 	}
 	return c.requiresAll || len(c.children) == 0
 }
+
+// An inverseCondition is a negation within an element.
+type inverseCondition struct{ child condition }
+
+func (c inverseCondition) matches(ctx context.Context, subject value) bool {
+	return !c.child.matches(ctx, subject)
+}
+
+func (inverseCondition) constrain(Path, BoundsEncoder) []Interval { return nil }
 
 // scope is the context of a condition.
 type scope struct {
@@ -140,11 +161,19 @@ func compileMember(name string, argument value, current scope) (condition, error
 	case "$or":
 		return compileList(name, argument, current, current.negated)
 	case "$nor":
+		if current.inElement {
+			child, err := compileList(name, argument, current, false)
+			return inverseCondition{child}, err
+		}
 		current.negated = !current.negated
 		return compileList(name, argument, current, current.negated)
 	case "$not":
 		if getKind(argument) != kindObject {
 			return nil, newArgumentError(name, "an object")
+		}
+		if current.inElement {
+			child, err := compileCondition(argument, current)
+			return inverseCondition{child}, err
 		}
 		current.negated = !current.negated
 		return compileCondition(argument, current)
@@ -169,7 +198,7 @@ func compileList(operator string, text value, current scope, requiresAll bool) (
 	if getKind(text) != kindArray {
 		return nil, newArgumentError(operator, "an array")
 	}
-	list := &listCondition{requiresAll: requiresAll}
+	list := &listCondition{requiresAll: requiresAll, isOperator: true}
 	for element := range document.IterateElements(text) {
 		child, err := compileCondition(element, current)
 		if err != nil {

@@ -27,7 +27,6 @@ var matchCases = []struct{ selector, expected string }{
 	{`{"s":{"$regex":"^[a-c]"}}`, "02"},
 	{`{"o.x":1}`, "0"},
 	{`{"o":{"x":1}}`, "0"},
-	{`{"o":{"$eq":{"y":"a","x":1}}}`, ""},
 	{`{"o":{}}`, "2"},
 	{`{"a\\.b":true}`, "1"},
 	{`{"list.1":2}`, "0"},
@@ -49,6 +48,8 @@ var matchCases = []struct{ selector, expected string }{
 	{`{"list":{"$size":0}}`, "1"},
 	{`{"list":{"$elemMatch":{"k":{"$gt":4}}}}`, "2"},
 	{`{"list":{"$elemMatch":{"$eq":3}}}`, "0"},
+	{`{"list":{"$elemMatch":{"$not":{"k":1}}}}`, "02"},
+	{`{"list":{"$allMatch":{"$nor":[{"k":1}]}}}`, "0"},
 	{`{"list":{"$allMatch":{"$lt":4}}}`, "0"},
 	{`{"o":{"$keyMapMatch":{"$eq":"y"}}}`, "0"},
 	{`{"n":{"$mod":[3,1]}}`, "02"},
@@ -94,6 +95,36 @@ func TestIDsCompareBytewise(t *testing.T) {
 		compiled, err := Parse([]byte(text))
 		if err != nil || compiled.Matches([]byte(`{"_id":"B","name":"B"}`)) != expected {
 			t.Errorf("%s: error %v, or Matches() is not %t", text, err, expected)
+		}
+	}
+}
+
+func TestEqualityOfNestedValues(t *testing.T) {
+	const document = `{"parts":[{"_id":17}],"site":{"zone":4,"city":{"b":1,"a":2}},"title":"Pump \ud83d\udee0"}`
+	for text, expected := range map[string]bool{
+		`{"parts":{"$elemMatch":{"_id":17}}}`:              true,
+		`{"parts":{"$elemMatch":{"_id":18}}}`:              false,
+		`{"parts":{"$elemMatch":{"_id":null}}}`:            false,
+		`{"parts":{"$elemMatch":{"_id":{"$gt":16}}}}`:      true,
+		`{"site":{"$eq":{"city":{"a":2,"b":1},"zone":4}}}`: true,
+		`{"site":{"$eq":{"city":{"a":1,"b":2},"zone":4}}}`: false,
+		`{"title":{"$gte":"Pump ","$lt":"Pump \ufff0"}}`:   true,
+		`{"title":{"$lt":"Pump a"}}`:                       true,
+		`{"title":"Pump \ud83d\udee1"}`:                    false,
+	} {
+		compiled, err := Parse([]byte(text))
+		if err != nil || compiled.Matches([]byte(document)) != expected {
+			t.Errorf("%s: error %v, or Matches() is not %t", text, err, expected)
+		}
+	}
+}
+
+// The empty lists are those for which _find of CouchDB 3.3.1 returns no rows.
+func TestIsEmptyList(t *testing.T) {
+	for text, expected := range map[string]bool{`{"$or":[]}`: true, `{"a":{"$and":[]}}`: true, `{}`: false, `{"a":1,"$or":[]}`: false, `{"$or":[{"a":1}]}`: false} {
+		compiled, err := Parse([]byte(text))
+		if err != nil || compiled.IsEmptyList() != expected {
+			t.Errorf("%s: error %v, or IsEmptyList() is not %t", text, err, expected)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -72,6 +73,10 @@ type QueryCursor struct {
 	isExhausted, usesSweep     bool
 	wastedCost, sweepCheckCost int
 	documentCount              atomic.Int64
+
+	// snapshot and closeSnapshot are set by the first ReadPage.
+	snapshot      *bodySnapshot
+	closeSnapshot context.CancelFunc
 }
 
 // A queryCandidate is a position, and the id that ends it.
@@ -87,8 +92,8 @@ func (h *Handle) NewQueryCursor(query Query) *QueryCursor {
 		c.intervals, _ = query.Order.ComputeIntervals(query.Selector)
 	}
 	c.maxCandidateBytes = int(h.database.engine.store.tuning.MemtableBytes / 4)
-	// Only a sweep sees every document that may be out of date.
-	c.usesSweep = h.staleReadPolicy != nil
+	// Only a sweep sees every document that may be out of date, and its _conflicts.
+	c.usesSweep = h.staleReadPolicy != nil || query.Order != nil && query.Order.MayFilterConflicts()
 	return c
 }
 
@@ -100,18 +105,38 @@ func (c *QueryCursor) IsDone() bool {
 // CountDocuments returns the number of readable documents that were examined.
 func (c *QueryCursor) CountDocuments() int64 { return c.documentCount.Load() }
 
-// ReadPage returns the next rows, up to about 2 MiB, from one durable snapshot. It holds nothing between calls.
+// Close releases the snapshot of a cursor that is not done. It is idempotent.
+func (c *QueryCursor) Close() {
+	if c.closeSnapshot != nil {
+		c.closeSnapshot()
+	}
+}
+
+// ReadPage returns the next rows, up to about 2 MiB. All pages come from one durable snapshot,
+// which lasts until the last page, Close, or the end of the first call's ctx.
 func (c *QueryCursor) ReadPage(ctx context.Context) (rows []Row, err error) {
 	if err := c.handle.CheckListing(); err != nil {
 		return nil, err
 	}
 	d := c.handle.database
 	var seenSequence uint64
-	if err := d.read(func(r *reader) error {
-		if err := r.openSnapshot(); err != nil {
-			return err
+	if c.snapshot == nil {
+		var lifetime context.Context
+		lifetime, c.closeSnapshot = context.WithCancel(ctx)
+		if c.snapshot, err = d.openBodySnapshot(lifetime); err != nil {
+			return nil, err
 		}
 		seenSequence = d.feed.findLastChange(c.handle.read)
+	}
+	c.snapshot.mutex.Lock()
+	defer c.snapshot.mutex.Unlock()
+	if err := d.read(func(r *reader) (err error) {
+		if c.snapshot.source == nil {
+			return cmp.Or(c.checkCancellation(ctx), ErrClosed)
+		}
+		if r.pointers, err = c.snapshot.source.NewIterator(); err != nil {
+			return err
+		}
 		var pageBytes atomic.Int64
 		for batchLength := 0; !c.IsDone() && pageBytes.Load() < queryPageBytes; {
 			batchLength = min(max(2*batchLength, c.query.Limit), maxCandidateBatch)
@@ -125,6 +150,9 @@ func (c *QueryCursor) ReadPage(ctx context.Context) (rows []Row, err error) {
 		return nil
 	}); err != nil {
 		return nil, err
+	}
+	if c.IsDone() {
+		c.Close()
 	}
 	return rows, d.waitForSequence(seenSequence)
 }
@@ -154,13 +182,13 @@ func (c *QueryCursor) findCandidates(ctx context.Context, r *reader, count int) 
 		}
 	}
 	if canScan {
-		return c.scanInOrder(r, count)
+		return c.scanInOrder(ctx, r, count)
 	}
 	return c.sweep(ctx, r)
 }
 
 // scanInOrder ends after count candidates, or when it is time to consider a sweep.
-func (c *QueryCursor) scanInOrder(r *reader, count int) error {
+func (c *QueryCursor) scanInOrder(ctx context.Context, r *reader, count int) error {
 	space := c.handle.database.space
 	prefix := space.AppendPrefix(nil, layout.KindPointer)
 	if c.query.Order != nil {
@@ -171,15 +199,23 @@ func (c *QueryCursor) scanInOrder(r *reader, count int) error {
 		if c.query.IsDescending {
 			interval, rest = c.intervals[len(rest)], c.intervals[:len(rest)]
 		}
-		if after := string(c.query.After); after != "" && c.query.IsDescending {
-			interval.Upper = min(interval.Upper, after)
-		} else if after != "" {
-			interval.Lower = max(interval.Lower, after+"\x00")
+		visited, isTied := c.findTiedInterval(c.query.After)
+		if !isTied {
+			visited = selector.Interval{Lower: string(c.query.After) + "\x00", Upper: string(c.query.After)}
+		}
+		if len(c.query.After) > 0 && c.query.IsDescending {
+			interval.Upper = min(interval.Upper, visited.Upper)
+		} else if len(c.query.After) > 0 {
+			interval.Lower = max(interval.Lower, visited.Lower)
 		}
 		bounds := kv.Range{Lower: slices.Concat(prefix, []byte(interval.Lower)), Upper: slices.Concat(prefix, []byte(interval.Upper)), Descending: c.query.IsDescending}
 		isStopped := false
+		var tied selector.Interval
 		if err := r.scan(bounds, func(key, value []byte) error {
 			position := key[len(prefix):]
+			if tied, isStopped = c.findTiedInterval(position); isStopped {
+				return kv.ErrStopIteration
+			}
 			idLength, isSkipped, err := c.decodeEntry(position, value)
 			if err != nil {
 				return err
@@ -196,12 +232,58 @@ func (c *QueryCursor) scanInOrder(r *reader, count int) error {
 				c.query.After = bytes.Clone(position)
 			}
 			return kv.ErrStopIteration
-		}); err != nil || isStopped {
+		}); err != nil {
 			return err
+		}
+		if tied.Upper != "" && len(c.candidates) == 0 {
+			return c.sortTiedEntries(ctx, r, prefix, tied)
+		} else if isStopped {
+			return nil
 		}
 		c.intervals = rest
 	}
 	c.isExhausted = true
+	return nil
+}
+
+func (c *QueryCursor) findTiedInterval(position []byte) (selector.Interval, bool) {
+	if c.query.Order == nil {
+		return selector.Interval{}, false
+	}
+	return index.FindTiedInterval(position)
+}
+
+// sortTiedEntries finds the next candidates among the index entries in tied. If there are none, the scan continues past tied.
+func (c *QueryCursor) sortTiedEntries(ctx context.Context, r *reader, prefix []byte, tied selector.Interval) error {
+	first := firstCandidates{query: &c.query, maxBytes: c.maxCandidateBytes}
+	var row Row
+	if err := r.scan(kv.Range{Lower: slices.Concat(prefix, []byte(tied.Lower)), Upper: slices.Concat(prefix, []byte(tied.Upper))}, func(key, value []byte) error {
+		idLength, isSkipped, err := c.decodeEntry(key[len(prefix):], value)
+		if err != nil || isSkipped {
+			return err
+		}
+		id := string(key[len(key)-idLength:])
+		pointer, err := r.readHeader(id)
+		if err != nil || !c.handle.canRead(&pointer) {
+			return err
+		}
+		isMatch, err := c.evaluateDocument(ctx, r, id, &pointer, &row)
+		if isMatch && tied.Contains(row.Position) {
+			first.add(queryCandidate{row.Position, idLength})
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	first.trim()
+	c.candidates = first.candidates
+	for number := 0; number < len(c.intervals) && len(c.candidates) == 0; number++ {
+		if interval := &c.intervals[number]; c.query.IsDescending {
+			interval.Upper = min(interval.Upper, tied.Lower)
+		} else {
+			interval.Lower = max(interval.Lower, tied.Upper)
+		}
+	}
 	return nil
 }
 
@@ -260,11 +342,12 @@ func (c *QueryCursor) evaluateDocument(ctx context.Context, r *reader, id string
 	if row.Winner.Body, err = r.loadBody(id, &row.Winner); err != nil {
 		return false, r.database.noteReadError(id, err)
 	}
-	var options document.RenderOptions
+	var options, withConflicts document.RenderOptions
+	for _, leaf := range row.State.Leaves()[1:row.State.LiveLeafCount()] {
+		withConflicts.Conflicts = append(withConflicts.Conflicts, leaf.ID)
+	}
 	if c.query.IncludesConflicts {
-		for _, leaf := range row.State.Leaves()[1:row.State.LiveLeafCount()] {
-			options.Conflicts = append(options.Conflicts, leaf.ID)
-		}
+		options = withConflicts
 	}
 	row.JSON = document.AppendJSON(slices.Grow(row.JSON[:0], len(row.Winner.Body)+len(id)+128), id, &row.Winner, options)
 	if isMatch, err := c.query.Selector.MatchesContext(ctx, row.JSON); !isMatch {
@@ -274,7 +357,11 @@ func (c *QueryCursor) evaluateDocument(ctx context.Context, r *reader, id string
 		row.Position = append(row.Position[:0], id...)
 		return true, nil
 	}
-	values := c.query.Order.FindValues(row.JSON)
+	indexed := row.JSON
+	if len(withConflicts.Conflicts) > 0 && c.query.Order.MayFilterConflicts() {
+		indexed = document.AppendJSON(nil, id, &row.Winner, withConflicts)
+	}
+	values := c.query.Order.FindValues(indexed)
 	row.Position = c.query.Order.AppendPosition(row.Position[:0], values, id)
 	return values != nil, nil
 }

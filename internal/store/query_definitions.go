@@ -1,8 +1,10 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/index"
@@ -12,6 +14,9 @@ import (
 
 // MaxIndexCount limits the indexes that a database stores. Queries on further ones read every document.
 const MaxIndexCount = 64
+
+// LocalNameSeparator follows the DesignID in the stored name of a local index that has one.
+const LocalNameSeparator = "\x00"
 
 type indexDefinitions struct {
 	designVersion uint64
@@ -26,6 +31,11 @@ func (d *Database) ListIndexes() ([]index.Named, error) {
 		return cached.indexes, nil
 	}
 	loaded.indexes = d.settings.Load().getLocalDesign().ListIndexes("")
+	for number, named := range loaded.indexes {
+		if designID, name, found := strings.Cut(named.Name, LocalNameSeparator); found {
+			loaded.indexes[number].DesignID, loaded.indexes[number].Name = designID, name
+		}
+	}
 	if err := d.WithAccess(FullAccess).VisitDesignDocuments(func(id string, winner *revtree.Leaf) {
 		if design := index.ParseDesign(winner.Body); design != nil {
 			loaded.indexes = append(loaded.indexes, design.ListIndexes(id)...)
@@ -82,20 +92,53 @@ func (d *Database) noteDefinitionChange() {
 	d.indexes.builder.requestPass()
 }
 
-// checkIndexDefinitions lets only servers and administrators define or remove indexes, which every hub then builds and maintains.
-func (a *leafAdmitter) checkIndexDefinitions(added []*revtree.Leaf) (err error) {
-	id, winner := a.change.id, a.change.previousWinner
-	if a.handle.access.WriteAll || !isDesignID(id) || len(added) == 0 {
-		return nil
-	}
+// errIndexDefinition lets only servers and administrators define or remove indexes, which every hub then builds and maintains.
+var errIndexDefinition = fmt.Errorf("%w: the design document defines indexes", ErrForbidden)
+
+// affectsIndexes reports whether the stored winner of the design document c, or one of added, defines indexes.
+func (t *transaction) affectsIndexes(c *change, added ...*revtree.Leaf) (_ bool, err error) {
+	winner := c.previousWinner
 	definesIndexes := func(leaf *revtree.Leaf) bool { return !leaf.Deleted && index.ParseDesign(leaf.Body) != nil }
-	if a.change.previous.IsHeld() && a.change.loadError == nil && !winner.Deleted {
-		if winner.Body, err = a.transaction.reader.loadBody(id, &winner); err != nil {
-			return err
+	if c.previous.IsHeld() && c.loadError == nil && !winner.Deleted {
+		if winner.Body, err = t.reader.loadBody(c.id, &winner); err != nil {
+			return false, err
 		}
 	}
-	if definesIndexes(&winner) || slices.ContainsFunc(added, definesIndexes) {
-		return fmt.Errorf("%w: design document %q defines indexes, which needs a write grant for every channel", ErrForbidden, id)
+	return definesIndexes(&winner) || slices.ContainsFunc(added, definesIndexes), nil
+}
+
+func (a *leafAdmitter) checkIndexDefinitions(added []*revtree.Leaf) error {
+	if a.handle.access.WriteAll || !isDesignID(a.change.id) || len(added) == 0 {
+		return nil
 	}
-	return nil
+	if isAffected, err := a.transaction.affectsIndexes(a.change, added...); !isAffected {
+		return err
+	}
+	return fmt.Errorf("%w, so %q needs a write grant for every channel", errIndexDefinition, a.change.id)
+}
+
+// ignoreIndexDefinitions ends the refusals of a device's index definitions. It has pulled them from
+// a server that has since lost them, and could never get rid of a refusal. They stay on the device.
+func ignoreIndexDefinitions(results []MergeResult) {
+	for number := range results {
+		if errors.Is(results[number].Err, errIndexDefinition) {
+			results[number] = MergeResult{}
+		}
+	}
+}
+
+// HasOnlyLocalIndexes reports whether d belongs to a tablet with an upstream, which would not accept its index definitions.
+func (d *Database) HasOnlyLocalIndexes() bool {
+	return d.engine.store.options.Profile == ProfileTablet && d.firstUnacknowledged.Load() != 0
+}
+
+// checkLocalIndexEdit refuses an edit of the loaded document c that could never be uploaded.
+func (t *transaction) checkLocalIndexEdit(c *change, edit *Edit) error {
+	if !isDesignID(c.id) || !t.database.HasOnlyLocalIndexes() || len(edit.Path) > 0 && c.state.Contains(edit.Path[0]) {
+		return nil
+	}
+	if isAffected, err := t.affectsIndexes(c, &revtree.Leaf{Deleted: edit.Deleted, Body: edit.Body}); !isAffected {
+		return err
+	}
+	return fmt.Errorf("%w, so a tablet cannot change %q; change it on a hub, or create an index without channels, which stays on the tablet", errIndexDefinition, c.id)
 }

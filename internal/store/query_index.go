@@ -108,7 +108,7 @@ func (r *reader) appendWinnerJSON(dst []byte, id string, h *layout.Header, winne
 }
 
 func (d *Database) appendIndexKey(dst []byte, definition *index.Definition, values index.Values, id string) []byte {
-	return definition.AppendPosition(d.space.AppendIndexPrefix(dst, layout.KindIndexEntry, uint64(definition.ID)), values, id)
+	return definition.AppendStoredPosition(d.space.AppendIndexPrefix(dst, layout.KindIndexEntry, uint64(definition.ID)), values, id)
 }
 
 // appendIndexValue appends the length of id, which ends the key, and the channels.

@@ -22,8 +22,8 @@ import (
 )
 
 var (
-	longText    = strings.Repeat("x", 600) // its sort key is truncated after the primary weights
-	queryValues = []string{`null`, `true`, `1`, `1.0`, `2`, `-3`, `"a"`, `"A"`, `"b"`, `[1]`, `[2,"a"]`, `{"k":1}`, `"` + longText + `a"`, `"` + longText + `b"`}
+	longText    = strings.Repeat("x", 1100) // its stored key is truncated within the primary weights
+	queryValues = []string{`null`, `true`, `1`, `1.0`, `2`, `-3`, `"a"`, `"A"`, `"b"`, `[1]`, `[2,"a"]`, `{"k":1}`, `"` + longText + `a"`, `"` + longText + `b"`, `"` + longText + `B"`}
 	queryFields = []string{"a", "b", "o.k"}
 	testIndexes = []string{`{"fields":["a"]}`, `{"fields":["b","a"]}`, `{"fields":["o.k","_id"],"partial_filter_selector":{"a":{"$gt":1}}}`}
 )

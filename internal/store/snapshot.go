@@ -10,20 +10,23 @@ import (
 	"github.com/portmere/coppice/internal/store/kv"
 )
 
-// snapshotTimeout bounds how long a retained Document keeps compaction from freeing overwritten keys.
-const snapshotTimeout = 30 * time.Minute
+// SnapshotTimeout bounds how long a retained Document or a response keeps compaction from freeing overwritten keys.
+const SnapshotTimeout = 30 * time.Minute
 
 // Retain returns a copy of d that outlives the callback, holds no lock and is unaffected by later
-// writes. Its attachments stay on disk until release, which is idempotent. After snapshotTimeout,
+// writes. Its attachments stay on disk until release, which is idempotent. After SnapshotTimeout,
 // LoadLeaf returns ErrConflict for a leaf of a wide document that has been superseded.
 func (d *Document) Retain() (retained *Document, release func(), err error) {
 	retained = &Document{ID: d.ID, Sequence: d.Sequence, State: d.State, database: d.database}
 	closeSnapshot := func() {}
 	if d.reader != nil {
 		// The callback holds the document's lock, so the snapshot has every body of the state.
-		if retained.snapshot, closeSnapshot, err = d.database.openBodySnapshot(); err != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), SnapshotTimeout)
+		if retained.snapshot, err = d.database.openBodySnapshot(ctx); err != nil {
+			cancel()
 			return nil, nil, err
 		}
+		closeSnapshot = cancel
 		retained.State = d.State.Clone()
 	}
 	unpin := d.PinAttachments(retained.State.Leaves()...)
@@ -53,7 +56,7 @@ func (d *Document) PinAttachments(leaves ...*revtree.Leaf) (unpin func()) {
 	}
 }
 
-// A bodySnapshot reads the bodies of a retained wide document.
+// A bodySnapshot reads the bodies of a retained wide document, or the pages of a query.
 type bodySnapshot struct {
 	database *Database
 	mutex    sync.Mutex
@@ -61,13 +64,12 @@ type bodySnapshot struct {
 	source *kv.Snapshot
 }
 
-// openBodySnapshot returns a snapshot that also closes after snapshotTimeout, and with d.
-func (d *Database) openBodySnapshot() (_ *bodySnapshot, closeSnapshot func(), err error) {
+// openBodySnapshot returns a snapshot that closes with ctx or with d.
+func (d *Database) openBodySnapshot(ctx context.Context) (*bodySnapshot, error) {
 	if err := d.acquire(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	s := &bodySnapshot{database: d, source: d.engine.NewSnapshot()}
-	ctx, cancel := context.WithTimeout(context.Background(), snapshotTimeout)
 	go func() {
 		defer d.engine.Release()
 		select {
@@ -79,7 +81,7 @@ func (d *Database) openBodySnapshot() (_ *bodySnapshot, closeSnapshot func(), er
 		s.source.Close()
 		s.source = nil
 	}()
-	return s, cancel, nil
+	return s, nil
 }
 
 // loadBody reads from the snapshot or, once that is closed, from the current document.
@@ -106,7 +108,7 @@ func (d *Database) loadCurrentBody(id string, revision revtree.RevisionID) (body
 		return false
 	})
 	if err == nil && body == nil {
-		err = fmt.Errorf("%w: revision %s was superseded, and its snapshot timed out after %v", ErrConflict, revision, snapshotTimeout)
+		err = fmt.Errorf("%w: revision %s was superseded, and its snapshot timed out after %v", ErrConflict, revision, SnapshotTimeout)
 	}
 	return body, err
 }

@@ -61,7 +61,7 @@ func TestSnapshotClosesOnReleaseTimeoutAndShutdown(t *testing.T) {
 		requireSnapshotCount(1)
 
 		f.put("wide", "edited", "crew")
-		time.Sleep(snapshotTimeout)
+		time.Sleep(SnapshotTimeout)
 		requireSnapshotCount(0)
 		leaves := retained.State.Leaves()
 		if _, err := retained.LoadLeaf(leaves[0]); !errors.Is(err, ErrConflict) {

@@ -56,7 +56,8 @@ func (h *Handle) applyEditsInOrder(edits []Edit, order []int, results []WriteRes
 				if loadError = t.loadForEdit(c, edit); loadError != nil {
 					return nil
 				}
-				switch {
+				switch err = t.checkLocalIndexEdit(c, edit); {
+				case err != nil:
 				case edit.Routing != nil && edit.Path != nil && h.trustsLeaves():
 					result.Revision, err = h.applyImportedEdit(t, c, edit)
 				default:
@@ -139,7 +140,7 @@ func (h *Handle) Resolve(id string, expectedLiveLeaves []revtree.RevisionID, edi
 		if err := checkTombstonesOverridden(c.state, &edit); err != nil {
 			return err
 		}
-		err := t.checkForwardedEdit(c, &edit)
+		err := cmp.Or(t.checkForwardedEdit(c, &edit), t.checkLocalIndexEdit(c, &edit))
 		if err != nil {
 			return err
 		}
