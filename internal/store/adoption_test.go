@@ -3,6 +3,7 @@ package store
 import (
 	"testing"
 
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -44,4 +45,12 @@ func TestTombstoneWithKnownRoutingAdoptsNoChannel(t *testing.T) {
 		hub.apply(newStockEdit(t, nil, "2-t", "1-a"))
 		requireForbiddenEdit(t, hub.db.WithAccess(buildAccess("crew")), newStockEdit(t, []string{"crew"}, "2-b", "1-a"))
 	}
+}
+
+func TestFormerHolderOfAMigratedLiveDocumentUploadsItsEdit(t *testing.T) {
+	knownbug.ExpectFailure(t, 15, "outside the granted channels")
+	hub := newFixture(t)
+	hub.addBranch("a", []string{"other"}, "2-m", "1-a")
+	_, err := writeEdit(hub.db.WithAccess(buildAccess("crew")), newStockEdit(t, []string{"crew"}, "2-b", "1-a"))
+	require.NoError(t, err)
 }

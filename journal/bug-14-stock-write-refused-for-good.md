@@ -1,0 +1,15 @@
+# Bug 14: a stock device's deletion or edit was refused for good
+
+**Found by** the testers of the clients and of access. After a restore, or at a depot that was cut off, PouchDB got a `forbidden` row and moved its checkpoint on. So did a device whose credential had been replaced.
+
+**Cause.** The write rules depend on the stored channel history, so the verdict depended on the order of arrival. Former grants applied only to native sync.
+
+**Fix.** A refused replicated revision is stored as a staged item, with its sender's grants and a lease on its attachments. Each write or merge that changes the document's history, and each start, judges it again by the same rules. A later revocation discards it. Replicated edits also try the former grants.
+
+**Rejected without a trial.** A 503 makes the replicator retry, but one refused document would then hold up all others.
+
+**Tests.** `TestRefusedStockRevisionIsAppliedWhenTheHistoryAllowsIt`, `TestPendingRevisionKeepsItsAttachment`, `TestPendingRevisionGrantsNoAccess`, `TestFormerAccessAllowsAReplicatedEdit`, `TestRevocationDiscardsAPendingRevision`.
+
+**Cost.** A request with a refused revision waits for a second fsync. A credential can hold another 512 MiB, and the revisions' attachments, for 30 days. A stock device keeps its former grants for all 30 days.
+
+**Left.** The row is still `forbidden`, since nothing is readable yet. A pending revision is not replicated, so a depot that never gets the document never applies it; the device sends it again to each other server.

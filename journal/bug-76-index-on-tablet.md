@@ -1,0 +1,13 @@
+# Bug 76: an index's design document on a tablet failed every sync
+
+**Found by** an earlier tester, who ran `coppice index create` on a tablet, and the tester of the leads, who restored a hub without an index that tablets held.
+
+**Cause.** A server refuses index definitions from a device, which offers them for ever.
+
+**Fix.** On a tablet with an upstream, `_index` defines a local index under the requested names, and a write of such a design document is refused at once. A server ignores a definition that a device syncs, instead of refusing it.
+
+**Tests.** `TestIndexOfATabletStaysThere`, `TestIndexThatADeviceReturnsIsIgnored`.
+
+**Cost.** A tablet that may write every channel can no longer define the fleet's indexes. An ignored design document counts as uploaded.
+
+**Left.** One without channels that a tablet wrote before its upgrade or its first link is still refused, until it is discarded.
