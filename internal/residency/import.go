@@ -10,8 +10,8 @@ import (
 // The leaves of one document may arrive in any order and in several commits. isNew tells that state lacked id.
 func (w *Write) FinishImport(state *revtree.State, id revtree.RevisionID, routing *revtree.Routing, isNew bool) {
 	// Only a document with edits of its own can be concurrent with the export.
-	if isNew && w.leafCount > 0 && hasSupersededEdit(state) {
-		w.DetectDeleteConflict(state, id, w.liveLeafCount == 0)
+	if isNew && w.leafCount > 0 {
+		w.DetectDeleteConflict(state, id, w.liveLeafCount == 0, true)
 	}
 	state.MergeRouting(routing)
 	leaf := state.Leaf(id)
