@@ -56,7 +56,8 @@ func TestDocumentKeepsItsLatestFingerprints(t *testing.T) {
 
 func TestUnreadableFingerprintIsNotAbsent(t *testing.T) {
 	var failsReads atomic.Bool
-	f := openFixture(t, Options{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	// A tablet's eviction would read every fingerprint into the block cache.
+	f := openFixture(t, Options{Directory: fixtureDirectory, Profile: ProfileServer, FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if failsReads.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") {
 			return syscall.EIO
 		}
