@@ -31,11 +31,16 @@ func (h *Handle) ExportLeaves(id string, w io.Writer) (revtree.Digest, error) {
 		return 0, err
 	}
 	isStub := map[[32]byte]bool{}
-	for sha := range d.State.CountBlobs() {
-		defer h.database.blobs.Protect(sha)()
-		content, err := h.FetchAttachment(context.Background(), id, sha)
-		if isStub[sha] = errors.Is(err, ErrNotDownloaded); err == nil {
-			_ = content.Close() // exportAttachment reports any other error.
+	for _, leaf := range d.State.Leaves() {
+		for _, attachment := range leaf.Attachments {
+			if _, isFetched := isStub[attachment.SHA256]; isFetched {
+				continue
+			}
+			defer h.database.blobs.Protect(attachment.SHA256)()
+			content, err := h.FetchViewedAttachment(context.Background(), id, attachment)
+			if isStub[attachment.SHA256] = errors.Is(err, ErrNotDownloaded); err == nil {
+				_ = content.Close() // exportAttachment reports any other error.
+			}
 		}
 	}
 	// The errors of output are sticky, and Flush returns them.
