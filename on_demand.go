@@ -11,8 +11,9 @@ type AttachmentStatus struct {
 	PendingCount int
 	// LastError says why the latest download failed, or is "".
 	LastError string
-	// LastMissing names the latest attachment that no connected node had, so that an edit was stored without it. It is "" after Open.
-	LastMissing string
+	// MissingCount counts the attachments whose content no connected node has, and LastMissing names one of them.
+	MissingCount int
+	LastMissing  string
 }
 
 // IsDownloaded reports whether the content of attachment is on this device.

@@ -8,4 +8,4 @@
 
 **Test.** `TestDepotGetsNoContentThatADocumentGainedAfterItsDeparture`.
 
-**Cost.** One key for each attachment and channel at a reassignment or removal. For a departure before the upgrade there is no record: the depot then writes a placeholder, which the hub replaces. A depot of 0.3.0 refuses that edit until it is upgraded.
+**Cost.** One key for each attachment and channel at a reassignment or removal. For a departure before the upgrade there is no record: the depot then forwards the edit without the content, which the hub has. A depot of 0.3.0 refuses that edit until it is upgraded.

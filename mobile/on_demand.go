@@ -11,7 +11,9 @@ type AttachmentStatus struct {
 	OnDemand, Paused         bool
 	StoredBytes, BudgetBytes int64
 	PendingCount             int
-	LastError, LastMissing   string
+	LastError                string
+	MissingCount             int
+	LastMissing              string
 }
 
 // IsDownloaded reports whether the content of the named attachment of document is on this device.

@@ -75,7 +75,9 @@ func (p *puller) storeWithAttachments(ctx context.Context, revision *document.Pa
 	err := p.local.View(revision.ID, func(stored *store.Document) error {
 		for _, leaf := range stored.State.Leaves() {
 			for _, attachment := range leaf.Attachments {
-				held[attachment.MD5] = attachment.SHA256
+				if !attachment.RequiresProof {
+					held[attachment.MD5] = attachment.SHA256
+				}
 			}
 		}
 		return nil

@@ -108,7 +108,7 @@ func (f *changesFeed) isSelected(entry *store.Entry) bool {
 
 func (f *changesFeed) needsDocument(entry *store.Entry) bool {
 	return !entry.Departed && f.isSelected(entry) &&
-		(f.options.includeDocuments || f.options.selector != nil || f.options.allLeaves && entry.LeafCount > 1)
+		(f.options.includeDocuments || f.options.selector != nil || f.options.allLeaves && (entry.LeafCount > 1 || f.handle.Database().MayLackContent(entry.ID)))
 }
 
 // appendEntries appends the rows of entries up to the limit, and returns the number of entries consumed.
@@ -165,7 +165,7 @@ func (f *changesFeed) appendRevisions(revisions []revtree.RevisionID, deleted bo
 
 // appendDocumentRow appends a row from the current state, which may be newer than sequence.
 func (f *changesFeed) appendDocumentRow(sequence uint64, d *store.Document) error {
-	if d == nil {
+	if d == nil || f.options.allLeaves && f.handle.Database().IsWithheldFromReplicators(d.ID, d.State) {
 		return nil
 	}
 	winner := d.State.Winner()

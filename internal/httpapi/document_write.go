@@ -174,13 +174,14 @@ func (h *documentWriter) copyDocument() error {
 	if err != nil {
 		return err
 	}
-	for _, attachment := range target.Attachments {
-		if h.handle.Database().Blobs().IsAbsent(attachment.SHA256) {
+	for index, attachment := range target.Attachments {
+		if attachment.RequiresProof || h.handle.Database().Blobs().IsAbsent(attachment.SHA256) {
 			content, err := h.handle.FetchAttachment(h.request.Context(), h.documentID, attachment.SHA256)
 			if err != nil {
 				return err
 			}
 			_ = content.Close()
+			target.Attachments[index].RequiresProof = false
 		}
 	}
 	revision, err := h.newEditor().Put(target)

@@ -61,6 +61,7 @@ var errorResponses = []struct {
 	{edit.ErrValidationFunction, apiError{http.StatusNotImplemented, "not_implemented", ""}},
 	{node.ErrNotRefused, apiError{http.StatusNotFound, "not_found", ""}},
 	// The cause names this node's upstreams, which only GET /{db}/_sync_status shows.
+	{store.ErrContentMissing, apiError{http.StatusServiceUnavailable, "not_downloaded", ""}},
 	{store.ErrNotDownloaded, apiError{http.StatusServiceUnavailable, "not_downloaded", "The attachment is not downloaded, and no upstream has supplied it."}},
 	{blob.ErrUnavailable, apiError{http.StatusServiceUnavailable, "object_store_unavailable", ""}},
 	{blob.ErrHoldNotFound, apiError{http.StatusNotFound, "not_found", ""}},

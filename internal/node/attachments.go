@@ -73,6 +73,9 @@ func (m *attachmentManager) start() {
 	l := m.link
 	if l.settings.Database != authDatabase {
 		l.database.SetAttachmentSource(m.waitForDownload)
+		if !l.isManual() {
+			l.sessions.Go(m.runContentRecovery)
+		}
 	}
 	if isFullReplica(l.node.options.Role, l.settings.Channels) && l.settings.Database != authDatabase && !l.isManual() {
 		l.sessions.Go(m.runRetentionCopies)
@@ -187,6 +190,9 @@ func (m *attachmentManager) listMissing() ([]store.MissingAttachment, error) {
 
 // downloadMissing gets the pinned attachments or, once the link is no longer on demand, all of them.
 func (m *attachmentManager) downloadMissing(ctx context.Context) error {
+	if m.link.isManual() {
+		_ = m.link.database.RecoverMissingContent(ctx) // The status reports what remains.
+	}
 	missing, err := m.listMissing()
 	if err != nil {
 		return err
@@ -228,6 +234,17 @@ func (m *attachmentManager) runPasses() {
 	})
 }
 
+// runContentRecovery repeats the request for content that no connected node had.
+func (m *attachmentManager) runContentRecovery() {
+	l, wake, stopWake := m.link, make(chan struct{}, 1), func() bool { return false }
+	m.repeatOnWake(wake, nil, func() error {
+		stopWake()
+		stopWake = l.database.WatchMissingContent().AfterSet(func() { notify.Send(wake) })
+		return l.database.RecoverMissingContent(l.lifetime)
+	})
+	stopWake()
+}
+
 // repeatOnWake runs pass at once, after each signal, and with backoff after a failure.
 func (m *attachmentManager) repeatOnWake(first, second <-chan struct{}, pass func() error) {
 	ctx := m.link.lifetime
@@ -260,23 +277,28 @@ type AttachmentStatus struct {
 	// PendingCount counts the attachments that the link is to download and has not.
 	PendingCount int    `json:"pending_count"`
 	LastError    string `json:"last_error,omitempty"`
-	// LastMissing describes the latest attachment that a server has replaced with a placeholder.
-	LastMissing string `json:"last_missing,omitempty"`
+	// MissingCount counts the attachments that no connected node has, and LastMissing describes one of them.
+	MissingCount int    `json:"missing_count,omitzero"`
+	LastMissing  string `json:"last_missing,omitempty"`
 }
 
 // getStatus returns nil for an ordinary link.
 func (m *attachmentManager) getStatus() (*AttachmentStatus, error) {
 	l := m.link
 	status := &AttachmentStatus{OnDemand: m.isOnDemand(), Paused: l.node.areAttachmentsPaused.Load(), StoredBytes: int64(l.database.AttachmentBytes())}
-	status.LastMissing = l.database.DescribeLastMissingAttachment()
+	missingContent, err := l.database.ListMissingContent()
+	if err != nil {
+		return nil, err
+	} else if status.MissingCount = len(missingContent); status.MissingCount > 0 {
+		status.LastMissing = store.DescribeMissingContent(missingContent[status.MissingCount-1])
+	}
 	var missing []store.MissingAttachment
-	var err error
 	if m.mayLackContent() {
 		missing, err = m.listMissing()
 	}
 	if status.OnDemand {
 		status.BudgetBytes = m.getBudget()
-	} else if len(missing) == 0 && !status.Paused {
+	} else if len(missing)+status.MissingCount == 0 && !status.Paused {
 		return nil, err
 	}
 	m.mutex.Lock()

@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -91,12 +93,14 @@ func TestOfflineEditArrivesAfterItsAttachmentHasExpired(t *testing.T) {
 					waitUntilQuiescent()
 				}
 				for _, m := range members {
-					m.requireAttachments("a", "2", "3 photo.missing")
+					m.requireAttachments("a", "2", "2 photo")
+					require.ErrorIs(t, m.fetchPhoto("a", photo), store.ErrContentMissing)
+					if actual := m.getStatus().Attachments.LastMissing; !strings.Contains(actual, `"photo" of document "a"`) {
+						t.Errorf("%s reports %q, expected the attachment and its document", m.name, actual)
+					}
+					require.NoError(t, m.Store().Backup(t.Context(), io.Discard))
 				}
 				tablet.requireCaughtUp()
-				if actual := tablet.getStatus().Attachments.LastMissing; !strings.Contains(actual, `"photo" of document "a"`) {
-					t.Errorf("the tablet reports %q, expected the attachment and its document", actual)
-				}
 				if damage := f.members[upstream].Store().Damage(); damage == nil || !strings.Contains(damage.String(), `attachment "photo"`) {
 					t.Errorf("the alarm of %s is %v, expected it to name the attachment", upstream, damage)
 				}
@@ -179,7 +183,7 @@ func TestDepotAsksItsClientsForContentThatTheHubHasLost(t *testing.T) {
 	})
 }
 
-func TestReturningHolderReplacesAPlaceholder(t *testing.T) {
+func TestReturningHolderSuppliesMissingContent(t *testing.T) {
 	for _, upstream := range []string{"hub-1", "depot"} {
 		t.Run(upstream, func(t *testing.T) {
 			bubbletest.Run(t, func(t *testing.T) {
@@ -194,11 +198,12 @@ func TestReturningHolderReplacesAPlaceholder(t *testing.T) {
 				for _, m := range []*member{hub, depot} {
 					m.restartFrom(m.disk) // It forgets the search.
 				}
-				hub.requireAttachments("a", "3 photo.missing")
+				hub.requireAttachments("a", "2 photo")
+				require.ErrorIs(t, hub.fetchPhoto("a", photo), store.ErrContentMissing)
 				holder.SetOnline(true)
 				waitUntilQuiescent()
 				for _, m := range []*member{hub, tablet} {
-					m.requireAttachments("a", "4 photo")
+					m.requireAttachments("a", "2 photo")
 					require.NoError(t, m.fetchPhoto("a", photo))
 				}
 			})
@@ -207,7 +212,7 @@ func TestReturningHolderReplacesAPlaceholder(t *testing.T) {
 }
 
 func TestHubAsksADepotForRetainedContent(t *testing.T) {
-	for isDepotLate, expected := range map[bool]string{false: "2 photo", true: "4 photo"} {
+	for _, isDepotLate := range []bool{false, true} {
 		t.Run(fmt.Sprint("late=", isDepotLate), func(t *testing.T) {
 			runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, _ *member) {
 				f.addCrewGrants()
@@ -229,7 +234,7 @@ func TestHubAsksADepotForRetainedContent(t *testing.T) {
 				waitUntilQuiescent()
 				depot.SetOnline(true)
 				waitUntilQuiescent()
-				hub1.requireAttachments("a", "2", expected)
+				hub1.requireAttachments("a", "2", "2 photo")
 				require.NoError(t, hub1.fetchPhoto("a", photo))
 			})
 		})
@@ -294,17 +299,48 @@ func TestDepotGetsNoContentThatADocumentGainedAfterItsDeparture(t *testing.T) {
 	})
 }
 
-func TestPlaceholderGivesNoContentOfAnotherDocument(t *testing.T) {
-	bubbletest.Run(t, func(t *testing.T) {
-		f := newFleet(t)
-		hub := f.add("hub-1", node.RoleHub, node.Link{})
-		foreign := hub.storeAttachment([]byte("secret"))
-		hub.edit("foreign", "other", foreign)
-		f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub-1")})
-		tablet := f.addContinuousTablet("tablet", true, "depot")
-		tablet.storeAttachment(nil)
-		tablet.edit("own", "crew", store.BuildPlaceholder(foreign))
-		waitUntilQuiescent()
-		hub.requireAttachments("own", "1 "+foreign.Name+".missing")
-	})
+func TestMissingContentIsNotTakenFromAnotherDocument(t *testing.T) {
+	for _, isDepotOnDemand := range []bool{false, true} {
+		for _, upstream := range []string{"hub-1", "depot"} {
+			t.Run(fmt.Sprint(upstream, "/onDemand=", isDepotOnDemand), func(t *testing.T) {
+				runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
+					content := generateOnDemandPhoto("foreign")
+					photo := hub1.storeAttachment(content)
+					hub1.edit("foreign", "other", photo)
+					depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub-1"), OnDemand: isDepotOnDemand})
+					tablet := f.addContinuousTablet("tablet", true, upstream)
+					require.NoError(t, depot.fetchPhoto("foreign", photo))
+					// The tablet uploads only the digest.
+					tablet.SetOnline(false)
+					_, release, err := tablet.getDatabase().PutBlob(bytes.NewReader(content))
+					require.NoError(t, err)
+					tablet.edit("own", "crew", photo)
+					tablet.edit("second", "crew", photo)
+					release()
+					require.NoError(t, tablet.getDatabase().EvictAttachments(t.Context(), 0, 0, func(string, uint64) bool { return true }))
+					tablet.requireDownloaded(false, photo)
+					tablet.SetOnline(true)
+					for _, expected := range []string{"1 photo", "2 photo"} {
+						waitUntilQuiescent()
+						for _, m := range []*member{tablet, depot, hub1, hub2} {
+							m.requireAttachments("own", expected)
+							require.ErrorIs(t, m.fetchPhoto("own", photo), store.ErrContentMissing)
+							require.ErrorIs(t, m.fetchPhoto("second", photo), store.ErrContentMissing)
+						}
+						tablet.edit("own", "crew", photo)
+					}
+					tablet.edit("own", "crew")
+					time.Sleep(time.Second)
+					for _, m := range []*member{depot, hub1, hub2} {
+						handle := m.getDatabase().WithAccess(f.grants["tablet"])
+						_, err = handle.ServeAttachment("peer", "own", photo.SHA256)
+						require.ErrorIs(t, err, store.ErrNotFound)
+						if _, err = handle.ServeOnDemand(t.Context(), store.AttachmentRequest{ID: "own", Attachment: photo}, true); err == nil {
+							t.Errorf("%s retains the content for a document that never had it", m.name)
+						}
+					}
+				})
+			})
+		}
+	}
 }

@@ -182,7 +182,8 @@ func (q *fetchQueue) handleChunk(ctx context.Context, chunk *protocol.Chunk) err
 		q.requeueFetch(f)
 		return nil
 	}
-	if f.upload != nil && errors.Is(f.failure, store.ErrNotDownloaded) && q.replaceUndownloadedContent(ctx, f) {
+	isMissingUpstream := errors.Is(f.failure, store.ErrContentMissing) && q.hasUpstreamPeer()
+	if f.upload != nil && errors.Is(f.failure, store.ErrNotDownloaded) && !isMissingUpstream && q.replaceUndownloadedContent(ctx, f) {
 		return nil
 	}
 	if f.upload != nil && f.failure == nil && !f.download.isRemoved {
@@ -237,6 +238,8 @@ func (q *fetchQueue) finishBackgroundFetch(f *fetch) {
 
 func (q *fetchQueue) storeChunk(ctx context.Context, f *fetch, chunk *protocol.Chunk) error {
 	switch {
+	case chunk.Failure == store.ErrContentMissing.Error():
+		return store.ErrContentMissing
 	case chunk.Failure != "":
 		return convertChunkFailure(chunk.Failure)
 	case f.stagedTransfer != nil:
@@ -273,7 +276,7 @@ func (q *fetchQueue) finishFetch(f *fetch) {
 	}
 	q.setRemainingBytes(f, 0)
 	d := f.download
-	if errors.Is(f.failure, store.ErrAbsentInFleet) {
+	if errors.Is(f.failure, store.ErrAbsentInFleet) && d.sought == nil {
 		d.unobtainable = append(d.unobtainable, store.SoughtAttachment{ID: d.id, SHA256: f.attachment.SHA256, Length: f.attachment.Length})
 	} else if f.failure != nil {
 		d.failure = f.failure

@@ -30,7 +30,7 @@ func (q *retryQueue) requestLostAttachments() {
 		}
 		return hasFailed && time.Since(failureTime) < searchRepeatInterval
 	})
-	q.searchFailureTimes, q.repeatsSearches = failureTimes, false
+	q.searchFailureTimes, q.repeatsSearches = failureTimes, len(failureTimes) > 0 && q.peer.Role != tabletRole
 }
 
 // getSearchKey returns a key of downloadManager.byID that is no valid document id.
@@ -57,6 +57,7 @@ func (m *downloadManager) finishSearch(d *download) {
 	case err == nil:
 	case isAnswer, errors.Is(err, store.ErrNotDownloaded) && m.peer.Role == tabletRole:
 		m.retries.searchFailureTimes[*d.sought] = time.Now()
+		m.retries.repeatsSearches = m.retries.repeatsSearches || m.peer.Role != tabletRole // A client may bring the content to a depot.
 	default:
 		m.retries.repeatsSearches = true // A depot asks its own clients meanwhile.
 	}

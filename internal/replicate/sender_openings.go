@@ -54,7 +54,7 @@ func (s *fetchServer) serveOrRelayAttachment(ctx context.Context, peer string, m
 		s.options.Handle.SearchClientsForUpstream(m.ID, m.SHA256)
 		return nil, err
 	}
-	if content, err = s.options.Handle.FetchAttachment(ctx, m.ID, m.SHA256); errors.Is(err, store.ErrNotDownloaded) {
+	if content, err = s.options.Handle.FetchAttachment(ctx, m.ID, m.SHA256); errors.Is(err, store.ErrNotDownloaded) && !errors.Is(err, store.ErrContentMissing) {
 		return nil, errUpstreamUnreachable
 	}
 	return content, err

@@ -99,7 +99,11 @@ func appendLeafHeader(dst []byte, leaf *Leaf, flags byte) []byte {
 	encoded := binary.AppendUvarint(nil, uint64(len(leaf.Attachments)))
 	for _, attachment := range leaf.Attachments {
 		encoded = appendText(appendText(encoded, attachment.Name), attachment.ContentType)
-		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(attachment.Length)), attachment.RevisionPosition)
+		position := attachment.RevisionPosition
+		if attachment.RequiresProof {
+			position = position&MaxGeneration | requiresProofBit
+		}
+		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(attachment.Length)), position)
 		encoded = append(append(encoded, attachment.SHA256[:]...), attachment.MD5[:]...)
 	}
 	return append(binary.AppendUvarint(dst, uint64(len(encoded))), encoded...)
@@ -192,6 +196,9 @@ func (d *decoder) readChannels(limit int) []string {
 	return channels
 }
 
+// requiresProofBit encodes Attachment.RequiresProof within RevisionPosition, which earlier releases accept.
+const requiresProofBit = MaxGeneration + 1
+
 func (d *decoder) readAttachments() []Attachment {
 	attachments := make([]Attachment, d.readCount("attachment", MaxAttachments, minAttachmentBytes))
 	for index := range attachments {
@@ -199,6 +206,9 @@ func (d *decoder) readAttachments() []Attachment {
 		attachment.Name, attachment.ContentType = string(d.readText()), string(d.readText())
 		length := d.ReadUvarint()
 		attachment.Length, attachment.RevisionPosition = int64(length), d.ReadUvarint()
+		if attachment.RevisionPosition&^MaxGeneration == requiresProofBit {
+			attachment.RevisionPosition, attachment.RequiresProof = attachment.RevisionPosition&MaxGeneration, true
+		}
 		copy(attachment.SHA256[:], d.ReadBytes(uint64(len(attachment.SHA256))))
 		copy(attachment.MD5[:], d.ReadBytes(uint64(len(attachment.MD5))))
 		if length > math.MaxInt64 || index > 0 && attachments[index-1].Name >= attachment.Name {

@@ -12,6 +12,9 @@ type Attachment struct {
 	SHA256           [32]byte
 	MD5              [16]byte
 	RevisionPosition uint64 // the generation that last changed the attachment
+	// RequiresProof tells that a server has accepted the reference without the content, so the blob of another
+	// document must not satisfy it. Like RevisionPosition, it is outside the revision id and the Digest.
+	RequiresProof bool
 }
 
 // Leaf is a revision that no write has extended. A leaf returned by a State,

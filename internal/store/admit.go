@@ -26,9 +26,9 @@ type leafAdmitter struct {
 	// leavesAttachments gives absent content an upstream marker, instead of listing it as missing.
 	leavesAttachments bool
 
-	// unobtainable is MergeBatch.Unobtainable, and revisedLeaves the received leaves that need or have a placeholder.
-	unobtainable  []SoughtAttachment
-	revisedLeaves []revtree.RevisionID
+	// unobtainable is MergeBatch.Unobtainable. omittedBlobs lists those of it that get a missing marker.
+	unobtainable []SoughtAttachment
+	omittedBlobs []revtree.Attachment
 
 	// missingBodies and missingBlobs list what the received leaves lack.
 	missingBodies []revtree.RevisionID
@@ -66,7 +66,15 @@ func (a *leafAdmitter) admitWrittenLeaves(added []*revtree.Leaf, edit *Edit) err
 	if len(added) == 0 {
 		return nil
 	}
-	missing, err := a.pinOwnBlobs(nil, edit.Attachments)
+	var uploaded, missing []revtree.Attachment
+	for _, attachment := range edit.Attachments {
+		if attachment.RequiresProof {
+			missing = append(missing, attachment)
+		} else {
+			uploaded = append(uploaded, attachment)
+		}
+	}
+	missing, err := a.pinOwnBlobs(missing, uploaded)
 	// A resolution passes on the attachments of other leaves, whose content need not be here either.
 	missing = slices.DeleteFunc(missing, func(attachment revtree.Attachment) bool { return a.change.blobs.previous[attachment.SHA256] > 0 })
 	if err == nil && len(missing) > 0 {
@@ -76,10 +84,16 @@ func (a *leafAdmitter) admitWrittenLeaves(added []*revtree.Leaf, edit *Edit) err
 }
 
 // pinOwnBlobs is transaction.pinBlobs, except that the content which the document has left upstream is not missing.
+// The caller must have verified that the document may refer to attachments.
 func (a *leafAdmitter) pinOwnBlobs(missing, attachments []revtree.Attachment) ([]revtree.Attachment, error) {
 	absent, err := a.transaction.pinBlobs(attachments)
 	if err != nil {
 		return nil, err
+	}
+	for _, attachment := range attachments {
+		if err := a.transaction.deleteMissingMarker(a.change, attachment.SHA256); err != nil {
+			return nil, err
+		}
 	}
 	for _, attachment := range absent {
 		if a.change.blobs.previous[attachment.SHA256] > 0 {
@@ -108,19 +122,16 @@ func (a *leafAdmitter) admitReceivedLeaves(added []*revtree.Leaf, isFromUpstream
 			return err
 		}
 	}
-	if err := a.admitPlaceholders(added); err != nil {
-		return err
-	}
 	if includesHeldBlobs {
 		for _, leaf := range a.change.state.Leaves() {
-			var err error
-			if a.missingBlobs, err = a.pinOwnBlobs(a.missingBlobs, leaf.Attachments); err != nil {
+			if err := a.pinMergedBlobs(leaf.Attachments); err != nil {
 				return err
 			}
 		}
 		// The state does not change, so writeReferences will not run.
 		a.transaction.writeUpstreamMarkers(a.change, a.change.blobs.previous)
 	}
+	a.admitMissingContent(added)
 	if isFromUpstream && len(a.missingBlobs) == 0 { // otherwise PrepareDownloads names the file
 		if err := a.transaction.checkMergeSpace(a.change, added); err != nil {
 			return err
@@ -170,6 +181,7 @@ func (a *leafAdmitter) loadContent(leaf *revtree.Leaf, isReceived bool) ([16]byt
 	if err := a.admitReceivedLeaf(leaf); err != nil || leaf.Body == nil {
 		return [16]byte{}, err
 	}
+	a.admitMissingContent([]*revtree.Leaf{leaf}) // The leaf may be stored under another id.
 	return document.ComputeContentHash(leaf), nil
 }
 

@@ -23,8 +23,11 @@ func (h *Handle) CanDownloadForClient() bool { return h.database.onDemand.source
 func (h *Handle) DownloadForClient(ctx context.Context, id string, attachment revtree.Attachment, claimedChannel string) error {
 	d, request := h.database, AttachmentRequest{ID: id, Attachment: attachment}
 	downloader, asksServers := d.newRelayHandle(id), true
-	if err := d.readLocked(id, func(_ *reader, pointer *layout.Header) error {
+	if err := d.readLocked(id, func(r *reader, pointer *layout.Header) error {
 		isReader, err := h.hasBeenReadable(pointer)
+		if isMissing, _ := r.hasMissingMarker(attachment.SHA256, id); isMissing && isReader {
+			return ErrContentMissing // The search goes on, and a further edit need not wait for it.
+		}
 		if isReader || err != nil || h.access.ReadAll {
 			return err
 		}
@@ -37,7 +40,7 @@ func (h *Handle) DownloadForClient(ctx context.Context, id string, attachment re
 	}
 	err := downloader.downloadFromFleet(ctx, request, asksServers)
 	if !asksServers && errors.Is(err, ErrAbsentOnServer) {
-		return ErrAbsentInFleet // No other node may be asked for this credential. One that has the content replaces the placeholder.
+		return ErrAbsentInFleet // No other node may be asked for this credential. One that has the content for id supplies it later.
 	}
 	return err
 }
@@ -99,7 +102,12 @@ func (h *Handle) hasBeenReadable(pointer *layout.Header) (bool, error) {
 
 // isOwnBlob reports whether the document has, retains or has been shown to have had the content.
 func (t *transaction) isOwnBlob(c *change, sha [32]byte) (bool, error) {
-	if c.blobs.previous[sha] > 0 || t.database.newRelayHandle(c.id).hasSentBlob(sha) {
+	if c.blobs.previous[sha] > 0 {
+		if isMissing, err := t.reader.hasMissingMarker(sha, c.id); !isMissing {
+			return err == nil, err
+		}
+	}
+	if t.database.newRelayHandle(c.id).hasSentBlob(sha) {
 		return true, nil
 	}
 	return t.reader.isRetainedFor(sha, c.id)
@@ -146,5 +154,8 @@ func (h *Handle) ServeOnDemand(ctx context.Context, request AttachmentRequest, m
 		return nil, err
 	}
 	defer downloader.ReleaseDownload(id, request.Attachment)
+	if err := d.clearMissingMarker(id, sha); err != nil {
+		return nil, err
+	}
 	return d.openBlob(sha)
 }

@@ -61,7 +61,10 @@ func (d *Database) loadRollbackTime() error {
 // replaceReference accompanies the deletion of the reference of c to the blob. A depot retains content
 // too, because a document may gain and lose it before any hub has seen it. A drop proves only that the hubs hold a descendant.
 func (t *transaction) replaceReference(c *change, sha [32]byte) {
-	d := t.database
+	d, isMissing := t.database, slices.Contains(c.blobs.missing, sha)
+	if isMissing {
+		t.batch.Delete(d.buildAttachmentKey(missingMarkerPrefix, sha, c.id))
+	}
 	if !d.isHub() {
 		// After a failed read, retaining is the safe choice.
 		length, _ := t.reader.readUpstreamMarker(sha, c.id)
@@ -70,7 +73,7 @@ func (t *transaction) replaceReference(c *change, sha [32]byte) {
 			return
 		}
 	}
-	if d.mayHaveOnDemandNodes() {
+	if d.mayHaveOnDemandNodes() && !isMissing {
 		t.batch.Set(d.buildAttachmentKey(retainedPrefix, sha, c.id), binary.AppendUvarint(nil, uint64(time.Now().Unix())))
 	}
 }

@@ -134,7 +134,7 @@ func (d *Database) RecordSearchProgress(sought SoughtAttachment) {
 func (h *Handle) WatchSoughtAttachments() (sought []SoughtAttachment, changed *notify.Latch) {
 	ids, changed := h.database.refetches.lost.watchCandidates()
 	for _, id := range ids {
-		lost, _ := h.findLostAttachments(id)
+		lost, _ := h.findLostAttachments(id, true)
 		for _, attachment := range lost {
 			sought = append(sought, SoughtAttachment{id, attachment.SHA256, attachment.Length})
 		}
@@ -163,7 +163,7 @@ func (h *Handle) ResumeSearchDownload(sought SoughtAttachment) (*blob.Upload, er
 	return h.newSearchHandle(sought.ID).ResumeDownload(sought.ID, sought.getAttachment())
 }
 
-// FinishSearchDownload ends the search if the client has sent the content, and replaces its placeholders.
+// FinishSearchDownload ends the search and the missing marker, if the client has sent the content.
 func (h *Handle) FinishSearchDownload(sought SoughtAttachment) error {
 	d, downloader, attachment := h.database, h.newSearchHandle(sought.ID), sought.getAttachment()
 	defer downloader.ReleaseDownload(sought.ID, attachment)
@@ -175,10 +175,8 @@ func (h *Handle) FinishSearchDownload(sought SoughtAttachment) error {
 	_, wasSought := table.entries[sought]
 	delete(table.entries, sought)
 	table.mutex.Unlock()
-	d.WithAccess(FullAccess).findLostAttachments(sought.ID) // It forgets a document that is complete.
-	if !wasSought {
-		return nil
+	if wasSought {
+		d.blobIndex.renewLeases([]leaseKey{d.newRelayHandle(sought.ID).buildDownloadKey(sought.ID, &attachment)}, true)
 	}
-	d.blobIndex.renewLeases([]leaseKey{d.newRelayHandle(sought.ID).buildDownloadKey(sought.ID, &attachment)}, true)
-	return d.restoreFoundAttachments(sought.ID)
+	return d.clearMissingMarker(sought.ID, sought.SHA256)
 }

@@ -210,7 +210,15 @@ func (r *reader) forDatabase(d *Database) *reader {
 
 func (r *reader) writeBlobs(ctx context.Context, destination io.Writer, hold *objectHold) error {
 	lengths := make(map[[32]byte]int64)
-	if err := r.visitAttachments(ctx, func(a *revtree.Attachment) { lengths[a.SHA256] = a.Length }); err != nil {
+	if err := r.visitAttachments(ctx, func(a *revtree.Attachment) {
+		lengths[a.SHA256] = a.Length
+		if a.RequiresProof { // No content may have confirmed a.Length.
+			if info, release, isPresent := r.database.blobs.Pin(a.SHA256); isPresent {
+				lengths[a.SHA256] = info.Length
+				release()
+			}
+		}
+	}); err != nil {
 		return err
 	}
 	if err := r.addRetainedBlobs(ctx, lengths, hold); err != nil {
@@ -248,8 +256,10 @@ func (r *reader) addRetainedBlobs(ctx context.Context, lengths map[[32]byte]int6
 
 func (r *reader) writeBlob(destination io.Writer, sha [32]byte, length int64, hold *objectHold) error {
 	d := r.database
-	if isLeft, err := r.containsPrefix(d.buildAttachmentKey(upstreamMarkerPrefix, sha, "")); err != nil || isLeft && d.blobs.IsAbsent(sha) {
-		return err
+	for _, prefix := range [...]string{upstreamMarkerPrefix, missingMarkerPrefix} {
+		if hasMarker, err := r.containsPrefix(d.buildAttachmentKey(prefix, sha, "")); err != nil || hasMarker && d.blobs.IsAbsent(sha) {
+			return err
+		}
 	}
 	if hold.name != "" {
 		if reference, err := d.blobs.FindReference(sha); err != nil {

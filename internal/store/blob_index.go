@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -94,7 +95,7 @@ func (x *blobIndex) load(d *Database) error {
 			return err
 		}
 	}
-	return d.loadRollbackTime()
+	return errors.Join(d.loadRollbackTime(), d.loadMissingMarkers())
 }
 
 // setPhase, setCandidate, deleteCandidate and addFileBytes require the commit lock, and that batch is applied.
@@ -189,6 +190,8 @@ type blobChanges struct {
 	added, removed [][32]byte
 	// leftUpstream lists the attachments that need an upstream marker, if the document ends up with them.
 	leftUpstream []revtree.Attachment
+	// missing lists the blobs of previous that had a missing marker, if any blob is removed.
+	missing [][32]byte
 }
 
 // writeReferences adds the changed references of the modified document c to t.batch.
@@ -204,8 +207,18 @@ func (t *transaction) writeReferences(c *change) {
 		if next[sha] == 0 {
 			c.blobs.removed = append(c.blobs.removed, sha)
 			t.batch.Delete(buildReferenceKey(space, sha, c.id))
-			t.replaceReference(c, sha)
 		}
+	}
+	if len(c.blobs.removed) > 0 {
+		for sha := range c.blobs.previous {
+			// After a failed read, the content is not known to belong to c.
+			if isMissing, err := t.reader.hasMissingMarker(sha, c.id); isMissing || err != nil {
+				c.blobs.missing = append(c.blobs.missing, sha)
+			}
+		}
+	}
+	for _, sha := range c.blobs.removed {
+		t.replaceReference(c, sha)
 	}
 	t.recordFormerChannels(c, next)
 	t.writeUpstreamMarkers(c, next)
@@ -230,6 +243,11 @@ func (c *change) hasUnknownReferences() bool {
 func (x *blobIndex) applyChange(t *transaction, c *change) {
 	if len(c.blobs.removed) > 0 {
 		superseded := &candidate{time: time.Now(), id: strings.Clone(c.id), sequence: c.next.Sequence, channels: c.previous.Channels, blobs: c.blobs.previous}
+		if len(c.blobs.missing) > 0 {
+			superseded.blobs = maps.Clone(superseded.blobs)
+			maps.DeleteFunc(superseded.blobs, func(sha [32]byte, _ int) bool { return slices.Contains(c.blobs.missing, sha) })
+			x.database.refetches.lost.announceAddition() // The document may be complete now.
+		}
 		for _, sha := range c.blobs.removed {
 			x.setCandidate(t.batch, sha, superseded)
 		}

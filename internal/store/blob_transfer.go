@@ -31,6 +31,11 @@ func (h *Handle) mayReferToBlob(r *reader, sha [32]byte) (bool, error) {
 	}
 	ids, err := r.listReferences(sha, maxSearchedReferences)
 	for _, id := range ids {
+		if isMissing, err := r.containsKey(h.database.buildAttachmentKey(missingMarkerPrefix, sha, id)); err != nil {
+			return false, err
+		} else if isMissing {
+			continue
+		}
 		if pointer, err := r.readHeader(id); err != nil || h.canRead(&pointer) {
 			return err == nil, err
 		}
@@ -45,12 +50,28 @@ func (h *Handle) hasSentBlob(sha [32]byte) bool {
 	return x.leases.containsLease(sha, func(key leaseKey, l lease) bool { return key.leaseHolder == holder && l.isVerified })
 }
 
+// hasSentBlobFor is hasSentBlob for content that h has sent as that of id.
+func (h *Handle) hasSentBlobFor(id string, attachment *revtree.Attachment) bool {
+	x := &h.database.blobIndex
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.leases.entries[cmp.Or(h.current, h).buildDownloadKey(id, attachment)].isVerified
+}
+
+// mayReferToAttachment is mayReferToBlob for an attachment of id.
+func (h *Handle) mayReferToAttachment(r *reader, id string, attachment *revtree.Attachment) (bool, error) {
+	if attachment.RequiresProof {
+		return h.hasSentBlobFor(id, attachment), nil
+	}
+	return h.mayReferToBlob(r, attachment.SHA256)
+}
+
 // pinMergedBlobs is pinOwnBlobs for the attachments of a leaf that a peer sent.
 func (a *leafAdmitter) pinMergedBlobs(attachments []revtree.Attachment) error {
 	for index, attachment := range attachments {
-		isAllowed, err := a.mayReferToOwnBlob(attachment.SHA256)
+		isAllowed, err := a.mayReferToOwnBlob(&attachment)
 		if !isAllowed && err == nil {
-			isAllowed, err = a.handle.mayReferToBlob(a.transaction.reader, attachment.SHA256)
+			isAllowed, err = a.handle.mayReferToAttachment(a.transaction.reader, a.change.id, &attachment)
 		}
 		if err != nil {
 			return err
@@ -65,9 +86,9 @@ func (a *leafAdmitter) pinMergedBlobs(attachments []revtree.Attachment) error {
 
 // mayReferToOwnBlob lets a present or former reader refer to content that the document has or has had,
 // because an on-demand node edits it offline without holding that content.
-func (a *leafAdmitter) mayReferToOwnBlob(sha [32]byte) (bool, error) {
-	h, c := a.handle, a.change
-	if h.access.ReadAll || h.newClaimHandle(c.id).hasSentBlob(sha) {
+func (a *leafAdmitter) mayReferToOwnBlob(attachment *revtree.Attachment) (bool, error) {
+	h, c, sha := a.handle, a.change, attachment.SHA256
+	if h.access.ReadAll && !attachment.RequiresProof || h.newClaimHandle(c.id).hasSentBlob(sha) {
 		return true, nil
 	}
 	if isOwn, err := a.transaction.isOwnBlob(c, sha); !isOwn {
@@ -127,7 +148,7 @@ func (h *Handle) ResumeDownload(id string, attachment revtree.Attachment) (*blob
 	d, keys := h.database, []leaseKey{h.buildDownloadKey(id, &attachment)}
 	var isAllowed bool
 	if err := d.read(func(r *reader) (err error) {
-		isAllowed, err = h.mayReferToBlob(r, attachment.SHA256)
+		isAllowed, err = h.mayReferToAttachment(r, id, &attachment)
 		return err
 	}); err != nil {
 		return nil, err
@@ -191,8 +212,12 @@ func (h *Handle) ServeAttachment(peer, id string, sha [32]byte) (*blob.Reader, e
 	key := leaseKey{leaseHolder: h.buildServeHolder(peer), id: id, sha: sha}
 	if keys := x.listServedState(key); len(keys) > 0 {
 		x.renewLeases(keys, false)
-	} else if err := h.leaseServedState(key); errors.Is(err, ErrNotFound) && h.readsHidden {
-		return d.openRetainedBlob(id, sha)
+	} else if err := h.leaseServedState(key); errors.Is(err, ErrNotFound) {
+		content, err := h.OpenAttachment(id, sha) // Content with RequiresProof gets no lease.
+		if errors.Is(err, ErrNotFound) && h.readsHidden {
+			return d.openRetainedBlob(id, sha)
+		}
+		return d.watchDamage(sha, content, err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -245,7 +270,17 @@ func (h *Handle) leaseServedState(key leaseKey) error {
 		x.renewLeases(keys, false)
 		return nil
 	}
-	err := h.View(key.id, func(d *Document) error { return replaceLeases(d.State.CountBlobs()) })
+	err := h.View(key.id, func(d *Document) error {
+		blobs := d.State.CountBlobs()
+		for _, leaf := range d.State.Leaves() {
+			for _, attachment := range leaf.Attachments {
+				if attachment.RequiresProof {
+					delete(blobs, attachment.SHA256)
+				}
+			}
+		}
+		return replaceLeases(blobs)
+	})
 	if c := x.findCandidate(key.sha); errors.Is(err, ErrNotFound) && c != nil && c.id == key.id && h.read.MeetsCurrentChannels(c.channels) {
 		return replaceLeases(c.blobs)
 	}

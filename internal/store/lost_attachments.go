@@ -190,24 +190,34 @@ func (d *Database) reportLostBlob(sha [32]byte, cause error) {
 
 // findLostAttachments also returns the digest of the state that has them. It finds none after a
 // failed read, which has its own repair, and forgets a candidate that proves to be complete.
-func (h *Handle) findLostAttachments(id string) (lost []revtree.Attachment, digest revtree.Digest) {
+// includesMissing adds the attachments that have a missing marker.
+func (h *Handle) findLostAttachments(id string, includesMissing bool) (lost []revtree.Attachment, digest revtree.Digest) {
 	d := h.database
 	reportCount, isComplete := d.refetches.lost.getReportCount(id), false
 	if reportCount == 0 {
 		return nil, digest
 	}
 	err := d.readLocked(id, func(r *reader, pointer *layout.Header) error {
-		if isComplete = !pointer.IsVisible(); isComplete || !h.read.MeetsHistory(pointer.Channels) {
+		if isComplete = !pointer.IsHeld(); isComplete || !h.read.MeetsHistory(pointer.Channels) {
 			return nil
 		}
 		state, err := r.loadState(id, pointer)
 		if err != nil {
 			return err
 		}
-		isListed := map[[32]byte]bool{}
+		isListed, hasMissingContent := map[[32]byte]bool{}, false
 		for _, leaf := range state.Leaves() {
 			for _, attachment := range leaf.Attachments {
-				if isListed[attachment.SHA256] || !d.blobs.IsAbsent(attachment.SHA256) {
+				if isListed[attachment.SHA256] {
+					continue
+				}
+				isMissing, err := r.hasMissingMarker(attachment.SHA256, id)
+				if err != nil {
+					return err
+				} else if isMissing && includesMissing {
+					isListed[attachment.SHA256], lost = true, append(lost, attachment)
+				}
+				if hasMissingContent = hasMissingContent || isMissing; isMissing || pointer.IsHidden() || !d.blobs.IsAbsent(attachment.SHA256) {
 					continue
 				}
 				if length, err := r.readUpstreamMarker(attachment.SHA256, id); err != nil {
@@ -217,7 +227,7 @@ func (h *Handle) findLostAttachments(id string) (lost []revtree.Attachment, dige
 				}
 			}
 		}
-		isComplete, digest = len(lost) == 0, state.Digest()
+		isComplete, digest = len(lost) == 0 && !hasMissingContent, state.Digest()
 		return nil
 	})
 	if isComplete && err == nil {
@@ -234,7 +244,7 @@ func (h *Handle) requestLostAttachments(batch MergeBatch, results []MergeResult)
 		if result.Err != nil || result.IsIncomplete || incoming.Removal != nil {
 			continue
 		}
-		if lost, digest := h.findLostAttachments(incoming.ID); len(lost) > 0 {
+		if lost, digest := h.findLostAttachments(incoming.ID, false); len(lost) > 0 {
 			if transfer, err := revtree.DecodeTransfer(incoming.Transfer); err == nil && transfer.Digest() == digest && batch.FromUpstream {
 				result.IsIncomplete, result.MissingBlobs, result.VersionVector = true, lost, transfer.VersionVector()
 			}

@@ -18,11 +18,6 @@ import (
 // A full disk fails a batch from an upstream document by document, so that the session can go on to
 // upload and to drop. It fails any other batch as a whole, so that the client tries another server.
 func (h *Handle) Merge(batch MergeBatch) ([]MergeResult, error) {
-	release, err := h.database.pinPlaceholderContent(&batch)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
 	results, err := h.mergeBatch(batch)
 	if err == nil && !h.isTrusted() {
 		if err = h.adoptRefusedTransfers(batch, results); err == nil {
@@ -145,7 +140,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	}
 	// An upstream that sends a state contradicts the removal that hid c.
 	merged.Changed = merged.Changed || c.isHidden && batch.FromUpstream
-	admitter.revisePlaceholders(batch.FromUpstream)
+	admitter.writeMissingMarkers(!batch.FromUpstream || t.database.isHub())
 	t.noteResult(c, merged)
 	if merged.Changed {
 		c.mergedBy, c.isFromUpstream = h, c.isFromUpstream || batch.FromUpstream

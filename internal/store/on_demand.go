@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -15,11 +16,12 @@ import (
 
 // A tablet or depot may hold a leaf without the content of an attachment. The reference then has an
 // upstream marker, which commits with the merge, or is durable before an eviction, and is deleted with
-// the reference. An absent file without a marker is lost. A hub has no markers. See journal/on-demand-attachments.md.
+// the reference. An absent file without an upstream or missing marker is lost. A hub has no upstream markers. See journal/on-demand-attachments.md.
 //
 // These keys are metadata, because a repair drops the blob index.
 const (
 	upstreamMarkerPrefix = "attachments/upstream/" // SHA-256, id -> length
+	missingMarkerPrefix  = "attachments/missing/"  // SHA-256, id -> length
 	retainedPrefix       = "attachments/retained/" // SHA-256, id -> Unix time
 	formerChannelPrefix  = "attachments/readers/"  // SHA-256, id with its length, channel -> Unix time
 	pinPrefix            = "attachments/pin/"      // id with its length, name -> 1
@@ -50,8 +52,6 @@ type onDemandState struct {
 	pinSemaphore chan struct{}
 	uses         useTimes
 	searches     searchTable
-	// lastMissing is the result of DescribeLastMissingAttachment.
-	lastMissing atomic.Pointer[string]
 	// rollbackSeconds mirrors rollbackTimeKey.
 	rollbackSeconds atomic.Int64
 	// evictor is nil unless the database is on demand.
@@ -117,7 +117,8 @@ func (t *transaction) setUpstreamMarker(id string, attachment *revtree.Attachmen
 // isLeftUpstream reports whether id refers to attachment without needing its file.
 func (r *reader) isLeftUpstream(id string, attachment *revtree.Attachment) (bool, error) {
 	length, err := r.readUpstreamMarker(attachment.SHA256, id)
-	return length == attachment.Length && r.database.blobs.IsAbsent(attachment.SHA256), err
+	isMissing, markerError := r.containsKey(r.database.buildAttachmentKey(missingMarkerPrefix, attachment.SHA256, id))
+	return isMissing || length == attachment.Length && r.database.blobs.IsAbsent(attachment.SHA256), errors.Join(err, markerError)
 }
 
 // HasUpstreamAttachments reports whether the database may lack content that it has left to its upstreams.
@@ -140,7 +141,9 @@ func (h *Handle) IsAttachmentRemote(sha [32]byte) bool {
 func (h *Handle) FetchAttachment(ctx context.Context, id string, sha [32]byte) (*blob.Reader, error) {
 	d := h.database
 	defer d.blobs.Protect(sha)()
-	if content, err := h.OpenAttachment(id, sha); !errors.Is(err, ErrNotDownloaded) {
+	if content, err := h.OpenAttachment(id, sha); errors.Is(err, ErrContentMissing) {
+		return h.fetchMissingContent(ctx, id, sha)
+	} else if !errors.Is(err, ErrNotDownloaded) {
 		return d.watchDamage(sha, content, err)
 	}
 	length, err := d.findUpstreamMarker(sha, id)
@@ -150,7 +153,11 @@ func (h *Handle) FetchAttachment(ctx context.Context, id string, sha [32]byte) (
 		content, err := h.OpenAttachment(id, sha) // The document has lost the attachment, or a download has ended.
 		return d.watchDamage(sha, content, err)
 	}
-	return d.downloadAndOpen(ctx, id, revtree.Attachment{SHA256: sha, Length: length})
+	content, err := d.downloadAndOpen(ctx, id, revtree.Attachment{SHA256: sha, Length: length})
+	if errors.Is(err, ErrAbsentInFleet) {
+		return nil, cmp.Or(d.markMissingContent(id, sha), ErrContentMissing)
+	}
+	return content, err
 }
 
 // downloadAndOpen requires that the blob is protected. It does not check that id still refers to it.
@@ -173,11 +180,16 @@ func (d *Database) downloadAndOpen(ctx context.Context, id string, attachment re
 func (h *Handle) FetchViewedAttachment(ctx context.Context, id string, attachment revtree.Attachment) (*blob.Reader, error) {
 	d := h.database
 	d.onDemand.uses.recordUse(attachment.SHA256)
-	if content, err := d.openBlob(attachment.SHA256); err == nil || errors.Is(err, blob.ErrUnavailable) {
-		return content, err
+	if !attachment.RequiresProof {
+		if content, err := d.openBlob(attachment.SHA256); err == nil || errors.Is(err, blob.ErrUnavailable) {
+			return content, err
+		}
 	}
 	content, err := h.FetchAttachment(ctx, id, attachment.SHA256) // It also reports corruption.
-	if errors.Is(err, ErrNotFound) && !errors.Is(err, ErrNotDownloaded) {
+	switch isRemoved := errors.Is(err, ErrNotFound) && !errors.Is(err, ErrNotDownloaded); {
+	case errors.Is(err, ErrContentMissing), isRemoved && attachment.RequiresProof:
+		return nil, fmt.Errorf("attachment %.200q of document %q: %w", attachment.Name, id, ErrContentMissing)
+	case isRemoved:
 		return d.downloadAndOpen(ctx, id, attachment)
 	}
 	return content, err
@@ -207,10 +219,10 @@ type MissingAttachment struct {
 }
 
 // ListMissingAttachments returns the pinned attachments that are not downloaded or, with includesUnpinned, all of them.
-// It omits those of hidden documents, which the node may no longer read.
+// It omits those of hidden documents, which the node may no longer read, and those of ListMissingContent.
 func (d *Database) ListMissingAttachments(includesUnpinned bool) (missing []MissingAttachment, err error) {
 	addIfAbsent := func(sha [32]byte, id string) {
-		if d.blobs.IsAbsent(sha) {
+		if d.blobs.IsAbsent(sha) && !d.isContentMissing(id, sha) {
 			missing = append(missing, MissingAttachment{id, sha})
 		}
 	}

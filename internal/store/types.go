@@ -284,7 +284,7 @@ type MergeBatch struct {
 	FromOldDevice bool
 	// FromDepot is residency.Link.IsSenderDepot.
 	FromDepot bool
-	// Unobtainable lists content for which DownloadForClient has returned ErrAbsentInFleet. It gets a placeholder.
+	// Unobtainable lists content for which an upstream or DownloadForClient has answered ErrAbsentInFleet. It gets a missing marker.
 	Unobtainable []SoughtAttachment
 	Documents    []Incoming
 }

@@ -278,17 +278,20 @@ func (h *Handle) ReadBodies(id string, revisions []revtree.RevisionID, visit fun
 }
 
 // OpenAttachment opens a blob that a leaf of the readable document id refers to, or returns ErrNotFound.
-// It returns ErrNotDownloaded for content that is left upstream.
+// It returns ErrNotDownloaded for content that is left upstream, and ErrContentMissing for content with a missing marker.
 func (h *Handle) OpenAttachment(id string, sha [32]byte) (*blob.Reader, error) {
-	checkReference := func(d *Document) error {
-		for _, leaf := range d.State.Leaves() {
-			if slices.ContainsFunc(leaf.Attachments, func(a revtree.Attachment) bool { return a.SHA256 == sha }) {
-				return nil
-			}
+	var requiresProof bool
+	err := h.View(id, func(d *Document) error {
+		reference, isReferenced := findReference(d.State, sha)
+		if requiresProof = reference.RequiresProof; !isReferenced {
+			return ErrNotFound
 		}
-		return ErrNotFound
+		return nil
+	})
+	if err == nil && requiresProof {
+		err = h.database.checkMissingMarker(id, sha)
 	}
-	if err := h.View(id, checkReference); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	isLost := func(err error) bool { return errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrCorruption) }
@@ -296,7 +299,9 @@ func (h *Handle) OpenAttachment(id string, sha [32]byte) (*blob.Reader, error) {
 	h.database.onDemand.uses.recordUse(sha)
 	content, err := h.database.blobs.Open(sha)
 	if isLost(err) {
-		if length, err := h.database.findUpstreamMarker(sha, id); err != nil {
+		if h.database.isContentMissing(id, sha) {
+			return nil, ErrContentMissing
+		} else if length, err := h.database.findUpstreamMarker(sha, id); err != nil {
 			return nil, err
 		} else if length >= 0 {
 			return nil, ErrNotDownloaded
@@ -307,7 +312,7 @@ func (h *Handle) OpenAttachment(id string, sha [32]byte) (*blob.Reader, error) {
 		return content, kv.ClassifyError(err)
 	}
 	// After a concurrent edit, the collector may have removed the blob legitimately.
-	if err := h.View(id, checkReference); err != nil {
+	if err := h.database.checkMissingMarker(id, sha); err != nil {
 		return nil, err
 	}
 	return nil, h.database.reportLostAttachment(id, fmt.Errorf("%w: attachment %x: %w", ErrCorruption, sha, err))

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -58,7 +57,7 @@ func (p *process) putAttachments(handle *store.Handle, edit *store.Edit, attachm
 		}
 		releases = append(releases, releaseBlob)
 		edit.Attachments = append(edit.Attachments, revtree.Attachment{
-			Name: attachment.Name, ContentType: cmp.Or(attachment.PlaceholderType, attachmentContentType), Length: info.Length, SHA256: info.SHA256, MD5: info.MD5,
+			Name: attachment.Name, ContentType: attachmentContentType, Length: info.Length, SHA256: info.SHA256, MD5: info.MD5,
 		})
 	}
 	return release, nil
@@ -75,7 +74,8 @@ func (p *process) checkAttachments(handle *store.Handle, d *document, o *observa
 			}
 			isChecked[attachment.SHA256] = true
 			content, readErr := readAttachment(handle, d.ID, attachment.SHA256)
-			if errors.Is(readErr, store.ErrNotDownloaded) && p.wasOnDemand.Load() {
+			// checkMissingContent judges ErrContentMissing once every holder is connected.
+			if errors.Is(readErr, store.ErrNotDownloaded) && p.wasOnDemand.Load() || errors.Is(readErr, store.ErrContentMissing) && p.fleet.configuration.HasOnDemandLinks {
 				continue
 			}
 			if readErr == nil {

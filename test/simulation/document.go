@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"slices"
 
 	productdocument "github.com/portmere/coppice/internal/document"
@@ -24,8 +23,6 @@ type document struct {
 	defectiveRoot *model.Revision
 	// hasReissuedLeaf is set once a guard has kept a covered leaf, which may be one that another node has extended.
 	hasReissuedLeaf bool
-	// onDemandBlobs is nil unless the fleet has on-demand links.
-	onDemandBlobs *blobPool
 }
 
 type creation struct {
@@ -47,7 +44,7 @@ func parseRevisionID(revision *model.Revision) revtree.RevisionID {
 func computeRevisionID(parent *model.Revision, content model.Content) string {
 	var attachments []revtree.Attachment
 	for _, attachment := range content.Attachments {
-		attachments = append(attachments, revtree.Attachment{Name: attachment.Name, ContentType: cmp.Or(attachment.PlaceholderType, attachmentContentType), SHA256: attachment.SHA256})
+		attachments = append(attachments, revtree.Attachment{Name: attachment.Name, ContentType: attachmentContentType, SHA256: attachment.SHA256})
 	}
 	return productdocument.ComputeRevisionID(parseRevisionID(parent), content.Deleted, []byte(content.Body), attachments).String()
 }
@@ -73,10 +70,7 @@ func (d *document) identifyRevision(revisionID string) *model.Revision {
 			}
 		}
 	}
-	if revision := d.identifyWinnerCopy(revisionID); revision != nil {
-		return revision
-	}
-	return d.identifyPlaceholderRevision(revisionID)
+	return d.identifyWinnerCopy(revisionID)
 }
 
 // identifyWinnerCopy returns the revision revisionID if it is the copy that any number of nodes may write

@@ -150,9 +150,6 @@ func newFleet(c configuration, random *rand.Rand) *fleet {
 			index:    index,
 			authors:  map[*model.Revision][]*replica{},
 		})
-		if c.HasOnDemandLinks {
-			f.documents[index].onDemandBlobs = &f.blobs
-		}
 	}
 	addReplicas := func(role node.Role, count int) {
 		for index := range count {

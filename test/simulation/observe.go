@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
@@ -51,7 +50,7 @@ func readState(handle *store.Handle, id string) (o observation, leaves []model.L
 			}
 			converted := model.Leaf{Content: model.Content{Deleted: loaded.Deleted, Body: string(loaded.Body), Channels: cloneStrings(loaded.Channels)}}
 			for _, attachment := range loaded.Attachments {
-				converted.Attachments = append(converted.Attachments, model.Attachment{Name: string([]byte(attachment.Name)), SHA256: attachment.SHA256, PlaceholderType: strings.Clone(strings.TrimPrefix(attachment.ContentType, attachmentContentType))})
+				converted.Attachments = append(converted.Attachments, model.Attachment{Name: string([]byte(attachment.Name)), SHA256: attachment.SHA256})
 			}
 			for _, revisionID := range state.Path(leaf.ID) {
 				converted.Path = append(converted.Path, revisionID.String())

@@ -106,7 +106,9 @@ func (p *process) fetchAttachments(d *document) error {
 				p.fleet.countEvent("download on demand")
 			}
 			reader, err := handle.FetchAttachment(p.lifetime, d.ID, attachment.SHA256)
-			if err != nil {
+			if errors.Is(err, store.ErrContentMissing) && p.fleet.isIncompleteOnHub(d.ID) {
+				continue // checkMissingContent judges the hub.
+			} else if err != nil {
 				return err
 			}
 			content, err := io.ReadAll(reader)
@@ -178,8 +180,8 @@ func (p *process) checkOnDemandProgress() error {
 	handle := p.getReadyHandle()
 	if !f.configuration.HasOnDemandLinks || handle == nil {
 		return nil
-	} else if p.role == node.RoleHub {
-		return p.checkPlaceholders()
+	} else if err := p.checkMissingContent(handle); err != nil || p.role == node.RoleHub {
+		return err
 	}
 	status, err := p.node.SyncStatus(databaseName)
 	pins, pinError := handle.Database().ListPins()
@@ -199,16 +201,20 @@ func (p *process) checkOnDemandProgress() error {
 	}
 	if a != nil && a.OnDemand && p.role == node.RoleTablet && f.configuration.HubCount > 1 && len(pins) == 0 && status.CaughtUp {
 		var storedBytes int64
-		isCounted := map[[32]byte]bool{}
+		isExempt := map[[32]byte]bool{}
 		for _, d := range f.documents {
 			if o := p.observeDocument(d); o != nil {
+				isIncomplete := f.isIncompleteOnHub(d.ID)
 				for _, leaf := range o.leaves {
 					for _, attachment := range leaf.Attachments {
-						if sha := attachment.SHA256; !isCounted[sha] && !handle.Database().Blobs().IsAbsent(sha) {
-							isCounted[sha], storedBytes = true, storedBytes+int64(len(f.blobs.contents[sha]))
-						}
+						isExempt[attachment.SHA256] = isExempt[attachment.SHA256] || isIncomplete
 					}
 				}
+			}
+		}
+		for sha := range isExempt {
+			if !isExempt[sha] && !handle.Database().Blobs().IsAbsent(sha) {
+				storedBytes += int64(len(f.blobs.contents[sha]))
 			}
 		}
 		if storedBytes > a.BudgetBytes {

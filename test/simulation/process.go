@@ -380,7 +380,7 @@ func (p *process) shutDown() {
 // checkAlarms fails on any alarm or corruption, unless a file was damaged: a parked compaction raises an alarm too.
 func (p *process) checkAlarms(statistics store.Statistics, damage *store.Damage) {
 	if p.fleet.configuration.HasOnDemandLinks {
-		damage = omitPlaceholderEvents(damage)
+		damage = omitMissingContentEvents(damage)
 	}
 	hasAlarm := statistics.AlarmCount > p.expectedAlarmCount.Load()
 	isCorrected := damage != nil && !damage.MayHaveLostData && p.hasCorrectableDamage.Load()

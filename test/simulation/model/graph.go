@@ -13,8 +13,6 @@ import (
 type Attachment struct {
 	Name   string
 	SHA256 [32]byte
-	// PlaceholderType is the content type of a placeholder for missing content, and otherwise empty.
-	PlaceholderType string
 }
 
 // Content is what an edit stores.

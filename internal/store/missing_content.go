@@ -1,0 +1,263 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
+)
+
+// A leaf whose attachment no connected node has is stored without that content, and its reference gets a missing marker.
+// No revision is written, so a node that has the content keeps it. See journal/bug-146-placeholder-revisions.md.
+//
+//  1. A document with a marker is in lostAttachmentSet: reports exclude it, and clients are asked for the content.
+//  2. A leaf that is added under a marker has revtree.Attachment.RequiresProof, which replicates. Every node then
+//     requires the content for that document, so a digest never opens the file of another document.
+//  3. A marker ends when the content arrives for its document, or with the reference.
+
+// ErrContentMissing reports an attachment that has a missing marker. Its text is part of the sync protocol.
+var ErrContentMissing = fmt.Errorf("%w: %w", ErrNotDownloaded, ErrAbsentInFleet)
+
+func (r *reader) hasMissingMarker(sha [32]byte, id string) (bool, error) {
+	if !r.database.MayLackContent(id) {
+		return false, nil
+	}
+	return r.containsKey(r.database.buildAttachmentKey(missingMarkerPrefix, sha, id))
+}
+
+func (t *transaction) setMissingMarker(id string, attachment revtree.Attachment) {
+	d := t.database
+	t.batch.Set(d.buildAttachmentKey(missingMarkerPrefix, attachment.SHA256, id), binary.AppendUvarint(nil, uint64(attachment.Length)))
+	d.noteDamagedDocument(id)
+	d.refetches.lost.announceAddition()
+}
+
+func (d *Database) loadMissingMarkers() error {
+	return d.engine.Scan(kv.NewPrefixRange(d.space.AppendKey(nil, layout.KindMetadata, missingMarkerPrefix)), func(key, _ []byte) error {
+		d.refetches.lost.addCandidate(string(key[min(len(key), layout.KeyPrefixLength+len(missingMarkerPrefix)+sha256.Size):]))
+		return nil
+	})
+}
+
+// admitMissingContent moves the unobtainable content from a.missingBlobs to a.omittedBlobs, and sets RequiresProof in added.
+func (a *leafAdmitter) admitMissingContent(added []*revtree.Leaf) {
+	a.missingBlobs = slices.DeleteFunc(a.missingBlobs, func(attachment revtree.Attachment) bool {
+		isUnobtainable := slices.Contains(a.unobtainable, SoughtAttachment{a.change.id, attachment.SHA256, attachment.Length})
+		if isUnobtainable && !containsBlob(a.omittedBlobs, attachment.SHA256) {
+			a.omittedBlobs = append(a.omittedBlobs, attachment)
+		}
+		return isUnobtainable
+	})
+	for _, leaf := range added {
+		for index := range leaf.Attachments {
+			if attachment := &leaf.Attachments[index]; containsBlob(a.omittedBlobs, attachment.SHA256) {
+				attachment.RequiresProof = true
+			}
+		}
+	}
+}
+
+func containsBlob(attachments []revtree.Attachment, sha [32]byte) bool {
+	return slices.ContainsFunc(attachments, func(attachment revtree.Attachment) bool { return attachment.SHA256 == sha })
+}
+
+// writeMissingMarkers follows a successful merge.
+func (a *leafAdmitter) writeMissingMarkers(raisesAlarm bool) {
+	t, c, d := a.transaction, a.change, a.transaction.database
+	for _, attachment := range a.omittedBlobs {
+		if _, isReferenced := findReference(c.state, attachment.SHA256); !isReferenced {
+			continue
+		}
+		t.setMissingMarker(c.id, attachment)
+		if raisesAlarm {
+			d.engine.store.RecordDamage(DamageEvent{Problem: fmt.Sprintf("database %q: %s", d.name, DescribeMissingContent(AttachmentRequest{ID: c.id, Attachment: attachment}))})
+		}
+	}
+}
+
+// DescribeMissingContent formats a result of ListMissingContent.
+func DescribeMissingContent(missing AttachmentRequest) string {
+	return fmt.Sprintf("attachment %.200q of document %q is missing on every connected node; the edit is stored without its content", missing.Attachment.Name, missing.ID)
+}
+
+// findReference returns an attachment of state that has sha, and prefers one without RequiresProof.
+func findReference(state *revtree.State, sha [32]byte) (reference revtree.Attachment, isReferenced bool) {
+	for _, leaf := range state.Leaves() {
+		for _, attachment := range leaf.Attachments {
+			if attachment.SHA256 == sha {
+				if reference, isReferenced = attachment, true; !attachment.RequiresProof {
+					return reference, true
+				}
+			}
+		}
+	}
+	return reference, isReferenced
+}
+
+// checkMissingMarker returns ErrContentMissing if id has a marker for sha, and ErrNotFound if it has lost the reference.
+func (d *Database) checkMissingMarker(id string, sha [32]byte) error {
+	return d.readLocked(id, func(r *reader, pointer *layout.Header) error {
+		if !pointer.IsHeld() {
+			return ErrNotFound
+		}
+		state, err := r.loadState(id, pointer)
+		if err != nil {
+			return err
+		} else if _, isReferenced := findReference(state, sha); !isReferenced {
+			return ErrNotFound
+		}
+		isMissing, err := r.hasMissingMarker(sha, id)
+		if isMissing {
+			return ErrContentMissing
+		}
+		return err
+	})
+}
+
+// markMissingContent follows the answer of an upstream that no connected node has content which id has left to it.
+func (d *Database) markMissingContent(id string, sha [32]byte) error {
+	return d.blobIndex.updateReferences(id, func(t *transaction, c *change) error {
+		if attachment, isReferenced := findReference(c.state, sha); isReferenced && d.blobs.IsAbsent(sha) {
+			t.setMissingMarker(id, attachment)
+		}
+		return nil
+	})
+}
+
+// clearMissingMarker requires that a node has sent the content for id.
+func (d *Database) clearMissingMarker(id string, sha [32]byte) error {
+	if !d.MayLackContent(id) {
+		return nil
+	}
+	defer d.WithAccess(FullAccess).findLostAttachments(id, true) // It forgets a document that is complete.
+	return d.blobIndex.updateReferences(id, func(t *transaction, c *change) error {
+		return t.deleteMissingMarker(c, sha)
+	})
+}
+
+// deleteMissingMarker requires that c may refer to the blob. It does nothing while the file is absent.
+func (t *transaction) deleteMissingMarker(c *change, sha [32]byte) error {
+	d := t.database
+	isMissing, err := t.reader.hasMissingMarker(sha, c.id)
+	if isMissing && !d.blobs.IsAbsent(sha) {
+		t.batch.Delete(d.buildAttachmentKey(missingMarkerPrefix, sha, c.id))
+		c.isModified = c.isModified || c.blobs.previous[sha] > 0 && d.withholdsIncompleteDocuments()
+		d.refetches.lost.announceAddition() // The document may be complete now.
+	}
+	return err
+}
+
+func (d *Database) withholdsIncompleteDocuments() bool {
+	return d.engine.store.options.Profile != ProfileTablet
+}
+
+// IsWithheldFromReplicators reports whether a server lacks content of id, which would end the pull of a
+// stock replicator. The document gets a new sequence when that changes. The caller may hold its lock.
+func (d *Database) IsWithheldFromReplicators(id string, state *revtree.State) bool {
+	if d.MayLackContent(id) && d.withholdsIncompleteDocuments() {
+		for sha := range state.CountBlobs() {
+			if d.isContentMissing(id, sha) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isContentMissing takes no lock. It is false after a failed read, so that the caller tries to open the content.
+func (d *Database) isContentMissing(id string, sha [32]byte) (isMissing bool) {
+	_ = d.read(func(r *reader) (err error) {
+		isMissing, err = r.hasMissingMarker(sha, id)
+		return err
+	})
+	return isMissing
+}
+
+// MayLackContent is false for a document without a missing marker or known damage. It does no I/O.
+func (d *Database) MayLackContent(id string) bool { return d.refetches.lost.getReportCount(id) > 0 }
+
+// ListMissingContent returns the attachments that have a missing marker.
+func (d *Database) ListMissingContent() (missing []AttachmentRequest, err error) {
+	handle := d.WithAccess(FullAccess).WithHidden()
+	if len(d.ListDamagedDocuments(1)) == 0 {
+		return nil, nil
+	}
+	err = d.scanAttachmentKeys(missingMarkerPrefix, func(sha [32]byte, id string, _ int64) error {
+		err := handle.View(id, func(stored *Document) error {
+			if attachment, isReferenced := findReference(stored.State, sha); isReferenced {
+				attachment.Name, attachment.ContentType = strings.Clone(attachment.Name), ""
+				missing = append(missing, AttachmentRequest{ID: id, Attachment: attachment})
+			}
+			return nil
+		})
+		if errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorruption) {
+			return nil
+		}
+		return err
+	})
+	return missing, err
+}
+
+// WatchMissingContent returns a latch that is set when RecoverMissingContent may have more to do.
+func (d *Database) WatchMissingContent() *notify.Latch {
+	_, changed := d.refetches.lost.watchCandidates()
+	return changed
+}
+
+// RecoverMissingContent requests each attachment with a missing marker from the upstreams or peers. It returns an error while one remains.
+func (d *Database) RecoverMissingContent(ctx context.Context) error {
+	ids, _ := d.refetches.lost.watchCandidates()
+	for _, id := range ids {
+		d.WithAccess(FullAccess).findLostAttachments(id, true) // It forgets a document that has lost the attachment.
+	}
+	missing, err := d.ListMissingContent()
+	for _, request := range missing {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		err = cmp.Or(err, d.downloadMissingContent(ctx, request))
+	}
+	return err
+}
+
+// downloadMissingContent requires a server to send the content even if another document has the file, unless id is known to have had it.
+func (d *Database) downloadMissingContent(ctx context.Context, request AttachmentRequest) error {
+	if request.Attachment.RequiresProof || d.blobs.IsAbsent(request.Attachment.SHA256) {
+		downloader := d.newRelayHandle(request.ID)
+		if err := downloader.downloadFromSource(ctx, request); err != nil {
+			return err
+		}
+		defer downloader.ReleaseDownload(request.ID, request.Attachment)
+	}
+	return d.clearMissingMarker(request.ID, request.Attachment.SHA256)
+}
+
+// fetchMissingContent is FetchAttachment after ErrContentMissing. A hub does not ask its peers here, because two hubs would wait for each other.
+func (h *Handle) fetchMissingContent(ctx context.Context, id string, sha [32]byte) (*blob.Reader, error) {
+	d := h.database
+	request, isReferenced := AttachmentRequest{ID: id}, false
+	if err := h.View(id, func(stored *Document) error {
+		request.Attachment, isReferenced = findReference(stored.State, sha)
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	if isReferenced && !d.isHub() {
+		// Any other failure leaves the marker, which OpenAttachment reports.
+		if err := d.downloadMissingContent(ctx, request); err != nil && ctx.Err() != nil {
+			return nil, err
+		}
+	}
+	content, err := h.OpenAttachment(id, sha)
+	return d.watchDamage(sha, content, err)
+}
