@@ -50,6 +50,7 @@ type incomingSession struct {
 	peerName              string
 	device                *devices.Session
 	observed, hasUploaded bool
+	settledChangeCount    int64
 	traffic               sessionTraffic
 	// reverse is set if the client is a peer hub, and notices if it accepts them. Both need link.
 	reverse *peerSession
@@ -227,6 +228,13 @@ func (s *incomingSession) handleProgress(progress replicate.Progress) {
 	if !s.hasUploaded && progress.Pull.Settled && progress.Pull.DeferredCount == 0 && s.peer.Sends && s.peer.ReplicaID != 0 {
 		s.hasUploaded = true
 		s.node.endFormerAccess(s.handle)
+	}
+	if progress.Pull.Settled && progress.Pull.Changed > s.settledChangeCount {
+		s.settledChangeCount = progress.Pull.Changed
+		// The client may have corrected a refused document, and a link that is cut off has no event of its own.
+		if s.link != nil && s.link.relay.hasRefusals() {
+			s.link.updateProgress(func() {})
+		}
 	}
 	if settled && !s.observed {
 		s.observed = true

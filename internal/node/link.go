@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
@@ -335,10 +336,10 @@ func (l *link) prepareSession(group *serverGroup, continuous bool) replicate.Cli
 		// A one-shot session must not wait for the receive lock that a continuous one holds.
 		Peer: group.isPeer && continuous,
 		// A revocation that is still in transfer must not count as a later change.
-		KeepsInitialPosition: l.settings.Database != authDatabase,
-		SavesPower:           l.node.options.Role == RoleTablet,
-		PullChannels:         l.settings.Channels,
-		UploadedSequence:     l.stored.UploadedSequence,
+		NeedsLatestChange: func(id string) bool { return l.settings.Database == authDatabase && auth.MayWithdrawAccess(id) },
+		SavesPower:        l.node.options.Role == RoleTablet,
+		PullChannels:      l.settings.Channels,
+		UploadedSequence:  l.stored.UploadedSequence,
 	}
 	options.ReplicaID = l.stored.ReplicaID
 	options.OnDemand, options.AreAttachmentsPaused = l.attachments.isOnDemand() && !group.isPeer, l.node.areAttachmentsPaused.Load

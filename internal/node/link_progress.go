@@ -49,8 +49,13 @@ func (l *link) recordSession(options *replicate.ClientOptions, group *serverGrou
 			recorder.recordNotice(m)
 		}
 	}
+	hasIntactHistory := false
+	options.OnIntactHistory = func() { hasIntactHistory = true }
 	options.OnHello = func(peer *protocol.Hello) error {
 		recorder.recordHello(server, peer, func() {
+			if hasIntactHistory {
+				l.stored.Ledger, hasIntactHistory = l.stored.Ledger.ConfirmHistory(recorder.epoch), false
+			}
 			group.connected, group.server, group.epoch, group.lastError, group.progress = true, server, recorder.epoch, nil, replicate.Progress{}
 			group.recorder, recorder.interrupt = recorder, group.interrupt
 		})

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
@@ -60,12 +62,26 @@ func (c *noticeClient) canLearnOf(refusal *relayedRefusal) bool {
 		})
 }
 
+// mayHaveWritten tells that the client could hold the document hidden, as its author.
+func (c *noticeClient) mayHaveWritten(refusal *relayedRefusal) bool {
+	return c.hello.Capabilities.Has(protocol.CapabilityWriterNotices) &&
+		slices.ContainsFunc(refusal.channelHistory, func(channel string) bool { return c.access.WriteAll || slices.Contains(c.access.Write, channel) })
+}
+
 func (c *noticeClient) sendIfChanged(refusals relayedRefusals) {
 	notice, byteCount := &protocol.Notice{UnlistedRefusalCount: uint64(refusals.unlistedCount)}, 0
 	// A depot needs every ID to tell only the clients concerned.
 	acceptsLongList := c.hello.Role == string(RoleDepot) && !c.hello.Resumed
+	maxHashCount := c.hello.GetRefusalLimit()
+	if c.hello.Resumed {
+		maxHashCount = maxNoticeListBytes / 8
+	}
 	for _, refusal := range refusals.listed {
 		if !c.canLearnOf(&refusal) {
+			// Most clients hold none of these, so those beyond maxHashCount are not counted.
+			if len(notice.WritableHashes) < maxHashCount && refusal.Reason != replicate.ReasonChangedSinceRefusal && c.mayHaveWritten(&refusal) {
+				notice.WritableHashes = append(notice.WritableHashes, xxh3.HashString(refusal.ID))
+			}
 			continue
 		}
 		byteCount += len(refusal.ID) + len(refusal.Reason)
@@ -77,7 +93,7 @@ func (c *noticeClient) sendIfChanged(refusals relayedRefusals) {
 	}
 	fitting := protocol.TruncateRefusals(notice.Refused)
 	notice.Refused, notice.UnlistedRefusalCount = fitting, notice.UnlistedRefusalCount+uint64(len(notice.Refused)-len(fitting))
-	if len(notice.Refused) > 0 || notice.UnlistedRefusalCount > 0 {
+	if len(notice.Refused)+len(notice.WritableHashes) > 0 || notice.UnlistedRefusalCount > 0 {
 		notice.RelayPath = refusals.path
 	}
 	notice.UnsubscribedChannels, notice.UnsubscribedCount = listUnsubscribedChannels(c.access, c.hello.RequestedChannels)
@@ -119,11 +135,21 @@ func (r *refusalRelay) removeClient(client *noticeClient) {
 	delete(r.clients, client)
 }
 
-// publish replaces the refusals. epoch is the current epoch of the database of handle.
-func (r *refusalRelay) publish(handle *store.Handle, epoch uint64, refusals uploads.Refusals) error {
+func (r *refusalRelay) hasRefusals() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.current.listed) > 0
+}
+
+// publish replaces the refusals with those of ledger. epoch is the current epoch of the database of handle.
+func (r *refusalRelay) publish(handle *store.Handle, epoch uint64, ledger uploads.Ledger) error {
+	refusals, err := ledger.ListRefusals(handle)
+	if err != nil {
+		return err
+	}
 	next := relayedRefusals{unlistedCount: refusals.UnlistedCount, path: slices.Concat(refusals.Path, []uint64{epoch})}
 	for _, entry := range refusals.Listed {
-		refusal, err := readRelayedRefusal(handle, entry)
+		refusal, err := readRelayedRefusal(handle, ledger, entry)
 		if err == nil {
 			next.listed = append(next.listed, refusal)
 		} else if !errors.Is(err, store.ErrNotFound) {
@@ -141,7 +167,7 @@ func (r *refusalRelay) publish(handle *store.Handle, epoch uint64, refusals uplo
 	return nil
 }
 
-func readRelayedRefusal(handle *store.Handle, entry replicate.Deferral) (relayedRefusal, error) {
+func readRelayedRefusal(handle *store.Handle, ledger uploads.Ledger, entry replicate.Deferral) (relayedRefusal, error) {
 	const prefix = "refused by the server's upstream: "
 	refusal := relayedRefusal{Deferral: replicate.Deferral{ID: entry.ID, Reason: prefix + strings.TrimPrefix(entry.Reason, prefix)}}
 	var sequence uint64
@@ -157,6 +183,11 @@ func readRelayedRefusal(handle *store.Handle, entry replicate.Deferral) (relayed
 	page, err := handle.Scan(store.ScanOptions{Cursors: []store.Cursor{{After: sequence - 1}}, Limit: 1, SyncOnly: true})
 	if len(page.Entries) > 0 && page.Entries[0].ID == entry.ID {
 		refusal.origin = page.Entries[0].Origin
+	}
+	if entry.Reason == replicate.ReasonChangedSinceRefusal || ledger.IsUnanswered(store.Entry{Sequence: sequence, Origin: refusal.origin}) {
+		refusal.Reason = replicate.ReasonChangedSinceRefusal
+	} else if entry.Reason == replicate.ReasonWithheld {
+		refusal.Reason = entry.Reason
 	}
 	return refusal, err
 }

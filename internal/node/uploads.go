@@ -149,11 +149,7 @@ func (l *link) relayRefusals() {
 	l.mutex.Lock()
 	ledger := l.settledLedger
 	l.mutex.Unlock()
-	refusals, err := ledger.ListRefusals(l.getUploadHandle())
-	if err == nil {
-		err = l.relay.publish(l.getUploadHandle(), l.database.CurrentEpoch().ID, refusals)
-	}
-	if err != nil {
+	if err := l.relay.publish(l.getUploadHandle(), l.database.CurrentEpoch().ID, ledger); err != nil {
 		l.node.logger.Warn("cannot read the documents that the upstream refused", "database", l.settings.Database, "error", err)
 	}
 }

@@ -35,6 +35,12 @@ const (
 	CapabilityFilter
 	// CapabilitySpaceDeferrals tells that a linked client tries another server if one defers a document for lack of space.
 	CapabilitySpaceDeferrals
+	// CapabilitySendTimes adds SendTime.
+	CapabilitySendTimes
+	// CapabilityRefusalRanges adds Acknowledgement.DeferredRange.
+	CapabilityRefusalRanges
+	// CapabilityWriterNotices adds Notice.WritableHashes.
+	CapabilityWriterNotices
 	capabilityLimit
 )
 

@@ -46,6 +46,7 @@ const (
 	typeDenseSegment
 	typeLastDenseSegment
 	typeFilter
+	typeSendTime
 )
 
 func newMessage(t messageType) (Message, error) {
@@ -86,6 +87,8 @@ func newMessage(t messageType) (Message, error) {
 		return new(Changes), nil
 	case typeFilter:
 		return new(Filter), nil
+	case typeSendTime:
+		return new(SendTime), nil
 	case typeResend:
 		return new(Resend), nil
 	case typeNotice:
@@ -232,6 +235,9 @@ func (m *Acknowledgement) transcode(c *codec) {
 		c.transcodeVarint(&delivery.Through)
 		c.transcodeVarint(&delivery.RefusedCount)
 	})
+	if c.hasTrailer(len(m.DeferredRange) > 0) {
+		transcodeList(c, &m.DeferredRange, MaxDeferred, transcodeDeferred)
+	}
 }
 
 func (m *Heartbeat) transcode(c *codec) {

@@ -62,7 +62,7 @@ type Hello struct {
 	SentChannels []string
 	// HeldChannels is what the sender of the message holds completely.
 	HeldChannels []string
-	// Coverage is sent to a hub by a hub whose database is incomplete.
+	// Coverage is sent by a server whose database is incomplete.
 	Coverage *Coverage
 }
 
@@ -154,6 +154,8 @@ type Acknowledgement struct {
 	Report       *ReplicaReport
 	// Delivery needs CapabilityDelivery. It is absent until the refusals of earlier sessions have been retried.
 	Delivery *Delivery
+	// DeferredRange needs CapabilityRefusalRanges. It lists every deferred document from its first ID to its last.
+	DeferredRange []Deferral
 }
 
 // Delivery tells how far a receiver is complete while documents are in transfer.

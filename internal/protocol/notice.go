@@ -37,6 +37,9 @@ type Notice struct {
 	// credential names and that the client does not pull.
 	UnsubscribedChannels []string
 	UnsubscribedCount    uint64
+	// WritableHashes needs CapabilityWriterNotices. It has the XXH3 hashes of the IDs of further refused
+	// documents, which the client may write but is not known to hold or read.
+	WritableHashes []uint64
 }
 
 func (*Notice) messageType() messageType { return typeNotice }
@@ -48,4 +51,7 @@ func (m *Notice) transcode(c *codec) {
 	transcodeList(c, &m.RelayPath, maxRelayPathLength, (*codec).transcodeFixed64)
 	transcodeList(c, &m.UnsubscribedChannels, MaxChannels, (*codec).transcodeText)
 	c.transcodeVarint(&m.UnsubscribedCount)
+	if c.hasTrailer(len(m.WritableHashes) > 0) {
+		transcodeList(c, &m.WritableHashes, MaxDeferred, (*codec).transcodeFixed64)
+	}
 }

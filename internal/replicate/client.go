@@ -153,7 +153,7 @@ func (c *Client) upgradeAndRun(ctx context.Context, dial dialResult, options Cli
 	if cause := context.Cause(watched); err != nil && errors.Is(cause, ErrStalled) {
 		err = cause
 	}
-	finish(err)
+	finish(err, ctx.Err() != nil)
 	s.server.needsChannelLists = s.server.needsChannelLists || errors.Is(err, errChannelDigest)
 	s.server.hasWrongHint = s.server.hasWrongHint && !result.hasSettled || errors.Is(err, errWrongHint)
 	result.reconnectWindow = s.connection.monitor.getSilence().reconnectWindow

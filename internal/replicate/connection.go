@@ -45,6 +45,9 @@ type connection struct {
 	writeLock chan struct{}
 	buffered  *protocol.Buffer
 
+	// writeLock guards localClock. peerClock belongs to the reader.
+	localClock, peerClock sendClock
+
 	readTimeout atomic.Int64
 	heartbeater heartbeater
 	// monitor is nil except in the session of a Client.
@@ -100,6 +103,11 @@ func (c *connection) readMessage(ctx context.Context, handle func(message protoc
 		if err != nil {
 			return err
 		}
+		// It is a prefix of the next frame, and does not count in the schedule of heartbeats.
+		if sendTime, isSendTime := message.(*protocol.SendTime); isSendTime && !c.peerClock.origin.IsZero() {
+			c.peerClock.recordMessage(sendTime, time.Now())
+			return nil
+		}
 		h.recordMessage(message)
 		c.monitor.recordMessage(message)
 		return handle(message, isLarge)
@@ -136,6 +144,19 @@ func (c *connection) writeFrame(frame *protocol.Buffer, isHeartbeat bool) error 
 	c.writeLock <- struct{}{}
 	defer func() { <-c.writeLock }()
 	c.heartbeater.update(func() { c.heartbeater.recordFrame(isHeartbeat) })
+	if sendTime := c.localClock.takeDueMessage(time.Now()); sendTime != nil {
+		prefix, err := c.encodeFrame(sendTime)
+		if err != nil {
+			return err
+		}
+		if err := c.bufferFrameLocked(prefix); err != nil {
+			return err
+		}
+	}
+	return c.bufferFrameLocked(frame)
+}
+
+func (c *connection) bufferFrameLocked(frame *protocol.Buffer) error {
 	c.bytesWritten.Add(int64(len(frame.Data)))
 	if c.buffered != nil && len(frame.Data) < maxBufferedBytes {
 		c.buffered.Data = append(c.buffered.Data, frame.Data...)

@@ -97,8 +97,9 @@ func (t *deliveryTracker) recordDelivery(through uint64) {
 // deliveries follows both directions across the sessions of a client with one server epoch.
 type deliveries struct {
 	// mutex guards the rest, and is taken after session.mutex.
-	mutex      sync.Mutex
-	pull, push deliveryTracker
+	mutex           sync.Mutex
+	pull, push      deliveryTracker
+	pushedTransfers transferWatch
 }
 
 func (d *deliveries) recordFeedEnd(tracker *deliveryTracker, through uint64, endTime time.Time) {
@@ -135,13 +136,44 @@ func (q *retryQueue) getDelivery() *protocol.Delivery {
 	return &protocol.Delivery{Through: c.delivery.getThrough(), RefusedCount: uint64(len(c.deferred) - len(c.delivery.pending))}
 }
 
-// inferDelivery also serves a peer without CapabilityDelivery, while that has nothing in transfer.
+// inferDelivery also serves a peer without CapabilityDelivery, while that lists all that it has in transfer.
 func (q *pageQueue) inferDelivery(m *protocol.Acknowledgement) *protocol.Delivery {
 	hasReachedEnd := q.firstCompletePage > 0 && m.PageCount >= q.firstCompletePage
 	if m.Delivery == nil && hasReachedEnd && (m.DeferredCount == 0 || m.Settled) {
 		return &protocol.Delivery{Through: m.Through, RefusedCount: m.DeferredCount}
 	}
+	if hasReachedEnd && !q.hasCapability(protocol.CapabilityDelivery) && uint64(len(m.Deferred)) == m.DeferredCount {
+		return q.deliveries.followTransfers(m)
+	}
 	return m.Delivery
+}
+
+// transferWatch infers the delivered position from the lists of a peer that does not report it.
+type transferWatch struct {
+	// Once awaitedIDs have all left the list, awaitedThrough becomes deliveredThrough.
+	awaitedIDs                       []string
+	awaitedThrough, deliveredThrough uint64
+}
+
+// followTransfers takes an acknowledgement with a whole list. It returns nil until a position is delivered.
+func (d *deliveries) followTransfers(m *protocol.Acknowledgement) *protocol.Delivery {
+	var ids []string
+	for _, entry := range m.Deferred {
+		if Deferral(entry).IsInTransfer() {
+			ids = append(ids, entry.ID)
+		}
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	w := &d.pushedTransfers
+	w.awaitedIDs = slices.DeleteFunc(w.awaitedIDs, func(id string) bool { return !slices.Contains(ids, id) })
+	if len(w.awaitedIDs) == 0 {
+		*w = transferWatch{awaitedIDs: ids, awaitedThrough: m.Through, deliveredThrough: w.awaitedThrough}
+	}
+	if w.deliveredThrough == 0 {
+		return nil
+	}
+	return &protocol.Delivery{Through: w.deliveredThrough, RefusedCount: uint64(len(m.Deferred) - len(ids))}
 }
 
 // selectDeliveries runs when the peer's Hello has arrived. Positions are valid within one epoch.

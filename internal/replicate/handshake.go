@@ -105,6 +105,7 @@ func (s *session) acceptHello(ctx context.Context, message protocol.Message, pro
 	peer.HeldChannels = normalizeChannels(peer.HeldChannels)
 	// Only a node with full access is treated as a hub.
 	peer.Peer = peer.Peer && s.options.Handle.Access().IsFull()
+	s.reportIntactHistory(peer)
 	if s.options.OnHello != nil {
 		if err := s.options.OnHello(peer); err != nil {
 			return err
@@ -143,6 +144,9 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 	local.SentChannels = restrictChannels(peer.RequestedChannels, s.options.Handle.Access())
 	if peer.Role == local.Role && s.hasCapability(protocol.CapabilityRecovery) {
 		local.Coverage = s.options.Coverage
+	}
+	if local.Coverage == nil && s.options.MayLackDocuments && s.hasCapability(protocol.CapabilityRecovery) {
+		local.Coverage = &protocol.Coverage{}
 	}
 	var err error
 	if local.RolledBack, err = s.detectRollback(); err != nil {

@@ -19,7 +19,7 @@ type initialPosition struct {
 // transfer of a changing attachment would have its initial changes.
 func (s *session) selectInitialPosition(through uint64) *initialPosition {
 	position := &initialPosition{through: through, server: s.peer}
-	if s.server == nil || !s.options.KeepsInitialPosition {
+	if s.server == nil {
 		return position
 	}
 	if earlier := s.server.initialPosition; earlier == nil || earlier.isDelivered || !hasSameCompleteness(earlier.server, s.peer) {
@@ -31,6 +31,19 @@ func (s *session) selectInitialPosition(through uint64) *initialPosition {
 func hasSameCompleteness(first, second *protocol.Hello) bool {
 	return first.GetCurrentEpochID() == second.GetCurrentEpochID() && reflect.DeepEqual(first.Coverage, second.Coverage) &&
 		reflect.DeepEqual(first.HeldChannels, second.HeldChannels) && reflect.DeepEqual(first.SentChannels, second.SentChannels)
+}
+
+// awaitsLatestChange tells that a document of ClientOptions.NeedsLatestChange may lack a change from before the session.
+func (c *checkpointer) awaitsLatestChange() bool {
+	if c.options.NeedsLatestChange == nil || c.initialPosition == nil || c.initialPosition.through >= c.firstFeedEnd {
+		return false
+	}
+	for id, through := range c.delivery.pending {
+		if through < c.firstFeedEnd && c.options.NeedsLatestChange(id) {
+			return true
+		}
+	}
+	return false
 }
 
 // recordDelivery reports whether delivery has reached p. Both may be nil.

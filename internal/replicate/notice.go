@@ -1,13 +1,27 @@
 package replicate
 
 import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
 	"github.com/portmere/coppice/internal/protocol"
+)
+
+// The reasons that a server gives in a Notice in place of its upstream's.
+const (
+	// ReasonWithheld is for a client that may write the document, but is not known to hold or read it.
+	ReasonWithheld = "refused by the server's upstream; the server's status has the reason"
+	// ReasonChangedSinceRefusal is no refusal of the current state.
+	ReasonChangedSinceRefusal = "the server's upstream has refused an earlier state, and has not answered the current one"
 )
 
 // StatusCallbacks exchange what a node needs to report a true status. Each is optional.
 type StatusCallbacks struct {
 	// OnSubscribe reports the peer's checkpoint in this node's whole feed.
 	OnSubscribe func(position uint64)
+	// OnIntactHistory precedes Options.OnHello on a client whose checkpoint is valid in the server's feed.
+	OnIntactHistory func()
 	// OnNotice reports each notice of a server. The first precedes every acknowledgement.
 	OnNotice func(*protocol.Notice)
 	// StartNotices runs on a server whose client accepts notices, and must send the first before it
@@ -40,11 +54,41 @@ func (s *session) handleNotice(m *protocol.Notice) error {
 	if !s.isClient || !s.hasCapability(protocol.CapabilityNotices) {
 		return newUnexpectedError(m)
 	}
+	if err := s.resolveWritableHashes(m); err != nil {
+		return err
+	}
 	if s.options.OnNotice != nil {
 		s.options.OnNotice(m)
 	}
 	s.updateProgress(func(p *Progress) { p.hasRelayedRefusals = len(m.Refused) > 0 || m.UnlistedRefusalCount > 0 })
 	return nil
+}
+
+// resolveWritableHashes adds to m.Refused the documents of m.WritableHashes that this node holds.
+func (s *session) resolveWritableHashes(m *protocol.Notice) error {
+	if len(m.WritableHashes) == 0 {
+		return nil
+	}
+	slices.Sort(m.WritableHashes)
+	ids, err := s.database.ListHeldIDs(func(id string) bool {
+		_, found := slices.BinarySearch(m.WritableHashes, xxh3.HashString(id))
+		return found
+	})
+	for _, id := range ids {
+		m.Refused = append(m.Refused, protocol.Deferral{ID: id, Reason: ReasonWithheld})
+	}
+	return err
+}
+
+// reportIntactHistory takes the server's Hello before the session is established.
+func (s *session) reportIntactHistory(peer *protocol.Hello) {
+	if s.options.OnIntactHistory == nil || s.proposal == nil {
+		return
+	}
+	// A hint has no checkpoint.
+	if index := s.proposal.message.Select(peer.Epochs); index >= 0 && s.proposal.checkpoints[index] != nil {
+		s.options.OnIntactHistory()
+	}
 }
 
 func (s *session) reportSubscribe(m *protocol.Subscribe) {

@@ -27,9 +27,9 @@ func (s Deferral) LacksContent() bool {
 	return strings.Contains(s.Reason, reasonSeekingContent) || strings.Contains(s.Reason, reasonNoContent)
 }
 
-// IsPending tells that the document waits for its transfer, for the end of a pause or for a search, and is not refused.
+// IsPending tells that the document waits for its transfer, free space, the end of a pause or a search, and is not refused.
 func (s Deferral) IsPending() bool {
-	return s.IsInTransfer() || strings.HasSuffix(s.Reason, ErrAttachmentsPaused.Error()) || strings.Contains(s.Reason, reasonSeekingContent)
+	return s.IsInTransfer() || s.NeedsSpace() || strings.HasSuffix(s.Reason, ErrAttachmentsPaused.Error()) || strings.Contains(s.Reason, reasonSeekingContent)
 }
 
 func (s *session) areAttachmentsPaused() bool {

@@ -21,6 +21,8 @@ type Options struct {
 	CompleteChannels []string
 	// Coverage is what a server whose database is incomplete tells a hub.
 	Coverage *protocol.Coverage
+	// MayLackDocuments tells that a server knows that it may lack documents, so that it ends no recovery.
+	MayLackDocuments bool
 	// Uncompressed saves processor time on a connection inside one process.
 	Uncompressed bool
 
@@ -54,8 +56,9 @@ type ClientOptions struct {
 	OnDemand bool
 	// Peer tells that the server is another hub.
 	Peer bool
-	// KeepsInitialPosition lets Direction.HasInitialChanges refer to the first of consecutive interrupted sessions.
-	KeepsInitialPosition bool
+	// NeedsLatestChange, if not nil, selects the documents for which Direction.HasInitialChanges refers to the current
+	// session. For the others it refers to the first of consecutive interrupted sessions.
+	NeedsLatestChange func(id string) bool
 	// SavesPower asks for rare heartbeats once caught up, at the cost of noticing a dead link later.
 	SavesPower bool
 	// UploadedSequence is the sequence number up to which an upstream has acknowledged the

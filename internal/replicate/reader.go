@@ -63,7 +63,8 @@ type reader struct {
 
 func (r *reader) handleFrame(ctx context.Context, message protocol.Message, isLarge bool) error {
 	// The peer sends at least two heartbeats within the timeout.
-	r.contact.recordArrival(time.Now(), time.Duration(r.connection.readTimeout.Load())/2)
+	now := time.Now()
+	r.contact.recordArrival(now, r.connection.peerClock.computeDelay(now), time.Duration(r.connection.readTimeout.Load())/2)
 	switch m := message.(type) {
 	case *protocol.Segment:
 		if !r.segments.HasPending() {

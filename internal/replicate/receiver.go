@@ -87,7 +87,7 @@ func (r *receiver) runStep(ctx context.Context) error {
 
 // isIdle tells that every source of waitForEvent is absent or wakes receiverWake, and that none is ready.
 func (r *receiver) isIdle() bool {
-	timer := cmp.Or(r.retries.space.pollTimer, r.retries.timer, r.acknowledger.reportTimer, r.fetches.busyTimer, r.downloads.getRestoreSignal(), r.flushTimer)
+	timer := cmp.Or(r.retries.space.pollTimer, r.retries.timer, r.acknowledger.reportTimer, r.acknowledger.rangeTimer, r.fetches.busyTimer, r.downloads.getRestoreSignal(), r.flushTimer)
 	return timer == nil && !r.fetches.hasBackgroundFetches() && r.merges.getOldestMergeDone() == nil && r.announcedCount.Load() == 0 &&
 		!notify.IsClosed(r.retries.lostAttachments) && !r.acknowledger.replicaLoss.isSet()
 }
@@ -185,6 +185,8 @@ func (r *receiver) waitForEvent(ctx context.Context) error {
 		r.retries.startRound(r.requests.retryCount > 0 || len(r.downloads.unrestoredIDs) > 0, r.downloads.isDownloading)
 	case <-r.acknowledger.reportTimer:
 		return r.acknowledger.repeatReport()
+	case <-r.acknowledger.rangeTimer:
+		return r.acknowledger.sendRange()
 	case <-r.acknowledger.replicaLoss.done:
 		r.acknowledger.reportDelay = 0
 		return r.acknowledger.repeatReport()

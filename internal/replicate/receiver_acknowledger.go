@@ -25,6 +25,10 @@ type acknowledger struct {
 	// On reportTimer a server repeats sent, until the hubs hold what it acknowledged.
 	reportTimer <-chan time.Time
 	reportDelay time.Duration
+	// unsentRanges holds deferred documents that sent omits. The first is due on rangeTimer.
+	unsentRanges   [][]protocol.Deferral
+	rangeTimer     <-chan time.Time
+	sentRangeCount uint64
 	// replicaLoss is set when the last report may claim too much.
 	replicaLoss latchWatch
 }
@@ -71,8 +75,12 @@ func (a *acknowledger) acknowledge(settled bool, delivery *protocol.Delivery) er
 	if hasDelivered {
 		a.deliveredThrough = delivery.Through
 	}
-	hasInitialChanges := a.checkpoint.initialPosition.recordDelivery(delivery)
+	hasInitialChanges := !a.checkpoint.awaitsLatestChange() && a.checkpoint.initialPosition.recordDelivery(delivery)
 	a.sent, a.sendTime, a.checkpoint.isReportStale = message, time.Now(), false
+	if settled {
+		a.planRanges()
+		message.DeferredRange = a.takeRange()
+	}
 	// The acknowledgement is queued first, because a settled pull lets the sender end the session.
 	if err := tryEnqueue(a.outbox, new(message)); err != nil {
 		return err
@@ -103,12 +111,8 @@ func (a *acknowledger) listReportedDeferred(isSettled bool) []protocol.Deferral 
 	if isSettled {
 		remainingBytes = firstSegmentBytes
 	}
-	for index := 0; index < len(entries) && a.isResumed; index++ {
-		// Reasons repeat, so compression leaves little of them.
-		remainingBytes -= len(entries[index].ID)
-		if remainingBytes < 0 {
-			return entries[:index+1]
-		}
+	if a.isResumed {
+		return truncateToIDBytes(entries, remainingBytes)
 	}
 	return entries
 }

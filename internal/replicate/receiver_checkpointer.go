@@ -26,6 +26,8 @@ type checkpointer struct {
 	feedComplete, feedAcknowledged bool
 	// initialPosition is nil until the first such page of the session.
 	initialPosition *initialPosition
+	// firstFeedEnd is the position of that page.
+	firstFeedEnd uint64
 	// isReportStale tells that a document was merged or deferred since the last acknowledgement.
 	isReportStale bool
 	doneCount     uint64
@@ -126,7 +128,7 @@ func (c *checkpointer) completePage(page *protocol.Offers) {
 	if page.Complete {
 		c.delivery.feedEnd = page.Through
 		if c.initialPosition == nil {
-			c.initialPosition = c.selectInitialPosition(page.Through)
+			c.initialPosition, c.firstFeedEnd = c.selectInitialPosition(page.Through), page.Through
 		}
 	}
 }

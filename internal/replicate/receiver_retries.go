@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/backoff"
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -141,11 +142,17 @@ func (q *retryQueue) startRound(isBusy bool, isDownloading func(id string) bool)
 }
 
 // finishRound runs when the direction has settled. A round that needed several connections
-// keeps its position, or the two directions might never be settled in the same session.
+// keeps its position, or the two directions might never be settled in the same session. So does one
+// with a long list of refusals, for whose acknowledgement it may have left no room in a short connection.
 func (q *retryQueue) finishRound() {
-	if !q.isRoundResumed {
+	if !q.isRoundResumed && !q.hasLongRefusalList() {
 		q.checkpoint.retryPosition = ""
 	}
+}
+
+// hasLongRefusalList tells that a resumed session has more refusals than one acknowledgement lists.
+func (q *retryQueue) hasLongRefusalList() bool {
+	return q.isResumed && len(q.checkpoint.deferred)-len(q.checkpoint.delivery.pending) > protocol.MaxReportedDeferred
 }
 
 func (q *retryQueue) hasQueuedRetries() bool {
@@ -156,6 +163,9 @@ func (q *retryQueue) hasQueuedRetries() bool {
 func (q *retryQueue) scheduleRound() {
 	if !q.local.Continuous || !q.hasUpstreamPeer() && len(q.checkpoint.deferred) == 0 && !q.repeatsSearches {
 		return
+	}
+	if q.hasLongRefusalList() && !q.isClient {
+		q.retryDelay = maxRetryDelay // Back-to-back rounds would use up every short connection.
 	}
 	q.startTimer(max(q.retryDelay, time.Duration(q.roundSize)*retryDelayPerDocument))
 }

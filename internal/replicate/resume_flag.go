@@ -73,7 +73,7 @@ func encodeFlag(isSet bool) byte {
 }
 
 // watchSession keeps the marker up to date while s runs. finish must be called with its result.
-func (m *resumeFlag) watchSession(s *session, serverIndex int) (finish func(error)) {
+func (m *resumeFlag) watchSession(s *session, serverIndex int) (finish func(err error, isCancelled bool)) {
 	ended, done := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(done)
@@ -91,10 +91,12 @@ func (m *resumeFlag) watchSession(s *session, serverIndex int) (finish func(erro
 			}
 		}
 	}()
-	return func(err error) {
+	return func(err error, isCancelled bool) {
 		close(ended)
 		<-done
 		switch {
+		case s.receivesRefusalRanges() && !errors.Is(err, errOutgrownResumption) && !errors.As(err, new(*peerCloseError)) && !isCancelled:
+			m.setValue(serverIndex, true, true) // An ordinary session would spend its connection on a new round of retries.
 		case notify.IsClosed(s.caughtUp), errors.Is(err, errOutgrownResumption):
 			m.setValue(serverIndex, false, false)
 		case errors.Is(err, errWrongHint):

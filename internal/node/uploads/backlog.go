@@ -17,7 +17,7 @@ type Backlog struct {
 }
 
 // ListRefusals returns the refusals of the newest record, direct and relayed, without those of
-// documents that handle does not hold.
+// documents that handle does not hold. Some may concern an earlier state.
 func (l Ledger) ListRefusals(handle *store.Handle) (Refusals, error) {
 	newest := l.GetNewest()
 	refusals := Refusals{UnlistedCount: newest.UnlistedRefusalCount + newest.Relayed.UnlistedCount, Path: newest.Relayed.Path}
@@ -54,6 +54,7 @@ func (l Ledger) MeasureBacklog(handle *store.Handle, channels []string) (Backlog
 	}
 	backlog := Backlog{len(isCounted) + newest.UnmergedCount - len(newest.Unmerged) + newest.Relayed.UnlistedCount, refusals}
 
+	isUnanswered := map[string]bool{}
 	cursors := make([]store.Cursor, max(1, len(channels)))
 	for i, channel := range channels {
 		cursors[i].Channel = channel
@@ -64,10 +65,17 @@ func (l Ledger) MeasureBacklog(handle *store.Handle, channels []string) (Backlog
 		}
 		page, err = handle.Scan(store.ScanOptions{Cursors: cursors, Limit: protocol.MaxPageOffers, SyncOnly: true})
 		for _, entry := range page.Entries {
-			if !entry.Dropped && !isCounted[entry.ID] && !l.isFromServer(entry) {
+			switch {
+			case entry.Dropped || l.isFromServer(entry):
+			case isCounted[entry.ID]:
+				isUnanswered[entry.ID] = true
+			default:
 				backlog.Count++
 			}
 		}
 	}
+	backlog.Refusals.Listed = slices.DeleteFunc(backlog.Refusals.Listed, func(entry replicate.Deferral) bool {
+		return isUnanswered[entry.ID] || entry.Reason == replicate.ReasonChangedSinceRefusal
+	})
 	return backlog, err
 }

@@ -3,6 +3,7 @@ package uploads
 import (
 	"slices"
 
+	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -20,7 +21,7 @@ const (
 // A DocumentStatus is the Backlog of one document.
 type DocumentStatus struct {
 	State State `json:"state"`
-	// Reason is set for StateRefused, and for StatePending if the document waits for an attachment that cannot move yet.
+	// Reason is set for StateRefused, and for StatePending if the document waits for free space, or for an attachment that cannot move yet.
 	Reason string `json:"reason,omitempty"`
 }
 
@@ -44,6 +45,8 @@ func (l Ledger) GetDocumentStatus(handle *store.Handle, id string) (DocumentStat
 			status.State = StatePending
 		case deferral.IsPending():
 			status = DocumentStatus{StatePending, deferral.Reason}
+		case l.IsUnanswered(entry) || deferral.Reason == replicate.ReasonChangedSinceRefusal:
+			status.State = StatePending
 		default:
 			return DocumentStatus{StateRefused, deferral.Reason}, nil
 		}
@@ -52,7 +55,12 @@ func (l Ledger) GetDocumentStatus(handle *store.Handle, id string) (DocumentStat
 }
 
 func (l Ledger) isFromServer(entry store.Entry) bool {
-	return entry.Origin != 0 && l.findRecord(entry.Origin) >= 0
+	return entry.Origin != 0 && slices.ContainsFunc(l, func(r Record) bool { return r.Epoch == entry.Origin || slices.Contains(r.EarlierEpochs, entry.Origin) })
+}
+
+// IsUnanswered tells that entry is a change that no server has seen. A refusal of its document concerns an earlier state.
+func (l Ledger) IsUnanswered(entry store.Entry) bool {
+	return !l.isFromServer(entry) && !slices.ContainsFunc(l, func(r Record) bool { return entry.Sequence <= r.Through })
 }
 
 // findLatestEntry returns an entry without an origin if the document changes meanwhile.

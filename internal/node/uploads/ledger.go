@@ -32,6 +32,12 @@ type Record struct {
 	UnlistedRefusalCount int                  `json:"unlisted_refusal_count,omitzero"`
 	// Relayed holds the documents that the server accepted and its own upstream refused.
 	Relayed Refusals `json:"relayed,omitzero"`
+	// PrecedesRefusal tells that another server has relayed a new refusal since the acknowledgement.
+	PrecedesRefusal bool `json:"precedes_refusal,omitzero"`
+	// EarlierEpochs lists the server's restarts since its last acknowledgement of the whole feed. It holds what it sent during them.
+	EarlierEpochs []uint64 `json:"earlier_epochs,omitempty"`
+	// predecessors is what EarlierEpochs becomes if the server has lost nothing that it sent.
+	predecessors []uint64
 	// isSettled tells that the last applied acknowledgement was settled and sent during Epoch.
 	isSettled bool
 }
@@ -82,18 +88,30 @@ type Servers struct {
 // record passes to the server's new epoch, or to whatever server now answers at its URL.
 func (l Ledger) AddHello(url string, epochs []protocol.Epoch, servers Servers) Ledger {
 	current := epochs[len(epochs)-1].ID
+	isInLog := func(id uint64) bool {
+		return slices.ContainsFunc(epochs, func(epoch protocol.Epoch) bool { return epoch.ID == id })
+	}
 	isPredecessor := func(r Record) bool {
-		isInLog := slices.ContainsFunc(epochs, func(epoch protocol.Epoch) bool { return epoch.ID == r.Epoch })
 		// An epoch that still runs is in the log of a server with a copy of its disk.
-		return r.Epoch != current && (isInLog && !slices.Contains(servers.ConnectedEpochs, r.Epoch) || url != "" && r.URL == url)
+		return r.Epoch != current && (isInLog(r.Epoch) && !slices.Contains(servers.ConnectedEpochs, r.Epoch) || url != "" && r.URL == url)
 	}
 	return slices.DeleteFunc(l.updateRecord(current, func(r *Record) {
 		if index := slices.IndexFunc(l, isPredecessor); index >= 0 && l.findRecord(current) < 0 {
 			*r = l[index]
+			r.EarlierEpochs, r.predecessors = nil, slices.DeleteFunc(slices.Concat(r.EarlierEpochs, []uint64{r.Epoch}), func(id uint64) bool { return !isInLog(id) })
 			r.Epoch, r.URL, r.IsUnverified, r.isSettled = current, url, true, false
 		}
 		r.URL = cmp.Or(url, r.URL)
 	}), isPredecessor)
+}
+
+// ConfirmHistory follows AddHello if the server of epoch holds everything that this node has pulled from its earlier epochs.
+func (l Ledger) ConfirmHistory(epoch uint64) Ledger {
+	return l.updateRecord(epoch, func(r *Record) {
+		if r.predecessors != nil {
+			r.EarlierEpochs, r.predecessors = r.predecessors, nil
+		}
+	})
 }
 
 // SetHub records whether the server of epoch is a hub.
@@ -112,7 +130,12 @@ func (l Ledger) AddCheckpoint(epoch, position uint64, servers Servers) Ledger {
 		return l
 	}
 	hasLostData := position < l[index].Through
-	l = l.updateRecord(epoch, func(r *Record) { r.Through, r.IsUnverified = min(r.Through, position), false })
+	l = l.updateRecord(epoch, func(r *Record) {
+		r.Through, r.IsUnverified = min(r.Through, position), false
+		if hasLostData {
+			r.EarlierEpochs = nil
+		}
+	})
 	return slices.DeleteFunc(l, func(r Record) bool {
 		return r.Epoch != epoch && !slices.Contains(servers.ConnectedEpochs, r.Epoch) && (hasLostData || !slices.Contains(servers.URLs, r.URL))
 	})
@@ -144,16 +167,23 @@ func (l Ledger) AddAcknowledgement(epoch uint64, m *protocol.Acknowledgement) Le
 			return
 		}
 		// The list is sorted, so a truncated one says nothing of the refusals after its end.
-		for _, entry := range r.Unmerged {
+		for _, entry := range replaceRange(r.Unmerged, m.DeferredRange) {
 			isOmitted := len(m.Deferred) > 0 && entry.ID > m.Deferred[len(m.Deferred)-1].ID
 			if isOmitted && !entry.IsInTransfer() && len(unmerged) < min(count, protocol.MaxDeferred) {
 				unmerged = append(unmerged, entry)
 			}
 		}
 		r.IsUnverified, r.isSettled, r.Through, r.Unmerged, r.UnmergedCount = false, m.Settled, m.Through, unmerged, count
+		r.predecessors, r.PrecedesRefusal = nil, false
+		if m.Settled || m.FeedComplete {
+			r.EarlierEpochs = nil
+		}
 		r.UnlistedRefusalCount = min(r.UnlistedRefusalCount, count-len(unmerged))
-		if m.Settled {
+		// A pause or a full disk defers many documents, and refuses none.
+		if m.Settled && (len(unmerged) == 0 || slices.ContainsFunc(unmerged, func(entry replicate.Deferral) bool { return !entry.IsPending() })) {
 			r.UnlistedRefusalCount = count - len(unmerged)
+		} else if m.Settled {
+			r.UnlistedRefusalCount = 0
 		}
 	})
 	index := l.findRecord(epoch)
@@ -161,9 +191,34 @@ func (l Ledger) AddAcknowledgement(epoch uint64, m *protocol.Acknowledgement) Le
 	return append(slices.Delete(l, index, index+1), record)
 }
 
+// replaceRange returns the sorted entries with those from the first ID of current to its last replaced by current.
+func replaceRange(entries []replicate.Deferral, current []protocol.Deferral) []replicate.Deferral {
+	if len(current) == 0 {
+		return entries
+	}
+	entries = slices.DeleteFunc(slices.Clone(entries), func(entry replicate.Deferral) bool {
+		return current[0].ID <= entry.ID && entry.ID <= current[len(current)-1].ID
+	})
+	index, _ := slices.BinarySearchFunc(entries, current[0].ID, func(entry replicate.Deferral, id string) int { return cmp.Compare(entry.ID, id) })
+	return slices.Insert(entries, index, replicate.ConvertDeferred(current)...)
+}
+
 // AddRelayedRefusals replaces the refusals that the server has reported of its own upstream.
 func (l Ledger) AddRelayedRefusals(epoch uint64, refusals Refusals) Ledger {
-	return l.updateRecord(epoch, func(r *Record) { r.Relayed = refusals })
+	knownIDs := map[string]bool{}
+	l = l.updateRecord(epoch, func(r *Record) {
+		for _, entry := range r.Relayed.Listed {
+			knownIDs[entry.ID] = true
+		}
+		r.Relayed = refusals
+	})
+	// A hub that has acknowledged such a document may have been restored since.
+	if slices.ContainsFunc(refusals.Listed, func(entry replicate.Deferral) bool { return !knownIDs[entry.ID] }) {
+		for index := range l {
+			l[index].PrecedesRefusal = l[index].Epoch != epoch
+		}
+	}
+	return l
 }
 
 // ReplaceRelayedRefusals sets the relayed refusals of every record.
@@ -177,12 +232,18 @@ func (l Ledger) ReplaceRelayedRefusals(refusals Refusals) Ledger {
 
 // GetNewest returns the record that covers the most of the feed, or the zero Record. A hub that
 // covers as much makes the refusals that another server has relayed obsolete, and also those for
-// content that this node has left upstream, if the hub has merged everything.
+// content that this node has left upstream, if the hub has merged everything. Any server that has
+// makes the record of a full one obsolete.
 func (l Ledger) GetNewest() (newest Record) {
 	for _, r := range l {
 		lacksContent := slices.ContainsFunc(r.Unmerged, replicate.Deferral.LacksContent)
+		isFull := slices.ContainsFunc(r.Unmerged, replicate.Deferral.NeedsSpace)
 		isObsolete := slices.ContainsFunc(l, func(other Record) bool {
-			return other.IsHub && other.Relayed.Count() == 0 && other.Through >= r.Through && (r.Relayed.Count() > 0 || lacksContent && other.UnmergedCount == 0)
+			if isFull && other.Through >= r.Through && other.UnmergedCount+other.Relayed.Count() == 0 {
+				return true
+			}
+			return other.IsHub && other.Relayed.Count() == 0 && other.Through >= r.Through &&
+				(r.Relayed.Count() > 0 && !other.PrecedesRefusal || lacksContent && other.UnmergedCount == 0)
 		})
 		if r.Through >= newest.Through && !isObsolete {
 			newest = r

@@ -1,0 +1,87 @@
+package node_test
+
+import (
+	"encoding/hex"
+	"fmt"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
+	"github.com/portmere/coppice/test/require"
+)
+
+func TestPushToAnOlderHubReturnsWhilePhotosKeepArriving(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		f.tuning.DisabledCapabilities = protocol.AllCapabilities
+		f.hub.restartFrom(f.hub.disk)
+		f.writeDocument(f.tablet, "earlier", 10, 100_000)
+		f.link.Store(&unreliableLink{bytesPerSecond: 200_000, roundTrip: 20 * time.Millisecond, budgetBytes: 300_000})
+		f.writeDocuments(f.tablet, 5, 10, 100_000)
+		defer startWriting(400*time.Millisecond, func() { f.writeDocuments(f.tablet, 1, 10, 100_000) })()
+		_, err := f.syncFor(time.Minute, nil)
+		require.NoError(t, err)
+		f.hub.requireGenerations("earlier", 1)
+	})
+}
+
+func TestRestoredDepotBecomesReadyWhileALargeCredentialKeepsChanging(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		issuer := f.hub.startAuthentication()
+		replaceCredential := func() {
+			channels := make([]string, 3000)
+			for index := range channels {
+				channels[index] = hex.EncodeToString(f.generateBytes(12))
+			}
+			credential := auth.Credential{Name: "supervisor", Role: auth.RoleTablet, Grants: auth.Grants{databaseName: {Read: channels}}}
+			_, err := issuer.Issue(auth.IssueRequest{Credentials: []auth.Credential{credential}, Replace: true})
+			require.NoError(t, err)
+		}
+		replaceCredential()
+		defer startWriting(time.Second, replaceCredential)()
+		link := &unreliableLink{bytesPerSecond: 30_000, roundTrip: 20 * time.Millisecond, budgetBytes: connectionBudgetBytes}
+		f.wrapConnection = func(conn net.Conn) net.Conn { return link.relayConnection(conn) }
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: crewChannels})
+		defer depot.stop()
+		time.Sleep(time.Minute)
+		require.NoError(t, depot.CheckReady(auth.DatabaseName))
+	})
+}
+
+func TestHotDocumentWithManyLargeLeavesArrives(t *testing.T) {
+	knownbug.ExpectFailure(t, 115, "the tablet has no state of the document")
+	runResumeTest(t, func(f *resumeFixture) {
+		const leafCount, bodyBytes = 8, 3 << 20
+		f.writeBranches(f.hub, leafCount, bodyBytes, 1)
+		f.link.Store(&unreliableLink{bytesPerSecond: 8 << 20, roundTrip: 20 * time.Millisecond})
+		stop := startWriting(125*time.Millisecond, func() {
+			oldest := f.hub.listLeaves("wide")[leafCount-1]
+			_, err := f.hub.getHandle().Write([]store.Edit{{ID: "wide", Parent: oldest, Channels: crewChannels, Body: f.generateBody(bodyBytes)}})
+			require.NoError(t, err)
+		})
+		_, _ = f.syncFor(7*time.Second, nil) // The link carries two whole states in that time.
+		stop()
+		if f.tablet.listLeaves("wide") == nil {
+			t.Error("the tablet has no state of the document")
+		}
+	})
+}
+
+func TestImportedRevisionsDoNotReturnToTheirUploader(t *testing.T) {
+	knownbug.ExpectFailure(t, 93, "the next sync downloaded")
+	runResumeTest(t, func(f *resumeFixture) {
+		for index := range 50 {
+			path := []revtree.RevisionID{revtree.NewHashedRevisionID(1, [16]byte(f.generateBytes(16)))}
+			f.writeEdits(f.tablet, store.Edit{ID: fmt.Sprint("order-", index), Path: path, Body: f.generateBody(5000)})
+		}
+		upload := f.tablet.sync()
+		if byteCount := upload.BytesReceived + f.tablet.sync().BytesReceived; byteCount > upload.BytesSent/4 {
+			t.Errorf("the next sync downloaded %d bytes after an upload of %d, expected at most a quarter", byteCount, upload.BytesSent)
+		}
+	})
+}
