@@ -2,6 +2,7 @@ package couchclient
 
 import (
 	"compress/gzip"
+	"errors"
 	"fmt"
 	"io"
 )
@@ -19,7 +20,7 @@ func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
 
 func (r *gzipReader) readSource(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
-	if err != io.EOF {
+	if !errors.Is(err, io.EOF) {
 		r.sourceError = err
 	}
 	return count, err

@@ -34,7 +34,7 @@ func (p *puller) readPage(ctx context.Context, start cursor, wait bool) (page, e
 	if err != nil {
 		return page{}, err
 	}
-	changes := append(first.changes, second.changes...)
+	changes := slices.Concat(first.changes, second.changes)
 	if err := p.confirmChanges(ctx, changes); err != nil {
 		return page{}, err
 	}

@@ -67,7 +67,7 @@ func (x *pendingIndex) listIDs() []string {
 func (x *pendingIndex) listUnreviewed(id string, history []string) []pinnedItem {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if d := x.byID[id]; d != nil && !(d.isReviewed && slices.Equal(d.reviewedHistory, history)) {
+	if d := x.byID[id]; d != nil && (!d.isReviewed || !slices.Equal(d.reviewedHistory, history)) {
 		return slices.Collect(maps.Keys(d.items))
 	}
 	return nil
