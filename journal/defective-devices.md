@@ -95,7 +95,8 @@ erases an edit if a higher leaf has no path through its generation and the autho
 
 A device that has lost its grant gets a removal only if the server proves its summary. Under an inflated counter that never
 happened, and the document stayed visible (simulation seed 740964), so finding the device's leaves in the revision tree now
-suffices too. Once `revs_limit` has pruned them, as in that seed with a limit of 1, the device keeps its copy.
+suffices too. [Bug 70](bug-70-defective-counter-blocks-removal.md) covers pruned leaves, and
+[bug 22](bug-22-defective-device-erases-edit.md) narrows the counters that are believed.
 
 The server's dot sends each leaf with a foreign id back to its sender for comparison. For an upload of 20,000 such
 branches, a tablet used 1.5 s of CPU, against 0.4 s in d3e9d77 (one run each, on a busy machine).

@@ -14,6 +14,8 @@ const (
 	counterChecksumBits = 16
 	counterChecksumMask = 1<<counterChecksumBits - 1
 	minCheckedCounter   = 1 << 24
+	// maxValidCounter leaves room for invalidateCounter below maxCounter.
+	maxValidCounter = maxCounter / 2
 )
 
 type counterKind uint8
@@ -43,6 +45,9 @@ func classifyCounter(documentID string, dot Dot) counterKind {
 	if dot.Counter < minCheckedCounter {
 		return counterUnchecked
 	}
+	if dot.Counter > maxValidCounter {
+		return counterInvalid
+	}
 	switch dot.Counter&counterChecksumMask ^ computeCounterChecksum(documentID, dot.Writer, dot.Counter>>counterChecksumBits) {
 	case 0:
 		return counterOriginal
@@ -51,6 +56,15 @@ func classifyCounter(documentID string, dot Dot) counterKind {
 	default:
 		return counterInvalid
 	}
+}
+
+// invalidateCounter returns the lowest counterInvalid from entry.Counter on. It covers what entry covers, and proves no earlier dot.
+func invalidateCounter(documentID string, entry Dot) uint64 {
+	entry.Counter = max(entry.Counter, minCheckedCounter)
+	for classifyCounter(documentID, entry) != counterInvalid {
+		entry.Counter++
+	}
+	return entry.Counter
 }
 
 // Ordinal returns the number of dots that the writer had issued for the document, d included.
@@ -79,6 +93,38 @@ func (v counterVerifier) provesDot(counter uint64, dot Dot) bool {
 	default:
 		return classifyCounter(v.documentID, dot) != counterInvalid && classifyCounter(v.documentID, Dot{dot.Writer, counter}) != counterInvalid
 	}
+}
+
+// invalidateImplausible returns versionVector, or a copy in which each counter that claims far more dots than the tree
+// has revisions is invalid. A checksum accepts one wrong counter in 32,768; the raised one proves nothing on any node that merges it.
+func (v counterVerifier) invalidateImplausible(versionVector VersionVector) VersionVector {
+	// A revision gets a second dot of one writer only from a guard, or if it returns after it was pruned.
+	const dotsPerRevision, extraDotCount = 2, 64
+	isImplausible := func(entry Dot) bool {
+		return entry.Counter >= minCheckedCounter && entry.Ordinal() > dotsPerRevision*v.maxUnchecked+extraDotCount
+	}
+	// A sum that capGeneration may have limited is no upper bound.
+	if v.maxUnchecked >= minCheckedCounter || !slices.ContainsFunc(versionVector, isImplausible) {
+		return versionVector
+	}
+	versionVector = slices.Clone(versionVector)
+	for index, entry := range versionVector {
+		if isImplausible(entry) {
+			versionVector[index].Counter = invalidateCounter(v.documentID, entry)
+		}
+	}
+	return versionVector
+}
+
+// InvalidateUnproven returns a copy of other in which each counter that s does not prove is invalid.
+func (s VersionVector) InvalidateUnproven(documentID string, other VersionVector) VersionVector {
+	other = slices.Clone(other)
+	for index, entry := range other {
+		if !s.Proves(documentID, VersionVector{entry}) {
+			other[index].Counter = invalidateCounter(documentID, entry)
+		}
+	}
+	return other
 }
 
 // Proves is Dominates for a decision that discards or acknowledges the edits of other without merging

@@ -66,10 +66,10 @@ func DecodeHaveSetVersionVector(encodedHaveSet []byte) (VersionVector, error) {
 	return decoded.versionVector, err
 }
 
-// ContainsHaveSetLeaves reports whether encodedHaveSet lists leaves, and each is a leaf or a retained ancestor in s.
-func (s *State) ContainsHaveSetLeaves(encodedHaveSet []byte) bool {
+// DecodeHaveSetLeaves returns the receiver's leaves, or nil for an empty have set or a sketch.
+func DecodeHaveSetLeaves(encodedHaveSet []byte) ([]RevisionID, error) {
 	decoded, err := decodeHaveSet(encodedHaveSet, nil, nil)
-	return err == nil && len(decoded.leafIDs) > 0 && !slices.ContainsFunc(decoded.leafIDs, func(id RevisionID) bool { return !s.Contains(id) })
+	return decoded.leafIDs, err
 }
 
 // IsSuperseded reports whether the receiver that sent encodedHaveSet has seen every edit of the

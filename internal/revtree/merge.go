@@ -93,16 +93,17 @@ func (m *merger) run() (Result, error) {
 
 func (m *merger) decideOutcomes() {
 	s := m.state
-	m.result.WriterReused = m.versionVector.Counter(m.options.Writer) > s.versionVector.Counter(m.options.Writer)
-	m.result.HasInvalidCounter = slices.ContainsFunc(m.versionVector, func(entry Dot) bool {
-		return !s.versionVector.Covers(entry) && classifyCounter(m.options.DocumentID, entry) == counterInvalid
-	})
 	m.verifier = counterVerifier{m.options.DocumentID, s.generationSum}
 	for index := range m.incoming {
 		if id := m.incoming[index].ID; s.findBranch(id) == nil {
 			m.verifier.maxUnchecked += capGeneration(id)
 		}
 	}
+	m.versionVector = m.verifier.invalidateImplausible(m.versionVector)
+	m.result.WriterReused = m.versionVector.Counter(m.options.Writer) > s.versionVector.Counter(m.options.Writer)
+	m.result.HasInvalidCounter = slices.ContainsFunc(m.versionVector, func(entry Dot) bool {
+		return !s.versionVector.Covers(entry) && classifyCounter(m.options.DocumentID, entry) == counterInvalid
+	})
 	m.markSuperseded()
 	m.decideIncoming()
 	m.decideLocal()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 	"github.com/portmere/coppice/test/revtreetest"
 )
@@ -339,14 +340,90 @@ func newInflatedFleet(t *testing.T) (hub, tablet *fixture) {
 	return hub, tablet
 }
 
+// sendRemovalAfterLostGrant delivers the confirmed removal of "order" to a tablet that may no longer read any of its channels.
+func sendRemovalAfterLostGrant(t *testing.T, hub, tablet *fixture) MergeResult {
+	t.Helper()
+	request := TransferRequest{ID: "order", HaveSet: getHaveSet(t, tablet.Handle, "order")}
+	transfer := readTransfer(t, hub.db.WithAccess(buildAccess("other")), request, nil)
+	if transfer.Removal == nil || transfer.Data != nil || len(transfer.Removal.Channels) > 0 {
+		t.Fatalf("transfer = %+v, expected only a removal without channels", transfer)
+	}
+	requireEqual(t, "writer count of the removal", len(transfer.Removal.VersionVector), len(tablet.getVersionVector("order")))
+	transfer.Removal.Confirmed = true
+	result := mergeIncoming(t, tablet.Handle, Incoming{ID: "order", Removal: transfer.Removal}, true)
+	require.NoError(t, result.Err)
+	return result
+}
+
 func TestInflatedCounterRemovesNoEditAfterLostGrant(t *testing.T) {
 	hub, tablet := newInflatedFleet(t)
-	request := TransferRequest{ID: "order"}
-	require.NoError(t, tablet.View("order", func(d *Document) error {
-		request.HaveSet = revtree.AppendHaveSet(nil, d.State)
-		return nil
-	}))
-	requireEqual(t, "transfer", readTransfer(t, hub.db.WithAccess(buildAccess("other")), request, nil), Transfer{})
+	requireEqual(t, "Dropped", sendRemovalAfterLostGrant(t, hub, tablet).Dropped, false)
+	requireEqual(t, "live bodies", tablet.listLiveTexts("order"), []string{"later"})
+	request := TransferRequest{ID: "order", HaveSet: getHaveSet(t, tablet.Handle, "order")}
+	requireEqual(t, "next transfer", readTransfer(t, hub.db.WithAccess(buildAccess("other")), request, nil), Transfer{})
+}
+
+func TestInflatedCounterDoesNotBlockTheRemovalOfAPrunedLeaf(t *testing.T) {
+	for name, fingerprintBytes := range map[string]int64{"with fingerprints": 0, "without fingerprints": -1} {
+		t.Run(name, func(t *testing.T) {
+			hub, tablet := openFixture(t, Options{FS: vfs.NewMem(), FingerprintBytes: fingerprintBytes}), newFixture(t)
+			require.NoError(t, errors.Join(hub.db.SetRevsLimit(1), tablet.db.SetSubscription([]string{"crew"})))
+			tablet.put("order", "first", "crew")
+			pullDocument(t, tablet, hub, "order")
+			hub.put("order", "second", "crew")
+			inflated := tablet.getVersionVector("order")
+			inflated[0].Counter = 1 << 62
+			require.NoError(t, mergeIncoming(t, hub.getDeviceHandle("defective"), buildDefectiveTransfer(newPathEdit(t, "order", "defective", 5000, 5000, "crew"), inflated), false).Err)
+
+			if fingerprintBytes < 0 {
+				requireEqual(t, "Dropped before the upload", sendRemovalAfterLostGrant(t, hub, tablet).Dropped, false)
+				server := hub.db.WithAccess(buildAccess("other")).WithFormerAccess(func() ([]Access, error) { return []Access{buildAccess("crew")}, nil })
+				require.NoError(t, copyDocument(t, tablet.Handle, server, "order", false).Err)
+			}
+			requireEqual(t, "Dropped", sendRemovalAfterLostGrant(t, hub, tablet).Dropped, true)
+		})
+	}
+}
+
+// mergeValidInflatedCounter returns a restarted subscriber with an unsent edit of "order", and a hub to which a device has
+// sent a leaf of generation 50 and the subscriber's counter of ordinal, with a valid checksum.
+func mergeValidInflatedCounter(t *testing.T, ordinal uint64) (hub, tablet *fixture) {
+	hub, tablet = newFixture(t), newFixture(t)
+	require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))
+	tablet.put("order", "first", "crew")
+	pullDocument(t, tablet, hub, "order")
+	inflated := revtree.VersionVector{revtree.ExpandCounter("order", hub.getVersionVector("order")[0].Writer, ordinal<<1)}
+	require.NoError(t, mergeIncoming(t, hub.getDeviceHandle("defective"), buildDefectiveTransfer(newPathEdit(t, "order", "defective", 50, 50, "crew"), inflated), false).Err)
+	tablet.put("order", "later", "crew")
+	tablet.reopen()
+	return hub, tablet
+}
+
+func TestImplausibleCounterWithValidChecksumErasesNoEdit(t *testing.T) {
+	for _, ordinal := range []uint64{200, 1000, 1 << 30, 1<<46 - 257} {
+		hub, tablet := mergeValidInflatedCounter(t, ordinal)
+		requireEqual(t, "live bodies of the hub", hub.listLiveTexts("order"), []string{"defective", "first"})
+		requireEqual(t, "alarm", hub.store.Statistics().AlarmCount > 0, true)
+		removal := &Removal{VersionVector: hub.getVersionVector("order"), Channels: []string{"crew"}, Confirmed: true}
+		requireEqual(t, "Dropped", mergeIncoming(t, tablet.Handle, Incoming{ID: "order", Removal: removal}, true).Dropped, false)
+		requireEqual(t, "live bodies", syncUntilUnchanged(t, tablet, hub, "order"), []string{"defective", "later"})
+	}
+}
+
+func TestPlausibleCounterWithValidChecksumErasesNoEdit(t *testing.T) {
+	knownbug.ExpectFailure(t, 22, "live bodies = [defective], expected [defective later]")
+	hub, tablet := mergeValidInflatedCounter(t, 40)
+	requireEqual(t, "live bodies", syncUntilUnchanged(t, tablet, hub, "order"), []string{"defective", "later"})
+}
+
+func TestExtensionOfOneOfTwoContentsKeepsTheOther(t *testing.T) {
+	knownbug.ExpectFailure(t, 22, "live bodies = [extension], expected [extension original]")
+	first, second := newFixture(t), newFixture(t)
+	defective := newEdit("order", noParent, "defective", "crew")
+	defective.Path = []revtree.RevisionID{first.put("order", "original", "crew")}
+	require.NoError(t, mergeIncoming(t, second.getDeviceHandle("defective"), buildDefectiveTransfer(defective, nil), false).Err)
+	second.put("order", "extension", "crew")
+	requireEqual(t, "live bodies", syncUntilUnchanged(t, first, second, "order"), []string{"extension", "original"})
 }
 
 func TestInflatedCounterAcknowledgesNoUnmergedEdit(t *testing.T) {

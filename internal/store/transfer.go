@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
@@ -274,17 +275,20 @@ func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, point
 	r.database.relayConfirmation(request.ID, pointer, removal)
 	versionVector = removal.VersionVector
 	if !isKnown {
+		if !versionVector.Dominates(claimed) {
+			return nil, nil
+		}
 		// Echoing the requester's own version vector reveals nothing, and lets a device that lost a grant drop its copy.
+		removal.VersionVector = claimed
 		if !versionVector.Proves(request.ID, claimed) {
-			if pointer.IsEvicted() || !versionVector.Dominates(claimed) {
-				return nil, nil
-			}
-			// An inflated counter proves no edit, but the revision tree can.
-			if state, err := r.loadState(request.ID, pointer); err != nil || !state.ContainsHaveSetLeaves(request.HaveSet) {
+			// An inflated counter proves no edit, but the revision tree can. Otherwise the requester's guard
+			// reissues the leaves that only such a counter covers, and it uploads them first.
+			if isMerged, err := r.hasMergedLeaves(request, pointer); err != nil {
 				return nil, err
+			} else if !isMerged {
+				removal.VersionVector = versionVector.InvalidateUnproven(request.ID, claimed)
 			}
 		}
-		removal.VersionVector = claimed
 	}
 	for channel := range pointer.Channels.All() {
 		if s.scope.Contains(channel) {
@@ -292,6 +296,24 @@ func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, point
 		}
 	}
 	return removal, nil
+}
+
+// hasMergedLeaves reports whether request.HaveSet lists leaves, and each is a leaf of the stored state, on a path or in its fingerprints.
+func (r *reader) hasMergedLeaves(request *TransferRequest, pointer *layout.Header) (bool, error) {
+	leaves, _ := revtree.DecodeHaveSetLeaves(request.HaveSet) // A malformed have set has none.
+	if len(leaves) == 0 || pointer.IsEvicted() {
+		return false, nil
+	}
+	state, err := r.loadState(request.ID, pointer)
+	if err != nil {
+		return false, err
+	}
+	for _, leaf := range slices.DeleteFunc(leaves, state.Contains) {
+		if wasPruned, err := r.hasFingerprint(request.ID, leaf); err != nil || !wasPruned {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // loadVersionVector returns a copy of the version vector of a state, or the evicted version of an eviction marker.

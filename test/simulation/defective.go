@@ -73,8 +73,9 @@ func (p *process) addDefectiveLeaf(d *document, random *rand.Rand) (leaf revtree
 // generateWrongEntries returns inflated entries of versionVector, and entries of unknown writers.
 func generateWrongEntries(d *document, leaf revtree.Leaf, versionVector revtree.VersionVector, random *rand.Rand) (entries revtree.VersionVector) {
 	for _, entry := range versionVector {
-		entry.Counter = min(1<<62, pickOne(random, entry.Counter+1, entry.Counter+1<<26, 1<<62))
-		// One wrong counter in 32,768 has a valid checksum, and is outside the promise.
+		withValidChecksum := revtree.ExpandCounter(d.ID, entry.Writer, 1<<30).Counter
+		entry.Counter = min(1<<62, pickOne(random, entry.Counter+1, entry.Counter+1<<26, 1<<62, withValidChecksum))
+		// One small error in 32,768 has a valid checksum, and is outside the promise.
 		transfer, err := revtree.DecodeTransfer(encodeDefectiveTransfer(d, leaf, revtree.VersionVector{entry}))
 		if err != nil {
 			panic(err)
