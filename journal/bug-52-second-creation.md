@@ -34,6 +34,8 @@ The first version then failed 6 of 20,000 simulation seeds:
 | 102012128 | A stale tablet kept its root against a depot's related state | Against an upstream, only in the first merge |
 | 102018542 | The checker took a stock revision without a path for a known descendant | It uses `MustSupersede` |
 
+`TestFixtures` then showed that an administrator's tablet, which counts as a hub, regained a reassigned order by creating its id. Such a creation now adds no former channel.
+
 **Cost.** Two version vector entries for a document with two creations. One flag in format 4. An id that is reused for another crew on a node which lacks its
 tombstone now goes to the former crew, as a delete conflict; a reuse on a node that has the tombstone is routed by its own channels.
 

@@ -32,7 +32,9 @@ func (m *Merge) decideCreations(state *revtree.State, link Link) {
 	case link.Sender == SenderHub:
 		stored, _ := state.ListLeafChannelsWithin(m.currentChannels)
 		received, _ := listChannelsWithin(slices.Collect(m.transfer.Leaves()), m.transfer.CurrentChannels())
-		if m.creationChannels = revtree.UnionChannels(stored, received); len(m.creationChannels) > 0 {
+		if !m.isRelated && len(stored) > 0 && containsAll(m.history, received) {
+			m.creations = creationStoredHolds // As with a stock peer's branch, a former channel does not return.
+		} else if m.creationChannels = revtree.UnionChannels(stored, received); len(m.creationChannels) > 0 {
 			m.creations = creationBothHold
 		}
 	case link.Sender != SenderUpstream:
