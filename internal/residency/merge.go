@@ -164,7 +164,7 @@ func (m *Merge) supersedesContent(state *revtree.State) bool {
 	return transfer.VersionVector().Dominates(state.ListWriterEntries())
 }
 
-// isConcurrentWithServer reports whether the sender has not seen the stored assignment, which is a server's or follows one.
+// isConcurrentWithServer reports whether the sender has not seen the server's move that the stored assignment is or follows.
 // A tablet's move yields to a later one of a hub, and a tablet is refused instead of overruled, so it is not concurrent with those.
 func (m *Merge) isConcurrentWithServer(sender Sender) bool {
 	switch rank := m.stored.rank; {
@@ -173,7 +173,7 @@ func (m *Merge) isConcurrentWithServer(sender Sender) bool {
 	case rank%serverIncrement == 0:
 		return true
 	default:
-		return sender == SenderForeignDepot && m.received.versionVector.GetHubMoveNumber() < rank
+		return sender == SenderForeignDepot && m.received.versionVector.GetHubMoveNumber() < rank && m.received.lacksServerMoveOf(&m.stored)
 	}
 }
 

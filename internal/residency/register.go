@@ -100,6 +100,14 @@ func (r *register) hasSeen(other *register) bool {
 	return r.versionVector.IncludesAssignment(revtree.Assignment{Number: other.rank, Channels: other.Channels})
 }
 
+// lacksServerMoveOf reports whether r has not merged the latest move on a server that other follows.
+func (r *register) lacksServerMoveOf(other *register) bool {
+	number := other.rank / serverIncrement * serverIncrement
+	return r.versionVector.GetHubMoveNumber() < other.versionVector.GetHubMoveNumber() || slices.ContainsFunc(other.history, func(channel string) bool {
+		return other.versionVector.GetChannelNumber(channel) == number && r.versionVector.GetChannelNumber(channel) < number
+	})
+}
+
 // getChannelOrder orders the channels of r by their latest assignment. It is 1 for those of the creation, and 0 for one that was never current.
 func (r *register) getChannelOrder(channel string) uint64 {
 	number := r.versionVector.GetChannelNumber(channel)
