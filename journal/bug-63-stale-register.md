@@ -10,7 +10,7 @@ upgraded with an unsent handover lost it to a concurrent edit.
 **Fix.** Each assignment marks the channels that have no entry, so a channel with neither came later (`internal/revtree/unrecorded.go`). `CurrentChannels` routes by it, which needs no
 write, so a node that only pulls agrees. A node with an unsent move records it before it joins its upstream's edit. Every merge marks what it has not accepted.
 
-Registers of 0.3.0 have no marks. If such a state has two channels without an entry, the migration of a hub that has routed it by all leaves assigns every channel that may be current.
+Registers of 0.3.0 have no marks. If such a state has channels without an entry that no live leaf names together, the migration of a hub that has routed it by all leaves assigns every channel that may be current.
 
 **Tests.** The scenarios of `testdata/other_writers.txt` from "An old hub moves a dispatched document" on, and `TestMigrationTakesNoConflictFromACrewThatMayHoldIt`.
 

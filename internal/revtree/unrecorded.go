@@ -66,11 +66,12 @@ func (s *State) routeUnrecordedMove(assignment Assignment, unrecorded []string) 
 }
 
 // ListPossibleChannels returns nil unless an assignment of release 0.3.0 may have been followed by an unrecorded move. It then
-// returns the channels of both. A single channel without an entry is that of the creation, but several have no known order.
+// returns the channels of both. The channels without an entry are those of the creation, unless a live leaf has only a part of them.
 func (s *State) ListPossibleChannels() []string {
 	assignment := s.Assignment()
 	channels, isMarked := s.versionVector.listChannelsWithoutEntry(s.channelHistory, assignment.Number)
-	if assignment.Number == 0 || isMarked || len(channels) < 2 || s.IsRoutedByWinner() {
+	hasAllChannels := func(b *branch) bool { return !b.Deleted && len(SubtractChannels(channels, b.Channels)) == 0 }
+	if assignment.Number == 0 || isMarked || s.liveLeafCount == 0 || s.IsRoutedByWinner() || slices.ContainsFunc(s.branches, hasAllChannels) {
 		return nil
 	}
 	if possible := s.routeUnrecordedMove(assignment, channels); len(possible) > 0 {

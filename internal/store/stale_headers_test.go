@@ -4,6 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/portmere/coppice/internal/residency"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
@@ -99,4 +100,25 @@ func TestMigrationTakesNoConflictFromACrewThatMayHoldIt(t *testing.T) {
 		hub.apply(newEdit("a", parsePath(t, "2-y")[0], "edited", "other"))
 		hub.requireReaders("crew", "other")
 	})
+}
+
+func TestMigrationDoesNotReturnADocumentToTheChannelsOfItsCreation(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		var state revtree.State
+		addLeaf := func(leaf revtree.Leaf, path ...string) {
+			leaf.ID, leaf.Body = parsePath(t, path...)[0], []byte("{}")
+			_, err := state.AddPath(leaf, parsePath(t, path...), revtree.Options{Writer: 1})
+			require.NoError(t, err)
+		}
+		addLeaf(revtree.Leaf{Channels: []string{"first", "other"}}, "1-root")
+		addLeaf(revtree.Leaf{Channels: []string{"crew"}}, "2-moved", "1-root")
+		state.Assign(revtree.Assignment{Number: 256, Channels: []string{"crew"}})
+		if isDeleted {
+			addLeaf(revtree.Leaf{Deleted: true}, "3-deleted", "2-moved")
+		} else {
+			addLeaf(revtree.Leaf{Channels: []string{"first", "other"}}, "2-stale", "1-root")
+		}
+		residency.KeepOldRouting(&state)
+		requireEqual(t, "current channels", state.CurrentChannels(), []string{"crew"})
+	}
 }
