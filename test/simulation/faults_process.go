@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,10 +48,36 @@ func (p *process) generateStallDuration(random *rand.Rand) time.Duration {
 	return min(generateDuration(random, p.fleet.configuration.MeanFaultDuration), time.Minute)
 }
 
-func (p *process) stallSyncs(duration time.Duration) {
-	if duration+p.fleet.configuration.MaximumFsyncLatency >= store.StallTimeout {
-		p.hasLongStall.Store(true)
+// A stallHistory joins overlapping stalls of one disk, which a commit with several fsyncs sees as one.
+type stallHistory struct {
+	mutex              sync.Mutex
+	startTime, endTime time.Time
+	// longStallEndTime is the end of the latest stall of at least store.StallTimeout.
+	longStallEndTime time.Time
+}
+
+func (h *stallHistory) addStall(duration time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	now := time.Now()
+	if now.After(h.endTime) {
+		h.startTime = now
 	}
+	if h.endTime = now.Add(max(duration, h.endTime.Sub(now))); h.endTime.Sub(h.startTime) >= store.StallTimeout {
+		h.longStallEndTime = h.endTime
+	}
+}
+
+// mayBeReported reports whether a long stall lasts, or ended so recently that a call which it failed may return now.
+func (h *stallHistory) mayBeReported() bool {
+	const reportDelay = 5 * time.Second
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return time.Since(h.longStallEndTime) <= reportDelay
+}
+
+func (p *process) stallSyncs(duration time.Duration) {
+	p.stalls.addStall(duration + p.fleet.configuration.MaximumFsyncLatency)
 	p.disk.StallSyncs(duration)
 }
 
@@ -175,6 +202,8 @@ func (p *process) replaceDisk(cause string, replacement snapshot, random *rand.R
 	p.stopThen(stopByPower, cause, func() {
 		image := vfs.NewCrashableMem()
 		p.hasCorrectableDamage.Store(replacement.hasCorrectableDamage)
+		isOnlyHub, isEmpty := p.role == node.RoleHub && p.fleet.configuration.HubCount == 1, replacement.image == nil && replacement.backup == nil
+		p.hasExpiredState.Store(isOnlyHub && !isEmpty && time.Since(p.fleet.startTime) > store.OwnEditRetention)
 		if replacement.image != nil {
 			image = replacement.image.CrashClone(vfs.CrashCloneCfg{})
 		} else if replacement.backup != nil {

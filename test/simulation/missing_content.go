@@ -63,12 +63,17 @@ func (f *fleet) isIncompleteOnHub(id string) bool {
 
 // omitMissingContentEvents returns damage without the reports of missing content, which checkMissingContent judges.
 func omitMissingContentEvents(damage *store.Damage) *store.Damage {
+	return omitDamageEvents(damage, "is missing on every connected node")
+}
+
+// omitDamageEvents returns damage without the events whose Problem contains text.
+func omitDamageEvents(damage *store.Damage, text string) *store.Damage {
 	if damage == nil {
 		return nil
 	}
 	remaining := *damage
 	remaining.Events = slices.DeleteFunc(slices.Clone(damage.Events), func(event store.DamageEvent) bool {
-		return strings.Contains(event.Problem, "is missing on every connected node")
+		return strings.Contains(event.Problem, text)
 	})
 	if len(remaining.Events) == 0 {
 		return nil

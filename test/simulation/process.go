@@ -54,9 +54,9 @@ type process struct {
 	isCrashed atomic.Bool
 	// hasDiskFault is set permanently by the first injected I/O error. It excuses errors, never wrong answers.
 	hasDiskFault atomic.Bool
-	// hasLongStall is set by a stall of at least store.StallTimeout. It excuses only store.ErrStalled.
-	hasLongStall atomic.Bool
-	dialCount    atomic.Int64
+	// stalls excuses only store.ErrStalled.
+	stalls    stallHistory
+	dialCount atomic.Int64
 	// clientCount is the number of running actions, and isSyncing tells that the convergence phase is in Sync.
 	clientCount atomic.Int32
 	isSyncing   atomic.Bool
@@ -216,7 +216,7 @@ func (p *process) checkError(operation string, err error) bool {
 }
 
 func (p *process) isExpectedStall(err error) bool {
-	return errors.Is(err, store.ErrStalled) && p.hasLongStall.Load()
+	return errors.Is(err, store.ErrStalled) && p.stalls.mayBeReported()
 }
 
 // withLiveLock runs update under fleet.mutex and returns true, unless the process has crashed.
@@ -381,6 +381,9 @@ func (p *process) shutDown() {
 func (p *process) checkAlarms(statistics store.Statistics, damage *store.Damage) {
 	if p.fleet.configuration.HasOnDemandLinks {
 		damage = omitMissingContentEvents(damage)
+	}
+	if p.hasExpiredState.Load() {
+		damage = omitDamageEvents(damage, "the only hub has returned to its state")
 	}
 	hasAlarm := statistics.AlarmCount > p.expectedAlarmCount.Load()
 	isCorrected := damage != nil && !damage.MayHaveLostData && p.hasCorrectableDamage.Load()

@@ -51,6 +51,8 @@ type replica struct {
 	wasOnDemand atomic.Bool
 	// hasCorrectableDamage is set if the current disk may have a lossless alarm.
 	hasCorrectableDamage atomic.Bool
+	// hasExpiredState is set if the only hub has returned to a state that may be older than store.OwnEditRetention, which raises an alarm.
+	hasExpiredState atomic.Bool
 	// smallDisk is the file system of the latest process with HasSmallDisks. isDiskFilled excuses errors of new processes.
 	smallDisk    atomic.Pointer[disktest.FS]
 	isDiskFilled atomic.Bool
