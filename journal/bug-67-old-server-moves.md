@@ -13,3 +13,7 @@
 **Left.** An old server's return to a former channel in those states looks like a stale leaf, and so does any of its moves after an assignment by 0.3.0.
 The rule that [bug 68](bug-68-old-tablet-moves.md) has for a sole leaf was not extended to servers, because they store a former holder's write unchecked.
 `TestOldServerReturnsADocumentDuringADeleteConflict` is expected to fail.
+
+A tester of this fix found that it misroutes one case that 0.3.0 had right. A tombstone names no channel, so a document that an old server has deleted goes to the channels that
+are new since the assignment, even if the server had moved it back or had only added them. A plain move and a deletion leave the same state, and that case was kept as the
+likelier one. Routing to both would show each crew the other's edit. `TestOldServerDeletesADocumentAfterAnInterimMove` is expected to fail.

@@ -215,6 +215,21 @@ func TestOldTabletReturnsADocumentBesideAnEdit(t *testing.T) {
 	runScenarios(t, "testdata/open/old_tablet_return.txt", 0, 0)
 }
 
+func TestOldTabletReturnsADocumentThroughAForeignDepot(t *testing.T) {
+	knownbug.ExpectFailure(t, 68, "expect hub a conflict: actual [b conflict]")
+	runScenarios(t, "testdata/open/old_roaming_return.txt", 0, 0)
+}
+
+func TestOldTabletsMoveYieldsToAHubsThatItHasPulled(t *testing.T) {
+	knownbug.ExpectFailure(t, 68, "expect hub b conflict: actual [c conflict]")
+	runScenarios(t, "testdata/open/old_tablet_concurrent_move.txt", 0, 0)
+}
+
+func TestOldServerDeletesADocumentAfterAnInterimMove(t *testing.T) {
+	knownbug.ExpectFailure(t, 67, "expect hub b: actual [c]")
+	runScenarios(t, "testdata/open/old_server_interim_channel.txt", 0, 0)
+}
+
 func runScenarios(t *testing.T, pattern string, ancestorCount, revsLimit int) {
 	paths, err := filepath.Glob(pattern)
 	if len(paths) == 0 {
