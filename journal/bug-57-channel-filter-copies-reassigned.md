@@ -8,4 +8,6 @@
 
 **Test.** `TestChannelFilterOmitsReassignedDocuments`.
 
-**Cost.** A target that already holds such a document keeps its last state in the channel, as with a filter of CouchDB. No attempt failed.
+**Cost.** A target that already holds such a document keeps its last state in the channel, as with a filter of CouchDB. A filtered push does not send an edit that moves a document out of its channels. No attempt failed.
+
+**Changed fault test.** `test/faults/blackbox` required the bug: that a filter passes every document that was ever in its channel. With the same workload, it now requires this of documents in the channel, and the hub to hold every edit that a push may send.

@@ -6,6 +6,7 @@ package blackbox
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -96,8 +97,8 @@ func (f *fleet) checkConvergence() {
 	t.Logf("seed %d converged in %v", *seed, time.Since(start))
 }
 
-// compareReplicas requires each replica to have the leaves of the first, a hub, for every document
-// that it holds or should receive.
+// compareReplicas requires each replica to have the leaves of the first, a hub. One of the two may lack
+// a leaf of the other only if the other has the document outside the filter that lies between them.
 func (f *fleet) compareReplicas(replicas []*replica) error {
 	var expected *holdings
 	for _, r := range replicas {
@@ -108,14 +109,44 @@ func (f *fleet) compareReplicas(replicas []*replica) error {
 		if expected == nil {
 			expected = shown
 		}
+		pushTarget := replicas[0]
+		if r == f.docked {
+			pushTarget = f.depot
+		}
+		isPulled, pullError := f.applyFilter(replication{replicas[0], r}, expected)
+		isPushed, pushError := f.applyFilter(replication{r, pushTarget}, shown)
+		if err := errors.Join(pullError, pushError); err != nil {
+			return err
+		}
 		for index, leaves := range shown {
-			slices.SortFunc(leaves, func(a, b *edit) int { return a.index - b.index })
-			if (len(leaves) > 0 || r.receivesAny(expected[index])) && !slices.Equal(leaves, expected[index]) {
+			lacksHubLeaf := isPulled[index] && len(frontier(leaves).ListUncovered(expected[index])) > 0
+			if lacksHubLeaf || isPushed[index] && len(frontier(expected[index]).ListUncovered(leaves)) > 0 {
 				return fmt.Errorf("no convergence: %v/%s has %v, expected %v", r, formatDocumentID(index), leaves, expected[index])
 			}
 		}
 	}
 	return nil
+}
+
+// applyFilter tells, by document index, whether r must send the source's leaves. The source's
+// own feed of the channel decides only for a document that has a leaf outside the filter.
+func (f *fleet) applyFilter(r replication, sourceLeaves *holdings) (isSent [documentCount]bool, err error) {
+	var feed struct {
+		Results []struct {
+			ID string `json:"id"`
+		} `json:"results"`
+	}
+	if r.target.channel != "" {
+		err = f.openSession(r.source).callDatabase(http.MethodGet, "_changes?filter=_channel&channels="+r.target.channel, nil, &feed)
+	}
+	isListed := map[string]bool{}
+	for _, row := range feed.Results {
+		isListed[row.ID] = true
+	}
+	for index, leaves := range sourceLeaves {
+		isSent[index] = r.target.receivesAll(leaves) || isListed[formatDocumentID(index)]
+	}
+	return isSent, err
 }
 
 // checkDocuments verifies every body, winner and conflict list of a replica that no longer changes.

@@ -58,7 +58,7 @@ type fleet struct {
 	processes     []*process
 	replicas      []*replica
 	hubs, tablets []*replica // the tablets use one-shot replications only
-	depot         *replica
+	depot, docked *replica
 	// faultPhase is odd while a fault may be in force.
 	faultPhase atomic.Int64
 }
@@ -67,11 +67,11 @@ func startFleet(t *testing.T, random *rand.Rand) *fleet {
 	f := &fleet{model: &model{t: t, editsByRevision: map[string]*edit{}, counts: map[string]int{}}}
 	f.hubs = append(f.addProcess("hub-1", ""), f.addProcess("hub-2", "")...)
 	f.depot = f.addProcess("depot", "depot-1")[0]
-	docked := f.addProcess("docked-tablet", "crew-1")[0]
+	f.docked = f.addProcess("docked-tablet", "crew-1")[0]
 	f.tablets = append(f.addProcess("tablets-1", "crew-1", "crew-3"), f.addProcess("tablets-2", "crew-1", "crew-2")...)
 	f.hubs[0].process.replications = []replication{{f.hubs[0], f.hubs[1]}, {f.hubs[1], f.hubs[0]}}
 	f.depot.process.replications = []replication{{f.hubs[0], f.depot}, {f.depot, f.hubs[1]}}
-	docked.process.replications = []replication{{f.depot, docked}, {docked, f.depot}}
+	f.docked.process.replications = []replication{{f.depot, f.docked}, {f.docked, f.depot}}
 	for _, p := range f.processes {
 		for _, server := range f.processes {
 			var err error

@@ -37,9 +37,9 @@ func (r *replica) receivesCrew(crewIndex int) bool {
 	return r.channel == "" || slices.Contains(listChannels(crewIndex), r.channel)
 }
 
-// receivesAny relies on a channel filter passing every document that has ever been in the channel.
-func (r *replica) receivesAny(leaves []*edit) bool {
-	return slices.ContainsFunc(leaves, func(e *edit) bool { return r.receivesCrew(e.crewIndex) || r.receivesCrew(getHomeCrew(e.documentIndex)) })
+// receivesAll tells that r's filter passes a document whose leaves are among edits, whichever of them routes it.
+func (r *replica) receivesAll(edits []*edit) bool {
+	return !slices.ContainsFunc(edits, func(e *edit) bool { return !r.receivesCrew(e.crewIndex) })
 }
 
 func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }

@@ -218,8 +218,15 @@ func (f *fleet) replicateOnce(runner *process, r replication) error {
 	}
 	f.withLock(func() {
 		f.counts[countReplications]++
+		var foreignEdits holdings
+		for _, e := range f.edits {
+			if !e.isRefused && !r.target.receivesCrew(e.crewIndex) {
+				foreignEdits[e.documentIndex] = append(foreignEdits[e.documentIndex], e)
+			}
+		}
 		for index, leaves := range sent {
-			if r.target.receivesAny(leaves) {
+			// An edit that the leaves do not cover may have reached the source, and moved the document out of the filter.
+			if r.target.receivesAll(leaves) && len(frontier(leaves).ListUncovered(foreignEdits[index])) == 0 {
 				target.held[index] = mergeLeaves(target.held[index], leaves)
 			}
 		}
