@@ -116,7 +116,8 @@ func (w *importWriter) planRevisions(ctx context.Context, export *io.SectionRead
 	return minGenerations, nil
 }
 
-// planWinner adds the winner among lines to minGenerations if a new revision would outrank it.
+// planWinner adds the winner among lines to minGenerations if a new revision would outrank it. It refuses the input
+// if that winner is live and unedited, because a copy of it would conflict with its descendants on any node.
 func planWinner(id string, lines []plannedLine, minGenerations map[revisionKey]uint64) error {
 	descendantLines := map[revtree.RevisionID]int{}
 	for _, l := range lines {
@@ -140,8 +141,14 @@ func planWinner(id string, lines []plannedLine, minGenerations map[revisionKey]u
 		return nil
 	}
 	winner := slices.MaxFunc(leaves, func(a, b plannedLine) int { return a.exported.Compare(b.exported) })
-	if rival := slices.MaxFunc(leaves, func(a, b plannedLine) int { return a.selected.Compare(b.selected) }); rival.exported != winner.exported {
+	rival := slices.MaxFunc(leaves, func(a, b plannedLine) int { return a.selected.Compare(b.selected) })
+	switch {
+	case rival.exported == winner.exported:
+	case winner.selected != winner.exported:
 		minGenerations[revisionKey{id, winner.exported}] = min(rival.selected.Generation()+1, revtree.MaxGeneration)
+	case !winner.isDeleted:
+		return newExitError(exitUsage, "line %d: the losing revision %s of document %.200q counts as edited, and its new revision would outrank the unedited "+
+			"winner in line %d. Edit both lines to keep the winner, or remove line %[4]d to let the edit win", rival.line, rival.exported, id, winner.line)
 	}
 	return nil
 }

@@ -25,8 +25,8 @@ func TestEditedImportKeepsEveryWinner(t *testing.T) {
 		lines.WriteString(formatRevisionLine(id, "fa", fmt.Sprint(`"side":"winner","n":`, index)) + formatRevisionLine(id, "ba", `"side":"loser"`))
 	}
 	runOnNode(t, hub, 0, "import", database, writeTemporaryFile(t, lines.String()), "--edited")
-	// The checksums single out the losers, which are one generation behind at most.
-	edited := strings.ReplaceAll(runOnNode(t, hub, 0, "export", database, "--history"), "loser", "edited loser")
+	// The checksums show the edits. The losers are one generation behind at most.
+	edited := strings.NewReplacer("loser", "edited loser", `"n":`, `"number":`).Replace(runOnNode(t, hub, 0, "export", database, "--history"))
 	runOnNode(t, hub, 0, "create", "copy")
 	runCLI(t, 0, edited, "import", "copy", "--config", hub.ConfigPath())
 	for name, loser := range map[string]string{database: `"loser"`, "copy": `"edited loser"`} {
@@ -34,6 +34,32 @@ func TestEditedImportKeepsEveryWinner(t *testing.T) {
 		if loserCount := strings.Count(runOnNode(t, hub, 0, "export", name, "--history"), loser); winnerCount != 12 || loserCount != 12 {
 			t.Errorf("%s has %d of the winners and %d of the losers, expected 12 of each", name, winnerCount, loserCount)
 		}
+	}
+}
+
+func TestEditedImportNeverRewritesAnUneditedWinner(t *testing.T) {
+	t.Parallel()
+	hub := startHub(t)
+	const winner, loser = `"side":"winner"`, `"side":"loser"`
+	runOnNode(t, hub, 0, "import", database, "--unedited", writeTemporaryFile(t, formatRevisionLine("a", "fa", winner)+formatRevisionLine("a", "ba", loser)))
+	exported := runOnNode(t, hub, 0, "export", database, "--history")
+	edited := strings.ReplaceAll(exported, "loser", "edited loser")
+	runOnNode(t, hub, 0, "create", "copy")
+	for name, expected := range map[string]string{database: exported, "copy": ""} {
+		expectText(t, runOnNode(t, hub, 2, "import", name, writeTemporaryFile(t, edited), "--edited"), "line 2", "unedited winner in line 1", "nothing was imported")
+		if actual := runOnNode(t, hub, 0, "export", name, "--history"); actual != expected {
+			t.Errorf("%s holds %s after a refused import, expected %s", name, actual, expected)
+		}
+	}
+
+	// Without the winner's line the edit is imported, and a later edit of the winner still supersedes that.
+	_, loserLine, _ := strings.Cut(edited, "\n")
+	runOnNode(t, hub, 0, "import", database, writeTemporaryFile(t, loserLine), "--edited")
+	runOnNode(t, hub, 0, "import", database, "--unedited", writeTemporaryFile(t, formatRevisionLine("a", "cfa", `"side":"completed"`)))
+	leaves := runOnNode(t, hub, 0, "export", database, "--history")
+	expectText(t, leaves, "edited loser", "completed")
+	if leafCount := strings.Count(leaves, `"_id"`); leafCount != 2 {
+		t.Errorf("the document has %d leaves, expected 2: %s", leafCount, leaves)
 	}
 }
 
