@@ -18,5 +18,5 @@ readiness machine.
 **Cost.** Availability. While such a document is missing, a server and a tablet that lost data refuse listings, queries and the normal `_changes`
 feed. A new node whose reachable upstreams lack a channel waits for the others.
 
-**Left.** A node that recovers from such a server is not told which documents that server lacks. If every upstream has answered without a channel, the
+**Left.** A tablet with an empty disk counts as new, and completes from such a server. If every upstream has answered without a channel, the
 node serves what it holds of it.

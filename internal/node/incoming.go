@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node/devices"
+	"github.com/portmere/coppice/internal/node/readiness"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
@@ -94,6 +95,8 @@ func (n *Node) StartSync(ctx context.Context, conn net.Conn, handle *store.Handl
 	if handle.Access().ReadAll {
 		options.Coverage = (*protocol.Coverage)(n.GetVerdict(name).Coverage)
 	}
+	unrecoveredSources, _ := handle.Database().UnrecoveredSources()
+	options.MayLackDocuments = unrecoveredSources != nil || n.GetVerdict(name).Documents == readiness.ServeHeld
 	options.OnHello, options.OnAcknowledgement, options.OnProgress = s.handleHello, s.handleAcknowledgement, s.handleProgress
 	options.OnSubscribe, options.StartNotices, options.OnUnconfirmedRemovals = s.handleSubscribe, s.startNotices, s.handleUnconfirmedRemovals
 	n.addReplicas(&options)

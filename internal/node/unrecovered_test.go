@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/bubbletest"
@@ -125,5 +126,39 @@ func TestOldDiskIsDetectedWithAFullEpochLog(t *testing.T) {
 		if tablet.sync(); tablet.getDatabase().IncarnationID() == incarnationID {
 			t.Error("the old disk was not detected")
 		}
+	})
+}
+
+func TestServerWithUnrecoveredDocumentsEndsNoRecovery(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.add("hub", node.RoleHub, node.Link{})
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Manual: true})
+		tablet := f.addTablet("tablet", "crew", "depot")
+		depotDisk := depot.backUpToDisk()
+		tablet.edit("first", "crew")
+		tablet.sync()
+		tabletDisk := tablet.backUpToDisk()
+		tablet.edit("order", "crew", tablet.storeAttachment([]byte("pixels")))
+		tablet.sync()
+		depot.sync()
+
+		depot.restartFrom(depotDisk)
+		tablet.restartFrom(tabletDisk)
+		depot.SetAttachmentsPaused(true)
+		_, err := depot.Sync(t.Context(), databaseName, nil)
+		require.ErrorIs(t, err, node.ErrIncomplete)
+		require.NoError(t, depot.OverrideRecovery(auth.DatabaseName))
+		tablet.sync()
+		require.ErrorIs(t, tablet.readAsClient("order"), node.ErrNotReady)
+		newTablet := f.addTablet("new", "crew", "depot")
+		newTablet.sync()
+		require.NoError(t, newTablet.CheckReady(databaseName))
+
+		depot.SetAttachmentsPaused(false)
+		depot.sync()
+		tablet.sync()
+		require.NoError(t, tablet.readAsClient("order"))
+		require.NoError(t, tablet.CheckReady(databaseName))
 	})
 }

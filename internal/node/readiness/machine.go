@@ -248,7 +248,8 @@ func (e Delivered) apply(m *Machine) {
 	s.unapplied = e.Unapplied
 	switch {
 	case e.IsShared && m.phase == phaseRecovering:
-	case e.Coverage == nil:
+	// A new tablet must work although its server lacks a document, which is probably another crew's.
+	case e.Coverage == nil || m.config.Role == RoleTablet && m.isEmpty:
 		s.isComplete, s.isHub = true, e.IsHub
 	default:
 		s.coverages[e.Server] = *e.Coverage
