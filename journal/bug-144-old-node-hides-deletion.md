@@ -8,6 +8,8 @@
 
 **Fix.** From a sender of an earlier release, a single new tombstone whose parent is an ancestor of the only live leaf opens the delete conflict, as from a stock peer.
 
-**Test.** The two scenarios of an older depot's tombstone in `testdata/other_writers.txt`. **Cost.** None measured.
+The first version had no effect: only the scenario files set the flag of an earlier release. Two testers found that. A session now sets it.
+
+**Tests.** `TestDeletionThatAnEarlierReleaseHasJoinedIsADeleteConflict`, and the two scenarios of an older depot's tombstone in `testdata/other_writers.txt`. **Cost.** None measured.
 
 **Left.** If the old node has edited the document before it deleted it, the tombstone looks like that of a resolved conflict. Only the old binary knew.

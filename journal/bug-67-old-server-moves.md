@@ -11,6 +11,7 @@
 **Tests.** `testdata/other_writers.txt`. **Cost.** That of the marks.
 
 **Left.** An old server's return to a former channel in those states looks like a stale leaf, and so does any of its moves after an assignment by 0.3.0.
+Recording the assigning revision in the register could tell the first apart, and was not tried.
 The rule that [bug 68](bug-68-old-tablet-moves.md) has for a sole leaf was not extended to servers, because they store a former holder's write unchecked.
 `TestOldServerReturnsADocumentDuringADeleteConflict` is expected to fail.
 

@@ -18,6 +18,8 @@ type Handle struct {
 	read, write layout.ChannelSet
 	// readsHidden is set by WithHidden, and omitsChannels by retryWithFormerGrants.
 	readsHidden, omitsChannels bool
+	// hasEarlierReleaseSender is set by WithEarlierReleaseSender.
+	hasEarlierReleaseSender bool
 	// current is the Handle with the credential's present grants, if those of this one are former ones.
 	current *Handle
 	// omitsRemovalsThrough is set by WithoutPastRemovals.

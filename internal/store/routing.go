@@ -11,6 +11,13 @@ import (
 
 // This file derives the inputs of package residency from a Handle and a stored document.
 
+// WithEarlierReleaseSender returns a Handle whose merges set residency.Link.IsEarlierRelease.
+func (h *Handle) WithEarlierReleaseSender() *Handle {
+	extended := *h
+	extended.hasEarlierReleaseSender = true
+	return &extended
+}
+
 // isReader reports whether h could read c before the transaction, or c had no state.
 func (h *Handle) isReader(c *change) bool {
 	return !c.previous.IsHeld() || h.read.MeetsCurrentChannels(c.previous.Channels)
@@ -125,7 +132,7 @@ func (h *Handle) beginMerge(c *change, transfer *revtree.Transfer, batch *MergeB
 	}
 	merge, err := residency.BeginMerge(c.state, transfer, residency.Link{
 		Sender: sender, IsOldDevice: batch.FromOldDevice, IsHub: !h.database.isDownstream(), IsSenderDepot: batch.FromDepot,
-		IsLocalCreation: c.isLocalCreation(),
+		IsEarlierRelease: h.hasEarlierReleaseSender, IsLocalCreation: c.isLocalCreation(),
 	})
 	if err != nil {
 		return merge, fmt.Errorf("%w: %w", ErrForbidden, err)
