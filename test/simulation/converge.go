@@ -170,9 +170,11 @@ func computeCurrentChannels(o *observation) []string {
 }
 
 // isPushForbidden reports whether the grants rightly keep the client's state from reaching the hub.
-func isPushForbidden(access store.Access, client, hub *observation) bool {
+func (r *replica) isPushForbidden(access store.Access, client, hub *observation) bool {
 	// An import gives a revision a new dot, which must be uploaded even if the hub has the revision.
-	hasHiddenImport := slices.ContainsFunc(client.hiddenLeaves, func(leaf *model.Revision) bool { return leaf.IsImported })
+	hasHiddenImport := slices.ContainsFunc(client.hiddenLeaves, func(leaf *model.Revision) bool {
+		return leaf.IsImported && slices.ContainsFunc(r.fleet.documents, func(d *document) bool { return slices.Contains(d.authors[leaf], r) })
+	})
 	if access.ReadAll || !hasHiddenImport && len(hub.leaves.ListUncovered(client.hiddenLeaves)) == 0 && (client.leaves == nil || client.digest == hub.digest) {
 		return false
 	}

@@ -42,16 +42,19 @@ func (f *fleet) makeDocumentWide(d *document, random *rand.Rand) {
 func (f *fleet) checkCarriedDeletion(d *document, random *rand.Rand) {
 	const failoverDuration = 90 * time.Second
 	hubs, depots, tablets := f.listReplicas(node.RoleHub), f.listReplicas(node.RoleDepot), f.listReplicas(node.RoleTablet)
-	writers := slices.DeleteFunc(slices.Clone(depots), func(r *replica) bool {
+	lacksGrant := func(r *replica) bool {
 		access := r.getAccess()
 		return !access.WriteAll && !slices.Contains(access.Write, formerCrewChannels[0])
-	})
-	if len(writers) == 0 {
-		return
 	}
+	depot, leafCount := pickOne(random, depots...), 0
+	runOnReplica(hubs[0], func(p *process) {
+		if o := p.observeDocument(d); o != nil {
+			leafCount = len(o.leaves)
+		}
+	})
 	unblockDepots, unblockTablets := f.blockRoutes(hubs, depots, false), f.blockRoutes(hubs, tablets, false)
 	acknowledgedCount := 0
-	for _, r := range []*replica{pickOne(random, writers...), hubs[0]} {
+	for _, r := range []*replica{depot, hubs[0]} {
 		runOnReplica(r, func(p *process) {
 			w := p.prepareEdit(d, random)
 			if w == nil || w.parent == nil {
@@ -79,11 +82,13 @@ func (f *fleet) checkCarriedDeletion(d *document, random *rand.Rand) {
 	syncTablets()
 	unblockTablets()
 	unblockDepots()
-	syncTablets() // The convergence check does not wait for a document that another depot may not write.
+	if !lacksGrant(depot) && slices.ContainsFunc(depots, lacksGrant) {
+		syncTablets() // The convergence check does not wait for a document that another depot may not write.
+	}
 	f.waitUntilConverged()
 	runOnReplica(hubs[0], func(p *process) {
 		o := p.observeDocument(d)
-		if o == nil || acknowledgedCount < 2 {
+		if o == nil || acknowledgedCount < 2 || lacksGrant(depot) && len(o.leaves) <= leafCount {
 			return
 		}
 		f.countEvent("checked delete conflict")

@@ -11,8 +11,10 @@ import (
 // document is the edit graph of one document, with what the checks know about its travels.
 type document struct {
 	*model.Document
-	index   int
-	authors map[*model.Revision][]*replica
+	// truncatedImports are the revisions that a stock peer has sent without their whole path.
+	truncatedImports []*model.Revision
+	index            int
+	authors          map[*model.Revision][]*replica
 	// creations holds the writes without a parent whose revision is not known yet: the node chooses
 	// between a new root and a child of its winning tombstone.
 	creations []creation
@@ -111,6 +113,9 @@ func (d *document) mayLeaveWith(revision *model.Revision, subscription []string)
 		if other.DescendsFrom(revision) {
 			return other.AttemptCount > 0 && (other.Deleted || !other.IsInChannels(subscription))
 		}
-		return other.AttemptCount > 0 && !revision.MustSupersede(other)
+		isCutOff := func(imported *model.Revision) bool {
+			return revision.DescendsFrom(imported) && imported.Generation > other.Generation
+		}
+		return other.AttemptCount > 0 && (!revision.DescendsFrom(other) || slices.ContainsFunc(d.truncatedImports, isCutOff))
 	})
 }

@@ -76,6 +76,15 @@ func (h *stallHistory) mayBeReported() bool {
 	return time.Since(h.longStallEndTime) <= reportDelay
 }
 
+// addClockJump precedes a jump of the clock, which gives a node no time to recover.
+func (h *stallHistory) addClockJump(duration time.Duration) {
+	if h.mayBeReported() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.longStallEndTime = time.Now().Add(max(duration, time.Until(h.longStallEndTime)))
+	}
+}
+
 func (p *process) stallSyncs(duration time.Duration) {
 	p.stalls.addStall(duration + p.fleet.configuration.MaximumFsyncLatency)
 	p.disk.StallSyncs(duration)

@@ -139,7 +139,7 @@ const serverIncrement = 256
 func (r *replica) isForbidden(access store.Access, client, hub *observation) bool {
 	isUnproven := r.role == node.RoleTablet && !r.fleet.configuration.HasAttestations && !access.ReadAll && hub.leaves != nil &&
 		!model.Intersects(hub.currentChannels, access.Read) && client.assignmentNumber/serverIncrement > hub.assignmentNumber/serverIncrement
-	return isUnproven && needsProof(client, hub) || isPushForbidden(access, client, hub)
+	return isUnproven && needsProof(client, hub) || r.isPushForbidden(access, client, hub)
 }
 
 // needsProof is false for a state that a hub accepts with any assignment: an unrelated creation, one that

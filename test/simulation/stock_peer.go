@@ -90,6 +90,13 @@ func (p *process) importRevisions(d *document, random *rand.Rand, revisions ...*
 	}) {
 		return
 	}
+	p.fleet.withLock(func() {
+		for index, revision := range revisions {
+			if len(edits[index].Path) < revision.Generation {
+				d.truncatedImports = append(d.truncatedImports, revision)
+			}
+		}
+	})
 	results, err := handle.Write(edits)
 	if !p.checkError("Write", err) {
 		return

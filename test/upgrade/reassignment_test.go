@@ -22,7 +22,7 @@ func TestReassignmentHoldsInAMixedFleet(t *testing.T) {
 	f.waitUntilConverged()
 	f.setOnline(false)
 	f.writeRevisions(tablet, true, newEdit(id, f.writeRevisions(tablet, true, newEdit(id, fork))))
-	f.writeRevisions(hub, true, revision{ID: id, Revision: fork, Channels: []string{otherChannel}})
+	moved := f.writeRevisions(hub, true, revision{ID: id, Revision: fork, Channels: []string{otherChannel}})
 	delete(f.expected, id)
 	f.upgradeNode(hub, false)
 
@@ -41,26 +41,35 @@ func TestReassignmentHoldsInAMixedFleet(t *testing.T) {
 		t.Fatalf("coppice check: %v\n%s", err, output)
 	}
 	require.NoError(t, releaseHub.Start(t.Context()))
-	require.WaitUntil(t, "hub-2 lists the conflict only for the new crew", func() bool {
-		return f.isListedAsConflict(releaseHub, id, otherChannel) && !f.isListedAsConflict(releaseHub, id, sharedChannel)
+	isListedOnlyForNewCrew := func() bool {
+		return f.countListedConflicts(releaseHub, id, otherChannel) == 1 && f.countListedConflicts(releaseHub, id, sharedChannel) == 0
+	}
+	require.WaitUntil(t, "hub-2 lists the conflict only for the new crew", isListedOnlyForNewCrew)
+	require.WaitUntil(t, "hub-2 accepts an edit", func() bool {
+		edit := revision{ID: id, Revision: moved, Channels: []string{otherChannel}}
+		return releaseHub.Client().DoJSON(t.Context(), http.MethodPut, client.JoinPath(database, id), edit, new(any)) == nil
 	})
+	if !isListedOnlyForNewCrew() {
+		t.Errorf("after an edit, hub-2 does not list %q only for %s", id, otherChannel)
+	}
 }
 
-func (f *fleet) isListedAsConflict(n *cluster.Node, id, channel string) bool {
+// countListedConflicts returns the number of rows of id in the conflicts of channel, or -1 if the request fails.
+func (f *fleet) countListedConflicts(n *cluster.Node, id, channel string) (rowCount int) {
 	var page struct {
 		Rows []struct {
 			ID string `json:"id"`
 		} `json:"rows"`
 	}
 	if n.Client().DoJSON(f.t.Context(), http.MethodGet, client.JoinPath(database, "_conflicts")+"?channel="+channel, nil, &page) != nil {
-		return false // The node is not ready yet.
+		return -1
 	}
 	for _, row := range page.Rows {
 		if row.ID == id {
-			return true
+			rowCount++
 		}
 	}
-	return false
+	return rowCount
 }
 
 // Hub-2 stores a delete conflict before its upgrade.
@@ -77,8 +86,8 @@ func TestUpgradedHubListsAnEarlierDeleteConflict(t *testing.T) {
 	f.upgradeNode(hub, false)
 	require.WaitUntil(t, "hub-2 has the state of the conflict", func() bool {
 		leaves, _ := releaseHub.Client().GetLeaves(t.Context(), database, id)
-		return len(leaves) == 2 && f.isListedAsConflict(hub, id, sharedChannel)
+		return len(leaves) == 2 && f.countListedConflicts(hub, id, sharedChannel) == 1
 	})
 	f.upgradeNode(releaseHub, false)
-	require.WaitUntil(t, "hub-2 lists the delete conflict", func() bool { return f.isListedAsConflict(releaseHub, id, sharedChannel) })
+	require.WaitUntil(t, "hub-2 lists the delete conflict", func() bool { return f.countListedConflicts(releaseHub, id, sharedChannel) == 1 })
 }
