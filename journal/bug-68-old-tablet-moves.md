@@ -18,7 +18,7 @@ a stale leaf with a new channel counted as a move.
 
 **Left.** Two cases. A return to a former channel that the tablet has joined with a concurrent edit has the same leaves and entries as a stale edit.
 Recording the assigning revision in the register could tell them apart, and was not tried. `TestOldTabletReturnsADocumentBesideAnEdit` is expected to fail. And after a restore of the only hub, a 0.2.0 tablet or depot does not offer its removals back,
-so the tablet lacks the order until its next change. No fix for that was tried.
+so the tablet lacks the order until its next change. No fix for that was tried; `TestRestoreReturnsADocumentToATabletWithoutRemovalOffers` is expected to fail.
 
 Two more cases have scenarios in `testdata/open`. A return to a former channel through another crew's depot is overruled: 0.2.0 attests only a history that has grown, and without
 an attestation the hub cannot tell the move from the depot's own claim. And a move that the tablet uploads after it has pulled a hub's concurrent one beats the hub's, because the

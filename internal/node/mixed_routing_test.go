@@ -7,6 +7,7 @@ import (
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -39,5 +40,35 @@ func TestDeletionThatAnEarlierReleaseHasJoinedIsADeleteConflict(t *testing.T) {
 			}
 			return nil
 		}))
+	})
+}
+
+func TestRestoreReturnsADocumentToATabletWithoutRemovalOffers(t *testing.T) {
+	knownbug.ExpectFailure(t, 68, "the tablet lacks the order after the restore")
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.tuning.DisabledCapabilities = protocol.CapabilityRemovalOffers
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}, Manual: true})
+		tablet := f.addTablet("tablet", "crew", "depot")
+		syncWith := func(upstream string) {
+			require.NoError(t, tablet.SetLink(node.Link{Database: databaseName, Upstreams: buildURLs(upstream), Channels: []string{"crew"}, Manual: true}))
+			tablet.sync()
+		}
+		hub.edit("order", "crew")
+		depot.sync()
+		syncWith("depot")
+		backup := hub.copyDisk()
+		hub.edit("order", "other")
+		syncWith("hub")
+		syncWith("depot")
+
+		hub.restartFrom(backup)
+		for range 2 {
+			depot.sync()
+			syncWith("depot")
+		}
+		if tablet.getHandle().View("order", func(*store.Document) error { return nil }) != nil {
+			t.Error("the tablet lacks the order after the restore")
+		}
 	})
 }
