@@ -226,6 +226,11 @@ func (r *documentRenderer) appendDocument(d *store.Document, leaf *revtree.Leaf,
 		return err
 	}
 	render := buildRenderOptions(d, leaf, options)
+	if render.Routing != nil {
+		if render.Routing.Ancestry, err = d.ExportAncestry(leaf); err != nil {
+			return err
+		}
+	}
 	if render.IncludeData != nil {
 		render.AppendData = func(dst []byte, attachment revtree.Attachment) []byte {
 			r.insertBlob(len(dst), r.handle, d.ID, attachment, true)

@@ -33,6 +33,8 @@ type Routing struct {
 	Rank *uint64 `json:"rank,omitzero"`
 	// LeafChannels are those of the exported leaf. Others show that an edit of the export has moved the document.
 	LeafChannels []string `json:"leaf,omitempty"`
+	// Ancestry is nil unless a path of the document is pruned.
+	Ancestry *Ancestry `json:"ancestry,omitzero"`
 }
 
 // ExportRouting returns the routing of s for leaf, without the channels that isIncluded refuses.

@@ -15,12 +15,22 @@ func (h *Handle) applyImportedEdit(t *transaction, c *change, edit *Edit) (revtr
 	if count := len(revtree.UnionChannels(history, c.state.ChannelHistory())); count > max(revtree.MaxChannelHistory, len(c.state.ChannelHistory())) {
 		return revtree.RevisionID{}, fmt.Errorf("%w: the channel history has %d channels, the limit is %d", ErrLimitExceeded, count, revtree.MaxChannelHistory)
 	}
+	writerEntries, err := edit.Routing.Ancestry.DecodeWriterEntries()
+	if err != nil {
+		return revtree.RevisionID{}, err
+	}
+	if held := c.state.VersionVector(); len(writerEntries) > 0 {
+		if count, limit := len(held.Union(writerEntries)), mergeLimitFactors[TierHub]*revtree.MaxVersionVectorEntries; count > max(limit, len(held)) {
+			return revtree.RevisionID{}, fmt.Errorf("%w: the version vector has %d entries, the limit is %d", ErrLimitExceeded, count, limit)
+		}
+	}
 	write, wasHidden, previousDigest := h.beginWrite(c, edit), c.isHidden, c.state.Digest()
 	revision, err := h.applyEdit(t, c, edit)
 	if err != nil || wasHidden || c.state.LeafCount() == 0 {
 		return revision, err
 	}
 	write.FinishImport(c.state, revision, edit.Routing, c.state.Digest() != previousDigest)
+	t.mergeAncestry(c, edit.Routing.Ancestry, writerEntries)
 	if c.state.Digest() != previousDigest {
 		t.noteOwnEdit(c, revtree.Result{Changed: true})
 		c.isFromClient = true
