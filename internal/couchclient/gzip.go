@@ -33,7 +33,7 @@ func (r *gzipReader) Read(buffer []byte) (count int, err error) {
 	if err == nil {
 		count, err = r.decoder.Read(buffer)
 	}
-	if err != nil && err != io.EOF && r.sourceError == nil {
+	if err != nil && !errors.Is(err, io.EOF) && r.sourceError == nil {
 		err = refusalError{fmt.Errorf("the content is not valid gzip: %w", err)}
 	}
 	return count, err

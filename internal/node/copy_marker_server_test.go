@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -61,4 +62,39 @@ func TestCopyMarkerIsReplacedAfterAChange(t *testing.T) {
 		after, err := os.ReadFile(filepath.Join(directory, directoryIDFileName))
 		return err == nil && string(after) != string(before)
 	})
+}
+
+func TestCopiedServerEndsNoRecovery(t *testing.T) {
+	createDirectories := func(role Role) (original, copied string) {
+		original, copied = t.TempDir(), t.TempDir()
+		n, database := openIsolatedNode(t, original, role)
+		writeEmptyDocument(t, database, string(role))
+		require.NoError(t, n.Close())
+		require.NoError(t, os.CopyFS(copied, os.DirFS(original)))
+		return original, copied
+	}
+	original, copied := createDirectories(RoleDepot)
+	for directory, expected := range map[string]error{original: store.ErrNotFound, copied: ErrNotReady} {
+		depot, depotDatabase := openIsolatedNode(t, directory, RoleDepot)
+		_, tabletDirectory := createDirectories(RoleTablet)
+		tablet, err := Open(Options{
+			Store: store.Options{Directory: tabletDirectory}, Role: RoleTablet,
+			Links: []Link{{Database: "orders", Upstreams: []string{"https://depot"}, Manual: true}},
+			Connect: func(context.Context, string, string, string) (transport.Connection, error) {
+				client, server := net.Pipe()
+				depot.StartSync(t.Context(), server, depotDatabase.WithAccess(store.FullAccess), func(error) {})
+				return transport.Connection{Close: client.Close, Upgrade: func(context.Context, transport.EarlyData) (net.Conn, error) { return client, nil }}, nil
+			},
+		})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, tablet.Close()) })
+		_, err = tablet.Sync(t.Context(), "orders", nil)
+		require.NoError(t, err)
+		database, err := tablet.store.Database("orders")
+		require.NoError(t, err)
+		handle, err := tablet.OpenClientHandle(database, store.FullAccess)
+		require.NoError(t, err)
+		require.NoError(t, handle.View("depot", func(*store.Document) error { return nil }))
+		require.ErrorIs(t, handle.View("absent", func(*store.Document) error { return nil }), expected)
+	}
 }

@@ -249,7 +249,7 @@ func (e Delivered) apply(m *Machine) {
 	switch {
 	case e.IsShared && m.phase == phaseRecovering:
 	// A new tablet must work although its server lacks a document, which is probably another crew's.
-	case e.Coverage == nil || m.config.Role == RoleTablet && m.isEmpty:
+	case e.Coverage == nil || m.config.Role == RoleTablet && m.isEmpty && !m.isCopy:
 		s.isComplete, s.isHub = true, e.IsHub
 	default:
 		s.coverages[e.Server] = *e.Coverage
