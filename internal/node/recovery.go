@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,7 +66,8 @@ func (n *Node) OpenClientHandle(database *store.Database, access store.Access) (
 	case n.options.Role == RoleTablet:
 		return handle, nil
 	case verdict.Documents.AwaitsCatchUp():
-		return handle, newNotReadyError(database.Name(), verdict)
+		// CheckReady names the credentials first, whose wait causes that of the database. It may see a later verdict.
+		return handle, cmp.Or(n.CheckReady(database.Name()), newNotReadyError(database.Name(), verdict))
 	}
 	return handle, n.CheckReady(database.Name())
 }
