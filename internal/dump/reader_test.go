@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -133,6 +134,10 @@ func TestEndlessWrapperIsStreamed(t *testing.T) {
 }
 
 func TestEndlessDocumentIsRefused(t *testing.T) {
+	if bubbletest.IsRaceBuild {
+		// The decoder copies its buffer onto itself before each read. That is free, but the race detector checks the whole range.
+		t.Skip("takes quadratic time under the race detector; CI runs it without")
+	}
 	_, _, err := describeRecords(io.MultiReader(strings.NewReader("{}\n"+`{"_id":"`), &repeatingReader{text: strings.Repeat("x", maxReadBytes)}))
 	if !errors.Is(err, errTooLarge) || !strings.HasPrefix(err.Error(), "line 2: ") {
 		t.Errorf("error = %v, expected errTooLarge for line 2", err)
