@@ -287,9 +287,7 @@ func (b *bulkRequest) write() error {
 	for index, result := range results {
 		written[index].result = result
 	}
-	if err := b.writeBranches(written); err != nil {
-		return err
-	}
+	b.writeBranches(written)
 	// Local documents go last: a checkpoint must not be stored before its data.
 	for _, entry := range b.entries {
 		if entry.local != nil {
@@ -301,18 +299,15 @@ func (b *bulkRequest) write() error {
 
 // writeBranches repeats as new branches the creations that conflict with a document that was reassigned away
 // from the writer. RxDB sends its offline edit like that, and retries without end after a conflict that it cannot read.
-func (b *bulkRequest) writeBranches(written []*bulkEntry) error {
+func (b *bulkRequest) writeBranches(written []*bulkEntry) {
 	for _, entry := range written {
 		if !errors.Is(entry.result.Err, store.ErrConflict) {
 			continue
 		}
-		if isConverted, err := b.writer.handle.ConvertToBranch(&entry.edit); err != nil {
-			return err
-		} else if isConverted {
-			entry.result.Revision, entry.result.Err = b.writer.newEditor().Put(entry.edit)
+		if revision, err := b.writer.handle.WriteBranch(entry.edit); !errors.Is(err, store.ErrConflict) {
+			entry.result.Revision, entry.result.Err = revision, err
 		}
 	}
-	return nil
 }
 
 // sendResults lists every document or, with new_edits=false, only the failures.

@@ -46,7 +46,11 @@ func (e *exchange) checkPushStart(name string, body []byte) error {
 	}
 	readCount, _ := e.server.missingCheckpoints.Peek(e.computeCheckpointKey(name))
 	if readCount == 1 && json.Unmarshal(body, &checkpoint) == nil && checkpoint.Replicator == "pouchdb" && checkpoint.Sequence.Kind() == '0' {
-		return errCheckpointLost
+		if string(checkpoint.Sequence) != "0" {
+			return errCheckpointLost
+		}
+		// With the option since: 0, this write is the start of the replication, and claims no revision.
+		e.server.missingCheckpoints.Remove(e.computeCheckpointKey(name))
 	}
 	return nil
 }

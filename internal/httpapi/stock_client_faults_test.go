@@ -6,6 +6,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -58,4 +59,53 @@ func TestPouchDBPushThatOutlivesItsCheckpointMustRestart(t *testing.T) {
 	// A pull that finds no checkpoint on its device reads none from its source.
 	s.expect(404, "GET", "/db/_local/pull", "")
 	s.expect(201, "PUT", "/db/_local/pull", `{"session_id":"s","history":[],"replicator":"pouchdb","version":1,"last_seq":"7-a-7"}`)
+}
+
+func TestFormerReaderWriteOfSupersededContentIsStored(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	former := s.withChannels("former", "x")
+	s.put("/db/moved?rev="+s.put("/db/moved", `{"channels":["x"],"status":"open"}`), `{"channels":["y"],"status":"done"}`)
+	// The content is first that of the root, and then that of a deleted branch.
+	for range 2 {
+		former.expect(201, "POST", "/db/_bulk_docs", `{"docs":[{"_id":"moved","channels":["x"],"status":"open"}]}`).check("0.ok", "true")
+		s.get("/db/_conflicts").check("rows.*.id", "moved")
+		path := "/db/moved?rev=" + s.get("/db/moved?conflicts=true").query("_conflicts.0")
+		s.get(path).check("status", "open")
+		s.expect(200, "DELETE", path, "")
+	}
+}
+
+func TestFormerReaderDeletionWithoutRevisionOpensADeleteConflict(t *testing.T) {
+	t.Parallel()
+	for _, members := range []string{``, `,"channels":["x"]`} {
+		s := startTestServer(t)
+		former := s.withChannels("former", "x")
+		s.put("/db/moved?rev="+s.put("/db/moved", `{"channels":["x"]}`), `{"channels":["y"]}`)
+		for range 2 {
+			former.expect(201, "POST", "/db/_bulk_docs", `{"docs":[{"_id":"moved","_deleted":true`+members+`}]}`).check("0.ok", "true")
+		}
+		s.get("/db/_conflicts").check("rows.*.delete_conflict", "true")
+		s.get("/db/moved?open_revs=all", "Accept", "application/json").check("*.ok._deleted", "- true")
+		s.get("/db/_tree/moved").check("channels", `["y"]`)
+		former.expect(404, "GET", "/db/moved", "")
+	}
+}
+
+// With the option since, PouchDB reads the checkpoint once, and writes that sequence before it replicates.
+func writePouchDBCheckpoints(s *testServer, sequences ...string) {
+	for _, sequence := range sequences {
+		s.send("GET", "/db/_local/push", "")
+		s.expect(201, "PUT", "/db/_local/push", `{"session_id":"s","history":[],"replicator":"pouchdb","version":1,"last_seq":`+sequence+`}`)
+	}
+}
+
+func TestPouchDBReplicationStartsWithSinceZero(t *testing.T) {
+	t.Parallel()
+	writePouchDBCheckpoints(startTestServer(t), "0", "7")
+}
+
+func TestPouchDBPushStartsWithPositiveSince(t *testing.T) {
+	knownbug.ExpectFailure(t, 168, "lost the checkpoint")
+	writePouchDBCheckpoints(startTestServer(t), "5", "7")
 }

@@ -1,24 +1,65 @@
 package store
 
 import (
+	"cmp"
+	"crypto/md5"
+	"crypto/rand"
+	"strings"
+
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// ConvertToBranch makes edit, which creates a document, a replicated edit that starts a branch, if the document
-// has left the channels that h reads. Such a writer can read no parent, so a conflict would never end.
-func (h *Handle) ConvertToBranch(edit *Edit) (isConverted bool, err error) {
-	if !edit.Parent.IsZero() || edit.Path != nil || len(edit.AttachmentStubs) > 0 {
-		return false, nil
+// WriteBranch durably stores edit, which creates a document, as a new branch if the document has left the channels
+// that h reads. Such a writer can read no parent, so a conflict would never end. Otherwise it returns ErrConflict.
+// A deletion opens a delete conflict.
+func (h *Handle) WriteBranch(edit Edit) (revision revtree.RevisionID, err error) {
+	if h.isTrusted() || !edit.Parent.IsZero() || edit.Path != nil || len(edit.AttachmentStubs) > 0 {
+		return revision, ErrConflict
 	}
-	if err := h.database.readLocked(edit.ID, func(_ *reader, header *layout.Header) error {
-		isConverted = header.IsHeld() && !h.read.MeetsCurrentChannels(header.Channels) && h.read.MeetsHistory(header.Channels)
-		return nil
-	}); err != nil || !isConverted {
-		return false, err
+	var point durabilityPoint
+	err = h.database.update([]string{edit.ID}, &point, func(t *transaction) error {
+		c := t.byID[edit.ID]
+		if h.isReader(c) || !h.read.MeetsHistory(c.previous.Channels) {
+			return ErrConflict
+		}
+		if err := t.load(c); err != nil || c.loadError != nil {
+			return cmp.Or(err, c.loadError)
+		}
+		attachments, err := buildAttachments(&edit, 1, nil, nil)
+		if err != nil {
+			return err
+		}
+		revision = selectBranchID(c.state, document.ComputeRevisionID(revtree.RevisionID{}, edit.Deleted, edit.Body, attachments))
+		edit.Path = []revtree.RevisionID{revision}
+		err = h.tryFormerAccess(func(h *Handle) (err error) {
+			if err = cmp.Or(h.checkWrite(c), h.checkStaleEdit(c, &edit), t.checkLocalIndexEdit(c, &edit)); err == nil {
+				_, err = h.applyRoutedEdit(t, c, &edit, c.previous.Sequence)
+			}
+			return err
+		})
+		if err == nil && edit.Deleted && c.state.LiveLeafCount() > 0 && !c.state.HasDeleteConflict() {
+			write := h.beginWrite(c, &edit)
+			c.state.RaiseDeleteConflictCounter(c.state.DeleteConflictCounter() | 1)
+			write.Finish(c.state, revision)
+			t.noteOwnEdit(c, revtree.Result{Changed: true})
+		}
+		return err
+	})
+	return revision, cmp.Or(h.database.waitForEdits(point), err)
+}
+
+// selectBranchID returns the id of the leaf that an earlier request with this content has added, or else an unused one.
+// contentID itself may be a superseded revision, whose write has no effect. So the second half of the hash is random.
+func selectBranchID(state *revtree.State, contentID revtree.RevisionID) revtree.RevisionID {
+	hash := md5.Sum([]byte(contentID.String()))
+	_, _ = rand.Read(hash[md5.Size/2:]) // never fails
+	id := revtree.NewHashedRevisionID(1, hash)
+	prefix := id.String()[:len("1-")+md5.Size]
+	for _, leaf := range state.Leaves() {
+		if strings.HasPrefix(leaf.ID.String(), prefix) {
+			return leaf.ID
+		}
 	}
-	attachments, err := buildAttachments(edit, 1, nil, nil)
-	edit.Path = []revtree.RevisionID{document.ComputeRevisionID(revtree.RevisionID{}, edit.Deleted, edit.Body, attachments)}
-	return err == nil, err
+	return id
 }
