@@ -15,6 +15,8 @@ type snapshot struct {
 	isSoleLeafOverridden bool
 	soleLeafChannels     []string
 	stored               register
+	// isAdopted is set for a deleted document that has all its channels from AdoptChannels.
+	isAdopted bool
 }
 
 func takeSnapshot(state *revtree.State) snapshot {
@@ -26,6 +28,9 @@ func takeSnapshot(state *revtree.State) snapshot {
 	if s.isSoleLeafOverridden = s.liveLeafCount == 1 && s.stored.Number > 0 && !state.IsRoutedByWinner(); s.isSoleLeafOverridden {
 		s.soleLeafChannels = state.Winner().Channels
 	}
+	s.isAdopted = s.liveLeafCount == 0 && s.stored.Number == 0 && len(s.history) > 0 && !slices.ContainsFunc(s.history, func(channel string) bool {
+		return s.stored.versionVector.GetChannelNumber(channel) != revtree.UnassignedNumber
+	})
 	return s
 }
 
@@ -41,6 +46,10 @@ func (s *snapshot) keepCurrentChannels(state *revtree.State) {
 
 // reassign makes channels the current channel set of state.
 func (s *snapshot) reassign(state *revtree.State, channels []string, kind assignmentKind) {
+	// An adopted channel may be a former one, so it stays current only if a live leaf names it.
+	if s.isAdopted && state.LiveLeafCount() > 0 && !containsAll(state.LeafChannels(), channels) {
+		return
+	}
 	if !slices.Equal(channels, s.currentChannels) {
 		recordMove(state, channels, kind)
 	} else if !slices.Equal(channels, state.CurrentChannels()) {
